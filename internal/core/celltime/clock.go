@@ -4,8 +4,9 @@
 // tick, so no error adds up. While they disagree it goes on by three uptimes. If those disagree too,
 // the cell halts until either kind agrees again.
 //
-// How old a date is, is another matter. A step of the wall clocks that the uptimes deny moves the
-// time, and ages nothing: see age.go. docs/guarantees.md has the bounds, and search_test.go holds
+// How old a date is, is another matter. A step of the wall clocks that three uptimes deny moves the
+// time, and ages nothing: see age.go. One that most deny, but not three, halts the cell.
+// docs/guarantees.md has the bounds, and search_test.go holds
 // them against the true time.
 package celltime
 
@@ -18,7 +19,7 @@ const (
 	toleranceMS = 4000
 	// MaxStepMS is how far the wall clocks may move the time without an operator's word.
 	MaxStepMS = 3_600_000
-	// wrongMS is how far a wall clock is off before an operator is told. A late reading is never that late.
+	// wrongMS is how far a wall clock is off before an operator is told, or a step disputed. A late reading is never that late.
 	wrongMS = 10_000
 	// doubtedForMS is how long a step that nobody has confirmed may have been a wrong one.
 	doubtedForMS = 24 * 3_600_000
@@ -44,6 +45,9 @@ func (c Clock) Tick(lastMS int64, readings []*wire.ClockReading) (nowMS, stepMS 
 		holdover = agreement{} // No counter runs back.
 	}
 	c.State, nowMS = c.judge(lastMS, walls, holdover), lastMS
+	if c.State == wire.Timekeeping_BY_WALLS && leadOver(heard, walls, true).isDisputed() {
+		c.State = wire.Timekeeping_DISPUTED_STEP
+	}
 	switch c.State {
 	case wire.Timekeeping_BY_WALLS:
 		nowMS, stepMS = c.followWalls(lastMS, walls, heard)
@@ -94,8 +98,8 @@ func (c Clock) followWalls(lastMS int64, walls agreement, heard []machine) (nowM
 		nowMS, stepMS = walls.earliestMS, walls.earliestMS-lastMS
 	}
 	if leadMS := c.setMachines(heard, walls, true); leadMS > 0 && stepMS == 0 {
-		// A longer lead is the uptimes' error, since the last tick had none beyond the tolerance.
-		stepMS = min(leadMS, nowMS-lastMS+toleranceMS)
+		// A longer lead is the uptimes' error, since the last tick would have halted on it.
+		stepMS = min(leadMS, nowMS-lastMS+wrongMS)
 	}
 	if c.OverruledMs = 0; stepMS != 0 {
 		c.correct(stepMS, nowMS)

@@ -20,9 +20,19 @@ type move struct {
 	walls, counters [5]int64
 	down            []int
 	reboot          bool
+	// rebooted are the machines that reboot, if not all do.
+	rebooted []int
 }
 
 func all(ms int64) [5]int64 { return [5]int64{ms, ms, ms, ms, ms} }
+
+// losing has two counters stand still for that many ticks.
+func losing(eachMS, ticks int64, down []int) (moves []move) {
+	for n := range ticks {
+		moves = append(moves, move{after: eachMS, counters: [5]int64{-(n + 1) * eachMS, -(n + 1) * eachMS}, down: down})
+	}
+	return moves
+}
 
 func (w *world) play(m move) {
 	for i := range w.machines {
@@ -31,36 +41,47 @@ func (w *world) play(m move) {
 	if w.onlyDown(m.down...); m.reboot {
 		w.rebootAll()
 	}
+	for _, i := range m.rebooted {
+		w.machines[i].boot++
+	}
 	w.tick(m.after)
 }
 
 func TestWhatTheCellMakesOfItsClocks(t *testing.T) {
 	const walls, uptimes = wire.Timekeeping_BY_WALLS, wire.Timekeeping_BY_UPTIMES
+	const disputed = wire.Timekeeping_DISPUTED_STEP
 	two, outage := []int{3, 4}, int64(20*minute)
+	stoodStill := [5]int64{-outage, -outage}
 	for name, test := range map[string]struct {
 		moves []move
 		state wire.Timekeeping_State
 		// lead is how far the time is ahead in the end, and early how much older than it is the first date looks.
 		lead, early int64
 	}{
-		"two walls are fast":                   {[]move{{walls: [5]int64{day, day}}}, walls, 0, 0},
-		"two of the only three are":            {[]move{{after: minute, walls: [5]int64{day, day}, down: two}}, uptimes, 0, 0},
-		"one of the only three is 5 s slow":    {[]move{{after: minute, walls: [5]int64{-5 * second}, down: two}}, uptimes, 0, 0},
-		"so is its counter":                    {[]move{{after: minute, walls: [5]int64{-5 * second}, counters: [5]int64{-5 * second}, down: two}}, wire.Timekeeping_NO_AGREEMENT, -minute, -minute},
-		"all walls step":                       {[]move{{after: second, walls: all(50 * minute)}}, walls, 50 * minute, 0},
-		"and are mended":                       {[]move{{walls: all(50 * minute)}, {after: hour, walls: all(50 * minute)}, {}}, walls, 0, 0},
-		"they step back":                       {[]move{{walls: all(-50 * minute)}}, walls, -50 * minute, -50 * minute},
-		"they step by over an hour":            {[]move{{after: minute, walls: all(61 * minute)}}, wire.Timekeeping_LONG_STEP, 0, 0},
-		"and that is mended":                   {[]move{{after: minute, walls: all(61 * minute)}, {after: day}}, walls, 0, 0},
-		"all counters jump":                    {[]move{{after: second, counters: all(8 * day)}, {after: day, counters: all(8 * day)}}, walls, 0, 0},
-		"a stop of days":                       {[]move{{after: 3 * day}}, walls, 0, 0},
-		"an outage":                            {[]move{{after: outage, reboot: true}}, walls, 0, 0},
-		"an outage of over an hour":            {[]move{{after: 2 * hour, reboot: true}}, wire.Timekeeping_LONG_OUTAGE, -2 * hour, -2 * hour},
-		"an outage, and two of three fast":     {[]move{{after: outage, reboot: true, walls: [5]int64{hour, hour}, down: two}}, wire.Timekeeping_NO_AGREEMENT, -outage, -outage},
-		"and then the other two return":        {[]move{{after: outage, reboot: true, walls: [5]int64{hour, hour}, down: two}, {walls: [5]int64{hour, hour}}}, walls, 0, 0},
-		"an outage, and all fast":              {[]move{{after: outage, reboot: true, walls: all(30 * minute)}}, walls, 30 * minute, 30 * minute},
-		"an outage, and all fast till mended":  {[]move{{after: outage, reboot: true, walls: all(30 * minute)}, {}}, walls, 0, 0},
-		"an outage, and all as fast as before": {[]move{{walls: all(30 * minute)}, {after: outage, reboot: true, walls: all(30 * minute)}}, walls, 30 * minute, 0},
+		"two walls are fast":                            {[]move{{walls: [5]int64{day, day}}}, walls, 0, 0},
+		"two of the only three are":                     {[]move{{after: minute, walls: [5]int64{day, day}, down: two}}, uptimes, 0, 0},
+		"one of the only three is 5 s slow":             {[]move{{after: minute, walls: [5]int64{-5 * second}, down: two}}, uptimes, 0, 0},
+		"so is its counter":                             {[]move{{after: minute, walls: [5]int64{-5 * second}, counters: [5]int64{-5 * second}, down: two}}, wire.Timekeeping_NO_AGREEMENT, -minute, -minute},
+		"all walls step":                                {[]move{{after: second, walls: all(50 * minute)}}, walls, 50 * minute, 0},
+		"and are mended":                                {[]move{{walls: all(50 * minute)}, {after: hour, walls: all(50 * minute)}, {}}, walls, 0, 0},
+		"they step back":                                {[]move{{walls: all(-50 * minute)}}, walls, -50 * minute, -50 * minute},
+		"they step by over an hour":                     {[]move{{after: minute, walls: all(61 * minute)}}, wire.Timekeeping_LONG_STEP, 0, 0},
+		"and that is mended":                            {[]move{{after: minute, walls: all(61 * minute)}, {after: day}}, walls, 0, 0},
+		"all counters jump":                             {[]move{{after: second, counters: all(8 * day)}, {after: day, counters: all(8 * day)}}, walls, 0, 0},
+		"two of the only three counters stand still":    {[]move{{after: outage, counters: stoodStill, down: two}}, disputed, -outage, -outage},
+		"and a fourth machine returns":                  {[]move{{after: outage, counters: stoodStill, down: two}, {counters: stoodStill, down: []int{4}}}, walls, 0, 0},
+		"two of the only three counters lose by and by": {losing(3*second, 3, two), walls, 0, 0},
+		"and lose more":                                 {losing(3*second, 4, two), disputed, -3 * second, -3 * second},
+		"walls step as one of the only three reboots":   {[]move{{walls: all(outage), down: two, rebooted: []int{2}}}, disputed, 0, 0},
+		"and a third counter denies it":                 {[]move{{walls: all(outage), down: two, rebooted: []int{2}}, {walls: all(outage)}}, walls, outage, 0},
+		"a stop of days":                                {[]move{{after: 3 * day}}, walls, 0, 0},
+		"an outage":                                     {[]move{{after: outage, reboot: true}}, walls, 0, 0},
+		"an outage of over an hour":                     {[]move{{after: 2 * hour, reboot: true}}, wire.Timekeeping_LONG_OUTAGE, -2 * hour, -2 * hour},
+		"an outage, and two of three fast":              {[]move{{after: outage, reboot: true, walls: [5]int64{hour, hour}, down: two}}, wire.Timekeeping_NO_AGREEMENT, -outage, -outage},
+		"and then the other two return":                 {[]move{{after: outage, reboot: true, walls: [5]int64{hour, hour}, down: two}, {walls: [5]int64{hour, hour}}}, walls, 0, 0},
+		"an outage, and all fast":                       {[]move{{after: outage, reboot: true, walls: all(30 * minute)}}, walls, 30 * minute, 30 * minute},
+		"an outage, and all fast till mended":           {[]move{{after: outage, reboot: true, walls: all(30 * minute)}, {}}, walls, 0, 0},
+		"an outage, and all as fast as before":          {[]move{{walls: all(30 * minute)}, {after: outage, reboot: true, walls: all(30 * minute)}}, walls, 30 * minute, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld()
@@ -84,6 +105,25 @@ func TestANewCellWaitsForThreeWallClocksThatAgree(t *testing.T) {
 	}
 	if w.play(move{walls: [5]int64{day, day}}); w.Halted() || w.nowMS != w.trueMS {
 		t.Errorf("it is %v, and %d ms ahead", w.State, w.nowMS-w.trueMS)
+	}
+}
+
+func TestAnOperatorSettlesADisputedStep(t *testing.T) {
+	for passed, wantEarlyMS := range map[bool]int64{true: 0, false: -minute} {
+		w := newWorld()
+		firstMS := w.nowMS
+		stop := move{after: minute, counters: [5]int64{-minute, -minute}, down: []int{3, 4}}
+		w.play(stop)
+		stepMS, err := w.Choose(w.nowMS, w.trueMS)
+		if !w.Halted() || err != nil {
+			t.Fatalf("it is %v, and says %v", w.State, err)
+		}
+		w.Confirm(w.nowMS, stepMS, passed)
+		w.nowMS += stepMS
+		w.play(stop)
+		if earlyMS := w.Before(w.nowMS, w.trueMS-firstMS) - firstMS; w.Halted() || w.nowMS != w.trueMS || earlyMS != wantEarlyMS {
+			t.Errorf("passed is %v: it is %v and %d ms ahead, and the first date looks %d ms older than it is", passed, w.State, w.nowMS-w.trueMS, earlyMS)
+		}
 	}
 }
 

@@ -52,7 +52,7 @@ func (c Clock) Confirm(nowMS, stepMS int64, passed bool) {
 	for _, m := range c.Machines {
 		m.HoldoverBaseMs, m.SteadyBaseMs, m.OffsetMs = m.HoldoverBaseMs+stepMS, m.SteadyBaseMs+stepMS, m.OffsetMs-stepMS
 		// They have not measured the outage, so the step is not theirs.
-		m.Set = m.Set && c.State != wire.Timekeeping_LONG_OUTAGE
+		m.Set = m.Set && c.State != wire.Timekeeping_LONG_OUTAGE && c.State != wire.Timekeeping_DISPUTED_STEP
 	}
 	c.State, c.OverruledMs, c.SteppedMs, c.SteppedAtMs = wire.Timekeeping_BY_UPTIMES, 0, 0, 0
 	if c.WallsOffsetMs == nil {

@@ -1,6 +1,10 @@
 package celltime
 
-import "larchfield.example/unidose/internal/core/wire"
+import (
+	"slices"
+
+	"larchfield.example/unidose/internal/core/wire"
+)
 
 // Each machine's uptime drives two more clocks. Its holdover clock is its wall clock, had that not been
 // touched since it last agreed with the cell. It tells the time while the wall clocks can't.
@@ -49,14 +53,45 @@ func (c Clock) hear(heard []machine, readings []*wire.ClockReading) []machine {
 	return heard
 }
 
+// A lead is how far the time has got ahead of the steady clocks that the cell hears and knows from before.
+type lead struct {
+	// byMostMS is the lead over most of them.
+	byMostMS int64
+	// proven says that three are beyond the tolerance, which two wrong machines can't bring about.
+	proven bool
+}
+
+// leadOver changes nothing. A machine's two bases are added to the same reading, so its wait cancels out.
+func leadOver(heard []machine, span agreement, byWalls bool) lead {
+	leads := make([]int64, 0, cellSize)
+	for _, m := range heard {
+		if m.Set {
+			leads = append(leads, m.nextHoldoverBaseMS(span, byWalls)-m.SteadyBaseMs)
+		}
+	}
+	if len(leads) == 0 {
+		return lead{}
+	}
+	slices.Sort(leads)
+	return lead{leads[(len(leads)-1)/2], len(leads) >= majority && leads[len(leads)-majority] > toleranceMS}
+}
+
+// isStep needs no proof of a step back, since that is given no shelter.
+func (l lead) isStep() bool { return l.proven || l.byMostMS < -toleranceMS }
+
+// isDisputed reports whether either the wall clocks have stepped or one or two counters have stood still.
+// To guess would end doses early in the one case, or late in the other.
+func (l lead) isDisputed() bool { return !l.proven && l.byMostMS > wrongMS }
+
 // setMachines follows a tick that has found the time. It returns by how much that has stepped against
 // the steady clocks, or zero if they still agree with it.
-func (c Clock) setMachines(heard []machine, span agreement, byWalls bool) (leadMS int64) {
+func (c Clock) setMachines(heard []machine, span agreement, byWalls bool) (stepMS int64) {
+	lead := leadOver(heard, span, byWalls)
 	for _, m := range heard {
-		m.setHoldover(span, byWalls)
+		m.HoldoverBaseMs = m.nextHoldoverBaseMS(span, byWalls)
 	}
-	leadMS = setSteady(heard)
-	if !byWalls || abs(leadMS) <= toleranceMS {
+	if !byWalls || !lead.isStep() {
+		mendSteady(heard, lead.byMostMS)
 		return 0
 	}
 	// The step may have been the uptimes' own, and so is not known to be true of the silent machines.
@@ -64,40 +99,45 @@ func (c Clock) setMachines(heard []machine, span agreement, byWalls bool) (leadM
 		clocks.Set = false
 	}
 	for _, m := range heard {
-		m.Set, m.SteadyBaseMs = true, m.SteadyBaseMs+leadMS
+		m.setSteady(0)
 	}
-	return leadMS
+	return lead.byMostMS
 }
 
-// setHoldover prefers the machine's own wall clock, which was read at the same moment as its uptime.
-func (m machine) setHoldover(span agreement, byWalls bool) {
+// nextHoldoverBaseMS prefers the machine's own wall clock, which was read at the same moment as its uptime.
+func (m machine) nextHoldoverBaseMS(span agreement, byWalls bool) int64 {
 	holdoverMS, set := m.holdover()
-	sound := set && m.fits(holdoverMS, span)
-	if m.fits(m.wallMS, span) && (byWalls || !sound) {
-		m.HoldoverBaseMs = m.wallMS - m.uptimeMS
-	} else if !sound {
-		m.HoldoverBaseMs = span.earliestMS - m.doubtMS - m.uptimeMS // It is never set ahead.
+	switch sound := set && m.fits(holdoverMS, span); {
+	case m.fits(m.wallMS, span) && (byWalls || !sound):
+		return m.wallMS - m.uptimeMS
+	case !sound:
+		return span.earliestMS - m.doubtMS - m.uptimeMS // It is never set ahead.
 	}
+	return m.HoldoverBaseMs
 }
 
-// setSteady sets the steady clocks that are new or have strayed from the rest, and returns how far the
-// holdover clocks lead them all. Both kinds are read with the same waits, so those cancel out.
-func setSteady(heard []machine) (leadMS int64) {
-	holdovers, lows, highs := make([]int64, 0, cellSize), make([]int64, 0, cellSize), make([]int64, 0, cellSize)
+func (m machine) setSteady(leadMS int64) {
+	m.Set, m.Boot, m.SteadyBaseMs = true, m.boot, m.HoldoverBaseMs-leadMS
+}
+
+// mendSteady sets the steady clocks that are new or have strayed from the rest. Most of three or fewer may be
+// wrong, and must not make a witness of a right one. So those mend no stray, and pass on only part of a lead.
+func mendSteady(heard []machine, leadMS int64) {
+	lows, highs := make([]int64, 0, cellSize), make([]int64, 0, cellSize)
 	for _, m := range heard {
-		if holdoverMS, set := m.holdover(); set {
-			holdovers, lows, highs = append(holdovers, holdoverMS), append(lows, m.steadyMS()), append(highs, m.steadyMS()+m.doubtMS)
+		if m.Set {
+			lows, highs = append(lows, m.steadyMS()), append(highs, m.steadyMS()+m.doubtMS)
 		}
 	}
 	var steady agreement
-	if len(lows) > 0 {
+	if len(lows) > majority {
 		steady = agreement{true, median(lows), median(highs)}
-		leadMS = median(holdovers) - steady.earliestMS
+	} else {
+		leadMS = min(leadMS, toleranceMS/2)
 	}
 	for _, m := range heard {
-		if !m.Set || !m.fits(m.steadyMS(), steady) {
-			m.Set, m.Boot, m.SteadyBaseMs = true, m.boot, m.HoldoverBaseMs-leadMS
+		if !m.Set || steady.found && !m.fits(m.steadyMS(), steady) {
+			m.setSteady(leadMS)
 		}
 	}
-	return leadMS
 }

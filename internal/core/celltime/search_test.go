@@ -18,11 +18,11 @@ type search struct {
 	twoFaulty bool
 	// steps says that most wall clocks step, so that they are never all lost to one reboot.
 	steps bool
-	// noReboots keeps the cell from being left with one uptime that it knows, which may be the wrong one.
-	noReboots bool
 
 	mostEarlyMS, mostLateMS, mostOffMS int64
-	mayHalt                            bool
+	// mostExcusedMS is how much longer still a dose may count, if most wall clocks have stepped back by that much since.
+	mostExcusedMS int64
+	mayHalt       bool
 }
 
 const searchWindowMS = 600_000
@@ -77,12 +77,11 @@ func TestDosesCountForATrueWindowWhateverTheClocksDo(t *testing.T) {
 		"right clocks":                   {},
 		"right clocks, late links":       {lateMS: 2000, mostEarlyMS: 1000, mostLateMS: 45_000, mostOffMS: 5000},
 		"two faulty machines":            {fault: twoDoAnything, lateMS: 2000, twoFaulty: true, mostEarlyMS: 1000, mostLateMS: 45_000, mostOffMS: 5000},
-		"one wrong, and two others down": {fault: oneDoesAnything, noReboots: true, lateMS: 900, mayHalt: true, mostEarlyMS: 1000, mostLateMS: 45_000, mostOffMS: 5000},
-		// Two of the only three counters that stand still through a stop look like a step, so that stop may age nothing.
-		"two wrong, and two others down": {fault: twoDoAnything, lateMS: 900, mayHalt: true, mostEarlyMS: 1000, mostLateMS: searchWindowMS, mostOffMS: 5000},
-		"a time server steps":            {fault: stepsOf(stepMS), lateMS: 900, steps: true, mayHalt: true, mostEarlyMS: 30_000, mostLateMS: 45_000 + 4*stepMS, mostOffMS: 5000 + 2*stepMS},
+		"one wrong, and two others down": {fault: oneDoesAnything, lateMS: 900, mayHalt: true, mostEarlyMS: 1000, mostLateMS: 45_000, mostOffMS: 5000},
+		"two wrong, and two others down": {fault: twoDoAnything, lateMS: 900, mayHalt: true, mostEarlyMS: 1000, mostLateMS: 45_000, mostOffMS: 5000},
+		"a time server steps":            {fault: stepsOf(stepMS), lateMS: 900, steps: true, mayHalt: true, mostEarlyMS: 30_000, mostLateMS: 45_000, mostExcusedMS: 4 * stepMS, mostOffMS: 5000 + 2*stepMS},
 		"a time server gains by and by":  {fault: creep, lateMS: 900, steps: true, mayHalt: true, mostEarlyMS: 30_000, mostLateMS: 45_000, mostOffMS: 120_000},
-		"a time server steps by seconds": {fault: stepsOf(8000), lateMS: 900, steps: true, mayHalt: true, mostEarlyMS: 30_000, mostLateMS: 45_000 + 4*8000, mostOffMS: 5000 + 2*8000},
+		"a time server steps by seconds": {fault: stepsOf(8000), lateMS: 900, steps: true, mayHalt: true, mostEarlyMS: 30_000, mostLateMS: 45_000, mostExcusedMS: 4 * 8000, mostOffMS: 5000 + 2*8000},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -105,8 +104,9 @@ type result struct {
 }
 
 func (s search) play(r *rand.Rand) (got result) {
-	type dose struct{ trueMS, datedMS int64 }
+	type dose struct{ trueMS, datedMS, backMS int64 }
 	var doses []dose
+	var wallsMS, backMS int64
 	w, two := newWorld(), r.Perm(5)[:2]
 	for range 1500 {
 		s.disturb(r, w, two)
@@ -114,15 +114,18 @@ func (s search) play(r *rand.Rand) (got result) {
 			got.halts++
 			continue
 		}
+		if w.State == wire.Timekeeping_BY_WALLS {
+			backMS, wallsMS = backMS+max(0, wallsMS-w.mostWallsMS()), w.mostWallsMS()
+		}
 		startMS, kept := w.Before(w.nowMS, searchWindowMS), doses[:0]
 		for _, d := range doses {
 			if overMS := w.trueMS - d.trueMS - searchWindowMS; d.datedMS > startMS {
-				got.lateMS, kept = max(got.lateMS, overMS), append(kept, d)
+				got.lateMS, kept = max(got.lateMS, overMS-min(backMS-d.backMS, s.mostExcusedMS)), append(kept, d)
 			} else {
 				got.earlyMS = max(got.earlyMS, -overMS)
 			}
 		}
-		doses, got.offMS = append(kept, dose{w.trueMS, w.nowMS}), max(got.offMS, w.nowMS-w.trueMS, w.trueMS-w.nowMS)
+		doses, got.offMS = append(kept, dose{w.trueMS, w.nowMS, backMS}), max(got.offMS, w.nowMS-w.trueMS, w.trueMS-w.nowMS)
 		w.Forget(startMS, startMS)
 	}
 	return got
@@ -138,11 +141,11 @@ func (s search) disturb(r *rand.Rand, w *world, two []int) {
 		w.onlyDown(down[:r.IntN(3)]...)
 	case x < 16:
 		w.machines[r.IntN(5)].delayMS = r.Int64N(s.lateMS+1) * r.Int64N(2)
-	case x < 18 && !s.noReboots && (!s.steps || w.State == wire.Timekeeping_BY_WALLS):
+	case x < 18 && (!s.steps || w.State == wire.Timekeeping_BY_WALLS):
 		w.machines[r.IntN(5)].boot++
 	case x < 19:
 		w.trueMS += r.Int64N(200_000)
-		if !s.steps && !s.noReboots && r.IntN(2) == 0 {
+		if !s.steps && r.IntN(2) == 0 {
 			w.rebootAll()
 		}
 	case x < 40 && s.fault != nil:

@@ -59,3 +59,15 @@ func (w *world) rebootAll() {
 		w.machines[i].boot++
 	}
 }
+
+// mostWallsMS is how far ahead three of the wall clocks of the machines that are up are, at least.
+func (w *world) mostWallsMS() int64 {
+	var walls []int64
+	for _, m := range w.machines {
+		if !m.down {
+			walls = append(walls, m.wallMS)
+		}
+	}
+	slices.Sort(walls)
+	return walls[len(walls)-3]
+}

@@ -38,6 +38,8 @@ const (
 	Timekeeping_LONG_STEP Timekeeping_State = 4
 	// Halted: the wall clocks are over an hour from the time, and no three uptimes can say what has passed.
 	Timekeeping_LONG_OUTAGE Timekeeping_State = 5
+	// Halted: the wall clocks are ahead of most uptimes that the cell knows, but not of three.
+	Timekeeping_DISPUTED_STEP Timekeeping_State = 6
 )
 
 // Enum value maps for Timekeeping_State.
@@ -49,14 +51,16 @@ var (
 		3: "NO_AGREEMENT",
 		4: "LONG_STEP",
 		5: "LONG_OUTAGE",
+		6: "DISPUTED_STEP",
 	}
 	Timekeeping_State_value = map[string]int32{
-		"FOUNDING":     0,
-		"BY_WALLS":     1,
-		"BY_UPTIMES":   2,
-		"NO_AGREEMENT": 3,
-		"LONG_STEP":    4,
-		"LONG_OUTAGE":  5,
+		"FOUNDING":      0,
+		"BY_WALLS":      1,
+		"BY_UPTIMES":    2,
+		"NO_AGREEMENT":  3,
+		"LONG_STEP":     4,
+		"LONG_OUTAGE":   5,
+		"DISPUTED_STEP": 6,
 	}
 )
 
@@ -488,7 +492,7 @@ const file_clock_proto_rawDesc = "" +
 	"\awall_ms\x18\x01 \x01(\x03R\x06wallMs\x12\x12\n" +
 	"\x04boot\x18\x02 \x01(\x06R\x04boot\x12\x1b\n" +
 	"\tuptime_ms\x18\x03 \x01(\x03R\buptimeMs\x12\x19\n" +
-	"\bdoubt_ms\x18\x04 \x01(\x03R\adoubtMs\"\xe3\x04\n" +
+	"\bdoubt_ms\x18\x04 \x01(\x03R\adoubtMs\"\xf6\x04\n" +
 	"\vTimekeeping\x120\n" +
 	"\x05state\x18\n" +
 	" \x01(\x0e2\x1a.unidose.Timekeeping.StateR\x05state\x122\n" +
@@ -502,7 +506,7 @@ const file_clock_proto_rawDesc = "" +
 	"\x06margin\x18\x11 \x01(\v2\x10.unidose.ShelterR\x06margin\x12*\n" +
 	"\abrought\x18\x12 \x01(\v2\x10.unidose.ShelterR\abrought\x12\x17\n" +
 	"\await_ms\x18\x13 \x01(\x03R\x06waitMs\x12+\n" +
-	"\x11overdue_admission\x18\a \x01(\x04R\x10overdueAdmission\"e\n" +
+	"\x11overdue_admission\x18\a \x01(\x04R\x10overdueAdmission\"x\n" +
 	"\x05State\x12\f\n" +
 	"\bFOUNDING\x10\x00\x12\f\n" +
 	"\bBY_WALLS\x10\x01\x12\x0e\n" +
@@ -510,7 +514,8 @@ const file_clock_proto_rawDesc = "" +
 	"BY_UPTIMES\x10\x02\x12\x10\n" +
 	"\fNO_AGREEMENT\x10\x03\x12\r\n" +
 	"\tLONG_STEP\x10\x04\x12\x0f\n" +
-	"\vLONG_OUTAGE\x10\x05B\x12\n" +
+	"\vLONG_OUTAGE\x10\x05\x12\x11\n" +
+	"\rDISPUTED_STEP\x10\x06B\x12\n" +
 	"\x10_walls_offset_msJ\x04\b\x01\x10\aJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
 	"\"\xa2\x01\n" +
 	"\rMachineClocks\x12\x10\n" +
