@@ -17,8 +17,8 @@ import (
 const (
 	// minMarginMS keeps the window exact in a healthy cell.
 	minMarginMS = 1000
-	// maxCorrections bounds the state, however often the clocks step.
-	maxCorrections = 64
+	// MaxCorrections bounds the state, however often the clocks step.
+	MaxCorrections = 64
 )
 
 // allowFor notes that the time may be lagMS behind the true one.
@@ -32,7 +32,7 @@ func (c Clock) allowFor(lagMS, nowMS int64) {
 func (c Clock) correct(stepMS, nowMS int64) {
 	if stepMS > 0 {
 		c.Corrections = append(c.Corrections, &wire.Shelter{LengthMs: stepMS, ThroughMs: nowMS})
-		if len(c.Corrections) > maxCorrections {
+		if len(c.Corrections) > MaxCorrections {
 			c.Corrections[1].LengthMs += c.Corrections[0].LengthMs
 			c.Corrections = slices.Delete(c.Corrections, 0, 1)
 		}

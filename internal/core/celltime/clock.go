@@ -19,8 +19,8 @@ const (
 	toleranceMS = 4000
 	// MaxStepMS is how far the wall clocks may move the time without an operator's word.
 	MaxStepMS = 3_600_000
-	// wrongMS is how far a wall clock is off before an operator is told, or a step disputed. A late reading is never that late.
-	wrongMS = 10_000
+	// WrongMS is how far a wall clock is off before an operator is told, or a step disputed. A late reading is never that late.
+	WrongMS = 10_000
 	// doubtedForMS is how long a step that nobody has confirmed may have been a wrong one.
 	doubtedForMS = 24 * 3_600_000
 	// maxClockMS, in the year 2109, keeps a time within an int64 of nanoseconds.
@@ -99,7 +99,7 @@ func (c Clock) followWalls(lastMS int64, walls agreement, heard []machine) (nowM
 	}
 	if leadMS := c.setMachines(heard, walls, true); leadMS > 0 && stepMS == 0 {
 		// A longer lead is the uptimes' error, since the last tick would have halted on it.
-		stepMS = min(leadMS, nowMS-lastMS+wrongMS)
+		stepMS = min(leadMS, nowMS-lastMS+WrongMS)
 	}
 	if c.OverruledMs = 0; stepMS != 0 {
 		c.correct(stepMS, nowMS)
@@ -134,7 +134,7 @@ func (c Clock) Offset(machine int) (offsetMS int64, wrong bool) {
 		return 0, false
 	}
 	offsetMS = c.Machines[machine].OffsetMs + c.SteppedMs
-	return offsetMS, abs(offsetMS) > wrongMS
+	return offsetMS, abs(offsetMS) > WrongMS
 }
 
 // At returns the time at the moment when a machine has that uptime, which is after the last tick.

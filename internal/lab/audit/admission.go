@@ -44,9 +44,9 @@ func (h *hospital) dateAdmission(o *order) {
 // recent says whether a dose was admitted within the window before some moment of a period.
 func (h *hospital) recent(dose *order, at period) certainty {
 	switch {
-	case at.toUS < dose.admitted.fromUS+(h.Window-h.Shorter).Microseconds():
+	case h.Corrections.Age(dose.admitted.fromUS, at.toUS) < h.Window-h.Shorter:
 		return yes
-	case at.fromUS-(h.Window+h.Longer).Microseconds() >= dose.admitted.toUS:
+	case h.Corrections.Age(dose.admitted.toUS, at.fromUS) >= h.Window+h.Longer:
 		return no
 	}
 	return maybe

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"larchfield.example/unidose/internal/lab/correction"
 	"larchfield.example/unidose/internal/lab/history"
 )
 
@@ -35,6 +36,8 @@ type Evidence struct {
 	// Longer and Shorter are how far from the window a dose may have counted. They are
 	// for a run in which a cell's time was corrected, and otherwise zero.
 	Longer, Shorter time.Duration
+	// Corrections age no dose. They are for a run of one cell.
+	Corrections correction.Spans
 	// Total says that the run used total ordering.
 	Total bool
 	// Stock is what each bin started with. If 0, a bin's first line is believed.

@@ -17,7 +17,7 @@ import (
 func runAudit(run workload.Evidence) (map[string]int, error) {
 	evidence := audit.Evidence{
 		Actions: run.Actions, Window: run.Window, Retention: run.Retention, Total: run.Total, Stock: run.Supply,
-		ClockSlack: audit.DefaultClockSlack + run.WrongBy, Longer: run.Longer, Shorter: run.Shorter,
+		ClockSlack: audit.DefaultClockSlack + run.WrongBy, Longer: run.Longer, Shorter: run.Shorter, Corrections: run.Corrections,
 	}
 	for _, attempt := range run.Attempts {
 		line, err := lineOf(attempt)

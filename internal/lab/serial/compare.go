@@ -101,7 +101,7 @@ func (s *serialRun) judge(t *task, knownThrough map[string]uint64) bool {
 func (s *serialRun) claim(plan *engine.Plan, at time.Time) (certain bool) {
 	atTheEdge := func(earlier time.Time) bool {
 		// The serial run makes no corrections, so it ends an entry that one has sheltered.
-		age := at.Sub(earlier)
+		age := s.Corrections.Age(earlier.UnixMicro(), at.UnixMicro())
 		inDoubt := s.Longer+s.Shorter > 0 || age < at.Sub(earlier)
 		return inDoubt && s.Window-s.Shorter <= at.Sub(earlier) && age <= s.Window+s.Longer
 	}

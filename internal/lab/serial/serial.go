@@ -15,6 +15,7 @@ import (
 	"larchfield.example/unidose/internal/core/app"
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/outside"
+	"larchfield.example/unidose/internal/lab/correction"
 )
 
 // Evidence is one run. It must have every attempt of every client since the outside
@@ -38,6 +39,8 @@ type Evidence struct {
 	// WrongBy is how far a cell's time is known to have been off. Longer and Shorter are
 	// how far from the window a history's entry may then have counted.
 	WrongBy, Longer, Shorter time.Duration
+	// Corrections age no entry of a history.
+	Corrections correction.Spans
 
 	// Stored, if set, reads a cell's final state, as of the time End.
 	Stored func(tenant string, claim engine.Claim) ([]byte, error)

@@ -10,7 +10,7 @@ func Audit(load *workload.Workload, run workload.Evidence) (counts map[string]in
 	evidence := Evidence{
 		App: load.App, Actions: run.Actions, Model: func(system string) outside.Model { return load.Model(system, run.Supply) },
 		Settled: run.Stored != nil, Stored: run.Stored, End: run.End,
-		Window: run.Window, Retention: run.Retention, WrongBy: run.WrongBy, Longer: run.Longer, Shorter: run.Shorter,
+		Window: run.Window, Retention: run.Retention, WrongBy: run.WrongBy, Longer: run.Longer, Shorter: run.Shorter, Corrections: run.Corrections,
 	}
 	for _, a := range run.Attempts {
 		attempt := Attempt{Tenant: a.Request.Tenant, ID: a.Request.ID, StartUS: a.StartUS, EndUS: a.EndUS, HTTP: a.HTTP}

@@ -20,7 +20,7 @@ func (c *cell) drawUnsteadyClocks() {
 		count = min(count, 2)
 	}
 	replicas := shuffled(c.w.random, c.replicas)
-	c.time = timeWatch{byUnsteadiness: replicas, unsteady: replicas[:count], wrong: map[*replicaNode]bool{}}
+	c.time = timeWatch{byUnsteadiness: replicas, unsteady: replicas[:count], wrong: map[*replicaNode]bool{}, corrections: map[int64]int64{}}
 }
 
 var clocksJump = fault{name: "clocks jump", strike: func(w *world) { w.anyCell().jumpClocks() }}
@@ -111,7 +111,7 @@ func (c *cell) mayNeedItsOperator() bool { return c.w.longOff() && !c.uptimesAre
 // has lost it. Any other cell must recover by itself.
 func (w *world) attendToClocks() {
 	for _, c := range w.cells {
-		if c.time.lead.Abs() > clocksAgree && (c.mayNeedItsOperator() || c.mostWereWrong()) {
+		if c.time.lead.Abs() > clocksAgree && (c.mayNeedItsOperator() || c.mostWereWrong() || c.time.disputed) {
 			// The time has passed if the cell gave no date by wrong clocks. Not every operator says so.
 			w.confirmTime(c, w.clock(), !c.mostWereWrong() && w.chance(0.5), func(*replica.Answer) {})
 		}

@@ -27,11 +27,13 @@ func (w *world) healThree() (left []*replicaNode) {
 			return nil
 		}
 		three := fit[:replica.Size/2+1]
-		if c.mostWereWrong() || !c.uptimesAreSound() || w.longOff() || c.count(func(r *replicaNode) bool { return r.hasServed }) == 0 {
+		if c.mostWereWrong() || w.longOff() || c.count(func(r *replicaNode) bool { return r.hasServed }) == 0 {
 			// Two wrong clocks stay wrong, unless three must agree on the time.
 			for _, r := range three {
 				r.mendClocks()
 			}
+		} else if !c.uptimesAreSound() {
+			c.mendClocksOnAHalt(three)
 		}
 		left = append(left, slices.DeleteFunc(slices.Clone(c.replicas), func(r *replicaNode) bool { return slices.Contains(three, r) })...)
 	}
@@ -44,6 +46,18 @@ func (w *world) healThree() (left []*replicaNode) {
 	}
 	w.heal(healing)
 	return left
+}
+
+// mendClocksOnAHalt plays an operator who is paged. With two replicas away, a wrong clock makes a third
+// faulty machine, and a cell that lacks three sound uptimes may then halt. One that does not must serve as it is.
+func (c *cell) mendClocksOnAHalt(three []*replicaNode) {
+	if !c.time.halted {
+		c.w.after(100*ms, func() { c.mendClocksOnAHalt(three) })
+		return
+	}
+	for _, r := range three {
+		r.mendClocks()
+	}
 }
 
 // heal undoes the faults of the processes, and of the links among them.

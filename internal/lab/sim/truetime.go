@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/replica"
 	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/lab/correction"
 	"larchfield.example/unidose/internal/lab/workload"
 )
 
@@ -34,6 +36,8 @@ type timeWatch struct {
 	boots  [replica.Size]uint64
 	// told says that the operator has tried to set the time.
 	told bool
+	// halted says that the cell can't tell the time, and disputed that most of its uptimes deny a step, but not three.
+	halted, disputed bool
 
 	// applied is the furthest entry that was checked, and lead is how far the cell's time was ahead of the true one then.
 	applied uint64
@@ -42,8 +46,12 @@ type timeWatch struct {
 	tick *wire.Entry
 	// worstError is the most that it was off, either way, while the cell was not halted.
 	worstError time.Duration
-	// sheltered is the most by which its shelters could have lengthened a window.
-	sheltered time.Duration
+	// sheltered is the most by which its shelters could have lengthened a window, and margin the most by which its margin could.
+	sheltered, margin time.Duration
+	// corrections has the length of each, by its end. They say all unless the time, last seen as nowMS, was ever set back.
+	corrections map[int64]int64
+	nowMS       int64
+	setBack     bool
 	// sent has, for each admitted_at that the cell has given since restoredAt, the latest first sending of such a task.
 	sent       map[int64]time.Time
 	restoredAt time.Time
@@ -79,9 +87,11 @@ func (c *cell) checkTime(r *replicaNode) {
 	}
 	ticked := c.noteTick(r.last.Applied)
 	t.applied, t.lead = r.last.Applied, time.UnixMilli(e.NowMS()).Sub(w.clock())
+	t.nowMS, t.setBack = e.NowMS(), t.setBack || e.NowMS() < t.nowMS
+	t.halted, t.disputed = e.Halt() == engine.HaltClock, e.Timekeeping().State == wire.Timekeeping_DISPUTED_STEP
 	c.noteBoots(e.Timekeeping())
 	c.checkShelters(e.Timekeeping())
-	if e.Halt() == engine.HaltClock {
+	if t.halted {
 		w.reached["entries applied while halted for the clock"]++
 		if ticked && c.faulty() <= 2 && !c.mayNeedItsOperator() {
 			w.fail("cell %s is halted, though only %d of its machines are faulty", c.name, c.faulty())
@@ -177,17 +187,18 @@ func (c *cell) checkShelters(k *wire.Timekeeping) {
 		c.w.fail("cell %s widens its window by %v", c.name, margin)
 	}
 	swing := c.byThree(func(m *machine) time.Duration { return m.fastest + m.slowest })
-	if t.anyWrongCounter && len(t.wrong) > 1 {
-		swing += c.w.now // Two slow counters among the only three look like a step.
+	if t.anyWrongCounter && c.mostWereWrong() {
+		swing += c.w.now // Two slow counters can lengthen a step that a third clock bears out.
 	}
 	for _, made := range k.Corrections {
 		c.w.reached["time corrected"]++
 		length := time.Duration(made.LengthMs) * ms
+		t.corrections[made.ThroughMs] = made.LengthMs
 		if corrected += length; !t.told && (swing == 0 || length > 2*swing+2*clocksAgree) {
 			c.w.fail("cell %s lets %v age nothing, though it could tell that they had passed", c.name, length)
 		}
 	}
-	t.sheltered = max(t.sheltered, margin+corrected)
+	t.sheltered, t.margin = max(t.sheltered, margin+corrected), max(t.margin, margin)
 }
 
 // noteAdmission is told of every record that a client gets.
@@ -238,17 +249,29 @@ func (w *world) unheardClock(broken []*replicaNode) string {
 	return ""
 }
 
-// allowForWrongTime relaxes the audit by the shelters that the cells had. If most of a cell's clocks
-// were wrong, it also does by as much as its time was seen to be off.
+// allowForWrongTime has the audit lengthen the window by the corrections in it, and by the margin. Where it can't know
+// which of them an entry has lived through, it allows for any, and for as much as the time was seen to be off.
 func (w *world) allowForWrongTime(evidence *workload.Evidence) {
 	for _, c := range w.cells {
-		evidence.Longer += c.time.sheltered
 		if c.mostWereWrong() {
 			evidence.WrongBy = max(evidence.WrongBy, c.time.worstError)
 		}
 	}
+	if t := &w.cells[0].time; len(w.cells) == 1 && !t.told && !t.setBack && len(t.corrections) < celltime.MaxCorrections {
+		evidence.Longer = t.margin
+		for _, throughMS := range slices.Sorted(maps.Keys(t.corrections)) {
+			// The walls may have gained this much of it before the step, while the cell gave dates.
+			gainedMS := min(t.corrections[throughMS], celltime.WrongMS)
+			evidence.Longer += time.Duration(gainedMS) * ms
+			evidence.Corrections = append(evidence.Corrections, correction.Span{FromUS: (throughMS - t.corrections[throughMS] + gainedMS) * 1000, ToUS: throughMS * 1000})
+		}
+		return
+	}
 	// An entry may have been judged by another time than the one that admitted it.
-	evidence.Longer, evidence.Shorter = evidence.Longer+2*evidence.WrongBy, 2*evidence.WrongBy
+	evidence.Longer, evidence.Shorter = 2*evidence.WrongBy, 2*evidence.WrongBy
+	for _, c := range w.cells {
+		evidence.Longer += c.time.sheltered
+	}
 }
 
 // mayLag reports whether the cell is behind the other by about all that a move allows.

@@ -5,6 +5,7 @@ import (
 
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/outside"
+	"larchfield.example/unidose/internal/lab/correction"
 )
 
 // Op is what a client asks for.
@@ -50,4 +51,6 @@ type Evidence struct {
 	// WrongBy is how far a cell's time was off, if it had an excuse. Longer and Shorter
 	// are how far from the window a history's entry may then have counted.
 	WrongBy, Longer, Shorter time.Duration
+	// Corrections age no entry of a history.
+	Corrections correction.Spans
 }
