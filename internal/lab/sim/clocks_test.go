@@ -7,6 +7,7 @@ import (
 
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/replica"
+	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/pharmacy"
 )
 
@@ -228,5 +229,39 @@ func TestACellThatWrongClocksMisledIsProbedOnlyOnceATickHasCarriedTheMendedOnes(
 		}
 		s.demandService(s.unfinished, nil)
 		s.expect(s.attempts[0].HTTP < http.StatusBadRequest, "the first probe got %d", s.attempts[0].HTTP)
+	})
+}
+
+// Stalls that recur lengthen the timeouts, so the leader goes on hearing replicas whose last readings are seconds old.
+func TestNoOrderIsDatedByTheOldReadingsOfStalledReplicas(t *testing.T) {
+	setup := defaultSetup()
+	setup.patientClients = true
+	play(t, setup, func(s scene) {
+		for _, r := range s.cell.replicas {
+			r.drag.stall = 4500 * ms
+		}
+		s.wait(40 * time.Second)
+		s.await("a replica leads", func() bool { return s.cell.leader() != nil })
+		leader, followers := s.cell.leader(), s.cell.leaderFirst()[1:]
+		leader.drag.stall = 0
+		s.wait(10 * time.Second)
+		for _, r := range followers {
+			r.pause()
+		}
+		before := len(leader.disk.entries)
+		for range 100 {
+			s.wait(100 * ms)
+			for ; before < len(leader.disk.entries); before++ {
+				entry := &wire.Entry{}
+				s.expect(entry.UnmarshalVT(leader.disk.entries[before].Data) == nil, "an entry can't be read")
+				recent := 0
+				for _, clock := range entry.Clocks {
+					if s.clock().Sub(time.UnixMilli(clock.WallMs)) <= clocksAgree {
+						recent++
+					}
+				}
+				s.expect(entry.TickMs == 0 || recent >= 3, "a tick has only %d clocks within %v of the true time", recent, clocksAgree)
+			}
+		}
 	})
 }
