@@ -40,3 +40,5 @@ how the leader's readings meet the longer timeouts. That found [N53](N53-lag-tak
 Another model judged what is still open, by reading, and agrees. Say that the formulary answers when two of the three machines have counted past the deadline, and the third has not. If the third is slow, the order must not
 call the cabinet. If the two are fast, it must, or two wrong clocks have cost an order. To hold it back until a fourth returns is wrong in the second case too. Only a fourth machine could tell, and a shim's may be one of those three.
 The cell could take the other side, since one wrong machine is likelier than two, but would then break the promise that nothing expires early.
+
+**The second model was reviewed** by a model that did not write it: see [the review](../time-by-agreement.md#the-review). It compared the new reproduction with the old, and searched histories with one wrong machine, two down and reboots. No dose ended over a second early. Some counted too long, which is [N291](N291-two-counters-pass-for-a-step.md).

@@ -51,3 +51,5 @@ That search reads a machine 1.8 s lower from one tick to the next, while two oth
 
 Another read the fourth attempt's code and the account of the other three, ran none of them, and sees no small fix left. The newer doses can't be mended, as the two histories show. The older ones can be only by a correction that
 shelters some doses and not others, which is the fourth attempt, and every reader of corrections would have to learn of it. The error is a second or two on the safe side.
+
+**The second model was reviewed** by a model that did not write it: see [the review](../time-by-agreement.md#the-review). With right clocks on links of up to 2 s, no dose of 2,000 histories counted over 6 s too long. Pauses of real replicas for up to 30 s lengthened no window by a second.

@@ -20,3 +20,5 @@ that jump by 1.8 s as a link mends that was slow both ways. The error is the del
 **Reviewed.** A second model saw the known test fail, and tried what the argument above leaves out, the wall clocks: a machine bears a rise out only as far as both of its clocks have moved. The known test passed,
 but failed as before, by 1.8 s, once the two wall clocks jumped with their counters, as they do where one counter drives both. The two histories are then alike in every reading, so a rule can only choose which of them to get wrong.
 The attempt would also let one wall clock that is set back hold the cell's time back, so it was left out. That model sees no fix left to try.
+
+**The second model was reviewed** by a model that did not write it: see [the review](../time-by-agreement.md#the-review). It ran this bug's test, and 2,000 histories with two faulty machines on links that slow and mend. No dose ended over a second early, and the cell never halted.

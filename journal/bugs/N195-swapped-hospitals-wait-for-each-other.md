@@ -37,3 +37,5 @@ until `move` is run for it, which fences a again, as the runbook says. That last
 - To compare with the destination's corrected window would let this test's copy through, as both cells have the same correction. But the destination's replay then cuts that by its own lines, and a dose that the source dated while it was behind would end early.
 - To let through only what the source dated before it was resumed needs the moment of that, which no entry shows ([N197](N197-reboot-while-behind.md)).
 - To have the destination take on the source's correction, and never cut it, looks safe. But it changes pages and the cut, and all of that cell's doses would count for longer by the lost time, so it trades a stop for wrong rejections.
+
+**The second model was reviewed** by a model that did not write it: see [the review](../time-by-agreement.md#the-review). It ran this bug's test, and moved a hospital between real cells with a window of 15 s, which stayed exact. It tried no new swap.

@@ -56,3 +56,5 @@ were the same. A jump of all the systems at once is unlikely, unless they share 
 **Reviewed.** A second model ran the proof's test, read it against what an entry carries, and made the attempts. The proof holds: an entry's stamp, wall clocks and uptimes are all the replicas' own, and those were resumed together.
 It is about the entries as they are. A shim that ran on through the lost time could show the lag by its monotonic clock, which it tells the replicas, but which is in no entry. That was not tried. It would put a new kind of clock
 into the log and the timekeeping, with no majority to check it, and would say nothing if the shims were resumed too. No small fix is left.
+
+**The second model was reviewed** by a model that did not write it: see [the review](../time-by-agreement.md#the-review). It ran this bug's test, and searched histories with reboots. A reboot could leave one wrong counter as the only witness, which is [N291](N291-two-counters-pass-for-a-step.md).

@@ -11,3 +11,5 @@ and had no reply when the cell was fenced. The dose before them ended its day ea
 
 **Was still open:** `many_releases_left_no_copy_test.go` shows it. No fix was tried in code. To send 8,192 lines could pass an entry's limit of 512 KiB, unless they went in pages. To keep the correction whenever a line is dropped
 would stop the new cell for a day after most such restores of a busy hospital.
+
+**The second model was reviewed** by a model that did not write it: see [the review](../time-by-agreement.md#the-review). It ran this bug's test, and the independent checker's restore from slow logs, which held. It tried no new history of this kind.

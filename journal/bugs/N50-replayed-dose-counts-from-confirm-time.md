@@ -69,3 +69,5 @@ and what a cell keeps. To work it out from the logs takes a line for every kind 
 **Reviewed for missing lines.** Another model played a resend that came while the cell was behind, with its formulary's line, its cabinet's, both or all missing from the logs, here and at fb4d109. The snapshot had no order,
 a failed one or a dose, and the resend had failed, was waiting or had got as far as the cabinet. In some 1,900 such histories, no dose ended early after one run of `unfence` and a `reconcile`, or after two runs with the same logs.
 But if the first run died and the second had whole logs, `hasDatedNoEntry` ended a dose ten hours early, which fb4d109 did not. The cut now waits for the fence to be lifted: see [N194](N194-first-run-lacks-a-resend.md).
+
+**The second model was reviewed** by a model that did not write it: see [the review](../time-by-agreement.md#the-review). It read the old reproduction, which passes only with `--passed`, and restored a real cell from its disks. The replayed dose ended within a second of its window. It restored no machine with its memory.

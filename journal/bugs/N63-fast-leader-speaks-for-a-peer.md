@@ -51,3 +51,5 @@ What is left adds to a lag that a slow counter has caused and that is then regai
 **Reviewed again.** Another model read the five attempts, ran none of them, and agrees that each fails. Within a round trip a gain and a delay give the same ticks, so no rule on the readings can tell them apart.
 One design has not been tried. The leader could hold each admission until three machines' own word has passed the time that is to date it, and give the deadlines a second time that is not held. That would add
 a heartbeat's delay to every order, and put a second time into the engine and the shims' votes. It is too large a mechanism for an error of about a second that takes a wrong leader and slow links together.
+
+**The second model was reviewed** by a model that did not write it: see [the review](../time-by-agreement.md#the-review). Since the leader no longer carries a reading forward, it asked how old one can be, and found [N292](N292-stalled-replicas-date-an-order.md).

@@ -34,3 +34,5 @@ they also deny a true debt once it has been paid, and the silent machines have s
 
 A third model checked the narrowed excuse by reading, and ran its test. With no fast machine it excuses nothing, and the check is stricter than it was while N68 was open, when any fast counter excused any length.
 It also excuses what two fast machines gain among four, since those and the silent one might be the right three.
+
+**The second model was reviewed** by a model that did not write it: see [the review](../time-by-agreement.md#the-review). It ran this bug's test, and made the simulator fail any correction that two wrong machines bring about. Two counters could: see [N291](N291-two-counters-pass-for-a-step.md).

@@ -80,7 +80,7 @@ func leadOver(heard []machine, span agreement, byWalls bool) lead {
 func (l lead) isStep() bool { return l.proven || l.byMostMS < -toleranceMS }
 
 // isDisputed reports whether either the wall clocks have stepped or one or two counters have stood still.
-// To guess would end doses early in the one case, or late in the other.
+// To guess would end entries early in the one case, or late in the other.
 func (l lead) isDisputed() bool { return !l.proven && l.byMostMS > WrongMS }
 
 // setMachines follows a tick that has found the time. It returns by how much that has stepped against

@@ -244,6 +244,7 @@ func TestNoOrderIsDatedByTheOldReadingsOfStalledReplicas(t *testing.T) {
 		s.await("a replica leads", func() bool { return s.cell.leader() != nil })
 		leader, followers := s.cell.leader(), s.cell.leaderFirst()[1:]
 		leader.drag.stall = 0
+		leader.setClock(oneOf(s.random, 0, -time.Minute))
 		s.wait(10 * time.Second)
 		for _, r := range followers {
 			r.pause()
