@@ -209,3 +209,35 @@ func TestEveryEventOfDenseTrafficOnStreamsIsInTheHistory(t *testing.T) {
 		}
 	}
 }
+
+func TestARivalGetsOnlyTheOrdersAndNeedsNoClient(t *testing.T) {
+	var tried atomic.Bool
+	player := Player{History: filepath.Join(t.TempDir(), "history.jsonl"), Patience: time.Minute}
+	player.Rival = func(context.Context, client.Order) ([]byte, error) {
+		if !tried.Swap(true) {
+			return nil, errors.New("not yet")
+		}
+		return []byte(`{"state":"dispensed"}`), nil
+	}
+	progress, err := player.Play(t.Context(), slices.Values([]Event{orderAt(0, "o1"), {Hospital: "h1", ReadPatient: "p1"}}))
+	if attempts := historyOf(t, player); err != nil || progress.Acknowledged != 1 || progress.InFlight() != 0 || len(attempts) != 2 {
+		t.Errorf("got %v, %v, %+v", progress, err, attempts)
+	}
+}
+
+func TestOrdersThroughABalancerAreCountedByTheirAnswers(t *testing.T) {
+	var requests atomic.Int64
+	replica := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPut && requests.Add(1) == 1 {
+			w.WriteHeader(http.StatusFailedDependency)
+		}
+	}))
+	defer replica.Close()
+	player := playerFor(t, http.NotFound)
+	player.Balancer = newBalancer(replica.Client(), "", []string{replica.URL})
+	defer player.Balancer.Close()
+	progress, err := player.Play(t.Context(), slices.Values([]Event{orderAt(0, "o1"), orderAt(0, "o2")}))
+	if err != nil || progress.Acknowledged != 1 || progress.Failed != 1 {
+		t.Errorf("got %v, %v", progress, err)
+	}
+}
