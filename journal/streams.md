@@ -45,4 +45,4 @@ a pause of the client is not blamed on a replica.
 
 Its profile is flat. A sixth is the write of each line, a seventh is the scheduler, and a tenth was decoding records, which it no longer does.
 We built no asynchronous form of the client. The goroutine for each order, with its contexts and its wait, is about a fifth of the profile, which did not
-seem worth a second copy of the rules for resending. Whether the driver can offer 55,000 orders/s beside the cells has not been tried.
+seem worth a second copy of the rules for resending. Whether the driver can offer 55,000 orders/s beside the cells has not been tried. [A later feed](lean-driver.md) needs no such copy.
