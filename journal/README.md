@@ -74,7 +74,7 @@ Models wrote the code and these notes. Every review and check here was made by a
 | [test-kit](test-kit.md) | One simulator for any application, a serial run as the judge, and rules that are not deterministic |
 | [any-application](any-application.md) | The client, the operator's commands and chaos, without the pharmacy |
 | [driver](driver.md), [bench](bench.md) | How speed is measured |
-| [lean driver](lean-driver.md) | A feed with no goroutine for each order, and the audit of 8 million |
+| [lean driver](lean-driver.md) | A feed with no goroutine for each order, and the audit of 8 million. Bug [N410](bugs/N410-carriage-return-splits-a-history-line.md) |
 | [cost of an order](cost-of-an-order.md) | CPU over the orders served, split into path, engine and store |
 | [lean stand-ins](lean-standins.md) | A wheel, one turn for each read, and what a wake-up costs |
 | [earlier benchmarks](earlier-benchmarks.md) | The figures up to 6033e26 |

@@ -54,12 +54,12 @@ Each row is the final driver with one thing changed.
 | Change | 18,000/s | 130,000/s | Objects an order |
 | --- | --- | --- | --: |
 | none | 20, 21, 22 | 11.9, 12.0, 12.9 | 7.5 |
-| a goroutine for every order | 70, 74, 78 | 72, and a collapse | 40 |
+| a goroutine for every order | 70, 74, 78 | 67, 72, and a collapse | 40 |
 | a pick and a flush for every order | 21, 23, 24 | 12.2, 12.6, 16.9 | 7.8 |
 | no beat | 21, 21, 23 | 11.1, 12.9 | 7.6 |
-| none of the small changes below | 22, 23, 24 | 14.6, 14.8 | 12 |
-| traffic with no reads | 18, 19, 19 | 10.2, 12.1 | 7 |
-| `GOMAXPROCS=4` | | 10.5, 11.3 | 7.5 |
+| none of the small changes below | 22, 23, 24 | 14.6, 14.8, 14.8 | 12 |
+| traffic with no reads | 18, 19, 19 | 10.2, 12.1, 16.9 | 7 |
+| `GOMAXPROCS=4` | | 10.5, 11.3, 12.9 | 7.5 |
 
 - **Nearly all of the gain is the feed.** The other rows are close to the noise.
 - **The beat and the batches show no gain on a starved machine.** With two busy threads a core, the first form took 21.6 µs with no beat, and 19.1 and 20.1 with it. We kept the
