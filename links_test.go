@@ -23,6 +23,9 @@ var (
 	mentionedPage = regexp.MustCompile(`(?:^|[^\w/])((?:docs|journal)/[\w/-]+\.md(?:#[\w-]+)?)`)
 	// Messages name a section of the runbook by its heading.
 	mentionedSection = regexp.MustCompile(`"([A-Z][^"\n]+)" in the runbook`)
+	// An alert's link must be a mention of a section, or nothing would check it.
+	alertLink     = regexp.MustCompile(`(?m)^ *runbook: (\S+)`)
+	linkOfSection = regexp.MustCompile(`^docs/[\w/-]+\.md#[\w-]+$`)
 )
 
 func TestEveryLinkAndMentionOfAPageResolves(t *testing.T) {
@@ -35,12 +38,12 @@ func TestEachKindOfBrokenLinkIsCaught(t *testing.T) {
 	const docs, inRunbook = "docs", " in the runbook" // Spelled apart, so that this file mentions no page.
 	got := brokenLinks(t, fstest.MapFS{
 		docs + "/a.md": {Data: []byte("## Slow, or `gone`\n[ok](#slow-or-gone) [web](https://example.com/x) `f[T](x)` [page](b.md) [part](#fast)")},
-		"alerts.yml":   {Data: []byte("runbook: " + docs + "/a.md#slow-or-gone\nrunbook: " + docs + "/a.md#fast")},
+		"alerts.yml":   {Data: []byte("runbook: " + docs + "/a.md#slow-or-gone\nrunbook: " + docs + "/a.md#fast\nrunbook: slow-or-gone")},
 
 		docs + "/operating/c.md": {Data: []byte("## A flood")},
 		"main.go":                {Data: []byte(`see "A flood"` + inRunbook + `, or "A fire"` + inRunbook)},
 	})
-	want := []string{"alerts.yml: no " + docs + "/a.md#fast", docs + "/a.md: no b.md", docs + "/a.md: no #fast", "main.go: no section A fire"}
+	want := []string{"alerts.yml: no " + docs + "/a.md#fast", "alerts.yml: slow-or-gone is no section of a page", docs + "/a.md: no b.md", docs + "/a.md: no #fast", "main.go: no section A fire"}
 	if !slices.Equal(got, want) {
 		t.Errorf("got %q, want %q", got, want)
 	}
@@ -79,6 +82,11 @@ func brokenLinks(t *testing.T, tree fs.FS) (broken []string) {
 			}
 			if !resolves(tree, target, anchor) {
 				broken = append(broken, fmt.Sprintf("%s: no %s", name, link[1]))
+			}
+		}
+		for _, link := range alertLink.FindAllStringSubmatch(string(text), -1) {
+			if !linkOfSection.MatchString(link[1]) {
+				broken = append(broken, fmt.Sprintf("%s: %s is no section of a page", name, link[1]))
 			}
 		}
 		for _, section := range mentionedSection.FindAllStringSubmatch(string(text), -1) {

@@ -74,6 +74,8 @@ func TestWhatTheCellMakesOfItsClocks(t *testing.T) {
 		"and lose more":                                 {losing(3*second, 4, two), disputed, -3 * second, -3 * second},
 		"walls step as one of the only three reboots":   {[]move{{walls: all(outage), down: two, rebooted: []int{2}}}, disputed, 0, 0},
 		"and a third counter denies it":                 {[]move{{walls: all(outage), down: two, rebooted: []int{2}}, {walls: all(outage)}}, walls, outage, 0},
+		"four reboot as the fifth counter stands still": {[]move{{after: outage, counters: [5]int64{-outage}, rebooted: []int{1, 2, 3, 4}}}, disputed, -outage, -outage},
+		"and the fifth is stopped":                      {[]move{{after: outage, counters: [5]int64{-outage}, rebooted: []int{1, 2, 3, 4}}, {down: []int{0}}}, walls, 0, 0},
 		"a stop of days":                                {[]move{{after: 3 * day}}, walls, 0, 0},
 		"an outage":                                     {[]move{{after: outage, reboot: true}}, walls, 0, 0},
 		"an outage of over an hour":                     {[]move{{after: 2 * hour, reboot: true}}, wire.Timekeeping_LONG_OUTAGE, -2 * hour, -2 * hour},

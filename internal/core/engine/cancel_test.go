@@ -286,3 +286,23 @@ func TestAFencedCellAndARevokedTokenCancelNothing(t *testing.T) {
 	c.Offer(c.Order("o1", "ann", "aspirin"))
 	c.WantSent("formulary", "o1")
 }
+
+// A tick and a lifted fence each have their own way to a task that has lost its call.
+func TestAStoredCancellationOutlastsTheDeadlineAndAFence(t *testing.T) {
+	for name, voidIt := range map[string]func(c *et.Cell, call string){
+		"deadline": func(c *et.Cell, call string) { sweep(c, time.Hour); resolveAs(t, c, call, et.Void) },
+		"fence":    func(c *et.Cell, _ string) { forgetAndGoOn(t, c) },
+	} {
+		c := et.New(t)
+		call := doubtFour(c)
+		wantCancel(t, c, "o1", unsettled)
+		voidIt(c, call)
+		c.Open("cabinet", et.Ordered)
+		sweep(c, time.Second)
+		c.WantSent("cabinet")
+		wantCancel(t, c, "o1", stopped)
+		if got := c.Lookup("o1"); got.State != engine.Failed {
+			t.Errorf("after the %s it is %s", name, got.State)
+		}
+	}
+}

@@ -5,8 +5,12 @@ import (
 	"net/http"
 )
 
-// checkCancellations holds each answer to a cancellation against the cabinet's log.
+// checkCancellations holds each answer to a cancellation against the cabinet's log, and each
+// cancelled order against the cancellations that were sent.
 func (h *hospital) checkCancellations(o *order) {
+	if o.state() == failed && o.record.Reason == "cancelled" && o.cancelledUS() > o.endedUS {
+		h.found.add(NoGuess, "cancelled_by_nobody", fmt.Sprintf("it had ended as cancelled by %d, before any cancellation was sent", o.endedUS), o)
+	}
 	for _, a := range o.answers {
 		switch {
 		case a.Op != opCancel:
@@ -16,21 +20,32 @@ func (h *hospital) checkCancellations(o *order) {
 		case a.HTTP == http.StatusConflict && !o.released():
 			h.found.add(NoGuess, "too_late_for_nothing", fmt.Sprintf("its cancellation got 409 at %d, but no dose was released", a.EndUS), o)
 			return
+		case a.HTTP == http.StatusAccepted && a.EndUS < o.sentUS:
+			h.found.add(NoGuess, "unsettled_for_nothing", fmt.Sprintf("its cancellation got 202 at %d, before the order was sent", a.EndUS), o)
+			return
 		}
 	}
+}
+
+// cancelledUS is the start of the first cancellation.
+func (o *order) cancelledUS() int64 {
+	us := int64(never)
+	for _, a := range o.answers {
+		if a.Op == opCancel {
+			us = min(us, a.StartUS)
+		}
+	}
+	return us
 }
 
 // speaksFor is false if the order's record may have expired before the cancellation came, or the
 // first cancellation before the order came.
 func (h *hospital) speaksFor(o *order, cancellation *answer) bool {
-	cancelledUS, lastSentUS := int64(never), int64(0)
+	var lastSentUS int64
 	for _, a := range o.answers {
-		switch a.Op {
-		case opCancel:
-			cancelledUS = min(cancelledUS, a.StartUS)
-		case opOrder:
+		if a.Op == opOrder {
 			lastSentUS = max(lastSentUS, a.EndUS)
 		}
 	}
-	return !h.mayHaveExpired(o, cancellation.EndUS) && min(o.seenUS, lastSentUS)-cancelledUS < (h.Retention-h.ClockSlack).Microseconds()
+	return !h.mayHaveExpired(o, cancellation.EndUS) && min(o.seenUS, lastSentUS)-o.cancelledUS() < (h.Retention-h.ClockSlack).Microseconds()
 }

@@ -122,6 +122,13 @@ func TestGuessesAreCaught(t *testing.T) {
 			r.place("untold", "dee", "free", 1)
 		}},
 		{"cancelled after its release", "cancelled_but_released", "first", func(r *run) { r.cancel("first", 200) }},
+		{"cancelled by nobody", "cancelled_by_nobody", "stopped", func(r *run) { r.placeCancelled("stopped") }},
+		{"cancelled before anybody asked", "cancelled_by_nobody", "stopped", func(r *run) {
+			r.placeCancelled("stopped")
+			r.wait(time.Second)
+			r.cancel("stopped", 200)
+		}},
+		{"a call is out for an order that nobody sent", "unsettled_for_nothing", "unsent", func(r *run) { r.cancel("unsent", 202) }},
 		{"too late for an empty bin", "too_late_for_nothing", "empty", func(r *run) { r.cancel("empty", 409) }},
 		{"too late for an order that nobody sent", "too_late_for_nothing", "unsent", func(r *run) { r.cancel("unsent", 409) }},
 		{"a reply made up", "invented_reply", "first", func(r *run) { r.tellReply("first", "billing", object{"ref": "guess"}) }},
@@ -169,16 +176,20 @@ func (r *run) cancel(id string, status int) {
 	r.attempt("cancel", history.Request{Hospital: r.hospital, OrderID: id}, status, nil)
 }
 
+func (r *run) placeCancelled(id string) {
+	r.place(id, "dee", "unlisted", 1)
+	r.voidLine("formulary", id)
+	a := &r.Attempts[len(r.Attempts)-1]
+	a.HTTP, a.Body = 424, encode(object{"order": with(a.Body, object{"state": "failed", "reason": "cancelled", "replies": object{}})})
+}
+
 func TestTrueAnswersToCancellationsPass(t *testing.T) {
 	r := cleanRun()
 	r.cancel("first", 202)
 	r.cancel("first", 409)
 	r.cancel("empty", 200)
 	r.cancel("stopped", 200)
-	r.place("stopped", "dee", "unlisted", 1)
-	r.voidLine("formulary", "stopped")
-	a := &r.Attempts[len(r.Attempts)-1]
-	a.HTTP, a.Body = 424, encode(object{"order": with(a.Body, object{"state": "failed", "reason": "cancelled", "replies": object{}})})
+	r.placeCancelled("stopped")
 	r.cancel("reused", 200)
 	r.nowUS += (8 * 24 * time.Hour).Microseconds()
 	r.cancel("second", 200) // Like a record, an answer speaks only for the retention.
