@@ -71,3 +71,14 @@ So half of them now wait until a replica has the call bound. In 1,600 fresh seed
 So did 1,800 more with cancellations in every run, which had 184 that settled as void. Five planted bugs are each caught within 7 runs.
 
 The source of chance that picks those runs was searched for, so that no seed which had ever failed plays anything new.
+
+## The review
+
+A second model read the engine for a way to a 200 with a dose that leaves: through a move, a freeze, an undo, a parked task, `total`, a probe, a call that is handed back, a void, an incident and a replay. It found none.
+Only a pass makes a call. The one pass that does not ask `heedCancellation`, a tick's, is for a task that can fail and is not woken, which a cancelled task never is. `TestAStoredCancellationOutlastsTheDeadlineAndAFence` was added.
+
+- The simulator excuses a failed order only if its reason is `cancelled` and a client did cancel it. That is as strict as can be.
+- The audit took that reason on trust. It now demands a cancellation that was sent before the order was seen to have ended, and refuses a 202 for an order that nobody had sent.
+- The table of access demands 403 of every role but the two that may cancel.
+
+It also read the check of the alerts' links, which had moved to `links_test.go`. That passed over a link which named no page or no section, as the old one did not. It now refuses both.

@@ -75,3 +75,5 @@ With the logs on the shared disk, one round of three was much worse for the new 
 | No sync | It would save about a quarter at low rates, but a stand-in that lost power would forget calls that it had answered. |
 | One hand-written pass over a line | Not built. The two passes of the library's cached decoders are 12% of the time at 130,000. |
 | A faster decoder in `once.NewStandin` | Not built. An application's types must decode as `encoding/json` decodes them. Its stand-ins get the server's gains, and were not measured. |
+
+Another model read the adapted tests. They demand what they did: two only use the new encoder, and the test of an equal hash now forces the collision through the index's own hash. The rest are additions.

@@ -8,3 +8,6 @@
 [The review](../time-by-agreement.md#the-review) has the options and the numbers.
 
 **Tests.** Those two rows, which fail without the fix in 2,000 histories. Six new cases of `TestWhatTheCellMakesOfItsClocks`, and `TestAnOperatorSettlesADisputedStep`.
+
+**Checked** by a third model, by reading. The search's rows have the stated bounds, and its excuse for a step back is now each dose's own, so all are stricter than before. So are the audit's allowances and `healThree`.
+The simulated operator's answer to the new halt hides nothing, since a halt with at most two faulty machines still fails the run. The halt has one cost that was not listed: [N440](N440-one-counter-halts-a-rebooted-cell.md).

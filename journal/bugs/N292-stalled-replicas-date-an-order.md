@@ -12,3 +12,5 @@ A plain limit on the round trip would be simpler, and would stop a cell on links
 **Not covered.** A leader whose own clocks are slow, and whose peers' readings are over 5 s late as well, sees neither sign.
 
 **Test.** `TestNoOrderIsDatedByTheOldReadingsOfStalledReplicas`.
+
+**Checked** by a third model, by reading. It found no error. The rule can only leave readings out, and a fast clock on the leader does that to none whose round trip is under 4 s.

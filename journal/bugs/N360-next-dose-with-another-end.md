@@ -12,3 +12,5 @@ To drop the end only beside the dose's own start was weighed. The cell can't see
 **Test.** `TestANextDoseThatDiffersOnlyInItsEndIsNoResend` and `TestARewordedResendGetsTheRecordWhoseLatenessCountedFromItsLatestStart`.
 
 **Cost.** The older rules stay, as two conditions. A message that agrees in all but its times and numbers is read up to three more times after `taken`.
+
+**Checked** by another model, by reading, and the test demands `taken` for each kind of start. One narrow case is left by design: a record does not say which build made it, so a reworded message with no end passes for the resend of one whose end is just what the older rule of lateness gives.

@@ -13,3 +13,5 @@
 and the old two kinds must get AR. `TestAResendWithNoDigestIsKnown…` wants AR for an MSH-11 of T. `TestAnOrderFromADiskOfFormat7GetsItsRecord` wanted AA after a site's zone was set. It now sets the vocabulary's, and the site's must give AR.
 
 **Cost.** Such a message stays on its sender's queue until a person reads the record.
+
+**Checked** by another model, by reading. Each of the three replaced expectations still demands one exact answer, and each case that was taken out is demanded again in `past_test.go`. It found no error in the fix.

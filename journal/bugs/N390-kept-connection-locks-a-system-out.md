@@ -12,3 +12,5 @@ No order was served in the 16 s after it woke, and by reading none would have be
 **Cost.** If a dial fails for another reason just after a reply on an old connection, a false void's late reply there is lost. `reconcile` still finds that dose.
 
 **Test.** `TestAVoidedCallDoesNotBlockASystemThatRefusesASecondConnection`. On real processes the orders flow again.
+
+**Checked** by another model, by reading. It found no error beyond that cost. Only the wait for a second answer is given up, and a call that has had none keeps its connection.

@@ -10,3 +10,5 @@ By the same cause, a second performance that replied no, and that the log showed
 **Fix.** Each line whose ref no other line has now corrects that ref's incident. Lines that share a ref don't, or a yes would correct the no of another performance.
 
 **Test.** Four rows of `TestEachRefIsOnePerformanceHoweverPartialItsReplies`.
+
+**Checked** by another model, by reading. It found no error. A line replaces only a partial truth or one that left less to count, so showing a log again changes nothing.

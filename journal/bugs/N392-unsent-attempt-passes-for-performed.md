@@ -10,3 +10,5 @@ for lacking that attempt, and so voided nobody's call. By reading, `unfence` wou
 **Fix.** `ProofOf` gives a reply only if it is the attempt's own. The unsent attempt may be voided, as its `if_void` always said. That sends nothing, and the dose still can't be denied.
 
 **Test.** `TestAnEarlierAttemptsPartialReplyIsNoProofOfOneThatWasNeverSent`.
+
+**Checked** by another model, by reading. It found no error. Formats 7 and 11 never set `heard` without `performed`, so a proof on an old disk still bars a void.
