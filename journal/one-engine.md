@@ -1,0 +1,67 @@
+# A benchmark of one engine
+
+**Problem.** Every benchmark ran a young cell, in which no record expires. After a week every cell expires one for each that it adds.
+Whoever rebuilds the store and the task needs that state, with figures that the load's own work does not blur, and proof that the answers stay right.
+
+**Chosen.** `unidose-lab engine PRESET`, and `oncetest.Bench` for any application. The package is `internal/lab/enginebench`.
+
+| Question | Chosen | Not chosen |
+| --- | --- | --- |
+| How is the load's cost left out? | The engine has a process of its own, behind two pipes. | A prototype's load allocated nothing. For that it had to write the traffic, the stand-ins and the encoding again. |
+| How does a week pass? | Retention shrinks to the stored orders divided by the rate. The window is a seventh of it. | A slow fill has too few in flight, and then expires slower than the peak adds. |
+| Who judges? | A serial pharmacy that shares no code with the rules, on stand-ins of its own. Other applications get their own rules, one task at a time. | `audit` and `serial.Check` hold a whole run in memory. |
+| How is the store's filter made whole after a start? | By empty checkpoints, in which no time passes. | A hook in the store. |
+| How often is garbage collected? | As in a replica, with its limit of 640 MiB. Set `GOGC` to lift that. | `GOGC=400` always, as in the prototype. It hides the worst figure below. |
+
+## The baseline, at 79abedaa
+
+**These figures are rough.** The first machine was shared, with a load of 55 to 240 on 32 cores. The second ran up to seven cases at once, and its host was busy.
+Trust the counts, and compare times only with runs made in turn. Times are processor time for one order.
+
+| Case | Machine | In flight, stored | Loop, µs | Off it, µs | Allocations | Bytes written | MiB | Restart, s |
+| --- | --- | --- | --- | --- | --: | --- | --: | --- |
+| Expiry, one run, profiled | first | 20,000, 1 million | 88 | 52 | 73 | 1,316 | 768 | 1.5 |
+| The same | first | 50,000, 2 million | 166 | 943 | 75 | 1,238 | 1,052 | 1.7 |
+| No expiry | second | 20,000, 1.8 to 2.7 million | 113, 104, 68 | 47, 60, 50 | 44 | 886, 1,221, 1,295 | 734 | 0.9 |
+| Expiry, charts of about 850 doses | second | 10,000, 1.2 million | 258, 248, 147 | 159, 161, 121 | 153 | 2,548, 2,633, 2,717 | 764 | 0.9 |
+| Payments, with expiry, three at once | first | 5,000, 0.2 million | 141, 143, 153 | 33, 35, 35 | 359 | 452, 446, 455 | | |
+
+**Not measured: 14 and 50 million stored, and the times with long ids or a cold cache.** A fill of 14 million reached 4.9 million in 11 minutes, and was stopped.
+Those two cases passed their checks with 1.2 million stored, but their timed runs outlasted the limit that had been set for them. So did an earlier try with 4 million.
+The wrong guess was 45 µs an order for a fill.
+
+**With 50,000 in flight the collector takes over.** Its workers took 850 µs an order, against 11 with 20,000. The likely cause is that the tasks and two seconds of writes
+fill the 640 MiB. On the second machine, the same case with `GOGC=400` finished within four minutes, and with the limit it did not. A replica has its log under that limit too.
+
+## Where the loop's 88 µs go
+
+| Part | µs | Within it |
+| --- | --: | --- |
+| Running tasks | 40 | The rules with their reads of charts 33. Adding a dose 11 and filing the record 5 overlap with that. |
+| Expiry | 24 | Pruning charts 16, reading the record 4, decoding it 3. |
+| Admission | 10 | |
+| Replies | 9 | Their JSON 3, prefetch 3. |
+| The rest | 5 | Clients' reads 0.7, checkpoints 0.7. |
+
+Across those, `Store.Get` takes 30 µs, of which Pebble has 26, and allocation takes 7. Off the loop, compaction takes 18, the collector 11, writing checkpoints 9 and flushes 3.
+
+## The floor
+
+This is an estimate. An order is one admission and about three replies: 312 bytes of log in, some 350 of requests out, and a record and a dose of about 300 to store.
+
+- **Bytes.** Reading and writing 1,000 bytes at about a nanosecond each is 1 µs.
+- **Memory.** 50,000 tasks of 700 bytes do not stay in the cache. Four visits of 11 lines, and about six probes of tables, are 50 misses. At 100 ns each that is 5 µs one by one, and 0.5 µs ten at a time.
+- **The rules** run four times, at about 0.3 µs with their state at hand.
+- **Expiry** by a watermark costs nothing for each order. Off the loop, appending 300 bytes to a file takes about 0.3 µs.
+
+So the floor is about 3 µs on the loop, and under 1 off it. Reads of the store and expiry are about half of today's time, so they come first.
+
+## Traps
+
+- With few stored, the deadline shrinks with the retention. At 4.9 s, the busiest hospital got `lane_full` after a million orders, which ends the run. At 10 s it did not.
+- All orders end between two stretches, which leaves a gap of a second or two. Charts are shorter for one window after it, and at a low rate expiry pauses when it gets there. The output gives both figures.
+- Measure for long enough to see compactions. Bytes written still grow with the store at these sizes.
+- The hash covers calls in their order, and records as clients see them. It changes if calls are numbered otherwise, even if every answer is right.
+- A restart follows a checkpoint, with the page cache warm and no log to apply. Memory leaves out the log and the connections.
+- A stall is the wall's time less the thread's. On a busy machine that is mostly the wait for a processor, so run `cold` on a quiet one.
+- `export`, `reconcile`, `move` and `unfence` need more than one engine, and are not covered.
