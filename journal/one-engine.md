@@ -26,8 +26,8 @@ Trust the counts, and compare times only with runs made in turn. Times are proce
 | Expiry, charts of about 850 doses | second | 10,000, 1.2 million | 258, 248, 147 | 159, 161, 121 | 153 | 2,548, 2,633, 2,717 | 764 | 0.9 |
 | Payments, with expiry, three at once | first | 5,000, 0.2 million | 141, 143, 153 | 33, 35, 35 | 359 | 452, 446, 455 | | |
 
-**Not measured: 14 and 50 million stored, and the times with long ids or a cold cache.** A fill of 14 million reached 4.9 million in 11 minutes, and was stopped.
-Those two cases passed their checks with 1.2 million stored, but their timed runs outlasted the limit that had been set for them. So did an earlier try with 4 million.
+**Not measured: 14 and 50 million stored, and the times with long ids or a cold cache.** A fill of 14 million reached 4.6 million in 11 minutes, and was stopped.
+Those two cases passed their checks with 1.2 million stored, but their timed runs outlasted the limit that had been set for them. An earlier try, with 4 million, ran out of time in its fills.
 The wrong guess was 45 µs an order for a fill.
 
 **With 50,000 in flight the collector takes over.** Its workers took 850 µs an order, against 11 with 20,000. The likely cause is that the tasks and two seconds of writes
