@@ -21,6 +21,15 @@ The same command has to start a replica every time, so a flag such as etcd's `--
 The first version left a replica whose `data` had been edited after `init` with no charter. Our own benchmark and the comment in the systemd unit both make that edit.
 So a replica also takes its charter from `DIR/data`, and spends it there first. If it can't write there, the cell waits for `found`.
 
+### Beside the disks, and not on them
+
+The independent checker's `full-disks` then broke. It mounts a small disk on each data folder after `init`, as an operator would, and that hid all five charters: a cell that had never run began fenced.
+Its first mend was to copy the folder onto the new disk, which changed the test to fit the product. That was undone.
+
+Every charter now waits in `DIR/data/.charters`, for one machine as for many, and a replica moves its own to its disk as it first starts. That is one way where there were two, and it needs no test of whether
+two folders are the same ([N370](bugs/N370-copied-data-folder-leaves-a-charter.md)). A copy of a data folder from before the first start no longer holds a charter either. The charter is granted before the waiting one is removed, so that no
+crash can lose it. That is safe because the disk is not opened until the waiting one is gone.
+
 ## When it is spent
 
 Our first idea was to spend a charter when its replica syncs the founding entry. That can fence a new cell: with two folders emptied beforehand, one replica syncs the entry,
@@ -47,7 +56,7 @@ so that a cell which is down or a wrong token costs nothing. It then spends the 
 
 ## What is left
 
-- Three disks that are copies from before the first start, with the markers and every witness lost too, found the cell again. They are old disks, of which the cell can't tell.
+- Three disks that are copies from between the first start and the founding, with the markers and every witness lost too, found the cell again. They are old disks, of which the cell can't tell.
   With the markers left it can, since only a replica of a founded cell writes one.
 - A copy of the whole deployment's folder from before the founding has the charters, if it has `data`. We thought of binding a charter to its inode, but then a new deployment could not be copied into an image.
 - Old disks with no witness are still fenced by way of a blank cell that the shims have seen. That blank cell is now fenced itself, so no sender can get in meanwhile.

@@ -7,6 +7,6 @@ The cell took an order, and then every replica and shim lost its disk. The blank
 
 **Fix.** It asks whether the two folders are the same, and otherwise spends the charter in the deployment's folder.
 
-**Test.** `TestAReplicaLeavesNoCharterBehindWhenItsDataFolderIsACopy`.
+**Test.** `TestAReplicaGetsItsCharterOnceWhateverBecameOfItsDataFolder`. [Charters have since left the data folders](../founding.md#beside-the-disks-and-not-on-them), so no copy of one has any.
 
 **Checked** by another model, by reading. It found no error. A data folder that is missing or unreadable counts as another folder, and the charter is spent before it is granted, so a crash between the two leaves none.

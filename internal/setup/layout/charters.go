@@ -2,24 +2,24 @@ package layout
 
 import (
 	"errors"
-	"os"
-	"slices"
+	"path/filepath"
 
 	"larchfield.example/unidose/internal/setup/charter"
 	"larchfield.example/unidose/internal/setup/config"
 )
 
-// grantCharters gives new cells the right to be founded. A replica of this machine finds its charter
-// in its data folder. One on another host must not get it with its bundle, which is handed out again
-// when a disk is lost. So that charter stays in the deployment's folder, for an operator to spend.
+// charterFolder is where a replica's charter waits. It is beside the nodes' disks and in none of them, so a
+// disk may be mounted or emptied before its first start, and a copy from before then holds no charter.
+func charterFolder(d *config.Deployment, replica config.Replica) string {
+	return dataFolder(d.Dir, filepath.Join(".charters", replica.Name))
+}
+
+// grantCharters gives new cells the right to be founded. No bundle holds it, since that is handed out
+// again when a disk is lost. So the charter of a replica on another host stays here, for an operator to spend.
 func grantCharters(d *config.Deployment, cells ...config.Cell) error {
 	for _, cell := range cells {
 		for _, replica := range cell.Replicas {
-			folder := replica.Data
-			if replica.Host != "" {
-				folder = dataFolder(d.Dir, replica.Name)
-			}
-			if err := charter.Grant(folder, d.ID, replica.Name); err != nil {
+			if err := charter.Grant(charterFolder(d, replica), d.ID, replica.Name); err != nil {
 				return err
 			}
 		}
@@ -27,27 +27,27 @@ func grantCharters(d *config.Deployment, cells ...config.Cell) error {
 	return nil
 }
 
-// TakeCharter brings a replica its charter from the deployment's own folder, if its data folder is
-// elsewhere. It is spent there first, so none is left there, even if the data folder began as a copy.
+// TakeCharter moves a replica's charter, if one waits, to its disk. It comes before that disk is opened.
+// So a crash that leaves two is harmless: the next start comes here again before either is used.
 func TakeCharter(d *config.Deployment, replica config.Replica) error {
-	from := dataFolder(d.Dir, replica.Name)
+	from := charterFolder(d, replica)
 	if held, err := charter.Held(from, d.ID, replica.Name); !held {
 		return err
 	}
-	first, err := os.Stat(from)
-	if own, _ := os.Stat(replica.Data); err != nil || os.SameFile(first, own) {
-		return err
+	err := charter.Grant(replica.Data, d.ID, replica.Name)
+	if err == nil {
+		err = charter.Spend(from)
 	}
-	if err := charter.Spend(from); err != nil {
-		return err
+	if err != nil {
+		return errors.Join(err, charter.Spend(replica.Data))
 	}
-	return charter.Grant(replica.Data, d.ID, replica.Name)
+	return nil
 }
 
 // leftCharters returns the folders in the deployment's own that have a charter of the cell.
 func leftCharters(d *config.Deployment, cell *config.Cell) (folders []string, err error) {
 	for _, replica := range cell.Replicas {
-		folder := dataFolder(d.Dir, replica.Name)
+		folder := charterFolder(d, replica)
 		if held, err := charter.Held(folder, d.ID, replica.Name); err != nil {
 			return nil, err
 		} else if held {
@@ -71,10 +71,4 @@ func SpendCharters(d *config.Deployment, cell *config.Cell) error {
 		err = errors.Join(err, charter.Spend(folder))
 	}
 	return err
-}
-
-// holdsData overlooks a charter, which is all that an interrupted Init or Grow leaves.
-func holdsData(folder string) bool {
-	left, _ := os.ReadDir(folder)
-	return slices.ContainsFunc(left, func(file os.DirEntry) bool { return file.Name() != charter.File })
 }

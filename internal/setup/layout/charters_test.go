@@ -38,14 +38,12 @@ func TestTheRightToFoundACellOnOtherMachinesIsInNoBundleAndIsSpentOnce(t *testin
 	}
 }
 
-func TestAReplicaLeavesNoCharterBehindWhenItsDataFolderIsACopy(t *testing.T) {
-	for name, test := range map[string]struct {
-		place    func(from, to string) error
-		wantLeft bool
-	}{
-		"a copy":          {func(from, to string) error { return os.CopyFS(to, os.DirFS(from)) }, false},
-		"an empty folder": {func(_, to string) error { return os.Mkdir(to, 0o700) }, false},
-		"a link":          {os.Symlink, true},
+func TestAReplicaGetsItsCharterOnceWhateverBecameOfItsDataFolder(t *testing.T) {
+	for name, place := range map[string]func(from, to string) error{
+		"a copy":          func(from, to string) error { return os.CopyFS(to, os.DirFS(from)) },
+		"an empty folder": func(_, to string) error { return os.Mkdir(to, 0o700) },
+		"no folder":       func(from, _ string) error { return os.RemoveAll(from) },
+		"a link":          os.Symlink,
 	} {
 		t.Run(name, func(t *testing.T) {
 			d, err := Init(pharmacy.Definition, t.TempDir(), Options{})
@@ -55,13 +53,19 @@ func TestAReplicaLeavesNoCharterBehindWhenItsDataFolderIsACopy(t *testing.T) {
 			replica := d.Cells[0].Replicas[0]
 			first := replica.Data
 			replica.Data = filepath.Join(t.TempDir(), "volume")
-			if err := errors.Join(test.place(first, replica.Data), TakeCharter(d, replica)); err != nil {
+			if err := errors.Join(os.MkdirAll(first, 0o700), place(first, replica.Data)); err != nil {
 				t.Fatal(err)
 			}
-			left, _ := charter.Held(first, d.ID, replica.Name)
-			taken, _ := charter.Held(replica.Data, d.ID, replica.Name)
-			if !taken || left != test.wantLeft {
-				t.Errorf("the replica has a charter: %v. Its first folder has one: %v", taken, left)
+			for start, want := range []bool{true, false} {
+				if err := TakeCharter(d, replica); err != nil {
+					t.Fatal(err)
+				}
+				if held, _ := charter.Held(replica.Data, d.ID, replica.Name); held != want {
+					t.Errorf("at start %d, the replica has a charter: %v", start+1, held)
+				}
+				if err := os.RemoveAll(replica.Data); err != nil { // The disk is lost.
+					t.Fatal(err)
+				}
 			}
 		})
 	}

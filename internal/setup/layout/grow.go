@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -79,7 +80,7 @@ func planGrowth(d *config.Deployment, g Growth) (config.Cell, error) {
 	for i := range cell.Replicas {
 		replica := &cell.Replicas[i]
 		replica.Data = filepath.Join(filepath.Dir(last.Replicas[0].Data), replica.Name)
-		if holdsData(replica.Data) {
+		if left, _ := os.ReadDir(replica.Data); len(left) > 0 {
 			return cell, fmt.Errorf("%s already holds data", replica.Data)
 		}
 	}

@@ -231,7 +231,7 @@ func dataFolder(dir, node string) string { return filepath.Join(dir, "data", nod
 func makeDataFolders(d *config.Deployment) error {
 	nodes := slices.DeleteFunc(d.Nodes(""), func(node config.Node) bool { return node.Host != "" })
 	for _, node := range nodes {
-		if holdsData(node.Data) {
+		if left, _ := os.ReadDir(node.Data); len(left) > 0 {
 			return fmt.Errorf("%s already holds the data of another deployment", node.Data)
 		}
 	}
