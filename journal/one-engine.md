@@ -13,7 +13,7 @@ Whoever rebuilds the store and the task needs that state, with figures that the 
 | How is the store's filter made whole after a start? | By empty checkpoints, in which no time passes. | A hook in the store. |
 | How often is garbage collected? | As in a replica, with its limit of 640 MiB. Set `GOGC` to lift that. | `GOGC=400` always, as in the prototype. It hides the worst figure below. |
 
-## The baseline, at 79abedaa
+## The baseline, at 4696c53f
 
 **These figures are rough.** The first machine was shared, with a load of 55 to 240 on 32 cores. The second ran up to seven cases at once, and its host was busy.
 Trust the counts, and compare times only with runs made in turn. Times are processor time for one order.
