@@ -104,11 +104,11 @@ Each file says how the bug showed, its cause, its fix, its test and what the fix
 | What people were told | [N280](bugs/N280-page-ignores-its-incidents.md), [N281](bugs/N281-send-again-sends-nothing.md), [N282](bugs/N282-failing-cell-looks-well.md), [N283](bugs/N283-second-closing-drops-its-note.md) |
 | Found by the review of the second model of time | [N291](bugs/N291-two-counters-pass-for-a-step.md), [N292](bugs/N292-stalled-replicas-date-an-order.md) |
 | Found by a fresh seed in CI | [N269](bugs/N269-healthy-leader-hands-over.md) |
+| Closed by [the second model of time](time-by-agreement.md) | [H1](bugs/H1-one-wrong-clock.md), [N50](bugs/N50-replayed-dose-counts-from-confirm-time.md), [N63](bugs/N63-fast-leader-speaks-for-a-peer.md), [N68](bugs/N68-false-debt-holds-time-back.md), [N140](bugs/N140-correction-with-right-clocks.md), [N193](bugs/N193-two-jumps-as-a-link-mends.md), [N195](bugs/N195-swapped-hospitals-wait-for-each-other.md), [N197](bugs/N197-reboot-while-behind.md), [N249](bugs/N249-many-releases-hide-the-lag.md), [N290](bugs/N290-one-long-entry-costs-the-lead.md) |
 | Found by the independent check | [X1](bugs/X1-stale-time-in-a-turn.md), [X2](bugs/X2-waiting-read-takes-a-later-moves.md), [X3](bugs/X3-placed-twice-in-the-trail.md) |
 
 | Not fixed | |
 | --- | --- |
-| Closed by [the second model of time](time-by-agreement.md) | [H1](bugs/H1-one-wrong-clock.md), [N50](bugs/N50-replayed-dose-counts-from-confirm-time.md), [N63](bugs/N63-fast-leader-speaks-for-a-peer.md), [N68](bugs/N68-false-debt-holds-time-back.md), [N140](bugs/N140-correction-with-right-clocks.md), [N193](bugs/N193-two-jumps-as-a-link-mends.md), [N195](bugs/N195-swapped-hospitals-wait-for-each-other.md), [N197](bugs/N197-reboot-while-behind.md), [N249](bugs/N249-many-releases-hide-the-lag.md), [N290](bugs/N290-one-long-entry-costs-the-lead.md) |
 | Fixed in part: the file says what is still open, and what was tried | [A6](bugs/A6-restarted-register-is-never-asked.md), [C2](bugs/C2-one-drug-halts-the-cell.md), [L1](bugs/L1-rules-that-never-return.md), [N73](bugs/N73-hung-disk-after-a-power-cut.md), [N99](bugs/N99-empty-bins-never-end-a-probation.md), [N216](bugs/N216-cut-holds-calls-twice-as-long.md), [N217](bugs/N217-doubts-settled-one-at-a-time.md), [O11](bugs/O11-client-hangs-up.md), [O12](bugs/O12-total-admits-too-many.md), [T1](bugs/T1-chaos-at-capacity.md), [N219](bugs/N219-fhir-denies-its-own-id.md), [N223](bugs/N223-message-for-two-cells.md), [N252](bugs/N252-call-on-a-closed-socket.md) |
 | Tried in vain | [N61](bugs/N61-burst-served-in-time-is-refused.md), [N212](bugs/N212-dose-leaves-in-the-slack.md), [N256](bugs/N256-lookups-lengthen-a-chain.md) |
 | Left open, since the only fix would end doses early | [N440](bugs/N440-one-counter-halts-a-rebooted-cell.md) |
