@@ -147,6 +147,9 @@ class Ward:
         status, body = doors.send(replica, token, door, op, request, self._random.choice(waits_s))
         self._history.write(op=op, door=door, replica=replica["name"], cell=replica["cell"], sender=sender, flaw=flaw,
                             request=request, start_us=start_us, end_us=now_us(), http=status, body=body)
-        if status == 200 and not isinstance(body, str):
+        # An order whose record has expired gets only 404 or 422, and those show the hospital's cell too.
+        if status in (200, 404, 422) and not isinstance(body, str):
             self._homes[request["hospital"]] = replica["cell"]
+        elif status == 307 and home == replica["cell"]:
+            self._homes.pop(request["hospital"], None)
         return status, body
