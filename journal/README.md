@@ -81,6 +81,7 @@ Models wrote the code and these notes. Every review and check here was made by a
 | [earlier benchmarks](earlier-benchmarks.md) | The figures up to 6033e26 |
 | [benchmarks of January 6](benchmarks-of-january-6.md) | The figures of 2027-01-04 beside those of 6033e26, and what the fixes after them cost |
 | [checks](checks.md) | What each independent check and each long run found |
+| [check of 3b2a6f30](check-of-3b2a6f30.md) | The independent check of cancellations, the new formats and charters |
 
 ## The bugs since 4d6f7d2
 
