@@ -14,7 +14,7 @@ played 17 short scenarios meanwhile. The two overlapped for about three minutes 
 **`retention` broke `finishes`, by the checker's own error.** Six orders never ended. Each had been sent once, had got 307, 503 or an AR, and was never sent again.
 None is in the export, or in the formulary's or the cabinet's log. The closing read-back has 25 s in this scenario, and ran out while the cell was answering in 22 to 42 ms at the median.
 About 2,000 of its attempts got 307. The ward learns a hospital's cell only from a 200, and an expired order gets 404 or 422, so after the last move most attempts went to the old cell.
-Full cores slowed it too. The ward should learn from those answers as well, and a read-back that does not finish should give no verdict. That is not mended.
+Full cores slowed it too. The ward should learn from those answers as well, and a read-back that does not finish should give no verdict. bee21f17 has since changed how the ward finds a cell, which this check did not play.
 
 These 8 were not played, or were cut short:
 
@@ -39,7 +39,7 @@ Each case ran on real processes, in one small deployment at a low rate.
 Four lesser things showed:
 
 - Removing `DIR/data` itself after `init` loses the charters, as one volume mounted there would. The new cell starts fenced and `found` refuses, so it needs `unfence` with empty logs.
-- A repeated 200 does not renew a cancellation. One made at 0 s and repeated at 16 s let a newly dated order through at 26 s. The guide does not say that the retention runs from the first.
+- A repeated 200 does not renew a cancellation. One made at 0 s and repeated at 16 s let a newly dated order through at 26 s. The guide did not say that the retention runs from the first, until 98721a03.
 - `unidose cancel --patience 2s`, for a call in doubt, says "context deadline exceeded". It does not say that the cancellation is stored.
 - "Three of the five are enough", in the runbook, is true of charters. Three replicas alone do not found a cell.
 
