@@ -46,22 +46,31 @@ func (f filler) fill(message protoreflect.Message, depth int) {
 		f.pack(section)
 	}
 	if stream, is := message.Interface().(*wire.Stream); is && f.IntN(4) > 0 {
-		stream.Votes = batch.PackVotes(&batch.Vote{Call: f.word(), Request: []byte(f.word()), DeadlineMs: int64(f.extreme()), StaleMs: int64(f.extreme())})
+		votes := make([]*batch.Vote, f.items())
+		for i := range votes {
+			votes[i] = &batch.Vote{Call: f.word(), Request: []byte(f.word()), DeadlineMs: int64(f.extreme()), StaleMs: int64(f.extreme())}
+		}
+		stream.Votes = batch.PackVotes(votes...)
 	}
 }
 
 // pack gives a section items that can be read, since random bytes would seldom get any further.
 func (f filler) pack(section *wire.Section) {
 	var b wire.Batch
-	if command := new(wire.Command); f.IntN(8) > 0 {
-		f.fill(command.ProtoReflect(), 1)
-		b.Add(command)
-	} else {
-		b.AddReply(batch.Reply{Call: batch.NameCall(f.extreme(), f.extreme(), f.extreme(), f.word()), Body: []byte(f.word())})
+	ofCommands := f.IntN(8) > 0
+	for range f.items() {
+		if command := new(wire.Command); ofCommands {
+			f.fill(command.ProtoReflect(), 1)
+			b.Add(command)
+		} else {
+			b.AddReply(batch.Reply{Call: batch.NameCall(f.extreme(), f.extreme(), f.extreme(), f.word()), Body: []byte(f.word())})
+		}
 	}
 	packed := b.Take()[0]
 	section.Kind, section.Items = packed.Kind, packed.Items
 }
+
+func (f filler) items() int { return 1 + f.IntN(3) }
 
 func (f filler) extreme() uint64 { return extremes[f.IntN(len(extremes))] }
 
