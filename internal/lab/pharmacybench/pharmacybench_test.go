@@ -26,6 +26,11 @@ var longEverything = Shape{Hospitals: 6100, Skew: 1, LongIDs: true, Chart: 100}
 
 func run(t *testing.T, shape Shape, dir string, edit func(*enginebench.Subject)) (*enginebench.Result, error) {
 	t.Helper()
+	return runFor(t, 600, shape, dir, edit)
+}
+
+func runFor(t *testing.T, tasks int, shape Shape, dir string, edit func(*enginebench.Subject)) (*enginebench.Result, error) {
+	t.Helper()
 	subject, err := shape.Subject()
 	if err != nil {
 		t.Fatal(err)
@@ -34,7 +39,7 @@ func run(t *testing.T, shape Shape, dir string, edit func(*enginebench.Subject))
 		edit(&subject)
 	}
 	return enginebench.Run(t.Context(), subject, enginebench.Options{
-		Size: enginebench.Size{InFlight: 100, Stored: 2500}, Tasks: 600, Seed: fresh.Seed(t), OldShare: 0.2, Dir: dir,
+		Size: enginebench.Size{InFlight: 100, Stored: 2500}, Tasks: tasks, Seed: fresh.Seed(t), OldShare: 0.2, Dir: dir,
 	})
 }
 
@@ -59,6 +64,10 @@ func TestARunIsSteadyAndRepeatsAndAKeptFolderGoesOn(t *testing.T) {
 	// At so low a rate, the ticks keep expiry up to date. So in a later run it pauses for the gap between two earlier ones.
 	if first := results[0]; first.Expired < first.Measured/2 {
 		t.Errorf("records do not expire:\n%v", first)
+	}
+	// A run that is far longer than those gaps must expire records from a kept folder too.
+	if long, err := runFor(t, 5000, longEverything, dir, nil); err != nil || long.Expired < long.Measured/2 {
+		t.Errorf("records of a kept folder do not expire (%v):\n%v", err, long)
 	}
 	if first, again := results[0], results[1]; first.Hash != again.Hash {
 		t.Errorf("one seed gave the hashes %s and %s", first.Hash, again.Hash)
