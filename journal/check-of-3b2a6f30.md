@@ -57,3 +57,8 @@ Four lesser things showed:
 | The audit's `cancelled_by_nobody` and `unsettled_for_nothing` | Stricter, since both only add findings, and each has a planted case. The first accepts a cancellation that was refused. The second catches only a 202 from before the order was sent. |
 | Expiry in the engine's benchmark | Narrower, with reason. The second run must have the first one's hash. For the reused folder only "under twice as many stored" is left, which so short a run is unlikely to break, so a reopened store that never expires would probably pass. |
 | Charters, in `internal/setup/layout` | Stricter. It adds a missing folder, and asks that a second start on a lost disk get no charter. No test covers a charter that can't be removed, which held by hand. |
+
+## Since then
+
+The two tests that had become thinner were mended. `wiretest.Absurd` packs one to three items in a section or a stream, so a seed has more readable commands than before the entry had sections.
+The engine's benchmark test makes a longer run on the kept folder, in which at least half as many records must expire as are added. Nobody else has read these two changes, which only add cases.
