@@ -69,6 +69,19 @@ Each row is the final driver with one thing changed.
 - **Fewer processors** saved 3 to 4 µs with two busy threads a core, as idle ones no longer spin. We left that out: a failover gives thousands of orders a goroutine at once, and they need the cores.
 - **A wrong guess:** to encode each line straight into the history's block, under its lock. The order's strings have left the cache by then, so the lock was held for about 2 µs a line. It was undone.
 
+## On a quiet machine
+
+These are three runs of 3b2a6f30 on a quiet 32-core AMD EPYC virtual machine. The command is the same.
+
+| Orders/s | CPU an order, µs | Added p50, ms | Added p99, ms |
+| --- | --- | --- | --- |
+| 3,000 | 106, 140, 111 | 0.42, 0.56, 0.44 | 0.8, 1.1, 0.9 |
+| 18,000 | 42, 49, 46 | 1.0, 1.1, 1.0 | 1.7, 1.9, 1.8 |
+| 130,000 | 21.1, 21.8, 21.7 | 1.7, 1.8, 1.8 | 4.8, 6.8, 5.7 |
+| 8,000, a request each | 258, 253, 264 | 1.4, 1.4, 1.4 | 11.2, 7.1, 8.9 |
+
+**The target of 15 µs is missed.** The starved machine had shown little more than half of the cost. The old driver, and the changes one by one, were not run again.
+
 ## The audit and the waits at that size
 
 We copied a real run of 49,499 orders 162 times, each copy with hospitals and a cell of its own: 8.0 million orders in 13 GB, read from memory. With 8 processors of the same busy machine:

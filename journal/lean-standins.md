@@ -5,7 +5,7 @@
 The four stand-ins took 174 µs of CPU an order near a cell's capacity, and fed directly they could not keep up with 130,000 orders a second. The target is 20 µs.
 A profile of the cabinet under a cell at 15,000 a second had 35% in system calls, 23% in Go's scheduler, 8% in the heap of timers and 6% in parsing JSON.
 
-**They now take 15 to 20 µs at 130,000 a second, and 62 to 96 at 15,000, which misses the target.** Every figure here is from a 32-core machine with a load average
+**On [a quiet machine](#on-a-quiet-machine) they now take 22 to 24 µs at 130,000 a second, which misses the target.** Every other figure here is from a 32-core machine with a load average
 of 200 to 350. That makes wake-ups fewer and waits for memory longer, and it swamps the tail of any wait.
 
 ## The floor
@@ -64,7 +64,21 @@ How long after its latency a reply was read, with the logs in memory. It include
 | 130,000 | 436 to 769; over 2,000, with the logs on disk | 2.6, 4.2, 15; 46, 54, 367 |
 
 With the logs on the shared disk, one round of three was much worse for the new build: a p99 of 68 ms at 3,000 and 115 at 15,000, and a p50 of 166 at 130,000. We suspect slow syncs.
-**Replies within 1 ms at 130,000 have not been shown.** Run the benchmark on a quiet machine before trusting a cell's waits at that rate.
+
+## On a quiet machine
+
+These are three runs of 3b2a6f30 on a quiet 32-core AMD EPYC virtual machine. `TMPDIR=/dev/shm` put the logs in memory.
+
+| Logs | Orders/s | CPU an order, µs | Late: p50, ms | Late: p99, ms |
+| --- | --: | --- | --- | --- |
+| On disk | 3,000 | 453, 434, 439 | 0.29, 0.27, 0.28 | 0.64, 0.62, 0.62 |
+| | 15,000 | 98, 95, 98 | 0.63, 0.62, 0.63 | 1.25, 1.23, 1.26 |
+| | 130,000 | 24.3, 22.3, 23.4 | 1.5, 1.3, 1.4 | 8.7, 6.7, 8.2 |
+| In memory | 3,000 | 430, 380, 376 | 0.32, 0.28, 0.27 | 0.73, 0.60, 0.59 |
+| | 15,000 | 98, 85, 83 | 0.68, 0.63, 0.62 | 1.36, 1.23, 1.21 |
+| | 130,000 | 24.4, 20.4, 21.8 | 1.8, 1.3, 1.4 | 10.9, 7.6, 8.7 |
+
+**Every run misses 20 µs, and replies at 130,000 are over 1 ms late at the median.** They are as late with the logs in memory, so the disk is not the cause. The feeder's own delay is included.
 
 ## Tried, and left out
 

@@ -26,12 +26,31 @@ Trust the counts, and compare times only with runs made in turn. Times are proce
 | Expiry, charts of about 850 doses | second | 10,000, 1.2 million | 258, 248, 147 | 159, 161, 121 | 153 | 2,548, 2,633, 2,717 | 764 | 0.9 |
 | Payments, with expiry, three at once | first | 5,000, 0.2 million | 141, 143, 153 | 33, 35, 35 | 359 | 452, 446, 455 | | |
 
-**Not measured: 14 and 50 million stored, and the times with long ids or a cold cache.** A fill of 14 million reached 4.6 million in 11 minutes, and was stopped.
+**Not measured then: 14 and 50 million stored, and the times with long ids or a cold cache.** A fill of 14 million reached 4.6 million in 11 minutes, and was stopped.
 Those two cases passed their checks with 1.2 million stored, but their timed runs outlasted the limit that had been set for them. An earlier try, with 4 million, ran out of time in its fills.
 The wrong guess was 45 µs an order for a fill.
 
 **With 50,000 in flight the collector takes over.** Its workers took 850 µs an order, against 11 with 20,000. The likely cause is that the tasks and two seconds of writes
 fill the 640 MiB. On the second machine, the same case with `GOGC=400` finished within four minutes, and with the limit it did not. A replica has its log under that limit too.
+
+## On a quiet machine
+
+These are three runs of 3b2a6f30 on a quiet 32-core AMD EPYC virtual machine. The six cases ran side by side, each pinned to five cores of its own, and shared the disk.
+Each store was filled once with `--dir` and `GOGC=400`. Each run went on from the last with `--orders 300000`, and passed its checks.
+
+| Preset | In flight, stored | Loop, µs | Off it, µs | Stalled, µs | Allocations | Bytes written | MiB | Restart, s |
+| --- | --- | --- | --- | --- | --: | --- | --- | --- |
+| `steady` | 20,000, 4 million | 102, 105, 97 | 114, 106, 96 | 1.8, 1.6, 1.3 | 79 | 2,342, 2,259, 2,275 | 819, 820, 818 | 1.6, 1.2, 1.4 |
+| `steady`, `GOGC=400` | 50,000, 4 million | 119, 93, 89 | 63, 58, 56 | 0.7, 0.4, 0.7 | 77 | 1,434, 1,510, 1,578 | 3,383, 3,236, 3,561 | 2.1, 2.0, 1.8 |
+| `long-ids` | 20,000, 3 million | 125, 111, 113 | 137, 124, 124 | 3.4, 4.0, 3.2 | 80 | 6,675, 6,597, 6,511 | 824, 819, 826 | 1.4, 1.0, 1.3 |
+| `long-charts`, about 900 doses | 10,000, 2.5 million | 133, 128, 114 | 116, 107, 97 | 2.2, 1.6, 1.8 | 156 | 3,053, 3,059, 3,044 | 785, 775, 779 | 0.8, 0.8, 0.9 |
+| `no-expiry` | 20,000, 4.6 to 5.5 million | 70, 64, 72 | 45, 45, 44 | 0.9, 0.8, 0.9 | 44 | 1,324, 1,387, 1,320 | 697, 696, 760 | 1.3, 1.3, 1.2 |
+| `cold` | 20,000, 4 million | 142, 127, 122 | 120, 102, 92 | 38, 34, 27 | 78 | 2,344, 2,260, 2,170 | 824, 820, 817 | 1.6, 1.3, 1.3 |
+
+Every case misses the targets of 10 µs on the loop, 3 off it and 400 bytes. Long ids nearly triple the bytes written. `cold` drops only the virtual machine's cache, so its host may still have had the files.
+
+**14 million was not reached.** Four million took four to six minutes to fill, so we tried again with a limit of 17 minutes. Three fills of 14 million, with `GOGC=400`, got to between 11.4 and 11.7 million.
+Three of 11 million, with 20,000 in flight, got to about their end, and had no time to measure. The wrong guess was that a fill stays at 60 µs an order. These took about 90.
 
 ## Where the loop's 88 µs go
 
