@@ -60,5 +60,10 @@ Four lesser things showed:
 
 ## Since then
 
+The 8 scenarios that were left, and `retention` with the mended ward, were played at 588c2b78 with the same seed. Its product is that of 3b2a6f30. All nine held, with 21,699 orders.
+So each of the 150 has held on this product, and `retention` on its second run. The model that wrote the change to charters started those nine, and made the next run.
+
+A cell that 15bb5326 had filled for 10 s was upgraded to that build, and took 3,000 orders a second for 15 s through a leader's SIGKILL. The audit of all 74,908 orders was clean, and none failed.
+
 The two tests that had become thinner were mended. `wiretest.Absurd` packs one to three items in a section or a stream, so a seed has more readable commands than before the entry had sections.
 The engine's benchmark test makes a longer run on the kept folder, in which at least half as many records must expire as are added. Nobody else has read these two changes, which only add cases.

@@ -50,3 +50,7 @@ The planted bugs are the largest part that is left. Four of them took 1,078 CPU-
 ## What went wrong
 
 The linters' Python environment was renamed, with its line in `.gitignore`, after it had been installed in other checkouts. One of them then committed the old folder, which was 115 MB. It was removed again.
+
+## The first whole run
+
+`.ci/run` passed in a fresh clone of f212d1b3 in 1,064 s, on 32 cores with a warm cache of dependencies. `scripts/test` took 81 s of that, the simulator 402, the race detector 338, and interop 155.
