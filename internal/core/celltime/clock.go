@@ -122,6 +122,15 @@ func (c Clock) noteReadings(nowMS int64, walls agreement, heard []machine) {
 	}
 }
 
+// Lead is how far the time is ahead of the wall clocks that it goes by. If those are set back by
+// less than the tolerance, it stands still until they have caught up.
+func (c Clock) Lead() (leadMS int64) {
+	if c.State != wire.Timekeeping_BY_WALLS {
+		return 0
+	}
+	return max(0, -c.GetWallsOffsetMs())
+}
+
 // Range holds both the time, and what that would be without the recent steps. Either may be the true one.
 func (c Clock) Range(nowMS int64) (earliestMS, latestMS int64) {
 	return min(nowMS, nowMS-c.SteppedMs), max(nowMS, nowMS-c.SteppedMs)

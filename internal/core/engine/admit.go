@@ -173,12 +173,13 @@ func (e *Engine) startProgram(request []byte) (Program, error) {
 // checkDate refuses a request that is dated too long ago or too far ahead. That makes it
 // safe to forget a record, since by then any resend is too old. The latest forgotten date
 // is checked too, in case the window has since been widened or the time set back. A
-// refusal is final, so the date must also be wrong without the recent steps of the wall clocks.
+// refusal is final, so the date must also be wrong without the recent steps of the wall clocks,
+// and by those clocks themselves.
 func (e *Engine) checkDate(tenant string, datedNS int64) Refusal {
 	settings := e.state.Settings
 	earliestMS, latestMS := e.clock().Range(e.state.NowMs)
 	switch {
-	case datedNS < (earliestMS-settings.GetWindowMs())*nsPerMS,
+	case datedNS < (earliestMS-e.clock().Lead()-settings.GetWindowMs())*nsPerMS,
 		datedNS <= max(e.forgottenMS(tenant), e.passedOverMS(tenant))*nsPerMS:
 		return TooOld
 	case datedNS > (latestMS+settings.GetAheadMs())*nsPerMS:

@@ -318,3 +318,17 @@ func TestADoseCountsForAWholeDayAfterAFreeze(t *testing.T) {
 	c.Place(c.Order("o3", "ann", "warfarin"), et.Clashing)
 	c.WantSent("cabinet", "o3")
 }
+
+func TestARightDateIsNotTooOldWhileTheTimeWaitsForClocksThatWereSetBack(t *testing.T) {
+	const window, lead = 2 * time.Second, 3 * time.Second
+	for age, want := range map[time.Duration]engine.Refusal{0: engine.Accepted, window: engine.Accepted, window + 1: engine.TooOld} {
+		c := et.New(t, func(s *wire.Settings) { s.WindowMs = window.Milliseconds() })
+		c.TickWith(100*time.Millisecond, et.Clocks{lead, lead, lead, lead, lead})
+		c.TickWith(100*time.Millisecond, rightClocks)
+		order := c.Order("o1", "ann", "aspirin")
+		order.OrderedAt = c.Now.Add(-age).Format(time.RFC3339Nano)
+		if got := c.Offer(order).Refusal; got != want {
+			t.Errorf("an order that is %v old got %v, want %v", age, got, want)
+		}
+	}
+}

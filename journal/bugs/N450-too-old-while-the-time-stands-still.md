@@ -1,0 +1,11 @@
+# N450. A rightly dated order is too old while the cell's time waits for its clocks
+
+**Showed** in CI, at the simulator's seed 153987141058275: after all faults were healed, five new orders in a row got 422.
+
+**Cause.** Three wall clocks had been about 3 s ahead, which is within the tolerance of 4 s, so the cell followed them. When they were set right, the cell's time stood still until they caught up, since it
+takes no step that short. That seed's window is 2 s, so for a second every right date was older than the window. With a window of a day, the same error is 4 s at its far edge.
+
+**Fix.** A date is too old only if it is so by the agreed wall clocks too. A forgotten record still can't be ordered again, since the latest forgotten date is checked apart.
+The simulator could have waited longer before its new orders, but the refusal is final, and the cell had the right time in hand.
+
+**Test.** `TestARightDateIsNotTooOldWhileTheTimeWaitsForClocksThatWereSetBack`, and the seed is kept. Nobody else has reviewed this fix.
