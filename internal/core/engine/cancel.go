@@ -131,7 +131,9 @@ func (t *Task) heedCancellation() (stopped bool) {
 	case t.canFail():
 		t.decide(Outcome{Failed, ReasonCancelled})
 	default:
+		// It is run, and Make binds nothing. A restart can only so find that the rules have changed under its call.
 		t.stopWaiting()
+		return false
 	}
 	return true
 }

@@ -91,6 +91,7 @@ func (t *Task) Make(index int) (due bool) {
 	case !t.mayMake(index):
 	case call.made():
 		due = t.mayDiffer && call.RequestMark != 0
+	case t.Cancellation != nil && !t.hasActed(): // It makes no further call, unless one proves to have been performed.
 	case t.giveUpIfOvertaken():
 	default:
 		if due = t.mayBind(call); !due && t.engine.pass.heldAt == 0 {
