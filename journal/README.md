@@ -113,6 +113,7 @@ Each file says how the bug showed, its cause, its fix, its test and what the fix
 | Not fixed | |
 | --- | --- |
 | Fixed in part: the file says what is still open, and what was tried | [A6](bugs/A6-restarted-register-is-never-asked.md), [C2](bugs/C2-one-drug-halts-the-cell.md), [L1](bugs/L1-rules-that-never-return.md), [N73](bugs/N73-hung-disk-after-a-power-cut.md), [N99](bugs/N99-empty-bins-never-end-a-probation.md), [N216](bugs/N216-cut-holds-calls-twice-as-long.md), [N217](bugs/N217-doubts-settled-one-at-a-time.md), [O11](bugs/O11-client-hangs-up.md), [O12](bugs/O12-total-admits-too-many.md), [T1](bugs/T1-chaos-at-capacity.md), [N219](bugs/N219-fhir-denies-its-own-id.md), [N223](bugs/N223-message-for-two-cells.md), [N252](bugs/N252-call-on-a-closed-socket.md) |
+| Not traced | [N452](bugs/N452-admitted-a-minute-ahead.md) |
 | Tried in vain | [N61](bugs/N61-burst-served-in-time-is-refused.md), [N212](bugs/N212-dose-leaves-in-the-slack.md), [N256](bugs/N256-lookups-lengthen-a-chain.md) |
 | Left open, since the only fix would end doses early | [N440](bugs/N440-one-counter-halts-a-rebooted-cell.md) |
 | Checks that broke rules of time on starved cores, and held on quiet ones | [N143](bugs/N143-check-on-stolen-cores.md), [N196](bugs/N196-check-on-full-cores.md), [N242](bugs/N242-check-on-a-frozen-machine.md), [N267](bugs/N267-no-lasting-leader-on-full-cores.md) |
