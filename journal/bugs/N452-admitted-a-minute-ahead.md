@@ -1,5 +1,11 @@
-# N452. Orders are dated a minute ahead while clocks jump (open)
+# N452. The simulator missed a minute for which three clocks were wrong
 
-**Showed** at the simulator's seed 9132126750317, whose faults are jumping clocks, pauses and slow disks. The audit found `admitted_at` about 64 s ahead of the true time. It found no lost or doubled dose.
+**Showed** at the simulator's seed 9132126750317, whose faults are jumping clocks, pauses and slow disks. The audit found `admitted_at` about 64 s ahead of the true time.
 
-**Not traced.** Either the cell followed too few wrong clocks, or three were wrong and the simulator's allowance missed that. Replay it with `unidose-lab sim --seed 9132126750317 --trace`.
+**Cause: the check, and not the product.** Three wall clocks were 64 s ahead for four ticks, and the cell followed them, as docs/guarantees.md says that it may. The audit allows for as much
+error as the simulator saw, and the simulator looked only after each turn of a replica. Slow disks had held back 140 entries, so one turn applied both the step and its end.
+
+**A wrong guess** was that a paused replica's stale reading had made a third wrong clock. Printing each tick's readings showed three fresh ones.
+
+**Fix.** The simulator plays again the ticks that it did not see by themselves. Each now counts toward the allowance, and each is also held to the rule that the time is never ahead of what three clocks have been.
+The seed is kept.

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"larchfield.example/unidose/internal/core/celltime"
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/replica"
@@ -44,6 +46,8 @@ type timeWatch struct {
 	lead    time.Duration
 	// tick is the latest of those entries that is one.
 	tick *wire.Entry
+	// kept is a copy of what the cell knew of the time after that entry.
+	kept *wire.Timekeeping
 	// worstError is the most that it was off, either way, while the cell was not halted.
 	worstError time.Duration
 	// sheltered is the most by which its shelters could have lengthened a window, and margin the most by which its margin could.
@@ -77,7 +81,9 @@ func (c *cell) byThree(measure func(*machine) time.Duration) time.Duration {
 }
 
 // forgetDates follows a restore, after which the cell knows nothing of the dates that it gave in the lost time.
-func (c *cell) forgetDates() { c.time.applied, c.time.sent, c.time.restoredAt = 0, nil, c.w.clock() }
+func (c *cell) forgetDates() {
+	c.time.applied, c.time.kept, c.time.sent, c.time.restoredAt = 0, nil, nil, c.w.clock()
+}
 
 // checkTime follows each entry that a replica is the first to apply.
 func (c *cell) checkTime(r *replicaNode) {
@@ -85,7 +91,8 @@ func (c *cell) checkTime(r *replicaNode) {
 	if r.last.Applied <= t.applied || r.tampered || e.AllTicks() == 0 {
 		return
 	}
-	ticked := c.noteTick(r.last.Applied)
+	ticked := c.noteTicks(r.last.Applied)
+	t.kept = proto.CloneOf(e.Timekeeping())
 	t.applied, t.lead = r.last.Applied, time.UnixMilli(e.NowMS()).Sub(w.clock())
 	t.nowMS, t.setBack = e.NowMS(), t.setBack || e.NowMS() < t.nowMS
 	t.halted, t.disputed = e.Halt() == engine.HaltClock, e.Timekeeping().State == wire.Timekeeping_DISPUTED_STEP
@@ -98,24 +105,45 @@ func (c *cell) checkTime(r *replicaNode) {
 		}
 		return
 	}
-	t.worstError = max(t.worstError, t.lead.Abs())
-	if t.lead > c.byThree(func(m *machine) time.Duration { return m.fastest })+500*ms {
-		w.fail("the time of cell %s is %v ahead, which no three of its clocks have been", c.name, t.lead)
-	}
+	c.checkLead(t.lead)
 	if ticked {
 		c.checkAges(e)
 	}
 }
 
-// noteTick finds the last tick among the entries that are new, and reports whether there is one.
-func (c *cell) noteTick(through uint64) bool {
-	for index := through; index > c.time.applied; index-- {
+// noteTicks goes through the ticks among the entries that are new, and reports whether there is one.
+// A replica may apply many at once, and date tasks by a time that is gone again when it has finished.
+// So those before the last are played again, to find how far off that time was.
+func (c *cell) noteTicks(through uint64) bool {
+	t := &c.time
+	var ticks []*wire.Entry
+	for index := through; index > t.applied; index-- {
 		if entry := c.committed(index); entry.TickMs != 0 {
-			c.time.tick = entry
-			return true
+			ticks = append(ticks, entry)
 		}
 	}
-	return false
+	if len(ticks) == 0 {
+		return false
+	}
+	t.tick = ticks[0]
+	if t.kept == nil {
+		return true
+	}
+	clock, nowMS := celltime.Clock{Timekeeping: t.kept}, t.nowMS
+	for _, tick := range slices.Backward(ticks[1:]) {
+		if nowMS, _ = clock.Tick(nowMS, tick.Clocks); !clock.Halted() {
+			c.checkLead(time.UnixMilli(nowMS).Sub(c.w.clock()))
+		}
+	}
+	return true
+}
+
+// checkLead is told how far ahead of the true time a cell that is not halted has got.
+func (c *cell) checkLead(lead time.Duration) {
+	c.time.worstError = max(c.time.worstError, lead.Abs())
+	if lead > c.byThree(func(m *machine) time.Duration { return m.fastest })+500*ms {
+		c.w.fail("the time of cell %s is %v ahead, which no three of its clocks have been", c.name, lead)
+	}
 }
 
 // committed returns the entry that most disks have at an index.
