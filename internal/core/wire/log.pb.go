@@ -1465,7 +1465,7 @@ func (x *Reply) GetShim() string {
 	return ""
 }
 
-// BadReply says that a call's reply was too long or malformed.
+// BadReply says that a call's reply was too long or malformed, or that none will come.
 type BadReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Call  string                 `protobuf:"bytes,1,opt,name=call,proto3" json:"call,omitempty"`
@@ -1477,7 +1477,11 @@ type BadReply struct {
 	// but show that the system is at work, and are held against what a person has said.
 	Abridged []byte `protobuf:"bytes,4,opt,name=abridged,proto3" json:"abridged,omitempty"`
 	// As in a Reply.
-	Shim          string `protobuf:"bytes,60,opt,name=shim,proto3" json:"shim,omitempty"`
+	Shim string `protobuf:"bytes,60,opt,name=shim,proto3" json:"shim,omitempty"`
+	// The exchange ended with no reply at all, as with HTTP's 503. That is no sign of life.
+	None bool `protobuf:"varint,520,opt,name=none,proto3" json:"none,omitempty"`
+	// With that, how long the system asked to be left alone.
+	RetryAfterMs  uint32 `protobuf:"varint,521,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1547,6 +1551,20 @@ func (x *BadReply) GetShim() string {
 	return ""
 }
 
+func (x *BadReply) GetNone() bool {
+	if x != nil {
+		return x.None
+	}
+	return false
+}
+
+func (x *BadReply) GetRetryAfterMs() uint32 {
+	if x != nil {
+		return x.RetryAfterMs
+	}
+	return 0
+}
+
 // OpenEpoch takes effect only if number is one above the system's last epoch.
 type OpenEpoch struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1563,7 +1581,8 @@ type OpenEpoch struct {
 	Window     uint32 `protobuf:"varint,130,opt,name=window,proto3" json:"window,omitempty"`
 	SureWindow uint32 `protobuf:"varint,131,opt,name=sure_window,json=sureWindow,proto3" json:"sure_window,omitempty"`
 	// See wire.NonceOf. The engine checks it, here and in the next three messages.
-	Secret        uint64 `protobuf:"fixed64,60,opt,name=secret,proto3" json:"secret,omitempty"`
+	Secret        uint64     `protobuf:"fixed64,60,opt,name=secret,proto3" json:"secret,omitempty"`
+	Abilities     *Abilities `protobuf:"bytes,520,opt,name=abilities,proto3" json:"abilities,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1668,6 +1687,87 @@ func (x *OpenEpoch) GetSecret() uint64 {
 	return 0
 }
 
+func (x *OpenEpoch) GetAbilities() *Abilities {
+	if x != nil {
+		return x.Abilities
+	}
+	return nil
+}
+
+// Abilities are the ways, beside settle, in which a call with no reply may be followed up.
+// Each rests on the operator's word.
+type Abilities struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A call that changes nothing may be made again.
+	Repeatable bool `protobuf:"varint,1,opt,name=repeatable,proto3" json:"repeatable,omitempty"`
+	// The names of the calls that can be looked up.
+	Lookups []string `protobuf:"bytes,2,rep,name=lookups,proto3" json:"lookups,omitempty"`
+	// Unless zero, for how long the system performs a call only once, however often it gets it.
+	KeyKeptMs int64 `protobuf:"varint,3,opt,name=key_kept_ms,json=keyKeptMs,proto3" json:"key_kept_ms,omitempty"`
+	// With that, a hash of where the shim sends calls and how it words them.
+	Wording       uint64 `protobuf:"fixed64,4,opt,name=wording,proto3" json:"wording,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Abilities) Reset() {
+	*x = Abilities{}
+	mi := &file_log_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Abilities) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Abilities) ProtoMessage() {}
+
+func (x *Abilities) ProtoReflect() protoreflect.Message {
+	mi := &file_log_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Abilities.ProtoReflect.Descriptor instead.
+func (*Abilities) Descriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Abilities) GetRepeatable() bool {
+	if x != nil {
+		return x.Repeatable
+	}
+	return false
+}
+
+func (x *Abilities) GetLookups() []string {
+	if x != nil {
+		return x.Lookups
+	}
+	return nil
+}
+
+func (x *Abilities) GetKeyKeptMs() int64 {
+	if x != nil {
+		return x.KeyKeptMs
+	}
+	return 0
+}
+
+func (x *Abilities) GetWording() uint64 {
+	if x != nil {
+		return x.Wording
+	}
+	return 0
+}
+
 type CloseEpoch struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	System string                 `protobuf:"bytes,1,opt,name=system,proto3" json:"system,omitempty"`
@@ -1687,7 +1787,7 @@ type CloseEpoch struct {
 
 func (x *CloseEpoch) Reset() {
 	*x = CloseEpoch{}
-	mi := &file_log_proto_msgTypes[14]
+	mi := &file_log_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1699,7 +1799,7 @@ func (x *CloseEpoch) String() string {
 func (*CloseEpoch) ProtoMessage() {}
 
 func (x *CloseEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[14]
+	mi := &file_log_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1712,7 +1812,7 @@ func (x *CloseEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseEpoch.ProtoReflect.Descriptor instead.
 func (*CloseEpoch) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{14}
+	return file_log_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CloseEpoch) GetSystem() string {
@@ -1782,7 +1882,7 @@ type Forwarded struct {
 
 func (x *Forwarded) Reset() {
 	*x = Forwarded{}
-	mi := &file_log_proto_msgTypes[15]
+	mi := &file_log_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1794,7 +1894,7 @@ func (x *Forwarded) String() string {
 func (*Forwarded) ProtoMessage() {}
 
 func (x *Forwarded) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[15]
+	mi := &file_log_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1807,7 +1907,7 @@ func (x *Forwarded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forwarded.ProtoReflect.Descriptor instead.
 func (*Forwarded) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{15}
+	return file_log_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Forwarded) GetSystem() string {
@@ -1868,7 +1968,10 @@ type Unsent struct {
 	Number uint64                 `protobuf:"varint,3,opt,name=number,proto3" json:"number,omitempty"`
 	Call   string                 `protobuf:"bytes,4,opt,name=call,proto3" json:"call,omitempty"`
 	// Its deadline had passed.
-	Late          bool   `protobuf:"varint,5,opt,name=late,proto3" json:"late,omitempty"`
+	Late bool `protobuf:"varint,5,opt,name=late,proto3" json:"late,omitempty"`
+	// It did leave, and the system turned it away with a status that the operator lists as not_performed.
+	Refused       bool   `protobuf:"varint,520,opt,name=refused,proto3" json:"refused,omitempty"`
+	RetryAfterMs  uint32 `protobuf:"varint,521,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
 	Secret        uint64 `protobuf:"fixed64,60,opt,name=secret,proto3" json:"secret,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1876,7 +1979,7 @@ type Unsent struct {
 
 func (x *Unsent) Reset() {
 	*x = Unsent{}
-	mi := &file_log_proto_msgTypes[16]
+	mi := &file_log_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1888,7 +1991,7 @@ func (x *Unsent) String() string {
 func (*Unsent) ProtoMessage() {}
 
 func (x *Unsent) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[16]
+	mi := &file_log_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1901,7 +2004,7 @@ func (x *Unsent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unsent.ProtoReflect.Descriptor instead.
 func (*Unsent) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{16}
+	return file_log_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Unsent) GetSystem() string {
@@ -1939,6 +2042,20 @@ func (x *Unsent) GetLate() bool {
 	return false
 }
 
+func (x *Unsent) GetRefused() bool {
+	if x != nil {
+		return x.Refused
+	}
+	return false
+}
+
+func (x *Unsent) GetRetryAfterMs() uint32 {
+	if x != nil {
+		return x.RetryAfterMs
+	}
+	return 0
+}
+
 func (x *Unsent) GetSecret() uint64 {
 	if x != nil {
 		return x.Secret
@@ -1962,7 +2079,7 @@ type Resolve struct {
 
 func (x *Resolve) Reset() {
 	*x = Resolve{}
-	mi := &file_log_proto_msgTypes[17]
+	mi := &file_log_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1974,7 +2091,7 @@ func (x *Resolve) String() string {
 func (*Resolve) ProtoMessage() {}
 
 func (x *Resolve) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[17]
+	mi := &file_log_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1987,7 +2104,7 @@ func (x *Resolve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolve.ProtoReflect.Descriptor instead.
 func (*Resolve) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{17}
+	return file_log_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Resolve) GetReply() *Reply {
@@ -2147,13 +2264,15 @@ const file_log_proto_rawDesc = "" +
 	"\aunasked\x18\x03 \x01(\bR\aunasked\x12\x1d\n" +
 	"\n" +
 	"relayed_by\x18\x14 \x01(\tR\trelayedBy\x12\x12\n" +
-	"\x04shim\x18\b \x01(\tR\x04shim\"\x86\x01\n" +
+	"\x04shim\x18\b \x01(\tR\x04shim\"\xc2\x01\n" +
 	"\bBadReply\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\tR\x04call\x12\x1c\n" +
 	"\tperformed\x18\x02 \x01(\bR\tperformed\x12\x18\n" +
 	"\aendless\x18\x03 \x01(\bR\aendless\x12\x1a\n" +
 	"\babridged\x18\x04 \x01(\fR\babridged\x12\x12\n" +
-	"\x04shim\x18< \x01(\tR\x04shim\"\x88\x02\n" +
+	"\x04shim\x18< \x01(\tR\x04shim\x12\x13\n" +
+	"\x04none\x18\x88\x04 \x01(\bR\x04none\x12%\n" +
+	"\x0eretry_after_ms\x18\x89\x04 \x01(\rR\fretryAfterMs\"\xbb\x02\n" +
 	"\tOpenEpoch\x12\x16\n" +
 	"\x06system\x18\x01 \x01(\tR\x06system\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x14\n" +
@@ -2165,7 +2284,15 @@ const file_log_proto_rawDesc = "" +
 	"\x06window\x18\x82\x01 \x01(\rR\x06window\x12 \n" +
 	"\vsure_window\x18\x83\x01 \x01(\rR\n" +
 	"sureWindow\x12\x16\n" +
-	"\x06secret\x18< \x01(\x06R\x06secret\"\xd5\x01\n" +
+	"\x06secret\x18< \x01(\x06R\x06secret\x121\n" +
+	"\tabilities\x18\x88\x04 \x01(\v2\x12.unidose.AbilitiesR\tabilities\"\x7f\n" +
+	"\tAbilities\x12\x1e\n" +
+	"\n" +
+	"repeatable\x18\x01 \x01(\bR\n" +
+	"repeatable\x12\x18\n" +
+	"\alookups\x18\x02 \x03(\tR\alookups\x12\x1e\n" +
+	"\vkey_kept_ms\x18\x03 \x01(\x03R\tkeyKeptMs\x12\x18\n" +
+	"\awording\x18\x04 \x01(\x06R\awording\"\xd5\x01\n" +
 	"\n" +
 	"CloseEpoch\x12\x16\n" +
 	"\x06system\x18\x01 \x01(\tR\x06system\x12\x16\n" +
@@ -2186,13 +2313,15 @@ const file_log_proto_rawDesc = "" +
 	"\x06window\x18\x82\x01 \x01(\rR\x06window\x12 \n" +
 	"\vsure_window\x18\x83\x01 \x01(\rR\n" +
 	"sureWindow\x12\x16\n" +
-	"\x06secret\x18< \x01(\x06R\x06secret\"\x8e\x01\n" +
+	"\x06secret\x18< \x01(\x06R\x06secret\"\xd0\x01\n" +
 	"\x06Unsent\x12\x16\n" +
 	"\x06system\x18\x01 \x01(\tR\x06system\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x16\n" +
 	"\x06number\x18\x03 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04call\x18\x04 \x01(\tR\x04call\x12\x12\n" +
-	"\x04late\x18\x05 \x01(\bR\x04late\x12\x16\n" +
+	"\x04late\x18\x05 \x01(\bR\x04late\x12\x19\n" +
+	"\arefused\x18\x88\x04 \x01(\bR\arefused\x12%\n" +
+	"\x0eretry_after_ms\x18\x89\x04 \x01(\rR\fretryAfterMs\x12\x16\n" +
 	"\x06secret\x18< \x01(\x06R\x06secret\"~\n" +
 	"\aResolve\x12$\n" +
 	"\x05reply\x18\x01 \x01(\v2\x0e.unidose.ReplyR\x05reply\x12\x0e\n" +
@@ -2214,7 +2343,7 @@ func file_log_proto_rawDescGZIP() []byte {
 }
 
 var file_log_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_log_proto_goTypes = []any{
 	(Section_Kind)(0),    // 0: unidose.Section.Kind
 	(*Entry)(nil),        // 1: unidose.Entry
@@ -2231,28 +2360,29 @@ var file_log_proto_goTypes = []any{
 	(*Reply)(nil),        // 12: unidose.Reply
 	(*BadReply)(nil),     // 13: unidose.BadReply
 	(*OpenEpoch)(nil),    // 14: unidose.OpenEpoch
-	(*CloseEpoch)(nil),   // 15: unidose.CloseEpoch
-	(*Forwarded)(nil),    // 16: unidose.Forwarded
-	(*Unsent)(nil),       // 17: unidose.Unsent
-	(*Resolve)(nil),      // 18: unidose.Resolve
-	(*Placement)(nil),    // 19: unidose.Placement
-	(*ClockReading)(nil), // 20: unidose.ClockReading
-	(*MoveStep)(nil),     // 21: unidose.MoveStep
-	(*Events)(nil),       // 22: unidose.Events
-	(*Testimony)(nil),    // 23: unidose.Testimony
-	(*ReplayStep)(nil),   // 24: unidose.ReplayStep
-	(*Evidence)(nil),     // 25: unidose.Evidence
-	(*Closure)(nil),      // 26: unidose.Closure
-	(*ConfirmTime)(nil),  // 27: unidose.ConfirmTime
-	(*Fence)(nil),        // 28: unidose.Fence
-	(*Revocations)(nil),  // 29: unidose.Revocations
-	(*Tokens)(nil),       // 30: unidose.Tokens
+	(*Abilities)(nil),    // 15: unidose.Abilities
+	(*CloseEpoch)(nil),   // 16: unidose.CloseEpoch
+	(*Forwarded)(nil),    // 17: unidose.Forwarded
+	(*Unsent)(nil),       // 18: unidose.Unsent
+	(*Resolve)(nil),      // 19: unidose.Resolve
+	(*Placement)(nil),    // 20: unidose.Placement
+	(*ClockReading)(nil), // 21: unidose.ClockReading
+	(*MoveStep)(nil),     // 22: unidose.MoveStep
+	(*Events)(nil),       // 23: unidose.Events
+	(*Testimony)(nil),    // 24: unidose.Testimony
+	(*ReplayStep)(nil),   // 25: unidose.ReplayStep
+	(*Evidence)(nil),     // 26: unidose.Evidence
+	(*Closure)(nil),      // 27: unidose.Closure
+	(*ConfirmTime)(nil),  // 28: unidose.ConfirmTime
+	(*Fence)(nil),        // 29: unidose.Fence
+	(*Revocations)(nil),  // 30: unidose.Revocations
+	(*Tokens)(nil),       // 31: unidose.Tokens
 }
 var file_log_proto_depIdxs = []int32{
 	5,  // 0: unidose.Entry.settings:type_name -> unidose.Settings
-	19, // 1: unidose.Entry.placement:type_name -> unidose.Placement
+	20, // 1: unidose.Entry.placement:type_name -> unidose.Placement
 	2,  // 2: unidose.Entry.first_windows:type_name -> unidose.FirstWindow
-	20, // 3: unidose.Entry.clocks:type_name -> unidose.ClockReading
+	21, // 3: unidose.Entry.clocks:type_name -> unidose.ClockReading
 	6,  // 4: unidose.Entry.proposals:type_name -> unidose.Proposal
 	4,  // 5: unidose.Entry.decided:type_name -> unidose.Digest
 	3,  // 6: unidose.Entry.comparison:type_name -> unidose.Comparison
@@ -2262,31 +2392,32 @@ var file_log_proto_depIdxs = []int32{
 	12, // 10: unidose.Command.reply:type_name -> unidose.Reply
 	13, // 11: unidose.Command.bad_reply:type_name -> unidose.BadReply
 	14, // 12: unidose.Command.open_epoch:type_name -> unidose.OpenEpoch
-	15, // 13: unidose.Command.close_epoch:type_name -> unidose.CloseEpoch
-	16, // 14: unidose.Command.forwarded:type_name -> unidose.Forwarded
-	17, // 15: unidose.Command.unsent:type_name -> unidose.Unsent
-	18, // 16: unidose.Command.resolve:type_name -> unidose.Resolve
+	16, // 13: unidose.Command.close_epoch:type_name -> unidose.CloseEpoch
+	17, // 14: unidose.Command.forwarded:type_name -> unidose.Forwarded
+	18, // 15: unidose.Command.unsent:type_name -> unidose.Unsent
+	19, // 16: unidose.Command.resolve:type_name -> unidose.Resolve
 	9,  // 17: unidose.Command.act:type_name -> unidose.Act
-	21, // 18: unidose.Command.move:type_name -> unidose.MoveStep
-	22, // 19: unidose.Command.events:type_name -> unidose.Events
-	23, // 20: unidose.Command.testimony:type_name -> unidose.Testimony
-	24, // 21: unidose.Command.replay:type_name -> unidose.ReplayStep
-	25, // 22: unidose.Command.evidence:type_name -> unidose.Evidence
-	26, // 23: unidose.Command.closure:type_name -> unidose.Closure
+	22, // 18: unidose.Command.move:type_name -> unidose.MoveStep
+	23, // 19: unidose.Command.events:type_name -> unidose.Events
+	24, // 20: unidose.Command.testimony:type_name -> unidose.Testimony
+	25, // 21: unidose.Command.replay:type_name -> unidose.ReplayStep
+	26, // 22: unidose.Command.evidence:type_name -> unidose.Evidence
+	27, // 23: unidose.Command.closure:type_name -> unidose.Closure
 	11, // 24: unidose.Command.cancel:type_name -> unidose.Cancel
 	5,  // 25: unidose.Act.change_settings:type_name -> unidose.Settings
-	27, // 26: unidose.Act.confirm_time:type_name -> unidose.ConfirmTime
-	28, // 27: unidose.Act.unfence:type_name -> unidose.Fence
-	29, // 28: unidose.Act.revoke_keys:type_name -> unidose.Revocations
-	30, // 29: unidose.Act.merge_tokens:type_name -> unidose.Tokens
-	21, // 30: unidose.Act.move:type_name -> unidose.MoveStep
-	24, // 31: unidose.Act.replay:type_name -> unidose.ReplayStep
-	12, // 32: unidose.Resolve.reply:type_name -> unidose.Reply
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	28, // 26: unidose.Act.confirm_time:type_name -> unidose.ConfirmTime
+	29, // 27: unidose.Act.unfence:type_name -> unidose.Fence
+	30, // 28: unidose.Act.revoke_keys:type_name -> unidose.Revocations
+	31, // 29: unidose.Act.merge_tokens:type_name -> unidose.Tokens
+	22, // 30: unidose.Act.move:type_name -> unidose.MoveStep
+	25, // 31: unidose.Act.replay:type_name -> unidose.ReplayStep
+	15, // 32: unidose.OpenEpoch.abilities:type_name -> unidose.Abilities
+	12, // 33: unidose.Resolve.reply:type_name -> unidose.Reply
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -2331,14 +2462,14 @@ func file_log_proto_init() {
 		(*Act_Vouch)(nil),
 		(*Act_Replay)(nil),
 	}
-	file_log_proto_msgTypes[14].OneofWrappers = []any{}
+	file_log_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_log_proto_rawDesc), len(file_log_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

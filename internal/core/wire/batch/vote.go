@@ -6,7 +6,7 @@ import "encoding/binary"
 // since the message that carries it names the stream and the first number. Equal votes have
 // equal bytes, so they are compared without being read.
 //
-//	vote  byte     flags: 1 for Apart, 2 if it has a DeadlineMs, 4 if it has a StaleMs
+//	vote  byte     flags: 1 for Apart, 2 if it has a DeadlineMs, 4 if it has a StaleMs, 8 for Lookup, 16 for Redelivery
 //	      8 bytes  DeadlineMs, if it has one
 //	      8 bytes  StaleMs, if it has one
 //	      text     Call
@@ -15,7 +15,9 @@ const (
 	flagApart = 1 << iota
 	flagDeadline
 	flagStale
-	allFlags = flagApart | flagDeadline | flagStale
+	flagLookup
+	flagRedelivery
+	allFlags = flagApart | flagDeadline | flagStale | flagLookup | flagRedelivery
 )
 
 // Vote asks a shim to send a call or, with no request, to settle it.
@@ -29,13 +31,25 @@ type Vote struct {
 	DeadlineMs int64
 	// StaleMs is the same for a call that can't be handed back alone. Its shim closes the epoch instead.
 	StaleMs int64
+	// Lookup asks whether an attempt that is out was performed. Redelivery sends it again under its
+	// idempotency key. Both have the attempt's request, and neither can void it.
+	Lookup, Redelivery bool
 }
+
+// FollowsUp reports whether the vote is a lookup or a redelivery.
+func (v *Vote) FollowsUp() bool { return v.Lookup || v.Redelivery }
 
 // AppendVote adds to a batch.
 func AppendVote(items []byte, vote Vote) []byte {
 	head := make([]byte, 1, 1+8+8)
 	if vote.Apart {
 		head[0] |= flagApart
+	}
+	if vote.Lookup {
+		head[0] |= flagLookup
+	}
+	if vote.Redelivery {
+		head[0] |= flagRedelivery
 	}
 	if vote.DeadlineMs != 0 {
 		head = binary.LittleEndian.AppendUint64(head, uint64(vote.DeadlineMs))
@@ -60,6 +74,7 @@ func ReadVote(item []byte) (vote Vote, sound bool) {
 		vote.StaleMs = int64(f.fixed(8))
 	}
 	vote.Call, vote.Apart = f.text(), flags&flagApart != 0
+	vote.Lookup, vote.Redelivery = flags&flagLookup != 0, flags&flagRedelivery != 0
 	if len(f.rest) > 0 {
 		vote.Request = f.rest
 	}
