@@ -45,7 +45,7 @@ func cancelledWithTwoOut(t *testing.T) (c *cell[transfer], resolve func(once.Any
 		c.commit(&wire.Command{Kind: &wire.Command_Resolve{Resolve: &wire.Resolve{Reply: reply}}})
 	}
 	c.submit("1", transfer{})
-	c.commit(&wire.Command{Kind: &wire.Command_Cancel{Cancel: &wire.Cancel{Tenant: "t", Id: "1"}}})
+	c.cancel("1")
 	c.closeEpoch("bank")
 	c.closeEpoch("post")
 	resolve(dispatch, "")
@@ -66,4 +66,21 @@ func TestACancelledTaskIsFinishedIfOneOfItsCallsWasPerformed(t *testing.T) {
 	c, resolve := cancelledWithTwoOut(t)
 	resolve(debit, yes)
 	c.wantSent("post", `{"Account":"a","Cents":2}`)
+}
+
+func TestARestartFindsThatTheRulesHaveChangedUnderACancelledTasksCall(t *testing.T) {
+	c := start(t, debiting(debit))
+	c.submit("1", transfer{"a", "b", 5})
+	c.cancel("1")
+	doubling := once.App[transfer]{Name: "test", Calls: []once.AnyCall{debit}, Run: func(t *once.Task, r transfer) error {
+		_, err := debit.Do(t, posting{r.From, 2 * r.Cents})
+		return err
+	}}
+	if _, err := engine.Restore(c.name, doubling.Definition().Rules, c.disk, c.saved); !errors.Is(err, engine.ErrDecidedDifferently) {
+		t.Errorf("the other rules started, with %v", err)
+	}
+}
+
+func (c *cell[R]) cancel(id string) engine.Receipt {
+	return c.commit(&wire.Command{Kind: &wire.Command_Cancel{Cancel: &wire.Cancel{Tenant: "t", Id: id}}})
 }

@@ -96,6 +96,18 @@ func drawScript(random *rand.Rand) (s script) {
 // The engine runs a task only when it is woken, and a replica that restarts runs them all.
 // So a task that could go on and was not woken would make the two disagree.
 func TestARestartChangesNothingWhateverTheRules(t *testing.T) {
+	restartAtEachStep(t, func(*cell[script], *rand.Rand, []string) {})
+}
+
+func TestARestartChangesNothingWhicheverTasksAreCancelled(t *testing.T) {
+	restartAtEachStep(t, func(c *cell[script], random *rand.Rand, ids []string) {
+		if len(ids) > 0 && random.IntN(4) == 0 {
+			c.cancel(ids[max(0, len(ids)-1-random.IntN(4))])
+		}
+	})
+}
+
+func restartAtEachStep(t *testing.T, meddle func(c *cell[script], random *rand.Rand, ids []string)) {
 	for seed := range *scriptSeeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -118,6 +130,7 @@ func TestARestartChangesNothingWhateverTheRules(t *testing.T) {
 				default:
 					c.apply(&wire.Entry{}, c.drawNews(random, ids)...)
 				}
+				meddle(c, random, ids)
 				if _, err := engine.Restore(c.name, c.rules, c.disk, c.saved); err != nil {
 					t.Fatalf("after step %d: %v", step, err)
 				}

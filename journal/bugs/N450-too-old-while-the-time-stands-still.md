@@ -8,4 +8,7 @@ takes no step that short. That seed's window is 2 s, so for a second every right
 **Fix.** A date is too old only if it is so by the agreed wall clocks too. A forgotten record still can't be ordered again, since the latest forgotten date is checked apart.
 The simulator could have waited longer before its new orders, but the refusal is final, and the cell had the right time in hand.
 
-**Test.** `TestARightDateIsNotTooOldWhileTheTimeWaitsForClocksThatWereSetBack`, and the seed is kept. Nobody else has reviewed this fix.
+**Test.** `TestARightDateIsNotTooOldWhileTheTimeWaitsForClocksThatWereSetBack`, and the seed is kept.
+
+**Review.** A second model looked for a stale or unbounded lead. A longer one than the tolerance is a step, and `Confirm` moves the offset with the time, so it found none.
+An order's own end still goes by the cell's time alone, so it can come up to 4 s early. That is left: otherwise a record would show an admission after its end.

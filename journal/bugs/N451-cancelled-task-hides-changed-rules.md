@@ -6,4 +6,7 @@
 
 **Fix.** It is run like any other, and the one place that binds a call binds none for it.
 
-**Test.** Both seeds are kept. It has no scenario of its own yet, and nobody else has reviewed the fix.
+**Test.** `TestARestartFindsThatTheRulesHaveChangedUnderACancelledTasksCall`, and both seeds are kept.
+
+**Review.** A second model looked for what the new pass could do beside binding a call. It can't commit, store or park, since each of those needs a task that has acted or can fail.
+`TestARestartChangesNothingWhicheverTasksAreCancelled` cancels tasks of random rules and restarts after each step. It passed 1,500 seeds.
