@@ -150,7 +150,7 @@ func (s *Shim) send(c *cell, number uint64, vote *batch.Vote) {
 	invariant.Assert(conn == c.epoch.connection, "an epoch's calls all go on one connection")
 	switch t := (ticket{vote, c.epoch.secret, number}); {
 	case c.isPast(vote.DeadlineMs):
-		c.handBack(t, true)
+		c.handBack(t, &wire.Unsent{Late: true})
 	case settling && vote.Apart && s.couldStopCalls(vote.Call):
 		s.questions.add(c, vote.Call, s.now)
 	default:

@@ -39,15 +39,25 @@ type ticket struct {
 	secret, number uint64
 }
 
-func (c *cell) handBack(t ticket, late bool) {
-	c.outbox.add(&wire.Command{Kind: &wire.Command_Unsent{Unsent: &wire.Unsent{
-		System: c.shim.System, Nonce: wire.NonceOf(t.secret), Secret: t.secret, Number: t.number, Call: t.vote.Call, Late: late,
-	}}})
+func (c *cell) handBack(t ticket, report *wire.Unsent) {
+	report.System, report.Nonce, report.Secret, report.Number, report.Call = c.shim.System, wire.NonceOf(t.secret), t.secret, t.number, t.vote.Call
+	c.outbox.add(&wire.Command{Kind: &wire.Command_Unsent{Unsent: report}})
 }
 
 // Unsent takes back a vote that was forwarded on that connection, and of which no byte has
 // been or will be written. A question is only forgotten: it says nothing of its call.
-func (s *Shim) Unsent(number uint64, vote *batch.Vote) {
+func (s *Shim) Unsent(number uint64, vote *batch.Vote) { s.takeBack(number, vote, &wire.Unsent{}) }
+
+// Declined takes back a call whose exchange has ended with no reply, and tells its cell the report.
+// Unlike Unsent, it shows that the connection works.
+func (s *Shim) Declined(number uint64, vote *batch.Vote, report *wire.Unsent) {
+	if conn, _, asked := s.outside.find(number, vote.Call); asked {
+		conn.unheard = 0
+	}
+	s.takeBack(number, vote, report)
+}
+
+func (s *Shim) takeBack(number uint64, vote *batch.Vote, report *wire.Unsent) {
 	conn, call, asked := s.outside.find(number, vote.Call)
 	if !asked {
 		return
@@ -55,7 +65,7 @@ func (s *Shim) Unsent(number uint64, vote *batch.Vote) {
 	if len(vote.Request) == 0 {
 		call.questions--
 	} else if t := call.ticket; t.vote == vote {
-		call.cell.handBack(t, false)
+		call.cell.handBack(t, report)
 		call.ticket = ticket{}
 	}
 	if call.sentAt >= conn.unheardSince {

@@ -80,3 +80,17 @@ func TestACallWhoseLastVoteIsLateEndsItsEpochRatherThanGoOnARenewedSocket(t *tes
 		t.Errorf("it reported %v", closes)
 	}
 }
+
+func TestADeclinedCallIsHandedBackAndIsNotSilence(t *testing.T) {
+	r := newRig(t)
+	r.vote(1, "slow", 1, 2, 3)
+	r.vote(2, "declined", 1, 2, 3)
+	r.Declined(r.connection, r.forwarded[1], &wire.Unsent{})
+	r.wait(2 * r.Call)
+	if unsent := reported(r, (*wire.Command).GetUnsent); len(unsent) == 0 || unsent[0].Number != 2 || unsent[0].Call != "declined" {
+		t.Errorf("it handed back %v", unsent)
+	}
+	if closes := reported(r, (*wire.Command).GetCloseEpoch); len(closes) > 0 {
+		t.Errorf("it closed its epoch: %v", closes)
+	}
+}

@@ -36,12 +36,23 @@ type Unsent struct{ Vote *batch.Vote }
 
 func (*Unsent) Error() string { return "no socket took the call" }
 
+// Declined is the error for a call that was written, and whose exchange has ended with no reply: the
+// system says that it did nothing, or the call is one that may fail. No more will come of it.
+type Declined struct {
+	Vote *batch.Vote
+	// Report says how it ended. The shim's core fills in the fields that name the call.
+	Report *wire.Unsent
+}
+
+func (*Declined) Error() string { return "the system declined the call" }
+
 // Connection is one connection to an outside system.
 type Connection interface {
-	// Send queues calls, to be written in order and at most once. It never waits.
+	// Send queues calls, to be written in order and at most once. It never waits. It may
+	// keep the votes but not their slice. A vote that is kept keeps the whole of its batch in memory.
 	Send(votes []*batch.Vote)
-	// Receive waits for the next reply. After any error but ErrWorn, a *BadReply or an
-	// *Unsent, there are no more.
+	// Receive waits for the next reply. After any error but ErrWorn, a *BadReply, an
+	// *Unsent or a *Declined, there are no more.
 	Receive() (*wire.Reply, error)
 	// Retire says, once, that there will be no more Sends. The connection lets go of all
 	// that it does not need for the replies that it is owed.

@@ -29,6 +29,8 @@ func (n *node) receive(number uint64, connection connector.Connection) error {
 			n.takeBadReply(number, bad)
 		} else if unsent, isUnsent := errors.AsType[*connector.Unsent](err); isUnsent {
 			n.loop.Post(func() { n.core.Unsent(number, unsent.Vote) })
+		} else if declined, isDeclined := errors.AsType[*connector.Declined](err); isDeclined {
+			n.loop.Post(func() { n.core.Declined(number, declined.Vote, declined.Report) })
 		} else if errors.Is(err, connector.ErrWorn) {
 			n.loop.Post(func() { n.core.Worn(number) })
 		} else {
