@@ -28,6 +28,7 @@ type shimLink struct {
 	// told is what it last heard from us, apart from votes.
 	told      shimNews
 	toldEpoch epochNews
+	teller    wire.Teller
 	// toldIndex is how far we had applied then.
 	toldIndex uint64
 	// relayAt is when it may next be asked to relay replies.
@@ -77,6 +78,10 @@ func (r *Replica) FromShim(name, system string, message *wire.FromShim) {
 	}
 	if link.incarnation != message.Incarnation {
 		link.incarnation, link.nonce, link.voted = message.Incarnation, 0, 0
+		link.teller = wire.NewTeller(message.Incarnation + uint64(r.clockUS))
+	}
+	if message.WantsAll {
+		link.teller.Asked()
 	}
 	for _, hold := range message.Holds {
 		link.takeHold(hold)
@@ -116,9 +121,10 @@ func (r *Replica) vote(heartbeat bool) {
 		if !heartbeat && len(streams) == 0 && len(link.unplaced) == 0 && news == link.told {
 			continue
 		}
-		lineage := r.engine.Lineage()
+		lineage, all := r.engine.Lineage(), link.teller.OwesAll()
 		r.effects.Shims = append(r.effects.Shims, ToShim{link.name, &wire.ToShim{
 			Leading: news.leading, Term: r.status.GetTerm(),
+			All: all, News: link.teller.Tell(len(streams) > 0),
 			Streams: streams, ForIncarnation: link.incarnation, TimeLeadMs: r.timeLeadMS(link),
 			Committed: link.committed, Unplaced: link.unplaced, Relays: r.relays(link),
 			Stretch: lineage.Stretch, Index: lineage.Index, Parent: lineage.Parent, ParentEnd: lineage.ParentEnd,
@@ -143,7 +149,7 @@ func (r *Replica) streamsFor(link *shimLink, heartbeat bool) []*wire.Stream {
 		votes, last = r.engine.VotesAfter(link.system, link.voted)
 	}
 	news, idle := epochNews{epoch.Number, epoch.Open}, held && len(epoch.Votes) == 0
-	if len(votes) == 0 && news == link.toldEpoch && (idle || !heartbeat) {
+	if len(votes) == 0 && news == link.toldEpoch && (idle || !heartbeat) && !link.teller.OwesAll() {
 		return nil
 	}
 	stream := &wire.Stream{Epoch: epoch.Number, Nonce: epoch.Nonce, Shim: epoch.Shim, Open: epoch.Open, First: link.voted + 1, Votes: votes}

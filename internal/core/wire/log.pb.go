@@ -90,6 +90,8 @@ type Entry struct {
 	Placement *Placement `protobuf:"bytes,12,opt,name=placement,proto3" json:"placement,omitempty"`
 	// With those settings: what the systems can take, until their shims have said.
 	FirstWindows []*FirstWindow `protobuf:"bytes,175,rep,name=first_windows,json=firstWindows,proto3" json:"first_windows,omitempty"`
+	// With those settings: the instances of the systems. Without them, each system is its unnamed one.
+	Instances *Instances `protobuf:"bytes,490,opt,name=instances,proto3" json:"instances,omitempty"`
 	// With those settings: the cell has no right to be new, so it begins fenced. See engine/founding.go.
 	Unchartered bool `protobuf:"varint,300,opt,name=unchartered,proto3" json:"unchartered,omitempty"`
 	// Unless zero, a tick: the uptime of the leader's machine.
@@ -188,6 +190,13 @@ func (x *Entry) GetFirstWindows() []*FirstWindow {
 	return nil
 }
 
+func (x *Entry) GetInstances() *Instances {
+	if x != nil {
+		return x.Instances
+	}
+	return nil
+}
+
 func (x *Entry) GetUnchartered() bool {
 	if x != nil {
 		return x.Unchartered
@@ -270,6 +279,7 @@ type FirstWindow struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	System        string                 `protobuf:"bytes,1,opt,name=system,proto3" json:"system,omitempty"`
 	Calls         uint32                 `protobuf:"varint,2,opt,name=calls,proto3" json:"calls,omitempty"`
+	Instance      uint64                 `protobuf:"varint,3,opt,name=instance,proto3" json:"instance,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -314,6 +324,13 @@ func (x *FirstWindow) GetSystem() string {
 func (x *FirstWindow) GetCalls() uint32 {
 	if x != nil {
 		return x.Calls
+	}
+	return 0
+}
+
+func (x *FirstWindow) GetInstance() uint64 {
+	if x != nil {
+		return x.Instance
 	}
 	return 0
 }
@@ -1005,6 +1022,7 @@ type Act struct {
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*Act_ChangeSettings
+	//	*Act_Assign
 	//	*Act_ConfirmTime
 	//	*Act_Unfence
 	//	*Act_RevokeKeys
@@ -1092,6 +1110,15 @@ func (x *Act) GetChangeSettings() *Settings {
 	return nil
 }
 
+func (x *Act) GetAssign() *Instances {
+	if x != nil {
+		if x, ok := x.Kind.(*Act_Assign); ok {
+			return x.Assign
+		}
+	}
+	return nil
+}
+
 func (x *Act) GetConfirmTime() *ConfirmTime {
 	if x != nil {
 		if x, ok := x.Kind.(*Act_ConfirmTime); ok {
@@ -1172,6 +1199,10 @@ type Act_ChangeSettings struct {
 	ChangeSettings *Settings `protobuf:"bytes,5,opt,name=change_settings,json=changeSettings,proto3,oneof"`
 }
 
+type Act_Assign struct {
+	Assign *Instances `protobuf:"bytes,490,opt,name=assign,proto3,oneof"`
+}
+
 type Act_ConfirmTime struct {
 	ConfirmTime *ConfirmTime `protobuf:"bytes,40,opt,name=confirm_time,json=confirmTime,proto3,oneof"`
 }
@@ -1210,6 +1241,8 @@ type Act_Replay struct {
 }
 
 func (*Act_ChangeSettings) isAct_Kind() {}
+
+func (*Act_Assign) isAct_Kind() {}
 
 func (*Act_ConfirmTime) isAct_Kind() {}
 
@@ -1395,7 +1428,9 @@ type Reply struct {
 	// Unless empty, the shim did not hear this, but was asked to pass it on by a replica of that cell.
 	RelayedBy string `protobuf:"bytes,20,opt,name=relayed_by,json=relayedBy,proto3" json:"relayed_by,omitempty"`
 	// The name in the certificate of the shim that reported it. The engine takes it from the Section.
-	Shim          string `protobuf:"bytes,8,opt,name=shim,proto3" json:"shim,omitempty"`
+	Shim string `protobuf:"bytes,8,opt,name=shim,proto3" json:"shim,omitempty"`
+	// The instance that said it. Its word on another's call is ignored.
+	Instance      uint64 `protobuf:"varint,9,opt,name=instance,proto3" json:"instance,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1465,6 +1500,13 @@ func (x *Reply) GetShim() string {
 	return ""
 }
 
+func (x *Reply) GetInstance() uint64 {
+	if x != nil {
+		return x.Instance
+	}
+	return 0
+}
+
 // BadReply says that a call's reply was too long or malformed, or that none will come.
 type BadReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1477,7 +1519,8 @@ type BadReply struct {
 	// but show that the system is at work, and are held against what a person has said.
 	Abridged []byte `protobuf:"bytes,4,opt,name=abridged,proto3" json:"abridged,omitempty"`
 	// As in a Reply.
-	Shim string `protobuf:"bytes,60,opt,name=shim,proto3" json:"shim,omitempty"`
+	Shim     string `protobuf:"bytes,60,opt,name=shim,proto3" json:"shim,omitempty"`
+	Instance uint64 `protobuf:"varint,9,opt,name=instance,proto3" json:"instance,omitempty"`
 	// The exchange ended with no reply at all, as with HTTP's 503. That is no sign of life.
 	None bool `protobuf:"varint,520,opt,name=none,proto3" json:"none,omitempty"`
 	// With that, how long the system asked to be left alone.
@@ -1551,6 +1594,13 @@ func (x *BadReply) GetShim() string {
 	return ""
 }
 
+func (x *BadReply) GetInstance() uint64 {
+	if x != nil {
+		return x.Instance
+	}
+	return 0
+}
+
 func (x *BadReply) GetNone() bool {
 	if x != nil {
 		return x.None
@@ -1565,15 +1615,17 @@ func (x *BadReply) GetRetryAfterMs() uint32 {
 	return 0
 }
 
-// OpenEpoch takes effect only if number is one above the system's last epoch.
+// OpenEpoch takes effect only if number is one above the instance's last epoch.
 type OpenEpoch struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	System  string                 `protobuf:"bytes,1,opt,name=system,proto3" json:"system,omitempty"`
-	Number  uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
-	Nonce   uint64                 `protobuf:"fixed64,3,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	Shim    string                 `protobuf:"bytes,4,opt,name=shim,proto3" json:"shim,omitempty"`
-	Ordered bool                   `protobuf:"varint,5,opt,name=ordered,proto3" json:"ordered,omitempty"`
-	Settle  bool                   `protobuf:"varint,6,opt,name=settle,proto3" json:"settle,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	System string                 `protobuf:"bytes,1,opt,name=system,proto3" json:"system,omitempty"`
+	// See wire.InstanceID.
+	Instance uint64 `protobuf:"varint,9,opt,name=instance,proto3" json:"instance,omitempty"`
+	Number   uint64 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	Nonce    uint64 `protobuf:"fixed64,3,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Shim     string `protobuf:"bytes,4,opt,name=shim,proto3" json:"shim,omitempty"`
+	Ordered  bool   `protobuf:"varint,5,opt,name=ordered,proto3" json:"ordered,omitempty"`
+	Settle   bool   `protobuf:"varint,6,opt,name=settle,proto3" json:"settle,omitempty"`
 	// Since the last epoch began, the system has ended or refused a connection.
 	Restarted bool `protobuf:"varint,7,opt,name=restarted,proto3" json:"restarted,omitempty"`
 	// Unless zero, how many calls the cell may have out, and how many of those it keeps however
@@ -1622,6 +1674,13 @@ func (x *OpenEpoch) GetSystem() string {
 		return x.System
 	}
 	return ""
+}
+
+func (x *OpenEpoch) GetInstance() uint64 {
+	if x != nil {
+		return x.Instance
+	}
+	return 0
 }
 
 func (x *OpenEpoch) GetNumber() uint64 {
@@ -1769,10 +1828,11 @@ func (x *Abilities) GetWording() uint64 {
 }
 
 type CloseEpoch struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	System string                 `protobuf:"bytes,1,opt,name=system,proto3" json:"system,omitempty"`
-	Number uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
-	Nonce  uint64                 `protobuf:"fixed64,3,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	System   string                 `protobuf:"bytes,1,opt,name=system,proto3" json:"system,omitempty"`
+	Instance uint64                 `protobuf:"varint,9,opt,name=instance,proto3" json:"instance,omitempty"`
+	Number   uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	Nonce    uint64                 `protobuf:"fixed64,3,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	// Set only by the shim that holds the epoch, which alone can know it: no call with a
 	// higher number was or will be forwarded.
 	Forwarded *uint64 `protobuf:"varint,4,opt,name=forwarded,proto3,oneof" json:"forwarded,omitempty"`
@@ -1822,6 +1882,13 @@ func (x *CloseEpoch) GetSystem() string {
 	return ""
 }
 
+func (x *CloseEpoch) GetInstance() uint64 {
+	if x != nil {
+		return x.Instance
+	}
+	return 0
+}
+
 func (x *CloseEpoch) GetNumber() uint64 {
 	if x != nil {
 		return x.Number
@@ -1864,12 +1931,13 @@ func (x *CloseEpoch) GetSecret() uint64 {
 	return 0
 }
 
-// Forwarded says that the shim needs no more votes up to this number.
+// Forwarded says that the shim needs no more votes up to this number. So does a reply in the short form.
 type Forwarded struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	System  string                 `protobuf:"bytes,1,opt,name=system,proto3" json:"system,omitempty"`
-	Nonce   uint64                 `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	Through uint64                 `protobuf:"varint,3,opt,name=through,proto3" json:"through,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	System   string                 `protobuf:"bytes,1,opt,name=system,proto3" json:"system,omitempty"`
+	Instance uint64                 `protobuf:"varint,9,opt,name=instance,proto3" json:"instance,omitempty"`
+	Nonce    uint64                 `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Through  uint64                 `protobuf:"varint,3,opt,name=through,proto3" json:"through,omitempty"`
 	// The system has answered another cell's call, which was sent long after all of these.
 	PassedOver bool `protobuf:"varint,4,opt,name=passed_over,json=passedOver,proto3" json:"passed_over,omitempty"`
 	// As in OpenEpoch. They change with the demand and the number of the shim's other cells.
@@ -1917,6 +1985,13 @@ func (x *Forwarded) GetSystem() string {
 	return ""
 }
 
+func (x *Forwarded) GetInstance() uint64 {
+	if x != nil {
+		return x.Instance
+	}
+	return 0
+}
+
 func (x *Forwarded) GetNonce() uint64 {
 	if x != nil {
 		return x.Nonce
@@ -1962,11 +2037,12 @@ func (x *Forwarded) GetSecret() uint64 {
 // Unsent hands back the call that has this number in its epoch. Though it counts as
 // forwarded, no byte of it has left the shim, and none will.
 type Unsent struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	System string                 `protobuf:"bytes,1,opt,name=system,proto3" json:"system,omitempty"`
-	Nonce  uint64                 `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	Number uint64                 `protobuf:"varint,3,opt,name=number,proto3" json:"number,omitempty"`
-	Call   string                 `protobuf:"bytes,4,opt,name=call,proto3" json:"call,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	System   string                 `protobuf:"bytes,1,opt,name=system,proto3" json:"system,omitempty"`
+	Instance uint64                 `protobuf:"varint,9,opt,name=instance,proto3" json:"instance,omitempty"`
+	Nonce    uint64                 `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Number   uint64                 `protobuf:"varint,3,opt,name=number,proto3" json:"number,omitempty"`
+	Call     string                 `protobuf:"bytes,4,opt,name=call,proto3" json:"call,omitempty"`
 	// Its deadline had passed.
 	Late bool `protobuf:"varint,5,opt,name=late,proto3" json:"late,omitempty"`
 	// It did leave, and the system turned it away with a status that the operator lists as not_performed.
@@ -2012,6 +2088,13 @@ func (x *Unsent) GetSystem() string {
 		return x.System
 	}
 	return ""
+}
+
+func (x *Unsent) GetInstance() uint64 {
+	if x != nil {
+		return x.Instance
+	}
+	return 0
 }
 
 func (x *Unsent) GetNonce() uint64 {
@@ -2146,15 +2229,16 @@ var File_log_proto protoreflect.FileDescriptor
 
 const file_log_proto_rawDesc = "" +
 	"\n" +
-	"\tlog.proto\x12\aunidose\x1a\x0eincident.proto\x1a\n" +
-	"keys.proto\x1a\vclock.proto\x1a\x0fplacement.proto\x1a\freplay.proto\x1a\ftokens.proto\x1a\vtrail.proto\x1a\rwitness.proto\"\x8c\x05\n" +
+	"\tlog.proto\x12\aunidose\x1a\x0eincident.proto\x1a\x0finstances.proto\x1a\n" +
+	"keys.proto\x1a\vclock.proto\x1a\x0fplacement.proto\x1a\freplay.proto\x1a\ftokens.proto\x1a\vtrail.proto\x1a\rwitness.proto\"\xbf\x05\n" +
 	"\x05Entry\x12\x19\n" +
 	"\bstamp_us\x18\x01 \x01(\x03R\astampUs\x12\x18\n" +
 	"\astretch\x182 \x01(\x06R\astretch\x12\x1b\n" +
 	"\troll_call\x183 \x03(\tR\brollCall\x12-\n" +
 	"\bsettings\x18\x02 \x01(\v2\x11.unidose.SettingsR\bsettings\x120\n" +
 	"\tplacement\x18\f \x01(\v2\x12.unidose.PlacementR\tplacement\x12:\n" +
-	"\rfirst_windows\x18\xaf\x01 \x03(\v2\x14.unidose.FirstWindowR\ffirstWindows\x12!\n" +
+	"\rfirst_windows\x18\xaf\x01 \x03(\v2\x14.unidose.FirstWindowR\ffirstWindows\x121\n" +
+	"\tinstances\x18\xea\x03 \x01(\v2\x12.unidose.InstancesR\tinstances\x12!\n" +
 	"\vunchartered\x18\xac\x02 \x01(\bR\vunchartered\x12\x17\n" +
 	"\atick_ms\x18\x03 \x01(\x03R\x06tickMs\x12-\n" +
 	"\x06clocks\x18+ \x03(\v2\x15.unidose.ClockReadingR\x06clocks\x12\x18\n" +
@@ -2169,10 +2253,11 @@ const file_log_proto_rawDesc = "" +
 	"comparison\x12\x1e\n" +
 	"\n" +
 	"takes_over\x18\x82\x01 \x01(\bR\ttakesOver\x12\x1b\n" +
-	"\bchecksum\x18\x83\x01 \x01(\aR\bchecksumJ\x04\b)\x10*J\x04\b*\x10+\";\n" +
+	"\bchecksum\x18\x83\x01 \x01(\aR\bchecksumJ\x04\b)\x10*J\x04\b*\x10+\"W\n" +
 	"\vFirstWindow\x12\x16\n" +
 	"\x06system\x18\x01 \x01(\tR\x06system\x12\x14\n" +
-	"\x05calls\x18\x02 \x01(\rR\x05calls\":\n" +
+	"\x05calls\x18\x02 \x01(\rR\x05calls\x12\x1a\n" +
+	"\binstance\x18\x03 \x01(\x04R\binstance\":\n" +
 	"\n" +
 	"Comparison\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
@@ -2229,13 +2314,14 @@ const file_log_proto_rawDesc = "" +
 	"\bevidence\x18< \x01(\v2\x11.unidose.EvidenceH\x00R\bevidence\x12,\n" +
 	"\aclosure\x18= \x01(\v2\x10.unidose.ClosureH\x00R\aclosure\x12*\n" +
 	"\x06cancel\x18\xfc\x02 \x01(\v2\x0f.unidose.CancelH\x00R\x06cancelB\x06\n" +
-	"\x04kind\"\xf1\x03\n" +
+	"\x04kind\"\xa0\x04\n" +
 	"\x03Act\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x10\n" +
 	"\x03why\x18\x03 \x01(\tR\x03why\x12\x13\n" +
 	"\x05at_ms\x18\x04 \x01(\x03R\x04atMs\x12<\n" +
-	"\x0fchange_settings\x18\x05 \x01(\v2\x11.unidose.SettingsH\x00R\x0echangeSettings\x129\n" +
+	"\x0fchange_settings\x18\x05 \x01(\v2\x11.unidose.SettingsH\x00R\x0echangeSettings\x12-\n" +
+	"\x06assign\x18\xea\x03 \x01(\v2\x12.unidose.InstancesH\x00R\x06assign\x129\n" +
 	"\fconfirm_time\x18( \x01(\v2\x14.unidose.ConfirmTimeH\x00R\vconfirmTime\x12*\n" +
 	"\aunfence\x182 \x01(\v2\x0e.unidose.FenceH\x00R\aunfence\x127\n" +
 	"\vrevoke_keys\x18P \x01(\v2\x14.unidose.RevocationsH\x00R\n" +
@@ -2257,24 +2343,27 @@ const file_log_proto_rawDesc = "" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x0e\n" +
 	"\x02by\x18\x03 \x01(\tR\x02by\x12\x12\n" +
 	"\x04door\x18\x04 \x01(\tR\x04door\x12\x10\n" +
-	"\x03why\x18\x05 \x01(\tR\x03why\"|\n" +
+	"\x03why\x18\x05 \x01(\tR\x03why\"\x98\x01\n" +
 	"\x05Reply\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\tR\x04call\x12\x12\n" +
 	"\x04body\x18\x02 \x01(\fR\x04body\x12\x18\n" +
 	"\aunasked\x18\x03 \x01(\bR\aunasked\x12\x1d\n" +
 	"\n" +
 	"relayed_by\x18\x14 \x01(\tR\trelayedBy\x12\x12\n" +
-	"\x04shim\x18\b \x01(\tR\x04shim\"\xc2\x01\n" +
+	"\x04shim\x18\b \x01(\tR\x04shim\x12\x1a\n" +
+	"\binstance\x18\t \x01(\x04R\binstance\"\xde\x01\n" +
 	"\bBadReply\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\tR\x04call\x12\x1c\n" +
 	"\tperformed\x18\x02 \x01(\bR\tperformed\x12\x18\n" +
 	"\aendless\x18\x03 \x01(\bR\aendless\x12\x1a\n" +
 	"\babridged\x18\x04 \x01(\fR\babridged\x12\x12\n" +
-	"\x04shim\x18< \x01(\tR\x04shim\x12\x13\n" +
+	"\x04shim\x18< \x01(\tR\x04shim\x12\x1a\n" +
+	"\binstance\x18\t \x01(\x04R\binstance\x12\x13\n" +
 	"\x04none\x18\x88\x04 \x01(\bR\x04none\x12%\n" +
-	"\x0eretry_after_ms\x18\x89\x04 \x01(\rR\fretryAfterMs\"\xbb\x02\n" +
+	"\x0eretry_after_ms\x18\x89\x04 \x01(\rR\fretryAfterMs\"\xd7\x02\n" +
 	"\tOpenEpoch\x12\x16\n" +
-	"\x06system\x18\x01 \x01(\tR\x06system\x12\x16\n" +
+	"\x06system\x18\x01 \x01(\tR\x06system\x12\x1a\n" +
+	"\binstance\x18\t \x01(\x04R\binstance\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04shim\x18\x04 \x01(\tR\x04shim\x12\x18\n" +
@@ -2292,10 +2381,11 @@ const file_log_proto_rawDesc = "" +
 	"repeatable\x12\x18\n" +
 	"\alookups\x18\x02 \x03(\tR\alookups\x12\x1e\n" +
 	"\vkey_kept_ms\x18\x03 \x01(\x03R\tkeyKeptMs\x12\x18\n" +
-	"\awording\x18\x04 \x01(\x06R\awording\"\xd5\x01\n" +
+	"\awording\x18\x04 \x01(\x06R\awording\"\xf1\x01\n" +
 	"\n" +
 	"CloseEpoch\x12\x16\n" +
-	"\x06system\x18\x01 \x01(\tR\x06system\x12\x16\n" +
+	"\x06system\x18\x01 \x01(\tR\x06system\x12\x1a\n" +
+	"\binstance\x18\t \x01(\x04R\binstance\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\x12!\n" +
 	"\tforwarded\x18\x04 \x01(\x04H\x00R\tforwarded\x88\x01\x01\x12\x1a\n" +
@@ -2303,9 +2393,10 @@ const file_log_proto_rawDesc = "" +
 	"\trestarted\x18\x06 \x01(\bR\trestarted\x12\x16\n" +
 	"\x06secret\x18< \x01(\x06R\x06secretB\f\n" +
 	"\n" +
-	"_forwarded\"\xc7\x01\n" +
+	"_forwarded\"\xe3\x01\n" +
 	"\tForwarded\x12\x16\n" +
-	"\x06system\x18\x01 \x01(\tR\x06system\x12\x14\n" +
+	"\x06system\x18\x01 \x01(\tR\x06system\x12\x1a\n" +
+	"\binstance\x18\t \x01(\x04R\binstance\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x18\n" +
 	"\athrough\x18\x03 \x01(\x04R\athrough\x12\x1f\n" +
 	"\vpassed_over\x18\x04 \x01(\bR\n" +
@@ -2313,9 +2404,10 @@ const file_log_proto_rawDesc = "" +
 	"\x06window\x18\x82\x01 \x01(\rR\x06window\x12 \n" +
 	"\vsure_window\x18\x83\x01 \x01(\rR\n" +
 	"sureWindow\x12\x16\n" +
-	"\x06secret\x18< \x01(\x06R\x06secret\"\xd0\x01\n" +
+	"\x06secret\x18< \x01(\x06R\x06secret\"\xec\x01\n" +
 	"\x06Unsent\x12\x16\n" +
-	"\x06system\x18\x01 \x01(\tR\x06system\x12\x14\n" +
+	"\x06system\x18\x01 \x01(\tR\x06system\x12\x1a\n" +
+	"\binstance\x18\t \x01(\x04R\binstance\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x16\n" +
 	"\x06number\x18\x03 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04call\x18\x04 \x01(\tR\x04call\x12\x12\n" +
@@ -2366,58 +2458,61 @@ var file_log_proto_goTypes = []any{
 	(*Unsent)(nil),       // 18: unidose.Unsent
 	(*Resolve)(nil),      // 19: unidose.Resolve
 	(*Placement)(nil),    // 20: unidose.Placement
-	(*ClockReading)(nil), // 21: unidose.ClockReading
-	(*MoveStep)(nil),     // 22: unidose.MoveStep
-	(*Events)(nil),       // 23: unidose.Events
-	(*Testimony)(nil),    // 24: unidose.Testimony
-	(*ReplayStep)(nil),   // 25: unidose.ReplayStep
-	(*Evidence)(nil),     // 26: unidose.Evidence
-	(*Closure)(nil),      // 27: unidose.Closure
-	(*ConfirmTime)(nil),  // 28: unidose.ConfirmTime
-	(*Fence)(nil),        // 29: unidose.Fence
-	(*Revocations)(nil),  // 30: unidose.Revocations
-	(*Tokens)(nil),       // 31: unidose.Tokens
+	(*Instances)(nil),    // 21: unidose.Instances
+	(*ClockReading)(nil), // 22: unidose.ClockReading
+	(*MoveStep)(nil),     // 23: unidose.MoveStep
+	(*Events)(nil),       // 24: unidose.Events
+	(*Testimony)(nil),    // 25: unidose.Testimony
+	(*ReplayStep)(nil),   // 26: unidose.ReplayStep
+	(*Evidence)(nil),     // 27: unidose.Evidence
+	(*Closure)(nil),      // 28: unidose.Closure
+	(*ConfirmTime)(nil),  // 29: unidose.ConfirmTime
+	(*Fence)(nil),        // 30: unidose.Fence
+	(*Revocations)(nil),  // 31: unidose.Revocations
+	(*Tokens)(nil),       // 32: unidose.Tokens
 }
 var file_log_proto_depIdxs = []int32{
 	5,  // 0: unidose.Entry.settings:type_name -> unidose.Settings
 	20, // 1: unidose.Entry.placement:type_name -> unidose.Placement
 	2,  // 2: unidose.Entry.first_windows:type_name -> unidose.FirstWindow
-	21, // 3: unidose.Entry.clocks:type_name -> unidose.ClockReading
-	6,  // 4: unidose.Entry.proposals:type_name -> unidose.Proposal
-	4,  // 5: unidose.Entry.decided:type_name -> unidose.Digest
-	3,  // 6: unidose.Entry.comparison:type_name -> unidose.Comparison
-	7,  // 7: unidose.Proposal.sections:type_name -> unidose.Section
-	0,  // 8: unidose.Section.kind:type_name -> unidose.Section.Kind
-	10, // 9: unidose.Command.admit:type_name -> unidose.Admit
-	12, // 10: unidose.Command.reply:type_name -> unidose.Reply
-	13, // 11: unidose.Command.bad_reply:type_name -> unidose.BadReply
-	14, // 12: unidose.Command.open_epoch:type_name -> unidose.OpenEpoch
-	16, // 13: unidose.Command.close_epoch:type_name -> unidose.CloseEpoch
-	17, // 14: unidose.Command.forwarded:type_name -> unidose.Forwarded
-	18, // 15: unidose.Command.unsent:type_name -> unidose.Unsent
-	19, // 16: unidose.Command.resolve:type_name -> unidose.Resolve
-	9,  // 17: unidose.Command.act:type_name -> unidose.Act
-	22, // 18: unidose.Command.move:type_name -> unidose.MoveStep
-	23, // 19: unidose.Command.events:type_name -> unidose.Events
-	24, // 20: unidose.Command.testimony:type_name -> unidose.Testimony
-	25, // 21: unidose.Command.replay:type_name -> unidose.ReplayStep
-	26, // 22: unidose.Command.evidence:type_name -> unidose.Evidence
-	27, // 23: unidose.Command.closure:type_name -> unidose.Closure
-	11, // 24: unidose.Command.cancel:type_name -> unidose.Cancel
-	5,  // 25: unidose.Act.change_settings:type_name -> unidose.Settings
-	28, // 26: unidose.Act.confirm_time:type_name -> unidose.ConfirmTime
-	29, // 27: unidose.Act.unfence:type_name -> unidose.Fence
-	30, // 28: unidose.Act.revoke_keys:type_name -> unidose.Revocations
-	31, // 29: unidose.Act.merge_tokens:type_name -> unidose.Tokens
-	22, // 30: unidose.Act.move:type_name -> unidose.MoveStep
-	25, // 31: unidose.Act.replay:type_name -> unidose.ReplayStep
-	15, // 32: unidose.OpenEpoch.abilities:type_name -> unidose.Abilities
-	12, // 33: unidose.Resolve.reply:type_name -> unidose.Reply
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	21, // 3: unidose.Entry.instances:type_name -> unidose.Instances
+	22, // 4: unidose.Entry.clocks:type_name -> unidose.ClockReading
+	6,  // 5: unidose.Entry.proposals:type_name -> unidose.Proposal
+	4,  // 6: unidose.Entry.decided:type_name -> unidose.Digest
+	3,  // 7: unidose.Entry.comparison:type_name -> unidose.Comparison
+	7,  // 8: unidose.Proposal.sections:type_name -> unidose.Section
+	0,  // 9: unidose.Section.kind:type_name -> unidose.Section.Kind
+	10, // 10: unidose.Command.admit:type_name -> unidose.Admit
+	12, // 11: unidose.Command.reply:type_name -> unidose.Reply
+	13, // 12: unidose.Command.bad_reply:type_name -> unidose.BadReply
+	14, // 13: unidose.Command.open_epoch:type_name -> unidose.OpenEpoch
+	16, // 14: unidose.Command.close_epoch:type_name -> unidose.CloseEpoch
+	17, // 15: unidose.Command.forwarded:type_name -> unidose.Forwarded
+	18, // 16: unidose.Command.unsent:type_name -> unidose.Unsent
+	19, // 17: unidose.Command.resolve:type_name -> unidose.Resolve
+	9,  // 18: unidose.Command.act:type_name -> unidose.Act
+	23, // 19: unidose.Command.move:type_name -> unidose.MoveStep
+	24, // 20: unidose.Command.events:type_name -> unidose.Events
+	25, // 21: unidose.Command.testimony:type_name -> unidose.Testimony
+	26, // 22: unidose.Command.replay:type_name -> unidose.ReplayStep
+	27, // 23: unidose.Command.evidence:type_name -> unidose.Evidence
+	28, // 24: unidose.Command.closure:type_name -> unidose.Closure
+	11, // 25: unidose.Command.cancel:type_name -> unidose.Cancel
+	5,  // 26: unidose.Act.change_settings:type_name -> unidose.Settings
+	21, // 27: unidose.Act.assign:type_name -> unidose.Instances
+	29, // 28: unidose.Act.confirm_time:type_name -> unidose.ConfirmTime
+	30, // 29: unidose.Act.unfence:type_name -> unidose.Fence
+	31, // 30: unidose.Act.revoke_keys:type_name -> unidose.Revocations
+	32, // 31: unidose.Act.merge_tokens:type_name -> unidose.Tokens
+	23, // 32: unidose.Act.move:type_name -> unidose.MoveStep
+	26, // 33: unidose.Act.replay:type_name -> unidose.ReplayStep
+	15, // 34: unidose.OpenEpoch.abilities:type_name -> unidose.Abilities
+	12, // 35: unidose.Resolve.reply:type_name -> unidose.Reply
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -2426,6 +2521,7 @@ func file_log_proto_init() {
 		return
 	}
 	file_incident_proto_init()
+	file_instances_proto_init()
 	file_keys_proto_init()
 	file_clock_proto_init()
 	file_placement_proto_init()
@@ -2453,6 +2549,7 @@ func file_log_proto_init() {
 	}
 	file_log_proto_msgTypes[8].OneofWrappers = []any{
 		(*Act_ChangeSettings)(nil),
+		(*Act_Assign)(nil),
 		(*Act_ConfirmTime)(nil),
 		(*Act_Unfence)(nil),
 		(*Act_RevokeKeys)(nil),

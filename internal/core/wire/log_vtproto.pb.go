@@ -126,6 +126,9 @@ func (this *Entry) EqualVT(that *Entry) bool {
 	if this.Unchartered != that.Unchartered {
 		return false
 	}
+	if !this.Instances.EqualVT(that.Instances) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -146,6 +149,9 @@ func (this *FirstWindow) EqualVT(that *FirstWindow) bool {
 		return false
 	}
 	if this.Calls != that.Calls {
+		return false
+	}
+	if this.Instance != that.Instance {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -997,6 +1003,31 @@ func (this *Act_Found) EqualVT(thatIface isAct_Kind) bool {
 	return true
 }
 
+func (this *Act_Assign) EqualVT(thatIface isAct_Kind) bool {
+	that, ok := thatIface.(*Act_Assign)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.Assign, that.Assign; p != q {
+		if p == nil {
+			p = &Instances{}
+		}
+		if q == nil {
+			q = &Instances{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *Admit) EqualVT(that *Admit) bool {
 	if this == that {
 		return true
@@ -1077,6 +1108,9 @@ func (this *Reply) EqualVT(that *Reply) bool {
 	if this.Shim != that.Shim {
 		return false
 	}
+	if this.Instance != that.Instance {
+		return false
+	}
 	if this.RelayedBy != that.RelayedBy {
 		return false
 	}
@@ -1106,6 +1140,9 @@ func (this *BadReply) EqualVT(that *BadReply) bool {
 		return false
 	}
 	if string(this.Abridged) != string(that.Abridged) {
+		return false
+	}
+	if this.Instance != that.Instance {
 		return false
 	}
 	if this.Shim != that.Shim {
@@ -1152,6 +1189,9 @@ func (this *OpenEpoch) EqualVT(that *OpenEpoch) bool {
 		return false
 	}
 	if this.Restarted != that.Restarted {
+		return false
+	}
+	if this.Instance != that.Instance {
 		return false
 	}
 	if this.Secret != that.Secret {
@@ -1234,6 +1274,9 @@ func (this *CloseEpoch) EqualVT(that *CloseEpoch) bool {
 	if this.Restarted != that.Restarted {
 		return false
 	}
+	if this.Instance != that.Instance {
+		return false
+	}
 	if this.Secret != that.Secret {
 		return false
 	}
@@ -1263,6 +1306,9 @@ func (this *Forwarded) EqualVT(that *Forwarded) bool {
 		return false
 	}
 	if this.PassedOver != that.PassedOver {
+		return false
+	}
+	if this.Instance != that.Instance {
 		return false
 	}
 	if this.Secret != that.Secret {
@@ -1303,6 +1349,9 @@ func (this *Unsent) EqualVT(that *Unsent) bool {
 		return false
 	}
 	if this.Late != that.Late {
+		return false
+	}
+	if this.Instance != that.Instance {
 		return false
 	}
 	if this.Secret != that.Secret {
@@ -1384,6 +1433,18 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Instances != nil {
+		size, err := m.Instances.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1e
+		i--
+		dAtA[i] = 0xd2
 	}
 	if m.Unchartered {
 		i--
@@ -1588,6 +1649,11 @@ func (m *FirstWindow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Instance != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Instance))
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.Calls != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Calls))
@@ -2642,6 +2708,33 @@ func (m *Act_Found) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	dAtA[i] = 0xe0
 	return len(dAtA) - i, nil
 }
+func (m *Act_Assign) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Act_Assign) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.Assign != nil {
+		size, err := m.Assign.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1e
+		i--
+		dAtA[i] = 0xd2
+	} else {
+		i = protohelpers.EncodeVarint(dAtA, i, 0)
+		i--
+		dAtA[i] = 0x1e
+		i--
+		dAtA[i] = 0xd2
+	}
+	return len(dAtA) - i, nil
+}
 func (m *Admit) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -2819,6 +2912,11 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa2
 	}
+	if m.Instance != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Instance))
+		i--
+		dAtA[i] = 0x48
+	}
 	if len(m.Shim) > 0 {
 		i -= len(m.Shim)
 		copy(dAtA[i:], m.Shim)
@@ -2910,6 +3008,11 @@ func (m *BadReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0xe2
+	}
+	if m.Instance != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Instance))
+		i--
+		dAtA[i] = 0x48
 	}
 	if len(m.Abridged) > 0 {
 		i -= len(m.Abridged)
@@ -3011,6 +3114,11 @@ func (m *OpenEpoch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0xe1
+	}
+	if m.Instance != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Instance))
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.Restarted {
 		i--
@@ -3171,6 +3279,11 @@ func (m *CloseEpoch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe1
 	}
+	if m.Instance != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Instance))
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.Restarted {
 		i--
 		if m.Restarted {
@@ -3269,6 +3382,11 @@ func (m *Forwarded) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe1
 	}
+	if m.Instance != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Instance))
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.PassedOver {
 		i--
 		if m.PassedOver {
@@ -3356,6 +3474,11 @@ func (m *Unsent) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0xe1
+	}
+	if m.Instance != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Instance))
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.Late {
 		i--
@@ -3540,6 +3663,10 @@ func (m *Entry) SizeVT() (n int) {
 	if m.Unchartered {
 		n += 3
 	}
+	if m.Instances != nil {
+		l = m.Instances.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3556,6 +3683,9 @@ func (m *FirstWindow) SizeVT() (n int) {
 	}
 	if m.Calls != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Calls))
+	}
+	if m.Instance != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Instance))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4067,6 +4197,20 @@ func (m *Act_Found) SizeVT() (n int) {
 	n += 3
 	return n
 }
+func (m *Act_Assign) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Assign != nil {
+		l = m.Assign.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	} else {
+		n += 3
+	}
+	return n
+}
 func (m *Admit) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -4148,6 +4292,9 @@ func (m *Reply) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Instance != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Instance))
+	}
 	l = len(m.RelayedBy)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -4175,6 +4322,9 @@ func (m *BadReply) SizeVT() (n int) {
 	l = len(m.Abridged)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Instance != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Instance))
 	}
 	l = len(m.Shim)
 	if l > 0 {
@@ -4218,6 +4368,9 @@ func (m *OpenEpoch) SizeVT() (n int) {
 	}
 	if m.Restarted {
 		n += 2
+	}
+	if m.Instance != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Instance))
 	}
 	if m.Secret != 0 {
 		n += 10
@@ -4286,6 +4439,9 @@ func (m *CloseEpoch) SizeVT() (n int) {
 	if m.Restarted {
 		n += 2
 	}
+	if m.Instance != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Instance))
+	}
 	if m.Secret != 0 {
 		n += 10
 	}
@@ -4311,6 +4467,9 @@ func (m *Forwarded) SizeVT() (n int) {
 	}
 	if m.PassedOver {
 		n += 2
+	}
+	if m.Instance != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Instance))
 	}
 	if m.Secret != 0 {
 		n += 10
@@ -4347,6 +4506,9 @@ func (m *Unsent) SizeVT() (n int) {
 	}
 	if m.Late {
 		n += 2
+	}
+	if m.Instance != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Instance))
 	}
 	if m.Secret != 0 {
 		n += 10
@@ -4844,6 +5006,42 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Unchartered = bool(v != 0)
+		case 490:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Instances", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Instances == nil {
+				m.Instances = &Instances{}
+			}
+			if err := m.Instances.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4942,6 +5140,25 @@ func (m *FirstWindow) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Calls |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Instance", wireType)
+			}
+			m.Instance = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Instance |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6854,6 +7071,47 @@ func (m *Act) UnmarshalVT(dAtA []byte) error {
 			}
 			b := bool(v != 0)
 			m.Kind = &Act_Found{Found: b}
+		case 490:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Assign", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Kind.(*Act_Assign); ok {
+				if err := oneof.Assign.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &Instances{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Kind = &Act_Assign{Assign: v}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7447,6 +7705,25 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Shim = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Instance", wireType)
+			}
+			m.Instance = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Instance |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RelayedBy", wireType)
@@ -7636,6 +7913,25 @@ func (m *BadReply) UnmarshalVT(dAtA []byte) error {
 				m.Abridged = []byte{}
 			}
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Instance", wireType)
+			}
+			m.Instance = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Instance |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 60:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Shim", wireType)
@@ -7911,6 +8207,25 @@ func (m *OpenEpoch) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Restarted = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Instance", wireType)
+			}
+			m.Instance = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Instance |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 60:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Secret", wireType)
@@ -8299,6 +8614,25 @@ func (m *CloseEpoch) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Restarted = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Instance", wireType)
+			}
+			m.Instance = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Instance |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 60:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Secret", wireType)
@@ -8441,6 +8775,25 @@ func (m *Forwarded) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.PassedOver = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Instance", wireType)
+			}
+			m.Instance = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Instance |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 60:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Secret", wireType)
@@ -8653,6 +9006,25 @@ func (m *Unsent) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Late = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Instance", wireType)
+			}
+			m.Instance = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Instance |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 60:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Secret", wireType)
@@ -9373,6 +9745,42 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Unchartered = bool(v != 0)
+		case 490:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Instances", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Instances == nil {
+				m.Instances = &Instances{}
+			}
+			if err := m.Instances.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9475,6 +9883,25 @@ func (m *FirstWindow) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Calls |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Instance", wireType)
+			}
+			m.Instance = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Instance |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -11408,6 +11835,47 @@ func (m *Act) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			b := bool(v != 0)
 			m.Kind = &Act_Found{Found: b}
+		case 490:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Assign", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Kind.(*Act_Assign); ok {
+				if err := oneof.Assign.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &Instances{}
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Kind = &Act_Assign{Assign: v}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12039,6 +12507,25 @@ func (m *Reply) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Shim = stringValue
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Instance", wireType)
+			}
+			m.Instance = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Instance |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RelayedBy", wireType)
@@ -12233,6 +12720,25 @@ func (m *BadReply) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Abridged = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Instance", wireType)
+			}
+			m.Instance = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Instance |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 60:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Shim", wireType)
@@ -12520,6 +13026,25 @@ func (m *OpenEpoch) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Restarted = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Instance", wireType)
+			}
+			m.Instance = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Instance |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 60:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Secret", wireType)
@@ -12916,6 +13441,25 @@ func (m *CloseEpoch) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Restarted = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Instance", wireType)
+			}
+			m.Instance = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Instance |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 60:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Secret", wireType)
@@ -13062,6 +13606,25 @@ func (m *Forwarded) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.PassedOver = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Instance", wireType)
+			}
+			m.Instance = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Instance |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 60:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Secret", wireType)
@@ -13282,6 +13845,25 @@ func (m *Unsent) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Late = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Instance", wireType)
+			}
+			m.Instance = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Instance |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 60:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Secret", wireType)

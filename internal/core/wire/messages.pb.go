@@ -761,8 +761,12 @@ type ToShim struct {
 	// The sender leads, and takes reports.
 	Leading bool   `protobuf:"varint,1,opt,name=leading,proto3" json:"leading,omitempty"`
 	Term    uint64 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
-	// Only those that the shim may need to hear of. One that is left out is as it was.
+	// Those that have changed or have votes. One that is left out is as it was.
 	Streams []*Stream `protobuf:"bytes,15,rep,name=streams,proto3" json:"streams,omitempty"`
+	// These let the streams go unrepeated: see Teller. If all is set, a stream that is left out is withdrawn.
+	News     uint32 `protobuf:"varint,17,opt,name=news,proto3" json:"news,omitempty"`
+	All      bool   `protobuf:"varint,18,opt,name=all,proto3" json:"all,omitempty"`
+	WantsAll bool   `protobuf:"varint,19,opt,name=wants_all,json=wantsAll,proto3" json:"wants_all,omitempty"`
 	// Reports that are now committed.
 	Committed []uint64 `protobuf:"fixed64,9,rep,packed,name=committed,proto3" json:"committed,omitempty"`
 	// The replies of those reports that the shim must report again, with their calls' whole ids.
@@ -846,6 +850,27 @@ func (x *ToShim) GetStreams() []*Stream {
 		return x.Streams
 	}
 	return nil
+}
+
+func (x *ToShim) GetNews() uint32 {
+	if x != nil {
+		return x.News
+	}
+	return 0
+}
+
+func (x *ToShim) GetAll() bool {
+	if x != nil {
+		return x.All
+	}
+	return false
+}
+
+func (x *ToShim) GetWantsAll() bool {
+	if x != nil {
+		return x.WantsAll
+	}
+	return false
 }
 
 func (x *ToShim) GetCommitted() []uint64 {
@@ -977,15 +1002,17 @@ func (x *ToShim) GetStampUs() int64 {
 // Stream is the latest epoch of one instance of the shim's system, as far as a replica has applied.
 type Stream struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Instances count from zero within their system.
+	// See InstanceID.
 	Instance uint64 `protobuf:"varint,1,opt,name=instance,proto3" json:"instance,omitempty"`
 	Epoch    uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Nonce    uint64 `protobuf:"fixed64,3,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	Shim     string `protobuf:"bytes,4,opt,name=shim,proto3" json:"shim,omitempty"`
 	Open     bool   `protobuf:"varint,5,opt,name=open,proto3" json:"open,omitempty"`
 	// A batch of votes, of which the first has this number. Those before it have been sent, or are not needed.
-	First         uint64 `protobuf:"varint,6,opt,name=first,proto3" json:"first,omitempty"`
-	Votes         []byte `protobuf:"bytes,7,opt,name=votes,proto3" json:"votes,omitempty"`
+	First uint64 `protobuf:"varint,6,opt,name=first,proto3" json:"first,omitempty"`
+	Votes []byte `protobuf:"bytes,7,opt,name=votes,proto3" json:"votes,omitempty"`
+	// The cell does not want this shim to hold an epoch of the instance.
+	Withdrawn     bool `protobuf:"varint,8,opt,name=withdrawn,proto3" json:"withdrawn,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1069,6 +1096,13 @@ func (x *Stream) GetVotes() []byte {
 	return nil
 }
 
+func (x *Stream) GetWithdrawn() bool {
+	if x != nil {
+		return x.Withdrawn
+	}
+	return false
+}
+
 // Relay asks a shim to report a reply of its own once more, to the cell that the
 // call's tenant has moved to.
 type Relay struct {
@@ -1128,9 +1162,13 @@ type FromShim struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Random, and new each time the shim starts.
 	Incarnation uint64 `protobuf:"fixed64,5,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	// Only those that the replica may need to hear of. One that is left out is as this incarnation last said.
-	Holds   []*Hold   `protobuf:"bytes,6,rep,name=holds,proto3" json:"holds,omitempty"`
-	Reports []*Report `protobuf:"bytes,3,rep,name=reports,proto3" json:"reports,omitempty"`
+	// Those that have changed or ask for votes. One that is left out is as this incarnation last said.
+	Holds []*Hold `protobuf:"bytes,6,rep,name=holds,proto3" json:"holds,omitempty"`
+	// These let the holds go unrepeated: see Teller. If all is set, an epoch that is left out is not held.
+	News     uint32    `protobuf:"varint,7,opt,name=news,proto3" json:"news,omitempty"`
+	All      bool      `protobuf:"varint,8,opt,name=all,proto3" json:"all,omitempty"`
+	WantsAll bool      `protobuf:"varint,9,opt,name=wants_all,json=wantsAll,proto3" json:"wants_all,omitempty"`
+	Reports  []*Report `protobuf:"bytes,3,rep,name=reports,proto3" json:"reports,omitempty"`
 	// The shim has heard the receiver lately.
 	HearsYou bool `protobuf:"varint,4,opt,name=hears_you,json=hearsYou,proto3" json:"hears_you,omitempty"`
 	// It could take over the system's calls now.
@@ -1185,6 +1223,27 @@ func (x *FromShim) GetHolds() []*Hold {
 		return x.Holds
 	}
 	return nil
+}
+
+func (x *FromShim) GetNews() uint32 {
+	if x != nil {
+		return x.News
+	}
+	return 0
+}
+
+func (x *FromShim) GetAll() bool {
+	if x != nil {
+		return x.All
+	}
+	return false
+}
+
+func (x *FromShim) GetWantsAll() bool {
+	if x != nil {
+		return x.WantsAll
+	}
+	return false
 }
 
 func (x *FromShim) GetReports() []*Report {
@@ -1587,11 +1646,14 @@ const file_messages_proto_rawDesc = "" +
 	"\abest_us\x18\x01 \x01(\rR\x06bestUs\x12\x19\n" +
 	"\bworst_us\x18\x02 \x01(\rR\aworstUs\"#\n" +
 	"\rSnapshotOffer\x12\x12\n" +
-	"\x04term\x18\x01 \x01(\x04R\x04term\"\x8d\x05\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\"\xd0\x05\n" +
 	"\x06ToShim\x12\x18\n" +
 	"\aleading\x18\x01 \x01(\bR\aleading\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12)\n" +
-	"\astreams\x18\x0f \x03(\v2\x0f.unidose.StreamR\astreams\x12\x1c\n" +
+	"\astreams\x18\x0f \x03(\v2\x0f.unidose.StreamR\astreams\x12\x12\n" +
+	"\x04news\x18\x11 \x01(\rR\x04news\x12\x10\n" +
+	"\x03all\x18\x12 \x01(\bR\x03all\x12\x1b\n" +
+	"\twants_all\x18\x13 \x01(\bR\bwantsAll\x12\x1c\n" +
 	"\tcommitted\x18\t \x03(\x06R\tcommitted\x12-\n" +
 	"\bunplaced\x18\x0e \x03(\v2\x11.unidose.UnplacedR\bunplaced\x12\x18\n" +
 	"\astretch\x18\n" +
@@ -1613,7 +1675,7 @@ const file_messages_proto_rawDesc = "" +
 	"\troll_call\x187 \x01(\x06R\brollCall\x12&\n" +
 	"\x06relays\x18< \x03(\v2\x0e.unidose.RelayR\x06relays\x12#\n" +
 	"\rtakes_reports\x18= \x01(\bR\ftakesReports\x12\x19\n" +
-	"\bstamp_us\x18F \x01(\x03R\astampUsJ\x04\b\x03\x10\tJ\x06\b\x8f\x01\x10\x90\x01\"\xa4\x01\n" +
+	"\bstamp_us\x18F \x01(\x03R\astampUsJ\x04\b\x03\x10\tJ\x06\b\x8f\x01\x10\x90\x01\"\xc2\x01\n" +
 	"\x06Stream\x12\x1a\n" +
 	"\binstance\x18\x01 \x01(\x04R\binstance\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
@@ -1621,13 +1683,17 @@ const file_messages_proto_rawDesc = "" +
 	"\x04shim\x18\x04 \x01(\tR\x04shim\x12\x12\n" +
 	"\x04open\x18\x05 \x01(\bR\x04open\x12\x14\n" +
 	"\x05first\x18\x06 \x01(\x04R\x05first\x12\x14\n" +
-	"\x05votes\x18\a \x01(\fR\x05votes\"A\n" +
+	"\x05votes\x18\a \x01(\fR\x05votes\x12\x1c\n" +
+	"\twithdrawn\x18\b \x01(\bR\twithdrawn\"A\n" +
 	"\x05Relay\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12$\n" +
-	"\x05reply\x18\x02 \x01(\v2\x0e.unidose.ReplyR\x05reply\"\xee\x01\n" +
+	"\x05reply\x18\x02 \x01(\v2\x0e.unidose.ReplyR\x05reply\"\xb1\x02\n" +
 	"\bFromShim\x12 \n" +
 	"\vincarnation\x18\x05 \x01(\x06R\vincarnation\x12#\n" +
-	"\x05holds\x18\x06 \x03(\v2\r.unidose.HoldR\x05holds\x12)\n" +
+	"\x05holds\x18\x06 \x03(\v2\r.unidose.HoldR\x05holds\x12\x12\n" +
+	"\x04news\x18\a \x01(\rR\x04news\x12\x10\n" +
+	"\x03all\x18\b \x01(\bR\x03all\x12\x1b\n" +
+	"\twants_all\x18\t \x01(\bR\bwantsAll\x12)\n" +
 	"\areports\x18\x03 \x03(\v2\x0f.unidose.ReportR\areports\x12\x1b\n" +
 	"\thears_you\x18\x04 \x01(\bR\bhearsYou\x12\x12\n" +
 	"\x04able\x18\x14 \x01(\bR\x04able\x12\x17\n" +

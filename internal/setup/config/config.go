@@ -102,10 +102,18 @@ type Replica struct {
 	Host string `toml:"host"`
 }
 
-// System is an outside system and the shims in front of it.
+// System is one instance of an outside system, and the shims in front of it.
 type System struct {
-	Name    string `toml:"name"`
-	Address string `toml:"address"`
+	Name string `toml:"name"`
+	// Instance tells it from the others of that name. One of them may go without.
+	Instance string `toml:"instance"`
+	// Tenants, if there are any, are the only ones that it serves. Otherwise it serves those that no other
+	// instance lists or, if it is Retired, nobody. Their key is in the application's words.
+	Tenants []string `toml:"-"`
+	Retired bool     `toml:"-"`
+	Address string   `toml:"address"`
+	// Timing is read through Deployment.TimingOf.
+	Timing SystemTiming `toml:"timing"`
 	// Ordered says that the system performs a connection's calls as they arrive, so a lane may have
 	// many calls out at once in place of one. That gain was not measured by itself. It is off, except
 	// for the stand-ins that init writes, because a false claim lets a lane's calls pass each other.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"maps"
 	"reflect"
 	"strings"
 
@@ -53,7 +54,7 @@ func explain(err error, text []byte) error {
 
 // innerKeys lists the keys that the application names inside the library's tables.
 func (d *Deployment) innerKeys() []string {
-	keys := []string{d.App.Say("issuer.{tenant}s"), d.App.Say("issuer.{tenant}s_claim")}
+	keys := []string{d.App.Say("issuer.{tenant}s"), d.App.Say("issuer.{tenant}s_claim"), d.App.Say("system.{tenant}s")}
 	for _, port := range d.App.Config.Ports {
 		keys = append(keys, "cell.replica."+port.Key)
 	}
@@ -70,7 +71,7 @@ func (d *Deployment) decodeInnerKeys(text []byte) error {
 	var file struct {
 		Issuer []table
 		Cell   []struct{ Replica []table }
-		System []struct{ Standin table }
+		System []table
 	}
 	if err := toml.Unmarshal(text, &file); err != nil {
 		return err
@@ -85,10 +86,16 @@ func (d *Deployment) decodeInnerKeys(text []byte) error {
 			errs = append(errs, d.takePorts(written, &d.Cells[i].Replicas[j]))
 		}
 	}
-	for i, system := range file.System {
-		if standin := d.Systems[i].Standin; standin != nil {
-			errs = append(errs, d.completeStandin(system.Standin, standin))
+	earlier := newFirsts()
+	for i, written := range file.System {
+		system := &d.Systems[i]
+		errs = append(errs, d.takeTenants(written, system))
+		if value, _ := lookUp(written, "standin"); system.Standin != nil {
+			standin, _ := value.(table) // The decoder has made sure.
+			errs = append(errs, d.completeStandin(standin, system.Standin, earlier.standins[system.Standin.Name]))
 		}
+		earlier.completeShims(system)
+		earlier.add(system)
 	}
 	return errors.Join(errs...)
 }
@@ -107,16 +114,23 @@ func (d *Deployment) takePorts(written table, replica *Replica) error {
 	return nil
 }
 
-// completeStandin adds the application's settings, and the defaults of those that the
-// table omits. It goes by what was written, because zero is a meaningful latency and seed.
-func (d *Deployment) completeStandin(written table, s *Standin) error {
+// completeStandin adds the application's settings, and takes those that the table omits from the first of
+// that name, or else the defaults. It goes by what was written, because zero is a meaningful latency and seed.
+func (d *Deployment) completeStandin(written table, s, first *Standin) error {
 	// The id is random, and unlike a fresh draw it is the same after a restart.
 	defaults := DefaultStandin(d.App, uint64(crc32.ChecksumIEEE([]byte(d.ID))))
+	if first != nil {
+		defaults = *first
+	}
+	fallBack(written, "data", &s.Data, defaults.Data)
+	fallBack(written, "host", &s.Host, defaults.Host)
+	fallBack(written, "slow_share", &s.SlowShare, defaults.SlowShare)
+	fallBack(written, "lost_reply_share", &s.LostReplyShare, defaults.LostReplyShare)
 	fallBack(written, "seed", &s.Seed, defaults.Seed)
 	fallBack(written, "min_latency", &s.MinLatency, defaults.MinLatency)
 	fallBack(written, "max_latency", &s.MaxLatency, defaults.MaxLatency)
 	fallBack(written, "slow_latency", &s.SlowLatency, defaults.SlowLatency)
-	s.Settings = defaults.Settings
+	s.Settings = maps.Clone(defaults.Settings)
 	for key, value := range s.Settings {
 		if err := take(written, key, &value); err != nil {
 			return fmt.Errorf("standin %s: %w", s.Name, err)

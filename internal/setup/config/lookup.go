@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net"
 	"path/filepath"
+	"strings"
 )
 
 // Replica returns the named replica's cell and its Raft id, 1 to CellSize. The
@@ -19,7 +20,7 @@ func (d *Deployment) Replica(name string) (cell *Cell, id uint64, err error) {
 	return nil, 0, d.missing("replica", name)
 }
 
-// Shim returns the named shim and the system that it stands in front of.
+// Shim returns the named shim and the first instance that it stands in front of.
 func (d *Deployment) Shim(name string) (*System, *Shim, error) {
 	for i := range d.Systems {
 		system := &d.Systems[i]
@@ -32,7 +33,7 @@ func (d *Deployment) Shim(name string) (*System, *Shim, error) {
 	return nil, nil, d.missing("shim", name)
 }
 
-// Standin returns the system that the named stand-in plays.
+// Standin returns the first instance that the named stand-in plays.
 func (d *Deployment) Standin(name string) (*System, error) {
 	for i, system := range d.Systems {
 		if system.Standin != nil && system.Standin.Name == name {
@@ -42,10 +43,10 @@ func (d *Deployment) Standin(name string) (*System, error) {
 	return nil, d.missing("stand-in", name)
 }
 
-// System returns the named outside system, or the first if regions have their own.
+// System returns the first outside system with that name or label.
 func (d *Deployment) System(name string) (*System, error) {
 	for i, system := range d.Systems {
-		if system.Name == name {
+		if system.Name == name || system.Label() == name {
 			return &d.Systems[i], nil
 		}
 	}
@@ -65,7 +66,7 @@ func (s *System) ActionLog() string {
 	if s.Standin == nil {
 		return ""
 	}
-	return filepath.Join(s.Standin.Data, s.Name+".jsonl")
+	return filepath.Join(s.Standin.Data, strings.Replace(s.Label(), "/", "-", 1)+".jsonl")
 }
 
 // ListenAddress returns where a node that is reached at address should listen.

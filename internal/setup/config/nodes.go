@@ -52,7 +52,12 @@ func (n Node) MarshalJSON() ([]byte, error) {
 // that run the given binary.
 func (d *Deployment) Nodes(binary string) []Node {
 	var nodes []Node
+	listed := map[[2]string]bool{}
 	add := func(n Node) {
+		if listed[[2]string{string(n.Role), n.Name}] {
+			return // Instances may share a node.
+		}
+		listed[[2]string{string(n.Role), n.Name}] = true
 		n.Command = []string{binary, string(n.Role), d.Dir, n.Name}
 		nodes = append(nodes, n)
 	}

@@ -49,7 +49,7 @@ func (s *System) OnLoopback() bool {
 
 func (v *validator) protocol(s System) {
 	s.DefaultProtocol()
-	at := "system " + s.Name + ": "
+	at := "system " + s.Label() + ": "
 	v.require(slices.Contains(Protocols(), s.Protocol), "%sprotocol: %q is not one of %v", at, s.Protocol, Protocols())
 	// Calls carry private data, and the rules would act on a forged reply.
 	v.require(s.TLS != nil || s.Insecure || s.OnLoopback(),

@@ -18,12 +18,12 @@ func (d *Deployment) CellsOf(system *System) []Cell {
 	return slices.DeleteFunc(slices.Clone(d.Cells), func(cell Cell) bool { return !system.Serves(cell.Name) })
 }
 
-// SystemOf returns the named system of that cell. With no cell named, it must be
-// the only system of that name.
+// SystemOf returns the system of that cell that has the label. With no cell named, it must be
+// the only one with that label.
 func (d *Deployment) SystemOf(name, cell string) (*System, error) {
 	var found *System
 	for i, system := range d.Systems {
-		if system.Name != name || cell != "" && !system.Serves(cell) {
+		if system.Label() != name || cell != "" && !system.Serves(cell) {
 			continue
 		}
 		if found != nil {
@@ -54,24 +54,15 @@ func (d *Deployment) Part(cells []string) (*Deployment, error) {
 	return &part, nil
 }
 
-// service checks that each cell has exactly one of each system. With two, calls of
-// one lane could go to different systems.
+// service checks what each cell calls.
 func (v *validator) service(d *Deployment) {
 	cells := d.CellNames()
 	for _, s := range d.Systems {
 		for _, cell := range s.Cells {
-			v.require(slices.Contains(cells, cell), "system %s: cells: there is no cell %q", s.Name, cell)
-		}
-		for _, cell := range cells {
-			if s.Serves(cell) {
-				v.unique(fmt.Sprintf("system %s at %s", s.Name, s.Address), "service", s.Name+" for cell "+cell)
-			}
+			v.require(slices.Contains(cells, cell), "system %s: cells: there is no cell %q", s.Label(), cell)
 		}
 	}
 	for _, cell := range cells {
-		for _, name := range d.App.Systems() {
-			served := slices.ContainsFunc(d.Systems, func(s System) bool { return s.Name == name && s.Serves(cell) })
-			v.require(served, "system %s: is missing for cell %s", name, cell)
-		}
+		v.instancesOf(d, cell)
 	}
 }

@@ -56,6 +56,7 @@ func (d *Deployment) fill(form string, data any) (string, error) {
 		"tables":   tables,
 		"duration": func(d Duration) string { return quote(compact(d)) },
 		"sections": d.renderSections,
+		"systems":  d.abridgedSystems,
 	}).Parse(form)
 	if err != nil {
 		return "", err

@@ -30,7 +30,7 @@ const (
 
 // Validate reports every setting that is missing or unsafe, each by name.
 func (d *Deployment) Validate() error {
-	v := validator{app: d.App, owners: map[string]string{}}
+	v := validator{app: d.App, owners: map[string]string{}, processes: map[string]process{}}
 	v.name("id", d.ID)
 	v.require(d.Ordering == OrderingLanes || d.Ordering == OrderingTotal,
 		"ordering: %q is neither %q nor %q", d.Ordering, OrderingLanes, OrderingTotal)
@@ -60,7 +60,8 @@ type validator struct {
 	app      *app.Definition
 	problems []error
 	// owners maps each value that must be unique to the setting that has it.
-	owners map[string]string
+	owners    map[string]string
+	processes map[string]process
 }
 
 func (v *validator) require(ok bool, format string, args ...any) {
@@ -69,11 +70,12 @@ func (v *validator) require(ok bool, format string, args ...any) {
 	}
 }
 
-func (v *validator) unique(setting, kind, value string) {
+func (v *validator) unique(setting, kind, value string) bool {
 	key := kind + " " + value
 	owner, taken := v.owners[key]
 	v.require(!taken, "%s: %q is already used by %s", setting, value, owner)
 	v.owners[key] = setting
+	return !taken
 }
 
 func (v *validator) name(setting, name string) {
@@ -121,8 +123,12 @@ func (v *validator) tasks(o Tasks) {
 
 func (v *validator) timing(t Timing) {
 	v.between("timing.election", t.Election, 50*time.Millisecond, time.Minute)
-	v.between("timing.silence", t.Silence, 50*time.Millisecond, time.Hour)
-	v.between("timing.call", t.Call, 50*time.Millisecond, time.Hour)
+	v.timeout("timing.silence", t.Silence)
+	v.timeout("timing.call", t.Call)
+}
+
+func (v *validator) timeout(setting string, d Duration) {
+	v.between(setting, d, 50*time.Millisecond, time.Hour)
 }
 
 func (v *validator) cell(cell Cell) {
@@ -149,25 +155,27 @@ func (v *validator) cell(cell Cell) {
 }
 
 func (v *validator) systems(systems []System) {
+	names := v.app.Systems()
 	for _, s := range systems {
-		v.require(slices.Contains(v.app.Systems(), s.Name), "system.name: %q is not one of %v", s.Name, v.app.Systems())
-		v.address("system "+s.Name+": address", s.Address)
+		v.require(slices.Contains(names, s.Name), "system.name: %q is not one of %v", s.Name, names)
+		v.instance(&s)
+		v.address("system "+s.Label()+": address", s.Address)
 		v.protocol(s)
-		v.require(len(s.Shims) > 0, "system %s: needs at least one shim", s.Name)
+		v.require(len(s.Shims) > 0, "system %s: needs at least one shim", s.Label())
 		for _, shim := range s.Shims {
-			v.node(RoleShim, shim.Name)
-			if shim.Monitor != "" {
+			v.unique("shim "+shim.Name+": name", "shim at "+s.Address, shim.Name)
+			if v.shared(RoleShim, shim.Name, process{s.Name, shim.Data, shim.Host, shim.Monitor}) && shim.Monitor != "" {
 				v.address("shim "+shim.Name+": monitor", shim.Monitor)
 			}
 		}
 		if s.Standin != nil {
+			v.shared(RoleStandin, s.Standin.Name, process{system: s.Name, data: s.Standin.Data, host: s.Standin.Host})
 			v.standin(s.Standin)
 		}
 	}
 }
 
 func (v *validator) standin(s *Standin) {
-	v.node(RoleStandin, s.Name)
 	at := "standin " + s.Name + ": "
 	v.between(at+"min_latency", s.MinLatency, 0, time.Hour)
 	v.between(at+"max_latency", s.MaxLatency, s.MinLatency.Duration, time.Hour)

@@ -19,7 +19,7 @@ const tagReply = 2
 
 // Stream names the calls that are bound to one epoch of one instance of a system.
 type Stream struct {
-	// Instance counts from zero within its system.
+	// Instance is what wire.InstanceID gives.
 	Instance uint64
 	// Nonce is the epoch's. Its number would not do, since a restored cell uses those again.
 	Nonce uint64
