@@ -32,7 +32,8 @@ var pure = map[string]string{
 	"internal/core/replica":    "invariant engine etcdraft fair latency pace placement wire batch",
 	"internal/core/shim":       "invariant latency pace wire batch",
 	"internal/core/wire/batch": "unsafe",
-	"once/strictjson":          "",
+	"internal/core/plainjson":  "exactjson encoding/json reflect regexp sync", // It keeps what it has found out about each type.
+	"once/strictjson":          "plainjson",
 	"pharmacy":                 "context drugcode once settings stored strictjson",
 	"pharmacy/drugcode":        "",
 }

@@ -42,6 +42,7 @@ Models wrote the code and these notes. Every review and check here was made by a
 | [capacity](capacity.md) | What an order costs the one thread that applies it |
 | [flat engine](flat-engine.md) | Fewer waits for memory, with no assembly |
 | [one engine](one-engine.md) | A benchmark of one engine while records expire, its baseline and its floor |
+| [plain JSON](plain-json.md) | One pass over ordinary JSON inside `once` |
 | [position](position.md) | An order takes its position after the formulary's reply, and says where it waited |
 | [door](door.md) | What HTTP costs, and clients that resend without limit |
 | [streams](streams.md) | Many orders on one stream, and the HTTP/2 code that it replaced |

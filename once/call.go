@@ -4,10 +4,10 @@ import (
 	"reflect"
 	"slices"
 	"strings"
-	"sync"
 
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/exactjson"
+	"larchfield.example/unidose/internal/core/plainjson"
 )
 
 // Call is one kind of call to an outside system, with a request of type Q and a reply of
@@ -29,8 +29,6 @@ import (
 type Call[Q, A any] struct {
 	callSpec engine.CallSpec
 	reply    replyShape
-	// requests has memory in which to encode one, which would otherwise be allocated for each.
-	requests sync.Pool
 }
 
 type jsonAppender interface{ AppendJSON([]byte) []byte }
@@ -172,17 +170,17 @@ func (c *Call[Q, A]) make(t *Task, request Q) {
 }
 
 func (c *Call[Q, A]) send(t *Task, index int, given Q) {
-	const usualBytes = 160
-	request, _ := c.requests.Get().(*Q)
-	if request == nil {
+	space := t.workspace()
+	request, used := space.requests[index].(*Q)
+	if !used {
 		request = new(Q)
+		space.requests[index] = request
 	}
 	*request = given
-	defer c.requests.Put(request)
 	var encoded []byte
 	if appender, ok := any(request).(jsonAppender); ok {
-		encoded = appender.AppendJSON(make([]byte, 0, usualBytes))
-	} else {
+		encoded = appender.AppendJSON(space.text[:0])
+	} else if encoded, ok = plainjson.Append(space.text[:0], request); !ok {
 		encoded, _ = exactjson.Marshal(request) // An error leaves it empty.
 	}
 	if len(encoded) == 0 || encoded[0] != '{' || len(encoded) > maxValueBytes {

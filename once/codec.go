@@ -10,11 +10,14 @@ import (
 	"slices"
 
 	"larchfield.example/unidose/internal/core/exactjson"
+	"larchfield.example/unidose/internal/core/plainjson"
 )
 
 // maxValueBytes bounds a stored value and a call's request, which are kept in memory
 // and in every checkpoint while their task is in flight.
 const maxValueBytes = 32 << 10
+
+const usualValueBytes = 24
 
 type binaryCodec interface {
 	encoding.BinaryAppender
@@ -27,6 +30,8 @@ var errTooLong = errors.New("it takes over 32 KiB")
 func encode(value any) (encoded []byte, err error) {
 	if own, ok := value.(binaryCodec); ok {
 		encoded, err = own.AppendBinary(nil)
+	} else if plain, ok := plainjson.Append(make([]byte, 0, usualValueBytes), value); ok {
+		encoded = plain
 	} else if encoded, err = exactjson.Marshal(value); err == nil {
 		err = decodeWhole(encoded, reflect.New(reflect.TypeOf(value).Elem()).Interface())
 	}
@@ -36,10 +41,13 @@ func encode(value any) (encoded []byte, err error) {
 	return encoded, err
 }
 
-// decode may leave the value pointing into the bytes, which the library never changes.
+// decode takes a pointer to a zero value. It may leave the value pointing into the bytes, which the library never changes.
 func decode(encoded []byte, value any) error {
 	if own, ok := value.(binaryCodec); ok {
 		return own.UnmarshalBinary(encoded)
+	}
+	if plainjson.Decode(encoded, value, plainjson.NoOthers) {
+		return nil
 	}
 	return json.Unmarshal(encoded, value)
 }
@@ -48,8 +56,18 @@ func decode(encoded []byte, value any) error {
 // drop a field that has since been renamed, and leave the new one zero. A field that has
 // been added is rightly zero. The error names no field, since a map's key may be private.
 func decodeWhole(encoded []byte, value any) error {
-	err := decode(encoded, value)
-	if _, own := value.(binaryCodec); own || err != nil {
+	if own, ok := value.(binaryCodec); ok {
+		return own.UnmarshalBinary(encoded)
+	}
+	if plainjson.Decode(encoded, value, plainjson.NoOthers) {
+		return nil
+	}
+	return decodeAnyWhole(encoded, value)
+}
+
+// decodeAnyWhole is decodeWhole for JSON that need not be plain.
+func decodeAnyWhole(encoded []byte, value any) error {
+	if err := json.Unmarshal(encoded, value); err != nil {
 		return err
 	}
 	if again, _ := json.Marshal(value); bytes.Equal(again, encoded) {

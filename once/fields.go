@@ -79,7 +79,7 @@ const maxEchoedName = 64
 // not know, such as "dry_run", pick one of two amounts, and take a missing one for zero.
 // Each of those is a guess at what the client meant. The body may repeat what its path says.
 func (c checker) parse(body []byte, inPath map[string]string, request any) error {
-	if strictjson.Check(body) != nil || bytes.TrimSpace(body)[0] != '{' {
+	if strictjson.Check(body) != nil || !isObject(body) {
 		return &FieldError{Field: "body", Problem: "must be one JSON object"}
 	}
 	if err := c.value("", bytes.TrimSpace(body), reflect.TypeOf(request).Elem(), inPath); err != nil {
@@ -93,6 +93,8 @@ func (c checker) parse(body []byte, inPath map[string]string, request any) error
 	}
 	return nil
 }
+
+func isObject(body []byte) bool { return bytes.HasPrefix(bytes.TrimSpace(body), []byte("{")) }
 
 // A checker holds valid JSON against the type that it is meant for. In its methods, path
 // names the value.

@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"larchfield.example/unidose/internal/core/exactjson"
+	"larchfield.example/unidose/internal/core/plainjson"
 	"larchfield.example/unidose/once/strictjson"
 )
 
@@ -41,11 +42,27 @@ func shapeOfStruct(kind reflect.Type) (shape replyShape) {
 // decode takes no missing or odd field for false or zero: that would be a guess. Its
 // errors quote nothing from the reply, so they may be logged.
 func (s replyShape) decode(encoded []byte, reply any) error {
+	if own, ok := reply.(json.Unmarshaler); ok {
+		if err := strictjson.Check(encoded); err != nil {
+			return err
+		}
+		return own.UnmarshalJSON(encoded)
+	}
+	if !plainjson.Decode(encoded, reply, plainjson.SkipOthers) {
+		if err := s.decodeAny(encoded, reply); err != nil {
+			return err
+		}
+	}
+	if checked, ok := reply.(interface{ Check() error }); ok {
+		return checked.Check()
+	}
+	return nil
+}
+
+// decodeAny reads the fields of a reply that need not be plain.
+func (s replyShape) decodeAny(encoded []byte, reply any) error {
 	if err := strictjson.Check(encoded); err != nil {
 		return err
-	}
-	if own, ok := reply.(json.Unmarshaler); ok {
-		return own.UnmarshalJSON(encoded)
 	}
 	if err := s.require(encoded); err != nil {
 		return err
@@ -55,9 +72,6 @@ func (s replyShape) decode(encoded []byte, reply any) error {
 	}
 	if _, found := (comparison{longFractions: true}).changed("", bytes.TrimSpace(encoded), reflect.ValueOf(reply)); found {
 		return errors.New("one of its fields can't be read exactly as it is written")
-	}
-	if checked, ok := reply.(interface{ Check() error }); ok {
-		return checked.Check()
 	}
 	return nil
 }

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"larchfield.example/unidose/internal/core/app"
+	"larchfield.example/unidose/internal/core/plainjson"
 	"larchfield.example/unidose/internal/core/record"
 )
 
@@ -23,7 +24,7 @@ func (a *App[R]) parser(words app.Words) func(tenant, id string, body []byte) ([
 		var request R
 		if a.Parse != nil {
 			request, err = a.Parse(tenant, id, body)
-		} else {
+		} else if !isObject(body) || !plainjson.Decode(body, &request, plainjson.NoOthers) {
 			inPath := map[string]string{words.Tenant: tenant, words.Task + "_id": id}
 			// A field that the body lacks may be newer than its first sending.
 			if err = (checker{}).parse(body, inPath, &request); err != nil && (checker{mayLack: true}).parse(body, inPath, &request) == nil {

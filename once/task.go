@@ -37,6 +37,24 @@ type Task struct {
 	idleSteps int
 }
 
+// A workspace is memory that all tasks of one engine use in turn, each within one step.
+type workspace struct {
+	// requests has a pointer to a request of each call.
+	requests [engine.MaxCalls]any
+	// text is for a request or a note, which the engine copies.
+	text [1024]byte
+	// goodNote is the last name that a note was found to be allowed.
+	goodNote string
+}
+
+func (t *Task) workspace() *workspace {
+	kept := t.task.Workspace()
+	if *kept == nil {
+		*kept = new(workspace)
+	}
+	return (*kept).(*workspace)
+}
+
 // maxIdleSteps is far more than rules take if they check their errors together.
 const maxIdleSteps = 4096
 
@@ -76,15 +94,18 @@ func (t *Task) Commit() {
 // earlier note of that name. The record must have no other field of that name.
 func (t *Task) Note(name string, value any) {
 	t.countStep()
-	switch {
+	switch space := t.workspace(); {
+	case name == space.goodNote && name != "":
 	case !isName(name):
 		t.task.Misused("a note can't be named " + strconv.Quote(name) + ": " + nameRule)
 		return
 	case slices.Contains(*t.recordFields, name):
 		t.task.Misused("a note can't be named " + strconv.Quote(name) + ", as a field of the request or its record is")
 		return
+	default:
+		space.goodNote = name
 	}
-	member := append(append(append(make([]byte, 0, 64), '"'), name...), '"', ':')
+	member := append(append(append(t.workspace().text[:0], '"'), name...), '"', ':')
 	if number, isNumber := value.(int64); isNumber {
 		member = strconv.AppendInt(member, number, 10)
 	} else if encoded, err := exactjson.Marshal(value); err == nil && len(encoded) <= maxValueBytes {

@@ -16,6 +16,8 @@ import (
 
 	"github.com/segmentio/encoding/json"
 	"github.com/tidwall/gjson"
+
+	"larchfield.example/unidose/internal/core/plainjson"
 )
 
 // maxDepth leaves room for a value to be put inside others, and still be read by
@@ -26,8 +28,9 @@ var errNoObject = errors.New("it is not one JSON object")
 
 // Check returns an error unless the text is one valid JSON value, in UTF-8.
 func Check(text []byte) error {
-	// Depth goes first, because the parser that validates is recursive.
+	// Depth goes before validity, because the parser that validates is recursive.
 	switch {
+	case plainjson.Members(text, nil, nil):
 	case tooDeep(text):
 		return fmt.Errorf("it is nested more than %d deep", maxDepth)
 	case !utf8.Valid(text):
@@ -76,6 +79,15 @@ func tooDeep(text []byte) bool {
 // It only finds where each value ends, so it can take apart an object whose values
 // would fail Check.
 func Members(object []byte, names []string, values [][]byte) error {
+	if plainjson.Members(object, names, values) {
+		return nil
+	}
+	clear(values)
+	return anyMembers(object, names, values)
+}
+
+// anyMembers is Members for an object that need not be plain.
+func anyMembers(object []byte, names []string, values [][]byte) error {
 	rest, isObject := bytes.CutPrefix(trim(object), []byte("{"))
 	if !isObject {
 		return errNoObject

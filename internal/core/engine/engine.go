@@ -64,7 +64,8 @@ type Engine struct {
 	recentEnds  recentEnds
 
 	// pass is that of the task that is running.
-	pass pass
+	pass      pass
+	workspace any
 	// endedTasks become spare after a Run, when nothing points to them.
 	endedTasks []*Task
 	spareTasks spares[Task]

@@ -49,6 +49,9 @@ func (t *Task) beginStep() bool {
 
 func (t *Task) endStep() { t.engine.pass.inStep = false }
 
+// Workspace is where the rules may keep memory for all of this engine's tasks. Nothing in it may bear on a result.
+func (t *Task) Workspace() *any { return &t.engine.workspace }
+
 // Stopped reports whether this pass can get no further.
 func (t *Task) Stopped() bool { return t.engine.pass.waiting || t.engine.pass.fault != "" }
 
