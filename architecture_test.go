@@ -29,7 +29,7 @@ var pure = map[string]string{
 	"internal/core/pace":       "",
 	"internal/core/placement":  "wire",
 	"internal/core/engine":     "celltime invariant fair placement wire batch hash/maphash",
-	"internal/core/replica":    "invariant engine etcdraft fair latency pace placement wire batch",
+	"internal/core/replica":    "celltime invariant engine etcdraft fair latency pace placement wire batch",
 	"internal/core/shim":       "invariant latency pace wire batch",
 	"internal/core/wire/batch": "unsafe",
 	"internal/core/plainjson":  "exactjson encoding/json reflect regexp sync", // It keeps what it has found out about each type.

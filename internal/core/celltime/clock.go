@@ -146,13 +146,26 @@ func (c Clock) Offset(machine int) (offsetMS int64, wrong bool) {
 	return offsetMS, abs(offsetMS) > WrongMS
 }
 
-// At returns the time at the moment when a machine has that uptime, which is after the last tick.
-// It lags as the ticks do, or a task on slow links would lose that much of its deadline.
-func (c Clock) At(nowMS int64, machine int, boot uint64, uptimeMS int64) int64 {
+// A Dial tells the time between two ticks, by one machine's uptime.
+type Dial struct {
+	nowMS, baseMS int64
+	set           bool
+}
+
+// Dial returns that of a machine in that boot. It stands still unless the machine has been set.
+func (c Clock) Dial(nowMS int64, machine int, boot uint64) Dial {
 	if machine >= len(c.Machines) || !isSet(c.Machines[machine], boot) {
-		return nowMS
+		return Dial{nowMS: nowMS}
 	}
-	return max(nowMS, c.Machines[machine].HoldoverBaseMs+uptimeMS-c.WaitMs)
+	return Dial{nowMS, c.Machines[machine].HoldoverBaseMs - c.WaitMs, true}
+}
+
+// At returns the time at that uptime, which is never before the last tick's.
+func (d Dial) At(uptimeMS int64) int64 {
+	if !d.set {
+		return d.nowMS
+	}
+	return max(d.nowMS, d.baseMS+uptimeMS)
 }
 
 func abs(n int64) int64 { return max(n, -n) }

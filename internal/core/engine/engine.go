@@ -35,7 +35,8 @@ type Engine struct {
 	// call them again, and their shims still remember.
 	retired []*wire.Epoch
 	stampUS int64
-	// founding and tokens are kept in the table.
+	// past, founding and tokens are kept in the table.
+	past     past
 	founding *placement.Founding
 	tokens   tokens
 

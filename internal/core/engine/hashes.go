@@ -2,7 +2,6 @@ package engine
 
 import (
 	"encoding/binary"
-	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -32,7 +31,7 @@ func hashPageKey(page uint64) string {
 func (e *Engine) HashEntry(encoded []byte) {
 	l := e.state.Lineage
 	if len(l.Hashes) == hashesPerPage*wire.HashBytes {
-		e.table.set(hashPageKey((l.Index-2)/hashesPerPage), l.Hashes)
+		e.storeHashes((l.Index-2)/hashesPerPage, l.Hashes)
 		l.Hashes = nil
 	}
 	var hash xxhash.Digest
@@ -42,35 +41,9 @@ func (e *Engine) HashEntry(encoded []byte) {
 	l.Hashes = binary.BigEndian.AppendUint32(l.Hashes, max(1, uint32(l.Chain)))
 }
 
-// hashAt returns that of the log up to an entry which has been applied, or zero if it is not kept.
-func (e *Engine) hashAt(index uint64) uint32 {
-	l := e.state.Lineage
-	page, open := (index-1)/hashesPerPage, (l.Index-1)/hashesPerPage
-	switch {
-	case index == 0 || page+hashPages < open:
-		return 0
-	case page == open:
-		return wire.HashAt(l.Hashes, l.Index, index)
-	}
-	return wire.HashAt(e.table.getRecent([]byte(hashPageKey(page))), (page+1)*hashesPerPage, index)
-}
-
-// HashesSince returns the hashes from that entry to the last, or a page or two of the latest if
-// that is fewer. They must not be changed.
-func (e *Engine) HashesSince(index uint64) []byte {
-	l := e.state.Lineage
-	hashes, wanted := l.Hashes, (l.Index+1-min(index, l.Index))*wire.HashBytes
-	if l.Index > hashesPerPage && wanted > uint64(len(hashes)) {
-		hashes = slices.Concat(e.table.getRecent([]byte(hashPageKey((l.Index-1)/hashesPerPage-1))), hashes)
-	}
-	return hashes[uint64(len(hashes))-min(wanted, uint64(len(hashes))):]
-}
-
-// hashDiffers reports whether the log up to an entry which has been applied is known to have had another hash.
-func (e *Engine) hashDiffers(index uint64, hash uint32) bool {
-	if hash == 0 {
-		return false
-	}
-	own := e.hashAt(index)
-	return own != 0 && own != hash
+func (e *Engine) storeHashes(page uint64, hashes []byte) {
+	e.table.set(hashPageKey(page), hashes)
+	pages := make([][]byte, min(page+1, hashPages))
+	copy(pages, e.past.pages)
+	pages[page%hashPages], e.past.pages = hashes, pages
 }

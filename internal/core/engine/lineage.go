@@ -2,6 +2,7 @@ package engine
 
 import (
 	"encoding/binary"
+	"maps"
 
 	"larchfield.example/unidose/internal/core/wire"
 )
@@ -23,11 +24,18 @@ func (e *Engine) extendLineage(nonce uint64) {
 	l := e.state.Lineage
 	if nonce != 0 {
 		if l.Stretch != 0 {
-			e.setIndex(stretchKey(l.Stretch), l.Index)
+			e.endStretch(l.Stretch, l.Index)
 		}
 		l.Parent, l.ParentEnd, l.Stretch = l.Stretch, l.Index, nonce
 	}
 	l.Index++
+}
+
+func (e *Engine) endStretch(stretch, index uint64) {
+	e.setIndex(stretchKey(stretch), index)
+	ends := map[uint64]uint64{}
+	maps.Copy(ends, e.past.ends)
+	ends[stretch], e.past.ends = index, ends
 }
 
 // Lineage returns the end of the log's ancestry. It must not be changed or kept.
@@ -36,30 +44,7 @@ func (e *Engine) Lineage() *wire.Lineage { return e.state.Lineage }
 // Point returns how far the engine has got.
 func (e *Engine) Point() *wire.Point {
 	l := e.state.Lineage
-	return &wire.Point{Cell: e.cell, Stretch: l.Stretch, Index: l.Index, Position: e.state.LastPosition, AtMs: e.state.NowMs, Hash: e.Hash()}
-}
-
-// Hash returns that of the log as far as it has been applied.
-func (e *Engine) Hash() uint32 { return e.hashAt(e.state.Lineage.Index) }
-
-// has reports whether the entry is one that this engine has applied.
-func (e *Engine) has(stretch, index uint64, hash uint32) bool {
-	switch l := e.state.Lineage; stretch {
-	case 0:
-		return true // The entries before the first nonce hold nothing.
-	case l.Stretch:
-		return index <= l.Index && !e.hashDiffers(index, hash)
-	}
-	return index <= e.getIndex(stretchKey(stretch)) && !e.hashDiffers(index, hash)
-}
-
-// Contradicts reports whether an entry that was committed somewhere can't be part of
-// this history, however much more of it is still to be applied.
-func (e *Engine) Contradicts(stretch, index uint64, hash uint32) bool {
-	if l := e.state.Lineage; index > l.Index && (stretch == l.Stretch || e.getIndex(stretchKey(stretch)) == 0) {
-		return false
-	}
-	return !e.has(stretch, index, hash)
+	return &wire.Point{Cell: e.cell, Stretch: l.Stretch, Index: l.Index, Position: e.state.LastPosition, AtMs: e.state.NowMs, Hash: e.Ancestry().Hash()}
 }
 
 func (e *Engine) setIndex(key string, index uint64) {

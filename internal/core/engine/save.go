@@ -29,6 +29,7 @@ func Restore(cell string, rules Rules, disk Disk, saved []byte) (*Engine, error)
 		e.state.Parking = &wire.Parking{}
 	}
 	if len(saved) > 0 {
+		e.restorePast()
 		if err := errors.Join(e.restoreFounding(), e.restoreTokens()); err != nil {
 			return nil, err
 		}

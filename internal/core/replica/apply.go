@@ -1,37 +1,36 @@
 package replica
 
 import (
-	"errors"
-	"fmt"
 	"time"
-
-	"go.etcd.io/raft/v3/raftpb"
 
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/invariant"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
-// maxApplyBytes ends a Flush, so that catching up leaves time for heartbeats.
+// maxApplyBytes ends a job, so that a backlog's first votes and answers need not wait for its last.
 const maxApplyBytes = 256 << 10
 
-// applier feeds entries to the engine, and only once they are committed. That is why no
+// applier lends the engine out with entries, and only once they are committed. That is why no
 // call and no answer can come from state that is later undone.
+//
+// There is one job at a time, and the log is its queue. So the engine has no queue of output either.
+// Votes and answers are made here, once it is back, by what the replica then knows of itself.
 type applier struct {
-	index   uint64
-	decoder wire.EntryDecoder
-	// waiting has the items that have yet to be reached, while one of our own proposals is applied.
-	waiting []item
-	// span is that of the last entry applied.
-	span span
-	mark mark
-	// seqs has the last proposal to take effect from each replica.
-	seqs [Size + 1]uint64
+	// progress is as of the last job that has come back.
+	progress
+	job Job
+	// deciding says that the job is out with entries of this build.
+	deciding bool
+	// waiting has what is to be done when the engine is back.
+	waiting []func()
 	// freshUntil passes when no tick has been applied for longer than quick disks can explain.
 	// staleAt is when the replica was last not fresh.
 	freshUntil, staleAt time.Duration
 
 	unwritten unwritten
+	// saved counts the checkpoints that have reached the disk, of which the engine has yet to hear.
+	saved int
 	// digests has those of the latest checkpoints, oldest first.
 	digests []*wire.Digest
 	// outvotedBy has the peers whose digest was commoner than its own, last at the entry outvotedAt.
@@ -41,120 +40,109 @@ type applier struct {
 	feeds [Size + 1]feed
 }
 
-func (r *Replica) apply() {
-	a, from := &r.applier, r.applier.index
-	for bytes := 0; a.index < r.status.GetCommit() && !a.unwritten.full() && r.Err() == nil; {
-		if bytes > maxApplyBytes {
-			r.effects.More = true
-			break
-		}
-		applied := r.applyNext()
-		if applied == 0 {
-			break
-		}
-		bytes += applied
-	}
-	r.writeCheckpoint()
-	if a.index > from {
-		r.shareDigest()
-		r.retryOvertaken()
-		r.retryReads()
+func (r *Replica) engineIsOut() bool { return r.engine == nil }
+
+// Engine returns the state as far as this replica has applied it, which may be stale. For an answer
+// that respects real time, use a Request. It is nil while a Job has it: see WithEngine.
+func (r *Replica) Engine() *engine.Engine { return r.engine }
+
+// WithEngine calls do at once, or else within the next JobDone, unless the replica fails
+// first. Both Raft and the engine wait for it, so it must be brief.
+func (r *Replica) WithEngine(do func()) {
+	if r.engineIsOut() {
+		r.applier.waiting = append(r.applier.waiting, do)
+	} else if r.Err() == nil {
+		do()
 	}
 }
 
-func (r *Replica) applyEntry(committed *raftpb.Entry) (bytes int) {
-	invariant.Assert(committed.GetIndex() == r.applier.index+1 && committed.GetIndex() <= r.status.GetCommit(),
-		"entries are applied in order, and only once committed")
-	id := entryID{committed.GetTerm(), committed.GetIndex()}
-	if len(committed.Data) == 0 {
-		// Raft begins each term with an empty entry. The engine must not count it, or in
-		// a restored cell it would pass for the lost entry whose place it has taken.
-		r.applier.index = id.index
-		return entryOverheadBytes
+// lendEngine begins a job, if there is work for one.
+func (r *Replica) lendEngine() {
+	a, j := &r.applier, &r.applier.job
+	if r.engineIsOut() {
+		return
 	}
-	entry, err := r.applier.decoder.Decode(committed.Data)
-	if err != nil {
-		why := ErrUndecodable
-		if errors.Is(err, wire.ErrSpoiled) { // It was sound when it came, and may since have been written as it is now.
-			why = ErrDamaged
-		}
-		r.fail(fmt.Errorf("%w: entry %d: %w", why, committed.GetIndex(), err))
-		return 0
+	last, foreign := r.nextRun()
+	if last == a.index && !r.clients.untried {
+		return
 	}
-	if r.checkMark(); r.Err() != nil {
-		return 0
-	}
-	r.engine.Begin(entry)
-	r.engine.HashEntry(committed.Data)
-	r.applier.mark = r.mark()
-	for _, proposal := range entry.Proposals {
-		r.applyProposal(proposal)
-	}
-	for _, ended := range r.engine.End() {
-		r.answerWatchers(ended)
-	}
-
-	r.applier.index, r.applier.span = id.index, span{entry.Build, entry.ClosesSpan, id.index}
-	switch {
-	case entry.ClosesSpan:
-		r.checkpoint(id)
-		r.applier.unwritten.due = true
-	case entry.TickMs != 0:
-		// A tick of an earlier term may be from before an outage, and is no sign that the cell runs now.
-		if id.term == r.status.GetTerm() {
-			r.applier.freshUntil = r.now + stallElections*r.timeout() + r.farTime()
-		}
-		r.checkpointIfDue(id)
-	}
-	return len(committed.Data) + entryOverheadBytes
+	invariant.Assert(last <= r.status.GetCommit(), "entries are applied only once committed")
+	j.replica, j.incarnation, j.progress = r.ID, r.Incarnation, a.progress
+	j.entries, j.foreign = r.log.slice(a.index+1, last), foreign
+	j.saved, a.saved, a.deciding = a.saved, 0, last > a.index && foreign == nil
+	r.lendReads(j)
+	j.engine, r.engine, r.effects.Job = r.engine, nil, j
 }
 
-func (r *Replica) applyProposal(proposal *wire.Proposal) {
-	ours := proposal.Replica == r.ID && proposal.Incarnation == r.Incarnation
-	if ours {
+// JobDone says that the Job has been run.
+func (r *Replica) JobDone() {
+	a, j := &r.applier, &r.applier.job
+	if r.engine = j.engine; j.failure() != nil {
+		r.fail(j.failure())
+		return
+	}
+	a.progress, a.deciding = j.progress, false
+	r.viewEngine()
+	// A replica that has turned suspect meanwhile is another incarnation, and has given up all that it waited for.
+	current := j.incarnation == r.Incarnation
+	if current && j.joined {
 		r.joined = true
 		r.becomeTrusted()
 	}
-	if proposal.Replica > Size || proposal.Seq <= r.applier.seqs[proposal.Replica] {
-		return
+	for _, entry := range j.applied {
+		if current {
+			r.answerEntry(entry)
+		}
+		r.noteApplied(entry)
 	}
-	r.applier.seqs[proposal.Replica] = proposal.Seq
+	r.answerReads(j.reads, current)
+	for _, refused := range j.refusals {
+		r.refuse(refused.count, refused.first)
+	}
+	if len(j.entries) > 0 {
+		r.shareDigest()
+		r.retryOvertaken()
+	}
+	j.reset()
 
-	if ours {
-		r.applier.waiting = r.finishUntilCommand(r.takeApplied(proposal.Seq))
-	}
-	left := r.engine.ApplySections(proposal.Sections, r.answerItem)
-	r.applier.waiting = nil
-	if left.Refusals > 0 {
-		r.refuse(left.Refusals, left.Refused)
-	}
-	if ours {
-		r.sendBack(left.Unplaced)
+	waiting := a.waiting
+	a.waiting = nil
+	for _, do := range waiting {
+		r.WithEngine(do)
 	}
 }
 
-// takeReceipt is given that of each command of a proposal, in order.
-func (r *Replica) takeReceipt(receipt engine.Receipt) {
-	if a := &r.applier; len(a.waiting) > 0 {
-		r.finishItem(a.waiting[0], receipt)
-		a.waiting = r.finishUntilCommand(a.waiting[1:])
+func (r *Replica) noteApplied(entry appliedEntry) {
+	// A tick of an earlier term may be from before an outage, and is no sign that the cell runs now.
+	if entry.ticks != 0 && entry.id.term == r.status.GetTerm() {
+		r.applier.freshUntil = r.now + stallElections*r.timeout() + r.farTime()
+	}
+	r.keepCheckpoint(entry)
+}
+
+func (r *Replica) answerEntry(entry appliedEntry) {
+	for _, proposal := range entry.ours {
+		r.finishProposal(proposal)
+	}
+	for _, ended := range entry.ended {
+		r.answerWatchers(ended)
 	}
 }
 
-// finishUntilCommand finishes the reads and reports, which get no receipt, up to the first item that does.
-func (r *Replica) finishUntilCommand(items []item) (rest []item) {
-	for ; len(items) > 0 && !items[0].isCommand(); items = items[1:] {
-		r.finishItem(items[0], engine.Receipt{})
+// finishProposal tells whoever is waiting here that their items' place in the log has been reached.
+func (r *Replica) finishProposal(proposal reachedProposal) {
+	at, receipts := proposal.start, proposal.receipts
+	for _, item := range r.takeApplied(proposal.seq) {
+		switch r.retire(item); {
+		case item.request == nil:
+			item.shim.committed = append(item.shim.committed, item.report.Id)
+		case !item.isCommand():
+			r.proceed(item.request, engine.Receipt{}, at)
+		case len(receipts) > 0:
+			at = receipts[0].after
+			r.proceed(item.request, receipts[0].Receipt, at)
+			receipts = receipts[1:]
+		}
 	}
-	return items
-}
-
-// finishItem tells whoever is waiting here that the item's place in the log has been reached.
-func (r *Replica) finishItem(item item, receipt engine.Receipt) {
-	r.retire(item)
-	if item.request != nil {
-		r.proceed(item.request, receipt)
-	} else {
-		item.shim.committed = append(item.shim.committed, item.report.Id)
-	}
+	r.sendBack(proposal.unplaced)
 }

@@ -18,8 +18,8 @@ import (
 // To prevent that, every entry names the one build that may decide it. A replica of
 // that build applies the entry freely. Any other replica first needs the digest that
 // the deciding build reached, at that entry or a later one. It then applies the entries
-// up to there within one Flush, and stops if its own digest differs. A Flush that stops
-// has no effects, so no client, shim or disk ever sees a second decision.
+// up to there within one Job, and stops if its own digest differs. Nothing is taken from
+// a job that fails, so no client, shim or disk ever sees a second decision.
 //
 // Digests come from peers, which is quick, and from later ticks in the log, which
 // serves a replica that is catching up. span.go says how a leader picks the build, and
@@ -28,30 +28,43 @@ import (
 // HaltBuild is the halt of a replica that waits for a build which nobody runs.
 const HaltBuild = "build"
 
-// applyNext applies the next entry, or if it is another build's, all up to the nearest
-// digest. It returns the bytes that it applied, which is zero if it must wait.
-func (r *Replica) applyNext() (bytes int) {
-	a := &r.applier
-	next := r.log.entry(a.index + 1)
-	build := r.log.decider(a.index + 1)
-	if build == r.Build && !r.knowsDeciders() {
-		return 0
+// A foreignRun is entries that another build has decided, up to one whose digest is known.
+type foreignRun struct {
+	build, ownBuild, first uint64
+	decided                *wire.Digest
+}
+
+// nextRun returns the last entry for the next job: as many as this build may decide, or if the next is
+// another build's, all up to the nearest digest. It returns the last one applied if the next must wait.
+func (r *Replica) nextRun() (last uint64, foreign *foreignRun) {
+	last = r.applier.index
+	for bytes := 0; last < r.status.GetCommit() && bytes <= maxApplyBytes && !r.applier.unwritten.full(); last++ {
+		next, build := r.log.entry(last+1), r.log.decider(last+1)
+		if build == r.Build && !r.knowsDeciders() {
+			break
+		}
+		if build == r.Build || len(next.Data) == 0 { // Raft's own empty entries decide nothing.
+			bytes += len(next.Data) + entryOverheadBytes
+			continue
+		}
+		if last > r.applier.index {
+			break
+		}
+		if decided := r.nearestDigest(); decided != nil {
+			return decided.Index, &foreignRun{build, r.Build, last + 1, decided}
+		}
+		break
 	}
-	if build == r.Build || len(next.Data) == 0 { // Raft's own empty entries decide nothing.
-		return r.applyEntry(next)
+	return last, nil
+}
+
+// check follows the entries. It passes if there is no run.
+func (f *foreignRun) check(e *engine.Engine) error {
+	if f != nil && e.Digest() != f.decided.Value {
+		return fmt.Errorf("%w: build %016x decided entries %d to %d, and this is build %016x",
+			engine.ErrDecidedDifferently, f.build, f.first, f.decided.Index, f.ownBuild)
 	}
-	decided := r.nearestDigest()
-	if decided == nil {
-		return 0
-	}
-	for a.index < decided.Index && r.Err() == nil {
-		bytes += r.applyEntry(r.log.entry(a.index + 1))
-	}
-	if r.Err() == nil && r.engine.Digest() != decided.Value {
-		r.fail(fmt.Errorf("%w: build %016x decided entries %d to %d, and this is build %016x",
-			engine.ErrDecidedDifferently, build, next.GetIndex(), decided.Index, r.Build))
-	}
-	return bytes
+	return nil
 }
 
 // nearestDigest returns the first known digest of a committed entry that this replica
@@ -62,7 +75,7 @@ func (r *Replica) nearestDigest() (nearest *wire.Digest) {
 			nearest = d
 		}
 	}
-	stretch, noted := r.engine.Lineage().Stretch, r.highestNote()
+	stretch, noted := r.view.ancestry.Stretch, r.highestNote()
 	for index, last := r.applier.index+1, r.log.last().index; index <= last && (nearest == nil || index <= nearest.Index); index++ {
 		header := wire.HeaderOf(r.log.entry(index).Data)
 		stretch = cmp.Or(header.Stretch, stretch)
@@ -82,7 +95,7 @@ func (r *Replica) nearestDigest() (nearest *wire.Digest) {
 
 // decided is how far this replica has got, and with what result.
 func (r *Replica) decided() *wire.Digest {
-	return &wire.Digest{Index: r.applier.index, Value: r.engine.Digest()}
+	return &wire.Digest{Index: r.applier.index, Value: r.view.digest}
 }
 
 // shareDigest sends the digest at once to peers that run another build. They can't apply

@@ -3,6 +3,7 @@ package replica_test
 import (
 	"io"
 	"log"
+	"slices"
 	"testing"
 	"time"
 
@@ -129,7 +130,13 @@ func (c *cell) step(id uint64) []replica.Answer {
 		c.disks[id].Write(checkpoint.Writes)
 		r.CheckpointWritten()
 	}
-	return effects.Answers
+	answers := slices.Clone(effects.Answers)
+	if effects.Job != nil {
+		effects.Job.Run()
+		r.JobDone()
+		answers = append(answers, c.step(id)...)
+	}
+	return answers
 }
 
 func (c *cell) wantServing() {

@@ -21,7 +21,7 @@ func (s Saved) chartered() bool {
 	return s.Charter
 }
 
-func (r *Replica) chartered() bool { return r.hadCharter && r.engine.Settings() == nil }
+func (r *Replica) chartered() bool { return r.hadCharter && !r.view.hasSettings }
 
 // addFounding makes the entry the one that founds the cell, unless the log has an earlier one. It
 // reports false while it hears neither three replicas with charters, nor three without.

@@ -22,28 +22,39 @@ const (
 	fewWrites = 16
 )
 
-func (r *Replica) checkpoint(id entryID) {
-	a := &r.applier
-	saved, writes := r.engine.Save()
-	digest := chain(a.digests[len(a.digests)-1].Value, saved)
-	a.digests = append(a.digests, &wire.Digest{Index: id.index, Value: digest, Stretch: r.engine.Lineage().Stretch})
-	a.digests = a.digests[max(0, len(a.digests)-keptDigests):]
-	a.unwritten.add(&wire.Checkpoint{
-		Index: id.index, Term: id.term, Digest: digest, Seqs: slices.Clone(a.seqs[:]), Engine: saved,
-		Build: a.span.build, SpanOpen: !a.span.closed,
-	}, writes)
+type takenCheckpoint struct {
+	*wire.Checkpoint
+	stretch uint64
+	writes  []engine.Write
 }
 
-// checkpointIfDue follows a tick. The replicas take a checkpoint together, but write
+func (e appliedEntry) wantsCheckpoint() bool {
+	return e.closesSpan || e.ticks != 0 && e.ticks%checkpointTicks == 0
+}
+
+func (j *Job) checkpoint(id entryID) *takenCheckpoint {
+	saved, writes := j.engine.Save()
+	j.chained = chain(j.chained, saved)
+	return &takenCheckpoint{&wire.Checkpoint{
+		Index: id.index, Term: id.term, Digest: j.chained, Seqs: slices.Clone(j.seqs[:]), Engine: saved,
+		Build: j.span.build, SpanOpen: !j.span.closed,
+	}, j.engine.Lineage().Stretch, writes}
+}
+
+// keepCheckpoint follows each entry. The replicas take a checkpoint together, but write
 // it in turn, so that a majority always has its disk free for the log.
-func (r *Replica) checkpointIfDue(id entryID) {
-	a, phase := &r.applier, r.engine.AllTicks()%checkpointTicks
-	if phase == 0 {
-		r.checkpoint(id)
+func (r *Replica) keepCheckpoint(entry appliedEntry) {
+	a, u := &r.applier, &r.applier.unwritten
+	if taken := entry.checkpoint; taken != nil {
+		a.digests = append(a.digests, &wire.Digest{Index: taken.Index, Value: taken.Digest, Stretch: taken.stretch})
+		a.digests = a.digests[max(0, len(a.digests)-keptDigests):]
+		u.add(taken.Checkpoint, taken.writes)
 	}
-	ourTurn := phase == (r.ID-1)*checkpointTicks/Size
-	if u := &a.unwritten; u.newest != nil && (ourTurn || r.stopping() || len(u.writes[len(u.writes)-1]) < fewWrites) {
+	if entry.closesSpan {
 		u.due = true
+	} else if entry.ticks != 0 && u.newest != nil {
+		ourTurn := entry.ticks%checkpointTicks == (r.ID-1)*checkpointTicks/Size
+		u.due = u.due || ourTurn || r.stopping() || len(u.writes[len(u.writes)-1]) < fewWrites
 	}
 }
 
@@ -69,9 +80,7 @@ func (r *Replica) CheckpointWritten() {
 	a := &r.applier
 	invariant.Assert(a.unwritten.writing > 0 && a.unwritten.writingID.index >= r.log.saved.index, "checkpoints reach the disk in order")
 	r.log.saved = a.unwritten.writingID
-	for range a.unwritten.endWrite() {
-		r.engine.Saved()
-	}
+	a.saved += a.unwritten.endWrite()
 
 	// Raft still reads the entries that it hasn't counted as applied.
 	done := min(r.log.saved.index, r.node.BasicStatus().Applied)
@@ -88,8 +97,10 @@ func (r *Replica) restore(checkpoint *wire.Checkpoint) error {
 		return fmt.Errorf("restoring the checkpoint: %w", err) // It is ErrDamaged only if the disk said so.
 	}
 	r.engine = restored
+	r.viewEngine()
 	a := &r.applier
-	a.index, a.mark, a.unwritten = checkpoint.GetIndex(), r.mark(), unwritten{}
+	a.index, a.mark, a.chained = checkpoint.GetIndex(), markOf(r.view.ancestry), checkpoint.GetDigest()
+	a.unwritten, a.saved = unwritten{}, 0
 	a.span = span{checkpoint.GetBuild(), !checkpoint.GetSpanOpen(), a.index}
 	a.digests = []*wire.Digest{{Index: a.index, Value: checkpoint.GetDigest(), Stretch: restored.Lineage().Stretch}}
 	a.outvotedBy, a.outvotedAt = 0, a.index

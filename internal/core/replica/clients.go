@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"time"
 
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/fair"
@@ -11,9 +12,8 @@ import (
 	"larchfield.example/unidose/internal/core/wire"
 )
 
-// maxReading bounds the reads that wait for a task, which are tried again after
-// every entry. One reader gets half of it.
-const maxReading = 2048
+// crowdMemory is how long a cell counts as crowded after it has refused a task for want of room.
+const crowdMemory = time.Second
 
 // Request is what a client asks of a replica. It has a Command or a Read, and gets
 // exactly one Answer. Both pass through the log, which is why both respect real time.
@@ -27,7 +27,7 @@ type Request struct {
 	// Command is applied at most once. An Admit is answered when its task ends.
 	Command *wire.Command
 	// Read is given the position of the last task ahead of the request, and is
-	// called after each entry until it returns true. It must not change the engine.
+	// called in each Job until it returns true. It must not change the engine.
 	Read func(e *engine.Engine, position uint64) (done bool)
 	// Scan is for a read that is too long for the loop. The core never sees such a
 	// request until ReadNow: its shell calls Read, if there is one, just once, and then
@@ -45,8 +45,13 @@ type Request struct {
 	// AnswerTo is where the shell should deliver the answer. The core never looks at it.
 	AnswerTo any
 
-	admission, position, incarnation              uint64
-	watching, reading, hurried, answered, created bool
+	admission uint64
+	// at is its place in the log.
+	at place
+	// mayWait says that a read has a place among those that wait for a task.
+	mayWait bool
+
+	watching, reading, hurried, cancelled, answered, created bool
 }
 
 // Share names whose part of each limit the request takes.
@@ -77,6 +82,9 @@ type clients struct {
 	// watching has the requests that wait for the task with each admission number to end.
 	watching map[uint64][]*Request
 	reading  []*Request
+	// untried says that one of those reads has been in no job.
+	untried      bool
+	crowdedUntil time.Duration
 }
 
 // Submit takes a request. The shell bounds how many have been submitted and not yet dequeued.
@@ -86,8 +94,9 @@ func (r *Replica) Submit(request *Request) {
 		r.turnAway(request, Answer{Unavailable: true})
 	} else if admit == nil {
 		r.proposer.unsent = append(r.proposer.unsent, item{request: request})
-	} else if cause := r.engine.FullFor(admit); cause != "" {
-		// Otherwise all five replicas would log and apply each resend, only to refuse it.
+	} else if r.engineIsOut() && r.now < r.clients.crowdedUntil {
+		r.WithEngine(func() { r.Submit(request) })
+	} else if cause := r.fullFor(admit); cause != "" {
 		r.turnAway(request, Answer{Refusal: engine.Overloaded, Why: cause})
 	} else {
 		r.controller.held = append(r.controller.held, heldTask{request, r.now})
@@ -95,22 +104,37 @@ func (r *Replica) Submit(request *Request) {
 	}
 }
 
-// Cancel answers a request with what is known by now, if it has no answer yet.
+// fullFor keeps all five replicas from logging and applying each resend, only to refuse it. That is
+// only thrift, so a task waits for the engine to say so only if one has been refused lately.
+func (r *Replica) fullFor(admit *wire.Admit) (cause string) {
+	if r.engineIsOut() {
+		return ""
+	}
+	return r.engine.FullFor(admit)
+}
+
+// Cancel answers a request with what is known by now, if it has no answer yet. For one that is in the log
+// that takes the engine. An Admit that is cancelled again, while the engine is still out, goes without its record.
 func (r *Replica) Cancel(request *Request) {
+	switch {
+	case request.answered:
+	case !r.engineIsOut(), !request.watching && !request.reading:
+		r.giveUp(request)
+	case !request.cancelled:
+		request.cancelled = true
+		r.WithEngine(func() { r.Cancel(request) })
+	case request.watching:
+		r.giveUp(request)
+	}
+}
+
+func (r *Replica) giveUp(request *Request) {
 	c := &r.clients
 	answer := Answer{Request: request, Unavailable: true}
 	is := func(other *Request) bool { return other == request }
 	switch {
-	case request.answered:
-		return
 	case request.watching:
-		admit := request.Command.GetAdmit()
-		if r.engine.Halt() != "" {
-			answer = Answer{Request: request, Refusal: engine.Halted}
-		} else if request.incarnation == r.engine.Incarnation() { // A replay can discard the task, or put another under its id.
-			answer.Record = r.engine.Record(admit.Tenant, admit.Id)
-			answer.Unavailable = answer.Record == nil
-		}
+		answer = r.answerSoFar(request)
 		if c.watching[request.admission] = slices.DeleteFunc(c.watching[request.admission], is); len(c.watching[request.admission]) == 0 {
 			delete(c.watching, request.admission)
 		}
@@ -118,6 +142,19 @@ func (r *Replica) Cancel(request *Request) {
 		c.reading = slices.DeleteFunc(c.reading, is)
 	}
 	r.answer(answer)
+}
+
+// answerSoFar is for an Admit whose task has not been seen to end.
+func (r *Replica) answerSoFar(request *Request) Answer {
+	var record []byte
+	switch admit := request.Command.GetAdmit(); {
+	case r.engineIsOut(), !r.trust.trusted:
+	case r.view.halt != "":
+		return Answer{Request: request, Refusal: engine.Halted}
+	case request.at.incarnation == r.engine.Incarnation(): // A replay can discard the task, or put another under its id.
+		record = r.engine.Record(admit.Tenant, admit.Id)
+	}
+	return Answer{Request: request, Record: record, Unavailable: record == nil}
 }
 
 // Hurry answers a client that has waited as long as it meant to. Unlike Cancel, it first
@@ -133,11 +170,13 @@ func (r *Replica) Hurry(request *Request) {
 func (r *Replica) answer(answer Answer) {
 	request := answer.Request
 	invariant.Assert(!request.answered, "a request is answered once")
-	if request.reading {
+	if request.mayWait {
 		r.clients.readers.Release(request.Share())
 	}
 	if answer.Refusal == engine.Halted {
-		answer.Why = r.engine.Halt()
+		answer.Why = r.view.halt
+	} else if answer.Refusal == engine.Overloaded {
+		r.clients.crowdedUntil = r.now + crowdMemory
 	}
 	request.answered, answer.Created = true, request.created
 	r.effects.Answers = append(r.effects.Answers, answer)
@@ -145,20 +184,13 @@ func (r *Replica) answer(answer Answer) {
 
 // proceed answers a request whose entry has just been applied, or makes it wait for a
 // task.
-func (r *Replica) proceed(request *Request, receipt engine.Receipt) {
+func (r *Replica) proceed(request *Request, receipt engine.Receipt, at place) {
 	c := &r.clients
-	request.position, request.incarnation = r.engine.LastPosition(), r.engine.Incarnation()
+	request.at = at
 	switch {
 	case request.answered:
-	case request.Read != nil && !c.readers.Room(request.Share(), maxReading):
-		// There is no room for it to wait, but most reads need not, so it gets one try.
-		if !r.tryRead(request) {
-			r.answer(Answer{Request: request, Unavailable: true})
-		}
 	case request.Read != nil:
-		request.reading = true
-		c.reading = append(c.reading, request)
-		c.readers.Take(request.Share())
+		r.beginRead(request)
 	case receipt.Admission != 0:
 		request.admission, request.watching, request.created = receipt.Admission, true, receipt.Created
 		c.watching[request.admission] = append(c.watching[request.admission], request)
@@ -180,52 +212,6 @@ func (r *Replica) answerWatchers(ended engine.Ended) {
 	delete(r.clients.watching, ended.Admission)
 }
 
-func (r *Replica) retryReads() {
-	r.clients.reading = slices.DeleteFunc(r.clients.reading, r.tryRead)
-}
-
-func (r *Replica) tryRead(request *Request) (answered bool) {
-	// A fence can be lifted among the entries that are applied before a read is tried. Its
-	// position is then from before the tasks that the replay brought back.
-	answer, done := Answer{Request: request, Unavailable: true}, true
-	if request.incarnation == r.engine.Incarnation() {
-		answer, done = r.read(request, request.position)
-	}
-	if done {
-		r.answer(answer)
-	}
-	return done
-}
-
-// ReadNow answers a read at once, without the log. That respects real time only if
-// another read, made after this one began, has already been answered.
-func (r *Replica) ReadNow(request *Request) Answer {
-	answer, done := r.read(request, r.engine.LastPosition())
-	answer.Unavailable = !done
-	if answer.Refusal == engine.Halted {
-		answer.Why = r.engine.Halt()
-	}
-	return answer
-}
-
-// read checks who owns the tenant now, and not when the request entered the log. The
-// tenant may have moved since, and its new cell may already have acknowledged a task.
-func (r *Replica) read(request *Request, position uint64) (answer Answer, done bool) {
-	answer = Answer{Request: request}
-	if r.engine.Bars(request.By) {
-		answer.Refusal = engine.Barred
-	} else if request.OwnedOnly {
-		answer.Refusal, answer.Cell = r.engine.Serves(request.Tenant), r.engine.Owner(request.Tenant)
-	}
-	if r.engine.Halt() != "" && !request.EvenHalted && !(request.InReplay && r.engine.Replaying()) {
-		answer.Refusal = engine.Halted
-	}
-	if answer.Refusal != engine.Accepted || request.Read == nil {
-		return answer, true
-	}
-	return answer, request.Read(r.engine, r.engine.ReadPosition(request.Tenant, position))
-}
-
 func (r *Replica) cancelAll() {
 	c := &r.clients
 	r.abandonProposals()
@@ -234,6 +220,8 @@ func (r *Replica) cancelAll() {
 		waiting = append(waiting, c.watching[admission]...)
 	}
 	for _, request := range waiting {
-		r.Cancel(request)
+		if !request.cancelled {
+			r.Cancel(request)
+		}
 	}
 }

@@ -11,7 +11,7 @@ type Contacts struct {
 func (r *Replica) Contacts() (contacts Contacts) {
 	for id, peer := range r.heard() {
 		switch heartbeat := peer.heartbeat; {
-		case !heartbeat.Trusted || heartbeat.Ticks+maxTicksBehind < r.engine.Ticks():
+		case !heartbeat.Trusted || heartbeat.Ticks+maxTicksBehind < r.view.ticks:
 			contacts.Peers[id] = Recovering
 		case heartbeat.Leading:
 			contacts.Peers[id] = Leader

@@ -90,7 +90,7 @@ func (r *Replica) shimTrip() (trip latency.Range, least time.Duration) {
 	var sum latency.Range
 	var shims time.Duration
 	for _, link := range r.shims {
-		if r.linked(link) && link.holds(r.engine.Epoch(link.system)) {
+		if r.linked(link) && link.atWork {
 			sum, least, shims = sum.Plus(link.trips.Range()), least+link.trips.Least(), shims+1
 		}
 	}

@@ -20,6 +20,8 @@ type Effects struct {
 	Answers []Answer
 	// Dequeued has the requests that no longer wait for their entry. Each is here once.
 	Dequeued []*Request
+	// Job is to be run, and then JobDone called. There is one at a time.
+	Job *Job
 	// Log is to be synced, and then LogWritten called. There is one at a time.
 	Log *LogWrite
 	// Checkpoint is to be written atomically, and then CheckpointWritten called. There
@@ -29,8 +31,6 @@ type Effects struct {
 	Snapshots []SnapshotSend
 	// Refused is for a person to look into. It has the first of each proposal.
 	Refused []engine.RefusedReport
-	// More asks for another Flush as soon as there is nothing new to tell.
-	More bool
 	// Stop is why the replica can't go on. It comes with no other effect.
 	Stop error
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -42,6 +43,9 @@ type tenure struct {
 	// committed is the commit index at the last heartbeat. A peer trails while it lacks any of that.
 	committed uint64
 	trails    [Size + 1]streak
+	// peersApplied is how far three peers had applied at peersAppliedAt.
+	peersApplied   uint64
+	peersAppliedAt time.Duration
 	// successor has been offered the lead, and slow disks may account for its delay until offerUntil.
 	successor  uint64
 	offerUntil time.Duration
@@ -146,6 +150,21 @@ func (r *Replica) laggards(matches [Size + 1]uint64) (lags [Size + 1]bool) {
 	return lags
 }
 
+// outrun reports whether three peers applied long ago what this leader's engine has yet to. Its
+// loop may be as quick as theirs, but no tick counts and no report is acknowledged ahead of its engine.
+func (r *Replica) outrun() bool {
+	t := &r.leader.tenure
+	if r.applier.index >= t.peersApplied {
+		var applied [Size + 1]uint64
+		for id, peer := range r.heard() {
+			applied[id] = peer.decided.GetIndex()
+		}
+		slices.Sort(applied[:])
+		t.peersApplied, t.peersAppliedAt = applied[len(applied)-quorum], r.now
+	}
+	return r.now-t.peersAppliedAt > 2*r.timeout()+r.ballotTime()
+}
+
 func (r *Replica) winsTies(id uint64) bool {
 	return id == r.Preferred && r.now >= r.election.preferFrom
 }
@@ -171,7 +190,7 @@ func (r *Replica) price(id uint64, cost latency.Range) time.Duration {
 // whose acknowledgment came first says nothing of who is best placed.
 func (r *Replica) handOver() {
 	t, matches := &r.leader.tenure, r.node.Matches()
-	mustGo, better, lags := r.election.leaving || r.behind() || r.hung(), r.betterPlaced(), r.laggards(matches)
+	mustGo, better, lags := r.election.leaving || r.behind() || r.hung() || r.outrun(), r.betterPlaced(), r.laggards(matches)
 	if r.now < t.offerUntil && r.hears(&r.peers[t.successor]) {
 		// Raft gives up after an election timeout. Each entry that then slipped in would
 		// leave a successor with a slow disk behind again.

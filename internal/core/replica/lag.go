@@ -51,7 +51,7 @@ func (r *Replica) votersKeepUp() bool {
 	}
 	for _, peer := range r.heard() {
 		unseen := 1 + uint64((r.now-peer.heartbeatAt)/TickInterval)
-		if peer.heartbeat.Trusted && peer.heartbeat.Ticks+unseen >= r.engine.Ticks() {
+		if peer.heartbeat.Trusted && peer.heartbeat.Ticks+unseen >= r.view.ticks {
 			voters++
 		}
 	}

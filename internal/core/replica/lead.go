@@ -15,8 +15,7 @@ const (
 	// entriesInFlight is how many entries the leader aims to have uncommitted at a time. More
 	// would shorten a proposal's wait for the next entry, and cost more syncs and messages.
 	entriesInFlight = 3
-	// maxEntryBytes ends an entry after the proposal that passes it. An entry is applied in one piece, so a
-	// longer one would keep a loaded leader from its heartbeats, and cost it the lead.
+	// maxEntryBytes ends an entry after the proposal that passes it. An entry is applied in one piece.
 	maxEntryBytes = maxApplyBytes
 	// maxQueuedProposals is far more than peers send unless Raft has stopped
 	// taking entries. Those that are dropped get resent.
@@ -86,14 +85,14 @@ func (r *Replica) lead() {
 	if tick {
 		entry.Decided = cmp.Or(entry.Decided, r.decided())
 		entry.Comparison = r.comparison()
-		if r.engine.Settings() == nil && !r.addFounding(entry) {
+		if !r.view.hasSettings && !r.addFounding(entry) {
 			return
 		}
 		if !r.addTick(entry) {
 			return // Nothing is admitted by a stale time.
 		}
 		entry.Lagging = l.lag.lagging(r.now)
-		if r.engine.Founding() == nil {
+		if !r.view.hasPlacement {
 			entry.Placement = r.Placement
 		}
 	}

@@ -111,7 +111,11 @@ func (p *path) flushReplica(id uint64) (more bool) {
 	if effects.Checkpoint != nil {
 		r.CheckpointWritten() // No subject comes back, so the disk need not keep anything.
 	}
-	return effects.More
+	if effects.Job != nil {
+		effects.Job.Run()
+		r.JobDone()
+	}
+	return effects.Job != nil
 }
 
 func (p *path) flushShim(s *shim.Shim) {

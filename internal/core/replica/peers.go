@@ -172,20 +172,23 @@ func (r *Replica) PeerLost(id uint64) {
 // heartbeat does the replica's periodic work, and tells each peer how it stands.
 func (r *Replica) heartbeat() {
 	majority := r.measureMajority()
+	r.epochsDue = true
+	r.watchEpochs()
 	r.measureCost()
 	r.watchCost()
 	if r.leading() {
 		r.beat()
 		r.informSuspects()
-		r.closeSilentEpochs()
 		r.handOver()
 	}
-	r.compareDigests()
+	if _, foreign := r.nextRun(); foreign == nil { // That is checked first, since its failure condemns no disk.
+		r.compareDigests()
+	}
 	r.watchForks()
 	r.askToRejoin()
 
-	last, silent, shims, reach := r.log.last(), r.silentEpochs(), r.linkedShims(), r.reach()
-	digests, point, needsAfter := slices.Clone(r.applier.digests), r.engine.Point(), r.feedsToTell()
+	last, silent, shims, reach := r.log.last(), r.silentNonces, r.linkedShims(), r.reach()
+	digests, point, needsAfter := slices.Clone(r.applier.digests), r.point(), r.feedsToTell()
 	barred, ready, syncs, cost := r.barredTokens(), r.ready(), encodeRange(r.syncRange()), encodeRange(r.statedCost())
 	for id, peer := range r.others() {
 		if peer.heartbeat.GetProbe() != 0 {
@@ -195,9 +198,9 @@ func (r *Replica) heartbeat() {
 		peer.outgoing().Heartbeat = &wire.Heartbeat{
 			ClockMs: r.clockUS / 1000, Boot: r.Boot, UptimeMs: r.uptimeMS(r.now), AfterStampUs: peer.heartbeat.GetStampUs(),
 			Trusted: r.trust.trusted, Leading: r.leading(), Leaving: r.election.leaving,
-			Term: r.status.GetTerm(), LastTerm: last.term, LastIndex: last.index, Ticks: r.engine.Ticks(),
+			Term: r.status.GetTerm(), LastTerm: last.term, LastIndex: last.index, Ticks: r.view.ticks,
 			SyncMs: uint32(r.SyncTime().Milliseconds()), SavedIndex: r.log.saved.index, NeedsAfter: needsAfter,
-			Build: r.Build, Stopping: r.stopping(), Joined: r.joined, Chartered: r.chartered(), Acted: r.notes.acted, AfterTakeover: r.afterTakeover(), Outvoted: r.outvoted(), Point: point,
+			Build: r.Build, Stopping: r.stopping(), Joined: r.joined, Chartered: r.chartered(), Acted: r.noteToTell(), AfterTakeover: r.afterTakeover(), Outvoted: r.outvoted(), Point: point,
 			Probe: r.trust.round, AnswersProbe: peer.heartbeat.GetProbe(), RepeatsLife: r.lives.synced[id], HeardLife: r.heardLife(id), BarredTokens: barred,
 			SilentEpochs: silent, Digests: digests, HearsYou: r.hears(peer), Shims: shims, Reach: reach,
 			Ready: ready, StampUs: latency.Stamp(r.now), EchoUs: peer.echo.Take(r.now), Syncs: syncs, Cost: cost, Majority: majority, Flooded: r.flooded(),
@@ -225,8 +228,8 @@ func (r *Replica) addressPeers() {
 		}
 		if out := peer.out; out != nil {
 			out.Incarnation, out.ForIncarnation, out.Lives = r.Incarnation, peer.incarnation, r.livesToTell()
-			lineage := r.engine.Lineage()
-			out.Stretch, out.Index, out.Hash, out.Forked = lineage.Stretch, lineage.Index, r.engine.Hash(), peer.fork != nil && peer.fork.proven
+			lineage := &r.view.ancestry
+			out.Stretch, out.Index, out.Hash, out.Forked = lineage.Stretch, lineage.Index, lineage.Hash(), peer.fork != nil && peer.fork.proven
 			r.effects.Peers = append(r.effects.Peers, ToPeer{id, out})
 		}
 		peer.raft, peer.out = slices.Delete(peer.raft, 0, due), nil

@@ -1,7 +1,6 @@
 package replica_test
 
 import (
-	"errors"
 	"io"
 	stdlog "log"
 	"testing"
@@ -72,8 +71,11 @@ func TestAPeersDigestIsComparedOnlyIfItIsFromTheSameHistory(t *testing.T) {
 		r.FromPeer(leader, &wire.PeerMessage{Raft: [][]byte{committed}})
 		r.FromPeer(peer, &wire.PeerMessage{Stretch: peersStretch, Index: 1, Decided: &wire.Digest{Index: 1, Value: 42}})
 
-		// The first Flush is given over to the peers and the disk.
-		if stop := errors.Join(r.Flush().Stop, r.Flush().Stop); (stop != nil) != wantStop {
+		if job := r.Flush().Job; job != nil {
+			job.Run()
+			r.JobDone()
+		}
+		if stop := r.Flush().Stop; (stop != nil) != wantStop {
 			t.Errorf("with a wrong digest from stretch %d, it stopped with %v", peersStretch, stop)
 		}
 	}

@@ -5,7 +5,7 @@
 // It has no I/O, clock or goroutine. Its shell tells it the time with Advance
 // and what has happened with the other methods, then calls Flush and carries out
 // the Effects. Package replicad does that with sockets and disks, and package
-// sim with a seed.
+// sim with a seed. The engine's work is one of those effects, a Job, so Raft never waits for it.
 package replica
 
 import (
@@ -106,7 +106,9 @@ type Replica struct {
 	status raft.BasicStatus
 	log    *log
 	disk   engine.Disk
+	// engine is nil while a job has it.
 	engine *engine.Engine
+	view   view
 
 	peers          [Size + 1]peer
 	majority       majority
@@ -123,6 +125,9 @@ type Replica struct {
 	clients        clients
 	shims          []*shimLink
 	refusedReports uint64
+	// silentNonces is as of the last look at the epochs, and epochsDue says that a heartbeat has come since.
+	silentNonces []uint64
+	epochsDue    bool
 
 	// syncs has the log's sync time at each recent heartbeat, and cost is as of the last.
 	syncs latency.Window
@@ -137,13 +142,9 @@ type Replica struct {
 	hadCharter bool
 	// inspector decodes entries as they arrive.
 	inspector wire.EntryDecoder
-	// answerItem is takeReceipt, which would otherwise be allocated for each proposal.
-	answerItem func(engine.Receipt)
 
 	effects Effects
 	failure error
-	// announced says that the last Flush put off applying.
-	announced bool
 }
 
 // New starts a replica from its disk.
@@ -184,7 +185,7 @@ func New(config Config, saved Saved) (*Replica, error) {
 		r.notes.acted = saved.Acted
 	}
 	r.notes.lasting = saved.Lasting
-	r.answerItem = r.takeReceipt
+	r.applier.job.keepReceipt = r.applier.job.takeReceipt
 	r.proposer.reports = map[uint64]bool{}
 	r.clients.watching = map[uint64][]*Request{}
 	r.controller = controller{window: calmWindow, limit: MaxQueue}
@@ -215,38 +216,22 @@ func (r *Replica) Flush() Effects {
 		r.watchLeader()
 		r.drainRaft()
 		r.learnCommit()
-		if !r.announce() {
-			r.work()
-		}
+		r.work()
 	}
-	if r.checkMark(); r.Err() != nil {
+	if r.fail(r.applier.mark.check(r.view.ancestry)); r.Err() != nil {
 		return Effects{Stop: r.Err()}
 	}
 	r.noteActed()
+	r.lendEngine()
 	effects := r.effects
 	r.effects.reset()
 	return effects
 }
 
-// announce may end a Flush early, once it has sent the news of a commit and begun the
-// next write. The peers and the disk then work while the next Flush applies the entries.
-// It reports whether it has done so.
-func (r *Replica) announce() bool {
-	if r.announced || r.applier.index == r.status.GetCommit() {
-		r.announced = false
-		return false
-	}
-	r.replicate()
-	r.announced = len(r.effects.Peers) > 0 || r.effects.Log != nil
-	r.effects.More = r.announced
-	return r.announced
-}
-
 func (r *Replica) work() {
-	if r.apply(); r.Err() != nil {
-		return
-	}
+	r.writeCheckpoint()
 	r.serveClients()
+	r.watchEpochs()
 	heartbeat := r.now >= r.heartbeatAt
 	if heartbeat {
 		r.heartbeatAt = r.now + r.heartbeatInterval()
@@ -307,23 +292,19 @@ type Status struct {
 // Status returns the replica's own view.
 func (r *Replica) Status() Status {
 	status := Status{
-		Role: Follower, Halt: r.engine.Halt(), Fence: r.engine.Fence(), Leaving: r.election.leaving, Slow: r.avoidance.why, Crawling: r.crawling(), Trusted: r.trust.trusted, DiskLoss: r.trust.loss,
-		Term: r.status.GetTerm(), Applied: r.applier.index, Leader: r.status.Lead, WrongClocks: r.wrongClocks(),
+		Role: Follower, Halt: r.view.halt, Fence: r.view.fence, Leaving: r.election.leaving, Slow: r.avoidance.why, Crawling: r.crawling(), Trusted: r.trust.trusted, DiskLoss: r.trust.loss,
+		Term: r.status.GetTerm(), Applied: r.applier.index, Leader: r.status.Lead, WrongClocks: r.view.wrongClocks,
 	}
 	if status.AwaitedBuild = r.awaitedBuild(); status.AwaitedBuild != 0 {
 		status.Halt = HaltBuild
 	}
 	status.Stuck = r.serving() && r.disksAreStuck()
 	status.Serving = r.serving() && !status.Stuck && status.Halt == ""
-	status.Replaying = r.serving() && r.engine.Replaying()
-	if !r.trust.trusted || r.behind() || r.engine.InRollCall() {
+	status.Replaying = r.serving() && r.view.replaying
+	if !r.trust.trusted || r.behind() || r.view.inRollCall {
 		status.Role = Recovering
 	} else if r.leading() {
 		status.Role = Leader
 	}
 	return status
 }
-
-// Engine returns the state as far as this replica has applied it, which may be
-// stale. For an answer that respects real time, use a Request.
-func (r *Replica) Engine() *engine.Engine { return r.engine }

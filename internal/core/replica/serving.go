@@ -14,7 +14,7 @@ func (r *Replica) serving() bool {
 // behind reports whether its peers have a better state than its own: a much later one, or a commoner.
 func (r *Replica) behind() bool {
 	for _, peer := range r.heard() {
-		if peer.heartbeat.Ticks > r.engine.Ticks()+maxTicksBehind {
+		if peer.heartbeat.Ticks > r.view.ticks+maxTicksBehind {
 			return true
 		}
 	}

@@ -33,6 +33,10 @@ type shimLink struct {
 	toldIndex uint64
 	// relayAt is when it may next be asked to relay replies.
 	relayAt time.Duration
+	// repeatDue says that it has had a heartbeat since its streams were last looked at.
+	repeatDue bool
+	// atWork says that it held its system's latest epoch at the last look.
+	atWork bool
 }
 
 func (l *shimLink) holds(epoch *wire.Epoch) bool {
@@ -105,7 +109,8 @@ func (r *Replica) ShimLost(name string) {
 	r.shims = slices.DeleteFunc(r.shims, func(link *shimLink) bool { return link.name == name })
 }
 
-// vote sends each shim the calls that have been bound to its epoch.
+// vote sends each shim the calls that have been bound to its epoch. They are taken from the engine
+// only here, between two jobs, so none can have waited while the replica lost its trust or its state.
 func (r *Replica) vote(heartbeat bool) {
 	if !r.trust.trusted {
 		return
@@ -115,21 +120,29 @@ func (r *Replica) vote(heartbeat bool) {
 		stampUS = latency.Stamp(r.now)
 	}
 	for _, link := range r.shims {
-		streams := r.streamsFor(link, heartbeat)
 		// A shim sends a new leader all its reports afresh, and one that is not serving yet would drop them.
-		news := shimNews{r.leading() && r.serving(), r.engine.Summons(link.name)}
-		if !heartbeat && len(streams) == 0 && len(link.unplaced) == 0 && news == link.told {
+		news := shimNews{r.leading() && r.serving(), link.told.rollCall}
+		var streams []*wire.Stream
+		var relays []*wire.Relay
+		if link.repeatDue = link.repeatDue || heartbeat; !r.engineIsOut() {
+			streams, relays, news.rollCall = r.streamsFor(link, link.repeatDue), r.relays(link), r.engine.Summons(link.name)
+			link.repeatDue = false
+		}
+		if !heartbeat && len(streams)+len(relays)+len(link.unplaced) == 0 && news == link.told {
 			continue
 		}
-		lineage, all := r.engine.Lineage(), link.teller.OwesAll()
+		lineage, all, serial := &r.view.ancestry, false, link.teller.Latest()
+		if !r.engineIsOut() {
+			all, serial = link.teller.OwesAll(), link.teller.Tell(len(streams) > 0)
+		}
 		r.effects.Shims = append(r.effects.Shims, ToShim{link.name, &wire.ToShim{
 			Leading: news.leading, Term: r.status.GetTerm(),
-			All: all, News: link.teller.Tell(len(streams) > 0),
+			All: all, News: serial,
 			Streams: streams, ForIncarnation: link.incarnation, TimeLeadMs: r.timeLeadMS(link),
-			Committed: link.committed, Unplaced: link.unplaced, Relays: r.relays(link),
+			Committed: link.committed, Unplaced: link.unplaced, Relays: relays,
 			Stretch: lineage.Stretch, Index: lineage.Index, Parent: lineage.Parent, ParentEnd: lineage.ParentEnd,
-			Position: r.engine.LastPosition(), AtMs: r.engine.NowMS(), Hashes: r.engine.HashesSince(link.toldIndex),
-			Fresh: r.fresh(), Fenced: r.engine.Fence() != nil, RollCall: news.rollCall, StampUs: stampUS,
+			Position: r.view.position, AtMs: r.view.nowMS, Hashes: lineage.HashesSince(link.toldIndex),
+			Fresh: r.fresh(), Fenced: r.view.fence != nil, RollCall: news.rollCall, StampUs: stampUS,
 			PatienceMs:   uint32(r.stallAllowance().Milliseconds()),
 			TakesReports: r.now-link.heardAt <= r.timeout() && r.serving(),
 		}})
@@ -160,7 +173,21 @@ func (r *Replica) streamsFor(link *shimLink, heartbeat bool) []*wire.Stream {
 // timeLeadMS is how far the cell's time is ahead of the shim's clock. It is too long by the time that
 // the shim's last message took to come, so a call may be held back that much early, but is not sent late.
 func (r *Replica) timeLeadMS(link *shimLink) int64 {
-	return r.engine.TimeAtMS(r.ID, r.Boot, r.uptimeMS(r.now)) - link.clockMS - (r.now - link.heardAt).Milliseconds()
+	return r.view.dial.At(r.uptimeMS(r.now)) - link.clockMS - (r.now - link.heardAt).Milliseconds()
+}
+
+// watchEpochs is the part of a heartbeat's work that needs the engine, and so may come after it.
+func (r *Replica) watchEpochs() {
+	if !r.epochsDue || r.engineIsOut() {
+		return
+	}
+	r.epochsDue, r.silentNonces = false, r.silentEpochs()
+	for _, link := range r.shims {
+		link.atWork = link.holds(r.engine.Epoch(link.system))
+	}
+	if r.leading() {
+		r.closeSilentEpochs()
+	}
 }
 
 // silentEpochs lists the open epochs whose shims this replica does not hear.
@@ -188,7 +215,7 @@ func (r *Replica) silentEpochs() (nonces []uint64) {
 // closeSilentEpochs stops binding calls to a shim that can't get three votes.
 // Each would only end up in doubt.
 func (r *Replica) closeSilentEpochs() {
-	silent := r.silentEpochs()
+	silent := slices.Clone(r.silentNonces)
 	for _, peer := range r.heard() {
 		silent = append(silent, peer.heartbeat.SilentEpochs...)
 	}

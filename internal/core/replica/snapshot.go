@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"larchfield.example/unidose/internal/core/etcdraft"
+	"larchfield.example/unidose/internal/core/invariant"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -108,10 +109,11 @@ func (r *Replica) SnapshotSent(send SnapshotSend, delivered bool) {
 	}
 }
 
-// SnapshotReceived offers a peer's snapshot, which has arrived whole. If it is
-// wanted, install is called. That must durably put it in place of the Disk, and
+// SnapshotReceived offers a peer's snapshot, which has arrived whole, and must be called WithEngine. If
+// it is wanted, install is called. That must durably put it in place of the Disk, and
 // see to it that CheckpointWritten is not called for any earlier checkpoint.
 func (r *Replica) SnapshotReceived(from uint64, offer *wire.SnapshotOffer, checkpoint *wire.Checkpoint, install func() error) {
+	invariant.Assert(!r.engineIsOut(), "no job outlasts the state that it was begun on")
 	if r.peers[from].fork != nil {
 		return
 	}

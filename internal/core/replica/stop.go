@@ -52,7 +52,7 @@ func (r *Replica) Stopped() bool {
 // draining reports whether the leader of a cell that is stopping should go on for now.
 func (r *Replica) draining() bool {
 	r.leader.drainUntil = cmp.Or(r.leader.drainUntil, r.now+drainPatience)
-	return r.engine.InFlight() > 0 && r.now < r.leader.drainUntil
+	return r.view.inFlight > 0 && r.now < r.leader.drainUntil
 }
 
 // countStopping counts this replica and those that it hears.

@@ -43,7 +43,7 @@ func (r *Replica) noteActed() {
 	if r.trust.trusted {
 		acted, n.lasting = cmp.Or(n.acted, n.lasting), nil
 		if (acted != nil || r.joined) && r.applier.index > acted.GetIndex() {
-			acted = &wire.Digest{Index: r.applier.index, Value: r.engine.Digest(), Stretch: r.engine.Lineage().Stretch}
+			acted = &wire.Digest{Index: r.applier.index, Value: r.view.digest, Stretch: r.view.ancestry.Stretch}
 		}
 	}
 	if acted == n.acted && n.given {
@@ -54,9 +54,17 @@ func (r *Replica) noteActed() {
 	}
 }
 
+// noteToTell is nil while a job decides entries, on which the replica is about to act.
+func (r *Replica) noteToTell() *wire.Digest {
+	if r.applier.deciding {
+		return nil
+	}
+	return r.notes.acted
+}
+
 // highestNote is nil unless all five replicas have one, in this term.
 func (r *Replica) highestNote() *wire.Digest {
-	highest := r.notes.acted
+	highest := r.noteToTell()
 	for _, peer := range r.others() {
 		theirs := peer.heartbeat.GetActed()
 		if highest == nil || theirs == nil || !r.hears(peer) || !peer.knowsUs || !peer.heartbeat.Trusted || peer.heartbeat.Term != r.status.GetTerm() {

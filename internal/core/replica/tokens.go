@@ -19,8 +19,8 @@ func (r *Replica) barredTokens() (hashes []uint64) {
 	if !suspects {
 		return nil
 	}
-	for _, token := range r.engine.Tokens().GetTokens() {
-		if r.engine.Bars(token.Name) {
+	for _, token := range r.view.tokens.GetTokens() {
+		if token.Ended(r.view.nowMS) {
 			hashes = append(hashes, xxhash.Sum64String(token.Name))
 		}
 	}
@@ -28,7 +28,7 @@ func (r *Replica) barredTokens() (hashes []uint64) {
 }
 
 // Bars reports whether this replica, or a peer that it hears, knows the named token to
-// be revoked or expired.
+// be revoked or expired. It must be called WithEngine.
 func (r *Replica) Bars(sender string) bool {
 	for _, peer := range r.heard() {
 		if slices.Contains(peer.heartbeat.BarredTokens, xxhash.Sum64String(sender)) {

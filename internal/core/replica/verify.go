@@ -9,7 +9,7 @@ import (
 // Verify panics unless the invariants of the replica and its engine hold. It may follow
 // any Flush that did not stop, and takes time for every entry, request and task held.
 func (r *Replica) Verify() {
-	r.engine.Verify()
+	r.WithEngine(func() { r.engine.Verify() })
 	r.verifyLog()
 	r.verifyRequests()
 }
@@ -50,7 +50,9 @@ func (r *Replica) verifyRequests() {
 		}
 	}
 	for _, request := range c.reading {
-		recount.readers.Take(request.Share())
+		if request.mayWait {
+			recount.readers.Take(request.Share())
+		}
 	}
 	invariant.Assert(reports == len(p.reports) && reported == p.reported, "the counts of reports equal a recount")
 	invariant.Assert(countTasks(items) == r.controller.released, "the count of tasks in the window equals a recount")

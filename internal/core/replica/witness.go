@@ -8,6 +8,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -46,16 +47,14 @@ type mark struct {
 	hash                  uint32
 }
 
-func (r *Replica) mark() mark {
-	l := r.engine.Lineage()
-	return mark{l.Stretch, l.Index, l.Chain, wire.HashAt(l.Hashes, l.Index, l.Index)}
-}
+func markOf(a engine.Ancestry) mark { return mark{a.Stretch, a.Index, a.Chain, a.Hash()} }
 
-// checkMark comes before the point is built on, and before it leaves. So no checkpoint has a spoiled one.
-func (r *Replica) checkMark() {
-	if r.mark() != r.applier.mark {
-		r.fail(errors.New("its place in the log has changed in memory; its disk is sound, but check the machine's memory"))
+// check comes before the point is built on, and before it leaves. So no checkpoint has a spoiled one.
+func (m mark) check(a engine.Ancestry) error {
+	if m != markOf(a) {
+		return errors.New("its place in the log has changed in memory; its disk is sound, but check the machine's memory")
 	}
+	return nil
 }
 
 // A fork is a peer that has applied entries which can't be in one log with ours. That
@@ -73,7 +72,7 @@ type fork struct {
 
 // showsFork looks at where the sender of a message has got to.
 func (r *Replica) showsFork(message *wire.PeerMessage) bool {
-	return r.engine.Contradicts(message.Stretch, message.Index, message.Hash) || message.Forked && message.ForIncarnation == r.Incarnation
+	return r.view.ancestry.Contradicts(message.Stretch, message.Index, message.Hash) || message.Forked && message.ForIncarnation == r.Incarnation
 }
 
 // hasForked notes whether the message shows a fork.
@@ -86,7 +85,7 @@ func (r *Replica) hasForked(peer *peer, message *wire.PeerMessage) bool {
 		peer.fork = &fork{since: r.now}
 	}
 	peer.heartbeat, peer.decided = nil, nil
-	peer.fork.heardAt, peer.fork.proven = r.now, r.engine.Contradicts(message.Stretch, message.Index, message.Hash)
+	peer.fork.heardAt, peer.fork.proven = r.now, r.view.ancestry.Contradicts(message.Stretch, message.Index, message.Hash)
 	if point := message.Heartbeat.GetPoint(); point != nil {
 		peer.fork.point, peer.fork.joined = point, message.Heartbeat.Joined
 	}
@@ -114,7 +113,7 @@ func (r *Replica) watchForks() {
 		}
 	}
 	if lasting >= quorum {
-		r.fail(fmt.Errorf("%w, up to entry %d and position %d", ErrOutlived, r.applier.index, r.engine.LastPosition()))
+		r.fail(fmt.Errorf("%w, up to entry %d and position %d", ErrOutlived, r.applier.index, r.view.position))
 	}
 }
 
@@ -128,6 +127,6 @@ func (r *Replica) givesWay(id uint64, fork *fork) bool {
 	if r.trust.trusted || r.status.Lead != raft.None || fork.joined || fork.point == nil || r.now-fork.since <= 2*forkPatience {
 		return false
 	}
-	own := r.engine.Point()
+	own := r.point()
 	return cmp.Or(cmp.Compare(own.Position, fork.point.Position), cmp.Compare(own.AtMs, fork.point.AtMs), cmp.Compare(r.ID, id)) < 0
 }

@@ -28,6 +28,9 @@ func (t *Teller) Tell(hasNews bool) uint32 {
 	return t.serial
 }
 
+// Latest is the serial number for a message that has no news, even if all is owed.
+func (t *Teller) Latest() uint32 { return t.serial }
+
 // Listener follows a Teller. The zero value has heard nothing.
 type Listener struct {
 	serial   uint32

@@ -122,7 +122,7 @@ func (w *world) checkBadRepliesHoldUpOnlyTheirOwn() {
 	// This is long enough for any backlog, and ends before the first deadline.
 	w.run(w.setup.deadline - w.setup.storm - time.Second)
 	for _, c := range w.cells {
-		e := c.leaderFirst()[0].core.Engine()
+		e := c.leaderFirst()[0].engine()
 		for _, s := range w.systems {
 			if epoch := e.Epoch(s.name); epoch.Number > uint64(len(s.shims)) {
 				w.fail("bad replies took %s to epoch %d", s, epoch.Number)
@@ -200,6 +200,6 @@ func (w *world) tryToVoidALongReply(c *cell, s *system, doubt engine.Doubt) {
 // hasSpoiledDoubts reports whether a person is needed, even if the system can settle.
 func (s *system) hasSpoiledDoubts(c *cell) bool {
 	return len(s.spoiled) > 0 && c.count(func(r *replicaNode) bool {
-		return r.up && slices.ContainsFunc(r.core.Engine().Doubts(), func(doubt engine.Doubt) bool { return s.spoiled[doubt.Call] != nil })
+		return r.up && slices.ContainsFunc(r.engine().Doubts(), func(doubt engine.Doubt) bool { return s.spoiled[doubt.Call] != nil })
 	}) > 0
 }

@@ -98,7 +98,7 @@ func TestRulesThatWouldRejectAnOrderWhoseDoseIsOutDoNotStart(t *testing.T) {
 		s.system("billing").lostReplies = 1
 		o := s.placed(plainDrug)
 		s.await("it has been billed", func() bool { return s.performed("billing", o) == 1 })
-		position := s.cell.leader().core.Engine().LastPosition()
+		position := s.cell.leader().engine().LastPosition()
 		s.stopAll()
 
 		stricter := s.newBuild(false)
@@ -158,7 +158,7 @@ func TestAReplicaThatIsStoppedCleanlyLeavesNoFinishedOrderForNewRulesToJudge(t *
 		s.system("billing").resume()
 		s.awaitDispensed(o)
 		upgraded := s.cell.leaderFirst()[1]
-		s.await("it has heard that the order ended", func() bool { return upgraded.core.Engine().InFlight() == 0 })
+		s.await("it has heard that the order ended", func() bool { return upgraded.engine().InFlight() == 0 })
 		upgraded.stopCleanly(upgraded.crash)
 		s.await("it has stopped", func() bool { return !upgraded.up })
 
@@ -174,7 +174,7 @@ func TestACellThatIsStoppedCleanlyFirstFinishesTheOrdersInFlight(t *testing.T) {
 		s.system("billing").pause()
 		o := s.placed(plainDrug)
 		s.await("its dose is released", func() bool { return s.performed("cabinet", o) == 1 })
-		position := s.cell.leader().core.Engine().LastPosition()
+		position := s.cell.leader().engine().LastPosition()
 		s.after(500*ms, s.system("billing").resume)
 		s.stopAll()
 

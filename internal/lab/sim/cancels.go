@@ -54,7 +54,7 @@ func (w *world) placeAndCancel(j *job) {
 func (w *world) cancelOnceOut(c *canceller, delay time.Duration) {
 	j := c.job
 	isOut := func(r *replicaNode) bool {
-		return r.status().Serving && len(w.callsMadeBy(w.decodeRecord(r.core.Engine().RunningRecord(j.Tenant, j.ID)).Task)) > 0
+		return r.status().Serving && len(w.callsMadeBy(w.decodeRecord(r.engine().RunningRecord(j.Tenant, j.ID)).Task)) > 0
 	}
 	if j.final || isOut(oneOf(w.random, j.cell.replicas...)) {
 		w.after(delay, func() { w.cancel(c) })

@@ -194,7 +194,7 @@ func TestAnOutageThatOnlyOneClockSpeaksForAgesNoDose(t *testing.T) {
 			r.start()
 		}
 		s.expectHalted()
-		e := s.cell.leader().core.Engine()
+		e := s.cell.leader().engine()
 		s.expect(e.WindowStartMS("") <= s.clock().Add(-s.setup.window).UnixMilli(), "the window has moved on by more than the outage")
 	})
 }

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"larchfield.example/unidose/internal/core/engine"
-	"larchfield.example/unidose/internal/core/replica"
 )
 
 // punctualRules fail the run if a task makes its decisive call after its deadline. They look
@@ -10,8 +9,8 @@ import (
 type punctualRules struct {
 	engine.Rules
 	node *replicaNode
-	// core is nil while the replica starts, when no call is made.
-	core *replica.Replica
+	// started is false while the replica starts, when no call is made.
+	started bool
 }
 
 func (r *punctualRules) Start(request []byte) (engine.Program, error) {
@@ -29,14 +28,14 @@ func (p punctualProgram) Same(other engine.Program) bool {
 }
 
 func (p punctualProgram) Run(task *engine.Task) engine.Outcome {
-	node, core := p.rules.node, p.rules.core
+	node := p.rules.node
 	decisive, known := node.w.decisive()
-	if !known || core == nil || node.tampered {
+	if !known || !p.rules.started || node.tampered {
 		return p.Program.Run(task)
 	}
 	// While a snapshot is restored, the core still shows its old engine. That one's time is
 	// earlier, and it may have no settings.
-	call, e := task.Calls[decisive], core.Engine()
+	call, e := task.Calls[decisive], node.engine()
 	madeBefore := made(call)
 	outcome := p.Program.Run(task)
 	// A task that has committed to a deferred call has no deadline, but no call in a lane is deferred.

@@ -70,7 +70,7 @@ func TestTheCheckOfDeadlinesBearsACallMadeWhileABlankReplicaRestoresASnapshot(t 
 	for range w.calls() {
 		task.Calls = append(task.Calls, &wire.Call{})
 	}
-	punctualProgram{hasty{}, &punctualRules{node: blank, core: blank.core}}.Run(task)
+	punctualProgram{hasty{}, &punctualRules{node: blank, started: true}}.Run(task)
 	if w.err != nil {
 		t.Error(w.err)
 	}

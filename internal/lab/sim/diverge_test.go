@@ -140,7 +140,7 @@ func (s scene) spoilLeader() (bad *replicaNode, away, sound []*replicaNode) {
 		r.crash()
 	}
 	s.wait(3 * time.Second)
-	bad.core.Engine().Settings().WindowMs /= 2
+	bad.engine().Settings().WindowMs /= 2
 	return bad, away, sound
 }
 
@@ -150,7 +150,7 @@ func (s scene) expectOnlyItStops(bad *replicaNode) {
 	s.expect(errors.Is(bad.stopped, replica.ErrDiverged), "%s had the bad memory, but another has stopped", bad)
 	s.await("the others serve", func() bool { return s.cell.count(func(r *replicaNode) bool { return r.status().Serving }) == 4 })
 	for _, r := range s.cell.replicas {
-		s.expect(r == bad || r.core.Engine().Settings().WindowMs == s.setup.settings().WindowMs, "%s has the wrong window", r)
+		s.expect(r == bad || r.engine().Settings().WindowMs == s.setup.settings().WindowMs, "%s has the wrong window", r)
 		r.tampered = false
 	}
 	s.awaitDispensed(s.placed(plainDrug))
@@ -264,7 +264,7 @@ func TestAnOutvotedReplicaThatRestartsBeforeItsNextCheckpointIsStillOutvoted(t *
 		}
 		bad.crash()
 		bad.start()
-		s.expect(bad.core.Engine().Settings().WindowMs != s.setup.settings().WindowMs, "its disk is sound, which shows nothing")
+		s.expect(bad.engine().Settings().WindowMs != s.setup.settings().WindowMs, "its disk is sound, which shows nothing")
 		for _, r := range away {
 			r.start()
 		}
@@ -315,7 +315,7 @@ func TestAPointThatIsSpoiledInOneReplicasMemoryFencesNothing(t *testing.T) {
 			play(t, defaultSetup(), func(s scene) {
 				bad := oneOf(s.random, s.cell.replicas...)
 				bad.tampered = true
-				spoil(bad.core.Engine().Lineage())
+				spoil(bad.engine().Lineage())
 				s.wait(2 * time.Second)
 				s.expect(bad.stopped != nil, "it has not stopped")
 				s.awaitDispensed(s.placed(plainDrug))

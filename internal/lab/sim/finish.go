@@ -123,15 +123,15 @@ func (r *replicaNode) unrest() string {
 		return " is not serving"
 	case r.cell.time.lead.Abs() > clocksAgree:
 		return " has the wrong time"
-	case r.core.Engine().InDoubt() > 0:
+	case r.engine().InDoubt() > 0:
 		return " has calls in doubt"
-	case r.core.Engine().InFlight() > 0:
+	case r.engine().InFlight() > 0:
 		return " has tasks in flight"
-	case r.core.Engine().Parked() > 0:
+	case r.engine().Parked() > 0:
 		return " has parked tasks"
 	}
 	for _, s := range r.w.systems {
-		if !r.core.Engine().Epoch(s.name).Open {
+		if !r.engine().Epoch(s.name).Open {
 			return " has no open epoch for " + s.name
 		}
 	}

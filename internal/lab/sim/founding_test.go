@@ -100,7 +100,7 @@ func TestANewCellWaitsForItsThirdCharter(t *testing.T) {
 		}
 		replicas[2].crash()
 		s.wait(2 * time.Second) // The checker fails any fence.
-		if leader := s.cell.leader(); leader != nil && leader.core.Engine().Settings() == nil {
+		if leader := s.cell.leader(); leader != nil && leader.engine().Settings() == nil {
 			waited++
 		}
 		replicas[2].start()

@@ -79,7 +79,7 @@ func (r *replicaNode) mend() {
 	if r.leaving {
 		r.crash()
 	}
-	r.slowDisk, r.slowness, r.lying = 0, slowness{}, false
+	r.slowDisk, r.slowEngine, r.slowness, r.lying = 0, 0, slowness{}, false
 }
 
 func (s *shimNode) mend() {

@@ -57,6 +57,7 @@ var habitats = map[string]func(setup) bool{
 
 // scenarios name the test that catches a bug which seeds find too seldom to be relied on.
 var scenarios = map[string]string{
+	"a job that began while its replica was trusted may vote": "TestAJobThatComesBackToAReplicaThatHasTurnedSuspectCastsNoVote",
 	"another machine's disk can be vouched for":               "TestACopyOnAnotherMachineIsVouchedForOnlyOnceTheOldOneHasBeenOff",
 	"one charter founds a cell":                               "TestBlankDisksAreFencedThoughEveryWitnessIsLost",
 	"a leader that hears too few charters fences the cell":    "TestANewCellWaitsForItsThirdCharter",

@@ -118,7 +118,7 @@ func (w *world) showLog(call string) {
 
 // furthest returns the engine of the cell's most advanced replica.
 func (c *cell) furthest() *engine.Engine {
-	return slices.MaxFunc(c.replicas, func(a, b *replicaNode) int { return cmp.Compare(a.status().Applied, b.status().Applied) }).core.Engine()
+	return slices.MaxFunc(c.replicas, func(a, b *replicaNode) int { return cmp.Compare(a.status().Applied, b.status().Applied) }).engine()
 }
 
 // demandIncidents wants one, in its tenant's cell, for each wrong guess that is proven,
@@ -203,7 +203,7 @@ func (w *world) demandEntries(guesses map[string]guess, raised map[string]int) {
 // checkProofStopsAttempts fails if a call that is known to have been performed waits to be made again.
 // A parked task takes its proof only as it resumes, so its call may wait, but must never go out.
 func (r *replicaNode) checkProofStopsAttempts() {
-	e := r.core.Engine()
+	e := r.engine()
 	if !r.w.setup.guessing || e.OpenIncidents() == 0 {
 		return
 	}

@@ -40,7 +40,7 @@ func TestASystemThatReturnsOverSlowLinksIsUsedWhileOrdersKeepComing(t *testing.T
 				keepOrdering(setup.deadline + 2*time.Second)
 				system.shims[0].start()
 				keepOrdering(5 * time.Second)
-				away := s.cell.leader().core.Engine().Epoch(test.system).Health.Probation
+				away := s.cell.leader().engine().Epoch(test.system).Health.Probation
 				s.expect(!away, "%s is still on probation, and has performed %d calls", system, len(system.log))
 				s.awaitDispensed(s.placedApart(1, controlledDrug))
 			})

@@ -154,7 +154,7 @@ func (m *moverRun) Page(ctx context.Context, cell, tenant string, after uint64, 
 // view is of the disk of the replica that has that engine.
 func (m *moverRun) view(cell string, e *engine.Engine) *engine.View {
 	replicas := m.w.cell(cell).replicas
-	return e.View(replicas[slices.IndexFunc(replicas, func(r *replicaNode) bool { return r.up && r.core.Engine() == e })].disk)
+	return e.View(replicas[slices.IndexFunc(replicas, func(r *replicaNode) bool { return r.up && r.engine() == e })].disk)
 }
 
 // Step implements mover.Cells. Now and then a copy of the step arrives much later.

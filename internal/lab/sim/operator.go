@@ -65,7 +65,7 @@ func (w *world) resolve(c *cell, call string, reply []byte) {
 // attendToDoubts reconciles, from now on, wherever there are doubts that settle can't clear.
 func (w *world) attendToDoubts() {
 	for _, c := range w.cells {
-		doubting := c.count(func(r *replicaNode) bool { return r.up && r.core.Engine().InDoubt() > 0 })
+		doubting := c.count(func(r *replicaNode) bool { return r.up && r.engine().InDoubt() > 0 })
 		for _, s := range w.systems {
 			if !s.spec.Settle && doubting > 0 {
 				w.reconcile(c, s, true)

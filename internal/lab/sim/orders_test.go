@@ -46,7 +46,7 @@ func TestOneHospitalsFloodDoesNotStarveAnother(t *testing.T) {
 	play(t, setup, func(s scene) {
 		s.flood(400)
 		for i, r := range s.cell.replicas {
-			s.expect(s.cell.leader().core.Engine().InFlight() > 16, "the flood is over too soon to show anything")
+			s.expect(s.cell.leader().engine().InFlight() > 16, "the flood is over too soon to show anything")
 			s.expectAnswer(s.newOrder(1, fmt.Sprint("p", i), "c0", freeDrug), r, http.StatusOK)
 		}
 	})
@@ -60,7 +60,7 @@ func TestOneHotUnorderedBinDoesNotStarveAnother(t *testing.T) {
 	play(t, setup, func(s scene) {
 		s.flood(100)
 		for i, r := range s.cell.replicas {
-			s.expect(s.cell.leader().core.Engine().InFlight() > 16, "the flood is over too soon to show anything")
+			s.expect(s.cell.leader().engine().InFlight() > 16, "the flood is over too soon to show anything")
 			s.expectAnswer(s.newOrder(0, fmt.Sprint("q", i), "c1", plainDrug), r, http.StatusOK)
 		}
 	})
@@ -93,7 +93,7 @@ func (s scene) crashShimAfterRelease() (*order, *shimNode) {
 	s.t.Helper()
 	o, leader := s.placed(plainDrug), s.cell.leader()
 	s.await("its dose is released", func() bool { return s.performed("cabinet", o) > 0 })
-	shim := s.shim(leader.core.Engine().Epoch("cabinet").Shim)
+	shim := s.shim(leader.engine().Epoch("cabinet").Shim)
 	shim.crash()
 	return o, shim
 }
@@ -147,7 +147,7 @@ func TestWithoutSettleADoubtWaitsForTheOperatorAndIsNeverResent(t *testing.T) {
 	play(t, setup, func(s scene) {
 		o, shim := s.crashShimAfterRelease()
 		shim.start()
-		s.await("its next epoch opens", func() bool { return s.cell.leader().core.Engine().Epoch("cabinet").Number == 2 })
+		s.await("its next epoch opens", func() bool { return s.cell.leader().engine().Epoch("cabinet").Number == 2 })
 		behind := s.placed(plainDrug)
 		s.awaitDispensed(s.placed(freeDrug))
 

@@ -37,11 +37,21 @@ var plantedBugs = []plantedBug{
 		"call.change(func() { b.InDoubt, b.DoubtTick = true, e.state.Ticks })", "call.void()"},
 	{"a closing shim forgets its last forward", "internal/core/shim/cell.go",
 		"new(c.epoch.next - 1)", "new(max(c.epoch.next, 2) - 2)"},
-	{"a call is issued from an uncommitted entry", "internal/core/replica/apply.go",
-		"a.index < r.status.GetCommit() &&", "a.index < r.log.last().index &&"},
+	{"a call is issued from an uncommitted entry", "internal/core/replica/build.go",
+		"last < r.status.GetCommit() &&", "last < r.log.last().index &&"},
+	{"a job that began while its replica was trusted may vote", "internal/core/replica/apply.go",
+		"j.engine, r.engine, r.effects.Job = r.engine, nil, j", `j.engine, r.engine, r.effects.Job = r.engine, nil, j
+			if r.trust.trusted {
+				r.WithEngine(func() {
+					trusted := r.trust.trusted
+					r.trust.trusted = true
+					r.vote(false)
+					r.trust.trusted = trusted
+				})
+			}`},
 	{"a reply is used before it is committed", "internal/core/replica/reports.go",
 		"p.reports[report.Id] = true", `p.reports[report.Id] = true
-			if len(report.Sections) > 0 && report.Sections[0].Kind == wire.Section_REPLIES {
+			if len(report.Sections) > 0 && report.Sections[0].Kind == wire.Section_REPLIES && !r.engineIsOut() {
 				r.engine.ApplySections(report.Sections[:1], nil)
 			}`},
 	{"an entry is acknowledged before its sync", "internal/core/replica/raft.go",
@@ -74,8 +84,8 @@ var plantedBugs = []plantedBug{
 		"entry.RollCall = r.Witnesses", ""},
 	{"a shim takes any next stretch for a sequel", "internal/core/shim/witness.go",
 		" && seen.index <= replica.parentEnd", ""},
-	{"a stretch's last entry passes for lost", "internal/core/engine/lineage.go",
-		"return index <= e.getIndex(stretchKey(stretch))", "return index < e.getIndex(stretchKey(stretch))"},
+	{"a stretch's last entry passes for lost", "internal/core/engine/ancestry.go",
+		"return index <= a.ends[stretch]", "return index < a.ends[stretch]"},
 	{"a lifted fence brings no forgotten order back", "internal/core/engine/trace.go",
 		"held == nil && e.endedAndExpired(attempts[first].Call, lastMS):", "held == nil:"},
 	{"a lifted fence takes no homes from the other cells", "internal/core/engine/replay.go",
@@ -93,7 +103,7 @@ var plantedBugs = []plantedBug{
 	{"any build may decide an entry", "internal/core/replica/build.go",
 		"build == r.Build || len(next.Data) == 0 {", "true {"},
 	{"another build's digest is not compared", "internal/core/replica/build.go",
-		"r.engine.Digest() != decided.Value {", "false {"},
+		"e.Digest() != f.decided.Value {", "false {"},
 	{"a replica that replays begins a new note", "internal/core/replica/takeover.go",
 		"(acted != nil || r.joined) &&", ""},
 	{"a restored task's requests are not compared", "internal/core/engine/task.go",
@@ -154,7 +164,7 @@ var plantedBugs = []plantedBug{
 		".replace(values[i])", ".replace(values[i][:0])"},
 	{"the doses of a hospital that comes back are charted again", "internal/core/engine/sweep.go",
 		".replace(values[i])", ".replace(slices.Concat(e.shelfOf(page.Move.Tenant, claim).whole(), values[i]))"},
-	{"a cell answers reads for a hospital that has left", "internal/core/replica/clients.go",
+	{"a cell answers reads for a hospital that has left", "internal/core/replica/reads.go",
 		"if request.OwnedOnly {", "if false {"},
 	{"a late offer restarts a move that was undone", "internal/core/engine/move.go",
 		" || move.GetVersion() != tenant.Home.Version+1", ""},

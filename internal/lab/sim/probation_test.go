@@ -22,7 +22,7 @@ func TestAHealthyCellHoldsNoDoseBack(t *testing.T) {
 			}
 			s.wait(ms)
 			for _, system := range s.systems {
-				health := s.cell.leader().core.Engine().Epoch(system.name).Health
+				health := s.cell.leader().engine().Epoch(system.name).Health
 				s.expect(!health.Probation, "%s is on probation", system)
 				if elapsed > 400 { // Before that, the first replies are still to come.
 					mostStaked = max(mostStaked, health.Staked)
@@ -49,7 +49,7 @@ func TestAStandbyShimDoesNotEndAProbationAndTheSystemsReturnDoes(t *testing.T) {
 		inItsOwnBin()
 		s.wait(setup.call + time.Second)
 		for range 3 {
-			shim := s.shim(s.cell.leader().core.Engine().Epoch("register").Shim)
+			shim := s.shim(s.cell.leader().engine().Epoch("register").Shim)
 			shim.crash()
 			inItsOwnBin()
 			inItsOwnBin()
@@ -75,7 +75,7 @@ func TestABusySystemThatHangsIsFoundAwayBeforeItsShimGivesUp(t *testing.T) {
 			s.placedApart(0, plainDrug)
 		}
 		s.wait(s.setup.silence * 3 / 4)
-		epoch := s.cell.leader().core.Engine().Epoch("formulary")
+		epoch := s.cell.leader().engine().Epoch("formulary")
 		s.expect(epoch.Open && epoch.Health.Probation, "its epoch is %v", epoch.Health)
 	})
 }

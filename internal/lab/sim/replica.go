@@ -18,6 +18,9 @@ type replicaNode struct {
 	cell *cell
 	id   uint64
 	core *replica.Replica
+	// job has the core's engine while it is lent out, and slowEngine is added to the time that each takes.
+	job        *replica.Job
+	slowEngine time.Duration
 	// last is the core's status after the last flush.
 	last replica.Status
 	// queued counts the requests that have arrived, and that the core has not yet dequeued.
@@ -86,7 +89,7 @@ func (r *replicaNode) boot() {
 		r.stop(err)
 		return
 	}
-	r.core, rules.core, r.last = core, core, core.Status()
+	r.core, r.job, rules.started, r.last = core, nil, true, core.Status()
 	if r.passedAsCurrent = r.last.Trusted && !r.replaced; r.passedAsCurrent {
 		w.reached["replica trusted by its marker"]++
 		r.cell.checkDurable(r.cell.applied)
@@ -112,7 +115,7 @@ func (r *replicaNode) flush() {
 		r.stop(effects.Stop)
 		return
 	}
-	r.acted = cmp.Or(effects.Acted, r.acted)
+	r.acted, r.job = cmp.Or(effects.Acted, r.acted), cmp.Or(effects.Job, r.job)
 	if effects.Acted.GetIndex() > r.disk.lasting.GetIndex() {
 		r.disk.lasting = nil
 	}
@@ -123,6 +126,7 @@ func (r *replicaNode) flush() {
 		send(r.process, peer.process, out.Message, func(m *wire.PeerMessage) { peer.core.FromPeer(r.id, m) })
 	}
 	for _, out := range effects.Shims {
+		r.checkMayAct()
 		shim := r.w.shim(out.To)
 		if len(out.Message.Unplaced) > 0 {
 			r.w.reached["reply sent back for its id"]++
@@ -140,6 +144,9 @@ func (r *replicaNode) flush() {
 	}
 	r.queued -= len(effects.Dequeued)
 	for _, answer := range effects.Answers {
+		if answer.Record != nil {
+			r.checkMayAct()
+		}
 		answer.Request.AnswerTo.(func(replica.Answer))(answer)
 	}
 	if effects.Log != nil {
@@ -151,8 +158,8 @@ func (r *replicaNode) flush() {
 	for _, snapshot := range effects.Snapshots {
 		r.sendSnapshot(snapshot)
 	}
-	if effects.More {
-		r.after(0, func() {})
+	if effects.Job != nil {
+		r.runJob()
 	}
 }
 
@@ -178,8 +185,8 @@ func (r *replicaNode) observe(status replica.Status) {
 		r.cell.collectRecords(r)
 		r.cell.checkTime(r)
 		r.checkProofStopsAttempts()
-		r.cell.checkProbation(r.core.Engine())
-		w.checkNobodyIsBlamed(r.core.Engine())
+		r.cell.checkProbation(r.engine())
+		w.checkNobodyIsBlamed(r.engine())
 	}
 	if status.Leader == r.id && (was.Leader != r.id || was.Term != status.Term) {
 		w.reached["leader elected"]++

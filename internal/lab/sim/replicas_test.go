@@ -208,7 +208,7 @@ func TestASnapshotCarriesAnOrderInFlightWithItsReplies(t *testing.T) {
 		s.await("it serves", func() bool { return r.status().Serving })
 		s.expect(r.installs > 0, "it caught up without a snapshot")
 		const cabinet, billing = 1, 2
-		record := s.decodeRecord(r.core.Engine().Record(o.Tenant, o.ID))
+		record := s.decodeRecord(r.engine().Record(o.Tenant, o.ID))
 		s.expect(record.Calls[cabinet].Reply != nil && record.Calls[billing].Reply == nil, "it has the order as %+v", record)
 
 		s.system("billing").resume()

@@ -73,6 +73,6 @@ func (w *world) demandRepeats() {
 // two replies, and the cell may have heard the other first.
 func (s *system) hasRepliedDoubts(c *cell) bool {
 	return s.w.setup.retrying && c.count(func(r *replicaNode) bool {
-		return r.up && slices.ContainsFunc(r.core.Engine().Doubts(), func(doubt engine.Doubt) bool { return doubt.System == s.name && doubt.Reply != nil })
+		return r.up && slices.ContainsFunc(r.engine().Doubts(), func(doubt engine.Doubt) bool { return doubt.System == s.name && doubt.Reply != nil })
 	}) > 0
 }

@@ -32,9 +32,12 @@ type setup struct {
 
 	// The most that a message, a sync and the wait for a Flush take when all is well.
 	hop, sync, busy time.Duration
-	weather         weather
-	traffic         traffic
-	moving          moving
+	// engineLag is the most that a job takes, unless enginesStall.
+	engineLag    time.Duration
+	enginesStall bool
+	weather      weather
+	traffic      traffic
+	moving       moving
 	// zones adds a millisecond to the messages that pass between three zones.
 	zones bool
 
@@ -129,7 +132,8 @@ func drawSetup(load *workload.Workload, seed uint64) setup {
 	s.drawDeferral(seed)
 	s.drawBadRepliesOnly(seed)
 	s.drawSlowDisksOnly(seed)
-	if s.drawSlowLeaderOnly(seed); s.minority || s.badRepliesOnly || s.slowDisksOnly || s.slowLeaderOnly {
+	s.drawSlowLeaderOnly(seed)
+	if s.drawEngineLag(seed); s.minority || s.badRepliesOnly || s.slowDisksOnly || s.slowLeaderOnly {
 		return s
 	}
 

@@ -79,8 +79,10 @@ func (r *replicaNode) sendSnapshot(send replica.SnapshotSend) {
 			return
 		}
 		peer.do(func() {
-			peer.core.SnapshotReceived(r.id, send.Offer, copied.checkpoint, func() error { return peer.install(copied) })
-			end(passes(peer, r))
+			peer.core.WithEngine(func() {
+				peer.core.SnapshotReceived(r.id, send.Offer, copied.checkpoint, func() error { return peer.install(copied) })
+				end(passes(peer, r))
+			})
 		})
 	}
 	r.after(send.Pause, func() {

@@ -28,7 +28,7 @@ func (s scene) expectOthersAreServed() {
 		s.awaitDispensed(o)
 		s.wait(2 * s.setup.call)
 	}
-	incidents := s.cell.leader().core.Engine().OpenIncidents()
+	incidents := s.cell.leader().engine().OpenIncidents()
 	s.expect(incidents == 0, "%d incidents are open, though no system did wrong", incidents)
 }
 
@@ -36,7 +36,7 @@ func (s scene) expectOthersAreServed() {
 func (s scene) putOnProbation(name string) {
 	shim := s.system(name).shims[0]
 	shim.crash()
-	s.await(name+" is on probation", func() bool { return s.cell.leader().core.Engine().Epoch(name).Health.Probation })
+	s.await(name+" is on probation", func() bool { return s.cell.leader().engine().Epoch(name).Health.Probation })
 	shim.start()
 	s.wait(time.Second)
 }

@@ -46,7 +46,7 @@ func (r *record) String() string {
 // collectRecords takes those that the replica is the first to have. They may expire
 // before any client has seen them.
 func (c *cell) collectRecords(r *replicaNode) {
-	e := r.core.Engine()
+	e := r.engine()
 	for !c.forgetful && !r.tampered && c.exported < e.LastSlot() {
 		export := e.View(r.disk).Ended(c.exported)
 		c.missedRecords = c.missedRecords || export.Expired > c.exported

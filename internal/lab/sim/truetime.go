@@ -87,7 +87,7 @@ func (c *cell) forgetDates() {
 
 // checkTime follows each entry that a replica is the first to apply.
 func (c *cell) checkTime(r *replicaNode) {
-	w, t, e := c.w, &c.time, r.core.Engine()
+	w, t, e := c.w, &c.time, r.engine()
 	if r.last.Applied <= t.applied || r.tampered || e.AllTicks() == 0 {
 		return
 	}

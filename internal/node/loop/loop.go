@@ -123,11 +123,18 @@ func (l *Loop) sound() bool {
 // Call runs an event and waits for it. It reports false if the loop has stopped, or if the core
 // failed during the event, whose findings must then not be used.
 func (l *Loop) Call(event func()) bool {
+	return l.CallThrough(func(run func()) { run() }, event)
+}
+
+// CallThrough is Call for an event that the core may put off to a later turn: schedule is given it to run.
+func (l *Loop) CallThrough(schedule func(func()), event func()) bool {
 	done := make(chan struct{})
 	l.Post(func() {
-		if event(); l.sound() {
-			close(done)
-		}
+		schedule(func() {
+			if event(); l.sound() {
+				close(done)
+			}
+		})
 	})
 	select {
 	case <-done:

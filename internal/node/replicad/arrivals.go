@@ -26,7 +26,7 @@ const (
 func (n *Node) followArrivals() {
 	for sleep.For(n.ctx, arrivalsGap) {
 		var moves []*wire.Move
-		n.loop.Call(func() { moves = n.core.Engine().Arrivals() })
+		n.withEngine(func() { moves = n.core.Engine().Arrivals() })
 		for _, move := range moves {
 			source, _ := n.AskCell(n.ctx, move.From, move.Tenant)
 			if home := source.GetHome(); home.GetTenant() == move.Tenant && home.Version >= move.Version {

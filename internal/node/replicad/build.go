@@ -71,13 +71,13 @@ func (n *Node) awaitBuild(status replica.Status) {
 
 // syncNoteWhenStuck lets a mended build take over from rules that never return, even after a reboot. It
 // counts its own looks and not the time, so that a pause of the whole process passes for nothing. Only the
-// core counts as stuck: on a slow disk, removing one synced note would otherwise call for the next.
+// engine counts as stuck: on a slow disk, removing one synced note would otherwise call for the next.
 func (n *Node) syncNoteWhenStuck() {
 	const lookGap, stuckLooks = 100 * time.Millisecond, 5
 	var seen uint64
 	for looks := 0; sleep.For(n.ctx, lookGap); looks++ {
-		if flushes := n.flushes.Load(); flushes != seen || flushes%2 == 0 {
-			seen, looks = flushes, 0
+		if edges := n.jobEdges.Load(); edges != seen || edges%2 == 0 {
+			seen, looks = edges, 0
 		} else if looks == stuckLooks {
 			if err := n.store.SyncActed(); err != nil {
 				n.stop(fmt.Errorf("the disk failed: %w", err))

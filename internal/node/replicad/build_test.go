@@ -31,7 +31,7 @@ func TestTheNoteIsSyncedOnlyWhileTheCoreItselfIsStuck(t *testing.T) {
 			if _, err := os.Stat(filepath.Join(dir, "acted")); (err == nil) != inFlush {
 				t.Errorf("the core is stuck: %v; looking for the note: %v", inFlush, err)
 			}
-			n.flushes.Add(1)
+			n.jobEdges.Add(1)
 		}
 	})
 }

@@ -19,13 +19,13 @@ import (
 // The gap between two questions to a cell grows, as a roll call is short and an outage may be long.
 const firstQuestionGap, maxQuestionGap = 100 * time.Millisecond, time.Second
 
-// noteRollCall runs on the loop.
+// noteRollCall runs on the loop, with the engine.
 func (n *Node) noteRollCall() {
 	if id := n.core.Engine().Summons(engine.OtherCells); id != 0 && id != n.summons {
 		select {
 		case n.rollCalls <- id:
 			n.summons = id
-		default: // The next flush tries again.
+		default: // It is tried again after the next job.
 		}
 	}
 }

@@ -41,6 +41,7 @@ type Node struct {
 	// workers are the goroutines that use the store.
 	workers sync.WaitGroup
 
+	jobs             chan *replica.Job
 	logWrites        chan *replica.LogWrite
 	checkpointWrites chan checkpointWrite
 	// receiving is held for a snapshot, and offered is the newest one's connection.
@@ -62,8 +63,8 @@ type Node struct {
 	// These are the engine's, as of the last flush.
 	tokens            atomic.Pointer[wire.Tokens]
 	nowMS, earliestMS atomic.Int64
-	// flushes rises as each of the core's begins, and as it ends.
-	flushes atomic.Uint64
+	// jobEdges rises as each of the engine's jobs begins, and as it ends.
+	jobEdges atomic.Uint64
 
 	// The rest belongs to the loop.
 	loop     *loop.Loop
@@ -72,6 +73,9 @@ type Node struct {
 	briefing transport.Briefing
 	// stopwatch gives the core its time.
 	stopwatch *stopwatch
+	// lentAt is when the engine was given its job, or zero if it has none.
+	lentAt                        time.Time
+	engineNowMS, engineEarliestMS int64
 	// actsRead counts the acts that have been searched for revocations.
 	actsRead uint64
 	// summons is the last roll call that was put in rollCalls.
@@ -108,7 +112,7 @@ func Start(deployment *config.Deployment, name string, identity *keys.Identity) 
 	}
 	n := &Node{
 		deployment: deployment, cell: cell, id: id, identity: identity,
-		logWrites: make(chan *replica.LogWrite, 1), checkpointWrites: make(chan checkpointWrite, 64),
+		jobs: make(chan *replica.Job, 1), logWrites: make(chan *replica.LogWrite, 1), checkpointWrites: make(chan checkpointWrite, 64),
 		links: transport.Links{}, scans: newScanQueue(), occasion: fmt.Sprint(rand.Uint64()), rollCalls: make(chan uint64, 1),
 	}
 	n.ctx, n.stop = context.WithCancelCause(context.Background())
@@ -121,7 +125,7 @@ func Start(deployment *config.Deployment, name string, identity *keys.Identity) 
 		return nil, err
 	}
 
-	n.readRevocations()
+	n.followEngine()
 	go identity.Watch(n.ctx)
 
 	n.publish(false)
@@ -129,6 +133,7 @@ func Start(deployment *config.Deployment, name string, identity *keys.Identity) 
 	n.loop.Failure = n.core.Err
 	n.loop.Stalls.QuietGap = deployment.Timing.QuietGap()
 	n.workers.Go(func() { n.stop(n.loop.Run(n.ctx)) })
+	n.workers.Go(n.runJobs)
 	n.workers.Go(n.writeLog)
 	n.workers.Go(n.writeCheckpoints)
 	n.workers.Go(n.syncNoteWhenStuck)
@@ -205,19 +210,19 @@ func (n *Node) flush() (more bool, err error) {
 		n.floodSigns = signs
 		n.core.NoteFlood()
 	}
-	n.flushes.Add(1)
 	effects := n.core.Flush()
-	n.flushes.Add(1)
 	if effects.Stop != nil {
 		return false, effects.Stop
+	}
+	if effects.Job != nil {
+		n.lentAt = time.Now()
+		n.jobs <- effects.Job
 	}
 	if effects.Acted != nil {
 		if err := n.store.NoteActed(effects.Acted); err != nil {
 			return false, fmt.Errorf("noting how far it has acted: %w", err)
 		}
 	}
-	n.readRevocations()
-	n.noteRollCall()
 	if effects.Log != nil {
 		n.logWrites <- effects.Log
 	}
@@ -246,7 +251,7 @@ func (n *Node) flush() (more bool, err error) {
 	n.logChanges(status)
 	n.awaitBuild(status)
 	n.logRefusals(effects.Refused)
-	return effects.More, nil
+	return false, nil
 }
 
 func (n *Node) logChanges(status replica.Status) {
@@ -260,11 +265,20 @@ func (n *Node) logChanges(status replica.Status) {
 		if status.Halt == replica.HaltBuild && n.logged.Halt != status.Halt {
 			slog.Error("the log ends in entries that only another build may decide. "+changeOfBuild, "needs_build", store.BuildName(status.AwaitedBuild))
 		}
-		if status.Serving && !n.logged.Serving && !n.core.Engine().Settings().EqualVT(Settings(n.Deployment())) {
-			slog.Warn("the settings in unidose.toml are not those that the cell goes by; `unidose settings` shows and changes them")
+		if status.Serving && !n.logged.Serving {
+			n.core.WithEngine(n.logSettings)
 		}
-		n.logClocks(n.logged.WrongClocks, status.WrongClocks)
+		if was := n.logged.WrongClocks; was != status.WrongClocks {
+			is := status.WrongClocks
+			n.core.WithEngine(func() { n.logClocks(was, is) })
+		}
 		n.logged = status
+	}
+}
+
+func (n *Node) logSettings() {
+	if !n.core.Engine().Settings().EqualVT(Settings(n.Deployment())) {
+		slog.Warn("the settings in unidose.toml are not those that the cell goes by; `unidose settings` shows and changes them")
 	}
 }
 

@@ -103,7 +103,7 @@ func (n *Node) blameHalt(answer replica.Answer) replica.Answer {
 // the operator's token, which gets access.ErrUnauthorized if it has ended.
 func (n *Node) Vouch(by string, word replica.Word) error {
 	err := errStopped
-	n.loop.Call(func() {
+	n.withEngine(func() {
 		if err = access.ErrUnauthorized; !n.core.Bars(by) {
 			err = n.core.Vouch(word)
 		}

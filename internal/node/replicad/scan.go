@@ -61,7 +61,7 @@ func (n *Node) scan(ctx context.Context, request *replica.Request, wait time.Dur
 func (n *Node) View(look func(*replica.Replica), scan func(*engine.View)) bool {
 	var disk *store.Frozen
 	var view *engine.View
-	if !n.loop.Call(func() {
+	if !n.withEngine(func() {
 		look(n.core)
 		disk = n.store.Freeze()
 		view = n.core.Engine().View(disk)

@@ -93,7 +93,10 @@ func (n *Node) receiveSnapshot(from uint64, conn *transport.Conn) {
 		slog.Info("installing a snapshot", "from", conn.Name, "entry", snapshot.Checkpoint.Index)
 		return n.store.Install(snapshot)
 	}
-	if n.loop.Call(func() { n.core.SnapshotReceived(from, offer, snapshot.Checkpoint, install) }) {
+	if n.withEngine(func() {
+		n.core.SnapshotReceived(from, offer, snapshot.Checkpoint, install)
+		n.core.WithEngine(n.followEngine)
+	}) {
 		conn.Send(offer) // If this is lost, the leader finds out by asking.
 	}
 }

@@ -37,11 +37,15 @@ type standing struct {
 const (
 	// standingInterval is how often a status that has not changed is published again.
 	standingInterval = 50 * time.Millisecond
-	// stuckAfter is how old a status must be to show that the loop is held up.
+	// stuckAfter is how old a status or a job must be to show that the loop or the engine is held up.
 	stuckAfter = time.Second
 )
 
 func (n *Node) publishStanding(status replica.Status) {
+	if !n.lentAt.IsZero() && time.Since(n.lentAt) > stuckAfter {
+		n.standing.Store(nil)
+		return
+	}
 	status.Applied = 0 // It changes at every turn.
 	if last := n.standing.Load(); last == nil || last.Status != status || time.Since(last.at) > standingInterval {
 		n.standing.Store(&standing{status, time.Now()})
@@ -67,9 +71,11 @@ func (n *Node) nextStatus() *statusReading {
 		}
 		if r := (&statusReading{done: make(chan struct{})}); n.askedStatus.CompareAndSwap(nil, r) {
 			n.loop.Post(func() {
-				n.askedStatus.Store(nil)
-				r.status = health.ReadStatus(n.core)
-				close(r.done)
+				n.core.WithEngine(func() {
+					n.askedStatus.Store(nil)
+					r.status = health.ReadStatus(n.core)
+					close(r.done)
+				})
 			})
 			return r
 		}

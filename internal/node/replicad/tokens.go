@@ -20,15 +20,11 @@ const (
 	tokensWait  = time.Second
 )
 
-// publish puts what authentication needs where it can be read without the loop.
+// publish puts the time, which authentication needs, where it can be read without the loop.
 func (n *Node) publish(current bool) {
-	e := n.core.Engine()
-	if tokens := e.Tokens(); tokens != n.tokens.Load() {
-		n.tokens.Store(tokens)
-	}
 	var nowMS, earliestMS int64
 	if current {
-		nowMS, earliestMS = e.NowMS(), e.EarliestMS()
+		nowMS, earliestMS = n.engineNowMS, n.engineEarliestMS
 	}
 	if nowMS != n.nowMS.Load() || earliestMS != n.earliestMS.Load() {
 		n.nowMS.Store(nowMS)

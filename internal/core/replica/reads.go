@@ -1,0 +1,89 @@
+package replica
+
+import (
+	"slices"
+
+	"larchfield.example/unidose/internal/core/engine"
+)
+
+// maxReading bounds the reads that wait for a task, which are tried again after
+// every job's entries. One reader gets half of it.
+const maxReading = 2048
+
+// A triedRead is one that a job has been lent, and what came of it.
+type triedRead struct {
+	request *Request
+	answer  Answer
+	done    bool
+}
+
+// beginRead takes a read whose place in the log has been reached. If there is no room for it to
+// wait it still gets one try, since most reads need no more.
+func (r *Replica) beginRead(request *Request) {
+	c := &r.clients
+	if request.mayWait = c.readers.Room(request.Share(), maxReading); request.mayWait {
+		c.readers.Take(request.Share())
+	}
+	request.reading, c.reading, c.untried = true, append(c.reading, request), true
+}
+
+func (r *Replica) lendReads(j *Job) {
+	c := &r.clients
+	for _, request := range c.reading {
+		j.reads = append(j.reads, triedRead{request: request})
+	}
+	c.untried = false
+}
+
+func (j *Job) tryReads() {
+	for i := range j.reads {
+		// A fence can be lifted among the entries that are applied before a read is tried. Its
+		// position is then from before the tasks that the replay brought back.
+		if tried, at := &j.reads[i], j.reads[i].request.at; at.incarnation == j.engine.Incarnation() {
+			tried.answer, tried.done = read(j.engine, tried.request, at.position)
+		} else {
+			tried.answer, tried.done = Answer{Request: tried.request, Unavailable: true}, true
+		}
+	}
+}
+
+// answerReads drops what the job found, unless that is current.
+func (r *Replica) answerReads(reads []triedRead, current bool) {
+	for _, tried := range reads {
+		if tried.done && current {
+			r.answer(tried.answer)
+		} else if !tried.request.mayWait {
+			r.answer(Answer{Request: tried.request, Unavailable: true})
+		}
+	}
+	r.clients.reading = slices.DeleteFunc(r.clients.reading, func(request *Request) bool { return request.answered })
+}
+
+// ReadNow answers a read at once, without the log, and must be called WithEngine. That respects
+// real time only if another read, made after this one began, has already been answered.
+func (r *Replica) ReadNow(request *Request) Answer {
+	answer, done := read(r.engine, request, r.engine.LastPosition())
+	answer.Unavailable = !done
+	if answer.Refusal == engine.Halted {
+		answer.Why = r.view.halt
+	}
+	return answer
+}
+
+// read checks who owns the tenant now, and not when the request entered the log. The
+// tenant may have moved since, and its new cell may already have acknowledged a task.
+func read(e *engine.Engine, request *Request, position uint64) (answer Answer, done bool) {
+	answer = Answer{Request: request}
+	if e.Bars(request.By) {
+		answer.Refusal = engine.Barred
+	} else if request.OwnedOnly {
+		answer.Refusal, answer.Cell = e.Serves(request.Tenant), e.Owner(request.Tenant)
+	}
+	if e.Halt() != "" && !request.EvenHalted && !(request.InReplay && e.Replaying()) {
+		answer.Refusal = engine.Halted
+	}
+	if answer.Refusal != engine.Accepted || request.Read == nil {
+		return answer, true
+	}
+	return answer, request.Read(e, e.ReadPosition(request.Tenant, position))
+}

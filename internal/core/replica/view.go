@@ -1,0 +1,42 @@
+package replica
+
+import (
+	"larchfield.example/unidose/internal/core/celltime"
+	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+// A view is what the loop knows of the engine, as of the end of its last job. It shares
+// nothing that the engine will change.
+type view struct {
+	ancestry                engine.Ancestry
+	digest, ticks, position uint64
+	nowMS                   int64
+	// dial gives the cell's time by this replica's uptime.
+	dial        celltime.Dial
+	wrongClocks [Size]bool
+	inFlight    int
+	halt        string
+	fence       *wire.Fence
+	tokens      *wire.Tokens
+
+	hasSettings, hasPlacement, replaying, inRollCall bool
+}
+
+func (r *Replica) viewEngine() {
+	e := r.engine
+	r.view = view{
+		ancestry: e.Ancestry(), digest: e.Digest(), ticks: e.Ticks(), position: e.LastPosition(), nowMS: e.NowMS(), dial: e.Dial(r.ID, r.Boot),
+		inFlight: e.InFlight(), halt: e.Halt(), fence: e.Fence(), tokens: e.Tokens(),
+		hasSettings: e.Settings() != nil, hasPlacement: e.Founding() != nil, replaying: e.Replaying(), inRollCall: e.InRollCall(),
+	}
+	for i := range r.view.wrongClocks {
+		_, r.view.wrongClocks[i] = e.ClockOffset(uint64(i + 1))
+	}
+}
+
+// point is how far the engine has got.
+func (r *Replica) point() *wire.Point {
+	v := &r.view
+	return &wire.Point{Cell: r.Cell, Stretch: v.ancestry.Stretch, Index: v.ancestry.Index, Position: v.position, AtMs: v.nowMS, Hash: v.ancestry.Hash()}
+}

@@ -1,0 +1,40 @@
+package replicad
+
+import "time"
+
+// runJobs is the engine's goroutine.
+func (n *Node) runJobs() {
+	for {
+		select {
+		case job := <-n.jobs:
+			n.jobEdges.Add(1)
+			job.Run()
+			n.jobEdges.Add(1)
+			n.loop.Do(n.jobDone)
+		case <-n.ctx.Done():
+			return
+		}
+	}
+}
+
+func (n *Node) jobDone() {
+	n.lentAt = time.Time{}
+	n.core.JobDone()
+	n.core.WithEngine(n.followEngine)
+}
+
+// followEngine is called whenever the engine has changed, before any effect of that leaves.
+func (n *Node) followEngine() {
+	e := n.core.Engine()
+	if tokens := e.Tokens(); tokens != n.tokens.Load() {
+		n.tokens.Store(tokens)
+	}
+	n.engineNowMS, n.engineEarliestMS = e.NowMS(), e.EarliestMS()
+	n.readRevocations()
+	n.noteRollCall()
+}
+
+// withEngine is loop.Call for an event that needs the engine. Every task waits for it, so it must be brief.
+func (n *Node) withEngine(event func()) bool {
+	return n.loop.CallThrough(n.core.WithEngine, event)
+}
