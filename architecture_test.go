@@ -21,6 +21,7 @@ const module = "larchfield.example/unidose/"
 // pure has each package that must be deterministic, with what it may import
 // beyond pureLibraries.
 var pure = map[string]string{
+	"internal/core/archive":    "invariant bufio io hash/crc32 sync/atomic unsafe github.com/dchest/siphash github.com/klauspost/compress/s2 google.golang.org/protobuf/encoding/protowire",
 	"internal/core/celltime":   "wire",
 	"internal/core/etcdraft":   "",
 	"internal/core/fair":       "",
@@ -28,7 +29,7 @@ var pure = map[string]string{
 	"internal/core/latency":    "",
 	"internal/core/pace":       "",
 	"internal/core/placement":  "wire",
-	"internal/core/engine":     "celltime invariant fair placement wire batch hash/maphash",
+	"internal/core/engine":     "archive celltime invariant fair placement wire batch hash/maphash",
 	"internal/core/replica":    "celltime invariant engine etcdraft fair latency pace placement wire batch",
 	"internal/core/shim":       "invariant latency pace wire batch",
 	"internal/core/wire/batch": "unsafe",

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"larchfield.example/unidose/internal/core/archive"
 	"larchfield.example/unidose/internal/core/engine"
 	et "larchfield.example/unidose/internal/core/engine/enginetest"
 	"larchfield.example/unidose/internal/core/wire"
@@ -27,6 +28,7 @@ var backlogStart = time.Date(2027, 1, 4, 8, 0, 0, 0, time.UTC)
 
 func (*backlog) Get(string) ([]byte, error)  { return nil, nil }
 func (*backlog) Next(string) (string, error) { return "", nil }
+func (*backlog) Archive() *archive.Version   { return &archive.Version{} }
 
 func (b *backlog) apply(command *wire.Command) {
 	b.Begin(&wire.Entry{})

@@ -181,7 +181,7 @@ func (e *Engine) End() []Ended {
 
 // Err returns the first failure to read the disk, or broken invariant. After one,
 // nothing that the engine says may be used.
-func (e *Engine) Err() error { return e.table.err }
+func (e *Engine) Err() error { return e.table.failure() }
 
 func (e *Engine) wake(task *Task) {
 	if len(e.woken) == 0 {

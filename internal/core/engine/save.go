@@ -19,6 +19,7 @@ func Restore(cell string, rules Rules, disk Disk, saved []byte) (*Engine, error)
 		byName: newNameIndex[Task](), lanes: newNameIndex[laneSet](), chains: chains{},
 	}
 	e.table.openLayer(0)
+	e.table.openArchive()
 	if err := e.state.UnmarshalVT(saved); err != nil {
 		return nil, fmt.Errorf("decoding the engine: %w", err)
 	}
@@ -116,14 +117,11 @@ func (e *Engine) Save() (saved []byte, writes []Write) {
 	}
 	saved = append(saved, wire.Marshal(&wire.EngineState{Tenants: tenants})...)
 	e.savedBytes = len(saved)
-
-	writes = e.table.layers[len(e.table.layers)-1].writes
-	e.table.openLayer(len(writes))
-	return saved, writes
+	return saved, e.table.save()
 }
 
 // Saved says that the oldest outstanding Save is now on the disk.
 func (e *Engine) Saved() {
 	e.assert(len(e.table.layers) > 1, "only a Save that was made can reach the disk")
-	e.table.layers = slices.Delete(e.table.layers, 0, 1)
+	e.table.saved()
 }

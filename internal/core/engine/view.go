@@ -1,8 +1,10 @@
 package engine
 
 import (
+	"cmp"
 	"slices"
 
+	"larchfield.example/unidose/internal/core/archive"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -14,6 +16,8 @@ type View struct {
 	table table
 	// open is the writes since the last checkpoint, which get indexes when first needed.
 	open []Write
+
+	records, entries *archive.Reader
 
 	lastSlot, expiredSlot, acts uint64
 	outlivedMS                  int64
@@ -32,6 +36,7 @@ func (e *Engine) View(disk Disk) *View {
 	return &View{
 		rules: e.rules, table: table{disk: disk, layers: slices.Clone(layers[:open])}, open: slices.Clone(layers[open].writes),
 		lastSlot: e.state.LastSlot, expiredSlot: e.state.ExpiredSlot, acts: e.state.Acts, parked: e.parkedPlaces(), outlivedMS: e.outlivedMS(""),
+		records: e.table.records.Freeze(), entries: e.table.entries.Freeze(),
 		forgottenMoves: e.forgottenMoves(),
 		trail:          &wire.TrailState{LastEvent: trail.LastEvent, ExpiredEvent: trail.ExpiredEvent, EventMarks: trail.EventMarks, RecordMarks: trail.RecordMarks},
 	}
@@ -55,7 +60,7 @@ func (v *View) indexOpenWrites() {
 
 // Err returns the first failure to read the disk. After one, nothing that the view
 // said may be used.
-func (v *View) Err() error { return v.table.err }
+func (v *View) Err() error { return cmp.Or(v.table.err, v.records.Err(), v.entries.Err()) }
 
 // Record returns a task that had ended, or was parked, as an encoded wire.Task, or nil.
 func (v *View) Record(tenant, id string) []byte {

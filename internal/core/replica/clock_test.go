@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"larchfield.example/unidose/internal/core/archive"
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/wire"
 )
@@ -26,6 +27,7 @@ type (
 func (idleRules) Calls() []engine.CallSpec    { return nil }
 func (blankDisk) Get(string) ([]byte, error)  { return nil, nil }
 func (blankDisk) Next(string) (string, error) { return "", nil }
+func (blankDisk) Archive() *archive.Version   { return &archive.Version{} }
 
 func wantNothingAged(t *testing.T, delayBefore, delayAfter, jump time.Duration) {
 	const turn = 20 * time.Second

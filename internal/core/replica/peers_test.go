@@ -22,7 +22,7 @@ func TestAVoteGoesOnlyToTheIncarnationThatAskedForIt(t *testing.T) {
 		voter, err := replica.New(replica.Config{
 			ID: 1, Rules: pharmacytest.Rules, Incarnation: 1, Election: time.Second,
 			Logger: &raft.DefaultLogger{Logger: stdlog.New(io.Discard, "", 0)},
-		}, replica.Saved{Head: &wire.LogHead{}})
+		}, replica.Saved{Head: &wire.LogHead{}, Disk: enginetest.Disk{}})
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"larchfield.example/unidose/internal/core/engine/enginetest"
 	"larchfield.example/unidose/internal/core/replica"
 	"larchfield.example/unidose/internal/core/wire"
 )
@@ -30,7 +31,7 @@ func TestALeaderWhoseEntriesCannotBeDecodedIsReplaced(t *testing.T) {
 }
 
 func TestAnUndecodableCheckpointIsNotTakenForDamage(t *testing.T) {
-	_, err := replica.New(newCell(t).replicas[1].Config, replica.Saved{Checkpoint: &wire.Checkpoint{Engine: undecodable}})
+	_, err := replica.New(newCell(t).replicas[1].Config, replica.Saved{Checkpoint: &wire.Checkpoint{Engine: undecodable}, Disk: enginetest.Disk{}})
 	if err == nil || errors.Is(err, replica.ErrDamaged) {
 		t.Errorf("it started with the error %v", err)
 	}

@@ -37,7 +37,7 @@ type unwritten struct {
 func (u *unwritten) add(checkpoint *wire.Checkpoint, writes []engine.Write) {
 	bytes := 0
 	for _, write := range writes {
-		bytes += len(write.Key) + len(write.Value) + writeOverheadBytes
+		bytes += len(write.Key) + len(write.Value) + write.Batch.Bytes() + writeOverheadBytes
 	}
 	u.newest, u.writes, u.bytes = checkpoint, append(u.writes, writes), u.bytes+max(bytes, minCheckpointBytes)
 }
@@ -60,18 +60,19 @@ func (u *unwritten) endWrite() (written int) {
 	return written
 }
 
-// mergeWrites keeps the last write of each key.
+// mergeWrites keeps the last write of each key, and every batch in its order.
 func mergeWrites(oldestFirst [][]engine.Write) (merged []engine.Write) {
 	if len(oldestFirst) == 1 {
 		return oldestFirst[0]
 	}
 	seen := map[string]bool{}
 	for _, writes := range slices.Backward(oldestFirst) {
-		for _, write := range writes {
-			if !seen[write.Key] {
+		for _, write := range slices.Backward(writes) {
+			if write.Batch != nil || !seen[write.Key] {
 				seen[write.Key], merged = true, append(merged, write)
 			}
 		}
 	}
+	slices.Reverse(merged)
 	return merged
 }

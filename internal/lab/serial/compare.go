@@ -30,7 +30,7 @@ type serialRun struct {
 }
 
 func (c *checker) checkAgainstSerialRun() {
-	s := &serialRun{checker: c, machine: lone{app: c.App, window: c.Window, disk: disk{}}, models: map[string]outside.Model{}}
+	s := &serialRun{checker: c, machine: lone{app: c.App, window: c.Window, disk: newDisk()}, models: map[string]outside.Model{}}
 	for _, system := range c.App.Systems() {
 		s.models[system] = c.Model(system)
 	}

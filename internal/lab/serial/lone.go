@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"larchfield.example/unidose/internal/core/app"
+	"larchfield.example/unidose/internal/core/archive"
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/core/wire/batch"
@@ -33,10 +34,20 @@ type Submission struct {
 	stamped    bool
 }
 
-type disk map[string][]byte
+type disk struct {
+	values  map[string][]byte
+	archive *archive.InMemory
+}
+
+func newDisk() disk {
+	return disk{map[string][]byte{}, archive.OpenInMemory(archive.Memory{}, archive.SegmentItems)}
+}
+
+// Archive implements engine.Disk.
+func (d disk) Archive() *archive.Version { return d.archive.Version() }
 
 // Get implements engine.Disk.
-func (d disk) Get(key string) ([]byte, error) { return d[key], nil }
+func (d disk) Get(key string) ([]byte, error) { return d.values[key], nil }
 
 // Next implements engine.Disk.
 func (disk) Next(string) (string, error) { return "", errors.New("a lone machine moves no tenant") }
@@ -83,8 +94,10 @@ func (l *lone) run(s Submission, perform func(call string, request []byte) ([]by
 	e.End()
 	l.lastPosition = e.LastPosition()
 	_, writes := e.Save()
+	writes, batches := engine.SplitWrites(writes)
+	l.disk.archive.Commit(batches)
 	for _, write := range writes {
-		l.disk[write.Key] = write.Value
+		l.disk.values[write.Key] = write.Value
 	}
 	return DecodeRecord(l.app, e.Record(s.Tenant, s.ID))
 }

@@ -12,7 +12,7 @@ type Machine struct{ lone lone }
 
 // NewMachine returns one that has stored nothing.
 func NewMachine(definition *app.Definition, window time.Duration) *Machine {
-	return &Machine{lone{app: definition, window: window, disk: disk{}}}
+	return &Machine{lone{app: definition, window: window, disk: newDisk()}}
 }
 
 // Run takes a task to its end. perform is given each call, and returns its reply.

@@ -17,7 +17,7 @@ func Rehearse(application *app.Definition, window time.Duration, submissions []S
 	const rounds = 4
 	first := make([]string, len(submissions))
 	for round := range rounds {
-		machine, models := lone{app: application, window: window, disk: disk{}, forgetful: round%2 == 1}, map[string]outside.Model{}
+		machine, models := lone{app: application, window: window, disk: newDisk(), forgetful: round%2 == 1}, map[string]outside.Model{}
 		for _, system := range application.Systems() {
 			models[system] = application.Standins[system](nil)
 		}

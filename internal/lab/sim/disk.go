@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"larchfield.example/unidose/internal/core/archive"
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/invariant"
 	"larchfield.example/unidose/internal/core/replica"
@@ -17,7 +18,9 @@ type disk struct {
 	head       *wire.LogHead
 	entries    []*raftpb.Entry
 	checkpoint *wire.Checkpoint
-	stored     map[string][]byte
+	// stored has the archive's files too. archive is nil until it is opened on those.
+	stored  map[string][]byte
+	archive *archive.InMemory
 	// beganBlank lasts until its replica writes to it as a trusted one.
 	beganBlank bool
 	// lasting is the note that a replica synced when it was stuck, or nil.
@@ -35,11 +38,22 @@ func newCellsDisk() *disk {
 func blankDisk() *disk { return &disk{stored: map[string][]byte{}, beganBlank: true} }
 
 func (d *disk) clone() *disk {
-	return &disk{d.head, slices.Clone(d.entries), d.checkpoint, maps.Clone(d.stored), d.beganBlank, d.lasting, d.charter}
+	return &disk{d.head, slices.Clone(d.entries), d.checkpoint, maps.Clone(d.stored), nil, d.beganBlank, d.lasting, d.charter}
 }
 
 // Get implements engine.Disk.
 func (d *disk) Get(key string) ([]byte, error) { return d.stored[key], nil }
+
+// Archive implements engine.Disk.
+func (d *disk) Archive() *archive.Version { return d.openArchive().Version() }
+
+func (d *disk) openArchive() *archive.InMemory {
+	const segmentItems = 48 // Even a short run seals several.
+	if d.archive == nil {
+		d.archive = archive.OpenInMemory(d.stored, segmentItems)
+	}
+	return d.archive
+}
 
 // Next implements engine.Disk.
 func (d *disk) Next(after string) (next string, err error) {
@@ -68,7 +82,9 @@ func (d *disk) writeLog(write *replica.LogWrite) {
 
 func (d *disk) writeCheckpoint(write *replica.CheckpointWrite) {
 	d.checkpoint = write.Checkpoint
-	for _, w := range write.Writes {
+	writes, batches := engine.SplitWrites(write.Writes)
+	d.openArchive().Commit(batches)
+	for _, w := range writes {
 		_, isRecord := engine.SlotOf(w.Key)
 		invariant.Assert(!isRecord || w.Value == nil || d.stored[w.Key] == nil, "a record is never changed, since a real disk only appends them")
 		if w.Value == nil {

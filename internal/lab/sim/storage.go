@@ -40,7 +40,7 @@ func (r *replicaNode) writeCheckpoint(write *replica.CheckpointWrite) {
 		r.w.fail("%s began a checkpoint during another", r)
 	}
 	r.cell.checkDigest(r, write.Checkpoint.Index, write.Checkpoint.Digest)
-	if slices.ContainsFunc(write.Writes, func(write engine.Write) bool { return write.Value == nil }) {
+	if slices.ContainsFunc(write.Writes, func(write engine.Write) bool { return write.Value == nil && write.Batch == nil }) {
 		r.w.reached["checkpoint with expiries"]++
 	}
 	r.checkpointWrite = write
@@ -98,7 +98,7 @@ func (r *replicaNode) install(snapshot *disk) error {
 	w := r.w
 	w.logf("%s installs a snapshot at %d", r, snapshot.checkpoint.Index)
 	w.reached["snapshot installed"]++
-	r.disk.checkpoint, r.disk.stored = snapshot.checkpoint, snapshot.stored
+	r.disk.checkpoint, r.disk.stored, r.disk.archive = snapshot.checkpoint, snapshot.stored, nil
 	r.checkpointWrite = nil
 	r.installs++
 	if len(w.setup.faults) > 0 && !w.setup.minority && w.chance(0.2) {

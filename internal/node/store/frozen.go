@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"larchfield.example/unidose/internal/core/archive"
 	"larchfield.example/unidose/internal/core/engine"
 )
 
@@ -27,6 +28,8 @@ type Frozen struct {
 	// expired is no later than the iterator's. The segments after it are kept.
 	expired uint64
 	reader  recordReader
+	// The files of version are kept, and so are those of any log that has expired more.
+	version *archive.Version
 }
 
 // frozenSet has those that are open. Pebble can't be closed until they are.
@@ -35,7 +38,7 @@ type frozenSet struct{ sync.Map }
 // Freeze returns the state as it is now, and reads nothing. Only the goroutine that calls
 // Install may call it.
 func (s *Store) Freeze() *Frozen {
-	f := &Frozen{store: s, expired: s.expired.Load()}
+	f := &Frozen{store: s, expired: s.expired.Load(), version: s.Archive()}
 	f.reader = recordReader{fs: s.fs, dir: s.reader.dir, get: f.get}
 	// It joins the set first, so a checkpoint that has not seen it is one that it sees.
 	s.frozen.Store(f, nil)
@@ -65,6 +68,9 @@ func (f *Frozen) get(key []byte) ([]byte, error) {
 	value, err := f.iter.ValueAndErr()
 	return append([]byte{}, value...), blame(err)
 }
+
+// Archive implements engine.Disk.
+func (f *Frozen) Archive() *archive.Version { return f.version }
 
 // Next implements engine.Disk.
 func (f *Frozen) Next(key string) (string, error) {
@@ -99,6 +105,13 @@ func (set *frozenSet) closeAll() {
 	for f := range set.Range {
 		f.(*Frozen).close()
 	}
+}
+
+func (set *frozenSet) versions() (versions []*archive.Version) {
+	for f := range set.Range {
+		versions = append(versions, f.(*Frozen).version)
+	}
+	return versions
 }
 
 // leastExpired returns the newest slot, up to that one, that has expired for all of them.

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 
+	"larchfield.example/unidose/internal/core/archive"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -46,8 +47,22 @@ func (s *Store) checkTable(path string) error {
 	return nil
 }
 
-// inspect opens a snapshot, which checks Pebble's other files and shows that none is missing.
-func (s *Store) inspect(folder string, readOnly bool) (checkpoint *wire.Checkpoint, err error) {
+// inspectReceived also holds the archive's files against the checksums that their writer took.
+func (s *Store) inspectReceived(folder string, received map[string]archive.FileStart) (*wire.Checkpoint, error) {
+	checkpoint, needed, err := s.inspect(folder, false)
+	if err != nil {
+		return nil, err
+	}
+	for _, file := range needed {
+		if received[file.Name] != file {
+			return nil, fmt.Errorf("%s is missing, or is not as it was written", file.Name)
+		}
+	}
+	return checkpoint, nil
+}
+
+// inspect opens a snapshot, which checks Pebble's other files and shows that none is missing. It lists the archive's.
+func (s *Store) inspect(folder string, readOnly bool) (checkpoint *wire.Checkpoint, files []archive.FileStart, err error) {
 	options := s.stateOptions()
 	options.ErrorIfNotExists, options.DisableAutomaticCompactions, options.ReadOnly = true, true, readOnly
 	// The caller knows whose fault a bad snapshot is.
@@ -63,7 +78,10 @@ func (s *Store) inspect(folder string, readOnly bool) (checkpoint *wire.Checkpoi
 		if err == nil {
 			_, err = openRecords(s.fs, folder, state)
 		}
+		if err == nil {
+			files, err = archiveFiles(state)
+		}
 		return errors.Join(err, state.Close())
 	})
-	return checkpoint, err
+	return checkpoint, files, err
 }

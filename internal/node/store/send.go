@@ -12,6 +12,8 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"larchfield.example/unidose/internal/core/archive"
 )
 
 const (
@@ -28,13 +30,15 @@ type stateFile struct {
 	bytes int64
 	// segment is zero in a file of Pebble's.
 	segment recordSegment
+	// checksum is known only for a file of the archive.
+	checksum uint32
 }
 
 // A sender writes one snapshot.
 type sender struct {
 	store      *Store
 	generation uint64
-	archive    *tar.Writer
+	stream     *tar.Writer
 	sent       map[stateFile]bool
 	buffer     [32 << 10]byte
 }
@@ -51,7 +55,7 @@ type sender struct {
 // peer with sound ones takes the lead.
 func (s *Store) SendSnapshot(w io.Writer) error {
 	s.swap.RLock()
-	out := sender{store: s, generation: s.generation, archive: tar.NewWriter(w), sent: map[stateFile]bool{}}
+	out := sender{store: s, generation: s.generation, stream: tar.NewWriter(w), sent: map[stateFile]bool{}}
 	s.swap.RUnlock()
 	err := out.sendAll()
 	if _, own := errors.AsType[*ownError](err); !own || isShortage(err) {
@@ -96,18 +100,24 @@ func (out *sender) hold(do func() error) error {
 	return do()
 }
 
-func (out *sender) segments() (files []stateFile) {
-	for _, segment := range out.store.records.segments {
-		files = append(files, stateFile{segment.name(), int64(segment.Bytes), segment})
+func (out *sender) segments() (files []stateFile, err error) {
+	starts, err := archiveFiles(out.store.state)
+	for _, start := range starts {
+		files = append(files, stateFile{name: start.Name, bytes: start.Bytes, checksum: start.Checksum})
 	}
-	return files
+	for _, segment := range out.store.records.segments {
+		files = append(files, stateFile{segment.name(), int64(segment.Bytes), segment, 0})
+	}
+	return files, err
 }
 
 func (out *sender) sendRound() (bytes int64, err error) {
 	var files []stateFile
 	err = out.hold(func() error {
+		if files, err = out.segments(); err != nil {
+			return &ownError{err}
+		}
 		levels, err := out.store.state.SSTables()
-		files = out.segments()
 		slices.Reverse(levels) // The deepest tables last the longest.
 		for _, table := range slices.Concat(levels...) {
 			files = append(files, stateFile{name: table.BackingSSTNum.String() + tableSuffix, bytes: int64(table.Size)})
@@ -142,16 +152,18 @@ func (out *sender) sendCheckpoint() error {
 			return err
 		}
 	}
-	return out.archive.Close()
+	return out.stream.Close()
 }
 
 // freeze copies the state with hard links, checks that the copy has the checkpoint, and lists its files.
 func (out *sender) freeze(frozen string) (files []stateFile, err error) {
 	s := out.store
 	var index uint64
-	if err := out.hold(func() error {
-		files, index = out.segments(), s.linked
-		err := s.state.Checkpoint(frozen, pebble.WithFlushedWAL())
+	if err := out.hold(func() (err error) {
+		if files, err = out.segments(); err != nil {
+			return err
+		}
+		index, err = s.linked, s.state.Checkpoint(frozen, pebble.WithFlushedWAL())
 		for _, segment := range files {
 			if err == nil {
 				err = os.Link(s.path(stateFolder, segment.name), filepath.Join(frozen, segment.name))
@@ -161,7 +173,7 @@ func (out *sender) freeze(frozen string) (files []stateFile, err error) {
 	}); err != nil {
 		return nil, err
 	}
-	checkpoint, err := s.inspect(frozen, true)
+	checkpoint, _, err := s.inspect(frozen, true)
 	if err != nil {
 		return nil, err
 	}
@@ -174,7 +186,7 @@ func (out *sender) freeze(frozen string) (files []stateFile, err error) {
 		if err != nil {
 			return nil, err
 		}
-		if filepath.Ext(entry.Name()) != recordSegmentSuffix {
+		if filepath.Ext(entry.Name()) != recordSegmentSuffix && !archive.IsFile(entry.Name()) {
 			files = append(files, stateFile{name: entry.Name(), bytes: info.Size()})
 		}
 	}
@@ -199,18 +211,23 @@ func (out *sender) send(folder string, file stateFile) error {
 	if err != nil {
 		return &ownError{err}
 	}
-	if err := out.archive.WriteHeader(header); err != nil {
+	if err := out.stream.WriteHeader(header); err != nil {
 		return err
 	}
 	out.sent[file] = true
+	checksum := crc32.New(castagnoli)
 	for left := file.bytes; left > 0; left -= int64(len(out.buffer)) {
 		piece := out.buffer[:min(left, int64(len(out.buffer)))]
 		if _, err := io.ReadFull(contents, piece); err != nil {
 			return &ownError{fmt.Errorf("reading %s: %w", path, err)}
 		}
-		if _, err := out.archive.Write(piece); err != nil {
+		if _, err := io.MultiWriter(checksum, out.stream).Write(piece); err != nil {
 			return err
 		}
+	}
+	// The receiver takes nothing without the checkpoint, which comes later.
+	if archive.IsFile(file.name) && checksum.Sum32() != file.checksum {
+		return &ownError{fmt.Errorf("the checksum of %s is wrong", path)}
 	}
 	return nil
 }

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"regexp"
 
+	"larchfield.example/unidose/internal/core/archive"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/sys/durable"
 )
@@ -26,11 +27,12 @@ type Snapshot struct {
 func (s *Store) ReceiveSnapshot(r io.Reader) (*Snapshot, error) {
 	snapshot := &Snapshot{}
 	var err error
+	received := map[string]archive.FileStart{}
 	if snapshot.folder, err = os.MkdirTemp(s.path(transferFolder), "in"); err == nil {
-		err = s.unpack(tar.NewReader(remoteReader{r}), snapshot.folder)
+		err = s.unpack(tar.NewReader(remoteReader{r}), snapshot.folder, received)
 	}
 	if err == nil {
-		snapshot.Checkpoint, err = s.inspect(snapshot.folder, false)
+		snapshot.Checkpoint, err = s.inspectReceived(snapshot.folder, received)
 	}
 	if err == nil {
 		return snapshot, nil
@@ -56,9 +58,10 @@ func (r remoteReader) Read(p []byte) (int, error) {
 // stateFileName allows no name that a sound disk could refuse, or that leads out of the folder.
 var stateFileName = regexp.MustCompile(`^\w[\w.-]{0,99}$`)
 
-func (s *Store) unpack(archive *tar.Reader, folder string) error {
+// unpack notes what it received under each name.
+func (s *Store) unpack(stream *tar.Reader, folder string, received map[string]archive.FileStart) error {
 	for {
-		header, err := archive.Next()
+		header, err := stream.Next()
 		if errors.Is(err, io.EOF) {
 			return durable.SyncFolder(folder)
 		}
@@ -69,7 +72,7 @@ func (s *Store) unpack(archive *tar.Reader, folder string) error {
 			return fmt.Errorf("a snapshot holds %q", header.Name)
 		}
 		path, checksum := filepath.Join(folder, header.Name), crc32.New(castagnoli)
-		switch err = receiveFile(path, io.TeeReader(archive, checksum)); {
+		switch err = receiveFile(path, io.TeeReader(stream, checksum)); {
 		case err != nil:
 		case filepath.Ext(path) == tableSuffix:
 			err = s.checkTable(path)
@@ -79,6 +82,7 @@ func (s *Store) unpack(archive *tar.Reader, folder string) error {
 		if err != nil {
 			return err
 		}
+		received[header.Name] = archive.FileStart{Name: header.Name, Bytes: header.Size, Checksum: checksum.Sum32()}
 	}
 }
 
@@ -105,8 +109,7 @@ func (s *Store) Install(snapshot *Snapshot) (err error) {
 	defer s.swap.Unlock()
 	s.generation++
 	s.absence.forget()
-	s.frozen.closeAll()
-	if err, s.state = s.state.Close(), nil; err != nil {
+	if err := s.closeState(); err != nil {
 		return err
 	}
 	for _, move := range [][2]string{

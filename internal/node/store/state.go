@@ -31,7 +31,18 @@ func (s *Store) openState() (checkpoint *wire.Checkpoint, err error) {
 	}
 	s.linked, s.reader = checkpoint.GetIndex(), recordReader{fs: s.fs, dir: dir, get: getter(s.state)}
 	s.expired.Store(s.records.Expired)
-	return checkpoint, nil
+	return checkpoint, s.openArchive(dir)
+}
+
+func (s *Store) closeState() (err error) {
+	s.frozen.closeAll()
+	if s.archive != nil {
+		err, s.archive = s.archive.Close(), nil
+	}
+	if s.state != nil {
+		err, s.state = errors.Join(err, s.state.Close()), nil
+	}
+	return err
 }
 
 // Get implements engine.Disk.
@@ -65,13 +76,18 @@ func (s *Store) WriteCheckpoint(generation uint64, write replica.CheckpointWrite
 	}
 	s.writing.Lock()
 	defer s.writing.Unlock()
-	records, writes := sortWrites(write.Writes)
+	writes, batches := engine.SplitWrites(write.Writes)
+	manifest, err := s.archive.Write(batches)
+	if err != nil {
+		return fmt.Errorf("the disk failed: %w", err)
+	}
+	records, writes := sortWrites(writes)
 	// The tasks in flight are much alike, and would otherwise fill Pebble's memory.
 	checkpoint := s2.Encode(nil, wire.Marshal(write.Checkpoint))
 	batch := s.state.NewBatchWithSize(len(checkpoint) + batchBytes(writes))
 	defer batch.Close()
-	err := errors.Join(
-		s.records.write(batch, records),
+	err = errors.Join(
+		s.records.write(batch, records), batch.Set(manifestKey, manifest, nil),
 		batch.Set(checkpointKey, checkpoint, nil), link(batch, s.linked, write.Checkpoint.Index))
 	for _, w := range writes {
 		if w.Value == nil {
@@ -89,7 +105,8 @@ func (s *Store) WriteCheckpoint(generation uint64, write replica.CheckpointWrite
 	}
 	s.linked = write.Checkpoint.Index
 	s.expired.Store(s.records.Expired)
-	return errors.Join(s.records.removeUnlisted(s.frozen.leastExpired(s.records.Expired)), blame(s.absence.renew(s.state)))
+	s.version.Store(s.archive.Version())
+	return errors.Join(s.archive.Tidy(s.frozen.versions()...), s.records.removeUnlisted(s.frozen.leastExpired(s.records.Expired)), blame(s.absence.renew(s.state)))
 }
 
 // sortWrites puts each kind in the order of its keys, in which Pebble inserts them fastest.

@@ -27,6 +27,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"larchfield.example/unidose/internal/core/archive"
 	"larchfield.example/unidose/internal/core/replica"
 	"larchfield.example/unidose/internal/sys/durable"
 )
@@ -67,6 +68,9 @@ type Store struct {
 	// writing is held, within swap, to use records. They then agree with state.
 	writing sync.Mutex
 	records *records
+	archive *archive.Writer
+	// version is the archive as of the latest checkpoint in state.
+	version atomic.Pointer[archive.Version]
 	// expired is the newest slot that is gone from state, and reader is for Get.
 	expired atomic.Uint64
 	reader  recordReader
@@ -159,10 +163,5 @@ func (s *Store) Close() error {
 }
 
 func (s *Store) closeFiles() error {
-	err := closeIfOpen(&s.log.file)
-	if s.state != nil {
-		s.frozen.closeAll()
-		err, s.state = errors.Join(err, s.state.Close()), nil
-	}
-	return err
+	return errors.Join(closeIfOpen(&s.log.file), s.closeState())
 }

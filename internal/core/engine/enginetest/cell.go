@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"larchfield.example/unidose/internal/core/archive"
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/pharmacy/pharmacytest"
@@ -39,8 +40,18 @@ func (d Disk) Next(after string) (next string, err error) {
 	return next, nil
 }
 
+// Archive implements engine.Disk. Its files are the keys that begin with archive.MemoryPrefix.
+func (d Disk) Archive() *archive.Version { return d.openArchive().Version() }
+
+// openArchive gives a small test many segments, and a large one not too many.
+func (d Disk) openArchive() *archive.InMemory {
+	return archive.OpenInMemory(archive.Memory(d), 1+len(d))
+}
+
 // Write puts a checkpoint's writes on the disk.
 func (d Disk) Write(writes []engine.Write) {
+	writes, batches := engine.SplitWrites(writes)
+	d.openArchive().Commit(batches)
 	for _, write := range writes {
 		if _, isRecord := engine.SlotOf(write.Key); isRecord && write.Value != nil && d[write.Key] != nil {
 			panic("a record was changed, and a real disk only appends them")
@@ -190,13 +201,17 @@ func (c *Cell) commit(entry *wire.Entry) engine.Receipt {
 	receipt, otherReceipt := c.apply(c.Engine, entry), c.apply(restarted, entry)
 	saved, writes := c.Save()
 	otherSaved, otherWrites := restarted.Save()
-	if !bytes.Equal(saved, otherSaved) || !reflect.DeepEqual(writes, otherWrites) || !reflect.DeepEqual(receipt, otherReceipt) {
+	if !bytes.Equal(saved, otherSaved) || !slices.EqualFunc(writes, otherWrites, sameWrite) || !reflect.DeepEqual(receipt, otherReceipt) {
 		c.t.Fatalf("a restored engine went another way on the entry %v", entry)
 	}
 	c.saved = saved
 	c.Disk.Write(writes)
 	c.Saved()
 	return receipt
+}
+
+func sameWrite(a, b engine.Write) bool {
+	return a.Key == b.Key && reflect.DeepEqual(a.Value, b.Value) && a.Batch.Equal(b.Batch)
 }
 
 // apply gives the engine a copy of the entry, as a log would.

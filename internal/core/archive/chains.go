@@ -1,0 +1,83 @@
+package archive
+
+import (
+	"math/bits"
+	"sync/atomic"
+)
+
+// chains is a hash table of a run's items, in which many may have one hash. It has no pointers.
+//
+// One goroutine adds to it. A copy is a snapshot that any other may read meanwhile: a link never
+// changes, and is in place before a head leads to it.
+type chains struct {
+	// links has, for each item, its hash and one more than the ordinal of the item before it in its
+	// bucket. It is zero for an item with no key, and ends with the last that has one.
+	links []uint64
+	// heads has, for each bucket, one more than its newest item's ordinal, and above that the tags of all
+	// its items. So a hash that is absent seldom costs a look at links. It is as long as links has room.
+	heads []atomic.Uint32
+}
+
+func (h hash) tag() uint32 {
+	return 1 << (ordinalBits + uint32(h.fingerprint()[0])*(32-ordinalBits)>>8)
+}
+
+func (c *chains) head(h hash) *atomic.Uint32 { return &c.heads[h.among(len(c.heads))] }
+
+func (c *chains) add(ordinal int, h hash) {
+	if h == 0 {
+		return
+	}
+	if ordinal >= len(c.heads) {
+		c.resize(max(blockItems, 1<<bits.Len(uint(ordinal))))
+	}
+	head := c.head(h)
+	before := head.Load()
+	c.links = c.links[:ordinal+1]
+	c.links[ordinal] = uint64(h) | uint64(before&ordinalMask)
+	head.Store(before&^ordinalMask | h.tag() | uint32(ordinal+1))
+}
+
+// resize leaves the old memory to the snapshots.
+func (c *chains) resize(items int) {
+	old := *c
+	*c = chains{make([]uint64, 0, items), make([]atomic.Uint32, items)}
+	for ordinal := range old.links {
+		c.add(ordinal, old.hashOf(ordinal))
+	}
+}
+
+func (c *chains) hashOf(ordinal int) hash {
+	if ordinal >= len(c.links) {
+		return 0
+	}
+	return hash(c.links[ordinal] &^ ordinalMask)
+}
+
+// newest returns the ordinal of the last item with that hash, or -1.
+func (c *chains) newest(h hash) int {
+	if len(c.links) == 0 {
+		return -1
+	}
+	head := c.head(h).Load()
+	if head&h.tag() == 0 {
+		return -1
+	}
+	return c.follow(uint64(head), h)
+}
+
+// before returns the ordinal of the last item before that one with the same hash, or -1.
+func (c *chains) before(ordinal int) int { return c.follow(c.links[ordinal], c.hashOf(ordinal)) }
+
+func (c *chains) follow(link uint64, h hash) int {
+	withLater := c.links[:len(c.heads)]
+	for {
+		ordinal := int(link&ordinalMask) - 1
+		if ordinal < 0 {
+			return -1
+		}
+		if link = withLater[ordinal]; hash(link&^ordinalMask) == h && ordinal < len(c.links) {
+			return ordinal
+		}
+	}
+}

@@ -1,0 +1,233 @@
+package archive
+
+import (
+	"fmt"
+	"iter"
+	"slices"
+)
+
+// contents is a log at one moment.
+type contents struct {
+	kind   Kind
+	secret Secret
+	blame  func(error) error
+	// runs are in the order of their slots. The slice is shared, and never changed.
+	runs []*run
+	// The slots after expired, up to last, have items.
+	expired, last uint64
+}
+
+// A Version is what a disk holds after one checkpoint. It never changes. The zero Version is empty.
+type Version struct{ logs [kinds]contents }
+
+// Reader returns one of its logs.
+func (v *Version) Reader(kind Kind) *Reader {
+	r := &Reader{contents: v.logs[kind]}
+	r.kind = kind
+	return r
+}
+
+// A Reader finds a log's items. It is for one goroutine at a time.
+type Reader struct {
+	contents
+	err error
+	// block is the one that was last read from a file, and blockSlot that of its first item.
+	block     []byte
+	blockSlot uint64
+	// frame and bucket are memory to read into.
+	frame, bucket []byte
+	// touched keeps the compiler from dropping Prefetch's reads.
+	touched uint64
+}
+
+// Freeze returns the log as it is now, for any other goroutine. It reads nothing.
+func (r *Reader) Freeze() *Reader {
+	frozen := &Reader{contents: r.contents}
+	if newest := len(r.runs) - 1; newest >= 0 { // Only that one can still grow.
+		frozen.runs = append(slices.Clip(r.runs[:newest]), new(*r.runs[newest]))
+	}
+	return frozen
+}
+
+// Last returns the newest slot that was filled.
+func (r *Reader) Last() uint64 { return r.last }
+
+// Expired returns the newest slot that is empty again.
+func (r *Reader) Expired() uint64 { return r.expired }
+
+// Err returns the first failure to read a file. After one, nothing that the reader said may be used.
+func (r *Reader) Err() error { return r.err }
+
+func (r *Reader) fail(in *run, err error) {
+	if r.err == nil {
+		r.err = r.blame(fmt.Errorf("reading the segment %s: %w", fileName(r.kind, in.first, ""), err))
+	}
+}
+
+// runsAfter leaves out those that have expired, whose files may be gone.
+func (r *Reader) runsAfter(slot uint64) []*run {
+	runs, slot := r.runs, max(slot, r.expired)
+	for len(runs) > 0 && runs[0].last() <= slot {
+		runs = runs[1:]
+	}
+	return runs
+}
+
+// At returns the item in a slot. Slots that are read in order share the work.
+func (r *Reader) At(slot uint64) (item Item, found bool) {
+	if slot <= r.expired || slot > r.last {
+		return Item{}, false
+	}
+	in := r.runsAfter(slot - 1)[0]
+	return r.read(in, int(slot-in.first))
+}
+
+// read fails only if it sets Err.
+func (r *Reader) read(in *run, ordinal int) (item Item, ok bool) {
+	if in.items == nil {
+		return decodeItem(in.slot(ordinal), itemIn(in.blockInMemory(ordinal), ordinal%blockItems)), true
+	}
+	number := in.blocks.find(ordinal)
+	first := int(in.blocks.firsts[number])
+	if r.blockSlot != in.slot(first) {
+		var err error
+		if r.frame, err = in.blocks.read(in.items, number, r.frame); err == nil {
+			r.block, err = decodeFrame(r.block, r.frame)
+		}
+		if err != nil {
+			r.blockSlot = 0
+			r.fail(in, err)
+			return Item{}, false
+		}
+		r.blockSlot = in.slot(first)
+	}
+	return decodeItem(in.slot(ordinal), slices.Clip(slices.Clone(itemIn(r.block, ordinal-first)))), true
+}
+
+// postings visits those of a run's items in the slots after that one that may have the hash, newest
+// first, until visit returns false.
+func (r *Reader) postings(in *run, way way, h hash, after uint64, visit func(posting) bool) {
+	after = max(after, r.expired)
+	if !in.isSealed() {
+		chains := &in.chains[way]
+		for at := chains.newest(h); at >= 0 && in.slot(at) > after && visit(in.postingOf(at)); at = chains.before(at) {
+		}
+		return
+	}
+	bucket, err := in.sealed.readBucket(way, h, r.bucket)
+	if err != nil {
+		r.fail(in, err)
+		return
+	}
+	r.bucket = nil // visit may use the reader.
+	list, p := listIn(bucket, h), in.postingBeyond()
+	for len(list) > 0 {
+		if p, list = cutPosting(list, way, p); in.slot(p.ordinal) <= after || !visit(p) {
+			break
+		}
+	}
+	r.bucket = bucket
+}
+
+// mayHave returns the index of the last of the runs that may have a name, or -1. It reads no file.
+func mayHave(runs []*run, h hash) int {
+	pattern := patternOf(h)
+	for i := len(runs) - 1; i >= 0; i-- {
+		if in := runs[i]; in.isSealed() {
+			if in.sealed.filter.line(h).has(&pattern) {
+				return i
+			}
+		} else if in.chains[byName].newest(h) >= 0 {
+			return i
+		}
+	}
+	return -1
+}
+
+func (r *Reader) hashOf(group, key string) hash { return r.secret.within(r.secret.ofGroup(group), key) }
+
+// MayHave reads no file, and is false only if no item has that name. Replicas may differ on
+// it, so nothing that they must agree on can depend on it.
+func (r *Reader) MayHave(group, name string) bool {
+	return mayHave(r.runsAfter(0), r.hashOf(group, name)) >= 0
+}
+
+// Named yields the items with that name in the slots after that one, newest first.
+func (r *Reader) Named(group, name string, after uint64) iter.Seq[Item] {
+	return func(yield func(Item) bool) { r.named(group, name, after, yield) }
+}
+
+func (r *Reader) named(group, name string, after uint64, yield func(Item) bool) {
+	runs, h := r.runsAfter(after), r.hashOf(group, name)
+	for more := true; more; {
+		i := mayHave(runs, h)
+		if i < 0 {
+			return
+		}
+		r.postings(runs[i], byName, h, after, func(p posting) bool {
+			item, ok := r.read(runs[i], p.ordinal)
+			if more = ok; ok && item.Name == name && item.Group == group {
+				more = yield(item)
+			}
+			return more
+		})
+		runs = runs[:i]
+	}
+}
+
+// Latest returns the newest item with that name.
+func (r *Reader) Latest(group, name string) (latest Item, found bool) {
+	r.named(group, name, 0, func(item Item) bool {
+		latest, found = item, true
+		return false
+	})
+	return latest, found
+}
+
+// InGroup yields a group's items in the slots after that one, oldest first.
+func (r *Reader) InGroup(group string, after uint64) iter.Seq[Item] {
+	return func(yield func(Item) bool) {
+		h := asHash(r.secret.ofGroup(group))
+		var ordinals []int32
+		for _, in := range r.runsAfter(after) {
+			ordinals = ordinals[:0]
+			r.postings(in, byGroup, h, after, func(p posting) bool {
+				ordinals = append(ordinals, int32(p.ordinal))
+				return true
+			})
+			for _, ordinal := range slices.Backward(ordinals) {
+				item, ok := r.read(in, int(ordinal))
+				if !ok || item.Group == group && !yield(item) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// A Key is a name in a group.
+type Key struct{ Group, Name string }
+
+// Prefetch brings into the processor's cache what it takes to find that those names are
+// absent, so that their waits for memory overlap.
+func (r *Reader) Prefetch(keys []Key) {
+	var room [64]hash
+	for keys := range slices.Chunk(keys, len(room)) {
+		hashes, touched := room[:len(keys)], r.touched
+		for i, key := range keys {
+			hashes[i] = r.hashOf(key.Group, key.Name)
+		}
+		for _, in := range r.runsAfter(0) {
+			if filter := in.sealed.filter; filter != nil {
+				for _, h := range hashes {
+					touched += filter.line(h)[0]
+				}
+			} else if in.count > 0 {
+				for _, h := range hashes {
+					touched += uint64(in.chains[byName].head(h).Load())
+				}
+			}
+		}
+		r.touched = touched
+	}
+}

@@ -1,0 +1,160 @@
+package archive
+
+import (
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"slices"
+)
+
+// A sealedIndex is that of a full segment. Its file has the buckets of each way in turn, and then
+// a summary, which is all that is kept in memory.
+//
+// A bucket has a list for each fingerprint in it: the fingerprint, the list's length, and its
+// postings, newest first. Each posting is stored as its difference from the one before.
+type sealedIndex struct {
+	filter  filter
+	file    File
+	buckets pieces
+}
+
+// bucketItems makes a bucket about a kilobyte, unless it has a large group.
+const bucketItems = 128
+
+func (x *sealedIndex) readBucket(way way, h hash, into []byte) ([]byte, error) {
+	each := len(x.buckets.ends) / int(ways)
+	return x.buckets.read(x.file, int(way)*each+h.among(each), into)
+}
+
+func listIn(bucket []byte, h hash) []byte {
+	for wanted := h.fingerprint(); len(bucket) > 0; {
+		list, rest := cut(bucket[len(wanted):])
+		if [len(wanted)]byte(bucket) == wanted {
+			return list
+		}
+		bucket = rest
+	}
+	return nil
+}
+
+// postingBeyond is what the first posting of each list is a difference from.
+func (r *run) postingBeyond() posting { return posting{ordinal: r.count, rank: r.mostRank} }
+
+func appendPosting(list []byte, way way, p, previous posting) []byte {
+	list = binary.AppendUvarint(list, uint64(previous.ordinal-p.ordinal))
+	if way == byName {
+		return list
+	}
+	return append(binary.AppendVarint(list, int64(previous.rank-p.rank)), p.class)
+}
+
+func cutPosting(list []byte, way way, previous posting) (p posting, rest []byte) {
+	gap, size := binary.Uvarint(list)
+	if p.ordinal, list = previous.ordinal-int(gap), list[size:]; way == byName {
+		return p, list
+	}
+	fall, size := binary.Varint(list)
+	p.rank, p.class = previous.rank-uint64(fall), list[size]
+	return p, list[size+1:]
+}
+
+// seal moves the segment's index from memory to that file.
+func (s *segment) seal(file File) error {
+	x := sealedIndex{file: file, filter: newFilter(s.count)}
+	for ordinal := range s.count {
+		x.filter.add(s.chains[byName].hashOf(ordinal))
+	}
+	var pending, list []byte
+	room := make([]uint64, s.count)
+	for way := range ways {
+		for _, bucket := range s.chains[way].intoBuckets(s.count/bucketItems+1, room) {
+			start := len(pending)
+			for len(bucket) > 0 {
+				fingerprint := hash(bucket[len(bucket)-1]).fingerprint()
+				list, bucket = s.appendLastList(list[:0], way, bucket)
+				pending = append(binary.AppendUvarint(append(pending, fingerprint[:]...), uint64(len(list))), list...)
+			}
+			if x.buckets.add(pending[start:]); len(pending) >= writeBytes {
+				if err := s.Index.write(file, pending); err != nil {
+					return err
+				}
+				pending = pending[:0]
+			}
+		}
+	}
+	s.sealed, s.chains, s.ranks, s.classes = x, [ways]chains{}, nil, nil
+	for _, column := range s.columns() {
+		*column = slices.Clone(*column) // It needs no more room to grow.
+	}
+	start := len(pending)
+	pending = s.appendSummary(pending)
+	s.SummaryAt, s.SummaryChecksum = s.Index.Bytes+uint32(start), crc32.Checksum(pending[start:], castagnoli)
+	return errors.Join(s.Index.write(file, pending), file.Sync())
+}
+
+// intoBuckets returns a word for each item that has a key, with its fingerprint and its ordinal. Each bucket is sorted.
+func (c *chains) intoBuckets(count int, room []uint64) [][]uint64 {
+	const fingerprintMask = (1<<24 - 1) << ordinalBits
+	buckets, sizes := make([][]uint64, count), make([]int, count)
+	for _, link := range c.links {
+		sizes[hash(link).among(count)]++
+	}
+	for i, size := range sizes {
+		buckets[i], room = room[:0], room[size:]
+	}
+	for ordinal, link := range c.links {
+		if bucket := &buckets[hash(link).among(count)]; link != 0 {
+			*bucket = append(*bucket, link&fingerprintMask|uint64(ordinal))
+		}
+	}
+	for _, bucket := range buckets {
+		slices.Sort(bucket)
+	}
+	return buckets
+}
+
+// appendLastList encodes the postings of a bucket's last fingerprint, and returns the rest of the bucket.
+func (r *run) appendLastList(list []byte, way way, bucket []uint64) (longer []byte, rest []uint64) {
+	previous, fingerprint := r.postingBeyond(), bucket[len(bucket)-1]>>ordinalBits
+	for ; len(bucket) > 0 && bucket[len(bucket)-1]>>ordinalBits == fingerprint; bucket = bucket[:len(bucket)-1] {
+		p := r.postingOf(int(bucket[len(bucket)-1] & ordinalMask))
+		list, previous = appendPosting(list, way, p, previous), p
+	}
+	return list, bucket
+}
+
+func (r *run) columns() []*[]uint32 {
+	return []*[]uint32{&r.blocks.firsts, &r.blocks.ends, &r.blocks.checksums, &r.sealed.buckets.ends, &r.sealed.buckets.checksums}
+}
+
+// appendSummary adds the two ranks, each column after its length, and the filter.
+func (r *run) appendSummary(to []byte) []byte {
+	to = order.AppendUint64(order.AppendUint64(to, r.leastRank), r.mostRank)
+	for _, column := range r.columns() {
+		to = order.AppendUint32(to, uint32(len(*column)))
+		to, _ = binary.Append(to, order, *column) // Only a type can be wrong.
+	}
+	to, _ = binary.Append(to, order, []uint64(r.sealed.filter))
+	return to
+}
+
+// readSummary is for a sealed segment whose files are open. It returns the memory that it read into.
+func (s *segment) readSummary(into []byte) ([]byte, error) {
+	into, err := readChecked(s.sealed.file, s.SummaryAt, s.Index.Bytes, s.SummaryChecksum, into)
+	if err != nil {
+		return nil, err
+	}
+	s.leastRank, s.mostRank = order.Uint64(into), order.Uint64(into[8:])
+	rest := into[16:]
+	for _, column := range s.columns() {
+		*column = make([]uint32, order.Uint32(rest))
+		size, err := binary.Decode(rest[4:], order, *column)
+		if err != nil {
+			return nil, err
+		}
+		rest = rest[4+size:]
+	}
+	s.sealed.filter = make(filter, len(rest)/8)
+	_, err = binary.Decode(rest, order, []uint64(s.sealed.filter))
+	return into, err
+}

@@ -1,0 +1,128 @@
+package archive
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"slices"
+
+	"github.com/klauspost/compress/s2"
+)
+
+// A segment is a run as its Writer knows it. Its file of items has frames, end to end, each of
+//
+//	size      4 bytes, of the body
+//	checksum  4 bytes, of the body
+//	body      a compressed block
+type segment struct {
+	run
+	extents
+}
+
+const frameHeaderBytes = 8
+
+// A directory says where a segment's frames are.
+type directory struct {
+	pieces
+	// firsts has the ordinal of each block's first item.
+	firsts []uint32
+}
+
+func (d *directory) addFrame(first int, frame []byte) {
+	d.firsts = append(d.firsts, uint32(first))
+	d.add(frame)
+}
+
+// find returns the number of the block with that item. In a busy cell nearly all are full, so few can be it.
+func (d *directory) find(ordinal int) int {
+	last := len(d.firsts) - 1
+	least := ordinal / blockItems
+	most := last - max(0, int(d.firsts[last])-ordinal)/blockItems
+	later, _ := slices.BinarySearch(d.firsts[least:most+1], uint32(ordinal+1))
+	return least + later - 1
+}
+
+func appendFrame(to, block []byte) []byte {
+	start := len(to) + frameHeaderBytes
+	to = slices.Grow(to, frameHeaderBytes+s2.MaxEncodedLen(len(block)))
+	body := s2.Encode(to[start:cap(to)], block)
+	to = order.AppendUint32(order.AppendUint32(to, uint32(len(body))), crc32.Checksum(body, castagnoli))
+	return to[:start+len(body)]
+}
+
+func decodeFrame(into, frame []byte) (block []byte, err error) {
+	return s2.Decode(into[:cap(into)], frame[frameHeaderBytes:])
+}
+
+// readFrame reads the next one, which must end within so many bytes.
+func readFrame(from *bufio.Reader, left uint32, into []byte) ([]byte, error) {
+	header, err := from.Peek(frameHeaderBytes)
+	if err != nil {
+		return nil, err
+	}
+	size, checksum := frameHeaderBytes+int(order.Uint32(header)), order.Uint32(header[4:])
+	if size > int(left) {
+		return nil, errors.New("its size is wrong")
+	}
+	frame := slices.Grow(into[:0], size)[:size]
+	if _, err := io.ReadFull(from, frame); err != nil {
+		return nil, err
+	}
+	if crc32.Checksum(frame[frameHeaderBytes:], castagnoli) != checksum {
+		return nil, errors.New("its checksum is wrong")
+	}
+	return frame, nil
+}
+
+// rebuild makes the index and the directory of a segment that is not sealed, from its items.
+func (s *segment) rebuild(secret Secret) (err error) {
+	from := bufio.NewReaderSize(io.NewSectionReader(s.items, 0, int64(s.Items.Bytes)), int(min(s.Items.Bytes, writeBytes)))
+	var read extent
+	var frame, block, encoded []byte
+	for read.Bytes < s.Items.Bytes {
+		if frame, err = readFrame(from, s.Items.Bytes-read.Bytes, frame); err == nil {
+			block, err = decodeFrame(block, frame)
+		}
+		if err != nil {
+			return fmt.Errorf("the block at byte %d: %w", read.Bytes, err)
+		}
+		read.add(frame)
+		s.blocks.addFrame(s.count, frame)
+		for rest := block; len(rest) > 0; {
+			encoded, rest = cut(rest)
+			item := decodeItem(0, encoded)
+			s.index(secret.ofItem(&item), item.Rank, item.Class)
+		}
+	}
+	if read != s.Items {
+		return errors.New("it has other blocks than its checkpoint wrote")
+	}
+	return nil
+}
+
+// take indexes the block of a batch that begins with that item, and appends its frame to what is yet to be written.
+func (s *segment) take(pending []byte, b *Batch, first int) []byte {
+	start := len(pending)
+	pending = appendFrame(pending, b.blockInMemory(first))
+	s.blocks.addFrame(s.count, pending[start:])
+	for ordinal := first; ordinal < min(first+blockItems, b.count); ordinal++ {
+		var hashes [ways]hash
+		for way := range hashes {
+			hashes[way] = b.chains[way].hashOf(ordinal)
+		}
+		p := b.postingOf(ordinal)
+		s.index(hashes, p.rank, p.class)
+	}
+	return pending
+}
+
+func (s *segment) close() (err error) {
+	for _, file := range []File{s.items, s.sealed.file} {
+		if file != nil {
+			err = errors.Join(err, file.Close())
+		}
+	}
+	return err
+}
