@@ -4,6 +4,7 @@ package loop
 
 import (
 	"os"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -16,4 +17,9 @@ func openBell() (heard, rung *os.File, err error) {
 	}
 	bell := os.NewFile(uintptr(fd), "bell")
 	return bell, bell, nil
+}
+
+func poll(polled []unix.PollFd, patience time.Duration) error {
+	_, err := unix.Ppoll(polled, new(unix.NsecToTimespec(int64(patience))), nil)
+	return err
 }

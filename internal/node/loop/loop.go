@@ -14,6 +14,8 @@ import (
 const (
 	// idleTurn is how often an idle core gets to look at its timers.
 	idleTurn = 5 * time.Millisecond
+	// timerSlack is about how late the kernel may ring, so it is not woken to gain less.
+	timerSlack = 50 * time.Microsecond
 	// Post blocks while maxQueued events are waiting. That is more than a replica lets its
 	// clients have, so there is room for its disk and its links.
 	maxQueued = 16384
@@ -21,7 +23,7 @@ const (
 
 // Loop takes turns. A turn calls advance, then every socket that is ready and every
 // event that is waiting, then advance again and flush. The busier the core, the more of
-// them share one flush, so batching follows the load and needs no timer.
+// them share one flush.
 type Loop struct {
 	// Stalls has the loop's own, and its node adds the rest.
 	Stalls *stall.Log
@@ -30,6 +32,8 @@ type Loop struct {
 	Failure func() error
 	// restedAt is when the latest turn ended.
 	restedAt time.Time
+	// dueAt is when the latest turn wants the next, and alarmAt when Run will wake by itself.
+	dueAt, alarmAt time.Time
 
 	advance func()
 	flush   func() (more bool, err error)
@@ -80,9 +84,17 @@ func (l *Loop) Do(event func()) {
 	if more { // But only once: the caller has work of its own.
 		more = l.takeTurn(nil)
 	}
+	more = more || l.dueAt.Before(l.alarmAt.Add(-timerSlack))
 	l.turn.Unlock()
 	if more {
 		l.poller.wake()
+	}
+}
+
+// WakeIn asks for a turn within that time. It may be called only in a turn, and holds only until the next.
+func (l *Loop) WakeIn(wait time.Duration) {
+	if at := time.Now().Add(wait); at.Before(l.dueAt) {
+		l.dueAt = at
 	}
 }
 
@@ -92,6 +104,7 @@ func (l *Loop) takeTurn(ready []*Socket) (more bool) {
 		if !l.restedAt.IsZero() {
 			l.Stalls.Note(stall.Processor, l.restedAt.Add(idleTurn), began)
 		}
+		l.dueAt = began.Add(idleTurn)
 		l.advance()
 		for _, socket := range ready {
 			if l.sound() {
@@ -157,10 +170,11 @@ func (l *Loop) Run(ctx context.Context) error {
 	defer l.poller.close()
 	go l.Stalls.WatchCollector(ctx)
 	for ctx.Err() == nil {
-		patience := idleTurn
-		if l.takeTurn(l.poller.ready()) {
-			patience = 0
+		var patience time.Duration
+		if !l.takeTurn(l.poller.ready()) {
+			patience = max(0, l.dueAt.Sub(l.restedAt))
 		}
+		l.alarmAt = l.restedAt.Add(patience)
 		if l.err != nil {
 			return l.err
 		}

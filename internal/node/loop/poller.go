@@ -63,9 +63,9 @@ func (p *poller) wait(patience time.Duration) error {
 	if p.woken.Load() {
 		patience = 0
 	}
-	_, err := unix.Poll(p.polled, int(patience.Milliseconds()))
+	err := poll(p.polled, patience)
 	for err == unix.EINTR {
-		_, err = unix.Poll(p.polled, 0)
+		err = poll(p.polled, 0)
 	}
 	p.asleep.Store(false)
 	p.woken.Store(false)
