@@ -1,6 +1,7 @@
 package onceclient
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -29,6 +30,12 @@ type Attempt struct {
 	Err  error
 
 	location, retryAfterSeconds, role, cell, cells string
+}
+
+func (a *Attempt) clone() *Attempt {
+	copied := *a
+	copied.Body = bytes.Clone(a.Body)
+	return &copied
 }
 
 type observerKey struct{}
@@ -100,6 +107,12 @@ func (a *Attempt) retryAfter() time.Duration {
 // leavesFateOpen reports whether a task that this attempt submitted may have been admitted, unknown to us.
 func (a *Attempt) leavesFateOpen() bool {
 	return a.Err != nil && !errors.Is(a.Err, errUnavailable) || a.HTTP >= http.StatusTooManyRequests
+}
+
+// speaksForCell is false for a failure, and for a denial: each replica judges some tokens by its
+// own clock and keys, so another may have admitted the request.
+func (a *Attempt) speaksForCell() bool {
+	return a.Err == nil && a.HTTP < http.StatusTooManyRequests && !isDenial(a.HTTP)
 }
 
 // defers reports whether the answer is a 202 that says to stay away.

@@ -7,7 +7,8 @@ import (
 )
 
 const (
-	// maxExtras covers the tasks that wait at one replica, or a second or two of its refusals.
+	// maxExtras covers a second or two of a replica's refusals. With more attempts under way, the
+	// budget covers one for each, since they may all be waiting at the leader.
 	maxExtras = 2000
 	// answersPerExtra bounds what extras add to lasting trouble: a tenth of what the cell serves.
 	answersPerExtra = 10
@@ -21,19 +22,28 @@ const (
 type budget struct {
 	mu sync.Mutex
 	// debt is the answers that it would take to earn back the extras made.
-	debt  int
-	queue queue
+	debt int
+	// covered is the most attempts that have lately been under way, and a quarter to spare.
+	covered int
+	queue   queue
 }
 
 // spend reports whether an extra attempt may be made.
 func (b *budget) spend() bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.debt+answersPerExtra > maxExtras*answersPerExtra {
+	if b.debt+answersPerExtra > max(maxExtras, b.covered)*answersPerExtra {
 		return false
 	}
 	b.debt += answersPerExtra
 	return true
+}
+
+// cover is told, at each probe, how many attempts are under way. It forgets half of a peak in two seconds.
+func (b *budget) cover(flights int64) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.covered = max(int(flights+flights/4), b.covered-b.covered/64)
 }
 
 // earn counts requests that got through.

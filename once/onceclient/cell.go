@@ -18,9 +18,9 @@ import (
 // replica's connections closing.
 const shunFor = 250 * time.Millisecond
 
-// While fewer than modestLoad requests wait in a cell, they go to its leader if that is well.
-// A follower must pass a task on and hear of its end, and each of those can cross zones.
-// Beyond it, the leader's processor is the scarcer thing.
+// Requests go to the leader if that is well, since a follower must pass a task on and hear of its end, and each
+// of those can cross zones. But a request of its own costs its replica twenty times what a line of a stream
+// does. So those are spread over the replicas once modestLoad attempts are under way in their cell.
 const modestLoad = 1500
 
 type cell struct {
@@ -32,8 +32,8 @@ type cell struct {
 	// doubting is set while the other cells are asked whether this one's tenants have left, and doubts counts those questions.
 	doubting atomic.Bool
 	doubts   int
-	// waiting counts the requests under way, and used says that one began since the last probe.
-	waiting      atomic.Int64
+	flights  flights
+	// used says that a flight began since the last probe.
 	used         atomic.Bool
 	overloadedAt atomic.Pointer[time.Time]
 }
@@ -42,7 +42,7 @@ type replica struct {
 	address   string
 	cell      *cell
 	links     []*link
-	verdict   atomic.Pointer[verdict]
+	standing  atomic.Pointer[standing]
 	refusedAt atomic.Pointer[time.Time]
 }
 
@@ -54,7 +54,7 @@ func newCell() *cell {
 
 func (c *cell) add(address string, connections int) *replica {
 	r := &replica{address: address, cell: c}
-	r.verdict.Store(&verdict{alarm: make(chan struct{})})
+	r.standing.Store(new(standing))
 	for range connections {
 		r.links = append(r.links, newLink())
 	}
@@ -62,25 +62,41 @@ func (c *cell) add(address string, connections int) *replica {
 	return r
 }
 
-func (c *cell) beginWait() {
-	c.used.Store(true)
-	c.waiting.Add(1)
+func (c *cell) noteUse() {
+	if !c.used.Load() {
+		c.used.Store(true)
+	}
 }
-
-func (c *cell) endWait() { c.waiting.Add(-1) }
-
-// newLanding has room for a flight to each replica.
-func (c *cell) newLanding() chan *flight { return make(chan *flight, len(c.replicas)) }
 
 // pick returns the first of the choices that is connected. If there is none, the error says
 // why one is not connected, and is nil if there were no choices.
-func (c *cell) pick(tried []*replica, worst rank) (_ *replica, via *conn, err error) {
+func (c *cell) pick(tried []*replica, worst rank, forLine bool) (_ *replica, via *conn, err error) {
+	if forLine && worst >= well {
+		if leader, via := c.streamingLeader(); leader != nil && !slices.Contains(tried, leader) {
+			return leader, via, nil
+		}
+	}
 	for _, r := range c.choices(tried, worst, make([]*replica, 0, 8)) {
 		if via, err = r.open(); err == nil {
 			return r, via, nil
 		}
 	}
 	return nil, nil, err
+}
+
+// streamingLeader returns nil unless the leader is well, and has a stream that is open and has room.
+func (c *cell) streamingLeader() (*replica, *conn) {
+	for _, r := range c.replicas {
+		if !r.leads() || r.rank() != well {
+			continue
+		}
+		for _, link := range r.links {
+			if via, _ := link.current(); via != nil && via.takesLines() {
+				return r, via
+			}
+		}
+	}
+	return nil, nil
 }
 
 // choices appends the replicas that have not been tried and are ranked no lower than worst.
@@ -101,7 +117,7 @@ func (c *cell) choices(tried []*replica, worst rank, to []*replica) []*replica {
 		}
 		if equals := to[before:]; len(equals) > 0 {
 			first := slices.IndexFunc(equals, (*replica).leads)
-			if first < 0 || c.waiting.Load() >= modestLoad {
+			if first < 0 || c.flights.count.Load() >= modestLoad {
 				first = int(turn % uint(len(equals)))
 			}
 			equals[0], equals[first] = equals[first], equals[0]
@@ -121,12 +137,14 @@ func (r *replica) open() (conn *conn, err error) {
 	return nil, fmt.Errorf("no connection to %s: %w", r.address, err)
 }
 
-func (r *replica) leads() bool { return r.verdict.Load().leads }
+func (r *replica) leads() bool { return r.standing.Load().leads }
+
+func (r *replica) deserted() bool { return r.standing.Load().deserted }
 
 func (r *replica) shun() { r.refusedAt.Store(new(time.Now())) }
 
 func (r *replica) rank() rank {
-	probed := r.verdict.Load().rank
+	probed := r.standing.Load().rank
 	if at := r.refusedAt.Load(); at != nil && time.Since(*at) < shunFor {
 		return max(probed, shunned)
 	}

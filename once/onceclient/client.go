@@ -1,7 +1,7 @@
 // Package onceclient is the Go client of any application that is built on package once.
 //
-// A Client keeps HTTP/2 connections to every replica, spreads requests over those that
-// are ready and quick, and resends a request elsewhere when its replica refuses it, dies or falls silent.
+// A Client keeps HTTP/2 connections to every replica, prefers the leader while that
+// is ready and quick, and resends a request elsewhere when its replica refuses it, dies or falls silent.
 // Resending a request never makes a second task. See [Submit].
 package onceclient
 
@@ -14,6 +14,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/segmentio/encoding/json"
 )
 
 // Options says where a deployment is and how to reach it.
@@ -60,9 +62,11 @@ type Client struct {
 	options       Options
 	// A task's path is tenantsPath, its tenant, tasksPath and its id.
 	tenantsPath, tasksPath string
-	directory              atomic.Pointer[directory]
-	homes                  sync.Map // tenant → *cell, as learnt from redirects
-	deployed               sync.Map // Its keys are CellsDeployed.
+	// Its line has lineStart before its tenant, and lineMiddle before its id.
+	lineStart, lineMiddle string
+	directory             atomic.Pointer[directory]
+	homes                 sync.Map // tenant → *cell, as learnt from redirects
+	deployed              sync.Map // Its keys are CellsDeployed.
 
 	// changing is held to replace the directory, and to start or stop connecting.
 	changing sync.Mutex
@@ -94,6 +98,7 @@ func New(options Options) (*Client, error) {
 	}
 	c := &Client{authorization: "Bearer " + options.Token, options: options}
 	c.tenantsPath, c.tasksPath = "/v1/"+options.Words.Tenant+"s/", "/"+options.Words.Task+"s/"
+	c.lineStart, c.lineMiddle = "{"+string(json.Escape(options.Words.Tenant))+":", ","+string(json.Escape(options.Words.Task+"_id"))+":"
 	c.directory.Store(given)
 	c.closed, c.close = context.WithCancel(context.Background())
 	for _, cell := range given.cells {

@@ -11,6 +11,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"larchfield.example/unidose/internal/sys/coalesce"
 )
 
 const (
@@ -43,8 +45,11 @@ type conn struct {
 // A socket is what lies beneath TLS. Closing it never blocks.
 type socket struct {
 	net.Conn
+	writer        *coalesce.Writer
 	heard, silent atomic.Bool
 }
+
+func (s *socket) Write(p []byte) (int, error) { return s.writer.Write(p) }
 
 func (s *socket) Read(p []byte) (int, error) {
 	n, err := s.Conn.Read(p)
@@ -62,6 +67,7 @@ func dial(ctx context.Context, address string, options Options) (c *conn, err er
 		HTTP2: &http.HTTP2Config{SendPingTimeout: options.Silence / ticksToSilence * ticksToPing, PingTimeout: time.Hour},
 		DialContext: func(ctx context.Context, network, address string) (_ net.Conn, err error) {
 			c.socket.Conn, err = new(net.Dialer).DialContext(ctx, network, address)
+			c.socket.writer = coalesce.NewWriter(c.socket.Conn)
 			return c.socket, err
 		},
 	}
@@ -105,23 +111,6 @@ func (c *conn) watch(ctx context.Context, silence time.Duration, patience func()
 // available reports whether the connection can take another request.
 func (c *conn) available() bool {
 	return !c.ended.Load() && c.web.Available() > 0 && !c.stream.Load().full()
-}
-
-// launch sends a message at most once, and lands its flight with what comes of it.
-func (c *conn) launch(ctx context.Context, m message, to *replica, landed chan *flight) *flight {
-	f := &flight{to: to, start: time.Now(), landed: landed}
-	if m.line != nil && ctx.Err() == nil {
-		if s := c.streamFor(m.Authorization); s.add(m.line, f) {
-			s.flush()
-			return f
-		}
-	}
-	ctx, f.cancel = context.WithCancel(ctx)
-	go func() {
-		defer f.cancel()
-		f.land(c.roundTrip(ctx, m), false)
-	}()
-	return f
 }
 
 // exchange makes one attempt, and waits for it.

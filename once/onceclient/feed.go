@@ -3,13 +3,12 @@ package onceclient
 import (
 	"bytes"
 	"context"
-	"net/url"
+	"net/http"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
-
-// maxBatch is how many tasks a feed takes before it flushes by itself. They fill about one TLS record.
-const maxBatch = 96
 
 // A Submission is a task for a Feed.
 type Submission[T any] struct {
@@ -40,45 +39,49 @@ type Receiver[T any] struct {
 }
 
 // A Feed is [Submit] for tens of thousands of tasks a second. It steers and resends them in the same way, but
-// tasks share their writes, and one gets a goroutine only if it meets trouble. It is safe for use by many goroutines.
+// tasks share their writes, and one gets a goroutine only if it must pause. It is safe for use by many goroutines.
 type Feed[T any] struct {
 	client   *Client
 	ctx      context.Context
 	receiver Receiver[T]
-	open     sync.WaitGroup
+	ended    sync.WaitGroup
+	// open counts the tasks that have not ended.
+	open atomic.Int64
 
 	mu        sync.Mutex
-	batches   map[*cell]batch
-	unflushed int
-	// watched has the tasks that may have no goroutine, by the alarm of the replica that they went to.
-	watched map[chan struct{}]*[]*fedTask[T]
-}
-
-// A batch says where a cell's tasks go until the next flush.
-type batch struct {
-	to     *replica
-	stream *stream
+	unflushed []*stream
+	// unwatch is set only while tasks are open, so that a lasting context does not keep the feed in memory.
+	unwatch func() bool
 }
 
 // NewFeed returns a feed whose tasks are given up on when ctx ends.
 func NewFeed[T any](ctx context.Context, c *Client, receiver Receiver[T]) *Feed[T] {
-	return &Feed[T]{
-		client: c, ctx: ctx, receiver: receiver,
-		batches: map[*cell]batch{}, watched: map[chan struct{}]*[]*fedTask[T]{},
-	}
+	return &Feed[T]{client: c, ctx: ctx, receiver: receiver}
 }
 
 // Add never blocks. The task may not be sent until the next Flush.
 func (f *Feed[T]) Add(s Submission[T]) {
-	t := &fedTask[T]{feed: f, Submission: s, line: f.client.lineFor(s.Tenant, s.ID, s.Request)}
-	if t.line == nil {
-		t.Request = bytes.Clone(s.Request)
-	} else {
-		t.Request = t.line[len(t.line)-len(lineEnd)-len(s.Request) : len(t.line)-len(lineEnd)]
+	c, t := f.client, &fedTask[T]{feed: f, tag: s.Tag}
+	if !s.Deadline.IsZero() {
+		now := time.Now()
+		t.deadline = now.Add(s.Deadline.Sub(now)) // It must go by the same clock as a timer.
 	}
+	put := message{Method: http.MethodPut, Path: c.taskPath(s.Tenant, s.ID), Authorization: c.authorization, line: c.lineFor(s.Tenant, s.ID, s.Request)}
+	if end := len(put.line) - len(lineEnd); put.line == nil {
+		put.Body = bytes.Clone(s.Request)
+	} else {
+		put.Body = put.line[end-len(s.Request) : end]
+	}
+	r := &t.round
+	r.request, r.client, r.owner, r.ctx, r.tenant = request{message: put, repeatable: true, task: &t.known}, c, t, f.ctx, c.tenantOf(put.Path)
+	f.ended.Add(1)
 	f.open.Add(1)
-	if !f.launch(t) {
-		go t.submit(nil)
+	unflushed := t.begin()
+
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.watchWhileOpen(); unflushed != nil && !slices.Contains(f.unflushed, unflushed) {
+		f.unflushed = append(f.unflushed, unflushed)
 	}
 }
 
@@ -86,52 +89,38 @@ func (f *Feed[T]) Add(s Submission[T]) {
 func (f *Feed[T]) Flush() {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.flush()
-}
-
-func (f *Feed[T]) flush() {
-	for _, b := range f.batches {
-		b.stream.flush()
+	for _, s := range f.unflushed {
+		s.flush()
 	}
-	clear(f.batches)
-	f.unflushed = 0
+	f.unflushed = slices.Delete(f.unflushed, 0, len(f.unflushed))
 }
 
 // Wait flushes, and returns once every task that was added before it has ended.
 func (f *Feed[T]) Wait() {
 	f.Flush()
-	f.open.Wait()
+	f.ended.Wait()
 }
 
-// launch puts a task on a stream, unless that would need more than a look at its answer. It reports whether it did.
-func (f *Feed[T]) launch(t *fedTask[T]) bool {
-	place, tenant := newTicket(), url.PathEscape(t.Tenant)
-	home := f.client.connect(f.client.home(tenant, 0))
-	hurried := !t.Deadline.IsZero() && t.Deadline.Sub(place.issued) < attemptTimeout
-	if t.line == nil || hurried || f.ctx.Err() != nil || home.budget.holdsBack(tenant) {
-		return false
+func (f *Feed[T]) countEnded() {
+	defer f.ended.Done()
+	if f.open.Add(-1) == 0 {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		f.watchWhileOpen()
 	}
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	b, begun := f.batches[home]
-	if !begun {
-		to, via, _ := home.pick(nil, silent)
-		if to == nil {
-			return false
-		}
-		b = batch{to, via.streamFor(f.client.authorization)}
-		f.batches[home] = b
+}
+
+// watchWhileOpen has the end of the context reach the tasks that have no goroutine. f.mu is held.
+func (f *Feed[T]) watchWhileOpen() {
+	switch open := f.open.Load() > 0; {
+	case open && f.unwatch == nil:
+		f.unwatch = context.AfterFunc(f.ctx, func() {
+			for _, cell := range f.client.directory.Load().cells {
+				cell.flights.nudgeAll()
+			}
+		})
+	case !open && f.unwatch != nil:
+		f.unwatch()
+		f.unwatch = nil
 	}
-	t.first = headStart{flight{to: b.to, start: place.issued, catcher: t}, place}
-	home.beginWait()
-	if !b.stream.add(t.line, &t.first.flight) {
-		home.endWait()
-		f.flush()
-		return false
-	}
-	f.watch(t, b.to.verdict.Load().alarm)
-	if f.unflushed++; f.unflushed == maxBatch || b.stream.full() {
-		f.flush()
-	}
-	return true
 }

@@ -4,106 +4,120 @@ import (
 	"bytes"
 	"context"
 	"net/http"
-	"slices"
 	"sync"
 	"time"
 
 	"github.com/tidwall/gjson"
 )
 
-const (
-	// sweepGap is how often a feed forgets the tasks that have ended, and looks for those that have waited too long.
-	sweepGap = 250 * time.Millisecond
-	// maxUnattended leaves a task's goroutine the time to start before its attempt times out.
-	maxUnattended = attemptTimeout - 4*sweepGap
-)
-
-// A headStart is an attempt that was made before its task had a goroutine.
-type headStart struct {
-	flight
-	ticket
-}
-
-// A fedTask is unattended while its first attempt is on a stream and nothing has gone wrong. An acknowledgment then
-// ends it. Anything else gives it a goroutine, which goes on from that attempt as if Submit had made it.
+// A fedTask owns its first round, which advances on whichever goroutine nudges it. That is enough for a calm
+// cell, and for the loss of a replica. It gets a goroutine only if the round ends with no acknowledgment.
 type fedTask[T any] struct {
-	Submission[T]
-	feed  *Feed[T]
-	line  []byte
-	first headStart
+	feed     *Feed[T]
+	tag      T
+	deadline time.Time
 
-	mu sync.Mutex
-	// claimed says that it is no longer unattended.
-	claimed bool
+	// mu is held while the round advances.
+	mu    sync.Mutex
+	round round
+	known progress
+	// expiry is set only if the deadline is so near that no attempt's timeout would notice it.
+	expiry *time.Timer
+	// unwanted is the receiver's word, and over says that the first round is.
+	unwanted, over bool
 }
 
-func (t *fedTask[T]) catch(answer Attempt) (taken bool) {
-	state := stateIn(answer.Body)
-	if answer.HTTP != http.StatusOK || !state.Final() {
-		t.attend()
-		return false
-	}
-	if !t.claim(func() {}) {
-		return false
-	}
-	t.first.to.cell.budget.earn(1)
-	t.observe(answer)
-	t.end(Outcome{State: state, Record: answer.Body})
-	return true
-}
-
-// attend gives the task a goroutine, unless it has one or has ended.
-func (t *fedTask[T]) attend() {
-	if t.claim(func() { t.first.landed = t.first.to.cell.newLanding() }) {
-		go t.submit(&t.first)
-	}
-}
-
-// claim succeeds once. Those that fail return only after prepare has run.
-func (t *fedTask[T]) claim(prepare func()) bool {
+// begin returns a stream to flush. It leaves Ended to other goroutines, since the caller of Add may hold a lock.
+func (t *fedTask[T]) begin() *stream {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.claimed {
-		return false
+	r := &t.round
+	home := r.client.connect(r.client.home(r.tenant, 0))
+	to, via, _ := home.pick(nil, silent, r.line != nil)
+	if to == nil || home.budget.holdsBack(r.tenant) {
+		go t.persist()
+		return nil
 	}
-	t.claimed = true
-	prepare()
-	t.first.to.cell.endWait()
-	return true
+	unflushed := r.send(to, via)
+	t.known.ticket = ticketAt(r.first.start)
+	if t.watchDeadline(); !r.isCalm() {
+		go t.nudge()
+	}
+	return unflushed
 }
 
-func (t *fedTask[T]) isClaimed() bool {
+func (t *fedTask[T]) watchDeadline() {
+	if t.expiry == nil && !t.deadline.IsZero() && t.deadline.Sub(t.round.newest().start) < attemptTimeout {
+		t.expiry = time.AfterFunc(time.Until(t.deadline), t.nudge)
+	}
+}
+
+func (t *fedTask[T]) nudge() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return t.claimed
+	if t.over {
+		return
+	}
+	if t.over = t.round.advance(); !t.over {
+		t.watchDeadline()
+		return
+	}
+	if t.expiry != nil {
+		t.expiry.Stop()
+	}
+	last := t.round.last
+	if state := stateIn(last.Body); last.HTTP == http.StatusOK && state.Final() {
+		t.end(Outcome{State: state, Record: last.Body})
+		return
+	}
+	t.round.last, t.known.firstRound = last.clone(), &t.round
+	go t.persist()
 }
 
-func (t *fedTask[T]) submit(first *headStart) {
+func (t *fedTask[T]) borrow(attempt *Attempt) *Attempt { return attempt }
+
+func (t *fedTask[T]) observe(attempt Attempt) {
+	if attempted := t.feed.receiver.Attempted; attempted != nil && !attempted(t.tag, attempt) {
+		t.unwanted = true
+	}
+}
+
+func (t *fedTask[T]) givenUp() error {
+	switch {
+	case t.unwanted:
+		return context.Canceled
+	case !t.deadline.IsZero() && time.Until(t.deadline) <= 0:
+		return context.DeadlineExceeded
+	}
+	return t.feed.ctx.Err()
+}
+
+// persist goes on as Submit would.
+func (t *fedTask[T]) persist() {
 	ctx, giveUp := context.WithCancel(t.feed.ctx)
 	defer giveUp()
-	if !t.Deadline.IsZero() {
+	if !t.deadline.IsZero() {
 		var cancel context.CancelFunc
-		ctx, cancel = context.WithDeadline(ctx, t.Deadline)
+		ctx, cancel = context.WithDeadline(ctx, t.deadline)
 		defer cancel()
 	}
-	ctx = WithObserver(ctx, func(attempt Attempt) {
-		if !t.observe(attempt) {
+	heed := func() {
+		if t.unwanted {
 			giveUp()
 		}
+	}
+	ctx = WithObserver(ctx, func(attempt Attempt) {
+		t.observe(attempt)
+		heed()
 	})
-	c := t.feed.client
-	put := message{Method: http.MethodPut, Path: c.taskPath(t.Tenant, t.ID), Authorization: c.authorization, Body: t.Request, line: t.line}
-	record, err := submitUntilFinal(ctx, c, put, &progress{headStart: first}, func(r *bareRecord) State { return stateIn(*r) })
+	heed()
+	record, err := submitUntilFinal(ctx, t.feed.client, t.round.message, &t.known, func(r *bareRecord) State { return stateIn(*r) })
 	t.end(Outcome{State: stateIn(record), Record: record, Err: err})
 }
 
-func (t *fedTask[T]) observe(attempt Attempt) (goOn bool) {
-	return t.feed.receiver.Attempted == nil || t.feed.receiver.Attempted(t.Tag, attempt)
-}
-
 func (t *fedTask[T]) end(outcome Outcome) {
-	defer t.feed.open.Done()
-	t.feed.receiver.Ended(t.Tag, outcome)
+	defer t.feed.countEnded()
+	t.feed.receiver.Ended(t.tag, outcome)
 }
 
 // A bareRecord is one that is kept, and not decoded.
@@ -115,52 +129,3 @@ func (r *bareRecord) UnmarshalJSON(record []byte) error {
 }
 
 func stateIn(record []byte) State { return State(gjson.GetBytes(record, "state").Str) }
-
-// watch has the task attended if the alarm rings, the feed's context ends or no answer comes. f.mu is held.
-func (f *Feed[T]) watch(t *fedTask[T], alarm chan struct{}) {
-	tasks := f.watched[alarm]
-	if tasks == nil {
-		tasks = new([]*fedTask[T])
-		f.watched[alarm] = tasks
-		go f.keepWatch(alarm)
-	}
-	*tasks = append(*tasks, t)
-}
-
-// keepWatch returns once no task is left under the alarm.
-func (f *Feed[T]) keepWatch(alarm chan struct{}) {
-	ticker := time.NewTicker(sweepGap)
-	defer ticker.Stop()
-	for more := true; more; {
-		var longest time.Duration
-		select {
-		case <-ticker.C:
-			longest = maxUnattended
-		case <-alarm:
-		case <-f.ctx.Done():
-		}
-		var late []*fedTask[T]
-		late, more = f.sweep(alarm, longest)
-		for _, t := range late {
-			t.attend()
-		}
-	}
-}
-
-// sweep drops the tasks that are claimed, and takes out those that have waited for the longest time allowed.
-func (f *Feed[T]) sweep(alarm chan struct{}, longest time.Duration) (late []*fedTask[T], more bool) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	tasks, now := f.watched[alarm], time.Now()
-	*tasks = slices.DeleteFunc(*tasks, func(t *fedTask[T]) bool {
-		if now.Sub(t.first.start) < longest {
-			return t.isClaimed()
-		}
-		late = append(late, t)
-		return true
-	})
-	if len(*tasks) == 0 {
-		delete(f.watched, alarm)
-	}
-	return late, len(*tasks) > 0
-}

@@ -119,8 +119,54 @@ func TestAFeedsTasksNeedNoGoroutinesAndEachGetsItsOwnAnswer(t *testing.T) {
 		}
 		asked[f.attempts[0].Replica] = true
 	}
-	if waiting := c.home("h1", 0).waiting.Load(); len(asked) < 2 || waiting != 0 {
+	if waiting := c.home("h1", 0).flights.count.Load(); len(asked) < 2 || waiting != 0 {
 		t.Errorf("they went to %d replicas, and %d are still counted as waiting", len(asked), waiting)
+	}
+}
+
+func TestLinesStayWithTheLeaderAndLeaveItWithNoRequestsOfTheirOwn(t *testing.T) {
+	const tasks = 3 * maxExtras
+	for name, lose := range map[string]func(*fakeReplica){
+		"dead":    (*fakeReplica).CloseClientConnections,
+		"unready": func(leader *fakeReplica) { leader.ready.Store(new(answer(503, ""))) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cell, c := newHoldingCell(t, 3)
+			for _, follower := range cell.replicas[1:] { // Beside these, no stall makes the leader seem slow.
+				follower.ready.Store(new(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { time.Sleep(200 * time.Millisecond) })))
+			}
+			time.Sleep(300 * time.Millisecond)
+			cell.replicas[0].ready.Store(new(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.Header().Set("Unidose-Role", "leader") })))
+			for !c.home("h1", 0).replicas[0].leads() {
+				complete(t, c)
+			}
+			var atFollowers atomic.Int64
+			cell.hold.Store(new(func(replica int) bool {
+				atFollowers.Add(int64(min(replica, 1)))
+				return replica == 0
+			}))
+			requests := func() int64 { return cell.replicas[1].requests.Load() + cell.replicas[2].requests.Load() }
+			feed, before := newTestFeed(t.Context(), c), requests()
+			var fates []*fate
+			for i := range tasks {
+				fates = append(fates, add(feed, fmt.Sprint("o", i), time.Time{}))
+			}
+			feed.Flush()
+			if time.Sleep(2*streamIdle + probeGap); atFollowers.Load() > 0 {
+				t.Fatalf("%d lines passed over a leader that is well", atFollowers.Load())
+			}
+			lose(cell.replicas[0])
+			feed.Wait()
+			for _, f := range fates {
+				if f.outcomes[0].State != "done" || errors.Is(f.attempts[0].Err, os.ErrDeadlineExceeded) {
+					t.Fatalf("a task ended with %+v after %+v", f.outcomes, f.attempts)
+				}
+			}
+			if own := requests() - before; own > 0 {
+				t.Errorf("%d had requests of their own", own)
+			}
+		})
 	}
 }
 
@@ -228,11 +274,10 @@ func TestAFeedsAttemptTimesOutByItsOwnStart(t *testing.T) {
 	cell.hold.Store(new(func(int) bool { return !struck.Swap(true) }))
 	feed := newTestFeed(t.Context(), c)
 	f, began := add(feed, "o1", time.Time{}), time.Now()
-	feed.mu.Lock()
-	for _, tasks := range feed.watched {
-		(*tasks)[0].first.start = began.Add(-maxUnattended)
-	}
-	feed.mu.Unlock()
+	aloft := &c.home("h1", 0).flights
+	aloft.mu.Lock()
+	aloft.oldest.start = began.Add(time.Second - attemptTimeout)
+	aloft.mu.Unlock()
 	feed.Wait()
 	f.want(t, "done", nil, 0, 200)
 	if first := f.attempts[0]; !errors.Is(first.Err, os.ErrDeadlineExceeded) || first.End.Sub(began) >= attemptTimeout {

@@ -43,7 +43,7 @@ func TestATaskThatWaitsAtATroubledReplicaIsSentToAnotherToo(t *testing.T) {
 	}
 }
 
-func TestTheLeaderIsPreferredOnlyWhileTheLoadIsModest(t *testing.T) {
+func TestRequestsOfTheirOwnPreferTheLeaderOnlyWhileTheLoadIsModest(t *testing.T) {
 	cell := newCell()
 	for range 3 {
 		cell.add("replica", 0)
@@ -59,7 +59,7 @@ func TestTheLeaderIsPreferredOnlyWhileTheLoadIsModest(t *testing.T) {
 	if chosen := firstChoices(); len(chosen) != 1 || !chosen[cell.replicas[1]] {
 		t.Errorf("a light load went to %d replicas, or missed the leader", len(chosen))
 	}
-	if cell.waiting.Store(modestLoad); len(firstChoices()) != 3 {
+	if cell.flights.count.Store(modestLoad); len(firstChoices()) != 3 {
 		t.Error("a heavy load was not spread")
 	}
 }

@@ -30,11 +30,19 @@ func newLink() *link {
 	return &link{tried: make(chan struct{}), err: errors.New("still connecting")}
 }
 
+// current returns nil, and why, if there is no connection.
+func (l *link) current() (*conn, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.err != nil {
+		return nil, l.err
+	}
+	return l.conn, nil
+}
+
 // open returns the connection if it can take another request.
 func (l *link) open() (*conn, error) {
-	l.mu.Lock()
-	conn, err := l.conn, l.err
-	l.mu.Unlock()
+	conn, err := l.current()
 	if err == nil && !conn.available() {
 		return nil, errUnavailable
 	}

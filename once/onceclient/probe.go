@@ -11,14 +11,7 @@ import (
 // One that falls silent is noticed after one to two gaps.
 const probeGap = 50 * time.Millisecond
 
-// A verdict is a replica's standing, as requests read it.
-type verdict struct {
-	standing
-	// alarm is closed once the replica is deserted. One that recovers gets a new channel.
-	alarm chan struct{}
-}
-
-// probe keeps the verdicts on a cell's replicas up to date, until ctx ends. It uses the
+// probe keeps the standing of a cell's replicas up to date, and times its flights out, until ctx ends. It uses the
 // requests' own connections, since the slow part may be this client's path to a replica.
 func (c *cell) probe(ctx context.Context) {
 	var probes sync.WaitGroup
@@ -33,8 +26,12 @@ func (c *cell) probe(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		if !c.used.Swap(false) && c.waiting.Load() == 0 {
+		if !c.used.Swap(false) && c.flights.count.Load() == 0 {
 			continue
+		}
+		c.budget.cover(c.flights.count.Load())
+		if c.flights.timeOut(); c.flights.count.Load() >= spareStreamsFrom {
+			c.keepStreamsOpen()
 		}
 		mu.Lock()
 		now := time.Now()
@@ -70,12 +67,7 @@ func (r *replica) askReady(ctx context.Context) Attempt {
 }
 
 func (r *replica) publish(now standing) {
-	before := r.verdict.Load()
-	next := &verdict{now, before.alarm}
-	if before.deserted && !now.deserted {
-		next.alarm = make(chan struct{})
-	}
-	if r.verdict.Store(next); now.deserted && !before.deserted {
-		close(next.alarm)
+	if before := r.standing.Swap(&now); now.deserted && !before.deserted {
+		go r.cell.flights.nudgeAll()
 	}
 }

@@ -35,7 +35,9 @@ type ticket struct {
 
 var ticketsIssued atomic.Uint64
 
-func newTicket() ticket { return ticket{ticketsIssued.Add(1), time.Now()} }
+func newTicket() ticket { return ticketAt(time.Now()) }
+
+func ticketAt(now time.Time) ticket { return ticket{ticketsIssued.Add(1), now} }
 
 func (t ticket) overdue() bool { return time.Since(t.issued) > overdueAfter }
 

@@ -97,8 +97,8 @@ func (c *Client) resend(ctx context.Context, r request, out any) error {
 // takeTicket keeps a new task from passing those of its tenant that are overdue. It returns the budget
 // that the task had a turn from, if it had to wait.
 func (c *Client) takeTicket(ctx context.Context, r request, tenant string) (ticket, *budget, error) {
-	if r.hasHeadStart() {
-		return r.task.headStart.ticket, nil, nil
+	if r.task != nil && r.task.firstRound != nil {
+		return r.task.ticket, nil, nil
 	}
 	place, ration := newTicket(), &c.home(tenant, 0).budget
 	if r.task == nil || r.task.admitted || !ration.holdsBack(tenant) {
@@ -109,64 +109,6 @@ func (c *Client) takeTicket(ctx context.Context, r request, tenant string) (tick
 		return place, nil, observed(ctx, Attempt{Start: place.issued, Err: err}).Err
 	}
 	return place, ration, nil
-}
-
-func (r request) hasHeadStart() bool { return r.task != nil && r.task.headStart != nil }
-
-// nextFlight returns nil if no replica is left to ask. The error is then pick's.
-func (c *Client) nextFlight(ctx context.Context, r request, tenant string, rounds int, tried []*replica) (f *flight, _ error) {
-	if r.hasHeadStart() {
-		f, r.task.headStart = &r.task.headStart.flight, nil
-		return f, nil
-	}
-	to, via, err := c.connect(cmp.Or(r.cell, c.home(tenant, rounds))).pick(tried, silent)
-	if to == nil {
-		return nil, err
-	}
-	return via.launch(ctx, r.message, to, to.cell.newLanding()), nil
-}
-
-// round offers the request to one replica after another, with no pause, until
-// it is done, the cell seems overloaded, or every connected replica has refused.
-func (c *Client) round(ctx context.Context, r request, rounds int) (last Attempt, done bool, err error) {
-	tenant := c.tenantOf(r.Path)
-	var tried []*replica
-	mayAppeal := r.repeatable && rounds == 0
-	for {
-		first, err := c.nextFlight(ctx, r, tenant, rounds, tried)
-		if first == nil {
-			if len(tried) == 0 {
-				last = observed(ctx, Attempt{Start: time.Now(), Err: err})
-			}
-			return last, false, nil
-		}
-		asked := len(tried)
-		var to *replica
-		last, to = hedge(ctx, r, first, &tried)
-		to.cell.noteOverload(last)
-		if r.task != nil && (len(tried) > asked+1 || last.leavesFateOpen()) {
-			r.task.mayBeAdmitted = true
-		}
-		switch {
-		case last.HTTP == http.StatusTemporaryRedirect, last.HTTP == http.StatusServiceUnavailable && last.location != "":
-			if err := c.follow(ctx, tenant, to, last.location); err != nil {
-				return last, false, err
-			}
-		case last.HTTP == http.StatusTooManyRequests && mayAppeal && ctx.Err() == nil && to.cell.budgetAfter(last).spend():
-			mayAppeal = false
-		case last.HTTP == http.StatusTooManyRequests, last.Err != nil && ctx.Err() != nil:
-			return last, !r.repeatable, nil
-		case errors.Is(last.Err, errUnavailable): // it was not sent
-		case last.Err != nil, last.HTTP >= http.StatusInternalServerError:
-			to.shun()
-			if !r.repeatable {
-				return last, true, nil
-			}
-		default:
-			to.cell.budget.earn(1)
-			return last, true, nil
-		}
-	}
 }
 
 // DoInCell is Do for the cell of the replica at that URL, whatever the path. The

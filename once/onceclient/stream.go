@@ -8,6 +8,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -16,10 +17,16 @@ import (
 
 const (
 	linesType = "application/x-ndjson"
-	// lineEnd follows the body.
-	lineEnd = "}\n"
+	// bodyMember comes before the body, and lineEnd after it.
+	bodyMember = `,"body":`
+	lineEnd    = "}\n"
 	// maxLines is how many of a stream's lines a replica reads ahead of its answers.
-	maxLines = 8192
+	maxLines = 65536
+	// flushBytes of lines are sent with no flush. They fill a TLS record.
+	flushBytes = 15 << 10
+	// With spareStreamsFrom attempts under way, a stream is kept open to every replica. Otherwise all that wait
+	// at a leader which is lost would be sent again in requests of their own.
+	spareStreamsFrom = 64
 	// A stream ends after one to two streamIdle without a task. While it lasts, its replica
 	// rations the token's reads.
 	streamIdle = 2 * time.Second
@@ -28,16 +35,26 @@ const (
 )
 
 var (
-	errStreamEnded  = errors.New("the stream ended before its answer")
-	errNotOneAnswer = errors.New("a line of the stream has more than an answer")
+	errStreamEnded = errors.New("the stream ended before its answer")
+	errNoAnswer    = errors.New("a line of the stream is no answer")
 )
 
 type answerLine struct {
-	Line       int             `json:"line"`
-	Status     int             `json:"status"`
-	RetryAfter json.Number     `json:"retry_after"`
-	Location   string          `json:"location"`
-	Body       json.RawMessage `json:"body"`
+	Line       int         `json:"line"`
+	Status     int         `json:"status"`
+	RetryAfter json.Number `json:"retry_after"`
+	Location   string      `json:"location"`
+}
+
+// cut reads a line, which it spoils, up to its body. That is the last member, so it need not be scanned.
+func (a *answerLine) cut(line []byte) (body []byte, err error) {
+	head, body, found := bytes.Cut(line, []byte(bodyMember))
+	body, closed := bytes.CutSuffix(body, []byte("}"))
+	if !found || !closed {
+		return nil, errNoAnswer
+	}
+	*a = answerLine{}
+	return body, json.Unmarshal(append(head, '}'), a)
 }
 
 // lineFor returns nil if the task must go in a request of its own.
@@ -45,17 +62,17 @@ func (c *Client) lineFor(tenant, id string, body []byte) []byte {
 	if c.options.OneByOne || len(body) == 0 || bytes.IndexByte(body, '\n') >= 0 {
 		return nil
 	}
-	words := c.options.Words
-	line := append(make([]byte, 0, 128+len(body)), '{')
-	line = json.AppendEscape(append(json.AppendEscape(line, words.Tenant, 0), ':'), tenant, 0)
-	line = json.AppendEscape(append(json.AppendEscape(append(line, ','), words.Task+"_id", 0), ':'), id, 0)
-	return append(append(append(line, `,"body":`...), body...), lineEnd...)
+	line := make([]byte, 0, len(c.lineStart)+len(tenant)+len(c.lineMiddle)+len(id)+len(`""""`+bodyMember)+len(body)+len(lineEnd))
+	line = json.AppendEscape(append(line, c.lineStart...), tenant, 0)
+	line = json.AppendEscape(append(line, c.lineMiddle...), id, 0)
+	return append(append(append(line, bodyMember...), body...), lineEnd...)
 }
 
 // A stream is one request that carries many tasks. It takes them only once the replica has
 // accepted it. Until then, or if a proxy stands in its way, each goes in a request of its own.
 type stream struct {
-	began time.Time
+	began         time.Time
+	authorization string
 
 	mu sync.Mutex
 	// changed is signalled when there is more to send, or the stream is over.
@@ -66,23 +83,59 @@ type stream struct {
 	flights              unanswered
 }
 
-// streamFor returns the connection's stream, and begins one if it is time to.
-func (c *conn) streamFor(authorization string) *stream {
+// addLine returns the stream that has taken the message, or nil if it must go in a request of its own.
+func (c *conn) addLine(m *message, f *flight) *stream {
+	if m.line == nil {
+		return nil
+	}
+	if s := c.stream.Load(); s != nil && s.add(m.line, f) {
+		return s
+	}
+	c.keepStreamOpen(m.Authorization)
+	return nil
+}
+
+func (c *conn) takesLines() bool {
+	s := c.stream.Load()
+	if s == nil || c.ended.Load() {
+		return false
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.accepted && !s.over && s.flights.count < maxLines
+}
+
+// keepStreamsOpen does nothing unless one is open already.
+func (c *cell) keepStreamsOpen() {
+	var conns []*conn
+	for _, r := range c.replicas {
+		if via, err := r.open(); err == nil {
+			conns = append(conns, via)
+		}
+	}
+	if i := slices.IndexFunc(conns, (*conn).takesLines); i >= 0 {
+		for _, via := range conns {
+			via.keepStreamOpen(conns[i].stream.Load().authorization)
+		}
+	}
+}
+
+// keepStreamOpen begins a stream if it is time to, or keeps the one that there is from seeming idle.
+func (c *conn) keepStreamOpen(authorization string) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	s := c.stream.Load()
-	if s == nil || s.isOver() && time.Since(s.began) > reopenGap {
-		s = &stream{began: time.Now(), flights: unanswered{pages: map[int]*page{}}}
-		s.changed.L = &s.mu
-		c.stream.Store(s)
-		go func() { s.fail(c.explain(s.run(c, authorization))) }()
+	if s := c.stream.Load(); s != nil && (s.use() || time.Since(s.began) <= reopenGap) {
+		return
 	}
-	return s
+	s := &stream{began: time.Now(), authorization: authorization, flights: unanswered{pages: map[int]*page{}}}
+	s.changed.L = &s.mu
+	c.stream.Store(s)
+	go func() { s.fail(c.explain(s.run(c))) }()
 }
 
 // run returns when the replica ends the stream, or the connection is closed.
-func (s *stream) run(c *conn, authorization string) error {
-	post := message{Method: http.MethodPost, Path: "/v1/stream", Authorization: authorization}
+func (s *stream) run(c *conn) error {
+	post := message{Method: http.MethodPost, Path: "/v1/stream", Authorization: s.authorization}
 	response, err := c.send(context.Background(), post, linesType, s)
 	if err != nil {
 		return err
@@ -98,21 +151,26 @@ func (s *stream) run(c *conn, authorization string) error {
 
 	lines := bufio.NewScanner(response.Body)
 	lines.Buffer(make([]byte, 64<<10), maxBodyBytes)
-	answer := new(answerLine)
+	lines.Split(wholeLines)
+	answer, attempt := new(answerLine), new(Attempt)
 	for lines.Scan() {
-		*answer = answerLine{}
-		if rest, err := json.Parse(lines.Bytes(), answer, json.DontCopyRawMessage); err != nil || len(rest) > 0 {
-			return cmp.Or(err, errNotOneAnswer)
+		body, err := answer.cut(lines.Bytes())
+		if err != nil {
+			return err
 		}
 		s.mu.Lock()
 		f := s.flights.take(answer.Line)
 		s.mu.Unlock()
 		if f != nil {
-			f.land(Attempt{HTTP: answer.Status, Body: answer.Body, location: answer.Location, retryAfterSeconds: string(answer.RetryAfter)}, true)
+			*attempt = Attempt{HTTP: answer.Status, Body: body, location: answer.Location, retryAfterSeconds: string(answer.RetryAfter)}
+			f.land(attempt)
 		}
 	}
 	return cmp.Or(lines.Err(), errStreamEnded)
 }
+
+// wholeLines drops a line that the stream's end has cut short.
+func wholeLines(text []byte, _ bool) (int, []byte, error) { return bufio.ScanLines(text, false) }
 
 // add reports whether the stream has taken the line, and so will land the flight. The line may wait for a flush.
 func (s *stream) add(line []byte, f *flight) bool {
@@ -123,11 +181,18 @@ func (s *stream) add(line []byte, f *flight) bool {
 	}
 	s.flights.add(f)
 	s.used = true
-	s.unsent.Write(line)
+	if s.unsent.Write(line); s.unsent.Len() >= flushBytes {
+		s.changed.Signal()
+	}
 	return true
 }
 
-func (s *stream) flush() { s.changed.Signal() }
+// flush does nothing for a nil stream.
+func (s *stream) flush() {
+	if s != nil {
+		s.changed.Signal()
+	}
+}
 
 // Read gives the request its body. Lines that came during the last write share the next.
 func (s *stream) Read(p []byte) (int, error) {
@@ -166,16 +231,21 @@ func (s *stream) closeIfIdle() {
 func (s *stream) fail(err error) {
 	s.Close()
 	s.mu.Lock()
-	defer s.mu.Unlock()
-	for f := range s.flights.takeAll() {
-		f.land(Attempt{Err: err}, false)
+	lost := slices.Collect(s.flights.takeAll())
+	s.mu.Unlock()
+	attempt := new(Attempt)
+	for _, f := range lost {
+		*attempt = Attempt{Err: err}
+		f.land(attempt)
 	}
 }
 
-func (s *stream) isOver() bool {
+// use reports false if the stream is over.
+func (s *stream) use() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.over
+	s.used = !s.over
+	return s.used
 }
 
 // full is false for a nil stream.

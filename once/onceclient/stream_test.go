@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"fmt"
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -62,5 +63,18 @@ func TestOneByOneLeavesTheStreamAlone(t *testing.T) {
 	c.options.OneByOne = true
 	if complete(t, c); replica.requests.Load() != 1 {
 		t.Error("the task had no request of its own")
+	}
+}
+
+func TestAnAnswerThatIsCutShortIsNone(t *testing.T) {
+	lines := bufio.NewScanner(strings.NewReader(`{"line":2,"status":307,"location":",\"body\":","body":{}}` + "\n" + `{"line":1,"status":200,"body":{"state":"done","replies":{}`))
+	lines.Split(wholeLines)
+	var answer answerLine
+	lines.Scan()
+	if body, err := answer.cut(lines.Bytes()); string(body) != "{}" || err != nil || answer != (answerLine{Line: 2, Status: 307, Location: `,"body":`}) {
+		t.Errorf("the whole line gave %+v, %q and %v", answer, body, err)
+	}
+	if lines.Scan() {
+		t.Errorf("got %q", lines.Text())
 	}
 }

@@ -81,8 +81,23 @@ type progress struct {
 	mayBeAdmitted bool
 	// deferred says that the latest answer was a 202 that says to stay away.
 	deferred bool
-	// headStart is the first attempt, if a Feed has made it and nothing has waited for it yet.
-	headStart *headStart
+	// firstRound is one that a Feed has made under that ticket, until its ending has been acted on.
+	firstRound *round
+	ticket     ticket
+}
+
+// doubtFate does nothing for a request that submits no task.
+func (p *progress) doubtFate() {
+	if p != nil {
+		p.mayBeAdmitted = true
+	}
+}
+
+func (p *progress) takeFirstRound() (first *round) {
+	if p != nil {
+		first, p.firstRound = p.firstRound, nil
+	}
+	return first
 }
 
 // isDenial reports whether the status refuses the token. That says nothing of what earlier attempts did.

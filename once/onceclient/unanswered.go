@@ -1,6 +1,10 @@
 package onceclient
 
-import "iter"
+import (
+	"iter"
+	"maps"
+	"slices"
+)
 
 const pageLines = 64
 
@@ -44,9 +48,10 @@ func (u *unanswered) take(line int) (f *flight) {
 	return f
 }
 
+// takeAll yields the oldest first.
 func (u *unanswered) takeAll() iter.Seq[*flight] {
 	return func(yield func(*flight) bool) {
-		for number := range u.pages {
+		for _, number := range slices.Sorted(maps.Keys(u.pages)) {
 			for i := range pageLines {
 				if f := u.take(number*pageLines + i); f != nil && !yield(f) {
 					return

@@ -25,7 +25,7 @@ const (
 	maxLineBytes = httpdoor.MaxBodyBytes + 1<<10
 	// A stream is not read while maxUnanswered of its lines have yet to have their answers
 	// written. That is what stops a client which does not read.
-	maxUnanswered = 8192
+	maxUnanswered = 65536
 	// The gate is told that a stream holds streamBytes, and each unanswered line lineBytes
 	// beside its request. A refused line that may be a resend also has a goroutine, for its read.
 	streamBytes = 2*maxLineBytes + 16<<10

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/net/http2"
 
 	"larchfield.example/unidose/internal/node/gate"
+	"larchfield.example/unidose/internal/sys/coalesce"
 )
 
 const (
@@ -31,13 +32,13 @@ func useHTTP2(server *http.Server) {
 	server.TLSNextProto[http2.NextProtoTLS] = func(server *http.Server, conn *tls.Conn, handler http.Handler) {
 		ctx := handler.(interface{ BaseContext() context.Context }).BaseContext()
 		gated := gate.Of(conn)
-		gated.Hold(http2Bytes) // Closing the connection releases it.
+		gated.Enlarge(http2Bytes)
 		// A first burst of requests can fill a TLS record, which must be read whole.
 		gated.Expect(maxFrameBytes)
 		own := *h2 // The scheduler must know its connection. The copy shares all else.
 		streams := &meteredScheduler{WriteScheduler: http2.NewRandomWriteScheduler(), gated: gated}
 		own.NewWriteScheduler = func() http2.WriteScheduler { return streams }
-		metered := &meteredConn{Conn: conn, gated: gated, in: frameMeter{skip: len(http2.ClientPreface)}}
+		metered := &meteredConn{Conn: conn, gated: gated, writer: coalesce.NewWriter(conn), in: frameMeter{skip: len(http2.ClientPreface)}}
 		own.ServeConn(metered, &http2.ServeConnOpts{Context: ctx, BaseConfig: server, Handler: streams.counting(handler)})
 	}
 }
@@ -81,6 +82,7 @@ func (s *meteredScheduler) CloseStream(id uint32) {
 type meteredConn struct {
 	*tls.Conn
 	gated   *gate.Conn
+	writer  *coalesce.Writer
 	in, out frameMeter
 }
 
@@ -97,5 +99,5 @@ func (c *meteredConn) Read(p []byte) (int, error) {
 func (c *meteredConn) Write(p []byte) (int, error) {
 	c.gated.Digested()
 	c.gated.Charge(c.out.cost(p))
-	return c.Conn.Write(p)
+	return c.writer.Write(p)
 }

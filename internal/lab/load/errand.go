@@ -10,8 +10,8 @@ import (
 )
 
 // maxErrands bounds the player's memory. An event beyond it is not sent, and
-// goes into the history as an attempt that got no answer.
-const maxErrands = 250_000
+// goes into the history as an attempt that got no answer. It is 7 s of the national rate.
+const maxErrands = 1_000_000
 
 // An errand is an event from its due time until it is final or given up on.
 type errand struct {

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -151,7 +152,7 @@ func (p *play) order(e Event) client.Order {
 func (p *play) record(e Event, a client.Attempt) {
 	line := history.Attempt{
 		DueUS: p.clock.asOf(a.Start, p.timeAt(e.AtMS)), StartUS: p.clock.unixMicro(a.Start), EndUS: p.clock.unixMicro(a.End),
-		HTTP: a.HTTP, Body: asJSON(a.Body),
+		HTTP: a.HTTP, Body: asJSON(a),
 	}
 	switch {
 	case e.ReadPatient != "":
@@ -167,12 +168,14 @@ func (p *play) record(e Event, a client.Attempt) {
 	p.history.write(line.AppendLine)
 }
 
-// asJSON puts a body on one line, as a string if it is not JSON.
-func asJSON(body []byte) []byte {
+// asJSON puts a body on one line, as a string if it is not JSON. An object that came with a 200 is
+// left for the audit to read.
+func asJSON(a client.Attempt) []byte {
+	body := a.Body
 	if len(body) == 0 {
 		return nil
 	}
-	if !json.Valid(body) {
+	if isRecord := a.HTTP == http.StatusOK && body[0] == '{' && body[len(body)-1] == '}'; !isRecord && !json.Valid(body) {
 		return json.AppendEscape(nil, string(body), 0)
 	}
 	// In valid JSON, a line's end is only ever space between tokens.

@@ -51,7 +51,9 @@ type Conn struct {
 	place            *list.Element
 	holder           *holder
 	held, undigested int
-	released         sync.Cond
+	// own is the part of held that is the connection itself, and no work.
+	own      int
+	released sync.Cond
 	// abandon, if set, ends the context of the work that is done for the connection.
 	abandon context.CancelFunc
 }
@@ -112,6 +114,16 @@ func (c *Conn) at() stage { return stage(c.stage.Load()) }
 
 func (c *Conn) bytes() int { return c.held + c.undigested }
 
+// idleBytes is what the connection holds while no work is done for it. Refusing work would free none of that.
+func (c *Conn) idleBytes() int { return connBytes + c.own + c.undigested }
+
+// chargeIdle is charge for a change of idleBytes.
+func (l *Listener) chargeIdle(c *Conn, bytes int) {
+	if l.charge(c, bytes); c.at() == member {
+		c.holder.idleBytes += bytes
+	}
+}
+
 // Stranger reports whether the connection is open and has not been admitted.
 func (c *Conn) Stranger() bool { return c != nil && c.at() < member }
 
@@ -122,6 +134,7 @@ func (l *Listener) remove(c *Conn) {
 	case member:
 		close(c.closed)
 		l.charge(c, -c.bytes()-connBytes)
+		c.holder.idleBytes -= c.idleBytes()
 		if c.holder.conns.Remove(c.place); c.holder.conns.Len() == 0 {
 			delete(l.holders, c.holder.name)
 		}
@@ -184,6 +197,7 @@ func (c *Conn) Admit(name string) {
 		c.owed.Store(max(c.owed.Load(), 0))
 		c.stage.Store(int32(member))
 		l.charge(c, c.bytes()+connBytes)
+		c.holder.idleBytes += c.idleBytes()
 	})
 }
 
@@ -196,6 +210,14 @@ func (c *Conn) Leave() net.Conn {
 
 // Close implements net.Conn.
 func (c *Conn) Close() error { return c.Leave().Close() }
+
+// Enlarge counts memory that a protocol adds to the connection itself, until that closes.
+func (c *Conn) Enlarge(bytes int) {
+	c.update(func(l *Listener) {
+		c.held, c.own = c.held+bytes, c.own+bytes
+		l.chargeIdle(c, bytes)
+	})
+}
 
 // Hold counts memory that is kept on the connection's behalf, until Release.
 func (c *Conn) Hold(bytes int) {
@@ -228,7 +250,7 @@ func (c *Conn) Crowded() bool {
 	l := c.gate
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	busy := c.holder.bytes - c.holder.conns.Len()*connBytes
+	busy := c.holder.bytes - c.holder.idleBytes
 	return busy > max(l.memberRoom(), l.limits.MemberBytes/16)
 }
 
@@ -262,7 +284,7 @@ func (c *Conn) Digested() {
 
 func (c *Conn) weighReceived(l *Listener) {
 	weight := int(min(max(c.received.Load()-freeBytes, 0)*inflation, maxUndigested))
-	l.charge(c, weight-c.undigested)
+	l.chargeIdle(c, weight-c.undigested)
 	c.undigested = weight
 }
 

@@ -88,9 +88,10 @@ type Listener struct {
 type holder struct {
 	name string
 	// conns has each *Conn, the least recently used first.
-	conns  list.List
-	bytes  int
-	chores turnstile
+	conns list.List
+	// idleBytes is the part of bytes that is not for work.
+	bytes, idleBytes int
+	chores           turnstile
 	// paying is filled by the one of its connections whose turn it is to Pay.
 	paying chan struct{}
 }

@@ -140,6 +140,27 @@ func TestOneTokensConnectionsCannotPushOutAnothers(t *testing.T) {
 	})
 }
 
+func TestIdleConnectionsAreEvictedAndDoNotGetTheirTokenRefused(t *testing.T) {
+	for name, idle := range map[string]func(*visitor){
+		"HTTP/2":      func(v *visitor) { v.Enlarge(24 << 10) },
+		"after pings": func(v *visitor) { v.send(4 << 10) },
+	} {
+		withPort(t, func(t *testing.T, p *port) {
+			first := p.member("ward")
+			for range 400 {
+				idle(p.member("ward"))
+			}
+			last := p.member("ward")
+			if last.Hold(mib / 2); last.Crowded() || last.gone() || !first.gone() {
+				t.Errorf("%s: the last is crowded %t and gone %t, and the first gone %t", name, last.Crowded(), last.gone(), first.gone())
+			}
+			if last.Hold(mib); !last.Crowded() {
+				t.Errorf("%s: its work is no longer counted", name)
+			}
+		})
+	}
+}
+
 func TestATokenIsRefusedMoreAtHalfOfThePortAndEvictedAtAllOfIt(t *testing.T) {
 	withPort(t, func(t *testing.T, p *port) {
 		quiet, loud := p.member("quiet"), p.member("loud")

@@ -1,0 +1,90 @@
+// Package coalesce joins the small writes of a busy connection. HTTP/2 makes two for each request and
+// two for its answer, and each costs both ends a packet and a wake-up.
+package coalesce
+
+import (
+	"io"
+	"sync"
+	"time"
+)
+
+const (
+	// A connection is busy while it makes more than busyWrites small writes in a window, which is 4,000 a second.
+	window     = 100 * time.Millisecond
+	busyWrites = 400
+	smallBytes = 2 << 10
+	// Its small writes then wait for a beat, for a large write, or until they fill a TLS record.
+	beat        = time.Millisecond
+	recordBytes = 16 << 10
+)
+
+// Writer is safe for concurrent use. It delays nothing on a calm connection, and no large write on any.
+type Writer struct {
+	mu sync.Mutex
+	to io.WriteCloser
+	// err ends the writer.
+	err     error
+	pending []byte
+	timer   *time.Timer
+	// writes counts the small ones since the window began.
+	began  time.Time
+	writes int
+	busy   bool
+	// cut says that the last write filled a record, so the next may be the rest of a large one.
+	cut bool
+}
+
+// NewWriter returns one that closes the connection if a delayed write fails.
+func NewWriter(to io.WriteCloser) *Writer { return &Writer{to: to} }
+
+// Write implements io.Writer.
+func (w *Writer) Write(p []byte) (int, error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	mayWait := len(p) < smallBytes && !w.cut && w.countSmall()
+	w.cut = len(p) >= recordBytes
+	if len(w.pending)+len(p) > recordBytes+smallBytes {
+		w.flush()
+	}
+	switch {
+	case w.err != nil:
+		return 0, w.err
+	case len(w.pending) > 0:
+	case !mayWait:
+		return w.to.Write(p)
+	case w.timer == nil:
+		w.timer = time.AfterFunc(beat, w.endBeat)
+	default:
+		w.timer.Reset(beat)
+	}
+	if w.pending = append(w.pending, p...); !mayWait {
+		w.flush()
+	}
+	return len(p), w.err
+}
+
+func (w *Writer) countSmall() (busy bool) {
+	if passed := time.Since(w.began); passed >= window {
+		w.busy = w.writes > busyWrites && passed < 2*window
+		w.began, w.writes = time.Now(), 0
+	}
+	w.writes++
+	return w.busy
+}
+
+func (w *Writer) endBeat() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.flush()
+}
+
+func (w *Writer) flush() {
+	if len(w.pending) == 0 {
+		return
+	}
+	w.timer.Stop()
+	if _, w.err = w.to.Write(w.pending); w.err != nil {
+		w.to.Close()
+	}
+	w.pending = w.pending[:0]
+}
