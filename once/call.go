@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"larchfield.example/unidose/internal/core/app"
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/exactjson"
 	"larchfield.example/unidose/internal/core/plainjson"
@@ -38,6 +39,7 @@ type AnyCall interface {
 	Name() string
 	spec() engine.CallSpec
 	replyFields() []string
+	shape() app.CallShape
 	decode(reply []byte, into *any) error
 	agree(believed, truth []byte) bool
 	changedNothing(reply []byte) bool

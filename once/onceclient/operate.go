@@ -31,6 +31,8 @@ type Doubt struct {
 	IfVoid string `json:"if_void"`
 	// ResendUntil, unless zero, is when "sent_again" turns into "fails".
 	ResendUntil time.Time `json:"resend_until,omitzero"`
+	// Redeliveries counts the times that the call has been sent again under its idempotency key.
+	Redeliveries uint32 `json:"redeliveries,omitempty"`
 	// ListedUS is when the list was made, by the leader's clock.
 	ListedUS int64 `json:"listed_us"`
 	// JSON is the whole doubt as the cell listed it, with the members of its request.
@@ -56,6 +58,9 @@ type Resolution struct {
 	// Logged says that the reply is copied from the system's log. A further reply that
 	// is unlike it then proves that the call was performed twice.
 	Logged bool `json:"logged,omitempty"`
+	// Redeliveries is the Doubt's, as it was listed before the system was checked. A void
+	// is refused if there have been more, since any of them may have performed the call.
+	Redeliveries uint32 `json:"redeliveries,omitempty"`
 }
 
 // Resolved is a resolution as a task's record keeps it.

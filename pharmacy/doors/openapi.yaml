@@ -185,6 +185,7 @@ paths:
                     The reply is copied from the system's log, so a further reply that is unlike it counts as a second dose.
                     Without this it is taken for a person's word, whatever its ref. It is refused beside void.
                 void: {type: boolean, description: The call never happened and never will.}
+                redeliveries: {type: integer, minimum: 0, description: "With void, the doubt's, as it was listed before the system was checked. If there have been more, the answer is 422."}
                 why: {type: string, maxLength: 1000}
       responses:
         "204": {description: It is in the log.}
@@ -192,7 +193,7 @@ paths:
           description: That call is not in doubt.
           content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
         "422":
-          description: The call has had a reply that says otherwise, which the list of doubts shows. Nothing changed.
+          description: The call has had a reply that says otherwise, or more redeliveries. The list of doubts shows both. Nothing changed.
           content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
         "413": {$ref: "#/components/responses/TooLarge"}
         "415": {$ref: "#/components/responses/NotJSON"}
@@ -826,6 +827,7 @@ components:
             What follows if the call is now resolved as void. With fails, nothing is sent, the order fails, and the dose must be ordered anew.
             With earlier_stands, nothing is sent, because an incident proves that an earlier attempt was performed.
         resend_until: {type: string, format: date-time, description: "When sent_again turns into fails. It is left out if the order can no longer fail."}
+        redeliveries: {type: integer, description: "How often the call has been sent again under its idempotency key. It is left out if never."}
         listed_us: {type: integer, description: "When this list was made, in Unix microseconds."}
     Incident:
       type: object

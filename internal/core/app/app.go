@@ -23,6 +23,8 @@ type Definition struct {
 	Deferred string
 
 	Recovery Recovery
+	// Shape takes a call's index in the rules.
+	Shape func(call int) CallShape
 
 	// Parse turns the JSON body of a request into what the rules store. An error that
 	// is the client's fault is a *FieldError. If a request comes with it, another build may

@@ -68,6 +68,8 @@ const (
 	AlreadyClosed
 	// TooLate: the task that was to be cancelled has taken effect.
 	TooLate
+	// Redelivered: the call that was to be void has been sent again since it was listed.
+	Redelivered
 )
 
 // These are the causes of Overloaded, as clients are told them. The engine gives the first three.

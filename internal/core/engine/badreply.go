@@ -46,6 +46,10 @@ func (c *call) takeBadReply(bad *wire.BadReply) {
 		h.BadInARow++
 		e.hearBadly(c)
 	}
+	if c.isRepeatable() {
+		c.retryLater(0)
+		return
+	}
 	c.change(func() {
 		if !b.InDoubt {
 			b.InDoubt, b.DoubtTick = true, e.state.Ticks
@@ -91,8 +95,8 @@ func (c *call) mayAskAgain() bool {
 	return b.SettleEpoch == 0 || state.Ticks >= b.SettleTick+wait
 }
 
-// beyondHope reports whether the call's reply was bad, and no better one is expected.
+// beyondHope reports whether the call's reply was bad or missing, and no better one is expected.
 func (c *call) beyondHope() bool {
 	b := c.Binding
-	return b.BadReplies > 1 || b.BadReplies == 1 && !c.system.Settle
+	return b.BadReplies > 1 || b.BadReplies == 1 && !c.system.Settle || c.hasNoWayLeft()
 }

@@ -150,6 +150,7 @@ func (c *call) bind(request []byte) {
 		c.binding = wire.Binding{
 			Nonce: c.system.Nonce, Shim: c.system.Shim, Number: c.system.nextNumber(), Tick: e.state.Ticks, OnProbation: c.system.Health.Probation,
 			DueTick: e.state.Ticks + c.patience(), BoundMs: e.state.NowMs, RequestBytes: uint32(len(request)),
+			FollowUp: c.keepForFollowUp(request),
 		}
 		c.Binding = &c.binding
 	})
@@ -225,6 +226,7 @@ func (c *call) finish(stage wire.Call_Stage) {
 	c.task.engine.assert(c.unfinished(), "a call finishes once")
 	c.task.engine.table.digest.addNumber(c.task.Admission<<8 | uint64(stage))
 	c.change(func() { c.Stage, c.Binding, c.Overtaken, c.LeftLane, c.HandedBack = stage, nil, false, false, false })
+	c.endPause()
 	c.task.engine.leave(&c.claim)
 }
 

@@ -49,8 +49,10 @@ func (e *Engine) noteProbe(s *system) {
 	s.Health.ProbeTick = e.state.Ticks
 }
 
-// probeIsDue is true at once if no call is in doubt, as after a person has reconciled.
-func (e *Engine) probeIsDue(s *system) bool { return s.inDoubt == 0 || e.probeGapIsOver(s) }
+// probeIsDue needs no gap if no call is in doubt, as after a person has reconciled.
+func (e *Engine) probeIsDue(s *system) bool {
+	return e.state.Ticks >= s.Health.RestUntilTick && (s.inDoubt == 0 || e.probeGapIsOver(s))
+}
 
 func (e *Engine) probeGapIsOver(s *system) bool {
 	h := s.Health

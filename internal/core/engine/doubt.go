@@ -36,10 +36,16 @@ func (e *Engine) askIfDue(call *call, inBatch bool) {
 	if call.inGrace() {
 		return
 	}
-	e.vote(call, batch.Vote{Apart: call.isAskedApart(inBatch)})
+	e.ask(call, batch.Vote{Apart: call.isAskedApart(inBatch)})
 	if inBatch {
 		binding.Batches++
 	}
+}
+
+// ask casts a vote about an attempt that is out, and lets the open epoch's shim answer for it.
+func (e *Engine) ask(call *call, vote batch.Vote) {
+	system, binding := call.system, call.Binding
+	e.vote(call, vote)
 	binding.SettleEpoch, binding.SettleTick, binding.SettleMs = system.Number, e.state.Ticks, e.state.NowMs
 	system.Health.AskedTick = e.state.Ticks
 	if !slices.Contains(binding.Settlers, system.Shim) {
@@ -147,7 +153,10 @@ func (e *Engine) resolve(resolve *wire.Resolve) Receipt {
 	if len(body) > 0 && !call.task.program.Understands(call.spec.index, body) {
 		return Receipt{Refusal: Malformed}
 	}
-	if len(body) == 0 && call.Binding.Nonce == call.system.Nonce {
+	if len(body) == 0 && resolve.Redeliveries != call.redeliveries() {
+		return Receipt{Refusal: Redelivered}
+	}
+	if len(body) == 0 && (call.Binding.Nonce == call.system.Nonce || call.redeliveries() > 0 && call.Binding.SettleEpoch == call.system.Number) {
 		// Its epoch may yet forward the attempt, and has calls out behind it.
 		e.shut(call.system, true)
 	}

@@ -52,6 +52,8 @@ type Engine struct {
 	chains   chains
 	// stuck counts the calls that resumed tasks can't make, because they have a fault.
 	stuck fair.Share
+	// paused has the calls whose tasks wait for their pauses to end.
+	paused btree.Map[uint64, *call]
 	// woken is sorted by number. wokenSpace is its memory, unless it is long.
 	woken      []*Task
 	wokenSpace [2 * tasksAtOnce]*Task

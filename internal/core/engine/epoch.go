@@ -63,6 +63,7 @@ func (e *Engine) openEpoch(open *wire.OpenEpoch) {
 	system.Epoch = &wire.Epoch{
 		Number: open.Number, Nonce: open.Nonce, Shim: open.Shim, Open: true,
 		Ordered: open.Ordered, Settle: open.Settle, Window: open.Window, SureWindow: open.SureWindow, Health: system.Health,
+		Abilities: open.Abilities,
 	}
 	if open.Restarted {
 		e.noteLostCalls(system)
@@ -142,9 +143,14 @@ func (e *Engine) unsent(unsent *wire.Unsent) {
 		return
 	}
 	if b := call.Binding; b.Nonce == unsent.Nonce && b.Number == unsent.Number && !b.Performed && !call.contradicts(nil, true) {
-		if unsent.Late {
+		switch {
+		case unsent.NoReply:
+			call.takeNoReply(unsent.RetryAfterMs)
+		case unsent.Refused:
+			call.takeRefusal(unsent.RetryAfterMs)
+		case unsent.Late:
 			call.takeBackLate()
-		} else {
+		default:
 			call.void()
 		}
 	}

@@ -119,6 +119,8 @@ type Doubt struct {
 	IfVoid string
 	// DeadlineMS, unless zero, is when SentAgain turns into TaskFails.
 	DeadlineMS int64
+	// Redeliveries counts the times that it was sent again under its key.
+	Redeliveries uint32
 }
 
 // maxBehind keeps a long lane from making the list of doubts quadratic.
@@ -136,6 +138,7 @@ func (e *Engine) Doubts() []Doubt {
 			doubt := Doubt{Call: call.attemptID(), System: call.system.Name, Lane: task.plan.Lanes[i], Record: wire.Marshal(&task.Task)}
 			doubt.Reply, doubt.NeedsNobody = ProofOf(call.Binding), call.spec.Harmless && task.canFail()
 			doubt.IfVoid, doubt.DeadlineMS = call.ifVoid()
+			doubt.Redeliveries = call.redeliveries()
 			for c, n := call.claim.behind, 0; c != nil && n < maxBehind; c, n = c.behind, n+1 {
 				if c.task.Tenant == task.Tenant {
 					doubt.Behind = append(doubt.Behind, c.task.Id)

@@ -43,6 +43,8 @@ func ProofOf(b *wire.Binding) []byte {
 // kept of the attempt which is out. bySystem is false for a person's word, whose ref may be made up.
 func (c *call) contradicts(body []byte, bySystem bool) bool {
 	switch heard := c.Binding.Heard; {
+	case len(body) == 0 && bySystem && c.redeliveries() > 0:
+		return true // It speaks only of the first sending.
 	case len(heard) == 0:
 		return false
 	case len(body) == 0:

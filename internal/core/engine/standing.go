@@ -135,14 +135,14 @@ type boundCalls []boundCall
 
 // A boundCall repeats what a tick looks at, which saves it a visit to each call.
 type boundCall struct {
-	call    *call
-	dueTick uint64
-	inDoubt bool
+	call       *call
+	dueTick    uint64
+	lacksReply bool
 }
 
 func (b *boundCalls) add(c *call) {
 	c.boundAt = len(*b)
-	*b = append(*b, boundCall{c, c.Binding.DueTick, c.inDoubt()})
+	*b = append(*b, boundCall{c, c.Binding.DueTick, c.lacksReply()})
 }
 
 func (b *boundCalls) remove(c *call) {

@@ -174,7 +174,7 @@ func (t *Task) Reply(index int) (reply []byte, answered bool) {
 }
 
 func (t *Task) mayBind(call *call) bool {
-	if !t.reachable(call, call) {
+	if t.isPaused(call) || !t.reachable(call, call) {
 		return false
 	}
 	if ahead := call.claim.ahead; ahead != nil && !(call.system.Ordered && ahead.call.Stage == wire.Call_BOUND) {
@@ -286,5 +286,6 @@ func (t *Task) stopWaiting() {
 		system.waiters.Delete(t.number)
 		system.heldBack.Delete(t.number)
 		system.parkable.Delete(t.number)
+		t.calls[i].forgetPause()
 	}
 }

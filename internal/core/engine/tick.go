@@ -40,6 +40,7 @@ func (e *Engine) tick(nowMS int64, lagging bool) {
 		failure.task.decide(failure.outcome)
 	}
 
+	made := followUps{}
 	for _, task := range tasks {
 		for i := range task.calls {
 			call := &task.calls[i]
@@ -47,9 +48,11 @@ func (e *Engine) tick(nowMS int64, lagging bool) {
 				call.change(func() { b.InDoubt, b.DoubtTick = true, e.state.Ticks })
 				call.restartDrain()
 			}
+			e.followUp(call, made)
 			e.trySettle(call)
 		}
 	}
+	e.reviewPauses()
 	e.thaw()
 	e.reviewParked()
 	e.expire(expiriesPerTick)
@@ -68,7 +71,7 @@ func (e *Engine) due(nowMS int64) (tasks []*Task) {
 		tasks = append(tasks, task)
 	}
 	for _, bound := range e.bound {
-		if bound.inDoubt || e.state.Ticks+1 >= bound.dueTick {
+		if bound.lacksReply || e.state.Ticks+1 >= bound.dueTick {
 			tasks = append(tasks, bound.call.task)
 		}
 	}

@@ -86,7 +86,7 @@ func (e *Engine) verifyCalls() {
 			}
 			if isBound {
 				bound++
-				e.assert(call.boundAt < len(e.bound) && e.bound[call.boundAt] == boundCall{call, call.Binding.DueTick, call.inDoubt()},
+				e.assert(call.boundAt < len(e.bound) && e.bound[call.boundAt] == boundCall{call, call.Binding.DueTick, call.lacksReply()},
 					"a call that is out is among the bound calls")
 				e.assert(e.boundCall(call.attemptID()) == call, "a call that is out is found by its id")
 				name := batch.NameCall(0, call.Binding.Nonce, call.Binding.Number, call.attemptID())

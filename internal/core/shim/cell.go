@@ -154,6 +154,7 @@ func (c *cell) tendEpoch() {
 	c.outbox.add(&wire.Command{Kind: &wire.Command_OpenEpoch{OpenEpoch: &wire.OpenEpoch{
 		System: s.System, Number: c.epoch.number, Nonce: c.epoch.nonce, Secret: secret, Shim: s.Name,
 		Ordered: s.Ordered, Settle: s.Settle, Window: c.window(), SureWindow: SureWindow(s.Sockets, len(s.cells)), Restarted: c.opened == c.afterRestart,
+		Abilities: s.Abilities,
 	}}})
 }
 

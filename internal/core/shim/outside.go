@@ -149,6 +149,7 @@ func (s *Shim) send(c *cell, number uint64, vote *batch.Vote) {
 	invariant.Assert(number == c.epoch.sent, "an epoch's calls are forwarded once each, in order and with no gap")
 	invariant.Assert(conn == c.epoch.connection, "an epoch's calls all go on one connection")
 	switch t := (ticket{vote, c.epoch.secret, number}); {
+	case c.isPast(vote.DeadlineMs) && vote.IsQuestion():
 	case c.isPast(vote.DeadlineMs):
 		c.handBack(t, &wire.Unsent{Late: true})
 	case settling && vote.Apart && s.couldStopCalls(vote.Call):
@@ -160,7 +161,7 @@ func (s *Shim) send(c *cell, number uint64, vote *batch.Vote) {
 
 // write puts a call or a question on the current connection.
 func (s *Shim) write(c *cell, t ticket) {
-	conn, vote, settling := s.outside.current, t.vote, len(t.vote.Request) == 0
+	conn, vote, settling := s.outside.current, t.vote, t.vote.IsQuestion()
 	call, owed := conn.unanswered[vote.Call]
 	if settling && owed {
 		conn.askedTwice++

@@ -34,6 +34,8 @@ type Config struct {
 	Name, System    string
 	Cells           []string
 	Ordered, Settle bool
+	// Abilities may be nil.
+	Abilities *wire.Abilities
 	// Sockets is how many a connection has, if each call needs one to itself. Otherwise it is zero.
 	Sockets int
 	// Incarnation must be random, and new at every start.

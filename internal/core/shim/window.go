@@ -62,7 +62,7 @@ func (s *Shim) takeBack(number uint64, vote *batch.Vote, report *wire.Unsent) {
 	if !asked {
 		return
 	}
-	if len(vote.Request) == 0 {
+	if vote.IsQuestion() {
 		call.questions--
 	} else if t := call.ticket; t.vote == vote {
 		call.cell.handBack(t, report)

@@ -1507,7 +1507,7 @@ func (x *Reply) GetInstance() uint64 {
 	return 0
 }
 
-// BadReply says that a call's reply was too long or malformed, or that none will come.
+// BadReply says that a call's reply was too long or malformed.
 type BadReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Call  string                 `protobuf:"bytes,1,opt,name=call,proto3" json:"call,omitempty"`
@@ -1519,12 +1519,8 @@ type BadReply struct {
 	// but show that the system is at work, and are held against what a person has said.
 	Abridged []byte `protobuf:"bytes,4,opt,name=abridged,proto3" json:"abridged,omitempty"`
 	// As in a Reply.
-	Shim     string `protobuf:"bytes,60,opt,name=shim,proto3" json:"shim,omitempty"`
-	Instance uint64 `protobuf:"varint,9,opt,name=instance,proto3" json:"instance,omitempty"`
-	// The exchange ended with no reply at all, as with HTTP's 503. That is no sign of life.
-	None bool `protobuf:"varint,520,opt,name=none,proto3" json:"none,omitempty"`
-	// With that, how long the system asked to be left alone.
-	RetryAfterMs  uint32 `protobuf:"varint,521,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
+	Shim          string `protobuf:"bytes,60,opt,name=shim,proto3" json:"shim,omitempty"`
+	Instance      uint64 `protobuf:"varint,9,opt,name=instance,proto3" json:"instance,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1597,20 +1593,6 @@ func (x *BadReply) GetShim() string {
 func (x *BadReply) GetInstance() uint64 {
 	if x != nil {
 		return x.Instance
-	}
-	return 0
-}
-
-func (x *BadReply) GetNone() bool {
-	if x != nil {
-		return x.None
-	}
-	return false
-}
-
-func (x *BadReply) GetRetryAfterMs() uint32 {
-	if x != nil {
-		return x.RetryAfterMs
 	}
 	return 0
 }
@@ -2046,7 +2028,10 @@ type Unsent struct {
 	// Its deadline had passed.
 	Late bool `protobuf:"varint,5,opt,name=late,proto3" json:"late,omitempty"`
 	// It did leave, and the system turned it away with a status that the operator lists as not_performed.
-	Refused       bool   `protobuf:"varint,520,opt,name=refused,proto3" json:"refused,omitempty"`
+	Refused bool `protobuf:"varint,520,opt,name=refused,proto3" json:"refused,omitempty"`
+	// It did leave, and its exchange ended with no reply, as with HTTP's 503. This one voids nothing.
+	NoReply bool `protobuf:"varint,522,opt,name=no_reply,json=noReply,proto3" json:"no_reply,omitempty"`
+	// With either, how long the system asked to be left alone.
 	RetryAfterMs  uint32 `protobuf:"varint,521,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
 	Secret        uint64 `protobuf:"fixed64,60,opt,name=secret,proto3" json:"secret,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2132,6 +2117,13 @@ func (x *Unsent) GetRefused() bool {
 	return false
 }
 
+func (x *Unsent) GetNoReply() bool {
+	if x != nil {
+		return x.NoReply
+	}
+	return false
+}
+
 func (x *Unsent) GetRetryAfterMs() uint32 {
 	if x != nil {
 		return x.RetryAfterMs
@@ -2155,7 +2147,9 @@ type Resolve struct {
 	// Filled in by the engine.
 	AtMs int64 `protobuf:"varint,4,opt,name=at_ms,json=atMs,proto3" json:"at_ms,omitempty"`
 	// The reply is copied from the system's log, so it is the system's word and not the person's.
-	Logged        bool `protobuf:"varint,5,opt,name=logged,proto3" json:"logged,omitempty"`
+	Logged bool `protobuf:"varint,5,opt,name=logged,proto3" json:"logged,omitempty"`
+	// As the list of doubts had it, before the person looked. A void is refused if there have been more.
+	Redeliveries  uint32 `protobuf:"varint,520,opt,name=redeliveries,proto3" json:"redeliveries,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2223,6 +2217,13 @@ func (x *Resolve) GetLogged() bool {
 		return x.Logged
 	}
 	return false
+}
+
+func (x *Resolve) GetRedeliveries() uint32 {
+	if x != nil {
+		return x.Redeliveries
+	}
+	return 0
 }
 
 var File_log_proto protoreflect.FileDescriptor
@@ -2351,16 +2352,14 @@ const file_log_proto_rawDesc = "" +
 	"\n" +
 	"relayed_by\x18\x14 \x01(\tR\trelayedBy\x12\x12\n" +
 	"\x04shim\x18\b \x01(\tR\x04shim\x12\x1a\n" +
-	"\binstance\x18\t \x01(\x04R\binstance\"\xde\x01\n" +
+	"\binstance\x18\t \x01(\x04R\binstance\"\xb2\x01\n" +
 	"\bBadReply\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\tR\x04call\x12\x1c\n" +
 	"\tperformed\x18\x02 \x01(\bR\tperformed\x12\x18\n" +
 	"\aendless\x18\x03 \x01(\bR\aendless\x12\x1a\n" +
 	"\babridged\x18\x04 \x01(\fR\babridged\x12\x12\n" +
 	"\x04shim\x18< \x01(\tR\x04shim\x12\x1a\n" +
-	"\binstance\x18\t \x01(\x04R\binstance\x12\x13\n" +
-	"\x04none\x18\x88\x04 \x01(\bR\x04none\x12%\n" +
-	"\x0eretry_after_ms\x18\x89\x04 \x01(\rR\fretryAfterMs\"\xd7\x02\n" +
+	"\binstance\x18\t \x01(\x04R\binstanceJ\x06\b\x88\x04\x10\x89\x04J\x06\b\x89\x04\x10\x8a\x04\"\xd7\x02\n" +
 	"\tOpenEpoch\x12\x16\n" +
 	"\x06system\x18\x01 \x01(\tR\x06system\x12\x1a\n" +
 	"\binstance\x18\t \x01(\x04R\binstance\x12\x16\n" +
@@ -2404,7 +2403,7 @@ const file_log_proto_rawDesc = "" +
 	"\x06window\x18\x82\x01 \x01(\rR\x06window\x12 \n" +
 	"\vsure_window\x18\x83\x01 \x01(\rR\n" +
 	"sureWindow\x12\x16\n" +
-	"\x06secret\x18< \x01(\x06R\x06secret\"\xec\x01\n" +
+	"\x06secret\x18< \x01(\x06R\x06secret\"\x88\x02\n" +
 	"\x06Unsent\x12\x16\n" +
 	"\x06system\x18\x01 \x01(\tR\x06system\x12\x1a\n" +
 	"\binstance\x18\t \x01(\x04R\binstance\x12\x14\n" +
@@ -2412,15 +2411,17 @@ const file_log_proto_rawDesc = "" +
 	"\x06number\x18\x03 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04call\x18\x04 \x01(\tR\x04call\x12\x12\n" +
 	"\x04late\x18\x05 \x01(\bR\x04late\x12\x19\n" +
-	"\arefused\x18\x88\x04 \x01(\bR\arefused\x12%\n" +
+	"\arefused\x18\x88\x04 \x01(\bR\arefused\x12\x1a\n" +
+	"\bno_reply\x18\x8a\x04 \x01(\bR\anoReply\x12%\n" +
 	"\x0eretry_after_ms\x18\x89\x04 \x01(\rR\fretryAfterMs\x12\x16\n" +
-	"\x06secret\x18< \x01(\x06R\x06secret\"~\n" +
+	"\x06secret\x18< \x01(\x06R\x06secret\"\xa3\x01\n" +
 	"\aResolve\x12$\n" +
 	"\x05reply\x18\x01 \x01(\v2\x0e.unidose.ReplyR\x05reply\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x10\n" +
 	"\x03why\x18\x03 \x01(\tR\x03why\x12\x13\n" +
 	"\x05at_ms\x18\x04 \x01(\x03R\x04atMs\x12\x16\n" +
-	"\x06logged\x18\x05 \x01(\bR\x06loggedB/Z-larchfield.example/unidose/internal/core/wireb\x06proto3"
+	"\x06logged\x18\x05 \x01(\bR\x06logged\x12#\n" +
+	"\fredeliveries\x18\x88\x04 \x01(\rR\fredeliveriesB/Z-larchfield.example/unidose/internal/core/wireb\x06proto3"
 
 var (
 	file_log_proto_rawDescOnce sync.Once

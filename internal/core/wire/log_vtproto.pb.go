@@ -1148,12 +1148,6 @@ func (this *BadReply) EqualVT(that *BadReply) bool {
 	if this.Shim != that.Shim {
 		return false
 	}
-	if this.None != that.None {
-		return false
-	}
-	if this.RetryAfterMs != that.RetryAfterMs {
-		return false
-	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1363,6 +1357,9 @@ func (this *Unsent) EqualVT(that *Unsent) bool {
 	if this.RetryAfterMs != that.RetryAfterMs {
 		return false
 	}
+	if this.NoReply != that.NoReply {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1392,6 +1389,9 @@ func (this *Resolve) EqualVT(that *Resolve) bool {
 		return false
 	}
 	if this.Logged != that.Logged {
+		return false
+	}
+	if this.Redeliveries != that.Redeliveries {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2981,25 +2981,6 @@ func (m *BadReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.RetryAfterMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetryAfterMs))
-		i--
-		dAtA[i] = 0x20
-		i--
-		dAtA[i] = 0xc8
-	}
-	if m.None {
-		i--
-		if m.None {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x20
-		i--
-		dAtA[i] = 0xc0
-	}
 	if len(m.Shim) > 0 {
 		i -= len(m.Shim)
 		copy(dAtA[i:], m.Shim)
@@ -3448,6 +3429,18 @@ func (m *Unsent) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NoReply {
+		i--
+		if m.NoReply {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.RetryAfterMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetryAfterMs))
 		i--
@@ -3547,6 +3540,13 @@ func (m *Resolve) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Redeliveries != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Redeliveries))
+		i--
+		dAtA[i] = 0x20
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.Logged {
 		i--
@@ -4330,12 +4330,6 @@ func (m *BadReply) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.None {
-		n += 3
-	}
-	if m.RetryAfterMs != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.RetryAfterMs))
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4519,6 +4513,9 @@ func (m *Unsent) SizeVT() (n int) {
 	if m.RetryAfterMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RetryAfterMs))
 	}
+	if m.NoReply {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4546,6 +4543,9 @@ func (m *Resolve) SizeVT() (n int) {
 	}
 	if m.Logged {
 		n += 2
+	}
+	if m.Redeliveries != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Redeliveries))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7964,45 +7964,6 @@ func (m *BadReply) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Shim = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
-		case 520:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field None", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.None = bool(v != 0)
-		case 521:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RetryAfterMs", wireType)
-			}
-			m.RetryAfterMs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.RetryAfterMs |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9074,6 +9035,26 @@ func (m *Unsent) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 522:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NoReply", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NoReply = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9264,6 +9245,25 @@ func (m *Resolve) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Logged = bool(v != 0)
+		case 520:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Redeliveries", wireType)
+			}
+			m.Redeliveries = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Redeliveries |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12775,45 +12775,6 @@ func (m *BadReply) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Shim = stringValue
 			iNdEx = postIndex
-		case 520:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field None", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.None = bool(v != 0)
-		case 521:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RetryAfterMs", wireType)
-			}
-			m.RetryAfterMs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.RetryAfterMs |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13913,6 +13874,26 @@ func (m *Unsent) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 522:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NoReply", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NoReply = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14111,6 +14092,25 @@ func (m *Resolve) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Logged = bool(v != 0)
+		case 520:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Redeliveries", wireType)
+			}
+			m.Redeliveries = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Redeliveries |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

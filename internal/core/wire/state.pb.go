@@ -869,7 +869,8 @@ type Epoch struct {
 	// It belongs to the system, so each epoch takes it over from the last.
 	Health *SystemHealth `protobuf:"bytes,70,opt,name=health,proto3" json:"health,omitempty"`
 	// The system whose epoch it is.
-	System        string `protobuf:"bytes,10,opt,name=system,proto3" json:"system,omitempty"`
+	System        string     `protobuf:"bytes,10,opt,name=system,proto3" json:"system,omitempty"`
+	Abilities     *Abilities `protobuf:"bytes,520,opt,name=abilities,proto3" json:"abilities,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -988,6 +989,13 @@ func (x *Epoch) GetSystem() string {
 	return ""
 }
 
+func (x *Epoch) GetAbilities() *Abilities {
+	if x != nil {
+		return x.Abilities
+	}
+	return nil
+}
+
 // SystemHealth is what a cell knows of whether an outside system is answering.
 type SystemHealth struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1037,7 +1045,9 @@ type SystemHealth struct {
 	// The system has restarted since the probe called it, or has gone on to other calls, and can't settle that one.
 	ProbeLost bool `protobuf:"varint,15,opt,name=probe_lost,json=probeLost,proto3" json:"probe_lost,omitempty"`
 	// A task must have more than this left of its deadline to be the next probe. See engine/lateprobe.go.
-	ProbeNeedsMs  int64 `protobuf:"varint,16,opt,name=probe_needs_ms,json=probeNeedsMs,proto3" json:"probe_needs_ms,omitempty"`
+	ProbeNeedsMs int64 `protobuf:"varint,16,opt,name=probe_needs_ms,json=probeNeedsMs,proto3" json:"probe_needs_ms,omitempty"`
+	// On probation, it gets no probe before this count of ticks. See engine/noreply.go.
+	RestUntilTick uint64 `protobuf:"varint,520,opt,name=rest_until_tick,json=restUntilTick,proto3" json:"rest_until_tick,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1250,6 +1260,13 @@ func (x *SystemHealth) GetProbeLost() bool {
 func (x *SystemHealth) GetProbeNeedsMs() int64 {
 	if x != nil {
 		return x.ProbeNeedsMs
+	}
+	return 0
+}
+
+func (x *SystemHealth) GetRestUntilTick() uint64 {
+	if x != nil {
+		return x.RestUntilTick
 	}
 	return 0
 }
@@ -2071,7 +2088,9 @@ type Call struct {
 	Shim     string   `protobuf:"bytes,15,opt,name=shim,proto3" json:"shim,omitempty"`
 	Settlers []string `protobuf:"bytes,16,rep,name=settlers,proto3" json:"settlers,omitempty"`
 	// It was first made before its task had a position, so its ids have the admission instead.
-	Early         bool `protobuf:"varint,110,opt,name=early,proto3" json:"early,omitempty"`
+	Early bool `protobuf:"varint,110,opt,name=early,proto3" json:"early,omitempty"`
+	// The cell's time before which it is neither made again nor followed up. See engine/pause.go.
+	PausedUntilMs int64 `protobuf:"varint,520,opt,name=paused_until_ms,json=pausedUntilMs,proto3" json:"paused_until_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2246,6 +2265,13 @@ func (x *Call) GetEarly() bool {
 	return false
 }
 
+func (x *Call) GetPausedUntilMs() int64 {
+	if x != nil {
+		return x.PausedUntilMs
+	}
+	return 0
+}
+
 // Binding ties an attempt to the one epoch that may forward it.
 type Binding struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -2280,7 +2306,10 @@ type Binding struct {
 	// Its task has stopped to wait for it, and has started nothing else that could keep it from failing.
 	Alone bool `protobuf:"varint,15,opt,name=alone,proto3" json:"alone,omitempty"`
 	// How often it has been asked about together with the rest of its lane.
-	Batches       uint32 `protobuf:"varint,16,opt,name=batches,proto3" json:"batches,omitempty"`
+	Batches uint32 `protobuf:"varint,16,opt,name=batches,proto3" json:"batches,omitempty"`
+	// Its exchange has ended with no reply.
+	NoReply       bool      `protobuf:"varint,520,opt,name=no_reply,json=noReply,proto3" json:"no_reply,omitempty"`
+	FollowUp      *FollowUp `protobuf:"bytes,521,opt,name=follow_up,json=followUp,proto3" json:"follow_up,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2462,6 +2491,99 @@ func (x *Binding) GetBatches() uint32 {
 	return 0
 }
 
+func (x *Binding) GetNoReply() bool {
+	if x != nil {
+		return x.NoReply
+	}
+	return false
+}
+
+func (x *Binding) GetFollowUp() *FollowUp {
+	if x != nil {
+		return x.FollowUp
+	}
+	return nil
+}
+
+// FollowUp is kept for an attempt that can be looked up or redelivered. See engine/followup.go.
+type FollowUp struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Request []byte                 `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
+	// These two are as they were when the attempt was bound.
+	KeyKeptMs int64  `protobuf:"varint,2,opt,name=key_kept_ms,json=keyKeptMs,proto3" json:"key_kept_ms,omitempty"`
+	Terms     uint64 `protobuf:"fixed64,3,opt,name=terms,proto3" json:"terms,omitempty"`
+	// How often it has been followed up, and how many of those were redeliveries.
+	Count         uint32 `protobuf:"varint,4,opt,name=count,proto3" json:"count,omitempty"`
+	Redeliveries  uint32 `protobuf:"varint,5,opt,name=redeliveries,proto3" json:"redeliveries,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FollowUp) Reset() {
+	*x = FollowUp{}
+	mi := &file_state_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FollowUp) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FollowUp) ProtoMessage() {}
+
+func (x *FollowUp) ProtoReflect() protoreflect.Message {
+	mi := &file_state_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FollowUp.ProtoReflect.Descriptor instead.
+func (*FollowUp) Descriptor() ([]byte, []int) {
+	return file_state_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *FollowUp) GetRequest() []byte {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+func (x *FollowUp) GetKeyKeptMs() int64 {
+	if x != nil {
+		return x.KeyKeptMs
+	}
+	return 0
+}
+
+func (x *FollowUp) GetTerms() uint64 {
+	if x != nil {
+		return x.Terms
+	}
+	return 0
+}
+
+func (x *FollowUp) GetCount() uint32 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *FollowUp) GetRedeliveries() uint32 {
+	if x != nil {
+		return x.Redeliveries
+	}
+	return 0
+}
+
 // LogHead is rewritten with every sync of the Raft log.
 type LogHead struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2490,7 +2612,7 @@ type LogHead struct {
 
 func (x *LogHead) Reset() {
 	*x = LogHead{}
-	mi := &file_state_proto_msgTypes[15]
+	mi := &file_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2502,7 +2624,7 @@ func (x *LogHead) String() string {
 func (*LogHead) ProtoMessage() {}
 
 func (x *LogHead) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[15]
+	mi := &file_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2515,7 +2637,7 @@ func (x *LogHead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogHead.ProtoReflect.Descriptor instead.
 func (*LogHead) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{15}
+	return file_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LogHead) GetTerm() uint64 {
@@ -2615,7 +2737,7 @@ type LogFrame struct {
 
 func (x *LogFrame) Reset() {
 	*x = LogFrame{}
-	mi := &file_state_proto_msgTypes[16]
+	mi := &file_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2627,7 +2749,7 @@ func (x *LogFrame) String() string {
 func (*LogFrame) ProtoMessage() {}
 
 func (x *LogFrame) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[16]
+	mi := &file_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2640,7 +2762,7 @@ func (x *LogFrame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogFrame.ProtoReflect.Descriptor instead.
 func (*LogFrame) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{16}
+	return file_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *LogFrame) GetSerial() uint64 {
@@ -2677,7 +2799,7 @@ type Marker struct {
 
 func (x *Marker) Reset() {
 	*x = Marker{}
-	mi := &file_state_proto_msgTypes[17]
+	mi := &file_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2689,7 +2811,7 @@ func (x *Marker) String() string {
 func (*Marker) ProtoMessage() {}
 
 func (x *Marker) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[17]
+	mi := &file_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2702,7 +2824,7 @@ func (x *Marker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Marker.ProtoReflect.Descriptor instead.
 func (*Marker) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{17}
+	return file_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Marker) GetIncarnation() uint64 {
@@ -2737,7 +2859,7 @@ type Round struct {
 
 func (x *Round) Reset() {
 	*x = Round{}
-	mi := &file_state_proto_msgTypes[18]
+	mi := &file_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2749,7 +2871,7 @@ func (x *Round) String() string {
 func (*Round) ProtoMessage() {}
 
 func (x *Round) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[18]
+	mi := &file_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2762,7 +2884,7 @@ func (x *Round) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Round.ProtoReflect.Descriptor instead.
 func (*Round) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{18}
+	return file_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Round) GetChain() uint64 {
@@ -2790,7 +2912,7 @@ type LogFrame_Entry struct {
 
 func (x *LogFrame_Entry) Reset() {
 	*x = LogFrame_Entry{}
-	mi := &file_state_proto_msgTypes[19]
+	mi := &file_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2802,7 +2924,7 @@ func (x *LogFrame_Entry) String() string {
 func (*LogFrame_Entry) ProtoMessage() {}
 
 func (x *LogFrame_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[19]
+	mi := &file_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2815,7 +2937,7 @@ func (x *LogFrame_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogFrame_Entry.ProtoReflect.Descriptor instead.
 func (*LogFrame_Entry) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{16, 0}
+	return file_state_proto_rawDescGZIP(), []int{17, 0}
 }
 
 func (x *LogFrame_Entry) GetIndex() uint64 {
@@ -2916,7 +3038,7 @@ const file_state_proto_rawDesc = "" +
 	"\barriving\x18\b \x01(\x04R\barriving\x12\x16\n" +
 	"\x06copied\x18\t \x01(\x04R\x06copied\x12\x17\n" +
 	"\aleft_ms\x18\n" +
-	" \x01(\x03R\x06leftMs\"\xcb\x02\n" +
+	" \x01(\x03R\x06leftMs\"\xfe\x02\n" +
 	"\x05Epoch\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x12\n" +
@@ -2931,8 +3053,9 @@ const file_state_proto_rawDesc = "" +
 	"\x05votes\x18\v \x01(\fR\x05votes\x12-\n" +
 	"\x06health\x18F \x01(\v2\x15.unidose.SystemHealthR\x06health\x12\x16\n" +
 	"\x06system\x18\n" +
-	" \x01(\tR\x06systemJ\x04\b\t\x10\n" +
-	"\"\xa0\x06\n" +
+	" \x01(\tR\x06system\x121\n" +
+	"\tabilities\x18\x88\x04 \x01(\v2\x12.unidose.AbilitiesR\tabilitiesJ\x04\b\t\x10\n" +
+	"\"\xc9\x06\n" +
 	"\fSystemHealth\x12\x18\n" +
 	"\aunheard\x18\x01 \x01(\x04R\aunheard\x12!\n" +
 	"\funheard_tick\x18\x02 \x01(\x04R\vunheardTick\x12\x16\n" +
@@ -2965,7 +3088,8 @@ const file_state_proto_rawDesc = "" +
 	"\x0eturns_given_up\x18\x0e \x01(\rR\fturnsGivenUp\x12\x1d\n" +
 	"\n" +
 	"probe_lost\x18\x0f \x01(\bR\tprobeLost\x12$\n" +
-	"\x0eprobe_needs_ms\x18\x10 \x01(\x03R\fprobeNeedsMs\"\x9b\n" +
+	"\x0eprobe_needs_ms\x18\x10 \x01(\x03R\fprobeNeedsMs\x12'\n" +
+	"\x0frest_until_tick\x18\x88\x04 \x01(\x04R\rrestUntilTick\"\x9b\n" +
 	"\n" +
 	"\x04Task\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x1c\n" +
@@ -3052,7 +3176,7 @@ const file_state_proto_rawDesc = "" +
 	"\bsettlers\x18\x04 \x03(\tR\bsettlers\x12\x14\n" +
 	"\x05heard\x18\x05 \x01(\fR\x05heard\x12\x1b\n" +
 	"\tvoid_from\x18\x06 \x01(\rR\bvoidFrom\x12\x16\n" +
-	"\x06logged\x18\a \x01(\bR\x06logged\"\xce\x05\n" +
+	"\x06logged\x18\a \x01(\bR\x06logged\"\xf7\x05\n" +
 	"\x04Call\x12)\n" +
 	"\x05stage\x18\x01 \x01(\x0e2\x13.unidose.Call.StageR\x05stage\x12\x14\n" +
 	"\x05voids\x18\x02 \x01(\rR\x05voids\x12\x14\n" +
@@ -3075,14 +3199,15 @@ const file_state_proto_rawDesc = "" +
 	"\frequest_mark\x18\r \x01(\x06R\vrequestMark\x12\x12\n" +
 	"\x04shim\x18\x0f \x01(\tR\x04shim\x12\x1a\n" +
 	"\bsettlers\x18\x10 \x03(\tR\bsettlers\x12\x14\n" +
-	"\x05early\x18n \x01(\bR\x05early\"F\n" +
+	"\x05early\x18n \x01(\bR\x05early\x12'\n" +
+	"\x0fpaused_until_ms\x18\x88\x04 \x01(\x03R\rpausedUntilMs\"F\n" +
 	"\x05Stage\x12\v\n" +
 	"\aDROPPED\x10\x00\x12\v\n" +
 	"\aPLANNED\x10\x01\x12\n" +
 	"\n" +
 	"\x06NEEDED\x10\x02\x12\t\n" +
 	"\x05BOUND\x10\x03\x12\f\n" +
-	"\bANSWERED\x10\x04\"\xcf\x04\n" +
+	"\bANSWERED\x10\x04\"\x9c\x05\n" +
 	"\aBinding\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x12\n" +
@@ -3107,7 +3232,15 @@ const file_state_proto_rawDesc = "" +
 	"\astopped\x18= \x01(\bR\astopped\x12\x14\n" +
 	"\x05heard\x18\r \x01(\fR\x05heard\x12\x14\n" +
 	"\x05alone\x18\x0f \x01(\bR\x05alone\x12\x18\n" +
-	"\abatches\x18\x10 \x01(\rR\abatches\"\xe9\x02\n" +
+	"\abatches\x18\x10 \x01(\rR\abatches\x12\x1a\n" +
+	"\bno_reply\x18\x88\x04 \x01(\bR\anoReply\x12/\n" +
+	"\tfollow_up\x18\x89\x04 \x01(\v2\x11.unidose.FollowUpR\bfollowUp\"\x94\x01\n" +
+	"\bFollowUp\x12\x18\n" +
+	"\arequest\x18\x01 \x01(\fR\arequest\x12\x1e\n" +
+	"\vkey_kept_ms\x18\x02 \x01(\x03R\tkeyKeptMs\x12\x14\n" +
+	"\x05terms\x18\x03 \x01(\x06R\x05terms\x12\x14\n" +
+	"\x05count\x18\x04 \x01(\rR\x05count\x12\"\n" +
+	"\fredeliveries\x18\x05 \x01(\rR\fredeliveries\"\xe9\x02\n" +
 	"\aLogHead\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x02 \x01(\x04R\x04vote\x12\x1d\n" +
@@ -3153,7 +3286,7 @@ func file_state_proto_rawDescGZIP() []byte {
 }
 
 var file_state_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_state_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_state_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_state_proto_goTypes = []any{
 	(Wait_Cause)(0),        // 0: unidose.Wait.Cause
 	(Call_Stage)(0),        // 1: unidose.Call.Stage
@@ -3172,60 +3305,64 @@ var file_state_proto_goTypes = []any{
 	(*Settled)(nil),        // 14: unidose.Settled
 	(*Call)(nil),           // 15: unidose.Call
 	(*Binding)(nil),        // 16: unidose.Binding
-	(*LogHead)(nil),        // 17: unidose.LogHead
-	(*LogFrame)(nil),       // 18: unidose.LogFrame
-	(*Marker)(nil),         // 19: unidose.Marker
-	(*Round)(nil),          // 20: unidose.Round
-	(*LogFrame_Entry)(nil), // 21: unidose.LogFrame.Entry
-	(*Settings)(nil),       // 22: unidose.Settings
-	(*Timekeeping)(nil),    // 23: unidose.Timekeeping
-	(*Tenancy)(nil),        // 24: unidose.Tenancy
-	(*TrailState)(nil),     // 25: unidose.TrailState
-	(*Lineage)(nil),        // 26: unidose.Lineage
-	(*RollCall)(nil),       // 27: unidose.RollCall
-	(*Fence)(nil),          // 28: unidose.Fence
-	(*Replay)(nil),         // 29: unidose.Replay
-	(*Incident)(nil),       // 30: unidose.Incident
-	(*Resolve)(nil),        // 31: unidose.Resolve
-	(*Signature)(nil),      // 32: unidose.Signature
+	(*FollowUp)(nil),       // 17: unidose.FollowUp
+	(*LogHead)(nil),        // 18: unidose.LogHead
+	(*LogFrame)(nil),       // 19: unidose.LogFrame
+	(*Marker)(nil),         // 20: unidose.Marker
+	(*Round)(nil),          // 21: unidose.Round
+	(*LogFrame_Entry)(nil), // 22: unidose.LogFrame.Entry
+	(*Settings)(nil),       // 23: unidose.Settings
+	(*Timekeeping)(nil),    // 24: unidose.Timekeeping
+	(*Tenancy)(nil),        // 25: unidose.Tenancy
+	(*TrailState)(nil),     // 26: unidose.TrailState
+	(*Lineage)(nil),        // 27: unidose.Lineage
+	(*RollCall)(nil),       // 28: unidose.RollCall
+	(*Fence)(nil),          // 29: unidose.Fence
+	(*Replay)(nil),         // 30: unidose.Replay
+	(*Incident)(nil),       // 31: unidose.Incident
+	(*Abilities)(nil),      // 32: unidose.Abilities
+	(*Resolve)(nil),        // 33: unidose.Resolve
+	(*Signature)(nil),      // 34: unidose.Signature
 }
 var file_state_proto_depIdxs = []int32{
-	22, // 0: unidose.EngineState.settings:type_name -> unidose.Settings
-	23, // 1: unidose.EngineState.timekeeping:type_name -> unidose.Timekeeping
+	23, // 0: unidose.EngineState.settings:type_name -> unidose.Settings
+	24, // 1: unidose.EngineState.timekeeping:type_name -> unidose.Timekeeping
 	7,  // 2: unidose.EngineState.epochs:type_name -> unidose.Epoch
 	9,  // 3: unidose.EngineState.tasks:type_name -> unidose.Task
-	24, // 4: unidose.EngineState.tenants:type_name -> unidose.Tenancy
-	25, // 5: unidose.EngineState.trail:type_name -> unidose.TrailState
-	26, // 6: unidose.EngineState.lineage:type_name -> unidose.Lineage
-	27, // 7: unidose.EngineState.roll_call:type_name -> unidose.RollCall
-	28, // 8: unidose.EngineState.fence:type_name -> unidose.Fence
-	29, // 9: unidose.EngineState.replay:type_name -> unidose.Replay
-	30, // 10: unidose.EngineState.incidents:type_name -> unidose.Incident
+	25, // 4: unidose.EngineState.tenants:type_name -> unidose.Tenancy
+	26, // 5: unidose.EngineState.trail:type_name -> unidose.TrailState
+	27, // 6: unidose.EngineState.lineage:type_name -> unidose.Lineage
+	28, // 7: unidose.EngineState.roll_call:type_name -> unidose.RollCall
+	29, // 8: unidose.EngineState.fence:type_name -> unidose.Fence
+	30, // 9: unidose.EngineState.replay:type_name -> unidose.Replay
+	31, // 10: unidose.EngineState.incidents:type_name -> unidose.Incident
 	5,  // 11: unidose.EngineState.parking:type_name -> unidose.Parking
 	4,  // 12: unidose.EngineState.ends:type_name -> unidose.Ends
 	6,  // 13: unidose.Parking.queues:type_name -> unidose.ParkedQueue
 	8,  // 14: unidose.Epoch.health:type_name -> unidose.SystemHealth
-	15, // 15: unidose.Task.calls:type_name -> unidose.Call
-	31, // 16: unidose.Task.resolutions:type_name -> unidose.Resolve
-	14, // 17: unidose.Task.settled:type_name -> unidose.Settled
-	20, // 18: unidose.Task.placed_round:type_name -> unidose.Round
-	20, // 19: unidose.Task.unplaced_round:type_name -> unidose.Round
-	11, // 20: unidose.Task.waits:type_name -> unidose.Wait
-	10, // 21: unidose.Task.resends:type_name -> unidose.Sending
-	32, // 22: unidose.Task.cancellation:type_name -> unidose.Signature
-	0,  // 23: unidose.Wait.cause:type_name -> unidose.Wait.Cause
-	13, // 24: unidose.History.entries:type_name -> unidose.HistoryEntry
-	1,  // 25: unidose.Call.stage:type_name -> unidose.Call.Stage
-	16, // 26: unidose.Call.binding:type_name -> unidose.Binding
-	19, // 27: unidose.LogHead.marker:type_name -> unidose.Marker
-	19, // 28: unidose.LogHead.inherited:type_name -> unidose.Marker
-	17, // 29: unidose.LogFrame.head:type_name -> unidose.LogHead
-	21, // 30: unidose.LogFrame.entries:type_name -> unidose.LogFrame.Entry
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	32, // 15: unidose.Epoch.abilities:type_name -> unidose.Abilities
+	15, // 16: unidose.Task.calls:type_name -> unidose.Call
+	33, // 17: unidose.Task.resolutions:type_name -> unidose.Resolve
+	14, // 18: unidose.Task.settled:type_name -> unidose.Settled
+	21, // 19: unidose.Task.placed_round:type_name -> unidose.Round
+	21, // 20: unidose.Task.unplaced_round:type_name -> unidose.Round
+	11, // 21: unidose.Task.waits:type_name -> unidose.Wait
+	10, // 22: unidose.Task.resends:type_name -> unidose.Sending
+	34, // 23: unidose.Task.cancellation:type_name -> unidose.Signature
+	0,  // 24: unidose.Wait.cause:type_name -> unidose.Wait.Cause
+	13, // 25: unidose.History.entries:type_name -> unidose.HistoryEntry
+	1,  // 26: unidose.Call.stage:type_name -> unidose.Call.Stage
+	16, // 27: unidose.Call.binding:type_name -> unidose.Binding
+	17, // 28: unidose.Binding.follow_up:type_name -> unidose.FollowUp
+	20, // 29: unidose.LogHead.marker:type_name -> unidose.Marker
+	20, // 30: unidose.LogHead.inherited:type_name -> unidose.Marker
+	18, // 31: unidose.LogFrame.head:type_name -> unidose.LogHead
+	22, // 32: unidose.LogFrame.entries:type_name -> unidose.LogFrame.Entry
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_state_proto_init() }
@@ -3246,7 +3383,7 @@ func file_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_state_proto_rawDesc), len(file_state_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

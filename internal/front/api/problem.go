@@ -47,6 +47,7 @@ var statuses = map[error]int{
 	service.ErrNotFound:    http.StatusNotFound,
 	service.ErrNoIncident:  http.StatusConflict,
 	service.ErrNotInDoubt:  http.StatusConflict,
+	service.ErrRedelivered: http.StatusUnprocessableEntity,
 	service.ErrReplied:     http.StatusUnprocessableEntity,
 	service.ErrOutOfStep:   http.StatusConflict,
 	service.ErrTaken:       http.StatusUnprocessableEntity,

@@ -33,6 +33,8 @@ type Doubt struct {
 	IfVoid string `json:"if_void"`
 	// ResendUntil, unless zero, is when "sent_again" turns into "fails".
 	ResendUntil time.Time `json:"resend_until,omitzero"`
+	// Redeliveries counts the times that the call has been sent again under its idempotency key.
+	Redeliveries uint32 `json:"redeliveries,omitempty"`
 	// ListedUS is when this list was made, by the leader's clock.
 	ListedUS int64 `json:"listed_us"`
 }
@@ -77,7 +79,7 @@ func (s Service) doubts(ctx context.Context, grant access.Grant, tenant string, 
 			shown, err := record.WithRequest(s.App, Doubt{
 				Call: doubt.Call, System: doubt.System, Lane: doubt.Lane, Cell: task.Cell, Position: task.Position,
 				Behind: append([]string{}, doubt.Behind...), Reply: doubt.Reply, NeedsNobody: doubt.NeedsNobody, ListedUS: listedUS,
-				IfVoid: doubt.IfVoid, ResendUntil: deadline,
+				IfVoid: doubt.IfVoid, ResendUntil: deadline, Redeliveries: doubt.Redeliveries,
 			}, task.Tenant, task.Id, task.Request)
 			if err != nil {
 				return err
@@ -104,6 +106,9 @@ type Resolution struct {
 	Why   string          `json:"why"`
 	// Logged says that the reply is copied from the system's log.
 	Logged bool `json:"logged,omitempty"`
+	// Redeliveries is the Doubt's, as it was listed before the system was checked. A void
+	// is refused if there have been more, since any of them may have performed the call.
+	Redeliveries uint32 `json:"redeliveries,omitempty"`
 }
 
 // Resolve puts a resolution into the log, in the name of the grant.
@@ -122,7 +127,7 @@ func (s Service) Resolve(ctx context.Context, grant access.Grant, tenant, id str
 	if err := s.checkWhy(r.Why); err != nil {
 		return err
 	}
-	resolve := &wire.Resolve{Reply: &wire.Reply{Call: r.Call, Body: r.Reply}, By: grant.Name, Why: r.Why, Logged: r.Logged}
+	resolve := &wire.Resolve{Reply: &wire.Reply{Call: r.Call, Body: r.Reply}, By: grant.Name, Why: r.Why, Logged: r.Logged, Redeliveries: r.Redeliveries}
 	command := &wire.Command{Kind: &wire.Command_Resolve{Resolve: resolve}}
 	return s.refusal(s.Replica.Do(ctx, &replica.Request{Tenant: tenant, Command: command}, DefaultWait))
 }

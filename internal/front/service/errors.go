@@ -25,6 +25,7 @@ var (
 	ErrTooLate       = errors.New("it is too late to cancel: the {task} has taken effect")
 	ErrNotInDoubt    = errors.New("that call is not in doubt")
 	ErrReplied       = errors.New("that call was performed, and its reply says otherwise: the list of doubts shows it")
+	ErrRedelivered   = errors.New("that call was sent again under its key, more often than this resolution allows for: list it, check the system again, and give its redeliveries")
 	ErrNoIncident    = errors.New("that call has no incident in this cell")
 	ErrAlreadyClosed = errors.New("the incident is closed already, so this note was not kept")
 	ErrOutOfStep     = errors.New("the move is not at the stage for that")
@@ -82,18 +83,19 @@ func (s Service) badField(field, problem string) error {
 }
 
 var refusals = map[engine.Refusal]error{
-	engine.Barred:     access.ErrUnauthorized,
-	engine.Taken:      ErrTaken,
-	engine.TooOld:     ErrTooOld,
-	engine.TooNew:     ErrTooNew,
-	engine.NotDue:     ErrNotDue,
-	engine.Expired:    ErrExpired,
-	engine.TooLate:    ErrTooLate,
-	engine.NotInDoubt: ErrNotInDoubt,
-	engine.Replied:    ErrReplied,
-	engine.NoIncident: ErrNoIncident,
-	engine.Moving:     ErrUnavailable,
-	engine.OutOfStep:  ErrOutOfStep,
+	engine.Barred:      access.ErrUnauthorized,
+	engine.Taken:       ErrTaken,
+	engine.TooOld:      ErrTooOld,
+	engine.TooNew:      ErrTooNew,
+	engine.NotDue:      ErrNotDue,
+	engine.Expired:     ErrExpired,
+	engine.TooLate:     ErrTooLate,
+	engine.NotInDoubt:  ErrNotInDoubt,
+	engine.Replied:     ErrReplied,
+	engine.Redelivered: ErrRedelivered,
+	engine.NoIncident:  ErrNoIncident,
+	engine.Moving:      ErrUnavailable,
+	engine.OutOfStep:   ErrOutOfStep,
 }
 
 func (s Service) refusal(answer replica.Answer) error {

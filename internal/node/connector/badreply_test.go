@@ -3,6 +3,7 @@ package connector
 import (
 	"errors"
 	"fmt"
+	"net/http"
 	"strings"
 	"testing"
 
@@ -47,9 +48,9 @@ func TestABadReplyThatWasPerformedIsReportedWithTheFieldsThatItsCallDeclares(t *
 		line := []byte(`{"call":"` + cabinetCall + `","reply":{` + test.extra + released[1:] + `}`)
 		_, err := DecodeLine(line)
 		wantProof(t, name, err, test.want)
-		_, err = decodeBody(line, callVote(cabinetCall))
+		_, err = envelope{}.reply(callVote(cabinetCall), &http.Response{StatusCode: 200}, line)
 		wantProof(t, name+" over HTTP", err, test.want)
-		_, err = decodeBody(line, callVote("a:2:h1:o2:cabinet:1"))
+		_, err = envelope{}.reply(callVote("a:2:h1:o2:cabinet:1"), &http.Response{StatusCode: 200}, line)
 		wantProof(t, name+" in another call's response", err, "")
 	}
 }

@@ -36,15 +36,17 @@ type Unsent struct{ Vote *batch.Vote }
 
 func (*Unsent) Error() string { return "no socket took the call" }
 
-// Declined is the error for a call that was written, and whose exchange has ended with no reply: the
-// system says that it did nothing, or the call is one that may fail. No more will come of it.
+// Declined is the error for a vote whose exchange is over, and gave no reply. The call may
+// still have been performed, unless the report says that it was refused.
 type Declined struct {
 	Vote *batch.Vote
 	// Report says how it ended. The shim's core fills in the fields that name the call.
 	Report *wire.Unsent
+	// Why quotes nothing that the system sent, so it may be logged.
+	Why error
 }
 
-func (*Declined) Error() string { return "the system declined the call" }
+func (d *Declined) Error() string { return d.Why.Error() }
 
 // Connection is one connection to an outside system.
 type Connection interface {
@@ -67,6 +69,8 @@ type Connector struct {
 	System      *config.System
 	// CallTime is longer than a call is expected to take.
 	CallTime time.Duration
+	// API is set just if the protocol is rest.
+	API *API
 
 	// Servers have one timeout for a socket's first request, and another for the rest.
 	beforeFirstCall, betweenCalls keepAlive
@@ -82,7 +86,7 @@ func (c *Connector) Dial(ctx context.Context) (Connection, error) {
 }
 
 func (c *Connector) dialWith(ctx context.Context, dial dialer) (Connection, error) {
-	if c.System.Protocol == config.ProtocolHTTP {
+	if c.System.OverHTTP() {
 		return c.dialHTTP(ctx, dial)
 	}
 	socket, err := dial(ctx)
@@ -102,7 +106,7 @@ func newDialer(system *config.System) (dialer, error) {
 	plain := &net.Dialer{Timeout: dialTimeout}
 	dial := plain.DialContext
 	if system.TLS != nil {
-		settings, err := loadTLS(system.TLS)
+		settings, err := system.TLS.Load()
 		if err != nil {
 			return nil, err
 		}

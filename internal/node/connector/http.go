@@ -2,10 +2,8 @@ package connector
 
 import (
 	"bufio"
-	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -25,6 +23,8 @@ const (
 	maxResponseBytes = maxMessageBytes + 64<<10
 	// A call may wait for a socket, and a renewal may take, this share of a call's time.
 	queueShare = 3
+	// The cells' windows keep the queue far shorter than this, unless many grow busy at once.
+	minQueued, queuedPerSocket = 64, 8
 )
 
 var errNoSockets = errors.New("every socket has closed")
@@ -42,6 +42,9 @@ type pool struct {
 	// queue is closed when the pool is retired, and so is retired.
 	queue   chan queued
 	retired chan struct{}
+	// spilled has the calls for which the queue had no room.
+	spilled  chan *batch.Vote
+	spilling sync.WaitGroup
 	// received is closed once the last socket is, and the queue has been handed back.
 	received chan received
 
@@ -54,15 +57,23 @@ type queued struct {
 	at   time.Time
 }
 
+type exchange struct {
+	vote    *batch.Vote
+	request *http.Request
+}
+
 type received struct {
 	reply *wire.Reply
 	err   error
 }
 
 func (c *Connector) dialHTTP(ctx context.Context, dial dialer) (Connection, error) {
+	if err := c.dialect().ready(ctx); err != nil {
+		return nil, err
+	}
 	p := &pool{
-		Connector: c, dial: dial, renewing: make(chan struct{}, maxDialing), proofWanted: make(chan chan<- bool),
-		queue: make(chan queued, maxUnanswered), retired: make(chan struct{}), received: make(chan received, c.System.Sockets),
+		Connector: c, dial: dial, renewing: make(chan struct{}, maxDialing), proofWanted: make(chan chan<- bool), spilled: make(chan *batch.Vote),
+		queue: make(chan queued, minQueued+queuedPerSocket*c.System.Sockets), retired: make(chan struct{}), received: make(chan received, c.System.Sockets),
 	}
 	p.closed, p.close = context.WithCancel(context.Background())
 	p.worn, p.wear = context.WithCancel(p.closed)
@@ -98,21 +109,40 @@ func (c *Connector) dialHTTP(ctx context.Context, dial dialer) (Connection, erro
 
 func (p *pool) Send(votes []*batch.Vote) {
 	now := time.Now()
+	var spilled []*batch.Vote
 	for _, vote := range votes {
 		select {
 		case p.queue <- queued{vote, now}:
 		default:
-			p.Close()
-			return
+			spilled = append(spilled, vote)
+		}
+	}
+	if spilled != nil {
+		p.spilling.Add(1)
+		go p.handBackSpilled(spilled)
+	}
+}
+
+func (p *pool) handBackSpilled(votes []*batch.Vote) {
+	defer p.spilling.Done()
+	for _, vote := range votes {
+		select {
+		case p.spilled <- vote:
+		case <-p.closed.Done():
 		}
 	}
 }
 
 func (p *pool) Receive() (*wire.Reply, error) {
-	if r, open := <-p.received; open {
+	select {
+	case vote := <-p.spilled:
+		return nil, &Unsent{vote}
+	case r, open := <-p.received:
+		if !open {
+			return nil, errNoSockets
+		}
 		return r.reply, r.err
 	}
-	return nil, errNoSockets
 }
 
 func (p *pool) Retire() {
@@ -133,6 +163,7 @@ func (p *pool) deliver(r received) {
 func (p *pool) handBackQueue() {
 	select {
 	case <-p.retired:
+		defer p.spilling.Wait()
 		for call := range p.queue {
 			p.deliver(received{err: &Unsent{call.vote}})
 		}
@@ -140,14 +171,21 @@ func (p *pool) handBackQueue() {
 	}
 }
 
-// mayTake reports whether a socket may write the call now. If not, it hands the call back.
+// take returns the call's exchange if a socket may write it now. If not, it hands the call back.
 // One that has waited long would leave after its deadline, or be in doubt before its reply.
-func (p *pool) mayTake(call queued, socket *idleSocket) bool {
-	if !isClosed(socket.stirred) && !hasHungUp(socket.Conn) && time.Since(call.at) <= p.CallTime/queueShare {
-		return true
+func (p *pool) take(call queued, socket *idleSocket) *exchange {
+	latest := call.at.Add(p.CallTime / queueShare)
+	ctx, cancel := context.WithDeadline(p.closed, latest)
+	defer cancel()
+	switch request, err := p.word(ctx, call.vote); {
+	case err != nil:
+		p.deliver(received{err: refused(call.vote, err, 0)}) // An unsent call would come again at once.
+	case !socket.isOpen() || time.Now().After(latest):
+		p.deliver(received{err: &Unsent{call.vote}})
+	default:
+		return &exchange{call.vote, request}
 	}
-	p.deliver(received{err: &Unsent{call.vote}})
-	return false
+	return nil
 }
 
 // serve fills one place in the set, with a socket and then with each that renews it.
@@ -175,17 +213,17 @@ func (p *pool) use(socket net.Conn) (renewed net.Conn) {
 			idle.err = awaitResponse(responses) // The next read meets the error again.
 			close(idle.stirred)
 		}()
-		vote, renewed := p.next(idle)
-		if vote == nil {
+		call, renewed := p.next(idle)
+		if call == nil {
 			return renewed
 		}
 		// A call that hangs keeps its socket, in case the reply is merely late.
 		overdue := time.AfterFunc(p.CallTime, p.wear)
 		spare := context.AfterFunc(p.closed, func() { socket.Close() })
-		reusable := p.closed.Err() == nil && p.post(socket, vote) == nil
+		reusable := p.closed.Err() == nil && call.request.Write(socket) == nil
 		if reusable {
 			<-idle.stirred
-			reusable, previous = p.readAnswer(responses, limited, vote, previous), vote.Call
+			reusable, previous = p.readAnswer(responses, limited, call, previous), call.vote.Call
 		}
 		overdue.Stop()
 		if !spare() || !reusable {
@@ -195,14 +233,17 @@ func (p *pool) use(socket net.Conn) (renewed net.Conn) {
 	}
 }
 
-// post sends no Idempotency-Key, which a proxy could take as leave to retry.
-func (p *pool) post(socket net.Conn, vote *batch.Vote) error {
-	request, err := http.NewRequest(http.MethodPost, "http://"+p.System.Address+p.System.Path, bytes.NewReader(appendLine(nil, vote)))
+// word returns a call's request. It is written straight to a socket, so nothing can retry it, as
+// http.Transport would one that has an Idempotency-Key.
+func (c *Connector) word(ctx context.Context, vote *batch.Vote) (*http.Request, error) {
+	request, err := c.dialect().request(ctx, vote)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	request.Header = http.Header{"Content-Type": {"application/json"}, "User-Agent": {p.Application}}
-	return request.Write(socket)
+	if request.Host = c.System.Host(); request.UserAgent() == "" {
+		request.Header.Set("User-Agent", c.Application)
+	}
+	return request, nil
 }
 
 // awaitResponse passes over line ends, which some servers send beyond a body's length.
@@ -227,59 +268,35 @@ func readResponse(responses *bufio.Reader) (response *http.Response, body []byte
 	return response, body, err
 }
 
-func isSuccess(response *http.Response) bool {
-	return response.StatusCode == http.StatusOK || response.StatusCode == http.StatusCreated
-}
-
 // readAnswer needs nothing in a bad response to know whose it is: a socket has one call out.
 //
 // But it reads on after a reply to the socket's previous call, which came twice or late. Were that
 // taken for this call's, each later call on the socket would get the one before's, and be in doubt.
-func (p *pool) readAnswer(responses *bufio.Reader, limited *io.LimitedReader, vote *batch.Vote, previous string) (reusable bool) {
+func (p *pool) readAnswer(responses *bufio.Reader, limited *io.LimitedReader, call *exchange, previous string) (reusable bool) {
+	vote := call.vote
 	response, body, err := readResponse(responses)
 	for err == nil && previous != vote.Call && p.passOn(response, body, previous) {
 		response, body, err = readResponse(responses)
 	}
-	calls := []string{vote.Call}
 	switch {
 	case limited.N <= 0:
-		p.deliver(received{err: &BadReply{Calls: calls, Endless: true, Why: errEndless}})
+		p.deliver(received{err: &BadReply{Calls: []string{vote.Call}, Endless: true, Why: errEndless}})
 		return false
 	case err != nil:
-		p.deliver(received{err: &BadReply{Calls: calls, NoAnswer: true, Why: errors.New("no whole HTTP response came")}})
+		p.deliver(received{err: noReply(vote, errors.New("no whole HTTP response came"), 0)})
 		return false
-	case !isSuccess(response):
-		p.deliver(received{err: &BadReply{Calls: calls, NoAnswer: true, Why: fmt.Errorf("its status is %d", response.StatusCode)}})
-	default:
-		reply, err := decodeBody(body, vote)
-		p.deliver(received{reply, err})
 	}
+	response.Request = call.request
+	reply, err := p.dialect().reply(vote, response, body)
+	p.deliver(received{reply, err})
 	return !response.Close
 }
 
 // passOn reports whether a response answers the socket's previous call, and if so delivers its reply.
 func (p *pool) passOn(response *http.Response, body []byte, previous string) bool {
-	if !isSuccess(response) {
-		return false
-	}
-	late, bad := DecodeLine(body)
-	if bad != nil || late.Call != previous {
-		return false
-	}
-	if len(late.Body) > 0 { // A void out of place may be another call's, under the wrong id. It can be asked for again.
+	late := p.dialect().lateReply(previous, response, body)
+	if len(late.GetBody()) > 0 { // A void out of place may be another call's, under the wrong id. It can be asked for again.
 		p.deliver(received{reply: late})
 	}
-	return true
-}
-
-func decodeBody(body []byte, vote *batch.Vote) (*wire.Reply, error) {
-	calls := []string{vote.Call}
-	reply, err := DecodeLine(body)
-	if bad, isBad := errors.AsType[*BadReply](err); isBad {
-		return nil, &BadReply{Calls: calls, Performed: bad.Performed && bad.Calls[0] == vote.Call, Body: bad.Body, Why: bad.Why}
-	}
-	if reply.Call != vote.Call || len(reply.Body) == 0 && len(vote.Request) > 0 {
-		return nil, &BadReply{Calls: calls, Why: errors.New("it does not answer what was asked")}
-	}
-	return reply, nil
+	return late != nil
 }

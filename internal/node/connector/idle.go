@@ -4,8 +4,6 @@ import (
 	"bufio"
 	"net"
 	"time"
-
-	"larchfield.example/unidose/internal/core/wire/batch"
 )
 
 // lastWordsTime is how long a socket that stirred while idle is read before it is closed.
@@ -26,19 +24,23 @@ type idleSocket struct {
 	spent bool
 }
 
+func (s *idleSocket) isOpen() bool { return !isClosed(s.stirred) && !hasHungUp(s.Conn) }
+
 // next waits for a call. If the socket will get none, it disposes of the socket, and returns
 // the one that has renewed it, if any.
 //
 // A socket that has been idle for too long and can't be renewed wears the pool. Unless it is spent, it
 // stays until the pool is retired, for the calls that were given to the pool before its owner heard.
-func (p *pool) next(socket *idleSocket) (vote *batch.Vote, renewed net.Conn) {
+func (p *pool) next(socket *idleSocket) (_ *exchange, renewed net.Conn) {
 	stale := time.NewTimer(p.safeIdle(socket.keepAlive))
 	defer stale.Stop()
 	for waiting := true; waiting && renewed == nil && !socket.spent; {
 		select {
 		case call, open := <-p.queue:
-			if waiting = open; open && p.mayTake(call, socket) {
-				return call.vote, nil
+			if !open {
+				waiting = false
+			} else if taken := p.take(call, socket); taken != nil {
+				return taken, nil
 			}
 		case <-p.closed.Done():
 			waiting = false

@@ -40,6 +40,11 @@ func TestCallsAndSettlesAreWrittenAsTheContractsLines(t *testing.T) {
 
 // describe puts what Receive gave in a few words.
 func describe(reply *wire.Reply, err error) string {
+	if declined, is := errors.AsType[*Declined](err); is && declined.Report.NoReply {
+		return "no answer [" + declined.Vote.Call + "]"
+	} else if is && declined.Report.Refused {
+		return fmt.Sprintf("refused for %d ms", declined.Report.RetryAfterMs)
+	}
 	bad, isBad := errors.AsType[*BadReply](err)
 	switch {
 	case err == nil:

@@ -74,7 +74,8 @@ func nextGoodReply(t *testing.T, connection Connection) *wire.Reply {
 
 func isBad(err error) bool {
 	_, bad := errors.AsType[*BadReply](err)
-	return bad
+	declined, isDeclined := errors.AsType[*Declined](err)
+	return bad || isDeclined && declined.Report.NoReply
 }
 
 // startFormulary runs a stand-in that asks for a client certificate.

@@ -30,6 +30,9 @@ func (n *node) receive(number uint64, connection connector.Connection) error {
 		} else if unsent, isUnsent := errors.AsType[*connector.Unsent](err); isUnsent {
 			n.loop.Post(func() { n.core.Unsent(number, unsent.Vote) })
 		} else if declined, isDeclined := errors.AsType[*connector.Declined](err); isDeclined {
+			if !declined.Vote.Lookup {
+				n.complaints.add(declined.Why, declined.Vote.Call)
+			}
 			n.loop.Post(func() { n.core.Declined(number, declined.Vote, declined.Report) })
 		} else if errors.Is(err, connector.ErrWorn) {
 			n.loop.Post(func() { n.core.Worn(number) })

@@ -63,6 +63,10 @@ func Run(ctx context.Context, deployment *config.Deployment, name string) error 
 	if err != nil {
 		return err
 	}
+	outside := &connector.Connector{Application: deployment.App.Name, System: system, CallTime: deployment.Timing.Call.Duration}
+	if outside.API, err = (connector.APIs{}).Of(deployment.App, system); err != nil {
+		return err
+	}
 	identity, err := keys.Load(deployment.Dir, name)
 	if err != nil {
 		return err
@@ -87,9 +91,9 @@ func Run(ctx context.Context, deployment *config.Deployment, name string) error 
 	defer stop()
 	n := &node{
 		ctx: running, deployment: deployment, system: system, journal: journal, memory: memory,
-		core:  shim.New(coreConfig(deployment, system, name), saved),
+		core:  shim.New(coreConfig(deployment, outside, name), saved),
 		links: transport.Links{}, connections: map[uint64]connector.Connection{}, dissents: map[string]uint64{},
-		connector:  &connector.Connector{Application: deployment.App.Name, System: system, CallTime: deployment.Timing.Call.Duration},
+		connector:  outside,
 		complaints: newComplaints(),
 	}
 	n.core.Remember(remembered)
@@ -108,9 +112,11 @@ func Run(ctx context.Context, deployment *config.Deployment, name string) error 
 	return nil
 }
 
-func coreConfig(deployment *config.Deployment, system *config.System, name string) shim.Config {
+func coreConfig(deployment *config.Deployment, outside *connector.Connector, name string) shim.Config {
+	system := outside.System
 	core := shim.Config{
-		Name: name, System: system.Name, Ordered: system.Ordered, Settle: system.Settle, Sockets: connector.CallSockets(system),
+		Abilities: outside.Abilities(),
+		Name:      name, System: system.Name, Ordered: system.Ordered, Settle: system.Settle, Sockets: connector.CallSockets(system),
 		Incarnation: [2]uint64{rand.Uint64(), rand.Uint64()},
 		Silence:     deployment.Timing.Silence.Duration, Call: deployment.Timing.Call.Duration,
 	}

@@ -62,6 +62,9 @@ func (p *Program) printDoubts(w io.Writer, doubts []onceclient.Doubt, members []
 		} else {
 			row += "\t" + p.ifVoid(d)
 		}
+		if d.Redeliveries > 0 {
+			row += fmt.Sprintf(" (redeliveries: %d)", d.Redeliveries)
+		}
 		fmt.Fprintln(table, row)
 	}
 	return table.Flush()

@@ -61,6 +61,9 @@ run, give "{name} found".`,
 						p.App.Name, system.Name, system.Standin.Name)
 				}
 			}
+			if err := checkMappings(cmd, d); err != nil {
+				return err
+			}
 			next := p.App.Name + " up " + args[0]
 			if hosts != "" {
 				next = fmt.Sprintf("copy %s to each host, and there: %s up BUNDLE --host HOST\nThen here, once: %[2]s found %s",
@@ -79,7 +82,7 @@ run, give "{name} found".`,
 	// Total ordering is off by default. config.Deployment.Ordering says what it gains, why it is off
 	// and when to turn it on, from journal/ordering.md.
 	flags.StringVar(&options.Ordering, "ordering", config.OrderingLanes, "lanes or total")
-	flags.StringArrayVar(&outside, "outside", nil, "an existing system, as `"+layout.OutsideForm+"`; repeatable")
+	flags.StringArrayVar(&outside, "outside", nil, "an existing system, as `"+layout.OutsideForm+"`; give it once for each")
 	flags.StringVar(&options.Protocol, "standin-protocol", config.ProtocolLines, "what the stand-ins speak: lines, http or mllp")
 	// --standin-tls has the shims use TLS as they would with a real system. No gain was measured, and
 	// no journal entry covers it or says why it is off. Turn it on to rehearse that, or if stand-ins

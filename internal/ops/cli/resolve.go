@@ -39,6 +39,7 @@ it stops there.`,
 	flags.StringVar(&finding.Why, "why", "", "how you know (required)")
 	flags.BoolVar(&finding.Performed, "performed", false, "the system performed the call")
 	never := flags.Bool("never-performed", false, "it did not, and never will")
+	flags.Uint32Var(&finding.Redeliveries, "redeliveries", 0, "with --never-performed: how many doubts listed, before you checked the system")
 	dryRun := flags.Bool("dry-run", false, "say what would follow, and record nothing")
 	offerReply(cmd, p.App.Recovery.Details, &finding)
 	cobra.CheckErr(cmd.MarkFlagRequired("call"))
@@ -88,6 +89,8 @@ func (p *Program) forecast(ctx context.Context, replicas *onceclient.Client, fin
 		return p.App.Say("Once the call is settled as performed, the {task} goes on with that reply, and nothing is sent again."), nil
 	case doubts[i].Reply != nil:
 		return "", fmt.Errorf("that call was performed, and replied %s", doubts[i].Reply)
+	case doubts[i].Redeliveries != finding.Redeliveries:
+		return "", fmt.Errorf("that call has been sent again under its key, which may have performed it: check the system from now on, and then give --redeliveries %d", doubts[i].Redeliveries)
 	}
 	return "Once the call is settled as never performed, " + p.ifVoid(doubts[i]) + ".", nil
 }

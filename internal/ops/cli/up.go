@@ -29,6 +29,9 @@ others keep running. "{name} nodes DIR" shows the command that brings it back.`,
 			if err != nil {
 				return err
 			}
+			if err := checkMappings(cmd, d); err != nil {
+				return err
+			}
 			only := func(node config.Node) bool {
 				return (host == "" || node.Host == host) && (cell == "" || node.Cell == cell)
 			}

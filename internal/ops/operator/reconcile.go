@@ -77,7 +77,7 @@ type Reconciliation struct {
 func NewReconciliation(deployment *config.Deployment, system *config.System, log io.ReadSeeker, voidAbsent []onceclient.Doubt) Reconciliation {
 	r := Reconciliation{
 		App: deployment.App, System: system.Name, Log: log,
-		Total: deployment.Ordering == config.OrderingTotal, OneConnection: system.Protocol != config.ProtocolHTTP,
+		Total: deployment.Ordering == config.OrderingTotal, OneConnection: !system.OverHTTP(),
 	}
 	for _, cell := range deployment.Cells {
 		r.Configured = append(r.Configured, cell.Name)
@@ -226,7 +226,15 @@ func callsOf(doubts []onceclient.Doubt) map[string]bool {
 
 // judge also returns those of the void calls that are void only for being absent.
 func (r Reconciliation) judge(doubts []onceclient.Doubt, logged findings) (performed, void []verdict, absent []onceclient.Doubt) {
-	attested := callsOf(r.VoidAbsent)
+	// A redelivery after the list was made may have come after the restart too.
+	type sending struct {
+		call         string
+		redeliveries uint32
+	}
+	attested := map[sending]bool{}
+	for _, listed := range r.VoidAbsent {
+		attested[sending{listed.Call, listed.Redeliveries}] = true
+	}
 	for _, doubt := range doubts {
 		switch evidence := logged[doubt.Call]; {
 		case evidence != nil && len(evidence.Replies) > 0:
@@ -234,9 +242,9 @@ func (r Reconciliation) judge(doubts []onceclient.Doubt, logged findings) (perfo
 				performed = append(performed, verdict{doubt, onceclient.Resolution{Call: doubt.Call, Reply: reply, Logged: true, Why: whyPerformed}})
 			}
 		case evidence != nil:
-			void = append(void, verdict{doubt, onceclient.Resolution{Call: doubt.Call, Void: true, Why: whyVoid}})
-		case attested[doubt.Call]:
-			void = append(void, verdict{doubt, onceclient.Resolution{Call: doubt.Call, Void: true, Why: whyAbsent}})
+			void = append(void, verdict{doubt, onceclient.Resolution{Call: doubt.Call, Void: true, Why: whyVoid, Redeliveries: doubt.Redeliveries}})
+		case attested[sending{doubt.Call, doubt.Redeliveries}]:
+			void = append(void, verdict{doubt, onceclient.Resolution{Call: doubt.Call, Void: true, Why: whyAbsent, Redeliveries: doubt.Redeliveries}})
 			absent = append(absent, doubt)
 		}
 	}

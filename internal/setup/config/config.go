@@ -126,13 +126,19 @@ type System struct {
 	// writes, because a system that says void and then performs the call would perform it twice. Turn
 	// it on if the system truly has the ability. See journal/patience.md.
 	Settle bool `toml:"settle"`
+	// Repeatable lets a read-only call be made again after an error or a lost shim, where otherwise its
+	// task fails. It is off because the system then sees some calls twice, which it may count or bill.
+	// Turn it on if that does no harm. See journal/rest.md.
+	Repeatable bool `toml:"repeatable"`
 	// Cells, if set, are the only ones that call it. The others have their own.
 	Cells []string `toml:"cells"`
-	// Protocol is one of Protocols. Over http, calls are posted to Path, and as many
+	// Protocol is one of Protocols, or rest. Over http, calls are posted to Path, and as many
 	// can be out at once as there are Sockets.
 	Protocol string `toml:"protocol"`
 	Path     string `toml:"path"`
 	Sockets  int    `toml:"sockets"`
+	// Mapping is the file that describes a REST API. See package mapping.
+	Mapping string `toml:"mapping"`
 	// TLS is set when the system is reached over TLS.
 	//
 	// TLS keeps calls private and replies unforged, and neither that gain nor its cost was measured.

@@ -60,7 +60,8 @@ func (d *Deployment) resolvePaths() {
 			cell.Replicas[i].Data = d.absolute(cell.Replicas[i].Data)
 		}
 	}
-	for _, system := range d.Systems {
+	for i, system := range d.Systems {
+		d.Systems[i].Mapping = d.absolute(system.Mapping)
 		for i := range system.Shims {
 			system.Shims[i].Data = d.absolute(system.Shims[i].Data)
 		}

@@ -5,6 +5,9 @@ import (
 	"net"
 	"regexp"
 	"slices"
+	"strings"
+
+	"larchfield.example/unidose/internal/core/engine"
 )
 
 // The values of System.Protocol.
@@ -12,6 +15,8 @@ const (
 	ProtocolLines = "lines"
 	ProtocolHTTP  = "http"
 	ProtocolMLLP  = "mllp"
+	// ProtocolREST is a vendor's own API, so no stand-in speaks it.
+	ProtocolREST = "rest"
 )
 
 const (
@@ -37,8 +42,23 @@ type TLS struct {
 // DefaultProtocol fills in the protocol's settings that are not set.
 func (s *System) DefaultProtocol() {
 	if s.Protocol = cmp.Or(s.Protocol, ProtocolLines); s.Protocol == ProtocolHTTP {
-		s.Path, s.Sockets = cmp.Or(s.Path, "/"), cmp.Or(s.Sockets, defaultSockets)
+		s.Path = cmp.Or(s.Path, "/")
 	}
+	if s.OverHTTP() {
+		s.Sockets = cmp.Or(s.Sockets, defaultSockets)
+	}
+}
+
+// OverHTTP reports whether each call has a socket to itself.
+func (s *System) OverHTTP() bool { return s.Protocol == ProtocolHTTP || s.Protocol == ProtocolREST }
+
+// Host is the value of HTTP's header. A server with several hosts wants there the name that TLS asked for.
+func (s *System) Host() string {
+	host, port, _ := net.SplitHostPort(s.Address) // A bad address is reported elsewhere.
+	if s.TLS == nil {
+		return strings.TrimSuffix(s.Address, ":80")
+	}
+	return strings.TrimSuffix(net.JoinHostPort(cmp.Or(s.TLS.ServerName, host), port), ":443")
 }
 
 // OnLoopback reports whether calls to the system stay on the shim's machine.
@@ -50,16 +70,31 @@ func (s *System) OnLoopback() bool {
 func (v *validator) protocol(s System) {
 	s.DefaultProtocol()
 	at := "system " + s.Label() + ": "
-	v.require(slices.Contains(Protocols(), s.Protocol), "%sprotocol: %q is not one of %v", at, s.Protocol, Protocols())
+	known := Protocols()
+	if s.Standin == nil {
+		known = append(known, ProtocolREST)
+	} else if s.Protocol == ProtocolREST {
+		v.require(false, "%sprotocol: no stand-in speaks rest, so remove its system.standin table", at)
+		return
+	}
+	v.require(slices.Contains(known, s.Protocol), "%sprotocol: %q is not one of %v", at, s.Protocol, known)
 	// Calls carry private data, and the rules would act on a forged reply.
 	v.require(s.TLS != nil || s.Insecure || s.OnLoopback(),
 		"%s%s is not on loopback, so it needs TLS: give it a system.tls table, or else insecure = true (after --outside, add ,tls or ,insecure)", at, s.Address)
 	v.require(s.TLS == nil || !s.Insecure, "%sinsecure: it also has TLS, and can't have both", at)
-	if s.Protocol != ProtocolHTTP {
-		v.require(s.Path == "" && s.Sockets == 0, "%spath and sockets are for the http protocol only", at)
+	isReadOnly := func(call engine.CallSpec) bool { return engine.SystemOf(call.Name) == s.Name && call.Harmless }
+	v.require(!s.Repeatable || slices.ContainsFunc(v.app.Rules.Calls(), isReadOnly), "%srepeatable: its calls change something, so none may be made twice", at)
+	v.require((s.Mapping != "") == (s.Protocol == ProtocolREST), `%smapping and protocol = "rest" need each other`, at)
+	v.require(!s.Settle || s.Protocol != ProtocolREST, "%ssettle: a REST API can't be asked that; its mapping may have lookup and idempotency", at)
+	if !s.OverHTTP() {
+		v.require(s.Path == "" && s.Sockets == 0, "%spath and sockets are for systems that are reached over HTTP", at)
 		return
 	}
+	if s.Protocol == ProtocolHTTP {
+		v.require(urlPathPattern.MatchString(s.Path), "%spath: %q is not a plain path that starts with /", at, s.Path)
+	} else {
+		v.require(s.Path == "", "%spath: over rest, the mapping has each call's path", at)
+	}
 	v.require(!s.Ordered, "%sordered: over http, calls go on separate sockets and can pass each other", at)
-	v.require(urlPathPattern.MatchString(s.Path), "%spath: %q is not a plain path that starts with /", at, s.Path)
 	v.require(1 <= s.Sockets && s.Sockets <= maxSockets, "%ssockets: %d is not between 1 and %d", at, s.Sockets, maxSockets)
 }

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"larchfield.example/unidose/internal/setup/access"
 	"larchfield.example/unidose/internal/setup/config"
@@ -36,6 +37,9 @@ func WriteBundles(d *config.Deployment) (int, error) {
 		if _, err := os.Stat(key); node.Role != config.RoleStandin || !errors.Is(err, fs.ErrNotExist) {
 			files[node.Host] = append(files[node.Host], key)
 		}
+		if node.Role == config.RoleShim {
+			files[node.Host] = append(files[node.Host], mappingsOf(d, node.Name)...)
+		}
 		if node.Role == config.RoleReplica {
 			files[node.Host] = append(files[node.Host], access.DigestsFile(d.Dir))
 		}
@@ -48,6 +52,17 @@ func WriteBundles(d *config.Deployment) (int, error) {
 		}
 	}
 	return len(files), dropOthersKeys(d.Dir, files)
+}
+
+// mappingsOf returns those that a shim needs and the deployment's folder has. Their secrets are never copied.
+func mappingsOf(d *config.Deployment, shim string) (files []string) {
+	for _, system := range d.Fronted(shim) {
+		if _, err := os.Stat(system.Mapping); err == nil && strings.HasPrefix(system.Mapping, d.Dir+string(filepath.Separator)) {
+			files = append(files, system.Mapping)
+		}
+	}
+	slices.Sort(files)
+	return slices.Compact(files)
 }
 
 // dropOthersKeys takes a node's key out of the bundle of a host that no longer runs it.

@@ -20,6 +20,7 @@ import (
 	"larchfield.example/unidose/internal/setup/access"
 	"larchfield.example/unidose/internal/setup/config"
 	"larchfield.example/unidose/internal/setup/keys"
+	"larchfield.example/unidose/internal/setup/mapping"
 )
 
 const (
@@ -91,6 +92,9 @@ func Init(a *app.Definition, dir string, options Options) (*config.Deployment, e
 	}
 	d, err := planAll(a, dir, options)
 	if err != nil {
+		return nil, err
+	}
+	if _, err := mapping.Check(d); err != nil {
 		return nil, err
 	}
 	if err := makeDataFolders(d); err != nil {

@@ -2,6 +2,7 @@ package layout
 
 import (
 	"fmt"
+	"path/filepath"
 	"strings"
 
 	"larchfield.example/unidose/internal/setup/config"
@@ -9,21 +10,24 @@ import (
 
 // Outside says where an existing outside system is, and what it can do.
 type Outside struct {
-	System  string
-	Address string
-	Ordered bool
-	Settle  bool
+	System     string
+	Address    string
+	Ordered    bool
+	Settle     bool
+	Repeatable bool
 	// Protocol is empty for the contract's.
 	Protocol string
+	// Mapping is an absolute path, if the protocol is rest.
+	Mapping string
 	// A system that is not on loopback needs one of these.
 	TLS, Insecure bool
 }
 
 // OutsideForm is what ParseOutside reads.
 //
-// The words ordered, settle, tls and insecure each turn on the field of that name in config.System,
+// The words ordered, settle, repeatable, tls and insecure each turn on the field of that name in config.System,
 // which says what it gains, why it is off and when to turn it on, and names its journal entry.
-const OutsideForm = "SYSTEM=HOST:PORT[,ordered][,settle][,http|mllp][,tls|insecure]"
+const OutsideForm = "SYSTEM=HOST:PORT[,ordered][,settle][,repeatable][,http|mllp|rest=FILE][,tls|insecure]"
 
 // ParseOutside reads OutsideForm. Init checks the system and the address.
 func ParseOutside(text string) (Outside, error) {
@@ -34,7 +38,16 @@ func ParseOutside(text string) (Outside, error) {
 	fields := strings.Split(rest, ",")
 	outside := Outside{System: system, Address: fields[0]}
 	for _, word := range fields[1:] {
+		if file, isREST := strings.CutPrefix(word, config.ProtocolREST+"="); isREST && file != "" {
+			var err error
+			if outside.Mapping, err = filepath.Abs(file); err != nil {
+				return Outside{}, err
+			}
+			word = config.ProtocolREST
+		}
 		switch word {
+		case "repeatable":
+			outside.Repeatable = true
 		case "ordered":
 			outside.Ordered = true
 		case "settle":
@@ -43,14 +56,17 @@ func ParseOutside(text string) (Outside, error) {
 			outside.TLS = true
 		case "insecure":
 			outside.Insecure = true
-		case config.ProtocolHTTP, config.ProtocolMLLP:
+		case config.ProtocolHTTP, config.ProtocolMLLP, config.ProtocolREST:
 			if outside.Protocol != "" {
 				return Outside{}, fmt.Errorf("%q names two protocols", text)
 			}
 			outside.Protocol = word
 		default:
-			return Outside{}, fmt.Errorf("%q: %q is not ordered, settle, http, mllp, tls or insecure", text, word)
+			return Outside{}, fmt.Errorf("%q: %q is not ordered, settle, repeatable, http, mllp, rest=FILE, tls or insecure", text, word)
 		}
+	}
+	if outside.Protocol == config.ProtocolREST && outside.Mapping == "" {
+		return Outside{}, fmt.Errorf("%q: rest needs its mapping, as rest=FILE", text)
 	}
 	return outside, nil
 }
@@ -67,6 +83,7 @@ func replaceStandins(d *config.Deployment, outsides []Outside) error {
 		*system = config.System{
 			Name: system.Name, Shims: system.Shims,
 			Address: o.Address, Ordered: o.Ordered, Settle: o.Settle, Protocol: o.Protocol, Insecure: o.Insecure,
+			Repeatable: o.Repeatable, Mapping: o.Mapping,
 		}
 		if o.TLS {
 			system.TLS = &config.TLS{}

@@ -50,15 +50,20 @@ func (c *Cell) Close(system string) {
 }
 
 // WantSent checks the votes for a system since the last check, and returns their
-// requests. Each is named by its order's id, or "settle" and the id.
+// requests. Each is named by its order's id, after "settle", "lookup" or "redeliver" if it is no call.
 func (c *Cell) WantSent(system string, want ...string) (requests []string) {
 	c.t.Helper()
 	epoch := c.Epoch(system)
 	var got []string
 	for _, vote := range epoch.Stream() {
 		_, id, _ := engine.ParseCall(vote.Call)
-		if len(vote.Request) == 0 {
+		switch {
+		case len(vote.Request) == 0:
 			id = "settle " + id
+		case vote.Lookup:
+			id = "lookup " + id
+		case vote.Redelivery:
+			id = "redeliver " + id
 		}
 		got, requests = append(got, id), append(requests, string(vote.Request))
 	}

@@ -39,6 +39,9 @@ type Vote struct {
 // FollowsUp reports whether the vote is a lookup or a redelivery.
 func (v *Vote) FollowsUp() bool { return v.Lookup || v.Redelivery }
 
+// IsQuestion reports whether the vote is about an attempt that is out already. So it is never handed back.
+func (v *Vote) IsQuestion() bool { return len(v.Request) == 0 || v.FollowsUp() }
+
 // AppendVote adds to a batch.
 func AppendVote(items []byte, vote Vote) []byte {
 	head := make([]byte, 1, 1+8+8)

@@ -23,6 +23,7 @@ export function resolve(doubt, user) {
     h('h2', { id: 'question' }, app.question(doubt)),
     facts(app.facts(doubt, 'doubt')),
     h('p', { class: 'lead' }, 'In the system\'s own log, look for the call ', h('code', null, doubt.call)),
+    doubt.redeliveries ? h('p', { class: 'note warn' }, 'It has been sent again under its key. Only a check that you make from now on can show that it was never performed.') : '',
     step);
   document.querySelector('main').append(dialog);
   dialog.showModal();
@@ -63,7 +64,7 @@ function confirmation(doubt, user, finding, answers, back) {
   const trouble = h('div', { role: 'alert' });
   const [tenant, id] = [doubt[names.tenant], doubt[names.id]];
   // The reply stays text, because parsing it would round its large numbers.
-  const verdict = finding.reply ? `"reply":${finding.reply(answers, doubt)}` : '"void":true';
+  const verdict = finding.reply ? `"reply":${finding.reply(answers, doubt)}` : `"void":true,"redeliveries":${doubt.redeliveries ?? 0}`;
   const resolution = `{"call":${JSON.stringify(doubt.call)},"why":${JSON.stringify(why)},${verdict}}`;
   async function send({ target: button }) {
     button.disabled = true;

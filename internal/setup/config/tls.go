@@ -1,16 +1,15 @@
-package connector
+package config
 
 import (
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
 
-	"larchfield.example/unidose/internal/setup/config"
 	"larchfield.example/unidose/internal/sys/textfile"
 )
 
-// loadTLS runs for each new Connection, so renewed files need no restart.
-func loadTLS(files *config.TLS) (*tls.Config, error) {
+// Load reads the files. It is called for each new connection, so renewed ones need no restart.
+func (files *TLS) Load() (*tls.Config, error) {
 	settings := &tls.Config{MinVersion: tls.VersionTLS12, ServerName: files.ServerName}
 	if files.CA != "" {
 		text, err := textfile.Read(files.CA)

@@ -1,0 +1,120 @@
+package engine
+
+import (
+	"bytes"
+	"slices"
+
+	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/core/wire/batch"
+)
+
+// A vendor's API can't settle. An attempt that has no reply may still be followed up in two ways.
+// Either brings its reply or nothing, and neither ever voids it.
+//
+//	lookup      asks whether it was performed. A call that is not found may still be on its way.
+//	redelivery  sends the same bytes under the same idempotency key. That may perform the call.
+//
+// So a redelivery is voted on like a call, and from then on nothing that was learned before it can void the attempt.
+
+// keepForFollowUp returns nil for a call that can't be followed up, as most can't.
+func (c *call) keepForFollowUp(request []byte) *wire.FollowUp {
+	abilities := c.system.Abilities
+	if abilities.GetKeyKeptMs() == 0 && len(abilities.GetLookups()) == 0 {
+		return nil
+	}
+	return &wire.FollowUp{Request: bytes.Clone(request), Terms: c.terms(), KeyKeptMs: abilities.KeyKeptMs}
+}
+
+// terms covers all that must be as it was for a redelivery to be safe. A key protects only the same bytes at the same
+// server. A cell that was restored may have forgotten a later attempt. And once the time has stepped, the key's age is unknown.
+func (c *call) terms() uint64 {
+	state := c.task.engine.state
+	var terms digest
+	for _, term := range [...]uint64{c.system.Abilities.GetWording(), state.Incarnation, uint64(c.task.SteppedMs), state.Timekeeping.OverdueAdmission} {
+		terms.addNumber(term)
+	}
+	return uint64(terms)
+}
+
+// redeliverUntilMS returns the cell's time from which the attempt must not be sent again.
+func (c *call) redeliverUntilMS() int64 {
+	t, f := c.task, c.Binding.FollowUp
+	if f == nil || f.Terms != c.terms() {
+		return 0
+	}
+	untilMS := c.Binding.BoundMs + min(f.KeyKeptMs, c.system.Abilities.GetKeyKeptMs())/2
+	switch {
+	case t.hasActed():
+		return untilMS
+	case t.Cancellation != nil, t.engine.late(t, t.engine.state.NowMs):
+		return 0
+	}
+	return min(untilMS, t.engine.deadlineMS(t))
+}
+
+func (c *call) mayRedeliver() bool { return c.task.engine.state.NowMs < c.redeliverUntilMS() }
+
+func (c *call) redeliveries() uint32 { return c.Binding.GetFollowUp().GetRedeliveries() }
+
+// lacksReply reports whether an attempt is out, and no reply to it is expected.
+func (c *call) lacksReply() bool { return c.inDoubt() || c.Binding.GetNoReply() }
+
+// followUps counts those of one tick.
+type followUps map[*system]int
+
+// followUp is for each tick, and each call that lacks its reply.
+func (e *Engine) followUp(c *call, made followUps) {
+	if !c.lacksReply() || !c.wasSent() || !c.system.Open || c.task.Suspended {
+		return
+	}
+	if c.isRepeatable() {
+		if c.isDueAgain() {
+			c.retryLater(0)
+		}
+		return
+	}
+	f := c.Binding.FollowUp
+	if f == nil || !e.takesFollowUp(c.system, made[c.system]) || !c.followUpIsDue() {
+		return
+	}
+	canLookUp := slices.Contains(c.system.Abilities.GetLookups(), c.spec.Name)
+	// They take turns, and the lookup goes first because it performs nothing.
+	switch lookupsTurn := canLookUp && f.Count%2 == 0; {
+	case c.mayRedeliver() && !lookupsTurn:
+		f.Redeliveries++
+		e.ask(c, batch.Vote{Request: f.Request, Redelivery: true, DeadlineMs: c.redeliverUntilMS()})
+	case canLookUp:
+		e.ask(c, batch.Vote{Request: f.Request, Lookup: true})
+	default:
+		return
+	}
+	f.Count++
+	made[c.system]++
+}
+
+// takesFollowUp leaves most of the window to new calls. A system on probation gets one at a time.
+func (e *Engine) takesFollowUp(s *system, madeThisTick int) bool {
+	switch {
+	case e.Halt() != "", s.votesKept() >= e.maxOut(), len(s.Votes) >= maxOutBytes:
+		return false
+	case s.Health.Probation:
+		return e.state.Ticks >= s.Health.AskedTick+askGapTicks
+	}
+	return madeThisTick <= e.window(s)/4
+}
+
+// followUpIsDue cuts a long wait short once the system or a shim is back, since the outage was most likely the cause.
+func (c *call) followUpIsDue() bool {
+	e, b := c.task.engine, c.Binding
+	if e.isAhead(c.PausedUntilMs) {
+		return false
+	}
+	if b.FollowUp.Count == 0 {
+		return true
+	}
+	wait := c.backoffMS(b.FollowUp.Count)
+	if b.SettleEpoch != c.system.Number || b.SettleTick < c.system.Health.BackTick {
+		wait = min(wait, e.callMS())
+	}
+	return !e.isAhead(b.SettleMs + wait)
+}

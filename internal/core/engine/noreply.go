@@ -1,0 +1,64 @@
+package engine
+
+// Over HTTP an exchange can end with no reply. That proves nothing of what the system did, unless the
+// operator has listed its status as not_performed. But it does show that to wait is of no use.
+
+// restTicks is how long a system on probation is left alone after such an end. Errors come back at
+// once, so its probes would otherwise follow each other too closely for any task to be parked.
+const restTicks = 2 * reconnectTicks
+
+// noteError counts an exchange that gave no reply. It is no sign of life: a proxy answers so for a system that is away.
+func (e *Engine) noteError(s *system) {
+	h := s.Health
+	if h.BadInARow = min(h.BadInARow+1, maxBadInARow); h.BadInARow == maxBadInARow {
+		e.putOnProbation(s)
+	}
+	if h.Probation {
+		h.RestUntilTick = e.state.Ticks + restTicks
+	}
+}
+
+// takeRefusal follows a status that proves the attempt void.
+func (c *call) takeRefusal(retryAfterMS uint32) {
+	c.task.engine.noteError(c.system)
+	c.retryLater(retryAfterMS)
+}
+
+// takeNoReply leaves the call awaited, so that it keeps its place in the window or its turn as a probe. An
+// outage would otherwise put calls in doubt as fast as a proxy can answer. Only one that changes
+// nothing is given up sooner, and only while its system is otherwise well.
+func (c *call) takeNoReply(retryAfterMS uint32) {
+	e, b := c.task.engine, c.Binding
+	if !b.NoReply {
+		e.noteError(c.system)
+	}
+	if c.isRepeatable() {
+		c.retryLater(retryAfterMS)
+		return
+	}
+	if retryAfterMS > 0 {
+		c.pause(int64(retryAfterMS))
+	}
+	c.change(func() {
+		b.NoReply = true
+		if !b.InDoubt && c.isGivenUp() {
+			b.InDoubt, b.DoubtTick = true, e.state.Ticks
+		}
+	})
+}
+
+func (c *call) isGivenUp() bool {
+	return c.spec.Harmless && !c.system.Health.Probation && !c.mayRedeliver()
+}
+
+// hasNoWayLeft reports whether the exchange is over, and nothing can bring its reply.
+func (c *call) hasNoWayLeft() bool { return c.Binding.NoReply && !c.system.Settle && !c.mayRedeliver() }
+
+func (c *call) isRepeatable() bool { return c.spec.Harmless && c.system.Abilities.GetRepeatable() }
+
+// isDueAgain is for a repeatable call in doubt. The reply to an attempt that is over answers nothing, so
+// each is given twice as long as the last, unless its shim was lost. A slow system then gets through.
+func (c *call) isDueAgain() bool {
+	b, state := c.Binding, c.task.engine.state
+	return b.DoubtTick < b.DueTick || state.Ticks >= b.Tick+uint64(state.Settings.CallTicks)<<min(c.Voids, 2)
+}

@@ -1,0 +1,98 @@
+package connector
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"strconv"
+	"time"
+
+	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/core/wire/batch"
+)
+
+// A dialect is one way to put calls into HTTP.
+type dialect interface {
+	// ready says why no call could be made now.
+	ready(ctx context.Context) error
+	// request may wait until ctx ends. The pool adds the host.
+	request(ctx context.Context, vote *batch.Vote) (*http.Request, error)
+	// reply's error is a *BadReply or a *Declined.
+	reply(vote *batch.Vote, response *http.Response, body []byte) (*wire.Reply, error)
+	// lateReply returns nil unless the response says that it answers that earlier call.
+	lateReply(call string, response *http.Response, body []byte) *wire.Reply
+}
+
+func (c *Connector) dialect() dialect {
+	if c.API != nil {
+		return c.API
+	}
+	return envelope{c.System.Path}
+}
+
+// envelope posts the objects of the protocol lines.
+type envelope struct{ path string }
+
+func (envelope) ready(context.Context) error { return nil }
+
+// request sends no Idempotency-Key, which a proxy could take as leave to retry.
+func (e envelope) request(_ context.Context, vote *batch.Vote) (*http.Request, error) {
+	request, err := http.NewRequest(http.MethodPost, e.path, bytes.NewReader(appendLine(nil, vote)))
+	if err == nil {
+		request.URL.Path, request.Header = e.path, http.Header{"Content-Type": {"application/json"}}
+	}
+	return request, err
+}
+
+func (envelope) reply(vote *batch.Vote, response *http.Response, body []byte) (*wire.Reply, error) {
+	if !isSuccess(response) {
+		return nil, noReply(vote, fmt.Errorf("its status is %d", response.StatusCode), retryAfter(response))
+	}
+	calls := []string{vote.Call}
+	reply, err := DecodeLine(body)
+	if bad, isBad := errors.AsType[*BadReply](err); isBad {
+		return nil, &BadReply{Calls: calls, Performed: bad.Performed && bad.Calls[0] == vote.Call, Body: bad.Body, Why: bad.Why}
+	}
+	if reply.Call != vote.Call || len(reply.Body) == 0 && len(vote.Request) > 0 {
+		return nil, &BadReply{Calls: calls, Why: errors.New("it does not answer what was asked")}
+	}
+	return reply, nil
+}
+
+func (envelope) lateReply(call string, response *http.Response, body []byte) *wire.Reply {
+	if late, bad := DecodeLine(body); isSuccess(response) && bad == nil && late.Call == call {
+		return late
+	}
+	return nil
+}
+
+func isSuccess(response *http.Response) bool {
+	return response.StatusCode == http.StatusOK || response.StatusCode == http.StatusCreated
+}
+
+func noReply(vote *batch.Vote, why error, wait time.Duration) *Declined {
+	return &Declined{vote, &wire.Unsent{NoReply: true, RetryAfterMs: uint32(wait.Milliseconds())}, why}
+}
+
+func refused(vote *batch.Vote, why error, wait time.Duration) *Declined {
+	return &Declined{vote, &wire.Unsent{Refused: true, RetryAfterMs: uint32(wait.Milliseconds())}, why}
+}
+
+// maxRetryAfter keeps the number small. The cell waits for less.
+const maxRetryAfter = time.Hour
+
+// retryAfter holds a date against the server's own, since its clock may be wrong.
+func retryAfter(response *http.Response) (wait time.Duration) {
+	text := response.Header.Get("Retry-After")
+	if seconds, err := strconv.ParseUint(text, 10, 32); err == nil {
+		wait = time.Duration(seconds) * time.Second
+	} else if until, err := http.ParseTime(text); err == nil {
+		wait = time.Until(until)
+		if now, err := http.ParseTime(response.Header.Get("Date")); err == nil {
+			wait = until.Sub(now)
+		}
+	}
+	return min(max(wait, 0), maxRetryAfter)
+}

@@ -1,0 +1,84 @@
+package connector
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net/http"
+
+	"github.com/cespare/xxhash/v2"
+
+	"larchfield.example/unidose/internal/core/app"
+	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/core/wire/batch"
+	"larchfield.example/unidose/internal/node/credentials"
+	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/internal/setup/mapping"
+)
+
+// API is the dialect of a vendor's own REST API.
+type API struct {
+	*mapping.Mapping
+	credentials *credentials.Credentials
+}
+
+// APIs has those of one system by their files, so that its instances share a mapping and a token.
+type APIs map[string]*API
+
+// Of reads a file only the first time. It returns nil for a system of another protocol.
+func (known APIs) Of(application *app.Definition, system *config.System) (*API, error) {
+	if system.Protocol != config.ProtocolREST || known[system.Mapping] != nil {
+		return known[system.Mapping], nil
+	}
+	m, err := mapping.Load(application, system)
+	if err != nil {
+		return nil, err
+	}
+	for _, warning := range m.Warnings {
+		slog.Warn(warning)
+	}
+	known[system.Mapping] = &API{m, credentials.New(m)}
+	return known[system.Mapping], nil
+}
+
+// Abilities returns what the system's epochs are opened with. It is nil if there are none.
+func (c *Connector) Abilities() *wire.Abilities {
+	if c.API == nil && !c.System.Repeatable {
+		return nil
+	}
+	abilities := &wire.Abilities{Repeatable: c.System.Repeatable}
+	if c.API != nil {
+		abilities.Lookups, abilities.KeyKeptMs = c.API.Lookups(), c.API.KeyKept.Milliseconds()
+		// A server at another address may never have seen the key.
+		abilities.Wording = xxhash.Sum64String(c.System.Address + " " + c.System.Host() + " " + c.API.Wording)
+	}
+	return abilities
+}
+
+// ready keeps an epoch from opening while every call would be turned away.
+func (a *API) ready(ctx context.Context) error { return a.credentials.Add(ctx, http.Header{}) }
+
+func (a *API) request(ctx context.Context, vote *batch.Vote) (*http.Request, error) {
+	request, err := a.Request(vote)
+	if err != nil {
+		return nil, err
+	}
+	return request, a.credentials.Add(ctx, request.Header)
+}
+
+func (a *API) reply(vote *batch.Vote, response *http.Response, body []byte) (*wire.Reply, error) {
+	if response.StatusCode == http.StatusUnauthorized {
+		a.credentials.Rejected(response.Request.Header)
+	}
+	reply, _, err := a.Reply(vote, response.StatusCode, body)
+	switch {
+	case err == nil:
+		return newReply(vote.Call, reply)
+	case errors.Is(err, mapping.ErrNotPerformed):
+		return nil, refused(vote, err, retryAfter(response))
+	}
+	return nil, noReply(vote, err, retryAfter(response))
+}
+
+// A vendor's response need not name its call, so one that is out of place proves nothing.
+func (*API) lateReply(string, *http.Response, []byte) *wire.Reply { return nil }

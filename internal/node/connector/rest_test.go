@@ -1,0 +1,132 @@
+package connector
+
+import (
+	"encoding/pem"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"larchfield.example/unidose/internal/core/wire/batch"
+	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/pharmacy"
+)
+
+const bill = "a:1:h1:o1:billing:1"
+
+func billVote(patient string) *batch.Vote {
+	return &batch.Vote{Call: bill, Request: fmt.Appendf(nil, `{"hospital":"h1","patient":%q,"drug":"d1","amount_cents":5}`, patient)}
+}
+
+// exampleVendor returns a connector with the example's mapping, and the file in which that expects its secret.
+func exampleVendor(t *testing.T, handler http.HandlerFunc) (_ *Connector, secret string) {
+	server, dir := httptest.NewServer(handler), t.TempDir()
+	t.Cleanup(server.Close)
+	example, err := os.ReadFile("../../../deploy/mapping.toml")
+	must(t, err)
+	system := &config.System{Name: "billing", Protocol: config.ProtocolREST, Address: server.Listener.Addr().String(), Sockets: 1, Mapping: filepath.Join(dir, "m.toml")}
+	must(t, os.WriteFile(system.Mapping, example, 0o600))
+	must(t, os.Mkdir(filepath.Join(dir, "secrets"), 0o700))
+	api, err := APIs{}.Of(pharmacy.Definition, system)
+	must(t, err)
+	return &Connector{Application: "unidose", System: system, CallTime: time.Minute, API: api}, filepath.Join(dir, "secrets", "vendor")
+}
+
+func TestAVendorGetsEachSendingOnceAndARedeliveryHasTheSameBytes(t *testing.T) {
+	requests, statuses := make(chan string, 9), make(chan int, 1)
+	connector, secret := exampleVendor(t, func(w http.ResponseWriter, r *http.Request) {
+		request, _ := httputil.DumpRequest(r, true)
+		requests <- string(request)
+		status := <-statuses
+		if status == 0 {
+			panic(http.ErrAbortHandler)
+		}
+		w.Header().Set("Retry-After", "2")
+		w.WriteHeader(status)
+		fmt.Fprint(w, `{"id":7}`)
+	})
+	if _, err := connector.Dial(t.Context()); err == nil || !strings.Contains(err.Error(), secret) {
+		t.Fatalf("with no secret, Dial gave %v", err)
+	}
+	must(t, os.WriteFile(secret, []byte("Bearer s3\n"), 0o600))
+	connection, err := connector.Dial(t.Context())
+	must(t, err)
+	defer connection.Close()
+
+	connection.Send([]*batch.Vote{billVote("..")})
+	wantReceived(t, connection, "refused for 0 ms")
+	for _, c := range []struct {
+		again  bool
+		status int
+		want   string
+	}{{false, 429, "refused for 2000 ms"}, {false, 503, "no answer [" + bill + "]"}, {true, 429, "no answer [" + bill + "]"}, {true, 201, bill + ` {"ref":"7"}`}, {false, 0, "no answer [" + bill + "]"}} {
+		vote := billVote("p1")
+		vote.Redelivery = c.again
+		statuses <- c.status
+		connection.Send([]*batch.Vote{vote})
+		wantReceived(t, connection, c.want)
+	}
+	drain(t, connection)
+	first := <-requests
+	if len(requests) != 4 || !strings.Contains(first, "Authorization: Bearer s3\r\n") || !strings.HasPrefix(first, "POST /api/v2/patients/p1/charges ") {
+		t.Fatalf("%d more followed %s", len(requests), first)
+	}
+	for range 4 {
+		if other := <-requests; other != first {
+			t.Errorf("it sent both %s and %s", first, other)
+		}
+	}
+}
+
+func TestHostIsTheNameThatTLSAskedFor(t *testing.T) {
+	server := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		host, _, _ := strings.Cut(r.Host, ":")
+		fmt.Fprintf(w, `{"call":"c","reply":{"ref":%q}}`, host)
+	}))
+	t.Cleanup(server.Close)
+	ca := filepath.Join(t.TempDir(), "ca.pem")
+	must(t, os.WriteFile(ca, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}), 0o600))
+	connection := connect(t, config.System{
+		Protocol: config.ProtocolHTTP, Address: server.Listener.Addr().String(), Sockets: 1, TLS: &config.TLS{CA: ca, ServerName: "example.com"},
+	}, time.Minute)
+	connection.Send([]*batch.Vote{callVote("c")})
+	wantReceived(t, connection, `c {"ref":"example.com"}`)
+}
+
+func TestRetryAfterIsSecondsOrADateByTheServersClock(t *testing.T) {
+	for text, want := range map[string]time.Duration{
+		"": 0, "soon": 0, "-1": 0, "7": 7 * time.Second, "999999": maxRetryAfter,
+		"Sun, 06 Nov 1994 08:49:40 GMT": 3 * time.Second, "Sun, 06 Nov 1994 08:49:00 GMT": 0,
+	} {
+		if got := retryAfter(&http.Response{Header: http.Header{"Retry-After": {text}, "Date": {"Sun, 06 Nov 1994 08:49:37 GMT"}}}); got != want {
+			t.Errorf("%q is %v", text, got)
+		}
+	}
+}
+
+func TestCallsBeyondTheQueueAreHandedBack(t *testing.T) {
+	arrived, release := make(chan struct{}, 1), make(chan struct{})
+	system := startWebSystem(t, func(http.ResponseWriter, *http.Request) {
+		arrived <- struct{}{}
+		<-release
+		panic(http.ErrAbortHandler)
+	})
+	connection := system.connect(t, 1, time.Minute)
+	connection.Send([]*batch.Vote{callVote("out")})
+	<-arrived
+	connection.Send(slices.Repeat([]*batch.Vote{callVote("more")}, 1000))
+	defer close(release)
+	connection.Retire()
+	for range 1000 {
+		_, err := connection.Receive()
+		if _, handedBack := err.(*Unsent); !handedBack {
+			t.Fatal(err)
+		}
+	}
+}

@@ -1,0 +1,92 @@
+// Package credentials adds a mapping's secrets to requests. Only a process that calls the
+// system uses it. No error has a secret in it, so each may be logged.
+package credentials
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/net/http/httpguts"
+
+	"larchfield.example/unidose/internal/setup/mapping"
+	"larchfield.example/unidose/internal/sys/textfile"
+)
+
+// rereadAfter is for how long a secret is used without another look at its file.
+const rereadAfter = 100 * time.Millisecond
+
+// Credentials is safe for concurrent use.
+type Credentials struct {
+	headers map[string]*secret
+	// tokens is nil without OAuth 2.
+	tokens *tokens
+}
+
+// New reads nothing yet.
+func New(m *mapping.Mapping) *Credentials {
+	c := &Credentials{headers: map[string]*secret{}}
+	for name, file := range m.SecretHeaders {
+		c.headers[name] = &secret{file: file}
+	}
+	if m.OAuth2 != nil {
+		c.tokens = &tokens{OAuth2: m.OAuth2, secret: secret{file: m.OAuth2.SecretFile}}
+	}
+	return c
+}
+
+// Add may wait for a token until ctx ends.
+func (c *Credentials) Add(ctx context.Context, to http.Header) error {
+	for name, secret := range c.headers {
+		value, err := secret.read()
+		if err != nil {
+			return fmt.Errorf("the header %s: %w", name, err)
+		}
+		to.Set(name, value)
+	}
+	if c.tokens == nil {
+		return nil
+	}
+	value, err := c.tokens.get(ctx)
+	if err != nil {
+		return fmt.Errorf("no OAuth 2 token: %w", err)
+	}
+	to.Set("Authorization", value)
+	return nil
+}
+
+// Rejected takes the headers of a request that got 401. Its token may have been revoked before its time.
+func (c *Credentials) Rejected(sent http.Header) {
+	if c.tokens != nil {
+		c.tokens.rejected(sent.Get("Authorization"))
+	}
+}
+
+type secret struct {
+	file string
+
+	mu     sync.Mutex
+	value  string
+	readAt time.Time
+}
+
+func (s *secret) read() (string, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if time.Since(s.readAt) < rereadAfter {
+		return s.value, nil
+	}
+	text, err := textfile.Read(s.file)
+	if err != nil {
+		return "", err
+	}
+	value := strings.TrimSpace(string(text))
+	if value == "" || !httpguts.ValidHeaderFieldValue(value) {
+		return "", fmt.Errorf("%s must have one line of text", s.file)
+	}
+	s.value, s.readAt = value, time.Now()
+	return value, nil
+}

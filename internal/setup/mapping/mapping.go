@@ -1,0 +1,114 @@
+// Package mapping reads the file that says how an application's calls are put to a vendor's REST API, and how
+// its responses are read. It opens no socket and reads no secret. See docs/integration/rest.md.
+package mapping
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"larchfield.example/unidose/internal/core/app"
+	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/internal/sys/textfile"
+)
+
+// Mapping is a file that has been checked. It never changes.
+type Mapping struct {
+	// SecretHeaders has the file of each header whose value is a secret.
+	SecretHeaders map[string]string
+	// OAuth2 may be nil.
+	OAuth2 *OAuth2
+	// KeyKept, unless zero, is for how long the vendor performs a call only once under its key.
+	KeyKept time.Duration
+	// Wording differs between two mappings that could word a call differently.
+	Wording string
+	// Warnings are about what is allowed, and would hinder a restore.
+	Warnings []string
+
+	keyHeader string
+	headers   map[string]template
+	// calls and lookups are by the call's name.
+	calls, lookups map[string]*exchange
+}
+
+// OAuth2 says how to get a token with the client credentials grant.
+type OAuth2 struct {
+	TokenURL, ClientID, SecretFile string
+	// CA, if set, is a PEM file of the authorities to trust for TokenURL.
+	CA     string
+	Scopes []string
+	Params map[string][]string
+}
+
+// An exchange is one kind of request, and the responses that mean something.
+type exchange struct {
+	method string
+	path   template
+	// body is nil, or a tree whose texts are templates.
+	body         any
+	notPerformed []int
+	replies      []reply
+}
+
+type reply struct {
+	line     int
+	statuses []int
+	when     []condition
+	// fields is a tree whose texts are templates or pointers.
+	fields map[string]any
+}
+
+type condition struct {
+	at     pointer
+	equals any
+}
+
+// Load reads a system's mapping, and checks it against the application's calls. An error names each line at fault.
+func Load(application *app.Definition, system *config.System) (*Mapping, error) {
+	text, err := textfile.Read(system.Mapping)
+	if err != nil {
+		return nil, fmt.Errorf("system %s: mapping: %w", system.Label(), err)
+	}
+	r := reader{app: application, system: system.Name, dir: filepath.Dir(system.Mapping), source: source{file: system.Mapping}}
+	return r.read(text)
+}
+
+// Check loads each mapping of a deployment. It only warns of one that is missing, since only its shims' machines need it.
+func Check(d *config.Deployment) (warnings []string, err error) {
+	seen := map[[2]string]bool{}
+	for i, system := range d.Systems {
+		use := [2]string{system.Name, system.Mapping}
+		if system.Mapping == "" || seen[use] {
+			continue
+		}
+		seen[use] = true
+		switch m, err := Load(d.App, &d.Systems[i]); {
+		case errors.Is(err, fs.ErrNotExist):
+			warnings = append(warnings, fmt.Sprintf("%v: its shim can't start without it", err))
+		case err != nil:
+			return nil, err
+		default:
+			warnings = append(warnings, m.Warnings...)
+		}
+	}
+	return warnings, nil
+}
+
+// Lookups returns the names of the calls that can be looked up.
+func (m *Mapping) Lookups() []string { return slices.Sorted(maps.Keys(m.lookups)) }
+
+func (m *Mapping) exchangeOf(call string, lookup bool) (*exchange, error) {
+	exchanges := m.calls
+	if lookup {
+		exchanges = m.lookups
+	}
+	if x := exchanges[engine.CallName(call)]; x != nil {
+		return x, nil
+	}
+	return nil, fmt.Errorf("the mapping has no such request for %s", engine.CallName(call))
+}

@@ -1,0 +1,177 @@
+package mapping
+
+import (
+	"math"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+
+	"larchfield.example/unidose/internal/core/app"
+	"larchfield.example/unidose/internal/core/engine"
+)
+
+var (
+	methods = []string{http.MethodGet, http.MethodPost, http.MethodPut, http.MethodPatch, http.MethodDelete}
+	// A server or a proxy gives these when it does not know itself what became of a request.
+	meaninglessStatuses = []int{http.StatusInternalServerError, http.StatusBadGateway, http.StatusGatewayTimeout}
+)
+
+// A callReader reads the table of one call.
+type callReader struct {
+	*reader
+	index int
+	shape app.CallShape
+	// named has the fields that the templates so far have named.
+	named []string
+}
+
+func (r *reader) readCall(table setting, index int) {
+	c := &callReader{reader: r, index: index, shape: r.app.Shape(index)}
+	name := r.app.Rules.Calls()[index].Name
+	table.only("method", "path", "body", "not_performed", "reply", "lookup")
+	for key, header := range r.top.get("headers").members() {
+		c.checkNames(header, r.headers[http.CanonicalHeaderKey(key)])
+	}
+	table.get("method").text()
+	call := c.readRequest(table)
+	warnings := c.whatARestoreLacks(table)
+	c.readReplies(table, call)
+	c.readNotPerformed(table.get("not_performed"), call)
+	lookup := c.readLookup(table.get("lookup"), call)
+	if engine.SystemOf(name) != r.system {
+		return
+	}
+	for _, key := range []string{"method", "path", "body"} {
+		r.noteWording(table.get(key))
+	}
+	r.calls[name], r.Warnings = call, append(r.Warnings, warnings...)
+	if lookup != nil {
+		r.lookups[name] = lookup
+	}
+}
+
+func (c *callReader) readRequest(table setting) *exchange {
+	x := &exchange{method: http.MethodGet}
+	if method := table.get("method"); method.given() {
+		x.method = strings.ToUpper(method.text())
+		method.require(slices.Contains(methods, x.method), "must be one of %s", strings.Join(methods, ", "))
+	}
+	if path := table.get("path"); path.text() != "" {
+		x.path = c.template(path, path.text())
+		path.require(isTarget(path.text()), "must begin with one /, and have each space, #, lone %% or letter beyond ASCII escaped, as in %%20")
+	}
+	if body := table.get("body"); body.given() {
+		body.require(x.method != http.MethodGet, "a GET has no body")
+		x.body = tree(body, func(s setting, text string) any { return c.template(s, text) })
+	}
+	return x
+}
+
+func isTarget(path string) bool {
+	_, err := url.PathUnescape(path)
+	plain := !strings.ContainsFunc(path, func(r rune) bool { return r <= ' ' || r > '~' || r == '#' })
+	return err == nil && plain && strings.HasPrefix(path, "/") && !strings.HasPrefix(path, "//")
+}
+
+// tree returns a value with each of its texts replaced.
+func tree(s setting, replace func(setting, string) any) any {
+	switch value := s.value.(type) {
+	case map[string]any:
+		table := map[string]any{}
+		for key, member := range s.members() {
+			table[key] = tree(member, replace)
+		}
+		return table
+	case []any:
+		list := []any{}
+		for _, item := range s.items() {
+			list = append(list, tree(item, replace))
+		}
+		return list
+	case string:
+		return replace(s, value)
+	case float64:
+		s.require(!math.IsNaN(value) && !math.IsInf(value, 0), "JSON has no such number")
+	case int64, bool:
+	default:
+		s.require(false, "JSON has no dates or times: put it in quotes")
+	}
+	return s.value
+}
+
+func (c *callReader) template(s setting, text string) template {
+	t := readTemplate(s, text)
+	c.checkNames(s, t)
+	return t
+}
+
+func readStatus(s setting) int {
+	number, ok := as[int64](s, "a list of numbers, such as [200, 201]")
+	s.require(!ok || 200 <= number && number <= 599, "%d is not a status from 200 to 599", number)
+	s.require(!slices.Contains(meaninglessStatuses, int(number)), "%d can't be listed, since it may come whether or not the call was performed", number)
+	return int(number)
+}
+
+func (c *callReader) readReplies(table setting, x *exchange) {
+	list := table.get("reply")
+	list.require(len(list.items()) > 0, "needs at least one {status = [...], fields = {...}}")
+	for _, row := range list.items() {
+		row.only("status", "when", "fields")
+		r := reply{line: row.line}
+		for _, status := range row.get("status").items() {
+			r.statuses = append(r.statuses, readStatus(status))
+		}
+		row.get("status").require(len(r.statuses) > 0, "needs at least one status")
+		for at, value := range row.get("when").members() {
+			r.when = append(r.when, condition{readPointer(value, at), tree(value, func(s setting, text string) any { return c.template(s, text) })})
+		}
+		if _, ok := as[map[string]any](row.get("fields"), "a table"); ok {
+			r.fields = tree(row.get("fields"), c.replyValue).(map[string]any)
+			c.checkReply(row.get("fields"), r.fields)
+		}
+		reachable := slices.ContainsFunc(r.statuses, func(status int) bool { return !x.alwaysReplies(status) })
+		row.require(reachable || r.statuses == nil, "can never match, since an earlier reply with no when has its statuses: put it first")
+		x.replies = append(x.replies, r)
+	}
+}
+
+func (x *exchange) alwaysReplies(status int) bool {
+	return slices.ContainsFunc(x.replies, func(r reply) bool { return r.when == nil && slices.Contains(r.statuses, status) })
+}
+
+func (c *callReader) replyValue(s setting, text string) any {
+	if strings.HasPrefix(text, "/") {
+		return readPointer(s, text)
+	}
+	return c.template(s, text)
+}
+
+func (c *callReader) readNotPerformed(list setting, x *exchange) {
+	for _, item := range list.items() {
+		status := readStatus(item)
+		item.require(status < 200 || status >= 400, "%d is no error, so the call may have been performed", status)
+		item.require(!x.alwaysReplies(status), "%d is also the status of a reply with no when", status)
+		x.notPerformed = append(x.notPerformed, status)
+	}
+}
+
+func (c *callReader) readLookup(table setting, call *exchange) *exchange {
+	if !table.given() {
+		return nil
+	}
+	table.only("method", "path", "body", "reply")
+	c.named = nil
+	x := c.readRequest(table)
+	path, id := table.get("path"), c.app.Say("{task}_id")
+	path.require(slices.Contains(c.named, callField) || slices.Contains(c.named, id), "must send {call} or {%s}, or it could find another call", id)
+	path.require(x.method == http.MethodGet || x.method != call.method || !slices.Equal(x.path, call.path), "is the call itself, which a lookup would perform again")
+	c.readReplies(table, x)
+	for i, row := range table.get("reply").items() {
+		row.require(x.replies[i].when != nil, "needs a when, since a search that finds nothing may succeed too")
+		row.require(!slices.ContainsFunc(x.replies[i].statuses, isFailure), "may have only statuses from 200 to 299: a call that is not found may yet be performed")
+	}
+	return x
+}
+
+func isFailure(status int) bool { return status >= 300 }
