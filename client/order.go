@@ -66,6 +66,11 @@ type Record struct {
 	Resolutions []Resolved `json:"resolutions,omitempty"`
 	// Cancellation is there if the order has failed with the reason "cancelled".
 	Cancellation *Cancellation `json:"cancellation,omitempty"`
+	// Rejection is there if the order was rejected for "dose_limit" or "interaction".
+	Rejection *Rejection `json:"rejection,omitempty"`
+	// Overrides and Override are there in an override. The first is the id of the rejected order.
+	Overrides string    `json:"overrides,omitempty"`
+	Override  *Override `json:"override,omitempty"`
 }
 
 // Doses is what a patient was given in the last 24 hours, by orders up to a

@@ -57,6 +57,7 @@ var rules = map[string]rule{
 	"GET /v1/hospitals/{hospital}/patients/{patient}/doses": {thatHospital, access.Reading, true},
 
 	cancelRoute:                        {thatHospital, cancelling, false},
+	overrideRoute:                      {thatHospital, access.Resolving, false},
 	"POST " + orderRoute + "/evidence": {thatHospital, access.Resolving, false},
 	"GET " + orderRoute + "/doubts":    {thatHospital, access.Resolving, true},
 	"GET " + orderRoute + "/incidents": {thatHospital, access.Reading, true},
@@ -174,7 +175,7 @@ func requestAbout(route string, order history.Request) (method, path string, bod
 	switch route {
 	case "PUT " + orderRoute:
 		body = bodyOf(order)
-	case cancelRoute:
+	case cancelRoute, overrideRoute:
 		body = []byte(`{"why":"a test"}`)
 	case "POST /v1/stream":
 		body = lineOf(order)

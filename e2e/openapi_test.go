@@ -109,6 +109,8 @@ func TestAnswersAreAsOpenAPIDescribesThem(t *testing.T) {
 	d.ask(put, newOrder("o1", "p2", "d0003", 2), "", 422)
 
 	d.check(cancelRoute, 200, c.caller.cancel("a1", newOrder("unlisted", "p1", "d0099", 1)))
+	d.check(put, 200, c.caller.place("a1", newOrder("excess", "p3", "d0003", 99)))
+	d.ask(overrideRoute, newOrder("excess", "p3", "d0003", 99), "", 200)
 	d.ask("POST /v1/stream", order, "", 200)
 	d.ask("POST /v1/stream", order, "{}", 200)
 	d.ask("POST /v1/stream", order, "", 415, "Content-Type", "text/plain")

@@ -33,6 +33,9 @@ type App[R any] struct {
 	// Deferred is what the record and the console say of a task that waits only to make
 	// its [Deferrable] calls, such as "shipped, not yet invoiced".
 	Deferred string
+	// Overridable lists up to four reasons for [Reject] that a person may override, as with
+	// [Server.Override]. The rules must ask [Task.Waives] before they reject for one.
+	Overridable []string
 
 	// Check refuses a request before it is admitted. The client is shown the error, and a
 	// [*FieldError] names the field too. The resend of a request that an earlier build
@@ -42,6 +45,9 @@ type App[R any] struct {
 	// it is refused. By default the two must be equal. The first resend through each other
 	// door is kept, and stands as first for the later ones through that door.
 	Same func(first, resend R) bool
+	// Particulars returns what a cancellation may say of a request besides its id, such as whom
+	// it is for. They must always come in the same order. See [Server.Cancel].
+	Particulars func(request R) []string
 	// Stamp may change a request as it is admitted, given the cell's time. It reports
 	// whether it has. An App that sets it must set Same too, since a resend is not stamped.
 	Stamp func(request *R, now time.Time) (changed bool)
@@ -64,7 +70,8 @@ type App[R any] struct {
 	// it starts, and stops if it returns an error.
 	Doors func(server *Server[R]) error
 	// Phrases replaces what clients are told with [ErrNotFound], [ErrTaken], [ErrTooOld],
-	// [ErrTooNew], [ErrNotDue], [ErrExpired], [ErrOverloaded], [ErrTooLate] and [ErrFailed].
+	// [ErrTooNew], [ErrNotDue], [ErrExpired], [ErrOverloaded], [ErrTooLate], [ErrOtherTask],
+	// [ErrNotOverridable], [ErrWasCancelled] and [ErrFailed].
 	Phrases map[error]string
 	// OpenAPI, if set, is served at /openapi.yaml.
 	OpenAPI []byte
@@ -107,6 +114,8 @@ func (a *App[R]) rules(recordFields []string) *rules[R] {
 		panic("once: an App with Stamp needs Same, because a resend lacks what Stamp gave the first request")
 	case len(a.Calls) > engine.MaxCalls:
 		panic(fmt.Sprintf("once: an App may have at most %d calls", engine.MaxCalls))
+	case len(a.Overridable) > engine.MaxOverrides:
+		panic(fmt.Sprintf("once: an App may have at most %d overridable reasons", engine.MaxOverrides))
 	case slices.Contains([]string{Failed, Rejected, Pending, InDoubt}, r.done):
 		panic("once: " + r.done + " can't be the state of a success")
 	}

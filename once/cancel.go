@@ -26,11 +26,27 @@ type Cancellation struct {
 //
 // If a call is out, Cancel waits to hear how that ends. After wait it returns a Cancellation that is
 // not Settled. To cancel again is always safe, and gives the answer as it then stands. The grant
-// must be one that may submit or may resolve.
-func (s *Server[R]) Cancel(ctx context.Context, grant Grant, tenant, id, why string, wait time.Duration) (*Cancellation, error) {
-	stored, err := s.host.Service.Cancel(ctx, grant, tenant, id, why, wait)
+// must be one that may submit or may resolve. The answer is for the task's override too, which is stopped with it.
+//
+// A door gives as particulars whatever its message says of [App.Particulars], with "" for the rest. If
+// one differs from the task's, Cancel returns [ErrOtherTask]. If the cancellation came first, that task gets [ErrTaken].
+func (s *Server[R]) Cancel(ctx context.Context, grant Grant, tenant, id, why string, wait time.Duration, particulars ...string) (*Cancellation, error) {
+	stored, err := s.host.Service.Cancel(ctx, grant, tenant, id, why, wait, particulars...)
 	if err != nil {
 		return nil, err
 	}
 	return &Cancellation{Settled: stored.Settled, By: stored.By, Why: stored.Why, At: stored.At}, nil
+}
+
+// MayCancel is MaySubmit for Cancel.
+func (s *Server[R]) MayCancel(grant Grant, tenant string) error {
+	return s.host.Service.AllowCancel(grant, tenant)
+}
+
+func (p *program[R]) Particulars() []string {
+	defer contain("Particulars", nil)
+	if p.rules.App.Particulars == nil || p.Plan().Unknown {
+		return nil
+	}
+	return p.rules.App.Particulars(p.lend())
 }

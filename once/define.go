@@ -39,7 +39,7 @@ func (a *App[R]) Definition() *app.Definition {
 	rules := a.rules(a.recordFields(words))
 	return &app.Definition{
 		Name: a.Name, Words: words, Rules: rules, Done: rules.done, Deferred: cmp.Or(a.Deferred, "its last calls are deferred"),
-		Parse: a.parser(words), Same: rules.same, Show: a.show, Subject: a.subject,
+		Parse: a.parser(words), Same: rules.same, Show: a.show, Subject: a.subject, Overridable: a.Overridable,
 		Doors: a.openDoors, Phrases: a.Phrases, OpenAPI: a.OpenAPI, Console: a.Console,
 		Standins: a.standins(), Recovery: a.recovery(), Shape: a.shapeOf, Config: a.Config.definition(),
 	}

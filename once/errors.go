@@ -27,6 +27,10 @@ var (
 	ErrNotDue, ErrExpired = service.ErrNotDue, service.ErrExpired
 	// ErrTooLate refuses to cancel a task that has taken effect.
 	ErrTooLate = service.ErrTooLate
+	// ErrOtherTask refuses a cancellation whose particulars are not its task's.
+	ErrOtherTask = service.ErrOtherTask
+	// ErrNotOverridable and ErrWasCancelled refuse to override a task, for what has become of it.
+	ErrNotOverridable, ErrWasCancelled = service.ErrNotOverridable, service.ErrWasCancelled
 	// ErrOverloaded says that the cell is full. The client should try again in a second.
 	ErrOverloaded = service.ErrOverloaded
 	// ErrUnavailable says that this replica can't answer for its cell. The client should

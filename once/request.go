@@ -118,6 +118,9 @@ func (a *App[R]) subject(stored []byte) string {
 // since many clients would read them so.
 func (a *App[R]) recordFields(words app.Words) []string {
 	names := append([]string{words.Tenant, words.Task + "_id"}, record.Fields...)
+	if len(a.Overridable) > 0 {
+		names = append(names, record.OverrideFields...)
+	}
 	if a.Show != nil {
 		return names
 	}

@@ -56,6 +56,8 @@ type Record[R any] struct {
 	State    string
 	// Reason is why the task was rejected or has failed, and Fault what the rules did wrong.
 	Reason, Fault string
+	// Overrides is the id of the task that this one overrides, if it does.
+	Overrides string
 	// Created says that this very Submit admitted the task.
 	Created bool
 	// Incidents counts the task's, open and closed, in the answer to a read or a resend. Unless it
@@ -73,6 +75,13 @@ func (r *Record[R]) Reply(call AnyCall) json.RawMessage {
 		}
 	}
 	return nil
+}
+
+// Note returns what the rules gave to [Task.Note] under that name, or nil.
+func (r *Record[R]) Note(name string) json.RawMessage {
+	var notes map[string]json.RawMessage
+	_ = json.Unmarshal([]byte("{"+string(r.kept.Notes)+"}"), &notes) // Damaged notes are none.
+	return notes[name]
 }
 
 // MarshalJSON returns the record as the JSON door shows it, with its notes and resolutions.
@@ -117,6 +126,9 @@ func (s *Server[R]) typed(kept *record.Record, err error) (*Record[R], error) {
 		Tenant: kept.Tenant, ID: kept.Id, Cell: kept.Cell, Position: kept.Position, Moves: kept.Moves, AdmittedAt: kept.AdmittedAt(),
 		PlacedBy: kept.PlacedBy, State: kept.State(), Reason: kept.FinalReason(), Fault: kept.Fault, Created: kept.Created,
 		Incidents: kept.Incidents, kept: kept,
+	}
+	if kept.Overriding != nil {
+		r.Overrides, _ = engine.FirstOf(kept.Id)
 	}
 	if err := decodeWhole(kept.Request, &r.Request); err != nil {
 		return nil, err

@@ -38,7 +38,13 @@ var App = &once.App[order]{
 		once.ErrOverloaded: "the cell, or this hospital's or this bin's share of it, is full; send it again",
 		once.ErrTooLate:    "it is too late to cancel: the dose was released, or an incident shows that it was",
 		once.ErrFailed:     "the order failed, and released nothing",
+
+		once.ErrOtherTask:      "the order with that id has another patient or namespace, so nothing was cancelled",
+		once.ErrNotOverridable: "only an order that was rejected for dose_limit or interaction, and released nothing, can be overridden",
 	},
+
+	Overridable: []string{doseLimit, interaction},
+	Particulars: func(o order) []string { return particulars(o.patient, o.origin) },
 
 	Deferred: "released, not yet billed",
 	Recovery: recovery,
@@ -85,8 +91,8 @@ func dispense(t *once.Task, o order) error {
 	if err != nil {
 		return err
 	}
-	if len(interacting) > 0 && !passed {
-		return once.Reject("interaction")
+	if len(interacting) > 0 && !passed && !t.Waives(interaction) {
+		return rejectBeside(t, interacting[len(interacting)-1])
 	}
 
 	// 3. Is it within the daily limit?
@@ -100,8 +106,8 @@ func dispense(t *once.Task, o order) error {
 	}
 	if loggedTotal > 0 {
 		dailyTotal = loggedTotal
-	} else if !passed && dailyTotal > drug.MaxDaily {
-		return once.Reject("dose_limit")
+	} else if !passed && dailyTotal > drug.MaxDaily && !t.Waives(doseLimit) {
+		return rejectAbove(t, drug.MaxDaily, dailyTotal)
 	}
 	t.Note("daily_total", dailyTotal)
 

@@ -3,6 +3,7 @@ package pharmacy
 import (
 	"context"
 	"errors"
+	"strings"
 	"time"
 
 	"larchfield.example/unidose/once"
@@ -15,6 +16,10 @@ type Service struct{ *once.Server[Request] }
 type Record struct {
 	Order
 	State, Reason string
+	// Grounds puts the facts behind a rejection in words, if there are any.
+	Grounds string
+	// Overrides is the id of the order that this one overrides, if it does.
+	Overrides string
 	// Created is set in the answer to the one request that admitted the order.
 	Created bool
 	// Incidents counts the order's. Unless it is zero, the record may be wrong.
@@ -42,7 +47,7 @@ func recordOf(r *once.Record[order], err error) (*Record, error) {
 	for _, resend := range r.Resends {
 		origins = append(origins, resend.origin)
 	}
-	return &Record{r.Request.Order(r.Tenant, r.ID), r.State, r.Reason, r.Created, r.Incidents, origins, 0, r.Reply(cabinet)}, nil
+	return &Record{r.Request.Order(r.Tenant, r.ID), r.State, r.Reason, explainRejection(r), r.Overrides, r.Created, r.Incidents, origins, 0, r.Reply(cabinet)}, nil
 }
 
 // Place admits an order, unless it was admitted before, and waits for it to end. After
@@ -53,6 +58,19 @@ func (s Service) Place(ctx context.Context, grant once.Grant, o Order, wait time
 		return nil, err
 	}
 	return recordOf(s.Submit(ctx, grant, o.Hospital, o.OrderID, request, wait))
+}
+
+// Cancel stops the order with o's hospital and id, unless that has another patient or namespace than o names.
+func (s Service) Cancel(ctx context.Context, grant once.Grant, o Order, why string, wait time.Duration) (*once.Cancellation, error) {
+	if err := o.Origin.check(); err != nil {
+		return nil, err
+	}
+	return s.Server.Cancel(ctx, grant, o.Hospital, o.OrderID, why, wait, particulars(o.Patient, o.Origin)...)
+}
+
+// particulars must be text, which a namespace from HL7 need not be.
+func particulars(patient string, origin Origin) []string {
+	return []string{patient, strings.ToValidUTF8(origin.Namespace, "?")}
 }
 
 // IsNoResend reports whether an error of Place says that an order which is ResendOnly is not

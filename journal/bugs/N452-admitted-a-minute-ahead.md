@@ -9,3 +9,5 @@ error as the simulator saw, and the simulator looked only after each turn of a r
 
 **Fix.** The simulator plays again the ticks that it did not see by themselves. Each now counts toward the allowance, and each is also held to the rule that the time is never ahead of what three clocks have been.
 The seed is kept.
+
+**Review.** A second model printed the old allowance beside the new. They were 195 ms and 63,955 ms at this seed, and equal in all 25 cells that had one in 300 other seeds.

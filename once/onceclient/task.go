@@ -49,6 +49,9 @@ type Record struct {
 	Resolutions []Resolved `json:"resolutions,omitempty"`
 	// Cancellation is there if the task has failed with the reason "cancelled".
 	Cancellation *Cancellation `json:"cancellation,omitempty"`
+	// Overrides and Override are there in an override. The first is the id of the rejected task.
+	Overrides string    `json:"overrides,omitempty"`
+	Override  *Override `json:"override,omitempty"`
 	// JSON is the whole record, with the members of the request and the rules' notes.
 	JSON json.RawMessage `json:"-"`
 }

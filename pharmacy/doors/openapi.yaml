@@ -78,20 +78,14 @@ paths:
         Role: ordering or pharmacist. An order that is stopped ends failed, with the reason cancelled.
         The record of one that has ended stays as it is. Sending this again is safe, and gives the answer
         as it then stands. While the order's cabinet call is out, it waits to hear how that ends.
+        It covers the order's override too, and answers for both.
       parameters:
         - $ref: "#/components/parameters/Hospital"
         - $ref: "#/components/parameters/OrderID"
         - $ref: "#/components/parameters/Prefer"
       requestBody:
         required: true
-        content:
-          application/json:
-            schema:
-              type: object
-              required: [why]
-              additionalProperties: false
-              properties:
-                why: {type: string, minLength: 1, maxLength: 1000, description: At most 1000 bytes.}
+        content: {application/json: {schema: {$ref: "#/components/schemas/Why"}}}
       responses:
         "200":
           description: No dose was released under that id, and none will be. Like a record, this speaks for the retention.
@@ -104,6 +98,50 @@ paths:
         "409":
           description: Too late. A dose was released, or an incident shows that one was.
           content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        "307": {$ref: "#/components/responses/Elsewhere"}
+        "400": {$ref: "#/components/responses/Bad"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "415": {$ref: "#/components/responses/NotJSON"}
+        "429": {$ref: "#/components/responses/Again"}
+        "503": {$ref: "#/components/responses/Again"}
+
+  /v1/hospitals/{hospital}/orders/{order_id}/override:
+    put:
+      operationId: overrideOrder
+      summary: Repeat a rejected order, without the check that rejected it
+      description: |
+        Role: pharmacist. The override is a new order, whose id is this one's and ~o. So an order has only one,
+        however often and by whomever this is sent. The answer is what the override's own PUT would get.
+      parameters:
+        - $ref: "#/components/parameters/Hospital"
+        - $ref: "#/components/parameters/OrderID"
+        - $ref: "#/components/parameters/Prefer"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Why"}}}
+      responses:
+        "200":
+          description: The override is dispensed, or was rejected for another reason.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Record"}}}
+        "202":
+          description: Admitted on a majority, and pending or in_doubt. Send it again to keep waiting.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Record"}}}
+        "404":
+          description: There is no such order.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        "409":
+          description: The order was cancelled, or was not rejected for dose_limit or interaction.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        "422":
+          description: The order is past its end, or 24 hours old.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        "424":
+          description: The override failed. No dose was or ever will be released for it.
+          content:
+            application/problem+json:
+              schema: {allOf: [{$ref: "#/components/schemas/Problem"}, {type: object, required: [order]}]}
         "307": {$ref: "#/components/responses/Elsewhere"}
         "400": {$ref: "#/components/responses/Bad"}
         "401": {$ref: "#/components/responses/Unauthorized"}
@@ -541,7 +579,7 @@ paths:
                         door: {type: string, enum: [json, fhir, hl7, console]}
                         address: {type: string, description: The client's address and port.}
                         cell: {type: string}
-                        why: {type: string, description: The reason that was given for a cancellation.}
+                        why: {type: string, description: The reason that was given for a cancellation or an override.}
                         status: {type: integer, enum: [401, 403]}
                         count: {type: integer, description: "The entry stands for this many refusals, whose details were not kept."}
         "400": {$ref: "#/components/responses/Bad"}
@@ -646,7 +684,7 @@ components:
 
   parameters:
     Hospital: {name: hospital, in: path, required: true, schema: {$ref: "#/components/schemas/ID"}}
-    OrderID: {name: order_id, in: path, required: true, schema: {$ref: "#/components/schemas/ID"}}
+    OrderID: {name: order_id, in: path, required: true, schema: {$ref: "#/components/schemas/OrderID"}}
     After: {name: after, in: query, description: The slot to go on after., schema: {type: integer, minimum: 0, default: 0}}
     Prefer:
       name: Prefer
@@ -687,6 +725,13 @@ components:
 
   schemas:
     ID: {type: string, pattern: "^[A-Za-z0-9._-]{1,64}$", description: Not dots alone.}
+    OrderID: {type: string, pattern: "^[A-Za-z0-9._-]{1,64}(~o)*$", description: "An override's ends in ~o. No order can be placed under such an id."}
+    Why:
+      type: object
+      required: [why]
+      additionalProperties: false
+      properties:
+        why: {type: string, minLength: 1, maxLength: 1000, description: At most 1000 bytes.}
     Quantity: {type: integer, minimum: 1, maximum: 1000}
     Time: {type: string, format: date-time, description: "Strictly RFC 3339. A t or a z is shown in upper case."}
     System: {type: string, enum: [formulary, cabinet, billing, register]}
@@ -728,7 +773,7 @@ components:
       required: [hospital, order_id, patient, cabinet, drug, quantity, ordered_at, admitted_at, cell, admission, state, replies]
       properties:
         hospital: {$ref: "#/components/schemas/ID"}
-        order_id: {$ref: "#/components/schemas/ID"}
+        order_id: {$ref: "#/components/schemas/OrderID"}
         patient: {$ref: "#/components/schemas/ID"}
         cabinet: {$ref: "#/components/schemas/ID"}
         drug: {$ref: "#/components/schemas/ID"}
@@ -769,6 +814,24 @@ components:
               why: {type: string}
               at: {$ref: "#/components/schemas/Time"}
         cancellation: {$ref: "#/components/schemas/Signature"}
+        rejection:
+          type: object
+          description: With the reason dose_limit it has the first two members, and with interaction the others.
+          properties:
+            total: {type: integer, description: What the order would have brought the patient's day to.}
+            max_daily: {type: integer}
+            order_id: {$ref: "#/components/schemas/OrderID"}
+            drug: {type: string, description: "That of the latest dose that it interacts with, which order_id released."}
+        overrides: {$ref: "#/components/schemas/OrderID"}
+        override:
+          type: object
+          description: Who overrode that order, when and why, unless a restore has lost that.
+          required: [waives]
+          properties:
+            by: {type: string}
+            why: {type: string}
+            at: {$ref: "#/components/schemas/Time"}
+            waives: {type: array, items: {type: string}, description: The reasons for which it is not rejected.}
         slot: {type: integer, description: Only in an export.}
     Cancellation:
       type: object
@@ -776,7 +839,7 @@ components:
       required: [hospital, order_id, state, by, why, at]
       properties:
         hospital: {$ref: "#/components/schemas/ID"}
-        order_id: {$ref: "#/components/schemas/ID"}
+        order_id: {$ref: "#/components/schemas/OrderID"}
         state: {type: string, enum: [cancelled, pending], description: It is pending in a 202.}
         by: {type: string}
         why: {type: string}
@@ -794,7 +857,7 @@ components:
             type: object
             required: [order_id, drug, quantity, ordered_at, admitted_at]
             properties:
-              order_id: {$ref: "#/components/schemas/ID"}
+              order_id: {$ref: "#/components/schemas/OrderID"}
               drug: {$ref: "#/components/schemas/ID"}
               quantity: {$ref: "#/components/schemas/Quantity"}
               ordered_at: {$ref: "#/components/schemas/Time"}
@@ -806,7 +869,7 @@ components:
         call: {type: string}
         system: {$ref: "#/components/schemas/System"}
         hospital: {$ref: "#/components/schemas/ID"}
-        order_id: {$ref: "#/components/schemas/ID"}
+        order_id: {$ref: "#/components/schemas/OrderID"}
         patient: {$ref: "#/components/schemas/ID"}
         cabinet: {$ref: "#/components/schemas/ID"}
         drug: {$ref: "#/components/schemas/ID"}
@@ -839,7 +902,7 @@ components:
         call: {type: string}
         system: {$ref: "#/components/schemas/System"}
         hospital: {$ref: "#/components/schemas/ID"}
-        order_id: {$ref: "#/components/schemas/ID"}
+        order_id: {$ref: "#/components/schemas/OrderID"}
         patient: {$ref: "#/components/schemas/ID"}
         cabinet: {$ref: "#/components/schemas/ID"}
         drug: {$ref: "#/components/schemas/ID"}

@@ -48,6 +48,7 @@ type Record struct {
 	} `json:"replies"`
 	Resolutions  []record.Resolution `json:"resolutions,omitempty"`
 	Cancellation *record.Signature   `json:"cancellation,omitempty"`
+	Overrides    string              `json:"overrides,omitempty"`
 }
 
 // DecodeRecord reads what the engine keeps of an order, by way of the JSON that a client

@@ -22,6 +22,9 @@ type Definition struct {
 	// Deferred says in a few words where a task stands whose last calls are deferred.
 	Deferred string
 
+	// Overridable lists the reasons for a rejection that can be overridden.
+	Overridable []string
+
 	Recovery Recovery
 	// Shape takes a call's index in the rules.
 	Shape func(call int) CallShape

@@ -3,6 +3,8 @@ package app
 import (
 	"fmt"
 	"strings"
+
+	"larchfield.example/unidose/internal/core/engine"
 )
 
 // MaxNameLength bounds the id of a tenant or of a task.
@@ -22,3 +24,6 @@ func CheckName(field, value string) error {
 	}
 	return nil
 }
+
+// CheckTaskID is CheckName for a task that may be an override. No sender may give a new task such an id.
+func CheckTaskID(field, id string) error { return CheckName(field, engine.SendersID(id)) }

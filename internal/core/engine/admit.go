@@ -70,6 +70,12 @@ const (
 	TooLate
 	// Redelivered: the call that was to be void has been sent again since it was listed.
 	Redelivered
+	// OtherTask: the cancellation's particulars are not those of the task with its id.
+	OtherTask
+	// NoTask, NotOverridable and WasCancelled refuse a new override, for what its first is.
+	NoTask
+	NotOverridable
+	WasCancelled
 )
 
 // These are the causes of Overloaded, as clients are told them. The engine gives the first three.
@@ -117,6 +123,9 @@ func (e *Engine) admit(admit *wire.Admit) Receipt {
 	}
 	if err != nil || program.Check() != nil { // Only now, since another build may have admitted what this one refuses.
 		return Receipt{Refusal: Malformed}
+	}
+	if overtaking := e.overtakingAt(at); overtaking != nil && contradict(overtaking.Particulars, program.Particulars()) {
+		return Receipt{Refusal: Taken} // As it would be if the cancelled task had arrived.
 	}
 	if e.stage(admit.Tenant) == wire.Move_FROZEN {
 		return Receipt{Refusal: Moving}

@@ -28,8 +28,12 @@ func (e *Engine) cancel(cancel *wire.Cancel) Receipt {
 	if refusal := e.Serves(cancel.Tenant); refusal != Accepted {
 		return Receipt{Refusal: refusal, Owner: e.Owner(cancel.Tenant)}
 	}
-	key := indexKey(cancel.Tenant, cancel.Id)
-	running, task := e.named(key), e.cancellable(cancel.Tenant, cancel.Id)
+	task := e.cancellable(cancel.Tenant, cancel.Id)
+	if e.isOtherThan(task, cancel.Particulars) {
+		return Receipt{Refusal: OtherTask}
+	}
+	key := indexKey(task.Tenant, task.Id)
+	running := e.named(key)
 	if task.Cancellation != nil || e.tookEffect(task) {
 		return e.receiptForCancel(task)
 	}
@@ -45,6 +49,7 @@ func (e *Engine) cancel(cancel *wire.Cancel) Receipt {
 	case running != nil:
 		running.heedCancellation()
 	case isOvertaking(task):
+		task.Particulars = cancel.Particulars
 		e.keepOvertaking(key, task)
 	default:
 		e.refile(key, task, programOf(e.rules, task))
@@ -53,9 +58,42 @@ func (e *Engine) cancel(cancel *wire.Cancel) Receipt {
 	return e.receiptForCancel(task)
 }
 
-// cancellable returns what the cell has under the id, which may be an overtaking cancellation.
-// If it has nothing, the task has only its names.
+// isOtherThan reports whether a cancellation with those particulars is meant for another task.
+func (e *Engine) isOtherThan(task *wire.Task, particulars []string) bool {
+	if len(particulars) == 0 || task.Request == nil {
+		return contradict(task.Particulars, particulars)
+	}
+	return slices.ContainsFunc(append([]*wire.Sending{{Request: task.Request}}, task.Resends...), func(sending *wire.Sending) bool {
+		program, _ := e.rules.Start(sending.Request) // One that these rules can't read has no particulars.
+		return contradict(program.Particulars(), particulars)
+	})
+}
+
+func contradict(some, others []string) bool {
+	for i := range min(len(some), len(others)) {
+		if some[i] != "" && others[i] != "" && some[i] != others[i] {
+			return true
+		}
+	}
+	return false
+}
+
+// cancellable returns the task that answers for the id. That is its last override, if it has any,
+// since those before it were rejected and can't be overridden again.
 func (e *Engine) cancellable(tenant, id string) *wire.Task {
+	task := e.underID(tenant, id)
+	for i := 0; i < MaxOverrides && !e.IsRunning(tenant, task.Id) && !e.tookEffect(task); i++ {
+		id += OverrideSuffix
+		if override := e.underID(tenant, id); override.Overriding != nil || e.tookEffect(override) {
+			task = override
+		}
+	}
+	return task
+}
+
+// underID returns what the cell has under the id, which may be an overtaking cancellation.
+// If it has nothing, the task has only its names.
+func (e *Engine) underID(tenant, id string) *wire.Task {
 	key := indexKey(tenant, id)
 	running, at := e.locate(key)
 	if running != nil {

@@ -306,3 +306,30 @@ func TestAStoredCancellationOutlastsTheDeadlineAndAFence(t *testing.T) {
 		}
 	}
 }
+
+func TestACancellationThatNamesAnotherPatientOrNamespaceIsRefused(t *testing.T) {
+	c := et.New(t)
+	want := func(id, patient, namespace string, want engine.Refusal) {
+		t.Helper()
+		cancel := &wire.Cancel{Tenant: et.Hospital, Id: id, Particulars: []string{patient, namespace}}
+		if got := c.Commit(&wire.Command{Kind: &wire.Command_Cancel{Cancel: cancel}}).Refusal; got != want {
+			t.Errorf("cancelling %s for %q in %q met refusal %d, want %d", id, patient, namespace, got, want)
+		}
+	}
+	order := c.Order("o1", "ann", "aspirin")
+	c.Offer(order)
+	order.Origin = pharmacy.Origin{Door: "hl7", Namespace: "EHR"}
+	c.Offer(order)
+	want("o1", "bob", "", engine.OtherTask)
+	want("o1", "ann", "LAB", engine.OtherTask)
+	c.Want("o1", "pending")
+	want("o1", "ann", "", engine.Accepted)
+	c.Want("o1", "failed cancelled")
+	want("o1", "bob", "", engine.OtherTask)
+
+	want("early", "ann", "EHR", engine.Accepted)
+	want("early", "bob", "EHR", engine.OtherTask)
+	wantRefusal(t, c, c.Order("early", "bob", "aspirin"), engine.Taken)
+	c.Offer(c.Order("early", "ann", "aspirin"))
+	c.Want("early", "failed cancelled")
+}

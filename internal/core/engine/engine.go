@@ -127,6 +127,8 @@ func (e *Engine) apply(command *wire.Command) Receipt {
 		return e.admit(kind.Admit)
 	case *wire.Command_Cancel:
 		return e.cancel(kind.Cancel)
+	case *wire.Command_Override:
+		return e.override(kind.Override)
 	case *wire.Command_Reply:
 		return Receipt{Refusal: e.reply(kind.Reply)}
 	case *wire.Command_BadReply:

@@ -70,7 +70,10 @@ func (e *Engine) Record(tenant, id string) []byte {
 	if record := e.RunningRecord(tenant, id); record != nil {
 		return record
 	}
-	return e.currentRecord(tenant, indexKey(tenant, id))
+	if record := e.currentRecord(tenant, indexKey(tenant, id)); record != nil {
+		return record
+	}
+	return e.recordInOverride(tenant, id)
 }
 
 // EarliestMS returns a time that has passed whether or not the recent steps of the wall clocks were right.

@@ -102,6 +102,9 @@ func (e *Engine) file(key string, mark mark, record *wire.Task) []byte {
 	}
 	e.table.set(key, []byte(slot))
 	e.state.Trail.RecordMarks = recordMarks.add(e.table, e.state.Trail.RecordMarks, e.state.LastSlot, mark)
+	if record.Overriding != nil {
+		e.keepFirst(record)
+	}
 	return encoded
 }
 
@@ -145,7 +148,7 @@ func keptFromMS(record *wire.Task) int64 {
 	if record.EndedMs == 0 {
 		return 0
 	}
-	return max(record.EndedMs, record.Cancellation.GetAtMs())
+	return max(record.EndedMs, record.Cancellation.GetAtMs(), record.KeptFromMs)
 }
 
 // expire forgets up to limit records that are past their retention.

@@ -77,6 +77,10 @@ type Program interface {
 	Plan() *Plan
 	// Same reports whether another request under the same id is a resend.
 	Same(other Program) bool
+	// Particulars are what a cancellation may say of the request besides its id. An empty one says nothing.
+	Particulars() []string
+	// Overridable lists the reasons for a rejection that an override can waive.
+	Overridable() []string
 	// Understands reports whether a reply can be acted on. One that can't puts
 	// its call in doubt. The program must not keep the bytes.
 	Understands(call int, reply []byte) bool

@@ -78,7 +78,7 @@ func senderOf(command *wire.Command) string {
 	}
 	return cmp.Or(command.GetAdmit().GetBy(), command.GetResolve().GetBy(), command.GetAct().GetBy(),
 		command.GetMove().GetBy(), command.GetEvidence().GetBy(), command.GetClosure().GetBy(), command.GetReplay().GetBy(),
-		command.GetCancel().GetBy())
+		command.GetCancel().GetBy(), command.GetOverride().GetBy())
 }
 
 // keepName returns a copy of a sender's name, which costs nothing for one of the cell's tokens.

@@ -177,13 +177,13 @@ func (c *call) doubtIfFollowed() {
 }
 
 // actedUnrecorded reports whether a task that has no record is known to have acted under that
-// id. To admit a resend would make its calls again.
+// id, or as its override. To admit a resend would make its calls again.
 func (e *Engine) actedUnrecorded(tenant, id string) bool {
 	return slices.ContainsFunc(e.state.Incidents, func(incident *wire.Incident) bool {
 		if incident.Kind != Unexplained || incident.AdmittedMs <= e.expiredMS() {
 			return false
 		}
 		t, i, _ := ParseCall(incident.Call)
-		return t == tenant && i == id
+		return t == tenant && SendersID(i) == SendersID(id)
 	})
 }

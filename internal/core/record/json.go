@@ -55,6 +55,9 @@ func (r *Record) AppendJSON(to []byte) ([]byte, error) {
 	if err == nil && r.EndedMs != 0 && engine.EndedByCancellation(&r.Task) {
 		to, err = json.Append(append(to, `,"cancellation":`...), SignatureOf(r.Cancellation), json.EscapeHTML)
 	}
+	if err == nil && r.Overriding != nil {
+		to, err = r.appendOverride(to)
+	}
 	// This cell's engine has checked its own replies and notes, but not those of a move.
 	if to = append(to, '}'); err == nil && (r.Copied || r.Inherited) && !json.Valid(to[start:]) {
 		err = errors.New("a record that came with a move is not JSON")

@@ -723,6 +723,7 @@ type Command struct {
 	//	*Command_Evidence
 	//	*Command_Closure
 	//	*Command_Cancel
+	//	*Command_Override
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -909,6 +910,15 @@ func (x *Command) GetCancel() *Cancel {
 	return nil
 }
 
+func (x *Command) GetOverride() *Override {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Override); ok {
+			return x.Override
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -977,6 +987,10 @@ type Command_Cancel struct {
 	Cancel *Cancel `protobuf:"bytes,380,opt,name=cancel,proto3,oneof"`
 }
 
+type Command_Override struct {
+	Override *Override `protobuf:"bytes,530,opt,name=override,proto3,oneof"`
+}
+
 func (*Command_Admit) isCommand_Kind() {}
 
 func (*Command_Reply) isCommand_Kind() {}
@@ -1008,6 +1022,8 @@ func (*Command_Evidence) isCommand_Kind() {}
 func (*Command_Closure) isCommand_Kind() {}
 
 func (*Command_Cancel) isCommand_Kind() {}
+
+func (*Command_Override) isCommand_Kind() {}
 
 // Act is a command that a person gives to a cell. The cell keeps it for good, with
 // who gave it, why and when.
@@ -1345,9 +1361,11 @@ type Cancel struct {
 	Tenant string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	Id     string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
 	// The name of the sender's token, and the door that it came through.
-	By            string `protobuf:"bytes,3,opt,name=by,proto3" json:"by,omitempty"`
-	Door          string `protobuf:"bytes,4,opt,name=door,proto3" json:"door,omitempty"`
-	Why           string `protobuf:"bytes,5,opt,name=why,proto3" json:"why,omitempty"`
+	By   string `protobuf:"bytes,3,opt,name=by,proto3" json:"by,omitempty"`
+	Door string `protobuf:"bytes,4,opt,name=door,proto3" json:"door,omitempty"`
+	Why  string `protobuf:"bytes,5,opt,name=why,proto3" json:"why,omitempty"`
+	// What else its sender says of the task. See engine.Program.
+	Particulars   []string `protobuf:"bytes,6,rep,name=particulars,proto3" json:"particulars,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1417,6 +1435,91 @@ func (x *Cancel) GetWhy() string {
 	return ""
 }
 
+func (x *Cancel) GetParticulars() []string {
+	if x != nil {
+		return x.Particulars
+	}
+	return nil
+}
+
+// Override asks for the override of the rejected task with this id. See engine/override.go.
+type Override struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Tenant string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Id     string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	// The name of the sender's token, and the door that it came through.
+	By            string `protobuf:"bytes,3,opt,name=by,proto3" json:"by,omitempty"`
+	Door          string `protobuf:"bytes,4,opt,name=door,proto3" json:"door,omitempty"`
+	Why           string `protobuf:"bytes,5,opt,name=why,proto3" json:"why,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Override) Reset() {
+	*x = Override{}
+	mi := &file_log_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Override) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Override) ProtoMessage() {}
+
+func (x *Override) ProtoReflect() protoreflect.Message {
+	mi := &file_log_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Override.ProtoReflect.Descriptor instead.
+func (*Override) Descriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Override) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *Override) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *Override) GetBy() string {
+	if x != nil {
+		return x.By
+	}
+	return ""
+}
+
+func (x *Override) GetDoor() string {
+	if x != nil {
+		return x.Door
+	}
+	return ""
+}
+
+func (x *Override) GetWhy() string {
+	if x != nil {
+		return x.Why
+	}
+	return ""
+}
+
 // Reply answers a call. An empty body means void: it never happened and never will.
 type Reply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1437,7 +1540,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_log_proto_msgTypes[11]
+	mi := &file_log_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1449,7 +1552,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[11]
+	mi := &file_log_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1462,7 +1565,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{11}
+	return file_log_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Reply) GetCall() string {
@@ -1527,7 +1630,7 @@ type BadReply struct {
 
 func (x *BadReply) Reset() {
 	*x = BadReply{}
-	mi := &file_log_proto_msgTypes[12]
+	mi := &file_log_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1539,7 +1642,7 @@ func (x *BadReply) String() string {
 func (*BadReply) ProtoMessage() {}
 
 func (x *BadReply) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[12]
+	mi := &file_log_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1552,7 +1655,7 @@ func (x *BadReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BadReply.ProtoReflect.Descriptor instead.
 func (*BadReply) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{12}
+	return file_log_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *BadReply) GetCall() string {
@@ -1623,7 +1726,7 @@ type OpenEpoch struct {
 
 func (x *OpenEpoch) Reset() {
 	*x = OpenEpoch{}
-	mi := &file_log_proto_msgTypes[13]
+	mi := &file_log_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1635,7 +1738,7 @@ func (x *OpenEpoch) String() string {
 func (*OpenEpoch) ProtoMessage() {}
 
 func (x *OpenEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[13]
+	mi := &file_log_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1648,7 +1751,7 @@ func (x *OpenEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenEpoch.ProtoReflect.Descriptor instead.
 func (*OpenEpoch) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{13}
+	return file_log_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *OpenEpoch) GetSystem() string {
@@ -1753,7 +1856,7 @@ type Abilities struct {
 
 func (x *Abilities) Reset() {
 	*x = Abilities{}
-	mi := &file_log_proto_msgTypes[14]
+	mi := &file_log_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1765,7 +1868,7 @@ func (x *Abilities) String() string {
 func (*Abilities) ProtoMessage() {}
 
 func (x *Abilities) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[14]
+	mi := &file_log_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1778,7 +1881,7 @@ func (x *Abilities) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Abilities.ProtoReflect.Descriptor instead.
 func (*Abilities) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{14}
+	return file_log_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Abilities) GetRepeatable() bool {
@@ -1829,7 +1932,7 @@ type CloseEpoch struct {
 
 func (x *CloseEpoch) Reset() {
 	*x = CloseEpoch{}
-	mi := &file_log_proto_msgTypes[15]
+	mi := &file_log_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1841,7 +1944,7 @@ func (x *CloseEpoch) String() string {
 func (*CloseEpoch) ProtoMessage() {}
 
 func (x *CloseEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[15]
+	mi := &file_log_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1854,7 +1957,7 @@ func (x *CloseEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseEpoch.ProtoReflect.Descriptor instead.
 func (*CloseEpoch) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{15}
+	return file_log_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CloseEpoch) GetSystem() string {
@@ -1932,7 +2035,7 @@ type Forwarded struct {
 
 func (x *Forwarded) Reset() {
 	*x = Forwarded{}
-	mi := &file_log_proto_msgTypes[16]
+	mi := &file_log_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1944,7 +2047,7 @@ func (x *Forwarded) String() string {
 func (*Forwarded) ProtoMessage() {}
 
 func (x *Forwarded) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[16]
+	mi := &file_log_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1957,7 +2060,7 @@ func (x *Forwarded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forwarded.ProtoReflect.Descriptor instead.
 func (*Forwarded) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{16}
+	return file_log_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Forwarded) GetSystem() string {
@@ -2040,7 +2143,7 @@ type Unsent struct {
 
 func (x *Unsent) Reset() {
 	*x = Unsent{}
-	mi := &file_log_proto_msgTypes[17]
+	mi := &file_log_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2052,7 +2155,7 @@ func (x *Unsent) String() string {
 func (*Unsent) ProtoMessage() {}
 
 func (x *Unsent) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[17]
+	mi := &file_log_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2065,7 +2168,7 @@ func (x *Unsent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unsent.ProtoReflect.Descriptor instead.
 func (*Unsent) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{17}
+	return file_log_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Unsent) GetSystem() string {
@@ -2156,7 +2259,7 @@ type Resolve struct {
 
 func (x *Resolve) Reset() {
 	*x = Resolve{}
-	mi := &file_log_proto_msgTypes[18]
+	mi := &file_log_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2168,7 +2271,7 @@ func (x *Resolve) String() string {
 func (*Resolve) ProtoMessage() {}
 
 func (x *Resolve) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[18]
+	mi := &file_log_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2181,7 +2284,7 @@ func (x *Resolve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolve.ProtoReflect.Descriptor instead.
 func (*Resolve) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{18}
+	return file_log_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Resolve) GetReply() *Reply {
@@ -2295,7 +2398,7 @@ const file_log_proto_rawDesc = "" +
 	"\bCOMMANDS\x10\x00\x12\x0e\n" +
 	"\n" +
 	"ADMISSIONS\x10\x01\x12\v\n" +
-	"\aREPLIES\x10\x02\"\xf2\x05\n" +
+	"\aREPLIES\x10\x02\"\xa4\x06\n" +
 	"\aCommand\x12&\n" +
 	"\x05admit\x18\x01 \x01(\v2\x0e.unidose.AdmitH\x00R\x05admit\x12&\n" +
 	"\x05reply\x18\x02 \x01(\v2\x0e.unidose.ReplyH\x00R\x05reply\x120\n" +
@@ -2314,7 +2417,8 @@ const file_log_proto_rawDesc = "" +
 	"\x06replay\x183 \x01(\v2\x13.unidose.ReplayStepH\x00R\x06replay\x12/\n" +
 	"\bevidence\x18< \x01(\v2\x11.unidose.EvidenceH\x00R\bevidence\x12,\n" +
 	"\aclosure\x18= \x01(\v2\x10.unidose.ClosureH\x00R\aclosure\x12*\n" +
-	"\x06cancel\x18\xfc\x02 \x01(\v2\x0f.unidose.CancelH\x00R\x06cancelB\x06\n" +
+	"\x06cancel\x18\xfc\x02 \x01(\v2\x0f.unidose.CancelH\x00R\x06cancel\x120\n" +
+	"\boverride\x18\x92\x04 \x01(\v2\x11.unidose.OverrideH\x00R\boverrideB\x06\n" +
 	"\x04kind\"\xa0\x04\n" +
 	"\x03Act\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x0e\n" +
@@ -2338,8 +2442,15 @@ const file_log_proto_rawDesc = "" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x18\n" +
 	"\arequest\x18\x03 \x01(\fR\arequest\x12\x0e\n" +
 	"\x02by\x18\t \x01(\tR\x02by\x12\x12\n" +
-	"\x04door\x18[ \x01(\tR\x04door\"f\n" +
+	"\x04door\x18[ \x01(\tR\x04door\"\x88\x01\n" +
 	"\x06Cancel\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\x12\x0e\n" +
+	"\x02by\x18\x03 \x01(\tR\x02by\x12\x12\n" +
+	"\x04door\x18\x04 \x01(\tR\x04door\x12\x10\n" +
+	"\x03why\x18\x05 \x01(\tR\x03why\x12 \n" +
+	"\vparticulars\x18\x06 \x03(\tR\vparticulars\"h\n" +
+	"\bOverride\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x0e\n" +
 	"\x02by\x18\x03 \x01(\tR\x02by\x12\x12\n" +
@@ -2436,7 +2547,7 @@ func file_log_proto_rawDescGZIP() []byte {
 }
 
 var file_log_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_log_proto_goTypes = []any{
 	(Section_Kind)(0),    // 0: unidose.Section.Kind
 	(*Entry)(nil),        // 1: unidose.Entry
@@ -2450,70 +2561,72 @@ var file_log_proto_goTypes = []any{
 	(*Act)(nil),          // 9: unidose.Act
 	(*Admit)(nil),        // 10: unidose.Admit
 	(*Cancel)(nil),       // 11: unidose.Cancel
-	(*Reply)(nil),        // 12: unidose.Reply
-	(*BadReply)(nil),     // 13: unidose.BadReply
-	(*OpenEpoch)(nil),    // 14: unidose.OpenEpoch
-	(*Abilities)(nil),    // 15: unidose.Abilities
-	(*CloseEpoch)(nil),   // 16: unidose.CloseEpoch
-	(*Forwarded)(nil),    // 17: unidose.Forwarded
-	(*Unsent)(nil),       // 18: unidose.Unsent
-	(*Resolve)(nil),      // 19: unidose.Resolve
-	(*Placement)(nil),    // 20: unidose.Placement
-	(*Instances)(nil),    // 21: unidose.Instances
-	(*ClockReading)(nil), // 22: unidose.ClockReading
-	(*MoveStep)(nil),     // 23: unidose.MoveStep
-	(*Events)(nil),       // 24: unidose.Events
-	(*Testimony)(nil),    // 25: unidose.Testimony
-	(*ReplayStep)(nil),   // 26: unidose.ReplayStep
-	(*Evidence)(nil),     // 27: unidose.Evidence
-	(*Closure)(nil),      // 28: unidose.Closure
-	(*ConfirmTime)(nil),  // 29: unidose.ConfirmTime
-	(*Fence)(nil),        // 30: unidose.Fence
-	(*Revocations)(nil),  // 31: unidose.Revocations
-	(*Tokens)(nil),       // 32: unidose.Tokens
+	(*Override)(nil),     // 12: unidose.Override
+	(*Reply)(nil),        // 13: unidose.Reply
+	(*BadReply)(nil),     // 14: unidose.BadReply
+	(*OpenEpoch)(nil),    // 15: unidose.OpenEpoch
+	(*Abilities)(nil),    // 16: unidose.Abilities
+	(*CloseEpoch)(nil),   // 17: unidose.CloseEpoch
+	(*Forwarded)(nil),    // 18: unidose.Forwarded
+	(*Unsent)(nil),       // 19: unidose.Unsent
+	(*Resolve)(nil),      // 20: unidose.Resolve
+	(*Placement)(nil),    // 21: unidose.Placement
+	(*Instances)(nil),    // 22: unidose.Instances
+	(*ClockReading)(nil), // 23: unidose.ClockReading
+	(*MoveStep)(nil),     // 24: unidose.MoveStep
+	(*Events)(nil),       // 25: unidose.Events
+	(*Testimony)(nil),    // 26: unidose.Testimony
+	(*ReplayStep)(nil),   // 27: unidose.ReplayStep
+	(*Evidence)(nil),     // 28: unidose.Evidence
+	(*Closure)(nil),      // 29: unidose.Closure
+	(*ConfirmTime)(nil),  // 30: unidose.ConfirmTime
+	(*Fence)(nil),        // 31: unidose.Fence
+	(*Revocations)(nil),  // 32: unidose.Revocations
+	(*Tokens)(nil),       // 33: unidose.Tokens
 }
 var file_log_proto_depIdxs = []int32{
 	5,  // 0: unidose.Entry.settings:type_name -> unidose.Settings
-	20, // 1: unidose.Entry.placement:type_name -> unidose.Placement
+	21, // 1: unidose.Entry.placement:type_name -> unidose.Placement
 	2,  // 2: unidose.Entry.first_windows:type_name -> unidose.FirstWindow
-	21, // 3: unidose.Entry.instances:type_name -> unidose.Instances
-	22, // 4: unidose.Entry.clocks:type_name -> unidose.ClockReading
+	22, // 3: unidose.Entry.instances:type_name -> unidose.Instances
+	23, // 4: unidose.Entry.clocks:type_name -> unidose.ClockReading
 	6,  // 5: unidose.Entry.proposals:type_name -> unidose.Proposal
 	4,  // 6: unidose.Entry.decided:type_name -> unidose.Digest
 	3,  // 7: unidose.Entry.comparison:type_name -> unidose.Comparison
 	7,  // 8: unidose.Proposal.sections:type_name -> unidose.Section
 	0,  // 9: unidose.Section.kind:type_name -> unidose.Section.Kind
 	10, // 10: unidose.Command.admit:type_name -> unidose.Admit
-	12, // 11: unidose.Command.reply:type_name -> unidose.Reply
-	13, // 12: unidose.Command.bad_reply:type_name -> unidose.BadReply
-	14, // 13: unidose.Command.open_epoch:type_name -> unidose.OpenEpoch
-	16, // 14: unidose.Command.close_epoch:type_name -> unidose.CloseEpoch
-	17, // 15: unidose.Command.forwarded:type_name -> unidose.Forwarded
-	18, // 16: unidose.Command.unsent:type_name -> unidose.Unsent
-	19, // 17: unidose.Command.resolve:type_name -> unidose.Resolve
+	13, // 11: unidose.Command.reply:type_name -> unidose.Reply
+	14, // 12: unidose.Command.bad_reply:type_name -> unidose.BadReply
+	15, // 13: unidose.Command.open_epoch:type_name -> unidose.OpenEpoch
+	17, // 14: unidose.Command.close_epoch:type_name -> unidose.CloseEpoch
+	18, // 15: unidose.Command.forwarded:type_name -> unidose.Forwarded
+	19, // 16: unidose.Command.unsent:type_name -> unidose.Unsent
+	20, // 17: unidose.Command.resolve:type_name -> unidose.Resolve
 	9,  // 18: unidose.Command.act:type_name -> unidose.Act
-	23, // 19: unidose.Command.move:type_name -> unidose.MoveStep
-	24, // 20: unidose.Command.events:type_name -> unidose.Events
-	25, // 21: unidose.Command.testimony:type_name -> unidose.Testimony
-	26, // 22: unidose.Command.replay:type_name -> unidose.ReplayStep
-	27, // 23: unidose.Command.evidence:type_name -> unidose.Evidence
-	28, // 24: unidose.Command.closure:type_name -> unidose.Closure
+	24, // 19: unidose.Command.move:type_name -> unidose.MoveStep
+	25, // 20: unidose.Command.events:type_name -> unidose.Events
+	26, // 21: unidose.Command.testimony:type_name -> unidose.Testimony
+	27, // 22: unidose.Command.replay:type_name -> unidose.ReplayStep
+	28, // 23: unidose.Command.evidence:type_name -> unidose.Evidence
+	29, // 24: unidose.Command.closure:type_name -> unidose.Closure
 	11, // 25: unidose.Command.cancel:type_name -> unidose.Cancel
-	5,  // 26: unidose.Act.change_settings:type_name -> unidose.Settings
-	21, // 27: unidose.Act.assign:type_name -> unidose.Instances
-	29, // 28: unidose.Act.confirm_time:type_name -> unidose.ConfirmTime
-	30, // 29: unidose.Act.unfence:type_name -> unidose.Fence
-	31, // 30: unidose.Act.revoke_keys:type_name -> unidose.Revocations
-	32, // 31: unidose.Act.merge_tokens:type_name -> unidose.Tokens
-	23, // 32: unidose.Act.move:type_name -> unidose.MoveStep
-	26, // 33: unidose.Act.replay:type_name -> unidose.ReplayStep
-	15, // 34: unidose.OpenEpoch.abilities:type_name -> unidose.Abilities
-	12, // 35: unidose.Resolve.reply:type_name -> unidose.Reply
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	12, // 26: unidose.Command.override:type_name -> unidose.Override
+	5,  // 27: unidose.Act.change_settings:type_name -> unidose.Settings
+	22, // 28: unidose.Act.assign:type_name -> unidose.Instances
+	30, // 29: unidose.Act.confirm_time:type_name -> unidose.ConfirmTime
+	31, // 30: unidose.Act.unfence:type_name -> unidose.Fence
+	32, // 31: unidose.Act.revoke_keys:type_name -> unidose.Revocations
+	33, // 32: unidose.Act.merge_tokens:type_name -> unidose.Tokens
+	24, // 33: unidose.Act.move:type_name -> unidose.MoveStep
+	27, // 34: unidose.Act.replay:type_name -> unidose.ReplayStep
+	16, // 35: unidose.OpenEpoch.abilities:type_name -> unidose.Abilities
+	13, // 36: unidose.Resolve.reply:type_name -> unidose.Reply
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -2547,6 +2660,7 @@ func file_log_proto_init() {
 		(*Command_Evidence)(nil),
 		(*Command_Closure)(nil),
 		(*Command_Cancel)(nil),
+		(*Command_Override)(nil),
 	}
 	file_log_proto_msgTypes[8].OneofWrappers = []any{
 		(*Act_ChangeSettings)(nil),
@@ -2560,14 +2674,14 @@ func file_log_proto_init() {
 		(*Act_Vouch)(nil),
 		(*Act_Replay)(nil),
 	}
-	file_log_proto_msgTypes[15].OneofWrappers = []any{}
+	file_log_proto_msgTypes[16].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_log_proto_rawDesc), len(file_log_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

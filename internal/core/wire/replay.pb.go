@@ -158,7 +158,9 @@ type Trace struct {
 	Attempts []*Evidence            `protobuf:"bytes,1,rep,name=attempts,proto3" json:"attempts,omitempty"`
 	// The task still owes a call, and may have left the cell parked. So the cell's having no record of
 	// a position that it remembers does not show that the task has ended.
-	LeftOwing     bool `protobuf:"varint,2,opt,name=left_owing,json=leftOwing,proto3" json:"left_owing,omitempty"`
+	LeftOwing bool `protobuf:"varint,2,opt,name=left_owing,json=leftOwing,proto3" json:"left_owing,omitempty"`
+	// If set, the task is an override whose own turn is still to come, and this turn is of a task that it overrides.
+	Overridden    *Overridden `protobuf:"bytes,530,opt,name=overridden,proto3" json:"overridden,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -207,6 +209,76 @@ func (x *Trace) GetLeftOwing() bool {
 	return false
 }
 
+func (x *Trace) GetOverridden() *Overridden {
+	if x != nil {
+		return x.Overridden
+	}
+	return nil
+}
+
+// Overridden is what the action logs show of a rejected task. See engine/override_replay.go.
+type Overridden struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// One that no task in the logs has, or zero for the next.
+	Position uint64 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
+	// Its own, which are all harmless.
+	Attempts      []*Evidence `protobuf:"bytes,3,rep,name=attempts,proto3" json:"attempts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Overridden) Reset() {
+	*x = Overridden{}
+	mi := &file_replay_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Overridden) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Overridden) ProtoMessage() {}
+
+func (x *Overridden) ProtoReflect() protoreflect.Message {
+	mi := &file_replay_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Overridden.ProtoReflect.Descriptor instead.
+func (*Overridden) Descriptor() ([]byte, []int) {
+	return file_replay_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Overridden) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *Overridden) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *Overridden) GetAttempts() []*Evidence {
+	if x != nil {
+		return x.Attempts
+	}
+	return nil
+}
+
 var File_replay_proto protoreflect.FileDescriptor
 
 const file_replay_proto_rawDesc = "" +
@@ -220,11 +292,19 @@ const file_replay_proto_rawDesc = "" +
 	"\x05after\x18\x01 \x01(\v2\x0f.unidose.ReplayR\x05after\x12#\n" +
 	"\x05homes\x18\x02 \x03(\v2\r.unidose.HomeR\x05homes\x12&\n" +
 	"\x06traces\x18\x03 \x03(\v2\x0e.unidose.TraceR\x06traces\x12\x0e\n" +
-	"\x02by\x18\x04 \x01(\tR\x02byJ\x04\b\x05\x10\x06\"U\n" +
+	"\x02by\x18\x04 \x01(\tR\x02byJ\x04\b\x05\x10\x06\"\x8b\x01\n" +
 	"\x05Trace\x12-\n" +
 	"\battempts\x18\x01 \x03(\v2\x11.unidose.EvidenceR\battempts\x12\x1d\n" +
 	"\n" +
-	"left_owing\x18\x02 \x01(\bR\tleftOwingB/Z-larchfield.example/unidose/internal/core/wireb\x06proto3"
+	"left_owing\x18\x02 \x01(\bR\tleftOwing\x124\n" +
+	"\n" +
+	"overridden\x18\x92\x04 \x01(\v2\x13.unidose.OverriddenR\n" +
+	"overridden\"g\n" +
+	"\n" +
+	"Overridden\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition\x12-\n" +
+	"\battempts\x18\x03 \x03(\v2\x11.unidose.EvidenceR\battemptsB/Z-larchfield.example/unidose/internal/core/wireb\x06proto3"
 
 var (
 	file_replay_proto_rawDescOnce sync.Once
@@ -238,24 +318,27 @@ func file_replay_proto_rawDescGZIP() []byte {
 	return file_replay_proto_rawDescData
 }
 
-var file_replay_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_replay_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_replay_proto_goTypes = []any{
 	(*Replay)(nil),     // 0: unidose.Replay
 	(*ReplayStep)(nil), // 1: unidose.ReplayStep
 	(*Trace)(nil),      // 2: unidose.Trace
-	(*Home)(nil),       // 3: unidose.Home
-	(*Evidence)(nil),   // 4: unidose.Evidence
+	(*Overridden)(nil), // 3: unidose.Overridden
+	(*Home)(nil),       // 4: unidose.Home
+	(*Evidence)(nil),   // 5: unidose.Evidence
 }
 var file_replay_proto_depIdxs = []int32{
 	0, // 0: unidose.ReplayStep.after:type_name -> unidose.Replay
-	3, // 1: unidose.ReplayStep.homes:type_name -> unidose.Home
+	4, // 1: unidose.ReplayStep.homes:type_name -> unidose.Home
 	2, // 2: unidose.ReplayStep.traces:type_name -> unidose.Trace
-	4, // 3: unidose.Trace.attempts:type_name -> unidose.Evidence
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	5, // 3: unidose.Trace.attempts:type_name -> unidose.Evidence
+	3, // 4: unidose.Trace.overridden:type_name -> unidose.Overridden
+	5, // 5: unidose.Overridden.attempts:type_name -> unidose.Evidence
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_replay_proto_init() }
@@ -271,7 +354,7 @@ func file_replay_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_replay_proto_rawDesc), len(file_replay_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -72,7 +72,7 @@ func (x Wait_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Wait_Cause.Descriptor instead.
 func (Wait_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{9, 0}
+	return file_state_proto_rawDescGZIP(), []int{10, 0}
 }
 
 type Call_Stage int32
@@ -128,7 +128,7 @@ func (x Call_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Call_Stage.Descriptor instead.
 func (Call_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{13, 0}
+	return file_state_proto_rawDescGZIP(), []int{14, 0}
 }
 
 // Checkpoint is a replica's memory after one entry. Every replica takes its
@@ -1345,7 +1345,13 @@ type Task struct {
 	// How far the cell's time has stepped by itself since then. That brings its deadline no nearer.
 	SteppedMs int64 `protobuf:"zigzag64,291,opt,name=stepped_ms,json=steppedMs,proto3" json:"stepped_ms,omitempty"`
 	// The first that did not come too late. See engine/cancel.go.
-	Cancellation  *Signature `protobuf:"bytes,380,opt,name=cancellation,proto3" json:"cancellation,omitempty"`
+	Cancellation *Signature `protobuf:"bytes,380,opt,name=cancellation,proto3" json:"cancellation,omitempty"`
+	// Only in a cancellation that has overtaken its task: those that it named.
+	Particulars []string `protobuf:"bytes,530,rep,name=particulars,proto3" json:"particulars,omitempty"`
+	// Only in an override.
+	Overriding *Overriding `protobuf:"bytes,531,opt,name=overriding,proto3" json:"overriding,omitempty"`
+	// Unless zero, its retention begins no earlier, because its override's does not.
+	KeptFromMs    int64 `protobuf:"varint,532,opt,name=kept_from_ms,json=keptFromMs,proto3" json:"kept_from_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1667,6 +1673,91 @@ func (x *Task) GetCancellation() *Signature {
 	return nil
 }
 
+func (x *Task) GetParticulars() []string {
+	if x != nil {
+		return x.Particulars
+	}
+	return nil
+}
+
+func (x *Task) GetOverriding() *Overriding {
+	if x != nil {
+		return x.Overriding
+	}
+	return nil
+}
+
+func (x *Task) GetKeptFromMs() int64 {
+	if x != nil {
+		return x.KeptFromMs
+	}
+	return 0
+}
+
+// Overriding is what makes a task the override of another, its first. See engine/override.go.
+type Overriding struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Absent if a restore has lost it.
+	Signature *Signature `protobuf:"bytes,1,opt,name=signature,proto3" json:"signature,omitempty"`
+	// The reasons for which its first was rejected, and any that that overrides.
+	Waived []string `protobuf:"bytes,2,rep,name=waived,proto3" json:"waived,omitempty"`
+	// An encoded Task.
+	First         []byte `protobuf:"bytes,3,opt,name=first,proto3" json:"first,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Overriding) Reset() {
+	*x = Overriding{}
+	mi := &file_state_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Overriding) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Overriding) ProtoMessage() {}
+
+func (x *Overriding) ProtoReflect() protoreflect.Message {
+	mi := &file_state_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Overriding.ProtoReflect.Descriptor instead.
+func (*Overriding) Descriptor() ([]byte, []int) {
+	return file_state_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Overriding) GetSignature() *Signature {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
+func (x *Overriding) GetWaived() []string {
+	if x != nil {
+		return x.Waived
+	}
+	return nil
+}
+
+func (x *Overriding) GetFirst() []byte {
+	if x != nil {
+		return x.First
+	}
+	return nil
+}
+
 // Sending is a request as it came through one door.
 type Sending struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1678,7 +1769,7 @@ type Sending struct {
 
 func (x *Sending) Reset() {
 	*x = Sending{}
-	mi := &file_state_proto_msgTypes[8]
+	mi := &file_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1690,7 +1781,7 @@ func (x *Sending) String() string {
 func (*Sending) ProtoMessage() {}
 
 func (x *Sending) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[8]
+	mi := &file_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1703,7 +1794,7 @@ func (x *Sending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sending.ProtoReflect.Descriptor instead.
 func (*Sending) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{8}
+	return file_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Sending) GetDoor() string {
@@ -1739,7 +1830,7 @@ type Wait struct {
 
 func (x *Wait) Reset() {
 	*x = Wait{}
-	mi := &file_state_proto_msgTypes[9]
+	mi := &file_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1751,7 +1842,7 @@ func (x *Wait) String() string {
 func (*Wait) ProtoMessage() {}
 
 func (x *Wait) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[9]
+	mi := &file_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1764,7 +1855,7 @@ func (x *Wait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wait.ProtoReflect.Descriptor instead.
 func (*Wait) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{9}
+	return file_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Wait) GetCall() string {
@@ -1819,7 +1910,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_state_proto_msgTypes[10]
+	mi := &file_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1831,7 +1922,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[10]
+	mi := &file_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1844,7 +1935,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{10}
+	return file_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *History) GetEntries() []*HistoryEntry {
@@ -1871,7 +1962,7 @@ type HistoryEntry struct {
 
 func (x *HistoryEntry) Reset() {
 	*x = HistoryEntry{}
-	mi := &file_state_proto_msgTypes[11]
+	mi := &file_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1883,7 +1974,7 @@ func (x *HistoryEntry) String() string {
 func (*HistoryEntry) ProtoMessage() {}
 
 func (x *HistoryEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[11]
+	mi := &file_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1896,7 +1987,7 @@ func (x *HistoryEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryEntry.ProtoReflect.Descriptor instead.
 func (*HistoryEntry) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{11}
+	return file_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *HistoryEntry) GetPosition() uint64 {
@@ -1975,7 +2066,7 @@ type Settled struct {
 
 func (x *Settled) Reset() {
 	*x = Settled{}
-	mi := &file_state_proto_msgTypes[12]
+	mi := &file_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1987,7 +2078,7 @@ func (x *Settled) String() string {
 func (*Settled) ProtoMessage() {}
 
 func (x *Settled) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[12]
+	mi := &file_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2000,7 +2091,7 @@ func (x *Settled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settled.ProtoReflect.Descriptor instead.
 func (*Settled) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{12}
+	return file_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Settled) GetCall() string {
@@ -2097,7 +2188,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_state_proto_msgTypes[13]
+	mi := &file_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2109,7 +2200,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[13]
+	mi := &file_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2122,7 +2213,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{13}
+	return file_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Call) GetStage() Call_Stage {
@@ -2316,7 +2407,7 @@ type Binding struct {
 
 func (x *Binding) Reset() {
 	*x = Binding{}
-	mi := &file_state_proto_msgTypes[14]
+	mi := &file_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2328,7 +2419,7 @@ func (x *Binding) String() string {
 func (*Binding) ProtoMessage() {}
 
 func (x *Binding) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[14]
+	mi := &file_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2341,7 +2432,7 @@ func (x *Binding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Binding.ProtoReflect.Descriptor instead.
 func (*Binding) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{14}
+	return file_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Binding) GetNonce() uint64 {
@@ -2521,7 +2612,7 @@ type FollowUp struct {
 
 func (x *FollowUp) Reset() {
 	*x = FollowUp{}
-	mi := &file_state_proto_msgTypes[15]
+	mi := &file_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2533,7 +2624,7 @@ func (x *FollowUp) String() string {
 func (*FollowUp) ProtoMessage() {}
 
 func (x *FollowUp) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[15]
+	mi := &file_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2546,7 +2637,7 @@ func (x *FollowUp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowUp.ProtoReflect.Descriptor instead.
 func (*FollowUp) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{15}
+	return file_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *FollowUp) GetRequest() []byte {
@@ -2612,7 +2703,7 @@ type LogHead struct {
 
 func (x *LogHead) Reset() {
 	*x = LogHead{}
-	mi := &file_state_proto_msgTypes[16]
+	mi := &file_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2624,7 +2715,7 @@ func (x *LogHead) String() string {
 func (*LogHead) ProtoMessage() {}
 
 func (x *LogHead) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[16]
+	mi := &file_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2637,7 +2728,7 @@ func (x *LogHead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogHead.ProtoReflect.Descriptor instead.
 func (*LogHead) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{16}
+	return file_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *LogHead) GetTerm() uint64 {
@@ -2737,7 +2828,7 @@ type LogFrame struct {
 
 func (x *LogFrame) Reset() {
 	*x = LogFrame{}
-	mi := &file_state_proto_msgTypes[17]
+	mi := &file_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2749,7 +2840,7 @@ func (x *LogFrame) String() string {
 func (*LogFrame) ProtoMessage() {}
 
 func (x *LogFrame) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[17]
+	mi := &file_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2762,7 +2853,7 @@ func (x *LogFrame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogFrame.ProtoReflect.Descriptor instead.
 func (*LogFrame) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{17}
+	return file_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *LogFrame) GetSerial() uint64 {
@@ -2799,7 +2890,7 @@ type Marker struct {
 
 func (x *Marker) Reset() {
 	*x = Marker{}
-	mi := &file_state_proto_msgTypes[18]
+	mi := &file_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2811,7 +2902,7 @@ func (x *Marker) String() string {
 func (*Marker) ProtoMessage() {}
 
 func (x *Marker) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[18]
+	mi := &file_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2824,7 +2915,7 @@ func (x *Marker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Marker.ProtoReflect.Descriptor instead.
 func (*Marker) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{18}
+	return file_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Marker) GetIncarnation() uint64 {
@@ -2859,7 +2950,7 @@ type Round struct {
 
 func (x *Round) Reset() {
 	*x = Round{}
-	mi := &file_state_proto_msgTypes[19]
+	mi := &file_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2871,7 +2962,7 @@ func (x *Round) String() string {
 func (*Round) ProtoMessage() {}
 
 func (x *Round) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[19]
+	mi := &file_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2884,7 +2975,7 @@ func (x *Round) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Round.ProtoReflect.Descriptor instead.
 func (*Round) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{19}
+	return file_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Round) GetChain() uint64 {
@@ -2912,7 +3003,7 @@ type LogFrame_Entry struct {
 
 func (x *LogFrame_Entry) Reset() {
 	*x = LogFrame_Entry{}
-	mi := &file_state_proto_msgTypes[20]
+	mi := &file_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2924,7 +3015,7 @@ func (x *LogFrame_Entry) String() string {
 func (*LogFrame_Entry) ProtoMessage() {}
 
 func (x *LogFrame_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[20]
+	mi := &file_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2937,7 +3028,7 @@ func (x *LogFrame_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogFrame_Entry.ProtoReflect.Descriptor instead.
 func (*LogFrame_Entry) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{17, 0}
+	return file_state_proto_rawDescGZIP(), []int{18, 0}
 }
 
 func (x *LogFrame_Entry) GetIndex() uint64 {
@@ -3089,8 +3180,7 @@ const file_state_proto_rawDesc = "" +
 	"\n" +
 	"probe_lost\x18\x0f \x01(\bR\tprobeLost\x12$\n" +
 	"\x0eprobe_needs_ms\x18\x10 \x01(\x03R\fprobeNeedsMs\x12'\n" +
-	"\x0frest_until_tick\x18\x88\x04 \x01(\x04R\rrestUntilTick\"\x9b\n" +
-	"\n" +
+	"\x0frest_until_tick\x18\x88\x04 \x01(\x04R\rrestUntilTick\"\x97\v\n" +
 	"\x04Task\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x1c\n" +
 	"\tadmission\x18n \x01(\x04R\tadmission\x12\x1a\n" +
@@ -3141,7 +3231,18 @@ const file_state_proto_rawDesc = "" +
 	"lookbackMs\x12\x1e\n" +
 	"\n" +
 	"stepped_ms\x18\xa3\x02 \x01(\x12R\tsteppedMs\x127\n" +
-	"\fcancellation\x18\xfc\x02 \x01(\v2\x12.unidose.SignatureR\fcancellationJ\x04\b\x15\x10\x16\"7\n" +
+	"\fcancellation\x18\xfc\x02 \x01(\v2\x12.unidose.SignatureR\fcancellation\x12!\n" +
+	"\vparticulars\x18\x92\x04 \x03(\tR\vparticulars\x124\n" +
+	"\n" +
+	"overriding\x18\x93\x04 \x01(\v2\x13.unidose.OverridingR\n" +
+	"overriding\x12!\n" +
+	"\fkept_from_ms\x18\x94\x04 \x01(\x03R\n" +
+	"keptFromMsJ\x04\b\x15\x10\x16\"l\n" +
+	"\n" +
+	"Overriding\x120\n" +
+	"\tsignature\x18\x01 \x01(\v2\x12.unidose.SignatureR\tsignature\x12\x16\n" +
+	"\x06waived\x18\x02 \x03(\tR\x06waived\x12\x14\n" +
+	"\x05first\x18\x03 \x01(\fR\x05first\"7\n" +
 	"\aSending\x12\x12\n" +
 	"\x04door\x18\x01 \x01(\tR\x04door\x12\x18\n" +
 	"\arequest\x18\x02 \x01(\fR\arequest\"\xe4\x01\n" +
@@ -3286,7 +3387,7 @@ func file_state_proto_rawDescGZIP() []byte {
 }
 
 var file_state_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_state_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_state_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_state_proto_goTypes = []any{
 	(Wait_Cause)(0),        // 0: unidose.Wait.Cause
 	(Call_Stage)(0),        // 1: unidose.Call.Stage
@@ -3298,71 +3399,74 @@ var file_state_proto_goTypes = []any{
 	(*Epoch)(nil),          // 7: unidose.Epoch
 	(*SystemHealth)(nil),   // 8: unidose.SystemHealth
 	(*Task)(nil),           // 9: unidose.Task
-	(*Sending)(nil),        // 10: unidose.Sending
-	(*Wait)(nil),           // 11: unidose.Wait
-	(*History)(nil),        // 12: unidose.History
-	(*HistoryEntry)(nil),   // 13: unidose.HistoryEntry
-	(*Settled)(nil),        // 14: unidose.Settled
-	(*Call)(nil),           // 15: unidose.Call
-	(*Binding)(nil),        // 16: unidose.Binding
-	(*FollowUp)(nil),       // 17: unidose.FollowUp
-	(*LogHead)(nil),        // 18: unidose.LogHead
-	(*LogFrame)(nil),       // 19: unidose.LogFrame
-	(*Marker)(nil),         // 20: unidose.Marker
-	(*Round)(nil),          // 21: unidose.Round
-	(*LogFrame_Entry)(nil), // 22: unidose.LogFrame.Entry
-	(*Settings)(nil),       // 23: unidose.Settings
-	(*Timekeeping)(nil),    // 24: unidose.Timekeeping
-	(*Tenancy)(nil),        // 25: unidose.Tenancy
-	(*TrailState)(nil),     // 26: unidose.TrailState
-	(*Lineage)(nil),        // 27: unidose.Lineage
-	(*RollCall)(nil),       // 28: unidose.RollCall
-	(*Fence)(nil),          // 29: unidose.Fence
-	(*Replay)(nil),         // 30: unidose.Replay
-	(*Incident)(nil),       // 31: unidose.Incident
-	(*Abilities)(nil),      // 32: unidose.Abilities
-	(*Resolve)(nil),        // 33: unidose.Resolve
-	(*Signature)(nil),      // 34: unidose.Signature
+	(*Overriding)(nil),     // 10: unidose.Overriding
+	(*Sending)(nil),        // 11: unidose.Sending
+	(*Wait)(nil),           // 12: unidose.Wait
+	(*History)(nil),        // 13: unidose.History
+	(*HistoryEntry)(nil),   // 14: unidose.HistoryEntry
+	(*Settled)(nil),        // 15: unidose.Settled
+	(*Call)(nil),           // 16: unidose.Call
+	(*Binding)(nil),        // 17: unidose.Binding
+	(*FollowUp)(nil),       // 18: unidose.FollowUp
+	(*LogHead)(nil),        // 19: unidose.LogHead
+	(*LogFrame)(nil),       // 20: unidose.LogFrame
+	(*Marker)(nil),         // 21: unidose.Marker
+	(*Round)(nil),          // 22: unidose.Round
+	(*LogFrame_Entry)(nil), // 23: unidose.LogFrame.Entry
+	(*Settings)(nil),       // 24: unidose.Settings
+	(*Timekeeping)(nil),    // 25: unidose.Timekeeping
+	(*Tenancy)(nil),        // 26: unidose.Tenancy
+	(*TrailState)(nil),     // 27: unidose.TrailState
+	(*Lineage)(nil),        // 28: unidose.Lineage
+	(*RollCall)(nil),       // 29: unidose.RollCall
+	(*Fence)(nil),          // 30: unidose.Fence
+	(*Replay)(nil),         // 31: unidose.Replay
+	(*Incident)(nil),       // 32: unidose.Incident
+	(*Abilities)(nil),      // 33: unidose.Abilities
+	(*Resolve)(nil),        // 34: unidose.Resolve
+	(*Signature)(nil),      // 35: unidose.Signature
 }
 var file_state_proto_depIdxs = []int32{
-	23, // 0: unidose.EngineState.settings:type_name -> unidose.Settings
-	24, // 1: unidose.EngineState.timekeeping:type_name -> unidose.Timekeeping
+	24, // 0: unidose.EngineState.settings:type_name -> unidose.Settings
+	25, // 1: unidose.EngineState.timekeeping:type_name -> unidose.Timekeeping
 	7,  // 2: unidose.EngineState.epochs:type_name -> unidose.Epoch
 	9,  // 3: unidose.EngineState.tasks:type_name -> unidose.Task
-	25, // 4: unidose.EngineState.tenants:type_name -> unidose.Tenancy
-	26, // 5: unidose.EngineState.trail:type_name -> unidose.TrailState
-	27, // 6: unidose.EngineState.lineage:type_name -> unidose.Lineage
-	28, // 7: unidose.EngineState.roll_call:type_name -> unidose.RollCall
-	29, // 8: unidose.EngineState.fence:type_name -> unidose.Fence
-	30, // 9: unidose.EngineState.replay:type_name -> unidose.Replay
-	31, // 10: unidose.EngineState.incidents:type_name -> unidose.Incident
+	26, // 4: unidose.EngineState.tenants:type_name -> unidose.Tenancy
+	27, // 5: unidose.EngineState.trail:type_name -> unidose.TrailState
+	28, // 6: unidose.EngineState.lineage:type_name -> unidose.Lineage
+	29, // 7: unidose.EngineState.roll_call:type_name -> unidose.RollCall
+	30, // 8: unidose.EngineState.fence:type_name -> unidose.Fence
+	31, // 9: unidose.EngineState.replay:type_name -> unidose.Replay
+	32, // 10: unidose.EngineState.incidents:type_name -> unidose.Incident
 	5,  // 11: unidose.EngineState.parking:type_name -> unidose.Parking
 	4,  // 12: unidose.EngineState.ends:type_name -> unidose.Ends
 	6,  // 13: unidose.Parking.queues:type_name -> unidose.ParkedQueue
 	8,  // 14: unidose.Epoch.health:type_name -> unidose.SystemHealth
-	32, // 15: unidose.Epoch.abilities:type_name -> unidose.Abilities
-	15, // 16: unidose.Task.calls:type_name -> unidose.Call
-	33, // 17: unidose.Task.resolutions:type_name -> unidose.Resolve
-	14, // 18: unidose.Task.settled:type_name -> unidose.Settled
-	21, // 19: unidose.Task.placed_round:type_name -> unidose.Round
-	21, // 20: unidose.Task.unplaced_round:type_name -> unidose.Round
-	11, // 21: unidose.Task.waits:type_name -> unidose.Wait
-	10, // 22: unidose.Task.resends:type_name -> unidose.Sending
-	34, // 23: unidose.Task.cancellation:type_name -> unidose.Signature
-	0,  // 24: unidose.Wait.cause:type_name -> unidose.Wait.Cause
-	13, // 25: unidose.History.entries:type_name -> unidose.HistoryEntry
-	1,  // 26: unidose.Call.stage:type_name -> unidose.Call.Stage
-	16, // 27: unidose.Call.binding:type_name -> unidose.Binding
-	17, // 28: unidose.Binding.follow_up:type_name -> unidose.FollowUp
-	20, // 29: unidose.LogHead.marker:type_name -> unidose.Marker
-	20, // 30: unidose.LogHead.inherited:type_name -> unidose.Marker
-	18, // 31: unidose.LogFrame.head:type_name -> unidose.LogHead
-	22, // 32: unidose.LogFrame.entries:type_name -> unidose.LogFrame.Entry
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	33, // 15: unidose.Epoch.abilities:type_name -> unidose.Abilities
+	16, // 16: unidose.Task.calls:type_name -> unidose.Call
+	34, // 17: unidose.Task.resolutions:type_name -> unidose.Resolve
+	15, // 18: unidose.Task.settled:type_name -> unidose.Settled
+	22, // 19: unidose.Task.placed_round:type_name -> unidose.Round
+	22, // 20: unidose.Task.unplaced_round:type_name -> unidose.Round
+	12, // 21: unidose.Task.waits:type_name -> unidose.Wait
+	11, // 22: unidose.Task.resends:type_name -> unidose.Sending
+	35, // 23: unidose.Task.cancellation:type_name -> unidose.Signature
+	10, // 24: unidose.Task.overriding:type_name -> unidose.Overriding
+	35, // 25: unidose.Overriding.signature:type_name -> unidose.Signature
+	0,  // 26: unidose.Wait.cause:type_name -> unidose.Wait.Cause
+	14, // 27: unidose.History.entries:type_name -> unidose.HistoryEntry
+	1,  // 28: unidose.Call.stage:type_name -> unidose.Call.Stage
+	17, // 29: unidose.Call.binding:type_name -> unidose.Binding
+	18, // 30: unidose.Binding.follow_up:type_name -> unidose.FollowUp
+	21, // 31: unidose.LogHead.marker:type_name -> unidose.Marker
+	21, // 32: unidose.LogHead.inherited:type_name -> unidose.Marker
+	19, // 33: unidose.LogFrame.head:type_name -> unidose.LogHead
+	23, // 34: unidose.LogFrame.entries:type_name -> unidose.LogFrame.Entry
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_state_proto_init() }
@@ -3383,7 +3487,7 @@ func file_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_state_proto_rawDesc), len(file_state_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -24,11 +24,7 @@ func (a *api) cancel(w http.ResponseWriter, r *http.Request, grant access.Grant)
 	if err := a.service.AllowCancel(grant, tenant); err != nil {
 		return err
 	}
-	body, err := a.readJSON(w, r)
-	if err != nil {
-		return err
-	}
-	why, err := parseWhy(body)
+	why, err := a.readWhy(w, r)
 	if err != nil {
 		return err
 	}
@@ -40,14 +36,19 @@ func (a *api) cancel(w http.ResponseWriter, r *http.Request, grant access.Grant)
 	if stored.Settled {
 		status, shown.State = http.StatusOK, engine.ReasonCancelled
 	}
-	if body, err = record.WithRequest(a.service.App, shown, tenant, id, nil); err == nil {
+	body, err := record.WithRequest(a.service.App, shown, tenant, id, nil)
+	if err == nil {
 		httpdoor.Write(w, status, "application/json", body)
 	}
 	return err
 }
 
-// parseWhy refuses any other member, such as a subject that its sender would take to have been checked.
-func parseWhy(body []byte) (why string, err error) {
+// readWhy refuses any other member, such as a subject that its sender would take to have been checked.
+func (a *api) readWhy(w http.ResponseWriter, r *http.Request) (why string, err error) {
+	body, err := a.readJSON(w, r)
+	if err != nil {
+		return "", err
+	}
 	object, seen := gjson.ParseBytes(body), false
 	if strictjson.Check(body) != nil || !object.IsObject() {
 		return "", &app.FieldError{Field: "body", Problem: `must be one JSON object, with "why"`}

@@ -55,6 +55,10 @@ var statuses = map[error]int{
 	service.ErrTooOld:      http.StatusUnprocessableEntity,
 	service.ErrTooNew:      http.StatusUnprocessableEntity,
 	service.ErrUnavailable: http.StatusServiceUnavailable,
+
+	service.ErrOtherTask:      http.StatusUnprocessableEntity,
+	service.ErrNotOverridable: http.StatusConflict,
+	service.ErrWasCancelled:   http.StatusConflict,
 }
 
 // causes marks the refusals that time will end, since a sending that is still on its way may then be admitted.

@@ -35,6 +35,11 @@ func (a *api) submit(w http.ResponseWriter, r *http.Request, grant access.Grant)
 	if err != nil {
 		return err
 	}
+	return a.writeOutcome(w, task)
+}
+
+// writeOutcome answers the submission of a task that was admitted.
+func (a *api) writeOutcome(w http.ResponseWriter, task *record.Record) error {
 	flagIncidents(w, task)
 	status, retryAfter, err := a.statusOf(task)
 	if err != nil {

@@ -71,5 +71,5 @@ func (n observedNode) observe(ctx context.Context, answer replica.Answer, starte
 // waitsLong reports whether the request is a tenant's task, cancellation or read. Those are what
 // pile up, and an operator must be able to act even with a token that has too many.
 func waitsLong(request *replica.Request) bool {
-	return request.Command.GetAdmit() != nil || request.Command.GetCancel() != nil || request.OwnedOnly
+	return request.Command.GetAdmit() != nil || request.Command.GetCancel() != nil || request.Command.GetOverride() != nil || request.OwnedOnly
 }

@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"strings"
 	"time"
+	"unicode/utf8"
 
 	"larchfield.example/unidose/internal/core/app"
 	"larchfield.example/unidose/internal/core/engine"
@@ -32,16 +34,13 @@ func (s Service) AllowCancel(grant access.Grant, tenant string) error {
 
 // Cancel stops the task with that id, even if it has yet to arrive, or returns ErrTooLate.
 // If a call of the task is out, it waits to hear how that ends, for no longer than wait.
-func (s Service) Cancel(ctx context.Context, grant access.Grant, tenant, id, why string, wait time.Duration) (*Cancellation, error) {
-	if err := cmp.Or(s.AllowCancel(grant, tenant), app.CheckName(s.idField, id), s.checkWhy(why)); err != nil {
+func (s Service) Cancel(ctx context.Context, grant access.Grant, tenant, id, why string, wait time.Duration, particulars ...string) (*Cancellation, error) {
+	if err := cmp.Or(s.AllowCancel(grant, tenant), app.CheckTaskID(s.idField, id), s.checkWhy(why), s.checkParticulars(particulars)); err != nil {
 		return nil, err
 	}
 	began := time.Now()
-	cancel := &wire.Cancel{Tenant: tenant, Id: id, By: grant.Name, Door: grant.Door, Why: why}
-	answer := hold(ctx, wait, func(wait time.Duration) replica.Answer {
-		// It takes its sender's share, so that many cancellations can't crowd out the tenant's resolutions.
-		return s.Replica.Do(ctx, &replica.Request{Tenant: tenant, Reader: shareOf(grant), Command: &wire.Command{Kind: &wire.Command_Cancel{Cancel: cancel}}}, wait)
-	})
+	cancel := &wire.Cancel{Tenant: tenant, Id: id, By: grant.Name, Door: grant.Door, Why: why, Particulars: particulars}
+	answer := s.commandAs(ctx, grant, tenant, &wire.Command{Kind: &wire.Command_Cancel{Cancel: cancel}}, wait)
 	stored, err := s.cancellationIn(grant, answer)
 	if wait -= time.Since(began); err != nil || stored.Settled || wait <= 0 {
 		return stored, err
@@ -54,6 +53,23 @@ func (s Service) Cancel(ctx context.Context, grant access.Grant, tenant, id, why
 		return stored, nil // Whatever has ended the wait, the cancellation is stored.
 	}
 	return s.cancellationIn(grant, replica.Answer{Refusal: receipt.Refusal, Record: receipt.Record})
+}
+
+// maxParticularBytes bounds all of a cancellation's together, each with its length.
+const maxParticularBytes = 1 << 10
+
+func (s Service) checkParticulars(particulars []string) error {
+	if all := strings.Join(particulars, " "); len(all) > maxParticularBytes || !utf8.ValidString(all) {
+		return s.badField("particulars", "must be UTF-8, and may be 1 KiB long")
+	}
+	return nil
+}
+
+// commandAs takes its sender's share, so that many of them can't crowd out the tenant's resolutions.
+func (s Service) commandAs(ctx context.Context, grant access.Grant, tenant string, command *wire.Command, wait time.Duration) replica.Answer {
+	return hold(ctx, wait, func(wait time.Duration) replica.Answer {
+		return s.Replica.Do(ctx, &replica.Request{Tenant: tenant, Reader: shareOf(grant), Command: command}, wait)
+	})
 }
 
 func (s Service) cancellationIn(grant access.Grant, answer replica.Answer) (*Cancellation, error) {

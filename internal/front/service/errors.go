@@ -15,22 +15,25 @@ import (
 // words. It may also return an *app.FieldError, an *ElsewhereError, a *HaltedError, a
 // *DeclinedError, or access.ErrUnauthorized for a token that has just ended.
 var (
-	ErrForbidden     = errors.New("this token does not allow that")
-	ErrNotFound      = errors.New("there is no such {task}")
-	ErrTaken         = errors.New("{task}_id is taken by a different {task}")
-	ErrTooOld        = errors.New("its date is too long ago for a new {task}")
-	ErrTooNew        = errors.New("its date is too far ahead")
-	ErrNotDue        = errors.New("the {task} is not due yet; send it when it is")
-	ErrExpired       = errors.New("the time for this {task} has passed")
-	ErrTooLate       = errors.New("it is too late to cancel: the {task} has taken effect")
-	ErrNotInDoubt    = errors.New("that call is not in doubt")
-	ErrReplied       = errors.New("that call was performed, and its reply says otherwise: the list of doubts shows it")
-	ErrRedelivered   = errors.New("that call was sent again under its key, more often than this resolution allows for: list it, check the system again, and give its redeliveries")
-	ErrNoIncident    = errors.New("that call has no incident in this cell")
-	ErrAlreadyClosed = errors.New("the incident is closed already, so this note was not kept")
-	ErrOutOfStep     = errors.New("the move is not at the stage for that")
-	ErrOverloaded    = errors.New("the cell, or this {tenant}'s or this lane's share of it, is full; send it again")
-	ErrUnavailable   = errors.New("this replica cannot answer for its cell just now; send it again, to any replica")
+	ErrForbidden      = errors.New("this token does not allow that")
+	ErrNotFound       = errors.New("there is no such {task}")
+	ErrTaken          = errors.New("{task}_id is taken by a different {task}")
+	ErrTooOld         = errors.New("its date is too long ago for a new {task}")
+	ErrTooNew         = errors.New("its date is too far ahead")
+	ErrNotDue         = errors.New("the {task} is not due yet; send it when it is")
+	ErrExpired        = errors.New("the time for this {task} has passed")
+	ErrTooLate        = errors.New("it is too late to cancel: the {task} has taken effect")
+	ErrNotInDoubt     = errors.New("that call is not in doubt")
+	ErrReplied        = errors.New("that call was performed, and its reply says otherwise: the list of doubts shows it")
+	ErrRedelivered    = errors.New("that call was sent again under its key, more often than this resolution allows for: list it, check the system again, and give its redeliveries")
+	ErrNoIncident     = errors.New("that call has no incident in this cell")
+	ErrAlreadyClosed  = errors.New("the incident is closed already, so this note was not kept")
+	ErrOutOfStep      = errors.New("the move is not at the stage for that")
+	ErrOverloaded     = errors.New("the cell, or this {tenant}'s or this lane's share of it, is full; send it again")
+	ErrUnavailable    = errors.New("this replica cannot answer for its cell just now; send it again, to any replica")
+	ErrOtherTask      = errors.New("the {task} with that id is not the one that the cancellation describes, so nothing was cancelled")
+	ErrNotOverridable = errors.New("the {task} was not rejected for a reason that can be overridden")
+	ErrWasCancelled   = errors.New("the {task} was cancelled, so it can't be overridden")
 	// ErrFailed is only a phrase for doors. A task that has failed has a record like any other.
 	ErrFailed = errors.New("the {task} failed, and changed nothing")
 )
@@ -48,7 +51,7 @@ func (e *wordedError) Unwrap() error { return e.kind }
 // wordErrors does its work once, since a cell that is overloaded has no time for it.
 func wordErrors(definition *app.Definition) map[error]error {
 	worded := map[error]error{}
-	for _, kind := range []error{ErrNotFound, ErrTaken, ErrTooOld, ErrTooNew, ErrNotDue, ErrExpired, ErrOverloaded, ErrTooLate, ErrFailed} {
+	for _, kind := range []error{ErrNotFound, ErrTaken, ErrTooOld, ErrTooNew, ErrNotDue, ErrExpired, ErrOverloaded, ErrTooLate, ErrOtherTask, ErrNotOverridable, ErrWasCancelled, ErrFailed} {
 		worded[kind] = &wordedError{kind, cmp.Or(definition.Phrases[kind], definition.Say(kind.Error()))}
 	}
 	return worded
@@ -83,19 +86,23 @@ func (s Service) badField(field, problem string) error {
 }
 
 var refusals = map[engine.Refusal]error{
-	engine.Barred:      access.ErrUnauthorized,
-	engine.Taken:       ErrTaken,
-	engine.TooOld:      ErrTooOld,
-	engine.TooNew:      ErrTooNew,
-	engine.NotDue:      ErrNotDue,
-	engine.Expired:     ErrExpired,
-	engine.TooLate:     ErrTooLate,
-	engine.NotInDoubt:  ErrNotInDoubt,
-	engine.Replied:     ErrReplied,
-	engine.Redelivered: ErrRedelivered,
-	engine.NoIncident:  ErrNoIncident,
-	engine.Moving:      ErrUnavailable,
-	engine.OutOfStep:   ErrOutOfStep,
+	engine.Barred:         access.ErrUnauthorized,
+	engine.Taken:          ErrTaken,
+	engine.TooOld:         ErrTooOld,
+	engine.TooNew:         ErrTooNew,
+	engine.NotDue:         ErrNotDue,
+	engine.Expired:        ErrExpired,
+	engine.TooLate:        ErrTooLate,
+	engine.NotInDoubt:     ErrNotInDoubt,
+	engine.Replied:        ErrReplied,
+	engine.Redelivered:    ErrRedelivered,
+	engine.NoIncident:     ErrNoIncident,
+	engine.Moving:         ErrUnavailable,
+	engine.OutOfStep:      ErrOutOfStep,
+	engine.OtherTask:      ErrOtherTask,
+	engine.NoTask:         ErrNotFound,
+	engine.NotOverridable: ErrNotOverridable,
+	engine.WasCancelled:   ErrWasCancelled,
 }
 
 func (s Service) refusal(answer replica.Answer) error {

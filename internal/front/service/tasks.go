@@ -46,7 +46,7 @@ func (s Service) UnlessResent(ctx context.Context, grant access.Grant, tenant, i
 }
 
 func (s Service) admission(grant access.Grant, tenant, id string, request []byte) (*replica.Request, error) {
-	if err := s.allowTask(grant, access.Submitting, tenant, id); err != nil {
+	if err := cmp.Or(s.Allow(grant, access.Submitting, tenant), app.CheckName(s.idField, id)); err != nil {
 		return nil, err
 	}
 	admit := &wire.Admit{Tenant: tenant, Id: id, Request: request, By: grant.Name}
@@ -97,7 +97,7 @@ func (s Service) Holder(ctx context.Context, grant access.Grant, tenant, id stri
 }
 
 func (s Service) allowTask(grant access.Grant, role access.Role, tenant, id string) error {
-	return cmp.Or(s.Allow(grant, role, tenant), app.CheckName(s.idField, id))
+	return cmp.Or(s.Allow(grant, role, tenant), app.CheckTaskID(s.idField, id))
 }
 
 // find returns nil after an error, and if the id has no record.

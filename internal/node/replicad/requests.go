@@ -91,7 +91,7 @@ func (n *Node) blameHalt(answer replica.Answer) replica.Answer {
 		return answer
 	}
 	request, last := answer.Request, n.standing.Load()
-	barred := request.Command.GetAdmit() != nil || request.Command.GetCancel() != nil ||
+	barred := request.Command.GetAdmit() != nil || request.Command.GetCancel() != nil || request.Command.GetOverride() != nil ||
 		request.Command == nil && !request.EvenHalted && !request.InReplay
 	if barred && last != nil && last.Halt != "" {
 		answer.Refusal, answer.Why = engine.Halted, last.Halt

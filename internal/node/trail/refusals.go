@@ -73,7 +73,7 @@ func (r *Recorder) AddRefusal(event *wire.Event) bool {
 
 // nameOrNothing copies the name, since it may be part of a long request.
 func nameOrNothing(text string) string {
-	if app.CheckName("", text) != nil {
+	if app.CheckTaskID("", text) != nil {
 		return ""
 	}
 	return strings.Clone(text)

@@ -21,13 +21,7 @@ and never will. It is safe to run this again.`,
 		Example: `  {name} cancel run --{tenant} {tenant-id} --{task}-id {task-id} --why "no longer wanted"`,
 		Args:    cobra.ExactArgs(1),
 	}
-	required := func(name, usage string) *string {
-		value := cmd.Flags().String(p.App.Say(name), "", usage+" (required)")
-		cobra.CheckErr(cmd.MarkFlagRequired(p.App.Say(name)))
-		return value
-	}
-	tenant, id := required("{tenant}", "the {tenant}'s `ID`"), required("{task}-id", "the {task}'s `ID`")
-	why := required("why", "the reason, as `TEXT` for the record and the trail")
+	tenant, id, why := p.taskAndWhyFlags(cmd)
 	p.Connect(cmd, func(ctx context.Context, replicas *onceclient.Client) error {
 		first, err := replicas.Cancel(ctx, *tenant, *id, *why)
 		_, refused := errors.AsType[*onceclient.Problem](err)
@@ -44,4 +38,13 @@ and never will. It is safe to run this again.`,
 		return err
 	})
 	return cmd
+}
+
+func (p *Program) taskAndWhyFlags(cmd *cobra.Command) (tenant, id, why *string) {
+	required := func(name, usage string) *string {
+		value := cmd.Flags().String(p.App.Say(name), "", usage+" (required)")
+		cobra.CheckErr(cmd.MarkFlagRequired(p.App.Say(name)))
+		return value
+	}
+	return required("{tenant}", "the {tenant}'s `ID`"), required("{task}-id", "the {task}'s `ID`"), required("why", "the reason, as `TEXT` for the record and the trail")
 }

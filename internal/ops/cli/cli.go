@@ -61,8 +61,12 @@ func (p *Program) Root() *cobra.Command {
 		p.newInitCommand(), p.newBundleCommand(), p.newFoundCommand(), p.newSettingsCommand(), p.newGrowCommand(), p.newMoveCommand())
 	group(GroupRun, "Run it:",
 		p.newUpCommand(), p.newNodesCommand(), p.newReplicaCommand(), p.newShimCommand(), p.newStatusCommand())
+	sending := []*cobra.Command{p.newSubmitCommand(), p.newCancelCommand()}
+	if len(p.App.Overridable) > 0 {
+		sending = append(sending, p.newOverrideCommand())
+	}
 	group(GroupUse, "Use it, and see who did what:",
-		p.newSubmitCommand(), p.newCancelCommand(), p.newExportCommand(), p.newTrailCommand(), p.newActsCommand())
+		append(sending, p.newExportCommand(), p.newTrailCommand(), p.newActsCommand())...)
 	group(GroupRecover, "Settle doubts, and recover from faults:",
 		p.newDoubtsCommand(), p.newResolveCommand(), p.newReconcileCommand(), p.newIncidentsCommand(),
 		p.newVouchCommand(), p.newUnfenceCommand(), p.newConfirmTimeCommand())

@@ -62,8 +62,13 @@ type Submission struct {
 // fate is unknown, the error tells the user how to find out safely.
 func (p *Program) Submit(ctx context.Context, out io.Writer, replicas *onceclient.Client, s Submission) (onceclient.Record, error) {
 	record, err := onceclient.SubmitAs(ctx, replicas, s.Tenant, s.ID, s.Request, func(r *onceclient.Record) onceclient.State { return r.State })
+	return record, p.showOutcome(ctx, out, replicas, s, record, err)
+}
+
+// showOutcome is given what came of a submission.
+func (p *Program) showOutcome(ctx context.Context, out io.Writer, replicas *onceclient.Client, s Submission, record onceclient.Record, err error) error {
 	if err == nil {
-		return record, cmp.Or(printIndented(out, record), p.checkFailure(ctx, replicas, s, record))
+		return cmp.Or(printIndented(out, record), p.checkFailure(ctx, replicas, s, record))
 	}
 	if errors.Is(err, context.DeadlineExceeded) {
 		err = fmt.Errorf(p.App.Say("no final answer within --patience; see `{name} status` and `{name} doubts`: %w"), err)
@@ -71,7 +76,7 @@ func (p *Program) Submit(ctx context.Context, out io.Writer, replicas *onceclien
 	if _, refused := errors.AsType[*onceclient.Problem](err); !refused {
 		err = fmt.Errorf(p.App.Say("%w\nThe {task} may have been admitted. To find out safely, repeat it with %s"), err, s.Repeat)
 	}
-	return record, err
+	return err
 }
 
 // checkFailure keeps a command from saying that a failed task changed nothing, if an incident says otherwise.

@@ -110,7 +110,7 @@ func (r Reconciliation) newSubmitter(service Service) *submitter {
 func (s *submitter) submit(ctx context.Context, evidence *onceclient.Evidence) {
 	call := evidence.Call
 	tenant, id, system := engine.ParseCall(call)
-	if _, refused := s.refused.Load(tenant); refused || system != s.System || app.CheckName("tenant", tenant) != nil || app.CheckName("id", id) != nil {
+	if _, refused := s.refused.Load(tenant); refused || system != s.System || app.CheckName("tenant", tenant) != nil || app.CheckTaskID("id", id) != nil {
 		return // The system has other callers too.
 	}
 	for i, reply := range evidence.Replies {

@@ -37,6 +37,9 @@ type lifeAt struct {
 	// leftOwing is as in wire.Trace. Such a task gets a new position too.
 	leftOwing bool
 	life      int32
+	// firsts are the ids that it overrides. If overridden is one of them, the turn is that task's.
+	firsts     []string
+	overridden string
 }
 
 func (s *search) findLives() error {
@@ -45,7 +48,7 @@ func (s *search) findLives() error {
 	}
 	for _, system := range s.App.Systems() {
 		_, err := s.read(system, func(action *outside.Action, file io.ReaderAt, at extent) {
-			if task := taskOf(action.Call); (s.wanted[task] || s.old[task]) && performed(action) && engine.IsCallID(s.App.Rules, action.Call) {
+			if task := taskOf(action.Call); (s.wanted[task] || s.old[task] || s.overridden[task]) && performed(action) && engine.IsCallID(s.App.Rules, action.Call) {
 				if len(s.files) == 0 || s.files[len(s.files)-1] != file {
 					s.files = append(s.files, file)
 				}
@@ -85,7 +88,7 @@ func (s *search) findLives() error {
 			tenant, _, _ := engine.ParseCall(end.Call)
 			leftOwing := s.hasLeft[tenant] && position <= s.cell.fencedAt && last && !s.unfinished[task] && !s.onWord[task] &&
 				!s.cell.isRecent(end) && len(s.systemsOwed(lines)) > 0
-			s.lives = append(s.lives, lifeAt{task, position, cell != s.Cell, leftOwing, int32(i)})
+			s.lives = append(s.lives, lifeAt{task, position, cell != s.Cell, leftOwing, int32(i), firstsOf(end.Call), ""})
 		}
 	}
 	turn := func(life lifeAt) uint64 {
@@ -94,7 +97,12 @@ func (s *search) findLives() error {
 		}
 		return life.position
 	}
-	slices.SortStableFunc(s.lives, func(a, b lifeAt) int { return cmp.Compare(turn(a), turn(b)) })
+	byTurn := func(a, b lifeAt) int { return cmp.Compare(turn(a), turn(b)) }
+	slices.SortStableFunc(s.lives, byTurn)
+	if added := s.livesOfOverridden(s.lives); len(added) > 0 {
+		s.lives = append(added, s.lives...)
+		slices.SortStableFunc(s.lives, byTurn)
+	}
 	return nil
 }
 
@@ -213,7 +221,10 @@ func (s *search) trace(at lifeAt) (*wire.Trace, error) {
 		}
 		trace.Attempts = append(trace.Attempts, s.attemptsOf(append([]outside.Action{own}, lines...))...)
 	}
-	return trace, nil
+	if at.overridden != "" {
+		trace.Overridden, err = s.overriddenAt(at, acted)
+	}
+	return trace, err
 }
 
 // ownLine picks the line that the task went by. Of a harmless call, that is the last before the task

@@ -1,0 +1,155 @@
+package engine
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+// An override is a new task with the request of a rejected one, its first. The rules pass over
+// the check that rejected that. Its id comes from the first's, so a task has one override however
+// many people ask, and the action logs name it after a restore: see override_replay.go.
+//
+// Whenever an override is filed, its first is filed again behind it, and so expires no sooner. It
+// also carries the first's record, in case it takes a whole retention to end.
+
+const (
+	// OverrideSuffix has a character that no sender's id has.
+	OverrideSuffix = "~o"
+	// MaxOverrides bounds the reasons that can be overridden, and so the suffixes of an id.
+	MaxOverrides = 4
+)
+
+// FirstOf returns the id of the task that an override repeats.
+func FirstOf(id string) (first string, isOverride bool) { return strings.CutSuffix(id, OverrideSuffix) }
+
+// SendersID returns the id under which a task's request was first sent.
+func SendersID(id string) string {
+	for range MaxOverrides {
+		id, _ = FirstOf(id)
+	}
+	return id
+}
+
+// Waives reports whether the rules must pass over the check that rejects for that reason. A restored cell
+// can't be sure what an override waived, but one whose act is in a log has got past all such checks.
+func (t *Task) Waives(reason string) bool {
+	if t.Overriding == nil {
+		return false
+	}
+	for i := range t.calls {
+		if call := &t.calls[i]; !call.spec.Harmless && call.isLogged() {
+			return slices.Contains(t.program.Overridable(), reason)
+		}
+	}
+	return slices.Contains(t.Overriding.Waived, reason)
+}
+
+// override gives the override's record as it stands, even if that is in flight.
+func (e *Engine) override(override *wire.Override) Receipt {
+	tenant, id := override.Tenant, override.Id+OverrideSuffix
+	if refusal := e.Serves(tenant); refusal != Accepted {
+		return Receipt{Refusal: refusal, Owner: e.Owner(tenant)}
+	}
+	encoded := e.Record(tenant, override.Id)
+	if encoded == nil {
+		return Receipt{Refusal: NoTask}
+	}
+	first, program := e.decodeRecord(bytes.Clone(encoded))
+	if program == nil {
+		return Receipt{Refusal: Malformed}
+	}
+	if earlier := e.underID(tenant, id); earlier.Overriding == nil {
+		if refused := e.admitOverride(override, first, program); refused.Refusal != Accepted {
+			return refused
+		}
+	} else if !e.repeats(earlier, first) {
+		return Receipt{Refusal: Taken}
+	}
+	return Receipt{Record: e.Record(tenant, id), Incidents: len(e.IncidentsOf(tenant, id))}
+}
+
+// repeats is false if the first's id was used again while its override could not end.
+func (e *Engine) repeats(override, first *wire.Task) bool {
+	own, other := programOf(e.rules, e.carriedBy(override)), programOf(e.rules, first)
+	return first.Result == Rejected && (own.Same(other) || other.Same(own))
+}
+
+func (e *Engine) admitOverride(override *wire.Override, first *wire.Task, program Program) Receipt {
+	switch {
+	case first.Cancellation != nil && !e.tookEffect(first):
+		return Receipt{Refusal: WasCancelled}
+	case first.EndedMs == 0, first.Result != Rejected, e.tookEffect(first):
+		return Receipt{Refusal: NotOverridable}
+	case !slices.Contains(program.Overridable(), first.Reason), slices.Contains(first.Overriding.GetWaived(), first.Reason):
+		return Receipt{Refusal: NotOverridable}
+	case e.checkDate(first.Tenant, first.AdmittedMs*nsPerMS) == TooOld: // Its request may have no date of its own.
+		return Receipt{Refusal: TooOld}
+	}
+	id := first.Id + OverrideSuffix
+	receipt := e.admit(&wire.Admit{Tenant: first.Tenant, Id: id, Request: first.Request, By: override.By, Door: override.Door})
+	if !receipt.Created {
+		return receipt
+	}
+	task := e.named(indexKey(first.Tenant, id))
+	task.Resends, task.Overriding = first.Resends, overridingOf(first)
+	task.Overriding.Signature = &wire.Signature{By: task.PlacedBy, Why: override.Why, AtMs: e.state.NowMs}
+	event := e.changeOf("override", override.By, first.Tenant, first.Id, first.Request)
+	event.Door, event.Why = override.Door, override.Why
+	e.fileEvent(event)
+	return receipt
+}
+
+func overridingOf(first *wire.Task) *wire.Overriding {
+	waived := append(slices.Clone(first.Overriding.GetWaived()), first.Reason)
+	return &wire.Overriding{Waived: waived, First: wire.Marshal(first)}
+}
+
+// carriedBy returns an override's first, as that was when it was overridden.
+func (e *Engine) carriedBy(override *wire.Task) *wire.Task {
+	first, _ := e.decodeRecord(override.Overriding.First)
+	return first
+}
+
+// keepFirst follows the filing of an override.
+func (e *Engine) keepFirst(override *wire.Task) {
+	id, _ := FirstOf(override.Id)
+	first := e.underID(override.Tenant, id)
+	if first.AdmittedMs == 0 {
+		first = e.carriedBy(override)
+	}
+	if first.EndedMs != 0 && first.Result == Rejected && keptFromMS(first) < keptFromMS(override) {
+		first.KeptFromMs = keptFromMS(override)
+		e.refile(indexKey(override.Tenant, id), first, programOf(e.rules, first))
+	}
+}
+
+// carriesItsFirst checks a task that came from another cell, since a record that can't be read would stop this one.
+func carriesItsFirst(task *wire.Task) bool {
+	if task.Overriding == nil {
+		return true
+	}
+	first := &wire.Task{}
+	if first.UnmarshalVTUnsafe(task.Overriding.First) != nil || first.Parked || !NamesItsCalls(first) {
+		return false
+	}
+	return first.Tenant == task.Tenant && first.Id+OverrideSuffix == task.Id && carriesItsFirst(first)
+}
+
+// recordInOverride returns nil unless the id's record has expired, and its override has not.
+func (e *Engine) recordInOverride(tenant, id string) []byte {
+	if strings.Count(id, OverrideSuffix) >= MaxOverrides {
+		return nil
+	}
+	encoded := e.Record(tenant, id+OverrideSuffix)
+	if encoded == nil {
+		return nil
+	}
+	override, _ := e.decodeRecord(encoded)
+	return override.Overriding.GetFirst()
+}
+
+// IsRunning reports whether the task is in flight. One that is parked is not.
+func (e *Engine) IsRunning(tenant, id string) bool { return e.named(indexKey(tenant, id)) != nil }

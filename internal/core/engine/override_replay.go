@@ -1,0 +1,67 @@
+package engine
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"strings"
+
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+// A restored cell forgets a task that was rejected in the lost time, since that changed nothing. But if
+// its override acted, its resend must not be taken for new: it might pass by now, and act a second time.
+// So it is rebuilt as rejected, with its override's request.
+
+// takeOverridden is takeTrace for such a task. The trace's attempts are its override's.
+func (e *Engine) takeOverridden(trace *wire.Trace, acted *wire.Evidence) error {
+	overridden := trace.Overridden
+	tenant, overrideID, _ := ParseCall(acted.Call)
+	if !strings.HasPrefix(overrideID, overridden.Id+OverrideSuffix) || overridden.Position >= maxSeenPosition {
+		return errors.New("a trace is not that of the task's override")
+	}
+	for _, attempt := range overridden.Attempts {
+		if t, id, _ := ParseCall(attempt.Call); t != tenant || id != overridden.Id || e.checkTrace(overridden.Attempts) != nil || !e.specOf(attempt).Harmless {
+			return errors.New("an overridden task has an attempt that is not a harmless one of its own")
+		}
+	}
+	suspended := e.named(indexKey(tenant, overridden.Id))
+	switch {
+	case suspended != nil && suspended.Suspended:
+	case e.held(tenant, overridden.Id) != nil, e.endedAndExpired(acted.Call, e.timeOf(acted)):
+		return nil
+	}
+	task, program, err := e.rebuildTask(overridden.Id, suspended, trace.Attempts, e.timeOf(append(overridden.Attempts, acted)[0]))
+	if task == nil {
+		return err
+	}
+	task.placeFrom(overridden.Position)
+	e.enter(task, program)
+	task.joinLanes()
+	for _, attempt := range overridden.Attempts {
+		task.takeLogged(attempt)
+	}
+	task.decide(Outcome{Rejected, task.findReason()})
+	return nil
+}
+
+// findReason has the rules say why they rejected the task. If they no longer would, it takes the first reason that is left.
+func (t *Task) findReason() string {
+	reasons := slices.DeleteFunc(slices.Clone(t.program.Overridable()), t.Waives)
+	p := &t.engine.pass
+	*p = pass{}
+	if outcome := t.program.Run(t); !t.Stopped() && outcome.Result == Rejected && slices.Contains(reasons, outcome.Reason) {
+		t.Notes = bytes.TrimSuffix(p.notes, []byte(","))
+		return outcome.Reason
+	}
+	return append(reasons, Fenced)[0]
+}
+
+// recallFirst makes a rebuilt task the override that its id says it is. Who placed it, and why, is in no action log.
+func (t *Task) recallFirst() {
+	if id, isOverride := FirstOf(t.Id); isOverride {
+		if first := t.engine.held(t.Tenant, id); first.GetResult() == Rejected {
+			t.Overriding = overridingOf(first)
+		}
+	}
+}

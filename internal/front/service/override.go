@@ -1,0 +1,32 @@
+package service
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/record"
+	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/setup/access"
+)
+
+// Override admits the override of the task with that id, unless it was admitted before, and
+// waits for it to end. After wait it returns the override's record as it stands.
+func (s Service) Override(ctx context.Context, grant access.Grant, tenant, id, why string, wait time.Duration) (*record.Record, error) {
+	if err := cmp.Or(s.allowTask(grant, access.Resolving, tenant, id), s.checkWhy(why)); err != nil {
+		return nil, err
+	}
+	deadline := time.Now().Add(wait)
+	command := &wire.Command{Kind: &wire.Command_Override{Override: &wire.Override{Tenant: tenant, Id: id, By: grant.Name, Door: grant.Door, Why: why}}}
+	send := func() (*record.Record, error) {
+		return s.outcome(grant, s.commandAs(ctx, grant, tenant, command, max(0, time.Until(deadline))))
+	}
+	task, err := send()
+	if err != nil || task.EndedMs != 0 || task.Parked || time.Until(deadline) <= 0 {
+		return task, err
+	}
+	// However the wait ends, the override is admitted, and its sender is told what is known of it.
+	_ = s.read(ctx, grant, tenant, time.Until(deadline), func(e *engine.Engine, _ uint64) bool { return !e.IsRunning(tenant, task.Id) })
+	return send()
+}
