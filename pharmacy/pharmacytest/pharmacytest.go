@@ -48,6 +48,7 @@ type Record struct {
 	} `json:"replies"`
 	Resolutions  []record.Resolution `json:"resolutions,omitempty"`
 	Cancellation *record.Signature   `json:"cancellation,omitempty"`
+	Rejection    json.RawMessage     `json:"rejection,omitempty"`
 	Overrides    string              `json:"overrides,omitempty"`
 }
 

@@ -14,10 +14,11 @@ import (
 )
 
 const (
-	opOrder  = "order"
-	opCancel = "cancel"
-	opGet    = "get"
-	opDoses  = "doses"
+	opOrder    = "order"
+	opCancel   = "cancel"
+	opOverride = "override"
+	opGet      = "get"
+	opDoses    = "doses"
 
 	pending   = "pending"
 	inDoubt   = "in_doubt"
@@ -31,19 +32,23 @@ type answer struct {
 	*history.Attempt
 	record *record // nil if the status promises none, or it is malformed
 	flaw   error   // how the body breaks the contract
+	// overrides says that the attempt was at an override. It is put as one at an order with that id.
+	overrides bool
 }
 
 // record is an order's record, or the answer to a doses read.
 type record struct {
 	history.Request
-	Cell       string    `json:"cell"`
-	Admission  int64     `json:"admission"`
-	Position   int64     `json:"position"` // 0 if absent
-	Moves      int64     `json:"moves"`    // 0 if absent
-	AdmittedAt time.Time `json:"admitted_at"`
-	State      string    `json:"state"`
-	Reason     string    `json:"reason"`
-	DailyTotal int       `json:"daily_total"` // 0 if absent
+	Cell       string     `json:"cell"`
+	Admission  int64      `json:"admission"`
+	Position   int64      `json:"position"` // 0 if absent
+	Moves      int64      `json:"moves"`    // 0 if absent
+	AdmittedAt time.Time  `json:"admitted_at"`
+	State      string     `json:"state"`
+	Reason     string     `json:"reason"`
+	DailyTotal int        `json:"daily_total"` // 0 if absent
+	Overrides  string     `json:"overrides"`
+	Rejection  *rejection `json:"rejection"`
 	Replies    struct {
 		Formulary json.RawMessage `json:"formulary"`
 		Cabinet   json.RawMessage `json:"cabinet"`
@@ -51,6 +56,13 @@ type record struct {
 		Register  json.RawMessage `json:"register"`
 	} `json:"replies"`
 	Doses []listedDose `json:"doses"`
+}
+
+type rejection struct {
+	Total    int    `json:"total"`
+	MaxDaily int    `json:"max_daily"`
+	OrderID  string `json:"order_id"`
+	Drug     string `json:"drug"`
 }
 
 type listedDose struct {
@@ -73,7 +85,7 @@ func (a *answer) refused() bool {
 		http.StatusRequestEntityTooLarge, http.StatusUnsupportedMediaType, http.StatusUnprocessableEntity:
 		return true
 	}
-	return false
+	return a.overrides && (a.HTTP == http.StatusNotFound || a.HTTP == http.StatusConflict)
 }
 
 func (a *answer) notFound() bool { return a.Op == opGet && a.HTTP == http.StatusNotFound }
@@ -83,6 +95,10 @@ func parseAnswers(attempts []history.Attempt) []answer {
 	inParallel(len(attempts), len(attempts), func(i int) {
 		a := &answers[i]
 		a.Attempt = &attempts[i]
+		if a.overrides = a.Op == opOverride; a.overrides {
+			a.Attempt = new(*a.Attempt)
+			a.Op, a.Request.OrderID = opOrder, a.Request.OrderID+overrideSuffix
+		}
 		a.record, a.flaw = parseBody(a.Attempt)
 	})
 	return answers

@@ -11,13 +11,17 @@ func (h *hospital) checkCancellations(o *order) {
 	if o.state() == failed && o.record.Reason == "cancelled" && o.cancelledUS() > o.endedUS {
 		h.found.add(NoGuess, "cancelled_by_nobody", fmt.Sprintf("it had ended as cancelled by %d, before any cancellation was sent", o.endedUS), o)
 	}
+	last := o // A cancellation answers for the order's overrides too.
+	for last.override != nil && !last.released() {
+		last = last.override
+	}
 	for _, a := range o.answers {
 		switch {
 		case a.Op != opCancel:
-		case a.HTTP == http.StatusOK && o.released() && h.speaksFor(o, a):
+		case a.HTTP == http.StatusOK && last.released() && h.speaksFor(last, a):
 			h.found.add(NoGuess, "cancelled_but_released", fmt.Sprintf("its cancellation got 200 at %d, but its dose was released", a.EndUS), o)
 			return
-		case a.HTTP == http.StatusConflict && !o.released():
+		case a.HTTP == http.StatusConflict && !last.released():
 			h.found.add(NoGuess, "too_late_for_nothing", fmt.Sprintf("its cancellation got 409 at %d, but no dose was released", a.EndUS), o)
 			return
 		case a.HTTP == http.StatusAccepted && a.EndUS < o.sentUS:
@@ -27,9 +31,12 @@ func (h *hospital) checkCancellations(o *order) {
 	}
 }
 
-// cancelledUS is the start of the first cancellation.
+// cancelledUS is the start of the first cancellation that covers the order.
 func (o *order) cancelledUS() int64 {
 	us := int64(never)
+	if o.first != nil {
+		us = o.first.cancelledUS()
+	}
 	for _, a := range o.answers {
 		if a.Op == opCancel {
 			us = min(us, a.StartUS)

@@ -35,6 +35,8 @@ type order struct {
 	answers      []*answer
 	actions      [systems]*action // the first that each system performed
 	placed       bool             // some attempt tried to place it
+	// first is the order that it overrides, and override its own. Either may be nil.
+	first, override *order
 
 	// fields is the order that was admitted, or may have been.
 	fields history.Request
@@ -100,18 +102,24 @@ func (h *hospital) check() {
 	h.fileAnswers()
 	h.fileActions()
 	for _, o := range h.orders {
+		if o.first != nil {
+			o.repeatFirst()
+		}
 		o.summarize()
 		h.dateAdmission(o)
 		h.checkRecords(o)
 		h.checkCalls(o)
-		h.checkCancellations(o)
 		if o.released() {
 			h.doses[o.fields.Patient] = append(h.doses[o.fields.Patient], o)
 		}
 	}
 	h.arrange()
 	for _, o := range h.orders {
+		h.checkCancellations(o)
 		h.replay(o)
+		if o.first != nil {
+			h.checkOverride(o)
+		}
 	}
 	h.replayBins()
 	for _, read := range h.reads {
@@ -124,6 +132,7 @@ func (h *hospital) order(id string) *order {
 	if o == nil {
 		o = &order{hospital: h.name, id: id, sentUS: never, seenUS: never, placedUS: never, endedUS: never}
 		h.byID[id] = o
+		h.linkToFirst(o)
 		h.orders = append(h.orders, o)
 	}
 	return o

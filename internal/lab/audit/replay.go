@@ -18,10 +18,12 @@ type past struct {
 	interacts   certainty
 	least, most int      // daily_total
 	orders      []*order // whose doses count, or may
+	// These say which checks the order passes over.
+	waivesInteraction, waivesLimit certainty
 }
 
 func (h *hospital) pastOf(o *order, drug *reply) past {
-	p := past{least: o.fields.Quantity, most: o.fields.Quantity}
+	p := past{least: o.fields.Quantity, most: o.fields.Quantity, waivesInteraction: o.waives(interaction), waivesLimit: o.waives(doseLimit)}
 	for _, dose := range h.doses[o.fields.Patient] {
 		same, clashes := dose.fields.Drug == o.fields.Drug, slices.Contains(drug.Interacts, dose.fields.Drug)
 		if dose == o || !same && !clashes {
@@ -70,7 +72,25 @@ func (h *hospital) replay(o *order) {
 
 // passes reports whether steps 1 to 3 can pass with this daily_total.
 func (p past) passes(drug *reply, total int) bool {
-	return drug.Listed && p.interacts != yes && p.least <= total && total <= min(p.most, drug.MaxDaily)
+	return p.reachesLimit(drug) && p.least <= total && total <= p.most && (total <= drug.MaxDaily || p.waivesLimit != no)
+}
+
+// reachesLimit reports whether steps 1 and 2 can pass.
+func (p past) reachesLimit(drug *reply) bool {
+	return drug.Listed && (p.interacts != yes || p.waivesInteraction != no)
+}
+
+// bearsOut reports whether the facts that a rejection gives can be true. An earlier build's has none.
+func (p past) bearsOut(drug *reply, r *record) bool {
+	facts := r.Rejection
+	switch {
+	case facts == nil:
+		return true
+	case r.Reason == interaction:
+		return slices.Contains(drug.Interacts, facts.Drug) &&
+			slices.ContainsFunc(p.orders, func(dose *order) bool { return dose.id == facts.OrderID && dose.fields.Drug == facts.Drug })
+	}
+	return facts.MaxDaily == drug.MaxDaily && max(p.least, drug.MaxDaily+1) <= facts.Total && facts.Total <= p.most
 }
 
 // allows reports whether the serial machine can produce this record.
@@ -90,9 +110,9 @@ func (p past) allows(o *order, drug *reply, r *record) bool {
 	case r.Reason == notOnFormulary:
 		return !drug.Listed
 	case r.Reason == interaction:
-		return drug.Listed && p.interacts != no
+		return drug.Listed && p.interacts != no && p.waivesInteraction != yes && p.bearsOut(drug, r)
 	case r.Reason == doseLimit:
-		return drug.Listed && p.interacts != yes && p.most > drug.MaxDaily
+		return p.reachesLimit(drug) && p.most > drug.MaxDaily && p.waivesLimit != yes && p.bearsOut(drug, r)
 	}
 	return false
 }
@@ -101,7 +121,7 @@ func (p past) describe(drug *reply) string {
 	switch {
 	case !drug.Listed:
 		return "the drug is not listed"
-	case p.interacts == yes:
+	case !p.reachesLimit(drug):
 		return "a recent dose interacts"
 	case p.least == p.most:
 		return fmt.Sprintf("daily_total is %d of at most %d", p.least, drug.MaxDaily)

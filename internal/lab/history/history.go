@@ -11,7 +11,7 @@ import (
 
 // Attempt is one line of a history: one HTTP exchange.
 type Attempt struct {
-	Op      string  `json:"op"` // "order", "cancel", "get" or "doses"
+	Op      string  `json:"op"` // "order", "cancel", "override", "get" or "doses"
 	Request Request `json:"request"`
 	DueUS   int64   `json:"due_us"`
 	StartUS int64   `json:"start_us"`
@@ -21,7 +21,7 @@ type Attempt struct {
 	Body json.RawMessage `json:"body"`
 }
 
-// Request is what an attempt asked for. A read or a cancellation fills in only what names it.
+// Request is what an attempt asked for. A read, a cancellation or an override fills in only what its path has.
 type Request struct {
 	Hospital  string `json:"hospital"`
 	OrderID   string `json:"order_id,omitempty"`
