@@ -98,6 +98,7 @@ func TestWhatCannotBeOverridden(t *testing.T) {
 	c := et.New(t)
 	c.Dispense(c.Order("dispensed", "bob", "aspirin"))
 	c.Place(c.Order("unlisted", "bob", "aspirin"), et.Unlisted)
+	exceed(c, "o1")
 	exceed(c, "cancelled")
 	wantCancel(t, c, "cancelled", stopped)
 	wantCancel(t, c, "overtaken", stopped)
@@ -115,7 +116,6 @@ func TestWhatCannotBeOverridden(t *testing.T) {
 	} {
 		wantOverride(t, c, id, want)
 	}
-	exceed(c, "o1")
 	mergeTokens(c, "", &wire.Token{Name: "rph", Sha256: []byte{1}, Revoked: &wire.Signoff{}})
 	wantOverride(t, c, "o1", engine.Barred)
 	c.WantSent("formulary")

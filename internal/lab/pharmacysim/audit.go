@@ -7,6 +7,7 @@ import (
 
 	"github.com/segmentio/encoding/json"
 
+	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/lab/audit"
 	"larchfield.example/unidose/internal/lab/history"
 	"larchfield.example/unidose/internal/lab/workload"
@@ -39,8 +40,12 @@ func lineOf(attempt workload.Attempt) (line history.Attempt, err error) {
 	o := orderOf(attempt.Request)
 	line = history.Attempt{Op: "order", Request: o, DueUS: attempt.StartUS, StartUS: attempt.StartUS, EndUS: attempt.EndUS, HTTP: attempt.HTTP}
 	switch attempt.Op {
+	case workload.Submit:
+		if first, isOverride := engine.FirstOf(attempt.Request.ID); isOverride {
+			line.Op, line.Request = "override", history.Request{Hospital: o.Hospital, OrderID: first}
+		}
 	case workload.Get, workload.Cancel:
-		line.Op, line.Request = string(attempt.Op), history.Request{Hospital: o.Hospital, OrderID: o.OrderID}
+		line.Op, line.Request = string(attempt.Op), history.Request{Hospital: o.Hospital, OrderID: attempt.Request.ID}
 	case workload.Read:
 		line.Op, line.Request = "doses", history.Request{Hospital: o.Hospital, Patient: o.Patient}
 	}

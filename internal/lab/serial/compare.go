@@ -86,7 +86,7 @@ func (s *serialRun) judge(t *task, knownThrough map[string]uint64) bool {
 	if !s.claim(program.Plan(), t.final.AdmittedAt) {
 		return false
 	}
-	submission := Submission{t.name.tenant, t.name.id, request, t.final.AdmittedAt, stamped}
+	submission := Submission{t.name.tenant, t.name.id, request, t.final.AdmittedAt, t.final.Override.Waives, stamped}
 	serial, err := s.machine.run(submission, func(call string, request []byte) ([]byte, error) { return s.perform(t, call, request) })
 	if err == nil {
 		err = s.compare(t, serial, request)

@@ -31,7 +31,9 @@ type Submission struct {
 	Tenant, ID string
 	Request    []byte
 	At         time.Time
-	stamped    bool
+	// Waives has, for an override, the reasons for which it is not rejected.
+	Waives  []string
+	stamped bool
 }
 
 type disk struct {
@@ -70,7 +72,7 @@ func (l *lone) start(rules engine.Rules, now time.Time) (*engine.Engine, error) 
 
 // run takes a task to its end. perform is given each call, and returns its reply.
 func (l *lone) run(s Submission, perform func(call string, request []byte) ([]byte, error)) (*Record, error) {
-	e, err := l.start(admitted{l.app.Rules, s.stamped, l.forgetful}, s.At)
+	e, err := l.start(admitted{l.app.Rules, s.stamped, l.forgetful, s.Waives}, s.At)
 	if err != nil {
 		return nil, err
 	}
@@ -128,6 +130,7 @@ func (l *lone) stored(tenant string, claim engine.Claim, now time.Time) ([]byte,
 type admitted struct {
 	engine.Rules
 	stamped, forgetful bool
+	waives             []string
 }
 
 // Start implements engine.Rules.
@@ -160,5 +163,7 @@ func (p admittedProgram) Run(task *engine.Task) engine.Outcome {
 			p.Understands(i, call.Reply)
 		}
 	}
+	task.Overriding = &wire.Overriding{Waived: p.rules.waives}
+	defer func() { task.Overriding = nil }() // It has no first here, which the engine would keep with it.
 	return p.Program.Run(task)
 }

@@ -28,6 +28,9 @@ type Record struct {
 	State      string    `json:"state"`
 	Reason     string    `json:"reason"`
 	Fault      string    `json:"fault"`
+	Override   struct {
+		Waives []string `json:"waives"`
+	} `json:"-"`
 	// Replies are by the name of the call.
 	Replies members `json:"replies"`
 	// Notes may also have the members that show the request, which are overlooked.
@@ -48,6 +51,12 @@ func ParseRecord(application *app.Definition, body []byte) (*Record, error) {
 	tenant, id := application.Words.Tenant, application.Words.Task+"_id"
 	if json.Unmarshal(r.Notes[tenant], &r.Tenant) != nil || json.Unmarshal(r.Notes[id], &r.ID) != nil {
 		return nil, fmt.Errorf("a record lacks %s or %s", tenant, id)
+	}
+	if _, isOverride := engine.FirstOf(r.ID); isOverride {
+		if err := json.Unmarshal(r.Notes["override"], &r.Override); err != nil {
+			return nil, err
+		}
+		maps.DeleteFunc(r.Notes, func(name string, _ json.RawMessage) bool { return slices.Contains(record.OverrideFields, name) })
 	}
 	for _, own := range append([]string{tenant, id}, record.Fields...) {
 		delete(r.Notes, own)

@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"larchfield.example/unidose/internal/core/engine"
@@ -30,8 +31,9 @@ type canceller struct {
 }
 
 // placeAndCancel has a cancellation race its job. Some are far ahead of it, and some come after its end.
-func (w *world) placeAndCancel(j *job) {
-	c := &canceller{job: j, since: w.clock(), sending: 1}
+// It names that job, or the one that it overrides.
+func (w *world) placeAndCancel(j, named *job) {
+	c := &canceller{job: named, since: w.clock(), sending: 1}
 	w.cancellers = append(w.cancellers, c)
 	switch gap := w.spread(ms, 3*time.Second); w.random.IntN(4) {
 	case 0:
@@ -42,7 +44,7 @@ func (w *world) placeAndCancel(j *job) {
 		w.after(gap, func() { w.cancel(c) })
 	default:
 		w.place(j)
-		w.cancelOnceOut(c, oneOf(w.random, 0, 0, w.setup.call/2))
+		w.cancelOnceOut(c, j, oneOf(w.random, 0, 0, w.setup.call/2))
 	}
 	if w.chance(0.3) {
 		c.sending++
@@ -51,8 +53,7 @@ func (w *world) placeAndCancel(j *job) {
 }
 
 // cancelOnceOut aims at the moments after the job's point of no return, which chance would seldom find.
-func (w *world) cancelOnceOut(c *canceller, delay time.Duration) {
-	j := c.job
+func (w *world) cancelOnceOut(c *canceller, j *job, delay time.Duration) {
 	isOut := func(r *replicaNode) bool {
 		return r.status().Serving && len(w.callsMadeBy(w.decodeRecord(r.engine().RunningRecord(j.Tenant, j.ID)).Task)) > 0
 	}
@@ -60,7 +61,7 @@ func (w *world) cancelOnceOut(c *canceller, delay time.Duration) {
 		w.after(delay, func() { w.cancel(c) })
 		return
 	}
-	w.after(20*ms, func() { w.cancelOnceOut(c, delay) })
+	w.after(20*ms, func() { w.cancelOnceOut(c, j, delay) })
 }
 
 // cancel resends the cancellation, to any replica, until it is settled.
@@ -118,7 +119,12 @@ func (w *world) callsMadeBy(task *wire.Task) (calls []string) {
 }
 
 func (w *world) isCancelled(tenant, id string) bool {
-	return slices.ContainsFunc(w.cancellers, func(c *canceller) bool { return c.job.Tenant == tenant && c.job.ID == id })
+	return slices.ContainsFunc(w.cancellers, func(c *canceller) bool { return c.job.covers(tenant, id) })
+}
+
+// covers reports whether the task is the job's, or one of its overrides.
+func (j *job) covers(tenant, id string) bool {
+	return tenant == j.Tenant && (id == j.ID || strings.HasPrefix(id, j.ID+engine.OverrideSuffix))
 }
 
 // checkCancellations holds what each canceller was told against the systems' logs. An answer speaks
@@ -131,7 +137,7 @@ func (w *world) checkCancellations(excused map[string]bool) {
 		}
 		performed, tookEffect := w.performedFor(j)
 		succeeded := slices.ContainsFunc(w.jobs, func(other *job) bool {
-			return other.Tenant == j.Tenant && other.ID == j.ID && other.record != nil && (other.record.succeeded() || other.record.Committed)
+			return j.covers(other.Tenant, other.ID) && other.record != nil && (other.record.succeeded() || other.record.Committed)
 		})
 		switch {
 		case c.stopped && (tookEffect || succeeded):
@@ -150,7 +156,7 @@ func (w *world) performedFor(j *job) (calls []string, tookEffect bool) {
 	for _, s := range w.systems {
 		for _, action := range s.log {
 			tenant, id, _ := engine.ParseCall(action.Call)
-			if index := w.callOf(action.Call); tenant == j.Tenant && id == j.ID && action.Reply != nil && !w.calls()[index].Harmless {
+			if index := w.callOf(action.Call); j.covers(tenant, id) && action.Reply != nil && !w.calls()[index].Harmless {
 				calls, tookEffect = append(calls, action.Call), tookEffect || !w.load.App.Rules.ChangedNothing(index, action.Reply)
 			}
 		}

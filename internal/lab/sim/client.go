@@ -57,6 +57,8 @@ type job struct {
 	// program is the request as the rules read it.
 	program engine.Program
 	cell    *cell
+	// first is the job that it overrides, if it does.
+	first *job
 	// avoids has the replicas that its client never places it at.
 	avoids []*replicaNode
 	// sentAt is the true time of its first attempt.
@@ -70,7 +72,7 @@ type job struct {
 	final bool
 	// dropped says that its client has been told never to send it again.
 	dropped bool
-	// refused says that a sending of it got 422.
+	// refused says that a sending of it got 404, 409 or 422.
 	refused bool
 }
 
@@ -130,6 +132,9 @@ func (w *world) describe(line workload.Attempt) string {
 func (w *world) put(j *job, r *replicaNode, wait time.Duration, done func()) {
 	admit := &wire.Admit{Tenant: j.Tenant, Id: j.ID, Request: j.Stored}
 	request := &replica.Request{Command: &wire.Command{Kind: &wire.Command_Admit{Admit: admit}}}
+	if j.first != nil {
+		request = j.overrideRequest()
+	}
 	sentAt := w.clock()
 	j.sentAt = cmp.Or(j.sentAt, sentAt)
 	respond := func(answer *replica.Answer, line *workload.Attempt) {
@@ -139,8 +144,13 @@ func (w *world) put(j *job, r *replicaNode, wait time.Duration, done func()) {
 	w.attempt(j, r, workload.Submit, request, wait, respond, func(status int) {
 		j.status = status
 		switch status {
-		case http.StatusOK, http.StatusFailedDependency, http.StatusUnprocessableEntity:
-			j.final, j.refused = true, j.refused || status == http.StatusUnprocessableEntity
+		case http.StatusOK, http.StatusFailedDependency:
+			if !j.final {
+				w.considerOverriding(j)
+			}
+			j.final = true
+		case http.StatusNotFound, http.StatusConflict, http.StatusUnprocessableEntity:
+			j.final, j.refused = true, true
 		case http.StatusTooManyRequests:
 			w.reached["request refused as overload"]++
 		case http.StatusServiceUnavailable:
@@ -156,6 +166,9 @@ func (w *world) respondToPut(j *job, answer *replica.Answer) (status int, encode
 	bounded := j.program.Plan().Validity != engine.Validity{}
 	switch refusal := answer.Refusal; {
 	case refusal == engine.Accepted:
+	case j.first != nil && overrideRefusals[refusal] != 0:
+		w.reached[fmt.Sprint("override refused with ", overrideRefusals[refusal])]++
+		return overrideRefusals[refusal], nil
 	case refusal == engine.Taken:
 		w.reached["request refused as its id is taken"]++
 		return http.StatusUnprocessableEntity, nil
@@ -174,6 +187,9 @@ func (w *world) respondToPut(j *job, answer *replica.Answer) (status int, encode
 	if !j.final {
 		j.record = record
 		w.noteAdmission(j)
+	}
+	if j.first != nil {
+		w.reached["override seen "+record.State]++
 	}
 	if record.Parked {
 		w.reached["task seen parked"]++

@@ -40,6 +40,10 @@ var habitats = map[string]func(setup) bool{
 	"the middle one of three clocks measures an outage":                      hidesJumps,
 	"a replica that remembers a lost history is heeded":                      func(s setup) bool { return s.restore },
 	"a cancellation stays behind when its hospital moves":                    func(s setup) bool { return s.cancelling && s.moving.moves > 0 },
+	"a cancellation does not cover the override":                             overridesAndCancels,
+	"a cancelled order can be overridden":                                    overridesAndCancels,
+	"an override passes over every check":                                    func(s setup) bool { return s.overriding },
+	"a replay forgets the order that was overridden":                         func(s setup) bool { return s.overriding && s.restore },
 	"any build may decide an entry":                                          changesBuilds,
 	"another build's digest is not compared":                                 changesBuilds,
 	"a late offer restarts a move that was undone":                           movesOften,
@@ -81,6 +85,8 @@ func (s setup) dwellsOn(name string) bool {
 func hidesJumps(s setup) bool { return s.dwellsOn(clocksJumpUnseen.name) }
 
 func changesBuilds(s setup) bool { return s.dwellsOn("replicas change their build") }
+
+func overridesAndCancels(s setup) bool { return s.overriding && s.cancelling }
 
 func movesOften(s setup) bool { return s.moving.moves >= 6 }
 

@@ -4,7 +4,6 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"slices"
-	"time"
 
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/replica"
@@ -13,7 +12,7 @@ import (
 
 // drawOverrides has its own source of chance, which was found as that of drawCancels was. It favours the runs that cancel.
 func (s *setup) drawOverrides(seed uint64) {
-	draw := rand.New(rand.NewPCG(seed, STREAM)).IntN(8)
+	draw := rand.New(rand.NewPCG(seed, 247)).IntN(8)
 	s.overriding = len(s.load.App.Overridable) > 0 && (draw == 0 || draw < 4 && s.cancelling)
 }
 

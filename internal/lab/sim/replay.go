@@ -126,7 +126,7 @@ func (m *moverRun) Act(ctx context.Context, cell string, act *wire.Act) error {
 func (w *world) resendAll() {
 	for _, j := range slices.Clone(w.jobs) {
 		if !w.wasToldFailed(j.Tenant, j.ID) {
-			again := &job{Request: j.Request, program: j.program, cell: j.cell, sentAt: j.sentAt}
+			again := &job{Request: j.Request, program: j.program, cell: j.cell, sentAt: j.sentAt, first: j.first}
 			w.jobs = append(w.jobs, again)
 			w.after(w.between(0, 2*time.Second), func() { w.place(again) })
 		}
@@ -161,6 +161,9 @@ func (w *world) checkRemembered(jobs []*job) {
 			if entries, err := guessing.Entries(e, j.Request); err != nil || entries != 1 {
 				w.fail("after the replay %s/%s counts %d times (%v)", j.Tenant, j.ID, entries, err)
 			}
+		}
+		if w.load.App.Recovery.Rebuilds {
+			w.checkFirstIsRemembered(e, j)
 		}
 		w.reached["task remembered after a restore"]++
 	}

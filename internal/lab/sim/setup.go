@@ -54,6 +54,8 @@ type setup struct {
 	patientClients bool
 	// cancelling has clients cancel some of their jobs.
 	cancelling bool
+	// overriding has people override the jobs that are rejected.
+	overriding bool
 	// guessing adds a person who resolves calls in doubt at random.
 	guessing bool
 	// retrying has the decisive system perform some calls twice.
@@ -112,6 +114,7 @@ func drawSetup(load *workload.Workload, seed uint64) setup {
 	s.drawMoves(seed)
 	s.drawRestore(seed)
 	s.drawCancels(seed)
+	s.drawOverrides(seed)
 	s.supply = oneOf(random, 5, 30, 1000)
 	s.keepLogBytes = oneOf(random, 1, 2<<10, 16<<10, 1<<20)
 	s.hop, s.sync, s.busy = oneOf(random, 200*us, 2*ms, 10*ms), oneOf(random, 200*us, 2*ms, 20*ms), oneOf(random, 0, 200*us, 3*ms)

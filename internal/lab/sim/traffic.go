@@ -78,7 +78,7 @@ func (w *world) playJob() {
 	occasion := w.occasion()
 	j := w.newJob(w.load.Draw(occasion))
 	if w.setup.cancelling && w.chance(0.4) {
-		w.placeAndCancel(j)
+		w.placeAndCancel(j, j)
 	} else {
 		w.place(j)
 	}

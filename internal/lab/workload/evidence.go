@@ -12,6 +12,7 @@ import (
 type Op string
 
 // Submit sends a request, Cancel stops it, Get asks for its record, and Read is Workload.Read.
+// To submit under the id of an override is to ask for that.
 const (
 	Submit Op = "submit"
 	Cancel Op = "cancel"
