@@ -242,7 +242,7 @@ var plantedBugs = []plantedBug{
 				}
 			}`},
 	{"a replayed order takes a new position", "internal/core/engine/trace.go",
-		"max(e.state.LastPosition, position)", "max(e.state.LastPosition, position+1)"},
+		"max(e.state.LastPosition+1, position)", "max(e.state.LastPosition+1, position+1)"},
 	{"an early call's next attempt has the position in its id", "internal/core/engine/call.go",
 		"if call.GetEarly() {", "if call.GetEarly() && task.Position == 0 {"},
 	{"an order is cancelled, and released anyway", "internal/core/engine/overtaking.go",
