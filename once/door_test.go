@@ -111,13 +111,19 @@ func (c *counter) Deployment() *config.Deployment { return &config.Deployment{} 
 
 func (c *counter) NowMS() int64 { return 0 }
 
+func (c *counter) admitOne(request *replica.Request, index int) replica.Answer {
+	asked := request.Tasks.At(index)
+	receipt := c.commit(wire.CommandOf(asked))
+	return replica.Answer{Request: request, Index: index, Refusal: receipt.Refusal, Record: c.engine.Record(asked.Tenant, asked.ID)}
+}
+
 func (c *counter) Do(_ context.Context, request *replica.Request, _ time.Duration) (answer replica.Answer) {
+	if request.HasTasks() {
+		return c.admitOne(request, 0)
+	}
 	if request.Command != nil {
 		receipt := c.commit(request.Command)
 		answer.Refusal, answer.Record = receipt.Refusal, receipt.Record
-		if admit := request.Command.GetAdmit(); admit != nil {
-			answer.Record = c.engine.Record(request.Tenant, admit.Id)
-		}
 	}
 	if request.Read != nil {
 		answer.Unavailable = !request.Read(c.engine, c.engine.LastPosition())

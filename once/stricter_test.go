@@ -11,9 +11,9 @@ import (
 	"larchfield.example/unidose/once"
 )
 
-func (c *counter) Begin(ctx context.Context, requests []*replica.Request, wait time.Duration, answered func(int, replica.Answer)) {
-	for i, request := range requests {
-		answered(i, c.Do(ctx, request, wait))
+func (c *counter) Begin(_ context.Context, request *replica.Request, _ time.Duration, answered func(replica.Answer)) {
+	for i := range request.Parts() {
+		answered(c.admitOne(request, i))
 	}
 }
 

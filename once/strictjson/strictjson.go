@@ -24,7 +24,10 @@ import (
 // parsers that stop at 64 levels.
 const maxDepth = 32
 
-var errNoObject = errors.New("it is not one JSON object")
+var (
+	errNoObject    = errors.New("it is not one JSON object")
+	errOtherMember = errors.New("it has a member that is not known")
+)
 
 // Check returns an error unless the text is one valid JSON value, in UTF-8.
 func Check(text []byte) error {
@@ -88,6 +91,15 @@ func Members(object []byte, names []string, values [][]byte) error {
 
 // anyMembers is Members for an object that need not be plain.
 func anyMembers(object []byte, names []string, values [][]byte) error {
+	return members(object, names, values, true)
+}
+
+// OnlyMembers is Members for an object that must have no others.
+func OnlyMembers(object []byte, names []string, values [][]byte) error {
+	return members(object, names, values, false)
+}
+
+func members(object []byte, names []string, values [][]byte, mayHaveOthers bool) (err error) {
 	rest, isObject := bytes.CutPrefix(trim(object), []byte("{"))
 	if !isObject {
 		return errNoObject
@@ -105,6 +117,7 @@ func anyMembers(object []byte, names []string, values [][]byte) error {
 		if !closed || !isText {
 			return errNoObject
 		}
+		known := mayHaveOthers
 		for i, wanted := range names {
 			if !equalFold(name, wanted) {
 				continue
@@ -112,10 +125,13 @@ func anyMembers(object []byte, names []string, values [][]byte) error {
 			if values[i] != nil || string(name) != wanted {
 				return fmt.Errorf("it has %s twice, or in another case", wanted)
 			}
-			values[i] = value
+			values[i], known = value, true
+		}
+		if !known {
+			err = errOtherMember
 		}
 		if string(after) == "}" {
-			return nil
+			return err
 		}
 		if after[0] != ',' {
 			return errNoObject

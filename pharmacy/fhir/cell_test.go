@@ -13,6 +13,7 @@ import (
 
 	et "larchfield.example/unidose/internal/core/engine/enginetest"
 	"larchfield.example/unidose/internal/core/replica"
+	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/front/host"
 	"larchfield.example/unidose/internal/node/gate"
 	"larchfield.example/unidose/internal/node/gate/gatetest"
@@ -43,7 +44,8 @@ func (c *cell) Do(_ context.Context, request *replica.Request, _ time.Duration) 
 		}
 		return replica.Answer{}
 	}
-	receipt, id := c.Commit(request.Command), request.Command.GetAdmit().Id
+	asked := request.Tasks.At(0)
+	receipt, id := c.Commit(wire.CommandOf(asked)), asked.ID
 	if receipt.Created {
 		c.Reply("formulary", id, et.Free)
 		c.Reply("cabinet", id, et.Released)

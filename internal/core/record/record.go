@@ -3,12 +3,9 @@
 package record
 
 import (
-	"errors"
-	"fmt"
 	"time"
 
 	"larchfield.example/unidose/internal/core/app"
-	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -38,22 +35,6 @@ type Resolution struct {
 	By        string    `json:"by"`
 	Why       string    `json:"why"`
 	At        time.Time `json:"at"`
-}
-
-// Decode returns a record that points into the bytes.
-func Decode(definition *app.Definition, encoded []byte) (*Record, error) {
-	r := &Record{app: definition}
-	r.Calls = make([]*wire.Call, 0, len(definition.Rules.Calls()))
-	if err := r.UnmarshalVTUnsafe(encoded); err != nil {
-		return nil, err
-	}
-	switch {
-	case r.Id == "":
-		return nil, errors.New("a record names no task")
-	case !engine.NamesItsCalls(&r.Task):
-		return nil, fmt.Errorf("a record has %d calls", len(r.Calls))
-	}
-	return r, nil
 }
 
 // State returns Pending, InDoubt or the task's result.

@@ -7,9 +7,13 @@ import (
 )
 
 const (
-	// MaxQueue bounds the requests of one kind that wait for their entry. It is enough to ride
-	// out an election.
+	// MaxTasks bounds the tasks that wait for their entry. At 60,000 a second, it is enough for all that were
+	// waiting at a leader which is lost, and for those that come during the election.
+	MaxTasks = 65536
+	// MaxQueue does the same for reads, and for commands.
 	MaxQueue = 4096
+	// maxWindow is what a fast cell applies in about half of targetDelay.
+	maxWindow = 4096
 	// The window returns to calmWindow by itself, and grows beyond that only while tasks wait for it.
 	minWindow, calmWindow = 128, 256
 	// overloadWindow is as far as late commits shrink it. That sets the backlog which an overload leaves behind.
@@ -40,13 +44,13 @@ type controller struct {
 }
 
 type heldTask struct {
-	request *Request
-	since   time.Duration
+	task  *task
+	since time.Duration
 }
 
-// QueueLimit is how many new tasks the shell should let wait for their entry. It is below MaxQueue
+// QueueLimit is how many new tasks the shell should let wait for their entry. It is below MaxTasks
 // only in an overload, and for a moment after.
-func (r *Replica) QueueLimit() int { return min(r.controller.window+r.controller.limit, MaxQueue) }
+func (r *Replica) QueueLimit() int { return min(r.controller.window+r.controller.limit, MaxTasks) }
 
 // baseDelay is what the disks and the network account for: the commit under way, and a proposal's own.
 // To refuse tasks would not shorten it. Both seem longer than they are to a loop that stalls, and
@@ -63,7 +67,7 @@ func (r *Replica) resizeWindow(madeAt time.Duration, tasks int) {
 			c.window += (tasks + 1) / 2
 		} else if len(c.held) > 0 {
 			// It grows slowly, because most of a task's cost comes later, with its replies.
-			c.window = min(c.window+(tasks+7)/8, MaxQueue)
+			c.window = min(c.window+(tasks+7)/8, maxWindow)
 		}
 	} else if madeAt >= c.cutAt {
 		c.window, c.cutAt = max(c.window/2, overloadWindow), r.now
@@ -79,7 +83,7 @@ func (r *Replica) fillWindow() {
 	}
 	for ; len(c.held) > 0 && c.released < window; c.released++ {
 		next := c.pop()
-		r.proposer.unsent = append(r.proposer.unsent, item{request: next.request})
+		r.proposer.unsent = append(r.proposer.unsent, item{request: next.task.request, task: next.task})
 		r.observeDelay(r.now - next.since)
 	}
 	if len(c.held) == 0 {
@@ -99,12 +103,12 @@ func (r *Replica) observeDelay(delay time.Duration) {
 func (r *Replica) endInterval() {
 	c := &r.controller
 	if delay := c.least - r.baseDelay(); delay <= targetDelay {
-		c.late, c.limit = 0, min(c.limit*5/4, MaxQueue)
+		c.late, c.limit = 0, min(c.limit*5/4, MaxTasks)
 	} else if c.late++; c.late > lateIntervals && c.least >= c.previous {
 		// By Little's law, a queue's delay is in proportion to its length.
 		c.limit = max(int(time.Duration(min(c.limit, 2*len(c.held)))*targetDelay/delay), minWindow)
 		for len(c.held) > c.limit {
-			r.turnAway(c.pop().request, Answer{Refusal: engine.Overloaded, Why: engine.CauseOverload})
+			r.turnAway(c.pop().task, Answer{Refusal: engine.Overloaded, Why: engine.CauseOverload})
 		}
 	}
 	c.previous = c.least
@@ -114,12 +118,4 @@ func (c *controller) pop() heldTask {
 	first := c.held[0]
 	c.held[0], c.held = heldTask{}, c.held[1:]
 	return first
-}
-
-// turnAway ends a request that has been in no proposal.
-func (r *Replica) turnAway(request *Request, answer Answer) {
-	if answer.Request = request; !request.answered {
-		r.answer(answer)
-	}
-	r.effects.Dequeued = append(r.effects.Dequeued, request)
 }

@@ -137,10 +137,10 @@ func (r *Replica) finishProposal(proposal reachedProposal) {
 		case item.request == nil:
 			item.shim.committed = append(item.shim.committed, item.report.Id)
 		case !item.isCommand():
-			r.proceed(item.request, engine.Receipt{}, at)
+			r.proceed(item, &engine.Receipt{}, at)
 		case len(receipts) > 0:
 			at = receipts[0].after
-			r.proceed(item.request, receipts[0].Receipt, at)
+			r.proceed(item, &receipts[0].Receipt, at)
 			receipts = receipts[1:]
 		}
 	}

@@ -24,7 +24,7 @@ func TestAllReplicasRunTheEngineAtTheSamePlacesInALongProposal(t *testing.T) {
 	for i := range 10 {
 		id := fmt.Sprint("o", i)
 		admit, _ := pharmacytest.Admit(pharmacy.Order{Hospital: "h1", OrderID: id, Patient: id, Cabinet: id, Drug: "d", Quantity: 1, OrderedAt: orderedAt})
-		submit(&wire.Command{Kind: &wire.Command_Admit{Admit: admit}})
+		c.replicas[2].Submit(replica.TaskRequest(admit))
 	}
 	submit(&wire.Command{Kind: &wire.Command_CloseEpoch{CloseEpoch: &wire.CloseEpoch{System: "formulary", Number: 1, Nonce: 1}}})
 	c.run(100 * time.Millisecond)

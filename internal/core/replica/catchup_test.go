@@ -23,7 +23,7 @@ func TestAFollowerThatReturnsIsSentWhatItMissedALittleInEachTurn(t *testing.T) {
 	const missedBytes, orderBytes = 4 << 20, 32 << 10
 	for range missedBytes / orderBytes {
 		admit := &wire.Admit{Tenant: "h1", Id: "o1", Request: make([]byte, orderBytes)}
-		c.replicas[leader].Submit(&replica.Request{Tenant: "h1", Command: &wire.Command{Kind: &wire.Command_Admit{Admit: admit}}})
+		c.replicas[leader].Submit(replica.TaskRequest(admit))
 		c.run(30 * time.Millisecond)
 	}
 

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"time"
 
@@ -10,21 +9,22 @@ import (
 	"larchfield.example/unidose/internal/core/fair"
 	"larchfield.example/unidose/internal/core/invariant"
 	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/core/wire/batch"
 )
 
-// crowdMemory is how long a cell counts as crowded after it has refused a task for want of room.
-const crowdMemory = time.Second
-
-// Request is what a client asks of a replica. It has a Command or a Read, and gets
-// exactly one Answer. Both pass through the log, which is why both respect real time.
+// Request is what a client asks of a replica. It has Tasks, a Command or a Read. All of them pass
+// through the log, which is why all respect real time.
 type Request struct {
+	// Tasks is set by TasksRequest. Each is applied at most once, and gets an Answer of its own
+	// when it ends. Any other request gets exactly one Answer.
+	Tasks batch.Run
 	// Tenant is the one whose tasks it is about. The request counts against that tenant's
 	// share of each limit.
 	Tenant string
 	// Reader, if set, names who is asking, and the request counts against that name's share
 	// instead. So a flood of reads gets only its sender refused, and not the tenant.
 	Reader string
-	// Command is applied at most once. An Admit is answered when its task ends.
+	// Command is applied at most once.
 	Command *wire.Command
 	// Read is given the position of the last task ahead of the request, and is
 	// called in each Job until it returns true. It must not change the engine.
@@ -45,25 +45,46 @@ type Request struct {
 	// AnswerTo is where the shell should deliver the answer. The core never looks at it.
 	AnswerTo any
 
-	admission uint64
+	tasks []task
 	// at is its place in the log.
 	at place
 	// mayWait says that a read has a place among those that wait for a task.
 	mayWait bool
 
-	watching, reading, hurried, cancelled, answered, created bool
+	reading, hurried, cancelled, answered bool
 }
 
 // Share names whose part of each limit the request takes.
 func (r *Request) Share() string { return cmp.Or(r.Reader, r.Tenant) }
 
-// Answer ends a request.
+// Parts counts the request's answers.
+func (r *Request) Parts() int { return max(1, len(r.tasks)) }
+
+// HasTasks reports whether the request is neither a Command nor a Read.
+func (r *Request) HasTasks() bool { return len(r.tasks) > 0 }
+
+// A Part is one of a request's Tasks, or the whole of any other request.
+type Part struct {
+	Request *Request
+	Index   int
+}
+
+// Share is the request's, or a task's own tenant.
+func (p Part) Share() string {
+	if p.Request.HasTasks() {
+		return p.Request.Tasks.At(p.Index).Tenant
+	}
+	return p.Request.Share()
+}
+
+// Answer ends a request, or the one of its Tasks at that Index.
 type Answer struct {
 	Request *Request
+	Index   int
 	// Unavailable says that the replica can't tell: a Command may yet take effect.
 	Unavailable bool
 	Refusal     engine.Refusal
-	// Record is an Admit's task, an encoded wire.Task. If the request was
+	// Record is a task's, an encoded wire.Task. If the request was
 	// cancelled, the task may not have ended.
 	Record []byte
 	// Created says that this request admitted the task.
@@ -79,149 +100,110 @@ type Answer struct {
 type clients struct {
 	// readers counts the reads that wait for a task.
 	readers fair.Share
-	// watching has the requests that wait for the task with each admission number to end.
-	watching map[uint64][]*Request
+	// watching has the latest of those that wait for the task with each admission number to end.
+	watching map[uint64]*task
 	reading  []*Request
 	// untried says that one of those reads has been in no job.
 	untried      bool
 	crowdedUntil time.Duration
 }
 
-// Submit takes a request. The shell bounds how many have been submitted and not yet dequeued.
+// Submit takes a request. The shell bounds how many parts have been submitted and not yet dequeued.
 func (r *Replica) Submit(request *Request) {
-	admit := request.Command.GetAdmit()
-	if !r.serving() || r.election.leaving {
-		r.turnAway(request, Answer{Unavailable: true})
-	} else if admit == nil {
+	switch {
+	case request.HasTasks():
+		r.submitTasks(request)
+	case r.takesRequests():
 		r.proposer.unsent = append(r.proposer.unsent, item{request: request})
-	} else if r.engineIsOut() && r.now < r.clients.crowdedUntil {
-		r.WithEngine(func() { r.Submit(request) })
-	} else if cause := r.fullFor(admit); cause != "" {
-		r.turnAway(request, Answer{Refusal: engine.Overloaded, Why: cause})
-	} else {
-		r.controller.held = append(r.controller.held, heldTask{request, r.now})
-		r.fillWindow()
+	default:
+		r.answer(Answer{Request: request, Unavailable: true})
+		r.effects.Dequeued = append(r.effects.Dequeued, Part{Request: request})
 	}
 }
 
-// fullFor keeps all five replicas from logging and applying each resend, only to refuse it. That is
-// only thrift, so a task waits for the engine to say so only if one has been refused lately.
-func (r *Replica) fullFor(admit *wire.Admit) (cause string) {
-	if r.engineIsOut() {
-		return ""
-	}
-	return r.engine.FullFor(admit)
-}
+func (r *Replica) takesRequests() bool { return r.serving() && !r.election.leaving }
 
-// Cancel answers a request with what is known by now, if it has no answer yet. For one that is in the log
-// that takes the engine. An Admit that is cancelled again, while the engine is still out, goes without its record.
+// Cancel answers a request with what is known by now, as far as it has no answer yet. For one that is in the log
+// that takes the engine.
 func (r *Replica) Cancel(request *Request) {
 	switch {
+	case request.HasTasks():
+		for i := range request.tasks {
+			r.cancelTask(&request.tasks[i])
+		}
 	case request.answered:
-	case !r.engineIsOut(), !request.watching && !request.reading:
-		r.giveUp(request)
+	case !request.reading:
+		r.answer(Answer{Request: request, Unavailable: true})
+	case !r.engineIsOut():
+		r.clients.reading = slices.DeleteFunc(r.clients.reading, func(other *Request) bool { return other == request })
+		r.answer(Answer{Request: request, Unavailable: true})
 	case !request.cancelled:
 		request.cancelled = true
 		r.WithEngine(func() { r.Cancel(request) })
-	case request.watching:
-		r.giveUp(request)
 	}
-}
-
-func (r *Replica) giveUp(request *Request) {
-	c := &r.clients
-	answer := Answer{Request: request, Unavailable: true}
-	is := func(other *Request) bool { return other == request }
-	switch {
-	case request.watching:
-		answer = r.answerSoFar(request)
-		if c.watching[request.admission] = slices.DeleteFunc(c.watching[request.admission], is); len(c.watching[request.admission]) == 0 {
-			delete(c.watching, request.admission)
-		}
-	case request.reading:
-		c.reading = slices.DeleteFunc(c.reading, is)
-	}
-	r.answer(answer)
-}
-
-// answerSoFar is for an Admit whose task has not been seen to end.
-func (r *Replica) answerSoFar(request *Request) Answer {
-	var record []byte
-	switch admit := request.Command.GetAdmit(); {
-	case r.engineIsOut(), !r.trust.trusted:
-	case r.view.halt != "":
-		return Answer{Request: request, Refusal: engine.Halted}
-	case request.at.incarnation == r.engine.Incarnation(): // A replay can discard the task, or put another under its id.
-		record = r.engine.Record(admit.Tenant, admit.Id)
-	}
-	return Answer{Request: request, Record: record, Unavailable: record == nil}
 }
 
 // Hurry answers a client that has waited as long as it meant to. Unlike Cancel, it first
 // lets a request that is on its way into the log get there, so that the answer can
 // include the task's record.
 func (r *Replica) Hurry(request *Request) {
-	request.hurried = true
-	if request.watching || request.reading {
+	if request.hurried = true; request.reading {
 		r.Cancel(request)
+	}
+	for i := range request.tasks {
+		if t := &request.tasks[i]; t.stage == watching {
+			r.cancelTask(t)
+		}
 	}
 }
 
 func (r *Replica) answer(answer Answer) {
 	request := answer.Request
 	invariant.Assert(!request.answered, "a request is answered once")
-	if request.mayWait {
+	if request.answered = true; request.mayWait {
 		r.clients.readers.Release(request.Share())
 	}
+	r.give(answer)
+}
+
+func (r *Replica) give(answer Answer) {
 	if answer.Refusal == engine.Halted {
 		answer.Why = r.view.halt
-	} else if answer.Refusal == engine.Overloaded {
-		r.clients.crowdedUntil = r.now + crowdMemory
 	}
-	request.answered, answer.Created = true, request.created
 	r.effects.Answers = append(r.effects.Answers, answer)
 }
 
-// proceed answers a request whose entry has just been applied, or makes it wait for a
-// task.
-func (r *Replica) proceed(request *Request, receipt engine.Receipt, at place) {
-	c := &r.clients
-	request.at = at
-	switch {
+// proceed answers an item whose entry has just been applied, or makes it wait for a task.
+func (r *Replica) proceed(item item, receipt *engine.Receipt, at place) {
+	switch request := item.request; {
+	case item.isTask():
+		r.reachTask(item.task, receipt, at)
 	case request.answered:
 	case request.Read != nil:
+		request.at = at
 		r.beginRead(request)
-	case receipt.Admission != 0:
-		request.admission, request.watching, request.created = receipt.Admission, true, receipt.Created
-		c.watching[request.admission] = append(c.watching[request.admission], request)
-		if request.hurried {
-			r.Cancel(request)
-		}
-	case receipt.Refusal == engine.TimeInDoubt, (receipt.Refusal == engine.TooNew || receipt.Refusal == engine.NotDue) && r.mayBePast(receipt.TimelyUS):
-		// The cell's time lags, as it does after a pause. A refusal would be final.
-		r.answer(Answer{Request: request, Unavailable: true})
 	default:
-		r.answer(Answer{Request: request, Refusal: receipt.Refusal, Record: receipt.Record, Incidents: receipt.Incidents, Cell: receipt.Owner, Why: receipt.Why})
+		answer := r.answerFor(receipt)
+		answer.Request = request
+		r.answer(answer)
 	}
 }
 
-func (r *Replica) answerWatchers(ended engine.Ended) {
-	for _, request := range r.clients.watching[ended.Admission] {
-		r.answer(Answer{Request: request, Record: ended.Record})
+func (r *Replica) answerFor(receipt *engine.Receipt) Answer {
+	early := receipt.Refusal == engine.TooNew || receipt.Refusal == engine.NotDue
+	if receipt.Refusal == engine.TimeInDoubt || early && r.mayBePast(receipt.TimelyUS) {
+		// The cell's time lags, as it does after a pause. A refusal would be final.
+		return Answer{Unavailable: true}
 	}
-	delete(r.clients.watching, ended.Admission)
+	return Answer{Refusal: receipt.Refusal, Record: receipt.Record, Incidents: receipt.Incidents, Cell: receipt.Owner, Why: receipt.Why}
 }
 
 func (r *Replica) cancelAll() {
-	c := &r.clients
 	r.abandonProposals()
-	waiting := slices.Clone(c.reading)
-	for _, admission := range slices.Sorted(maps.Keys(c.watching)) {
-		waiting = append(waiting, c.watching[admission]...)
-	}
-	for _, request := range waiting {
+	for _, request := range slices.Clone(r.clients.reading) {
 		if !request.cancelled {
 			r.Cancel(request)
 		}
 	}
+	r.cancelWatchers()
 }

@@ -12,6 +12,7 @@ import (
 	"larchfield.example/unidose/internal/core/engine/enginetest"
 	"larchfield.example/unidose/internal/core/replica"
 	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/core/wire/batch"
 	"larchfield.example/unidose/pharmacy"
 	"larchfield.example/unidose/pharmacy/pharmacytest"
 )
@@ -43,7 +44,7 @@ func TestAFullCellRefusesANewOrderAloneButTakesAResendAndAnotherHospitals(t *tes
 		if err != nil {
 			t.Fatal(err)
 		}
-		request := &replica.Request{Tenant: hospital, Command: &wire.Command{Kind: &wire.Command_Admit{Admit: admit}}}
+		request := replica.TaskRequest(admit)
 		r.Submit(request)
 		return request
 	}
@@ -122,13 +123,13 @@ func TestAnOrderThatWaitsThroughAReplayIsNotToldOfAnotherOrderUnderItsID(t *test
 	if err != nil {
 		t.Fatal(err)
 	}
-	commit := func(command *wire.Command) *replica.Request {
-		request := &replica.Request{Tenant: "h", Command: command}
-		r.Submit(request)
+	commit := func(command *wire.Command) {
+		r.Submit(&replica.Request{Tenant: "h", Command: command})
 		c.run(100 * time.Millisecond)
-		return request
 	}
-	waiting := commit(&wire.Command{Kind: &wire.Command_Admit{Admit: admit}}) // There are no shims, so it stays in flight.
+	waiting := replica.TaskRequest(admit) // There are no shims, so it stays in flight.
+	r.Submit(waiting)
+	c.run(100 * time.Millisecond)
 	commit(&wire.Command{Kind: &wire.Command_Testimony{Testimony: &wire.Testimony{Disputed: true, Point: &wire.Point{Cell: "a"}}}})
 	annsDose := &wire.Trace{Attempts: []*wire.Evidence{
 		{Call: "a:5:h:o:formulary:1", Request: []byte(`{"drug":"d"}`), Replies: [][]byte{[]byte(enginetest.Free)}, AtUs: now.UnixMicro()},
@@ -147,5 +148,42 @@ func TestAnOrderThatWaitsThroughAReplayIsNotToldOfAnotherOrderUnderItsID(t *test
 	r.Hurry(waiting)
 	if answers := c.step(1); len(answers) != 1 || !answers[0].Unavailable {
 		t.Errorf("it was answered with %+v", answers)
+	}
+}
+
+func TestEachTaskOfABatchIsAnsweredAndDequeuedOnce(t *testing.T) {
+	c := newCell(t)
+	r, orderedAt := c.replicas[1], time.Unix(1_800_000_000, 0).Add(c.now/2).Format(time.RFC3339Nano)
+	requestOf := func(idsAndPatients ...string) *replica.Request {
+		var run batch.Run
+		for pair := range slices.Chunk(idsAndPatients, 2) {
+			admit, _ := pharmacytest.Admit(pharmacy.Order{Hospital: "h", OrderID: pair[0], Patient: pair[1], Cabinet: "c", Drug: "d", Quantity: 1, OrderedAt: orderedAt})
+			run.Add(admit.Tenant, admit.Id, admit.Request)
+		}
+		return replica.TasksRequest(run)
+	}
+	first := requestOf("o1", "ann", "o2", "bob", "o1", "ann", "o3", "cat", "o1", "ann")
+	second := requestOf("o3", "cat", "o1", "ann")
+	first.Withdraw(1)
+	r.Submit(first)
+	r.Submit(second)
+	c.run(100 * time.Millisecond) // There are no shims, so they stay in flight.
+	hurry := func(request *replica.Request) (got string) {
+		r.Hurry(request)
+		r.Cancel(request)
+		for _, answer := range c.step(1) {
+			var task wire.Task
+			if err := task.UnmarshalVT(answer.Record); err != nil || answer.Request != request {
+				t.Fatalf("got %+v", answer)
+			}
+			got += fmt.Sprintf("%d:%s:%t ", answer.Index, task.Id, answer.Created)
+		}
+		return got
+	}
+	if got := hurry(first) + hurry(second); got != "0:o1:true 2:o1:false 3:o3:true 4:o1:false 0:o3:false 1:o1:false " {
+		t.Errorf("the answers are %s", got)
+	}
+	if c.dequeued != 6 || r.Engine().InFlight() != 2 {
+		t.Errorf("%d were dequeued, and %d are in flight", c.dequeued, r.Engine().InFlight())
 	}
 }

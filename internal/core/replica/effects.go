@@ -18,8 +18,8 @@ type Effects struct {
 	Peers   []ToPeer
 	Shims   []ToShim
 	Answers []Answer
-	// Dequeued has the requests that no longer wait for their entry. Each is here once.
-	Dequeued []*Request
+	// Dequeued has the parts of requests that no longer wait for their entry. Each is here once.
+	Dequeued []Part
 	// Job is to be run, and then JobDone called. There is one at a time.
 	Job *Job
 	// Log is to be synced, and then LogWritten called. There is one at a time.

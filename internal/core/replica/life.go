@@ -165,7 +165,7 @@ func (r *Replica) turnSuspect() {
 	r.drainRaft()
 	r.cancelAll()
 	for i, answer := range r.effects.Answers {
-		r.effects.Answers[i] = Answer{Request: answer.Request, Unavailable: true}
+		r.effects.Answers[i] = Answer{Request: answer.Request, Index: answer.Index, Unavailable: true}
 	}
 	r.trust = trust{round: 1, loss: r.trust.loss, unmarked: r.trust.unmarked, trustedOn: r.trustedOn()}
 	r.Incarnation, r.joined, r.learner.synced = r.random.Uint64(), false, [Size + 1]entryID{}

@@ -150,7 +150,7 @@ func BenchmarkThePath(b *testing.B) {
 					Cabinet: fmt.Sprint("c", n%23), Drug: fmt.Sprint("d", n%397), Quantity: 1, OrderedAt: p.clock().Format(time.RFC3339),
 				})
 				admit.By = "ehr-" + admit.Tenant
-				requests[n] = &replica.Request{Tenant: admit.Tenant, Command: &wire.Command{Kind: &wire.Command_Admit{Admit: admit}}}
+				requests[n] = replica.TaskRequest(admit)
 			}
 			b.ReportAllocs()
 			b.ResetTimer()

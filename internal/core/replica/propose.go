@@ -32,9 +32,10 @@ type proposer struct {
 	reported int
 }
 
-// An item is a client's request or a shim's report.
+// An item is a client's request, one of its tasks, or a shim's report.
 type item struct {
 	request *Request
+	task    *task
 	report  *wire.Report
 	shim    *shimLink
 }
@@ -45,7 +46,7 @@ type sentProposal struct {
 	madeAt time.Duration
 }
 
-func (i item) isTask() bool { return i.request != nil && i.request.Command.GetAdmit() != nil }
+func (i item) isTask() bool { return i.task != nil }
 
 func countTasks(items []item) (tasks int) {
 	for _, item := range items {
@@ -57,10 +58,12 @@ func countTasks(items []item) (tasks int) {
 }
 
 // isCommand is false of a read, which needs only to know where in the log its proposal fell.
-func (i item) isCommand() bool { return i.request != nil && i.request.Command != nil }
+func (i item) isCommand() bool { return i.isTask() || i.request != nil && i.request.Command != nil }
 
 func (i item) addTo(b *wire.Batch) {
-	if i.isCommand() {
+	if i.isTask() {
+		b.AddAdmission(&i.request.Tasks, int(i.task.index))
+	} else if i.isCommand() {
 		b.Add(i.request.Command)
 	} else {
 		b.AddSections(i.report.GetSections())
@@ -146,23 +149,27 @@ func (r *Replica) abandonProposals() {
 	}
 	for _, item := range p.unsent {
 		r.retire(item)
-		if item.request != nil {
+		if item.isTask() {
+			r.cancelTask(item.task)
+		} else if item.request != nil {
 			r.Cancel(item.request)
 		}
 	}
 	p.sent, p.unsent = nil, nil
 	for len(r.controller.held) > 0 {
-		r.turnAway(r.controller.pop().request, Answer{Unavailable: true})
+		r.turnAway(r.controller.pop().task, Answer{Unavailable: true})
 	}
 }
 
 // retire stops counting an item against the limits on what may wait for its entry.
 func (r *Replica) retire(item item) {
+	if item.isTask() {
+		r.controller.released--
+		r.effects.Dequeued = append(r.effects.Dequeued, item.task.part())
+		return
+	}
 	if item.request != nil {
-		if item.isTask() {
-			r.controller.released--
-		}
-		r.effects.Dequeued = append(r.effects.Dequeued, item.request)
+		r.effects.Dequeued = append(r.effects.Dequeued, Part{Request: item.request})
 		return
 	}
 	delete(r.proposer.reports, item.report.Id)

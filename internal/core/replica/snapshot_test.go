@@ -13,7 +13,7 @@ func (c *cell) growLog(leader uint64, bytes int) {
 	const orderBytes = 64 << 10
 	for range bytes / orderBytes {
 		admit := &wire.Admit{Tenant: "h1", Id: "o1", Request: make([]byte, orderBytes)}
-		c.replicas[leader].Submit(&replica.Request{Tenant: "h1", Command: &wire.Command{Kind: &wire.Command_Admit{Admit: admit}}})
+		c.replicas[leader].Submit(replica.TaskRequest(admit))
 		c.run(30 * time.Millisecond)
 	}
 }

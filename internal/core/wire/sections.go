@@ -2,9 +2,13 @@ package wire
 
 import (
 	"fmt"
+	"slices"
 
 	"larchfield.example/unidose/internal/core/wire/batch"
 )
+
+// headBytes is room for the head of most runs.
+const headBytes = 32
 
 // Batch puts commands and replies into sections, in the order that they are added.
 // The zero value is ready to use.
@@ -37,6 +41,15 @@ func (b *Batch) Add(command *Command) {
 	}
 	section, size := b.last(Section_COMMANDS), command.SizeVT()
 	section.Items = Append(batch.BeginItem(section.Items, size), command, size)
+}
+
+// AddAdmission adds one of a run.
+func (b *Batch) AddAdmission(run *batch.Run, index int) {
+	section := b.last(Section_ADMISSIONS)
+	if index == 0 {
+		section.Items = slices.Grow(section.Items, run.Bytes()+headBytes)
+	}
+	section.Items = run.AppendTo(section.Items, &b.sender, index)
 }
 
 // AddReply adds a reply that has only its call's short name. See Section_REPLIES for who may.
@@ -80,6 +93,11 @@ func Stamp(sections []*Section, shim, system string) {
 // FromShim reports whether the section came from a shim, and not from its proposal's replica.
 func (s *Section) FromShim() bool { return s.Shim != "" || s.System != "" }
 
+// CommandOf returns an admission as a command.
+func CommandOf(a batch.Admission) *Command {
+	return &Command{Kind: &Command_Admit{Admit: &Admit{Tenant: a.Tenant, Id: a.ID, Request: a.Request, By: a.By, Door: a.Door}}}
+}
+
 // CommandsOf returns the items of sound sections as commands. A reply in the short form
 // has its number in place of its call's id, as in "#7". It is for traces and tests.
 func CommandsOf(sections []*Section) (commands []*Command) {
@@ -95,8 +113,7 @@ func CommandsOf(sections []*Section) (commands []*Command) {
 		case Section_ADMISSIONS:
 			admissions := batch.ReadAdmissions(section.Items)
 			for a, status := admissions.Next(); status == batch.Sound; a, status = admissions.Next() {
-				admit := &Admit{Tenant: a.Tenant, Id: a.ID, Request: a.Request, By: a.By, Door: a.Door}
-				commands = append(commands, &Command{Kind: &Command_Admit{Admit: admit}})
+				commands = append(commands, CommandOf(a))
 			}
 		case Section_REPLIES:
 			replies := batch.ReadReplies(section.Items)

@@ -3,11 +3,9 @@ package api
 import (
 	"bytes"
 	"fmt"
-	"net/http"
 	"strconv"
 
 	"github.com/segmentio/encoding/json"
-	"github.com/tidwall/gjson"
 
 	"larchfield.example/unidose/internal/core/app"
 	"larchfield.example/unidose/internal/core/record"
@@ -17,21 +15,19 @@ import (
 	"larchfield.example/unidose/once/strictjson"
 )
 
-// parseLine fills in a task from a line of a stream, with the checks of its own PUT. The token
-// is looked at each time, since it may end while the stream lasts.
-func (a *api) parseLine(r *http.Request, line []byte, task *service.Submission) (err error) {
+// parseLine fills in a task from a line of a stream, with the checks of its own PUT. denial is its token's error.
+func (a *api) parseLine(line []byte, denial error, task *service.Submission) (err error) {
 	var values [3][]byte
-	whole := strictjson.Members(line, a.lineMembers, values[:]) == nil
+	whole := strictjson.OnlyMembers(line, a.lineMembers, values[:]) == nil
 	tenant, hasTenant := strictjson.Text(values[0])
 	id, hasID := strictjson.Text(values[1])
-	task.Tenant, task.ID = keptName(tenant), keptName(id)
-	if task.Grant, err = a.guard.Check(r); err != nil {
-		return err
+	if task.Tenant, task.ID = keptName(tenant), keptName(id); denial != nil {
+		return denial
 	}
-	if !whole || !hasTenant || !hasID || values[2] == nil || countMembers(line) != len(values) {
+	if !whole || !hasTenant || !hasID || values[2] == nil {
 		return a.errLine
 	}
-	if err := a.service.Allow(task.Grant, access.Submitting, task.Tenant); err != nil {
+	if err := a.service.Allow(*task.Grant, access.Submitting, task.Tenant); err != nil {
 		return err
 	}
 	if len(values[2]) > httpdoor.MaxBodyBytes {
@@ -44,14 +40,6 @@ func (a *api) parseLine(r *http.Request, line []byte, task *service.Submission) 
 
 // keptName is enough of a name to show that it is too long. It is kept until the line's answer has been written.
 func keptName(name []byte) string { return string(name[:min(len(name), app.MaxNameLength+1)]) }
-
-func countMembers(object []byte) (count int) {
-	gjson.ParseBytes(object).ForEach(func(_, _ gjson.Result) bool {
-		count++
-		return true
-	})
-	return count
-}
 
 // appendAnswer appends a line with the status, headers and body that the task's own PUT would get.
 func (a *api) appendAnswer(text []byte, task *service.Submission) []byte {

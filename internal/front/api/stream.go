@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"larchfield.example/unidose/internal/core/engine"
@@ -26,11 +27,10 @@ const (
 	// A stream is not read while maxUnanswered of its lines have yet to have their answers
 	// written. That is what stops a client which does not read.
 	maxUnanswered = 65536
-	// The gate is told that a stream holds streamBytes, and each unanswered line lineBytes
-	// beside its request. A refused line that may be a resend also has a goroutine, for its read.
+	// maxWriteBytes of answers are written without waiting for the rest of their batch.
+	maxWriteBytes = 128 << 10
+	// The gate is told that a stream holds streamBytes, beside its lines.
 	streamBytes = 2*maxLineBytes + 16<<10
-	lineBytes   = 4 << 10
-	readBytes   = 12 << 10
 	// lastAnswers is how long a stream that has lost its client waits, so that its tasks are still counted.
 	lastAnswers = time.Second
 )
@@ -43,12 +43,18 @@ type stream struct {
 	request  *http.Request
 	conn     *gate.Conn
 	pipeline *service.Pipeline
-	// unanswered has a value for each line that has been read, until its answer is written.
-	unanswered chan struct{}
+	// unanswered counts the lines that have been read, until their answers are written. room gets a value after each write.
+	unanswered atomic.Int64
+	room       chan struct{}
+
+	// The writer has text, with the answers to so many lines, of that weight.
+	text          *[]byte
+	lines, weight int
 
 	mu sync.Mutex
-	// held is what the gate has been told of.
+	// held is what the gate has been told of. Once the stream is over, it is told of no more.
 	held int
+	over bool
 }
 
 // closeAfterStream gives an HTTP/1.1 stream a connection of its own. To keep that for another request, net/http would
@@ -71,12 +77,10 @@ func (a *api) serveStream(w http.ResponseWriter, r *http.Request, grant access.G
 		return service.OverloadedError(engine.CauseToken)
 	}
 	ctx, cancel := context.WithCancel(r.Context())
-	s := &stream{
-		api: a, request: r, conn: gate.From(ctx), unanswered: make(chan struct{}, maxUnanswered),
-		pipeline: a.service.NewPipeline(ctx, a.node, httpdoor.PreferredWait(r)),
-	}
+	s := &stream{api: a, request: r, conn: gate.From(ctx), room: make(chan struct{}, 1)}
+	s.pipeline = a.service.NewPipeline(ctx, a.node, httpdoor.PreferredWait(r), s.hold)
 	s.hold(streamBytes)
-	defer func() { s.conn.Release(s.held) }()
+	defer s.releaseAll()
 
 	// These fail only if the client has gone, which the first read will find too.
 	control := http.NewResponseController(w)
@@ -103,6 +107,9 @@ func (a *api) serveStream(w http.ResponseWriter, r *http.Request, grant access.G
 func (s *stream) hold(bytes int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if s.over {
+		return
+	}
 	if s.held += bytes; bytes > 0 {
 		s.conn.Hold(bytes)
 	} else {
@@ -110,56 +117,58 @@ func (s *stream) hold(bytes int) {
 	}
 }
 
-// weigh notes each line's weight, since its error may have changed by the time that it is answered.
-func weigh(batch []*service.Submission) (bytes int) {
-	for _, task := range batch {
-		if task.Weight = lineBytes + len(task.Request); task.MayBeResent() {
-			task.Weight += readBytes
-		}
-		bytes += task.Weight
-	}
-	return bytes
+func (s *stream) releaseAll() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.conn.Release(s.held)
+	s.over = true
 }
 
 // read returns at the end of the body. A line that an error cuts short is dropped.
 func (s *stream) read(ctx context.Context) {
+	defer s.pipeline.Send()
 	lines := bufio.NewReaderSize(s.request.Body, maxLineBytes)
-	var batch []*service.Submission
-	submit := func() {
-		if len(batch) > 0 {
-			s.conn.Digested()
-			s.hold(weigh(batch))
-			s.pipeline.Add(batch...)
-			clear(batch)
-			batch = batch[:0]
-		}
-	}
-	defer submit()
+	// The token may end while the stream lasts, so it is looked at again after every wait.
+	var grant *access.Grant
+	var denial error
 	for number := 1; ; number++ {
-		if !hasLine(lines) || len(s.unanswered) == maxUnanswered {
-			submit()
+		if !hasLine(lines) || s.unanswered.Load() == maxUnanswered {
+			s.conn.Digested()
+			s.pipeline.Send()
+			grant = nil
 		}
 		line, err := readLine(lines)
-		if err != nil && !errors.Is(err, httpdoor.ErrTooLarge) {
+		if err != nil && !errors.Is(err, httpdoor.ErrTooLarge) || !s.takePlace(ctx) {
 			return
 		}
-		select {
-		case s.unanswered <- struct{}{}:
-		case <-ctx.Done():
-			return
+		if grant == nil {
+			grant = new(access.Grant)
+			*grant, denial = s.guard.Check(s.request)
 		}
-		task := &service.Submission{Number: number, Err: err}
+		task := service.Submission{Number: number, Grant: grant, Err: err}
 		if err == nil {
-			task.Err = s.parseLine(s.request, line, task)
+			task.Err = s.parseLine(line, denial, &task)
 		}
-		batch = append(batch, task)
+		s.pipeline.Add(task)
 	}
+}
+
+// takePlace counts one more unanswered line. It reports false if ctx ends while it waits for room.
+func (s *stream) takePlace(ctx context.Context) bool {
+	for s.unanswered.Load() == maxUnanswered {
+		select {
+		case <-s.room:
+		case <-ctx.Done():
+			return false
+		}
+	}
+	s.unanswered.Add(1)
+	return true
 }
 
 // write returns once every line has its answer, and either the body has ended or the
 // replica is leaving.
 func (s *stream) write(ctx context.Context, w http.ResponseWriter, read <-chan struct{}) {
-	var text []byte
 	var giveUp <-chan time.Time
 	// Mistakes wait their turn at the gate one at a time, as bad requests do, while other lines go on.
 	var mistakes []*service.Submission
@@ -169,19 +178,20 @@ func (s *stream) write(ctx context.Context, w http.ResponseWriter, read <-chan s
 		passed <- struct{}{}
 	}
 	gone, leaving := ctx.Done(), s.node.Leaving()
-	for len(s.unanswered) > 0 || read != nil && leaving != nil {
-		var batch []*service.Submission
+	take := func(task *service.Submission) {
+		if task.Err == nil || !s.isMistake(task) {
+			s.answer(w, task)
+		} else if mistakes = append(mistakes, new(*task)); len(mistakes) == 1 {
+			go awaitTurn()
+		}
+	}
+	for s.unanswered.Load() > 0 || read != nil && leaving != nil {
 		select {
 		case <-s.pipeline.Ready:
-			for _, task := range s.pipeline.Collect() {
-				if task.Err == nil || !s.isMistake(task) {
-					batch = append(batch, task)
-				} else if mistakes = append(mistakes, task); len(mistakes) == 1 {
-					go awaitTurn()
-				}
-			}
+			s.pipeline.Collect(take)
 		case <-passed:
-			if batch, mistakes = append(batch, mistakes[0]), mistakes[1:]; len(mistakes) > 0 {
+			s.answer(w, mistakes[0])
+			if mistakes = mistakes[1:]; len(mistakes) > 0 {
 				go awaitTurn()
 			}
 		case <-read:
@@ -193,28 +203,45 @@ func (s *stream) write(ctx context.Context, w http.ResponseWriter, read <-chan s
 		case <-giveUp:
 			return
 		}
-		if len(batch) == 0 {
-			continue
-		}
-		if text = text[:0]; cap(text) > maxLineBytes {
-			text = nil
-		}
-		weight := 0
-		for _, task := range batch {
-			text, weight = s.appendAnswer(text, task), weight+task.Weight
-		}
-		_, _ = w.Write(text) // A client that has gone will ask again.
-		_ = http.NewResponseController(w).Flush()
-		s.hold(-weight)
-		for range batch {
-			<-s.unanswered
-		}
+		s.flush(w)
+	}
+}
+
+// answerTexts lets an idle stream keep none.
+var answerTexts = sync.Pool{New: func() any { return new([]byte) }}
+
+func (s *stream) answer(w http.ResponseWriter, task *service.Submission) {
+	if s.text == nil {
+		s.text = answerTexts.Get().(*[]byte)
+	}
+	*s.text, s.lines, s.weight = s.appendAnswer(*s.text, task), s.lines+1, s.weight+task.Weight
+	if len(*s.text) >= maxWriteBytes {
+		s.flush(w)
+	}
+}
+
+func (s *stream) flush(w http.ResponseWriter) {
+	if s.lines == 0 {
+		return
+	}
+	// A client that has gone will ask again. HTTP/2 may then still be reading the text, so that is not used again.
+	if _, err := w.Write(*s.text); err == nil {
+		*s.text = (*s.text)[:0]
+		answerTexts.Put(s.text)
+	}
+	_ = http.NewResponseController(w).Flush()
+	s.hold(-s.weight)
+	s.unanswered.Add(int64(-s.lines))
+	s.text, s.lines, s.weight = nil, 0, 0
+	select {
+	case s.room <- struct{}{}:
+	default:
 	}
 }
 
 // isMistake reports whether a line's error is its sender's fault. It also tells the trail of a refusal.
 func (s *stream) isMistake(task *service.Submission) bool {
-	task.Err = s.service.NoteRefusal(task.Err, task.Grant, "POST "+s.request.Pattern, task.Tenant, "", task.ID)
+	task.Err = s.service.NoteRefusal(task.Err, *task.Grant, "POST "+s.request.Pattern, task.Tenant, "", task.ID)
 	_, redirected := errors.AsType[*service.ElsewhereError](task.Err)
 	return !redirected && gate.IsMistake(s.explain(task.Err).Status)
 }

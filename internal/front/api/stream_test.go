@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -15,8 +16,11 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/tidwall/gjson"
+
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/replica"
+	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/front/host"
 	"larchfield.example/unidose/internal/front/service"
 	"larchfield.example/unidose/internal/node/trail"
@@ -32,10 +36,10 @@ type refuser struct {
 	begun, observed atomic.Int64
 }
 
-func (r *refuser) Begin(_ context.Context, requests []*replica.Request, _ time.Duration, answered func(int, replica.Answer)) {
-	for i, request := range requests {
+func (r *refuser) Begin(_ context.Context, request *replica.Request, _ time.Duration, answered func(replica.Answer)) {
+	for i := range request.Parts() {
 		r.begun.Add(1)
-		answered(i, replica.Answer{Request: request, Refusal: r.refusal, Why: r.why})
+		answered(replica.Answer{Request: request, Index: i, Refusal: r.refusal, Why: r.why})
 	}
 }
 
@@ -49,7 +53,7 @@ func (r *refuser) NowMS() int64 { return 0 }
 
 const aLine = `{"hospital":"h1","order_id":"o1","body":{}}` + "\n"
 
-func wardsToken(t *testing.T) (keeper *access.Keeper, token string) {
+func wardsToken(t testing.TB) (keeper *access.Keeper, token string) {
 	dir := t.TempDir()
 	token, err := access.Issue(pharmacy.Definition, dir, "ward", []string{"*"}, []access.Role{access.Submitting})
 	if err != nil {
@@ -182,7 +186,7 @@ func TestLongNamesAreNotKeptWhileTheirAnswersWait(t *testing.T) {
 			serve(t, &refuser{}, pipedWriter{httptest.NewRecorder(), pipe}, io.MultiReader(body...))
 		}()
 		synctest.Wait()
-		if held := liveBytes() - before; held > streamBytes+2*lines*lineBytes {
+		if held := liveBytes() - before; held > streamBytes+2*lines*service.RefusalBytes {
 			t.Errorf("%d lines hold %d MiB", lines, held>>20)
 		}
 		if text, _ := io.ReadAll(answers); strings.Count(string(text), `"status":400,"body"`) != lines {
@@ -203,18 +207,16 @@ func TestARefusedLineThatWaitsForItsReadIsCountedWithItsGoroutine(t *testing.T) 
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
-		node, batch := &mute{}, make([]*service.Submission, 2000)
+		node, counted := &mute{}, 0
 		keeper, token := wardsToken(t)
 		grant, _ := keeper.Check(token)
 		before := liveBytes() + stackBytes()
-		for i := range batch {
-			batch[i] = &service.Submission{Grant: grant, Tenant: "h1", ID: "o1", Request: []byte("{}"), Err: io.EOF}
+		pipeline := service.New(pharmacy.Definition, node).NewPipeline(ctx, node, time.Minute, func(bytes int) { counted += bytes })
+		for range 2000 {
+			pipeline.Add(service.Submission{Grant: &grant, Tenant: "h1", ID: "o1", Request: []byte("{}"), Err: io.EOF})
 		}
-		counted := weigh(batch)
-		pipeline := service.New(pharmacy.Definition, node).NewPipeline(ctx, node, time.Minute)
-		pipeline.Add(batch...)
 		synctest.Wait()
-		if held := liveBytes() + stackBytes() - before; held > int64(counted) || len(pipeline.Collect()) > 0 {
+		if held := liveBytes() + stackBytes() - before; held > int64(counted) || len(pipeline.Ready) > 0 {
 			t.Errorf("the lines must wait, and they hold %d KiB where %d are counted", held>>10, counted>>10)
 		}
 	})
@@ -231,4 +233,84 @@ func liveBytes() int64 {
 	runtime.GC()
 	runtime.ReadMemStats(&stats)
 	return int64(stats.HeapAlloc)
+}
+
+// A dispenser ends every task at once, with one record.
+type dispenser struct {
+	refuser
+	record []byte
+}
+
+func newDispenser(t testing.TB) *dispenser {
+	request, err := pharmacy.Definition.Parse("h017", "o1", []byte(aBody))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return &dispenser{record: wire.Marshal(&wire.Task{
+		Cell: "a", Admission: 1234567, Position: 1234567, Tenant: "h017", Id: "run-00a1b2c3d4-1234567", Request: request, PlacedBy: "ward",
+		AdmittedMs: 1799051400120, EndedMs: 1799051400460, Result: "dispensed", Notes: []byte(`"daily_total":4`), CallNames: "formulary cabinet billing register",
+		Calls: []*wire.Call{
+			{Reply: []byte(`{"ref":"0123456789abcdef","listed":true,"max_daily":20,"interacts":[],"controlled":false,"price_cents":104}`)},
+			{Reply: []byte(`{"ref":"0123456789abcdef","released":true,"remaining":99996}`)}, {Reply: []byte(`{"ref":"0123456789abcdef"}`)}, {},
+		},
+	})}
+}
+
+// Begin answers the last first, and refuses the tasks whose id is "taken".
+func (d *dispenser) Begin(_ context.Context, request *replica.Request, _ time.Duration, answered func(replica.Answer)) {
+	d.begun.Add(1)
+	for i := request.Parts() - 1; i >= 0; i-- {
+		if request.Tasks.At(i).ID == "taken" {
+			answered(replica.Answer{Request: request, Index: i, Refusal: engine.Taken})
+		} else {
+			answered(replica.Answer{Request: request, Index: i, Record: d.record})
+		}
+	}
+}
+
+func (d *dispenser) serve(t testing.TB, w http.ResponseWriter, body io.Reader) {
+	keeper, token := wardsToken(t)
+	r := httptest.NewRequest(http.MethodPost, "/v1/stream", body)
+	r.Header.Set("Authorization", "Bearer "+token)
+	New("a", d, &host.Host{Service: service.New(pharmacy.Definition, d), Node: d, Keeper: keeper}).ServeHTTP(w, r)
+}
+
+const aBody = `{"patient":"c01-p0123","cabinet":"c01","drug":"d0004","quantity":2,"ordered_at":"2027-01-04T08:30:00.12Z"}`
+
+func lineWithID(id string) string {
+	return `{"hospital":"h017","order_id":"` + id + `","body":` + aBody + "}\n"
+}
+
+func TestLinesShareBatchesAndEachGetsItsOwnAnswer(t *testing.T) {
+	kinds := []struct {
+		line   string
+		status int64
+	}{{lineWithID("taken"), 422}, {lineWithID("no id"), 400}, {"{}\n", 400}, {`{"more":1,` + lineWithID("o1")[1:], 400}, {lineWithID("o1"), 200}}
+	var body strings.Builder
+	want, random := map[int64]int64{}, rand.New(rand.NewPCG(1, 2))
+	for number := range int64(5000) {
+		kind := kinds[min(random.IntN(200), len(kinds)-1)]
+		body.WriteString(kind.line)
+		want[number+1] = kind.status
+	}
+	node, w := newDispenser(t), httptest.NewRecorder()
+	node.serve(t, w, strings.NewReader(body.String()))
+	for answer := range strings.Lines(w.Body.String()) {
+		number := gjson.Get(answer, "line").Int()
+		if !gjson.Valid(answer) || gjson.Get(answer, "status").Int() != want[number] {
+			t.Fatalf("want %d, got %s", want[number], answer)
+		}
+		delete(want, number)
+	}
+	if len(want) > 0 || node.begun.Load() > 200 {
+		t.Errorf("%d lines had no answer, and there were %d batches", len(want), node.begun.Load())
+	}
+}
+
+// BenchmarkALine is the door's own work for a task, with no socket or replica.
+func BenchmarkALine(b *testing.B) {
+	node, body := newDispenser(b), strings.NewReader(strings.Repeat(lineWithID("run-00a1b2c3d4-1234567"), b.N))
+	b.ReportAllocs()
+	b.ResetTimer()
+	node.serve(b, pipedWriter{httptest.NewRecorder(), io.Discard}, body)
 }

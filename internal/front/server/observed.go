@@ -29,7 +29,7 @@ func (n observedNode) Leaving() <-chan struct{} { return n.leaving }
 
 func (n observedNode) Do(ctx context.Context, request *replica.Request, wait time.Duration) replica.Answer {
 	started := time.Now()
-	answer := crowdedOut(request)
+	answer := crowdedOut(request, 0)
 	if !waitsLong(request) || !gate.From(ctx).Crowded() {
 		answer = n.Node.Do(ctx, request, wait)
 	}
@@ -37,18 +37,18 @@ func (n observedNode) Do(ctx context.Context, request *replica.Request, wait tim
 	return answer
 }
 
-func (n observedNode) Begin(ctx context.Context, tasks []*replica.Request, wait time.Duration, answered func(int, replica.Answer)) {
+func (n observedNode) Begin(ctx context.Context, tasks *replica.Request, wait time.Duration, answered func(replica.Answer)) {
 	if !gate.From(ctx).Crowded() {
 		n.Node.Begin(ctx, tasks, wait, answered)
 		return
 	}
-	for i, task := range tasks {
-		answered(i, crowdedOut(task))
+	for i := range tasks.Parts() {
+		answered(crowdedOut(tasks, i))
 	}
 }
 
-func crowdedOut(request *replica.Request) replica.Answer {
-	return replica.Answer{Request: request, Refusal: engine.Overloaded, Why: engine.CauseToken}
+func crowdedOut(request *replica.Request, index int) replica.Answer {
+	return replica.Answer{Request: request, Index: index, Refusal: engine.Overloaded, Why: engine.CauseToken}
 }
 
 func (n observedNode) Observe(ctx context.Context, answer replica.Answer, started time.Time) {
@@ -59,7 +59,7 @@ func (n observedNode) observe(ctx context.Context, answer replica.Answer, starte
 	if answer.Unavailable || answer.Refusal == engine.Overloaded {
 		gate.From(ctx).Charge(refusalCost)
 	}
-	if answer.Request.Command.GetAdmit() != nil {
+	if answer.Request.HasTasks() {
 		if !answer.Unavailable && answer.Refusal == engine.Accepted {
 			gate.From(ctx).Refund()
 		}
@@ -71,5 +71,5 @@ func (n observedNode) observe(ctx context.Context, answer replica.Answer, starte
 // waitsLong reports whether the request is a tenant's task, cancellation or read. Those are what
 // pile up, and an operator must be able to act even with a token that has too many.
 func waitsLong(request *replica.Request) bool {
-	return request.Command.GetAdmit() != nil || request.Command.GetCancel() != nil || request.Command.GetOverride() != nil || request.OwnedOnly
+	return request.HasTasks() || request.Command.GetCancel() != nil || request.Command.GetOverride() != nil || request.OwnedOnly
 }

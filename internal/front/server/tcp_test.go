@@ -24,7 +24,7 @@ import (
 func attendLines(ctx context.Context, conn *host.Conn) {
 	gate.From(ctx).Admit("somebody")
 	node := observedNode{answers: metrics.NewAnswers(pharmacy.Definition)}
-	request := &replica.Request{Command: &wire.Command{Kind: &wire.Command_Admit{Admit: &wire.Admit{}}}}
+	request := replica.TaskRequest(&wire.Admit{})
 	for lines := bufio.NewScanner(conn); lines.Scan(); {
 		conn.Digested()
 		switch line := lines.Text(); {

@@ -11,6 +11,7 @@ import (
 	"larchfield.example/unidose/internal/core/record"
 	"larchfield.example/unidose/internal/core/replica"
 	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/core/wire/batch"
 	"larchfield.example/unidose/internal/node/trail"
 	"larchfield.example/unidose/internal/setup/access"
 )
@@ -18,12 +19,12 @@ import (
 // Submit admits a request, in its stored form, unless it was admitted before, and waits
 // for its task to end. After wait it returns the record as it stands.
 func (s Service) Submit(ctx context.Context, grant access.Grant, tenant, id string, request []byte, wait time.Duration) (*record.Record, error) {
-	admission, err := s.admission(grant, tenant, id, request)
-	if err != nil {
+	if err := s.allowSubmission(grant, tenant, id); err != nil {
 		return nil, err
 	}
+	run := runOf(grant, tenant, id, request)
 	return s.outcome(grant, hold(ctx, wait, func(wait time.Duration) replica.Answer {
-		return s.Replica.Do(ctx, new(*admission), wait)
+		return s.Replica.Do(ctx, replica.TasksRequest(run), wait)
 	}))
 }
 
@@ -45,25 +46,36 @@ func (s Service) UnlessResent(ctx context.Context, grant access.Grant, tenant, i
 	return nil
 }
 
-func (s Service) admission(grant access.Grant, tenant, id string, request []byte) (*replica.Request, error) {
-	if err := cmp.Or(s.Allow(grant, access.Submitting, tenant), app.CheckName(s.idField, id)); err != nil {
-		return nil, err
+func (s Service) allowSubmission(grant access.Grant, tenant, id string) error {
+	return cmp.Or(s.Allow(grant, access.Submitting, tenant), app.CheckName(s.idField, id))
+}
+
+func senderOf(grant access.Grant) batch.Sender {
+	if grant.Door == trail.JSON {
+		return batch.Sender{By: grant.Name}
 	}
-	admit := &wire.Admit{Tenant: tenant, Id: id, Request: request, By: grant.Name}
-	if grant.Door != trail.JSON {
-		admit.Door = grant.Door
-	}
-	return &replica.Request{Tenant: tenant, Command: &wire.Command{Kind: &wire.Command_Admit{Admit: admit}}}, nil
+	return batch.Sender{By: grant.Name, Door: grant.Door}
+}
+
+// runOf returns a batch of one.
+func runOf(grant access.Grant, tenant, id string, request []byte) batch.Run {
+	run := batch.Run{Sender: senderOf(grant)}
+	run.Add(tenant, id, request)
+	return run
 }
 
 func (s Service) outcome(grant access.Grant, answer replica.Answer) (*record.Record, error) {
+	return s.outcomeBy(new(record.Decoder), grant, answer)
+}
+
+func (s Service) outcomeBy(records *record.Decoder, grant access.Grant, answer replica.Answer) (*record.Record, error) {
 	if answer.Refusal == engine.Malformed {
 		return nil, s.badField("body", "is not a request that the rules can plan")
 	}
 	if err := s.refusal(answer); err != nil {
 		return nil, err
 	}
-	task, err := record.Decode(s.App, answer.Record)
+	task, err := records.Decode(s.App, answer.Record)
 	if err != nil {
 		return nil, err
 	}

@@ -131,7 +131,7 @@ func (w *world) describe(line workload.Attempt) string {
 // put makes one attempt to place the job.
 func (w *world) put(j *job, r *replicaNode, wait time.Duration, done func()) {
 	admit := &wire.Admit{Tenant: j.Tenant, Id: j.ID, Request: j.Stored}
-	request := &replica.Request{Command: &wire.Command{Kind: &wire.Command_Admit{Admit: admit}}}
+	request := replica.TaskRequest(admit)
 	if j.first != nil {
 		request = j.overrideRequest()
 	}

@@ -16,8 +16,8 @@ const (
 	idleTurn = 5 * time.Millisecond
 	// timerSlack is about how late the kernel may ring, so it is not woken to gain less.
 	timerSlack = 50 * time.Microsecond
-	// Post blocks while maxQueued events are waiting. That is more than a replica lets its
-	// clients have, so there is room for its disk and its links.
+	// Post blocks while maxQueued events are waiting. That is more than a replica's clients
+	// can post in one turn, so there is room for its disk and its links.
 	maxQueued = 16384
 )
 

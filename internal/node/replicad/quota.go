@@ -19,37 +19,41 @@ type quota struct {
 	withheld int
 }
 
-func (q *quota) of(request *replica.Request) (share *fair.Share, limit int) {
+// of also returns the cause of a refusal.
+func (q *quota) of(request *replica.Request) (share *fair.Share, limit int, cause string) {
 	switch {
-	case request.Command == nil:
-		return &q.reads, replica.MaxQueue
-	case request.Command.GetAdmit() == nil:
-		return &q.commands, replica.MaxQueue
+	case request.Command != nil:
+		return &q.commands, replica.MaxQueue, engine.CauseQueue
+	case !request.HasTasks():
+		return &q.reads, replica.MaxQueue, engine.CauseQueue
+	case q.withheld > 0:
+		return &q.tasks, replica.MaxTasks - q.withheld, engine.CauseOverload
 	}
-	return &q.tasks, replica.MaxQueue - q.withheld
+	return &q.tasks, replica.MaxTasks, engine.CauseQueue
 }
 
-// take returns the cause of the request's refusal, or "" if it now has a place.
-func (q *quota) take(request *replica.Request) (cause string) {
+// take gives a place to each part of the request, but for those that it returns with the cause of their refusal.
+func (q *quota) take(request *replica.Request) (refused []int, cause string) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	switch share, limit := q.of(request); {
-	case share.Room(request.Share(), limit):
-		share.Take(request.Share())
-		return ""
-	case limit < replica.MaxQueue:
-		return engine.CauseOverload
+	share, limit, why := q.of(request)
+	for i := range request.Parts() {
+		if name := (replica.Part{Request: request, Index: i}).Share(); share.Room(name, limit) {
+			share.Take(name)
+		} else {
+			refused, cause = append(refused, i), why
+		}
 	}
-	return engine.CauseQueue
+	return refused, cause
 }
 
-// update frees the places of those requests, and takes the core's limit on tasks.
-func (q *quota) update(dequeued []*replica.Request, taskLimit int) {
+// update frees the places of those parts, and takes the core's limit on tasks.
+func (q *quota) update(dequeued []replica.Part, taskLimit int) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.withheld = replica.MaxQueue - taskLimit
-	for _, request := range dequeued {
-		share, _ := q.of(request)
-		share.Release(request.Share())
+	q.withheld = replica.MaxTasks - taskLimit
+	for _, part := range dequeued {
+		share, _, _ := q.of(part.Request)
+		share.Release(part.Share())
 	}
 }

@@ -2,15 +2,17 @@ package replicad
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/replica"
 	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/core/wire/batch"
 )
 
 func orderOf(hospital string) *replica.Request {
-	return &replica.Request{Tenant: hospital, Command: &wire.Command{Kind: &wire.Command_Admit{Admit: &wire.Admit{Tenant: hospital}}}}
+	return replica.TaskRequest(&wire.Admit{Tenant: hospital})
 }
 
 func readOf(reader, hospital string) *replica.Request {
@@ -18,9 +20,9 @@ func readOf(reader, hospital string) *replica.Request {
 }
 
 // fill returns the copies of the request that got a place, and why the next did not.
-func (q *quota) fill(request *replica.Request) (placed []*replica.Request, cause string) {
-	for cause = q.take(request); cause == ""; cause = q.take(request) {
-		placed = append(placed, request)
+func (q *quota) fill(request *replica.Request) (placed []replica.Part, cause string) {
+	for _, cause = q.take(request); cause == ""; _, cause = q.take(request) {
+		placed = append(placed, replica.Part{Request: request})
 	}
 	return placed, cause
 }
@@ -28,7 +30,7 @@ func (q *quota) fill(request *replica.Request) (placed []*replica.Request, cause
 func (q *quota) wantRoom(t *testing.T, requests ...*replica.Request) {
 	t.Helper()
 	for _, request := range requests {
-		if cause := q.take(request); cause != "" {
+		if _, cause := q.take(request); cause != "" {
 			t.Errorf("%+v was refused: %s", request, cause)
 		}
 	}
@@ -37,11 +39,11 @@ func (q *quota) wantRoom(t *testing.T, requests ...*replica.Request) {
 func TestABurstFromOneHospitalDoesNotGetAnotherRefused(t *testing.T) {
 	var q quota
 	placed, cause := q.fill(orderOf("loud"))
-	if len(placed) != replica.MaxQueue/2 || cause != engine.CauseQueue {
+	if len(placed) != replica.MaxTasks/2 || cause != engine.CauseQueue {
 		t.Errorf("it got %d places, and then %s", len(placed), cause)
 	}
 	q.wantRoom(t, orderOf("quiet"))
-	q.update(placed, replica.MaxQueue)
+	q.update(placed, replica.MaxTasks)
 	q.wantRoom(t, orderOf("loud"))
 }
 
@@ -51,7 +53,7 @@ func TestCommandsAndReadsAreTakenWhileOrdersAreRefused(t *testing.T) {
 	for i := range 128 {
 		q.wantRoom(t, orderOf(fmt.Sprint("h", i)))
 	}
-	if cause := q.take(orderOf("another")); cause != engine.CauseOverload {
+	if _, cause := q.take(orderOf("another")); cause != engine.CauseOverload {
 		t.Errorf("an order beyond the limit got %q", cause)
 	}
 	q.wantRoom(t, readOf("", "h1"),
@@ -65,4 +67,16 @@ func TestAFloodOfReadsGetsNeitherAnOrderNorAnotherReaderRefused(t *testing.T) {
 	q.fill(readOf("loud", "h1"))
 	q.fill(readOf("loud", ""))
 	q.wantRoom(t, orderOf("h1"), readOf("quiet", "h1"), readOf("quiet", ""))
+}
+
+func TestOnlyTheLoudHospitalsPartOfABatchIsRefused(t *testing.T) {
+	var q quota
+	var run batch.Run
+	q.fill(orderOf("loud"))
+	for _, hospital := range []string{"quiet", "loud", "quiet", "loud"} {
+		run.Add(hospital, "o1", nil)
+	}
+	if refused, cause := q.take(replica.TasksRequest(run)); !slices.Equal(refused, []int{1, 3}) || cause != engine.CauseQueue {
+		t.Errorf("%v were refused, as %q", refused, cause)
+	}
 }

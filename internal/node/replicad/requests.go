@@ -13,13 +13,13 @@ import (
 // admissionGrace is how much longer than its wait a task may take to be admitted.
 const admissionGrace = 2 * time.Second
 
-// Do submits a request and returns its answer, or after wait what is known by then.
+// Do submits a request of one part, and returns its answer, or after wait what is known by then.
 func (n *Node) Do(ctx context.Context, request *replica.Request, wait time.Duration) replica.Answer {
 	if request.Scan != nil {
 		return n.scan(ctx, request, wait)
 	}
 	answers := make(chan replica.Answer, 1)
-	n.Begin(ctx, []*replica.Request{request}, wait, func(_ int, answer replica.Answer) { answers <- answer })
+	n.Begin(ctx, request, wait, func(answer replica.Answer) { answers <- answer })
 	select {
 	case answer := <-answers:
 		return answer
@@ -28,60 +28,56 @@ func (n *Node) Do(ctx context.Context, request *replica.Request, wait time.Durat
 	}
 }
 
-// A batch is requests that were begun together, and so share a timer.
-type batch struct {
-	// left counts those with no answer, and one more until stop has been set.
-	left atomic.Int32
-	stop func()
+// An errand is a request that the core has been given. Its parts share a timer.
+type errand struct {
+	// left counts those with no answer, and one more until the rest has been set.
+	left         atomic.Int32
+	timer        *time.Timer
+	stopWatching func() bool
 }
 
-func (b *batch) countDown() {
-	if b.left.Add(-1) == 0 {
-		b.stop()
+func (e *errand) countDown() {
+	if e.left.Add(-1) == 0 {
+		e.timer.Stop()
+		e.stopWatching()
 	}
 }
 
-// Begin is Do for requests that have no Scan, and does not wait. Unless the replica stops, it
-// calls answered once for each, with its index. That is mostly on the loop, so answered must be
-// quick. The slice is no longer the caller's.
-func (n *Node) Begin(ctx context.Context, requests []*replica.Request, wait time.Duration, answered func(int, replica.Answer)) {
-	b := &batch{}
-	b.left.Store(int32(len(requests)) + 1)
-	for i, request := range requests {
-		answerTo := func(answer replica.Answer) {
-			requests[i] = nil
-			answered(i, n.blameHalt(answer))
-			b.countDown()
-		}
-		request.AnswerTo = answerTo
-		if cause := n.quota.take(request); cause != "" {
-			answerTo(replica.Answer{Request: request, Refusal: engine.Overloaded, Why: cause})
-		}
+// Begin is Do for a request that has no Scan, and does not wait. Unless the replica stops, it calls
+// answered once for each part. That is mostly on the loop, so answered must be quick.
+func (n *Node) Begin(ctx context.Context, request *replica.Request, wait time.Duration, answered func(replica.Answer)) {
+	refused, cause := n.quota.take(request)
+	for _, i := range refused {
+		answered(n.blameHalt(replica.Answer{Request: request, Index: i, Refusal: engine.Overloaded, Why: cause}))
 	}
-	if b.left.Load() == 1 {
+	if len(refused) == request.Parts() {
 		return
 	}
-	toEach := func(do func(*replica.Request)) {
-		n.loop.Post(func() {
-			for _, request := range requests {
-				if request != nil {
-					do(request)
-				}
-			}
+	for _, i := range refused {
+		request.Withdraw(i)
+	}
+	e := &errand{}
+	e.left.Store(int32(request.Parts()-len(refused)) + 1)
+	request.AnswerTo = func(answer replica.Answer) {
+		answered(n.blameHalt(answer))
+		e.countDown()
+	}
+	n.loop.Post(func() {
+		if n.core.Submit(request); wait <= 0 {
+			n.core.Hurry(request)
+		}
+	})
+	cancel := func() { n.loop.Post(func() { n.core.Cancel(request) }) }
+	if wait <= 0 {
+		e.timer = time.AfterFunc(admissionGrace, cancel)
+	} else {
+		e.timer = time.AfterFunc(wait, func() {
+			n.loop.Post(func() { n.core.Hurry(request) })
+			time.AfterFunc(admissionGrace, cancel)
 		})
 	}
-	toEach(n.core.Submit)
-	cancel := func() { toEach(n.core.Cancel) }
-	timer := time.AfterFunc(wait, func() {
-		toEach(n.core.Hurry)
-		time.AfterFunc(admissionGrace, cancel)
-	})
-	stopWatching := context.AfterFunc(ctx, cancel)
-	b.stop = func() {
-		timer.Stop()
-		stopWatching()
-	}
-	b.countDown()
+	e.stopWatching = context.AfterFunc(ctx, cancel)
+	e.countDown()
 }
 
 // blameHalt names the halt as the reason why a task or a read found no room. A halted cell
@@ -91,7 +87,7 @@ func (n *Node) blameHalt(answer replica.Answer) replica.Answer {
 		return answer
 	}
 	request, last := answer.Request, n.standing.Load()
-	barred := request.Command.GetAdmit() != nil || request.Command.GetCancel() != nil || request.Command.GetOverride() != nil ||
+	barred := request.Command.GetCancel() != nil || request.Command.GetOverride() != nil ||
 		request.Command == nil && !request.EvenHalted && !request.InReplay
 	if barred && last != nil && last.Halt != "" {
 		answer.Refusal, answer.Why = engine.Halted, last.Halt

@@ -25,7 +25,7 @@ func TestAHaltedCellThatIsFullOfResendsSaysThatItIsHalted(t *testing.T) {
 		n.publishStanding(replica.Status{Halt: c.halt})
 		n.quota.fill(c.request)
 		var got replica.Answer
-		n.Begin(t.Context(), []*replica.Request{c.request}, time.Second, func(_ int, answer replica.Answer) { got = answer })
+		n.Begin(t.Context(), c.request, time.Second, func(answer replica.Answer) { got = answer })
 		if got.Refusal != c.want || c.want == engine.Halted && got.Why != c.halt {
 			t.Errorf("%s got %v, because %q", name, got.Refusal, got.Why)
 		}

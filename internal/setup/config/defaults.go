@@ -27,7 +27,7 @@ func Defaults(a *app.Definition) Deployment {
 			Ahead:       Duration{5 * time.Minute},
 			Deadline:    Duration{30 * time.Second},
 			Retention:   Duration{7 * 24 * time.Hour},
-			MaxInFlight: 32768,
+			MaxInFlight: 131072,
 			Defer:       a.Deferrable(),
 			MaxDeferred: 5_000_000,
 		},

@@ -1,5 +1,7 @@
 package batch
 
+import "slices"
+
 // A batch of admissions has a run for each stretch of requests from one sender.
 //
 //	head       byte  1
@@ -31,12 +33,65 @@ type Admission struct {
 // AppendAdmission adds to a batch. It keeps the sender of the batch's last run in *run,
 // which may hold anything while the batch is empty.
 func AppendAdmission(items []byte, run *Sender, a Admission) []byte {
-	if len(items) == 0 || *run != a.Sender {
-		items = beginTagged(items, tagHead, textSize(a.By)+textSize(a.Door))
-		items, *run = appendText(appendText(items, a.By), a.Door), a.Sender
+	return appendAdmission(appendSender(items, run, a.Sender), a.Tenant, a.ID, a.Request)
+}
+
+func appendSender(items []byte, run *Sender, sender Sender) []byte {
+	if len(items) == 0 || *run != sender {
+		items = beginTagged(items, tagHead, textSize(sender.By)+textSize(sender.Door))
+		items, *run = appendText(appendText(items, sender.By), sender.Door), sender
 	}
-	items = beginTagged(items, tagAdmission, textSize(a.Tenant)+textSize(a.ID)+len(a.Request))
-	return append(appendText(appendText(items, a.Tenant), a.ID), a.Request...)
+	return items
+}
+
+func appendAdmission(items []byte, tenant, id string, request []byte) []byte {
+	items = beginTagged(items, tagAdmission, textSize(tenant)+textSize(id)+len(request))
+	return append(appendText(appendText(items, tenant), id), request...)
+}
+
+// A Run is one sender's admissions, packed as they will be in the log, and found by their index.
+type Run struct {
+	Sender
+	items []byte
+	ends  []uint32
+}
+
+// Add makes a copy.
+func (r *Run) Add(tenant, id string, request []byte) {
+	r.items = appendAdmission(r.items, tenant, id, request)
+	r.ends = append(r.ends, uint32(len(r.items)))
+}
+
+// Take returns a copy with no room to spare, and leaves the run empty.
+func (r *Run) Take() Run {
+	taken := Run{r.Sender, slices.Clone(r.items), slices.Clone(r.ends)}
+	r.items, r.ends = r.items[:0], r.ends[:0]
+	return taken
+}
+
+// Len counts the admissions.
+func (r *Run) Len() int { return len(r.ends) }
+
+// Bytes is their size.
+func (r *Run) Bytes() int { return len(r.items) }
+
+// At returns one of them.
+func (r *Run) At(index int) Admission {
+	reader := Admissions{runs{rest: r.item(index), headed: true}, r.Sender}
+	a, _ := reader.Next()
+	return a
+}
+
+// AppendTo is AppendAdmission for one of them.
+func (r *Run) AppendTo(items []byte, run *Sender, index int) []byte {
+	return append(appendSender(items, run, r.Sender), r.item(index)...)
+}
+
+func (r *Run) item(index int) []byte {
+	if index == 0 {
+		return r.items[:r.ends[0]]
+	}
+	return r.items[r.ends[index-1]:r.ends[index]]
 }
 
 // Admissions reads a batch of them. A copy of it reads on from the same place.
