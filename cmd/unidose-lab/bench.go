@@ -68,6 +68,7 @@ Rows on zones need Linux, nsenter and root. Those with slow syncs need Linux.
 	// onceclient.Options.OneByOne says why --one-by-one is off and when to turn it on, from
 	// journal/streams.md. No gain was measured.
 	flags.BoolVar(&f.OneByOne, "one-by-one", false, "send each order in a request of its own, and not on a stream")
+	flags.StringVar(&f.Door, "door", bench.JSON, "send the orders through json, fhir or hl7; the last two leave out the reads")
 	flags.StringVar(&f.Binary, "binary", "", "run the replicas, shims and init from the build at `PATH`")
 	// --profile shows where each node's processor time goes. Neither that gain nor its cost was
 	// measured, and the journal does not say why it is off. Turn it on to look for a bottleneck, as

@@ -60,6 +60,8 @@ type Options struct {
 	Skew  float64
 	// Plain sends the orders as plain HTTP requests through a load balancer, and not with the Go client.
 	Plain bool
+	// Door is JSON if empty. FHIR goes through the same balancer as Plain.
+	Door string
 
 	// Orders is how many the row "stored" preloads, at PreloadRate.
 	Orders      int
@@ -144,10 +146,14 @@ func runRow(ctx context.Context, row row, options Options) (*Result, error) {
 		return nil, errors.New("the rate, duration and warm-up must not be negative")
 	}
 	r.Cells, r.Skew = cmp.Or(r.Cells, 1), cmp.Or(r.Skew, load.FreshTraffic().Skew)
-	if r.Cells != 1 && (!row.anyCells || r.Plain) {
+	r.Door = cmp.Or(r.Door, JSON)
+	if r.Door != JSON && !row.anyCells {
+		return nil, errors.New("that door needs a row with no fault, such as capacity")
+	}
+	if r.Cells != 1 && (!row.anyCells || !r.usesGoClient()) {
 		return nil, errors.New("several cells need the Go client, and a row with no fault, such as capacity")
 	}
-	if r.Plain && r.leavesOwed {
+	if !r.usesGoClient() && r.leavesOwed {
 		return nil, errors.New("this row needs the Go client")
 	}
 	dir, err := os.MkdirTemp(r.Dir, "unidose-bench-")
@@ -223,20 +229,25 @@ func (r *run) live(ctx context.Context) (err error) {
 		return err
 	}
 	defer r.watcher.Close()
-	if r.Plain {
-		if r.player.Balancer, err = load.NewBalancer(r.deployment); err != nil {
+	if !r.usesGoClient() {
+		if r.player.Door, err = r.openDoor(ctx); err != nil {
 			return err
 		}
-		defer r.player.Balancer.Close()
+		defer r.player.Door.Close()
 	}
 	if r.leavesOwed {
 		r.owed = newOwed()
 		r.player.Leave = r.owed.leave
 	}
 	if r.script == nil {
-		return r.suffer(ctx)
+		err = r.suffer(ctx)
+	} else {
+		err = r.script(r, ctx)
 	}
-	return r.script(r, ctx)
+	if err != nil {
+		return err
+	}
+	return r.addRecords(ctx)
 }
 
 func (r *run) logf(format string, args ...any) {

@@ -13,9 +13,7 @@ import (
 	"github.com/segmentio/encoding/json"
 
 	"larchfield.example/unidose/client"
-	"larchfield.example/unidose/internal/setup/access"
 	"larchfield.example/unidose/internal/setup/config"
-	"larchfield.example/unidose/internal/setup/keys"
 	"larchfield.example/unidose/internal/sys/sleep"
 )
 
@@ -45,11 +43,7 @@ type backend struct {
 
 // NewBalancer returns one for the deployment's first cell. The caller must Close it.
 func NewBalancer(deployment *config.Deployment) (*Balancer, error) {
-	token, err := access.Token(deployment.Dir)
-	if err != nil {
-		return nil, err
-	}
-	trust, err := keys.Trusting(deployment.Dir)
+	token, trust, err := credentials(deployment)
 	if err != nil {
 		return nil, err
 	}
@@ -101,8 +95,8 @@ func (b *Balancer) next() *backend {
 	return ready[b.turn.Add(1)%uint64(len(ready))]
 }
 
-// put makes one attempt at an order, and says how long to wait before another.
-func (b *Balancer) put(ctx context.Context, o client.Order) (client.Attempt, time.Duration) {
+// Send implements Door.
+func (b *Balancer) Send(ctx context.Context, o client.Order) (client.Attempt, time.Duration) {
 	body, _ := json.Marshal(map[string]any{ // These can't fail.
 		"patient": o.Patient, "cabinet": o.Cabinet, "drug": o.Drug, "quantity": o.Quantity, "ordered_at": o.OrderedAt,
 	})
@@ -130,20 +124,4 @@ func (b *Balancer) send(ctx context.Context, method, url string, body []byte) (a
 		pause = time.Duration(seconds) * time.Second
 	}
 	return attempt, pause
-}
-
-func (p *play) placeAtBalancer(ctx context.Context, e Event) ending {
-	for e.isOrder() {
-		attempt, pause := p.Balancer.put(ctx, p.order(e))
-		p.record(e, attempt)
-		switch {
-		case attempt.HTTP == http.StatusOK:
-			return acknowledged
-		case attempt.HTTP == http.StatusFailedDependency:
-			return failed
-		case !sleep.For(ctx, pause):
-			return abandoned
-		}
-	}
-	return abandoned
 }

@@ -17,7 +17,7 @@ func TestTheBalancerPassesOverAReplicaThatIsNotReady(t *testing.T) {
 	b := newBalancer(new(http.Client), "token", []string{replica(http.StatusServiceUnavailable), replica(http.StatusOK)})
 	defer b.Close()
 	for range 4 {
-		if attempt, _ := b.put(t.Context(), client.Order{Hospital: "h", OrderID: "o"}); attempt.HTTP != http.StatusOK {
+		if attempt, _ := b.Send(t.Context(), client.Order{Hospital: "h", OrderID: "o"}); attempt.HTTP != http.StatusOK {
 			t.Fatalf("got %d", attempt.HTTP)
 		}
 	}

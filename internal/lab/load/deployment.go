@@ -1,10 +1,13 @@
 package load
 
 import (
+	"crypto/tls"
+
 	"larchfield.example/unidose/client"
 	"larchfield.example/unidose/internal/ops/operator"
 	"larchfield.example/unidose/internal/setup/access"
 	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/internal/setup/keys"
 )
 
 // Connect is operator.Connect with the deployment's own token.
@@ -22,6 +25,13 @@ func ConnectWith(deployment *config.Deployment, options client.Options) (_ *clie
 		return nil, err
 	}
 	return client.Wrap(generic), nil
+}
+
+func credentials(deployment *config.Deployment) (token string, trust *tls.Config, err error) {
+	if token, err = access.Token(deployment.Dir); err == nil {
+		trust, err = keys.Trusting(deployment.Dir)
+	}
+	return token, trust, err
 }
 
 // LogsBySystem returns each system's action logs, one for each region: the file

@@ -33,8 +33,8 @@ func (p *play) begin(ctx context.Context, event Event) {
 		p.end(e, abandoned)
 	case p.Rival != nil:
 		p.aside(ctx, e, func(ctx context.Context) { p.end(e, p.placeAtRival(ctx, e.Event)) })
-	case p.Balancer != nil:
-		p.aside(ctx, e, func(ctx context.Context) { p.end(e, p.placeAtBalancer(ctx, e.Event)) })
+	case p.Door != nil:
+		p.aside(ctx, e, func(ctx context.Context) { p.end(e, p.placeAtDoor(ctx, e.Event)) })
 	default:
 		p.ask(ctx, e)
 	}

@@ -24,8 +24,8 @@ type Player struct {
 	// Rival, if set, gets the orders in Client's place, and reads are left out.
 	// It makes one attempt, and returns the order's final record.
 	Rival func(context.Context, client.Order) ([]byte, error)
-	// Balancer, if set, does likewise, through the same API as Client.
-	Balancer *Balancer
+	// Door, if set, gets them likewise.
+	Door Door
 	// Leave, if set, is shown each 202 that Client gets, and reports whether to stop resending that order.
 	Leave func(order Event, record []byte) bool
 	// OnRefusal, if set, takes over from the client after a 429.

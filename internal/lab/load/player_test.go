@@ -234,8 +234,8 @@ func TestOrdersThroughABalancerAreCountedByTheirAnswers(t *testing.T) {
 	}))
 	defer replica.Close()
 	player := playerFor(t, http.NotFound)
-	player.Balancer = newBalancer(replica.Client(), "", []string{replica.URL})
-	defer player.Balancer.Close()
+	player.Door = newBalancer(replica.Client(), "", []string{replica.URL})
+	defer player.Door.Close()
 	progress, err := player.Play(t.Context(), slices.Values([]Event{orderAt(0, "o1"), orderAt(0, "o2")}))
 	if err != nil || progress.Acknowledged != 1 || progress.Failed != 1 {
 		t.Errorf("got %v, %v", progress, err)

@@ -1,0 +1,46 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+
+	"larchfield.example/unidose/internal/lab/load"
+)
+
+// The doors that orders can be sent through.
+const (
+	JSON = "json"
+	FHIR = "fhir"
+	HL7  = "hl7"
+)
+
+// hl7Connections to each replica let 40,000 orders a second wait 25 ms each for their first ACK.
+const hl7Connections = 200
+
+func (o Options) usesGoClient() bool { return !o.Plain && o.Door == JSON }
+
+func (r *run) openDoor(ctx context.Context) (load.Door, error) {
+	switch r.Door {
+	case JSON:
+		return load.NewBalancer(r.deployment)
+	case FHIR:
+		balancer, err := load.NewBalancer(r.deployment)
+		return load.FHIR{Balancer: balancer}, err
+	case HL7:
+		return load.NewHL7(ctx, r.deployment, hl7Connections)
+	}
+	return nil, fmt.Errorf("the door must be %s, %s or %s", JSON, FHIR, HL7)
+}
+
+// addRecords is for the doors that answer with less than a record.
+func (r *run) addRecords(ctx context.Context) error {
+	if r.Door == JSON {
+		return nil
+	}
+	for _, history := range r.histories {
+		if err := load.AddRecords(ctx, r.watcher, r.deployment.Cells[0].Replicas[0].URL(), history); err != nil {
+			return err
+		}
+	}
+	return nil
+}
