@@ -19,11 +19,18 @@ const maxEchoedName = 64
 
 var errNotObject = &once.FieldError{Field: "body", Problem: "must be one JSON object"}
 
-// parse takes the fields one by one, so that an error can name its field.
 func parse(hospital, orderID string, body []byte) (order, error) {
 	o := Order{Hospital: hospital, OrderID: orderID}
+	if err := o.readFields(body); err != nil {
+		return order{}, err
+	}
+	return o.Request()
+}
+
+// readFields takes them one by one, so that an error can name its field.
+func (o *Order) readFields(body []byte) error {
 	if strictjson.Check(body) != nil || !bytes.HasPrefix(bytes.TrimSpace(body), []byte("{")) {
-		return order{}, errNotObject
+		return errNotObject
 	}
 	seen := make([][]byte, 0, 8)
 	var name []byte
@@ -33,17 +40,17 @@ func parse(hospital, orderID string, body []byte) (order, error) {
 		}
 		if !t.IsKey {
 			if problem := o.setField(name, t); problem != "" {
-				return order{}, &once.FieldError{Field: string(name[:min(len(name), maxEchoedName)]), Problem: problem}
+				return &once.FieldError{Field: string(name[:min(len(name), maxEchoedName)]), Problem: problem}
 			}
 			continue
 		}
 		// Which of two quantities was meant is not ours to guess.
 		if name = t.String(); slices.ContainsFunc(seen, func(earlier []byte) bool { return bytes.Equal(earlier, name) }) {
-			return order{}, &once.FieldError{Field: string(name), Problem: "is given twice"}
+			return &once.FieldError{Field: string(name), Problem: "is given twice"}
 		}
 		seen = append(seen, name)
 	}
-	return o.Request()
+	return nil
 }
 
 func (o *Order) setField(name []byte, t *json.Tokenizer) (problem string) {

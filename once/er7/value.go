@@ -79,21 +79,32 @@ func (v Value) String() string { return strings.TrimSpace(v.within(v.text, 1, 1)
 
 // Texts returns what String would for each subcomponent that is not empty.
 func (v Value) Texts() (texts []string) {
-	if v.text == "" {
-		return nil
-	}
-	for component := range strings.SplitSeq(v.text, v.component) {
-		for subcomponent := range strings.SplitSeq(component, v.subcomponent) {
-			if text := (Value{subcomponent, v.delimiters, 2}).String(); text != "" {
-				texts = append(texts, text)
-			}
-		}
+	for text := range v.eachText {
+		texts = append(texts, text)
 	}
 	return texts
 }
 
+func (v Value) eachText(yield func(string) bool) {
+	if v.text == "" {
+		return
+	}
+	for component := range strings.SplitSeq(v.text, v.component) {
+		for subcomponent := range strings.SplitSeq(component, v.subcomponent) {
+			if text := (Value{subcomponent, v.delimiters, 2}).String(); text != "" && !yield(text) {
+				return
+			}
+		}
+	}
+}
+
 // Empty reports whether the value holds nothing but delimiters, spaces and nulls.
-func (v Value) Empty() bool { return len(v.Texts()) == 0 }
+func (v Value) Empty() bool {
+	for range v.eachText {
+		return false
+	}
+	return true
+}
 
 // Simple reports whether String is all that the value holds.
 func (v Value) Simple() bool {

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 
 	"larchfield.example/unidose/pharmacy/intake"
@@ -66,10 +67,14 @@ func (t *translation) checkMembers(object members, table []element, prefix, wher
 			var value any
 			_ = json.Unmarshal(object[key], &value) // It fails only on a number too large for a float, and keeps the rest.
 			t.checkShape(value, table[i].shape, "", at)
-		case !extends && slices.ContainsFunc(table, func(e element) bool { return strings.HasPrefix(e.path, path+".") }):
+		case !extends && hasUnder(table, path+"."):
 			t.checkParts(object[key], table, path+".", at)
 		}
 	}
+}
+
+func hasUnder(table []element, prefix string) bool {
+	return slices.ContainsFunc(table, func(e element) bool { return strings.HasPrefix(e.path, prefix) })
 }
 
 // checkParts is checkMembers for an object or a list of them.
@@ -102,4 +107,4 @@ func (t *translation) checkShape(value any, shape intake.Shape, part, where stri
 	}
 }
 
-func indexed(path string, i int) string { return fmt.Sprintf("%s[%d]", path, i) }
+func indexed(path string, i int) string { return path + "[" + strconv.Itoa(i) + "]" }

@@ -3,19 +3,29 @@ package fhir
 import (
 	"bytes"
 	"encoding/json"
-	"fmt"
+	"maps"
 	"net/http"
 	"reflect"
-	"regexp"
+	"slices"
 	"strings"
+	"sync"
 	"unicode/utf8"
 
 	r4 "github.com/samply/golang-fhir-models/fhir-models/fhir"
+	"github.com/tidwall/gjson"
 )
 
 const maxDepth = 16
 
-var elementName = regexp.MustCompile(`^[A-Za-z][A-Za-z0-9]{0,63}$`)
+func isElementName(name string) bool {
+	for i, c := range []byte(name) {
+		letter, digit := 'a' <= c|0x20 && c|0x20 <= 'z', '0' <= c && c <= '9'
+		if !letter && (!digit || i == 0) {
+			return false
+		}
+	}
+	return 1 <= len(name) && len(name) <= 64
+}
 
 // medicationRequest adds what the library's type lacks.
 type medicationRequest struct {
@@ -77,7 +87,7 @@ func (s *shapeCheck) check(value json.RawMessage, want reflect.Type, path string
 			want = want.Elem()
 		}
 		for i, item := range items {
-			s.check(item, want, fmt.Sprintf("%s[%d]", path, i), depth+1)
+			s.check(item, want, indexed(path, i), depth+1)
 		}
 	case want == reflect.TypeFor[json.Number]() && value[0] == '"',
 		want != nil && (value[0] == 'n' || json.Unmarshal(value, reflect.New(want).Interface()) != nil):
@@ -86,19 +96,15 @@ func (s *shapeCheck) check(value json.RawMessage, want reflect.Type, path string
 }
 
 func (s *shapeCheck) object(value json.RawMessage, want reflect.Type, path string, depth int) {
-	decoder, seen := json.NewDecoder(bytes.NewReader(value)), map[string]bool{}
-	_, _ = decoder.Token() // It is valid, and an object.
-	for decoder.More() {
-		key, _ := decoder.Token()
-		var member json.RawMessage
-		_ = decoder.Decode(&member)
-
+	seen := map[string]bool{}
+	for key, found := range gjson.ParseBytes(value).ForEach {
+		member := json.RawMessage(found.Raw)
 		// "_name" holds the extensions of the primitive "name".
-		name, extends := strings.CutPrefix(key.(string), "_")
+		name, extends := strings.CutPrefix(key.Str, "_")
 		memberType, known := typeOfMember(want, name)
-		at, folded := path+"."+name, strings.ToLower(key.(string))
+		at, folded := path+"."+name, strings.ToLower(key.Str)
 		switch {
-		case !elementName.MatchString(name):
+		case !isElementName(name):
 			s.add(r4.IssueTypeStructure, path, "has a member whose name no element could have")
 		case seen[folded]:
 			s.add(r4.IssueTypeStructure, at, "is given twice")
@@ -121,15 +127,27 @@ func typeOfMember(object reflect.Type, name string) (member reflect.Type, known 
 	if object == nil || object == reflect.TypeFor[contained]() && name != "code" {
 		return nil, true
 	}
-	for field := range object.Fields() {
-		if tag, _, _ := strings.Cut(field.Tag.Get("json"), ","); tag == name {
-			return field.Type, true
-		}
-		if field.Anonymous {
-			if member, known = typeOfMember(field.Type, name); known {
-				return member, true
-			}
-		}
+	types, listed := memberTypes.Load(object)
+	if !listed {
+		types = typesOfMembers(object)
+		memberTypes.Store(object, types)
 	}
-	return nil, false
+	member, known = types.(map[string]reflect.Type)[name]
+	return member, known
+}
+
+// memberTypes has typesOfMembers for each of the library's types that has been met.
+var memberTypes sync.Map
+
+// typesOfMembers takes the first of two fields that have one name.
+func typesOfMembers(object reflect.Type) map[string]reflect.Type {
+	types := map[string]reflect.Type{}
+	for _, field := range slices.Backward(slices.Collect(object.Fields())) {
+		if field.Anonymous {
+			maps.Copy(types, typesOfMembers(field.Type))
+		}
+		tag, _, _ := strings.Cut(field.Tag.Get("json"), ",")
+		types[tag] = field.Type
+	}
+	return types
 }

@@ -10,16 +10,24 @@ import (
 // MaxNameLength bounds the id of a tenant or of a task.
 const MaxNameLength = 64
 
+func isSpeltAsName(value string) bool {
+	for _, c := range []byte(value) {
+		switch {
+		case 'a' <= c && c <= 'z', '0' <= c && c <= '9', 'A' <= c && c <= 'Z', c == '.', c == '_', c == '-':
+		default:
+			return false
+		}
+	}
+	return true
+}
+
 // CheckName returns a *FieldError unless the value can be an id. Such a value needs no
 // escaping in a path, in JSON or in the id of a call.
 func CheckName(field, value string) error {
-	allowed := func(r rune) bool {
-		return r >= 'a' && r <= 'z' || r >= 'A' && r <= 'Z' || r >= '0' && r <= '9' || r == '.' || r == '_' || r == '-'
-	}
 	if value == "" {
 		return &FieldError{field, "is required"}
 	}
-	if len(value) > MaxNameLength || strings.TrimFunc(value, allowed) != "" || strings.Trim(value, ".") == "" {
+	if len(value) > MaxNameLength || !isSpeltAsName(value) || strings.Trim(value, ".") == "" {
 		return &FieldError{field, fmt.Sprintf("must be 1 to %d of A-Z a-z 0-9 . _ - and not dots alone", MaxNameLength)}
 	}
 	return nil
