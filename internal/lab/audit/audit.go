@@ -40,6 +40,8 @@ type Evidence struct {
 	Corrections correction.Spans
 	// Total says that the run used total ordering.
 	Total bool
+	// Repeatable says that the formulary was declared so. No other ability lets a log have two lines for one call of an order.
+	Repeatable bool
 	// Stock is what each bin started with. If 0, a bin's first line is believed.
 	Stock int
 	// SearchLimit bounds Porcupine's search over all reads: 30 seconds.
@@ -74,6 +76,9 @@ func (p *Parts) Add(evidence Evidence) {
 
 	answers := parseAnswers(evidence.Attempts)
 	logs := parseLogs(evidence.Actions, &p.across)
+	if evidence.Repeatable {
+		logs[formulary] = withoutRepeats(logs[formulary], answers)
+	}
 	hospitals := splitByHospital(&evidence, answers, logs)
 
 	// No order spans hospitals, and a hospital's past follows it from cell to

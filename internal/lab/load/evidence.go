@@ -26,9 +26,10 @@ func ReadEvidence(deployment *config.Deployment, histories []string, logs map[st
 // findEvidence returns the evidence without its attempts and actions, and each system's logs.
 func findEvidence(deployment *config.Deployment, named map[string]string) (audit.Evidence, map[string][]string, error) {
 	settings := audit.Evidence{
-		Window:    deployment.Tasks.Window.Duration,
-		Retention: deployment.Tasks.Retention.Duration,
-		Total:     deployment.Ordering == config.OrderingTotal,
+		Window:     deployment.Tasks.Window.Duration,
+		Retention:  deployment.Tasks.Retention.Duration,
+		Total:      deployment.Ordering == config.OrderingTotal,
+		Repeatable: slices.ContainsFunc(deployment.Systems, func(system config.System) bool { return system.Repeatable }),
 	}
 	for name := range named {
 		if _, err := deployment.SystemOf(name, ""); err != nil {

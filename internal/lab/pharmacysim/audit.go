@@ -3,6 +3,7 @@ package pharmacysim
 import (
 	"errors"
 	"net/http"
+	"slices"
 	"strings"
 
 	"github.com/segmentio/encoding/json"
@@ -19,6 +20,7 @@ func runAudit(run workload.Evidence) (map[string]int, error) {
 	evidence := audit.Evidence{
 		Actions: run.Actions, Window: run.Window, Retention: run.Retention, Total: run.Total, Stock: run.Supply,
 		ClockSlack: audit.DefaultClockSlack + run.WrongBy, Longer: run.Longer, Shorter: run.Shorter, Corrections: run.Corrections,
+		Repeatable: slices.Contains(run.Repeatable, "formulary"),
 	}
 	for _, attempt := range run.Attempts {
 		line, err := lineOf(attempt)

@@ -20,6 +20,8 @@ var Workload = &workload.Workload{
 	Audit: runAudit,
 	Chain: 1, // An order holds its patient's chart only until the cabinet has replied.
 
+	AuditsRepeats: true,
+
 	Probe:    probe,
 	Read:     readDoses,
 	Favoured: []string{"cabinet", "register"}, // They have lanes.

@@ -27,7 +27,8 @@ type canceller struct {
 	sending          int
 	stopped, tooLate bool
 	// made has the calls that had been made when it first got 202, if it did.
-	made []string
+	made         []string
+	redeliveries uint32
 }
 
 // placeAndCancel has a cancellation race its job. Some are far ahead of it, and some come after its end.
@@ -97,6 +98,7 @@ func (w *world) respondToCancel(c *canceller, answer *replica.Answer) (status in
 		w.reached["cancellation found a call out"]++
 		if c.made == nil {
 			c.made = w.callsMadeBy(task.Task)
+			c.noteRedeliveries(task.Task)
 		}
 		return http.StatusAccepted
 	case task.Admission == 0:
@@ -135,6 +137,7 @@ func (w *world) checkCancellations(excused map[string]bool) {
 		if excused[j.Tenant] || w.clock().Sub(c.since) > w.setup.retention/2 {
 			continue
 		}
+		w.checkRedeliveries(c)
 		performed, tookEffect := w.performedFor(j)
 		succeeded := slices.ContainsFunc(w.jobs, func(other *job) bool {
 			return j.covers(other.Tenant, other.ID) && other.record != nil && (other.record.succeeded() || other.record.Committed)

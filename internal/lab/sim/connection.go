@@ -51,7 +51,11 @@ func (c *connection) read() {
 	if c.closed {
 		c.system.w.reached["line arrived after its sender had gone"]++
 	}
-	c.system.receive(c, line)
+	if c.system.vendor != nil {
+		c.system.serve(c, line)
+	} else {
+		c.system.receive(c, line)
+	}
 }
 
 func (c *connection) stall(duration time.Duration) {

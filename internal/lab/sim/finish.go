@@ -207,6 +207,9 @@ func (w *world) audit(stored func(string, engine.Claim) ([]byte, error), excused
 	w.allowForWrongTime(&evidence)
 	for _, s := range w.systems {
 		evidence.Actions[s.name] = s.log
+		if s.abilities().GetRepeatable() {
+			evidence.Repeatable = append(evidence.Repeatable, s.spec.Name)
+		}
 	}
 	for _, c := range w.cells {
 		evidence.Records = append(evidence.Records, c.records...)

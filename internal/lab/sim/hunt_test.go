@@ -44,6 +44,11 @@ var habitats = map[string]func(setup) bool{
 	"a cancelled order can be overridden":                                    overridesAndCancels,
 	"an override passes over every check":                                    func(s setup) bool { return s.overriding },
 	"a replay forgets the order that was overridden":                         func(s setup) bool { return s.overriding && s.restore },
+	"a call that a lookup did not find is sent again":                        callsVendors,
+	"any error counts as not performed":                                      callsVendors,
+	"a call that changes something is repeated":                              callsVendors,
+	"a void ignores redeliveries":                                            callsVendors,
+	"a cancelled task's call is redelivered":                                 func(s setup) bool { return s.cancelling && callsVendors(s) },
 	"any build may decide an entry":                                          changesBuilds,
 	"another build's digest is not compared":                                 changesBuilds,
 	"a late offer restarts a move that was undone":                           movesOften,
@@ -80,6 +85,10 @@ var scenarios = map[string]string{
 // dwellsOn reports whether the fault is one of only a few that the run draws from.
 func (s setup) dwellsOn(name string) bool {
 	return len(s.faults) <= 8 && slices.ContainsFunc(s.faults, func(f fault) bool { return f.name == name })
+}
+
+func callsVendors(s setup) bool {
+	return slices.ContainsFunc(s.systems, func(system systemSetup) bool { return system.vendor.errors > 0 })
 }
 
 func hidesJumps(s setup) bool { return s.dwellsOn(clocksJumpUnseen.name) }

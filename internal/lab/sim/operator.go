@@ -16,7 +16,7 @@ import (
 func (w *world) reconcile(c *cell, s *system, restart bool) {
 	var doubts []engine.Doubt
 	list := &replica.Request{Read: func(e *engine.Engine, _ uint64) bool {
-		doubts = slices.DeleteFunc(e.Doubts(), func(doubt engine.Doubt) bool { return doubt.System != s.name })
+		doubts = slices.DeleteFunc(e.Doubts(), func(doubt engine.Doubt) bool { return doubt.System != s.name || s.clearsByItself(doubt) })
 		return true
 	}}
 	w.ask(oneOf(w.random, c.replicas...), list, time.Second, func(answer *replica.Answer) {
@@ -31,9 +31,9 @@ func (w *world) reconcile(c *cell, s *system, restart bool) {
 		for _, doubt := range doubts {
 			w.tryToVoidALongReply(c, s, doubt)
 			if w.setup.retrying && doubt.Reply != nil {
-				w.resolve(c, doubt.Call, doubt.Reply) // Of the log's two replies, the cell takes only the one that it shows.
+				w.resolve(c, doubt, doubt.Reply) // Of the log's two replies, the cell takes only the one that it shows.
 			} else if reply := s.loggedReply(doubt.Call); restart || reply != nil && !w.setup.retrying {
-				w.after(w.spread(ms, 300*ms), func() { w.resolve(c, doubt.Call, reply) })
+				w.after(w.spread(ms, 300*ms), func() { w.resolve(c, doubt, reply) })
 			}
 		}
 	})
@@ -47,12 +47,15 @@ func (s *system) loggedReply(call string) []byte {
 }
 
 // resolve with no reply says that the call never happened.
-func (w *world) resolve(c *cell, call string, reply []byte) {
-	resolve := &wire.Resolve{Reply: &wire.Reply{Call: call, Body: reply}, By: "operator", Why: "reconcile", Logged: reply != nil}
+func (w *world) resolve(c *cell, listed engine.Doubt, reply []byte) {
+	call := listed.Call
+	resolve := &wire.Resolve{Reply: &wire.Reply{Call: call, Body: reply}, By: "operator", Why: "reconcile", Logged: reply != nil, Redeliveries: listed.Redeliveries}
 	request := &replica.Request{Command: &wire.Command{Kind: &wire.Command_Resolve{Resolve: resolve}}}
 	w.ask(oneOf(w.random, c.replicas...), request, time.Second, func(answer *replica.Answer) {
 		w.logf("the operator resolves %s as %q", call, reply)
 		switch {
+		case answer != nil && answer.Refusal == engine.Redelivered:
+			w.reached["void refused after a redelivery"]++
 		case answer == nil || answer.Unavailable || answer.Refusal != engine.Accepted:
 		case reply == nil:
 			w.reached["reconciled as void"]++

@@ -74,6 +74,7 @@ type systemSetup struct {
 	ordered, settle        bool
 	shims, sockets         int
 	minLatency, maxLatency time.Duration
+	vendor                 vendorSetup
 }
 
 // calmSetup is a deployment as init writes it, with no faults and no traffic.
@@ -153,6 +154,7 @@ func drawSetup(load *workload.Workload, seed uint64) setup {
 	s.drawRetries(seed)
 	s.drawRetentionCut(seed)
 	s.drawOutage(seed)
+	s.drawVendors(seed)
 	return s
 }
 

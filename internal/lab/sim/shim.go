@@ -54,7 +54,7 @@ func (s *shimNode) boot() {
 	}
 	config := shim.Config{
 		Name: s.name, System: s.system.name, Ordered: s.system.spec.Ordered, Settle: s.system.spec.Settle, Sockets: s.system.spec.Sockets,
-		Incarnation: [2]uint64{w.random.Uint64(), w.random.Uint64()}, Silence: w.setup.silence, Call: w.setup.call,
+		Incarnation: [2]uint64{w.random.Uint64(), w.random.Uint64()}, Silence: w.setup.silence, Call: w.setup.call, Abilities: s.system.abilities(),
 	}
 	for _, c := range w.cells {
 		config.Cells = append(config.Cells, c.name)
@@ -76,10 +76,7 @@ func (s *shimNode) flush() {
 			w.logf("%s forwards %s %s on connection %d", s, vote.Call, vote.Request, effects.On)
 		}
 		if len(vote.Request) > 0 {
-			if w.forwarded[vote.Call] {
-				w.fail("%s forwards %s a second time", s, vote.Call)
-			}
-			w.forwarded[vote.Call] = true
+			s.system.checkForward(vote)
 		}
 		if c := s.connections[effects.On]; !c.handsBack(vote) {
 			c.write(vote)

@@ -33,6 +33,8 @@ type system struct {
 	hasHungUp bool
 	// Unless nil, drops is what a request must contain to be lost on its way.
 	drops []byte
+	// vendor is nil unless it is a vendor's own API.
+	vendor *vendor
 }
 
 func newSystem(w *world, described systemSetup) *system {
@@ -44,6 +46,7 @@ func newSystem(w *world, described systemSetup) *system {
 		},
 	}}
 	s.spoiled, s.repliedTo = map[string]*spoiled{}, map[string]bool{}
+	s.vendor = newVendor(described.vendor)
 	s.process = w.newProcess(described.name, s)
 	for i := range described.shims {
 		shim := &shimNode{system: s, journals: [][]byte{nil}}

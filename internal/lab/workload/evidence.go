@@ -47,6 +47,8 @@ type Evidence struct {
 	Window, Retention time.Duration
 	// Total says that the cells used total ordering.
 	Total bool
+	// Repeatable names the systems whose read-only calls may have been made again.
+	Repeatable []string
 	// Supply is what the outside systems were told to start with.
 	Supply int
 	// WrongBy is how far a cell's time was off, if it had an excuse. Longer and Shorter

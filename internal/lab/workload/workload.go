@@ -39,6 +39,8 @@ type Workload struct {
 	// Read is a client's read of the state that the request uses. It reports false if
 	// it must wait for tasks up to the position.
 	Read func(e *engine.Engine, of Request, position uint64) (answer any, ready bool, err error)
+	// AuditsRepeats says that Audit heeds Evidence.Repeatable.
+	AuditsRepeats bool
 	// Favoured names the systems that faults strike twice as often.
 	Favoured []string
 	// Decisive names the call after which a task can no longer fail. Before they make
