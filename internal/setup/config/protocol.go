@@ -67,6 +67,14 @@ func (s *System) OnLoopback() bool {
 	return IsLoopback(host)
 }
 
+func (v *validator) systemAddress(protocol, setting, address string) {
+	if protocol == ProtocolREST {
+		v.hostPort(setting, address) // One vendor's host may serve many systems and instances.
+	} else {
+		v.address(setting, address)
+	}
+}
+
 func (v *validator) protocol(s System) {
 	s.DefaultProtocol()
 	at := "system " + s.Label() + ": "

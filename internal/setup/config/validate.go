@@ -90,11 +90,15 @@ func (v *validator) node(role Role, name string) {
 }
 
 func (v *validator) address(setting, address string) {
+	v.hostPort(setting, address)
+	v.unique(setting, "address", address)
+}
+
+func (v *validator) hostPort(setting, address string) {
 	host, portText, splitErr := net.SplitHostPort(address)
 	port, portErr := strconv.ParseUint(portText, 10, 16)
 	hostOK := hostPattern.MatchString(host) || net.ParseIP(host) != nil
 	v.require(splitErr == nil && portErr == nil && port > 0 && hostOK, "%s: %q is not HOST:PORT", setting, address)
-	v.unique(setting, "address", address)
 }
 
 func (v *validator) between(setting string, d Duration, least, most time.Duration) {
@@ -159,7 +163,7 @@ func (v *validator) systems(systems []System) {
 	for _, s := range systems {
 		v.require(slices.Contains(names, s.Name), "system.name: %q is not one of %v", s.Name, names)
 		v.instance(&s)
-		v.address("system "+s.Label()+": address", s.Address)
+		v.systemAddress(s.Protocol, "system "+s.Label()+": address", s.Address)
 		v.protocol(s)
 		v.require(len(s.Shims) > 0, "system %s: needs at least one shim", s.Label())
 		for _, shim := range s.Shims {
