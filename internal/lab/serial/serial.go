@@ -25,6 +25,8 @@ type Evidence struct {
 	Attempts []Attempt
 	// Actions has each system's log, in the order performed.
 	Actions map[string][]outside.Action
+	// Repeatable names the systems whose read-only calls may have been made again.
+	Repeatable []string
 	// Model makes a fresh one of a system. If nil, the application's stand-ins are used.
 	Model func(system string) outside.Model
 	// Records are final records from any other source than an attempt, such as an export.

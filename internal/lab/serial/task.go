@@ -27,6 +27,8 @@ type task struct {
 	final   *Record
 	// performed has what the systems did, by the name of the call.
 	performed map[string][]outside.Action
+	// logged has the ids of all that they did.
+	logged []string
 	// sentUS is when it was first submitted, and acknowledgedUS when a client first
 	// learned its outcome. Each may be never.
 	sentUS, acknowledgedUS int64
@@ -64,10 +66,27 @@ func (c *checker) gather() {
 			if wasPerformed(action) {
 				tenant, id, _ := engine.ParseCall(action.Call)
 				t, call := c.task(tenant, id), engine.CallName(action.Call)
-				t.performed[call] = append(t.performed[call], action)
+				t.notePerformed(call, action, c.mayRepeat(call))
 				c.report.Calls++
 			}
 		}
+	}
+}
+
+func (c *checker) mayRepeat(call string) bool {
+	index, known := engine.FindCall(c.App.Rules, call)
+	return known && c.App.Rules.Calls()[index].Harmless && slices.Contains(c.Repeatable, engine.SystemOf(call))
+}
+
+// notePerformed keeps only one of a repeatable call's attempts: that whose reply a record has, or else the first.
+func (t *task) notePerformed(call string, action outside.Action, mayRepeat bool) {
+	earlier := t.performed[call]
+	isRepeat := mayRepeat && earlier != nil && !slices.Contains(t.logged, action.Call) && sameJSON(earlier[0].Request, action.Request)
+	t.logged = append(t.logged, action.Call)
+	if !isRepeat {
+		t.performed[call] = append(earlier, action)
+	} else if slices.ContainsFunc(t.records, func(r *Record) bool { return sameJSON(r.Replies[call], action.Reply) }) {
+		earlier[0] = action
 	}
 }
 

@@ -9,7 +9,7 @@ import (
 func Audit(load *workload.Workload, run workload.Evidence) (counts map[string]int, err error) {
 	evidence := Evidence{
 		App: load.App, Actions: run.Actions, Model: func(system string) outside.Model { return load.Model(system, run.Supply) },
-		Settled: run.Stored != nil, Stored: run.Stored, End: run.End,
+		Settled: run.Stored != nil, Stored: run.Stored, End: run.End, Repeatable: run.Repeatable,
 		Window: run.Window, Retention: run.Retention, WrongBy: run.WrongBy, Longer: run.Longer, Shorter: run.Shorter, Corrections: run.Corrections,
 	}
 	for _, a := range run.Attempts {
