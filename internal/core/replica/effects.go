@@ -31,6 +31,8 @@ type Effects struct {
 	Snapshots []SnapshotSend
 	// Refused is for a person to look into. It has the first of each proposal.
 	Refused []engine.RefusedReport
+	// FlushIn, unless zero, is when something is next due. A later Flush would only add to its wait.
+	FlushIn time.Duration
 	// Stop is why the replica can't go on. It comes with no other effect.
 	Stop error
 }

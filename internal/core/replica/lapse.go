@@ -94,9 +94,9 @@ func (r *Replica) farTime() time.Duration {
 	return max(0, 2*(r.majority.trip+r.majority.lapse)-r.Election/4)
 }
 
-// beat has a leader send Raft's heartbeats. Raft's own clock runs slower by what round trips
+// tickRaft has a leader send Raft's heartbeats. Raft's own clock runs slower by what round trips
 // take, since it gives a majority one election timeout to answer, and a successor one to take over.
-func (r *Replica) beat() {
+func (r *Replica) tickRaft() {
 	l, period := &r.leader, r.Election+r.farTime()
 	if l.beaten += r.Election; l.beaten < period {
 		r.node.Beat()

@@ -12,9 +12,6 @@ import (
 )
 
 const (
-	// entriesInFlight is how many entries the leader aims to have uncommitted at a time. More
-	// would shorten a proposal's wait for the next entry, and cost more syncs and messages.
-	entriesInFlight = 3
 	// maxEntryBytes ends an entry after the proposal that passes it. An entry is applied in one piece.
 	maxEntryBytes = maxApplyBytes
 	// maxQueuedProposals is far more than peers send unless Raft has stopped
@@ -36,10 +33,6 @@ type leader struct {
 	// beaten is how far Raft's clock is toward its next tick.
 	beaten time.Duration
 	lag    lag
-	pacer  pace.Pacer
-	// timed is the entry, proposed at timedAt, whose commit the pacer will be told of.
-	timed   uint64
-	timedAt time.Duration
 	// begun says that it has proposed its first entry.
 	begun  bool
 	tenure tenure
@@ -60,19 +53,25 @@ func (r *Replica) enqueue(proposal *wire.Proposal) {
 	r.leader.queue = append(r.leader.queue, proposal)
 }
 
-// lead proposes one entry, if one is due.
+// waitsFor reports whether the beat holds a message back, and if so asks for a Flush at its end.
+func (r *Replica) waitsFor(beat *pace.Beat) bool {
+	wait := beat.Wait(r.now)
+	if wait > 0 {
+		r.effects.FlushIn = wait
+	}
+	return wait > 0
+}
+
+// lead proposes one entry, if one is due. An entry costs the cell dozens of packets and wake-ups, whatever
+// it holds, so there is at most one in a beat.
 func (r *Replica) lead() {
 	l := &r.leader
-	if l.timed != 0 && r.status.GetCommit() >= l.timed {
-		l.pacer.Committed(r.now - l.timedAt)
-		l.timed = 0
-	}
 	r.measureLag()
 	tick := r.now >= l.tickAt
 	if !r.leading() || r.logIsFull() || !tick && len(l.queue) == 0 {
 		return
 	}
-	if l.pacer.Holds(r.now, entriesInFlight) && r.status.GetCommit() < r.log.last().index {
+	if r.waitsFor(&r.entryBeat) {
 		return
 	}
 	entry := r.nextEntry()
@@ -99,8 +98,8 @@ func (r *Replica) lead() {
 	if !l.begun {
 		r.beginStretch(entry)
 	}
-	taken := 0
-	for bytes := 0; taken < len(l.queue) && bytes < maxEntryBytes; taken++ {
+	taken, bytes := 0, 0
+	for ; taken < len(l.queue) && bytes < maxEntryBytes; taken++ {
 		bytes += l.queue[taken].SizeVT()
 	}
 	entry.Proposals = l.queue[:taken]
@@ -109,9 +108,8 @@ func (r *Replica) lead() {
 	}
 	l.begun = true
 	l.queue = slices.Delete(l.queue, 0, taken)
-	l.pacer.Sent(r.now)
-	if l.timed == 0 {
-		l.timed, l.timedAt = r.log.last().index+1, r.now
+	if r.entryBeat.Sent(r.now, bytes); len(l.queue) > 0 {
+		r.waitsFor(&r.entryBeat)
 	}
 	if tick {
 		l.tickAt, l.pauses = r.now+TickInterval, 0

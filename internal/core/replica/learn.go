@@ -40,11 +40,28 @@ func (r *Replica) tellSync() {
 		return
 	}
 	l.told = own
+	next := r.nextFollowerIfAlone()
 	for id, peer := range r.heard() {
-		if id != lead && r.far(id) != r.far(lead) {
+		if id != lead && r.far(id) != r.far(lead) || id == next {
 			peer.outgoing().Synced = &wire.Synced{Term: own.term, Index: own.index, HeardUs: peer.heartbeat.StampUs}
 		}
 	}
+}
+
+// nextFollowerIfAlone returns zero if any peer is near. Where all links are slow, no follower has a neighbour
+// to hear from. So each tells the next, round a ring, which with the leader's news is enough.
+func (r *Replica) nextFollowerIfAlone() (next uint64) {
+	for step := uint64(Size - 1); step > 0; step-- {
+		id := (r.ID+step-1)%Size + 1
+		switch peer := &r.peers[id]; {
+		case !r.hears(peer):
+		case !r.far(id):
+			return 0
+		case id != r.status.Lead && peer.heartbeat.Ready:
+			next = id
+		}
+	}
+	return next
 }
 
 // noticeCanWait reports whether all that is ready for a peer is a commit notice that it hardly needs.

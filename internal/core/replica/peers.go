@@ -177,7 +177,7 @@ func (r *Replica) heartbeat() {
 	r.measureCost()
 	r.watchCost()
 	if r.leading() {
-		r.beat()
+		r.tickRaft()
 		r.informSuspects()
 		r.handOver()
 	}

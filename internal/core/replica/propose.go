@@ -10,10 +10,6 @@ import (
 	"larchfield.example/unidose/internal/core/wire"
 )
 
-// proposalsInFlight is how many proposals a follower aims to have uncommitted at a time.
-// It can be high, because a follower makes few unless the cell is busy.
-const proposalsInFlight = 6
-
 // maxProposalBytes ends a proposal after the item that passes it, since an entry can't end within one.
 const maxProposalBytes = 48 << 10
 
@@ -25,7 +21,7 @@ type proposer struct {
 	unsent   []item
 	sent     []sentProposal
 	resendAt time.Duration
-	pacer    pace.Pacer
+	beat     pace.Beat
 	// reports has the ids of the shims' reports among those, and reported is the
 	// room that they take.
 	reports  map[uint64]bool
@@ -87,16 +83,16 @@ func (r *Replica) propose() {
 		}
 		p.resendAt = r.now + r.Election/2
 	}
-	if len(p.unsent) == 0 || !r.leading() && len(p.sent) > 0 && p.pacer.Holds(r.now, proposalsInFlight) {
+	if len(p.unsent) == 0 || !r.leading() && r.waitsFor(&p.beat) {
 		return
 	}
-	p.pacer.Sent(r.now)
 	for len(p.unsent) > 0 {
 		var b wire.Batch
 		taken := 0
 		for ; taken < len(p.unsent) && b.Bytes() < maxProposalBytes; taken++ {
 			p.unsent[taken].addTo(&b)
 		}
+		p.beat.Sent(r.now, b.Bytes())
 		proposal := r.newProposal(b.Take())
 		p.sent, p.unsent = append(p.sent, sentProposal{proposal, p.unsent[:taken:taken], r.now}), p.unsent[taken:]
 		r.sendProposal(proposal)
@@ -121,7 +117,6 @@ func (r *Replica) takeApplied(seq uint64) []item {
 		return nil
 	}
 	items := p.sent[i].items
-	p.pacer.Committed(r.now - p.sent[i].madeAt)
 	r.resizeWindow(p.sent[i].madeAt, countTasks(items))
 	p.sent = slices.Delete(p.sent, i, i+1)
 	p.resendAt = max(p.resendAt, r.now+r.Election/2)

@@ -20,6 +20,7 @@ import (
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/etcdraft"
 	"larchfield.example/unidose/internal/core/latency"
+	"larchfield.example/unidose/internal/core/pace"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -119,6 +120,7 @@ type Replica struct {
 	controller     controller
 	proposer       proposer
 	leader         leader
+	entryBeat      pace.Beat
 	learner        learner
 	applier        applier
 	notes          notes
@@ -189,6 +191,7 @@ func New(config Config, saved Saved) (*Replica, error) {
 	r.proposer.reports = map[uint64]bool{}
 	r.clients.watching = map[uint64]*task{}
 	r.controller = controller{window: calmWindow, limit: MaxTasks}
+	r.entryBeat, r.proposer.beat = pace.ForEntries(), pace.ForTasks()
 	r.postponeCampaign()
 	return r, nil
 }

@@ -21,6 +21,8 @@ type replicaNode struct {
 	// job has the core's engine while it is lent out, and slowEngine is added to the time that each takes.
 	job        *replica.Job
 	slowEngine time.Duration
+	// alarmAt is when the core last asked to be flushed.
+	alarmAt time.Duration
 	// last is the core's status after the last flush.
 	last replica.Status
 	// queued counts the requests that have arrived, and that the core has not yet dequeued.
@@ -157,6 +159,10 @@ func (r *replicaNode) flush() {
 	}
 	for _, snapshot := range effects.Snapshots {
 		r.sendSnapshot(snapshot)
+	}
+	if at := r.w.now + effects.FlushIn; at > r.w.now && at != r.alarmAt {
+		r.alarmAt = at
+		r.after(effects.FlushIn, func() {})
 	}
 	if effects.Job != nil {
 		r.runJob()

@@ -50,21 +50,14 @@ type checkpointWrite struct {
 	replica.CheckpointWrite
 }
 
-func (n *Node) writeLog() {
-	for {
-		select {
-		case write := <-n.logWrites:
-			began := time.Now()
-			if err := n.store.WriteLog(write); err != nil {
-				n.stop(err)
-				return
-			}
-			n.loop.Stalls.Note(stall.Sync, began, time.Now())
-			n.loop.Do(n.core.LogWritten)
-		case <-n.ctx.Done():
-			return
-		}
+func (n *Node) writeLog(write *replica.LogWrite) error {
+	began := time.Now()
+	if err := n.store.WriteLog(write); err != nil {
+		return err
 	}
+	n.loop.Stalls.Note(stall.Sync, began, time.Now())
+	n.loop.Do(n.core.LogWritten)
+	return nil
 }
 
 func (n *Node) writeCheckpoints() {

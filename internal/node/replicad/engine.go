@@ -1,20 +1,18 @@
 package replicad
 
-import "time"
+import (
+	"time"
 
-// runJobs is the engine's goroutine.
-func (n *Node) runJobs() {
-	for {
-		select {
-		case job := <-n.jobs:
-			n.jobEdges.Add(1)
-			job.Run()
-			n.jobEdges.Add(1)
-			n.loop.Do(n.jobDone)
-		case <-n.ctx.Done():
-			return
-		}
-	}
+	"larchfield.example/unidose/internal/core/replica"
+)
+
+// runJob is called on the engine's goroutine.
+func (n *Node) runJob(job *replica.Job) error {
+	n.jobEdges.Add(1)
+	job.Run()
+	n.jobEdges.Add(1)
+	n.loop.Do(n.jobDone)
+	return nil
 }
 
 func (n *Node) jobDone() {

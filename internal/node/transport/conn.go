@@ -2,6 +2,8 @@
 package transport
 
 import (
+	"bufio"
+	"cmp"
 	"crypto/tls"
 	"encoding/binary"
 	"fmt"
@@ -19,8 +21,10 @@ const (
 	maxFrameBytes = 32 << 20
 	// recordBytes is the most that one read of TLS gives.
 	recordBytes = 16 << 10
+	// gatheredBytes is the most that one system call reads or writes.
+	gatheredBytes = 96 << 10
 	// maxKeptBytes is the largest buffer that is used again.
-	maxKeptBytes = 256 << 10
+	maxKeptBytes = 512 << 10
 )
 
 // Message is any message of package wire.
@@ -51,11 +55,20 @@ type socket struct {
 	// idle is zero during the handshake, which has its own limit.
 	idle    time.Duration
 	adopted *loop.Socket
+	// TLS reads and writes a record at a time. These let all of a turn's take one system call.
+	reader *bufio.Reader
+	writer *bufio.Writer
+}
+
+func (s *socket) giveTo(on *loop.Loop, read func()) (err error) {
+	s.adopted, err = on.Adopt(s.Conn.(*net.TCPConn), s.idle, read)
+	s.reader, s.writer = bufio.NewReaderSize(s.adopted, gatheredBytes), bufio.NewWriterSize(s.adopted, gatheredBytes)
+	return err
 }
 
 func (s *socket) Read(p []byte) (int, error) {
 	if s.adopted != nil {
-		return s.adopted.Read(p)
+		return s.reader.Read(p)
 	}
 	if s.idle > 0 {
 		_ = s.SetReadDeadline(time.Now().Add(s.idle)) // It fails only if the read will.
@@ -65,7 +78,7 @@ func (s *socket) Read(p []byte) (int, error) {
 
 func (s *socket) Write(p []byte) (int, error) {
 	if s.adopted != nil {
-		return s.adopted.Write(p)
+		return s.writer.Write(p)
 	}
 	if s.idle > 0 {
 		_ = s.SetWriteDeadline(time.Now().Add(s.idle)) // It fails only if the write will.
@@ -90,10 +103,11 @@ func (c *Conn) sendFrames(frames []byte) {
 	if len(frames) <= maxKeptBytes {
 		c.sending = frames
 	}
-	if _, err := c.Write(frames); err != nil && c.socket.adopted != nil {
-		c.socket.adopted.Fail(err)
-	} else if err != nil {
+	_, err := c.Write(frames)
+	if s := c.socket; s.adopted == nil && err != nil {
 		c.Close()
+	} else if s.adopted != nil {
+		s.adopted.Fail(cmp.Or(err, s.writer.Flush()))
 	}
 }
 

@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"net"
 	"time"
 
 	"larchfield.example/unidose/internal/node/loop"
@@ -52,8 +51,7 @@ func Attend[M any, P interface {
 		}
 	}
 	on.Post(func() {
-		var err error
-		if conn.socket.adopted, err = on.Adopt(conn.socket.Conn.(*net.TCPConn), conn.socket.idle, read); err != nil {
+		if err := conn.socket.giveTo(on, read); err != nil {
 			close(ended)
 			return
 		}
