@@ -22,6 +22,8 @@ const (
 // leader gathers proposals into entries. It is reset when the lead changes.
 type leader struct {
 	queue []*wire.Proposal
+	// overflowed says that the last entry had no room for the whole queue. The rest waits for no beat.
+	overflowed bool
 	// newest keeps a resent proposal from being put in the log again.
 	newest [Size + 1]struct{ incarnation, seq uint64 }
 	// tickAt is zero in a new leader, whose first entry is therefore a tick.
@@ -63,7 +65,7 @@ func (r *Replica) waitsFor(beat *pace.Beat) bool {
 }
 
 // lead proposes one entry, if one is due. An entry costs the cell dozens of packets and wake-ups, whatever
-// it holds, so there is at most one in a beat.
+// it holds, so there is only one in a beat, unless that is full.
 func (r *Replica) lead() {
 	l := &r.leader
 	r.measureLag()
@@ -71,7 +73,7 @@ func (r *Replica) lead() {
 	if !r.leading() || r.logIsFull() || !tick && len(l.queue) == 0 {
 		return
 	}
-	if r.waitsFor(&r.entryBeat) {
+	if !l.overflowed && r.waitsFor(&r.entryBeat) {
 		return
 	}
 	entry := r.nextEntry()
@@ -108,8 +110,9 @@ func (r *Replica) lead() {
 	}
 	l.begun = true
 	l.queue = slices.Delete(l.queue, 0, taken)
-	if r.entryBeat.Sent(r.now, bytes); len(l.queue) > 0 {
-		r.waitsFor(&r.entryBeat)
+	r.entryBeat.Sent(r.now, bytes)
+	if l.overflowed = len(l.queue) > 0; l.overflowed {
+		r.effects.FlushIn = time.Microsecond
 	}
 	if tick {
 		l.tickAt, l.pauses = r.now+TickInterval, 0

@@ -169,18 +169,20 @@ func (l *Loop) Run(ctx context.Context) error {
 	}
 	defer l.poller.close()
 	go l.Stalls.WatchCollector(ctx)
+	var scheduler yielder
 	for ctx.Err() == nil {
-		var patience time.Duration
-		if !l.takeTurn(l.poller.ready()) {
-			patience = max(0, l.dueAt.Sub(l.restedAt))
+		if l.takeTurn(l.poller.ready()) {
+			l.dueAt = l.restedAt
 		}
-		l.alarmAt = l.restedAt.Add(patience)
 		if l.err != nil {
 			return l.err
 		}
 		l.poller.prepare()
+		alarmAt := l.dueAt
+		l.alarmAt = alarmAt
 		l.turn.Unlock()
-		err := l.poller.wait(patience)
+		scheduler.yieldIfDue()
+		err := l.poller.wait(max(0, time.Until(alarmAt)))
 		l.turn.Lock()
 		if err != nil {
 			return err
