@@ -81,13 +81,7 @@ func (r *Replica) CheckpointWritten() {
 	invariant.Assert(a.unwritten.writing > 0 && a.unwritten.writingID.index >= r.log.saved.index, "checkpoints reach the disk in order")
 	r.log.saved = a.unwritten.writingID
 	a.saved += a.unwritten.endWrite()
-
-	// Raft still reads the entries that it hasn't counted as applied.
-	done := min(r.log.saved.index, r.node.BasicStatus().Applied)
-	mostBytes := max(catchUpFactor*r.KeepLogBytes, minCatchUpBytes)
-	r.log.compact(min(done, r.tendFeeds()), r.KeepLogBytes)
-	r.log.compact(done, mostBytes)
-	r.log.keptBytes = min(r.log.bytes, max(r.log.keptBytes, mostBytes))
+	r.trimLog()
 }
 
 // restore puts the engine at a checkpoint that is on the disk, or nil for none.

@@ -14,18 +14,8 @@ import (
 	"larchfield.example/unidose/internal/core/wire"
 )
 
-const (
-	// entryOverheadBytes is roughly what an entry takes in memory beyond its data.
-	entryOverheadBytes = 160
-	// catchUpFactor is how much more log may be kept while a peer takes a snapshot, which it can
-	// only use if the log still reaches back to it. A snapshot is no quicker under a small setting,
-	// so there is always room for minCatchUpBytes, which is about a minute of the peak.
-	catchUpFactor   = 8
-	minCatchUpBytes = 192 << 20
-	// maxUnsavedBytes is how far the log may grow beyond that larger size before the replica
-	// takes no more entries.
-	maxUnsavedBytes = 64 << 20
-)
+// entryOverheadBytes is roughly what an entry takes in memory beyond its data.
+const entryOverheadBytes = 160
 
 // ErrDamaged means that a disk contradicts itself.
 var ErrDamaged = errors.New("the disk is damaged")
@@ -182,16 +172,6 @@ func sizeOf(entries []*raftpb.Entry) (bytes int) {
 		bytes += len(entry.Data) + entryOverheadBytes
 	}
 	return bytes
-}
-
-// logIsFull reports whether the replica must take no more entries. That bounds its memory
-// while its disk is stuck.
-//
-// Only a checkpoint shortens the log, and that needs a new entry to be committed. So a replica
-// always has room after a start or a checkpoint, even if its log was kept under a larger setting or for a peer.
-func (r *Replica) logIsFull() bool {
-	const maxHeld = 1 << 14
-	return r.log.bytes > max(catchUpFactor*r.KeepLogBytes, r.log.keptBytes)+maxUnsavedBytes || len(r.log.held) > maxHeld
 }
 
 // writeLog starts a write of all that has gathered during the last one.

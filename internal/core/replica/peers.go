@@ -25,6 +25,8 @@ type peer struct {
 	// heartbeat is its latest, or nil.
 	heartbeat   *wire.Heartbeat
 	heartbeatAt time.Duration
+	// savedIndex is its newest checkpoint on disk, as its last heartbeat said.
+	savedIndex uint64
 	// heardAt is when any message of its last came. gaps has the waits for its heartbeats.
 	heardAt time.Duration
 	gaps    latency.Peak
@@ -125,7 +127,7 @@ func (r *Replica) FromPeer(id uint64, message *wire.PeerMessage) {
 	if heartbeat := message.Heartbeat; heartbeat != nil && plausible(max(heartbeat.Term, heartbeat.LastTerm, heartbeat.LastIndex, heartbeat.Ticks)) {
 		r.noteGap(peer)
 		r.noteLapse(peer)
-		peer.heartbeat, peer.heartbeatAt = heartbeat, r.now
+		peer.heartbeat, peer.heartbeatAt, peer.savedIndex = heartbeat, r.now, heartbeat.SavedIndex
 		peer.echo.Hear(heartbeat.StampUs, r.now)
 		if trip, ok := latency.RoundTrip(heartbeat.EchoUs, r.now); ok && forThisIncarnation {
 			peer.trips.Add(trip)

@@ -61,7 +61,7 @@ type Config struct {
 	Uptime time.Duration
 	// Election is the longest that a leader may be silent, and Silence how long a shim may.
 	Election, Silence time.Duration
-	// KeepLogBytes is how much log to keep for peers that fall behind.
+	// KeepLogBytes is the most log to keep for peers that fall behind.
 	KeepLogBytes int
 	Logger       raft.Logger
 }

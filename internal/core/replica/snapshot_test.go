@@ -139,3 +139,30 @@ func TestFollowersKeepTheLogThatFollowsTheirLeadersCheckpoint(t *testing.T) {
 	c.growLog(leader, 2<<20)
 	c.expectFollowersKeep(leader, needed, true)
 }
+
+func TestALongLogIsKeptOnlyForAPeerThatLacksItAndMayReturn(t *testing.T) {
+	t.Parallel()
+	c := newCell(t)
+	for _, r := range c.replicas[1:] {
+		r.KeepLogBytes = 512 << 20
+	}
+	leader := c.leaderID()
+	away := leader%replica.Size + 1
+	growsWhole := func() bool {
+		from := c.replicas[leader].Status().Applied
+		c.growLog(leader, 26<<20)
+		c.run(2 * time.Second)
+		return c.heads[leader].BaseIndex <= from
+	}
+	if growsWhole() {
+		t.Error("it is kept though every peer has it")
+	}
+	c.silence(func(from, to uint64) bool { return from == away || to == away })
+	if !growsWhole() {
+		t.Error("it is not kept for a peer that has just gone")
+	}
+	kept := c.heads[leader].BaseIndex
+	if c.run(30 * time.Second); c.heads[leader].BaseIndex == kept {
+		t.Error("it is kept for a peer that has long been gone")
+	}
+}

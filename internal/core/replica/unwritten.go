@@ -10,6 +10,8 @@ import (
 const (
 	// maxUnwrittenBytes is about half a minute of writes at 3,000 tasks a second.
 	maxUnwrittenBytes = 128 << 20
+	// A busy cell passes that in a second or two, so there is room for minUnwritten checkpoints of any size.
+	minUnwritten = 5
 	// minCheckpointBytes is the least that one counts for. That bounds their number too,
 	// because the engine looks through each of them before it reads the disk.
 	minCheckpointBytes = 512 << 10
@@ -43,7 +45,7 @@ func (u *unwritten) add(checkpoint *wire.Checkpoint, writes []engine.Write) {
 }
 
 // full reports whether the replica must apply no more until the disk has caught up.
-func (u *unwritten) full() bool { return u.bytes >= maxUnwrittenBytes }
+func (u *unwritten) full() bool { return u.bytes >= maxUnwrittenBytes && len(u.writes) >= minUnwritten }
 
 func (u *unwritten) beginWrite() *CheckpointWrite {
 	write := &CheckpointWrite{Checkpoint: u.newest, Writes: mergeWrites(u.writes)}

@@ -43,7 +43,7 @@ type Deployment struct {
 	// MarkerDir holds each replica's marker. It must be outside every data
 	// folder, on a file system that does not outlive the boot.
 	MarkerDir string `toml:"marker_dir"`
-	// KeepLogBytes is how much log a replica keeps for peers that fall behind.
+	// KeepLogBytes is the most log that a replica keeps for peers that fall behind.
 	KeepLogBytes int `toml:"keep_log_bytes"`
 }
 

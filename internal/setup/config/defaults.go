@@ -20,7 +20,7 @@ func Defaults(a *app.Definition) Deployment {
 		App:          a,
 		Ordering:     OrderingLanes,
 		MarkerDir:    markersUnder + a.Name,
-		KeepLogBytes: 24 << 20,
+		KeepLogBytes: 512 << 20,
 		Sections:     a.Config.NewSections(),
 		Tasks: Tasks{
 			Window:      Duration{24 * time.Hour},

@@ -3,12 +3,13 @@ package garbage
 
 import (
 	"os"
+	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
 )
 
-// Soft limits on Go's own memory. A replica's databases come on top.
+// Soft limits on Go's own memory, for as long as what is live fits well within them. A replica's databases come on top.
 const (
 	ReplicaHeapBytes = 640 << 20
 	ShimHeapBytes    = 96 << 20
@@ -17,35 +18,54 @@ const (
 const (
 	collectionGap = 2 * time.Second
 	// The room for garbage stays within these percentages of the live heap.
-	minGCPercent, maxGCPercent = 100, 400
+	minGCPercent, maxGCPercent = 25, 400
+	// It is as much as the live heap, or leastRoomBytes if that is less, however little garbage is made.
+	leastRoomBytes = 64 << 20
 )
 
 // CollectLazily spends memory, up to a limit, to collect garbage less often, since every
 // collection shows in the slowest waits.
 //
-// Go leaves room for garbage in proportion to the live heap. But half of a replica's is
+// Go leaves room for garbage in proportion to the live heap. But much of a replica's is
 // the log that it keeps for its peers, however few tasks come. So the room follows the
 // rate at which garbage is made instead.
 func CollectLazily(limitBytes int64) {
 	if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetGCPercent(maxGCPercent)
-		debug.SetMemoryLimit(limitBytes)
+		followLiveHeap(limit{least: limitBytes})
 		go spaceCollections()
 	}
+}
+
+type limit struct{ least, now int64 }
+
+// followLiveHeap runs after each collection. A fixed limit would free nothing once the live heap had reached
+// it. The collector would only run without a rest, and just when the node is busiest.
+func followLiveHeap(l limit) {
+	used := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
+	metrics.Read(used)
+	if wanted := max(l.least, int64(used[0].Value.Uint64()*5/2+used[1].Value.Uint64())); differsMuch(wanted, l.now) {
+		l.now = wanted
+		debug.SetMemoryLimit(wanted)
+	}
+	runtime.AddCleanup(new(*int), followLiveHeap, l)
 }
 
 func spaceCollections() {
 	heap := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}}
 	var before uint64
-	percent := maxGCPercent
+	percent := int64(maxGCPercent)
 	for range time.Tick(collectionGap) {
 		metrics.Read(heap)
 		allocated, live := heap[0].Value.Uint64(), heap[1].Value.Uint64()
-		wanted := int(min(max(100*(allocated-before)/max(live, 1), minGCPercent), maxGCPercent))
-		// A change pauses the process for a moment, so a small one is not made.
-		if before = allocated; 4*max(wanted-percent, percent-wanted) > percent {
+		room := max(allocated-before, min(live, leastRoomBytes))
+		wanted := int64(min(max(100*room/max(live, 1), minGCPercent), maxGCPercent))
+		if before = allocated; differsMuch(wanted, percent) {
 			percent = wanted
-			debug.SetGCPercent(percent)
+			debug.SetGCPercent(int(percent))
 		}
 	}
 }
+
+// A change of a setting pauses the process for a moment, so a small one is not made.
+func differsMuch(wanted, is int64) bool { return 5*max(wanted-is, is-wanted) > is }

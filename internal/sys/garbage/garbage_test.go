@@ -1,0 +1,25 @@
+package garbage
+
+import (
+	"runtime"
+	"runtime/debug"
+	"testing"
+	"time"
+)
+
+func TestTheLimitRisesWithTheLiveHeapAndFallsAgain(t *testing.T) {
+	const least = 32 << 20
+	await := func(what string, holds func(limit int64) bool) {
+		for tries := 0; !holds(debug.SetMemoryLimit(-1)); tries++ {
+			if runtime.GC(); tries == 1000 {
+				t.Fatalf("the limit is %d, and has not %s", debug.SetMemoryLimit(-1), what)
+			}
+			time.Sleep(time.Millisecond)
+		}
+	}
+	followLiveHeap(limit{least: least})
+	live := make([]byte, least)
+	await("risen", func(limit int64) bool { return limit > 2*least })
+	runtime.KeepAlive(live)
+	await("fallen", func(limit int64) bool { return limit == least })
+}
