@@ -23,11 +23,13 @@ const (
 func (r *Replica) trimLog() {
 	// Raft still reads the entries that it hasn't counted as applied.
 	done := min(r.log.saved.index, r.node.BasicStatus().Applied)
-	unfed, mostBytes := min(done, r.tendFeeds()), max(catchUpFactor*r.KeepLogBytes, minCatchUpBytes)
+	unfed := min(done, r.tendFeeds())
 	r.log.compact(min(unfed, r.savedByPeers()), spareLogBytes)
 	r.log.compact(unfed, r.KeepLogBytes)
-	r.log.compact(done, mostBytes)
-	r.log.keptBytes = min(r.log.bytes, max(r.log.keptBytes, mostBytes))
+	r.log.compact(done, max(catchUpFactor*r.KeepLogBytes, minCatchUpBytes))
+	// A backlog that the engine can't work off is no reason to keep as much as a peer is.
+	forPeers := r.log.bytes - sizeOf(r.log.slice(max(done, r.log.base().index)+1, r.log.last().index))
+	r.log.keptBytes = min(r.log.bytes, max(r.log.keptBytes, forPeers, minCatchUpBytes))
 }
 
 // savedByPeers is the last entry that no peer would need after a restart, but for those that have long been away.

@@ -5,23 +5,46 @@ import (
 	"time"
 )
 
-// An order takes four commits. With the leader beside the shims each takes two crossings,
-// where it would take four if the voters waited for the commit notice.
-func TestFollowersInOtherZonesDoNotWaitForTheCommitNotice(t *testing.T) {
-	const callTime = 5 * ms
+const steadyCallTime = 5 * ms
+
+// instantSetup has nothing take time but the calls, and the distances that a scene adds.
+func instantSetup() setup {
 	setup := defaultSetup()
 	setup.hop, setup.sync, setup.busy = 4*us, 4*us, 0
 	for i := range setup.systems {
-		setup.systems[i].minLatency, setup.systems[i].maxLatency = callTime, callTime
+		setup.systems[i].minLatency, setup.systems[i].maxLatency = steadyCallTime, steadyCallTime
 	}
-	play(t, setup, func(s scene) {
+	return setup
+}
+
+func (s scene) expectAddedWaitBelow(limit time.Duration, at *replicaNode) {
+	o, began, added := s.order(plainDrug), s.now, time.Duration(0)
+	s.put(o, at, time.Second, func() { added = s.now - began - 3*steadyCallTime })
+	s.awaitDispensed(o)
+	s.expect(added < limit, "the order waited %v for the cell", added)
+}
+
+// An order takes four commits. With the leader beside the shims each takes two crossings,
+// where it would take four if the voters waited for the commit notice.
+func TestFollowersInOtherZonesDoNotWaitForTheCommitNotice(t *testing.T) {
+	play(t, instantSetup(), func(s scene) {
 		besideShims := s.layOutZones()
 		s.expect(s.until(time.Minute, func() bool { return s.cell.leader() == besideShims }), "the lead stayed away from the shims")
 		s.wait(3 * time.Second)
+		s.expectAddedWaitBelow(13*ms, s.cell.replicas[0])
+	})
+}
 
-		o, began, added := s.order(plainDrug), s.now, time.Duration(0)
-		s.put(o, s.cell.replicas[0], time.Second, func() { added = s.now - began - 3*callTime })
-		s.awaitDispensed(o)
-		s.expect(added < 13*ms, "the order waited %v for the cell", added)
+// An order makes 14 hops between nodes. The notices would add three.
+func TestFollowersDoNotWaitForTheCommitNoticeWhereAllLinksAreSlow(t *testing.T) {
+	const hop = 3 * ms
+	play(t, instantSetup(), func(s scene) {
+		for _, from := range s.processes {
+			for _, to := range s.processes {
+				s.network.link(from, to).distance = hop
+			}
+		}
+		s.wait(5 * time.Second)
+		s.expectAddedWaitBelow(15*hop, s.cell.leader())
 	})
 }
