@@ -82,7 +82,7 @@ func TestHAPIParsesEveryKindOfHL7ACKInEveryVersion(t *testing.T) {
 		kind{"token", "AE", []string{s.token, "guess"}},
 		kind{"too-long", "AE", []string{"|2\r", "|2\rNTE|" + strings.Repeat("x", 256<<10)}},
 		kind{"stored", "CA", []string{usual, enhanced}},
-		kind{"not-stored", "CE", []string{usual, enhanced, "|NW|", "|DC|"}},
+		kind{"not-stored", "CE", []string{usual, enhanced, "|NW|", "|HD|"}},
 	)
 	for _, replica := range s.replicas()[config.CellSize/2:] {
 		must(t, s.Kill(replica.Name))

@@ -1,8 +1,10 @@
 package once
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
+	"math"
 	"time"
 
 	"larchfield.example/unidose/internal/core/app"
@@ -75,6 +77,19 @@ func (r *Record[R]) Reply(call AnyCall) json.RawMessage {
 		}
 	}
 	return nil
+}
+
+// MadeAt returns when the attempt that has the call's reply was made, by the cell's time. It is
+// zero if there is no reply. The reply itself may have come far later, as from a person.
+func (r *Record[R]) MadeAt(call AnyCall) time.Time {
+	for name, kept := range engine.CallsOf(&r.kept.Task) {
+		if name == call.Name() && len(kept.Reply) > 0 {
+			// That is measured by the leaders' clocks, which may be wrong.
+			madeMS := min(r.kept.AdmittedMs+kept.BoundAfterUs/1000, cmp.Or(r.kept.EndedMs, math.MaxInt64))
+			return time.UnixMilli(max(madeMS, r.kept.AdmittedMs)).UTC()
+		}
+	}
+	return time.Time{}
 }
 
 // Note returns what the rules gave to [Task.Note] under that name, or nil.

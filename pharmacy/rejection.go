@@ -36,6 +36,14 @@ func rejectBeside(t *once.Task, earlier once.Entry[dose]) error {
 	return once.Reject(interaction)
 }
 
+// Why returns the reason, and the facts behind it if there are any.
+func (r *Record) Why() string {
+	if r.Grounds == "" {
+		return r.Reason
+	}
+	return r.Reason + ", since " + r.Grounds
+}
+
 // explainRejection puts the note in words, or returns "" if there is none.
 func explainRejection(r *once.Record[order]) string {
 	var facts struct {

@@ -29,6 +29,8 @@ type Record struct {
 	// Extra, from 1, numbers a dose that left under this order's id, and that its record does not
 	// show. Only the chart knows of it, so it has no cabinet and no origins.
 	Extra int
+	// ReleasedAt is when the cabinet was told to release the dose. It means nothing unless that was Released.
+	ReleasedAt time.Time
 
 	cabinetReply []byte
 }
@@ -47,7 +49,7 @@ func recordOf(r *once.Record[order], err error) (*Record, error) {
 	for _, resend := range r.Resends {
 		origins = append(origins, resend.origin)
 	}
-	return &Record{r.Request.Order(r.Tenant, r.ID), r.State, r.Reason, explainRejection(r), r.Overrides, r.Created, r.Incidents, origins, 0, r.Reply(cabinet)}, nil
+	return &Record{r.Request.Order(r.Tenant, r.ID), r.State, r.Reason, explainRejection(r), r.Overrides, r.Created, r.Incidents, origins, 0, r.MadeAt(cabinet), r.Reply(cabinet)}, nil
 }
 
 // Place admits an order, unless it was admitted before, and waits for it to end. After

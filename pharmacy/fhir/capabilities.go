@@ -7,12 +7,13 @@ import (
 )
 
 // revised is when what this door can do last changed.
-const revised = "2027-01-04"
+const revised = "2027-01-08"
 
 func serveCapabilities(w http.ResponseWriter, _ *http.Request) {
 	creatable := capabilityOf(requests)
-	creatable.Interaction = append(creatable.Interaction, r4.CapabilityStatementRestResourceInteraction{Code: r4.TypeRestfulInteractionCreate})
-	creatable.ConditionalCreate = new(true)
+	creatable.Interaction = append(creatable.Interaction, r4.CapabilityStatementRestResourceInteraction{Code: r4.TypeRestfulInteractionCreate},
+		r4.CapabilityStatementRestResourceInteraction{Code: r4.TypeRestfulInteractionUpdate, Documentation: new("Only to the status cancelled or stopped, which cancels the order.")})
+	creatable.ConditionalCreate, creatable.ConditionalUpdate = new(true), new(true)
 	creatable.Documentation = new("One request is one release of doses, from the cabinet in dispenseRequest.performer. " +
 		"Its identifier names the order, so every create is conditional on it.")
 
@@ -23,7 +24,7 @@ func serveCapabilities(w http.ResponseWriter, _ *http.Request) {
 		Implementation: &r4.CapabilityStatementImplementation{Description: "Pharmacy ordering. Each hospital's base is /fhir/HOSPITAL."},
 		Rest: []r4.CapabilityStatementRest{{
 			Mode:     r4.RestfulCapabilityModeServer,
-			Security: &r4.CapabilityStatementRestSecurity{Description: new("A bearer token for the hospital: the role ordering creates, and reading reads and searches.")},
+			Security: &r4.CapabilityStatementRestSecurity{Description: new("A bearer token for the hospital: the role ordering creates and cancels, pharmacist cancels by an update, and reading reads and searches.")},
 			Resource: []r4.CapabilityStatementRestResource{creatable, capabilityOf(dispenses)},
 		}},
 	})

@@ -38,11 +38,17 @@ type cell struct {
 
 func (c *cell) Do(_ context.Context, request *replica.Request, _ time.Duration) replica.Answer {
 	if request.Read != nil {
-		request.Read(c.Engine, c.LastPosition())
+		if !request.Read(c.Engine, c.LastPosition()) {
+			return replica.Answer{Unavailable: true}
+		}
 		if request.Scan != nil {
 			request.Scan(c.View(c.Disk))
 		}
 		return replica.Answer{}
+	}
+	if request.Command.GetCancel() != nil {
+		receipt := c.Commit(request.Command)
+		return replica.Answer{Refusal: receipt.Refusal, Record: receipt.Record}
 	}
 	asked := request.Tasks.At(0)
 	receipt, id := c.Commit(wire.CommandOf(asked)), asked.ID
@@ -119,7 +125,7 @@ func TestAResendWithNoDigestIsKnownByItsRecordThoughTheTablesLackItsNames(t *tes
 		c := &cell{Cell: et.New(t), t: t, tables: lacking}
 		c.Dispense(goodOrder)
 		c.wantCreate(edit{two, `"value":3`}.body(), http.StatusUnprocessableEntity, "may have dispensed")
-		c.wantCreate(edit{"active", "cancelled"}.body(), http.StatusUnprocessableEntity, "may have dispensed")
+		c.wantCreate(edit{"active", "on-hold"}.body(), http.StatusUnprocessableEntity, "may have dispensed")
 		c.wantCreate(edit{"o_1", "o_2"}.body(), http.StatusUnprocessableEntity, "not-supported")
 		if c.wantCreate(good, http.StatusOK, "completed"); c.LastAdmission() != 1 {
 			t.Errorf("%d orders were admitted", c.LastAdmission())

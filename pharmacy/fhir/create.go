@@ -24,7 +24,17 @@ func (d *door) create(w http.ResponseWriter, r *http.Request, grant once.Grant) 
 	if err := d.service.MaySubmit(grant, r.PathValue("hospital")); err != nil {
 		return err
 	}
-	order, err := d.readOrder(w, r)
+	if err := refuseQuery(r); err != nil {
+		return err
+	}
+	request, body, err := d.readResource(w, r)
+	if err != nil {
+		return err
+	}
+	if request.cancels() {
+		return d.cancel(w, r, grant, request)
+	}
+	order, err := d.readOrder(r, request, body)
 	if err != nil {
 		return err
 	}
@@ -74,28 +84,14 @@ func notDispensed(status int, code r4.IssueType, record *pharmacy.Record) error 
 	if record.Incidents > 0 {
 		doses = "but " + pharmacy.Caution
 	}
-	o := refuse(status, code, "the order is "+record.State+" for good, "+doses+": "+record.Reason)
+	o := refuse(status, code, "the order is "+record.State+" for good, "+doses+": "+record.Why())
 	o.issues[0].Details = reason(record)
 	return o
 }
 
 // readOrder returns an order that today's settings refuse too, if it could be the resend of
 // one that earlier settings let in. To refuse that would say that its dose had not left.
-func (d *door) readOrder(w http.ResponseWriter, r *http.Request) (order translated, err error) {
-	if err := refuseQuery(r); err != nil {
-		return order, err
-	}
-	body, err := d.readBody(w, r)
-	if err != nil {
-		return order, err
-	}
-	if err := once.Prepay(r.Context(), intake.ExtraWork(intake.Parts(string(body), ",[{")), cap(body)); err != nil {
-		return order, err
-	}
-	request, err := decode(body)
-	if err != nil {
-		return order, err
-	}
+func (d *door) readOrder(r *http.Request, request *medicationRequest, body []byte) (order translated, err error) {
 	hospital := r.PathValue("hospital")
 	if order, err = translate(hospital, request, d.settings, d.vocabularies.Of(hospital)); err != nil && !order.IsNamed() {
 		return order, err
@@ -121,11 +117,18 @@ func digestOf(body []byte) string {
 	return intake.Digest(string(sorted))
 }
 
-func (d *door) readBody(w http.ResponseWriter, r *http.Request) ([]byte, error) {
+func (d *door) readResource(w http.ResponseWriter, r *http.Request) (request *medicationRequest, body []byte, err error) {
 	if given, _, _ := mime.ParseMediaType(r.Header.Get("Content-Type")); given != mediaType && given != "application/json" {
-		return nil, errNotJSON
+		return nil, nil, errNotJSON
 	}
-	return d.service.ReadBody(w, r)
+	if body, err = d.service.ReadBody(w, r); err != nil {
+		return nil, nil, err
+	}
+	if err := once.Prepay(r.Context(), intake.ExtraWork(intake.Parts(string(body), ",[{")), cap(body)); err != nil {
+		return nil, nil, err
+	}
+	request, err = decode(body)
+	return request, body, err
 }
 
 // names reports whether a condition is a search for just this identifier. That is

@@ -38,6 +38,8 @@ func New(service pharmacy.Service, fhir settings.FHIR, vocabularies intake.Vocab
 		},
 		Routes: map[string]once.Handler{
 			"POST /fhir/{hospital}/MedicationRequest":      inJSON(d.create),
+			"PUT /fhir/{hospital}/MedicationRequest":       inJSON(d.update),
+			"PUT /fhir/{hospital}/MedicationRequest/{id}":  inJSON(d.update),
 			"GET /fhir/{hospital}/MedicationRequest":       inJSON(d.search(requests)),
 			"GET /fhir/{hospital}/MedicationRequest/{id}":  inJSON(d.read(requests)),
 			"GET /fhir/{hospital}/MedicationDispense":      inJSON(d.search(dispenses)),

@@ -20,7 +20,7 @@ var elements = []element{
 	honoured("extension", "FHIR forbids one to change the meaning, so it is not read. One that carries an element of another FHIR version is refused, as are request-doNotPerform and request-replaces."),
 	refused("modifierExtension", unknownMeaning),
 	honoured("identifier", "The one, or the one of type PLAC, is the order's id, and its system the namespace. The others, and the assigner of one with no system, tell a next dose from a resend.").of(orderNumber),
-	honoured("status", "Must be active."),
+	honoured("status", "Must be active. With cancelled or stopped, the resource is [a cancellation](fhir.md#cancelling-an-order)."),
 	harmless("statusReason"),
 	honoured("intent", "Must be order."),
 	honoured("category", "Must be inpatient or outpatient. Community and discharge are supplies to take home.").of(coded),

@@ -74,6 +74,14 @@ func translate(hospital string, request *medicationRequest, settings settings.FH
 	period := t.Period(order.Quantity, order.OrderedAt)
 	order.Validity = pharmacy.Validity{NotBeforeNS: period.NotBeforeNS, NotAfterNS: period.NotAfterNS}
 
+	reading := resend.Reading{Fields: order, Verdict: t.Verdict, In: func(past intake.Past) pharmacy.Order {
+		read, _ := translate(hospital, request, settings, vocabulary.In(past)) // Its problems are this reading's.
+		return read.Order
+	}}
+	return translated{Order: order, period: period, reading: reading, endsInNoZone: t.endsInNoZone}, t.refusal()
+}
+
+func (t *translation) refusal() error {
 	refusal := &outcome{status: http.StatusUnprocessableEntity}
 	for _, p := range t.Problems {
 		code := r4.IssueTypeNotSupported
@@ -82,15 +90,26 @@ func translate(hospital string, request *medicationRequest, settings settings.FH
 		}
 		refusal.add(code, p.Where, p.Why)
 	}
-	reading := resend.Reading{Fields: order, Verdict: t.Verdict, In: func(past intake.Past) pharmacy.Order {
-		read, _ := translate(hospital, request, settings, vocabulary.In(past)) // Its problems are this reading's.
-		return read.Order
-	}}
-	return translated{Order: order, period: period, reading: reading, endsInNoZone: t.endsInNoZone}, refusal.err()
+	return refusal.err()
 }
 
 // refuseOtherMeanings finds the values that say something else than "release this".
 func (t *translation) refuseOtherMeanings() {
+	if t.Status != "active" {
+		t.Refuse(root+".status", "must be active, or cancelled or stopped to cancel: an order cannot be drafted or held here")
+	}
+	t.refuseWhatIsNoOrder()
+	if repeats := t.DispenseRequest.NumberOfRepeatsAllowed; repeats != nil && *repeats != 0 {
+		t.Refuse(dispensePath+".numberOfRepeatsAllowed", "must be 0: one order is one release")
+	}
+	for _, category := range t.Category {
+		t.OneOf(root+".category", []string{"inpatient", "outpatient"}, wordings(&category)...)
+	}
+	t.OneOf(root+".courseOfTherapyType", []string{"acute", "short course (acute) therapy"}, wordings(t.CourseOfTherapyType)...)
+}
+
+// refuseWhatIsNoOrder finds the values by which a resource can neither place a real order nor cancel one.
+func (t *translation) refuseWhatIsNoOrder() {
 	var meta r4.Meta
 	if t.Meta != nil {
 		meta = *t.Meta
@@ -99,16 +118,13 @@ func (t *translation) refuseOtherMeanings() {
 		return slices.Contains([]string{"HTEST", "TRAIN", "SUBSETTED", "REDACTED", "MASKED"}, strings.ToUpper(strings.TrimSpace(text(label.Code))))
 	}
 	const marksNotReal = "marks test data or a part of a resource, and the dose would be real"
-	repeats := t.DispenseRequest.NumberOfRepeatsAllowed
 	for _, rule := range []struct {
 		broken        bool
 		path, problem string
 	}{
-		{t.Status != "active", root + ".status", "must be active: an order cannot be drafted, held or cancelled here"},
-		{t.Intent != "order", root + ".intent", "must be order"},
+		{t.Intent != "order" && (t.Intent != "" || !t.cancels()), root + ".intent", "must be order"},
 		{isTrue(t.DoNotPerform), root + ".doNotPerform", "is true, and this service can only release doses"},
 		{isTrue(t.ReportedBoolean), root + ".reported", aReport},
-		{repeats != nil && *repeats != 0, dispensePath + ".numberOfRepeatsAllowed", "must be 0: one order is one release"},
 	} {
 		if rule.broken {
 			t.Refuse(rule.path, rule.problem)
@@ -121,14 +137,19 @@ func (t *translation) refuseOtherMeanings() {
 	if slices.ContainsFunc(meta.Tag, notReal) {
 		t.Doubt(intake.GapWording, intake.Problem{Where: root + ".meta.tag", Why: marksNotReal})
 	}
-	for _, category := range t.Category {
-		t.OneOf(root+".category", []string{"inpatient", "outpatient"}, wordings(&category)...)
-	}
-	t.OneOf(root+".courseOfTherapyType", []string{"acute", "short course (acute) therapy"}, wordings(t.CourseOfTherapyType)...)
 }
 
-// identity never chooses by place in the list, which a resend may shuffle.
-func (t *translation) identity() (id string, origin pharmacy.Origin) {
+// identity is identify for a new order, whose id must be one that FHIR can spell.
+func (t *translation) identity() (string, pharmacy.Origin) {
+	id, origin, found := t.identify()
+	if found && t.name(id, identifierPath+".value") && orderID(resourceID(id)) != id {
+		t.Malformed(identifierPath+".value", `must not hold ".-", and must fit 64 characters with each _ counted twice`)
+	}
+	return id, origin
+}
+
+// identify never chooses by place in the list, which a resend may shuffle.
+func (t *translation) identify() (id string, origin pharmacy.Origin, found bool) {
 	var own []r4.Identifier
 	var numbers []string
 	for _, identifier := range t.Identifier {
@@ -140,7 +161,7 @@ func (t *translation) identity() (id string, origin pharmacy.Origin) {
 	}
 	if len(own) != 1 {
 		t.Malformed(identifierPath, "must name the order, so that a resend is known: give one, or one of type PLAC among several")
-		return "", origin
+		return "", origin, false
 	}
 	if by := own[0].Assigner; by != nil && own[0].System == nil { // Nothing else says whose number it is.
 		numbers = append(numbers, "assigner "+text(by.Reference)+" "+token(by.Identifier)+" "+text(by.Display))
@@ -151,10 +172,7 @@ func (t *translation) identity() (id string, origin pharmacy.Origin) {
 	for _, parent := range t.BasedOn {
 		numbers = append(numbers, "parent "+text(parent.Reference)+" "+token(parent.Identifier))
 	}
-	if id = text(own[0].Value); t.name(id, identifierPath+".value") && orderID(resourceID(id)) != id {
-		t.Malformed(identifierPath+".value", `must not hold ".-", and must fit 64 characters with each _ counted twice`)
-	}
-	return id, pharmacy.Origin{Door: doorName, Namespace: text(own[0].System), Occurrence: t.Occurrence(numbers)}
+	return text(own[0].Value), pharmacy.Origin{Door: doorName, Namespace: text(own[0].System), Occurrence: t.Occurrence(numbers)}, true
 }
 
 // target returns the id in a relative reference, which is "" beside an identifier alone.

@@ -86,7 +86,7 @@ func TestWaysOfSayingTheSameOrder(t *testing.T) {
 
 // flawed gives, for each edit, the one element that the outcome must blame.
 var flawed = map[edit]string{
-	{active, `"status":"cancelled"`}:                                   ".status",
+	{active, `"status":"on-hold"`}:                                     ".status",
 	{active, `"Status":"active"`}:                                      ".Status",
 	{active, `"status":"stopped",` + active}:                           ".status",
 	{`"intent":"order"`, `"intent":"proposal"`}:                        ".intent",

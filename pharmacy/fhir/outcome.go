@@ -76,6 +76,8 @@ var codes = map[error]struct {
 	once.ErrUnsure:     {http.StatusServiceUnavailable, r4.IssueTypeTransient},
 	once.ErrForbidden:  {http.StatusForbidden, r4.IssueTypeForbidden},
 	once.ErrNotFound:   {http.StatusNotFound, r4.IssueTypeNotFound},
+	once.ErrTooLate:    {http.StatusConflict, r4.IssueTypeConflict},
+	once.ErrOtherTask:  {http.StatusUnprocessableEntity, r4.IssueTypeBusinessRule},
 	once.ErrOverloaded: {http.StatusTooManyRequests, r4.IssueTypeThrottled},
 }
 

@@ -78,7 +78,15 @@ func showRequest(record *pharmacy.Record, settings settings.FHIR, vocabulary *in
 		Subject:                   patient(record, vocabulary),
 		AuthoredOn:                new(orderedAt.Format(time.RFC3339Nano)),
 		DispenseRequest:           &r4.MedicationRequestDispenseRequest{Quantity: quantity(record), Performer: cabinet(record)},
+		PriorPrescription:         overridden(record),
 	}}
+}
+
+func overridden(record *pharmacy.Record) *r4.Reference {
+	if record.Overrides == "" {
+		return nil
+	}
+	return &r4.Reference{Reference: new("MedicationRequest/" + resourceID(record.Overrides)), Identifier: &r4.Identifier{Value: &record.Overrides}}
 }
 
 // showDispense gives a quantity only once the cabinet has released it.
@@ -97,6 +105,9 @@ func showDispense(record *pharmacy.Record, settings settings.FHIR, vocabulary *i
 	if record.Released() {
 		dispense.Quantity = quantity(record)
 	}
+	if record.Released() && record.Extra == 0 {
+		dispense.WhenHandedOver = new(record.ReleasedAt.Format(time.RFC3339Nano))
+	}
 	return shownDispense{ResourceType: "MedicationDispense", OtherMedicationDispense: dispense}
 }
 
@@ -114,7 +125,11 @@ func reason(record *pharmacy.Record) *r4.CodeableConcept {
 	case record.State == pharmacy.InDoubt:
 		return concept(reasonSystem, pharmacy.InDoubt)
 	case record.Reason != "":
-		return concept(reasonSystem, record.Reason)
+		why := concept(reasonSystem, record.Reason)
+		if record.Grounds != "" {
+			why.Text = &record.Grounds
+		}
+		return why
 	}
 	return nil
 }

@@ -17,6 +17,7 @@ import (
 
 	"larchfield.example/unidose/once"
 	"larchfield.example/unidose/once/mllp"
+	"larchfield.example/unidose/pharmacy"
 	"larchfield.example/unidose/pharmacy/resend"
 	"larchfield.example/unidose/pharmacy/settings"
 )
@@ -49,6 +50,7 @@ func exchangeBytes(frame []byte) int { return 8<<10 + 4*len(frame) }
 type Service interface {
 	resend.Desk
 	MaySubmit(grant once.Grant, hospital string) error
+	Cancel(ctx context.Context, grant once.Grant, order pharmacy.Order, why string, wait time.Duration) (*once.Cancellation, error)
 	NoteRefusal(err error, grant once.Grant, what string, about once.About) error
 }
 

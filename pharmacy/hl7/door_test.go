@@ -96,7 +96,7 @@ func FuzzMessage(f *testing.F) {
 	f.Add(edit(message("d1"), "RDE^O11", "OMP^O09", "RXE||d1^name", "RXO|d1||", "083000", "083000.12-0500"))
 	door := newFixture(f)
 	f.Fuzz(func(t *testing.T, text string) {
-		door.placed = nil
+		door.placed, door.cancelled = nil, nil
 		code, _, _ := strings.Cut(door.exchange(t, text), " ")
 		for _, order := range door.placed {
 			if _, err := order.Request(); err != nil || order.Hospital != "h1" || !strings.Contains(text, "TOKEN") {
@@ -104,7 +104,7 @@ func FuzzMessage(f *testing.F) {
 			}
 		}
 		sent, _ := er7.Parse([]byte(text))
-		if orders := len(sent.All("ORC")); (code == er7.AA || code == er7.CA) && (orders == 0 || len(door.placed) != orders) {
+		if orders := len(sent.All("ORC")); (code == er7.AA || code == er7.CA) && (orders == 0 || len(door.placed)+len(door.cancelled) != orders) {
 			t.Fatalf("%s for %d orders, of which %d were placed", code, orders, len(door.placed))
 		}
 	})

@@ -46,7 +46,10 @@ type order struct {
 	// subject is its patient, if that is known to be the hospital's own number.
 	subject string
 	reading resend.Reading
-	// problem is why it has not dispensed. It is also nil until it is placed.
+	// cancels says that it asks for its order to be stopped, and why gives the reason.
+	cancels bool
+	why     string
+	// problem is why it has not dispensed, or been stopped. It is also nil until it is placed.
 	problem *problem
 	// refusal, unless nil, becomes its problem if it turns out not to be a resend.
 	refusal *problem
@@ -80,12 +83,19 @@ func (d *Door) open(ctx context.Context, authenticate func(token string) (once.G
 	}
 	unrecorded := errors.Is(denial, once.ErrUnavailable)
 	for _, o := range x.orders {
-		unrecorded = unrecorded || errors.Is(x.noteRefusal(x.service.MaySubmit(x.grant, o.Hospital), o.about()), once.ErrUnavailable)
+		unrecorded = unrecorded || errors.Is(x.noteRefusal(x.allows(o), o.about()), once.ErrUnavailable)
 	}
 	if unrecorded {
 		x.orders, x.refusal = nil, explainError(once.ErrUnavailable)
 	}
 	return x
+}
+
+func (x *exchange) allows(o *order) error {
+	if o.cancels {
+		return nil // Its refusal is noted when it is sent.
+	}
+	return x.service.MaySubmit(x.grant, o.Hospital)
 }
 
 // answer places the orders and returns the first ACK, or nil if the sender wants none.
@@ -151,7 +161,7 @@ func wants(condition string, success bool) bool {
 func (x *exchange) admit(ctx context.Context, wait time.Duration) {
 	stalled := false
 	var elsewhere []string
-	for _, o := range x.orders {
+	for _, o := range cancellationsFirst(x.orders) {
 		switch {
 		case o.problem != nil:
 		case stalled || slices.Contains(elsewhere, o.Hospital):
@@ -176,11 +186,22 @@ func (x *exchange) await(ctx context.Context, wait time.Duration) {
 	}
 }
 
-func (x *exchange) place(ctx context.Context, o *order, wait time.Duration) {
+// send sets the order's problem, unless it returns an error.
+func (x *exchange) send(ctx context.Context, o *order, wait time.Duration) error {
+	if o.cancels {
+		return x.cancel(ctx, o, wait)
+	}
 	record, err := o.reading.Place(ctx, x.service, x.grant, o.Order, wait)
+	if err == nil {
+		o.problem = explainRecord(record)
+	}
+	return err
+}
+
+func (x *exchange) place(ctx context.Context, o *order, wait time.Duration) {
+	err := x.send(ctx, o, wait)
 	switch unsure, cannotTell := errors.AsType[*resend.CannotTell](err); {
 	case err == nil:
-		o.problem = explainRecord(record)
 	case cannotTell:
 		o.problem = passing("cannot_tell", cmp.Or(unsure.Where, "the message")+" "+unsure.Error())
 	case o.refusal != nil && pharmacy.IsNoResend(err):

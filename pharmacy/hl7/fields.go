@@ -11,7 +11,11 @@ import (
 // findFields finds the order's own fields, and reads the hospital, on which the
 // meaning of the others depends.
 func (r *reading) findFields() *problem {
-	for _, name := range []string{"order_id", "hospital", "patient", "cabinet", "drug", "quantity", "unit", "ordered_at"} {
+	required, optional := []string{"order_id", "hospital", "patient", "cabinet", "drug", "quantity"}, []string{"unit", "ordered_at"}
+	if r.order.cancels {
+		required, optional = []string{"order_id", "hospital"}, []string{"patient"}
+	}
+	for i, name := range slices.Concat(required, optional) {
 		if name == "hospital" && r.site.hospital != "" {
 			continue
 		}
@@ -20,7 +24,7 @@ func (r *reading) findFields() *problem {
 		switch {
 		case p != nil:
 			return p
-		case f.where == "" && name != "unit" && name != "ordered_at":
+		case f.where == "" && i < len(required):
 			return from.missing()
 		case f.repeated && name != "patient":
 			return final(badField, "malformed", from.name+" must not be repeated")
@@ -43,6 +47,9 @@ func (r *reading) text(name string) string {
 // readPatient reads a list of identifiers, of the type CX, unless the site points at one value.
 func (r *reading) readPatient() {
 	f := r.found["patient"]
+	if f.where == "" {
+		return // A cancellation need name none.
+	}
 	if f.path.Repetition > 1 || f.path.Component > 1 || f.path.Subcomponent > 1 {
 		if f.repeated {
 			r.Malformed(f.where, "must not be repeated")

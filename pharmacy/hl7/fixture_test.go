@@ -21,6 +21,8 @@ import (
 type fakeDesk struct {
 	mu     sync.Mutex
 	placed []pharmacy.Order
+	// cancelled has each cancellation as "hospital id patient namespace why".
+	cancelled []string
 	// sendersClockNS is the last order's. It is kept apart, since a resend may change it.
 	sendersClockNS int64
 }

@@ -24,6 +24,7 @@ var errSkipsSite = final(unknownValue, "unsupported",
 
 // read returns a message's orders, and what is wrong with it as a whole. If any order is
 // malformed or forbidden, then none is new, so that the sender can correct the message as a whole.
+// Its sound cancellations still count.
 func (s *site) read(ctx context.Context, message er7.Message, allow func(hospital string) error) (orders []*order, refusal *problem) {
 	head, groups := split(message)
 	if refusal := checkForm(head, groups); refusal != nil {
@@ -42,11 +43,16 @@ func (s *site) read(ctx context.Context, message er7.Message, allow func(hospita
 	shared, flawed := s.digest(head), false
 	for i, group := range groups {
 		o := &order{sequence: i + 1}
+		if slices.Contains(cancelControls, valueOf(group[0], 1).String()) {
+			o.problem = cmp.Or(refusal, s.readCancellation(o, group[0], toRead[i]))
+			orders, flawed = append(orders, o), flawed || o.problem != nil
+			continue
+		}
 		ownProblem := s.readOrder(o, toRead[i])
 		o.problem = ownProblem
 		o.Digest = intake.Digest(shared, s.digest(group))
 		if !slices.Contains(s.controls, valueOf(group[0], 1).String()) {
-			o.problem = final(unknownValue, "unsupported", "ORC-1 must be "+strings.Join(s.controls, " or ")+": an order cannot be changed, held or cancelled here")
+			o.problem = final(unknownValue, "unsupported", "ORC-1 must be "+strings.Join(s.controls, " or ")+", or CA or DC to cancel: an order cannot be changed or held here")
 		}
 		if o.problem = cmp.Or(refusal, o.problem); o.problem == nil {
 			o.problem = s.check(o, orders, allow)
@@ -59,7 +65,7 @@ func (s *site) read(ctx context.Context, message er7.Message, allow func(hospita
 		orders = append(orders, o)
 	}
 	for _, o := range orders {
-		if flawed && o.problem == nil && o.refusal == nil {
+		if sound := o.problem == nil && o.refusal == nil; flawed && sound && !o.cancels {
 			o.refuseUnlessResent(errBeside)
 		}
 	}

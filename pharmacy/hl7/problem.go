@@ -68,6 +68,8 @@ var serviceProblems = map[error]problem{
 	once.ErrTooNew:      {condition: otherError, reason: "too_new"},
 	once.ErrNotDue:      {condition: otherError, reason: "not_due"},
 	once.ErrExpired:     {condition: otherError, reason: "expired"},
+	once.ErrTooLate:     {condition: otherError, reason: "too_late"},
+	once.ErrOtherTask:   {condition: otherError, reason: "other_order"},
 	once.ErrOverloaded:  {condition: otherError, reason: "overloaded", again: true},
 	once.ErrUnavailable: {condition: otherError, reason: "unavailable", again: true},
 }
@@ -123,7 +125,7 @@ func explainRecord(record *pharmacy.Record) (p *problem) {
 		if record.Incidents > 0 {
 			doses = pharmacy.Caution
 		}
-		p = final(otherError, record.Reason, fmt.Sprintf("%s (%s): %s", record.State, record.Reason, doses))
+		p = final(otherError, record.Reason, fmt.Sprintf("%s (%s): %s", record.State, record.Why(), doses))
 	default:
 		p = passing(record.State, "admitted and not finished; send the message again, and do not order it anew")
 	}

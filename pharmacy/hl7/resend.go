@@ -75,5 +75,7 @@ func (o *order) refuseUnlessResent(refusal *problem) {
 // repeats reports whether an earlier order of the message has this one's id. This one would
 // pass for its resend, and its dose be dropped.
 func (o *order) repeats(earlier []*order) bool {
-	return slices.ContainsFunc(earlier, func(other *order) bool { return other.Hospital == o.Hospital && other.OrderID == o.OrderID })
+	return slices.ContainsFunc(earlier, func(other *order) bool {
+		return !other.cancels && other.Hospital == o.Hospital && other.OrderID == o.OrderID
+	})
 }

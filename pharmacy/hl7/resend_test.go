@@ -146,7 +146,7 @@ func TestAResendWithNoDigestIsKnownByItsRecordThoughTheTablesLackItsNames(t *tes
 		d, tables := withNoDigest(t), vocabulary(lacking)
 		for _, change := range [][]string{
 			{"p1^", "p2^"}, {"^h1^", "^OTHER^"}, {"|c1^", "|c2^"}, {"d1^", "d2^"}, {"|2\r", "|3\r"},
-			{"083000", "082900"}, {"NW", "CA"}, {"RXR|PO", "NTE|||hold"}, {"|P|", "|T|"},
+			{"083000", "082900"}, {"NW", "HD"}, {"RXR|PO", "NTE|||hold"}, {"|P|", "|T|"},
 		} {
 			unlisted := map[string]bool{
 				"^h1^": true, "|c1^": true, "RXR|PO": true, "|P|": true, "d1^": lacking.Drugs != nil,
@@ -182,7 +182,7 @@ func TestAWardThatTheTablesLackIsNotOverlookedWhereTheTextHasChanged(t *testing.
 
 func TestARefusalSaysSoIfItsIDHasARecord(t *testing.T) {
 	d := withNoDigest(t)
-	for _, flaw := range [][]string{{"ORC-1", "CA"}, {"ORC-1", "XO"}, {"ORC-5", "HD"}, {"TQ1-14", "3"}, {"ORC-1", "CA", "PID-3", ""}, {"ORC-5", "DC", "MSH-11", "T"}} {
+	for _, flaw := range [][]string{{"ORC-1", "HD"}, {"ORC-1", "XO"}, {"ORC-5", "HD"}, {"TQ1-14", "3"}, {"ORC-1", "HD", "PID-3", ""}, {"ORC-5", "DC", "MSH-11", "T"}} {
 		f := newFixture(t)
 		f.service = d
 		for id, want := range map[string]bool{"o1": true, "o2": false} {

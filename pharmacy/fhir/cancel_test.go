@@ -1,0 +1,81 @@
+package fhir
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	et "larchfield.example/unidose/internal/core/engine/enginetest"
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+var cancelled = edit{active, `"status":"cancelled","statusReason":{"text":"allergic"}`}.body()
+
+const bareStop = `{"resourceType":"MedicationRequest","status":"stopped"}`
+
+func TestACreateOrAnUpdateCancelsAnOrder(t *testing.T) {
+	for _, way := range [][3]string{
+		{http.MethodPost, "", cancelled}, {http.MethodPut, "/o.-1", cancelled}, {http.MethodPut, "?identifier=o_1", cancelled}, {http.MethodPut, "/o.-1", bareStop},
+		{http.MethodPost, "", strings.ReplaceAll(cancelled, two, `"value":0.5`)},
+	} {
+		c := &cell{Cell: et.New(t), t: t}
+		c.Offer(goodOrder)
+		c.want(way[0], "/MedicationRequest"+way[1], way[2], http.StatusOK, `"id":"o.-1"`)
+		c.Want("o_1", "failed cancelled")
+		if why := c.Lookup("o_1").Cancellation.Why; why != "the status is cancelled: allergic" && way[2] != bareStop {
+			t.Errorf("the reason is %q", why)
+		}
+	}
+}
+
+func TestACancellationThatMayMeanAnotherOrderChangesNothing(t *testing.T) {
+	c := &cell{Cell: et.New(t), t: t}
+	c.Offer(goodOrder)
+	for _, refused := range []struct {
+		path, body string
+		status     int
+		phrase     string
+	}{
+		{"/o.-1", strings.ReplaceAll(cancelled, "Patient/", "Patient/not-"), 422, "another patient or namespace"},
+		{"/o.-1", strings.ReplaceAll(cancelled, goodOrder.Namespace, "urn:lab"), 422, "another patient or namespace"},
+		{"/o.-1", strings.ReplaceAll(cancelled, `"order"`, `"plan"`), 422, ".intent"},
+		{"/o.-1", strings.ReplaceAll(cancelled, `"intent"`, `"meta":{"security":[{"code":"HTEST"}]},"intent"`), 422, ".meta.security"},
+		{"/o.-1", good, 422, ".status"},
+		{"", bareStop, 422, ".identifier"},
+		{"/o2", cancelled, 400, "the same order"},
+		{"?identifier=o2", cancelled, 400, "the same order"},
+		{"/" + resourceID("o_1~o"), bareStop, 400, "digest"},
+	} {
+		c.want(http.MethodPut, "/MedicationRequest"+refused.path, refused.body, refused.status, refused.phrase)
+	}
+	if c.Want("o_1", "pending"); c.LastSlot() > 0 {
+		t.Error("another id was cancelled")
+	}
+}
+
+func TestACancellationIsToldThatTheDoseIsLeavingOrHasLeftAndTheDispenseSaysWhen(t *testing.T) {
+	c := &cell{Cell: et.New(t), t: t}
+	c.Stamps = true
+	c.Offer(goodOrder)
+	c.Tick(time.Second)
+	c.Reply("formulary", "o_1", et.Free)
+	c.wantCreate(cancelled, http.StatusAccepted, active)
+	c.Tick(time.Second)
+	c.Reply("cabinet", "o_1", et.Released)
+	c.wantCreate(cancelled, http.StatusConflict, "too late")
+	c.want(http.MethodGet, "/MedicationDispense/o.-1", "", http.StatusOK, `"whenHandedOver":"2027-01-04T08:00:01Z"`)
+}
+
+func TestARejectionSaysWhyAndItsOverrideNamesIt(t *testing.T) {
+	c, order := &cell{Cell: et.New(t), t: t}, goodOrder
+	order.Quantity = 5
+	c.Place(order, et.Free)
+	const grounds = "daily total to 5, and the limit is 4"
+	c.wantCreate(edit{two, `"value":5`}.body(), http.StatusUnprocessableEntity, grounds)
+	c.want(http.MethodGet, "/MedicationRequest/o.-1", "", http.StatusOK, grounds)
+	c.Commit(&wire.Command{Kind: &wire.Command_Override{Override: &wire.Override{Tenant: et.Hospital, Id: "o_1"}}})
+	c.want(http.MethodGet, "/MedicationRequest?identifier=o_1~o", "", http.StatusOK, `"priorPrescription":{"reference":"MedicationRequest/o.-1"`)
+	c.want(http.MethodPut, "/MedicationRequest/"+resourceID("o_1~o"), strings.ReplaceAll(cancelled, "o_1", "o_1~o"), http.StatusOK, "cancelled")
+	c.Want("o_1~o", "failed cancelled")
+}
