@@ -74,6 +74,7 @@ func DecodeRecord(application *app.Definition, encoded []byte) (*Record, error) 
 		Tenant: task.Tenant, ID: task.Id, Cell: task.Cell, Admission: task.Admission, Position: task.Position, Moves: task.Moves,
 		AdmittedAt: time.UnixMilli(task.AdmittedMs).UTC(), State: record.Pending, Fault: task.Fault, Replies: members{}, Request: task.Request,
 	}
+	r.Override.Waives = task.Overriding.GetWaived()
 	if task.EndedMs != 0 {
 		r.State, r.Reason = task.Result, task.Reason
 	}
