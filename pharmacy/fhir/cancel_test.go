@@ -30,15 +30,16 @@ func TestACreateOrAnUpdateCancelsAnOrder(t *testing.T) {
 }
 
 func TestACancellationThatMayMeanAnotherOrderChangesNothing(t *testing.T) {
-	c := &cell{Cell: et.New(t), t: t}
-	c.Offer(goodOrder)
+	c, order := &cell{Cell: et.New(t), t: t}, goodOrder
+	order.Namespace = "urn:ehr"
+	c.Offer(order)
 	for _, refused := range []struct {
 		path, body string
 		status     int
 		phrase     string
 	}{
 		{"/o.-1", strings.ReplaceAll(cancelled, "Patient/", "Patient/not-"), 422, "another patient or namespace"},
-		{"/o.-1", strings.ReplaceAll(cancelled, goodOrder.Namespace, "urn:lab"), 422, "another patient or namespace"},
+		{"/o.-1", strings.ReplaceAll(cancelled, order.Namespace, "urn:lab"), 422, "another patient or namespace"},
 		{"/o.-1", strings.ReplaceAll(cancelled, `"order"`, `"plan"`), 422, ".intent"},
 		{"/o.-1", strings.ReplaceAll(cancelled, `"intent"`, `"meta":{"security":[{"code":"HTEST"}]},"intent"`), 422, ".meta.security"},
 		{"/o.-1", good, 422, ".status"},

@@ -104,7 +104,7 @@ func TestAResendGetsItsRecordWhateverTheTablesNowMakeOfIt(t *testing.T) {
 func TestAFlawedMessageOwnsUpToTheOrdersThatHaveDispensed(t *testing.T) {
 	d, plain := newCellDesk(t), &settings.Tables{}
 	d.want(t, plain, message("d1"), "AA")
-	d.want(t, plain, edit(message("d1", "d2", "d3"), "NW|o2", "CA|o2"), "AE o2:unsupported o3:not_placed")
+	d.want(t, plain, edit(message("d1", "d2", "d3"), "NW|o2", "HD|o2"), "AE o2:unsupported o3:not_placed")
 	d.want(t, plain, edit(message("d1", "d1"), "o2", "o1"), "AE o1:malformed")
 	if d.released != 1 {
 		t.Errorf("%d doses left", d.released)
