@@ -114,6 +114,8 @@ func (e *Engine) placeReply(from *wire.Section, system *system, reply batch.Repl
 	receipt := e.digested(Receipt{Refusal: e.replyTo(call, &wire.Reply{Body: reply.Body, Shim: from.Shim})})
 	if receipt.Refusal == Unentitled {
 		e.refuse(from, "reply", call.attemptID())
+	} else if name := reply.Call; system.Open && system.Nonce == name.Nonce && name.Number > system.Forwarded {
+		system.dropVotes(name.Number) // A shim forwards them in order.
 	}
 }
 

@@ -53,8 +53,9 @@ func newPath(b *testing.B) *path {
 	}
 	for i, system := range engine.Systems(pharmacytest.Rules) {
 		p.shims["shim-"+system] = shim.New(shim.Config{
-			Name: "shim-" + system, System: system, Cells: []string{"a"}, Ordered: true, Incarnation: [2]uint64{uint64(i)}, Silence: time.Second, Call: 5 * time.Second,
+			Name: "shim-" + system, System: system, Cells: []string{"a"}, Incarnation: [2]uint64{uint64(i)}, Silence: time.Second,
 		}, nil)
+		p.shims["shim-"+system].Front(shim.Instance{Ordered: true, Silence: time.Second, Call: 5 * time.Second})
 	}
 	for p.now < 3*time.Second {
 		p.turn()
@@ -121,11 +122,13 @@ func (p *path) flushReplica(id uint64) (more bool) {
 func (p *path) flushShim(s *shim.Shim) {
 	s.Advance(p.now)
 	effects := s.Flush()
-	if effects.Dial != 0 {
-		s.Connected(effects.Dial)
+	for _, dial := range effects.Dial {
+		s.Connected(dial.Connection)
 	}
-	for _, vote := range effects.Forward {
-		s.FromOutside(effects.On, &wire.Reply{Call: vote.Call, Body: []byte(pathReplies[s.System])})
+	for _, calls := range effects.Forward {
+		for _, vote := range calls.Votes {
+			s.FromOutside(calls.On, &wire.Reply{Call: vote.Call, Body: []byte(pathReplies[s.System])})
+		}
 	}
 	for _, out := range effects.Replicas {
 		p.replicas[out.To].FromShim(s.Name, s.System, carry(p, "reports", out.Message))

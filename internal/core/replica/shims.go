@@ -29,6 +29,7 @@ type shimLink struct {
 	told      shimNews
 	toldEpoch epochNews
 	teller    wire.Teller
+	listener  wire.Listener
 	// toldIndex is how far we had applied then.
 	toldIndex uint64
 	// relayAt is when it may next be asked to relay replies.
@@ -87,6 +88,9 @@ func (r *Replica) FromShim(name, system string, message *wire.FromShim) {
 	if message.WantsAll {
 		link.teller.Asked()
 	}
+	if link.listener.Hear(message.News, message.All, len(message.Holds) > 0); message.All && len(message.Holds) == 0 {
+		link.takeHold(&wire.Hold{})
+	}
 	for _, hold := range message.Holds {
 		link.takeHold(hold)
 	}
@@ -137,7 +141,7 @@ func (r *Replica) vote(heartbeat bool) {
 		}
 		r.effects.Shims = append(r.effects.Shims, ToShim{link.name, &wire.ToShim{
 			Leading: news.leading, Term: r.status.GetTerm(),
-			All: all, News: serial,
+			All: all, News: serial, WantsAll: heartbeat && link.listener.Lacks(),
 			Streams: streams, ForIncarnation: link.incarnation, TimeLeadMs: r.timeLeadMS(link),
 			Committed: link.committed, Unplaced: link.unplaced, Relays: relays,
 			Stretch: lineage.Stretch, Index: lineage.Index, Parent: lineage.Parent, ParentEnd: lineage.ParentEnd,

@@ -3,7 +3,7 @@ package shim
 import (
 	"math/bits"
 	"slices"
-	"time"
+	"strings"
 
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/core/wire/batch"
@@ -14,63 +14,93 @@ import (
 // answer or a call's time. What comes there says nothing of the calls' connection, which may be dead.
 
 const (
-	// maxAsking bounds those connections.
-	maxAsking = 16
+	// maxAsking bounds those connections to one instance, and maxAllAsking to all.
+	maxAsking, maxAllAsking = 16, 512
 	// maxUnheardTries is the most tries apart between two with the calls.
 	maxUnheardTries = 16
 )
 
+// Question asks an instance to settle a call.
+type Question struct {
+	Instance uint64
+	Call     string
+}
+
 // questions are those that are asked apart, each only once at a time.
 type questions struct {
-	// askers has the cell of each that waits or is out.
-	askers  map[string]*cell
+	// askers has the stream of each that waits or is out.
+	askers  map[string]*stream
 	waiting []string
 	// unheard counts each one's tries that got not a byte. returning has those that go with the calls next.
 	unheard   map[string]int
 	returning []string
 	// suspects has the calls that this shim has asked about, or had a bad reply to, with no answer since, and
 	// when that last happened. The cell suspects more, for it can't know which of its questions were lost on the way here.
-	suspects map[string]time.Duration
+	suspects times
+}
+
+func (q *questions) atRest() bool { return len(q.askers) == 0 && len(q.suspects) == 0 }
+
+// clear follows a call's answer.
+func (q *questions) clear(call string) {
+	delete(q.unheard, call)
+	delete(q.suspects, call)
 }
 
 // couldStopCalls reports whether a question that the cell suspects must be kept from the calls. Where each has a
 // socket to itself, that is so once it has hung on an old one: it could take the last of every set.
-func (s *Shim) couldStopCalls(call string) bool {
-	if s.Sockets == 0 {
-		_, suspect := s.questions.suspects[call]
+func (in *instance) couldStopCalls(id string) bool {
+	if in.Sockets == 0 {
+		_, suspect := in.questions.suspects[id]
 		return suspect
 	}
-	return slices.ContainsFunc(s.outside.connections, func(conn *connection) bool {
-		return conn != s.outside.current && conn.unanswered[call].questions > 0
+	return slices.ContainsFunc(in.kept(), func(conn *connection) bool {
+		call := conn.unanswered.find(id)
+		return call != nil && call.questions > 0
 	})
 }
 
-func (q *questions) add(c *cell, call string, now time.Duration) {
+func (in *instance) askApart(st *stream, call string) {
+	q, call := &in.questions, strings.Clone(call)
+	if q.askers == nil {
+		q.askers, q.unheard = map[string]*stream{}, map[string]int{}
+	}
 	if q.askers[call] == nil {
 		q.waiting = append(q.waiting, call)
 	}
-	q.askers[call], q.suspects[call] = c, now
+	q.askers[call] = st
+	q.suspects.set(call, in.shim.now)
 }
 
-func (s *Shim) ask() {
-	q := &s.questions
+func (in *instance) ask() {
+	s, q := in.shim, &in.questions
 	for _, call := range q.returning {
-		if s.outside.current != nil {
-			s.write(q.askers[call], ticket{vote: &batch.Vote{Call: call}})
+		if in.outside.current != nil {
+			in.write(q.askers[call], &batch.Vote{Call: call}, ticket{})
 		}
 		delete(q.askers, call)
 	}
 	q.returning = nil
-	out := len(q.askers) - len(q.waiting)
-	turn := min(maxAsking-out, len(q.waiting))
-	s.effects.Ask, q.waiting = slices.Clone(q.waiting[:turn]), q.waiting[turn:]
+	share := min(max(maxAllAsking/(s.sockets.troubled+1), 1), maxAsking)
+	for len(q.waiting) > 0 && len(q.askers)-len(q.waiting) < share && s.sockets.asking < maxAllAsking {
+		s.effects.Ask, q.waiting = append(s.effects.Ask, Question{in.ID, q.waiting[0]}), q.waiting[1:]
+		s.sockets.asking++
+	}
+}
+
+// endAsk returns the stream that asked.
+func (s *Shim) endAsk(asked Question) *stream {
+	in := s.roster.byID[asked.Instance]
+	s.sockets.asking--
+	in.stir()
+	return in.questions.askers[asked.Call]
 }
 
 // Unheard ends an Ask to which not a byte came. The system may serve only one connection, or
 // be slower than a call's time, and so can answer only with the calls. But the question may also
 // be one that stops any connection, so it goes there ever more rarely.
-func (s *Shim) Unheard(call string) {
-	q := &s.questions
+func (s *Shim) Unheard(asked Question) {
+	q, call := &s.endAsk(asked).instance.questions, asked.Call
 	q.unheard[call]++
 	if tries := q.unheard[call]; tries%maxUnheardTries == 0 || tries > 1 && bits.OnesCount(uint(tries)) == 1 {
 		q.returning = append(q.returning, call)
@@ -80,19 +110,20 @@ func (s *Shim) Unheard(call string) {
 }
 
 // Proved takes an unasked reply that came in the course of an Ask, and does not end it.
-func (s *Shim) Proved(proof *wire.Reply) {
-	s.questions.askers[proof.Call].outbox.add(&wire.Command{Kind: &wire.Command_Reply{Reply: proof}})
+func (s *Shim) Proved(asked Question, proof *wire.Reply) {
+	s.roster.byID[asked.Instance].questions.askers[asked.Call].report(proof)
 }
 
 // Answered ends an Ask, with a reply or a void, with a bad reply, or with bytes that were neither.
-func (s *Shim) Answered(call string, reply *wire.Reply, bad *wire.BadReply) {
-	c := s.questions.askers[call]
-	delete(s.questions.askers, call)
-	delete(s.questions.unheard, call)
+func (s *Shim) Answered(asked Question, reply *wire.Reply, bad *wire.BadReply) {
+	st := s.endAsk(asked)
+	q := &st.instance.questions
+	delete(q.askers, asked.Call)
+	delete(q.unheard, asked.Call)
 	if reply != nil {
-		delete(s.questions.suspects, call)
-		c.outbox.add(&wire.Command{Kind: &wire.Command_Reply{Reply: reply}})
+		q.clear(asked.Call)
+		st.report(reply)
 	} else if bad != nil {
-		c.outbox.add(&wire.Command{Kind: &wire.Command_BadReply{BadReply: bad}})
+		st.reportBad(bad)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"larchfield.example/unidose/internal/core/shim"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/core/wire/batch"
 )
@@ -70,7 +71,7 @@ func TestSuspectQuestionsTakeTurnsAwayFromTheCallsSocket(t *testing.T) {
 		t.Fatalf("it has %d questions out", len(r.asked))
 	}
 	for i := 0; i < len(r.asked); i++ {
-		r.Answered(r.asked[i], &wire.Reply{Call: r.asked[i]}, nil)
+		r.Answered(shim.Question{Call: r.asked[i]}, &wire.Reply{Call: r.asked[i]}, nil)
 		r.flush()
 	}
 	if asked := len(r.asked); asked != questions || len(slices.Compact(slices.Sorted(slices.Values(r.asked)))) != asked {
@@ -86,8 +87,8 @@ func TestAnAnswerOnAnotherSocketDoesNotKeepADeadOneInUse(t *testing.T) {
 	r.vote(1, "dose", 1, 2, 3)
 	r.ask(2, &batch.Vote{Call: "dose"})
 	r.ask(3, &batch.Vote{Call: "dose", Apart: true})
-	r.Answered("dose", &wire.Reply{Call: "dose"}, nil)
-	if r.wait(r.Call + heartbeat); len(reported(r, (*wire.Command).GetCloseEpoch)) == 0 {
+	r.Answered(shim.Question{Call: "dose"}, &wire.Reply{Call: "dose"}, nil)
+	if r.wait(callTime + heartbeat); len(reported(r, (*wire.Command).GetCloseEpoch)) == 0 {
 		t.Error("it still uses the connection")
 	}
 }
@@ -99,7 +100,7 @@ func TestAQuestionThatGetsNoByteApartGoesWithTheCallsEverMoreRarely(t *testing.T
 	for try := uint64(1); try <= 50; try++ {
 		before := len(r.forwarded)
 		r.ask(try+1, &batch.Vote{Call: "dose", Apart: true})
-		r.Unheard("dose")
+		r.Unheard(shim.Question{Call: "dose"})
 		if r.flush(); len(r.forwarded) > before {
 			withCalls = append(withCalls, try)
 		}
@@ -118,7 +119,7 @@ func TestAQuestionWhoseAnswerNeverEndsStaysApart(t *testing.T) {
 	r.askInVain("dose")
 	for try := range uint64(50) {
 		r.ask(try+2, &batch.Vote{Call: "dose", Apart: true})
-		r.Answered("dose", nil, nil)
+		r.Answered(shim.Question{Call: "dose"}, nil, nil)
 	}
 	r.flush()
 	r.wantForwarded()
@@ -126,8 +127,7 @@ func TestAQuestionWhoseAnswerNeverEndsStaysApart(t *testing.T) {
 
 // It would otherwise take the one socket of every new set.
 func TestOverHTTPAQuestionThatStillHoldsAnOldSocketIsAskedApart(t *testing.T) {
-	r := newRig(t)
-	r.Sockets = 1
+	r := newRigWithSockets(t, 1)
 	for number := range uint64(2) {
 		r.ask(number+1, &batch.Vote{Call: "dose", Apart: true})
 	}
@@ -145,8 +145,8 @@ func TestProofThatComesToAQuestionAskedApartIsReportedAheadOfItsVoid(t *testing.
 	r := newRig(t)
 	r.askInVain("call")
 	r.ask(2, &batch.Vote{Call: "call", Apart: true})
-	r.Proved(&wire.Reply{Call: r.asked[0], Body: []byte("done"), Unasked: true})
-	r.Answered(r.asked[0], &wire.Reply{Call: r.asked[0]}, nil)
+	r.Proved(shim.Question{Call: r.asked[0]}, &wire.Reply{Call: r.asked[0], Body: []byte("done"), Unasked: true})
+	r.Answered(shim.Question{Call: r.asked[0]}, &wire.Reply{Call: r.asked[0]}, nil)
 	r.wait(heartbeat)
 	if replies := reported(r, (*wire.Command).GetReply); len(replies) != 2 || !replies[0].Unasked || len(replies[1].Body) > 0 {
 		t.Errorf("it reported %v", replies)

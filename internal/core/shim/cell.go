@@ -1,9 +1,12 @@
 package shim
 
 import (
+	"math/bits"
+	"slices"
 	"time"
 
 	"larchfield.example/unidose/internal/core/latency"
+	"larchfield.example/unidose/internal/core/pace"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -11,35 +14,26 @@ import (
 const maxPatience = 10 * time.Second
 
 // A cell is what a shim knows of one cell, and has to tell it. Each has its own quorum
-// and epoch.
+// and epochs.
 type cell struct {
 	shim     *Shim
 	index    int
 	replicas [cellSize + 1]replica
-	// latest is the furthest that any replica has seen the system's epochs get.
-	latest struct {
-		number, nonce uint64
-		shim          string
-		open          bool
-	}
-	// epoch is the one that this shim holds or is opening, or nil.
-	epoch *epoch
-	// opened is the number of the last that it tried to open, or zero.
-	opened uint64
-	// afterRestart is the number of the first epoch since the system last ended or refused a connection.
-	afterRestart uint64
-	// announce says that the replicas have not heard which epoch it holds.
-	announce bool
-	outbox   outbox
-	memory   memory
-	// toldNonce has the epoch that each replica was last told that it holds.
-	toldNonce [cellSize + 1]uint64
-	// timeLeadMS has how far the cell's time is ahead of the shim's clock, by each replica's latest word.
-	timeLeadMS [cellSize + 1]int64
-	// relayAt is when each replica may next ask for relays.
-	relayAt [cellSize + 1]time.Duration
+	links    [cellSize + 1]link
+	// ready says that three replicas were heeded at the last Flush, so epochs may be opened.
+	ready bool
+	// epochs counts those that the shim holds or is opening.
+	epochs int
+	// changed has the streams of whose new epoch, or lack of one, the replicas have not heard.
+	changed []*stream
+	// urgent says that the outbox has something that must not wait for its turn.
+	urgent    bool
+	outbox    outbox
+	memory    memory
+	forwarded recentVotes
 }
 
+// A replica is what its latest message said.
 type replica struct {
 	heard   bool
 	heardAt time.Duration
@@ -50,62 +44,107 @@ type replica struct {
 	// recognized says that its history includes all that the shim has seen.
 	recognized   bool
 	takesReports bool
-	echo         latency.Echo
+}
+
+// A link is what lasts from one of a replica's messages to the next.
+type link struct {
+	echo     latency.Echo
+	teller   wire.Teller
+	listener wire.Listener
+	// revotes has the streams whose votes the next message asks for again.
+	revotes []*stream
+	// timeLeadMS is how far the cell's time is ahead of the shim's clock.
+	timeLeadMS int64
+	// relayAt is when it may next ask for relays.
+	relayAt time.Duration
+}
+
+// A replicaSet has a bit for each id.
+type replicaSet uint8
+
+func (r *replicaSet) set(id uint64, member bool) {
+	if *r &^= 1 << id; member {
+		*r |= 1 << id
+	}
+}
+
+func (r replicaSet) isQuorum() bool { return bits.OnesCount8(uint8(r)) >= quorum }
+
+func (s *Shim) newCell() *cell {
+	c := &cell{shim: s, index: len(s.cells), outbox: outbox{beat: pace.ForReports()}}
+	for id := range c.links {
+		c.links[id].teller = wire.NewTeller(s.incarnation)
+	}
+	s.cells = append(s.cells, c)
+	return c
 }
 
 // FromReplica takes a message from the replica whose certificate has that id. The message is the shim's to keep.
 func (s *Shim) FromReplica(cellIndex int, id uint64, message *wire.ToShim) {
 	c := s.cells[cellIndex]
-	recognized := c.check(id, message)
+	link, recognized := &c.links[id], c.check(id, message)
 	c.replicas[id] = replica{
 		heard: true, heardAt: s.now, leading: message.Leading, term: message.Term, recognized: recognized,
-		takesReports: message.TakesReports, echo: c.replicas[id].echo,
-		patience: min(time.Duration(message.PatienceMs)*time.Millisecond, maxPatience),
+		takesReports: message.TakesReports, patience: min(time.Duration(message.PatienceMs)*time.Millisecond, maxPatience),
 	}
-	c.replicas[id].echo.Hear(message.StampUs, s.now)
-	c.outbox.forget(message.Committed, message.Unplaced, s.now)
+	link.echo.Hear(message.StampUs, s.now)
+	if message.WantsAll {
+		link.teller.Asked()
+	}
+	c.forget(message.Committed, message.Unplaced)
 	if !recognized {
+		link.listener.Forget()
 		return
 	}
+	link.listener.Hear(message.News, message.All, len(message.Streams) > 0)
 	if message.ForIncarnation == s.incarnation { // Another has another clock.
-		c.timeLeadMS[id] = message.TimeLeadMs
+		link.timeLeadMS = message.TimeLeadMs
 	}
 	c.relay(id, message.Relays)
-	for _, stream := range message.Streams {
-		c.takeStream(id, stream)
+	if message.All {
+		c.eachStream(func(st *stream) {
+			st.offeredBy.set(id, false)
+			st.withdrawnBy.set(id, true)
+		})
+	}
+	for _, said := range message.Streams {
+		if in := s.roster.byID[said.Instance]; in != nil {
+			in.streams[cellIndex].hear(id, said)
+		}
 	}
 }
 
-// takeStream knows of one instance to a system.
-func (c *cell) takeStream(id uint64, stream *wire.Stream) {
-	if stream.Instance != 0 {
-		return
-	}
-	if latest := &c.latest; stream.Epoch > latest.number || stream.Epoch == latest.number && !stream.Open {
-		latest.number, latest.nonce, latest.shim, latest.open = stream.Epoch, stream.Nonce, stream.Shim, stream.Open
-	}
-	if c.epoch != nil && stream.Open && stream.Nonce == c.epoch.nonce {
-		c.count(id, stream)
+// eachStream is for the rare events that bear on every instance. It stirs them all.
+func (c *cell) eachStream(visit func(*stream)) {
+	for _, in := range c.shim.roster.all {
+		visit(in.streams[c.index])
+		in.stir()
 	}
 }
 
-// holdsFor returns what the replica must be told of the epoch that the shim holds. Since
-// messages may be lost, a heartbeat repeats it.
-func (c *cell) holdsFor(id uint64, heartbeat bool) []*wire.Hold {
-	var nonce, lost uint64
-	if c.epoch != nil {
-		nonce, lost = c.epoch.nonce, c.epoch.lostVote(id)
+// tellHolds gives a message what the replica must be told of the epochs that the shim holds.
+func (c *cell) tellHolds(id uint64, message *wire.FromShim) {
+	link := &c.links[id]
+	if message.All = link.teller.OwesAll(); message.All {
+		for _, in := range c.shim.roster.all {
+			if st := in.streams[c.index]; st.epoch != nil {
+				message.Holds = append(message.Holds, st.hold(id))
+			}
+		}
+	} else {
+		for _, st := range slices.Concat(c.changed, link.revotes) {
+			message.Holds = append(message.Holds, st.hold(id))
+		}
 	}
-	if !heartbeat && lost == 0 && nonce == c.toldNonce[id] {
-		return nil
-	}
-	c.toldNonce[id] = nonce
-	return []*wire.Hold{{Nonce: nonce, RevoteFrom: lost}}
+	link.revotes = nil
+	message.News = link.teller.Tell(message.All || len(message.Holds) > 0)
 }
 
 // ReplicaLost says that the connection to a replica broke.
 func (s *Shim) ReplicaLost(cellIndex int, id uint64) {
-	s.cells[cellIndex].replicas[id].heard = false
+	c := s.cells[cellIndex]
+	c.replicas[id].heard = false
+	c.links[id].listener.Forget()
 }
 
 func (c *cell) hears(id uint64) bool {
@@ -128,45 +167,33 @@ func (c *cell) quorumOf(counts func(id uint64) bool) bool {
 
 // able reports whether the shim could hold an epoch.
 func (c *cell) able() bool {
-	return !c.shim.leaving && c.shim.outside.current != nil && c.hearsQuorum()
+	return !c.shim.leaving && c.shim.sockets.current > 0 && c.hearsQuorum()
 }
 
-// tendEpoch closes an epoch that can't go on, and opens one when none is open.
-func (c *cell) tendEpoch() {
-	s, latest := c.shim, c.latest
-	able := c.able()
-	if e := c.epoch; e != nil {
-		superseded := latest.number > e.number || latest.number == e.number && (latest.nonce != e.nonce || !latest.open)
-		if able && !superseded {
-			return
+// judgeSilence closes every epoch of a cell that is not heard.
+func (c *cell) judgeSilence() {
+	if (c.epochs > 0 || c.ready) && !c.hearsQuorum() {
+		c.ready = false
+		c.eachStream(func(st *stream) { st.closeEpoch(true) })
+	}
+}
+
+func (c *cell) noteReadiness() {
+	was := c.ready
+	if c.ready = c.quorumOf(c.heeds); c.ready && !was {
+		c.eachStream(func(*stream) {})
+	}
+}
+
+// timeMS is the latest that three replicas find the cell's time to be. Those need not have voted
+// yet, or one slow machine among the first three would let a late call go.
+func (c *cell) timeMS() int64 {
+	leads := make([]int64, 0, cellSize)
+	for id := uint64(1); id <= cellSize; id++ {
+		if c.hears(id) {
+			leads = append(leads, c.shim.now.Milliseconds()+c.links[id].timeLeadMS)
 		}
-		c.closeEpoch(true)
 	}
-	// An epoch in our name that we didn't open belongs to our previous incarnation.
-	vacant := !latest.open || latest.shim == s.Name && c.opened == 0
-	// Until our last attempt shows in the log, another would lose to it.
-	if !able || !vacant || latest.number < c.opened || !c.quorumOf(c.heeds) {
-		return
-	}
-	c.opened, c.announce = latest.number+1, true
-	secret := s.random.Uint64()
-	c.epoch = &epoch{number: c.opened, nonce: wire.NonceOf(secret), secret: secret, connection: s.outside.current, next: 1, sentAt: s.now}
-	c.outbox.add(&wire.Command{Kind: &wire.Command_OpenEpoch{OpenEpoch: &wire.OpenEpoch{
-		System: s.System, Number: c.epoch.number, Nonce: c.epoch.nonce, Secret: secret, Shim: s.Name,
-		Ordered: s.Ordered, Settle: s.Settle, Window: c.window(), SureWindow: SureWindow(s.Sockets, len(s.cells)), Restarted: c.opened == c.afterRestart,
-		Abilities: s.Abilities,
-	}}})
-}
-
-// closeEpoch forgets the epoch, and with it the means to forward its calls. That
-// makes it true that those not forwarded yet never will be.
-func (c *cell) closeEpoch(repliesExpected bool) {
-	if c.epoch == nil {
-		return
-	}
-	c.outbox.add(&wire.Command{Kind: &wire.Command_CloseEpoch{CloseEpoch: &wire.CloseEpoch{
-		System: c.shim.System, Number: c.epoch.number, Nonce: c.epoch.nonce, Secret: c.epoch.secret,
-		Forwarded: new(c.epoch.next - 1), Draining: repliesExpected, Restarted: c.afterRestart > c.epoch.number,
-	}}})
-	c.epoch = nil
+	slices.Sort(leads)
+	return leads[len(leads)-quorum] // A cell of which fewer are heard has no epoch.
 }

@@ -18,7 +18,7 @@ func TestACellAddedLaterIsNotPutBehindAnothersBacklog(t *testing.T) {
 			r.FromReplica(1, id, message)
 		}
 	}
-	hearB(&wire.ToShim{})
+	hearB(&wire.ToShim{Streams: []*wire.Stream{{}}})
 	r.flush()
 	opens := reported(r, (*wire.Command).GetOpenEpoch)
 	if len(opens) != 1 || len(reported(r, (*wire.Command).GetCloseEpoch)) > 0 {
@@ -39,7 +39,7 @@ func TestACellAddedLaterIsNotPutBehindAnothersBacklog(t *testing.T) {
 	var forwarded []*batch.Vote
 	for more := true; more; {
 		effects := r.Flush()
-		forwarded, more = append(forwarded, effects.Forward...), effects.More
+		forwarded, more = append(forwarded, effects.Forward[0].Votes...), effects.More
 	}
 	ahead := slices.IndexFunc(forwarded, func(vote *batch.Vote) bool { return vote.Call == "b" })
 	if len(forwarded) != backlog+1 || ahead > backlog/10 {

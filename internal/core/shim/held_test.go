@@ -19,7 +19,7 @@ func (r *rig) hang(length time.Duration) map[string]uint64 {
 		r.vote(1, call, 1, 2, 3)
 		for r.connection == connection {
 			r.wait(heartbeat)
-			if r.commit(); r.now >= end && !r.Status().Connected && r.connection == connection {
+			if r.commit(); r.now >= end && r.Status().Connected == 0 && r.connection == connection {
 				return sentOn
 			}
 		}
@@ -79,14 +79,13 @@ func TestTheFirstProbesOfAHangAreNotSpacedOutWhateverEarlierHangsHaveLeft(t *tes
 
 // Over HTTP an overdue call wears its connection a moment before the shim would find that silent.
 func TestEveryReplyIsHeardAfterAnHourOfConnectionsThatWoreBeforeTheyWentSilent(t *testing.T) {
-	r := newRig(t)
-	r.Sockets = 60
+	r := newRigWithSockets(t, 60)
 	sentOn := map[string]uint64{}
 	for r.now < time.Hour {
 		call, connection := fmt.Sprint("probe", r.now), r.connection
 		sentOn[call] = connection
 		r.vote(1, call, 1, 2, 3)
-		r.wait(r.Call)
+		r.wait(callTime)
 		r.Worn(connection)
 		for r.connection == connection {
 			r.wait(heartbeat)
@@ -129,8 +128,7 @@ const slowCall = "a:1:h1:o1:cabinet:1"
 
 func TestAVoidedCallsOwnReplyIsListenedForUntilItIsTenMinutesLate(t *testing.T) {
 	for _, sockets := range []int{0, 60} {
-		r := newRig(t)
-		r.Sockets = sockets
+		r := newRigWithSockets(t, sockets)
 		old := r.voidOnItsConnection(slowCall)
 		r.replaceConnection()
 		r.wait(10*time.Minute - time.Second)
@@ -162,7 +160,7 @@ func TestAVoidedCallDoesNotBlockASystemThatServesOneConnectionAtATime(t *testing
 	r.replaceConnection()
 	r.FromOutside(old, &wire.Reply{Call: "late", Body: []byte("{}")})
 	r.vote(1, "blocked", 1, 2, 3)
-	if r.wait(r.Call + silence); !slices.Contains(r.hungUp, old) {
+	if r.wait(callTime + silence); !slices.Contains(r.hungUp, old) {
 		t.Error("it still holds the only connection that the system serves")
 	}
 }

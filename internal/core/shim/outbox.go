@@ -1,6 +1,7 @@
 package shim
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -9,13 +10,8 @@ import (
 )
 
 const (
-	// A backlog must not become one huge entry, nor, when all that is uncommitted
-	// is sent again, a message too large to arrive.
-	maxReportBytes = 256 << 10
-	maxSentBytes   = 4 << 20
-	// reportsInFlight is how many reports a shim aims to have uncommitted at a time. More
-	// would shorten a reply's wait for the next report, and cost the leader more.
-	reportsInFlight = 6
+	// maxSentBytes keeps all that is uncommitted, when it is sent again, from being a message too large to arrive.
+	maxSentBytes = 4 << 20
 	// overdueHeartbeats is more than one because a replica with no votes to send says
 	// what is committed only with its heartbeat.
 	overdueHeartbeats = 2
@@ -26,8 +22,8 @@ const (
 // An outbox keeps what a cell must learn until the cell has committed it. It needs
 // no limit of its own: the engine binds no more calls while replies are owed.
 type outbox struct {
-	unsent    []news
-	sent      []sentReport
+	drafts
+	sent      []*report
 	sentBytes int
 	// to is the replica that gets the reports. Any can take them, but the leader
 	// saves a hop.
@@ -37,37 +33,24 @@ type outbox struct {
 	// waitingSince is when the reports were last sent afresh or one was committed.
 	waitingSince time.Duration
 	progressed   bool
-	pacer        pace.Pacer
+	beat         pace.Beat
 }
 
-type sentReport struct {
-	*wire.Report
-	news []news
-	// short says that some of its replies are in the short form.
-	short     bool
-	madeAt    time.Duration
-	bytes     int
-	journaled bool
-}
-
-func (o *outbox) add(command *wire.Command) { o.unsent = append(o.unsent, news{command: command}) }
-
-func (o *outbox) empty() bool { return len(o.unsent) == 0 && len(o.sent) == 0 }
+func (o *outbox) empty() bool { return o.none() && len(o.sent) == 0 }
 
 // isAmong reports whether the testimony went in one of those reports.
 func (o *outbox) isAmong(testimony *wire.Testimony, reports []uint64) bool {
-	is := func(n news) bool { return n.command.GetTestimony() == testimony }
-	return slices.ContainsFunc(o.sent, func(sent sentReport) bool {
-		return slices.Contains(reports, sent.Id) && slices.ContainsFunc(sent.news, is)
+	return slices.ContainsFunc(o.sent, func(sent *report) bool {
+		return sent.testimony == testimony && slices.Contains(reports, sent.Id)
 	})
 }
 
 // forget drops the reports that are committed, but for the replies that the cell could not place.
-func (o *outbox) forget(committed []uint64, unplaced []*wire.Unplaced, now time.Duration) {
-	o.repeatWhole(committed, unplaced)
+func (c *cell) forget(committed []uint64, unplaced []*wire.Unplaced) {
+	o := &c.outbox
+	c.repeatWhole(committed, unplaced)
 	for _, id := range committed {
-		if i := slices.IndexFunc(o.sent, func(sent sentReport) bool { return sent.Id == id }); i >= 0 {
-			o.pacer.Committed(now - o.sent[i].madeAt)
+		if i := slices.IndexFunc(o.sent, func(sent *report) bool { return sent.Id == id }); i >= 0 {
 			o.sentBytes -= o.sent[i].bytes
 			o.sent = slices.Delete(o.sent, i, i+1)
 			o.progressed = o.progressed || i == 0
@@ -84,17 +67,19 @@ func (c *cell) report(heartbeat bool) {
 	}
 	if c.redirect() {
 		from, o.waitingSince = 0, s.now
-		o.spellOut()
+		c.spellOut()
 	}
-	c.seal(heartbeat)
+	toAll := heartbeat || c.urgent || len(c.changed) > 0
+	c.seal(toAll)
 
 	for id := uint64(1); id <= cellSize; id++ {
-		if !heartbeat && !c.announce && (id != o.to || from == len(o.sent)) {
+		if !toAll && (id != o.to || from == len(o.sent)) {
 			continue
 		}
-		message := &wire.FromShim{Incarnation: s.incarnation, Holds: c.holdsFor(id, heartbeat), HearsYou: c.hears(id), Able: c.able(), ClockMs: s.now.Milliseconds()}
-		if heartbeat {
-			message.EchoUs = c.replicas[id].echo.Take(s.now)
+		message := &wire.FromShim{Incarnation: s.incarnation, HearsYou: c.hears(id), Able: c.able(), ClockMs: s.now.Milliseconds()}
+		if c.tellHolds(id, message); heartbeat {
+			// Were each report to ask for all, a long list would come as often until the first had arrived.
+			message.EchoUs, message.WantsAll = c.links[id].echo.Take(s.now), c.links[id].listener.Lacks()
 		}
 		if id == o.to {
 			for _, sent := range o.sent[from:] {
@@ -103,7 +88,7 @@ func (c *cell) report(heartbeat bool) {
 		}
 		s.effects.Replicas = append(s.effects.Replicas, ToReplica{c.index, id, message})
 	}
-	c.announce = false
+	c.urgent, c.changed = false, nil
 }
 
 // redirect reports whether it has chosen a replica to send everything to afresh:
@@ -135,50 +120,32 @@ func (c *cell) redirect() bool {
 	return false
 }
 
-// seal makes reports of the unsent commands.
-func (c *cell) seal(heartbeat bool) {
+// seal counts the drafts as sent, once a beat.
+func (c *cell) seal(atOnce bool) {
 	s, o := c.shim, &c.outbox
-	if c.epoch != nil && heartbeat {
-		c.reportForwarded()
-	}
-	if len(o.unsent) == 0 || !heartbeat && !c.announce && len(o.sent) > 0 && o.pacer.Holds(s.now, reportsInFlight) {
+	if o.none() || o.sentBytes >= maxSentBytes {
 		return
 	}
-	o.pacer.Sent(s.now)
-	for len(o.unsent) > 0 && o.sentBytes < maxSentBytes {
-		count, bytes := 0, 0
-		for ; count < len(o.unsent) && bytes < maxReportBytes; count++ {
-			bytes += o.unsent[count].command.SizeVT()
+	if wait := o.beat.Wait(s.now); wait > 0 && !atOnce {
+		s.effects.WakeIn = min(wait, cmp.Or(s.effects.WakeIn, wait))
+		return
+	}
+	before := o.sentBytes
+	for o.sentBytes < maxSentBytes && !o.none() {
+		if len(o.finished) == 0 {
+			o.finish()
 		}
-		sent := sentReport{news: o.unsent[:count:count], madeAt: s.now, bytes: bytes}
-		sent.pack(s.random.Uint64(), true)
-		o.sent, o.unsent = append(o.sent, sent), o.unsent[count:]
-		o.sentBytes += bytes
+		next := o.finished[0]
+		next.Report, next.madeAt = &wire.Report{Id: s.random.Uint64(), Sections: next.sections}, s.now
+		o.finished, o.sent, o.sentBytes = dropFirst(o.finished), append(o.sent, next), o.sentBytes+next.bytes
 	}
-}
-
-// reportForwarded lets the cell drop the votes that it keeps. Once it stops hearing this, it stops
-// binding calls, so these reports can't pile up either.
-//
-// A cell whose probe's reply was lost sends nothing more, and can't tell that from a system that
-// hangs. If the system answers other cells, only the shim can say so.
-func (c *cell) reportForwarded() {
-	s, e := c.shim, c.epoch
-	passedOver := !s.Settle && s.outside.servedUntil > e.sentAt+s.Call
-	if e.reported == e.next-1 && e.passedOver == passedOver {
-		return
-	}
-	e.reported, e.passedOver = e.next-1, passedOver
-	c.outbox.add(&wire.Command{Kind: &wire.Command_Forwarded{Forwarded: &wire.Forwarded{
-		System: s.System, Nonce: e.nonce, Secret: e.secret, Through: e.reported, PassedOver: passedOver,
-		Window: c.window(), SureWindow: SureWindow(s.Sockets, len(s.cells)),
-	}}})
+	o.beat.Sent(s.now, o.sentBytes-before)
 }
 
 // journal saves the reports that are overdue, in case this process dies before
 // the cell is back. While all is well it writes nothing.
 func (s *Shim) journal() {
-	overdue := func(sent sentReport) bool { return s.now-sent.madeAt >= overdueHeartbeats*s.heartbeatInterval() }
+	overdue := func(sent *report) bool { return s.now-sent.madeAt >= overdueHeartbeats*s.heartbeatInterval() }
 	anyOverdue, anyNew := false, false
 	for _, c := range s.cells {
 		for _, sent := range c.outbox.sent {
@@ -192,13 +159,12 @@ func (s *Shim) journal() {
 	s.journaled, s.effects.Journal = anyOverdue, []*wire.Journal_Cell{}
 	for _, c := range s.cells {
 		saved := &wire.Journal_Cell{Name: s.Cells[c.index]}
-		for i := range c.outbox.sent {
-			sent := &c.outbox.sent[i]
+		for _, sent := range c.outbox.sent {
 			sent.journaled = anyOverdue
-			for _, n := range sent.news {
+			for command := range sent.commands() {
 				// The journal is read by the next incarnation, which could not use this one's epoch.
-				if n.command.GetOpenEpoch() == nil {
-					saved.Commands = append(saved.Commands, n.command)
+				if command.GetOpenEpoch() == nil {
+					saved.Commands = append(saved.Commands, command)
 				}
 			}
 		}

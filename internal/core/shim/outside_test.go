@@ -20,7 +20,7 @@ func TestABadReplyIsReportedOnceAndIsNotSilence(t *testing.T) {
 		t.Errorf("it reported %v", bad)
 	}
 	r.commit()
-	r.wait(2 * r.Call)
+	r.wait(2 * callTime)
 	if closes := reported(r, (*wire.Command).GetCloseEpoch); len(closes) > 0 {
 		t.Errorf("it closed its epoch: %v", closes)
 	}
@@ -113,7 +113,7 @@ func TestGarbageThatNamesNoCallIsBlamedOnTheCallThatStaysUnanswered(t *testing.T
 	r.wait(2 * time.Second)
 	r.vote(3, "sent later", 1, 2, 3)
 	r.reply("slow", "{}")
-	r.wait(2 * r.Call)
+	r.wait(2 * callTime)
 	blamed := map[string]bool{}
 	for _, bad := range reported(r, (*wire.Command).GetBadReply) {
 		blamed[bad.Call] = true
@@ -146,7 +146,7 @@ func TestASecondReplyIsHeardOnAConnectionThatWasGivenUp(t *testing.T) {
 	r := newRig(t)
 	r.vote(1, call, 1, 2, 3)
 	sentOn := r.connection
-	r.wait(r.Call + time.Second)
+	r.wait(callTime + time.Second)
 	r.FromOutside(sentOn, &wire.Reply{Call: call, Body: []byte("first")})
 	r.wait(time.Second)
 	r.commit()
@@ -159,13 +159,12 @@ func TestASecondReplyIsHeardOnAConnectionThatWasGivenUp(t *testing.T) {
 }
 
 func TestCallsThatHangLeaveSocketsForTheNextDial(t *testing.T) {
-	r := newRig(t)
-	r.Sockets = 1024
+	r := newRigWithSockets(t, 1024)
 	for range 3 {
-		for number := range uint64(r.Sockets) {
+		for number := range uint64(r.instance.Sockets) {
 			r.vote(number+1, fmt.Sprint("call", number), 1, 2, 3)
 		}
-		r.wait(r.Call + heartbeat)
+		r.wait(callTime + heartbeat)
 		if len(r.hungUp) > 0 {
 			return // and it did not wait for a dial to succeed
 		}
@@ -217,11 +216,11 @@ func TestOnlyTheEpochThatFollowsTheSystemsOwnHangUpSaysThatItRestarted(t *testin
 	r.Disconnected(r.connection)
 	reopen(true, "the system hung up")
 	r.vote(1, "probe", 1, 2, 3)
-	r.wait(r.Call)
+	r.wait(callTime)
 	reopen(false, "silence")
 	silent := r.connection
 	r.vote(1, "probe", 1, 2, 3)
-	r.wait(r.Call + heartbeat)
+	r.wait(callTime + heartbeat)
 	r.Disconnected(silent)
 	reopen(true, "the system hung up on a connection that had gone silent")
 	worn := r.connection

@@ -15,10 +15,10 @@ const relayHeartbeats = 2
 // other cell's outbox. Those that are passed over are asked for again every second.
 func (c *cell) relay(id uint64, relays []*wire.Relay) {
 	s := c.shim
-	if len(relays) == 0 || s.now < c.relayAt[id] {
+	if len(relays) == 0 || s.now < c.links[id].relayAt {
 		return
 	}
-	c.relayAt[id] = s.now + relayHeartbeats*s.heartbeatInterval()
+	c.links[id].relayAt = s.now + relayHeartbeats*s.heartbeatInterval()
 	// Starting anywhere gives each of a long list its turn.
 	first, room := int(s.now.Milliseconds())%len(relays), maxReportBytes
 	for _, relay := range slices.Concat(relays[first:], relays[:first]) {
@@ -26,7 +26,7 @@ func (c *cell) relay(id uint64, relays []*wire.Relay) {
 		if i < 0 || reply == nil || s.cells[i].outbox.sentBytes >= maxReportBytes || systemOf(reply.Call) != s.System {
 			continue
 		}
-		marked := &wire.Reply{Call: reply.Call, Body: reply.Body, Unasked: reply.Unasked, RelayedBy: s.Cells[c.index]}
+		marked := &wire.Reply{Call: reply.Call, Body: reply.Body, Unasked: reply.Unasked, Instance: reply.Instance, RelayedBy: s.Cells[c.index]}
 		if size := marked.SizeVT(); size <= room && len(reply.Body) <= wire.MaxReplyBytes {
 			room -= size
 			s.cells[i].outbox.add(&wire.Command{Kind: &wire.Command_Reply{Reply: marked}})

@@ -94,7 +94,7 @@ func TestASilentSystemEndsTheEpochButItsLateReplyIsStillHeard(t *testing.T) {
 	r := newRig(t)
 	r.vote(1, "dose", 1, 2, 3)
 	first := r.connection
-	r.wait(r.Call + 2*heartbeat)
+	r.wait(callTime + 2*heartbeat)
 	r.wantClosedAfter(1)
 	r.FromOutside(first, &wire.Reply{Call: "dose", Body: []byte("{}")})
 	r.flush()

@@ -13,13 +13,16 @@ import (
 const (
 	silence   = time.Second
 	heartbeat = silence / 10
+	callTime  = 3 * silence
 )
 
 // A rig is a shim, and the test plays its cell and its outside system.
 type rig struct {
 	*shim.Shim
-	t   *testing.T
-	now time.Duration
+	// instance is the one that it fronts at first.
+	instance shim.Instance
+	t        *testing.T
+	now      time.Duration
 	// epoch is the cell's latest.
 	epoch *wire.OpenEpoch
 	// lineage is how far the cell's log has got.
@@ -29,6 +32,8 @@ type rig struct {
 	// What the shim has done so far.
 	incarnation uint64
 	connection  uint64
+	dials       []shim.Dial
+	batches     []shim.Batch
 	hungUp      []uint64
 	asked       []string
 	forwarded   []*batch.Vote
@@ -39,17 +44,24 @@ type rig struct {
 }
 
 // newRig returns a shim that has connected, and whose epoch the cell has opened.
-func newRig(t *testing.T) *rig {
-	r := startIncarnation(t, 1, nil, nil)
+func newRig(t *testing.T) *rig { return newRigWithSockets(t, 0) }
+
+func newRigWithSockets(t *testing.T, sockets int) *rig {
+	r := start(t, sockets, 1, nil, nil)
 	r.commitEpoch()
 	return r
 }
 
 func startIncarnation(t *testing.T, incarnation uint64, epoch *wire.OpenEpoch, journal []*wire.Journal_Cell) *rig {
+	return start(t, 0, incarnation, epoch, journal)
+}
+
+func start(t *testing.T, sockets int, incarnation uint64, epoch *wire.OpenEpoch, journal []*wire.Journal_Cell) *rig {
 	r := &rig{t: t, epoch: epoch, Shim: shim.New(shim.Config{
-		Name: "shim-cabinet", System: "cabinet", Cells: []string{"a"}, Ordered: true,
-		Incarnation: [2]uint64{incarnation}, Silence: silence, Call: 3 * silence,
+		Name: "shim-cabinet", System: "cabinet", Cells: []string{"a"}, Incarnation: [2]uint64{incarnation}, Silence: silence,
 	}, journal)}
+	r.instance = shim.Instance{Ordered: true, Sockets: sockets, Silence: silence, Call: callTime}
+	r.Front(r.instance)
 	r.flush()
 	r.Connected(r.connection)
 	r.wait(heartbeat)
@@ -59,10 +71,16 @@ func startIncarnation(t *testing.T, incarnation uint64, epoch *wire.OpenEpoch, j
 func (r *rig) flush() {
 	effects := r.Flush()
 	r.Verify()
-	r.connection = max(r.connection, effects.Dial)
-	r.asked = append(r.asked, effects.Ask...)
+	for _, dial := range effects.Dial {
+		r.connection, r.dials = dial.Connection, append(r.dials, dial)
+	}
+	for _, question := range effects.Ask {
+		r.asked = append(r.asked, question.Call)
+	}
 	r.hungUp = append(r.hungUp, effects.HangUp...)
-	r.forwarded = append(r.forwarded, effects.Forward...)
+	for _, calls := range effects.Forward {
+		r.batches, r.forwarded = append(r.batches, calls), append(r.forwarded, calls.Votes...)
+	}
 	r.dissent = append(r.dissent, effects.Dissent...)
 	r.sent = append(r.sent, effects.Replicas...)
 	for _, out := range effects.Replicas {
@@ -73,6 +91,11 @@ func (r *rig) flush() {
 	}
 	if effects.Journal != nil {
 		r.journal = effects.Journal
+	}
+	if effects.WakeIn > 0 {
+		r.now += effects.WakeIn
+		r.Advance(r.now)
+		r.flush()
 	}
 }
 

@@ -1,16 +1,16 @@
-// Package shim is the pure core of a shim: it stands in front of one outside
-// system, forwards a call once three replicas have voted for the same bytes, and
+// Package shim is the pure core of a shim: it stands in front of the instances of one
+// outside system, forwards a call once three replicas have voted for the same bytes, and
 // keeps the reply until the cell has committed it.
 //
 // It never sends a call twice, and needs no disk to be sure of that. A call is
 // bound to one epoch, an epoch belongs to one incarnation of one shim, and within it the
-// calls are numbered, so a counter in memory drops every later copy.
+// calls are numbered, so a counter in memory drops every later copy. Nor can a call reach
+// the wrong instance: an epoch is opened for one connection, and ends with it.
 //
 // Like package replica, it has no I/O, clock or goroutine.
 package shim
 
 import (
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -29,33 +29,25 @@ const (
 	maxHeartbeatInterval = 250 * time.Millisecond
 )
 
-// Config is what a shim is told when it starts.
+// Config is what a shim is told when it starts. Its instances are given by Front.
 type Config struct {
-	Name, System    string
-	Cells           []string
-	Ordered, Settle bool
-	// Abilities may be nil.
-	Abilities *wire.Abilities
-	// Sockets is how many a connection has, if each call needs one to itself. Otherwise it is zero.
-	Sockets int
+	Name, System string
+	Cells        []string
 	// Incarnation must be random, and new at every start.
 	Incarnation [2]uint64
-	// Silence is how long replicas, or a busy system, may say nothing before the
-	// epoch is closed. Call is how long one call may take.
-	Silence, Call time.Duration
+	// Silence is how long replicas may say nothing before the epochs are closed.
+	Silence time.Duration
 }
 
 // Effects is what a shim asks of its shell.
 type Effects struct {
-	// Dial, unless zero, numbers a connection to make to the outside system. The
-	// shell then calls Connected or Disconnected.
-	Dial uint64
-	// Forward is to be written to connection On, in order and at most once.
-	On      uint64
-	Forward []*batch.Vote
+	// Dial has the connections to make. The shell calls Connected or Disconnected for each.
+	Dial []Dial
+	// Forward counts as forwarded already.
+	Forward []Batch
 	// Ask has the calls to settle, each on a connection of its own. The shell calls Answered
 	// or Unheard once for each, within a call's time.
-	Ask []string
+	Ask []Question
 	// Retire has the connections that will get no more calls, and HangUp those to close.
 	Retire, HangUp []uint64
 	Replicas       []ToReplica
@@ -69,6 +61,17 @@ type Effects struct {
 	Dissent []Dissent
 	// More asks for another Flush as soon as there is nothing new to tell.
 	More bool
+	// WakeIn, unless zero, asks for one after that time, when a report will be due.
+	WakeIn time.Duration
+}
+
+// Dial asks for a connection to an instance. No two of a shim's connections have one number.
+type Dial struct{ Connection, Instance uint64 }
+
+// Batch is to be written to connection On, in order and at most once. What that does not take is written nowhere else.
+type Batch struct {
+	On    uint64
+	Votes []*batch.Vote
 }
 
 // ToReplica is a message for the replica of that cell and id.
@@ -94,9 +97,12 @@ type Shim struct {
 	now         time.Duration
 	heartbeatAt time.Duration
 	cells       []*cell
-	outside     outside
-	questions   questions
-	leaving     bool
+	roster      roster
+	sockets     sockets
+	spareCalls  spareCalls
+	// agreed has the calls of the Batch that is being made.
+	agreed  []batch.Vote
+	leaving bool
 	// unserved has what an earlier incarnation saw of cells that the configuration now lacks. One may come back.
 	unserved []*wire.Testimony
 	// journaled says that the journal is not empty.
@@ -109,9 +115,10 @@ type Shim struct {
 func New(config Config, journal []*wire.Journal_Cell) *Shim {
 	s := &Shim{Config: config, random: rand.New(rand.NewPCG(config.Incarnation[0], config.Incarnation[1])), journaled: len(journal) > 0}
 	s.incarnation = s.random.Uint64()
-	s.questions = questions{askers: map[string]*cell{}, unheard: map[string]int{}, suspects: map[string]time.Duration{}}
-	for i, name := range config.Cells {
-		c := &cell{shim: s, index: i}
+	s.roster.byID = map[uint64]*instance{}
+	s.sockets = sockets{dialing: map[uint64]*instance{}, open: map[uint64]*connection{}}
+	for _, name := range config.Cells {
+		c := s.newCell()
 		for _, saved := range journal {
 			if saved.Name == name {
 				for _, command := range saved.Commands {
@@ -119,7 +126,6 @@ func New(config Config, journal []*wire.Journal_Cell) *Shim {
 				}
 			}
 		}
-		s.cells = append(s.cells, c)
 	}
 	return s
 }
@@ -127,7 +133,10 @@ func New(config Config, journal []*wire.Journal_Cell) *Shim {
 // AddCell serves one more cell, under the next index.
 func (s *Shim) AddCell(name string) {
 	s.Cells = append(slices.Clip(s.Cells), name)
-	s.cells = append(s.cells, &cell{shim: s, index: len(s.cells)})
+	c := s.newCell()
+	for _, in := range s.roster.all {
+		in.addStream(c)
+	}
 	s.Remember(s.unserved)
 }
 
@@ -138,9 +147,7 @@ func (s *Shim) Advance(now time.Duration) {
 	// Silence is judged before any message is taken. After a pause the sockets hold old votes,
 	// which would make the replicas seem heard, and send out calls that have long been in doubt.
 	for _, c := range s.cells {
-		if c.epoch != nil && !c.hearsQuorum() {
-			c.closeEpoch(true)
-		}
+		c.judgeSilence()
 	}
 }
 
@@ -151,16 +158,21 @@ func (s *Shim) Flush() Effects {
 		s.heartbeatAt = s.now + s.heartbeatInterval()
 		s.watchOutside()
 	}
-	s.dial()
 	for _, c := range s.cells {
-		c.tendEpoch()
-		c.forward()
+		c.judgeSilence()
+		c.noteReadiness()
+	}
+	s.tendInstances()
+	if heartbeat {
+		s.watchStreams()
+	}
+	for _, c := range s.cells {
 		c.report(heartbeat)
 	}
-	s.ask()
 	if heartbeat {
 		s.journal()
 		s.saveMemory()
+		s.spareCalls.trim()
 	}
 	effects := s.effects
 	s.effects = Effects{}
@@ -171,23 +183,23 @@ func (s *Shim) heartbeatInterval() time.Duration {
 	return min(s.Silence/heartbeatsPerSilence, maxHeartbeatInterval)
 }
 
-// Leave prepares for a planned stop: the shim closes its epochs, so that a
-// standby can open the next, and sees its last calls through.
-func (s *Shim) Leave() { s.leaving = true }
+// Leave prepares for a planned stop: the shim closes its epochs, so that a standby can open the next,
+// and sees its last calls through. It returns how long that can take, unless a cell is out of reach.
+func (s *Shim) Leave() (longest time.Duration) {
+	s.leaving = true
+	for _, in := range s.roster.all {
+		in.stir()
+		longest = max(longest, in.Call)
+	}
+	return longest + 2*s.Silence
+}
 
 // Drained reports whether a shim that is leaving can stop and leave no doubt.
 func (s *Shim) Drained() bool {
 	for _, c := range s.cells {
-		if c.epoch != nil || !c.outbox.empty() {
+		if c.epochs > 0 || !c.outbox.empty() {
 			return false
 		}
 	}
-	for _, conn := range s.outside.connections {
-		for _, call := range slices.Sorted(maps.Keys(conn.unanswered)) {
-			if s.now-conn.unanswered[call].sentAt < s.Call {
-				return false
-			}
-		}
-	}
-	return true
+	return !slices.ContainsFunc(s.roster.watched, (*instance).expectsAReply)
 }

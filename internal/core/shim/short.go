@@ -9,60 +9,55 @@ import (
 
 // A reply's short form names its call by its place in an epoch, which the cell forgets when the attempt
 // ends. The reply may be proof even then, and only the call's id says of what. No shim can know
-// whether the attempt will still be out when its report is committed. So it keeps every reply
-// whole, and the cell sends back the name of any that it could not place.
+// whether the attempt will still be out when its report is committed. So it keeps every reply's
+// id, and the cell sends back the name of any that it could not place.
 //
 // That alone makes the short form safe. The other rules here only keep it to replies that are
 // nearly sure to be placed, so that the rest cost no second trip through the log.
 
-// news is one thing for a cell to learn.
-type news struct {
-	command *wire.Command
-	// name is zero unless the command is a reply that may go in the short form.
-	name batch.CallName
-}
-
-// shortName is zero unless the call was answered in time, at first asking, in the epoch that is still held.
-func (s *Shim) shortName(call sentCall) batch.CallName {
-	e, t := call.cell.epoch, call.ticket
-	held := e != nil && t.vote != nil && t.secret == e.secret
-	plain := call.questions == 0 && !call.repliedBadly && s.now-call.sentAt <= s.Call
+// reportAnswer uses the short form if the call was answered in time, at first asking, in the epoch that is still held.
+func (st *stream) reportAnswer(call *sentCall, reply *wire.Reply) {
+	in, e := st.instance, st.epoch
+	held := e != nil && call.made() && call.ticket.secret == e.secret
+	plain := !call.askedAbout() && !call.repliedBadly && in.shim.now-call.sentAt <= in.Call
 	if !held || !plain {
-		return batch.CallName{}
+		st.report(reply)
+		return
 	}
-	return batch.NameCall(0, e.nonce, t.number, t.vote.Call)
+	number := call.ticket.number
+	if number > e.covered {
+		e.covered, e.uncoveredFor = number, 0
+	}
+	st.cell.outbox.addShort(batch.Reply{Call: batch.NameCall(in.ID, e.nonce, number, reply.Call), Body: reply.Body}, reply.Call)
 }
 
-func (o *outbox) addReply(reply *wire.Reply, name batch.CallName) {
-	o.unsent = append(o.unsent, news{&wire.Command{Kind: &wire.Command_Reply{Reply: reply}}, name})
-}
-
-// pack makes the Report from the news.
-func (r *sentReport) pack(id uint64, mayBeShort bool) {
-	var b wire.Batch
-	r.short = false
-	for _, n := range r.news {
-		if mayBeShort && n.name != (batch.CallName{}) {
-			b.AddReply(batch.Reply{Call: n.name, Body: n.command.GetReply().Body})
-			r.short = true
-		} else {
-			b.Add(n.command)
-		}
+// uncover follows a reply that the cell may never take in the short form, and so not for the news that its call was forwarded.
+func (c *cell) uncover(name batch.CallName) {
+	in := c.shim.roster.byID[name.Instance]
+	if e := in.streams[c.index].epoch; e != nil {
+		e.covered, e.uncoveredFor = e.told.through, maxUncoveredHeartbeats
+		in.watch()
 	}
-	r.Report = &wire.Report{Id: id, Sections: b.Take()}
 }
 
 // spellOut comes before the reports are sent again. They are late by now, or committed already.
-func (o *outbox) spellOut() {
-	for i := range o.sent {
-		if sent := &o.sent[i]; sent.short {
-			sent.pack(sent.Id, false)
+func (c *cell) spellOut() {
+	for _, sent := range c.outbox.sent {
+		if !sent.short {
+			continue
 		}
+		var whole wire.Batch
+		for command, name := range sent.commands() {
+			if whole.Add(command); name != (batch.CallName{}) {
+				c.uncover(name)
+			}
+		}
+		sent.Report, sent.short = &wire.Report{Id: sent.Id, Sections: whole.Take()}, false
 	}
 }
 
 // repeatWhole queues the unplaced replies of those reports again, ahead of all that was heard since.
-func (o *outbox) repeatWhole(reports []uint64, unplaced []*wire.Unplaced) {
+func (c *cell) repeatWhole(reports []uint64, unplaced []*wire.Unplaced) {
 	if len(unplaced) == 0 {
 		return
 	}
@@ -74,16 +69,18 @@ func (o *outbox) repeatWhole(reports []uint64, unplaced []*wire.Unplaced) {
 	for _, u := range unplaced {
 		places[place{batch.Stream{Instance: u.Instance, Nonce: u.Nonce}, u.Number}] = true
 	}
-	var again []news
-	for _, sent := range o.sent {
+	var again drafts
+	for _, sent := range c.outbox.sent {
 		if !slices.Contains(reports, sent.Id) {
 			continue
 		}
-		for _, n := range sent.news {
-			if n.name != (batch.CallName{}) && places[place{n.name.Stream, n.name.Number}] {
-				again = append(again, news{command: n.command})
+		for command, name := range sent.commands() {
+			if name != (batch.CallName{}) && places[place{name.Stream, name.Number}] {
+				again.add(command)
+				c.uncover(name)
 			}
 		}
 	}
-	o.unsent = append(again, o.unsent...)
+	again.finish()
+	c.outbox.finished = append(again.finished, c.outbox.finished...)
 }

@@ -2,8 +2,8 @@ package shim
 
 // Status is a shim's own view.
 type Status struct {
-	// Connected says whether it has a connection on which to make calls.
-	Connected bool
+	// Instances counts those that it should call, and Connected those to which it has a connection for that.
+	Instances, Connected int
 	// Unanswered counts the calls whose replies it would still take.
 	Unanswered int
 	Cells      []CellStatus
@@ -18,14 +18,23 @@ type CellStatus struct {
 }
 
 // Status returns the shim's own view.
-func (s *Shim) Status() Status {
-	status := Status{Connected: s.outside.current != nil}
-	for _, conn := range s.outside.connections {
-		status.Unanswered += len(conn.unanswered)
-	}
+func (s *Shim) Status() (status Status) {
 	for i, c := range s.cells {
-		holds := c.epoch != nil && c.latest.open && c.latest.nonce == c.epoch.nonce
-		status.Cells = append(status.Cells, CellStatus{s.Cells[i], c.hearsQuorum(), holds})
+		status.Cells = append(status.Cells, CellStatus{Name: s.Cells[i], HearsQuorum: c.hearsQuorum()})
+	}
+	status.Connected = s.sockets.current
+	for _, in := range s.roster.all {
+		if in.wanted() {
+			status.Instances++
+		}
+		for _, conn := range in.outside.connections {
+			status.Unanswered += conn.unanswered.count
+		}
+		for i, st := range in.streams {
+			if st.epoch != nil && st.latest.open && st.latest.nonce == st.epoch.nonce {
+				status.Cells[i].Holds = true
+			}
+		}
 	}
 	return status
 }

@@ -7,133 +7,90 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/core/wire/batch"
 )
 
 const (
-	// maxAhead bounds the ballots that wait for a quorum. Votes beyond it are
-	// asked for again.
-	maxAhead = 1 << 15
-	// maxTurn is how many calls one cell forwards before the others get their turn,
-	// so that one cell's backlog is not put ahead of them all.
-	maxTurn = 256
-	// remembered is how many forwarded calls a late vote can be checked against.
+	// maxAhead bounds the votes that wait for a quorum. Those beyond it are asked for again.
+	maxAhead = 1 << 16
+	// remembered is about how many of a cell's forwarded calls a late vote can be checked against.
 	remembered = 1 << 12
 )
 
-// An epoch is the right to forward one numbered stream of calls.
-type epoch struct {
-	number, nonce uint64
-	// secret is what the nonce is made from. Only the replicas are shown it.
-	secret uint64
-	// connection is the only one on which its calls may go, and sent counts them.
-	connection *connection
-	sent       uint64
-	// sentAt is when the last went, or the epoch began. passedOver says that the cell has been told
-	// that the system has answered a far later call.
-	sentAt     time.Duration
-	passedOver bool
-	// next is the lowest number not yet forwarded, and ballots[0] its ballot.
-	next    uint64
-	ballots []ballot
-	// begunAt has the time at which each of those was first known of.
-	begunAt []time.Duration
-	// reported is the highest number that the cell has been told is forwarded.
-	reported uint64
+// A tally finds the votes that three replicas have cast. They stay as they were packed, in their messages.
+type tally struct {
+	// next is the lowest number not yet forwarded.
+	next uint64
+	// runs has each replica's votes from that number on, in order. There may be gaps between runs.
+	runs [cellSize + 1][]run
 	// voted has the highest number that each replica says it has voted for.
-	voted     [cellSize + 1]uint64
-	forwarded [remembered]uint64
+	voted [cellSize + 1]uint64
+	// sightings has when the numbers from next on were first known of.
+	sightings []sighting
 	// dissented keeps one wrong replica from flooding the log with reports.
-	dissented [cellSize + 1]bool
+	dissented replicaSet
 }
 
-// A ballot has each replica's vote for one number, as it was packed. It points into their messages.
-type ballot [cellSize + 1][]byte
+// A run is packed votes, for the numbers from first to last.
+type run struct {
+	first, last uint64
+	votes       []byte
+}
 
-func same(a, b []byte) bool { return a != nil && b != nil && bytes.Equal(a, b) }
+type sighting struct {
+	through uint64
+	at      time.Duration
+}
 
-// winner returns the vote that three replicas have cast, or nil.
-func (b *ballot) winner() []byte {
-	for _, vote := range b {
-		matching := 0
-		for _, other := range b {
-			if same(vote, other) {
-				matching++
-			}
-		}
-		if matching >= quorum {
-			return vote
-		}
+// cast takes a run that is not empty, and begins at next or later. It replaces the replica's earlier word.
+func (t *tally) cast(id uint64, fresh run, now time.Duration) {
+	if n := len(t.sightings); n == 0 || t.sightings[n-1].through < fresh.last {
+		t.sightings = append(t.sightings, sighting{fresh.last, now})
 	}
-	return nil
-}
-
-// disputes reports whether another replica's vote differs from this one's.
-func (b *ballot) disputes(id uint64) bool {
-	return slices.ContainsFunc(b[:], func(other []byte) bool { return other != nil && !same(other, b[id]) })
-}
-
-func (c *cell) count(id uint64, stream *wire.Stream) {
-	if stream.First == 0 {
-		return
+	runs := t.runs[id]
+	after := len(runs)
+	for after > 0 && runs[after-1].first > fresh.last {
+		after--
 	}
-	number := stream.First
-	for vote, rest := []byte(nil), stream.Votes; len(rest) > 0; number++ {
-		vote, rest = batch.CutItem(rest)
-		c.cast(id, number, vote)
+	before := after
+	for before > 0 && runs[before-1].first >= fresh.first {
+		before--
 	}
-	c.epoch.voted[id] = number - 1
+	if before > 0 {
+		runs[before-1].last = min(runs[before-1].last, fresh.first-1)
+	}
+	t.runs[id] = slices.Replace(runs, before, after, fresh)
 }
 
-func (c *cell) cast(id, number uint64, vote []byte) {
-	switch e := c.epoch; {
-	case number < e.next:
-		if number > 0 && e.next-number <= remembered && e.forwarded[number%remembered] != xxhash.Sum64(vote) {
-			c.dissent(id, number)
+// A ballot has each replica's vote for one number, or nil, and the rest of its run.
+type ballot struct{ votes, rests [cellSize + 1][]byte }
+
+// read fills in the ballot for the next number.
+func (t *tally) read(b *ballot) {
+	for id := range t.runs {
+		if runs := t.runs[id]; len(runs) > 0 && runs[0].first == t.next {
+			b.votes[id], b.rests[id] = batch.CutItem(runs[0].votes)
+		} else {
+			b.votes[id] = nil
 		}
-	case number-e.next < maxAhead:
-		for uint64(len(e.ballots)) <= number-e.next {
-			e.ballots, e.begunAt = append(e.ballots, ballot{}), append(e.begunAt, c.shim.now)
-		}
-		e.ballots[number-e.next][id] = vote
 	}
 }
 
-// forward sends on, in number order, each call that has its quorum.
-func (c *cell) forward() {
-	e := c.epoch
-	for turn := 0; e != nil && len(e.ballots) > 0; turn++ {
-		ballot := &e.ballots[0]
-		winner := ballot.winner()
-		if winner == nil {
-			return
+// pass goes on from the ballot that was read last.
+func (t *tally) pass(b *ballot) {
+	for id := range t.runs {
+		switch runs := t.runs[id]; {
+		case len(runs) == 0 || runs[0].first != t.next:
+		case runs[0].last == t.next:
+			t.runs[id] = dropFirst(runs)
+		default:
+			runs[0].first, runs[0].votes = t.next+1, b.rests[id]
 		}
-		// Sockets are renewed, and the end of an old one may be slow to arrive. So a call that is old enough
-		// to be in doubt could reach its system after the restart that an operator relies on.
-		if s := c.shim; s.Sockets > 0 && s.now-e.begunAt[0] > s.Call {
-			c.closeEpoch(true)
-			return
-		}
-		// It is copied because it is kept until its reply, and would keep the whole of its message.
-		call, sound := batch.ReadVote(bytes.Clone(winner))
-		if !sound || c.isPast(call.StaleMs) {
-			c.closeEpoch(true)
-			return
-		}
-		if turn == maxTurn && len(c.shim.cells) > 1 {
-			c.shim.effects.More = true
-			return
-		}
-		for id, vote := range ballot {
-			if vote != nil && !same(vote, winner) {
-				c.dissent(uint64(id), e.next)
-			}
-		}
-		e.forwarded[e.next%remembered] = xxhash.Sum64(winner)
-		c.shim.send(c, e.next, &call)
-		e.next, e.ballots, e.begunAt = e.next+1, dropFirst(e.ballots), dropFirst(e.begunAt)
 	}
+	if t.sightings[0].through == t.next {
+		t.sightings = dropFirst(t.sightings)
+	}
+	t.next++
 }
 
 // dropFirst keeps the room of a queue's last element, so that one which is mostly empty needs no more.
@@ -144,27 +101,54 @@ func dropFirst[T any](queue []T) []T {
 	return queue[1:]
 }
 
-// isPast reports whether a call has a limit, and three replicas find it past. Those need not have
-// voted yet, or one slow machine among the first three would let the call go.
-func (c *cell) isPast(limitMS int64) bool {
-	return limitMS != 0 && c.quorumOf(func(id uint64) bool {
-		return c.hears(id) && c.shim.now.Milliseconds()+c.timeLeadMS[id] >= limitMS
-	})
-}
+func same(a, b []byte) bool { return a != nil && b != nil && bytes.Equal(a, b) }
 
-func (c *cell) dissent(id, number uint64) {
-	if e := c.epoch; !e.dissented[id] {
-		e.dissented[id] = true
-		c.shim.effects.Dissent = append(c.shim.effects.Dissent, Dissent{c.index, id, e.number, number})
+// winner returns the vote that three replicas have cast, or nil, and those who cast another.
+func (b *ballot) winner() (vote []byte, others replicaSet) {
+	for first := 1; first <= cellSize; first++ {
+		if vote = b.votes[first]; vote == nil {
+			continue
+		}
+		matching := 0
+		for id := 1; id <= cellSize; id++ {
+			agrees := id == first || same(vote, b.votes[id])
+			if others.set(uint64(id), !agrees && b.votes[id] != nil); agrees {
+				matching++
+			}
+		}
+		if matching >= quorum {
+			return vote, others
+		}
 	}
+	return nil, 0
 }
 
 // lostVote returns the number that is holding things up, if the replica has voted
 // for it and the vote never came. Otherwise it returns zero. Where votes differ, a
 // wrong one may be standing in for the lost vote of that replica's next incarnation.
-func (e *epoch) lostVote(id uint64) uint64 {
-	if e.voted[id] >= e.next && (len(e.ballots) == 0 || e.ballots[0][id] == nil || e.ballots[0].disputes(id)) {
-		return e.next
+func (t *tally) lostVote(id uint64) uint64 {
+	if t.voted[id] < t.next {
+		return 0
+	}
+	var b ballot
+	t.read(&b)
+	differs := func(other []byte) bool { return other != nil && !same(other, b.votes[id]) }
+	if b.votes[id] == nil || slices.ContainsFunc(b.votes[:], differs) {
+		return t.next
 	}
 	return 0
+}
+
+// recentVotes has the hashes of the votes that won lately, in any of a cell's epochs.
+type recentVotes [remembered]struct{ key, hash uint64 }
+
+// Nonces are random, so the keys of two epochs are far apart.
+func (r *recentVotes) add(nonce, number uint64, vote []byte) {
+	place := &r[(nonce+number)%remembered]
+	place.key, place.hash = nonce+number, xxhash.Sum64(vote)
+}
+
+func (r *recentVotes) contradicts(nonce, number uint64, vote []byte) bool {
+	place := &r[(nonce+number)%remembered]
+	return place.key == nonce+number && place.hash != xxhash.Sum64(vote)
 }

@@ -1,7 +1,7 @@
 package shim
 
 import (
-	"maps"
+	"cmp"
 	"slices"
 
 	"larchfield.example/unidose/internal/core/wire"
@@ -14,66 +14,68 @@ import (
 
 // window is the cell's share of the sockets, or zero if calls need none. A cell may have all
 // that the others are not using, and is sure of an equal share among those that are busy.
-func (c *cell) window() uint32 {
-	s := c.shim
-	if s.Sockets == 0 || len(s.cells) == 1 {
-		return uint32(s.Sockets)
+func (st *stream) window() uint32 {
+	in := st.instance
+	if in.Sockets == 0 || len(in.streams) == 1 {
+		return uint32(in.Sockets)
 	}
-	others, taken, unanswered := map[*cell]bool{}, 0, s.outside.current.unanswered
-	for _, id := range slices.Sorted(maps.Keys(unanswered)) {
-		if call := unanswered[id]; call.cell != c && s.now-call.sentAt <= s.Call {
-			others[call.cell] = true
-			taken++
+	var others []*stream
+	taken := 0
+	for call := range in.outside.current.unanswered.all() {
+		if call.stream == st || in.shim.now-call.sentAt > in.Call {
+			continue
+		}
+		if taken++; !slices.Contains(others, call.stream) {
+			others = append(others, call.stream)
 		}
 	}
-	return uint32(max(1, s.Sockets/(len(others)+1), s.Sockets-taken))
+	return uint32(max(1, in.Sockets/(len(others)+1), in.Sockets-taken))
 }
 
 // SureWindow is the least that a cell's window can shrink to. A cell admits its tasks by this,
 // since the others may grow busy while those wait.
 func SureWindow(sockets, cells int) uint32 { return uint32(min(sockets, max(1, sockets/cells))) }
 
-// A ticket is what it takes to hand back one vote for a call.
-type ticket struct {
-	vote           *batch.Vote
-	secret, number uint64
+func (in *instance) sureWindow() uint32 {
+	return SureWindow(in.Sockets, cmp.Or(len(in.Cells), len(in.streams)))
 }
 
-func (c *cell) handBack(t ticket, report *wire.Unsent) {
-	report.System, report.Nonce, report.Secret, report.Number, report.Call = c.shim.System, wire.NonceOf(t.secret), t.secret, t.number, t.vote.Call
-	c.outbox.add(&wire.Command{Kind: &wire.Command_Unsent{Unsent: report}})
+func (st *stream) handBack(t ticket, call string, report *wire.Unsent) {
+	report.System, report.Instance, report.Call = st.instance.shim.System, st.instance.ID, call
+	report.Nonce, report.Secret, report.Number = wire.NonceOf(t.secret), t.secret, t.number
+	st.cell.outbox.add(&wire.Command{Kind: &wire.Command_Unsent{Unsent: report}})
 }
 
-// Unsent takes back a vote that was forwarded on that connection, and of which no byte has
-// been or will be written. A question is only forgotten: it says nothing of its call.
+// Unsent takes back a vote that was forwarded on that connection, and of which no byte has been or
+// will be written. A question or a follow-up is only forgotten: it says nothing of its call.
 func (s *Shim) Unsent(number uint64, vote *batch.Vote) { s.takeBack(number, vote, &wire.Unsent{}) }
 
 // Declined takes back a call whose exchange has ended with no reply, and tells its cell the report.
 // Unlike Unsent, it shows that the connection works.
 func (s *Shim) Declined(number uint64, vote *batch.Vote, report *wire.Unsent) {
-	if conn, _, asked := s.outside.find(number, vote.Call); asked {
+	if conn, call := s.find(number, vote.Call); call != nil {
 		conn.unheard = 0
 	}
 	s.takeBack(number, vote, report)
 }
 
 func (s *Shim) takeBack(number uint64, vote *batch.Vote, report *wire.Unsent) {
-	conn, call, asked := s.outside.find(number, vote.Call)
-	if !asked {
+	conn, call := s.find(number, vote.Call)
+	switch {
+	case call == nil:
 		return
-	}
-	if vote.IsQuestion() {
-		call.questions--
-	} else if t := call.ticket; t.vote == vote {
-		call.cell.handBack(t, report)
+	case len(vote.Request) == 0:
+		call.questions = max(call.questions-1, 0)
+	case vote.FollowsUp():
+		call.followUps = max(call.followUps-1, 0)
+	case call.made():
+		call.stream.handBack(call.ticket, vote.Call, report)
 		call.ticket = ticket{}
 	}
 	if call.sentAt >= conn.unheardSince {
 		conn.unheard = max(0, conn.unheard-1)
 	}
-	if call.questions == 0 && call.ticket.vote == nil {
-		delete(conn.unanswered, vote.Call)
-	} else {
-		conn.unanswered[vote.Call] = call
+	if !call.made() && !call.askedAbout() {
+		conn.unanswered.remove(call, &s.spareCalls)
 	}
 }

@@ -42,14 +42,13 @@ func TestACallThatNoSocketTookIsHandedBackUnderItsNumberEvenAfterItsEpoch(t *tes
 
 func TestCellsShareTheSocketsByTheirDemand(t *testing.T) {
 	for calls, want := range map[int]uint32{0: 60, 10: 50, 60: 30} {
-		r := newRig(t)
-		r.Sockets = 60
+		r := newRigWithSockets(t, 60)
 		for i := range calls {
 			r.vote(uint64(i+1), fmt.Sprint("call", i), 1, 2, 3)
 		}
 		r.AddCell("b")
 		for id := uint64(1); id <= 3; id++ {
-			r.FromReplica(1, id, &wire.ToShim{})
+			r.FromReplica(1, id, &wire.ToShim{Streams: []*wire.Stream{{}}})
 		}
 		r.flush()
 		open := reported(r, (*wire.Command).GetOpenEpoch)[0]
@@ -70,10 +69,9 @@ func TestCellsShareTheSocketsByTheirDemand(t *testing.T) {
 }
 
 func TestACallWhoseLastVoteIsLateEndsItsEpochRatherThanGoOnARenewedSocket(t *testing.T) {
-	r := newRig(t)
-	r.Sockets = 60
+	r := newRigWithSockets(t, 60)
 	r.vote(1, "dose", 1, 2)
-	r.wait(r.Call + heartbeat)
+	r.wait(callTime + heartbeat)
 	r.vote(1, "dose", 3)
 	r.wantForwarded()
 	if closes := reported(r, (*wire.Command).GetCloseEpoch); len(closes) == 0 || closes[0].GetForwarded() != 0 || !closes[0].Draining {
@@ -86,7 +84,7 @@ func TestADeclinedCallIsHandedBackAndIsNotSilence(t *testing.T) {
 	r.vote(1, "slow", 1, 2, 3)
 	r.vote(2, "declined", 1, 2, 3)
 	r.Declined(r.connection, r.forwarded[1], &wire.Unsent{})
-	r.wait(2 * r.Call)
+	r.wait(2 * callTime)
 	if unsent := reported(r, (*wire.Command).GetUnsent); len(unsent) == 0 || unsent[0].Number != 2 || unsent[0].Call != "declined" {
 		t.Errorf("it handed back %v", unsent)
 	}

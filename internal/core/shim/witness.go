@@ -21,7 +21,7 @@ type memory struct {
 	told [cellSize + 1]uint64
 	// saved is what the disk was last given.
 	saved place
-	// epoch is the highest number that an earlier incarnation knew an epoch to have had.
+	// epoch is the highest number that this or an earlier incarnation has known any instance's epoch to have.
 	epoch uint64
 	// pending is the testimony that is on its way into the log, or nil.
 	pending   *wire.Testimony
@@ -93,7 +93,7 @@ func (c *cell) check(id uint64, message *wire.ToShim) (recognized bool) {
 	}
 	// A replica that is cut off may stay far behind for hours, and says nothing of its cell.
 	if summoned || !recognized && message.Fresh && c.mayTestifyAgain(message) {
-		m.pending, c.announce = c.testimony(), true
+		m.pending, c.urgent = c.testimony(), true
 		m.pending.RollCall = message.RollCall
 		c.outbox.add(&wire.Command{Kind: &wire.Command_Testimony{Testimony: m.pending}})
 	}
@@ -125,7 +125,7 @@ func (c *cell) takeVerdict(message *wire.ToShim) {
 func (c *cell) testimony() *wire.Testimony {
 	s, seen := c.shim, c.memory.seen
 	return &wire.Testimony{
-		Witness: s.Name, System: s.System, Epoch: max(c.memory.epoch, c.latest.number, c.opened),
+		Witness: s.Name, System: s.System, Epoch: c.memory.epoch,
 		Point: &wire.Point{Cell: s.Cells[c.index], Stretch: seen.stretch, Index: seen.index, Position: seen.position, AtMs: seen.atMS, Hash: seen.hash},
 	}
 }

@@ -3,6 +3,7 @@ package sim
 import (
 	"time"
 
+	"larchfield.example/unidose/internal/core/shim"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/core/wire/batch"
 )
@@ -107,9 +108,9 @@ func (c *connection) endQuestion(reply *wire.Reply, bad *wire.BadReply) {
 	case c.question == "":
 		return
 	case reply == nil && bad == nil:
-		c.shim.core.Unheard(c.question)
+		c.shim.core.Unheard(shim.Question{Call: c.question})
 	default:
-		c.shim.core.Answered(c.question, reply, bad)
+		c.shim.core.Answered(shim.Question{Call: c.question}, reply, bad)
 	}
 	c.question, c.closed = "", true
 }

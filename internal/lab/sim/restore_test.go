@@ -62,6 +62,7 @@ func TestAReplicaThatReturnsToARestoredCellIsAWitnessAndThenStops(t *testing.T) 
 	s.cell.forget()
 	survivor.outlived = true
 
+	s.wait(100 * ms) // Or a message on its way would make a shim a witness again.
 	s.loseEveryShimsMemory()
 	startAndVouchFor(restored)
 	s.await("the cell serves", func() bool { return restored[0].status().Serving })

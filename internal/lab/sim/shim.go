@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"time"
+
 	"larchfield.example/unidose/internal/core/shim"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/core/wire/batch"
@@ -12,6 +14,8 @@ type shimNode struct {
 	system      *system
 	core        *shim.Shim
 	connections map[uint64]*connection
+	// wakeAt is the last time for which its core has asked to be woken.
+	wakeAt time.Duration
 	// journals has every one that it has written, encoded. The last is its disk.
 	journals [][]byte
 	// memory is its other file, and oldMemory one that it held earlier.
@@ -53,14 +57,17 @@ func (s *shimNode) boot() {
 		w.reached["shim started with a journal"]++
 	}
 	config := shim.Config{
-		Name: s.name, System: s.system.name, Ordered: s.system.spec.Ordered, Settle: s.system.spec.Settle, Sockets: s.system.spec.Sockets,
-		Incarnation: [2]uint64{w.random.Uint64(), w.random.Uint64()}, Silence: w.setup.silence, Call: w.setup.call, Abilities: s.system.abilities(),
+		Name: s.name, System: s.system.name, Incarnation: [2]uint64{w.random.Uint64(), w.random.Uint64()}, Silence: w.setup.silence,
 	}
 	for _, c := range w.cells {
 		config.Cells = append(config.Cells, c.name)
 	}
 	s.core, s.connections = shim.New(config, journal.Cells), map[uint64]*connection{}
 	s.core.Remember(s.memory)
+	spec := s.system.spec
+	s.core.Front(shim.Instance{
+		Ordered: spec.Ordered, Settle: spec.Settle, Abilities: s.system.abilities(), Sockets: spec.Sockets, Silence: w.setup.silence, Call: w.setup.call,
+	})
 }
 
 func (s *shimNode) advance() { s.core.Advance(s.w.now - s.startedAt) }
@@ -68,22 +75,16 @@ func (s *shimNode) advance() { s.core.Advance(s.w.now - s.startedAt) }
 func (s *shimNode) flush() {
 	w, effects := s.w, s.core.Flush()
 	s.sometimes(s.core.Verify)
-	if effects.Dial != 0 {
-		s.dial(effects.Dial)
+	for _, dial := range effects.Dial {
+		s.dial(dial.Connection)
 	}
-	for _, vote := range effects.Forward {
-		if w.trace != nil {
-			w.logf("%s forwards %s %s on connection %d", s, vote.Call, vote.Request, effects.On)
-		}
-		if len(vote.Request) > 0 {
-			s.system.checkForward(vote)
-		}
-		if c := s.connections[effects.On]; !c.handsBack(vote) {
-			c.write(vote)
+	for _, calls := range effects.Forward {
+		for _, vote := range calls.Votes {
+			s.forward(vote, calls.On)
 		}
 	}
-	for _, call := range effects.Ask {
-		s.ask(call)
+	for _, question := range effects.Ask {
+		s.ask(question.Call)
 	}
 	for _, number := range effects.HangUp {
 		s.connections[number].hangUp()
@@ -109,6 +110,23 @@ func (s *shimNode) flush() {
 	}
 	if effects.More {
 		s.after(0, func() {})
+	}
+	if at := w.now + effects.WakeIn; effects.WakeIn > 0 && at != s.wakeAt {
+		s.wakeAt = at
+		s.after(effects.WakeIn, func() {})
+	}
+}
+
+func (s *shimNode) forward(vote *batch.Vote, on uint64) {
+	w := s.w
+	if w.trace != nil {
+		w.logf("%s forwards %s %s on connection %d", s, vote.Call, vote.Request, on)
+	}
+	if len(vote.Request) > 0 {
+		s.system.checkForward(vote)
+	}
+	if c := s.connections[on]; !c.handsBack(vote) {
+		c.write(vote)
 	}
 }
 
@@ -138,7 +156,7 @@ func (s *shimNode) ask(call string) {
 	s.w.reached["settled on a connection of its own"]++
 	s.whileAlive(s.w.hop(), func() {
 		if !s.system.up {
-			s.after(s.w.hop(), func() { s.core.Unheard(call) })
+			s.after(s.w.hop(), func() { s.core.Unheard(shim.Question{Call: call}) })
 			return
 		}
 		c := s.system.accept(s, 0)

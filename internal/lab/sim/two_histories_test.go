@@ -84,6 +84,7 @@ func TestACellThatServedBeforeItWasFencedGetsTheOrdersOfBothHistoriesFromTheLogs
 	restored, survivor := s.cell.replicas[:3], s.cell.replicas[3]
 	forgotten := s.restoreAfterAnOrder(restored)
 	s.cell.forget()
+	s.wait(100 * ms) // Or a message on its way would make a shim a witness again.
 	s.loseEveryShimsMemory()
 	startAndVouchFor(restored)
 	served := s.placed(plainDrug)

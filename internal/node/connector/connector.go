@@ -7,6 +7,7 @@
 package connector
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -103,14 +104,31 @@ func (c *Connector) dialWith(ctx context.Context, dial dialer) (Connection, erro
 type dialer func(ctx context.Context) (net.Conn, error)
 
 func newDialer(system *config.System) (dialer, error) {
-	plain := &net.Dialer{Timeout: dialTimeout}
-	dial := plain.DialContext
+	var settings *tls.Config
 	if system.TLS != nil {
-		settings, err := system.TLS.Load()
+		var err error
+		if settings, err = system.TLS.Load(); err != nil {
+			return nil, err
+		}
+		host, _, _ := net.SplitHostPort(system.Address) // A bad address fails the dial.
+		settings.ServerName = cmp.Or(settings.ServerName, host)
+	}
+	return func(ctx context.Context) (net.Conn, error) {
+		ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+		defer cancel()
+		raw, err := new(net.Dialer).DialContext(ctx, "tcp", system.Address)
 		if err != nil {
 			return nil, err
 		}
-		dial = (&tls.Dialer{NetDialer: plain, Config: settings}).DialContext
-	}
-	return func(ctx context.Context) (net.Conn, error) { return dial(ctx, "tcp", system.Address) }, nil
+		bare := &socket{TCPConn: raw.(*net.TCPConn)}
+		if settings == nil {
+			return bare, nil
+		}
+		secured := tls.Client(bare, settings)
+		if err := secured.HandshakeContext(ctx); err != nil {
+			bare.Close()
+			return nil, err
+		}
+		return secured, nil
+	}, nil
 }

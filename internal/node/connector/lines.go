@@ -1,102 +1,126 @@
 package connector
 
 import (
-	"bufio"
 	"bytes"
-	"errors"
 	"net"
 	"regexp"
-	"strconv"
+	"sync"
+	"unsafe"
+
+	"github.com/segmentio/encoding/json"
 
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/core/wire/batch"
+	"larchfield.example/unidose/internal/node/loop"
 	"larchfield.example/unidose/internal/sys/spool"
 	"larchfield.example/unidose/once/strictjson"
 )
 
 // lines is the contract's protocol: one JSON object a line, over TCP.
 type lines struct {
-	*spool.Spool
-	reader *bufio.Reader
-	// skipping says that the reader is in the middle of a line that is too long to keep.
-	skipping bool
+	socket net.Conn
+	reader lineReader
+	// spool writes until it is polled, which it never is after a write.
+	spool  func() *spool.Spool
+	polled *loop.Socket
+	// reply is used again and again once it is polled.
+	reply wire.Reply
 }
 
 func newLines(socket net.Conn) *lines {
-	return &lines{Spool: spool.New(socket), reader: bufio.NewReaderSize(socket, wire.MaxReplyBytes)}
+	return &lines{socket: socket, reader: lineReader{from: socket}, spool: sync.OnceValue(func() *spool.Spool { return spool.New(socket) })}
+}
+
+func (l *lines) Poll(group *loop.Group, read func()) (_ *loop.Socket, err error) {
+	bare := beneathTLS(l.socket).(*socket)
+	l.polled, err = group.Adopt(bare.TCPConn, read)
+	bare.adopted = l.polled
+	return l.polled, err
 }
 
 func (l *lines) Send(votes []*batch.Vote) {
-	l.Add(func(buffer []byte) []byte {
+	appendLines := func(buffer []byte) []byte {
 		for _, vote := range votes {
 			buffer = appendLine(buffer, vote)
 		}
 		return buffer
-	})
+	}
+	if l.polled == nil {
+		l.spool().Add(appendLines)
+		return
+	}
+	buffer := buffers.Get().(*[bufferBytes]byte)
+	defer buffers.Put(buffer)
+	if _, err := l.socket.Write(appendLines(buffer[:0])); err != nil {
+		l.polled.Fail(err)
+	}
 }
 
 // Retire does nothing, since the replies come on the one socket.
 func (l *lines) Retire() {}
 
+func (l *lines) Close() {
+	if l.polled != nil {
+		l.socket.Close()
+	} else {
+		l.spool().Close()
+	}
+}
+
 func appendLine(buffer []byte, vote *batch.Vote) []byte {
 	if len(vote.Request) == 0 {
-		buffer = strconv.AppendQuote(append(buffer, `{"settle":`...), vote.Call)
-	} else {
-		buffer = strconv.AppendQuote(append(buffer, `{"call":`...), vote.Call)
-		buffer = append(append(buffer, `,"request":`...), vote.Request...)
-		// A request that encodes itself may have line ends, which in JSON are only space.
-		for i := len(buffer) - len(vote.Request); i < len(buffer); i++ {
-			if buffer[i] == '\n' || buffer[i] == '\r' {
-				buffer[i] = ' '
-			}
+		return append(appendID(append(buffer, `{"settle":`...), vote.Call), "}\n"...)
+	}
+	buffer = appendID(append(buffer, `{"call":`...), vote.Call)
+	buffer = append(append(buffer, `,"request":`...), vote.Request...)
+	// A request that encodes itself may have line ends, which in JSON are only space.
+	for _, end := range []byte("\n\r") {
+		request := buffer[len(buffer)-len(vote.Request):]
+		for at := bytes.IndexByte(request, end); at >= 0; at = bytes.IndexByte(request, end) {
+			request[at], request = ' ', request[at+1:]
 		}
 	}
 	return append(buffer, "}\n"...)
 }
 
+func appendID(buffer []byte, id string) []byte { return json.AppendEscape(buffer, id, 0) }
+
 func (l *lines) Receive() (*wire.Reply, error) {
-	if l.skipping {
-		return nil, l.skip()
-	}
-	line, err := l.reader.ReadSlice('\n')
+	line, err := l.reader.next()
 	for err == nil && len(bytes.TrimSpace(line)) == 0 { // Some systems send blank lines to keep a connection alive.
-		line, err = l.reader.ReadSlice('\n')
+		line, err = l.reader.next()
 	}
-	if errors.Is(err, bufio.ErrBufferFull) {
-		line = bytes.Clone(line)
-		for errors.Is(err, bufio.ErrBufferFull) && len(line) < maxMessageBytes {
-			var more []byte
-			more, err = l.reader.ReadSlice('\n')
-			line = append(line, more...)
-		}
-	}
-	if l.skipping = errors.Is(err, bufio.ErrBufferFull); l.skipping {
-		// Its end may never come, so its call is reported now.
-		return nil, &BadReply{Calls: callsNamedIn(line), Endless: true, Why: errEndless}
-	}
-	if err != nil {
+	if l.reply.Call, l.reply.Body = "", nil; err != nil {
 		return nil, err
+	}
+	if l.polled != nil {
+		if call, body, plain := cutPlainReply(line); plain {
+			l.reply.Call, l.reply.Body = unsafe.String(&call[0], len(call)), body
+			return &l.reply, nil
+		}
 	}
 	return DecodeLine(line)
 }
 
-// skip reads to the end of a line that is too long to keep. If the line named no call
-// at its start, it may well do so at its end.
-func (l *lines) skip() error {
-	var tail []byte
-	for skipped := 0; skipped < maxSkippedBytes; {
-		more, err := l.reader.ReadSlice('\n')
-		skipped += len(more)
-		tail = append(append(tail[:0], tail[max(0, len(tail)-maxCallBytes):]...), more...)
-		if err == nil {
-			l.skipping = false
-			return &BadReply{Calls: callsNamedIn(tail), Endless: true, Why: errEndless}
-		}
-		if !errors.Is(err, bufio.ErrBufferFull) {
-			return err
-		}
+// cutPlainReply takes apart a sound reply that is spelled the usual way, as DecodeLine would, but in one pass and with no copy.
+func cutPlainReply(line []byte) (call, body []byte, plain bool) {
+	// So few brackets can't be nested too deep, even inside the line's own.
+	const maxBrackets = 16
+	rest, begins := bytes.CutPrefix(line, []byte(`{"call":"`))
+	length := 0
+	for length < len(rest) && rest[length] > '"' && rest[length] < 0x7f && rest[length] != '\\' {
+		length++
 	}
-	return errEndless
+	body, goesOn := bytes.CutPrefix(rest[length:], []byte(`","reply":`))
+	body, ends := bytes.CutSuffix(body, []byte("}\n"))
+	if !begins || !goesOn || !ends || length == 0 {
+		return nil, nil, false
+	}
+	if !bytes.HasPrefix(body, []byte("{")) || !bytes.HasSuffix(body, []byte("}")) || len(body) > wire.MaxReplyBytes {
+		return nil, nil, false
+	}
+	shallow := bytes.Count(body, []byte("{"))+bytes.Count(body, []byte("[")) <= maxBrackets
+	return rest[:length], body, shallow && strictjson.Check(body) == nil
 }
 
 // DecodeLine returns a *BadReply unless the line is plainly a reply or plainly a void.
@@ -127,15 +151,22 @@ func DecodeLine(line []byte) (*wire.Reply, error) {
 // maxCallBytes is more than the longest member that names a call.
 const maxCallBytes = 512
 
-var callMember = regexp.MustCompile(`"(?i:call)"\s*:\s*"([\w.:-]{1,300})"`)
+var callMember = regexp.MustCompile(`^"(?i:call)"\s*:\s*"([\w.:-]{1,300})"`)
 
 // callsNamedIn finds the calls that text which can't be parsed seems to be about. There
 // are two if one line was cut short and the next ran into it. A wrong find only puts a
 // call in doubt until its true reply comes.
 func callsNamedIn(text []byte) (calls []string) {
-	const most = 8
-	for _, match := range callMember.FindAllSubmatch(text, most) {
-		calls = append(calls, string(match[1]))
+	// The text may be megabytes, which the pattern would take a shim's loop too long to search.
+	const most, mostTries, name = 8, 64, `"call"`
+	for at, tries := 0, 0; at+len(name) <= len(text) && len(calls) < most && tries < mostTries; at++ {
+		if text[at] != '"' || text[at+len(name)-1] != '"' || !bytes.EqualFold(text[at:at+len(name)], []byte(name)) {
+			continue
+		}
+		if match := callMember.FindSubmatch(text[at:min(at+maxCallBytes, len(text))]); match != nil {
+			calls = append(calls, string(match[1]))
+		}
+		tries++
 	}
 	return calls
 }

@@ -14,8 +14,10 @@ import (
 // wake. Only Run calls the other methods, and it holds the loop's turn for all but wait.
 type poller struct {
 	sockets, due []*Socket
-	// polled has the bell, and then the sockets that there were at the last prepare.
-	polled []unix.PollFd
+	group        Group
+	// polled has the bell, the sockets that there were at the last prepare, and from groupAt on the group.
+	polled  []unix.PollFd
+	groupAt int
 	// heard and rung are the ends of the bell that wakes the loop. They are Files because
 	// writing to one that has been closed does no harm.
 	heard, rung   *os.File
@@ -24,7 +26,7 @@ type poller struct {
 
 func (p *poller) open() (err error) {
 	if p.heard, p.rung, err = openBell(); err == nil {
-		p.polled = []unix.PollFd{{Fd: int32(p.heard.Fd()), Events: unix.POLLIN}}
+		p.polled, p.groupAt, p.group.poller = []unix.PollFd{{Fd: int32(p.heard.Fd()), Events: unix.POLLIN}}, 1, p
 	}
 	return err
 }
@@ -33,27 +35,35 @@ func (p *poller) close() {
 	for _, socket := range p.sockets {
 		unix.Close(socket.fd)
 	}
+	p.group.set.close()
 	p.rung.Close()
 	p.heard.Close()
 }
 
-// prepare lists what to wait for. Only here is a descriptor closed, so that its
-// number is never another file's while it is being polled.
+// prepare lists what to wait for.
 func (p *poller) prepare() {
-	p.sockets = slices.DeleteFunc(p.sockets, func(socket *Socket) bool {
+	p.polled = appendOpen(p.polled[:1], &p.sockets)
+	p.groupAt = len(p.polled)
+	p.polled = p.group.set.appendPolled(p.polled)
+}
+
+// appendOpen drops the closed sockets, and lists the others. Only here is the descriptor of a socket that
+// is polled closed, so that its number is never another file's meanwhile.
+func appendOpen(polled []unix.PollFd, sockets *[]*Socket) []unix.PollFd {
+	*sockets = slices.DeleteFunc(*sockets, func(socket *Socket) bool {
 		if socket.closed {
 			unix.Close(socket.fd)
 		}
 		return socket.closed
 	})
-	p.polled = p.polled[:1]
-	for _, socket := range p.sockets {
+	for _, socket := range *sockets {
 		events := int16(unix.POLLIN)
 		if socket.unsent.Len() > 0 {
 			events |= unix.POLLOUT
 		}
-		p.polled = append(p.polled, unix.PollFd{Fd: int32(socket.fd), Events: events})
+		polled = append(polled, unix.PollFd{Fd: int32(socket.fd), Events: events})
 	}
+	return polled
 }
 
 // wait sets asleep and then reads woken, while wake sets woken and then reads asleep. So
@@ -89,10 +99,11 @@ func (p *poller) wake() {
 func (p *poller) ready() []*Socket {
 	p.due = p.due[:0]
 	now := time.Now()
-	for i, polled := range p.polled[1:] {
+	for i, polled := range p.polled[1:p.groupAt] {
 		if socket := p.sockets[i]; socket.note(polled.Revents, now) {
 			p.due = append(p.due, socket)
 		}
 	}
+	p.due = p.group.appendReady(p.due, p.polled[p.groupAt:])
 	return p.due
 }

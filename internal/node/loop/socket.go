@@ -2,6 +2,7 @@ package loop
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"io"
 	"net"
@@ -33,6 +34,9 @@ type Socket struct {
 	poller *poller
 	read   func()
 	idle   time.Duration
+	// group is nil unless it is in one, and due says that the group has listed it for this turn.
+	group *Group
+	due   bool
 
 	heardAt time.Time
 	// allowance is how much more may be read in this turn.
@@ -47,18 +51,25 @@ type Socket struct {
 // The loop calls read whenever Read has bytes or an error to give, until Close. To
 // hear nothing for longer than idle is an error.
 func (l *Loop) Adopt(conn *net.TCPConn, idle time.Duration, read func()) (*Socket, error) {
-	defer conn.Close()
-	raw, err := conn.SyscallConn()
+	fd, err := takeOver(conn)
 	if err != nil {
 		return nil, err
 	}
-	s := &Socket{poller: &l.poller, read: read, idle: idle, heardAt: time.Now()}
-	if closed := raw.Control(func(fd uintptr) { s.fd, err = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) }); closed != nil || err != nil {
-		return nil, errors.Join(closed, err)
-	}
+	s := &Socket{fd: fd, poller: &l.poller, read: read, idle: idle, heardAt: time.Now()}
 	l.poller.sockets = append(l.poller.sockets, s)
 	l.poller.wake()
 	return s, nil
+}
+
+// takeOver closes the connection, and returns another descriptor for it.
+func takeOver(conn *net.TCPConn) (fd int, err error) {
+	defer conn.Close()
+	raw, err := conn.SyscallConn()
+	if err != nil {
+		return 0, err
+	}
+	closed := raw.Control(func(own uintptr) { fd, err = unix.FcntlInt(own, unix.F_DUPFD_CLOEXEC, 0) })
+	return fd, errors.Join(closed, err)
 }
 
 // note takes what a poll said, and reports whether the socket needs attention.
@@ -73,9 +84,10 @@ func (s *Socket) note(events int16, now time.Time) bool {
 }
 
 func (s *Socket) attend() {
-	if s.writable {
+	if s.writable && !s.closed {
 		if s.unsent.Next(s.send(s.unsent.Bytes())); s.unsent.Len() == 0 {
 			s.unsent = bytes.Buffer{} // It may have grown large.
+			s.noteUnsent()
 		}
 	}
 	if !s.closed && (s.allowance > 0 || s.err != nil) {
@@ -109,11 +121,9 @@ func (s *Socket) Read(p []byte) (int, error) {
 
 // Write sends at once what the socket will take, and the rest in later turns.
 func (s *Socket) Write(p []byte) (int, error) {
-	rest := p
-	if s.unsent.Len() == 0 {
-		if rest = p[s.send(p):]; len(rest) > 0 {
-			s.poller.wake() // It has a new thing to wait for.
-		}
+	rest, behind := p, s.unsent.Len() > 0
+	if !behind {
+		rest = p[s.send(p):]
 	}
 	if s.unsent.Len()+len(rest) > maxUnsentBytes {
 		s.Fail(errOverflow)
@@ -121,8 +131,18 @@ func (s *Socket) Write(p []byte) (int, error) {
 	if s.err != nil {
 		return 0, s.err
 	}
-	s.unsent.Write(rest)
+	if s.unsent.Write(rest); !behind && len(rest) > 0 {
+		s.noteUnsent()
+		s.poller.wake() // It has a new thing to wait for.
+	}
 	return len(p), nil
+}
+
+// noteUnsent follows a change in whether any bytes are unsent.
+func (s *Socket) noteUnsent() {
+	if s.group != nil {
+		s.group.set.update(s)
+	}
 }
 
 func (s *Socket) send(p []byte) (sent int) {
@@ -140,13 +160,18 @@ func passing(err error) bool { return err == unix.EAGAIN || err == unix.EINTR }
 
 // Fail gives the socket an error, with which the loop calls read in its next turn.
 func (s *Socket) Fail(err error) {
-	if s.err == nil {
-		s.err = err
+	if s.err != nil {
+		return
+	}
+	if s.err = err; s.group != nil {
+		s.Again()
 	}
 }
 
 // Close drops what is unsent, and may be called more than once.
 func (s *Socket) Close() {
-	s.Fail(net.ErrClosed)
-	s.closed = true
+	if s.group != nil && !s.closed {
+		s.group.set.remove(s)
+	}
+	s.err, s.closed = cmp.Or(s.err, net.ErrClosed), true
 }

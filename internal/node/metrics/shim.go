@@ -33,7 +33,7 @@ func shimUnready(watch *health.Watch[Shim]) string {
 	if err != nil {
 		return err.Error()
 	}
-	if !reading.Connected {
+	if reading.Connected == 0 {
 		return "not connected to the outside system"
 	}
 	for _, cell := range reading.Cells {
@@ -45,7 +45,9 @@ func shimUnready(watch *health.Watch[Shim]) string {
 }
 
 func collectShim(s scrape, reading *Shim) {
-	s.flag("shim_connected", "Whether the shim has a connection to its outside system.", reading.Connected)
+	s.flag("shim_connected", "Whether the shim has a connection to every instance that it should call.", reading.Connected >= reading.Instances)
+	s.gauge("shim_instances", "Instances of its system that the shim should call.", float64(reading.Instances))
+	s.gauge("shim_connected_instances", "Instances to which the shim has a connection.", float64(reading.Connected))
 	s.gauge("shim_unanswered_calls", "Calls whose replies the shim would still take.", float64(reading.Unanswered))
 	s.counter("shim_forwarded_total", "Calls, and requests to settle, sent to the outside system.", reading.Forwarded)
 	s.counter("shim_bad_replies_total", "Replies that were too long or malformed, and errors in place of replies.", reading.BadReplies)

@@ -4,7 +4,7 @@ import (
 	"strings"
 	"testing"
 
-	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/internal/core/shim"
 )
 
 func TestAShimRefusesALimitOfFilesThatDeadSocketsCouldUseUp(t *testing.T) {
@@ -12,8 +12,8 @@ func TestAShimRefusesALimitOfFilesThatDeadSocketsCouldUseUp(t *testing.T) {
 		sockets int
 		limit   uint64
 		need    string
-	}{{0, 1024, ""}, {4, 1024, ""}, {512, 1024, "3198"}, {512, 4096, ""}, {1024, 4096, ""}} {
-		err := checkFileLimit(&config.System{Name: "cabinet", Sockets: c.sockets}, nil, c.limit)
+	}{{0, 1024, ""}, {4, 1024, ""}, {512, 1024, "3216"}, {512, 4096, ""}, {1024, 4096, ""}} {
+		err := duty{instances: []*instance{{Instance: shim.Instance{Sockets: c.sockets}}}}.checkFileLimit("shim-cabinet", c.limit)
 		if (err != nil) != (c.need != "") || err != nil && !strings.Contains(err.Error(), c.need) {
 			t.Errorf("%+v gave %v", c, err)
 		}

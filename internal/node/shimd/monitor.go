@@ -29,7 +29,7 @@ func (n *node) serveMonitor(member *config.Shim, identity *keys.Identity) {
 		return
 	}
 	a := n.deployment.App
-	monitor := metrics.ForShim(a, n.system.Name, member.Name, health.NewWatch(n.read), metrics.ForKeys(a, identity), metrics.ForStalls(a, n.loop.Stalls))
+	monitor := metrics.ForShim(a, n.system, member.Name, health.NewWatch(n.read), metrics.ForKeys(a, identity), metrics.ForStalls(a, n.loop.Stalls))
 	server := &http.Server{
 		Handler:     gate.Meter(monitor),
 		ReadTimeout: 10 * time.Second, WriteTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute,

@@ -57,7 +57,7 @@ func keepVoting(t *testing.T, d *config.Deployment, replica config.Replica, requ
 	}
 	go transport.Serve(t.Context(), listenAt(t, replica.Peer), identity, func(conn *transport.Conn) {
 		for heard := new(wire.FromShim); conn.Receive(heard) == nil; heard = new(wire.FromShim) {
-			news := &wire.ToShim{}
+			news := &wire.ToShim{Streams: []*wire.Stream{{}}}
 			if len(heard.Holds) > 0 && heard.Holds[0].Nonce != 0 {
 				vote := &batch.Vote{Call: "a:1:h:o:cabinet:1", Request: []byte(request)}
 				news = &wire.ToShim{Streams: []*wire.Stream{{Epoch: 1, Nonce: heard.Holds[0].Nonce, Shim: conn.Name, Open: true, First: 1, Votes: batch.PackVotes(vote)}}}

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/shim"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/node/connector"
 )
@@ -19,76 +20,72 @@ var (
 	errOnlyGarbage = errors.New("it named no call, and nothing else has answered this one")
 )
 
-// receive gives the core all that comes on a connection, and returns what ended it.
-func (n *node) receive(number uint64, connection connector.Connection) error {
-	for {
-		reply, err := connection.Receive()
-		if err == nil {
-			n.takeReply(number, reply)
-		} else if bad, isBad := errors.AsType[*connector.BadReply](err); isBad {
-			n.takeBadReply(number, bad)
-		} else if unsent, isUnsent := errors.AsType[*connector.Unsent](err); isUnsent {
-			n.loop.Post(func() { n.core.Unsent(number, unsent.Vote) })
-		} else if declined, isDeclined := errors.AsType[*connector.Declined](err); isDeclined {
-			if !declined.Vote.Lookup {
-				n.complaints.add(declined.Why, declined.Vote.Call)
-			}
-			n.loop.Post(func() { n.core.Declined(number, declined.Vote, declined.Report) })
-		} else if errors.Is(err, connector.ErrWorn) {
-			n.loop.Post(func() { n.core.Worn(number) })
-		} else {
-			return err
-		}
+// takeReply runs in a turn. It reports whether the reply was expected and sound.
+func (n *node) takeReply(number uint64, reply *wire.Reply) (good bool) {
+	if good = n.core.FromOutside(number, reply); !good {
+		n.complaints.add(errUnasked, reply.Call)
 	}
-}
-
-func (n *node) takeReply(number uint64, reply *wire.Reply) {
-	n.loop.Do(func() {
-		if !n.core.FromOutside(number, reply) {
-			n.complaints.add(errUnasked, reply.Call)
-		}
-	})
-	// The cell judges a reply's fields, but its engine has no log. So they are judged
-	// here too, once the reply is on its way.
+	// The cell judges a reply's fields, but its engine has no log. So they are judged here too.
 	rules := n.deployment.App.Rules
 	if call, known := engine.FindCall(rules, engine.CallName(reply.Call)); known && len(reply.Body) > 0 {
 		if err := rules.CheckReply(call, reply.Body); err != nil {
 			n.complaints.add(err, reply.Call)
+			return false
 		}
 	}
+	return good
 }
 
-func (n *node) takeBadReply(number uint64, bad *connector.BadReply) {
-	n.complaints.add(bad.Why, bad.Calls...)
-	if proof := bad.Proof(n.deployment.App); proof != nil {
-		n.takeReply(number, proof)
+// readOddity takes an error from Receive, and returns what to do about it in a turn. It returns nil for the connection's end.
+func (n *node) readOddity(number uint64, err error) (take func()) {
+	if bad, isBad := errors.AsType[*connector.BadReply](err); isBad {
+		return n.readBadReply(number, bad)
 	}
-	reports := bad.Reports(n.deployment.App)
-	// To wait for the loop keeps a stream of garbage from filling its queue.
-	n.loop.Call(func() {
+	if unsent, isUnsent := errors.AsType[*connector.Unsent](err); isUnsent {
+		return func() { n.core.Unsent(number, unsent.Vote) }
+	}
+	if declined, isDeclined := errors.AsType[*connector.Declined](err); isDeclined {
+		if !declined.Vote.Lookup {
+			n.complaints.add(declined.Why, declined.Vote.Call)
+		}
+		return func() { n.core.Declined(number, declined.Vote, declined.Report) }
+	}
+	if errors.Is(err, connector.ErrWorn) {
+		return func() { n.core.Worn(number) }
+	}
+	return nil
+}
+
+func (n *node) readBadReply(number uint64, bad *connector.BadReply) (take func()) {
+	n.complaints.add(bad.Why, bad.Calls...)
+	proof, reports := bad.Proof(n.deployment.App), bad.Reports(n.deployment.App)
+	return func() {
+		if proof != nil {
+			n.takeReply(number, proof)
+		}
 		for _, report := range reports {
 			n.core.BadReply(number, report)
 		}
-	})
+	}
 }
 
 // ask settles a call on a connection of its own.
-func (n *node) ask(call string) {
+func (n *node) ask(outside *connector.Connector, question shim.Question) {
 	var report *wire.BadReply
-	reply, bad, heard := n.connector.Ask(n.ctx, call, func(bad *connector.BadReply) {
+	reply, bad, heard := outside.Ask(n.ctx, question.Call, func(bad *connector.BadReply) {
 		if proof := bad.Proof(n.deployment.App); proof != nil {
-			n.loop.Post(func() { n.core.Proved(proof) })
+			n.loop.Post(func() { n.core.Proved(question, proof) })
 		}
 	})
 	if !heard {
-		n.loop.Post(func() { n.core.Unheard(call) })
+		n.loop.Post(func() { n.core.Unheard(question) })
 		return
 	}
 	if bad != nil {
-		n.complaints.add(bad.Why, call)
+		n.complaints.add(bad.Why, question.Call)
 		report = bad.Reports(n.deployment.App)[0]
 	}
-	n.loop.Post(func() { n.core.Answered(call, reply, report) })
+	n.loop.Post(func() { n.core.Answered(question, reply, report) })
 }
 
 // complaints counts and logs bad replies. It is safe for concurrent use.

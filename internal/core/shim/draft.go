@@ -1,0 +1,94 @@
+package shim
+
+import (
+	"iter"
+	"time"
+
+	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/core/wire/batch"
+)
+
+// maxReportBytes keeps a backlog from becoming one huge entry.
+const maxReportBytes = 256 << 10
+
+// A report is things for a cell to learn, packed as they will go into its log.
+type report struct {
+	// Report is nil until it is first sent.
+	*wire.Report
+	// sections are as they were drafted. ids has an item for each of their replies in the short form: its call's id.
+	sections []*wire.Section
+	ids      []byte
+	// testimony is the last that it has, if any.
+	testimony *wire.Testimony
+	// short says that the Report has replies in the short form.
+	short bool
+	// bytes is about its size with every reply whole.
+	bytes     int
+	madeAt    time.Duration
+	journaled bool
+}
+
+// drafts are the reports that have never been sent. What is added is copied into them at once.
+type drafts struct {
+	finished []*report
+	// The rest is the one that is being written.
+	open      wire.Batch
+	ids       []byte
+	testimony *wire.Testimony
+}
+
+func (d *drafts) add(command *wire.Command) {
+	d.open.Add(command)
+	if testimony := command.GetTestimony(); testimony != nil {
+		d.testimony = testimony
+	}
+	d.finishIfFull()
+}
+
+func (d *drafts) addShort(reply batch.Reply, id string) {
+	d.open.AddReply(reply)
+	d.ids = append(batch.BeginItem(d.ids, len(id)), id...)
+	d.finishIfFull()
+}
+
+func (d *drafts) none() bool { return len(d.finished) == 0 && d.open.Bytes() == 0 }
+
+func (d *drafts) finishIfFull() {
+	if d.open.Bytes()+len(d.ids) >= maxReportBytes {
+		d.finish()
+	}
+}
+
+func (d *drafts) finish() {
+	if bytes := d.open.Bytes() + len(d.ids); bytes > 0 {
+		ids := append([]byte(nil), d.ids...)
+		d.finished = append(d.finished, &report{sections: d.open.Take(), ids: ids, testimony: d.testimony, short: len(ids) > 0, bytes: bytes})
+		d.ids, d.testimony = d.ids[:0], nil
+	}
+}
+
+// commands goes through all that the report has, each whole. A reply that was drafted in the short form comes with its name.
+func (r *report) commands() iter.Seq2[*wire.Command, batch.CallName] {
+	return func(yield func(*wire.Command, batch.CallName) bool) {
+		ids := r.ids
+		for i, section := range r.sections {
+			if section.Kind != wire.Section_REPLIES {
+				for _, command := range wire.CommandsOf(r.sections[i : i+1]) {
+					if !yield(command, batch.CallName{}) {
+						return
+					}
+				}
+				continue
+			}
+			replies := batch.ReadReplies(section.Items)
+			for short, status := replies.Next(); status == batch.Sound; short, status = replies.Next() {
+				var id []byte
+				id, ids = batch.CutItem(ids)
+				whole := &wire.Reply{Call: string(id), Body: short.Body, Instance: short.Call.Instance}
+				if !yield(&wire.Command{Kind: &wire.Command_Reply{Reply: whole}}, short.Call) {
+					return
+				}
+			}
+		}
+	}
+}

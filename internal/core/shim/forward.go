@@ -1,0 +1,117 @@
+package shim
+
+import (
+	"slices"
+
+	"larchfield.example/unidose/internal/core/invariant"
+	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/core/wire/batch"
+)
+
+// maxTurn is how many calls one cell forwards to an instance before the others get their turn,
+// so that one cell's backlog is not put ahead of them all.
+const maxTurn = 256
+
+// count takes a replica's votes in the epoch that is held.
+func (st *stream) count(id uint64, said *wire.Stream) {
+	if said.First == 0 {
+		return
+	}
+	e, number := st.epoch, said.First
+	var fresh run
+	for rest := said.Votes; len(rest) > 0; number++ {
+		vote, after := batch.CutItem(rest)
+		switch {
+		case number < e.next:
+			if st.cell.forwarded.contradicts(e.nonce, number, vote) {
+				st.dissent(1<<id, number)
+			}
+		case number-e.next >= maxAhead:
+		case fresh.first == 0:
+			fresh = run{number, number, rest}
+		default:
+			fresh.last = number
+		}
+		rest = after
+	}
+	if e.voted[id] = number - 1; fresh.first != 0 {
+		e.cast(id, fresh, st.instance.shim.now)
+	}
+}
+
+// forward sends on, in number order, each call that has its quorum. It reports whether it has left some for another turn.
+func (st *stream) forward() (more bool) {
+	in, e, s := st.instance, st.epoch, st.instance.shim
+	if e == nil || len(e.sightings) == 0 {
+		return false
+	}
+	var b ballot
+	timeMS := st.cell.timeMS()
+	isPast := func(limitMS int64) bool { return limitMS != 0 && timeMS >= limitMS }
+	for turn := 0; ; turn++ {
+		e.read(&b)
+		winner, others := b.winner()
+		if winner == nil {
+			return false
+		}
+		// Sockets are renewed, and the end of an old one may be slow to arrive. So a call that is old enough
+		// to be in doubt could reach its system after the restart that an operator relies on.
+		tooOld := in.Sockets > 0 && s.now-e.sightings[0].at > in.Call
+		call, sound := batch.ReadVote(winner)
+		if tooOld || !sound || isPast(call.StaleMs) {
+			st.closeEpoch(true)
+			return false
+		}
+		if turn == maxTurn && len(s.cells) > 1 {
+			return true
+		}
+		number := e.next
+		st.dissent(others, number)
+		st.cell.forwarded.add(e.nonce, number, winner)
+		e.pass(&b)
+		st.send(number, &call, isPast(call.DeadlineMs))
+	}
+}
+
+func (st *stream) send(number uint64, vote *batch.Vote, late bool) {
+	in, e := st.instance, st.epoch
+	e.sent, e.sentAt = e.sent+1, in.shim.now
+	invariant.Assert(number == e.sent, "an epoch's calls are forwarded once each, in order and with no gap")
+	invariant.Assert(in.outside.current == e.connection, "an epoch's calls all go on one connection")
+	if late || vote.IsQuestion() {
+		e.uncoveredFor = maxUncoveredHeartbeats // It will have no reply in the short form.
+	}
+	switch t := (ticket{e.secret, number}); {
+	case late && vote.IsQuestion(): // To leave it unsent says nothing of its attempt.
+	case late:
+		st.handBack(t, vote.Call, &wire.Unsent{Late: true})
+	case len(vote.Request) == 0 && vote.Apart && in.couldStopCalls(vote.Call):
+		in.askApart(st, vote.Call)
+	default:
+		in.write(st, vote, t)
+	}
+}
+
+// endBatch hands the shell what the instance has been given in this Flush. The votes point into their messages.
+func (in *instance) endBatch() {
+	s := in.shim
+	if len(s.agreed) == 0 {
+		return
+	}
+	votes, pointers := slices.Clone(s.agreed), make([]*batch.Vote, len(s.agreed))
+	for i := range votes {
+		pointers[i] = &votes[i]
+	}
+	clear(s.agreed)
+	s.agreed, s.effects.Forward = s.agreed[:0], append(s.effects.Forward, Batch{in.outside.current.number, pointers})
+}
+
+func (st *stream) dissent(voters replicaSet, number uint64) {
+	e, s := st.epoch, st.instance.shim
+	for id := uint64(1); voters&^e.dissented != 0; id++ {
+		if voters&^e.dissented&(1<<id) != 0 {
+			e.dissented.set(id, true)
+			s.effects.Dissent = append(s.effects.Dissent, Dissent{st.cell.index, id, e.number, number})
+		}
+	}
+}

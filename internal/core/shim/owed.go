@@ -1,0 +1,152 @@
+package shim
+
+import (
+	"iter"
+	"math/bits"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+// A sentCall is one whose answer a connection owes.
+type sentCall struct {
+	// id is a copy, since the vote would keep the whole of its message.
+	id   []byte
+	hash uint64
+	next *sentCall
+
+	stream *stream
+	sentAt time.Duration
+	// ticket is zero unless the call itself went on this connection. questions counts the times that the system
+	// has been asked there to settle it, and followUps its lookups and redeliveries.
+	ticket               ticket
+	questions, followUps int32
+	// repliedBadly keeps a system that repeats itself from flooding the cell's log.
+	repliedBadly bool
+	// room saves most ids a second wait for memory.
+	room [80]byte
+}
+
+// A ticket is a vote's place in its epoch.
+type ticket struct{ secret, number uint64 }
+
+func (call *sentCall) made() bool { return call.ticket.number != 0 }
+
+func (call *sentCall) askedAbout() bool { return call.questions+call.followUps > 0 }
+
+// owedCalls finds a connection's calls by their ids. Unlike a map it allocates nothing for a call,
+// shrinks with the load, and lists its calls alike in each run of a seed.
+type owedCalls struct {
+	// chains is empty, or a power of two long.
+	chains []*sentCall
+	count  int
+	// spread is odd and secret, since clients choose a part of each id.
+	spread uint64
+}
+
+func (o *owedCalls) chainOf(hash uint64) **sentCall {
+	place, _ := bits.Mul64(hash*o.spread, uint64(len(o.chains)))
+	return &o.chains[place]
+}
+
+// find returns nil unless the call is owed.
+func (o *owedCalls) find(id string) *sentCall { return o.findHashed(id, xxhash.Sum64String(id)) }
+
+func (o *owedCalls) findHashed(id string, hash uint64) *sentCall {
+	if o.count == 0 {
+		return nil
+	}
+	call := *o.chainOf(hash)
+	for call != nil && (call.hash != hash || string(call.id) != id) {
+		call = call.next
+	}
+	return call
+}
+
+// add returns the call with that id, which is blank unless it was owed already.
+func (o *owedCalls) add(id string, spares *spareCalls) (call *sentCall, owed bool) {
+	hash := xxhash.Sum64String(id)
+	if call = o.findHashed(id, hash); call != nil {
+		return call, true
+	}
+	if o.count++; 2*o.count > len(o.chains) {
+		o.resize(max(2*len(o.chains), 4))
+	}
+	call = spares.take()
+	call.id, call.hash = append(call.room[:0], id...), hash
+	o.link(call)
+	return call, false
+}
+
+func (o *owedCalls) link(call *sentCall) {
+	chain := o.chainOf(call.hash)
+	call.next, *chain = *chain, call
+}
+
+// remove leaves the call to be used again by the next add.
+func (o *owedCalls) remove(call *sentCall, spares *spareCalls) {
+	at := o.chainOf(call.hash)
+	for *at != call {
+		at = &(*at).next
+	}
+	*at = call.next
+	o.count--
+	spares.put(call)
+}
+
+func (o *owedCalls) resize(chains int) {
+	old := owedCalls{chains: o.chains}
+	o.chains = make([]*sentCall, chains)
+	for call := range old.all() {
+		o.link(call)
+	}
+}
+
+// trim gives back some of the room that a past load has left.
+func (o *owedCalls) trim() {
+	if len(o.chains) > 64 && len(o.chains) > 16*o.count {
+		o.resize(len(o.chains) / 4)
+	}
+}
+
+// all allows the call that it has just given to be removed.
+func (o *owedCalls) all() iter.Seq[*sentCall] {
+	return func(yield func(*sentCall) bool) {
+		for _, call := range o.chains {
+			for call != nil {
+				next := call.next
+				if !yield(call) {
+					return
+				}
+				call = next
+			}
+		}
+	}
+}
+
+// spareCalls are kept for all of a shim's connections.
+type spareCalls struct {
+	calls []*sentCall
+	// unused is how many have not been needed since the last trim.
+	unused int
+}
+
+func (s *spareCalls) take() *sentCall {
+	last := len(s.calls) - 1
+	if last < 0 {
+		return new(sentCall)
+	}
+	call := s.calls[last]
+	s.calls[last], *call = nil, sentCall{}
+	s.calls, s.unused = s.calls[:last], min(s.unused, last)
+	return call
+}
+
+func (s *spareCalls) put(call *sentCall) { call.next, s.calls = nil, append(s.calls, call) }
+
+// trim lets go of a few of the unused, so that they last through a lull of a second and not of ten.
+func (s *spareCalls) trim() {
+	keep := len(s.calls) - s.unused/32
+	clear(s.calls[keep:])
+	s.calls, s.unused = s.calls[:keep], keep
+}

@@ -1,0 +1,178 @@
+package shim
+
+import (
+	"slices"
+	"time"
+
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+const (
+	// A cell is told what has been forwarded after that many votes, or when votes that old are covered by no reply.
+	maxUntoldVotes         = 256
+	maxUncoveredHeartbeats = 10
+)
+
+// A stream is the calls of one cell to one instance.
+type stream struct {
+	instance *instance
+	cell     *cell
+	// offeredBy has the replicas that want this shim to hold it, and withdrawnBy those that have said otherwise.
+	offeredBy, withdrawnBy replicaSet
+	// latest is the furthest that any replica has seen its epochs get.
+	latest struct {
+		number, nonce uint64
+		shim          string
+		open          bool
+	}
+	// epoch is the one that this shim holds or is opening, or nil.
+	epoch *epoch
+	// opened is the number of the last that it tried to open, or zero.
+	opened uint64
+	// afterRestart is the number of the first epoch since the system last ended or refused a connection.
+	afterRestart uint64
+}
+
+// An epoch is the right to forward one numbered run of calls.
+type epoch struct {
+	number, nonce uint64
+	// secret is what the nonce is made from. Only the replicas are shown it.
+	secret uint64
+	// connection is the only one on which its calls may go, and sent counts them.
+	connection *connection
+	sent       uint64
+	// sentAt is when the last went, or the epoch began.
+	sentAt time.Duration
+	tally
+	// told is the last that the cell was told in so many words.
+	told progress
+	// covered is the highest number that the cell will know to be forwarded, from that or from a reply.
+	// uncoveredFor counts the heartbeats for which it has stood still while there was more.
+	covered      uint64
+	uncoveredFor int
+}
+
+type progress struct {
+	through uint64
+	window  uint32
+	// passedOver says that the system has answered a far later call.
+	passedOver bool
+}
+
+func (e *epoch) atRest() bool { return e.covered == e.sent && slices.Max(e.voted[:]) < e.next }
+
+// hear takes what a replica says of the stream.
+func (st *stream) hear(id uint64, said *wire.Stream) {
+	st.offeredBy.set(id, !said.Withdrawn)
+	st.withdrawnBy.set(id, said.Withdrawn)
+	if latest := &st.latest; said.Epoch > latest.number || said.Epoch == latest.number && !said.Open {
+		latest.number, latest.nonce, latest.shim, latest.open = said.Epoch, said.Nonce, said.Shim, said.Open
+		st.cell.memory.epoch = max(st.cell.memory.epoch, said.Epoch)
+	}
+	if st.epoch != nil && said.Open && said.Nonce == st.epoch.nonce {
+		st.count(id, said)
+	}
+	st.instance.stir()
+}
+
+// withdrawn reports whether the configuration, or three replicas, say that this shim is not to hold it.
+func (st *stream) withdrawn() bool {
+	in := st.instance
+	allowed := len(in.Cells) == 0 || slices.Contains(in.Cells, in.shim.Cells[st.cell.index])
+	return in.dropped || !allowed || st.withdrawnBy.isQuorum()
+}
+
+// tendEpoch closes an epoch that can't go on, and opens one when none is open.
+func (st *stream) tendEpoch() {
+	s, latest := st.instance.shim, &st.latest
+	able := !s.leaving && st.instance.outside.current != nil && !st.withdrawn()
+	if e := st.epoch; e != nil {
+		superseded := latest.number > e.number || latest.number == e.number && (latest.nonce != e.nonce || !latest.open)
+		if able && !superseded {
+			return
+		}
+		st.closeEpoch(true)
+	}
+	if !able || !st.cell.ready || !st.offeredBy.isQuorum() {
+		return
+	}
+	// An epoch in our name that we didn't open belongs to our previous incarnation.
+	vacant := !latest.open || latest.shim == s.Name && st.opened == 0
+	// Until our last attempt shows in the log, another would lose to it.
+	if vacant && latest.number >= st.opened {
+		st.openEpoch()
+	}
+}
+
+func (st *stream) openEpoch() {
+	in, c, s := st.instance, st.cell, st.instance.shim
+	st.opened = st.latest.number + 1
+	secret := s.random.Uint64()
+	e := &epoch{number: st.opened, nonce: wire.NonceOf(secret), secret: secret, connection: in.outside.current, sentAt: s.now}
+	e.next, e.told.window = 1, st.window()
+	st.epoch, c.memory.epoch = e, max(c.memory.epoch, e.number)
+	c.epochs, c.changed = c.epochs+1, append(c.changed, st)
+	c.outbox.add(&wire.Command{Kind: &wire.Command_OpenEpoch{OpenEpoch: &wire.OpenEpoch{
+		System: s.System, Instance: in.ID, Number: e.number, Nonce: e.nonce, Secret: secret, Shim: s.Name,
+		Ordered: in.Ordered, Settle: in.Settle, Abilities: in.Abilities,
+		Window: e.told.window, SureWindow: in.sureWindow(), Restarted: st.opened == st.afterRestart,
+	}}})
+}
+
+// closeEpoch forgets the epoch, and with it the means to forward its calls. That
+// makes it true that those not forwarded yet never will be.
+func (st *stream) closeEpoch(repliesExpected bool) {
+	in, c, e := st.instance, st.cell, st.epoch
+	if e == nil {
+		return
+	}
+	c.outbox.add(&wire.Command{Kind: &wire.Command_CloseEpoch{CloseEpoch: &wire.CloseEpoch{
+		System: in.shim.System, Instance: in.ID, Number: e.number, Nonce: e.nonce, Secret: e.secret,
+		Forwarded: new(e.next - 1), Draining: repliesExpected, Restarted: st.afterRestart > e.number,
+	}}})
+	st.epoch, c.epochs, c.changed = nil, c.epochs-1, append(c.changed, st)
+}
+
+// hold is what a replica must be told of the stream.
+func (st *stream) hold(id uint64) *wire.Hold {
+	hold := &wire.Hold{Instance: st.instance.ID}
+	if st.epoch != nil {
+		hold.Nonce, hold.RevoteFrom = st.epoch.nonce, st.epoch.lostVote(id)
+	}
+	return hold
+}
+
+func (st *stream) askForLostVotes() {
+	for id := uint64(1); id <= cellSize; id++ {
+		if link := &st.cell.links[id]; st.epoch.lostVote(id) != 0 {
+			link.revotes = append(link.revotes, st)
+		}
+	}
+}
+
+// reportForwarded lets the cell drop the votes that it keeps. Once it stops hearing this, it stops
+// binding calls, so these reports can't pile up either. A reply in the short form says as much
+// of its own number, so an instance with few calls needs none.
+//
+// A cell whose probe's reply was lost sends nothing more, and can't tell that from a system that
+// hangs. If the system answers other cells, only the shim can say so.
+func (st *stream) reportForwarded() {
+	in, e := st.instance, st.epoch
+	now := progress{through: e.sent, window: e.told.window, passedOver: !in.Settle && in.outside.servedUntil > e.sentAt+in.Call}
+	if now == e.told {
+		return
+	}
+	if now.window = st.window(); e.covered < e.sent {
+		e.uncoveredFor++
+	}
+	overdue := e.sent-e.told.through >= maxUntoldVotes || e.uncoveredFor >= maxUncoveredHeartbeats
+	changed := now.window != e.told.window || now.passedOver != e.told.passedOver
+	if !overdue && !changed {
+		return
+	}
+	e.told, e.covered, e.uncoveredFor = now, e.sent, 0
+	st.cell.outbox.add(&wire.Command{Kind: &wire.Command_Forwarded{Forwarded: &wire.Forwarded{
+		System: in.shim.System, Instance: in.ID, Nonce: e.nonce, Secret: e.secret,
+		Through: now.through, PassedOver: now.passedOver, Window: now.window, SureWindow: in.sureWindow(),
+	}}})
+}

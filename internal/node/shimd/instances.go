@@ -1,0 +1,94 @@
+package shimd
+
+import (
+	"log/slog"
+	"reflect"
+	"slices"
+
+	"larchfield.example/unidose/internal/core/shim"
+	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/node/connector"
+	"larchfield.example/unidose/internal/setup/config"
+)
+
+// A duty is what one version of the configuration asks of a shim.
+type duty struct {
+	instances []*instance
+	cells     []config.Cell
+}
+
+// An instance is one version of its table. A change to that makes another.
+type instance struct {
+	shim.Instance
+	connector *connector.Connector
+	// These belong to the loop. unreachable keeps a system that is down from filling the log.
+	dropped, unreachable bool
+}
+
+func readDuty(deployment *config.Deployment, systemName, name string, apis connector.APIs) (d duty, err error) {
+	systems := slices.DeleteFunc(deployment.Fronted(name), func(system *config.System) bool { return system.Name != systemName })
+	for _, system := range systems {
+		timing := deployment.TimingOf(system)
+		outside := &connector.Connector{Application: deployment.App.Name, System: asReached(*system), CallTime: timing.Call.Duration}
+		if outside.API, err = apis.Of(deployment.App, system); err != nil {
+			return duty{}, err
+		}
+		d.instances = append(d.instances, &instance{connector: outside, Instance: shim.Instance{
+			ID: wire.InstanceID(system.Instance), Cells: system.Cells, Sockets: connector.CallSockets(system),
+			Ordered: system.Ordered, Settle: system.Settle, Abilities: outside.Abilities(),
+			Silence: timing.Silence.Duration, Call: timing.Call.Duration,
+		}})
+	}
+	for _, cell := range deployment.Cells {
+		if slices.ContainsFunc(systems, func(system *config.System) bool { return system.Serves(cell.Name) }) {
+			d.cells = append(d.cells, cell)
+		}
+	}
+	limit, err := fileLimit()
+	if err == nil {
+		err = d.checkFileLimit(name, limit)
+	}
+	return d, err
+}
+
+// asReached leaves out what has no bearing on how a system is called.
+func asReached(system config.System) *config.System {
+	system.Tenants, system.Retired, system.Shims, system.Standin = nil, false, nil, nil
+	return &system
+}
+
+// follow takes up each change to the configuration. A restart could put calls in doubt, and
+// would hold up every instance for the sake of one.
+func (n *node) follow(apis connector.APIs) {
+	n.deployment.Watch(n.ctx, func(latest *config.Deployment) {
+		if d, err := readDuty(latest, n.system, n.name, apis); err != nil {
+			slog.Error("the configuration changed, and is left unread", "error", err)
+		} else {
+			n.loop.Post(func() { n.takeUp(d) })
+		}
+	})
+}
+
+// takeUp leaves alone the instances that are as they were.
+func (n *node) takeUp(d duty) {
+	n.addCells(d.cells)
+	listed := map[uint64]bool{}
+	for _, in := range d.instances {
+		if was := n.instances[in.ID]; was == nil || was.dropped || !was.isLike(in) {
+			n.instances[in.ID] = in
+			n.core.Front(in.Instance)
+		}
+		listed[in.ID] = true
+	}
+	for id, in := range n.instances {
+		if !listed[id] && !in.dropped { // Its address may be another's by now.
+			slog.Info("no longer calling an outside system", "system", in.connector.System.Label())
+			in.dropped = true
+			n.core.Drop(id)
+		}
+	}
+}
+
+func (in *instance) isLike(other *instance) bool {
+	return reflect.DeepEqual(in.Instance, other.Instance) && reflect.DeepEqual(in.connector.System, other.connector.System)
+}

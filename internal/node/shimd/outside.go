@@ -1,0 +1,128 @@
+package shimd
+
+import (
+	"context"
+	"log/slog"
+
+	"larchfield.example/unidose/internal/core/shim"
+	"larchfield.example/unidose/internal/node/connector"
+	"larchfield.example/unidose/internal/node/loop"
+)
+
+// maxOddities is how many things other than expected replies a connection may bring in one turn.
+// Each costs far more than a reply, and one system's garbage must not hold up the others.
+const maxOddities = 64
+
+// callOutside carries out the effects on the outside systems.
+func (n *node) callOutside(effects *shim.Effects) {
+	for _, calls := range effects.Forward {
+		n.connections[calls.On].Send(calls.Votes)
+		n.forwarded += uint64(len(calls.Votes))
+	}
+	for _, number := range effects.Retire {
+		if connection := n.connections[number]; connection != nil {
+			connection.Retire()
+		}
+	}
+	for _, number := range effects.HangUp {
+		n.hangUp(number)
+	}
+	for _, question := range effects.Ask {
+		go n.ask(n.instances[question.Instance].connector, question)
+	}
+	for _, dial := range effects.Dial {
+		go n.connect(n.instances[dial.Instance], dial.Connection)
+	}
+}
+
+func (n *node) hangUp(number uint64) {
+	if connection := n.connections[number]; connection != nil {
+		connection.Close()
+		delete(n.connections, number)
+	}
+}
+
+// connect makes one connection. It reads that to its end, unless the loop can.
+func (n *node) connect(in *instance, number uint64) {
+	connection, err := in.connector.Dial(n.ctx)
+	if pollable, can := connection.(connector.Pollable); can {
+		n.loop.Post(func() { n.poll(in, number, pollable) })
+		return
+	}
+	if err == nil {
+		defer context.AfterFunc(n.ctx, connection.Close)()
+		defer connection.Close()
+		n.loop.Post(func() { n.connected(in, number, connection) })
+		err = n.receive(number, connection)
+	}
+	n.loop.Post(func() { n.disconnected(in, number, err) })
+}
+
+// receive gives the core all that comes on a connection, and returns what ended it.
+func (n *node) receive(number uint64, connection connector.Connection) error {
+	for {
+		reply, err := connection.Receive()
+		if err == nil {
+			n.loop.Do(func() { n.takeReply(number, reply) })
+		} else if take := n.readOddity(number, err); take != nil {
+			n.loop.Call(take) // To wait for the loop keeps a stream of garbage from filling its queue.
+		} else {
+			return err
+		}
+	}
+}
+
+// poll has the loop read a connection.
+func (n *node) poll(in *instance, number uint64, connection connector.Pollable) {
+	var socket *loop.Socket
+	socket, err := connection.Poll(n.loop.Group(), func() {
+		switch err := n.drain(number, connection); err {
+		case nil:
+			socket.Again()
+		case loop.ErrDrained:
+		default:
+			n.disconnected(in, number, err)
+		}
+	})
+	if err != nil {
+		n.disconnected(in, number, err)
+		return
+	}
+	n.connected(in, number, connection)
+}
+
+// drain is receive for one turn. It returns nil if it has left some for the next.
+func (n *node) drain(number uint64, connection connector.Connection) error {
+	for oddities := 0; oddities < maxOddities; oddities++ {
+		reply, err := connection.Receive()
+		for err == nil && n.takeReply(number, reply) {
+			reply, err = connection.Receive()
+		}
+		if err == nil {
+			continue
+		}
+		take := n.readOddity(number, err)
+		if take == nil {
+			return err
+		}
+		take()
+	}
+	return nil
+}
+
+func (n *node) connected(in *instance, number uint64, connection connector.Connection) {
+	if system := in.connector.System; in.unreachable || number == 1 {
+		slog.Info("connected to the outside system", "system", system.Label(), "address", system.Address)
+	}
+	n.connections[number], in.unreachable = connection, false
+	n.core.Connected(number)
+}
+
+func (n *node) disconnected(in *instance, number uint64, why error) {
+	n.hangUp(number)
+	// The end of a connection that has been replaced is no news.
+	if needed, system := n.core.Disconnected(number), in.connector.System; needed && !in.unreachable {
+		slog.Warn("lost a connection to the outside system", "system", system.Label(), "address", system.Address, "error", why)
+		in.unreachable = true
+	}
+}
