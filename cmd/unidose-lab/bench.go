@@ -63,6 +63,8 @@ Rows on zones need Linux, nsenter and root. Those with slow syncs need Linux.
 	// measure its cost, as journal/ordering.md did.
 	flags.StringVar(&f.Ordering, "ordering", config.OrderingLanes, "lanes or total")
 	flags.IntVar(&f.Cells, "cells", 1, "how many cells share the rate and the shims, in the rows peak, capacity and overload")
+	flags.IntVar(&f.Cabinets, "cabinets", 0, "how many instances the cabinet has (default: one)")
+	flags.IntVar(&f.Hospitals, "hospitals", 0, "how many hospitals send orders (default: 140)")
 	flags.Float64Var(&f.Skew, "skew", 0, "Zipf exponent of hospitals and cabinets; 1 is heavy skew (default: 0.5)")
 	flags.IntVar(&f.Connections, "connections", 4, "connections to each replica")
 	// onceclient.Options.OneByOne says why --one-by-one is off and when to turn it on, from

@@ -39,18 +39,36 @@ func (f *Founding) Cell(tenant string) string {
 // Balance spreads the weighted tenants over the cells: the heaviest first, each
 // onto the cell that carries least so far.
 func Balance(cells []string, weights map[string]float64) *wire.Placement {
+	return BalanceWithin(cells, weights, nil)
+}
+
+// BalanceWithin keeps some tenants to the cells that each is allowed. One that has no weight counts as the lightest.
+func BalanceWithin(cells []string, given map[string]float64, allowed map[string][]string) *wire.Placement {
 	placement := &wire.Placement{Cells: cells}
 	if len(cells) == 1 {
 		return placement
 	}
+	weights, least := map[string]float64{}, 1.0
+	for i, tenant := range slices.Sorted(maps.Keys(given)) {
+		if weights[tenant] = given[tenant]; i == 0 || given[tenant] < least {
+			least = given[tenant]
+		}
+	}
+	for _, tenant := range slices.Sorted(maps.Keys(allowed)) {
+		weights[tenant] = max(weights[tenant], least)
+	}
 	tenants := slices.SortedFunc(maps.Keys(weights), func(a, b string) int {
 		return cmp.Or(cmp.Compare(weights[b], weights[a]), cmp.Compare(a, b))
 	})
-	carried := make([]float64, len(cells))
+	carried := map[string]float64{}
 	for _, tenant := range tenants {
-		lightest := slices.Index(carried, slices.Min(carried))
+		choices := cells
+		if len(allowed[tenant]) > 0 {
+			choices = allowed[tenant]
+		}
+		lightest := slices.MinFunc(choices, func(a, b string) int { return cmp.Compare(carried[a], carried[b]) })
 		carried[lightest] += weights[tenant]
-		placement.Homes = append(placement.Homes, &wire.Home{Tenant: tenant, Cell: cells[lightest]})
+		placement.Homes = append(placement.Homes, &wire.Home{Tenant: tenant, Cell: lightest})
 	}
 	slices.SortFunc(placement.Homes, func(a, b *wire.Home) int { return cmp.Compare(a.Tenant, b.Tenant) })
 	return placement

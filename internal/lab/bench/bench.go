@@ -23,6 +23,7 @@ import (
 	"larchfield.example/unidose/internal/lab/zones"
 	"larchfield.example/unidose/internal/ops/cluster"
 	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/internal/setup/layout"
 )
 
 // DefaultWarmUp is long enough for connections, stacks and heaps to grow.
@@ -58,6 +59,8 @@ type Options struct {
 	// hospitals' placement, and is load's own if 0.
 	Cells int
 	Skew  float64
+	// Cabinets, unless 0, is how many instances the cabinet has, and Hospitals how many send orders.
+	Cabinets, Hospitals int
 	// Plain sends the orders as plain HTTP requests through a load balancer, and not with the Go client.
 	Plain bool
 	// Door is JSON if empty. FHIR goes through the same balancer as Plain.
@@ -172,7 +175,7 @@ func runRow(ctx context.Context, row row, options Options) (*Result, error) {
 }
 
 func (r *run) in(ctx context.Context, dir string) (*Result, error) {
-	port, release, err := cluster.ReservePorts(r.Cells)
+	port, release, err := cluster.ReservePorts(layout.Blocks(r.Cells, r.Cabinets))
 	if err != nil {
 		return nil, err
 	}

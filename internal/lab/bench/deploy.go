@@ -41,6 +41,12 @@ func (r *run) deploy(ctx context.Context, dir string, port int) (err error) {
 	if r.Cells > 1 {
 		args = append(args, "--cells", strconv.Itoa(r.Cells), "--skew", fmt.Sprint(r.Skew))
 	}
+	if r.Cabinets > 0 {
+		args = append(args, "--cabinets", strconv.Itoa(r.Cabinets))
+	}
+	if r.Hospitals > 0 {
+		args = append(args, "--hospitals", strconv.Itoa(r.Hospitals))
+	}
 	if r.standby {
 		args = append(args, "--standby")
 	}

@@ -135,7 +135,7 @@ func newGenerator(t Traffic) *generator {
 	ranks := t.kept()
 	g.hospital = zipfOf(ranks, t.Skew)
 	for _, rank := range ranks {
-		g.hospitals = append(g.hospitals, hospitalName(t.FirstHospital+rank))
+		g.hospitals = append(g.hospitals, HospitalName(t.FirstHospital+rank))
 	}
 	g.roundMS, g.hotMS = g.roundGapMS(), gapMS(g.hotRandom, t.HotRate)
 	return g
@@ -164,7 +164,7 @@ func toMicrosecond(ms float64) float64 { return math.Floor(ms*1000) / 1000 }
 func (t Traffic) Weights() map[string]float64 {
 	weights := make(map[string]float64, t.Hospitals)
 	for k := range t.Hospitals {
-		weights[hospitalName(t.FirstHospital+k)] = zipfWeight(k, t.Skew)
+		weights[HospitalName(t.FirstHospital+k)] = zipfWeight(k, t.Skew)
 	}
 	return weights
 }
@@ -172,14 +172,15 @@ func (t Traffic) Weights() map[string]float64 {
 // kept returns the ranks of the hospitals that get orders, counted from zero.
 func (t Traffic) kept() (ranks []int) {
 	for k := range t.Hospitals {
-		if t.Keep == nil || t.Keep(hospitalName(t.FirstHospital+k)) {
+		if t.Keep == nil || t.Keep(HospitalName(t.FirstHospital+k)) {
 			ranks = append(ranks, k)
 		}
 	}
 	return ranks
 }
 
-func hospitalName(number int) string { return fmt.Sprintf("h%03d", number) }
+// HospitalName returns h001 for 1.
+func HospitalName(number int) string { return fmt.Sprintf("h%03d", number) }
 
 // round returns the next patient's orders, which the next call overwrites.
 func (g *generator) round() []Event {

@@ -34,7 +34,7 @@ nor a client's token.`,
 }
 
 // readHosts returns no regions if no file is named.
-func readHosts(file string) ([]layout.Region, error) {
+func (p *Program) readHosts(file string) ([]layout.Region, error) {
 	if file == "" {
 		return nil, nil
 	}
@@ -42,7 +42,7 @@ func readHosts(file string) ([]layout.Region, error) {
 	if err != nil {
 		return nil, err
 	}
-	regions, err := layout.ParseHosts(text)
+	regions, err := layout.ParseHosts(p.App, text)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", file, err)
 	}

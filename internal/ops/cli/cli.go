@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"larchfield.example/unidose/internal/core/app"
+	"larchfield.example/unidose/internal/setup/layout"
 	_ "larchfield.example/unidose/internal/sys/utc" // The program's nodes run the rules.
 )
 
@@ -40,9 +41,8 @@ type Program struct {
 	Own []*cobra.Command
 	// Help replaces the help of the library's commands, by their names.
 	Help map[string]Help
-	// Weights, if set, adds flags to init. What it returns gives the share of the tasks
-	// that each known tenant is expected to send.
-	Weights func(*pflag.FlagSet) func() (map[string]float64, error)
+	// InitFlags, if set, adds flags to init. What it returns adds their meaning to the options.
+	InitFlags func(*pflag.FlagSet) func(*layout.Options) error
 }
 
 // Root returns the whole command line.

@@ -29,7 +29,7 @@ one is moved to it. Comments that you added to the file are not kept.`,
 	}
 	p.operateOnTokens(cmd, func(ctx context.Context, stores operator.TokenStores) error {
 		d, args := stores.Deployment, cmd.Flags().Args()
-		regions, err := readHosts(hostsFile)
+		regions, err := p.readHosts(hostsFile)
 		if err != nil {
 			return err
 		}

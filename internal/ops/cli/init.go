@@ -15,7 +15,7 @@ func (p *Program) newInitCommand() *cobra.Command {
 		options layout.Options
 		outside []string
 		hosts   string
-		weigh   = func() (map[string]float64, error) { return nil, nil }
+		addOwn  = func(*layout.Options) error { return nil }
 	)
 	cmd := &cobra.Command{
 		Use:   "init DIR",
@@ -25,12 +25,16 @@ shim for each outside system, on 127.0.0.1. A system with no --outside gets a
 stand-in. One that is not on loopback needs ,tls after its address, or else
 ,insecure to say that its network is trusted.
 
+A system may have many instances, each with its own --outside. One serves the
+{tenant}s after its for=, or with no for= all that no other has.
+
 With --hosts it lays the nodes out over those machines, and writes for each a
 bundle that holds only its own keys: see docs/operating/deploying.md. Once the nodes
 run, give "{name} found".`,
 		Example: `  {name} init run
   {name} init run --hosts hosts.toml --data /var/lib/{name}
   {name} init run --base-port 9000 --outside {system}=10.0.0.7:4100,ordered,settle,tls
+  {name} init run --outside {system}/east=10.0.0.7:4100,tls,for=a1+a2 --outside {system}/west=10.1.0.7:4100,tls
   {name} init run --outside {system}={system}.example:443,http,tls --standin-protocol mllp`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -44,11 +48,11 @@ run, give "{name} found".`,
 				}
 				options.Outside = append(options.Outside, system)
 			}
-			var err error
-			if options.Weights, err = weigh(); err != nil {
+			err := addOwn(&options)
+			if err != nil {
 				return err
 			}
-			if options.Regions, err = readHosts(hosts); err != nil {
+			if options.Regions, err = p.readHosts(hosts); err != nil {
 				return err
 			}
 			d, err := layout.Init(p.App, args[0], options)
@@ -76,8 +80,8 @@ run, give "{name} found".`,
 	flags := cmd.Flags()
 	flags.IntVar(&options.BasePort, "base-port", layout.DefaultBasePort, "first port; each cell takes 100")
 	flags.IntVar(&options.Cells, "cells", 1, "number of cells of five replicas")
-	if p.Weights != nil {
-		weigh = p.Weights(flags)
+	if p.InitFlags != nil {
+		addOwn = p.InitFlags(flags)
 	}
 	// Total ordering is off by default. config.Deployment.Ordering says what it gains, why it is off
 	// and when to turn it on, from journal/ordering.md.

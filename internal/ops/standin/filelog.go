@@ -18,9 +18,10 @@ import (
 // fileLog is a Log whose offsets are bytes of a file. Append only buffers; the
 // server writes and syncs the buffer in groups.
 type fileLog struct {
-	file   *os.File
-	synced int64  // the length of the file that is known to be on disk
-	tail   []byte // the lines after it
+	path   string
+	file   *os.File // nil once it is opened anew for each use
+	synced int64    // the length of the file that is known to be on disk
+	tail   []byte   // the lines after it
 }
 
 func openFileLog(path string) (*fileLog, error) {
@@ -35,7 +36,25 @@ func openFileLog(path string) (*fileLog, error) {
 		file.Close()
 		return nil, err
 	}
-	return &fileLog{file: file}, nil
+	return &fileLog{path: path, file: file}, nil
+}
+
+func (l *fileLog) close() {
+	if l.file != nil {
+		l.file.Close()
+		l.file = nil
+	}
+}
+
+func (l *fileLog) use(work func(*os.File) error) error {
+	if l.file != nil {
+		return work(l.file)
+	}
+	file, err := os.OpenFile(l.path, os.O_RDWR|os.O_APPEND, 0)
+	if err != nil {
+		return err
+	}
+	return errors.Join(work(file), file.Close())
 }
 
 // replay passes every whole line to restore and cuts off a torn last one, for
@@ -72,13 +91,17 @@ func (l *fileLog) Append(action outside.Action) int64 {
 
 // At implements Log.
 func (l *fileLog) At(offset int64) (action outside.Action, err error) {
-	var from io.Reader = io.NewSectionReader(l.file, offset, l.synced-offset)
-	if offset >= l.synced {
-		from = bytes.NewReader(l.tail[offset-l.synced:])
+	read := func(from io.Reader) error {
+		line, err := bufio.NewReader(from).ReadBytes('\n')
+		if err != nil {
+			return err
+		}
+		return json.Unmarshal(line, &action)
 	}
-	line, err := bufio.NewReader(from).ReadBytes('\n')
-	if err == nil {
-		err = json.Unmarshal(line, &action)
+	if offset >= l.synced {
+		err = read(bytes.NewReader(l.tail[offset-l.synced:]))
+	} else {
+		err = l.use(func(file *os.File) error { return read(io.NewSectionReader(file, offset, l.synced-offset)) })
 	}
 	return action, err
 }
@@ -86,10 +109,12 @@ func (l *fileLog) At(offset int64) (action outside.Action, err error) {
 // store puts a prefix of the tail on disk. Unlike the other methods, it may run
 // beside them.
 func (l *fileLog) store(lines []byte) error {
-	if _, err := l.file.Write(lines); err != nil {
-		return err
-	}
-	return l.file.Sync()
+	return l.use(func(file *os.File) error {
+		if _, err := file.Write(lines); err != nil {
+			return err
+		}
+		return file.Sync()
+	})
 }
 
 // stored records that store has finished with that many bytes.

@@ -16,7 +16,9 @@ func (lineAsker) encode(text []byte, a Answer) []byte { return append(a.appendTo
 // readLines acts on all the whole lines that a read brings in one turn.
 func (s *server) readLines(ctx context.Context, from *connection) error {
 	reads := bufio.NewScanner(from.socket)
-	reads.Buffer(make([]byte, maxMessageBytes), maxMessageBytes)
+	if reads.Buffer(nil, maxMessageBytes); !s.crowded {
+		reads.Buffer(make([]byte, maxMessageBytes), maxMessageBytes)
+	}
 	reads.Split(wholeLines)
 	for reads.Scan() {
 		batch, badLine := s.understandLines(lineAsker{from}, bytes.Clone(reads.Bytes()))

@@ -67,7 +67,7 @@ func (s *schedule) at(due time.Time, t *timer) {
 }
 
 // keepTime returns once the alarm is closed.
-func (s *schedule) keepTime() error {
+func (s *schedule) keepTime() {
 	for s.alarm.Wait() {
 		s.begin()
 		s.rangAt = s.now.Sub(s.origin)
@@ -78,5 +78,4 @@ func (s *schedule) keepTime() error {
 		}
 		s.end()
 	}
-	return nil
 }

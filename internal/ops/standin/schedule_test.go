@@ -19,15 +19,12 @@ func runSchedule(t *testing.T) *schedule {
 }
 
 func runServer(t *testing.T, schedule *schedule, system string) *server {
-	log, err := openFileLog(logIn(t))
+	stage := &Stage{schedule: schedule, syncing: make(chan struct{}, 1)}
+	s, err := stage.newServer(specOf(system), modelOf(specOf(system)), logIn(t))
 	if err != nil {
 		t.Fatal(err)
 	}
-	t.Cleanup(func() { log.file.Close() })
-	s, err := newServer(schedule, specOf(system), modelOf(specOf(system)), log)
-	if err != nil {
-		t.Fatal(err)
-	}
+	t.Cleanup(func() { s.log.file.Close() })
 	go s.syncLog(t.Context(), 0)
 	return s
 }

@@ -12,9 +12,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-
-	"larchfield.example/unidose/internal/core/outside"
-	"larchfield.example/unidose/internal/setup/config"
 )
 
 const (
@@ -26,7 +23,7 @@ const (
 
 // server is the shell around a Model: sockets, the clock and the log file.
 type server struct {
-	schedule *schedule
+	*Stage
 	unsynced chan struct{} // wakes syncLog
 
 	// These are touched only in a turn of the schedule.
@@ -37,58 +34,6 @@ type server struct {
 	settlers map[string][]*exchange // who asked to settle a call under way
 	held     []*exchange            // answers that are due, but wait for the disk
 	scratch  []byte
-}
-
-// Serve runs the stand-in that spec describes, with its action log at logPath,
-// until ctx ends or the disk fails. It closes the listener.
-func Serve(ctx context.Context, listener net.Listener, spec *config.System, behaviour outside.Model, logPath string) error {
-	defer listener.Close()
-	log, err := openFileLog(logPath)
-	if err != nil {
-		return err
-	}
-	defer log.file.Close()
-	schedule, err := newSchedule()
-	if err != nil {
-		return err
-	}
-	defer schedule.alarm.Close()
-	s, err := newServer(schedule, spec, behaviour, log)
-	if err != nil {
-		return err
-	}
-
-	group, ctx := errgroup.WithContext(ctx)
-	context.AfterFunc(ctx, func() {
-		listener.Close()
-		schedule.alarm.Close()
-	})
-	group.Go(func() error {
-		switch spec.Protocol {
-		case config.ProtocolHTTP:
-			return s.serveHTTP(ctx, listener)
-		case config.ProtocolMLLP:
-			return s.accept(ctx, listener, s.readHL7)
-		}
-		return s.accept(ctx, listener, s.readLines)
-	})
-	group.Go(func() error { return s.syncLog(ctx, min(spec.Standin.MinLatency.Duration/4, maxSyncGap)) })
-	group.Go(schedule.keepTime)
-	if err := group.Wait(); err != nil {
-		return err
-	}
-	return log.store(log.tail)
-}
-
-func newServer(schedule *schedule, spec *config.System, behaviour outside.Model, log *fileLog) (*server, error) {
-	model := NewModel(spec, behaviour, log, randomRef)
-	if err := log.replay(model.Restore); err != nil {
-		return nil, err
-	}
-	return &server{
-		schedule: schedule, unsynced: make(chan struct{}, 1),
-		model: model, log: log, settlers: map[string][]*exchange{},
-	}, nil
 }
 
 func randomRef() string {
@@ -150,14 +95,12 @@ func (s *server) syncLog(ctx context.Context, gap time.Duration) error {
 		case <-ctx.Done():
 			return nil
 		}
-		s.schedule.begin()
-		lines := s.log.tail
-		s.schedule.end()
+		lines := s.unstored()
 		if len(lines) == 0 {
 			continue
 		}
 		began := time.Now()
-		if err := s.log.store(lines); err != nil {
+		if err := s.store(lines); err != nil {
 			return err
 		}
 		s.schedule.begin()
@@ -166,4 +109,18 @@ func (s *server) syncLog(ctx context.Context, gap time.Duration) error {
 		s.schedule.end()
 		time.Sleep(gap - time.Since(began))
 	}
+}
+
+func (s *server) unstored() []byte {
+	s.schedule.begin()
+	defer s.schedule.end()
+	return s.log.tail
+}
+
+func (s *server) store(lines []byte) error {
+	if len(lines) == 0 {
+		return nil
+	}
+	defer s.takeTheDisk()()
+	return s.log.store(lines)
 }

@@ -7,10 +7,12 @@ import (
 	"fmt"
 	"maps"
 	"net"
+	"reflect"
 	"slices"
 
 	"github.com/pelletier/go-toml/v2"
 
+	"larchfield.example/unidose/internal/core/app"
 	"larchfield.example/unidose/internal/setup/config"
 )
 
@@ -22,6 +24,8 @@ type Region struct {
 	Cells int    `toml:"cells"`
 	// Rate is the tasks a second at the peak. ParseHosts goes by it if Cells is left out.
 	Rate int `toml:"rate"`
+	// Tenants begin in its cells. Their key is in the application's words.
+	Tenants []string `toml:"-"`
 	// Outside lists the systems that exist already, as ParseOutside reads them.
 	Outside []string `toml:"outside"`
 	Hosts   []Host   `toml:"host"`
@@ -38,24 +42,29 @@ type Host struct {
 }
 
 // ParseHosts reads a hosts file: see docs/operating/deploying.md.
-func ParseHosts(text []byte) ([]Region, error) {
-	var file struct {
-		Regions []Region `toml:"region"`
-	}
-	err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(&file)
+func ParseHosts(a *app.Definition, text []byte) ([]Region, error) {
+	table := reflect.StructOf([]reflect.StructField{
+		{Name: "Region", Type: reflect.TypeFor[Region](), Anonymous: true},
+		{Name: "Listed", Type: reflect.TypeFor[[]string](), Tag: reflect.StructTag(fmt.Sprintf("toml:%q", a.Words.Tenant+"s"))},
+	})
+	file := reflect.New(reflect.StructOf([]reflect.StructField{{Name: "Regions", Type: reflect.SliceOf(table), Tag: `toml:"region"`}}))
+	err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(file.Interface())
 	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
 		return nil, fmt.Errorf("unknown setting %v", unknown.Errors[0].Key())
 	}
 	if err != nil {
 		return nil, err
 	}
-	if len(file.Regions) == 0 {
+	var regions []Region
+	for _, table := range file.Elem().Field(0).Seq2() {
+		region := table.Field(0).Interface().(Region)
+		region.Cells, region.Tenants = cmp.Or(region.Cells, CellsFor(region.Rate)), table.Field(1).Interface().([]string)
+		regions = append(regions, region)
+	}
+	if len(regions) == 0 {
 		return nil, errors.New("there is no [[region]]")
 	}
-	for i, region := range file.Regions {
-		file.Regions[i].Cells = cmp.Or(region.Cells, CellsFor(region.Rate))
-	}
-	return file.Regions, checkRegions(file.Regions)
+	return regions, checkRegions(regions)
 }
 
 func checkRegions(regions []Region) error {
@@ -63,6 +72,11 @@ func checkRegions(regions []Region) error {
 	for _, region := range regions {
 		if region.Cells < 1 || region.Cells > 1<<16 || region.Name == "" && len(regions) > 1 {
 			return fmt.Errorf("region %q: needs a name, and a rate or cells = 1 or more", region.Name)
+		}
+		for _, tenant := range region.Tenants {
+			if err := app.CheckName("it", tenant); err != nil {
+				return fmt.Errorf("region %q: %q: %w", region.Name, tenant, err)
+			}
 		}
 		for _, host := range region.Hosts {
 			known, twice := named[host.Name]
@@ -145,11 +159,18 @@ func (r roster) seatCell(cell *config.Cell, hosts []Host) error {
 	return nil
 }
 
-// seatSystem puts a system's shims and stand-in on hosts.
-func (r roster) seatSystem(system *config.System, hosts []Host) error {
+// seatSystem puts a system's shims and stand-in on hosts. Those that it shares with another instance may have theirs already.
+func (r roster) seatSystem(system *config.System, hosts []Host, hostOf map[string]Host) error {
+	pick := func(node string, role config.Role, beside []Host) (host Host, found bool) {
+		if host, found = hostOf[node]; !found {
+			host, found = r.pick(hosts, role, beside, 1)
+			hostOf[node] = host
+		}
+		return host, found
+	}
 	var seated []Host
 	for i := range system.Shims {
-		host, found := r.pick(hosts, config.RoleShim, seated, 1)
+		host, found := pick(system.Shims[i].Name, config.RoleShim, seated)
 		if !found {
 			return fmt.Errorf("%s: no host runs shims, or none in a zone apart from the shim that this one stands by for", system.Shims[i].Name)
 		}
@@ -159,7 +180,7 @@ func (r roster) seatSystem(system *config.System, hosts []Host) error {
 	if system.Standin == nil {
 		return nil
 	}
-	host, found := r.pick(hosts, config.RoleStandin, nil, 1)
+	host, found := pick(system.Standin.Name, config.RoleStandin, nil)
 	if !found {
 		return fmt.Errorf("%s: no host runs stand-ins, and the system is not given as outside", system.Standin.Name)
 	}

@@ -27,7 +27,7 @@ func hostsText(region string, cells int, inZones ...int) string {
 
 func initHosts(t *testing.T, text string) (*config.Deployment, error) {
 	t.Helper()
-	regions, err := ParseHosts([]byte(text))
+	regions, err := ParseHosts(pharmacy.Definition, []byte(text))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -143,7 +143,7 @@ func TestANewCellSharesOneRegionsSystemsAndOwnsNothing(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	regions, _ := ParseHosts([]byte(hostsText("new", 1, 2, 2, 1)))
+	regions, _ := ParseHosts(pharmacy.Definition, []byte(hostsText("new", 1, 2, 2, 1)))
 	if _, err := Grow(d, Growth{Hosts: regions[0].Hosts}); err == nil {
 		t.Error("it grew without being told the region")
 	}
@@ -186,7 +186,7 @@ func TestAnEditedOrForeignPlacementIsRefusedByName(t *testing.T) {
 func FuzzHosts(f *testing.F) {
 	f.Add(hostsText("east", 2, 1, 1, 1) + hostsText("west", 1, 2, 2, 1))
 	f.Fuzz(func(_ *testing.T, text string) {
-		if regions, err := ParseHosts([]byte(text)); err == nil {
+		if regions, err := ParseHosts(pharmacy.Definition, []byte(text)); err == nil {
 			_, _ = planAll(pharmacy.Definition, "/deployment", Options{Regions: regions})
 		}
 	})

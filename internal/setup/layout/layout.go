@@ -16,7 +16,6 @@ import (
 	"strings"
 
 	"larchfield.example/unidose/internal/core/app"
-	"larchfield.example/unidose/internal/core/placement"
 	"larchfield.example/unidose/internal/setup/access"
 	"larchfield.example/unidose/internal/setup/config"
 	"larchfield.example/unidose/internal/setup/keys"
@@ -59,6 +58,8 @@ type Options struct {
 	Ordering string
 	// Outside lists the systems that exist already, and so get no stand-in.
 	Outside []Outside
+	// Standins, if a system has any, take the place of its one stand-in instance.
+	Standins []StandinInstance
 	// Standby gives every system a second shim.
 	Standby bool
 	// Weights has the share of the tasks that each known tenant is expected to
@@ -97,6 +98,10 @@ func Init(a *app.Definition, dir string, options Options) (*config.Deployment, e
 	if _, err := mapping.Check(d); err != nil {
 		return nil, err
 	}
+	founding, err := planPlacement(d, options)
+	if err != nil {
+		return nil, err
+	}
 	if err := makeDataFolders(d); err != nil {
 		return nil, err
 	}
@@ -104,7 +109,7 @@ func Init(a *app.Definition, dir string, options Options) (*config.Deployment, e
 	if err != nil {
 		return nil, err
 	}
-	if err := writePlacement(d, authority, placement.Balance(d.CellNames(), options.Weights)); err != nil {
+	if err := writePlacement(d, authority, founding); err != nil {
 		return nil, err
 	}
 	if err := IssueKeys(d); err != nil {
@@ -163,7 +168,7 @@ func plan(a *app.Definition, dir string, o Options) (*config.Deployment, error) 
 		}
 		d.Systems = append(d.Systems, system)
 	}
-	if err := replaceStandins(&d, o.Outside); err != nil {
+	if err := planInstances(&d, o, basePort); err != nil {
 		return nil, err
 	}
 	return &d, d.Validate()

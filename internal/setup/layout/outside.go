@@ -15,6 +15,9 @@ type Outside struct {
 	Ordered    bool
 	Settle     bool
 	Repeatable bool
+	// Instance is empty for the unnamed one. With no Tenants it serves all that no other has.
+	Instance string
+	Tenants  []string
 	// Protocol is empty for the contract's.
 	Protocol string
 	// Mapping is an absolute path, if the protocol is rest.
@@ -27,17 +30,22 @@ type Outside struct {
 //
 // The words ordered, settle, repeatable, tls and insecure each turn on the field of that name in config.System,
 // which says what it gains, why it is off and when to turn it on, and names its journal entry.
-const OutsideForm = "SYSTEM=HOST:PORT[,ordered][,settle][,repeatable][,http|mllp|rest=FILE][,tls|insecure]"
+const OutsideForm = "SYSTEM[/INSTANCE]=HOST:PORT[,for=ID+ID...][,ordered][,settle][,repeatable][,http|mllp|rest=FILE][,tls|insecure]"
 
 // ParseOutside reads OutsideForm. Init checks the system and the address.
 func ParseOutside(text string) (Outside, error) {
 	system, rest, ok := strings.Cut(text, "=")
-	if !ok {
+	system, instance, named := strings.Cut(system, "/")
+	if !ok || named && instance == "" {
 		return Outside{}, fmt.Errorf("%q is not %s", text, OutsideForm)
 	}
 	fields := strings.Split(rest, ",")
-	outside := Outside{System: system, Address: fields[0]}
+	outside := Outside{System: system, Instance: instance, Address: fields[0]}
 	for _, word := range fields[1:] {
+		if tenants, isFor := strings.CutPrefix(word, "for="); isFor {
+			outside.Tenants = append(outside.Tenants, strings.Split(tenants, "+")...)
+			continue
+		}
 		if file, isREST := strings.CutPrefix(word, config.ProtocolREST+"="); isREST && file != "" {
 			var err error
 			if outside.Mapping, err = filepath.Abs(file); err != nil {
@@ -62,7 +70,7 @@ func ParseOutside(text string) (Outside, error) {
 			}
 			outside.Protocol = word
 		default:
-			return Outside{}, fmt.Errorf("%q: %q is not ordered, settle, repeatable, http, mllp, rest=FILE, tls or insecure", text, word)
+			return Outside{}, fmt.Errorf("%q: %q is not for=ID+ID, ordered, settle, repeatable, http, mllp, rest=FILE, tls or insecure", text, word)
 		}
 	}
 	if outside.Protocol == config.ProtocolREST && outside.Mapping == "" {
@@ -71,24 +79,15 @@ func ParseOutside(text string) (Outside, error) {
 	return outside, nil
 }
 
-func replaceStandins(d *config.Deployment, outsides []Outside) error {
-	for _, o := range outsides {
-		system, err := d.System(o.System)
-		if err != nil {
-			return fmt.Errorf("outside system %q is not one of %v", o.System, d.App.Systems())
-		}
-		if system.Standin == nil {
-			return fmt.Errorf("outside system %q is given twice", o.System)
-		}
-		*system = config.System{
-			Name: system.Name, Shims: system.Shims,
-			Address: o.Address, Ordered: o.Ordered, Settle: o.Settle, Protocol: o.Protocol, Insecure: o.Insecure,
-			Repeatable: o.Repeatable, Mapping: o.Mapping,
-		}
-		if o.TLS {
-			system.TLS = &config.TLS{}
-		}
-		system.DefaultProtocol()
+func (o Outside) plan() config.System {
+	system := config.System{
+		Name: o.System, Instance: o.Instance, Tenants: o.Tenants,
+		Address: o.Address, Ordered: o.Ordered, Settle: o.Settle, Protocol: o.Protocol, Insecure: o.Insecure,
+		Repeatable: o.Repeatable, Mapping: o.Mapping,
 	}
-	return nil
+	if o.TLS {
+		system.TLS = &config.TLS{}
+	}
+	system.DefaultProtocol()
+	return system
 }

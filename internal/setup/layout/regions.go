@@ -52,11 +52,12 @@ func planRegion(a *app.Definition, dir string, o Options, region Region, firstCe
 			return nil, err
 		}
 	}
+	hostOf := map[string]Host{}
 	for i := range d.Systems {
 		if len(o.Regions) > 1 {
 			d.Systems[i].Cells = d.CellNames()
 		}
-		if err := seats.seatSystem(&d.Systems[i], region.Hosts); err != nil {
+		if err := seats.seatSystem(&d.Systems[i], region.Hosts, hostOf); err != nil {
 			return nil, err
 		}
 	}

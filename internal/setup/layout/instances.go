@@ -1,0 +1,97 @@
+package layout
+
+import (
+	"fmt"
+	"math"
+	"slices"
+
+	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/setup/config"
+)
+
+// instancesOffset is how far above the base port the ports of stand-in instances begin.
+const instancesOffset = 1000
+
+// Blocks is how many times PortsPerCell it takes to cover the ports of that many cells and stand-in instances.
+func Blocks(cells, instances int) int {
+	if instances == 0 {
+		return cells
+	}
+	return max(cells, (instancesOffset+instances+PortsPerCell-1)/PortsPerCell)
+}
+
+// StandinInstance is one of several instances that a system's stand-in plays.
+type StandinInstance struct {
+	System, Name string
+	// Tenants are its own, but for those that an Outside has. Unless an Outside serves all
+	// the others, a system's first StandinInstance does that too.
+	Tenants []string
+}
+
+// planInstances replaces each of the deployment's systems by those of its instances that the options give, if any.
+// They all have that system's shims.
+func planInstances(d *config.Deployment, o Options, basePort int) error {
+	if err := checkOutsides(d, o.Outside); err != nil {
+		return err
+	}
+	if basePort+instancesOffset+len(o.Standins) > math.MaxUint16+1 && len(o.Standins) > 0 {
+		return fmt.Errorf("%d stand-in instances do not fit in the ports from %d on", len(o.Standins), basePort+instancesOffset)
+	}
+	var systems []config.System
+	for _, usual := range d.Systems {
+		var instances []config.System
+		for _, outside := range o.Outside {
+			if outside.System == usual.Name {
+				instances = append(instances, outside.plan())
+			}
+		}
+		instances = append(instances, planStandins(usual, instances, o.Standins, basePort+instancesOffset)...)
+		if len(instances) == 0 {
+			instances = append(instances, usual)
+		}
+		for _, instance := range instances {
+			instance.Shims = slices.Clone(usual.Shims)
+			systems = append(systems, instance)
+		}
+	}
+	d.Systems = systems
+	return nil
+}
+
+func checkOutsides(d *config.Deployment, outsides []Outside) error {
+	given := map[string]bool{}
+	for _, o := range outsides {
+		label := wire.Label(o.System, o.Instance)
+		if !slices.Contains(d.App.Systems(), o.System) {
+			return fmt.Errorf("outside system %q is not one of %v", o.System, d.App.Systems())
+		}
+		if given[label] {
+			return fmt.Errorf("outside system %q is given twice", label)
+		}
+		given[label] = true
+	}
+	return nil
+}
+
+func planStandins(usual config.System, outsides []config.System, standins []StandinInstance, firstPort int) (planned []config.System) {
+	taken, restTaken := map[string]bool{}, false
+	for _, outside := range outsides {
+		restTaken = restTaken || outside.ServesRest()
+		for _, tenant := range outside.Tenants {
+			taken[tenant] = true
+		}
+	}
+	for i, wanted := range standins {
+		if wanted.System != usual.Name {
+			continue
+		}
+		instance := usual
+		instance.Instance, instance.Address, instance.Standin = wanted.Name, loopback(firstPort+i), new(*usual.Standin)
+		if restTaken {
+			instance.Tenants = slices.DeleteFunc(slices.Clone(wanted.Tenants), func(tenant string) bool { return taken[tenant] })
+			instance.Retired = len(instance.Tenants) == 0
+		}
+		planned, restTaken = append(planned, instance), true
+	}
+	return planned
+}
