@@ -183,16 +183,17 @@ func (s *Shim) heartbeatInterval() time.Duration {
 	return min(s.Silence/heartbeatsPerSilence, maxHeartbeatInterval)
 }
 
-// Leave prepares for a planned stop: the shim closes its epochs, so that a standby can open the next,
-// and sees its last calls through. It returns how long that can take, unless a cell is out of reach.
-func (s *Shim) Leave() (longest time.Duration) {
+// Leave prepares for a planned stop: the shim closes its epochs, so that a
+// standby can open the next, and sees its last calls through.
+func (s *Shim) Leave() {
 	s.leaving = true
 	for _, in := range s.roster.all {
 		in.stir()
-		longest = max(longest, in.Call)
 	}
-	return longest + 2*s.Silence
 }
+
+// ExpectsAReply reports whether a call is out that its instance's timing does not yet put in doubt.
+func (s *Shim) ExpectsAReply() bool { return slices.ContainsFunc(s.roster.watched, (*instance).expectsAReply) }
 
 // Drained reports whether a shim that is leaving can stop and leave no doubt.
 func (s *Shim) Drained() bool {
@@ -201,5 +202,5 @@ func (s *Shim) Drained() bool {
 			return false
 		}
 	}
-	return !slices.ContainsFunc(s.roster.watched, (*instance).expectsAReply)
+	return !s.ExpectsAReply()
 }

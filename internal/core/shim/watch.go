@@ -139,7 +139,6 @@ func (conn *connection) blameGarbage() {
 	}
 }
 
-// expectsAReply reports whether a call is out that is not yet overdue.
 func (in *instance) expectsAReply() bool {
 	for _, conn := range in.outside.connections {
 		for call := range conn.unanswered.all() {

@@ -20,6 +20,9 @@ import (
 	"larchfield.example/unidose/internal/sys/durable"
 )
 
+// maxDrain is how long a shim that is told to stop waits for its cells, once it expects no more replies.
+const maxDrain = 5 * time.Second
+
 var errDrained = errors.New("drained")
 
 type node struct {
@@ -113,7 +116,20 @@ func (n *node) coreConfig(cells []config.Cell) shim.Config {
 	return core
 }
 
-func (n *node) leave() { n.leaveBy = time.Now().Add(n.core.Leave()) }
+func (n *node) leave() {
+	n.core.Leave()
+	n.leaveBy = time.Now().Add(maxDrain)
+}
+
+func (n *node) hasLeft() bool {
+	if n.leaveBy.IsZero() {
+		return false
+	}
+	if n.core.ExpectsAReply() {
+		n.leaveBy = time.Now().Add(maxDrain)
+	}
+	return n.core.Drained() || time.Now().After(n.leaveBy)
+}
 
 // flush carries out the core's effects, and waits for none of them.
 func (n *node) flush() (more bool, err error) {
@@ -139,7 +155,7 @@ func (n *node) flush() (more bool, err error) {
 	if effects.WakeIn > 0 {
 		n.loop.WakeIn(effects.WakeIn)
 	}
-	if !n.leaveBy.IsZero() && (n.core.Drained() || time.Now().After(n.leaveBy)) {
+	if n.hasLeft() {
 		return false, errDrained
 	}
 	return effects.More, nil
