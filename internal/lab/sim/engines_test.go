@@ -60,3 +60,24 @@ func (r *replicaNode) hearOfLaterLife() {
 		r.core.FromPeer(peer.id, &wire.PeerMessage{Incarnation: peer.core.Incarnation, ForIncarnation: r.core.Incarnation, Lives: lives})
 	})
 }
+
+// The loops go on meanwhile, so the log grows far beyond the entry that the rules are stuck in.
+func TestANewBuildTakesOverFromEnginesThatNeverReturn(t *testing.T) {
+	play(t, defaultSetup(), func(s scene) {
+		o := s.placed(controlledDrug)
+		s.await("its dose is released", func() bool { return s.performed("cabinet", o) == 1 })
+		for _, r := range s.cell.replicas {
+			r.slowEngine = day
+		}
+		s.wait(5 * time.Second)
+		s.expectNoService()
+		mended := s.newBuild(false)
+		for _, r := range shuffled(s.random, s.cell.replicas) {
+			r.crash()
+			r.build, r.slowEngine = mended, 0
+			r.start()
+			s.wait(s.between(0, 2*time.Second))
+		}
+		s.awaitDispensed(o)
+	})
+}

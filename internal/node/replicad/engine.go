@@ -4,13 +4,16 @@ import (
 	"time"
 
 	"larchfield.example/unidose/internal/core/replica"
+	"larchfield.example/unidose/internal/node/stall"
 )
 
 // runJob is called on the engine's goroutine.
 func (n *Node) runJob(job *replica.Job) error {
+	began := time.Now()
 	n.jobEdges.Add(1)
 	job.Run()
 	n.jobEdges.Add(1)
+	n.loop.Stalls.Note(stall.Engine, began, time.Now())
 	n.loop.Do(n.jobDone)
 	return nil
 }

@@ -19,6 +19,8 @@ const Least = 25 * time.Millisecond
 const (
 	// Loop is one turn of the core that took long, because it had much to do or lost its processor.
 	Loop = "loop"
+	// Engine is one job of a replica's engine, which holds up its votes and answers but not its loop.
+	Engine = "engine"
 	// Processor is a core that overslept: the machine did not run it.
 	Processor = "processor"
 	// Sync is one write of the log.
@@ -30,7 +32,7 @@ const (
 )
 
 // Kinds lists them.
-func Kinds() []string { return []string{Loop, Processor, Sync, Collection, Link} }
+func Kinds() []string { return []string{Loop, Engine, Processor, Sync, Collection, Link} }
 
 const (
 	kept    = 32
