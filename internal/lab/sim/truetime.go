@@ -267,7 +267,7 @@ func (w *world) unheardClock(broken []*replicaNode) string {
 		}
 		machines := c.furthest().Timekeeping().Machines
 		for i, r := range c.replicas {
-			heard := i < len(machines) && c.time.tick.GetClocks()[i].GetWallMs() > 0 &&
+			heard := i < min(len(machines), len(c.time.tick.GetClocks())) && c.time.tick.Clocks[i].GetWallMs() > 0 &&
 				(time.Duration(machines[i].OffsetMs)*ms+c.time.lead-r.clockError).Abs() < 500*ms
 			if !heard && !slices.Contains(broken, r) {
 				return "no tick carries the clock of " + r.name
