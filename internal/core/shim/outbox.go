@@ -34,6 +34,7 @@ type outbox struct {
 	waitingSince time.Duration
 	progressed   bool
 	beat         pace.Beat
+	sealedAt     time.Duration
 }
 
 func (o *outbox) empty() bool { return o.none() && len(o.sent) == 0 }
@@ -140,6 +141,10 @@ func (c *cell) seal(atOnce bool) {
 		o.finished, o.sent, o.sentBytes = dropFirst(o.finished), append(o.sent, next), o.sentBytes+next.bytes
 	}
 	o.beat.Sent(s.now, o.sentBytes-before)
+	if beat := o.beat.Wait(s.now); s.now-o.sealedAt < 2*beat {
+		s.restUntil = max(s.restUntil, s.now+beat)
+	}
+	o.sealedAt = s.now
 }
 
 // journal saves the reports that are overdue, in case this process dies before

@@ -63,6 +63,8 @@ type Effects struct {
 	More bool
 	// WakeIn, unless zero, asks for one after that time, when a report will be due.
 	WakeIn time.Duration
+	// Rest, unless zero, is how long replies may be left unread. They come so fast that a report follows each beat.
+	Rest time.Duration
 }
 
 // Dial asks for a connection to an instance. No two of a shim's connections have one number.
@@ -96,6 +98,7 @@ type Shim struct {
 	incarnation uint64
 	now         time.Duration
 	heartbeatAt time.Duration
+	restUntil   time.Duration
 	cells       []*cell
 	roster      roster
 	sockets     sockets
@@ -174,6 +177,7 @@ func (s *Shim) Flush() Effects {
 		s.saveMemory()
 		s.spareCalls.trim()
 	}
+	s.effects.Rest = max(0, s.restUntil-s.now)
 	effects := s.effects
 	s.effects = Effects{}
 	return effects
@@ -193,7 +197,9 @@ func (s *Shim) Leave() {
 }
 
 // ExpectsAReply reports whether a call is out that its instance's timing does not yet put in doubt.
-func (s *Shim) ExpectsAReply() bool { return slices.ContainsFunc(s.roster.watched, (*instance).expectsAReply) }
+func (s *Shim) ExpectsAReply() bool {
+	return slices.ContainsFunc(s.roster.watched, (*instance).expectsAReply)
+}
 
 // Drained reports whether a shim that is leaving can stop and leave no doubt.
 func (s *Shim) Drained() bool {

@@ -2,6 +2,7 @@ package loop
 
 import (
 	"net"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -17,6 +18,8 @@ type Group struct {
 	set    socketSet
 	// again has the sockets that are attended in the next turn, ready or not.
 	again []*Socket
+	// restUntil is zero unless the group is resting.
+	restUntil time.Time
 }
 
 // Group returns the loop's one group.
@@ -37,6 +40,17 @@ func (g *Group) Adopt(conn *net.TCPConn, read func()) (*Socket, error) {
 	return s, nil
 }
 
+// RestGroup lets what comes to the group's sockets gather for that long, without waking the loop.
+// It may be called only in a turn, and holds only until the next.
+func (l *Loop) RestGroup(wait time.Duration) {
+	l.poller.group.restUntil = time.Now().Add(wait)
+	l.WakeIn(wait)
+}
+
+func (g *Group) appendPolled(polled []unix.PollFd) []unix.PollFd {
+	return g.set.appendPolled(polled, !g.restUntil.IsZero())
+}
+
 // Again has the loop call a group's socket's read in its next turn too, for a reader that has left some work.
 func (s *Socket) Again() {
 	s.group.again = append(s.group.again, s)
@@ -54,7 +68,8 @@ func (g *Group) appendReady(due []*Socket, polled []unix.PollFd) []*Socket {
 			s.allowance = maxGroupTurnBytes
 		}
 	}
-	g.set.eachReady(polled, note)
+	g.set.eachReady(polled, !g.restUntil.IsZero() && time.Now().After(g.restUntil), note)
+	g.restUntil = time.Time{}
 	for _, s := range g.again {
 		note(s, false, false)
 	}

@@ -44,7 +44,7 @@ func (p *poller) close() {
 func (p *poller) prepare() {
 	p.polled = appendOpen(p.polled[:1], &p.sockets)
 	p.groupAt = len(p.polled)
-	p.polled = p.group.set.appendPolled(p.polled)
+	p.polled = p.group.appendPolled(p.polled)
 }
 
 // appendOpen drops the closed sockets, and lists the others. Only here is the descriptor of a socket that

@@ -54,15 +54,15 @@ func (set *socketSet) remove(s *Socket) {
 	unix.Close(s.fd)
 }
 
-func (set *socketSet) appendPolled(polled []unix.PollFd) []unix.PollFd {
-	if set.sockets == nil {
+func (set *socketSet) appendPolled(polled []unix.PollFd, resting bool) []unix.PollFd {
+	if set.sockets == nil || resting {
 		return polled
 	}
 	return append(polled, unix.PollFd{Fd: int32(set.epoll), Events: unix.POLLIN})
 }
 
-func (set *socketSet) eachReady(polled []unix.PollFd, note func(s *Socket, readable, writable bool)) {
-	if len(polled) == 0 || polled[0].Revents == 0 {
+func (set *socketSet) eachReady(polled []unix.PollFd, rested bool, note func(s *Socket, readable, writable bool)) {
+	if stirred := len(polled) > 0 && polled[0].Revents != 0; !stirred && !rested || set.sockets == nil {
 		return
 	}
 	count, _ := unix.EpollWait(set.epoll, set.events, 0) // After an interruption they are still ready.

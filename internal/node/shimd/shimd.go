@@ -155,6 +155,9 @@ func (n *node) flush() (more bool, err error) {
 	if effects.WakeIn > 0 {
 		n.loop.WakeIn(effects.WakeIn)
 	}
+	if effects.Rest > 0 {
+		n.loop.RestGroup(effects.Rest)
+	}
 	if n.hasLeft() {
 		return false, errDrained
 	}
