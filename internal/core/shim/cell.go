@@ -79,7 +79,7 @@ func (s *Shim) newCell() *cell {
 	return c
 }
 
-// FromReplica takes a message from the replica whose certificate has that id. The message is the shim's to keep.
+// FromReplica takes a message from the replica whose certificate has that id, and keeps no part of it.
 func (s *Shim) FromReplica(cellIndex int, id uint64, message *wire.ToShim) {
 	c := s.cells[cellIndex]
 	link, recognized := &c.links[id], c.check(id, message)

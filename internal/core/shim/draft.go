@@ -2,6 +2,7 @@ package shim
 
 import (
 	"iter"
+	"slices"
 	"time"
 
 	"larchfield.example/unidose/internal/core/wire"
@@ -31,13 +32,16 @@ type report struct {
 // drafts are the reports that have never been sent. What is added is copied into them at once.
 type drafts struct {
 	finished []*report
-	// The rest is the one that is being written.
+	// The rest is the one that is being written. Its last section may be in replies, whose last run is of that stream.
+	replies   []byte
+	stream    batch.Stream
 	open      wire.Batch
 	ids       []byte
 	testimony *wire.Testimony
 }
 
 func (d *drafts) add(command *wire.Command) {
+	d.endReplies()
 	d.open.Add(command)
 	if testimony := command.GetTestimony(); testimony != nil {
 		d.testimony = testimony
@@ -46,22 +50,32 @@ func (d *drafts) add(command *wire.Command) {
 }
 
 func (d *drafts) addShort(reply batch.Reply, id string) {
-	d.open.AddReply(reply)
+	d.replies = batch.AppendReply(d.replies, &d.stream, reply)
 	d.ids = append(batch.BeginItem(d.ids, len(id)), id...)
 	d.finishIfFull()
 }
 
-func (d *drafts) none() bool { return len(d.finished) == 0 && d.open.Bytes() == 0 }
+func (d *drafts) none() bool { return len(d.finished) == 0 && d.bytes() == 0 }
+
+func (d *drafts) bytes() int { return d.open.Bytes() + len(d.replies) + len(d.ids) }
+
+func (d *drafts) endReplies() {
+	if len(d.replies) > 0 {
+		d.open.AddSections([]*wire.Section{{Kind: wire.Section_REPLIES, Items: slices.Clone(d.replies)}})
+		d.replies = d.replies[:0]
+	}
+}
 
 func (d *drafts) finishIfFull() {
-	if d.open.Bytes()+len(d.ids) >= maxReportBytes {
+	if d.bytes() >= maxReportBytes {
 		d.finish()
 	}
 }
 
 func (d *drafts) finish() {
-	if bytes := d.open.Bytes() + len(d.ids); bytes > 0 {
-		ids := append([]byte(nil), d.ids...)
+	if bytes := d.bytes(); bytes > 0 {
+		d.endReplies()
+		ids := slices.Clone(d.ids)
 		d.finished = append(d.finished, &report{sections: d.open.Take(), ids: ids, testimony: d.testimony, short: len(ids) > 0, bytes: bytes})
 		d.ids, d.testimony = d.ids[:0], nil
 	}

@@ -92,7 +92,7 @@ func (st *stream) send(number uint64, vote *batch.Vote, late bool) {
 	}
 }
 
-// endBatch hands the shell what the instance has been given in this Flush. The votes point into their messages.
+// endBatch hands the shell what the instance has been given in this Flush. The votes point into their runs.
 func (in *instance) endBatch() {
 	s := in.shim
 	if len(s.agreed) == 0 {

@@ -10,7 +10,7 @@ import (
 
 // A sentCall is one whose answer a connection owes.
 type sentCall struct {
-	// id is a copy, since the vote would keep the whole of its message.
+	// id is a copy, since the vote would keep the whole of its run.
 	id   []byte
 	hash uint64
 	next *sentCall

@@ -2,6 +2,7 @@ package shim
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"larchfield.example/unidose/internal/core/wire"
@@ -66,7 +67,7 @@ func (st *stream) hear(id uint64, said *wire.Stream) {
 	st.offeredBy.set(id, !said.Withdrawn)
 	st.withdrawnBy.set(id, said.Withdrawn)
 	if latest := &st.latest; said.Epoch > latest.number || said.Epoch == latest.number && !said.Open {
-		latest.number, latest.nonce, latest.shim, latest.open = said.Epoch, said.Nonce, said.Shim, said.Open
+		latest.number, latest.nonce, latest.shim, latest.open = said.Epoch, said.Nonce, strings.Clone(said.Shim), said.Open
 		st.cell.memory.epoch = max(st.cell.memory.epoch, said.Epoch)
 	}
 	if st.epoch != nil && said.Open && said.Nonce == st.epoch.nonce {

@@ -2,6 +2,7 @@ package shim
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"time"
 
@@ -17,7 +18,7 @@ const (
 	remembered = 1 << 12
 )
 
-// A tally finds the votes that three replicas have cast. They stay as they were packed, in their messages.
+// A tally finds the votes that three replicas have cast. They stay as they were packed.
 type tally struct {
 	// next is the lowest number not yet forwarded.
 	next uint64
@@ -47,6 +48,7 @@ func (t *tally) cast(id uint64, fresh run, now time.Duration) {
 	if n := len(t.sightings); n == 0 || t.sightings[n-1].through < fresh.last {
 		t.sightings = append(t.sightings, sighting{fresh.last, now})
 	}
+	fresh.votes = t.keep(fresh)
 	runs := t.runs[id]
 	after := len(runs)
 	for after > 0 && runs[after-1].first > fresh.last {
@@ -60,6 +62,17 @@ func (t *tally) cast(id uint64, fresh run, now time.Duration) {
 		runs[before-1].last = min(runs[before-1].last, fresh.first-1)
 	}
 	t.runs[id] = slices.Replace(runs, before, after, fresh)
+}
+
+// keep returns a lasting copy of the run's votes. Mostly another replica's run is one already.
+func (t *tally) keep(fresh run) []byte {
+	for _, runs := range t.runs {
+		i, found := slices.BinarySearchFunc(runs, fresh.first, func(r run, first uint64) int { return cmp.Compare(r.first, first) })
+		if found && bytes.HasPrefix(runs[i].votes, fresh.votes) {
+			return runs[i].votes[:len(fresh.votes)]
+		}
+	}
+	return bytes.Clone(fresh.votes)
 }
 
 // A ballot has each replica's vote for one number, or nil, and the rest of its run.

@@ -19,6 +19,11 @@ func (n *node) addCells(cells []config.Cell) {
 	}
 }
 
+// borrowed is a message that points into its link's buffer.
+type borrowed struct{ wire.ToShim }
+
+func (b *borrowed) UnmarshalVT(frame []byte) error { return b.UnmarshalVTUnsafe(frame) }
+
 // dial takes the cells in the order that the core has them. A vote counts for the
 // name that was dialled, which the replica's certificate has to prove.
 func (n *node) dial(cell config.Cell) {
@@ -28,9 +33,9 @@ func (n *node) dial(cell config.Cell) {
 		id := uint64(i + 1)
 		go transport.Keep(n.ctx, n.identity, member.Name, member.Peer, func(conn *transport.Conn) {
 			transport.Attend(n.loop, n.links, conn,
-				func(message *wire.ToShim) {
+				func(message *borrowed) {
 					if n.briefing.Hear(conn) {
-						n.core.FromReplica(index, id, message)
+						n.core.FromReplica(index, id, &message.ToShim)
 					}
 				},
 				func() { n.core.ReplicaLost(index, id) })
