@@ -21,7 +21,7 @@ type rig struct {
 	*shim.Shim
 	// instance is the one that it fronts at first.
 	instance shim.Instance
-	t        *testing.T
+	t        testing.TB
 	now      time.Duration
 	// epoch is the cell's latest.
 	epoch *wire.OpenEpoch

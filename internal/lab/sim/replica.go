@@ -138,7 +138,7 @@ func (r *replicaNode) flush() {
 				stream.Votes, r.wrongVoteStands = batch.PackVotes(falsify(batch.UnpackVotes(stream.Votes))...), true
 			}
 		}
-		send(r.process, shim.process, out.Message, func(m *wire.ToShim) { shim.core.FromReplica(r.cell.index, r.id, m) })
+		send(r.process, shim.process, out.Message, func(m *wire.ToShim) { shim.hear(r, m) })
 	}
 	// A cell that is restored may have forgotten what it asked of a shim.
 	if len(effects.Refused) > 0 && !r.cell.forgetful {

@@ -72,6 +72,14 @@ func (s *shimNode) boot() {
 
 func (s *shimNode) advance() { s.core.Advance(s.w.now - s.startedAt) }
 
+// hear spoils the votes afterwards, as the next read of a real link does.
+func (s *shimNode) hear(from *replicaNode, message *wire.ToShim) {
+	s.core.FromReplica(from.cell.index, from.id, message)
+	for _, stream := range message.Streams {
+		clear(stream.Votes)
+	}
+}
+
 func (s *shimNode) flush() {
 	w, effects := s.w, s.core.Flush()
 	s.sometimes(s.core.Verify)

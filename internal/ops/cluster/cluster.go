@@ -101,7 +101,7 @@ func (c *Cluster) Start(name string) error {
 	if p := c.latest[name]; p != nil && !p.ended() {
 		return fmt.Errorf("%s is already running", name)
 	}
-	p, err := startProcess(c.nodes[i], c.LogFile(name), c.onExit)
+	p, err := startProcess(c.nodes[i], c.LogFile(name), graceOf(c.deployment, name), c.onExit)
 	if err != nil {
 		return fmt.Errorf("starting %s: %w", name, err)
 	}

@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// stopGrace is how long a node has between SIGTERM and SIGKILL.
+	// stopGrace is how long a node has between SIGTERM and SIGKILL. A shim also has the time of its longest call.
 	stopGrace = 10 * time.Second
 	// lastLineBytes bounds how much of a log an error quotes.
 	lastLineBytes = 512
@@ -28,6 +28,7 @@ type process struct {
 	name    string
 	logFile string
 	cmd     *exec.Cmd
+	grace   time.Duration
 
 	paused     atomic.Bool
 	askedToEnd atomic.Bool
@@ -35,7 +36,14 @@ type process struct {
 	done chan struct{}
 }
 
-func startProcess(node config.Node, logFile string, onExit func(string, error)) (*process, error) {
+func graceOf(d *config.Deployment, node string) (grace time.Duration) {
+	for _, system := range d.Fronted(node) {
+		grace = max(grace, d.TimingOf(system).Call.Duration)
+	}
+	return grace + stopGrace
+}
+
+func startProcess(node config.Node, logFile string, grace time.Duration, onExit func(string, error)) (*process, error) {
 	if err := os.MkdirAll(filepath.Dir(logFile), 0o700); err != nil {
 		return nil, err
 	}
@@ -47,7 +55,7 @@ func startProcess(node config.Node, logFile string, onExit func(string, error)) 
 
 	cmd := exec.Command(node.Command[0], node.Command[1:]...)
 	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = log, log, ChildAttributes()
-	p := &process{name: node.Name, logFile: logFile, cmd: cmd, done: make(chan struct{})}
+	p := &process{name: node.Name, logFile: logFile, cmd: cmd, grace: grace, done: make(chan struct{})}
 	started := make(chan error)
 	go p.run(started, onExit)
 	if err := <-started; err != nil {
@@ -118,8 +126,8 @@ func (p *process) stop() error {
 	}
 	select {
 	case <-p.done:
-	case <-time.After(stopGrace):
-		return errors.Join(fmt.Errorf("%s outlived SIGTERM by %v and was killed", p.name, stopGrace), p.kill())
+	case <-time.After(p.grace):
+		return errors.Join(fmt.Errorf("%s outlived SIGTERM by %v and was killed", p.name, p.grace), p.kill())
 	}
 	// A node that was still starting had no handler yet, and died of the signal.
 	status := p.cmd.ProcessState.Sys().(syscall.WaitStatus)
