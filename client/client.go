@@ -28,7 +28,7 @@ type Client struct{ generic *onceclient.Client }
 
 // New returns a client that connects in the background until it is closed.
 func New(options Options) (*Client, error) {
-	options.Words = onceclient.Words{Tenant: "hospital", Task: "order"}
+	options.Words = onceclient.Words{Tenant: "hospital", Task: "order", Subject: "patient"}
 	generic, err := onceclient.New(options)
 	if err != nil {
 		return nil, err

@@ -161,7 +161,7 @@ func TestAnswersAreAsOpenAPIDescribesThem(t *testing.T) {
 			d.ask(route, order, "", 200)
 		}
 		method, path, body := requestAbout(route, order)
-		d.check(route, 400, insist(func() answer { return c.caller.send("a1", method, path+"?state=rejected", body) }))
+		d.check(route, 400, insist(func() answer { return c.caller.send("a1", method, path+"?status=rejected", body) }))
 		d.ask(route, order, "", 401, "Authorization", "")
 		if rules[route].scope != anyToken {
 			d.ask(route, order, "", 403, "Authorization", "Bearer "+powerless)

@@ -69,7 +69,7 @@ func TestATaskWhoseRulesDoNotReachItsLoggedCallIsAnIncidentAndIsNotRejected(t *t
 	c.replay(debit)
 	c.want("1", "unexplained: no_funds")
 	reading, _ := c.engine.Read("t", engine.Claim{State: "spent", Key: "a", History: true}, c.engine.LastPosition())
-	if entries, err := reading.Value(); len(entries) == 0 || c.engine.OpenIncidents() != 1 {
+	if entries, err := c.engine.Value(reading), c.engine.Err(); len(entries) == 0 || c.engine.OpenIncidents() != 1 {
 		t.Errorf("the history is %q (%v), and the incidents are %v", entries, err, c.engine.Incidents())
 	}
 }
@@ -97,7 +97,7 @@ func TestATaskThatEndsAsUnexplainedKeepsNoChangeThatItsRejectionWouldDrop(t *tes
 	c.replay(debit)
 	c.want("1", "unexplained: no_funds")
 	reading, _ := c.engine.Read("t", engine.Claim{State: "balance", Key: "b"}, c.engine.LastPosition())
-	if value, err := reading.Value(); len(value) > 0 || err != nil {
+	if value, err := c.engine.Value(reading), c.engine.Err(); len(value) > 0 || err != nil {
 		t.Errorf("the balance is %q (%v)", value, err)
 	}
 }

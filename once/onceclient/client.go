@@ -52,9 +52,9 @@ type Options struct {
 	Words Words
 }
 
-// Words are the application's names for a tenant and a task, which appear in its paths
+// Words are the application's names for a tenant, a task and its subject, which appear in its paths
 // and its JSON. The defaults are "tenant" and "task".
-type Words struct{ Tenant, Task string }
+type Words struct{ Tenant, Task, Subject string }
 
 // Client is safe for use by many goroutines.
 type Client struct {
@@ -86,7 +86,7 @@ func New(options Options) (*Client, error) {
 	}
 	options.Connections = cmp.Or(max(options.Connections, 0), 2)
 	options.Silence = cmp.Or(options.Silence, 350*time.Millisecond)
-	options.Words = Words{cmp.Or(options.Words.Tenant, "tenant"), cmp.Or(options.Words.Task, "task")}
+	options.Words = Words{cmp.Or(options.Words.Tenant, "tenant"), cmp.Or(options.Words.Task, "task"), cmp.Or(options.Words.Subject, "subject")}
 	given := &directory{replicas: map[string]*replica{}}
 	for _, urls := range options.Cells {
 		if _, err := given.addCell(urls, options.Connections); err != nil {

@@ -12,6 +12,30 @@ security:
   - bearer: []
 
 paths:
+  /v1/hospitals/{hospital}/orders:
+    get:
+      operationId: listOrders
+      summary: List a page of a hospital's orders, the latest admitted first
+      description: |
+        Role: reading. It has the orders in every state, until they are past retention. Each page respects
+        real time. An order keeps its place whatever becomes of it, so none is on two pages.
+      parameters:
+        - $ref: "#/components/parameters/Hospital"
+        - {name: patient, in: query, description: Only this patient's., schema: {$ref: "#/components/schemas/ID"}}
+        - {name: state, in: query, description: Only those in this state., schema: {type: string, enum: [pending, in_doubt, dispensed, rejected, failed, unexplained]}}
+        - {name: limit, in: query, description: The most orders on the page., schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
+        - {name: after, in: query, description: The next of the page before., schema: {type: string}}
+      responses:
+        "200":
+          description: One page.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Orders"}}}
+        "307": {$ref: "#/components/responses/Elsewhere"}
+        "400": {$ref: "#/components/responses/Bad"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "429": {$ref: "#/components/responses/Again"}
+        "503": {$ref: "#/components/responses/Again"}
+
   /v1/hospitals/{hospital}/orders/{order_id}:
     parameters:
       - $ref: "#/components/parameters/Hospital"
@@ -956,6 +980,12 @@ components:
         fenced_at: {type: integer, description: "The last position that the cell had given out, if it is fenced."}
         ended_epoch: {type: integer, description: The latest of the system's epochs that is over.}
         now_us: {type: integer, description: "The leader's clock, which the other times are by, in Unix microseconds."}
+    Orders:
+      type: object
+      required: [orders]
+      properties:
+        orders: {type: array, items: {$ref: "#/components/schemas/Record"}}
+        next: {type: string, description: "Give it as after for the next page. The last page has none."}
     Export:
       type: object
       required: [cell, orders, through, last, expired]

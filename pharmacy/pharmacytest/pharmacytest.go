@@ -78,7 +78,7 @@ func ReadDoses(e *engine.Engine, hospital, patient string, position uint64) (*ph
 		return nil, nil
 	}
 	answer := &pharmacy.Doses{Cell: e.Cell(), Position: position, Moves: e.Moves(hospital), Doses: []pharmacy.Dose{}}
-	history, err := reading.Value()
+	history, err := e.Value(reading), e.Err()
 	for len(history) > 0 && err == nil {
 		var entry engine.Entry
 		var dose stored.Dose

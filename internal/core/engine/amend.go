@@ -1,6 +1,9 @@
 package engine
 
-import "larchfield.example/unidose/internal/core/wire"
+import (
+	"larchfield.example/unidose/internal/core/shelf"
+	"larchfield.example/unidose/internal/core/wire"
+)
 
 // Amendments returns the entries that an incident proves its task's histories to lack.
 // No entry is ever taken away: to count something that did not happen is the safer mistake.
@@ -29,18 +32,15 @@ func (e *Engine) amend(incident *wire.Incident) {
 	tenant, id, _ := ParseCall(incident.Call)
 	claims := program.Plan().Claims
 	for _, claim := range claims {
-		if !claim.History {
-			continue
-		}
-		shelf := e.shelfOf(tenant, claim)
-		for _, tag := range shelf.tags() {
-			shelf.keep(tag, func(entry Entry) bool { return entry.incident != incident.Id })
+		if claim.History {
+			whole := shelf.Selection{Key: historyKey(tenant, claim), SinceMS: anyTime}
+			e.histories.Retract(whole, func(entry Entry) bool { return entry.Incident == incident.Id })
 		}
 	}
 	for _, change := range changes {
 		claim := claims[change.Claim]
-		entry := Entry{ID: id, AdmittedMS: incident.AdmittedMs, Tag: claim.Tag, Value: change.Value, incident: incident.Id}
-		entry.rank = uint64(e.state.NowMs) // After those that a move has brought.
+		entry := Entry{ID: id, AdmittedMS: incident.AdmittedMs, Tag: claim.Tag, Value: change.Value, Incident: incident.Id}
+		entry.Rank = uint64(e.state.NowMs) // After those that a move has brought.
 		e.addEntry(tenant, claim, entry)
 		if set := e.findLanes(e.stateKey(tenant, claim)); set != nil {
 			for reader := range set.lanes[0].all() {

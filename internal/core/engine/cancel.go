@@ -50,11 +50,10 @@ func (e *Engine) cancel(cancel *wire.Cancel) Receipt {
 		running.heedCancellation()
 	case isOvertaking(task):
 		task.Particulars = cancel.Particulars
-		e.keepOvertaking(key, task)
+		e.keepOvertaking(task)
 	default:
 		e.refile(key, task, programOf(e.rules, task))
 	}
-	e.expire(1)
 	return e.receiptForCancel(task)
 }
 

@@ -220,8 +220,8 @@ func TestAnOvertakingCancellationLastsForTheRetentionAndLeavesNothing(t *testing
 	sweep(c, 2*time.Second)
 	c.Want("late", "failed cancelled")
 	sweep(c, et.Retention)
-	for key := range c.Disk {
-		if _, isSlot := engine.SlotOf(key); isSlot || key[0] == 'i' || key[0] == 'x' {
+	for _, key := range c.Disk.Held() {
+		if key[0] != 'T' { // Those are the trail's.
 			t.Errorf("%q is left on the disk", key)
 		}
 	}

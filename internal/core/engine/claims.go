@@ -4,6 +4,8 @@ import (
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
+
+	"larchfield.example/unidose/internal/core/shelf"
 )
 
 // A task claims, at admission, every stored value that it may read or change, and joins
@@ -36,7 +38,7 @@ func (t *Task) Recent(claim int, tags []string) (history []byte, ready bool) {
 	for _, change := range t.engine.pass.changes {
 		own, read := t.plan.Claims[change.Claim], t.plan.Claims[claim]
 		if own.State == read.State && own.Key == read.Key && hasTag(tags, own.Tag) {
-			history = appendEntry(slices.Clip(history), t.entryOf(change))
+			history = shelf.Append(slices.Clip(history), t.entryOf(change))
 		}
 	}
 	t.endStep()
@@ -93,10 +95,7 @@ func (t *Task) readOnce(index int, tags []string) (value []byte, ready bool) {
 		if t.Stopped() || t.behind(index, tags) {
 			return nil, false
 		}
-		value, err := e.reading(t.Tenant, claim, tags, t.Position, t.windowStartMS(e.state.Settings.GetWindowMs())).Value()
-		if err != nil {
-			e.table.fail(err)
-		}
+		value := e.read(t.Tenant, claim, tags, t.Position, t.windowStartMS(e.state.Settings.GetWindowMs()))
 		t.Reads, t.ReadMarks = append(t.Reads, value), append(t.ReadMarks, asked)
 	}
 	if t.ReadMarks[e.pass.reads] != asked {
@@ -149,7 +148,7 @@ func (t *Task) store(changes []Change) {
 		claim := t.plan.Claims[changes[i].Claim]
 		if claim.History {
 			entry := t.entryOf(changes[i])
-			entry.rank = uint64(i)
+			entry.Rank = uint64(i)
 			e.addEntry(t.Tenant, claim, entry)
 		} else {
 			e.setValue(e.stateKey(t.Tenant, claim), changes[i].Value)
@@ -165,7 +164,7 @@ func (t *Task) leaveClaims() {
 	}
 }
 
-// stateKey is both the key on the disk and the name of the lane. It is valid until the
+// stateKey names a claim's lane, and is a plain value's key on the disk. It is valid until the
 // next use of the engine's scratch.
 func (e *Engine) stateKey(tenant string, claim Claim) []byte {
 	e.scratch = appendStateKey(e.scratch[:0], tenant, claim, !claim.History && e.tenancy(tenant).GetSecondSet())

@@ -14,8 +14,10 @@ import (
 
 	"github.com/tidwall/btree"
 
+	"larchfield.example/unidose/internal/core/expiry"
 	"larchfield.example/unidose/internal/core/fair"
 	"larchfield.example/unidose/internal/core/placement"
+	"larchfield.example/unidose/internal/core/shelf"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -24,6 +26,9 @@ type Engine struct {
 	cell  string
 	rules Rules
 	table *table
+	// cohorts and histories keep their parts of the table and of the state.
+	cohorts   *expiry.Queue
+	histories *shelf.Shelf
 
 	// state holds the scalars. Its epochs and tasks are kept elsewhere.
 	state   *wire.EngineState
@@ -57,11 +62,7 @@ type Engine struct {
 	// woken is sorted by number. wokenSpace is its memory, unless it is long.
 	woken      []*Task
 	wokenSpace [2 * tasksAtOnce]*Task
-	// oldest and oldestEvent are the next record and event to expire, once they have been read.
-	oldest struct {
-		record  *wire.Task
-		program Program
-	}
+	// oldestEvent is the next to expire, once it has been read.
 	oldestEvent *wire.Event
 	ended       []Ended
 	recentEnds  recentEnds
@@ -177,7 +178,7 @@ func (e *Engine) Run() {
 func (e *Engine) End() []Ended {
 	e.Run()
 	e.resumeParked()
-	e.expire(len(e.ended))
+	e.expire()
 	ended := e.ended
 	e.ended = e.ended[:0]
 	return ended

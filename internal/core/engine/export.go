@@ -10,6 +10,9 @@ import (
 // restored cell may have forgotten a tenant's leaving, and so its tasks, which its replay passes over.
 // Only copies are then left. The tenant's home says so, and every cell that knows exports those copies.
 
+// maxScanSlots keeps a scan's turn short.
+const maxScanSlots = 256
+
 // Export is the records of the tasks that ended in this cell, from a run of slots.
 type Export struct {
 	// Slots[i] holds Records[i], an encoded wire.Task.
@@ -36,16 +39,17 @@ func (v *View) ExportWithCopies(after uint64) Export {
 }
 
 func (v *View) export(after uint64, wantsCopy func(*wire.Task) bool) Export {
-	export := Export{Last: v.lastSlot, Expired: v.expiredSlot}
-	export.Through = v.scan(after, func(slot uint64, record *wire.Task, encoded []byte) bool {
-		if isOvertaking(record) {
-			return true
+	export := Export{Through: max(after, v.records.Expired()), Last: v.records.Last(), Expired: v.records.Expired()}
+	for slots := 0; slots < maxScanSlots && export.Through < export.Last && v.Err() == nil; slots++ {
+		export.Through++
+		item, _ := v.records.At(export.Through)
+		if item.Class == classOvertaking || item.Class == classLeftBehind {
+			continue
 		}
-		if !record.Copied || !record.Parked && wantsCopy(record) {
-			export.Slots, export.Records = append(export.Slots, slot), append(export.Records, encoded)
+		if record := v.decode(item.Value); !record.Copied || wantsCopy(record) {
+			export.Slots, export.Records = append(export.Slots, item.Slot), append(export.Records, item.Value)
 		}
-		return true
-	})
+	}
 	return export
 }
 

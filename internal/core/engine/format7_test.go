@@ -4,6 +4,7 @@ import (
 	"reflect"
 	"testing"
 
+	"larchfield.example/unidose/internal/core/archive"
 	"larchfield.example/unidose/internal/core/engine"
 	et "larchfield.example/unidose/internal/core/engine/enginetest"
 	"larchfield.example/unidose/internal/core/wire"
@@ -13,11 +14,12 @@ import (
 func TestAReplayDoesNotRunAnEndedTaskOfFormat7Again(t *testing.T) {
 	c := et.New(t)
 	c.Dispense(c.Order("old", "ann", "saline"))
-	for key, value := range c.Disk {
-		if _, isRecord := engine.SlotOf(key); isRecord {
-			c.Disk[key] = append(value[:len(value):len(value)], wire.Marshal(&wire.Task{Suspended: true})...)
-		}
-	}
+	records := archive.NewLog(c.Disk.Archive(), archive.Records, func(uint64) {})
+	marked, _ := records.At(1)
+	marked.Value = append(marked.Value, wire.Marshal(&wire.Task{Suspended: true})...)
+	records.Append(marked)
+	c.Disk.Write([]engine.Write{{Batch: records.Save()}})
+	c = c.Backup()
 	before := c.Lookup("old")
 	testify(c, lostHistory)
 	beginReplay(c, 1)

@@ -1,6 +1,9 @@
 package engine
 
-import "larchfield.example/unidose/internal/core/wire"
+import (
+	"larchfield.example/unidose/internal/core/shelf"
+	"larchfield.example/unidose/internal/core/wire"
+)
 
 // A cell that has handed a tenant over may have to give it again, to a destination that was
 // restored (see lostmove.go). The replay then runs that cell's lost tasks once more, so what it
@@ -36,30 +39,36 @@ func withholds(page *wire.Page, record *wire.Task) bool {
 	return page.Again && record.BroughtBy > page.Received
 }
 
+// entriesSinceMS is the latest admission whose entries the page leaves out. The replay that follows one
+// that is given again runs old tasks, which read old entries.
+func entriesSinceMS(page *wire.Page) int64 {
+	if page.Again {
+		return anyTime
+	}
+	return page.OutlivedMs
+}
+
 // historyFor returns the entries that the page is to have.
 func (v *View) historyFor(page *wire.Page, claim Claim) (history []byte) {
-	whole := v.shelfOf(page.Move.Tenant, claim).whole()
+	whole := v.histories.Read(shelf.Selection{Key: historyKey(page.Move.Tenant, claim), SinceMS: entriesSinceMS(page)}, anyPosition)
 	if !page.Again {
 		return whole
 	}
-	entries, err := appendWanted(nil, whole, anyEntry)
-	if err != nil {
-		v.table.fail(err)
-	}
-	for _, entry := range entries {
-		if isAfterHandOver(page, entry.moves) {
-			record := &wire.Task{}
-			if err := record.UnmarshalVTUnsafe(v.Record(page.Move.Tenant, entry.ID)); err != nil {
-				v.table.fail(err)
+	for _, entry := range v.table.entriesOf(whole) {
+		if isAfterHandOver(page, entry.Moves) {
+			encoded := v.Record(page.Move.Tenant, entry.ID)
+			if encoded == nil {
+				continue
 			}
+			record := v.decode(encoded)
 			if !isAfterHandOver(page, record.Moves) || withholds(page, record) {
 				continue
 			}
-			if entry.position = 0; isLost(page, record) {
-				entry.position = record.Position
+			if entry.Position = 0; isLost(page, record) {
+				entry.Position = record.Position
 			}
 		}
-		history = appendEntry(history, entry)
+		history = shelf.Append(history, entry)
 	}
 	return history
 }

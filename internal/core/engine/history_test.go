@@ -3,23 +3,20 @@ package engine_test
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 
+	"larchfield.example/unidose/internal/core/archive"
 	et "larchfield.example/unidose/internal/core/engine/enginetest"
 )
 
-func TestAnOrderRewritesOnlyItsOwnDrugsPartOfALongChart(t *testing.T) {
+func TestAnOrderAppendsOnlyItsOwnDoseToALongChart(t *testing.T) {
 	c := et.New(t)
 	for n := range 20 {
 		c.Dispense(c.Order(fmt.Sprint("earlier-", n), "ann", fmt.Sprint("drug", n)))
 	}
-	before := c.Backup().Disk
 	c.Dispense(c.Order("next", "ann", "drug7"))
-	for key, value := range c.Disk {
-		if doses := strings.Count(string(value), "earlier-"); !slices.Equal(value, before[key]) && doses > 1 {
-			t.Errorf("the order wrote %d earlier doses again, under %q", doses, key)
-		}
+	if written := c.Disk.Archive().Reader(archive.Entries).Last(); written != 21 {
+		t.Errorf("21 orders wrote %d doses", written)
 	}
 }
 
@@ -50,9 +47,7 @@ func TestAChartIsGoneWithItsLastRecord(t *testing.T) {
 	}
 	c.Tick(et.Retention + et.Deadline)
 	c.Tick(0)
-	for key := range c.Disk {
-		if strings.Contains(key, "ann") {
-			t.Errorf("%q is still stored", key)
-		}
+	if held := c.Disk.Held(); len(held) > 0 {
+		t.Errorf("%q are still stored", held)
 	}
 }

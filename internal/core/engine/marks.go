@@ -8,8 +8,8 @@ import (
 	"github.com/cespare/xxhash/v2"
 )
 
-// Records and events are stored in the order that they come, and the trail must find
-// those of one subject. An index by subject would cost every task one more write to a
+// Events are stored in the order that they come, and the trail must find
+// those of one subject. An index by subject would cost every read one more write to a
 // random key. Instead each gets a mark, a small hash of its tenant and subject, and the
 // marks are written a block at a time. A search reads all the marks, which are about a
 // hundredth of the data, and then only the items whose marks match.
@@ -28,43 +28,36 @@ func markOf(tenant, subject string) mark {
 
 func (m mark) sameTenant(other mark) bool { return (m^other)>>16 == 0 }
 
-// marks begins the keys of the blocks for one sequence of items, numbered from 1.
-type marks string
-
-const (
-	recordMarks marks = "Tr"
-	eventMarks  marks = "Te"
-)
-
-func (m marks) key(item uint64) string {
-	return string(binary.BigEndian.AppendUint64([]byte(m), (item-1)/marksPerBlock))
+// marksKey has the block with the mark of that event. Events are numbered from 1.
+func marksKey(item uint64) string {
+	return string(binary.BigEndian.AppendUint64([]byte("Te"), (item-1)/marksPerBlock))
 }
 
-// add marks the next item, and returns the open block. It only ever appends to a
+// addMark marks the next item, and returns the open block. It only ever appends to a
 // block, so a View may share one.
-func (m marks) add(t *table, open []byte, item uint64, mark mark) []byte {
+func addMark(t *table, open []byte, item uint64, mark mark) []byte {
 	open = binary.BigEndian.AppendUint32(open, uint32(mark))
 	if item%marksPerBlock != 0 {
 		return open
 	}
-	t.set(m.key(item), open)
+	t.set(marksKey(item), open)
 	return nil
 }
 
-// expired drops a block once its last item has gone.
-func (m marks) expired(t *table, item uint64) {
+// expireMarks drops a block once its last item has gone.
+func expireMarks(t *table, item uint64) {
 	if item%marksPerBlock == 0 {
-		t.set(m.key(item), nil)
+		t.set(marksKey(item), nil)
 	}
 }
 
-// search yields the items after one, and up to the last, whose marks are wanted.
-func (m marks) search(v *View, open []byte, after, last uint64, wanted func(mark) bool) iter.Seq[uint64] {
+// searchMarks yields the items after one, and up to the last, whose marks are wanted.
+func searchMarks(v *View, open []byte, after, last uint64, wanted func(mark) bool) iter.Seq[uint64] {
 	return func(yield func(uint64) bool) {
 		for first := after/marksPerBlock*marksPerBlock + 1; first <= last; first += marksPerBlock {
 			block := open
 			if first+marksPerBlock-1 <= last {
-				block = v.get(m.key(first))
+				block = v.get(marksKey(first))
 			}
 			for item := first; len(block) >= markBytes; item, block = item+1, block[markBytes:] {
 				if item > after && wanted(mark(binary.BigEndian.Uint32(block))) && !yield(item) {

@@ -181,7 +181,7 @@ func TestAnIDThatWasUsedAgainOutlivesItsOldRecord(t *testing.T) {
 		t.Errorf("o1 is %+v", record)
 	}
 	a.Tick(et.Retention)
-	if len(a.Disk) != 1+int(a.ActCount()) {
+	if len(a.Disk.Held()) != 1+int(a.ActCount()) {
 		t.Errorf("more than the placement and the acts is left after retention: %q", a.Disk)
 	}
 }

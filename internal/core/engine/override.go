@@ -138,18 +138,5 @@ func carriesItsFirst(task *wire.Task) bool {
 	return first.Tenant == task.Tenant && first.Id+OverrideSuffix == task.Id && carriesItsFirst(first)
 }
 
-// recordInOverride returns nil unless the id's record has expired, and its override has not.
-func (e *Engine) recordInOverride(tenant, id string) []byte {
-	if strings.Count(id, OverrideSuffix) >= MaxOverrides {
-		return nil
-	}
-	encoded := e.Record(tenant, id+OverrideSuffix)
-	if encoded == nil {
-		return nil
-	}
-	override, _ := e.decodeRecord(encoded)
-	return override.Overriding.GetFirst()
-}
-
 // IsRunning reports whether the task is in flight. One that is parked is not.
 func (e *Engine) IsRunning(tenant, id string) bool { return e.named(indexKey(tenant, id)) != nil }

@@ -1,56 +1,35 @@
 package engine
 
-import (
-	"math"
-
-	"larchfield.example/unidose/internal/core/wire"
-)
+import "larchfield.example/unidose/internal/core/wire"
 
 // A cancellation that overtakes its task takes a slot, as a task that was never admitted and
 // has no request. So it expires and moves as a record does.
 //
-// It takes the id's index key too, which each admission reads anyway. There the slot's key comes
-// after overtakingPrefix, so that nothing which looks for a record finds it.
-
-const overtakingPrefix = 'c'
+// It takes the id too, which each admission looks up anyway. It has a class of its own, so that nothing
+// which looks for a record finds it.
 
 // isOvertaking tells such a cancellation from a record, which always has a position.
 func isOvertaking(task *wire.Task) bool { return task.Cancellation != nil && task.Position == 0 }
 
-// leadsToRecord is given the value of an index key.
-func leadsToRecord(at []byte) bool { return at != nil && at[0] != overtakingPrefix }
-
-// placeIn returns the key of whatever an index key's value leads to.
-func placeIn(at []byte) string {
-	if !leadsToRecord(at) {
-		at = at[1:]
-	}
-	return string(at)
-}
-
-// overtakingAt returns nil unless the value of an index key leads to such a cancellation.
-func (e *Engine) overtakingAt(at []byte) *wire.Task {
-	if at == nil || leadsToRecord(at) {
+// overtakingAt returns nil unless what is stored is such a cancellation.
+func (e *Engine) overtakingAt(at stored) *wire.Task {
+	if at.class != classOvertaking {
 		return nil
 	}
-	overtaking, _ := e.decodeRecord(e.table.get(placeIn(at)))
+	overtaking, _ := e.decodeRecord(at.encoded)
 	return overtaking
 }
 
 // keepOvertaking is given a task that has only its names and its cancellation.
-func (e *Engine) keepOvertaking(key string, task *wire.Task) {
+func (e *Engine) keepOvertaking(task *wire.Task) {
 	task.Cell, task.Result, task.Reason = e.cell, Failed, ReasonCancelled
 	task.AdmittedMs, task.EndedMs = e.state.NowMs, e.state.NowMs
-	e.supersede(key, math.MaxInt64) // A move may have left a parked task behind under the id.
-	e.file(key, markOfID(task.Tenant, task.Id), task)
+	e.file(task, &Plan{Unknown: true})
 }
 
 // takeOvertaking gives a new task the cancellation that came before it, if one did.
-func (t *Task) takeOvertaking(at []byte) {
-	e := t.engine
-	if overtaking := e.overtakingAt(at); overtaking != nil {
+func (t *Task) takeOvertaking(at stored) {
+	if overtaking := t.engine.overtakingAt(at); overtaking != nil {
 		t.Cancellation = overtaking.Cancellation
-		e.supersede(t.key, math.MaxInt64)
-		e.table.set(t.key, nil)
 	}
 }

@@ -9,8 +9,8 @@ import (
 	"larchfield.example/unidose/internal/core/wire"
 )
 
-// A parked task has left memory for a queue in the table, one for each tenant. Its index
-// key points there, so a resend, a read or a late reply finds it as it would a record. It has
+// A parked task has left memory for a queue in the table, one for each tenant. A key with
+// its id points there, so a resend, a read or a late reply finds it as it would a record. It has
 // no deadline, since it can't fail, and never expires.
 //
 // It is resumed as a saved task is restored, but under a new number, above every admission.
@@ -69,12 +69,12 @@ func (t *Task) park() {
 		t.calls[i].count(-1)
 	}
 	t.Parked, t.Resumed = true, 0
-	e.ended = append(e.ended, Ended{t.number, e.push(e.openQueue(t.Tenant), &t.Task)})
+	e.ended = append(e.ended, Ended{t.number, e.push(e.openQueue(t.Tenant), &t.Task, t.plan)})
 	e.remove(t)
 }
 
 // push returns the task encoded.
-func (e *Engine) push(queue *wire.ParkedQueue, task *wire.Task) []byte {
+func (e *Engine) push(queue *wire.ParkedQueue, task *wire.Task, plan *Plan) []byte {
 	for name, call := range CallsOf(task) {
 		if system := SystemOf(name); call.Stage == wire.Call_NEEDED && !slices.Contains(queue.Systems, system) {
 			queue.Systems = append(queue.Systems, system)
@@ -82,7 +82,7 @@ func (e *Engine) push(queue *wire.ParkedQueue, task *wire.Task) []byte {
 	}
 	encoded, key := wire.Marshal(task), parkedKey(queue.Tenant, queue.Tail)
 	e.table.set(key, encoded)
-	e.table.set(indexKey(task.Tenant, task.Id), []byte(key))
+	indexParked(e.table.set, queue, queue.Tail, task, plan, true)
 	queue.Tail, queue.CallNames = queue.Tail+1, task.CallNames
 	e.state.Parking.Pushed++
 	return encoded
@@ -129,13 +129,16 @@ func (e *Engine) mayResume(queue *wire.ParkedQueue) bool {
 
 // step takes the first task out of a queue.
 func (e *Engine) step(queue *wire.ParkedQueue) {
-	key, live, beforeFence := parkedKey(queue.Tenant, queue.Head), queue.Head == queue.Live, queue.Head < queue.BeforeFence
+	place := queue.Head
+	key, live, beforeFence := parkedKey(queue.Tenant, place), place == queue.Live, place < queue.BeforeFence
 	saved, program := e.decodeRecord(e.table.get(key))
 	queue.Head++
 	queue.Live = max(queue.Live, queue.Head)
 	e.table.set(key, nil)
-	name := indexKey(saved.Tenant, saved.Id)
-	if program == nil || string(e.table.get(name)) != key {
+	if queue.Head%stubsPerBlock == 0 {
+		e.table.set(stubsKey(queue.Tenant, place), nil)
+	}
+	if program == nil || !e.table.isParkedAt(saved, place) {
 		return // A move or a replay has brought a later state of it.
 	}
 	if !live {
@@ -151,7 +154,7 @@ func (e *Engine) step(queue *wire.ParkedQueue) {
 // unpark puts a parked task back in flight. It returns nil, and sets Err, if it can't.
 func (e *Engine) unpark(saved *wire.Task) *Task {
 	name := indexKey(saved.Tenant, saved.Id)
-	e.table.set(name, nil)
+	e.freeParkedID(saved.Tenant, saved.Id)
 	e.state.Parking.Resumed++
 	saved.Parked, saved.Resumed = false, firstResumed+e.state.Parking.Resumed
 	if err := e.restoreTask(saved); err != nil {
@@ -166,12 +169,21 @@ func (e *Engine) unpark(saved *wire.Task) *Task {
 	return task
 }
 
+// freeParkedID is for an id that goes to another task, or to a later state of its own. What is in the queue is then passed over.
+func (e *Engine) freeParkedID(tenant, id string) {
+	if e.queueOf(tenant) == nil {
+		return
+	}
+	if _, parked := e.table.parkedPlace(tenant, id); parked {
+		e.table.set(parkedIDKey(tenant, id), nil)
+	}
+}
+
 // trimQueue clears the front of a queue of the tasks that a replay has taken out of it.
 func (e *Engine) trimQueue(queue *wire.ParkedQueue) {
 	for queue.Head < queue.Tail {
-		key := parkedKey(queue.Tenant, queue.Head)
-		saved, program := e.decodeRecord(e.table.get(key))
-		if program == nil || queue.Head == queue.Live && string(e.table.get(indexKey(saved.Tenant, saved.Id))) == key {
+		saved, program := e.decodeRecord(e.table.get(parkedKey(queue.Tenant, queue.Head)))
+		if program == nil || queue.Head == queue.Live && e.table.isParkedAt(saved, queue.Head) {
 			return
 		}
 		e.step(queue)

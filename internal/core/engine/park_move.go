@@ -1,8 +1,6 @@
 package engine
 
 import (
-	"fmt"
-	"math"
 	"slices"
 
 	"larchfield.example/unidose/internal/core/wire"
@@ -20,9 +18,9 @@ import (
 func (v *View) addParked(page *wire.Page) {
 	page.ParkedThrough = max(page.ParkedAfter, page.ParkedLive)
 	for bytes := 0; page.ParkedThrough < page.ParkedTail && len(page.Parked) < maxPageRecords && bytes < maxPageBytes; page.ParkedThrough++ {
-		task, encoded := &wire.Task{}, v.get(parkedKey(page.Move.Tenant, page.ParkedThrough))
-		if err := task.UnmarshalVTUnsafe(encoded); err != nil || encoded == nil {
-			v.table.fail(fmt.Errorf("a parked task is missing or damaged: %v", err))
+		encoded := v.get(parkedKey(page.Move.Tenant, page.ParkedThrough))
+		task := v.decode(encoded)
+		if v.Err() != nil {
 			return
 		}
 		page.Parked, bytes = append(page.Parked, encoded), bytes+len(encoded)+v.addValues(page, task)
@@ -76,9 +74,9 @@ func (e *Engine) adoptParked(tenant *wire.Tenancy, page *wire.Page, tasks []*wir
 			e.forgetCopy(tenant, task, programOf(e.rules, task)) // Its cell had not got round to that.
 		} else if page.Again || page.ParkedThrough-uint64(len(tasks)-i) >= queue.Copied {
 			task.Inherited, task.Copied = true, false
-			e.markBrought(page, task, programOf(e.rules, task))
-			e.supersede(indexKey(task.Tenant, task.Id), math.MaxInt64)
-			e.push(queue, task)
+			program := programOf(e.rules, task)
+			e.markBrought(page, task, program)
+			e.push(queue, task, program.Plan())
 		}
 	}
 	if page.Again {
@@ -118,30 +116,9 @@ func giveUp(queue *wire.ParkedQueue) { queue.Arriving, queue.Live = 0, queue.Tai
 // case that other cell loses it.
 func (e *Engine) leaveBehind(task *wire.Task, program Program) {
 	task.Copied = true
-	e.file(indexKey(task.Tenant, task.Id), markOf(task.Tenant, program.Plan().Subject), task)
+	e.file(task, program.Plan())
 }
 
 // owedAtMS is when a task that was left behind was last known to be owed. Its retention begins then.
 // If it began later, the copy could outlive the true record and the logs, and its call be made again.
 func owedAtMS(task *wire.Task) int64 { return max(task.AdmittedMs, task.LeftMs) }
-
-// currentRecord is storedRecord for clients. It overlooks a task that was left behind, which
-// is still there if its tenant has come back and its true record has expired.
-func (e *Engine) currentRecord(tenant, key string) []byte {
-	return e.currentRecordAt(tenant, e.table.get(key))
-}
-
-// currentRecordAt is given the value of the index key.
-func (e *Engine) currentRecordAt(tenant string, at []byte) []byte {
-	if !leadsToRecord(at) {
-		return nil
-	}
-	encoded := e.table.get(string(at))
-	if e.tenancy(tenant) == nil {
-		return encoded
-	}
-	if task, _ := e.decodeRecord(encoded); task.Parked && (at[0] == RecordPrefix || string(at) < parkedKey(tenant, e.queueOf(tenant).GetLive())) {
-		return nil
-	}
-	return encoded
-}

@@ -3,6 +3,7 @@ package engine
 import (
 	"iter"
 	"maps"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -15,20 +16,22 @@ import (
 type places struct {
 	head, live, tail uint64
 	arriving         bool
+	// stubs is its open block of those.
+	stubs []byte
 }
 
 func (e *Engine) parkedPlaces() map[string]places {
 	all := make(map[string]places, len(e.state.Parking.Queues))
 	for _, queue := range e.state.Parking.Queues {
-		all[queue.Tenant] = places{queue.Head, queue.Live, queue.Tail, queue.Arriving != 0}
+		all[queue.Tenant] = places{queue.Head, queue.Live, queue.Tail, queue.Arriving != 0, queue.Stubs}
 	}
 	return all
 }
 
-// Parked yields the tasks in a tenant's queue, each an encoded wire.Task.
-func (v *View) Parked(tenant string) iter.Seq[[]byte] {
+// ParkedAbout yields the subject's tasks in a tenant's queue, and perhaps a few others, each an encoded wire.Task.
+func (v *View) ParkedAbout(tenant, subject string) iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
-		for place := v.parked[tenant].head; place < v.parked[tenant].tail; place++ {
+		for place := range v.latestParked(tenant, subject, v.parked[tenant].head, math.MaxInt64) {
 			if !yield(v.get(parkedKey(tenant, place))) {
 				return
 			}

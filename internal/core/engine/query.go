@@ -30,7 +30,7 @@ func (e *Engine) LastAdmission() uint64 { return e.state.LastAdmission }
 func (e *Engine) LastPosition() uint64 { return e.state.LastPosition }
 
 // LastSlot is the slot of the newest record.
-func (e *Engine) LastSlot() uint64 { return e.state.LastSlot }
+func (e *Engine) LastSlot() uint64 { return e.table.records.Last() }
 
 // Systems names the outside systems.
 func (e *Engine) Systems() iter.Seq[string] {
@@ -65,16 +65,8 @@ func (e *Engine) Tasks() (tasks [][]byte) {
 // InFlight counts the tasks that have not ended and are not parked.
 func (e *Engine) InFlight() int { return e.tasks.Len() }
 
-// Record returns the task as an encoded wire.Task, ended or not, or nil.
-func (e *Engine) Record(tenant, id string) []byte {
-	if record := e.RunningRecord(tenant, id); record != nil {
-		return record
-	}
-	if record := e.currentRecord(tenant, indexKey(tenant, id)); record != nil {
-		return record
-	}
-	return e.recordInOverride(tenant, id)
-}
+// Arrived is the version of the move that brought the tenant to its cell, or zero.
+func (e *Engine) Arrived(tenant string) uint64 { return e.tenancy(tenant).GetHome().GetArrived() }
 
 // EarliestMS returns a time that has passed whether or not the recent steps of the wall clocks were right.
 func (e *Engine) EarliestMS() int64 {

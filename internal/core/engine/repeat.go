@@ -110,12 +110,13 @@ func (e *Engine) keepHeard(a attempt, reply []byte) {
 	}
 }
 
-func (e *Engine) forgetHeard(record *wire.Task) {
+func heardKeys(record *wire.Task) (keys []string) {
 	for _, settled := range record.Settled {
 		if len(settled.Reply) > 0 {
-			e.table.set(heardKey(settled.Call), nil)
+			keys = append(keys, heardKey(settled.Call))
 		}
 	}
+	return keys
 }
 
 // weighRepeat raises an incident if a reply is of a performance that none before it was.

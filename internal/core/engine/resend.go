@@ -11,7 +11,7 @@ import (
 // keeps the first resend that comes through each other door, and later ones are held to it.
 
 // resend answers a request whose id is already in use.
-func (e *Engine) resend(admit *wire.Admit, key string, running *Task, at []byte, program Program) (receipt Receipt, known bool) {
+func (e *Engine) resend(admit *wire.Admit, key string, running *Task, at stored, program Program) (receipt Receipt, known bool) {
 	var task *wire.Task
 	var first Program
 	if running != nil {
@@ -45,10 +45,12 @@ func (e *Engine) resend(admit *wire.Admit, key string, running *Task, at []byte,
 // refile stores a task again that is not in flight, and has gained a resend or a cancellation.
 func (e *Engine) refile(key string, task *wire.Task, program Program) {
 	if task.Parked {
-		e.table.set(string(e.table.get(key)), wire.Marshal(task))
+		_, at := e.locate(key)
+		e.assert(at.queued, "a task that was left behind is not filed again")
+		e.table.set(parkedKey(task.Tenant, at.place), wire.Marshal(task))
 		return
 	}
-	e.fileCopy(key, task, program) // A slot never changes, and a move that has passed the old one will come to the new.
+	e.fileCopy(task, program) // A slot never changes, and a move that has passed the old one will come to the new.
 }
 
 // compareSendings holds a request to the earlier one through its own door. If there is none,
@@ -80,11 +82,12 @@ func (e *Engine) hasEarlierCopy(key string, record *wire.Task) bool {
 	if additionsTo(record) == 0 {
 		return false
 	}
-	if overtaking := e.overtakingAt(e.table.get(key)); overtaking != nil {
+	_, at := e.locate(key)
+	if overtaking := e.overtakingAt(at); overtaking != nil {
 		return !isOvertaking(record) && overtaking.Cancellation.EqualVT(record.Cancellation)
 	}
-	held := &wire.Task{}
-	return held.UnmarshalVTUnsafe(e.storedRecord(key)) == nil && held.EndedMs == record.EndedMs && additionsTo(held) < additionsTo(record)
+	held, err := decodeStored(at.record())
+	return err == nil && held.EndedMs == record.EndedMs && additionsTo(held) < additionsTo(record)
 }
 
 func additionsTo(record *wire.Task) int {

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -8,6 +9,8 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"larchfield.example/unidose/internal/core/expiry"
+	"larchfield.example/unidose/internal/core/shelf"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -29,6 +32,8 @@ func Restore(cell string, rules Rules, disk Disk, saved []byte) (*Engine, error)
 	if e.state.Parking == nil {
 		e.state.Parking = &wire.Parking{}
 	}
+	e.state.Cohorts, e.state.Eras = cmp.Or(e.state.Cohorts, &wire.Cohorts{}), cmp.Or(e.state.Eras, &wire.Eras{})
+	e.cohorts, e.histories = expiry.NewQueue(cohortTable{e.table}, e.state.Cohorts), shelf.New(e.table.entries, e.state.Eras, e.table.fail)
 	if len(saved) > 0 {
 		e.restorePast()
 		if err := errors.Join(e.restoreFounding(), e.restoreTokens()); err != nil {

@@ -1,11 +1,11 @@
 package engine
 
 import (
-	"math"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
 
+	"larchfield.example/unidose/internal/core/shelf"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -35,33 +35,32 @@ func emptied(page *wire.Page) *wire.Page {
 
 // withOwnEntries adds, to a history that is given again, the entries that it lacks of the tasks
 // whose records this cell has. Those of incidents are made anew with the receipt.
-func (e *Engine) withOwnEntries(page *wire.Page, claim Claim, history []byte) []byte {
+func (e *Engine) withOwnEntries(page *wire.Page, key string, entries []Entry) []Entry {
 	if !page.Again {
-		return history
+		return entries
 	}
 	given := map[string]bool{}
-	entries, _ := appendWanted(nil, history, anyEntry) // withoutPositions has made it.
 	for _, entry := range entries {
-		given[entry.ID] = given[entry.ID] || entry.incident == ""
+		given[entry.ID] = given[entry.ID] || entry.Incident == ""
 	}
-	own, err := appendWanted(nil, e.shelfOf(page.Move.Tenant, claim).whole(), func(entry Entry) bool {
-		return entry.incident == "" && !given[entry.ID] && e.table.get(indexKey(page.Move.Tenant, entry.ID)) != nil
-	})
-	if err != nil {
-		e.table.fail(err)
+	for _, entry := range e.table.entriesOf(e.histories.Read(shelf.Selection{Key: key, SinceMS: anyTime}, anyPosition)) {
+		if entry.Incident != "" || given[entry.ID] {
+			continue
+		}
+		if _, at := e.locate(indexKey(page.Move.Tenant, entry.ID)); at.encoded != nil {
+			entry.Position, entry.Rank = 0, uint64(len(entries))
+			entries = append(entries, entry)
+		}
 	}
-	for i, entry := range own {
-		entry.position, entry.rank = 0, uint64(len(entries)+i)
-		history = appendEntry(history, entry)
-	}
-	return history
+	return entries
 }
 
 // dropCopiedEntries is for a task that a replay runs from the top.
 func (t *Task) dropCopiedEntries() {
 	for _, claim := range t.plan.Claims {
 		if claim.History {
-			t.engine.shelfOf(t.Tenant, claim).keep(claim.Tag, func(entry Entry) bool { return entry.ID != t.Id || entry.incident != "" })
+			tag := shelf.Selection{Key: historyKey(t.Tenant, claim), Tags: []string{claim.Tag}, SinceMS: anyTime}
+			t.engine.histories.Retract(tag, func(entry Entry) bool { return entry.ID == t.Id && entry.Incident == "" })
 		}
 	}
 }
@@ -78,7 +77,6 @@ func (e *Engine) takeBack(attempt *wire.Evidence) {
 	if takenMS, _ := e.Horizon(); e.precedes(attempt, left) || e.timeOf(attempt) >= left.AdmittedMs+takenMS || left.CallNames != e.callNames || e.isAheadOfValues(left) {
 		return
 	}
-	e.supersede(key, math.MaxInt64)
 	left.Inherited, left.Copied = true, false
 	e.unpark(left)
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"larchfield.example/unidose/internal/core/shelf"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -25,7 +26,7 @@ const maxSweptValues = 1024
 
 // sweep adds to a page the plain values after its SweptAfter, for as long as it has room.
 func (v *View) sweep(page *wire.Page, room int) {
-	if page.Expired = v.expiredSlot; page.After < v.expiredSlot {
+	if page.Expired = v.records.Expired(); page.After < v.records.Expired() {
 		page.SweptAfter = nil
 	}
 	v.indexOpenWrites()
@@ -71,10 +72,10 @@ func sweptBefore(tenant *wire.Tenancy, page *wire.Page, copiedSlot uint64) []byt
 // adoptValues makes this cell's values those of the page. It reports false, and changes
 // nothing, if the page is malformed.
 func (e *Engine) adoptValues(page *wire.Page, secondSet bool) (sound bool) {
-	values := make([][]byte, len(page.Values))
+	histories := make([][]Entry, len(page.Values))
 	for i, stored := range page.Values {
-		if values[i] = stored.Value; stored.History {
-			if values[i], sound = withoutPositions(page, stored.Value); !sound {
+		if stored.History {
+			if histories[i], sound = withoutPositions(page, stored.Value); !sound {
 				return false
 			}
 		}
@@ -87,10 +88,10 @@ func (e *Engine) adoptValues(page *wire.Page, secondSet bool) (sound bool) {
 	}
 	for i, stored := range page.Values {
 		if claim := (Claim{State: stored.State, Key: string(stored.Key), History: stored.History}); claim.History {
-			values[i] = e.withOwnEntries(page, claim, values[i])
-			e.shelfOf(page.Move.Tenant, claim).replace(values[i])
+			key := historyKey(page.Move.Tenant, claim)
+			e.histories.Replace(key, entriesSinceMS(page), e.withOwnEntries(page, key, histories[i]), eraMS(e.state.Settings))
 		} else {
-			e.setValue(appendStateKey(nil, page.Move.Tenant, claim, secondSet), values[i])
+			e.setValue(appendStateKey(nil, page.Move.Tenant, claim, secondSet), stored.Value)
 		}
 	}
 	return true
@@ -99,16 +100,13 @@ func (e *Engine) adoptValues(page *wire.Page, secondSet bool) (sound bool) {
 // withoutPositions is for another cell's history. Its positions mean nothing here, and
 // all its entries come before any of this cell's tasks. Only those that this cell itself added,
 // and then lost, keep their places.
-func withoutPositions(page *wire.Page, history []byte) (adopted []byte, sound bool) {
-	for rank := uint64(0); len(history) > 0; rank++ {
-		entry, rest, err := CutEntry(history)
-		if err != nil {
-			return nil, false
+func withoutPositions(page *wire.Page, history []byte) (adopted []Entry, sound bool) {
+	adopted, err := shelf.Decode(history)
+	for i := range adopted {
+		entry := &adopted[i]
+		if entry.Rank = uint64(i); !isAfterHandOver(page, entry.Moves) {
+			entry.Position = 0
 		}
-		if entry.rank = rank; !isAfterHandOver(page, entry.moves) {
-			entry.position = 0
-		}
-		adopted, history = appendEntry(adopted, entry), rest
 	}
-	return adopted, true
+	return adopted, err == nil
 }

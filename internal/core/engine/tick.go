@@ -55,7 +55,6 @@ func (e *Engine) tick(nowMS int64, lagging bool) {
 	e.reviewPauses()
 	e.thaw()
 	e.reviewParked()
-	e.expire(expiriesPerTick)
 	e.expireIncidents()
 	e.expireEvents(expiriesPerTick)
 }

@@ -74,7 +74,7 @@ func TestARecordExpiresWithItsDoseAndAResendIsThenRefused(t *testing.T) {
 		t.Fatal("the record expired early")
 	}
 	c.Tick(time.Millisecond)
-	if len(c.Disk) != 0 {
+	if len(c.Disk.Held()) != 0 {
 		t.Errorf("the disk still holds %q", c.Disk)
 	}
 	for range 2 * et.Retention / time.Hour { // Not even clocks that go back let it in.

@@ -6,7 +6,9 @@ import (
 	"encoding/binary"
 	"fmt"
 	"iter"
+	"math"
 
+	"larchfield.example/unidose/internal/core/archive"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -51,7 +53,7 @@ func (e *Engine) fileEvent(event *wire.Event) {
 	event.AtMs = min(cmp.Or(event.AtMs, e.state.NowMs), e.state.NowMs)
 	trail.LastEvent++
 	e.table.set(eventKey(trail.LastEvent), wire.Marshal(event))
-	trail.EventMarks = eventMarks.add(e.table, trail.EventMarks, trail.LastEvent, markOfEvent(event))
+	trail.EventMarks = addMark(e.table, trail.EventMarks, trail.LastEvent, markOfEvent(event))
 	e.expireEvents(1)
 }
 
@@ -80,7 +82,7 @@ func (e *Engine) expireEvents(limit int) {
 		}
 		e.table.set(key, nil)
 		trail.ExpiredEvent++
-		eventMarks.expired(e.table, trail.ExpiredEvent)
+		expireMarks(e.table, trail.ExpiredEvent)
 		e.oldestEvent = nil
 	}
 }
@@ -109,10 +111,9 @@ func (e *Engine) RunningAbout(tenant, subject string) (records [][]byte) {
 
 // RecordsAbout yields the subject's records, each an encoded wire.Task, with their slots.
 func (v *View) RecordsAbout(tenant, subject string) iter.Seq2[uint64, []byte] {
-	wanted := markOf(tenant, subject)
 	return func(yield func(uint64, []byte) bool) {
-		for slot := range recordMarks.search(v, v.trail.RecordMarks, v.expiredSlot, v.lastSlot, func(m mark) bool { return m == wanted }) {
-			if !yield(slot, v.get(slotKey(slot))) {
+		for _, item := range v.records.Ranked(archive.Query{Group: tenant, Subject: subject, Limit: math.MaxInt}) {
+			if !yield(item.Slot, item.Value) {
 				return
 			}
 		}
@@ -131,7 +132,7 @@ func (v *View) EventsAbout(tenant, subject string, ids []string, after uint64) i
 		return tenant == "" || m == slots || m.sameTenant(own) && (subject == "" || m == own || ofIDs[m])
 	}
 	return func(yield func(uint64, *wire.Event) bool) {
-		for number := range eventMarks.search(v, v.trail.EventMarks, max(after, v.trail.ExpiredEvent), v.trail.LastEvent, wanted) {
+		for number := range searchMarks(v, v.trail.EventMarks, max(after, v.trail.ExpiredEvent), v.trail.LastEvent, wanted) {
 			if !yield(number, decodeEvent(&v.table, v.get(eventKey(number)))) {
 				return
 			}

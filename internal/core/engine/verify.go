@@ -30,7 +30,6 @@ func (e *Engine) violate(violation invariant.Violation) {
 // would have gone another way than its peers.
 func (e *Engine) Verify() {
 	e.assert(len(e.woken) == 0 || !e.runs(), "every task has gone as far as it can")
-	e.assert(e.state.ExpiredSlot <= e.state.LastSlot, "only a record that exists can expire")
 	e.verifyTasks()
 	e.verifyCalls()
 	e.verifyLanes()

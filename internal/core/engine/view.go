@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"larchfield.example/unidose/internal/core/archive"
+	"larchfield.example/unidose/internal/core/shelf"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -18,10 +19,10 @@ type View struct {
 	open []Write
 
 	records, entries *archive.Reader
+	histories        *shelf.Reader
 
-	lastSlot, expiredSlot, acts uint64
-	outlivedMS                  int64
-	trail                       *wire.TrailState
+	acts  uint64
+	trail *wire.TrailState
 	// parked has each tenant's queue.
 	parked map[string]places
 	// forgottenMoves has each tenant's ForgottenMove.
@@ -33,13 +34,15 @@ type View struct {
 func (e *Engine) View(disk Disk) *View {
 	layers := e.table.layers
 	open, trail := len(layers)-1, e.state.Trail
-	return &View{
+	v := &View{
 		rules: e.rules, table: table{disk: disk, layers: slices.Clone(layers[:open])}, open: slices.Clone(layers[open].writes),
-		lastSlot: e.state.LastSlot, expiredSlot: e.state.ExpiredSlot, acts: e.state.Acts, parked: e.parkedPlaces(), outlivedMS: e.outlivedMS(""),
+		acts: e.state.Acts, parked: e.parkedPlaces(),
 		records: e.table.records.Freeze(), entries: e.table.entries.Freeze(),
 		forgottenMoves: e.forgottenMoves(),
-		trail:          &wire.TrailState{LastEvent: trail.LastEvent, ExpiredEvent: trail.ExpiredEvent, EventMarks: trail.EventMarks, RecordMarks: trail.RecordMarks},
+		trail:          &wire.TrailState{LastEvent: trail.LastEvent, ExpiredEvent: trail.ExpiredEvent, EventMarks: trail.EventMarks},
 	}
+	v.histories = e.histories.Freeze(v.entries, v.table.fail)
+	return v
 }
 
 // get returns nil for a key that is not there.
@@ -64,18 +67,15 @@ func (v *View) Err() error { return cmp.Or(v.table.err, v.records.Err(), v.entri
 
 // Record returns a task that had ended, or was parked, as an encoded wire.Task, or nil.
 func (v *View) Record(tenant, id string) []byte {
-	slot := v.get(indexKey(tenant, id))
-	if !leadsToRecord(slot) {
-		return nil
-	}
-	return v.get(string(slot))
+	return v.findStored(tenant, id).record()
 }
 
 // LatestRecords returns up to limit of the tasks that ended last, newest first,
 // each an encoded wire.Task.
 func (v *View) LatestRecords(limit int) (records [][]byte) {
-	for slot := v.lastSlot; slot > v.expiredSlot && len(records) < limit; slot-- {
-		records = append(records, v.get(slotKey(slot)))
+	for slot := v.records.Last(); slot > v.records.Expired() && len(records) < limit; slot-- {
+		item, _ := v.records.At(slot)
+		records = append(records, item.Value)
 	}
 	return records
 }

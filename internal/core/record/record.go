@@ -6,13 +6,14 @@ import (
 	"time"
 
 	"larchfield.example/unidose/internal/core/app"
+	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
 // The states of a task that has not ended.
 const (
-	Pending = "pending"
-	InDoubt = "in_doubt"
+	Pending = engine.Pending
+	InDoubt = engine.InDoubt
 )
 
 // Record is a task and what has become of it so far.

@@ -45,8 +45,14 @@ type encodable interface {
 // AppendField adds to an encoded message a field that holds another.
 func AppendField(message []byte, number protowire.Number, content encodable) []byte {
 	size := content.SizeVT()
+	message = GrowByField(message, number, size)
+	return Append(message[:len(message)-size], content, size)
+}
+
+// GrowByField adds to an encoded message a field of that size, whose content the caller must write.
+func GrowByField(message []byte, number protowire.Number, size int) []byte {
 	message = protowire.AppendVarint(protowire.AppendTag(message, number, protowire.BytesType), uint64(size))
-	return Append(message, content, size)
+	return slices.Grow(message, size)[:len(message)+size]
 }
 
 // Append encodes a message at the end of a buffer. The size must be the message's

@@ -688,6 +688,8 @@ type Page struct {
 	Shelter *Shelter `protobuf:"bytes,291,opt,name=shelter,proto3" json:"shelter,omitempty"`
 	// How long the source keeps a history's entries, in case a wider window is put back.
 	KeptWindowMs int64 `protobuf:"varint,141,opt,name=kept_window_ms,json=keptWindowMs,proto3" json:"kept_window_ms,omitempty"`
+	// The latest admission whose entries can no longer count for the tenant. Only a page that is given again has those.
+	OutlivedMs int64 `protobuf:"varint,510,opt,name=outlived_ms,json=outlivedMs,proto3" json:"outlived_ms,omitempty"`
 	// The last page has all of the tenant's incidents.
 	Incidents []*Incident `protobuf:"bytes,60,rep,name=incidents,proto3" json:"incidents,omitempty"`
 	// The tenant's parked tasks, encoded, from the places in its queue just before
@@ -855,6 +857,13 @@ func (x *Page) GetShelter() *Shelter {
 func (x *Page) GetKeptWindowMs() int64 {
 	if x != nil {
 		return x.KeptWindowMs
+	}
+	return 0
+}
+
+func (x *Page) GetOutlivedMs() int64 {
+	if x != nil {
+		return x.OutlivedMs
 	}
 	return 0
 }
@@ -1352,7 +1361,7 @@ const file_placement_proto_rawDesc = "" +
 	"\x06fenced\x18\x02 \x01(\bR\x06fenced\x12\x12\n" +
 	"\x04cell\x18\x03 \x01(\tR\x04cell\x12#\n" +
 	"\rhearing_shims\x18\x04 \x01(\bR\fhearingShims\x12\x1a\n" +
-	"\bdisputed\x18\x05 \x01(\bR\bdisputed\"\xa5\a\n" +
+	"\bdisputed\x18\x05 \x01(\bR\bdisputed\"\xc7\a\n" +
 	"\x04Page\x12!\n" +
 	"\x04move\x18\x01 \x01(\v2\r.unidose.MoveR\x04move\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x18\n" +
@@ -1371,7 +1380,9 @@ const file_placement_proto_rawDesc = "" +
 	"\x0epassed_over_ms\x18\xcb\x01 \x01(\x03R\fpassedOverMs\x12\x16\n" +
 	"\x06now_ms\x18\xa2\x02 \x01(\x03R\x05nowMs\x12+\n" +
 	"\ashelter\x18\xa3\x02 \x01(\v2\x10.unidose.ShelterR\ashelter\x12%\n" +
-	"\x0ekept_window_ms\x18\x8d\x01 \x01(\x03R\fkeptWindowMs\x12/\n" +
+	"\x0ekept_window_ms\x18\x8d\x01 \x01(\x03R\fkeptWindowMs\x12 \n" +
+	"\voutlived_ms\x18\xfe\x03 \x01(\x03R\n" +
+	"outlivedMs\x12/\n" +
 	"\tincidents\x18< \x03(\v2\x11.unidose.IncidentR\tincidents\x12\x16\n" +
 	"\x06parked\x18\x1e \x03(\fR\x06parked\x12!\n" +
 	"\fparked_after\x18\x1f \x01(\x04R\vparkedAfter\x12%\n" +

@@ -421,6 +421,9 @@ func (this *Page) EqualVT(that *Page) bool {
 	if !this.Shelter.EqualVT(that.Shelter) {
 		return false
 	}
+	if this.OutlivedMs != that.OutlivedMs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1225,6 +1228,13 @@ func (m *Page) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OutlivedMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OutlivedMs))
+		i--
+		dAtA[i] = 0x1f
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.Shelter != nil {
 		size, err := m.Shelter.MarshalToSizedBufferVT(dAtA[:i])
@@ -2128,6 +2138,9 @@ func (m *Page) SizeVT() (n int) {
 	if m.Shelter != nil {
 		l = m.Shelter.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.OutlivedMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.OutlivedMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4395,6 +4408,25 @@ func (m *Page) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 510:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OutlivedMs", wireType)
+			}
+			m.OutlivedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OutlivedMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7284,6 +7316,25 @@ func (m *Page) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 510:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OutlivedMs", wireType)
+			}
+			m.OutlivedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OutlivedMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

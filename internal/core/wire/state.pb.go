@@ -240,9 +240,9 @@ type EngineState struct {
 	LastPosition uint64 `protobuf:"varint,4,opt,name=last_position,json=lastPosition,proto3" json:"last_position,omitempty"`
 	// It is ahead of last_position by the number of tasks that have no position yet.
 	LastAdmission uint64 `protobuf:"varint,120,opt,name=last_admission,json=lastAdmission,proto3" json:"last_admission,omitempty"`
-	// Records fill slots in the order that they end, and expire in that order.
-	LastSlot    uint64 `protobuf:"varint,5,opt,name=last_slot,json=lastSlot,proto3" json:"last_slot,omitempty"`
-	ExpiredSlot uint64 `protobuf:"varint,6,opt,name=expired_slot,json=expiredSlot,proto3" json:"expired_slot,omitempty"`
+	// The newest cohorts of records, and all the eras of the histories' entries.
+	Cohorts *Cohorts `protobuf:"bytes,510,opt,name=cohorts,proto3" json:"cohorts,omitempty"`
+	Eras    *Eras    `protobuf:"bytes,511,opt,name=eras,proto3" json:"eras,omitempty"`
 	// The latest date of any request whose record has expired.
 	ForgottenMs int64 `protobuf:"varint,7,opt,name=forgotten_ms,json=forgottenMs,proto3" json:"forgotten_ms,omitempty"`
 	// The latest date of any request that a replay may have passed over, as beyond retention.
@@ -369,18 +369,18 @@ func (x *EngineState) GetLastAdmission() uint64 {
 	return 0
 }
 
-func (x *EngineState) GetLastSlot() uint64 {
+func (x *EngineState) GetCohorts() *Cohorts {
 	if x != nil {
-		return x.LastSlot
+		return x.Cohorts
 	}
-	return 0
+	return nil
 }
 
-func (x *EngineState) GetExpiredSlot() uint64 {
+func (x *EngineState) GetEras() *Eras {
 	if x != nil {
-		return x.ExpiredSlot
+		return x.Eras
 	}
-	return 0
+	return nil
 }
 
 func (x *EngineState) GetForgottenMs() int64 {
@@ -746,7 +746,9 @@ type ParkedQueue struct {
 	Arriving uint64 `protobuf:"varint,8,opt,name=arriving,proto3" json:"arriving,omitempty"`
 	Copied   uint64 `protobuf:"varint,9,opt,name=copied,proto3" json:"copied,omitempty"`
 	// When the tasks before live were handed over, unless that is not known.
-	LeftMs        int64 `protobuf:"varint,10,opt,name=left_ms,json=leftMs,proto3" json:"left_ms,omitempty"`
+	LeftMs int64 `protobuf:"varint,10,opt,name=left_ms,json=leftMs,proto3" json:"left_ms,omitempty"`
+	// The block of stubs that is not yet full. See engine/park_index.go.
+	Stubs         []byte `protobuf:"bytes,510,opt,name=stubs,proto3" json:"stubs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -849,6 +851,13 @@ func (x *ParkedQueue) GetLeftMs() int64 {
 		return x.LeftMs
 	}
 	return 0
+}
+
+func (x *ParkedQueue) GetStubs() []byte {
+	if x != nil {
+		return x.Stubs
+	}
+	return nil
 }
 
 type Epoch struct {
@@ -3056,7 +3065,7 @@ var File_state_proto protoreflect.FileDescriptor
 
 const file_state_proto_rawDesc = "" +
 	"\n" +
-	"\vstate.proto\x12\aunidose\x1a\vclock.proto\x1a\x0eincident.proto\x1a\tlog.proto\x1a\x0fplacement.proto\x1a\freplay.proto\x1a\vtrail.proto\x1a\rwitness.proto\"\xb3\x01\n" +
+	"\vstate.proto\x12\aunidose\x1a\vclock.proto\x1a\fexpiry.proto\x1a\x0eincident.proto\x1a\tlog.proto\x1a\x0fplacement.proto\x1a\freplay.proto\x1a\vtrail.proto\x1a\rwitness.proto\"\xb3\x01\n" +
 	"\n" +
 	"Checkpoint\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
@@ -3065,7 +3074,8 @@ const file_state_proto_rawDesc = "" +
 	"\x04seqs\x18\x04 \x03(\x04R\x04seqs\x12\x16\n" +
 	"\x06engine\x18\x05 \x01(\fR\x06engine\x12\x14\n" +
 	"\x05build\x18\r \x01(\x06R\x05build\x12\x1b\n" +
-	"\tspan_open\x18\x0e \x01(\bR\bspanOpenJ\x04\b\x0f\x10\x10\"\xe5\t\n" +
+	"\tspan_open\x18\x0e \x01(\bR\bspanOpenJ\x04\b\x0f\x10\x10\"\x82\n" +
+	"\n" +
 	"\vEngineState\x12-\n" +
 	"\bsettings\x18\x01 \x01(\v2\x11.unidose.SettingsR\bsettings\x12\x15\n" +
 	"\x06now_ms\x18\x02 \x01(\x03R\x05nowMs\x126\n" +
@@ -3073,9 +3083,9 @@ const file_state_proto_rawDesc = "" +
 	"\x05ticks\x18\x03 \x01(\x04R\x05ticks\x12#\n" +
 	"\rlagging_ticks\x18n \x01(\x04R\flaggingTicks\x12#\n" +
 	"\rlast_position\x18\x04 \x01(\x04R\flastPosition\x12%\n" +
-	"\x0elast_admission\x18x \x01(\x04R\rlastAdmission\x12\x1b\n" +
-	"\tlast_slot\x18\x05 \x01(\x04R\blastSlot\x12!\n" +
-	"\fexpired_slot\x18\x06 \x01(\x04R\vexpiredSlot\x12!\n" +
+	"\x0elast_admission\x18x \x01(\x04R\rlastAdmission\x12+\n" +
+	"\acohorts\x18\xfe\x03 \x01(\v2\x10.unidose.CohortsR\acohorts\x12\"\n" +
+	"\x04eras\x18\xff\x03 \x01(\v2\r.unidose.ErasR\x04eras\x12!\n" +
 	"\fforgotten_ms\x18\a \x01(\x03R\vforgottenMs\x12%\n" +
 	"\x0epassed_over_ms\x18\xcb\x01 \x01(\x03R\fpassedOverMs\x12\x17\n" +
 	"\agone_ms\x187 \x01(\x03R\x06goneMs\x12(\n" +
@@ -3101,7 +3111,7 @@ const file_state_proto_rawDesc = "" +
 	"\x10found_rounds_ppm\x18\x85\x01 \x01(\x03R\x0efoundRoundsPpm\x12\x1e\n" +
 	"\n" +
 	"last_chain\x18\x86\x01 \x01(\x04R\tlastChain\x12\"\n" +
-	"\x04ends\x18\x98\x02 \x01(\v2\r.unidose.EndsR\x04endsJ\x06\b\x82\x01\x10\x85\x01\"\xae\x01\n" +
+	"\x04ends\x18\x98\x02 \x01(\v2\r.unidose.EndsR\x04endsJ\x04\b\x05\x10\x06J\x04\b\x06\x10\aJ\x06\b\x82\x01\x10\x85\x01\"\xae\x01\n" +
 	"\x04Ends\x12\x12\n" +
 	"\x04done\x18\x01 \x01(\x04R\x04done\x12\x1a\n" +
 	"\brejected\x18\x02 \x01(\x04R\brejected\x12\x16\n" +
@@ -3116,7 +3126,7 @@ const file_state_proto_rawDesc = "" +
 	"\aresumed\x18\x04 \x01(\x04R\aresumed\x12\x14\n" +
 	"\x05total\x18\x05 \x01(\x04R\x05total\x12\x1d\n" +
 	"\n" +
-	"steps_left\x18\x06 \x01(\rR\tstepsLeft\"\x8a\x02\n" +
+	"steps_left\x18\x06 \x01(\rR\tstepsLeft\"\xa1\x02\n" +
 	"\vParkedQueue\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12\x12\n" +
@@ -3129,7 +3139,8 @@ const file_state_proto_rawDesc = "" +
 	"\barriving\x18\b \x01(\x04R\barriving\x12\x16\n" +
 	"\x06copied\x18\t \x01(\x04R\x06copied\x12\x17\n" +
 	"\aleft_ms\x18\n" +
-	" \x01(\x03R\x06leftMs\"\xfe\x02\n" +
+	" \x01(\x03R\x06leftMs\x12\x15\n" +
+	"\x05stubs\x18\xfe\x03 \x01(\fR\x05stubs\"\xfe\x02\n" +
 	"\x05Epoch\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x12\n" +
@@ -3415,58 +3426,62 @@ var file_state_proto_goTypes = []any{
 	(*LogFrame_Entry)(nil), // 23: unidose.LogFrame.Entry
 	(*Settings)(nil),       // 24: unidose.Settings
 	(*Timekeeping)(nil),    // 25: unidose.Timekeeping
-	(*Tenancy)(nil),        // 26: unidose.Tenancy
-	(*TrailState)(nil),     // 27: unidose.TrailState
-	(*Lineage)(nil),        // 28: unidose.Lineage
-	(*RollCall)(nil),       // 29: unidose.RollCall
-	(*Fence)(nil),          // 30: unidose.Fence
-	(*Replay)(nil),         // 31: unidose.Replay
-	(*Incident)(nil),       // 32: unidose.Incident
-	(*Abilities)(nil),      // 33: unidose.Abilities
-	(*Resolve)(nil),        // 34: unidose.Resolve
-	(*Signature)(nil),      // 35: unidose.Signature
+	(*Cohorts)(nil),        // 26: unidose.Cohorts
+	(*Eras)(nil),           // 27: unidose.Eras
+	(*Tenancy)(nil),        // 28: unidose.Tenancy
+	(*TrailState)(nil),     // 29: unidose.TrailState
+	(*Lineage)(nil),        // 30: unidose.Lineage
+	(*RollCall)(nil),       // 31: unidose.RollCall
+	(*Fence)(nil),          // 32: unidose.Fence
+	(*Replay)(nil),         // 33: unidose.Replay
+	(*Incident)(nil),       // 34: unidose.Incident
+	(*Abilities)(nil),      // 35: unidose.Abilities
+	(*Resolve)(nil),        // 36: unidose.Resolve
+	(*Signature)(nil),      // 37: unidose.Signature
 }
 var file_state_proto_depIdxs = []int32{
 	24, // 0: unidose.EngineState.settings:type_name -> unidose.Settings
 	25, // 1: unidose.EngineState.timekeeping:type_name -> unidose.Timekeeping
-	7,  // 2: unidose.EngineState.epochs:type_name -> unidose.Epoch
-	9,  // 3: unidose.EngineState.tasks:type_name -> unidose.Task
-	26, // 4: unidose.EngineState.tenants:type_name -> unidose.Tenancy
-	27, // 5: unidose.EngineState.trail:type_name -> unidose.TrailState
-	28, // 6: unidose.EngineState.lineage:type_name -> unidose.Lineage
-	29, // 7: unidose.EngineState.roll_call:type_name -> unidose.RollCall
-	30, // 8: unidose.EngineState.fence:type_name -> unidose.Fence
-	31, // 9: unidose.EngineState.replay:type_name -> unidose.Replay
-	32, // 10: unidose.EngineState.incidents:type_name -> unidose.Incident
-	5,  // 11: unidose.EngineState.parking:type_name -> unidose.Parking
-	4,  // 12: unidose.EngineState.ends:type_name -> unidose.Ends
-	6,  // 13: unidose.Parking.queues:type_name -> unidose.ParkedQueue
-	8,  // 14: unidose.Epoch.health:type_name -> unidose.SystemHealth
-	33, // 15: unidose.Epoch.abilities:type_name -> unidose.Abilities
-	16, // 16: unidose.Task.calls:type_name -> unidose.Call
-	34, // 17: unidose.Task.resolutions:type_name -> unidose.Resolve
-	15, // 18: unidose.Task.settled:type_name -> unidose.Settled
-	22, // 19: unidose.Task.placed_round:type_name -> unidose.Round
-	22, // 20: unidose.Task.unplaced_round:type_name -> unidose.Round
-	12, // 21: unidose.Task.waits:type_name -> unidose.Wait
-	11, // 22: unidose.Task.resends:type_name -> unidose.Sending
-	35, // 23: unidose.Task.cancellation:type_name -> unidose.Signature
-	10, // 24: unidose.Task.overriding:type_name -> unidose.Overriding
-	35, // 25: unidose.Overriding.signature:type_name -> unidose.Signature
-	0,  // 26: unidose.Wait.cause:type_name -> unidose.Wait.Cause
-	14, // 27: unidose.History.entries:type_name -> unidose.HistoryEntry
-	1,  // 28: unidose.Call.stage:type_name -> unidose.Call.Stage
-	17, // 29: unidose.Call.binding:type_name -> unidose.Binding
-	18, // 30: unidose.Binding.follow_up:type_name -> unidose.FollowUp
-	21, // 31: unidose.LogHead.marker:type_name -> unidose.Marker
-	21, // 32: unidose.LogHead.inherited:type_name -> unidose.Marker
-	19, // 33: unidose.LogFrame.head:type_name -> unidose.LogHead
-	23, // 34: unidose.LogFrame.entries:type_name -> unidose.LogFrame.Entry
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	26, // 2: unidose.EngineState.cohorts:type_name -> unidose.Cohorts
+	27, // 3: unidose.EngineState.eras:type_name -> unidose.Eras
+	7,  // 4: unidose.EngineState.epochs:type_name -> unidose.Epoch
+	9,  // 5: unidose.EngineState.tasks:type_name -> unidose.Task
+	28, // 6: unidose.EngineState.tenants:type_name -> unidose.Tenancy
+	29, // 7: unidose.EngineState.trail:type_name -> unidose.TrailState
+	30, // 8: unidose.EngineState.lineage:type_name -> unidose.Lineage
+	31, // 9: unidose.EngineState.roll_call:type_name -> unidose.RollCall
+	32, // 10: unidose.EngineState.fence:type_name -> unidose.Fence
+	33, // 11: unidose.EngineState.replay:type_name -> unidose.Replay
+	34, // 12: unidose.EngineState.incidents:type_name -> unidose.Incident
+	5,  // 13: unidose.EngineState.parking:type_name -> unidose.Parking
+	4,  // 14: unidose.EngineState.ends:type_name -> unidose.Ends
+	6,  // 15: unidose.Parking.queues:type_name -> unidose.ParkedQueue
+	8,  // 16: unidose.Epoch.health:type_name -> unidose.SystemHealth
+	35, // 17: unidose.Epoch.abilities:type_name -> unidose.Abilities
+	16, // 18: unidose.Task.calls:type_name -> unidose.Call
+	36, // 19: unidose.Task.resolutions:type_name -> unidose.Resolve
+	15, // 20: unidose.Task.settled:type_name -> unidose.Settled
+	22, // 21: unidose.Task.placed_round:type_name -> unidose.Round
+	22, // 22: unidose.Task.unplaced_round:type_name -> unidose.Round
+	12, // 23: unidose.Task.waits:type_name -> unidose.Wait
+	11, // 24: unidose.Task.resends:type_name -> unidose.Sending
+	37, // 25: unidose.Task.cancellation:type_name -> unidose.Signature
+	10, // 26: unidose.Task.overriding:type_name -> unidose.Overriding
+	37, // 27: unidose.Overriding.signature:type_name -> unidose.Signature
+	0,  // 28: unidose.Wait.cause:type_name -> unidose.Wait.Cause
+	14, // 29: unidose.History.entries:type_name -> unidose.HistoryEntry
+	1,  // 30: unidose.Call.stage:type_name -> unidose.Call.Stage
+	17, // 31: unidose.Call.binding:type_name -> unidose.Binding
+	18, // 32: unidose.Binding.follow_up:type_name -> unidose.FollowUp
+	21, // 33: unidose.LogHead.marker:type_name -> unidose.Marker
+	21, // 34: unidose.LogHead.inherited:type_name -> unidose.Marker
+	19, // 35: unidose.LogFrame.head:type_name -> unidose.LogHead
+	23, // 36: unidose.LogFrame.entries:type_name -> unidose.LogFrame.Entry
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_state_proto_init() }
@@ -3475,6 +3490,7 @@ func file_state_proto_init() {
 		return
 	}
 	file_clock_proto_init()
+	file_expiry_proto_init()
 	file_incident_proto_init()
 	file_log_proto_init()
 	file_placement_proto_init()

@@ -354,9 +354,8 @@ type TrailState struct {
 	// Events are numbered as they are applied, and expire in that order.
 	LastEvent    uint64 `protobuf:"varint,1,opt,name=last_event,json=lastEvent,proto3" json:"last_event,omitempty"`
 	ExpiredEvent uint64 `protobuf:"varint,2,opt,name=expired_event,json=expiredEvent,proto3" json:"expired_event,omitempty"`
-	// The blocks of marks that are not yet full. See engine/marks.go.
+	// The block of marks that is not yet full. See engine/marks.go.
 	EventMarks    []byte `protobuf:"bytes,3,opt,name=event_marks,json=eventMarks,proto3" json:"event_marks,omitempty"`
-	RecordMarks   []byte `protobuf:"bytes,4,opt,name=record_marks,json=recordMarks,proto3" json:"record_marks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -412,13 +411,6 @@ func (x *TrailState) GetEventMarks() []byte {
 	return nil
 }
 
-func (x *TrailState) GetRecordMarks() []byte {
-	if x != nil {
-		return x.RecordMarks
-	}
-	return nil
-}
-
 var File_trail_proto protoreflect.FileDescriptor
 
 const file_trail_proto_rawDesc = "" +
@@ -451,15 +443,14 @@ const file_trail_proto_rawDesc = "" +
 	"\x06Events\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\tR\areplica\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12&\n" +
-	"\x06events\x18\x03 \x03(\v2\x0e.unidose.EventR\x06events\"\x94\x01\n" +
+	"\x06events\x18\x03 \x03(\v2\x0e.unidose.EventR\x06events\"w\n" +
 	"\n" +
 	"TrailState\x12\x1d\n" +
 	"\n" +
 	"last_event\x18\x01 \x01(\x04R\tlastEvent\x12#\n" +
 	"\rexpired_event\x18\x02 \x01(\x04R\fexpiredEvent\x12\x1f\n" +
 	"\vevent_marks\x18\x03 \x01(\fR\n" +
-	"eventMarks\x12!\n" +
-	"\frecord_marks\x18\x04 \x01(\fR\vrecordMarksB/Z-larchfield.example/unidose/internal/core/wireb\x06proto3"
+	"eventMarksJ\x04\b\x04\x10\x05B/Z-larchfield.example/unidose/internal/core/wireb\x06proto3"
 
 var (
 	file_trail_proto_rawDescOnce sync.Once

@@ -161,9 +161,6 @@ func (this *TrailState) EqualVT(that *TrailState) bool {
 	if string(this.EventMarks) != string(that.EventMarks) {
 		return false
 	}
-	if string(this.RecordMarks) != string(that.RecordMarks) {
-		return false
-	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -438,13 +435,6 @@ func (m *TrailState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.RecordMarks) > 0 {
-		i -= len(m.RecordMarks)
-		copy(dAtA[i:], m.RecordMarks)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RecordMarks)))
-		i--
-		dAtA[i] = 0x22
-	}
 	if len(m.EventMarks) > 0 {
 		i -= len(m.EventMarks)
 		copy(dAtA[i:], m.EventMarks)
@@ -581,10 +571,6 @@ func (m *TrailState) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExpiredEvent))
 	}
 	l = len(m.EventMarks)
-	if l > 0 {
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	l = len(m.RecordMarks)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -1359,40 +1345,6 @@ func (m *TrailState) UnmarshalVT(dAtA []byte) error {
 			m.EventMarks = append(m.EventMarks[:0], dAtA[iNdEx:postIndex]...)
 			if m.EventMarks == nil {
 				m.EventMarks = []byte{}
-			}
-			iNdEx = postIndex
-		case 4:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RecordMarks", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.RecordMarks = append(m.RecordMarks[:0], dAtA[iNdEx:postIndex]...)
-			if m.RecordMarks == nil {
-				m.RecordMarks = []byte{}
 			}
 			iNdEx = postIndex
 		default:
@@ -2222,37 +2174,6 @@ func (m *TrailState) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.EventMarks = dAtA[iNdEx:postIndex]
-			iNdEx = postIndex
-		case 4:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RecordMarks", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.RecordMarks = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -56,7 +56,8 @@ func New(cell string, node Node, h *host.Host) http.Handler {
 	a.lineMembers = []string{a.words.Tenant, a.words.Task + "_id", "body"}
 	a.errLine = &problem{Status: http.StatusBadRequest, Detail: definition.Say("a line must be a JSON object with {tenant}, {task}_id and body, and nothing else")}
 	errUncleanPath := &problem{Status: http.StatusBadRequest, Detail: definition.Say("{tenant}, {task}_id and {subject} must not be empty or dots alone")}
-	const task = "/v1/{tenant}s/{{tenant}}/{task}s/{{task}_id}"
+	const tasks = "/v1/{tenant}s/{{tenant}}/{task}s"
+	const task = tasks + "/{{task}_id}"
 	after, copies, system := number("after"), flag("copies"), choice("system", definition.Systems()...)
 	routes := map[string]methods{}
 	for pattern, methods := range map[string]methods{
@@ -66,6 +67,7 @@ func New(cell string, node Node, h *host.Host) http.Handler {
 		task + "/resolutions":          {http.MethodPost: on(a.resolve)},
 		task + "/doubts":               {http.MethodGet: on(a.listOfTask(a.service.DoubtsOf))},
 		task + "/incidents":            {http.MethodGet: on(a.listOfTask(a.service.IncidentsOf))},
+		tasks:                          {http.MethodGet: a.listEndpoint()},
 		"/v1/stream":                   {http.MethodPost: on(a.serveStream)},
 		"/v1/acts":                     {http.MethodGet: on(a.listActs, after), http.MethodPost: on(a.postAct)},
 		task + "/evidence":             {http.MethodPost: on(a.submitEvidence)},

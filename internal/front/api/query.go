@@ -30,6 +30,16 @@ func number(name string) parameter {
 	}}
 }
 
+// count is a number from 1 up. It may be given empty, which is as if it were not given.
+func count(name string, most int) parameter {
+	return parameter{name, func(value string) string {
+		if n, _ := strconv.ParseUint(value, 10, 64); value != "" && (n < 1 || n > uint64(most)) {
+			return "must be a whole number from 1 to " + strconv.Itoa(most)
+		}
+		return ""
+	}}
+}
+
 // choice may be given empty, which is as if it were not given.
 func choice(name string, values ...string) parameter {
 	return parameter{name, func(value string) string {

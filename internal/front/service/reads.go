@@ -11,10 +11,24 @@ import (
 )
 
 // read reads a tenant that this cell owns, or with "" the cell itself. It runs on
-// the core's loop, where every task waits for it, so it may look up a key or two. For
-// anything longer there is scan.
+// the core's loop, where every task waits for it, so it must be brief. For what may have to
+// wait for the disk there is fetch, and for anything long there is scan.
 func (s Service) read(ctx context.Context, grant access.Grant, tenant string, wait time.Duration, read func(*engine.Engine, uint64) bool) error {
 	return s.ask(ctx, grant, replica.Request{Tenant: tenant, Read: read}, wait)
+}
+
+// fetch is scan for a record or a history, which takes no turn. It must follow a read on this
+// replica, and respects real time only because that did.
+func (s Service) fetch(ctx context.Context, grant access.Grant, tenant string, look func(*engine.Engine), scan func(*engine.View) error) error {
+	return s.scanAs(ctx, grant, replica.Request{Tenant: tenant, Fetch: true}, look, scan)
+}
+
+// always makes a read that is ready at once.
+func always(look func(*engine.Engine)) func(*engine.Engine, uint64) bool {
+	return func(e *engine.Engine, _ uint64) bool {
+		look(e)
+		return true
+	}
 }
 
 // scan is read for many records. It first calls look, if there is one, on the loop,
@@ -35,10 +49,7 @@ func (s Service) scanAs(ctx context.Context, grant access.Grant, request replica
 	var failed error
 	request.Scan = func(view *engine.View) { failed = scan(view) }
 	if look != nil {
-		request.Read = func(e *engine.Engine, _ uint64) bool {
-			look(e)
-			return true
-		}
+		request.Read = always(look)
 	}
 	err := s.ask(ctx, grant, request, DefaultWait)
 	return cmp.Or(err, failed)

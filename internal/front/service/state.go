@@ -31,14 +31,28 @@ func (s Service) Read(ctx context.Context, grant access.Grant, what, tenant stri
 		}
 		return ready
 	})
+	if found.Value = reading.Plain(); err == nil && claim.History {
+		found.Value, err = s.fetchHistory(ctx, grant, tenant, reading, found.Moves)
+	}
 	if err == nil {
 		err = s.noteRead(ctx, eventOf(grant, what, tenant, claim.Key[:min(len(claim.Key), app.MaxNameLength)], ""))
 	}
 	if err != nil {
 		return Reading{}, err
 	}
-	found.Value, err = reading.Value()
-	return found, err
+	return found, nil
+}
+
+// fetchHistory is told the tenant's count of moves when the read was ready.
+func (s Service) fetchHistory(ctx context.Context, grant access.Grant, tenant string, reading engine.Reading, moves uint64) (entries []byte, err error) {
+	moved := false
+	err = s.fetch(ctx, grant, tenant, func(e *engine.Engine) { moved = e.Arrived(tenant) > moves }, func(view *engine.View) error {
+		if entries = view.Value(reading); moved {
+			return ErrUnavailable
+		}
+		return nil
+	})
+	return entries, err
 }
 
 // RecordsOf returns the records of the tasks that added a history's entries, or nil for one

@@ -119,10 +119,18 @@ func (s Service) find(ctx context.Context, grant access.Grant, role access.Role,
 	}
 	var encoded []byte
 	var incidents int
-	err := s.read(ctx, grant, tenant, DefaultWait, func(e *engine.Engine, _ uint64) bool {
-		encoded, incidents = e.Record(tenant, id), len(e.IncidentsOf(tenant, id))
-		return true
-	})
+	var lookup engine.Lookup
+	look := func(e *engine.Engine) { lookup, incidents = e.BeginLookup(tenant, id), len(e.IncidentsOf(tenant, id)) }
+	finish := func(view *engine.View) error {
+		encoded = lookup.Record(view)
+		return nil
+	}
+	err := s.read(ctx, grant, tenant, DefaultWait, always(look))
+	if err == nil && lookup.NeedsView {
+		err = s.fetch(ctx, grant, tenant, look, finish)
+	} else if err == nil {
+		err = finish(nil)
+	}
 	if err != nil || encoded == nil {
 		return nil, err
 	}

@@ -168,7 +168,7 @@ func (h *host) find(r read) (found finding) {
 }
 
 // report is read by world.take.
-func (h *host) report(ended []engine.Ended) (err error) {
+func (h *host) report(ended []engine.Ended) error {
 	f := h.answer[:0].number(uint64(h.engine.InFlight())).number(uint64(len(h.receipts)))
 	for _, receipt := range h.receipts {
 		f = f.number(uint64(receipt.Refusal)).text(receipt.Why).flag(receipt.Created).bytes(receipt.Record)
@@ -179,9 +179,7 @@ func (h *host) report(ended []engine.Ended) (err error) {
 	began := now()
 	for i := range h.findings {
 		if found := &h.findings[i]; found.record == nil {
-			if found.record, err = found.reading.Value(); err != nil {
-				return err
-			}
+			found.record = h.engine.Value(found.reading)
 		}
 	}
 	h.spent.Decoding.add(began)

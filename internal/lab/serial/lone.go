@@ -22,6 +22,8 @@ type lone struct {
 	disk   disk
 	// lastPosition counts the tasks that it has run. A history is in the order of their positions.
 	lastPosition uint64
+	// eras say where the entries of histories are on the disk.
+	eras *wire.Eras
 	// forgetful says that replies are decoded anew for each run of the rules, as after a restart.
 	forgetful bool
 }
@@ -56,7 +58,7 @@ func (disk) Next(string) (string, error) { return "", errors.New("a lone machine
 
 func (l *lone) start(rules engine.Rules, now time.Time) (*engine.Engine, error) {
 	const centuryMS = 100 * 365 * 24 * 3_600_000
-	e, err := engine.Restore("lone", rules, l.disk, wire.Marshal(&wire.EngineState{LastPosition: l.lastPosition}))
+	e, err := engine.Restore("lone", rules, l.disk, wire.Marshal(&wire.EngineState{LastPosition: l.lastPosition, Eras: l.eras}))
 	if err != nil {
 		return nil, err
 	}
@@ -94,8 +96,12 @@ func (l *lone) run(s Submission, perform func(call string, request []byte) ([]by
 		e.Apply(&wire.Command{Kind: &wire.Command_Reply{Reply: &wire.Reply{Call: vote.Call, Body: reply}}})
 	}
 	e.End()
-	l.lastPosition = e.LastPosition()
-	_, writes := e.Save()
+	saved, writes := e.Save()
+	state := &wire.EngineState{}
+	if err := state.UnmarshalVT(saved); err != nil {
+		return nil, err
+	}
+	l.lastPosition, l.eras = state.LastPosition, state.Eras
 	writes, batches := engine.SplitWrites(writes)
 	l.disk.archive.Commit(batches)
 	for _, write := range writes {
@@ -122,7 +128,7 @@ func (l *lone) stored(tenant string, claim engine.Claim, now time.Time) ([]byte,
 		return nil, err
 	}
 	reading, _ := e.Read(tenant, claim, l.lastPosition)
-	return reading.Value()
+	return e.Value(reading), e.Err()
 }
 
 // admitted are the rules for a request that a cell has already let in. Its dates are not

@@ -8,7 +8,6 @@ import (
 
 	"larchfield.example/unidose/internal/core/archive"
 	"larchfield.example/unidose/internal/core/engine"
-	"larchfield.example/unidose/internal/core/invariant"
 	"larchfield.example/unidose/internal/core/replica"
 	"larchfield.example/unidose/internal/core/wire"
 )
@@ -85,8 +84,6 @@ func (d *disk) writeCheckpoint(write *replica.CheckpointWrite) {
 	writes, batches := engine.SplitWrites(write.Writes)
 	d.openArchive().Commit(batches)
 	for _, w := range writes {
-		_, isRecord := engine.SlotOf(w.Key)
-		invariant.Assert(!isRecord || w.Value == nil || d.stored[w.Key] == nil, "a record is never changed, since a real disk only appends them")
 		if w.Value == nil {
 			delete(d.stored, w.Key)
 		} else {

@@ -248,7 +248,7 @@ func (w *world) stored(tenant string, claim engine.Claim) ([]byte, error) {
 	if !ready {
 		return nil, errors.New("a task still holds it")
 	}
-	return reading.Value()
+	return e.Value(reading), e.Err()
 }
 
 func (w *world) checkOutcomes() {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/engine/enginetest"
 )
 
 func TestAResendAfterItsRecordHasExpiredIsRefused(t *testing.T) {
@@ -21,7 +22,8 @@ func TestAResendAfterItsRecordHasExpiredIsRefused(t *testing.T) {
 
 		s.wait(2 * time.Second)
 		for _, r := range s.cell.replicas {
-			s.expect(len(r.disk.stored) == 0, "%s still stores %d keys", r, len(r.disk.stored))
+			held := enginetest.Disk(r.disk.stored).Held()
+			s.expect(len(held) == 0, "%s still stores %q", r, held)
 			s.expectAnswer(o, r, http.StatusUnprocessableEntity)
 		}
 		s.expectReleases(o, 1)

@@ -21,12 +21,17 @@ const (
 	maxRest = 50 * time.Millisecond
 	// maxScans bounds those that run or wait. One reader gets half of it.
 	maxScans = 256
+	// maxFetches bounds the threads that wait for the disk on behalf of clients.
+	maxFetches = 256
 )
 
 // scan answers a request that has a Scan. It first passes through the log like any
 // read, so whatever it sees afterwards respects real time. Only then does it wait for
 // a turn, so that no turn is spent waiting for other replicas.
 func (n *Node) scan(ctx context.Context, request *replica.Request, wait time.Duration) replica.Answer {
+	if request.Fetch {
+		return n.fetch(ctx, request, wait)
+	}
 	answer := replica.Answer{Request: request}
 	line := n.scans.join(request.Reader)
 	if line == nil {
@@ -42,14 +47,32 @@ func (n *Node) scan(ctx context.Context, request *replica.Request, wait time.Dur
 		passed.Request = request
 		return passed
 	}
+	answer.Unavailable = true
+	n.scans.inTurn(ctx, line, func() { answer = n.readAndScan(request) })
+	return answer
+}
+
+// fetch waits only for a place among those that may wait for the disk at once.
+func (n *Node) fetch(ctx context.Context, request *replica.Request, wait time.Duration) replica.Answer {
+	ctx, cancel := context.WithTimeout(ctx, wait)
+	defer cancel()
+	select {
+	case n.scans.fetches <- struct{}{}:
+		defer func() { <-n.scans.fetches }()
+		return n.readAndScan(request)
+	case <-ctx.Done():
+		return replica.Answer{Request: request, Unavailable: true}
+	}
+}
+
+func (n *Node) readAndScan(request *replica.Request) (answer replica.Answer) {
 	look := func(core *replica.Replica) { answer = core.ReadNow(request) }
 	scan := func(view *engine.View) {
 		if !answer.Unavailable && answer.Refusal == engine.Accepted {
 			request.Scan(view)
 		}
 	}
-	var seen bool
-	if n.scans.inTurn(ctx, line, func() { seen = n.View(look, scan) }); !seen {
+	if !n.View(look, scan) {
 		return replica.Answer{Request: request, Unavailable: true}
 	}
 	return answer
@@ -79,7 +102,7 @@ func (n *Node) View(look func(*replica.Replica), scan func(*engine.View)) bool {
 // scanQueue gives readers turns in rotation. Each reader's scans wait in a line of
 // their own, and only the first of each line waits for a turn.
 type scanQueue struct {
-	turns chan struct{}
+	turns, fetches chan struct{}
 
 	mu    sync.Mutex
 	share fair.Share
@@ -87,7 +110,7 @@ type scanQueue struct {
 }
 
 func newScanQueue() *scanQueue {
-	return &scanQueue{turns: make(chan struct{}, scanTurns), lines: map[string]chan struct{}{}}
+	return &scanQueue{turns: make(chan struct{}, scanTurns), fetches: make(chan struct{}, maxFetches), lines: map[string]chan struct{}{}}
 }
 
 // join returns the reader's line, or nil if the reader has used up its share.

@@ -125,7 +125,7 @@ func findTasks(definition *app.Definition, view *engine.View, running [][]byte, 
 			return nil, err
 		}
 	}
-	for encoded := range view.Parked(q.Tenant) {
+	for encoded := range view.ParkedAbout(q.Tenant, q.Subject) {
 		if err := consider(0, encoded); err != nil {
 			return nil, err
 		}

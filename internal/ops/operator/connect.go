@@ -22,7 +22,7 @@ func ConnectWith(deployment *config.Deployment, options onceclient.Options) (_ *
 			return nil, err
 		}
 	}
-	options.Words = onceclient.Words{Tenant: deployment.App.Words.Tenant, Task: deployment.App.Words.Task}
+	options.Words = onceclient.Words{Tenant: deployment.App.Words.Tenant, Task: deployment.App.Words.Task, Subject: deployment.App.Words.Subject}
 	for _, cell := range deployment.Cells {
 		options.Cells = append(options.Cells, cell.URLs())
 	}

@@ -48,14 +48,21 @@ func (d Disk) openArchive() *archive.InMemory {
 	return archive.OpenInMemory(archive.Memory(d), 1+len(d))
 }
 
+// Held lists the keys, and the archive's files of items.
+func (d Disk) Held() (held []string) {
+	for key := range d {
+		if name, archived := strings.CutPrefix(key, archive.MemoryPrefix); !archived || archive.IsFile(name) {
+			held = append(held, key)
+		}
+	}
+	return held
+}
+
 // Write puts a checkpoint's writes on the disk.
 func (d Disk) Write(writes []engine.Write) {
 	writes, batches := engine.SplitWrites(writes)
 	d.openArchive().Commit(batches)
 	for _, write := range writes {
-		if _, isRecord := engine.SlotOf(write.Key); isRecord && write.Value != nil && d[write.Key] != nil {
-			panic("a record was changed, and a real disk only appends them")
-		}
 		if d[write.Key] = write.Value; write.Value == nil {
 			delete(d, write.Key)
 		}

@@ -1,0 +1,173 @@
+package engine
+
+import (
+	"cmp"
+	"iter"
+	"math"
+	"slices"
+
+	"larchfield.example/unidose/internal/core/archive"
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+// A list has a tenant's tasks, the latest admitted first. A task has the same place in it whether it is in
+// flight, parked or ended, and in whichever cell. So a client that pages through it meets none twice.
+
+// The states of a task that has not ended. One that has is in the state of its result.
+const (
+	Pending = "pending"
+	InDoubt = "in_doubt"
+)
+
+// A ListPlace is where a task comes in its tenant's list.
+type ListPlace struct {
+	AdmittedMS       int64
+	Moves, Admission uint64
+}
+
+// ListTop is above every task's place.
+var ListTop = ListPlace{AdmittedMS: math.MaxInt64}
+
+func listPlaceOf(task *wire.Task) ListPlace {
+	return ListPlace{task.AdmittedMs, task.Moves, task.Admission}
+}
+
+func (p ListPlace) compare(other ListPlace) int {
+	return cmp.Or(cmp.Compare(p.AdmittedMS, other.AdmittedMS), cmp.Compare(p.Moves, other.Moves), cmp.Compare(p.Admission, other.Admission))
+}
+
+// A ListQuery asks for one page of a list.
+type ListQuery struct {
+	// An empty Subject is any, and so are no States.
+	Tenant, Subject string
+	States          []string
+	// Below is ListTop, or the Next of the page before.
+	Below ListPlace
+	Limit int
+}
+
+func (q ListQuery) wants(state string) bool {
+	return len(q.States) == 0 || slices.Contains(q.States, state)
+}
+
+// A List is one page.
+type List struct {
+	query ListQuery
+	// found has more than the limit if another page follows.
+	found []listed
+}
+
+type listed struct {
+	place   ListPlace
+	encoded []byte
+}
+
+// BeginList takes the tasks in flight, and reads no disk. A view of this same moment must finish the list.
+func (e *Engine) BeginList(q ListQuery) *List {
+	list := &List{query: q}
+	if !q.wants(Pending) && !q.wants(InDoubt) {
+		return list
+	}
+	var tasks []*Task
+	wanted, unseen := markOf(q.Tenant, q.Subject), e.share.Held(q.Tenant)
+	for task := range e.tasks.all() {
+		if unseen == 0 {
+			break
+		}
+		if !task.mark.sameTenant(wanted) || task.Tenant != q.Tenant {
+			continue
+		}
+		if unseen--; q.wantsRunning(task) {
+			tasks = append(tasks, task)
+		}
+	}
+	slices.SortFunc(tasks, func(a, b *Task) int { return listPlaceOf(&a.Task).compare(listPlaceOf(&b.Task)) })
+	for _, task := range tasks[max(0, len(tasks)-q.Limit-1):] {
+		list.found = append(list.found, listed{listPlaceOf(&task.Task), wire.Marshal(&task.Task)})
+	}
+	return list
+}
+
+func (q ListQuery) wantsRunning(task *Task) bool {
+	switch {
+	case q.Subject != "" && task.plan.Subject != q.Subject, listPlaceOf(&task.Task).compare(q.Below) >= 0:
+		return false
+	case len(q.States) == 0:
+		return true
+	case task.inDoubt():
+		return q.wants(InDoubt)
+	}
+	return q.wants(Pending)
+}
+
+// FinishList returns the page's tasks, each an encoded wire.Task, and the place to go on below if more follow.
+func (v *View) FinishList(list *List) (tasks [][]byte, next *ListPlace) {
+	q := list.query
+	found := slices.Concat(list.found, v.firstOf(q, v.parkedFor(q)), v.firstOf(q, v.endedFor(q)))
+	slices.SortFunc(found, func(a, b listed) int { return b.place.compare(a.place) })
+	if len(found) > q.Limit {
+		found, next = found[:q.Limit], &found[q.Limit-1].place
+	}
+	for _, task := range found {
+		tasks = append(tasks, task.encoded)
+	}
+	return tasks, next
+}
+
+// firstOf takes tasks that come the latest first, but in no order within a millisecond, until it has all that can be on the page and one more.
+func (v *View) firstOf(q ListQuery, tasks iter.Seq[[]byte]) (found []listed) {
+	for encoded := range tasks {
+		place := listPlaceOf(v.decode(encoded))
+		if v.Err() != nil || len(found) > q.Limit && place.AdmittedMS < found[len(found)-1].place.AdmittedMS {
+			break
+		}
+		if place.compare(q.Below) < 0 {
+			found = append(found, listed{place, encoded})
+		}
+	}
+	return found
+}
+
+func (v *View) parkedFor(q ListQuery) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		if !q.wants(Pending) {
+			return
+		}
+		for place := range v.latestParked(q.Tenant, q.Subject, v.parked[q.Tenant].live, q.Below.AdmittedMS) {
+			encoded := v.get(parkedKey(q.Tenant, place))
+			task := v.decode(encoded)
+			if !v.table.isParkedAt(task, place) {
+				continue
+			}
+			if q.Subject != "" && programOf(v.rules, task).Plan().Subject != q.Subject {
+				continue
+			}
+			if !yield(encoded) {
+				return
+			}
+		}
+	}
+}
+
+func (v *View) endedFor(q ListQuery) iter.Seq[[]byte] {
+	ranked := archive.Query{Group: q.Tenant, Subject: q.Subject, Before: archive.Place{Rank: rankOf(q.Below.AdmittedMS), Slot: math.MaxUint64}, Limit: 2 * q.Limit}
+	for _, state := range q.States {
+		if state != Pending && state != InDoubt {
+			ranked.Classes |= 1 << classOfResult(state)
+		}
+	}
+	if len(q.States) == 0 {
+		ranked.Classes = 1<<classOvertaking - 1
+	}
+	return func(yield func([]byte) bool) {
+		for more := ranked.Classes != 0; more; ranked.Limit *= 4 {
+			items := v.records.Ranked(ranked)
+			for _, item := range items {
+				if ranked.Before = item.Place(); !v.isSuperseded(item) && !yield(item.Value) {
+					return
+				}
+			}
+			more = len(items) == ranked.Limit
+		}
+	}
+}

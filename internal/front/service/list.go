@@ -1,0 +1,123 @@
+package service
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"larchfield.example/unidose/internal/core/app"
+	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/record"
+	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/setup/access"
+)
+
+// A page of a list has DefaultListed tasks, unless its client asks for another number up to MaxListed.
+const (
+	DefaultListed = 100
+	MaxListed     = 1000
+)
+
+// A ListQuery asks for one page of a tenant's tasks.
+type ListQuery struct {
+	// An empty Subject is any, and so are no States.
+	Tenant, Subject string
+	States          []string
+	// Limit is zero for the default.
+	Limit int
+	// After is empty, or the Next of the page before.
+	After string
+}
+
+// List is one page of tasks, the latest admitted first.
+type List struct {
+	Records []*record.Record
+	// Next is empty on the last page.
+	Next string
+}
+
+// States names all that a task can be in.
+func (s Service) States() []string {
+	return []string{record.Pending, record.InDoubt, s.App.Done, engine.Rejected, engine.Failed, engine.Unexplained}
+}
+
+// List returns a page of the tasks that are in flight, are parked or have a record.
+func (s Service) List(ctx context.Context, grant access.Grant, q ListQuery) (*List, error) {
+	if err := s.Allow(grant, access.Reading, q.Tenant); err != nil {
+		return nil, err
+	}
+	query, err := s.checkList(q)
+	if err != nil {
+		return nil, err
+	}
+	var begun *engine.List
+	var list *List
+	err = s.scan(ctx, grant, q.Tenant, func(e *engine.Engine) { begun = e.BeginList(query) }, func(view *engine.View) (err error) {
+		list, err = s.decodeList(view.FinishList(begun))
+		return err
+	})
+	if err == nil {
+		err = s.noteListed(ctx, grant, q, list.Records)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return list, nil
+}
+
+func (s Service) checkList(q ListQuery) (engine.ListQuery, error) {
+	query := engine.ListQuery{Tenant: q.Tenant, Subject: q.Subject, States: q.States, Below: engine.ListTop, Limit: cmp.Or(q.Limit, DefaultListed)}
+	if query.Limit < 1 || query.Limit > MaxListed {
+		return query, s.badField("limit", fmt.Sprintf("must be from 1 to %d", MaxListed))
+	}
+	for _, state := range q.States {
+		if !slices.Contains(s.States(), state) {
+			return query, s.badField("state", "must be one of: "+strings.Join(s.States(), ", "))
+		}
+	}
+	if below := &query.Below; q.After != "" {
+		if _, err := fmt.Sscanf(q.After, cursorFormat, &below.AdmittedMS, &below.Moves, &below.Admission); err != nil || cursorOf(*below) != q.After {
+			return query, s.badField("after", "must be the next of an earlier page")
+		}
+	}
+	if q.Subject == "" {
+		return query, nil
+	}
+	return query, app.CheckName(s.App.Words.Subject, q.Subject)
+}
+
+const cursorFormat = "%x-%x-%x"
+
+func cursorOf(place engine.ListPlace) string {
+	return fmt.Sprintf(cursorFormat, place.AdmittedMS, place.Moves, place.Admission)
+}
+
+func (s Service) decodeList(tasks [][]byte, next *engine.ListPlace) (*List, error) {
+	list := &List{}
+	if next != nil {
+		list.Next = cursorOf(*next)
+	}
+	for _, encoded := range tasks {
+		task, err := record.Decode(s.App, encoded)
+		if err != nil {
+			return nil, err
+		}
+		list.Records = append(list.Records, task)
+	}
+	return list, nil
+}
+
+// noteListed puts a page in the trail of its tenant, and in that of each subject that it shows.
+func (s Service) noteListed(ctx context.Context, grant access.Grant, q ListQuery, shown []*record.Record) error {
+	what := s.App.Words.Task + "s"
+	if err := s.noteRead(ctx, eventOf(grant, what, q.Tenant, q.Subject, "")); err != nil || q.Subject != "" {
+		return err
+	}
+	events := make([]*wire.Event, len(shown))
+	for i, task := range shown {
+		events[i] = eventOf(grant, what, q.Tenant, task.Subject(), strings.Clone(task.Id))
+	}
+	return s.noteList(ctx, events)
+}

@@ -1,0 +1,47 @@
+package once
+
+import (
+	"context"
+
+	"larchfield.example/unidose/internal/front/service"
+)
+
+// A page of a list has DefaultListed tasks, unless its query asks for another number up to MaxListed.
+const (
+	DefaultListed = service.DefaultListed
+	MaxListed     = service.MaxListed
+)
+
+// A ListQuery asks for one page of a tenant's tasks.
+type ListQuery struct {
+	// An empty Subject is any, and so are no States.
+	Tenant, Subject string
+	States          []string
+	// Limit is zero for [DefaultListed].
+	Limit int
+	// After is empty, or the Next of the page before.
+	After string
+}
+
+// List is one page of tasks, the latest admitted first.
+type List[R any] struct {
+	Records []*Record[R]
+	// Next is empty on the last page.
+	Next string
+}
+
+// List returns a page of a tenant's tasks, ended or not. It is never stale. A task keeps its place
+// from page to page, so none is listed twice. A query that is wrong gets a [*FieldError].
+func (s *Server[R]) List(ctx context.Context, grant Grant, q ListQuery) (*List[R], error) {
+	page, err := s.host.Service.List(ctx, grant, service.ListQuery(q))
+	if err != nil {
+		return nil, err
+	}
+	list := &List[R]{Records: make([]*Record[R], len(page.Records)), Next: page.Next}
+	for i, kept := range page.Records {
+		if list.Records[i], err = s.typed(kept, nil); err != nil {
+			return nil, err
+		}
+	}
+	return list, nil
+}
