@@ -134,7 +134,7 @@ func TestAReplicaWithACorruptedDiskCatchesUp(t *testing.T) {
 		"log's kept entries": {"log/*.log", inWriteBeforeLast, "entries are missing from the log"},
 		"log's last write":   {"log/*.log", inLastWrite, ""},
 		"state tables":       {"state/*.sst", middle, ""},
-		"state's records":    {"state/*.records", middle, ""},
+		"state's records":    {"state/records-*.items", middle, ""},
 		"state WAL":          {"state/*.log", middle, ""},
 		"state manifest":     {"state/MANIFEST-*", middle, ""},
 	} {

@@ -105,6 +105,9 @@ func (w *Writer) openSegment(l listing, room []byte) (_ []byte, err error) {
 	return s.readSummary(room)
 }
 
+// Skip has a log that is still empty begin after that slot.
+func (w *Writer) Skip(kind Kind, slot uint64) { w.logs[kind].expired, w.logs[kind].last = slot, slot }
+
 // Write adds batches, each log's in order, and syncs them. They count once the caller has committed
 // the manifest. After an error, nothing more may be written.
 func (w *Writer) Write(batches []*Batch) (manifest []byte, err error) {

@@ -7,6 +7,7 @@ var from11 = []func(*disk) error{
 	refuseFenced,
 	convertTime,
 	packVotes,
+	fillArchive,
 }
 
 // refuseFenced leaves a recovery to the build that began it.

@@ -36,7 +36,7 @@ func TestAConvertedCellTakesNoDateForOlderThanItIs(t *testing.T) {
 	} {
 		// Machines that have not rebooted measure a stop of any length.
 		for boot, stopMS := range map[uint64]int64{7: 5 * hour, 8: 10 * minute} {
-			converted, err := Convert(11, "a", made(func(state *message) {
+			converted, err := Convert(11, "a", nil, made(func(state *message) {
 				state.setUint(stateNow, stoppedMS)
 				k := state.addChild(40)
 				for range 5 {

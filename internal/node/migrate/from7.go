@@ -1,7 +1,6 @@
 package migrate
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 )
@@ -14,7 +13,7 @@ var from7 = []func(*disk) error{
 	padHashes,
 	dateBindings,
 	noteStays,
-	splitHistories,
+	rankEntries,
 }
 
 // These fields have the same numbers in formats 7 and 11.
@@ -113,30 +112,22 @@ func noteStays(d *disk) error {
 	return nil
 }
 
-// splitHistories gives each tag of a history a key of its own, and leaves the list of tags under the
-// history's key. Each entry gets a rank, so that those of one position stay in their order.
-func splitHistories(d *disk) error {
-	const historyEntries, entryTag, entryRank = 1, 4, 7
-	counted := func(to []byte, text string) []byte {
-		return append(binary.AppendUvarint(to, uint64(len(text))), text...)
-	}
-	return d.table.Scan("h", func(key string, whole []byte) error {
-		history := decode(whole)
-		var tags []byte
-		parts := map[string]*message{}
-		for rank, entry := range history.children(historyEntries) {
-			tag := entry.text(entryTag)
-			if parts[tag] == nil {
-				parts[tag], tags = &message{}, counted(tags, tag)
+// rankEntries gives each entry of a history a rank, so that those of one position stay in their order. It does that as
+// the next step reads them, since to store each tag's part under a key of its own, as format 11 does, would take minutes.
+func rankEntries(d *disk) error {
+	const historyEntries, entryRank = 1, 7
+	d.scanHistories = func(table Table, visit func(key string, part []byte) error) error {
+		return table.Scan("h", func(key string, whole []byte) error {
+			history := decode(whole)
+			for rank, entry := range history.children(historyEntries) {
+				entry.setUint(entryRank, uint64(rank))
 			}
-			entry.setUint(entryRank, uint64(rank))
-			*parts[tag].addChild(historyEntries) = *entry
-		}
-		err := errors.Join(history.err, d.table.Set(key, tags))
-		for tag, part := range parts {
-			encoded, undecodable := part.encode()
-			err = errors.Join(err, undecodable, d.table.Set(string(counted([]byte("g"), key))+tag, encoded))
-		}
-		return err
-	})
+			ranked, err := history.encode()
+			if err != nil {
+				return err
+			}
+			return visit(key, ranked)
+		})
+	}
+	return nil
 }

@@ -6,12 +6,15 @@
 // It never sees a log entry, since only the build that wrote one can replay it.
 //
 // A step must mean the same in every later build. So it uses nothing of the engine and no generated
-// type, and has its own copy of each key and field number.
+// type, and has its own copy of each key and field number. For the one exception, see fillArchive.
 package migrate
 
 import (
 	"fmt"
 	"slices"
+
+	"larchfield.example/unidose/internal/core/archive"
+	"larchfield.example/unidose/internal/core/engine"
 )
 
 // Format is that of the replicas' disks. Raise it, and add a step, whenever a build stores something
@@ -29,7 +32,7 @@ type step struct {
 
 var steps = []step{{7, from7}, {11, from11}}
 
-// Table is the engine's stored keys, apart from the records.
+// Table is the engine's stored keys and records, and the archive that is made from them.
 type Table interface {
 	// Get returns nil for a key that is not there.
 	Get(key string) ([]byte, error)
@@ -37,14 +40,23 @@ type Table interface {
 	Set(key string, value []byte) error
 	// Scan visits, in order, the keys that had the prefix when it began. A value lasts only for its visit.
 	Scan(prefix string, visit func(key string, value []byte) error) error
+	// Drop deletes every key with one of the prefixes, once the conversion has ended.
+	Drop(prefixes ...string)
+	// ScanRecords visits, in order, those of a format that has no archive. They may be kept.
+	ScanRecords(visit func(slot uint64, record []byte) error) error
+	// Append copies an item into the archive. The first record gets the first slot that ScanRecords visits.
+	Append(kind archive.Kind, item archive.Item) error
 }
 
 // A disk is what a step converts.
 type disk struct {
-	cell string
+	cell  string
+	rules engine.Rules
 	// state is the EngineState of the checkpoint.
 	state *message
 	table Table
+	// scanHistories visits every entry, in parts that are each an encoded History.
+	scanHistories func(table Table, visit func(key string, part []byte) error) error
 }
 
 func stepFrom(format int) int {
@@ -56,9 +68,10 @@ func Knows(format int) bool { return stepFrom(format) >= 0 }
 
 // Convert changes a table of a format that it Knows, and returns the engine's state that goes with it.
 // After an error the table is of no use.
-func Convert(format int, cell string, state []byte, table Table) (converted []byte, err error) {
+func Convert(format int, cell string, rules engine.Rules, state []byte, table Table) (converted []byte, err error) {
+	d := &disk{cell: cell, rules: rules, table: table, scanHistories: scanParts}
 	for _, step := range steps[stepFrom(format):] {
-		d := &disk{cell, decode(state), table}
+		d.state = decode(state)
 		for _, part := range step.parts {
 			if err := part(d); err != nil {
 				return nil, err

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"larchfield.example/unidose/internal/core/archive"
 )
 
 type mapTable map[string][]byte
@@ -29,6 +31,12 @@ func (m mapTable) Scan(prefix string, visit func(string, []byte) error) error {
 	}
 	return nil
 }
+
+func (mapTable) Drop(...string) {}
+
+func (mapTable) ScanRecords(func(uint64, []byte) error) error { return nil }
+
+func (mapTable) Append(archive.Kind, archive.Item) error { return nil }
 
 func made(fill func(*message)) []byte {
 	m := &message{}
@@ -60,7 +68,7 @@ func TestARecoveryThatIsUnderWayIsRefusedByName(t *testing.T) {
 		"a state that is cut short": {11, fenced[:1], nil, "decoding"},
 		"a chart that is cut short": {7, nil, mapTable{"hh1/p": {0x0a, 0x05}}, "EOF"},
 	} {
-		if _, err := Convert(c.format, "a", c.state, c.table); err == nil || !strings.Contains(err.Error(), c.want) {
+		if _, err := Convert(c.format, "a", nil, c.state, c.table); err == nil || !strings.Contains(err.Error(), c.want) {
 			t.Errorf("%s gave %v, want %q", name, err, c.want)
 		}
 	}
@@ -68,7 +76,7 @@ func TestARecoveryThatIsUnderWayIsRefusedByName(t *testing.T) {
 
 func TestAParkedTaskThatWasOnceStrandedIsNotTakenForSuspended(t *testing.T) {
 	table := mapTable{"qh1/1": made(func(task *message) { task.setUint(2, 7); task.setUint(50, 1) })}
-	if _, err := Convert(7, "a", nil, table); err != nil || !bytes.Equal(table["qh1/1"], made(func(task *message) { task.setUint(2, 7) })) {
+	if _, err := Convert(7, "a", nil, nil, table); err != nil || !bytes.Equal(table["qh1/1"], made(func(task *message) { task.setUint(2, 7) })) {
 		t.Errorf("it became %x, with %v", table["qh1/1"], err)
 	}
 }

@@ -52,7 +52,7 @@ func Upgrade(ctx context.Context, deployment *config.Deployment, name string, id
 				finish(err)
 			}
 		})
-		err := store.Upgrade(options, cell.Name, func(disk engine.Disk, checkpoint *wire.Checkpoint) error {
+		err := store.Upgrade(options, cell.Name, deployment.App.Rules, func(disk engine.Disk, checkpoint *wire.Checkpoint) error {
 			_, err := engine.Restore(cell.Name, deployment.App.Rules, disk, checkpoint.GetEngine())
 			if errors.Is(err, engine.ErrDecidedDifferently) {
 				return fmt.Errorf("%w, so let the tasks in flight finish first", err)

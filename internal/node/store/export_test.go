@@ -19,9 +19,9 @@ func (s *Store) KnowsAbsent(key string) bool { return s.absence.certain(key) }
 
 // ShrinkSegments makes a segment of records end after a few blocks.
 func ShrinkSegments(t *testing.T) {
-	bytes := recordSegmentBytes
-	t.Cleanup(func() { recordSegmentBytes = bytes })
-	recordSegmentBytes = 2 << 10
+	items := segmentItems
+	t.Cleanup(func() { segmentItems = items })
+	segmentItems = 80
 }
 
 // OpenStateOn opens a state with no log or label, and returns its checkpoint's index.

@@ -1,14 +1,12 @@
 package store
 
 import (
-	"bytes"
 	"errors"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"larchfield.example/unidose/internal/core/archive"
-	"larchfield.example/unidose/internal/core/engine"
 )
 
 // ErrReplaced is a Frozen's error once a snapshot has replaced the state, or the
@@ -25,9 +23,6 @@ type Frozen struct {
 	// iter is nil if err is set. Both are guarded by the store's swap.
 	iter *pebble.Iterator
 	err  error
-	// expired is no later than the iterator's. The segments after it are kept.
-	expired uint64
-	reader  recordReader
 	// The files of version are kept, and so are those of any log that has expired more.
 	version *archive.Version
 }
@@ -38,8 +33,7 @@ type frozenSet struct{ sync.Map }
 // Freeze returns the state as it is now, and reads nothing. Only the goroutine that calls
 // Install may call it.
 func (s *Store) Freeze() *Frozen {
-	f := &Frozen{store: s, expired: s.expired.Load(), version: s.Archive()}
-	f.reader = recordReader{fs: s.fs, dir: s.reader.dir, get: f.get}
+	f := &Frozen{store: s, version: s.Archive()}
 	// It joins the set first, so a checkpoint that has not seen it is one that it sees.
 	s.frozen.Store(f, nil)
 	if f.iter, f.err = s.state.NewIter(nil); f.err != nil {
@@ -55,14 +49,7 @@ func (f *Frozen) Get(key string) ([]byte, error) {
 	if f.err != nil {
 		return nil, f.err
 	}
-	if slot, ok := engine.SlotOf(key); ok {
-		return f.reader.read(slot, f.expired)
-	}
-	return f.get([]byte(key))
-}
-
-func (f *Frozen) get(key []byte) ([]byte, error) {
-	if !f.iter.SeekGE(key) || !bytes.Equal(f.iter.Key(), key) {
+	if !f.iter.SeekGE([]byte(key)) || string(f.iter.Key()) != key {
 		return nil, blame(f.iter.Error())
 	}
 	value, err := f.iter.ValueAndErr()
@@ -112,12 +99,4 @@ func (set *frozenSet) versions() (versions []*archive.Version) {
 		versions = append(versions, f.(*Frozen).version)
 	}
 	return versions
-}
-
-// leastExpired returns the newest slot, up to that one, that has expired for all of them.
-func (set *frozenSet) leastExpired(slot uint64) uint64 {
-	for f := range set.Range {
-		slot = min(slot, f.(*Frozen).expired)
-	}
-	return slot
 }

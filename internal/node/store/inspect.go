@@ -15,12 +15,7 @@ import (
 // Both ends of a snapshot check it. Damage in a file may lie unread for days, and then be read at the
 // same entry on every replica that has a copy. A cell survives the loss of only two disks.
 
-const (
-	tableSuffix = ".sst"
-	// checksumRecord is the record of an archive's header that has a segment's checksum. The checksums
-	// of its blocks come only with the checkpoint, and a pass over gigabytes then would outlast the log.
-	checksumRecord = "UNIDOSE.crc32c"
-)
+const tableSuffix = ".sst"
 
 // checkTable reads every block of one of Pebble's tables from its file, past the cache.
 func (s *Store) checkTable(path string) error {
@@ -74,9 +69,6 @@ func (s *Store) inspect(folder string, readOnly bool) (checkpoint *wire.Checkpoi
 		}
 		if checkpoint, err = readCheckpoint(state); err == nil && checkpoint == nil {
 			err = errors.New("a snapshot has no checkpoint")
-		}
-		if err == nil {
-			_, err = openRecords(s.fs, folder, state)
 		}
 		if err == nil {
 			files, err = archiveFiles(state)

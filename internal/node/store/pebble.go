@@ -87,7 +87,3 @@ func get(db *pebble.DB, key []byte) ([]byte, error) {
 	defer closer.Close()
 	return append([]byte{}, value...), nil
 }
-
-func getter(db *pebble.DB) func(key []byte) ([]byte, error) {
-	return func(key []byte) ([]byte, error) { return get(db, key) }
-}

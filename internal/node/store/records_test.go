@@ -3,7 +3,6 @@ package store_test
 import (
 	"archive/tar"
 	"bytes"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -11,53 +10,79 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"reflect"
+	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"larchfield.example/unidose/internal/core/archive"
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/replica"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/node/store"
 )
 
-func slotKey(slot uint64) string {
-	return string(binary.BigEndian.AppendUint64([]byte{engine.RecordPrefix}, slot))
-}
+var kinds = []archive.Kind{archive.Records, archive.Entries}
 
-func recordIn(slot uint64) []byte {
-	return fmt.Appendf(nil, "%d: %x", slot, rand.NewPCG(slot, 1).Uint64())
+func itemIn(kind archive.Kind, slot uint64) archive.Item {
+	value := fmt.Appendf(nil, "%d: %x", slot, rand.NewPCG(slot, uint64(kind)).Uint64())
+	return archive.Item{Slot: slot, Group: fmt.Sprint(slot % 3), Name: fmt.Sprint(slot), Subject: fmt.Sprint(slot % 7), Rank: slot, Value: value}
 }
 
 // A span is the slots that have records: those after expired, up to last.
 type span struct{ expired, last uint64 }
 
-// advance writes the checkpoint that leads from one span to another.
-func advance(s *store.Store, index uint64, from, to span) error {
-	var writes []engine.Write
-	for slot := to.last; slot > max(from.last, to.expired); slot-- {
-		writes = append(writes, engine.Write{Key: slotKey(slot), Value: recordIn(slot)})
+// writesFor returns those that lead from what a disk has to that span, in both logs.
+func writesFor(stored *archive.Version, to span) (writes []engine.Write) {
+	for _, kind := range kinds {
+		log := archive.NewLog(stored, kind, func(uint64) {})
+		for log.Last() < to.last {
+			log.Append(itemIn(kind, log.Last()+1))
+		}
+		log.Expire(to.expired)
+		if batch := log.Save(); batch != nil {
+			writes = append(writes, engine.Write{Batch: batch})
+		}
 	}
-	for slot := from.expired + 1; slot <= to.expired; slot++ {
-		writes = append(writes, engine.Write{Key: slotKey(slot)})
-	}
+	return writes
+}
+
+func write(s *store.Store, index uint64, writes []engine.Write) error {
 	return s.WriteCheckpoint(s.Generation(), replica.CheckpointWrite{Checkpoint: &wire.Checkpoint{Index: index}, Writes: writes})
 }
 
-// holds returns an error unless the disk has just those records.
+// advance writes the checkpoint that leads to a span.
+func advance(s *store.Store, index uint64, to span) error {
+	return write(s, index, writesFor(s.Archive(), to))
+}
+
+// holds returns an error unless the disk has just those items, and finds each in every way.
 func holds(disk engine.Disk, want span) error {
-	for slot := uint64(1); slot <= want.last+20; slot++ {
-		var record []byte
-		if want.expired < slot && slot <= want.last {
-			record = recordIn(slot)
-		}
-		if got, err := disk.Get(slotKey(slot)); err != nil {
-			return err
-		} else if !bytes.Equal(got, record) || (got == nil) != (record == nil) {
-			return fmt.Errorf("in %v, slot %d has %q", want, slot, got)
+	for _, kind := range kinds {
+		r := disk.Archive().Reader(kind)
+		for slot := uint64(1); slot <= want.last+20; slot++ {
+			item := itemIn(kind, slot)
+			query := archive.Query{Group: item.Group, Before: archive.Place{Rank: slot + 1}, Floor: slot, Limit: 2}
+			found := slices.AppendSeq(r.Ranked(query), r.Named(item.Group, item.Name, 0))
+			query.Subject = item.Subject
+			found = append(found, r.Ranked(query)...)
+			if inSlot, ok := r.At(slot); ok {
+				found = append(found, inSlot)
+			}
+			var wanted []archive.Item
+			if want.expired < slot && slot <= want.last {
+				wanted = []archive.Item{item, item, item, item}
+			}
+			if r.Err() != nil {
+				return r.Err()
+			} else if !reflect.DeepEqual(found, wanted) {
+				return fmt.Errorf("in %v, slot %d of the %s has %v", want, slot, kind, found)
+			}
 		}
 	}
 	return nil
@@ -82,12 +107,12 @@ func steady(index uint64) span { return span{max(index*50, 300) - 300, index * 5
 
 func (d *disk) runSteadily(first, last uint64) {
 	for index := first; index <= last; index++ {
-		must(d.t, advance(d.Store, index, steady(index-1), steady(index)))
+		must(d.t, advance(d.Store, index, steady(index)))
 	}
 }
 
 func (d *disk) recordSegments() []string {
-	paths, err := filepath.Glob(filepath.Join(d.options.Dir, "state", "*.records"))
+	paths, err := filepath.Glob(filepath.Join(d.options.Dir, "state", "records-*.items"))
 	must(d.t, err)
 	return paths
 }
@@ -96,7 +121,7 @@ func TestRecordsComeBackUntilTheyExpire(t *testing.T) {
 	store.ShrinkSegments(t)
 	d, spans := newDisk(t), randomSpans(100)
 	for i := 1; i < len(spans); i++ {
-		if must(t, advance(d.Store, uint64(i), spans[i-1], spans[i])); i%9 == 0 {
+		if must(t, advance(d.Store, uint64(i), spans[i])); i%9 == 0 {
 			d.reopen()
 		}
 		frozen := d.Freeze()
@@ -106,15 +131,19 @@ func TestRecordsComeBackUntilTheyExpire(t *testing.T) {
 }
 
 func TestARecordThatIsChangedOrOutOfTurnIsRefused(t *testing.T) {
-	for name, write := range map[string]engine.Write{
-		"changed":        {Key: slotKey(50), Value: []byte("other")},
-		"after a gap":    {Key: slotKey(52), Value: []byte("other")},
-		"expired early":  {Key: slotKey(2)},
-		"expired unborn": {Key: slotKey(51)},
+	at := func(s span) *archive.Version {
+		d := newDisk(t)
+		must(t, advance(d.Store, 1, s))
+		return d.Archive()
+	}
+	for name, writes := range map[string][]engine.Write{
+		"changed":        writesFor(at(span{10, 49}), span{10, 50}),
+		"after a gap":    writesFor(at(span{10, 51}), span{10, 52}),
+		"brought back":   writesFor(at(span{0, 50}), span{9, 50}),
+		"expired unborn": writesFor(at(span{10, 51}), span{51, 51}),
 	} {
 		d := newDisk(t)
-		d.runSteadily(1, 1)
-		if d.WriteCheckpoint(0, replica.CheckpointWrite{Checkpoint: &wire.Checkpoint{Index: 2}, Writes: []engine.Write{write}}) == nil {
+		if must(t, advance(d.Store, 1, span{10, 50})); write(d.Store, 2, writes) == nil {
 			t.Errorf("a record was %s", name)
 		}
 	}
@@ -165,7 +194,7 @@ func TestAPowerCutLeavesTheRecordsOfAWholeCheckpoint(t *testing.T) {
 	})))
 	must(t, err)
 	for index := uint64(1); index < uint64(len(spans)); index++ {
-		must(t, advance(s, index, spans[index-1], spans[index]))
+		must(t, advance(s, index, spans[index]))
 		mu.Lock()
 		written = index
 		mu.Unlock()
@@ -180,23 +209,22 @@ func TestAPowerCutLeavesTheRecordsOfAWholeCheckpoint(t *testing.T) {
 		must(t, holds(s, spans[index]))
 		// It goes on differently this time, over whatever the cut left.
 		next := span{spans[index].expired, spans[index].last + 40}
-		must(t, errors.Join(advance(s, index+1, spans[index], next), holds(s, next), s.CloseState()))
+		must(t, errors.Join(advance(s, index+1, next), holds(s, next), s.CloseState()))
 	}
 }
 
 func TestASegmentThatIsNotAsItWasWrittenIsDamage(t *testing.T) {
 	defer slog.SetDefault(slog.Default())
 	slog.SetDefault(slog.New(slog.DiscardHandler))
+	store.ShrinkSegments(t)
 	original := newDisk(t)
 	original.runSteadily(1, 2)
-	name := filepath.Join("state", filepath.Base(original.recordSegments()[0]))
-	older, err := os.ReadFile(original.recordSegments()[0])
-	must(t, err)
-	original.runSteadily(3, 4)
-	whole, err := os.ReadFile(original.recordSegments()[0])
-	must(t, err)
+	older, want := filesIn(t, original.options.Dir), span{0, 120}
+	must(t, advance(original.Store, 3, want))
 	original.close()
-	openWith := func(contents []byte) *disk {
+	files := filesIn(t, original.options.Dir)
+	sealed, open := "state/"+filepath.Base(original.recordSegments()[0]), "state/"+filepath.Base(original.recordSegments()[1])
+	openWith := func(name string, contents []byte) *disk {
 		d := closedDisk(t)
 		must(t, os.CopyFS(d.options.Dir, os.DirFS(original.options.Dir)))
 		if must(t, os.Remove(filepath.Join(d.options.Dir, name))); contents != nil {
@@ -205,20 +233,69 @@ func TestASegmentThatIsNotAsItWasWrittenIsDamage(t *testing.T) {
 		d.reopen()
 		return d
 	}
+	isSetAside := func(d *disk) bool { return d.saved.SetAside && d.saved.Checkpoint == nil }
 
-	for how, contents := range map[string][]byte{"missing": nil, "older": older, "a byte short": whole[:len(whole)-1]} {
-		if d := openWith(contents); !d.saved.SetAside || d.saved.Checkpoint != nil {
-			t.Errorf("a disk whose segment is %s was not set aside", how)
-		}
+	if !isSetAside(openWith(open, []byte(older[open]))) {
+		t.Error("a disk whose segment is older was not set aside")
 	}
-	for at := 0; at < len(whole); at += len(whole) / 8 {
-		flipped := bytes.Clone(whole)
-		flipped[at] ^= 1
-		if err := holds(openWith(flipped), steady(4)); !errors.Is(err, replica.ErrDamaged) {
-			t.Errorf("with byte %d flipped: %v", at, err)
+	for _, name := range []string{open, sealed, strings.Replace(sealed, ".items", ".index", 1)} {
+		whole := []byte(files[name])
+		for how, contents := range map[string][]byte{"missing": nil, "a byte short": whole[:len(whole)-1]} {
+			if !isSetAside(openWith(name, contents)) {
+				t.Errorf("a disk whose %s is %s was not set aside", name, how)
+			}
 		}
+		for at := 0; at < len(whole); at += len(whole) / 8 {
+			flipped := bytes.Clone(whole)
+			flipped[at] ^= 1
+			if d := openWith(name, flipped); !isSetAside(d) && !errors.Is(holds(d, want), replica.ErrDamaged) {
+				t.Errorf("with byte %d of %s flipped: %v", at, name, holds(d, want))
+			}
+		}
+		must(t, holds(openWith(name, append(whole, "a torn tail"...)), want))
 	}
-	must(t, holds(openWith(append(whole, "a torn tail"...)), steady(4)))
+}
+
+// The disk is full at each operation on the archive's files in turn.
+func TestAFullDiskFailsTheCheckpointAndLeavesTheOneBefore(t *testing.T) {
+	store.ShrinkSegments(t)
+	for failAt := 1; ; failAt++ {
+		files, left := vfs.NewMem(), 0
+		s, _, err := store.OpenStateOn(t, failing(files, syscall.ENOSPC, func(op errorfs.Op) bool {
+			if !archive.IsFile(op.Path) || op.Kind.ReadOrWrite() != errorfs.OpIsWrite {
+				return false
+			}
+			left--
+			return left == 0
+		}))
+		must(t, errors.Join(err, advance(s, 1, steady(1))))
+		left = failAt
+		if err = advance(s, 2, steady(4)); left > 0 {
+			if left = 0; failAt < 10 {
+				t.Errorf("only %d operations were tried", failAt)
+			}
+			must(t, errors.Join(err, s.CloseState()))
+			return
+		}
+		if !errors.Is(err, syscall.ENOSPC) || errors.Is(err, replica.ErrDamaged) {
+			t.Fatalf("operation %d failed, and the checkpoint gave %v", failAt, err)
+		}
+		must(t, errors.Join(holds(s, steady(1)), s.ReopenState()))
+		must(t, errors.Join(holds(s, steady(1)), advance(s, 2, steady(3)), holds(s, steady(3)), s.CloseState()))
+	}
+}
+
+func TestAReaderThatASnapshotOvertakesFindsNoDamage(t *testing.T) {
+	d := newDisk(t)
+	d.runSteadily(1, 2)
+	frozen := d.Freeze()
+	defer frozen.Close()
+	snapshot, err := d.ReceiveSnapshot(bytes.NewReader(snapshotBytes(t)))
+	must(t, err)
+	must(t, d.Install(snapshot))
+	if err := holds(frozen, steady(2)); !errors.Is(err, store.ErrReplaced) || errors.Is(err, replica.ErrDamaged) {
+		t.Errorf("it got %v", err)
+	}
 }
 
 // A busyWriter lets the sender go on working when its snapshot has begun.
@@ -241,8 +318,8 @@ func TestASnapshotHasTheCheckpointFromWhenItsBulkHadBeenSent(t *testing.T) {
 	must(t, sender.SendSnapshot(busyWriter{&stream, sync.OnceFunc(func() { sender.runSteadily(11, 14) })}))
 
 	sent := map[string]bool{}
-	for archive := tar.NewReader(bytes.NewReader(stream.Bytes())); ; {
-		header, err := archive.Next()
+	for files := tar.NewReader(bytes.NewReader(stream.Bytes())); ; {
+		header, err := files.Next()
 		if err != nil {
 			break
 		}
@@ -273,7 +350,7 @@ func TestASnapshotWithoutItsSegmentsIsRefused(t *testing.T) {
 	must(t, sender.SendSnapshot(&whole))
 	from, to := tar.NewReader(&whole), tar.NewWriter(&lacking)
 	for header, err := from.Next(); err == nil; header, err = from.Next() {
-		if !strings.HasSuffix(header.Name, ".records") {
+		if !strings.HasSuffix(header.Name, ".items") {
 			must(t, to.WriteHeader(header))
 			_, err := io.Copy(to, from)
 			must(t, err)
@@ -285,7 +362,7 @@ func TestASnapshotWithoutItsSegmentsIsRefused(t *testing.T) {
 	}
 }
 
-// No segment is read until its records expire, which they do on every replica at the same entry.
+// A segment may lie unread for days, and then be read on every replica at the same entry.
 // So all who had copied the damage would stop together.
 func TestDamageInASegmentStopsItsSenderAndReachesNoPeer(t *testing.T) {
 	var stopped error

@@ -28,8 +28,6 @@ const (
 type stateFile struct {
 	name  string
 	bytes int64
-	// segment is zero in a file of Pebble's.
-	segment recordSegment
 	// checksum is known only for a file of the archive.
 	checksum uint32
 }
@@ -51,7 +49,7 @@ type sender struct {
 // first, in rounds that each send what is new since the one before. The checkpoint is chosen
 // only when little is left. The receiver removes whatever that turns out not to need.
 //
-// It checks each file before it sends it. A failure of its own files stops this replica, so that a
+// It checks each file that it sends. A failure of its own files stops this replica, so that a
 // peer with sound ones takes the lead.
 func (s *Store) SendSnapshot(w io.Writer) error {
 	s.swap.RLock()
@@ -104,9 +102,6 @@ func (out *sender) segments() (files []stateFile, err error) {
 	starts, err := archiveFiles(out.store.state)
 	for _, start := range starts {
 		files = append(files, stateFile{name: start.Name, bytes: start.Bytes, checksum: start.Checksum})
-	}
-	for _, segment := range out.store.records.segments {
-		files = append(files, stateFile{segment.name(), int64(segment.Bytes), segment, 0})
 	}
 	return files, err
 }
@@ -186,7 +181,7 @@ func (out *sender) freeze(frozen string) (files []stateFile, err error) {
 		if err != nil {
 			return nil, err
 		}
-		if filepath.Ext(entry.Name()) != recordSegmentSuffix && !archive.IsFile(entry.Name()) {
+		if !archive.IsFile(entry.Name()) {
 			files = append(files, stateFile{name: entry.Name(), bytes: info.Size()})
 		}
 	}
@@ -203,9 +198,7 @@ func (out *sender) send(folder string, file stateFile) error {
 		return &ownError{err}
 	}
 	defer contents.Close()
-	if file.segment != (recordSegment{}) {
-		err = out.checkSegment(file.segment, contents, header)
-	} else if filepath.Ext(path) == tableSuffix {
+	if filepath.Ext(path) == tableSuffix {
 		err = out.store.checkTable(path)
 	}
 	if err != nil {
@@ -218,7 +211,7 @@ func (out *sender) send(folder string, file stateFile) error {
 	checksum := crc32.New(castagnoli)
 	for left := file.bytes; left > 0; left -= int64(len(out.buffer)) {
 		piece := out.buffer[:min(left, int64(len(out.buffer)))]
-		if _, err := io.ReadFull(contents, piece); err != nil {
+		if _, err := contents.ReadAt(piece, file.bytes-left); err != nil {
 			return &ownError{fmt.Errorf("reading %s: %w", path, err)}
 		}
 		if _, err := io.MultiWriter(checksum, out.stream).Write(piece); err != nil {
@@ -228,20 +221,6 @@ func (out *sender) send(folder string, file stateFile) error {
 	// The receiver takes nothing without the checkpoint, which comes later.
 	if archive.IsFile(file.name) && checksum.Sum32() != file.checksum {
 		return &ownError{fmt.Errorf("the checksum of %s is wrong", path)}
-	}
-	return nil
-}
-
-// checkSegment also puts the checksum of what it checked into the header.
-func (out *sender) checkSegment(segment recordSegment, file io.ReaderAt, header *tar.Header) error {
-	contents := make([]byte, segment.Bytes)
-	_, err := file.ReadAt(contents, 0)
-	if err == nil {
-		header.PAXRecords = map[string]string{checksumRecord: fmt.Sprint(crc32.Checksum(contents, castagnoli))}
-		err = out.hold(func() error { return checkBlocks(out.store.state, segment, contents) })
-	}
-	if err != nil {
-		return fmt.Errorf("reading %s: %w", segment.name(), err)
 	}
 	return nil
 }

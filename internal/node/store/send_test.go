@@ -19,6 +19,7 @@ import (
 
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/replica"
+	"larchfield.example/unidose/internal/node/store"
 )
 
 // A watchedDisk has a table, segments and a checkpoint in Pebble's log, and notes why it is stopped.
@@ -28,6 +29,7 @@ type watchedDisk struct {
 }
 
 func newWatchedDisk(t *testing.T) watchedDisk {
+	store.ShrinkSegments(t)
 	d := watchedDisk{closedDisk(t), make(chan error, 1)}
 	d.options.Fail = func(err error) {
 		select {
@@ -96,8 +98,10 @@ func TestDamageInAnyOtherFileStopsItsSender(t *testing.T) {
 		"the manifest":        func(t *testing.T, d watchedDisk) { flipBit(t, d.newest("MANIFEST-*"), 20) },
 		"Pebble's log":        func(t *testing.T, d watchedDisk) { flipBit(t, d.newest("*.log"), 100) },
 		"a missing table":     func(t *testing.T, d watchedDisk) { must(t, os.Remove(d.newest("*.sst"))) },
-		"a missing segment":   func(t *testing.T, d watchedDisk) { must(t, os.Remove(d.newest("*.records"))) },
-		"a segment cut short": func(t *testing.T, d watchedDisk) { must(t, os.Truncate(d.newest("*.records"), 10)) },
+		"a missing segment":   func(t *testing.T, d watchedDisk) { must(t, os.Remove(d.newest("*.items"))) },
+		"an index":            func(t *testing.T, d watchedDisk) { flipBit(t, d.newest("*.index"), 20) },
+		"a missing index":     func(t *testing.T, d watchedDisk) { must(t, os.Remove(d.newest("*.index"))) },
+		"a segment cut short": func(t *testing.T, d watchedDisk) { must(t, os.Truncate(d.newest("*.items"), 10)) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			sender := newWatchedDisk(t)
@@ -110,7 +114,7 @@ func TestDamageInAnyOtherFileStopsItsSender(t *testing.T) {
 }
 
 func TestABadSectorStopsASenderButIsNoProofOfDamage(t *testing.T) {
-	for _, suffix := range []string{".sst", ".records"} {
+	for _, suffix := range []string{".sst", ".items", ".index"} {
 		sender := newWatchedDisk(t)
 		sender.UseFS(failing(vfs.Default, syscall.EIO, func(op errorfs.Op) bool {
 			return op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, suffix)
@@ -158,7 +162,7 @@ func TestAFileThatIsSpoiledOnItsWayIsRefusedAndStopsNobody(t *testing.T) {
 	var whole bytes.Buffer
 	must(t, newWatchedDisk(t).SendSnapshot(&whole))
 	receiver := newWatchedDisk(t)
-	for _, suffix := range []string{".sst", ".records"} {
+	for _, suffix := range []string{".sst", ".items", ".index"} {
 		for _, percent := range []int{1, 50, 80, 90, 99} {
 			var spoiled bytes.Buffer
 			from, to := tar.NewReader(bytes.NewReader(whole.Bytes())), tar.NewWriter(&spoiled)

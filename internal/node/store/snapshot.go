@@ -72,12 +72,8 @@ func (s *Store) unpack(stream *tar.Reader, folder string, received map[string]ar
 			return fmt.Errorf("a snapshot holds %q", header.Name)
 		}
 		path, checksum := filepath.Join(folder, header.Name), crc32.New(castagnoli)
-		switch err = receiveFile(path, io.TeeReader(stream, checksum)); {
-		case err != nil:
-		case filepath.Ext(path) == tableSuffix:
+		if err = receiveFile(path, io.TeeReader(stream, checksum)); err == nil && filepath.Ext(path) == tableSuffix {
 			err = s.checkTable(path)
-		case filepath.Ext(path) == recordSegmentSuffix && header.PAXRecords[checksumRecord] != fmt.Sprint(checksum.Sum32()):
-			err = fmt.Errorf("the checksum of %s is wrong", header.Name)
 		}
 		if err != nil {
 			return err

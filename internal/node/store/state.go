@@ -26,11 +26,7 @@ func (s *Store) openState() (checkpoint *wire.Checkpoint, err error) {
 	if checkpoint, err = readCheckpoint(s.state); err != nil {
 		return nil, err
 	}
-	if s.records, err = openRecords(s.fs, dir, s.state); err != nil {
-		return nil, err
-	}
-	s.linked, s.reader = checkpoint.GetIndex(), recordReader{fs: s.fs, dir: dir, get: getter(s.state)}
-	s.expired.Store(s.records.Expired)
+	s.linked = checkpoint.GetIndex()
 	return checkpoint, s.openArchive(dir)
 }
 
@@ -47,9 +43,6 @@ func (s *Store) closeState() (err error) {
 
 // Get implements engine.Disk.
 func (s *Store) Get(key string) ([]byte, error) {
-	if slot, ok := engine.SlotOf(key); ok {
-		return s.reader.read(slot, s.expired.Load())
-	}
 	if s.absence.certain(key) {
 		return nil, nil
 	}
@@ -81,13 +74,14 @@ func (s *Store) WriteCheckpoint(generation uint64, write replica.CheckpointWrite
 	if err != nil {
 		return fmt.Errorf("the disk failed: %w", err)
 	}
-	records, writes := sortWrites(writes)
+	// Pebble inserts keys fastest in their order.
+	slices.SortFunc(writes, func(a, b engine.Write) int { return strings.Compare(a.Key, b.Key) })
 	// The tasks in flight are much alike, and would otherwise fill Pebble's memory.
 	checkpoint := s2.Encode(nil, wire.Marshal(write.Checkpoint))
-	batch := s.state.NewBatchWithSize(len(checkpoint) + batchBytes(writes))
+	batch := s.state.NewBatchWithSize(len(checkpoint) + len(manifest) + batchBytes(writes))
 	defer batch.Close()
 	err = errors.Join(
-		s.records.write(batch, records), batch.Set(manifestKey, manifest, nil),
+		batch.Set(manifestKey, manifest, nil),
 		batch.Set(checkpointKey, checkpoint, nil), link(batch, s.linked, write.Checkpoint.Index))
 	for _, w := range writes {
 		if w.Value == nil {
@@ -104,35 +98,16 @@ func (s *Store) WriteCheckpoint(generation uint64, write replica.CheckpointWrite
 		return err
 	}
 	s.linked = write.Checkpoint.Index
-	s.expired.Store(s.records.Expired)
 	s.version.Store(s.archive.Version())
-	return errors.Join(s.archive.Tidy(s.frozen.versions()...), s.records.removeUnlisted(s.frozen.leastExpired(s.records.Expired)), blame(s.absence.renew(s.state)))
+	return errors.Join(s.archive.Tidy(s.frozen.versions()...), blame(s.absence.renew(s.state)))
 }
 
-// sortWrites puts each kind in the order of its keys, in which Pebble inserts them fastest.
-// It leaves the slice alone, since the engine is still reading it.
-func sortWrites(writes []engine.Write) (records, others []engine.Write) {
-	records, others = make([]engine.Write, 0, len(writes)/2), make([]engine.Write, 0, len(writes))
-	for _, write := range writes {
-		if _, ok := engine.SlotOf(write.Key); ok {
-			records = append(records, write)
-		} else {
-			others = append(others, write)
-		}
-	}
-	byKey := func(a, b engine.Write) int { return strings.Compare(a.Key, b.Key) }
-	slices.SortFunc(records, byKey)
-	slices.SortFunc(others, byKey)
-	return records, others
-}
-
-// batchBytes is enough for the writes, and for the addresses of the records that come with them.
 func batchBytes(writes []engine.Write) (bytes int) {
-	const overheadBytes = 12
+	const overheadBytes, ownKeysBytes = 12, 256
 	for _, write := range writes {
 		bytes += len(write.Key) + len(write.Value) + overheadBytes
 	}
-	return bytes
+	return bytes + ownKeysBytes
 }
 
 // readCheckpoint returns nil if none was ever written.

@@ -8,7 +8,7 @@
 //	builds/ copies of the last few executables that have run on it
 //	upgrade/ the next log and state, while a disk of an earlier format is converted
 //
-// The state is a Pebble database and the records' segments, which a snapshot replaces
+// The state is a Pebble database and the archive's files, which a snapshot replaces
 // whole. The log is plain files, since a task waits for one sync of the log at its
 // admission and one for each reply.
 package store
@@ -65,15 +65,11 @@ type Store struct {
 	cache   *pebble.Cache
 	absence absence
 	frozen  frozenSet
-	// writing is held, within swap, to use records. They then agree with state.
+	// writing is held, within swap, to use archive. That then agrees with state.
 	writing sync.Mutex
-	records *records
 	archive *archive.Writer
 	// version is the archive as of the latest checkpoint in state.
 	version atomic.Pointer[archive.Version]
-	// expired is the newest slot that is gone from state, and reader is for Get.
-	expired atomic.Uint64
-	reader  recordReader
 	// generation counts the snapshots installed.
 	generation uint64
 	// linked is the index of the latest checkpoint in state, or zero.

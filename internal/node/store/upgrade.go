@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -14,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/klauspost/compress/s2"
 
+	"larchfield.example/unidose/internal/core/archive"
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/replica"
 	"larchfield.example/unidose/internal/core/wire"
@@ -25,6 +27,9 @@ import (
 // Until that moment the old disk is as it was, and its own build can still open it. From that moment
 // on, Open puts the new log and state in place, however often it is interrupted.
 const upgradeFolder = "upgrade"
+
+// draftFolder, within that, has the copy of the old state that the conversion changes.
+const draftFolder = "draft"
 
 // afterUpgradeStep is a variable so that a test can crash at each.
 var afterUpgradeStep = func(step string) {}
@@ -43,7 +48,7 @@ func (e *UncleanError) Error() string {
 
 // Upgrade converts a disk of an earlier format, and leaves any other to Open. check is shown the
 // result before it takes effect.
-func Upgrade(options Options, cell string, check func(engine.Disk, *wire.Checkpoint) error) error {
+func Upgrade(options Options, cell string, rules engine.Rules, check func(engine.Disk, *wire.Checkpoint) error) error {
 	return upgrade(options, func(old, next *Store, format int) error {
 		began := time.Now()
 		head, checkpoint, err := old.copyCheckpoint(next, format)
@@ -51,10 +56,8 @@ func Upgrade(options Options, cell string, check func(engine.Disk, *wire.Checkpo
 			return err
 		}
 		slog.Info("converting the disk", "from_format", format, "to_format", migrate.Format, "entry", checkpoint.GetIndex())
-		if checkpoint != nil {
-			if err := next.convertState(format, cell, checkpoint); err != nil {
-				return err
-			}
+		if err := next.convertState(format, cell, rules, checkpoint); err != nil {
+			return err
 		}
 		if err := check(next, checkpoint); err != nil {
 			return err
@@ -118,7 +121,7 @@ func upgrade(options Options, fill func(old, next *Store, format int) error) err
 	return old.writeLabel()
 }
 
-// copyCheckpoint opens a copy of the state in next. The head is nil if the replica never wrote its log.
+// copyCheckpoint opens the draft as the state of next. The head is nil if the replica never wrote its log.
 func (s *Store) copyCheckpoint(next *Store, format int) (head *wire.LogHead, checkpoint *wire.Checkpoint, err error) {
 	var saved replica.Saved
 	err = unpanicked(func() error {
@@ -129,11 +132,13 @@ func (s *Store) copyCheckpoint(next *Store, format int) (head *wire.LogHead, che
 		if !s.exists(stateFolder) {
 			from = s.path(replacedFolder) // It crashed as it installed a snapshot.
 		}
-		if err := cloneState(from, next.path(stateFolder)); err != nil {
+		if err := cloneState(from, next.path(draftFolder)); err != nil {
 			return err
 		}
 		afterUpgradeStep("copied the state")
-		checkpoint, err = next.openState()
+		if next.state, err = next.openPebble(next.path(draftFolder), next.stateOptions()); err == nil {
+			checkpoint, err = readCheckpoint(next.state)
+		}
 		return err
 	})
 	if err != nil {
@@ -156,33 +161,50 @@ func (s *Store) copyCheckpoint(next *Store, format int) (head *wire.LogHead, che
 
 // cloneState links the files that opening a state never changes, so a large one takes little time or room.
 func cloneState(from, to string) error {
+	if err := os.Mkdir(to, 0o700); err != nil {
+		return err
+	}
 	files, err := os.ReadDir(from)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
 	for _, file := range files {
 		clone := vfs.Copy
-		if slices.Contains([]string{tableSuffix, recordSegmentSuffix}, filepath.Ext(file.Name())) {
+		if slices.Contains([]string{tableSuffix, oldSegmentSuffix}, filepath.Ext(file.Name())) {
 			clone = vfs.LinkOrCopy
 		}
 		if err := clone(vfs.Default, filepath.Join(from, file.Name()), filepath.Join(to, file.Name())); err != nil {
 			return err
 		}
 	}
-	return errors.Join(err, durable.SyncFolder(to))
+	return err
 }
 
-// convertState changes the checkpoint that it is given too.
-func (s *Store) convertState(format int, cell string, checkpoint *wire.Checkpoint) (err error) {
-	table := &upgradeTable{state: s.state, batch: s.state.NewBatch()}
+// convertState replaces the draft, which is open, with a state of this format. It changes the checkpoint too.
+func (s *Store) convertState(format int, cell string, rules engine.Rules, checkpoint *wire.Checkpoint) (err error) {
+	draft := s.state
+	defer func() { err = errors.Join(err, draft.Close()) }()
+	if _, err := s.openState(); err != nil || checkpoint == nil {
+		return err
+	}
+	records, err := openOldRecords(draft, s.path(draftFolder))
+	if err != nil {
+		return err
+	}
+	s.archive.Skip(archive.Records, records.slots.Expired)
+	table := &upgradeTable{state: draft, batch: draft.NewBatch(), records: records, loader: newLoader(s.archive), shownAt: time.Now()}
 	defer table.batch.Close()
-	if checkpoint.Engine, err = migrate.Convert(format, cell, checkpoint.Engine, table); err != nil {
+	table.Drop(oldCatalogKey, oldBlockPrefix)
+
+	checkpoint.Engine, err = migrate.Convert(format, cell, rules, checkpoint.Engine, table)
+	manifest, writeErr := table.finish()
+	if err := cmp.Or(err, writeErr); err != nil {
 		return err
 	}
-	if err := table.batch.Set(checkpointKey, s2.Encode(nil, wire.Marshal(checkpoint)), nil); err != nil {
-		return err
-	}
-	return table.commit(pebble.Sync)
+	afterUpgradeStep("filled the archive")
+	s.version.Store(s.archive.Version())
+	return errors.Join(
+		table.Set(string(manifestKey), manifest), table.Set(string(checkpointKey), s2.Encode(nil, wire.Marshal(checkpoint))), table.copyTo(s.state))
 }
 
 // finishUpgrade is for a disk that has this build's label. It does nothing unless an upgrade has just given it that.

@@ -16,6 +16,7 @@ import (
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/node/migrate/migratetest"
 	"larchfield.example/unidose/internal/node/store"
+	"larchfield.example/unidose/pharmacy/pharmacytest"
 )
 
 // oldDisk returns a replica's disk in a deployment that a released build left.
@@ -29,7 +30,7 @@ func oldDisk(t *testing.T, deployment, name string) *disk {
 }
 
 func (d *disk) upgrade() error {
-	return store.Upgrade(d.options, d.options.Name[:1], func(engine.Disk, *wire.Checkpoint) error { return nil })
+	return store.Upgrade(d.options, d.options.Name[:1], pharmacytest.Rules, func(engine.Disk, *wire.Checkpoint) error { return nil })
 }
 
 // upgraded returns all that the replica would start from.
@@ -41,17 +42,20 @@ func (d *disk) upgraded() map[string]string {
 		d.t.Errorf("it has %d old entries, and the loss %q", len(d.saved.Entries), d.saved.Loss())
 	}
 	all := map[string]string{"checkpoint": string(wire.Marshal(d.saved.Checkpoint))}
-	note := func(key string) (found bool) {
-		value, err := d.Get(key)
-		must(d.t, err)
-		all[key] = string(value)
-		return value != nil
-	}
 	for key, err := d.Next(""); key != ""; key, err = d.Next(key) {
-		must(d.t, err)
-		note(key)
+		value, getErr := d.Get(key)
+		must(d.t, errors.Join(err, getErr))
+		all[key] = string(value)
 	}
-	for slot := uint64(1); note(string(binary.BigEndian.AppendUint64([]byte{engine.RecordPrefix}, slot))); slot++ {
+	delete(all, "\x00manifest") // It has the disk's own secret.
+	for _, kind := range kinds {
+		log := d.Archive().Reader(kind)
+		for slot := log.Expired() + 1; slot <= log.Last(); slot++ {
+			item, _ := log.At(slot)
+			latest, _ := log.Latest(item.Group, item.Name)
+			all[fmt.Sprint(kind, slot)] = fmt.Sprint(item, latest.Slot)
+		}
+		must(d.t, log.Err())
 	}
 	return all
 }
@@ -97,7 +101,7 @@ func TestACrashAtAnyStepOfAnUpgradeLosesNothing(t *testing.T) {
 		})
 		want := d.upgraded()
 		store.WatchUpgrades(t, func(string) {})
-		if len(crashes) != 8 {
+		if len(crashes) != 9 {
 			t.Errorf("the steps were %v", crashes)
 		}
 		for step, dir := range crashes {
@@ -120,7 +124,7 @@ func TestADiskThatCanNotBeUpgradedIsLeftAsItIs(t *testing.T) {
 			t.Error("a replica that was stopped before its cell was not refused as unclean")
 		}
 		refusal := errors.New("the rules refuse it")
-		if err := store.Upgrade(clean.options, "b", func(engine.Disk, *wire.Checkpoint) error { return refusal }); !errors.Is(err, refusal) {
+		if err := store.Upgrade(clean.options, "b", pharmacytest.Rules, func(engine.Disk, *wire.Checkpoint) error { return refusal }); !errors.Is(err, refusal) {
 			t.Errorf("a failed check gave %v", err)
 		}
 		if err := clean.open(); err == nil || !strings.Contains(err.Error(), "converts it") {

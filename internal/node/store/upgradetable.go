@@ -3,6 +3,8 @@ package store
 import (
 	"errors"
 	"log/slog"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -15,8 +17,19 @@ const (
 
 // An upgradeTable is a migrate.Table that shows its progress, and needs little memory however large it is.
 type upgradeTable struct {
-	state *pebble.DB
-	batch *pebble.Batch
+	state   *pebble.DB
+	batch   *pebble.Batch
+	records *oldRecords
+	*loader
+	dropped []string
+	shownAt time.Time
+}
+
+func (t *upgradeTable) show(what string, done, total uint64) {
+	if done%1024 == 0 && time.Since(t.shownAt) > progressGap {
+		slog.Info("converting the disk", "part", what, "done", done, "of", total)
+		t.shownAt = time.Now()
+	}
 }
 
 func (t *upgradeTable) commit(options *pebble.WriteOptions) error {
@@ -48,23 +61,57 @@ func (t *upgradeTable) Scan(prefix string, visit func(key string, value []byte) 
 	if err := t.commit(pebble.NoSync); err != nil {
 		return err
 	}
-	end := []byte(prefix)
-	end[len(end)-1]++
-	iter, err := t.state.NewIter(&pebble.IterOptions{LowerBound: []byte(prefix), UpperBound: end})
+	iter, err := t.state.NewIter(&pebble.IterOptions{LowerBound: []byte(prefix), UpperBound: endOf(prefix)})
 	if err != nil {
 		return err
 	}
-	total := 0
+	what, total := "keys "+prefix, uint64(0)
 	for iter.First(); iter.Valid(); iter.Next() {
 		total++
 	}
-	shownAt := time.Now()
-	for done, valid := 0, iter.Error() == nil && iter.First(); valid && err == nil; done, valid = done+1, iter.Next() {
-		if time.Since(shownAt) > progressGap {
-			slog.Info("converting the disk", "keys", prefix, "done", done, "of", total)
-			shownAt = time.Now()
-		}
+	for done, valid := uint64(0), iter.Error() == nil && iter.First(); valid && err == nil; done, valid = done+1, iter.Next() {
+		t.show(what, done, total)
 		err = visit(string(iter.Key()), iter.Value())
 	}
 	return errors.Join(err, blame(iter.Close()))
+}
+
+func (t *upgradeTable) ScanRecords(visit func(slot uint64, record []byte) error) error {
+	slots := t.records.slots
+	return t.records.scan(func(slot uint64, record []byte) error {
+		t.show("records", slot-slots.Expired, slots.Last-slots.Expired)
+		return visit(slot, record)
+	})
+}
+
+func (t *upgradeTable) Drop(prefixes ...string) { t.dropped = append(t.dropped, prefixes...) }
+
+// copyTo leaves out the keys that were dropped. They are nearly all, so this is far quicker than to delete them.
+func (t *upgradeTable) copyTo(state *pebble.DB) error {
+	if err := t.commit(pebble.NoSync); err != nil {
+		return err
+	}
+	iter, err := t.state.NewIter(nil)
+	if err != nil {
+		return err
+	}
+	to := &upgradeTable{state: state, batch: state.NewBatch()}
+	defer to.batch.Close()
+	for iter.First(); iter.Valid() && err == nil; {
+		key := string(iter.Key())
+		if i := slices.IndexFunc(t.dropped, func(prefix string) bool { return strings.HasPrefix(key, prefix) }); i >= 0 {
+			iter.SeekGE(endOf(t.dropped[i]))
+			continue
+		}
+		err = to.Set(key, append([]byte{}, iter.Value()...))
+		iter.Next()
+	}
+	return errors.Join(err, blame(iter.Close()), to.commit(pebble.Sync))
+}
+
+// endOf returns the first key after all that have the prefix.
+func endOf(prefix string) []byte {
+	end := []byte(prefix)
+	end[len(end)-1]++
+	return end
 }
