@@ -95,6 +95,11 @@ func (a *Attempt) decode(out any) error {
 	return nil
 }
 
+// after is the error of a request that was given up, for that reason, after this attempt.
+func (a *Attempt) after(why error) error {
+	return fmt.Errorf("%w (last attempt: %v)", why, a.decode(nil))
+}
+
 // retryAfter is the wait that the replica asked for, or a second.
 func (a *Attempt) retryAfter() time.Duration {
 	seconds, err := strconv.ParseUint(a.retryAfterSeconds, 10, 16)

@@ -70,6 +70,10 @@ func (t *fedTask[T]) nudge() {
 		t.end(Outcome{State: state, Record: last.Body})
 		return
 	}
+	if why := t.givenUp(); why != nil && t.round.ending == refused {
+		t.end(Outcome{Err: last.after(why)})
+		return
+	}
 	t.round.last, t.known.firstRound = last.clone(), &t.round
 	go t.persist()
 }

@@ -89,7 +89,7 @@ func (c *Client) resend(ctx context.Context, r request, out any) error {
 			paid, err = ration, ration.wait(ctx, c.closed, r.lineOf(tenant), place)
 		}
 		if err != nil {
-			return fmt.Errorf("%w (last attempt: %v)", err, last.decode(nil))
+			return last.after(err)
 		}
 	}
 }
