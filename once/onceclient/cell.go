@@ -20,8 +20,9 @@ const shunFor = 250 * time.Millisecond
 
 // Requests go to the leader if that is well, since a follower must pass a task on and hear of its end, and each
 // of those can cross zones. But a request of its own costs its replica twenty times what a line of a stream
-// does. So those are spread over the replicas once modestLoad attempts are under way in their cell.
-const modestLoad = 1500
+// does. So once modestLoad attempts are under way in a cell, its leader gets only the first modestRequests of
+// those between two probes, and the rest are spread over the replicas.
+const modestLoad, modestRequests = 1500, 50
 
 type cell struct {
 	replicas           []*replica
@@ -33,7 +34,8 @@ type cell struct {
 	doubting atomic.Bool
 	doubts   int
 	flights  flights
-	// used says that a flight began since the last probe.
+	// used says that a flight began since the last probe, and requests counts those that were not lines.
+	requests     atomic.Int64
 	used         atomic.Bool
 	overloadedAt atomic.Pointer[time.Time]
 }
@@ -117,13 +119,17 @@ func (c *cell) choices(tried []*replica, worst rank, to []*replica) []*replica {
 		}
 		if equals := to[before:]; len(equals) > 0 {
 			first := slices.IndexFunc(equals, (*replica).leads)
-			if first < 0 || c.flights.count.Load() >= modestLoad {
+			if first < 0 || c.sparesLeader() {
 				first = int(turn % uint(len(equals)))
 			}
 			equals[0], equals[first] = equals[first], equals[0]
 		}
 	}
 	return to
+}
+
+func (c *cell) sparesLeader() bool {
+	return c.flights.count.Load() >= modestLoad && c.requests.Load() >= modestRequests
 }
 
 // open returns the first connection that has room. The more requests share one, the more share

@@ -59,7 +59,10 @@ func TestRequestsOfTheirOwnPreferTheLeaderOnlyWhileTheLoadIsModest(t *testing.T)
 	if chosen := firstChoices(); len(chosen) != 1 || !chosen[cell.replicas[1]] {
 		t.Errorf("a light load went to %d replicas, or missed the leader", len(chosen))
 	}
-	if cell.flights.count.Store(modestLoad); len(firstChoices()) != 3 {
+	if cell.flights.count.Store(modestLoad); len(firstChoices()) != 1 {
+		t.Error("a few requests among many lines were spread")
+	}
+	if cell.requests.Store(modestRequests); len(firstChoices()) != 3 {
 		t.Error("a heavy load was not spread")
 	}
 }

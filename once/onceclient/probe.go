@@ -29,6 +29,7 @@ func (c *cell) probe(ctx context.Context) {
 		if !c.used.Swap(false) && c.flights.count.Load() == 0 {
 			continue
 		}
+		c.requests.Store(0)
 		c.budget.cover(c.flights.count.Load())
 		if c.flights.timeOut(); c.flights.count.Load() >= spareStreamsFrom {
 			c.keepStreamsOpen()
@@ -49,6 +50,7 @@ func (c *cell) probe(ctx context.Context) {
 				} else {
 					sights[i].note(time.Now(), answer.HTTP != http.StatusOK, answer.role == "leader")
 				}
+				sights[i].burdened = sights[i].leads && c.flights.count.Load() >= modestLoad
 				for i, standing := range judge(sights) {
 					c.replicas[i].publish(standing)
 				}

@@ -96,6 +96,7 @@ func (r *round) send(to *replica, via *conn) *stream {
 	}
 	ctx, cancel := context.WithCancel(r.ctx)
 	f.cancel = cancel
+	to.cell.requests.Add(1)
 	go func() { f.land(new(via.roundTrip(ctx, r.message))) }()
 	return nil
 }

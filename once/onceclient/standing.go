@@ -12,6 +12,8 @@ const (
 	tripHalfLife = time.Second
 	// A replica is slow if its trips take this much more than twice the usual.
 	slowMargin = 5 * time.Millisecond
+	// The probes of a leader that has all of a busy client's tasks wait behind those, while its followers are idle.
+	burdenMargin = 30 * time.Millisecond
 	// A replica is silent once its probe is this many usual trips behind another's.
 	silentTrips = 3
 )
@@ -33,6 +35,8 @@ type sight struct {
 	// awaited is the probe that has no answer yet, if any, and answered the latest that has.
 	awaited, answered time.Time
 	unready, leads    bool
+	// burdened says that it is due the burdenMargin.
+	burdened bool
 	// changed is the first probe that found it as ready, or unready, as it now is.
 	changed time.Time
 	// trip is the longest recent round trip.
@@ -46,6 +50,13 @@ func (s *sight) note(now time.Time, unready, leads bool) {
 	faded := float64(s.trip) * math.Exp2(-float64(s.awaited.Sub(s.answered))/float64(tripHalfLife))
 	s.trip = max(time.Duration(faded), now.Sub(s.awaited))
 	s.awaited, s.answered, s.unready, s.leads = time.Time{}, s.awaited, unready, leads
+}
+
+func (s *sight) margin() time.Duration {
+	if s.burdened {
+		return burdenMargin
+	}
+	return slowMargin
 }
 
 // A standing is what the client makes of a replica.
@@ -79,7 +90,7 @@ func judge(sights []sight) []standing {
 			standings[i] = standing{rank: silent, deserted: true}
 		case s.unready:
 			standings[i] = standing{rank: unready, deserted: slices.ContainsFunc(sights, outdone)}
-		case s.trip > 2*usual+slowMargin:
+		case s.trip > 2*usual+s.margin():
 			standings[i] = standing{rank: slow}
 		default:
 			standings[i] = standing{rank: well, leads: s.leads}

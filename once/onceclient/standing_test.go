@@ -87,3 +87,13 @@ func TestTroubleThatAllShareDesertsNobody(t *testing.T) {
 		})
 	}
 }
+
+func TestALeaderIsNotLeftForTheDelayThatItsOwnLoadCauses(t *testing.T) {
+	for leader, want := range map[sight]rank{
+		{trip: 20 * ms, burdened: true}: well, {trip: 20 * ms}: slow, {trip: 40 * ms, burdened: true}: slow,
+	} {
+		if got := judge([]sight{leader, {trip: ms}, {trip: ms}})[0].rank; got != want {
+			t.Errorf("%+v has the rank %d", leader, got)
+		}
+	}
+}

@@ -55,9 +55,21 @@ type meteredScheduler struct {
 
 func (s *meteredScheduler) counting(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method != http.MethodGet {
+			growStack(0)
+		}
 		s.handled.Add(1)
 		next.ServeHTTP(w, r)
 	})
+}
+
+// growStack gives a new goroutine the 16 KiB that a task's handler needs, while it has few frames to move.
+// That takes a third of the time that it would later.
+//
+//go:noinline
+func growStack(index uint8) byte {
+	var room [8 << 10]byte
+	return room[index]
 }
 
 func (s *meteredScheduler) OpenStream(id uint32, options http2.OpenStreamOptions) {

@@ -9,7 +9,8 @@ import (
 )
 
 const (
-	// A connection is busy while it makes more than busyWrites small writes in a window, which is 4,000 a second.
+	// A connection is busy while it makes more than busyWrites in a window, which is 4,000 a second.
+	// A large write counts for as many small ones as it could hold.
 	window     = 100 * time.Millisecond
 	busyWrites = 400
 	smallBytes = 2 << 10
@@ -26,7 +27,7 @@ type Writer struct {
 	err     error
 	pending []byte
 	timer   *time.Timer
-	// writes counts the small ones since the window began.
+	// writes counts those since the window began.
 	began  time.Time
 	writes int
 	busy   bool
@@ -41,7 +42,7 @@ func NewWriter(to io.WriteCloser) *Writer { return &Writer{to: to} }
 func (w *Writer) Write(p []byte) (int, error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	mayWait := len(p) < smallBytes && !w.cut && w.countSmall()
+	mayWait := w.count(len(p)) && len(p) < smallBytes && !w.cut
 	w.cut = len(p) >= recordBytes
 	if len(w.pending)+len(p) > recordBytes+smallBytes {
 		w.flush()
@@ -63,12 +64,12 @@ func (w *Writer) Write(p []byte) (int, error) {
 	return len(p), w.err
 }
 
-func (w *Writer) countSmall() (busy bool) {
+func (w *Writer) count(bytes int) (busy bool) {
 	if passed := time.Since(w.began); passed >= window {
 		w.busy = w.writes > busyWrites && passed < 2*window
 		w.began, w.writes = time.Now(), 0
 	}
-	w.writes++
+	w.writes += max(1, bytes/smallBytes)
 	return w.busy
 }
 
