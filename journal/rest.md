@@ -56,6 +56,26 @@ The fields that `unfence` needs are found likewise, by leaving each out of a sam
 
 The TOML library gives lines only for its own errors. Its parser is walked once more for each value's line.
 
+## How it held
+
+The test in `interop/rest_test.go` puts all four systems behind nginx, with 3% errors and 0.5% slow calls, and kills two leaders and five shims in 30 s. One run of each:
+
+| Abilities | Orders | Failed | Unfinished | Performed twice |
+| --- | --- | --- | --- | --- |
+| All | 2,926 | 0 | 0 | 0 |
+| All but `idempotency` | 2,926 | 0 | 147, after 10 s | 0 |
+
+A quarter of the simulator's stormy runs have vendors. Of its five planted bugs, four are caught within three such runs. A void that ignores redeliveries took 37.
+The first real run found that two systems could not share an address, as those of one vendor do.
+
+## A system in Go, and trying one
+
+A function is a `Connection` like any other, so neither core knows of it. `Settle` voids only by returning `ErrNotPerformed`. A nil reply was the shorter spelling, but one forgotten
+`return` would then perform a call twice. The example gives `Settle` a table of its own rather than using redeliveries, because those end at the deadline and a void does not.
+
+`try` can't make a real system slow. It times one call, and then asks `settle` at the start, a quarter and a half of three more. Both connections are opened first, so that no handshake
+spoils the race. Its tests have a server for each flaw: one that forgets voids, overlooks calls under way, ignores keys or finds any call.
+
 ## What was left out
 
 Form bodies, conversions of values, and polling after a 202. `net/http`'s client is not used for calls at all, since it retries a request that has an `Idempotency-Key`.

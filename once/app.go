@@ -83,6 +83,8 @@ type App[R any] struct {
 	Config Config
 	// Standins play the outside systems in tests and demos.
 	Standins []Standin
+	// Systems has, by an outside system's name, your own code for reaching it. See [System].
+	Systems map[string]Opener
 	// Recovery helps people to settle calls in doubt, and to recover a restored cell.
 	Recovery Recovery
 }

@@ -41,6 +41,6 @@ func (a *App[R]) Definition() *app.Definition {
 		Name: a.Name, Words: words, Rules: rules, Done: rules.done, Deferred: cmp.Or(a.Deferred, "its last calls are deferred"),
 		Parse: a.parser(words), Same: rules.same, Show: a.show, Subject: a.subject, Overridable: a.Overridable,
 		Doors: a.openDoors, Phrases: a.Phrases, OpenAPI: a.OpenAPI, Console: a.Console,
-		Standins: a.standins(), Recovery: a.recovery(), Shape: a.shapeOf, Config: a.Config.definition(),
+		Standins: a.standins(), Openers: a.openers(), Recovery: a.recovery(), Shape: a.shapeOf, Config: a.Config.definition(),
 	}
 }

@@ -15,7 +15,7 @@ func (c *Call[Q, A]) shape() app.CallShape {
 	if request := reflect.TypeFor[Q](); request.Kind() == reflect.Struct {
 		for _, field := range fieldsOf(request) {
 			if !slices.ContainsFunc(shape.Request, func(f app.Field) bool { return f.Name == field.name }) {
-				shape.Request = append(shape.Request, app.Field{Name: field.name, Type: field.kind})
+				shape.Request = append(shape.Request, app.Field{Name: field.name, Type: field.kind, Required: !field.optional && !isA[jsonAppender](new(Q))})
 			}
 		}
 	}
@@ -33,7 +33,7 @@ func writtenFields(empty any) (fields []app.Field) {
 	}
 	defer contain("AppendJSON", nil)
 	for name, value := range membersIn(appender.AppendJSON(nil)) {
-		fields = append(fields, app.Field{Name: name, Type: reflect.TypeOf(valueOf(value))})
+		fields = append(fields, app.Field{Name: name, Type: reflect.TypeOf(valueOf(value)), Required: true})
 	}
 	return fields
 }

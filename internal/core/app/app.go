@@ -54,6 +54,8 @@ type Definition struct {
 	// Standins has, by the name of an outside system, what makes a fresh model of it.
 	// A system may have none.
 	Standins map[string]func(outside.Settings) outside.Model
+	// Openers is by the name of an outside system too.
+	Openers map[string]Opener
 }
 
 // Systems returns the names of the outside systems, in the order of their first calls.

@@ -9,6 +9,6 @@ type CallShape struct{ Request, Reply []Field }
 type Field struct {
 	Name string
 	Type reflect.Type
-	// Required is false wherever a type reads its own JSON, since that can't be told.
+	// Required is false in a reply that reads its own JSON, since that can't be told.
 	Required bool
 }

@@ -27,7 +27,7 @@ func (c *Connector) Ask(ctx context.Context, call string, proved func(*BadReply)
 	var anyByte atomic.Bool
 	system := *c.System
 	system.Sockets = 1
-	single := &Connector{Application: c.Application, System: &system, CallTime: c.CallTime}
+	single := &Connector{Application: c.Application, System: &system, CallTime: c.CallTime, opener: c.opener}
 	connection, err := single.dialWith(ctx, func(ctx context.Context) (net.Conn, error) {
 		socket, err := dial(ctx)
 		return listening{socket, &anyByte}, err
@@ -38,7 +38,7 @@ func (c *Connector) Ask(ctx context.Context, call string, proved func(*BadReply)
 	context.AfterFunc(ctx, connection.Close)
 	connection.Send([]*batch.Vote{{Call: call}})
 	reply, bad = awaitAnswer(connection, call, proved)
-	return reply, bad, anyByte.Load()
+	return reply, bad, reply != nil || bad != nil || anyByte.Load()
 }
 
 // listening is a socket that notes whether anything has been read from it.

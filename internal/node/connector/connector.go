@@ -3,7 +3,7 @@
 // Nor does anything redial: a Connection opens all of its sockets before it is
 // given a call, and renews one only while the old is still open. An operator who has
 // restarted a system relies on that, to know that no call from before the restart can
-// still reach it.
+// still reach it. An application's own functions are the exception.
 package connector
 
 import (
@@ -14,6 +14,7 @@ import (
 	"net"
 	"time"
 
+	"larchfield.example/unidose/internal/core/app"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/core/wire/batch"
 	"larchfield.example/unidose/internal/setup/config"
@@ -72,9 +73,23 @@ type Connector struct {
 	CallTime time.Duration
 	// API is set just if the protocol is rest.
 	API *API
+	// Witness, if set, is shown each HTTP response.
+	Witness func(vote *batch.Vote, status int, body []byte)
+	// opener is set just if the protocol is go.
+	opener app.Opener
 
 	// Servers have one timeout for a socket's first request, and another for the rest.
 	beforeFirstCall, betweenCalls keepAlive
+}
+
+// Connector returns one for the system.
+func (known APIs) Connector(d *config.Deployment, system *config.System) (c *Connector, err error) {
+	c = &Connector{Application: d.App.Name, System: system, CallTime: d.TimingOf(system).Call.Duration}
+	if system.Protocol == config.ProtocolGo {
+		c.opener = d.App.Openers[system.Name]
+	}
+	c.API, err = known.Of(d.App, system)
+	return c, err
 }
 
 // Dial connects to the system in its protocol.
@@ -87,6 +102,9 @@ func (c *Connector) Dial(ctx context.Context) (Connection, error) {
 }
 
 func (c *Connector) dialWith(ctx context.Context, dial dialer) (Connection, error) {
+	if c.opener != nil {
+		return c.openFunctions(ctx)
+	}
 	if c.System.OverHTTP() {
 		return c.dialHTTP(ctx, dial)
 	}

@@ -286,7 +286,9 @@ func (p *pool) readAnswer(responses *bufio.Reader, limited *io.LimitedReader, ca
 		p.deliver(received{err: noReply(vote, errors.New("no whole HTTP response came"), 0)})
 		return false
 	}
-	response.Request = call.request
+	if response.Request = call.request; p.Witness != nil {
+		p.Witness(vote, response.StatusCode, body)
+	}
 	reply, err := p.dialect().reply(vote, response, body)
 	p.deliver(received{reply, err})
 	return !response.Close

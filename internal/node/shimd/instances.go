@@ -29,8 +29,8 @@ func readDuty(deployment *config.Deployment, systemName, name string, apis conne
 	systems := slices.DeleteFunc(deployment.Fronted(name), func(system *config.System) bool { return system.Name != systemName })
 	for _, system := range systems {
 		timing := deployment.TimingOf(system)
-		outside := &connector.Connector{Application: deployment.App.Name, System: asReached(*system), CallTime: timing.Call.Duration}
-		if outside.API, err = apis.Of(deployment.App, system); err != nil {
+		outside, err := apis.Connector(deployment, asReached(*system))
+		if err != nil {
 			return duty{}, err
 		}
 		d.instances = append(d.instances, &instance{connector: outside, Instance: shim.Instance{

@@ -77,7 +77,7 @@ type Reconciliation struct {
 func NewReconciliation(deployment *config.Deployment, system *config.System, log io.ReadSeeker, voidAbsent []onceclient.Doubt) Reconciliation {
 	r := Reconciliation{
 		App: deployment.App, System: system.Name, Log: log,
-		Total: deployment.Ordering == config.OrderingTotal, OneConnection: !system.OverHTTP(),
+		Total: deployment.Ordering == config.OrderingTotal, OneConnection: !system.HasSockets(),
 	}
 	for _, cell := range deployment.Cells {
 		r.Configured = append(r.Configured, cell.Name)

@@ -132,7 +132,7 @@ type System struct {
 	Repeatable bool `toml:"repeatable"`
 	// Cells, if set, are the only ones that call it. The others have their own.
 	Cells []string `toml:"cells"`
-	// Protocol is one of Protocols, or rest. Over http, calls are posted to Path, and as many
+	// Protocol is one of Protocols, or rest or go. Over http, calls are posted to Path, and as many
 	// can be out at once as there are Sockets.
 	Protocol string `toml:"protocol"`
 	Path     string `toml:"path"`

@@ -17,6 +17,8 @@ const (
 	ProtocolMLLP  = "mllp"
 	// ProtocolREST is a vendor's own API, so no stand-in speaks it.
 	ProtocolREST = "rest"
+	// ProtocolGo is the application's own code.
+	ProtocolGo = "go"
 )
 
 const (
@@ -44,12 +46,15 @@ func (s *System) DefaultProtocol() {
 	if s.Protocol = cmp.Or(s.Protocol, ProtocolLines); s.Protocol == ProtocolHTTP {
 		s.Path = cmp.Or(s.Path, "/")
 	}
-	if s.OverHTTP() {
+	if s.HasSockets() {
 		s.Sockets = cmp.Or(s.Sockets, defaultSockets)
 	}
 }
 
-// OverHTTP reports whether each call has a socket to itself.
+// HasSockets reports whether each call has a socket, or a goroutine, to itself.
+func (s *System) HasSockets() bool { return s.OverHTTP() || s.Protocol == ProtocolGo }
+
+// OverHTTP is true for the protocols http and rest.
 func (s *System) OverHTTP() bool { return s.Protocol == ProtocolHTTP || s.Protocol == ProtocolREST }
 
 // Host is the value of HTTP's header. A server with several hosts wants there the name that TLS asked for.
@@ -78,13 +83,12 @@ func (v *validator) systemAddress(protocol, setting, address string) {
 func (v *validator) protocol(s System) {
 	s.DefaultProtocol()
 	at := "system " + s.Label() + ": "
-	known := Protocols()
-	if s.Standin == nil {
-		known = append(known, ProtocolREST)
-	} else if s.Protocol == ProtocolREST {
-		v.require(false, "%sprotocol: no stand-in speaks rest, so remove its system.standin table", at)
-		return
+	known := append(Protocols(), ProtocolREST)
+	if v.app.Openers[s.Name] != nil {
+		known = append(known, ProtocolGo)
 	}
+	isReal := s.Protocol == ProtocolREST || s.Protocol == ProtocolGo
+	v.require(s.Standin == nil || !isReal, "%sprotocol: no stand-in speaks %s, so remove its system.standin table", at, s.Protocol)
 	v.require(slices.Contains(known, s.Protocol), "%sprotocol: %q is not one of %v", at, s.Protocol, known)
 	// Calls carry private data, and the rules would act on a forged reply.
 	v.require(s.TLS != nil || s.Insecure || s.OnLoopback(),
@@ -94,15 +98,15 @@ func (v *validator) protocol(s System) {
 	v.require(!s.Repeatable || slices.ContainsFunc(v.app.Rules.Calls(), isReadOnly), "%srepeatable: its calls change something, so none may be made twice", at)
 	v.require((s.Mapping != "") == (s.Protocol == ProtocolREST), `%smapping and protocol = "rest" need each other`, at)
 	v.require(!s.Settle || s.Protocol != ProtocolREST, "%ssettle: a REST API can't be asked that; its mapping may have lookup and idempotency", at)
-	if !s.OverHTTP() {
-		v.require(s.Path == "" && s.Sockets == 0, "%spath and sockets are for systems that are reached over HTTP", at)
+	if !s.HasSockets() {
+		v.require(s.Path == "" && s.Sockets == 0, "%spath and sockets are not for the protocol %s", at, s.Protocol)
 		return
 	}
 	if s.Protocol == ProtocolHTTP {
 		v.require(urlPathPattern.MatchString(s.Path), "%spath: %q is not a plain path that starts with /", at, s.Path)
 	} else {
-		v.require(s.Path == "", "%spath: over rest, the mapping has each call's path", at)
+		v.require(s.Path == "", "%spath is for the protocol http only", at)
 	}
-	v.require(!s.Ordered, "%sordered: over http, calls go on separate sockets and can pass each other", at)
+	v.require(!s.Ordered, "%sordered: over %s, calls go on separate sockets and can pass each other", at, s.Protocol)
 	v.require(1 <= s.Sockets && s.Sockets <= maxSockets, "%ssockets: %d is not between 1 and %d", at, s.Sockets, maxSockets)
 }

@@ -30,7 +30,7 @@ type Outside struct {
 //
 // The words ordered, settle, repeatable, tls and insecure each turn on the field of that name in config.System,
 // which says what it gains, why it is off and when to turn it on, and names its journal entry.
-const OutsideForm = "SYSTEM[/INSTANCE]=HOST:PORT[,for=ID+ID...][,ordered][,settle][,repeatable][,http|mllp|rest=FILE][,tls|insecure]"
+const OutsideForm = "SYSTEM[/INSTANCE]=HOST:PORT[,for=ID+ID...][,ordered][,settle][,repeatable][,http|mllp|rest=FILE|go][,tls|insecure]"
 
 // ParseOutside reads OutsideForm. Init checks the system and the address.
 func ParseOutside(text string) (Outside, error) {
@@ -64,13 +64,13 @@ func ParseOutside(text string) (Outside, error) {
 			outside.TLS = true
 		case "insecure":
 			outside.Insecure = true
-		case config.ProtocolHTTP, config.ProtocolMLLP, config.ProtocolREST:
+		case config.ProtocolHTTP, config.ProtocolMLLP, config.ProtocolREST, config.ProtocolGo:
 			if outside.Protocol != "" {
 				return Outside{}, fmt.Errorf("%q names two protocols", text)
 			}
 			outside.Protocol = word
 		default:
-			return Outside{}, fmt.Errorf("%q: %q is not for=ID+ID, ordered, settle, repeatable, http, mllp, rest=FILE, tls or insecure", text, word)
+			return Outside{}, fmt.Errorf("%q: %q is not for=ID+ID, ordered, settle, repeatable, http, mllp, rest=FILE, go, tls or insecure", text, word)
 		}
 	}
 	if outside.Protocol == config.ProtocolREST && outside.Mapping == "" {

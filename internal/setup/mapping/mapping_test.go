@@ -58,6 +58,7 @@ func edited(t *testing.T, oldAndNew ...string) *mapping.Mapping {
 func TestABadMappingIsRefusedByItsLine(t *testing.T) {
 	for _, c := range []struct{ old, new, want string }{
 		{`"POST"`, `POST`, "line 5: "},
+		{`"POST"`, `“POST”`, "line 5, column 10: U+201C"},
 		{`method = "POST"`, ``, "line 4: call.cabinet.method: is missing"},
 		{`not_performed`, `not_preformed`, "line 8: call.cabinet.not_preformed: is not one of"},
 		{`{drug}`, `{durg}`, "line 7: call.cabinet.body.ndc: {durg} is not one of {call}, {hospital}"},

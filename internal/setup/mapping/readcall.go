@@ -55,7 +55,7 @@ func (c *callReader) readRequest(table setting) *exchange {
 	x := &exchange{method: http.MethodGet}
 	if method := table.get("method"); method.given() {
 		x.method = strings.ToUpper(method.text())
-		method.require(slices.Contains(methods, x.method), "must be one of %s", strings.Join(methods, ", "))
+		method.require(slices.Contains(methods, x.method), "%+q is not one of %s", x.method, strings.Join(methods, ", "))
 	}
 	if path := table.get("path"); path.text() != "" {
 		x.path = c.template(path, path.text())

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/pelletier/go-toml/v2"
 	"github.com/pelletier/go-toml/v2/unstable"
@@ -45,13 +46,23 @@ func (s *source) parse(text []byte) (setting, error) {
 	var top map[string]any
 	if err := toml.Unmarshal(text, &top); err != nil {
 		if bad, placed := errors.AsType[*toml.DecodeError](err); placed {
-			line, _ := bad.Position()
-			err = fmt.Errorf("line %d: %w", line, err)
+			err = explain(bad, text)
 		}
 		return setting{}, fmt.Errorf("%s: %w", s.file, err)
 	}
 	s.findLines(text)
 	return setting{source: s, value: top, line: 1}, nil
+}
+
+// explain names a character such as a curly quote or a no-break space, of which the parser shows only the first byte.
+func explain(bad *toml.DecodeError, text []byte) error {
+	line, column := bad.Position()
+	if lines := bytes.Split(text, []byte("\n")); line <= len(lines) && column <= len(lines[line-1]) {
+		if r, size := utf8.DecodeRune(lines[line-1][column-1:]); size > 1 {
+			return fmt.Errorf("line %d, column %d: %#U can't stand here: use plain spaces, quotes and letters", line, column, r)
+		}
+	}
+	return fmt.Errorf("line %d: %w", line, bad)
 }
 
 func (s *source) findLines(text []byte) {

@@ -1,0 +1,21 @@
+package app
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+)
+
+// ErrNotPerformed is once.ErrNotPerformed.
+var ErrNotPerformed = errors.New("the call was not performed, and never will be")
+
+// An Opener connects to an outside system that the application reaches by its own code.
+type Opener func(ctx context.Context, instance, address string, secured *tls.Config) (*System, error)
+
+// System is once.System. Its functions never panic, and their replies are JSON.
+type System struct {
+	Perform func(ctx context.Context, call string, request []byte) (reply []byte, err error)
+	// Settle may be nil.
+	Settle func(ctx context.Context, call string) (reply []byte, err error)
+	Close  func()
+}

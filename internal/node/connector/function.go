@@ -1,0 +1,128 @@
+package connector
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"strings"
+	"sync"
+
+	"larchfield.example/unidose/internal/core/app"
+	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/core/wire/batch"
+)
+
+const (
+	// A function has this many times a call's time before its context ends. A late reply still clears its doubt.
+	functionCalls = 10
+	// runningPerSocket leaves room beside the window for questions, and for functions that are late.
+	runningPerSocket = 4
+)
+
+var errAllBusy = errors.New("too many of the system's functions have yet to return")
+
+// functions is a connection through the application's own code. Each vote gets a goroutine.
+type functions struct {
+	*Connector
+	system *app.System
+	// running has a place for each function that has not returned.
+	running  chan struct{}
+	sent     sync.WaitGroup
+	received chan received
+
+	// mu keeps a Send from starting a function once Close has begun to wait for them.
+	mu     sync.Mutex
+	closed context.Context
+	close  context.CancelFunc
+}
+
+func (c *Connector) openFunctions(ctx context.Context) (_ Connection, err error) {
+	var secured *tls.Config
+	if c.System.TLS != nil {
+		if secured, err = c.System.TLS.Load(); err != nil {
+			return nil, err
+		}
+		if secured.ServerName == "" {
+			secured.ServerName, _, _ = net.SplitHostPort(c.System.Address) // The address has been checked.
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, max(dialTimeout, c.CallTime))
+	defer cancel()
+	system, err := c.opener(ctx, c.System.Instance, c.System.Address, secured)
+	if err != nil {
+		return nil, err
+	}
+	if c.System.Settle && system.Settle == nil {
+		system.Close()
+		return nil, errors.New("the configuration says settle, and the application's code for the system has no Settle")
+	}
+	f := &functions{Connector: c, system: system, running: make(chan struct{}, runningPerSocket*c.System.Sockets), received: make(chan received)}
+	f.closed, f.close = context.WithCancel(context.Background())
+	context.AfterFunc(f.closed, func() {
+		f.sent.Wait()
+		system.Close()
+	})
+	return f, nil
+}
+
+func (f *functions) Send(votes []*batch.Vote) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.closed.Err() != nil {
+		return
+	}
+	for _, vote := range votes {
+		f.sent.Go(func() {
+			reply, err := f.run(vote)
+			select {
+			case f.received <- received{reply, err}:
+			case <-f.closed.Done():
+			}
+		})
+	}
+}
+
+func (f *functions) run(vote *batch.Vote) (_ *wire.Reply, err error) {
+	select {
+	case f.running <- struct{}{}:
+		defer func() { <-f.running }()
+	default:
+		return nil, refused(vote, errAllBusy, 0)
+	}
+	ctx, cancel := context.WithTimeout(f.closed, functionCalls*f.CallTime)
+	defer cancel()
+	var reply []byte
+	if call := strings.Clone(vote.Call); vote.IsQuestion() {
+		reply, err = f.system.Settle(ctx, call)
+	} else {
+		reply, err = f.system.Perform(ctx, call, vote.Request)
+	}
+	switch {
+	case err == nil:
+		return newReply(vote.Call, reply)
+	case !errors.Is(err, app.ErrNotPerformed):
+		return nil, noReply(vote, err, 0)
+	case vote.IsQuestion():
+		return &wire.Reply{Call: vote.Call}, nil
+	}
+	return nil, refused(vote, err, 0)
+}
+
+func (f *functions) Receive() (*wire.Reply, error) {
+	select {
+	case r := <-f.received:
+		return r.reply, r.err
+	case <-f.closed.Done():
+		return nil, net.ErrClosed
+	}
+}
+
+// Retire does nothing, since the functions that are running need the system.
+func (f *functions) Retire() {}
+
+func (f *functions) Close() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.close()
+}

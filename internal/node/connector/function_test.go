@@ -1,0 +1,82 @@
+package connector
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"testing"
+	"testing/synctest"
+
+	"larchfield.example/unidose/internal/core/wire/batch"
+	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/once"
+)
+
+// A scripted system does what the attempt's id says.
+type scripted struct{ closed *bool }
+
+func (s scripted) Close() { *s.closed = true }
+
+func (s scripted) Perform(ctx context.Context, attempt once.Attempt, _ json.RawMessage) (any, error) {
+	return s.Settle(ctx, attempt)
+}
+
+func (scripted) Settle(ctx context.Context, attempt once.Attempt) (any, error) {
+	switch attempt.ID {
+	case "replies":
+		return struct{ N int }{1}, nil
+	case "says nothing":
+		return nil, nil
+	case "fails":
+		return nil, errors.New("the database is away")
+	case "refuses":
+		return nil, fmt.Errorf("busy: %w", once.ErrNotPerformed)
+	case "hangs":
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
+	panic(attempt.ID)
+}
+
+func openScripted(t *testing.T, system once.System) (Connection, error) {
+	application := &once.App[struct{}]{
+		Name: "shop", Calls: []once.AnyCall{once.NewCall[struct{}, struct{}]("stock")}, Run: func(*once.Task, struct{}) error { return nil },
+		Systems: map[string]once.Opener{"stock": func(context.Context, once.Endpoint) (once.System, error) { return system, nil }},
+	}
+	connector, err := APIs{}.Connector(new(config.Defaults(application.Definition())), &config.System{Name: "stock", Protocol: config.ProtocolGo, Settle: true, Sockets: 1})
+	must(t, err)
+	return connector.Dial(t.Context())
+}
+
+func TestOnlyErrNotPerformedVoidsAFunctionsCall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		system := scripted{new(false)}
+		connection, err := openScripted(t, system)
+		must(t, err)
+		for id, want := range map[string][2]string{
+			"replies":      {`replies {"N":1}`, `replies {"N":1}`},
+			"says nothing": {"says nothing null", "says nothing null"},
+			"fails":        {"no answer [fails]", "no answer [fails]"},
+			"hangs":        {"no answer [hangs]", "no answer [hangs]"},
+			"panics":       {"no answer [panics]", "no answer [panics]"},
+			"refuses":      {"refused for 0 ms", "refuses "},
+		} {
+			for i, vote := range []*batch.Vote{callVote(id), {Call: id}} {
+				connection.Send([]*batch.Vote{vote})
+				wantReceived(t, connection, want[i])
+			}
+		}
+		connection.Send([]*batch.Vote{callVote("hangs")})
+		connection.Close()
+		if synctest.Wait(); !*system.closed {
+			t.Error("the system was not closed")
+		}
+	})
+}
+
+func TestSettleCannotBeDeclaredOfCodeThatLacksIt(t *testing.T) {
+	if _, err := openScripted(t, struct{ once.System }{scripted{new(false)}}); err == nil {
+		t.Error("it connected")
+	}
+}

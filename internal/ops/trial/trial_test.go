@@ -1,0 +1,115 @@
+package trial_test
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"larchfield.example/unidose/internal/ops/cli"
+	"larchfield.example/unidose/pharmacy"
+)
+
+const billsMapping = `headers = {Authorization = "Bearer hunter2"}
+idempotency = {header = "Key", kept = "1h"}
+[call.billing]
+method = "POST"
+path = "/charges/{patient}"
+body = {call = "{call}"}
+reply = [{status = [200], fields = {ref = "/reply/ref"}}]
+lookup = {path = "/charges?call={call}", reply = [{status = [200], when = {"/found" = true}, fields = {ref = "/ref"}}]}
+`
+
+// A biller speaks both our envelope and that mapping, and has one flaw or none.
+type biller struct {
+	flaw string
+
+	mu        sync.Mutex
+	performed int
+	// refs has 0 for a call that is void.
+	refs map[string]int
+}
+
+func (b *biller) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	var asked struct{ Call, Settle string }
+	json.NewDecoder(r.Body).Decode(&asked)
+	call := cmp.Or(asked.Call, asked.Settle, r.FormValue("call"))
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	ref, known := b.refs[call]
+	switch {
+	case r.Method == http.MethodGet:
+		fmt.Fprintf(w, `{"found":%v,"ref":"%d"}`, known || b.flaw == "finds any call", ref)
+		return
+	case asked.Settle != "" && ref == 0:
+		b.refs[call] = 0
+		fmt.Fprintf(w, `{"call":%q,"void":true}`, call)
+		return
+	case known && ref == 0 && b.flaw != "forgets voids":
+		w.WriteHeader(http.StatusConflict)
+		return
+	case ref == 0, b.flaw == "ignores keys":
+		b.work()
+		b.performed++
+		ref, b.refs[call] = b.performed, b.performed
+	}
+	fmt.Fprintf(w, `{"call":%q,"reply":{"ref":"%d"}}`, call, ref)
+}
+
+func (b *biller) work() {
+	if b.flaw == "overlooks calls under way" {
+		b.mu.Unlock()
+		defer b.mu.Lock()
+	}
+	time.Sleep(400 * time.Millisecond)
+}
+
+func unidose(args ...string) string {
+	var out strings.Builder
+	root := (&cli.Program{App: pharmacy.Definition}).Root()
+	root.SetOut(&out)
+	root.SetErr(&out)
+	root.SetArgs(args)
+	root.SilenceUsage = true
+	root.Execute()
+	return out.String()
+}
+
+func TestATrialFindsEachFalseAbility(t *testing.T) {
+	const bill = `{"hospital":"h1","order_id":"o1","patient":"p1","drug":"d1","amount_cents":5}`
+	for _, c := range []struct {
+		protocol, flaw, request, flag, want string
+		performed                           int
+	}{
+		{"rest", "", bill, "--perform=false", "REAL ACTIONS", 0},
+		{"rest", "", `{"hospital":"h1"}`, "--perform", "it lacks order_id", 0},
+		{"rest", "", bill, "--perform", "Nothing was found wrong", 2},
+		{"rest", "ignores keys", bill, "--perform", "FAILED: the two replies have different refs", 4},
+		{"rest", "overlooks calls under way", bill, "--perform", "FAILED: the two replies have different refs", 3},
+		{"rest", "finds any call", bill, "--perform", "FAILED: it found a call that was never sent", 2},
+		{"http,settle", "", bill, "--perform", "Nothing was found wrong", 4},
+		{"http,settle", "forgets voids", bill, "--perform", "FAILED: the call was declared void, and yet performed", 5},
+		{"http,settle", "overlooks calls under way", bill, "--perform", "FAILED: the call was declared void, and yet performed", 4},
+	} {
+		t.Run(c.protocol+" "+c.flaw, func(t *testing.T) {
+			t.Parallel()
+			b, dir := &biller{flaw: c.flaw, refs: map[string]int{}}, t.TempDir()
+			server, mapping := httptest.NewServer(b), filepath.Join(dir, "bills.toml")
+			if err := os.WriteFile(mapping, []byte(billsMapping), 0o600); err != nil {
+				t.Fatal(err)
+			}
+			out := unidose("init", dir, "--outside", "billing="+server.Listener.Addr().String()+","+strings.Replace(c.protocol, "rest", "rest="+mapping, 1))
+			out += unidose("try", dir, "--system", "billing", c.request, c.flag, "--patience=1m")
+			if server.Close(); !strings.Contains(out, c.want) || strings.Contains(out, "hunter2") || b.performed > c.performed {
+				t.Errorf("it performed %d, and said:\n%s", b.performed, out)
+			}
+		})
+	}
+}
