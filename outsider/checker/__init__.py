@@ -2,7 +2,7 @@
 
 import gc
 
-from . import answers, calls, cancellations, failures, ledgers, reads, senders, serial
+from . import answers, calls, cancellations, failures, ledgers, overrides, reads, senders, serial
 from .evidence import Evidence
 
 # A record is millions of objects with no cycles, and Python would spend most of its time looking for some.
@@ -35,6 +35,8 @@ RULES = {
     "cancel-too-late": cancellations.too_late,
     "cancel-stored": cancellations.stored,
     "cancel-answered": cancellations.answered,
+    "override-admitted": overrides.admitted,
+    "override-denied": overrides.denied,
 }
 
 

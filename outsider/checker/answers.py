@@ -80,7 +80,7 @@ def finishes(evidence):
     """Once all is mended, every order that was sent ends, unless it was refused."""
     for order in evidence.orders.values():
         dated = [claim for claim in order.sendings if claim.attempt["request"]["ordered_at"]]
-        excused = any(claim.state == "refused" or claim.attempt.get("flaw") for claim in dated)
+        excused = any(claim.state in ("refused", "denied") or claim.attempt.get("flaw") for claim in dated)
         if not order.record and (_was_admitted(order) or dated and not excused):
             yield f"{order}: never ended"
     if not any(order.record["state"] == "dispensed" for order in evidence.ended):

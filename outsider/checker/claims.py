@@ -2,6 +2,7 @@
 
 from dataclasses import dataclass
 
+OVERRIDE = "~o"
 FINAL = {"dispensed", "rejected", "failed"}
 ADMITTED = FINAL | {"pending", "in_doubt", "admitted"}
 REJECTIONS = {"not_on_formulary", "interaction", "dose_limit", "out_of_stock"}
@@ -11,7 +12,7 @@ DISPENSE_STATES = {"in-progress": "pending", "on-hold": "in_doubt", "completed":
 
 @dataclass(slots=True)
 class Claim:
-    """state is one of ADMITTED, or absent, taken, refused, unknown, or undocumented."""
+    """state is one of ADMITTED, or absent, taken, refused, denied (of an override), unknown, or undocumented."""
     attempt: dict
     state: str
     reason: str | None = None
@@ -23,6 +24,11 @@ class Claim:
 
 
 def claim_of(attempt):
+    """An override's is that of the order which it places."""
+    if attempt["op"] == "override":
+        attempt = attempt | {"op": "order", "request": attempt["request"] | {"order_id": attempt["request"]["order_id"] + OVERRIDE}}
+        if attempt["http"] in (404, 409, 422):
+            return Claim(attempt, "denied")
     status, door = attempt["http"], attempt.get("door", "json")
     if status in (0, 307, 429, 503):
         return Claim(attempt, "unknown")

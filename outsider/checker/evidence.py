@@ -5,7 +5,7 @@ from collections import defaultdict
 from datetime import datetime
 from functools import cached_property
 
-from .claims import ADMITTED, FINAL, claim_of
+from .claims import ADMITTED, FINAL, OVERRIDE, claim_of
 
 # How far a cell's time may be from the clients'.
 CLOCK_US = 5 * 10**6
@@ -31,6 +31,7 @@ class Order:
     def __init__(self, key):
         self.key, self.claims, self.record, self.exported = key, [], None, []
         self.actions, self.cancellations = defaultdict(list), []
+        self.first = None  # The order that it overrides.
 
     def __str__(self):
         return "/".join(self.key)
@@ -77,6 +78,11 @@ class Order:
         return instant_us(self.record["admitted_at"])
 
     @property
+    def waived(self) -> list[str | None]:
+        """The reasons for which the orders that it overrides were rejected."""
+        return [*self.first.waived, (self.first.record or {}).get("reason")] if self.first else []
+
+    @property
     def patient(self):
         return self.key[0], self.record["patient"]
 
@@ -99,7 +105,8 @@ class Evidence:
             if attempt["op"] == "cancel":
                 self.order(attempt["request"]).cancellations.append(attempt)
             elif attempt["op"] != "doses":
-                self.order(attempt["request"]).claims.append(claim_of(attempt))
+                claim = claim_of(attempt)
+                self.order(claim.attempt["request"]).claims.append(claim)
             elif attempt["http"] == 200:
                 self.dose_reads.append(attempt)
         for line in record.export or []:
@@ -111,6 +118,8 @@ class Evidence:
         for order in self.orders.values():
             finals = [claim.record for claim in order.claims if claim.record and claim.state in FINAL]
             order.record = next(iter(finals + order.exported), None)
+            if order.first and order.heard_us < math.inf:  # A cancellation covers the override, and answers for it.
+                order.cancellations, order.first.cancellations = order.first.cancellations + order.cancellations, []
         self.ended = sorted((order for order in self.orders.values() if order.record), key=lambda o: rank(o.record))
 
     def may_be_revoked(self, attempt):
@@ -121,5 +130,8 @@ class Evidence:
     def order(self, fields):
         key = fields["hospital"], fields["order_id"]
         if key not in self.orders:
-            self.orders[key] = Order(key)
+            order = Order(key)
+            if key[1].endswith(OVERRIDE):  # So each order comes before its override.
+                order.first = self.order({"hospital": key[0], "order_id": key[1].removesuffix(OVERRIDE)})
+            self.orders[key] = order
         return self.orders[key]

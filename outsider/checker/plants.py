@@ -415,3 +415,30 @@ def cancelled_without_a_majority(record, evidence):
     record.faults.append(outage | {"excuses": [], "outage": outage})
     _cancel(record, order, 200, last_us + 2 * 10**6)
     record.attempts[-1].update(cell="a", request=order.record | {"order_id": "unsent"})
+
+
+def _override(record, order, status, body=None):
+    _later(record, order, op="override", http=status, body=body)
+
+
+@breaks("override-admitted")
+def dispensed_order_overridden(record, evidence):
+    order = _order(evidence)
+    _override(record, order, 200, order.record | {"order_id": order.key[1] + "~o", "overrides": order.key[1]})
+
+
+@breaks("override-admitted")
+def override_under_another_id(record, evidence):
+    order = _order(evidence, "dose_limit")
+    _override(record, order, 200, order.record | {"order_id": order.key[1] + "~o2", "overrides": order.key[1]})
+
+
+@breaks("override-denied")
+def override_denied_for_nothing(record, evidence):
+    _override(record, _order(evidence, "dose_limit"), 409)
+
+
+@breaks("serial")
+def override_rejected_for_the_same_reason(record, evidence):
+    order, last = _order(evidence, "dose_limit"), evidence.ended[-1].record
+    _override(record, order, 200, order.record | {"order_id": order.key[1] + "~o", "position": last["position"] + 1})

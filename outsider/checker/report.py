@@ -17,6 +17,8 @@ def lines(evidence, verdict):
     yield "outcomes: " + _counts(outcomes)
     yield "final answers by door: " + _counts(doors)
     yield "answers: " + _counts(Counter(claim.state for claim in claims))
+    if overrides := Counter(order.record["state"] for order in evidence.ended if order.first):
+        yield "overrides by outcome: " + _counts(overrides)
     if cancels := Counter(attempt["http"] for order in evidence.orders.values() for attempt in order.cancellations):
         yield "cancellations by status: " + _counts(cancels)
     if deferred := sum(any(c.record and "deferred" in c.record for c in order.claims) for order in evidence.ended):

@@ -23,10 +23,10 @@ class OneMachine:
             return {"state": "rejected", "reason": "not_on_formulary"}
         recent = [dose.record for dose in self._doses[order.patient]
                   if dose.counts_from_us > order.counts_from_us - self._window_us]
-        if any(dose["drug"] in listing["interacts"] for dose in recent):
+        if any(dose["drug"] in listing["interacts"] for dose in recent) and "interaction" not in order.waived:
             return {"state": "rejected", "reason": "interaction"}
         total = quantity + sum(dose["quantity"] for dose in recent if dose["drug"] == drug)
-        if total > listing["max_daily"]:
+        if total > listing["max_daily"] and "dose_limit" not in order.waived:
             return {"state": "rejected", "reason": "dose_limit"}
         if self._stock[order.bin] < quantity:
             return {"state": "rejected", "reason": "out_of_stock", "daily_total": total,

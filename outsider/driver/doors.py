@@ -67,6 +67,8 @@ def json_request(op, request):
     path = f"{base}/orders/{request['order_id']}"
     if op == "get":
         return "GET", path, None
+    if op == "override":
+        return "PUT", path + "/override", {"why": "an emergency"}
     if op == "cancel":
         return "PUT", path + "/cancellation", {"why": "no longer needed"}
     return "PUT", path, {name: request[name] for name in ("patient", "cabinet", "drug", "quantity", "ordered_at")}

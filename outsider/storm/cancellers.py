@@ -4,6 +4,7 @@ import json
 import queue
 import threading
 import time
+from collections.abc import Callable
 from pathlib import Path
 
 from driver import ward as wards
@@ -41,10 +42,14 @@ class CancellingWard(BusyWard):
             canceller.join()
         self._orders += [order for _, _, order in self._overtaken.queue]
         super().finish()
+        self._settle(self._open, self._cancel)
+
+    def _settle(self, orders: dict[str, dict], send: Callable[[StrictDoors, dict], object]) -> None:
+        """send takes an order out of orders once it has a final answer."""
         doors, until = StrictDoors(self._deployment.tls), time.monotonic() + wards.PATIENCE_S
-        while self._open and time.monotonic() < until:
-            for order in list(self._open.values()):
-                self._cancel(doors, order)
+        while orders and time.monotonic() < until:
+            for order in list(orders.values()):
+                send(doors, order)
             time.sleep(0.1)
         doors.close()
 

@@ -72,6 +72,7 @@ def _conditions(evidence, others):
            "billing away": "billing" in away and "billing" in evidence.setup["deferred"], "register away": "register" in away,
            "restart": sum(event["event"] == "start" for event in others.events) > len({event["node"] for event in others.events}),
            "cancellations": {200, 202, 409} <= {a["http"] for a in evidence.attempts if a["op"] == "cancel"},
+           "overrides": {"dispensed", "rejected", "failed"} <= {order.record["state"] for order in evidence.ended if order.first},
            "trail": bool(others.trail), "export": evidence.has_export, "audit": SCENARIOS[evidence.setup["scenario"]].audit}
     return [name for name, holds in met.items() if holds]
 

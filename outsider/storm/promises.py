@@ -69,6 +69,7 @@ PROMISES = {
     56: ("edges", AIMED),
     61: (" ".join("*" + rule for rule in (SAFETY + "finishes needless-incident").split()), AIMED),
     68: ("cancel-stopped cancel-too-late cancel-stored cancel-answered *no-rollback *failed-is-final", "cancellations"),
+    69: ("override-admitted override-denied *serial *at-most-once *no-rollback *fresh-doses", "overrides"),
 }
 
 
