@@ -140,6 +140,16 @@ groups:
           summary: "Cell {{ $labels.cell }} keeps answering 429"
           runbook: docs/operating/slow-orders.md#slow-refused-or-failing-orders
 
+      - alert: UnidoseOrdersRefused
+        # A count begins at its first refusal, which increase alone would miss.
+        expr: >-
+          sum by (cell, hospital) (increase(unidose_refusals_total{hospital!=""}[10m])) > 0
+          or sum by (cell, hospital) (unidose_refusals_total{hospital!=""} unless unidose_refusals_total offset 10m)
+        labels: {severity: ticket}
+        annotations:
+          summary: "Orders of hospital {{ $labels.hospital }} are being refused, so their doses will not come"
+          runbook: docs/operating/feeds.md#a-failing-feed
+
       - alert: UnidoseAuthenticationFailing
         expr: sum by (cell, door) (increase(unidose_failed_authentications_total[5m])) > 10
         for: 10m

@@ -138,3 +138,17 @@ tests:
           - exp_labels: {cell: a, severity: page}
             exp_annotations: {summary: "Orders of cell a have failed, and released nothing", runbook: "docs/operating/slow-orders.md#slow-refused-or-failing-orders"}
       - {alertname: UnidoseOrdersFailing, eval_time: 9m, exp_alerts: []}
+
+  - name: a hospital's first refusal is noticed, and so is a later one
+    interval: 1m
+    input_series:
+      - {series: 'unidose_refusals_total{cell="a", hospital="h1", reason="malformed"}', values: _x5 1x20 2x5}
+      - {series: 'unidose_refusals_total{cell="a", reason="malformed"}', values: 1+1x30}
+    alert_rule_test:
+      - alertname: UnidoseOrdersRefused
+        eval_time: 6m
+        exp_alerts: &refused
+          - exp_labels: {cell: a, hospital: h1, severity: ticket}
+            exp_annotations: {summary: "Orders of hospital h1 are being refused, so their doses will not come", runbook: docs/operating/feeds.md#a-failing-feed}
+      - {alertname: UnidoseOrdersRefused, eval_time: 20m, exp_alerts: []}
+      - {alertname: UnidoseOrdersRefused, eval_time: 28m, exp_alerts: *refused}

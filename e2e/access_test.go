@@ -48,6 +48,8 @@ func (r rule) admits(role access.Role) bool {
 	return role == r.role || r.role == cancelling && (role == access.Submitting || role == access.Resolving)
 }
 
+const fhirCancelRoute = "PUT /fhir/{hospital}/MedicationRequest/{id}"
+
 const orderRoute = "/v1/hospitals/{hospital}/orders/{order_id}"
 
 var rules = map[string]rule{
@@ -66,6 +68,7 @@ var rules = map[string]rule{
 
 	"POST /v1/stream":                  {anyHospital, access.Submitting, true},
 	"GET /v1/incidents":                {anyHospital, access.Resolving, true},
+	"GET /v1/refusals":                 {anyHospital, access.Resolving, false},
 	"GET /v1/attempts":                 {anyHospital, access.Resolving, true},
 	"GET /v1/doubts":                   {anyHospital, access.Resolving, true},
 	"GET /v1/export":                   {anyHospital, access.Reading, true},
@@ -87,6 +90,7 @@ var rules = map[string]rule{
 	"GET /fhir/metadata":                           {scope: public},
 	"GET /fhir/{hospital}/metadata":                {scope: public},
 	"POST /fhir/{hospital}/MedicationRequest":      {thatHospital, access.Submitting, true},
+	fhirCancelRoute:                                {thatHospital, cancelling, false},
 	"GET /fhir/{hospital}/MedicationRequest":       {thatHospital, access.Reading, true},
 	"GET /fhir/{hospital}/MedicationRequest/{id}":  {thatHospital, access.Reading, true},
 	"GET /fhir/{hospital}/MedicationDispense":      {thatHospital, access.Reading, true},
@@ -178,6 +182,8 @@ func requestAbout(route string, order history.Request) (method, path string, bod
 		body = bodyOf(order)
 	case cancelRoute, overrideRoute:
 		body = []byte(`{"why":"a test"}`)
+	case fhirCancelRoute:
+		body = []byte(`{"resourceType":"MedicationRequest","status":"cancelled"}`)
 	case "POST /v1/stream":
 		body = lineOf(order)
 	case "POST " + orderRoute + "/resolutions":
@@ -225,7 +231,7 @@ func TestEachTokenIsRefusedWhereverItDoesNotBelong(t *testing.T) {
 	for route, rule := range rules {
 		for _, h := range holders {
 			refusal, order := rule.refusal(h, "h900"), dispensed
-			if refusal != 0 && rule.role == access.Submitting {
+			if refusal != 0 && rule.admits(access.Submitting) {
 				order = intruder
 			} else if route == "GET "+orderRoute+"/doubts" {
 				order = inDoubt

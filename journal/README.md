@@ -12,6 +12,7 @@ Models wrote the code and these notes. Every review and check here was made by a
 | [shim](shim.md) | Never twice, with no record of intent |
 | [probation](probation.md) | Finding that a system hangs, and how many doses leave meanwhile |
 | [cancellation](cancellation.md) | Stopping an order, and where to keep a cancellation that overtakes it |
+| [failing feeds](failing-feeds.md) | Where a refused order leaves a trace, and reading character sets |
 | [override](override.md) | Repeating a rejected order once, and rebuilding that order after a restore |
 | [deferral](deferral.md) | Releasing doses while billing is away, and where the owed calls wait |
 | [brief outages](brief-outages.md) | A search for orders that a short outage fails |

@@ -179,6 +179,16 @@ func (s *Server[R]) NoteRefusal(err error, grant Grant, what string, about About
 	return s.host.Service.NoteRefusal(err, grant, what, about.Tenant, about.Subject, about.ID)
 }
 
+// NoteRefusedTask is for a submission or a cancellation that a door has refused, and that a resend would not
+// mend. It is counted in the metrics, listed by the command refusals, and put in the trail. The reason must be
+// one of a few fixed words. detail is what the sender is told, and must quote nothing of the request.
+func (s *Server[R]) NoteRefusedTask(grant Grant, about About, reason, detail string) {
+	s.host.Service.NoteRefusedTask(grant, about.Tenant, about.Subject, about.ID, reason, detail)
+}
+
+// ReasonOf returns the word by which the JSON door counts one of the cell's refusals, such as [ErrTaken], or "".
+func (s *Server[R]) ReasonOf(err error) string { return s.host.Service.ReasonOf(err) }
+
 // CheckName returns a [*FieldError] for the field unless the value is fit to be the id of a
 // tenant or a task: 1 to 64 of A-Z a-z 0-9 . _ - and not dots alone.
 func CheckName(field, value string) error { return app.CheckName(field, value) }

@@ -7,6 +7,8 @@ import (
 	"errors"
 	"slices"
 	"strings"
+
+	"golang.org/x/text/encoding/charmap"
 )
 
 // Message is a message's segments, the first of which is its MSH.
@@ -18,13 +20,25 @@ type Segment struct {
 	delimiters
 }
 
-type delimiters struct{ field, component, repetition, escape, subcomponent string }
+type delimiters struct {
+	field, component, repetition, escape, subcomponent string
+	// set is nil if values are given as they were sent.
+	set *charmap.Charmap
+}
 
 // Parse splits a message, whose lines may end in CR, LF or both. It always
 // returns at least one segment, so that even a refusal can be addressed. Its
 // errors never quote the message.
 func Parse(text []byte) (Message, error) {
 	lines := strings.FieldsFunc(strings.TrimPrefix(string(text), "\ufeff"), func(r rune) bool { return r == '\r' || r == '\n' })
+	if len(lines) > 0 && (strings.HasPrefix(lines[0], "FHS") || strings.HasPrefix(lines[0], "BHS")) {
+		first, _ := parseLines(slices.DeleteFunc(lines, func(line string) bool { return !strings.HasPrefix(line, "MSH") })) // Only its header is wanted.
+		return first, errors.New("a batch (FHS or BHS) is not taken: send each message in a frame of its own")
+	}
+	return parseLines(lines)
+}
+
+func parseLines(lines []string) (Message, error) {
 	if len(lines) == 0 || !strings.HasPrefix(lines[0], "MSH") {
 		return Message{{}}, errors.New("a message must start with MSH")
 	}
@@ -59,7 +73,7 @@ func readDelimiters(text string) (delimiters, bool) {
 			return delimiters{}, false
 		}
 	}
-	return delimiters{text[0:1], text[1:2], text[2:3], text[3:4], text[4:5]}, true
+	return delimiters{text[0:1], text[1:2], text[2:3], text[3:4], text[4:5], nil}, true
 }
 
 // Header returns the MSH segment.
@@ -141,7 +155,10 @@ func (d delimiters) plain(text string) string {
 	if text == `""` { // HL7's null
 		return ""
 	}
-	return d.unescape(text)
+	if text = d.unescape(text); d.set != nil {
+		text, _ = d.set.NewDecoder().String(text) // A Charmap decodes any byte.
+	}
+	return text
 }
 
 func piece(text, separator string, number int) string {

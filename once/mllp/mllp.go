@@ -24,13 +24,16 @@ func Append(buffer, message []byte) []byte {
 
 // Reader reads the messages of a stream.
 type Reader struct {
+	// Unframed, if set, is called at the first text that is outside any frame. Its sender may be waiting for an answer.
+	Unframed func()
+
 	stream   *bufio.Reader
 	maxBytes int
 }
 
 // NewReader returns a reader that never holds more than maxBytes of a message.
 func NewReader(stream io.Reader, maxBytes int) *Reader {
-	return &Reader{bufio.NewReader(stream), maxBytes}
+	return &Reader{stream: bufio.NewReader(stream), maxBytes: maxBytes}
 }
 
 // Next returns the next whole message, which is the caller's to keep. It skips
@@ -64,6 +67,9 @@ func (r *Reader) Next() ([]byte, error) {
 			if ending = b == end; !ending {
 				keep(b)
 			}
+		case b > ' ' && r.Unframed != nil:
+			r.Unframed()
+			r.Unframed = nil
 		}
 	}
 }

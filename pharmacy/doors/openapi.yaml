@@ -536,6 +536,35 @@ paths:
         "429": {$ref: "#/components/responses/Again"}
         "503": {$ref: "#/components/responses/Again"}
 
+  /v1/refusals:
+    get:
+      operationId: listRefusals
+      summary: List the orders and cancellations that this replica's doors have refused, the latest first
+      description: "Role: pharmacist. It has the last 20 of each of the token's hospitals since the replica started, and needs no majority."
+      responses:
+        "200":
+          description: The refusals.
+          content:
+            application/json:
+              schema:
+                type: array
+                items:
+                  type: object
+                  required: [at, reason, detail, door, address, replica]
+                  properties:
+                    at: {$ref: "#/components/schemas/Time"}
+                    hospital: {$ref: "#/components/schemas/ID"}
+                    order_id: {$ref: "#/components/schemas/OrderID"}
+                    reason: {type: string}
+                    detail: {type: string, description: What its sender was told.}
+                    by: {type: string}
+                    door: {type: string}
+                    address: {type: string}
+                    replica: {type: string}
+        "400": {$ref: "#/components/responses/Bad"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+
   /v1/keys:
     get:
       operationId: listKeys
@@ -604,7 +633,7 @@ paths:
                         address: {type: string, description: The client's address and port.}
                         cell: {type: string}
                         why: {type: string, description: The reason that was given for a cancellation or an override.}
-                        status: {type: integer, enum: [401, 403]}
+                        status: {type: integer, enum: [401, 403, 422], description: 422 stands for any refusal of an order itself.}
                         count: {type: integer, description: "The entry stands for this many refusals, whose details were not kept."}
         "400": {$ref: "#/components/responses/Bad"}
         "401": {$ref: "#/components/responses/Unauthorized"}

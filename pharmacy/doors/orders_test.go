@@ -11,6 +11,7 @@ import (
 
 	"larchfield.example/unidose/internal/front/api"
 	"larchfield.example/unidose/internal/front/host"
+	"larchfield.example/unidose/internal/node/trail"
 	"larchfield.example/unidose/internal/setup/access"
 	"larchfield.example/unidose/internal/setup/config"
 	"larchfield.example/unidose/pharmacy"
@@ -50,13 +51,20 @@ func referenceOrder(body []byte) (order pharmacy.Order, ok bool) {
 
 const fields = `"patient":"p1","cabinet":"c1","drug":"d0003","quantity":2,"ordered_at":"2027-01-04T08:30:00Z"`
 
+// noReplica can only note a refusal.
+type noReplica struct{ api.Node }
+
+func (n noReplica) Trail() *trail.Recorder { return trail.NewRecorder("a1", n) }
+
+func (noReplica) NowMS() int64 { return 0 }
+
 // newDoor returns the JSON door with no replica behind it, and a token that allows everything.
 func newDoor(t *testing.T) (door http.Handler, token string) {
 	dir := t.TempDir()
 	initErr := access.Init(pharmacy.Definition, dir)
 	token, tokenErr := access.Token(dir)
 	keeper, loadErr := access.Load(pharmacy.Definition, dir)
-	h, err := host.New(&config.Deployment{App: pharmacy.Definition}, config.Replica{}, nil, keeper)
+	h, err := host.New(&config.Deployment{App: pharmacy.Definition}, config.Replica{}, noReplica{}, keeper)
 	if err := errors.Join(initErr, tokenErr, loadErr, err); err != nil {
 		t.Fatal(err)
 	}

@@ -20,7 +20,7 @@ var (
 
 func (m *medicationRequest) cancels() bool { return m.Status == "cancelled" || m.Status == "stopped" }
 
-func (d *door) update(w http.ResponseWriter, r *http.Request, grant once.Grant) error {
+func (d *door) update(w http.ResponseWriter, r *http.Request, grant once.Grant, about *pharmacy.Order) error {
 	if err := d.service.MayCancel(grant, r.PathValue("hospital")); err != nil {
 		return err
 	}
@@ -31,13 +31,13 @@ func (d *door) update(w http.ResponseWriter, r *http.Request, grant once.Grant) 
 	if !request.cancels() {
 		return errOnlyCancels
 	}
-	return d.cancel(w, r, grant, request)
+	return d.cancel(w, r, grant, request, about)
 }
 
 // cancel answers with the resource that it was sent, since a token that may cancel need not be one that may read.
-func (d *door) cancel(w http.ResponseWriter, r *http.Request, grant once.Grant, request *medicationRequest) error {
+func (d *door) cancel(w http.ResponseWriter, r *http.Request, grant once.Grant, request *medicationRequest, about *pharmacy.Order) error {
 	order, err := d.readCancellation(r, request)
-	if err != nil {
+	if about.OrderID = order.OrderID; err != nil {
 		return err
 	}
 	why := intake.Why("the status is "+request.Status, strings.Join(strings.Fields(strings.Join(wordings(request.StatusReason), " ")), " "))

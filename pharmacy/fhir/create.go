@@ -20,7 +20,7 @@ import (
 
 // create is conditional whether or not it is asked to be. It answers 200 or 201
 // only for a dispensed order, since many clients look no further than that.
-func (d *door) create(w http.ResponseWriter, r *http.Request, grant once.Grant) error {
+func (d *door) create(w http.ResponseWriter, r *http.Request, grant once.Grant, about *pharmacy.Order) error {
 	if err := d.service.MaySubmit(grant, r.PathValue("hospital")); err != nil {
 		return err
 	}
@@ -32,9 +32,12 @@ func (d *door) create(w http.ResponseWriter, r *http.Request, grant once.Grant) 
 		return err
 	}
 	if request.cancels() {
-		return d.cancel(w, r, grant, request)
+		return d.cancel(w, r, grant, request, about)
 	}
 	order, err := d.readOrder(r, request, body)
+	if *about = order.Order; order.reading.Gaps.Has(intake.GapPatient | intake.GapAuthority) {
+		about.Patient = "" // The hospital may know somebody else by that number.
+	}
 	if err != nil {
 		return err
 	}

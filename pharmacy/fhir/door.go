@@ -37,9 +37,10 @@ func New(service pharmacy.Service, fhir settings.FHIR, vocabularies intake.Vocab
 			"GET /fhir/{hospital}/metadata": serveCapabilities,
 		},
 		Routes: map[string]once.Handler{
-			"POST /fhir/{hospital}/MedicationRequest":      inJSON(d.create),
-			"PUT /fhir/{hospital}/MedicationRequest":       inJSON(d.update),
-			"PUT /fhir/{hospital}/MedicationRequest/{id}":  inJSON(d.update),
+			"POST /fhir/{hospital}":                        d.notingRefusals(d.refuseBatch),
+			"POST /fhir/{hospital}/MedicationRequest":      d.notingRefusals(d.create),
+			"PUT /fhir/{hospital}/MedicationRequest":       d.notingRefusals(d.update),
+			"PUT /fhir/{hospital}/MedicationRequest/{id}":  d.notingRefusals(d.update),
 			"GET /fhir/{hospital}/MedicationRequest":       inJSON(d.search(requests)),
 			"GET /fhir/{hospital}/MedicationRequest/{id}":  inJSON(d.read(requests)),
 			"GET /fhir/{hospital}/MedicationDispense":      inJSON(d.search(dispenses)),

@@ -52,6 +52,9 @@ func decode(body []byte) (*medicationRequest, error) {
 	if !utf8.Valid(body) || json.Unmarshal(body, &kind) != nil {
 		return nil, errNotObject
 	}
+	if kind.ResourceType == "Bundle" {
+		return nil, errBatch
+	}
 	if kind.ResourceType != "MedicationRequest" {
 		return nil, refuse(http.StatusBadRequest, r4.IssueTypeInvalid, "resourceType must be MedicationRequest")
 	}

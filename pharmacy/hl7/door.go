@@ -51,6 +51,7 @@ type Service interface {
 	resend.Desk
 	MaySubmit(grant once.Grant, hospital string) error
 	Cancel(ctx context.Context, grant once.Grant, order pharmacy.Order, why string, wait time.Duration) (*once.Cancellation, error)
+	NoteRefusedTask(grant once.Grant, about once.About, reason, detail string)
 	NoteRefusal(err error, grant once.Grant, what string, about once.About) error
 }
 
@@ -82,10 +83,14 @@ func (d *Door) attend(ctx context.Context, socket once.Conn) {
 	room := semaphore.NewWeighted(maxOwedBytes)
 
 	reader := mllp.NewReader(socket, maxMessageBytes)
+	reader.Unframed = func() { warnOfFrame(socket, "it was sent outside a frame") }
 	for patience := maxStranger; ; patience = maxIdle {
 		_ = socket.SetDeadline(time.Now().Add(patience)) // It fails only if the read will.
 		frame, err := reader.Next()
 		if err != nil && !errors.Is(err, mllp.ErrTooLong) {
+			if len(frame) > 0 {
+				warnOfFrame(socket, "its connection ended before its frame did")
+			}
 			return
 		}
 		x := d.open(ctx, socket.Authenticate, frame, err != nil)

@@ -27,7 +27,9 @@ const (
 type exchange struct {
 	service Service
 	header  er7.Segment
-	grant   once.Grant
+	// facility is the hospital that the header names, for a message that is read no further.
+	facility string
+	grant    once.Grant
 	// known says that the message had a valid token.
 	known bool
 	// refusal is what is wrong with the message as a whole.
@@ -62,6 +64,9 @@ type order struct {
 func (d *Door) open(ctx context.Context, authenticate func(token string) (once.Grant, error), frame []byte, tooLong bool) *exchange {
 	message, err := er7.Parse(frame)
 	x := &exchange{service: d.service, header: message.Header()}
+	message = message.InUTF8() // The ACK repeats the header as it was sent.
+	site := d.sites.of(message.Header())
+	x.facility = cmp.Or(site.hospital, valueOf(x.header, 4).String())
 	grant, denial := authenticate(valueOf(x.header, 8).String())
 	x.grant, x.known = grant, denial == nil
 	switch {
@@ -72,7 +77,7 @@ func (d *Door) open(ctx context.Context, authenticate func(token string) (once.G
 	case !x.known:
 		x.refusal = explainError(denial)
 	default:
-		x.orders, x.refusal = d.sites.of(x.header).read(ctx, message, func(hospital string) error { return d.service.MaySubmit(grant, hospital) })
+		x.orders, x.refusal = site.read(ctx, message, func(hospital string) error { return d.service.MaySubmit(grant, hospital) })
 	}
 	if !x.known {
 		var about pharmacy.Order
@@ -100,6 +105,7 @@ func (x *exchange) allows(o *order) error {
 
 // answer places the orders and returns the first ACK, or nil if the sender wants none.
 func (x *exchange) answer(ctx context.Context) []byte {
+	defer x.noteRefused()
 	onAccept, onOutcome := ackConditions(x.header)
 	if onAccept != "" || onOutcome != "" {
 		return x.accept(ctx, cmp.Or(onAccept, never), cmp.Or(onOutcome, never))
@@ -200,10 +206,10 @@ func (x *exchange) send(ctx context.Context, o *order, wait time.Duration) error
 
 func (x *exchange) place(ctx context.Context, o *order, wait time.Duration) {
 	err := x.send(ctx, o, wait)
-	switch unsure, cannotTell := errors.AsType[*resend.CannotTell](err); {
+	switch unsure, isUnsure := errors.AsType[*resend.CannotTell](err); {
 	case err == nil:
-	case cannotTell:
-		o.problem = passing("cannot_tell", cmp.Or(unsure.Where, "the message")+" "+unsure.Error())
+	case isUnsure:
+		o.problem = passing(cannotTell, cmp.Or(unsure.Where, "the message")+" "+unsure.Error())
 	case o.refusal != nil && pharmacy.IsNoResend(err):
 		o.problem, o.idInUse = o.refusal, errors.Is(err, once.ErrTaken)
 	case errors.Is(err, once.ErrUnauthorized) && o.problem != nil && o.problem.admitted:

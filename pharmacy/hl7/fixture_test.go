@@ -23,6 +23,8 @@ type fakeDesk struct {
 	placed []pharmacy.Order
 	// cancelled has each cancellation as "hospital id patient namespace why".
 	cancelled []string
+	// refused has each that was noted as "hospital patient id reason".
+	refused []string
 	// sendersClockNS is the last order's. It is kept apart, since a resend may change it.
 	sendersClockNS int64
 }

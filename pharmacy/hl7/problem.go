@@ -52,6 +52,9 @@ var (
 // wrongCell is the reason of an order whose hospital is in another cell.
 const wrongCell = "wrong_cell"
 
+// cannotTell is the reason of a *resend.CannotTell.
+const cannotTell = "cannot_tell"
+
 func final(c condition, reason, text string) *problem {
 	return &problem{condition: c, reason: reason, text: text}
 }

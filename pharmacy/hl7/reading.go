@@ -2,7 +2,6 @@ package hl7
 
 import (
 	"cmp"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -183,10 +182,11 @@ func (r *reading) ackCondition(f field) {
 	r.OneOf(f.where, []string{"AL", never, "ER", "SU"}, f.String())
 }
 
-var characterSets = regexp.MustCompile(`(?i)^(ASCII|ISO IR6|(UNICODE )?UTF-8|(ISO[- ]?)?8859[/-]\d+)$`)
-
 func (r *reading) characterSet(f field) {
-	r.Understand(f.where, "must be ASCII, UNICODE UTF-8 or an 8859 set", characterSets.MatchString, f.String())
+	r.Understand(f.where, "must be ASCII, UNICODE UTF-8, or a set with one byte for each letter, such as 8859/1 or Windows-1252", func(name string) bool {
+		_, readable := er7.CharacterSet(name)
+		return readable
+	}, f.String())
 }
 
 func (r *reading) sameCabinet(f field) {

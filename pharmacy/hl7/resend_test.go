@@ -27,7 +27,7 @@ type cellDesk struct {
 func newCellDesk(t *testing.T) *cellDesk {
 	cell := et.New(t)
 	cell.Tick(31 * time.Minute) // to MSH-7
-	return &cellDesk{cell: cell}
+	return &cellDesk{fakeDesk: &fakeDesk{}, cell: cell}
 }
 
 func (d *cellDesk) Place(_ context.Context, _ once.Grant, order pharmacy.Order, _ time.Duration) (*pharmacy.Record, error) {

@@ -20,7 +20,7 @@ var segments = []segmentRules{
 		honoured(15, "accept acknowledgment type", "Chooses the first ACK.", (*reading).ackCondition),
 		honoured(16, "application acknowledgment type", "Chooses the second ACK. Must be AL or ER if MSH-15 is set, unless the site `reads_outcomes`.", (*reading).ackCondition),
 		harmless(17, 17, "country"),
-		honoured(18, "character set", "Must be ASCII, UTF-8 or an 8859 set, in which no letter holds a delimiter's byte.", (*reading).characterSet).repeating(),
+		honoured(18, "character set", "The message is read in it. Must be UTF-8, or have one byte for each letter, as ASCII, 8859/1 and Windows-1252 do.", (*reading).characterSet).repeating(),
 		harmless(19, 19, "language"),
 		refused(20, 20, "alternate character set handling", "switches between character sets, which can hide a delimiter"),
 		harmless(21, 25, "profile, responsible organizations, network addresses"),

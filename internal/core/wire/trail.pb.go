@@ -31,6 +31,8 @@ const (
 	// The token was not valid, or it did not allow the request.
 	Event_UNAUTHORIZED Event_Action = 2
 	Event_FORBIDDEN    Event_Action = 3
+	// A task or a cancellation was refused for what it held.
+	Event_REFUSED Event_Action = 4
 )
 
 // Enum value maps for Event_Action.
@@ -40,12 +42,14 @@ var (
 		1: "CHANGED",
 		2: "UNAUTHORIZED",
 		3: "FORBIDDEN",
+		4: "REFUSED",
 	}
 	Event_Action_value = map[string]int32{
 		"READ":         0,
 		"CHANGED":      1,
 		"UNAUTHORIZED": 2,
 		"FORBIDDEN":    3,
+		"REFUSED":      4,
 	}
 )
 
@@ -94,7 +98,7 @@ type Event struct {
 	Count uint64 `protobuf:"varint,10,opt,name=count,proto3" json:"count,omitempty"`
 	// Set for a read of many records, which would otherwise need an event for each.
 	Slots *Slots `protobuf:"bytes,11,opt,name=slots,proto3" json:"slots,omitempty"`
-	// The reason that was given for a cancellation.
+	// The reason that was given for a cancellation, an override or the refusal of a task.
 	Why           string `protobuf:"bytes,12,opt,name=why,proto3" json:"why,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -415,7 +419,7 @@ var File_trail_proto protoreflect.FileDescriptor
 
 const file_trail_proto_rawDesc = "" +
 	"\n" +
-	"\vtrail.proto\x12\aunidose\"\xef\x02\n" +
+	"\vtrail.proto\x12\aunidose\"\xfc\x02\n" +
 	"\x05Event\x12\x13\n" +
 	"\x05at_ms\x18\x01 \x01(\x03R\x04atMs\x12-\n" +
 	"\x06action\x18\x02 \x01(\x0e2\x15.unidose.Event.ActionR\x06action\x12\x12\n" +
@@ -429,12 +433,13 @@ const file_trail_proto_rawDesc = "" +
 	"\x05count\x18\n" +
 	" \x01(\x04R\x05count\x12$\n" +
 	"\x05slots\x18\v \x01(\v2\x0e.unidose.SlotsR\x05slots\x12\x10\n" +
-	"\x03why\x18\f \x01(\tR\x03why\"@\n" +
+	"\x03why\x18\f \x01(\tR\x03why\"M\n" +
 	"\x06Action\x12\b\n" +
 	"\x04READ\x10\x00\x12\v\n" +
 	"\aCHANGED\x10\x01\x12\x10\n" +
 	"\fUNAUTHORIZED\x10\x02\x12\r\n" +
-	"\tFORBIDDEN\x10\x03\"i\n" +
+	"\tFORBIDDEN\x10\x03\x12\v\n" +
+	"\aREFUSED\x10\x04\"i\n" +
 	"\x05Slots\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x04R\athrough\x12\x18\n" +

@@ -61,14 +61,14 @@ func New(cell string, node Node, h *host.Host) http.Handler {
 	after, copies, system := number("after"), flag("copies"), choice("system", definition.Systems()...)
 	routes := map[string]methods{}
 	for pattern, methods := range map[string]methods{
-		task:                           {http.MethodPut: on(a.submit), http.MethodGet: on(a.getTask)},
-		task + "/cancellation":         {http.MethodPut: on(a.cancel)},
+		task:                           {http.MethodPut: sending(on(a.submit)), http.MethodGet: on(a.getTask)},
+		task + "/cancellation":         {http.MethodPut: sending(on(a.cancel))},
 		task + "/override":             {http.MethodPut: on(a.override)},
 		task + "/resolutions":          {http.MethodPost: on(a.resolve)},
 		task + "/doubts":               {http.MethodGet: on(a.listOfTask(a.service.DoubtsOf))},
 		task + "/incidents":            {http.MethodGet: on(a.listOfTask(a.service.IncidentsOf))},
 		tasks:                          {http.MethodGet: a.listEndpoint()},
-		"/v1/stream":                   {http.MethodPost: on(a.serveStream)},
+		"/v1/stream":                   {http.MethodPost: sending(on(a.serveStream))},
 		"/v1/acts":                     {http.MethodGet: on(a.listActs, after), http.MethodPost: on(a.postAct)},
 		task + "/evidence":             {http.MethodPost: on(a.submitEvidence)},
 		"/v1/attempts":                 {http.MethodGet: on(a.listAttempts, system, after, text("parked"))},
@@ -81,6 +81,7 @@ func New(cell string, node Node, h *host.Host) http.Handler {
 		"/v1/export":                   {http.MethodGet: on(a.export, after, copies)},
 		"/v1/keys":                     {http.MethodGet: on(a.listKeys)},
 		"/v1/placement":                {http.MethodGet: on(a.getPlacement)},
+		"/v1/refusals":                 {http.MethodGet: on(a.listRefusals)},
 		"/v1/replay":                   {http.MethodPost: on(a.postReplay)},
 		"/v1/settings":                 {http.MethodGet: on(a.getSettings)},
 		"/v1/status":                   {http.MethodGet: on(a.getStatus)},
@@ -134,18 +135,20 @@ type methods map[string]endpoint
 type endpoint struct {
 	handle     httpdoor.Handler
 	parameters []parameter
+	sends      bool
 }
 
 func on(handle httpdoor.Handler, parameters ...parameter) endpoint {
-	return endpoint{handle, parameters}
+	return endpoint{handle: handle, parameters: parameters}
 }
 
 func (a *api) route(methods methods) http.HandlerFunc {
+	serve := a.notingRefusals(methods)
 	return func(w http.ResponseWriter, r *http.Request) {
 		if http.MethodPost+" "+r.Pattern == streamRoute {
 			closeAfterStream(w, r)
 		}
-		if err := a.guard.Serve(w, r, methods.serve); err != nil {
+		if err := a.guard.Serve(w, r, serve); err != nil {
 			replica, err := a.redirect(err)
 			if replica != "" {
 				w.Header().Set("Location", replica+r.URL.RequestURI())

@@ -29,7 +29,7 @@ func newDoor(t *testing.T) (door http.Handler, token string) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	h, err := host.New(&config.Deployment{App: pharmacy.Definition}, config.Replica{}, nil, keeper)
+	h, err := host.New(&config.Deployment{App: pharmacy.Definition}, config.Replica{}, &refuser{}, keeper)
 	if err != nil {
 		t.Fatal(err)
 	}

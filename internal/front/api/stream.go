@@ -242,6 +242,7 @@ func (s *stream) flush(w http.ResponseWriter) {
 // isMistake reports whether a line's error is its sender's fault. It also tells the trail of a refusal.
 func (s *stream) isMistake(task *service.Submission) bool {
 	task.Err = s.service.NoteRefusal(task.Err, *task.Grant, "POST "+s.request.Pattern, task.Tenant, "", task.ID)
+	s.noteIfRefused(task.Err, *task.Grant, task.Tenant, task.ID)
 	_, redirected := errors.AsType[*service.ElsewhereError](task.Err)
 	return !redirected && gate.IsMistake(s.explain(task.Err).Status)
 }

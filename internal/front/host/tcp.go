@@ -84,6 +84,9 @@ func (c *Conn) Read(p []byte) (int, error) {
 	c.gated.Pay()
 	n, err := c.Conn.Read(p)
 	c.gated.DepositBytes(n)
+	if secure, ok := c.Conn.(*tls.Conn); ok && err != nil && !secure.ConnectionState().HandshakeComplete {
+		WarnOfHandshake(c.door, "from "+c.RemoteAddr().String()+": "+err.Error())
+	}
 	return n, err
 }
 

@@ -2,7 +2,6 @@ package server
 
 import (
 	"crypto/tls"
-	"io"
 	"log"
 	"log/slog"
 	"net/http"
@@ -49,7 +48,8 @@ func routes(deployment *config.Deployment, cell *config.Cell, node observedNode,
 	}
 	watch := health.WatchReplica(node, deployment, cell)
 	monitor, monitored := metrics.ForReplica(deployment.App, cell.Name, member.Name, member.Zone, watch, node.Standing, node.answers, metrics.ForKeys(deployment.App, node.Identity()),
-		metrics.ForStalls(deployment.App, node.Stalls()), metrics.ForAuthentication(deployment.App, node.trail.FailedAuthentications)), metrics.Paths()
+		metrics.ForStalls(deployment.App, node.Stalls()), metrics.ForAuthentication(deployment.App, node.trail.FailedAuthentications),
+		metrics.ForRefusals(deployment.App, node.trail.RefusedCounts)), metrics.Paths()
 	page := console.New(doors.Guard(trail.Console), watch)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch path := r.URL.Path; {
@@ -81,11 +81,20 @@ func newHTTPS(handler http.Handler, tlsConfig *tls.Config) *http.Server {
 			MaxReceiveBufferPerConnection: maxUnreadBytes, MaxReceiveBufferPerStream: maxUnreadBytes,
 			SendPingTimeout: 30 * time.Second, WriteByteTimeout: 30 * time.Second,
 		},
-		// Anyone who can reach the port could otherwise fill the log with bad handshakes.
-		ErrorLog: log.New(io.Discard, "", 0),
+		ErrorLog: log.New(handshakeLog{}, "", 0),
 	}
 	useHTTP2(server)
 	return server
+}
+
+// handshakeLog drops all else that net/http would log, since anyone who can reach the port could fill the log with that.
+type handshakeLog struct{}
+
+func (handshakeLog) Write(line []byte) (int, error) {
+	if why, found := strings.CutPrefix(string(line), "http: TLS handshake error "); found {
+		host.WarnOfHandshake("https", strings.TrimSpace(why))
+	}
+	return len(line), nil
 }
 
 // loggingPanics says where a handler panicked, which net/http tells only to the ErrorLog that we

@@ -49,9 +49,10 @@ type Recorder struct {
 	stored   uint64
 	progress chan struct{}
 	// listed has what AddListed has added in this period.
-	listed   map[listing]bool
-	refusals refusals
-	closed   bool
+	listed       map[listing]bool
+	refusals     refusals
+	refusedTasks refusedTasks
+	closed       bool
 }
 
 type pendingEvent struct {
@@ -162,7 +163,7 @@ func (r *Recorder) endPeriod() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.addCounts()
-	r.listed, r.refusals.detailed = map[listing]bool{}, map[string]int{}
+	r.listed, r.refusals.detailed = map[listing]bool{}, map[allowance]int{}
 }
 
 func (r *Recorder) nextBatch() *wire.Events {

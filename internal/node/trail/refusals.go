@@ -25,10 +25,16 @@ const (
 )
 
 type refusals struct {
-	// detailed counts, by name, those of this period whose details were kept.
-	detailed map[string]int
+	// detailed counts those of this period whose details were kept.
+	detailed map[allowance]int
 	counted  map[refusalKind]uint64
 	failures map[string]uint64
+}
+
+// Each name has two allowances, so that bad requests can't hide forbidden ones.
+type allowance struct {
+	by      string
+	ofTasks bool
 }
 
 type refusalKind struct {
@@ -38,7 +44,7 @@ type refusalKind struct {
 
 func newRefusals() refusals {
 	// A count that starts at zero shows its first rise.
-	return refusals{map[string]int{}, map[refusalKind]uint64{}, map[string]uint64{JSON: 0, Console: 0}}
+	return refusals{map[allowance]int{}, map[refusalKind]uint64{}, map[string]uint64{JSON: 0, Console: 0}}
 }
 
 // CountFailuresAt starts a count of failed authentications at each of an application's own doors.
@@ -50,7 +56,7 @@ func (r *Recorder) CountFailuresAt(doors []string) {
 	}
 }
 
-// AddRefusal takes an event that is UNAUTHORIZED or FORBIDDEN, and never waits. Its
+// AddRefusal takes an event that is UNAUTHORIZED, FORBIDDEN or REFUSED, and never waits. Its
 // tenant, subject and id may be whatever a stranger sent. It reports false after Close.
 func (r *Recorder) AddRefusal(event *wire.Event) bool {
 	r.mu.Lock()
@@ -61,11 +67,12 @@ func (r *Recorder) AddRefusal(event *wire.Event) bool {
 	if event.Action == wire.Event_UNAUTHORIZED {
 		r.refusals.failures[event.Door]++
 	}
-	if r.refusals.detailed[event.By] >= maxDetailed || len(r.pending) >= maxPending {
+	own := allowance{event.By, event.Action == wire.Event_REFUSED}
+	if r.refusals.detailed[own] >= maxDetailed || len(r.pending) >= maxPending {
 		r.refusals.counted[refusalKind{event.Action, event.By, event.Door}]++
 		return true
 	}
-	r.refusals.detailed[event.By]++
+	r.refusals.detailed[own]++
 	event.Tenant, event.Subject, event.Id = nameOrNothing(event.Tenant), nameOrNothing(event.Subject), nameOrNothing(event.Id)
 	r.add(event)
 	return true

@@ -51,9 +51,9 @@ type Entry struct {
 	Door    string `json:"door,omitempty"`
 	Address string `json:"address,omitempty"`
 	Cell    string `json:"cell"`
-	// Why is the reason that was given for a cancellation.
+	// Why is the reason that was given for a cancellation, an override or the refusal of a task.
 	Why string `json:"why,omitempty"`
-	// Status is 401 or 403 for a refusal, at whichever door.
+	// Status is 401 or 403 for the refusal of a token, and 422 for that of a task, at whichever door.
 	Status int `json:"status,omitempty"`
 	// Count is set if the entry stands for that many refusals.
 	Count uint64 `json:"count,omitempty"`
@@ -168,6 +168,8 @@ func entryOf(cell string, event *wire.Event) Entry {
 		entry.Action, entry.Status = "refused", http.StatusUnauthorized
 	case wire.Event_FORBIDDEN:
 		entry.Action, entry.Status = "refused", http.StatusForbidden
+	case wire.Event_REFUSED:
+		entry.Action, entry.Status = "refused", http.StatusUnprocessableEntity
 	}
 	return entry
 }

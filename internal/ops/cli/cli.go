@@ -66,7 +66,7 @@ func (p *Program) Root() *cobra.Command {
 		sending = append(sending, p.newOverrideCommand())
 	}
 	group(GroupUse, "Use it, and see who did what:",
-		append(sending, p.newExportCommand(), p.newTrailCommand(), p.newActsCommand())...)
+		append(sending, p.newRefusalsCommand(), p.newExportCommand(), p.newTrailCommand(), p.newActsCommand())...)
 	group(GroupRecover, "Settle doubts, and recover from faults:",
 		p.newDoubtsCommand(), p.newResolveCommand(), p.newReconcileCommand(), p.newIncidentsCommand(),
 		p.newVouchCommand(), p.newUnfenceCommand(), p.newConfirmTimeCommand())

@@ -40,12 +40,17 @@ If a cell does not answer, trail prints what the others hold and exits with 1.`,
 			return err
 		}
 		if *asJSON {
-			worded, wordingErr := p.App.Marshal(entries)
-			return errors.Join(wordingErr, printIndented(cmd.OutOrStdout(), json.RawMessage(worded)), err)
+			return errors.Join(p.printWorded(cmd.OutOrStdout(), entries), err)
 		}
 		return errors.Join(p.printTrail(cmd.OutOrStdout(), entries), err)
 	})
 	return cmd
+}
+
+// printWorded prints JSON whose members are named in the application's words.
+func (p *Program) printWorded(w io.Writer, value any) error {
+	worded, err := p.App.Marshal(value)
+	return errors.Join(err, printIndented(w, json.RawMessage(worded)))
 }
 
 func (p *Program) printTrail(w io.Writer, entries []trail.Entry) error {

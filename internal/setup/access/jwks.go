@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"net/http"
 	"path/filepath"
 	"slices"
@@ -17,14 +18,16 @@ import (
 
 	"github.com/go-jose/go-jose/v4"
 	"github.com/go-jose/go-jose/v4/jwt"
+	"github.com/tidwall/gjson"
 
 	"larchfield.example/unidose/internal/setup/config"
 	"larchfield.example/unidose/internal/sys/textfile"
 )
 
 const (
-	maxJWKSBytes = 1 << 20
-	fetchTimeout = 5 * time.Second
+	maxJWKSBytes   = 1 << 20
+	maxSkipsLogged = 20
+	fetchTimeout   = 5 * time.Second
 	// Keys at a URL are fetched every maxFetchGap, and as often as minFetchGap while
 	// fetches fail or tokens arrive that no known key has signed.
 	minFetchGap = 2 * time.Second
@@ -39,20 +42,41 @@ type keySet struct {
 	keys []jose.JSONWebKey
 }
 
-func parseKeySet(text []byte) (*keySet, error) {
+func parseKeySet(issuer string, text []byte) (*keySet, error) {
 	var listed struct{ Keys []json.RawMessage }
 	if json.Unmarshal(text, &listed) != nil || listed.Keys == nil {
 		return nil, errors.New(`a JWKS must be a JSON object with a list of "keys"`)
 	}
 	set := &keySet{text: text}
-	for _, raw := range listed.Keys {
+	for i, raw := range listed.Keys {
 		// RFC 7517 has us pass over the kinds of key that we don't know.
-		var key jose.JSONWebKey
-		if key.UnmarshalJSON(raw) == nil && key.IsPublic() && key.Use != "enc" {
+		if key, err := parseKey(raw); err == nil {
 			set.keys = append(set.keys, key)
+		} else if skipped := i - len(set.keys); skipped < maxSkipsLogged {
+			slog.Warn("an issuer's key is skipped, so the tokens that it signs are refused", "issuer", issuer, "place", i+1, "kid", key.KeyID, "error", err)
 		}
 	}
 	return set, nil
+}
+
+// parseKey leaves out the members that verify nothing, such as certificates, so that a flaw in one costs no key.
+// With an error it still gives the key's id.
+func parseKey(raw []byte) (key jose.JSONWebKey, err error) {
+	needed := map[string]string{}
+	for _, name := range []string{"kty", "crv", "n", "e", "x", "y", "kid", "alg", "use"} {
+		if value := gjson.GetBytes(raw, name); value.Type == gjson.String || name == "kid" {
+			needed[name] = value.String()
+		}
+	}
+	text, _ := json.Marshal(needed) // It holds only text.
+	err = key.UnmarshalJSON(text)
+	switch key.KeyID = needed["kid"]; {
+	case gjson.GetBytes(raw, "d").Exists(), needed["kty"] == "oct":
+		return key, errors.New("it is a secret, which anyone who reads the list could sign with")
+	case key.Use == "enc":
+		return key, errors.New("it is for encryption")
+	}
+	return key, err
 }
 
 // claims returns the token's claims if one of the keys signed it.
@@ -89,6 +113,7 @@ type keySource struct {
 	waiting atomic.Int32
 
 	// The rest belongs to the one goroutine that refreshes.
+	issuer   string
 	read     func(context.Context) ([]byte, error)
 	remote   bool
 	lastRead time.Time
@@ -96,7 +121,7 @@ type keySource struct {
 }
 
 func newKeySource(dir string, issuer config.Issuer) (*keySource, error) {
-	s := &keySource{remote: issuer.JWKSURL != ""}
+	s := &keySource{issuer: issuer.Name, remote: issuer.JWKSURL != ""}
 	s.current.Store(&keySet{})
 	s.next.Store(&reading{ended: make(chan struct{})})
 	if !s.remote {
@@ -155,7 +180,7 @@ func (s *keySource) refresh(ctx context.Context) error {
 	if err != nil || len(text) > 0 && bytes.Equal(text, s.current.Load().text) {
 		return err
 	}
-	set, err := parseKeySet(text)
+	set, err := parseKeySet(s.issuer, text)
 	if err == nil {
 		s.current.Store(set)
 	}

@@ -1,8 +1,11 @@
 package access
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"log"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -91,4 +94,20 @@ func TestOnlyAFewRequestsWaitForAnIssuersKeys(t *testing.T) {
 		}
 		asking.Wait()
 	})
+}
+
+func TestOnlyAKeyThatCannotVerifyIsSkippedAndThatIsLogged(t *testing.T) {
+	var logged strings.Builder
+	defer log.SetOutput(log.Writer())
+	log.SetOutput(&logged)
+	for member, skipped := range map[string]bool{
+		`"x5c":["no certificate"]`: false, `"x5t":"!"`: false, `"x5t#S256":7`: false, `"x5u":"%"`: false, `"key_ops":"verify"`: false, `"use":null`: false,
+		`"use":"enc"`: true, `"d":"AAAA"`: true, `"kty":"new"`: true,
+	} {
+		logged.Reset()
+		set := must(parseKeySet("north", bytes.Replace(providerWithKey("k1").jwks(), []byte(`[{`), []byte(`[{`+member+`,`), 1)))
+		if (len(set.keys) == 0) != skipped || strings.Contains(logged.String(), "issuer=north place=1 kid=k1") != skipped {
+			t.Errorf("with %s there are %d keys, and the log has %q", member, len(set.keys), &logged)
+		}
+	}
 }

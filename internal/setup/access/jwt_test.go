@@ -194,7 +194,7 @@ func FuzzKeySet(f *testing.F) {
 	f.Add(newProvider().jwks())
 	token := must(jwt.ParseSigned(newProvider().sign(nil), algorithms))
 	f.Fuzz(func(t *testing.T, text []byte) {
-		if set, err := parseKeySet(text); err == nil {
+		if set, err := parseKeySet("north", text); err == nil {
 			if _, signed := set.claims(token); signed {
 				t.Error("the wrong key verified a token")
 			}

@@ -1,0 +1,38 @@
+package service
+
+import (
+	"errors"
+
+	"larchfield.example/unidose/internal/node/trail"
+	"larchfield.example/unidose/internal/setup/access"
+)
+
+var reasons = map[error]string{
+	ErrForbidden: "forbidden", ErrTaken: "taken", ErrTooOld: "too_old", ErrTooNew: "too_new", ErrNotDue: "not_due", ErrExpired: "expired", ErrOtherTask: "other_{task}",
+}
+
+// ReasonOf returns the word by which one of this package's refusals is counted, or "".
+func (s Service) ReasonOf(err error) string {
+	for known, reason := range reasons {
+		if errors.Is(err, known) {
+			return s.App.Say(reason)
+		}
+	}
+	return ""
+}
+
+// NoteRefusedTask counts and lists a submission or a cancellation that a resend would not mend. The reason must be
+// one of a few words. The names may be anything, and detail is what the sender is told.
+func (s Service) NoteRefusedTask(grant access.Grant, tenant, subject, id, reason, detail string) {
+	event := eventOf(grant, s.App.Words.Task, tenant, subject, id)
+	event.Why = detail
+	s.Replica.Trail().AddRefusedTask(event, reason)
+}
+
+// RefusedTasks lists the latest that this replica refused.
+func (s Service) RefusedTasks(grant access.Grant) ([]trail.RefusedTask, error) {
+	if !grant.Has(access.Resolving) {
+		return nil, ErrForbidden
+	}
+	return s.Replica.Trail().RecentlyRefused(grant.Covers), nil
+}

@@ -1,0 +1,87 @@
+package trail
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+// A task that a door refuses has no record, and its sender may be a program whose answers nobody
+// reads. So each replica counts those that it refused, and keeps the latest in memory, where they can
+// be listed at once and without a majority. The trail has them for longer.
+const (
+	// maxRecent is for each tenant, so that one's flood hides nothing of another's.
+	maxRecent = 20
+	// A token may name any tenant. Beyond maxKinds counts, the rest go to the tenant "".
+	maxKinds       = 2048
+	maxDetailBytes = 400
+)
+
+// RefusedKind is what refused tasks are counted by. Its tenant is empty unless a valid token named one.
+type RefusedKind struct{ Tenant, Door, Reason string }
+
+// RefusedTask is one that was never admitted. app.Words.Marshal names its fields.
+type RefusedTask struct {
+	At      time.Time `json:"at"`
+	Tenant  string    `json:"{tenant},omitempty"`
+	ID      string    `json:"{task}_id,omitempty"`
+	Reason  string    `json:"reason"`
+	Detail  string    `json:"detail"`
+	By      string    `json:"by,omitempty"`
+	Door    string    `json:"door"`
+	Address string    `json:"address"`
+	Replica string    `json:"replica"`
+}
+
+type refusedTasks struct {
+	counts map[RefusedKind]uint64
+	// recent is by the tenant of the kind, and oldest first.
+	recent map[string][]RefusedTask
+}
+
+// AddRefusedTask never waits. The event's names may be whatever the sender gave, and its Why is what that was told.
+func (r *Recorder) AddRefusedTask(event *wire.Event, reason string) {
+	event.Action, event.Why = wire.Event_REFUSED, strings.Clone(strings.ToValidUTF8(event.Why[:min(len(event.Why), maxDetailBytes)], "?"))
+	task := RefusedTask{time.Now().UTC(), nameOrNothing(event.Tenant), nameOrNothing(event.Id), reason, event.Why, event.By, event.Door, event.Address, r.name}
+	r.AddRefusal(event)
+
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	all, kind := &r.refusedTasks, RefusedKind{task.Tenant, task.Door, reason}
+	if all.counts == nil {
+		all.counts, all.recent = map[RefusedKind]uint64{}, map[string][]RefusedTask{}
+	}
+	if task.By == "" || all.counts[kind] == 0 && len(all.counts) >= maxKinds {
+		kind.Tenant = ""
+	}
+	all.counts[kind]++
+	recent := all.recent[kind.Tenant]
+	all.recent[kind.Tenant] = append(slices.Delete(recent, 0, len(recent)/maxRecent), task)
+}
+
+// RefusedCounts is since the replica started.
+func (r *Recorder) RefusedCounts() map[RefusedKind]uint64 {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return maps.Clone(r.refusedTasks.counts)
+}
+
+// RecentlyRefused returns those of the wanted tenants, the latest first.
+func (r *Recorder) RecentlyRefused(wanted func(tenant string) bool) []RefusedTask {
+	tasks := []RefusedTask{}
+	r.mu.Lock()
+	for tenant, recent := range r.refusedTasks.recent {
+		if wanted(tenant) {
+			tasks = append(tasks, recent...)
+		}
+	}
+	r.mu.Unlock()
+	slices.SortFunc(tasks, LatestFirst)
+	return tasks
+}
+
+// LatestFirst is for sorting.
+func LatestFirst(a, b RefusedTask) int { return b.At.Compare(a.At) }
