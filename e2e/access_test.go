@@ -68,7 +68,7 @@ var rules = map[string]rule{
 
 	"POST /v1/stream":                  {anyHospital, access.Submitting, true},
 	"GET /v1/incidents":                {anyHospital, access.Resolving, true},
-	"GET /v1/refusals":                 {anyHospital, access.Resolving, false},
+	"GET /v1/refusals":                 {anyHospital, access.Resolving, true},
 	"GET /v1/attempts":                 {anyHospital, access.Resolving, true},
 	"GET /v1/doubts":                   {anyHospital, access.Resolving, true},
 	"GET /v1/export":                   {anyHospital, access.Reading, true},
@@ -229,6 +229,7 @@ func TestEachTokenIsRefusedWhereverItDoesNotBelong(t *testing.T) {
 	c.leaveInDoubt(inDoubt)
 
 	for route, rule := range rules {
+		c.caller.send("a2", http.MethodPut, pathOf(dispensed), []byte(`{}`)) // Only the latest refusals are listed.
 		for _, h := range holders {
 			refusal, order := rule.refusal(h, "h900"), dispensed
 			if refusal != 0 && rule.admits(access.Submitting) {

@@ -141,7 +141,7 @@ class Ward:
         home = self._homes.get(request["hospital"]) if self._random.random() < 0.8 else None
         replica = self._random.choice([r for r in replicas if home in (None, r["cell"])])
         tokens = self._deployment.tokens
-        sender = OPERATOR if self._stopping.is_set() else self._random.choice(list(tokens))
+        sender = OPERATOR if self._stopping.is_set() or op == "override" else self._random.choice(list(tokens))  # No other is a pharmacist.
         token = "not-a-token" if flaw == "token" else tokens[sender]
         start_us = now_us()
         status, body = doors.send(replica, token, door, op, request, self._random.choice(waits_s))

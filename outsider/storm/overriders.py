@@ -25,6 +25,10 @@ class OverridingWard(CancellingWard):
         super().finish()
         self._settle(self._unsettled, self._override)
 
+    def _new_order(self) -> dict:
+        """A third are past every drug's limit."""
+        return super()._new_order() | ({"quantity": 21} if self._random.random() < 1 / 3 else {})
+
     def _attempt(self, doors: StrictDoors, door: str, op: str, request: dict, flaw: str | None = None,
                  waits_s: tuple[int, ...] = (0, 1, 3, 3)) -> tuple[int, dict | str | None]:
         """Whoever sees a final record may want it overridden. A few try though its reason does not allow that."""
