@@ -50,6 +50,8 @@ type CallAttempts struct {
 	ExpiredUS int64 `json:"expired_us"`
 	// FencedAt is the last position that a fenced cell had given out.
 	FencedAt uint64 `json:"fenced_at,omitempty"`
+	// FencedAdmission is the last admission number that it had.
+	FencedAdmission uint64 `json:"fenced_admission,omitempty"`
 }
 
 // Unfinished names a task that is in flight, or is or has been parked.

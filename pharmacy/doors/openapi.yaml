@@ -1007,6 +1007,7 @@ components:
         taken_us: {type: integer, description: How long an order's id stays taken at least.}
         expired_us: {type: integer, description: An order that ended by then is past its retention.}
         fenced_at: {type: integer, description: "The last position that the cell had given out, if it is fenced."}
+        fenced_admission: {type: integer, description: The last admission number that a fenced cell had.}
         ended_epoch: {type: integer, description: The latest of the system's epochs that is over.}
         now_us: {type: integer, description: "The leader's clock, which the other times are by, in Unix microseconds."}
     Orders:

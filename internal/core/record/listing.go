@@ -32,6 +32,8 @@ type Listing struct {
 	ExpiredUS int64 `json:"expired_us"`
 	// FencedAt is the last position that a fenced cell had given out.
 	FencedAt uint64 `json:"fenced_at,omitempty"`
+	// FencedAdmission is the last admission number that it had.
+	FencedAdmission uint64 `json:"fenced_admission,omitempty"`
 
 	// Running counts the attempts of the unfinished tasks, which come first.
 	Running int `json:"-"`
@@ -59,6 +61,7 @@ func BeginListing(e *engine.Engine, system string, after uint64, parked string) 
 	}
 	takenMS, expiredMS := e.Horizon()
 	l.TakenUS, l.ExpiredUS, l.FencedAt = takenMS*1000, expiredMS*1000, e.Fence().GetPosition()
+	l.FencedAdmission = e.Fence().GetAdmission()
 	if parked != "" {
 		l.tasks = e.ResumedTasks()
 	} else if after == 0 {

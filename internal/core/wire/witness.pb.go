@@ -377,7 +377,9 @@ type Fence struct {
 	Replay         *Replay `protobuf:"bytes,5,opt,name=replay,proto3" json:"replay,omitempty"`
 	LoggedPosition uint64  `protobuf:"varint,6,opt,name=logged_position,json=loggedPosition,proto3" json:"logged_position,omitempty"`
 	// The calls at which a log did not look whole, and the operator went on.
-	Despite       []string `protobuf:"bytes,7,rep,name=despite,proto3" json:"despite,omitempty"`
+	Despite []string `protobuf:"bytes,7,rep,name=despite,proto3" json:"despite,omitempty"`
+	// The last admission that the cell remembered when it was fenced.
+	Admission     uint64 `protobuf:"varint,530,opt,name=admission,proto3" json:"admission,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -459,6 +461,13 @@ func (x *Fence) GetDespite() []string {
 		return x.Despite
 	}
 	return nil
+}
+
+func (x *Fence) GetAdmission() uint64 {
+	if x != nil {
+		return x.Admission
+	}
+	return 0
 }
 
 // Memory is a shim's file of what it would testify to each cell.
@@ -546,7 +555,7 @@ const file_witness_proto_rawDesc = "" +
 	"\x06absent\x18\x02 \x03(\tR\x06absent\x12\x1d\n" +
 	"\n" +
 	"until_tick\x18\x03 \x01(\x04R\tuntilTick\x12&\n" +
-	"\x0funtil_all_ticks\x18\x04 \x01(\x04R\runtilAllTicks\"\x84\x02\n" +
+	"\x0funtil_all_ticks\x18\x04 \x01(\x04R\runtilAllTicks\"\xa3\x02\n" +
 	"\x05Fence\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x124\n" +
 	"\vtestimonies\x18\x02 \x03(\v2\x12.unidose.TestimonyR\vtestimonies\x12#\n" +
@@ -554,7 +563,8 @@ const file_witness_proto_rawDesc = "" +
 	"\aunasked\x18\x04 \x03(\tR\aunasked\x12'\n" +
 	"\x06replay\x18\x05 \x01(\v2\x0f.unidose.ReplayR\x06replay\x12'\n" +
 	"\x0flogged_position\x18\x06 \x01(\x04R\x0eloggedPosition\x12\x18\n" +
-	"\adespite\x18\a \x03(\tR\adespite\"R\n" +
+	"\adespite\x18\a \x03(\tR\adespite\x12\x1d\n" +
+	"\tadmission\x18\x92\x04 \x01(\x04R\tadmission\"R\n" +
 	"\x06Memory\x12\x1e\n" +
 	"\n" +
 	"deployment\x18\x01 \x01(\tR\n" +

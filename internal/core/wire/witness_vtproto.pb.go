@@ -224,6 +224,9 @@ func (this *Fence) EqualVT(that *Fence) bool {
 			return false
 		}
 	}
+	if this.Admission != that.Admission {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -571,6 +574,13 @@ func (m *Fence) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Admission != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Admission))
+		i--
+		dAtA[i] = 0x21
+		i--
+		dAtA[i] = 0x90
+	}
 	if len(m.Despite) > 0 {
 		for iNdEx := len(m.Despite) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Despite[iNdEx])
@@ -841,6 +851,9 @@ func (m *Fence) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Admission != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Admission))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1745,6 +1758,25 @@ func (m *Fence) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Despite = append(m.Despite, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 530:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Admission", wireType)
+			}
+			m.Admission = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Admission |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2784,6 +2816,25 @@ func (m *Fence) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Despite = append(m.Despite, stringValue)
 			iNdEx = postIndex
+		case 530:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Admission", wireType)
+			}
+			m.Admission = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Admission |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

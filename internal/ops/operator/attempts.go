@@ -42,8 +42,8 @@ type survey struct {
 type cellSurvey struct {
 	// nowUS is the latest time that the cell has told. The next two are as in its first page.
 	nowUS, takenUS, expiredUS int64
-	// fencedAt is the last position that it remembers, if it is fenced.
-	fencedAt uint64
+	// fencedAt is the last position that it remembers, if it is fenced, and fencedAdmission the last admission.
+	fencedAt, fencedAdmission uint64
 	// endedEpoch is the latest that was over when the survey began.
 	endedEpoch uint64
 	// newest is the last to be sent of the calls that the log has.
@@ -61,6 +61,8 @@ type cellSurvey struct {
 	// position among those that have not been parked.
 	unfinished    map[uint64]bool
 	firstInFlight uint64
+	// unplaced has those of them that have no position.
+	unplaced map[uint64]bool
 }
 
 // A lister reads one page of a cell's attempts.
@@ -126,8 +128,8 @@ func (s *survey) take(page onceclient.CallAttempts) {
 	cell := s.cells[page.Cell]
 	if cell == nil {
 		cell = &cellSurvey{
-			takenUS: page.TakenUS, expiredUS: page.ExpiredUS, endedEpoch: page.EndedEpoch, fencedAt: page.FencedAt,
-			unfinished: map[uint64]bool{}, firstInFlight: math.MaxUint64,
+			takenUS: page.TakenUS, expiredUS: page.ExpiredUS, endedEpoch: page.EndedEpoch, fencedAt: page.FencedAt, fencedAdmission: page.FencedAdmission,
+			unfinished: map[uint64]bool{}, unplaced: map[uint64]bool{}, firstInFlight: math.MaxUint64,
 		}
 		s.cells[page.Cell] = cell
 	}
@@ -135,6 +137,9 @@ func (s *survey) take(page onceclient.CallAttempts) {
 	for _, task := range page.Unfinished {
 		if cell.unfinished[hashOfTask(task.Tenant, task.ID)] = true; !task.Parked && task.Position != 0 {
 			cell.firstInFlight = min(cell.firstInFlight, task.Position)
+		}
+		if task.Position == 0 {
+			cell.unplaced[hashOfTask(task.Tenant, task.ID)] = true
 		}
 	}
 	for _, attempt := range page.Attempts {

@@ -37,9 +37,9 @@ type lifeAt struct {
 	// leftOwing is as in wire.Trace. Such a task gets a new position too.
 	leftOwing bool
 	life      int32
-	// firsts are the ids that it overrides. If overridden is one of them, the turn is that task's.
-	firsts     []string
-	overridden string
+	// firsts are the tasks that it overrides. If overridden is one of them, the turn is that task's.
+	firsts     []first
+	overridden *wire.Overridden
 }
 
 func (s *search) findLives() error {
@@ -88,7 +88,11 @@ func (s *search) findLives() error {
 			tenant, _, _ := engine.ParseCall(end.Call)
 			leftOwing := s.hasLeft[tenant] && position <= s.cell.fencedAt && last && !s.unfinished[task] && !s.onWord[task] &&
 				!s.cell.isRecent(end) && len(s.systemsOwed(lines)) > 0
-			s.lives = append(s.lives, lifeAt{task, position, cell != s.Cell, leftOwing, int32(i), firstsOf(end.Call), ""})
+			firsts, err := s.findFirsts(lines[acted])
+			if err != nil {
+				return err
+			}
+			s.lives = append(s.lives, lifeAt{task, position, cell != s.Cell, leftOwing, int32(i), firsts, nil})
 		}
 	}
 	turn := func(life lifeAt) uint64 {
@@ -208,7 +212,7 @@ func (s *search) trace(at lifeAt) (*wire.Trace, error) {
 	if err != nil {
 		return nil, err
 	}
-	trace, all := &wire.Trace{LeftOwing: at.leftOwing}, lives[at.life]
+	trace, all := &wire.Trace{LeftOwing: at.leftOwing, Overridden: at.overridden}, lives[at.life]
 	acted := all[slices.IndexFunc(all, func(line outside.Action) bool { return !isHarmless(s.App, line.Call) })]
 	for _, spec := range s.App.Rules.Calls() {
 		lines := slices.DeleteFunc(slices.Clone(all), func(line outside.Action) bool { return engine.CallName(line.Call) != spec.Name })
@@ -221,10 +225,7 @@ func (s *search) trace(at lifeAt) (*wire.Trace, error) {
 		}
 		trace.Attempts = append(trace.Attempts, s.attemptsOf(append([]outside.Action{own}, lines...))...)
 	}
-	if at.overridden != "" {
-		trace.Overridden, err = s.overriddenAt(at, acted)
-	}
-	return trace, err
+	return trace, nil
 }
 
 // ownLine picks the line that the task went by. Of a harmless call, that is the last before the task

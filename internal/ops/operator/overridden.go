@@ -28,7 +28,38 @@ func (s *search) noteOverridden(call string) {
 	}
 }
 
-// livesOfOverridden is given the lives in their order. Each overridden task takes the last position before its
+// A first is a task that was overridden.
+type first struct {
+	*wire.Overridden
+	// placed says that the cell knows its position, so it needs none.
+	placed bool
+}
+
+// findFirsts returns those that the task which acted overrides, the latest first. Each has its last line at every harmless call.
+func (s *search) findFirsts(acted outside.Action) (firsts []first, err error) {
+	for _, id := range firstsOf(acted.Call) {
+		tenant, _, _ := engine.ParseCall(acted.Call)
+		task, found := hashOfTask(tenant, id), first{Overridden: &wire.Overridden{Id: id}}
+		lives, err := s.livesOf(task)
+		if err != nil {
+			return nil, err
+		}
+		for _, spec := range s.App.Rules.Calls() {
+			lines := slices.DeleteFunc(slices.Concat(lives...), func(line outside.Action) bool { return engine.CallName(line.Call) != spec.Name })
+			if spec.Harmless && len(lines) > 0 {
+				found.Attempts = append(found.Attempts, s.attemptsOf([]outside.Action{ownLine(lines, spec, acted)})...)
+			}
+		}
+		found.placed = !s.cell.unplaced[task] && slices.ContainsFunc(found.Attempts, func(attempt *wire.Evidence) bool {
+			cell, number := engine.ParseOrigin(attempt.Call)
+			return cell != s.Cell || number <= s.cell.fencedAdmission
+		})
+		firsts = append(firsts, found)
+	}
+	return firsts, nil
+}
+
+// livesOfOverridden is given the lives in their order. Each first that needs a position takes the last one before its
 // override's that is free. If none is, it takes its override's, and the cell gives that the next.
 func (s *search) livesOfOverridden(lives []lifeAt) (added []lifeAt) {
 	type gap struct{ after, last uint64 }
@@ -40,34 +71,19 @@ func (s *search) livesOfOverridden(lives []lifeAt) (added []lifeAt) {
 			gaps = append(gaps, gap{taken, life.position - 1})
 		}
 		taken = max(taken, life.position)
-		first := life
-		for _, first.overridden = range life.firsts {
-			if own && len(gaps) > 0 {
+		turn := life
+		for _, first := range life.firsts {
+			if own && !first.placed && len(gaps) > 0 {
 				free := &gaps[len(gaps)-1]
-				if first.position, free.last = free.last, free.last-1; free.last == free.after {
+				first.Position, turn.position = free.last, free.last
+				if free.last--; free.last == free.after {
 					gaps = gaps[:len(gaps)-1]
 				}
 			}
-			added = append(added, first)
+			turn.overridden = first.Overridden
+			added = append(added, turn)
 		}
 	}
 	slices.Reverse(added) // Of two with one position, the one that was overridden first must come first.
 	return added
-}
-
-// overriddenAt has the task's last line at each harmless call before its override acted.
-func (s *search) overriddenAt(at lifeAt, acted outside.Action) (*wire.Overridden, error) {
-	overridden := &wire.Overridden{Id: at.overridden}
-	if !at.foreign {
-		overridden.Position = at.position
-	}
-	tenant, _, _ := engine.ParseCall(acted.Call)
-	lives, err := s.livesOf(hashOfTask(tenant, at.overridden))
-	for _, spec := range s.App.Rules.Calls() {
-		lines := slices.DeleteFunc(slices.Concat(lives...), func(line outside.Action) bool { return engine.CallName(line.Call) != spec.Name })
-		if spec.Harmless && len(lines) > 0 {
-			overridden.Attempts = append(overridden.Attempts, s.attemptsOf([]outside.Action{ownLine(lines, spec, acted)})...)
-		}
-	}
-	return overridden, err
 }

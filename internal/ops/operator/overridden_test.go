@@ -77,3 +77,27 @@ func TestAnOverriddenOrderIsRejectedThoughTheRulesCanNoLongerSayWhy(t *testing.T
 	w.WantSent("cabinet")
 	w.wantCounted("ann", 1, 0)
 }
+
+func TestAnOverriddenOrderThatTheCellStillHasTakesNoFreePosition(t *testing.T) {
+	inBothOrderings(t, func(w *ward) {
+		exceed := func(id string) {
+			order := w.Order(id, id, "warfarin")
+			order.Quantity = 5
+			w.Offer(order)
+		}
+		exceed("kept")
+		w.answer("formulary", et.Free)
+		exceed("running")
+		backup := w.Backup()
+		exceed("lost")
+		w.answer("formulary", et.Free)
+		for _, id := range []string{"kept", "running", "lost"} {
+			w.override(id, et.Free)
+		}
+		was := w.Lookup("lost~o").Position
+		w.restore(backup)
+		if w.unfence(); w.Lookup("lost~o").Position != was {
+			t.Errorf("position %d has become %d", was, w.Lookup("lost~o").Position)
+		}
+	})
+}
