@@ -31,7 +31,7 @@ var pure = map[string]string{
 	"internal/core/latency":    "",
 	"internal/core/pace":       "",
 	"internal/core/placement":  "wire",
-	"internal/core/engine":     "archive celltime expiry shelf invariant fair placement wire batch hash/maphash",
+	"internal/core/engine":     "archive breaker outbound celltime expiry shelf invariant fair placement wire batch hash/maphash",
 	"internal/core/replica":    "celltime invariant engine etcdraft fair latency pace placement wire batch",
 	"internal/core/shim":       "invariant latency pace wire batch",
 	"internal/core/wire/batch": "unsafe",
@@ -39,6 +39,9 @@ var pure = map[string]string{
 	"once/strictjson":          "plainjson",
 	"pharmacy":                 "context drugcode once settings stored strictjson",
 	"pharmacy/drugcode":        "",
+
+	"internal/core/engine/breaker":  "wire",
+	"internal/core/engine/outbound": "wire batch",
 }
 
 // pureLibraries are what any of them may import.

@@ -71,7 +71,7 @@ type App[R any] struct {
 	Doors func(server *Server[R]) error
 	// Phrases replaces what clients are told with [ErrNotFound], [ErrTaken], [ErrTooOld],
 	// [ErrTooNew], [ErrNotDue], [ErrExpired], [ErrOverloaded], [ErrTooLate], [ErrOtherTask],
-	// [ErrNotOverridable], [ErrWasCancelled] and [ErrFailed].
+	// [ErrNotOverridable], [ErrWasCancelled], [ErrUnserved] and [ErrFailed].
 	Phrases map[error]string
 	// OpenAPI, if set, is served at /openapi.yaml.
 	OpenAPI []byte

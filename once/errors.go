@@ -25,6 +25,8 @@ var (
 	ErrTooOld, ErrTooNew = service.ErrTooOld, service.ErrTooNew
 	// ErrNotDue and ErrExpired refuse a new request for its [Plan.Valid].
 	ErrNotDue, ErrExpired = service.ErrNotDue, service.ErrExpired
+	// ErrUnserved refuses a new request of a tenant that no instance of some outside system serves.
+	ErrUnserved = service.ErrUnserved
 	// ErrTooLate refuses to cancel a task that has taken effect.
 	ErrTooLate = service.ErrTooLate
 	// ErrOtherTask refuses a cancellation whose particulars are not its task's.

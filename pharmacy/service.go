@@ -78,7 +78,8 @@ func particulars(patient string, origin Origin) []string {
 // IsNoResend reports whether an error of Place says that an order which is ResendOnly is not
 // the resend of one that the cell has. The door's own refusal then stands.
 func IsNoResend(err error) bool {
-	return errors.Is(err, once.ErrTaken) || errors.Is(err, once.ErrTooOld) || errors.Is(err, once.ErrTooNew) || errors.Is(err, once.ErrExpired)
+	return errors.Is(err, once.ErrTaken) || errors.Is(err, once.ErrTooOld) || errors.Is(err, once.ErrTooNew) || errors.Is(err, once.ErrExpired) ||
+		errors.Is(err, once.ErrUnserved)
 }
 
 // IDInUse is what a door adds to its own refusal if the id has a record. One that came through another

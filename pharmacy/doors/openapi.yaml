@@ -536,6 +536,21 @@ paths:
         "429": {$ref: "#/components/responses/Again"}
         "503": {$ref: "#/components/responses/Again"}
 
+  /v1/instances:
+    get:
+      operationId: listInstances
+      summary: List the instances of the outside systems that this cell calls, and whom each serves
+      description: "Role: admin, of every hospital."
+      responses:
+        "200":
+          description: The protobuf JSON of the Instances, of internal/core/wire.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Message"}}}
+        "400": {$ref: "#/components/responses/Bad"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "429": {$ref: "#/components/responses/Again"}
+        "503": {$ref: "#/components/responses/Again"}
+
   /v1/refusals:
     get:
       operationId: listRefusals

@@ -78,6 +78,7 @@ var codes = map[error]struct {
 	once.ErrNotFound:   {http.StatusNotFound, r4.IssueTypeNotFound},
 	once.ErrTooLate:    {http.StatusConflict, r4.IssueTypeConflict},
 	once.ErrOtherTask:  {http.StatusUnprocessableEntity, r4.IssueTypeBusinessRule},
+	once.ErrUnserved:   {http.StatusUnprocessableEntity, r4.IssueTypeBusinessRule},
 	once.ErrOverloaded: {http.StatusTooManyRequests, r4.IssueTypeThrottled},
 }
 

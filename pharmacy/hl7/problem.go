@@ -69,6 +69,7 @@ var serviceProblems = map[error]problem{
 	once.ErrTaken:       {condition: duplicateKey, reason: "taken"},
 	once.ErrTooOld:      {condition: otherError, reason: "too_old"},
 	once.ErrTooNew:      {condition: otherError, reason: "too_new"},
+	once.ErrUnserved:    {condition: otherError, reason: "unserved"},
 	once.ErrNotDue:      {condition: otherError, reason: "not_due"},
 	once.ErrExpired:     {condition: otherError, reason: "expired"},
 	once.ErrTooLate:     {condition: otherError, reason: "too_late"},

@@ -15,7 +15,7 @@ func actKey(number uint64) string { return string(binary.BigEndian.AppendUint64(
 
 func actIDKey(id uint64) string { return string(binary.BigEndian.AppendUint64([]byte("a="), id)) }
 
-// act carries an act out and records it. One that is declined changes nothing.
+// act carries an act out and records it. One that is declined changes nothing, though it may begin a switchover.
 func (e *Engine) act(act *wire.Act) Receipt {
 	if e.table.get(actIDKey(act.Id)) != nil {
 		return Receipt{} // It is a resend.
@@ -40,6 +40,8 @@ func (e *Engine) carryOut(act *wire.Act) error {
 		return e.mergeTokens(kind.MergeTokens)
 	case *wire.Act_ChangeSettings:
 		return e.changeSettings(kind.ChangeSettings)
+	case *wire.Act_Assign:
+		return e.assign(kind.Assign)
 	case *wire.Act_ConfirmTime:
 		return e.confirmTime(kind.ConfirmTime)
 	case *wire.Act_RevokeKeys:

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/core/wire/batch"
 )
 
 // Receipt is the engine's answer to one command.
@@ -76,6 +77,8 @@ const (
 	NoTask
 	NotOverridable
 	WasCancelled
+	// Unserved: some system has no instance for the tenant.
+	Unserved
 )
 
 // These are the causes of Overloaded, as clients are told them. The engine gives the first three.
@@ -129,6 +132,9 @@ func (e *Engine) admit(admit *wire.Admit) Receipt {
 	}
 	if e.stage(admit.Tenant) == wire.Move_FROZEN {
 		return Receipt{Refusal: Moving}
+	}
+	if !e.directory.routeOf(admit.Tenant).isWhole() {
+		return Receipt{Refusal: Unserved}
 	}
 	if dated := program.Date(e.state.NowMs); dated != nil {
 		request = dated
@@ -227,8 +233,9 @@ func (e *Engine) surveyLanes(tenant string, plan *Plan) (wait outlook, full bool
 	}
 	var set *laneSet
 	var looked string
+	route := e.directory.routeOf(tenant)
 	for i, spec := range e.calls {
-		name, inLane := e.laneOf(plan, i)
+		name, inLane := e.laneOf(plan, i, route[spec.system.index])
 		if !inLane {
 			continue
 		}
@@ -238,7 +245,7 @@ func (e *Engine) surveyLanes(tenant string, plan *Plan) (wait outlook, full bool
 		if set == nil {
 			continue
 		}
-		l, stepped := &set.lanes[spec.system.index], spec.system.isStepped()
+		l, stepped := &set.lanes[spec.system.index], route[spec.system.index].IsStepped()
 		if stepped && l.claims >= maxSteppedLane || l.claims >= maxPipelinedLane {
 			return wait, true
 		}
@@ -281,7 +288,7 @@ func (e *Engine) blankTask() *Task {
 	task.calls, task.Calls = slices.Grow(task.callSpace[:0], len(e.calls))[:len(e.calls)], task.wireSpace[:0]
 	for i := range e.calls {
 		call := &task.calls[i]
-		call.task, call.spec, call.system = task, &e.calls[i], e.calls[i].system
+		call.task, call.spec = task, &e.calls[i]
 		task.Calls = append(task.Calls, &call.Call)
 	}
 	return task
@@ -307,13 +314,17 @@ func (e *Engine) enter(task *Task, program Program) {
 	}
 	var set *laneSet
 	var opened string
+	route := e.directory.routeOf(task.Tenant)
 	for i := range task.calls {
 		call := &task.calls[i]
-		if name, inLane := e.laneOf(plan, i); inLane && call.unfinished() && !call.LeftLane {
+		if call.instance = route[call.spec.system.index]; call.wasSent() {
+			call.check = batch.CheckOf(call.scratchID())
+		}
+		if name, inLane := e.laneOf(plan, i, call.instance); inLane && call.unfinished() && !call.LeftLane {
 			if name != opened { // A task's calls mostly share one set.
 				set, opened = e.openLanes(e.callLanesKey(task.Tenant, name)), name
 			}
-			set.lanes[call.system.index].reserve(&call.claim, task, call)
+			set.lanes[call.spec.system.index].reserve(&call.claim, task, call)
 		}
 		call.count(+1)
 	}

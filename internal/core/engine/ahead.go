@@ -1,6 +1,9 @@
 package engine
 
-import "larchfield.example/unidose/internal/core/wire/batch"
+import (
+	"larchfield.example/unidose/internal/core/engine/outbound"
+	"larchfield.example/unidose/internal/core/wire/batch"
+)
 
 // A task lies idle for a whole call, and leaves the processor's cache meanwhile. To follow its
 // pointers then is to wait for memory at every step. But the processor overlaps reads that don't
@@ -11,19 +14,21 @@ const tasksAtOnce = 64
 
 // expect brings into the cache the tasks that the next replies, up to that many, are for. It
 // changes nothing.
-func (e *Engine) expect(replies batch.Replies, count int) {
-	links, tasks := make([]*link[call], 0, tasksAtOnce), make([]*Task, 0, tasksAtOnce)
-	for len(links) < count && e.byNumber.count > 0 {
+func (e *Engine) expect(system string, replies batch.Replies, count int) {
+	refs, tasks := make([]outbound.Ref, 0, tasksAtOnce), make([]*Task, 0, tasksAtOnce)
+	var in *instance
+	for range count {
 		reply, status := replies.Next()
 		if status != batch.Sound {
 			break
 		}
-		links = append(links, *e.byNumber.bucket(placeOf(reply.Call.Nonce, reply.Call.Number)))
-	}
-	for _, first := range links {
-		if first != nil { // The first of a chain is nearly always the one.
-			tasks = append(tasks, first.item.task)
+		in = e.instanceAfter(in, system, reply.Call.Instance)
+		if ref, out := in.findOut(reply.Call); out {
+			refs = append(refs, ref)
 		}
+	}
+	for _, ref := range refs {
+		tasks = append(tasks, e.tasks.slots[ref.Slot()])
 	}
 	e.warm(tasks)
 	for _, t := range tasks {
@@ -42,7 +47,7 @@ func (e *Engine) warm(tasks []*Task) {
 			int(t.endingCalls) + len(t.readSpace[0]) + int(t.replySpace[0]+t.replySpace[64]+t.replySpace[128])
 		for i := range t.callSpace {
 			c := &t.callSpace[i]
-			sum += int(c.Stage) + int(c.Epoch) + len(c.Settlers) + c.boundAt + int(c.binding.Tick) + len(c.binding.Settlers)
+			sum += int(c.Stage) + int(c.Epoch) + len(c.Settlers) + int(c.check) + int(c.binding.Tick) + len(c.binding.Settlers)
 		}
 	}
 	for _, t := range tasks {

@@ -23,8 +23,6 @@ const (
 	million     = 1_000_000
 	// A system that more tasks than this do without is one that few need.
 	maxSkippedPPM = million * 3 / 4
-	// Once so many tasks in a row have spared a system, the next are expected to.
-	manySpared = 8
 )
 
 // An allowance is the percentage of the deadline that a queue may take to clear. A tenant may hold
@@ -37,8 +35,11 @@ var likelyWork, possibleWork = allowance{40, 6}, allowance{48, 12}
 
 // isBacklogged reports whether a new task of the tenant would wait too long.
 func (e *Engine) isBacklogged(tenant string) bool {
-	for _, s := range e.systems {
-		if !e.parksFor(s) && (e.overfills(tenant, s) || e.overfillsProbation(tenant, s)) {
+	for _, in := range e.directory.routeOf(tenant) {
+		if e.parksFor(in) {
+			continue
+		}
+		if e.overfills(tenant, in) || e.overfillsProbation(tenant, in) || e.hasItsShare(in) {
 			return true
 		}
 	}
@@ -46,7 +47,7 @@ func (e *Engine) isBacklogged(tenant string) bool {
 }
 
 // The settings may name any system, but a task that waits for its reply, or in its lane, is never parked.
-func (e *Engine) parksFor(s *system) bool { return s.marked && e.mayDefer(s) }
+func (e *Engine) parksFor(in *instance) bool { return in.system.marked && e.mayDefer(in.system) }
 
 // turns measures a queue of that length, for a tenant that holds that much of it.
 func (a allowance) turns(length, held, perTurn int) int64 {
@@ -62,24 +63,24 @@ func (e *Engine) exceeds(a allowance, length, held, perTurn int, turnUS int64) b
 }
 
 // A system that few tasks need must not stop the others, as it would if it were gone for good.
-func (e *Engine) isDoneWithout(s *system) bool {
-	return s.fewNeedIt() && e.outOfReach(s) && e.state.Ticks > s.Health.LostTick+e.briefOutageTicks()
+func (e *Engine) isDoneWithout(in *instance) bool {
+	return in.fewNeedIt() && e.outOfReach(in) && e.state.Ticks > in.breaker.LostTick()+e.briefOutageTicks()
 }
 
-func (e *Engine) overfills(tenant string, s *system) bool {
-	if e.isDoneWithout(s) {
+func (e *Engine) overfills(tenant string, in *instance) bool {
+	if e.isDoneWithout(in) {
 		return false
 	}
-	needed, planned := e.callsOf(tenant, s)
-	return e.exceeds(possibleWork, s.needed+s.planned, needed+planned, e.sureWindow(s), e.turnUS(s)) ||
-		(needed > 0 || !s.fewNeedIt()) && e.likelyWaitUS(tenant, s, 0) > e.allowedUS(likelyWork)
+	needed, planned := e.callsOf(tenant, in)
+	return e.exceeds(possibleWork, in.Needed+in.Planned, needed+planned, e.sureWindow(in), e.turnUS(in)) ||
+		(needed > 0 || !in.fewNeedIt()) && e.likelyWaitUS(tenant, in, 0) > e.allowedUS(likelyWork)
 }
 
 // likelyWaitUS is how long the system's likely work holds up a new task of the tenant, less some calls that are counted elsewhere.
-func (e *Engine) likelyWaitUS(tenant string, s *system, counted int) int64 {
-	needed, planned := e.callsOf(tenant, s)
-	length := max(0, s.needed+s.likely(s.planned)-counted)
-	return likelyWork.turns(length, needed+s.likely(planned), e.sureWindow(s)) * e.turnUS(s)
+func (e *Engine) likelyWaitUS(tenant string, in *instance, counted int) int64 {
+	needed, planned := e.callsOf(tenant, in)
+	length := max(0, in.Needed+in.likely(in.Planned)-counted)
+	return likelyWork.turns(length, needed+in.likely(planned), e.sureWindow(in)) * e.turnUS(in)
 }
 
 // jointPercent of the deadline is for a backlog and the rounds behind it. It is under a half even if turns are a tenth slower than learnt.
@@ -93,9 +94,9 @@ func (e *Engine) areTooManyRounds(tenant string, a allowance, rounds, held int, 
 		return false
 	}
 	var backlogUS int64
-	for _, s := range e.systems {
-		if !e.parksFor(s) && !e.isDoneWithout(s) {
-			backlogUS = max(backlogUS, e.likelyWaitUS(tenant, s, s.likely(rounds))) // A round stands for one task's call.
+	for _, in := range e.directory.routeOf(tenant) {
+		if !e.parksFor(in) && !e.isDoneWithout(in) {
+			backlogUS = max(backlogUS, e.likelyWaitUS(tenant, in, in.likely(rounds))) // A round stands for one task's call.
 		}
 	}
 	backlogUS = min(backlogUS, e.allowedUS(likelyWork))
@@ -105,38 +106,38 @@ func (e *Engine) areTooManyRounds(tenant string, a allowance, rounds, held int, 
 // overfillsProbation is for a system that tasks have been sparing: they need it, act, and then have
 // nothing to tell it, as when a bin is empty. Such a probe ends no probation, so the tasks go on one
 // at a time even once the system is back.
-func (e *Engine) overfillsProbation(tenant string, s *system) bool {
+func (e *Engine) overfillsProbation(tenant string, in *instance) bool {
 	// In lanes, the many tasks that don't need the system pass that queue, and must not be refused for it.
-	if !s.Health.Probation || s.Health.Spared < manySpared || s.fewNeedIt() && !e.state.Settings.GetTotal() {
+	if !in.breaker.OnProbation() || !in.breaker.IsSpared() || in.fewNeedIt() && !e.state.Settings.GetTotal() {
 		return false
 	}
-	needed, planned := e.callsOf(tenant, s)
-	return e.exceeds(likelyWork, s.needed+s.likely(s.planned), needed+s.likely(planned), 1, e.roundUS())
+	needed, planned := e.callsOf(tenant, in)
+	return e.exceeds(likelyWork, in.Needed+in.likely(in.Planned), needed+in.likely(planned), 1, e.roundUS(tenant))
 }
 
-func (s *system) fewNeedIt() bool { return s.Health.SkippedPpm > maxSkippedPPM }
+func (in *instance) fewNeedIt() bool { return in.Health.SkippedPpm > maxSkippedPPM }
 
 // callsOf counts the tenant's needed calls to the system, and as many as it may have planned.
-func (e *Engine) callsOf(tenant string, s *system) (needed, planned int) {
-	needed = s.needers.Held(tenant)
-	return needed, min(s.planned, max(0, e.share.Held(tenant)-needed))
+func (e *Engine) callsOf(tenant string, in *instance) (needed, planned int) {
+	needed = in.needers.Held(tenant)
+	return needed, min(in.Planned, max(0, e.share.Held(tenant)-needed))
 }
 
 // countSpared comes just before a call is dropped.
 func (c *call) countSpared() {
-	if h := c.system.Health; c.Stage == wire.Call_NEEDED && c.task.hasActed() {
-		h.Spared = min(h.Spared+1, manySpared)
+	if c.Stage == wire.Call_NEEDED && c.task.hasActed() {
+		c.instance.breaker.Spare()
 	}
 }
 
 // likely is how many of so many planned calls will be needed, if tasks go on as they have of late.
-func (s *system) likely(planned int) int {
-	return planned - int(int64(planned)*s.Health.SkippedPpm/million)
+func (in *instance) likely(planned int) int {
+	return planned - int(int64(planned)*in.Health.SkippedPpm/million)
 }
 
 // countUse follows the change that shows whether a planned call is needed.
 func (c *call) countUse() {
-	switch h := c.system.Health; {
+	switch h := c.instance.Health; {
 	case c.Stage != wire.Call_DROPPED:
 		h.SkippedPpm -= h.SkippedPpm / skipSamples
 	case c.task.Result != Failed:
@@ -145,22 +146,22 @@ func (c *call) countUse() {
 }
 
 // turnUS is how long a call keeps its place in the system's window.
-func (e *Engine) turnUS(s *system) int64 {
-	return cmp.Or(s.Health.TurnUs, e.callMS()*1000/firstTurnShare)
+func (e *Engine) turnUS(in *instance) int64 {
+	return cmp.Or(in.Health.TurnUs, e.callMS(in)*1000/firstTurnShare)
 }
 
-func (e *Engine) callMS() int64 { return tickMS * int64(e.state.Settings.GetCallTicks()) }
+func (e *Engine) callMS(in *instance) int64 { return tickMS * int64(e.timeAt(in).Call) }
 
 // timeTurn follows a good reply to a call that is out. The sample is capped, because the
 // cell's time also runs while the cell stalls.
 func (c *call) timeTurn() {
-	e, h := c.task.engine, c.system.Health
-	if !c.counted.isAwaited() {
+	e, h := c.task.engine, c.instance.Health
+	if !c.counted.IsAwaited() {
 		return
 	}
-	samples := min(max(minTurnSamples, turnWindows*e.sureWindow(c.system)), maxTurnSamples)
+	samples := min(max(minTurnSamples, turnWindows*e.sureWindow(c.instance)), maxTurnSamples)
 	h.TurnSamples = min(max(h.TurnSamples, firstTurnSamples)+1, uint32(samples))
-	tookUS, turnUS := 1000*min(max(0, e.state.NowMs-c.Binding.BoundMs), 2*e.callMS()), e.turnUS(c.system)
+	tookUS, turnUS := 1000*min(max(0, e.state.NowMs-c.Binding.BoundMs), 2*e.callMS(c.instance)), e.turnUS(c.instance)
 	h.TurnUs = turnUS + (tookUS-turnUS)/int64(h.TurnSamples)
 	h.InRound = h.InRound || c.task.HoldsClaims && (len(c.task.Reads) > 0 || !c.spec.Harmless)
 }

@@ -5,14 +5,9 @@ import "larchfield.example/unidose/internal/core/wire"
 // A bad reply is one that is too long or malformed. Nothing is guessed from it: its
 // call is in doubt until a good reply comes or a person resolves it.
 
-const (
-	// maxBadInARow calls with bad replies, and no good one between them, mean that
-	// the system is broken. From then on its bad replies count as silence.
-	maxBadInARow = 16
-	// maxDoublings caps the wait between two requests to settle a call with bad
-	// replies. By default it ends at a little over three minutes.
-	maxDoublings = 6
-)
+// maxDoublings caps the wait between two requests to settle a call with bad
+// replies. By default it ends at a little over three minutes.
+const maxDoublings = 6
 
 // Unreadable stands in an incident for a reply that was too bad to pass on.
 const Unreadable = `"unreadable"`
@@ -20,12 +15,12 @@ const Unreadable = `"unreadable"`
 func (e *Engine) badReply(bad *wire.BadReply) Refusal {
 	switch call := e.boundCall(bad.Call); {
 	case call == nil && bad.Performed:
-		late := &wire.Reply{Call: bad.Call, Body: bad.Abridged, Shim: bad.Shim}
+		late := &wire.Reply{Call: bad.Call, Body: bad.Abridged, Shim: bad.Shim, Instance: bad.Instance}
 		if len(late.Body) == 0 {
 			late.Body = []byte(Unreadable)
 		}
 		return e.lateReply(late)
-	case call == nil:
+	case call == nil, !wentTo(&call.Call, bad.Instance):
 	case !entitled(bad.Shim, false, call.Binding):
 		return Unentitled
 	default:
@@ -36,14 +31,13 @@ func (e *Engine) badReply(bad *wire.BadReply) Refusal {
 
 func (c *call) takeBadReply(bad *wire.BadReply) {
 	e, b := c.task.engine, c.Binding
-	switch h := c.system.Health; {
+	switch {
 	case b.BadReplies > 0:
 	case len(bad.Abridged) > 0 && c.reader().understands(bad.Abridged):
 		// Its only fault is its length, or that it is not final, so the system is at work.
-		h.BadInARow = 0
+		c.instance.breaker.GoodReply()
 		e.hear(c)
-	case h.BadInARow < maxBadInARow:
-		h.BadInARow++
+	case c.instance.breaker.BadReply():
 		e.hearBadly(c)
 	}
 	if c.isRepeatable() {
@@ -90,13 +84,13 @@ func (c *call) mayLeaveLane() bool {
 // mayAskAgain reports whether it is time to ask for a reply that was bad. It will
 // most likely be as bad again, so each wait is twice the last, whatever the epoch.
 func (c *call) mayAskAgain() bool {
-	b, state := c.Binding, c.task.engine.state
-	wait := uint64(state.Settings.CallTicks) << min(b.BadReplies-1, maxDoublings)
-	return b.SettleEpoch == 0 || state.Ticks >= b.SettleTick+wait
+	b, now := c.Binding, c.time()
+	wait := now.Call << min(b.BadReplies-1, maxDoublings)
+	return b.SettleEpoch == 0 || now.Tick >= b.SettleTick+wait
 }
 
 // beyondHope reports whether the call's reply was bad or missing, and no better one is expected.
 func (c *call) beyondHope() bool {
 	b := c.Binding
-	return b.BadReplies > 1 || b.BadReplies == 1 && !c.system.Settle || c.hasNoWayLeft()
+	return b.BadReplies > 1 || b.BadReplies == 1 && !c.instance.Settle || c.hasNoWayLeft()
 }

@@ -5,6 +5,7 @@ import (
 	"strconv"
 	"strings"
 
+	"larchfield.example/unidose/internal/core/engine/outbound"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/core/wire/batch"
 )
@@ -12,15 +13,15 @@ import (
 // A call is one task's part in one of the calls that the rules declare.
 type call struct {
 	wire.Call
-	task   *Task
-	spec   *declaredCall
-	system *system
-	claim  claim
+	task *Task
+	spec *declaredCall
+	// instance is the one that serves its tenant now. Call.Instance names the one that it was made to.
+	instance *instance
+	claim    claim
 	// counted is what count last added to the system's and the lane's totals.
 	counted standing
-	// While it is out, boundAt is its place among the bound calls, and numbered lets a reply find it.
-	boundAt  int
-	numbered link[call]
+	// check is that of the short name of the attempt that is out.
+	check uint32
 	// binding is the memory for Binding.
 	binding wire.Binding
 }
@@ -89,18 +90,23 @@ func (e *Engine) boundCall(id string) *call {
 	return nil
 }
 
-// placeOf is close together for calls that are bound close together. Calls of different epochs may share one.
-func placeOf(nonce, number uint64) uint64 { return nonce + number }
-
-// namedCall is boundCall for the short name of a call to that system. A system has one instance.
-func (e *Engine) namedCall(system *system, name batch.CallName) *call {
-	for call := range e.byNumber.with(placeOf(name.Nonce, name.Number)) {
-		if call.system == system && name.Instance == 0 && call.Binding.Nonce == name.Nonce && batch.CheckOf(call.scratchID()) == name.Check {
-			return call
-		}
+// namedCall is boundCall for the short name of a call to that instance, which may be nil.
+func (e *Engine) namedCall(in *instance, name batch.CallName) *call {
+	if ref, out := in.findOut(name); out {
+		return e.callAt(ref)
 	}
 	return nil
 }
+
+func (in *instance) findOut(name batch.CallName) (ref outbound.Ref, out bool) {
+	if in == nil {
+		return 0, false
+	}
+	return in.out.Find(outbound.Name{Nonce: name.Nonce, Number: name.Number, Check: name.Check})
+}
+
+// wentTo reports whether the call's latest attempt was made to the instance with that id.
+func wentTo(call *wire.Call, instance uint64) bool { return wire.InstanceID(call.Instance) == instance }
 
 // ParseCall returns the task and the system that a call's id names.
 func ParseCall(call string) (tenant, id, system string) {
@@ -143,30 +149,35 @@ func (c *call) bind(request []byte) {
 	e := c.task.engine
 	e.assert(c.Stage == wire.Call_PLANNED || c.Stage == wire.Call_NEEDED, "a call is made only if no attempt is out or answered")
 	e.assert(!c.task.Suspended && c.task.Result == "", "a call is made only for a task that may go on")
+	c.Early = c.Early || c.task.Position == 0
+	id := c.scratchID()
 	c.change(func() {
-		c.Stage, c.Epoch = wire.Call_BOUND, c.system.Number
-		c.Early = c.Early || c.task.Position == 0
+		c.Stage, c.Epoch, c.Instance, c.check = wire.Call_BOUND, c.instance.Number, c.instance.Instance, batch.CheckOf(id)
 		c.BoundAfterUs = e.stampUS - c.task.StampUs
 		c.binding = wire.Binding{
-			Nonce: c.system.Nonce, Shim: c.system.Shim, Number: c.system.nextNumber(), Tick: e.state.Ticks, OnProbation: c.system.Health.Probation,
+			Nonce: c.instance.Nonce, Shim: c.instance.Shim, Number: c.instance.NextNumber(), Tick: e.state.Ticks, OnProbation: c.instance.breaker.OnProbation(),
 			DueTick: e.state.Ticks + c.patience(), BoundMs: e.state.NowMs, RequestBytes: uint32(len(request)),
 			FollowUp: c.keepForFollowUp(request),
 		}
 		c.Binding = &c.binding
 	})
-	e.expectReply(c.system)
-	if c.state() == probing {
-		e.noteProbe(c.system)
+	c.instance.NoteCall(e.state.NowMs)
+	c.instance.breaker.Sent(e.state.Ticks)
+	if c.counted.State == outbound.Probing && e.mayDefer(c.spec.system) {
+		c.instance.breaker.SentDeferredProbe(e.state.Ticks)
 	}
-	e.vote(c, batch.Vote{Request: request, StaleMs: c.staleMS()})
+	e.cast(c.instance, batch.Vote{Request: request, StaleMs: c.staleMS()}.Named(id))
 	e.wakeBehind(&c.claim)
 }
 
-// vote asks the system's shim to make the call or, with no request, to settle it.
-func (e *Engine) vote(c *call, vote batch.Vote) {
-	e.assert(c.system.Open && e.Halt() == "", "a vote is cast only in an open epoch of a cell that is not halted")
-	vote.Call = c.attemptID()
-	c.system.addVote(vote)
+// vote asks the instance's shim about an attempt that is out.
+func (e *Engine) vote(c *call, vote batch.Vote) { e.cast(c.instance, vote.Named(c.scratchID())) }
+
+func (e *Engine) cast(in *instance, vote batch.Vote) {
+	e.assert(in.Open && e.Halt() == "", "a vote is cast only in an open epoch of a cell that is not halted")
+	in.AddVote(vote)
+	e.announce(in)
+	e.stir(in)
 	e.table.digest.add(vote.Call, vote.Request)
 }
 
@@ -214,7 +225,7 @@ func (c *call) void() {
 // drop gives up a call that is not needed, or a harmless one that is still out.
 func (c *call) drop() {
 	c.task.engine.assert(!c.changesOutside(), "a call that may have changed something outside is never dropped")
-	c.system.forgetCall(c)
+	c.forget()
 	c.countSpared()
 	if c.Stage == wire.Call_BOUND {
 		c.retryAhead()

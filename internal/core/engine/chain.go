@@ -140,7 +140,7 @@ func (t *Task) placeInChain() {
 	}
 	for i := range t.calls {
 		if call := &t.calls[i]; call.claim.lane != nil {
-			wait.addPlaced(call.claim.lane.last, call.system.isStepped())
+			wait.addPlaced(call.claim.lane.last, call.instance.IsStepped())
 		}
 	}
 	t.takeRounds(wait.placed, place{})
@@ -158,5 +158,8 @@ var chainWork = allowance{percent: 42, ratio: 1}
 // the systems are slow or have a backlog, or the deadline is short.
 func (e *Engine) isChainTooLong(tenant string, wait outlook) bool {
 	rounds := wait.placed.depth + wait.unplaced().depth
-	return rounds > maxSteppedLane || e.areTooManyRounds(tenant, chainWork, rounds, 0, e.loneRoundUS())
+	if rounds == 0 {
+		return false
+	}
+	return rounds > maxSteppedLane || e.areTooManyRounds(tenant, chainWork, rounds, 0, e.loneRoundUS(tenant))
 }

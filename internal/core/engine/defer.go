@@ -9,54 +9,28 @@ import (
 // The settings may mark a system as one whose calls can be deferred. Tasks then pass their
 // point of no return whether or not it is in reach, and those that it keeps waiting are
 // parked: see park.go.
-//
-// While it is on probation there is always a call to probe it with, and each probe that is
-// lost is one more call in doubt. So probes are spaced ever more widely. If the system can
-// settle, the cell watches for its return by asking that instead, which costs nothing.
 
-const (
-	// reconnectTicks is how long tasks wait in memory for a system that has just gone out of
-	// reach, or been probed. Its shim may only be reconnecting.
-	reconnectTicks = 5
-	// The wait after a lost probe starts at a second, and doubles up to about a minute.
-	probeGapTicks     = 10
-	maxProbeDoublings = 6
-)
+// reconnectTicks is how long tasks wait in memory for a system that has just gone out of
+// reach, or been probed. Its shim may only be reconnecting.
+const reconnectTicks = 5
 
 func (e *Engine) mayDefer(s *system) bool {
-	return !e.state.Settings.GetTotal() && slices.Contains(e.state.Settings.GetDeferrable(), s.Name)
+	return !e.state.Settings.GetTotal() && slices.Contains(e.state.Settings.GetDeferrable(), s.name)
 }
 
 // deferrable is false for a call in a lane, which could not keep its place from the disk.
 func (c *call) deferrable() bool {
-	return c.task.engine.mayDefer(c.system) && c.task.plan.Lanes[c.spec.index] == ""
+	return c.task.engine.mayDefer(c.spec.system) && c.task.plan.Lanes[c.spec.index] == ""
 }
 
 // defers reports whether the tasks that wait for the system should be parked now.
-func (e *Engine) defers(s *system) bool {
-	h := s.Health
-	return !e.hasRoom(s) && (e.takesCalls(s) || e.state.Fence != nil || e.state.Ticks >= max(h.LostTick, h.ProbeTick)+reconnectTicks)
-}
-
-// noteProbe follows the sending of a probe. One that skipped its gap does not double the next.
-func (e *Engine) noteProbe(s *system) {
-	if !e.mayDefer(s) {
-		return
-	}
-	if e.probeGapIsOver(s) {
-		s.Health.Probes++
-	}
-	s.Health.ProbeTick = e.state.Ticks
+func (e *Engine) defers(in *instance) bool {
+	return !e.hasRoom(in) && (e.takesCalls(in) || e.state.Fence != nil || e.state.Ticks >= in.breaker.TriedTick()+reconnectTicks)
 }
 
 // probeIsDue needs no gap if no call is in doubt, as after a person has reconciled.
-func (e *Engine) probeIsDue(s *system) bool {
-	return e.state.Ticks >= s.Health.RestUntilTick && (s.inDoubt == 0 || e.probeGapIsOver(s))
-}
-
-func (e *Engine) probeGapIsOver(s *system) bool {
-	h := s.Health
-	return h.Probes == 0 || e.state.Ticks >= h.ProbeTick+probeGapTicks<<min(h.Probes-1, maxProbeDoublings)
+func (e *Engine) probeIsDue(in *instance) bool {
+	return !in.breaker.IsResting(e.state.Ticks) && (in.InDoubt == 0 || in.breaker.GapIsOver(e.state.Ticks))
 }
 
 // mayCommitUnsent follows a pass that took the rules to their end. It reports whether they have
@@ -87,9 +61,9 @@ func (t *Task) parkIfDeferred() {
 	}
 	due := false
 	for i := range t.calls {
-		if system := t.calls[i].system; remains(i) {
-			system.parkable.Set(t.number, t)
-			due = due || t.engine.defers(system)
+		if in := t.calls[i].instance; remains(i) {
+			in.parkable.Insert(t.number)
+			due = due || t.engine.defers(in)
 		}
 	}
 	if !due {
@@ -110,7 +84,7 @@ func (t *Task) parkIfDeferred() {
 // takes the proof that has come for it when it is resumed.
 func (c *call) passTurn() {
 	t := c.task
-	if t.Resumed == 0 || t.Fault != "" || !c.system.Health.Probation || c.Stage != wire.Call_NEEDED {
+	if t.Resumed == 0 || t.Fault != "" || !c.instance.breaker.OnProbation() || c.Stage != wire.Call_NEEDED {
 		return
 	}
 	for i := range t.calls {
@@ -118,12 +92,12 @@ func (c *call) passTurn() {
 			return
 		}
 	}
-	c.system.Health.Probes = 0
+	c.instance.breaker.EndGap()
 	t.park()
 }
 
 // wasSettled reports whether an attempt was sent and then found void. The word for that may
 // prove false, so the call waits in memory, and in its cell, where the proof will come. But see passTurn.
 func (c *call) wasSettled() bool {
-	return slices.ContainsFunc(c.task.Settled, func(s *wire.Settled) bool { return CallName(s.Call) == c.spec.Name })
+	return slices.ContainsFunc(c.task.Settled, func(in *wire.Settled) bool { return CallName(in.Call) == c.spec.Name })
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"larchfield.example/unidose/internal/core/engine/breaker"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/core/wire/batch"
 )
@@ -22,12 +23,12 @@ func (e *Engine) trySettle(call *call) {
 
 // askIfDue is for a call in doubt, and has no regard for its lane.
 func (e *Engine) askIfDue(call *call, inBatch bool) {
-	system, binding := call.system, call.Binding
-	if binding.Stopped || !system.Open || !system.Settle || system.votesKept() >= e.maxOut() || e.Halt() != "" {
+	in, binding := call.instance, call.Binding
+	if binding.Stopped || !in.Settle || !call.mayBeAskedAbout() {
 		return
 	}
 	early := call.mayAskEarly()
-	if !early && binding.SettleEpoch == system.Number && !call.questionIsOverdue() {
+	if !early && binding.SettleEpoch == in.Number && !call.questionIsOverdue() {
 		return
 	}
 	if !early && binding.BadReplies > 0 && !call.mayAskAgain() {
@@ -44,20 +45,27 @@ func (e *Engine) askIfDue(call *call, inBatch bool) {
 
 // ask casts a vote about an attempt that is out, and lets the open epoch's shim answer for it.
 func (e *Engine) ask(call *call, vote batch.Vote) {
-	system, binding := call.system, call.Binding
+	in, binding := call.instance, call.Binding
 	e.vote(call, vote)
-	binding.SettleEpoch, binding.SettleTick, binding.SettleMs = system.Number, e.state.Ticks, e.state.NowMs
-	system.Health.AskedTick = e.state.Ticks
-	if !slices.Contains(binding.Settlers, system.Shim) {
-		binding.Settlers = append(binding.Settlers, system.Shim)
+	binding.SettleEpoch, binding.SettleTick, binding.SettleMs = in.Number, e.state.Ticks, e.state.NowMs
+	in.breaker.Asked(e.state.Ticks)
+	if !slices.Contains(binding.Settlers, in.Shim) {
+		binding.Settlers = append(binding.Settlers, in.Shim)
 	}
+}
+
+// mayBeAskedAbout reports whether a vote about the attempt can be cast now. In a restored cell its tenant may
+// have gone to another instance, which would only say that it had never heard of it.
+func (c *call) mayBeAskedAbout() bool {
+	e, in := c.task.engine, c.instance
+	return in.Open && c.Instance == in.Instance && in.VotesKept() < e.maxOut() && e.Halt() == ""
 }
 
 // questionIsOverdue goes by the cell's time as well, since most of a busy cell's ticks lag. But only the
 // second tick that counts shows that the question has left, so a cell that stalls piles up no copies of it.
 func (c *call) questionIsOverdue() bool {
 	e, b := c.task.engine, c.Binding
-	return e.timeIsUp(b.SettleTick) || e.state.Ticks >= b.SettleTick+minQuietTicks && e.state.NowMs >= b.SettleMs+e.callMS()
+	return c.time().IsUp(b.SettleTick) || e.state.Ticks >= b.SettleTick+breaker.QuietTicks && e.state.NowMs >= b.SettleMs+e.callMS(c.instance)
 }
 
 // From backedOffVoids on, a call's attempts are made at their slowest pace.
@@ -90,7 +98,7 @@ func (c *call) graceTicks() uint64 {
 		return 0
 	}
 	settings := c.task.engine.state.Settings
-	unit := uint64(settings.CallTicks)
+	unit := c.time().Call
 	if !c.spec.Harmless && c.task.canFailBut(c) {
 		unit = max(unit, uint64(settings.DeadlineMs/10/tickMS))
 	}
@@ -133,7 +141,7 @@ const maxSettledInTurn = 8
 // A system that takes its questions in order still settles the lane from its newest call back. None is bound
 // to, so this is only for a call whose task can fail, as it must if a later call arrives between two questions.
 func (c *call) mayJoinBatch() bool {
-	next, epoch := c.nextOut(), c.system.Number
+	next, epoch := c.nextOut(), c.instance.Number
 	return c.inDoubt() && c.Binding.Alone && c.task.canFailBut(c) && c.Binding.SettleEpoch != epoch && (next == nil || next.Binding.SettleEpoch == epoch)
 }
 
@@ -156,9 +164,9 @@ func (e *Engine) resolve(resolve *wire.Resolve) Receipt {
 	if len(body) == 0 && resolve.Redeliveries != call.redeliveries() {
 		return Receipt{Refusal: Redelivered}
 	}
-	if len(body) == 0 && (call.Binding.Nonce == call.system.Nonce || call.redeliveries() > 0 && call.Binding.SettleEpoch == call.system.Number) {
+	if len(body) == 0 && (call.Binding.Nonce == call.instance.Nonce || call.redeliveries() > 0 && call.Binding.SettleEpoch == call.instance.Number) {
 		// Its epoch may yet forward the attempt, and has calls out behind it.
-		e.shut(call.system, true)
+		e.shut(call.instance, true)
 	}
 	e.settle(call, body, resolve.Logged)
 	resolve.AtMs = e.state.NowMs

@@ -40,21 +40,23 @@ type Engine struct {
 	// call them again, and their shims still remember.
 	retired []*wire.Epoch
 	stampUS int64
-	// past, founding and tokens are kept in the table.
-	past     past
-	founding *placement.Founding
-	tokens   tokens
+	// past, directory, founding and tokens are kept in the table.
+	past      past
+	directory *directory
+	founding  *placement.Founding
+	tokens    tokens
 
 	// Everything below follows from the saved state, and Restore rebuilds it.
 	tasks  byAdmission
 	byName nameIndex[Task]
-	bound  boundCalls
-	// byNumber has the same calls, by the placeOf their bindings.
-	byNumber index[call]
-	lanes    nameIndex[laneSet]
-	share    fair.Share
-	rounds   rounds
-	chains   chains
+	// awake has those instances by their indexes. stirred has those whose waiting tasks may be able to go on,
+	// and news those that TakeNews will give.
+	awake         btree.Map[int, *instance]
+	stirred, news []*instance
+	lanes         nameIndex[laneSet]
+	share         fair.Share
+	rounds        rounds
+	chains        chains
 	// stuck counts the calls that resumed tasks can't make, because they have a fault.
 	stuck fair.Share
 	// paused has the calls whose tasks wait for their pauses to end.
@@ -98,6 +100,7 @@ func (e *Engine) Begin(entry *wire.Entry) {
 	e.callRoll(entry.Stretch, entry.RollCall)
 	if e.state.Settings == nil {
 		e.state.Settings = entry.Settings
+		e.takeFirstInstances(entry.Instances)
 		e.takeFirstWindows(entry.FirstWindows)
 		e.demandCharter(entry)
 	}
@@ -209,6 +212,9 @@ func (e *Engine) unwake(task *Task) {
 func compareNumbers(a, b *Task) int { return cmp.Compare(a.number, b.number) }
 
 func (e *Engine) wakeAll() {
+	for _, in := range e.directory.instances {
+		e.stir(in)
+	}
 	for task := range e.tasks.all() {
 		e.wake(task)
 	}
@@ -221,31 +227,15 @@ func (e *Engine) wakeAll() {
 func (e *Engine) runWoken() {
 	for e.runs() {
 		var next *Task
-		if len(e.woken) > 0 {
+		switch waiter, from := e.firstReady(); {
+		case len(e.woken) > 0 && (from == nil || e.woken[0].number <= waiter):
 			next = e.woken[0]
-		}
-		var from *btree.Map[uint64, *Task]
-		for _, system := range e.systems {
-			_, waiter, ok := system.waiters.Min()
-			if ok && (next == nil || waiter.number < next.number) && e.hasRoom(system) {
-				next, from = waiter, &system.waiters
-			}
-			_, waiter, ok = system.heldBack.Min()
-			if ok && (next == nil || waiter.number < next.number) && e.mayStake(system) {
-				next, from = waiter, &system.heldBack
-			}
-			_, waiter, ok = system.parkable.Min()
-			if ok && (next == nil || waiter.number < next.number) && e.defers(system) {
-				next, from = waiter, &system.parkable
-			}
-		}
-		switch {
-		case next == nil:
-			return
-		case from != nil:
-			from.Delete(next.number)
-		default:
 			e.unwake(next)
+		case from != nil:
+			from.Delete(waiter)
+			next, _ = e.tasks.Get(waiter)
+		default:
+			return
 		}
 		next.resume()
 	}

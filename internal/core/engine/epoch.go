@@ -1,145 +1,117 @@
 package engine
 
 import (
-	"iter"
+	"cmp"
+	"slices"
 
-	"github.com/tidwall/btree"
-
-	"larchfield.example/unidose/internal/core/fair"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
-// A system is an outside system with its latest epoch.
-type system struct {
-	Name string
-	*wire.Epoch
-	index int
-	// harmless says that every call which the rules declare for it is.
-	harmless bool
-	// marked says that the rules declare one of its calls Deferrable.
-	marked bool
-	// waiters are the tasks that wait for it to have room, and heldBack those that
-	// wait for its word before they pass their point of no return. parkable has those
-	// that will be parked if it defers its calls.
-	waiters, heldBack, parkable btree.Map[uint64, *Task]
-	totals
-	// needers counts its needed calls by their tenants.
-	needers fair.Share
-	starts  voteStarts
+// addressed returns the instance that a shim's command is about, awake. It returns nil if there is none.
+func (e *Engine) addressed(system string, id uint64) *instance {
+	in := e.directory.find(system, id)
+	if in != nil {
+		e.rouse(in)
+	}
+	return in
 }
 
-func (s *system) unavailable() Outcome { return Outcome{Failed, s.Name + "_unavailable"} }
-
-func (e *Engine) system(name string) *system {
-	for _, system := range e.systems {
-		if system.Name == name {
-			return system
-		}
+// callsOut returns the instance's calls that are out, in order of admission.
+func (e *Engine) callsOut(in *instance) []*call {
+	calls := make([]*call, 0, in.out.Len())
+	for attempt := range in.out.All() {
+		calls = append(calls, e.callAt(attempt.Call))
 	}
-	return nil
-}
-
-// callsTo goes through the calls of every task in flight, in order of admission.
-func (e *Engine) callsTo(system *system) iter.Seq[*call] {
-	return func(yield func(*call) bool) {
-		for task := range e.tasks.all() {
-			for i := range task.calls {
-				if call := &task.calls[i]; call.system == system && !yield(call) {
-					return
-				}
-			}
-		}
-	}
+	slices.SortFunc(calls, func(a, b *call) int { return cmp.Or(compareNumbers(a.task, b.task), a.spec.index-b.spec.index) })
+	return calls
 }
 
 func (e *Engine) openEpoch(open *wire.OpenEpoch) {
-	system := e.system(open.System)
-	// Zero is what a shim with no epoch says that it holds, so nobody would find
-	// an epoch with that nonce silent.
-	if system == nil || open.Number != system.Number+1 || open.Nonce == 0 {
+	in := e.addressed(open.System, open.Instance)
+	if in == nil || !in.IsNext(open) || !in.mayFront(open.Shim) {
 		return
 	}
-	e.shut(system, true)
-	system.Epoch = &wire.Epoch{
-		Number: open.Number, Nonce: open.Nonce, Shim: open.Shim, Open: true,
-		Ordered: open.Ordered, Settle: open.Settle, Window: open.Window, SureWindow: open.SureWindow, Health: system.Health,
-		Abilities: open.Abilities,
-	}
+	e.shut(in, true)
+	in.Begin(open)
+	e.announce(in)
 	if open.Restarted {
-		e.noteLostCalls(system)
+		e.noteLostCalls(in)
 	}
-	for call := range e.callsTo(system) {
+	// No task need be woken in case the system has become ordered. Those behind a call that is out wait for its end.
+	for _, call := range e.callsOut(in) {
 		e.trySettle(call)
-		if call.unfinished() {
-			e.wake(call.task) // The system may have become ordered.
-		}
 	}
 }
 
 func (e *Engine) closeEpoch(close *wire.CloseEpoch) {
-	system := e.system(close.System)
-	if system == nil {
+	in := e.addressed(close.System, close.Instance)
+	if in == nil {
 		return
 	}
 	switch {
-	case close.Number == system.Number+1:
+	case close.Number == in.Number+1:
 		// It has overtaken its own OpenEpoch, which must now fail.
-		e.shut(system, true)
-		system.Number, system.Nonce = close.Number, close.Nonce
-	case close.Nonce == system.Nonce && system.Open:
+		e.skipTo(in, close.Number, close.Nonce)
+	case in.Holds(close.Nonce):
 		// Only the first close counts. While a shim's own is on its way through a slow log,
 		// the leader sees an epoch that nobody holds, and adds another.
-		e.shut(system, !close.Draining)
+		e.shut(in, !close.Draining)
 		if !close.Draining {
-			e.putOnProbation(system)
+			e.putOnProbation(in)
 		}
 	}
-	if close.Restarted && close.Nonce == system.Nonce {
-		e.noteLostCalls(system)
+	if close.Restarted && close.Nonce == in.Nonce {
+		e.noteLostCalls(in)
 	}
 	if close.Forwarded == nil {
 		return
 	}
-	for call := range e.callsTo(system) {
+	for _, call := range e.callsOut(in) {
 		if b := call.Binding; b != nil && b.Nonce == close.Nonce && b.Number > *close.Forwarded && !call.contradicts(nil, true) {
 			call.void()
 		}
 	}
 }
 
-// shut closes the system's epoch. That proves nothing about its calls: a shim
-// that hasn't heard may go on forwarding them.
-func (e *Engine) shut(system *system, doubt bool) {
-	if !system.Open {
+// shut closes the instance's epoch, if that is open.
+func (e *Engine) shut(in *instance, doubt bool) {
+	if !in.Open {
 		return
 	}
-	e.noteLoss(system)
-	system.Open, system.Votes, system.starts = false, nil, nil
-	for call := range e.callsTo(system) {
-		if call.counted.isAwaited() {
+	e.rouse(in)
+	e.announce(in)
+	in.breaker.Lose(e.state.Ticks)
+	in.Close()
+	for _, call := range e.callsOut(in) {
+		if call.counted.IsAwaited() {
 			call.change(func() { call.Binding.InDoubt, call.Binding.DoubtTick = doubt, e.state.Ticks })
 		}
 	}
 }
 
+func (e *Engine) skipTo(in *instance, number, nonce uint64) {
+	e.rouse(in)
+	e.announce(in)
+	e.shut(in, true)
+	in.SkipTo(number, nonce)
+}
+
 func (e *Engine) forwarded(forwarded *wire.Forwarded) {
-	system := e.system(forwarded.System)
-	if system == nil || !system.Open || system.Nonce != forwarded.Nonce {
+	in := e.addressed(forwarded.System, forwarded.Instance)
+	if in == nil || !in.Holds(forwarded.Nonce) || forwarded.Through >= in.NextNumber() {
 		return
 	}
-	if forwarded.PassedOver && forwarded.Through == system.nextNumber()-1 {
-		e.noteLostCalls(system)
+	if forwarded.PassedOver && forwarded.Through == in.NextNumber()-1 {
+		e.noteLostCalls(in)
 	}
-	if forwarded.Through > system.Forwarded && forwarded.Through < system.nextNumber() {
-		system.dropVotes(forwarded.Through)
-		system.Window, system.SureWindow = forwarded.Window, forwarded.SureWindow
-	}
+	in.DropVotes(forwarded.Through)
+	in.Resize(forwarded.Window, forwarded.SureWindow)
 }
 
 // unsent takes back an attempt on the word of the epoch that it was bound to, open or closed.
 func (e *Engine) unsent(unsent *wire.Unsent) {
 	call := e.boundCall(unsent.Call)
-	if call == nil || call.system.Name != unsent.System {
+	if call == nil || call.instance.System != unsent.System {
 		return
 	}
 	if b := call.Binding; b.Nonce == unsent.Nonce && b.Number == unsent.Number && !b.Performed && !call.contradicts(nil, true) {

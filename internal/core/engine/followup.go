@@ -18,7 +18,7 @@ import (
 
 // keepForFollowUp returns nil for a call that can't be followed up, as most can't.
 func (c *call) keepForFollowUp(request []byte) *wire.FollowUp {
-	abilities := c.system.Abilities
+	abilities := c.instance.Abilities
 	if abilities.GetKeyKeptMs() == 0 && len(abilities.GetLookups()) == 0 {
 		return nil
 	}
@@ -30,7 +30,7 @@ func (c *call) keepForFollowUp(request []byte) *wire.FollowUp {
 func (c *call) terms() uint64 {
 	state := c.task.engine.state
 	var terms digest
-	for _, term := range [...]uint64{c.system.Abilities.GetWording(), state.Incarnation, uint64(c.task.SteppedMs), state.Timekeeping.OverdueAdmission} {
+	for _, term := range [...]uint64{c.instance.Abilities.GetWording(), state.Incarnation, uint64(c.task.SteppedMs), state.Timekeeping.OverdueAdmission} {
 		terms.addNumber(term)
 	}
 	return uint64(terms)
@@ -42,7 +42,7 @@ func (c *call) redeliverUntilMS() int64 {
 	if f == nil || f.Terms != c.terms() {
 		return 0
 	}
-	untilMS := c.Binding.BoundMs + min(f.KeyKeptMs, c.system.Abilities.GetKeyKeptMs())/2
+	untilMS := c.Binding.BoundMs + min(f.KeyKeptMs, c.instance.Abilities.GetKeyKeptMs())/2
 	switch {
 	case t.hasActed():
 		return untilMS
@@ -60,11 +60,11 @@ func (c *call) redeliveries() uint32 { return c.Binding.GetFollowUp().GetRedeliv
 func (c *call) lacksReply() bool { return c.inDoubt() || c.Binding.GetNoReply() }
 
 // followUps counts those of one tick.
-type followUps map[*system]int
+type followUps map[*instance]int
 
 // followUp is for each tick, and each call that lacks its reply.
 func (e *Engine) followUp(c *call, made followUps) {
-	if !c.lacksReply() || !c.wasSent() || !c.system.Open || c.task.Suspended {
+	if !c.lacksReply() || !c.wasSent() || !c.instance.Open || c.task.Suspended {
 		return
 	}
 	if c.isRepeatable() {
@@ -74,10 +74,13 @@ func (e *Engine) followUp(c *call, made followUps) {
 		return
 	}
 	f := c.Binding.FollowUp
-	if f == nil || !e.takesFollowUp(c.system, made[c.system]) || !c.followUpIsDue() {
+	if f == nil || !c.mayBeAskedAbout() {
 		return
 	}
-	canLookUp := slices.Contains(c.system.Abilities.GetLookups(), c.spec.Name)
+	if !e.takesFollowUp(c.instance, made[c.instance]) || !c.followUpIsDue() {
+		return
+	}
+	canLookUp := slices.Contains(c.instance.Abilities.GetLookups(), c.spec.Name)
 	// They take turns, and the lookup goes first because it performs nothing.
 	switch lookupsTurn := canLookUp && f.Count%2 == 0; {
 	case c.mayRedeliver() && !lookupsTurn:
@@ -89,18 +92,18 @@ func (e *Engine) followUp(c *call, made followUps) {
 		return
 	}
 	f.Count++
-	made[c.system]++
+	made[c.instance]++
 }
 
 // takesFollowUp leaves most of the window to new calls. A system on probation gets one at a time.
-func (e *Engine) takesFollowUp(s *system, madeThisTick int) bool {
+func (e *Engine) takesFollowUp(in *instance, madeThisTick int) bool {
 	switch {
-	case e.Halt() != "", s.votesKept() >= e.maxOut(), len(s.Votes) >= maxOutBytes:
+	case len(in.Votes) >= maxOutBytes:
 		return false
-	case s.Health.Probation:
-		return e.state.Ticks >= s.Health.AskedTick+askGapTicks
+	case in.breaker.OnProbation():
+		return in.breaker.AskGapIsOver(e.state.Ticks)
 	}
-	return madeThisTick <= e.window(s)/4
+	return madeThisTick <= e.window(in)/4
 }
 
 // followUpIsDue cuts a long wait short once the system or a shim is back, since the outage was most likely the cause.
@@ -113,8 +116,8 @@ func (c *call) followUpIsDue() bool {
 		return true
 	}
 	wait := c.backoffMS(b.FollowUp.Count)
-	if b.SettleEpoch != c.system.Number || b.SettleTick < c.system.Health.BackTick {
-		wait = min(wait, e.callMS())
+	if b.SettleEpoch != c.instance.Number || b.SettleTick < c.instance.breaker.BackTick() {
+		wait = min(wait, e.callMS(c.instance))
 	}
 	return !e.isAhead(b.SettleMs + wait)
 }

@@ -9,7 +9,7 @@ import (
 // A Holdup is one cause for which tasks have been waiting for longer than a call may take,
 // or have been parked.
 type Holdup struct {
-	// System is the one that they wait for. It is empty if they wait for none, as behind a fault.
+	// System is the label of the instance that they wait for. It is empty if they wait for none, as behind a fault.
 	System string
 	// Call is the unanswered call that they wait behind. It is empty if they wait for the system itself.
 	Call string
@@ -40,8 +40,9 @@ func (e *Engine) Holdups() (holdups []Holdup) {
 		}
 	}
 	for _, queue := range e.state.Parking.Queues {
-		if i := slices.IndexFunc(e.systems, func(s *system) bool { return slices.Contains(queue.Systems, s.Name) && e.outOfReach(s) }); i >= 0 && owed(queue) > 0 {
-			count(Holdup{System: e.systems[i].Name}, owed(queue))
+		route := e.directory.routeOf(queue.Tenant)
+		if i := slices.IndexFunc(route, func(in *instance) bool { return slices.Contains(queue.Systems, in.System) && e.outOfReach(in) }); i >= 0 && owed(queue) > 0 {
+			count(Holdup{System: route[i].label}, owed(queue))
 		}
 	}
 	slices.SortStableFunc(holdups, func(a, b Holdup) int { return b.Tasks - a.Tasks })
@@ -56,18 +57,18 @@ func (e *Engine) holdupOf(task *Task, lanes map[*lane]Holdup) Holdup {
 	if doubt := task.firstDoubt(); doubt != nil {
 		return doubt.holdup()
 	}
-	if s := task.waitsForSystem; s != nil {
-		if probe := e.probeCall(s); probe != nil {
+	if in := task.waitsForSystem; in != nil {
+		if probe := e.probeCall(in); probe != nil {
 			return probe.holdup()
 		}
-		return Holdup{System: s.Name, Slow: !e.outOfReach(s)}
+		return Holdup{System: in.label, Slow: !e.outOfReach(in)}
 	}
 	if ahead := task.waitsInLane; ahead != nil && ahead.lane != nil {
 		return e.holdupIn(ahead.lane, lanes)
 	}
 	for i := range task.calls {
 		if call := &task.calls[i]; call.Stage == wire.Call_BOUND {
-			return Holdup{System: call.system.Name, Slow: !e.outOfReach(call.system)}
+			return Holdup{System: call.instance.label, Slow: !e.outOfReach(call.instance)}
 		}
 	}
 	return Holdup{}
@@ -91,4 +92,4 @@ func (e *Engine) holdupIn(l *lane, lanes map[*lane]Holdup) Holdup {
 	return lanes[l]
 }
 
-func (c *call) holdup() Holdup { return Holdup{System: c.system.Name, Call: c.attemptID()} }
+func (c *call) holdup() Holdup { return Holdup{System: c.instance.label, Call: c.attemptID()} }

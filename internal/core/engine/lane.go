@@ -47,10 +47,10 @@ type claim struct {
 }
 
 // laneOf names the lane of one of a task's calls. Total ordering is nothing more than
-// one lane for every system.
-func (e *Engine) laneOf(plan *Plan, call int) (name string, inLane bool) {
+// one lane for every instance.
+func (e *Engine) laneOf(plan *Plan, call int, to *instance) (name string, inLane bool) {
 	if e.state.Settings.GetTotal() {
-		return "total", true
+		return to.label, true
 	}
 	return plan.Lanes[call], plan.Lanes[call] != ""
 }
@@ -58,7 +58,7 @@ func (e *Engine) laneOf(plan *Plan, call int) (name string, inLane bool) {
 // callLanesKey is valid until the next use of the engine's scratch.
 func (e *Engine) callLanesKey(tenant, name string) []byte {
 	if e.state.Settings.GetTotal() {
-		return nil
+		tenant = ""
 	}
 	e.scratch = append(append(append(append(e.scratch[:0], 'c'), tenant...), '/'), name...)
 	return e.scratch

@@ -16,8 +16,8 @@ func (c *call) noteLateProbe(boundMS int64) {
 	}
 	needsMS := min(max(2*hadMS, e.state.NowMs-boundMS)+2*tickMS, wholeMS/2)
 	for i := range t.calls {
-		if h := t.calls[i].system.Health; h.Probation && t.calls[i].isStakedBy(c) {
-			h.ProbeNeedsMs = max(h.ProbeNeedsMs, needsMS)
+		if other := &t.calls[i]; other.isStakedBy(c) {
+			other.instance.breaker.DemandOfProbes(needsMS)
 		}
 	}
 }
@@ -28,8 +28,8 @@ func (t *Task) giveUpIfTooLateToProbe(call *call) bool {
 	e := t.engine
 	for i := range t.calls {
 		other := &t.calls[i]
-		if needsMS := other.system.Health.ProbeNeedsMs; needsMS > 0 && other.isStakedBy(call) && e.late(t, e.state.NowMs+needsMS) {
-			t.hopeless = other.system
+		if needsMS := other.instance.breaker.ProbeNeedsMS(); needsMS > 0 && other.isStakedBy(call) && e.late(t, e.state.NowMs+needsMS) {
+			t.hopeless = other.instance
 			return true
 		}
 	}
@@ -42,7 +42,12 @@ func (e *Engine) hearDropped(a attempt, reply *wire.Reply) {
 	if a.spec == nil || a.call().Stage != wire.Call_DROPPED || len(reply.Body) == 0 {
 		return
 	}
-	if s := a.spec.system; s.Health.Probation && s.harmless && !e.mayDefer(s) && s.Open && s.Shim == reply.Shim {
-		e.hearSystem(s)
+	in := e.directory.find(a.spec.system.name, reply.Instance)
+	if in == nil || !in.system.harmless || e.mayDefer(in.system) {
+		return
+	}
+	if in.breaker.OnProbation() && in.Open && in.Shim == reply.Shim {
+		e.rouse(in)
+		in.breaker.Recover(e.state.Ticks)
 	}
 }

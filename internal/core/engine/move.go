@@ -254,9 +254,10 @@ func (e *Engine) Standing(tenant string) []byte {
 		Cell: e.cell, Tenant: e.tenancyOrFounding(tenant), LastSlot: e.LastSlot(),
 		InFlight: uint64(e.share.Held(tenant)), InDoubt: e.inDoubtOf(tenant), Incarnation: e.state.Incarnation, NowMs: e.state.NowMs,
 	}
-	for _, system := range e.systems {
-		if !system.Open && !e.mayDefer(system) {
-			standing.ClosedSystems = append(standing.ClosedSystems, system.Name)
+	for instance := range e.InstancesOf(tenant) {
+		standing.Instances = append(standing.Instances, instance.Label())
+		if in := instance.in; !in.Open && !e.mayDefer(in.system) {
+			standing.ClosedSystems = append(standing.ClosedSystems, in.label)
 		}
 	}
 	return wire.Marshal(standing)

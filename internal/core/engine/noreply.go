@@ -8,19 +8,16 @@ package engine
 const restTicks = 2 * reconnectTicks
 
 // noteError counts an exchange that gave no reply. It is no sign of life: a proxy answers so for a system that is away.
-func (e *Engine) noteError(s *system) {
-	h := s.Health
-	if h.BadInARow = min(h.BadInARow+1, maxBadInARow); h.BadInARow == maxBadInARow {
-		e.putOnProbation(s)
+func (e *Engine) noteError(in *instance) {
+	if in.breaker.BadReply(); in.breaker.IsBroken() {
+		e.putOnProbation(in)
 	}
-	if h.Probation {
-		h.RestUntilTick = e.state.Ticks + restTicks
-	}
+	in.breaker.RestUntil(e.state.Ticks + restTicks)
 }
 
 // takeRefusal follows a status that proves the attempt void.
 func (c *call) takeRefusal(retryAfterMS uint32) {
-	c.task.engine.noteError(c.system)
+	c.task.engine.noteError(c.instance)
 	c.retryLater(retryAfterMS)
 }
 
@@ -30,7 +27,7 @@ func (c *call) takeRefusal(retryAfterMS uint32) {
 func (c *call) takeNoReply(retryAfterMS uint32) {
 	e, b := c.task.engine, c.Binding
 	if !b.NoReply {
-		e.noteError(c.system)
+		e.noteError(c.instance)
 	}
 	if c.isRepeatable() {
 		c.retryLater(retryAfterMS)
@@ -48,17 +45,19 @@ func (c *call) takeNoReply(retryAfterMS uint32) {
 }
 
 func (c *call) isGivenUp() bool {
-	return c.spec.Harmless && !c.system.Health.Probation && !c.mayRedeliver()
+	return c.spec.Harmless && !c.instance.breaker.OnProbation() && !c.mayRedeliver()
 }
 
 // hasNoWayLeft reports whether the exchange is over, and nothing can bring its reply.
-func (c *call) hasNoWayLeft() bool { return c.Binding.NoReply && !c.system.Settle && !c.mayRedeliver() }
+func (c *call) hasNoWayLeft() bool {
+	return c.Binding.NoReply && !c.instance.Settle && !c.mayRedeliver()
+}
 
-func (c *call) isRepeatable() bool { return c.spec.Harmless && c.system.Abilities.GetRepeatable() }
+func (c *call) isRepeatable() bool { return c.spec.Harmless && c.instance.Abilities.GetRepeatable() }
 
 // isDueAgain is for a repeatable call in doubt. The reply to an attempt that is over answers nothing, so
 // each is given twice as long as the last, unless its shim was lost. A slow system then gets through.
 func (c *call) isDueAgain() bool {
-	b, state := c.Binding, c.task.engine.state
-	return b.DoubtTick < b.DueTick || state.Ticks >= b.Tick+uint64(state.Settings.CallTicks)<<min(c.Voids, 2)
+	b, now := c.Binding, c.time()
+	return b.DoubtTick < b.DueTick || now.Tick >= b.Tick+now.Call<<min(c.Voids, 2)
 }

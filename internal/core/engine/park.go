@@ -120,7 +120,7 @@ func (e *Engine) resumeParked() {
 func (e *Engine) mayResume(queue *wire.ParkedQueue) bool {
 	unready := func(name string) bool {
 		s := e.system(name)
-		return s != nil && (!e.hasRoom(s) || s.resumed >= s.drainWindow() || s.Health.Probation && s.resumed > 0)
+		return s != nil && !e.takesResumed(e.directory.routeOf(queue.Tenant)[s.index])
 	}
 	// Half of the cell, and of each tenant's share, is kept for new tasks.
 	return owed(queue) > 0 && !slices.ContainsFunc(queue.Systems, unready) && e.stage(queue.Tenant) != wire.Move_FROZEN &&

@@ -18,7 +18,7 @@ func (c *call) backoffMS(tries uint32) int64 {
 	if e.late(c.task, e.state.NowMs) {
 		return wait
 	}
-	return min(wait, e.callMS())
+	return min(wait, e.callMS(c.instance))
 }
 
 // pause adds a tick, since the cell's time may be that old.
@@ -48,10 +48,10 @@ func (t *Task) isPaused(call *call) bool {
 	case !t.engine.isAhead(call.PausedUntilMs):
 		return false
 	case call.outlastsDeadline():
-		t.hopeless = call.system
+		t.hopeless = call.instance
 	default:
-		t.waitsForSystem = call.system
-		t.noteWaitFor(call.spec.Name, call.system)
+		t.waitsForSystem = call.instance
+		t.noteWaitFor(call.spec.Name, call.instance)
 		t.engine.paused.Set(t.number*MaxCalls+uint64(call.spec.index), call)
 	}
 	return true

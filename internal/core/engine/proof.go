@@ -187,7 +187,7 @@ func (c *call) takeProof() {
 	}
 	// There is no reply to go by, so a person must say how the call ended.
 	c.doubtUnsent()
-	c.Binding.Stopped = true
+	c.Binding.Stopped, c.Instance = true, c.instance.Instance
 	if partial != nil {
 		// They can't deny what it left to count, so the task's own record will show that.
 		partial.Taken, c.Binding.Heard = true, partial.Truth
@@ -207,7 +207,7 @@ func (c *call) provesPerformed() func(*wire.Incident) bool {
 func (c *call) doubtUnsent() {
 	ticks := c.task.engine.state.Ticks
 	c.change(func() {
-		c.Stage = wire.Call_BOUND
+		c.Stage, c.check = wire.Call_BOUND, 0
 		c.binding = wire.Binding{Tick: ticks, InDoubt: true, DoubtTick: ticks}
 		c.Binding = &c.binding
 	})

@@ -36,17 +36,17 @@ func (e *Engine) LastSlot() uint64 { return e.table.records.Last() }
 func (e *Engine) Systems() iter.Seq[string] {
 	return func(yield func(string) bool) {
 		for _, system := range e.systems {
-			if !yield(system.Name) {
+			if !yield(system.name) {
 				return
 			}
 		}
 	}
 }
 
-// Epoch returns the system's latest epoch, or nil for an unknown system.
-func (e *Engine) Epoch(system string) *wire.Epoch {
-	if s := e.system(system); s != nil {
-		return s.Epoch
+// Epoch returns the latest epoch of the instance with that label, or nil if there is no such instance.
+func (e *Engine) Epoch(label string) *wire.Epoch {
+	if in := e.directory.labelled(label); in != nil {
+		return in.Epoch
 	}
 	return nil
 }
@@ -87,7 +87,7 @@ func (e *Engine) FullFor(admit *wire.Admit) (cause string) {
 	if e.state.Settings == nil {
 		return ""
 	}
-	if cause = e.lacksRoom(admit.Tenant); cause == "" || e.Serves(admit.Tenant) != Accepted {
+	if cause = e.lacksRoom(admit.Tenant); cause == "" || e.Serves(admit.Tenant) != Accepted || !e.directory.routeOf(admit.Tenant).isWhole() {
 		return ""
 	}
 	if key := indexKey(admit.Tenant, admit.Id); e.named(key) != nil || e.storedRecord(key) != nil {
@@ -99,6 +99,8 @@ func (e *Engine) FullFor(admit *wire.Admit) (cause string) {
 // Doubt is a call in doubt.
 type Doubt struct {
 	Call, System string
+	// Instance names the one of that system which the call went to.
+	Instance string
 	// Lane is the call's in its task's plan.
 	Lane string
 	// Record is its task, an encoded wire.Task.
@@ -130,7 +132,7 @@ func (e *Engine) Doubts() []Doubt {
 			if !call.inDoubt() {
 				continue
 			}
-			doubt := Doubt{Call: call.attemptID(), System: call.system.Name, Lane: task.plan.Lanes[i], Record: wire.Marshal(&task.Task)}
+			doubt := Doubt{Call: call.attemptID(), System: call.spec.system.name, Instance: call.Instance, Lane: task.plan.Lanes[i], Record: wire.Marshal(&task.Task)}
 			doubt.Reply, doubt.NeedsNobody = ProofOf(call.Binding), call.spec.Harmless && task.canFail()
 			doubt.IfVoid, doubt.DeadlineMS = call.ifVoid()
 			doubt.Redeliveries = call.redeliveries()
@@ -150,8 +152,8 @@ func (e *Engine) InDoubt() int { return len(e.tasksInDoubt()) }
 
 func (e *Engine) tasksInDoubt() (tasks []*Task) {
 	calls := 0
-	for _, system := range e.systems {
-		calls += system.inDoubt
+	for in := range e.awakeInstances() {
+		calls += in.InDoubt
 	}
 	for task := range e.tasks.all() {
 		if len(tasks) == calls {

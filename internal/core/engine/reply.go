@@ -16,7 +16,10 @@ func (e *Engine) reply(reply *wire.Reply) Refusal {
 	if call == nil {
 		return e.lateReply(reply)
 	}
-	return e.replyTo(call, reply)
+	if wentTo(&call.Call, reply.Instance) {
+		return e.replyTo(call, reply)
+	}
+	return Accepted // The shim only passes on what an instance says, though that can't know of another's call.
 }
 
 // replyTo takes a reply to an attempt that is out. It does not look at the reply's Call.
@@ -37,11 +40,10 @@ func (e *Engine) replyTo(call *call, reply *wire.Reply) Refusal {
 	case call.contradicts(reply.Body, true):
 		call.takeBadReply(&wire.BadReply{Performed: true, Abridged: reply.Body, Shim: reply.Shim})
 	case call.task.program.Understands(call.spec.index, reply.Body):
-		call.system.Health.BadInARow = 0
+		call.instance.breaker.GoodReply()
 		e.hear(call)
 		call.timeReply()
 		call.timeTurn()
-		call.paceDrain()
 		call.weighHeard(reply)
 		e.conclude(call, reply.Body)
 	default:
@@ -68,6 +70,9 @@ func (e *Engine) lateReply(reply *wire.Reply) Refusal {
 	attempt, made := e.findAttempt(reply.Call)
 	if !made {
 		e.hearDropped(attempt, reply)
+		return Accepted
+	}
+	if !wentTo(attempt.call(), reply.Instance) && reply.RelayedBy == "" { // The cell that relays a reply has checked that.
 		return Accepted
 	}
 	if settled := attempt.settled(); settled != nil {

@@ -78,26 +78,26 @@ func (e *Engine) isLineTooLong(tenant string) bool {
 	// A task that has yet to read is among those whose calls are only planned. But a call that
 	// is made in the round stays planned for as long as its task waits in the line.
 	unread := 0
-	for _, s := range e.systems {
-		if !s.Health.InRound {
-			unread = max(unread, s.planned)
+	for _, in := range e.directory.routeOf(tenant) {
+		if !in.Health.InRound {
+			unread = max(unread, in.system.planned)
 		}
 	}
 	likely := func(tasks int) int { return int(int64(tasks) * e.state.FoundRoundsPpm / million) }
 	held := e.rounds.Held(tenant) + likely(min(unread, e.share.Held(tenant)))
-	return e.areTooManyRounds(tenant, likelyWork, e.rounds.Total()+likely(unread), held, e.roundUS())
+	return e.areTooManyRounds(tenant, likelyWork, e.rounds.Total()+likely(unread), held, e.roundUS(tenant))
 }
 
 // roundUS is half as long again as a lone task's round, since it may have to wait for the slowest of many calls.
-func (e *Engine) roundUS() int64 { return e.loneRoundUS() * 3 / 2 }
+func (e *Engine) roundUS(tenant string) int64 { return e.loneRoundUS(tenant) * 3 / 2 }
 
 // loneRoundUS is a turn of each system that tasks call while they hold a value, or of the slowest
 // system until one has been seen to be.
-func (e *Engine) loneRoundUS() int64 {
+func (e *Engine) loneRoundUS(tenant string) int64 {
 	var sum, slowest int64
-	for _, s := range e.systems {
-		if slowest = max(slowest, e.turnUS(s)); s.Health.InRound {
-			sum += e.turnUS(s)
+	for _, in := range e.directory.routeOf(tenant) {
+		if slowest = max(slowest, e.turnUS(in)); in.Health.InRound {
+			sum += e.turnUS(in)
 		}
 	}
 	if sum == 0 {

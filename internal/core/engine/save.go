@@ -19,7 +19,7 @@ import (
 func Restore(cell string, rules Rules, disk Disk, saved []byte) (*Engine, error) {
 	e := &Engine{
 		cell: cell, rules: rules, table: &table{disk: disk}, state: &wire.EngineState{Trail: &wire.TrailState{}, Lineage: &wire.Lineage{}},
-		byName: newNameIndex[Task](), lanes: newNameIndex[laneSet](), chains: chains{},
+		byName: newNameIndex[Task](), lanes: newNameIndex[laneSet](), chains: chains{}, directory: &directory{},
 	}
 	e.table.openLayer(0)
 	e.table.openArchive()
@@ -40,14 +40,11 @@ func Restore(cell string, rules Rules, disk Disk, saved []byte) (*Engine, error)
 			return nil, err
 		}
 	}
-	e.retired = e.state.Epochs
 	for i, name := range Systems(rules) {
-		epoch := &wire.Epoch{Health: &wire.SystemHealth{}}
-		if at := slices.IndexFunc(e.retired, func(saved *wire.Epoch) bool { return saved.System == name }); at >= 0 {
-			epoch = e.retired[at]
-			e.retired = slices.Delete(e.retired, at, at+1)
-		}
-		e.systems = append(e.systems, &system{Name: name, Epoch: epoch, index: i, harmless: true, starts: startsOf(epoch.Votes)})
+		e.systems = append(e.systems, &system{name: name, index: i, harmless: true})
+	}
+	if err := e.restoreDirectory(e.state.Epochs); err != nil {
+		return nil, err
 	}
 	for i, spec := range rules.Calls() {
 		e.calls = append(e.calls, declaredCall{spec, i, e.system(SystemOf(spec.Name))})
@@ -104,9 +101,8 @@ func (e *Engine) restoreTask(saved *wire.Task) error {
 func (e *Engine) Save() (saved []byte, writes []Write) {
 	state := e.state
 	state.Digest = e.Digest()
-	for _, system := range e.systems {
-		system.Epoch.System = system.Name
-		state.Epochs = append(state.Epochs, system.Epoch)
+	for in := range e.awakeInstances() {
+		state.Epochs = append(state.Epochs, in.Epoch)
 	}
 	state.Epochs = append(state.Epochs, e.retired...)
 	tenants := state.Tenants

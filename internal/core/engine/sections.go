@@ -86,7 +86,8 @@ func (e *Engine) applyAdmissions(section *wire.Section) {
 }
 
 func (e *Engine) applyReplies(section *wire.Section) {
-	system, replies := e.system(section.System), batch.ReadReplies(section.Items)
+	replies := batch.ReadReplies(section.Items)
+	var in *instance
 	for first := true; ; first = false {
 		ahead := replies
 		reply, status := replies.Next()
@@ -94,18 +95,27 @@ func (e *Engine) applyReplies(section *wire.Section) {
 			return
 		}
 		if left := itemsPerRun - e.intake.items%itemsPerRun; e.nextItem() || first {
-			e.expect(ahead, left)
+			e.expect(section.System, ahead, left)
 		}
 		if status == batch.Malformed {
 			e.skip(section)
 		} else {
-			e.placeReply(section, system, reply)
+			in = e.instanceAfter(in, section.System, reply.Call.Instance)
+			e.placeReply(section, in, reply)
 		}
 	}
 }
 
-func (e *Engine) placeReply(from *wire.Section, system *system, reply batch.Reply) {
-	call := e.namedCall(system, reply.Call)
+// instanceAfter finds an instance of the system, or returns nil. Replies come in runs, so it is mostly the last one.
+func (e *Engine) instanceAfter(last *instance, system string, id uint64) *instance {
+	if last != nil && last.id == id {
+		return last
+	}
+	return e.directory.find(system, id)
+}
+
+func (e *Engine) placeReply(from *wire.Section, in *instance, reply batch.Reply) {
+	call := e.namedCall(in, reply.Call)
 	if call == nil {
 		left := &e.intake.leftovers
 		left.Unplaced = append(left.Unplaced, Unplaced{from.Shim, reply.Call})
@@ -114,8 +124,8 @@ func (e *Engine) placeReply(from *wire.Section, system *system, reply batch.Repl
 	receipt := e.digested(Receipt{Refusal: e.replyTo(call, &wire.Reply{Body: reply.Body, Shim: from.Shim})})
 	if receipt.Refusal == Unentitled {
 		e.refuse(from, "reply", call.attemptID())
-	} else if name := reply.Call; system.Open && system.Nonce == name.Nonce && name.Number > system.Forwarded {
-		system.dropVotes(name.Number) // A shim forwards them in order.
+	} else if in.Holds(reply.Call.Nonce) {
+		in.DropVotes(reply.Call.Number) // A shim forwards them in order.
 	}
 }
 

@@ -25,9 +25,19 @@ func (e *Engine) applyReported(from *wire.Section, command *wire.Command) {
 	} else if bad := command.GetBadReply(); bad != nil {
 		bad.Shim = strings.Clone(from.Shim)
 	}
+	if e.forestallsAnother(from, command.GetCloseEpoch()) {
+		return
+	}
 	if !mayGive(from, command) || e.Apply(command).Refusal == Unentitled {
 		e.refuse(from, wire.KindOfCommand(command), cmp.Or(command.GetReply().GetCall(), command.GetBadReply().GetCall()))
 	}
+}
+
+// forestallsAnother reports whether a shim that can't open an instance's next epoch would close it. An honest one
+// does, if the instance was taken from it just as it tried.
+func (e *Engine) forestallsAnother(from *wire.Section, close *wire.CloseEpoch) bool {
+	in := e.directory.find(close.GetSystem(), close.GetInstance())
+	return in != nil && close.Number > in.Number && !in.mayFront(from.Shim)
 }
 
 // mayGive goes as far as the shim's certificate can tell.

@@ -1,51 +1,19 @@
 package engine
 
-import "larchfield.example/unidose/internal/core/wire"
-
-// A state is where a call stands with its system. It follows from the saved Call and Epoch.
-type state uint8
-
-const (
-	// idle: the call has been answered or dropped.
-	idle state = iota
-	// planned: the task may turn out to need it.
-	planned
-	// needed: the task will make it, and no attempt is out.
-	needed
-	// awaited: it is out in the open epoch, and its reply is not yet late.
-	awaited
-	// probing: it is awaited, and was made while its system was on probation. An attempt that
-	// follows a settled void is not, or a call that the system always drops would take every turn.
-	probing
-	// draining: it is out in an epoch that has closed, whose shim may still report its reply.
-	draining
-	// doubted: it is out, and in doubt.
-	doubted
+import (
+	"larchfield.example/unidose/internal/core/engine/outbound"
+	"larchfield.example/unidose/internal/core/wire"
 )
 
-func (c *call) state() state {
-	switch {
-	case c.Stage == wire.Call_PLANNED:
-		return planned
-	case c.Stage == wire.Call_NEEDED:
-		return needed
-	case c.Stage != wire.Call_BOUND:
-		return idle
-	case c.Binding.InDoubt:
-		return doubted
-	case !c.system.Open || c.Epoch != c.system.Number:
-		return draining
-	case c.Binding.OnProbation && c.SettledVoids == 0:
-		return probing
-	}
-	return awaited
-}
+// A resumed task with a fault leaves the drain window, and is an incident. The tenants share
+// maxStuck of those, so that a backlog which all faults stays on the disk.
+const maxStuck = 512
 
-func (s state) isAwaited() bool { return s == awaited || s == probing }
+func (c *call) state() outbound.State { return c.instance.StateOf(&c.Call) }
 
 // A standing says which totals a call is part of.
 type standing struct {
-	state
+	outbound.State
 	// unsure says that it holds its whole lane, and resumed that it is needed or awaited
 	// by a task that was parked. If that task has a fault, a needed call is stuck instead.
 	// One that keeps being void is neither, except as a probe, or such calls would stop the drain.
@@ -55,33 +23,17 @@ type standing struct {
 }
 
 func (c *call) standing() standing {
-	s := c.state()
-	resumed := (s == needed || s.isAwaited()) && c.task.Resumed != 0 && (c.SettledVoids < backedOffVoids || c.Binding.GetOnProbation())
-	stuck := resumed && s == needed && c.task.Fault != ""
-	return standing{s, (s == draining || s == doubted) && c.claim.lane != nil && !c.LeftLane, resumed && !stuck, stuck, c.Binding.GetRequestBytes()}
-}
-
-// totals count a system's calls by their states. Probing calls are counted as awaited too.
-type totals struct{ planned, needed, awaited, awaitedBytes, probing, inDoubt, resumed int }
-
-func (t *totals) add(s standing, sign int) {
-	switch s.state {
-	case doubted:
-		t.inDoubt += sign
-	case planned:
-		t.planned += sign
-	case needed:
-		t.needed += sign
-	case probing:
-		t.probing += sign
+	s := standing{State: c.state(), bytes: c.Binding.GetRequestBytes()}
+	s.unsure = s.IsUnsure() && c.claim.lane != nil && !c.LeftLane
+	switch {
+	case c.task.Resumed == 0:
+	case c.SettledVoids >= backedOffVoids && !c.Binding.GetOnProbation():
+	case s.State == outbound.Needed && c.task.Fault != "":
+		s.stuck = true
+	default:
+		s.resumed = s.State == outbound.Needed || s.IsAwaited()
 	}
-	if s.isAwaited() {
-		t.awaited += sign
-		t.awaitedBytes += sign * int(s.bytes)
-	}
-	if s.resumed {
-		t.resumed += sign
-	}
+	return s
 }
 
 // change makes an edit, and keeps the totals true if the edit is to the call or to its
@@ -101,52 +53,56 @@ func (c *call) change(edit func()) {
 	}
 }
 
-// count adds the call to the totals and the bound calls (+1), or takes back what was last added (-1).
+// count adds the call to its instance's totals and ring (+1), or takes back what was last added (-1).
 func (c *call) count(sign int) {
-	e, bound := c.task.engine, c.Stage == wire.Call_BOUND
+	e, in := c.task.engine, c.instance
 	if sign > 0 {
 		c.counted = c.standing()
 	}
-	c.system.totals.add(c.counted, sign)
+	if c.counted.State == outbound.Idle {
+		return
+	}
+	in.Add(c.counted.State, c.counted.bytes, sign)
+	if c.counted.State == outbound.Planned {
+		in.system.planned += sign
+	}
 	if c.counted.unsure {
 		c.claim.lane.unsure += sign
 	}
-	if c.counted.state == needed && sign > 0 {
-		c.system.needers.Take(c.task.Tenant)
-	} else if c.counted.state == needed {
-		c.system.needers.Release(c.task.Tenant)
+	if c.counted.resumed {
+		in.resumed += sign
 	}
-	if c.counted.stuck && sign > 0 {
-		e.stuck.Take(c.task.Tenant)
-	} else if c.counted.stuck {
-		e.stuck.Release(c.task.Tenant)
+	if c.counted.State == outbound.Needed {
+		in.needers.Add(c.task.Tenant, sign)
 	}
-	if bound && sign > 0 {
-		e.bound.add(c)
-		e.byNumber.add(&c.numbered, placeOf(c.Binding.GetNonce(), c.Binding.GetNumber()), c)
-	} else if bound {
-		e.bound.remove(c)
-		e.byNumber.remove(&c.numbered)
+	if c.counted.stuck {
+		e.stuck.Add(c.task.Tenant, sign)
+	}
+	e.rouse(in)
+	switch {
+	case c.Stage != wire.Call_BOUND:
+	case sign > 0:
+		in.out.Add(c.attemptOut())
+	default:
+		in.out.Remove(c.shortName(), c.ref())
+		for i := range c.task.calls {
+			e.stir(c.task.calls[i].instance) // The task may be the probe of any, and become able to fail.
+		}
 	}
 }
 
-// boundCalls has every call that is out, in no order that may matter.
-type boundCalls []boundCall
-
-// A boundCall repeats what a tick looks at, which saves it a visit to each call.
-type boundCall struct {
-	call       *call
-	dueTick    uint64
-	lacksReply bool
+func (c *call) attemptOut() outbound.Attempt {
+	attempt := outbound.Attempt{Name: c.shortName(), Call: c.ref(), SentTick: c.Binding.Tick, DueTick: c.Binding.DueTick}
+	if c.lacksReply() {
+		attempt.DueTick = 0 // Every tick attends to it.
+	}
+	return attempt
 }
 
-func (b *boundCalls) add(c *call) {
-	c.boundAt = len(*b)
-	*b = append(*b, boundCall{c, c.Binding.DueTick, c.lacksReply()})
+func (c *call) shortName() outbound.Name {
+	return outbound.Name{Nonce: c.Binding.Nonce, Number: c.Binding.Number, Check: c.check}
 }
 
-func (b *boundCalls) remove(c *call) {
-	calls, last := *b, len(*b)-1
-	calls[c.boundAt], calls[last].call.boundAt = calls[last], c.boundAt
-	calls[last], *b = boundCall{}, calls[:last]
-}
+func (c *call) ref() outbound.Ref { return outbound.RefTo(c.task.slot, c.spec.index) }
+
+func (e *Engine) callAt(ref outbound.Ref) *call { return &e.tasks.slots[ref.Slot()].calls[ref.Index()] }

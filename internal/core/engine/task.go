@@ -14,6 +14,7 @@ type Task struct {
 	named link[Task]
 	// number is its admission number, unless it has been parked. Tasks in flight are sorted by it.
 	number  uint64
+	slot    uint32
 	engine  *Engine
 	program Program
 	plan    *Plan
@@ -34,9 +35,9 @@ type Task struct {
 	endingCalls uint64
 
 	// What the latest pass waited for, and whether it found the task hopeless.
-	waitsForSystem *system
+	waitsForSystem *instance
 	waitsInLane    *claim
-	hopeless       *system
+	hopeless       *instance
 
 	// These are the memory for the lists above, so that most tasks lie in one piece.
 	claimSpace [1]claim
@@ -107,7 +108,7 @@ func (t *Task) Make(index int) (due bool) {
 func (t *Task) giveUpIfOvertaken() bool {
 	for i := range t.calls {
 		if call := &t.calls[i]; call.Overtaken && call.Stage != wire.Call_BOUND && t.canFail() {
-			t.hopeless = call.system
+			t.hopeless = call.instance
 			return true
 		}
 	}
@@ -128,7 +129,7 @@ func (t *Task) mayMake(index int) bool {
 	}
 	for i := 0; i < index && !t.Stopped(); i++ {
 		switch earlier := &t.calls[i]; {
-		case earlier.system != call.system || t.hasMade(i) || earlier.Stage == wire.Call_DROPPED:
+		case earlier.instance != call.instance || t.hasMade(i) || earlier.Stage == wire.Call_DROPPED:
 		case t.mayLeaveOut(i):
 			earlier.drop()
 		default:
@@ -177,7 +178,7 @@ func (t *Task) mayBind(call *call) bool {
 	if t.isPaused(call) || !t.reachable(call, call) {
 		return false
 	}
-	if ahead := call.claim.ahead; ahead != nil && !(call.system.Ordered && ahead.call.Stage == wire.Call_BOUND) {
+	if ahead := call.claim.ahead; ahead != nil && !(call.instance.Ordered && ahead.call.Stage == wire.Call_BOUND) {
 		t.waitsInLane, ahead.awaited = ahead, true
 		t.noteWaitBehind(call.spec.Name, ahead.task)
 		return false
@@ -194,10 +195,10 @@ func (t *Task) mayBind(call *call) bool {
 		if !t.reachable(other, call) {
 			return false
 		}
-		if !t.engine.mayStake(other.system) {
-			t.waitsForSystem = other.system
-			t.noteWaitFor(call.spec.Name, other.system)
-			other.system.heldBack.Set(t.number, t)
+		if !t.engine.mayStake(other.instance) {
+			t.waitsForSystem = other.instance
+			t.noteWaitFor(call.spec.Name, other.instance)
+			other.instance.heldBack.Insert(t.number)
 			return false
 		}
 	}
@@ -207,10 +208,13 @@ func (t *Task) mayBind(call *call) bool {
 // reachable reports whether the call's system takes calls and its lane is
 // moving. If not, the held call waits, and the task is woken when that changes.
 func (t *Task) reachable(call, held *call) bool {
-	if !t.engine.hasRoom(call.system) {
-		t.waitsForSystem = call.system
-		t.noteWaitFor(held.spec.Name, call.system)
-		call.system.waiters.Set(t.number, t)
+	if call.awaitsSwitchover() {
+		return false
+	}
+	if !t.engine.hasRoom(call.instance) {
+		t.waitsForSystem = call.instance
+		t.noteWaitFor(held.spec.Name, call.instance)
+		call.instance.waiters.Insert(t.number)
 		return false
 	}
 	if lane := call.claim.lane; lane != nil && lane.unsure > 0 {
@@ -282,10 +286,10 @@ func (e *Engine) endDecided() {
 
 func (t *Task) stopWaiting() {
 	for i := range t.calls {
-		system := t.calls[i].system
-		system.waiters.Delete(t.number)
-		system.heldBack.Delete(t.number)
-		system.parkable.Delete(t.number)
+		in := t.calls[i].instance
+		in.waiters.Delete(t.number)
+		in.heldBack.Delete(t.number)
+		in.parkable.Delete(t.number)
 		t.calls[i].forgetPause()
 	}
 }

@@ -3,6 +3,7 @@ package engine
 import (
 	"slices"
 
+	"larchfield.example/unidose/internal/core/engine/outbound"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -31,9 +32,8 @@ func (e *Engine) tick(nowMS int64, lagging bool) {
 		e.state.LaggingTicks++
 	} else {
 		e.state.Ticks++
-		for _, system := range e.systems {
-			e.watch(system)
-			e.learnPatience(system)
+		for in := range e.awakeInstances() {
+			e.watch(in)
 		}
 	}
 	for _, failure := range failures {
@@ -46,13 +46,18 @@ func (e *Engine) tick(nowMS int64, lagging bool) {
 			call := &task.calls[i]
 			if b := call.Binding; b != nil && !b.InDoubt && call.isUnanswered() {
 				call.change(func() { b.InDoubt, b.DoubtTick = true, e.state.Ticks })
-				call.restartDrain()
+				if task.Resumed != 0 {
+					call.instance.breaker.RestartDrain()
+				}
 			}
 			e.followUp(call, made)
 			e.trySettle(call)
 		}
 	}
 	e.reviewPauses()
+	e.countStranded()
+	e.lullInstances()
+	e.reviewSwitchover()
 	e.thaw()
 	e.reviewParked()
 	e.expireIncidents()
@@ -69,36 +74,30 @@ func (e *Engine) due(nowMS int64) (tasks []*Task) {
 		}
 		tasks = append(tasks, task)
 	}
-	for _, bound := range e.bound {
-		if bound.lacksReply || e.state.Ticks+1 >= bound.dueTick {
-			tasks = append(tasks, bound.call.task)
+	for in := range e.awakeInstances() {
+		for attempt := range in.out.All() {
+			if e.state.Ticks+1 >= attempt.DueTick {
+				tasks = append(tasks, e.tasks.slots[attempt.Call.Slot()])
+			}
 		}
 	}
 	slices.SortFunc(tasks, compareNumbers)
 	return slices.Compact(tasks)
 }
 
-// timeIsUp counts ticks and not the clock. While a cell has no majority, replies
-// can't be agreed and ticks can't either, so an outage puts no call in doubt. Nor does a slow
-// cell, whose leader marks its ticks as lagging.
-func (e *Engine) timeIsUp(sinceTick uint64) bool {
-	return e.state.Ticks >= sinceTick+uint64(e.state.Settings.CallTicks)
-}
-
 // toBlame reports whether a task that is late fails because of the system. An epoch that has
 // only just closed is no reason, since the cell's own outage closes them all. Nor is a silence
 // that is shorter than a call may take: the burst that follows such an outage can cause that.
-func (e *Engine) toBlame(s *system) bool {
-	h := s.Health
-	suspected := s.Open && !e.timeIsUp(min(h.LostTick, h.UnheardTick))
-	return e.outOfReach(s) && (h.Probation && !suspected || s.Number == 0)
+func (e *Engine) toBlame(in *instance) bool {
+	suspected := in.Open && in.breaker.IsOnlySuspected(e.timeAt(in))
+	return e.outOfReach(in) && (in.breaker.OnProbation() && !suspected || in.Phase() == outbound.Unopened)
 }
 
 // holdsOthersTooLong reports whether a call has been out for longer than an outage of half the deadline
 // would explain, and could take the tasks behind it to their deadlines. A task with no position has
 // none behind it, and so waits for all of its own: TCP may take as long again as a cut to deliver what it held.
 func (e *Engine) holdsOthersTooLong(c *call) bool {
-	return c.task.Position != 0 && e.timeIsUp(c.Binding.Tick+e.briefOutageTicks())
+	return c.task.Position != 0 && c.time().IsUp(c.Binding.Tick+e.briefOutageTicks())
 }
 
 // briefOutageTicks is half the deadline. An outage that is shorter fails no task.
@@ -113,8 +112,8 @@ func (e *Engine) overdue(task *Task, nowMS int64, blocked blockedLanes) Outcome 
 	for i := range task.calls {
 		// Only a harmless call can be in doubt here. Its task fails, since to settle such a call
 		// is not worth a person's time.
-		if call := &task.calls[i]; call.inDoubt() && (late || call.beyondHope() || !call.system.Settle && e.holdsOthersTooLong(call)) {
-			return call.system.unavailable()
+		if call := &task.calls[i]; call.inDoubt() && (late || call.beyondHope() || !call.instance.Settle && e.holdsOthersTooLong(call)) {
+			return call.instance.unavailable()
 		}
 	}
 	// A task is still woken if a halt ended in this very entry. It could then go on and
@@ -133,8 +132,8 @@ func (e *Engine) overdue(task *Task, nowMS int64, blocked blockedLanes) Outcome 
 	}
 	for i := range task.calls {
 		// The oldest task that waits is the next to probe, so its call is often too young to be in doubt.
-		if call := &task.calls[i]; call.Stage == wire.Call_BOUND && e.toBlame(call.system) {
-			return call.system.unavailable()
+		if call := &task.calls[i]; call.Stage == wire.Call_BOUND && e.toBlame(call.instance) {
+			return call.instance.unavailable()
 		}
 	}
 	return Outcome{Failed, "deadline"}

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"larchfield.example/unidose/internal/core/engine/outbound"
 	"larchfield.example/unidose/internal/core/fair"
 	"larchfield.example/unidose/internal/core/invariant"
 	"larchfield.example/unidose/internal/core/wire"
@@ -67,38 +68,69 @@ func (e *Engine) verifyTasks() {
 	e.assert(share.Equal(&e.share) && rounds.Equal(&e.rounds.Share), "each tenant's share equals a recount")
 }
 
+// A recount is what an instance's calls add up to.
+type recount struct {
+	outbound.Totals
+	needers fair.Share
+	resumed int
+	out     map[outbound.Attempt]bool
+}
+
 func (e *Engine) verifyCalls() {
-	bound, stuck := 0, fair.Share{}
-	for _, system := range e.systems {
-		var recount totals
-		var needers fair.Share
-		for call := range e.callsTo(system) {
-			isBound := call.Stage == wire.Call_BOUND
-			e.assert(isBound == (call.Binding != nil), "a call has a binding just while it is out")
-			e.assert(call.counted == call.standing(), "a call is counted as what it is")
-			recount.add(call.counted, +1)
-			if call.counted.state == needed {
-				needers.Take(call.task.Tenant)
-			}
-			if call.counted.stuck {
-				stuck.Take(call.task.Tenant)
-			}
-			if isBound {
-				bound++
-				e.assert(call.boundAt < len(e.bound) && e.bound[call.boundAt] == boundCall{call, call.Binding.DueTick, call.lacksReply()},
-					"a call that is out is among the bound calls")
-				e.assert(e.boundCall(call.attemptID()) == call, "a call that is out is found by its id")
-				name := batch.NameCall(0, call.Binding.Nonce, call.Binding.Number, call.attemptID())
-				e.assert(e.namedCall(system, name) == call, "a call that is out is found by its short name")
+	recounts, stuck, planned := make([]recount, len(e.directory.instances)), fair.Share{}, make([]int, len(e.systems))
+	for task := range e.tasks.all() {
+		for i := range task.calls {
+			call := &task.calls[i]
+			e.assert(call.instance == e.directory.routeOf(task.Tenant)[call.spec.system.index], "a call is with its tenant's instance")
+			if e.verifyCall(call, &recounts[call.instance.index]); call.counted.stuck {
+				stuck.Take(task.Tenant)
 			}
 		}
-		e.assert(recount == system.totals && needers.Equal(&system.needers), "a system's totals equal a recount")
-		e.assert(slices.EqualFunc(system.starts, startsOf(system.Votes), func(kept, found int) bool { return kept-system.starts[0] == found }),
-			"the places of an epoch's votes equal a recount")
-		e.assert(system.Open || len(system.Votes) == 0, "a closed epoch has no votes")
 	}
-	e.assert(bound == len(e.bound) && bound == e.byNumber.count, "every bound call is out")
+	for i, in := range e.directory.instances {
+		e.verifyInstance(in, &recounts[i])
+		planned[in.system.index] += in.Planned
+	}
+	e.assert(slices.EqualFunc(e.systems, planned, func(s *system, calls int) bool { return s.planned == calls }), "a system's planned calls equal a recount")
 	e.assert(stuck.Equal(&e.stuck), "each tenant's stuck calls equal a recount")
+}
+
+func (e *Engine) verifyCall(call *call, r *recount) {
+	e.assert((call.Stage == wire.Call_BOUND) == (call.Binding != nil), "a call has a binding just while it is out")
+	e.assert(call.counted == call.standing(), "a call is counted as what it is")
+	r.Add(call.counted.State, call.counted.bytes, +1)
+	if call.counted.State == outbound.Needed {
+		r.needers.Take(call.task.Tenant)
+	}
+	if call.counted.resumed {
+		r.resumed++
+	}
+	if call.Binding == nil {
+		return
+	}
+	if r.out == nil {
+		r.out = map[outbound.Attempt]bool{}
+	}
+	r.out[call.attemptOut()] = true
+	e.assert(e.boundCall(call.attemptID()) == call, "a call that is out is found by its id")
+	name := batch.NameCall(call.instance.id, call.Binding.Nonce, call.Binding.Number, call.attemptID())
+	e.assert(e.namedCall(call.instance, name) == call || !call.wasSent(), "a call that is out is found by its short name")
+}
+
+func (e *Engine) verifyInstance(in *instance, r *recount) {
+	e.assert(r.Totals == in.Totals && r.resumed == in.resumed && r.needers.Equal(&in.needers), "an instance's totals equal a recount")
+	e.assert(in.out.Len() == len(r.out), "a call that is out is in its instance's ring")
+	for attempt := range in.out.All() {
+		e.assert(r.out[attempt], "every call in a ring is out")
+	}
+	e.assert(in.IsSound(), "an epoch has votes only while it is open, and their places equal a recount")
+	_, ready := e.firstReadyAt(in)
+	e.assert(ready == nil || in.stirred, "no task waits for an instance that would let it go on")
+	awake, _ := e.awake.Get(in.index)
+	e.assert(in.awake == (awake == in) && (in.awake || in.Unfinished == 0), "an instance that has calls is awake")
+	if !in.awake && in.Instance != nobody {
+		e.assert(in.EqualVT(e.newInstance(in.system, in.Instance, nil).Epoch), "an instance that is asleep is as the table has it")
+	}
 }
 
 func (e *Engine) verifyLanes() {
@@ -122,7 +154,7 @@ func (e *Engine) verifyLanes() {
 		}
 		for i := range task.calls {
 			call := &task.calls[i]
-			_, inLane := e.laneOf(task.plan, i)
+			_, inLane := e.laneOf(task.plan, i, call.instance)
 			visit(&call.claim, inLane && call.unfinished() && !call.LeftLane)
 		}
 	}

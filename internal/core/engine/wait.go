@@ -27,10 +27,10 @@ func (t *Task) firstWait(call string) *wire.Wait {
 	return wait
 }
 
-func (t *Task) noteWaitFor(call string, s *system) {
+func (t *Task) noteWaitFor(call string, in *instance) {
 	if wait := t.firstWait(call); wait != nil {
-		wait.System, wait.Cause = s.Name, wire.Wait_SYSTEM_FULL
-		if !s.Open || s.Health.Probation {
+		wait.System, wait.Cause = in.System, wire.Wait_SYSTEM_FULL
+		if !in.Open || in.breaker.OnProbation() {
 			wait.Cause = wire.Wait_SYSTEM_AWAY
 		}
 	}

@@ -15,38 +15,43 @@ func (e *Engine) maxOut() int { return max(1, int(e.state.Settings.GetMaxInFligh
 
 // window is how many of the system's calls may be awaited. One in doubt is not among them,
 // since its reply may never come.
-func (e *Engine) window(s *system) int {
-	if s.Window == 0 {
+func (e *Engine) window(in *instance) int {
+	if in.Window == 0 {
 		return e.maxOut()
 	}
-	return min(int(s.Window), e.maxOut())
+	return min(int(in.Window), e.maxOut())
 }
 
 // sureWindow is how many calls the system takes at once however busy the other cells grow.
-func (e *Engine) sureWindow(s *system) int {
+func (e *Engine) sureWindow(in *instance) int {
 	switch {
-	case e.state.Settings.GetTotal() && s.isStepped():
+	case e.state.Settings.GetTotal() && in.IsStepped():
 		return 1
-	case s.SureWindow == 0:
-		return e.window(s)
+	case in.SureWindow == 0:
+		return e.window(in)
 	}
-	return min(int(s.SureWindow), e.maxOut())
+	return min(int(in.SureWindow), e.maxOut())
 }
 
 // takeFirstWindows lets a new cell bound what it admits while a system or its shim has yet to start.
 func (e *Engine) takeFirstWindows(windows []*wire.FirstWindow) {
 	for _, window := range windows {
-		if s := e.system(window.System); s != nil {
-			s.SureWindow = window.Calls
+		if in := e.addressed(window.System, window.Instance); in != nil {
+			in.Resize(0, window.Calls)
 		}
 	}
 }
 
-// isStepped reports whether the calls of a lane are known to go one at a time.
-func (s *system) isStepped() bool { return s.Number > 0 && !s.Ordered }
-
 // hasRoom is false in a fenced cell, whose tasks may run in a replay but must bind nothing.
-func (e *Engine) hasRoom(s *system) bool {
-	return e.state.Fence == nil && e.takesCalls(s) && s.awaited < e.window(s) && s.votesKept() < e.maxOut() &&
-		s.awaitedBytes < maxOutBytes && len(s.Votes) < maxOutBytes
+func (e *Engine) hasRoom(in *instance) bool {
+	return e.state.Fence == nil && e.takesCalls(in) && in.Awaited < e.window(in) && in.VotesKept() < e.maxOut() &&
+		in.AwaitedBytes < maxOutBytes && len(in.Votes) < maxOutBytes
+}
+
+// takesResumed reports whether the instance has room for the call of one more task that was parked.
+func (e *Engine) takesResumed(in *instance) bool {
+	if in.breaker.OnProbation() && in.resumed > 0 {
+		return false
+	}
+	return e.hasRoom(in) && in.resumed < in.breaker.DrainWindow()
 }

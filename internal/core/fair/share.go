@@ -35,6 +35,15 @@ func (s *Share) Release(tenant string) {
 	}
 }
 
+// Add is Take for a positive sign, and otherwise Release.
+func (s *Share) Add(tenant string, sign int) {
+	if sign > 0 {
+		s.Take(tenant)
+	} else {
+		s.Release(tenant)
+	}
+}
+
 // Total returns what all tenants hold.
 func (s *Share) Total() int { return s.total }
 

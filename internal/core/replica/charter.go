@@ -30,6 +30,7 @@ func (r *Replica) addFounding(entry *wire.Entry) bool {
 	for _, peer := range r.heard() {
 		holding[peer.heartbeat.Chartered]++
 	}
-	entry.Settings, entry.FirstWindows, entry.Unchartered = r.Settings, r.FirstWindows, holding[true] < quorum
+	entry.Settings, entry.Instances, entry.FirstWindows = r.Settings, r.Instances, r.FirstWindows
+	entry.Unchartered = holding[true] < quorum
 	return max(holding[true], holding[false]) >= quorum
 }

@@ -41,8 +41,9 @@ type Config struct {
 	ID    uint64
 	Cell  string
 	Rules engine.Rules
-	// Settings, FirstWindows and Placement go into the log if the cell has none yet.
+	// Settings, Instances, FirstWindows and Placement go into the log if the cell has none yet.
 	Settings     *wire.Settings
+	Instances    *wire.Instances
 	FirstWindows []*wire.FirstWindow
 	Placement    *wire.Placement
 	// Build identifies the executable, and so the rules. See build.go.

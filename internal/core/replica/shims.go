@@ -163,7 +163,8 @@ func (r *Replica) streamsFor(link *shimLink, heartbeat bool) []*wire.Stream {
 	var last uint64
 	if held && !r.engine.InRollCall() {
 		link.voted = max(link.voted, epoch.Forwarded)
-		votes, last = r.engine.VotesAfter(link.system, link.voted)
+		instance, _ := r.engine.Instance(link.system, 0)
+		votes, last = instance.VotesAfter(link.voted)
 	}
 	news, idle := epochNews{epoch.Number, epoch.Open}, held && len(epoch.Votes) == 0
 	if len(votes) == 0 && news == link.toldEpoch && (idle || !heartbeat) && !link.teller.OwesAll() {

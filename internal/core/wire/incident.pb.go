@@ -263,7 +263,9 @@ type Evidence struct {
 	Request []byte `protobuf:"bytes,5,opt,name=request,proto3" json:"request,omitempty"`
 	AtUs    int64  `protobuf:"varint,6,opt,name=at_us,json=atUs,proto3" json:"at_us,omitempty"`
 	// The time of its last performance, if there were several.
-	LastAtUs      int64 `protobuf:"varint,7,opt,name=last_at_us,json=lastAtUs,proto3" json:"last_at_us,omitempty"`
+	LastAtUs int64 `protobuf:"varint,7,opt,name=last_at_us,json=lastAtUs,proto3" json:"last_at_us,omitempty"`
+	// The name of the instance whose log it is.
+	Instance      string `protobuf:"bytes,8,opt,name=instance,proto3" json:"instance,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -345,6 +347,13 @@ func (x *Evidence) GetLastAtUs() int64 {
 		return x.LastAtUs
 	}
 	return 0
+}
+
+func (x *Evidence) GetInstance() string {
+	if x != nil {
+		return x.Instance
+	}
+	return ""
 }
 
 // Closure closes the open incidents of one call.
@@ -434,7 +443,7 @@ const file_incident_proto_rawDesc = "" +
 	"\tSignature\x12\x0e\n" +
 	"\x02by\x18\x01 \x01(\tR\x02by\x12\x10\n" +
 	"\x03why\x18\x02 \x01(\tR\x03why\x12\x13\n" +
-	"\x05at_ms\x18\x03 \x01(\x03R\x04atMs\"\xa9\x01\n" +
+	"\x05at_ms\x18\x03 \x01(\x03R\x04atMs\"\xc5\x01\n" +
 	"\bEvidence\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\tR\x04call\x12\x18\n" +
 	"\areplies\x18\x02 \x03(\fR\areplies\x12\x12\n" +
@@ -443,7 +452,8 @@ const file_incident_proto_rawDesc = "" +
 	"\arequest\x18\x05 \x01(\fR\arequest\x12\x13\n" +
 	"\x05at_us\x18\x06 \x01(\x03R\x04atUs\x12\x1c\n" +
 	"\n" +
-	"last_at_us\x18\a \x01(\x03R\blastAtUs\"?\n" +
+	"last_at_us\x18\a \x01(\x03R\blastAtUs\x12\x1a\n" +
+	"\binstance\x18\b \x01(\tR\binstance\"?\n" +
 	"\aClosure\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\tR\x04call\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x10\n" +

@@ -1198,10 +1198,12 @@ type Standing struct {
 	// The tenant's tasks.
 	InFlight uint64 `protobuf:"varint,3,opt,name=in_flight,json=inFlight,proto3" json:"in_flight,omitempty"`
 	InDoubt  uint64 `protobuf:"varint,4,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
-	// The cell's newest slot, and its systems that have no open epoch and can't be deferred.
+	// The cell's newest slot, and the tenant's instances that have no open epoch and can't be deferred.
 	LastSlot      uint64   `protobuf:"varint,5,opt,name=last_slot,json=lastSlot,proto3" json:"last_slot,omitempty"`
 	ClosedSystems []string `protobuf:"bytes,6,rep,name=closed_systems,json=closedSystems,proto3" json:"closed_systems,omitempty"`
-	Incarnation   uint64   `protobuf:"fixed64,7,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// The labels of all the instances that serve the tenant.
+	Instances   []string `protobuf:"bytes,490,rep,name=instances,proto3" json:"instances,omitempty"`
+	Incarnation uint64   `protobuf:"fixed64,7,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// The cell's time.
 	NowMs         int64 `protobuf:"varint,290,opt,name=now_ms,json=nowMs,proto3" json:"now_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1276,6 +1278,13 @@ func (x *Standing) GetLastSlot() uint64 {
 func (x *Standing) GetClosedSystems() []string {
 	if x != nil {
 		return x.ClosedSystems
+	}
+	return nil
+}
+
+func (x *Standing) GetInstances() []string {
+	if x != nil {
+		return x.Instances
 	}
 	return nil
 }
@@ -1412,14 +1421,15 @@ const file_placement_proto_rawDesc = "" +
 	"\x04copy\x18\x05 \x01(\v2\r.unidose.PageH\x00R\x04copy\x12%\n" +
 	"\x05learn\x18\x06 \x01(\v2\r.unidose.HomeH\x00R\x05learn\x12\x0e\n" +
 	"\x02by\x18Z \x01(\tR\x02byB\x06\n" +
-	"\x04kind\"\x8a\x02\n" +
+	"\x04kind\"\xa9\x02\n" +
 	"\bStanding\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12(\n" +
 	"\x06tenant\x18\x02 \x01(\v2\x10.unidose.TenancyR\x06tenant\x12\x1b\n" +
 	"\tin_flight\x18\x03 \x01(\x04R\binFlight\x12\x19\n" +
 	"\bin_doubt\x18\x04 \x01(\x04R\ainDoubt\x12\x1b\n" +
 	"\tlast_slot\x18\x05 \x01(\x04R\blastSlot\x12%\n" +
-	"\x0eclosed_systems\x18\x06 \x03(\tR\rclosedSystems\x12 \n" +
+	"\x0eclosed_systems\x18\x06 \x03(\tR\rclosedSystems\x12\x1d\n" +
+	"\tinstances\x18\xea\x03 \x03(\tR\tinstances\x12 \n" +
 	"\vincarnation\x18\a \x01(\x06R\vincarnation\x12\x16\n" +
 	"\x06now_ms\x18\xa2\x02 \x01(\x03R\x05nowMsJ\x04\b(\x10)J\x04\b)\x10*B/Z-larchfield.example/unidose/internal/core/wireb\x06proto3"
 

@@ -72,7 +72,7 @@ func (x Wait_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Wait_Cause.Descriptor instead.
 func (Wait_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{10, 0}
+	return file_state_proto_rawDescGZIP(), []int{11, 0}
 }
 
 type Call_Stage int32
@@ -128,7 +128,7 @@ func (x Call_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Call_Stage.Descriptor instead.
 func (Call_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{14, 0}
+	return file_state_proto_rawDescGZIP(), []int{15, 0}
 }
 
 // Checkpoint is a replica's memory after one entry. Every replica takes its
@@ -254,8 +254,14 @@ type EngineState struct {
 	// When the retention was last shortened, and how long what was written until then is kept.
 	ShortenedAtMs     int64 `protobuf:"varint,91,opt,name=shortened_at_ms,json=shortenedAtMs,proto3" json:"shortened_at_ms,omitempty"`
 	FormerRetentionMs int64 `protobuf:"varint,92,opt,name=former_retention_ms,json=formerRetentionMs,proto3" json:"former_retention_ms,omitempty"`
-	// The latest epoch of each system.
+	// The latest epoch of each instance that is awake. See engine/instance.go.
 	Epochs []*Epoch `protobuf:"bytes,8,rep,name=epochs,proto3" json:"epochs,omitempty"`
+	// The number of the epoch that a new instance starts from. A lost history may have had it, and used lower ones.
+	EpochFloor uint64 `protobuf:"varint,490,opt,name=epoch_floor,json=epochFloor,proto3" json:"epoch_floor,omitempty"`
+	// Set while some tenants wait for a reassignment. See engine/assign.go.
+	Switchover *Switchover `protobuf:"bytes,491,opt,name=switchover,proto3" json:"switchover,omitempty"`
+	// The unfinished calls of the instances that were out of reach at the last tick. See engine/places.go.
+	Stranded uint64 `protobuf:"varint,492,opt,name=stranded,proto3" json:"stranded,omitempty"`
 	// In order of admission.
 	Tasks []*Task `protobuf:"bytes,9,rep,name=tasks,proto3" json:"tasks,omitempty"`
 	// The tenants that have been part of a move, in order of name.
@@ -432,6 +438,27 @@ func (x *EngineState) GetEpochs() []*Epoch {
 	return nil
 }
 
+func (x *EngineState) GetEpochFloor() uint64 {
+	if x != nil {
+		return x.EpochFloor
+	}
+	return 0
+}
+
+func (x *EngineState) GetSwitchover() *Switchover {
+	if x != nil {
+		return x.Switchover
+	}
+	return nil
+}
+
+func (x *EngineState) GetStranded() uint64 {
+	if x != nil {
+		return x.Stranded
+	}
+	return 0
+}
+
 func (x *EngineState) GetTasks() []*Task {
 	if x != nil {
 		return x.Tasks
@@ -551,6 +578,59 @@ func (x *EngineState) GetEnds() *Ends {
 	return nil
 }
 
+// Switchover lists, in order, each TENANT/SYSTEM whose tasks begin nothing with that system until the tick.
+type Switchover struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Keys          []string               `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	UntilTick     uint64                 `protobuf:"varint,2,opt,name=until_tick,json=untilTick,proto3" json:"until_tick,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Switchover) Reset() {
+	*x = Switchover{}
+	mi := &file_state_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Switchover) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Switchover) ProtoMessage() {}
+
+func (x *Switchover) ProtoReflect() protoreflect.Message {
+	mi := &file_state_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Switchover.ProtoReflect.Descriptor instead.
+func (*Switchover) Descriptor() ([]byte, []int) {
+	return file_state_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Switchover) GetKeys() []string {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *Switchover) GetUntilTick() uint64 {
+	if x != nil {
+		return x.UntilTick
+	}
+	return 0
+}
+
 // Ends counts the tasks that have ended in a cell. It decides nothing. It is saved so that
 // every replica has the same counts, however much of the log it has applied twice or skipped.
 type Ends struct {
@@ -569,7 +649,7 @@ type Ends struct {
 
 func (x *Ends) Reset() {
 	*x = Ends{}
-	mi := &file_state_proto_msgTypes[2]
+	mi := &file_state_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -581,7 +661,7 @@ func (x *Ends) String() string {
 func (*Ends) ProtoMessage() {}
 
 func (x *Ends) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[2]
+	mi := &file_state_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -594,7 +674,7 @@ func (x *Ends) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ends.ProtoReflect.Descriptor instead.
 func (*Ends) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{2}
+	return file_state_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Ends) GetDone() uint64 {
@@ -657,7 +737,7 @@ type Parking struct {
 
 func (x *Parking) Reset() {
 	*x = Parking{}
-	mi := &file_state_proto_msgTypes[3]
+	mi := &file_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -669,7 +749,7 @@ func (x *Parking) String() string {
 func (*Parking) ProtoMessage() {}
 
 func (x *Parking) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[3]
+	mi := &file_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -682,7 +762,7 @@ func (x *Parking) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Parking.ProtoReflect.Descriptor instead.
 func (*Parking) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{3}
+	return file_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Parking) GetQueues() []*ParkedQueue {
@@ -755,7 +835,7 @@ type ParkedQueue struct {
 
 func (x *ParkedQueue) Reset() {
 	*x = ParkedQueue{}
-	mi := &file_state_proto_msgTypes[4]
+	mi := &file_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -767,7 +847,7 @@ func (x *ParkedQueue) String() string {
 func (*ParkedQueue) ProtoMessage() {}
 
 func (x *ParkedQueue) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[4]
+	mi := &file_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -780,7 +860,7 @@ func (x *ParkedQueue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParkedQueue.ProtoReflect.Descriptor instead.
 func (*ParkedQueue) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{4}
+	return file_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ParkedQueue) GetTenant() string {
@@ -873,20 +953,22 @@ type Epoch struct {
 	// Unless zero, how many of those it keeps however busy the other cells grow.
 	SureWindow uint32 `protobuf:"varint,131,opt,name=sure_window,json=sureWindow,proto3" json:"sure_window,omitempty"`
 	// The votes that the shim may still need, as a batch. The first has the number forwarded+1.
-	Forwarded uint64 `protobuf:"varint,8,opt,name=forwarded,proto3" json:"forwarded,omitempty"`
-	Votes     []byte `protobuf:"bytes,11,opt,name=votes,proto3" json:"votes,omitempty"`
-	// It belongs to the system, so each epoch takes it over from the last.
-	Health *SystemHealth `protobuf:"bytes,70,opt,name=health,proto3" json:"health,omitempty"`
-	// The system whose epoch it is.
-	System        string     `protobuf:"bytes,10,opt,name=system,proto3" json:"system,omitempty"`
-	Abilities     *Abilities `protobuf:"bytes,520,opt,name=abilities,proto3" json:"abilities,omitempty"`
+	Forwarded uint64     `protobuf:"varint,8,opt,name=forwarded,proto3" json:"forwarded,omitempty"`
+	Votes     []byte     `protobuf:"bytes,11,opt,name=votes,proto3" json:"votes,omitempty"`
+	Abilities *Abilities `protobuf:"bytes,520,opt,name=abilities,proto3" json:"abilities,omitempty"`
+	// The rest belongs to the instance, so each epoch takes it over from the last.
+	Health   *SystemHealth `protobuf:"bytes,70,opt,name=health,proto3" json:"health,omitempty"`
+	System   string        `protobuf:"bytes,10,opt,name=system,proto3" json:"system,omitempty"`
+	Instance string        `protobuf:"bytes,12,opt,name=instance,proto3" json:"instance,omitempty"`
+	// The cell's time when it was last called.
+	CalledMs      int64 `protobuf:"varint,13,opt,name=called_ms,json=calledMs,proto3" json:"called_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Epoch) Reset() {
 	*x = Epoch{}
-	mi := &file_state_proto_msgTypes[5]
+	mi := &file_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -898,7 +980,7 @@ func (x *Epoch) String() string {
 func (*Epoch) ProtoMessage() {}
 
 func (x *Epoch) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[5]
+	mi := &file_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -911,7 +993,7 @@ func (x *Epoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Epoch.ProtoReflect.Descriptor instead.
 func (*Epoch) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{5}
+	return file_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Epoch) GetNumber() uint64 {
@@ -984,6 +1066,13 @@ func (x *Epoch) GetVotes() []byte {
 	return nil
 }
 
+func (x *Epoch) GetAbilities() *Abilities {
+	if x != nil {
+		return x.Abilities
+	}
+	return nil
+}
+
 func (x *Epoch) GetHealth() *SystemHealth {
 	if x != nil {
 		return x.Health
@@ -998,11 +1087,18 @@ func (x *Epoch) GetSystem() string {
 	return ""
 }
 
-func (x *Epoch) GetAbilities() *Abilities {
+func (x *Epoch) GetInstance() string {
 	if x != nil {
-		return x.Abilities
+		return x.Instance
 	}
-	return nil
+	return ""
+}
+
+func (x *Epoch) GetCalledMs() int64 {
+	if x != nil {
+		return x.CalledMs
+	}
+	return 0
 }
 
 // SystemHealth is what a cell knows of whether an outside system is answering.
@@ -1063,7 +1159,7 @@ type SystemHealth struct {
 
 func (x *SystemHealth) Reset() {
 	*x = SystemHealth{}
-	mi := &file_state_proto_msgTypes[6]
+	mi := &file_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1075,7 +1171,7 @@ func (x *SystemHealth) String() string {
 func (*SystemHealth) ProtoMessage() {}
 
 func (x *SystemHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[6]
+	mi := &file_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1088,7 +1184,7 @@ func (x *SystemHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SystemHealth.ProtoReflect.Descriptor instead.
 func (*SystemHealth) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{6}
+	return file_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SystemHealth) GetUnheard() uint64 {
@@ -1367,7 +1463,7 @@ type Task struct {
 
 func (x *Task) Reset() {
 	*x = Task{}
-	mi := &file_state_proto_msgTypes[7]
+	mi := &file_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1379,7 +1475,7 @@ func (x *Task) String() string {
 func (*Task) ProtoMessage() {}
 
 func (x *Task) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[7]
+	mi := &file_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1392,7 +1488,7 @@ func (x *Task) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Task.ProtoReflect.Descriptor instead.
 func (*Task) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{7}
+	return file_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Task) GetCell() string {
@@ -1718,7 +1814,7 @@ type Overriding struct {
 
 func (x *Overriding) Reset() {
 	*x = Overriding{}
-	mi := &file_state_proto_msgTypes[8]
+	mi := &file_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1730,7 +1826,7 @@ func (x *Overriding) String() string {
 func (*Overriding) ProtoMessage() {}
 
 func (x *Overriding) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[8]
+	mi := &file_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1743,7 +1839,7 @@ func (x *Overriding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Overriding.ProtoReflect.Descriptor instead.
 func (*Overriding) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{8}
+	return file_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Overriding) GetSignature() *Signature {
@@ -1778,7 +1874,7 @@ type Sending struct {
 
 func (x *Sending) Reset() {
 	*x = Sending{}
-	mi := &file_state_proto_msgTypes[9]
+	mi := &file_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1790,7 +1886,7 @@ func (x *Sending) String() string {
 func (*Sending) ProtoMessage() {}
 
 func (x *Sending) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[9]
+	mi := &file_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1803,7 +1899,7 @@ func (x *Sending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sending.ProtoReflect.Descriptor instead.
 func (*Sending) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{9}
+	return file_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Sending) GetDoor() string {
@@ -1839,7 +1935,7 @@ type Wait struct {
 
 func (x *Wait) Reset() {
 	*x = Wait{}
-	mi := &file_state_proto_msgTypes[10]
+	mi := &file_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1851,7 +1947,7 @@ func (x *Wait) String() string {
 func (*Wait) ProtoMessage() {}
 
 func (x *Wait) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[10]
+	mi := &file_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1864,7 +1960,7 @@ func (x *Wait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wait.ProtoReflect.Descriptor instead.
 func (*Wait) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{10}
+	return file_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Wait) GetCall() string {
@@ -1919,7 +2015,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_state_proto_msgTypes[11]
+	mi := &file_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1931,7 +2027,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[11]
+	mi := &file_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1944,7 +2040,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{11}
+	return file_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *History) GetEntries() []*HistoryEntry {
@@ -1971,7 +2067,7 @@ type HistoryEntry struct {
 
 func (x *HistoryEntry) Reset() {
 	*x = HistoryEntry{}
-	mi := &file_state_proto_msgTypes[12]
+	mi := &file_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1983,7 +2079,7 @@ func (x *HistoryEntry) String() string {
 func (*HistoryEntry) ProtoMessage() {}
 
 func (x *HistoryEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[12]
+	mi := &file_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1996,7 +2092,7 @@ func (x *HistoryEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryEntry.ProtoReflect.Descriptor instead.
 func (*HistoryEntry) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{12}
+	return file_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *HistoryEntry) GetPosition() uint64 {
@@ -2075,7 +2171,7 @@ type Settled struct {
 
 func (x *Settled) Reset() {
 	*x = Settled{}
-	mi := &file_state_proto_msgTypes[13]
+	mi := &file_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2087,7 +2183,7 @@ func (x *Settled) String() string {
 func (*Settled) ProtoMessage() {}
 
 func (x *Settled) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[13]
+	mi := &file_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2100,7 +2196,7 @@ func (x *Settled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settled.ProtoReflect.Descriptor instead.
 func (*Settled) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{13}
+	return file_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Settled) GetCall() string {
@@ -2177,6 +2273,8 @@ type Call struct {
 	LoggedRequest []byte `protobuf:"bytes,52,opt,name=logged_request,json=loggedRequest,proto3" json:"logged_request,omitempty"`
 	// The number of the epoch that the latest attempt was bound to.
 	Epoch uint64 `protobuf:"varint,12,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The name of the instance that the latest attempt went to.
+	Instance string `protobuf:"bytes,14,opt,name=instance,proto3" json:"instance,omitempty"`
 	// Those of the voids that rest only on a shim's report of what settle said.
 	SettledVoids uint32 `protobuf:"varint,60,opt,name=settled_voids,json=settledVoids,proto3" json:"settled_voids,omitempty"`
 	// Unless zero, the reply is that of this earlier attempt, which was wrongly voided.
@@ -2197,7 +2295,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_state_proto_msgTypes[14]
+	mi := &file_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2209,7 +2307,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[14]
+	mi := &file_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2222,7 +2320,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{14}
+	return file_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Call) GetStage() Call_Stage {
@@ -2323,6 +2421,13 @@ func (x *Call) GetEpoch() uint64 {
 	return 0
 }
 
+func (x *Call) GetInstance() string {
+	if x != nil {
+		return x.Instance
+	}
+	return ""
+}
+
 func (x *Call) GetSettledVoids() uint32 {
 	if x != nil {
 		return x.SettledVoids
@@ -2416,7 +2521,7 @@ type Binding struct {
 
 func (x *Binding) Reset() {
 	*x = Binding{}
-	mi := &file_state_proto_msgTypes[15]
+	mi := &file_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2428,7 +2533,7 @@ func (x *Binding) String() string {
 func (*Binding) ProtoMessage() {}
 
 func (x *Binding) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[15]
+	mi := &file_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2441,7 +2546,7 @@ func (x *Binding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Binding.ProtoReflect.Descriptor instead.
 func (*Binding) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{15}
+	return file_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Binding) GetNonce() uint64 {
@@ -2621,7 +2726,7 @@ type FollowUp struct {
 
 func (x *FollowUp) Reset() {
 	*x = FollowUp{}
-	mi := &file_state_proto_msgTypes[16]
+	mi := &file_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2633,7 +2738,7 @@ func (x *FollowUp) String() string {
 func (*FollowUp) ProtoMessage() {}
 
 func (x *FollowUp) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[16]
+	mi := &file_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2646,7 +2751,7 @@ func (x *FollowUp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowUp.ProtoReflect.Descriptor instead.
 func (*FollowUp) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{16}
+	return file_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *FollowUp) GetRequest() []byte {
@@ -2712,7 +2817,7 @@ type LogHead struct {
 
 func (x *LogHead) Reset() {
 	*x = LogHead{}
-	mi := &file_state_proto_msgTypes[17]
+	mi := &file_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2724,7 +2829,7 @@ func (x *LogHead) String() string {
 func (*LogHead) ProtoMessage() {}
 
 func (x *LogHead) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[17]
+	mi := &file_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2737,7 +2842,7 @@ func (x *LogHead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogHead.ProtoReflect.Descriptor instead.
 func (*LogHead) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{17}
+	return file_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *LogHead) GetTerm() uint64 {
@@ -2837,7 +2942,7 @@ type LogFrame struct {
 
 func (x *LogFrame) Reset() {
 	*x = LogFrame{}
-	mi := &file_state_proto_msgTypes[18]
+	mi := &file_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2849,7 +2954,7 @@ func (x *LogFrame) String() string {
 func (*LogFrame) ProtoMessage() {}
 
 func (x *LogFrame) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[18]
+	mi := &file_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2862,7 +2967,7 @@ func (x *LogFrame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogFrame.ProtoReflect.Descriptor instead.
 func (*LogFrame) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{18}
+	return file_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LogFrame) GetSerial() uint64 {
@@ -2899,7 +3004,7 @@ type Marker struct {
 
 func (x *Marker) Reset() {
 	*x = Marker{}
-	mi := &file_state_proto_msgTypes[19]
+	mi := &file_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2911,7 +3016,7 @@ func (x *Marker) String() string {
 func (*Marker) ProtoMessage() {}
 
 func (x *Marker) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[19]
+	mi := &file_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2924,7 +3029,7 @@ func (x *Marker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Marker.ProtoReflect.Descriptor instead.
 func (*Marker) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{19}
+	return file_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Marker) GetIncarnation() uint64 {
@@ -2959,7 +3064,7 @@ type Round struct {
 
 func (x *Round) Reset() {
 	*x = Round{}
-	mi := &file_state_proto_msgTypes[20]
+	mi := &file_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2971,7 +3076,7 @@ func (x *Round) String() string {
 func (*Round) ProtoMessage() {}
 
 func (x *Round) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[20]
+	mi := &file_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2984,7 +3089,7 @@ func (x *Round) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Round.ProtoReflect.Descriptor instead.
 func (*Round) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{20}
+	return file_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Round) GetChain() uint64 {
@@ -3012,7 +3117,7 @@ type LogFrame_Entry struct {
 
 func (x *LogFrame_Entry) Reset() {
 	*x = LogFrame_Entry{}
-	mi := &file_state_proto_msgTypes[21]
+	mi := &file_state_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3024,7 +3129,7 @@ func (x *LogFrame_Entry) String() string {
 func (*LogFrame_Entry) ProtoMessage() {}
 
 func (x *LogFrame_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[21]
+	mi := &file_state_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3037,7 +3142,7 @@ func (x *LogFrame_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogFrame_Entry.ProtoReflect.Descriptor instead.
 func (*LogFrame_Entry) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{18, 0}
+	return file_state_proto_rawDescGZIP(), []int{19, 0}
 }
 
 func (x *LogFrame_Entry) GetIndex() uint64 {
@@ -3074,7 +3179,7 @@ const file_state_proto_rawDesc = "" +
 	"\x04seqs\x18\x04 \x03(\x04R\x04seqs\x12\x16\n" +
 	"\x06engine\x18\x05 \x01(\fR\x06engine\x12\x14\n" +
 	"\x05build\x18\r \x01(\x06R\x05build\x12\x1b\n" +
-	"\tspan_open\x18\x0e \x01(\bR\bspanOpenJ\x04\b\x0f\x10\x10\"\x82\n" +
+	"\tspan_open\x18\x0e \x01(\bR\bspanOpenJ\x04\b\x0f\x10\x10\"\xf7\n" +
 	"\n" +
 	"\vEngineState\x12-\n" +
 	"\bsettings\x18\x01 \x01(\v2\x11.unidose.SettingsR\bsettings\x12\x15\n" +
@@ -3092,7 +3197,13 @@ const file_state_proto_rawDesc = "" +
 	"\x10widest_window_ms\x18) \x01(\x03R\x0ewidestWindowMs\x12&\n" +
 	"\x0fshortened_at_ms\x18[ \x01(\x03R\rshortenedAtMs\x12.\n" +
 	"\x13former_retention_ms\x18\\ \x01(\x03R\x11formerRetentionMs\x12&\n" +
-	"\x06epochs\x18\b \x03(\v2\x0e.unidose.EpochR\x06epochs\x12#\n" +
+	"\x06epochs\x18\b \x03(\v2\x0e.unidose.EpochR\x06epochs\x12 \n" +
+	"\vepoch_floor\x18\xea\x03 \x01(\x04R\n" +
+	"epochFloor\x124\n" +
+	"\n" +
+	"switchover\x18\xeb\x03 \x01(\v2\x13.unidose.SwitchoverR\n" +
+	"switchover\x12\x1b\n" +
+	"\bstranded\x18\xec\x03 \x01(\x04R\bstranded\x12#\n" +
 	"\x05tasks\x18\t \x03(\v2\r.unidose.TaskR\x05tasks\x12*\n" +
 	"\atenants\x18\f \x03(\v2\x10.unidose.TenancyR\atenants\x12\x12\n" +
 	"\x04acts\x18\n" +
@@ -3111,7 +3222,12 @@ const file_state_proto_rawDesc = "" +
 	"\x10found_rounds_ppm\x18\x85\x01 \x01(\x03R\x0efoundRoundsPpm\x12\x1e\n" +
 	"\n" +
 	"last_chain\x18\x86\x01 \x01(\x04R\tlastChain\x12\"\n" +
-	"\x04ends\x18\x98\x02 \x01(\v2\r.unidose.EndsR\x04endsJ\x04\b\x05\x10\x06J\x04\b\x06\x10\aJ\x06\b\x82\x01\x10\x85\x01\"\xae\x01\n" +
+	"\x04ends\x18\x98\x02 \x01(\v2\r.unidose.EndsR\x04endsJ\x04\b\x05\x10\x06J\x04\b\x06\x10\aJ\x06\b\x82\x01\x10\x85\x01\"?\n" +
+	"\n" +
+	"Switchover\x12\x12\n" +
+	"\x04keys\x18\x01 \x03(\tR\x04keys\x12\x1d\n" +
+	"\n" +
+	"until_tick\x18\x02 \x01(\x04R\tuntilTick\"\xae\x01\n" +
 	"\x04Ends\x12\x12\n" +
 	"\x04done\x18\x01 \x01(\x04R\x04done\x12\x1a\n" +
 	"\brejected\x18\x02 \x01(\x04R\brejected\x12\x16\n" +
@@ -3140,7 +3256,7 @@ const file_state_proto_rawDesc = "" +
 	"\x06copied\x18\t \x01(\x04R\x06copied\x12\x17\n" +
 	"\aleft_ms\x18\n" +
 	" \x01(\x03R\x06leftMs\x12\x15\n" +
-	"\x05stubs\x18\xfe\x03 \x01(\fR\x05stubs\"\xfe\x02\n" +
+	"\x05stubs\x18\xfe\x03 \x01(\fR\x05stubs\"\xb7\x03\n" +
 	"\x05Epoch\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x12\n" +
@@ -3152,11 +3268,13 @@ const file_state_proto_rawDesc = "" +
 	"\vsure_window\x18\x83\x01 \x01(\rR\n" +
 	"sureWindow\x12\x1c\n" +
 	"\tforwarded\x18\b \x01(\x04R\tforwarded\x12\x14\n" +
-	"\x05votes\x18\v \x01(\fR\x05votes\x12-\n" +
+	"\x05votes\x18\v \x01(\fR\x05votes\x121\n" +
+	"\tabilities\x18\x88\x04 \x01(\v2\x12.unidose.AbilitiesR\tabilities\x12-\n" +
 	"\x06health\x18F \x01(\v2\x15.unidose.SystemHealthR\x06health\x12\x16\n" +
 	"\x06system\x18\n" +
-	" \x01(\tR\x06system\x121\n" +
-	"\tabilities\x18\x88\x04 \x01(\v2\x12.unidose.AbilitiesR\tabilitiesJ\x04\b\t\x10\n" +
+	" \x01(\tR\x06system\x12\x1a\n" +
+	"\binstance\x18\f \x01(\tR\binstance\x12\x1b\n" +
+	"\tcalled_ms\x18\r \x01(\x03R\bcalledMsJ\x04\b\t\x10\n" +
 	"\"\xc9\x06\n" +
 	"\fSystemHealth\x12\x18\n" +
 	"\aunheard\x18\x01 \x01(\x04R\aunheard\x12!\n" +
@@ -3288,7 +3406,7 @@ const file_state_proto_rawDesc = "" +
 	"\bsettlers\x18\x04 \x03(\tR\bsettlers\x12\x14\n" +
 	"\x05heard\x18\x05 \x01(\fR\x05heard\x12\x1b\n" +
 	"\tvoid_from\x18\x06 \x01(\rR\bvoidFrom\x12\x16\n" +
-	"\x06logged\x18\a \x01(\bR\x06logged\"\xf7\x05\n" +
+	"\x06logged\x18\a \x01(\bR\x06logged\"\x93\x06\n" +
 	"\x04Call\x12)\n" +
 	"\x05stage\x18\x01 \x01(\x0e2\x13.unidose.Call.StageR\x05stage\x12\x14\n" +
 	"\x05voids\x18\x02 \x01(\rR\x05voids\x12\x14\n" +
@@ -3305,7 +3423,8 @@ const file_state_proto_rawDesc = "" +
 	"\rlogged_number\x183 \x01(\x04R\floggedNumber\x12%\n" +
 	"\x0elogged_attempt\x185 \x01(\rR\rloggedAttempt\x12%\n" +
 	"\x0elogged_request\x184 \x01(\fR\rloggedRequest\x12\x14\n" +
-	"\x05epoch\x18\f \x01(\x04R\x05epoch\x12#\n" +
+	"\x05epoch\x18\f \x01(\x04R\x05epoch\x12\x1a\n" +
+	"\binstance\x18\x0e \x01(\tR\binstance\x12#\n" +
 	"\rsettled_voids\x18< \x01(\rR\fsettledVoids\x12\x14\n" +
 	"\x05taken\x18= \x01(\rR\x05taken\x12!\n" +
 	"\frequest_mark\x18\r \x01(\x06R\vrequestMark\x12\x12\n" +
@@ -3398,90 +3517,92 @@ func file_state_proto_rawDescGZIP() []byte {
 }
 
 var file_state_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_state_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_state_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_state_proto_goTypes = []any{
 	(Wait_Cause)(0),        // 0: unidose.Wait.Cause
 	(Call_Stage)(0),        // 1: unidose.Call.Stage
 	(*Checkpoint)(nil),     // 2: unidose.Checkpoint
 	(*EngineState)(nil),    // 3: unidose.EngineState
-	(*Ends)(nil),           // 4: unidose.Ends
-	(*Parking)(nil),        // 5: unidose.Parking
-	(*ParkedQueue)(nil),    // 6: unidose.ParkedQueue
-	(*Epoch)(nil),          // 7: unidose.Epoch
-	(*SystemHealth)(nil),   // 8: unidose.SystemHealth
-	(*Task)(nil),           // 9: unidose.Task
-	(*Overriding)(nil),     // 10: unidose.Overriding
-	(*Sending)(nil),        // 11: unidose.Sending
-	(*Wait)(nil),           // 12: unidose.Wait
-	(*History)(nil),        // 13: unidose.History
-	(*HistoryEntry)(nil),   // 14: unidose.HistoryEntry
-	(*Settled)(nil),        // 15: unidose.Settled
-	(*Call)(nil),           // 16: unidose.Call
-	(*Binding)(nil),        // 17: unidose.Binding
-	(*FollowUp)(nil),       // 18: unidose.FollowUp
-	(*LogHead)(nil),        // 19: unidose.LogHead
-	(*LogFrame)(nil),       // 20: unidose.LogFrame
-	(*Marker)(nil),         // 21: unidose.Marker
-	(*Round)(nil),          // 22: unidose.Round
-	(*LogFrame_Entry)(nil), // 23: unidose.LogFrame.Entry
-	(*Settings)(nil),       // 24: unidose.Settings
-	(*Timekeeping)(nil),    // 25: unidose.Timekeeping
-	(*Cohorts)(nil),        // 26: unidose.Cohorts
-	(*Eras)(nil),           // 27: unidose.Eras
-	(*Tenancy)(nil),        // 28: unidose.Tenancy
-	(*TrailState)(nil),     // 29: unidose.TrailState
-	(*Lineage)(nil),        // 30: unidose.Lineage
-	(*RollCall)(nil),       // 31: unidose.RollCall
-	(*Fence)(nil),          // 32: unidose.Fence
-	(*Replay)(nil),         // 33: unidose.Replay
-	(*Incident)(nil),       // 34: unidose.Incident
-	(*Abilities)(nil),      // 35: unidose.Abilities
-	(*Resolve)(nil),        // 36: unidose.Resolve
-	(*Signature)(nil),      // 37: unidose.Signature
+	(*Switchover)(nil),     // 4: unidose.Switchover
+	(*Ends)(nil),           // 5: unidose.Ends
+	(*Parking)(nil),        // 6: unidose.Parking
+	(*ParkedQueue)(nil),    // 7: unidose.ParkedQueue
+	(*Epoch)(nil),          // 8: unidose.Epoch
+	(*SystemHealth)(nil),   // 9: unidose.SystemHealth
+	(*Task)(nil),           // 10: unidose.Task
+	(*Overriding)(nil),     // 11: unidose.Overriding
+	(*Sending)(nil),        // 12: unidose.Sending
+	(*Wait)(nil),           // 13: unidose.Wait
+	(*History)(nil),        // 14: unidose.History
+	(*HistoryEntry)(nil),   // 15: unidose.HistoryEntry
+	(*Settled)(nil),        // 16: unidose.Settled
+	(*Call)(nil),           // 17: unidose.Call
+	(*Binding)(nil),        // 18: unidose.Binding
+	(*FollowUp)(nil),       // 19: unidose.FollowUp
+	(*LogHead)(nil),        // 20: unidose.LogHead
+	(*LogFrame)(nil),       // 21: unidose.LogFrame
+	(*Marker)(nil),         // 22: unidose.Marker
+	(*Round)(nil),          // 23: unidose.Round
+	(*LogFrame_Entry)(nil), // 24: unidose.LogFrame.Entry
+	(*Settings)(nil),       // 25: unidose.Settings
+	(*Timekeeping)(nil),    // 26: unidose.Timekeeping
+	(*Cohorts)(nil),        // 27: unidose.Cohorts
+	(*Eras)(nil),           // 28: unidose.Eras
+	(*Tenancy)(nil),        // 29: unidose.Tenancy
+	(*TrailState)(nil),     // 30: unidose.TrailState
+	(*Lineage)(nil),        // 31: unidose.Lineage
+	(*RollCall)(nil),       // 32: unidose.RollCall
+	(*Fence)(nil),          // 33: unidose.Fence
+	(*Replay)(nil),         // 34: unidose.Replay
+	(*Incident)(nil),       // 35: unidose.Incident
+	(*Abilities)(nil),      // 36: unidose.Abilities
+	(*Resolve)(nil),        // 37: unidose.Resolve
+	(*Signature)(nil),      // 38: unidose.Signature
 }
 var file_state_proto_depIdxs = []int32{
-	24, // 0: unidose.EngineState.settings:type_name -> unidose.Settings
-	25, // 1: unidose.EngineState.timekeeping:type_name -> unidose.Timekeeping
-	26, // 2: unidose.EngineState.cohorts:type_name -> unidose.Cohorts
-	27, // 3: unidose.EngineState.eras:type_name -> unidose.Eras
-	7,  // 4: unidose.EngineState.epochs:type_name -> unidose.Epoch
-	9,  // 5: unidose.EngineState.tasks:type_name -> unidose.Task
-	28, // 6: unidose.EngineState.tenants:type_name -> unidose.Tenancy
-	29, // 7: unidose.EngineState.trail:type_name -> unidose.TrailState
-	30, // 8: unidose.EngineState.lineage:type_name -> unidose.Lineage
-	31, // 9: unidose.EngineState.roll_call:type_name -> unidose.RollCall
-	32, // 10: unidose.EngineState.fence:type_name -> unidose.Fence
-	33, // 11: unidose.EngineState.replay:type_name -> unidose.Replay
-	34, // 12: unidose.EngineState.incidents:type_name -> unidose.Incident
-	5,  // 13: unidose.EngineState.parking:type_name -> unidose.Parking
-	4,  // 14: unidose.EngineState.ends:type_name -> unidose.Ends
-	6,  // 15: unidose.Parking.queues:type_name -> unidose.ParkedQueue
-	8,  // 16: unidose.Epoch.health:type_name -> unidose.SystemHealth
-	35, // 17: unidose.Epoch.abilities:type_name -> unidose.Abilities
-	16, // 18: unidose.Task.calls:type_name -> unidose.Call
-	36, // 19: unidose.Task.resolutions:type_name -> unidose.Resolve
-	15, // 20: unidose.Task.settled:type_name -> unidose.Settled
-	22, // 21: unidose.Task.placed_round:type_name -> unidose.Round
-	22, // 22: unidose.Task.unplaced_round:type_name -> unidose.Round
-	12, // 23: unidose.Task.waits:type_name -> unidose.Wait
-	11, // 24: unidose.Task.resends:type_name -> unidose.Sending
-	37, // 25: unidose.Task.cancellation:type_name -> unidose.Signature
-	10, // 26: unidose.Task.overriding:type_name -> unidose.Overriding
-	37, // 27: unidose.Overriding.signature:type_name -> unidose.Signature
-	0,  // 28: unidose.Wait.cause:type_name -> unidose.Wait.Cause
-	14, // 29: unidose.History.entries:type_name -> unidose.HistoryEntry
-	1,  // 30: unidose.Call.stage:type_name -> unidose.Call.Stage
-	17, // 31: unidose.Call.binding:type_name -> unidose.Binding
-	18, // 32: unidose.Binding.follow_up:type_name -> unidose.FollowUp
-	21, // 33: unidose.LogHead.marker:type_name -> unidose.Marker
-	21, // 34: unidose.LogHead.inherited:type_name -> unidose.Marker
-	19, // 35: unidose.LogFrame.head:type_name -> unidose.LogHead
-	23, // 36: unidose.LogFrame.entries:type_name -> unidose.LogFrame.Entry
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	25, // 0: unidose.EngineState.settings:type_name -> unidose.Settings
+	26, // 1: unidose.EngineState.timekeeping:type_name -> unidose.Timekeeping
+	27, // 2: unidose.EngineState.cohorts:type_name -> unidose.Cohorts
+	28, // 3: unidose.EngineState.eras:type_name -> unidose.Eras
+	8,  // 4: unidose.EngineState.epochs:type_name -> unidose.Epoch
+	4,  // 5: unidose.EngineState.switchover:type_name -> unidose.Switchover
+	10, // 6: unidose.EngineState.tasks:type_name -> unidose.Task
+	29, // 7: unidose.EngineState.tenants:type_name -> unidose.Tenancy
+	30, // 8: unidose.EngineState.trail:type_name -> unidose.TrailState
+	31, // 9: unidose.EngineState.lineage:type_name -> unidose.Lineage
+	32, // 10: unidose.EngineState.roll_call:type_name -> unidose.RollCall
+	33, // 11: unidose.EngineState.fence:type_name -> unidose.Fence
+	34, // 12: unidose.EngineState.replay:type_name -> unidose.Replay
+	35, // 13: unidose.EngineState.incidents:type_name -> unidose.Incident
+	6,  // 14: unidose.EngineState.parking:type_name -> unidose.Parking
+	5,  // 15: unidose.EngineState.ends:type_name -> unidose.Ends
+	7,  // 16: unidose.Parking.queues:type_name -> unidose.ParkedQueue
+	36, // 17: unidose.Epoch.abilities:type_name -> unidose.Abilities
+	9,  // 18: unidose.Epoch.health:type_name -> unidose.SystemHealth
+	17, // 19: unidose.Task.calls:type_name -> unidose.Call
+	37, // 20: unidose.Task.resolutions:type_name -> unidose.Resolve
+	16, // 21: unidose.Task.settled:type_name -> unidose.Settled
+	23, // 22: unidose.Task.placed_round:type_name -> unidose.Round
+	23, // 23: unidose.Task.unplaced_round:type_name -> unidose.Round
+	13, // 24: unidose.Task.waits:type_name -> unidose.Wait
+	12, // 25: unidose.Task.resends:type_name -> unidose.Sending
+	38, // 26: unidose.Task.cancellation:type_name -> unidose.Signature
+	11, // 27: unidose.Task.overriding:type_name -> unidose.Overriding
+	38, // 28: unidose.Overriding.signature:type_name -> unidose.Signature
+	0,  // 29: unidose.Wait.cause:type_name -> unidose.Wait.Cause
+	15, // 30: unidose.History.entries:type_name -> unidose.HistoryEntry
+	1,  // 31: unidose.Call.stage:type_name -> unidose.Call.Stage
+	18, // 32: unidose.Call.binding:type_name -> unidose.Binding
+	19, // 33: unidose.Binding.follow_up:type_name -> unidose.FollowUp
+	22, // 34: unidose.LogHead.marker:type_name -> unidose.Marker
+	22, // 35: unidose.LogHead.inherited:type_name -> unidose.Marker
+	20, // 36: unidose.LogFrame.head:type_name -> unidose.LogHead
+	24, // 37: unidose.LogFrame.entries:type_name -> unidose.LogFrame.Entry
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_state_proto_init() }
@@ -3503,7 +3624,7 @@ func file_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_state_proto_rawDesc), len(file_state_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

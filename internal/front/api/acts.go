@@ -12,8 +12,9 @@ import (
 	"larchfield.example/unidose/internal/setup/access"
 )
 
-// maxActBytes has room for the homes of ten thousand tenants, which a lifted fence may bring.
-const maxActBytes = 1 << 20
+// maxActBytes has room for the homes of ten thousand tenants, which a lifted fence may bring, or for an
+// instance of several systems for each.
+const maxActBytes = 4 << 20
 
 func (a *api) postAct(w http.ResponseWriter, r *http.Request, grant access.Grant) error {
 	if !grant.Operates() {
@@ -75,6 +76,14 @@ func (a *api) getSettings(w http.ResponseWriter, r *http.Request, grant access.G
 		return err
 	}
 	return writeMessage(w, settings)
+}
+
+func (a *api) listInstances(w http.ResponseWriter, r *http.Request, grant access.Grant) error {
+	instances, err := a.service.Instances(r.Context(), grant)
+	if err != nil {
+		return err
+	}
+	return writeMessage(w, instances)
 }
 
 func (a *api) listTokens(w http.ResponseWriter, r *http.Request, grant access.Grant) error {

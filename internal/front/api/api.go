@@ -83,6 +83,7 @@ func New(cell string, node Node, h *host.Host) http.Handler {
 		"/v1/placement":                {http.MethodGet: on(a.getPlacement)},
 		"/v1/refusals":                 {http.MethodGet: on(a.listRefusals)},
 		"/v1/replay":                   {http.MethodPost: on(a.postReplay)},
+		"/v1/instances":                {http.MethodGet: on(a.listInstances)},
 		"/v1/settings":                 {http.MethodGet: on(a.getSettings)},
 		"/v1/status":                   {http.MethodGet: on(a.getStatus)},
 		"/v1/tokens":                   {http.MethodGet: on(a.listTokens)},

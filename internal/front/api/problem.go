@@ -53,6 +53,7 @@ var statuses = map[error]int{
 	service.ErrTaken:       http.StatusUnprocessableEntity,
 	service.ErrTooLate:     http.StatusConflict,
 	service.ErrTooOld:      http.StatusUnprocessableEntity,
+	service.ErrUnserved:    http.StatusUnprocessableEntity,
 	service.ErrTooNew:      http.StatusUnprocessableEntity,
 	service.ErrUnavailable: http.StatusServiceUnavailable,
 

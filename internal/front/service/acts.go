@@ -97,6 +97,15 @@ func (s Service) Settings(ctx context.Context, grant access.Grant) (*wire.Settin
 	return settings, nil
 }
 
+// Instances returns those that the cell calls.
+func (s Service) Instances(ctx context.Context, grant access.Grant) (*wire.Instances, error) {
+	var instances *wire.Instances
+	if err := s.inspect(ctx, grant, func(e *engine.Engine) { instances = e.Directory() }); err != nil {
+		return nil, err
+	}
+	return instances, nil
+}
+
 // Tokens returns every token that the cell has known.
 func (s Service) Tokens(ctx context.Context, grant access.Grant) (*wire.Tokens, error) {
 	var tokens *wire.Tokens

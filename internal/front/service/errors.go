@@ -20,6 +20,7 @@ var (
 	ErrTaken          = errors.New("{task}_id is taken by a different {task}")
 	ErrTooOld         = errors.New("its date is too long ago for a new {task}")
 	ErrTooNew         = errors.New("its date is too far ahead")
+	ErrUnserved       = errors.New("an outside system has no instance for this {tenant}")
 	ErrNotDue         = errors.New("the {task} is not due yet; send it when it is")
 	ErrExpired        = errors.New("the time for this {task} has passed")
 	ErrTooLate        = errors.New("it is too late to cancel: the {task} has taken effect")
@@ -51,7 +52,7 @@ func (e *wordedError) Unwrap() error { return e.kind }
 // wordErrors does its work once, since a cell that is overloaded has no time for it.
 func wordErrors(definition *app.Definition) map[error]error {
 	worded := map[error]error{}
-	for _, kind := range []error{ErrNotFound, ErrTaken, ErrTooOld, ErrTooNew, ErrNotDue, ErrExpired, ErrOverloaded, ErrTooLate, ErrOtherTask, ErrNotOverridable, ErrWasCancelled, ErrFailed} {
+	for _, kind := range []error{ErrNotFound, ErrTaken, ErrTooOld, ErrTooNew, ErrUnserved, ErrNotDue, ErrExpired, ErrOverloaded, ErrTooLate, ErrOtherTask, ErrNotOverridable, ErrWasCancelled, ErrFailed} {
 		worded[kind] = &wordedError{kind, cmp.Or(definition.Phrases[kind], definition.Say(kind.Error()))}
 	}
 	return worded
@@ -90,6 +91,7 @@ var refusals = map[engine.Refusal]error{
 	engine.Taken:          ErrTaken,
 	engine.TooOld:         ErrTooOld,
 	engine.TooNew:         ErrTooNew,
+	engine.Unserved:       ErrUnserved,
 	engine.NotDue:         ErrNotDue,
 	engine.Expired:        ErrExpired,
 	engine.TooLate:        ErrTooLate,

@@ -143,9 +143,13 @@ func read(core *replica.Replica, cell *config.Cell, systems []config.System) *Re
 		v.Replicas = append(v.Replicas, Replica{member.Name, member.Zone, member.URL(), role, offsetMS, wrong})
 	}
 	for _, s := range systems {
-		epoch, calls := engine.Epoch(s.Name), engine.CallCounts(s.Name)
+		instance, known := engine.Instance(s.Name, wire.InstanceID(s.Instance))
+		if !known || !s.Serves(cell.Name) {
+			continue
+		}
+		epoch, calls := instance.Epoch(), instance.CallCounts()
 		system := System{
-			Name: s.Name, Epoch: epoch.Number, Open: epoch.Open, Probation: epoch.Open && engine.Probing(s.Name), Settle: s.Settle,
+			Name: s.Label(), Epoch: epoch.Number, Open: epoch.Open, Probation: epoch.Open && engine.Probing(instance), Settle: s.Settle,
 			Unsent: calls.Unsent, Awaited: calls.Awaited, InDoubt: calls.InDoubt,
 		}
 		for _, shim := range s.Shims {

@@ -35,13 +35,12 @@ func (n *Node) Identity() *keys.Identity { return n.identity }
 // Holdings returns the key that this replica holds, and those that its shims say they do.
 func (n *Node) Holdings() *wire.Holdings {
 	holdings := &wire.Holdings{List: []*wire.Holding{n.identity.View().Holding()}}
+	shims := n.latest.Load().ShimsOf(n.cell.Name)
 	n.loop.Call(func() {
 		holdings.List[0].Recovering = n.core.Status().Role == replica.Recovering
-		for _, system := range n.deployment.Systems {
-			for _, shim := range system.Shims {
-				if holding := n.links.Holding(shim.Name); holding != nil {
-					holdings.List = append(holdings.List, holding)
-				}
+		for _, shim := range shims {
+			if holding := n.links.Holding(shim); holding != nil {
+				holdings.List = append(holdings.List, holding)
 			}
 		}
 	})

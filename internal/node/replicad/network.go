@@ -3,6 +3,7 @@ package replicad
 import (
 	"log/slog"
 	"net"
+	"slices"
 
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/node/transport"
@@ -21,8 +22,9 @@ func (n *Node) connect(listener net.Listener) {
 func (n *Node) attend(conn *transport.Conn) {
 	cell, id, err := n.deployment.Replica(conn.Name)
 	isPeer := err == nil && cell.Name == n.cell.Name && id != n.id
-	system, _, err := n.deployment.Shim(conn.Name)
-	isShim := err == nil && system.Serves(n.cell.Name)
+	latest := n.latest.Load() // Shims may be added while a replica runs.
+	system, _, err := latest.Shim(conn.Name)
+	isShim := err == nil && slices.Contains(latest.ShimsOf(n.cell.Name), conn.Name)
 
 	switch {
 	case conn.Protocol == transport.Homes:

@@ -192,7 +192,8 @@ func (n *Node) openCore() error {
 	boot, uptime := machineUptime()
 	n.stopwatch = startStopwatch()
 	n.core, err = replica.New(replica.Config{
-		ID: n.id, Cell: n.cell.Name, Rules: d.App.Rules, Settings: Settings(d), Placement: founding, Build: build, Witnesses: n.witnesses(), Incarnation: rand.Uint64(),
+		ID: n.id, Cell: n.cell.Name, Rules: d.App.Rules, Settings: Settings(d), Instances: Instances(d, n.cell.Name),
+		Placement: founding, Build: build, Witnesses: n.witnesses(), Incarnation: rand.Uint64(),
 		Machine: ThisMachine(), Boot: boot, Uptime: uptime, Election: d.Timing.Election.Duration, Silence: d.Timing.Silence.Duration,
 		Preferred: d.PreferredLeader(n.cell.Name), KeepLogBytes: d.KeepLogBytes, FirstWindows: firstWindows(d, n.cell.Name), Logger: raftLogger(),
 	}, saved)
@@ -206,15 +207,8 @@ func (n *Node) openCore() error {
 }
 
 // witnesses names the shims of the cell, its standbys too, and the other cells.
-func (n *Node) witnesses() (names []string) {
-	for _, system := range n.deployment.Systems {
-		for _, shim := range system.Shims {
-			if system.Serves(n.cell.Name) {
-				names = append(names, shim.Name)
-			}
-		}
-	}
-	return append(names, engine.OtherCells)
+func (n *Node) witnesses() []string {
+	return append(n.deployment.ShimsOf(n.cell.Name), engine.OtherCells)
 }
 
 // flush carries out the core's effects, and waits for none of them.

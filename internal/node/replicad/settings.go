@@ -1,6 +1,8 @@
 package replicad
 
 import (
+	"slices"
+
 	"larchfield.example/unidose/internal/core/replica"
 	"larchfield.example/unidose/internal/core/shim"
 	"larchfield.example/unidose/internal/core/wire"
@@ -15,9 +17,32 @@ func Settings(d *config.Deployment) *wire.Settings {
 		Total:    d.Ordering == config.OrderingTotal,
 		WindowMs: d.Tasks.Window.Milliseconds(), AheadMs: d.Tasks.Ahead.Milliseconds(),
 		DeadlineMs: d.Tasks.Deadline.Milliseconds(), RetentionMs: d.Tasks.Retention.Milliseconds(),
-		MaxInFlight: uint32(d.Tasks.MaxInFlight), CallTicks: uint32(d.Timing.Call.Duration/replica.TickInterval) + 1,
+		MaxInFlight: uint32(d.Tasks.MaxInFlight), CallTicks: callTicks(d.Timing.Call),
 		Deferrable: d.Tasks.Defer, MaxDeferred: uint32(d.Tasks.MaxDeferred),
 	})
+}
+
+func callTicks(call config.Duration) uint32 { return uint32(call.Duration/replica.TickInterval) + 1 }
+
+// Instances returns those that the cell calls, in the form in which it keeps them in its log.
+func Instances(d *config.Deployment, cell string) *wire.Instances {
+	systems, hasNamed := d.CalledBy(cell), map[string]bool{}
+	for _, s := range systems {
+		hasNamed[s.Name] = hasNamed[s.Name] || s.Instance != ""
+	}
+	all := &wire.Instances{}
+	for _, s := range systems {
+		instance := &wire.Instance{System: s.Name, Name: s.Instance, Tenants: slices.Sorted(slices.Values(s.Tenants)), Rest: s.ServesRest()}
+		if s.Timing.Call.Duration != 0 {
+			instance.CallTicks = callTicks(s.Timing.Call)
+		}
+		// All the shims of a system that is one of a kind front it, so a new one needs no act.
+		for i := 0; hasNamed[s.Name] && i < len(s.Shims); i++ {
+			instance.Shims = append(instance.Shims, s.Shims[i].Name)
+		}
+		all.List = append(all.List, instance)
+	}
+	return all
 }
 
 // firstWindows says how many calls each of the cell's systems is sure to take at once.
@@ -30,7 +55,9 @@ func firstWindows(d *config.Deployment, cell string) (windows []*wire.FirstWindo
 		if d.Ordering == config.OrderingTotal && !system.Ordered {
 			calls = 1
 		}
-		windows = append(windows, &wire.FirstWindow{System: system.Name, Calls: calls})
+		if calls > 0 {
+			windows = append(windows, &wire.FirstWindow{System: system.Name, Instance: wire.InstanceID(system.Instance), Calls: calls})
+		}
 	}
 	return windows
 }

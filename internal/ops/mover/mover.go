@@ -9,6 +9,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -182,6 +183,8 @@ func (m Mover) handOver(ctx context.Context, source *wire.Standing, to string) e
 		return fmt.Errorf("a move to cell %s is under way: finish or undo that first", move.To)
 	case source.InDoubt > 0:
 		return m.giveUp(ctx, move, m.errInDoubt(source))
+	case !slices.Equal(source.Instances, destination.Instances):
+		return m.giveUp(ctx, move, m.errInstances(source, destination))
 	case len(destination.ClosedSystems) > 0:
 		return m.giveUp(ctx, move, fmt.Errorf("cell %s has no shim for %s, so %ss would fail there", to, strings.Join(destination.ClosedSystems, ", "), m.App.Words.Task))
 	case engine.TooFarAhead(destination.NowMs, source.NowMs):
@@ -201,12 +204,24 @@ func (m Mover) handOver(ctx context.Context, source *wire.Standing, to string) e
 	if destination.Tenant.Move == nil {
 		return ErrOutOfStep
 	}
+	// Now that both cells are in the move, neither reassigns the tenant.
+	if source, err = m.Cells.Standing(ctx, move.From, m.Tenant); err != nil {
+		return err
+	}
+	if !slices.Equal(source.Instances, destination.Instances) {
+		return m.giveUp(ctx, move, m.errInstances(source, destination))
+	}
 	m.Say("handing over")
 	return m.step(ctx, move.From, &wire.MoveStep{Kind: &wire.MoveStep_HandOver{HandOver: destination.Tenant.Move}})
 }
 
 func (m Mover) errInDoubt(source *wire.Standing) error {
 	return fmt.Errorf("%d of its %ss have a call in doubt, which only this cell can settle: see `%s doubts`", source.InDoubt, m.App.Words.Task, m.App.Name)
+}
+
+func (m Mover) errInstances(source, destination *wire.Standing) error {
+	return fmt.Errorf("the cells disagree on its instances: cell %s has %s, and cell %s has %s: see `%s systems`",
+		source.Cell, strings.Join(source.Instances, ", "), destination.Cell, strings.Join(destination.Instances, ", "), m.App.Name)
 }
 
 // giveUp undoes the move, if there is one, and returns why.

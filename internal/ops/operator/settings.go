@@ -7,6 +7,7 @@ import (
 	"net/http"
 
 	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
 
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/setup/config"
@@ -15,10 +16,14 @@ import (
 
 // Settings returns those that a cell goes by.
 func Settings(ctx context.Context, replicas *onceclient.Client, cell *config.Cell) (*wire.Settings, error) {
-	var body json.RawMessage
-	if err := replicas.DoInCell(ctx, cell.Replicas[0].URL(), http.MethodGet, "/v1/settings", nil, &body); err != nil {
-		return nil, fmt.Errorf("cell %s: %w", cell.Name, err)
-	}
 	settings := &wire.Settings{}
-	return settings, protojson.Unmarshal(body, settings)
+	return settings, readFromCell(ctx, replicas, cell, "/v1/settings", settings)
+}
+
+func readFromCell(ctx context.Context, replicas *onceclient.Client, cell *config.Cell, path string, into proto.Message) error {
+	var body json.RawMessage
+	if err := replicas.DoInCell(ctx, cell.Replicas[0].URL(), http.MethodGet, path, nil, &body); err != nil {
+		return fmt.Errorf("cell %s: %w", cell.Name, err)
+	}
+	return protojson.Unmarshal(body, into)
 }

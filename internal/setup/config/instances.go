@@ -47,6 +47,17 @@ func (d *Deployment) CalledBy(cell string) []*System {
 	return d.systemsWith(func(s *System) bool { return s.Serves(cell) })
 }
 
+// ShimsOf names the shims that serve the cell, each once.
+func (d *Deployment) ShimsOf(cell string) (names []string) {
+	for _, s := range d.CalledBy(cell) {
+		for _, shim := range s.Shims {
+			names = append(names, shim.Name)
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
 func (d *Deployment) systemsWith(wanted func(*System) bool) (systems []*System) {
 	for i := range d.Systems {
 		if wanted(&d.Systems[i]) {

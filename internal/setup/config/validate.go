@@ -167,7 +167,7 @@ func (v *validator) systems(systems []System) {
 		v.protocol(s)
 		v.require(len(s.Shims) > 0, "system %s: needs at least one shim", s.Label())
 		for _, shim := range s.Shims {
-			v.unique("shim "+shim.Name+": name", "shim at "+s.Address, shim.Name)
+			v.unique("system "+s.Label()+" at "+s.Address+": shim", "shim of "+s.Label(), shim.Name)
 			if v.shared(RoleShim, shim.Name, process{s.Name, shim.Data, shim.Host, shim.Monitor}) && shim.Monitor != "" {
 				v.address("shim "+shim.Name+": monitor", shim.Monitor)
 			}

@@ -33,12 +33,13 @@ const (
 	Settle  Abilities = 2
 )
 
-// Open opens the system's next epoch, whose nonce is its number.
+// Open opens the next epoch of the system with that label. Its nonce is its number.
 func (c *Cell) Open(system string, abilities Abilities) {
 	c.t.Helper()
-	number := c.Epoch(system).Number + 1
+	last := c.Epoch(system)
+	number := last.Number + 1
 	c.Commit(&wire.Command{Kind: &wire.Command_OpenEpoch{OpenEpoch: &wire.OpenEpoch{
-		System: system, Number: number, Nonce: number, Ordered: abilities&Ordered != 0, Settle: abilities&Settle != 0,
+		System: last.System, Instance: wire.InstanceID(last.Instance), Number: number, Nonce: number, Ordered: abilities&Ordered != 0, Settle: abilities&Settle != 0,
 	}}})
 }
 
@@ -46,7 +47,9 @@ func (c *Cell) Open(system string, abilities Abilities) {
 func (c *Cell) Close(system string) {
 	c.t.Helper()
 	epoch := c.Epoch(system)
-	c.Commit(&wire.Command{Kind: &wire.Command_CloseEpoch{CloseEpoch: &wire.CloseEpoch{System: system, Number: epoch.Number, Nonce: epoch.Nonce}}})
+	c.Commit(&wire.Command{Kind: &wire.Command_CloseEpoch{CloseEpoch: &wire.CloseEpoch{
+		System: epoch.System, Instance: wire.InstanceID(epoch.Instance), Number: epoch.Number, Nonce: epoch.Nonce,
+	}}})
 }
 
 // WantSent checks the votes for a system since the last check, and returns their
@@ -71,7 +74,7 @@ func (c *Cell) WantSent(system string, want ...string) (requests []string) {
 		c.t.Fatalf("%s was sent %q, want %q", system, got, want)
 	}
 	c.Commit(&wire.Command{Kind: &wire.Command_Forwarded{Forwarded: &wire.Forwarded{
-		System: system, Nonce: epoch.Nonce, Through: epoch.Forwarded + uint64(len(got)), Window: epoch.Window,
+		System: epoch.System, Instance: wire.InstanceID(epoch.Instance), Nonce: epoch.Nonce, Through: epoch.Forwarded + uint64(len(got)), Window: epoch.Window,
 	}}})
 	return requests
 }
@@ -93,8 +96,15 @@ func (c *Cell) Reply(system, id, body string) {
 	c.ReplyTo(c.Call(system, id, 1), body)
 }
 
-// ReplyTo answers a call.
+// ReplyTo answers a call, as the instance that serves its hospital.
 func (c *Cell) ReplyTo(call, body string) {
 	c.t.Helper()
-	c.Commit(&wire.Command{Kind: &wire.Command_Reply{Reply: &wire.Reply{Call: call, Body: []byte(body)}}})
+	reply := &wire.Reply{Call: call, Body: []byte(body)}
+	hospital, _, system := engine.ParseCall(call)
+	for instance := range c.InstancesOf(hospital) {
+		if instance.Listing().System == system {
+			reply.Instance = instance.ID()
+		}
+	}
+	c.Commit(&wire.Command{Kind: &wire.Command_Reply{Reply: reply}})
 }

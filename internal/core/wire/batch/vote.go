@@ -1,6 +1,9 @@
 package batch
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"unsafe"
+)
 
 // A batch of votes is a stretch of one Stream, in the order of their numbers. It has no runs,
 // since the message that carries it names the stream and the first number. Equal votes have
@@ -41,6 +44,12 @@ func (v *Vote) FollowsUp() bool { return v.Lookup || v.Redelivery }
 
 // IsQuestion reports whether the vote is about an attempt that is out already. So it is never handed back.
 func (v *Vote) IsQuestion() bool { return len(v.Request) == 0 || v.FollowsUp() }
+
+// Named returns the vote with that id as its Call. It does not copy the id, which must not change while the vote is used.
+func (v Vote) Named(id []byte) Vote {
+	v.Call = unsafe.String(unsafe.SliceData(id), len(id))
+	return v
+}
 
 // AppendVote adds to a batch.
 func AppendVote(items []byte, vote Vote) []byte {

@@ -1,0 +1,214 @@
+package engine
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+// An act replaces the directory. Every unfinished call of a tenant goes to that tenant's one instance, so
+// the calls of a lane can't pass each other on the way to two. And a task that has begun with an instance
+// stays there, for its later attempts, settle and doubts. So a tenant is not reassigned while it has such a task.
+//
+// A busy tenant always has one. So an act that finds only calls whose replies are on their way begins a
+// switchover: for a moment those tenants' other tasks begin nothing with that system. The act is then given again.
+
+// switchoverTicks is how long tenants wait for an operator's command that may have died.
+const switchoverTicks = 10
+
+// AssignAgain ends the reason of an act that was declined only for the moment.
+const AssignAgain = "try again in a moment"
+
+// takeFirstInstances serves nobody if they make no sense, since a call must not go to the wrong one. An act can mend that.
+func (e *Engine) takeFirstInstances(all *wire.Instances) {
+	if len(all.GetList()) == 0 || e.assign(all) == nil {
+		return
+	}
+	retired := &wire.Instances{}
+	for _, s := range e.systems {
+		retired.List = append(retired.List, &wire.Instance{System: s.name})
+	}
+	e.assert(e.assign(retired) == nil, "a new cell may retire its instances")
+}
+
+func (e *Engine) assign(all *wire.Instances) error {
+	for _, listing := range all.GetList() {
+		if e.system(listing.System) == nil {
+			return fmt.Errorf("the rules of this build call no system %q", listing.System)
+		}
+		if listing.Name != "" && isNoName(listing.Name) {
+			return fmt.Errorf("%.80q can't name an instance", listing.Name)
+		}
+	}
+	d, err := e.draftDirectory(all, nil)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(e.checkRemoved(d), e.checkMoving(d)); err != nil {
+		return err
+	}
+	// A restored cell must be able to catch up with the assignments that it has forgotten. What became
+	// of the calls that it has out is for the action logs to say, and the fence holds until they have.
+	if e.state.Fence == nil {
+		if err := e.checkUnderWay(d); err != nil {
+			return err
+		}
+	}
+	e.table.set(directoryKey, wire.Marshal(all))
+	e.replaceDirectory(d)
+	return nil
+}
+
+// checkRemoved keeps an instance listed for as long as a replay would need its action log.
+func (e *Engine) checkRemoved(d *directory) error {
+	for _, in := range e.directory.instances {
+		if d.labelled(in.label) == nil && in.CalledMs != 0 && in.CalledMs > e.expiredMS() {
+			until := time.UnixMilli(in.CalledMs + e.retentionMS()).UTC().Format(time.RFC3339)
+			return fmt.Errorf("a restore would need the action log of %s until %s, so keep it listed until then, as retired", in.label, until)
+		}
+	}
+	return nil
+}
+
+// leaves returns the tenant's instance of that system if the draft gives it another, or else nil.
+func (e *Engine) leaves(d *directory, tenant string, s *system) *instance {
+	if in := e.directory.routeOf(tenant)[s.index]; in != d.routeOf(tenant)[s.index] && in.Instance != nobody {
+		return in
+	}
+	return nil
+}
+
+// checkMoving keeps true what the mover found: that both cells have the same instances for the tenant.
+func (e *Engine) checkMoving(d *directory) error {
+	for _, tenant := range e.state.Tenants {
+		name := tenant.Home.Tenant
+		if tenant.Move != nil && e.state.Fence == nil && !slices.Equal(d.routeOf(name), e.directory.routeOf(name)) {
+			return fmt.Errorf("%s is being moved to cell %s: finish or undo that first", name, tenant.Move.To)
+		}
+	}
+	return nil
+}
+
+func (e *Engine) checkUnderWay(d *directory) error {
+	for _, queue := range e.state.Parking.Queues {
+		for _, s := range e.systems {
+			if in := e.leaves(d, queue.Tenant, s); in != nil && owed(queue) > 0 && slices.Contains(queue.Systems, s.name) {
+				return fmt.Errorf("%s still owes deferred calls to %s", queue.Tenant, in.label)
+			}
+		}
+	}
+	var keys []string
+	var tied *call
+	for task := range e.tasks.all() {
+		for i := range task.calls {
+			call := &task.calls[i]
+			if !call.unfinished() || e.leaves(d, task.Tenant, call.spec.system) == nil {
+				continue
+			}
+			if call.inDoubt() {
+				return fmt.Errorf("%s has a call in doubt at %s: settle that first", task.Tenant, call.instance.label)
+			}
+			if keys = append(keys, call.switchoverKey()); tied == nil && call.isTied(d) {
+				tied = call
+			}
+		}
+	}
+	if tied == nil {
+		return nil
+	}
+	e.beginSwitchover(keys)
+	return fmt.Errorf("%s has a call under way at %s: %s", tied.task.Tenant, tied.instance.label, AssignAgain)
+}
+
+// isTied reports whether an unfinished call can't follow its tenant to the instance in the draft.
+func (c *call) isTied(d *directory) bool {
+	switch {
+	case c.task.engine.state.Settings.GetTotal():
+		return true // It would come after calls with later positions in that instance's log.
+	case d.routeOf(c.task.Tenant)[c.spec.system.index].Instance == nobody && !c.task.canFail():
+		return true
+	}
+	return c.hasBegun()
+}
+
+// hasBegun reports whether the task has made an attempt at any call to this one's system.
+func (c *call) hasBegun() bool {
+	for i := range c.task.calls {
+		if other := &c.task.calls[i]; other.instance == c.instance && (other.Epoch != 0 || other.made()) {
+			return true
+		}
+	}
+	return false
+}
+
+func (c *call) switchoverKey() string { return c.task.Tenant + "/" + c.spec.system.name }
+
+// beginSwitchover adds to the tenants that wait already, which may have no task left by which to be found.
+func (e *Engine) beginSwitchover(keys []string) {
+	if e.state.Settings.GetTotal() {
+		return // There a call that waits is tied too.
+	}
+	keys = append(keys, e.state.Switchover.GetKeys()...)
+	slices.Sort(keys)
+	e.state.Switchover = &wire.Switchover{Keys: slices.Compact(keys), UntilTick: e.state.Ticks + switchoverTicks}
+}
+
+func (c *call) awaitsSwitchover() bool {
+	switchover := c.task.engine.state.Switchover
+	if switchover == nil || c.hasBegun() {
+		return false
+	}
+	_, listed := slices.BinarySearch(switchover.Keys, c.switchoverKey())
+	return listed
+}
+
+// reviewSwitchover is for each tick.
+func (e *Engine) reviewSwitchover() {
+	if switchover := e.state.Switchover; switchover != nil && e.state.Ticks >= switchover.UntilTick {
+		e.state.Switchover = nil
+		e.wakeAll()
+	}
+}
+
+func (e *Engine) replaceDirectory(d *directory) {
+	old := e.directory
+	for _, in := range old.instances {
+		if d.labelled(in.label) == nil {
+			e.shut(in, false)
+			e.lull(in)
+		}
+	}
+	e.useDirectory(d)
+	for _, in := range d.instances {
+		if !in.mayFront(in.Shim) {
+			e.shut(in, false) // Its shim still reports the replies that it is owed.
+		}
+	}
+	for task := range e.tasks.all() {
+		task.stopWaiting()
+		for i := range task.calls {
+			task.calls[i].follow(d.routeOf(task.Tenant)[e.calls[i].system.index])
+		}
+	}
+	e.state.Switchover = nil
+	e.wakeAll()
+}
+
+// follow takes the call to its tenant's instance.
+func (c *call) follow(in *instance) {
+	e := c.task.engine
+	if c.instance == in {
+		return
+	}
+	c.count(-1)
+	c.instance = in
+	if c.claim.lane != nil && e.state.Settings.GetTotal() { // There each instance has its own lane.
+		e.leave(&c.claim)
+		e.openLanes(e.callLanesKey(c.task.Tenant, in.label)).lanes[in.system.index].reserve(&c.claim, c.task, c)
+		c.claim.join()
+	}
+	c.count(+1)
+}

@@ -1,0 +1,164 @@
+package engine
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+// The rules call a system, and the directory says which of its instances serves the tenant. That
+// changes results, so it comes from the log: with the cell's first settings, and then by acts. See assign.go.
+
+// directoryKey is on the disk and not in the saved state, which is written whole twice a second.
+const directoryKey = "O"
+
+// nobody is the name of an instance that each system has for the tenants that no other serves. It never has
+// an epoch. No such tenant's task is admitted, but a replay may bring one back, and that must wait somewhere.
+const nobody = "-"
+
+// A route has a tenant's instance of each system.
+type route []*instance
+
+func (r route) isWhole() bool {
+	return !slices.ContainsFunc(r, func(in *instance) bool { return in.Instance == nobody })
+}
+
+type instanceKey struct {
+	system string
+	id     uint64
+}
+
+type directory struct {
+	// instances are in the order of their systems, and then of their names. listings has that of each.
+	instances []*instance
+	listings  []*wire.Instance
+	byID      map[instanceKey]*instance
+	// listed has the route of each tenant that any instance lists, and usual that of all others.
+	listed map[string]route
+	usual  route
+}
+
+func (d *directory) routeOf(tenant string) route {
+	if own, listed := d.listed[tenant]; listed {
+		return own
+	}
+	return d.usual
+}
+
+// find returns nil if there is no such instance.
+func (d *directory) find(system string, id uint64) *instance { return d.byID[instanceKey{system, id}] }
+
+func (d *directory) labelled(label string) *instance {
+	system, name, _ := strings.Cut(label, "/")
+	return d.find(system, wire.InstanceID(name))
+}
+
+// listingsOf returns the system's instances in order, with its nobody.
+func listingsOf(s *system, all *wire.Instances) (listings []*wire.Instance) {
+	for _, listing := range all.GetList() {
+		if listing.System == s.name {
+			listings = append(listings, listing)
+		}
+	}
+	if len(listings) == 0 {
+		listings = append(listings, &wire.Instance{System: s.name, Rest: true})
+	}
+	slices.SortStableFunc(listings, func(a, b *wire.Instance) int { return cmp.Compare(a.Name, b.Name) })
+	return append(listings, &wire.Instance{System: s.name, Name: nobody})
+}
+
+// draftDirectory changes nothing. It keeps the instances that the engine has, and takes the epochs of others
+// from those that are given by label, or else from the table.
+func (e *Engine) draftDirectory(all *wire.Instances, saved map[string]*wire.Epoch) (*directory, error) {
+	d := &directory{byID: map[instanceKey]*instance{}, listed: map[string]route{}, usual: make(route, len(e.systems))}
+	for _, s := range e.systems {
+		for _, listing := range listingsOf(s, all) {
+			key := instanceKey{s.name, wire.InstanceID(listing.Name)}
+			in := e.directory.byID[key]
+			if in == nil {
+				in = e.newInstance(s, listing.Name, saved[listing.Label()])
+			}
+			if d.byID[key] != nil || in.Instance != listing.Name {
+				return nil, fmt.Errorf("%s has the name of another instance, or the same hash of it", listing.Label())
+			}
+			if listing.Rest && d.usual[s.index] != nil {
+				return nil, fmt.Errorf("both %s and %s serve all the rest", d.usual[s.index].label, in.label)
+			}
+			if listing.Rest || listing.Name == nobody && d.usual[s.index] == nil {
+				d.usual[s.index] = in
+			}
+			d.byID[key], d.instances, d.listings = in, append(d.instances, in), append(d.listings, listing)
+		}
+	}
+	return d, d.listTenants()
+}
+
+func (d *directory) listTenants() error {
+	for i, in := range d.instances {
+		for _, tenant := range d.listings[i].Tenants {
+			if d.listed[tenant] == nil {
+				d.listed[tenant] = slices.Clone(d.usual)
+			}
+			serving := &d.listed[tenant][in.system.index]
+			if *serving != d.usual[in.system.index] {
+				return fmt.Errorf("both %s and %s serve %s", (*serving).label, in.label, tenant)
+			}
+			*serving = in
+		}
+	}
+	return nil
+}
+
+// useDirectory makes a draft the directory.
+func (e *Engine) useDirectory(d *directory) {
+	e.directory = d
+	e.awake.Clear()
+	for _, s := range e.systems {
+		s.serving = 0
+	}
+	for i, in := range d.instances {
+		if !d.listings[i].Retired() {
+			in.system.serving++
+		}
+		if in.listing, in.index = d.listings[i], i; in.awake {
+			e.awake.Set(i, in)
+		}
+	}
+	e.forgetNews()
+}
+
+// restoreDirectory is given the epochs of the instances that were awake.
+func (e *Engine) restoreDirectory(epochs []*wire.Epoch) error {
+	all, saved := &wire.Instances{}, map[string]*wire.Epoch{}
+	if err := all.UnmarshalVT(e.table.get(directoryKey)); err != nil {
+		return fmt.Errorf("decoding the instances: %w", err)
+	}
+	for _, epoch := range epochs {
+		if saved[wire.Label(epoch.System, epoch.Instance)] = epoch; e.system(epoch.System) == nil {
+			e.retired = append(e.retired, epoch)
+		}
+	}
+	d, err := e.draftDirectory(all, saved)
+	if err == nil {
+		e.useDirectory(d)
+	}
+	return err
+}
+
+func (e *Engine) system(name string) *system {
+	for _, system := range e.systems {
+		if system.name == name {
+			return system
+		}
+	}
+	return nil
+}
+
+// mayFront reports whether the shim may open the instance's epochs.
+func (in *instance) mayFront(shim string) bool {
+	shims := in.listing.Shims
+	return !in.listing.Retired() && (len(shims) == 0 || slices.Contains(shims, shim))
+}

@@ -1,0 +1,167 @@
+package engine
+
+import (
+	"cmp"
+	"fmt"
+	"iter"
+	"slices"
+
+	"github.com/tidwall/btree"
+
+	"larchfield.example/unidose/internal/core/engine/breaker"
+	"larchfield.example/unidose/internal/core/engine/outbound"
+	"larchfield.example/unidose/internal/core/fair"
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+// A cell may call thousands of instances, of which most are idle. So an instance is either awake or
+// asleep. Ticks look at the awake ones, and each Save has their epochs. One that has nothing under way falls
+// asleep: its epoch goes to the table, and it costs nothing until a task or a shim rouses it.
+// Nothing may change an instance that is asleep.
+
+// A system is what the rules call.
+type system struct {
+	name  string
+	index int
+	// harmless says that every call which the rules declare for it is.
+	harmless bool
+	// marked says that the rules declare one of its calls Deferrable.
+	marked bool
+	// planned counts the planned calls of all its instances.
+	planned int
+	// serving counts those that are not retired.
+	serving int
+}
+
+// An instance is one of the outside systems that go by a system's name.
+type instance struct {
+	outbound.Stream
+	outbound.Totals
+	breaker breaker.Breaker
+	out     outbound.Ring
+	system  *system
+	// listing is what the directory says of it, and index its place there.
+	listing *wire.Instance
+	index   int
+	label   string
+	id      uint64
+	// Each of these says that it is among the engine's instances of that name.
+	awake, stirred, news bool
+
+	// waiters are the tasks that wait for it to have room, and heldBack those that
+	// wait for its word before they pass their point of no return. parkable has those
+	// that will be parked if it defers its calls. Each has their numbers.
+	waiters, heldBack, parkable btree.Set[uint64]
+	// resumed counts the calls of resumed tasks that have a place in its drain window.
+	resumed int
+	// needers counts its needed calls by their tenants.
+	needers fair.Share
+}
+
+// sleepTicks is how often an instance gets the chance to fall asleep. So a quiet one
+// writes to the table at most once a second.
+const sleepTicks = 10
+
+func epochKey(label string) string { return "O#" + label }
+
+// newInstance goes on from the epoch that is given, or else from the one in the table. That outlives
+// an instance which is removed, since its shims may remember.
+func (e *Engine) newInstance(s *system, name string, saved *wire.Epoch) *instance {
+	in := &instance{system: s, label: wire.Label(s.name, name), id: wire.InstanceID(name), awake: saved != nil || name == ""}
+	if saved == nil {
+		saved = &wire.Epoch{}
+		if err := saved.UnmarshalVT(e.table.get(epochKey(in.label))); err != nil {
+			e.table.fail(fmt.Errorf("decoding the epoch of %s: %w", in.label, err))
+		}
+		if saved.System, saved.Instance = s.name, name; name != nobody {
+			saved.Number = max(saved.Number, e.state.EpochFloor)
+		}
+	}
+	if saved.Health == nil {
+		saved.Health = &wire.SystemHealth{}
+	}
+	in.Stream, in.breaker = outbound.Resume(saved), breaker.Over(saved.Health)
+	return in
+}
+
+func (in *instance) unavailable() Outcome { return Outcome{Failed, in.system.name + "_unavailable"} }
+
+// timeAt returns the time as the instance's breaker counts it.
+func (e *Engine) timeAt(in *instance) breaker.Time {
+	return breaker.Time{Tick: e.state.Ticks, Call: uint64(cmp.Or(in.listing.CallTicks, e.state.Settings.GetCallTicks()))}
+}
+
+// rouse comes before any change to an instance that may be asleep.
+func (e *Engine) rouse(in *instance) {
+	if !in.awake {
+		in.awake = true
+		e.awake.Set(in.index, in)
+	}
+	e.stir(in)
+}
+
+// awakeInstances goes in the order of the directory. None may be roused or fall asleep meanwhile.
+func (e *Engine) awakeInstances() iter.Seq[*instance] {
+	return func(yield func(*instance) bool) {
+		e.awake.Scan(func(_ int, in *instance) bool { return yield(in) })
+	}
+}
+
+// lullInstances is for each tick. An unnamed instance stays awake, since a system has only one.
+func (e *Engine) lullInstances() {
+	var sleepy []*instance
+	for in := range e.awakeInstances() {
+		if in.id != 0 && (in.id+e.AllTicks())%sleepTicks == 0 && in.isIdle() {
+			sleepy = append(sleepy, in)
+		}
+	}
+	for _, in := range sleepy {
+		e.lull(in)
+	}
+}
+
+func (e *Engine) lull(in *instance) {
+	e.table.set(epochKey(in.label), wire.Marshal(in.Epoch))
+	e.awake.Delete(in.index)
+	in.awake = false
+}
+
+func (in *instance) isIdle() bool {
+	if in.Phase() == outbound.Closed && !in.breaker.OnProbation() {
+		return false // It is about to be found away.
+	}
+	return in.Unfinished == 0 && in.VotesKept() == 0 && in.breaker.IsIdle()
+}
+
+// stir goes with any change that may let a task go on which waits for the instance.
+func (e *Engine) stir(in *instance) {
+	if !in.stirred && in.waiters.Len()+in.heldBack.Len()+in.parkable.Len() > 0 {
+		in.stirred, e.stirred = true, append(e.stirred, in)
+	}
+}
+
+// firstReady returns the earliest task that has waited for a stirred instance and may now go on, and
+// the queue that it is in. If there is none, the queue is nil.
+func (e *Engine) firstReady() (first uint64, from *btree.Set[uint64]) {
+	e.stirred = slices.DeleteFunc(e.stirred, func(in *instance) bool {
+		number, queue := e.firstReadyAt(in)
+		if in.stirred = queue != nil; in.stirred && (from == nil || number < first) {
+			first, from = number, queue
+		}
+		return !in.stirred
+	})
+	return first, from
+}
+
+func (e *Engine) firstReadyAt(in *instance) (first uint64, from *btree.Set[uint64]) {
+	if number, ok := in.waiters.Min(); ok && e.hasRoom(in) {
+		first, from = number, &in.waiters
+	}
+	if number, ok := in.heldBack.Min(); ok && (from == nil || number < first) && e.mayStake(in) {
+		first, from = number, &in.heldBack
+	}
+	if number, ok := in.parkable.Min(); ok && (from == nil || number < first) && e.defers(in) {
+		first, from = number, &in.parkable
+	}
+	return first, from
+}
