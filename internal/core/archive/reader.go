@@ -27,6 +27,16 @@ func (v *Version) Reader(kind Kind) *Reader {
 	return r
 }
 
+// IndexBytes is about how much memory it holds.
+func (v *Version) IndexBytes() (bytes int64) {
+	for _, log := range v.logs {
+		for _, r := range log.runs {
+			bytes += int64(r.indexBytes())
+		}
+	}
+	return bytes
+}
+
 // A Reader finds a log's items. It is for one goroutine at a time.
 type Reader struct {
 	contents
@@ -131,10 +141,10 @@ func (r *Reader) postings(in *run, way way, h hash, after uint64, visit func(pos
 
 // mayHave returns the index of the last of the runs that may have a name, or -1. It reads no file.
 func mayHave(runs []*run, h hash) int {
-	pattern := patternOf(h)
+	probes := probesOf(h)
 	for i := len(runs) - 1; i >= 0; i-- {
 		if in := runs[i]; in.isSealed() {
-			if in.sealed.filter.line(h).has(&pattern) {
+			if in.sealed.filter.passes(&probes) {
 				return i
 			}
 		} else if in.chains[byName].newest(h) >= 0 {
@@ -217,12 +227,12 @@ func (r *Reader) Prefetch(keys []Key) {
 		for i, key := range keys {
 			hashes[i] = r.hashOf(key.Group, key.Name)
 		}
-		for _, in := range r.runsAfter(0) {
-			if filter := in.sealed.filter; filter != nil {
+		for i, in := range r.runsAfter(0) {
+			if filter := &in.sealed.filter; in.isSealed() && (i == 0 || filter.column() == 0) {
 				for _, h := range hashes {
-					touched += filter.line(h)[0]
+					touched += filter.word(probesOf(h)[0])
 				}
-			} else if in.count > 0 {
+			} else if !in.isSealed() && in.count > 0 {
 				for _, h := range hashes {
 					touched += uint64(in.chains[byName].head(h).Load())
 				}

@@ -32,10 +32,27 @@ func (r *run) slot(ordinal int) uint64 { return r.first + uint64(ordinal) }
 
 func (r *run) last() uint64 { return r.slot(r.count) - 1 }
 
-func (r *run) isSealed() bool { return r.sealed.filter != nil }
+func (r *run) isSealed() bool { return r.sealed.filter.words > 0 }
+
+// warm fetches the heads that an item will change. Each change waits for memory by itself, and these reads don't.
+func (r *run) warm(hashes [ways]hash) {
+	for way, h := range hashes {
+		if c := &r.chains[way]; len(c.heads) > 0 {
+			c.head(h).Load()
+		}
+	}
+}
+
+func (r *run) hashesOf(ordinal int) (hashes [ways]hash) {
+	for way := range hashes {
+		hashes[way] = r.chains[way].hashOf(ordinal)
+	}
+	return hashes
+}
 
 // index counts the next item, and adds it to the index in memory.
 func (r *run) index(hashes [ways]hash, rank uint64, class uint8) {
+	r.warm(hashes)
 	for way, h := range hashes {
 		r.chains[way].add(r.count, h)
 	}
@@ -64,6 +81,18 @@ func (r *run) postingOf(ordinal int) posting {
 		return posting{ordinal: ordinal}
 	}
 	return posting{ordinal, r.ranks[ordinal], r.classes[ordinal]}
+}
+
+// indexBytes is the memory of its index. It leaves out the places in a rack that no segment has.
+func (r *run) indexBytes() int {
+	bytes := 8*(r.sealed.filter.words+cap(r.ranks)) + cap(r.classes)
+	for _, c := range r.chains {
+		bytes += (8 + 4) * len(c.heads)
+	}
+	for _, column := range r.columns() {
+		bytes += 4 * cap(*column)
+	}
+	return bytes
 }
 
 // blockInMemory returns the one with that item of a batch.

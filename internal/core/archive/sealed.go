@@ -58,12 +58,9 @@ func cutPosting(list []byte, way way, previous posting) (p posting, rest []byte)
 	return p, list[size+1:]
 }
 
-// seal moves the segment's index from memory to that file.
-func (s *segment) seal(file File) error {
-	x := sealedIndex{file: file, filter: newFilter(s.count)}
-	for ordinal := range s.count {
-		x.filter.add(s.chains[byName].hashOf(ordinal))
-	}
+// seal moves a segment's index from memory to that file.
+func (log *shelf) seal(s *segment, file File) error {
+	x, words := sealedIndex{file: file}, filterWords(&s.chains[byName])
 	var pending, list []byte
 	room := make([]uint64, s.count)
 	for way := range ways {
@@ -83,13 +80,10 @@ func (s *segment) seal(file File) error {
 		}
 	}
 	s.sealed, s.chains, s.ranks, s.classes = x, [ways]chains{}, nil, nil
-	for _, column := range s.columns() {
-		*column = slices.Clone(*column) // It needs no more room to grow.
-	}
 	start := len(pending)
-	pending = s.appendSummary(pending)
+	pending = s.appendSummary(pending, words)
 	s.SummaryAt, s.SummaryChecksum = s.Index.Bytes+uint32(start), crc32.Checksum(pending[start:], castagnoli)
-	return errors.Join(s.Index.write(file, pending), file.Sync())
+	return errors.Join(s.Index.write(file, pending), file.Sync(), log.takeSummary(s, pending[start:]))
 }
 
 // intoBuckets returns a word for each item that has a key, with its fingerprint and its ordinal. Each bucket is sorted.
@@ -128,33 +122,27 @@ func (r *run) columns() []*[]uint32 {
 }
 
 // appendSummary adds the two ranks, each column after its length, and the filter.
-func (r *run) appendSummary(to []byte) []byte {
+func (r *run) appendSummary(to []byte, filter []uint64) []byte {
 	to = order.AppendUint64(order.AppendUint64(to, r.leastRank), r.mostRank)
 	for _, column := range r.columns() {
 		to = order.AppendUint32(to, uint32(len(*column)))
 		to, _ = binary.Append(to, order, *column) // Only a type can be wrong.
 	}
-	to, _ = binary.Append(to, order, []uint64(r.sealed.filter))
+	to, _ = binary.Append(to, order, filter)
 	return to
 }
 
-// readSummary is for a sealed segment whose files are open. It returns the memory that it read into.
-func (s *segment) readSummary(into []byte) ([]byte, error) {
-	into, err := readChecked(s.sealed.file, s.SummaryAt, s.Index.Bytes, s.SummaryChecksum, into)
-	if err != nil {
-		return nil, err
-	}
-	s.leastRank, s.mostRank = order.Uint64(into), order.Uint64(into[8:])
-	rest := into[16:]
+func (log *shelf) takeSummary(s *segment, summary []byte) error {
+	s.leastRank, s.mostRank = order.Uint64(summary), order.Uint64(summary[8:])
+	rest := summary[16:]
 	for _, column := range s.columns() {
 		*column = make([]uint32, order.Uint32(rest))
 		size, err := binary.Decode(rest[4:], order, *column)
 		if err != nil {
-			return nil, err
+			return err
 		}
 		rest = rest[4+size:]
 	}
-	s.sealed.filter = make(filter, len(rest)/8)
-	_, err = binary.Decode(rest, order, []uint64(s.sealed.filter))
-	return into, err
+	s.sealed.filter = log.shelveFilter(rest)
+	return nil
 }

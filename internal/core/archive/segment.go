@@ -107,13 +107,13 @@ func (s *segment) take(pending []byte, b *Batch, first int) []byte {
 	start := len(pending)
 	pending = appendFrame(pending, b.blockInMemory(first))
 	s.blocks.addFrame(s.count, pending[start:])
-	for ordinal := first; ordinal < min(first+blockItems, b.count); ordinal++ {
-		var hashes [ways]hash
-		for way := range hashes {
-			hashes[way] = b.chains[way].hashOf(ordinal)
-		}
+	end := min(first+blockItems, b.count)
+	for ordinal := first; ordinal < end; ordinal++ {
+		s.warm(b.hashesOf(ordinal))
+	}
+	for ordinal := first; ordinal < end; ordinal++ {
 		p := b.postingOf(ordinal)
-		s.index(hashes, p.rank, p.class)
+		s.index(b.hashesOf(ordinal), p.rank, p.class)
 	}
 	return pending
 }

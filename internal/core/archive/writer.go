@@ -33,7 +33,7 @@ const (
 	// fill, and longer to index at a start. With smaller ones a new name has more filters to pass.
 	SegmentItems = 1 << 20
 	// segmentBytes ends a segment of large items early.
-	segmentBytes = 256 << 20
+	segmentBytes = 512 << 20
 )
 
 // Options say where an archive is.
@@ -86,6 +86,7 @@ func Open(options Options, manifest []byte) (*Writer, error) {
 	return w, nil
 }
 
+// openSegment returns the memory that it read into, for the next.
 func (w *Writer) openSegment(l listing, room []byte) (_ []byte, err error) {
 	kind, s := Kind(l.Kind), &segment{run{first: l.First}, l.Files}
 	w.logs[kind].segments = append(w.logs[kind].segments, s)
@@ -102,7 +103,10 @@ func (w *Writer) openSegment(l listing, room []byte) (_ []byte, err error) {
 		return nil, err
 	}
 	s.count = int(l.Count)
-	return s.readSummary(room)
+	if room, err = readChecked(s.sealed.file, s.SummaryAt, s.Index.Bytes, s.SummaryChecksum, room); err != nil {
+		return nil, err
+	}
+	return room, w.logs[kind].takeSummary(s, room)
 }
 
 // Skip has a log that is still empty begin after that slot.
@@ -198,7 +202,7 @@ func (w *Writer) endSegment(kind Kind, s *segment) (err error) {
 	if s.sealed.file, err = w.Folder.Create(fileName(kind, s.first, indexSuffix)); err != nil {
 		return err
 	}
-	return s.seal(s.sealed.file)
+	return w.logs[kind].seal(s, s.sealed.file)
 }
 
 func (w *Writer) flush(s *segment) error {

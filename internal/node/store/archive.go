@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"larchfield.example/unidose/internal/core/archive"
+	"larchfield.example/unidose/internal/sys/garbage"
 )
 
 // The archive's files lie beside Pebble's. Its manifest is in Pebble, and changes in the checkpoint's
@@ -29,9 +30,18 @@ func (s *Store) openArchive(dir string) error {
 		return err
 	}
 	if s.archive, err = archive.Open(options, manifest); err == nil {
-		s.version.Store(s.archive.Version())
+		s.publish(s.archive.Version())
 	}
 	return err
+}
+
+// publish has readers go by that version from now on.
+func (s *Store) publish(version *archive.Version) {
+	bytes := version.IndexBytes()
+	if before := s.version.Swap(version); before != nil {
+		bytes -= before.IndexBytes()
+	}
+	garbage.Exempt(bytes)
 }
 
 // Archive implements engine.Disk.

@@ -98,7 +98,7 @@ func (s *Store) WriteCheckpoint(generation uint64, write replica.CheckpointWrite
 		return err
 	}
 	s.linked = write.Checkpoint.Index
-	s.version.Store(s.archive.Version())
+	s.publish(s.archive.Version())
 	return errors.Join(s.archive.Tidy(s.frozen.versions()...), blame(s.absence.renew(s.state)))
 }
 

@@ -202,7 +202,7 @@ func (s *Store) convertState(format int, cell string, rules engine.Rules, checkp
 		return err
 	}
 	afterUpgradeStep("filled the archive")
-	s.version.Store(s.archive.Version())
+	s.publish(s.archive.Version())
 	return errors.Join(
 		table.Set(string(manifestKey), manifest), table.Set(string(checkpointKey), s2.Encode(nil, wire.Marshal(checkpoint))), table.copyTo(s.state))
 }

@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"sync/atomic"
 	"time"
 )
 
@@ -37,6 +38,15 @@ func CollectLazily(limitBytes int64) {
 	}
 }
 
+var exemptBytes atomic.Int64
+
+// Exempt tells of memory that lasts long and has no pointers, or with a negative number that it is gone. It
+// costs a collection nothing, so it earns no room for garbage.
+func Exempt(bytes int64) { exemptBytes.Add(bytes) }
+
+// counted returns the part of a live heap that is not exempt.
+func counted(live uint64) uint64 { return live - min(live, uint64(exemptBytes.Load())) }
+
 type limit struct{ least, now int64 }
 
 // followLiveHeap runs after each collection. A fixed limit would free nothing once the live heap had reached
@@ -44,7 +54,8 @@ type limit struct{ least, now int64 }
 func followLiveHeap(l limit) {
 	used := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
 	metrics.Read(used)
-	if wanted := max(l.least, int64(used[0].Value.Uint64()*5/2+used[1].Value.Uint64())); differsMuch(wanted, l.now) {
+	live := used[0].Value.Uint64()
+	if wanted := max(l.least, int64(live+max(counted(live)*3/2, leastRoomBytes)+used[1].Value.Uint64())); differsMuch(wanted, l.now) {
 		l.now = wanted
 		debug.SetMemoryLimit(wanted)
 	}
@@ -58,8 +69,8 @@ func spaceCollections() {
 	for range time.Tick(collectionGap) {
 		metrics.Read(heap)
 		allocated, live := heap[0].Value.Uint64(), heap[1].Value.Uint64()
-		room := max(allocated-before, min(live, leastRoomBytes))
-		wanted := int64(min(max(100*room/max(live, 1), minGCPercent), maxGCPercent))
+		room := max(allocated-before, min(live, leastRoomBytes), counted(live)*minGCPercent/100)
+		wanted := int64(min(max(100*room/max(live, 1), 1), maxGCPercent))
 		if before = allocated; differsMuch(wanted, percent) {
 			percent = wanted
 			debug.SetGCPercent(int(percent))
