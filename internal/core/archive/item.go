@@ -2,7 +2,7 @@
 // tasks, and the entries of histories. To add an item reads nothing, and so does its expiry.
 //
 // The engine appends to a Log. Each checkpoint takes a Batch from that, and a Writer adds the batch to
-// the newest segment, a file of compressed blocks. Batches and that segment are indexed in memory. A
+// the newest segment, a file of blocks. Batches and that segment are indexed in memory. A
 // full segment is sealed: its index becomes a second file, and little but a filter of its names stays
 // in memory. A manifest lists the files, and is committed with the checkpoint.
 //
@@ -28,6 +28,9 @@ const (
 )
 
 func (k Kind) String() string { return [kinds]string{"records", "entries"}[k] }
+
+// compressed is false for entries, since each task may read several, and each from another block.
+func (k Kind) compressed() bool { return k == Records }
 
 // An Item is found by its slot, by its group, or by its name or its subject within that group.
 // One that a Reader returns may be kept, and must not be changed.
@@ -56,7 +59,7 @@ func (p Place) Compare(other Place) int {
 	return cmp.Compare(p.Slot, other.Slot)
 }
 
-// blockItems is the most items that are compressed together. To read one is to read them all.
+// blockItems is the most items that share a checksum. To read one is to read them all.
 const blockItems = 16
 
 // size leaves out the length that comes before the item in a block.

@@ -3,6 +3,7 @@ package archive
 import (
 	"encoding/binary"
 	"fmt"
+	"hash/crc32"
 	"strings"
 )
 
@@ -65,6 +66,12 @@ type FileStart struct {
 	Bytes int64
 	// Checksum is their CRC-32C.
 	Checksum uint32
+}
+
+// Write counts more bytes of the file, so that a copy can be held against the original.
+func (f *FileStart) Write(more []byte) (int, error) {
+	f.Bytes, f.Checksum = f.Bytes+int64(len(more)), crc32.Update(f.Checksum, castagnoli, more)
+	return len(more), nil
 }
 
 // FilesOf lists what a manifest needs. A nil one needs nothing.

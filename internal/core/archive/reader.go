@@ -102,7 +102,7 @@ func (r *Reader) read(in *run, ordinal int) (item Item, ok bool) {
 	if r.blockSlot != in.slot(first) {
 		var err error
 		if r.frame, err = in.blocks.read(in.items, number, r.frame); err == nil {
-			r.block, err = decodeFrame(r.block, r.frame)
+			r.block, err = r.kind.decodeFrame(r.block, r.frame)
 		}
 		if err != nil {
 			r.blockSlot = 0

@@ -15,7 +15,7 @@ import (
 //
 //	size      4 bytes, of the body
 //	checksum  4 bytes, of the body
-//	body      a compressed block
+//	body      a block, which is compressed if it has records
 type segment struct {
 	run
 	extents
@@ -44,15 +44,21 @@ func (d *directory) find(ordinal int) int {
 	return least + later - 1
 }
 
-func appendFrame(to, block []byte) []byte {
-	start := len(to) + frameHeaderBytes
-	to = slices.Grow(to, frameHeaderBytes+s2.MaxEncodedLen(len(block)))
-	body := s2.Encode(to[start:cap(to)], block)
+func (k Kind) appendFrame(to, block []byte) []byte {
+	start, body := len(to)+frameHeaderBytes, block
+	if k.compressed() {
+		to = slices.Grow(to, frameHeaderBytes+s2.MaxEncodedLen(len(block)))
+		body = s2.Encode(to[start:cap(to)], block)
+	}
 	to = order.AppendUint32(order.AppendUint32(to, uint32(len(body))), crc32.Checksum(body, castagnoli))
-	return to[:start+len(body)]
+	return append(to, body...)
 }
 
-func decodeFrame(into, frame []byte) (block []byte, err error) {
+// decodeFrame may point into the frame.
+func (k Kind) decodeFrame(into, frame []byte) (block []byte, err error) {
+	if !k.compressed() {
+		return frame[frameHeaderBytes:], nil
+	}
 	return s2.Decode(into[:cap(into)], frame[frameHeaderBytes:])
 }
 
@@ -77,13 +83,13 @@ func readFrame(from *bufio.Reader, left uint32, into []byte) ([]byte, error) {
 }
 
 // rebuild makes the index and the directory of a segment that is not sealed, from its items.
-func (s *segment) rebuild(secret Secret) (err error) {
+func (s *segment) rebuild(kind Kind, secret Secret) (err error) {
 	from := bufio.NewReaderSize(io.NewSectionReader(s.items, 0, int64(s.Items.Bytes)), int(min(s.Items.Bytes, writeBytes)))
 	var read extent
 	var frame, block, encoded []byte
 	for read.Bytes < s.Items.Bytes {
 		if frame, err = readFrame(from, s.Items.Bytes-read.Bytes, frame); err == nil {
-			block, err = decodeFrame(block, frame)
+			block, err = kind.decodeFrame(block, frame)
 		}
 		if err != nil {
 			return fmt.Errorf("the block at byte %d: %w", read.Bytes, err)
@@ -105,7 +111,7 @@ func (s *segment) rebuild(secret Secret) (err error) {
 // take indexes the block of a batch that begins with that item, and appends its frame to what is yet to be written.
 func (s *segment) take(pending []byte, b *Batch, first int) []byte {
 	start := len(pending)
-	pending = appendFrame(pending, b.blockInMemory(first))
+	pending = b.kind.appendFrame(pending, b.blockInMemory(first))
 	s.blocks.addFrame(s.count, pending[start:])
 	end := min(first+blockItems, b.count)
 	for ordinal := first; ordinal < end; ordinal++ {

@@ -97,7 +97,7 @@ func (w *Writer) openSegment(l listing, room []byte) (_ []byte, err error) {
 		return nil, fmt.Errorf("reading the last of its %d bytes: %w", s.Items.Bytes, err)
 	}
 	if s.Index.Bytes == 0 {
-		return room, s.rebuild(w.Secret)
+		return room, s.rebuild(kind, w.Secret)
 	}
 	if s.sealed.file, err = w.Folder.Open(fileName(kind, s.first, indexSuffix)); err != nil {
 		return nil, err

@@ -20,19 +20,24 @@ var manifestKey = []byte("\x00manifest")
 // segmentItems is a variable so that a test can fill many segments.
 var segmentItems = archive.SegmentItems
 
+// openArchive leaves one that came open with a snapshot.
 func (s *Store) openArchive(dir string) error {
 	manifest, err := get(s.state, manifestKey)
-	if err != nil {
-		return err
+	if err == nil && s.archive == nil {
+		s.archive, err = s.openArchiveIn(dir, manifest)
 	}
-	options := archive.Options{Folder: archiveFolder{s.fs, dir}, SegmentItems: segmentItems}
-	if err := binary.Read(rand.Reader, binary.BigEndian, &options.Secret); err != nil {
-		return err
-	}
-	if s.archive, err = archive.Open(options, manifest); err == nil {
+	if err == nil {
 		s.publish(s.archive.Version())
 	}
 	return err
+}
+
+func (s *Store) openArchiveIn(dir string, manifest []byte) (*archive.Writer, error) {
+	options := archive.Options{Folder: archiveFolder{s.fs, dir}, SegmentItems: segmentItems}
+	if err := binary.Read(rand.Reader, binary.BigEndian, &options.Secret); err != nil {
+		return nil, err
+	}
+	return archive.Open(options, manifest)
 }
 
 // publish has readers go by that version from now on.

@@ -43,21 +43,27 @@ func (s *Store) checkTable(path string) error {
 }
 
 // inspectReceived also holds the archive's files against the checksums that their writer took.
-func (s *Store) inspectReceived(folder string, received map[string]archive.FileStart) (*wire.Checkpoint, error) {
-	checkpoint, needed, err := s.inspect(folder, false)
+func (s *Store) inspectReceived(snapshot *Snapshot, received map[string]stateFile) error {
+	checkpoint, manifest, err := s.inspect(snapshot.folder, false)
 	if err != nil {
-		return nil, err
+		return err
+	}
+	needed, err := archive.FilesOf(manifest)
+	if err != nil {
+		return err
 	}
 	for _, file := range needed {
 		if received[file.Name] != file {
-			return nil, fmt.Errorf("%s is missing, or is not as it was written", file.Name)
+			return fmt.Errorf("%s is missing, or is not as it was written", file.Name)
 		}
 	}
-	return checkpoint, nil
+	snapshot.Checkpoint = checkpoint
+	snapshot.archive, err = s.openArchiveIn(snapshot.folder, manifest)
+	return err
 }
 
-// inspect opens a snapshot, which checks Pebble's other files and shows that none is missing. It lists the archive's.
-func (s *Store) inspect(folder string, readOnly bool) (checkpoint *wire.Checkpoint, files []archive.FileStart, err error) {
+// inspect opens a snapshot, which checks Pebble's other files and shows that none is missing.
+func (s *Store) inspect(folder string, readOnly bool) (checkpoint *wire.Checkpoint, manifest []byte, err error) {
 	options := s.stateOptions()
 	options.ErrorIfNotExists, options.DisableAutomaticCompactions, options.ReadOnly = true, true, readOnly
 	// The caller knows whose fault a bad snapshot is.
@@ -71,9 +77,9 @@ func (s *Store) inspect(folder string, readOnly bool) (checkpoint *wire.Checkpoi
 			err = errors.New("a snapshot has no checkpoint")
 		}
 		if err == nil {
-			files, err = archiveFiles(state)
+			manifest, err = get(state, manifestKey)
 		}
 		return errors.Join(err, state.Close())
 	})
-	return checkpoint, files, err
+	return checkpoint, manifest, err
 }

@@ -343,6 +343,33 @@ func TestASnapshotHasTheCheckpointFromWhenItsBulkHadBeenSent(t *testing.T) {
 	}
 }
 
+// The newest segment may have hundreds of megabytes, and it grows during every round.
+func TestASnapshotSendsNoByteOfASegmentTwice(t *testing.T) {
+	sender, receiver := newDisk(t), newDisk(t)
+	sender.runSteadily(1, 2)
+	var stream bytes.Buffer
+	must(t, sender.SendSnapshot(busyWriter{&stream, sync.OnceFunc(func() { sender.runSteadily(3, 4) })}))
+	segment, err := os.Stat(sender.recordSegments()[0])
+	must(t, err)
+	var sent []int64
+	files := tar.NewReader(bytes.NewReader(stream.Bytes()))
+	for header, err := files.Next(); err == nil; header, err = files.Next() {
+		if header.Name == segment.Name() {
+			sent = append(sent, header.Size)
+		}
+	}
+	if len(sent) != 2 || sent[0]+sent[1] != segment.Size() {
+		t.Errorf("its %d bytes were sent as %v", segment.Size(), sent)
+	}
+	snapshot, err := receiver.ReceiveSnapshot(&stream)
+	must(t, err)
+	must(t, receiver.Install(snapshot))
+	snapshot.Discard()
+	receiver.runSteadily(5, 20)
+	receiver.reopen()
+	must(t, holds(receiver, steady(20)))
+}
+
 func TestASnapshotWithoutItsSegmentsIsRefused(t *testing.T) {
 	sender := newDisk(t)
 	sender.runSteadily(1, 2)

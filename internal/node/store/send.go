@@ -4,7 +4,6 @@ import (
 	"archive/tar"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io"
 	"io/fs"
 	"os"
@@ -23,21 +22,19 @@ const (
 	maxRounds = 8
 )
 
+// continuesRecord is in the header of a file that only adds to what was sent under its name before.
+const continuesRecord = "UNIDOSE.continues"
+
 // A stateFile is the start of a file in the state's folder. While the state is not replaced,
-// the same name and size mean the same bytes.
-type stateFile struct {
-	name  string
-	bytes int64
-	// checksum is known only for a file of the archive.
-	checksum uint32
-}
+// the same name and size mean the same bytes. Pebble's are listed with no checksum.
+type stateFile = archive.FileStart
 
 // A sender writes one snapshot.
 type sender struct {
 	store      *Store
 	generation uint64
 	stream     *tar.Writer
-	sent       map[stateFile]bool
+	sent       map[string]stateFile
 	buffer     [32 << 10]byte
 }
 
@@ -53,7 +50,7 @@ type sender struct {
 // peer with sound ones takes the lead.
 func (s *Store) SendSnapshot(w io.Writer) error {
 	s.swap.RLock()
-	out := sender{store: s, generation: s.generation, stream: tar.NewWriter(w), sent: map[stateFile]bool{}}
+	out := sender{store: s, generation: s.generation, stream: tar.NewWriter(w), sent: map[string]stateFile{}}
 	s.swap.RUnlock()
 	err := out.sendAll()
 	if _, own := errors.AsType[*ownError](err); !own || isShortage(err) {
@@ -98,30 +95,22 @@ func (out *sender) hold(do func() error) error {
 	return do()
 }
 
-func (out *sender) segments() (files []stateFile, err error) {
-	starts, err := archiveFiles(out.store.state)
-	for _, start := range starts {
-		files = append(files, stateFile{name: start.Name, bytes: start.Bytes, checksum: start.Checksum})
-	}
-	return files, err
-}
-
 func (out *sender) sendRound() (bytes int64, err error) {
 	var files []stateFile
 	err = out.hold(func() error {
-		if files, err = out.segments(); err != nil {
+		if files, err = archiveFiles(out.store.state); err != nil {
 			return &ownError{err}
 		}
 		levels, err := out.store.state.SSTables()
 		slices.Reverse(levels) // The deepest tables last the longest.
 		for _, table := range slices.Concat(levels...) {
-			files = append(files, stateFile{name: table.BackingSSTNum.String() + tableSuffix, bytes: int64(table.Size)})
+			files = append(files, stateFile{Name: table.BackingSSTNum.String() + tableSuffix, Bytes: int64(table.Size)})
 		}
 		return err
 	})
 	for _, file := range files {
-		if err == nil && !out.sent[file] {
-			bytes += file.bytes
+		if err == nil {
+			bytes += out.unsent(file)
 			if err = out.send(out.store.path(stateFolder), file); errors.Is(err, fs.ErrNotExist) {
 				err = nil // It has expired, or been compacted. If it is still needed, freeze finds that out.
 			}
@@ -155,13 +144,13 @@ func (out *sender) freeze(frozen string) (files []stateFile, err error) {
 	s := out.store
 	var index uint64
 	if err := out.hold(func() (err error) {
-		if files, err = out.segments(); err != nil {
+		if files, err = archiveFiles(out.store.state); err != nil {
 			return err
 		}
 		index, err = s.linked, s.state.Checkpoint(frozen, pebble.WithFlushedWAL())
 		for _, segment := range files {
 			if err == nil {
-				err = os.Link(s.path(stateFolder, segment.name), filepath.Join(frozen, segment.name))
+				err = os.Link(s.path(stateFolder, segment.Name), filepath.Join(frozen, segment.Name))
 			}
 		}
 		return err
@@ -182,44 +171,54 @@ func (out *sender) freeze(frozen string) (files []stateFile, err error) {
 			return nil, err
 		}
 		if !archive.IsFile(entry.Name()) {
-			files = append(files, stateFile{name: entry.Name(), bytes: info.Size()})
+			files = append(files, stateFile{Name: entry.Name(), Bytes: info.Size()})
 		}
 	}
 	return files, err
 }
 
+// unsent returns how much of a file the receiver lacks.
+func (out *sender) unsent(file stateFile) int64 {
+	if sent := out.sent[file.Name]; sent == file || archive.IsFile(file.Name) {
+		return file.Bytes - sent.Bytes
+	}
+	return file.Bytes
+}
+
 func (out *sender) send(folder string, file stateFile) error {
-	if out.sent[file] {
+	if out.sent[file.Name] == file {
 		return nil
 	}
-	path, header := filepath.Join(folder, file.name), &tar.Header{Name: file.name, Size: file.bytes}
+	path, header := filepath.Join(folder, file.Name), &tar.Header{Name: file.Name, Size: out.unsent(file)}
 	contents, err := out.store.fs.Open(path)
 	if err != nil {
 		return &ownError{err}
 	}
 	defer contents.Close()
 	if filepath.Ext(path) == tableSuffix {
-		err = out.store.checkTable(path)
+		if err := out.store.checkTable(path); err != nil {
+			return &ownError{err}
+		}
 	}
-	if err != nil {
-		return &ownError{err}
+	var sent stateFile
+	if header.Size < file.Bytes {
+		sent, header.PAXRecords = out.sent[file.Name], map[string]string{continuesRecord: "true"}
 	}
 	if err := out.stream.WriteHeader(header); err != nil {
 		return err
 	}
-	out.sent[file] = true
-	checksum := crc32.New(castagnoli)
-	for left := file.bytes; left > 0; left -= int64(len(out.buffer)) {
-		piece := out.buffer[:min(left, int64(len(out.buffer)))]
-		if _, err := contents.ReadAt(piece, file.bytes-left); err != nil {
+	out.sent[file.Name] = file
+	for sent.Bytes < file.Bytes {
+		piece := out.buffer[:min(file.Bytes-sent.Bytes, int64(len(out.buffer)))]
+		if _, err := contents.ReadAt(piece, sent.Bytes); err != nil {
 			return &ownError{fmt.Errorf("reading %s: %w", path, err)}
 		}
-		if _, err := io.MultiWriter(checksum, out.stream).Write(piece); err != nil {
+		if _, err := io.MultiWriter(&sent, out.stream).Write(piece); err != nil {
 			return err
 		}
 	}
 	// The receiver takes nothing without the checkpoint, which comes later.
-	if archive.IsFile(file.name) && checksum.Sum32() != file.checksum {
+	if archive.IsFile(file.Name) && sent.Checksum != file.Checksum {
 		return &ownError{fmt.Errorf("the checksum of %s is wrong", path)}
 	}
 	return nil

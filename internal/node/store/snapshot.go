@@ -4,7 +4,6 @@ import (
 	"archive/tar"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io"
 	"io/fs"
 	"os"
@@ -20,6 +19,8 @@ import (
 type Snapshot struct {
 	Checkpoint *wire.Checkpoint
 	folder     string
+	// archive is open until it is installed. That can take a second, for which Install would hold up the loop.
+	archive *archive.Writer
 }
 
 // ReceiveSnapshot reads what SendSnapshot wrote. The caller must Discard it. A bad snapshot or a
@@ -27,12 +28,12 @@ type Snapshot struct {
 func (s *Store) ReceiveSnapshot(r io.Reader) (*Snapshot, error) {
 	snapshot := &Snapshot{}
 	var err error
-	received := map[string]archive.FileStart{}
+	received := map[string]stateFile{}
 	if snapshot.folder, err = os.MkdirTemp(s.path(transferFolder), "in"); err == nil {
 		err = s.unpack(tar.NewReader(remoteReader{r}), snapshot.folder, received)
 	}
 	if err == nil {
-		snapshot.Checkpoint, err = s.inspectReceived(snapshot.folder, received)
+		err = s.inspectReceived(snapshot, received)
 	}
 	if err == nil {
 		return snapshot, nil
@@ -59,7 +60,7 @@ func (r remoteReader) Read(p []byte) (int, error) {
 var stateFileName = regexp.MustCompile(`^\w[\w.-]{0,99}$`)
 
 // unpack notes what it received under each name.
-func (s *Store) unpack(stream *tar.Reader, folder string, received map[string]archive.FileStart) error {
+func (s *Store) unpack(stream *tar.Reader, folder string, received map[string]stateFile) error {
 	for {
 		header, err := stream.Next()
 		if errors.Is(err, io.EOF) {
@@ -71,33 +72,42 @@ func (s *Store) unpack(stream *tar.Reader, folder string, received map[string]ar
 		if header.Typeflag != tar.TypeReg || !stateFileName.MatchString(header.Name) {
 			return fmt.Errorf("a snapshot holds %q", header.Name)
 		}
-		path, checksum := filepath.Join(folder, header.Name), crc32.New(castagnoli)
-		if err = receiveFile(path, io.TeeReader(stream, checksum)); err == nil && filepath.Ext(path) == tableSuffix {
+		path, file := filepath.Join(folder, header.Name), stateFile{Name: header.Name}
+		if header.PAXRecords[continuesRecord] != "" {
+			file = received[header.Name]
+		}
+		if err = receiveFile(path, &file, stream); err == nil && filepath.Ext(path) == tableSuffix {
 			err = s.checkTable(path)
 		}
 		if err != nil {
 			return err
 		}
-		received[header.Name] = archive.FileStart{Name: header.Name, Bytes: header.Size, Checksum: checksum.Sum32()}
+		received[header.Name] = file
 	}
 }
 
-// receiveFile syncs as it goes. One large sync would hold up any log that shares the disk.
-func receiveFile(path string, contents io.Reader) error {
+// receiveFile adds to what was received before, and syncs as it goes. One large sync would hold up any log that shares the disk.
+func receiveFile(path string, received *stateFile, contents io.Reader) error {
 	const syncBytes = 1 << 20
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return err
 	}
+	err = file.Truncate(received.Bytes)
 	for copied := int64(syncBytes); copied == syncBytes && err == nil; {
-		copied, err = io.Copy(file, io.LimitReader(contents, syncBytes))
+		copied, err = io.Copy(io.MultiWriter(file, received), io.LimitReader(contents, syncBytes))
 		err = errors.Join(err, durable.SyncData(file))
 	}
 	return errors.Join(err, file.Close())
 }
 
 // Discard removes the snapshot or, once it is installed, the state it replaced.
-func (s *Snapshot) Discard() { _ = os.RemoveAll(s.folder) } // The next start tries again.
+func (s *Snapshot) Discard() {
+	if s.archive != nil {
+		_ = s.archive.Close() // Nothing was written to it.
+	}
+	_ = os.RemoveAll(s.folder) // The next start tries again.
+}
 
 // Install puts a snapshot in place of the state.
 func (s *Store) Install(snapshot *Snapshot) (err error) {
@@ -117,6 +127,8 @@ func (s *Store) Install(snapshot *Snapshot) (err error) {
 			return err
 		}
 	}
+	s.archive, snapshot.archive = snapshot.archive, nil
+	s.archive.Folder = archiveFolder{s.fs, s.path(stateFolder)}
 	_, err = s.openState()
 	return blame(err)
 }
