@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"fmt"
 	"iter"
 	"slices"
@@ -76,11 +77,8 @@ func (r *Reader) fail(in *run, err error) {
 
 // runsAfter leaves out those that have expired, whose files may be gone.
 func (r *Reader) runsAfter(slot uint64) []*run {
-	runs, slot := r.runs, max(slot, r.expired)
-	for len(runs) > 0 && runs[0].last() <= slot {
-		runs = runs[1:]
-	}
-	return runs
+	first, _ := slices.BinarySearchFunc(r.runs, max(slot, r.expired)+1, func(in *run, slot uint64) int { return cmp.Compare(in.last(), slot) })
+	return r.runs[first:]
 }
 
 // At returns the item in a slot. Slots that are read in order share the work.
