@@ -11,6 +11,9 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
+
+	"larchfield.example/unidose/internal/core/archive"
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/replica"
 	"larchfield.example/unidose/internal/core/wire"
@@ -132,6 +135,39 @@ func TestADiskThatCanNotBeUpgradedIsLeftAsItIs(t *testing.T) {
 		}
 		if !maps.Equal(filesIn(t, deployment), before) {
 			t.Error("the files have changed")
+		}
+	})
+}
+
+func TestRecordsKeepTheirSlotsIfEarlierOnesHadExpired(t *testing.T) {
+	const expired = 21
+	deployment := migratetest.Unpack(t, "../../..", 11)
+	whole, d := oldDisk(t, deployment, "a1").upgraded(), oldDisk(t, deployment, "a2")
+	state, err := pebble.Open(filepath.Join(d.options.Dir, "state"), &pebble.Options{})
+	must(t, err)
+	catalog, closer, err := state.Get([]byte("\x00catalog"))
+	must(t, err)
+	catalog = append(binary.BigEndian.AppendUint64(nil, expired), catalog[8:]...)
+	must(t, errors.Join(closer.Close(), state.Set([]byte("\x00catalog"), catalog, pebble.Sync), state.Close()))
+
+	got, slot := d.upgraded(), 1
+	for ; whole[fmt.Sprint(archive.Records, slot)] != ""; slot++ {
+		if key := fmt.Sprint(archive.Records, slot); (got[key] == whole[key]) != (slot > expired) {
+			t.Errorf("slot %d has %.40q", slot, got[key])
+		}
+	}
+	if slot <= expired+1 {
+		t.Errorf("the disk has only %d records", slot-1)
+	}
+}
+
+func TestAFlippedBitInAnOldRecordSetsTheDiskAside(t *testing.T) {
+	forEachFormat(t, func(t *testing.T, deployment string) {
+		d := oldDisk(t, deployment, "a1")
+		flipBit(t, filepath.Join(d.options.Dir, "state", "0000000000000000.records"), 100)
+		must(t, d.upgrade())
+		if d.reopen(); d.saved.Loss() != replica.SetAside {
+			t.Errorf("it has the loss %q", d.saved.Loss())
 		}
 	})
 }
