@@ -55,7 +55,8 @@ func followLiveHeap(l limit) {
 	used := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
 	metrics.Read(used)
 	live := used[0].Value.Uint64()
-	if wanted := max(l.least, int64(live+max(counted(live)*3/2, leastRoomBytes)+used[1].Value.Uint64())); differsMuch(wanted, l.now) {
+	wanted, exempt := max(l.least, int64(live+counted(live)*3/2+used[1].Value.Uint64())), int64(live-counted(live))
+	if differsMuch(wanted-exempt, l.now-exempt) {
 		l.now = wanted
 		debug.SetMemoryLimit(wanted)
 	}

@@ -20,6 +20,10 @@ func TestTheLimitRisesWithTheLiveHeapAndFallsAgain(t *testing.T) {
 	followLiveHeap(limit{least: least})
 	live := make([]byte, least)
 	await("risen", func(limit int64) bool { return limit > 2*least })
+	Exempt(least)
+	await("left out what is exempt", func(limit int64) bool { return limit < least*3/2 })
+	Exempt(-least)
+	await("risen again", func(limit int64) bool { return limit > 2*least })
 	runtime.KeepAlive(live)
 	await("fallen", func(limit int64) bool { return limit == least })
 }
