@@ -52,6 +52,7 @@ type read struct {
 
 type finding struct {
 	record   []byte
+	lookup   engine.Lookup
 	reading  engine.Reading
 	ready    bool
 	position uint64
@@ -134,7 +135,7 @@ func (h *host) turn(f frame) error {
 	}
 	h.spent.Reads.add(applied)
 
-	if err := cmp.Or(h.engine.Err(), h.report(ended)); err != nil {
+	if err := cmp.Or(h.engine.Err(), h.finishReads(), h.report(ended)); err != nil {
 		return err
 	}
 	if checkpoint || len(h.writing) > 0 {
@@ -160,11 +161,31 @@ func (r read) appendTo(f frame) frame {
 
 func (h *host) find(r read) (found finding) {
 	if r.id != "" {
-		return finding{record: h.engine.Record(r.tenant, r.id), ready: true}
+		return finding{lookup: h.engine.BeginLookup(r.tenant, r.id), ready: true}
 	}
 	found.position = cmp.Or(r.position, h.engine.LastPosition())
 	found.reading, found.ready = h.engine.Read(r.tenant, r.history, found.position)
 	return found
+}
+
+// finishReads does what a replica leaves to its clients' goroutines, which read a view.
+func (h *host) finishReads() error {
+	if len(h.reads) == 0 {
+		return nil
+	}
+	began := now()
+	frozen := h.store.Freeze()
+	defer frozen.Close()
+	view := h.engine.View(frozen)
+	defer h.spent.Views.add(h.spent.Reads.add(began))
+	for i, r := range h.reads {
+		if found := &h.findings[i]; r.id != "" {
+			found.record = found.lookup.Record(view)
+		} else {
+			found.record = view.Value(found.reading)
+		}
+	}
+	return view.Err()
 }
 
 // report is read by world.take.
@@ -176,13 +197,6 @@ func (h *host) report(ended []engine.Ended) error {
 	for i, system := range h.systems {
 		f, h.voted[i] = appendVotes(f, h.engine, system, h.voted[i])
 	}
-	began := now()
-	for i := range h.findings {
-		if found := &h.findings[i]; found.record == nil {
-			found.record = h.engine.Value(found.reading)
-		}
-	}
-	h.spent.Decoding.add(began)
 	for _, found := range h.findings {
 		f = f.flag(found.ready).number(found.position).bytes(found.record)
 	}

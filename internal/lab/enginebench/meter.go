@@ -43,8 +43,8 @@ func (c *cost) add(began moment) (ended moment) {
 // spent counts from the last mark.
 type spent struct {
 	Entries, Reads, Checkpoints cost
-	// Decoding histories for their readers is work that a replica does off its loop.
-	Decoding cost
+	// Views is the reading of records and histories for clients, which a replica does off its loop.
+	Views cost
 }
 
 type meter struct {

@@ -27,7 +27,7 @@ type Result struct {
 	LoopUS        float64 `json:"loop_us"`
 	ReadsUS       float64 `json:"reads_us"`
 	CheckpointsUS float64 `json:"checkpoints_us"`
-	// OffUS is that of the rest: writing and compacting the store, collecting garbage and decoding histories for readers.
+	// OffUS is that of the rest: writing and compacting the store, collecting garbage and reading for clients.
 	OffUS float64 `json:"off_us"`
 	// StalledUS is how long the loop had work and did not run. It waited for the disk, or for a processor.
 	StalledUS           float64 `json:"stalled_us"`
@@ -67,7 +67,7 @@ func (r *Result) take(before, after mark, t tally) {
 	s := after.Spent
 	loop := s.Entries.CPU + s.Reads.CPU + s.Checkpoints.CPU
 	r.LoopUS, r.ReadsUS, r.CheckpointsUS = us(loop), us(s.Reads.CPU), us(s.Checkpoints.CPU)
-	r.OffUS = us(after.OtherThreads - before.OtherThreads + s.Decoding.CPU)
+	r.OffUS = us(after.OtherThreads - before.OtherThreads + s.Views.CPU)
 	r.StalledUS = us(max(0, s.Entries.Wall+s.Reads.Wall+s.Checkpoints.Wall-loop))
 	r.LongestEntryMS, r.LongestReadsMS, r.LongestCheckpointMS = ms(s.Entries.Longest), ms(s.Reads.Longest), ms(s.Checkpoints.Longest)
 
