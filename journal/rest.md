@@ -76,6 +76,13 @@ A function is a `Connection` like any other, so neither core knows of it. `Settl
 `try` can't make a real system slow. It times one call, and then asks `settle` at the start, a quarter and a half of three more. Both connections are opened first, so that no handshake
 spoils the race. Its tests have a server for each flaw: one that forgets voids, overlooks calls under way, ignores keys or finds any call.
 
+## Voiding absent calls while orders flow
+
+The runbook said: list the doubts, restart the system, read its log. Under load each restart put the calls that were out in doubt, so it never ended. To stop the shim first ends it.
+But a command can't stop a shim on another machine, and one shim may now front thousands of cabinets. So `reconcile --guided` has the cells hold back one instance's calls, by an act.
+The hold lapses after 10 s unless it is renewed, which is under half of the deadline. One that had to be lifted would leave a hospital without its cabinet whenever a terminal was lost.
+Only its beginning and its release are kept as acts. No promise rests on it: the list, the restart and the log come in the same order as before.
+
 ## What was left out
 
 Form bodies, conversions of values, and polling after a 202. `net/http`'s client is not used for calls at all, since it retries a request that has an `Idempotency-Key`.

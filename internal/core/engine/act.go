@@ -20,8 +20,12 @@ func (e *Engine) act(act *wire.Act) Receipt {
 	if e.table.get(actIDKey(act.Id)) != nil {
 		return Receipt{} // It is a resend.
 	}
+	isRenewal := e.renewsHold(act)
 	if err := e.carryOut(act); err != nil {
 		return Receipt{Refusal: Declined, Why: err.Error()}
+	}
+	if isRenewal {
+		return Receipt{}
 	}
 	e.fileAct(act)
 	e.table.set(actIDKey(act.Id), []byte(actKey(e.state.Acts)))
@@ -42,6 +46,8 @@ func (e *Engine) carryOut(act *wire.Act) error {
 		return e.changeSettings(kind.ChangeSettings)
 	case *wire.Act_Assign:
 		return e.assign(kind.Assign)
+	case *wire.Act_HoldCalls:
+		return e.holdCalls(kind.HoldCalls)
 	case *wire.Act_ConfirmTime:
 		return e.confirmTime(kind.ConfirmTime)
 	case *wire.Act_RevokeKeys:

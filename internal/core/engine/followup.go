@@ -98,7 +98,7 @@ func (e *Engine) followUp(c *call, made followUps) {
 // takesFollowUp leaves most of the window to new calls. A system on probation gets one at a time.
 func (e *Engine) takesFollowUp(in *instance, madeThisTick int) bool {
 	switch {
-	case len(in.Votes) >= maxOutBytes:
+	case e.isHeld(in.label), len(in.Votes) >= maxOutBytes:
 		return false
 	case in.breaker.OnProbation():
 		return in.breaker.AskGapIsOver(e.state.Ticks)

@@ -74,7 +74,10 @@ func (e *Engine) hearBadly(call *call) {
 }
 
 func (e *Engine) takesCalls(in *instance) bool {
-	return in.Open && (!in.breaker.OnProbation() || in.Probing == 0 && e.probeIsDue(in))
+	if !in.Open || e.isHeld(in.label) {
+		return false
+	}
+	return !in.breaker.OnProbation() || in.Probing == 0 && e.probeIsDue(in)
 }
 
 // outOfReach reports whether the instance has no open epoch, or owes the answer to a probe.

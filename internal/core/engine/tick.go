@@ -55,6 +55,7 @@ func (e *Engine) tick(nowMS int64, lagging bool) {
 		}
 	}
 	e.reviewPauses()
+	e.reviewHolds()
 	e.countStranded()
 	e.lullInstances()
 	e.reviewSwitchover()

@@ -1044,6 +1044,7 @@ type Act struct {
 	//	*Act_RevokeKeys
 	//	*Act_MergeTokens
 	//	*Act_Found
+	//	*Act_HoldCalls
 	//	*Act_Move
 	//	*Act_Vouch
 	//	*Act_Replay
@@ -1180,6 +1181,15 @@ func (x *Act) GetFound() bool {
 	return false
 }
 
+func (x *Act) GetHoldCalls() *HoldCalls {
+	if x != nil {
+		if x, ok := x.Kind.(*Act_HoldCalls); ok {
+			return x.HoldCalls
+		}
+	}
+	return nil
+}
+
 func (x *Act) GetMove() *MoveStep {
 	if x != nil {
 		if x, ok := x.Kind.(*Act_Move); ok {
@@ -1241,6 +1251,10 @@ type Act_Found struct {
 	Found bool `protobuf:"varint,300,opt,name=found,proto3,oneof"`
 }
 
+type Act_HoldCalls struct {
+	HoldCalls *HoldCalls `protobuf:"bytes,520,opt,name=hold_calls,json=holdCalls,proto3,oneof"`
+}
+
 type Act_Move struct {
 	// These three only record what was done in another way. A page has only its move.
 	Move *MoveStep `protobuf:"bytes,120,opt,name=move,proto3,oneof"`
@@ -1270,11 +1284,76 @@ func (*Act_MergeTokens) isAct_Kind() {}
 
 func (*Act_Found) isAct_Kind() {}
 
+func (*Act_HoldCalls) isAct_Kind() {}
+
 func (*Act_Move) isAct_Kind() {}
 
 func (*Act_Vouch) isAct_Kind() {}
 
 func (*Act_Replay) isAct_Kind() {}
+
+// HoldCalls keeps a cell from calling one instance, for a short while. See engine/hold.go.
+type HoldCalls struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The instance's label.
+	System  string `protobuf:"bytes,1,opt,name=system,proto3" json:"system,omitempty"`
+	Release bool   `protobuf:"varint,2,opt,name=release,proto3" json:"release,omitempty"`
+	// Filled in by the engine.
+	UntilTick     uint64 `protobuf:"varint,3,opt,name=until_tick,json=untilTick,proto3" json:"until_tick,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HoldCalls) Reset() {
+	*x = HoldCalls{}
+	mi := &file_log_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HoldCalls) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HoldCalls) ProtoMessage() {}
+
+func (x *HoldCalls) ProtoReflect() protoreflect.Message {
+	mi := &file_log_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HoldCalls.ProtoReflect.Descriptor instead.
+func (*HoldCalls) Descriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *HoldCalls) GetSystem() string {
+	if x != nil {
+		return x.System
+	}
+	return ""
+}
+
+func (x *HoldCalls) GetRelease() bool {
+	if x != nil {
+		return x.Release
+	}
+	return false
+}
+
+func (x *HoldCalls) GetUntilTick() uint64 {
+	if x != nil {
+		return x.UntilTick
+	}
+	return 0
+}
 
 // Admit asks for a task. Its id is unique within its tenant. In the log it is a batch.Admission.
 type Admit struct {
@@ -1292,7 +1371,7 @@ type Admit struct {
 
 func (x *Admit) Reset() {
 	*x = Admit{}
-	mi := &file_log_proto_msgTypes[9]
+	mi := &file_log_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1304,7 +1383,7 @@ func (x *Admit) String() string {
 func (*Admit) ProtoMessage() {}
 
 func (x *Admit) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[9]
+	mi := &file_log_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1317,7 +1396,7 @@ func (x *Admit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Admit.ProtoReflect.Descriptor instead.
 func (*Admit) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{9}
+	return file_log_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Admit) GetTenant() string {
@@ -1372,7 +1451,7 @@ type Cancel struct {
 
 func (x *Cancel) Reset() {
 	*x = Cancel{}
-	mi := &file_log_proto_msgTypes[10]
+	mi := &file_log_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1384,7 +1463,7 @@ func (x *Cancel) String() string {
 func (*Cancel) ProtoMessage() {}
 
 func (x *Cancel) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[10]
+	mi := &file_log_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1397,7 +1476,7 @@ func (x *Cancel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cancel.ProtoReflect.Descriptor instead.
 func (*Cancel) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{10}
+	return file_log_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Cancel) GetTenant() string {
@@ -1457,7 +1536,7 @@ type Override struct {
 
 func (x *Override) Reset() {
 	*x = Override{}
-	mi := &file_log_proto_msgTypes[11]
+	mi := &file_log_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1469,7 +1548,7 @@ func (x *Override) String() string {
 func (*Override) ProtoMessage() {}
 
 func (x *Override) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[11]
+	mi := &file_log_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1482,7 +1561,7 @@ func (x *Override) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Override.ProtoReflect.Descriptor instead.
 func (*Override) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{11}
+	return file_log_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Override) GetTenant() string {
@@ -1540,7 +1619,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_log_proto_msgTypes[12]
+	mi := &file_log_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1552,7 +1631,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[12]
+	mi := &file_log_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1565,7 +1644,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{12}
+	return file_log_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Reply) GetCall() string {
@@ -1630,7 +1709,7 @@ type BadReply struct {
 
 func (x *BadReply) Reset() {
 	*x = BadReply{}
-	mi := &file_log_proto_msgTypes[13]
+	mi := &file_log_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1642,7 +1721,7 @@ func (x *BadReply) String() string {
 func (*BadReply) ProtoMessage() {}
 
 func (x *BadReply) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[13]
+	mi := &file_log_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1655,7 +1734,7 @@ func (x *BadReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BadReply.ProtoReflect.Descriptor instead.
 func (*BadReply) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{13}
+	return file_log_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *BadReply) GetCall() string {
@@ -1726,7 +1805,7 @@ type OpenEpoch struct {
 
 func (x *OpenEpoch) Reset() {
 	*x = OpenEpoch{}
-	mi := &file_log_proto_msgTypes[14]
+	mi := &file_log_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1738,7 +1817,7 @@ func (x *OpenEpoch) String() string {
 func (*OpenEpoch) ProtoMessage() {}
 
 func (x *OpenEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[14]
+	mi := &file_log_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1751,7 +1830,7 @@ func (x *OpenEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenEpoch.ProtoReflect.Descriptor instead.
 func (*OpenEpoch) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{14}
+	return file_log_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *OpenEpoch) GetSystem() string {
@@ -1856,7 +1935,7 @@ type Abilities struct {
 
 func (x *Abilities) Reset() {
 	*x = Abilities{}
-	mi := &file_log_proto_msgTypes[15]
+	mi := &file_log_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1868,7 +1947,7 @@ func (x *Abilities) String() string {
 func (*Abilities) ProtoMessage() {}
 
 func (x *Abilities) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[15]
+	mi := &file_log_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1881,7 +1960,7 @@ func (x *Abilities) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Abilities.ProtoReflect.Descriptor instead.
 func (*Abilities) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{15}
+	return file_log_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Abilities) GetRepeatable() bool {
@@ -1932,7 +2011,7 @@ type CloseEpoch struct {
 
 func (x *CloseEpoch) Reset() {
 	*x = CloseEpoch{}
-	mi := &file_log_proto_msgTypes[16]
+	mi := &file_log_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1944,7 +2023,7 @@ func (x *CloseEpoch) String() string {
 func (*CloseEpoch) ProtoMessage() {}
 
 func (x *CloseEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[16]
+	mi := &file_log_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1957,7 +2036,7 @@ func (x *CloseEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseEpoch.ProtoReflect.Descriptor instead.
 func (*CloseEpoch) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{16}
+	return file_log_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CloseEpoch) GetSystem() string {
@@ -2035,7 +2114,7 @@ type Forwarded struct {
 
 func (x *Forwarded) Reset() {
 	*x = Forwarded{}
-	mi := &file_log_proto_msgTypes[17]
+	mi := &file_log_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2047,7 +2126,7 @@ func (x *Forwarded) String() string {
 func (*Forwarded) ProtoMessage() {}
 
 func (x *Forwarded) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[17]
+	mi := &file_log_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2060,7 +2139,7 @@ func (x *Forwarded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forwarded.ProtoReflect.Descriptor instead.
 func (*Forwarded) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{17}
+	return file_log_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Forwarded) GetSystem() string {
@@ -2143,7 +2222,7 @@ type Unsent struct {
 
 func (x *Unsent) Reset() {
 	*x = Unsent{}
-	mi := &file_log_proto_msgTypes[18]
+	mi := &file_log_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2155,7 +2234,7 @@ func (x *Unsent) String() string {
 func (*Unsent) ProtoMessage() {}
 
 func (x *Unsent) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[18]
+	mi := &file_log_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2168,7 +2247,7 @@ func (x *Unsent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unsent.ProtoReflect.Descriptor instead.
 func (*Unsent) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{18}
+	return file_log_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Unsent) GetSystem() string {
@@ -2259,7 +2338,7 @@ type Resolve struct {
 
 func (x *Resolve) Reset() {
 	*x = Resolve{}
-	mi := &file_log_proto_msgTypes[19]
+	mi := &file_log_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2271,7 +2350,7 @@ func (x *Resolve) String() string {
 func (*Resolve) ProtoMessage() {}
 
 func (x *Resolve) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[19]
+	mi := &file_log_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2284,7 +2363,7 @@ func (x *Resolve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolve.ProtoReflect.Descriptor instead.
 func (*Resolve) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{19}
+	return file_log_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Resolve) GetReply() *Reply {
@@ -2419,7 +2498,7 @@ const file_log_proto_rawDesc = "" +
 	"\aclosure\x18= \x01(\v2\x10.unidose.ClosureH\x00R\aclosure\x12*\n" +
 	"\x06cancel\x18\xfc\x02 \x01(\v2\x0f.unidose.CancelH\x00R\x06cancel\x120\n" +
 	"\boverride\x18\x92\x04 \x01(\v2\x11.unidose.OverrideH\x00R\boverrideB\x06\n" +
-	"\x04kind\"\xa0\x04\n" +
+	"\x04kind\"\xd6\x04\n" +
 	"\x03Act\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x10\n" +
@@ -2432,11 +2511,18 @@ const file_log_proto_rawDesc = "" +
 	"\vrevoke_keys\x18P \x01(\v2\x14.unidose.RevocationsH\x00R\n" +
 	"revokeKeys\x124\n" +
 	"\fmerge_tokens\x18Z \x01(\v2\x0f.unidose.TokensH\x00R\vmergeTokens\x12\x17\n" +
-	"\x05found\x18\xac\x02 \x01(\bH\x00R\x05found\x12'\n" +
+	"\x05found\x18\xac\x02 \x01(\bH\x00R\x05found\x124\n" +
+	"\n" +
+	"hold_calls\x18\x88\x04 \x01(\v2\x12.unidose.HoldCallsH\x00R\tholdCalls\x12'\n" +
 	"\x04move\x18x \x01(\v2\x11.unidose.MoveStepH\x00R\x04move\x12\x16\n" +
 	"\x05vouch\x18y \x01(\tH\x00R\x05vouch\x12-\n" +
 	"\x06replay\x18z \x01(\v2\x13.unidose.ReplayStepH\x00R\x06replayB\x06\n" +
-	"\x04kind\"m\n" +
+	"\x04kind\"\\\n" +
+	"\tHoldCalls\x12\x16\n" +
+	"\x06system\x18\x01 \x01(\tR\x06system\x12\x18\n" +
+	"\arelease\x18\x02 \x01(\bR\arelease\x12\x1d\n" +
+	"\n" +
+	"until_tick\x18\x03 \x01(\x04R\tuntilTick\"m\n" +
 	"\x05Admit\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x18\n" +
@@ -2547,7 +2633,7 @@ func file_log_proto_rawDescGZIP() []byte {
 }
 
 var file_log_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_log_proto_goTypes = []any{
 	(Section_Kind)(0),    // 0: unidose.Section.Kind
 	(*Entry)(nil),        // 1: unidose.Entry
@@ -2559,74 +2645,76 @@ var file_log_proto_goTypes = []any{
 	(*Section)(nil),      // 7: unidose.Section
 	(*Command)(nil),      // 8: unidose.Command
 	(*Act)(nil),          // 9: unidose.Act
-	(*Admit)(nil),        // 10: unidose.Admit
-	(*Cancel)(nil),       // 11: unidose.Cancel
-	(*Override)(nil),     // 12: unidose.Override
-	(*Reply)(nil),        // 13: unidose.Reply
-	(*BadReply)(nil),     // 14: unidose.BadReply
-	(*OpenEpoch)(nil),    // 15: unidose.OpenEpoch
-	(*Abilities)(nil),    // 16: unidose.Abilities
-	(*CloseEpoch)(nil),   // 17: unidose.CloseEpoch
-	(*Forwarded)(nil),    // 18: unidose.Forwarded
-	(*Unsent)(nil),       // 19: unidose.Unsent
-	(*Resolve)(nil),      // 20: unidose.Resolve
-	(*Placement)(nil),    // 21: unidose.Placement
-	(*Instances)(nil),    // 22: unidose.Instances
-	(*ClockReading)(nil), // 23: unidose.ClockReading
-	(*MoveStep)(nil),     // 24: unidose.MoveStep
-	(*Events)(nil),       // 25: unidose.Events
-	(*Testimony)(nil),    // 26: unidose.Testimony
-	(*ReplayStep)(nil),   // 27: unidose.ReplayStep
-	(*Evidence)(nil),     // 28: unidose.Evidence
-	(*Closure)(nil),      // 29: unidose.Closure
-	(*ConfirmTime)(nil),  // 30: unidose.ConfirmTime
-	(*Fence)(nil),        // 31: unidose.Fence
-	(*Revocations)(nil),  // 32: unidose.Revocations
-	(*Tokens)(nil),       // 33: unidose.Tokens
+	(*HoldCalls)(nil),    // 10: unidose.HoldCalls
+	(*Admit)(nil),        // 11: unidose.Admit
+	(*Cancel)(nil),       // 12: unidose.Cancel
+	(*Override)(nil),     // 13: unidose.Override
+	(*Reply)(nil),        // 14: unidose.Reply
+	(*BadReply)(nil),     // 15: unidose.BadReply
+	(*OpenEpoch)(nil),    // 16: unidose.OpenEpoch
+	(*Abilities)(nil),    // 17: unidose.Abilities
+	(*CloseEpoch)(nil),   // 18: unidose.CloseEpoch
+	(*Forwarded)(nil),    // 19: unidose.Forwarded
+	(*Unsent)(nil),       // 20: unidose.Unsent
+	(*Resolve)(nil),      // 21: unidose.Resolve
+	(*Placement)(nil),    // 22: unidose.Placement
+	(*Instances)(nil),    // 23: unidose.Instances
+	(*ClockReading)(nil), // 24: unidose.ClockReading
+	(*MoveStep)(nil),     // 25: unidose.MoveStep
+	(*Events)(nil),       // 26: unidose.Events
+	(*Testimony)(nil),    // 27: unidose.Testimony
+	(*ReplayStep)(nil),   // 28: unidose.ReplayStep
+	(*Evidence)(nil),     // 29: unidose.Evidence
+	(*Closure)(nil),      // 30: unidose.Closure
+	(*ConfirmTime)(nil),  // 31: unidose.ConfirmTime
+	(*Fence)(nil),        // 32: unidose.Fence
+	(*Revocations)(nil),  // 33: unidose.Revocations
+	(*Tokens)(nil),       // 34: unidose.Tokens
 }
 var file_log_proto_depIdxs = []int32{
 	5,  // 0: unidose.Entry.settings:type_name -> unidose.Settings
-	21, // 1: unidose.Entry.placement:type_name -> unidose.Placement
+	22, // 1: unidose.Entry.placement:type_name -> unidose.Placement
 	2,  // 2: unidose.Entry.first_windows:type_name -> unidose.FirstWindow
-	22, // 3: unidose.Entry.instances:type_name -> unidose.Instances
-	23, // 4: unidose.Entry.clocks:type_name -> unidose.ClockReading
+	23, // 3: unidose.Entry.instances:type_name -> unidose.Instances
+	24, // 4: unidose.Entry.clocks:type_name -> unidose.ClockReading
 	6,  // 5: unidose.Entry.proposals:type_name -> unidose.Proposal
 	4,  // 6: unidose.Entry.decided:type_name -> unidose.Digest
 	3,  // 7: unidose.Entry.comparison:type_name -> unidose.Comparison
 	7,  // 8: unidose.Proposal.sections:type_name -> unidose.Section
 	0,  // 9: unidose.Section.kind:type_name -> unidose.Section.Kind
-	10, // 10: unidose.Command.admit:type_name -> unidose.Admit
-	13, // 11: unidose.Command.reply:type_name -> unidose.Reply
-	14, // 12: unidose.Command.bad_reply:type_name -> unidose.BadReply
-	15, // 13: unidose.Command.open_epoch:type_name -> unidose.OpenEpoch
-	17, // 14: unidose.Command.close_epoch:type_name -> unidose.CloseEpoch
-	18, // 15: unidose.Command.forwarded:type_name -> unidose.Forwarded
-	19, // 16: unidose.Command.unsent:type_name -> unidose.Unsent
-	20, // 17: unidose.Command.resolve:type_name -> unidose.Resolve
+	11, // 10: unidose.Command.admit:type_name -> unidose.Admit
+	14, // 11: unidose.Command.reply:type_name -> unidose.Reply
+	15, // 12: unidose.Command.bad_reply:type_name -> unidose.BadReply
+	16, // 13: unidose.Command.open_epoch:type_name -> unidose.OpenEpoch
+	18, // 14: unidose.Command.close_epoch:type_name -> unidose.CloseEpoch
+	19, // 15: unidose.Command.forwarded:type_name -> unidose.Forwarded
+	20, // 16: unidose.Command.unsent:type_name -> unidose.Unsent
+	21, // 17: unidose.Command.resolve:type_name -> unidose.Resolve
 	9,  // 18: unidose.Command.act:type_name -> unidose.Act
-	24, // 19: unidose.Command.move:type_name -> unidose.MoveStep
-	25, // 20: unidose.Command.events:type_name -> unidose.Events
-	26, // 21: unidose.Command.testimony:type_name -> unidose.Testimony
-	27, // 22: unidose.Command.replay:type_name -> unidose.ReplayStep
-	28, // 23: unidose.Command.evidence:type_name -> unidose.Evidence
-	29, // 24: unidose.Command.closure:type_name -> unidose.Closure
-	11, // 25: unidose.Command.cancel:type_name -> unidose.Cancel
-	12, // 26: unidose.Command.override:type_name -> unidose.Override
+	25, // 19: unidose.Command.move:type_name -> unidose.MoveStep
+	26, // 20: unidose.Command.events:type_name -> unidose.Events
+	27, // 21: unidose.Command.testimony:type_name -> unidose.Testimony
+	28, // 22: unidose.Command.replay:type_name -> unidose.ReplayStep
+	29, // 23: unidose.Command.evidence:type_name -> unidose.Evidence
+	30, // 24: unidose.Command.closure:type_name -> unidose.Closure
+	12, // 25: unidose.Command.cancel:type_name -> unidose.Cancel
+	13, // 26: unidose.Command.override:type_name -> unidose.Override
 	5,  // 27: unidose.Act.change_settings:type_name -> unidose.Settings
-	22, // 28: unidose.Act.assign:type_name -> unidose.Instances
-	30, // 29: unidose.Act.confirm_time:type_name -> unidose.ConfirmTime
-	31, // 30: unidose.Act.unfence:type_name -> unidose.Fence
-	32, // 31: unidose.Act.revoke_keys:type_name -> unidose.Revocations
-	33, // 32: unidose.Act.merge_tokens:type_name -> unidose.Tokens
-	24, // 33: unidose.Act.move:type_name -> unidose.MoveStep
-	27, // 34: unidose.Act.replay:type_name -> unidose.ReplayStep
-	16, // 35: unidose.OpenEpoch.abilities:type_name -> unidose.Abilities
-	13, // 36: unidose.Resolve.reply:type_name -> unidose.Reply
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	23, // 28: unidose.Act.assign:type_name -> unidose.Instances
+	31, // 29: unidose.Act.confirm_time:type_name -> unidose.ConfirmTime
+	32, // 30: unidose.Act.unfence:type_name -> unidose.Fence
+	33, // 31: unidose.Act.revoke_keys:type_name -> unidose.Revocations
+	34, // 32: unidose.Act.merge_tokens:type_name -> unidose.Tokens
+	10, // 33: unidose.Act.hold_calls:type_name -> unidose.HoldCalls
+	25, // 34: unidose.Act.move:type_name -> unidose.MoveStep
+	28, // 35: unidose.Act.replay:type_name -> unidose.ReplayStep
+	17, // 36: unidose.OpenEpoch.abilities:type_name -> unidose.Abilities
+	14, // 37: unidose.Resolve.reply:type_name -> unidose.Reply
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -2670,18 +2758,19 @@ func file_log_proto_init() {
 		(*Act_RevokeKeys)(nil),
 		(*Act_MergeTokens)(nil),
 		(*Act_Found)(nil),
+		(*Act_HoldCalls)(nil),
 		(*Act_Move)(nil),
 		(*Act_Vouch)(nil),
 		(*Act_Replay)(nil),
 	}
-	file_log_proto_msgTypes[16].OneofWrappers = []any{}
+	file_log_proto_msgTypes[17].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_log_proto_rawDesc), len(file_log_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

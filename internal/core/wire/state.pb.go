@@ -290,8 +290,9 @@ type EngineState struct {
 	// foreseen. See engine/round.go.
 	FoundRoundsPpm int64 `protobuf:"varint,133,opt,name=found_rounds_ppm,json=foundRoundsPpm,proto3" json:"found_rounds_ppm,omitempty"`
 	// The number of the latest chain of rounds. See engine/chain.go.
-	LastChain     uint64 `protobuf:"varint,134,opt,name=last_chain,json=lastChain,proto3" json:"last_chain,omitempty"`
-	Ends          *Ends  `protobuf:"bytes,280,opt,name=ends,proto3" json:"ends,omitempty"`
+	LastChain     uint64       `protobuf:"varint,134,opt,name=last_chain,json=lastChain,proto3" json:"last_chain,omitempty"`
+	Ends          *Ends        `protobuf:"bytes,280,opt,name=ends,proto3" json:"ends,omitempty"`
+	Holds         []*HoldCalls `protobuf:"bytes,520,rep,name=holds,proto3" json:"holds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -574,6 +575,13 @@ func (x *EngineState) GetLastChain() uint64 {
 func (x *EngineState) GetEnds() *Ends {
 	if x != nil {
 		return x.Ends
+	}
+	return nil
+}
+
+func (x *EngineState) GetHolds() []*HoldCalls {
+	if x != nil {
+		return x.Holds
 	}
 	return nil
 }
@@ -3179,8 +3187,7 @@ const file_state_proto_rawDesc = "" +
 	"\x04seqs\x18\x04 \x03(\x04R\x04seqs\x12\x16\n" +
 	"\x06engine\x18\x05 \x01(\fR\x06engine\x12\x14\n" +
 	"\x05build\x18\r \x01(\x06R\x05build\x12\x1b\n" +
-	"\tspan_open\x18\x0e \x01(\bR\bspanOpenJ\x04\b\x0f\x10\x10\"\xf7\n" +
-	"\n" +
+	"\tspan_open\x18\x0e \x01(\bR\bspanOpenJ\x04\b\x0f\x10\x10\"\xa2\v\n" +
 	"\vEngineState\x12-\n" +
 	"\bsettings\x18\x01 \x01(\v2\x11.unidose.SettingsR\bsettings\x12\x15\n" +
 	"\x06now_ms\x18\x02 \x01(\x03R\x05nowMs\x126\n" +
@@ -3222,7 +3229,8 @@ const file_state_proto_rawDesc = "" +
 	"\x10found_rounds_ppm\x18\x85\x01 \x01(\x03R\x0efoundRoundsPpm\x12\x1e\n" +
 	"\n" +
 	"last_chain\x18\x86\x01 \x01(\x04R\tlastChain\x12\"\n" +
-	"\x04ends\x18\x98\x02 \x01(\v2\r.unidose.EndsR\x04endsJ\x04\b\x05\x10\x06J\x04\b\x06\x10\aJ\x06\b\x82\x01\x10\x85\x01\"?\n" +
+	"\x04ends\x18\x98\x02 \x01(\v2\r.unidose.EndsR\x04ends\x12)\n" +
+	"\x05holds\x18\x88\x04 \x03(\v2\x12.unidose.HoldCallsR\x05holdsJ\x04\b\x05\x10\x06J\x04\b\x06\x10\aJ\x06\b\x82\x01\x10\x85\x01\"?\n" +
 	"\n" +
 	"Switchover\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\tR\x04keys\x12\x1d\n" +
@@ -3555,9 +3563,10 @@ var file_state_proto_goTypes = []any{
 	(*Fence)(nil),          // 33: unidose.Fence
 	(*Replay)(nil),         // 34: unidose.Replay
 	(*Incident)(nil),       // 35: unidose.Incident
-	(*Abilities)(nil),      // 36: unidose.Abilities
-	(*Resolve)(nil),        // 37: unidose.Resolve
-	(*Signature)(nil),      // 38: unidose.Signature
+	(*HoldCalls)(nil),      // 36: unidose.HoldCalls
+	(*Abilities)(nil),      // 37: unidose.Abilities
+	(*Resolve)(nil),        // 38: unidose.Resolve
+	(*Signature)(nil),      // 39: unidose.Signature
 }
 var file_state_proto_depIdxs = []int32{
 	25, // 0: unidose.EngineState.settings:type_name -> unidose.Settings
@@ -3576,33 +3585,34 @@ var file_state_proto_depIdxs = []int32{
 	35, // 13: unidose.EngineState.incidents:type_name -> unidose.Incident
 	6,  // 14: unidose.EngineState.parking:type_name -> unidose.Parking
 	5,  // 15: unidose.EngineState.ends:type_name -> unidose.Ends
-	7,  // 16: unidose.Parking.queues:type_name -> unidose.ParkedQueue
-	36, // 17: unidose.Epoch.abilities:type_name -> unidose.Abilities
-	9,  // 18: unidose.Epoch.health:type_name -> unidose.SystemHealth
-	17, // 19: unidose.Task.calls:type_name -> unidose.Call
-	37, // 20: unidose.Task.resolutions:type_name -> unidose.Resolve
-	16, // 21: unidose.Task.settled:type_name -> unidose.Settled
-	23, // 22: unidose.Task.placed_round:type_name -> unidose.Round
-	23, // 23: unidose.Task.unplaced_round:type_name -> unidose.Round
-	13, // 24: unidose.Task.waits:type_name -> unidose.Wait
-	12, // 25: unidose.Task.resends:type_name -> unidose.Sending
-	38, // 26: unidose.Task.cancellation:type_name -> unidose.Signature
-	11, // 27: unidose.Task.overriding:type_name -> unidose.Overriding
-	38, // 28: unidose.Overriding.signature:type_name -> unidose.Signature
-	0,  // 29: unidose.Wait.cause:type_name -> unidose.Wait.Cause
-	15, // 30: unidose.History.entries:type_name -> unidose.HistoryEntry
-	1,  // 31: unidose.Call.stage:type_name -> unidose.Call.Stage
-	18, // 32: unidose.Call.binding:type_name -> unidose.Binding
-	19, // 33: unidose.Binding.follow_up:type_name -> unidose.FollowUp
-	22, // 34: unidose.LogHead.marker:type_name -> unidose.Marker
-	22, // 35: unidose.LogHead.inherited:type_name -> unidose.Marker
-	20, // 36: unidose.LogFrame.head:type_name -> unidose.LogHead
-	24, // 37: unidose.LogFrame.entries:type_name -> unidose.LogFrame.Entry
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	36, // 16: unidose.EngineState.holds:type_name -> unidose.HoldCalls
+	7,  // 17: unidose.Parking.queues:type_name -> unidose.ParkedQueue
+	37, // 18: unidose.Epoch.abilities:type_name -> unidose.Abilities
+	9,  // 19: unidose.Epoch.health:type_name -> unidose.SystemHealth
+	17, // 20: unidose.Task.calls:type_name -> unidose.Call
+	38, // 21: unidose.Task.resolutions:type_name -> unidose.Resolve
+	16, // 22: unidose.Task.settled:type_name -> unidose.Settled
+	23, // 23: unidose.Task.placed_round:type_name -> unidose.Round
+	23, // 24: unidose.Task.unplaced_round:type_name -> unidose.Round
+	13, // 25: unidose.Task.waits:type_name -> unidose.Wait
+	12, // 26: unidose.Task.resends:type_name -> unidose.Sending
+	39, // 27: unidose.Task.cancellation:type_name -> unidose.Signature
+	11, // 28: unidose.Task.overriding:type_name -> unidose.Overriding
+	39, // 29: unidose.Overriding.signature:type_name -> unidose.Signature
+	0,  // 30: unidose.Wait.cause:type_name -> unidose.Wait.Cause
+	15, // 31: unidose.History.entries:type_name -> unidose.HistoryEntry
+	1,  // 32: unidose.Call.stage:type_name -> unidose.Call.Stage
+	18, // 33: unidose.Call.binding:type_name -> unidose.Binding
+	19, // 34: unidose.Binding.follow_up:type_name -> unidose.FollowUp
+	22, // 35: unidose.LogHead.marker:type_name -> unidose.Marker
+	22, // 36: unidose.LogHead.inherited:type_name -> unidose.Marker
+	20, // 37: unidose.LogFrame.head:type_name -> unidose.LogHead
+	24, // 38: unidose.LogFrame.entries:type_name -> unidose.LogFrame.Entry
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_state_proto_init() }

@@ -18,7 +18,7 @@ import (
 
 func (p *Program) newReconcileCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "reconcile DIR --system SYSTEM --log FILE [--void-absent DOUBTS_FILE]",
+		Use:   "reconcile DIR --system SYSTEM --log FILE [--guided | --void-absent DOUBTS_FILE]",
 		Short: "Settle a system's calls in doubt from its action log",
 		Long: `Settle every call in doubt that the action log shows as performed or void. That
 is always safe. Wherever the log contradicts what a cell believes of a call, in doubt
@@ -34,9 +34,14 @@ before it was read is refused. But one that was cut after the last such call loo
 whole, so check your copy against the original. A call that a person resolved as performed,
 and that such a log lacks, raises an incident.
 
+With --guided, it takes you through those steps. It first has the cells hold back
+their calls to the system, so that the restart leaves no new doubt. That needs an
+admin's token.
+
 If a cell is out of reach, the others are reconciled, and the command names it and exits 1.
 No call is then voided for being absent, since the log can't be held against that cell.`,
 		Example: `  {name} reconcile run --system {system} --log {system}.jsonl
+  {name} reconcile run --system {system} --log {system}.jsonl --guided
 
   {name} doubts run --system {system} --json > doubts.json
   # Now restart that system, and then fetch its log.
@@ -52,6 +57,8 @@ No call is then voided for being absent, since the log can't be held against tha
 	// the help lists. See journal/connectors.md, and "`--void-absent` took a log that had been cut
 	// short" in journal/bugs.md.
 	doubtsFile := cmd.Flags().String("void-absent", "", "the output of doubts --json from before the system's restart")
+	guided := cmd.Flags().Bool("guided", false, "hold calls back, ask for a restart and a fresh log, and void the calls that it lacks")
+	cmd.MarkFlagsMutuallyExclusive("guided", "void-absent")
 	asJSON := cmd.Flags().Bool("json", false, "print the counts as JSON")
 	cobra.CheckErr(cmd.MarkFlagRequired("system"))
 	cobra.CheckErr(cmd.MarkFlagRequired("log"))
@@ -63,6 +70,16 @@ No call is then voided for being absent, since the log can't be held against tha
 		voidAbsent, err := readDoubts(*doubtsFile)
 		if err != nil {
 			return err
+		}
+		if *guided {
+			guide, err := startGuide(ctx, cmd, deployment, logged, replicas)
+			if err != nil {
+				return err
+			}
+			defer guide.release()
+			if voidAbsent, err = guide.attest(ctx, *logFile, patience); err != nil {
+				return err
+			}
 		}
 		log, err := os.Open(*logFile)
 		if err != nil {

@@ -1,0 +1,91 @@
+package cli
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"larchfield.example/unidose/internal/ops/operator"
+	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/internal/sys/sleep"
+	"larchfield.example/unidose/once/onceclient"
+)
+
+// A guide takes a person through the steps after which a call that the log lacks is void.
+type guide struct {
+	cmd        *cobra.Command
+	deployment *config.Deployment
+	system     *config.System
+	replicas   *onceclient.Client
+	answers    *bufio.Scanner
+	release    func()
+}
+
+// startGuide holds back the system's calls. The caller must release them.
+func startGuide(ctx context.Context, cmd *cobra.Command, d *config.Deployment, system *config.System, replicas *onceclient.Client) (*guide, error) {
+	release, err := operator.HoldCalls(ctx, replicas, d, system, "reconcile --guided: the system is to be restarted")
+	return &guide{cmd, d, system, replicas, bufio.NewScanner(cmd.InOrStdin()), release}, err
+}
+
+// attest returns the calls that were in doubt before the restart, or nil if there was none.
+func (g *guide) attest(ctx context.Context, logFile string, patience time.Duration) ([]onceclient.Doubt, error) {
+	label, drain := g.system.Label(), g.deployment.TimingOf(g.system).Call.Duration+time.Second
+	g.cmd.PrintErrf(g.deployment.App.Say("Calls to %s are held back. {Task}s that need it wait, and fail at their deadline. Ctrl-C ends that.\n"), label)
+	g.cmd.PrintErrf("Giving the calls that are out %v to be answered...\n", drain)
+	if err := sleep.OrCause(ctx, drain); err != nil {
+		return nil, err
+	}
+	listing, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	doubts, err := g.replicas.Doubts(listing, label)
+	if err != nil {
+		return nil, err
+	}
+	if len(doubts) == 0 {
+		g.release()
+		g.cmd.PrintErrln("No call is in doubt, so nothing need be restarted, and calls go on.")
+		return nil, nil
+	}
+	restart := fmt.Sprintf("%d call(s) are in doubt.\n\n1. NOW restart %s, and any proxy or queue in front of it. An earlier restart does not count.", len(doubts), label)
+	if g.system.Protocol == config.ProtocolGo {
+		restart += " Restart its shims first."
+	}
+	if err := g.await(ctx, restart, "restarted"); err != nil {
+		return nil, err
+	}
+	// Another redelivery would outdate the list.
+	if !slices.ContainsFunc(doubts, func(doubt onceclient.Doubt) bool { return doubt.Redeliveries > 0 }) {
+		g.release()
+		g.cmd.PrintErrf("Calls to %s go on.\n", label)
+	}
+	return doubts, g.await(ctx, fmt.Sprintf("\n2. NOW copy its whole action log to %s. An earlier copy does not count.", logFile), "copied")
+}
+
+// await takes nothing but the word, so that neither a stray Enter nor an empty input attests to anything.
+func (g *guide) await(ctx context.Context, step, word string) error {
+	g.cmd.PrintErrf("%s\n   Then type %q: ", step, word)
+	typed := make(chan bool, 1)
+	go func() {
+		for g.answers.Scan() {
+			if strings.EqualFold(strings.Trim(g.answers.Text(), ` ."`), word) {
+				typed <- true
+				return
+			}
+			g.cmd.PrintErrf("   Type %q, or press Ctrl-C: ", word)
+		}
+		close(typed)
+	}()
+	select {
+	case <-ctx.Done():
+	case attested := <-typed:
+		if attested {
+			return nil
+		}
+	}
+	return fmt.Errorf("nothing was settled, since %q was not typed", word)
+}
