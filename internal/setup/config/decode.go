@@ -8,6 +8,7 @@ import (
 	"maps"
 	"reflect"
 	"strings"
+	"sync"
 
 	"github.com/pelletier/go-toml/v2"
 )
@@ -23,10 +24,10 @@ func (d *Deployment) decode(text []byte) error {
 	if d.Sections != nil {
 		parts = append(parts, d.Sections)
 	}
-	check := keyCheck{alsoKnown: d.innerKeys(), lines: map[string]int{}}
+	check := keyCheck{alsoKnown: d.innerKeys(), lines: sync.OnceValue(func() map[string]int { return linesOfKeys(text) })}
 	var types []reflect.Type
 	for _, part := range parts {
-		if err := check.decode(text, part); err != nil {
+		if err := toml.Unmarshal(text, part); err != nil {
 			return explain(err, text)
 		}
 		types = append(types, reflect.TypeOf(part))

@@ -10,29 +10,40 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/pelletier/go-toml/v2"
+	"github.com/pelletier/go-toml/v2/unstable"
 )
 
 // keyCheck finds the keys that none of several structs has. The decoder can't be asked
-// that: it knows one struct at a time, and misnames the keys of an inline table.
+// that: it knows one struct at a time, misnames the keys of an inline table, and reads the
+// whole file again for each key that it reports.
 type keyCheck struct {
 	// alsoKnown are dotted keys that are read without a struct.
 	alsoKnown []string
-	// lines has the line of each key that some struct lacked, as far as the decoder said.
-	lines map[string]int
+	// lines gives the line of each dotted key.
+	lines func() map[string]int
 }
 
-// decode reads the keys that the struct has, and passes over the others.
-func (c keyCheck) decode(text []byte, into any) error {
-	err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(into)
-	unknown, ok := errors.AsType[*toml.StrictMissingError](err)
-	if !ok {
-		return err
+// linesOfKeys finds the last line on which a valid file has each key, but for those of inline tables.
+func linesOfKeys(text []byte) map[string]int {
+	var parser unstable.Parser
+	var header []string
+	lines, line, counted := map[string]int{}, 1, uint32(0)
+	for parser.Reset(text); parser.NextExpression(); {
+		expression, path := parser.Expression(), slices.Clip(header)
+		if expression.Kind != unstable.KeyValue {
+			path = nil
+		}
+		for parts := expression.Key(); parts.Next(); {
+			part := parts.Node()
+			line, counted = line+bytes.Count(text[counted:part.Raw.Offset], []byte("\n")), part.Raw.Offset
+			path = append(path, string(part.Data))
+			lines[strings.Join(path, ".")] = line
+		}
+		if expression.Kind != unstable.KeyValue {
+			header = path
+		}
 	}
-	for _, e := range unknown.Errors {
-		c.lines[strings.Join(e.Key(), ".")], _ = e.Position()
-	}
-	return nil
+	return lines
 }
 
 // refuseUnknown names each key in what was written that has no field in any of the types.
@@ -58,7 +69,7 @@ func (c keyCheck) refuseUnknown(prefix string, written any, types ...reflect.Typ
 }
 
 func (c keyCheck) unknown(path string) error {
-	if line, known := c.lines[path]; known {
+	if line, known := c.lines()[path]; known {
 		return fmt.Errorf("line %d: unknown setting %s", line, path)
 	}
 	return fmt.Errorf("unknown setting %s", path)
