@@ -1,11 +1,13 @@
 package connector
 
 import (
+	"bytes"
 	"errors"
 	"io"
 	"log/slog"
 	"net"
 	"regexp"
+	"strings"
 	"sync"
 
 	"larchfield.example/unidose/internal/core/wire"
@@ -48,7 +50,7 @@ func (h *hl7) Send(votes []*batch.Vote) {
 	defer h.mu.Unlock()
 	var frames []byte
 	for _, vote := range votes {
-		question, controlID := zcall.Question{Call: vote.Call, Request: vote.Request}, er7.NewControlID()
+		question, controlID := zcall.Question{Call: strings.Clone(vote.Call), Request: bytes.Clone(vote.Request)}, er7.NewControlID()
 		message, err := question.Encode(h.application, h.system, controlID)
 		if err != nil || len(h.unanswered) == maxUnanswered {
 			// To skip it would let later calls pass it.

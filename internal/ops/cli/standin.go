@@ -5,6 +5,7 @@ import (
 
 	"larchfield.example/unidose/internal/ops/standin"
 	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/internal/sys/garbage"
 )
 
 func (p *Program) newStandinCommand() *cobra.Command {
@@ -21,6 +22,7 @@ It plays every instance that names it there, each with its own port and log.`,
 			if err != nil {
 				return err
 			}
+			garbage.CollectLazily(garbage.StandinHeapBytes)
 			return standin.Run(cmd.Context(), deployment, args[1])
 		},
 	}

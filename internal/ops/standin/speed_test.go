@@ -19,6 +19,7 @@ import (
 
 	"larchfield.example/unidose/internal/core/outside"
 	"larchfield.example/unidose/internal/lab/history"
+	"larchfield.example/unidose/internal/sys/garbage"
 )
 
 // TestMain lets BenchmarkOrders give each stand-in a process, whose CPU time is then its own.
@@ -51,6 +52,7 @@ func serveUntilInputEnds(system, logPath string) error {
 		io.Copy(io.Discard, os.Stdin)
 		cancel()
 	}()
+	garbage.CollectLazily(garbage.StandinHeapBytes)
 	return Serve(ctx, listener, specOf(system), modelOf(specOf(system)), logPath)
 }
 

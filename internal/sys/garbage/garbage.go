@@ -13,7 +13,9 @@ import (
 // Soft limits on Go's own memory, for as long as what is live fits well within them. A replica's databases come on top.
 const (
 	ReplicaHeapBytes = 640 << 20
-	ShimHeapBytes    = 96 << 20
+	// A shim may have thousands of connections over TLS, and a stand-in keeps an index of all its calls.
+	ShimHeapBytes    = 1 << 30
+	StandinHeapBytes = 8 << 30
 )
 
 const (
