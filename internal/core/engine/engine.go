@@ -53,6 +53,7 @@ type Engine struct {
 	// and news those that TakeNews will give.
 	awake         btree.Map[int, *instance]
 	stirred, news []*instance
+	epochChanges  uint64
 	lanes         nameIndex[laneSet]
 	share         fair.Share
 	rounds        rounds

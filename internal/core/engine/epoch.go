@@ -33,7 +33,7 @@ func (e *Engine) openEpoch(open *wire.OpenEpoch) {
 	}
 	e.shut(in, true)
 	in.Begin(open)
-	e.announce(in)
+	e.announceEpoch(in)
 	if open.Restarted {
 		e.noteLostCalls(in)
 	}
@@ -79,7 +79,7 @@ func (e *Engine) shut(in *instance, doubt bool) {
 		return
 	}
 	e.rouse(in)
-	e.announce(in)
+	e.announceEpoch(in)
 	in.breaker.Lose(e.state.Ticks)
 	in.Close()
 	for _, call := range e.callsOut(in) {
@@ -91,7 +91,7 @@ func (e *Engine) shut(in *instance, doubt bool) {
 
 func (e *Engine) skipTo(in *instance, number, nonce uint64) {
 	e.rouse(in)
-	e.announce(in)
+	e.announceEpoch(in)
 	e.shut(in, true)
 	in.SkipTo(number, nonce)
 }

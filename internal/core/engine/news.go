@@ -72,11 +72,25 @@ type Edition struct{ directory *directory }
 // Edition changes whenever any listing may have.
 func (e *Engine) Edition() Edition { return Edition{e.directory} }
 
+// An EpochsMark stands for the latest epochs of all instances, apart from their votes.
+type EpochsMark struct {
+	edition Edition
+	changes uint64
+}
+
+// EpochsMark changes whenever an epoch opens or closes.
+func (e *Engine) EpochsMark() EpochsMark { return EpochsMark{e.Edition(), e.epochChanges} }
+
 // TakeNews yields each instance whose epoch has changed, or has new votes, since the last call. That leaves
 // out what came with a new Edition. It must be read to its end.
 func (e *Engine) TakeNews(yield func(Instance) bool) {
 	shown(e.news)(yield)
 	e.forgetNews()
+}
+
+func (e *Engine) announceEpoch(in *instance) {
+	e.epochChanges++
+	e.announce(in)
 }
 
 func (e *Engine) announce(in *instance) {

@@ -174,7 +174,7 @@ func (r *Replica) PeerLost(id uint64) {
 // heartbeat does the replica's periodic work, and tells each peer how it stands.
 func (r *Replica) heartbeat() {
 	majority := r.measureMajority()
-	r.epochsDue = true
+	r.epochs.due = true
 	r.watchEpochs()
 	r.measureCost()
 	r.watchCost()
@@ -189,7 +189,7 @@ func (r *Replica) heartbeat() {
 	r.watchForks()
 	r.askToRejoin()
 
-	last, silent, shims, reach := r.log.last(), r.silentNonces, r.linkedShims(), r.reach()
+	last, silent, shims, reach := r.log.last(), r.epochs.silent, r.linkedShims(), r.reach()
 	digests, point, needsAfter := slices.Clone(r.applier.digests), r.point(), r.feedsToTell()
 	barred, ready, syncs, cost := r.barredTokens(), r.ready(), encodeRange(r.syncRange()), encodeRange(r.statedCost())
 	for id, peer := range r.others() {

@@ -128,9 +128,8 @@ type Replica struct {
 	clients        clients
 	shims          []*shimLink
 	refusedReports uint64
-	// silentNonces is as of the last look at the epochs, and epochsDue says that a heartbeat has come since.
-	silentNonces []uint64
-	epochsDue    bool
+	shimsStage     stage
+	epochs         epochWatch
 
 	// syncs has the log's sync time at each recent heartbeat, and cost is as of the last.
 	syncs latency.Window

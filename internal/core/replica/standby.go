@@ -1,10 +1,9 @@
 package replica
 
 import (
-	"slices"
 	"time"
 
-	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/core/engine"
 )
 
 // To give up on a shim puts its calls in doubt. That costs little if a standby is there to
@@ -21,14 +20,18 @@ func (l *shimLink) noteGap(now time.Duration) {
 	}
 }
 
-// shimPatience is how long the shim that holds the epoch may be silent.
-func (r *Replica) shimPatience(holder *shimLink, epoch *wire.Epoch) time.Duration {
-	least := r.Silence / 7 // That is three of a shim's heartbeats.
-	standsBy := func(link *shimLink) bool {
-		return link != holder && link.system == holder.system && link.able && r.now-link.heardAt <= least
+// leastShimPatience is three of a shim's heartbeats.
+func (r *Replica) leastShimPatience() time.Duration { return r.Silence / 7 }
+
+func (r *Replica) isPunctual(link *shimLink) bool { return r.now-link.heardAt <= r.leastShimPatience() }
+
+// shimPatience is how long the shim that holds the instance's epoch may be silent.
+func (r *Replica) shimPatience(holder *shimLink, instance engine.Instance) time.Duration {
+	standsBy := func(link *shimLink) bool { return link != holder && link.able && r.isPunctual(link) }
+	for link := range r.fronting(instance) {
+		if standsBy(link) && instance.Epoch().Settle {
+			return min(max(r.leastShimPatience(), 2*holder.gaps.Longest()), r.shimTimeout())
+		}
 	}
-	if !epoch.Settle || !slices.ContainsFunc(r.shims, standsBy) {
-		return r.shimTimeout()
-	}
-	return min(max(least, 2*holder.gaps.Longest()), r.shimTimeout())
+	return r.shimTimeout()
 }
