@@ -59,11 +59,6 @@ A task with two calls out, of which one proves void, makes no new attempt until 
 - A cancelled order is counted apart from the failed. It would otherwise have paged, and made `status` say that the cell is failing.
 - An id whose record has expired gets 200, though it was dispensed. The cell can't tell it from one that is on its way.
 
-## What it leaves room for
-
-An override can read its first order's `cancellation`, which is why that of a rejected order is kept. A door that names a patient can add the name to `wire.Cancel`,
-to be compared in `cancel` and in `takeOvertaking`. An overtaking slot will then need to hold several, one for each name.
-
 ## How it is checked
 
 A quarter of the simulator's runs cancel 40% of their orders. Cancellations at random times seldom found a call out: 114 answers of 202 in 400 seeds, and only 3 such calls that proved void.
@@ -82,3 +77,10 @@ Only a pass makes a call. The one pass that does not ask `heedCancellation`, a t
 - The table of access demands 403 of every role but the two that may cancel.
 
 It also read the check of the alerts' links, which had moved to `links_test.go`. That passed over a link which named no page or no section, as the old one did not. It now refuses both.
+
+## At the HL7 and FHIR doors
+
+A new order is held to an allow-list, since whatever is overlooked may change the dose. For a cancellation the danger is the other way round: each refusal lets a dose leave. So it is read only for which
+order it means, and for whether it is real: a training message cancels nothing. In a message of several orders the cancellations go first, so that none waits behind an order which the cell has no room for.
+
+FHIR's answer repeats the resource that was sent, since its sender may have no right to read the order. [Overrides](override.md) has how a patient's name is compared.

@@ -29,3 +29,14 @@ and HAPI's validator checks what we write.
 **The published examples** are all refused as they stand, since none has a time of day. Given a time and a cabinet, and with their
 repeats and periods removed, all 40 are still refused. With their dosage and notes removed too, one becomes an order, 5 find its
 identifier taken, and 34 have a status, unit or drug that we refuse.
+
+## Pages
+
+The cell lists a hospital's or a patient's orders in one order only, the latest admitted first. A plain search passes that through, with its cursor, and so costs one page.
+`_sort` could have been refused for any other order, but `authoredon` is what clients ask for. Taking it to mean admission would be wrong for an order that was sent late.
+So the door gathers up to 5,000 matches, sorts them, and pages by their sort key. A patient's week is far below that.
+
+A search for a patient's dispenses was already the chart of 24 hours, which alone has the extra doses of incidents, and programs count on that. It stays so, unless `status` asks for dispenses that released nothing.
+An empty answer to `status=declined` would have been false.
+
+`whenHandedOver` is when the call was made, and not when it was answered. A reply may come hours later, from a person.

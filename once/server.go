@@ -53,6 +53,8 @@ type Record[R any] struct {
 	Cell            string
 	Position, Moves uint64
 	AdmittedAt      time.Time
+	// EndedAt is zero until it has ended.
+	EndedAt time.Time
 	// PlacedBy is the name in the first sender's grant.
 	PlacedBy string
 	State    string
@@ -141,6 +143,9 @@ func (s *Server[R]) typed(kept *record.Record, err error) (*Record[R], error) {
 		Tenant: kept.Tenant, ID: kept.Id, Cell: kept.Cell, Position: kept.Position, Moves: kept.Moves, AdmittedAt: kept.AdmittedAt(),
 		PlacedBy: kept.PlacedBy, State: kept.State(), Reason: kept.FinalReason(), Fault: kept.Fault, Created: kept.Created,
 		Incidents: kept.Incidents, kept: kept,
+	}
+	if kept.EndedMs != 0 {
+		r.EndedAt = time.UnixMilli(kept.EndedMs).UTC()
 	}
 	if kept.Overriding != nil {
 		r.Overrides, _ = engine.FirstOf(kept.Id)

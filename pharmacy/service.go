@@ -29,6 +29,8 @@ type Record struct {
 	// Extra, from 1, numbers a dose that left under this order's id, and that its record does not
 	// show. Only the chart knows of it, so it has no cabinet and no origins.
 	Extra int
+	// EndedAt is zero until the order has ended.
+	AdmittedAt, EndedAt time.Time
 	// ReleasedAt is when the cabinet was told to release the dose. It means nothing unless that was Released.
 	ReleasedAt time.Time
 
@@ -49,7 +51,11 @@ func recordOf(r *once.Record[order], err error) (*Record, error) {
 	for _, resend := range r.Resends {
 		origins = append(origins, resend.origin)
 	}
-	return &Record{r.Request.Order(r.Tenant, r.ID), r.State, r.Reason, explainRejection(r), r.Overrides, r.Created, r.Incidents, origins, 0, r.MadeAt(cabinet), r.Reply(cabinet)}, nil
+	return &Record{
+		Order: r.Request.Order(r.Tenant, r.ID), State: r.State, Reason: r.Reason, Grounds: explainRejection(r), Overrides: r.Overrides,
+		Created: r.Created, Incidents: r.Incidents, Origins: origins,
+		AdmittedAt: r.AdmittedAt, EndedAt: r.EndedAt, ReleasedAt: r.MadeAt(cabinet), cabinetReply: r.Reply(cabinet),
+	}, nil
 }
 
 // Place admits an order, unless it was admitted before, and waits for it to end. After
@@ -91,6 +97,19 @@ func (s Service) Get(ctx context.Context, grant once.Grant, hospital, orderID st
 	return recordOf(s.Server.Get(ctx, grant, hospital, orderID))
 }
 
+// List returns a page of orders, the latest admitted first, and the cursor of the next if there is one.
+func (s Service) List(ctx context.Context, grant once.Grant, q once.ListQuery) (records []*Record, next string, err error) {
+	list, err := s.Server.List(ctx, grant, q)
+	if err != nil {
+		return nil, "", err
+	}
+	for _, listed := range list.Records {
+		record, _ := recordOf(listed, nil)
+		records = append(records, record)
+	}
+	return records, list.Next, nil
+}
+
 // Doses returns a patient's recent doses, in position order, once the orders ahead have been heard.
 func (s Service) Doses(ctx context.Context, grant once.Grant, hospital, patient string, wait time.Duration) (*Doses, error) {
 	query, err := s.chartOf(grant, hospital, patient, wait)
@@ -123,7 +142,7 @@ func (s Service) DoseRecords(ctx context.Context, grant once.Grant, hospital, pa
 			continue
 		}
 		extras[entry.ID]++
-		records = append(records, &Record{State: Dispensed, Extra: extras[entry.ID], Order: Order{
+		records = append(records, &Record{State: Dispensed, Extra: extras[entry.ID], AdmittedAt: entry.AdmittedAt, Order: Order{
 			Hospital: hospital, OrderID: entry.ID, Patient: patient, Drug: entry.Tag, Quantity: entry.Value.quantity, OrderedAt: entry.Value.orderedAt,
 		}})
 	}

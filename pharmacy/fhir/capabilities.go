@@ -38,5 +38,8 @@ func capabilityOf(v view) r4.CapabilityStatementRestResource {
 	for _, p := range v.searchBy {
 		resource.SearchParam = append(resource.SearchParam, r4.CapabilityStatementRestResourceSearchParam{Name: p.name, Type: p.kind, Documentation: &p.doc})
 	}
+	resource.SearchParam = append(resource.SearchParam, r4.CapabilityStatementRestResourceSearchParam{
+		Name: "status", Type: r4.SearchParamTypeToken, Documentation: new("One or more. It may be given beside any one other parameter."),
+	})
 	return resource
 }

@@ -75,6 +75,12 @@ func (c *cell) Deployment() *config.Deployment {
 // want checks an answer's status, and that its body has the phrase.
 func (c *cell) want(method, path, body string, status int, phrase string) {
 	c.t.Helper()
+	if got := c.ask(method, path, body); got.Code != status || !strings.Contains(got.Body.String(), phrase) {
+		c.t.Errorf("with %+v: got %d %s, want %d and %s", c.tables, got.Code, got.Body, status, phrase)
+	}
+}
+
+func (c *cell) ask(method, path, body string) *httptest.ResponseRecorder {
 	dir := c.t.TempDir()
 	if err := access.Init(pharmacy.Definition, dir); err != nil {
 		c.t.Fatal(err)
@@ -87,9 +93,8 @@ func (c *cell) want(method, path, body string, status int, phrase string) {
 	}
 	request, got := httptest.NewRequestWithContext(cmp.Or(c.conn, c.t.Context()), method, Path+et.Hospital+path, strings.NewReader(body)), httptest.NewRecorder()
 	request.Header = http.Header{"Authorization": {"Bearer " + token}, "Content-Type": {mediaType}}
-	if h.HTTP[0].ServeHTTP(got, request); got.Code != status || !strings.Contains(got.Body.String(), phrase) {
-		c.t.Errorf("with %+v: got %d %s, want %d and %s", c.tables, got.Code, got.Body, status, phrase)
-	}
+	h.HTTP[0].ServeHTTP(got, request)
+	return got
 }
 
 func (c *cell) wantCreate(body string, status int, phrase string) {

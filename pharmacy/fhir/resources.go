@@ -29,13 +29,25 @@ const (
 type view struct {
 	kind r4.ResourceType
 	show func(*pharmacy.Record, settings.FHIR, *intake.Vocabulary) any
-	// searchBy has the parameters, of which a search takes one.
+	// searchBy has the parameters, of which a search takes at most one.
 	searchBy []parameter
+	sortBy   map[string]sortKey
+	// status gives one of codes, which are all that R4 has for the type.
+	status func(*pharmacy.Record) string
+	codes  []string
 }
 
 var (
-	requests  = view{r4.ResourceTypeMedicationRequest, showRequest, []parameter{byID, byIdentifier}}
-	dispenses = view{r4.ResourceTypeMedicationDispense, showDispense, []parameter{byID, byIdentifier, byPrescription, byPatient, bySubject}}
+	requests = view{
+		r4.ResourceTypeMedicationRequest, showRequest, []parameter{byID, byIdentifier, byPatient, bySubject},
+		map[string]sortKey{"_id": shownID, "_lastUpdated": byLastUpdated, "authoredon": byAuthoredOn},
+		requestStatus, strings.Fields("active on-hold cancelled completed entered-in-error stopped draft unknown"),
+	}
+	dispenses = view{
+		r4.ResourceTypeMedicationDispense, showDispense, []parameter{byID, byIdentifier, byPrescription, byPatient, bySubject},
+		map[string]sortKey{"_id": shownID, "_lastUpdated": byLastUpdated, "whenhandedover": byHandedOver},
+		dispenseStatus, strings.Fields("preparation in-progress cancelled on-hold completed entered-in-error stopped declined unknown"),
+	}
 )
 
 var statuses = map[string]struct{ request, dispense string }{
@@ -53,6 +65,8 @@ func requestStatus(record *pharmacy.Record) string {
 	}
 	return statuses[record.State].request
 }
+
+func dispenseStatus(record *pharmacy.Record) string { return statuses[record.State].dispense }
 
 // The library would write both choices of medication[x], one of them empty. These
 // types shed its MarshalJSON, and hide that one behind a field that is never set.
@@ -94,7 +108,7 @@ func showDispense(record *pharmacy.Record, settings settings.FHIR, vocabulary *i
 	id := shownID(record)
 	dispense := r4.OtherMedicationDispense{
 		Id: &id, Identifier: identifiers(record),
-		Status: statuses[record.State].dispense, StatusReasonCodeableConcept: reason(record),
+		Status: dispenseStatus(record), StatusReasonCodeableConcept: reason(record),
 		MedicationCodeableConcept: drug(record, settings),
 		Subject:                   new(patient(record, vocabulary)),
 	}

@@ -36,7 +36,7 @@ var (
 		id: func(reference string) string { return orderID(strings.TrimPrefix(reference, "MedicationRequest/")) },
 	}
 	byPatient = parameter{
-		name: "patient", kind: r4.SearchParamTypeReference, doc: "Finds only the doses released in the last 24 hours. It is refused where a Patient's id is not the hospital's number for the patient.",
+		name: "patient", kind: r4.SearchParamTypeReference, doc: "Finds the patient's orders. Of dispenses it finds only the doses released in the last 24 hours, unless status asks for others than completed. It is refused where a Patient's id is not the hospital's number for the patient.",
 		id: func(reference string) string { return strings.TrimPrefix(reference, "Patient/") }, ofPatient: true,
 	}
 	bySubject = parameter{name: "subject", kind: byPatient.kind, doc: byPatient.doc, id: byPatient.id, ofPatient: true}
@@ -65,31 +65,50 @@ func (d *door) search(v view) once.Handler {
 		if err := d.service.MayRead(grant, hospital); err != nil {
 			return err
 		}
-		by, value, err := v.parseSearch(r.URL.RawQuery)
+		q, err := v.parseSearch(r.URL.RawQuery)
 		if err != nil {
 			return err
 		}
-		find := d.findOrder
-		if by.ofPatient {
-			if !d.vocabularies.Of(hospital).OwnsPatientIDs() {
-				return errPatientIDs
-			}
-			find = d.service.DoseRecords
-		}
-		records, err := find(r.Context(), grant, hospital, by.id(value))
+		found, err := d.find(r.Context(), grant, hospital, q)
 		if err != nil {
 			return err
 		}
-		if system, _, found := strings.Cut(value, "|"); found && by.name == byIdentifier.name {
-			// Shown another system's order, a client would believe that its own was filled.
-			records = slices.DeleteFunc(records, func(r *pharmacy.Record) bool { return !mayBeUnder(system, r) })
-		}
-		bundle, err := d.bundle(v, records, baseURL(r)+"/"+v.kind.Code(), url.Values{by.name: {value}})
+		bundle, err := d.bundle(q, found, baseURL(r)+"/"+v.kind.Code())
 		if err != nil {
 			return err
 		}
 		return write(w, http.StatusOK, bundle)
 	}
+}
+
+func (d *door) find(ctx context.Context, grant once.Grant, hospital string, q *query) (found page, err error) {
+	switch {
+	case q.by.name != "" && !q.by.ofPatient:
+		found.records, err = d.findOrder(ctx, grant, hospital, q)
+	case q.by.ofPatient && !d.vocabularies.Of(hospital).OwnsPatientIDs():
+		err = errPatientIDs
+	case q.asksForDoses():
+		found.records, err = d.service.DoseRecords(ctx, grant, hospital, q.by.id(q.value))
+	case q.sort != "", q.wantsTotal, q.count == 0:
+		if found, err = d.list(ctx, grant, hospital, q, "", maxGathered); err == nil && found.next != "" {
+			err = errTooMany
+		}
+	default:
+		if found, err = d.list(ctx, grant, hospital, q, q.after, q.pageSize()); q.after+found.next == "" {
+			found.total = new(len(found.records))
+		}
+		return found, err
+	}
+	if err != nil {
+		return found, err
+	}
+	return q.pageOf(slices.DeleteFunc(found.records, q.excludes)), nil
+}
+
+// asksForDoses reports whether the search is for what a patient has been given. Only the chart has all of that.
+func (q *query) asksForDoses() bool {
+	wantsOthers := slices.ContainsFunc(q.statuses, func(status string) bool { return status != statuses[pharmacy.Dispensed].dispense })
+	return q.kind == dispenses.kind && q.by.ofPatient && !wantsOthers
 }
 
 // mayBeUnder reports whether an order was sent under a system, or could still be resent here under it.
@@ -115,20 +134,6 @@ func refuseQuery(r *http.Request) error {
 	return nil
 }
 
-// parseSearch refuses a parameter that it does not know. FHIR would let it pass,
-// but a client that asked for status=completed would then count a declined dose.
-func (v view) parseSearch(rawQuery string) (by parameter, value string, err error) {
-	query, err := parseQuery(rawQuery)
-	var known []string
-	for _, p := range v.searchBy {
-		if err == nil && len(query) == 1 && len(query[p.name]) == 1 && !strings.Contains(query.Get(p.name), ",") {
-			return p, query.Get(p.name), nil
-		}
-		known = append(known, p.name)
-	}
-	return by, "", refuse(http.StatusBadRequest, r4.IssueTypeNotSupported, "a search takes one value of just one of: "+strings.Join(known, ", "))
-}
-
 // get does not say of a digest that there is no such order, since it can't look one up.
 func (d *door) get(ctx context.Context, grant once.Grant, hospital, id string) (*pharmacy.Record, error) {
 	record, err := d.service.Get(ctx, grant, hospital, id)
@@ -138,21 +143,30 @@ func (d *door) get(ctx context.Context, grant once.Grant, hospital, id string) (
 	return record, err
 }
 
-func (d *door) findOrder(ctx context.Context, grant once.Grant, hospital, id string) ([]*pharmacy.Record, error) {
-	record, err := d.get(ctx, grant, hospital, id)
+func (d *door) findOrder(ctx context.Context, grant once.Grant, hospital string, q *query) ([]*pharmacy.Record, error) {
+	record, err := d.get(ctx, grant, hospital, q.by.id(q.value))
 	if errors.Is(err, once.ErrNotFound) {
 		return nil, nil
 	}
-	return []*pharmacy.Record{record}, err
+	if err != nil {
+		return nil, err
+	}
+	if system, _, found := strings.Cut(q.given.Get(byIdentifier.name), "|"); found && !mayBeUnder(system, record) {
+		return nil, nil // Shown another system's order, a client would believe that its own was filled.
+	}
+	return []*pharmacy.Record{record}, nil
 }
 
-func (d *door) bundle(v view, records []*pharmacy.Record, typeURL string, query url.Values) (r4.Bundle, error) {
+func (d *door) bundle(q *query, found page, typeURL string) (r4.Bundle, error) {
 	bundle := r4.Bundle{
-		Type: r4.BundleTypeSearchset, Total: new(len(records)),
-		Link: []r4.BundleLink{{Relation: "self", Url: typeURL + "?" + query.Encode()}},
+		Type: r4.BundleTypeSearchset, Total: found.total,
+		Link: []r4.BundleLink{{Relation: "self", Url: typeURL + "?" + q.given.Encode()}},
 	}
-	for _, record := range records {
-		resource, err := json.Marshal(d.show(v, record))
+	if q.given.Set(afterParameter, found.next); found.next != "" {
+		bundle.Link = append(bundle.Link, r4.BundleLink{Relation: "next", Url: typeURL + "?" + q.given.Encode()})
+	}
+	for _, record := range found.records {
+		resource, err := json.Marshal(d.show(q.view, record))
 		if err != nil {
 			return bundle, err
 		}
