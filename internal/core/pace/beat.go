@@ -1,3 +1,4 @@
+// Package pace batches by load, since a message costs far more than what it carries.
 package pace
 
 import "time"
