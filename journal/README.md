@@ -40,7 +40,9 @@ Models wrote the code and these notes. Every review and check here was made by a
 | [polling](polling.md) | One thread polls, and nobody spins |
 | [commit notice](commit-notice.md) | Followers in other zones count syncs themselves |
 | [messages](messages.md) | Ways to send fewer, and what each costs in wait |
+| [engine off the loop](engine-off-the-loop.md) | Lending the engine out for one job at a time |
 | [beat](beat.md) | One entry in a beat, and what else an entry costs |
+| [limits that follow the load](limits.md) | The log that is kept, and the collector's limit |
 | [formats](formats.md) | Entries of sections, packed votes, and replies that name their calls by number |
 | [capacity](capacity.md) | What an order costs the one thread that applies it |
 | [flat engine](flat-engine.md) | Fewer waits for memory, with no assembly |

@@ -30,7 +30,7 @@ func (e *Engine) expect(system string, replies batch.Replies, count int) {
 	for _, ref := range refs {
 		tasks = append(tasks, e.tasks.slots[ref.Slot()])
 	}
-	e.warm(tasks)
+	e.warmed += warm(tasks)
 	for _, t := range tasks {
 		e.warmed += len(t.plan.Lanes) + t.claimSpace[0].warm()
 		for i := range t.calls {
@@ -40,8 +40,7 @@ func (e *Engine) expect(system string, replies batch.Replies, count int) {
 }
 
 // warm reads fields that are about a cache line apart, and then what the tasks point to.
-func (e *Engine) warm(tasks []*Task) {
-	sum := 0
+func warm(tasks []*Task) (sum int) {
 	for _, t := range tasks {
 		sum += len(t.Cell) + len(t.Request) + len(t.Reads) + len(t.Notes) + len(t.Result) + len(t.Settled) + len(t.key) + len(t.calls) +
 			int(t.endingCalls) + len(t.readSpace[0]) + int(t.replySpace[0]+t.replySpace[64]+t.replySpace[128])
@@ -55,7 +54,7 @@ func (e *Engine) warm(tasks []*Task) {
 			sum += int(t.Request[0])
 		}
 	}
-	e.warmed += sum
+	return sum
 }
 
 func (c *claim) warm() (sum int) {

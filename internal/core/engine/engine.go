@@ -23,6 +23,9 @@ import (
 
 // Engine is one cell's replicated state. It is not safe for concurrent use.
 type Engine struct {
+	// Spread may be set at any time, and changes no result.
+	Spread Spread
+
 	cell  string
 	rules Rules
 	table *table
@@ -82,9 +85,8 @@ type Engine struct {
 	// scratch is for a key or an id that is only looked at.
 	scratch []byte
 	// warmed only keeps the compiler from dropping the reads in ahead.go.
-	warmed int
-	// savedBytes is the size of the last Save.
-	savedBytes int
+	warmed    int
+	saveParts [maxSaveParts]savePart
 }
 
 // Ended is a task's final record, or the one that it was parked with.

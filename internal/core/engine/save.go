@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -107,18 +108,10 @@ func (e *Engine) Save() (saved []byte, writes []Write) {
 	state.Epochs = append(state.Epochs, e.retired...)
 	tenants := state.Tenants
 	state.Tenants = nil
-	saved = append(make([]byte, 0, e.savedBytes+e.savedBytes/8), wire.Marshal(state)...)
+	pieces := [][]byte{wire.Marshal(state)}
 	state.Epochs, state.Tenants = nil, tenants
-	// Encoding them as one list would fetch each from memory twice.
-	for tasks := range slices.Chunk(slices.Collect(e.tasks.all()), tasksAtOnce) {
-		e.warm(tasks)
-		for _, task := range tasks {
-			saved = wire.AppendField(saved, wire.EngineStateTasks, &task.Task)
-		}
-	}
-	saved = append(saved, wire.Marshal(&wire.EngineState{Tenants: tenants})...)
-	e.savedBytes = len(saved)
-	return saved, e.table.save()
+	pieces = append(e.encodeTasks(pieces), wire.Marshal(&wire.EngineState{Tenants: tenants}))
+	return bytes.Join(pieces, nil), e.table.save()
 }
 
 // Saved says that the oldest outstanding Save is now on the disk.

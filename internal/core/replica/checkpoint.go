@@ -90,7 +90,7 @@ func (r *Replica) restore(checkpoint *wire.Checkpoint) error {
 	if err != nil {
 		return fmt.Errorf("restoring the checkpoint: %w", err) // It is ErrDamaged only if the disk said so.
 	}
-	r.engine = restored
+	r.engine, restored.Spread = restored, r.Spread
 	r.viewEngine()
 	a := &r.applier
 	a.index, a.mark, a.chained = checkpoint.GetIndex(), markOf(r.view.ancestry), checkpoint.GetDigest()

@@ -64,7 +64,9 @@ type Config struct {
 	Election, Silence time.Duration
 	// KeepLogBytes is the most log to keep for peers that fall behind.
 	KeepLogBytes int
-	Logger       raft.Logger
+	// Spread, unless nil, lends the engine more processors within a Job.
+	Spread engine.Spread
+	Logger raft.Logger
 }
 
 // Saved is what a replica finds when it starts. A blank disk has only Disk.

@@ -195,7 +195,7 @@ func (n *Node) openCore() error {
 		ID: n.id, Cell: n.cell.Name, Rules: d.App.Rules, Settings: Settings(d), Instances: Instances(d, n.cell.Name),
 		Placement: founding, Build: build, Witnesses: n.witnesses(), Incarnation: rand.Uint64(),
 		Machine: ThisMachine(), Boot: boot, Uptime: uptime, Election: d.Timing.Election.Duration, Silence: d.Timing.Silence.Duration,
-		Preferred: d.PreferredLeader(n.cell.Name), KeepLogBytes: d.KeepLogBytes, FirstWindows: firstWindows(d, n.cell.Name), Logger: raftLogger(),
+		Preferred: d.PreferredLeader(n.cell.Name), KeepLogBytes: d.KeepLogBytes, FirstWindows: firstWindows(d, n.cell.Name), Spread: Spread, Logger: raftLogger(),
 	}, saved)
 	if err != nil {
 		return errors.Join(advise(err), n.store.Condemn(err), n.store.Close())

@@ -1,0 +1,51 @@
+package engine
+
+import (
+	"slices"
+
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+// All replicas save at the same entry, so the whole cell waits while they encode the tasks in flight. That only
+// reads, and mostly waits for memory, so a shell may lend the engine more processors for it.
+
+// A Spread calls do with each number below parts, in any order or side by side. It returns once all have.
+type Spread func(parts int, do func(part int))
+
+// A part has at least tasksPerSavePart, which take far longer to encode than a thread does to wake.
+const maxSaveParts, tasksPerSavePart = 6, 512
+
+// A savePart is the memory for one part of each Save.
+type savePart struct {
+	encoded []byte
+	warmed  int
+}
+
+// encodeTasks appends pieces of a wire.EngineState that have its tasks. They are valid until the next call.
+func (e *Engine) encodeTasks(pieces [][]byte) [][]byte {
+	tasks := slices.Collect(e.tasks.all())
+	parts := min(max(len(tasks)/tasksPerSavePart, 1), maxSaveParts)
+	if e.Spread == nil || parts == 1 {
+		parts = 1
+		e.saveParts[0].encode(tasks)
+	} else {
+		e.Spread(parts, func(part int) { e.saveParts[part].encode(tasks[part*len(tasks)/parts : (part+1)*len(tasks)/parts]) })
+	}
+	clear(e.saveParts[parts:])
+	for _, part := range e.saveParts[:parts] {
+		pieces = append(pieces, part.encoded)
+	}
+	return pieces
+}
+
+func (p *savePart) encode(tasks []*Task) {
+	encoded, warmed := p.encoded[:0], 0
+	// Encoding them as one list would fetch each from memory twice.
+	for some := range slices.Chunk(tasks, tasksAtOnce) {
+		warmed += warm(some)
+		for _, task := range some {
+			encoded = wire.AppendField(encoded, wire.EngineStateTasks, &task.Task)
+		}
+	}
+	p.encoded, p.warmed = encoded, warmed
+}
