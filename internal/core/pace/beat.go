@@ -16,17 +16,17 @@ type Beat struct {
 // loadMemory is long enough that one burst does not slow what follows it.
 const loadMemory = 200 * time.Millisecond
 
-// Each beat is longest at about 50,000 tasks a second. Those who feed the leader beat about twice as fast as it does, so
+// Each beat is longest at about 50,000 tasks a second. Those who feed the leader beat two or three times as fast as it does, so
 // they need not keep in step with it. journal/beat.md has the measurements.
 
 // ForEntries is a leader's.
 func ForEntries() Beat { return newBeat(1200*time.Microsecond, 3*time.Millisecond, 15<<20) }
 
 // ForTasks is that of a client, or of a follower that passes tasks on.
-func ForTasks() Beat { return newBeat(600*time.Microsecond, 1500*time.Microsecond, 6<<20) }
+func ForTasks() Beat { return newBeat(400*time.Microsecond, 1500*time.Microsecond, 6<<20) }
 
 // ForReports is that of a shim, toward one cell.
-func ForReports() Beat { return newBeat(600*time.Microsecond, 1500*time.Microsecond, 2<<20) }
+func ForReports() Beat { return newBeat(400*time.Microsecond, 1500*time.Microsecond, 2<<20) }
 
 func newBeat(least, most time.Duration, bytesPerSecond int64) Beat {
 	return Beat{least: least, most: most, fullBytes: bytesPerSecond / int64(time.Second/loadMemory)}

@@ -5,8 +5,8 @@ import (
 	"time"
 )
 
-// yieldGap and idleTurn together stay under the 10 ms for which Go lets a goroutine keep its place.
-const yieldGap = 4 * time.Millisecond
+// yieldGap is just under the 10 ms for which Go lets a goroutine keep its place.
+const yieldGap = 8 * time.Millisecond
 
 // A yielder is for a goroutine that only ever sleeps in the kernel. Go's monitor takes such a one for a hog,
 // and each time that it has dealt with a hog it wakes some sixty times in a row. See journal/beat.md.

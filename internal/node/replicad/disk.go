@@ -60,14 +60,21 @@ func (n *Node) writeLog(write *replica.LogWrite) error {
 	return nil
 }
 
-func (n *Node) writeCheckpoint(write checkpointWrite) error {
-	if err := n.store.WriteCheckpoint(write.generation, write.CheckpointWrite); err != nil {
-		return err
-	}
-	n.loop.Post(func() {
-		if write.generation == n.store.Generation() {
-			n.core.CheckpointWritten()
+func (n *Node) writeCheckpoints() {
+	for {
+		select {
+		case write := <-n.checkpointWrites:
+			if err := n.store.WriteCheckpoint(write.generation, write.CheckpointWrite); err != nil {
+				n.stop(err)
+				return
+			}
+			n.loop.Post(func() {
+				if write.generation == n.store.Generation() {
+					n.core.CheckpointWritten()
+				}
+			})
+		case <-n.ctx.Done():
+			return
 		}
-	})
-	return nil
+	}
 }

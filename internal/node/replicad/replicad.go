@@ -41,8 +41,8 @@ type Node struct {
 	// workers are the goroutines that use the store.
 	workers sync.WaitGroup
 
-	jobs             chan *replica.Job
-	logWrites        chan *replica.LogWrite
+	jobs             *loop.Worker[*replica.Job]
+	logWrites        *loop.Worker[*replica.LogWrite]
 	checkpointWrites chan checkpointWrite
 	// receiving is held for a snapshot, and offered is the newest one's connection.
 	receiving sync.Mutex
@@ -112,7 +112,7 @@ func Start(deployment *config.Deployment, name string, identity *keys.Identity) 
 	}
 	n := &Node{
 		deployment: deployment, cell: cell, id: id, identity: identity,
-		jobs: make(chan *replica.Job, 1), logWrites: make(chan *replica.LogWrite, 1), checkpointWrites: make(chan checkpointWrite, 64),
+		jobs: loop.NewWorker[*replica.Job](), logWrites: loop.NewWorker[*replica.LogWrite](), checkpointWrites: make(chan checkpointWrite, 64),
 		links: transport.Links{}, scans: newScanQueue(), occasion: fmt.Sprint(rand.Uint64()), rollCalls: make(chan uint64, 1),
 	}
 	n.ctx, n.stop = context.WithCancelCause(context.Background())
@@ -133,9 +133,9 @@ func Start(deployment *config.Deployment, name string, identity *keys.Identity) 
 	n.loop.Failure = n.core.Err
 	n.loop.Stalls.QuietGap = deployment.Timing.QuietGap()
 	n.workers.Go(func() { n.stop(n.loop.Run(n.ctx)) })
-	n.workers.Go(func() { work(n, n.jobs, n.runJob) })
-	n.workers.Go(func() { work(n, n.logWrites, n.writeLog) })
-	n.workers.Go(func() { work(n, n.checkpointWrites, n.writeCheckpoint) })
+	n.workers.Go(func() { n.stop(n.jobs.Run(n.ctx, n.runJob)) })
+	n.workers.Go(func() { n.stop(n.logWrites.Run(n.ctx, n.writeLog)) })
+	n.workers.Go(n.writeCheckpoints)
 	n.workers.Go(n.syncNoteWhenStuck)
 	n.latest.Store(deployment)
 	go deployment.Watch(n.ctx, n.latest.Store)
@@ -144,19 +144,6 @@ func Start(deployment *config.Deployment, name string, identity *keys.Identity) 
 	go n.answerRollCalls()
 	go n.recordVouches()
 	return n, nil
-}
-
-// work does one thing after another for the loop, until the node stops. An error stops it.
-func work[T any](n *Node, queue <-chan T, do func(T) error) {
-	for n.ctx.Err() == nil {
-		select {
-		case next := <-queue:
-			if err := do(next); err != nil {
-				n.stop(err)
-			}
-		case <-n.ctx.Done():
-		}
-	}
 }
 
 // Deployment returns the configuration as its file now has it. The node itself
@@ -226,7 +213,7 @@ func (n *Node) flush() (more bool, err error) {
 	}
 	if effects.Job != nil {
 		n.lentAt = time.Now()
-		n.jobs <- effects.Job
+		n.jobs.Give(effects.Job)
 	}
 	if effects.Acted != nil {
 		if err := n.store.NoteActed(effects.Acted); err != nil {
@@ -234,7 +221,7 @@ func (n *Node) flush() (more bool, err error) {
 		}
 	}
 	if effects.Log != nil {
-		n.logWrites <- effects.Log
+		n.logWrites.Give(effects.Log)
 	}
 	for _, out := range effects.Peers {
 		n.links.Send(n.member(out.To).Name, out.Message)
