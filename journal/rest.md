@@ -65,7 +65,7 @@ The test in `interop/rest_test.go` puts all four systems behind nginx, with 3% e
 | All | 2,926 | 0 | 0 | 0 |
 | All but `idempotency` | 2,926 | 0 | 147, after 10 s | 0 |
 
-A quarter of the simulator's stormy runs have vendors. Of its five planted bugs, four are caught within three such runs. A void that ignores redeliveries took 37.
+A quarter of the simulator's stormy runs have vendors. Of its first five planted bugs, four are caught within three such runs. A void that ignores redeliveries took 37.
 The first real run found that two systems could not share an address, as those of one vendor do.
 
 ## A system in Go, and trying one

@@ -98,6 +98,7 @@ func (c *cell) stopFor(duration time.Duration) {
 		r.crash()
 	}
 	c.w.logf("%v pass", duration)
+	c.w.endRequestsUnderKeys()
 	c.w.skipped += duration
 }
 

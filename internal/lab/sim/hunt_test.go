@@ -47,6 +47,7 @@ var habitats = map[string]func(setup) bool{
 	"a call that a lookup did not find is sent again":                        callsVendors,
 	"any error counts as not performed":                                      callsVendors,
 	"a call that changes something is repeated":                              callsVendors,
+	"a key is taken to be kept for good":                                     func(s setup) bool { return callsVendors(s) && s.dwellsOn("cell is off for minutes or days") },
 	"a void ignores redeliveries":                                            callsVendors,
 	"a cancelled task's call is redelivered":                                 func(s setup) bool { return s.cancelling && callsVendors(s) },
 	"any build may decide an entry":                                          changesBuilds,

@@ -41,6 +41,8 @@ var plantedBugs = []plantedBug{
 		"	if c.isRepeatable() {", "	if true {"},
 	{"a call that changes something is repeated", "internal/core/engine/noreply.go",
 		"return c.spec.Harmless && c.instance.Abilities", "return c.instance.Abilities"},
+	{"a key is taken to be kept for good", "internal/core/engine/followup.go",
+		"GetKeyKeptMs())/2", "GetKeyKeptMs())<<20"},
 	{"a void ignores redeliveries", "internal/core/engine/followup.go",
 		"return c.Binding.GetFollowUp().GetRedeliveries()", "return 0"},
 	{"a cancelled task's call is redelivered", "internal/core/engine/followup.go",

@@ -100,6 +100,11 @@ func (s *system) checkForward(vote *batch.Vote) {
 // serve takes a request through the vendor's proxy.
 func (s *system) serve(from *connection, vote *batch.Vote) {
 	w := s.w
+	if vote.Redelivery && w.clock().Sub(time.UnixMilli(vote.DeadlineMs)) > s.vendor.keyKept/4 {
+		w.reached["redelivery stopped by the connector's clock"]++
+		from.decline(vote, &wire.Unsent{Refused: true})
+		return
+	}
 	if w.healed || !w.chance(s.vendor.errors) {
 		s.handle(from, vote)
 		return
@@ -141,6 +146,17 @@ func (s *system) handle(from *connection, vote *batch.Vote) {
 		}
 		s.vendor.keys[vote.Call] = key{w.clock(), s.incarnation}
 		s.receive(from, vote)
+	}
+}
+
+// endRequestsUnderKeys comes before true time is skipped. A request that is a moment from its vendor
+// would otherwise be days on its way, and outlive its key, against which no sender can guard.
+func (w *world) endRequestsUnderKeys() {
+	for _, s := range w.systems {
+		if s.up && s.abilities().GetKeyKeptMs() > 0 {
+			s.crash()
+			s.start()
+		}
 	}
 }
 

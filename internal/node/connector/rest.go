@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"net/http"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -59,6 +60,10 @@ func (c *Connector) Abilities() *wire.Abilities {
 func (a *API) ready(ctx context.Context) error { return a.credentials.Add(ctx, http.Header{}) }
 
 func (a *API) request(ctx context.Context, vote *batch.Vote) (*http.Request, error) {
+	// A cell whose clocks have all missed an outage takes an expired key for a young one.
+	if vote.Redelivery && vote.DeadlineMs != 0 && time.Since(time.UnixMilli(vote.DeadlineMs)) > a.KeyKept/4 {
+		return nil, errors.New("by this machine's clock it is far too late to redeliver the call")
+	}
 	request, err := a.Request(vote)
 	if err != nil {
 		return nil, err

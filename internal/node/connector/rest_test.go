@@ -130,3 +130,17 @@ func TestCallsBeyondTheQueueAreHandedBack(t *testing.T) {
 		}
 	}
 }
+
+func TestNoRedeliveryLeavesLongAfterItsTimeByTheShimsOwnClock(t *testing.T) {
+	connector, secret := exampleVendor(t, func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, `{"id":7}`) })
+	must(t, os.WriteFile(secret, []byte("Bearer s3"), 0o600))
+	connection, err := connector.Dial(t.Context())
+	must(t, err)
+	defer connection.Close()
+	for late, want := range map[time.Duration]string{5 * time.Hour: bill + ` {"ref":"7"}`, 7 * time.Hour: "refused for 0 ms"} {
+		vote := billVote("p1")
+		vote.Redelivery, vote.DeadlineMs = true, time.Now().Add(-late).UnixMilli()
+		connection.Send([]*batch.Vote{vote})
+		wantReceived(t, connection, want)
+	}
+}
