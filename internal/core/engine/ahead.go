@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"larchfield.example/unidose/internal/core/archive"
 	"larchfield.example/unidose/internal/core/engine/outbound"
 	"larchfield.example/unidose/internal/core/wire/batch"
 )
@@ -37,6 +38,19 @@ func (e *Engine) expect(system string, replies batch.Replies, count int) {
 			e.warmed += t.calls[i].claim.warm()
 		}
 	}
+}
+
+// expectIDs does the same for what shows that the next admissions are new.
+func (e *Engine) expectIDs(admissions batch.Admissions) {
+	keys := make([]archive.Key, 0, tasksAtOnce)
+	for len(keys) < cap(keys) {
+		a, status := admissions.Next()
+		if status != batch.Sound {
+			break
+		}
+		keys = append(keys, archive.Key{Group: a.Tenant, Name: a.ID})
+	}
+	e.table.records.Prefetch(keys)
 }
 
 // warm reads fields that are about a cache line apart, and then what the tasks point to.

@@ -169,12 +169,16 @@ func (e *Engine) unpark(saved *wire.Task) *Task {
 	return task
 }
 
+func (e *Engine) isParked(tenant, id string) (parked bool) {
+	if e.queueOf(tenant) != nil {
+		_, parked = e.table.parkedPlace(tenant, id)
+	}
+	return parked
+}
+
 // freeParkedID is for an id that goes to another task, or to a later state of its own. What is in the queue is then passed over.
 func (e *Engine) freeParkedID(tenant, id string) {
-	if e.queueOf(tenant) == nil {
-		return
-	}
-	if _, parked := e.table.parkedPlace(tenant, id); parked {
+	if e.isParked(tenant, id) {
 		e.table.set(parkedIDKey(tenant, id), nil)
 	}
 }

@@ -82,7 +82,7 @@ func (e *Engine) RunningRecord(tenant, id string) []byte {
 	return nil
 }
 
-// FullFor returns a cause if the task is new, and its tenant has no share left.
+// FullFor returns a cause if the task is sure to be new, and its tenant has no share left.
 func (e *Engine) FullFor(admit *wire.Admit) (cause string) {
 	if e.state.Settings == nil {
 		return ""
@@ -90,7 +90,7 @@ func (e *Engine) FullFor(admit *wire.Admit) (cause string) {
 	if cause = e.lacksRoom(admit.Tenant); cause == "" || e.Serves(admit.Tenant) != Accepted || !e.directory.routeOf(admit.Tenant).isWhole() {
 		return ""
 	}
-	if key := indexKey(admit.Tenant, admit.Id); e.named(key) != nil || e.storedRecord(key) != nil {
+	if e.IsRunning(admit.Tenant, admit.Id) || e.table.records.MayHave(admit.Tenant, admit.Id) || e.isParked(admit.Tenant, admit.Id) {
 		return ""
 	}
 	return cause

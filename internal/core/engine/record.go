@@ -49,14 +49,15 @@ func (e *Engine) remove(task *Task) {
 
 // file puts a record in the next slot, where it takes its id from whatever had that. It returns the record encoded.
 func (e *Engine) file(record *wire.Task, plan *Plan) []byte {
-	encoded := wire.Marshal(record)
-	slot := e.table.records.Append(itemOf(record, plan.Subject, encoded))
+	e.scratch = wire.Append(e.scratch[:0], record, record.SizeVT())
+	slot := e.table.records.Append(itemOf(record, plan.Subject, e.scratch))
+	filed, _ := e.table.records.At(slot)
 	e.cohorts.Add(expiryOf(e.cell, e.state.Settings, slot, record, plan))
 	e.freeParkedID(record.Tenant, record.Id)
 	if record.Overriding != nil {
 		e.keepFirst(record)
 	}
-	return encoded
+	return filed.Value
 }
 
 // programOf is for a task that was admitted, perhaps by another build. If these rules can't plan

@@ -22,7 +22,7 @@ func (e *Engine) resend(admit *wire.Admit, key string, running *Task, at stored,
 	} else {
 		return Receipt{}, false
 	}
-	same, newDoor := e.compareSendings(task, first, admit.Door, program)
+	same, newDoor := compareSendings(e.rules, task, first, admit.Door, program)
 	switch {
 	case !same:
 		return Receipt{Refusal: Taken}, true
@@ -42,6 +42,13 @@ func (e *Engine) resend(admit *wire.Admit, key string, running *Task, at stored,
 	return receipt, true
 }
 
+// IsPlainResend reports whether the engine would answer a request with that record, and change nothing.
+func IsPlainResend(rules Rules, record *wire.Task, door string, request []byte) bool {
+	program, _ := rules.Start(request)
+	same, newDoor := compareSendings(rules, record, programOf(rules, record), door, program)
+	return record.EndedMs != 0 && same && !newDoor
+}
+
 // refile stores a task again that is not in flight, and has gained a resend or a cancellation.
 func (e *Engine) refile(key string, task *wire.Task, program Program) {
 	if task.Parked {
@@ -55,13 +62,13 @@ func (e *Engine) refile(key string, task *wire.Task, program Program) {
 
 // compareSendings holds a request to the earlier one through its own door. If there is none,
 // it must agree with them all.
-func (e *Engine) compareSendings(task *wire.Task, first Program, door string, program Program) (same, newDoor bool) {
+func compareSendings(rules Rules, task *wire.Task, first Program, door string, program Program) (same, newDoor bool) {
 	if first == nil || door == task.Door {
 		return first != nil && first.Same(program), false
 	}
 	same = first.Same(program)
 	for _, sending := range task.Resends {
-		earlier, err := e.rules.Start(sending.Request)
+		earlier, err := rules.Start(sending.Request)
 		agrees := err == nil && earlier.Same(program)
 		if sending.Door == door {
 			return agrees, false

@@ -75,7 +75,14 @@ func (e *Engine) nextItem() (ran bool) {
 func (e *Engine) applyAdmissions(section *wire.Section) {
 	in, admissions := &e.intake, batch.ReadAdmissions(section.Items)
 	in.command.Kind, in.asAdmit.Admit = &in.asAdmit, &in.admit
-	for a, status := admissions.Next(); status != batch.End; a, status = admissions.Next() {
+	for taken := 0; ; taken++ {
+		if taken%tasksAtOnce == 0 {
+			e.expectIDs(admissions)
+		}
+		a, status := admissions.Next()
+		if status == batch.End {
+			return
+		}
 		if e.nextItem(); status == batch.Malformed {
 			e.skip(section)
 			continue

@@ -3,6 +3,7 @@ package service
 import (
 	"context"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -104,6 +105,10 @@ func (p *Pipeline) Add(s Submission) {
 		}
 	}
 	switch {
+	case s.Err == nil && p.service.mayBeStored(s.Tenant, s.ID):
+		p.aside(s, func(s *Submission) {
+			s.Task, s.Err = p.service.answerResend(p.ctx, *s.Grant, s.Tenant, s.ID, s.Request, p.wait)
+		})
 	case s.Err == nil:
 		p.join(&s)
 	case s.Request == nil:
@@ -139,6 +144,7 @@ func (p *Pipeline) Send() {
 
 // aside gives one task a goroutine, for a step that waits. If that sets neither its Task nor its Err, it is then submitted.
 func (p *Pipeline) aside(s Submission, step func(*Submission)) {
+	s.Tenant, s.ID, s.Request = strings.Clone(s.Tenant), strings.Clone(s.ID), slices.Clone(s.Request) // The door may use their memory again.
 	s.Weight = asideBytes + len(s.Request)
 	p.hold(s.Weight)
 	began := time.Now()

@@ -31,11 +31,14 @@ type Service struct {
 	// idField is the application's name for a task's id.
 	idField string
 	worded  map[error]error
+	// stored is nil for a replica that has no disk.
+	stored Stored
 }
 
 // New returns the service of a replica that runs the application.
 func New(definition *app.Definition, replica Replica) Service {
-	return Service{definition, replica, definition.Say("{task}_id"), wordErrors(definition)}
+	stored, _ := replica.(Stored)
+	return Service{definition, replica, definition.Say("{task}_id"), wordErrors(definition), stored}
 }
 
 // PathOf returns the tenant and the task's id in a request whose route names them in the

@@ -22,6 +22,11 @@ func (s Service) Submit(ctx context.Context, grant access.Grant, tenant, id stri
 	if err := s.allowSubmission(grant, tenant, id); err != nil {
 		return nil, err
 	}
+	if s.mayBeStored(tenant, id) {
+		if task, err := s.answerResend(ctx, grant, tenant, id, request, wait); task != nil || err != nil {
+			return task, err
+		}
+	}
 	run := runOf(grant, tenant, id, request)
 	return s.outcome(grant, hold(ctx, wait, func(wait time.Duration) replica.Answer {
 		return s.Replica.Do(ctx, replica.TasksRequest(run), wait)
@@ -79,9 +84,8 @@ func (s Service) outcomeBy(records *record.Decoder, grant access.Grant, answer r
 	if err != nil {
 		return nil, err
 	}
-	// Another token's resend shows the record, as a read does.
-	if task.PlacedBy != grant.Name && !s.Replica.Trail().AddListed(eventOf(grant, "resend", task.Tenant, task.Subject(), task.Id)) {
-		return nil, ErrUnavailable
+	if err := s.noteResend(grant, task); err != nil {
+		return nil, err
 	}
 	task.Created, task.Incidents = answer.Created, answer.Incidents
 	return task, nil
@@ -117,6 +121,10 @@ func (s Service) find(ctx context.Context, grant access.Grant, role access.Role,
 	if err := s.allowTask(grant, role, tenant, id); err != nil {
 		return nil, err
 	}
+	return s.lookUp(ctx, grant, tenant, id, DefaultWait)
+}
+
+func (s Service) lookUp(ctx context.Context, grant access.Grant, tenant, id string, wait time.Duration) (*record.Record, error) {
 	var encoded []byte
 	var incidents int
 	var lookup engine.Lookup
@@ -125,7 +133,7 @@ func (s Service) find(ctx context.Context, grant access.Grant, role access.Role,
 		encoded = lookup.Record(view)
 		return nil
 	}
-	err := s.read(ctx, grant, tenant, DefaultWait, always(look))
+	err := s.read(ctx, grant, tenant, wait, always(look))
 	if err == nil && lookup.NeedsView {
 		err = s.fetch(ctx, grant, tenant, look, finish)
 	} else if err == nil {

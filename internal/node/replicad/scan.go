@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"larchfield.example/unidose/internal/core/archive"
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/fair"
 	"larchfield.example/unidose/internal/core/replica"
@@ -97,6 +98,19 @@ func (n *Node) View(look func(*replica.Replica), scan func(*engine.View)) bool {
 		n.stop(err)
 	}
 	return view.Err() == nil
+}
+
+// MayHaveRecord implements service.Stored.
+func (n *Node) MayHaveRecord(tenant, id string) bool {
+	return n.store.Archive().Reader(archive.Records).MayHave(tenant, id)
+}
+
+// HasRecord implements service.Stored. A read that fails is left for the engine to meet.
+func (n *Node) HasRecord(tenant, id string) bool {
+	n.scans.fetches <- struct{}{}
+	defer func() { <-n.scans.fetches }()
+	_, found := n.store.Archive().Reader(archive.Records).Latest(tenant, id)
+	return found
 }
 
 // scanQueue gives readers turns in rotation. Each reader's scans wait in a line of
