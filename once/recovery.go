@@ -46,7 +46,7 @@ type Recovery struct {
 // Count is a number that a system's replies carry from one call of a lane to the next,
 // such as a balance or the number of an entry. Where it skips, the system's action log
 // lacks a line. Reconcile then won't take a call's absence from that log as proof that
-// the call was never performed.
+// the call was never performed. The lanes of different tenants may be followed at the same time.
 type Count struct {
 	// Lane returns the lane that [Call.InOrder] was given for the call with this request.
 	Lane func(request json.RawMessage) string

@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"time"
 
+	segment "github.com/segmentio/encoding/json"
 	"github.com/tidwall/gjson"
 
 	"larchfield.example/unidose/internal/core/exactjson"
@@ -89,7 +90,11 @@ func (a *Attempt) decode(out any) error {
 	case out == nil:
 		return nil
 	}
-	if err := json.Unmarshal(a.Body, out); err != nil {
+	unmarshal := json.Unmarshal
+	if page, isLong := out.(longPage); isLong {
+		unmarshal, out = segment.Unmarshal, page.into
+	}
+	if err := unmarshal(a.Body, out); err != nil {
 		return fmt.Errorf("the answer of %s: %w", a.Replica, err)
 	}
 	return nil
@@ -140,3 +145,6 @@ func (a *Attempt) cause() string {
 	}
 	return gjson.GetBytes(a.Body, "cause").Str
 }
+
+// A longPage is an answer of which millions of items are read, so it is decoded by a faster library.
+type longPage struct{ into any }

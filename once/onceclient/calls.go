@@ -75,6 +75,6 @@ func (c *Client) ParkedAttempts(ctx context.Context, replicaURL, system, parked 
 }
 
 func (c *Client) listAttempts(ctx context.Context, replicaURL string, query url.Values) (page CallAttempts, err error) {
-	err = c.DoInCell(ctx, replicaURL, http.MethodGet, "/v1/attempts?"+query.Encode(), nil, &page)
+	err = c.DoInCell(ctx, replicaURL, http.MethodGet, "/v1/attempts?"+query.Encode(), nil, longPage{&page})
 	return page, err
 }

@@ -2,10 +2,11 @@ package onceclient
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
+
+	"github.com/segmentio/encoding/json"
 )
 
 // Export is one page of the tasks that have ended in a cell.
@@ -32,10 +33,13 @@ func (c *Client) ExportWithCopies(ctx context.Context, replicaURL string, after 
 
 func (c *Client) export(ctx context.Context, replicaURL, path string) (Export, error) {
 	var export Export
-	var body json.RawMessage
-	if err := c.DoInCell(ctx, replicaURL, http.MethodGet, path, nil, &body); err != nil {
+	var members map[string]json.RawMessage
+	if err := c.DoInCell(ctx, replicaURL, http.MethodGet, path, nil, longPage{&members}); err != nil {
 		return export, err
 	}
-	err := errors.Join(json.Unmarshal(body, &export), decodeMember(body, c.options.Words.Task+"s", &export.Records))
+	var err error
+	for name, into := range map[string]any{c.options.Words.Task + "s": &export.Records, "through": &export.Through, "last": &export.Last, "expired": &export.Expired} {
+		err = errors.Join(err, json.Unmarshal(members[name], into))
+	}
 	return export, err
 }

@@ -10,8 +10,11 @@ import (
 // restored cell may have forgotten a tenant's leaving, and so its tasks, which its replay passes over.
 // Only copies are then left. The tenant's home says so, and every cell that knows exports those copies.
 
-// maxScanSlots keeps a scan's turn short.
-const maxScanSlots = 256
+// These keep a scan's turn to a few milliseconds.
+const (
+	maxScanSlots = 2048
+	maxScanBytes = 2 << 20
+)
 
 // Export is the records of the tasks that ended in this cell, from a run of slots.
 type Export struct {
@@ -40,13 +43,15 @@ func (v *View) ExportWithCopies(after uint64) Export {
 
 func (v *View) export(after uint64, wantsCopy func(*wire.Task) bool) Export {
 	export := Export{Through: max(after, v.records.Expired()), Last: v.records.Last(), Expired: v.records.Expired()}
-	for slots := 0; slots < maxScanSlots && export.Through < export.Last && v.Err() == nil; slots++ {
+	end := min(export.Last, export.Through+maxScanSlots)
+	for bytes := 0; export.Through < end && bytes < maxScanBytes && v.Err() == nil; {
 		export.Through++
 		item, _ := v.records.At(export.Through)
-		if item.Class == classOvertaking || item.Class == classLeftBehind {
+		bytes += len(item.Value)
+		if class := item.Class &^ classCopied; class == classOvertaking || class == classLeftBehind {
 			continue
 		}
-		if record := v.decode(item.Value); !record.Copied || wantsCopy(record) {
+		if item.Class&classCopied == 0 || wantsCopy(v.decode(item.Value)) {
 			export.Slots, export.Records = append(export.Slots, item.Slot), append(export.Records, item.Value)
 		}
 	}

@@ -159,6 +159,7 @@ func (v *View) endedFor(q ListQuery) iter.Seq[[]byte] {
 	if len(q.States) == 0 {
 		ranked.Classes = 1<<classOvertaking - 1
 	}
+	ranked.Classes |= ranked.Classes << classCopied
 	return func(yield func([]byte) bool) {
 		for more := ranked.Classes != 0; more; ranked.Limit *= 4 {
 			items := v.records.Ranked(ranked)

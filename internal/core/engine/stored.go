@@ -23,6 +23,9 @@ const (
 	// No client is shown these two. See overtaking.go, and leaveBehind.
 	classOvertaking
 	classLeftBehind
+
+	// classCopied is added to the class of a record that is Copied.
+	classCopied class = 1 << 3
 )
 
 func classOf(record *wire.Task) class {
@@ -49,7 +52,11 @@ func classOfResult(result string) class {
 
 // itemOf and decodeStored are all that know how a record is stored.
 func itemOf(record *wire.Task, subject string, encoded []byte) archive.Item {
-	return archive.Item{Group: record.Tenant, Name: record.Id, Subject: subject, Rank: rankOf(record.AdmittedMs), Class: classOf(record), Value: encoded}
+	item := archive.Item{Group: record.Tenant, Name: record.Id, Subject: subject, Rank: rankOf(record.AdmittedMs), Class: classOf(record), Value: encoded}
+	if record.Copied {
+		item.Class |= classCopied
+	}
+	return item
 }
 
 func rankOf(admittedMS int64) uint64 { return uint64(max(0, admittedMS)) }
@@ -121,7 +128,7 @@ func findStored(t *table, records *archive.Reader, hasQueue bool, tenant, id str
 		}
 	}
 	item, _ := records.Latest(tenant, id)
-	return stored{encoded: item.Value, slot: item.Slot, class: item.Class}
+	return stored{encoded: item.Value, slot: item.Slot, class: item.Class &^ classCopied}
 }
 
 func (v *View) findStored(tenant, id string) stored {

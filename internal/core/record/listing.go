@@ -81,8 +81,9 @@ func (l *Listing) Fill(definition *app.Definition, view *engine.View, covers fun
 		ended := view.Ended(l.after)
 		stored, l.Through = ended.Records, ended.Through
 	}
+	var decoder Decoder
 	for _, encoded := range append(l.tasks, stored...) {
-		task, err := Decode(definition, encoded)
+		task, err := decoder.Decode(definition, encoded)
 		if err != nil {
 			return err
 		}

@@ -5,10 +5,8 @@ import (
 	"cmp"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"log/slog"
 	"net/http"
-	"strconv"
 
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
@@ -79,25 +77,6 @@ func (a *api) putStep(w http.ResponseWriter, r *http.Request, grant access.Grant
 		slog.Info("an operator took a step of a move", "by", grant.Name, "step", step)
 	}
 	w.WriteHeader(http.StatusNoContent)
-	return nil
-}
-
-func (a *api) export(w http.ResponseWriter, r *http.Request, grant access.Grant) error {
-	after := slotAfter(r)
-	export, err := a.service.Export(r.Context(), grant, after, wantsCopies(r))
-	if err != nil {
-		return err
-	}
-	records := []byte{'['}
-	for i, task := range export.Records {
-		if records, err = task.AppendJSON(records); err != nil {
-			return err
-		}
-		records = append(strconv.AppendUint(append(records[:len(records)-1], `,"slot":`...), export.Slots[i], 10), '}', ',')
-	}
-	records = append(bytes.TrimSuffix(records, []byte(",")), ']')
-	httpdoor.Write(w, http.StatusOK, "application/json", fmt.Appendf(nil, `{"cell":%q,"%ss":%s,"through":%d,"last":%d,"expired":%d}`,
-		export.Cell, a.words.Task, records, export.Through, export.Last, export.Expired))
 	return nil
 }
 

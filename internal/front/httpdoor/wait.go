@@ -14,7 +14,10 @@ const maxWait = 2 * time.Minute
 
 // PreferredWait reads RFC 7240's wait from the Prefer header. As that
 // asks, it ignores what it can't read.
-func PreferredWait(r *http.Request) time.Duration {
+func PreferredWait(r *http.Request) time.Duration { return PreferredWaitOr(r, service.DefaultWait) }
+
+// PreferredWaitOr is for a route with another default.
+func PreferredWaitOr(r *http.Request, otherwise time.Duration) time.Duration {
 	for _, header := range r.Header.Values("Prefer") {
 		for preference := range strings.SplitSeq(header, ",") {
 			preference, _, _ = strings.Cut(preference, ";")
@@ -25,5 +28,5 @@ func PreferredWait(r *http.Request) time.Duration {
 			}
 		}
 	}
-	return service.DefaultWait
+	return otherwise
 }

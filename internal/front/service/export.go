@@ -3,11 +3,13 @@ package service
 import (
 	"context"
 	"slices"
+	"time"
 
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/record"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/setup/access"
+	"larchfield.example/unidose/internal/sys/sleep"
 )
 
 // Export is one page of the tasks that have ended in a cell, in the order that
@@ -25,10 +27,28 @@ type Export struct {
 
 // Export returns the next tasks of the grant's tenants after that slot. A page
 // may be empty and yet not be the last. With copies it also has those that came with a move.
-func (s Service) Export(ctx context.Context, grant access.Grant, after uint64, copies bool) (*Export, error) {
+// If the export has caught up, it waits for another task to end, for as long as waiting lasts.
+func (s Service) Export(ctx, waiting context.Context, grant access.Grant, after uint64, copies bool) (*Export, error) {
 	if !grant.Has(access.Reading) {
 		return nil, ErrForbidden
 	}
+	export, err := s.exportPage(ctx, grant, after, copies)
+	for err == nil && export.isCaughtUp() && sleep.For(waiting, exportPollGap) {
+		next, err := s.exportPage(ctx, grant, export.Through, copies)
+		if err != nil {
+			break // The empty page is true, and the client's next request will hear what is wrong.
+		}
+		export = next
+	}
+	return export, err
+}
+
+// exportPollGap is how often an export that waits looks again.
+const exportPollGap = 50 * time.Millisecond
+
+func (e *Export) isCaughtUp() bool { return len(e.Records) == 0 && e.Through == e.Last }
+
+func (s Service) exportPage(ctx context.Context, grant access.Grant, after uint64, copies bool) (*Export, error) {
 	var cell string
 	var export *Export
 	err := s.scan(ctx, grant, "", func(e *engine.Engine) { cell = e.Cell() }, func(view *engine.View) (err error) {

@@ -43,10 +43,17 @@ func (n *Node) scan(ctx context.Context, request *replica.Request, wait time.Dur
 	ctx, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
 
-	barrier := &replica.Request{Reader: request.Reader, EvenHalted: request.EvenHalted, InReplay: request.InReplay, Read: func(*engine.Engine, uint64) bool { return true }}
+	replaying := false
+	barrier := &replica.Request{Reader: request.Reader, EvenHalted: request.EvenHalted, InReplay: request.InReplay, Read: func(e *engine.Engine, _ uint64) bool {
+		replaying = e.Replaying()
+		return true
+	}}
 	if passed := n.Do(ctx, barrier, wait); passed.Unavailable || passed.Refusal != engine.Accepted {
 		passed.Request = request
 		return passed
+	}
+	if replaying && request.InReplay { // It has no task to give way to, and every client waits for it.
+		return n.fetch(ctx, request, wait)
 	}
 	answer.Unavailable = true
 	n.scans.inTurn(ctx, line, func() { answer = n.readAndScan(request) })

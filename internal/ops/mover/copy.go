@@ -13,7 +13,7 @@ import (
 const (
 	// pageGap leaves both cells to their tasks while the bulk is copied.
 	pageGap = 2 * time.Millisecond
-	// The tenant is frozen once a pass has had no more than shortPass slots to copy.
+	// The tenant is frozen once a pass has had no more than shortPass records to copy.
 	shortPass = 1024
 	// drainGap is how often a frozen tenant's last tasks are looked for.
 	drainGap = 10 * time.Millisecond
@@ -88,7 +88,7 @@ func (c *copier) copyBulk(ctx context.Context) error {
 		if err := c.look(ctx); err != nil {
 			return err
 		}
-		short := c.progress.LastSlot <= c.progress.Slot+shortPass && string(c.swept) == engine.SweepEnd
+		swept, before := string(c.swept) == engine.SweepEnd, c.progress.Records
 		for !c.caughtUp() {
 			if _, err := c.copyPage(ctx); err != nil {
 				return err
@@ -97,7 +97,7 @@ func (c *copier) copyBulk(ctx context.Context) error {
 				return err
 			}
 		}
-		if short {
+		if swept && c.progress.Records-before <= shortPass {
 			return nil
 		}
 	}

@@ -28,15 +28,20 @@ type extent struct {
 	length int32
 }
 
-// readActions calls visit with each line of a system's action log. The action's bytes
-// are valid only until visit returns. Absence can lead to a second attempt, so a line
+// readActions calls visit with each line of a system's action log. Absence can lead to a second attempt, so a line
 // that can't be read is an error, unless it is the last and may still be being written.
 // That one is returned as torn.
 func readActions(a *app.Definition, system string, log io.Reader, visit func(*outside.Action, extent) error) (torn []byte, err error) {
 	others := slices.DeleteFunc(a.Systems(), func(name string) bool { return name == system })
-	torn, err = textfile.JSONLines(log, func(line []byte, offset int64) error {
-		return takeLine(line, others, func(action *outside.Action) error { return visit(action, extent{offset, int32(len(line))}) })
-	})
+	type line struct {
+		action outside.Action
+		at     extent
+	}
+	parse := func(text []byte, offset int64) (line, error) {
+		action, err := parseLine(text, others)
+		return line{action, extent{offset, int32(len(text))}}, err
+	}
+	torn, err = textfile.ParseJSONLines(log, parse, func(l *line) error { return visit(&l.action, l.at) })
 	if err != nil {
 		return nil, fmt.Errorf("the action log: %w", err)
 	}
@@ -56,17 +61,16 @@ func readAction(line []byte) (outside.Action, error) {
 	}, err
 }
 
-func takeLine(line []byte, otherSystems []string, visit func(*outside.Action) error) error {
+func parseLine(line []byte, otherSystems []string) (outside.Action, error) {
 	action, err := readAction(line)
 	switch _, _, system := engine.ParseCall(action.Call); {
 	case err != nil:
-		return err
 	case action.Call == "":
-		return errors.New("it names no call")
+		err = errors.New("it names no call")
 	case slices.Contains(otherSystems, system):
-		return fmt.Errorf("%s is a call to %s, so this is the wrong log", action.Call, system)
+		err = fmt.Errorf("%s is a call to %s, so this is the wrong log", action.Call, system)
 	}
-	return visit(&action)
+	return action, err
 }
 
 // performed is true however bad the reply is, unless the line says that the call was not.
@@ -133,7 +137,9 @@ type logIndex struct {
 	// performed is sorted, and has a call as often as the log does.
 	performed []uint64
 	met       []meeting
-	voided    map[uint64]bool
+	// unmet counts the calls in performed that no cell has listed yet.
+	unmet  int
+	voided map[uint64]bool
 	// lines counts them all. unmetVoids counts those of each voided call that no cell has listed yet, and metVoids the rest.
 	lines, metVoids int
 	unmetVoids      map[uint64]int
@@ -156,6 +162,11 @@ func newLogIndex() *logIndex {
 func (x *logIndex) seal() {
 	slices.Sort(x.performed)
 	x.met = make([]meeting, len(x.performed))
+	for i, hash := range x.performed {
+		if i == 0 || hash != x.performed[i-1] {
+			x.unmet++
+		}
+	}
 }
 
 func (x *logIndex) add(action *outside.Action) {
@@ -171,6 +182,9 @@ func (x *logIndex) add(action *outside.Action) {
 // meet notes that a cell has listed the call, and returns what the log says of it.
 func (x *logIndex) meet(hash uint64, answered bool) (performed, voided bool) {
 	i, performed := slices.BinarySearch(x.performed, hash)
+	if performed && x.met[i] == unmet {
+		x.unmet--
+	}
 	if performed && answered {
 		x.met[i] = metAnswered
 	} else if performed {

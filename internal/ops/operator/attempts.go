@@ -1,8 +1,10 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"math"
+	"slices"
 	"sync"
 
 	"github.com/cespare/xxhash/v2"
@@ -26,6 +28,9 @@ type survey struct {
 	attested map[string]bool
 	// beganUS is when the reading of the log began. Even one that is still being written lacks later calls.
 	beganUS int64
+	// onlyLogged says that nothing rests on a call's absence from the log. unread then counts the records that were not needed.
+	onlyLogged bool
+	unread     uint64
 
 	// urls has the replica by which each cell was asked.
 	urls map[string]string
@@ -80,8 +85,8 @@ func newSurvey(log *logIndex, attested map[string]bool) *survey {
 }
 
 // run uses only the caller's goroutine if it is serial.
-func (s *survey) run(ctx context.Context, cells []string, serial bool, list lister) error {
-	reading, ctx := errgroup.WithContext(ctx)
+func (s *survey) run(outer context.Context, cells []string, serial bool, list lister) error {
+	reading, ctx := errgroup.WithContext(outer)
 	reading.SetLimit(surveyors)
 	readPage := func(cell string, after uint64, parked string) (page onceclient.CallAttempts, err error) {
 		if page, err = list(ctx, cell, after, parked); err == nil {
@@ -99,6 +104,7 @@ func (s *survey) run(ctx context.Context, cells []string, serial bool, list list
 		}
 		return nil
 	}
+	var runs []slotRun
 	for _, cell := range cells {
 		// The first page has the tasks in flight. A parked task that is in none of the next has
 		// ended by the last of them, and those that end after that are not needed.
@@ -115,11 +121,32 @@ func (s *survey) run(ctx context.Context, cells []string, serial bool, list list
 			break
 		}
 		s.urls[first.Cell] = cell
-		for start := first.Through; !serial && start < latest.Last && ctx.Err() == nil; start += surveySlots {
-			reading.Go(func() error { return readSlots(cell, start, min(start+surveySlots, latest.Last)) })
+		for start := first.Through; !serial && start < latest.Last; start += surveySlots {
+			runs = append(runs, slotRun{cell, start, min(start+surveySlots, latest.Last), (latest.Last - start - 1) / surveySlots})
 		}
 	}
-	return reading.Wait()
+	slices.SortStableFunc(runs, func(a, b slotRun) int { return cmp.Compare(a.age, b.age) })
+	for _, r := range runs {
+		if ctx.Err() != nil || r.age > 0 && s.hasSeenEnough() {
+			s.unread += r.through - r.after
+			continue
+		}
+		reading.Go(func() error { return readSlots(r.cell, r.after, r.through) })
+	}
+	return cmp.Or(reading.Wait(), outer.Err())
+}
+
+// A slotRun is some of a cell's slots. Its age counts the runs after it.
+type slotRun struct {
+	cell                string
+	after, through, age uint64
+}
+
+// hasSeenEnough lets a day's log be held against a day's records, since the newest are read first.
+func (s *survey) hasSeenEnough() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.onlyLogged && s.log.unmet == 0 && len(s.log.unmetVoids) == 0
 }
 
 func (s *survey) take(page onceclient.CallAttempts) {

@@ -18,10 +18,16 @@ type Coverage struct {
 	// FirstLacking was the first of those to be answered, at FirstLackingAt.
 	FirstLacking   string    `json:"first_lacking,omitempty"`
 	FirstLackingAt time.Time `json:"first_lacking_at,omitzero"`
+	// Unread counts the older records that were left unread, since every line had been matched. The log
+	// lacks their calls too, and Lacking does not count those.
+	Unread uint64 `json:"unread,omitempty"`
 }
 
 func (c Coverage) String() string {
 	said := fmt.Sprintf("%d lines read, %d matched to calls", c.Lines, c.Matched)
+	if c.Unread > 0 {
+		said += fmt.Sprintf(", %d older records not in the log", c.Unread)
+	}
 	if c.Torn {
 		said += ", a torn last line left out"
 	}
@@ -33,13 +39,17 @@ func (c Coverage) Warning() string {
 	if c.Lacking == 0 {
 		return ""
 	}
-	return fmt.Sprintf("the log lacks %d answered calls, so they were not checked. The first is %s, answered at %s. Unless the log was copied before then, it is not whole",
-		c.Lacking, c.FirstLacking, c.FirstLackingAt.Format(time.RFC3339Nano))
+	count := fmt.Sprint(c.Lacking)
+	if c.Unread > 0 {
+		count = "at least " + count
+	}
+	return fmt.Sprintf("the log lacks %s answered calls, so they were not checked. The first is %s, answered at %s. Unless the log was copied before then, it is not whole",
+		count, c.FirstLacking, c.FirstLackingAt.Format(time.RFC3339Nano))
 }
 
 // coverage is for a survey that has run.
 func (s *survey) coverage(torn bool) Coverage {
-	c := Coverage{Lines: s.log.lines, Matched: s.log.matched(), Torn: torn, Lacking: s.lacking}
+	c := Coverage{Lines: s.log.lines, Matched: s.log.matched(), Torn: torn, Lacking: s.lacking, Unread: s.unread}
 	for _, cell := range s.cells {
 		if c.Lacking == 0 || cell.firstLacking == nil {
 			continue

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"larchfield.example/unidose/once/onceclient"
@@ -11,10 +12,10 @@ import (
 
 // busyCell has one order a page, has forgotten three, and takes one more for each read.
 func busyCell() func(after uint64) (onceclient.Export, error) {
-	last := uint64(5)
+	var reads atomic.Uint64
 	return func(after uint64) (onceclient.Export, error) {
 		slot := max(after, 3) + 1
-		last++
+		last := 5 + reads.Add(1)
 		return onceclient.Export{Records: []json.RawMessage{fmt.Append(nil, slot)}, Through: slot, Last: last, Expired: 3}, nil
 	}
 }

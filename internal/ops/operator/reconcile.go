@@ -160,7 +160,7 @@ func (r Reconciliation) settle(ctx context.Context, service Service, doubts []on
 		return tally, err
 	}
 	performed, void, absent := r.judge(doubts, log.wanted)
-	// The survey reads every record, so it holds up the performed calls only if it must.
+	// The survey may read every record, so it holds up the performed calls only if it must.
 	surveyed := sync.OnceValues(func() (*survey, error) { return r.survey(ctx, service, log.logIndex, began) })
 	if len(absent) > 0 {
 		s, err := surveyed()
@@ -201,7 +201,7 @@ func (r Reconciliation) settle(ctx context.Context, service Service, doubts []on
 
 func (r Reconciliation) survey(ctx context.Context, service Service, log *logIndex, began time.Time) (*survey, error) {
 	s := newSurvey(log, callsOf(r.VoidAbsent))
-	s.beganUS = began.UnixMicro()
+	s.beganUS, s.onlyLogged = began.UnixMicro(), r.VoidAbsent == nil
 	return s, s.run(ctx, r.Cells, false, func(ctx context.Context, cell string, after uint64, parked string) (onceclient.CallAttempts, error) {
 		ctx, cancel := r.patiently(ctx)
 		defer cancel()

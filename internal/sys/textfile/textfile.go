@@ -42,6 +42,25 @@ var errNotText = errors.New("it is not UTF-8 text: if the file is UTF-16 (which 
 //
 // A last line that stops in the middle of an object may still be being written. It is returned as torn.
 func JSONLines(from io.Reader, visit func(text []byte, offset int64) error) (torn []byte, err error) {
+	return numberedLines(from, func(l line) error {
+		if err := visit(l.text, l.offset); err != nil {
+			return l.refused(err)
+		}
+		return nil
+	})
+}
+
+type line struct {
+	text   []byte
+	offset int64
+	number int
+}
+
+func (l line) refused(err error) error {
+	return fmt.Errorf("line %d: %w", l.number, causeOf(l.text, err))
+}
+
+func numberedLines(from io.Reader, visit func(line) error) (torn []byte, err error) {
 	lines := bufio.NewScanner(from)
 	lines.Buffer(make([]byte, 256<<10), maxLineBytes)
 	lines.Split(splitLines)
@@ -56,8 +75,8 @@ func JSONLines(from io.Reader, visit func(text []byte, offset int64) error) (tor
 		if isTorn(text) {
 			return bytes.TrimSpace(text), lines.Err()
 		}
-		if err := visit(text, end-int64(len(text))); err != nil {
-			return nil, fmt.Errorf("line %d: %w", number, causeOf(text, err))
+		if err := visit(line{text, end - int64(len(text)), number}); err != nil {
+			return nil, err
 		}
 	}
 	if err := lines.Err(); err != nil {
@@ -67,7 +86,7 @@ func JSONLines(from io.Reader, visit func(text []byte, offset int64) error) (tor
 }
 
 func splitLines(data []byte, atEOF bool) (advance int, line []byte, err error) {
-	switch i := bytes.IndexAny(data, "\r\n"); {
+	switch i := indexLineEnd(data); {
 	case i >= 0 && bytes.HasPrefix(data[i:], []byte("\r\n")):
 		return i + 2, data[:i+2], nil
 	case i >= 0 && (data[i] == '\n' || i+1 < len(data)): // A last CR may be half of a CRLF.
@@ -76,6 +95,21 @@ func splitLines(data []byte, atEOF bool) (advance int, line []byte, err error) {
 		return len(data), data, nil
 	}
 	return 0, nil, nil
+}
+
+// indexLineEnd is bytes.IndexAny for CR and LF, and several times as fast.
+func indexLineEnd(data []byte) int {
+	const window = 512 // A file may lack either byte altogether.
+	for start := 0; start < len(data); start += window {
+		text, _, hasLF := bytes.Cut(data[start:min(start+window, len(data))], []byte{'\n'})
+		if i := bytes.IndexByte(text, '\r'); i >= 0 {
+			return start + i
+		}
+		if hasLF {
+			return start + len(text)
+		}
+	}
+	return -1
 }
 
 func isTorn(text []byte) bool {
