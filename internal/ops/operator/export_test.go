@@ -29,3 +29,21 @@ func TestAnExportEndsThoughOrdersKeepComingAndOwnsUpToAGap(t *testing.T) {
 		}
 	}
 }
+
+func TestAnExportWritesEachSlotOnceThoughItsPagesDifferInLength(t *testing.T) {
+	const last = 1000
+	var got, want strings.Builder
+	for slot := range last {
+		fmt.Fprintln(&want, slot+1)
+	}
+	through, err := Export(&got, 0, func(after uint64) (onceclient.Export, error) {
+		page := onceclient.Export{Through: min(last, after+3+after/100%3), Last: last}
+		for slot := after + 1; slot <= page.Through; slot++ {
+			page.Records = append(page.Records, fmt.Append(nil, slot))
+		}
+		return page, nil
+	})
+	if got.String() != want.String() || through != last || err != nil {
+		t.Errorf("wrote %q, through %d, %v", got.String(), through, err)
+	}
+}

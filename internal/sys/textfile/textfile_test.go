@@ -2,6 +2,7 @@ package textfile
 
 import (
 	"encoding/json"
+	"fmt"
 	"io"
 	"slices"
 	"strings"
@@ -61,6 +62,36 @@ func TestAFileThatIsNotLinesOfObjectsIsRefusedAndNeverTakenForTorn(t *testing.T)
 	} {
 		if _, _, err := numbersIn(t, file, iotest.OneByteReader(strings.NewReader(file))); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q gave %v, want %q", file, err, want)
+		}
+	}
+}
+
+func TestLinesThatAreParsedSideBySideComeInOrderUpToTheFirstBadOne(t *testing.T) {
+	const lines, bad = 200_000, 150_000
+	var file strings.Builder
+	for n := 1; n <= lines; n++ {
+		fmt.Fprintf(&file, "{\"n\":%d}\r\n", n)
+	}
+	for _, refusedFrom := range []int{bad, lines + 1} {
+		visited := 0
+		torn, err := ParseJSONLines(strings.NewReader(file.String()+`{"n`), func(text []byte, offset int64) (int, error) {
+			var line struct{ N int }
+			if json.Unmarshal(text, &line) != nil || line.N >= refusedFrom || !strings.HasPrefix(file.String()[offset:], string(text)) {
+				return 0, io.ErrNoProgress
+			}
+			return line.N, nil
+		}, func(n *int) error {
+			if visited++; *n != visited {
+				t.Fatalf("line %d came in place of %d", *n, visited)
+			}
+			return nil
+		})
+		ended := err == nil && string(torn) == `{"n`
+		if refusedFrom == bad {
+			ended = err != nil && strings.HasPrefix(err.Error(), fmt.Sprint("line ", bad, ":"))
+		}
+		if !ended || visited != refusedFrom-1 {
+			t.Errorf("%d lines were visited, and then came %q, %v", visited, torn, err)
 		}
 	}
 }
