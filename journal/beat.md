@@ -1,4 +1,52 @@
 # The beat
 
-An entry costs the cell about 2 ms of CPU and 40 packets, whatever it holds. So the leader makes one in a beat, which grows with the load.
-At 3,000 orders/s, beats of 0, 0.5, 0.8 and 1.2 ms cost the nodes about 2,390, 2,090, 1,740 and 1,510 µs an order, and the added wait hardly changed.
+## The problem
+
+An entry costs the cell about 40 packets, five syncs and dozens of wake-ups, whatever it holds. The old pacer spaced entries by a third of a commit's time, and not at all while commits took under 2 ms.
+So a quick cell at 3,000 orders/s made an entry for every order or two. Once [the engine had left the loop](engine-off-the-loop.md), nothing else held the leader back.
+
+## What was chosen
+
+The leader makes one entry in a beat, and the first after a rest at once. The beat follows the bytes of the last 200 ms, from 1.2 ms when light to 3 ms at about 50,000 orders/s.
+Shims and followers pace their writes in the same way, from 0.4 to 1.5 ms. The upper ends are from the skeleton and from arithmetic, and have not been tuned on a real cell.
+
+Unless a row says otherwise, runs are of 3 or 4 s at 3,000 orders/s with `--skew 1`, on a quiet 32-core virtual machine. One throwaway build had a switch for each option, and the options ran in turn. Each run was audited.
+
+| Least beat, ms | Added p50, ms | p99, ms | The nodes' µs an order | Packets an order |
+| --- | --- | --- | --- | --: |
+| 15bb5326 | 13.0, 11.9, 10.8 | 20.3, 19.8, 15.6 | 2,068, 2,052, 2,008 | 23 |
+| None | 11.4, 11.5, 10.7 | 16.6, 16.3, 16.4 | 2,389, 2,407, 2,319 | 25 |
+| 0.5 | 12.1, 11.9, 10.2 | 21.1, 16.7, 14.4 | 2,191, 2,088, 1,890 | 20 |
+| 0.8 | 11.2, 11.0, 10.8 | 15.3, 14.9, 14.5 | 1,872, 1,743, 1,684 | 19 |
+| **1.2** | 12.4, 11.3, 11.4 | 16.5, 15.2, 15.4 | 1,642, 1,471, 1,511 | 17 |
+
+These had the old shims and the old engine. **Wrong guess:** that each of an order's four commits would wait half a beat longer, as in the skeleton. A beat of 1.2 ms cost about 0.5 ms, and not 2.4.
+Probably entries that come closer than that only queue behind each other's syncs.
+
+## What else was tried
+
+The host's speed wanders by 10% between runs, which is more than these options gain. The stand-ins do the same work in each, so the figures here are divided by their CPU time. Each is the mean of four runs,
+as a share of the row that has a beat of 1.2 ms, a shim's beat of 0.6 ms, channels, and a yield every 4 ms. That row took 1,423 to 1,516 µs, with a p50 of 12.3 to 13.7 ms.
+
+| Change, by itself | CPU | Added p50 | |
+| --- | --: | --: | --- |
+| The log's and the engine's threads sleep in the kernel, and not on channels | 0.98 | 0.97 | |
+| The same, and a yield every 8 ms | 0.96 | 0.95 | kept |
+| The leader does not wake for a shim's report until its beat | 0.98 | 1.00 | dropped, as too little for another mechanism |
+| A beat of 1.5 ms | 0.94 | 1.05 | dropped, since the wait wins |
+| A shim's beat of 0.9 ms | 0.99 | 1.01 | dropped, and 0.4 was taken |
+
+- **Go's monitor thread** took 8% of the replicas' time. A goroutine that only ever sleeps in the kernel passes for a hog after 10 ms. The monitor takes its processor away, and then looks again 50 times, 20 µs apart.
+  So those goroutines now yield. The monitor left the top of the profile, and the nodes' CPU fell by 2 to 5% in the two pairs of runs that the host did not disturb.
+- **Sleeping in the kernel was built, removed and brought back.** Without the yield it gained nothing. With one every 4 ms, the yields cost most of what it saved.
+- **A message takes one system call,** where TLS made one for each 16 KiB. It was not measured by itself.
+- **A commit notice that waits up to 0.3 ms for the next entry** saved 1% of the CPU, and cost 0.5 ms. Dropped.
+- **`O_DIRECT` for the log** took 70 µs of CPU for a write and sync of 1.5 KB, against 78, and 70 against 105 for 48 KB. That was a small C program. It would save about 1%, and was not built.
+- **`GOMAXPROCS=6`** on 32 cores saved 2 to 3%, and would cap the doors. Not taken.
+- **Shims that write just in time for the beat,** as the skeleton's do, were not built. They need a margin of 0.3 ms for wake-ups, and wait a whole beat when they miss. A short beat of their own costs no more wait, and needs no clock.
+- **Two replicas that vote late** were not built. Votes are the largest share of the packets, but a call would wait for the slowest of three and not for the third of five.
+
+## Where all links are slow
+
+A follower [counts syncs itself](commit-notice.md) only if it hears of two. It heard of the leader's and of its neighbour's, so where every peer was far it learned nothing. The leader held its notices back all the same.
+Now a follower with no near peer tells the next one, round a ring. That is four messages for an entry, where telling all would be twelve. In the simulator an order then makes 14 hops between nodes, where the notices would make 17. It has not run on a real network.
