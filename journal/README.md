@@ -50,6 +50,7 @@ Models wrote the code and these notes. Every review and check here was made by a
 | [plain JSON](plain-json.md) | One pass over ordinary JSON inside `once` |
 | [position](position.md) | An order takes its position after the formulary's reply, and says where it waited |
 | [door](door.md) | What HTTP costs, and clients that resend without limit |
+| [batches at the door](batches-at-the-door.md) | Runs of admissions, one mechanism in the client, and limits for 60,000 orders a second. Bug [N470](bugs/N470-idle-connections-lock-a-token-out.md) |
 | [streams](streams.md) | Many orders on one stream, and the HTTP/2 code that it replaced |
 | [steering](steering.md) | The client keeps away from a slow or silent replica |
 | [speculation](speculation.md), [reserves](reserves.md) | Built, measured and removed |
