@@ -77,3 +77,7 @@ It still reads a body six times. HL7 took 260 µs in enhanced mode, where an ord
 
 None of them is allocated ahead. The window into the log stays at 4,096, and the controller still cuts the queue to 100 ms in an overload.
 Idle connections locked their token out: see [N470](bugs/N470-idle-connections-lock-a-token-out.md).
+
+**A queue that follows the load was built, and taken out.** It had room for 4,096 and twice the orders in flight, so that a small cell would refuse as early as before. At ten times a simulated cell's
+capacity, the slowest served order took 2.19 s with the old limit, 2.35 with the new, and 2.34 with that. At twice its capacity all three took 1.55. The controller decides, and not the limit.
+And a load that starts at its full rate would have met the small limit.
