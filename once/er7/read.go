@@ -162,7 +162,7 @@ func (d delimiters) plain(text string) string {
 }
 
 func piece(text, separator string, number int) string {
-	for range number - 1 {
+	for ; number > 1 && text != ""; number-- {
 		_, text, _ = strings.Cut(text, separator)
 	}
 	text, _, _ = strings.Cut(text, separator)

@@ -101,9 +101,19 @@ func (a *Attempt) decode(out any) error {
 }
 
 // after is the error of a request that was given up, for that reason, after this attempt.
-func (a *Attempt) after(why error) error {
-	return fmt.Errorf("%w (last attempt: %v)", why, a.decode(nil))
+func (a *Attempt) after(why error) error { return &givenUpError{why, a.clone()} }
+
+// A givenUpError is worded only if it is read, since an overload makes very many.
+type givenUpError struct {
+	why  error
+	last *Attempt
 }
+
+func (e *givenUpError) Error() string {
+	return fmt.Sprintf("%v (last attempt: %v)", e.why, e.last.decode(nil))
+}
+
+func (e *givenUpError) Unwrap() error { return e.why }
 
 // retryAfter is the wait that the replica asked for, or a second.
 func (a *Attempt) retryAfter() time.Duration {

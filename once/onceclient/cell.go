@@ -24,6 +24,10 @@ const shunFor = 250 * time.Millisecond
 // those between two probes, and the rest are spread over the replicas.
 const modestLoad, modestRequests = 1500, 50
 
+// spreadFor is how long everything is spread after a sign of overload. A replica spends only so much on refusals,
+// and then reads more slowly. What the leader alone could not refuse at once would wait here, and prolong the overload.
+const spreadFor = time.Second
+
 type cell struct {
 	replicas           []*replica
 	turn               atomic.Uint32
@@ -73,7 +77,7 @@ func (c *cell) noteUse() {
 // pick returns the first of the choices that is connected. If there is none, the error says
 // why one is not connected, and is nil if there were no choices.
 func (c *cell) pick(tried []*replica, worst rank, forLine bool) (_ *replica, via *conn, err error) {
-	if forLine && worst >= well {
+	if forLine && worst >= well && !c.overloadedWithin(spreadFor) {
 		if leader, via := c.streamingLeader(); leader != nil && !slices.Contains(tried, leader) {
 			return leader, via, nil
 		}
@@ -129,7 +133,7 @@ func (c *cell) choices(tried []*replica, worst rank, to []*replica) []*replica {
 }
 
 func (c *cell) sparesLeader() bool {
-	return c.flights.count.Load() >= modestLoad && c.requests.Load() >= modestRequests
+	return c.flights.count.Load() >= modestLoad && c.requests.Load() >= modestRequests || c.overloadedWithin(spreadFor)
 }
 
 // open returns the first connection that has room. The more requests share one, the more share

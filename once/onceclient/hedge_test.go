@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"sync/atomic"
 	"testing"
+	"time"
 )
 
 func TestATaskThatWaitsAtATroubledReplicaIsSentToAnotherToo(t *testing.T) {
@@ -64,6 +65,10 @@ func TestRequestsOfTheirOwnPreferTheLeaderOnlyWhileTheLoadIsModest(t *testing.T)
 	}
 	if cell.requests.Store(modestRequests); len(firstChoices()) != 3 {
 		t.Error("a heavy load was not spread")
+	}
+	cell.flights.count.Store(0)
+	if cell.noteOverload(Attempt{HTTP: http.StatusTooManyRequests, End: time.Now().Add(time.Hour)}); len(firstChoices()) != 3 {
+		t.Error("an overload was not spread")
 	}
 }
 

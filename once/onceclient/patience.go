@@ -17,9 +17,14 @@ func (c *cell) noteOverload(last Attempt) {
 	}
 }
 
+func (c *cell) overloadedWithin(past time.Duration) bool {
+	at := c.overloadedAt.Load()
+	return at != nil && time.Since(*at) < past
+}
+
 // patience is the ticks of silence that end a connection to the cell.
 func (c *cell) patience() int {
-	if at := c.overloadedAt.Load(); at != nil && time.Since(*at) < overloadMemory {
+	if c.overloadedWithin(overloadMemory) {
 		return overloadPatience * ticksToSilence
 	}
 	return ticksToSilence

@@ -9,11 +9,24 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/tidwall/gjson"
+
 	"larchfield.example/unidose/pharmacy/intake"
 )
 
 // members is a JSON object whose shape has been checked.
 type members = map[string]json.RawMessage
+
+// membersOf takes valid JSON. Anything but an object has none.
+func membersOf(value []byte) members {
+	found := members{}
+	if object := gjson.ParseBytes(value); object.IsObject() {
+		for name, member := range object.ForEach {
+			found[name.Str] = json.RawMessage(member.Raw)
+		}
+	}
+	return found
+}
 
 // otherVersion matches the extensions by which R4 carries an element that it lacks,
 // such as R5's effectiveDosePeriod.
@@ -79,15 +92,12 @@ func hasUnder(table []element, prefix string) bool {
 
 // checkParts is checkMembers for an object or a list of them.
 func (t *translation) checkParts(value json.RawMessage, table []element, prefix, where string) {
-	var one members
-	if json.Unmarshal(value, &one) == nil {
-		t.checkMembers(one, table, prefix, where)
-		return
-	}
-	var list []members
-	_ = json.Unmarshal(value, &list) // Its shape has been checked.
-	for i, item := range list {
-		t.checkMembers(item, table, prefix, indexed(where, i))
+	for i, item := range gjson.ParseBytes(value).Array() { // Its shape has been checked.
+		at := where
+		if value[0] == '[' {
+			at = indexed(where, i)
+		}
+		t.checkMembers(membersOf([]byte(item.Raw)), table, prefix, at)
 	}
 }
 

@@ -64,9 +64,10 @@ func decode(body []byte) (*medicationRequest, error) {
 		return nil, err
 	}
 	var request medicationRequest
-	if json.Unmarshal(body, &request) != nil || json.Unmarshal(body, &request.members) != nil {
+	if json.Unmarshal(body, &request) != nil {
 		return nil, refuse(http.StatusBadRequest, r4.IssueTypeStructure, "an extension or a contained resource is malformed")
 	}
+	request.members = membersOf(body)
 	return &request, nil
 }
 
@@ -84,14 +85,13 @@ func (s *shapeCheck) check(value json.RawMessage, want reflect.Type, path string
 	case value[0] == '{' && (want == nil || want.Kind() == reflect.Struct):
 		s.object(value, want, path, depth)
 	case value[0] == '[' && (want == nil || want.Kind() == reflect.Slice):
-		var items []json.RawMessage
-		_ = json.Unmarshal(value, &items) // It is valid, and an array.
 		if want != nil {
 			want = want.Elem()
 		}
-		for i, item := range items {
-			s.check(item, want, indexed(path, i), depth+1)
+		for i, item := range gjson.ParseBytes(value).Array() {
+			s.check(json.RawMessage(item.Raw), want, indexed(path, i), depth+1)
 		}
+	case want == reflect.TypeFor[string]() && value[0] == '"':
 	case want == reflect.TypeFor[json.Number]() && value[0] == '"',
 		want != nil && (value[0] == 'n' || json.Unmarshal(value, reflect.New(want).Interface()) != nil):
 		s.add(r4.IssueTypeStructure, path, "is not of the type, or among the codes, that R4 gives it")

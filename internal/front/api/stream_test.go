@@ -256,13 +256,16 @@ func newDispenser(t testing.TB) *dispenser {
 	})}
 }
 
-// Begin answers the last first, and refuses the tasks whose id is "taken".
+// Begin answers the last first, and refuses the tasks whose id is "taken" or "excess".
 func (d *dispenser) Begin(_ context.Context, request *replica.Request, _ time.Duration, answered func(replica.Answer)) {
 	d.begun.Add(1)
 	for i := request.Parts() - 1; i >= 0; i-- {
-		if request.Tasks.At(i).ID == "taken" {
+		switch request.Tasks.At(i).ID {
+		case "excess":
+			answered(replica.Answer{Request: request, Index: i, Refusal: engine.Overloaded, Why: engine.CauseOverload})
+		case "taken":
 			answered(replica.Answer{Request: request, Index: i, Refusal: engine.Taken})
-		} else {
+		default:
 			answered(replica.Answer{Request: request, Index: i, Record: d.record})
 		}
 	}
@@ -305,6 +308,13 @@ func TestLinesShareBatchesAndEachGetsItsOwnAnswer(t *testing.T) {
 	if len(want) > 0 || node.begun.Load() > 200 {
 		t.Errorf("%d lines had no answer, and there were %d batches", len(want), node.begun.Load())
 	}
+}
+
+// BenchmarkARefusedLine is what gate.LineCost stands for.
+func BenchmarkARefusedLine(b *testing.B) {
+	node, body := newDispenser(b), strings.NewReader(strings.Repeat(lineWithID("excess"), b.N))
+	b.ResetTimer()
+	node.serve(b, pipedWriter{httptest.NewRecorder(), io.Discard}, body)
 }
 
 // BenchmarkALine is the door's own work for a task, with no socket or replica.

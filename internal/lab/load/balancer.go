@@ -20,6 +20,8 @@ import (
 const (
 	// A replica is asked for /readyz this long after its last answer, and has as long to give the next.
 	checkInterval = 500 * time.Millisecond
+	// maxConnections keeps net/http from dialling once for each request that finds its connection full.
+	maxConnections = 16
 	// requestTimeout outlasts the 10 s for which a replica holds a request.
 	requestTimeout = 15 * time.Second
 )
@@ -47,7 +49,7 @@ func NewBalancer(deployment *config.Deployment) (*Balancer, error) {
 	if err != nil {
 		return nil, err
 	}
-	transport := &http.Transport{TLSClientConfig: trust, ForceAttemptHTTP2: true}
+	transport := &http.Transport{TLSClientConfig: trust, ForceAttemptHTTP2: true, MaxConnsPerHost: maxConnections}
 	return newBalancer(&http.Client{Transport: transport, Timeout: requestTimeout}, token, deployment.Cells[0].URLs()), nil
 }
 

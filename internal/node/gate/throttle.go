@@ -12,7 +12,7 @@ import (
 const (
 	// RequestCost is about what it takes to refuse a request, and LineCost a line of a stream.
 	RequestCost = 125 * time.Microsecond
-	LineCost    = 10 * time.Microsecond
+	LineCost    = 5 * time.Microsecond
 	// wastePerCore is the bound, for each second and for each core up to maxCores.
 	wastePerCore = 100 * time.Millisecond
 	maxCores     = 6
