@@ -118,7 +118,7 @@ func (r *Reader) postings(in *run, way way, h hash, after uint64, visit func(pos
 	after = max(after, r.expired)
 	if !in.isSealed() {
 		chains := &in.chains[way]
-		for at := chains.newest(h); at >= 0 && in.slot(at) > after && visit(in.postingOf(at)); at = chains.before(at, h) {
+		for at := chains.newest(h); at >= 0 && in.slot(at) > after && visit(in.postingOf(at)); at = chains.before(at) {
 		}
 		return
 	}
@@ -230,7 +230,7 @@ func (r *Reader) Prefetch(keys []Key) {
 				for _, h := range hashes {
 					touched += filter.word(probesOf(h)[0])
 				}
-			} else if len(in.chains[byName].heads) > 0 {
+			} else if !in.isSealed() && in.count > 0 {
 				for _, h := range hashes {
 					touched += uint64(in.chains[byName].head(h).Load())
 				}

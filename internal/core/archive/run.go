@@ -34,6 +34,15 @@ func (r *run) last() uint64 { return r.slot(r.count) - 1 }
 
 func (r *run) isSealed() bool { return r.sealed.filter.words > 0 }
 
+// warm fetches the heads that an item will change. Each change waits for memory by itself, and these reads don't.
+func (r *run) warm(hashes [ways]hash) {
+	for way, h := range hashes {
+		if c := &r.chains[way]; len(c.heads) > 0 {
+			c.head(h).Load()
+		}
+	}
+}
+
 func (r *run) hashesOf(ordinal int) (hashes [ways]hash) {
 	for way := range hashes {
 		hashes[way] = r.chains[way].hashOf(ordinal)
@@ -43,11 +52,13 @@ func (r *run) hashesOf(ordinal int) (hashes [ways]hash) {
 
 // index counts the next item, and adds it to the index in memory.
 func (r *run) index(hashes [ways]hash, rank uint64, class uint8) {
+	r.warm(hashes)
 	for way, h := range hashes {
-		r.chains[way].add(h)
+		r.chains[way].add(r.count, h)
 	}
 	if rank != 0 || class != 0 {
-		r.ranks, r.classes = setLast(r.ranks, r.count, rank), setLast(r.classes, r.count, class)
+		room := len(r.chains[byName].heads)
+		r.ranks, r.classes = setLast(r.ranks, r.count, rank, room), setLast(r.classes, r.count, class, room)
 	}
 	if r.count == 0 {
 		r.leastRank = rank
@@ -56,10 +67,10 @@ func (r *run) index(hashes [ways]hash, rank uint64, class uint8) {
 	r.count++
 }
 
-// setLast lengthens a column with zeros, and then the value.
-func setLast[T any](column []T, at int, value T) []T {
+// setLast lengthens a column with zeros, and then the value. If it must move, it gets that much room.
+func setLast[T any](column []T, at int, value T, room int) []T {
 	if at >= cap(column) {
-		column = append(make([]T, 0, roomFor(at)), column...)
+		column = append(make([]T, 0, room), column...)
 	}
 	return append(column[:at], value)
 }
@@ -75,8 +86,8 @@ func (r *run) postingOf(ordinal int) posting {
 // indexBytes is the memory of its index. It leaves out the places in a rack that no segment has.
 func (r *run) indexBytes() int {
 	bytes := 8*(r.sealed.filter.words+cap(r.ranks)) + cap(r.classes)
-	for way := range ways {
-		bytes += (8 + 4) * len(r.chains[way].heads)
+	for _, c := range r.chains {
+		bytes += (8 + 4) * len(c.heads)
 	}
 	for _, column := range r.columns() {
 		bytes += 4 * cap(*column)

@@ -60,9 +60,6 @@ func cutPosting(list []byte, way way, previous posting) (p posting, rest []byte)
 
 // seal moves a segment's index from memory to that file.
 func (log *shelf) seal(s *segment, file File) error {
-	for way := range ways {
-		s.chains[way].linkRecent()
-	}
 	x, words := sealedIndex{file: file}, filterWords(&s.chains[byName])
 	var pending, list []byte
 	room := make([]uint64, s.count)

@@ -113,7 +113,11 @@ func (s *segment) take(pending []byte, b *Batch, first int) []byte {
 	start := len(pending)
 	pending = b.kind.appendFrame(pending, b.blockInMemory(first))
 	s.blocks.addFrame(s.count, pending[start:])
-	for ordinal := first; ordinal < min(first+blockItems, b.count); ordinal++ {
+	end := min(first+blockItems, b.count)
+	for ordinal := first; ordinal < end; ordinal++ {
+		s.warm(b.hashesOf(ordinal))
+	}
+	for ordinal := first; ordinal < end; ordinal++ {
 		p := b.postingOf(ordinal)
 		s.index(b.hashesOf(ordinal), p.rank, p.class)
 	}
