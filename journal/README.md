@@ -46,6 +46,7 @@ Models wrote the code and these notes. Every review and check here was made by a
 | [formats](formats.md) | Entries of sections, packed votes, and replies that name their calls by number |
 | [capacity](capacity.md) | What an order costs the one thread that applies it |
 | [flat engine](flat-engine.md) | Fewer waits for memory, with no assembly |
+| [archive](archive.md) | Records and doses in files that only append: their indexes, filters and conversion |
 | [one engine](one-engine.md) | A benchmark of one engine while records expire, its baseline and its floor |
 | [plain JSON](plain-json.md) | One pass over ordinary JSON inside `once` |
 | [position](position.md) | An order takes its position after the formulary's reply, and says where it waited |

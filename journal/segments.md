@@ -9,6 +9,8 @@ So CPU times are two or three times a quiet machine's, only their ratios mean mu
 
 ## Where records go
 
+[The archive](archive.md) has since replaced these segments.
+
 The engine still sets and deletes one key for each slot. Beneath its `Disk`, the store compresses every 16 records into a
 **block**, and appends the blocks to **segments** of 16 MiB. Pebble keeps each block's address and checksum, the block that is not
 yet full, and a catalog of the segments. These change in the checkpoint's own batch, after the segment is synced.

@@ -7,6 +7,7 @@
 // in memory. A manifest lists the files, and is committed with the checkpoint.
 //
 // Replicas agree on items and slots. Hashes, blocks and segments are each disk's own, and never show.
+// The reasons are in journal/archive.md.
 package archive
 
 import (
