@@ -52,3 +52,7 @@ The hard case is a cancellation that comes first, and then an order of another p
 
 Half of the simulator's runs that cancel, and one in eight of the others, override each rejected order, from up to three senders at once. As with cancellations, no seed that had ever failed is among them.
 The first 300 such runs passed. They saw 1,749 answers that an override was dispensed, and rebuilt 102 first orders after restores or found them kept. Four planted bugs are caught.
+
+Three scenarios of the checker, with real processes, held over 12,682 orders and 284 overrides. Their first run was broken by the driver, which sent overrides with a token that is no pharmacist's.
+
+`BenchmarkAnOrder` makes 27 allocations of 3.2 kB for an order, both before and after.

@@ -4,7 +4,7 @@ import sys
 
 sys.path.insert(0, sys.argv[1])
 
-from fhirpy import SyncFHIRClient  # noqa: E402
+from fhirpy import SyncFHIRClient
 
 client = SyncFHIRClient(sys.argv[2], authorization="Bearer " + sys.argv[3], requests_config={"verify": sys.argv[4]})
 orders = client.resources("MedicationRequest").search(patient="ann")

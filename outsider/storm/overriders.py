@@ -34,7 +34,8 @@ class OverridingWard(CancellingWard):
         """Whoever sees a final record may want it overridden. A few try though its reason does not allow that."""
         status, body = super()._attempt(doors, door, op, request, flaw, waits_s)
         if status == 200 and isinstance(body, dict) and body.get("state") in ("rejected", "dispensed"):
-            if self._random.random() < (0.6 if body.get("reason") in ("dose_limit", "interaction") else 0.03):
+            share = 0.6 if body.get("reason") in ("dose_limit", "interaction") else 0.03
+            if self._random.random() < share:
                 self._race({name: body[name] for name in FIELDS})
         return status, body
 
