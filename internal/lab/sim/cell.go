@@ -37,13 +37,13 @@ type cell struct {
 	// liars are the two replicas that may vote for the wrong bytes.
 	liars []*replicaNode
 	// silences are as of checkedTick, the furthest that any replica has counted.
-	silences    map[*system]*silence
+	silences    map[*instance]*silence
 	checkedTick uint64
 }
 
 func newCell(w *world, index int) *cell {
 	c := &cell{w: w, name: string(rune('a' + index)), index: index, digests: map[uint64]uint64{}}
-	c.silences = map[*system]*silence{}
+	c.silences = map[*instance]*silence{}
 	for id := uint64(1); id <= replica.Size; id++ {
 		r := &replicaNode{cell: c, id: id, disk: newCellsDisk(), build: w.builds[0]}
 		r.process = w.newProcess(fmt.Sprint(c.name, id), r)

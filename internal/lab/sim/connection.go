@@ -12,6 +12,7 @@ import (
 // and what was written can still be read after the writer is gone.
 type connection struct {
 	system          *system
+	instance        *instance
 	shim            *shimNode
 	shimIncarnation int
 	number          uint64
@@ -68,7 +69,7 @@ func (c *connection) stall(duration time.Duration) {
 func (c *connection) reply(call string, body []byte) {
 	s := c.system
 	if len(body) > 0 {
-		s.replies++
+		c.instance.replies++
 		s.repliedTo[call] = true
 	}
 	badLine := s.badLine(call, body)
@@ -108,9 +109,9 @@ func (c *connection) endQuestion(reply *wire.Reply, bad *wire.BadReply) {
 	case c.question == "":
 		return
 	case reply == nil && bad == nil:
-		c.shim.core.Unheard(shim.Question{Call: c.question})
+		c.shim.core.Unheard(shim.Question{Instance: c.instance.id(), Call: c.question})
 	default:
-		c.shim.core.Answered(shim.Question{Call: c.question}, reply, bad)
+		c.shim.core.Answered(shim.Question{Instance: c.instance.id(), Call: c.question}, reply, bad)
 	}
 	c.question, c.closed = "", true
 }

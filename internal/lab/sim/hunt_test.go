@@ -48,6 +48,10 @@ var habitats = map[string]func(setup) bool{
 	"any error counts as not performed":                                      callsVendors,
 	"a call that changes something is repeated":                              callsVendors,
 	"a key is taken to be kept for good":                                     func(s setup) bool { return callsVendors(s) && s.dwellsOn("cell is off for minutes or days") },
+	"a call goes to the wrong instance":                                      reassigns,
+	"a hospital is reassigned with a call under way":                         reassigns,
+	"a hospital is reassigned between a call's attempts":                     reassigns,
+	"an instance is changed in its sleep":                                    reassigns,
 	"a void ignores redeliveries":                                            callsVendors,
 	"a cancelled task's call is redelivered":                                 func(s setup) bool { return s.cancelling && callsVendors(s) },
 	"any build may decide an entry":                                          changesBuilds,
@@ -64,6 +68,8 @@ var habitats = map[string]func(setup) bool{
 			(s.dwellsOn("shim pauses") || s.dwellsOn("shim is cut off") || s.dwellsOn("partition"))
 	},
 }
+
+func reassigns(s setup) bool { return s.reassigning }
 
 // scenarios name the test that catches a bug which seeds find too seldom to be relied on.
 var scenarios = map[string]string{

@@ -29,6 +29,8 @@ type silence struct {
 	// replies is the system's count, and tick the cell's, when it began.
 	replies int
 	tick    uint64
+	// listing is the instance's then. A tenant that it is given later brings tasks that have made their calls.
+	listing *wire.Instance
 	// before is nil until the system is found to be away. Then it has the attempts at
 	// the decisive call that were already made, and those of probes that are stuck.
 	before map[string]bool
@@ -51,34 +53,57 @@ func (c *cell) checkProbation(e *engine.Engine) {
 		if spec.Harmless || c.w.defersEvery(tasks, i) || i == decisive && !s.spec.Settle {
 			continue
 		}
-		onItsWay := slices.ContainsFunc(callers, func(t task) bool { return s.repliedTo[c.w.attemptID(t.Task, i)] && t.Calls[i].Binding != nil })
-		if onItsWay {
-			delete(c.silences, s)
-			continue
+		for _, in := range s.instances {
+			c.checkSilence(e, s, in, i, servedBy(e, in, tasks), servedBy(e, in, callers))
 		}
-		if quiet := c.silences[s]; quiet == nil || quiet.replies != s.replies {
-			c.silences[s] = &silence{replies: s.replies, tick: e.Ticks()}
-		}
-		quiet, away, stakes := c.silences[s], e.Epoch(s.name).Health.Probation, map[string]bool{}
-		for _, task := range tasks {
-			call, staking := task.Calls[i], task.Calls[decisive]
-			if b := call.Binding; b != nil && b.Tick > quiet.tick && e.Ticks() > b.Tick+uint64(e.Settings().CallTicks) {
-				away = true
-			}
-			// A call that was wrongly voided had been made before, whenever its proof comes.
-			// One that its own system has voided is no probe of that system.
-			if unfinished(call) && staking.Taken == 0 && made(staking) && (i != decisive || staking.SettledVoids == 0) {
-				stake := c.w.attemptID(task.Task, decisive)
-				stakes[stake] = true
-				young := task.AdmittedMs <= e.NowMS() && e.NowMS() < task.AdmittedMs+c.w.setup.call.Milliseconds()
-				if quiet.before != nil && !young && s.cannotBeProbedBy(call, staking, e.Epoch(s.name).Number) && !s.holdsUp(task, i, callers) {
-					quiet.before[stake] = true
-				}
+	}
+}
+
+func servedBy(e *engine.Engine, in *instance, tasks []task) (served []task) {
+	for _, t := range tasks {
+		for serving := range e.InstancesOf(t.Tenant) {
+			if serving.Label() == in.label {
+				served = append(served, t)
 			}
 		}
-		if away || quiet.before != nil {
-			quiet.checkStakes(s, stakes)
+	}
+	return served
+}
+
+// checkSilence is for the call with that index, at one instance.
+func (c *cell) checkSilence(e *engine.Engine, s *system, in *instance, i int, tasks, callers []task) {
+	decisive, _ := c.w.decisive()
+	onItsWay := slices.ContainsFunc(callers, func(t task) bool { return s.repliedTo[c.w.attemptID(t.Task, i)] && t.Calls[i].Binding != nil })
+	if onItsWay {
+		delete(c.silences, in)
+		return
+	}
+	serving, founded := e.Instance(s.name, in.id())
+	if !founded {
+		return
+	}
+	if quiet := c.silences[in]; quiet == nil || quiet.replies != in.replies || !quiet.listing.EqualVT(serving.Listing()) {
+		c.silences[in] = &silence{replies: in.replies, tick: e.Ticks(), listing: serving.Listing()}
+	}
+	quiet, away, stakes := c.silences[in], e.Epoch(in.label).Health.Probation, map[string]bool{}
+	for _, task := range tasks {
+		call, staking := task.Calls[i], task.Calls[decisive]
+		if b := call.Binding; b != nil && b.Tick > quiet.tick && e.Ticks() > b.Tick+uint64(e.Settings().CallTicks) {
+			away = true
 		}
+		// A call that was wrongly voided had been made before, whenever its proof comes.
+		// One that its own system has voided is no probe of that system.
+		if unfinished(call) && staking.Taken == 0 && made(staking) && (i != decisive || staking.SettledVoids == 0) {
+			stake := c.w.attemptID(task.Task, decisive)
+			stakes[stake] = true
+			young := task.AdmittedMs <= e.NowMS() && e.NowMS() < task.AdmittedMs+c.w.setup.call.Milliseconds()
+			if quiet.before != nil && !young && s.cannotBeProbedBy(call, staking, e.Epoch(in.label).Number) && !s.holdsUp(task, i, callers) {
+				quiet.before[stake] = true
+			}
+		}
+	}
+	if away || quiet.before != nil {
+		quiet.checkStakes(s, stakes)
 	}
 }
 

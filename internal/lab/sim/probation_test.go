@@ -93,9 +93,9 @@ func TestASystemIsNotTakenForSilentWhileItsReplyToADroppedOrderIsOnItsWay(t *tes
 			shim.pause()
 		}
 		register.resume()
-		s.await("the register has replied", func() bool { return register.replies > 0 })
+		s.await("the register has replied", func() bool { return register.instances[0].replies > 0 })
 		s.wait(300 * ms)
-		s.expect(s.cell.silences[register] == nil, "the register passes for silent")
+		s.expect(s.cell.silences[register.instances[0]] == nil, "the register passes for silent")
 		for _, shim := range register.shims {
 			shim.resume()
 		}

@@ -210,7 +210,7 @@ func (c *cell) forget() {
 	c.restored, c.forgetful = true, true
 	c.digests, c.applied = map[uint64]uint64{}, 0
 	c.forgetDates()
-	c.silences, c.checkedTick = map[*system]*silence{}, 0
+	c.silences, c.checkedTick = map[*instance]*silence{}, 0
 }
 
 // demandFence has every client send its task again, and read it, until the cell is fenced.

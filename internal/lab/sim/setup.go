@@ -67,6 +67,8 @@ type setup struct {
 	restore bool
 	// outage keeps a deferrable system away for most of the storm, and before a restore.
 	outage bool
+	// reassigning has an admin deal the tenants to the instances again and again.
+	reassigning bool
 }
 
 type systemSetup struct {
@@ -75,6 +77,8 @@ type systemSetup struct {
 	shims, sockets         int
 	minLatency, maxLatency time.Duration
 	vendor                 vendorSetup
+	// instances names those beside the unnamed one.
+	instances []string
 }
 
 // calmSetup is a deployment as init writes it, with no faults and no traffic.
@@ -137,7 +141,11 @@ func drawSetup(load *workload.Workload, seed uint64) setup {
 	s.drawBadRepliesOnly(seed)
 	s.drawSlowDisksOnly(seed)
 	s.drawSlowLeaderOnly(seed)
-	if s.drawEngineLag(seed); s.minority || s.badRepliesOnly || s.slowDisksOnly || s.slowLeaderOnly {
+	if s.drawEngineLag(seed); s.badRepliesOnly || s.slowDisksOnly || s.slowLeaderOnly {
+		return s
+	}
+	if s.minority {
+		s.drawInstances(seed)
 		return s
 	}
 
@@ -155,6 +163,7 @@ func drawSetup(load *workload.Workload, seed uint64) setup {
 	s.drawRetentionCut(seed)
 	s.drawOutage(seed)
 	s.drawVendors(seed)
+	s.drawInstances(seed)
 	return s
 }
 

@@ -65,9 +65,11 @@ func (s *shimNode) boot() {
 	s.core, s.connections = shim.New(config, journal.Cells), map[uint64]*connection{}
 	s.core.Remember(s.memory)
 	spec := s.system.spec
-	s.core.Front(shim.Instance{
-		Ordered: spec.Ordered, Settle: spec.Settle, Abilities: s.system.abilities(), Sockets: spec.Sockets, Silence: w.setup.silence, Call: w.setup.call,
-	})
+	for _, in := range s.system.instances {
+		s.core.Front(shim.Instance{
+			ID: in.id(), Ordered: spec.Ordered, Settle: spec.Settle, Abilities: s.system.abilities(), Sockets: spec.Sockets, Silence: w.setup.silence, Call: w.setup.call,
+		})
+	}
 }
 
 func (s *shimNode) advance() { s.core.Advance(s.w.now - s.startedAt) }
@@ -84,7 +86,7 @@ func (s *shimNode) flush() {
 	w, effects := s.w, s.core.Flush()
 	s.sometimes(s.core.Verify)
 	for _, dial := range effects.Dial {
-		s.dial(dial.Connection)
+		s.dial(s.system.instance(dial.Instance), dial.Connection)
 	}
 	for _, calls := range effects.Forward {
 		for _, vote := range calls.Votes {
@@ -92,7 +94,7 @@ func (s *shimNode) flush() {
 		}
 	}
 	for _, question := range effects.Ask {
-		s.ask(question.Call)
+		s.ask(s.system.instance(question.Instance), question.Call)
 	}
 	for _, number := range effects.HangUp {
 		s.connections[number].hangUp()
@@ -130,6 +132,7 @@ func (s *shimNode) forward(vote *batch.Vote, on uint64) {
 	if w.trace != nil {
 		w.logf("%s forwards %s %s on connection %d", s, vote.Call, vote.Request, on)
 	}
+	s.system.checkInstance(s.connections[on].instance, vote.Call)
 	if len(vote.Request) > 0 {
 		s.system.checkForward(vote)
 	}
@@ -148,26 +151,27 @@ func (s *shimNode) checkDissent(dissent shim.Dissent) {
 	}
 }
 
-func (s *shimNode) dial(number uint64) {
+func (s *shimNode) dial(in *instance, number uint64) {
 	s.whileAlive(s.w.hop(), func() {
-		if !s.system.up {
+		if !s.system.up || s.w.now < in.awayUntil {
 			s.after(s.w.hop(), func() { s.core.Disconnected(number) })
 			return
 		}
-		s.connections[number] = s.system.accept(s, number)
+		s.connections[number] = s.system.accept(s, in, number)
 		s.after(0, func() { s.core.Connected(number) })
 	})
 }
 
 // ask settles a call on a connection of its own.
-func (s *shimNode) ask(call string) {
+func (s *shimNode) ask(in *instance, call string) {
+	s.system.checkInstance(in, call)
 	s.w.reached["settled on a connection of its own"]++
 	s.whileAlive(s.w.hop(), func() {
-		if !s.system.up {
-			s.after(s.w.hop(), func() { s.core.Unheard(shim.Question{Call: call}) })
+		if !s.system.up || s.w.now < in.awayUntil {
+			s.after(s.w.hop(), func() { s.core.Unheard(shim.Question{Instance: in.id(), Call: call}) })
 			return
 		}
-		c := s.system.accept(s, 0)
+		c := s.system.accept(s, in, 0)
 		c.question = call
 		c.write(&batch.Vote{Call: call})
 		s.after(s.w.setup.call, func() { c.endQuestion(nil, nil) })

@@ -58,6 +58,7 @@ func Run(load *workload.Workload, seed uint64, trace io.Writer) (result Result) 
 	w.strikeAtRandom()
 	w.guessAtDoubts()
 	w.cutRetention()
+	w.troubleInstances()
 	w.playOutage()
 	w.run(w.setup.storm)
 	if w.setup.restore {

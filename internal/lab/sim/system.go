@@ -20,14 +20,17 @@ type system struct {
 	model *standin.Model
 	log   standin.MemoryLog
 
+	// instances begins with the unnamed one. calledAt has the one that each call went to, by its id without the attempt.
+	instances []*instance
+	calledAt  map[string]*instance
+
 	connections []*connection
 	// settlers wait for the reply to a call that is under way.
 	settlers map[string][]*connection
 	// These are shares of all replies.
 	lostReplies, lateReplies, badReplies float64
 	spoiled                              map[string]*spoiled
-	// replies counts those that it has sent, good or bad, and repliedTo has their calls.
-	replies   int
+	// repliedTo has the calls to which it has sent a reply, good or bad.
 	repliedTo map[string]bool
 	// hasHungUp says that it has ended or refused a connection.
 	hasHungUp bool
@@ -46,6 +49,7 @@ func newSystem(w *world, described systemSetup) *system {
 		},
 	}}
 	s.spoiled, s.repliedTo = map[string]*spoiled{}, map[string]bool{}
+	s.instances, s.calledAt = newInstances(described), map[string]*instance{}
 	s.vendor = newVendor(described.vendor)
 	s.process = w.newProcess(described.name, s)
 	for i := range described.shims {
@@ -86,9 +90,9 @@ func (s *system) crash() {
 	s.connections = nil
 }
 
-func (s *system) accept(shim *shimNode, number uint64) *connection {
+func (s *system) accept(shim *shimNode, in *instance, number uint64) *connection {
 	s.connections = slices.DeleteFunc(s.connections, func(c *connection) bool { return c.closed && len(c.unread) == 0 })
-	c := &connection{system: s, shim: shim, shimIncarnation: shim.incarnation, number: number}
+	c := &connection{system: s, instance: in, stalledUntil: in.hungUntil, shim: shim, shimIncarnation: shim.incarnation, number: number}
 	s.connections = append(s.connections, c)
 	return c
 }

@@ -119,7 +119,7 @@ func (s *system) serve(from *connection, vote *batch.Vote) {
 	default:
 		w.reached["vendor's proxy gave up, and the request went on"]++
 		from.decline(vote, &wire.Unsent{NoReply: true})
-		s.after(w.spread(ms, 2*w.setup.call), func() { s.handle(&connection{system: s, shim: from.shim, closed: true}, vote) })
+		s.after(w.spread(ms, 2*w.setup.call), func() { s.handle(&connection{system: s, instance: from.instance, shim: from.shim, closed: true}, vote) })
 	}
 }
 

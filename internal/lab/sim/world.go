@@ -11,6 +11,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/lab/workload"
 )
 
@@ -40,6 +41,8 @@ type world struct {
 	builds    []*build
 	// targets has each system as often as faults should strike it.
 	targets []*system
+	// directory is what the cells are founded with, and proposed one that an admin awaits the answer to.
+	directory, proposed *wire.Instances
 
 	jobs       []*job
 	cancellers []*canceller
@@ -85,6 +88,10 @@ func newWorld(seed uint64, setup setup, trace io.Writer) *world {
 		if slices.Contains(w.load.Favoured, s.name) {
 			w.targets = append(w.targets, s)
 		}
+	}
+	if first := w.drawDirectory(); len(first.List) > 0 {
+		w.directory = first
+		w.takeDirectory(first)
 	}
 	w.network = newNetwork(len(w.processes), setup.weather)
 	if setup.zones {
