@@ -24,14 +24,20 @@ const AssignAgain = "try again in a moment"
 
 // takeFirstInstances serves nobody if they make no sense, since a call must not go to the wrong one. An act can mend that.
 func (e *Engine) takeFirstInstances(all *wire.Instances) {
-	if len(all.GetList()) == 0 || e.assign(all) == nil {
+	if len(all.GetList()) == 0 {
+		return
+	}
+	d, err := e.draftDirectory(all, nil)
+	if err == nil {
+		e.table.set(directoryKey, wire.Marshal(all))
+		e.useDirectory(d)
 		return
 	}
 	retired := &wire.Instances{}
 	for _, s := range e.systems {
 		retired.List = append(retired.List, &wire.Instance{System: s.name})
 	}
-	e.assert(e.assign(retired) == nil, "a new cell may retire its instances")
+	e.takeFirstInstances(retired)
 }
 
 func (e *Engine) assign(all *wire.Instances) error {
@@ -174,19 +180,18 @@ func (e *Engine) reviewSwitchover() {
 }
 
 func (e *Engine) replaceDirectory(d *directory) {
-	old := e.directory
-	for _, in := range old.instances {
+	for _, in := range e.directory.instances {
 		if d.labelled(in.label) == nil {
-			e.shut(in, false)
+			e.withdraw(in, &wire.Instance{})
 			e.lull(in)
 		}
 	}
-	e.useDirectory(d)
-	for _, in := range d.instances {
-		if !in.mayFront(in.Shim) {
-			e.shut(in, false) // Its shim still reports the replies that it is owed.
+	for i, in := range d.instances {
+		if in.listing != nil && losesAShim(in.listing, d.listings[i]) {
+			e.withdraw(in, d.listings[i])
 		}
 	}
+	e.useDirectory(d)
 	for task := range e.tasks.all() {
 		task.stopWaiting()
 		for i := range task.calls {
@@ -195,6 +200,27 @@ func (e *Engine) replaceDirectory(d *directory) {
 	}
 	e.state.Switchover = nil
 	e.wakeAll()
+}
+
+func losesAShim(before, after *wire.Instance) bool {
+	switch {
+	case before.Retired():
+		return false
+	case len(before.Shims) == 0:
+		return after.Retired() || len(after.Shims) > 0
+	}
+	return slices.ContainsFunc(before.Shims, func(shim string) bool { return !after.MayFront(shim) })
+}
+
+// withdraw takes an instance from the shims that its next listing lacks. One that held the epoch still reports the
+// replies that it is owed. One that was trying to open the next is now ignored, and would wait for ever
+// to see that number used, so it is skipped.
+func (e *Engine) withdraw(in *instance, next *wire.Instance) {
+	if in.Open && next.MayFront(in.Shim) {
+		return
+	}
+	e.shut(in, false)
+	e.skipTo(in, in.Number+1, in.Nonce)
 }
 
 // follow takes the call to its tenant's instance.

@@ -156,9 +156,3 @@ func (e *Engine) system(name string) *system {
 	}
 	return nil
 }
-
-// mayFront reports whether the shim may open the instance's epochs.
-func (in *instance) mayFront(shim string) bool {
-	shims := in.listing.Shims
-	return !in.listing.Retired() && (len(shims) == 0 || slices.Contains(shims, shim))
-}

@@ -28,7 +28,7 @@ func (e *Engine) callsOut(in *instance) []*call {
 
 func (e *Engine) openEpoch(open *wire.OpenEpoch) {
 	in := e.addressed(open.System, open.Instance)
-	if in == nil || !in.IsNext(open) || !in.mayFront(open.Shim) {
+	if in == nil || !in.IsNext(open) || !in.listing.MayFront(open.Shim) {
 		return
 	}
 	e.shut(in, true)

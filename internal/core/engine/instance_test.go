@@ -138,6 +138,19 @@ func TestOnlyAListedShimHoldsAnInstancesEpochs(t *testing.T) {
 	}
 }
 
+// A shim makes no second attempt until it has seen the number of its first one used.
+func TestAnEpochThatAWithdrawnShimMayHaveTriedIsSkipped(t *testing.T) {
+	for _, withdrawn := range []string{"cabinet/east", "cabinet/east * @other", "cabinet/west *"} {
+		c := et.New(t)
+		for _, listing := range []string{"cabinet/east * @own", withdrawn, "cabinet/east * @own"} {
+			wantAssign(t, c, "", listing)
+		}
+		if number := c.Epoch("cabinet/east").Number; number == 0 {
+			t.Errorf("after %q the epoch is %d", withdrawn, number)
+		}
+	}
+}
+
 func TestABusyHospitalIsReassignedOnceItsCallsHaveEnded(t *testing.T) {
 	c := eastAndWest(t)
 	placeAt(c, "h1", "out")
@@ -206,7 +219,7 @@ func TestARetiredInstanceStaysListedForARetention(t *testing.T) {
 	if wantAssign(t, c, "", allToWest[1]); c.Epoch("cabinet/east") != nil {
 		t.Fatal("it is still there")
 	}
-	if wantAssign(t, c, "", allToWest...); c.Epoch("cabinet/east").Number != 1 {
+	if wantAssign(t, c, "", allToWest...); c.Epoch("cabinet/east").Number == 0 {
 		t.Error("one that comes back has forgotten its epochs")
 	}
 }

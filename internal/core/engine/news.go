@@ -24,9 +24,6 @@ func (i Instance) Listing() *wire.Instance { return i.in.listing }
 // Epoch returns its latest, which must not be changed or kept.
 func (i Instance) Epoch() *wire.Epoch { return i.in.Epoch }
 
-// MayFront reports whether the shim, which must be of its system, may open its epochs.
-func (i Instance) MayFront(shim string) bool { return i.in.mayFront(shim) }
-
 // VotesAfter returns the packed votes of its epoch that have a higher number, and that its shim
 // may still need. It also returns the number of the epoch's last vote. The bytes never change.
 func (i Instance) VotesAfter(number uint64) (votes []byte, last uint64) {

@@ -37,7 +37,7 @@ func (e *Engine) applyReported(from *wire.Section, command *wire.Command) {
 // does, if the instance was taken from it just as it tried.
 func (e *Engine) forestallsAnother(from *wire.Section, close *wire.CloseEpoch) bool {
 	in := e.directory.find(close.GetSystem(), close.GetInstance())
-	return in != nil && close.Number > in.Number && !in.mayFront(from.Shim)
+	return in != nil && close.Number > in.Number && !in.listing.MayFront(from.Shim)
 }
 
 // mayGive goes as far as the shim's certificate can tell.

@@ -125,7 +125,7 @@ func (r *Replica) fronting(instance engine.Instance) iter.Seq[*shimLink] {
 }
 
 func (l *shimLink) fronts(instance engine.Instance) bool {
-	return instance.Listing().System == l.system && instance.MayFront(l.name)
+	return instance.Listing().System == l.system && instance.Listing().MayFront(l.name)
 }
 
 // streamsFor returns the streams that have news for the shim, or all if it is owed them, and counts their votes as sent.

@@ -1,6 +1,10 @@
 package wire
 
-import "github.com/cespare/xxhash/v2"
+import (
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+)
 
 // InstanceID stands for an instance's name in messages. It comes from the name alone, so shims and cells
 // agree on it whatever their files say, and after a restore. It is zero only for the unnamed instance.
@@ -24,3 +28,8 @@ func (i *Instance) Label() string { return Label(i.System, i.Name) }
 
 // Retired reports whether it serves nobody.
 func (i *Instance) Retired() bool { return !i.Rest && len(i.Tenants) == 0 }
+
+// MayFront reports whether the shim, which must be of its system, may open its epochs.
+func (i *Instance) MayFront(shim string) bool {
+	return !i.Retired() && (len(i.Shims) == 0 || slices.Contains(i.Shims, shim))
+}

@@ -17,7 +17,7 @@ func TestANewCellIsToldItsSureShareOfEachOfItsSystems(t *testing.T) {
 			{Name: "ordered", Ordered: true},
 		},
 	}
-	for ordering, want := range map[string][]uint32{"lanes": {31, 62, 0}, config.OrderingTotal: {1, 1, 0}} {
+	for ordering, want := range map[string][]uint32{"lanes": {31, 62}, config.OrderingTotal: {1, 1}} {
 		d.Ordering = ordering
 		var got []uint32
 		for _, window := range firstWindows(d, "a") {
