@@ -277,6 +277,9 @@ func (n *Node) logSettings() {
 	if !n.core.Engine().Settings().EqualVT(Settings(n.Deployment())) {
 		slog.Warn("the settings in unidose.toml are not those that the cell goes by; `unidose settings` shows and changes them")
 	}
+	if !sameInstances(n.core.Engine().Directory(), Instances(n.Deployment(), n.cell.Name)) {
+		slog.Warn(n.deployment.App.Say("the instances in {name}.toml are not those that the cell calls; `{name} systems` shows and changes them"))
+	}
 }
 
 // Failed is closed if the node stops by itself. Close then says why.

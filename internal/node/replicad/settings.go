@@ -1,6 +1,7 @@
 package replicad
 
 import (
+	"cmp"
 	"slices"
 
 	"larchfield.example/unidose/internal/core/replica"
@@ -43,6 +44,15 @@ func Instances(d *config.Deployment, cell string) *wire.Instances {
 		all.List = append(all.List, instance)
 	}
 	return all
+}
+
+func sameInstances(a, b *wire.Instances) bool {
+	sorted := func(all *wire.Instances) []*wire.Instance {
+		return slices.SortedFunc(slices.Values(all.List), func(a, b *wire.Instance) int {
+			return cmp.Or(cmp.Compare(a.System, b.System), cmp.Compare(a.Name, b.Name))
+		})
+	}
+	return slices.EqualFunc(sorted(a), sorted(b), (*wire.Instance).EqualVT)
 }
 
 // firstWindows says how many calls each of the cell's systems is sure to take at once.
