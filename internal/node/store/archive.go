@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -111,6 +112,8 @@ type archiveFile struct {
 	file     vfs.File
 	closed   atomic.Bool
 	unsynced int
+	// restUntil is as long after the last sync as that took.
+	restUntil time.Time
 }
 
 // ReadAt keeps a file that was closed under its reader from passing for a damaged one.
@@ -122,19 +125,22 @@ func (f *archiveFile) ReadAt(into []byte, at int64) (int, error) {
 	return read, err
 }
 
-// WriteAt syncs as it goes. One large sync would hold up any log that shares the disk.
+// WriteAt syncs as it goes. One large sync would hold up any log that shares the disk. But it
+// rests between them, or a disk whose every sync is slow would fall behind without end.
 func (f *archiveFile) WriteAt(more []byte, at int64) (int, error) {
 	const syncBytes = 2 << 20
 	written, err := f.file.WriteAt(more, at)
-	if f.unsynced += written; err == nil && f.unsynced >= syncBytes {
+	if f.unsynced += written; err == nil && f.unsynced >= syncBytes && !time.Now().Before(f.restUntil) {
 		err = f.Sync()
 	}
 	return written, err
 }
 
 func (f *archiveFile) Sync() error {
-	f.unsynced = 0
-	return f.file.SyncData()
+	began := time.Now()
+	err := f.file.SyncData()
+	f.unsynced, f.restUntil = 0, time.Now().Add(time.Since(began))
+	return err
 }
 
 func (f *archiveFile) Close() error {
