@@ -8,7 +8,6 @@ import (
 
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/record"
-	"larchfield.example/unidose/internal/lab/workload"
 )
 
 // take reads what host.report wrote of one entry.
@@ -126,10 +125,7 @@ func (w *world) takeEnd(encoded []byte) (*task, error) {
 // planVisit has a client come back for the record, some time before it may expire.
 func (w *world) planVisit(t *task) error {
 	shown, err := t.record.MarshalJSON()
-	v := visit{Op: workload.Get, Tenant: t.request.Tenant, ID: t.request.ID, Shown: xxhash.Sum64(shown)}
-	if w.random.IntN(2) == 0 {
-		v.Op, v.Request = workload.Submit, t.request.Stored
-	}
+	v := visit{Tenant: t.request.Tenant, ID: t.request.ID, Shown: xxhash.Sum64(shown)}
 	keptMS := int64(float64(w.Stored)/w.rate(w.subject)*1000) - checkpointMS
 	atMS := w.past.NowMS + entryMS*(1+w.random.Int64N(keptMS/entryMS))
 	w.past.Visits[atMS] = append(w.past.Visits[atMS], v)

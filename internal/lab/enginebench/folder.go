@@ -10,8 +10,6 @@ import (
 	"os"
 	"path/filepath"
 	"time"
-
-	"larchfield.example/unidose/internal/lab/workload"
 )
 
 // pastFile is in a kept folder only between runs, so a folder that a run left half way is refused.
@@ -29,11 +27,9 @@ type past struct {
 	Visits map[int64][]visit
 }
 
-// A visit is a resend or a read of a task that has ended.
+// A visit is a read of a task that has ended. It stands for a resend too, which a door answers in the same way.
 type visit struct {
-	Op         workload.Op
 	Tenant, ID string
-	Request    []byte
 	// Shown is the hash of its record.
 	Shown uint64
 }

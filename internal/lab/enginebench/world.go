@@ -167,7 +167,7 @@ func (w *world) step() error {
 		ask(w.next.Op, w.next.Request, question{read: read{history: w.next.History}, isNew: isNew})
 	}
 	for _, v := range w.past.Visits[nowMS] {
-		ask(v.Op, workload.Request{Tenant: v.Tenant, ID: v.ID, Stored: v.Request}, question{shown: v.Shown})
+		ask(workload.Get, workload.Request{Tenant: v.Tenant, ID: v.ID}, question{shown: v.Shown})
 	}
 	delete(w.past.Visits, nowMS)
 	return w.send(e, asked, nowMS%checkpointMS == 0)
