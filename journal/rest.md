@@ -65,6 +65,9 @@ The test in `interop/rest_test.go` puts all four systems behind nginx, with 3% e
 | All | 2,926 | 0 | 0 | 0 |
 | All but `idempotency` | 2,926 | 0 | 147, after 10 s | 0 |
 
+Three more runs were made by hand, once each, and no order failed in any. A `repeatable` formulary lost its shim for 3 s at 1,000 orders a second, which used to fail 400.
+A vendor that closes each connection took 100 calls a second, at the cost of an epoch for each batch. One of two instances answered 502 for 8 s, and then both had their token changed.
+
 A quarter of the simulator's stormy runs have vendors. Of its first five planted bugs, four are caught within three such runs. A void that ignores redeliveries took 37.
 The first real run found that two systems could not share an address, as those of one vendor do.
 
