@@ -114,42 +114,60 @@ func (v *View) FinishList(list *List) (tasks [][]byte, next *ListPlace) {
 	return tasks, next
 }
 
-// firstOf takes tasks that come the latest first, but in no order within a millisecond, until it has all that can be on the page and one more.
-func (v *View) firstOf(q ListQuery, tasks iter.Seq[[]byte]) (found []listed) {
-	for encoded := range tasks {
-		place := listPlaceOf(v.decode(encoded))
-		if v.Err() != nil || len(found) > q.Limit && place.AdmittedMS < found[len(found)-1].place.AdmittedMS {
-			break
-		}
-		if place.compare(q.Below) < 0 {
-			found = append(found, listed{place, encoded})
-		}
+// A storedTask may be on a page. To find whether it belongs there takes another read.
+type storedTask struct {
+	encoded []byte
+	belongs func(*wire.Task) bool
+}
+
+// firstOf takes tasks that come the latest first, but in no order within a millisecond. It returns
+// those that can be on the page, and one more.
+func (v *View) firstOf(q ListQuery, tasks iter.Seq[storedTask]) (found []listed) {
+	type candidate struct {
+		storedTask
+		place ListPlace
 	}
+	var alike []candidate
+	take := func() {
+		slices.SortFunc(alike, func(a, b candidate) int { return b.place.compare(a.place) })
+		for _, c := range alike {
+			if len(found) <= q.Limit && c.place.compare(q.Below) < 0 && c.belongs(v.decode(c.encoded)) {
+				found = append(found, listed{c.place, c.encoded})
+			}
+		}
+		alike = alike[:0]
+	}
+	for task := range tasks {
+		place := listPlaceOf(v.decode(task.encoded))
+		if len(alike) > 0 && place.AdmittedMS != alike[0].place.AdmittedMS {
+			take()
+		}
+		if len(found) > q.Limit || v.Err() != nil {
+			return found
+		}
+		alike = append(alike, candidate{task, place})
+	}
+	take()
 	return found
 }
 
-func (v *View) parkedFor(q ListQuery) iter.Seq[[]byte] {
-	return func(yield func([]byte) bool) {
+func (v *View) parkedFor(q ListQuery) iter.Seq[storedTask] {
+	return func(yield func(storedTask) bool) {
 		if !q.wants(Pending) {
 			return
 		}
 		for place := range v.latestParked(q.Tenant, q.Subject, v.parked[q.Tenant].live, q.Below.AdmittedMS) {
-			encoded := v.get(parkedKey(q.Tenant, place))
-			task := v.decode(encoded)
-			if !v.table.isParkedAt(task, place) {
-				continue
+			belongs := func(task *wire.Task) bool {
+				return v.table.isParkedAt(task, place) && (q.Subject == "" || programOf(v.rules, task).Plan().Subject == q.Subject)
 			}
-			if q.Subject != "" && programOf(v.rules, task).Plan().Subject != q.Subject {
-				continue
-			}
-			if !yield(encoded) {
+			if !yield(storedTask{v.get(parkedKey(q.Tenant, place)), belongs}) {
 				return
 			}
 		}
 	}
 }
 
-func (v *View) endedFor(q ListQuery) iter.Seq[[]byte] {
+func (v *View) endedFor(q ListQuery) iter.Seq[storedTask] {
 	ranked := archive.Query{Group: q.Tenant, Subject: q.Subject, Before: archive.Place{Rank: rankOf(q.Below.AdmittedMS), Slot: math.MaxUint64}, Limit: 2 * q.Limit}
 	for _, state := range q.States {
 		if state != Pending && state != InDoubt {
@@ -160,15 +178,20 @@ func (v *View) endedFor(q ListQuery) iter.Seq[[]byte] {
 		ranked.Classes = 1<<classOvertaking - 1
 	}
 	ranked.Classes |= ranked.Classes << classCopied
-	return func(yield func([]byte) bool) {
-		for more := ranked.Classes != 0; more; ranked.Limit *= 4 {
+	return func(yield func(storedTask) bool) {
+		for more := ranked.Classes != 0; more; {
 			items := v.records.Ranked(ranked)
 			for _, item := range items {
-				if ranked.Before = item.Place(); !v.isSuperseded(item) && !yield(item.Value) {
+				if ranked.Before = item.Place(); !yield(storedTask{item.Value, func(*wire.Task) bool { return !v.isSuperseded(item) }}) {
 					return
 				}
 			}
-			more = len(items) == ranked.Limit
+			// Thousands may share a millisecond, and each query goes through the index again.
+			if more = len(items) == ranked.Limit || ranked.Floor > 0; ranked.Floor > 0 {
+				ranked.Floor, ranked.Limit = 0, 2*q.Limit
+			} else {
+				ranked.Floor, ranked.Limit = ranked.Before.Rank, math.MaxInt
+			}
 		}
 	}
 }

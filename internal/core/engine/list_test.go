@@ -143,7 +143,7 @@ func TestALookupFindsWhatTheEngineDoesAndNeedsNoViewForAnOrderInFlight(t *testin
 	cancelAs(c, "ward", "overtaken")
 	for _, id := range []string{"ended", "running", "overtaken", "unknown"} {
 		lookup := c.BeginLookup(et.Hospital, id)
-		if got := lookup.Record(c.View(c.Disk)); !slices.Equal(got, c.Record(et.Hospital, id)) || id == "running" && lookup.NeedsView {
+		if got := lookup.Record(c.ViewOfArchive()); !slices.Equal(got, c.Record(et.Hospital, id)) || id == "running" && lookup.NeedsView {
 			t.Errorf("%s: %+v found %q", id, lookup, got)
 		}
 	}

@@ -2,50 +2,50 @@ package engine
 
 import "strings"
 
-// A Lookup is a client's read of one task. The engine finds what it has in memory, and leaves the
-// rest to a View, where a wait for the disk holds up no task.
+// A Lookup is a client's read of one task. The engine finds one that is unfinished, and leaves a
+// record to a View, where a wait for the disk holds up no task.
 type Lookup struct {
 	tenant, id string
-	// running is the encoded task in flight with runningID, which is that id or one of its overrides'.
-	runningID string
-	running   []byte
-	// NeedsView is false if the disk is sure to add nothing.
+	// unfinished has the encoded task under that id, or under one of its overrides', or nil for one that was left behind.
+	unfinished map[string][]byte
+	// NeedsView is false if the archive is sure to add nothing.
 	NeedsView bool
 }
 
-// BeginLookup reads no disk.
+// BeginLookup reads no record.
 func (e *Engine) BeginLookup(tenant, id string) Lookup {
-	l := Lookup{tenant: tenant, id: id}
+	l := Lookup{tenant: tenant, id: id, unfinished: map[string][]byte{}}
 	recordOrFirst(id, func(id string) []byte {
-		if l.runningID, l.running = id, e.RunningRecord(tenant, id); l.running == nil {
-			l.NeedsView = l.NeedsView || e.queueOf(tenant) != nil || e.table.records.MayHave(tenant, id)
+		if e.IsRunning(tenant, id) || e.isParked(tenant, id) {
+			l.unfinished[id] = e.ownRecord(tenant, id)
+		} else if e.table.records.MayHave(tenant, id) {
+			l.NeedsView = true
 		}
-		return l.running
+		return l.unfinished[id]
 	})
 	return l
 }
 
-// Record is that of the engine. It takes a view of the moment at which the lookup began, if it needs one.
+// Record is that of the engine. If it needs a view, that must be of the moment at which it began.
 func (l Lookup) Record(view *View) []byte {
 	return recordOrFirst(l.id, func(id string) []byte {
-		switch {
-		case id == l.runningID && l.running != nil:
-			return l.running
-		case l.NeedsView:
-			return view.findStored(l.tenant, id).current(view.parked[l.tenant].live)
+		if task, known := l.unfinished[id]; known || !l.NeedsView {
+			return task
 		}
-		return nil
+		return latestRecord(view.records, l.tenant, id).current(0)
 	})
 }
 
 // Record returns the task as an encoded wire.Task, ended or not, or nil.
 func (e *Engine) Record(tenant, id string) []byte {
-	return recordOrFirst(id, func(id string) []byte {
-		if record := e.RunningRecord(tenant, id); record != nil {
-			return record
-		}
-		return e.currentRecord(tenant, indexKey(tenant, id))
-	})
+	return recordOrFirst(id, func(id string) []byte { return e.ownRecord(tenant, id) })
+}
+
+func (e *Engine) ownRecord(tenant, id string) []byte {
+	if record := e.RunningRecord(tenant, id); record != nil {
+		return record
+	}
+	return e.currentRecord(tenant, indexKey(tenant, id))
 }
 
 // recordOrFirst returns what find has under the id. If that has expired and its override has not, it

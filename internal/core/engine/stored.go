@@ -127,6 +127,10 @@ func findStored(t *table, records *archive.Reader, hasQueue bool, tenant, id str
 			return stored{encoded: t.get(parkedKey(tenant, place)), queued: true, place: place}
 		}
 	}
+	return latestRecord(records, tenant, id)
+}
+
+func latestRecord(records *archive.Reader, tenant, id string) stored {
 	item, _ := records.Latest(tenant, id)
 	return stored{encoded: item.Value, slot: item.Slot, class: item.Class &^ classCopied}
 }

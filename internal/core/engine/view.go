@@ -29,18 +29,20 @@ type View struct {
 	forgottenMoves map[string]uint64
 }
 
-// View is cheap, and reads nothing. The disk must be the engine's own, frozen at
-// this moment.
+// View reads nothing, but takes time for each queue of parked tasks and each key that was lately written.
+// The disk must be the engine's own, frozen at this moment.
 func (e *Engine) View(disk Disk) *View {
-	layers := e.table.layers
-	open, trail := len(layers)-1, e.state.Trail
-	v := &View{
-		rules: e.rules, table: table{disk: disk, layers: slices.Clone(layers[:open])}, open: slices.Clone(layers[open].writes),
-		acts: e.state.Acts, parked: e.parkedPlaces(),
-		records: e.table.records.Freeze(), entries: e.table.entries.Freeze(),
-		forgottenMoves: e.forgottenMoves(),
-		trail:          &wire.TrailState{LastEvent: trail.LastEvent, ExpiredEvent: trail.ExpiredEvent, EventMarks: trail.EventMarks},
-	}
+	v, layers, trail := e.ViewOfArchive(), e.table.layers, e.state.Trail
+	open := len(layers) - 1
+	v.table, v.open = table{disk: disk, layers: slices.Clone(layers[:open])}, slices.Clone(layers[open].writes)
+	v.acts, v.parked, v.forgottenMoves = e.state.Acts, e.parkedPlaces(), e.forgottenMoves()
+	v.trail = &wire.TrailState{LastEvent: trail.LastEvent, ExpiredEvent: trail.ExpiredEvent, EventMarks: trail.EventMarks}
+	return v
+}
+
+// ViewOfArchive is always quick, and can only finish a Lookup or a Reading.
+func (e *Engine) ViewOfArchive() *View {
+	v := &View{rules: e.rules, records: e.table.records.Freeze(), entries: e.table.entries.Freeze()}
 	v.histories = e.histories.Freeze(v.entries, v.table.fail)
 	return v
 }

@@ -33,7 +33,7 @@ type Request struct {
 	// request until ReadNow: its shell calls Read, if there is one, just once, and then
 	// Scan on another goroutine, with the stored state of that same moment.
 	Scan func(*engine.View)
-	// Fetch says that the Scan is short, and follows a read on this replica.
+	// Fetch says that the Scan is short, needs only the archive, and follows a read on this replica.
 	Fetch bool
 	// By names the token that a Read or a Scan is for. A Command names its own.
 	By string

@@ -80,7 +80,7 @@ func (n *Node) readAndScan(request *replica.Request) (answer replica.Answer) {
 			request.Scan(view)
 		}
 	}
-	if !n.View(look, scan) {
+	if !n.view(request.Fetch, look, scan) {
 		return replica.Answer{Request: request, Unavailable: true}
 	}
 	return answer
@@ -90,12 +90,19 @@ func (n *Node) readAndScan(request *replica.Request) (answer replica.Answer) {
 // change nothing. It then runs scan on the caller's goroutine, over the stored state
 // of that same moment. If View reports false, nothing that they saw may be used.
 func (n *Node) View(look func(*replica.Replica), scan func(*engine.View)) bool {
+	return n.view(false, look, scan)
+}
+
+func (n *Node) view(onlyArchive bool, look func(*replica.Replica), scan func(*engine.View)) bool {
 	var disk *store.Frozen
 	var view *engine.View
 	if !n.withEngine(func() {
 		look(n.core)
-		disk = n.store.Freeze()
-		view = n.core.Engine().View(disk)
+		if disk = n.store.Freeze(); onlyArchive {
+			view = n.core.Engine().ViewOfArchive()
+		} else {
+			view = n.core.Engine().View(disk)
+		}
 	}) {
 		return false
 	}
