@@ -425,8 +425,9 @@ paths:
     get:
       operationId: export
       summary: Read the next finished orders of the token's hospitals in this cell
-      description: "Role: reading. A page may be empty and yet not be the last."
+      description: "Role: reading. A page may be empty and yet not be the last. With Prefer, an export that has caught up waits for the next order to end."
       parameters:
+        - {name: Prefer, in: header, description: "wait=SECONDS, up to 120. The default is 0.", schema: {type: string, example: wait=30}}
         - $ref: "#/components/parameters/After"
         - {name: copies, in: query, description: "Add the orders that came with a move, which a restored cell may have forgotten.", schema: {type: boolean}}
       responses:
