@@ -11,6 +11,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/klauspost/compress/s2"
 	"google.golang.org/protobuf/encoding/protowire"
+
+	"larchfield.example/unidose/internal/core/replica"
 )
 
 // Formats 7 and 11 keep their records in blocks, each record after its length. Pebble has a catalog that begins
@@ -77,7 +79,7 @@ func (r *oldRecords) readBlock(number, count uint64) ([][]byte, error) {
 	for i := range records {
 		record, size := protowire.ConsumeBytes(block)
 		if size < 0 {
-			return nil, protowire.ParseError(size)
+			return nil, fmt.Errorf("%w: %w", replica.ErrUndecodable, protowire.ParseError(size))
 		}
 		records[i], block = record, block[size:]
 	}
