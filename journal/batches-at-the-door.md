@@ -81,3 +81,27 @@ Idle connections locked their token out: see [N470](bugs/N470-idle-connections-l
 **A queue that follows the load was built, and taken out.** It had room for 4,096 and twice the orders in flight, so that a small cell would refuse as early as before. At ten times a simulated cell's
 capacity, the slowest served order took 2.19 s with the old limit, 2.35 with the new, and 2.34 with that. At twice its capacity all three took 1.55. The controller decides, and not the limit.
 And a load that starts at its full rate would have met the small limit.
+
+## Overload
+
+**To stay with the leader was wrong in an overload.** A replica spends only so much time on refusals, which was 60,000 lines a second, and then reads more slowly. In `overload-10 --rate 20000`
+the rest waited in the client's streams, which now held far more. The cell served 99% of that rate, but was normal only 13 s after the overload had ended. So for a second after a 429 the client now spreads
+everything, and a refused line is priced at 5 µs and not 10. It takes 3.6 with no socket.
+
+## Capacity through the other doors
+
+These are single runs of 6 s on a 32-core virtual machine, before the engine's calls were rebuilt. Each cell has the added p99 in ms, and the cores that the host stole. Capacity needs a p99 of 100 ms.
+
+| Build | Orders/s | Plain `PUT` | FHIR | HL7 |
+| --- | --: | --- | --- | --- |
+| 15bb5326 | 12,000 | 3,116 (2.2) | 97 (2.4) | 145 (0.2) |
+| | 15,000 | 331 (0.9) | 409 (2.7) | 158 (0) |
+| | 18,000 | 429 (0) | 2,169 (0.2) | 498 (0) |
+| Batches, with the old store, shim and memory limit | 19,500 | over 30 s to finish | the same | 5,441 (11.5) |
+| | 24,000 | 2,274 (0), serving 22,100 | over 30 s to finish | 1,215 (0), serving 21,300 |
+| With the new ones | 20,000 | | 23,156 (1.9), serving 6,200 | 295 (1.2) |
+
+The last build served 19,500 of 24,000 a second one by one with the Go client, while 7 cores were stolen.
+
+In FHIR's collapse the driver took 802 µs an order, against its usual 270, and only 41 orders were refused. We suspect that `net/http` dialled once for each request that found its connection full.
+The driver's balancer now has at most 16 connections to a replica. That cause was not confirmed.
