@@ -9,8 +9,10 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strconv"
 	"strings"
 
+	"larchfield.example/unidose/internal/core/app"
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/outside"
 	"larchfield.example/unidose/internal/core/wire"
@@ -138,7 +140,25 @@ func (s *search) livesOf(task uint64) (lives [][]outside.Action, err error) {
 	if len(lines) > 0 {
 		lives = append(lives, lines[start:])
 	}
+	for i, life := range lives {
+		lives[i] = withoutAbandoned(s.App, life)
+	}
 	return lives, nil
+}
+
+// withoutAbandoned leaves out each attempt at a harmless call that was performed after a later one. Its task had given it up.
+func withoutAbandoned(a *app.Definition, life []outside.Action) []outside.Action {
+	highest := map[string]int{}
+	return slices.DeleteFunc(life, func(line outside.Action) bool {
+		if !isHarmless(a, line.Call) {
+			return false
+		}
+		end := strings.LastIndexByte(line.Call, ':') + 1
+		history := line.Call[:end]
+		attempt, _ := strconv.Atoi(line.Call[end:]) // The id has been checked.
+		highest[history] = max(highest[history], attempt)
+		return attempt < highest[history]
+	})
 }
 
 // continues reports whether the first of the later lines is of that life however late it comes, as

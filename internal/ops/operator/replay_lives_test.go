@@ -1,6 +1,7 @@
 package operator_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -49,4 +50,20 @@ func TestANewOrderWithAnOldOnesIDAndPositionDoesNotHideThatTheFormularysLogLacks
 	w.wantSign("the log of formulary lacks the call that came before it", func(r *operator.Replay) {
 		r.Logs["formulary"] = file(w.logs["formulary"][:2]...)
 	})
+}
+
+func TestAReplayedOrderGoesByItsLastAttemptAtARepeatedLookup(t *testing.T) {
+	w := newWard(t)
+	w.dispense("first", "cat", et.Controlled)
+	w.Tick(time.Minute)
+	backup := w.Backup()
+	w.dispense("o", "ann", et.Free)
+	// The first attempt was given up, and performed only after the second.
+	log := w.logs["formulary"]
+	line := log[len(log)-1]
+	w.logs["formulary"] = append(log[:len(log)-1], strings.Replace(line, ":formulary:1", ":formulary:2", 1), strings.Replace(line, `"price_cents":0`, `"price_cents":9`, 1))
+	w.restore(backup)
+	w.unfence()
+	w.Want("o", "dispensed")
+	w.WantSent("billing")
 }
