@@ -50,3 +50,25 @@ as a share of the row that has a beat of 1.2 ms, a shim's beat of 0.6 ms, channe
 
 A follower [counts syncs itself](commit-notice.md) only if it hears of two. It heard of the leader's and of its neighbour's, so where every peer was far it learned nothing. The leader held its notices back all the same.
 Now a follower with no near peer tells the next one, round a ring. That is four messages for an entry, where telling all would be twelve. In the simulator an order then makes 14 hops between nodes, where the notices would make 17. It has not run on a real network.
+
+## Beside 15bb5326
+
+These ran in turn on the quiet machine, for 4 or 5 s each at 3,000 orders/s. The new build also has the rebuilt doors, shims and store.
+
+| Row | Figure | 15bb5326 | Now |
+| --- | --- | --- | --- |
+| `capacity --rate 3000 --skew 1` | p50, ms | 12.8, 11.0, 16.6 | 11.7, 12.4, 12.9 |
+| | p99, ms | 24.5, 16.0, 24.8 | 15.3, 16.4, 16.8 |
+| | the nodes' µs | 2,050, 2,025, 2,095 | 1,307, 1,391, 1,445 |
+| | MiB | 887, 882, 837 | 689, 711, 719 |
+| `zones` | p50, ms | 24.9, 25.1, 25.7 | 23.8, 24.0, 24.4 |
+| | p99, ms | 30.6, 34.6, 31.8 | 28.5, 28.5, 32.9 |
+| | the nodes' µs | 1,457, 1,461, 1,465 | 1,354, 1,279, 1,309 |
+| `kill-leader` | max if behind no other, ms | 54, 59, 53 | 52, 57, 49 |
+| | p50, ms | 11.1, 11.5, 11.4 | 12.1, 11.7, 12.1 |
+| `slow-leader` | times calm | 1.27, 1.11, 1.02 | 1.07, 1.02, 0.98 |
+
+**The CPU is 0.68 of what it was, and misses its target of 0.6.** A longer beat would meet it, but the median wait on one machine is already about 0.5 ms worse in the calmer runs.
+
+On a busy machine, `slow-disks` had a p50 of 11.6 s in both builds. `slow-zone` had 11.4 to 11.5 s in five runs, against 11.3 to 11.4 s in four and 8.8 s in one. `slow-checkpoints` and `follower-returns` were no worse in one run each.
+The other rows with a slow or absent part were not run.
