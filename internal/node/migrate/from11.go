@@ -7,6 +7,7 @@ var from11 = []func(*disk) error{
 	refuseFenced,
 	convertTime,
 	packVotes,
+	dateEpochs,
 	fillArchive,
 }
 
