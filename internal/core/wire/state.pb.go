@@ -1131,13 +1131,13 @@ type SystemHealth struct {
 	// The counts of ticks when settle was last asked, and when a probation last ended.
 	AskedTick uint64 `protobuf:"varint,32,opt,name=asked_tick,json=askedTick,proto3" json:"asked_tick,omitempty"`
 	BackTick  uint64 `protobuf:"varint,33,opt,name=back_tick,json=backTick,proto3" json:"back_tick,omitempty"`
-	// How many calls of resumed tasks it may have at once, beyond the least. See engine/drain.go.
+	// How many calls of resumed tasks it may have at once, beyond the least. See breaker/drain.go.
 	DrainCredit uint32 `protobuf:"varint,34,opt,name=drain_credit,json=drainCredit,proto3" json:"drain_credit,omitempty"`
 	// Its replies in this period, and the ticks that the slowest took in this period and the last.
 	Replies       uint64 `protobuf:"varint,8,opt,name=replies,proto3" json:"replies,omitempty"`
 	Slowest       uint64 `protobuf:"varint,9,opt,name=slowest,proto3" json:"slowest,omitempty"`
 	SlowestBefore uint64 `protobuf:"varint,10,opt,name=slowest_before,json=slowestBefore,proto3" json:"slowest_before,omitempty"`
-	// Unless zero, more ticks than its replies take. See engine/patience.go.
+	// Unless zero, more ticks than its replies take. See breaker/patience.go.
 	Patience uint64 `protobuf:"varint,11,opt,name=patience,proto3" json:"patience,omitempty"`
 	// Moving averages: how long a call keeps its place in the window, and how many of each
 	// million tasks turn out not to need it. See engine/backlog.go.
@@ -1149,7 +1149,7 @@ type SystemHealth struct {
 	InRound bool `protobuf:"varint,133,opt,name=in_round,json=inRound,proto3" json:"in_round,omitempty"`
 	// The tasks that have needed it, acted, and then done without it since its last reply. See engine/backlog.go.
 	Spared uint32 `protobuf:"varint,134,opt,name=spared,proto3" json:"spared,omitempty"`
-	// Unless zero, the ticks for which it is usual that no reply has come. See engine/silence.go.
+	// Unless zero, the ticks for which it is usual that no reply has come. See breaker/silence.go.
 	UsualTicks uint64 `protobuf:"varint,12,opt,name=usual_ticks,json=usualTicks,proto3" json:"usual_ticks,omitempty"`
 	// The count of ticks when the probe took its turn, and how many probes have given theirs
 	// up on this probation. See engine/probe.go.
