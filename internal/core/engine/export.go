@@ -18,9 +18,12 @@ const (
 
 // Export is the records of the tasks that ended in this cell, from a run of slots.
 type Export struct {
-	// Slots[i] holds Records[i], an encoded wire.Task.
+	// Slots[i] holds Records[i], an encoded wire.Task of Tenants[i].
 	Slots   []uint64
 	Records [][]byte
+	Tenants []string
+	// HasCopies says that some of them are Copied.
+	HasCopies bool
 	// Through is the last slot looked at, Last the cell's newest, and Expired the
 	// newest that is gone.
 	Through, Last, Expired uint64
@@ -53,6 +56,7 @@ func (v *View) export(after uint64, wantsCopy func(*wire.Task) bool) Export {
 		}
 		if item.Class&classCopied == 0 || wantsCopy(v.decode(item.Value)) {
 			export.Slots, export.Records = append(export.Slots, item.Slot), append(export.Records, item.Value)
+			export.Tenants, export.HasCopies = append(export.Tenants, item.Group), export.HasCopies || item.Class&classCopied != 0
 		}
 	}
 	return export

@@ -21,7 +21,12 @@ func (a *api) export(w http.ResponseWriter, r *http.Request, grant access.Grant)
 		return err
 	}
 	body := fmt.Appendf(make([]byte, 0, (len(export.Records)+1)*record.UsualBytes), `{"cell":%q,"%ss":[`, export.Cell, a.words.Task)
-	for i, task := range export.Records {
+	var decoder record.Decoder
+	for i, encoded := range export.Records {
+		task, err := decoder.Decode(a.service.App, encoded)
+		if err != nil {
+			return err
+		}
 		if body, err = task.AppendJSON(body); err != nil {
 			return err
 		}

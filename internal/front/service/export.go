@@ -2,11 +2,10 @@ package service
 
 import (
 	"context"
-	"slices"
+	"strings"
 	"time"
 
 	"larchfield.example/unidose/internal/core/engine"
-	"larchfield.example/unidose/internal/core/record"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/setup/access"
 	"larchfield.example/unidose/internal/sys/sleep"
@@ -16,13 +15,16 @@ import (
 // they ended. Each takes the cell's next slot.
 type Export struct {
 	Cell string
-	// Records are final, and each is in the slot with the same index.
-	Records []*record.Record
+	// Records are final. Each is an encoded wire.Task, and is in the slot with the same index.
+	Records [][]byte
 	Slots   []uint64
 	// Through is the slot to go on after. The export has caught up once that is Last.
 	Through, Last uint64
 	// Expired is the newest slot that is past retention, and gone.
 	Expired uint64
+
+	tenants   []string
+	hasCopies bool
 }
 
 // Export returns the next tasks of the grant's tenants after that slot. A page
@@ -56,12 +58,12 @@ func (s Service) exportPage(ctx context.Context, grant access.Grant, after uint6
 		if copies {
 			read = view.ExportWithCopies
 		}
-		export, err = s.decodeExport(read(after), grant, cell, after)
+		export, err = s.grantedExport(read(after), grant, cell, after)
 		return err
 	})
 	if err == nil {
-		copies = copies || slices.ContainsFunc(export.Records, func(r *record.Record) bool { return r.Copied })
-		err = noteSlots(ctx, s, grant, "export", &wire.Slots{After: after, Through: export.Through, Copies: copies}, export.Records, func(r *record.Record) string { return r.Tenant })
+		copies = copies || export.hasCopies
+		err = noteSlots(ctx, s, grant, "export", &wire.Slots{After: after, Through: export.Through, Copies: copies}, export.tenants, strings.Clone)
 	}
 	if err != nil {
 		return nil, err
@@ -69,18 +71,15 @@ func (s Service) exportPage(ctx context.Context, grant access.Grant, after uint6
 	return export, nil
 }
 
-func (s Service) decodeExport(found engine.Export, grant access.Grant, cell string, after uint64) (*Export, error) {
+func (s Service) grantedExport(found engine.Export, grant access.Grant, cell string, after uint64) (*Export, error) {
 	if after > found.Last {
 		return nil, s.badField("after", "is past this cell's newest slot")
 	}
-	export := &Export{Cell: cell, Through: found.Through, Last: found.Last, Expired: found.Expired}
-	for i, encoded := range found.Records {
-		task, err := record.Decode(s.App, encoded)
-		if err != nil {
-			return nil, err
-		}
-		if grant.Covers(task.Tenant) {
-			export.Records, export.Slots = append(export.Records, task), append(export.Slots, found.Slots[i])
+	export := &Export{Cell: cell, Through: found.Through, Last: found.Last, Expired: found.Expired, hasCopies: found.HasCopies}
+	for i, tenant := range found.Tenants {
+		if grant.Covers(tenant) {
+			export.Records, export.Slots = append(export.Records, found.Records[i]), append(export.Slots, found.Slots[i])
+			export.tenants = append(export.tenants, tenant)
 		}
 	}
 	return export, nil
