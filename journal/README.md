@@ -48,6 +48,7 @@ Models wrote the code and these notes. Every review and check here was made by a
 | [flat engine](flat-engine.md) | Fewer waits for memory, with no assembly |
 | [archive](archive.md) | Records and doses in files that only append: their indexes, filters and conversion |
 | [one engine](one-engine.md) | A benchmark of one engine while records expire, its baseline and its floor |
+| [records](records.md) | The engine on a store that only appends: expiry, doses, the list and the long commands |
 | [plain JSON](plain-json.md) | One pass over ordinary JSON inside `once` |
 | [position](position.md) | An order takes its position after the formulary's reply, and says where it waited |
 | [door](door.md) | What HTTP costs, and clients that resend without limit |
