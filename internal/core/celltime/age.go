@@ -15,8 +15,9 @@ import (
 // A step back needs none. What was dated before it lasts longer.
 
 const (
-	// minMarginMS keeps the window exact in a healthy cell.
-	minMarginMS = 1000
+	// minMarginMS keeps the window exact in a healthy cell. It is half of the second by which an entry may
+	// end early. The rest is for the time that passes until the next tick, in which the same date is given.
+	minMarginMS = 500
 	// MaxCorrections bounds the state, however often the clocks step.
 	MaxCorrections = 64
 )

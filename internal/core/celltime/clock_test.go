@@ -139,3 +139,13 @@ func TestEndlessStepsKeepTheStateSmallAndAgeNothing(t *testing.T) {
 		t.Errorf("there are %d corrections, and the first date looks %d ms older than it is", len(w.Corrections), w.Before(w.nowMS, w.trueMS-firstMS)-firstMS)
 	}
 }
+
+func TestADateGivenJustBeforeTheNextTickLooksAtMostASecondTooOld(t *testing.T) {
+	w, slow := newWorld(), [5]int64{-950}
+	w.play(move{after: minute, walls: slow, down: []int{3, 4}})
+	dateMS := w.nowMS
+	w.play(move{after: 150, walls: slow})
+	if w.Before(w.nowMS, second+1) >= dateMS {
+		t.Error("it is taken to be over a second old already")
+	}
+}
