@@ -39,7 +39,9 @@ func (c *Client) export(ctx context.Context, replicaURL, path string) (Export, e
 	}
 	var err error
 	for name, into := range map[string]any{c.options.Words.Task + "s": &export.Records, "through": &export.Through, "last": &export.Last, "expired": &export.Expired} {
-		err = errors.Join(err, json.Unmarshal(members[name], into))
+		if member, given := members[name]; given {
+			err = errors.Join(err, json.Unmarshal(member, into))
+		}
 	}
 	return export, err
 }
