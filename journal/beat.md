@@ -72,3 +72,14 @@ These ran in turn on the quiet machine, for 4 or 5 s each at 3,000 orders/s. The
 
 On a busy machine, `slow-disks` had a p50 of 11.6 s in both builds. `slow-zone` had 11.4 to 11.5 s in five runs, against 11.3 to 11.4 s in four and 8.8 s in one. `slow-checkpoints` and `follower-returns` were no worse in one run each.
 The other rows with a slow or absent part were not run.
+
+## How far the skeleton is
+
+One profile of a real cell at 15,000 orders/s, on a busy machine, gave these µs an order over the five replicas. An order took 2.2 packets.
+
+| The engines | Writing to sockets | The log's writes and syncs | Reading sockets | Go's scheduler | The store | The cores' own turns | Polling | The rest |
+| --: | --: | --: | --: | --: | --: | --: | --: | --: |
+| 154 | 24 | 21 | 15 | 14 | 11 | 9 | 8 | 60 |
+
+The rest is mostly the door, the collector and the kernel. With the shims, the path there is about 200 µs. The skeleton's is 460 at 3,000 orders/s and 20 at 130,000, with a beat of 2 ms.
+**The targets of 55 µs and 0.5 packets near capacity are missed.** Most of the path's cost is for each entry, so it falls as the rate rises. But an engine takes 31 µs an order, which keeps a cell near 30,000 a second.
