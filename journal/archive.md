@@ -58,13 +58,29 @@ It grows with the store. At a billion records the old segments' indexes would ha
 
 ## What it gained
 
-| `unidose-lab engine steady` | On the loop, µs | Off it, µs | Bytes written | MiB | Restart, s |
-| --- | --: | --: | --: | --: | --: |
-| Before, on a quiet machine: 20,000 in flight and 4 million stored | 102 | 106 | 2,275 | 819 | 1.4 |
-| The same with the first archive | 27.7 | 5.3 | 321 | 650 | 1.5 |
-| 50,000 in flight and 14 million stored | 31.6 | 11.4 | 380 | 864 | 1.9 |
+af07e923 ran in turn with the same engine on the archive, on a 32-core machine that did nothing else. Its host took processors away in the second and third runs.
+Each was `unidose-lab engine PRESET --stored 1300000 --in-flight 10000 --orders 250000`, with records expiring. In three more such pairs, both builds printed the same hash of all calls and records.
 
-In the last, the archive has 3.7 µs of the loop: 2.1 to look up and 1.7 to append. Off the loop, writing checkpoints takes 2.8, and the collector 6.4, since the tasks in flight are full of pointers.
+| Preset | Store | On the loop, µs | Off it, µs | Bytes written | MiB |
+| --- | --- | --- | --- | --- | --- |
+| `steady` | before | 72, 115, 125 | 70, 135, 143 | 1,713, 2,443, 2,420 | 659, 552, 563 |
+| | **archive** | 25, 32, 33 | 4.0, 4.5, 6.1 | 337, 337, 339 | 457, 441, 485 |
+| `long-ids` | before | 91, 136, 143 | 108, 156, 153 | 5,770, 6,052, 6,104 | 668, 630, 580 |
+| | **archive** | 26, 33, 36 | 4.9, 5.0, 7.3 | 467, 468, 470 | 498, 467, 523 |
+| `long-charts` | **archive** | 42, 50, 52 | 27, 34, 34 | 347, 347, 390 | 508, 471, 497 |
+
+Runs that short seldom include a seal. These are single runs of two million orders with 50,000 in flight, on the busy machine.
+
+| Preset | Stored | On the loop, µs | Of that, lookups and appends | Off it, µs | Of that, checkpoints and the collector | Bytes written | MiB | Restart, s |
+| --- | --- | --: | --- | --: | --- | --: | --: | --: |
+| `steady` | 14 million | 31.6 | 2.1, 1.7 | 11.4 | 2.8, 6.4 | 380 | 864 | 1.9 |
+| `huge` | 50 million | 33.3 | 4.3, 1.7 | 13.4 | 3.1, 7.5 | 390 | 1,093 | 2.3 |
+| `long-ids` | 14 million | 32.0 | | 12.5 | | 528 | 1,086 | 1.8 |
+
+So each further million takes 6.7 MB. What is left on the loop is the tasks and the rules. The collector's time is the tasks' too, since the archive has hardly a pointer.
+At 14 million the archive holds 160 MB. The first two rows had a fixed limit on the heap, and the last one that follows the live heap, which may be why it is over 1 GiB.
+
+`cold`, with 3 million stored, stalled the loop for 1.7 µs an order, where it had been 27 to 38. The benchmark now reads old records off the loop, and takes an old resend for a read, as a replica does.
 
 ## Long charts miss their target
 
@@ -109,6 +125,7 @@ The store's tests cut the power before each operation on a file, and fill the di
 A conversion that was killed at four moments, and one that filled its disk, each gave the same export when they were run again.
 
 With segments of 2,048 items, `unidose-lab chaos --faults replicas --rate 1500 --count 75` passed over 181,832 orders. A replica sealed 177 segments in that run, and ten snapshots were installed.
+With 512, so did `chaos --cells 2 --count 50`.
 
 With two seconds added to each read of a record's block, three resends of old orders took 4 to 6 s each. The slowest of 4,100 new orders beside them had 177 ms added, against 113 in a calm run.
 A cancellation, an override or a differing resend of an old order still reads its record in the engine, as the rules do a patient's doses.
