@@ -18,6 +18,7 @@ type run struct {
 	tail []byte
 	// A segment has its blocks in a file.
 	items  File
+	kept [][]byte
 	blocks directory
 }
 
