@@ -97,9 +97,6 @@ func (r *Reader) read(in *run, ordinal int) (item Item, ok bool) {
 	}
 	number := in.blocks.find(ordinal)
 	first := int(in.blocks.firsts[number])
-	if number < len(in.kept) {
-		return decodeItem(in.slot(ordinal), itemIn(in.kept[number], ordinal-first)), true
-	}
 	if r.blockSlot != in.slot(first) {
 		var err error
 		if r.frame, err = in.blocks.read(in.items, number, r.frame); err == nil {

@@ -18,7 +18,6 @@ type run struct {
 	tail []byte
 	// A segment has its blocks in a file.
 	items  File
-	kept [][]byte
 	blocks directory
 }
 

@@ -95,9 +95,6 @@ func (s *segment) rebuild(kind Kind, secret Secret) (err error) {
 			return fmt.Errorf("the block at byte %d: %w", read.Bytes, err)
 		}
 		read.add(frame)
-		if kind == Entries {
-			s.kept = append(s.kept, slices.Clone(block))
-		}
 		s.blocks.addFrame(s.count, frame)
 		for rest := block; len(rest) > 0; {
 			encoded, rest = cut(rest)
@@ -116,9 +113,6 @@ func (s *segment) take(pending []byte, b *Batch, first int) []byte {
 	start := len(pending)
 	pending = b.kind.appendFrame(pending, b.blockInMemory(first))
 	s.blocks.addFrame(s.count, pending[start:])
-	if b.kind == Entries && len(s.kept) == len(s.blocks.firsts)-1 {
-		s.kept = append(s.kept, b.blockInMemory(first))
-	}
 	end := min(first+blockItems, b.count)
 	for ordinal := first; ordinal < end; ordinal++ {
 		s.warm(b.hashesOf(ordinal))
