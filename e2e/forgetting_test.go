@@ -28,7 +28,7 @@ func (c *cell) unfence(flags ...string) (string, error) { return c.unfenceCell("
 
 func (c *cell) unfenceCell(name string, flags ...string) (string, error) {
 	for _, system := range c.deployment.Systems {
-		flags = append(flags, "--log", system.Name+"="+system.ActionLog())
+		flags = append(flags, "--log", system.Label()+"="+system.ActionLog())
 	}
 	return c.outputOf("unfence", append([]string{name, "--why", "restored"}, flags...)...)
 }

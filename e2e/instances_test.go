@@ -7,9 +7,11 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"larchfield.example/unidose/internal/setup/config"
 )
@@ -76,6 +78,98 @@ func TestAMoveIsRefusedWhileTheCellsDisagreeOnTheHospitalsInstances(t *testing.T
 	_, err := c.command("systems", "--apply", "--why", "as the file has it")
 	must(t, err)
 	eventually(t, func() error { _, err := c.command("move", "h900", "b"); return err })
+}
+
+// eastAndWest gives h900 the cabinet east, which can't settle, and h901 west.
+func eastAndWest(d *config.Deployment) {
+	for i, name := range []string{"east", "west"} {
+		first, _ := d.System("cabinet") // Every deployment has one.
+		host, port, _ := net.SplitHostPort(first.Address)
+		number, _ := strconv.Atoi(port)
+		own := *first
+		own.Instance, own.Tenants, own.Address, own.Settle = name, []string{fmt.Sprint("h90", i)}, fmt.Sprint(host, ":", number+4+i), false
+		d.Systems = append(d.Systems, own)
+	}
+}
+
+func TestOnlyItsOwnCabinetsLogSettlesADoubt(t *testing.T) {
+	c := startCell(t, eastAndWest, func(d *config.Deployment) { d.Timing.Call.Duration = 2 * time.Second })
+	east, west := &c.deployment.Systems[4], &c.deployment.Systems[5]
+	c.caller.place("a1", newOrder("first", "ann", "d0001", 1))
+	must(t, c.Pause(east.Standin.Name))
+	order := newOrder("lost", "bob", "d0001", 1)
+	c.caller.put("a1", order)
+	c.awaitStatus("cabinet/east")
+	c.kill(east.Standin.Name)
+	list := filepath.Join(t.TempDir(), "doubts.json")
+	must(t, os.WriteFile(list, []byte(c.mustRun("doubts", "--system", "cabinet", "--json")), 0o600))
+	c.restart(east.Standin.Name)
+
+	for _, other := range []*config.System{&c.deployment.Systems[1], west} {
+		c.mustRun("reconcile", "--system", other.Label(), "--log", other.ActionLog(), "--void-absent", list)
+	}
+	if output, err := c.outputOf("reconcile", "--system", west.Label(), "--log", east.ActionLog()); err == nil || !strings.Contains(output, "wrong log") {
+		t.Errorf("east's log as west's gave %v: %s", err, output)
+	}
+	if own, other := c.mustRun("doubts", "--system", east.Label()), c.mustRun("doubts", "--system", west.Label()); !strings.Contains(own, " east ") || strings.Contains(other, "lost") {
+		t.Fatalf("the doubts of east are %s, and of west %s", own, other)
+	}
+	if output := c.mustRun("reconcile", "--system", east.Label(), "--log", east.ActionLog(), "--void-absent", list); !strings.Contains(output, "1 never performed") {
+		t.Fatalf("its own log gave %s", output)
+	}
+	c.caller.place("a1", order)
+	c.auditAllAcknowledged()
+}
+
+func TestARestoredCellGetsBackAReassignmentAndEachCabinetsDoses(t *testing.T) {
+	c := startCell(t, eastAndWest)
+	east, west := &c.deployment.Systems[4], &c.deployment.Systems[5]
+	kept, atEast, atWest := newOrder("kept", "ann", "d0003", 1), newOrder("e", "bob", "d0003", 1), newOrder("w", "bob", "d0003", 1)
+	c.caller.place("a1", kept)
+	backups := t.TempDir()
+	c.kill(replicas...)
+	for _, name := range replicas {
+		must(t, os.CopyFS(filepath.Join(backups, name), os.DirFS(c.member(name).Data)))
+	}
+	c.restart(replicas...)
+	c.awaitServing()
+	c.caller.place("a1", atEast)
+	east.Tenants, east.Retired, west.Tenants = nil, true, []string{"h900", "h901"}
+	must(t, c.deployment.Save())
+	c.mustRun("systems", "--apply", "--why", "east is replaced")
+	c.caller.place("a1", atWest)
+
+	c.kill(replicas...)
+	for _, name := range replicas {
+		must(t, errors.Join(os.RemoveAll(c.member(name).Data), os.Rename(filepath.Join(backups, name), c.member(name).Data)))
+	}
+	c.restart(replicas...)
+	c.awaitStatus("shim-cabinet saw entry")
+	var unnamed, folders []string
+	for _, system := range c.deployment.Systems[:4] {
+		unnamed, folders = append(unnamed, "--log", system.Name+"="+system.ActionLog()), append(folders, "--logs", system.Standin.Data)
+	}
+	unfence := func(want string, flags ...string) {
+		t.Helper()
+		if output, err := c.outputOf("unfence", append(flags, "a", "--why", "restored")...); !strings.Contains(output, want) {
+			t.Fatalf("unfence gave %v, and not %q:\n%s", err, want, output)
+		}
+	}
+	unfence("cabinet/east, cabinet/west is missing", unnamed...)
+	unfence("given as another's", append(unnamed, "--log", "cabinet/east="+west.ActionLog(), "--log", "cabinet/west="+east.ActionLog())...)
+	unfence("no longer fenced", folders...)
+	c.awaitServing()
+	c.mustRun("systems")
+	c.caller.place("a1", atEast)
+	c.caller.place("a1", atWest)
+	c.caller.place("a1", newOrder("new", "bob", "d0003", 1))
+	for instance, want := range map[*config.System]int{&c.deployment.Systems[1]: 0, east: 2, west: 2, &c.deployment.Systems[2]: 4} {
+		if log, err := os.ReadFile(instance.ActionLog()); err != nil || strings.Count(string(log), `"reply"`) != want {
+			t.Errorf("%s should have performed %d calls (%v):\n%s", instance.Label(), want, err, log)
+		} else if instance == west && !strings.Contains(string(log), `"daily_total":3`) {
+			t.Errorf("Bob's forgotten doses do not both count:\n%s", log)
+		}
+	}
 }
 
 func stderrOf(err error) string {

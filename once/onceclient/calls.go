@@ -18,6 +18,8 @@ const (
 // CallAttempt is what a cell knows of one attempt at an outside call.
 type CallAttempt struct {
 	Call string `json:"call"`
+	// Instance names the one that it went to.
+	Instance string `json:"instance,omitempty"`
 	// Stage is Sent, Answered or Void.
 	Stage string `json:"stage"`
 	// Why is a person's reason, if it was a person who gave the answer.
@@ -41,7 +43,7 @@ type CallAttempts struct {
 	// These are slots, as in an Export.
 	Through uint64 `json:"through"`
 	Last    uint64 `json:"last"`
-	// EndedEpoch is the latest of the system's epochs that is over.
+	// EndedEpoch is the latest epoch that is over, of the instance that was asked for as SYSTEM/INSTANCE, or else of the unnamed one.
 	EndedEpoch uint64 `json:"ended_epoch"`
 	// NowUS is the leader's clock.
 	NowUS int64 `json:"now_us"`

@@ -130,6 +130,8 @@ type Evidence struct {
 	Call    string            `json:"call"`
 	Replies []json.RawMessage `json:"replies,omitempty"`
 	Void    bool              `json:"void,omitempty"`
+	// Instance names the instance whose log it is.
+	Instance string `json:"instance,omitempty"`
 	// Request and AtUS are those of the first performance. They matter if no record explains it.
 	Request json.RawMessage `json:"request,omitempty"`
 	AtUS    int64           `json:"at_us,omitempty"`

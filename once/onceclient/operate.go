@@ -16,6 +16,8 @@ type Doubt struct {
 	System   string `json:"system"`
 	Cell     string `json:"cell"`
 	Position uint64 `json:"position"`
+	// Instance names the system's instance that the call went to. It is empty for the unnamed one.
+	Instance string `json:"instance,omitempty"`
 	// Lane is the call's, from its task's plan. It is empty if the call may pass any other.
 	Lane string `json:"lane,omitempty"`
 	// Behind has the first few tasks that wait for it.
@@ -55,6 +57,8 @@ type Resolution struct {
 	Reply json.RawMessage `json:"reply,omitempty"`
 	Void  bool            `json:"void,omitempty"`
 	Why   string          `json:"why"`
+	// Instance names the instance that was checked. The resolution is refused unless that is the Doubt's.
+	Instance string `json:"instance,omitempty"`
 	// Logged says that the reply is copied from the system's log. A further reply that
 	// is unlike it then proves that the call was performed twice.
 	Logged bool `json:"logged,omitempty"`
@@ -76,7 +80,7 @@ type Resolved struct {
 // earlier copy of it had already taken effect.
 var ErrNotInDoubt = errors.New("that call is not in doubt")
 
-// Doubts lists a system's calls in doubt, or with "" every system's, cell by cell and
+// Doubts lists the calls in doubt of a system or a SYSTEM/INSTANCE, or with "" every system's, cell by cell and
 // oldest first. It respects real time. If only some cells answer, it returns their
 // doubts and an *UnreachedError.
 func (c *Client) Doubts(ctx context.Context, system string) ([]Doubt, error) {

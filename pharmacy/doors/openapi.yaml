@@ -247,6 +247,7 @@ paths:
                     The reply is copied from the system's log, so a further reply that is unlike it counts as a second dose.
                     Without this it is taken for a person's word, whatever its ref. It is refused beside void.
                 void: {type: boolean, description: The call never happened and never will.}
+                instance: {type: string, description: "The instance that was checked. Unless it is the doubt's, the answer is 422."}
                 redeliveries: {type: integer, minimum: 0, description: "With void, the doubt's, as it was listed before the system was checked. If there have been more, the answer is 422."}
                 why: {type: string, maxLength: 1000}
       responses:
@@ -255,7 +256,7 @@ paths:
           description: That call is not in doubt.
           content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
         "422":
-          description: The call has had a reply that says otherwise, or more redeliveries. The list of doubts shows both. Nothing changed.
+          description: The call has had a reply that says otherwise, or more redeliveries, or went to another instance. The list of doubts shows each. Nothing changed.
           content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
         "413": {$ref: "#/components/responses/TooLarge"}
         "415": {$ref: "#/components/responses/NotJSON"}
@@ -310,7 +311,7 @@ paths:
       summary: List this cell's calls in doubt at the token's hospitals, oldest first
       description: "Role: pharmacist."
       parameters:
-        - {name: system, in: query, schema: {$ref: "#/components/schemas/System"}}
+        - {name: system, in: query, description: "A system, or SYSTEM/INSTANCE.", schema: {type: string}}
       responses:
         "200":
           description: The calls. Here and at the routes of incidents, the header Unidose-Cells lists the cells that there are to ask, with commas between their names, and Unidose-Cell names this one.
@@ -387,6 +388,7 @@ paths:
                 void: {type: boolean, description: The log has a line that calls it void.}
                 request: {type: object, description: "The request of the first performance, from which an order that no record explains is rebuilt."}
                 at_us: {type: integer, description: "When that was, in Unix microseconds."}
+                instance: {type: string, description: The instance whose log it is.}
                 last_at_us: {type: integer, description: "When the last performance was, if there were several. A repeated dose counts from then."}
       responses:
         "204": {description: It has been weighed.}
@@ -408,7 +410,7 @@ paths:
       summary: Read the next attempts that this cell has made at one system's calls, to hold against its action log
       description: "Role: pharmacist. It goes by slots, as an export does. The page after slot 0 also covers the orders in flight. Read the pages of deferred orders next, and then the slots up to the last of the last of those."
       parameters:
-        - {name: system, in: query, schema: {$ref: "#/components/schemas/System"}}
+        - {name: system, in: query, description: "A system. SYSTEM/INSTANCE lists the same attempts, with the ended_epoch of that instance.", schema: {type: string}}
         - {name: parked, in: query, description: "An earlier page's parked, to read the next deferred orders in place of slots.", schema: {type: string}}
         - $ref: "#/components/parameters/After"
       responses:
@@ -960,6 +962,7 @@ components:
             With earlier_stands, nothing is sent, because an incident proves that an earlier attempt was performed.
         resend_until: {type: string, format: date-time, description: "When sent_again turns into fails. It is left out if the order can no longer fail."}
         redeliveries: {type: integer, description: "How often the call has been sent again under its idempotency key. It is left out if never."}
+        instance: {type: string, description: "The instance that the call went to. It is left out for the unnamed one."}
         listed_us: {type: integer, description: "When this list was made, in Unix microseconds."}
     Incident:
       type: object
@@ -1013,6 +1016,7 @@ components:
               epoch: {type: integer}
               sent_us: {type: integer}
               answered_us: {type: integer}
+              instance: {type: string}
         through: {type: integer}
         last: {type: integer}
         unfinished:

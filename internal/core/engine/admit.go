@@ -71,6 +71,8 @@ const (
 	TooLate
 	// Redelivered: the call that was to be void has been sent again since it was listed.
 	Redelivered
+	// OtherInstance: the call went to another instance than the one that was checked.
+	OtherInstance
 	// OtherTask: the cancellation's particulars are not those of the task with its id.
 	OtherTask
 	// NoTask, NotOverridable and WasCancelled refuse a new override, for what its first is.

@@ -154,6 +154,9 @@ func (e *Engine) resolve(resolve *wire.Resolve) Receipt {
 	if call == nil || !call.inDoubt() {
 		return Receipt{Refusal: NotInDoubt}
 	}
+	if resolve.Instance != call.Instance {
+		return Receipt{Refusal: OtherInstance}
+	}
 	body := resolve.Reply.Body
 	if call.contradicts(body, resolve.Logged) {
 		return Receipt{Refusal: Replied}

@@ -300,3 +300,28 @@ func TestAShortReplyDropsItsVoteOnlyIfItIsBelieved(t *testing.T) {
 		}
 	}
 }
+
+func TestAFindingAtOneInstanceSettlesNoCallOfAnother(t *testing.T) {
+	c := eastAndWest(t)
+	placeAt(c, "h1", "o1")
+	c.WantSent("cabinet/east", "o1")
+	c.Close("cabinet/east")
+	c.TimeOut()
+	call := c.Call("cabinet", "o1", 1)
+	resolve := func(instance, reply string) engine.Refusal {
+		return c.Commit(&wire.Command{Kind: &wire.Command_Resolve{Resolve: &wire.Resolve{Reply: &wire.Reply{Call: call, Body: []byte(reply)}, Instance: instance}}}).Refusal
+	}
+	for _, instance := range []string{"", "west"} {
+		if resolve(instance, "") != engine.OtherInstance || resolve(instance, et.Empty) != engine.OtherInstance {
+			t.Fatalf("a finding at %q was not refused", instance)
+		}
+	}
+	resolve("east", et.Released)
+	c.Want("o1", "dispensed")
+	for incidents, instance := range []string{"west", "east"} {
+		c.Commit(&wire.Command{Kind: &wire.Command_Evidence{Evidence: &wire.Evidence{Call: call, Void: true, Instance: instance}}})
+		if c.OpenIncidents() != incidents {
+			t.Errorf("after a void in the log of %s there are %d incidents", instance, c.OpenIncidents())
+		}
+	}
+}

@@ -246,7 +246,9 @@ func (e *Engine) weighEvidence(evidence *wire.Evidence) (request []byte) {
 	case !made:
 		return e.weighUnrecorded(evidence)
 	case len(evidence.Replies) == 0:
-		e.weigh(a, nil, informant{person: evidence.By})
+		if evidence.Instance == a.call().Instance { // That another never performed it is no news.
+			e.weigh(a, nil, informant{person: evidence.By})
+		}
 	default:
 		e.weighPerformances(a, evidence)
 	}

@@ -40,6 +40,8 @@ type Action struct {
 	LatencyMS float64         `json:"latency_ms,omitempty"`
 	Void      bool            `json:"void,omitempty"`
 	Ignored   bool            `json:"ignored,omitempty"`
+	// Instance names the one whose log has the line. It is for the reader to fill in.
+	Instance string `json:"-"`
 }
 
 // WithRef begins a reply with a reference of its own, as a real system's receipt has. It

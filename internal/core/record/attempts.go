@@ -10,6 +10,8 @@ import (
 // Attempt is what a cell knows of one attempt at a call, to hold against an action log.
 type Attempt struct {
 	Call string `json:"call"`
+	// Instance names the one that it went to.
+	Instance string `json:"instance,omitempty"`
 	// Stage is Sent, Answered or Void.
 	Stage string `json:"stage"`
 	// Why is a person's reason, if it was a person who gave the answer.
@@ -41,10 +43,10 @@ func (r *Record) Attempts(system string) (attempts []Attempt) {
 
 func attemptsAt(task *wire.Task, name string, call *wire.Call) (attempts []Attempt) {
 	for number := call.Voids - min(call.Voids, maxListedVoids); number < call.Voids; number++ {
-		attempts = append(attempts, Attempt{Call: engine.AttemptID(task, name, number+1), Stage: Void})
+		attempts = append(attempts, Attempt{Call: engine.AttemptID(task, name, number+1), Instance: call.Instance, Stage: Void})
 	}
 	for _, settled := range task.Settled {
-		void := Attempt{Call: settled.Call, Stage: Void}
+		void := Attempt{Call: settled.Call, Instance: call.Instance, Stage: Void}
 		if engine.CallName(settled.Call) == name && len(settled.Reply) == 0 && !slices.Contains(attempts, void) {
 			attempts = append(attempts, void)
 		}
@@ -53,7 +55,7 @@ func attemptsAt(task *wire.Task, name string, call *wire.Call) (attempts []Attem
 		return attempts
 	}
 	latest := Attempt{
-		Call: engine.AttemptID(task, name, call.Voids+1), Stage: stages[call.Stage],
+		Call: engine.AttemptID(task, name, call.Voids+1), Instance: call.Instance, Stage: stages[call.Stage],
 		Performed: len(engine.ProofOf(call.Binding)) > 0, Epoch: call.Epoch, SentUS: task.StampUs + call.BoundAfterUs,
 	}
 	if call.Stage == wire.Call_ANSWERED {

@@ -1,6 +1,8 @@
 package record
 
 import (
+	"strings"
+
 	"larchfield.example/unidose/internal/core/app"
 	"larchfield.example/unidose/internal/core/engine"
 )
@@ -23,7 +25,7 @@ type Listing struct {
 	Last    uint64 `json:"last"`
 	// Parked asks for the next page of parked tasks, and is empty if there is none.
 	Parked string `json:"parked,omitempty"`
-	// EndedEpoch is the latest of the system's epochs that is over.
+	// EndedEpoch is the latest of the instance's epochs that is over.
 	EndedEpoch uint64 `json:"ended_epoch"`
 	// NowUS is the leader's clock.
 	NowUS int64 `json:"now_us"`
@@ -53,9 +55,13 @@ type Unfinished struct {
 
 // BeginListing takes what the engine has only in memory. A view of this same moment must Fill the
 // page. It is the one after that slot or, if parked is an earlier page's Parked, of parked tasks.
-func BeginListing(e *engine.Engine, system string, after uint64, parked string) *Listing {
+//
+// The label picks only the epoch. A page has the attempts at all of the system's instances, so one
+// reading serves for all their logs, and shows if a log is another's.
+func BeginListing(e *engine.Engine, label string, after uint64, parked string) *Listing {
+	system, _, _ := strings.Cut(label, "/")
 	l := &Listing{Cell: e.Cell(), Attempts: []Attempt{}, NowUS: e.StampUS(), Last: e.LastSlot(), system: system, from: parked, after: after}
-	epoch := e.Epoch(system)
+	epoch := e.Epoch(label)
 	if l.EndedEpoch = epoch.GetNumber(); epoch.GetOpen() {
 		l.EndedEpoch--
 	}

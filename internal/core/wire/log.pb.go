@@ -2331,7 +2331,9 @@ type Resolve struct {
 	// The reply is copied from the system's log, so it is the system's word and not the person's.
 	Logged bool `protobuf:"varint,5,opt,name=logged,proto3" json:"logged,omitempty"`
 	// As the list of doubts had it, before the person looked. A void is refused if there have been more.
-	Redeliveries  uint32 `protobuf:"varint,520,opt,name=redeliveries,proto3" json:"redeliveries,omitempty"`
+	Redeliveries uint32 `protobuf:"varint,520,opt,name=redeliveries,proto3" json:"redeliveries,omitempty"`
+	// The name of the instance that was checked. It is refused unless the call went there.
+	Instance      string `protobuf:"bytes,540,opt,name=instance,proto3" json:"instance,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2406,6 +2408,13 @@ func (x *Resolve) GetRedeliveries() uint32 {
 		return x.Redeliveries
 	}
 	return 0
+}
+
+func (x *Resolve) GetInstance() string {
+	if x != nil {
+		return x.Instance
+	}
+	return ""
 }
 
 var File_log_proto protoreflect.FileDescriptor
@@ -2611,14 +2620,15 @@ const file_log_proto_rawDesc = "" +
 	"\arefused\x18\x88\x04 \x01(\bR\arefused\x12\x1a\n" +
 	"\bno_reply\x18\x8a\x04 \x01(\bR\anoReply\x12%\n" +
 	"\x0eretry_after_ms\x18\x89\x04 \x01(\rR\fretryAfterMs\x12\x16\n" +
-	"\x06secret\x18< \x01(\x06R\x06secret\"\xa3\x01\n" +
+	"\x06secret\x18< \x01(\x06R\x06secret\"\xc0\x01\n" +
 	"\aResolve\x12$\n" +
 	"\x05reply\x18\x01 \x01(\v2\x0e.unidose.ReplyR\x05reply\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x10\n" +
 	"\x03why\x18\x03 \x01(\tR\x03why\x12\x13\n" +
 	"\x05at_ms\x18\x04 \x01(\x03R\x04atMs\x12\x16\n" +
 	"\x06logged\x18\x05 \x01(\bR\x06logged\x12#\n" +
-	"\fredeliveries\x18\x88\x04 \x01(\rR\fredeliveriesB/Z-larchfield.example/unidose/internal/core/wireb\x06proto3"
+	"\fredeliveries\x18\x88\x04 \x01(\rR\fredeliveries\x12\x1b\n" +
+	"\binstance\x18\x9c\x04 \x01(\tR\binstanceB/Z-larchfield.example/unidose/internal/core/wireb\x06proto3"
 
 var (
 	file_log_proto_rawDescOnce sync.Once

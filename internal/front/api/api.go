@@ -58,7 +58,7 @@ func New(cell string, node Node, h *host.Host) http.Handler {
 	errUncleanPath := &problem{Status: http.StatusBadRequest, Detail: definition.Say("{tenant}, {task}_id and {subject} must not be empty or dots alone")}
 	const tasks = "/v1/{tenant}s/{{tenant}}/{task}s"
 	const task = tasks + "/{{task}_id}"
-	after, copies, system := number("after"), flag("copies"), choice("system", definition.Systems()...)
+	after, copies, system := number("after"), flag("copies"), label("system", definition.Systems())
 	routes := map[string]methods{}
 	for pattern, methods := range map[string]methods{
 		task:                           {http.MethodPut: sending(on(a.submit)), http.MethodGet: on(a.getTask)},

@@ -50,6 +50,16 @@ func choice(name string, values ...string) parameter {
 	}}
 }
 
+// label is one of the systems, alone or as SYSTEM/INSTANCE.
+func label(name string, systems []string) parameter {
+	return parameter{name, func(value string) string {
+		if system, instance, _ := strings.Cut(value, "/"); system != "" && instance != "" {
+			value = system
+		}
+		return choice(name, systems...).check(value)
+	}}
+}
+
 func flag(name string) parameter { return choice(name, "true", "false") }
 
 // maxShownName bounds how much of a client's own text a refusal repeats.

@@ -18,6 +18,8 @@ type Doubt struct {
 	System   string `json:"system"`
 	Cell     string `json:"cell"`
 	Position uint64 `json:"position"`
+	// Instance names the system's instance that the call went to. It is empty for the unnamed one.
+	Instance string `json:"instance,omitempty"`
 	// Lane tells reconcile which calls keep their order.
 	Lane string `json:"lane,omitempty"`
 	// Behind has the first few tasks that wait for it.
@@ -40,12 +42,14 @@ type Doubt struct {
 }
 
 // Doubts lists this cell's calls in doubt at the grant's tenants, oldest first.
-// With a system named, it lists only that system's.
+// With a system or SYSTEM/INSTANCE named, it lists only that one's.
 func (s Service) Doubts(ctx context.Context, grant access.Grant, system string) ([]json.RawMessage, error) {
 	if !grant.Has(access.Resolving) {
 		return nil, ErrForbidden
 	}
-	return s.doubts(ctx, grant, "", func(doubt engine.Doubt) bool { return system == "" || system == doubt.System })
+	return s.doubts(ctx, grant, "", func(doubt engine.Doubt) bool {
+		return system == "" || system == doubt.System || system == wire.Label(doubt.System, doubt.Instance)
+	})
 }
 
 // DoubtsOf lists one task's calls in doubt.
@@ -77,7 +81,7 @@ func (s Service) doubts(ctx context.Context, grant access.Grant, tenant string, 
 				deadline = time.UnixMilli(doubt.DeadlineMS).UTC()
 			}
 			shown, err := record.WithRequest(s.App, Doubt{
-				Call: doubt.Call, System: doubt.System, Lane: doubt.Lane, Cell: task.Cell, Position: task.Position,
+				Call: doubt.Call, System: doubt.System, Instance: doubt.Instance, Lane: doubt.Lane, Cell: task.Cell, Position: task.Position,
 				Behind: append([]string{}, doubt.Behind...), Reply: doubt.Reply, NeedsNobody: doubt.NeedsNobody, ListedUS: listedUS,
 				IfVoid: doubt.IfVoid, ResendUntil: deadline, Redeliveries: doubt.Redeliveries,
 			}, task.Tenant, task.Id, task.Request)
@@ -104,6 +108,8 @@ type Resolution struct {
 	Reply json.RawMessage `json:"reply,omitempty"`
 	Void  bool            `json:"void,omitempty"`
 	Why   string          `json:"why"`
+	// Instance names the instance that was checked. The resolution is refused unless that is the Doubt's.
+	Instance string `json:"instance,omitempty"`
 	// Logged says that the reply is copied from the system's log.
 	Logged bool `json:"logged,omitempty"`
 	// Redeliveries is the Doubt's, as it was listed before the system was checked. A void
@@ -127,7 +133,7 @@ func (s Service) Resolve(ctx context.Context, grant access.Grant, tenant, id str
 	if err := s.checkWhy(r.Why); err != nil {
 		return err
 	}
-	resolve := &wire.Resolve{Reply: &wire.Reply{Call: r.Call, Body: r.Reply}, By: grant.Name, Why: r.Why, Logged: r.Logged, Redeliveries: r.Redeliveries}
+	resolve := &wire.Resolve{Reply: &wire.Reply{Call: r.Call, Body: r.Reply}, By: grant.Name, Why: r.Why, Logged: r.Logged, Redeliveries: r.Redeliveries, Instance: r.Instance}
 	command := &wire.Command{Kind: &wire.Command_Resolve{Resolve: resolve}}
 	return s.refusal(s.Replica.Do(ctx, &replica.Request{Tenant: tenant, Command: command}, DefaultWait))
 }

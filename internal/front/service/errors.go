@@ -27,6 +27,7 @@ var (
 	ErrNotInDoubt     = errors.New("that call is not in doubt")
 	ErrReplied        = errors.New("that call was performed, and its reply says otherwise: the list of doubts shows it")
 	ErrRedelivered    = errors.New("that call was sent again under its key, more often than this resolution allows for: list it, check the system again, and give its redeliveries")
+	ErrOtherInstance  = errors.New("that call went to another instance than this resolution names: check the one that the list of doubts shows, and give it as instance")
 	ErrNoIncident     = errors.New("that call has no incident in this cell")
 	ErrAlreadyClosed  = errors.New("the incident is closed already, so this note was not kept")
 	ErrOutOfStep      = errors.New("the move is not at the stage for that")
@@ -98,6 +99,7 @@ var refusals = map[engine.Refusal]error{
 	engine.NotInDoubt:     ErrNotInDoubt,
 	engine.Replied:        ErrReplied,
 	engine.Redelivered:    ErrRedelivered,
+	engine.OtherInstance:  ErrOtherInstance,
 	engine.NoIncident:     ErrNoIncident,
 	engine.Moving:         ErrUnavailable,
 	engine.OutOfStep:      ErrOutOfStep,

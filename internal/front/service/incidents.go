@@ -96,6 +96,8 @@ type Evidence struct {
 	Call    string            `json:"call"`
 	Replies []json.RawMessage `json:"replies,omitempty"`
 	Void    bool              `json:"void,omitempty"`
+	// Instance names the instance whose log it is.
+	Instance string `json:"instance,omitempty"`
 	// Request and AtUS are those of the first performance. They matter if no record explains it.
 	Request json.RawMessage `json:"request,omitempty"`
 	AtUS    int64           `json:"at_us,omitempty"`
@@ -119,7 +121,7 @@ func (s Service) SubmitEvidence(ctx context.Context, grant access.Grant, tenant,
 	if len(e.Replies) == 0 && !e.Void || len(e.Replies) > engine.MaxEvidenceReplies || slices.ContainsFunc(e.Replies, unfit) {
 		return s.badField("replies", "must be up to 16 objects of up to 4 KiB, and at least one unless void is given")
 	}
-	evidence := &wire.Evidence{Call: e.Call, Void: e.Void, Request: e.Request, AtUs: e.AtUS, LastAtUs: e.LastAtUS, By: grant.Name}
+	evidence := &wire.Evidence{Call: e.Call, Instance: e.Instance, Void: e.Void, Request: e.Request, AtUs: e.AtUS, LastAtUs: e.LastAtUS, By: grant.Name}
 	for _, reply := range e.Replies {
 		evidence.Replies = append(evidence.Replies, reply)
 	}

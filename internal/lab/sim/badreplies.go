@@ -184,7 +184,7 @@ func (w *world) tryToVoidALongReply(c *cell, s *system, doubt engine.Doubt) {
 		w.calls()[index].Harmless || !w.decodeRecord(doubt.Record).Calls[index].Binding.Performed {
 		return
 	}
-	resolve := &wire.Resolve{Reply: &wire.Reply{Call: doubt.Call}, By: "hasty", Why: "no reply came"}
+	resolve := &wire.Resolve{Reply: &wire.Reply{Call: doubt.Call}, Instance: doubt.Instance, By: "hasty", Why: "no reply came"}
 	request := &replica.Request{Command: &wire.Command{Kind: &wire.Command_Resolve{Resolve: resolve}}}
 	w.ask(oneOf(w.random, c.replicas...), request, time.Second, func(answer *replica.Answer) {
 		switch {

@@ -107,7 +107,8 @@ func (w *world) showLog(call string) {
 	if logged.Reply != nil {
 		evidence.Replies = [][]byte{logged.Reply}
 	}
-	tenant, _, _ := engine.ParseCall(call)
+	tenant, _, system := engine.ParseCall(call)
+	evidence.Instance = w.system(system).instanceCalled(call).name
 	request := &replica.Request{Command: &wire.Command{Kind: &wire.Command_Evidence{Evidence: evidence}}}
 	w.ask(oneOf(w.random, w.homeOf(tenant).replicas...), request, time.Second, func(answer *replica.Answer) {
 		if answer == nil || answer.Unavailable {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -178,6 +179,11 @@ func (s *system) checkInstance(in *instance, call string) {
 	if tenant, id, _ := engine.ParseCall(call); !w.mayServe(in, tenant, id) {
 		w.fail("%s goes to %s, which does not serve %s", call, in.label, tenant)
 	}
+}
+
+// instanceCalled returns the one that got an attempt at that call.
+func (s *system) instanceCalled(call string) *instance {
+	return cmp.Or(s.calledAt[call[:strings.LastIndexByte(call, ':')]], s.instances[0])
 }
 
 func (w *world) mayServe(in *instance, tenant, id string) bool {

@@ -61,7 +61,7 @@ func (w *world) guessAtDoubts() {
 				continue
 			}
 			guess := w.load.Guessing.Guess(w.random, doubt.System, w.system(doubt.System).loggedReply(doubt.Call))
-			resolve := &wire.Resolve{Reply: &wire.Reply{Call: doubt.Call, Body: []byte(guess)}, By: guesser, Why: guess}
+			resolve := &wire.Resolve{Reply: &wire.Reply{Call: doubt.Call, Body: []byte(guess)}, Instance: doubt.Instance, By: guesser, Why: guess}
 			request := &replica.Request{Command: &wire.Command{Kind: &wire.Command_Resolve{Resolve: resolve}}}
 			w.logf("a person guesses that %s got %q", doubt.Call, guess)
 			w.ask(oneOf(w.random, c.replicas...), request, time.Second, func(*replica.Answer) {})

@@ -49,7 +49,7 @@ func (s *system) loggedReply(call string) []byte {
 // resolve with no reply says that the call never happened.
 func (w *world) resolve(c *cell, listed engine.Doubt, reply []byte) {
 	call := listed.Call
-	resolve := &wire.Resolve{Reply: &wire.Reply{Call: call, Body: reply}, By: "operator", Why: "reconcile", Logged: reply != nil, Redeliveries: listed.Redeliveries}
+	resolve := &wire.Resolve{Reply: &wire.Reply{Call: call, Body: reply}, By: "operator", Why: "reconcile", Logged: reply != nil, Redeliveries: listed.Redeliveries, Instance: listed.Instance}
 	request := &replica.Request{Command: &wire.Command{Kind: &wire.Command_Resolve{Resolve: resolve}}}
 	w.ask(oneOf(w.random, c.replicas...), request, time.Second, func(answer *replica.Answer) {
 		w.logf("the operator resolves %s as %q", call, reply)

@@ -31,7 +31,10 @@ func (c *cell) demandUnfenced() {
 	for _, s := range w.systems {
 		s.crash()
 		s.start()
-		logs[s.name], despite = s.rotatedLog(), append(despite, s.name+":2")
+		rotated := w.random.IntN(len(s.log) + 1)
+		for _, in := range s.instances {
+			logs[in.label], despite = s.rotatedLog(in, rotated), append(despite, in.label+":2")
+		}
 	}
 	var wholeSince time.Time // The operator says how far back the logs go only when the command asks.
 	pending, running := "the fence is not lifted", false
@@ -44,7 +47,7 @@ func (c *cell) demandUnfenced() {
 			}
 			w.runMover(run, "", func(mover.Mover) error {
 				return operator.Replay{
-					App: w.load.App, Cells: run, Cell: c.name, Logs: logs, Despite: despite, WholeSince: wholeSince,
+					App: w.load.App, Cells: run, Cell: c.name, Configured: w.directory, Logs: logs, Despite: despite, WholeSince: wholeSince,
 					Why: "restored", Say: w.logf, Random: w.random.Uint64, Serial: true,
 				}.Run(context.Background())
 			}, func(err error) {
@@ -52,7 +55,9 @@ func (c *cell) demandUnfenced() {
 					// These logs have never been cut, however late their first lines are.
 					wholeSince = dawn
 					for _, s := range w.systems {
-						despite = append(despite, s.name)
+						for _, in := range s.instances {
+							despite = append(despite, in.label)
+						}
 					}
 					w.reached["old task replayed on the operator's word"]++
 				} else if err != nil && !errors.Is(err, errMoverDied) && !errors.Is(err, errDeclined) && c.furthest().Fence() != nil {
@@ -79,11 +84,13 @@ func asksHowFarBack(err error) bool {
 
 func isFenced(r *replicaNode) bool { return !r.up || r.status().Fence != nil }
 
-// rotatedLog returns the system's action log, as two files.
-func (s *system) rotatedLog() []io.ReaderAt {
+// rotatedLog returns an instance's action log, as two files.
+func (s *system) rotatedLog(in *instance, rotated int) []io.ReaderAt {
 	var files [2]bytes.Buffer
-	rotated := s.w.random.IntN(len(s.log) + 1)
 	for i, action := range s.log {
+		if s.instanceCalled(action.Call) != in {
+			continue
+		}
 		file := &files[min(1, i/max(1, rotated))]
 		encoder := json.NewEncoder(file)
 		if encoder.SetEscapeHTML(false); encoder.Encode(action) != nil {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"text/tabwriter"
 	"time"
 
@@ -23,7 +24,7 @@ func (p *Program) newDoubtsCommand() *cobra.Command {
   {name} doubts run --system {system} --json > doubts.json`,
 		Args: cobra.ExactArgs(1),
 	}
-	system := cmd.Flags().String("system", "", "list only this outside system's calls")
+	system := cmd.Flags().String("system", "", "list only the calls to this outside system, or SYSTEM/INSTANCE")
 	asJSON := cmd.Flags().Bool("json", false, "print a JSON array, which reconcile --void-absent takes")
 	p.operate(cmd, func(ctx context.Context, deployment *config.Deployment, replicas *onceclient.Client) error {
 		if _, err := deployment.System(*system); err != nil && *system != "" {
@@ -52,6 +53,9 @@ func (p *Program) printDoubts(w io.Writer, doubts []onceclient.Doubt, members []
 	if len(doubts) == 0 {
 		_, err := fmt.Fprintln(w, "no call is in doubt")
 		return err
+	}
+	if slices.ContainsFunc(doubts, func(d onceclient.Doubt) bool { return d.Instance != "" }) {
+		members = append([]string{"instance"}, members...)
 	}
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "CALL"+headings(members)+"\tIF NEVER PERFORMED")

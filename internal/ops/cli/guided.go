@@ -46,7 +46,7 @@ func (g *guide) attest(ctx context.Context, logFile string, patience time.Durati
 	if err != nil {
 		return nil, err
 	}
-	if len(doubts) == 0 {
+	if doubts = operator.DoubtsAt(g.system.Instance, doubts); len(doubts) == 0 {
 		g.release()
 		g.cmd.PrintErrln("No call is in doubt, so nothing need be restarted, and calls go on.")
 		return nil, nil

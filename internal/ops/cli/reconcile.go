@@ -25,6 +25,8 @@ is always safe. Wherever the log contradicts what a cell believes of a call, in 
 or not, raise an incident: see the incidents command. Say how many lines were read and
 matched, and warn of answered calls that the log lacks.
 
+Each instance of a system has its own log, which settles only its own calls.
+
 With --void-absent, the calls that DOUBTS_FILE names and the log lacks are settled
 as never performed. Each is then made again, unless it is too late: then its {task}
 fails, and the call is named on standard error. You attest that the list was taken,
@@ -48,7 +50,7 @@ No call is then voided for being absent, since the log can't be held against tha
   {name} reconcile run --system {system} --log {system}.jsonl --void-absent doubts.json`,
 		Args: cobra.ExactArgs(1),
 	}
-	system := cmd.Flags().String("system", "", "the outside system (required)")
+	system := cmd.Flags().String("system", "", "the outside system, or SYSTEM/INSTANCE (required)")
 	cell := cmd.Flags().String("cell", "", "where regions have their own systems, any cell that this one serves")
 	logFile := cmd.Flags().String("log", "", "its whole action log (required)")
 	// --void-absent also settles the calls in doubt that the system never got, so their tasks go on.

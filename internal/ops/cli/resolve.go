@@ -1,17 +1,20 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	"larchfield.example/unidose/internal/core/app"
 	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/ops/operator"
 	"larchfield.example/unidose/internal/setup/config"
 	"larchfield.example/unidose/once/onceclient"
@@ -40,6 +43,7 @@ it stops there.`,
 	flags.BoolVar(&finding.Performed, "performed", false, "the system performed the call")
 	never := flags.Bool("never-performed", false, "it did not, and never will")
 	flags.Uint32Var(&finding.Redeliveries, "redeliveries", 0, "with --never-performed: how many doubts listed, before you checked the system")
+	flags.StringVar(&finding.Instance, "instance", "", "the `NAME` of the instance that you checked; nothing is settled if the call went to another")
 	dryRun := flags.Bool("dry-run", false, "say what would follow, and record nothing")
 	offerReply(cmd, p.App.Recovery.Details, &finding)
 	cobra.CheckErr(cmd.MarkFlagRequired("call"))
@@ -48,7 +52,7 @@ it stops there.`,
 		if finding.Performed == *never {
 			return errors.New("give either --performed or --never-performed")
 		}
-		forecast, err := p.forecast(ctx, replicas, finding)
+		forecast, err := p.forecast(ctx, replicas, &finding)
 		switch {
 		case errors.Is(err, onceclient.ErrNotInDoubt) && !*dryRun: // This may be a repeat, which Resolve can tell.
 		case err != nil:
@@ -71,8 +75,8 @@ it stops there.`,
 	return cmd
 }
 
-// forecast says what will follow from a finding.
-func (p *Program) forecast(ctx context.Context, replicas *onceclient.Client, finding operator.Finding) (string, error) {
+// forecast says what will follow from a finding, and gives that the call's instance unless it names one.
+func (p *Program) forecast(ctx context.Context, replicas *onceclient.Client, finding *operator.Finding) (string, error) {
 	if err := finding.Check(p.App); err != nil {
 		return "", err
 	}
@@ -82,9 +86,13 @@ func (p *Program) forecast(ctx context.Context, replicas *onceclient.Client, fin
 		return "", err
 	}
 	i := slices.IndexFunc(doubts, func(d onceclient.Doubt) bool { return d.Call == finding.Call })
-	switch {
-	case i < 0:
+	if i < 0 {
 		return "", onceclient.ErrNotInDoubt
+	}
+	finding.Instance = cmp.Or(strings.TrimPrefix(finding.Instance, doubts[i].System+"/"), doubts[i].Instance)
+	switch {
+	case finding.Instance != doubts[i].Instance:
+		return "", fmt.Errorf("that call went to %s, so check there", wire.Label(doubts[i].System, doubts[i].Instance))
 	case finding.Performed:
 		return p.App.Say("Once the call is settled as performed, the {task} goes on with that reply, and nothing is sent again."), nil
 	case doubts[i].Reply != nil:

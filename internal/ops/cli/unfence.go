@@ -2,15 +2,18 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/node/replicad"
 	"larchfield.example/unidose/internal/ops/mover"
 	"larchfield.example/unidose/internal/ops/operator"
@@ -43,6 +46,8 @@ But one that was copied too early looks whole, so check your copy against the or
     system had been away for so long, or the calls that are owed to it are never made.
   - Tokens, and revocations of tokens and keys, are first repeated from this folder and
     from the other cells. So use the folder in which they were last changed.
+  - The cell takes up this folder's instances of the systems. A log is needed for each of
+    those, retired or not, and for each that the cell had.
   - Whatever else was done in the lost time is undone.
 
 The other cells are asked where the {tenant}s are. One that moved away in the lost time
@@ -52,7 +57,8 @@ is taken for fenced.`,
 		Args:    cobra.ExactArgs(2),
 	}
 	why, flags := requireWhy(cmd), cmd.Flags()
-	logs := flags.StringArray("log", nil, "a system's action log, as `SYSTEM=FILE`; give every system's, and each file of a rotated one, oldest first")
+	logs := flags.StringArray("log", nil, "an action log, as `SYSTEM[/INSTANCE]=FILE`; give every instance's, and each file of a rotated one, oldest first")
+	folders := flags.StringArray("logs", nil, "a `FOLDER` with SYSTEM.jsonl or SYSTEM-INSTANCE.jsonl for logs that --log does not give")
 	// --despite keeps a false sign of a broken log from leaving the cell fenced. That gain was not
 	// measured. It is off because a call that the log really lacks could be performed twice. Give it
 	// only for a sign that you have checked against the original log. See journal/bugs/R1-replay.md.
@@ -77,7 +83,17 @@ is taken for fenced.`,
 			App: p.App, Cells: operator.Remote{Remote: mover.Remote{Deployment: deployment, Client: replicas, Patience: patience}}, Cell: cell.Name,
 			Logs: map[string][]io.ReaderAt{}, Despite: *despite, WholeSince: *since, RiskTwoOwners: *risk, Why: *why, Say: say, Random: rand.Uint64,
 		}
-		for _, log := range *logs {
+		asking, cancel := context.WithTimeout(ctx, patience)
+		defer cancel()
+		replay.Configured = replicad.Instances(deployment, cell.Name)
+		if replay.Restored, err = operator.Instances(asking, replicas, cell); err != nil {
+			return err
+		}
+		found, err := logsInFolders(*folders, replay.Instances(), *logs)
+		if err != nil {
+			return err
+		}
+		for _, log := range append(found, *logs...) {
 			system, path, _ := strings.Cut(log, "=")
 			file, err := os.Open(path)
 			if err != nil {
@@ -103,6 +119,34 @@ is taken for fenced.`,
 		return nil
 	})
 	return cmd
+}
+
+// logsInFolders returns a LABEL=FILE for each instance that has a file there, and is not among those given.
+func logsInFolders(folders []string, instances []*wire.Instance, given []string) (logs []string, err error) {
+	isGiven := map[string]bool{}
+	for _, log := range given {
+		label, _, _ := strings.Cut(log, "=")
+		isGiven[label] = true
+	}
+	for _, instance := range instances {
+		label, earlier := instance.Label(), ""
+		if isGiven[label] {
+			continue
+		}
+		for _, folder := range folders {
+			path := filepath.Join(folder, config.LogName(label))
+			switch _, err := os.Stat(path); {
+			case errors.Is(err, os.ErrNotExist):
+			case err != nil:
+				return nil, err
+			case earlier != "":
+				return nil, fmt.Errorf("both %s and %s are logs of %s: give its files with --log, oldest first", earlier, path, label)
+			default:
+				logs, earlier = append(logs, label+"="+path), path
+			}
+		}
+	}
+	return logs, nil
 }
 
 // checkKeepsEnough refuses a cell whose settings are from before the file's were lengthened. Its

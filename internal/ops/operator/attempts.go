@@ -26,6 +26,9 @@ const (
 type survey struct {
 	log      *logIndex
 	attested map[string]bool
+	// instance names the one whose log it is, or is nil if log has them all. stray is a call that the log has, and that went to another.
+	instance *string
+	stray    onceclient.CallAttempt
 	// beganUS is when the reading of the log began. Even one that is still being written lacks later calls.
 	beganUS int64
 	// onlyLogged says that nothing rests on a call's absence from the log. unread then counts the records that were not needed.
@@ -51,14 +54,15 @@ type cellSurvey struct {
 	fencedAt, fencedAdmission uint64
 	// endedEpoch is the latest that was over when the survey began.
 	endedEpoch uint64
-	// newest is the last to be sent of the calls that the log has.
-	newest onceclient.CallAttempt
+	// newest is the last to be sent of the calls that the log has. newestAt has that of each instance.
+	newest   onceclient.CallAttempt
+	newestAt map[string]onceclient.CallAttempt
 	// attestedEpoch and attestedSentUS are the latest among the attested calls.
 	attestedEpoch  uint64
 	attestedSentUS int64
 	// lacking has some of the calls that were performed, and that the log lacks. Of those that were
 	// answered, the next two are the one that was answered first and the one with the lowest epoch.
-	lacking                     []string
+	lacking                     []onceclient.CallAttempt
 	firstLacking, oldestLacking *onceclient.CallAttempt
 	// onWord has the calls that a person said were performed, and that the log lacks.
 	onWord []onceclient.CallAttempt
@@ -156,7 +160,7 @@ func (s *survey) take(page onceclient.CallAttempts) {
 	if cell == nil {
 		cell = &cellSurvey{
 			takenUS: page.TakenUS, expiredUS: page.ExpiredUS, endedEpoch: page.EndedEpoch, fencedAt: page.FencedAt, fencedAdmission: page.FencedAdmission,
-			unfinished: map[uint64]bool{}, unplaced: map[uint64]bool{}, firstInFlight: math.MaxUint64,
+			unfinished: map[uint64]bool{}, unplaced: map[uint64]bool{}, firstInFlight: math.MaxUint64, newestAt: map[string]onceclient.CallAttempt{},
 		}
 		s.cells[page.Cell] = cell
 	}
@@ -176,6 +180,12 @@ func (s *survey) take(page onceclient.CallAttempts) {
 
 func (s *survey) takeAttempt(cell *cellSurvey, attempt onceclient.CallAttempt) {
 	hash, answered := xxhash.Sum64String(attempt.Call), attempt.Stage == onceclient.Answered
+	if s.instance != nil && attempt.Instance != *s.instance {
+		if s.log.lacksMeeting(hash) {
+			s.stray = attempt
+		}
+		return
+	}
 	performed, voided := s.log.meet(hash, answered)
 	// A reply that an earlier reconcile took from the log is the system's own word.
 	onWord := attempt.Why != "" && attempt.Why != whyPerformed
@@ -189,6 +199,9 @@ func (s *survey) takeAttempt(cell *cellSurvey, attempt onceclient.CallAttempt) {
 	case performed:
 		if cell.past(attempt.SentUS) > cell.newest.SentUS {
 			cell.newest = attempt
+		}
+		if cell.past(attempt.SentUS) > cell.newestAt[attempt.Instance].SentUS {
+			cell.newestAt[attempt.Instance] = attempt
 		}
 	case voided:
 	case answered && onWord:
@@ -216,7 +229,7 @@ func (c *cellSurvey) isRecent(action *outside.Action) bool {
 
 func (c *cellSurvey) lacks(attempt onceclient.CallAttempt) {
 	if len(c.lacking) < maxLacking {
-		c.lacking = append(c.lacking, attempt.Call)
+		c.lacking = append(c.lacking, attempt)
 	}
 	if attempt.Stage != onceclient.Answered {
 		return

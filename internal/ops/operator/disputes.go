@@ -113,6 +113,7 @@ func (s *submitter) submit(ctx context.Context, evidence *onceclient.Evidence) {
 	if _, refused := s.refused.Load(tenant); refused || system != s.System || app.CheckName("tenant", tenant) != nil || app.CheckTaskID("id", id) != nil {
 		return // The system has other callers too.
 	}
+	evidence.Instance = s.Instance
 	for i, reply := range evidence.Replies {
 		evidence.Replies[i] = asEvidence(s.App, call, reply)
 	}

@@ -48,10 +48,10 @@ func (s *search) findLives() error {
 	if len(s.wanted)+len(s.old) == 0 {
 		return nil
 	}
-	for _, system := range s.App.Systems() {
-		_, err := s.read(system, func(action *outside.Action, file io.ReaderAt, at extent) {
+	for _, in := range s.Instances() {
+		_, err := s.read(in, func(action *outside.Action, file io.ReaderAt, at extent) {
 			if task := taskOf(action.Call); (s.wanted[task] || s.old[task] || s.overridden[task]) && performed(action) && engine.IsCallID(s.App.Rules, action.Call) {
-				if len(s.files) == 0 || s.files[len(s.files)-1] != file {
+				if file := (logFile{file, in.Name}); len(s.files) == 0 || s.files[len(s.files)-1] != file {
 					s.files = append(s.files, file)
 				}
 				s.places = append(s.places, place{task, at, int32(len(s.files) - 1)})
@@ -126,6 +126,7 @@ func (s *search) livesOf(task uint64) (lives [][]outside.Action, err error) {
 		if err != nil || taskOf(line.Call) != task {
 			return nil, errors.New("an action log has changed since it was first read: give copies of the files")
 		}
+		line.Instance = s.files[s.places[i].file].instance
 		line.AtUS = s.cellTimeOf(&line)
 		lines = append(lines, line)
 	}
@@ -183,7 +184,7 @@ func (s *search) cellTimeOf(line *outside.Action) (us int64) {
 	if us = timeOf(line); us == 0 || us > s.cell.nowUS {
 		return cmp.Or(us, math.MaxInt64) // The cell takes either for now.
 	}
-	return us + s.slowUS[system]
+	return us + s.slowUS[wire.Label(system, line.Instance)]
 }
 
 func hasCall(lines []outside.Action, name string) bool {
@@ -218,10 +219,15 @@ func (s *search) checkLife(task uint64, lines []outside.Action) (sound bool) {
 // checkReach is for a task that acted before the retention began. A call that it seems to owe may
 // be in a file that was rotated away, and would then be made twice.
 func (s *search) checkReach(lines []outside.Action, acted outside.Action) {
+	tenant, _, _ := engine.ParseCall(acted.Call)
 	for _, spec := range s.App.Rules.Calls() {
-		system := engine.SystemOf(spec.Name)
-		if firstUS, dated := s.firstUS[system]; !spec.Harmless && s.mayOwe(lines, spec) && (!dated || firstUS+s.slowUS[system] > acted.AtUS) {
-			s.suspectOnce(system, "its log begins after %.300s, so it may lack a call that followed that one", acted.Call)
+		if spec.Harmless || !s.mayOwe(lines, spec) {
+			continue
+		}
+		for _, label := range s.logsOf(engine.SystemOf(spec.Name), tenant) {
+			if firstUS, dated := s.firstUS[label]; !dated || firstUS+s.slowUS[label] > acted.AtUS {
+				s.suspectOnce(label, "its log begins after %.300s, so it may lack a call that followed that one", acted.Call)
+			}
 		}
 	}
 }
@@ -266,7 +272,7 @@ func (s *search) attemptsOf(lines []outside.Action) (attempts []*wire.Evidence) 
 	found, seen := findings{}, map[uint64]bool{}
 	for _, line := range lines {
 		if found[line.Call] == nil {
-			attempts = append(attempts, &wire.Evidence{Call: line.Call})
+			attempts = append(attempts, &wire.Evidence{Call: line.Call, Instance: line.Instance})
 		}
 		_ = found.add(&line, seen) // It refuses only a line that was not performed.
 	}

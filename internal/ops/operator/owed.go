@@ -67,15 +67,24 @@ func (s *search) mayOwe(lines []outside.Action, spec engine.CallSpec) bool {
 	return spec.Follows == "" || s.App.Recovery.Owes == nil || s.App.Recovery.Owes(spec.Name, replies)
 }
 
+// logsOwed labels the logs that should have the calls of systemsOwed.
+func (s *search) logsOwed(lines []outside.Action) (labels []string) {
+	tenant, _, _ := engine.ParseCall(lines[0].Call)
+	for _, system := range s.systemsOwed(lines) {
+		labels = append(labels, s.logsOf(system, tenant)...)
+	}
+	return labels
+}
+
 // checkSeams looks for an owed call that fell due between two files of its log. A file that was
 // left out there would have it.
 func (s *search) checkSeams(lines []outside.Action, acted outside.Action) {
-	for _, system := range s.systemsOwed(lines) {
-		actedUS, endUS := acted.AtUS-s.slowUS[system], int64(0)
-		for i, file := range s.Logs[system] {
+	for _, label := range s.logsOwed(lines) {
+		actedUS, endUS := acted.AtUS-s.slowUS[label], int64(0)
+		for i, file := range s.Logs[label] {
 			span := s.spans[file]
 			if endUS != 0 && endUS < actedUS && actedUS < span.firstUS {
-				s.suspectOnce(fmt.Sprint(system, ":", i+1), "a file may be missing before this one, since the log lacks a call that was due then, after %.300s", acted.Call)
+				s.suspectOnce(fmt.Sprint(label, ":", i+1), "a file may be missing before this one, since the log lacks a call that was due then, after %.300s", acted.Call)
 			}
 			endUS = max(endUS, span.lastUS)
 		}
@@ -93,10 +102,10 @@ func (s *search) checkOld() error {
 		if s.isCovered(&lines[len(lines)-1]) || s.unfinished[task] || s.onWord[task] {
 			continue
 		}
-		for _, system := range s.systemsOwed(lines) {
+		for _, label := range s.logsOwed(lines) {
 			// Logs are rotated at different times, so one that begins later says nothing of the call.
-			if line := lines[len(lines)-1]; s.firstUS[system]+s.slowUS[system] <= line.AtUS {
-				s.suspectOnce(system+":old", "a call is owed after %.300s, which is older than retention, so it is made only with --whole-since", line.Call)
+			if line := lines[len(lines)-1]; s.firstUS[label]+s.slowUS[label] <= line.AtUS {
+				s.suspectOnce(label+":old", "a call is owed after %.300s, which is older than retention, so it is made only with --whole-since", line.Call)
 			}
 		}
 	}

@@ -46,12 +46,14 @@ type Service interface {
 	CellsDeployed() []string
 }
 
-// Reconciliation holds one system's action log against what the cells believe. It settles
+// Reconciliation holds one instance's action log against what the cells believe. It settles
 // the calls in doubt, and raises an incident for each belief that the log contradicts.
 type Reconciliation struct {
 	App    *app.Definition
 	System string
-	Log    io.ReadSeeker
+	// Instance is empty for the unnamed one.
+	Instance string
+	Log      io.ReadSeeker
 	// VoidAbsent was listed before the system's last restart, and Log is read
 	// after it. So a call that is here and not in Log can no longer arrive.
 	// It is nil if nothing is attested, and empty if nothing was in doubt.
@@ -76,7 +78,7 @@ type Reconciliation struct {
 // NewReconciliation returns one for that system of the deployment.
 func NewReconciliation(deployment *config.Deployment, system *config.System, log io.ReadSeeker, voidAbsent []onceclient.Doubt) Reconciliation {
 	r := Reconciliation{
-		App: deployment.App, System: system.Name, Log: log,
+		App: deployment.App, System: system.Name, Instance: system.Instance, Log: log,
 		Total: deployment.Ordering == config.OrderingTotal, OneConnection: !system.HasSockets(),
 	}
 	for _, cell := range deployment.Cells {
@@ -133,6 +135,7 @@ func (r Reconciliation) Run(ctx context.Context, service Service) (Tally, error)
 	if err != nil && !partial {
 		return Tally{}, err
 	}
+	doubts = DoubtsAt(r.Instance, doubts)
 	// The log would not be held against the other cells' records, so a cut one could pass for whole.
 	for _, cell := range service.CellsDeployed() {
 		if !slices.Contains(r.Configured, cell) {
@@ -151,6 +154,11 @@ func (r Reconciliation) Run(ctx context.Context, service Service) (Tally, error)
 	}
 	tally, err := r.settle(ctx, service, doubts)
 	return tally, cmp.Or(err, incomplete)
+}
+
+// DoubtsAt keeps those of a system's doubts that are the named instance's.
+func DoubtsAt(instance string, doubts []onceclient.Doubt) []onceclient.Doubt {
+	return slices.DeleteFunc(slices.Clone(doubts), func(doubt onceclient.Doubt) bool { return doubt.Instance != instance })
 }
 
 func (r Reconciliation) settle(ctx context.Context, service Service, doubts []onceclient.Doubt) (tally Tally, err error) {
@@ -202,11 +210,16 @@ func (r Reconciliation) settle(ctx context.Context, service Service, doubts []on
 func (r Reconciliation) survey(ctx context.Context, service Service, log *logIndex, began time.Time) (*survey, error) {
 	s := newSurvey(log, callsOf(r.VoidAbsent))
 	s.beganUS, s.onlyLogged = began.UnixMicro(), r.VoidAbsent == nil
-	return s, s.run(ctx, r.Cells, false, func(ctx context.Context, cell string, after uint64, parked string) (onceclient.CallAttempts, error) {
+	s.instance = &r.Instance
+	err := s.run(ctx, r.Cells, false, func(ctx context.Context, cell string, after uint64, parked string) (onceclient.CallAttempts, error) {
 		ctx, cancel := r.patiently(ctx)
 		defer cancel()
-		return listAttempts(ctx, service, cell, r.System, after, parked)
+		return listAttempts(ctx, service, cell, wire.Label(r.System, r.Instance), after, parked)
 	})
+	if err == nil && s.stray.Call != "" && log.matched() == 0 {
+		err = fmt.Errorf("%s is a call to %s, so this is the wrong log", s.stray.Call, wire.Label(r.System, s.stray.Instance))
+	}
+	return s, err
 }
 
 func (r Reconciliation) patiently(ctx context.Context) (context.Context, context.CancelFunc) {
@@ -311,6 +324,7 @@ func (r Reconciliation) apply(ctx context.Context, service Service, queues [][]v
 			for _, v := range queue {
 				ctx, cancel := r.patiently(ctx)
 				tenant, id := v.doubt.Task()
+				v.resolution.Instance = r.Instance
 				err := service.Resolve(ctx, tenant, id, v.resolution)
 				cancel()
 				switch {

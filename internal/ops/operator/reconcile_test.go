@@ -229,3 +229,20 @@ func TestEvidenceThatIsNotTakenHoldsBackOnlyItsOwnHospitalsVoids(t *testing.T) {
 		t.Errorf("it settled %q (%v), with error %v", service.calls, tally, err)
 	}
 }
+
+func TestALogVoidsOnlyItsOwnInstancesCalls(t *testing.T) {
+	for instance, want := range map[string]string{"": "1", "east": "2", "west": "3"} {
+		service := inDoubt(3)
+		service.doubts[1].Instance, service.doubts[2].Instance = "east", "west"
+		service.attempts = []onceclient.CallAttempt{{Call: callAt(9), Instance: "north", Stage: onceclient.Answered}}
+		r := Reconciliation{App: Pharmacy, System: "cabinet", Instance: instance, Cells: []string{"a"}, VoidAbsent: inDoubt(3).doubts}
+		r.Log = strings.NewReader(`{"call":"` + callAt(9) + `","reply":{"ref":"r"}}` + "\n")
+		if _, err := r.Run(t.Context(), service); err == nil || !strings.Contains(err.Error(), "cabinet/north, so this is the wrong log") || service.settled != nil {
+			t.Errorf("north's log for %q settled %v, and gave %v", instance, service.settled, err)
+		}
+		r.Log = strings.NewReader("")
+		if _, err := r.Run(t.Context(), service); err != nil || strings.Join(service.settled, " ") != want {
+			t.Errorf("the log of %q settled %v (%v), want %s", instance, service.settled, err, want)
+		}
+	}
+}

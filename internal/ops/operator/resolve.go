@@ -20,7 +20,8 @@ type Finding struct {
 	Call, Why string
 	// Performed is false for a call that never happened and never will.
 	Performed bool
-	// Redeliveries is as in onceclient.Resolution.
+	// Instance and Redeliveries are as in onceclient.Resolution.
+	Instance     string
 	Redeliveries uint32
 	// Details are for an application that makes the lost reply from them, by their names.
 	// For any other, Reply has the fields of that reply as a JSON object.
@@ -36,7 +37,7 @@ func Resolve(ctx context.Context, a *app.Definition, service Service, finding Fi
 	if err != nil {
 		return onceclient.Resolved{}, err
 	}
-	resolution := onceclient.Resolution{Call: finding.Call, Reply: reply, Void: !finding.Performed, Why: finding.Why, Redeliveries: finding.Redeliveries}
+	resolution := onceclient.Resolution{Call: finding.Call, Reply: reply, Void: !finding.Performed, Why: finding.Why, Redeliveries: finding.Redeliveries, Instance: finding.Instance}
 	if err := service.Resolve(ctx, tenant, id, resolution); err != nil && !errors.Is(err, onceclient.ErrNotInDoubt) {
 		return onceclient.Resolved{}, err
 	}

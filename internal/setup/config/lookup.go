@@ -66,8 +66,11 @@ func (s *System) ActionLog() string {
 	if s.Standin == nil {
 		return ""
 	}
-	return filepath.Join(s.Standin.Data, strings.Replace(s.Label(), "/", "-", 1)+".jsonl")
+	return filepath.Join(s.Standin.Data, LogName(s.Label()))
 }
+
+// LogName is the usual name of the file that has an instance's action log.
+func LogName(label string) string { return strings.Replace(label, "/", "-", 1) + ".jsonl" }
 
 // ListenAddress returns where a node that is reached at address should listen.
 // Loopback stays private. Any other host may be a name or a translated address

@@ -31,10 +31,13 @@ func (d *Deployment) SystemOf(name, cell string) (*System, error) {
 		}
 		found = &d.Systems[i]
 	}
-	if found == nil {
-		return nil, d.missing("system", name)
+	if found != nil {
+		return found, nil
 	}
-	return found, nil
+	if first, err := d.System(name); err == nil && first.Label() != name {
+		return nil, fmt.Errorf("%s has instances: name one, such as %s", name, first.Label())
+	}
+	return nil, d.missing("system", name)
 }
 
 // Part returns the deployment cut down to those cells and the systems that they

@@ -65,7 +65,7 @@ function confirmation(doubt, user, finding, answers, back) {
   const [tenant, id] = [doubt[names.tenant], doubt[names.id]];
   // The reply stays text, because parsing it would round its large numbers.
   const verdict = finding.reply ? `"reply":${finding.reply(answers, doubt)}` : `"void":true,"redeliveries":${doubt.redeliveries ?? 0}`;
-  const resolution = `{"call":${JSON.stringify(doubt.call)},"why":${JSON.stringify(why)},${verdict}}`;
+  const resolution = `{"call":${JSON.stringify(doubt.call)},"instance":${JSON.stringify(doubt.instance ?? '')},"why":${JSON.stringify(why)},${verdict}}`;
   async function send({ target: button }) {
     button.disabled = true;
     const { status, body } = await ask(`${taskPath(doubt)}/resolutions`, { post: resolution });

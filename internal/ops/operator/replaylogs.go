@@ -1,0 +1,92 @@
+package operator
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+// A restored cell has forgotten who was reassigned, so any instance that it or the configuration
+// has may have been called in the lost time. A replay needs the logs of them all.
+
+// Instances lists those whose logs are needed. One that only the cell has is retired.
+func (r Replay) Instances() []*wire.Instance {
+	all, listed := slices.Clone(r.Configured.GetList()), byLabel(r.Configured.GetList())
+	for _, system := range r.App.Systems() {
+		if !slices.ContainsFunc(all, func(in *wire.Instance) bool { return in.System == system }) {
+			listed[system] = &wire.Instance{System: system, Rest: true}
+			all = append(all, listed[system])
+		}
+	}
+	for _, in := range r.Restored.GetList() {
+		if listed[in.Label()] == nil {
+			all = append(all, &wire.Instance{System: in.System, Name: in.Name})
+		}
+	}
+	return all
+}
+
+func byLabel(instances []*wire.Instance) map[string]*wire.Instance {
+	found := make(map[string]*wire.Instance, len(instances))
+	for _, in := range instances {
+		found[in.Label()] = in
+	}
+	return found
+}
+
+func (r Replay) checkLogsAreGiven() error {
+	needed := byLabel(r.Instances())
+	labels := slices.Sorted(maps.Keys(needed))
+	for _, label := range slices.Sorted(maps.Keys(r.Logs)) {
+		if needed[label] == nil {
+			return fmt.Errorf("there is no system %q, only %s", label, someOf(labels))
+		}
+	}
+	if missing := slices.DeleteFunc(labels, func(label string) bool { return len(r.Logs[label]) > 0 }); len(missing) > 0 {
+		return fmt.Errorf("the action log of %s is missing: give it with --log %s=FILE", someOf(missing), missing[0])
+	}
+	return nil
+}
+
+func someOf(labels []string) string {
+	if more := len(labels) - maxSigns; more > 0 {
+		return fmt.Sprintf("%s and %d more", someOf(labels[:maxSigns]), more)
+	}
+	return strings.Join(labels, ", ")
+}
+
+// recallInstances keeps the calls that follow the fence from going to instances that have been replaced.
+func (r Replay) recallInstances(ctx context.Context) error {
+	wanted := r.Instances()
+	if r.Restored == nil || maps.EqualFunc(byLabel(r.Restored.List), byLabel(wanted), (*wire.Instance).EqualVT) {
+		return nil
+	}
+	r.Say("giving cell %s the configuration's instances", r.Cell)
+	return r.Cells.Act(ctx, r.Cell, &wire.Act{Id: r.Random() | 1, Why: r.Why, Kind: &wire.Act_Assign{Assign: &wire.Instances{List: wanted}}})
+}
+
+// A tenantAt is a tenant of one system. With no tenant, it stands for all that no instance lists.
+type tenantAt struct{ system, tenant string }
+
+func (s *search) noteServed(in *wire.Instance) {
+	for _, tenant := range in.Tenants {
+		s.serving[tenantAt{in.System, tenant}] = in.Label()
+	}
+	if in.Rest {
+		s.serving[tenantAt{in.System, ""}] = in.Label()
+	}
+}
+
+// logsOf labels the system's logs that might have a call of the tenant: that of its instance, and each that has any other.
+func (s *search) logsOf(system, tenant string) []string {
+	labels := s.loggedIn[system][tenant]
+	if own := cmp.Or(s.serving[tenantAt{system, tenant}], s.serving[tenantAt{system, ""}]); own != "" && !slices.Contains(labels, own) {
+		return append(slices.Clip(labels), own)
+	}
+	return labels
+}
