@@ -56,6 +56,7 @@ func TestTheRulesAndTheDashboardNameOnlyWhatExists(t *testing.T) {
 	c.awaitProbe("a1", "/metrics", 200, `unidose_order_answers_total{cell="a",node="a1",outcome="dispensed",zone="z1"} 1`)
 	c.awaitProbe("a5", "/metrics", 200, `unidose_recent_call_seconds{cell="a",node="a5",percentile="50",system="register"`)
 	c.awaitProbe("shim-cabinet", "/metrics", 200, `unidose_shim_forwarded_total{node="shim-cabinet",system="cabinet"} 1`)
+	wantProblem(t, "an empty order", c.caller.send("a5", "PUT", pathOf(newOrder("o-2", "p1", "d0003", 1)), []byte(`{}`)), 400, "patient")
 	exposed := string(c.probe("a5", "/metrics").body) + string(c.probe("shim-cabinet", "/metrics").body)
 
 	read := func(path string) string {

@@ -107,7 +107,7 @@ func TestAReplyOf66000BytesHoldsUpOnlyItsOwnOrder(t *testing.T) {
 	traffic.finish()
 
 	log, name := c.log("shim-cabinet"), fmt.Sprintf("a:%d:%s:%s:cabinet:1", c.caller.get("a1", padded).record().Position, padded.Hospital, padded.OrderID)
-	connections := strings.Count(log, "the outside system address="+cabinet.Address) // Made or lost.
+	connections := strings.Count(log, "the outside system system=cabinet address="+cabinet.Address) // Made or lost.
 	if !strings.Contains(log, name) || strings.Contains(strings.ReplaceAll(log, name, ""), "padded") || connections != 1 {
 		t.Errorf("the shim should name the call as %s, and keep its connection:\n%s", name, log)
 	}
