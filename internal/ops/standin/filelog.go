@@ -60,7 +60,7 @@ func (l *fileLog) use(work func(*os.File) error) error {
 // replay passes every whole line to restore and cuts off a torn last one, for
 // which no reply can have left.
 func (l *fileLog) replay(restore func(outside.Action, int64) error) error {
-	reader := bufio.NewReaderSize(l.file, 1<<20)
+	reader := bufio.NewReaderSize(l.file, 32<<10)
 	for number := 1; ; number++ {
 		line, err := reader.ReadBytes('\n')
 		if errors.Is(err, io.EOF) {

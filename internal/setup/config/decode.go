@@ -24,7 +24,7 @@ func (d *Deployment) decode(text []byte) error {
 	if d.Sections != nil {
 		parts = append(parts, d.Sections)
 	}
-	check := keyCheck{alsoKnown: d.innerKeys(), lines: sync.OnceValue(func() map[string]int { return linesOfKeys(text) })}
+	check := keyCheck{d.innerKeys(), sync.OnceValue(func() map[string]int { return linesOfKeys(text) }), map[reflect.Type][]reflect.StructField{}}
 	var types []reflect.Type
 	for _, part := range parts {
 		if err := toml.Unmarshal(text, part); err != nil {

@@ -20,7 +20,15 @@ type keyCheck struct {
 	// alsoKnown are dotted keys that are read without a struct.
 	alsoKnown []string
 	// lines gives the line of each dotted key.
-	lines func() map[string]int
+	lines  func() map[string]int
+	fields map[reflect.Type][]reflect.StructField
+}
+
+func (c keyCheck) fieldsOf(t reflect.Type) []reflect.StructField {
+	if c.fields[t] == nil {
+		c.fields[t] = reflect.VisibleFields(t)
+	}
+	return c.fields[t]
 }
 
 // linesOfKeys finds the last line on which a valid file has each key, but for those of inline tables.
@@ -58,7 +66,7 @@ func (c keyCheck) refuseUnknown(prefix string, written any, types ...reflect.Typ
 	case table:
 		for _, key := range slices.Sorted(maps.Keys(written)) {
 			path := prefix + key
-			if inner, found := typeOfKey(key, types); found {
+			if inner, found := c.typeOfKey(key, types); found {
 				errs = append(errs, c.refuseUnknown(path+".", written[key], inner))
 			} else if strings.Contains(key, ".") || !slices.Contains(c.alsoKnown, strings.ToLower(path)) {
 				errs = append(errs, c.unknown(path))
@@ -77,7 +85,7 @@ func (c keyCheck) unknown(path string) error {
 
 // typeOfKey returns the type that a table's key is decoded into. Like the decoder, it
 // ignores case.
-func typeOfKey(key string, tables []reflect.Type) (reflect.Type, bool) {
+func (c keyCheck) typeOfKey(key string, tables []reflect.Type) (reflect.Type, bool) {
 	for _, t := range tables {
 		for t.Kind() == reflect.Pointer || t.Kind() == reflect.Slice {
 			t = t.Elem()
@@ -88,7 +96,7 @@ func typeOfKey(key string, tables []reflect.Type) (reflect.Type, bool) {
 		case reflect.Map:
 			return t.Elem(), true
 		case reflect.Struct:
-			for _, field := range reflect.VisibleFields(t) {
+			for _, field := range c.fieldsOf(t) {
 				name, _, _ := strings.Cut(field.Tag.Get("toml"), ",")
 				if field.IsExported() && name != "-" && strings.EqualFold(cmp.Or(name, field.Name), key) {
 					return field.Type, true
