@@ -171,6 +171,7 @@ func (s *Shim) Flush() Effects {
 	}
 	for _, c := range s.cells {
 		c.report(heartbeat)
+		c.chooseDozers()
 	}
 	if heartbeat {
 		s.journal()
