@@ -26,9 +26,6 @@ type cell struct {
 	epochs int
 	// changed has the streams of whose new epoch, or lack of one, the replicas have not heard.
 	changed []*stream
-	// passedOver has the replicas without whose votes calls have gone in this Flush.
-	passedOver replicaSet
-	busyUntil  time.Duration
 	// urgent says that the outbox has something that must not wait for its turn.
 	urgent    bool
 	outbox    outbox
@@ -51,7 +48,6 @@ type replica struct {
 
 // A link is what lasts from one of a replica's messages to the next.
 type link struct {
-	voter
 	echo     latency.Echo
 	teller   wire.Teller
 	listener wire.Listener
@@ -72,9 +68,6 @@ func (r *replicaSet) set(id uint64, member bool) {
 	}
 }
 
-// count is one for a member, and otherwise zero.
-func (r replicaSet) count(id uint64) int { return int(r >> id & 1) }
-
 func (r replicaSet) isQuorum() bool { return bits.OnesCount8(uint8(r)) >= quorum }
 
 func (s *Shim) newCell() *cell {
@@ -94,11 +87,7 @@ func (s *Shim) FromReplica(cellIndex int, id uint64, message *wire.ToShim) {
 		heard: true, heardAt: s.now, leading: message.Leading, term: message.Term, recognized: recognized,
 		takesReports: message.TakesReports, patience: min(time.Duration(message.PatienceMs)*time.Millisecond, maxPatience),
 	}
-	if message.StampUs != 0 && !link.dozing {
-		link.echo.Hear(message.StampUs, s.now)
-		link.stampedAt = s.now
-	}
-	link.behind = link.behind && len(message.Streams) == 0
+	link.echo.Hear(message.StampUs, s.now)
 	if message.WantsAll {
 		link.teller.Asked()
 	}

@@ -52,7 +52,6 @@ func (st *stream) forward() (more bool) {
 		e.read(&b)
 		winner, others := b.winner()
 		if winner == nil {
-			st.await(&b)
 			return false
 		}
 		// Sockets are renewed, and the end of an old one may be slow to arrive. So a call that is old enough
@@ -69,7 +68,6 @@ func (st *stream) forward() (more bool) {
 		number := e.next
 		st.dissent(others, number)
 		st.cell.forwarded.add(e.nonce, number, winner)
-		st.cell.passedOver, st.cell.busyUntil = st.cell.passedOver|^b.voters(), s.now+busyTime
 		e.pass(&b)
 		st.send(number, &call, isPast(call.DeadlineMs))
 	}

@@ -171,7 +171,6 @@ func (s *Shim) Flush() Effects {
 	}
 	for _, c := range s.cells {
 		c.report(heartbeat)
-		c.chooseDozers()
 	}
 	if heartbeat {
 		s.journal()

@@ -131,8 +131,6 @@ func (st *stream) closeEpoch(repliesExpected bool) {
 		System: in.shim.System, Instance: in.ID, Number: e.number, Nonce: e.nonce, Secret: e.secret,
 		Forwarded: new(e.next - 1), Draining: repliesExpected, Restarted: st.afterRestart > e.number,
 	}}})
-	e.sightings = nil
-	st.await(&ballot{})
 	st.epoch, c.epochs, c.changed = nil, c.epochs-1, append(c.changed, st)
 }
 

@@ -28,8 +28,6 @@ type tally struct {
 	voted [cellSize + 1]uint64
 	// sightings has when the numbers from next on were first known of.
 	sightings []sighting
-	// lacking has the replicas that count this tally among those which await them.
-	lacking replicaSet
 	// dissented keeps one wrong replica from flooding the log with reports.
 	dissented replicaSet
 }
@@ -117,13 +115,6 @@ func dropFirst[T any](queue []T) []T {
 }
 
 func same(a, b []byte) bool { return a != nil && b != nil && bytes.Equal(a, b) }
-
-func (b *ballot) voters() (cast replicaSet) {
-	for id := range b.votes {
-		cast.set(uint64(id), b.votes[id] != nil)
-	}
-	return cast
-}
 
 // winner returns the vote that three replicas have cast, or nil, and those who cast another.
 func (b *ballot) winner() (vote []byte, others replicaSet) {

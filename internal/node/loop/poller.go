@@ -1,7 +1,6 @@
 package loop
 
 import (
-	"cmp"
 	"encoding/binary"
 	"os"
 	"slices"
@@ -19,10 +18,6 @@ type poller struct {
 	// polled has the bell, the sockets that there were at the last prepare, and from groupAt on the group.
 	polled  []unix.PollFd
 	groupAt int
-	// dozing has the places in polled of the sockets that do not wake it.
-	dozing []int
-	// prepared is true from prepare until ready.
-	prepared bool
 	// heard and rung are the ends of the bell that wakes the loop. They are Files because
 	// writing to one that has been closed does no harm.
 	heard, rung   *os.File
@@ -48,12 +43,6 @@ func (p *poller) close() {
 // prepare lists what to wait for.
 func (p *poller) prepare() {
 	p.polled = appendOpen(p.polled[:1], &p.sockets)
-	p.dozing, p.prepared = p.dozing[:0], true
-	for i, socket := range p.sockets {
-		if socket.dozing {
-			p.dozing = append(p.dozing, 1+i)
-		}
-	}
 	p.groupAt = len(p.polled)
 	p.polled = p.group.appendPolled(p.polled)
 }
@@ -84,7 +73,7 @@ func (p *poller) wait(patience time.Duration) error {
 	if p.woken.Load() {
 		patience = 0
 	}
-	err := p.sleep(patience)
+	err := poll(p.polled, patience)
 	for err == unix.EINTR {
 		err = poll(p.polled, 0)
 	}
@@ -95,20 +84,6 @@ func (p *poller) wait(patience time.Duration) error {
 		_, err = p.heard.Read(rings[:])
 	}
 	return os.NewSyscallError("poll", err)
-}
-
-func (p *poller) sleep(patience time.Duration) error {
-	if patience == 0 || len(p.dozing) == 0 {
-		return poll(p.polled, patience)
-	}
-	for _, i := range p.dozing {
-		p.polled[i].Events &^= unix.POLLIN
-	}
-	err := poll(p.polled, patience)
-	for _, i := range p.dozing {
-		p.polled[i].Events |= unix.POLLIN
-	}
-	return cmp.Or(err, poll(p.polled, 0))
 }
 
 var oneRing = binary.NativeEndian.AppendUint64(nil, 1)
@@ -122,7 +97,7 @@ func (p *poller) wake() {
 
 // ready returns the sockets for which the last wait found something to do.
 func (p *poller) ready() []*Socket {
-	p.due, p.prepared = p.due[:0], false
+	p.due = p.due[:0]
 	now := time.Now()
 	for i, polled := range p.polled[1:p.groupAt] {
 		if socket := p.sockets[i]; socket.note(polled.Revents, now) {

@@ -42,7 +42,6 @@ type Socket struct {
 	// allowance is how much more may be read in this turn.
 	allowance int
 	writable  bool
-	dozing    bool
 	unsent    bytes.Buffer
 	err       error
 	closed    bool
@@ -158,14 +157,6 @@ func (s *Socket) send(p []byte) (sent int) {
 }
 
 func passing(err error) bool { return err == unix.EAGAIN || err == unix.EINTR }
-
-// Doze says whether what comes to the socket is left until something else wakes the loop. It is read in that turn.
-func (s *Socket) Doze(dozing bool) {
-	if s.dozing && !dozing && s.poller.prepared { // This is a turn of Do.
-		s.poller.wake()
-	}
-	s.dozing = dozing
-}
 
 // Fail gives the socket an error, with which the loop calls read in its next turn.
 func (s *Socket) Fail(err error) {

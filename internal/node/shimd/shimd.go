@@ -152,23 +152,14 @@ func (n *node) flush() (more bool, err error) {
 		slog.Error("a replica voted for different bytes, and was outvoted",
 			"replica", n.replicaName(dissent.Cell, dissent.Replica), "epoch", dissent.Epoch, "number", dissent.Number)
 	}
-	n.arrangeSleep(&effects)
-	if n.hasLeft() {
-		return false, errDrained
-	}
-	return effects.More, nil
-}
-
-func (n *node) arrangeSleep(effects *shim.Effects) {
 	if effects.WakeIn > 0 {
 		n.loop.WakeIn(effects.WakeIn)
 	}
 	if effects.Rest > 0 {
 		n.loop.RestGroup(effects.Rest)
 	}
-	for i, cell := range n.cells {
-		for j, member := range cell.Replicas {
-			n.links.Doze(member.Name, n.core.Dozes(i, uint64(j+1)))
-		}
+	if n.hasLeft() {
+		return false, errDrained
 	}
+	return effects.More, nil
 }

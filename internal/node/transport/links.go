@@ -21,13 +21,6 @@ func (l Links) Send(name string, message Message) {
 	}
 }
 
-// Doze is that of the link's socket, if there is one.
-func (l Links) Doze(name string, dozing bool) {
-	if link := l[name]; link != nil {
-		link.socket.adopted.Doze(dozing)
-	}
-}
-
 // Attend gives conn to the loop as the link to its node, and returns once it has
 // broken or a newer one has taken its place. The loop calls deliver and lost, and
 // never delivers from an older connection after a newer one.
