@@ -81,7 +81,7 @@ func (r *Result) add(figures ...Figure) { r.Figures = append(r.Figures, figures.
 
 // headline makes the measured orders for which keep is true the result's subject.
 func (r *run) headline(result *Result, name string, keep func(history.Request) bool) error {
-	report, stages, err := waits.Explain(r.measured, load.ActionLogs(r.deployment), keep)
+	report, stages, err := waits.Explain(r.measured, load.LogsBySystem(r.deployment, nil), keep)
 	switch {
 	case err != nil:
 		return err
@@ -109,7 +109,7 @@ func (r *run) result(audited *audit.Report) (*Result, error) {
 }
 
 func (r *run) waits(path string, keep func(history.Request) bool) (*waits.Report, error) {
-	return waits.Measure(path, load.ActionLogs(r.deployment), keep)
+	return waits.Measure(path, load.LogsBySystem(r.deployment, nil), keep)
 }
 
 func (r *run) addGroup(result *Result, name, path string, keep func(history.Request) bool) error {

@@ -17,7 +17,7 @@ func (d *demo) report(c crash) error {
 	if err != nil {
 		return err
 	}
-	measured, err := waits.Measure(d.history("peak"), load.ActionLogs(d.deployment), nil)
+	measured, err := waits.Measure(d.history("peak"), load.LogsBySystem(d.deployment, nil), nil)
 	if err != nil {
 		return err
 	}

@@ -22,8 +22,8 @@ var stepSystems = [...][]int{{0}, {1}, {2, 3}}
 
 // Explain is Measure, and also says where the added wait goes. It needs every
 // log, and ordered systems, which log a call as soon as it arrives.
-func Explain(historyPath string, logs map[string]string, keep func(history.Request) bool) (*Report, []Stage, error) {
-	orders, latencies, err := readRun(historyPath, logs, keep)
+func Explain(historyPath string, logs map[string][]string, keep func(history.Request) bool) (*Report, []Stage, error) {
+	orders, latencies, err := readFiles([]string{historyPath}, logs, keep)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -11,7 +11,7 @@ func TestStagesAddUpToTheAddedWait(t *testing.T) {
 		return file(t, fmt.Sprintf(`{"reply":{"ref":%q},"at_us":%d,"latency_ms":%d}`, ref, atMS*1000, latencyMS))
 	}
 	logs := map[string]string{"formulary": log("f", 1, 20), "cabinet": log("c", 23, 30), "billing": log("b", 55, 40), "register": log("r", 56, 50)}
-	report, stages, err := Explain(file(t, attempt("a", 0, 110, 200, dispensed)), logs, nil)
+	report, stages, err := Explain(file(t, attempt("a", 0, 110, 200, dispensed)), oneEach(logs), nil)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -66,22 +66,14 @@ type Second struct {
 }
 
 // Measure reports on the orders of a history for which keep is true, or on all
-// if keep is nil. logs holds the path of each system's action log; one that is
+// if keep is nil. logs holds the paths of each system's action logs; one that is
 // not named or does not exist is no error, but leaves the added wait unknown.
-func Measure(historyPath string, logs map[string]string, keep func(history.Request) bool) (*Report, error) {
-	orders, latencies, err := readRun(historyPath, logs, keep)
+func Measure(historyPath string, logs map[string][]string, keep func(history.Request) bool) (*Report, error) {
+	orders, latencies, err := readFiles([]string{historyPath}, logs, keep)
 	if err != nil {
 		return nil, err
 	}
 	return newReport(orders, latencies), nil
-}
-
-func readRun(historyPath string, logs map[string]string, keep func(history.Request) bool) ([]*order, *latencies, error) {
-	lists := map[string][]string{}
-	for system, path := range logs {
-		lists[system] = []string{path}
-	}
-	return readFiles([]string{historyPath}, lists, keep)
 }
 
 func readFiles(histories []string, logs map[string][]string, keep func(history.Request) bool) ([]*order, *latencies, error) {

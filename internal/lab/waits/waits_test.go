@@ -37,9 +37,17 @@ func logs(t *testing.T) map[string]string {
 	}
 }
 
+func oneEach(logs map[string]string) map[string][]string {
+	lists := map[string][]string{}
+	for system, path := range logs {
+		lists[system] = []string{path}
+	}
+	return lists
+}
+
 func measure(t *testing.T, logs map[string]string, attempts ...string) *Report {
 	t.Helper()
-	report, err := Measure(file(t, attempts...), logs, nil)
+	report, err := Measure(file(t, attempts...), oneEach(logs), nil)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -91,7 +99,7 @@ func TestMissingEvidenceIsSaidPlainly(t *testing.T) {
 
 func TestSomeOrdersCanBeLeftOut(t *testing.T) {
 	path := file(t, attempt("a", 0, 107, 200, dispensed), attempt("hot", 0, 900, 200, dispensed))
-	r, err := Measure(path, logs(t), func(r history.Request) bool { return r.OrderID != "hot" })
+	r, err := Measure(path, oneEach(logs(t)), func(r history.Request) bool { return r.OrderID != "hot" })
 	if err != nil || r.Wait.Max != 107 {
 		t.Error(r, err)
 	}
@@ -112,7 +120,7 @@ func FuzzMeasure(f *testing.F) {
 	f.Add(attempt("a", -9e15, 0, 0, "7")+"\n"+attempt("b", 9e15, 0, 200, dispensed), `{}`)
 	f.Fuzz(func(t *testing.T, attempts, actions string) {
 		log := file(t, actions)
-		r, err := Measure(file(t, attempts), map[string]string{"formulary": log, "cabinet": log, "billing": log, "register": log}, nil)
+		r, err := Measure(file(t, attempts), map[string][]string{"formulary": {log}, "cabinet": {log}, "billing": {log}, "register": {log}}, nil)
 		if err != nil {
 			return
 		}
