@@ -43,6 +43,7 @@ Models wrote the code and these notes. Every review and check here was made by a
 | [engine off the loop](engine-off-the-loop.md) | Lending the engine out for one job at a time |
 | [beat](beat.md) | One entry in a beat, and what else an entry costs |
 | [limits that follow the load](limits.md) | The log that is kept, and the collector's limit |
+| [lean shim](lean-shim.md) | Batches of bytes, and thousands of instances behind one shim. Bug [N480](bugs/N480-stopping-shim-drops-a-reply.md) |
 | [formats](formats.md) | Entries of sections, packed votes, and replies that name their calls by number |
 | [capacity](capacity.md) | What an order costs the one thread that applies it |
 | [flat engine](flat-engine.md) | Fewer waits for memory, with no assembly |
