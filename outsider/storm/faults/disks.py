@@ -72,7 +72,7 @@ class DiskFaults:
             old.kill()
         self._network.heal()
 
-    def rot(self, count, when):
+    def rot(self, count, when, among="*"):
         """Damages one file on each of one or two replicas' disks, while they are stopped or running. Either may stop."""
         victims = self._random.sample(self._replicas(), int(count))
         for set_aside in self._deployment.folder.glob("data/*/damaged*"):
@@ -80,7 +80,7 @@ class DiskFaults:
         if when == "stopped":
             self._machine.kill(*victims)
         for name in victims:
-            files = [p for p in Path(self._deployment.nodes[name]["data"]).rglob("*")
+            files = [p for p in Path(self._deployment.nodes[name]["data"]).rglob(among)
                      if p.is_file() and p.stat().st_size and not any(part.startswith("damaged") for part in p.parts)
                      and p.parent.name != "builds"]  # Those are damaged as well, so that they don't lower the others' odds.
             self._spoil_kept_builds(name)
@@ -114,8 +114,8 @@ class DiskFaults:
                 file.seek(at)
                 file.write(bytes([byte ^ 4]))
 
-    def bad_table(self):
-        """One bit flips in the leader's largest table, while two followers are down for so long that they need a snapshot."""
+    def bad_table(self, among="*.sst"):
+        """One bit flips in the leader's largest such file, while two followers are down for so long that they need a snapshot."""
         time.sleep(12)
         self.crash(5)  # A replica writes a table as it starts.
         self._machine.await_ready()
@@ -123,7 +123,7 @@ class DiskFaults:
         leader, *followers = self._replicas()
         self._machine.kill(*followers[:2])
         time.sleep(4)
-        files = [path for path in Path(self._deployment.nodes[leader]["data"]).glob("state/*.sst")]
+        files = Path(self._deployment.nodes[leader]["data"], "state").glob(among)
         table = max(files, key=lambda path: path.stat().st_size)
         with table.open("r+b") as file:
             file.seek(at := table.stat().st_size * 7 // 10)
