@@ -61,8 +61,8 @@ The server's HTTP and handler then take about 100 µs, where the skeleton's took
 A handler's stack grew at its deepest point, which took 12 µs. To grow it at the start takes 4.5. **Two wrong guesses came first:** that 8 KiB was enough, and that a shallower parser would avoid the growth.
 
 `bench --door` sends orders as FHIR or HL7. Those doors answer with no record, so each verdict is checked against the export, and replaced by its record for the audit.
-FHIR's handler took 270 µs an order at 6,000 a second. A table of each type's members, and no `json.Decoder` or regular expression in the check of shapes, made that 215.
-It still reads a body six times. HL7 took 260 µs in enhanced mode, where an order passes through the log twice: once for its CA, and once to wait.
+FHIR's handler took 270 µs an order at 6,000 a second. A table of each type's members, and no `json.Decoder` or regular expression in the check of shapes, gave 215 in one run.
+A later run with still fewer passes gave 253, so the gain is within that machine's noise. HL7 took 260 µs in enhanced mode, where an order passes through the log twice: once for its CA, and once to wait.
 
 ## The limits
 
@@ -105,3 +105,10 @@ The last build served 19,500 of 24,000 a second one by one with the Go client, w
 
 In FHIR's collapse the driver took 802 µs an order, against its usual 270, and only 41 orders were refused. We suspect that `net/http` dialled once for each request that found its connection full.
 The driver's balancer now has at most 16 connections to a replica. That cause was not confirmed.
+
+## What is left
+
+- **The door's 10 µs is not shown.** At 15,000 a second on a shared machine, the doors, their HTTP/2 and the core's work for clients took 42 µs an order before and 27 to 34 after, in single runs.
+  That is a wider part of the profile than the 33 above. Much of it is for each beat and each read, so it should fall as the rate rises. No cell has carried 60,000 a second, so the limits are sized by arithmetic.
+- **1.5 times the old capacity is not shown for any of the three doors.** They were not run again on a quiet machine after the engine's calls were rebuilt.
+- `overload-10` was not run again after lines were spread.
