@@ -83,3 +83,13 @@ One profile of a real cell at 15,000 orders/s, on a busy machine, gave these µs
 
 The rest is mostly the door, the collector and the kernel. With the shims, the path there is about 200 µs. The skeleton's is 460 at 3,000 orders/s and 20 at 130,000, with a beat of 2 ms.
 **The targets of 55 µs and 0.5 packets near capacity are missed.** Most of the path's cost is for each entry, so it falls as the rate rises. But an engine takes 31 µs an order, which keeps a cell near 30,000 a second.
+
+On the quiet machine, in three runs of 4 s each with `--skew 1`:
+
+| Orders/s | Longest beat, ms | Added p50, ms | p99, ms | The nodes' µs | Of which the path | Packets |
+| --: | --: | --- | --- | --- | --- | --- |
+| 24,000 | **3** | 41, 31, 29 | 3,794 refused, 52, 49 | 341, 320, 301 | 160, 158, 152 | 1.5 to 1.6 |
+| 24,000 | 7, and a shim's twice as long | 44, 40, 42 | 67, 58, 66 | 293, 269, 285 | | 1.2 |
+| 32,000 | 3 | 96, 176, 125 | 232, 19,041 refused, 196 | 249, 305, 250 | | 0.9 to 1.2 |
+
+The longer beat saves a tenth of the CPU for 11 ms of wait, so it was not taken. The host stole 1.5 cores in the run that refused orders at 32,000. **We did not find why one run refused orders at 24,000.** Nothing was stolen then.
