@@ -75,7 +75,7 @@ A later run with still fewer passes gave 253, so the gain is within that machine
 | The client's hedges at once | 2,000 | one for each flight | They all wait at the leader. |
 | The driver's events under way | 250,000 | 1,000,000 | That is 7 s at 130,000 a second. |
 
-None of them is allocated ahead. The window into the log stays at 4,096, and the controller still cuts the queue to 100 ms in an overload.
+None of them is allocated ahead. The window into the log stays at 4,096, and the controller is unchanged.
 Idle connections locked their token out: see [N470](bugs/N470-idle-connections-lock-a-token-out.md).
 
 **A queue that follows the load was built, and taken out.** It had room for 4,096 and twice the orders in flight, so that a small cell would refuse as early as before. At ten times a simulated cell's
@@ -110,5 +110,8 @@ The driver's balancer now has at most 16 connections to a replica. That cause wa
 
 - **The door's 10 µs is not shown.** At 15,000 a second on a shared machine, the doors, their HTTP/2 and the core's work for clients took 42 µs an order before and 27 to 34 after, in single runs.
   That is a wider part of the profile than the 33 above. Much of it is for each beat and each read, so it should fall as the rate rises. No cell has carried 60,000 a second, so the limits are sized by arithmetic.
-- **1.5 times the old capacity is not shown for any of the three doors.** They were not run again on a quiet machine after the engine's calls were rebuilt.
-- `overload-10` was not run again after lines were spread.
+- **Capacity has only single runs.** With the engine's calls rebuilt and nothing stolen, FHIR carried 18,000 a second with a p99 of 59 ms, and HL7 with 79. The Go client, one by one,
+  served all of 24,000 a second, but its p99 of 146 ms misses the limit.
+- **To spread lines did not cure the overload.** `overload-10 --rate 20000` then served 124% of that rate, and was normal only after 11 s, against a target of 2. Some 200,000 orders were served
+  late and not refused, so they waited somewhere. The client's streams are the first suspect, since five of them now hold 327,000 lines, and the replicas' queues the second. Neither was
+  observed, so the cause that is given above is a guess too. 15bb5326 was not run beside it.
