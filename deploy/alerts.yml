@@ -4,7 +4,7 @@ groups:
   - name: unidose
     rules:
       - alert: UnidoseCallInDoubt
-        expr: max by (cell, system) (unidose_calls{stage="in_doubt", system!="formulary"} and on (cell, node) unidose_replica_serving == 1) > 0
+        expr: max by (cell, system) (unidose_calls{stage="in_doubt", system!~"formulary(/.*)?"} and on (cell, node) unidose_replica_serving == 1) > 0
         for: 30s
         labels: {severity: page}
         annotations:

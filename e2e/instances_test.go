@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"larchfield.example/unidose/internal/lab/audit"
 	"larchfield.example/unidose/internal/setup/config"
 )
 
@@ -101,6 +102,13 @@ func TestOnlyItsOwnCabinetsLogSettlesADoubt(t *testing.T) {
 	c.caller.put("a1", order)
 	c.awaitStatus("cabinet/east")
 	c.kill(east.Standin.Name)
+	eventually(t, func() error {
+		got := string(c.caller.send("a1", http.MethodGet, "/metrics", nil).body)
+		if !strings.Contains(got, `system="cabinet/east"`) || !strings.Contains(got, `system="cabinet/*"`) {
+			return fmt.Errorf("the metrics do not name the instance:\n%s", got)
+		}
+		return nil
+	})
 	list := filepath.Join(t.TempDir(), "doubts.json")
 	must(t, os.WriteFile(list, []byte(c.mustRun("doubts", "--system", "cabinet", "--json")), 0o600))
 	c.restart(east.Standin.Name)
@@ -119,6 +127,10 @@ func TestOnlyItsOwnCabinetsLogSettlesADoubt(t *testing.T) {
 	}
 	c.caller.place("a1", order)
 	c.auditAllAcknowledged()
+	east.Tenants, west.Tenants = west.Tenants, east.Tenants
+	if report := audit.Check(c.evidence()); !strings.Contains(report.String(), "wrong_instance") {
+		t.Errorf("the audit passes calls to another hospital's cabinet:\n%v", report)
+	}
 }
 
 func TestARestoredCellGetsBackAReassignmentAndEachCabinetsDoses(t *testing.T) {

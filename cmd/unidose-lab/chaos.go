@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"larchfield.example/unidose/internal/lab/chaos"
+	"larchfield.example/unidose/internal/lab/load"
 	"larchfield.example/unidose/internal/lab/pharmacychaos"
 	"larchfield.example/unidose/internal/lab/slow"
 	"larchfield.example/unidose/internal/setup/config"
@@ -25,6 +26,7 @@ type chaosFlags struct {
 
 func newChaosCommand() *cobra.Command {
 	var f chaosFlags
+	var cabinets uint16
 	cmd := &cobra.Command{
 		Use:   "chaos",
 		Short: "Attack a fresh deployment under load, and audit it",
@@ -54,7 +56,10 @@ must stay under 1 GiB. It needs about 16,000 file descriptors.`,
   unidose-lab chaos --faults replicas
   unidose-lab chaos --floods 30s`,
 		Args: cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error { return f.run(cmd) },
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			f.Instances = load.DealCabinets(int(cabinets), 0)
+			return f.run(cmd)
+		},
 	}
 	flags := cmd.Flags()
 	flags.Uint64Var(&f.Seed, "seed", 0, "the seed of the faults and the traffic (default: a fresh one)")
@@ -82,6 +87,7 @@ must stay under 1 GiB. It needs about 16,000 file descriptors.`,
 	flags.IntVar(&f.Cells, "cells", 1, "how many cells; with several, hospitals are moved too")
 	// --standby puts a standby's takeover under the faults too, which is no measured gain. Turn it on
 	// if you deploy standbys. journal/chaos.md has such runs, but does not say why it is off.
+	flags.Uint16Var(&cabinets, "cabinets", 0, "how many instances the cabinet has (default: one)")
 	flags.BoolVar(&f.Standby, "standby", false, "give every system a second shim")
 	flags.StringVar(&f.Dir, "dir", "", "run in this new folder, and keep it (default: a temporary one)")
 	flags.BoolVar(&f.json, "json", false, "print the report as JSON")

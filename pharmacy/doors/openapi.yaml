@@ -711,7 +711,7 @@ paths:
     put:
       operationId: putStep
       summary: Take one step of a hospital's move, for `unidose move`
-      description: "Role: admin, of every hospital. Each step is safe to repeat, and one that changes the stage is recorded as an act. A page or a home must be just as a replica gave it out, with its `seal`, and `to` must name a cell with the same outside systems. Otherwise it gets 400. A hand-over gets 409 unless the destination has the last page."
+      description: "Role: admin, of every hospital. Each step is safe to repeat, and one that changes the stage is recorded as an act. A page or a home must be just as a replica gave it out, with its `seal`, and `to` must name a cell with the same outside systems for that hospital. Otherwise it gets 400. A hand-over gets 409 unless the destination has the last page."
       requestBody:
         description: The protobuf JSON of a MoveStep, of internal/core/wire.
         required: true

@@ -56,7 +56,7 @@ func (a *api) vetStep(ctx context.Context, step *wire.MoveStep) error {
 	}
 	switch offer, handOver, undo := step.GetOffer(), step.GetHandOver(), step.GetUndo(); {
 	case offer != nil:
-		return a.vetDestination(offer.To)
+		return a.vetDestination(offer.To, offer.Tenant)
 	case handOver != nil:
 		return a.vetHandOver(ctx, handOver)
 	case undo.GetTo() == a.cell:
@@ -67,13 +67,13 @@ func (a *api) vetStep(ctx context.Context, step *wire.MoveStep) error {
 	return nil
 }
 
-func (a *api) vetDestination(cell string) error {
+func (a *api) vetDestination(cell, tenant string) error {
 	deployment := a.node.Deployment()
 	if _, err := deployment.Cell(cell); err != nil {
 		return &app.FieldError{Field: "to", Problem: "names a cell that this replica's configuration lacks"}
 	}
 	// Other systems would know nothing of the tenant's earlier calls.
-	if !deployment.ShareSystems(a.cell, cell) {
+	if !deployment.ShareInstances(a.cell, cell, tenant) {
 		return &app.FieldError{Field: "to", Problem: "names a cell that has different outside systems"}
 	}
 	return nil
@@ -82,7 +82,7 @@ func (a *api) vetDestination(cell string) error {
 // vetHandOver wants the destination's word that it has the last page. A cell that is handed a tenant
 // without it takes itself to have forgotten the records, and may be fenced.
 func (a *api) vetHandOver(ctx context.Context, move *wire.Move) error {
-	if err := a.vetDestination(move.To); err != nil {
+	if err := a.vetDestination(move.To, move.Tenant); err != nil {
 		return err
 	}
 	seal := move.Seal

@@ -27,11 +27,12 @@ func (s system) String() string { return Systems[s] }
 
 // action is a call that an outside system performed.
 type action struct {
-	call    string
-	atUS    int64 // 0 if the log does not say
-	request request
-	reply   reply
-	order   *order
+	call     string
+	instance string
+	atUS     int64 // 0 if the log does not say
+	request  request
+	reply    reply
+	order    *order
 }
 
 // request has the fields of all four systems' requests.
@@ -73,6 +74,7 @@ func parseLogs(lines map[string][]history.Action, found *findings) (logs [system
 		inParallel(len(log), len(log), func(i int) {
 			if a := &actions[i]; performed(i) {
 				a.call, a.atUS, a.reply.text = log[i].Call, log[i].AtUS, log[i].Reply
+				a.instance = log[i].Instance
 				flaws[i] = errors.Join(decode(log[i].Request, &a.request), decode(log[i].Reply, &a.reply))
 			}
 		})

@@ -24,8 +24,11 @@ const DefaultClockSlack = 5 * time.Second
 type Evidence struct {
 	Attempts []history.Attempt
 	// Actions holds each system's log in the order performed, under
-	// "formulary", "cabinet", "billing" and "register".
+	// "formulary", "cabinet", "billing" and "register". Those of its instances may follow each other.
 	Actions map[string][]history.Action
+
+	// Serves, unless nil, reports whether that instance of the system may be called for the hospital.
+	Serves func(system, instance, hospital string) bool
 
 	// Window is how long a dose stays recent: 24 hours.
 	Window time.Duration

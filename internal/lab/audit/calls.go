@@ -31,6 +31,8 @@ func (h *hospital) checkAction(o *order, s system, a *action) {
 		h.found.add(NoRollback, "never_sent", fmt.Sprintf("%s performed %q for an order that no client sent", s, a.call), o)
 	case o.sentUS == never:
 		h.found.add(NoRollback, "refused_but_called", fmt.Sprintf("%s performed %q for an order that was never admitted", s, a.call), o)
+	case h.Serves != nil && !h.Serves(s.String(), a.instance, h.name):
+		h.found.add(ExactlyOnce, "wrong_instance", fmt.Sprintf("%s performed %q at its instance %q, which does not serve that hospital", s, a.call, a.instance), o)
 	case !o.mayCall(s):
 		h.found.add(NoRollback, "groundless_call", fmt.Sprintf("%s performed %q, which the replies before it do not call for", s, a.call), o)
 	case a.request != o.request(s):

@@ -107,7 +107,7 @@ func checkFinishingOrder(steps []step, found *findings) {
 // checkWholeLogs checks that each cell's lines in each log are in position order.
 func checkWholeLogs(logs [systems][]*action, found *findings) {
 	for s := range systems {
-		last := map[string]*order{}
+		last := map[[2]string]*order{}
 		for _, a := range logs[s] {
 			o := a.order
 			// The formulary calls of failed orders are exempt, and an
@@ -115,10 +115,11 @@ func checkWholeLogs(logs [systems][]*action, found *findings) {
 			if o.record == nil || o.actions[s] != a || s == formulary && !o.acknowledged() && !o.released() {
 				continue
 			}
-			if ahead := last[o.record.Cell]; ahead != nil && ahead.record.Position > o.record.Position {
+			route := [2]string{o.record.Cell, a.instance}
+			if ahead := last[route]; ahead != nil && ahead.record.Position > o.record.Position {
 				found.add(Serial, "log_order", fmt.Sprintf("the %s performed position %d before %d", s, ahead.record.Position, o.record.Position), o, ahead)
 			}
-			last[o.record.Cell] = o
+			last[route] = o
 		}
 	}
 }

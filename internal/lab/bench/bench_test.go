@@ -134,7 +134,7 @@ func TestTheAuditInPartsAgreesWithTheWhole(t *testing.T) {
 		t.Fatalf("in parts:\n%v\nwhole:\n%v", report, result.Audit)
 	}
 
-	repeatFirstLine(t, logs["cabinet"])
+	repeatFirstLine(t, logs["cabinet"][0])
 	if report := inParts(); !strings.Contains(report.String(), "duplicate_call") {
 		t.Errorf("a second dose was missed:\n%v", report)
 	}
@@ -143,7 +143,7 @@ func TestTheAuditInPartsAgreesWithTheWhole(t *testing.T) {
 func TestARunThatFailsItsAuditHasNoResult(t *testing.T) {
 	doubled := row{name: "doubled", script: func(r *run, ctx context.Context) error {
 		err := r.steady(ctx)
-		repeatFirstLine(t, load.ActionLogs(r.deployment)["cabinet"])
+		repeatFirstLine(t, load.ActionLogs(r.deployment)["cabinet"][0])
 		return err
 	}}
 	result, err := runRow(t.Context(), doubled, shortRun(t))

@@ -76,7 +76,7 @@ func (r *run) awaitBills(ctx context.Context) error {
 	if !r.leavesOwed {
 		return nil
 	}
-	file, err := os.Open(load.ActionLogs(r.deployment)["billing"])
+	file, err := os.Open(load.ActionLogs(r.deployment)["billing"][0])
 	if err != nil {
 		return err
 	}

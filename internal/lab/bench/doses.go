@@ -43,7 +43,7 @@ func (d *dose) delayMS() (delay float64, counts bool) {
 }
 
 // readDoses streams its files, which a long outage makes large. A run's ids are unique across hospitals.
-func readDoses(historyPath string, logs map[string]string) (map[string]*dose, error) {
+func readDoses(historyPath string, logs map[string][]string) (map[string]*dose, error) {
 	doses, counted := map[string]*dose{}, inPhase(measured)
 	err := history.Each(historyPath, func(a *history.Attempt) {
 		if a.Op != "order" || !counted(a.Request) {
@@ -56,12 +56,15 @@ func readDoses(historyPath string, logs map[string]string) (map[string]*dose, er
 		}
 		d.dueUS, d.acknowledged = min(d.dueUS, a.DueUS), d.acknowledged || a.HTTP == http.StatusOK
 	})
-	read := func(system string, note func(*dose, *action)) error {
-		return history.Each(logs[system], func(a *action) {
-			if d := doses[a.Request.OrderID]; d != nil {
-				note(d, a)
-			}
-		})
+	read := func(system string, note func(*dose, *action)) (err error) {
+		for _, path := range logs[system] {
+			err = errors.Join(err, history.Each(path, func(a *action) {
+				if d := doses[a.Request.OrderID]; d != nil {
+					note(d, a)
+				}
+			}))
+		}
+		return err
 	}
 	return doses, errors.Join(err,
 		read("formulary", func(d *dose, a *action) { d.formularyMS, d.priced = a.LatencyMS, a.Reply.PriceCents > 0 }),

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -71,9 +72,9 @@ func (r *run) judgeApart(result *Result, affected func(history.Request) bool) (e
 
 // slowOrders returns the ids of the orders that had a slow call. A run's ids are
 // unique across hospitals.
-func slowOrders(logs map[string]string) (map[string]bool, error) {
+func slowOrders(logs map[string][]string) (map[string]bool, error) {
 	slow := map[string]bool{}
-	for _, path := range logs {
+	for _, path := range slices.Concat(slices.Collect(maps.Values(logs))...) {
 		actions, err := history.Read[history.Action](path)
 		if err != nil {
 			return nil, err

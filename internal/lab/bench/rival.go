@@ -11,7 +11,6 @@ import (
 	"larchfield.example/unidose/client"
 	"larchfield.example/unidose/internal/lab/direct"
 	"larchfield.example/unidose/internal/lab/history"
-	"larchfield.example/unidose/internal/lab/load"
 	"larchfield.example/unidose/internal/lab/usage"
 	"larchfield.example/unidose/internal/setup/config"
 	"larchfield.example/unidose/internal/sys/sleep"
@@ -88,7 +87,8 @@ func (r *run) startStandin(ctx context.Context, system config.System) error {
 func (r *run) countDuplicates() error {
 	duplicates := map[string]int{}
 	var total int
-	for system, path := range load.ActionLogs(r.deployment) {
+	for _, instance := range r.deployment.Systems {
+		system, path := instance.Name, instance.ActionLog()
 		actions, err := history.Read[history.Action](path)
 		if err != nil {
 			return err

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"larchfield.example/unidose/internal/lab/slow"
+	"larchfield.example/unidose/internal/setup/layout"
 )
 
 // Options describes a run.
@@ -45,6 +46,8 @@ type Options struct {
 	Ordering string
 	Cells    int
 	Standby  bool
+	// Instances take the place of their system's one.
+	Instances []layout.StandinInstance
 
 	// Log gets a line for each event.
 	Log io.Writer

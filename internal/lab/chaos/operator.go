@@ -45,7 +45,8 @@ func (r *Rig) clearDoubts(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, RecoveryLimit)
 	defer cancel()
 	var operators errgroup.Group
-	for _, system := range r.Deployment.Systems {
+	for _, name := range r.Deployment.App.Systems() {
+		system, _ := r.Deployment.System(name) // Every deployment has each, and its instances share their nodes.
 		operators.Go(func() error {
 			for {
 				doubts, err := r.Client.Doubts(ctx, system.Name)
@@ -53,10 +54,10 @@ func (r *Rig) clearDoubts(ctx context.Context) error {
 					return nil
 				}
 				if err == nil {
-					err = r.restartGently(ctx, &system)
+					err = r.restartGently(ctx, system)
 				}
 				if err == nil {
-					err = r.reconcile(ctx, &system, doubts)
+					err = r.reconcile(ctx, system, doubts)
 				}
 				if err != nil {
 					return fmt.Errorf("clearing the doubts of %s: %w", system.Name, err)
@@ -81,7 +82,16 @@ func (r *Rig) restartGently(ctx context.Context, system *config.System) error {
 	return errors.Join(errs...)
 }
 
+// reconcile covers every instance that the system's stand-in plays.
 func (r *Rig) reconcile(ctx context.Context, system *config.System, listedBeforeRestart []onceclient.Doubt) error {
+	var operators errgroup.Group
+	for _, instance := range r.Deployment.Played(system.Standin.Name) {
+		operators.Go(func() error { return r.reconcileInstance(ctx, instance, listedBeforeRestart) })
+	}
+	return operators.Wait()
+}
+
+func (r *Rig) reconcileInstance(ctx context.Context, system *config.System, listedBeforeRestart []onceclient.Doubt) error {
 	log, err := os.Open(system.ActionLog())
 	if err != nil {
 		return err

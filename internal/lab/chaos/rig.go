@@ -45,7 +45,7 @@ type Rig struct {
 }
 
 func newRig(workload Workload, options Options, abort context.CancelCauseFunc) (*Rig, error) {
-	basePort, release, err := cluster.ReservePorts(options.Cells)
+	basePort, release, err := cluster.ReservePorts(layout.Blocks(options.Cells, len(options.Instances)))
 	if err != nil {
 		return nil, err
 	}
@@ -73,7 +73,7 @@ func (r *Rig) Connect(connections int) (*onceclient.Client, error) {
 }
 
 func (r *Rig) deploy(basePort int) (err error) {
-	r.Deployment, err = layout.Init(r.workload.App, r.Dir, layout.Options{BasePort: basePort, Cells: r.Cells, Ordering: r.Ordering, Standby: r.Standby, Protocol: r.Protocol})
+	r.Deployment, err = layout.Init(r.workload.App, r.Dir, layout.Options{BasePort: basePort, Cells: r.Cells, Ordering: r.Ordering, Standby: r.Standby, Protocol: r.Protocol, Standins: r.Instances})
 	if err != nil {
 		return err
 	}

@@ -14,6 +14,7 @@ import (
 func newAuditCommand() *cobra.Command {
 	var (
 		histories, cells []string
+		reassigned       []string
 		logs             map[string]string
 		searchLimit      time.Duration
 		asJSON           bool
@@ -24,7 +25,8 @@ func newAuditCommand() *cobra.Command {
 		Long: `Rule on each of the five promises, and exit non-zero unless all were kept.
 
 Give the history of every client since the outside systems were empty: an action
-that no history explains is a violation. Their times must come from one clock.`,
+that no history explains is a violation. Their times must come from one clock.
+A call is a violation too at an instance that unidose.toml gives to other hospitals.`,
 		Example: `  unidose audit run --history history.jsonl
   unidose audit run --history day1.jsonl day2.jsonl --log cabinet=cabinet.jsonl --json
   unidose audit run --cells a,b,c --history east-*.jsonl`,
@@ -34,7 +36,7 @@ that no history explains is a violation. Their times must come from one clock.`,
 			if err != nil {
 				return err
 			}
-			report, err := load.Audit(command.Context(), deployment, append(histories, args[1:]...), logs, searchLimit, load.PartBytes)
+			report, err := load.Audit(command.Context(), deployment, append(histories, args[1:]...), logs, searchLimit, load.PartBytes, reassigned...)
 			if err != nil {
 				return err
 			}
@@ -51,8 +53,9 @@ that no history explains is a violation. Their times must come from one clock.`,
 	}
 	flags := command.Flags()
 	flags.StringArrayVar(&histories, "history", nil, "a history `FILE`, as load writes it")
-	flags.StringToStringVar(&logs, "log", nil, "an action log as `SYSTEM=FILE`, in place of the stand-in's")
+	flags.StringToStringVar(&logs, "log", nil, "an action log as `SYSTEM[/INSTANCE]=FILE`, in place of the stand-in's")
 	flags.StringSliceVar(&cells, "cells", nil, "read only the logs of these cells' systems, to audit one region")
+	flags.StringSliceVar(&reassigned, "reassigned", nil, "`HOSPITALS` that had other instances earlier in the run")
 	flags.DurationVar(&searchLimit, "search-limit", 30*time.Second, "how long Porcupine may search the reads, in each part of a large run")
 	flags.BoolVar(&asJSON, "json", false, "print the whole report as JSON")
 	cobra.CheckErr(command.MarkFlagRequired("history"))

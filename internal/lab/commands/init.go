@@ -10,9 +10,6 @@ import (
 	"larchfield.example/unidose/internal/setup/layout"
 )
 
-// nationalHospitals are dealt to the cabinets, however few of them the load is expected to use.
-const nationalHospitals = 6100
-
 func initFlags(flags *pflag.FlagSet) func(*layout.Options) error {
 	traffic := load.FreshTraffic()
 	flags.IntVar(&traffic.Hospitals, "hospitals", traffic.Hospitals, "spread h001 up to this one evenly over the cells, as load weighs them")
@@ -25,18 +22,7 @@ func initFlags(flags *pflag.FlagSet) func(*layout.Options) error {
 		if flags.Changed("cabinets") && (*cabinets < 1 || *cabinets > math.MaxUint16) {
 			return fmt.Errorf("--cabinets: %d is not between 1 and %d", *cabinets, math.MaxUint16)
 		}
-		options.Weights, options.Standins = traffic.Weights(), dealCabinets(*cabinets, max(traffic.Hospitals, nationalHospitals, *cabinets))
+		options.Weights, options.Standins = traffic.Weights(), load.DealCabinets(*cabinets, traffic.Hospitals)
 		return nil
 	}
-}
-
-func dealCabinets(cabinets, hospitals int) (instances []layout.StandinInstance) {
-	for number := 1; number <= cabinets; number++ {
-		instance := layout.StandinInstance{System: "cabinet", Name: fmt.Sprintf("c%03d", number)}
-		for hospital := number; hospital <= hospitals; hospital += cabinets {
-			instance.Tenants = append(instance.Tenants, load.HospitalName(hospital))
-		}
-		instances = append(instances, instance)
-	}
-	return instances
 }

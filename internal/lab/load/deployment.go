@@ -1,6 +1,7 @@
 package load
 
 import (
+	"cmp"
 	"crypto/tls"
 
 	"larchfield.example/unidose/client"
@@ -34,29 +35,29 @@ func credentials(deployment *config.Deployment) (token string, trust *tls.Config
 	return token, trust, err
 }
 
-// LogsBySystem returns each system's action logs, one for each region: the file
-// named for it, or else its stand-ins'.
+// LogsBySystem returns each system's action logs, one for each region and instance: the file
+// named for its label, or else its stand-in's.
 func LogsBySystem(deployment *config.Deployment, named map[string]string) map[string][]string {
-	logs := map[string][]string{}
+	return findLogs(deployment, named).paths
+}
+
+// actionLogs has each system's files, and the name of each file's instance.
+type actionLogs struct {
+	paths     map[string][]string
+	instances map[string]string
+}
+
+func findLogs(deployment *config.Deployment, named map[string]string) actionLogs {
+	logs := actionLogs{map[string][]string{}, map[string]string{}}
 	for _, system := range deployment.Systems {
-		if system.Standin != nil {
-			logs[system.Name] = append(logs[system.Name], system.ActionLog())
+		if path := cmp.Or(named[system.Label()], system.ActionLog()); path != "" {
+			logs.paths[system.Name], logs.instances[path] = append(logs.paths[system.Name], path), system.Instance
 		}
-	}
-	for system, path := range named {
-		logs[system] = []string{path}
 	}
 	return logs
 }
 
-// ActionLogs returns the path of each stand-in's action log, by system, for a
-// deployment of one region.
-func ActionLogs(deployment *config.Deployment) map[string]string {
-	logs := map[string]string{}
-	for _, system := range deployment.Systems {
-		if system.Standin != nil {
-			logs[system.Name] = system.ActionLog()
-		}
-	}
-	return logs
+// ActionLogs returns the paths of the stand-ins' action logs, by system.
+func ActionLogs(deployment *config.Deployment) map[string][]string {
+	return LogsBySystem(deployment, nil)
 }

@@ -12,11 +12,11 @@ import (
 	"larchfield.example/unidose/internal/setup/config"
 )
 
-// ReadEvidence loads the histories and each system's log: the file named in
+// ReadEvidence loads the histories and each instance's log: the file named in
 // logs, or else its stand-in's. Regions share no hospital or cell, so their logs
-// are simply joined.
-func ReadEvidence(deployment *config.Deployment, histories []string, logs map[string]string) (audit.Evidence, error) {
-	settings, paths, err := findEvidence(deployment, logs)
+// are simply joined. A hospital that was reassigned during the run may have called any instance.
+func ReadEvidence(deployment *config.Deployment, histories []string, logs map[string]string, reassigned ...string) (audit.Evidence, error) {
+	settings, paths, err := findEvidence(deployment, logs, reassigned)
 	if err != nil {
 		return settings, err
 	}
@@ -24,8 +24,9 @@ func ReadEvidence(deployment *config.Deployment, histories []string, logs map[st
 }
 
 // findEvidence returns the evidence without its attempts and actions, and each system's logs.
-func findEvidence(deployment *config.Deployment, named map[string]string) (audit.Evidence, map[string][]string, error) {
+func findEvidence(deployment *config.Deployment, named map[string]string, reassigned []string) (audit.Evidence, actionLogs, error) {
 	settings := audit.Evidence{
+		Serves:     servesOf(deployment, reassigned),
 		Window:     deployment.Tasks.Window.Duration,
 		Retention:  deployment.Tasks.Retention.Duration,
 		Total:      deployment.Ordering == config.OrderingTotal,
@@ -33,33 +34,56 @@ func findEvidence(deployment *config.Deployment, named map[string]string) (audit
 	}
 	for name := range named {
 		if _, err := deployment.SystemOf(name, ""); err != nil {
-			return settings, nil, err
+			return settings, actionLogs{}, err
 		}
 	}
 	for _, system := range deployment.Systems {
-		if _, ok := named[system.Name]; ok {
+		if _, ok := named[system.Label()]; ok {
 			continue
 		}
 		if system.Standin == nil {
-			return settings, nil, fmt.Errorf("%[1]s has no stand-in: name its log with --log %[1]s=FILE", system.Name)
+			return settings, actionLogs{}, fmt.Errorf("%[1]s has no stand-in: name its log with --log %[1]s=FILE", system.Label())
 		}
 		if system.Name == "cabinet" {
 			settings.Stock = system.Standin.Settings["stock"]
 		}
 	}
-	return settings, LogsBySystem(deployment, named), nil
+	return settings, findLogs(deployment, named), nil
 }
 
-func readWhole(evidence audit.Evidence, histories []string, logs map[string][]string) (_ audit.Evidence, err error) {
+// servesOf goes by the configuration, which does not say whom a retired instance served.
+func servesOf(deployment *config.Deployment, reassigned []string) func(system, instance, hospital string) bool {
+	serves, listed, retired := map[[3]string]bool{}, map[[2]string]bool{}, map[[2]string]bool{}
+	for _, s := range deployment.Systems {
+		for _, hospital := range s.Tenants {
+			serves[[3]string{s.Name, s.Instance, hospital}], listed[[2]string{s.Name, hospital}] = true, true
+		}
+		if s.ServesRest() {
+			serves[[3]string{s.Name, s.Instance, ""}] = true
+		}
+		if s.Retired {
+			retired[[2]string{s.Name, s.Instance}] = true
+		}
+	}
+	return func(system, instance, hospital string) bool {
+		key := [3]string{system, instance, ""}
+		if listed[[2]string{system, hospital}] {
+			key[2] = hospital
+		}
+		return serves[key] || retired[[2]string{system, instance}] || slices.Contains(reassigned, hospital)
+	}
+}
+
+func readWhole(evidence audit.Evidence, histories []string, logs actionLogs) (_ audit.Evidence, err error) {
 	// Histories first: a log must hold every action that an answer shows.
-	if evidence.Attempts, err = readAll[history.Attempt](histories); err != nil {
+	if evidence.Attempts, err = readAll[history.Attempt](histories, nil); err != nil {
 		return evidence, err
 	}
-	systems, actions := slices.Collect(maps.Keys(logs)), make([][]history.Action, len(logs))
+	systems, actions := slices.Collect(maps.Keys(logs.paths)), make([][]history.Action, len(logs.paths))
 	var readers errgroup.Group
 	for i, system := range systems {
 		readers.Go(func() (err error) {
-			actions[i], err = readAll[history.Action](logs[system])
+			actions[i], err = readAll[history.Action](logs.paths[system], logs.instances)
 			return err
 		})
 	}
@@ -71,11 +95,21 @@ func readWhole(evidence audit.Evidence, histories []string, logs map[string][]st
 	return evidence, err
 }
 
-func readAll[Line history.Attempt | history.Action](paths []string) (lines []Line, err error) {
+func readAll[Line history.Attempt | history.Action](paths []string, instances map[string]string) (lines []Line, err error) {
 	for _, path := range paths {
+		first := len(lines)
 		if err := history.Each(path, func(line *Line) { lines = append(lines, *line) }); err != nil {
 			return nil, err
 		}
+		attribute(lines[first:], instances[path])
 	}
 	return lines, nil
+}
+
+// attribute notes whose log the lines are from, if they are actions.
+func attribute[Line history.Attempt | history.Action](lines []Line, instance string) {
+	actions, _ := any(lines).([]history.Action)
+	for i := range actions {
+		actions[i].Instance = instance
+	}
 }

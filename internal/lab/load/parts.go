@@ -32,12 +32,12 @@ const (
 
 // Audit rules on the evidence that ReadEvidence would load. Files of more than partBytes are
 // audited a few hospitals at a time, so that they need not fit in memory.
-func Audit(ctx context.Context, deployment *config.Deployment, histories []string, named map[string]string, searchLimit time.Duration, partBytes int64) (audit.Report, error) {
-	settings, logs, err := findEvidence(deployment, named)
+func Audit(ctx context.Context, deployment *config.Deployment, histories []string, named map[string]string, searchLimit time.Duration, partBytes int64, reassigned ...string) (audit.Report, error) {
+	settings, logs, err := findEvidence(deployment, named, reassigned)
 	if err != nil {
 		return audit.Report{}, err
 	}
-	parts, err := countParts(slices.Concat(histories, slices.Concat(slices.Collect(maps.Values(logs))...)), partBytes)
+	parts, err := countParts(slices.Concat(histories, slices.Concat(slices.Collect(maps.Values(logs.paths))...)), partBytes)
 	if err != nil {
 		return audit.Report{}, err
 	}
@@ -74,7 +74,7 @@ type indexedFiles struct {
 	logs      map[string][]index
 }
 
-func indexFiles(histories []string, logs map[string][]string, parts int) (indexedFiles, error) {
+func indexFiles(histories []string, logs actionLogs, parts int) (indexedFiles, error) {
 	var indexing errgroup.Group
 	indexing.SetLimit(runtime.GOMAXPROCS(0))
 	start := func(paths []string) []index {
@@ -82,6 +82,7 @@ func indexFiles(histories []string, logs map[string][]string, parts int) (indexe
 		for i, path := range paths {
 			indexing.Go(func() (err error) {
 				indexes[i], err = newIndex(path, parts)
+				indexes[i].instance = logs.instances[path]
 				return err
 			})
 		}
@@ -92,7 +93,7 @@ func indexFiles(histories []string, logs map[string][]string, parts int) (indexe
 	if err := indexing.Wait(); err != nil {
 		return files, err
 	}
-	for system, paths := range logs {
+	for system, paths := range logs.paths {
 		files.logs[system] = start(paths)
 	}
 	return files, indexing.Wait()
@@ -148,15 +149,15 @@ func (f indexedFiles) read(evidence audit.Evidence, part int) (_ audit.Evidence,
 
 // index says where each part's lines are in a file.
 type index struct {
-	path  string
-	parts [][]extent
+	path, instance string
+	parts          [][]extent
 }
 
 type extent struct{ offset, length int64 }
 
 // newIndex leaves out a torn last line, as history.Read does.
 func newIndex(path string, parts int) (index, error) {
-	x := index{path, make([][]extent, parts)}
+	x := index{path: path, parts: make([][]extent, parts)}
 	file, err := os.Open(path)
 	if err != nil {
 		return x, err
@@ -199,7 +200,11 @@ func readPart[Line history.Attempt | history.Action](files []index, part int) ([
 		for extents := range slices.Chunk(x.parts[part], batch) {
 			into := unread[:len(extents)]
 			unread = unread[len(extents):]
-			reading.Go(func() error { return readLines(x.path, extents, into) })
+			reading.Go(func() error {
+				err := readLines(x.path, extents, into)
+				attribute(into, x.instance)
+				return err
+			})
 		}
 	}
 	return lines, reading.Wait()

@@ -16,7 +16,7 @@ func TestALastLineWithNoNewlineCountsUnlessItIsTorn(t *testing.T) {
 		if err := os.WriteFile(path, []byte(line+"\n"+last), 0o600); err != nil {
 			t.Fatal(err)
 		}
-		if whole, err := readAll[history.Action]([]string{path}); err != nil || len(whole) != want {
+		if whole, err := readAll[history.Action]([]string{path}, nil); err != nil || len(whole) != want {
 			t.Errorf("a log that ends in %q has %d lines, not %d, with error %v", last, len(whole), want, err)
 		}
 		indexed, err := newIndex(path, 1)

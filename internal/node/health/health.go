@@ -4,7 +4,6 @@
 package health
 
 import (
-	"slices"
 	"time"
 
 	"larchfield.example/unidose/internal/core/replica"
@@ -97,31 +96,7 @@ type Replica struct {
 	ClockWrong    bool  `json:"clock_wrong"`
 }
 
-// System is an outside system, with its latest epoch and its unfinished calls.
-type System struct {
-	Name  string `json:"name"`
-	Epoch uint64 `json:"epoch"`
-	Open  bool   `json:"open"`
-	// Probation says that it was found to be away, and that a probe is waiting for its reply.
-	Probation bool   `json:"probation"`
-	Settle    bool   `json:"settle"`
-	Shims     []Shim `json:"shims"`
-	Unsent    int    `json:"unsent"`
-	Awaited   int    `json:"awaited"`
-	InDoubt   int    `json:"in_doubt"`
-	// Wait runs from a call's entry in the log to its reply's.
-	Wait Waits `json:"wait"`
-}
-
-// Shim is one of a system's shims.
-type Shim struct {
-	Name  string `json:"name"`
-	Heard bool   `json:"heard"`
-	// Holds says that the open epoch is this shim's.
-	Holds bool `json:"holds"`
-}
-
-func read(core *replica.Replica, cell *config.Cell, systems []config.System) *Report {
+func read(core *replica.Replica, cell *config.Cell, systems []*config.System) *Report {
 	status, contacts, engine := core.Status(), core.Contacts(), core.Engine()
 	v := &Report{
 		Name: cell.Replicas[core.ID-1].Name, Cell: cell.Name,
@@ -142,20 +117,6 @@ func read(core *replica.Replica, cell *config.Cell, systems []config.System) *Re
 		offsetMS, wrong := engine.ClockOffset(uint64(i + 1))
 		v.Replicas = append(v.Replicas, Replica{member.Name, member.Zone, member.URL(), role, offsetMS, wrong})
 	}
-	for _, s := range systems {
-		instance, known := engine.Instance(s.Name, wire.InstanceID(s.Instance))
-		if !known || !s.Serves(cell.Name) {
-			continue
-		}
-		epoch, calls := instance.Epoch(), instance.CallCounts()
-		system := System{
-			Name: s.Label(), Epoch: epoch.Number, Open: epoch.Open, Probation: epoch.Open && engine.Probing(instance), Settle: s.Settle,
-			Unsent: calls.Unsent, Awaited: calls.Awaited, InDoubt: calls.InDoubt,
-		}
-		for _, shim := range s.Shims {
-			system.Shims = append(system.Shims, Shim{shim.Name, slices.Contains(contacts.Shims, shim.Name), epoch.Open && epoch.Shim == shim.Name})
-		}
-		v.Systems = append(v.Systems, system)
-	}
+	v.Systems = describeSystems(engine, contacts.Shims, systems)
 	return v
 }

@@ -1,12 +1,14 @@
 package health
 
 import (
+	"maps"
 	"slices"
 	"time"
 
 	"larchfield.example/unidose/internal/core/app"
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/record"
+	"larchfield.example/unidose/internal/core/wire"
 )
 
 const (
@@ -35,6 +37,9 @@ func summarize(waitsUS []int64) Waits {
 func (v *Report) measure(definition *app.Definition, records [][]byte, now time.Time) {
 	var tasks []int64
 	calls := map[string][]int64{}
+	for _, system := range v.Systems {
+		calls[system.Name] = nil
+	}
 	for _, encoded := range records {
 		task, err := record.Decode(definition, encoded)
 		if err != nil || task.Result == engine.Failed { // To fail at once is no short wait.
@@ -52,8 +57,13 @@ func (v *Report) measure(definition *app.Definition, records [][]byte, now time.
 			continue
 		}
 		tasks = append(tasks, lastUS)
+		made := maps.Collect(engine.CallsOf(&task.Task))
 		for _, step := range timeline.Steps {
-			calls[step.System] = append(calls[step.System], step.AnsweredAfterUS-step.SentAfterUS)
+			label := wire.Label(step.System, made[step.Call].GetInstance())
+			if _, shown := calls[label]; !shown {
+				label = wire.Label(step.System, others)
+			}
+			calls[label] = append(calls[label], step.AnsweredAfterUS-step.SentAfterUS)
 		}
 	}
 	v.Wait = summarize(tasks)

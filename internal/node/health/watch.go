@@ -83,9 +83,10 @@ type Node interface {
 
 // WatchReplica returns a watch on a replica of that cell.
 func WatchReplica(node Node, deployment *config.Deployment, cell *config.Cell) *Watch[Report] {
+	systems := deployment.CalledBy(cell.Name)
 	return NewWatch(func() (v *Report) {
 		var records [][]byte
-		look := func(core *replica.Replica) { v = read(core, cell, deployment.Systems) }
+		look := func(core *replica.Replica) { v = read(core, cell, systems) }
 		scan := func(view *engine.View) { records = view.LatestRecords(sampledRecords) }
 		if !node.View(look, scan) {
 			return nil

@@ -72,7 +72,7 @@ func (n *Node) askOtherCells(ctx context.Context) {
 	var asking sync.WaitGroup
 	deployment := n.Deployment()
 	for _, other := range deployment.CellNames() {
-		if other != n.cell.Name && deployment.ShareSystems(n.cell.Name, other) {
+		if other != n.cell.Name && deployment.MayExchange(n.cell.Name, other) {
 			asking.Go(func() { repeat(ctx, func() bool { return n.compareHomes(ctx, other) }) })
 		}
 	}

@@ -5,6 +5,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"larchfield.example/unidose/internal/setup/config"
 	"time"
 
 	. "larchfield.example/unidose/internal/setup/config"
@@ -74,6 +76,20 @@ func TestBadInstancesAreRefusedByName(t *testing.T) {
 	} {
 		if _, err := load(t, strings.Replace(withInstances, c[0], c[1], 1)); err == nil || !strings.Contains(err.Error(), c[2]) {
 			t.Errorf("with %s: got %v, want %s", c[1], err, c[2])
+		}
+	}
+}
+
+func TestAHospitalMayMoveWhereItsOwnInstancesAreReached(t *testing.T) {
+	d := config.Deployment{Systems: []config.System{
+		{Name: "cabinet"},
+		{Name: "cabinet", Instance: "near", Tenants: []string{"h1"}, Cells: []string{"a", "b"}},
+		{Name: "cabinet", Instance: "near", Tenants: []string{"h1"}, Cells: []string{"c"}},
+		{Name: "cabinet", Instance: "own", Tenants: []string{"h2"}, Cells: []string{"a"}},
+	}}
+	for move, want := range map[[2]string]bool{{"h1", "b"}: true, {"h1", "c"}: false, {"h2", "b"}: false, {"h3", "c"}: true} {
+		if got := d.ShareInstances("a", move[1], move[0]); got != want {
+			t.Errorf("the move %v: got %v", move, got)
 		}
 	}
 }

@@ -2,6 +2,7 @@ package config
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 )
 
@@ -11,6 +12,27 @@ func (s *System) Serves(cell string) bool { return len(s.Cells) == 0 || slices.C
 // ShareSystems reports whether two cells call the very same outside systems.
 func (d *Deployment) ShareSystems(a, b string) bool {
 	return !slices.ContainsFunc(d.Systems, func(s System) bool { return s.Serves(a) != s.Serves(b) })
+}
+
+// ShareInstances reports whether two cells call the very same instances for the tenant.
+func (d *Deployment) ShareInstances(a, b, tenant string) bool {
+	return d.MayExchange(a, b) && maps.Equal(d.instancesFor(a, tenant), d.instancesFor(b, tenant))
+}
+
+// instancesFor returns those that serve the tenant in that cell, by their systems.
+func (d *Deployment) instancesFor(cell, tenant string) map[string]*System {
+	serving := map[string]*System{}
+	for _, s := range d.CalledBy(cell) {
+		if slices.Contains(s.Tenants, tenant) || s.ServesRest() && serving[s.Name] == nil {
+			serving[s.Name] = s
+		}
+	}
+	return serving
+}
+
+// MayExchange reports whether any tenant can have moved between two cells. They then share some instance.
+func (d *Deployment) MayExchange(a, b string) bool {
+	return slices.ContainsFunc(d.Systems, func(s System) bool { return s.Serves(a) && s.Serves(b) })
 }
 
 // CellsOf returns the cells that the system serves.
