@@ -180,9 +180,6 @@ func (r *run) in(ctx context.Context, dir string) (*Result, error) {
 		return nil, err
 	}
 	defer release()
-	if r.Cabinets > 0 {
-		release() // Their stand-in needs the very ports that stand for the claim.
-	}
 	defer func() {
 		for _, close := range r.closers {
 			close()

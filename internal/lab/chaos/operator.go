@@ -99,7 +99,7 @@ func (r *Rig) reconcileInstance(ctx context.Context, system *config.System, list
 	defer log.Close()
 	began := time.Now()
 	tally, err := operator.NewReconciliation(r.Deployment, system, log, listedBeforeRestart).Run(ctx, r.Client)
-	r.Logf("reconciled %s in %v: %v", system.Name, time.Since(began).Round(time.Millisecond), tally)
+	r.Logf("reconciled %s in %v: %v", system.Label(), time.Since(began).Round(time.Millisecond), tally)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.report.Performed += tally.Performed

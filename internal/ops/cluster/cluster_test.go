@@ -227,7 +227,7 @@ func TestReservationsAreFreeAndNeverOverlap(t *testing.T) {
 				t.Fatalf("the block at %d was given out twice", block)
 			}
 			taken[block] = true
-			if claim, err := net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", block)); err == nil {
+			if claim, err := net.ListenPacket("udp", fmt.Sprintf("127.0.0.1:%d", block)); err == nil {
 				claim.Close()
 				t.Fatalf("the block at %d is not claimed", block)
 			}

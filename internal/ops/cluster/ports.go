@@ -36,26 +36,31 @@ func ReservePorts(cells int) (basePort int, release func(), err error) {
 	return 0, nil, fmt.Errorf("found no free ports for %d cells: %w", cells, err)
 }
 
-// reserve checks that every port is free. It keeps listening on the first of
-// each cell's block, which no node uses, as a claim on the rest.
+// reserve checks that every port is free. As a claim on each block it holds
+// the first port for UDP, since a stand-in with many instances needs them all for TCP.
 func reserve(basePort, cells int) (release func(), err error) {
-	var claims []net.Listener
+	var claims []net.PacketConn
 	release = func() {
 		for _, claim := range claims {
 			claim.Close()
 		}
 	}
 	for offset := range cells * layout.PortsPerCell {
-		listener, err := net.Listen("tcp", "127.0.0.1:"+strconv.Itoa(basePort+offset))
+		address := "127.0.0.1:" + strconv.Itoa(basePort+offset)
+		if offset%layout.PortsPerCell == 0 {
+			claim, err := net.ListenPacket("udp", address)
+			if err != nil {
+				release()
+				return nil, err
+			}
+			claims = append(claims, claim)
+		}
+		listener, err := net.Listen("tcp", address)
 		if err != nil {
 			release()
 			return nil, err
 		}
-		if offset%layout.PortsPerCell == 0 {
-			claims = append(claims, listener)
-		} else {
-			listener.Close()
-		}
+		listener.Close()
 	}
 	return release, nil
 }
