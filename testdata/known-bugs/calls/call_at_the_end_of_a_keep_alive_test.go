@@ -16,7 +16,7 @@ func TestASocketThatHasBeenIdleForAllOfTheKeepAliveTakesNoCall(t *testing.T) {
 	defer theirs.Close()
 	p := &pool{Connector: &Connector{System: &config.System{Sockets: 4}, CallTime: time.Hour}, received: make(chan received, 1), closed: t.Context()}
 	socket := &idleSocket{Conn: ours, keepAlive: &keepAlive{lasted: 2 * time.Second}, since: time.Now().Add(-2 * time.Second)}
-	if p.mayTake(queued{callVote("c"), time.Now()}, socket) {
+	if p.take(queued{callVote("c"), time.Now()}, socket) != nil {
 		t.Error("it took the call")
 	}
 }
