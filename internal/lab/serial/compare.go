@@ -86,6 +86,10 @@ func (s *serialRun) judge(t *task, knownThrough map[string]uint64) bool {
 	if !s.claim(program.Plan(), t.final.AdmittedAt) {
 		return false
 	}
+	if err := s.checkWaivers(t); err != nil {
+		s.violated(t, "%v", err)
+		return false
+	}
 	submission := Submission{t.name.tenant, t.name.id, request, t.final.AdmittedAt, t.final.Override.Waives, stamped}
 	serial, err := s.machine.run(submission, func(call string, request []byte) ([]byte, error) { return s.perform(t, call, request) })
 	if err == nil {
@@ -95,6 +99,22 @@ func (s *serialRun) judge(t *task, knownThrough map[string]uint64) bool {
 		s.violated(t, "%v", err)
 	}
 	return err == nil
+}
+
+// checkWaivers keeps the serial run from taking an override's own word for the checks that it passes over.
+func (s *serialRun) checkWaivers(t *task) error {
+	id, isOverride := engine.FirstOf(t.name.id)
+	first := s.byName[name{t.name.tenant, id}]
+	if !isOverride || first == nil || first.final == nil {
+		return nil
+	}
+	if first.final.State != engine.Rejected || !slices.Contains(s.App.Overridable, first.final.Reason) {
+		return fmt.Errorf("overrides one that ended as %s", first.final.outcome())
+	}
+	if due := append(slices.Clip(first.final.Override.Waives), first.final.Reason); !slices.Equal(t.final.Override.Waives, due) {
+		return fmt.Errorf("waives %q, where it may waive %q", t.final.Override.Waives, due)
+	}
+	return nil
 }
 
 // claim notes a task's claims. It reports false if nobody can know what the task read.

@@ -124,6 +124,24 @@ func TestEachBrokenPromiseIsNamed(t *testing.T) {
 	}
 }
 
+func TestAnOverrideWaivesOnlyWhatItsFirstWasRejectedFor(t *testing.T) {
+	definition := *bank.Definition()
+	definition.Overridable = []string{"closed", "frozen"}
+	s := &serialRun{checker: &checker{Evidence: Evidence{App: &definition}, byName: map[name]*task{}}}
+	override := s.task("t", "d1"+engine.OverrideSuffix)
+	override.final = &Record{}
+	for _, c := range []struct {
+		reason string
+		waives []string
+		sound  bool
+	}{{"closed", []string{"closed"}, true}, {"closed", []string{"closed", "frozen"}, false}, {"other", []string{"other"}, false}} {
+		s.task("t", "d1").final, override.final.Override.Waives = &Record{State: engine.Rejected, Reason: c.reason}, c.waives
+		if err := s.checkWaivers(override); (err == nil) != c.sound {
+			t.Errorf("waiving %q after %s: %v", c.waives, c.reason, err)
+		}
+	}
+}
+
 // Here the bank keeps only the last deposit, and shows it from the third call on.
 func TestCallsThatWereSwappedAreCaughtEvenIfNoReplyShowedIt(t *testing.T) {
 	e := soundRun(t)

@@ -99,7 +99,7 @@ func (c *cell) stopFor(duration time.Duration) {
 		r.crash()
 	}
 	c.w.logf("%v pass", duration)
-	c.w.endRequestsUnderKeys()
+	c.w.endRequestsUnderKeys(duration)
 	c.w.skipped += duration
 }
 
@@ -131,6 +131,9 @@ func (c *cell) heedRefusedTime(answer *replica.Answer) {
 	_, text, _ := strings.Cut(answer.Why, "once the true time is past ")
 	until, err := time.Parse(time.RFC3339, text)
 	if wait := until.Sub(w.clock()); err == nil && wait > w.recoveryLimit()/2 && len(w.cancellers) > 0 {
+		if ahead := c.byThree(func(m *machine) time.Duration { return m.fastest }); wait > ahead+time.Second {
+			w.fail("cell %s tells its operator to wait for %v, though three of its clocks were at most %v ahead", c.name, wait, ahead)
+		}
 		w.reached["time waited for"]++
 		for _, each := range w.cells {
 			for _, r := range each.replicas {

@@ -266,3 +266,25 @@ func TestNoOrderIsDatedByTheOldReadingsOfStalledReplicas(t *testing.T) {
 		}
 	})
 }
+
+func TestACellThatForgotACancellationWhileFarAheadServesOnceItsOperatorHasWaited(t *testing.T) {
+	play(t, defaultSetup(), func(s scene) {
+		runAhead := func(by time.Duration) {
+			setClocks(s.cell.replicas, by)
+			s.wait(2 * time.Second)
+			s.expectConfirmed(s.clock().Add(by), engine.Accepted)
+			s.wait(time.Second)
+		}
+		runAhead(5 * day)
+		c := &canceller{job: s.order(plainDrug), since: s.clock(), sending: 1}
+		s.cancellers = append(s.cancellers, c)
+		s.cancel(c)
+		s.await("it is cancelled", func() bool { return c.stopped })
+		runAhead(13 * day)
+
+		setClocks(s.cell.replicas, 0)
+		s.attendToClocks()
+		s.await("the operator is told to wait", func() bool { return s.reached["time waited for"] > 0 })
+		s.place(c.job)
+	})
+}

@@ -150,10 +150,11 @@ func (s *system) handle(from *connection, vote *batch.Vote) {
 }
 
 // endRequestsUnderKeys comes before true time is skipped. A request that is a moment from its vendor
-// would otherwise be days on its way, and outlive its key, against which no sender can guard.
-func (w *world) endRequestsUnderKeys() {
+// would otherwise be days on its way, and outlive its key, against which no sender can guard. A redelivery
+// leaves with a quarter of the key's life to spare, so a request must be safe through a shorter skip.
+func (w *world) endRequestsUnderKeys(skip time.Duration) {
 	for _, s := range w.systems {
-		if s.up && s.abilities().GetKeyKeptMs() > 0 {
+		if s.up && s.abilities().GetKeyKeptMs() > 0 && skip > s.vendor.keyKept/4 {
 			s.crash()
 			s.start()
 		}
