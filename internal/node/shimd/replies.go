@@ -120,4 +120,4 @@ func (c *complaints) log(why error, calls ...string) {
 
 // callID matches CELL:POSITION:TENANT:ID:NAME:ATTEMPT. It keeps anything else that a bad
 // reply offers as its call out of the log.
-var callID = regexp.MustCompile(`^[a-z0-9-]{1,63}:\d{1,20}(:[A-Za-z0-9._-]{1,65}){3}:\d{1,10}$`)
+var callID = regexp.MustCompile(`^[a-z0-9-]{1,63}:\d{1,20}(:[A-Za-z0-9._-]{1,65}(~o){0,4}){3}:\d{1,10}$`)
