@@ -48,17 +48,28 @@ type sender struct {
 //
 // It checks each file that it sends. A failure of its own files stops this replica, so that a
 // peer with sound ones takes the lead.
-func (s *Store) SendSnapshot(w io.Writer) error {
+func (s *Store) SendSnapshot(w io.Writer) error { return s.stream(w, (*sender).sendAll) }
+
+// Scrub checks each segment and table as a snapshot would, and likewise stops the replica
+// for damage. w is given their bytes, and so sets the pace.
+func (s *Store) Scrub(w io.Writer) error {
+	return s.stream(w, func(out *sender) error {
+		_, err := out.sendRound()
+		return err
+	})
+}
+
+func (s *Store) stream(w io.Writer, send func(*sender) error) error {
 	s.swap.RLock()
 	out := sender{store: s, generation: s.generation, stream: tar.NewWriter(w), sent: map[string]stateFile{}}
 	s.swap.RUnlock()
-	err := out.sendAll()
+	err := send(&out)
 	if _, own := errors.AsType[*ownError](err); !own || isShortage(err) {
 		return err
 	}
 	// The files of a state that has been replaced prove nothing.
 	return out.hold(func() error {
-		err = blame(fmt.Errorf("sending a snapshot: %w", err))
+		err = blame(fmt.Errorf("checking its files: %w", err))
 		s.Fail(err)
 		return err
 	})

@@ -113,6 +113,36 @@ func TestDamageInAnyOtherFileStopsItsSender(t *testing.T) {
 	}
 }
 
+func TestAScrubFindsDamageThatNothingHasRead(t *testing.T) {
+	d := newWatchedDisk(t)
+	for _, pattern := range []string{"*.sst", "*.items", "*.index"} {
+		paths, err := filepath.Glob(filepath.Join(d.options.Dir, "state", pattern))
+		if must(t, err); len(paths) == 0 {
+			t.Fatalf("there is no %s", pattern)
+		}
+		for _, path := range paths {
+			must(t, errors.Join(d.Scrub(io.Discard), d.stopped()))
+			flipBit(t, path, 20)
+			if err := d.Scrub(io.Discard); !errors.Is(d.stopped(), replica.ErrDamaged) {
+				t.Errorf("with a bit flipped in %s it was not stopped for damage: %v", path, err)
+			}
+			flipBit(t, path, 20)
+		}
+	}
+}
+
+func TestAScrubTakesNoFileThatGrowsOrExpiresForDamaged(t *testing.T) {
+	d := newWatchedDisk(t)
+	for index := uint64(5); index < 60; index += 11 {
+		from, to := io.Pipe()
+		go func() { to.CloseWithError(d.Scrub(to)) }()
+		_, err := from.Read(make([]byte, 1))
+		d.runSteadily(index, index+10)
+		_, restErr := io.Copy(io.Discard, from)
+		must(t, errors.Join(err, restErr, d.stopped()))
+	}
+}
+
 func TestABadSectorStopsASenderButIsNoProofOfDamage(t *testing.T) {
 	for _, suffix := range []string{".sst", ".items", ".index"} {
 		sender := newWatchedDisk(t)
