@@ -13,7 +13,7 @@ Models wrote the code and these notes. Every review and check here was made by a
 | [probation](probation.md) | Finding that a system hangs, and how many doses leave meanwhile |
 | [cancellation](cancellation.md) | Stopping an order, and where to keep a cancellation that overtakes it |
 | [failing feeds](failing-feeds.md) | Where a refused order leaves a trace, and reading character sets |
-| [override](override.md) | Repeating a rejected order once, and rebuilding that order after a restore |
+| [override](override.md) | Repeating a rejected order once, and rebuilding that order after a restore. Bug [N551](bugs/N551-log-drops-an-overrides-call.md) |
 | [deferral](deferral.md) | Releasing doses while billing is away, and where the owed calls wait |
 | [brief outages](brief-outages.md) | A search for orders that a short outage fails |
 | [bad replies](bad-replies.md) | Replies that are too long or malformed |
@@ -47,7 +47,7 @@ Models wrote the code and these notes. Every review and check here was made by a
 | [formats](formats.md) | Entries of sections, packed votes, and replies that name their calls by number |
 | [capacity](capacity.md) | What an order costs the one thread that applies it |
 | [flat engine](flat-engine.md) | Fewer waits for memory, with no assembly |
-| [archive](archive.md) | Records and doses in files that only append: their indexes, filters and conversion |
+| [archive](archive.md) | Records and doses in files that only append: their indexes, filters and conversion. Bug [N550](bugs/N550-damage-gathers-unseen.md) |
 | [one engine](one-engine.md) | A benchmark of one engine while records expire, its baseline and its floor |
 | [records](records.md) | The engine on a store that only appends: expiry, doses, the list and the long commands |
 | [plain JSON](plain-json.md) | One pass over ordinary JSON inside `once` |

@@ -101,7 +101,7 @@ Only files that are sorted by patient would do much better. They would need smal
 - **The collector** gave the indexes room for garbage like any live memory, so each million orders would have cost 16 MB and not 6.4. They are now exempt.
 - **Snapshots** sent a segment again whenever it had grown. With 16 MiB that was harmless. With 300 MB no round would ever have been short enough, so a round now sends only the new end.
   The receiver indexes the newest segments before the loop is asked to install them.
-- **Nothing reads a record as it expires any more,** so damage in a sealed file shows only when it is read, or sent in a snapshot.
+- **Nothing reads a record as it expires any more,** so damage in a sealed file showed only when it was read, or sent in a snapshot. That was [N550](bugs/N550-damage-gathers-unseen.md).
 
 ## The conversion
 

@@ -8,3 +8,6 @@ So `confirm-time` declined to go back, and said until when, as docs/operating/cl
 **Not chosen:** to give such a cancellation no date. Its date is what keeps its order out if the window is widened after it has expired.
 
 **Fix.** The operator stops the cell until that time, and the same progress is then demanded. It does so only if most clocks were wrong and a cancellation was sent.
+
+**Reviewed** by a model that did not write it. The cell's word on how long to wait was believed, and is now held to how far three clocks were ahead.
+The kept seed no longer came to that refusal, so `TestACellThatForgotACancellationWhileFarAheadServesOnceItsOperatorHasWaited` does.

@@ -12,3 +12,5 @@ Reading the traces showed a true gap beside it. Only the cell's time said whethe
 the cell believes that no time has passed. So the shim now also holds a redelivery against its own wall clock, just before the write, with a quarter of the key's life to spare.
 
 **Test.** `TestNoRedeliveryLeavesLongAfterItsTimeByTheShimsOwnClock`.
+
+**Reviewed** by a model that did not write it. Requests were ended before any skip. They now live through one of up to a quarter of the key's life.
