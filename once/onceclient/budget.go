@@ -32,18 +32,22 @@ type budget struct {
 func (b *budget) spend() bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.debt+answersPerExtra > max(maxExtras, b.covered)*answersPerExtra {
+	if b.debt+answersPerExtra > b.maxDebt() {
 		return false
 	}
 	b.debt += answersPerExtra
 	return true
 }
 
+func (b *budget) maxDebt() int { return max(maxExtras, b.covered) * answersPerExtra }
+
 // cover is told, at each probe, how many attempts are under way. It forgets half of a peak in two seconds.
+// It forgives the debt that only the peak allowed, or a backlog would have to earn that back at a trickle.
 func (b *budget) cover(flights int64) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.covered = max(int(flights+flights/4), b.covered-b.covered/64)
+	b.debt = min(b.debt, b.maxDebt())
 }
 
 // earn counts requests that got through.

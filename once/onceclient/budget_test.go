@@ -110,3 +110,24 @@ func TestAFullLanesResendsTakeNothingFromTheBudgetOfOtherLanes(t *testing.T) {
 		t.Errorf("at each answer the debt was %v, want %v", debts, want)
 	}
 }
+
+func TestWhatWasSpentAtAPeakDoesNotHoldBackTheBacklogAfterIt(t *testing.T) {
+	var b budget
+	spendAll := func() (extras int) {
+		for b.spend() {
+			extras++
+		}
+		return extras
+	}
+	b.cover(40_000)
+	if got := spendAll(); got < 40_000 {
+		t.Fatalf("40,000 attempts were covered by %d extras", got)
+	}
+	for probe := range 1000 {
+		b.cover(0)
+		b.earn(2 * answersPerExtra)
+		if got := spendAll(); got != 2 {
+			t.Fatalf("%d probes after the peak, 2 extras were earned and %d allowed", probe+1, got)
+		}
+	}
+}
