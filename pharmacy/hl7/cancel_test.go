@@ -73,3 +73,11 @@ func TestARejectionSaysWhy(t *testing.T) {
 		t.Errorf("got %+v", got)
 	}
 }
+
+func TestARejectionDoesNotDenyTheDoseOfItsOverride(t *testing.T) {
+	for reason, overridable := range map[string]bool{"dose_limit": true, "interaction": true, "out_of_stock": false} {
+		if got := explainRecord(&pharmacy.Record{State: pharmacy.Rejected, Reason: reason}); strings.Contains(got.text, "override") != overridable {
+			t.Errorf("the sender is told %q", got.text)
+		}
+	}
+}

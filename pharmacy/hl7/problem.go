@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 
 	"larchfield.example/unidose/once"
 	"larchfield.example/unidose/pharmacy"
@@ -128,6 +129,8 @@ func explainRecord(record *pharmacy.Record) (p *problem) {
 		doses := "no dose was or will be released"
 		if record.Incidents > 0 {
 			doses = pharmacy.Caution
+		} else if slices.Contains(pharmacy.App.Overridable, record.Reason) { // A resend may come after its override's dose.
+			doses += ", except by a pharmacist's override"
 		}
 		p = final(otherError, record.Reason, fmt.Sprintf("%s (%s): %s", record.State, record.Why(), doses))
 	default:
