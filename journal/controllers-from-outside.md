@@ -9,6 +9,7 @@ So this vendor notes every request, and the rules are about those. To teach the 
 ## What held
 
 Each scenario has about 260 orders. Here the first two had seed 1, and the others seed 2. All four held again with seed 7, after the fixes.
+We then saw a run whose two reassignments were both declined, so those runs may have had none. The first must now succeed, and with that all four held with seed 8.
 
 | Scenario | Requests at a cabinet | Redeliveries | Failed, and not cancelled |
 | --- | --- | --- | --- |

@@ -6,7 +6,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from .chain import Chain
+from .chain import HOMES, Chain
 from .vendor import TROUBLES
 from .ward import Ward
 
@@ -39,15 +39,18 @@ def inflict(fault: str, chain: Chain, dice: random.Random, record: dict) -> None
 
 
 def inflict_all(chain: Chain, dice: random.Random, record: dict) -> None:
-    for fault in ["reassign", *dice.sample(FAULTS, len(FAULTS))]:  # The first comes before many doubts stand in its way.
+    for fault in ["reassign", *dice.sample(FAULTS, len(FAULTS))]:
         time.sleep(1)
         inflict(fault, chain, dice, record)
+    if record["faults"][0]["homes"] == HOMES:
+        raise RuntimeError("the cell declined a reassignment while all was well")
 
 
 def play(name: str, binary: Path, folder: Path, seed: int) -> dict:
     record = {"abilities": SCENARIOS[name], "faults": [], "attested": {}}
     fates, share = random.Random(seed), TROUBLED_SHARE
-    chain = Chain(binary, folder, SCENARIOS[name], lambda: fates.choice(TROUBLES) if fates.random() < share else "ok")
+    # Trouble begins after the first reassignment, since a doubt would prevent it.
+    chain = Chain(binary, folder, SCENARIOS[name], lambda: fates.choice(TROUBLES) if record["faults"] and fates.random() < share else "ok")
     ward = Ward(chain.deployment)
     try:
         chain.machine.start(*chain.deployment.nodes)
