@@ -12,3 +12,6 @@ A REST API is safe: its address is among a redelivery's terms, and a lookup neve
 
 **Not done.** Keep the address in each attempt, and take no void from another. That closes the hole, but a controller that merely moves would leave each lost call to a person, where `settle` clears them today.
 To have both, a change of address must become a recorded act that says whether it is the same controller.
+
+**Another design, not tried.** Before it believes a void from a new address, the cell could ask there to settle a call that the old address answered. Only the same controller can give that reply again.
+That needs no operator's word, but it needs a fallback for an instance that has answered nothing.

@@ -104,7 +104,11 @@ func TestAFullLanesResendsTakeNothingFromTheBudgetOfOtherLanes(t *testing.T) {
 	full := refuse("lane_full")
 	c := connect(t, []*fakeReplica{newFakeReplica(t, inTurn(full, full, refuse("overload"), full, full, answer(422, "")))})
 	b, debts := &c.directory.Load().cells[0].budget, []int{}
-	_, _ = submit(WithObserver(t.Context(), func(Attempt) { debts = append(debts, b.debt) }), c)
+	_, _ = submit(WithObserver(t.Context(), func(Attempt) {
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		debts = append(debts, b.debt)
+	}), c)
 	// Only the resend after the overload is paid for, and it is refunded once it has met the full lane.
 	if want := []int{0, 0, 0, answersPerExtra, 0, 0}; !slices.Equal(debts, want) {
 		t.Errorf("at each answer the debt was %v, want %v", debts, want)
