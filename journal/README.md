@@ -117,7 +117,7 @@ Each file says how the bug showed, its cause, its fix, its test and what the fix
 | The fault tests | [T2](bugs/T2-flood-moves-the-lead.md), [T3](bugs/T3-loosened-tests.md), [T4](bugs/T4-scenarios-that-passed-by-luck.md), [T5](bugs/T5-skipped-sync-tests.md), [T6](bugs/T6-audit-and-corrections.md), [T7](bugs/T7-burst-puts-system-on-probation.md), [T8](bugs/T8-simulator-checker.md) |
 | Proofs, logs and the export | [N215](bugs/N215-restore-leaves-a-gap-in-the-export.md), [N250](bugs/N250-second-reply-with-a-bad-field.md), [N254](bugs/N254-cut-log-while-a-cell-is-down.md), [N260](bugs/N260-preliminary-value-is-believed.md), [N274](bugs/N274-shim-hangs-up-on-a-late-proof.md), [N276](bugs/N276-log-with-cr-line-ends.md), [N277](bugs/N277-empty-log-looks-clean.md), and [one ref, one performance](refs.md), [N390](bugs/N390-kept-connection-locks-a-system-out.md), [N391](bugs/N391-log-corrects-no-incident.md), [N392](bugs/N392-unsent-attempt-passes-for-performed.md) |
 | Found by a seed in CI | [N450](bugs/N450-too-old-while-the-time-stands-still.md), [N451](bugs/N451-cancelled-task-hides-changed-rules.md), [N452](bugs/N452-admitted-a-minute-ahead.md), [N530](bugs/N530-kept-order-takes-a-free-position.md) |
-| Found by the check of eb21a6da | [N560](bugs/N560-backlog-trickles-after-a-peak.md) |
+| Found by the check of eb21a6da | [N560](bugs/N560-backlog-trickles-after-a-peak.md), [N561](bugs/N561-pending-after-cancelled.md) |
 | Tokens and queries | [N273](bugs/N273-expired-certificate.md), [N278](bugs/N278-filter-is-ignored.md), [N279](bugs/N279-fence-lifts-before-revocations.md) |
 | What people were told | [N280](bugs/N280-page-ignores-its-incidents.md), [N281](bugs/N281-send-again-sends-nothing.md), [N282](bugs/N282-failing-cell-looks-well.md), [N283](bugs/N283-second-closing-drops-its-note.md) |
 | Found by the review of the second model of time | [N291](bugs/N291-two-counters-pass-for-a-step.md), [N292](bugs/N292-stalled-replicas-date-an-order.md) |

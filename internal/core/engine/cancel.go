@@ -34,6 +34,9 @@ func (e *Engine) cancel(cancel *wire.Cancel) Receipt {
 	}
 	key := indexKey(task.Tenant, task.Id)
 	running := e.named(key)
+	if running != nil { // One that was admitted with a cancellation may not have been run yet.
+		running.heedCancellation()
+	}
 	if task.Cancellation != nil || e.tookEffect(task) {
 		return e.receiptForCancel(task)
 	}

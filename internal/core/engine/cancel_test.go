@@ -10,6 +10,7 @@ import (
 	"larchfield.example/unidose/internal/core/record"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/pharmacy"
+	"larchfield.example/unidose/pharmacy/pharmacytest"
 )
 
 // The answers to a cancellation.
@@ -332,4 +333,26 @@ func TestACancellationThatNamesAnotherPatientOrNamespaceIsRefused(t *testing.T) 
 	wantRefusal(t, c, c.Order("early", "bob", "aspirin"), engine.Taken)
 	c.Offer(c.Order("early", "ann", "aspirin"))
 	c.Want("early", "failed cancelled")
+}
+
+func TestACancellationThatIsResentInItsOrdersOwnEntryIsStillFinal(t *testing.T) {
+	for _, total := range []bool{false, true} {
+		c := et.New(t, func(s *wire.Settings) { s.Total = total })
+		c.Offer(c.Order("ahead", "ann", "aspirin"))
+		c.WantSent("formulary", "ahead")
+		wantCancel(t, c, "o1", stopped)
+		admit, err := pharmacytest.Admit(c.Order("o1", "ann", "aspirin"))
+		if err != nil {
+			t.Fatal(err)
+		}
+		receipt := c.CommitSections(append(
+			wire.SectionsOf(&wire.Command{Kind: &wire.Command_Admit{Admit: admit}}),
+			wire.SectionsOf(&wire.Command{Kind: &wire.Command_Cancel{Cancel: &wire.Cancel{Tenant: et.Hospital, Id: "o1", By: "ward"}}})...))
+		if task := (&wire.Task{}); task.UnmarshalVT(receipt.Record) != nil || !engine.EndedByCancellation(task) {
+			t.Errorf("total %v: the resend is not told that the order is stopped: %v", total, task)
+		}
+		c.WantSent("formulary")
+		wantCancel(t, c, "ahead", stopped)
+		c.Want("o1", "failed cancelled")
+	}
 }
