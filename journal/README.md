@@ -97,6 +97,7 @@ Models wrote the code and these notes. Every review and check here was made by a
 | [quiet runs of January 8](quiet-runs-of-january-8.md) | A killed zone costs 200 ms less, and the new formats alone save no CPU |
 | [checks](checks.md) | What each independent check and each long run found |
 | [check of 3b2a6f30](check-of-3b2a6f30.md) | The independent check of cancellations, the new formats and charters |
+| [check of eb21a6da](check-of-eb21a6da.md) | The independent check of the rebuilt path, shim, calls and store |
 
 ## The bugs since 4d6f7d2
 
