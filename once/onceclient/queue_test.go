@@ -104,6 +104,8 @@ func TestATurnThatMeetsABriefOutageIsStillEarnedBack(t *testing.T) {
 	c := connect(t, []*fakeReplica{newFakeReplica(t, inTurn(refuse, answer(503, ""), succeed))})
 	b := &c.home("h1", 0).budget
 	wantStatuses(t, complete(t, c), 429, 503, 200)
+	b.mu.Lock()
+	defer b.mu.Unlock()
 	if b.debt != 0 {
 		t.Errorf("a debt of %d is left", b.debt)
 	}
