@@ -49,10 +49,12 @@ func (c *Cluster) Leader(ctx context.Context, cell string) (name string, err err
 func (c *Cluster) waitUntil(ctx context.Context, nodes []config.Node, check func([]survey.Report) error) error {
 	var missing error
 	for ctx.Err() == nil {
+		// In this order, a node that crashes meanwhile is either asked or found to have crashed.
+		awake := c.awake(nodes)
 		if err := c.Crashed(); err != nil {
 			return err
 		}
-		reports, err := survey.Ask(ctx, c.deployment.Dir, c.awake(nodes))
+		reports, err := survey.Ask(ctx, c.deployment.Dir, awake)
 		if err != nil {
 			return err
 		}
