@@ -5,8 +5,6 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-
-	"larchfield.example/unidose/internal/setup/config"
 	"time"
 
 	. "larchfield.example/unidose/internal/setup/config"
@@ -81,7 +79,7 @@ func TestBadInstancesAreRefusedByName(t *testing.T) {
 }
 
 func TestAHospitalMayMoveWhereItsOwnInstancesAreReached(t *testing.T) {
-	d := config.Deployment{Systems: []config.System{
+	d := Deployment{Systems: []System{
 		{Name: "cabinet"},
 		{Name: "cabinet", Instance: "near", Tenants: []string{"h1"}, Cells: []string{"a", "b"}},
 		{Name: "cabinet", Instance: "near", Tenants: []string{"h1"}, Cells: []string{"c"}},
