@@ -1,0 +1,12 @@
+# N580. An overload clears slowly
+
+**Open.** It has no reproduction but its benchmark.
+
+**Showed.** In one run of `unidose-lab bench overload-10 --rate 20000`, the cell served 124% of that rate, and was normal only after 11 s, against a target of 2.
+Some 200,000 orders were served late and not refused. [Batches at the door](../batches-at-the-door.md#overload) has what was tried.
+A build from before the batches took 15 s at `--rate 18000`, so the larger queues may not be the cause. The two were not run in turn.
+
+**Cause.** Not found. From reading `replica/admission.go`: the controller times a task only from when the core holds it. It can't see time in the client's stream, or in a socket that the door's throttle leaves unread.
+Those are bounded by a count, which is 65,536 lines for each of five streams, and not by the time that they take to drain.
+
+**To try first.** Record when each line is written and when it is read. If the wait is there, have the client bound a stream by the age of its oldest unread line.
