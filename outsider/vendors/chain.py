@@ -60,8 +60,8 @@ class Chain:
         """Gives a hospital to the other cabinet, unless the cell declines."""
         self.edit(r'hospitals = \["h001".*', 'hospitals = ["h001"]' if self.homes[MOVABLE] == "boston" else 'hospitals = ["h001", "h002"]')
         systems = [self.deployment.binary, "systems", self.deployment.folder]
-        subprocess.run([*systems, "--apply", "--why", "another controller"], capture_output=True)
-        listed = json.loads(subprocess.run([*systems, "--json"], capture_output=True).stdout)
+        subprocess.run([*systems, "--apply", "--why", "another controller"], capture_output=True, check=False)
+        listed = json.loads(subprocess.run([*systems, "--json"], capture_output=True, check=False).stdout)
         self.homes[MOVABLE] = "boston" if any(MOVABLE in instance.get("serves", []) for instance in listed) else "west"
 
     def readdress(self, name: str) -> None:
