@@ -81,6 +81,7 @@ class Chain:
         argv = [self.deployment.binary, "reconcile", self.deployment.folder, "--system", f"cabinet/{name}", "--log", self.copy_log(name), "--guided"]
         said, attested = "", []
         with subprocess.Popen(argv, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as command:
+            assert command.stdout is not None
             for line in command.stdout:
                 said += line
                 if "NOW restart" in line:

@@ -47,7 +47,7 @@ def inflict_all(chain: Chain, dice: random.Random, record: dict) -> None:
 
 
 def play(name: str, binary: Path, folder: Path, seed: int) -> dict:
-    record = {"abilities": SCENARIOS[name], "faults": [], "attested": {}}
+    record: dict = {"abilities": SCENARIOS[name], "faults": [], "attested": {}}
     fates, share = random.Random(seed), TROUBLED_SHARE
     # Trouble begins after the first reassignment, since a doubt would prevent it.
     chain = Chain(binary, folder, SCENARIOS[name], lambda: fates.choice(TROUBLES) if record["faults"] and fates.random() < share else "ok")

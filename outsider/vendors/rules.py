@@ -99,7 +99,7 @@ def missed_plants(clean: dict) -> Violations:
               "right-instance": {"instance": "west" if real["instance"] == "boston" else "boston"},
               "redelivery": {"key": "another"}, "deadline": {"at": real["at"] + 600}, "cancelled": {"at": real["at"] + 600}}
     for rule, change in plants.items():
-        record = copy.deepcopy(clean) | {"attested": {}}
+        record: dict = copy.deepcopy(clean) | {"attested": {}}
         record["deliveries"].append(real | change)
         record["answers"].append({"op": "cancellation", "order_id": real["call"].split(":")[3].partition("~")[0], "http": 202, "body": {}, "at": real["at"]})
         if not any(broken == rule and real["call"].split(":")[3] in sentence for broken, sentence in judge(record)):

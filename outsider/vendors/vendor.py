@@ -14,8 +14,8 @@ TOKEN = "Bearer ward-7"
 SLOW_S = 3.5  # Longer than a call may take.
 SCARCE_DRUG = "d0004"
 # What a request gets, having done nothing or all of its work. With None its socket is closed.
-BEFORE = {"busy": (429, {}), "denied": (401, {}), "down": (503, {}), "lost-request": None}
-AFTER = {"error": (500, {}), "lost-reply": None}
+BEFORE: dict[str, tuple[int, dict] | None] = {"busy": (429, {}), "denied": (401, {}), "down": (503, {}), "lost-request": None}
+AFTER: dict[str, tuple[int, dict] | None] = {"error": (500, {}), "lost-reply": None}
 TROUBLES = [*BEFORE, *AFTER, "slow"]
 
 Response = tuple[int, dict] | None

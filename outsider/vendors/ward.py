@@ -52,9 +52,9 @@ class Ward:
             self.put("override", hospital, order_id, why, 0)
 
     def list_orders(self) -> list[dict]:
-        records = []
+        records: list[dict] = []
         for hospital in HOMES:
-            page = {"next": ""}
+            page: dict = {"next": ""}
             while "next" in page:
                 _, page = self.send("GET", f"{hospital}/orders?limit=25" + (page["next"] and "&after=" + page["next"]))
                 records += page["orders"]
