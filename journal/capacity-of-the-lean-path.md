@@ -57,6 +57,16 @@ The old build did not hold the 18,000 that was published for it. The host, the s
 No order failed in `slow-zone`, and none was in doubt in `restart`. Both builds miss that row's 100 ms, by orders that were behind another.
 Its median wait is about 1.2 ms longer in the undisturbed runs, which is 11%.
 
+## A short, heavy overload
+
+Each build's own lab tool and client ran `overload-10 --rate 18000 --duration 3s`, in turn on a third machine. There was time for only two runs each.
+
+| Figure | 15bb5326 | 2c756581 |
+| --- | --- | --- |
+| Served, % of 18,000 | 94, 95 | 149, 139 |
+| Neither served nor given a 429 | 0, 0 | 0, 0 |
+| Normal after, s | not within either run | 2, 2 |
+
 ## Not run
 
-`examples/payments` on one engine, the driver and the stand-ins by themselves, `overload-10` beside 15bb5326, the other rows with a slow or absent part, and anything on several machines.
+`examples/payments` on one engine, the driver and the stand-ins by themselves, the other rows with a slow or absent part, and anything on several machines.

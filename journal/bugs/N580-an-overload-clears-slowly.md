@@ -4,7 +4,7 @@
 
 **Showed.** In one run of `unidose-lab bench overload-10 --rate 20000`, the cell served 124% of that rate, and was normal only after 11 s, against a target of 2.
 Some 200,000 orders were served late and not refused. [Batches at the door](../batches-at-the-door.md#overload) has what was tried.
-A build from before the batches took 15 s at `--rate 18000`, so the larger queues may not be the cause. The two were not run in turn.
+At `--rate 18000 --duration 3s` it [met that target twice](../capacity-of-the-lean-path.md#a-short-heavy-overload), where 15bb5326 missed it twice. The run at 20,000 was not repeated.
 
 **Cause.** Not found. From reading `replica/admission.go`: the controller times a task only from when the core holds it. It can't see time in the client's stream, or in a socket that the door's throttle leaves unread.
 Those are bounded by a count, which is 65,536 lines for each of five streams, and not by the time that they take to drain.
