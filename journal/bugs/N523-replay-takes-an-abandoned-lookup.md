@@ -7,3 +7,6 @@
 **Fix.** Such a line is dropped as the order's lines are gathered, so the checks of what it owes don't see it either.
 
 **Test.** `TestAReplayedOrderGoesByItsLastAttemptAtARepeatedLookup`.
+
+**It showed again** at seed 205220368042059. The formulary's clock was 0.2 s ahead, so the attempt that the order went by seemed to follow its dose, and the one before was taken.
+Within one history the attempts' numbers now decide, and no clock does. The seed is kept.

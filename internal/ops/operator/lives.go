@@ -254,13 +254,14 @@ func (s *search) trace(at lifeAt) (*wire.Trace, error) {
 	return trace, nil
 }
 
-// ownLine picks the line that the task went by. Of a harmless call, that is the last before the task
-// acted. Of any other it is the last attempt of the first history that performed it.
+// ownLine picks the line that the task went by, which is the last attempt of one history. For a harmless call, that is the
+// last history to make it before the task acted. For any other it is the first that performed it.
 func ownLine(lines []outside.Action, spec engine.CallSpec, acted outside.Action) outside.Action {
 	own := lines[0]
-	history := own.Call[:strings.LastIndexByte(own.Call, ':')+1]
 	for _, line := range lines {
-		if line.Call != own.Call && (spec.Harmless && line.AtUS <= acted.AtUS || !spec.Harmless && strings.HasPrefix(line.Call, history)) {
+		sameHistory := strings.HasPrefix(line.Call, own.Call[:strings.LastIndexByte(own.Call, ':')+1])
+		madeAgainInTime := spec.Harmless && line.AtUS <= acted.AtUS
+		if line.Call != own.Call && (sameHistory || madeAgainInTime) {
 			own = line
 		}
 	}
