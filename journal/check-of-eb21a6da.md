@@ -47,3 +47,9 @@ Nobody else has read these yet.
 - No scenario has named instances, a vendor's REST API or its abilities, a list of orders, a cancellation by HL7 or FHIR, or a disk of an earlier format. `outsider/controllers` was not run.
 - No run stored enough to seal a segment, or offered more than 3,000 orders a second. Nothing was tried by hand.
 - Before the run, five scenarios of disks were tried with seed 1, and held. In that `rot`, each of the five strikes on the log was at offset 0, so they probably hit blank spare files. It should aim at segments that are in use.
+
+## Again after the fixes, in part
+
+`outsider/run --seed 488867 --cores 28` ran on e1a90758 for 17 minutes, and was then stopped for lack of time. **All 116 scenarios that had ended held. The other 40 have no verdict.**
+`plain-peak`, `plain-aged`, `cancel-moves` and `bad-table` are among those that held, and `total-backlog` had not ended. The nodes' folders were in memory, and other tests shared the machine.
+That commit lacks the second fix of [N523](bugs/N523-replay-takes-an-abandoned-lookup.md).
