@@ -30,6 +30,7 @@ var pure = map[string]string{
 	"internal/core/shelf":      "archive wire",
 	"internal/core/latency":    "",
 	"internal/core/pace":       "",
+	"internal/core/prefetch":   "unsafe",
 	"internal/core/placement":  "wire",
 	"internal/core/engine":     "archive breaker outbound celltime expiry shelf invariant fair placement wire batch hash/maphash",
 	"internal/core/replica":    "celltime invariant engine etcdraft fair latency pace placement wire batch",
