@@ -40,7 +40,7 @@ type AnyCall interface {
 	spec() engine.CallSpec
 	replyFields() []string
 	shape() app.CallShape
-	decode(reply []byte, into *any) error
+	decode(reply []byte, into *any, understood bool) error
 	agree(believed, truth []byte) bool
 	changedNothing(reply []byte) bool
 }
@@ -106,7 +106,7 @@ func (c *Call[Q, A]) InOrder(plan *Plan, lane string) {
 	if earlier := plan.plan.Lanes[index]; earlier != "" && earlier != lane {
 		panic("once: " + c.Name() + " can be in only one lane: choose one that covers all that the call touches")
 	}
-	plan.plan.Lanes[index] = lane
+	plan.plan.Lanes[index] = plan.copies.text(lane) // So the caller can make the name on its stack.
 }
 
 // Do makes the call and returns its reply, or [ErrNotYet].
@@ -132,15 +132,15 @@ func (c *Call[Q, A]) Wait(t *Task) (reply A, err error) {
 	if !answered {
 		return reply, ErrNotYet
 	}
-	// A task that was restored from a disk has yet to decode its replies.
-	if t.decoded&(1<<index) == 0 && t.decodeReply(index, encoded) != nil {
+	decoded, err := t.decodeReply(index, encoded, !t.task.MayDiffer())
+	if err != nil {
 		t.task.Misused("the rules can no longer read the reply to " + c.Name())
 		return reply, ErrNotYet
 	}
-	if c.reply.references.anySet(t.replies[index]) {
-		t.decoded &^= 1 << index
+	if c.reply.references.anySet(decoded.value) {
+		decoded.forget()
 	}
-	return *t.replies[index].(*A), nil
+	return *decoded.value.(*A), nil
 }
 
 // Expect says early whether the task will make the call. It is optional. If it will, the
@@ -172,12 +172,7 @@ func (c *Call[Q, A]) make(t *Task, request Q) {
 }
 
 func (c *Call[Q, A]) send(t *Task, index int, given Q) {
-	space := t.workspace()
-	request, used := space.requests[index].(*Q)
-	if !used {
-		request = new(Q)
-		space.requests[index] = request
-	}
+	space, request := t.workspace(), scratch[Q](t)
 	*request = given
 	var encoded []byte
 	if appender, ok := any(request).(jsonAppender); ok {
@@ -193,7 +188,7 @@ func (c *Call[Q, A]) send(t *Task, index int, given Q) {
 
 func (c *Call[Q, A]) indexIn(t *Task) (index int, listed bool) {
 	t.countStep()
-	for i, call := range t.plan.calls {
+	for i, call := range t.calls {
 		if other, ok := call.(*Call[Q, A]); ok && other == c {
 			return i, true
 		}
@@ -207,18 +202,18 @@ func (c *Call[Q, A]) spec() engine.CallSpec { return c.callSpec }
 func (c *Call[Q, A]) replyFields() []string { return c.reply.names }
 
 // decode leaves an *A in into, and uses the one that is there if there is one.
-func (c *Call[Q, A]) decode(encoded []byte, into *any) error {
+func (c *Call[Q, A]) decode(encoded []byte, into *any, understood bool) error {
 	if reply, used := (*into).(*A); used {
 		*reply = *new(A)
 	} else {
 		*into = new(A)
 	}
-	return c.reply.decode(encoded, *into)
+	return c.reply.decode(encoded, *into, understood)
 }
 
 func (c *Call[Q, A]) agree(believed, truth []byte) bool { return c.reply.agree(believed, truth) }
 
 func (c *Call[Q, A]) changedNothing(encoded []byte) bool {
 	reply, tells := any(new(A)).(interface{ ChangedNothing() bool })
-	return tells && c.reply.decode(encoded, reply) == nil && reply.ChangedNothing()
+	return tells && c.reply.decode(encoded, reply, false) == nil && reply.ChangedNothing()
 }

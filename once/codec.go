@@ -17,7 +17,7 @@ import (
 // and in every checkpoint while their task is in flight.
 const maxValueBytes = 32 << 10
 
-const usualValueBytes = 24
+const usualValueBytes = 96
 
 type binaryCodec interface {
 	encoding.BinaryAppender
@@ -27,10 +27,13 @@ type binaryCodec interface {
 var errTooLong = errors.New("it takes over 32 KiB")
 
 // encode takes a pointer. It refuses a value that would not be read back as it is.
-func encode(value any) (encoded []byte, err error) {
+func encode(value any) ([]byte, error) { return encodeIn(nil, value) }
+
+// encodeIn may use the room of an empty slice.
+func encodeIn(room []byte, value any) (encoded []byte, err error) {
 	if own, ok := value.(binaryCodec); ok {
-		encoded, err = own.AppendBinary(nil)
-	} else if plain, ok := plainjson.Append(make([]byte, 0, usualValueBytes), value); ok {
+		encoded, err = own.AppendBinary(room)
+	} else if plain, ok := plainjson.Append(slices.Grow(room, usualValueBytes), value); ok {
 		encoded = plain
 	} else if encoded, err = exactjson.Marshal(value); err == nil {
 		err = decodeWhole(encoded, reflect.New(reflect.TypeOf(value).Elem()).Interface())
@@ -82,19 +85,23 @@ func decodeAnyWhole(encoded []byte, value any) error {
 	return nil
 }
 
-func encodeStored(t *Task, name string, value any) []byte {
-	encoded, err := encode(value)
+func encodeStored[V any](t *Task, name string, given V) []byte {
+	value := scratch[V](t)
+	*value = given
+	encoded, err := encodeIn(t.workspace().text[:0], value)
 	if err != nil {
 		t.task.Misused("a value of " + name + " can't be encoded so that it is read back unchanged, or takes over 32 KiB")
 	}
-	return encoded
+	return t.copies.bytes(encoded)
 }
 
-func decodeStored(t *Task, name string, encoded []byte, value any) (ok bool) {
-	if decodeWhole(encoded, value) != nil {
+func decodeStored[V any](t *Task, name string, encoded []byte) (V, error) {
+	value := scratch[V](t)
+	if *value = *new(V); decodeWhole(t.copies.bytes(encoded), value) != nil {
 		t.task.Misused("the rules can't read a stored value of " + name)
+		return *value, ErrNotYet
 	}
-	return !t.task.Stopped()
+	return *value, nil
 }
 
 // mustBeStorable panics if encode would quietly lose a part of a V.

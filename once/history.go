@@ -1,6 +1,7 @@
 package once
 
 import (
+	"slices"
 	"time"
 
 	"larchfield.example/unidose/internal/core/engine"
@@ -60,15 +61,28 @@ func (h *History[E]) recent(t *Task, key string, tags []string) ([]Entry[E], err
 	if !ready {
 		return nil, ErrNotYet
 	}
-	entries, err := decodeEntries[E](encoded)
+	if len(encoded) == 0 {
+		return nil, nil
+	}
+	// Like an arena's bytes, each of these is given out once.
+	unused := scratch[unusedEntries[E]](t)
+	if len(*unused) < entriesAtOnce/4 {
+		*unused = make([]Entry[E], entriesAtOnce)
+	}
+	entries, err := appendEntries((*unused)[:0], t.copies.bytes(encoded))
+	*unused = (*unused)[min(len(entries), len(*unused)):]
 	if err != nil {
 		t.task.Misused("the rules can't read a stored value of " + h.name)
 		return nil, ErrNotYet
 	}
-	return entries, nil
+	return slices.Clip(entries), nil
 }
 
-func decodeEntries[E any](history []byte) (entries []Entry[E], err error) {
+type unusedEntries[E any] []Entry[E]
+
+const entriesAtOnce = 64
+
+func appendEntries[E any](entries []Entry[E], history []byte) (_ []Entry[E], err error) {
 	for len(history) > 0 && err == nil {
 		var stored engine.Entry
 		if stored, history, err = engine.CutEntry(history); err == nil {
@@ -82,14 +96,14 @@ func decodeEntries[E any](history []byte) (entries []Entry[E], err error) {
 // Add adds an entry. Other tasks see it once this one has succeeded or committed.
 func (h *History[E]) Add(t *Task, key, tag string, value E) {
 	if index, ok := t.claimed(h.claimOf(key, tag), false); ok {
-		t.task.Change(engine.Change{Claim: index, Value: encodeStored(t, h.name, &value)})
+		t.task.Change(engine.Change{Claim: index, Value: encodeStored(t, h.name, value)})
 	}
 }
 
 // Amend adds the entry that an incident's task would have added, had it known the truth.
 // It counts for all tasks from now on, and only once however often the proof is given.
 func (h *History[E]) Amend(incident *Incident, key, tag string, value E) {
-	index := incident.plan.find(h.claimOf(key, tag), false)
+	index := incident.plan.plan.Find(h.claimOf(key, tag), false)
 	encoded, err := encode(&value)
 	if index < 0 || err != nil {
 		panic("once: " + h.name + " can't be amended: Plan did not claim that key and tag, or the value can't be stored")

@@ -14,9 +14,10 @@ import (
 //
 // See also [State.Claim], [History.Claim] and [Call.InOrder].
 type Plan struct {
-	plan  engine.Plan
-	calls []AnyCall
-	// These save most tasks an allocation.
+	plan   engine.Plan
+	calls  []AnyCall
+	copies arena
+	// These save most records' programs an allocation.
 	claimSpace [2]engine.Claim
 	laneSpace  [4]string
 }
@@ -73,14 +74,4 @@ func (p *Plan) claim(claim engine.Claim) {
 	default:
 		p.plan.Claims = append(p.plan.Claims, claim)
 	}
-}
-
-// find returns the index of a claim, or -1. With anyTag it overlooks the claim's tag.
-func (p *Plan) find(wanted engine.Claim, anyTag bool) int {
-	for i, claim := range p.plan.Claims {
-		if claim.Key == wanted.Key && claim.State == wanted.State && claim.History == wanted.History && (anyTag || claim.Tag == wanted.Tag) {
-			return i
-		}
-	}
-	return -1
 }

@@ -31,7 +31,7 @@ func (r *rules[R]) Calls() []engine.CallSpec { return r.specs }
 
 func (r *rules[R]) CheckReply(call int, reply []byte) (err error) {
 	defer contain("decoding a reply", &err)
-	return r.App.Calls[call].decode(reply, new(any))
+	return r.App.Calls[call].decode(reply, new(any), false)
 }
 
 func (r *rules[R]) ChangedNothing(call int, reply []byte) bool {
@@ -40,8 +40,7 @@ func (r *rules[R]) ChangedNothing(call int, reply []byte) bool {
 }
 
 func (r *rules[R]) Start(request []byte) (engine.Program, error) {
-	p := &program[R]{rules: r, task: Task{recordFields: &r.recordFields}}
-	p.task.replies = append(p.task.replySpace[:0], make([]any, len(r.specs))...)
+	p := &program[R]{rules: r, task: Task{calls: r.App.Calls, recordFields: r.recordFields}}
 	return p, p.Restart(request)
 }
 
@@ -74,13 +73,15 @@ type program[R any] struct {
 	request R
 	// lent says that the application may have changed the request.
 	lent bool
+	plan Plan
+	// task is for Run and Understands, which leave the fields above alone.
 	task Task
 }
 
 func (p *program[R]) Restart(request []byte) error {
 	err := p.makePlan(request)
 	if err != nil {
-		p.task.plan.reset(p.rules.App.Calls)
+		p.plan.reset(p.rules.App.Calls)
 		p.Plan().Unknown = true
 	}
 	return err
@@ -89,12 +90,12 @@ func (p *program[R]) Restart(request []byte) error {
 func (p *program[R]) makePlan(request []byte) (err error) {
 	defer contain("Plan", &err)
 	r := p.rules
-	p.encoded, p.request, p.lent, p.task.decoded = request, *new(R), false, 0
-	if err := decode(request, &p.request); err != nil {
+	p.encoded, p.request, p.lent = p.plan.copies.bytes(request), *new(R), false
+	if err := decode(p.encoded, &p.request); err != nil {
 		return err
 	}
-	if p.task.plan.reset(r.App.Calls); r.App.Plan != nil {
-		r.App.Plan(&p.task.plan, p.lend())
+	if p.plan.reset(r.App.Calls); r.App.Plan != nil {
+		r.App.Plan(&p.plan, p.lend())
 	}
 	return nil
 }
@@ -107,7 +108,7 @@ func (p *program[R]) Check() (err error) {
 	return p.rules.Check(p.lend())
 }
 
-func (p *program[R]) Plan() *engine.Plan { return &p.task.plan.plan }
+func (p *program[R]) Plan() *engine.Plan { return &p.plan.plan }
 
 // Date returns what Start will refuse if the request can't be stamped.
 func (p *program[R]) Date(nowMS int64) []byte {
@@ -150,7 +151,8 @@ func (p *program[R]) Same(other engine.Program) bool {
 
 func (p *program[R]) Understands(call int, reply []byte) bool {
 	defer contain("decoding a reply", nil)
-	return p.task.decodeReply(call, reply) == nil
+	_, err := p.task.decodeReply(call, reply, false)
+	return err == nil
 }
 
 func (p *program[R]) Agree(call int, believed, truth []byte) bool {
@@ -159,7 +161,7 @@ func (p *program[R]) Agree(call int, believed, truth []byte) bool {
 
 func (p *program[R]) Amend(call int, believed, truth []byte) []engine.Change {
 	defer contain("Amend", nil)
-	incident := &Incident{Call: p.rules.App.Calls[call], Truth: truth, Believed: believed, plan: &p.task.plan}
+	incident := &Incident{Call: p.rules.App.Calls[call], Truth: truth, Believed: believed, plan: &p.plan}
 	if p.rules.Amend != nil && p.isWhole() {
 		p.rules.Amend(incident, p.lend())
 	}
@@ -167,7 +169,9 @@ func (p *program[R]) Amend(call int, believed, truth []byte) []engine.Change {
 }
 
 func (p *program[R]) Run(task *engine.Task) engine.Outcome {
-	p.task.task, p.task.idleSteps = task, 0
+	t := &p.task
+	t.task, t.idleSteps = task, 0
+	t.tenant, t.id = t.copies.text(task.Tenant), t.copies.text(task.Id)
 	defer func() {
 		if task.InStep() {
 			return // A panic there is the library's own, and must stop the replica.
@@ -178,15 +182,19 @@ func (p *program[R]) Run(task *engine.Task) engine.Outcome {
 			task.Misused("the rules panicked")
 		}
 	}()
-	if p.Plan().Unknown {
+	if task.Unplanned() {
 		task.Misused("the rules can't plan the request")
 		return engine.Outcome{}
 	}
-	if task.MayDiffer() && !p.isWhole() {
+	request, read := scratch[R](t), decode
+	if *request = *new(R); task.MayDiffer() {
+		read = decodeWhole
+	}
+	if read(t.copies.bytes(task.Request), request) != nil {
 		task.Misused("the rules can't read all of the request")
 		return engine.Outcome{}
 	}
-	err := p.rules.Run(&p.task, p.lend())
+	err := p.rules.Run(t, *request)
 	if err == nil || task.Stopped() {
 		return engine.Outcome{Result: p.rules.done}
 	}

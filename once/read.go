@@ -53,7 +53,7 @@ func (h *History[E]) Read(ctx context.Context, server AnyServer, grant Grant, q 
 	found, err := read(ctx, server, grant, h.claimOf(q.Key, ""), q)
 	reading := Reading[[]Entry[E]]{Cell: found.Cell, Position: found.Position, Moves: found.Moves, Value: []Entry[E]{}}
 	if err == nil && len(found.Value) > 0 {
-		reading.Value, err = decodeEntries[E](found.Value)
+		reading.Value, err = appendEntries[E](nil, found.Value)
 	}
 	return reading, err
 }

@@ -41,17 +41,26 @@ func shapeOfStruct(kind reflect.Type) (shape replyShape) {
 
 // decode takes no missing or odd field for false or zero: that would be a guess. Its
 // errors quote nothing from the reply, so they may be logged.
-func (s replyShape) decode(encoded []byte, reply any) error {
+// A reply that this same build has understood before is not searched for such faults again.
+func (s *replyShape) decode(encoded []byte, reply any, understood bool) (err error) {
 	if own, ok := reply.(json.Unmarshaler); ok {
-		if err := strictjson.Check(encoded); err != nil {
+		if !understood {
+			err = strictjson.Check(encoded)
+		}
+		if err != nil {
 			return err
 		}
 		return own.UnmarshalJSON(encoded)
 	}
-	if !plainjson.Decode(encoded, reply, plainjson.SkipOthers) {
-		if err := s.decodeAny(encoded, reply); err != nil {
-			return err
-		}
+	switch {
+	case plainjson.Decode(encoded, reply, plainjson.SkipOthers):
+	case understood:
+		err = json.Unmarshal(encoded, reply)
+	default:
+		err = s.decodeAny(encoded, reply)
+	}
+	if err != nil {
+		return err
 	}
 	if checked, ok := reply.(interface{ Check() error }); ok {
 		return checked.Check()

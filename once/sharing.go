@@ -5,8 +5,8 @@ import (
 	"time"
 )
 
-// A task keeps its decoded request and replies between two runs of the rules, but a replica
-// that has restarted decodes them afresh. If the rules changed a slice or a map in one, the
+// A decoded request or reply may serve several calls of the application's code, but a replica
+// that has restarted decodes it afresh. If the rules changed a slice or a map in one, the
 // two replicas would go on to make different calls. So the application is never given such
 // a value twice: it is decoded again.
 
@@ -16,7 +16,7 @@ type references [][]int
 
 func referencesIn(kind reflect.Type) (paths references) {
 	switch kind.Kind() {
-	case reflect.Pointer, reflect.Slice, reflect.Map, reflect.Interface:
+	case reflect.Pointer, reflect.Slice, reflect.Map, reflect.Interface, reflect.Func, reflect.Chan:
 		return references{nil}
 	case reflect.Array:
 		if referencesIn(kind.Elem()) != nil {

@@ -28,16 +28,19 @@ func (s *State[V]) Get(t *Task, key string) (value V, err error) {
 		return value, ErrNotYet
 	}
 	encoded, ready := t.task.Get(index)
-	if !ready || len(encoded) > 0 && !decodeStored(t, s.name, encoded, &value) {
+	switch {
+	case !ready:
 		return value, ErrNotYet
+	case len(encoded) == 0:
+		return value, nil
 	}
-	return value, nil
+	return decodeStored[V](t, s.name, encoded)
 }
 
 // Set gives the key a value. Other tasks see it once this one has succeeded or committed.
 func (s *State[V]) Set(t *Task, key string, value V) {
 	if index, ok := t.claimed(s.claimOf(key), false); ok {
-		t.task.Change(engine.Change{Claim: index, Value: encodeStored(t, s.name, &value)})
+		t.task.Change(engine.Change{Claim: index, Value: encodeStored(t, s.name, value)})
 	}
 }
 

@@ -25,34 +25,15 @@ func Reject(reason string) error { return rejection{reason} }
 
 // Task is one admitted request. It is valid only until Run returns.
 type Task struct {
-	task *engine.Task
-	plan Plan
+	task       *engine.Task
+	tenant, id string
+	calls      []AnyCall
 	// recordFields are the names that a note can't have.
-	recordFields *[]string
-	// replies has the memory for each call's reply, and decoded a bit for each that holds one.
-	replies    []any
-	decoded    uint64
-	replySpace [4]any
+	recordFields []string
 	// idleSteps counts those that this run of the rules has taken since it had to stop.
 	idleSteps int
-}
-
-// A workspace is memory that all tasks of one engine use in turn, each within one step.
-type workspace struct {
-	// requests has a pointer to a request of each call.
-	requests [engine.MaxCalls]any
-	// text is for a request or a note, which the engine copies.
-	text [1024]byte
-	// goodNote is the last name that a note was found to be allowed.
-	goodNote string
-}
-
-func (t *Task) workspace() *workspace {
-	kept := t.task.Workspace()
-	if *kept == nil {
-		*kept = new(workspace)
-	}
-	return (*kept).(*workspace)
+	space     *workspace
+	copies    arena
 }
 
 // maxIdleSteps is far more than rules take if they check their errors together.
@@ -71,10 +52,10 @@ func (t *Task) countStep() {
 
 // Tenant returns whom the task belongs to, such as one customer organisation. Tenants
 // share no state, no lanes and no ids.
-func (t *Task) Tenant() string { return t.task.Tenant }
+func (t *Task) Tenant() string { return t.tenant }
 
 // ID returns the id that the client gave the request.
-func (t *Task) ID() string { return t.task.Id }
+func (t *Task) ID() string { return t.id }
 
 // AdmittedAt returns the cell's time when it admitted the request. It is the only clock
 // that the rules may use.
@@ -99,7 +80,7 @@ func (t *Task) Note(name string, value any) {
 	case !isName(name):
 		t.task.Misused("a note can't be named " + strconv.Quote(name) + ": " + nameRule)
 		return
-	case slices.Contains(*t.recordFields, name):
+	case slices.Contains(t.recordFields, name):
 		t.task.Misused("a note can't be named " + strconv.Quote(name) + ", as a field of the request or its record is")
 		return
 	default:
@@ -116,19 +97,10 @@ func (t *Task) Note(name string, value any) {
 	t.task.Note(member)
 }
 
-func (t *Task) decodeReply(call int, reply []byte) error {
-	t.decoded &^= 1 << call
-	err := t.plan.calls[call].decode(reply, &t.replies[call])
-	if err == nil {
-		t.decoded |= 1 << call
-	}
-	return err
-}
-
 // claimed returns the index of a claim in the plan. To use any other state is a fault.
 func (t *Task) claimed(claim engine.Claim, anyTag bool) (index int, ok bool) {
 	t.countStep()
-	if index = t.plan.find(claim, anyTag); index < 0 {
+	if index = t.task.FindClaim(claim, anyTag); index < 0 {
 		t.task.Misused("the rules used a key or tag of " + claim.State + " that Plan did not claim")
 	}
 	return index, !t.task.Stopped()

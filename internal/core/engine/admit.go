@@ -181,10 +181,10 @@ func (e *Engine) admit(admit *wire.Admit) Receipt {
 	return Receipt{Admission: task.Admission, Created: true}
 }
 
-// startProgram uses the program of the spare task that blankTask will return next.
+// startProgram returns one that is valid until the next.
 func (e *Engine) startProgram(request []byte) (Program, error) {
-	if spare := e.spareTasks.peek(); spare != nil {
-		return spare.program, spare.program.Restart(request)
+	if e.program != nil {
+		return e.program, e.program.Restart(request)
 	}
 	return e.rules.Start(request)
 }
@@ -298,8 +298,13 @@ func (e *Engine) blankTask() *Task {
 
 // enter puts a new or restored task in flight, and reserves its room in its lanes.
 func (e *Engine) enter(task *Task, program Program) {
-	plan := program.Plan()
-	task.program, task.plan, task.mark = program, plan, markOf(task.Tenant, plan.Subject)
+	if e.program == nil {
+		e.program = program
+	}
+	plan := &task.planSpace
+	*plan = *program.Plan()
+	plan.Claims, plan.Lanes = append(task.planClaims[:0], plan.Claims...), append(task.planLanes[:0], plan.Lanes...)
+	task.plan, task.mark = plan, markOf(task.Tenant, plan.Subject)
 	task.number = cmp.Or(task.Resumed, task.Admission)
 	e.tasks.Set(task.number, task)
 	e.byName.add(&task.named, task.key, task)

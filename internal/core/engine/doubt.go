@@ -161,7 +161,7 @@ func (e *Engine) resolve(resolve *wire.Resolve) Receipt {
 	if call.contradicts(body, resolve.Logged) {
 		return Receipt{Refusal: Replied}
 	}
-	if len(body) > 0 && !call.task.program.Understands(call.spec.index, body) {
+	if len(body) > 0 && !e.program.Understands(call.spec.index, body) {
 		return Receipt{Refusal: Malformed}
 	}
 	if len(body) == 0 && resolve.Redeliveries != call.redeliveries() {

@@ -74,8 +74,9 @@ type Engine struct {
 	recentEnds  recentEnds
 
 	// pass is that of the task that is running.
-	pass      pass
-	workspace any
+	pass pass
+	// program runs every task. It is nil until the first has entered.
+	program Program
 	// endedTasks become spare after a Run, when nothing points to them.
 	endedTasks []*Task
 	spareTasks spares[Task]

@@ -109,5 +109,5 @@ func (t *Task) leaveCopyBehind() {
 			call.Stage, call.Binding = wire.Call_NEEDED, nil
 		}
 	}
-	t.engine.leaveBehind(left, t.program)
+	t.engine.leaveBehind(left, programOf(t.engine.rules, left))
 }

@@ -41,7 +41,7 @@ func (t *Task) Waives(reason string) bool {
 	}
 	for i := range t.calls {
 		if call := &t.calls[i]; !call.spec.Harmless && call.isLogged() {
-			return slices.Contains(t.program.Overridable(), reason)
+			return slices.Contains(t.engine.program.Overridable(), reason)
 		}
 	}
 	return slices.Contains(t.Overriding.Waived, reason)

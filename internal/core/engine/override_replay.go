@@ -47,10 +47,10 @@ func (e *Engine) takeOverridden(trace *wire.Trace, acted *wire.Evidence) error {
 
 // findReason has the rules say why they rejected the task. If they no longer would, it takes the first reason that is left.
 func (t *Task) findReason() string {
-	reasons := slices.DeleteFunc(slices.Clone(t.program.Overridable()), t.Waives)
+	reasons := slices.DeleteFunc(slices.Clone(t.engine.program.Overridable()), t.Waives)
 	p := &t.engine.pass
 	*p = pass{}
-	if outcome := t.program.Run(t); !t.Stopped() && outcome.Result == Rejected && slices.Contains(reasons, outcome.Reason) {
+	if outcome := t.engine.program.Run(t); !t.Stopped() && outcome.Result == Rejected && slices.Contains(reasons, outcome.Reason) {
 		t.Notes = bytes.TrimSuffix(p.notes, []byte(","))
 		return outcome.Reason
 	}

@@ -9,8 +9,7 @@ import (
 // A reply is partial if the rules don't understand it, or if its system says that a value is not
 // final. It never answers its call. It may still prove a performance, and what that left to count.
 
-// A replyReader reads the replies to one call of one request. It asks a fresh program each
-// time, because the task's own may keep what it reads.
+// A replyReader reads the replies to one call of one request.
 type replyReader struct {
 	rules   Rules
 	request []byte
@@ -24,8 +23,7 @@ func (e *Engine) readerOf(request []byte, call int) replyReader {
 func (c *call) reader() replyReader { return c.task.engine.readerOf(c.task.Request, c.spec.index) }
 
 func (r replyReader) understands(reply []byte) bool {
-	fresh, _ := r.rules.Start(r.request)
-	return fresh.Understands(r.call, reply)
+	return r.rules.CheckReply(r.call, reply) == nil
 }
 
 // amends reports whether the truth leaves something to count that the believed reply does not.

@@ -49,9 +49,6 @@ func (t *Task) beginStep() bool {
 
 func (t *Task) endStep() { t.engine.pass.inStep = false }
 
-// Workspace is where the rules may keep memory for all of this engine's tasks. Nothing in it may bear on a result.
-func (t *Task) Workspace() *any { return &t.engine.workspace }
-
 // Stopped reports whether this pass can get no further.
 func (t *Task) Stopped() bool { return t.engine.pass.waiting || t.engine.pass.fault != "" }
 
@@ -119,7 +116,7 @@ func (t *Task) run() {
 	}
 	p := &e.pass
 	*p = pass{changes: p.changes[:0], notes: p.notes[:0], noteLengths: p.noteLengths[:0]}
-	outcome := t.program.Run(t)
+	outcome := e.program.Run(t)
 	if p.heldAt != 0 && p.heldAt != e.table.digest {
 		// The rules went on past a started call, and may have taken away what it waited for, as by dropping a call
 		// that they had expected. A replica that restarts runs the task again, so all must.

@@ -47,7 +47,7 @@ func (e *Engine) findAttempt(id string) (found attempt, made bool) {
 	}
 	a := attempt{id: strings.Clone(id), number: attemptNumber(id), spec: &e.calls[index]}
 	if task := e.named(indexKey(tenant, name)); task != nil {
-		a.task, a.program = &task.Task, task.program
+		a.task, a.program = &task.Task, e.program
 	} else if record := e.storedRecord(indexKey(tenant, name)); record != nil {
 		a.task, a.program = e.decodeRecord(record)
 	}
@@ -172,7 +172,7 @@ func (c *call) takeProof() {
 		if !proves(incident) {
 			continue
 		}
-		if performed = true; !wire.IsNotFinal(incident.Truth) && task.program.Understands(c.spec.index, incident.Truth) {
+		if performed = true; !wire.IsNotFinal(incident.Truth) && task.engine.program.Understands(c.spec.index, incident.Truth) {
 			incident.Taken, c.Taken = true, attemptNumber(incident.Call)
 			e.amend(incident) // The task's own record will show it now.
 			c.answer(incident.Truth)

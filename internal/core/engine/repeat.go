@@ -54,7 +54,7 @@ func (c *call) contradicts(body []byte, bySystem bool) bool {
 	case bySystem && c.yields(body):
 		return false
 	default:
-		return !c.task.program.Agree(c.spec.index, heard, body)
+		return !c.task.engine.program.Agree(c.spec.index, heard, body)
 	}
 }
 

@@ -39,7 +39,7 @@ func (e *Engine) replyTo(call *call, reply *wire.Reply) Refusal {
 		call.passTurn()
 	case call.contradicts(reply.Body, true):
 		call.takeBadReply(&wire.BadReply{Performed: true, Abridged: reply.Body, Shim: reply.Shim})
-	case call.task.program.Understands(call.spec.index, reply.Body):
+	case e.program.Understands(call.spec.index, reply.Body):
 		call.instance.breaker.GoodReply()
 		e.hear(call)
 		call.timeReply()

@@ -15,7 +15,7 @@ func (e *Engine) resend(admit *wire.Admit, key string, running *Task, at stored,
 	var task *wire.Task
 	var first Program
 	if running != nil {
-		task, first, receipt.Admission = &running.Task, running.program, running.number
+		task, first, receipt.Admission = &running.Task, programOf(e.rules, &running.Task), running.number
 	} else if receipt.Record = e.currentRecordAt(admit.Tenant, at); receipt.Record != nil {
 		task, first = e.decodeRecord(receipt.Record)
 		receipt.Incidents = len(e.IncidentsOf(admit.Tenant, admit.Id))

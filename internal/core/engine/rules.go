@@ -15,7 +15,7 @@ type Rules interface {
 	CheckReply(call int, reply []byte) error
 	// ChangedNothing reports whether the reply says that the system turned the call down.
 	ChangedNothing(call int, reply []byte) bool
-	// Start decodes a request, which never changes, so the program may point into it. With an
+	// Start decodes a copy of a request. With an
 	// error it still returns a program, since an earlier build may have admitted the request. That one
 	// judges replies as usual, but its Plan is Unknown, it is the Same as none, and its Run is a fault.
 	Start(request []byte) (Program, error)
@@ -64,9 +64,10 @@ func Systems(rules Rules) (names []string) {
 	return names
 }
 
-// Program is the rules at work on one request.
+// Program is the rules at work on one request. Overridable, Understands, Run and Agree neither need that
+// request nor change its Plan. So an engine uses one program for all its tasks, and a task keeps none.
 type Program interface {
-	// Restart is Rules.Start in the memory of a program whose task has ended.
+	// Restart is Rules.Start in the same memory. Of the Plan before it, only the strings stay as they were.
 	Restart(request []byte) error
 	// Check says why a new request is refused. One that an earlier build admitted is not
 	// checked again.
@@ -113,6 +114,16 @@ type Plan struct {
 	// Lanes has one for each call. Calls to one system with the same lane keep position
 	// order. A call whose lane is "" commutes with all others.
 	Lanes []string
+}
+
+// Find returns the index of a claim, or -1. With anyTag it overlooks the claim's tag.
+func (p *Plan) Find(wanted Claim, anyTag bool) int {
+	for i := range p.Claims {
+		if claim := &p.Claims[i]; claim.Key == wanted.Key && claim.State == wanted.State && claim.History == wanted.History && (anyTag || claim.Tag == wanted.Tag) {
+			return i
+		}
+	}
+	return -1
 }
 
 // Claim names one stored value of a tenant.

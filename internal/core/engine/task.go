@@ -13,12 +13,11 @@ type Task struct {
 	key   string
 	named link[Task]
 	// number is its admission number, unless it has been parked. Tasks in flight are sorted by it.
-	number  uint64
-	slot    uint32
-	engine  *Engine
-	program Program
-	plan    *Plan
-	mark    mark
+	number uint64
+	slot   uint32
+	engine *Engine
+	plan   *Plan
+	mark   mark
 	// claims has one for each in the plan, and calls one for each in the rules.
 	claims []claim
 	calls  []call
@@ -40,6 +39,9 @@ type Task struct {
 	hopeless       *instance
 
 	// These are the memory for the lists above, so that most tasks lie in one piece.
+	planSpace  Plan
+	planClaims [2]Claim
+	planLanes  [usualCalls]string
 	claimSpace [1]claim
 	readSpace  [2][]byte
 	markSpace  [2]uint32
@@ -74,6 +76,12 @@ func (t *Task) mayLeaveOut(index int) bool {
 	call := &t.calls[index]
 	return call.Stage == wire.Call_PLANNED || call.Stage == wire.Call_NEEDED && !t.hasMade(index) && call.Epoch == 0
 }
+
+// Unplanned reports whether the task's Plan is Unknown.
+func (t *Task) Unplanned() bool { return t.plan.Unknown }
+
+// FindClaim is Find in the task's Plan.
+func (t *Task) FindClaim(claim Claim, anyTag bool) int { return t.plan.Find(claim, anyTag) }
 
 // MayDiffer is false only if these same rules have run the task since its admission.
 func (t *Task) MayDiffer() bool { return t.mayDiffer }

@@ -105,7 +105,7 @@ func (t *Task) resends(request []byte) bool {
 		return true
 	}
 	first, err := t.engine.rules.Start(request)
-	return err == nil && first.Same(t.program)
+	return err == nil && first.Same(programOf(t.engine.rules, &t.Task))
 }
 
 // repeatsForgotten reports whether an incident is about this same call, made at another position.

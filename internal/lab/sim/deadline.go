@@ -18,6 +18,11 @@ func (r *punctualRules) Start(request []byte) (engine.Program, error) {
 	return punctualProgram{program, r}, err
 }
 
+func (r *punctualRules) isInLane(request []byte, call int) bool {
+	program, _ := r.Rules.Start(request)
+	return program.Plan().Lanes[call] != ""
+}
+
 type punctualProgram struct {
 	engine.Program
 	rules *punctualRules
@@ -39,7 +44,7 @@ func (p punctualProgram) Run(task *engine.Task) engine.Outcome {
 	madeBefore := made(call)
 	outcome := p.Program.Run(task)
 	// A task that has committed to a deferred call has no deadline, but no call in a lane is deferred.
-	deferred := task.Committed && p.Plan().Lanes[decisive] == ""
+	deferred := task.Committed && !p.rules.isInLane(task.Request, decisive)
 	if !madeBefore && made(call) && !deferred && e.NowMS() >= task.AdmittedMs+task.SteppedMs+e.Settings().GetDeadlineMs() {
 		node.w.fail("task %s made its decisive call after its deadline", task.Id)
 	}
