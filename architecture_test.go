@@ -21,7 +21,7 @@ const module = "larchfield.example/unidose/"
 // pure has each package that must be deterministic, with what it may import
 // beyond pureLibraries.
 var pure = map[string]string{
-	"internal/core/archive":    "invariant bufio io hash/crc32 sync/atomic unsafe github.com/dchest/siphash github.com/klauspost/compress/s2 google.golang.org/protobuf/encoding/protowire",
+	"internal/core/archive":    "invariant prefetch bufio io hash/crc32 sync/atomic unsafe github.com/dchest/siphash github.com/klauspost/compress/s2 google.golang.org/protobuf/encoding/protowire",
 	"internal/core/celltime":   "wire",
 	"internal/core/etcdraft":   "",
 	"internal/core/fair":       "",
@@ -32,11 +32,11 @@ var pure = map[string]string{
 	"internal/core/pace":       "",
 	"internal/core/prefetch":   "unsafe",
 	"internal/core/placement":  "wire",
-	"internal/core/engine":     "archive breaker outbound celltime expiry shelf invariant fair placement wire batch hash/maphash",
+	"internal/core/engine":     "archive breaker outbound celltime expiry shelf invariant fair placement wire batch hash/maphash unsafe",
 	"internal/core/replica":    "celltime invariant engine etcdraft fair latency pace placement wire batch",
 	"internal/core/shim":       "invariant latency pace wire batch",
 	"internal/core/wire/batch": "unsafe",
-	"internal/core/plainjson":  "exactjson encoding/json reflect regexp sync", // It keeps what it has found out about each type.
+	"internal/core/plainjson":  "exactjson encoding/json reflect regexp sync unsafe", // It keeps what it has found out about each type.
 	"once/strictjson":          "plainjson",
 	"pharmacy":                 "context drugcode once settings stored strictjson",
 	"pharmacy/drugcode":        "",

@@ -49,7 +49,7 @@ func decode(encoded []byte, value any) error {
 	if own, ok := value.(binaryCodec); ok {
 		return own.UnmarshalBinary(encoded)
 	}
-	if plainjson.Decode(encoded, value, plainjson.NoOthers) {
+	if plainjson.DecodeStored(encoded, value) {
 		return nil
 	}
 	return json.Unmarshal(encoded, value)
@@ -62,7 +62,7 @@ func decodeWhole(encoded []byte, value any) error {
 	if own, ok := value.(binaryCodec); ok {
 		return own.UnmarshalBinary(encoded)
 	}
-	if plainjson.Decode(encoded, value, plainjson.NoOthers) {
+	if plainjson.DecodeStored(encoded, value) {
 		return nil
 	}
 	return decodeAnyWhole(encoded, value)

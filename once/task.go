@@ -8,6 +8,7 @@ import (
 
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/exactjson"
+	"larchfield.example/unidose/internal/core/plainjson"
 )
 
 // ErrNotYet is what a step returns when it has to wait. Return it, and the rules will
@@ -89,6 +90,8 @@ func (t *Task) Note(name string, value any) {
 	member := append(append(append(t.workspace().text[:0], '"'), name...), '"', ':')
 	if number, isNumber := value.(int64); isNumber {
 		member = strconv.AppendInt(member, number, 10)
+	} else if plain, ok := plainjson.AppendValue(member, value); ok && len(plain)-len(member) <= maxValueBytes {
+		member = plain
 	} else if encoded, err := exactjson.Marshal(value); err == nil && len(encoded) <= maxValueBytes {
 		member = append(member, encoded...)
 	} else {

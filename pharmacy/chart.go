@@ -23,8 +23,10 @@ func (o order) chartedDrug() string { return drugcode.Canonical(o.drug) }
 func (o order) dose() dose { return dose{o.quantity, o.orderedAt} }
 
 func (d *dose) AppendBinary(to []byte) ([]byte, error) {
-	encoded, err := (&stored.Dose{Quantity: d.quantity, OrderedAt: d.orderedAt}).MarshalVT()
-	return extend(to, encoded), err
+	kept := stored.Dose{Quantity: d.quantity, OrderedAt: d.orderedAt}
+	to = extend(to, kept.SizeVT())
+	_, err := kept.MarshalToSizedBufferVT(to)
+	return to, err
 }
 
 func (d *dose) UnmarshalBinary(encoded []byte) error {

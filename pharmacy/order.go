@@ -115,14 +115,16 @@ type order struct {
 }
 
 func (o *order) AppendBinary(to []byte) ([]byte, error) {
-	encoded, err := (&stored.Order{
+	kept := stored.Order{
 		Patient: o.patient, Cabinet: o.cabinet, Drug: o.drug, Quantity: o.quantity,
 		OrderedAt: o.orderedAt, OrderedAtNs: o.orderedAtNS,
 		Door: o.origin.Door, Sender: o.origin.Sender, Namespace: o.origin.Namespace, Occurrence: o.origin.Occurrence,
 		NotBeforeNs: o.validity.NotBeforeNS, NotAfterNs: o.validity.NotAfterNS,
 		Digest: o.digest, ResendOnly: o.resendOnly, SendersClockNs: o.sendersClockNS, Rebuilt: o.rebuilt,
-	}).MarshalVT()
-	return extend(to, encoded), err
+	}
+	to = extend(to, kept.SizeVT())
+	_, err := kept.MarshalToSizedBufferVT(to)
+	return to, err
 }
 
 func (o *order) UnmarshalBinary(encoded []byte) error {
@@ -138,13 +140,8 @@ func (o *order) UnmarshalBinary(encoded []byte) error {
 	return err
 }
 
-// extend is append, without the copy when there is nothing to append to.
-func extend(to, more []byte) []byte {
-	if len(to) == 0 {
-		return more
-	}
-	return append(to, more...)
-}
+// extend makes room for a message, which is then written backward from the end.
+func extend(to []byte, size int) []byte { return append(to, make([]byte, size)...) }
 
 // isUnread reports whether the order came from Order.Unread.
 func (o order) isUnread() bool { return o.resendOnly && o.quantity == 0 }

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -75,9 +76,9 @@ func (m model) check(r *Reader, random *rand.Rand) error {
 		want("InGroup", slices.Collect(r.InGroup(like.Group, after)), m.where(after, func(i Item) bool { return i.Group == like.Group }))
 		named := m.where(after, func(i Item) bool { return i.Group == like.Group && i.Name == like.Name })
 		slices.Reverse(named)
-		r.Prefetch([]Key{{like.Group, like.Name}})
+		r.Prefetch(like.Group, like.Name)
 		var got []Item
-		for item := range r.Named(like.Group, like.Name, after) {
+		for item := range r.Named(like.Group, like.Name, after, 0) {
 			r.Latest("g0", "0") // One read may interrupt another.
 			got = append(got, item)
 		}
@@ -116,6 +117,7 @@ func TestALogAnswersAsAPlainListDoes(t *testing.T) {
 		var now, saved, stored model
 		var unwritten []*Batch
 		var readers sync.WaitGroup
+		ahead := expecter{random: rand.New(rand.NewPCG(seed, 3))}
 		for range 300 {
 			switch random.IntN(12) {
 			case 0:
@@ -151,7 +153,7 @@ func TestALogAnswersAsAPlainListDoes(t *testing.T) {
 					clear(item.Value)
 				}
 			}
-			if err := now.check(&log.Reader, random); err != nil {
+			if err := cmp.Or(now.check(&log.Reader, random), ahead.check(log, now, &readers)); err != nil {
 				t.Fatalf("seed %d: %v", seed, err)
 			}
 		}
@@ -181,7 +183,7 @@ func (m model) findAll(t *testing.T, memory Memory) error {
 	r := w.Version().Reader(Records)
 	for _, item := range m.items {
 		for _, found := range [][]Item{
-			slices.Collect(r.Named(item.Group, item.Name, item.Slot-1)),
+			slices.Collect(r.Named(item.Group, item.Name, item.Slot-1, 0)),
 			r.Ranked(Query{Group: item.Group, Before: Place{item.Rank, item.Slot + 1}, Limit: 1}),
 			r.Ranked(Query{Group: item.Group, Subject: item.Subject, Before: Place{item.Rank, item.Slot + 1}, Limit: 1}),
 		} {

@@ -3,6 +3,8 @@ package archive
 import (
 	"math/bits"
 	"sync/atomic"
+
+	"larchfield.example/unidose/internal/core/prefetch"
 )
 
 // chains is a hash table of a run's items, in which many may have one hash. It has no pointers.
@@ -11,11 +13,14 @@ import (
 // changes, and is in place before a head leads to it.
 type chains struct {
 	// links has, for each item, its hash and one more than the ordinal of the item before it in its
-	// bucket. It is zero for an item with no key, and ends with the last that has one.
+	// bucket. It is zero for an item with no key, and ends with the last that is linked.
 	links []uint64
 	// heads has, for each bucket, one more than its newest item's ordinal, and above that the tags of all
 	// its items. So a hash that is absent seldom costs a look at links. It is as long as links has room.
 	heads []atomic.Uint32
+	// The newest items wait to be linked while their heads come from memory. Each has its hash and its ordinal here.
+	waiting  int
+	unlinked [blockItems]uint64
 }
 
 func (h hash) tag() uint32 {
@@ -31,22 +36,38 @@ func (c *chains) add(ordinal int, h hash) {
 	if ordinal >= len(c.heads) {
 		c.resize(max(blockItems, 1<<bits.Len(uint(ordinal))))
 	}
-	head := c.head(h)
-	before := head.Load()
-	c.links = c.links[:ordinal+1]
-	c.links[ordinal] = uint64(h) | uint64(before&ordinalMask)
-	head.Store(before&^ordinalMask | h.tag() | uint32(ordinal+1))
+	if c.waiting == len(c.unlinked) {
+		c.link()
+	}
+	prefetch.Of(c.head(h))
+	c.unlinked[c.waiting] = uint64(h) | uint64(ordinal)
+	c.waiting++
+}
+
+// link leaves no item waiting.
+func (c *chains) link() {
+	for _, item := range c.unlinked[:c.waiting] {
+		h, ordinal := hash(item&^ordinalMask), int(item&ordinalMask)
+		head := c.head(h)
+		before := head.Load()
+		c.links = c.links[:ordinal+1]
+		c.links[ordinal] = uint64(h) | uint64(before&ordinalMask)
+		head.Store(before&^ordinalMask | h.tag() | uint32(ordinal+1))
+	}
+	c.waiting = 0
 }
 
 // resize leaves the old memory to the snapshots.
 func (c *chains) resize(items int) {
+	c.link()
 	old := *c
-	*c = chains{make([]uint64, 0, items), make([]atomic.Uint32, items)}
+	*c = chains{links: make([]uint64, 0, items), heads: make([]atomic.Uint32, items)}
 	for ordinal := range old.links {
 		c.add(ordinal, old.hashOf(ordinal))
 	}
 }
 
+// hashOf is for an item that is not waiting.
 func (c *chains) hashOf(ordinal int) hash {
 	if ordinal >= len(c.links) {
 		return 0
@@ -55,7 +76,18 @@ func (c *chains) hashOf(ordinal int) hash {
 }
 
 // newest returns the ordinal of the last item with that hash, or -1.
-func (c *chains) newest(h hash) int {
+func (c *chains) newest(h hash) int { return c.before(ordinalMask, h) }
+
+// before returns the ordinal of the last item with that hash before one that has it, or -1.
+func (c *chains) before(ordinal int, h hash) int {
+	if ordinal < len(c.links) {
+		return c.follow(c.links[ordinal], h)
+	}
+	for i := c.waiting - 1; i >= 0; i-- {
+		if earlier := c.unlinked[i] ^ uint64(h); earlier < uint64(ordinal) {
+			return int(earlier)
+		}
+	}
 	if len(c.links) == 0 {
 		return -1
 	}
@@ -65,9 +97,6 @@ func (c *chains) newest(h hash) int {
 	}
 	return c.follow(uint64(head), h)
 }
-
-// before returns the ordinal of the last item before that one with the same hash, or -1.
-func (c *chains) before(ordinal int) int { return c.follow(c.links[ordinal], c.hashOf(ordinal)) }
 
 func (c *chains) follow(link uint64, h hash) int {
 	withLater := c.links[:len(c.heads)]

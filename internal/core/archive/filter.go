@@ -45,10 +45,10 @@ func filterWords(names *chains) []uint64 {
 	return words
 }
 
-func (f *filter) word(p probe) uint64 { return f.rack[p.at.among(f.words)*rackWidth] }
+func (f *filter) word(p probe) *uint64 { return &f.rack[p.at.among(f.words)*rackWidth] }
 
 func (f *filter) passes(probes *[2]probe) bool {
-	return probes[0].bits&^f.word(probes[0]) == 0 && probes[1].bits&^f.word(probes[1]) == 0
+	return probes[0].bits&^*f.word(probes[0]) == 0 && probes[1].bits&^*f.word(probes[1]) == 0
 }
 
 // column counts the filters that came into its rack before it.

@@ -18,6 +18,7 @@ type Log struct {
 	// savedExpired is what the batch before it had expired.
 	savedExpired uint64
 	digest       func(uint64)
+	newest       []byte
 }
 
 // A Batch is what one checkpoint adds to a log, and how far the log had then expired.
@@ -51,6 +52,7 @@ func (l *Log) Append(item Item) (slot uint64) {
 	}
 	start := len(b.tail)
 	b.tail = item.appendTo(b.tail)
+	l.newest = slices.Clip(b.tail[len(b.tail)-len(item.Value):])
 	l.digest(xxhash.Sum64(b.tail[start:]))
 	if b.index(l.secret.ofItem(&item), item.Rank, item.Class); b.count%blockItems == 0 {
 		b.full, b.tail = append(b.full, b.tail), b.tail[len(b.tail):]
@@ -58,6 +60,9 @@ func (l *Log) Append(item Item) (slot uint64) {
 	l.last++
 	return l.last
 }
+
+// Newest returns the value that was last appended. It may be kept, and must not be changed.
+func (l *Log) Newest() []byte { return l.newest }
 
 // Expire empties the slots up to that one.
 func (l *Log) Expire(through uint64) {
@@ -79,11 +84,12 @@ func (l *Log) Save() *Batch {
 		return new(*saved)
 	}
 	l.openBatch()
-	for way := range ways {
-		if items := len(saved.chains[way].links); items > blockItems {
-			l.open.chains[way].resize(items + items/4)
-		}
+	saved.link()
+	items := saved.keyed()
+	for way := range items {
+		items[way] += items[way] / 4
 	}
+	l.open.expect(items)
 	return saved
 }
 

@@ -1,10 +1,13 @@
 package archive
 
 import (
-	"cmp"
+	"encoding/binary"
 	"fmt"
 	"iter"
 	"slices"
+	"sort"
+
+	"larchfield.example/unidose/internal/core/prefetch"
 )
 
 // contents is a log at one moment.
@@ -47,8 +50,8 @@ type Reader struct {
 	blockSlot uint64
 	// frame and bucket are memory to read into.
 	frame, bucket []byte
-	// touched keeps the compiler from dropping Prefetch's reads.
-	touched uint64
+	// errands is nil but in a Log that has expected something.
+	errands *errands
 }
 
 // Freeze returns the log as it is now, for any other goroutine. It reads nothing.
@@ -77,8 +80,8 @@ func (r *Reader) fail(in *run, err error) {
 
 // runsAfter leaves out those that have expired, whose files may be gone.
 func (r *Reader) runsAfter(slot uint64) []*run {
-	first, _ := slices.BinarySearchFunc(r.runs, max(slot, r.expired)+1, func(in *run, slot uint64) int { return cmp.Compare(in.last(), slot) })
-	return r.runs[first:]
+	slot = max(slot, r.expired)
+	return r.runs[sort.Search(len(r.runs), func(i int) bool { return r.runs[i].last() > slot }):]
 }
 
 // At returns the item in a slot. Slots that are read in order share the work.
@@ -92,8 +95,20 @@ func (r *Reader) At(slot uint64) (item Item, found bool) {
 
 // read fails only if it sets Err.
 func (r *Reader) read(in *run, ordinal int) (item Item, ok bool) {
+	encoded, ok := r.peek(in, ordinal)
+	if !ok {
+		return Item{}, false
+	}
+	if in.items != nil {
+		encoded = slices.Clip(slices.Clone(encoded))
+	}
+	return decodeItem(in.slot(ordinal), encoded), true
+}
+
+// peek is read for an item that stays encoded, and is valid until the next.
+func (r *Reader) peek(in *run, ordinal int) (encoded []byte, ok bool) {
 	if in.items == nil {
-		return decodeItem(in.slot(ordinal), itemIn(in.blockInMemory(ordinal), ordinal%blockItems)), true
+		return itemIn(in.blockInMemory(ordinal), ordinal%blockItems), true
 	}
 	number := in.blocks.find(ordinal)
 	first := int(in.blocks.firsts[number])
@@ -105,11 +120,11 @@ func (r *Reader) read(in *run, ordinal int) (item Item, ok bool) {
 		if err != nil {
 			r.blockSlot = 0
 			r.fail(in, err)
-			return Item{}, false
+			return nil, false
 		}
 		r.blockSlot = in.slot(first)
 	}
-	return decodeItem(in.slot(ordinal), slices.Clip(slices.Clone(itemIn(r.block, ordinal-first)))), true
+	return itemIn(r.block, ordinal-first), true
 }
 
 // postings visits those of a run's items in the slots after that one that may have the hash, newest
@@ -118,7 +133,7 @@ func (r *Reader) postings(in *run, way way, h hash, after uint64, visit func(pos
 	after = max(after, r.expired)
 	if !in.isSealed() {
 		chains := &in.chains[way]
-		for at := chains.newest(h); at >= 0 && in.slot(at) > after && visit(in.postingOf(at)); at = chains.before(at) {
+		for at := chains.newest(h); at >= 0 && in.slot(at) > after && visit(in.postingOf(at)); at = chains.before(at, h) {
 		}
 		return
 	}
@@ -160,32 +175,45 @@ func (r *Reader) MayHave(group, name string) bool {
 	return mayHave(r.runsAfter(0), r.hashOf(group, name)) >= 0
 }
 
-// Named yields the items with that name in the slots after that one, newest first.
-func (r *Reader) Named(group, name string, after uint64) iter.Seq[Item] {
-	return func(yield func(Item) bool) { r.named(group, name, after, yield) }
-}
-
-func (r *Reader) named(group, name string, after uint64, yield func(Item) bool) {
-	runs, h := r.runsAfter(after), r.hashOf(group, name)
-	for more := true; more; {
+// hashed visits the items that may have a name with that hash, as postings does.
+func (r *Reader) hashed(h hash, after uint64, visit func(in *run, ordinal int) bool) {
+	for runs, more := r.runsAfter(after), true; more; {
 		i := mayHave(runs, h)
 		if i < 0 {
 			return
 		}
 		r.postings(runs[i], byName, h, after, func(p posting) bool {
-			item, ok := r.read(runs[i], p.ordinal)
-			if more = ok; ok && item.Name == name && item.Group == group {
-				more = yield(item)
-			}
+			more = visit(runs[i], p.ordinal)
 			return more
 		})
 		runs = runs[:i]
 	}
 }
 
+// Named yields the items with that name in the slots after that one, newest first.
+func (r *Reader) Named(group, name string, after uint64, ticket Ticket) iter.Seq[Item] {
+	return func(yield func(Item) bool) { r.named(group, name, after, ticket, yield) }
+}
+
+func (r *Reader) named(group, name string, after uint64, ticket Ticket, yield func(Item) bool) {
+	h, more := r.hashOf(group, name), true
+	offer := func(item Item) bool { return item.Name != name || item.Group != group || yield(item) }
+	found, through := r.errands.finding(ticket, h, after)
+	r.hashed(h, max(after, through), func(in *run, ordinal int) bool {
+		item, ok := r.read(in, ordinal)
+		more = ok && offer(item)
+		return more
+	})
+	for more && len(found) > 0 {
+		slot, size := binary.Uvarint(found)
+		encoded, rest := cut(found[size:])
+		more, found = slot > max(after, r.expired) && offer(decodeItem(slot, encoded)), rest
+	}
+}
+
 // Latest returns the newest item with that name.
 func (r *Reader) Latest(group, name string) (latest Item, found bool) {
-	r.named(group, name, 0, func(item Item) bool {
+	r.named(group, name, 0, 0, func(item Item) bool {
 		latest, found = item, true
 		return false
 	})
@@ -213,29 +241,19 @@ func (r *Reader) InGroup(group string, after uint64) iter.Seq[Item] {
 	}
 }
 
-// A Key is a name in a group.
-type Key struct{ Group, Name string }
+// Prefetch has the processor fetch what it takes to find that a name is absent.
+func (r *Reader) Prefetch(group, name string) { prefetchIn(r.runs, r.hashOf(group, name)) }
 
-// Prefetch brings into the processor's cache what it takes to find that those names are
-// absent, so that their waits for memory overlap.
-func (r *Reader) Prefetch(keys []Key) {
-	var room [64]hash
-	for keys := range slices.Chunk(keys, len(room)) {
-		hashes, touched := room[:len(keys)], r.touched
-		for i, key := range keys {
-			hashes[i] = r.hashOf(key.Group, key.Name)
-		}
-		for i, in := range r.runsAfter(0) {
-			if filter := &in.sealed.filter; in.isSealed() && (i == 0 || filter.column() == 0) {
-				for _, h := range hashes {
-					touched += filter.word(probesOf(h)[0])
-				}
-			} else if !in.isSealed() && in.count > 0 {
-				for _, h := range hashes {
-					touched += uint64(in.chains[byName].head(h).Load())
-				}
+func prefetchIn(runs []*run, h hash) {
+	first := probesOf(h)[0]
+	for i, in := range runs {
+		switch filter := &in.sealed.filter; {
+		case in.isSealed():
+			if i == 0 || filter.column() == 0 {
+				prefetch.Of(filter.word(first))
 			}
+		case in.count > 0:
+			prefetch.Of(in.chains[byName].head(h))
 		}
-		r.touched = touched
 	}
 }

@@ -34,11 +34,26 @@ func (r *run) last() uint64 { return r.slot(r.count) - 1 }
 
 func (r *run) isSealed() bool { return r.sealed.filter.words > 0 }
 
-// warm fetches the heads that an item will change. Each change waits for memory by itself, and these reads don't.
-func (r *run) warm(hashes [ways]hash) {
-	for way, h := range hashes {
-		if c := &r.chains[way]; len(c.heads) > 0 {
-			c.head(h).Load()
+// link leaves no item waiting in its chains.
+func (r *run) link() {
+	for way := range ways {
+		r.chains[way].link()
+	}
+}
+
+// keyed counts, for each way, the items up to the last that has a key. The run must be linked.
+func (r *run) keyed() (items [ways]int) {
+	for way := range ways {
+		items[way] = len(r.chains[way].links)
+	}
+	return items
+}
+
+// expect spares an empty run the growing of its index up to so many items.
+func (r *run) expect(items [ways]int) {
+	for way := range ways {
+		if items[way] > blockItems {
+			r.chains[way].resize(items[way])
 		}
 	}
 }
@@ -52,7 +67,6 @@ func (r *run) hashesOf(ordinal int) (hashes [ways]hash) {
 
 // index counts the next item, and adds it to the index in memory.
 func (r *run) index(hashes [ways]hash, rank uint64, class uint8) {
-	r.warm(hashes)
 	for way, h := range hashes {
 		r.chains[way].add(r.count, h)
 	}

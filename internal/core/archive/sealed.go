@@ -5,6 +5,8 @@ import (
 	"errors"
 	"hash/crc32"
 	"slices"
+
+	"larchfield.example/unidose/internal/core/prefetch"
 )
 
 // A sealedIndex is that of a full segment. Its file has the buckets of each way in turn, and then
@@ -66,6 +68,9 @@ func (log *shelf) seal(s *segment, file File) error {
 	for way := range ways {
 		for _, bucket := range s.chains[way].intoBuckets(s.count/bucketItems+1, room) {
 			start := len(pending)
+			if way != byName {
+				s.prefetchPostings(bucket)
+			}
 			for len(bucket) > 0 {
 				fingerprint := hash(bucket[len(bucket)-1]).fingerprint()
 				list, bucket = s.appendLastList(list[:0], way, bucket)
@@ -107,11 +112,23 @@ func (c *chains) intoBuckets(count int, room []uint64) [][]uint64 {
 	return buckets
 }
 
+func (r *run) prefetchPostings(bucket []uint64) {
+	for _, word := range bucket {
+		if ordinal := int(word & ordinalMask); ordinal < len(r.ranks) {
+			prefetch.Of(&r.ranks[ordinal])
+			prefetch.Of(&r.classes[ordinal])
+		}
+	}
+}
+
 // appendLastList encodes the postings of a bucket's last fingerprint, and returns the rest of the bucket.
 func (r *run) appendLastList(list []byte, way way, bucket []uint64) (longer []byte, rest []uint64) {
 	previous, fingerprint := r.postingBeyond(), bucket[len(bucket)-1]>>ordinalBits
 	for ; len(bucket) > 0 && bucket[len(bucket)-1]>>ordinalBits == fingerprint; bucket = bucket[:len(bucket)-1] {
-		p := r.postingOf(int(bucket[len(bucket)-1] & ordinalMask))
+		p := posting{ordinal: int(bucket[len(bucket)-1] & ordinalMask)}
+		if way != byName {
+			p = r.postingOf(p.ordinal)
+		}
 		list, previous = appendPosting(list, way, p, previous), p
 	}
 	return list, bucket

@@ -102,7 +102,7 @@ func (s *segment) rebuild(kind Kind, secret Secret) (err error) {
 			s.index(secret.ofItem(&item), item.Rank, item.Class)
 		}
 	}
-	if read != s.Items {
+	if s.link(); read != s.Items {
 		return errors.New("it has other blocks than its checkpoint wrote")
 	}
 	return nil
@@ -110,17 +110,15 @@ func (s *segment) rebuild(kind Kind, secret Secret) (err error) {
 
 // take indexes the block of a batch that begins with that item, and appends its frame to what is yet to be written.
 func (s *segment) take(pending []byte, b *Batch, first int) []byte {
-	start := len(pending)
-	pending = b.kind.appendFrame(pending, b.blockInMemory(first))
-	s.blocks.addFrame(s.count, pending[start:])
+	start, count := len(pending), s.count
 	end := min(first+blockItems, b.count)
-	for ordinal := first; ordinal < end; ordinal++ {
-		s.warm(b.hashesOf(ordinal))
-	}
 	for ordinal := first; ordinal < end; ordinal++ {
 		p := b.postingOf(ordinal)
 		s.index(b.hashesOf(ordinal), p.rank, p.class)
 	}
+	pending = b.kind.appendFrame(pending, b.blockInMemory(first))
+	s.blocks.addFrame(count, pending[start:])
+	s.link()
 	return pending
 }
 

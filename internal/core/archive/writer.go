@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/bits"
 	"slices"
 )
 
@@ -175,15 +176,27 @@ func (w *Writer) makeRoom(kind Kind) error {
 	}
 	// One that has begun to expire takes no more, or a quiet cell would never drop it.
 	if s.count+blockItems > w.SegmentItems || s.Items.Bytes >= segmentBytes || s.first <= log.expired {
-		if err := w.endSegment(kind, s); err != nil {
-			return err
-		}
-		return w.beginSegment(kind)
+		return w.nextSegment(kind, s)
 	}
 	if len(w.pending) < writeBytes {
 		return nil
 	}
 	return w.flush(s)
+}
+
+func (w *Writer) nextSegment(kind Kind, full *segment) error {
+	items := full.keyed()
+	if err := w.endSegment(kind, full); err != nil {
+		return err
+	}
+	if err := w.beginSegment(kind); err != nil {
+		return err
+	}
+	for way := range items {
+		items[way] = 1 << bits.Len(uint(max(items[way], 1)-1))
+	}
+	w.logs[kind].newest().expect(items)
+	return nil
 }
 
 func (w *Writer) beginSegment(kind Kind) error {

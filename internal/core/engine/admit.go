@@ -318,6 +318,9 @@ func (e *Engine) enter(task *Task, program Program) {
 	for i := 0; task.HoldsClaims && i < len(plan.Claims); i++ {
 		e.openLanes(e.stateKey(task.Tenant, plan.Claims[i])).lanes[0].reserve(&task.claims[i], task, nil)
 		task.claims[i].tag = plan.Claims[i].Tag
+		if task.ticket == 0 {
+			task.ticket = e.expectRead(task.Tenant, plan.Claims[i], task.windowStartMS(e.state.Settings.GetWindowMs()))
+		}
 	}
 	var set *laneSet
 	var opened string

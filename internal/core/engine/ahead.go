@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"larchfield.example/unidose/internal/core/archive"
 	"larchfield.example/unidose/internal/core/engine/outbound"
 	"larchfield.example/unidose/internal/core/wire/batch"
 )
@@ -33,6 +32,9 @@ func (e *Engine) expect(system string, replies batch.Replies, count int) {
 	}
 	e.warmed += warm(tasks)
 	for _, t := range tasks {
+		if len(t.Reads) == 0 {
+			e.prefetchRead(t.ticket)
+		}
 		e.warmed += len(t.plan.Lanes) + t.claimSpace[0].warm()
 		for i := range t.calls {
 			e.warmed += t.calls[i].claim.warm()
@@ -42,15 +44,13 @@ func (e *Engine) expect(system string, replies batch.Replies, count int) {
 
 // expectIDs does the same for what shows that the next admissions are new.
 func (e *Engine) expectIDs(admissions batch.Admissions) {
-	keys := make([]archive.Key, 0, tasksAtOnce)
-	for len(keys) < cap(keys) {
+	for range tasksAtOnce {
 		a, status := admissions.Next()
 		if status != batch.Sound {
 			break
 		}
-		keys = append(keys, archive.Key{Group: a.Tenant, Name: a.ID})
+		e.table.records.Prefetch(a.Tenant, a.ID)
 	}
-	e.table.records.Prefetch(keys)
 }
 
 // warm reads fields that are about a cache line apart, and then what the tasks point to.

@@ -95,8 +95,8 @@ func (t *Task) readOnce(index int, tags []string) (value []byte, ready bool) {
 		if t.Stopped() || t.behind(index, tags) {
 			return nil, false
 		}
-		value := e.read(t.Tenant, claim, tags, t.Position, t.windowStartMS(e.state.Settings.GetWindowMs()))
-		t.Reads, t.ReadMarks = append(t.Reads, value), append(t.ReadMarks, asked)
+		value := e.read(t.Tenant, claim, t.ticket, tags, t.Position, t.windowStartMS(e.state.Settings.GetWindowMs()))
+		t.Reads, t.ReadMarks = append(t.Reads, append([]byte(nil), value...)), append(t.ReadMarks, asked)
 	}
 	if t.ReadMarks[e.pass.reads] != asked {
 		t.Misused("the rules read their state in another order when they were run again")

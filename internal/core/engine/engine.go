@@ -32,6 +32,9 @@ type Engine struct {
 	// cohorts and histories keep their parts of the table and of the state.
 	cohorts   *expiry.Queue
 	histories *shelf.Shelf
+	// lastRead is the memory of read, and errandUS the stamp of the entry before the last errand for histories.
+	lastRead []byte
+	errandUS int64
 
 	// state holds the scalars. Its epochs and tasks are kept elsewhere.
 	state   *wire.EngineState

@@ -51,13 +51,13 @@ func (e *Engine) remove(task *Task) {
 func (e *Engine) file(record *wire.Task, plan *Plan) []byte {
 	e.scratch = wire.Append(e.scratch[:0], record, record.SizeVT())
 	slot := e.table.records.Append(itemOf(record, plan.Subject, e.scratch))
-	filed, _ := e.table.records.At(slot)
+	filed := e.table.records.Newest()
 	e.cohorts.Add(expiryOf(e.cell, e.state.Settings, slot, record, plan))
 	e.freeParkedID(record.Tenant, record.Id)
 	if record.Overriding != nil {
 		e.keepFirst(record)
 	}
-	return filed.Value
+	return filed
 }
 
 // programOf is for a task that was admitted, perhaps by another build. If these rules can't plan

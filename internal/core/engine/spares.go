@@ -6,14 +6,6 @@ const maxSpares = 1024
 // the processor's cache, which fresh memory never is.
 type spares[T any] []*T
 
-// peek returns what take would.
-func (s *spares[T]) peek() *T {
-	if len(*s) == 0 {
-		return nil
-	}
-	return (*s)[len(*s)-1]
-}
-
 // take returns nil if there is none.
 func (s *spares[T]) take() (spare *T) {
 	if last := len(*s) - 1; last >= 0 {

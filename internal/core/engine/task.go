@@ -3,6 +3,7 @@ package engine
 import (
 	"github.com/cespare/xxhash/v2"
 
+	"larchfield.example/unidose/internal/core/archive"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -18,6 +19,8 @@ type Task struct {
 	engine *Engine
 	plan   *Plan
 	mark   mark
+	// ticket is for the first history that it claims.
+	ticket archive.Ticket
 	// claims has one for each in the plan, and calls one for each in the rules.
 	claims []claim
 	calls  []call

@@ -3,6 +3,7 @@ package plainjson
 import (
 	"reflect"
 	"time"
+	"unsafe"
 )
 
 // Others says what becomes of a member for which a struct has no field.
@@ -18,11 +19,22 @@ const (
 // then holds it exactly. Each object must have each field once, but for those tagged omitempty.
 // Otherwise the value stays zero.
 func Decode(text []byte, pointer any, others Others) (ok bool) {
-	value, s := pointee(pointer)
+	d := decoder{scanner: scanner{text: text}, others: others}
+	return d.decodeAll(pointer)
+}
+
+// DecodeStored is Decode with NoOthers, for a text that never changes. The value's strings point into it.
+func DecodeStored(text []byte, pointer any) (ok bool) {
+	d := decoder{scanner: scanner{text: text}, others: NoOthers, shared: true}
+	return d.decodeAll(pointer)
+}
+
+func (d *decoder) decodeAll(pointer any) (ok bool) {
+	value := reflect.ValueOf(pointer).Elem()
+	s := knownShape(value.Type())
 	if s == nil {
 		return false
 	}
-	d := decoder{scanner{text: text}, others}
 	if ok = d.decode(s, value) && d.atEnd(); !ok {
 		value.SetZero()
 	}
@@ -32,6 +44,7 @@ func Decode(text []byte, pointer any, others Others) (ok bool) {
 type decoder struct {
 	scanner
 	others Others
+	shared bool
 }
 
 func (d *decoder) decode(s *shape, value reflect.Value) bool {
@@ -50,7 +63,11 @@ func (d *decoder) decode(s *shape, value reflect.Value) bool {
 		return ok && value.Int() == number
 	case reflect.String:
 		text, ok := d.takeText()
-		value.SetString(string(text))
+		if d.shared {
+			value.SetString(unsafe.String(unsafe.SliceData(text), len(text)))
+		} else {
+			value.SetString(string(text))
+		}
 		return ok
 	case reflect.Slice:
 		return d.take('[') && d.decodeItems(s, value)

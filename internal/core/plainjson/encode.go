@@ -8,7 +8,19 @@ import (
 
 // Append appends what json.Marshal makes of a pointer, if that is plain. It is then read back as it was.
 func Append(to []byte, pointer any) (_ []byte, ok bool) {
-	value, s := pointee(pointer)
+	return appendAny(to, reflect.ValueOf(pointer).Elem())
+}
+
+// AppendValue is Append for a value itself.
+func AppendValue(to []byte, value any) (_ []byte, ok bool) {
+	if value == nil {
+		return nil, false
+	}
+	return appendAny(to, reflect.ValueOf(value))
+}
+
+func appendAny(to []byte, value reflect.Value) (_ []byte, ok bool) {
+	s := knownShape(value.Type())
 	if s == nil {
 		return nil, false
 	}
@@ -17,7 +29,8 @@ func Append(to []byte, pointer any) (_ []byte, ok bool) {
 
 func (s *shape) append(to []byte, value reflect.Value) (_ []byte, ok bool) {
 	if s.isTime {
-		to, err := value.Addr().Interface().(*time.Time).AppendText(append(to, '"'))
+		at, _ := reflect.TypeAssert[time.Time](value)
+		to, err := at.AppendText(append(to, '"'))
 		return append(to, '"'), err == nil
 	}
 	switch s.kind {

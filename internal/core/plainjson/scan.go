@@ -6,7 +6,10 @@
 // general way, which is many times slower and has the last word.
 package plainjson
 
-import "strings"
+import (
+	"math"
+	"strings"
+)
 
 // maxDigits keeps a number within an int64.
 const maxDigits = 18
@@ -25,14 +28,92 @@ type scanner struct {
 	at   int
 }
 
-// next skips white space, and returns zero at the end.
-func (s *scanner) next() byte {
-	for ; s.at < len(s.text); s.at++ {
-		if c := s.text[s.at]; c > ' ' || c != ' ' && c != '\n' && c != '\r' && c != '\t' {
-			return c
+// These functions are given a place in a text, and return where something there ends, or nowhere. They are
+// about twice as quick as a scanner's methods, whose place is kept in memory.
+
+// nowhere is beyond every text.
+const nowhere = math.MaxInt
+
+func endOfSpace(text []byte, at int) int {
+	for ; at < len(text); at++ {
+		if c := text[at]; c > ' ' || c != ' ' && c != '\n' && c != '\r' && c != '\t' {
+			break
 		}
 	}
+	return at
+}
+
+// byteAt returns zero beyond the end.
+func byteAt(text []byte, at int) byte {
+	if uint(at) < uint(len(text)) {
+		return text[at]
+	}
 	return 0
+}
+
+// endOfText is given the place after an opening quote.
+func endOfText(text []byte, at int) int {
+	for uint(at) < uint(len(text)) && isPlain[text[at]] {
+		at++
+	}
+	if byteAt(text, at) != '"' {
+		return nowhere
+	}
+	return at + 1
+}
+
+func endOfWord(text []byte, at int, word string) int {
+	if len(text)-at < len(word) || string(text[at:at+len(word)]) != word {
+		return nowhere
+	}
+	return at + len(word)
+}
+
+// endOfScalar stops before a fraction or an exponent, which no caller then takes.
+func endOfScalar(text []byte, at int) int {
+	switch byteAt(text, at) {
+	case '"':
+		return endOfText(text, at+1)
+	case 't':
+		return endOfWord(text, at, "true")
+	case 'f':
+		return endOfWord(text, at, "false")
+	case '0':
+		return at + 1
+	case '-':
+		at++
+	}
+	end := at
+	for byteAt(text, end)-'0' <= 9 {
+		end++
+	}
+	if end == at || end > at+maxDigits || text[at] == '0' {
+		return nowhere
+	}
+	return end
+}
+
+// endOfList is given the place after an opening bracket, and takes only scalars.
+func endOfList(text []byte, at int) int {
+	if at = endOfSpace(text, at); byteAt(text, at) == ']' {
+		return at + 1
+	}
+	for {
+		switch at = endOfSpace(text, endOfScalar(text, at)); byteAt(text, at) {
+		case ',':
+			at = endOfSpace(text, at+1)
+		case ']':
+			return at + 1
+		default:
+			return nowhere
+		}
+	}
+}
+
+// next skips white space, and returns zero at the end.
+func (s *scanner) next() byte {
+	s.at = endOfSpace(s.text, s.at)
+	return byteAt(s.text, s.at)
 }
 
 func (s *scanner) take(c byte) bool {
@@ -48,53 +129,36 @@ func (s *scanner) atEnd() bool {
 	return s.at == len(s.text)
 }
 
-func (s *scanner) takeWord(word string) bool {
-	end := s.at + len(word)
-	if end > len(s.text) || string(s.text[s.at:end]) != word {
-		return false
-	}
-	s.at = end
-	return true
-}
-
 func (s *scanner) takeBool() (value, ok bool) {
-	if s.next() == 't' {
-		return true, s.takeWord("true")
-	}
-	return false, s.takeWord("false")
+	first := s.next()
+	return first == 't', (first == 't' || first == 'f') && s.skipFlat()
 }
 
 func (s *scanner) takeText() (contents []byte, ok bool) {
 	if !s.take('"') {
 		return nil, false
 	}
-	rest := s.text[s.at:]
-	for i, c := range rest {
-		if !isPlain[c] {
-			s.at += i + 1
-			return rest[:i], c == '"'
-		}
+	start := s.at
+	if s.at = endOfText(s.text, start); s.at == nowhere {
+		return nil, false
 	}
-	return nil, false
+	return s.text[start : s.at-1], true
 }
 
-// takeNumber stops before a fraction or an exponent, which no caller then takes.
 func (s *scanner) takeNumber() (number int64, ok bool) {
-	negative := s.take('-')
+	negative := s.next() == '-'
 	start := s.at
-	for ; s.at < len(s.text) && s.text[s.at]-'0' <= 9; s.at++ {
-		number = number*10 + int64(s.text[s.at]-'0')
-	}
-	digits := s.at - start
-	switch {
-	case digits == 0 || digits > maxDigits:
+	if !s.skipFlat() {
 		return 0, false
-	case s.text[start] == '0':
-		return 0, digits == 1 && !negative
-	case negative:
-		return -number, true
 	}
-	return number, true
+	sign := int64(1)
+	if negative {
+		sign, start = -1, start+1
+	}
+	for _, digit := range s.text[start:s.at] {
+		number = number*10 + int64(digit-'0')
+	}
+	return sign * number, s.text[start]-'0' <= 9
 }
 
 // takeName takes a member's name and its colon.
@@ -103,29 +167,14 @@ func (s *scanner) takeName() (name []byte, ok bool) {
 	return name, ok && s.take(':')
 }
 
-func (s *scanner) skipScalar() (ok bool) {
-	switch s.next() {
-	case '"':
-		_, ok = s.takeText()
-	case 't', 'f':
-		_, ok = s.takeBool()
-	default:
-		_, ok = s.takeNumber()
-	}
-	return ok
-}
-
 // skipFlat takes a scalar, or a list of them.
 func (s *scanner) skipFlat() bool {
-	if !s.take('[') {
-		return s.skipScalar()
+	if s.take('[') {
+		s.at = endOfList(s.text, s.at)
+	} else {
+		s.at = endOfScalar(s.text, s.at)
 	}
-	for more := s.next() != ']'; more; more = s.take(',') {
-		if !s.skipScalar() {
-			return false
-		}
-	}
-	return s.take(']')
+	return s.at != nowhere
 }
 
 // find returns the index of a name, or -1. It reports false if the name may be one of them in another case.
@@ -146,23 +195,41 @@ func find(names []string, name []byte) (index int, ok bool) {
 // Members reports whether the text is one plain object of scalars and lists of them, which has none of
 // the names twice or in another case. It sets values[i], which must be nil, to the text of the member names[i].
 func Members(object []byte, names []string, values [][]byte) bool {
-	s := scanner{text: object}
-	if !s.take('{') {
+	at := endOfSpace(object, 0)
+	if byteAt(object, at) != '{' {
 		return false
 	}
-	for more := s.next() != '}'; more; more = s.take(',') {
-		name, named := s.takeName()
-		s.next()
-		start := s.at
-		if !named || !s.skipFlat() {
-			return false
-		}
-		switch i, ok := find(names, name); {
-		case !ok, i >= 0 && values[i] != nil:
-			return false
-		case i >= 0:
-			values[i] = object[start:s.at]
-		}
+	if end := endOfSpace(object, at+1); byteAt(object, end) == '}' {
+		return endOfSpace(object, end+1) == len(object)
 	}
-	return s.take('}') && s.atEnd()
+	for more := true; more; more = byteAt(object, at) == ',' {
+		name := endOfSpace(object, at+1)
+		nameEnd := endOfText(object, name+1)
+		colon := endOfSpace(object, nameEnd)
+		if byteAt(object, name) != '"' || byteAt(object, colon) != ':' {
+			return false
+		}
+		value := endOfSpace(object, colon+1)
+		if byteAt(object, value) == '[' {
+			at = endOfList(object, value+1)
+		} else {
+			at = endOfScalar(object, value)
+		}
+		if at == nowhere {
+			return false
+		}
+		if len(names) > 0 && !takeMember(names, values, object[name+1:nameEnd-1], object[value:at]) {
+			return false
+		}
+		at = endOfSpace(object, at)
+	}
+	return byteAt(object, at) == '}' && endOfSpace(object, at+1) == len(object)
+}
+
+func takeMember(names []string, values [][]byte, name, value []byte) bool {
+	i, ok := find(names, name)
+	if ok && i >= 0 {
+		ok, values[i] = values[i] == nil, value
+	}
+	return ok
 }

@@ -37,14 +37,13 @@ var (
 	plainName = regexp.MustCompile(`^[A-Za-z0-9_-]+$`)
 )
 
-// pointee returns what a pointer points to, and its shape if it has one.
-func pointee(pointer any) (reflect.Value, *shape) {
-	value := reflect.ValueOf(pointer).Elem()
-	known, ok := shapes.Load(value.Type())
+// knownShape returns nil for a type that has none.
+func knownShape(kind reflect.Type) *shape {
+	known, ok := shapes.Load(kind)
 	if !ok {
-		known, _ = shapes.LoadOrStore(value.Type(), shapeOf(value.Type(), 0))
+		known, _ = shapes.LoadOrStore(kind, shapeOf(kind, 0))
 	}
-	return value, known.(*shape)
+	return known.(*shape)
 }
 
 func shapeOf(kind reflect.Type, depth int) *shape {

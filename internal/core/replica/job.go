@@ -103,7 +103,7 @@ func (j *Job) Run() {
 	}
 }
 
-// Engine is for a simulator, which may look at it while the job waits to be run.
+// Engine is for whoever holds the job, before or after its Run.
 func (j *Job) Engine() *engine.Engine { return j.engine }
 
 // Entries is for a simulator too.

@@ -15,6 +15,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sort"
 
 	"larchfield.example/unidose/internal/core/archive"
 	"larchfield.example/unidose/internal/core/wire"
@@ -37,6 +38,8 @@ type Reader struct {
 	// found and retracted are the memory of a search.
 	found     []filed
 	retracted []uint64
+	// lastCount is what erasUntil last returned, and will mostly return again.
+	lastCount int
 }
 
 // filed is an entry as the log has it.
@@ -53,20 +56,24 @@ type Selection struct {
 	Tags []string
 	// Only the entries of tasks that were admitted after SinceMS are selected.
 	SinceMS int64
+	// Ticket may be one from Expect, and changes no result.
+	Ticket archive.Ticket
 }
 
 // Read returns, in order, the selected entries of the tasks up to that position, as an encoded wire.History.
 func (r *Reader) Read(s Selection, position uint64) (history []byte) {
+	return r.AppendRead(nil, s, position)
+}
+
+// AppendRead appends what Read returns.
+func (r *Reader) AppendRead(history []byte, s Selection, position uint64) []byte {
 	found := slices.DeleteFunc(r.search(s), func(entry filed) bool { return entry.Position > position })
-	if len(found) == 0 {
-		return nil
-	}
 	slices.SortFunc(found, compareEntries)
 	bytes := 0
 	for i := range found {
 		bytes += len(found[i].encoded)
 	}
-	history = make([]byte, 0, bytes)
+	history = slices.Grow(history, bytes)
 	for i := range found {
 		history = append(history, found[i].encoded...)
 	}
@@ -94,7 +101,7 @@ func (r *Reader) search(s Selection) []filed {
 		if slices.Contains(s.Tags[:i], tag) {
 			continue
 		}
-		for item := range r.log.Named(s.Key, tag, after) {
+		for item := range r.log.Named(s.Key, tag, after, s.Ticket) {
 			r.take(&item, s.SinceMS)
 		}
 	}
@@ -123,11 +130,12 @@ func (r *Reader) take(item *archive.Item, sinceMS int64) {
 
 // erasUntil counts the eras that have no entry of a later admission.
 func (r *Reader) erasUntil(ms int64) int {
-	n, found := slices.BinarySearchFunc(r.eras.List, ms, func(era *wire.Era, ms int64) int { return cmp.Compare(era.UntilMs, ms) })
-	if found {
-		n++
+	eras := r.eras.List
+	isLater := func(i int) bool { return i >= len(eras) || eras[i].UntilMs > ms }
+	if n := r.lastCount; !isLater(n) || n > 0 && isLater(n-1) {
+		r.lastCount = sort.Search(len(eras), isLater)
 	}
-	return n
+	return r.lastCount
 }
 
 // lastSlotUntil returns where those eras end.
@@ -157,6 +165,11 @@ func (s *Shelf) Freeze(log *archive.Reader, fail func(error)) *Reader {
 		eras[last] = &wire.Era{AfterSlot: eras[last].AfterSlot, UntilMs: eras[last].UntilMs}
 	}
 	return &Reader{log: log, eras: &wire.Eras{List: eras}, fail: fail}
+}
+
+// Expect says that the selection will soon be read, with that tag.
+func (s *Shelf) Expect(selection Selection, tag string) archive.Ticket {
+	return s.writer.Expect(selection.Key, tag, s.lastSlotUntil(selection.SinceMS))
 }
 
 // Add appends an entry to the history with that key. If it begins an era, that lasts for eraMS.

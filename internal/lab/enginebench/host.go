@@ -28,6 +28,7 @@ type host struct {
 	meter
 	engine  *engine.Engine
 	store   *store.Store
+	errands store.Errands
 	index   uint64
 	systems []string
 	// voted has the number of the last vote that was sent, for each system.
@@ -129,6 +130,7 @@ func (h *host) turn(f frame) error {
 		return err
 	}
 	h.index++
+	h.errands.Run(h.engine)
 	applied := h.spent.Entries.add(began)
 	for _, r := range h.reads {
 		h.findings = append(h.findings, h.find(r))

@@ -68,7 +68,7 @@ func holds(disk engine.Disk, want span) error {
 		for slot := uint64(1); slot <= want.last+20; slot++ {
 			item := itemIn(kind, slot)
 			query := archive.Query{Group: item.Group, Before: archive.Place{Rank: slot + 1}, Floor: slot, Limit: 2}
-			found := slices.AppendSeq(r.Ranked(query), r.Named(item.Group, item.Name, 0))
+			found := slices.AppendSeq(r.Ranked(query), r.Named(item.Group, item.Name, 0, 0))
 			query.Subject = item.Subject
 			found = append(found, r.Ranked(query)...)
 			if inSlot, ok := r.At(slot); ok {

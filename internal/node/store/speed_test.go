@@ -51,18 +51,21 @@ func BenchmarkArchive(b *testing.B) {
 	fmt.Printf("opened in %v, with a heap of %d MB\n", opening, memory.HeapAlloc/1e6)
 
 	r, random := d.Archive().Reader(archive.Records), rand.New(rand.NewPCG(1, 2))
-	keysAfter := func(slot uint64) (keys []archive.Key) {
+	type key struct{ Group, Name string }
+	keysAfter := func(slot uint64) (keys []key) {
 		for range 1 << 20 {
 			item := recordLike(slot + 1 + random.Uint64N(r.Last()))
-			keys = append(keys, archive.Key{Group: item.Group, Name: item.Name})
+			keys = append(keys, key{Group: item.Group, Name: item.Name})
 		}
 		return keys
 	}
-	lookUp := func(keys []archive.Key, there, prefetch bool) func(*testing.B) {
+	lookUp := func(keys []key, there, prefetch bool) func(*testing.B) {
 		return func(b *testing.B) {
 			for i := 0; b.Loop(); i = (i + 1) % len(keys) {
 				if prefetch && i%64 == 0 {
-					r.Prefetch(keys[i : i+64])
+					for _, next := range keys[i : i+64] {
+						r.Prefetch(next.Group, next.Name)
+					}
 				}
 				if _, found := r.Latest(keys[i].Group, keys[i].Name); found != there {
 					b.Fatalf("%v: found is %v (%v)", keys[i], found, r.Err())
