@@ -99,8 +99,10 @@ var rules = map[string]rule{
 	"GET /fhir/{hospital}/MedicationDispense":      {thatHospital, access.Reading, true},
 	"GET /fhir/{hospital}/MedicationDispense/{id}": {thatHospital, access.Reading, true},
 
-	"GET /console/":          {scope: public},
-	"GET /console/data/cell": {scope: anyToken},
+	"GET /console/":                                  {scope: public},
+	"GET /console/data/cell":                         {scope: anyToken},
+	"GET /console/data/refusals":                     {anyHospital, access.Resolving, true},
+	"GET /console/data/orders/{hospital}":            {thatHospital, access.Reading, true},
 	"GET /console/data/orders/{hospital}/{order_id}": {thatHospital, access.Reading, true},
 
 	"GET /openapi.yaml": {scope: public},

@@ -18,7 +18,7 @@ var routePattern = regexp.MustCompile(`^([A-Z]+ )?/[a-z][\w./{}$-]*$`)
 
 // notRoutes look like routes, but are prefixes or parts of one.
 var notRoutes = []string{
-	"/console", "/console/", "/fhir/", "/healthz", "/metrics", "/readyz", "/v1/hospitals/{hospital}/orders", "/v1/hospitals/{hospital}/orders/{order_id}",
+	"/console", "/console/", "/fhir/", "/healthz", "/metrics", "/readyz", "/v1/refusals", "/v1/hospitals/{hospital}/orders", "/v1/hospitals/{hospital}/orders/{order_id}",
 	"GET /v1/hospitals/{hospital}/state/", // The pharmacy lists no table in App.Readable.
 }
 

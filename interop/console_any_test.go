@@ -8,7 +8,6 @@ import (
 
 	"larchfield.example/unidose/internal/ops/cluster"
 	"larchfield.example/unidose/internal/setup/access"
-	"larchfield.example/unidose/internal/setup/layout"
 	"larchfield.example/unidose/once"
 )
 
@@ -21,15 +20,11 @@ var paymentsOutline = once.App[struct{}]{
 	Run:   func(*once.Task, struct{}) error { return nil },
 }
 
-func TestTheConsoleResolvesDoubtsOfAnApplicationThatSuppliesNoParts(t *testing.T) {
+func TestTheConsoleSuitsAnApplicationThatSuppliesNoPartsInChromium(t *testing.T) {
+	t.Parallel()
 	payments := filepath.Join(t.TempDir(), "payments")
 	run(t, "go", "build", "-o", payments, "larchfield.example/unidose/examples/payments")
-	basePort, release, err := cluster.ReservePorts(1)
-	must(t, err)
-	t.Cleanup(release)
-	d, err := layout.Init(paymentsOutline.Definition(), t.TempDir(), layout.Options{BasePort: basePort})
-	must(t, err)
-	d.MarkerDir = filepath.Join(d.Dir, "markers")
+	d := deploy(t, paymentsOutline.Definition())
 	ledger, err := d.System("ledger")
 	must(t, err)
 	ledger.Settle, ledger.Standin.LostReplyShare = false, 1
@@ -41,5 +36,5 @@ func TestTheConsoleResolvesDoubtsOfAnApplicationThatSuppliesNoParts(t *testing.T
 	must(t, s.WaitServing(patient(t)))
 	token, err := access.Token(d.Dir)
 	must(t, err)
-	s.browse(t, "payments", token)
+	s.browse(t, scene{file: "console.cjs", name: "payments"}, token)
 }

@@ -3,8 +3,6 @@
 package interop
 
 import (
-	"os/exec"
-	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -17,6 +15,7 @@ import (
 )
 
 func TestAPharmacistResolvesDoubtsInChromium(t *testing.T) {
+	t.Parallel()
 	var cabinet *config.System
 	var token string
 	s := startCell(t, func(d *config.Deployment) {
@@ -40,7 +39,7 @@ func TestAPharmacistResolvesDoubtsInChromium(t *testing.T) {
 	must(t, s.Start(cabinet.Standin.Name))
 	s.placeUntil(t, "o-behind", "p-cy", "c-ward7", client.Pending)
 
-	s.browse(t, "resolve", token)
+	s.browse(t, scene{file: "console.cjs", name: "resolve"}, token)
 
 	released := s.awaitState(t, "o-released", client.Dispensed)
 	if len(released.Resolutions) != 1 || released.Resolutions[0].By != "asha" || !strings.Contains(string(released.Replies["cabinet"]), `"ref":"manual:`) {
@@ -56,6 +55,7 @@ func TestAPharmacistResolvesDoubtsInChromium(t *testing.T) {
 }
 
 func TestAPharmacistClosesAnIncidentInChromium(t *testing.T) {
+	t.Parallel()
 	var cabinet *config.System
 	var token string
 	s := startCell(t, func(d *config.Deployment) {
@@ -76,7 +76,7 @@ func TestAPharmacistClosesAnIncidentInChromium(t *testing.T) {
 	must(t, err)
 	must(t, s.Resume(cabinet.Standin.Name))
 
-	s.browse(t, "incident", token)
+	s.browse(t, scene{file: "console.cjs", name: "incident"}, token)
 
 	incidents, err := asha.Incidents(patient(t), true)
 	if err != nil || len(incidents) != 1 || incidents[0].Closed == nil || incidents[0].Closed.By != "asha" {
@@ -85,6 +85,7 @@ func TestAPharmacistClosesAnIncidentInChromium(t *testing.T) {
 }
 
 func TestAPharmacistIsToldWhatAWrongVoidDoesInChromium(t *testing.T) {
+	t.Parallel()
 	var token string
 	s := startCell(t, func(d *config.Deployment) {
 		cabinet, err := d.System("cabinet")
@@ -95,24 +96,16 @@ func TestAPharmacistIsToldWhatAWrongVoidDoesInChromium(t *testing.T) {
 		must(t, err)
 	})
 	s.placeUntil(t, "o-late", "p-ada", "c-ward7", client.InDoubt)
-	s.browse(t, "tooLate", token)
+	s.browse(t, scene{file: "console.cjs", name: "tooLate"}, token)
 }
 
-func TestTheConsoleSaysWhenItsReplicaIsCutOff(t *testing.T) {
+func TestTheConsoleSaysWhenItsReplicaIsCutOffInChromium(t *testing.T) {
+	t.Parallel()
 	s := startCell(t)
 	for _, member := range s.replicas()[2:] {
 		must(t, s.Kill(member.Name))
 	}
-	s.browse(t, "cutOff", s.token)
-}
-
-// browse plays a scene of testdata/console.cjs at the first replica's console.
-func (s *cell) browse(t *testing.T, scene, token string) {
-	t.Helper()
-	chromium, err := exec.LookPath("chromium")
-	must(t, err)
-	t.Setenv("NODE_PATH", filepath.Join(tools, "node_modules"))
-	run(t, "node", "testdata/console.cjs", scene, chromium, s.replicas()[0].URL(), token)
+	s.browse(t, scene{file: "console.cjs", name: "cutOff"}, s.token)
 }
 
 // placeUntil orders a controlled drug, and returns once the order is in that state.

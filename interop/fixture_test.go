@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"larchfield.example/unidose/client"
+	"larchfield.example/unidose/internal/core/app"
 	"larchfield.example/unidose/internal/lab/audit"
 	"larchfield.example/unidose/internal/lab/clustertest"
 	"larchfield.example/unidose/internal/lab/history"
@@ -21,6 +22,7 @@ import (
 	"larchfield.example/unidose/internal/setup/access"
 	"larchfield.example/unidose/internal/setup/config"
 	"larchfield.example/unidose/internal/setup/keys"
+	"larchfield.example/unidose/internal/setup/layout"
 )
 
 // patience bounds every wait.
@@ -58,7 +60,23 @@ type cell struct {
 // to the configuration before any node starts.
 func startCell(t *testing.T, edits ...func(*config.Deployment)) *cell {
 	t.Helper()
-	d := clustertest.Deploy(t, edits...)
+	return startDeployed(t, clustertest.Deploy(t, edits...))
+}
+
+// deploy lays out one cell of any application. The caller must save it.
+func deploy(t *testing.T, definition *app.Definition, instances ...layout.StandinInstance) *config.Deployment {
+	t.Helper()
+	basePort, release, err := cluster.ReservePorts(layout.Blocks(1, len(instances)))
+	must(t, err)
+	t.Cleanup(release)
+	d, err := layout.Init(definition, t.TempDir(), layout.Options{BasePort: basePort, Standins: instances})
+	must(t, err)
+	d.MarkerDir = filepath.Join(d.Dir, "markers")
+	return d
+}
+
+func startDeployed(t *testing.T, d *config.Deployment) *cell {
+	t.Helper()
 	s := &cell{Cluster: cluster.New(d, cluster.Options{Binary: binary}), deployment: d, caFile: keys.CAFile(d.Dir)}
 	t.Cleanup(func() { must(t, s.Close()) })
 	var err error

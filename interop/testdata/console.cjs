@@ -1,39 +1,11 @@
-// Plays one scene of console_test.go in headless Chromium, by keyboard alone.
+// The scenes of console_test.go and console_any_test.go.
 const assert = require('node:assert/strict');
-const { chromium } = require('playwright-core');
+const { button, fill, link, look, play, press, see, signIn, url } = require('./browser.cjs');
 
-const [scene, executablePath, url, token] = process.argv.slice(2);
+const doubts = (page) => press(page, link(page, /^Calls in doubt/));
 
-// Presses Tab until the control has the focus, which proves that it can be reached.
-async function tabTo(page, control) {
-  await control.waitFor();
-  for (let presses = 0; !await control.evaluate((e) => e === document.activeElement); presses++) {
-    assert(presses < 50, `Tab never reaches ${control}`);
-    await page.keyboard.press('Tab');
-  }
-}
-
-async function press(page, control, key = 'Enter') {
-  await tabTo(page, control);
-  await page.keyboard.press(key);
-}
-
-async function fill(page, label, text) {
-  await tabTo(page, page.getByLabel(label));
-  await page.keyboard.type(text);
-}
-
-async function signIn(page, token) {
-  await fill(page, 'Your token', token);
-  await page.keyboard.press('Enter');
-}
-
-const see = (within, text) => within.getByText(text).first().waitFor();
-const doubts = (page) => press(page, page.getByRole('link', { name: /^Calls in doubt/ }));
-const button = (page, name) => page.getByRole('button', { name });
-
-const scenes = {
-  async resolve(page) {
+play({
+  async resolve(page, token) {
     await signIn(page, 'not-a-token');
     await see(page, 'That token is not valid');
     await signIn(page, token);
@@ -45,6 +17,7 @@ const scenes = {
     await press(page, button(card, 'Resolve'));
     await press(page, page.getByLabel('It released the dose'), 'Space');
     await fill(page, 'Stock left', '99998');
+    await look(page, 'dialog-resolve');
     await fill(page, 'How do you know?', '<b>counted</b> the bin');
     await page.keyboard.press('Enter');
     await see(page, 'This cannot be undone');
@@ -72,11 +45,12 @@ const scenes = {
     await see(page, 'No call is in doubt');
   },
 
-  async incident(page) {
+  async incident(page, token) {
     await signIn(page, token);
     await press(page, page.getByRole('link', { name: 'Incidents 1' }));
     const card = page.getByRole('article');
     for (const text of ['p-ada', 'Extra dose', 'asha recorded', 'the bin looked empty', 'released: true']) await see(card, text);
+    await look(page, 'incident');
     await press(page, button(card, 'Close'));
     await fill(page, 'What was done about it?', 'told the ward');
     await page.keyboard.press('Enter');
@@ -84,7 +58,7 @@ const scenes = {
   },
 
   // The cabinet has released the dose and lost its reply, and the order's deadline passes while the dialog is open.
-  async tooLate(page) {
+  async tooLate(page, token) {
     const post = (path, data) => page.request.post(`${url}/v1/${path}`, { headers: { Authorization: `Bearer ${token}` }, data });
     await signIn(page, token);
     await doubts(page);
@@ -112,11 +86,17 @@ const scenes = {
   },
 
   // The ledger loses every reply, so both of a payment's calls to it end up in doubt.
-  async payments(page) {
-    await page.request.put(`${url}/v1/merchants/m1/payments/p1`, {
-      headers: { Authorization: `Bearer ${token}`, Prefer: 'wait=0' },
-      data: { payer: 'ada', payee: 'ben', cents: 250, made_at: new Date().toISOString() },
+  async payments(page, token) {
+    const pay = (id, payer, payee, cents) => page.request.put(`${url}/v1/merchants/m1/payments/${id}`, {
+      headers: { Authorization: `Bearer ${token}`, Prefer: 'wait=0' }, data: { payer, payee, cents, made_at: new Date().toISOString() },
     });
+    const inItsOwnWords = async (name) => {
+      await look(page, name);
+      assert.doesNotMatch(await page.innerText('body'), /order|hospital|patient|dose/i);
+    };
+    await pay('p1', 'ada', 'ben', 250);
+    await pay('p2', 'cy', 'dee', 113);
+    await pay('p3', 'cy', 'dee', -1);
     await signIn(page, token);
     for (const text of ['Payments in flight', 'shim-ledger']) await see(page, text);
     for (const [call, balance] of [['ledger.debit', -250], ['ledger.credit', 250]]) {
@@ -135,34 +115,26 @@ const scenes = {
       await see(page, `balance: ${balance}`);
     }
     for (const text of ['Payment p1', 'Paid', 'Payer net', 'answered by hand']) await see(page, text);
-    assert.doesNotMatch(await page.innerText('body'), /undefined|Invalid Date|order|hospital/i);
+    await inItsOwnWords('payment');
+    await press(page, link(page, 'Payments'));
+    await fill(page, 'Merchant', 'm1');
+    await fill(page, 'Payer', 'cy');
+    await page.keyboard.press('Enter');
+    await see(page, 'The rules turned it down: fraud.');
+    await inItsOwnWords('payments');
+    await press(page, link(page, 'Refusals'));
+    await see(page, 'p3');
+    await inItsOwnWords('payment-refusals');
   },
 
-  async cutOff(page) {
+  async cutOff(page, token) {
     await signIn(page, token);
     await see(page.getByRole('alert'), 'cut off from a majority');
+    await see(page.getByRole('alert'), 'Try this page at a2.');
     await see(page, 'Not heard');
     await doubts(page);
     await see(page, 'cannot say which calls are in doubt');
     await page.context().setOffline(true);
     await see(page.getByRole('alert'), 'has not answered since');
   },
-};
-
-(async () => {
-  const browser = await chromium.launch({ executablePath, args: ['--disable-gpu', '--disable-quic'] });
-  const page = await browser.newPage({ ignoreHTTPSErrors: true });
-  const faults = [];
-  page.on('pageerror', (error) => faults.push(error.message));
-  page.on('console', (message) => /Content Security Policy|Trusted/.test(message.text()) && faults.push(message.text()));
-  page.on('request', (request) => request.url().startsWith(url) || faults.push(`asked for ${request.url()}`));
-  try {
-    await page.goto(`${url}/console`);
-    await scenes[scene](page);
-    assert.deepEqual(faults, []);
-  } catch (error) {
-    console.error(error, faults, await page.innerText('body'));
-    process.exitCode = 1;
-  }
-  await browser.close();
-})();
+});

@@ -1,7 +1,7 @@
-// Package console serves /console/: a page, embedded in the binary, that shows a
-// cell and lets a person resolve its calls in doubt and close its incidents.
+// Package console serves /console/: a page, embedded in the binary, that shows a cell and its
+// tasks. There a person cancels or overrides a task, resolves a call in doubt, or closes an incident.
 //
-// The page uses the client API like anyone else, and two routes of its own under
+// The page uses the client API like anyone else, and a few routes of its own under
 // /console/data/, which may change from one version to the next. What it knows of the
 // application is in two scripts: names.js, which is made from the definition, and parts.js,
 // which the application may replace.
@@ -11,7 +11,6 @@ import (
 	"cmp"
 	"embed"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"io/fs"
@@ -19,33 +18,41 @@ import (
 	"strings"
 
 	"larchfield.example/unidose/internal/core/app"
-	"larchfield.example/unidose/internal/core/record"
 	"larchfield.example/unidose/internal/front/httpdoor"
 	"larchfield.example/unidose/internal/front/service"
 	"larchfield.example/unidose/internal/node/health"
-	"larchfield.example/unidose/internal/setup/access"
+	"larchfield.example/unidose/internal/setup/config"
 )
 
 // Path is where the console is served.
 const Path = "/console/"
 
 // policy lets the page load its own files and talk to its own replica, and lets
-// no string become markup.
-const policy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; " +
-	"base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'"
+// no string become markup. It ends where the other replicas' health checks are added.
+const policy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; " +
+	"base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'; connect-src 'self'"
 
 //go:embed static
 var embedded embed.FS
 
 type console struct {
-	service service.Service
-	watch   *health.Watch[health.Report]
-	guard   httpdoor.Guard
+	service  service.Service
+	watch    *health.Watch[health.Report]
+	guard    httpdoor.Guard
+	cellName string
+}
+
+func (c console) replicas() []config.Replica {
+	cell, err := c.guard.Node.Deployment().Cell(c.cellName)
+	if err != nil {
+		return nil
+	}
+	return cell.Replicas
 }
 
 // New returns the handler of everything under Path.
-func New(guard httpdoor.Guard, watch *health.Watch[health.Report]) http.Handler {
-	c, definition := console{guard.Service, watch, guard}, guard.Service.App
+func New(cell string, guard httpdoor.Guard, watch *health.Watch[health.Report]) http.Handler {
+	c, definition := console{guard.Service, watch, guard, cell}, guard.Service.App
 	static, _ := fs.Sub(embedded, "static")       // The name is a valid one.
 	index, _ := fs.ReadFile(static, "index.html") // It is embedded.
 	files := http.StripPrefix(Path, http.FileServerFS(static))
@@ -66,9 +73,15 @@ func New(guard httpdoor.Guard, watch *health.Watch[health.Report]) http.Handler 
 		cmp.Or(own[strings.TrimPrefix(r.URL.Path, Path)], files).ServeHTTP(w, r)
 	})
 	mux.Handle("GET "+Path+"data/cell", c.data(c.cell))
+	mux.Handle("GET "+Path+"data/refusals", c.data(c.refusals))
+	mux.Handle(definition.Say("GET "+Path+"data/{task}s/{{tenant}}"), c.data(c.tasks))
 	mux.Handle(definition.Say("GET "+Path+"data/{task}s/{{tenant}}/{{task}_id}"), c.data(c.task))
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		w.Header().Set("Content-Security-Policy", policy)
+		allowed := policy
+		for _, member := range c.replicas() {
+			allowed += " " + member.URL() + "/healthz"
+		}
+		w.Header().Set("Content-Security-Policy", allowed)
 		w.Header().Set("X-Content-Type-Options", "nosniff")
 		w.Header().Set("Referrer-Policy", "no-referrer")
 		w.Header().Set("Cache-Control", "no-store")
@@ -88,62 +101,7 @@ func namesScript(definition *app.Definition) string {
 	names, _ := json.Marshal(map[string]any{ // It holds only text.
 		"app": definition.Name, "tenant": words.Tenant, "task": words.Task, "aTask": definition.Say(" a {task}")[1:],
 		"id": words.Task + "_id", "resolver": words.Resolver, "amended": words.Amended, "done": definition.Done,
+		"subject": words.Subject, "overridable": append([]string{}, definition.Overridable...),
 	})
 	return fmt.Sprintf("export const names = %s;\n", names)
-}
-
-// cell is for any token, as /v1/status is.
-func (c console) cell(_ *http.Request, grant access.Grant) (any, error) {
-	v, err := c.watch.Read()
-	return struct {
-		*health.Report
-		User       string `json:"user"`
-		MayResolve bool   `json:"may_resolve"`
-	}{v, grant.Name, grant.Has(access.Resolving)}, err
-}
-
-func (c console) task(r *http.Request, grant access.Grant) (any, error) {
-	tenant, id := c.service.PathOf(r)
-	task, err := c.service.Get(r.Context(), grant, tenant, id)
-	if err != nil {
-		return nil, err
-	}
-	return struct {
-		Record *record.Record `json:"record"`
-		record.Timeline
-	}{task, task.Timeline()}, nil
-}
-
-func (c console) data(read func(*http.Request, access.Grant) (any, error)) http.HandlerFunc {
-	return func(w http.ResponseWriter, r *http.Request) {
-		var body any
-		err := c.guard.Serve(w, r, func(_ http.ResponseWriter, r *http.Request, grant access.Grant) (err error) {
-			body, err = read(r, grant)
-			return err
-		})
-		w.Header().Set("Content-Type", "application/json")
-		if err != nil {
-			w.WriteHeader(status(err))
-			body = map[string]string{"detail": err.Error()}
-		}
-		_ = json.NewEncoder(w).Encode(body) // A page that has gone will ask again.
-	}
-}
-
-func status(err error) int {
-	_, malformed := errors.AsType[*app.FieldError](err)
-	_, elsewhere := errors.AsType[*service.ElsewhereError](err)
-	switch {
-	case errors.Is(err, access.ErrUnauthorized):
-		return http.StatusUnauthorized
-	case errors.Is(err, service.ErrForbidden):
-		return http.StatusForbidden
-	case errors.Is(err, service.ErrNotFound):
-		return http.StatusNotFound
-	case elsewhere:
-		return http.StatusMisdirectedRequest
-	case malformed:
-		return http.StatusBadRequest
-	}
-	return http.StatusServiceUnavailable
 }

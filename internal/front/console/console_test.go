@@ -71,7 +71,7 @@ func pageFor(t *testing.T, hash, part string, answers map[string]any) string {
 }
 
 func bannerFor(t *testing.T, report *health.Report) string {
-	return pageFor(t, "", "#banner", map[string]any{"data/cell": report})
+	return pageFor(t, "", "#banner", map[string]any{"data/cell": overview{Report: report}})
 }
 
 func TestTheBannerOfAHaltedCellBlamesTheHaltAndNotTheNetwork(t *testing.T) {

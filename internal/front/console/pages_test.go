@@ -12,7 +12,8 @@ func TestAnOrdersPageSaysWhatItsIncidentsProve(t *testing.T) {
 	const (
 		failed    = `{"record": {"state": "failed", "reason": "deadline", "replies": {}}, "steps": []}`
 		dispensed = `{"record": {"state": "dispensed", "replies": {"cabinet": {"released": true}}}, "steps": []}`
-		forgotten = `{"status": 404, "detail": "there is no such order"}`
+		forgotten = `null`
+		unknown   = `{"record": {"state": "unexplained", "reason": "fenced", "replies": {}}, "steps": []}`
 
 		cabinet  = `{"system": "cabinet", `
 		extra    = cabinet + `"kind": "voided_but_performed", "truth": {"released": true}, "extra_dose": true}`
@@ -35,10 +36,12 @@ func TestAnOrdersPageSaysWhatItsIncidentsProve(t *testing.T) {
 		"it is read later":     {failed, `[` + garbled + `,` + extra + `]`, "1 dose left", "may have left"},
 		"a second charge":      {dispensed, `[` + charged + `]`, "Billing performed one call more than once", "cabinet"},
 		"it has no record":     {forgotten, `[` + extra + `]`, "1 dose left", "no such order"},
-		"they can't be read":   {failed, `{"status": 503}`, "cannot say just now whether an incident", noneLeft},
+		"it is unexplained":    {unknown, `[` + extra + `]`, "Recorded as unexplained", noneLeft},
+		"they can't be read":   {failed, `[], "status": 503`, "cannot say just now", noneLeft},
 	} {
 		page := pageFor(t, "#order/h1/o1", "main", map[string]any{
-			"data/orders/h1/o1": json.RawMessage(c.order), "/v1/hospitals/h1/orders/o1/incidents": json.RawMessage(c.incidents),
+			"data/cell":         overview{Report: &health.Report{Serving: true}},
+			"data/orders/h1/o1": json.RawMessage(`{"review": ` + c.order + `, "incidents": ` + c.incidents + `}`),
 		})
 		if !strings.Contains(page, c.want) || strings.Contains(page, c.never) {
 			t.Errorf("%s: want %q and not %q in: %s", name, c.want, c.never, page)
@@ -56,7 +59,7 @@ func TestACellThatServesStillShowsItsTroubleOnEveryPage(t *testing.T) {
 		"Orders have failed":       {Ends: health.Ends{Failed: 1, FailedReason: "blocked", FailedLately: true}},
 	} {
 		report.Serving = true
-		answers := map[string]any{"data/cell": report}
+		answers := map[string]any{"data/cell": overview{&report, user{Incidents: report.Incidents}}}
 		banner, page := strings.TrimSpace(pageFor(t, "#incidents", "#banner", answers)), pageFor(t, "#cell", "main", answers)
 		if !strings.Contains(banner, want) || (banner == "") != (want == "") || strings.Contains(page, calm) != (want == "") {
 			t.Errorf("for %q the banner is %q, and the page: %s", want, banner, page)
@@ -66,8 +69,8 @@ func TestACellThatServesStillShowsItsTroubleOnEveryPage(t *testing.T) {
 
 func TestTheRateCountsOnlyOrdersThatWereServed(t *testing.T) {
 	page := pageFor(t, "#cell", "main", map[string]any{
-		"data/cell": health.Report{Serving: true},
-		"later":     map[string]any{"data/cell": health.Report{Serving: true, AtMS: 1000, Position: 41, Ends: health.Ends{Done: 3, Rejected: 2, Failed: 36}}},
+		"data/cell": overview{Report: &health.Report{Serving: true}},
+		"later":     map[string]any{"data/cell": overview{Report: &health.Report{Serving: true, AtMS: 1000, Position: 41, Ends: health.Ends{Done: 3, Rejected: 2, Failed: 36}}}},
 	})
 	if !strings.Contains(page, "Served a second5") || !strings.Contains(page, "Failed a second36") {
 		t.Errorf("it says: %s", page)

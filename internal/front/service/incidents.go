@@ -35,6 +35,10 @@ func (s Service) IncidentsOf(ctx context.Context, grant access.Grant, tenant, id
 	if err := s.allowTask(grant, access.Reading, tenant, id); err != nil {
 		return nil, err
 	}
+	return s.incidentsOf(ctx, grant, tenant, id)
+}
+
+func (s Service) incidentsOf(ctx context.Context, grant access.Grant, tenant, id string) ([]json.RawMessage, error) {
 	var cell string
 	var all []*wire.Incident
 	err := s.read(ctx, grant, tenant, DefaultWait, func(e *engine.Engine, _ uint64) bool {

@@ -6,6 +6,7 @@ package health
 import (
 	"time"
 
+	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/replica"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/setup/config"
@@ -52,6 +53,8 @@ type Report struct {
 	MaxDeferred int `json:"max_deferred"`
 	// Incidents counts the open ones.
 	Incidents int `json:"incidents"`
+	// Attention has InDoubt and Incidents by tenant.
+	Attention map[string]engine.Attention `json:"-"`
 	// RefusedReports counts those that shims had no right to make, since the replica started.
 	RefusedReports uint64 `json:"refused_reports"`
 	Ends           Ends   `json:"ends"`
@@ -106,7 +109,8 @@ func read(core *replica.Replica, latest *config.Deployment, cell *config.Cell, s
 		Position: engine.LastPosition(), InFlight: engine.InFlight(), InDoubt: engine.InDoubt(),
 		Incidents: engine.OpenIncidents(), RefusedReports: core.RefusedReports(), Ends: describeEnds(engine.Ends(), engine.NowMS()),
 		MaxInFlight: int(engine.Settings().GetMaxInFlight()), Total: engine.Settings().GetTotal(),
-		Deferred: engine.Parked(), MaxDeferred: int(engine.Settings().GetMaxDeferred()),
+		Attention: engine.Attention(),
+		Deferred:  engine.Parked(), MaxDeferred: int(engine.Settings().GetMaxDeferred()),
 	}
 	contacts.Peers[core.ID] = status.Role
 	for i, member := range cell.Replicas {

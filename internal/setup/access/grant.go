@@ -82,6 +82,9 @@ func (g Grant) Covers(tenant string) bool {
 	return slices.Contains(g.tenants, AllTenants) || slices.Contains(g.tenants, tenant)
 }
 
+// Tenants returns those that the token names, which may be AllTenants.
+func (g Grant) Tenants() []string { return append([]string{}, g.tenants...) }
+
 // Has reports whether the token has the role.
 func (g Grant) Has(role Role) bool { return slices.Contains(g.roles, role) }
 

@@ -67,9 +67,24 @@ function nowKnown(order, incidents) {
   return missing ? { badge: '1 dose released', text: 'One dose left the cabinet, though not by the call that the record shows.' } : null;
 }
 
+// A record that an earlier build made has no facts beside its reason.
+function rejection({ reason, drug, cabinet, rejection: facts }, link) {
+  return {
+    not_on_formulary: `The drug ${drug} is not on the formulary.`,
+    out_of_stock: `Cabinet ${cabinet} has too little of ${drug} in stock.`,
+    dose_limit: facts ? `It would bring the patient's daily total to ${facts.total}, and the limit is ${facts.max_daily}.` : 'It would take the patient past the daily limit.',
+    interaction: facts?.order_id ? [`It interacts with ${facts.drug}, which order `, link(facts.order_id), ' released for this patient.'] : 'It interacts with a recent dose of this patient.',
+  }[reason];
+}
+
 export default {
   facts: (o) => ({ Patient: o.patient, Drug: o.drug, Quantity: o.quantity, Cabinet: o.cabinet, Hospital: o.hospital }),
-  unsuccessful: () => 'No dose was released for this order, and none will be.',
+  unsuccessful: ({ state }) => `No dose was released for this order${state === 'failed' ? ', and none will be' : ''}.`,
+  rejection,
+  partlyDone: (order) => (order.replies.cabinet?.released ? 'The dose was released.' : ''),
+  overriding: 'An override releases the dose now, without that check, and it counts like any other. This cannot be undone.',
+  overrideAction: 'Override, and release the dose',
+  afterRefusal: 'A refused order releases no dose, and a refused cancellation stops none. Tell the ward.',
   byHand: (order, call) => String(order.replies[call]?.ref).startsWith('manual:'),
   idle: 'releases nothing',
 

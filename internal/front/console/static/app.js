@@ -8,9 +8,10 @@ import { callName, sentence } from './words.js';
 // These are the library's own fields, in a record, a doubt and an incident.
 const common = [names.tenant, names.id, 'cell', 'admission', 'position'];
 const libraryFields = {
-  record: [...common, 'moves', 'admitted_at', 'placed_by', 'state', 'reason', 'fault', 'replies', 'resolutions', 'cancellation'],
-  doubt: [...common, 'call', 'system', 'lane', 'behind', 'reply', 'needs_nobody', 'if_void', 'resend_until', 'listed_us'],
-  incident: [...common, names.amended, 'id', 'kind', 'call', 'system', 'at', 'believed', 'truth', 'fault', 'taken', 'resolved', 'shim', 'reporter', 'closed'],
+  record: [...common, 'moves', 'admitted_at', 'placed_by', 'state', 'reason', 'fault', 'replies', 'deferred', 'resolutions', 'cancellation',
+    ...(names.overridable.length > 0 ? ['overrides', 'override'] : [])],
+  doubt: [...common, 'call', 'system', 'instance', 'redeliveries', 'lane', 'behind', 'reply', 'needs_nobody', 'if_void', 'resend_until', 'listed_us'],
+  incident: [...common, names.amended, 'id', 'kind', 'call', 'system', 'instance', 'at', 'believed', 'truth', 'fault', 'taken', 'resolved', 'shim', 'reporter', 'closed'],
 };
 
 export const app = {
@@ -18,8 +19,17 @@ export const app = {
   facts: (item, kind) => Object.fromEntries([
     ...Object.entries(item).filter(([name]) => !libraryFields[kind].includes(name)), [names.tenant, item[names.tenant]],
   ].map(([name, value]) => [sentence(name), typeof value === 'string' ? value : JSON.stringify(value)])),
+  // Why the rules rejected a task, as a sentence. link makes a link to another task, given its id.
+  rejection: (/** @type {object} */ _record, /** @type {(id: string) => unknown} */ _link) => /** @type {unknown} */ (undefined),
   // What a task's reason is followed by.
-  unsuccessful: ({ state }) => (state === 'failed' ? 'It changed nothing outside, and never will.' : 'The rules turned it down.'),
+  unsuccessful: ({ state }) => (state === 'failed' ? 'It changed nothing outside, and never will.' : ''),
+  // What an unfinished task has done that can't be taken back. If it says anything, no cancellation is offered.
+  partlyDone: (/** @type {object} */ _record) => '',
+  // What an override does, and the words on the button that confirms it.
+  overriding: `An override repeats the ${names.task} without that check. This cannot be undone.`,
+  overrideAction: 'Override it',
+  // What a person must do about a task that a door refused.
+  afterRefusal: 'Mend the cause, and have it sent again.',
   // Whether a person gave a call's reply.
   byHand: (record, call) => Boolean(record.resolutions?.some((r) => r.performed && callName(r.call) === call)),
   // What a fenced cell does, besides answering nothing.

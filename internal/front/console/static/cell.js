@@ -1,8 +1,8 @@
 // The cell as this replica sees it.
 import { troubles } from './attention.js';
-import { badge, h, heading, redraw } from './dom.js';
+import { badge, h, heading, redraw, table } from './dom.js';
 import { names } from './names.js';
-import { duration, moment, number, plural, sentence } from './words.js';
+import { duration, moment, number, plural, sentence, systemName } from './words.js';
 
 const rateReadings = 4;
 const tasks = `${sentence(names.task)}s`;
@@ -38,14 +38,16 @@ function figures(now, { readings, live }) {
   const figure = (label, value, detail, tone) =>
     h('div', { class: `card figure ${(live && tone) || ''}` }, h('span', null, label), h('strong', null, live ? value : '–'), h('small', null, live ? detail : 'Not known'));
   const calm = troubles(now).length === 0 ? 'Nothing needs a person' : 'But see the warning above';
+  const own = now.user.in_doubt;
+  const elsewhere = now.in_doubt > 0 && `Other ${names.tenant}s have ${number(now.in_doubt)}`;
   return h('div', { class: 'figures' },
     figure('Served a second', latest(served), trend(served)),
-    figure('Failed a second', latest(failed), now.ends.failed ? `The last on ${moment(now.ends.failed_ms)}` : 'None counted yet', now.ends.failed_lately && 'bad'),
+    figure('Failed a second', latest(failed), now.ends.failed ? `The last on ${moment(now.ends.failed_ms)}: ${now.ends.failed_reason.replaceAll('_', ' ')}` : 'None counted yet', now.ends.failed_lately && 'bad'),
     figure('Median wait', now.wait.count ? duration(now.wait.p50_us) : '–',
       now.wait.count ? `99% within ${duration(now.wait.p99_us)}` : 'None served lately'),
     figure(`${tasks} in flight`, number(now.in_flight),
       `The limit is ${number(now.max_in_flight)}${now.deferred ? `. Deferred: ${number(now.deferred)} more` : ''}`, now.deferred && 'warn'),
-    figure(`${tasks} in doubt`, number(now.in_doubt), now.in_doubt ? h('a', { id: 'review', href: '#doubts' }, 'Review them') : calm, now.in_doubt && 'warn'));
+    figure(`${tasks} in doubt`, number(own), own ? h('a', { id: 'review', href: '#doubts' }, 'Review them') : elsewhere || calm, own && 'warn'));
 }
 
 // A slow rate is not rounded to nothing.
@@ -73,25 +75,22 @@ function zones(now) {
 }
 
 function systems(now, live) {
-  const cells = (tag, values) => values.map((value) => h(tag, { class: 'amount' }, value));
-  return h('div', { class: 'card scroll' }, h('table', null,
-    h('thead', null, h('tr', null, ['System', 'State', 'Shims'].map((name) => h('th', null, name)),
-      cells('th', ['Not yet sent', 'Awaiting reply', 'In doubt', 'Median', '99%']))),
-    h('tbody', null, now.systems.map((s) => h('tr', null,
-      h('th', { scope: 'row' }, sentence(s.name)),
-      h('td', null, live ? state(s) : 'Not known'),
-      h('td', null, s.shims.map((shim) => h('div', null, shim.name, ' ', h('small', null, standing(shim, s))))),
-      cells('td', [number(s.unsent), number(s.awaited), s.in_doubt ? badge('warn', plural(s.in_doubt, 'call')) : '0',
-        ...[s.wait.p50_us, s.wait.p99_us].map((us) => (s.wait.count ? duration(us) : '–'))]))))));
+  const rows = now.systems.filter((s) => s.instances > 0).map((s) => ({
+    System: systemName(s), State: live ? state(s) : 'Not known',
+    'Not yet sent': number(s.unsent), 'Awaiting reply': number(s.awaited), 'In doubt': s.in_doubt ? badge('warn', plural(s.in_doubt, 'call')) : '0',
+    Median: s.wait.count ? duration(s.wait.p50_us) : '–', '99%': s.wait.count ? duration(s.wait.p99_us) : '–',
+    Shims: s.shims.map((shim) => h('div', null, shim.name, ' ', h('small', null, standing(shim, s)))),
+  }));
+  return rows.length > 0 && table(rows);
 }
 
 function state({ open, probation }) {
-  if (!open) return badge('bad', 'Closed');
+  if (!open) return badge('bad', 'Out of reach');
   return probation ? badge('warn', 'One call at a time') : badge('good', 'Open');
 }
 
 function standing(shim, system) {
   if (!shim.heard) return 'not heard';
-  if (shim.holds) return `holds epoch ${system.epoch}`;
+  if (shim.holds) return system.instances > 1 ? 'in use' : `holds epoch ${system.epoch}`;
   return system.open ? 'standing by' : 'cannot open the system';
 }

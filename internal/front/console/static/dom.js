@@ -30,6 +30,17 @@ export const heading = (...title) => h('h1', { tabindex: -1 }, title);
 export const facts = (pairs) => h('dl', { class: 'facts' },
   Object.entries(pairs).map(([name, value]) => h('div', null, h('dt', null, name), h('dd', null, value))));
 
+// Each row is an object of labelled values. The first names it, and the last is the longest. On a
+// narrow screen a row is stacked, and each value shows its own label.
+export function table(rows) {
+  const last = Object.keys(rows[0]).at(-1);
+  const labels = [...new Set(rows.flatMap(Object.keys).filter((label) => label !== last)), last];
+  return h('div', { class: 'card scroll' }, h('table', { class: 'list' },
+    h('thead', null, h('tr', null, labels.map((label) => h('th', { scope: 'col' }, label)))),
+    h('tbody', null, rows.map((row) => h('tr', null,
+      labels.map((label, i) => (i === 0 ? h('th', { scope: 'row' }, row[label]) : h('td', { 'data-label': label }, row[label]))))))));
+}
+
 export const field = (label, control, hint) =>
   h('label', { class: 'field' }, h('span', null, label), control, hint && h('small', null, hint));
 

@@ -2,10 +2,10 @@
 import { app } from './app.js';
 import { facts, h, heading, redraw } from './dom.js';
 import { names } from './names.js';
+import { taskLink } from './outcome.js';
 import { resolve } from './resolve.js';
 import { ask, poll } from './session.js';
-import { taskLink } from './task.js';
-import { number, plural, sentence } from './words.js';
+import { label, number, plural, sentence } from './words.js';
 
 const shown = 50;
 // The replica lists no more than this many tasks behind a call.
@@ -31,7 +31,7 @@ function queue({ status, body }, wanted, cell) {
   if (status === 403) return h('p', { class: 'note' }, `Only a token with the ${names.resolver} role can see calls in doubt.`);
   if (status !== 200 || !cell.live) return h('p', { class: 'note warn' }, 'This replica cannot say which calls are in doubt just now. There may be some.');
   if (body.length === 0) return h('p', { class: 'card empty' }, `No call is in doubt at your ${names.tenant}s in cell ${cell.readings.at(-1).cell}.`);
-  const matching = body.filter((d) => [d[names.id], d.system, ...Object.values(app.facts(d, 'doubt'))]
+  const matching = body.filter((d) => [d[names.id], label(d), ...Object.values(app.facts(d, 'doubt'))]
     .some((text) => typeof text === 'string' && text.toLowerCase().includes(wanted)));
   return [
     matching.slice(0, shown).map((doubt) => card(doubt, cell.readings.at(-1))),
@@ -46,14 +46,17 @@ function card(doubt, now) {
       h('h2', null, doubt.needs_nobody ? app.unanswered(doubt) : app.question(doubt)),
       !doubt.needs_nobody && h('button', {
         id: `resolve-${doubt.call}`, class: 'primary', 'aria-label': `Resolve the ${doubt.system} call of ${names.task} ${doubt[names.id]}`,
-        onclick: () => resolve(doubt, now.user),
+        onclick: () => resolve(doubt, now.user.name),
       }, 'Resolve…')),
-    facts({ ...app.facts(doubt, 'doubt'), [sentence(names.task)]: taskLink(doubt[names.tenant], doubt[names.id], doubt.call), ...app.doubtFacts(doubt) }),
+    facts({
+      ...app.facts(doubt, 'doubt'), ...(doubt.instance && { Instance: label(doubt) }),
+      [sentence(names.task)]: taskLink(doubt[names.tenant], doubt[names.id], doubt.call), ...app.doubtFacts(doubt),
+    }),
     doubt.reply && h('p', { class: 'note warn' }, `This call was performed. ${sentence(doubt.system)} replied `, h('code', null, JSON.stringify(doubt.reply)), ', and your finding must agree with that.'),
     !doubt.reply && !doubt.needs_nobody && doubt.if_void === 'fails'
       && h('p', { class: 'behind' }, h('b', null, `It is too late to send this call again, or its ${names.task} was cancelled. `), `If it was never performed, its ${names.task} fails.`),
     h('p', { class: 'behind' }, doubt.needs_nobody ? app.needsNobody : behind(doubt, now.total)),
-    !doubt.needs_nobody && !doubt.reply && now.systems.find((s) => s.name === doubt.system).settle
+    !doubt.needs_nobody && !doubt.reply && now.systems.find((s) => s.name === label(doubt))?.settle
       && h('p', { class: 'behind' }, `${sentence(doubt.system)} can be asked what happened, so this should clear by itself once it is in reach.`));
 }
 

@@ -1,17 +1,18 @@
 // The incidents: proof that an outside system did other than a task's record says.
 import { app } from './app.js';
-import { facts, field, h, heading, onSubmit, redraw } from './dom.js';
+import { facts, h, heading, redraw } from './dom.js';
 import { names } from './names.js';
+import { taskLink } from './outcome.js';
 import { consequence, story, title } from './proof.js';
 import { ask, poll } from './session.js';
-import { taskLink } from './task.js';
-import { moment, number, plural, sentence } from './words.js';
+import { askWhy } from './why.js';
+import { capital, label, moment, number, plural, sentence } from './words.js';
 
 const shown = 50;
 
 export function incidentsPage({ signal, cell }) {
   const list = h('div', { id: 'incidents' }, h('p', { class: 'lead' }, 'Asking the cell…'));
-  poll(signal, async () => redraw(list, queue(await ask('/v1/incidents'), cell.readings.at(-1)?.user)));
+  poll(signal, async () => redraw(list, queue(await ask('/v1/incidents'), cell.readings.at(-1)?.user.name)));
   return h('div', null,
     heading('Incidents'),
     h('p', { class: 'lead' }, 'Each of these is proof that a record is wrong, or that a system broke its word. Records never change, ',
@@ -35,7 +36,7 @@ function card(incident, user) {
       h('h2', null, title(incident)),
       h('button', { id: `close-${incident.id}`, 'aria-label': `Close the incident of ${names.task} ${incident[names.id]}`, onclick: () => close(incident, user) }, 'Close…')),
     facts({
-      ...app.facts(incident, 'incident'),
+      ...app.facts(incident, 'incident'), ...(incident.instance && { Instance: label(incident) }),
       [sentence(names.task)]: taskLink(incident[names.tenant], incident[names.id], incident.id), Found: moment(incident.at),
     }),
     h('p', { class: 'behind' }, h('b', null, consequence(incident))),
@@ -43,22 +44,16 @@ function card(incident, user) {
 }
 
 function close(incident, user) {
-  const dialog = h('dialog', { 'aria-labelledby': 'question', onclose: () => dialog.remove() });
-  const trouble = h('div', { role: 'alert' });
-  async function send({ why }) {
-    const { status, body } = await ask('/v1/incidents/closures', { post: JSON.stringify({ call: incident.call, why }) });
-    if (status === 204) return dialog.close();
-    const words = body.cause === 'already_closed' ? `${body.detail[0].toUpperCase()}${body.detail.slice(1)}.` : `It may still be open: ${body.detail}. Trying again is safe.`;
-    trouble.replaceChildren(h('p', { class: 'note bad' }, words));
-  }
-  dialog.append(
-    h('h2', { id: 'question' }, `Close the incident of ${names.task} ${incident[names.id]}?`),
-    h('p', { class: 'lead' }, consequence(incident)),
-    h('form', { onsubmit: onSubmit(send) },
-      field('What was done about it?', h('input', { name: 'why', required: true, maxlength: 300, pattern: '.*\\S.*', autocomplete: 'off' }),
-        `This is kept under the name ${user}. It closes every incident of this call, and ${app.afterClosing}.`),
-      trouble,
-      h('div', { class: 'actions' }, h('button', { class: 'primary' }, 'Close the incident'), h('button', { type: 'button', onclick: () => dialog.close() }, 'Cancel'))));
-  document.querySelector('main').append(dialog);
-  dialog.showModal();
+  askWhy({
+    question: `Close the incident of ${names.task} ${incident[names.id]}?`,
+    about: h('p', { class: 'lead' }, consequence(incident)),
+    label: 'What was done about it?', action: 'Close the incident',
+    hint: `This is kept under the name ${user}. It closes every incident of this call, and ${app.afterClosing}.`,
+    async send(why) {
+      const { status, body } = await ask('/v1/incidents/closures', { method: 'POST', body: JSON.stringify({ call: incident.call, why }) });
+      if (status === 204) return undefined;
+      if (body.cause === 'already_closed') return { words: `${capital(body.detail)}.`, final: true };
+      return { words: `It may still be open: ${body.detail}. Trying again is safe.` };
+    },
+  });
 }

@@ -6,16 +6,25 @@ import { field, h, heading, onSubmit, redraw } from './dom.js';
 import { doubtsPage } from './doubts.js';
 import { incidentsPage } from './incidents.js';
 import { names } from './names.js';
+import { answering, replicaLink } from './peers.js';
+import { refusalsPage } from './refusals.js';
 import { ask, poll, session } from './session.js';
 import { taskPage } from './task.js';
+import { tasksPage } from './tasks.js';
 import { moment, number } from './words.js';
 
 const $ = (selector) => document.querySelector(selector);
-const pages = { cell: cellPage, doubts: doubtsPage, incidents: incidentsPage, [names.task]: taskPage };
+const pages = {
+  cell: cellPage, doubts: doubtsPage, incidents: incidentsPage, refusals: refusalsPage,
+  [names.task]: (page) => (page.path.length === 2 ? taskPage(page) : tasksPage(page)),
+};
 const keptReadings = 120;
 
 // What the replica last said of its cell, newest last. It fires 'change'.
-const cell = Object.assign(new EventTarget(), { readings: [], live: false });
+const cell = Object.assign(new EventTarget(), { readings: [], answered: false, live: false });
+
+// The other replicas that answer this browser. They are looked for only while this one does not serve.
+let peers;
 
 let leavePage = new AbortController();
 let endWatch = new AbortController();
@@ -29,12 +38,15 @@ function show(page) {
   ($('main [autofocus]') ?? $('h1')).focus();
 }
 
+// Every page needs to know who is signed in, which the first reading says.
 function route() {
-  if (!session.open) return;
-  const [asked, ...path] = location.hash.slice(1).split('/');
+  if (cell.readings.length === 0) return;
+  const [place, query] = location.hash.slice(1).split('?');
+  const [asked, ...path] = place.split('/').map((part) => new URLSearchParams(`=${part}`).get(''));
   const name = Object.hasOwn(pages, asked) ? asked : 'cell';
   for (const link of $('nav').children) link.ariaCurrent = link.hash === `#${name}` ? 'page' : null;
-  show((signal) => pages[name]({ signal, cell, path }));
+  show((signal) => pages[name]({ signal, cell, path, query: new URLSearchParams(query) }));
+  drawBanner();
 }
 
 function signOut(why) {
@@ -46,31 +58,42 @@ function signOut(why) {
     heading('Sign in'),
     why && h('p', { class: 'note bad', role: 'alert' }, why),
     field('Your token', h('input', { id: 'token', name: 'token', type: 'password', required: true, pattern: '[ -~]+', autocomplete: 'off', autofocus: true }),
-      'Whatever you resolve is recorded under its name, so use your own. It is forgotten when you close this tab.'),
+      'Whatever you do is recorded under its name, so use your own. It is forgotten when you close this tab.'),
     h('button', { class: 'primary' }, 'Sign in')));
 }
 
 function signIn() {
   const { signal } = endWatch = new AbortController();
+  show(() => heading('Signing in…'));
   poll(signal, () => watch(signal));
-  route();
+  poll(signal, async () => {
+    const last = cell.readings.at(-1);
+    peers = last && !cell.live ? await answering(last.replicas.filter((r) => r.name !== last.name)) : undefined;
+  });
 }
 
 async function watch(signal) {
   const { status, body } = await ask('data/cell', { timeoutMS: 3000 });
   if (signal.aborted) return;
   if (status === 401) return signOut('That token is not valid here.');
-  if (status === 200) {
+  cell.answered = status === 200;
+  cell.live = cell.answered && body.serving;
+  if (cell.answered) {
     cell.readings = [...cell.readings.slice(1 - keptReadings), body];
-    $('#user').textContent = body.user;
+    $('#user').textContent = body.user.name;
+    if (cell.readings.length === 1) route();
   }
-  cell.live = status === 200 && body.serving;
-  $('#doubt-count').hidden = cell.live && body.in_doubt === 0;
-  $('#doubt-count').textContent = cell.live ? number(body.in_doubt) : '?';
-  $('#incident-count').hidden = !body.incidents;
-  $('#incident-count').textContent = number(body.incidents ?? 0);
-  redraw($('#banner'), cell.live ? troubles(body).length > 0 && h('p', null, troubles(body)) : warning(status === 200));
+  $('#doubt-count').hidden = cell.live && body.user.in_doubt === 0;
+  $('#doubt-count').textContent = cell.live ? number(body.user.in_doubt) : '?';
+  $('#incident-count').hidden = !body.user?.incidents;
+  $('#incident-count').textContent = number(body.user?.incidents ?? 0);
+  drawBanner();
   cell.dispatchEvent(new Event('change'));
+}
+
+function drawBanner() {
+  const found = cell.live && troubles(cell.readings.at(-1));
+  redraw($('#banner'), found ? found.length > 0 && h('p', null, found) : warning(cell.answered));
 }
 
 const haltCauses = {
@@ -112,9 +135,13 @@ function warning(answered) {
       ` No replica serves ${names.task}s meanwhile. If that lasts, see "A lost majority" in the runbook.`);
   }
   const trouble = answered ? troubleOf(last) : `${last.name} has not answered since ${moment(last.at_ms)}.`;
-  return h('p', null, h('strong', null, trouble),
-    ' What you see may be out of date, and nothing can be resolved here. The cell may be working without it. Try ',
-    last.replicas.filter((r) => r.name !== last.name).map((r, i) => [i > 0 && ', ', h('a', { href: `${r.url}/console/` }, r.name)]), '.');
+  return h('p', null, h('strong', null, trouble), ' What you see may be out of date, and nothing can be done here. The cell may be working without it. ', elsewhere());
+}
+
+function elsewhere() {
+  if (!peers) return null;
+  if (peers.length === 0) return 'No other replica answers this browser, or it does not trust their certificates.';
+  return ['Try this page at ', peers.map((peer, i) => [i > 0 && ', ', replicaLink(peer, 'banner')]), '.'];
 }
 
 addEventListener('hashchange', route);

@@ -3,10 +3,9 @@ import { app } from './app.js';
 import { facts, field, h, onSubmit, redraw } from './dom.js';
 import { forecast } from './forecast.js';
 import { names } from './names.js';
-import { ask, poll } from './session.js';
-import { taskHash } from './task.js';
-
-const taskPath = (doubt) => `/v1/${names.tenant}s/${doubt[names.tenant]}/${names.task}s/${doubt[names.id]}`;
+import { taskHash } from './outcome.js';
+import { ask, poll, taskPath } from './session.js';
+import { label } from './words.js';
 
 export function resolve(doubt, user) {
   const dialog = h('dialog', { 'aria-labelledby': 'question', onclose: () => dialog.remove() });
@@ -22,7 +21,7 @@ export function resolve(doubt, user) {
   dialog.append(
     h('h2', { id: 'question' }, app.question(doubt)),
     facts(app.facts(doubt, 'doubt')),
-    h('p', { class: 'lead' }, 'In the system\'s own log, look for the call ', h('code', null, doubt.call)),
+    h('p', { class: 'lead' }, 'In the log of ', h('b', null, label(doubt)), ', look for the call ', h('code', null, doubt.call)),
     doubt.redeliveries ? h('p', { class: 'note warn' }, 'It has been sent again under its key. Only a check that you make from now on can show that it was never performed.') : '',
     step);
   document.querySelector('main').append(dialog);
@@ -40,7 +39,7 @@ function findingForm(doubt, cancel, review) {
     details,
     field('How do you know?', h('input', { name: 'why', required: true, maxlength: 300, pattern: '.*\\S.*', autocomplete: 'off' }),
       `This stays in the ${names.task}'s record, with your name.`),
-    h('div', { class: 'actions' }, h('button', { class: 'primary' }, 'Review…'), h('button', { type: 'button', onclick: cancel }, 'Cancel')));
+    h('div', { class: 'actions' }, h('button', { class: 'primary' }, 'Review…'), h('button', { type: 'button', onclick: cancel }, 'Go back')));
 }
 
 function mustBeObject({ target }) {
@@ -68,7 +67,7 @@ function confirmation(doubt, user, finding, answers, back) {
   const resolution = `{"call":${JSON.stringify(doubt.call)},"instance":${JSON.stringify(doubt.instance ?? '')},"why":${JSON.stringify(why)},${verdict}}`;
   async function send({ target: button }) {
     button.disabled = true;
-    const { status, body } = await ask(`${taskPath(doubt)}/resolutions`, { post: resolution });
+    const { status, body } = await ask(`${taskPath(doubt)}/resolutions`, { method: 'POST', body: resolution });
     if (status === 204) {
       location.hash = taskHash(tenant, id);
       return;

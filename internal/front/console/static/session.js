@@ -12,13 +12,20 @@ export const session = {
   end() { sessionStorage.removeItem(key); },
 };
 
-// post is JSON text. Returns {status, body}, and never throws. The status is 0 if no answer came.
-export async function ask(path, { post, timeoutMS = patienceMS } = {}) {
+// The path of the task that a record, a doubt or an incident is about.
+export const taskPath = (item) => `/v1/${names.tenant}s/${item[names.tenant]}/${names.task}s/${item[names.id]}`;
+
+/**
+ * Returns {status, body}, and never throws. The status is 0 if no answer came.
+ * @param {string} path
+ * @param {{method?: string, body?: string, waitS?: number, timeoutMS?: number}} request Its body is JSON text.
+ */
+export async function ask(path, { method, body, waitS, timeoutMS = patienceMS } = {}) {
   try {
     const response = await fetch(path, {
-      method: post ? 'POST' : 'GET',
-      headers: { Authorization: `Bearer ${sessionStorage.getItem(key)}`, 'Content-Type': 'application/json' },
-      body: post,
+      method,
+      headers: { Authorization: `Bearer ${sessionStorage.getItem(key)}`, 'Content-Type': 'application/json', ...(waitS >= 0 && { Prefer: `wait=${waitS}` }) },
+      body,
       signal: AbortSignal.timeout(timeoutMS),
     });
     return { status: response.status, body: response.status === 204 ? null : await response.json() };
@@ -27,10 +34,10 @@ export async function ask(path, { post, timeoutMS = patienceMS } = {}) {
   }
 }
 
-// Calls refresh now, and a second after each time that it ends, until the signal aborts.
-export async function poll(signal, refresh) {
+// Calls refresh now, and so long after each time that it ends, until the signal aborts.
+export async function poll(signal, refresh, everyMS = 1000) {
   while (!signal.aborted) {
     await refresh();
-    await new Promise((resolve) => setTimeout(resolve, 1000));
+    await new Promise((resolve) => setTimeout(resolve, everyMS));
   }
 }

@@ -1,57 +1,35 @@
 // One task, with the timeline of its calls and replies.
+import { absence } from './absence.js';
+import { acts, cancellationWaits } from './acts.js';
 import { app } from './app.js';
-import { badge, facts, field, h, heading, onSubmit, redraw } from './dom.js';
+import { badge, facts, h, heading, redraw } from './dom.js';
 import { names } from './names.js';
+import { mayYetBeStopped, reason, sequel, stateBadge, stateName, taskLink, waitedFor } from './outcome.js';
 import { consequence, story, title } from './proof.js';
 import { ask, poll } from './session.js';
 import { duration, moment, number, plural, sentence } from './words.js';
 
-export const taskHash = (tenant, id) => `#${names.task}/${encodeURIComponent(tenant)}/${encodeURIComponent(id)}`;
-
-// The place tells apart links to one task, so that each can keep the focus.
-export const taskLink = (tenant, id, place) => h('a', { id: `${place}/${id}`, href: taskHash(tenant, id) }, id);
-
-const states = {
-  pending: ['busy', 'Pending'], in_doubt: ['warn', 'In doubt'],
-  [names.done]: ['good', sentence(names.done)], rejected: ['busy', 'Rejected'], failed: ['bad', 'Failed'],
-};
-
-export function taskPage({ signal, path }) {
-  if (path.length !== 2) return searchForm();
-  const [state, body] = [h('span', { id: 'state', role: 'status' }), h('div')];
-  const [tenant, id] = path.map(encodeURIComponent);
-  let asked;
-  // A final record never changes, but an incident can come at any time.
+export function taskPage({ signal, cell, path: [tenant, id] }) {
+  const [state, buttons, body] = [h('span', { id: 'state', role: 'status' }), h('div', { class: 'actions' }), h('div')];
+  // A final record never changes, but an incident or an override can come at any time.
   poll(signal, async () => {
-    if (!isFinal(asked)) asked = await ask(`data/${names.task}s/${tenant}/${id}`);
-    const { status, body: answer } = asked;
-    if (status !== 200 && status !== 404) {
-      redraw(state);
-      return redraw(body, h('p', { class: 'note warn' }, absence(status, answer)));
-    }
-    const listed = await ask(`/v1/${names.tenant}s/${tenant}/${names.task}s/${id}/incidents`);
-    const [task, incidents] = [answer.record, listed.status === 200 ? listed.body : null];
-    const known = incidents?.length > 0 && app.nowKnown(task, incidents);
-    redraw(state, standing(task, incidents, known));
-    redraw(body, proofs(incidents, known),
-      task ? details(task, answer, incidents) : h('p', { class: 'note warn' }, incidents?.length === 0 ? absence(status, answer) : 'It has no record.'));
+    const answer = await ask(`data/${names.task}s/${encodeURIComponent(tenant)}/${encodeURIComponent(id)}`);
+    const { review, incidents = [] } = answer.body;
+    const known = incidents.length > 0 && app.nowKnown(review?.record, incidents);
+    redraw(state, standing(review, incidents, known));
+    redraw(buttons, review && cell.readings.length > 0 && acts(review, cell.readings.at(-1).user));
+    redraw(body, answer.status !== 200 ? absence(answer)
+      : [proofs(incidents, known), review ? details(review, incidents.length === 0) : h('p', { class: 'note warn' }, 'It has no record.')]);
   });
-  return h('div', null, h('div', { class: 'title start' }, heading(`${sentence(names.task)} ${path[1]}`), state), body);
+  return h('div', null, h('div', { class: 'title start' }, heading(`${sentence(names.task)} ${id}`), state, buttons), body);
 }
 
-const isFinal = (asked) => asked?.status === 200 && !['pending', 'in_doubt'].includes(asked.body.record.state);
-
-// Here and below, incidents is null if the replica can't say whether there are any.
-function standing(task, incidents, known) {
-  if (incidents?.length === 0) return task && (task.cancellation ? badge('busy', 'Cancelled') : badge(...states[task.state]));
-  return [
-    incidents && badge('bad', known ? known.badge : 'Has an incident'), ' ',
-    task && h('small', null, `Recorded as ${states[task.state][1].toLowerCase()}`),
-  ];
+function standing(review, incidents, known) {
+  if (incidents.length === 0) return review && stateBadge(review);
+  return [badge('bad', known ? known.badge : 'Has an incident'), ' ', review && h('small', null, `Recorded as ${stateName(review.record).toLowerCase()}`)];
 }
 
 function proofs(incidents, known) {
-  if (!incidents) return h('p', { class: 'note warn' }, `This replica cannot say just now whether an incident has proved this ${names.task}'s record wrong.`);
   if (incidents.length === 0) return null;
   return [
     h('p', { class: 'note bad' }, h('b', null, known ? known.text : `Read this ${names.task}'s incidents before you go by its record.`)),
@@ -64,55 +42,53 @@ function proofs(incidents, known) {
   ];
 }
 
-function searchForm() {
-  const find = ({ tenant, id }) => { location.hash = taskHash(tenant.trim(), id.trim()); };
-  return h('div', null, h('div', { class: 'title' }, heading(`Find ${names.aTask}`)),
-    h('form', { class: 'card search', onsubmit: onSubmit(find) },
-      field(sentence(names.tenant), h('input', { name: 'tenant', required: true, autofocus: true })),
-      field(`${sentence(names.task)} id`, h('input', { name: 'id', required: true, autocomplete: 'off' })),
-      h('button', { class: 'primary' }, 'Show it')));
+const signed = (act, { by, at, why }) => [h('b', null, `${act} by ${by} on ${moment(at)}: `), h('q', null, why), ' '];
+
+function verdict(review, unchallenged) {
+  const { record: task, override } = review;
+  if (task.state === names.done || task.cancellation) return null;
+  const undone = unchallenged && !override && ['failed', 'rejected'].includes(task.state);
+  return h('p', { class: `note ${task.state === 'in_doubt' ? 'warn' : ''}` },
+    h('b', null, task.state === 'rejected' && 'Rejected. ', reason(review)), ' ', sequel(review),
+    undone && [app.unsuccessful(task), task.state === 'failed' && ` ${app.afterFailure}`],
+    task.state === 'in_doubt' && h('a', { id: 'review', href: '#doubts' }, 'Review the calls in doubt'));
 }
 
-function absence(status, { detail }) {
-  if (status === 403) return `Seeing ${names.aTask} takes a token with the reading role at its ${names.tenant}.`;
-  if (status === 421) return `${sentence(detail)}. Open the console of one of its replicas.`;
-  if (status === 0 || status >= 500) return `This replica cannot say what became of the ${names.task} just now.`;
-  return `${sentence(detail)}.`;
+function cancelled({ record: task, cancellation }, unchallenged) {
+  if (!cancellation) return null;
+  if (['failed', 'rejected'].includes(task.state)) {
+    return h('p', { class: 'note' }, signed('Cancelled', cancellation), unchallenged && task.cancellation && app.unsuccessful(task));
+  }
+  return h('p', { class: 'note warn' }, signed('A cancellation was sent', cancellation), mayYetBeStopped(task) ? cancellationWaits : 'It came too late.');
 }
 
-function details(task, { steps, waits }, incidents) {
-  const unchallenged = incidents?.length === 0;
+// An override that a restore rebuilt has no signature.
+function overriding(task) {
+  return task.override && h('p', { class: 'note' }, task.override.by && signed('Overridden', task.override),
+    `It repeats ${names.task} `, taskLink(task[names.tenant], task.overrides, 'first'),
+    `, and passes over the check for ${task.override.waives.join(' and ').replaceAll('_', ' ')}.`);
+}
+
+function details(review, unchallenged) {
+  const { record: task, steps, waits } = review;
   return [
-    task.cancellation && h('p', { class: 'note' }, h('b', null, `Cancelled by ${task.cancellation.by} on ${moment(task.cancellation.at)}: `),
-      h('q', null, task.cancellation.why), ' ', unchallenged && app.unsuccessful(task)),
-    task.reason && !task.cancellation && h('p', { class: 'note' }, h('b', null, `${sentence(`${task.state}: ${task.reason}`)}.`), ' ',
-      unchallenged && [app.unsuccessful(task), task.state === 'failed' && ` ${app.afterFailure}`]),
-    task.deferred && h('p', { class: 'note' }, h('b', null, `${sentence(task.deferred)}.`), ' This needs nobody: it finishes once the system is back.'),
+    verdict(review, unchallenged), cancelled(review, unchallenged), overriding(task),
     task.fault && h('p', { class: 'note bad' }, `${sentence(task.fault)}.`),
-    task.state === 'in_doubt' && h('p', { class: 'note warn' }, 'A reply was lost. ', h('a', { id: 'review', href: '#doubts' }, 'Review the calls in doubt')),
     h('div', { class: 'card' }, facts({
       ...app.facts(task, 'record'),
-      Admitted: moment(task.admitted_at), Position: `${task.position ? number(task.position) : 'None yet'} in cell ${task.cell}`,
+      'Placed by': task.placed_by ?? 'Not known', Admitted: moment(task.admitted_at),
+      Position: `${task.position ? number(task.position) : 'None yet'} in cell ${task.cell}`,
     })),
-    h('h2', null, 'Calls and replies'),
-    h('ol', { class: 'card timeline' }, steps.map((step) => call(step, steps, task, unchallenged))),
-    waits && [h('h2', null, 'Where it waited'), h('ol', { class: 'card timeline' }, waits.map((wait) => waited(wait, task)))],
+    waits && [h('h2', null, 'What held it up'), h('ol', { class: 'card timeline' }, waits.map((wait) => waited(wait, task)))],
+    steps.length > 0 && [h('h2', null, 'Calls and replies'), h('ol', { class: 'card timeline' }, steps.map((step) => call(step, steps, task, unchallenged)))],
     task.resolutions && [h('h2', null, 'Resolved by hand'), task.resolutions.map(resolution)],
   ];
 }
 
 function waited(wait, task) {
-  const ahead = wait.behind_id ? [`${names.task} `, taskLink(task[names.tenant], wait.behind_id, `wait/${wait.call ?? ''}`)] : `another ${names.tenant}'s ${names.task}`;
-  const behind = ['behind ', ahead, `, at position ${number(wait.behind_position ?? 0)}`];
-  const cause = {
-    queue: behind,
-    doubt: [behind, ', which had a call in doubt'],
-    system_away: `for ${wait.system}, which was away`,
-    system_full: `for ${wait.system}, which had all the calls that it may have at once`,
-  }[wait.cause];
   return h('li', null,
     h('b', null, wait.call ? sentence(wait.call.replace('.', ' ')) : 'Stored state'),
-    h('div', null, `From ${duration(wait.after_us)} after admission it waited `, cause, '.'));
+    h('div', null, `From ${duration(wait.after_us)} after admission it waited `, waitedFor(wait, task, 'wait'), '.'));
 }
 
 const wasSent = (step) => step.stage !== 'planned' && step.stage !== 'waiting';
@@ -131,8 +107,8 @@ function progress(step, task) {
   const sent = `Sent ${duration(step.sent_after_us)} after admission`;
   const how = app.byHand(task, step.call) ? 'answered by hand' : 'answered';
   return {
-    planned: 'Not yet known to be needed, or waiting for an earlier step.',
-    waiting: `Not sent yet: it waits for an earlier ${names.task}, or for the system.`,
+    planned: 'Not sent yet.',
+    waiting: 'Not sent yet.',
     sent: `${sent}, and not answered yet.`,
     in_doubt: `${sent}. Its reply was lost.`,
     answered: `${sent}, and ${how} ${duration(step.answered_after_us - step.sent_after_us)} later.`,

@@ -2,7 +2,9 @@ export const number = (n) => Math.round(n).toLocaleString('en');
 
 export const plural = (n, noun) => `${number(n)} ${noun}${n === 1 ? '' : 's'}`;
 
-export const sentence = (text) => text[0].toUpperCase() + text.slice(1).replaceAll('_', ' ');
+export const capital = (text) => text[0].toUpperCase() + text.slice(1);
+
+export const sentence = (name) => capital(name).replaceAll('_', ' ');
 
 export function duration(us) {
   if (us < 1e6) return `${number(us / 1e3)} ms`;
@@ -15,3 +17,9 @@ export const moment = (time) => new Date(time).toLocaleString(undefined,
 
 // The name that the application gave a call, given its id.
 export const callName = (id) => id.split(':')[4];
+
+// The instance that a doubt's or an incident's call went to, as the configuration names it.
+export const label = ({ system, instance }) => (instance ? `${system}/${instance}` : system);
+
+// What a row of the cell's outside systems stands for.
+export const systemName = ({ name, instances }) => (name.endsWith('/*') ? `${capital(name.slice(0, -2))} (${plural(instances, 'instance')})` : capital(name));

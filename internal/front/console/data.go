@@ -1,0 +1,127 @@
+package console
+
+import (
+	"encoding/json"
+	"errors"
+	"net/http"
+
+	"larchfield.example/unidose/internal/core/app"
+	"larchfield.example/unidose/internal/core/record"
+	"larchfield.example/unidose/internal/front/httpdoor"
+	"larchfield.example/unidose/internal/front/service"
+	"larchfield.example/unidose/internal/node/health"
+	"larchfield.example/unidose/internal/setup/access"
+)
+
+// listed is the number of tasks on a page.
+const listed = 50
+
+// A user is the holder of a token. The counts are of that token's tenants.
+type user struct {
+	Name       string   `json:"name"`
+	Tenants    []string `json:"tenants"`
+	MayCancel  bool     `json:"may_cancel"`
+	MayResolve bool     `json:"may_resolve"`
+	InDoubt    int      `json:"in_doubt"`
+	Incidents  int      `json:"incidents"`
+}
+
+type overview struct {
+	*health.Report
+	User user `json:"user"`
+}
+
+// cell is for any token, as /v1/status is.
+func (c console) cell(_ *http.Request, grant access.Grant) (any, error) {
+	report, err := c.watch.Read()
+	if err != nil {
+		return nil, err
+	}
+	u := user{Name: grant.Name, Tenants: grant.Tenants(), MayResolve: grant.Has(access.Resolving)}
+	u.MayCancel = u.MayResolve || grant.Has(access.Submitting)
+	for tenant, waiting := range report.Attention {
+		if grant.Covers(tenant) {
+			u.InDoubt, u.Incidents = u.InDoubt+waiting.InDoubt, u.Incidents+waiting.Incidents
+		}
+	}
+	return overview{report, u}, nil
+}
+
+type review struct {
+	Record *record.Record `json:"record"`
+	record.Timeline
+	Challenged bool `json:"challenged"`
+	// Cancellation is there even if it has not ended the task.
+	Cancellation *record.Signature `json:"cancellation,omitempty"`
+	Override     *review           `json:"override,omitempty"`
+}
+
+func show(r service.Review) *review {
+	if r.Record == nil {
+		return nil
+	}
+	return &review{r.Record, r.Record.Timeline(), r.Record.Incidents > 0, record.SignatureOf(r.Record.Cancellation), show(service.Review{Record: r.Override})}
+}
+
+func (c console) task(r *http.Request, grant access.Grant) (any, error) {
+	tenant, id := c.service.PathOf(r)
+	found, incidents, err := c.service.Review(r.Context(), grant, tenant, id)
+	if err != nil {
+		return nil, err
+	}
+	return map[string]any{"review": show(found), "incidents": incidents}, nil
+}
+
+func (c console) tasks(r *http.Request, grant access.Grant) (any, error) {
+	query := r.URL.Query()
+	tenant, _ := c.service.PathOf(r)
+	found, next, err := c.service.Reviews(r.Context(), grant, service.ListQuery{
+		Tenant: tenant, Subject: query.Get(c.service.App.Words.Subject), States: query["state"], Limit: listed, After: query.Get("after"),
+	})
+	if err != nil {
+		return nil, err
+	}
+	reviews := make([]*review, len(found))
+	for i := range found {
+		reviews[i] = show(found[i])
+	}
+	return map[string]any{"reviews": reviews, "next": next}, nil
+}
+
+func (c console) data(read func(*http.Request, access.Grant) (any, error)) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		var body any
+		err := c.guard.Serve(w, r, func(_ http.ResponseWriter, r *http.Request, grant access.Grant) (err error) {
+			body, err = read(r, grant)
+			return err
+		})
+		w.Header().Set("Content-Type", "application/json")
+		if err != nil {
+			w.WriteHeader(status(err))
+			problem := map[string]string{"detail": err.Error()}
+			if elsewhere, ok := errors.AsType[*service.ElsewhereError](err); ok {
+				problem["url"] = httpdoor.AnyReplica(c.guard.Node, elsewhere.Cell)
+			}
+			body = problem
+		}
+		_ = json.NewEncoder(w).Encode(body) // A page that has gone will ask again.
+	}
+}
+
+func status(err error) int {
+	_, malformed := errors.AsType[*app.FieldError](err)
+	_, elsewhere := errors.AsType[*service.ElsewhereError](err)
+	switch {
+	case errors.Is(err, access.ErrUnauthorized):
+		return http.StatusUnauthorized
+	case errors.Is(err, service.ErrForbidden):
+		return http.StatusForbidden
+	case errors.Is(err, service.ErrNotFound):
+		return http.StatusNotFound
+	case elsewhere:
+		return http.StatusMisdirectedRequest
+	case malformed:
+		return http.StatusBadRequest
+	}
+	return http.StatusServiceUnavailable
+}

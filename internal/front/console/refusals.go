@@ -1,0 +1,58 @@
+package console
+
+import (
+	"context"
+	"encoding/json"
+	"net/http"
+	"sync"
+	"time"
+
+	"larchfield.example/unidose/internal/front/service"
+	"larchfield.example/unidose/internal/setup/access"
+	"larchfield.example/unidose/internal/setup/keys"
+)
+
+const peerPatience = 3 * time.Second
+
+// refusals asks each replica of the cell, since each remembers only its own, and a page may talk
+// to only one. It passes on the caller's token, so it can show nothing that the caller could not ask for.
+// The answer has, by each replica's name, its list or null.
+func (c console) refusals(r *http.Request, grant access.Grant) (any, error) {
+	if !grant.Has(access.Resolving) {
+		return nil, service.ErrForbidden
+	}
+	trust, err := keys.Trusting(c.guard.Node.Deployment().Dir)
+	if err != nil {
+		return nil, err
+	}
+	transport := &http.Transport{TLSClientConfig: trust, DisableKeepAlives: true, TLSHandshakeTimeout: peerPatience}
+	ctx, cancel := context.WithTimeout(r.Context(), peerPatience)
+	defer cancel()
+	lists := map[string]*json.RawMessage{}
+	var asking sync.WaitGroup
+	for _, member := range c.replicas() {
+		list := new(json.RawMessage)
+		lists[member.Name] = list
+		asking.Go(func() { *list = refusalsAt(ctx, transport, member.URL(), r.Header.Get("Authorization")) })
+	}
+	asking.Wait()
+	return lists, nil
+}
+
+// refusalsAt returns nil unless the replica gives its list.
+func refusalsAt(ctx context.Context, transport *http.Transport, url, authorization string) (list json.RawMessage) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url+"/v1/refusals", nil)
+	if err != nil {
+		return nil
+	}
+	request.Header.Set("Authorization", authorization)
+	response, err := transport.RoundTrip(request)
+	if err != nil {
+		return nil
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK || json.NewDecoder(response.Body).Decode(&list) != nil {
+		return nil
+	}
+	return list
+}

@@ -1,0 +1,128 @@
+//go:build interop
+
+package interop
+
+import (
+	"fmt"
+	"net/http"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"larchfield.example/unidose/client"
+	"larchfield.example/unidose/internal/lab/history"
+	"larchfield.example/unidose/internal/setup/access"
+	"larchfield.example/unidose/internal/setup/layout"
+	"larchfield.example/unidose/pharmacy"
+)
+
+// startWard returns a cell whose hospitals h017 and h018 each have a cabinet of their own, and the
+// tokens of two pharmacists at h017. Only asha may also read.
+func startWard(t *testing.T, deadline time.Duration) (s *cell, asha, bo string) {
+	d := deploy(t, pharmacy.Definition,
+		layout.StandinInstance{System: "cabinet", Name: "boston", Tenants: []string{"h017"}},
+		layout.StandinInstance{System: "cabinet", Name: "denver", Tenants: []string{"h018"}})
+	d.Tasks.Deadline.Duration = deadline
+	must(t, d.Save())
+	asha, err := access.Issue(d.App, d.Dir, "asha", []string{"h017"}, []access.Role{access.Resolving, access.Reading})
+	must(t, err)
+	bo, err = access.Issue(d.App, d.Dir, "bo", []string{"h017"}, []access.Role{access.Resolving})
+	must(t, err)
+	return startDeployed(t, d), asha, bo
+}
+
+func wardOrder(id, patient, drug string, quantity int) client.Order {
+	return client.Order{Hospital: "h017", OrderID: id, Patient: patient, Cabinet: "c-ward7", Drug: drug, Quantity: quantity, OrderedAt: time.Now()}
+}
+
+func (s *cell) place(t *testing.T, order client.Order) error {
+	_, err := s.client.Place(patient(t), order)
+	return err
+}
+
+func (s *cell) wantInBoston(t *testing.T, want int) {
+	t.Helper()
+	boston, err := s.deployment.System("cabinet/boston")
+	must(t, err)
+	lines, err := history.Read[history.Action](boston.ActionLog())
+	must(t, err)
+	for _, line := range lines {
+		if !line.Void {
+			want--
+		}
+	}
+	if want != 0 {
+		t.Errorf("the cabinet released %d more doses than it should have: %+v", -want, lines)
+	}
+}
+
+func TestAPharmacistFindsOrdersAndOverridesOneInChromium(t *testing.T) {
+	t.Parallel()
+	s, asha, bo := startWard(t, patience)
+	const overAPage = 52
+	var placing errgroup.Group
+	for i := range overAPage {
+		placing.Go(func() error {
+			return s.place(t, wardOrder(fmt.Sprint("m-", i), "p-many", fmt.Sprintf("d%04d", 20*i), 1))
+		})
+	}
+	must(t, placing.Wait())
+	must(t, s.place(t, wardOrder("o-101", "p-ada", "d0010", 1)))
+	must(t, s.place(t, wardOrder("o-102", "p-ada", "d0011", 1)))
+	must(t, s.place(t, wardOrder("o-103", "p-ada", "d0005", 5)))
+	must(t, s.place(t, wardOrder("o-104", "p-ben", "d0099", 1)))
+	must(t, s.place(t, wardOrder("o-105", "p-ada", "d0011", 9)))
+	// These are refused by another replica than the browser's.
+	for _, hospital := range []string{"h017", "h018"} {
+		stale := wardOrder("o-stale", "p-ada", "d0005", 1)
+		stale.Hospital, stale.OrderedAt = hospital, time.Now().AddDate(0, 0, -2)
+		if s.client.DoAt(patient(t), s.replicas()[3].URL(), http.MethodPut, "/v1/hospitals/"+hospital+"/orders/o-stale", stale, nil) == nil {
+			t.Fatal("a stale order was taken")
+		}
+	}
+
+	s.browse(t, scene{file: "ward.cjs", name: "ward"}, asha, bo)
+	s.wantInBoston(t, overAPage+3)
+}
+
+func TestPharmacistsCancelInTimeAndTooLateInChromium(t *testing.T) {
+	t.Parallel()
+	s, asha, bo := startWard(t, 2*patience)
+	s.browse(t, scene{"ward.cjs", "cancellation", map[string]func(){
+		"hang the cabinets": func() {
+			foreign := wardOrder("o-first", "p-dee", "d0003", 1)
+			must(t, s.place(t, foreign)) // A shim that has yet to connect would send no call.
+			foreign.Hospital = "h018"
+			must(t, s.place(t, foreign))
+			must(t, s.Pause("standin-cabinet"))
+			foreign.OrderID = "o-foreign"
+			go s.client.Place(t.Context(), foreign)
+			go s.client.Place(t.Context(), wardOrder("o-late", "p-ben", "d0004", 1))
+			s.placeUntil(t, "o-void", "p-ada", "c-ward7", client.InDoubt)
+			s.placeUntil(t, "o-behind", "p-cy", "c-ward7", client.Pending)
+			s.awaitState(t, "o-late", client.InDoubt)
+		},
+		"restart the cabinets": func() {
+			must(t, s.Kill("standin-cabinet"))
+			must(t, s.Start("standin-cabinet"))
+			s.awaitState(t, "o-late", client.Dispensed)
+		},
+	}}, asha, bo)
+	s.wantInBoston(t, 2)
+}
+
+func TestAPharmacistFollowsAnOutageToAnotherReplicaInChromium(t *testing.T) {
+	t.Parallel()
+	s, asha, _ := startWard(t, 10*time.Second)
+	s.browse(t, scene{"ward.cjs", "outage", map[string]func(){
+		"lose the cabinets and a5": func() {
+			must(t, s.Kill("standin-cabinet"))
+			must(t, s.Kill("a5"))
+			must(t, s.place(t, wardOrder("o-200", "p-ben", "d0005", 5)))
+			s.placeUntil(t, "o-201", "p-ada", "c-ward7", client.Failed)
+		},
+		"lose a1": func() { must(t, s.Kill("a1")) },
+	}}, asha)
+	s.wantInBoston(t, 0)
+}

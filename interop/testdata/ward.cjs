@@ -1,0 +1,146 @@
+// The scenes of console_ward_test.go.
+const assert = require('node:assert/strict');
+const { button, cue, fill, link, look, play, press, see, signIn } = require('./browser.cjs');
+
+const hostile = '<img src=x onerror=alert(1)> & "so_on"';
+const row = (page, id) => page.getByRole('row').filter({ has: page.getByRole('rowheader', { name: id, exact: true }) });
+const open = (page, id) => press(page, link(row(page, id), id));
+const go = (page, name) => press(page, link(page.getByRole('navigation', { name: 'Pages' }), name));
+const lacks = async (within, text) => assert.equal(await within.getByText(text).count(), 0, `it shows ${text}`);
+
+async function find(page, label, text) {
+  await go(page, 'Orders');
+  await see(page.getByRole('heading'), /^Orders$/);
+  await fill(page, label, text);
+  await page.keyboard.press('Enter');
+}
+
+async function act(page, name, why) {
+  await press(page, button(page, name));
+  await fill(page, 'Why is it', why);
+  await look(page, `dialog-${name.split(' ')[0].toLowerCase()}`);
+  await page.keyboard.press('Enter');
+}
+
+async function told(page, words) {
+  await see(page.getByRole('dialog').getByRole('alert'), words);
+  await page.keyboard.press('Enter');
+}
+
+play({
+  async ward(page, asha, bo) {
+    await signIn(page, asha);
+    for (const text of ['Cabinet (2 instances)', 'Nothing needs a person']) await see(page, text);
+    await see(page, /Served a second\s*\d/);
+    await look(page, 'cell-healthy');
+
+    await go(page, 'Orders');
+    await see(page, '4 orders at h017 in the last 24 hours');
+    await see(row(page, 'o-102'), 'It interacts with d0010, which order o-101 released');
+    await see(row(page, 'o-103'), 'daily total to 5, and the limit is 4');
+    await see(row(page, 'o-104'), 'd0099 is not on the formulary');
+
+    await open(page, 'o-103');
+    await act(page, 'Override', hostile);
+    for (const text of ['Order o-103~o', 'Dispensed', 'Overridden by asha', hostile]) await see(page, text);
+    await lacks(page, 'Cancel the order');
+    await look(page, 'override');
+    await press(page, link(page, 'o-103'));
+    await see(page, 'Its override is o-103~o: Dispensed');
+    for (const text of ['No dose was released', 'Override…']) await lacks(page, text);
+
+    await find(page, 'Patient', ' p-ada ');
+    await see(row(page, 'o-101'), 'Dispensed');
+    await see(row(page, 'o-103'), 'Overridden');
+    await lacks(page, 'o-104');
+    await look(page, 'patient');
+    await open(page, 'o-102');
+    await act(page, 'Cancel the order', 'replaced');
+    await told(page, 'It is cancelled');
+    await see(page, 'Cancelled by asha');
+    await lacks(page, 'Override…');
+
+    await find(page, 'Patient', 'p-many');
+    await see(page, '50 orders at h017');
+    await press(page, link(page, 'Older orders'));
+    await see(page, '2 orders at h017');
+    await find(page, 'Patient', 'Ada Lovelace');
+    await see(page, /^Patient must/);
+    await find(page, 'Or order id', 'o-none');
+    await see(page, 'There is no such order');
+    await find(page, 'Hospital', 'h018');
+    await see(page, 'takes a token with the reading role');
+
+    await go(page, 'Refusals');
+    await see(row(page, 'o-stale'), 'ordered_at is too long ago');
+    await lacks(page, 'h018');
+    await look(page, 'refusals');
+
+    // This one fails both checks, and Bo has no role but the pharmacist's.
+    await press(page, button(page, 'Sign out'));
+    await signIn(page, bo);
+    await find(page, 'Or order id', 'o-105');
+    await act(page, 'Override', 'sepsis');
+    for (const text of ['Order o-105~o', 'daily total to 9']) await see(page, text);
+    await act(page, 'Override', 'a loading dose');
+    for (const text of ['Order o-105~o~o', 'Dispensed', 'interaction and dose limit']) await see(page, text);
+  },
+
+  async cancellation(page, asha, bo) {
+    await signIn(page, asha);
+    await cue('hang the cabinets');
+    await see(page.getByRole('row', { name: /Cabinet\/denver/ }), '1 call');
+    await go(page, 'Calls in doubt 2'); // The third is another hospital's.
+    await see(page.getByRole('article'), 'cabinet/boston');
+    await look(page, 'doubts');
+    await press(page, link(page, 'o-behind'));
+    await see(page, /waited behind order o-void.*which had a call in doubt/);
+    await see(page, 'It has had to wait behind order o-void');
+    await look(page, 'held-up');
+    await act(page, 'Cancel the order', hostile);
+    await told(page, 'No dose was released for this order, and none will be');
+    for (const text of [/^Cancelled$/, hostile]) await see(page, text);
+
+    await press(page, button(page, 'Sign out'));
+    await signIn(page, bo);
+    await find(page, 'Or order id', 'o-first');
+    await see(page, 'Order o-first');
+    await see(page, 'takes a token with the reading role');
+    await find(page, 'Or order id', 'o-void');
+    await act(page, 'Cancel the order', 'discontinued');
+    await told(page, 'It may be too late');
+    await see(page, 'A cancellation was sent by bo');
+
+    await find(page, 'Or order id', 'o-late');
+    await press(page, button(page, 'Cancel the order'));
+    await cue('restart the cabinets');
+    await fill(page, 'Why is it', 'discontinued');
+    await page.keyboard.press('Enter');
+    await told(page, 'It is too late to cancel: the dose was released');
+    await find(page, 'Or order id', 'o-void');
+    await see(page, /Cancelled by bo.*No dose was released/);
+  },
+
+  async outage(page, asha) {
+    const banner = page.locator('#banner');
+    await signIn(page, asha);
+    await cue('lose the cabinets and a5');
+    for (const text of ['Cabinet/boston is out of reach', 'Orders have failed']) await see(banner, text);
+    await see(page, 'Not heard');
+    await look(page, 'cell-failing');
+    await go(page, 'Refusals');
+    await see(page, 'No answer came from a5,');
+    await press(page, link(banner, 'Review failures'));
+    await see(row(page, 'o-201'), 'The cabinet system was out of reach');
+    await look(page, 'failures');
+    await open(page, 'o-201');
+    await see(page, 'it waited for the cabinet system, which was away');
+
+    await cue('lose a1');
+    await see(banner, /a1 has not answered since.*Try this page at a2, a3, a4\./);
+    await look(page, 'replica-lost');
+    await press(page, link(banner, 'a3'));
+    await signIn(page, asha);
+    for (const text of ['Order o-201', 'it must be ordered again']) await see(page, text);
+  },
+});
