@@ -78,6 +78,7 @@ Models wrote the code and these notes. Every review and check here was made by a
 | [access](access.md), [console](console.md) | Checking a token, and watching a cell |
 | [what is now known](what-is-now-known.md) | Incidents beside a record that never changes, and counting failures in the cell |
 | [tokens](tokens.md), [trail](trail.md) | Tokens in the log, client certificates, and who did what |
+| [pharmacists-console](pharmacists-console.md), [N670](bugs/N670-console-breaks-on-a-named-instance.md) | What a pharmacist sees, and with which role |
 | [generic-doors](generic-doors.md) | The JSON door, the console and further doors, for any application |
 | [programs](programs.md) | The command line, the configuration and the stand-ins of any application |
 
