@@ -19,7 +19,7 @@ func newSimCommand() *cobra.Command {
 	var (
 		first              uint64
 		seeds, maxFailures int
-		trace              bool
+		trace, crowd       bool
 		oraclePath         string
 	)
 	command := &cobra.Command{
@@ -44,8 +44,12 @@ older commit. Both builds replay each seed's logs, and must say the same after e
 				seeds = 1
 			}
 			var story io.Writer
+			run := sim.Run
+			if crowd {
+				run = sim.RunCrowd
+			}
 			play := func(seed uint64) sim.Result {
-				result := sim.Run(pharmacysim.Workload, seed, story)
+				result := run(pharmacysim.Workload, seed, story)
 				if oraclePath != "" {
 					oracle.Hold(&result, oracle.Local(pharmacysim.Workload.App.Rules), oracle.Command(oraclePath, replayCommand))
 				}
@@ -63,6 +67,7 @@ older commit. Both builds replay each seed's logs, and must say the same after e
 	flags.Uint64Var(&first, "seed", 0, "the first seed (default: a fresh one)")
 	flags.IntVar(&maxFailures, "max-failures", 10, "stop once this many seeds have failed")
 	flags.BoolVar(&trace, "trace", false, "run one seed, and print all that happens in it")
+	flags.BoolVar(&crowd, "crowd", false, "place four times the orders, in bursts of up to 300")
 	flags.StringVar(&oraclePath, "oracle", "", "another build's unidose-lab, whose engine must agree with this one's")
 	command.MarkFlagsMutuallyExclusive("seeds", "trace")
 	return command

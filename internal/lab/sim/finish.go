@@ -15,7 +15,9 @@ import (
 // recoveryLimit is how long a healed world may take to finish its work. The
 // longest backlog is a hundred calls of 200 ms, made one at a time, for each link
 // of the workload's chain.
-func (w *world) recoveryLimit() time.Duration { return time.Duration(w.load.Chain) * time.Minute }
+func (w *world) recoveryLimit() time.Duration {
+	return time.Duration(w.load.Chain*max(1, w.setup.crowd)) * time.Minute
+}
 
 // finish heals the world, demands progress, and audits the run.
 func (w *world) finish() {

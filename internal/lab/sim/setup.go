@@ -38,6 +38,8 @@ type setup struct {
 	weather      weather
 	traffic      traffic
 	moving       moving
+	// crowd, unless zero, is how many times the usual tasks there are. One lane may have to serve them all.
+	crowd int
 	// zones adds a millisecond to the messages that pass between three zones.
 	zones bool
 

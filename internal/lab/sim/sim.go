@@ -41,8 +41,19 @@ type Result struct {
 }
 
 // Run plays one seed. If trace is not nil, it gets the story of the run.
-func Run(load *workload.Workload, seed uint64, trace io.Writer) (result Result) {
-	w := newWorld(seed, drawSetup(load, seed), trace)
+func Run(load *workload.Workload, seed uint64, trace io.Writer) Result {
+	return playWhole(newWorld(seed, drawSetup(load, seed), trace), seed)
+}
+
+// RunCrowd is Run with four times the tasks, in bursts that fill batches and make long lanes.
+func RunCrowd(load *workload.Workload, seed uint64, trace io.Writer) Result {
+	s := drawSetup(load, seed)
+	s.crowd, s.traffic.burst = 4, 300
+	s.traffic.jobs, s.traffic.Subjects, s.supply = s.crowd*s.traffic.jobs, s.crowd*s.traffic.Subjects, s.crowd*s.supply
+	return playWhole(newWorld(seed, s, trace), seed)
+}
+
+func playWhole(w *world, seed uint64) (result Result) {
 	defer func() {
 		if panicked := recover(); panicked != nil {
 			w.fail("panic: %v\n%s", panicked, debug.Stack())
