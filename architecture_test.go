@@ -32,8 +32,8 @@ var pure = map[string]string{
 	"internal/core/pace":       "",
 	"internal/core/prefetch":   "unsafe",
 	"internal/core/placement":  "wire",
-	"internal/core/engine":     "archive breaker outbound celltime expiry shelf invariant fair placement wire batch hash/maphash unsafe",
-	"internal/core/replica":    "celltime invariant engine etcdraft fair latency pace placement wire batch",
+	"internal/core/engine":     "archive breaker lineage outbound celltime expiry shelf invariant fair placement wire batch hash/maphash unsafe",
+	"internal/core/replica":    "celltime invariant engine lineage etcdraft fair latency pace placement wire batch",
 	"internal/core/shim":       "invariant latency pace wire batch",
 	"internal/core/wire/batch": "unsafe",
 	"internal/core/plainjson":  "exactjson encoding/json reflect regexp sync unsafe", // It keeps what it has found out about each type.
@@ -42,6 +42,7 @@ var pure = map[string]string{
 	"pharmacy/drugcode":        "",
 
 	"internal/core/engine/breaker":  "wire",
+	"internal/core/engine/lineage":  "wire",
 	"internal/core/engine/outbound": "wire batch",
 }
 

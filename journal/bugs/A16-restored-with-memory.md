@@ -5,7 +5,7 @@ the lost one before a shim reconnects. The cell was not fenced.
 
 **Cause.** They go on in the same stretch of the log, and within a stretch a witness compared only indexes.
 
-**Fix.** Each replica chains a hash over the log's entries, and keeps that of each of the latest million (internal/core/engine/hashes.go). A point
+**Fix.** Each replica chains a hash over the log's entries, and keeps that of each of the latest million (internal/core/engine/lineage/hashes.go). A point
 has its hash, and a testimony with another hash fences the cell. A replica tells a shim the hashes since its last message, so the shim sees for
 itself that the log goes on from what it saw. If they don't reach back that far, it testifies. Replicas compare hashes too, so one that was not
 restored sees the fork. A point whose hash is no longer kept is judged by its index alone, so an old shim's disk fences nothing.

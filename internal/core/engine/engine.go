@@ -14,6 +14,7 @@ import (
 
 	"github.com/tidwall/btree"
 
+	"larchfield.example/unidose/internal/core/engine/lineage"
 	"larchfield.example/unidose/internal/core/expiry"
 	"larchfield.example/unidose/internal/core/fair"
 	"larchfield.example/unidose/internal/core/placement"
@@ -29,9 +30,10 @@ type Engine struct {
 	cell  string
 	rules Rules
 	table *table
-	// cohorts and histories keep their parts of the table and of the state.
+	// cohorts, histories and lineage keep their parts of the table and of the state.
 	cohorts   *expiry.Queue
 	histories *shelf.Shelf
+	lineage   *lineage.Lineage
 	// lastRead is the memory of read, and errandUS the stamp of the entry before the last errand for histories.
 	lastRead []byte
 	errandUS int64
@@ -46,8 +48,7 @@ type Engine struct {
 	// call them again, and their shims still remember.
 	retired []*wire.Epoch
 	stampUS int64
-	// past, directory, founding and tokens are kept in the table.
-	past      past
+	// directory, founding and tokens are kept in the table.
 	directory *directory
 	founding  *placement.Founding
 	tokens    tokens
@@ -103,7 +104,7 @@ type Ended struct {
 // Begin starts an entry: it applies all that comes before the entry's commands.
 func (e *Engine) Begin(entry *wire.Entry) {
 	e.stampUS = entry.StampUs
-	e.extendLineage(entry.Stretch)
+	e.lineage.Extend(entry.Stretch)
 	e.callRoll(entry.Stretch, entry.RollCall)
 	if e.state.Settings == nil {
 		e.state.Settings = entry.Settings

@@ -10,6 +10,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"larchfield.example/unidose/internal/core/engine/lineage"
 	"larchfield.example/unidose/internal/core/expiry"
 	"larchfield.example/unidose/internal/core/shelf"
 	"larchfield.example/unidose/internal/core/wire"
@@ -35,8 +36,8 @@ func Restore(cell string, rules Rules, disk Disk, saved []byte) (*Engine, error)
 	}
 	e.state.Cohorts, e.state.Eras = cmp.Or(e.state.Cohorts, &wire.Cohorts{}), cmp.Or(e.state.Eras, &wire.Eras{})
 	e.cohorts, e.histories = expiry.NewQueue(cohortTable{e.table}, e.state.Cohorts), shelf.New(e.table.entries, e.state.Eras, e.table.fail)
+	e.lineage = lineage.Open(lineageTable{e.table}, e.state.Lineage)
 	if len(saved) > 0 {
-		e.restorePast()
 		if err := errors.Join(e.restoreFounding(), e.restoreTokens()); err != nil {
 			return nil, err
 		}

@@ -2,14 +2,14 @@ package replica
 
 import (
 	"larchfield.example/unidose/internal/core/celltime"
-	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/engine/lineage"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
 // A view is what the loop knows of the engine, as of the end of its last job. It shares
 // nothing that the engine will change.
 type view struct {
-	ancestry                engine.Ancestry
+	ancestry                lineage.Ancestry
 	digest, ticks, position uint64
 	nowMS                   int64
 	// dial gives the cell's time by this replica's uptime.

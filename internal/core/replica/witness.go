@@ -8,7 +8,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
-	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/engine/lineage"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -47,10 +47,10 @@ type mark struct {
 	hash                  uint32
 }
 
-func markOf(a engine.Ancestry) mark { return mark{a.Stretch, a.Index, a.Chain, a.Hash()} }
+func markOf(a lineage.Ancestry) mark { return mark{a.Stretch, a.Index, a.Chain, a.Hash()} }
 
 // check comes before the point is built on, and before it leaves. So no checkpoint has a spoiled one.
-func (m mark) check(a engine.Ancestry) error {
+func (m mark) check(a lineage.Ancestry) error {
 	if m != markOf(a) {
 		return errors.New("its place in the log has changed in memory; its disk is sound, but check the machine's memory")
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/engine/lineage"
 	"larchfield.example/unidose/internal/core/replica"
 )
 
@@ -37,7 +38,7 @@ func (t *logTree) take(job *replica.Job) {
 		if before == nil || len(entry.Data) == 0 { // A scenario may forge a replica's past.
 			continue
 		}
-		if chain = engine.NextChain(chain, entry.Data); t.byChain[chain] == nil {
+		if chain = lineage.NextChain(chain, entry.Data); t.byChain[chain] == nil {
 			t.byChain[chain], before.followed = &loggedEntry{data: entry.Data, before: before}, true
 			t.entries = append(t.entries, t.byChain[chain])
 		}

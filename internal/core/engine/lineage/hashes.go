@@ -1,4 +1,4 @@
-package engine
+package lineage
 
 import (
 	"encoding/binary"
@@ -9,7 +9,7 @@ import (
 )
 
 // Machines that are restored with their memory go on in the same stretch, with no election, and
-// use its indexes again. So a point also has a hash of the log up to it, and the engine keeps the
+// use its indexes again. So a point also has a hash of the log up to it, and a Lineage keeps the
 // hashes of the latest million entries to hold a point against. That is a day of an idle cell's
 // log, and a cell whose shims are away is nearly idle.
 //
@@ -27,15 +27,15 @@ func hashPageKey(page uint64) string {
 	return string(binary.BigEndian.AppendUint16([]byte("l="), uint16(page%hashPages)))
 }
 
-// HashEntry follows Begin, with the entry as it is in the log.
-func (e *Engine) HashEntry(encoded []byte) {
-	l := e.state.Lineage
-	if len(l.Hashes) == hashesPerPage*wire.HashBytes {
-		e.storeHashes((l.Index-2)/hashesPerPage, l.Hashes)
-		l.Hashes = nil
+// HashEntry follows Extend, with the entry as it is in the log.
+func (l *Lineage) HashEntry(encoded []byte) {
+	end := l.end
+	if len(end.Hashes) == hashesPerPage*wire.HashBytes {
+		l.storeHashes((end.Index-2)/hashesPerPage, end.Hashes)
+		end.Hashes = nil
 	}
-	l.Chain = NextChain(l.Chain, encoded)
-	l.Hashes = binary.BigEndian.AppendUint32(l.Hashes, max(1, uint32(l.Chain)))
+	end.Chain = NextChain(end.Chain, encoded)
+	end.Hashes = binary.BigEndian.AppendUint32(end.Hashes, max(1, uint32(end.Chain)))
 }
 
 // NextChain returns the hash of a log that has one more entry.
@@ -46,9 +46,9 @@ func NextChain(chain uint64, entry []byte) uint64 {
 	return hash.Sum64()
 }
 
-func (e *Engine) storeHashes(page uint64, hashes []byte) {
-	e.table.set(hashPageKey(page), hashes)
+func (l *Lineage) storeHashes(page uint64, hashes []byte) {
+	l.table.Set(hashPageKey(page), hashes)
 	pages := make([][]byte, min(page+1, hashPages))
-	copy(pages, e.past.pages)
-	pages[page%hashPages], e.past.pages = hashes, pages
+	copy(pages, l.past.pages)
+	pages[page%hashPages], l.past.pages = hashes, pages
 }

@@ -1,7 +1,6 @@
-package engine
+package lineage
 
 import (
-	"encoding/binary"
 	"slices"
 
 	"larchfield.example/unidose/internal/core/wire"
@@ -25,22 +24,9 @@ type past struct {
 }
 
 // Ancestry returns that of the entries applied so far.
-func (e *Engine) Ancestry() Ancestry {
-	l := e.state.Lineage
-	return Ancestry{l.Stretch, l.Index, l.Parent, l.ParentEnd, l.Chain, l.Hashes, e.past}
-}
-
-func (e *Engine) restorePast() {
-	if e.state.Lineage.Index == 0 {
-		return
-	}
-	e.past.ends = map[uint64]uint64{}
-	for _, key := range e.table.keys(stretchKey(0), stretchKey(1<<64-1), -1) {
-		e.past.ends[binary.BigEndian.Uint64([]byte(key[len(key)-8:]))] = e.getIndex(key)
-	}
-	for page := range min(e.state.Lineage.Index/hashesPerPage, hashPages) {
-		e.past.pages = append(e.past.pages, e.table.get(hashPageKey(page)))
-	}
+func (l *Lineage) Ancestry() Ancestry {
+	end := l.end
+	return Ancestry{end.Stretch, end.Index, end.Parent, end.ParentEnd, end.Chain, end.Hashes, l.past}
 }
 
 // Hash returns that of the whole log.
