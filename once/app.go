@@ -37,6 +37,16 @@ type App[R any] struct {
 	// [Server.Override]. The rules must ask [Task.Waives] before they reject for one.
 	Overridable []string
 
+	// Version numbers the newest rules, from 0. Raise it with any change that could decide a task otherwise,
+	// and keep the old behaviour for older tasks: see [Task.Version], [Since] and Earlier. A running cell
+	// goes on at its own version until an operator raises that with the command "upgrade".
+	Version int
+	// OldestVersion is that of the oldest rules that the application still has. A cell that needs older ones refuses the build.
+	OldestVersion int
+	// Earlier is given a copy of the App for each older version. It puts back the fields that were different
+	// then and that can't ask for a task's version, such as Check, Same, Stamp, Done and Overridable.
+	Earlier func(app *App[R], version int)
+
 	// Check refuses a request before it is admitted. The client is shown the error, and a
 	// [*FieldError] names the field too. The resend of a request that an earlier build
 	// admitted still gets its record, so Same may be given one that Check refuses.
@@ -122,6 +132,9 @@ func (a *App[R]) rules(recordFields []string) *rules[R] {
 		panic("once: " + r.done + " can't be the state of a success")
 	}
 	for _, call := range a.Calls {
+		if call.since() > a.Version {
+			break
+		}
 		spec := call.spec()
 		spec.Follows = a.Recovery.Follows[spec.Name]
 		if _, twice := engine.FindCall(r, spec.Name); twice {

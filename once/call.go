@@ -30,6 +30,8 @@ import (
 type Call[Q, A any] struct {
 	callSpec engine.CallSpec
 	reply    replyShape
+	// firstVersion is that of the first rules to have the call.
+	firstVersion int
 }
 
 type jsonAppender interface{ AppendJSON([]byte) []byte }
@@ -38,6 +40,7 @@ type jsonAppender interface{ AppendJSON([]byte) []byte }
 type AnyCall interface {
 	Name() string
 	spec() engine.CallSpec
+	since() int
 	replyFields() []string
 	shape() app.CallShape
 	decode(reply []byte, into *any, understood bool) error
@@ -83,7 +86,7 @@ func NewCall[Q, A any](name string, options ...CallOption) *Call[Q, A] {
 	}
 	mustSuitJSON(reflect.TypeFor[A](), nil)
 	spec := engine.CallSpec{Name: name, Harmless: slices.Contains(options, ReadOnly), Deferrable: slices.Contains(options, Deferrable)}
-	return &Call[Q, A]{callSpec: spec, reply: shapeOf[A]()}
+	return &Call[Q, A]{callSpec: spec, reply: shapeOf[A](), firstVersion: sinceIn(options)}
 }
 
 // Name returns the name that the call was declared with.
@@ -187,7 +190,10 @@ func (c *Call[Q, A]) send(t *Task, index int, given Q) {
 }
 
 func (c *Call[Q, A]) indexIn(t *Task) (index int, listed bool) {
-	t.countStep()
+	if t.countStep(); c.firstVersion > t.Version() {
+		t.task.Misused("the rules used the call " + c.Name() + " in a task of an older version")
+		return 0, false
+	}
 	for i, call := range t.calls {
 		if other, ok := call.(*Call[Q, A]); ok && other == c {
 			return i, true
@@ -198,6 +204,8 @@ func (c *Call[Q, A]) indexIn(t *Task) (index int, listed bool) {
 }
 
 func (c *Call[Q, A]) spec() engine.CallSpec { return c.callSpec }
+
+func (c *Call[Q, A]) since() int { return c.firstVersion }
 
 func (c *Call[Q, A]) replyFields() []string { return c.reply.names }
 

@@ -49,8 +49,8 @@ func (c *cell[R]) wait(ms int64, commands ...*wire.Command) {
 	nowMS := time.Date(2027, 1, 4, 8, 0, 0, 0, time.UTC).UnixMilli() + c.tickMS
 	c.apply(&wire.Entry{
 		Settings:  &wire.Settings{WindowMs: hourMS, DeadlineMs: hourMS, RetentionMs: 9 * hourMS, MaxInFlight: 100, CallTicks: 100},
-		Placement: &wire.Placement{Cells: []string{"a"}},
-		TickMs:    1, Clocks: slices.Repeat([]*wire.ClockReading{{WallMs: nowMS, UptimeMs: c.tickMS}}, 5),
+		Placement: &wire.Placement{Cells: []string{"a"}}, FirstVersion: c.rules.Versions().Newest,
+		TickMs: 1, Clocks: slices.Repeat([]*wire.ClockReading{{WallMs: nowMS, UptimeMs: c.tickMS}}, 5),
 	}, commands...)
 }
 

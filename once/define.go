@@ -36,7 +36,8 @@ func (a *App[R]) Definition() *app.Definition {
 	for _, word := range []string{words.Tenant, words.Task, words.Subject, words.Submitter, words.Resolver, words.Amended} {
 		mustBeName(word)
 	}
-	rules := a.rules(a.recordFields(words))
+	all := a.allRules(a.recordFields(words))
+	rules := all[len(all)-1]
 	return &app.Definition{
 		Name: a.Name, Words: words, Rules: rules, Done: rules.done, Deferred: cmp.Or(a.Deferred, "its last calls are deferred"),
 		Parse: a.parser(words), Same: rules.same, Show: a.show, Subject: a.subject, Overridable: a.Overridable,

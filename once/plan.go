@@ -14,9 +14,10 @@ import (
 //
 // See also [State.Claim], [History.Claim] and [Call.InOrder].
 type Plan struct {
-	plan   engine.Plan
-	calls  []AnyCall
-	copies arena
+	plan    engine.Plan
+	calls   []AnyCall
+	copies  arena
+	version int
 	// These save most records' programs an allocation.
 	claimSpace [2]engine.Claim
 	laneSpace  [4]string

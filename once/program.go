@@ -25,6 +25,7 @@ type rules[R any] struct {
 	recordFields []string
 	// references are those of R.
 	references references
+	edition    edition[R]
 }
 
 func (r *rules[R]) Calls() []engine.CallSpec { return r.specs }
@@ -40,7 +41,7 @@ func (r *rules[R]) ChangedNothing(call int, reply []byte) bool {
 }
 
 func (r *rules[R]) Start(request []byte) (engine.Program, error) {
-	p := &program[R]{rules: r, task: Task{calls: r.App.Calls, recordFields: r.recordFields}}
+	p := &program[R]{rules: r, plan: Plan{version: r.App.Version}, task: Task{calls: r.App.Calls, recordFields: r.recordFields}}
 	return p, p.Restart(request)
 }
 
@@ -194,9 +195,10 @@ func (p *program[R]) Run(task *engine.Task) engine.Outcome {
 		task.Misused("the rules can't read all of the request")
 		return engine.Outcome{}
 	}
-	err := p.rules.Run(t, *request)
+	rules := p.rules.at(task.Version)
+	err := rules.Run(t, *request)
 	if err == nil || task.Stopped() {
-		return engine.Outcome{Result: p.rules.done}
+		return engine.Outcome{Result: rules.done}
 	}
 	rejected, isRejection := errors.AsType[rejection](err)
 	if !isRejection {

@@ -106,7 +106,7 @@ func (a *App[R]) show(object, stored []byte) (_ []byte, err error) {
 func (a *App[R]) subject(stored []byte) string {
 	defer contain("Plan", nil)
 	var request R
-	var plan Plan
+	plan := Plan{version: a.Version}
 	if plan.reset(a.Calls); a.Plan != nil && decode(stored, &request) == nil {
 		a.Plan(&plan, request)
 	}

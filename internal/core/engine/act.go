@@ -48,6 +48,8 @@ func (e *Engine) carryOut(act *wire.Act) error {
 		return e.assign(kind.Assign)
 	case *wire.Act_HoldCalls:
 		return e.holdCalls(kind.HoldCalls)
+	case *wire.Act_Raise:
+		return e.raiseVersion(kind.Raise)
 	case *wire.Act_ConfirmTime:
 		return e.confirmTime(kind.ConfirmTime)
 	case *wire.Act_RevokeKeys:

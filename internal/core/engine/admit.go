@@ -162,7 +162,7 @@ func (e *Engine) admit(admit *wire.Admit) Receipt {
 	e.state.LastAdmission++
 	task := e.blankTask()
 	task.Cell, task.Admission, task.Moves = e.cell, e.state.LastAdmission, e.Moves(admit.Tenant)
-	task.PlacedBy, task.Door = e.keepName(admit.By), e.keepName(admit.Door)
+	task.PlacedBy, task.Door, task.Version = e.keepName(admit.By), e.keepName(admit.Door), e.state.Version.GetRules()
 	// The key is a copy of both names.
 	task.key, task.Tenant, task.Id = key, key[1:1+len(admit.Tenant)], key[len(key)-len(admit.Id):]
 	task.Request, task.AdmittedMs, task.StampUs, task.HoldsClaims = request, e.state.NowMs, e.stampUS, true
@@ -299,7 +299,7 @@ func (e *Engine) blankTask() *Task {
 // enter puts a new or restored task in flight, and reserves its room in its lanes.
 func (e *Engine) enter(task *Task, program Program) {
 	if e.program == nil {
-		e.program = program
+		e.program, _ = e.rules.Start(task.Request) // The task's own may be of an older version.
 	}
 	plan := &task.planSpace
 	*plan = *program.Plan()

@@ -40,16 +40,21 @@ func (e *Engine) takeFirstInstances(all *wire.Instances) {
 	e.takeFirstInstances(retired)
 }
 
-func (e *Engine) assign(all *wire.Instances) error {
+// checkedDirectory is draftDirectory for what a person has given.
+func (e *Engine) checkedDirectory(all *wire.Instances) (*directory, error) {
 	for _, listing := range all.GetList() {
 		if e.system(listing.System) == nil {
-			return fmt.Errorf("the rules of this build call no system %q", listing.System)
+			return nil, fmt.Errorf("the rules of the cell's version call no system %q", listing.System)
 		}
 		if listing.Name != "" && isNoName(listing.Name) {
-			return fmt.Errorf("%.80q can't name an instance", listing.Name)
+			return nil, fmt.Errorf("%.80q can't name an instance", listing.Name)
 		}
 	}
-	d, err := e.draftDirectory(all, nil)
+	return e.draftDirectory(all, nil)
+}
+
+func (e *Engine) assign(all *wire.Instances) error {
+	d, err := e.checkedDirectory(all)
 	if err != nil {
 		return err
 	}

@@ -73,7 +73,7 @@ func appendAttemptID(id []byte, task *wire.Task, call *wire.Call, callName strin
 	for _, name := range [...]string{task.Tenant, task.Id, callName} {
 		id = append(append(id, ':'), name...)
 	}
-	return strconv.AppendUint(append(id, ':'), uint64(attempt), 10)
+	return strconv.AppendUint(append(appendVersion(id, task, call), ':'), uint64(attempt), 10)
 }
 
 // boundCall returns nil unless the id is that of an attempt which is out.

@@ -48,6 +48,8 @@ type Engine struct {
 	// call them again, and their shims still remember.
 	retired []*wire.Epoch
 	stampUS int64
+	// commonVersion is that of the entry being applied, and raising the version that the cell has after it.
+	commonVersion, raising *wire.CellVersion
 	// directory, founding and tokens are kept in the table.
 	directory *directory
 	founding  *placement.Founding
@@ -103,6 +105,7 @@ type Ended struct {
 
 // Begin starts an entry: it applies all that comes before the entry's commands.
 func (e *Engine) Begin(entry *wire.Entry) {
+	e.takeVersions(entry)
 	e.stampUS = entry.StampUs
 	e.lineage.Extend(entry.Stretch)
 	e.callRoll(entry.Stretch, entry.RollCall)
@@ -190,6 +193,7 @@ func (e *Engine) End() []Ended {
 	e.Run()
 	e.resumeParked()
 	e.expire()
+	e.finishRaise()
 	ended := e.ended
 	e.ended = e.ended[:0]
 	return ended

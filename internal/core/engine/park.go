@@ -83,7 +83,10 @@ func (e *Engine) push(queue *wire.ParkedQueue, task *wire.Task, plan *Plan) []by
 	encoded, key := wire.Marshal(task), parkedKey(queue.Tenant, queue.Tail)
 	e.table.set(key, encoded)
 	indexParked(e.table.set, queue, queue.Tail, task, plan, true)
-	queue.Tail, queue.CallNames = queue.Tail+1, task.CallNames
+	if queue.Live == queue.Tail {
+		queue.CallNames, queue.OldestVersion = task.CallNames, task.Version
+	}
+	queue.Tail, queue.CallNames, queue.OldestVersion = queue.Tail+1, max(queue.CallNames, task.CallNames), min(queue.OldestVersion, task.Version)
 	e.state.Parking.Pushed++
 	return encoded
 }

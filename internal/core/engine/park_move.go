@@ -42,7 +42,7 @@ func (e *Engine) decodeParked(page *wire.Page) (tasks []*wire.Task, ok bool) {
 	for _, encoded := range page.Parked {
 		task := &wire.Task{}
 		if task.UnmarshalVT(encoded) != nil || task.Tenant != page.Move.Tenant || !task.Parked || task.EndedMs != 0 || task.Result != "" ||
-			task.HoldsClaims || task.CallNames != e.callNames || !NamesItsCalls(task) || !carriesItsFirst(task) || len(task.Reads) != len(task.ReadMarks) ||
+			task.HoldsClaims || !e.canResume(task) || !NamesItsCalls(task) || !carriesItsFirst(task) || len(task.Reads) != len(task.ReadMarks) ||
 			slices.ContainsFunc(task.Calls, isOut) || e.state.Settings.GetTotal() && !page.Again {
 			return nil, false
 		}

@@ -63,7 +63,7 @@ func (e *Engine) file(record *wire.Task, plan *Plan) []byte {
 // programOf is for a task that was admitted, perhaps by another build. If these rules can't plan
 // it, that must harm no other task.
 func programOf(rules Rules, task *wire.Task) Program {
-	program, _ := rules.Start(task.Request)
+	program, _ := rulesAt(rules, task.Version).Start(task.Request)
 	return program
 }
 

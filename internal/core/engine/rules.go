@@ -3,11 +3,18 @@ package engine
 import (
 	"slices"
 	"strings"
+
+	"larchfield.example/unidose/internal/core/wire"
 )
 
 // Rules say what tasks mean. Like the engine, they must be deterministic. Package once
 // makes them from an application's typed declarations.
 type Rules interface {
+	// Version is that of these rules, and Versions are all that the build has, which must not be changed.
+	Version() uint32
+	Versions() *wire.Versions
+	// At returns the rules of another version, or of the nearest that the build has. See version.go.
+	At(version uint32) Rules
 	// Calls lists every call that a task may make. Elsewhere a call is its index here.
 	Calls() []CallSpec
 	// CheckReply says why a reply to the call could not be acted on, in words that may
@@ -85,7 +92,7 @@ type Program interface {
 	// Understands reports whether a reply can be acted on. One that can't puts
 	// its call in doubt. The program must not keep the bytes.
 	Understands(call int, reply []byte) bool
-	// Run takes the task from the top as far as it can go: see pass.go. What it
+	// Run takes the task from the top as far as it can go, by the rules of its own version: see pass.go. What it
 	// returns counts only if no step has had to wait.
 	Run(task *Task) Outcome
 	// Agree reports whether the true reply bears out the one that was believed.

@@ -19,14 +19,30 @@ import (
 // Restore returns the engine that Save described, over the disk that holds all
 // the writes up to that Save. With nothing saved it returns a new cell's.
 func Restore(cell string, rules Rules, disk Disk, saved []byte) (*Engine, error) {
-	e := &Engine{
-		cell: cell, rules: rules, table: &table{disk: disk}, state: &wire.EngineState{Trail: &wire.TrailState{}, Lineage: &wire.Lineage{}},
-		byName: newNameIndex[Task](), lanes: newNameIndex[laneSet](), chains: chains{}, directory: &directory{},
-	}
+	e := &Engine{cell: cell, rules: rules, table: &table{disk: disk}}
 	e.table.openLayer(0)
 	e.table.openArchive()
+	if err := e.load(saved); err != nil {
+		return nil, err
+	}
+	e.table.digest = digest(e.state.Digest)
+	// Running the tasks makes each note what it waits for. None can go on, unless the rules
+	// have changed. New rules might, say, reject a task whose call is already out.
+	e.runWoken()
+	if e.Err() == nil && e.Digest() != e.state.Digest {
+		return nil, fmt.Errorf("%w: it would take a task in flight another way", ErrDecidedDifferently)
+	}
+	return e, e.Err()
+}
+
+// load replaces all that the engine has in memory, but for its table. It leaves every task woken.
+func (e *Engine) load(saved []byte) error {
+	*e = Engine{
+		Spread: e.Spread, cell: e.cell, rules: e.rules, table: e.table, state: &wire.EngineState{Trail: &wire.TrailState{}, Lineage: &wire.Lineage{}},
+		byName: newNameIndex[Task](), lanes: newNameIndex[laneSet](), chains: chains{}, directory: &directory{},
+	}
 	if err := e.state.UnmarshalVT(saved); err != nil {
-		return nil, fmt.Errorf("decoding the engine: %w", err)
+		return fmt.Errorf("decoding the engine: %w", err)
 	}
 	if e.state.Timekeeping == nil {
 		e.state.Timekeeping = &wire.Timekeeping{}
@@ -39,58 +55,57 @@ func Restore(cell string, rules Rules, disk Disk, saved []byte) (*Engine, error)
 	e.lineage = lineage.Open(lineageTable{e.table}, e.state.Lineage)
 	if len(saved) > 0 {
 		if err := errors.Join(e.restoreFounding(), e.restoreTokens()); err != nil {
-			return nil, err
+			return err
 		}
 	}
-	for i, name := range Systems(rules) {
+	if err := e.chooseRules(); err != nil {
+		return err
+	}
+	for i, name := range Systems(e.rules) {
 		e.systems = append(e.systems, &system{name: name, index: i, harmless: true})
 	}
 	if err := e.restoreDirectory(e.state.Epochs); err != nil {
-		return nil, err
+		return err
 	}
-	for i, spec := range rules.Calls() {
+	for i, spec := range e.rules.Calls() {
 		e.calls = append(e.calls, declaredCall{spec, i, e.system(SystemOf(spec.Name))})
 		e.calls[i].system.harmless = e.calls[i].system.harmless && spec.Harmless
 		e.calls[i].system.marked = e.calls[i].system.marked || spec.Deferrable
 		e.callNames = strings.TrimSpace(e.callNames + " " + spec.Name)
 	}
-	if slices.ContainsFunc(e.state.Parking.Queues, func(q *wire.ParkedQueue) bool { return q.Live < q.Tail && q.CallNames != e.callNames }) {
-		return nil, fmt.Errorf("%w: its parked tasks have other calls", ErrDecidedDifferently)
+	if slices.ContainsFunc(e.state.Parking.Queues, func(q *wire.ParkedQueue) bool { return q.Live < q.Tail && !e.hasCalls(q.CallNames) }) {
+		return fmt.Errorf("%w: its parked tasks have other calls", ErrDecidedDifferently)
 	}
 	for _, task := range e.state.Tasks {
 		if err := e.restoreTask(task); err != nil {
-			return nil, fmt.Errorf("decoding the task of admission %d: %w", task.Admission, err)
+			return fmt.Errorf("decoding the task of admission %d: %w", task.Admission, err)
 		}
 	}
 	e.rejoinLanes()
 	e.state.Epochs, e.state.Tasks = nil, nil
-	e.table.digest = digest(e.state.Digest)
-	// Running the tasks makes each note what it waits for. None can go on, unless the rules
-	// have changed. New rules might, say, reject a task whose call is already out.
-	e.runWoken()
-	if e.Err() == nil && e.Digest() != e.state.Digest {
-		return nil, fmt.Errorf("%w: it would take a task in flight another way", ErrDecidedDifferently)
-	}
-	return e, e.Err()
+	return nil
 }
 
 func (e *Engine) restoreTask(saved *wire.Task) error {
+	if err := e.checkRunnable(saved.Version); err != nil {
+		return err
+	}
 	// A task that was parked is in no lane, so it needs no plan. With none it meets a fault, and waits to be mended.
-	program, err := e.rules.Start(saved.Request)
+	program, err := rulesAt(e.rules, saved.Version).Start(saved.Request)
 	if err != nil && saved.Resumed == 0 {
 		return err
 	}
-	if saved.CallNames != e.callNames || !NamesItsCalls(saved) {
+	if !e.hasCalls(saved.CallNames) || !NamesItsCalls(saved) {
 		return fmt.Errorf("%w: it has other calls", ErrDecidedDifferently)
 	}
 	if len(saved.ReadMarks) != len(saved.Reads) {
 		return errors.New("its reads are damaged")
 	}
 	task := e.blankTask()
-	for i, call := range task.Calls {
-		proto.Merge(call, saved.Calls[i])
+	for i, call := range saved.Calls { // Those of later versions stay dropped.
+		proto.Merge(task.Calls[i], call)
 	}
-	saved.Calls = nil
+	saved.Calls, saved.CallNames = nil, e.callNames
 	proto.Merge(&task.Task, saved)
 	task.key, task.mayDiffer = indexKey(task.Tenant, task.Id), true
 	e.enter(task, program)
@@ -100,7 +115,9 @@ func (e *Engine) restoreTask(saved *wire.Task) error {
 // Save returns, between two entries, all that is in memory and the writes since
 // the last Save. They must reach the disk together. Until Saved says that they
 // have, the engine keeps the writes.
-func (e *Engine) Save() (saved []byte, writes []Write) {
+func (e *Engine) Save() (saved []byte, writes []Write) { return e.encode(), e.table.save() }
+
+func (e *Engine) encode() []byte {
 	state := e.state
 	state.Digest = e.Digest()
 	for in := range e.awakeInstances() {
@@ -112,7 +129,7 @@ func (e *Engine) Save() (saved []byte, writes []Write) {
 	pieces := [][]byte{wire.Marshal(state)}
 	state.Epochs, state.Tenants = nil, tenants
 	pieces = append(e.encodeTasks(pieces), wire.Marshal(&wire.EngineState{Tenants: tenants}))
-	return bytes.Join(pieces, nil), e.table.save()
+	return bytes.Join(pieces, nil)
 }
 
 // Saved says that the oldest outstanding Save is now on the disk.

@@ -74,7 +74,7 @@ func (e *Engine) takeBack(attempt *wire.Evidence) {
 		return
 	}
 	left, _ := e.decodeRecord(slices.Clone(e.storedRecord(key)))
-	if takenMS, _ := e.Horizon(); e.precedes(attempt, left) || e.timeOf(attempt) >= left.AdmittedMs+takenMS || left.CallNames != e.callNames || e.isAheadOfValues(left) {
+	if takenMS, _ := e.Horizon(); e.precedes(attempt, left) || e.timeOf(attempt) >= left.AdmittedMs+takenMS || !e.canResume(left) || e.isAheadOfValues(left) {
 		return
 	}
 	left.Inherited, left.Copied = true, false

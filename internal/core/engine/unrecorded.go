@@ -152,7 +152,7 @@ func (t *Task) doubtCallBefore(attempt *wire.Evidence) {
 	if !follows || t.calls[index].spec.Harmless || t.calls[index].made() {
 		return
 	}
-	call, forgotten := &t.calls[index], &wire.Task{Tenant: t.Tenant, Id: t.Id}
+	call, forgotten := &t.calls[index], &wire.Task{Tenant: t.Tenant, Id: t.Id, Version: VersionOf(attempt.Call)}
 	forgotten.Cell, forgotten.Position = ParseOrigin(attempt.Call)
 	before := &wire.Evidence{Call: AttemptID(forgotten, call.spec.Name, 1), Replies: [][]byte{[]byte(Unreadable)}, AtUs: attempt.AtUs}
 	if t.takeLogged(before) && call.inDoubt() {

@@ -16,6 +16,9 @@ import (
 type sendsTwice struct{ engine.Program }
 
 func (sendsTwice) Calls() []engine.CallSpec             { return []engine.CallSpec{{Name: "ledger"}} }
+func (sendsTwice) Version() uint32                      { return 0 }
+func (sendsTwice) Versions() *wire.Versions             { return nil }
+func (r sendsTwice) At(uint32) engine.Rules             { return r }
 func (sendsTwice) Rebuild(int, []byte, int64) []byte    { return nil }
 func (sendsTwice) CheckReply(int, []byte) error         { return nil }
 func (sendsTwice) ChangedNothing(int, []byte) bool      { return false }

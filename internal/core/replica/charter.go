@@ -31,6 +31,7 @@ func (r *Replica) addFounding(entry *wire.Entry) bool {
 		holding[peer.heartbeat.Chartered]++
 	}
 	entry.Settings, entry.Instances, entry.FirstWindows = r.Settings, r.Instances, r.FirstWindows
+	entry.FirstVersion = r.Rules.Versions().GetNewest()
 	entry.Unchartered = holding[true] < quorum
 	return max(holding[true], holding[false]) >= quorum
 }

@@ -25,6 +25,8 @@ type (
 )
 
 func (idleRules) Calls() []engine.CallSpec    { return nil }
+func (idleRules) Version() uint32             { return 0 }
+func (idleRules) Versions() *wire.Versions    { return nil }
 func (blankDisk) Get(string) ([]byte, error)  { return nil, nil }
 func (blankDisk) Next(string) (string, error) { return "", nil }
 func (blankDisk) Archive() *archive.Version   { return &archive.Version{} }

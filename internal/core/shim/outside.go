@@ -155,7 +155,7 @@ func originOf(call string) string {
 // systemOf returns the system that a call's id names, or "" if the id is cut short.
 func systemOf(call string) string {
 	parts := strings.Split(call, ":")
-	if len(parts) != 6 {
+	if len(parts) < 6 {
 		return ""
 	}
 	system, _, _ := strings.Cut(parts[4], ".")

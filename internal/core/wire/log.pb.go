@@ -94,6 +94,10 @@ type Entry struct {
 	Instances *Instances `protobuf:"bytes,490,opt,name=instances,proto3" json:"instances,omitempty"`
 	// With those settings: the cell has no right to be new, so it begins fenced. See engine/founding.go.
 	Unchartered bool `protobuf:"varint,300,opt,name=unchartered,proto3" json:"unchartered,omitempty"`
+	// With those settings: the version that the cell begins at.
+	FirstVersion *CellVersion `protobuf:"bytes,650,opt,name=first_version,json=firstVersion,proto3" json:"first_version,omitempty"`
+	// The newest version that every node has, if the leader is in touch with them all and the cell has yet to reach it.
+	CommonVersion *CellVersion `protobuf:"bytes,651,opt,name=common_version,json=commonVersion,proto3" json:"common_version,omitempty"`
 	// Unless zero, a tick: the uptime of the leader's machine.
 	TickMs int64 `protobuf:"varint,3,opt,name=tick_ms,json=tickMs,proto3" json:"tick_ms,omitempty"`
 	// With a tick, the clocks of each replica's machine, in the order of their ids.
@@ -202,6 +206,20 @@ func (x *Entry) GetUnchartered() bool {
 		return x.Unchartered
 	}
 	return false
+}
+
+func (x *Entry) GetFirstVersion() *CellVersion {
+	if x != nil {
+		return x.FirstVersion
+	}
+	return nil
+}
+
+func (x *Entry) GetCommonVersion() *CellVersion {
+	if x != nil {
+		return x.CommonVersion
+	}
+	return nil
 }
 
 func (x *Entry) GetTickMs() int64 {
@@ -1046,6 +1064,7 @@ type Act struct {
 	//	*Act_Found
 	//	*Act_HoldCalls
 	//	*Act_BackedUpMs
+	//	*Act_Raise
 	//	*Act_Move
 	//	*Act_Vouch
 	//	*Act_Replay
@@ -1200,6 +1219,15 @@ func (x *Act) GetBackedUpMs() int64 {
 	return 0
 }
 
+func (x *Act) GetRaise() *Raise {
+	if x != nil {
+		if x, ok := x.Kind.(*Act_Raise); ok {
+			return x.Raise
+		}
+	}
+	return nil
+}
+
 func (x *Act) GetMove() *MoveStep {
 	if x != nil {
 		if x, ok := x.Kind.(*Act_Move); ok {
@@ -1270,6 +1298,10 @@ type Act_BackedUpMs struct {
 	BackedUpMs int64 `protobuf:"varint,640,opt,name=backed_up_ms,json=backedUpMs,proto3,oneof"`
 }
 
+type Act_Raise struct {
+	Raise *Raise `protobuf:"bytes,650,opt,name=raise,proto3,oneof"`
+}
+
 type Act_Move struct {
 	// These three only record what was done in another way. A page has only its move.
 	Move *MoveStep `protobuf:"bytes,120,opt,name=move,proto3,oneof"`
@@ -1302,6 +1334,8 @@ func (*Act_Found) isAct_Kind() {}
 func (*Act_HoldCalls) isAct_Kind() {}
 
 func (*Act_BackedUpMs) isAct_Kind() {}
+
+func (*Act_Raise) isAct_Kind() {}
 
 func (*Act_Move) isAct_Kind() {}
 
@@ -2457,7 +2491,7 @@ var File_log_proto protoreflect.FileDescriptor
 const file_log_proto_rawDesc = "" +
 	"\n" +
 	"\tlog.proto\x12\aunidose\x1a\x0eincident.proto\x1a\x0finstances.proto\x1a\n" +
-	"keys.proto\x1a\vclock.proto\x1a\x0fplacement.proto\x1a\freplay.proto\x1a\ftokens.proto\x1a\vtrail.proto\x1a\rwitness.proto\"\xbf\x05\n" +
+	"keys.proto\x1a\vclock.proto\x1a\x0fplacement.proto\x1a\freplay.proto\x1a\ftokens.proto\x1a\vtrail.proto\x1a\rversion.proto\x1a\rwitness.proto\"\xb9\x06\n" +
 	"\x05Entry\x12\x19\n" +
 	"\bstamp_us\x18\x01 \x01(\x03R\astampUs\x12\x18\n" +
 	"\astretch\x182 \x01(\x06R\astretch\x12\x1b\n" +
@@ -2466,7 +2500,9 @@ const file_log_proto_rawDesc = "" +
 	"\tplacement\x18\f \x01(\v2\x12.unidose.PlacementR\tplacement\x12:\n" +
 	"\rfirst_windows\x18\xaf\x01 \x03(\v2\x14.unidose.FirstWindowR\ffirstWindows\x121\n" +
 	"\tinstances\x18\xea\x03 \x01(\v2\x12.unidose.InstancesR\tinstances\x12!\n" +
-	"\vunchartered\x18\xac\x02 \x01(\bR\vunchartered\x12\x17\n" +
+	"\vunchartered\x18\xac\x02 \x01(\bR\vunchartered\x12:\n" +
+	"\rfirst_version\x18\x8a\x05 \x01(\v2\x14.unidose.CellVersionR\ffirstVersion\x12<\n" +
+	"\x0ecommon_version\x18\x8b\x05 \x01(\v2\x14.unidose.CellVersionR\rcommonVersion\x12\x17\n" +
 	"\atick_ms\x18\x03 \x01(\x03R\x06tickMs\x12-\n" +
 	"\x06clocks\x18+ \x03(\v2\x15.unidose.ClockReadingR\x06clocks\x12\x18\n" +
 	"\alagging\x18n \x01(\bR\alagging\x12/\n" +
@@ -2542,7 +2578,7 @@ const file_log_proto_rawDesc = "" +
 	"\aclosure\x18= \x01(\v2\x10.unidose.ClosureH\x00R\aclosure\x12*\n" +
 	"\x06cancel\x18\xfc\x02 \x01(\v2\x0f.unidose.CancelH\x00R\x06cancel\x120\n" +
 	"\boverride\x18\x92\x04 \x01(\v2\x11.unidose.OverrideH\x00R\boverrideB\x06\n" +
-	"\x04kind\"\xfb\x04\n" +
+	"\x04kind\"\xa4\x05\n" +
 	"\x03Act\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x10\n" +
@@ -2560,6 +2596,7 @@ const file_log_proto_rawDesc = "" +
 	"hold_calls\x18\x88\x04 \x01(\v2\x12.unidose.HoldCallsH\x00R\tholdCalls\x12#\n" +
 	"\fbacked_up_ms\x18\x80\x05 \x01(\x03H\x00R\n" +
 	"backedUpMs\x12'\n" +
+	"\x05raise\x18\x8a\x05 \x01(\v2\x0e.unidose.RaiseH\x00R\x05raise\x12'\n" +
 	"\x04move\x18x \x01(\v2\x11.unidose.MoveStepH\x00R\x04move\x12\x16\n" +
 	"\x05vouch\x18y \x01(\tH\x00R\x05vouch\x12-\n" +
 	"\x06replay\x18z \x01(\v2\x13.unidose.ReplayStepH\x00R\x06replayB\x06\n" +
@@ -2708,62 +2745,67 @@ var file_log_proto_goTypes = []any{
 	(*Resolve)(nil),      // 21: unidose.Resolve
 	(*Placement)(nil),    // 22: unidose.Placement
 	(*Instances)(nil),    // 23: unidose.Instances
-	(*ClockReading)(nil), // 24: unidose.ClockReading
-	(*MoveStep)(nil),     // 25: unidose.MoveStep
-	(*Events)(nil),       // 26: unidose.Events
-	(*Testimony)(nil),    // 27: unidose.Testimony
-	(*ReplayStep)(nil),   // 28: unidose.ReplayStep
-	(*Evidence)(nil),     // 29: unidose.Evidence
-	(*Closure)(nil),      // 30: unidose.Closure
-	(*ConfirmTime)(nil),  // 31: unidose.ConfirmTime
-	(*Fence)(nil),        // 32: unidose.Fence
-	(*Revocations)(nil),  // 33: unidose.Revocations
-	(*Tokens)(nil),       // 34: unidose.Tokens
+	(*CellVersion)(nil),  // 24: unidose.CellVersion
+	(*ClockReading)(nil), // 25: unidose.ClockReading
+	(*MoveStep)(nil),     // 26: unidose.MoveStep
+	(*Events)(nil),       // 27: unidose.Events
+	(*Testimony)(nil),    // 28: unidose.Testimony
+	(*ReplayStep)(nil),   // 29: unidose.ReplayStep
+	(*Evidence)(nil),     // 30: unidose.Evidence
+	(*Closure)(nil),      // 31: unidose.Closure
+	(*ConfirmTime)(nil),  // 32: unidose.ConfirmTime
+	(*Fence)(nil),        // 33: unidose.Fence
+	(*Revocations)(nil),  // 34: unidose.Revocations
+	(*Tokens)(nil),       // 35: unidose.Tokens
+	(*Raise)(nil),        // 36: unidose.Raise
 }
 var file_log_proto_depIdxs = []int32{
 	5,  // 0: unidose.Entry.settings:type_name -> unidose.Settings
 	22, // 1: unidose.Entry.placement:type_name -> unidose.Placement
 	2,  // 2: unidose.Entry.first_windows:type_name -> unidose.FirstWindow
 	23, // 3: unidose.Entry.instances:type_name -> unidose.Instances
-	24, // 4: unidose.Entry.clocks:type_name -> unidose.ClockReading
-	6,  // 5: unidose.Entry.proposals:type_name -> unidose.Proposal
-	4,  // 6: unidose.Entry.decided:type_name -> unidose.Digest
-	3,  // 7: unidose.Entry.comparison:type_name -> unidose.Comparison
-	7,  // 8: unidose.Proposal.sections:type_name -> unidose.Section
-	0,  // 9: unidose.Section.kind:type_name -> unidose.Section.Kind
-	11, // 10: unidose.Command.admit:type_name -> unidose.Admit
-	14, // 11: unidose.Command.reply:type_name -> unidose.Reply
-	15, // 12: unidose.Command.bad_reply:type_name -> unidose.BadReply
-	16, // 13: unidose.Command.open_epoch:type_name -> unidose.OpenEpoch
-	18, // 14: unidose.Command.close_epoch:type_name -> unidose.CloseEpoch
-	19, // 15: unidose.Command.forwarded:type_name -> unidose.Forwarded
-	20, // 16: unidose.Command.unsent:type_name -> unidose.Unsent
-	21, // 17: unidose.Command.resolve:type_name -> unidose.Resolve
-	9,  // 18: unidose.Command.act:type_name -> unidose.Act
-	25, // 19: unidose.Command.move:type_name -> unidose.MoveStep
-	26, // 20: unidose.Command.events:type_name -> unidose.Events
-	27, // 21: unidose.Command.testimony:type_name -> unidose.Testimony
-	28, // 22: unidose.Command.replay:type_name -> unidose.ReplayStep
-	29, // 23: unidose.Command.evidence:type_name -> unidose.Evidence
-	30, // 24: unidose.Command.closure:type_name -> unidose.Closure
-	12, // 25: unidose.Command.cancel:type_name -> unidose.Cancel
-	13, // 26: unidose.Command.override:type_name -> unidose.Override
-	5,  // 27: unidose.Act.change_settings:type_name -> unidose.Settings
-	23, // 28: unidose.Act.assign:type_name -> unidose.Instances
-	31, // 29: unidose.Act.confirm_time:type_name -> unidose.ConfirmTime
-	32, // 30: unidose.Act.unfence:type_name -> unidose.Fence
-	33, // 31: unidose.Act.revoke_keys:type_name -> unidose.Revocations
-	34, // 32: unidose.Act.merge_tokens:type_name -> unidose.Tokens
-	10, // 33: unidose.Act.hold_calls:type_name -> unidose.HoldCalls
-	25, // 34: unidose.Act.move:type_name -> unidose.MoveStep
-	28, // 35: unidose.Act.replay:type_name -> unidose.ReplayStep
-	17, // 36: unidose.OpenEpoch.abilities:type_name -> unidose.Abilities
-	14, // 37: unidose.Resolve.reply:type_name -> unidose.Reply
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	24, // 4: unidose.Entry.first_version:type_name -> unidose.CellVersion
+	24, // 5: unidose.Entry.common_version:type_name -> unidose.CellVersion
+	25, // 6: unidose.Entry.clocks:type_name -> unidose.ClockReading
+	6,  // 7: unidose.Entry.proposals:type_name -> unidose.Proposal
+	4,  // 8: unidose.Entry.decided:type_name -> unidose.Digest
+	3,  // 9: unidose.Entry.comparison:type_name -> unidose.Comparison
+	7,  // 10: unidose.Proposal.sections:type_name -> unidose.Section
+	0,  // 11: unidose.Section.kind:type_name -> unidose.Section.Kind
+	11, // 12: unidose.Command.admit:type_name -> unidose.Admit
+	14, // 13: unidose.Command.reply:type_name -> unidose.Reply
+	15, // 14: unidose.Command.bad_reply:type_name -> unidose.BadReply
+	16, // 15: unidose.Command.open_epoch:type_name -> unidose.OpenEpoch
+	18, // 16: unidose.Command.close_epoch:type_name -> unidose.CloseEpoch
+	19, // 17: unidose.Command.forwarded:type_name -> unidose.Forwarded
+	20, // 18: unidose.Command.unsent:type_name -> unidose.Unsent
+	21, // 19: unidose.Command.resolve:type_name -> unidose.Resolve
+	9,  // 20: unidose.Command.act:type_name -> unidose.Act
+	26, // 21: unidose.Command.move:type_name -> unidose.MoveStep
+	27, // 22: unidose.Command.events:type_name -> unidose.Events
+	28, // 23: unidose.Command.testimony:type_name -> unidose.Testimony
+	29, // 24: unidose.Command.replay:type_name -> unidose.ReplayStep
+	30, // 25: unidose.Command.evidence:type_name -> unidose.Evidence
+	31, // 26: unidose.Command.closure:type_name -> unidose.Closure
+	12, // 27: unidose.Command.cancel:type_name -> unidose.Cancel
+	13, // 28: unidose.Command.override:type_name -> unidose.Override
+	5,  // 29: unidose.Act.change_settings:type_name -> unidose.Settings
+	23, // 30: unidose.Act.assign:type_name -> unidose.Instances
+	32, // 31: unidose.Act.confirm_time:type_name -> unidose.ConfirmTime
+	33, // 32: unidose.Act.unfence:type_name -> unidose.Fence
+	34, // 33: unidose.Act.revoke_keys:type_name -> unidose.Revocations
+	35, // 34: unidose.Act.merge_tokens:type_name -> unidose.Tokens
+	10, // 35: unidose.Act.hold_calls:type_name -> unidose.HoldCalls
+	36, // 36: unidose.Act.raise:type_name -> unidose.Raise
+	26, // 37: unidose.Act.move:type_name -> unidose.MoveStep
+	29, // 38: unidose.Act.replay:type_name -> unidose.ReplayStep
+	17, // 39: unidose.OpenEpoch.abilities:type_name -> unidose.Abilities
+	14, // 40: unidose.Resolve.reply:type_name -> unidose.Reply
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -2779,6 +2821,7 @@ func file_log_proto_init() {
 	file_replay_proto_init()
 	file_tokens_proto_init()
 	file_trail_proto_init()
+	file_version_proto_init()
 	file_witness_proto_init()
 	file_log_proto_msgTypes[7].OneofWrappers = []any{
 		(*Command_Admit)(nil),
@@ -2809,6 +2852,7 @@ func file_log_proto_init() {
 		(*Act_Found)(nil),
 		(*Act_HoldCalls)(nil),
 		(*Act_BackedUpMs)(nil),
+		(*Act_Raise)(nil),
 		(*Act_Move)(nil),
 		(*Act_Vouch)(nil),
 		(*Act_Replay)(nil),

@@ -662,10 +662,12 @@ func (x *Tenancies) GetDisputed() bool {
 
 // Page is a tenant's records from a run of the source's slots.
 type Page struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Move    *Move                  `protobuf:"bytes,1,opt,name=move,proto3" json:"move,omitempty"`
-	After   uint64                 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
-	Through uint64                 `protobuf:"varint,3,opt,name=through,proto3" json:"through,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Move  *Move                  `protobuf:"bytes,1,opt,name=move,proto3" json:"move,omitempty"`
+	// The source's. A cell at an older one might misread its values.
+	Version *CellVersion `protobuf:"bytes,650,opt,name=version,proto3" json:"version,omitempty"`
+	After   uint64       `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
+	Through uint64       `protobuf:"varint,3,opt,name=through,proto3" json:"through,omitempty"`
 	// Encoded Tasks, in slot order.
 	Records [][]byte `protobuf:"bytes,4,rep,name=records,proto3" json:"records,omitempty"`
 	// The tenant is frozen and drained, and has no record after these.
@@ -752,6 +754,13 @@ func (*Page) Descriptor() ([]byte, []int) {
 func (x *Page) GetMove() *Move {
 	if x != nil {
 		return x.Move
+	}
+	return nil
+}
+
+func (x *Page) GetVersion() *CellVersion {
+	if x != nil {
+		return x.Version
 	}
 	return nil
 }
@@ -1307,7 +1316,7 @@ var File_placement_proto protoreflect.FileDescriptor
 
 const file_placement_proto_rawDesc = "" +
 	"\n" +
-	"\x0fplacement.proto\x12\aunidose\x1a\vclock.proto\x1a\x0eincident.proto\x1a\n" +
+	"\x0fplacement.proto\x12\aunidose\x1a\vclock.proto\x1a\x0eincident.proto\x1a\rversion.proto\x1a\n" +
 	"keys.proto\"F\n" +
 	"\tPlacement\x12\x14\n" +
 	"\x05cells\x18\x01 \x03(\tR\x05cells\x12#\n" +
@@ -1370,9 +1379,10 @@ const file_placement_proto_rawDesc = "" +
 	"\x06fenced\x18\x02 \x01(\bR\x06fenced\x12\x12\n" +
 	"\x04cell\x18\x03 \x01(\tR\x04cell\x12#\n" +
 	"\rhearing_shims\x18\x04 \x01(\bR\fhearingShims\x12\x1a\n" +
-	"\bdisputed\x18\x05 \x01(\bR\bdisputed\"\xc7\a\n" +
+	"\bdisputed\x18\x05 \x01(\bR\bdisputed\"\xf8\a\n" +
 	"\x04Page\x12!\n" +
-	"\x04move\x18\x01 \x01(\v2\r.unidose.MoveR\x04move\x12\x14\n" +
+	"\x04move\x18\x01 \x01(\v2\r.unidose.MoveR\x04move\x12/\n" +
+	"\aversion\x18\x8a\x05 \x01(\v2\x14.unidose.CellVersionR\aversion\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x18\n" +
 	"\athrough\x18\x03 \x01(\x04R\athrough\x12\x18\n" +
 	"\arecords\x18\x04 \x03(\fR\arecords\x12\x12\n" +
@@ -1461,7 +1471,8 @@ var file_placement_proto_goTypes = []any{
 	(*Standing)(nil),    // 10: unidose.Standing
 	(*Seal)(nil),        // 11: unidose.Seal
 	(*Shelter)(nil),     // 12: unidose.Shelter
-	(*Incident)(nil),    // 13: unidose.Incident
+	(*CellVersion)(nil), // 13: unidose.CellVersion
+	(*Incident)(nil),    // 14: unidose.Incident
 }
 var file_placement_proto_depIdxs = []int32{
 	2,  // 0: unidose.Placement.homes:type_name -> unidose.Home
@@ -1475,22 +1486,23 @@ var file_placement_proto_depIdxs = []int32{
 	12, // 8: unidose.Tenancy.shelter:type_name -> unidose.Shelter
 	5,  // 9: unidose.Tenancies.list:type_name -> unidose.Tenancy
 	4,  // 10: unidose.Page.move:type_name -> unidose.Move
-	8,  // 11: unidose.Page.values:type_name -> unidose.StoredValue
-	12, // 12: unidose.Page.shelter:type_name -> unidose.Shelter
-	13, // 13: unidose.Page.incidents:type_name -> unidose.Incident
-	11, // 14: unidose.Page.seal:type_name -> unidose.Seal
-	4,  // 15: unidose.MoveStep.offer:type_name -> unidose.Move
-	4,  // 16: unidose.MoveStep.freeze:type_name -> unidose.Move
-	4,  // 17: unidose.MoveStep.undo:type_name -> unidose.Move
-	4,  // 18: unidose.MoveStep.hand_over:type_name -> unidose.Move
-	7,  // 19: unidose.MoveStep.copy:type_name -> unidose.Page
-	2,  // 20: unidose.MoveStep.learn:type_name -> unidose.Home
-	5,  // 21: unidose.Standing.tenant:type_name -> unidose.Tenancy
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	13, // 11: unidose.Page.version:type_name -> unidose.CellVersion
+	8,  // 12: unidose.Page.values:type_name -> unidose.StoredValue
+	12, // 13: unidose.Page.shelter:type_name -> unidose.Shelter
+	14, // 14: unidose.Page.incidents:type_name -> unidose.Incident
+	11, // 15: unidose.Page.seal:type_name -> unidose.Seal
+	4,  // 16: unidose.MoveStep.offer:type_name -> unidose.Move
+	4,  // 17: unidose.MoveStep.freeze:type_name -> unidose.Move
+	4,  // 18: unidose.MoveStep.undo:type_name -> unidose.Move
+	4,  // 19: unidose.MoveStep.hand_over:type_name -> unidose.Move
+	7,  // 20: unidose.MoveStep.copy:type_name -> unidose.Page
+	2,  // 21: unidose.MoveStep.learn:type_name -> unidose.Home
+	5,  // 22: unidose.Standing.tenant:type_name -> unidose.Tenancy
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_placement_proto_init() }
@@ -1500,6 +1512,7 @@ func file_placement_proto_init() {
 	}
 	file_clock_proto_init()
 	file_incident_proto_init()
+	file_version_proto_init()
 	file_keys_proto_init()
 	file_placement_proto_msgTypes[8].OneofWrappers = []any{
 		(*MoveStep_Offer)(nil),

@@ -231,6 +231,7 @@ func (x *Checkpoint) GetSpanOpen() bool {
 
 type EngineState struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
+	Version     *CellVersion           `protobuf:"bytes,650,opt,name=version,proto3" json:"version,omitempty"`
 	Settings    *Settings              `protobuf:"bytes,1,opt,name=settings,proto3" json:"settings,omitempty"`
 	NowMs       int64                  `protobuf:"varint,2,opt,name=now_ms,json=nowMs,proto3" json:"now_ms,omitempty"`
 	Timekeeping *Timekeeping           `protobuf:"bytes,40,opt,name=timekeeping,proto3" json:"timekeeping,omitempty"`
@@ -327,6 +328,13 @@ func (x *EngineState) ProtoReflect() protoreflect.Message {
 // Deprecated: Use EngineState.ProtoReflect.Descriptor instead.
 func (*EngineState) Descriptor() ([]byte, []int) {
 	return file_state_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *EngineState) GetVersion() *CellVersion {
+	if x != nil {
+		return x.Version
+	}
+	return nil
 }
 
 func (x *EngineState) GetSettings() *Settings {
@@ -835,9 +843,10 @@ type ParkedQueue struct {
 	Live uint64 `protobuf:"varint,4,opt,name=live,proto3" json:"live,omitempty"`
 	// The tasks before this place were parked when a fence was lifted.
 	BeforeFence uint64 `protobuf:"varint,5,opt,name=before_fence,json=beforeFence,proto3" json:"before_fence,omitempty"`
-	// The systems that its tasks owe calls to, and the call_names that they all have.
-	Systems   []string `protobuf:"bytes,6,rep,name=systems,proto3" json:"systems,omitempty"`
-	CallNames string   `protobuf:"bytes,7,opt,name=call_names,json=callNames,proto3" json:"call_names,omitempty"`
+	// The systems that its tasks owe calls to, and the longest call_names and the oldest version that any of them has had.
+	Systems       []string `protobuf:"bytes,6,rep,name=systems,proto3" json:"systems,omitempty"`
+	CallNames     string   `protobuf:"bytes,7,opt,name=call_names,json=callNames,proto3" json:"call_names,omitempty"`
+	OldestVersion uint32   `protobuf:"varint,650,opt,name=oldest_version,json=oldestVersion,proto3" json:"oldest_version,omitempty"`
 	// Unless zero, the version of the move that is bringing the tasks, which has copied the
 	// source's queue up to that place.
 	Arriving uint64 `protobuf:"varint,8,opt,name=arriving,proto3" json:"arriving,omitempty"`
@@ -927,6 +936,13 @@ func (x *ParkedQueue) GetCallNames() string {
 		return x.CallNames
 	}
 	return ""
+}
+
+func (x *ParkedQueue) GetOldestVersion() uint32 {
+	if x != nil {
+		return x.OldestVersion
+	}
+	return 0
 }
 
 func (x *ParkedQueue) GetArriving() uint64 {
@@ -1579,6 +1595,8 @@ type Task struct {
 	Tenant   string `protobuf:"bytes,3,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	Id       string `protobuf:"bytes,4,opt,name=id,proto3" json:"id,omitempty"`
 	Request  []byte `protobuf:"bytes,5,opt,name=request,proto3" json:"request,omitempty"`
+	// The version of the rules that it was admitted under. See engine/version.go.
+	Version uint32 `protobuf:"varint,650,opt,name=version,proto3" json:"version,omitempty"`
 	// The name of the first sender's token.
 	PlacedBy string `protobuf:"bytes,90,opt,name=placed_by,json=placedBy,proto3" json:"placed_by,omitempty"`
 	// The door that it first came through. Empty means the JSON door.
@@ -1723,6 +1741,13 @@ func (x *Task) GetRequest() []byte {
 		return x.Request
 	}
 	return nil
+}
+
+func (x *Task) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
 }
 
 func (x *Task) GetPlacedBy() string {
@@ -2458,8 +2483,9 @@ type Call struct {
 	// Its shim found it late before the cell did, and it can't be made again for now. See engine/deadline.go.
 	HandedBack bool `protobuf:"varint,180,opt,name=handed_back,json=handedBack,proto3" json:"handed_back,omitempty"`
 	// Unless empty, the call was replayed from an action log, and its ids begin with these.
-	LoggedCell   string `protobuf:"bytes,50,opt,name=logged_cell,json=loggedCell,proto3" json:"logged_cell,omitempty"`
-	LoggedNumber uint64 `protobuf:"varint,51,opt,name=logged_number,json=loggedNumber,proto3" json:"logged_number,omitempty"`
+	LoggedCell    string `protobuf:"bytes,50,opt,name=logged_cell,json=loggedCell,proto3" json:"logged_cell,omitempty"`
+	LoggedNumber  uint64 `protobuf:"varint,51,opt,name=logged_number,json=loggedNumber,proto3" json:"logged_number,omitempty"`
+	LoggedVersion uint32 `protobuf:"varint,650,opt,name=logged_version,json=loggedVersion,proto3" json:"logged_version,omitempty"`
 	// The number of the attempt that the log has, and its request. A record has no request.
 	LoggedAttempt uint32 `protobuf:"varint,53,opt,name=logged_attempt,json=loggedAttempt,proto3" json:"logged_attempt,omitempty"`
 	LoggedRequest []byte `protobuf:"bytes,52,opt,name=logged_request,json=loggedRequest,proto3" json:"logged_request,omitempty"`
@@ -2588,6 +2614,13 @@ func (x *Call) GetLoggedCell() string {
 func (x *Call) GetLoggedNumber() uint64 {
 	if x != nil {
 		return x.LoggedNumber
+	}
+	return 0
+}
+
+func (x *Call) GetLoggedVersion() uint32 {
+	if x != nil {
+		return x.LoggedVersion
 	}
 	return 0
 }
@@ -3362,7 +3395,7 @@ var File_state_proto protoreflect.FileDescriptor
 
 const file_state_proto_rawDesc = "" +
 	"\n" +
-	"\vstate.proto\x12\aunidose\x1a\vclock.proto\x1a\fexpiry.proto\x1a\x0eincident.proto\x1a\tlog.proto\x1a\x0fplacement.proto\x1a\freplay.proto\x1a\vtrail.proto\x1a\rwitness.proto\"\xb3\x01\n" +
+	"\vstate.proto\x12\aunidose\x1a\vclock.proto\x1a\fexpiry.proto\x1a\x0eincident.proto\x1a\tlog.proto\x1a\x0fplacement.proto\x1a\freplay.proto\x1a\vtrail.proto\x1a\rversion.proto\x1a\rwitness.proto\"\xb3\x01\n" +
 	"\n" +
 	"Checkpoint\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
@@ -3371,8 +3404,9 @@ const file_state_proto_rawDesc = "" +
 	"\x04seqs\x18\x04 \x03(\x04R\x04seqs\x12\x16\n" +
 	"\x06engine\x18\x05 \x01(\fR\x06engine\x12\x14\n" +
 	"\x05build\x18\r \x01(\x06R\x05build\x12\x1b\n" +
-	"\tspan_open\x18\x0e \x01(\bR\bspanOpenJ\x04\b\x0f\x10\x10\"\xc5\v\n" +
-	"\vEngineState\x12-\n" +
+	"\tspan_open\x18\x0e \x01(\bR\bspanOpenJ\x04\b\x0f\x10\x10\"\xf6\v\n" +
+	"\vEngineState\x12/\n" +
+	"\aversion\x18\x8a\x05 \x01(\v2\x14.unidose.CellVersionR\aversion\x12-\n" +
 	"\bsettings\x18\x01 \x01(\v2\x11.unidose.SettingsR\bsettings\x12\x15\n" +
 	"\x06now_ms\x18\x02 \x01(\x03R\x05nowMs\x126\n" +
 	"\vtimekeeping\x18( \x01(\v2\x14.unidose.TimekeepingR\vtimekeeping\x12\x14\n" +
@@ -3436,7 +3470,7 @@ const file_state_proto_rawDesc = "" +
 	"\aresumed\x18\x04 \x01(\x04R\aresumed\x12\x14\n" +
 	"\x05total\x18\x05 \x01(\x04R\x05total\x12\x1d\n" +
 	"\n" +
-	"steps_left\x18\x06 \x01(\rR\tstepsLeft\"\xa1\x02\n" +
+	"steps_left\x18\x06 \x01(\rR\tstepsLeft\"\xc9\x02\n" +
 	"\vParkedQueue\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12\x12\n" +
@@ -3445,7 +3479,8 @@ const file_state_proto_rawDesc = "" +
 	"\fbefore_fence\x18\x05 \x01(\x04R\vbeforeFence\x12\x18\n" +
 	"\asystems\x18\x06 \x03(\tR\asystems\x12\x1d\n" +
 	"\n" +
-	"call_names\x18\a \x01(\tR\tcallNames\x12\x1a\n" +
+	"call_names\x18\a \x01(\tR\tcallNames\x12&\n" +
+	"\x0eoldest_version\x18\x8a\x05 \x01(\rR\roldestVersion\x12\x1a\n" +
 	"\barriving\x18\b \x01(\x04R\barriving\x12\x16\n" +
 	"\x06copied\x18\t \x01(\x04R\x06copied\x12\x17\n" +
 	"\aleft_ms\x18\n" +
@@ -3520,14 +3555,15 @@ const file_state_proto_rawDesc = "" +
 	"\n" +
 	"probe_lost\x18\x0f \x01(\bR\tprobeLost\x12$\n" +
 	"\x0eprobe_needs_ms\x18\x10 \x01(\x03R\fprobeNeedsMs\x12'\n" +
-	"\x0frest_until_tick\x18\x88\x04 \x01(\x04R\rrestUntilTick\"\x97\v\n" +
+	"\x0frest_until_tick\x18\x88\x04 \x01(\x04R\rrestUntilTick\"\xb2\v\n" +
 	"\x04Task\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x1c\n" +
 	"\tadmission\x18n \x01(\x04R\tadmission\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x16\n" +
 	"\x06tenant\x18\x03 \x01(\tR\x06tenant\x12\x0e\n" +
 	"\x02id\x18\x04 \x01(\tR\x02id\x12\x18\n" +
-	"\arequest\x18\x05 \x01(\fR\arequest\x12\x1b\n" +
+	"\arequest\x18\x05 \x01(\fR\arequest\x12\x19\n" +
+	"\aversion\x18\x8a\x05 \x01(\rR\aversion\x12\x1b\n" +
 	"\tplaced_by\x18Z \x01(\tR\bplacedBy\x12\x12\n" +
 	"\x04door\x18[ \x01(\tR\x04door\x12\x1f\n" +
 	"\vadmitted_ms\x18\x06 \x01(\x03R\n" +
@@ -3617,7 +3653,7 @@ const file_state_proto_rawDesc = "" +
 	"\bsettlers\x18\x04 \x03(\tR\bsettlers\x12\x14\n" +
 	"\x05heard\x18\x05 \x01(\fR\x05heard\x12\x1b\n" +
 	"\tvoid_from\x18\x06 \x01(\rR\bvoidFrom\x12\x16\n" +
-	"\x06logged\x18\a \x01(\bR\x06logged\"\x93\x06\n" +
+	"\x06logged\x18\a \x01(\bR\x06logged\"\xbb\x06\n" +
 	"\x04Call\x12)\n" +
 	"\x05stage\x18\x01 \x01(\x0e2\x13.unidose.Call.StageR\x05stage\x12\x14\n" +
 	"\x05voids\x18\x02 \x01(\rR\x05voids\x12\x14\n" +
@@ -3631,7 +3667,8 @@ const file_state_proto_rawDesc = "" +
 	"handedBack\x12\x1f\n" +
 	"\vlogged_cell\x182 \x01(\tR\n" +
 	"loggedCell\x12#\n" +
-	"\rlogged_number\x183 \x01(\x04R\floggedNumber\x12%\n" +
+	"\rlogged_number\x183 \x01(\x04R\floggedNumber\x12&\n" +
+	"\x0elogged_version\x18\x8a\x05 \x01(\rR\rloggedVersion\x12%\n" +
 	"\x0elogged_attempt\x185 \x01(\rR\rloggedAttempt\x12%\n" +
 	"\x0elogged_request\x184 \x01(\fR\rloggedRequest\x12\x14\n" +
 	"\x05epoch\x18\f \x01(\x04R\x05epoch\x12\x1a\n" +
@@ -3757,69 +3794,71 @@ var file_state_proto_goTypes = []any{
 	(*Marker)(nil),         // 24: unidose.Marker
 	(*Round)(nil),          // 25: unidose.Round
 	(*LogFrame_Entry)(nil), // 26: unidose.LogFrame.Entry
-	(*Settings)(nil),       // 27: unidose.Settings
-	(*Timekeeping)(nil),    // 28: unidose.Timekeeping
-	(*Cohorts)(nil),        // 29: unidose.Cohorts
-	(*Eras)(nil),           // 30: unidose.Eras
-	(*Tenancy)(nil),        // 31: unidose.Tenancy
-	(*TrailState)(nil),     // 32: unidose.TrailState
-	(*Lineage)(nil),        // 33: unidose.Lineage
-	(*RollCall)(nil),       // 34: unidose.RollCall
-	(*Fence)(nil),          // 35: unidose.Fence
-	(*Replay)(nil),         // 36: unidose.Replay
-	(*Incident)(nil),       // 37: unidose.Incident
-	(*HoldCalls)(nil),      // 38: unidose.HoldCalls
-	(*Abilities)(nil),      // 39: unidose.Abilities
-	(*Resolve)(nil),        // 40: unidose.Resolve
-	(*Signature)(nil),      // 41: unidose.Signature
+	(*CellVersion)(nil),    // 27: unidose.CellVersion
+	(*Settings)(nil),       // 28: unidose.Settings
+	(*Timekeeping)(nil),    // 29: unidose.Timekeeping
+	(*Cohorts)(nil),        // 30: unidose.Cohorts
+	(*Eras)(nil),           // 31: unidose.Eras
+	(*Tenancy)(nil),        // 32: unidose.Tenancy
+	(*TrailState)(nil),     // 33: unidose.TrailState
+	(*Lineage)(nil),        // 34: unidose.Lineage
+	(*RollCall)(nil),       // 35: unidose.RollCall
+	(*Fence)(nil),          // 36: unidose.Fence
+	(*Replay)(nil),         // 37: unidose.Replay
+	(*Incident)(nil),       // 38: unidose.Incident
+	(*HoldCalls)(nil),      // 39: unidose.HoldCalls
+	(*Abilities)(nil),      // 40: unidose.Abilities
+	(*Resolve)(nil),        // 41: unidose.Resolve
+	(*Signature)(nil),      // 42: unidose.Signature
 }
 var file_state_proto_depIdxs = []int32{
-	27, // 0: unidose.EngineState.settings:type_name -> unidose.Settings
-	28, // 1: unidose.EngineState.timekeeping:type_name -> unidose.Timekeeping
-	29, // 2: unidose.EngineState.cohorts:type_name -> unidose.Cohorts
-	30, // 3: unidose.EngineState.eras:type_name -> unidose.Eras
-	8,  // 4: unidose.EngineState.epochs:type_name -> unidose.Epoch
-	4,  // 5: unidose.EngineState.switchover:type_name -> unidose.Switchover
-	12, // 6: unidose.EngineState.tasks:type_name -> unidose.Task
-	31, // 7: unidose.EngineState.tenants:type_name -> unidose.Tenancy
-	32, // 8: unidose.EngineState.trail:type_name -> unidose.TrailState
-	33, // 9: unidose.EngineState.lineage:type_name -> unidose.Lineage
-	34, // 10: unidose.EngineState.roll_call:type_name -> unidose.RollCall
-	35, // 11: unidose.EngineState.fence:type_name -> unidose.Fence
-	36, // 12: unidose.EngineState.replay:type_name -> unidose.Replay
-	37, // 13: unidose.EngineState.incidents:type_name -> unidose.Incident
-	6,  // 14: unidose.EngineState.parking:type_name -> unidose.Parking
-	5,  // 15: unidose.EngineState.ends:type_name -> unidose.Ends
-	38, // 16: unidose.EngineState.holds:type_name -> unidose.HoldCalls
-	7,  // 17: unidose.Parking.queues:type_name -> unidose.ParkedQueue
-	39, // 18: unidose.Epoch.abilities:type_name -> unidose.Abilities
-	11, // 19: unidose.Epoch.health:type_name -> unidose.SystemHealth
-	9,  // 20: unidose.Epoch.whereabouts:type_name -> unidose.Whereabouts
-	10, // 21: unidose.Whereabouts.former:type_name -> unidose.FormerAddress
-	19, // 22: unidose.Task.calls:type_name -> unidose.Call
-	40, // 23: unidose.Task.resolutions:type_name -> unidose.Resolve
-	18, // 24: unidose.Task.settled:type_name -> unidose.Settled
-	25, // 25: unidose.Task.placed_round:type_name -> unidose.Round
-	25, // 26: unidose.Task.unplaced_round:type_name -> unidose.Round
-	15, // 27: unidose.Task.waits:type_name -> unidose.Wait
-	14, // 28: unidose.Task.resends:type_name -> unidose.Sending
-	41, // 29: unidose.Task.cancellation:type_name -> unidose.Signature
-	13, // 30: unidose.Task.overriding:type_name -> unidose.Overriding
-	41, // 31: unidose.Overriding.signature:type_name -> unidose.Signature
-	0,  // 32: unidose.Wait.cause:type_name -> unidose.Wait.Cause
-	17, // 33: unidose.History.entries:type_name -> unidose.HistoryEntry
-	1,  // 34: unidose.Call.stage:type_name -> unidose.Call.Stage
-	20, // 35: unidose.Call.binding:type_name -> unidose.Binding
-	21, // 36: unidose.Binding.follow_up:type_name -> unidose.FollowUp
-	24, // 37: unidose.LogHead.marker:type_name -> unidose.Marker
-	24, // 38: unidose.LogHead.inherited:type_name -> unidose.Marker
-	22, // 39: unidose.LogFrame.head:type_name -> unidose.LogHead
-	26, // 40: unidose.LogFrame.entries:type_name -> unidose.LogFrame.Entry
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	27, // 0: unidose.EngineState.version:type_name -> unidose.CellVersion
+	28, // 1: unidose.EngineState.settings:type_name -> unidose.Settings
+	29, // 2: unidose.EngineState.timekeeping:type_name -> unidose.Timekeeping
+	30, // 3: unidose.EngineState.cohorts:type_name -> unidose.Cohorts
+	31, // 4: unidose.EngineState.eras:type_name -> unidose.Eras
+	8,  // 5: unidose.EngineState.epochs:type_name -> unidose.Epoch
+	4,  // 6: unidose.EngineState.switchover:type_name -> unidose.Switchover
+	12, // 7: unidose.EngineState.tasks:type_name -> unidose.Task
+	32, // 8: unidose.EngineState.tenants:type_name -> unidose.Tenancy
+	33, // 9: unidose.EngineState.trail:type_name -> unidose.TrailState
+	34, // 10: unidose.EngineState.lineage:type_name -> unidose.Lineage
+	35, // 11: unidose.EngineState.roll_call:type_name -> unidose.RollCall
+	36, // 12: unidose.EngineState.fence:type_name -> unidose.Fence
+	37, // 13: unidose.EngineState.replay:type_name -> unidose.Replay
+	38, // 14: unidose.EngineState.incidents:type_name -> unidose.Incident
+	6,  // 15: unidose.EngineState.parking:type_name -> unidose.Parking
+	5,  // 16: unidose.EngineState.ends:type_name -> unidose.Ends
+	39, // 17: unidose.EngineState.holds:type_name -> unidose.HoldCalls
+	7,  // 18: unidose.Parking.queues:type_name -> unidose.ParkedQueue
+	40, // 19: unidose.Epoch.abilities:type_name -> unidose.Abilities
+	11, // 20: unidose.Epoch.health:type_name -> unidose.SystemHealth
+	9,  // 21: unidose.Epoch.whereabouts:type_name -> unidose.Whereabouts
+	10, // 22: unidose.Whereabouts.former:type_name -> unidose.FormerAddress
+	19, // 23: unidose.Task.calls:type_name -> unidose.Call
+	41, // 24: unidose.Task.resolutions:type_name -> unidose.Resolve
+	18, // 25: unidose.Task.settled:type_name -> unidose.Settled
+	25, // 26: unidose.Task.placed_round:type_name -> unidose.Round
+	25, // 27: unidose.Task.unplaced_round:type_name -> unidose.Round
+	15, // 28: unidose.Task.waits:type_name -> unidose.Wait
+	14, // 29: unidose.Task.resends:type_name -> unidose.Sending
+	42, // 30: unidose.Task.cancellation:type_name -> unidose.Signature
+	13, // 31: unidose.Task.overriding:type_name -> unidose.Overriding
+	42, // 32: unidose.Overriding.signature:type_name -> unidose.Signature
+	0,  // 33: unidose.Wait.cause:type_name -> unidose.Wait.Cause
+	17, // 34: unidose.History.entries:type_name -> unidose.HistoryEntry
+	1,  // 35: unidose.Call.stage:type_name -> unidose.Call.Stage
+	20, // 36: unidose.Call.binding:type_name -> unidose.Binding
+	21, // 37: unidose.Binding.follow_up:type_name -> unidose.FollowUp
+	24, // 38: unidose.LogHead.marker:type_name -> unidose.Marker
+	24, // 39: unidose.LogHead.inherited:type_name -> unidose.Marker
+	22, // 40: unidose.LogFrame.head:type_name -> unidose.LogHead
+	26, // 41: unidose.LogFrame.entries:type_name -> unidose.LogFrame.Entry
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_state_proto_init() }
@@ -3834,6 +3873,7 @@ func file_state_proto_init() {
 	file_placement_proto_init()
 	file_replay_proto_init()
 	file_trail_proto_init()
+	file_version_proto_init()
 	file_witness_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -260,6 +260,9 @@ func (this *EngineState) EqualVT(that *EngineState) bool {
 	if this.BackedUpMs != that.BackedUpMs {
 		return false
 	}
+	if !this.Version.EqualVT(that.Version) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -423,6 +426,9 @@ func (this *ParkedQueue) EqualVT(that *ParkedQueue) bool {
 		return false
 	}
 	if string(this.Stubs) != string(that.Stubs) {
+		return false
+	}
+	if this.OldestVersion != that.OldestVersion {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -907,6 +913,9 @@ func (this *Task) EqualVT(that *Task) bool {
 	if this.KeptFromMs != that.KeptFromMs {
 		return false
 	}
+	if this.Version != that.Version {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1196,6 +1205,9 @@ func (this *Call) EqualVT(that *Call) bool {
 		return false
 	}
 	if this.PausedUntilMs != that.PausedUntilMs {
+		return false
+	}
+	if this.LoggedVersion != that.LoggedVersion {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1620,6 +1632,18 @@ func (m *EngineState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Version != nil {
+		size, err := m.Version.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x28
+		i--
+		dAtA[i] = 0xd2
 	}
 	if m.BackedUpMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BackedUpMs))
@@ -2178,6 +2202,13 @@ func (m *ParkedQueue) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OldestVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OldestVersion))
+		i--
+		dAtA[i] = 0x28
+		i--
+		dAtA[i] = 0xd0
 	}
 	if len(m.Stubs) > 0 {
 		i -= len(m.Stubs)
@@ -2785,6 +2816,13 @@ func (m *Task) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Version != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Version))
+		i--
+		dAtA[i] = 0x28
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.KeptFromMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeptFromMs))
@@ -3616,6 +3654,13 @@ func (m *Call) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LoggedVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LoggedVersion))
+		i--
+		dAtA[i] = 0x28
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.PausedUntilMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PausedUntilMs))
@@ -4586,6 +4631,10 @@ func (m *EngineState) SizeVT() (n int) {
 	if m.BackedUpMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.BackedUpMs))
 	}
+	if m.Version != nil {
+		l = m.Version.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4713,6 +4762,9 @@ func (m *ParkedQueue) SizeVT() (n int) {
 	l = len(m.Stubs)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.OldestVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.OldestVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5109,6 +5161,9 @@ func (m *Task) SizeVT() (n int) {
 	if m.KeptFromMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.KeptFromMs))
 	}
+	if m.Version != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Version))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5358,6 +5413,9 @@ func (m *Call) SizeVT() (n int) {
 	}
 	if m.PausedUntilMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.PausedUntilMs))
+	}
+	if m.LoggedVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LoggedVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6865,6 +6923,42 @@ func (m *EngineState) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 650:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Version", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Version == nil {
+				m.Version = &CellVersion{}
+			}
+			if err := m.Version.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7639,6 +7733,25 @@ func (m *ParkedQueue) UnmarshalVT(dAtA []byte) error {
 				m.Stubs = []byte{}
 			}
 			iNdEx = postIndex
+		case 650:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OldestVersion", wireType)
+			}
+			m.OldestVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OldestVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10256,6 +10369,25 @@ func (m *Task) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 650:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Version", wireType)
+			}
+			m.Version = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Version |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11885,6 +12017,25 @@ func (m *Call) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.PausedUntilMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 650:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LoggedVersion", wireType)
+			}
+			m.LoggedVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LoggedVersion |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -14675,6 +14826,42 @@ func (m *EngineState) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 650:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Version", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Version == nil {
+				m.Version = &CellVersion{}
+			}
+			if err := m.Version.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15466,6 +15653,25 @@ func (m *ParkedQueue) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Stubs = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 650:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OldestVersion", wireType)
+			}
+			m.OldestVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OldestVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -18130,6 +18336,25 @@ func (m *Task) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 650:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Version", wireType)
+			}
+			m.Version = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Version |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -19798,6 +20023,25 @@ func (m *Call) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.PausedUntilMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 650:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LoggedVersion", wireType)
+			}
+			m.LoggedVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LoggedVersion |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

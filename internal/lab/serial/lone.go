@@ -63,8 +63,9 @@ func (l *lone) start(rules engine.Rules, now time.Time) (*engine.Engine, error) 
 		return nil, err
 	}
 	e.Begin(&wire.Entry{
-		Settings: &wire.Settings{WindowMs: l.window.Milliseconds(), DeadlineMs: centuryMS, RetentionMs: 2 * centuryMS, MaxInFlight: 1024, CallTicks: 1},
-		TickMs:   now.UnixMilli(), Clocks: slices.Repeat([]*wire.ClockReading{{WallMs: now.UnixMilli()}}, 5),
+		FirstVersion: l.app.Rules.Versions().GetNewest(),
+		Settings:     &wire.Settings{WindowMs: l.window.Milliseconds(), DeadlineMs: centuryMS, RetentionMs: 2 * centuryMS, MaxInFlight: 1024, CallTicks: 1},
+		TickMs:       now.UnixMilli(), Clocks: slices.Repeat([]*wire.ClockReading{{WallMs: now.UnixMilli()}}, 5),
 	})
 	for _, system := range l.app.Systems() {
 		e.Apply(&wire.Command{Kind: &wire.Command_OpenEpoch{OpenEpoch: &wire.OpenEpoch{System: system, Number: 1, Nonce: 1, Ordered: true}}})
