@@ -205,3 +205,11 @@ groups:
         annotations:
           summary: "Cell {{ $labels.cell }} keeps holding elections"
           runbook: docs/operating/slow-orders.md#slow-refused-or-failing-orders
+
+      - alert: UnidoseBackupStale
+        expr: min by (cell) (unidose_backup_age_seconds and on (node) unidose_replica_serving == 1) > 15 * 60
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Cell {{ $labels.cell }} has no recent backup"
+          runbook: docs/operating/backups.md#a-stale-backup

@@ -152,3 +152,18 @@ tests:
             exp_annotations: {summary: "Orders of hospital h1 are being refused, so their doses will not come", runbook: docs/operating/feeds.md#a-failing-feed}
       - {alertname: UnidoseOrdersRefused, eval_time: 20m, exp_alerts: []}
       - {alertname: UnidoseOrdersRefused, eval_time: 28m, exp_alerts: *refused}
+
+  - name: a backup that has stopped is noticed, though a replica that is cut off still calls it new
+    interval: 1m
+    input_series:
+      - {series: 'unidose_backup_age_seconds{cell="a", node="a1"}', values: 30x10 60+60x40}
+      - {series: 'unidose_backup_age_seconds{cell="a", node="a2"}', values: 30x50}
+      - {series: 'unidose_replica_serving{cell="a", node="a1"}', values: 1x50}
+      - {series: 'unidose_replica_serving{cell="a", node="a2"}', values: 0x50}
+    alert_rule_test:
+      - {alertname: UnidoseBackupStale, eval_time: 30m, exp_alerts: []}
+      - alertname: UnidoseBackupStale
+        eval_time: 45m
+        exp_alerts:
+          - exp_labels: {cell: a, severity: ticket}
+            exp_annotations: {summary: Cell a has no recent backup, runbook: "docs/operating/backups.md#a-stale-backup"}

@@ -79,6 +79,7 @@ var rules = map[string]rule{
 	"GET /v1/keys":                     {everyHospital, access.Admin, false},
 	"GET /v1/instances":                {everyHospital, access.Admin, false},
 	"POST /v1/replay":                  {everyHospital, access.Admin, false},
+	"POST /v1/backup":                  {everyHospital, access.Admin, true},
 	"POST /v1/acts":                    {everyHospital, access.Admin, false},
 	"GET /v1/tokens":                   {everyHospital, access.Admin, false},
 	"GET /v1/trail":                    {thatHospital, access.Admin, true},
@@ -189,6 +190,8 @@ func requestAbout(route string, order history.Request) (method, path string, bod
 		body = []byte(`{"why":"a test"}`)
 	case fhirCancelRoute:
 		body = []byte(`{"resourceType":"MedicationRequest","status":"cancelled"}`)
+	case "POST /v1/backup":
+		body = []byte(`{}`)
 	case "POST /v1/stream":
 		body = lineOf(order)
 	case "POST " + orderRoute + "/resolutions":

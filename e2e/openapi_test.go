@@ -151,6 +151,7 @@ func TestAnswersAreAsOpenAPIDescribesThem(t *testing.T) {
 	d.check("POST /v1/replay", 204, insist(func() answer { return unused.send("b1", http.MethodPost, "/v1/replay", []byte(`{"after":{"run":1}}`)) }))
 	d.ask("POST /v1/acts", order, `{"id":1,"why":"it is of no kind"}`, 409)
 	d.ask("POST /v1/acts", order, `{"id":1,"why":"more room","changeSettings":`+protojson.Format(replicad.Settings(c.deployment))+`}`, 204)
+	d.ask("POST /v1/backup", order, "{}", 200)
 	d.ask("GET /v1/keys", order, "", 200)
 
 	for _, route := range routesInSource(t) {

@@ -44,7 +44,7 @@ func TestPromtoolAcceptsTheRules(t *testing.T) {
 
 func TestSystemdAcceptsTheUnits(t *testing.T) {
 	dir := t.TempDir() // The timer needs its service beside it.
-	for _, name := range []string{"unidose-replica@.service", "unidose-shim@.service", "unidose-keys.service", "unidose-keys.timer"} {
+	for _, name := range []string{"unidose-replica@.service", "unidose-shim@.service", "unidose-keys.service", "unidose-keys.timer", "unidose-backup.service"} {
 		text, err := os.ReadFile("../deploy/systemd/" + name)
 		must(t, err)
 		// The check wants the executable to exist.

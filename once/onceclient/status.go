@@ -25,6 +25,8 @@ type Status struct {
 	Serving bool `json:"serving"`
 	// SyncMS is how long a write of its log now takes.
 	SyncMS int64 `json:"sync_ms"`
+	// BackupAgeMS is how far the cell's newest backup is behind it, or nil if it has none.
+	BackupAgeMS *int64 `json:"backup_age_ms,omitempty"`
 	// Slow is "disk" or "processor_or_network" while the replica asks clients to avoid it.
 	Slow string `json:"slow,omitempty"`
 	// Holdups has the worst causes for which tasks have been waiting for longer than a call may take.

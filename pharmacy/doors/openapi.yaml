@@ -524,6 +524,25 @@ paths:
         "429": {$ref: "#/components/responses/Again"}
         "503": {$ref: "#/components/responses/Again"}
 
+  /v1/backup:
+    post:
+      operationId: backup
+      summary: Read what a backup lacks of this cell, as the command backup does
+      description: "Role: admin, of every hospital. It changes nothing, and is a read in the trail."
+      requestBody:
+        required: true
+        description: A Request of internal/node/dump. An empty object asks for everything.
+        content: {application/json: {schema: {$ref: "#/components/schemas/Message"}}}
+      responses:
+        "200":
+          description: A stream of internal/node/dump, which is not encrypted beyond TLS.
+          content: {application/octet-stream: {schema: {type: string, format: binary}}}
+        "400": {$ref: "#/components/responses/Bad"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "429": {$ref: "#/components/responses/Again"}
+        "503": {$ref: "#/components/responses/Again"}
+
   /v1/settings:
     get:
       operationId: getSettings
@@ -1090,6 +1109,7 @@ components:
         in_flight: {type: integer, description: "The orders that have not ended, the deferred ones among them."}
         in_doubt: {type: integer}
         incidents: {type: integer, description: The open ones.}
+        backup_age_ms: {type: integer, format: int64, description: "How far the cell's newest backup is behind it. Absent if it has none."}
         sync_ms: {type: integer, description: How long a write of the replica's log now takes.}
         slow:
           type: string

@@ -31,7 +31,9 @@ func (a *api) postAct(w http.ResponseWriter, r *http.Request, grant access.Grant
 	if err := a.service.Act(r.Context(), grant, act); err != nil {
 		return err
 	}
-	slog.Warn("an operator acted", "by", grant.Name, "act", wire.KindOfAct(act))
+	if act.GetBackedUpMs() == 0 {
+		slog.Warn("an operator acted", "by", grant.Name, "act", wire.KindOfAct(act))
+	}
 	w.WriteHeader(http.StatusNoContent)
 	return nil
 }

@@ -24,6 +24,7 @@ import (
 type Node interface {
 	httpdoor.Node
 	service.Batcher
+	service.Dumper
 	// Leaving is closed once the replica has been told to stop.
 	Leaving() <-chan struct{}
 	Status() health.Status
@@ -72,6 +73,7 @@ func New(cell string, node Node, h *host.Host) http.Handler {
 		"/v1/acts":                     {http.MethodGet: on(a.listActs, after), http.MethodPost: on(a.postAct)},
 		task + "/evidence":             {http.MethodPost: on(a.submitEvidence)},
 		"/v1/attempts":                 {http.MethodGet: on(a.listAttempts, system, after, text("parked"))},
+		"/v1/backup":                   {http.MethodPost: on(a.postBackup)},
 		"/v1/incidents":                {http.MethodGet: on(a.namingCells(a.listIncidents), flag("closed"))},
 		"/v1/incidents/closures":       {http.MethodPost: on(a.namingCells(a.closeIncidents))},
 		"/v1/doubts":                   {http.MethodGet: on(a.namingCells(a.listDoubts), system)},

@@ -61,6 +61,7 @@ func (a *api) getStatus(w http.ResponseWriter, _ *http.Request, grant access.Gra
 		InDoubt   int           `json:"in_doubt"`
 		Incidents int           `json:"incidents"`
 		SyncMS    int64         `json:"sync_ms"`
+		BackupMS  *int64        `json:"backup_age_ms,omitempty"`
 		Slow      string        `json:"slow,omitempty"`
 		Holdups   []holdup      `json:"holdups,omitempty"`
 		Failing   *failing      `json:"failing,omitempty"`
@@ -68,6 +69,6 @@ func (a *api) getStatus(w http.ResponseWriter, _ *http.Request, grant access.Gra
 	}{
 		a.member.Name, a.cell, a.member.Zone, status.Role, status.Serving, status.Halt, health.DescribeFence(status.Fence),
 		status.Trusted, status.DiskLoss, status.Term, status.Applied, status.InFlight, status.InDoubt, status.Incidents,
-		status.Sync.Milliseconds(), status.Slow, holdups, failures, a.node.Stalls().Recent(),
+		status.Sync.Milliseconds(), status.BackupAgeMS, status.Slow, holdups, failures, a.node.Stalls().Recent(),
 	})
 }

@@ -55,6 +55,8 @@ type Report struct {
 	Incidents int `json:"incidents"`
 	// Attention has InDoubt and Incidents by tenant.
 	Attention map[string]engine.Attention `json:"-"`
+	// BackupAgeMS is nil if the cell has never been backed up.
+	BackupAgeMS *int64 `json:"backup_age_ms,omitempty"`
 	// RefusedReports counts those that shims had no right to make, since the replica started.
 	RefusedReports uint64 `json:"refused_reports"`
 	Ends           Ends   `json:"ends"`
@@ -110,7 +112,7 @@ func read(core *replica.Replica, latest *config.Deployment, cell *config.Cell, s
 		Incidents: engine.OpenIncidents(), RefusedReports: core.RefusedReports(), Ends: describeEnds(engine.Ends(), engine.NowMS()),
 		MaxInFlight: int(engine.Settings().GetMaxInFlight()), Total: engine.Settings().GetTotal(),
 		Attention: engine.Attention(),
-		Deferred:  engine.Parked(), MaxDeferred: int(engine.Settings().GetMaxDeferred()),
+		Deferred:  engine.Parked(), MaxDeferred: int(engine.Settings().GetMaxDeferred()), BackupAgeMS: backupAgeMS(engine),
 	}
 	contacts.Peers[core.ID] = status.Role
 	for i, member := range cell.Replicas {

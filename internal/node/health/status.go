@@ -17,10 +17,19 @@ type Status struct {
 	Sync    time.Duration
 	Holdups []engine.Holdup
 	Failing engine.Failing
+	// BackupAgeMS is nil if the cell has never been backed up.
+	BackupAgeMS *int64
 }
 
 // ReadStatus must be called on the core's loop.
 func ReadStatus(core *replica.Replica) Status {
 	e := core.Engine()
-	return Status{core.Status(), e.InFlight() + e.Parked(), e.InDoubt(), e.OpenIncidents(), core.SyncTime(), e.Holdups(), e.Failing()}
+	return Status{core.Status(), e.InFlight() + e.Parked(), e.InDoubt(), e.OpenIncidents(), core.SyncTime(), e.Holdups(), e.Failing(), backupAgeMS(e)}
+}
+
+func backupAgeMS(e *engine.Engine) *int64 {
+	if ageMS, backedUp := e.BackupAgeMS(); backedUp {
+		return &ageMS
+	}
+	return nil
 }

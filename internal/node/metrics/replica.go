@@ -1,6 +1,7 @@
 package metrics
 
 import (
+	"math"
 	"net/http"
 	"strings"
 
@@ -98,6 +99,11 @@ func collectReplica(s scrape, v *health.Report) {
 	s.gauge("{task}s_deferred_limit", "The deferred {task}s at which the cell answers 429.", float64(v.MaxDeferred))
 	s.gauge("{task}s_in_doubt", "The cell's {task}s that have a call in doubt.", float64(v.InDoubt))
 	s.gauge("incidents_open", "The cell's incidents that no person has closed.", float64(v.Incidents))
+	backupAge := math.Inf(1)
+	if v.BackupAgeMS != nil {
+		backupAge = float64(*v.BackupAgeMS) / 1000
+	}
+	s.gauge("backup_age_seconds", "How far the cell's newest backup is behind it, or +Inf if it has none.", backupAge)
 	s.counter("refused_reports_total", "Reports that a shim had no right to make.", v.RefusedReports)
 	for _, system := range v.Systems {
 		collectSystem(s, system)

@@ -124,6 +124,9 @@ func (s *Store) load() (saved replica.Saved, err error) {
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		return saved, err
 	}
+	if s.exists(restoringFile) {
+		return saved, fmt.Errorf("the restore of %s was interrupted: run it again", s.Dir)
+	}
 	if err := s.checkLabel(); err != nil {
 		return saved, err
 	}

@@ -69,7 +69,7 @@ func (p *Program) Root() *cobra.Command {
 		append(sending, p.newRefusalsCommand(), p.newExportCommand(), p.newTrailCommand(), p.newActsCommand())...)
 	group(GroupRecover, "Settle doubts, and recover from faults:",
 		p.newDoubtsCommand(), p.newResolveCommand(), p.newReconcileCommand(), p.newIncidentsCommand(),
-		p.newVouchCommand(), p.newUnfenceCommand(), p.newConfirmTimeCommand())
+		p.newBackupCommand(), p.newRestoreCommand(), p.newVouchCommand(), p.newUnfenceCommand(), p.newConfirmTimeCommand())
 	group(GroupSecure, "Manage tokens and keys:",
 		p.newTokenCommand(), p.newKeysCommand(), p.newRevokeCommand(), p.newAuthorityCommand())
 	group(GroupTest, "Test and measure it:", p.newStandinCommand())

@@ -8,9 +8,11 @@ import (
 	"slices"
 	"strings"
 	"text/tabwriter"
+	"time"
 
 	"github.com/spf13/cobra"
 
+	"larchfield.example/unidose/internal/core/replica"
 	"larchfield.example/unidose/internal/ops/survey"
 	"larchfield.example/unidose/internal/setup/config"
 	"larchfield.example/unidose/internal/setup/layout"
@@ -102,7 +104,26 @@ func (p *Program) printStatusTable(w io.Writer, reports []survey.Report) error {
 		}
 	}
 	p.printOpenIncidents(w, reports)
+	printBackupAges(w, reports)
 	return nil
+}
+
+// printBackupAges goes by the leaders. It leaves out a cell that has never been backed up, unless another has.
+func printBackupAges(w io.Writer, reports []survey.Report) {
+	lines, backedUp := "\n", false
+	for _, r := range reports {
+		switch ageMS := r.Status.BackupAgeMS; {
+		case r.Status.Role != replica.Leader:
+		case ageMS == nil:
+			lines += fmt.Sprintf("Cell %s has no backup.\n", r.Node.Cell)
+		default:
+			backedUp = true
+			lines += fmt.Sprintf("The backup of cell %s is %v old.\n", r.Node.Cell, (time.Duration(*ageMS) * time.Millisecond).Round(time.Second))
+		}
+	}
+	if backedUp {
+		fmt.Fprint(w, lines)
+	}
 }
 
 // printOpenIncidents does not go by a replica that may be behind.

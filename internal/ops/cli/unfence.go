@@ -8,17 +8,20 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"larchfield.example/unidose/internal/core/replica"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/node/replicad"
 	"larchfield.example/unidose/internal/ops/mover"
 	"larchfield.example/unidose/internal/ops/operator"
 	"larchfield.example/unidose/internal/setup/config"
 	"larchfield.example/unidose/internal/setup/layout"
+	"larchfield.example/unidose/internal/sys/sleep"
 	"larchfield.example/unidose/once/onceclient"
 )
 
@@ -108,6 +111,7 @@ is taken for fenced.`,
 		if err := repeatRevocations(ctx, operator.TokenStores{Deployment: deployment, Replicas: replicas, Patience: patience}, cell, *why, say); err != nil {
 			return err
 		}
+		awaitRollCall(asking, replicas, cell)
 		if err := replay.Run(ctx); err != nil {
 			return err
 		}
@@ -119,6 +123,18 @@ is taken for fenced.`,
 		return nil
 	})
 	return cmd
+}
+
+// awaitRollCall gives a cell that has just started time to hear its witnesses. Until it has, each replica shows as recovering.
+func awaitRollCall(ctx context.Context, replicas *onceclient.Client, cell *config.Cell) {
+	leads := func(member config.Replica) bool {
+		ctx, cancel := context.WithTimeout(ctx, time.Second)
+		defer cancel()
+		status, _ := replicas.Status(ctx, member.URL()) // One that is down does not lead.
+		return status.Role == replica.Leader
+	}
+	for !slices.ContainsFunc(cell.Replicas, leads) && sleep.For(ctx, 50*time.Millisecond) {
+	}
 }
 
 // logsInFolders returns a LABEL=FILE for each instance that has a file there, and is not among those given.

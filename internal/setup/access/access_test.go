@@ -25,7 +25,7 @@ func TestFirstTokenAllowsEverythingAndReplicasHoldOnlyItsDigest(t *testing.T) {
 	succeed(t, Init(hospitals, dir))
 	token, err := Token(dir)
 	succeed(t, err)
-	succeed(t, os.Remove(tokenFile(dir)))
+	succeed(t, os.Remove(TokenFile(dir)))
 	keeper, err := Load(hospitals, dir)
 	succeed(t, err)
 

@@ -27,7 +27,8 @@ const (
 	maxSignerBytes = 512
 )
 
-func tokenFile(dir string) string { return filepath.Join(dir, "token") }
+// TokenFile returns the path of the token that the commands use in dir.
+func TokenFile(dir string) string { return filepath.Join(dir, "token") }
 
 // Init makes the first token of the deployment in dir, which allows everything,
 // and keeps it where Token finds it. Any earlier tokens are forgotten.
@@ -35,16 +36,21 @@ func Init(a *app.Definition, dir string) error {
 	if err := os.WriteFile(DigestsFile(dir), []byte(a.Say(fileHeader)), 0o600); err != nil {
 		return err
 	}
-	token, err := Issue(a, dir, "operator", []string{AllTenants}, AllRoles())
+	return IssueOwn(a, dir, "operator")
+}
+
+// IssueOwn makes a token that allows everything, and keeps it where Token finds it.
+func IssueOwn(a *app.Definition, dir, name string) error {
+	token, err := Issue(a, dir, name, []string{AllTenants}, AllRoles())
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(tokenFile(dir), []byte(token+"\n"), 0o600)
+	return os.WriteFile(TokenFile(dir), []byte(token+"\n"), 0o600)
 }
 
 // Token returns the token that Init made.
 func Token(dir string) (string, error) {
-	text, err := os.ReadFile(tokenFile(dir))
+	text, err := os.ReadFile(TokenFile(dir))
 	return strings.TrimSpace(string(text)), err
 }
 

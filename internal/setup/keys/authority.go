@@ -65,7 +65,7 @@ func newSigner() (tls.Certificate, error) {
 // LoadAuthority reads the authority in dir. It passes over a key whose certificate
 // is not trusted, which an interrupted rotation may have left.
 func LoadAuthority(dir string) (*Authority, error) {
-	text, err := os.ReadFile(caKeyFile(dir))
+	text, err := os.ReadFile(CAKeyFile(dir))
 	if err != nil {
 		return nil, fmt.Errorf("loading the authority's key, which no host's bundle has: %w", err)
 	}
@@ -82,7 +82,7 @@ func LoadAuthority(dir string) (*Authority, error) {
 		}
 	}
 	if len(a.signers) == 0 {
-		return nil, fmt.Errorf("%s has no key for a certificate in %s", caKeyFile(dir), CAFile(dir))
+		return nil, fmt.Errorf("%s has no key for a certificate in %s", CAKeyFile(dir), CAFile(dir))
 	}
 	return a, nil
 }
@@ -96,7 +96,7 @@ func (a *Authority) writeKeys() error {
 		}
 		text = append(text, key...)
 	}
-	return write(caKeyFile(a.dir), text)
+	return write(CAKeyFile(a.dir), text)
 }
 
 // Issue gives the named node a new key, and a certificate for its name and for

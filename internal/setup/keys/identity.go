@@ -22,7 +22,8 @@ import (
 // CAFile returns the path of the PEM certificate that clients must trust.
 func CAFile(dir string) string { return filepath.Join(dir, "keys", "ca.pem") }
 
-func caKeyFile(dir string) string { return filepath.Join(dir, "keys", "ca.key") }
+// CAKeyFile returns the path of the authority's key.
+func CAKeyFile(dir string) string { return filepath.Join(dir, "keys", "ca.key") }
 
 // NodeFile returns the path of the named node's certificate and key.
 func NodeFile(dir, name string) string { return filepath.Join(dir, "keys", "nodes", name+".pem") }

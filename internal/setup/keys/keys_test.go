@@ -113,7 +113,7 @@ func TestLoadRefusesAMisplacedKey(t *testing.T) {
 
 func TestKeysAreForTheirOwnerOnly(t *testing.T) {
 	dir, _ := deploy(t)
-	for _, file := range []string{caKeyFile(dir), NodeFile(dir, "a1")} {
+	for _, file := range []string{CAKeyFile(dir), NodeFile(dir, "a1")} {
 		if info, err := os.Stat(file); err != nil || info.Mode().Perm() != 0o600 {
 			t.Errorf("%s: %v, %v", file, info, err)
 		}

@@ -115,6 +115,9 @@ func Init(a *app.Definition, dir string, options Options) (*config.Deployment, e
 	if err := IssueKeys(d); err != nil {
 		return nil, err
 	}
+	if err := keys.MakeBackupKey(dir); err != nil {
+		return nil, err
+	}
 	if err := access.Init(a, dir); err != nil {
 		return nil, err
 	}

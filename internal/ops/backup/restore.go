@@ -1,0 +1,154 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+
+	"larchfield.example/unidose/internal/node/dump"
+	"larchfield.example/unidose/internal/node/replicad"
+	"larchfield.example/unidose/internal/node/store"
+	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/internal/setup/keys"
+	"larchfield.example/unidose/internal/setup/layout"
+)
+
+// ErrNotEmpty refuses a folder that may hold something which the backup lacks.
+var ErrNotEmpty = errors.New("a data folder is not empty")
+
+// A Restore fills the empty data folders of the replicas whose keys the deployment's folder has. In a host's bundle those are that host's.
+type Restore struct {
+	Vault
+	Deployment *config.Deployment
+	// Cell, if set, is the only one to restore. Backup may then name another than its newest.
+	Cell, Backup string
+	Say          func(format string, args ...any)
+}
+
+// Run leaves alone a cell that has lost none of those folders. It writes nothing unless every other has lost them
+// all, and has a backup. After an error the process must end.
+func (r Restore) Run(ctx context.Context) error {
+	failed := make(chan error, 1)
+	fail := func(err error) {
+		select {
+		case failed <- err:
+		default:
+		}
+	}
+	go func() { fail(r.run(ctx, fail)) }() // A write to a disk that has failed may never return.
+	return <-failed
+}
+
+func (r Restore) run(ctx context.Context, fail func(error)) error {
+	lost, err := r.lostCells(fail)
+	if err != nil {
+		return err
+	}
+	for _, cell := range lost {
+		if err := r.withManifest(ctx, cell.Name, func(*Manifest) error { return nil }); err != nil {
+			return err
+		}
+	}
+	for _, cell := range lost {
+		if err := r.withManifest(ctx, cell.Name, func(m *Manifest) error { return r.fill(ctx, cell, m) }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+type lostCell struct {
+	*config.Cell
+	disks []store.Options
+}
+
+func (r Restore) lostCells(fail func(error)) (lost []lostCell, err error) {
+	d := r.Deployment
+	if _, err := d.Cell(r.Cell); r.Cell != "" && err != nil {
+		return nil, err
+	}
+	refusal := fmt.Errorf("%s has the key of no replica to restore", d.Dir)
+	var intact []string
+	for _, cell := range d.Cells {
+		var disks []store.Options
+		for _, member := range cell.Replicas {
+			if _, err := os.Stat(keys.NodeFile(d.Dir, member.Name)); err == nil || member.Host == "" {
+				disks = append(disks, replicad.StoreOptions(d, member, fail))
+			}
+		}
+		if disks == nil || r.Cell != "" && r.Cell != cell.Name {
+			continue
+		}
+		occupied, err := store.Occupied(disks)
+		if err != nil {
+			return nil, err
+		}
+		if occupied == nil {
+			lost = append(lost, lostCell{&cell, disks})
+			continue
+		}
+		refusal = fmt.Errorf("%w, and may be newer than the backup: %s. To restore cell %s all the same, stop its replicas and set those aside",
+			ErrNotEmpty, strings.Join(occupied, ", "), cell.Name)
+		if intact = append(intact, cell.Name); len(occupied) < len(disks) {
+			return nil, refusal
+		}
+	}
+	if lost == nil {
+		return nil, refusal
+	}
+	for _, name := range intact {
+		r.Say("cell %s: left alone, since none of its folders is empty", name)
+	}
+	return lost, nil
+}
+
+func (r Restore) withManifest(ctx context.Context, cell string, use func(*Manifest) error) (err error) {
+	useOwn := func(m *Manifest) error {
+		if err := m.CheckDeployment(r.Deployment); err != nil {
+			return err
+		}
+		return use(m)
+	}
+	if r.Backup == "" {
+		err = r.withNewest(ctx, cell, useOwn)
+	} else if m, unread := r.Manifest(ctx, cell, r.Backup); unread != nil {
+		err = unread
+	} else {
+		err = useOwn(m)
+	}
+	if err != nil {
+		return fmt.Errorf("cell %s: %w", cell, err)
+	}
+	return nil
+}
+
+// CheckDeployment fails if the backup is of another.
+func (m *Manifest) CheckDeployment(d *config.Deployment) error {
+	if m.Deployment != d.ID {
+		return fmt.Errorf("%w, %s, and %s is of %s", ErrOtherDeployment, m.Deployment, d.File(), d.ID)
+	}
+	return nil
+}
+
+func (r Restore) fill(ctx context.Context, cell lostCell, m *Manifest) error {
+	r.Say("cell %s: restoring %v", cell.Name, m)
+	if err := layout.SpendCharters(r.Deployment, cell.Cell); err != nil {
+		return err
+	}
+	if err := store.Restore(cell.disks, r.Deployment.App.Rules, m.Head, func(take func(dump.Piece) error) error {
+		return r.read(ctx, cell.Name, m.Objects, func(_ Object, piece dump.Piece) error {
+			if piece.Kind == configKind {
+				return nil
+			}
+			return take(piece)
+		})
+	}); err != nil {
+		return err
+	}
+	for _, disk := range cell.disks {
+		r.Say("cell %s: filled %s", cell.Name, disk.Dir)
+	}
+	return nil
+}
