@@ -43,7 +43,7 @@ type AnyCall interface {
 	since() int
 	replyFields() []string
 	shape() app.CallShape
-	decode(reply []byte, into *any, understood bool) error
+	checkReply(t *Task, reply []byte) error
 	agree(believed, truth []byte) bool
 	changedNothing(reply []byte) bool
 }
@@ -135,15 +135,13 @@ func (c *Call[Q, A]) Wait(t *Task) (reply A, err error) {
 	if !answered {
 		return reply, ErrNotYet
 	}
-	decoded, err := t.decodeReply(index, encoded, !t.task.MayDiffer())
-	if err != nil {
+	// A task keeps only a reply's bytes. To decode them again is quicker than to fetch a value from memory.
+	decoded := blank[A](t)
+	if c.reply.decode(encoded, decoded, !t.task.MayDiffer()) != nil {
 		t.task.Misused("the rules can no longer read the reply to " + c.Name())
 		return reply, ErrNotYet
 	}
-	if c.reply.references.anySet(decoded.value) {
-		decoded.forget()
-	}
-	return *decoded.value.(*A), nil
+	return *decoded, nil
 }
 
 // Expect says early whether the task will make the call. It is optional. If it will, the
@@ -209,14 +207,12 @@ func (c *Call[Q, A]) since() int { return c.firstVersion }
 
 func (c *Call[Q, A]) replyFields() []string { return c.reply.names }
 
-// decode leaves an *A in into, and uses the one that is there if there is one.
-func (c *Call[Q, A]) decode(encoded []byte, into *any, understood bool) error {
-	if reply, used := (*into).(*A); used {
-		*reply = *new(A)
-	} else {
-		*into = new(A)
+// checkReply uses the task's workspace, unless the task is nil.
+func (c *Call[Q, A]) checkReply(t *Task, encoded []byte) error {
+	if t == nil {
+		return c.reply.decode(encoded, new(A), false)
 	}
-	return c.reply.decode(encoded, *into, understood)
+	return c.reply.decode(encoded, blank[A](t), false)
 }
 
 func (c *Call[Q, A]) agree(believed, truth []byte) bool { return c.reply.agree(believed, truth) }

@@ -96,8 +96,8 @@ func encodeStored[V any](t *Task, name string, given V) []byte {
 }
 
 func decodeStored[V any](t *Task, name string, encoded []byte) (V, error) {
-	value := scratch[V](t)
-	if *value = *new(V); decodeWhole(t.copies.bytes(encoded), value) != nil {
+	value := blank[V](t)
+	if decodeWhole(t.copies.bytes(encoded), value) != nil {
 		t.task.Misused("the rules can't read a stored value of " + name)
 		return *value, ErrNotYet
 	}

@@ -32,7 +32,7 @@ func (r *rules[R]) Calls() []engine.CallSpec { return r.specs }
 
 func (r *rules[R]) CheckReply(call int, reply []byte) (err error) {
 	defer contain("decoding a reply", &err)
-	return r.App.Calls[call].decode(reply, new(any), false)
+	return r.App.Calls[call].checkReply(nil, reply)
 }
 
 func (r *rules[R]) ChangedNothing(call int, reply []byte) bool {
@@ -152,8 +152,7 @@ func (p *program[R]) Same(other engine.Program) bool {
 
 func (p *program[R]) Understands(call int, reply []byte) bool {
 	defer contain("decoding a reply", nil)
-	_, err := p.task.decodeReply(call, reply, false)
-	return err == nil
+	return p.task.calls[call].checkReply(&p.task, reply) == nil
 }
 
 func (p *program[R]) Agree(call int, believed, truth []byte) bool {
@@ -187,8 +186,8 @@ func (p *program[R]) Run(task *engine.Task) engine.Outcome {
 		task.Misused("the rules can't plan the request")
 		return engine.Outcome{}
 	}
-	request, read := scratch[R](t), decode
-	if *request = *new(R); task.MayDiffer() {
+	request, read := blank[R](t), decode
+	if task.MayDiffer() {
 		read = decodeWhole
 	}
 	if read(t.copies.bytes(task.Request), request) != nil {

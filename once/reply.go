@@ -16,19 +16,16 @@ import (
 
 // A replyShape is the fields of a reply, or of an object inside one, and their JSON names.
 type replyShape struct {
-	names      []string
-	fields     []jsonField
-	references references
+	names  []string
+	fields []jsonField
 }
 
-func shapeOf[A any]() (shape replyShape) {
+func shapeOf[A any]() replyShape {
 	reply := reflect.TypeFor[A]()
 	if reply.Kind() != reflect.Struct {
 		panic(fmt.Sprintf("once: a reply must be a struct, which %v is not", reply))
 	}
-	shape = shapeOfStruct(reply)
-	shape.references = referencesIn(reply)
-	return shape
+	return shapeOfStruct(reply)
 }
 
 func shapeOfStruct(kind reflect.Type) (shape replyShape) {

@@ -5,10 +5,9 @@ import (
 	"time"
 )
 
-// A decoded request or reply may serve several calls of the application's code, but a replica
-// that has restarted decodes it afresh. If the rules changed a slice or a map in one, the
-// two replicas would go on to make different calls. So the application is never given such
-// a value twice: it is decoded again.
+// One decoded request serves Plan, Check and Stamp, but a replica that has restarted decodes it
+// afresh for Plan. If the application changed a slice or a map in it, the two replicas would go on
+// to differ. So it is never given such a value twice: that is decoded again.
 
 // references has the path to each field of a type by which a copy of a value could change
 // the original.

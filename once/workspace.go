@@ -7,8 +7,7 @@ type workspace struct {
 	// values has a pointer to one value of each type that scratch was asked for.
 	values []any
 	// text is for a request, a note or a stored value, until that is copied.
-	text    [1024]byte
-	replies recentReplies
+	text [1024]byte
 	// goodNote is the last name that a note was found to be allowed.
 	goodNote string
 }
@@ -16,7 +15,7 @@ type workspace struct {
 // workspace makes one at its first use, since most programs only look at a record's request.
 func (t *Task) workspace() *workspace {
 	if t.space == nil {
-		t.space = &workspace{replies: make(recentReplies, len(t.calls))}
+		t.space = &workspace{}
 	}
 	return t.space
 }
@@ -32,6 +31,13 @@ func scratch[T any](t *Task) *T {
 	}
 	value := new(T)
 	space.values = append(space.values, value)
+	return value
+}
+
+// blank is scratch for a value that must be zero.
+func blank[T any](t *Task) *T {
+	value := scratch[T](t)
+	*value = *new(T)
 	return value
 }
 

@@ -1,9 +1,11 @@
 package pharmacy
 
 import (
+	"bytes"
 	"errors"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/segmentio/encoding/json"
 
@@ -120,10 +122,23 @@ func drugList(field []byte) ([]string, bool) {
 	if string(field) == "[]" {
 		return nil, true
 	}
-	var drugs []string
-	err := json.Unmarshal(field, &drugs)
+	drugs, err := texts(field)
 	for i, drug := range drugs {
 		drugs[i] = drugcode.Canonical(drug)
 	}
 	return drugs, err == nil && !slices.Contains(drugs, "")
+}
+
+// texts decodes a list. The usual one has no escapes or spaces, and needs no parser.
+func texts(list []byte) ([]string, error) {
+	inside, opens := bytes.CutPrefix(list, []byte(`["`))
+	if inside, closes := bytes.CutSuffix(inside, []byte(`"]`)); opens && closes {
+		all := strings.Split(string(inside), `","`)
+		if !slices.ContainsFunc(all, func(text string) bool { return strings.ContainsAny(text, `"\`) }) {
+			return all, nil
+		}
+	}
+	var all []string
+	err := json.Unmarshal(list, &all)
+	return all, err
 }

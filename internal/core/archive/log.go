@@ -8,6 +8,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"larchfield.example/unidose/internal/core/invariant"
+	"larchfield.example/unidose/internal/core/prefetch"
 )
 
 // A Log is the items that are stored, and after them those that are not yet. It is for one goroutine.
@@ -58,6 +59,7 @@ func (l *Log) Append(item Item) (slot uint64) {
 		b.full, b.tail = append(b.full, b.tail), b.tail[len(b.tail):]
 	}
 	l.last++
+	prefetch.Bytes(b.tail[len(b.tail):min(cap(b.tail), len(b.tail)+2*len(l.newest))])
 	return l.last
 }
 

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"math/rand/v2"
 	"reflect"
+	"strconv"
 	"testing"
 	"time"
 )
@@ -69,5 +70,35 @@ func TestTypesThatEncodingJSONTreatsSpeciallyAreLeftToIt(t *testing.T) {
 		if text, ok := Append(nil, pointer); ok {
 			t.Errorf("%T was written, as %s", pointer, text)
 		}
+	}
+}
+
+func TestATextEndsAtItsFirstByteThatIsNotPlain(t *testing.T) {
+	for c := range 256 {
+		for at := range 19 {
+			text, want := []byte(`~ !#%'=?[]0123456789"`), nowhere
+			if text[at] = byte(c); isPlain[c] {
+				want = len(text)
+			} else if c == '"' {
+				want = at + 1
+			}
+			if got := endOfText(text, 0); got != want {
+				t.Fatalf("%q ends at %d, want %d", text, got, want)
+			}
+		}
+	}
+}
+
+func BenchmarkMembers(b *testing.B) {
+	reply := []byte(`{"ref":"5f0c2a9be1d34477","listed":true,"max_daily":12,"interacts":[],"controlled":false,"price_cents":1234}`)
+	for _, names := range [][]string{nil, {"listed", "controlled", "max_daily", "price_cents", "interacts"}} {
+		b.Run(strconv.Itoa(len(names)), func(b *testing.B) {
+			for b.Loop() {
+				var values [5][]byte
+				if !Members(reply, names, values[:]) {
+					b.Fatal("it is not plain")
+				}
+			}
+		})
 	}
 }

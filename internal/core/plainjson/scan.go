@@ -7,7 +7,9 @@
 package plainjson
 
 import (
+	"encoding/binary"
 	"math"
+	"math/bits"
 	"strings"
 )
 
@@ -28,8 +30,8 @@ type scanner struct {
 	at   int
 }
 
-// These functions are given a place in a text, and return where something there ends, or nowhere. They are
-// about twice as quick as a scanner's methods, whose place is kept in memory.
+// These functions are given a place in a text, and return where something there ends, or nowhere. Unlike a
+// scanner's, their place stays in a register.
 
 // nowhere is beyond every text.
 const nowhere = math.MaxInt
@@ -53,6 +55,12 @@ func byteAt(text []byte, at int) byte {
 
 // endOfText is given the place after an opening quote.
 func endOfText(text []byte, at int) int {
+	for ; at <= len(text)-8; at += 8 {
+		if marks := markUnplain(binary.LittleEndian.Uint64(text[at:])); marks != 0 {
+			at += bits.TrailingZeros64(marks) / 8
+			break
+		}
+	}
 	for uint(at) < uint(len(text)) && isPlain[text[at]] {
 		at++
 	}
@@ -60,6 +68,14 @@ func endOfText(text []byte, at int) int {
 		return nowhere
 	}
 	return at + 1
+}
+
+// markUnplain sets the top bit of the first of eight bytes that is not plain, and of none before it.
+func markUnplain(word uint64) uint64 {
+	const ones = 0x0101010101010101
+	// Each of these is zero in a byte that matches. '"' and '&' differ by one bit, and so do '<' and '>'.
+	quote, angle, backslash := (word|4*ones)^'&'*ones, (word|2*ones)^'>'*ones, word^'\\'*ones
+	return ((quote - ones) | (angle - ones) | (backslash - ones) | (word - ' '*ones) | (word + ones) | word) & (0x80 * ones)
 }
 
 func endOfWord(text []byte, at int, word string) int {
