@@ -50,8 +50,8 @@ type Reader struct {
 	blockSlot uint64
 	// frame and bucket are memory to read into.
 	frame, bucket []byte
-	// errands is nil but in a Log that has expected something.
-	errands *errands
+	// readaheads is nil but in a Log that has expected something.
+	readaheads *readaheads
 }
 
 // Freeze returns the log as it is now, for any other goroutine. It reads nothing.
@@ -198,7 +198,7 @@ func (r *Reader) Named(group, name string, after uint64, ticket Ticket) iter.Seq
 func (r *Reader) named(group, name string, after uint64, ticket Ticket, yield func(Item) bool) {
 	h, more := r.hashOf(group, name), true
 	offer := func(item Item) bool { return item.Name != name || item.Group != group || yield(item) }
-	found, through := r.errands.finding(ticket, h, after)
+	found, through := r.readaheads.finding(ticket, h, after)
 	r.hashed(h, max(after, through), func(in *run, ordinal int) bool {
 		item, ok := r.read(in, ordinal)
 		more = ok && offer(item)

@@ -34,9 +34,9 @@ type Engine struct {
 	cohorts   *expiry.Queue
 	histories *shelf.Shelf
 	lineage   *lineage.Lineage
-	// lastRead is the memory of read, and errandUS the stamp of the entry before the last errand for histories.
-	lastRead []byte
-	errandUS int64
+	// lastRead is the memory of read, and readaheadUS the stamp of the entry before the last readahead for histories.
+	lastRead    []byte
+	readaheadUS int64
 
 	// state holds the scalars. Its epochs and tasks are kept elsewhere.
 	state   *wire.EngineState
@@ -144,6 +144,8 @@ func (e *Engine) apply(command *wire.Command) Receipt {
 		return e.cancel(kind.Cancel)
 	case *wire.Command_Override:
 		return e.override(kind.Override)
+	case *wire.Command_Notice:
+		e.expectRecords(kind.Notice)
 	case *wire.Command_Reply:
 		return Receipt{Refusal: e.reply(kind.Reply)}
 	case *wire.Command_BadReply:

@@ -742,6 +742,7 @@ type Command struct {
 	//	*Command_Closure
 	//	*Command_Cancel
 	//	*Command_Override
+	//	*Command_Notice
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -937,6 +938,15 @@ func (x *Command) GetOverride() *Override {
 	return nil
 }
 
+func (x *Command) GetNotice() *Notice {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Notice); ok {
+			return x.Notice
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -1009,6 +1019,10 @@ type Command_Override struct {
 	Override *Override `protobuf:"bytes,530,opt,name=override,proto3,oneof"`
 }
 
+type Command_Notice struct {
+	Notice *Notice `protobuf:"bytes,610,opt,name=notice,proto3,oneof"`
+}
+
 func (*Command_Admit) isCommand_Kind() {}
 
 func (*Command_Reply) isCommand_Kind() {}
@@ -1042,6 +1056,8 @@ func (*Command_Closure) isCommand_Kind() {}
 func (*Command_Cancel) isCommand_Kind() {}
 
 func (*Command_Override) isCommand_Kind() {}
+
+func (*Command_Notice) isCommand_Kind() {}
 
 // Act is a command that a person gives to a cell. The cell keeps it for good, with
 // who gave it, why and when.
@@ -1650,6 +1666,60 @@ func (x *Override) GetWhy() string {
 	return ""
 }
 
+// Notice says that a command about the stored task with this id will follow, so that each replica can
+// read its record ahead. It changes nothing.
+type Notice struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tenant        string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Id            string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Notice) Reset() {
+	*x = Notice{}
+	mi := &file_log_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Notice) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Notice) ProtoMessage() {}
+
+func (x *Notice) ProtoReflect() protoreflect.Message {
+	mi := &file_log_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Notice.ProtoReflect.Descriptor instead.
+func (*Notice) Descriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Notice) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *Notice) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
 // Reply answers a call. An empty body means void: it never happened and never will.
 type Reply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1672,7 +1742,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_log_proto_msgTypes[13]
+	mi := &file_log_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1684,7 +1754,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[13]
+	mi := &file_log_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1697,7 +1767,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{13}
+	return file_log_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Reply) GetCall() string {
@@ -1769,7 +1839,7 @@ type BadReply struct {
 
 func (x *BadReply) Reset() {
 	*x = BadReply{}
-	mi := &file_log_proto_msgTypes[14]
+	mi := &file_log_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1781,7 +1851,7 @@ func (x *BadReply) String() string {
 func (*BadReply) ProtoMessage() {}
 
 func (x *BadReply) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[14]
+	mi := &file_log_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1794,7 +1864,7 @@ func (x *BadReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BadReply.ProtoReflect.Descriptor instead.
 func (*BadReply) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{14}
+	return file_log_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *BadReply) GetCall() string {
@@ -1867,7 +1937,7 @@ type OpenEpoch struct {
 
 func (x *OpenEpoch) Reset() {
 	*x = OpenEpoch{}
-	mi := &file_log_proto_msgTypes[15]
+	mi := &file_log_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1879,7 +1949,7 @@ func (x *OpenEpoch) String() string {
 func (*OpenEpoch) ProtoMessage() {}
 
 func (x *OpenEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[15]
+	mi := &file_log_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1892,7 +1962,7 @@ func (x *OpenEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenEpoch.ProtoReflect.Descriptor instead.
 func (*OpenEpoch) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{15}
+	return file_log_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *OpenEpoch) GetSystem() string {
@@ -2004,7 +2074,7 @@ type Abilities struct {
 
 func (x *Abilities) Reset() {
 	*x = Abilities{}
-	mi := &file_log_proto_msgTypes[16]
+	mi := &file_log_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2016,7 +2086,7 @@ func (x *Abilities) String() string {
 func (*Abilities) ProtoMessage() {}
 
 func (x *Abilities) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[16]
+	mi := &file_log_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2029,7 +2099,7 @@ func (x *Abilities) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Abilities.ProtoReflect.Descriptor instead.
 func (*Abilities) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{16}
+	return file_log_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Abilities) GetRepeatable() bool {
@@ -2080,7 +2150,7 @@ type CloseEpoch struct {
 
 func (x *CloseEpoch) Reset() {
 	*x = CloseEpoch{}
-	mi := &file_log_proto_msgTypes[17]
+	mi := &file_log_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2092,7 +2162,7 @@ func (x *CloseEpoch) String() string {
 func (*CloseEpoch) ProtoMessage() {}
 
 func (x *CloseEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[17]
+	mi := &file_log_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2105,7 +2175,7 @@ func (x *CloseEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseEpoch.ProtoReflect.Descriptor instead.
 func (*CloseEpoch) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{17}
+	return file_log_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CloseEpoch) GetSystem() string {
@@ -2183,7 +2253,7 @@ type Forwarded struct {
 
 func (x *Forwarded) Reset() {
 	*x = Forwarded{}
-	mi := &file_log_proto_msgTypes[18]
+	mi := &file_log_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2195,7 +2265,7 @@ func (x *Forwarded) String() string {
 func (*Forwarded) ProtoMessage() {}
 
 func (x *Forwarded) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[18]
+	mi := &file_log_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2208,7 +2278,7 @@ func (x *Forwarded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forwarded.ProtoReflect.Descriptor instead.
 func (*Forwarded) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{18}
+	return file_log_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Forwarded) GetSystem() string {
@@ -2291,7 +2361,7 @@ type Unsent struct {
 
 func (x *Unsent) Reset() {
 	*x = Unsent{}
-	mi := &file_log_proto_msgTypes[19]
+	mi := &file_log_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2303,7 +2373,7 @@ func (x *Unsent) String() string {
 func (*Unsent) ProtoMessage() {}
 
 func (x *Unsent) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[19]
+	mi := &file_log_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2316,7 +2386,7 @@ func (x *Unsent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unsent.ProtoReflect.Descriptor instead.
 func (*Unsent) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{19}
+	return file_log_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Unsent) GetSystem() string {
@@ -2409,7 +2479,7 @@ type Resolve struct {
 
 func (x *Resolve) Reset() {
 	*x = Resolve{}
-	mi := &file_log_proto_msgTypes[20]
+	mi := &file_log_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2421,7 +2491,7 @@ func (x *Resolve) String() string {
 func (*Resolve) ProtoMessage() {}
 
 func (x *Resolve) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[20]
+	mi := &file_log_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2434,7 +2504,7 @@ func (x *Resolve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolve.ProtoReflect.Descriptor instead.
 func (*Resolve) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{20}
+	return file_log_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Resolve) GetReply() *Reply {
@@ -2557,7 +2627,7 @@ const file_log_proto_rawDesc = "" +
 	"\bCOMMANDS\x10\x00\x12\x0e\n" +
 	"\n" +
 	"ADMISSIONS\x10\x01\x12\v\n" +
-	"\aREPLIES\x10\x02\"\xa4\x06\n" +
+	"\aREPLIES\x10\x02\"\xd0\x06\n" +
 	"\aCommand\x12&\n" +
 	"\x05admit\x18\x01 \x01(\v2\x0e.unidose.AdmitH\x00R\x05admit\x12&\n" +
 	"\x05reply\x18\x02 \x01(\v2\x0e.unidose.ReplyH\x00R\x05reply\x120\n" +
@@ -2577,7 +2647,8 @@ const file_log_proto_rawDesc = "" +
 	"\bevidence\x18< \x01(\v2\x11.unidose.EvidenceH\x00R\bevidence\x12,\n" +
 	"\aclosure\x18= \x01(\v2\x10.unidose.ClosureH\x00R\aclosure\x12*\n" +
 	"\x06cancel\x18\xfc\x02 \x01(\v2\x0f.unidose.CancelH\x00R\x06cancel\x120\n" +
-	"\boverride\x18\x92\x04 \x01(\v2\x11.unidose.OverrideH\x00R\boverrideB\x06\n" +
+	"\boverride\x18\x92\x04 \x01(\v2\x11.unidose.OverrideH\x00R\boverride\x12*\n" +
+	"\x06notice\x18\xe2\x04 \x01(\v2\x0f.unidose.NoticeH\x00R\x06noticeB\x06\n" +
 	"\x04kind\"\xa4\x05\n" +
 	"\x03Act\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x0e\n" +
@@ -2624,7 +2695,10 @@ const file_log_proto_rawDesc = "" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x0e\n" +
 	"\x02by\x18\x03 \x01(\tR\x02by\x12\x12\n" +
 	"\x04door\x18\x04 \x01(\tR\x04door\x12\x10\n" +
-	"\x03why\x18\x05 \x01(\tR\x03why\"\xb3\x01\n" +
+	"\x03why\x18\x05 \x01(\tR\x03why\"0\n" +
+	"\x06Notice\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\"\xb3\x01\n" +
 	"\x05Reply\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\tR\x04call\x12\x12\n" +
 	"\x04body\x18\x02 \x01(\fR\x04body\x12\x18\n" +
@@ -2719,7 +2793,7 @@ func file_log_proto_rawDescGZIP() []byte {
 }
 
 var file_log_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_log_proto_goTypes = []any{
 	(Section_Kind)(0),    // 0: unidose.Section.Kind
 	(*Entry)(nil),        // 1: unidose.Entry
@@ -2735,77 +2809,79 @@ var file_log_proto_goTypes = []any{
 	(*Admit)(nil),        // 11: unidose.Admit
 	(*Cancel)(nil),       // 12: unidose.Cancel
 	(*Override)(nil),     // 13: unidose.Override
-	(*Reply)(nil),        // 14: unidose.Reply
-	(*BadReply)(nil),     // 15: unidose.BadReply
-	(*OpenEpoch)(nil),    // 16: unidose.OpenEpoch
-	(*Abilities)(nil),    // 17: unidose.Abilities
-	(*CloseEpoch)(nil),   // 18: unidose.CloseEpoch
-	(*Forwarded)(nil),    // 19: unidose.Forwarded
-	(*Unsent)(nil),       // 20: unidose.Unsent
-	(*Resolve)(nil),      // 21: unidose.Resolve
-	(*Placement)(nil),    // 22: unidose.Placement
-	(*Instances)(nil),    // 23: unidose.Instances
-	(*CellVersion)(nil),  // 24: unidose.CellVersion
-	(*ClockReading)(nil), // 25: unidose.ClockReading
-	(*MoveStep)(nil),     // 26: unidose.MoveStep
-	(*Events)(nil),       // 27: unidose.Events
-	(*Testimony)(nil),    // 28: unidose.Testimony
-	(*ReplayStep)(nil),   // 29: unidose.ReplayStep
-	(*Evidence)(nil),     // 30: unidose.Evidence
-	(*Closure)(nil),      // 31: unidose.Closure
-	(*ConfirmTime)(nil),  // 32: unidose.ConfirmTime
-	(*Fence)(nil),        // 33: unidose.Fence
-	(*Revocations)(nil),  // 34: unidose.Revocations
-	(*Tokens)(nil),       // 35: unidose.Tokens
-	(*Raise)(nil),        // 36: unidose.Raise
+	(*Notice)(nil),       // 14: unidose.Notice
+	(*Reply)(nil),        // 15: unidose.Reply
+	(*BadReply)(nil),     // 16: unidose.BadReply
+	(*OpenEpoch)(nil),    // 17: unidose.OpenEpoch
+	(*Abilities)(nil),    // 18: unidose.Abilities
+	(*CloseEpoch)(nil),   // 19: unidose.CloseEpoch
+	(*Forwarded)(nil),    // 20: unidose.Forwarded
+	(*Unsent)(nil),       // 21: unidose.Unsent
+	(*Resolve)(nil),      // 22: unidose.Resolve
+	(*Placement)(nil),    // 23: unidose.Placement
+	(*Instances)(nil),    // 24: unidose.Instances
+	(*CellVersion)(nil),  // 25: unidose.CellVersion
+	(*ClockReading)(nil), // 26: unidose.ClockReading
+	(*MoveStep)(nil),     // 27: unidose.MoveStep
+	(*Events)(nil),       // 28: unidose.Events
+	(*Testimony)(nil),    // 29: unidose.Testimony
+	(*ReplayStep)(nil),   // 30: unidose.ReplayStep
+	(*Evidence)(nil),     // 31: unidose.Evidence
+	(*Closure)(nil),      // 32: unidose.Closure
+	(*ConfirmTime)(nil),  // 33: unidose.ConfirmTime
+	(*Fence)(nil),        // 34: unidose.Fence
+	(*Revocations)(nil),  // 35: unidose.Revocations
+	(*Tokens)(nil),       // 36: unidose.Tokens
+	(*Raise)(nil),        // 37: unidose.Raise
 }
 var file_log_proto_depIdxs = []int32{
 	5,  // 0: unidose.Entry.settings:type_name -> unidose.Settings
-	22, // 1: unidose.Entry.placement:type_name -> unidose.Placement
+	23, // 1: unidose.Entry.placement:type_name -> unidose.Placement
 	2,  // 2: unidose.Entry.first_windows:type_name -> unidose.FirstWindow
-	23, // 3: unidose.Entry.instances:type_name -> unidose.Instances
-	24, // 4: unidose.Entry.first_version:type_name -> unidose.CellVersion
-	24, // 5: unidose.Entry.common_version:type_name -> unidose.CellVersion
-	25, // 6: unidose.Entry.clocks:type_name -> unidose.ClockReading
+	24, // 3: unidose.Entry.instances:type_name -> unidose.Instances
+	25, // 4: unidose.Entry.first_version:type_name -> unidose.CellVersion
+	25, // 5: unidose.Entry.common_version:type_name -> unidose.CellVersion
+	26, // 6: unidose.Entry.clocks:type_name -> unidose.ClockReading
 	6,  // 7: unidose.Entry.proposals:type_name -> unidose.Proposal
 	4,  // 8: unidose.Entry.decided:type_name -> unidose.Digest
 	3,  // 9: unidose.Entry.comparison:type_name -> unidose.Comparison
 	7,  // 10: unidose.Proposal.sections:type_name -> unidose.Section
 	0,  // 11: unidose.Section.kind:type_name -> unidose.Section.Kind
 	11, // 12: unidose.Command.admit:type_name -> unidose.Admit
-	14, // 13: unidose.Command.reply:type_name -> unidose.Reply
-	15, // 14: unidose.Command.bad_reply:type_name -> unidose.BadReply
-	16, // 15: unidose.Command.open_epoch:type_name -> unidose.OpenEpoch
-	18, // 16: unidose.Command.close_epoch:type_name -> unidose.CloseEpoch
-	19, // 17: unidose.Command.forwarded:type_name -> unidose.Forwarded
-	20, // 18: unidose.Command.unsent:type_name -> unidose.Unsent
-	21, // 19: unidose.Command.resolve:type_name -> unidose.Resolve
+	15, // 13: unidose.Command.reply:type_name -> unidose.Reply
+	16, // 14: unidose.Command.bad_reply:type_name -> unidose.BadReply
+	17, // 15: unidose.Command.open_epoch:type_name -> unidose.OpenEpoch
+	19, // 16: unidose.Command.close_epoch:type_name -> unidose.CloseEpoch
+	20, // 17: unidose.Command.forwarded:type_name -> unidose.Forwarded
+	21, // 18: unidose.Command.unsent:type_name -> unidose.Unsent
+	22, // 19: unidose.Command.resolve:type_name -> unidose.Resolve
 	9,  // 20: unidose.Command.act:type_name -> unidose.Act
-	26, // 21: unidose.Command.move:type_name -> unidose.MoveStep
-	27, // 22: unidose.Command.events:type_name -> unidose.Events
-	28, // 23: unidose.Command.testimony:type_name -> unidose.Testimony
-	29, // 24: unidose.Command.replay:type_name -> unidose.ReplayStep
-	30, // 25: unidose.Command.evidence:type_name -> unidose.Evidence
-	31, // 26: unidose.Command.closure:type_name -> unidose.Closure
+	27, // 21: unidose.Command.move:type_name -> unidose.MoveStep
+	28, // 22: unidose.Command.events:type_name -> unidose.Events
+	29, // 23: unidose.Command.testimony:type_name -> unidose.Testimony
+	30, // 24: unidose.Command.replay:type_name -> unidose.ReplayStep
+	31, // 25: unidose.Command.evidence:type_name -> unidose.Evidence
+	32, // 26: unidose.Command.closure:type_name -> unidose.Closure
 	12, // 27: unidose.Command.cancel:type_name -> unidose.Cancel
 	13, // 28: unidose.Command.override:type_name -> unidose.Override
-	5,  // 29: unidose.Act.change_settings:type_name -> unidose.Settings
-	23, // 30: unidose.Act.assign:type_name -> unidose.Instances
-	32, // 31: unidose.Act.confirm_time:type_name -> unidose.ConfirmTime
-	33, // 32: unidose.Act.unfence:type_name -> unidose.Fence
-	34, // 33: unidose.Act.revoke_keys:type_name -> unidose.Revocations
-	35, // 34: unidose.Act.merge_tokens:type_name -> unidose.Tokens
-	10, // 35: unidose.Act.hold_calls:type_name -> unidose.HoldCalls
-	36, // 36: unidose.Act.raise:type_name -> unidose.Raise
-	26, // 37: unidose.Act.move:type_name -> unidose.MoveStep
-	29, // 38: unidose.Act.replay:type_name -> unidose.ReplayStep
-	17, // 39: unidose.OpenEpoch.abilities:type_name -> unidose.Abilities
-	14, // 40: unidose.Resolve.reply:type_name -> unidose.Reply
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	14, // 29: unidose.Command.notice:type_name -> unidose.Notice
+	5,  // 30: unidose.Act.change_settings:type_name -> unidose.Settings
+	24, // 31: unidose.Act.assign:type_name -> unidose.Instances
+	33, // 32: unidose.Act.confirm_time:type_name -> unidose.ConfirmTime
+	34, // 33: unidose.Act.unfence:type_name -> unidose.Fence
+	35, // 34: unidose.Act.revoke_keys:type_name -> unidose.Revocations
+	36, // 35: unidose.Act.merge_tokens:type_name -> unidose.Tokens
+	10, // 36: unidose.Act.hold_calls:type_name -> unidose.HoldCalls
+	37, // 37: unidose.Act.raise:type_name -> unidose.Raise
+	27, // 38: unidose.Act.move:type_name -> unidose.MoveStep
+	30, // 39: unidose.Act.replay:type_name -> unidose.ReplayStep
+	18, // 40: unidose.OpenEpoch.abilities:type_name -> unidose.Abilities
+	15, // 41: unidose.Resolve.reply:type_name -> unidose.Reply
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -2841,6 +2917,7 @@ func file_log_proto_init() {
 		(*Command_Closure)(nil),
 		(*Command_Cancel)(nil),
 		(*Command_Override)(nil),
+		(*Command_Notice)(nil),
 	}
 	file_log_proto_msgTypes[8].OneofWrappers = []any{
 		(*Act_ChangeSettings)(nil),
@@ -2857,14 +2934,14 @@ func file_log_proto_init() {
 		(*Act_Vouch)(nil),
 		(*Act_Replay)(nil),
 	}
-	file_log_proto_msgTypes[17].OneofWrappers = []any{}
+	file_log_proto_msgTypes[18].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_log_proto_rawDesc), len(file_log_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

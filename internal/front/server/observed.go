@@ -6,6 +6,7 @@ import (
 
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/replica"
+	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/node/gate"
 	"larchfield.example/unidose/internal/node/metrics"
 	"larchfield.example/unidose/internal/node/replicad"
@@ -71,5 +72,9 @@ func (n observedNode) observe(ctx context.Context, answer replica.Answer, starte
 // waitsLong reports whether the request is a tenant's task, cancellation or read. Those are what
 // pile up, and an operator must be able to act even with a token that has too many.
 func waitsLong(request *replica.Request) bool {
-	return request.HasTasks() || request.Command.GetCancel() != nil || request.Command.GetOverride() != nil || request.OwnedOnly
+	switch request.Command.GetKind().(type) {
+	case *wire.Command_Cancel, *wire.Command_Override, *wire.Command_Notice:
+		return true
+	}
+	return request.HasTasks() || request.OwnedOnly
 }

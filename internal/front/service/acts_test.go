@@ -26,15 +26,7 @@ func (s shareTaker) Do(_ context.Context, request *replica.Request, _ time.Durat
 func TestAnAdminsFloodCannotUseUpTheShareOfTheOneWhoRevokesIt(t *testing.T) {
 	dir, taker := t.TempDir(), shareTaker{shares: map[string]bool{}}
 	for _, name := range []string{"thief", "operator"} {
-		secret, err := access.Issue(pharmacy.Definition, dir, name, []string{access.AllTenants}, access.AllRoles())
-		if err != nil {
-			t.Fatal(err)
-		}
-		keeper, err := access.Load(pharmacy.Definition, dir)
-		if err != nil {
-			t.Fatal(err)
-		}
-		grant, _ := keeper.Check(secret) // A refused one takes no share, which fails the test.
+		grant := adminGrant(t, dir, name)
 		front := service.New(pharmacy.Definition, taker)
 		_, _ = front.Tokens(t.Context(), grant)
 		_ = front.Act(t.Context(), grant, &wire.Act{Id: 1, Why: "a test"})
@@ -42,4 +34,17 @@ func TestAnAdminsFloodCannotUseUpTheShareOfTheOneWhoRevokesIt(t *testing.T) {
 	if len(taker.shares) != 2 {
 		t.Errorf("two admins took the shares %v", taker.shares)
 	}
+}
+
+func adminGrant(t *testing.T, dir, name string) access.Grant {
+	secret, err := access.Issue(pharmacy.Definition, dir, name, []string{access.AllTenants}, access.AllRoles())
+	if err != nil {
+		t.Fatal(err)
+	}
+	keeper, err := access.Load(pharmacy.Definition, dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	grant, _ := keeper.Check(secret) // A refused one takes no share, which fails the test.
+	return grant
 }

@@ -39,6 +39,9 @@ func (s Service) Cancel(ctx context.Context, grant access.Grant, tenant, id, why
 		return nil, err
 	}
 	began := time.Now()
+	if err := s.giveNoticeIfStored(ctx, grant, tenant, id, wait); err != nil {
+		return nil, err
+	}
 	cancel := &wire.Cancel{Tenant: tenant, Id: id, By: grant.Name, Door: grant.Door, Why: why, Particulars: particulars}
 	answer := s.commandAs(ctx, grant, tenant, &wire.Command{Kind: &wire.Command_Cancel{Cancel: cancel}}, wait)
 	stored, err := s.cancellationIn(grant, answer)

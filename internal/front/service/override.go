@@ -18,6 +18,9 @@ func (s Service) Override(ctx context.Context, grant access.Grant, tenant, id, w
 		return nil, err
 	}
 	deadline := time.Now().Add(wait)
+	if err := s.giveNoticeIfStored(ctx, grant, tenant, id, wait); err != nil {
+		return nil, err
+	}
 	command := &wire.Command{Kind: &wire.Command_Override{Override: &wire.Override{Tenant: tenant, Id: id, By: grant.Name, Door: grant.Door, Why: why}}}
 	send := func() (*record.Record, error) {
 		return s.outcome(grant, s.commandAs(ctx, grant, tenant, command, max(0, time.Until(deadline))))

@@ -37,12 +37,16 @@ func (s Service) answerResend(ctx context.Context, grant access.Grant, tenant, i
 	if !s.stored.HasRecord(tenant, id) {
 		return nil, nil
 	}
+	took := time.Since(began)
 	task, err := s.lookUp(ctx, grant, tenant, id, max(wait, resendGrace))
 	if errors.Is(err, ErrUnavailable) {
 		return nil, err
 	}
-	if task == nil || !engine.IsPlainResend(s.App.Rules, &task.Task, senderOf(grant).Door, request) {
+	if task == nil {
 		return nil, nil
+	}
+	if !engine.IsPlainResend(s.App.Rules, &task.Task, senderOf(grant).Door, request) {
+		return nil, s.giveNotice(ctx, grant, tenant, id, took, wait)
 	}
 	if err := s.noteResend(grant, task); err != nil {
 		return nil, err

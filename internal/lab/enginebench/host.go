@@ -28,7 +28,7 @@ type host struct {
 	meter
 	engine  *engine.Engine
 	store   *store.Store
-	errands store.Errands
+	readaheads store.Readaheads
 	index   uint64
 	systems []string
 	// voted has the number of the last vote that was sent, for each system.
@@ -130,7 +130,7 @@ func (h *host) turn(f frame) error {
 		return err
 	}
 	h.index++
-	h.errands.Run(h.engine)
+	h.readaheads.Run(h.engine)
 	applied := h.spent.Entries.add(began)
 	for _, r := range h.reads {
 		h.findings = append(h.findings, h.find(r))
@@ -178,7 +178,7 @@ func (h *host) finishReads() error {
 	began := now()
 	frozen := h.store.Freeze()
 	defer frozen.Close()
-	view := h.engine.View(frozen)
+	view := h.engine.ViewOfArchive()
 	defer h.spent.Views.add(h.spent.Reads.add(began))
 	for i, r := range h.reads {
 		if found := &h.findings[i]; r.id != "" {

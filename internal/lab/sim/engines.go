@@ -28,7 +28,7 @@ func (r *replicaNode) runJob() {
 	finish := func() {
 		r.cell.logged.take(r.job)
 		r.job.Run()
-		r.runErrand()
+		r.runReadahead()
 		r.job = nil
 		r.core.JobDone()
 	}
@@ -40,11 +40,11 @@ func (r *replicaNode) runJob() {
 	}
 }
 
-// runErrand has some replicas read ahead always, some never, and one by turns. They must all decide alike.
-func (r *replicaNode) runErrand() {
+// runReadahead has some replicas read ahead always, some never, and one by turns. They must all decide alike.
+func (r *replicaNode) runReadahead() {
 	e := r.job.Engine()
-	if errand, needed := e.TakeErrand(); needed && r.id+e.LastPosition()%2 <= 3 {
-		errand.Run()
+	if readahead, needed := e.TakeReadahead(); needed && r.id+e.LastPosition()%2 <= 3 {
+		readahead.Run()
 	}
 }
 

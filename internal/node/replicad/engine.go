@@ -13,7 +13,7 @@ func (n *Node) runJob(job *replica.Job) error {
 	began := time.Now()
 	n.jobEdges.Add(1)
 	job.Run()
-	n.errands.Run(job.Engine())
+	n.readaheads.Run(job.Engine())
 	n.jobEdges.Add(1)
 	n.loop.Stalls.Note(stall.Engine, began, time.Now())
 	n.loop.Do(n.jobDone)

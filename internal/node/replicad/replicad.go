@@ -58,7 +58,7 @@ type Node struct {
 
 	quota       quota
 	scans       *scanQueue
-	errands     store.Errands
+	readaheads  store.Readaheads
 	askedStatus atomic.Pointer[statusReading]
 	standing    atomic.Pointer[standing]
 	// These are the engine's, as of the last flush.

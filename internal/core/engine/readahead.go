@@ -1,35 +1,45 @@
 package engine
 
 import (
+	"strings"
+
 	"larchfield.example/unidose/internal/core/archive"
 	"larchfield.example/unidose/internal/core/shelf"
+	"larchfield.example/unidose/internal/core/wire"
 )
 
 // Every task waits while the engine reads a file. So the engine asks for what it will need as soon as it
 // knows, and whoever runs it has that read on another goroutine. No result depends on whether that happens.
 
-// An Errand is the reading that an engine has asked for.
-type Errand struct {
-	records, entries *archive.Errand
+// A Readahead is the reading that an engine has asked for.
+type Readahead struct {
+	records, entries *archive.Readahead
 	spareReads       int
 }
 
-// TakeErrand is for between two entries. It reports false if there is nothing to read.
-func (e *Engine) TakeErrand() (errand Errand, needed bool) {
+// TakeReadahead is for between two entries. It reports false if there is nothing to read.
+func (e *Engine) TakeReadahead() (readahead Readahead, needed bool) {
 	// The rules may read other tags than they claim, but don't say which. To read a thousand entries a second
 	// costs little, and covers whole histories in a cell so quiet that its pages could be cold.
 	const usPerSpareRead, maxSpareReads = 1000, 2000
-	errand = Errand{records: e.table.records.TakeErrand(), entries: e.table.entries.TakeErrand()}
-	if errand.entries != nil {
-		errand.spareReads, e.errandUS = int(min((e.stampUS-e.errandUS)/usPerSpareRead, maxSpareReads)), e.stampUS
+	readahead = Readahead{records: e.table.records.TakeReadahead(), entries: e.table.entries.TakeReadahead()}
+	if readahead.entries != nil {
+		readahead.spareReads, e.readaheadUS = int(min((e.stampUS-e.readaheadUS)/usPerSpareRead, maxSpareReads)), e.stampUS
 	}
-	return errand, errand != Errand{}
+	return readahead, readahead != Readahead{}
 }
 
 // Run may be called once, on any goroutine, and at any time or never.
-func (errand Errand) Run() {
-	errand.entries.Run(errand.spareReads)
-	errand.records.Run(0)
+func (readahead Readahead) Run() {
+	readahead.entries.Run(readahead.spareReads)
+	readahead.records.Run(0)
+}
+
+// expectRecords takes in those of the task's overrides, which a cancellation covers.
+func (e *Engine) expectRecords(notice *wire.Notice) {
+	for overrides := range MaxOverrides + 1 {
+		e.table.records.ExpectLatest(notice.GetTenant(), notice.GetId()+strings.Repeat(OverrideSuffix, overrides))
+	}
 }
 
 // expectRead is for a claim of a task that was just admitted. The ticket is for read and prefetchRead.

@@ -8,7 +8,7 @@ import (
 	"testing"
 )
 
-// An expecter expects lookups, and has their errands run at once, beside the log, or never.
+// An expecter expects lookups, and has their readaheads run at once, beside the log, or never.
 type expecter struct {
 	random   *rand.Rand
 	expected []expectation
@@ -26,12 +26,12 @@ func (x *expecter) check(log *Log, m model, others *sync.WaitGroup) error {
 		x.expected = append(x.expected, expectation{like, log.Expect(like.Group, like.Name, slot())})
 		log.ExpectLatest(like.Group, like.Name)
 	}
-	switch errand := log.TakeErrand(); x.random.IntN(4) {
+	switch readahead := log.TakeReadahead(); x.random.IntN(4) {
 	case 0:
 	case 1:
-		others.Go(func() { errand.Run(10) })
+		others.Go(func() { readahead.Run(10) })
 	default:
-		errand.Run(10)
+		readahead.Run(10)
 	}
 	for range 8 {
 		e, after := x.expected[x.random.IntN(len(x.expected))], slot()
@@ -69,7 +69,7 @@ func (f countedFile) ReadAt(into []byte, at int64) (int, error) {
 	return f.File.ReadAt(into, at)
 }
 
-func TestALookupWhoseErrandIsDoneReadsNoFile(t *testing.T) {
+func TestALookupWhoseReadaheadIsDoneReadsNoFile(t *testing.T) {
 	memory, m := filled()
 	folder := countedFolder{memory, new(int)}
 	w, err := Open(Options{Folder: folder}, memory[manifestInMemory])
@@ -78,7 +78,7 @@ func TestALookupWhoseErrandIsDoneReadsNoFile(t *testing.T) {
 	for _, item := range m.items {
 		ticket := log.Expect(item.Group, item.Name, item.Slot-1)
 		log.ExpectLatest(item.Group, item.Name)
-		log.TakeErrand().Run(0)
+		log.TakeReadahead().Run(0)
 		*folder.reads = 0
 		named := slices.Collect(log.Named(item.Group, item.Name, item.Slot-1, ticket))
 		if _, found := log.Latest(item.Group, item.Name); !found || len(named) == 0 || *folder.reads > 0 {

@@ -10,11 +10,11 @@ import (
 )
 
 // A log's goroutine often knows of a lookup long before it needs the answer. It then has another goroutine
-// run an errand, which searches the log as it was, files and all. Items never change, so only the slots
-// that were filled since are left to search. An errand that is late, fails or is never run changes no answer.
+// run a readahead, which searches the log as it was, files and all. Items never change, so only the slots
+// that were filled since are left to search. A readahead that is late, fails or is never run changes no answer.
 
-// An Errand is some lookups that are made ahead of time.
-type Errand struct {
+// A Readahead is some lookups that are made ahead of time.
+type Readahead struct {
 	// reader is the log up to the slot through.
 	reader  *Reader
 	through uint64
@@ -31,27 +31,27 @@ type want struct {
 	start, end uint32
 }
 
-// A Ticket leads to what an errand has found. Any ticket, or zero, may be given with any lookup.
+// A Ticket leads to what a readahead has found. Any ticket, or zero, may be given with any lookup.
 //
-// It has the name's hash, and below that the errand's number and the want's.
+// It has the name's hash, and below that the readahead's number and the want's.
 type Ticket uint64
 
 const (
 	wantBits = 14
-	// keptErrands last for a quarter of a second even if one is taken each millisecond.
-	keptErrands = 1 << (ordinalBits - wantBits)
-	// An errand keeps up to leastFoundBytes, or foundBytesPerWant if that is more.
+	// keptReadaheads last for a quarter of a second even if one is taken each millisecond.
+	keptReadaheads = 1 << (ordinalBits - wantBits)
+	// A readahead keeps up to leastFoundBytes, or foundBytesPerWant if that is more.
 	leastFoundBytes, foundBytesPerWant = 128 << 10, 1 << 10
 	maxHeldTickets                     = 1024
 )
 
-func (t Ticket) hash() hash  { return hash(t &^ ordinalMask) }
-func (t Ticket) errand() int { return int(t&ordinalMask) >> wantBits }
-func (t Ticket) want() int   { return int(t & (1<<wantBits - 1)) }
+func (t Ticket) hash() hash     { return hash(t &^ ordinalMask) }
+func (t Ticket) readahead() int { return int(t&ordinalMask) >> wantBits }
+func (t Ticket) want() int      { return int(t & (1<<wantBits - 1)) }
 
-// errands are a log's latest.
-type errands struct {
-	taken [keptErrands]*Errand
+// readaheads are a log's latest.
+type readaheads struct {
+	taken [keptReadaheads]*Readahead
 	// The wants are gathered for taken[next].
 	wants []want
 	next  int
@@ -61,10 +61,10 @@ type errands struct {
 
 // Expect says that Named will soon be asked for that name, in the slots after that one or fewer.
 func (l *Log) Expect(group, name string, after uint64) Ticket {
-	if l.errands == nil {
-		l.errands = &errands{}
+	if l.readaheads == nil {
+		l.readaheads = &readaheads{}
 	}
-	list, groupHash := l.errands, l.secret.ofGroup(group)
+	list, groupHash := l.readaheads, l.secret.ofGroup(group)
 	h, number := l.secret.within(groupHash, name), len(list.wants)
 	if number == 1<<wantBits {
 		return Ticket(h)
@@ -76,29 +76,29 @@ func (l *Log) Expect(group, name string, after uint64) Ticket {
 // ExpectLatest says that Latest will soon be asked for that name.
 func (l *Log) ExpectLatest(group, name string) {
 	ticket := l.Expect(group, name, 0)
-	if list := l.errands; list.held == nil || len(list.held) == maxHeldTickets {
+	if list := l.readaheads; list.held == nil || len(list.held) == maxHeldTickets {
 		list.held = map[hash]Ticket{}
 	}
-	l.errands.held[ticket.hash()] = ticket
+	l.readaheads.held[ticket.hash()] = ticket
 }
 
-// TakeErrand returns one for the lookups that were expected since the last, or nil if there are none.
-func (l *Log) TakeErrand() *Errand {
-	list := l.errands
+// TakeReadahead returns one for the lookups that were expected since the last, or nil if there are none.
+func (l *Log) TakeReadahead() *Readahead {
+	list := l.readaheads
 	if list == nil || len(list.wants) == 0 {
 		return nil
 	}
-	errand, oldest := &Errand{reader: l.Freeze(), through: l.last, wants: list.wants}, list.taken[list.next]
-	list.taken[list.next], list.next, list.wants = errand, (list.next+1)%keptErrands, nil
-	if oldest != nil && oldest.done.Load() && cap(oldest.wants) <= 4*len(errand.wants) {
+	readahead, oldest := &Readahead{reader: l.Freeze(), through: l.last, wants: list.wants}, list.taken[list.next]
+	list.taken[list.next], list.next, list.wants = readahead, (list.next+1)%keptReadaheads, nil
+	if oldest != nil && oldest.done.Load() && cap(oldest.wants) <= 4*len(readahead.wants) {
 		list.wants = oldest.wants[:0]
 	}
-	return errand
+	return readahead
 }
 
 // Run may be called once, on any goroutine. Afterwards it reads up to spareItems of the names' groups, which
-// leaves those in the page cache for a lookup of another name. A nil errand does nothing.
-func (e *Errand) Run(spareItems int) {
+// leaves those in the page cache for a lookup of another name. A nil readahead does nothing.
+func (e *Readahead) Run(spareItems int) {
 	if e == nil {
 		return
 	}
@@ -122,7 +122,7 @@ func (e *Errand) Run(spareItems int) {
 	}
 }
 
-func (e *Errand) find(r *Reader, w *want) {
+func (e *Readahead) find(r *Reader, w *want) {
 	start, room := len(e.found), max(leastFoundBytes, foundBytesPerWant*len(e.wants))
 	r.hashed(w.name, w.after, func(in *run, ordinal int) bool {
 		encoded, ok := r.peek(in, ordinal)
@@ -153,37 +153,37 @@ func (r *Reader) warm(w want, reads int) int {
 	return reads
 }
 
-// wantOf returns nil unless the ticket's errand is done.
-func (list *errands) wantOf(ticket Ticket) (*Errand, *want) {
+// wantOf returns nil unless the ticket's readahead is done.
+func (list *readaheads) wantOf(ticket Ticket) (*Readahead, *want) {
 	if list == nil || ticket == 0 {
 		return nil, nil
 	}
-	errand := list.taken[ticket.errand()]
-	if errand == nil || !errand.done.Load() || ticket.want() >= len(errand.wants) {
+	readahead := list.taken[ticket.readahead()]
+	if readahead == nil || !readahead.done.Load() || ticket.want() >= len(readahead.wants) {
 		return nil, nil
 	}
-	return errand, &errand.wants[ticket.want()]
+	return readahead, &readahead.wants[ticket.want()]
 }
 
 // finding returns at least the items with that hash in the slots after that one, up to the slot through.
-// That is zero if no errand has found them.
-func (list *errands) finding(ticket Ticket, h hash, after uint64) (found []byte, through uint64) {
+// That is zero if no readahead has found them.
+func (list *readaheads) finding(ticket Ticket, h hash, after uint64) (found []byte, through uint64) {
 	if ticket.hash() != h && list != nil {
 		ticket = list.held[h]
 	}
-	errand, w := list.wantOf(ticket)
+	readahead, w := list.wantOf(ticket)
 	if w == nil || w.name != h || w.after > after {
 		return nil, 0
 	}
-	return errand.found[w.start:w.end], errand.through
+	return readahead.found[w.start:w.end], readahead.through
 }
 
 // PrefetchExpected has the processor fetch what a lookup with that ticket will need first.
 func (l *Log) PrefetchExpected(ticket Ticket) {
 	runs := l.runs
-	if errand, w := l.errands.wantOf(ticket); w != nil {
+	if readahead, w := l.readaheads.wantOf(ticket); w != nil {
 		prefetch.Of(w)
-		runs = l.runsAfter(errand.through)
+		runs = l.runsAfter(readahead.through)
 	}
 	prefetchIn(runs, ticket.hash())
 }
