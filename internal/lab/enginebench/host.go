@@ -26,11 +26,11 @@ func storeIn(dir string) string { return filepath.Join(dir, "store") }
 type host struct {
 	link
 	meter
-	engine  *engine.Engine
-	store   *store.Store
+	engine     *engine.Engine
+	store      *store.Store
 	readaheads store.Readaheads
-	index   uint64
-	systems []string
+	index      uint64
+	systems    []string
 	// voted has the number of the last vote that was sent, for each system.
 	voted []uint64
 	// writing is nil unless a checkpoint is on its way to the disk.
