@@ -32,7 +32,7 @@ var pure = map[string]string{
 	"internal/core/pace":       "",
 	"internal/core/prefetch":   "unsafe",
 	"internal/core/placement":  "wire",
-	"internal/core/engine":     "archive breaker lineage outbound celltime expiry shelf invariant fair placement wire batch hash/maphash unsafe",
+	"internal/core/engine":     "archive breaker lineage outbound celltime expiry shelf invariant fair placement wire batch prefetch slab index roster lanes text reflect unsafe",
 	"internal/core/replica":    "celltime invariant engine lineage etcdraft fair latency pace placement wire batch",
 	"internal/core/shim":       "invariant latency pace wire batch",
 	"internal/core/wire/batch": "unsafe",
@@ -42,8 +42,13 @@ var pure = map[string]string{
 	"pharmacy/drugcode":        "",
 
 	"internal/core/engine/breaker":  "wire",
+	"internal/core/engine/outbound": "wire batch prefetch",
 	"internal/core/engine/lineage":  "wire",
-	"internal/core/engine/outbound": "wire batch",
+	"internal/core/engine/lanes":    "index slab prefetch",
+	"internal/core/engine/index":    "prefetch hash/maphash",
+	"internal/core/engine/text":     "prefetch unsafe",
+	"internal/core/engine/roster":   "",
+	"internal/core/engine/slab":     "",
 }
 
 // pureLibraries are what any of them may import.
@@ -66,7 +71,7 @@ var pureFunctions = map[string][]string{
 }
 
 // seededFile may hash with a random seed, as a map does. It lets no hash out.
-const seededFile = "internal/core/engine/nameindex.go"
+const seededFile = "internal/core/engine/index/index.go"
 
 var loadAll = sync.OnceValues(func() ([]*packages.Package, error) {
 	// `go test` caches a pass until a file that the test looked at changes.

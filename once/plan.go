@@ -62,15 +62,13 @@ func (p *Plan) reset(calls []AnyCall) {
 	p.plan = engine.Plan{Undated: true, Claims: p.claimSpace[:0], Lanes: append(p.laneSpace[:0], make([]string, len(calls))...)}
 }
 
-const maxClaims = 64
-
 func (p *Plan) claim(claim engine.Claim) {
 	clashes := func(other engine.Claim) bool { return other.State == claim.State && other.History != claim.History }
 	switch {
 	case slices.Contains(p.plan.Claims, claim): // As in a transfer from an account to itself.
 	case slices.ContainsFunc(p.plan.Claims, clashes):
 		panic("once: a State and a History are both named " + claim.State)
-	case len(p.plan.Claims) == maxClaims:
+	case len(p.plan.Claims) == engine.MaxClaims:
 		panic("once: a task has too many claims")
 	default:
 		p.plan.Claims = append(p.plan.Claims, claim)

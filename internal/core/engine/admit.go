@@ -2,11 +2,9 @@ package engine
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"larchfield.example/unidose/internal/core/wire"
-	"larchfield.example/unidose/internal/core/wire/batch"
 )
 
 // Receipt is the engine's answer to one command.
@@ -116,9 +114,10 @@ func (e *Engine) admit(admit *wire.Admit) Receipt {
 	if refusal := e.Serves(admit.Tenant); refusal != Accepted {
 		return Receipt{Refusal: refusal, Owner: e.Owner(admit.Tenant)}
 	}
-	request := slices.Clone(admit.Request)
+	e.prefetchBlank()
+	request := admit.Request
 	program, err := e.startProgram(request)
-	key := indexKey(admit.Tenant, admit.Id)
+	key := taskKey{admit.Tenant, admit.Id}
 	running, at := e.locate(key)
 	if receipt, known := e.resend(admit, key, running, at, program); known {
 		return receipt
@@ -135,7 +134,8 @@ func (e *Engine) admit(admit *wire.Admit) Receipt {
 	if e.stage(admit.Tenant) == wire.Move_FROZEN {
 		return Receipt{Refusal: Moving}
 	}
-	if !e.directory.routeOf(admit.Tenant).isWhole() {
+	tenant := e.loadOf(admit.Tenant)
+	if !tenant.route.isWhole() {
 		return Receipt{Refusal: Unserved}
 	}
 	if dated := program.Date(e.state.NowMs); dated != nil {
@@ -144,34 +144,34 @@ func (e *Engine) admit(admit *wire.Admit) Receipt {
 			return Receipt{Refusal: Malformed}
 		}
 	}
-	plan := program.Plan()
+	plan := e.planLanes(tenant, program.Plan())
 	if refusal := e.checkDate(admit.Tenant, plan.DatedNS); refusal != Accepted && !plan.Undated {
 		return Receipt{Refusal: refusal, TimelyUS: plan.DatedNS/1000 - e.state.Settings.GetAheadMs()*1000}
 	}
 	if receipt := e.checkValidity(plan.Validity, cmp.Or(plan.SentNS, plan.DatedNS)); receipt.Refusal != Accepted {
 		return receipt
 	}
-	if cause := e.lacksRoom(admit.Tenant); cause != "" {
+	if cause := e.lacksRoom(tenant); cause != "" {
 		return Receipt{Refusal: Overloaded, Why: cause}
 	}
-	wait, full := e.surveyLanes(admit.Tenant, plan)
+	wait, full := e.surveyLanes(tenant, plan)
 	if full {
 		return Receipt{Refusal: Overloaded, Why: CauseLane}
 	}
 
 	e.state.LastAdmission++
-	task := e.blankTask()
-	task.Cell, task.Admission, task.Moves = e.cell, e.state.LastAdmission, e.Moves(admit.Tenant)
-	task.PlacedBy, task.Door, task.Version = e.keepName(admit.By), e.keepName(admit.Door), e.state.Version.GetRules()
-	// The key is a copy of both names.
-	task.key, task.Tenant, task.Id = key, key[1:1+len(admit.Tenant)], key[len(key)-len(admit.Id):]
-	task.Request, task.AdmittedMs, task.StampUs, task.HoldsClaims = request, e.state.NowMs, e.stampUS, true
+	task := e.blankTask(tenant, admit.Id)
+	task.cell, task.Admission, task.Moves = e.cellName, e.state.LastAdmission, e.Moves(admit.Tenant)
+	task.keep(&task.requestText, request)
+	task.keepText(&task.placedByText, admit.By)
+	task.keepText(&task.doorText, admit.Door)
+	task.AdmittedMs, task.StampUs, task.HoldsClaims, task.Version = e.state.NowMs, e.stampUS, true, e.state.Version.GetRules()
 	task.LookbackMs = e.lookbackMS(admit.Tenant, e.state.Settings.GetWindowMs())
-	for i := range task.calls {
-		task.calls[i].Stage = wire.Call_PLANNED
+	for i := range task.callCount() {
+		task.call(i).Stage = wire.Call_PLANNED
 	}
 	task.takeOvertaking(at)
-	e.enter(task, program)
+	e.enterLanes(task, plan)
 	if e.state.Settings.GetTotal() {
 		task.takePosition()
 		task.foreseeRound()
@@ -208,135 +208,12 @@ func (e *Engine) checkDate(tenant string, datedNS int64) Refusal {
 }
 
 // lacksRoom returns the cause for which any new task of the tenant is refused, or "".
-func (e *Engine) lacksRoom(tenant string) (cause string) {
+func (e *Engine) lacksRoom(tenant *tenantLoad) (cause string) {
 	switch {
-	case !e.share.Room(tenant, int(e.state.Settings.GetMaxInFlight())), e.isBacklogged(tenant):
+	case !e.hasShareLeft(tenant, int(e.state.Settings.GetMaxInFlight())), e.isBacklogged(tenant):
 		return CauseCell
-	case e.owesTooMuch(tenant):
+	case e.owesTooMuch(tenant.name):
 		return CauseDeferred
 	}
 	return ""
-}
-
-// surveyLanes returns what a new task would wait for in its lanes, and whether that is too much.
-func (e *Engine) surveyLanes(tenant string, plan *Plan) (wait outlook, full bool) {
-	for _, claim := range plan.Claims {
-		if set := e.findLanes(e.stateKey(tenant, claim)); set != nil {
-			l := &set.lanes[0]
-			if l.isFullFor(claim.Tag) {
-				return wait, true
-			}
-			wait.addPlaced(l.lastWith(claim.Tag), true)
-			wait.addReserved(l.newestWith(claim.Tag), true)
-		}
-	}
-	if e.state.Settings.Total {
-		return wait, false // Its one lane belongs to all tenants, and isBacklogged shares it out.
-	}
-	var set *laneSet
-	var looked string
-	route := e.directory.routeOf(tenant)
-	for i, spec := range e.calls {
-		name, inLane := e.laneOf(plan, i, route[spec.system.index])
-		if !inLane {
-			continue
-		}
-		if name != looked {
-			set, looked = e.findLanes(e.callLanesKey(tenant, name)), name
-		}
-		if set == nil {
-			continue
-		}
-		l, stepped := &set.lanes[spec.system.index], route[spec.system.index].IsStepped()
-		if stepped && l.claims >= maxSteppedLane || l.claims >= maxPipelinedLane {
-			return wait, true
-		}
-		wait.addPlaced(l.last, stepped)
-		wait.addReserved(l.newest, stepped)
-	}
-	return wait, e.isChainTooLong(tenant, wait)
-}
-
-// isFullFor is for the lane of a stored value. A claim that is only reserved may have any tag,
-// and one whose task is at either end of a wait across tags may be in one line with this one too.
-func (l *lane) isFullFor(tag string) bool {
-	if l.claims < maxSteppedLane {
-		return false
-	}
-	alike, reserved, others, longest := l.claims, l.claims, map[string]int{}, 0
-	for c := range l.all() {
-		if reserved--; c.tag != tag && !c.task.WaitedAcrossTags {
-			others[c.tag]++
-			alike, longest = alike-1, max(longest, others[c.tag])
-		}
-	}
-	if reserved > 0 {
-		alike += longest // Those tasks have yet to show which line they will join.
-	}
-	return alike >= maxSteppedLane || l.claims >= maxStateLane
-}
-
-// blankTask returns a task with one of each call, and nothing else.
-func (e *Engine) blankTask() *Task {
-	task := e.spareTasks.take()
-	if task == nil {
-		task = &Task{}
-	} else {
-		*task = Task{}
-	}
-	task.engine, task.CallNames = e, e.callNames
-	task.claims, task.Notes, task.replies = task.claimSpace[:0], task.noteSpace[:0], task.replySpace[:0]
-	task.Reads, task.ReadMarks = task.readSpace[:0], task.markSpace[:0]
-	task.calls, task.Calls = slices.Grow(task.callSpace[:0], len(e.calls))[:len(e.calls)], task.wireSpace[:0]
-	for i := range e.calls {
-		call := &task.calls[i]
-		call.task, call.spec = task, &e.calls[i]
-		task.Calls = append(task.Calls, &call.Call)
-	}
-	return task
-}
-
-// enter puts a new or restored task in flight, and reserves its room in its lanes.
-func (e *Engine) enter(task *Task, program Program) {
-	if e.program == nil {
-		e.program, _ = e.rules.Start(task.Request) // The task's own may be of an older version.
-	}
-	plan := &task.planSpace
-	*plan = *program.Plan()
-	plan.Claims, plan.Lanes = append(task.planClaims[:0], plan.Claims...), append(task.planLanes[:0], plan.Lanes...)
-	task.plan, task.mark = plan, markOf(task.Tenant, plan.Subject)
-	task.number = cmp.Or(task.Resumed, task.Admission)
-	e.tasks.Set(task.number, task)
-	e.byName.add(&task.named, task.key, task)
-	e.share.Take(task.Tenant)
-	if task.OpensRound {
-		e.rounds.add(task)
-	}
-	e.chains.count(task, +1)
-
-	task.claims = append(task.claims, make([]claim, len(plan.Claims))...)
-	for i := 0; task.HoldsClaims && i < len(plan.Claims); i++ {
-		e.openLanes(e.stateKey(task.Tenant, plan.Claims[i])).lanes[0].reserve(&task.claims[i], task, nil)
-		task.claims[i].tag = plan.Claims[i].Tag
-		if task.ticket == 0 {
-			task.ticket = e.expectRead(task.Tenant, plan.Claims[i], task.windowStartMS(e.state.Settings.GetWindowMs()))
-		}
-	}
-	var set *laneSet
-	var opened string
-	route := e.directory.routeOf(task.Tenant)
-	for i := range task.calls {
-		call := &task.calls[i]
-		if call.instance = route[call.spec.system.index]; call.wasSent() {
-			call.check = batch.CheckOf(call.scratchID())
-		}
-		if name, inLane := e.laneOf(plan, i, call.instance); inLane && call.unfinished() && !call.LeftLane {
-			if name != opened { // A task's calls mostly share one set.
-				set, opened = e.openLanes(e.callLanesKey(task.Tenant, name)), name
-			}
-			set.lanes[call.spec.system.index].reserve(&call.claim, task, call)
-		}
-		call.count(+1)
-	}
-	e.wake(task)
 }

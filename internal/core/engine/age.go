@@ -28,8 +28,8 @@ func (e *Engine) lookbackMS(tenant string, windowMS int64) int64 {
 }
 
 // windowStartMS is where the window began when the task was admitted. A shelter that has gone since still counts.
-func (t *Task) windowStartMS(windowMS int64) int64 {
-	return min(t.AdmittedMs-windowMS-t.LookbackMs, t.engine.before(t.Tenant, t.AdmittedMs, windowMS))
+func (t liveTask) windowStartMS(windowMS int64) int64 {
+	return min(t.AdmittedMs-windowMS-t.LookbackMs, t.engine.before(t.tenantName(), t.AdmittedMs, windowMS))
 }
 
 // outlivedMS is the latest admission whose entries no task of a tenant can find recent any more, if it

@@ -42,11 +42,10 @@ func (e *Engine) amend(incident *wire.Incident) {
 		entry := Entry{ID: id, AdmittedMS: incident.AdmittedMs, Tag: claim.Tag, Value: change.Value, Incident: incident.Id}
 		entry.Rank = uint64(e.state.NowMs) // After those that a move has brought.
 		e.addEntry(tenant, claim, entry)
-		if set := e.findLanes(e.stateKey(tenant, claim)); set != nil {
-			for reader := range set.lanes[0].all() {
-				reader.task.StaleReads = true
-				e.wake(reader.task)
-			}
+		for c := range e.lanes.Queue(e.claimLane(tenant, claim)) {
+			reader := e.claimant(c)
+			reader.StaleReads = true
+			e.wake(reader)
 		}
 	}
 }

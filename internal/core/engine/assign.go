@@ -112,50 +112,50 @@ func (e *Engine) checkUnderWay(d *directory) error {
 		}
 	}
 	var keys []string
-	var tied *call
-	for task := range e.tasks.all() {
-		for i := range task.calls {
-			call := &task.calls[i]
-			if !call.unfinished() || e.leaves(d, task.Tenant, call.spec.system) == nil {
+	var tied call
+	for task := range e.allTasks() {
+		for i := range task.callCount() {
+			call := task.call(i)
+			if !call.unfinished() || e.leaves(d, task.tenantName(), call.spec.system) == nil {
 				continue
 			}
 			if call.inDoubt() {
-				return fmt.Errorf("%s has a call in doubt at %s: settle that first", task.Tenant, call.instance.label)
+				return fmt.Errorf("%s has a call in doubt at %s: settle that first", task.tenantName(), call.instance().label)
 			}
-			if keys = append(keys, call.switchoverKey()); tied == nil && call.isTied(d) {
+			if keys = append(keys, call.switchoverKey()); !tied.exists() && call.isTied(d) {
 				tied = call
 			}
 		}
 	}
-	if tied == nil {
+	if !tied.exists() {
 		return nil
 	}
 	e.beginSwitchover(keys)
-	return fmt.Errorf("%s has a call under way at %s: %s", tied.task.Tenant, tied.instance.label, AssignAgain)
+	return fmt.Errorf("%s has a call under way at %s: %s", tied.task.tenantName(), tied.instance().label, AssignAgain)
 }
 
 // isTied reports whether an unfinished call can't follow its tenant to the instance in the draft.
-func (c *call) isTied(d *directory) bool {
+func (c call) isTied(d *directory) bool {
 	switch {
 	case c.task.engine.state.Settings.GetTotal():
 		return true // It would come after calls with later positions in that instance's log.
-	case d.routeOf(c.task.Tenant)[c.spec.system.index].Instance == nobody && !c.task.canFail():
+	case d.routeOf(c.task.tenantName())[c.spec.system.index].Instance == nobody && !c.task.canFail():
 		return true
 	}
 	return c.hasBegun()
 }
 
 // hasBegun reports whether the task has made an attempt at any call to this one's system.
-func (c *call) hasBegun() bool {
-	for i := range c.task.calls {
-		if other := &c.task.calls[i]; other.instance == c.instance && (other.Epoch != 0 || other.made()) {
+func (c call) hasBegun() bool {
+	for i := range c.task.callCount() {
+		if other := c.task.call(i); other.instance() == c.instance() && (other.Epoch != 0 || other.made()) {
 			return true
 		}
 	}
 	return false
 }
 
-func (c *call) switchoverKey() string { return c.task.Tenant + "/" + c.spec.system.name }
+func (c call) switchoverKey() string { return c.task.tenantName() + "/" + c.spec.system.name }
 
 // beginSwitchover adds to the tenants that wait already, which may have no task left by which to be found.
 func (e *Engine) beginSwitchover(keys []string) {
@@ -167,7 +167,7 @@ func (e *Engine) beginSwitchover(keys []string) {
 	e.state.Switchover = &wire.Switchover{Keys: slices.Compact(keys), UntilTick: e.state.Ticks + switchoverTicks}
 }
 
-func (c *call) awaitsSwitchover() bool {
+func (c call) awaitsSwitchover() bool {
 	switchover := c.task.engine.state.Switchover
 	if switchover == nil || c.hasBegun() {
 		return false
@@ -197,10 +197,10 @@ func (e *Engine) replaceDirectory(d *directory) {
 		}
 	}
 	e.useDirectory(d)
-	for task := range e.tasks.all() {
+	for task := range e.allTasks() {
 		task.stopWaiting()
-		for i := range task.calls {
-			task.calls[i].follow(d.routeOf(task.Tenant)[e.calls[i].system.index])
+		for i := range task.callCount() {
+			task.call(i).follow(d.routeOf(task.tenantName())[e.calls[i].system.index])
 		}
 	}
 	e.state.Switchover = nil
@@ -229,17 +229,17 @@ func (e *Engine) withdraw(in *instance, next *wire.Instance) {
 }
 
 // follow takes the call to its tenant's instance.
-func (c *call) follow(in *instance) {
+func (c call) follow(in *instance) {
 	e := c.task.engine
-	if c.instance == in {
+	if c.instance() == in {
 		return
 	}
 	c.count(-1)
-	c.instance = in
-	if c.claim.lane != nil && e.state.Settings.GetTotal() { // There each instance has its own lane.
-		e.leave(&c.claim)
-		e.openLanes(e.callLanesKey(c.task.Tenant, in.label)).lanes[in.system.index].reserve(&c.claim, c.task, c)
-		c.claim.join()
+	c.servedBy = in.ref
+	if c.claim != 0 && e.state.Settings.GetTotal() { // There each instance has its own lane.
+		c.leaveLane()
+		c.reserve(new(e.callLaneKey("", "", in)))
+		e.lanes.Join(c.claim, c.task.Position)
 	}
 	c.count(+1)
 }

@@ -9,9 +9,9 @@ type Attention struct{ InDoubt, Incidents int }
 func (e *Engine) Attention() map[string]Attention {
 	all := map[string]Attention{}
 	for _, task := range e.tasksInDoubt() {
-		own := all[task.Tenant]
+		own := all[task.tenantName()]
 		own.InDoubt++
-		all[strings.Clone(task.Tenant)] = own
+		all[strings.Clone(task.tenantName())] = own
 	}
 	for _, incident := range e.state.Incidents {
 		if e.isOpen(incident) {

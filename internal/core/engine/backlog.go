@@ -34,8 +34,8 @@ type allowance struct{ percent, ratio int64 }
 var likelyWork, possibleWork = allowance{40, 6}, allowance{48, 12}
 
 // isBacklogged reports whether a new task of the tenant would wait too long.
-func (e *Engine) isBacklogged(tenant string) bool {
-	for _, in := range e.directory.routeOf(tenant) {
+func (e *Engine) isBacklogged(tenant *tenantLoad) bool {
+	for _, in := range tenant.route {
 		if e.parksFor(in) {
 			continue
 		}
@@ -67,7 +67,7 @@ func (e *Engine) isDoneWithout(in *instance) bool {
 	return in.fewNeedIt() && e.outOfReach(in) && e.state.Ticks > in.breaker.LostTick()+e.briefOutageTicks()
 }
 
-func (e *Engine) overfills(tenant string, in *instance) bool {
+func (e *Engine) overfills(tenant *tenantLoad, in *instance) bool {
 	if e.isDoneWithout(in) {
 		return false
 	}
@@ -77,7 +77,7 @@ func (e *Engine) overfills(tenant string, in *instance) bool {
 }
 
 // likelyWaitUS is how long the system's likely work holds up a new task of the tenant, less some calls that are counted elsewhere.
-func (e *Engine) likelyWaitUS(tenant string, in *instance, counted int) int64 {
+func (e *Engine) likelyWaitUS(tenant *tenantLoad, in *instance, counted int) int64 {
 	needed, planned := e.callsOf(tenant, in)
 	length := max(0, in.Needed+in.likely(in.Planned)-counted)
 	return likelyWork.turns(length, needed+in.likely(planned), e.sureWindow(in)) * e.turnUS(in)
@@ -89,12 +89,12 @@ const jointPercent = 45
 // areTooManyRounds judges the rounds that a new task would wait for, of which its tenant holds so many.
 // They may begin only once the longest backlog has cleared. So the part of jointPercent which that takes
 // is lost to their allowance too. It counts for no more than likelyWork, so a flood leaves others a few rounds.
-func (e *Engine) areTooManyRounds(tenant string, a allowance, rounds, held int, roundUS int64) bool {
+func (e *Engine) areTooManyRounds(tenant *tenantLoad, a allowance, rounds, held int, roundUS int64) bool {
 	if rounds == 0 {
 		return false
 	}
 	var backlogUS int64
-	for _, in := range e.directory.routeOf(tenant) {
+	for _, in := range tenant.route {
 		if !e.parksFor(in) && !e.isDoneWithout(in) {
 			backlogUS = max(backlogUS, e.likelyWaitUS(tenant, in, in.likely(rounds))) // A round stands for one task's call.
 		}
@@ -106,7 +106,7 @@ func (e *Engine) areTooManyRounds(tenant string, a allowance, rounds, held int, 
 // overfillsProbation is for a system that tasks have been sparing: they need it, act, and then have
 // nothing to tell it, as when a bin is empty. Such a probe ends no probation, so the tasks go on one
 // at a time even once the system is back.
-func (e *Engine) overfillsProbation(tenant string, in *instance) bool {
+func (e *Engine) overfillsProbation(tenant *tenantLoad, in *instance) bool {
 	// In lanes, the many tasks that don't need the system pass that queue, and must not be refused for it.
 	if !in.breaker.OnProbation() || !in.breaker.IsSpared() || in.fewNeedIt() && !e.state.Settings.GetTotal() {
 		return false
@@ -118,15 +118,15 @@ func (e *Engine) overfillsProbation(tenant string, in *instance) bool {
 func (in *instance) fewNeedIt() bool { return in.Health.SkippedPpm > maxSkippedPPM }
 
 // callsOf counts the tenant's needed calls to the system, and as many as it may have planned.
-func (e *Engine) callsOf(tenant string, in *instance) (needed, planned int) {
-	needed = in.needers.Held(tenant)
-	return needed, min(in.Planned, max(0, e.share.Held(tenant)-needed))
+func (e *Engine) callsOf(tenant *tenantLoad, in *instance) (needed, planned int) {
+	needed = int(tenant.needed[in.system.index])
+	return needed, min(in.Planned, max(0, tenant.tasks-needed))
 }
 
 // countSpared comes just before a call is dropped.
-func (c *call) countSpared() {
+func (c call) countSpared() {
 	if c.Stage == wire.Call_NEEDED && c.task.hasActed() {
-		c.instance.breaker.Spare()
+		c.instance().breaker.Spare()
 	}
 }
 
@@ -136,11 +136,11 @@ func (in *instance) likely(planned int) int {
 }
 
 // countUse follows the change that shows whether a planned call is needed.
-func (c *call) countUse() {
-	switch h := c.instance.Health; {
+func (c call) countUse() {
+	switch h := c.instance().Health; {
 	case c.Stage != wire.Call_DROPPED:
 		h.SkippedPpm -= h.SkippedPpm / skipSamples
-	case c.task.Result != Failed:
+	case c.task.result() != Failed:
 		h.SkippedPpm += (million - h.SkippedPpm) / skipSamples
 	}
 }
@@ -154,14 +154,14 @@ func (e *Engine) callMS(in *instance) int64 { return tickMS * int64(e.timeAt(in)
 
 // timeTurn follows a good reply to a call that is out. The sample is capped, because the
 // cell's time also runs while the cell stalls.
-func (c *call) timeTurn() {
-	e, h := c.task.engine, c.instance.Health
+func (c call) timeTurn() {
+	e, h := c.task.engine, c.instance().Health
 	if !c.counted.IsAwaited() {
 		return
 	}
-	samples := min(max(minTurnSamples, turnWindows*e.sureWindow(c.instance)), maxTurnSamples)
+	samples := min(max(minTurnSamples, turnWindows*e.sureWindow(c.instance())), maxTurnSamples)
 	h.TurnSamples = min(max(h.TurnSamples, firstTurnSamples)+1, uint32(samples))
-	tookUS, turnUS := 1000*min(max(0, e.state.NowMs-c.Binding.BoundMs), 2*e.callMS(c.instance)), e.turnUS(c.instance)
+	tookUS, turnUS := 1000*min(max(0, e.state.NowMs-c.Binding.BoundMs), 2*e.callMS(c.instance())), e.turnUS(c.instance())
 	h.TurnUs = turnUS + (tookUS-turnUS)/int64(h.TurnSamples)
-	h.InRound = h.InRound || c.task.HoldsClaims && (len(c.task.Reads) > 0 || !c.spec.Harmless)
+	h.InRound = h.InRound || c.task.HoldsClaims && (c.task.hasRead() || !c.spec.Harmless)
 }

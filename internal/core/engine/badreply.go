@@ -14,14 +14,14 @@ const Unreadable = `"unreadable"`
 
 func (e *Engine) badReply(bad *wire.BadReply) Refusal {
 	switch call := e.boundCall(bad.Call); {
-	case call == nil && bad.Performed:
+	case !call.exists() && bad.Performed:
 		late := &wire.Reply{Call: bad.Call, Body: bad.Abridged, Shim: bad.Shim, Instance: bad.Instance}
 		if len(late.Body) == 0 {
 			late.Body = []byte(Unreadable)
 		}
 		return e.lateReply(late)
-	case call == nil, !wentTo(&call.Call, bad.Instance):
-	case !entitled(bad.Shim, false, call.Binding):
+	case !call.exists(), !wentTo(call.madeTo(), bad.Instance):
+	case !entitled(bad.Shim, false, call.heardBy()):
 		return Unentitled
 	default:
 		call.takeBadReply(bad)
@@ -29,15 +29,15 @@ func (e *Engine) badReply(bad *wire.BadReply) Refusal {
 	return Accepted
 }
 
-func (c *call) takeBadReply(bad *wire.BadReply) {
-	e, b := c.task.engine, c.Binding
+func (c call) takeBadReply(bad *wire.BadReply) {
+	e, b := c.task.engine, &c.Binding
 	switch {
-	case b.BadReplies > 0:
+	case c.rare().BadReplies > 0:
 	case len(bad.Abridged) > 0 && c.reader().understands(bad.Abridged):
 		// Its only fault is its length, or that it is not final, so the system is at work.
-		c.instance.breaker.GoodReply()
+		c.instance().breaker.GoodReply()
 		e.hear(c)
-	case c.instance.breaker.BadReply():
+	case c.instance().breaker.BadReply():
 		e.hearBadly(c)
 	}
 	if c.isRepeatable() {
@@ -46,9 +46,9 @@ func (c *call) takeBadReply(bad *wire.BadReply) {
 	}
 	c.change(func() {
 		if !b.InDoubt {
-			b.InDoubt, b.DoubtTick = true, e.state.Ticks
+			b.InDoubt, c.ownRare().DoubtTick = true, e.state.Ticks
 		}
-		b.BadReplies++
+		c.ownRare().BadReplies++
 		b.Performed, b.Endless = b.Performed || bad.Performed, b.Endless || bad.Endless
 		c.LeftLane = c.LeftLane || c.mayLeaveLane()
 	})
@@ -57,7 +57,7 @@ func (c *call) takeBadReply(bad *wire.BadReply) {
 		c.overtake()
 	}
 	if c.LeftLane {
-		e.leave(&c.claim)
+		c.leaveLane()
 	}
 }
 
@@ -68,13 +68,13 @@ func (c *call) takeBadReply(bad *wire.BadReply) {
 // to make in another lane, such as a ledger entry after a charge, the later tasks would
 // only be stuck there, and past their point of no return. And in total ordering none of
 // them could end.
-func (c *call) mayLeaveLane() bool {
+func (c call) mayLeaveLane() bool {
 	e := c.task.engine
-	if !c.Binding.Performed || c.claim.lane == nil || e.state.Settings.GetTotal() {
+	if !c.Binding.Performed || c.claim == 0 || e.state.Settings.GetTotal() {
 		return false
 	}
-	for i := range c.task.calls {
-		if other := &c.task.calls[i]; other != c && other.unfinished() && c.task.plan.Lanes[i] != "" {
+	for i := range c.task.callCount() {
+		if other := c.task.call(i); other != c && other.unfinished() && other.hasLane {
 			return false
 		}
 	}
@@ -83,14 +83,14 @@ func (c *call) mayLeaveLane() bool {
 
 // mayAskAgain reports whether it is time to ask for a reply that was bad. It will
 // most likely be as bad again, so each wait is twice the last, whatever the epoch.
-func (c *call) mayAskAgain() bool {
-	b, now := c.Binding, c.time()
+func (c call) mayAskAgain() bool {
+	b, now := c.rare(), c.time()
 	wait := now.Call << min(b.BadReplies-1, maxDoublings)
 	return b.SettleEpoch == 0 || now.Tick >= b.SettleTick+wait
 }
 
 // beyondHope reports whether the call's reply was bad or missing, and no better one is expected.
-func (c *call) beyondHope() bool {
-	b := c.Binding
+func (c call) beyondHope() bool {
+	b := c.rare()
 	return b.BadReplies > 1 || b.BadReplies == 1 && !c.canBeSettled() || c.hasNoWayLeft()
 }

@@ -10,22 +10,6 @@ import (
 	"larchfield.example/unidose/internal/core/wire/batch"
 )
 
-// A call is one task's part in one of the calls that the rules declare.
-type call struct {
-	wire.Call
-	task *Task
-	spec *declaredCall
-	// instance is the one that serves its tenant now. Call.Instance names the one that it was made to.
-	instance *instance
-	claim    claim
-	// counted is what count last added to the system's and the lane's totals.
-	counted standing
-	// check is that of the short name of the attempt that is out.
-	check uint32
-	// binding is the memory for Binding.
-	binding wire.Binding
-}
-
 type declaredCall struct {
 	CallSpec
 	index  int
@@ -34,11 +18,15 @@ type declaredCall struct {
 
 // attemptID comes from the log alone, never from a replica, term or connection,
 // so that every replica, under every leader, means the same call by it.
-func (c *call) attemptID() string { return string(c.scratchID()) }
+func (c call) attemptID() string { return string(c.scratchID()) }
 
-func (c *call) scratchID() []byte {
-	e := c.task.engine
-	e.scratch = appendAttemptID(e.scratch[:0], &c.task.Task, &c.Call, c.spec.Name, c.Voids+1)
+func (c call) scratchID() []byte {
+	t, e, rare := c.task, c.task.engine, c.rare()
+	origin := callOrigin{
+		cell: e.names.list[t.cell], key: t.key(), admission: t.Admission, position: t.Position, version: t.Version,
+		early: c.Early, loggedCell: rare.LoggedCell, loggedNumber: rare.LoggedNumber, loggedVersion: rare.LoggedVersion,
+	}
+	e.scratch = origin.appendID(e.scratch[:0], c.spec.Name, c.Voids+1)
 	return e.scratch
 }
 
@@ -57,45 +45,62 @@ func callNamed(task *wire.Task, callName string) *wire.Call {
 	return nil
 }
 
-// idNumber is the number that stands for the task in the ids of one of its calls.
-func idNumber(task *wire.Task, call *wire.Call) uint64 {
-	if call.GetLoggedCell() != "" {
-		return call.LoggedNumber
+func appendAttemptID(id []byte, task *wire.Task, call *wire.Call, callName string, attempt uint32) []byte {
+	origin := callOrigin{
+		cell: task.Cell, key: taskKey{task.Tenant, task.Id}, admission: task.Admission, position: task.Position, version: task.Version,
+		early: call.GetEarly(), loggedCell: call.GetLoggedCell(), loggedNumber: call.GetLoggedNumber(), loggedVersion: call.GetLoggedVersion(),
 	}
-	if call.GetEarly() {
-		return task.Admission
-	}
-	return task.Position
+	return origin.appendID(id, callName, attempt)
 }
 
-func appendAttemptID(id []byte, task *wire.Task, call *wire.Call, callName string, attempt uint32) []byte {
-	id = strconv.AppendUint(append(append(id, cmp.Or(call.GetLoggedCell(), task.Cell)...), ':'), idNumber(task, call), 10)
-	for _, name := range [...]string{task.Tenant, task.Id, callName} {
+// A callOrigin has the fields of a task and of its call that the ids of that call's attempts are made from.
+type callOrigin struct {
+	cell, loggedCell                  string
+	key                               taskKey
+	admission, position, loggedNumber uint64
+	version, loggedVersion            uint32
+	early                             bool
+}
+
+// number stands for the task in those ids.
+func (o *callOrigin) number() uint64 {
+	if o.loggedCell != "" {
+		return o.loggedNumber
+	}
+	if o.early {
+		return o.admission
+	}
+	return o.position
+}
+
+func (o *callOrigin) appendID(id []byte, callName string, attempt uint32) []byte {
+	id = strconv.AppendUint(append(append(id, cmp.Or(o.loggedCell, o.cell)...), ':'), o.number(), 10)
+	for _, name := range [...]string{o.key.tenant, o.key.id, callName} {
 		id = append(append(id, ':'), name...)
 	}
-	return strconv.AppendUint(append(appendVersion(id, task, call), ':'), uint64(attempt), 10)
+	return strconv.AppendUint(append(o.appendVersion(id), ':'), uint64(attempt), 10)
 }
 
-// boundCall returns nil unless the id is that of an attempt which is out.
-func (e *Engine) boundCall(id string) *call {
+// boundCall returns none unless the id is that of an attempt which is out.
+func (e *Engine) boundCall(id string) call {
 	tenant, name, _ := ParseCall(id)
 	index, known := FindCall(e.rules, CallName(id))
-	task := e.named(indexKey(tenant, name))
-	if task == nil || !known {
-		return nil
+	task := e.named(taskKey{tenant, name})
+	if !task.exists() || !known {
+		return noCall
 	}
-	if call := &task.calls[index]; call.Stage == wire.Call_BOUND && string(call.scratchID()) == id {
+	if call := task.call(index); call.Stage == wire.Call_BOUND && string(call.scratchID()) == id {
 		return call
 	}
-	return nil
+	return noCall
 }
 
 // namedCall is boundCall for the short name of a call to that instance, which may be nil.
-func (e *Engine) namedCall(in *instance, name batch.CallName) *call {
+func (e *Engine) namedCall(in *instance, name batch.CallName) call {
 	if ref, out := in.findOut(name); out {
 		return e.callAt(ref)
 	}
-	return nil
+	return noCall
 }
 
 func (in *instance) findOut(name batch.CallName) (ref outbound.Ref, out bool) {
@@ -105,8 +110,8 @@ func (in *instance) findOut(name batch.CallName) (ref outbound.Ref, out bool) {
 	return in.out.Find(outbound.Name{Nonce: name.Nonce, Number: name.Number, Check: name.Check})
 }
 
-// wentTo reports whether the call's latest attempt was made to the instance with that id.
-func wentTo(call *wire.Call, instance uint64) bool { return wire.InstanceID(call.Instance) == instance }
+// wentTo reports whether an attempt that was made to the named instance was made to the one with that id.
+func wentTo(name string, instance uint64) bool { return wire.InstanceID(name) == instance }
 
 // ParseCall returns the task and the system that a call's id names.
 func ParseCall(call string) (tenant, id, system string) {
@@ -133,45 +138,54 @@ func ParseOrigin(call string) (cell string, position uint64) {
 	return cell, position
 }
 
-func (c *call) unfinished() bool {
+func (c call) unfinished() bool {
 	return c.Stage != wire.Call_DROPPED && c.Stage != wire.Call_ANSWERED
 }
 
 // made reports whether the call is out or answered.
-func (c *call) made() bool { return c.Stage == wire.Call_BOUND || c.Stage == wire.Call_ANSWERED }
+func (c call) made() bool { return c.Stage == wire.Call_BOUND || c.Stage == wire.Call_ANSWERED }
 
 // changesOutside reports whether the call has changed something outside, or still may.
-func (c *call) changesOutside() bool { return !c.spec.Harmless && c.made() }
+func (c call) changesOutside() bool { return !c.spec.Harmless && c.made() }
 
-func (c *call) inDoubt() bool { return c.Binding.GetInDoubt() }
+func (c call) isOut() bool { return c.Stage == wire.Call_BOUND }
 
-func (c *call) bind(request []byte) {
+func (c call) inDoubt() bool { return c.Binding.InDoubt }
+
+func (c call) bind(request []byte) {
 	e := c.task.engine
 	e.assert(c.Stage == wire.Call_PLANNED || c.Stage == wire.Call_NEEDED, "a call is made only if no attempt is out or answered")
-	e.assert(!c.task.Suspended && c.task.Result == "", "a call is made only for a task that may go on")
+	e.assert(!c.task.Suspended && !c.task.isDecided(), "a call is made only for a task that may go on")
 	c.Early = c.Early || c.task.Position == 0
-	id := c.scratchID()
+	id, in := c.scratchID(), c.instance()
 	c.change(func() {
-		c.Stage, c.Epoch, c.Instance, c.check = wire.Call_BOUND, c.instance.Number, c.instance.Instance, batch.CheckOf(id)
-		c.BoundAfterUs = e.stampUS - c.task.StampUs
-		c.binding = wire.Binding{
-			Nonce: c.instance.Nonce, Shim: c.instance.Shim, Number: c.instance.NextNumber(), Tick: e.state.Ticks, OnProbation: c.instance.breaker.OnProbation(),
-			DueTick: e.state.Ticks + c.patience(), BoundMs: e.state.NowMs, RequestBytes: uint32(len(request)),
-			FollowUp: c.keepForFollowUp(request),
+		c.Stage, c.Epoch, c.BoundAfterUs = wire.Call_BOUND, in.Number, e.stampUS-c.task.StampUs
+		c.madeToName, c.shimName = in.name, e.names.refAfter(&in.shimName, in.Shim)
+		c.Binding = binding{
+			Nonce: in.Nonce, Number: in.NextNumber(), Tick: e.state.Ticks, OnProbation: in.breaker.OnProbation(),
+			DueTick: e.state.Ticks + c.patience(), BoundMs: e.state.NowMs, RequestBytes: uint32(len(request)), check: batch.CheckOf(id),
 		}
-		c.Binding = &c.binding
 	})
-	c.instance.NoteCall(e.state.NowMs)
-	c.instance.breaker.Sent(e.state.Ticks)
+	c.keepForFollowUp(request)
+	in.NoteCall(e.state.NowMs)
+	in.breaker.Sent(e.state.Ticks)
 	if c.counted.State == outbound.Probing && e.mayDefer(c.spec.system) {
-		c.instance.breaker.SentDeferredProbe(e.state.Ticks)
+		in.breaker.SentDeferredProbe(e.state.Ticks)
 	}
-	e.cast(c.instance, batch.Vote{Request: request, StaleMs: c.staleMS()}.Named(id))
-	e.wakeBehind(&c.claim)
+	e.cast(in, batch.Vote{Request: request, StaleMs: c.staleMS()}.Named(id))
+	c.wakeBehind()
+}
+
+// unbind is an edit for change, which forgets the attempt that is out, if one is.
+func (c call) unbind(stage wire.Call_Stage) {
+	c.Stage, c.Binding, c.shimName = stage, binding{}, 0
+	if c.task.hasRare {
+		c.ownRare().Settlers, c.ownRare().rareBinding = nil, rareBinding{}
+	}
 }
 
 // vote asks the instance's shim about an attempt that is out.
-func (e *Engine) vote(c *call, vote batch.Vote) { e.cast(c.instance, vote.Named(c.scratchID())) }
+func (e *Engine) vote(c call, vote batch.Vote) { e.cast(c.instance(), vote.Named(c.scratchID())) }
 
 func (e *Engine) cast(in *instance, vote batch.Vote) {
 	e.assert(in.Open && e.Halt() == "", "a vote is cast only in an open epoch of a cell that is not halted")
@@ -182,10 +196,10 @@ func (e *Engine) cast(in *instance, vote batch.Vote) {
 }
 
 // overtake tells the calls ahead in the lane that this one was performed.
-func (c *call) overtake() {
-	for next := c.claim.ahead; next != nil && !next.call.Overtaken; {
-		ahead := next.call
-		next, ahead.Overtaken = next.ahead, true
+func (c call) overtake() {
+	for next := c.ahead(); next.exists() && !next.Overtaken; {
+		ahead := next
+		next, ahead.Overtaken = next.ahead(), true
 		if ahead.Stage != wire.Call_BOUND {
 			c.task.engine.wake(ahead.task)
 		}
@@ -196,23 +210,25 @@ func (c *call) overtake() {
 }
 
 // answer records the reply.
-func (c *call) answer(reply []byte) {
+func (c call) answer(reply []byte) {
 	e := c.task.engine
 	c.overtake()
-	kept := append(c.task.replies, reply...)
-	c.task.replies = kept
-	c.Reply, c.AnsweredAfterUs = kept[len(kept)-len(reply):], e.stampUS-c.task.StampUs
-	c.Shim, c.Settlers = c.Binding.GetShim(), c.Binding.GetSettlers()
+	c.task.keep(&c.replyText, reply)
+	c.AnsweredAfterUs = e.stampUS - c.task.StampUs
+	shim, settlers := c.shimName, c.rare().Settlers
 	c.finish(wire.Call_ANSWERED)
+	if c.shimName = shim; len(settlers) > 0 {
+		c.ownRare().Settlers = settlers
+	}
 	e.wake(c.task)
 }
 
 // void takes back an attempt that is proven never to happen, which is the only
 // way that a call is ever made again. It keeps its place in its lane, if it has one.
-func (c *call) void() {
+func (c call) void() {
 	c.task.engine.assert(c.Stage == wire.Call_BOUND, "only an attempt that is out can be void")
 	c.change(func() {
-		c.Stage, c.Binding = wire.Call_NEEDED, nil
+		c.unbind(wire.Call_NEEDED)
 		c.Voids++
 		c.Overtaken = c.Overtaken || c.LeftLane
 	})
@@ -223,7 +239,7 @@ func (c *call) void() {
 }
 
 // drop gives up a call that is not needed, or a harmless one that is still out.
-func (c *call) drop() {
+func (c call) drop() {
 	c.task.engine.assert(!c.changesOutside(), "a call that may have changed something outside is never dropped")
 	c.forget()
 	c.countSpared()
@@ -233,23 +249,21 @@ func (c *call) drop() {
 	c.finish(wire.Call_DROPPED)
 }
 
-func (c *call) finish(stage wire.Call_Stage) {
+func (c call) finish(stage wire.Call_Stage) {
 	c.task.engine.assert(c.unfinished(), "a call finishes once")
 	c.task.engine.table.digest.addNumber(c.task.Admission<<8 | uint64(stage))
-	c.change(func() { c.Stage, c.Binding, c.Overtaken, c.LeftLane, c.HandedBack = stage, nil, false, false, false })
+	c.change(func() {
+		c.unbind(stage)
+		c.Overtaken, c.LeftLane, c.HandedBack = false, false, false
+	})
 	c.endPause()
-	c.task.engine.leave(&c.claim)
+	c.leaveLane()
 }
 
 // conclude ends an attempt with a reply that its task understands, or with no body as void.
-func (e *Engine) conclude(c *call, body []byte) {
+func (e *Engine) conclude(c call, body []byte) {
 	// The doubts that may have waited for this one are found first, since an answer takes claims out of the lane.
-	var doubts []*call
-	for ahead := c.claim.ahead; c.inDoubt() && ahead != nil; ahead = ahead.ahead {
-		if ahead.call.inDoubt() {
-			doubts = append(doubts, ahead.call)
-		}
-	}
+	doubts := c.doubtsAhead()
 	if len(body) == 0 {
 		c.void()
 	} else {
@@ -262,4 +276,17 @@ func (e *Engine) conclude(c *call, body []byte) {
 			e.trySettle(doubt)
 		}
 	}
+}
+
+// doubtsAhead returns none unless the call is itself in doubt.
+func (c call) doubtsAhead() (doubts []call) {
+	if !c.inDoubt() {
+		return nil
+	}
+	for ahead := c.ahead(); ahead.exists(); ahead = ahead.ahead() {
+		if ahead.inDoubt() {
+			doubts = append(doubts, ahead)
+		}
+	}
+	return doubts
 }

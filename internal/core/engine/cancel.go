@@ -19,6 +19,8 @@ import (
 // ReasonCancelled is the reason of a task that failed because it was cancelled.
 const ReasonCancelled = "cancelled"
 
+var cancelled = Outcome{Failed, ReasonCancelled}
+
 // EndedByCancellation reports whether that is why the task failed. Rules may reject for any reason.
 func EndedByCancellation(task *wire.Task) bool {
 	return task.Result == Failed && task.Reason == ReasonCancelled
@@ -32,16 +34,17 @@ func (e *Engine) cancel(cancel *wire.Cancel) Receipt {
 	if e.isOtherThan(task, cancel.Particulars) {
 		return Receipt{Refusal: OtherTask}
 	}
-	key := indexKey(task.Tenant, task.Id)
+	key := taskKey{task.Tenant, task.Id}
 	running := e.named(key)
-	if running != nil { // One that was admitted with a cancellation may not have been run yet.
+	if running.exists() { // One that was admitted with a cancellation may not have been run yet.
 		running.heedCancellation()
+		task = running.saved()
 	}
 	if task.Cancellation != nil || e.tookEffect(task) {
 		return e.receiptForCancel(task)
 	}
 	// A frozen tenant's last page waits for its running tasks, so those can still be stopped.
-	if running == nil && e.moveWouldMiss(task) {
+	if !running.exists() && e.moveWouldMiss(task) {
 		return Receipt{Refusal: Moving}
 	}
 	task.Cancellation = &wire.Signature{By: e.keepName(cancel.By), Why: cancel.Why, AtMs: e.state.NowMs}
@@ -49,8 +52,10 @@ func (e *Engine) cancel(cancel *wire.Cancel) Receipt {
 	event.Door, event.Why = cancel.Door, cancel.Why
 	e.fileEvent(event)
 	switch {
-	case running != nil:
+	case running.exists():
+		running.ownRare().Cancellation = task.Cancellation
 		running.heedCancellation()
+		task = running.saved()
 	case isOvertaking(task):
 		task.Particulars = cancel.Particulars
 		e.keepOvertaking(task)
@@ -94,12 +99,12 @@ func (e *Engine) cancellable(tenant, id string) *wire.Task {
 }
 
 // underID returns what the cell has under the id, which may be an overtaking cancellation.
-// If it has nothing, the task has only its names.
+// If it has nothing, the task has only its names. One that is in flight is copied.
 func (e *Engine) underID(tenant, id string) *wire.Task {
-	key := indexKey(tenant, id)
+	key := taskKey{tenant, id}
 	running, at := e.locate(key)
-	if running != nil {
-		return &running.Task
+	if running.exists() {
+		return running.saved()
 	}
 	if overtaking := e.overtakingAt(at); overtaking != nil {
 		return overtaking
@@ -164,12 +169,12 @@ func (e *Engine) SettledCancel(tenant, id string) (_ Receipt, settled bool) {
 
 // heedCancellation reports whether the task must not be run. Once one of its calls has been
 // performed it can't fail, and so goes on to its end.
-func (t *Task) heedCancellation() (stopped bool) {
+func (t liveTask) heedCancellation() (stopped bool) {
 	switch {
-	case t.Cancellation == nil, t.Result != "", t.hasActed():
+	case t.rare().Cancellation == nil, t.isDecided(), t.hasActed():
 		return false
 	case t.canFail():
-		t.decide(Outcome{Failed, ReasonCancelled})
+		t.decide(cancelled)
 	default:
 		// It is run, and Make binds nothing. A restart can only so find that the rules have changed under its call.
 		t.stopWaiting()

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/core/engine/lanes"
 )
 
 // In lanes, a task that waits for a stored value stalls those behind it in the lanes of its calls, and they
@@ -18,31 +18,36 @@ import (
 // chains has, for each chain, the rounds that still have a task, in order.
 type chains map[uint64][]chainRound
 
+// A round is one of a chain. A task that waits for nothing has the zero value.
+type round struct{ chain, number uint64 }
+
+func (r round) exists() bool { return r.number != 0 }
+
 type chainRound struct {
 	number uint64
 	tasks  int
 }
 
-func (c chains) find(round *wire.Round) (index int, found bool) {
-	return slices.BinarySearchFunc(c[round.Chain], round.Number, func(r chainRound, number uint64) int { return cmp.Compare(r.number, number) })
+func (c chains) find(round round) (index int, found bool) {
+	return slices.BinarySearchFunc(c[round.chain], round.number, func(r chainRound, number uint64) int { return cmp.Compare(r.number, number) })
 }
 
 // count adds the task to its rounds (+1), or takes it out (-1).
-func (c chains) count(t *Task, sign int) {
-	for _, round := range [...]*wire.Round{t.PlacedRound, t.UnplacedRound} {
-		if round == nil {
+func (c chains) count(t liveTask, sign int) {
+	for _, round := range [...]round{t.placedRound, t.unplacedRound} {
+		if !round.exists() {
 			continue
 		}
-		rounds := c[round.Chain]
+		rounds := c[round.chain]
 		i, found := c.find(round)
 		if !found {
-			rounds = slices.Insert(rounds, i, chainRound{number: round.Number})
+			rounds = slices.Insert(rounds, i, chainRound{number: round.number})
 		}
 		if rounds[i].tasks += sign; rounds[i].tasks == 0 {
 			rounds = slices.Delete(rounds, i, i+1)
 		}
-		if c[round.Chain] = rounds; len(rounds) == 0 {
-			delete(c, round.Chain)
+		if c[round.chain] = rounds; len(rounds) == 0 {
+			delete(c, round.chain)
 		}
 	}
 }
@@ -54,16 +59,16 @@ type place struct {
 	depth int
 }
 
-func (c chains) placeOf(round *wire.Round) place {
-	if round == nil {
+func (c chains) placeOf(round round) place {
+	if !round.exists() {
 		return place{}
 	}
 	earlier, _ := c.find(round)
-	return place{round.Chain, round.Number, earlier + 1}
+	return place{round.chain, round.number, earlier + 1}
 }
 
-func (t *Task) placed() place   { return t.engine.chains.placeOf(t.PlacedRound) }
-func (t *Task) unplaced() place { return t.engine.chains.placeOf(t.UnplacedRound) }
+func (t liveTask) placed() place   { return t.engine.chains.placeOf(t.placedRound) }
+func (t liveTask) unplaced() place { return t.engine.chains.placeOf(t.unplacedRound) }
 
 func (p place) next() place { return place{p.chain, p.round + 1, p.depth + 1} }
 
@@ -75,21 +80,21 @@ func (p place) orLater(other place) place {
 }
 
 // roundAt starts a chain if the place needs one and has none.
-func (e *Engine) roundAt(p place) *wire.Round {
+func (e *Engine) roundAt(p place) round {
 	if p.round == 0 {
-		return nil
+		return round{}
 	}
 	if p.chain == 0 {
 		e.state.LastChain++
 		p.chain = e.state.LastChain
 	}
-	return &wire.Round{Chain: p.chain, Number: p.round}
+	return round{p.chain, p.round}
 }
 
-func (t *Task) takeRounds(placed, unplaced place) {
+func (t liveTask) takeRounds(placed, unplaced place) {
 	e := t.engine
 	e.chains.count(t, -1)
-	t.PlacedRound, t.UnplacedRound = e.roundAt(placed), e.roundAt(unplaced)
+	t.placedRound, t.unplacedRound = e.roundAt(placed), e.roundAt(unplaced)
 	e.chains.count(t, +1)
 }
 
@@ -103,19 +108,20 @@ type outlook struct {
 }
 
 // addPlaced and addReserved are told whether the task waits until the other is done, or goes beside it.
-func (o *outlook) addPlaced(ahead *claim, waits bool) {
+func (o *outlook) addPlaced(e *Engine, ahead lanes.Claim, waits bool) {
 	switch {
-	case ahead == nil:
+	case ahead == 0:
 	case waits:
-		o.placed = o.placed.orLater(ahead.task.placed().next())
+		o.placed = o.placed.orLater(e.claimant(ahead).placed().next())
 	default:
-		o.placed = o.placed.orLater(ahead.task.placed())
+		o.placed = o.placed.orLater(e.claimant(ahead).placed())
 	}
 }
 
-func (o *outlook) addReserved(older *claim, waits bool) {
-	if older != nil {
-		o.placed, o.reserved, o.opens = o.placed.orLater(older.task.placed()), o.reserved.orLater(older.task.unplaced()), o.opens || waits
+func (o *outlook) addReserved(e *Engine, older lanes.Claim, waits bool) {
+	if older != 0 {
+		task := e.claimant(older)
+		o.placed, o.reserved, o.opens = o.placed.orLater(task.placed()), o.reserved.orLater(task.unplaced()), o.opens || waits
 	}
 }
 
@@ -128,26 +134,25 @@ func (o *outlook) unplaced() place {
 }
 
 // placeInChain comes just before a task that has taken its position joins its lanes.
-func (t *Task) placeInChain() {
+func (t liveTask) placeInChain() {
 	if t.engine.state.Settings.GetTotal() {
 		return
 	}
 	var wait outlook
-	for i := range t.claims {
-		if c := &t.claims[i]; c.lane != nil {
-			wait.addPlaced(c.lane.lastWith(c.tag), true)
-		}
+	e := t.engine
+	for _, c := range t.claims() {
+		wait.addPlaced(e, e.latestTagged(e.lanes.Last(e.lanes.LaneOf(c.claim)), t.text(c.tag)), true)
 	}
-	for i := range t.calls {
-		if call := &t.calls[i]; call.claim.lane != nil {
-			wait.addPlaced(call.claim.lane.last, call.instance.IsStepped())
+	for i := range t.callCount() {
+		if call := t.call(i); call.claim != 0 {
+			wait.addPlaced(e, e.lanes.Last(call.lane()), call.instance().IsStepped())
 		}
 	}
 	t.takeRounds(wait.placed, place{})
 }
 
 // chainBehind is for a wait that could not be foreseen, because the other task's claim has another tag.
-func (t *Task) chainBehind(ahead *Task) {
+func (t liveTask) chainBehind(ahead liveTask) {
 	t.takeRounds(t.placed().orLater(ahead.placed().next()), place{})
 }
 
@@ -156,7 +161,7 @@ var chainWork = allowance{percent: 42, ratio: 1}
 
 // isChainTooLong allows a new task as many rounds as a lane that goes one at a time has calls, and fewer if
 // the systems are slow or have a backlog, or the deadline is short.
-func (e *Engine) isChainTooLong(tenant string, wait outlook) bool {
+func (e *Engine) isChainTooLong(tenant *tenantLoad, wait outlook) bool {
 	rounds := wait.placed.depth + wait.unplaced().depth
 	if rounds == 0 {
 		return false

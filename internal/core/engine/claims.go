@@ -14,7 +14,7 @@ import (
 // as the tasks before it, and only those, have left it.
 
 // Get returns the value of a claim, which is empty if there is none. It must not be changed.
-func (t *Task) Get(claim int) (value []byte, ready bool) {
+func (t liveTask) Get(claim int) (value []byte, ready bool) {
 	if !t.beginClaimStep() {
 		return nil, false
 	}
@@ -30,13 +30,13 @@ func (t *Task) Get(claim int) (value []byte, ready bool) {
 
 // Recent returns the entries of a claimed history that have one of the tags, or with
 // nil tags all of them. CutEntry takes them apart.
-func (t *Task) Recent(claim int, tags []string) (history []byte, ready bool) {
+func (t liveTask) Recent(claim int, tags []string) (history []byte, ready bool) {
 	if !t.beginClaimStep() {
 		return nil, false
 	}
 	history, ready = t.readOnce(claim, tags)
 	for _, change := range t.engine.pass.changes {
-		own, read := t.plan.Claims[change.Claim], t.plan.Claims[claim]
+		own, read := t.plannedClaim(change.Claim), t.plannedClaim(claim)
 		if own.State == read.State && own.Key == read.Key && hasTag(tags, own.Tag) {
 			history = shelf.Append(slices.Clip(history), t.entryOf(change))
 		}
@@ -46,12 +46,12 @@ func (t *Task) Recent(claim int, tags []string) (history []byte, ready bool) {
 }
 
 // Change replaces a claim's value, or adds an entry to its history.
-func (t *Task) Change(change Change) {
+func (t liveTask) Change(change Change) {
 	if !t.beginClaimStep() {
 		return
 	}
 	// Entries are put in position order, so they need not be added in it.
-	if t.plan.Claims[change.Claim].History || !t.behind(change.Claim, nil) {
+	if t.claims()[change.Claim].history || !t.behind(change.Claim, nil) {
 		t.engine.pass.changes = append(t.engine.pass.changes, change)
 	}
 	t.endStep()
@@ -59,7 +59,7 @@ func (t *Task) Change(change Change) {
 
 // Commit says that the task has made its last use of its claims. Its changes are stored,
 // and later tasks go on, as soon as it can no longer fail.
-func (t *Task) Commit() {
+func (t liveTask) Commit() {
 	if !t.beginClaimStep() {
 		return
 	}
@@ -72,7 +72,7 @@ func (t *Task) Commit() {
 	t.endStep()
 }
 
-func (t *Task) beginClaimStep() bool {
+func (t liveTask) beginClaimStep() bool {
 	if t.engine.pass.commitAsked {
 		t.Misused("the rules used their state after Commit")
 	}
@@ -85,25 +85,26 @@ func (t *Task) beginClaimStep() bool {
 
 // readOnce gives every pass what the first one read, since the task may have let go of
 // the value by now, or have outlasted a history's window.
-func (t *Task) readOnce(index int, tags []string) (value []byte, ready bool) {
-	e, claim := t.engine, t.plan.Claims[index]
+func (t liveTask) readOnce(index int, tags []string) (value []byte, ready bool) {
+	e, claim := t.engine, t.plannedClaim(index)
 	asked := markOfRead(claim, tags)
-	if e.pass.reads == len(t.Reads) {
+	if e.pass.readBytes == len(t.bytes(t.readsText)) {
 		if !t.HoldsClaims {
 			t.Misused("the rules read more when they were run again than they had before Commit")
 		}
 		if t.Stopped() || t.behind(index, tags) {
 			return nil, false
 		}
-		value := e.read(t.Tenant, claim, t.ticket, tags, t.Position, t.windowStartMS(e.state.Settings.GetWindowMs()))
-		t.Reads, t.ReadMarks = append(t.Reads, append([]byte(nil), value...)), append(t.ReadMarks, asked)
+		value := e.read(t.tenantName(), claim, t.ticket, tags, t.Position, t.windowStartMS(e.state.Settings.GetWindowMs()))
+		t.keepRead(read{asked, value})
 	}
-	if t.ReadMarks[e.pass.reads] != asked {
+	first := firstRead(t.bytes(t.readsText)[e.pass.readBytes:])
+	if first.mark != asked {
 		t.Misused("the rules read their state in another order when they were run again")
 		return nil, false
 	}
-	e.pass.reads++
-	return t.Reads[e.pass.reads-1], true
+	e.pass.readBytes += first.size()
+	return first.value, true
 }
 
 // markOfRead tells one read from another. The order of the tags changes nothing.
@@ -116,14 +117,15 @@ func markOfRead(claim Claim, tags []string) uint32 {
 }
 
 // behind stops the pass if an earlier task may still change what this one would see.
-func (t *Task) behind(index int, tags []string) bool {
-	for c := t.claims[index].ahead; c != nil; c = c.ahead {
-		if c.task != t && hasTag(tags, c.tag) {
-			t.waitsInLane, c.awaited, t.engine.pass.waiting = c, true, true
-			if !t.hasWaited(storedState) {
-				t.claims[index].noteWaitAcross(tags)
+func (t liveTask) behind(index int, tags []string) bool {
+	e := t.engine
+	for c := e.lanes.Ahead(t.claims()[index].claim); c != 0; c = e.lanes.Ahead(c) {
+		if e.claimant(c) != t && e.isTaggedAny(c, tags) {
+			t.waitBehind(c)
+			if e.pass.waiting = true; !t.hasWaited(storedState) {
+				t.noteWaitAcross(index, tags)
 			}
-			t.noteWaitBehind(storedState, c.task)
+			t.noteWaitBehind(storedState, e.claimant(c))
 			return true
 		}
 	}
@@ -131,10 +133,11 @@ func (t *Task) behind(index int, tags []string) bool {
 }
 
 // noteWaitAcross marks both ends of each wait for a tag that is not the claim's own, since they are in one line.
-func (c *claim) noteWaitAcross(tags []string) {
-	for ahead := c.ahead; ahead != nil; ahead = ahead.ahead {
-		if ahead.task != c.task && ahead.tag != c.tag && hasTag(tags, ahead.tag) {
-			c.task.WaitedAcrossTags, ahead.task.WaitedAcrossTags = true, true
+func (t liveTask) noteWaitAcross(index int, tags []string) {
+	e, own := t.engine, &t.claims()[index]
+	for c := e.lanes.Ahead(own.claim); c != 0; c = e.lanes.Ahead(c) {
+		if ahead := e.claimant(c); ahead != t && !e.isTagged(c, t.text(own.tag)) && e.isTaggedAny(c, tags) {
+			t.WaitedAcrossTags, ahead.WaitedAcrossTags = true, true
 		}
 	}
 }
@@ -142,29 +145,29 @@ func (c *claim) noteWaitAcross(tags []string) {
 func hasTag(tags []string, tag string) bool { return tags == nil || slices.Contains(tags, tag) }
 
 // store does nothing if an earlier pass has stored the same changes.
-func (t *Task) store(changes []Change) {
+func (t liveTask) store(changes []Change) {
 	e := t.engine
 	for i := 0; t.HoldsClaims && i < len(changes); i++ {
-		claim := t.plan.Claims[changes[i].Claim]
+		claim := t.plannedClaim(changes[i].Claim)
 		if claim.History {
 			entry := t.entryOf(changes[i])
 			entry.Rank = uint64(i)
-			e.addEntry(t.Tenant, claim, entry)
+			e.addEntry(t.tenantName(), claim, entry)
 		} else {
-			e.setValue(e.stateKey(t.Tenant, claim), changes[i].Value)
+			e.setValue(e.stateKey(t.tenantName(), claim), changes[i].Value)
 		}
 	}
 }
 
-func (t *Task) leaveClaims() {
+func (t liveTask) leaveClaims() {
 	t.leaveRound()
 	t.HoldsClaims, t.WaitedAcrossTags = false, false
-	for i := range t.claims {
-		t.engine.leave(&t.claims[i])
+	for i := range t.claims() {
+		t.engine.leave(&t.claims()[i])
 	}
 }
 
-// stateKey names a claim's lane, and is a plain value's key on the disk. It is valid until the
+// stateKey is a plain value's key on the disk. It is valid until the
 // next use of the engine's scratch.
 func (e *Engine) stateKey(tenant string, claim Claim) []byte {
 	e.scratch = appendStateKey(e.scratch[:0], tenant, claim, !claim.History && e.tenancy(tenant).GetSecondSet())

@@ -19,8 +19,8 @@ func (e *Engine) mayDefer(s *system) bool {
 }
 
 // deferrable is false for a call in a lane, which could not keep its place from the disk.
-func (c *call) deferrable() bool {
-	return c.task.engine.mayDefer(c.spec.system) && c.task.plan.Lanes[c.spec.index] == ""
+func (c call) deferrable() bool {
+	return c.task.engine.mayDefer(c.spec.system) && !c.hasLane
 }
 
 // defers reports whether the tasks that wait for the system should be parked now.
@@ -36,12 +36,12 @@ func (e *Engine) probeIsDue(in *instance) bool {
 // mayCommitUnsent follows a pass that took the rules to their end. It reports whether they have
 // committed, and all that remains is to send calls that can be deferred. Such a task has no answered
 // call to take it past its point of no return, and would otherwise fail for want of their systems.
-func (t *Task) mayCommitUnsent() (unsent bool) {
+func (t liveTask) mayCommitUnsent() (unsent bool) {
 	if !t.engine.pass.commitAsked || !t.canFail() {
 		return false
 	}
-	for i := range t.calls {
-		if call := &t.calls[i]; call.unfinished() && t.hasMade(i) {
+	for i := range t.callCount() {
+		if call := t.call(i); call.unfinished() && t.hasMade(i) {
 			if unsent = call.Stage == wire.Call_NEEDED && call.deferrable(); !unsent {
 				return false
 			}
@@ -52,25 +52,25 @@ func (t *Task) mayCommitUnsent() (unsent bool) {
 
 // parkIfDeferred follows a pass that took the rules to their end, and left the task with no
 // claim. It parks the task if all that remains is to send calls that are being deferred.
-func (t *Task) parkIfDeferred() {
-	remains := func(i int) bool { return t.calls[i].unfinished() && t.hasMade(i) }
-	for i := range t.calls {
-		if call := &t.calls[i]; remains(i) && (call.Stage != wire.Call_NEEDED || !call.deferrable() || call.wasSettled()) {
+func (t liveTask) parkIfDeferred() {
+	remains := func(i int) bool { return t.call(i).unfinished() && t.hasMade(i) }
+	for i := range t.callCount() {
+		if call := t.call(i); remains(i) && (call.Stage != wire.Call_NEEDED || !call.deferrable() || call.wasSettled()) {
 			return
 		}
 	}
 	due := false
-	for i := range t.calls {
-		if in := t.calls[i].instance; remains(i) {
-			in.parkable.Insert(t.number)
+	for i := range t.callCount() {
+		if in := t.call(i).instance(); remains(i) {
+			t.listIn(&in.parkable)
 			due = due || t.engine.defers(in)
 		}
 	}
 	if !due {
 		return
 	}
-	for i := range t.calls {
-		if call := &t.calls[i]; call.unfinished() && !t.hasMade(i) {
+	for i := range t.callCount() {
+		if call := t.call(i); call.unfinished() && !t.hasMade(i) {
 			call.drop()
 		}
 	}
@@ -82,22 +82,22 @@ func (t *Task) parkIfDeferred() {
 //
 // The void may prove false. To make the call again at once would be no safer, and a task
 // takes the proof that has come for it when it is resumed.
-func (c *call) passTurn() {
+func (c call) passTurn() {
 	t := c.task
-	if t.Resumed == 0 || t.Fault != "" || !c.instance.breaker.OnProbation() || c.Stage != wire.Call_NEEDED {
+	if t.Resumed == 0 || t.rare().Fault != "" || !c.instance().breaker.OnProbation() || c.Stage != wire.Call_NEEDED {
 		return
 	}
-	for i := range t.calls {
-		if other := &t.calls[i]; other.unfinished() && (other.Stage != wire.Call_NEEDED || !other.deferrable()) {
+	for i := range t.callCount() {
+		if other := t.call(i); other.unfinished() && (other.Stage != wire.Call_NEEDED || !other.deferrable()) {
 			return
 		}
 	}
-	c.instance.breaker.EndGap()
+	c.instance().breaker.EndGap()
 	t.park()
 }
 
 // wasSettled reports whether an attempt was sent and then found void. The word for that may
 // prove false, so the call waits in memory, and in its cell, where the proof will come. But see passTurn.
-func (c *call) wasSettled() bool {
-	return slices.ContainsFunc(c.task.Settled, func(in *wire.Settled) bool { return CallName(in.Call) == c.spec.Name })
+func (c call) wasSettled() bool {
+	return slices.ContainsFunc(c.task.rare().Settled, func(in *wire.Settled) bool { return CallName(in.Call) == c.spec.Name })
 }

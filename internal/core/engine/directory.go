@@ -115,6 +115,7 @@ func (d *directory) listTenants() error {
 // useDirectory makes a draft the directory.
 func (e *Engine) useDirectory(d *directory) {
 	e.directory = d
+	e.tenants.reroute(d)
 	e.awake.Clear()
 	for _, s := range e.systems {
 		s.serving = 0
@@ -122,6 +123,9 @@ func (e *Engine) useDirectory(d *directory) {
 	for i, in := range d.instances {
 		if !d.listings[i].Retired() {
 			in.system.serving++
+		}
+		if in.ref == 0 {
+			in.ref, in.name, e.instances = instanceRef(len(e.instances)), e.names.refOf(in.Instance), append(e.instances, in)
 		}
 		if in.listing, in.index = d.listings[i], i; in.awake {
 			e.awake.Set(i, in)

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"larchfield.example/unidose/internal/core/engine/breaker"
+	"larchfield.example/unidose/internal/core/engine/lanes"
 	"larchfield.example/unidose/internal/core/engine/outbound"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/core/wire/batch"
@@ -12,7 +13,7 @@ import (
 
 // trySettle asks the system what became of a call in doubt, if it can be asked
 // and now is the time.
-func (e *Engine) trySettle(call *call) {
+func (e *Engine) trySettle(call call) {
 	if !call.inDoubt() {
 		return
 	}
@@ -23,8 +24,8 @@ func (e *Engine) trySettle(call *call) {
 }
 
 // askIfDue is for a call in doubt, and has no regard for its lane.
-func (e *Engine) askIfDue(call *call, inBatch bool) {
-	in, binding := call.instance, call.Binding
+func (e *Engine) askIfDue(call call, inBatch bool) {
+	in, binding := call.instance(), &call.Binding
 	if binding.Stopped || !call.canBeSettled() || !call.mayBeAskedAbout() {
 		return
 	}
@@ -33,10 +34,10 @@ func (e *Engine) askIfDue(call *call, inBatch bool) {
 		return
 	}
 	early := call.mayAskEarly()
-	if !early && binding.SettleEpoch == in.Number && !call.questionIsOverdue() {
+	if !early && call.rare().SettleEpoch == in.Number && !call.questionIsOverdue() {
 		return
 	}
-	if !early && binding.BadReplies > 0 && !call.mayAskAgain() {
+	if !early && call.rare().BadReplies > 0 && !call.mayAskAgain() {
 		return
 	}
 	if call.inGrace() {
@@ -44,13 +45,13 @@ func (e *Engine) askIfDue(call *call, inBatch bool) {
 	}
 	e.ask(call, batch.Vote{Apart: call.isAskedApart(inBatch)})
 	if inBatch {
-		binding.Batches++
+		call.ownRare().Batches++
 	}
 }
 
 // ask casts a vote about an attempt that is out, and lets the open epoch's shim answer for it.
-func (e *Engine) ask(call *call, vote batch.Vote) {
-	in, binding := call.instance, call.Binding
+func (e *Engine) ask(call call, vote batch.Vote) {
+	in, binding := call.instance(), call.ownRare()
 	e.vote(call, vote)
 	binding.SettleEpoch, binding.SettleTick, binding.SettleMs = in.Number, e.state.Ticks, e.state.NowMs
 	in.breaker.Asked(e.state.Ticks)
@@ -61,16 +62,16 @@ func (e *Engine) ask(call *call, vote batch.Vote) {
 
 // mayBeAskedAbout reports whether a vote about the attempt can be cast now. In a restored cell its tenant may
 // have gone to another instance, which would only say that it had never heard of it.
-func (c *call) mayBeAskedAbout() bool {
-	e, in := c.task.engine, c.instance
-	return in.Open && c.Instance == in.Instance && in.VotesKept() < e.maxOut() && e.Halt() == ""
+func (c call) mayBeAskedAbout() bool {
+	e, in := c.task.engine, c.instance()
+	return in.Open && c.madeTo() == in.Instance && in.VotesKept() < e.maxOut() && e.Halt() == ""
 }
 
 // questionIsOverdue goes by the cell's time as well, since most of a busy cell's ticks lag. But only the
 // second tick that counts shows that the question has left, so a cell that stalls piles up no copies of it.
-func (c *call) questionIsOverdue() bool {
-	e, b := c.task.engine, c.Binding
-	return c.time().IsUp(b.SettleTick) || e.state.Ticks >= b.SettleTick+breaker.QuietTicks && e.state.NowMs >= b.SettleMs+e.callMS(c.instance)
+func (c call) questionIsOverdue() bool {
+	e, b := c.task.engine, c.rare()
+	return c.time().IsUp(b.SettleTick) || e.state.Ticks >= b.SettleTick+breaker.QuietTicks && e.state.NowMs >= b.SettleMs+e.callMS(c.instance())
 }
 
 // From backedOffVoids on, a call's attempts are made at their slowest pace.
@@ -84,8 +85,8 @@ const maxBatchesWithCalls = 3
 //
 // But questions that go apart pass each other, and a batch was most likely lost as a whole. So it
 // is repeated with the calls, where it keeps its order.
-func (c *call) isAskedApart(inBatch bool) bool {
-	b := c.Binding
+func (c call) isAskedApart(inBatch bool) bool {
+	b := c.rare()
 	keepsOrder := inBatch && b.Batches < maxBatchesWithCalls
 	return b.BadReplies > 0 || b.SettleEpoch != 0 && !keepsOrder
 }
@@ -98,8 +99,8 @@ func (c *call) isAskedApart(inBatch bool) bool {
 //
 // A shim that lies could have a call performed once for each void. So if the task can still
 // fail, the unit is at least a tenth of its deadline, which then comes before a sixth attempt.
-func (c *call) graceTicks() uint64 {
-	if c.SettledVoids == 0 {
+func (c call) graceTicks() uint64 {
+	if c.rare().SettledVoids == 0 {
 		return 0
 	}
 	settings := c.task.engine.state.Settings
@@ -107,12 +108,12 @@ func (c *call) graceTicks() uint64 {
 	if !c.spec.Harmless && c.task.canFailBut(c) {
 		unit = max(unit, uint64(settings.DeadlineMs/10/tickMS))
 	}
-	return unit << (min(c.SettledVoids, backedOffVoids) - 1)
+	return unit << (min(c.rare().SettledVoids, backedOffVoids) - 1)
 }
 
 // inGrace goes by the cell's time as well, since most of a busy cell's ticks lag. The question takes as long
 // to leave such a cell as the call did, so the system is given no less. The ticks are for a time that is set back.
-func (c *call) inGrace() bool {
+func (c call) inGrace() bool {
 	state, grace := c.task.engine.state, c.graceTicks()
 	return state.Ticks < c.Binding.Tick+grace && state.NowMs < c.Binding.BoundMs+int64(grace)*tickMS
 }
@@ -122,19 +123,19 @@ func (c *call) inGrace() bool {
 // Say A and then B sit in a dead shim's socket buffer. Were A settled first, it
 // would be void, B could still be performed, and A's next attempt would come
 // after B. So a lane is settled from its newest call back.
-func (c *call) canBeOvertaken() bool { return c.nextOut() != nil }
+func (c call) canBeOvertaken() bool { return c.nextOut().exists() }
 
-// nextOut returns the first later call of the lane that is out, or nil.
-func (c *call) nextOut() *call {
-	for behind := c.claim.behind; behind != nil; behind = behind.behind {
-		if behind.call.Stage == wire.Call_BOUND {
-			return behind.call
+// nextOut returns the first later call of the lane that is out, or none.
+func (c call) nextOut() call {
+	for behind := c.behind(); behind.exists(); behind = behind.behind() {
+		if behind.Stage == wire.Call_BOUND {
+			return behind
 		}
-		if behind.call.Voids == 0 {
+		if behind.Voids == 0 {
 			break // It was never bound, so neither was any after it.
 		}
 	}
-	return nil
+	return noCall
 }
 
 // maxSettledInTurn is how many of a lane's doubts may each wait for the answer about the one behind it.
@@ -145,9 +146,9 @@ const maxSettledInTurn = 8
 //
 // A system that takes its questions in order still settles the lane from its newest call back. None is bound
 // to, so this is only for a call whose task can fail, as it must if a later call arrives between two questions.
-func (c *call) mayJoinBatch() bool {
-	next, epoch := c.nextOut(), c.instance.Number
-	return c.inDoubt() && c.Binding.Alone && c.task.canFailBut(c) && c.Binding.SettleEpoch != epoch && (next == nil || next.Binding.SettleEpoch == epoch)
+func (c call) mayJoinBatch() bool {
+	next, epoch := c.nextOut(), c.instance().Number
+	return c.inDoubt() && c.Binding.Alone && c.task.canFailBut(c) && c.rare().SettleEpoch != epoch && (!next.exists() || next.rare().SettleEpoch == epoch)
 }
 
 func (e *Engine) resolve(resolve *wire.Resolve) Receipt {
@@ -156,10 +157,10 @@ func (e *Engine) resolve(resolve *wire.Resolve) Receipt {
 		return Receipt{Refusal: refusal, Owner: e.Owner(tenant)}
 	}
 	call := e.boundCall(resolve.GetReply().GetCall())
-	if call == nil || !call.inDoubt() {
+	if !call.exists() || !call.inDoubt() {
 		return Receipt{Refusal: NotInDoubt}
 	}
-	if resolve.Instance != call.Instance {
+	if resolve.Instance != call.madeTo() {
 		return Receipt{Refusal: OtherInstance}
 	}
 	body := resolve.Reply.Body
@@ -172,65 +173,66 @@ func (e *Engine) resolve(resolve *wire.Resolve) Receipt {
 	if len(body) == 0 && resolve.Redeliveries != call.redeliveries() {
 		return Receipt{Refusal: Redelivered}
 	}
-	if len(body) == 0 && (call.Binding.Nonce == call.instance.Nonce || call.redeliveries() > 0 && call.Binding.SettleEpoch == call.instance.Number) {
+	if len(body) == 0 && (call.Binding.Nonce == call.instance().Nonce || call.redeliveries() > 0 && call.rare().SettleEpoch == call.instance().Number) {
 		// Its epoch may yet forward the attempt, and has calls out behind it.
-		e.shut(call.instance, true)
+		e.shut(call.instance(), true)
 	}
 	e.settle(call, body, resolve.Logged)
 	resolve.AtMs = e.state.NowMs
-	call.task.Resolutions = append(call.task.Resolutions, resolve)
-	e.fileChange("resolution", resolve.By, call.task.Tenant, call.task.Id, call.task.Request)
+	call.task.ownRare().Resolutions = append(call.task.rare().Resolutions, resolve)
+	e.fileChange("resolution", resolve.By, call.task.tenantName(), call.task.id(), call.task.request())
 	return Receipt{}
 }
 
 // settle concludes an attempt on somebody's word. It keeps what is needed to judge
 // the true reply, should that arrive after all.
-func (e *Engine) settle(call *call, body []byte, logged bool) {
+func (e *Engine) settle(call call, body []byte, logged bool) {
 	settled := &wire.Settled{
-		Call: call.attemptID(), Reply: body, Logged: logged, Shim: call.Binding.Shim, Settlers: call.Binding.Settlers, Heard: call.Binding.Heard,
+		Call: call.attemptID(), Reply: body, Logged: logged, Shim: call.shim(), Settlers: call.rare().Settlers, Heard: call.rare().Heard,
 	}
-	if call.SettledVoids > backedOffVoids {
+	if call.rare().SettledVoids > backedOffVoids {
 		call.task.foldVoid(settled)
 	}
-	call.task.Settled = append(call.task.Settled, settled)
+	call.task.ownRare().Settled = append(call.task.rare().Settled, settled)
 	e.conclude(call, body)
 }
 
 // foldVoid lets a void stand for the call's last one too, if the same shims speak for both.
 // A call may be void without end, and its task must not grow.
-func (t *Task) foldVoid(void *wire.Settled) {
-	for i, last := range slices.Backward(t.Settled) {
+func (t liveTask) foldVoid(void *wire.Settled) {
+	for i, last := range slices.Backward(t.rare().Settled) {
 		if CallName(last.Call) != CallName(void.Call) {
 			continue
 		}
 		if len(last.Reply)+len(void.Reply) == 0 && last.Shim == void.Shim && slices.Equal(last.Settlers, void.Settlers) {
 			void.VoidFrom = cmp.Or(last.VoidFrom, attemptNumber(last.Call))
-			t.Settled = slices.Delete(t.Settled, i, i+1)
+			t.ownRare().Settled = slices.Delete(t.rare().Settled, i, i+1)
 		}
 		return
 	}
 }
 
-func (t *Task) inDoubt() bool { return t.firstDoubt() != nil }
+func (t liveTask) inDoubt() bool { return t.firstDoubt().exists() }
 
-func (t *Task) firstDoubt() *call {
-	for i := range t.calls {
-		if t.calls[i].inDoubt() {
-			return &t.calls[i]
+func (t liveTask) firstDoubt() call {
+	for i := range t.callCount() {
+		if t.call(i).inDoubt() {
+			return t.call(i)
 		}
 	}
-	return nil
+	return noCall
 }
 
 // blockedLanes remembers, while a tick looks for failures, which lanes have a task with a call in
 // doubt or a fault. In total ordering one lane has every task, and many of them may be late at once.
-type blockedLanes map[*lane]bool
+type blockedLanes map[lanes.Lane]bool
 
-func (known blockedLanes) has(l *lane) bool {
+func (known blockedLanes) has(e *Engine, l lanes.Lane) bool {
 	blocked, looked := known[l]
 	if !looked {
-		for claim := range l.all() {
-			if blocked = claim.task.inDoubt() || claim.task.Fault != ""; blocked {
+		for claim := range e.lanes.Queue(l) {
+			task := e.claimant(claim)
+			if blocked = task.inDoubt() || task.rare().Fault != ""; blocked {
 				break
 			}
 		}

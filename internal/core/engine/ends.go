@@ -6,17 +6,17 @@ import (
 	"larchfield.example/unidose/internal/core/wire"
 )
 
-func (e *Engine) countEnd(task *Task) {
+func (e *Engine) countEnd(outcome Outcome) {
 	if e.state.Ends == nil {
 		e.state.Ends = &wire.Ends{}
 	}
-	if EndedByCancellation(&task.Task) {
+	if outcome == cancelled {
 		e.state.Ends.Cancelled++
 		return
 	}
-	switch ends := e.state.Ends; task.Result {
+	switch ends := e.state.Ends; outcome.Result {
 	case Failed:
-		ends.Failed, ends.FailedMs, ends.FailedReason = ends.Failed+1, e.state.NowMs, task.Reason
+		ends.Failed, ends.FailedMs, ends.FailedReason = ends.Failed+1, e.state.NowMs, outcome.Reason
 	case Rejected:
 		ends.Rejected++
 	case Unexplained: // It was neither served nor sure to have changed nothing, and has an incident.

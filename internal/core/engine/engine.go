@@ -9,11 +9,9 @@
 package engine
 
 import (
-	"cmp"
-	"slices"
-
 	"github.com/tidwall/btree"
 
+	"larchfield.example/unidose/internal/core/engine/lanes"
 	"larchfield.example/unidose/internal/core/engine/lineage"
 	"larchfield.example/unidose/internal/core/expiry"
 	"larchfield.example/unidose/internal/core/fair"
@@ -56,43 +54,43 @@ type Engine struct {
 	tokens    tokens
 
 	// Everything below follows from the saved state, and Restore rebuilds it.
-	tasks  byAdmission
-	byName nameIndex[Task]
+	tasks   flight
+	tenants tenants
+	// names and instances have all that tasks may refer to. cellName is that of this cell.
+	names     names
+	cellName  nameRef
+	instances []*instance
 	// awake has those instances by their indexes. stirred has those whose waiting tasks may be able to go on,
 	// and news those that TakeNews will give.
 	awake         btree.Map[int, *instance]
 	stirred, news []*instance
 	epochChanges  uint64
-	lanes         nameIndex[laneSet]
-	share         fair.Share
+	lanes         lanes.Table
 	rounds        rounds
 	chains        chains
 	// stuck counts the calls that resumed tasks can't make, because they have a fault.
 	stuck fair.Share
 	// paused has the calls whose tasks wait for their pauses to end.
-	paused btree.Map[uint64, *call]
+	paused btree.Map[uint64, call]
 	// woken is sorted by number. wokenSpace is its memory, unless it is long.
-	woken      []*Task
-	wokenSpace [2 * tasksAtOnce]*Task
+	woken      []wokenTask
+	wokenSpace [2 * tasksAtOnce]wokenTask
 	// oldestEvent is the next to expire, once it has been read.
 	oldestEvent *wire.Event
 	ended       []Ended
 	recentEnds  recentEnds
 
-	// pass is that of the task that is running.
+	// pass and lent are those of the task that is running.
 	pass pass
+	lent Task
 	// program runs every task. It is nil until the first has entered.
 	program Program
-	// endedTasks become spare after a Run, when nothing points to them.
-	endedTasks []*Task
-	spareTasks spares[Task]
-	spareLanes spares[laneSet]
+	// plannedLanes are those of the task that is entering.
+	plannedLanes plannedLanes
 	// intake is for the proposal that is being applied.
 	intake intake
 	// scratch is for a key or an id that is only looked at.
-	scratch []byte
-	// warmed only keeps the compiler from dropping the reads in ahead.go.
-	warmed    int
+	scratch   []byte
 	saveParts [maxSaveParts]savePart
 }
 
@@ -182,11 +180,7 @@ func (e *Engine) apply(command *wire.Command) Receipt {
 // replicas must call it after the same commands.
 func (e *Engine) Run() {
 	e.runWoken()
-	for _, task := range e.endedTasks {
-		e.spareTasks.keep(task)
-	}
-	clear(e.endedTasks)
-	e.endedTasks = e.endedTasks[:0]
+	e.tasks.freeRemoved()
 }
 
 // End finishes an entry with a Run, and returns the tasks that ended or were parked in it.
@@ -204,53 +198,3 @@ func (e *Engine) End() []Ended {
 // Err returns the first failure to read the disk, or broken invariant. After one,
 // nothing that the engine says may be used.
 func (e *Engine) Err() error { return e.table.failure() }
-
-func (e *Engine) wake(task *Task) {
-	if len(e.woken) == 0 {
-		e.woken = e.wokenSpace[:0]
-	}
-	if !task.woken {
-		i, _ := slices.BinarySearchFunc(e.woken, task, compareNumbers)
-		task.woken, e.woken = true, slices.Insert(e.woken, i, task)
-	}
-}
-
-// unwake takes time for each woken task ahead of this one, and mostly there is none.
-func (e *Engine) unwake(task *Task) {
-	if task.woken {
-		copy(e.woken[1:], e.woken[:slices.Index(e.woken, task)])
-		task.woken, e.woken = false, e.woken[1:]
-	}
-}
-
-func compareNumbers(a, b *Task) int { return cmp.Compare(a.number, b.number) }
-
-func (e *Engine) wakeAll() {
-	for _, in := range e.directory.instances {
-		e.stir(in)
-	}
-	for task := range e.tasks.all() {
-		e.wake(task)
-	}
-}
-
-// runWoken keeps running the task with the earliest admission among those that can
-// go on. Running one that can't changes nothing, so what happens depends on the
-// saved state alone and not on who was woken why. That is what lets a restored
-// replica number its calls exactly as its peers do.
-func (e *Engine) runWoken() {
-	for e.runs() {
-		var next *Task
-		switch waiter, from := e.firstReady(); {
-		case len(e.woken) > 0 && (from == nil || e.woken[0].number <= waiter):
-			next = e.woken[0]
-			e.unwake(next)
-		case from != nil:
-			from.Delete(waiter)
-			next, _ = e.tasks.Get(waiter)
-		default:
-			return
-		}
-		next.resume()
-	}
-}

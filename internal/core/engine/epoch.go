@@ -17,12 +17,12 @@ func (e *Engine) addressed(system string, id uint64) *instance {
 }
 
 // callsOut returns the instance's calls that are out, in order of admission.
-func (e *Engine) callsOut(in *instance) []*call {
-	calls := make([]*call, 0, in.out.Len())
+func (e *Engine) callsOut(in *instance) []call {
+	calls := make([]call, 0, in.out.Len())
 	for attempt := range in.out.All() {
 		calls = append(calls, e.callAt(attempt.Call))
 	}
-	slices.SortFunc(calls, func(a, b *call) int { return cmp.Or(compareNumbers(a.task, b.task), a.spec.index-b.spec.index) })
+	slices.SortFunc(calls, func(a, b call) int { return cmp.Or(compareNumbers(a.task, b.task), a.spec.index-b.spec.index) })
 	return calls
 }
 
@@ -71,7 +71,7 @@ func (e *Engine) closeEpoch(close *wire.CloseEpoch) {
 		return
 	}
 	for _, call := range e.callsOut(in) {
-		if b := call.Binding; b != nil && b.Nonce == close.Nonce && b.Number > *close.Forwarded && !call.contradicts(nil, true) {
+		if b := &call.Binding; call.isOut() && b.Nonce == close.Nonce && b.Number > *close.Forwarded && !call.contradicts(nil, true) {
 			call.void()
 		}
 	}
@@ -88,7 +88,7 @@ func (e *Engine) shut(in *instance, doubt bool) {
 	in.Close()
 	for _, call := range e.callsOut(in) {
 		if call.counted.IsAwaited() {
-			call.change(func() { call.Binding.InDoubt, call.Binding.DoubtTick = doubt, e.state.Ticks })
+			call.change(func() { call.Binding.InDoubt, call.ownRare().DoubtTick = doubt, e.state.Ticks })
 		}
 	}
 }
@@ -115,10 +115,10 @@ func (e *Engine) forwarded(forwarded *wire.Forwarded) {
 // unsent takes back an attempt on the word of the epoch that it was bound to, open or closed.
 func (e *Engine) unsent(unsent *wire.Unsent) {
 	call := e.boundCall(unsent.Call)
-	if call == nil || call.instance.System != unsent.System {
+	if !call.exists() || call.instance().System != unsent.System {
 		return
 	}
-	if b := call.Binding; b.Nonce == unsent.Nonce && b.Number == unsent.Number && !b.Performed && !call.contradicts(nil, true) {
+	if b := &call.Binding; b.Nonce == unsent.Nonce && b.Number == unsent.Number && !b.Performed && !call.contradicts(nil, true) {
 		switch {
 		case unsent.NoReply:
 			call.takeNoReply(unsent.RetryAfterMs)

@@ -77,14 +77,14 @@ func (e *Engine) expireEntries(throughMS int64) {
 		return
 	}
 	var needs []shelf.Need
-	for task := range e.tasks.all() {
+	for task := range e.allTasks() {
 		sinceMS := task.windowStartMS(e.keptWindowMS())
 		if !task.HoldsClaims || sinceMS >= throughMS {
 			continue
 		}
-		for _, claim := range task.plan.Claims {
-			if claim.History {
-				whole := shelf.Selection{Key: historyKey(task.Tenant, claim), SinceMS: sinceMS}
+		for i := range task.claims() {
+			if claim := task.plannedClaim(i); claim.History {
+				whole := shelf.Selection{Key: historyKey(task.tenantName(), claim), SinceMS: sinceMS}
 				needs = append(needs, shelf.Need{Selection: whole, Position: cmp.Or(task.Position, anyPosition)})
 			}
 		}

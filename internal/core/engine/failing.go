@@ -11,9 +11,9 @@ type Failing struct {
 	Reason        string
 }
 
-func (f *Failing) add(task *Task) {
-	if f.Ended++; task.Result == Failed {
-		f.Failed, f.Reason = f.Failed+1, task.Reason
+func (f *Failing) add(outcome Outcome) {
+	if f.Ended++; outcome.Result == Failed {
+		f.Failed, f.Reason = f.Failed+1, outcome.Reason
 	}
 }
 
@@ -31,8 +31,8 @@ type recentEnds struct {
 	failedMS     int64
 }
 
-func (r *recentEnds) add(task *Task, nowMS int64) {
-	if EndedByCancellation(&task.Task) {
+func (r *recentEnds) add(outcome Outcome, nowMS int64) {
+	if outcome == cancelled {
 		return // It shows neither that tasks fail nor that they get through.
 	}
 	second := nowMS / 1000
@@ -40,13 +40,13 @@ func (r *recentEnds) add(task *Task, nowMS int64) {
 	if count.second != second {
 		count.second, count.Failing = second, Failing{}
 	}
-	count.add(task)
+	count.add(outcome)
 	switch {
-	case task.Result == Failed:
+	case outcome.Result == Failed:
 		r.failedMS = nowMS
-		r.sinceSuccess.add(task)
-	case task.Result == Rejected && r.sinceSuccess.Failed > 0:
-		r.sinceSuccess.add(task)
+		r.sinceSuccess.add(outcome)
+	case outcome.Result == Rejected && r.sinceSuccess.Failed > 0:
+		r.sinceSuccess.add(outcome)
 	default:
 		r.sinceSuccess = Failing{}
 	}
@@ -70,7 +70,7 @@ func (e *Engine) Failing() (sum Failing) {
 	if sum.mostFailed() {
 		return sum
 	}
-	if oldest := e.tasks.first(); oldest != nil && oldest.AdmittedMs < r.failedMS+1000*failingSeconds && r.sinceSuccess.mostFailed() {
+	if oldest := e.firstTask(); oldest.exists() && oldest.AdmittedMs < r.failedMS+1000*failingSeconds && r.sinceSuccess.mostFailed() {
 		return r.sinceSuccess
 	}
 	return Failing{}

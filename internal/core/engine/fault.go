@@ -1,7 +1,7 @@
 package engine
 
 import (
-	"slices"
+	"bytes"
 
 	"larchfield.example/unidose/internal/core/wire"
 )
@@ -14,7 +14,7 @@ import (
 // ReasonFault is the reason of a task that failed for a fault.
 const ReasonFault = "fault"
 
-func (t *Task) takeFault(why string) {
+func (t liveTask) takeFault(why string) {
 	e := t.engine
 	t.setFault(why)
 	e.table.digest.add(why, nil)
@@ -26,37 +26,42 @@ func (t *Task) takeFault(why string) {
 	if i, again := e.findIncident(id + "/" + RulesFault); again {
 		earlier := e.state.Incidents[i]
 		earlier.Closed, earlier.Fault = nil, why
-		e.incidentsChanged(t.Tenant)
+		e.incidentsChanged(t.tenantName())
 		return
 	}
 	e.raise(&wire.Incident{
-		Id: id + "/" + RulesFault, Kind: RulesFault, Call: id, Request: t.Request, AdmittedMs: t.AdmittedMs, Fault: why,
+		Id: id + "/" + RulesFault, Kind: RulesFault, Call: id, Request: bytes.Clone(t.request()), AdmittedMs: t.AdmittedMs, Fault: why,
 	})
 }
 
 // faultedCall is the call under which the incident of a task that can't fail is filed.
-func (t *Task) faultedCall() *call {
-	for i := range t.calls {
-		if call := &t.calls[i]; call.changesOutside() {
+func (t liveTask) faultedCall() call {
+	for i := range t.callCount() {
+		if call := t.call(i); call.changesOutside() {
 			return call
 		}
 	}
 	// It has committed, and has yet to send anything.
-	return &t.calls[max(0, slices.IndexFunc(t.Calls, func(call *wire.Call) bool { return call.Stage == wire.Call_NEEDED }))]
+	for i := range t.callCount() {
+		if call := t.call(i); call.Stage == wire.Call_NEEDED {
+			return call
+		}
+	}
+	return t.call(0)
 }
 
 // setFault counts the task's calls afresh, since their standing depends on it.
-func (t *Task) setFault(why string) {
-	t.Fault = why
-	for i := range t.calls {
-		t.calls[i].change(func() {})
+func (t liveTask) setFault(why string) {
+	t.ownRare().Fault = why
+	for i := range t.callCount() {
+		t.call(i).change(func() {})
 	}
 }
 
 // retryAfterFault follows the closing of an incident.
 func (e *Engine) retryAfterFault(incident *wire.Incident) {
 	tenant, id, _ := ParseCall(incident.Call)
-	if task := e.named(indexKey(tenant, id)); task != nil && task.Result == "" && incident.Kind == RulesFault && task.AdmittedMs == incident.AdmittedMs {
+	if task := e.named(taskKey{tenant, id}); task.exists() && !task.isDecided() && incident.Kind == RulesFault && task.AdmittedMs == incident.AdmittedMs {
 		task.setFault("")
 		e.wake(task)
 	}

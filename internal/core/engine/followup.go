@@ -16,55 +16,53 @@ import (
 //
 // So a redelivery is voted on like a call, and from then on nothing that was learned before it can void the attempt.
 
-// keepForFollowUp returns nil for a call that can't be followed up, as most can't.
-func (c *call) keepForFollowUp(request []byte) *wire.FollowUp {
-	abilities := c.instance.Abilities
-	if abilities.GetKeyKeptMs() == 0 && len(abilities.GetLookups()) == 0 {
-		return nil
+// keepForFollowUp does nothing for a call that can't be followed up, as most can't.
+func (c call) keepForFollowUp(request []byte) {
+	if abilities := c.instance().Abilities; abilities.GetKeyKeptMs() != 0 || len(abilities.GetLookups()) > 0 {
+		c.ownRare().FollowUp = &wire.FollowUp{Request: bytes.Clone(request), Terms: c.terms(), KeyKeptMs: abilities.KeyKeptMs}
 	}
-	return &wire.FollowUp{Request: bytes.Clone(request), Terms: c.terms(), KeyKeptMs: abilities.KeyKeptMs}
 }
 
 // terms covers all that must be as it was for a redelivery to be safe. A key protects only the same bytes at the same
 // server. A cell that was restored may have forgotten a later attempt. And once the time has stepped, the key's age is unknown.
-func (c *call) terms() uint64 {
+func (c call) terms() uint64 {
 	state := c.task.engine.state
 	var terms digest
-	for _, term := range [...]uint64{c.instance.Abilities.GetWording(), state.Incarnation, uint64(c.task.SteppedMs), state.Timekeeping.OverdueAdmission} {
+	for _, term := range [...]uint64{c.instance().Abilities.GetWording(), state.Incarnation, uint64(c.task.SteppedMs), state.Timekeeping.OverdueAdmission} {
 		terms.addNumber(term)
 	}
 	return uint64(terms)
 }
 
 // redeliverUntilMS returns the cell's time from which the attempt must not be sent again.
-func (c *call) redeliverUntilMS() int64 {
-	t, f := c.task, c.Binding.FollowUp
+func (c call) redeliverUntilMS() int64 {
+	t, f := c.task, c.rare().FollowUp
 	if f == nil || f.Terms != c.terms() {
 		return 0
 	}
-	untilMS := c.Binding.BoundMs + min(f.KeyKeptMs, c.instance.Abilities.GetKeyKeptMs())/2
+	untilMS := c.Binding.BoundMs + min(f.KeyKeptMs, c.instance().Abilities.GetKeyKeptMs())/2
 	switch {
 	case t.hasActed():
 		return untilMS
-	case t.Cancellation != nil, t.engine.late(t, t.engine.state.NowMs):
+	case t.rare().Cancellation != nil, t.engine.late(t, t.engine.state.NowMs):
 		return 0
 	}
 	return min(untilMS, t.engine.deadlineMS(t))
 }
 
-func (c *call) mayRedeliver() bool { return c.task.engine.state.NowMs < c.redeliverUntilMS() }
+func (c call) mayRedeliver() bool { return c.task.engine.state.NowMs < c.redeliverUntilMS() }
 
-func (c *call) redeliveries() uint32 { return c.Binding.GetFollowUp().GetRedeliveries() }
+func (c call) redeliveries() uint32 { return c.rare().FollowUp.GetRedeliveries() }
 
 // lacksReply reports whether an attempt is out, and no reply to it is expected.
-func (c *call) lacksReply() bool { return c.inDoubt() || c.Binding.GetNoReply() }
+func (c call) lacksReply() bool { return c.inDoubt() || c.Binding.NoReply }
 
 // followUps counts those of one tick.
 type followUps map[*instance]int
 
 // followUp is for each tick, and each call that lacks its reply.
-func (e *Engine) followUp(c *call, made followUps) {
-	if !c.lacksReply() || !c.wasSent() || !c.instance.Open || c.task.Suspended {
+func (e *Engine) followUp(c call, made followUps) {
+	if !c.lacksReply() || !c.wasSent() || !c.instance().Open || c.task.Suspended {
 		return
 	}
 	if c.isRepeatable() {
@@ -73,14 +71,14 @@ func (e *Engine) followUp(c *call, made followUps) {
 		}
 		return
 	}
-	f := c.Binding.FollowUp
+	f := c.rare().FollowUp
 	if f == nil || !c.mayBeAskedAbout() {
 		return
 	}
-	if !e.takesFollowUp(c.instance, made[c.instance]) || !c.followUpIsDue() {
+	if !e.takesFollowUp(c.instance(), made[c.instance()]) || !c.followUpIsDue() {
 		return
 	}
-	canLookUp := slices.Contains(c.instance.Abilities.GetLookups(), c.spec.Name)
+	canLookUp := slices.Contains(c.instance().Abilities.GetLookups(), c.spec.Name)
 	// They take turns, and the lookup goes first because it performs nothing.
 	switch lookupsTurn := canLookUp && f.Count%2 == 0; {
 	case c.mayRedeliver() && !lookupsTurn:
@@ -92,7 +90,7 @@ func (e *Engine) followUp(c *call, made followUps) {
 		return
 	}
 	f.Count++
-	made[c.instance]++
+	made[c.instance()]++
 }
 
 // takesFollowUp leaves most of the window to new calls. A system on probation gets one at a time.
@@ -107,17 +105,17 @@ func (e *Engine) takesFollowUp(in *instance, madeThisTick int) bool {
 }
 
 // followUpIsDue cuts a long wait short once the system or a shim is back, since the outage was most likely the cause.
-func (c *call) followUpIsDue() bool {
-	e, b := c.task.engine, c.Binding
-	if e.isAhead(c.PausedUntilMs) {
+func (c call) followUpIsDue() bool {
+	e, b := c.task.engine, c.rare()
+	if e.isAhead(b.PausedUntilMs) {
 		return false
 	}
 	if b.FollowUp.Count == 0 {
 		return true
 	}
 	wait := c.backoffMS(b.FollowUp.Count)
-	if b.SettleEpoch != c.instance.Number || b.SettleTick < c.instance.breaker.BackTick() {
-		wait = min(wait, e.callMS(c.instance))
+	if b.SettleEpoch != c.instance().Number || b.SettleTick < c.instance().breaker.BackTick() {
+		wait = min(wait, e.callMS(c.instance()))
 	}
 	return !e.isAhead(b.SettleMs + wait)
 }

@@ -3,6 +3,7 @@ package engine
 import (
 	"slices"
 
+	"larchfield.example/unidose/internal/core/engine/lanes"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -23,19 +24,19 @@ const maxHoldups = 8
 
 // Holdups lists the worst causes first. It changes nothing, and is only this replica's view.
 func (e *Engine) Holdups() (holdups []Holdup) {
-	places, lanes := map[Holdup]int{}, map[*lane]Holdup{}
+	places, causes := map[Holdup]int{}, map[lanes.Lane]Holdup{}
 	count := func(cause Holdup, tasks int) {
 		if _, known := places[cause]; !known {
 			places[cause], holdups = len(holdups), append(holdups, cause)
 		}
 		holdups[places[cause]].Tasks += tasks
 	}
-	for task := range e.tasks.all() {
+	for task := range e.allTasks() {
 		if e.state.NowMs < task.AdmittedMs+tickMS*int64(e.state.Settings.GetCallTicks()) {
 			break
 		}
 		// A resumed task is old, though the backlog that it came from may be draining well.
-		if cause := e.holdupOf(task, lanes); task.Resumed == 0 || !cause.Slow {
+		if cause := e.holdupOf(task, causes); task.Resumed == 0 || !cause.Slow {
 			count(cause, 1)
 		}
 	}
@@ -49,47 +50,47 @@ func (e *Engine) Holdups() (holdups []Holdup) {
 	return holdups[:min(len(holdups), maxHoldups)]
 }
 
-// holdupOf follows the task's wait to its cause. Each lane's is found once, and kept in lanes.
-func (e *Engine) holdupOf(task *Task, lanes map[*lane]Holdup) Holdup {
-	if first := e.tasks.first(); task.Result != "" && task != first { // Only total ordering keeps a task that is decided.
+// holdupOf follows the task's wait to its cause. Each lane's is found once, and kept in causes.
+func (e *Engine) holdupOf(task liveTask, causes map[lanes.Lane]Holdup) Holdup {
+	if first := e.firstTask(); task.isDecided() && task != first { // Only total ordering keeps a task that is decided.
 		task = first
 	}
-	if doubt := task.firstDoubt(); doubt != nil {
+	if doubt := task.firstDoubt(); doubt.exists() {
 		return doubt.holdup()
 	}
-	if in := task.waitsForSystem; in != nil {
-		if probe := e.probeCall(in); probe != nil {
+	if in := e.instances[task.waitsForSystem]; in != nil {
+		if probe := e.probeCall(in); probe.exists() {
 			return probe.holdup()
 		}
 		return Holdup{System: in.label, Slow: !e.outOfReach(in)}
 	}
-	if ahead := task.waitsInLane; ahead != nil && ahead.lane != nil {
-		return e.holdupIn(ahead.lane, lanes)
+	if lane := e.lanes.LaneOf(task.waitsInLane); lane != 0 {
+		return e.holdupIn(lane, causes)
 	}
-	for i := range task.calls {
-		if call := &task.calls[i]; call.Stage == wire.Call_BOUND {
-			return Holdup{System: call.instance.label, Slow: !e.outOfReach(call.instance)}
+	for i := range task.callCount() {
+		if call := task.call(i); call.Stage == wire.Call_BOUND {
+			return Holdup{System: call.instance().label, Slow: !e.outOfReach(call.instance())}
 		}
 	}
 	return Holdup{}
 }
 
 // holdupIn returns the lane's first call in doubt, or else what its first task waits for.
-func (e *Engine) holdupIn(l *lane, lanes map[*lane]Holdup) Holdup {
-	if cause, looked := lanes[l]; looked {
+func (e *Engine) holdupIn(l lanes.Lane, causes map[lanes.Lane]Holdup) Holdup {
+	if cause, looked := causes[l]; looked {
 		return cause
 	}
-	lanes[l] = Holdup{} // Its first task may wait in this very lane.
-	for claim := range l.all() {
-		if doubt := claim.task.firstDoubt(); doubt != nil {
-			lanes[l] = doubt.holdup()
-			return lanes[l]
+	causes[l] = Holdup{} // Its first task may wait in this very lane.
+	for claim := range e.lanes.Queue(l) {
+		if doubt := e.claimant(claim).firstDoubt(); doubt.exists() {
+			causes[l] = doubt.holdup()
+			return causes[l]
 		}
 	}
-	if l.first != nil {
-		lanes[l] = e.holdupOf(l.first.task, lanes)
+	if first := e.lanes.First(l); first != 0 {
+		causes[l] = e.holdupOf(e.claimant(first), causes)
 	}
-	return lanes[l]
+	return causes[l]
 }
 
-func (c *call) holdup() Holdup { return Holdup{System: c.instance.label, Call: c.attemptID()} }
+func (c call) holdup() Holdup { return Holdup{System: c.instance().label, Call: c.attemptID()} }

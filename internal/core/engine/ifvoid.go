@@ -14,14 +14,14 @@ const (
 
 // ifVoid foresees what void, and then the task's resume, would do. With SentAgain it returns the
 // deadline, if the task fails should the new attempt not have left by then.
-func (c *call) ifVoid() (outcome string, deadlineMS int64) {
+func (c call) ifVoid() (outcome string, deadlineMS int64) {
 	t, e := c.task, c.task.engine
 	switch {
 	case slices.ContainsFunc(e.state.Incidents, c.provesPerformed()):
 		return EarlierStands, 0
 	case !t.canFailBut(c):
 		return SentAgain, 0
-	case t.Cancellation != nil, e.late(t, e.state.NowMs), c.Overtaken, c.LeftLane, t.Fault != "":
+	case t.rare().Cancellation != nil, e.late(t, e.state.NowMs), c.Overtaken, c.LeftLane, t.rare().Fault != "":
 		return TaskFails, 0
 	}
 	return SentAgain, e.deadlineMS(t)

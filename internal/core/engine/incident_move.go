@@ -70,7 +70,7 @@ func (e *Engine) Relays(shim string) (relays []*wire.Relay) {
 // comes again.
 func (e *Engine) relayedReply(reply *wire.Reply) Refusal {
 	a, made := e.findAttempt(reply.Call)
-	if !made || e.boundCall(reply.Call) != nil || !e.hasBeenIn(a.task, reply.RelayedBy) || e.roomForEvidence(a.task.Tenant) != nil {
+	if !made || e.boundCall(reply.Call).exists() || !e.hasBeenIn(a.task, reply.RelayedBy) || e.roomForEvidence(a.task.Tenant) != nil {
 		return Accepted
 	}
 	return e.lateReply(reply)

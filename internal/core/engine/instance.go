@@ -10,7 +10,6 @@ import (
 
 	"larchfield.example/unidose/internal/core/engine/breaker"
 	"larchfield.example/unidose/internal/core/engine/outbound"
-	"larchfield.example/unidose/internal/core/fair"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -45,6 +44,9 @@ type instance struct {
 	index   int
 	label   string
 	id      uint64
+	// ref and name are what tasks call it, and shimName is that of the shim that it last sent a call to.
+	ref            instanceRef
+	name, shimName nameRef
 	// Each of these says that it is among the engine's instances of that name.
 	awake, stirred, news bool
 
@@ -54,9 +56,10 @@ type instance struct {
 	waiters, heldBack, parkable btree.Set[uint64]
 	// resumed counts the calls of resumed tasks that have a place in its drain window.
 	resumed int
-	// needers counts its needed calls by their tenants.
-	needers fair.Share
 }
+
+// An instanceRef is a place in the engine's instances, which a new directory does not change. Zero is none.
+type instanceRef uint32
 
 // sleepTicks is how often an instance gets the chance to fall asleep. So a quiet one
 // writes to the table at most once a second.

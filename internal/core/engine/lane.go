@@ -1,195 +1,159 @@
 package engine
 
 import (
-	"bytes"
-	"iter"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"larchfield.example/unidose/internal/core/engine/lanes"
+	"larchfield.example/unidose/internal/core/engine/outbound"
 )
 
-// A lane is a first-in, first-out queue of claims, in position order. A task
-// only ever waits for claims ahead of its own, so nothing can deadlock.
-type lane struct {
-	set         *laneSet
-	first, last *claim
-	// newest is the latest of the claims that have only reserved room.
-	newest *claim
-	// claims counts the reserved ones too.
-	claims int
-	// unsure counts the calls that are in doubt or belong to a closed epoch.
-	// Nothing can be known to arrive after those, so they hold the whole lane.
-	unsure int
+// Package lanes has the queues. This file names them, and finds the tasks and calls that their claims stand for.
+
+// These are the kinds of lanes. Each system has its own kind, from callLanes on.
+const (
+	historyLanes = iota
+	valueLanes
+	secondValueLanes
+	callLanes
+)
+
+// plannedLanes has the keys of the lanes that a Plan names.
+type plannedLanes struct {
+	*Plan
+	// claims has one for each claim. calls has one for each call, which means nothing unless that isInLane.
+	claims, calls []lanes.Key
 }
 
-// A laneSet is the lanes of one name: those of calls, one for each system, or that of
-// a stored value, which is the first. It exists while any of them has a claim.
-type laneSet struct {
-	named  link[laneSet]
-	claims int
-	key    []byte
-	lanes  []lane
-	// These are the memory for most keys and lanes.
-	laneSpace [usualCalls]lane
-	keySpace  [48]byte
-}
-
-// A claim is a task's place in a lane. Until the task has a position it only reserves
-// room there, and is not in the queue. Its lane is nil once it has left.
-type claim struct {
-	lane          *lane
-	ahead, behind *claim
-	// older and newer link the claims that have only reserved room, in order of admission.
-	older, newer *claim
-	task         *Task
-	// call is nil in a stored value's lane, where tag is that of the plan's Claim.
-	call *call
-	tag  string
-	// awaited says that a task behind it waits for it, or did when it last ran.
-	awaited bool
-}
-
-// laneOf names the lane of one of a task's calls. Total ordering is nothing more than
-// one lane for every instance.
-func (e *Engine) laneOf(plan *Plan, call int, to *instance) (name string, inLane bool) {
-	if e.state.Settings.GetTotal() {
-		return to.label, true
+// planLanes returns what is valid until its next use, and for as long as the plan is.
+func (e *Engine) planLanes(tenant *tenantLoad, plan *Plan) *plannedLanes {
+	p := &e.plannedLanes
+	p.Plan, p.claims, p.calls = plan, p.claims[:0], slices.Grow(p.calls[:0], len(e.calls))[:len(e.calls)]
+	for _, claim := range plan.Claims {
+		p.claims = append(p.claims, e.claimLaneKey(tenant.name, claim))
 	}
-	return plan.Lanes[call], plan.Lanes[call] != ""
-}
-
-// callLanesKey is valid until the next use of the engine's scratch.
-func (e *Engine) callLanesKey(tenant, name string) []byte {
-	if e.state.Settings.GetTotal() {
-		tenant = ""
-	}
-	e.scratch = append(append(append(append(e.scratch[:0], 'c'), tenant...), '/'), name...)
-	return e.scratch
-}
-
-// findLanes returns nil if no task has a claim in them.
-func (e *Engine) findLanes(key []byte) *laneSet {
-	return e.lanes.findBytes(key, func(set *laneSet) bool { return bytes.Equal(set.key, key) })
-}
-
-// openLanes returns a set that the caller must reserve room in.
-func (e *Engine) openLanes(key []byte) *laneSet {
-	if set := e.findLanes(key); set != nil {
-		return set
-	}
-	set := e.spareLanes.take()
-	if set == nil {
-		set = &laneSet{}
-		set.lanes = append(set.laneSpace[:0], make([]lane, max(1, len(e.systems)))...)
-		for i := range set.lanes {
-			set.lanes[i].set = set
+	for i := range e.calls {
+		if e.isInLane(plan.Lanes[i] != "") {
+			p.calls[i] = e.callLaneKey(tenant.name, plan.Lanes[i], tenant.route[e.calls[i].system.index])
 		}
 	}
-	set.key = append(set.keySpace[:0], key...)
-	e.lanes.addBytes(&set.named, key, set)
-	return set
+	return p
 }
 
-func (l *lane) all() iter.Seq[*claim] {
-	return func(yield func(*claim) bool) {
-		for c := l.first; c != nil && yield(c); c = c.behind {
-		}
+// isInLane is told whether a call's Plan names a lane for it.
+func (e *Engine) isInLane(hasLane bool) bool { return hasLane || e.state.Settings.GetTotal() }
+
+func (e *Engine) callLaneKey(tenant, lane string, to *instance) lanes.Key {
+	if e.state.Settings.GetTotal() {
+		tenant, lane = "", to.label // Total ordering is nothing more than one lane for every instance.
 	}
+	return e.lanes.KeyOf(lanes.Name{Kind: uint8(callLanes + to.system.index), Group: tenant, Key: lane})
 }
 
-// lastWith returns the last claim in the queue that has the tag, or nil.
-func (l *lane) lastWith(tag string) *claim {
-	c := l.last
-	for c != nil && c.tag != tag {
-		c = c.ahead
+func (e *Engine) claimLaneKey(tenant string, claim Claim) lanes.Key {
+	name := lanes.Name{Kind: valueLanes, Group: tenant, Space: claim.State, Key: claim.Key}
+	if claim.History {
+		name.Kind = historyLanes
+	} else if e.tenancy(tenant).GetSecondSet() {
+		name.Kind = secondValueLanes
 	}
-	return c
+	return e.lanes.KeyOf(name)
 }
 
-// newestWith is lastWith for the claims that have only reserved room.
-func (l *lane) newestWith(tag string) *claim {
-	c := l.newest
-	for c != nil && c.tag != tag {
-		c = c.older
-	}
-	return c
+// claimLane returns the lane of a stored value, or none if no task has a claim to that.
+func (e *Engine) claimLane(tenant string, claim Claim) lanes.Lane {
+	return e.lanes.Find(new(e.claimLaneKey(tenant, claim)))
 }
 
-func (l *lane) reserve(c *claim, task *Task, call *call) {
-	*c = claim{lane: l, task: task, call: call, older: l.newest}
-	if l.newest != nil {
-		l.newest.newer = c
-	}
-	l.newest = c
-	l.claims++
-	l.set.claims++
+// reserve takes room for the call in its lane.
+func (c call) reserve(key *lanes.Key) {
+	c.claim = c.task.engine.lanes.Reserve(key, lanes.Holder{Ref: uint32(c.ref())})
 }
 
-// endReservation does nothing if the claim has joined its lane.
-func (c *claim) endReservation() {
-	if c.lane.newest == c {
-		c.lane.newest = c.older
-	} else if c.newer != nil {
-		c.newer.older = c.older
-	}
-	if c.older != nil {
-		c.older.newer = c.newer
-	}
-	c.older, c.newer = nil, nil
+// reserve takes room for one of the task's claims.
+func (t liveTask) reserve(index int, key *lanes.Key) {
+	c := &t.claims()[index]
+	holder := lanes.Holder{Ref: uint32(outbound.RefTo(uint32(t.slot), index)), Mark: markOfTag(t.text(c.tag))}
+	c.claim = t.engine.lanes.Reserve(key, holder)
 }
 
-// join puts the claim in the lane where it has reserved room, if it has any. Its place is the
-// last, unless its task is being replayed.
-func (c *claim) join() {
-	l := c.lane
-	if l == nil {
+// markOfTag lets a search of a lane pass over the claims with other tags, and not fetch their tasks.
+func markOfTag(tag string) uint32 { return uint32(xxhash.Sum64String(tag)) }
+
+// claimant returns the task that has the claim.
+func (e *Engine) claimant(c lanes.Claim) liveTask {
+	return e.taskOf(outbound.Ref(e.lanes.HolderOf(c).Ref))
+}
+
+// claimingCall returns the call that has a claim in a lane of calls, or none for no claim.
+func (e *Engine) claimingCall(c lanes.Claim) call {
+	if c == 0 {
+		return noCall
+	}
+	return e.callAt(outbound.Ref(e.lanes.HolderOf(c).Ref))
+}
+
+// isTagged is for a claim in the lane of a stored value.
+func (e *Engine) isTagged(c lanes.Claim, tag string) bool {
+	return e.lanes.HolderOf(c).Mark == markOfTag(tag) && e.tagOf(c) == tag
+}
+
+// isTaggedAny takes nil for all tags.
+func (e *Engine) isTaggedAny(c lanes.Claim, tags []string) bool {
+	return tags == nil || slices.ContainsFunc(tags, func(tag string) bool { return e.isTagged(c, tag) })
+}
+
+func (e *Engine) tagOf(c lanes.Claim) string {
+	ref := outbound.Ref(e.lanes.HolderOf(c).Ref)
+	task := e.taskOf(ref)
+	return task.text(task.claims()[ref.Index()].tag)
+}
+
+// latestTagged returns that claim if it has the tag, or else the nearest earlier one that has, or none.
+func (e *Engine) latestTagged(from lanes.Claim, tag string) lanes.Claim {
+	for from != 0 && !e.isTagged(from, tag) {
+		from = e.lanes.Earlier(from)
+	}
+	return from
+}
+
+func (c call) lane() lanes.Lane { return c.task.engine.lanes.LaneOf(c.claim) }
+
+// ahead and behind return the call's neighbours in its lane's queue, or none.
+func (c call) ahead() call  { return c.task.engine.claimingCall(c.task.engine.lanes.Ahead(c.claim)) }
+func (c call) behind() call { return c.task.engine.claimingCall(c.task.engine.lanes.Behind(c.claim)) }
+
+// wakeBehind wakes the call that may have waited for this one, which is only the next. If it must still wait, it says so again.
+func (c call) wakeBehind() {
+	e := c.task.engine
+	if c.claim == 0 || !e.lanes.TakeAwaited(c.claim) {
 		return
 	}
-	c.endReservation()
-	for c.ahead = l.last; c.ahead != nil && c.ahead.task.Position > c.task.Position; {
-		c.ahead, c.behind = c.ahead.ahead, c.ahead
-	}
-	if c.ahead == nil {
-		l.first = c
-	} else {
-		c.ahead.behind = c
-	}
-	if c.behind == nil {
-		l.last = c
-	} else {
-		c.behind.ahead = c
+	if next := c.behind(); next.exists() {
+		e.wake(next.task)
 	}
 }
 
-// wakeBehind wakes whoever may have waited for the claim. Those that must still wait say so again.
-func (e *Engine) wakeBehind(c *claim) {
-	for next := c.behind; c.awaited && next != nil; next = next.behind {
-		if e.wake(next.task); c.call != nil {
-			break // A call waits only for the one just ahead, but a reader may wait for any.
-		}
+// leaveLane does nothing if the call is in none.
+func (c call) leaveLane() {
+	if c.claim != 0 {
+		c.wakeBehind()
+		c.task.engine.lanes.Leave(c.claim)
+		c.claim = 0
 	}
-	c.awaited = false
 }
 
-// leave takes the claim out of its lane, and wakes whoever may have waited for it.
-func (e *Engine) leave(c *claim) {
-	l := c.lane
-	if l == nil {
+// leave is leaveLane for a stored value, where any reader behind the claim may have waited for it.
+func (e *Engine) leave(c *claimState) {
+	if c.claim == 0 {
 		return
 	}
-	e.wakeBehind(c)
-	c.endReservation()
-	if l.first == c {
-		l.first = c.behind
-	} else if c.ahead != nil {
-		c.ahead.behind = c.behind
+	if e.lanes.TakeAwaited(c.claim) {
+		for next := e.lanes.Behind(c.claim); next != 0; next = e.lanes.Behind(next) {
+			e.wake(e.claimant(next))
+		}
 	}
-	if l.last == c {
-		l.last = c.ahead
-	} else if c.behind != nil {
-		c.behind.ahead = c.ahead
-	}
-	*c = claim{}
-	l.claims--
-	if l.set.claims--; l.set.claims == 0 {
-		e.lanes.remove(&l.set.named)
-		e.spareLanes.keep(l.set)
-	}
+	e.lanes.Leave(c.claim)
+	c.claim = 0
 }

@@ -8,28 +8,28 @@ import "larchfield.example/unidose/internal/core/wire"
 
 // noteLateProbe is for a call that was bound at boundMS, and has been handed back at its deadline. The next probe must
 // have twice as long as it had, and as long as it took to come back. But a call that had much time was held up by some other fault.
-func (c *call) noteLateProbe(boundMS int64) {
+func (c call) noteLateProbe(boundMS int64) {
 	t, e := c.task, c.task.engine
 	hadMS, wholeMS := e.deadlineMS(t)-boundMS, e.state.Settings.DeadlineMs
 	if hadMS >= wholeMS/4 {
 		return
 	}
 	needsMS := min(max(2*hadMS, e.state.NowMs-boundMS)+2*tickMS, wholeMS/2)
-	for i := range t.calls {
-		if other := &t.calls[i]; other.isStakedBy(c) {
-			other.instance.breaker.DemandOfProbes(needsMS)
+	for i := range t.callCount() {
+		if other := t.call(i); other.isStakedBy(c) {
+			other.instance().breaker.DemandOfProbes(needsMS)
 		}
 	}
 }
 
 // giveUpIfTooLateToProbe finds a task hopeless whose turn has come to stake itself on the call. Were it to wait
 // for its deadline instead, those behind it in its lanes would have no more time than it has.
-func (t *Task) giveUpIfTooLateToProbe(call *call) bool {
+func (t liveTask) giveUpIfTooLateToProbe(call call) bool {
 	e := t.engine
-	for i := range t.calls {
-		other := &t.calls[i]
-		if needsMS := other.instance.breaker.ProbeNeedsMS(); needsMS > 0 && other.isStakedBy(call) && e.late(t, e.state.NowMs+needsMS) {
-			t.hopeless = other.instance
+	for i := range t.callCount() {
+		other := t.call(i)
+		if needsMS := other.instance().breaker.ProbeNeedsMS(); needsMS > 0 && other.isStakedBy(call) && e.late(t, e.state.NowMs+needsMS) {
+			t.engine.pass.hopeless = other.instance()
 			return true
 		}
 	}

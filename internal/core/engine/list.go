@@ -32,6 +32,8 @@ func listPlaceOf(task *wire.Task) ListPlace {
 	return ListPlace{task.AdmittedMs, task.Moves, task.Admission}
 }
 
+func (t liveTask) listPlace() ListPlace { return ListPlace{t.AdmittedMs, t.Moves, t.Admission} }
+
 func (p ListPlace) compare(other ListPlace) int {
 	return cmp.Or(cmp.Compare(p.AdmittedMS, other.AdmittedMS), cmp.Compare(p.Moves, other.Moves), cmp.Compare(p.Admission, other.Admission))
 }
@@ -68,29 +70,30 @@ func (e *Engine) BeginList(q ListQuery) *List {
 	if !q.wants(Pending) && !q.wants(InDoubt) {
 		return list
 	}
-	var tasks []*Task
-	wanted, unseen := markOf(q.Tenant, q.Subject), e.share.Held(q.Tenant)
-	for task := range e.tasks.all() {
+	var tasks []liveTask
+	tenant := e.loadOf(q.Tenant)
+	unseen := tenant.tasks
+	for task := range e.allTasks() {
 		if unseen == 0 {
 			break
 		}
-		if !task.mark.sameTenant(wanted) || task.Tenant != q.Tenant {
+		if task.tenantSlot != tenant.slot {
 			continue
 		}
 		if unseen--; q.wantsRunning(task) {
 			tasks = append(tasks, task)
 		}
 	}
-	slices.SortFunc(tasks, func(a, b *Task) int { return listPlaceOf(&a.Task).compare(listPlaceOf(&b.Task)) })
+	slices.SortFunc(tasks, func(a, b liveTask) int { return a.listPlace().compare(b.listPlace()) })
 	for _, task := range tasks[max(0, len(tasks)-q.Limit-1):] {
-		list.found = append(list.found, listed{listPlaceOf(&task.Task), wire.Marshal(&task.Task)})
+		list.found = append(list.found, listed{task.listPlace(), task.encoded()})
 	}
 	return list
 }
 
-func (q ListQuery) wantsRunning(task *Task) bool {
+func (q ListQuery) wantsRunning(task liveTask) bool {
 	switch {
-	case q.Subject != "" && task.plan.Subject != q.Subject, listPlaceOf(&task.Task).compare(q.Below) >= 0:
+	case q.Subject != "" && task.subject() != q.Subject, task.listPlace().compare(q.Below) >= 0:
 		return false
 	case len(q.States) == 0:
 		return true

@@ -45,7 +45,7 @@ func (e *Engine) ownRecord(tenant, id string) []byte {
 	if record := e.RunningRecord(tenant, id); record != nil {
 		return record
 	}
-	return e.currentRecord(tenant, indexKey(tenant, id))
+	return e.currentRecord(tenant, taskKey{tenant, id})
 }
 
 // recordOrFirst returns what find has under the id. If that has expired and its override has not, it

@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -83,8 +81,8 @@ func (e *Engine) fenceForLostMove(home *wire.Home) {
 // discardTasks forgets the tasks in flight of a tenant that has left. It left only after
 // they had all ended or been parked, so their true records went with it, and they must not end again here.
 func (e *Engine) discardTasks(tenant string) {
-	for _, task := range slices.Collect(e.tasks.all()) {
-		if task.Tenant == tenant {
+	for _, task := range slices.Collect(e.allTasks()) {
+		if task.tenantName() == tenant {
 			task.leaveCopyBehind()
 			task.abandonCalls()
 			e.remove(task)
@@ -96,11 +94,11 @@ func (e *Engine) discardTasks(tenant string) {
 // leaveCopyBehind is for a task that is discarded after it has stored its changes. Should the tenant's
 // new cell have lost it too, that cell gets those changes from here, and must not run it from the top.
 // What became of its calls that are out is for the action logs to say.
-func (t *Task) leaveCopyBehind() {
+func (t liveTask) leaveCopyBehind() {
 	if t.HoldsClaims || t.Suspended {
 		return
 	}
-	left := proto.CloneOf(&t.Task)
+	left := t.saved()
 	if left.Resumed, left.Parked = 0, left.Result == ""; !left.Parked {
 		left.EndedMs = t.engine.state.NowMs
 	}

@@ -132,7 +132,7 @@ func (e *Engine) freeze(move *wire.Move) Refusal {
 
 // drained reports whether the tenant's records in this cell are all there will be.
 func (e *Engine) drained(tenant string) bool {
-	return e.stage(tenant) == wire.Move_FROZEN && e.share.Held(tenant) == 0
+	return e.stage(tenant) == wire.Move_FROZEN && e.heldBy(tenant) == 0
 }
 
 func (e *Engine) handOver(move *wire.Move) Refusal {
@@ -238,7 +238,7 @@ func (e *Engine) takeHome(tenant *wire.Tenancy, home *wire.Home) Refusal {
 
 func (e *Engine) inDoubtOf(tenant string) (tasks uint64) {
 	for _, task := range e.tasksInDoubt() {
-		if task.Tenant == tenant {
+		if task.tenantName() == tenant {
 			tasks++
 		}
 	}
@@ -252,7 +252,7 @@ func (e *Engine) inDoubtOf(tenant string) (tasks uint64) {
 func (e *Engine) Standing(tenant string) []byte {
 	standing := &wire.Standing{
 		Cell: e.cell, Tenant: e.tenancyOrFounding(tenant), LastSlot: e.LastSlot(),
-		InFlight: uint64(e.share.Held(tenant)), InDoubt: e.inDoubtOf(tenant), Incarnation: e.state.Incarnation, NowMs: e.state.NowMs,
+		InFlight: uint64(e.heldBy(tenant)), InDoubt: e.inDoubtOf(tenant), Incarnation: e.state.Incarnation, NowMs: e.state.NowMs,
 	}
 	for instance := range e.InstancesOf(tenant) {
 		standing.Instances = append(standing.Instances, instance.Label())

@@ -16,18 +16,18 @@ func (e *Engine) noteError(in *instance) {
 }
 
 // takeRefusal follows a status that proves the attempt void.
-func (c *call) takeRefusal(retryAfterMS uint32) {
-	c.task.engine.noteError(c.instance)
+func (c call) takeRefusal(retryAfterMS uint32) {
+	c.task.engine.noteError(c.instance())
 	c.retryLater(retryAfterMS)
 }
 
 // takeNoReply leaves the call awaited, so that it keeps its place in the window or its turn as a probe. An
 // outage would otherwise put calls in doubt as fast as a proxy can answer. Only one that changes
 // nothing is given up sooner, and only while its system is otherwise well.
-func (c *call) takeNoReply(retryAfterMS uint32) {
-	e, b := c.task.engine, c.Binding
+func (c call) takeNoReply(retryAfterMS uint32) {
+	e, b := c.task.engine, &c.Binding
 	if !b.NoReply {
-		e.noteError(c.instance)
+		e.noteError(c.instance())
 	}
 	if c.isRepeatable() {
 		c.retryLater(retryAfterMS)
@@ -39,25 +39,25 @@ func (c *call) takeNoReply(retryAfterMS uint32) {
 	c.change(func() {
 		b.NoReply = true
 		if !b.InDoubt && c.isGivenUp() {
-			b.InDoubt, b.DoubtTick = true, e.state.Ticks
+			b.InDoubt, c.ownRare().DoubtTick = true, e.state.Ticks
 		}
 	})
 }
 
-func (c *call) isGivenUp() bool {
-	return c.spec.Harmless && !c.instance.breaker.OnProbation() && !c.mayRedeliver()
+func (c call) isGivenUp() bool {
+	return c.spec.Harmless && !c.instance().breaker.OnProbation() && !c.mayRedeliver()
 }
 
 // hasNoWayLeft reports whether the exchange is over, and nothing can bring its reply.
-func (c *call) hasNoWayLeft() bool {
+func (c call) hasNoWayLeft() bool {
 	return c.Binding.NoReply && !c.canBeSettled() && !c.mayRedeliver()
 }
 
-func (c *call) isRepeatable() bool { return c.spec.Harmless && c.instance.Abilities.GetRepeatable() }
+func (c call) isRepeatable() bool { return c.spec.Harmless && c.instance().Abilities.GetRepeatable() }
 
 // isDueAgain is for a repeatable call in doubt. The reply to an attempt that is over answers nothing, so
 // each is given twice as long as the last, unless its shim was lost. A slow system then gets through.
-func (c *call) isDueAgain() bool {
-	b, now := c.Binding, c.time()
-	return b.DoubtTick < b.DueTick || now.Tick >= b.Tick+now.Call<<min(c.Voids, 2)
+func (c call) isDueAgain() bool {
+	b, now := &c.Binding, c.time()
+	return c.rare().DoubtTick < b.DueTick || now.Tick >= b.Tick+now.Call<<min(c.Voids, 2)
 }

@@ -39,8 +39,8 @@ func (t *Task) Waives(reason string) bool {
 	if t.Overriding == nil {
 		return false
 	}
-	for i := range t.calls {
-		if call := &t.calls[i]; !call.spec.Harmless && call.isLogged() {
+	for i := range t.callCount() {
+		if call := t.call(i); !call.spec.Harmless && call.isLogged() {
 			return slices.Contains(t.engine.program.Overridable(), reason)
 		}
 	}
@@ -93,9 +93,9 @@ func (e *Engine) admitOverride(override *wire.Override, first *wire.Task, progra
 	if !receipt.Created {
 		return receipt
 	}
-	task := e.named(indexKey(first.Tenant, id))
-	task.Resends, task.Overriding = first.Resends, overridingOf(first)
-	task.Overriding.Signature = &wire.Signature{By: task.PlacedBy, Why: override.Why, AtMs: e.state.NowMs}
+	task := e.named(taskKey{first.Tenant, id})
+	task.ownRare().Resends, task.ownRare().Overriding = first.Resends, overridingOf(first)
+	task.ownRare().Overriding.Signature = &wire.Signature{By: e.keepName(override.By), Why: override.Why, AtMs: e.state.NowMs}
 	event := e.changeOf("override", override.By, first.Tenant, first.Id, first.Request)
 	event.Door, event.Why = override.Door, override.Why
 	e.fileEvent(event)
@@ -122,7 +122,7 @@ func (e *Engine) keepFirst(override *wire.Task) {
 	}
 	if first.EndedMs != 0 && first.Result == Rejected && keptFromMS(first) < keptFromMS(override) {
 		first.KeptFromMs = keptFromMS(override)
-		e.refile(indexKey(override.Tenant, id), first, programOf(e.rules, first))
+		e.refile(taskKey{override.Tenant, id}, first, programOf(e.rules, first))
 	}
 }
 
@@ -139,4 +139,4 @@ func carriesItsFirst(task *wire.Task) bool {
 }
 
 // IsRunning reports whether the task is in flight. One that is parked is not.
-func (e *Engine) IsRunning(tenant, id string) bool { return e.named(indexKey(tenant, id)) != nil }
+func (e *Engine) IsRunning(tenant, id string) bool { return e.named(taskKey{tenant, id}).exists() }

@@ -25,14 +25,14 @@ func (e *Engine) takeOverridden(trace *wire.Trace, acted *wire.Evidence) error {
 			return errors.New("an overridden task has an attempt that is not a harmless one of its own")
 		}
 	}
-	suspended := e.named(indexKey(tenant, overridden.Id))
+	suspended := e.named(taskKey{tenant, overridden.Id})
 	switch {
-	case suspended != nil && suspended.Suspended:
+	case suspended.exists() && suspended.Suspended:
 	case e.held(tenant, overridden.Id) != nil, e.endedAndExpired(acted.Call, e.timeOf(acted)):
 		return nil
 	}
 	task, program, err := e.rebuildTask(overridden.Id, suspended, trace.Attempts, e.timeOf(append(overridden.Attempts, acted)[0]))
-	if task == nil {
+	if !task.exists() {
 		return err
 	}
 	task.placeFrom(overridden.Position)
@@ -46,22 +46,22 @@ func (e *Engine) takeOverridden(trace *wire.Trace, acted *wire.Evidence) error {
 }
 
 // findReason has the rules say why they rejected the task. If they no longer would, it takes the first reason that is left.
-func (t *Task) findReason() string {
-	reasons := slices.DeleteFunc(slices.Clone(t.engine.program.Overridable()), t.Waives)
+func (t liveTask) findReason() string {
+	reasons := slices.DeleteFunc(slices.Clone(t.engine.program.Overridable()), t.lend().Waives)
 	p := &t.engine.pass
 	*p = pass{}
-	if outcome := t.engine.program.Run(t); !t.Stopped() && outcome.Result == Rejected && slices.Contains(reasons, outcome.Reason) {
-		t.Notes = bytes.TrimSuffix(p.notes, []byte(","))
+	if outcome := t.engine.program.Run(t.lend()); !t.Stopped() && outcome.Result == Rejected && slices.Contains(reasons, outcome.Reason) {
+		t.keep(&t.notesText, bytes.TrimSuffix(p.notes, []byte(",")))
 		return outcome.Reason
 	}
 	return append(reasons, Fenced)[0]
 }
 
 // recallFirst makes a rebuilt task the override that its id says it is. Who placed it, and why, is in no action log.
-func (t *Task) recallFirst() {
-	if id, isOverride := FirstOf(t.Id); isOverride {
-		if first := t.engine.held(t.Tenant, id); first.GetResult() == Rejected {
-			t.Overriding = overridingOf(first)
+func (e *Engine) recallFirst(task *wire.Task) {
+	if id, isOverride := FirstOf(task.Id); isOverride {
+		if first := e.held(task.Tenant, id); first.GetResult() == Rejected {
+			task.Overriding = overridingOf(first)
 		}
 	}
 }

@@ -28,8 +28,8 @@ func (e *Engine) keepOvertaking(task *wire.Task) {
 }
 
 // takeOvertaking gives a new task the cancellation that came before it, if one did.
-func (t *Task) takeOvertaking(at stored) {
+func (t liveTask) takeOvertaking(at stored) {
 	if overtaking := t.engine.overtakingAt(at); overtaking != nil {
-		t.Cancellation = overtaking.Cancellation
+		t.ownRare().Cancellation = overtaking.Cancellation
 	}
 }

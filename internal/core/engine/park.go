@@ -61,15 +61,15 @@ func (e *Engine) openQueue(tenant string) *wire.ParkedQueue {
 	return p.Queues[i]
 }
 
-func (t *Task) park() {
+func (t liveTask) park() {
 	e := t.engine
 	e.assert(!t.HoldsClaims && !t.canFail(), "a task is parked only if it holds nothing and can't fail")
 	t.stopWaiting()
-	for i := range t.calls {
-		t.calls[i].count(-1)
+	for i := range t.callCount() {
+		t.call(i).count(-1)
 	}
-	t.Parked, t.Resumed = true, 0
-	e.ended = append(e.ended, Ended{t.number, e.push(e.openQueue(t.Tenant), &t.Task, t.plan)})
+	t.ownRare().Parked, t.Resumed = true, 0
+	e.ended = append(e.ended, Ended{t.number, e.push(e.openQueue(t.tenantName()), t.saved(), new(t.filingPlan()))})
 	e.remove(t)
 }
 
@@ -127,7 +127,7 @@ func (e *Engine) mayResume(queue *wire.ParkedQueue) bool {
 	}
 	// Half of the cell, and of each tenant's share, is kept for new tasks.
 	return owed(queue) > 0 && !slices.ContainsFunc(queue.Systems, unready) && e.stage(queue.Tenant) != wire.Move_FROZEN &&
-		e.share.Room(queue.Tenant, (int(e.state.Settings.MaxInFlight)+1)/2) && e.stuck.Room(queue.Tenant, maxStuck)
+		e.hasShareLeft(e.loadOf(queue.Tenant), (int(e.state.Settings.MaxInFlight)+1)/2) && e.stuck.Room(queue.Tenant, maxStuck)
 }
 
 // step takes the first task out of a queue.
@@ -149,25 +149,25 @@ func (e *Engine) step(queue *wire.ParkedQueue) {
 		e.leaveBehind(saved, program)
 		return
 	}
-	if task := e.unpark(saved); task != nil && beforeFence {
+	if task := e.unpark(saved); task.exists() && beforeFence {
 		task.skipAttempts()
 	}
 }
 
 // unpark puts a parked task back in flight. It returns nil, and sets Err, if it can't.
-func (e *Engine) unpark(saved *wire.Task) *Task {
-	name := indexKey(saved.Tenant, saved.Id)
+func (e *Engine) unpark(saved *wire.Task) liveTask {
+	name := taskKey{saved.Tenant, saved.Id}
 	e.freeParkedID(saved.Tenant, saved.Id)
 	e.state.Parking.Resumed++
 	saved.Parked, saved.Resumed = false, firstResumed+e.state.Parking.Resumed
 	if err := e.restoreTask(saved); err != nil {
 		e.table.fail(fmt.Errorf("resuming a parked task: %w", err))
-		return nil
+		return liveTask{}
 	}
 	task := e.named(name)
 	task.joinLanes()
-	for i := range task.calls {
-		task.calls[i].takeProof()
+	for i := range task.callCount() {
+		task.call(i).takeProof()
 	}
 	return task
 }

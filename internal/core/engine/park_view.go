@@ -7,8 +7,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-
-	"larchfield.example/unidose/internal/core/wire"
 )
 
 // places are those of a queue, from head up to tail. The cell owes those from live on, unless
@@ -67,9 +65,8 @@ func (v *View) ParkedFrom(from string, limit int) (tasks [][]byte, next string) 
 
 // ResumedTasks returns those in flight that have been parked, each an encoded wire.Task.
 func (e *Engine) ResumedTasks() (tasks [][]byte) {
-	e.tasks.Ascend(firstResumed, func(_ uint64, task *Task) bool {
-		tasks = append(tasks, wire.Marshal(&task.Task))
-		return true
-	})
+	for slot := range e.tasks.resumed.All() {
+		tasks = append(tasks, e.taskAt(slot).encoded())
+	}
 	return tasks
 }

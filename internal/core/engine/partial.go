@@ -20,7 +20,7 @@ func (e *Engine) readerOf(request []byte, call int) replyReader {
 	return replyReader{e.rules, request, call}
 }
 
-func (c *call) reader() replyReader { return c.task.engine.readerOf(c.task.Request, c.spec.index) }
+func (c call) reader() replyReader { return c.task.engine.readerOf(c.task.request(), c.spec.index) }
 
 func (r replyReader) understands(reply []byte) bool {
 	return r.rules.CheckReply(r.call, reply) == nil
@@ -71,8 +71,8 @@ func (e *Engine) correctIncidents(a attempt, reply []byte) {
 		e.table.digest.add(incident.Id, incident.Truth)
 		e.amend(incident)
 		e.incidentsChanged(tenantOf(incident))
-		if task := e.named(indexKey(a.task.Tenant, a.task.Id)); task != nil {
-			task.calls[a.spec.index].retakeProof(earlier)
+		if task := e.named(taskKey{a.task.Tenant, a.task.Id}); task.exists() {
+			task.call(a.spec.index).retakeProof(earlier)
 		}
 	}
 }
@@ -91,9 +91,9 @@ func (e *Engine) correctByLog(a attempt, lines [][]byte) {
 }
 
 // retakeProof ends the doubt that takeProof began because it had only that partial reply.
-func (c *call) retakeProof(partial []byte) {
-	if c.Binding.GetStopped() && c.Binding.Nonce == 0 && bytes.Equal(c.Binding.Heard, partial) {
-		c.change(func() { c.Stage, c.Binding = wire.Call_NEEDED, nil })
+func (c call) retakeProof(partial []byte) {
+	if c.Binding.Stopped && c.Binding.Nonce == 0 && bytes.Equal(c.rare().Heard, partial) {
+		c.change(func() { c.unbind(wire.Call_NEEDED) })
 		c.takeProof()
 	}
 }

@@ -24,10 +24,13 @@ type pass struct {
 	// taken for a fault in the rules.
 	inStep bool
 	// made has a bit for each call that the rules have made.
-	made  uint64
-	reads int
+	made uint64
+	// readBytes is how far it has come in the task's reads.
+	readBytes int
+	// hopeless, unless nil, is an instance that the task can no longer be served by in time or in order.
+	hopeless *instance
 	// staked is the call with which this pass took the task past its point of no return.
-	staked *call
+	staked call
 	// heldAt is the digest when a call first had to wait for its turn, or zero.
 	heldAt digest
 	// changes are not stored until they are committed. committed counts those that came
@@ -41,23 +44,23 @@ type pass struct {
 }
 
 // beginStep reports whether the pass is still going. If so, endStep must follow.
-func (t *Task) beginStep() bool {
+func (t liveTask) beginStep() bool {
 	p := &t.engine.pass
 	p.inStep = !t.Stopped()
 	return p.inStep
 }
 
-func (t *Task) endStep() { t.engine.pass.inStep = false }
+func (t liveTask) endStep() { t.engine.pass.inStep = false }
 
 // Stopped reports whether this pass can get no further.
-func (t *Task) Stopped() bool { return t.engine.pass.waiting || t.engine.pass.fault != "" }
+func (t liveTask) Stopped() bool { return t.engine.pass.waiting || t.engine.pass.fault != "" }
 
 // InStep reports whether the engine's own code was running when a panic began.
-func (t *Task) InStep() bool { return t.engine.pass.inStep }
+func (t liveTask) InStep() bool { return t.engine.pass.inStep }
 
 // Misused stops the pass because the rules have gone wrong, unless it has stopped already.
 // The reason becomes part of the record, so it must be the same on every replica.
-func (t *Task) Misused(why string) {
+func (t liveTask) Misused(why string) {
 	if !t.Stopped() {
 		t.engine.pass.fault = why
 	}
@@ -65,7 +68,7 @@ func (t *Task) Misused(why string) {
 
 // Note puts a member, such as `"total":4`, in the JSON object that the record shows. It
 // replaces an earlier one of the same name, which must have no colon in it.
-func (t *Task) Note(member []byte) {
+func (t liveTask) Note(member []byte) {
 	if t.Stopped() {
 		return
 	}
@@ -86,37 +89,37 @@ func (t *Task) Note(member []byte) {
 // A tick fails every late task that can fail. This one could not then: its cell was
 // halted, or its call was out and has since been proven void. Another attempt might
 // act a day after its admission, on what the task read back then.
-func (t *Task) resume() {
+func (t liveTask) resume() {
 	if t.Suspended || t.heedCancellation() {
 		return
 	}
-	if t.engine.late(t, t.engine.state.NowMs) && t.canFail() && t.Result == "" {
+	if t.engine.late(t, t.engine.state.NowMs) && t.canFail() && !t.isDecided() {
 		t.decide(Outcome{Failed, "deadline"})
 		return
 	}
 	t.run()
 }
 
-func (t *Task) run() {
+func (t liveTask) run() {
 	e := t.engine
 	// What a task waits for is not saved, so nothing may be left of an earlier run.
-	t.waitsForSystem, t.waitsInLane, t.hopeless = nil, nil, nil
+	t.waitsForSystem, t.waitsInLane = 0, 0
 	switch {
-	case t.Result != "" || t.isHandedBack():
+	case t.isDecided() || t.isHandedBack():
 		return
-	case t.Fault != "":
+	case t.rare().Fault != "":
 		if t.canFail() { // The calls that it had made have all proved void.
 			t.decide(Outcome{Failed, ReasonFault})
 		}
 		return
-	case t.ending != pending && t.endWithoutPass():
+	case t.hasEnding && t.endWithoutPass():
 		return
 	case t.StaleReads && t.canFail():
 		t.forgetReads()
 	}
 	p := &e.pass
 	*p = pass{changes: p.changes[:0], notes: p.notes[:0], noteLengths: p.noteLengths[:0]}
-	outcome := e.program.Run(t)
+	outcome := e.program.Run(t.lend())
 	if p.heldAt != 0 && p.heldAt != e.table.digest {
 		// The rules went on past a started call, and may have taken away what it waited for, as by dropping a call
 		// that they had expected. A replica that restarts runs the task again, so all must.
@@ -134,11 +137,12 @@ func (t *Task) run() {
 	}
 	t.awaitCalls()
 	if finished && p.fault == "" && !t.HoldsClaims {
-		t.ending, t.endingCalls = outcome, p.made
+		t.hasEnding, t.endingCalls = outcome != pending, p.made
+		t.keepOutcome(&t.ending, outcome)
 	}
-	if notes := bytes.TrimSuffix(p.notes, []byte(",")); !bytes.Equal(t.Notes, notes) {
-		t.Notes = append(t.Notes[:0], notes...)
-		e.table.digest.add("", t.Notes) // A client can see them before the task ends.
+	if notes := bytes.TrimSuffix(p.notes, []byte(",")); !bytes.Equal(t.notes(), notes) {
+		t.keep(&t.notesText, notes)
+		e.table.digest.add("", notes) // A client can see them before the task ends.
 	}
 
 	switch {
@@ -150,45 +154,46 @@ func (t *Task) run() {
 		}
 		t.store(p.changes)
 		t.decide(outcome)
-	case t.hopeless != nil && t.canFail():
-		t.decide(t.hopeless.unavailable())
-	case t.ending != pending:
+	case p.hopeless != nil && t.canFail():
+		t.decide(p.hopeless.unavailable())
+	case t.hasEnding:
 		t.parkIfDeferred()
 	}
 }
 
 // forgetReads has the next pass read the state afresh. That may rightly change the request
 // of a call whose attempts were all void, but not of one that is out or answered.
-func (t *Task) forgetReads() {
-	t.Reads, t.ReadMarks, t.StaleReads, t.mayDiffer = t.Reads[:0], t.ReadMarks[:0], false, true
-	for i := range t.calls {
-		if !t.calls[i].made() {
-			t.calls[i].RequestMark = 0
+func (t liveTask) forgetReads() {
+	t.dropReads()
+	t.StaleReads, t.mayDiffer = false, true
+	for i := range t.callCount() {
+		if !t.call(i).made() {
+			t.call(i).RequestMark = 0
 		}
 	}
 }
 
 // endWithoutPass spares rules that have run to their end another pass, which would come
 // out the same. It reports false if one is needed after all, to send a call.
-func (t *Task) endWithoutPass() bool {
+func (t liveTask) endWithoutPass() bool {
 	answered := true
-	for i := range t.calls {
-		if stage := t.calls[i].Stage; t.endingCalls&(1<<i) != 0 && stage != wire.Call_ANSWERED {
+	for i := range t.callCount() {
+		if stage := t.call(i).Stage; t.endingCalls&(1<<i) != 0 && stage != wire.Call_ANSWERED {
 			if answered = false; stage != wire.Call_BOUND {
 				return false
 			}
 		}
 	}
 	if answered {
-		t.decide(t.ending)
+		t.decide(t.outcomeIn(t.ending))
 	}
 	return true
 }
 
 // awaitCalls keeps the task from ending before every call that it has made is answered.
-func (t *Task) awaitCalls() {
-	for i := 0; i < len(t.calls) && !t.Stopped(); i++ {
-		switch call := &t.calls[i]; {
+func (t liveTask) awaitCalls() {
+	for i := 0; i < t.callCount() && !t.Stopped(); i++ {
+		switch call := t.call(i); {
 		case t.hasMade(i):
 			if call.Stage != wire.Call_ANSWERED {
 				t.await(call)
@@ -199,4 +204,4 @@ func (t *Task) awaitCalls() {
 	}
 }
 
-func (t *Task) hasMade(call int) bool { return t.engine.pass.made&(1<<call) != 0 }
+func (t liveTask) hasMade(call int) bool { return t.engine.pass.made&(1<<call) != 0 }

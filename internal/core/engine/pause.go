@@ -12,18 +12,18 @@ const (
 )
 
 // backoffMS is the wait that follows that many tries, counted from 1.
-func (c *call) backoffMS(tries uint32) int64 {
+func (c call) backoffMS(tries uint32) int64 {
 	e := c.task.engine
 	wait := min(int64(firstBackoffMS)<<min(tries-1, 16), maxBackoffMS)
 	if e.late(c.task, e.state.NowMs) {
 		return wait
 	}
-	return min(wait, e.callMS(c.instance))
+	return min(wait, e.callMS(c.instance()))
 }
 
 // pause adds a tick, since the cell's time may be that old.
-func (c *call) pause(forMS int64) {
-	c.PausedUntilMs = c.task.engine.state.NowMs + min(forMS+tickMS, maxPauseMS)
+func (c call) pause(forMS int64) {
+	c.ownRare().PausedUntilMs = c.task.engine.state.NowMs + min(forMS+tickMS, maxPauseMS)
 }
 
 // isAhead is false for a time that is further off than any pause, as it is once the cell's time has been set back.
@@ -32,48 +32,50 @@ func (e *Engine) isAhead(untilMS int64) bool {
 }
 
 // retryLater ends an attempt that was turned away, or that changes nothing.
-func (c *call) retryLater(retryAfterMS uint32) {
+func (c call) retryLater(retryAfterMS uint32) {
 	c.pause(max(int64(retryAfterMS), c.backoffMS(c.Voids+1)-tickMS))
 	c.void()
 }
 
 // outlastsDeadline reports whether the task would fail before its paused call could be made.
-func (c *call) outlastsDeadline() bool {
-	return c.task.canFail() && c.PausedUntilMs >= c.task.engine.deadlineMS(c.task)
+func (c call) outlastsDeadline() bool {
+	return c.task.canFail() && c.rare().PausedUntilMs >= c.task.engine.deadlineMS(c.task)
 }
 
 // isPaused is for a call that is about to be bound. A task with no time left gives up, and lets its lanes go on.
-func (t *Task) isPaused(call *call) bool {
+func (t liveTask) isPaused(call call) bool {
 	switch {
-	case !t.engine.isAhead(call.PausedUntilMs):
+	case !t.engine.isAhead(call.rare().PausedUntilMs):
 		return false
 	case call.outlastsDeadline():
-		t.hopeless = call.instance
+		t.engine.pass.hopeless = call.instance()
 	default:
-		t.waitsForSystem = call.instance
-		t.noteWaitFor(call.spec.Name, call.instance)
+		t.waitsForSystem = call.servedBy
+		t.noteWaitFor(call.spec.Name, call.instance())
 		t.engine.paused.Set(t.number*MaxCalls+uint64(call.spec.index), call)
 	}
 	return true
 }
 
 // forgetPause is for a task that stops waiting. It finds the pause again when it is next run.
-func (c *call) forgetPause() {
-	if c.PausedUntilMs != 0 {
+func (c call) forgetPause() {
+	if c.rare().PausedUntilMs != 0 {
 		c.task.engine.paused.Delete(c.task.number*MaxCalls + uint64(c.spec.index))
 	}
 }
 
 // endPause is for a call that has finished.
-func (c *call) endPause() {
-	c.forgetPause()
-	c.PausedUntilMs = 0
+func (c call) endPause() {
+	if c.rare().PausedUntilMs != 0 {
+		c.forgetPause()
+		c.ownRare().PausedUntilMs = 0
+	}
 }
 
 // reviewPauses is for each tick.
 func (e *Engine) reviewPauses() {
 	for _, call := range e.paused.Values() {
-		if !e.isAhead(call.PausedUntilMs) || call.outlastsDeadline() {
+		if !e.isAhead(call.rare().PausedUntilMs) || call.outlastsDeadline() {
 			call.forgetPause()
 			e.wake(call.task)
 		}

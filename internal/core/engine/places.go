@@ -19,6 +19,6 @@ func (e *Engine) hasItsShare(in *instance) bool {
 	if in.system.serving == 1 {
 		return false
 	}
-	free := int(e.state.Settings.GetMaxInFlight()) - e.share.Total()
+	free := int(e.state.Settings.GetMaxInFlight()) - e.InFlight()
 	return in.Unfinished >= free || int(e.state.Stranded) >= free && e.outOfReach(in)
 }

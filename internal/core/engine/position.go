@@ -13,7 +13,7 @@ import (
 // Total ordering puts every call in order, so there a task takes its position at admission.
 
 // takePosition does nothing if the task has one.
-func (t *Task) takePosition() {
+func (t liveTask) takePosition() {
 	if t.Position != 0 {
 		return
 	}
@@ -31,25 +31,25 @@ func (t *Task) takePosition() {
 // A fenced cell gives out no position that the action logs may hold. Its tasks take the new
 // count with their positions instead.
 func (e *Engine) placeTasksOf(tenant string) {
-	for task := range e.tasks.all() {
-		if task.Tenant == tenant && e.state.Fence == nil {
+	for task := range e.allTasks() {
+		if task.tenantName() == tenant && e.state.Fence == nil {
 			task.takePosition()
 		}
 	}
 }
 
-func (t *Task) joinLanes() {
-	for i := range t.claims {
-		t.claims[i].join()
+func (t liveTask) joinLanes() {
+	for _, c := range t.claims() {
+		t.engine.lanes.Join(c.claim, t.Position)
 	}
-	for i := range t.calls {
-		t.calls[i].claim.join()
+	for i := range t.callCount() {
+		t.engine.lanes.Join(t.call(i).claim, t.Position)
 	}
 }
 
 // rejoinLanes follows the restoring of the tasks, which come in order of admission.
 func (e *Engine) rejoinLanes() {
-	for _, task := range slices.SortedFunc(e.tasks.all(), func(a, b *Task) int { return cmp.Compare(a.Position, b.Position) }) {
+	for _, task := range slices.SortedFunc(e.allTasks(), func(a, b liveTask) int { return cmp.Compare(a.Position, b.Position) }) {
 		if task.Position != 0 {
 			task.joinLanes()
 		}
@@ -58,6 +58,6 @@ func (e *Engine) rejoinLanes() {
 
 // commutes reports whether the call's reply is the same wherever its task stands in the
 // serial order: it is in no lane, and no task changes its system.
-func (c *call) commutes() bool {
-	return c.spec.system.harmless && c.task.plan.Lanes[c.spec.index] == ""
+func (c call) commutes() bool {
+	return c.spec.system.harmless && !c.hasLane
 }

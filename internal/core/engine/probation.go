@@ -31,9 +31,9 @@ func (e *Engine) putOnProbation(in *instance) {
 }
 
 // forget notes that the call is given up before its reply is late.
-func (c *call) forget() {
+func (c call) forget() {
 	if c.state().IsAwaited() {
-		c.instance.breaker.Forget(c.Binding.Tick)
+		c.instance().breaker.Forget(c.Binding.Tick)
 	}
 }
 
@@ -42,9 +42,9 @@ func (c *call) forget() {
 // A reply from before the probation may turn up during it, from the journal of a shim
 // that has restarted or from one that was paused. So it counts only if it came through
 // the open epoch, or if its call was made on probation.
-func (e *Engine) hear(call *call) {
-	in, b := call.instance, call.Binding
-	fresh := b.OnProbation || in.Holds(b.Nonce) || in.Open && b.SettleEpoch == in.Number
+func (e *Engine) hear(call call) {
+	in, b := call.instance(), &call.Binding
+	fresh := b.OnProbation || in.Holds(b.Nonce) || in.Open && call.rare().SettleEpoch == in.Number
 	if fresh || !in.breaker.OnProbation() {
 		in.breaker.Recover(e.state.Ticks)
 		e.stir(in)
@@ -54,19 +54,19 @@ func (e *Engine) hear(call *call) {
 // hearVoid takes a void as no sign of work: a system may settle calls and yet perform none.
 // But if its calls change nothing and fail by their deadline, none need be held back, and
 // those that it drops would otherwise take every turn.
-func (e *Engine) hearVoid(call *call) {
-	in, b := call.instance, call.Binding
+func (e *Engine) hearVoid(call call) {
+	in, b := call.instance(), &call.Binding
 	if in.system.harmless && !e.mayDefer(in.system) {
 		e.hear(call)
-	} else if e.timeAt(in).IsUp(max(b.DoubtTick, b.Tick+call.graceTicks())) {
+	} else if e.timeAt(in).IsUp(max(call.rare().DoubtTick, b.Tick+call.graceTicks())) {
 		in.breaker.EndGap() // Settle has only now come back, which is worth a probe.
 	}
 }
 
 // hearBadly takes a bad reply as a weaker sign, which ends no probation: a gateway may
 // send one for a system that is hung. It only lets the next task probe.
-func (e *Engine) hearBadly(call *call) {
-	if b := call.instance.breaker; b.OnProbation() {
+func (e *Engine) hearBadly(call call) {
+	if b := call.instance().breaker; b.OnProbation() {
 		b.EndProbe(call.task.number)
 	} else {
 		e.hear(call)

@@ -22,6 +22,8 @@ type attempt struct {
 	program Program
 	spec    *declaredCall
 	reader  replyReader
+	// If the task is in flight, task is a copy. Its call may change as the attempt is weighed, so live is the call itself.
+	live call
 	// heard is the system's first reply, if a late one is being weighed against somebody's word.
 	heard []byte
 }
@@ -46,9 +48,9 @@ func (e *Engine) findAttempt(id string) (found attempt, made bool) {
 		return attempt{}, false
 	}
 	a := attempt{id: strings.Clone(id), number: attemptNumber(id), spec: &e.calls[index]}
-	if task := e.named(indexKey(tenant, name)); task != nil {
-		a.task, a.program = &task.Task, e.program
-	} else if record := e.storedRecord(indexKey(tenant, name)); record != nil {
+	if task := e.named(taskKey{tenant, name}); task.exists() {
+		a.task, a.program, a.live = task.saved(), e.program, task.call(index)
+	} else if record := e.storedRecord(taskKey{tenant, name}); record != nil {
 		a.task, a.program = e.decodeRecord(record)
 	}
 	if a.program == nil || a.call() == nil || AttemptID(a.task, a.spec.Name, a.number) != id {
@@ -65,7 +67,12 @@ func LatestIsMade(call *wire.Call) bool {
 }
 
 // call returns nil if the build that ran the task had no such call.
-func (a attempt) call() *wire.Call { return callNamed(a.task, a.spec.Name) }
+func (a attempt) call() *wire.Call {
+	if a.live.exists() {
+		return a.live.saved()
+	}
+	return callNamed(a.task, a.spec.Name)
+}
 
 // settled returns nil unless the attempt ended on somebody's word.
 func (a attempt) settled() *wire.Settled {
@@ -133,8 +140,8 @@ func (e *Engine) weigh(a attempt, truth []byte, from informant) {
 		return
 	}
 	e.raise(a.incident(kind, truth, from))
-	if task := e.named(indexKey(a.task.Tenant, a.task.Id)); task != nil {
-		task.calls[a.spec.index].takeProof()
+	if task := e.named(taskKey{a.task.Tenant, a.task.Id}); task.exists() {
+		task.call(a.spec.index).takeProof()
 	}
 }
 
@@ -161,7 +168,7 @@ func (a attempt) bearsOut(truth, said []byte) bool {
 // Say attempt 1 was wrongly voided. If its reply comes before attempt 2 is bound, there
 // is no attempt 2. If it comes while attempt 2 is out, that can't be recalled, but should
 // it turn out void there is no attempt 3.
-func (c *call) takeProof() {
+func (c call) takeProof() {
 	e, task := c.task.engine, c.task
 	if c.Stage != wire.Call_NEEDED || len(e.state.Incidents) == 0 {
 		return
@@ -173,7 +180,7 @@ func (c *call) takeProof() {
 			continue
 		}
 		if performed = true; !wire.IsNotFinal(incident.Truth) && task.engine.program.Understands(c.spec.index, incident.Truth) {
-			incident.Taken, c.Taken = true, attemptNumber(incident.Call)
+			incident.Taken, c.ownRare().Taken = true, attemptNumber(incident.Call)
 			e.amend(incident) // The task's own record will show it now.
 			c.answer(incident.Truth)
 			return
@@ -187,16 +194,16 @@ func (c *call) takeProof() {
 	}
 	// There is no reply to go by, so a person must say how the call ended.
 	c.doubtUnsent()
-	c.Binding.Stopped, c.Instance = true, c.instance.Instance
+	c.Binding.Stopped, c.madeToName = true, c.instance().name
 	if partial != nil {
 		// They can't deny what it left to count, so the task's own record will show that.
-		partial.Taken, c.Binding.Heard = true, partial.Truth
+		partial.Taken, c.ownRare().Heard = true, partial.Truth
 		e.amend(partial)
 	}
 }
 
 // provesPerformed returns a test of whether an incident shows that some attempt at the call was performed.
-func (c *call) provesPerformed() func(*wire.Incident) bool {
+func (c call) provesPerformed() func(*wire.Incident) bool {
 	own := attemptsPrefix(c.attemptID())
 	return func(incident *wire.Incident) bool {
 		return incident.Kind == VoidedButPerformed && (strings.HasPrefix(incident.Call, own) || c.repeatsForgotten(incident))
@@ -204,12 +211,11 @@ func (c *call) provesPerformed() func(*wire.Incident) bool {
 }
 
 // doubtUnsent puts a call straight into doubt. It takes the place of bind, and casts no vote.
-func (c *call) doubtUnsent() {
+func (c call) doubtUnsent() {
 	ticks := c.task.engine.state.Ticks
 	c.change(func() {
-		c.Stage, c.check = wire.Call_BOUND, 0
-		c.binding = wire.Binding{Tick: ticks, InDoubt: true, DoubtTick: ticks}
-		c.Binding = &c.binding
+		c.Stage, c.Binding = wire.Call_BOUND, binding{Tick: ticks, InDoubt: true}
+		c.ownRare().DoubtTick = ticks
 	})
 	c.task.engine.wake(c.task) // It can no longer fail, so a call that it has started beside this one need not wait.
 }

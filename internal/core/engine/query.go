@@ -2,6 +2,7 @@ package engine
 
 import (
 	"iter"
+	"strings"
 
 	"larchfield.example/unidose/internal/core/wire"
 )
@@ -56,14 +57,14 @@ func (e *Engine) StampUS() int64 { return e.stampUS }
 
 // Tasks returns those in flight, each an encoded wire.Task.
 func (e *Engine) Tasks() (tasks [][]byte) {
-	for task := range e.tasks.all() {
-		tasks = append(tasks, wire.Marshal(&task.Task))
+	for task := range e.allTasks() {
+		tasks = append(tasks, task.encoded())
 	}
 	return tasks
 }
 
 // InFlight counts the tasks that have not ended and are not parked.
-func (e *Engine) InFlight() int { return e.tasks.Len() }
+func (e *Engine) InFlight() int { return e.tasks.byKey.Len() }
 
 // Arrived is the version of the move that brought the tenant to its cell, or zero.
 func (e *Engine) Arrived(tenant string) uint64 { return e.tenancy(tenant).GetHome().GetArrived() }
@@ -76,8 +77,8 @@ func (e *Engine) EarliestMS() int64 {
 
 // RunningRecord is Record for a task in flight. It never reads the disk.
 func (e *Engine) RunningRecord(tenant, id string) []byte {
-	if task := e.named(indexKey(tenant, id)); task != nil {
-		return wire.Marshal(&task.Task)
+	if task := e.named(taskKey{tenant, id}); task.exists() {
+		return task.encoded()
 	}
 	return nil
 }
@@ -87,7 +88,7 @@ func (e *Engine) FullFor(admit *wire.Admit) (cause string) {
 	if e.state.Settings == nil {
 		return ""
 	}
-	if cause = e.lacksRoom(admit.Tenant); cause == "" || e.Serves(admit.Tenant) != Accepted || !e.directory.routeOf(admit.Tenant).isWhole() {
+	if cause = e.lacksRoom(e.loadOf(admit.Tenant)); cause == "" || e.Serves(admit.Tenant) != Accepted || !e.directory.routeOf(admit.Tenant).isWhole() {
 		return ""
 	}
 	if e.IsRunning(admit.Tenant, admit.Id) || e.table.records.MayHave(admit.Tenant, admit.Id) || e.isParked(admit.Tenant, admit.Id) {
@@ -129,18 +130,19 @@ const maxBehind = 20
 func (e *Engine) Doubts() []Doubt {
 	var doubts []Doubt
 	for _, task := range e.tasksInDoubt() {
-		for i := range task.calls {
-			call := &task.calls[i]
+		plan := programOf(e.rules, task.saved()).Plan()
+		for i := range task.callCount() {
+			call := task.call(i)
 			if !call.inDoubt() {
 				continue
 			}
-			doubt := Doubt{Call: call.attemptID(), System: call.spec.system.name, Instance: call.Instance, Lane: task.plan.Lanes[i], Record: wire.Marshal(&task.Task)}
-			doubt.Reply, doubt.NeedsNobody = ProofOf(call.Binding), call.spec.Harmless && task.canFail()
+			doubt := Doubt{Call: call.attemptID(), System: call.spec.system.name, Instance: call.madeTo(), Lane: plan.Lanes[i], Record: task.encoded()}
+			doubt.Reply, doubt.NeedsNobody = ProofOf(call.saved().Binding), call.spec.Harmless && task.canFail()
 			doubt.IfVoid, doubt.DeadlineMS = call.ifVoid()
-			doubt.Redeliveries, doubt.AddressChanged = call.redeliveries(), call.instance.Settle && !call.canBeSettled()
-			for c, n := call.claim.behind, 0; c != nil && n < maxBehind; c, n = c.behind, n+1 {
-				if c.task.Tenant == task.Tenant {
-					doubt.Behind = append(doubt.Behind, c.task.Id)
+			doubt.Redeliveries, doubt.AddressChanged = call.redeliveries(), call.instance().Settle && !call.canBeSettled()
+			for c, n := call.behind(), 0; c.exists() && n < maxBehind; c, n = c.behind(), n+1 {
+				if c.task.tenantName() == task.tenantName() {
+					doubt.Behind = append(doubt.Behind, strings.Clone(c.task.id()))
 				}
 			}
 			doubts = append(doubts, doubt)
@@ -152,12 +154,12 @@ func (e *Engine) Doubts() []Doubt {
 // InDoubt counts the tasks that have a call in doubt.
 func (e *Engine) InDoubt() int { return len(e.tasksInDoubt()) }
 
-func (e *Engine) tasksInDoubt() (tasks []*Task) {
+func (e *Engine) tasksInDoubt() (tasks []liveTask) {
 	calls := 0
 	for in := range e.awakeInstances() {
 		calls += in.InDoubt
 	}
-	for task := range e.tasks.all() {
+	for task := range e.allTasks() {
 		if len(tasks) == calls {
 			break
 		}

@@ -9,22 +9,22 @@ import (
 // A system at a new address settles earlier calls only once it has passed a quiz: see outbound/address.go.
 
 // memory says whether the system knows what became of the attempt that is out.
-func (c *call) memory() outbound.Memory { return c.instance.MemoryOf(c.Epoch) }
+func (c call) memory() outbound.Memory { return c.instance().MemoryOf(c.Epoch) }
 
 // canBeSettled is false if only a person can say what became of the attempt that is out, should its reply be lost.
-func (c *call) canBeSettled() bool { return c.instance.Settle && c.memory() != outbound.Stranger }
+func (c call) canBeSettled() bool { return c.instance().Settle && c.memory() != outbound.Stranger }
 
 // keepForQuiz comes before an attempt is answered by its system's own reply.
-func (c *call) keepForQuiz() {
-	if in, tick := c.instance, c.task.engine.state.Ticks; in.WantsAnswered(c.Binding.Nonce, tick) {
+func (c call) keepForQuiz() {
+	if in, tick := c.instance(), c.task.engine.state.Ticks; in.WantsAnswered(c.Binding.Nonce, tick) {
 		in.NoteAnswered(c.scratchID(), tick)
 	}
 }
 
 // quiz takes the place of a question about a call whose system is unproven.
-func (e *Engine) quiz(c *call) {
-	if id := c.instance.Quiz(c.Epoch, e.state.Ticks, c.time().IsUp); id != "" {
-		e.cast(c.instance, batch.Vote{}.Named([]byte(id)))
+func (e *Engine) quiz(c call) {
+	if id := c.instance().Quiz(c.Epoch, e.state.Ticks, c.time().IsUp); id != "" {
+		e.cast(c.instance(), batch.Vote{}.Named([]byte(id)))
 	}
 }
 

@@ -29,28 +29,52 @@ func NamesItsCalls(task *wire.Task) bool {
 }
 
 // end turns a decided task into a record.
-func (e *Engine) end(task *Task) {
-	e.assert(task.Result != "" && !task.HoldsClaims, "a task ends only once it is decided and holds nothing")
+func (e *Engine) end(task liveTask) {
+	e.assert(task.isDecided() && !task.HoldsClaims, "a task ends only once it is decided and holds nothing")
 	task.EndedMs, task.Resumed = e.state.NowMs, 0
-	e.recentEnds.add(task, e.state.NowMs)
-	e.countEnd(task)
-	e.ended = append(e.ended, Ended{task.number, e.file(&task.Task, task.plan)})
+	outcome := task.outcomeIn(task.outcome)
+	if outcome.Result == Failed {
+		outcome.Reason = strings.Clone(outcome.Reason) // Both counts keep the latest.
+	}
+	e.recentEnds.add(outcome, e.state.NowMs)
+	e.countEnd(outcome)
+	e.ended = append(e.ended, Ended{task.number, task.file()})
 	e.remove(task)
 }
 
 // remove takes a task that holds nothing out of flight.
-func (e *Engine) remove(task *Task) {
-	e.tasks.Delete(task.number)
+func (e *Engine) remove(task liveTask) {
+	e.tasks.remove(task)
 	e.unwake(task) // In a halt it would still be queued when its memory goes to another task.
-	e.byName.remove(&task.named)
-	e.share.Release(task.Tenant)
-	e.endedTasks = append(e.endedTasks, task)
 }
 
 // file puts a record in the next slot, where it takes its id from whatever had that. It returns the record encoded.
 func (e *Engine) file(record *wire.Task, plan *Plan) []byte {
 	e.scratch = wire.Append(e.scratch[:0], record, record.SizeVT())
-	slot := e.table.records.Append(itemOf(record, plan.Subject, e.scratch))
+	return e.fileEncoded(record, plan, e.scratch)
+}
+
+// file does the same for a task in flight. Unless that has rare parts, these are all the fields that filing looks at.
+func (t liveTask) file() []byte {
+	e := t.engine
+	record := &wire.Task{
+		Cell: e.names.list[t.cell], Tenant: t.tenantName(), Id: t.id(), Position: t.Position,
+		AdmittedMs: t.AdmittedMs, EndedMs: t.EndedMs, Result: t.result(),
+	}
+	if t.hasRare {
+		record = t.saved()
+	}
+	e.scratch = t.appendTo(e.scratch[:0])
+	return e.fileEncoded(record, new(t.filingPlan()), e.scratch)
+}
+
+// filingPlan has as much of the task's Plan as it takes to file or to park it.
+func (t liveTask) filingPlan() Plan {
+	return Plan{Unknown: t.unplanned, DatedNS: t.datedNS, Subject: t.subject()}
+}
+
+func (e *Engine) fileEncoded(record *wire.Task, plan *Plan, encoded []byte) []byte {
+	slot := e.table.records.Append(itemOf(record, plan.Subject, encoded))
 	filed := e.table.records.Newest()
 	e.cohorts.Add(expiryOf(e.cell, e.state.Settings, slot, record, plan))
 	e.freeParkedID(record.Tenant, record.Id)

@@ -18,15 +18,15 @@ import (
 
 // keepAsProof takes a reply that can't answer its call, because it is partial, abridged or unasked.
 // If it proves nothing, a person may still say that nothing was done.
-func (c *call) keepAsProof(reply []byte, shim string) {
-	e, b, reader := c.task.engine, c.Binding, c.reader()
+func (c call) keepAsProof(reply []byte, shim string) {
+	e, b, reader := c.task.engine, &c.Binding, c.reader()
 	if c.spec.Harmless || !reader.proves(reply) {
 		return
 	}
-	if len(b.Heard) == 0 || c.yields(reply) && !reader.isPartial(reply) {
-		b.Heard, b.Performed = bytes.Clone(reply), true
+	if len(c.rare().Heard) == 0 || c.yields(reply) && !reader.isPartial(reply) {
+		c.ownRare().Heard, b.Performed = bytes.Clone(reply), true
 	} else if a, made := e.findAttempt(c.attemptID()); made {
-		e.weighRepeat(a, b.Heard, reply, informant{shim: shim})
+		e.weighRepeat(a, c.rare().Heard, reply, informant{shim: shim})
 	}
 }
 
@@ -41,14 +41,14 @@ func ProofOf(b *wire.Binding) []byte {
 
 // contradicts reports whether a reply, or with no body a void, goes against the proof that was
 // kept of the attempt which is out. bySystem is false for a person's word, whose ref may be made up.
-func (c *call) contradicts(body []byte, bySystem bool) bool {
-	switch heard := c.Binding.Heard; {
+func (c call) contradicts(body []byte, bySystem bool) bool {
+	switch heard := c.rare().Heard; {
 	case len(body) == 0 && bySystem && c.redeliveries() > 0:
 		return true // It speaks only of the first sending.
 	case len(heard) == 0:
 		return false
 	case len(body) == 0:
-		return len(ProofOf(c.Binding)) > 0
+		return len(ProofOf(c.saved().Binding)) > 0
 	case c.reader().isPartial(heard):
 		return !bySystem && c.reader().amends(body, heard)
 	case bySystem && c.yields(body):
@@ -59,8 +59,8 @@ func (c *call) contradicts(body []byte, bySystem bool) bool {
 }
 
 // yields reports whether the proof that was kept gives way to the system's later word on that performance.
-func (c *call) yields(later []byte) bool {
-	heard := c.Binding.Heard
+func (c call) yields(later []byte) bool {
+	heard := c.rare().Heard
 	one, other := RefOf(heard), RefOf(later)
 	if c.reader().isPartial(heard) {
 		return one == "" || other == "" || one == other
@@ -128,13 +128,13 @@ func (e *Engine) weighRepeat(a attempt, first, reply []byte, from informant) {
 
 // weighHeard comes before a reply answers its call, and so becomes the one that stands. The
 // proof that was kept of the attempt may be of another performance.
-func (c *call) weighHeard(reply *wire.Reply) {
-	if len(c.Binding.Heard) == 0 {
+func (c call) weighHeard(reply *wire.Reply) {
+	if len(c.rare().Heard) == 0 {
 		return
 	}
 	e := c.task.engine
 	if a, made := e.findAttempt(c.attemptID()); made && !a.isAmong(e.repeatsOf(a), reply.Body) {
-		e.weighRepeat(a, reply.Body, c.Binding.Heard, informant{shim: reply.Shim})
+		e.weighRepeat(a, reply.Body, c.rare().Heard, informant{shim: reply.Shim})
 	}
 }
 

@@ -13,20 +13,20 @@ func (e *Engine) reply(reply *wire.Reply) Refusal {
 		return e.relayedReply(reply)
 	}
 	call := e.boundCall(reply.Call)
-	if call == nil {
+	if !call.exists() {
 		e.gradeQuiz(reply)
 		return e.lateReply(reply)
 	}
-	if wentTo(&call.Call, reply.Instance) {
+	if wentTo(call.madeTo(), reply.Instance) {
 		return e.replyTo(call, reply)
 	}
 	return Accepted // The shim only passes on what an instance says, though that can't know of another's call.
 }
 
 // replyTo takes a reply to an attempt that is out. It does not look at the reply's Call.
-func (e *Engine) replyTo(call *call, reply *wire.Reply) Refusal {
+func (e *Engine) replyTo(call call, reply *wire.Reply) Refusal {
 	switch void := len(reply.Body) == 0; {
-	case !entitled(reply.Shim, void, call.Binding):
+	case !entitled(reply.Shim, void, call.heardBy()):
 		return Unentitled
 	case reply.Unasked:
 		call.keepAsProof(reply.Body, reply.Shim)
@@ -35,13 +35,13 @@ func (e *Engine) replyTo(call *call, reply *wire.Reply) Refusal {
 		call.takeBadReply(&wire.BadReply{})
 	case void:
 		e.hearVoid(call)
-		call.SettledVoids++
+		call.ownRare().SettledVoids++
 		e.settle(call, nil, false)
 		call.passTurn()
 	case call.contradicts(reply.Body, true):
 		call.takeBadReply(&wire.BadReply{Performed: true, Abridged: reply.Body, Shim: reply.Shim})
 	case e.program.Understands(call.spec.index, reply.Body):
-		call.instance.breaker.GoodReply()
+		call.instance().breaker.GoodReply()
 		e.hear(call)
 		call.timeReply()
 		call.timeTurn()
@@ -54,17 +54,19 @@ func (e *Engine) replyTo(call *call, reply *wire.Reply) Refusal {
 	return Accepted
 }
 
-// heardBy is an attempt's Binding or, once it is over, its Settled or its answered Call.
-type heardBy interface {
-	GetShim() string
-	GetSettlers() []string
+// heardBy has the shim that an attempt was bound to, and those that were asked to settle it.
+type heardBy struct {
+	shim     string
+	settlers []string
 }
+
+func (c call) heardBy() heardBy { return heardBy{c.shim(), c.rare().Settlers} }
 
 // entitled reports whether a shim can know what it says. The shim that the
 // attempt was bound to can have heard a reply, in any of its incarnations. Only one that was
 // asked to settle the attempt can have heard that it is void.
 func entitled(shim string, void bool, attempt heardBy) bool {
-	return !void && shim == attempt.GetShim() || slices.Contains(attempt.GetSettlers(), shim)
+	return !void && shim == attempt.shim || slices.Contains(attempt.settlers, shim)
 }
 
 // lateReply takes a reply to an attempt that is over. Nearly all are copies.
@@ -74,11 +76,11 @@ func (e *Engine) lateReply(reply *wire.Reply) Refusal {
 		e.hearDropped(attempt, reply)
 		return Accepted
 	}
-	if !wentTo(attempt.call(), reply.Instance) && reply.RelayedBy == "" { // The cell that relays a reply has checked that.
+	if !wentTo(attempt.call().Instance, reply.Instance) && reply.RelayedBy == "" { // The cell that relays a reply has checked that.
 		return Accepted
 	}
 	if settled := attempt.settled(); settled != nil {
-		if !entitled(reply.Shim, len(reply.Body) == 0, settled) {
+		if !entitled(reply.Shim, len(reply.Body) == 0, heardBy{settled.Shim, settled.Settlers}) {
 			return Unentitled
 		}
 		attempt.heard = e.heardOf(settled)
@@ -108,5 +110,5 @@ func (e *Engine) lateReply(reply *wire.Reply) Refusal {
 // answered the attempt.
 func (a attempt) secondReply(reply *wire.Reply) bool {
 	call := a.call()
-	return a.number > call.Voids && len(reply.Body) > 0 && entitled(reply.Shim, false, call) && !bytes.Equal(reply.Body, call.Reply)
+	return a.number > call.Voids && len(reply.Body) > 0 && entitled(reply.Shim, false, heardBy{call.Shim, call.Settlers}) && !bytes.Equal(reply.Body, call.Reply)
 }

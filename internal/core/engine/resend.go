@@ -11,11 +11,12 @@ import (
 // keeps the first resend that comes through each other door, and later ones are held to it.
 
 // resend answers a request whose id is already in use.
-func (e *Engine) resend(admit *wire.Admit, key string, running *Task, at stored, program Program) (receipt Receipt, known bool) {
+func (e *Engine) resend(admit *wire.Admit, key taskKey, running liveTask, at stored, program Program) (receipt Receipt, known bool) {
 	var task *wire.Task
 	var first Program
-	if running != nil {
-		task, first, receipt.Admission = &running.Task, programOf(e.rules, &running.Task), running.number
+	if running.exists() {
+		task, receipt.Admission = running.saved(), running.number
+		first = programOf(e.rules, task)
 	} else if receipt.Record = e.currentRecordAt(admit.Tenant, at); receipt.Record != nil {
 		task, first = e.decodeRecord(receipt.Record)
 		receipt.Incidents = len(e.IncidentsOf(admit.Tenant, admit.Id))
@@ -28,7 +29,7 @@ func (e *Engine) resend(admit *wire.Admit, key string, running *Task, at stored,
 		return Receipt{Refusal: Taken}, true
 	case !newDoor:
 		return receipt, true
-	case running == nil && e.moveWouldMiss(task):
+	case !running.exists() && e.moveWouldMiss(task):
 		return Receipt{Refusal: Moving}, true
 	}
 	request := program.Date(task.AdmittedMs) // It will stand where a first sending does.
@@ -36,7 +37,9 @@ func (e *Engine) resend(admit *wire.Admit, key string, running *Task, at stored,
 		request = slices.Clone(admit.Request)
 	}
 	task.Resends = append(task.Resends, &wire.Sending{Door: e.keepName(admit.Door), Request: request})
-	if running == nil {
+	if running.exists() {
+		running.ownRare().Resends = task.Resends
+	} else {
 		e.refile(key, task, first)
 	}
 	return receipt, true
@@ -50,7 +53,7 @@ func IsPlainResend(rules Rules, record *wire.Task, door string, request []byte) 
 }
 
 // refile stores a task again that is not in flight, and has gained a resend or a cancellation.
-func (e *Engine) refile(key string, task *wire.Task, program Program) {
+func (e *Engine) refile(key taskKey, task *wire.Task, program Program) {
 	if task.Parked {
 		_, at := e.locate(key)
 		e.assert(at.queued, "a task that was left behind is not filed again")
@@ -85,7 +88,7 @@ func (e *Engine) moveWouldMiss(task *wire.Task) bool {
 
 // hasEarlierCopy reports whether this cell has that very record as it was before it was refiled, or
 // only the cancellation that overtook it.
-func (e *Engine) hasEarlierCopy(key string, record *wire.Task) bool {
+func (e *Engine) hasEarlierCopy(key taskKey, record *wire.Task) bool {
 	if additionsTo(record) == 0 {
 		return false
 	}

@@ -22,17 +22,18 @@ type rounds struct {
 	fair.Share
 }
 
-func (r *rounds) add(t *Task) {
+func (r *rounds) add(t liveTask) {
 	r.openers.Insert(t.number)
-	r.Take(t.Tenant)
+	r.Take(t.tenantName())
 }
 
 // foreseeRound follows a new task's joining of its lanes.
-func (t *Task) foreseeRound() {
-	for i := range t.claims {
-		for c := t.claims[i].ahead; c != nil; c = c.ahead {
-			if c.task != t && c.tag == t.claims[i].tag {
-				t.openRoundBehind(c.task)
+func (t liveTask) foreseeRound() {
+	e := t.engine
+	for _, own := range t.claims() {
+		for c := e.lanes.Ahead(own.claim); c != 0; c = e.lanes.Ahead(c) {
+			if ahead := e.claimant(c); ahead != t && e.isTagged(c, t.text(own.tag)) {
+				t.openRoundBehind(ahead)
 				break
 			}
 		}
@@ -40,7 +41,7 @@ func (t *Task) foreseeRound() {
 }
 
 // findRound follows a task's first wait for a stored value.
-func (t *Task) findRound(ahead *Task) {
+func (t liveTask) findRound(ahead liveTask) {
 	if state := t.engine.state; !state.Settings.Total {
 		t.chainBehind(ahead)
 	} else if t.openRoundBehind(ahead) {
@@ -49,7 +50,7 @@ func (t *Task) findRound(ahead *Task) {
 }
 
 // openRoundBehind does nothing if the task is already in a later round than the other.
-func (t *Task) openRoundBehind(ahead *Task) (opened bool) {
+func (t liveTask) openRoundBehind(ahead liveTask) (opened bool) {
 	next := t.engine.rounds.openers.Iter()
 	if t.OpensRound || next.Seek(ahead.number+1) && next.Key() < t.number {
 		return false
@@ -60,42 +61,42 @@ func (t *Task) openRoundBehind(ahead *Task) (opened bool) {
 }
 
 // leaveRound comes just before a task lets go of its claims.
-func (t *Task) leaveRound() {
+func (t liveTask) leaveRound() {
 	e := t.engine
-	if t.HoldsClaims && t.Result != Failed {
+	if t.HoldsClaims && t.result() != Failed {
 		e.state.FoundRoundsPpm -= (e.state.FoundRoundsPpm + foundSamples - 1) / foundSamples
 	}
 	if t.OpensRound {
 		t.OpensRound = false
 		e.rounds.openers.Delete(t.number)
-		e.rounds.Release(t.Tenant)
+		e.rounds.Release(t.tenantName())
 	}
 	t.takeRounds(place{}, place{})
 }
 
 // isLineTooLong reports whether a new task of the tenant would wait for too many rounds.
-func (e *Engine) isLineTooLong(tenant string) bool {
+func (e *Engine) isLineTooLong(tenant *tenantLoad) bool {
 	// A task that has yet to read is among those whose calls are only planned. But a call that
 	// is made in the round stays planned for as long as its task waits in the line.
 	unread := 0
-	for _, in := range e.directory.routeOf(tenant) {
+	for _, in := range tenant.route {
 		if !in.Health.InRound {
 			unread = max(unread, in.system.planned)
 		}
 	}
 	likely := func(tasks int) int { return int(int64(tasks) * e.state.FoundRoundsPpm / million) }
-	held := e.rounds.Held(tenant) + likely(min(unread, e.share.Held(tenant)))
+	held := e.rounds.Held(tenant.name) + likely(min(unread, tenant.tasks))
 	return e.areTooManyRounds(tenant, likelyWork, e.rounds.Total()+likely(unread), held, e.roundUS(tenant))
 }
 
 // roundUS is half as long again as a lone task's round, since it may have to wait for the slowest of many calls.
-func (e *Engine) roundUS(tenant string) int64 { return e.loneRoundUS(tenant) * 3 / 2 }
+func (e *Engine) roundUS(tenant *tenantLoad) int64 { return e.loneRoundUS(tenant) * 3 / 2 }
 
 // loneRoundUS is a turn of each system that tasks call while they hold a value, or of the slowest
 // system until one has been seen to be.
-func (e *Engine) loneRoundUS(tenant string) int64 {
+func (e *Engine) loneRoundUS(tenant *tenantLoad) int64 {
 	var sum, slowest int64
-	for _, in := range e.directory.routeOf(tenant) {
+	for _, in := range tenant.route {
 		if slowest = max(slowest, e.turnUS(in)); in.Health.InRound {
 			sum += e.turnUS(in)
 		}

@@ -31,8 +31,8 @@ type Rules interface {
 	Rebuild(call int, logged []byte, atMS int64) (request []byte)
 }
 
-// MaxCalls bounds Rules.Calls.
-const MaxCalls = 64
+// MaxCalls bounds Rules.Calls, and MaxClaims those of a Plan.
+const MaxCalls, MaxClaims = 64, 64
 
 // CallSpec describes one of the calls that a task may make, at most once each.
 type CallSpec struct {
@@ -126,7 +126,7 @@ type Plan struct {
 // Find returns the index of a claim, or -1. With anyTag it overlooks the claim's tag.
 func (p *Plan) Find(wanted Claim, anyTag bool) int {
 	for i := range p.Claims {
-		if claim := &p.Claims[i]; claim.Key == wanted.Key && claim.State == wanted.State && claim.History == wanted.History && (anyTag || claim.Tag == wanted.Tag) {
+		if p.Claims[i].is(&wanted, anyTag) {
 			return i
 		}
 	}
@@ -140,6 +140,10 @@ type Claim struct {
 	// may then add only entries with that Tag.
 	History bool
 	Tag     string
+}
+
+func (c *Claim) is(wanted *Claim, anyTag bool) bool {
+	return c.Key == wanted.Key && c.State == wanted.State && c.History == wanted.History && (anyTag || c.Tag == wanted.Tag)
 }
 
 // Change replaces the value of one of a task's claims, or adds an entry to a history.

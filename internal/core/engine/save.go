@@ -8,8 +8,7 @@ import (
 	"slices"
 	"strings"
 
-	"google.golang.org/protobuf/proto"
-
+	"larchfield.example/unidose/internal/core/engine/lanes"
 	"larchfield.example/unidose/internal/core/engine/lineage"
 	"larchfield.example/unidose/internal/core/expiry"
 	"larchfield.example/unidose/internal/core/shelf"
@@ -39,7 +38,7 @@ func Restore(cell string, rules Rules, disk Disk, saved []byte) (*Engine, error)
 func (e *Engine) load(saved []byte) error {
 	*e = Engine{
 		Spread: e.Spread, cell: e.cell, rules: e.rules, table: e.table, state: &wire.EngineState{Trail: &wire.TrailState{}, Lineage: &wire.Lineage{}},
-		byName: newNameIndex[Task](), lanes: newNameIndex[laneSet](), chains: chains{}, directory: &directory{},
+		tenants: newTenants(), names: newNames(), instances: make([]*instance, 1), lanes: lanes.NewTable(), chains: chains{}, directory: &directory{},
 	}
 	if err := e.state.UnmarshalVT(saved); err != nil {
 		return fmt.Errorf("decoding the engine: %w", err)
@@ -73,6 +72,7 @@ func (e *Engine) load(saved []byte) error {
 		e.calls[i].system.marked = e.calls[i].system.marked || spec.Deferrable
 		e.callNames = strings.TrimSpace(e.callNames + " " + spec.Name)
 	}
+	e.tasks, e.cellName = newFlight(len(e.calls)), e.names.refOf(e.cell)
 	if slices.ContainsFunc(e.state.Parking.Queues, func(q *wire.ParkedQueue) bool { return q.Live < q.Tail && !e.hasCalls(q.CallNames) }) {
 		return fmt.Errorf("%w: its parked tasks have other calls", ErrDecidedDifferently)
 	}
@@ -101,13 +101,8 @@ func (e *Engine) restoreTask(saved *wire.Task) error {
 	if len(saved.ReadMarks) != len(saved.Reads) {
 		return errors.New("its reads are damaged")
 	}
-	task := e.blankTask()
-	for i, call := range saved.Calls { // Those of later versions stay dropped.
-		proto.Merge(task.Calls[i], call)
-	}
-	saved.Calls, saved.CallNames = nil, e.callNames
-	proto.Merge(&task.Task, saved)
-	task.key, task.mayDiffer = indexKey(task.Tenant, task.Id), true
+	task := e.layOut(saved)
+	task.mayDiffer = true
 	e.enter(task, program)
 	return nil
 }

@@ -77,7 +77,7 @@ func (e *Engine) applyAdmissions(section *wire.Section) {
 	in.command.Kind, in.asAdmit.Admit = &in.asAdmit, &in.admit
 	for taken := 0; ; taken++ {
 		if taken%tasksAtOnce == 0 {
-			e.expectIDs(admissions)
+			e.prefetchAdmissions(admissions)
 		}
 		a, status := admissions.Next()
 		if status == batch.End {
@@ -102,7 +102,7 @@ func (e *Engine) applyReplies(section *wire.Section) {
 			return
 		}
 		if left := itemsPerRun - e.intake.items%itemsPerRun; e.nextItem() || first {
-			e.expect(section.System, ahead, left)
+			e.prefetchReplies(section.System, ahead, left)
 		}
 		if status == batch.Malformed {
 			e.skip(section)
@@ -123,7 +123,7 @@ func (e *Engine) instanceAfter(last *instance, system string, id uint64) *instan
 
 func (e *Engine) placeReply(from *wire.Section, in *instance, reply batch.Reply) {
 	call := e.namedCall(in, reply.Call)
-	if call == nil {
+	if !call.exists() {
 		left := &e.intake.leftovers
 		left.Unplaced = append(left.Unplaced, Unplaced{from.Shim, reply.Call})
 		return

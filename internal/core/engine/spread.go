@@ -18,12 +18,11 @@ const maxSaveParts, tasksPerSavePart = 6, 512
 // A savePart is the memory for one part of each Save.
 type savePart struct {
 	encoded []byte
-	warmed  int
 }
 
 // encodeTasks appends pieces of a wire.EngineState that have its tasks. They are valid until the next call.
 func (e *Engine) encodeTasks(pieces [][]byte) [][]byte {
-	tasks := slices.Collect(e.tasks.all())
+	tasks := slices.Collect(e.allTasks())
 	parts := min(max(len(tasks)/tasksPerSavePart, 1), maxSaveParts)
 	if e.Spread == nil || parts == 1 {
 		parts = 1
@@ -38,14 +37,14 @@ func (e *Engine) encodeTasks(pieces [][]byte) [][]byte {
 	return pieces
 }
 
-func (p *savePart) encode(tasks []*Task) {
-	encoded, warmed := p.encoded[:0], 0
-	// Encoding them as one list would fetch each from memory twice.
+func (p *savePart) encode(tasks []liveTask) {
+	encoded := wire.Message(p.encoded[:0])
 	for some := range slices.Chunk(tasks, tasksAtOnce) {
-		warmed += warm(some)
+		prefetchTasks(some, 0)
 		for _, task := range some {
-			encoded = wire.AppendField(encoded, wire.EngineStateTasks, &task.Task)
+			opened, start := encoded.Open(uint64(wire.EngineStateTasks))
+			encoded = task.appendTo(opened).Close(start)
 		}
 	}
-	p.encoded, p.warmed = encoded, warmed
+	p.encoded = encoded
 }

@@ -9,7 +9,10 @@ import (
 // maxStuck of those, so that a backlog which all faults stays on the disk.
 const maxStuck = 512
 
-func (c *call) state() outbound.State { return c.instance.StateOf(&c.Call) }
+func (c call) state() outbound.State {
+	isProbe := c.Binding.OnProbation && c.rare().SettledVoids == 0
+	return c.instance().StateOf(outbound.Call{Stage: c.Stage, Epoch: c.Epoch, InDoubt: c.Binding.InDoubt, IsProbe: isProbe})
+}
 
 // A standing says which totals a call is part of.
 type standing struct {
@@ -18,17 +21,15 @@ type standing struct {
 	// by a task that was parked. If that task has a fault, a needed call is stuck instead.
 	// One that keeps being void is neither, except as a probe, or such calls would stop the drain.
 	unsure, resumed, stuck bool
-	// bytes is the length of its request, while it is out.
-	bytes uint32
 }
 
-func (c *call) standing() standing {
-	s := standing{State: c.state(), bytes: c.Binding.GetRequestBytes()}
-	s.unsure = s.IsUnsure() && c.claim.lane != nil && !c.LeftLane
+func (c call) standing() standing {
+	s := standing{State: c.state()}
+	s.unsure = s.IsUnsure() && c.claim != 0 && !c.LeftLane
 	switch {
 	case c.task.Resumed == 0:
-	case c.SettledVoids >= backedOffVoids && !c.Binding.GetOnProbation():
-	case s.State == outbound.Needed && c.task.Fault != "":
+	case c.rare().SettledVoids >= backedOffVoids && !c.Binding.OnProbation:
+	case s.State == outbound.Needed && c.task.rare().Fault != "":
 		s.stuck = true
 	default:
 		s.resumed = s.State == outbound.Needed || s.IsAwaited()
@@ -38,7 +39,7 @@ func (c *call) standing() standing {
 
 // change makes an edit, and keeps the totals true if the edit is to the call or to its
 // epoch.
-func (c *call) change(edit func()) {
+func (c call) change(edit func()) {
 	wasUnsure, wasPlanned := c.counted.unsure, c.Stage == wire.Call_PLANNED
 	c.count(-1)
 	edit()
@@ -46,37 +47,37 @@ func (c *call) change(edit func()) {
 	if wasPlanned && c.Stage != wire.Call_PLANNED {
 		c.countUse()
 	}
-	if lane := c.claim.lane; wasUnsure && lane.unsure == 0 {
-		for claim := range lane.all() {
-			c.task.engine.wake(claim.task)
+	if e := c.task.engine; wasUnsure && e.lanes.Unsure(c.lane()) == 0 {
+		for claim := range e.lanes.Queue(c.lane()) {
+			e.wake(e.claimant(claim))
 		}
 	}
 }
 
 // count adds the call to its instance's totals and ring (+1), or takes back what was last added (-1).
-func (c *call) count(sign int) {
-	e, in := c.task.engine, c.instance
+func (c call) count(sign int) {
+	e, in := c.task.engine, c.instance()
 	if sign > 0 {
 		c.counted = c.standing()
 	}
 	if c.counted.State == outbound.Idle {
 		return
 	}
-	in.Add(c.counted.State, c.counted.bytes, sign)
+	in.Add(c.counted.State, c.Binding.RequestBytes, sign)
 	if c.counted.State == outbound.Planned {
 		in.system.planned += sign
 	}
 	if c.counted.unsure {
-		c.claim.lane.unsure += sign
+		e.lanes.CountUnsure(c.lane(), sign)
 	}
 	if c.counted.resumed {
 		in.resumed += sign
 	}
 	if c.counted.State == outbound.Needed {
-		in.needers.Add(c.task.Tenant, sign)
+		c.task.tenant().needed[in.system.index] += int32(sign)
 	}
 	if c.counted.stuck {
-		e.stuck.Add(c.task.Tenant, sign)
+		e.stuck.Add(c.task.tenantName(), sign)
 	}
 	e.rouse(in)
 	switch {
@@ -85,13 +86,13 @@ func (c *call) count(sign int) {
 		in.out.Add(c.attemptOut())
 	default:
 		in.out.Remove(c.shortName(), c.ref())
-		for i := range c.task.calls {
-			e.stir(c.task.calls[i].instance) // The task may be the probe of any, and become able to fail.
+		for i := range c.task.callCount() {
+			e.stir(c.task.call(i).instance()) // The task may be the probe of any, and become able to fail.
 		}
 	}
 }
 
-func (c *call) attemptOut() outbound.Attempt {
+func (c call) attemptOut() outbound.Attempt {
 	attempt := outbound.Attempt{Name: c.shortName(), Call: c.ref(), SentTick: c.Binding.Tick, DueTick: c.Binding.DueTick}
 	if c.lacksReply() {
 		attempt.DueTick = 0 // Every tick attends to it.
@@ -99,10 +100,6 @@ func (c *call) attemptOut() outbound.Attempt {
 	return attempt
 }
 
-func (c *call) shortName() outbound.Name {
-	return outbound.Name{Nonce: c.Binding.Nonce, Number: c.Binding.Number, Check: c.check}
+func (c call) shortName() outbound.Name {
+	return outbound.Name{Nonce: c.Binding.Nonce, Number: c.Binding.Number, Check: c.Binding.check}
 }
-
-func (c *call) ref() outbound.Ref { return outbound.RefTo(c.task.slot, c.spec.index) }
-
-func (e *Engine) callAt(ref outbound.Ref) *call { return &e.tasks.slots[ref.Slot()].calls[ref.Index()] }

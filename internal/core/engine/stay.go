@@ -47,7 +47,7 @@ func (e *Engine) withOwnEntries(page *wire.Page, key string, entries []Entry) []
 		if entry.Incident != "" || given[entry.ID] {
 			continue
 		}
-		if _, at := e.locate(indexKey(page.Move.Tenant, entry.ID)); at.encoded != nil {
+		if _, at := e.locate(taskKey{page.Move.Tenant, entry.ID}); at.encoded != nil {
 			entry.Position, entry.Rank = 0, uint64(len(entries))
 			entries = append(entries, entry)
 		}
@@ -56,11 +56,11 @@ func (e *Engine) withOwnEntries(page *wire.Page, key string, entries []Entry) []
 }
 
 // dropCopiedEntries is for a task that a replay runs from the top.
-func (t *Task) dropCopiedEntries() {
-	for _, claim := range t.plan.Claims {
-		if claim.History {
-			tag := shelf.Selection{Key: historyKey(t.Tenant, claim), Tags: []string{claim.Tag}, SinceMS: anyTime}
-			t.engine.histories.Retract(tag, func(entry Entry) bool { return entry.ID == t.Id && entry.Incident == "" })
+func (t liveTask) dropCopiedEntries() {
+	for i := range t.claims() {
+		if claim := t.plannedClaim(i); claim.History {
+			tag := shelf.Selection{Key: historyKey(t.tenantName(), claim), Tags: []string{claim.Tag}, SinceMS: anyTime}
+			t.engine.histories.Retract(tag, func(entry Entry) bool { return entry.ID == t.id() && entry.Incident == "" })
 		}
 	}
 }
@@ -69,8 +69,8 @@ func (t *Task) dropCopiedEntries() {
 // has brought a later state of it.
 func (e *Engine) takeBack(attempt *wire.Evidence) {
 	tenant, id, _ := ParseCall(attempt.Call)
-	key := indexKey(tenant, id)
-	if e.named(key) != nil || e.storedRecord(key) == nil || e.currentRecord(tenant, key) != nil {
+	key := taskKey{tenant, id}
+	if e.named(key).exists() || e.storedRecord(key) == nil || e.currentRecord(tenant, key) != nil {
 		return
 	}
 	left, _ := e.decodeRecord(slices.Clone(e.storedRecord(key)))
@@ -95,7 +95,7 @@ func (e *Engine) markBrought(page *wire.Page, task *wire.Task, program Program) 
 		return false
 	}
 	known := false
-	if encoded := e.storedRecord(indexKey(task.Tenant, task.Id)); encoded != nil {
+	if encoded := e.storedRecord(taskKey{task.Tenant, task.Id}); encoded != nil {
 		held, _ := e.decodeRecord(encoded)
 		takenMS, _ := e.Horizon()
 		caughtUp = e.isAheadOfValues(held)

@@ -3,7 +3,6 @@ package engine
 import (
 	"encoding/binary"
 	"fmt"
-	"strings"
 
 	"larchfield.example/unidose/internal/core/archive"
 	"larchfield.example/unidose/internal/core/wire"
@@ -68,14 +67,6 @@ func decodeStored(encoded []byte) (*wire.Task, error) {
 		return record, fmt.Errorf("a record is missing or damaged: %v", err)
 	}
 	return record, nil
-}
-
-// indexKey names a task among those in flight.
-func indexKey(tenant, id string) string { return "i" + tenant + "/" + id }
-
-func namesIn(key string) (tenant, id string) {
-	tenant, id, _ = strings.Cut(key[1:], "/")
-	return tenant, id
 }
 
 // parkedIDKey has the place of the parked task with that id.
@@ -148,28 +139,23 @@ func (v *View) isSuperseded(item archive.Item) bool {
 	return v.findStored(item.Group, item.Name).slot != item.Slot
 }
 
-// named returns the task in flight with that index key, or nil.
-func (e *Engine) named(key string) *Task {
-	return e.byName.find(key, func(task *Task) bool { return task.key == key })
-}
-
-// locate returns the task in flight with that index key, or else what is stored under it.
-func (e *Engine) locate(key string) (running *Task, at stored) {
-	if running = e.named(key); running != nil {
+// locate returns the task in flight with that key, or else what is stored under it.
+func (e *Engine) locate(key taskKey) (running liveTask, at stored) {
+	if running = e.named(key); running.exists() {
 		return running, stored{}
 	}
-	tenant, id := namesIn(key)
-	return nil, findStored(e.table, &e.table.records.Reader, e.queueOf(tenant) != nil, tenant, id)
+	tenant, id := key.tenant, key.id
+	return liveTask{}, findStored(e.table, &e.table.records.Reader, e.queueOf(tenant) != nil, tenant, id)
 }
 
 // storedRecord returns a task that has ended, is parked or was left behind, as an encoded wire.Task, or nil.
-func (e *Engine) storedRecord(key string) []byte {
+func (e *Engine) storedRecord(key taskKey) []byte {
 	_, at := e.locate(key)
 	return at.record()
 }
 
 // currentRecord is storedRecord for clients.
-func (e *Engine) currentRecord(tenant, key string) []byte {
+func (e *Engine) currentRecord(tenant string, key taskKey) []byte {
 	_, at := e.locate(key)
 	return e.currentRecordAt(tenant, at)
 }

@@ -2,69 +2,42 @@ package engine
 
 import (
 	"github.com/cespare/xxhash/v2"
+	"github.com/tidwall/btree"
 
-	"larchfield.example/unidose/internal/core/archive"
+	"larchfield.example/unidose/internal/core/engine/lanes"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
-// Task is a request in flight. Its exported methods are the steps that a Program may take.
+// Task is a request in flight, as it is lent to a Program for one pass. Its methods are the steps that the Program
+// may take. The Program must keep no string or bytes that it gets from it, since that memory will go to another task.
 type Task struct {
-	wire.Task
-	// key finds the task by name, and then its record.
-	key   string
-	named link[Task]
-	// number is its admission number, unless it has been parked. Tasks in flight are sorted by it.
-	number uint64
-	slot   uint32
-	engine *Engine
-	plan   *Plan
-	mark   mark
-	// ticket is for the first history that it claims.
-	ticket archive.Ticket
-	// claims has one for each in the plan, and calls one for each in the rules.
-	claims []claim
-	calls  []call
-	// replies is the memory for its calls' replies.
-	replies []byte
-	woken   bool
-	// mayDiffer says that a pass may go otherwise than those which made the task's calls:
-	// the task was restored, perhaps by another build, or has read its state afresh.
-	mayDiffer bool
-
-	// ending is the outcome of rules that have committed and run to their end, and
-	// endingCalls has a bit for each call that they made.
-	ending      Outcome
-	endingCalls uint64
-
-	// What the latest pass waited for, and whether it found the task hopeless.
-	waitsForSystem *instance
-	waitsInLane    *claim
-	hopeless       *instance
-
-	// These are the memory for the lists above, so that most tasks lie in one piece.
-	planSpace  Plan
-	planClaims [2]Claim
-	planLanes  [usualCalls]string
-	claimSpace [1]claim
-	readSpace  [2][]byte
-	markSpace  [2]uint32
-	noteSpace  [32]byte
-	wireSpace  [usualCalls]*wire.Call
-	replySpace [320]byte
-	callSpace  [usualCalls]call
+	liveTask
+	Tenant, Id string
+	Request    []byte
+	// Overriding is nil unless the task is an override.
+	Overriding *wire.Overriding
 }
 
-// usualCalls is the most calls that rules can declare before their tasks need more memory.
-const usualCalls = 4
+// lend returns what is valid until the next task is lent.
+func (t liveTask) lend() *Task {
+	lent := &t.engine.lent
+	lent.liveTask, lent.Tenant, lent.Id, lent.Request, lent.Overriding = t, t.tenantName(), t.id(), t.request(), t.rare().Overriding
+	return lent
+}
+
+// Progress shows a checker how far one of the task's calls has come. It is no step, so no result may depend on it.
+func (t *Task) Progress(index int) (stage wire.Call_Stage, reply []byte) {
+	return t.call(index).Stage, t.call(index).reply()
+}
 
 // Expect says whether the task will make the call. If not, it leaves that lane. If so,
 // no call that is beyond recall is made while that system is out of reach, unless
 // this one can be deferred.
-func (t *Task) Expect(index int, needed bool) {
+func (t liveTask) Expect(index int, needed bool) {
 	if !t.beginStep() {
 		return
 	}
-	switch call := &t.calls[index]; {
+	switch call := t.call(index); {
 	case !needed && t.mayLeaveOut(index):
 		call.drop()
 	case needed && call.Stage == wire.Call_PLANNED:
@@ -75,27 +48,34 @@ func (t *Task) Expect(index int, needed bool) {
 
 // mayLeaveOut reports whether a call is at most expected, and has never been made. A lifted
 // fence skips attempts, so their count says nothing.
-func (t *Task) mayLeaveOut(index int) bool {
-	call := &t.calls[index]
+func (t liveTask) mayLeaveOut(index int) bool {
+	call := t.call(index)
 	return call.Stage == wire.Call_PLANNED || call.Stage == wire.Call_NEEDED && !t.hasMade(index) && call.Epoch == 0
 }
 
 // Unplanned reports whether the task's Plan is Unknown.
-func (t *Task) Unplanned() bool { return t.plan.Unknown }
+func (t liveTask) Unplanned() bool { return t.unplanned }
 
 // FindClaim is Find in the task's Plan.
-func (t *Task) FindClaim(claim Claim, anyTag bool) int { return t.plan.Find(claim, anyTag) }
+func (t liveTask) FindClaim(wanted Claim, anyTag bool) int {
+	for i := range t.claims() {
+		if claim := t.plannedClaim(i); claim.is(&wanted, anyTag) {
+			return i
+		}
+	}
+	return -1
+}
 
 // MayDiffer is false only if these same rules have run the task since its admission.
-func (t *Task) MayDiffer() bool { return t.mayDiffer }
+func (t liveTask) MayDiffer() bool { return t.mayDiffer }
 
 // Make makes a call, and does not wait for it. It reports whether the program must now
 // Send its request: because the call's turn has come, or to show that it is unchanged.
-func (t *Task) Make(index int) (due bool) {
+func (t liveTask) Make(index int) (due bool) {
 	if !t.beginStep() {
 		return false
 	}
-	call := &t.calls[index]
+	call := t.call(index)
 	if t.Position == 0 && !call.commutes() {
 		t.takePosition()
 	}
@@ -103,7 +83,7 @@ func (t *Task) Make(index int) (due bool) {
 	case !t.mayMake(index):
 	case call.made():
 		due = t.mayDiffer && call.RequestMark != 0
-	case t.Cancellation != nil && !t.hasActed(): // It makes no further call, unless one proves to have been performed.
+	case t.rare().Cancellation != nil && !t.hasActed(): // It makes no further call, unless one proves to have been performed.
 	case t.giveUpIfOvertaken():
 	default:
 		if due = t.mayBind(call); !due && t.engine.pass.heldAt == 0 {
@@ -116,10 +96,10 @@ func (t *Task) Make(index int) (due bool) {
 
 // giveUpIfOvertaken finds a task hopeless if it can still fail, and one of its calls could
 // now be made only out of order. It must then make none, not even one beside that call.
-func (t *Task) giveUpIfOvertaken() bool {
-	for i := range t.calls {
-		if call := &t.calls[i]; call.Overtaken && call.Stage != wire.Call_BOUND && t.canFail() {
-			t.hopeless = call.instance
+func (t liveTask) giveUpIfOvertaken() bool {
+	for i := range t.callCount() {
+		if call := t.call(i); call.Overtaken && call.Stage != wire.Call_BOUND && t.canFail() {
+			t.engine.pass.hopeless = call.instance()
 			return true
 		}
 	}
@@ -130,8 +110,8 @@ func (t *Task) giveUpIfOvertaken() bool {
 //
 // Calls to one system may share a lane, which they join in the order that the rules list
 // them. So they must be made in that order, or the task would wait behind itself.
-func (t *Task) mayMake(index int) bool {
-	call := &t.calls[index]
+func (t liveTask) mayMake(index int) bool {
+	call := t.call(index)
 	switch {
 	case t.hasMade(index):
 		t.Misused("the rules made the call " + call.spec.Name + " twice; declare a second call to its system")
@@ -139,8 +119,8 @@ func (t *Task) mayMake(index int) bool {
 		t.Misused("the rules made the call " + call.spec.Name + " after one to its system that App.Calls lists later, or after saying that they would not")
 	}
 	for i := 0; i < index && !t.Stopped(); i++ {
-		switch earlier := &t.calls[i]; {
-		case earlier.instance != call.instance || t.hasMade(i) || earlier.Stage == wire.Call_DROPPED:
+		switch earlier := t.call(i); {
+		case earlier.instance() != call.instance() || t.hasMade(i) || earlier.Stage == wire.Call_DROPPED:
 		case t.mayLeaveOut(i):
 			earlier.drop()
 		default:
@@ -152,11 +132,11 @@ func (t *Task) mayMake(index int) bool {
 }
 
 // Send follows a Make that was due.
-func (t *Task) Send(index int, request []byte) {
+func (t liveTask) Send(index int, request []byte) {
 	if !t.beginStep() {
 		return
 	}
-	switch call, mark := &t.calls[index], xxhash.Sum64(request)|1; {
+	switch call, mark := t.call(index), xxhash.Sum64(request)|1; {
 	case call.made() && t.mayDiffer:
 		if mark != call.RequestMark {
 			// The rules would take what the system did for one request as done for another.
@@ -174,23 +154,23 @@ func (t *Task) Send(index int, request []byte) {
 }
 
 // Reply returns the agreed reply to a call that was made. The program must not keep the bytes.
-func (t *Task) Reply(index int) (reply []byte, answered bool) {
-	call := &t.calls[index]
+func (t liveTask) Reply(index int) (reply []byte, answered bool) {
+	call := t.call(index)
 	if !t.hasMade(index) {
 		t.Misused("the rules waited for the call " + call.spec.Name + ", which they have not made")
 	}
 	if !t.Stopped() && call.Stage != wire.Call_ANSWERED {
 		t.await(call)
 	}
-	return call.Reply, !t.Stopped()
+	return call.reply(), !t.Stopped()
 }
 
-func (t *Task) mayBind(call *call) bool {
+func (t liveTask) mayBind(call call) bool {
 	if t.isPaused(call) || !t.reachable(call, call) {
 		return false
 	}
-	if ahead := call.claim.ahead; ahead != nil && !(call.instance.Ordered && ahead.call.Stage == wire.Call_BOUND) {
-		t.waitsInLane, ahead.awaited = ahead, true
+	if ahead := call.ahead(); ahead.exists() && !(call.instance().Ordered && ahead.Stage == wire.Call_BOUND) {
+		t.waitBehind(ahead.claim)
 		t.noteWaitBehind(call.spec.Name, ahead.task)
 		return false
 	}
@@ -198,18 +178,18 @@ func (t *Task) mayBind(call *call) bool {
 		return true
 	}
 	// After this call the task can only wait, so don't start what can't be finished.
-	for i := range t.calls {
-		other := &t.calls[i]
+	for i := range t.callCount() {
+		other := t.call(i)
 		if !other.isStakedBy(call) {
 			continue
 		}
 		if !t.reachable(other, call) {
 			return false
 		}
-		if !t.engine.mayStake(other.instance) {
-			t.waitsForSystem = other.instance
-			t.noteWaitFor(call.spec.Name, other.instance)
-			other.instance.heldBack.Insert(t.number)
+		if !t.engine.mayStake(other.instance()) {
+			t.waitsForSystem = other.servedBy
+			t.noteWaitFor(call.spec.Name, other.instance())
+			t.listIn(&other.instance().heldBack)
 			return false
 		}
 	}
@@ -218,18 +198,18 @@ func (t *Task) mayBind(call *call) bool {
 
 // reachable reports whether the call's system takes calls and its lane is
 // moving. If not, the held call waits, and the task is woken when that changes.
-func (t *Task) reachable(call, held *call) bool {
+func (t liveTask) reachable(call, held call) bool {
 	if call.awaitsSwitchover() {
 		return false
 	}
-	if !t.engine.hasRoom(call.instance) {
-		t.waitsForSystem = call.instance
-		t.noteWaitFor(held.spec.Name, call.instance)
-		call.instance.waiters.Insert(t.number)
+	if !t.engine.hasRoom(call.instance()) {
+		t.waitsForSystem = call.servedBy
+		t.noteWaitFor(held.spec.Name, call.instance())
+		t.listIn(&call.instance().waiters)
 		return false
 	}
-	if lane := call.claim.lane; lane != nil && lane.unsure > 0 {
-		t.waitsInLane = &call.claim
+	if lane := call.lane(); t.engine.lanes.Unsure(lane) > 0 {
+		t.waitsInLane = call.claim
 		t.noteWaitInUnsure(held.spec.Name, lane)
 		return false
 	}
@@ -237,12 +217,12 @@ func (t *Task) reachable(call, held *call) bool {
 }
 
 // canFail reports whether the task is certain to have changed nothing, outside or in its state.
-func (t *Task) canFail() bool { return t.canFailBut(nil) }
+func (t liveTask) canFail() bool { return t.canFailBut(noCall) }
 
 // canFailBut reports whether the task could fail, were that call void.
-func (t *Task) canFailBut(void *call) bool {
-	for i := range t.calls {
-		if call := &t.calls[i]; call != void && call.changesOutside() {
+func (t liveTask) canFailBut(void call) bool {
+	for i := range t.callCount() {
+		if call := t.call(i); call.callState != void.callState && call.changesOutside() {
 			return false
 		}
 	}
@@ -250,23 +230,26 @@ func (t *Task) canFailBut(void *call) bool {
 }
 
 // hasActed reports whether the task is certain to have changed something outside, or its state.
-func (t *Task) hasActed() bool {
-	for i := range t.calls {
-		if call := &t.calls[i]; !call.spec.Harmless && call.Stage == wire.Call_ANSWERED {
+func (t liveTask) hasActed() bool {
+	for i := range t.callCount() {
+		if call := t.call(i); !call.spec.Harmless && call.Stage == wire.Call_ANSWERED {
 			return true
 		}
 	}
 	return t.Committed
 }
 
+func (t liveTask) isDecided() bool { return t.outcome.result.IsSet() }
+
 // decide fixes the task's outcome and lets go of all that it holds.
-func (t *Task) decide(outcome Outcome) {
+func (t liveTask) decide(outcome Outcome) {
 	e := t.engine
-	e.assert(t.Result == "", "a task is decided once")
+	e.assert(!t.isDecided(), "a task is decided once")
 	e.assert(outcome.Result != Failed || t.canFail(), "a task fails only if it has changed nothing outside")
 	t.takePosition()
-	t.Result, t.Reason, t.Reads, t.ReadMarks = outcome.Result, outcome.Reason, t.Reads[:0], t.ReadMarks[:0]
-	t.letGo((*call).drop)
+	t.keepOutcome(&t.outcome, outcome)
+	t.dropReads()
+	t.letGo((call).drop)
 	if e.state.Settings.Total {
 		e.endDecided()
 	} else {
@@ -275,12 +258,14 @@ func (t *Task) decide(outcome Outcome) {
 }
 
 // letGo leaves every lane and queue, and passes each unfinished call to drop.
-func (t *Task) letGo(drop func(*call)) {
+func (t liveTask) letGo(drop func(call)) {
 	t.leaveClaims()
 	t.stopWaiting()
-	for i := range t.calls {
-		call := &t.calls[i]
-		call.RequestMark, call.LoggedRequest = 0, nil
+	for i := range t.callCount() {
+		call := t.call(i)
+		if call.RequestMark = 0; t.hasRare {
+			call.ownRare().LoggedRequest = nil
+		}
 		if call.unfinished() {
 			drop(call)
 		}
@@ -290,17 +275,32 @@ func (t *Task) letGo(drop func(*call)) {
 // endDecided ends the decided tasks that have none ahead of them, as total ordering wants.
 // A suspended task holds up nobody.
 func (e *Engine) endDecided() {
-	for first := e.tasks.first(); first != nil && first.Result != ""; first = e.tasks.first() {
+	for first := e.firstTask(); first.exists() && first.isDecided(); first = e.firstTask() {
 		e.end(first)
 	}
 }
 
-func (t *Task) stopWaiting() {
-	for i := range t.calls {
-		in := t.calls[i].instance
-		in.waiters.Delete(t.number)
-		in.heldBack.Delete(t.number)
-		in.parkable.Delete(t.number)
-		t.calls[i].forgetPause()
+// waitBehind has the task woken when the claim moves on.
+func (t liveTask) waitBehind(ahead lanes.Claim) {
+	t.waitsInLane = ahead
+	t.engine.lanes.Await(ahead)
+}
+
+// listIn puts the task in one of the queues of one of its instances.
+func (t liveTask) listIn(queue *btree.Set[uint64]) {
+	t.isListed = true
+	queue.Insert(t.number)
+}
+
+func (t liveTask) stopWaiting() {
+	for i := range t.callCount() {
+		call := t.call(i)
+		if t.isListed {
+			call.instance().waiters.Delete(t.number)
+			call.instance().heldBack.Delete(t.number)
+			call.instance().parkable.Delete(t.number)
+		}
+		call.forgetPause()
 	}
+	t.isListed = false
 }

@@ -11,13 +11,13 @@ import (
 // deadlines nearer, and no timeout: the calls that are bound may not even have left yet.
 func (e *Engine) tick(nowMS int64, lagging bool) {
 	type failure struct {
-		task    *Task
+		task    liveTask
 		outcome Outcome
 	}
 	// Failures are all found before time moves or any takes effect. Otherwise a
 	// task could go on past its deadline, and read a store that has been pruned.
 	var failures []failure
-	var tasks []*Task
+	var tasks []liveTask
 	if e.Halt() == "" {
 		tasks = e.due(nowMS)
 	}
@@ -42,12 +42,12 @@ func (e *Engine) tick(nowMS int64, lagging bool) {
 
 	made := followUps{}
 	for _, task := range tasks {
-		for i := range task.calls {
-			call := &task.calls[i]
-			if b := call.Binding; b != nil && !b.InDoubt && call.isUnanswered() {
-				call.change(func() { b.InDoubt, b.DoubtTick = true, e.state.Ticks })
+		for i := range task.callCount() {
+			call := task.call(i)
+			if b := &call.Binding; call.isOut() && !b.InDoubt && call.isUnanswered() {
+				call.change(func() { b.InDoubt, call.ownRare().DoubtTick = true, e.state.Ticks })
 				if task.Resumed != 0 {
-					call.instance.breaker.RestartDrain()
+					call.instance().breaker.RestartDrain()
 				}
 			}
 			e.followUp(call, made)
@@ -68,8 +68,8 @@ func (e *Engine) tick(nowMS int64, lagging bool) {
 // due lists, in order of admission, the tasks that the next tick can affect: those
 // past their deadline, and those with a call that is or is about to be in doubt.
 // Looking at them all would slow a cell most just when it has a backlog to clear.
-func (e *Engine) due(nowMS int64) (tasks []*Task) {
-	for task := range e.tasks.all() {
+func (e *Engine) due(nowMS int64) (tasks []liveTask) {
+	for task := range e.allTasks() {
 		if !e.late(task, nowMS) || task.Resumed != 0 {
 			break // Those behind it were admitted no earlier, or can't fail.
 		}
@@ -78,7 +78,7 @@ func (e *Engine) due(nowMS int64) (tasks []*Task) {
 	for in := range e.awakeInstances() {
 		for attempt := range in.out.All() {
 			if e.state.Ticks+1 >= attempt.DueTick {
-				tasks = append(tasks, e.tasks.slots[attempt.Call.Slot()])
+				tasks = append(tasks, e.taskOf(attempt.Call))
 			}
 		}
 	}
@@ -97,7 +97,7 @@ func (e *Engine) toBlame(in *instance) bool {
 // holdsOthersTooLong reports whether a call has been out for longer than an outage of half the deadline
 // would explain, and could take the tasks behind it to their deadlines. A task with no position has
 // none behind it, and so waits for all of its own: TCP may take as long again as a cut to deliver what it held.
-func (e *Engine) holdsOthersTooLong(c *call) bool {
+func (e *Engine) holdsOthersTooLong(c call) bool {
 	return c.task.Position != 0 && c.time().IsUp(c.Binding.Tick+e.briefOutageTicks())
 }
 
@@ -105,16 +105,16 @@ func (e *Engine) holdsOthersTooLong(c *call) bool {
 func (e *Engine) briefOutageTicks() uint64 { return uint64(e.state.Settings.DeadlineMs / 2 / tickMS) }
 
 // overdue returns the failure of a task that has waited too long and may fail.
-func (e *Engine) overdue(task *Task, nowMS int64, blocked blockedLanes) Outcome {
+func (e *Engine) overdue(task liveTask, nowMS int64, blocked blockedLanes) Outcome {
 	late := e.late(task, nowMS)
-	if !late && !task.inDoubt() || task.Result != "" || !task.canFail() {
+	if !late && !task.inDoubt() || task.isDecided() || !task.canFail() {
 		return pending
 	}
-	for i := range task.calls {
+	for i := range task.callCount() {
 		// Only a harmless call can be in doubt here. Its task fails, since to settle such a call
 		// is not worth a person's time.
-		if call := &task.calls[i]; call.inDoubt() && (late || call.beyondHope() || !call.canBeSettled() && e.holdsOthersTooLong(call)) {
-			return call.instance.unavailable()
+		if call := task.call(i); call.inDoubt() && (late || call.beyondHope() || !call.canBeSettled() && e.holdsOthersTooLong(call)) {
+			return call.instance().unavailable()
 		}
 	}
 	// A task is still woken if a halt ended in this very entry. It could then go on and
@@ -123,18 +123,18 @@ func (e *Engine) overdue(task *Task, nowMS int64, blocked blockedLanes) Outcome 
 		return pending
 	}
 	task.run() // It can't go on: this only brings up to date what it waits for.
-	switch {
-	case task.Result != "" || !task.canFail():
+	switch awaited := e.instances[task.waitsForSystem]; {
+	case task.isDecided() || !task.canFail():
 		return pending // Rules that are not deterministic went on after all.
-	case task.waitsForSystem != nil && e.toBlame(task.waitsForSystem):
-		return task.waitsForSystem.unavailable()
-	case task.waitsInLane != nil && blocked.has(task.waitsInLane.lane):
+	case awaited != nil && e.toBlame(awaited):
+		return awaited.unavailable()
+	case blocked.has(e, e.lanes.LaneOf(task.waitsInLane)):
 		return Outcome{Failed, "blocked"}
 	}
-	for i := range task.calls {
+	for i := range task.callCount() {
 		// The oldest task that waits is the next to probe, so its call is often too young to be in doubt.
-		if call := &task.calls[i]; call.Stage == wire.Call_BOUND && e.toBlame(call.instance) {
-			return call.instance.unavailable()
+		if call := task.call(i); call.Stage == wire.Call_BOUND && e.toBlame(call.instance()) {
+			return call.instance().unavailable()
 		}
 	}
 	return Outcome{Failed, "deadline"}

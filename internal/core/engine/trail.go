@@ -100,10 +100,10 @@ func decodeEvent(t *table, encoded []byte) *wire.Event {
 
 // RunningAbout returns the subject's tasks in flight, each an encoded wire.Task.
 func (e *Engine) RunningAbout(tenant, subject string) (records [][]byte) {
-	wanted := markOf(tenant, subject)
-	for task := range e.tasks.all() {
-		if task.mark == wanted {
-			records = append(records, wire.Marshal(&task.Task))
+	wanted := e.loadOf(tenant).slot
+	for task := range e.allTasks() {
+		if task.tenantSlot == wanted && task.subject() == subject {
+			records = append(records, task.encoded())
 		}
 	}
 	return records

@@ -93,49 +93,49 @@ func (e *Engine) weighUnrecorded(evidence *wire.Evidence) (request []byte) {
 		}
 		e.raise(incident)
 	}
-	if task := e.named(indexKey(tenant, id)); task != nil && len(evidence.Replies) > 0 && task.resends(request) {
+	if task := e.named(taskKey{tenant, id}); task.exists() && len(evidence.Replies) > 0 && task.resends(request) {
 		task.takeUnrecorded(evidence)
 	}
 	return request
 }
 
 // resends reports whether the task is that request again, and not another under its id.
-func (t *Task) resends(request []byte) bool {
-	if bytes.Equal(request, t.Request) {
+func (t liveTask) resends(request []byte) bool {
+	if bytes.Equal(request, t.request()) {
 		return true
 	}
 	first, err := t.engine.rules.Start(request)
-	return err == nil && first.Same(programOf(t.engine.rules, &t.Task))
+	return err == nil && first.Same(programOf(t.engine.rules, t.saved()))
 }
 
 // repeatsForgotten reports whether an incident is about this same call, made at another position.
-func (c *call) repeatsForgotten(incident *wire.Incident) bool {
+func (c call) repeatsForgotten(incident *wire.Incident) bool {
 	t := c.task
 	if incident.AdmittedMs < t.AdmittedMs {
 		return false // It is about an earlier task under the id, if not about another.
 	}
 	tenant, id, _ := ParseCall(incident.Call)
-	return tenant == t.Tenant && id == t.Id && CallName(incident.Call) == c.spec.Name && t.resends(incident.Request)
+	return tenant == t.tenantName() && id == t.id() && CallName(incident.Call) == c.spec.Name && t.resends(incident.Request)
 }
 
 // takeUnrecorded keeps a resend that is in flight from repeating what a forgotten history did for
 // it. A moment later, it would have been refused.
-func (t *Task) takeUnrecorded(attempt *wire.Evidence) {
+func (t liveTask) takeUnrecorded(attempt *wire.Evidence) {
 	index := t.engine.specOf(attempt).index
-	if t.Result == "" {
+	if !t.isDecided() {
 		t.doubtCallBefore(attempt)
 	}
 	mayAct := false
 	for i := range index {
-		mayAct = mayAct || !t.calls[i].spec.Harmless && t.calls[i].unfinished()
+		mayAct = mayAct || !t.call(i).spec.Harmless && t.call(i).unfinished()
 	}
-	switch call := &t.calls[index]; {
-	case t.Result != "":
+	switch call := t.call(index); {
+	case t.isDecided():
 	case mayAct && t.canFail():
 		// The forgotten history may have made that earlier call too, and there is no reply to go by.
 		t.decide(Outcome{Unexplained, Fenced})
 	case call.isPresumed():
-		call.change(func() { call.Stage, call.Binding = wire.Call_NEEDED, nil })
+		call.change(func() { call.unbind(wire.Call_NEEDED) })
 		t.takeLogged(attempt)
 	case call.made() || call.Voids > 0:
 		call.takeProof()
@@ -147,12 +147,12 @@ func (t *Task) takeUnrecorded(attempt *wire.Evidence) {
 // doubtCallBefore follows proof of a call that the rules make only after another. That one was
 // performed too, so the task may neither make it nor fail. It is in doubt until its own log is shown.
 // Its id is taken to be a first attempt's. If the log has another, that takes its place.
-func (t *Task) doubtCallBefore(attempt *wire.Evidence) {
+func (t liveTask) doubtCallBefore(attempt *wire.Evidence) {
 	index, follows := FindCall(t.engine.rules, t.engine.specOf(attempt).Follows)
-	if !follows || t.calls[index].spec.Harmless || t.calls[index].made() {
+	if !follows || t.call(index).spec.Harmless || t.call(index).made() {
 		return
 	}
-	call, forgotten := &t.calls[index], &wire.Task{Tenant: t.Tenant, Id: t.Id, Version: VersionOf(attempt.Call)}
+	call, forgotten := t.call(index), &wire.Task{Tenant: t.tenantName(), Id: t.id(), Version: VersionOf(attempt.Call)}
 	forgotten.Cell, forgotten.Position = ParseOrigin(attempt.Call)
 	before := &wire.Evidence{Call: AttemptID(forgotten, call.spec.Name, 1), Replies: [][]byte{[]byte(Unreadable)}, AtUs: attempt.AtUs}
 	if t.takeLogged(before) && call.inDoubt() {
@@ -163,14 +163,14 @@ func (t *Task) doubtCallBefore(attempt *wire.Evidence) {
 }
 
 // isPresumed reports whether the call is in doubt only by doubtCallBefore's word.
-func (c *call) isPresumed() bool {
-	return c.isLogged() && c.Binding.GetStopped() && len(c.LoggedRequest)+len(c.Binding.Heard) == 0
+func (c call) isPresumed() bool {
+	return c.isLogged() && c.Binding.Stopped && len(c.rare().LoggedRequest)+len(c.rare().Heard) == 0
 }
 
 // doubtIfFollowed follows the void of an attempt that was out when proof came of a later call.
-func (c *call) doubtIfFollowed() {
-	for i := range c.task.calls {
-		if later := &c.task.calls[i]; c.LoggedAttempt == 0 && later.spec.Follows == c.spec.Name && later.isLogged() {
+func (c call) doubtIfFollowed() {
+	for i := range c.task.callCount() {
+		if later := c.task.call(i); c.rare().LoggedAttempt == 0 && later.spec.Follows == c.spec.Name && later.isLogged() {
 			c.task.doubtCallBefore(&wire.Evidence{Call: later.attemptID()})
 		}
 	}

@@ -4,10 +4,10 @@ import (
 	"maps"
 	"slices"
 
+	"larchfield.example/unidose/internal/core/engine/lanes"
 	"larchfield.example/unidose/internal/core/engine/outbound"
 	"larchfield.example/unidose/internal/core/fair"
 	"larchfield.example/unidose/internal/core/invariant"
-	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/core/wire/batch"
 )
 
@@ -40,23 +40,23 @@ func (e *Engine) verifyTasks() {
 	var share, rounds fair.Share
 	var last, unplaced uint64
 	chained := chains{}
-	for task := range e.tasks.all() {
-		e.assert(last < task.number && (task.Admission <= e.state.LastAdmission || task.Inherited), "tasks are in order of admission")
-		e.assert(task.Position <= e.state.LastPosition || task.Inherited, "a task's position has been given out")
+	for task := range e.allTasks() {
+		e.assert(last < task.number && (task.Admission <= e.state.LastAdmission || task.rare().Inherited), "tasks are in order of admission")
+		e.assert(task.Position <= e.state.LastPosition || task.rare().Inherited, "a task's position has been given out")
 		if task.Position == 0 {
-			e.assert(task.canFail() && task.Result == "" && len(task.Reads) == 0, "a task without a position has neither read nor changed anything")
+			e.assert(task.canFail() && !task.isDecided() && !task.hasRead(), "a task without a position has neither read nor changed anything")
 			unplaced++
 		}
-		e.assert(e.named(task.key) == task, "a task is found by its name")
-		e.assert(task.Result == "" || e.state.Settings.GetTotal(), "a decided task ends at once, except in total ordering")
+		e.assert(e.named(task.key()) == task, "a task is found by its name")
+		e.assert(!task.isDecided() || e.state.Settings.GetTotal(), "a decided task ends at once, except in total ordering")
 		last = task.number
-		share.Take(task.Tenant)
+		share.Take(task.tenantName())
 		if task.OpensRound {
-			rounds.Take(task.Tenant)
+			rounds.Take(task.tenantName())
 			e.assert(task.HoldsClaims && e.rounds.openers.Contains(task.number), "a task that opens a round is among the openers")
 		}
-		e.assert(task.PlacedRound == nil || task.HoldsClaims, "a task is in a chain only while it holds its claims")
-		e.assert(task.UnplacedRound == nil || task.Position == 0, "a task with a position is in no chain of those that have none")
+		e.assert(!task.placedRound.exists() || task.HoldsClaims, "a task is in a chain only while it holds its claims")
+		e.assert(!task.unplacedRound.exists() || task.Position == 0, "a task with a position is in no chain of those that have none")
 		chained.count(task, +1)
 	}
 	e.assert(len(chained) == len(e.chains), "chains hold only tasks in flight")
@@ -64,27 +64,47 @@ func (e *Engine) verifyTasks() {
 		e.assert(slices.Equal(chained[chain], e.chains[chain]), "a chain's rounds equal a recount")
 	}
 	e.assert(e.state.LastAdmission == e.state.LastPosition+unplaced || e.state.Replay != nil, "every task that was admitted takes one position")
-	e.assert(share.Total() == e.tasks.Len() && share.Total() == e.byName.len(), "the count of tasks equals a recount")
-	e.assert(share.Equal(&e.share) && rounds.Equal(&e.rounds.Share), "each tenant's share equals a recount")
+	e.assert(share.Total() == e.InFlight() && share.Total()+len(e.tasks.removed) == e.tasks.states.Len(), "the count of tasks equals a recount")
+	e.assert(rounds.Equal(&e.rounds.Share), "each tenant's rounds equal a recount")
+	for _, slot := range e.tenants.all {
+		tenant := e.tenants.loads.At(slot)
+		e.assert(tenant.tasks == share.Held(tenant.name), "each tenant's share equals a recount")
+		e.assert(slices.Equal(tenant.route, e.directory.routeOf(tenant.name)), "each tenant has the directory's route")
+	}
+	blank := e.tasks.blank
+	for i := range blank.calls {
+		e.assert(isZero(&blank.calls[i]), "the rare parts that calls share stay blank")
+	}
+	blank.calls = nil
+	e.assert(isZero(&blank), "the rare parts that tasks share stay blank")
 }
 
 // A recount is what an instance's calls add up to.
 type recount struct {
 	outbound.Totals
-	needers fair.Share
 	resumed int
 	out     map[outbound.Attempt]bool
 }
 
 func (e *Engine) verifyCalls() {
 	recounts, stuck, planned := make([]recount, len(e.directory.instances)), fair.Share{}, make([]int, len(e.systems))
-	for task := range e.tasks.all() {
-		for i := range task.calls {
-			call := &task.calls[i]
-			e.assert(call.instance == e.directory.routeOf(task.Tenant)[call.spec.system.index], "a call is with its tenant's instance")
-			if e.verifyCall(call, &recounts[call.instance.index]); call.counted.stuck {
-				stuck.Take(task.Tenant)
+	needers := make([]fair.Share, len(e.systems))
+	for task := range e.allTasks() {
+		for i := range task.callCount() {
+			call := task.call(i)
+			e.assert(call.instance() == e.directory.routeOf(task.tenantName())[call.spec.system.index], "a call is with its tenant's instance")
+			if e.verifyCall(call, &recounts[call.instance().index]); call.counted.stuck {
+				stuck.Take(task.tenantName())
 			}
+			if call.counted.State == outbound.Needed {
+				needers[call.spec.system.index].Take(task.tenantName())
+			}
+		}
+	}
+	for _, slot := range e.tenants.all {
+		tenant := e.tenants.loads.At(slot)
+		for i, needed := range tenant.needed {
+			e.assert(int(needed) == needers[i].Held(tenant.name), "each tenant's needed calls equal a recount")
 		}
 	}
 	for i, in := range e.directory.instances {
@@ -95,17 +115,14 @@ func (e *Engine) verifyCalls() {
 	e.assert(stuck.Equal(&e.stuck), "each tenant's stuck calls equal a recount")
 }
 
-func (e *Engine) verifyCall(call *call, r *recount) {
-	e.assert((call.Stage == wire.Call_BOUND) == (call.Binding != nil), "a call has a binding just while it is out")
+func (e *Engine) verifyCall(call call, r *recount) {
+	e.assert(call.isOut() || call.Binding == binding{} && isZero(&call.rare().rareBinding), "a call has a binding only while it is out")
 	e.assert(call.counted == call.standing(), "a call is counted as what it is")
-	r.Add(call.counted.State, call.counted.bytes, +1)
-	if call.counted.State == outbound.Needed {
-		r.needers.Take(call.task.Tenant)
-	}
+	r.Add(call.counted.State, call.Binding.RequestBytes, +1)
 	if call.counted.resumed {
 		r.resumed++
 	}
-	if call.Binding == nil {
+	if !call.isOut() {
 		return
 	}
 	if r.out == nil {
@@ -113,12 +130,12 @@ func (e *Engine) verifyCall(call *call, r *recount) {
 	}
 	r.out[call.attemptOut()] = true
 	e.assert(e.boundCall(call.attemptID()) == call, "a call that is out is found by its id")
-	name := batch.NameCall(call.instance.id, call.Binding.Nonce, call.Binding.Number, call.attemptID())
-	e.assert(e.namedCall(call.instance, name) == call || !call.wasSent(), "a call that is out is found by its short name")
+	name := batch.NameCall(call.instance().id, call.Binding.Nonce, call.Binding.Number, call.attemptID())
+	e.assert(e.namedCall(call.instance(), name) == call || !call.wasSent(), "a call that is out is found by its short name")
 }
 
 func (e *Engine) verifyInstance(in *instance, r *recount) {
-	e.assert(r.Totals == in.Totals && r.resumed == in.resumed && r.needers.Equal(&in.needers), "an instance's totals equal a recount")
+	e.assert(r.Totals == in.Totals && r.resumed == in.resumed, "an instance's totals equal a recount")
 	e.assert(in.out.Len() == len(r.out), "a call that is out is in its instance's ring")
 	for attempt := range in.out.All() {
 		e.assert(r.out[attempt], "every call in a ring is out")
@@ -133,59 +150,48 @@ func (e *Engine) verifyInstance(in *instance, r *recount) {
 	}
 }
 
+// A laneRecount counts a lane's claims, and those of its calls that hold it.
+type laneRecount struct{ claims, unsure int }
+
 func (e *Engine) verifyLanes() {
-	var lanes []*lane
-	claims, joined, sets := map[*lane]int{}, map[*lane]int{}, map[*laneSet]bool{}
-	visit := func(c *claim, belongs bool) {
-		e.assert(belongs == (c.lane != nil), "a task is in just the lanes that it still needs")
-		if belongs {
-			if claims[c.lane]++; claims[c.lane] == 1 {
-				lanes = append(lanes, c.lane)
-			}
-			sets[c.lane.set] = true
+	recounts, claims := map[lanes.Lane]laneRecount{}, 0
+	visit := func(task liveTask, index int, c lanes.Claim, belongs, unsure bool) {
+		e.assert(belongs == (c != 0), "a task is in just the lanes that it still needs")
+		if !belongs {
+			return
 		}
-		if belongs && c.task.Position != 0 {
-			joined[c.lane]++
+		e.verifyClaim(task, index, c)
+		r := recounts[e.lanes.LaneOf(c)]
+		if r.claims++; unsure {
+			r.unsure++
+		}
+		recounts[e.lanes.LaneOf(c)], claims = r, claims+1
+	}
+	for task := range e.allTasks() {
+		for i, c := range task.claims() {
+			visit(task, i, c.claim, task.HoldsClaims, false)
+		}
+		for i := range task.callCount() {
+			call := task.call(i)
+			visit(task, i, call.claim, call.needsLane(), call.counted.unsure)
 		}
 	}
-	for task := range e.tasks.all() {
-		for i := range task.claims {
-			visit(&task.claims[i], task.HoldsClaims)
-		}
-		for i := range task.calls {
-			call := &task.calls[i]
-			_, inLane := e.laneOf(task.plan, i, call.instance)
-			visit(&call.claim, inLane && call.unfinished() && !call.LeftLane)
-		}
+	for _, lane := range slices.Sorted(maps.Keys(recounts)) {
+		e.assert(e.lanes.IsSound(lane), "a lane is found by its name, its links agree, and it is in position order")
+		e.assert(recounts[lane] == laneRecount{e.lanes.Length(lane), e.lanes.Unsure(lane)}, "a lane's counts equal a recount")
 	}
-	for _, l := range lanes {
-		e.verifyLane(l, claims[l], joined[l])
-	}
-	e.assert(len(sets) == e.lanes.len(), "lanes hold only the claims of tasks in flight")
+	allLanes, allClaims := e.lanes.Counts()
+	e.assert(len(recounts) == allLanes && claims == allClaims, "lanes hold only the claims of tasks in flight")
 }
 
-// verifyLane is given a count of the lane's claims, and of those whose tasks have a position.
-func (e *Engine) verifyLane(l *lane, claims, joined int) {
-	length, unsure, inSet := 0, 0, 0
-	var ahead *claim
-	for c := range l.all() {
-		e.assert(c.lane == l && c.ahead == ahead, "a lane's links agree")
-		e.assert(c.task.Position != 0 && (ahead == nil || ahead.task.Position <= c.task.Position), "a lane is in position order")
-		if c.call != nil && c.call.counted.unsure {
-			unsure++
-		}
-		ahead, length = c, length+1
+// verifyClaim is for the claim of the task's call, or stored value, with that index.
+func (e *Engine) verifyClaim(task liveTask, index int, c lanes.Claim) {
+	e.assert(outbound.Ref(e.lanes.HolderOf(c).Ref) == outbound.RefTo(uint32(task.slot), index), "a claim leads back to its task")
+	if task.Position != 0 {
+		e.assert(e.lanes.StateOf(c) == lanes.Queued && e.lanes.PositionOf(c) == task.Position, "a task is queued at its position")
+		return
 	}
-	reserved := 0
-	for c := l.newest; c != nil; c = c.older {
-		e.assert(c.lane == l && c.task.Position == 0 && (c.older == nil || c.older.newer == c && c.older.task.number <= c.task.number),
-			"a lane's reservations are in order of admission")
-		reserved++
-	}
-	e.assert(reserved == claims-joined, "a claim is either in its lane or among its reservations")
-	for i := range l.set.lanes {
-		inSet += l.set.lanes[i].claims
-	}
-	e.assert(l.last == ahead && e.findLanes(l.set.key) == l.set, "a lane is found by its name, and knows its ends")
-	e.assert(l.claims == claims && joined == length && l.unsure == unsure && l.set.claims == inSet, "a lane's counts equal a recount")
+	e.assert(e.lanes.StateOf(c) == lanes.Reserved, "a task without a position has only reserved room")
+	older := e.lanes.Earlier(c)
+	e.assert(older == 0 || e.claimant(older).number <= task.number, "a lane's reservations are in order of admission")
 }

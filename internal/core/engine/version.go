@@ -32,7 +32,7 @@ func (e *Engine) Version() *wire.CellVersion { return e.state.Version }
 // OldestInUse returns the oldest version of the rules under which the cell may still run a task.
 func (e *Engine) OldestInUse() uint32 {
 	oldest := e.oldestParked()
-	for task := range e.tasks.all() {
+	for task := range e.allTasks() {
 		oldest = min(oldest, task.Version)
 	}
 	return oldest
@@ -172,10 +172,10 @@ func (e *Engine) changeVersion(version *wire.CellVersion) {
 // versionMark begins the part of a call's id that has its task's version. The first version has no such part.
 const versionMark = ":v"
 
-func appendVersion(id []byte, task *wire.Task, call *wire.Call) []byte {
-	version := task.Version
-	if call.GetLoggedCell() != "" {
-		version = call.LoggedVersion // A resend may have taken over the call of a forgotten task.
+func (o *callOrigin) appendVersion(id []byte) []byte {
+	version := o.version
+	if o.loggedCell != "" {
+		version = o.loggedVersion // A resend may have taken over the call of a forgotten task.
 	}
 	if version == 0 {
 		return id

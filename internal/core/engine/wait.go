@@ -1,8 +1,7 @@
 package engine
 
 import (
-	"slices"
-
+	"larchfield.example/unidose/internal/core/engine/lanes"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -13,54 +12,69 @@ import (
 // storedState stands for the name of a call, in a wait for a stored value.
 const storedState = ""
 
-func (t *Task) hasWaited(call string) bool {
-	return slices.ContainsFunc(t.Waits, func(wait *wire.Wait) bool { return wait.Call == call })
+// waitedFlag returns the flag that says whether the named call has had a wait.
+func (t liveTask) waitedFlag(call string) *bool {
+	for i := range t.engine.calls {
+		if t.engine.calls[i].Name == call {
+			return &t.call(i).hasWaited
+		}
+	}
+	return &t.hasWaitedForState
 }
 
-// firstWait returns a new wait to fill in, or nil if the call has had one.
-func (t *Task) firstWait(call string) *wire.Wait {
+func (t liveTask) hasWaited(call string) bool { return *t.waitedFlag(call) }
+
+func (t liveTask) keepWait(wait *wire.Wait) {
+	t.engine.scratch = appendWait(t.engine.scratch[:0], wait)
+	t.extend(&t.waitsText, t.engine.scratch)
+	*t.waitedFlag(wait.Call) = true
+}
+
+func (t liveTask) noteWait(wait *wire.Wait) {
+	wait.AfterUs = t.engine.stampUS - t.StampUs
+	t.keepWait(wait)
+}
+
+func (t liveTask) noteWaitFor(call string, in *instance) {
 	if t.hasWaited(call) {
-		return nil
+		return
 	}
-	wait := &wire.Wait{Call: call, AfterUs: t.engine.stampUS - t.StampUs}
-	t.Waits = append(t.Waits, wait)
-	return wait
+	wait := &wire.Wait{Call: call, System: in.System, Cause: wire.Wait_SYSTEM_FULL}
+	if !in.Open || in.breaker.OnProbation() {
+		wait.Cause = wire.Wait_SYSTEM_AWAY
+	}
+	t.noteWait(wait)
 }
 
-func (t *Task) noteWaitFor(call string, in *instance) {
-	if wait := t.firstWait(call); wait != nil {
-		wait.System, wait.Cause = in.System, wire.Wait_SYSTEM_FULL
-		if !in.Open || in.breaker.OnProbation() {
-			wait.Cause = wire.Wait_SYSTEM_AWAY
-		}
+func (t liveTask) noteWaitBehind(call string, ahead liveTask) {
+	if t.hasWaited(call) {
+		return
 	}
-}
-
-func (t *Task) noteWaitBehind(call string, ahead *Task) {
-	if wait := t.firstWait(call); wait != nil {
-		t.blame(wait, ahead)
-		if call == storedState {
-			t.findRound(ahead)
-		}
+	t.blame(call, ahead)
+	if call == storedState {
+		t.findRound(ahead)
 	}
 }
 
 // noteWaitInUnsure names the first task whose call holds the whole lane.
-func (t *Task) noteWaitInUnsure(call string, l *lane) {
-	if wait := t.firstWait(call); wait != nil {
-		holder := l.first
-		for !holder.call.counted.unsure {
-			holder = holder.behind
-		}
-		t.blame(wait, holder.task)
+func (t liveTask) noteWaitInUnsure(call string, lane lanes.Lane) {
+	if t.hasWaited(call) {
+		return
 	}
+	holder := t.engine.claimingCall(t.engine.lanes.First(lane))
+	for !holder.counted.unsure {
+		holder = holder.behind()
+	}
+	t.blame(call, holder.task)
 }
 
-func (t *Task) blame(wait *wire.Wait, ahead *Task) {
-	if wait.Position = ahead.Position; ahead.Tenant == t.Tenant {
-		wait.Id = ahead.Id
+func (t liveTask) blame(call string, ahead liveTask) {
+	wait := &wire.Wait{Call: call, Position: ahead.Position}
+	if ahead.tenantSlot == t.tenantSlot {
+		wait.Id = ahead.id()
 	}
 	if ahead.inDoubt() {
 		wait.Cause = wire.Wait_DOUBT
 	}
+	t.noteWait(wait)
 }

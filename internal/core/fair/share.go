@@ -15,8 +15,11 @@ type Share struct {
 // resource, n floods get 1/(n+1) each, and as much again is left for the tenants
 // that ask for little.
 func (s *Share) Room(tenant string, limit int) bool {
-	return s.held[tenant] < limit-s.total
+	return Room(s.held[tenant], s.total, limit)
 }
+
+// Room is that rule for a tenant that holds so much of the total.
+func Room(held, total, limit int) bool { return held < limit-total }
 
 // Take counts one more for the tenant.
 func (s *Share) Take(tenant string) {

@@ -165,12 +165,11 @@ func (p admittedProgram) Date(nowMS int64) []byte {
 
 // Run implements engine.Program.
 func (p admittedProgram) Run(task *engine.Task) engine.Outcome {
-	for i, call := range task.Calls {
-		if p.rules.forgetful && len(call.Reply) > 0 {
-			p.Understands(i, call.Reply)
+	for i := range p.rules.Calls() {
+		if _, reply := task.Progress(i); p.rules.forgetful && len(reply) > 0 {
+			p.Understands(i, reply)
 		}
 	}
 	task.Overriding = &wire.Overriding{Waived: p.rules.waives}
-	defer func() { task.Overriding = nil }() // It has no first here, which the engine would keep with it.
 	return p.Program.Run(task)
 }

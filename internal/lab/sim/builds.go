@@ -49,7 +49,7 @@ func (p stricterProgram) Same(other engine.Program) bool {
 }
 
 func (p stricterProgram) Run(task *engine.Task) engine.Outcome {
-	if p.build.rejects[task.Id] == task.Admission && task.Calls[0].Reply != nil {
+	if _, reply := task.Progress(0); p.build.rejects[task.Id] == task.Admission && len(reply) > 0 {
 		return engine.Outcome{Result: engine.Rejected, Reason: "stricter"}
 	}
 	return p.Program.Run(task)

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/wire"
 )
 
 // punctualRules fail the run if a task makes its decisive call after its deadline. They look
@@ -40,13 +41,17 @@ func (p punctualProgram) Run(task *engine.Task) engine.Outcome {
 	}
 	// While a snapshot is restored, the core still shows its old engine. That one's time is
 	// earlier, and it may have no settings.
-	call, e := task.Calls[decisive], node.engine()
-	madeBefore := made(call)
+	madeBefore, e := hasMade(task, decisive), node.engine()
 	outcome := p.Program.Run(task)
 	// A task that has committed to a deferred call has no deadline, but no call in a lane is deferred.
 	deferred := task.Committed && !p.rules.isInLane(task.Request, decisive)
-	if !madeBefore && made(call) && !deferred && e.NowMS() >= task.AdmittedMs+task.SteppedMs+e.Settings().GetDeadlineMs() {
+	if !madeBefore && hasMade(task, decisive) && !deferred && e.NowMS() >= task.AdmittedMs+task.SteppedMs+e.Settings().GetDeadlineMs() {
 		node.w.fail("task %s made its decisive call after its deadline", task.Id)
 	}
 	return outcome
+}
+
+func hasMade(task *engine.Task, call int) bool {
+	stage, _ := task.Progress(call)
+	return made(&wire.Call{Stage: stage})
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/engine/enginetest"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -52,27 +53,24 @@ func TestAnOrderSentToAPausedCellHasItsWholeDeadline(t *testing.T) {
 	})
 }
 
-// A hasty program makes every call at once, as other rules might when they restore a snapshot.
-type hasty struct{ engine.Program }
-
-func (hasty) Run(task *engine.Task) (outcome engine.Outcome) {
-	for _, call := range task.Calls {
-		call.Stage = wire.Call_BOUND
-	}
-	return outcome
-}
-
+// The engine that makes the call is not yet the replica's own, as when other rules restore a snapshot.
 func TestTheCheckOfDeadlinesBearsACallMadeWhileABlankReplicaRestoresASnapshot(t *testing.T) {
 	w := newWorld(1, defaultSetup(), nil)
-	blank, task := w.cells[0].replicas[0], &engine.Task{}
+	blank := w.cells[0].replicas[0]
 	blank.start()
-	task.AdmittedMs = dawn.UnixMilli()
-	for range w.calls() {
-		task.Calls = append(task.Calls, &wire.Call{})
+	source := enginetest.New(t)
+	source.Offer(source.Order("o1", "p1", "d1"))
+	saved, _ := source.Save()
+	e, err := engine.Restore("a", &punctualRules{Rules: w.load.App.Rules, node: blank, started: true}, source.Disk, saved)
+	if err != nil {
+		t.Fatal(err)
 	}
-	punctualProgram{hasty{}, &punctualRules{node: blank, started: true}}.Run(task)
-	if w.err != nil {
-		t.Error(w.err)
+	formulary := e.Epoch("formulary")
+	e.Begin(&wire.Entry{})
+	e.Apply(&wire.Command{Kind: &wire.Command_Reply{Reply: &wire.Reply{Call: formulary.Stream()[0].Call, Shim: formulary.Shim, Body: []byte(enginetest.Priced)}}})
+	e.End()
+	if votes := e.Epoch("cabinet").Stream(); len(votes) != 1 || w.err != nil {
+		t.Errorf("the cabinet has the votes %v, and the error is %v", votes, w.err)
 	}
 }
 

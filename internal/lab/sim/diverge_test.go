@@ -37,7 +37,7 @@ func (p clockProgram) Same(other engine.Program) bool {
 // Run notes the reading only while the formulary is asked. The replicas' digests then
 // differ for good, and the audit can still judge the order.
 func (p clockProgram) Run(task *engine.Task) engine.Outcome {
-	if task.Calls[0].Reply == nil {
+	if _, reply := task.Progress(0); len(reply) == 0 {
 		task.Note(fmt.Appendf(nil, `"at":%d`, p.reading))
 	}
 	return p.Program.Run(task)

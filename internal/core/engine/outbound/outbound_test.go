@@ -88,7 +88,7 @@ func TestAStreamKeepsTheVotesThatMayBeNeededAndChangesNone(t *testing.T) {
 func TestACallOutlivesItsEpoch(t *testing.T) {
 	s, health := Resume(&wire.Epoch{Instance: "boston"}), &wire.SystemHealth{}
 	s.Health = health
-	call := &wire.Call{Stage: wire.Call_BOUND, Epoch: 1, Binding: &wire.Binding{Nonce: 7}}
+	call := Call{Stage: wire.Call_BOUND, Epoch: 1}
 	if s.Phase() != Unopened || s.IsNext(&wire.OpenEpoch{Number: 2, Nonce: 7}) || s.IsNext(&wire.OpenEpoch{Number: 1}) {
 		t.Fatal("a new stream takes any epoch")
 	}
@@ -98,10 +98,10 @@ func TestACallOutlivesItsEpoch(t *testing.T) {
 		state State
 	}{
 		{func() { s.Begin(&wire.OpenEpoch{Number: 1, Nonce: 7}) }, Open, Awaited},
-		{func() { call.Binding.OnProbation = true }, Open, Probing},
+		{func() { call.IsProbe = true }, Open, Probing},
 		{s.Close, Closed, Draining},
 		{func() { s.Begin(&wire.OpenEpoch{Number: 2, Nonce: 9}) }, Open, Draining},
-		{func() { call.Binding.InDoubt = true }, Open, Doubted},
+		{func() { call.InDoubt = true }, Open, Doubted},
 	} {
 		if step.do(); s.Phase() != step.phase || s.StateOf(call) != step.state || s.Health != health || s.Instance != "boston" {
 			t.Fatalf("step %d: the call is in state %d, and the epoch is %v", i, s.StateOf(call), s.Epoch)

@@ -4,6 +4,8 @@ import (
 	"iter"
 
 	"github.com/tidwall/btree"
+
+	"larchfield.example/unidose/internal/core/prefetch"
 )
 
 // Ref names a call by its task's slot, and its index among that task's calls.
@@ -121,6 +123,13 @@ func (r *Ring) Find(name Name) (call Ref, out bool) {
 	}
 	call, out = r.named[name]
 	return call, out
+}
+
+// Prefetch readies the ring to find the attempt with that number.
+func (r *Ring) Prefetch(number uint64) {
+	if len(r.places) > 0 {
+		prefetch.Of(r.place(number))
+	}
 }
 
 // Trim gives back some of the room that a burst has left, so that All stays quick.

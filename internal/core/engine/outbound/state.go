@@ -23,8 +23,15 @@ const (
 	Doubted
 )
 
+// Call is what a call's state depends on. Only the Stage counts, unless an attempt is out.
+type Call struct {
+	Stage            wire.Call_Stage
+	Epoch            uint64
+	InDoubt, IsProbe bool
+}
+
 // StateOf returns the state of a call to the stream's instance.
-func (s *Stream) StateOf(call *wire.Call) State {
+func (s *Stream) StateOf(call Call) State {
 	switch {
 	case call.Stage == wire.Call_PLANNED:
 		return Planned
@@ -32,11 +39,11 @@ func (s *Stream) StateOf(call *wire.Call) State {
 		return Needed
 	case call.Stage != wire.Call_BOUND:
 		return Idle
-	case call.Binding.InDoubt:
+	case call.InDoubt:
 		return Doubted
 	case !s.Open || call.Epoch != s.Number:
 		return Draining
-	case call.Binding.OnProbation && call.SettledVoids == 0:
+	case call.IsProbe:
 		return Probing
 	}
 	return Awaited

@@ -1,0 +1,121 @@
+package engine
+
+import (
+	"cmp"
+
+	"larchfield.example/unidose/internal/core/engine/lanes"
+	"larchfield.example/unidose/internal/core/wire/batch"
+)
+
+// surveyLanes returns what a new task would wait for in its lanes, and whether that is too much.
+func (e *Engine) surveyLanes(tenant *tenantLoad, plan *plannedLanes) (wait outlook, full bool) {
+	for i := range plan.Claims {
+		lane, tag := e.lanes.Find(&plan.claims[i]), plan.Claims[i].Tag
+		if lane == 0 {
+			continue
+		}
+		if e.isFullFor(lane, tag) {
+			return wait, true
+		}
+		wait.addPlaced(e, e.latestTagged(e.lanes.Last(lane), tag), true)
+		wait.addReserved(e, e.latestTagged(e.lanes.Newest(lane), tag), true)
+	}
+	if e.state.Settings.Total {
+		return wait, false // Its one lane belongs to all tenants, and isBacklogged shares it out.
+	}
+	for i := range e.calls {
+		if plan.Lanes[i] == "" {
+			continue
+		}
+		lane := e.lanes.Find(&plan.calls[i])
+		if lane == 0 {
+			continue
+		}
+		length, stepped := e.lanes.Length(lane), tenant.route[e.calls[i].system.index].IsStepped()
+		if stepped && length >= maxSteppedLane || length >= maxPipelinedLane {
+			return wait, true
+		}
+		wait.addPlaced(e, e.lanes.Last(lane), stepped)
+		wait.addReserved(e, e.lanes.Newest(lane), stepped)
+	}
+	return wait, e.isChainTooLong(tenant, wait)
+}
+
+// isFullFor is for the lane of a stored value. A claim that is only reserved may have any tag,
+// and one whose task is at either end of a wait across tags may be in one line with this one too.
+func (e *Engine) isFullFor(lane lanes.Lane, tag string) bool {
+	length := e.lanes.Length(lane)
+	if length < maxSteppedLane {
+		return false
+	}
+	alike, reserved, others, longest := length, length, map[string]int{}, 0
+	for c := range e.lanes.Queue(lane) {
+		reserved--
+		if other := e.tagOf(c); other != tag && !e.claimant(c).WaitedAcrossTags {
+			others[other]++
+			alike, longest = alike-1, max(longest, others[other])
+		}
+	}
+	if reserved > 0 {
+		alike += longest // Those tasks have yet to show which line they will join.
+	}
+	return alike >= maxSteppedLane || length >= maxStateLane
+}
+
+// enter puts a new or restored task in flight, and reserves its room in its lanes.
+func (e *Engine) enter(task liveTask, program Program) {
+	e.enterLanes(task, e.planLanes(task.tenant(), program.Plan()))
+}
+
+// enterLanes is enter for a caller that has planned those.
+func (e *Engine) enterLanes(task liveTask, plan *plannedLanes) {
+	if e.program == nil {
+		e.program, _ = e.rules.Start(task.request()) // The task's own may be of an older version.
+	}
+	task.keepPlan(plan.Plan)
+	task.number = cmp.Or(task.Resumed, task.Admission)
+	e.tasks.add(task)
+	if task.OpensRound {
+		e.rounds.add(task)
+	}
+	e.chains.count(task, +1)
+	for i := 0; task.HoldsClaims && i < len(plan.claims); i++ {
+		task.reserve(i, &plan.claims[i])
+		if task.ticket == 0 {
+			task.ticket = e.expectRead(task.tenantName(), plan.Claims[i], task.windowStartMS(e.state.Settings.GetWindowMs()))
+		}
+	}
+	route := task.tenant().route
+	for i := range task.callCount() {
+		call := task.call(i)
+		call.servedBy, call.hasLane = route[call.spec.system.index].ref, plan.Lanes[i] != ""
+		if call.wasSent() {
+			call.Binding.check = batch.CheckOf(call.scratchID())
+		}
+		if call.needsLane() {
+			call.reserve(&plan.calls[i])
+		}
+		call.count(+1)
+	}
+	e.wake(task)
+}
+
+func (c call) needsLane() bool {
+	return c.task.engine.isInLane(c.hasLane) && c.unfinished() && !c.LeftLane
+}
+
+func (t liveTask) keepPlan(plan *Plan) {
+	t.unplanned, t.datedNS, t.claimCount = plan.Unknown, plan.DatedNS, uint8(len(plan.Claims))
+	t.keepText(&t.subjectText, plan.Subject)
+	if len(plan.Claims) > usualClaims {
+		t.engine.assert(len(plan.Claims) <= MaxClaims, "a plan has no more claims than a lane can tell apart")
+		t.ownRare().claims = make([]claimState, len(plan.Claims))
+	}
+	for i := range plan.Claims {
+		claim, kept := &plan.Claims[i], &t.claims()[i]
+		kept.history = claim.History
+		t.keepText(&kept.state, claim.State)
+		t.keepText(&kept.key, claim.Key)
+		t.keepText(&kept.tag, claim.Tag)
+	}
+}

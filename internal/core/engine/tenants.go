@@ -1,0 +1,88 @@
+package engine
+
+import (
+	"slices"
+	"strings"
+
+	"larchfield.example/unidose/internal/core/engine/index"
+	"larchfield.example/unidose/internal/core/engine/slab"
+	"larchfield.example/unidose/internal/core/fair"
+)
+
+type tenantSlot uint32
+
+// A tenantLoad is what a tenant has in flight. Its name is looked up once for each admission, and its tasks keep its slot.
+type tenantLoad struct {
+	name  string
+	tasks int
+	// needed counts its needed calls to each system, and mostly lies in neededSpace.
+	needed      []int32
+	neededSpace [usualCalls]int32
+	route       route
+	slot        tenantSlot
+	hash        index.Hash
+}
+
+// tenants has a load for each tenant with a task in flight. It keeps some idle ones too, which decides nothing.
+type tenants struct {
+	loads  slab.Slab[tenantSlot, tenantLoad]
+	byName index.Table[tenantSlot]
+	// all has the slots of those, and busy counts the ones that were left when the idle ones were last dropped.
+	all  []tenantSlot
+	busy int
+}
+
+// maxIdleTenants take about a megabyte.
+const maxIdleTenants = 8192
+
+func newTenants() tenants {
+	return tenants{loads: slab.New[tenantSlot, tenantLoad](), byName: index.New[tenantSlot]()}
+}
+
+// loadOf returns a load that is valid until the next call, and for as long as it has a task.
+func (e *Engine) loadOf(tenant string) *tenantLoad {
+	t := &e.tenants
+	hash := t.byName.Hash("", tenant)
+	for slot := range t.byName.With(hash) {
+		if load := t.loads.At(slot); load.name == tenant {
+			return load
+		}
+	}
+	if len(t.all) >= 2*t.busy+maxIdleTenants {
+		t.dropIdle()
+	}
+	slot := t.loads.Take()
+	load := t.loads.At(slot)
+	*load = tenantLoad{name: strings.Clone(tenant), route: e.directory.routeOf(tenant), slot: slot, hash: hash}
+	load.needed = append(load.neededSpace[:0], make([]int32, len(e.systems))...)
+	t.byName.Add(hash, slot)
+	t.all = append(t.all, slot)
+	return load
+}
+
+func (t *tenants) dropIdle() {
+	t.all = slices.DeleteFunc(t.all, func(slot tenantSlot) bool {
+		load := t.loads.At(slot)
+		if load.tasks == 0 {
+			t.byName.Remove(load.hash, slot)
+			t.loads.Free(slot)
+		}
+		return load.tasks == 0
+	})
+	t.busy = len(t.all)
+}
+
+func (t *tenants) reroute(d *directory) {
+	for _, slot := range t.all {
+		load := t.loads.At(slot)
+		load.route = d.routeOf(load.name)
+	}
+}
+
+// heldBy counts the tenant's tasks in flight.
+func (e *Engine) heldBy(tenant string) int { return e.loadOf(tenant).tasks }
+
+// hasShareLeft reports whether the tenant may have one more of so many tasks in flight.
+func (e *Engine) hasShareLeft(tenant *tenantLoad, limit int) bool {
+	return fair.Room(tenant.tasks, e.InFlight(), limit)
+}

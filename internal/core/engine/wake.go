@@ -1,0 +1,69 @@
+package engine
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+)
+
+// A wokenTask repeats its number, so that others can be sorted around it without fetching it.
+type wokenTask struct {
+	number uint64
+	slot   taskSlot
+}
+
+func (e *Engine) wake(task liveTask) {
+	if task.woken {
+		return
+	}
+	if len(e.woken) == 0 {
+		e.woken = e.wokenSpace[:0]
+	}
+	i := len(e.woken)
+	if i > 0 && e.woken[i-1].number > task.number {
+		i = sort.Search(i, func(i int) bool { return e.woken[i].number > task.number })
+	}
+	task.woken, e.woken = true, append(e.woken, wokenTask{})
+	copy(e.woken[i+1:], e.woken[i:])
+	e.woken[i] = wokenTask{task.number, task.slot}
+}
+
+// unwake takes time for each woken task ahead of this one, and mostly there is none.
+func (e *Engine) unwake(task liveTask) {
+	if task.woken {
+		copy(e.woken[1:], e.woken[:slices.Index(e.woken, wokenTask{task.number, task.slot})])
+		task.woken, e.woken = false, e.woken[1:]
+	}
+}
+
+func compareNumbers(a, b liveTask) int { return cmp.Compare(a.number, b.number) }
+
+func (e *Engine) wakeAll() {
+	for _, in := range e.directory.instances {
+		e.stir(in)
+	}
+	for task := range e.allTasks() {
+		e.wake(task)
+	}
+}
+
+// runWoken keeps running the task with the earliest admission among those that can
+// go on. Running one that can't changes nothing, so what happens depends on the
+// saved state alone and not on who was woken why. That is what lets a restored
+// replica number its calls exactly as its peers do.
+func (e *Engine) runWoken() {
+	for e.runs() {
+		var next liveTask
+		switch waiter, from := e.firstReady(); {
+		case len(e.woken) > 0 && (from == nil || e.woken[0].number <= waiter):
+			next = e.taskAt(e.woken[0].slot)
+			e.unwake(next)
+		case from != nil:
+			from.Delete(waiter)
+			next = e.numbered(waiter)
+		default:
+			return
+		}
+		next.resume()
+	}
+}
