@@ -211,7 +211,7 @@ func TestOnlyTheSameCabinetAtANewAddressSettlesItsDoubts(t *testing.T) {
 	c.restart("shim-cabinet")
 	c.caller.place("a1", newOrder("first", "ann", "d0001", 1))
 	order := newOrder("lost", "bob", "d0001", 1)
-	c.caller.put("a1", order)
+	c.caller.put("a1", order, "Prefer", "wait=1")
 
 	reach(west.Address, "nothing")
 	eventually(t, func() error {
