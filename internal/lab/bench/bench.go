@@ -92,6 +92,7 @@ type run struct {
 	network      *zones.Network
 	disks        *slow.Disks
 	proxy        *proxy.Network
+	sick         []sickCabinet
 	badGateway   atomic.Bool
 	hostileToken string
 	// closers end those, once the nodes have ended.
@@ -150,6 +151,9 @@ func runRow(ctx context.Context, row row, options Options) (*Result, error) {
 	}
 	r.Cells, r.Skew = cmp.Or(r.Cells, 1), cmp.Or(r.Skew, load.FreshTraffic().Skew)
 	r.Door = cmp.Or(r.Door, JSON)
+	if r.Cabinets = cmp.Or(r.Cabinets, row.cabinets); row.ailments != nil {
+		r.Hospitals = r.Cabinets
+	}
 	if r.Door != JSON && !row.anyCells {
 		return nil, errors.New("that door needs a row with no fault, such as capacity")
 	}

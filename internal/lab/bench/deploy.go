@@ -80,6 +80,11 @@ func (r *run) deploy(ctx context.Context, dir string, port int) (err error) {
 			return err
 		}
 	}
+	if r.ailments != nil {
+		if err := r.frontSickCabinets(); err != nil {
+			return err
+		}
+	}
 	profiled, err := r.profiledBinaries(ctx)
 	if err != nil {
 		return err
@@ -88,7 +93,7 @@ func (r *run) deploy(ctx context.Context, dir string, port int) (err error) {
 		argv := node.Command
 		if node.Role == config.RoleStandin {
 			argv[0] = r.Self
-			if r.front != nil {
+			if r.front != nil || r.ailments != nil {
 				argv[slices.Index(argv, r.deployment.Dir)] = behindFront(r.deployment.Dir)
 			}
 		}

@@ -13,6 +13,7 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"time"
 
 	"larchfield.example/unidose/internal/lab/proxy"
@@ -54,7 +55,6 @@ func overHTTP(system string, settle bool) []setting {
 func behindFront(dir string) string { return filepath.Join(dir, "behind-front") }
 
 func (r *run) openFront() error {
-	dir, copied := r.deployment.Dir, behindFront(r.deployment.Dir)
 	system, err := r.deployment.System(r.front.system)
 	if err != nil {
 		return err
@@ -63,12 +63,31 @@ func (r *run) openFront() error {
 	if err != nil {
 		return err
 	}
+	return r.putBehindFronts(map[string]string{system.Address: address})
+}
+
+// putBehindFronts is given the address of each front, by that of its stand-in.
+func (r *run) putBehindFronts(addresses map[string]string) error {
+	dir, copied := r.deployment.Dir, behindFront(r.deployment.Dir)
 	text, err := os.ReadFile(r.deployment.File())
 	return errors.Join(err,
 		os.Mkdir(copied, 0o700),
 		os.WriteFile(config.File(pharmacy.Definition, copied), text, 0o600),
 		os.Symlink(filepath.Join(dir, "data"), filepath.Join(copied, "data")),
-		edit(dir, setting{system.Name, "address", strconv.Quote(address)}))
+		r.readdress(addresses))
+}
+
+// readdress replaces addresses in the file that the shims follow.
+func (r *run) readdress(addresses map[string]string) error {
+	text, err := os.ReadFile(r.deployment.File())
+	if err != nil {
+		return err
+	}
+	var pairs []string
+	for from, to := range addresses {
+		pairs = append(pairs, strconv.Quote(from), strconv.Quote(to))
+	}
+	return os.WriteFile(r.deployment.File(), []byte(strings.NewReplacer(pairs...).Replace(string(text))), 0o600)
 }
 
 func (r *run) openProxy(target string, replies proxy.Framing) (string, error) {

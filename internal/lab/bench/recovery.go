@@ -30,10 +30,14 @@ func all(judges ...judge) judge {
 
 // dueBetween adds the measured orders that were due in that time as a group, less any that are excused.
 func (r *run) dueBetween(result *Result, name string, from, to time.Time, excused map[string]bool) (*waits.Report, error) {
+	return r.dueBetweenBut(result, name, from, to, func(o history.Request) bool { return excused[o.OrderID] })
+}
+
+func (r *run) dueBetweenBut(result *Result, name string, from, to time.Time, excused func(history.Request) bool) (*waits.Report, error) {
 	counted := inPhase(measured)
 	err := r.addGroup(result, name, r.measured, func(o history.Request) bool {
 		due, _ := time.Parse(time.RFC3339, o.OrderedAt) // the player dates an order when it is due
-		return counted(o) && !excused[o.OrderID] && !due.Before(from) && due.Before(to)
+		return counted(o) && !excused(o) && !due.Before(from) && due.Before(to)
 	})
 	if err != nil {
 		return nil, err

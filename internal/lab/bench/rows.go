@@ -34,6 +34,9 @@ type row struct {
 	// zones puts each replica on a machine of its own, and slowDisks lets syncs be delayed.
 	zones, slowDisks bool
 	front            *front
+	// cabinets, unless 0, is how many instances there are by default, each with one hospital.
+	cabinets int
+	ailments ailments
 	// outlastsFault has the driver wait that much longer for an order. leavesOwed has it stop
 	// resending one that waits only for billing.
 	outlastsFault, leavesOwed bool
@@ -148,6 +151,12 @@ var rows = []row{
 		name: "freeze-shim", about: "the cabinet's shim is frozen, and has a standby", duration: 6 * time.Second, standby: true,
 		script: (*run).withStandbyIdle,
 		fault:  fault{aim: named("shim-cabinet"), inflict: (*run).freeze}, judge: judgeWorstSecond,
+	}, {
+		name: "sick-cabinets", about: "of 140 cabinets, one dies, one hangs and one takes 2 s, for 40 s", duration: 40 * time.Second,
+		cabinets: 140, ailments: theBusiestThree, outlastsFault: true, fault: sickness, judge: judgeOthers(1.2),
+	}, {
+		name: "cabinets-down", about: "1% of 6,100 cabinets die, for 40 s", duration: 40 * time.Second, anyCells: true,
+		cabinets: 6100, ailments: oneInAHundred, outlastsFault: true, fault: sickness, judge: judgeOthers(slowLimit),
 	}, {
 		name: "lost-replies", about: "the cabinet's replies are lost for 1 s", duration: time.Second,
 		front: &front{"cabinet", (*run).lossyLink},
