@@ -2,10 +2,10 @@ package bench
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"larchfield.example/unidose/internal/lab/history"
+	"larchfield.example/unidose/internal/lab/load"
 	"larchfield.example/unidose/internal/lab/proxy"
 	"larchfield.example/unidose/internal/setup/config"
 )
@@ -38,10 +38,11 @@ func oneInAHundred(rank int) ailment {
 }
 
 type sickCabinet struct {
-	system  *config.System
-	ailment ailment
-	proxy   *proxy.Network
-	address string
+	system   *config.System
+	ailment  ailment
+	proxy    *proxy.Network
+	address  string
+	hospital string
 }
 
 // frontSickCabinets puts a proxy in front of each cabinet that will fall sick.
@@ -52,7 +53,7 @@ func (r *run) frontSickCabinets() error {
 		if system.Name != "cabinet" {
 			continue
 		}
-		if sick := (sickCabinet{system: system, ailment: r.ailments(rank)}); sick.ailment != nil {
+		if sick := (sickCabinet{system: system, hospital: load.HospitalName(rank + 1), ailment: r.ailments(rank)}); sick.ailment != nil {
 			address, err := r.openProxy(system.Address, nil)
 			if err != nil {
 				return err
@@ -79,12 +80,11 @@ func (r *run) sicken(ctx context.Context, _ []config.Node) error {
 // judgeOthers compares the hospitals whose cabinets are well with their own calm.
 func judgeOthers(timesCalm float64) judge {
 	return func(r *run, result *Result) error {
-		var hospitals []string
+		hospitals := map[string]bool{}
 		for _, sick := range r.sick {
-			hospitals = append(hospitals, sick.system.Tenants...)
+			hospitals[sick.hospital] = true
 		}
-		slices.Sort(hospitals)
-		isSick := func(o history.Request) bool { _, found := slices.BinarySearch(hospitals, o.Hospital); return found }
+		isSick := func(o history.Request) bool { return hospitals[o.Hospital] }
 		s := r.strike
 		calm, err := r.dueBetweenBut(result, "the others, before the fault", s.began, s.struck.Add(-orderTime), isSick)
 		if err != nil {
