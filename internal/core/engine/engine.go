@@ -46,6 +46,8 @@ type Engine struct {
 	// call them again, and their shims still remember.
 	retired []*wire.Epoch
 	stampUS int64
+	// admittedBefore is the last admission before the entry that is being applied.
+	admittedBefore uint64
 	// commonVersion is that of the entry being applied, and raising the version that the cell has after it.
 	commonVersion, raising *wire.CellVersion
 	// directory, founding and tokens are kept in the table.
@@ -104,7 +106,7 @@ type Ended struct {
 // Begin starts an entry: it applies all that comes before the entry's commands.
 func (e *Engine) Begin(entry *wire.Entry) {
 	e.takeVersions(entry)
-	e.stampUS = entry.StampUs
+	e.stampUS, e.admittedBefore = entry.StampUs, e.state.LastAdmission
 	e.lineage.Extend(entry.Stretch)
 	e.callRoll(entry.Stretch, entry.RollCall)
 	if e.state.Settings == nil {
