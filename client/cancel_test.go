@@ -48,3 +48,19 @@ func TestCancelSaysWhyAnOrderMayNotBeStopped(t *testing.T) {
 		t.Errorf("a wait that ended gave %v", err)
 	}
 }
+
+func TestACancelThatEndsBeforeTheReplicasWaitStillHearsThatItIsStored(t *testing.T) {
+	ctx, giveUp := context.WithCancel(t.Context())
+	defer giveUp()
+	c, _ := connect(t, func(w http.ResponseWriter, r *http.Request) {
+		if r.Header.Get("Prefer") != "wait=0" {
+			giveUp()
+			<-r.Context().Done()
+		}
+		w.WriteHeader(http.StatusAccepted)
+		fmt.Fprintf(w, stored, "pending")
+	})
+	if _, err := c.Cancel(ctx, "h1", "o1", "stop"); !errors.Is(err, ErrUnsettled) {
+		t.Errorf("it gave %v", err)
+	}
+}

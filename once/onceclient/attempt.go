@@ -63,6 +63,8 @@ type message struct {
 	Body                        []byte
 	// line, if set, says the same as a line of a stream.
 	line []byte
+	// atOnce asks for the answer as it stands, where the replica would wait for a better one.
+	atOnce bool
 }
 
 func (c *Client) newRequest(method, path string, in any) (m message, err error) {

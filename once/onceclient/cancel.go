@@ -28,14 +28,18 @@ var (
 // the task is sure to have changed nothing, and never to. While a call of the task is out or in doubt,
 // it waits until ctx ends. Compare its error with [ErrTooLate] and [ErrUnsettled]. It is safe to repeat.
 func (c *Client) Cancel(ctx context.Context, tenant, id, why string) (Cancellation, error) {
-	body := map[string]string{"why": why}
+	sent, err := c.newRequest(http.MethodPut, c.taskPath(tenant, id)+"/cancellation", map[string]string{"why": why})
+	if err != nil {
+		return Cancellation{}, err
+	}
 	for stored := false; ; stored = true {
 		var answer struct {
 			Cancellation
 			State State `json:"state"`
 		}
 		began := time.Now()
-		err := c.Do(ctx, http.MethodPut, c.taskPath(tenant, id)+"/cancellation", body, &answer)
+		sent.atOnce = !stored // Or ctx could end during the replica's wait, with no word that it is stored.
+		err := c.resend(ctx, request{message: sent, repeatable: true}, &answer)
 		if problem, refused := errors.AsType[*Problem](err); refused && problem.Status == http.StatusConflict {
 			return Cancellation{}, tooLateError{problem}
 		}

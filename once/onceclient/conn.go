@@ -149,6 +149,9 @@ func (c *conn) send(ctx context.Context, m message, contentType string, body io.
 	if m.Authorization != "" {
 		request.Header.Set("Authorization", m.Authorization)
 	}
+	if m.atOnce {
+		request.Header.Set("Prefer", "wait=0")
+	}
 	if request.Body != http.NoBody {
 		request.Header.Set("Content-Type", contentType)
 	}
