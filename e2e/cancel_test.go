@@ -56,6 +56,7 @@ func TestACancellationStopsItsOrderOrIsToldThatItIsTooLate(t *testing.T) {
 			t.Errorf("%.40s got %v", body, got)
 		}
 	}
+	wantProblem(t, "a why in Latin-1", d.ask(cancelRoute, newOrder("spared", "bob", "d0003", 1), "{\"why\":\"M\xfcller\"}", 400), 400, "not UTF-8")
 	d.check("PUT "+orderRoute, 200, c.caller.place("a1", newOrder("spared", "bob", "d0003", 1)))
 
 	overtaken := newOrder("overtaken", "ann", "d0003", 1)

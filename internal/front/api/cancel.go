@@ -49,8 +49,11 @@ func (a *api) readWhy(w http.ResponseWriter, r *http.Request) (why string, err e
 	if err != nil {
 		return "", err
 	}
+	if err := strictjson.Check(body); err != nil {
+		return "", &app.FieldError{Field: "body", Problem: `must be one JSON object, with "why", but ` + err.Error()}
+	}
 	object, seen := gjson.ParseBytes(body), false
-	if strictjson.Check(body) != nil || !object.IsObject() {
+	if !object.IsObject() {
 		return "", &app.FieldError{Field: "body", Problem: `must be one JSON object, with "why"`}
 	}
 	for name, value := range object.ForEach {
