@@ -64,7 +64,7 @@ func TestAPharmacistFindsOrdersAndOverridesOneInChromium(t *testing.T) {
 	var placing errgroup.Group
 	for i := range overAPage {
 		placing.Go(func() error {
-			return s.place(t, wardOrder(fmt.Sprint("m-", i), "p-many", fmt.Sprintf("d%04d", 20*i), 1))
+			return s.place(t, wardOrder(fmt.Sprintf("%064d", i), "p-many", fmt.Sprintf("d%04d", 20*i), 1))
 		})
 	}
 	must(t, placing.Wait())

@@ -38,7 +38,7 @@ export function table(rows) {
   return h('div', { class: 'card scroll' }, h('table', { class: 'list' },
     h('thead', null, h('tr', null, labels.map((label) => h('th', { scope: 'col' }, label)))),
     h('tbody', null, rows.map((row) => h('tr', null,
-      labels.map((label, i) => (i === 0 ? h('th', { scope: 'row' }, row[label]) : h('td', { 'data-label': label }, row[label]))))))));
+      labels.map((label, i) => (i === 0 ? h('th', { scope: 'row' }, h('div', null, row[label])) : h('td', { 'data-label': label }, h('div', null, row[label])))))))));
 }
 
 export const field = (label, control, hint) =>
