@@ -88,3 +88,18 @@ It can also pass. With rough trial fixes of the bugs named above, 23 of the brok
 
 A second model checked the later changes to the checker. A killed node's reads may be lost up to its death, and not only up to the note before its signal. The reason `fenced`, and
 what a restore forgets, are allowed only in a scenario that restores the cell.
+
+## Aiming the rot
+
+One run of the old `rot` made 13 strikes. Four of its five on the log hit a blank spare file, four hit the label, and one hit a file of records. So the log's checksums were hardly tried.
+`rot` now aims at the frames of the log's newest file, at its last frame, and at the files of records and entries. The old draw stays as `rot-anywhere`, since a lost spare file is a case too.
+To aim, the checker must know a frame's header. If it finds no frame it gives no verdict, so a new format can't make it miss in silence.
+
+In the first run, all 12 strikes on the archive had their disks set aside. So did 2 of the 10 on the log. The others took away the log's end, which a replica counts as a rollback. Every promise held over 41,242 orders.
+
+## The ward's other doors, and its lists
+
+The `ward` scenarios were written by a model that wrote neither cancellations nor lists. An ACK is put as the status that JSON would give, so the same four rules hold all three doors.
+Each record on a page is judged as a read. A walk must also have every order that a client had heard of before it began. Three runs held over 17,110 orders, and eight more planted violations are caught.
+
+HL7's `AR pending` was never met: the door waits longer than the ward's clients do. It was seen only by hand. FHIR's pages are not walked under faults.

@@ -2,7 +2,7 @@
 
 import gc
 
-from . import answers, calls, cancellations, failures, ledgers, overrides, reads, senders, serial
+from . import answers, calls, cancellations, failures, ledgers, lists, overrides, reads, senders, serial
 from .evidence import Evidence
 
 # A record is millions of objects with no cycles, and Python would spend most of its time looking for some.
@@ -35,8 +35,11 @@ RULES = {
     "cancel-too-late": cancellations.too_late,
     "cancel-stored": cancellations.stored,
     "cancel-answered": cancellations.answered,
+    "cancel-misdirected": cancellations.misdirected,
     "override-admitted": overrides.admitted,
     "override-denied": overrides.denied,
+    "list-pages": lists.pages,
+    "list-complete": lists.complete,
 }
 
 

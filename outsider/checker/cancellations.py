@@ -56,6 +56,14 @@ def answered(evidence: Evidence) -> Iterator[str]:
             yield f"{order}: its cancellation never got a final answer: {order.cancellations[-1]}"
 
 
+def misdirected(evidence: Evidence) -> Iterator[str]:
+    """A cancellation that names another patient is refused. It excuses no failure, so fair-failure shows that it stopped nothing."""
+    for order in evidence.orders.values():
+        for attempt in order.misdirected:
+            if attempt["http"] not in (422, ELSEWHERE, *NO_ANSWER):
+                yield f"{order}: a cancellation for another patient was taken: {attempt} against {order.record}"
+
+
 def may_have_ended(evidence: Evidence, order: Order) -> bool:
     """Says whether a cancellation that was not turned away had been sent by the time that the order was seen to have ended."""
     return any(attempt["http"] in (STOPPED, STORED, *NO_ANSWER) and attempt["start_us"] < order.ended_us + evidence.skew_us

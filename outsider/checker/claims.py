@@ -69,10 +69,26 @@ def _code(concept):
     return concept["coding"][0]["code"] if concept else None
 
 
-def _hl7(_op, _status, ack):
+def _read_ack(ack: str) -> tuple[str, str | None]:
     segments = {line[:3]: line.split("|") for line in ack.split("\r")}
-    code = segments["MSA"][1]
-    reason = segments["ERR"][5] if "ERR" in segments else None
+    return segments["MSA"][1], segments["ERR"][5] if "ERR" in segments else None
+
+
+def cancellation_status(ack: str) -> int:
+    """What the JSON door says for the same answer to a cancellation, or -1 if no document describes the ACK."""
+    return {("AA", None): 200, ("AR", "pending"): 202, ("AE", "too_late"): 409, ("AE", "other_order"): 422,
+            ("AR", "wrong_cell"): 307, ("AR", "overloaded"): 429, ("AR", "unavailable"): 503}.get(_read_ack(ack), -1)
+
+
+def with_status(attempt: dict) -> dict:
+    """Puts a cancellation through HL7 as one through the other doors."""
+    if attempt["op"] != "cancel" or not isinstance(ack := attempt.get("body"), str):
+        return attempt
+    return attempt | {"http": cancellation_status(ack), "body": {"ack": ack}}
+
+
+def _hl7(_op, _status, ack):
+    code, reason = _read_ack(ack)
     if code in ("AA", "CA"):
         return ("dispensed" if code == "AA" else "admitted",)
     if code in ("AR", "CR"):

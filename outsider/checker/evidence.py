@@ -5,7 +5,7 @@ from collections import defaultdict
 from datetime import datetime
 from functools import cached_property
 
-from .claims import ADMITTED, FINAL, OVERRIDE, claim_of
+from .claims import ADMITTED, FINAL, OVERRIDE, claim_of, with_status
 
 # How far a cell's time may be from the clients'.
 CLOCK_US = 5 * 10**6
@@ -31,6 +31,7 @@ class Order:
     def __init__(self, key):
         self.key, self.claims, self.record, self.exported = key, [], None, []
         self.actions, self.cancellations = defaultdict(list), []
+        self.misdirected = []  # The cancellations that name another patient. They are not among the others.
         self.first = None  # The order that it overrides.
 
     def __str__(self):
@@ -97,13 +98,17 @@ class Order:
 class Evidence:
     def __init__(self, record):
         self.setup, self.logs, self.faults = record.setup, record.logs, record.faults
-        self.attempts, self.has_export = record.attempts, record.export is not None
+        self.attempts, self.has_export = list(map(with_status, record.attempts)), record.export is not None
         self.skew_us, self.window_us = record.setup["skew_us"], record.setup["window_s"] * 10**6
         self.revocations = {f["revoked"]["sender"]: f["revoked"] for f in record.faults if "revoked" in f}
-        self.orders, self.dose_reads = {}, []
-        for attempt in record.attempts:
+        self.orders, self.dose_reads, self.lists = {}, [], []
+        for attempt in self.attempts:
             if attempt["op"] == "cancel":
                 self.order(attempt["request"]).cancellations.append(attempt)
+            elif attempt["op"] == "list":
+                self.lists.append(attempt)
+                for listed in attempt["body"]["orders"] if attempt["http"] == 200 else []:
+                    self.order(listed).claims.append(claim_of(attempt | {"op": "get", "body": listed}))
             elif attempt["op"] != "doses":
                 claim = claim_of(attempt)
                 self.order(claim.attempt["request"]).claims.append(claim)
@@ -118,9 +123,18 @@ class Evidence:
         for order in self.orders.values():
             finals = [claim.record for claim in order.claims if claim.record and claim.state in FINAL]
             order.record = next(iter(finals + order.exported), None)
+            self._set_misdirected_aside(order)
             if order.first and order.heard_us < math.inf:  # A cancellation covers the override, and answers for it.
                 order.cancellations, order.first.cancellations = order.first.cancellations + order.cancellations, []
         self.ended = sorted((order for order in self.orders.values() if order.record), key=lambda o: rank(o.record))
+
+    def _set_misdirected_aside(self, order: Order) -> None:
+        """One that may have come before its order had no patient to differ from, unless it was told so."""
+        sent, order.cancellations = order.cancellations, []
+        for attempt in sent:
+            differs = order.record and attempt["request"].get("patient", order.record["patient"]) != order.record["patient"]
+            came_after = attempt["http"] == 422 or order.admitted_us + self.skew_us < attempt["start_us"]
+            (order.misdirected if differs and came_after else order.cancellations).append(attempt)
 
     def may_be_revoked(self, attempt):
         """Says whether the revocation of an attempt's token had begun by the time that the attempt ended."""

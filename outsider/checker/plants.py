@@ -4,6 +4,7 @@ A plant edits the record in place, through the evidence, whose lines are the rec
 """
 
 import pickle
+from collections import defaultdict
 
 from . import RULES
 from .claims import FINAL
@@ -442,3 +443,60 @@ def override_denied_for_nothing(record, evidence):
 def override_rejected_for_the_same_reason(record, evidence):
     order, last = _order(evidence, "dose_limit"), evidence.ended[-1].record
     _override(record, order, 200, order.record | {"order_id": order.key[1] + "~o", "position": last["position"] + 1})
+
+
+def _cancel_by_hl7(record, order, ack, **named):
+    _later(record, order, op="cancel", door="hl7", request=order.record | named, http=200, body="MSH\r" + ack)
+
+
+@breaks("cancel-stopped")
+def discontinued_by_hl7_and_released_anyway(record, evidence):
+    _cancel_by_hl7(record, _order(evidence), "MSA|AA")
+
+
+@breaks("cancel-too-late")
+def hl7_calls_a_rejected_order_released(record, evidence):
+    _cancel_by_hl7(record, _order(evidence, "dose_limit"), "MSA|AE\rERR|||||too_late")
+
+
+@breaks("cancel-misdirected")
+def cancelled_for_another_patient(record, evidence):
+    _cancel_by_hl7(record, _order(evidence, "dose_limit"), "MSA|AA", patient="stranger")
+
+
+def _walk(record, evidence, spoil, **asked):
+    """Adds a walk through the orders of a patient who has several, one to a page."""
+    charts = defaultdict(list)
+    for order in evidence.ended:
+        charts[order.patient].append(order)
+    (hospital, patient), chart = max(charts.items(), key=lambda item: len(item[1]))
+    listed = spoil([order.record for order in sorted(chart, key=lambda order: -order.counts_from_us)])
+    request = {"hospital": hospital, "patient": patient, "walk": "planted", "limit": 1} | asked
+    for count, one in enumerate(listed, 1):
+        page = {"orders": [one]} | ({"next": "more"} if count < len(listed) else {})
+        _later(record, max(chart, key=lambda order: order.ended_us), op="list", request=request, http=200, body=page)
+
+
+@breaks("list-complete")
+def order_lost_between_pages(record, evidence):
+    _walk(record, evidence, lambda listed: listed[:1] + listed[2:])
+
+
+@breaks("list-complete")
+def list_ends_early(record, evidence):
+    _walk(record, evidence, lambda listed: listed[:-1])
+
+
+@breaks("list-pages")
+def order_on_two_pages(record, evidence):
+    _walk(record, evidence, lambda listed: listed[:1] + listed)
+
+
+@breaks("list-pages")
+def oldest_listed_first(record, evidence):
+    _walk(record, evidence, lambda listed: listed[::-1])
+
+
+@breaks("list-pages")
+def state_not_heeded(record, evidence):
+    _walk(record, evidence, lambda listed: listed, state="in_doubt")

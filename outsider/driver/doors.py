@@ -3,7 +3,9 @@
 import http.client
 import json
 import socket
+import zlib
 from datetime import datetime, timezone
+from urllib.parse import urlencode
 
 TIMEOUT_S = 4
 
@@ -20,6 +22,8 @@ class Doors:
         if door == "stream":
             return self._streams.send(address, token, wait_s, stream_line(request), TIMEOUT_S)
         try:
+            if door == "hl7" and op == "cancel":
+                return self._mllp(address, hl7_cancellation(request, token))
             if door.startswith("hl7"):
                 return self._mllp(address, hl7_message(request, token, enhanced=door == "hl7-enhanced"))
             method, path, body = (fhir_request if door == "fhir" else json_request)(op, request)
@@ -64,6 +68,8 @@ def json_request(op, request):
     base = "/v1/hospitals/" + request["hospital"]
     if op == "doses":
         return "GET", f"{base}/patients/{request['patient']}/doses", None
+    if op == "list":
+        return "GET", f"{base}/orders?" + urlencode({name: request[name] for name in ("patient", "state", "limit", "after") if name in request}), None
     path = f"{base}/orders/{request['order_id']}"
     if op == "get":
         return "GET", path, None
@@ -86,6 +92,8 @@ def fhir_request(op, request):
         return "GET", f"{base}/MedicationDispense?patient={request['patient']}", None
     if op == "get":
         return "GET", f"{base}/MedicationDispense/{request['order_id']}", None
+    if op == "cancel":
+        return fhir_cancellation(base + "/MedicationRequest", request)
     resource = {
         "resourceType": "MedicationRequest", "status": "active", "intent": "order",
         "identifier": [{"value": request["order_id"]}],
@@ -97,6 +105,26 @@ def fhir_request(op, request):
     if request["ordered_at"]:
         resource["authoredOn"] = request["ordered_at"]
     return "POST", base + "/MedicationRequest", resource
+
+
+def _variant(request: dict, count: int) -> int:
+    """Picks one of the ways to say a thing, and the same for each resend."""
+    return zlib.crc32(request["order_id"].encode()) % count
+
+
+def fhir_cancellation(path: str, request: dict) -> tuple[str, str, dict]:
+    name = request["order_id"]
+    resource = {"resourceType": "MedicationRequest", "id": name, "identifier": [{"value": name}], "intent": "order",
+                "status": ["cancelled", "stopped"][_variant(request, 2)]}
+    if "patient" in request:
+        resource["subject"] = {"reference": "Patient/" + request["patient"]}
+    return *[("PUT", f"{path}/{name}"), ("PUT", f"{path}?identifier={name}"), ("POST", path)][_variant(request, 3)], resource
+
+
+def hl7_cancellation(request: dict, token: str) -> str:
+    patient = f"PID|1||{request['patient']}\r" if "patient" in request else ""
+    return (f"MSH|^~\\&|outsider|{request['hospital']}|unidose||{datetime.now(timezone.utc):%Y%m%d%H%M%S}+0000|{token}|RDE^O11|1|P|2.5.1\r"
+            f"{patient}ORC|{['CA', 'DC'][_variant(request, 2)]}|{request['order_id']}\r")
 
 
 def hl7_message(order, token, enhanced):

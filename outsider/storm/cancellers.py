@@ -113,10 +113,13 @@ class CancellingWard(BusyWard):
                 seen.add(doubt["call"])
 
     def _cancel(self, doors: StrictDoors, order: dict) -> int:
-        request = {"hospital": order["hospital"], "order_id": order["order_id"]}
-        status, _ = self._attempt(doors, "json", "cancel", request, waits_s=(0, 0, 0, 1))  # One that waits seldom gets a 202.
+        status = self._send_cancellation(doors, order)
         if status in (200, 409):
             self._open.pop(order["order_id"], None)
         else:
             self._open[order["order_id"]] = order
         return status
+
+    def _send_cancellation(self, doors: StrictDoors, order: dict) -> int:
+        request = {"hospital": order["hospital"], "order_id": order["order_id"]}
+        return self._attempt(doors, "json", "cancel", request, waits_s=(0, 0, 0, 1))[0]  # One that waits seldom gets a 202.

@@ -73,6 +73,9 @@ def _conditions(evidence, others):
            "restart": sum(event["event"] == "start" for event in others.events) > len({event["node"] for event in others.events}),
            "cancellations": {200, 202, 409} <= {a["http"] for a in evidence.attempts if a["op"] == "cancel"},
            "overrides": {"dispensed", "rejected", "failed"} <= {order.record["state"] for order in evidence.ended if order.first},
+           "messages that cancel": {(door, status) for door in ("hl7", "fhir") for status in (200, 409, 422)}
+           <= {(a.get("door"), a["http"]) for a in evidence.attempts if a["op"] == "cancel"},
+           "lists": any(a["http"] == 200 and "after" in a["request"] for a in evidence.lists),
            "trail": bool(others.trail), "export": evidence.has_export, "audit": SCENARIOS[evidence.setup["scenario"]].audit}
     return [name for name, holds in met.items() if holds]
 
@@ -135,6 +138,7 @@ def _accept_resolutions(recorded):
     A person who says "out of stock" cannot say how much was left, so that one figure is taken from the log.
     """
     bodies = [a["body"].get("order", a["body"]) for a in recorded.attempts if isinstance(a["body"], dict)] + (recorded.export or [])
+    bodies += [listed for body in bodies for listed in body.get("orders", [])]
     manual = defaultdict(list)
     for body in bodies:
         for system, reply in body.get("replies", {}).items():

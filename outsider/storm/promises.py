@@ -70,6 +70,8 @@ PROMISES = {
     61: (" ".join("*" + rule for rule in (SAFETY + "finishes needless-incident").split()), AIMED),
     68: ("cancel-stopped cancel-too-late cancel-stored cancel-answered *no-rollback *failed-is-final", "cancellations"),
     69: ("override-admitted override-denied *serial *at-most-once *no-rollback *fresh-doses", "overrides"),
+    70: ("cancel-misdirected *cancel-stopped *cancel-too-late *cancel-stored *cancel-answered *fair-failure", "messages that cancel"),
+    71: ("list-pages list-complete *one-answer *fresh-records *no-guess", "lists"),
 }
 
 

@@ -11,6 +11,7 @@ from pathlib import Path
 from driver.faults import SYSTEMS
 
 from ..network import between, both_ways
+from . import aim
 
 
 class DiskFaults:
@@ -80,20 +81,9 @@ class DiskFaults:
         if when == "stopped":
             self._machine.kill(*victims)
         for name in victims:
-            files = [p for p in Path(self._deployment.nodes[name]["data"]).rglob(among)
-                     if p.is_file() and p.stat().st_size and not any(part.startswith("damaged") for part in p.parts)
-                     and p.parent.name != "builds"]  # Those are damaged as well, so that they don't lower the others' odds.
             self._spoil_kept_builds(name)
-            folder = self._random.choice(sorted({p.parent for p in files}))
-            path, how = self._random.choice([p for p in files if p.parent == folder]), self._random.choice(["flip", "flip", "zero", "cut", "delete"])
-            with contextlib.suppress(FileNotFoundError), open(path, "r+b") as file:
-                at = self._random.randrange(len(file.read().rstrip(b"\0")) or 1)
-                file.seek(at)
-                byte = file.read(1)
-                file.seek(at)
-                {"flip": lambda: file.write(bytes([byte[0] ^ 4])), "zero": lambda: file.write(bytes(512)),
-                 "cut": lambda: file.truncate(at), "delete": path.unlink}[how]()
-                self._line.setdefault("rot", []).append([name, str(path.relative_to(self._deployment.folder)), how, at])
+            with contextlib.suppress(FileNotFoundError):  # A running replica may rename or remove the file.
+                self._strike(name, *aim.target(Path(self._deployment.nodes[name]["data"]), among, self._random))
         if when == "stopped":
             self._machine.start(*victims)
         for _ in range(3):
@@ -104,6 +94,17 @@ class DiskFaults:
             self._machine.start(*victims)
             time.sleep(1.5)
             self._machine.restart_ended(victims)
+        self._line["set_aside"] = [name for name in victims if any(Path(self._deployment.nodes[name]["data"]).glob("damaged*"))]
+
+    def _strike(self, name: str, path: Path, among: range) -> None:
+        how, at = self._random.choice(["flip", "flip", "zero", "cut", "delete"]), self._random.choice(among)
+        with open(path, "r+b") as file:
+            file.seek(at)
+            byte = file.read(1)
+            file.seek(at)
+            {"flip": lambda: file.write(bytes([byte[0] ^ 4])), "zero": lambda: file.write(bytes(512)),
+             "cut": lambda: file.truncate(at), "delete": path.unlink}[how]()
+        self._line.setdefault("rot", []).append([name, str(path.relative_to(self._deployment.folder)), how, at])
 
     def _spoil_kept_builds(self, name):
         """Flips a bit in each copy that a replica keeps of its executable."""
