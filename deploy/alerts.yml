@@ -71,6 +71,13 @@ groups:
           summary: "{{ $labels.node }} found its disk damaged, and has not caught up yet"
           runbook: docs/operating/outages.md#a-diverged-or-damaged-replica
 
+      - alert: UnidoseDiskMended
+        expr: unidose_replica_disk_mended == 1
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.node }} mended a damaged file as it started, so check its hardware"
+          runbook: docs/operating/outages.md#a-diverged-or-damaged-replica
+
       - alert: UnidoseClockWrong
         expr: max by (cell, replica) (unidose_clock_wrong) == 1
         for: 1m

@@ -47,6 +47,8 @@ Models wrote the code and these notes. Every review and check here was made by a
 | [formats](formats.md) | Entries of sections, packed votes, and replies that name their calls by number |
 | [capacity](capacity.md) | What an order costs the one thread that applies it |
 | [flat engine](flat-engine.md) | Fewer waits for memory, with no assembly |
+| [mending](mending.md) | Curing a bad block without giving up the disk |
+| [oracle](oracle.md) | Holding a rebuilt engine against an older build |
 | [archive](archive.md) | Records and doses in files that only append: their indexes, filters and conversion. Bug [N550](bugs/N550-damage-gathers-unseen.md) |
 | [one engine](one-engine.md) | A benchmark of one engine while records expire, its baseline and its floor |
 | [records](records.md) | The engine on a store that only appends: expiry, doses, the list and the long commands |

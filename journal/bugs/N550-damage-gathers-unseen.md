@@ -11,9 +11,11 @@ It reads only while its four peers are trusted and caught up, so that it does no
 
 With that rest cut to 3 s, the same run set each disk aside by itself, caught it up, and ended with all 5,987 orders. A bit that was flipped while a peer was down waited for that peer.
 
-**Not chosen.** Checking every file at a start would make a restart take as long as reading the disk. Mending one block from a peer needs replicas to agree on blocks, and they agree only on slots.
+That left three disks that are damaged between two readings to end the same way.
 
-**Still open.** Three disks that are damaged between two readings can end the same way. A reading takes 18 hours for each TiB, begins anew after a restart, and may be served from the page cache.
-The whole cure is a leader that gives way without giving up its disk, and a snapshot that takes each run of slots from whichever peer has it sound.
+**The cure.** A replica now [mends the file](../mending.md), and keeps its disk.
 
-**Tests.** `TestAScrubFindsDamageThatNothingHasRead` and `TestAScrubTakesNoFileThatGrowsOrExpiresForDamaged`. No kept test waits out the rest on a real cell.
+**Still open.** The Raft log, the label, and Pebble's own log and manifest are not mended.
+
+**Tests.** `TestACellWithABadBlockOnEveryDiskLosesNothing`, `TestEachFileOfASegmentIsMendedThoughNoPeerHasItWhole`, `TestATableIsMendedFromItsParity`,
+`TestAScrubFindsDamageThatNothingHasRead` and `TestAScrubTakesNoFileThatGrowsOrExpiresForDamaged`. No kept test waits out the rest on a real cell.

@@ -81,13 +81,11 @@ func FilesOf(manifest []byte) (files []FileStart, err error) {
 	}
 	_, listings, err := decodeManifest(manifest)
 	for _, l := range listings {
-		add := func(suffix string, e extent) {
-			if e.Bytes > 0 {
-				files = append(files, FileStart{fileName(Kind(l.Kind), l.First, suffix), int64(e.Bytes), e.Checksum})
+		for _, file := range []FileStart{l.Items(), l.Index()} {
+			if file.Bytes > 0 {
+				files = append(files, file)
 			}
 		}
-		add(itemsSuffix, l.Files.Items)
-		add(indexSuffix, l.Files.Index)
 	}
 	return files, err
 }

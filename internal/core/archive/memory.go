@@ -43,6 +43,13 @@ func (m *InMemory) Commit(batches []*Batch) {
 	}
 }
 
+// Files lists those of the last commit.
+func (m *InMemory) Files() []FileStart {
+	files, err := FilesOf(m.memory[manifestInMemory])
+	mustNotFail(err)
+	return files
+}
+
 func mustNotFail(err error) {
 	if err != nil {
 		invariant.Assert(false, "an archive in memory can't fail, but: "+err.Error())

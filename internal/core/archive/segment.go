@@ -69,7 +69,7 @@ func readFrame(from *bufio.Reader, left uint32, into []byte) ([]byte, error) {
 		return nil, err
 	}
 	size, checksum := frameHeaderBytes+int(order.Uint32(header)), order.Uint32(header[4:])
-	if size > int(left) {
+	if size == frameHeaderBytes || size > int(left) { // Zeros would pass for an empty frame.
 		return nil, errors.New("its size is wrong")
 	}
 	frame := slices.Grow(into[:0], size)[:size]

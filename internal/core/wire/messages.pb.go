@@ -755,6 +755,121 @@ func (x *SnapshotOffer) GetTerm() uint64 {
 	return 0
 }
 
+// LoanRequest asks a peer for part of a segment's file, to mend a damaged one with.
+type LoanRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	File          string                 `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
+	At            int64                  `protobuf:"varint,2,opt,name=at,proto3" json:"at,omitempty"`
+	Bytes         uint64                 `protobuf:"varint,3,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LoanRequest) Reset() {
+	*x = LoanRequest{}
+	mi := &file_messages_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LoanRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LoanRequest) ProtoMessage() {}
+
+func (x *LoanRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_messages_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LoanRequest.ProtoReflect.Descriptor instead.
+func (*LoanRequest) Descriptor() ([]byte, []int) {
+	return file_messages_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *LoanRequest) GetFile() string {
+	if x != nil {
+		return x.File
+	}
+	return ""
+}
+
+func (x *LoanRequest) GetAt() int64 {
+	if x != nil {
+		return x.At
+	}
+	return 0
+}
+
+func (x *LoanRequest) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+// Loan answers that with the start of the part, which is empty if the peer can read none of it.
+type Loan struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Contents []byte                 `protobuf:"bytes,1,opt,name=contents,proto3" json:"contents,omitempty"`
+	// The cell serves without the replica that asks.
+	Serving       bool `protobuf:"varint,2,opt,name=serving,proto3" json:"serving,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Loan) Reset() {
+	*x = Loan{}
+	mi := &file_messages_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Loan) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Loan) ProtoMessage() {}
+
+func (x *Loan) ProtoReflect() protoreflect.Message {
+	mi := &file_messages_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Loan.ProtoReflect.Descriptor instead.
+func (*Loan) Descriptor() ([]byte, []int) {
+	return file_messages_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Loan) GetContents() []byte {
+	if x != nil {
+		return x.Contents
+	}
+	return nil
+}
+
+func (x *Loan) GetServing() bool {
+	if x != nil {
+		return x.Serving
+	}
+	return false
+}
+
 // ToShim goes from a replica to a shim, with votes or just as a heartbeat.
 type ToShim struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -803,7 +918,7 @@ type ToShim struct {
 
 func (x *ToShim) Reset() {
 	*x = ToShim{}
-	mi := &file_messages_proto_msgTypes[6]
+	mi := &file_messages_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -815,7 +930,7 @@ func (x *ToShim) String() string {
 func (*ToShim) ProtoMessage() {}
 
 func (x *ToShim) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[6]
+	mi := &file_messages_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -828,7 +943,7 @@ func (x *ToShim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ToShim.ProtoReflect.Descriptor instead.
 func (*ToShim) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{6}
+	return file_messages_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ToShim) GetLeading() bool {
@@ -1019,7 +1134,7 @@ type Stream struct {
 
 func (x *Stream) Reset() {
 	*x = Stream{}
-	mi := &file_messages_proto_msgTypes[7]
+	mi := &file_messages_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1031,7 +1146,7 @@ func (x *Stream) String() string {
 func (*Stream) ProtoMessage() {}
 
 func (x *Stream) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[7]
+	mi := &file_messages_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1044,7 +1159,7 @@ func (x *Stream) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stream.ProtoReflect.Descriptor instead.
 func (*Stream) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{7}
+	return file_messages_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Stream) GetInstance() uint64 {
@@ -1115,7 +1230,7 @@ type Relay struct {
 
 func (x *Relay) Reset() {
 	*x = Relay{}
-	mi := &file_messages_proto_msgTypes[8]
+	mi := &file_messages_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1127,7 +1242,7 @@ func (x *Relay) String() string {
 func (*Relay) ProtoMessage() {}
 
 func (x *Relay) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[8]
+	mi := &file_messages_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1140,7 +1255,7 @@ func (x *Relay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relay.ProtoReflect.Descriptor instead.
 func (*Relay) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{8}
+	return file_messages_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Relay) GetCell() string {
@@ -1183,7 +1298,7 @@ type FromShim struct {
 
 func (x *FromShim) Reset() {
 	*x = FromShim{}
-	mi := &file_messages_proto_msgTypes[9]
+	mi := &file_messages_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1195,7 +1310,7 @@ func (x *FromShim) String() string {
 func (*FromShim) ProtoMessage() {}
 
 func (x *FromShim) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[9]
+	mi := &file_messages_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1208,7 +1323,7 @@ func (x *FromShim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FromShim.ProtoReflect.Descriptor instead.
 func (*FromShim) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{9}
+	return file_messages_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FromShim) GetIncarnation() uint64 {
@@ -1295,7 +1410,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_messages_proto_msgTypes[10]
+	mi := &file_messages_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1307,7 +1422,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[10]
+	mi := &file_messages_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1320,7 +1435,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{10}
+	return file_messages_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Hold) GetInstance() uint64 {
@@ -1356,7 +1471,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_messages_proto_msgTypes[11]
+	mi := &file_messages_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1368,7 +1483,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[11]
+	mi := &file_messages_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1381,7 +1496,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{11}
+	return file_messages_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Report) GetId() uint64 {
@@ -1410,7 +1525,7 @@ type Unplaced struct {
 
 func (x *Unplaced) Reset() {
 	*x = Unplaced{}
-	mi := &file_messages_proto_msgTypes[12]
+	mi := &file_messages_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1422,7 +1537,7 @@ func (x *Unplaced) String() string {
 func (*Unplaced) ProtoMessage() {}
 
 func (x *Unplaced) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[12]
+	mi := &file_messages_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1435,7 +1550,7 @@ func (x *Unplaced) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unplaced.ProtoReflect.Descriptor instead.
 func (*Unplaced) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{12}
+	return file_messages_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Unplaced) GetInstance() uint64 {
@@ -1471,7 +1586,7 @@ type Journal struct {
 
 func (x *Journal) Reset() {
 	*x = Journal{}
-	mi := &file_messages_proto_msgTypes[13]
+	mi := &file_messages_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1483,7 +1598,7 @@ func (x *Journal) String() string {
 func (*Journal) ProtoMessage() {}
 
 func (x *Journal) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[13]
+	mi := &file_messages_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1496,7 +1611,7 @@ func (x *Journal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Journal.ProtoReflect.Descriptor instead.
 func (*Journal) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{13}
+	return file_messages_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Journal) GetVersion() uint32 {
@@ -1530,7 +1645,7 @@ type Journal_Cell struct {
 
 func (x *Journal_Cell) Reset() {
 	*x = Journal_Cell{}
-	mi := &file_messages_proto_msgTypes[14]
+	mi := &file_messages_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1542,7 +1657,7 @@ func (x *Journal_Cell) String() string {
 func (*Journal_Cell) ProtoMessage() {}
 
 func (x *Journal_Cell) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[14]
+	mi := &file_messages_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1555,7 +1670,7 @@ func (x *Journal_Cell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Journal_Cell.ProtoReflect.Descriptor instead.
 func (*Journal_Cell) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{13, 0}
+	return file_messages_proto_rawDescGZIP(), []int{15, 0}
 }
 
 func (x *Journal_Cell) GetName() string {
@@ -1646,7 +1761,14 @@ const file_messages_proto_rawDesc = "" +
 	"\abest_us\x18\x01 \x01(\rR\x06bestUs\x12\x19\n" +
 	"\bworst_us\x18\x02 \x01(\rR\aworstUs\"#\n" +
 	"\rSnapshotOffer\x12\x12\n" +
-	"\x04term\x18\x01 \x01(\x04R\x04term\"\xd0\x05\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\"G\n" +
+	"\vLoanRequest\x12\x12\n" +
+	"\x04file\x18\x01 \x01(\tR\x04file\x12\x0e\n" +
+	"\x02at\x18\x02 \x01(\x03R\x02at\x12\x14\n" +
+	"\x05bytes\x18\x03 \x01(\x04R\x05bytes\"<\n" +
+	"\x04Loan\x12\x1a\n" +
+	"\bcontents\x18\x01 \x01(\fR\bcontents\x12\x18\n" +
+	"\aserving\x18\x02 \x01(\bR\aserving\"\xd0\x05\n" +
 	"\x06ToShim\x12\x18\n" +
 	"\aleading\x18\x01 \x01(\bR\aleading\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12)\n" +
@@ -1733,7 +1855,7 @@ func file_messages_proto_rawDescGZIP() []byte {
 	return file_messages_proto_rawDescData
 }
 
-var file_messages_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_messages_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_messages_proto_goTypes = []any{
 	(*PeerMessage)(nil),   // 0: unidose.PeerMessage
 	(*Synced)(nil),        // 1: unidose.Synced
@@ -1741,42 +1863,44 @@ var file_messages_proto_goTypes = []any{
 	(*Majority)(nil),      // 3: unidose.Majority
 	(*Range)(nil),         // 4: unidose.Range
 	(*SnapshotOffer)(nil), // 5: unidose.SnapshotOffer
-	(*ToShim)(nil),        // 6: unidose.ToShim
-	(*Stream)(nil),        // 7: unidose.Stream
-	(*Relay)(nil),         // 8: unidose.Relay
-	(*FromShim)(nil),      // 9: unidose.FromShim
-	(*Hold)(nil),          // 10: unidose.Hold
-	(*Report)(nil),        // 11: unidose.Report
-	(*Unplaced)(nil),      // 12: unidose.Unplaced
-	(*Journal)(nil),       // 13: unidose.Journal
-	(*Journal_Cell)(nil),  // 14: unidose.Journal.Cell
-	(*Proposal)(nil),      // 15: unidose.Proposal
-	(*Digest)(nil),        // 16: unidose.Digest
-	(*Point)(nil),         // 17: unidose.Point
-	(*Reply)(nil),         // 18: unidose.Reply
-	(*Section)(nil),       // 19: unidose.Section
-	(*Command)(nil),       // 20: unidose.Command
+	(*LoanRequest)(nil),   // 6: unidose.LoanRequest
+	(*Loan)(nil),          // 7: unidose.Loan
+	(*ToShim)(nil),        // 8: unidose.ToShim
+	(*Stream)(nil),        // 9: unidose.Stream
+	(*Relay)(nil),         // 10: unidose.Relay
+	(*FromShim)(nil),      // 11: unidose.FromShim
+	(*Hold)(nil),          // 12: unidose.Hold
+	(*Report)(nil),        // 13: unidose.Report
+	(*Unplaced)(nil),      // 14: unidose.Unplaced
+	(*Journal)(nil),       // 15: unidose.Journal
+	(*Journal_Cell)(nil),  // 16: unidose.Journal.Cell
+	(*Proposal)(nil),      // 17: unidose.Proposal
+	(*Digest)(nil),        // 18: unidose.Digest
+	(*Point)(nil),         // 19: unidose.Point
+	(*Reply)(nil),         // 20: unidose.Reply
+	(*Section)(nil),       // 21: unidose.Section
+	(*Command)(nil),       // 22: unidose.Command
 }
 var file_messages_proto_depIdxs = []int32{
-	15, // 0: unidose.PeerMessage.proposals:type_name -> unidose.Proposal
+	17, // 0: unidose.PeerMessage.proposals:type_name -> unidose.Proposal
 	2,  // 1: unidose.PeerMessage.heartbeat:type_name -> unidose.Heartbeat
-	16, // 2: unidose.PeerMessage.decided:type_name -> unidose.Digest
+	18, // 2: unidose.PeerMessage.decided:type_name -> unidose.Digest
 	1,  // 3: unidose.PeerMessage.synced:type_name -> unidose.Synced
-	16, // 4: unidose.Heartbeat.digests:type_name -> unidose.Digest
+	18, // 4: unidose.Heartbeat.digests:type_name -> unidose.Digest
 	4,  // 5: unidose.Heartbeat.syncs:type_name -> unidose.Range
 	4,  // 6: unidose.Heartbeat.cost:type_name -> unidose.Range
 	3,  // 7: unidose.Heartbeat.majority:type_name -> unidose.Majority
-	17, // 8: unidose.Heartbeat.point:type_name -> unidose.Point
-	16, // 9: unidose.Heartbeat.acted:type_name -> unidose.Digest
-	7,  // 10: unidose.ToShim.streams:type_name -> unidose.Stream
-	12, // 11: unidose.ToShim.unplaced:type_name -> unidose.Unplaced
-	8,  // 12: unidose.ToShim.relays:type_name -> unidose.Relay
-	18, // 13: unidose.Relay.reply:type_name -> unidose.Reply
-	10, // 14: unidose.FromShim.holds:type_name -> unidose.Hold
-	11, // 15: unidose.FromShim.reports:type_name -> unidose.Report
-	19, // 16: unidose.Report.sections:type_name -> unidose.Section
-	14, // 17: unidose.Journal.cells:type_name -> unidose.Journal.Cell
-	20, // 18: unidose.Journal.Cell.commands:type_name -> unidose.Command
+	19, // 8: unidose.Heartbeat.point:type_name -> unidose.Point
+	18, // 9: unidose.Heartbeat.acted:type_name -> unidose.Digest
+	9,  // 10: unidose.ToShim.streams:type_name -> unidose.Stream
+	14, // 11: unidose.ToShim.unplaced:type_name -> unidose.Unplaced
+	10, // 12: unidose.ToShim.relays:type_name -> unidose.Relay
+	20, // 13: unidose.Relay.reply:type_name -> unidose.Reply
+	12, // 14: unidose.FromShim.holds:type_name -> unidose.Hold
+	13, // 15: unidose.FromShim.reports:type_name -> unidose.Report
+	21, // 16: unidose.Report.sections:type_name -> unidose.Section
+	16, // 17: unidose.Journal.cells:type_name -> unidose.Journal.Cell
+	22, // 18: unidose.Journal.Cell.commands:type_name -> unidose.Command
 	19, // [19:19] is the sub-list for method output_type
 	19, // [19:19] is the sub-list for method input_type
 	19, // [19:19] is the sub-list for extension type_name
@@ -1797,7 +1921,7 @@ func file_messages_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_messages_proto_rawDesc), len(file_messages_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

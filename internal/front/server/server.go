@@ -49,8 +49,10 @@ func Run(ctx context.Context, deployment *config.Deployment, name string) error 
 	} else if err != nil {
 		return err
 	}
-	started, err := replicad.Start(deployment, name, identity)
-	if err != nil {
+	started, err := replicad.Start(ctx, deployment, name, identity)
+	if err != nil && errors.Is(err, context.Cause(ctx)) {
+		return nil
+	} else if err != nil {
 		return err
 	}
 	keeper.Follow(started)

@@ -2,7 +2,9 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 
+	"larchfield.example/unidose/internal/core/archive"
 	"larchfield.example/unidose/internal/core/replica"
 	"larchfield.example/unidose/internal/core/wire"
 )
@@ -20,6 +22,8 @@ type cell struct {
 	// digests has the first digest that any replica computed at each index.
 	digests map[uint64]uint64
 	logged  logTree
+	// files has the archive's under each digest.
+	files map[uint64][]archive.FileStart
 	// applied is the furthest that any replica has got.
 	applied uint64
 	// records has those of the tasks that have ended here, from the slots up to exported.
@@ -44,7 +48,7 @@ type cell struct {
 
 func newCell(w *world, index int) *cell {
 	c := &cell{w: w, name: string(rune('a' + index)), index: index, digests: map[uint64]uint64{}}
-	c.silences = map[*instance]*silence{}
+	c.silences, c.files = map[*instance]*silence{}, map[uint64][]archive.FileStart{}
 	for id := uint64(1); id <= replica.Size; id++ {
 		r := &replicaNode{cell: c, id: id, disk: newCellsDisk(), build: w.builds[0]}
 		r.process = w.newProcess(fmt.Sprint(c.name, id), r)
@@ -123,6 +127,15 @@ func (c *cell) checkDigest(r *replicaNode, index, digest uint64) {
 		c.w.fail("%s has digest %016x at entry %d, where another had %016x", r, digest, index, first)
 	}
 	c.digests[index] = digest
+}
+
+// checkFiles holds that replicas write the same segments, without which none could mend another's.
+func (c *cell) checkFiles(r *replicaNode) {
+	digest, files := r.disk.checkpoint.Digest, r.disk.openArchive().Files()
+	if first, known := c.files[digest]; known && !slices.Equal(first, files) {
+		c.w.fail("%s has the files %v at entry %d, where another had %v", r, files, r.disk.checkpoint.Index, first)
+	}
+	c.files[digest] = files
 }
 
 // checkFence fails unless the cell has forgotten something.

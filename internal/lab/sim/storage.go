@@ -50,6 +50,7 @@ func (r *replicaNode) writeCheckpoint(write *replica.CheckpointWrite) {
 			return
 		}
 		r.disk.writeCheckpoint(write)
+		r.cell.checkFiles(r)
 		r.checkpointWrite = nil
 		r.do(func() {
 			if r.installs == installs {

@@ -19,13 +19,15 @@ const (
 )
 
 // openStore returns even if the disk fails meanwhile, though store.Open may not.
-func (n *Node) openStore() (replica.Saved, error) {
+func (n *Node) openStore(borrow store.Borrower) (replica.Saved, error) {
+	options := StoreOptions(n.deployment, n.member(n.id), n.stop)
+	options.Borrow = borrow
 	var saved replica.Saved
 	opened := make(chan error, 1)
 	go func() {
 		var err error
 		for began := time.Now(); ; time.Sleep(lockRetryGap) {
-			n.store, saved, err = store.Open(StoreOptions(n.deployment, n.member(n.id), n.stop))
+			n.store, saved, err = store.Open(options)
 			if !errors.Is(err, syscall.EWOULDBLOCK) || time.Since(began) > lockPatience {
 				break
 			}
@@ -37,7 +39,7 @@ func (n *Node) openStore() (replica.Saved, error) {
 		case err := <-opened:
 			return saved, err
 		case <-failed:
-			// Open sets damage aside by itself, and must be let to finish that.
+			// Open mends damage or sets it aside, and must be let to finish that.
 			if why := context.Cause(n.ctx); !errors.Is(why, replica.ErrDamaged) {
 				return replica.Saved{}, why
 			}

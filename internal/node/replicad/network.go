@@ -2,7 +2,6 @@ package replicad
 
 import (
 	"log/slog"
-	"net"
 	"slices"
 
 	"larchfield.example/unidose/internal/core/wire"
@@ -11,8 +10,7 @@ import (
 )
 
 // connect also follows the configuration's file.
-func (n *Node) connect(listener net.Listener) {
-	go transport.Serve(n.ctx, listener, n.identity, n.attend)
+func (n *Node) connect() {
 	dialer := transport.NewDialer(n.ctx, n.identity)
 	n.dialPeers(dialer, n.deployment)
 	go n.deployment.Watch(n.ctx, func(latest *config.Deployment) {
@@ -40,6 +38,13 @@ func (n *Node) dialPeers(dialer *transport.Dialer, latest *config.Deployment) {
 func (n *Node) attend(conn *transport.Conn) {
 	cell, id, err := n.deployment.Replica(conn.Name)
 	isPeer := err == nil && cell.Name == n.cell.Name && id != n.id
+	if isPeer && conn.Protocol == transport.Loan {
+		n.lend(conn)
+		return
+	}
+	if !n.started.Load() {
+		return
+	}
 	latest := n.latest.Load() // Shims may be added while a replica runs.
 	system, _, err := latest.Shim(conn.Name)
 	isShim := err == nil && slices.Contains(latest.ShimsOf(n.cell.Name), conn.Name)

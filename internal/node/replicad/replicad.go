@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"math/rand/v2"
 	"net"
@@ -38,6 +39,8 @@ type Node struct {
 	// ctx ends, with the reason, when the node stops.
 	ctx  context.Context
 	stop context.CancelCauseFunc
+	// Until it has started, it only lends its files.
+	started atomic.Bool
 	// workers are the goroutines that use the store.
 	workers sync.WaitGroup
 
@@ -102,11 +105,14 @@ func StoreOptions(deployment *config.Deployment, member config.Replica, fail fun
 	return store.Options{
 		Dir: member.Data, MarkerDir: deployment.MarkerDir, Deployment: deployment.ID, Name: member.Name,
 		KeepLogBytes: deployment.KeepLogBytes, Fail: fail,
+		Borrow: func(string, func([]io.ReaderAt) error) error {
+			return errors.New("start the replica, which mends it from its peers")
+		},
 	}
 }
 
-// Start starts the named replica. It runs until Close, or until it fails.
-func Start(deployment *config.Deployment, name string, identity *keys.Identity) (*Node, error) {
+// Start starts the named replica. It runs until Close, or until it fails. ctx ends only a wait for peers to mend its disk.
+func Start(ctx context.Context, deployment *config.Deployment, name string, identity *keys.Identity) (*Node, error) {
 	cell, id, err := deployment.Replica(name)
 	if err != nil {
 		return nil, err
@@ -121,7 +127,12 @@ func Start(deployment *config.Deployment, name string, identity *keys.Identity) 
 	if err != nil {
 		return nil, err
 	}
-	if err := n.openCore(); err != nil {
+	serve := sync.OnceFunc(func() { go transport.Serve(n.ctx, listener, identity, n.attend) })
+	borrow := func(file string, mend func([]io.ReaderAt) error) error {
+		serve()
+		return n.borrow(ctx, file, mend)
+	}
+	if err := n.openCore(borrow); err != nil {
 		listener.Close()
 		return nil, err
 	}
@@ -140,7 +151,9 @@ func Start(deployment *config.Deployment, name string, identity *keys.Identity) 
 	n.workers.Go(n.syncNoteWhenStuck)
 	n.workers.Go(n.scrub)
 	n.latest.Store(deployment)
-	n.connect(listener)
+	n.started.Store(true)
+	serve()
+	n.connect()
 	go n.followArrivals()
 	go n.answerRollCalls()
 	go n.recordVouches()
@@ -156,7 +169,7 @@ func (n *Node) member(id uint64) config.Replica { return n.cell.Replicas[id-1] }
 // ownName stands in the acts that the replica gives by itself. No token can have it.
 func (n *Node) ownName() string { return "replica:" + n.member(n.id).Name }
 
-func (n *Node) openCore() error {
+func (n *Node) openCore(borrow store.Borrower) error {
 	founding, err := layout.ReadPlacement(n.deployment)
 	if err != nil {
 		return err
@@ -169,7 +182,7 @@ func (n *Node) openCore() error {
 	if err := layout.TakeCharter(n.deployment, n.member(n.id)); err != nil {
 		slog.Warn("could not take the right to found the cell, so a new cell waits for the command found", "error", err)
 	}
-	saved, err := n.openStore()
+	saved, err := n.openStore(borrow)
 	if err != nil {
 		return err
 	}

@@ -11,8 +11,8 @@ import (
 	"larchfield.example/unidose/internal/sys/sleep"
 )
 
-// Nothing else reads most stored records until a peer needs a snapshot. Damage could gather unseen on
-// three disks, and each leader in turn would then find its own. See journal/bugs/N550-damage-gathers-unseen.md.
+// Nothing else reads most stored records until a peer needs a snapshot. Damage could gather unseen,
+// until a block had no sound copy left. See journal/bugs/N550-damage-gathers-unseen.md.
 
 const (
 	scrubBytesPerSecond = 16 << 20

@@ -24,7 +24,9 @@ func (s *Store) stateOptions() *pebble.Options {
 		EventListener: &pebble.EventListener{
 			// Pebble would retry for ever on a full disk.
 			BackgroundError: func(err error) { s.Fail(fmt.Errorf("the disk failed: %w", err)) },
-			DataCorruption:  func(info pebble.DataCorruptionInfo) { s.Fail(blame(info.Details)) },
+			DataCorruption: func(info pebble.DataCorruptionInfo) {
+				s.Fail(blame(fmt.Errorf("reading %s: %w", info.Path, info.Details)))
+			},
 		},
 	}
 	options.MemTableSize = memTableBytes
@@ -40,7 +42,7 @@ func (s *Store) stateOptions() *pebble.Options {
 
 // openPebble gives Pebble the store's files, through a stoppingFS.
 func (s *Store) openPebble(dir string, options *pebble.Options) (*pebble.DB, error) {
-	fs := stoppingFS{FS: s.fs, logger: pebbleLogger{s.Fail}, open: new(atomic.Bool), readOnly: options.ReadOnly}
+	fs := stoppingFS{FS: parityFS{s.fs}, logger: pebbleLogger{s.Fail}, open: new(atomic.Bool), readOnly: options.ReadOnly}
 	defer fs.open.Store(true)
 	options.FS = fs
 	if !options.ReadOnly {

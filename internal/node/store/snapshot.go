@@ -77,7 +77,7 @@ func (s *Store) unpack(stream *tar.Reader, folder string, received map[string]st
 			file = received[header.Name]
 		}
 		if err = receiveFile(path, &file, stream); err == nil && filepath.Ext(path) == tableSuffix {
-			err = s.checkTable(path)
+			err = errors.Join(s.checkTable(path), parityFS{s.fs}.protect(path))
 		}
 		if err != nil {
 			return err

@@ -41,6 +41,8 @@ type Options struct {
 	// Fail is told of an error in the background. The process must then end,
 	// without Close: after a failed sync, nobody knows what the disk holds.
 	Fail func(error)
+	// Without Borrow, Open mends nothing.
+	Borrow Borrower
 }
 
 // Store is an open disk. One goroutine may write the log, one may write
@@ -52,6 +54,8 @@ type Store struct {
 	// acted is the file for NoteActed, once that has been called.
 	acted   *os.File
 	lasting lastingNote
+
+	mended bool
 
 	log log
 	// hasCharterFile lasts until the first write of the log.
@@ -87,7 +91,7 @@ const (
 	divergedFile = "DIVERGED"
 )
 
-// Open opens a disk and returns what is on it. A damaged disk is set aside, and
+// Open opens a disk and returns what is on it. A damaged disk that can't be mended is set aside, and
 // the replica starts blank.
 func Open(options Options) (*Store, replica.Saved, error) {
 	lock, err := durable.Lock(options.Dir)
@@ -96,7 +100,7 @@ func Open(options Options) (*Store, replica.Saved, error) {
 	}
 	s := &Store{Options: options, lock: lock, fs: vfs.Default, cache: pebble.NewCache(cacheBytes)}
 	s.marker = newMarker(options.MarkerDir, options.Deployment+"-"+options.Name)
-	saved, err := s.load()
+	saved, err := s.loadMending()
 	if errors.Is(err, replica.ErrDamaged) {
 		slog.Error("setting the disk aside, to catch up from the peers", "error", err, "kept_in", s.path(damagedFolder))
 		if err = errors.Join(s.closeFiles(), s.setAside(err)); err == nil {

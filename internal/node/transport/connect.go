@@ -24,6 +24,8 @@ var (
 	Messages = Protocol(fmt.Sprintf("unidose/%d", wire.Version))
 	// Snapshot connections carry one snapshot.
 	Snapshot = Protocol(fmt.Sprintf("unidose-snapshot/%d", wire.Version))
+	// Loan connections are between peers, and carry parts of a file that is being mended.
+	Loan = Protocol(fmt.Sprintf("unidose-loan/%d", wire.Version))
 	// Homes connections are between cells, and carry one question about where tenants are.
 	Homes = Protocol(fmt.Sprintf("unidose-homes/%d", wire.Version))
 	// Upgrade connections are between peers, and carry one wire.Upgraded.
@@ -33,7 +35,7 @@ var (
 // idle is how long a read or write may get nowhere. TCP alone would take minutes
 // to give up on a cut cable, or to notice that it is mended.
 func (p Protocol) idle() time.Duration {
-	if p == Snapshot {
+	if p == Snapshot || p == Loan {
 		return time.Minute // Either end may be waiting for its disk.
 	}
 	return 3 * time.Second
@@ -111,7 +113,7 @@ func Keep(ctx context.Context, identity *keys.Identity, name, address string, ha
 func Serve(ctx context.Context, listener net.Listener, identity *keys.Identity, handle func(*Conn)) {
 	context.AfterFunc(ctx, func() { listener.Close() })
 	config := identity.Accepting()
-	config.NextProtos, config.DynamicRecordSizingDisabled = []string{string(Messages), string(Snapshot), string(Homes), string(Upgrade)}, true
+	config.NextProtos, config.DynamicRecordSizingDisabled = []string{string(Messages), string(Snapshot), string(Loan), string(Homes), string(Upgrade)}, true
 	port := gate.Guard(listener, limits)
 	for {
 		raw, err := port.Accept()

@@ -1,0 +1,66 @@
+package e2e
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+// spoil inverts a byte in each of a replica's files that match, while it may be using them. Each replica has another place.
+func (c *cell) spoil(name, pattern string) {
+	c.t.Helper()
+	paths, err := filepath.Glob(filepath.Join(c.member(name).Data, "state", pattern))
+	if must(c.t, err); len(paths) == 0 {
+		c.t.Fatalf("%s has no %s", name, pattern)
+	}
+	for _, path := range paths {
+		contents, err := os.ReadFile(path)
+		must(c.t, err)
+		file, err := os.OpenFile(path, os.O_WRONLY, 0)
+		must(c.t, err)
+		at := len(contents) * int(name[1]-'0') / 6
+		_, err = file.WriteAt([]byte{^contents[at]}, int64(at))
+		must(c.t, err)
+		must(c.t, file.Close())
+	}
+}
+
+func TestACellWithABadBlockOnEveryDiskLosesNothing(t *testing.T) {
+	c := startCell(t, shortLog)
+	traffic := c.play()
+	eventually(t, func() error { // Five places are then in five blocks.
+		info, err := os.Stat(filepath.Join(c.member("a5").Data, "state", "records-0000000000000001.items"))
+		if err == nil && info.Size() < 40<<10 {
+			err = fmt.Errorf("only %d bytes are stored", info.Size())
+		}
+		return err
+	})
+	traffic.finish()
+
+	// All five find it as they start, so none has a peer that serves.
+	c.kill(replicas...)
+	for _, name := range replicas {
+		c.spoil(name, "*.items")
+	}
+	c.restart(replicas...)
+	c.awaitServing()
+
+	// Nothing reads it until a wiped replica needs a snapshot, and then each leader in turn does.
+	for _, name := range without(replicas, "a5") {
+		c.spoil(name, "*.items")
+		c.spoil(name, "*.sst")
+	}
+	c.kill("a5")
+	must(t, os.RemoveAll(c.member("a5").Data))
+	c.restart("a5")
+	c.awaitLogged("a5", "installing a snapshot")
+	c.awaitServing()
+	for _, name := range replicas {
+		if log := c.log(name); strings.Contains(log, "setting the disk aside") || !strings.Contains(log, "mended the disk") {
+			t.Errorf("%s did not mend its disk:\n%s", name, log)
+		}
+	}
+	c.proveWhole("a5")
+}

@@ -1,0 +1,30 @@
+# An older build as the oracle
+
+**Problem.** Tasks, lanes, the programs of `once` and the records were to be rebuilt for speed, with no change of behaviour. The audit and the serial checker accept
+any correct behaviour, so they can't show that nothing has changed.
+
+| Option | Verdict |
+| --- | --- |
+| A copy of the old engine in the tree | `once` and the pharmacy are linked to the engine, and were changing too. All three would have to be copied, and later deleted. |
+| Comparing the fingerprints of whole runs in two builds | Any change to the replica, the shim or the digest changes every run. Those were being changed at the same time. |
+| **Replaying each run's logs in both builds** | Chosen. It needs only an older `unidose-lab`, so any later rebuild can use it. |
+
+The simulator keeps each cell's committed entries in a tree, which forks where the cell was restored. Each branch is a log. A build gives it to a fresh engine, which it saves and restores
+at entries drawn from the seed. A third of the logs are never restored, since a restore hides what only a long life gets wrong.
+
+After each entry it lists the votes, receipts and records that ended. After one in 32 it also asks for the tasks in flight, doubts, holdups, epochs, incidents, exports and some histories.
+If the builds differ, both play again and ask after every entry, to find the first. Records are decoded, so their encoding may change. Checkpoints and the digest are not compared.
+
+It adds about a fifth to a seed: 100 seeds took 45 s of processor time without it, and 55 with it.
+
+| Planted, and played on 40 seeds | Failed by the other checks | Failed by the oracle |
+| --- | --: | --: |
+| Tasks run after each item and not after 64, so calls are numbered in another order | 0 | 17 |
+| A doubt lists only one of the orders behind it | 0 | 3 |
+
+**Crowds.** A seed has at most 100 orders, in bursts of 12. That seldom fills a run of 64 items, which is where a staged engine would go wrong. So `--crowd` places four times as many, in bursts of up to 300.
+We first tried ten times as many, under the usual minute for coming to rest, and 8 seeds in 100 ran out of time. A thousand orders in one lane can need 200 s. All eight came to rest
+once that limit grew with the orders, as it now does for a crowd alone. Ten times cost 7 s a seed, which is why it is four.
+
+**What it can't show.** A bug that both builds have. Anything about another application than the pharmacy. Anything that needs thousands of orders in flight, for which
+`unidose-lab engine` prints a hash. A deliberate change of behaviour must be carried over to the older build, or the two differ.
