@@ -43,7 +43,8 @@ type AnyCall interface {
 	since() int
 	replyFields() []string
 	shape() app.CallShape
-	checkReply(t *Task, reply []byte) error
+	checkReply(reply []byte) error
+	takeReply(t *Task, index, slot int, reply []byte) bool
 	agree(believed, truth []byte) bool
 	changedNothing(reply []byte) bool
 }
@@ -135,7 +136,9 @@ func (c *Call[Q, A]) Wait(t *Task) (reply A, err error) {
 	if !answered {
 		return reply, ErrNotYet
 	}
-	// A task keeps only a reply's bytes. To decode them again is quicker than to fetch a value from memory.
+	if kept := c.keptReply(t, index); kept != nil {
+		return *kept, nil
+	}
 	decoded := blank[A](t)
 	if c.reply.decode(encoded, decoded, !t.task.MayDiffer()) != nil {
 		t.task.Misused("the rules can no longer read the reply to " + c.Name())
@@ -207,13 +210,7 @@ func (c *Call[Q, A]) since() int { return c.firstVersion }
 
 func (c *Call[Q, A]) replyFields() []string { return c.reply.names }
 
-// checkReply uses the task's workspace, unless the task is nil.
-func (c *Call[Q, A]) checkReply(t *Task, encoded []byte) error {
-	if t == nil {
-		return c.reply.decode(encoded, new(A), false)
-	}
-	return c.reply.decode(encoded, blank[A](t), false)
-}
+func (c *Call[Q, A]) checkReply(encoded []byte) error { return c.reply.decode(encoded, new(A), false) }
 
 func (c *Call[Q, A]) agree(believed, truth []byte) bool { return c.reply.agree(believed, truth) }
 

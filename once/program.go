@@ -32,7 +32,7 @@ func (r *rules[R]) Calls() []engine.CallSpec { return r.specs }
 
 func (r *rules[R]) CheckReply(call int, reply []byte) (err error) {
 	defer contain("decoding a reply", &err)
-	return r.App.Calls[call].checkReply(nil, reply)
+	return r.App.Calls[call].checkReply(reply)
 }
 
 func (r *rules[R]) ChangedNothing(call int, reply []byte) bool {
@@ -75,7 +75,7 @@ type program[R any] struct {
 	// lent says that the application may have changed the request.
 	lent bool
 	plan Plan
-	// task is for Run and Understands, which leave the fields above alone.
+	// task is for Run and Take, which leave the fields above alone.
 	task Task
 }
 
@@ -151,8 +151,12 @@ func (p *program[R]) Same(other engine.Program) bool {
 }
 
 func (p *program[R]) Understands(call int, reply []byte) bool {
+	return p.rules.CheckReply(call, reply) == nil
+}
+
+func (p *program[R]) Take(slot, call int, reply []byte) bool {
 	defer contain("decoding a reply", nil)
-	return p.task.calls[call].checkReply(&p.task, reply) == nil
+	return p.task.calls[call].takeReply(&p.task, call, slot, reply)
 }
 
 func (p *program[R]) Agree(call int, believed, truth []byte) bool {

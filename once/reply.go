@@ -16,8 +16,9 @@ import (
 
 // A replyShape is the fields of a reply, or of an object inside one, and their JSON names.
 type replyShape struct {
-	names  []string
-	fields []jsonField
+	names      []string
+	fields     []jsonField
+	references references
 }
 
 func shapeOf[A any]() replyShape {
@@ -25,7 +26,9 @@ func shapeOf[A any]() replyShape {
 	if reply.Kind() != reflect.Struct {
 		panic(fmt.Sprintf("once: a reply must be a struct, which %v is not", reply))
 	}
-	return shapeOfStruct(reply)
+	shape := shapeOfStruct(reply)
+	shape.references = referencesIn(reply)
+	return shape
 }
 
 func shapeOfStruct(kind reflect.Type) (shape replyShape) {

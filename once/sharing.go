@@ -5,9 +5,9 @@ import (
 	"time"
 )
 
-// One decoded request serves Plan, Check and Stamp, but a replica that has restarted decodes it
-// afresh for Plan. If the application changed a slice or a map in it, the two replicas would go on
-// to differ. So it is never given such a value twice: that is decoded again.
+// A decoded request or reply serves several calls of the application's code, but a replica
+// that has restarted decodes it afresh. If the application changed a slice or a map in one, the
+// two replicas would go on to differ. So it is never given such a value twice: that is decoded again.
 
 // references has the path to each field of a type by which a copy of a value could change
 // the original.

@@ -1,13 +1,18 @@
 package once
 
-import "unsafe"
+import (
+	"unsafe"
+
+	"larchfield.example/unidose/internal/core/engine"
+)
 
 // A workspace is memory that all tasks of one engine use in turn. Nothing in it bears on a result.
 type workspace struct {
 	// values has a pointer to one value of each type that scratch was asked for.
 	values []any
 	// text is for a request, a note or a stored value, until that is copied.
-	text [1024]byte
+	text    [1024]byte
+	replies [engine.MaxCalls]anyKeptReplies
 	// goodNote is the last name that a note was found to be allowed.
 	goodNote string
 }

@@ -214,6 +214,7 @@ func (c call) answer(reply []byte) {
 	e := c.task.engine
 	c.overtake()
 	c.task.keep(&c.replyText, reply)
+	c.taken = false
 	c.AnsweredAfterUs = e.stampUS - c.task.StampUs
 	shim, settlers := c.shimName, c.rare().Settlers
 	c.finish(wire.Call_ANSWERED)

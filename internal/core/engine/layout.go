@@ -92,6 +92,8 @@ type callState struct {
 	Overtaken, LeftLane, HandedBack, Early bool
 	// hasLane says that the Plan names one, and hasWaited that the task's waits have one for this call.
 	hasLane, hasWaited bool
+	// taken says that its reply is the one that was last given to Program.Take.
+	taken bool
 
 	Epoch, RequestMark            uint64
 	BoundAfterUs, AnsweredAfterUs int64

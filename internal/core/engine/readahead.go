@@ -19,6 +19,11 @@ type Readahead struct {
 
 // TakeReadahead is for between two entries. It reports false if there is nothing to read.
 func (e *Engine) TakeReadahead() (readahead Readahead, needed bool) {
+	// To wake a goroutine is dear. With so many in flight the next entry is near, so the reading can wait for it.
+	const busyTasks, busyGapUS = 256, 6000
+	if since := e.stampUS - e.readaheadUS; e.InFlight() >= busyTasks && 0 < since && since < busyGapUS {
+		return Readahead{}, false
+	}
 	// The rules may read other tags than they claim, but don't say which. To read a thousand entries a second
 	// costs little, and covers whole histories in a cell so quiet that its pages could be cold.
 	const usPerSpareRead, maxSpareReads = 1000, 2000

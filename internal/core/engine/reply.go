@@ -40,7 +40,7 @@ func (e *Engine) replyTo(call call, reply *wire.Reply) Refusal {
 		call.passTurn()
 	case call.contradicts(reply.Body, true):
 		call.takeBadReply(&wire.BadReply{Performed: true, Abridged: reply.Body, Shim: reply.Shim})
-	case e.program.Understands(call.spec.index, reply.Body):
+	case e.program.Take(int(call.task.slot), call.spec.index, reply.Body):
 		call.instance().breaker.GoodReply()
 		e.hear(call)
 		call.timeReply()
@@ -48,6 +48,7 @@ func (e *Engine) replyTo(call call, reply *wire.Reply) Refusal {
 		call.weighHeard(reply)
 		call.keepForQuiz()
 		e.conclude(call, reply.Body)
+		call.taken = true
 	default:
 		call.takeBadReply(&wire.BadReply{Performed: true, Abridged: reply.Body, Shim: reply.Shim})
 	}

@@ -71,7 +71,7 @@ func Systems(rules Rules) (names []string) {
 	return names
 }
 
-// Program is the rules at work on one request. Overridable, Understands, Run and Agree neither need that
+// Program is the rules at work on one request. Overridable, Understands, Take, Run and Agree neither need that
 // request nor change its Plan. So an engine uses one program for all its tasks, and a task keeps none.
 type Program interface {
 	// Restart is Rules.Start in the same memory. Of the Plan before it, only the strings stay as they were.
@@ -92,6 +92,9 @@ type Program interface {
 	// Understands reports whether a reply can be acted on. One that can't puts
 	// its call in doubt. The program must not keep the bytes.
 	Understands(call int, reply []byte) bool
+	// Take is Understands for a reply that will answer the call of the task in that slot. The program
+	// may keep what it has decoded, and use that while the task says that the reply was Taken.
+	Take(slot, call int, reply []byte) bool
 	// Run takes the task from the top as far as it can go, by the rules of its own version: see pass.go. What it
 	// returns counts only if no step has had to wait.
 	Run(task *Task) Outcome

@@ -165,6 +165,9 @@ func (t liveTask) Reply(index int) (reply []byte, answered bool) {
 	return call.reply(), !t.Stopped()
 }
 
+// Taken reports whether the call's reply is the last that Program.Take understood for the task's slot.
+func (t liveTask) Taken(index int) (slot int, taken bool) { return int(t.slot), t.call(index).taken }
+
 func (t liveTask) mayBind(call call) bool {
 	if t.isPaused(call) || !t.reachable(call, call) {
 		return false
