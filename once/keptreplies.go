@@ -1,8 +1,6 @@
 package once
 
-import (
-	"larchfield.example/unidose/internal/core/prefetch"
-)
+import "larchfield.example/unidose/internal/core/prefetch"
 
 // A task has only the bytes of its replies. So that each pass need not decode them again, the value that was made
 // to check a reply is kept by its task's slot. The engine says whether that is still the task's reply.
@@ -17,11 +15,21 @@ type keptReply[A any] struct {
 }
 
 // anyKeptReplies is a *keptReplies of any type.
-type anyKeptReplies interface{ prefetch(slot int) }
+type anyKeptReplies interface {
+	prefetch(burst *prefetch.Burst, slot int)
+}
 
-func (kept *keptReplies[A]) prefetch(slot int) {
+func (kept *keptReplies[A]) prefetch(burst *prefetch.Burst, slot int) {
 	if slot < len(*kept) {
-		prefetch.Of(&(*kept)[slot])
+		prefetch.Add(burst, &(*kept)[slot])
+	}
+}
+
+func (p *program[R]) Prefetch(burst *prefetch.Burst, slot int) {
+	for _, kept := range p.task.workspace().replies[:len(p.task.calls)] {
+		if kept != nil {
+			kept.prefetch(burst, slot)
+		}
 	}
 }
 
@@ -38,11 +46,6 @@ func (c *Call[Q, A]) takeReply(t *Task, index, slot int, encoded []byte) bool {
 		*kept = append(*kept, make([]keptReply[A], slot+1-len(*kept))...)
 	}
 	(*kept)[slot] = keptReply[A]{value: *reply}
-	for _, earlier := range space.replies[:index] {
-		if earlier != nil {
-			earlier.prefetch(slot)
-		}
-	}
 	return true
 }
 

@@ -10,6 +10,8 @@ import (
 	"strings"
 	"sync"
 	"testing"
+
+	"larchfield.example/unidose/internal/core/prefetch"
 )
 
 // A model is a log with no index.
@@ -76,7 +78,7 @@ func (m model) check(r *Reader, random *rand.Rand) error {
 		want("InGroup", slices.Collect(r.InGroup(like.Group, after)), m.where(after, func(i Item) bool { return i.Group == like.Group }))
 		named := m.where(after, func(i Item) bool { return i.Group == like.Group && i.Name == like.Name })
 		slices.Reverse(named)
-		r.Prefetch(like.Group, like.Name)
+		r.Prefetch(new(prefetch.Burst), like.Group, like.Name)
 		var got []Item
 		for item := range r.Named(like.Group, like.Name, after, 0) {
 			r.Latest("g0", "0") // One read may interrupt another.

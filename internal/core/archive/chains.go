@@ -18,7 +18,7 @@ type chains struct {
 	// heads has, for each bucket, one more than its newest item's ordinal, and above that the tags of all
 	// its items. So a hash that is absent seldom costs a look at links. It is as long as links has room.
 	heads []atomic.Uint32
-	// The newest items wait to be linked while their heads come from memory. Each has its hash and its ordinal here.
+	// The newest items wait to be linked, so that their heads come from memory together. Each has its hash and its ordinal here.
 	waiting  int
 	unlinked [blockItems]uint64
 }
@@ -39,13 +39,15 @@ func (c *chains) add(ordinal int, h hash) {
 	if c.waiting == len(c.unlinked) {
 		c.link()
 	}
-	prefetch.Of(c.head(h))
 	c.unlinked[c.waiting] = uint64(h) | uint64(ordinal)
 	c.waiting++
 }
 
 // link leaves no item waiting.
 func (c *chains) link() {
+	for _, item := range c.unlinked[:c.waiting] {
+		prefetch.Of(c.head(hash(item)))
+	}
 	for _, item := range c.unlinked[:c.waiting] {
 		h, ordinal := hash(item&^ordinalMask), int(item&ordinalMask)
 		head := c.head(h)

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"encoding/binary"
+	"slices"
 	"sync/atomic"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -102,19 +103,23 @@ func (e *Readahead) Run(spareItems int) {
 	if e == nil {
 		return
 	}
-	const lead = 8
+	const atOnce = 32
 	r := e.reader
 	e.reader = nil // It would keep batches in memory.
-	for i := range e.wants {
-		if i+lead < len(e.wants) {
-			prefetchIn(r.runsAfter(e.wants[i+lead].after), e.wants[i+lead].name)
+	var burst prefetch.Burst
+	for wants := range slices.Chunk(e.wants, atOnce) {
+		for _, w := range wants {
+			prefetchIn(&burst, r.runsAfter(w.after), w.name)
 		}
-		e.find(r, &e.wants[i])
+		burst.Flush()
+		for i := range wants {
+			e.find(r, &wants[i])
+		}
 	}
 	if r.Err() != nil {
 		return // The log will meet that itself, if it matters.
 	}
-	var firsts [lead]want
+	var firsts [atOnce]want // Once it is done, the log may use its wants again.
 	count := copy(firsts[:], e.wants)
 	e.done.Store(true)
 	for _, w := range firsts[:count] {
@@ -178,12 +183,12 @@ func (list *readaheads) finding(ticket Ticket, h hash, after uint64) (found []by
 	return readahead.found[w.start:w.end], readahead.through
 }
 
-// PrefetchExpected has the processor fetch what a lookup with that ticket will need first.
-func (l *Log) PrefetchExpected(ticket Ticket) {
+// PrefetchExpected adds to the burst what a lookup with that ticket will need first.
+func (l *Log) PrefetchExpected(burst *prefetch.Burst, ticket Ticket) {
 	runs := l.runs
 	if readahead, w := l.readaheads.wantOf(ticket); w != nil {
-		prefetch.Of(w)
+		prefetch.Add(burst, w)
 		runs = l.runsAfter(readahead.through)
 	}
-	prefetchIn(runs, ticket.hash())
+	prefetchIn(burst, runs, ticket.hash())
 }

@@ -241,19 +241,21 @@ func (r *Reader) InGroup(group string, after uint64) iter.Seq[Item] {
 	}
 }
 
-// Prefetch has the processor fetch what it takes to find that a name is absent.
-func (r *Reader) Prefetch(group, name string) { prefetchIn(r.runs, r.hashOf(group, name)) }
+// Prefetch adds to the burst what it takes to find that a name is absent.
+func (r *Reader) Prefetch(burst *prefetch.Burst, group, name string) {
+	prefetchIn(burst, r.runs, r.hashOf(group, name))
+}
 
-func prefetchIn(runs []*run, h hash) {
+func prefetchIn(burst *prefetch.Burst, runs []*run, h hash) {
 	first := probesOf(h)[0]
 	for i, in := range runs {
 		switch filter := &in.sealed.filter; {
 		case in.isSealed():
 			if i == 0 || filter.column() == 0 {
-				prefetch.Of(filter.word(first))
+				prefetch.Add(burst, filter.word(first))
 			}
 		case in.count > 0:
-			prefetch.Of(in.chains[byName].head(h))
+			prefetch.Add(burst, in.chains[byName].head(h))
 		}
 	}
 }

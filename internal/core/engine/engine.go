@@ -16,6 +16,7 @@ import (
 	"larchfield.example/unidose/internal/core/expiry"
 	"larchfield.example/unidose/internal/core/fair"
 	"larchfield.example/unidose/internal/core/placement"
+	"larchfield.example/unidose/internal/core/prefetch"
 	"larchfield.example/unidose/internal/core/shelf"
 	"larchfield.example/unidose/internal/core/wire"
 )
@@ -32,6 +33,7 @@ type Engine struct {
 	cohorts   *expiry.Queue
 	histories *shelf.Shelf
 	lineage   *lineage.Lineage
+	burst     prefetch.Burst
 	// lastRead is the memory of read, and readaheadUS the stamp of the entry before the last readahead for histories.
 	lastRead    []byte
 	readaheadUS int64

@@ -41,12 +41,14 @@ func (e *Engine) prefetchReplies(system string, replies batch.Replies, count int
 	}
 	prefetchTasks(tasks, replyRoom)
 	for _, t := range tasks {
+		e.program.Prefetch(&e.burst, int(t.slot))
 		if t.hasEnding {
 			e.tasks.byKey.Prefetch(t.keyHash)
 		} else if !t.hasRead() {
 			e.prefetchRead(t.ticket)
 		}
 	}
+	e.burst.Flush()
 	e.prefetchLanes(tasks)
 }
 
@@ -95,8 +97,9 @@ func (e *Engine) prefetchAdmissions(admissions batch.Admissions) {
 			break
 		}
 		e.tasks.byKey.Prefetch(e.tasks.hashOf(taskKey{a.Tenant, a.ID}))
-		e.table.records.Prefetch(a.Tenant, a.ID)
+		e.table.records.Prefetch(&e.burst, a.Tenant, a.ID)
 	}
+	e.burst.Flush()
 }
 
 // prefetchBlank fetches the memory of the next task to be admitted.

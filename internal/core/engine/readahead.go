@@ -58,6 +58,6 @@ func (e *Engine) expectRead(tenant string, claim Claim, sinceMS int64) archive.T
 // prefetchRead is for a task that is about to run, and has yet to read that claim.
 func (e *Engine) prefetchRead(ticket archive.Ticket) {
 	if ticket != 0 {
-		e.table.entries.PrefetchExpected(ticket)
+		e.table.entries.PrefetchExpected(&e.burst, ticket)
 	}
 }

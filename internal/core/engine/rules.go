@@ -4,6 +4,8 @@ import (
 	"slices"
 	"strings"
 
+	"larchfield.example/unidose/internal/core/prefetch"
+
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -71,7 +73,7 @@ func Systems(rules Rules) (names []string) {
 	return names
 }
 
-// Program is the rules at work on one request. Overridable, Understands, Take, Run and Agree neither need that
+// Program is the rules at work on one request. Overridable, Understands, Take, Prefetch, Run and Agree neither need that
 // request nor change its Plan. So an engine uses one program for all its tasks, and a task keeps none.
 type Program interface {
 	// Restart is Rules.Start in the same memory. Of the Plan before it, only the strings stay as they were.
@@ -95,6 +97,8 @@ type Program interface {
 	// Take is Understands for a reply that will answer the call of the task in that slot. The program
 	// may keep what it has decoded, and use that while the task says that the reply was Taken.
 	Take(slot, call int, reply []byte) bool
+	// Prefetch adds to the burst what the program keeps for that slot.
+	Prefetch(burst *prefetch.Burst, slot int)
 	// Run takes the task from the top as far as it can go, by the rules of its own version: see pass.go. What it
 	// returns counts only if no step has had to wait.
 	Run(task *Task) Outcome

@@ -12,6 +12,7 @@ import (
 
 	"larchfield.example/unidose/internal/core/archive"
 	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/prefetch"
 )
 
 var storedRecords = flag.Uint64("stored", 2_000_000, "how many records BenchmarkArchive stores")
@@ -51,6 +52,7 @@ func BenchmarkArchive(b *testing.B) {
 	fmt.Printf("opened in %v, with a heap of %d MB\n", opening, memory.HeapAlloc/1e6)
 
 	r, random := d.Archive().Reader(archive.Records), rand.New(rand.NewPCG(1, 2))
+	var burst prefetch.Burst
 	type key struct{ Group, Name string }
 	keysAfter := func(slot uint64) (keys []key) {
 		for range 1 << 20 {
@@ -64,8 +66,9 @@ func BenchmarkArchive(b *testing.B) {
 			for i := 0; b.Loop(); i = (i + 1) % len(keys) {
 				if prefetch && i%64 == 0 {
 					for _, next := range keys[i : i+64] {
-						r.Prefetch(next.Group, next.Name)
+						r.Prefetch(&burst, next.Group, next.Name)
 					}
+					burst.Flush()
 				}
 				if _, found := r.Latest(keys[i].Group, keys[i].Name); found != there {
 					b.Fatalf("%v: found is %v (%v)", keys[i], found, r.Err())
