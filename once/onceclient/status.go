@@ -33,6 +33,17 @@ type Status struct {
 	Holdups []Holdup `json:"holdups,omitempty"`
 	// Failing is nil unless most of the tasks that ended in the last few seconds failed.
 	Failing *Failing `json:"failing,omitempty"`
+	// Demand is zero unless the token is an admin's for every tenant.
+	Demand Demand `json:"demand,omitzero"`
+}
+
+// Demand estimates the tasks a second that a replica has been sent lately, with resends and those that it refused.
+type Demand struct {
+	Rate int `json:"rate"`
+	// Busiest has the rates of the few tenants that sent most.
+	Busiest map[string]int `json:"busiest,omitempty"`
+	// Overloaded says that the replica has just had more than its cell could take.
+	Overloaded bool `json:"overloaded,omitempty"`
 }
 
 // Failing counts the tasks that have ended lately, with the reason of the latest that failed.

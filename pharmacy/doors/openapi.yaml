@@ -1136,6 +1136,16 @@ components:
             failed: {type: integer}
             ended: {type: integer}
             reason: {type: string, description: That of the latest failure.}
+        demand:
+          type: object
+          description: >-
+            An estimate of the orders a second that this replica was sent in the last five seconds, with resends and those that it refused.
+            Only an admin's token for every hospital gets it.
+          required: [rate]
+          properties:
+            rate: {type: integer}
+            busiest: {type: object, additionalProperties: {type: integer}, description: The rates of the five hospitals that sent most.}
+            overloaded: {type: boolean, description: The replica has just had more than its cell could take.}
         stalls:
           type: array
           description: The replica's latest delays of 25 ms or more, within the past minute.

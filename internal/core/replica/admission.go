@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/fair"
 )
 
 const (
@@ -18,6 +19,9 @@ const (
 	minWindow, calmWindow = 128, 256
 	// overloadWindow is as far as late commits shrink it. That sets the backlog which an overload leaves behind.
 	overloadWindow = 96
+	// For lopsidedMemory after one tenant had over a quarter of a standing queue, there is at least lopsidedRoom.
+	// The others then wait while the cell works off what that one has left, and are not refused for its delay.
+	lopsidedRoom, lopsidedMemory = 4096, 2 * time.Second
 	// targetDelay is how long a task may wait for the window, and then for its entry, beside
 	// what the disks and the network account for.
 	targetDelay   = 100 * time.Millisecond
@@ -33,7 +37,8 @@ const (
 // interval, which stays high only if the queue never empties. A pause is no overload: while nothing
 // is applied there is nothing to measure, and afterwards the delay falls as the backlog clears.
 type controller struct {
-	held []heldTask
+	// Tenants take turns at the window, and those with most held are refused first.
+	held fair.Queue[heldTask]
 	// released counts the tasks in the window. One that was proposed before cutAt can't shrink it again.
 	window, released int
 	cutAt            time.Duration
@@ -41,6 +46,7 @@ type controller struct {
 	limit, late int
 	// least is the delay of the interval which ends at ends, and previous that of the one before.
 	least, previous, ends time.Duration
+	lopsidedUntil         time.Duration
 }
 
 type heldTask struct {
@@ -50,7 +56,14 @@ type heldTask struct {
 
 // QueueLimit is how many new tasks the shell should let wait for their entry. It is below MaxTasks
 // only in an overload, and for a moment after.
-func (r *Replica) QueueLimit() int { return min(r.controller.window+r.controller.limit, MaxTasks) }
+func (r *Replica) QueueLimit() int {
+	c := &r.controller
+	room := c.limit
+	if r.now < c.lopsidedUntil {
+		room = max(room, lopsidedRoom)
+	}
+	return min(max(c.window, c.released)+room, MaxTasks) // A window that shrinks takes no room from the queue.
+}
 
 // baseDelay is what the disks and the network account for: the commit under way, and a proposal's own.
 // To refuse tasks would not shorten it. Both seem longer than they are to a loop that stalls, and
@@ -65,7 +78,7 @@ func (r *Replica) resizeWindow(madeAt time.Duration, tasks int) {
 	if delay := r.now - madeAt; delay <= targetDelay || delay-r.baseDelay() <= targetDelay {
 		if c.window < calmWindow {
 			c.window += (tasks + 1) / 2
-		} else if len(c.held) > 0 {
+		} else if c.held.Len() > 0 {
 			// It grows slowly, because most of a task's cost comes later, with its replies.
 			c.window = min(c.window+(tasks+7)/8, maxWindow)
 		}
@@ -77,27 +90,43 @@ func (r *Replica) resizeWindow(madeAt time.Duration, tasks int) {
 // fillWindow moves held tasks into the next proposal, as far as the window allows.
 func (r *Replica) fillWindow() {
 	c, window := &r.controller, r.controller.window
-	if len(c.held) > 0 && c.released >= window {
+	if c.held.Len() > 0 && c.released >= window {
 		// Slow disks make each commit longer, and it must then carry more.
 		window = max(window, int(minWindow*r.baseDelay()/targetDelay))
 	}
-	for ; len(c.held) > 0 && c.released < window; c.released++ {
-		next := c.pop()
-		r.proposer.unsent = append(r.proposer.unsent, item{request: next.task.request, task: next.task})
-		r.observeDelay(r.now - next.since)
+	moves := c.released < window
+	for c.held.Len() > 0 && c.released < window {
+		r.letIn(c.held.Pop().task)
 	}
-	if len(c.held) == 0 {
-		r.observeDelay(0)
+	if c.held.Len() == 0 || moves && r.now >= c.ends {
+		r.observeDelay()
 	}
 }
 
-func (r *Replica) observeDelay(delay time.Duration) {
-	c := &r.controller
-	if r.now >= c.ends {
+// queueTask spares a task the queue while nothing waits.
+func (r *Replica) queueTask(t *task) {
+	if c := &r.controller; c.held.Len() == 0 && c.released < c.window {
+		r.letIn(t)
+	} else {
+		c.held.Push(t.asked().Tenant, heldTask{t, r.now})
+	}
+}
+
+func (r *Replica) letIn(t *task) {
+	r.proposer.unsent = append(r.proposer.unsent, item{request: t.request, task: t})
+	r.controller.released++
+}
+
+// observeDelay goes by the task that has waited longest, since a short line is served at once however full the cell is.
+func (r *Replica) observeDelay() {
+	c, delay := &r.controller, time.Duration(0)
+	for first := range c.held.Firsts() {
+		delay = max(delay, r.now-first.since)
+	}
+	if c.least = min(c.least, delay); r.now >= c.ends {
 		r.endInterval()
 		c.least, c.ends = delay, r.now+delayInterval
 	}
-	c.least = min(c.least, delay)
 }
 
 func (r *Replica) endInterval() {
@@ -105,17 +134,27 @@ func (r *Replica) endInterval() {
 	if delay := c.least - r.baseDelay(); delay <= targetDelay {
 		c.late, c.limit = 0, min(c.limit*5/4, MaxTasks)
 	} else if c.late++; c.late > lateIntervals && c.least >= c.previous {
-		// By Little's law, a queue's delay is in proportion to its length.
-		c.limit = max(int(time.Duration(min(c.limit, 2*len(c.held)))*targetDelay/delay), minWindow)
-		for len(c.held) > c.limit {
-			r.turnAway(c.pop().task, Answer{Refusal: engine.Overloaded, Why: engine.CauseOverload})
-		}
+		r.shortenQueue(delay)
 	}
 	c.previous = c.least
 }
 
-func (c *controller) pop() heldTask {
-	first := c.held[0]
-	c.held[0], c.held = heldTask{}, c.held[1:]
-	return first
+// shortenQueue leaves half of the new limit free, as a fair.Share does, or the shell would refuse every tenant alike.
+func (r *Replica) shortenQueue(delay time.Duration) {
+	c := &r.controller
+	// By Little's law, a queue's delay is in proportion to its length.
+	c.limit = max(int(time.Duration(min(c.limit, 2*c.held.Len()))*targetDelay/delay), minWindow)
+	keep := c.limit / 2
+	if 4*c.held.Longest() > c.held.Len() {
+		c.lopsidedUntil = r.now + lopsidedMemory
+	}
+	if r.now < c.lopsidedUntil {
+		keep += min(c.held.Len()-c.held.Longest(), lopsidedRoom/2)
+	}
+	r.shed(keep, Answer{Refusal: engine.Overloaded, Why: engine.CauseOverload})
+}
+
+// shed gives that answer to all the held tasks but so many.
+func (r *Replica) shed(keep int, answer Answer) {
+	r.controller.held.Trim(keep, func(held heldTask) { r.turnAway(held.task, answer) })
 }

@@ -151,9 +151,7 @@ func (r *Replica) abandonProposals() {
 		}
 	}
 	p.sent, p.unsent = nil, nil
-	for len(r.controller.held) > 0 {
-		r.turnAway(r.controller.pop().task, Answer{Unavailable: true})
-	}
+	r.shed(0, Answer{Unavailable: true})
 }
 
 // retire stops counting an item against the limits on what may wait for its entry.

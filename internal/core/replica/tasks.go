@@ -89,7 +89,7 @@ func (r *Replica) hold(t *task) {
 			return
 		}
 	}
-	r.controller.held = append(r.controller.held, heldTask{t, r.now})
+	r.queueTask(t)
 }
 
 // turnAway ends a task that has been in no proposal.

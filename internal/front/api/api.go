@@ -28,6 +28,7 @@ type Node interface {
 	// Leaving is closed once the replica has been told to stop.
 	Leaving() <-chan struct{}
 	Status() health.Status
+	Demand() health.Demand
 	Stalls() *stall.Log
 	Vouch(by string, word replica.Word) error
 	Holdings() *wire.Holdings

@@ -45,6 +45,10 @@ func (a *api) getStatus(w http.ResponseWriter, _ *http.Request, grant access.Gra
 	if status.Failing.Failed > 0 {
 		failures = new(failing(status.Failing))
 	}
+	var demand health.Demand
+	if grant.Operates() { // It names tenants.
+		demand = a.node.Demand()
+	}
 	return writeJSON(w, http.StatusOK, struct {
 		Name      string        `json:"name"`
 		Cell      string        `json:"cell"`
@@ -65,10 +69,11 @@ func (a *api) getStatus(w http.ResponseWriter, _ *http.Request, grant access.Gra
 		Slow      string        `json:"slow,omitempty"`
 		Holdups   []holdup      `json:"holdups,omitempty"`
 		Failing   *failing      `json:"failing,omitempty"`
+		Demand    health.Demand `json:"demand,omitzero"`
 		Stalls    []stall.Stall `json:"stalls,omitempty"`
 	}{
 		a.member.Name, a.cell, a.member.Zone, status.Role, status.Serving, status.Halt, health.DescribeFence(status.Fence),
 		status.Trusted, status.DiskLoss, status.Term, status.Applied, status.InFlight, status.InDoubt, status.Incidents,
-		status.Sync.Milliseconds(), status.BackupAgeMS, status.Slow, holdups, failures, a.node.Stalls().Recent(),
+		status.Sync.Milliseconds(), status.BackupAgeMS, status.Slow, holdups, failures, demand, a.node.Stalls().Recent(),
 	})
 }

@@ -42,7 +42,7 @@ func (w *world) ask(r *replicaNode, request *replica.Request, wait time.Duration
 		if !r.up {
 			end(nil)
 		}
-		r.queued++
+		r.queued.Take(replica.Part{Request: request}.Share())
 		r.do(func() {
 			r.core.Submit(request)
 			r.after(wait, func() { r.core.Hurry(request) })

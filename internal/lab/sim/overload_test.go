@@ -67,7 +67,7 @@ func (m *market) offer(rate int, duration time.Duration) (servedRate int) {
 func (m *market) send(o *order, due time.Duration) {
 	m.offered++
 	r := m.cell.replicas[m.offered%len(m.cell.replicas)]
-	if r.up && r.queued >= r.core.QueueLimit() {
+	if r.up && r.queued.Total() >= r.core.QueueLimit() {
 		m.refused++
 		return
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/fair"
 	"larchfield.example/unidose/internal/core/replica"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/core/wire/batch"
@@ -26,7 +27,7 @@ type replicaNode struct {
 	// last is the core's status after the last flush.
 	last replica.Status
 	// queued counts the requests that have arrived, and that the core has not yet dequeued.
-	queued int
+	queued fair.Share
 	// stopped is why the core last stopped itself.
 	stopped error
 	// build is what it runs when it starts. refusedBuild says that it is down because
@@ -76,7 +77,7 @@ type replicaNode struct {
 
 func (r *replicaNode) boot() {
 	w := r.w
-	r.wrongVoteStands, r.refusedBuild, r.queued = false, false, 0
+	r.wrongVoteStands, r.refusedBuild, r.queued = false, false, fair.Share{}
 	r.machine.countedAtStart = r.counter()
 	rules := &punctualRules{Rules: r.build, node: r}
 	core, err := replica.New(replica.Config{
@@ -144,7 +145,9 @@ func (r *replicaNode) flush() {
 	if len(effects.Refused) > 0 && !r.cell.forgetful {
 		r.w.fail("%s refused an honest shim's report: %+v", r, effects.Refused[0])
 	}
-	r.queued -= len(effects.Dequeued)
+	for _, part := range effects.Dequeued {
+		r.queued.Release(part.Share())
+	}
 	for _, answer := range effects.Answers {
 		if answer.Record != nil {
 			r.checkMayAct()

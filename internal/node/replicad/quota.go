@@ -57,3 +57,10 @@ func (q *quota) update(dequeued []replica.Part, taskLimit int) {
 		share.Release(part.Share())
 	}
 }
+
+// isShort reports whether the core has taken places away, as it does in an overload and for a few seconds after.
+func (q *quota) isShort() bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.withheld > 0
+}

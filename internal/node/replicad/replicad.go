@@ -60,6 +60,7 @@ type Node struct {
 	occasion string
 
 	quota       quota
+	demand      health.DemandMeter
 	scans       *scanQueue
 	readaheads  store.Readaheads
 	askedStatus atomic.Pointer[statusReading]

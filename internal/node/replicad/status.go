@@ -61,6 +61,13 @@ func (n *Node) Standing() (replica.Status, error) {
 	return replica.Status{}, health.ErrStuck
 }
 
+// Demand says how many tasks the replica is sent, and by whom.
+func (n *Node) Demand() health.Demand {
+	demand := n.demand.Read(time.Now())
+	demand.Overloaded = n.quota.isShort()
+	return demand
+}
+
 // Stalls returns the node's account of its own delays.
 func (n *Node) Stalls() *stall.Log { return n.loop.Stalls }
 

@@ -29,6 +29,7 @@ func (p *Program) newStatusCommand() *cobra.Command {
 whenever {task}s are not getting through: a cell is halted or has no leader, it has
 to wait for slow disks, some {task}s have been waiting for longer than a call may
 take, or most of those that ended in the last seconds have failed.
+If a cell is sent too much, it says which {tenant} to move.
 With --json it also shows each replica's recent stalls.`,
 		Example: `  {name} status run
   {name} status run --json | jq -r '.[] | select(.role == "leader").name'
@@ -56,6 +57,9 @@ With --json it also shows each replica's recent stalls.`,
 		}
 		errs := []error{show(cmd.OutOrStdout(), reports)}
 		for _, cell := range d.Cells {
+			if advice := survey.AdviseMove(d, reports, cell.Name); advice != "" && !*asJSON {
+				fmt.Fprintf(cmd.OutOrStdout(), "\n%s\n", advice)
+			}
 			trouble := survey.Diagnose(p.App, reports, cell.Name)
 			if isNew, _ := layout.MayFound(d, &cell); isNew && isFenced(reports, cell.Name) {
 				trouble = fmt.Errorf(p.App.Say("cell %s is fenced, and has not been founded from this folder: if it is new, run `{name} found`"), cell.Name)
