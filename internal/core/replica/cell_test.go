@@ -54,7 +54,7 @@ func newCellPreferring(t *testing.T, preferred uint64) *cell {
 		var err error
 		c.disks[id] = enginetest.Disk{}
 		c.replicas[id], err = replica.New(replica.Config{
-			ID: id, Cell: "a", Rules: pharmacytest.Rules, Incarnation: 100 + id, Preferred: preferred,
+			ID: id, Cell: "a", Rules: pharmacytest.Rules, Incarnation: 100 + id, Preferred: func([replica.Size + 1]bool) uint64 { return preferred },
 			Settings: &wire.Settings{WindowMs: 1000, DeadlineMs: 1000, RetentionMs: 10_000, MaxInFlight: 100, CallTicks: 10},
 			Election: 400 * time.Millisecond, Silence: time.Second, KeepLogBytes: 1 << 20,
 			Logger: &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)},

@@ -12,6 +12,7 @@ import (
 type election struct {
 	leaderHeardAt time.Duration
 	campaignAt    time.Duration
+	turns         turns
 	// leaderless counts the terms that have begun since there was a leader.
 	leaderless int
 	// lastLeader is the latest that it knew of. The more often the lead has changed of late,
@@ -19,8 +20,10 @@ type election struct {
 	lastLeader     uint64
 	unsettledUntil time.Duration
 	leaving        bool
-	// preferFrom is when the preferred replica wins ties again.
-	preferFrom time.Duration
+	// The last leader has ledSince then, and wasPreferred at some time since.
+	ledSince     time.Duration
+	wasPreferred bool
+	rest         rest
 	// stopAt is the soonest that a stopping replica may end, and zero in any other.
 	stopAt time.Duration
 	// stopIndex is how far it had applied when it was told to stop.
@@ -58,20 +61,25 @@ func (r *Replica) notice(status raft.BasicStatus) {
 // postponeCampaign gives an election time to finish, and more after each that
 // didn't.
 func (r *Replica) postponeCampaign() {
-	patience := max(r.Election/4<<min(r.election.leaderless, 4), r.ballotTime())
-	r.election.campaignAt = r.now + patience + r.jitter(patience)
+	patience := max(r.Election/4<<min(r.election.leaderless, 4), r.campaignTime())
+	r.campaignIn(patience)
 }
+
+func (r *Replica) campaignIn(least time.Duration) {
+	r.election.campaignAt, r.election.turns = r.now+least+r.jitter(least), turns{}
+}
+
+// campaignTime allows for a pre-vote, and for the request of a vote to arrive. The replicas that are
+// left may be twice as far apart as the nearest majority.
+func (r *Replica) campaignTime() time.Duration { return max(r.ballotTime(), 3*r.majority.trip) }
 
 func (r *Replica) jitter(limit time.Duration) time.Duration {
 	return time.Duration(r.random.Int64N(int64(limit)))
 }
 
-// loseLeader frees this replica to vote for another, and gives it its turn to
-// campaign. Turns follow the lost leader's id, so that votes seldom split. On slow disks
-// the turns are longer, since nobody hears of a candidate until it has synced.
+// loseLeader frees this replica to vote for another, and has it wait for its turn to campaign.
 func (r *Replica) loseLeader() {
-	turn := time.Duration((r.ID + Size - r.status.Lead) % Size)
-	r.election.campaignAt = r.now + max(turn*r.heartbeatInterval()/2, (turn-1)*r.ballotTime())
+	r.election.turns = turns{after: r.status.Lead, from: r.now + r.heartbeatInterval()/8, length: max(r.heartbeatInterval()/2, r.campaignTime())}
 	_ = r.node.ForgetLeader()
 	r.notice(r.node.BasicStatus())
 }
@@ -91,9 +99,9 @@ func (r *Replica) watchLeader() {
 	if r.status.Lead != raft.None && r.silent(&r.peers[r.status.Lead], r.election.leaderHeardAt) {
 		r.loseLeader()
 	}
-	if r.status.Lead == raft.None && r.now >= r.election.campaignAt && r.trust.mayCampaign(r.log.last()) {
+	if r.status.Lead == raft.None && r.now >= r.campaignDue() && r.trust.mayCampaign(r.log.last()) {
 		// This is a pre-vote, which disturbs nobody, so it can be tried again soon.
-		r.election.campaignAt = r.now + r.heartbeatInterval() + r.jitter(r.heartbeatInterval())
+		r.campaignIn(r.heartbeatInterval())
 		_ = r.node.Campaign()
 	}
 }

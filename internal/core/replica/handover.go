@@ -21,9 +21,6 @@ const (
 	changeMemory = 30 * time.Second
 	freeChanges  = 2
 	maxDoublings = 5
-	// preferenceRest is how long the preferred replica wins no tie, after it lost the lead and
-	// stayed up. It may be slow only while it leads, and nothing shows that until it leads again.
-	preferenceRest = 5 * time.Minute
 )
 
 // A tenure is what a leader knows of how well it is placed.
@@ -57,6 +54,11 @@ func (t *tenure) mayBeBurdened() bool {
 	return t.trialUntil != 0 && farWorse(t.predecessorAs, t.costBefore)
 }
 
+// provedBurdened reports whether the predecessor only looked far worse, since this leader has done no better.
+func (t *tenure) provedBurdened(cost latency.Range) bool {
+	return farWorse(t.predecessorAs, t.costBefore) && !farWorse(t.predecessorAs, cost)
+}
+
 // A streak is when a condition became true, or zero while it is false.
 type streak time.Duration
 
@@ -81,9 +83,7 @@ func (r *Replica) noteLeader(id uint64) {
 			trialUntil: r.now + trialPeriod, predecessor: e.lastLeader, costBefore: r.cost, predecessorAs: decodeRange(former.heartbeat.Cost),
 		}
 	}
-	if e.lastLeader == r.Preferred && id != r.Preferred && r.hears(former) && !former.heartbeat.Leaving {
-		e.preferFrom = r.now + preferenceRest
-	}
+	r.noteLossOfLead(id)
 	e.lastLeader = id
 	e.unsettledUntil = min(max(e.unsettledUntil, r.now)+changeMemory, r.now+(freeChanges+maxDoublings+1)*changeMemory)
 }
@@ -102,8 +102,11 @@ func (r *Replica) weighBurden() {
 		limit := 2 * max(fall.Best, fall.Worst)
 		t.burden = t.burden.Max(rise.Min(latency.Range{Best: limit, Worst: limit}))
 	}
-	if r.now >= t.trialUntil {
-		t.trialUntil = 0
+	if r.now < t.trialUntil {
+		return
+	}
+	if t.trialUntil = 0; t.provedBurdened(r.cost) {
+		r.election.endRest(t.predecessor)
 	}
 }
 
@@ -165,20 +168,26 @@ func (r *Replica) outrun() bool {
 	return r.now-t.peersAppliedAt > 2*r.timeout()+r.ballotTime()
 }
 
-func (r *Replica) winsTies(id uint64) bool {
-	return id == r.Preferred && r.now >= r.election.preferFrom
-}
-
 // yieldsTo compares this leader's cost with a rival's. Where delays vary, chance can raise its best
 // for seconds on end, so it counts as worse only if it is so even at its quickest.
 func (r *Replica) yieldsTo(id uint64, cost latency.Range) bool {
-	return (worse(latency.Range{Best: r.leastCost}, cost) || r.winsTies(id) && !worse(cost, r.cost)) && !farWorse(cost, r.cost)
+	quickest := latency.Range{Best: r.leastCost}
+	switch {
+	case farWorse(cost, r.cost):
+		return false
+	case r.isPreferred(id):
+		return !worse(letOff(cost), r.cost)
+	case r.isPreferred(r.ID):
+		return worse(letOff(quickest), cost)
+	}
+	return worse(quickest, cost)
 }
 
-// price ranks a successor. One that wins ties is let off what worse would overlook, or the
+// price ranks a successor. One that is preferred is let off what worse would overlook, or the
 // lead would move a second time to reach it.
 func (r *Replica) price(id uint64, cost latency.Range) time.Duration {
-	if r.winsTies(id) {
+	if id == r.preferredBeside(r.ID) {
+		cost = letOff(cost)
 		return (cost.Best + cost.Worst - 2*nearMargin) * 4 / 5
 	}
 	return cost.Best + cost.Worst

@@ -179,6 +179,7 @@ func (r *Replica) heartbeat() {
 	r.watchEpochs()
 	r.measureCost()
 	r.watchCost()
+	r.watchPreference()
 	if r.leading() {
 		r.tickRaft()
 		r.informSuspects()

@@ -28,6 +28,7 @@ func (r *Replica) stepPeer(m *raftpb.Message, forThisIncarnation bool) {
 			m.Commit = nil
 		}
 	case raftpb.MsgPreVote, raftpb.MsgVote:
+		r.noteCandidate(m)
 		if !r.trust.mayVoteFor(m) {
 			return
 		}

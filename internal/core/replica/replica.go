@@ -50,8 +50,8 @@ type Config struct {
 	Build uint64
 	// Witnesses names the shims, which a cell that has just started waits to hear.
 	Witnesses []string
-	// Preferred, unless zero, is the id of the replica that should lead if none is better placed.
-	Preferred uint64
+	// Preferred, unless nil, returns the id of the replica that should lead if none is better placed. It is told which can't.
+	Preferred func(absent [Size + 1]bool) uint64
 	// Incarnation must be random, and new at every start.
 	Incarnation uint64
 	// Machine names the machine, through all of its boots.

@@ -22,6 +22,8 @@ type cell struct {
 	links    [cellSize + 1]link
 	// ready says that three replicas were heeded at the last Flush, so epochs may be opened.
 	ready bool
+	// standsByUntil is zero until a standby has found the cell serving.
+	standsByUntil time.Duration
 	// epochs counts those that the shim holds or is opening.
 	epochs int
 	// changed has the streams of whose new epoch, or lack of one, the replicas have not heard.
@@ -180,7 +182,7 @@ func (c *cell) judgeSilence() {
 
 func (c *cell) noteReadiness() {
 	was := c.ready
-	if c.ready = c.quorumOf(c.heeds); c.ready && !was {
+	if c.ready = c.quorumOf(c.heeds) && !c.defersToFirst(); c.ready && !was {
 		c.eachStream(func(*stream) {})
 	}
 }

@@ -37,6 +37,8 @@ type Config struct {
 	Incarnation [2]uint64
 	// Silence is how long replicas may say nothing before the epochs are closed.
 	Silence time.Duration
+	// Standby says that no instance has it as its first shim.
+	Standby bool
 }
 
 // Effects is what a shim asks of its shell.

@@ -9,7 +9,7 @@ import (
 
 // layOutZones returns the replica that shares its zone with the shims.
 func (s scene) layOutZones() (besideShims *replicaNode) {
-	s.world.layOutZones()
+	s.layOut(nearZones)
 	return s.cell.replicas[4]
 }
 

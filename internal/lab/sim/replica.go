@@ -82,7 +82,8 @@ func (r *replicaNode) boot() {
 	rules := &punctualRules{Rules: r.build, node: r}
 	core, err := replica.New(replica.Config{
 		ID: r.id, Cell: r.cell.name, Rules: rules, Build: r.build.id, Settings: w.setup.settings(), Placement: w.placement(), Incarnation: w.random.Uint64(),
-		Machine: r.machine.name + 1, Boot: r.bootName(), Uptime: r.counter() - r.machine.bootedAt, Witnesses: w.shimNames(), Preferred: w.setup.preferred,
+		Machine: r.machine.name + 1, Boot: r.bootName(), Uptime: r.counter() - r.machine.bootedAt, Witnesses: w.shimNames(),
+		Preferred: func([replica.Size + 1]bool) uint64 { return w.setup.preferred },
 		Instances: w.directory, Election: w.setup.election, Silence: w.setup.silence, KeepLogBytes: w.setup.keepLogBytes, Logger: newRaftLogger(r.process),
 	}, replica.Saved{
 		Head: r.disk.head, Entries: slices.Clone(r.disk.entries), Checkpoint: r.disk.checkpoint, Disk: r.disk, Marker: r.marker, Acted: r.acted, Lasting: r.disk.lasting,

@@ -38,10 +38,9 @@ type setup struct {
 	weather      weather
 	traffic      traffic
 	moving       moving
+	zones        geography
 	// crowd, unless zero, is how many times the usual tasks there are. One lane may have to serve them all.
 	crowd int
-	// zones adds a millisecond to the messages that pass between three zones.
-	zones bool
 
 	// For the storm, one of the faults strikes about every faultGap.
 	storm, faultGap time.Duration
@@ -148,7 +147,7 @@ func drawSetup(load *workload.Workload, seed uint64) setup {
 	if s.drawEngineLag(seed); s.badRepliesOnly || s.slowDisksOnly || s.slowLeaderOnly {
 		return s
 	}
-	if s.minority {
+	if s.drawDistances(seed); s.minority {
 		s.drawInstances(seed)
 		return s
 	}

@@ -58,6 +58,7 @@ func (s *shimNode) boot() {
 	}
 	config := shim.Config{
 		Name: s.name, System: s.system.name, Incarnation: [2]uint64{w.random.Uint64(), w.random.Uint64()}, Silence: w.setup.silence,
+		Standby: s != s.system.shims[0],
 	}
 	for _, c := range w.cells {
 		config.Cells = append(config.Cells, c.name)

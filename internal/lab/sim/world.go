@@ -94,9 +94,7 @@ func newWorld(seed uint64, setup setup, trace io.Writer) *world {
 		w.takeDirectory(first)
 	}
 	w.network = newNetwork(len(w.processes), setup.weather)
-	if setup.zones {
-		w.layOutZones()
-	}
+	w.layOut(setup.zones)
 	return w
 }
 

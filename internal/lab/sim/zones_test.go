@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 )
@@ -47,4 +49,39 @@ func TestFollowersDoNotWaitForTheCommitNoticeWhereAllLinksAreSlow(t *testing.T) 
 		s.wait(5 * time.Second)
 		s.expectAddedWaitBelow(15*hop, s.cell.leader())
 	})
+}
+
+func TestTheLeadersDistantZoneIsCutOffWithItsShims(t *testing.T) {
+	t.Parallel()
+	for zone, nearest := range []int{2, 2, 1} {
+		setup := defaultSetup()
+		setup.zones = geography{crossings: [3]time.Duration{15 * ms, 22 * ms, 30 * ms}, shimZones: [2]int{zone, nearest}}
+		for i := range setup.systems {
+			setup.systems[i].shims = 2
+		}
+		t.Run(fmt.Sprint(zone), func(t *testing.T) {
+			play(t, setup, func(s scene) {
+				s.wait(6 * time.Second)
+				zoneOf := s.zoneOf(setup.zones)
+				lost := slices.DeleteFunc(slices.Clone(s.processes), func(p *process) bool { in, known := zoneOf[p]; return !known || in != zone })
+				s.expect(slices.Contains(lost, s.cell.leader().process), "%s leads, away from the first shims", s.cell.leader())
+				s.expectAvoided(nil, "")
+
+				first, term := len(s.jobs), s.term()
+				for i := range 40 {
+					if s.wait(25 * ms); i == 20 {
+						defer s.isolate(lost...)()
+					}
+					o := s.order(controlledDrug)
+					o.avoids = slices.DeleteFunc(slices.Clone(s.cell.replicas), func(r *replicaNode) bool { return zoneOf[r.process] != zone })
+					s.place(o)
+				}
+				began := s.now
+				for _, o := range s.jobs[first:] {
+					s.awaitDispensed(o)
+				}
+				s.expect(s.now-began < 4500*ms && s.term() == term+1, "it took %v, and %d elections", s.now-began, s.term()-term)
+			})
+		})
+	}
 }

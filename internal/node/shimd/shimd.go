@@ -110,6 +110,7 @@ func Run(ctx context.Context, deployment *config.Deployment, name string) error 
 
 func (n *node) coreConfig(cells []config.Cell) shim.Config {
 	core := shim.Config{Name: n.name, System: n.system, Incarnation: [2]uint64{rand.Uint64(), rand.Uint64()}, Silence: n.deployment.Timing.Silence.Duration}
+	core.Standby = !slices.ContainsFunc(n.deployment.Fronted(n.name), func(s *config.System) bool { return s.Shims[0].Name == n.name })
 	for _, cell := range cells {
 		core.Cells = append(core.Cells, cell.Name)
 	}

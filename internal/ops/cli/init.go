@@ -15,6 +15,7 @@ func (p *Program) newInitCommand() *cobra.Command {
 		options layout.Options
 		outside []string
 		hosts   string
+		rate    int
 		addOwn  = func(*layout.Options) error { return nil }
 	)
 	cmd := &cobra.Command{
@@ -38,8 +39,11 @@ run, give "{name} found".`,
   {name} init run --outside {system}={system}.example:443,http,tls --standin-protocol mllp`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
+			if cmd.Flags().Changed("rate") {
+				options.Cells = layout.CellsFor(rate)
+			}
 			if options.Cells < 1 || options.BasePort < 1 {
-				return errors.New("--cells and --base-port must be at least 1")
+				return errors.New("--rate, --cells and --base-port must be at least 1")
 			}
 			for _, text := range outside {
 				system, err := layout.ParseOutside(text)
@@ -55,6 +59,9 @@ run, give "{name} found".`,
 			if options.Regions, err = p.readHosts(hosts); err != nil {
 				return err
 			}
+			if !cmd.Flags().Changed("standby") {
+				options.Standby = layout.HaveRoomForStandbys(options.Regions)
+			}
 			d, err := layout.Init(p.App, args[0], options)
 			if err != nil {
 				return err
@@ -68,6 +75,9 @@ run, give "{name} found".`,
 			if err := checkMappings(cmd, d); err != nil {
 				return err
 			}
+			if hosts != "" && !options.Standby {
+				fmt.Fprintln(cmd.ErrOrStderr(), p.App.Say("The shims have no standbys, so the loss of a shim's zone fails {task}s. They get them if hosts in two zones run shims."))
+			}
 			next := p.App.Name + " up " + args[0]
 			if hosts != "" {
 				next = fmt.Sprintf("copy %s to each host, and there: %s up BUNDLE --host HOST\nThen here, once: %[2]s found %s",
@@ -80,6 +90,7 @@ run, give "{name} found".`,
 	flags := cmd.Flags()
 	flags.IntVar(&options.BasePort, "base-port", layout.DefaultBasePort, "first port; each cell takes 100")
 	flags.IntVar(&options.Cells, "cells", 1, "number of cells of five replicas")
+	flags.IntVar(&rate, "rate", 0, fmt.Sprintf(p.App.Say("the {task}s a second at the peak, in place of --cells: one cell for each %d"), layout.CellRate))
 	if p.InitFlags != nil {
 		addOwn = p.InitFlags(flags)
 	}
@@ -92,11 +103,10 @@ run, give "{name} found".`,
 	// no journal entry covers it or says why it is off. Turn it on to rehearse that, or if stand-ins
 	// run on other machines.
 	flags.BoolVar(&options.TLS, "standin-tls", false, "reach the stand-ins over TLS")
-	// config.System.Shims says what a standby gains and when to have one, from journal/patience.md,
-	// which does not say why it is off.
-	flags.BoolVar(&options.Standby, "standby", false, "give each system a second shim, as a standby")
+	// config.System.Shims says what a standby gains, and why one machine has none, from journal/distant-zones.md.
+	flags.BoolVar(&options.Standby, "standby", false, "give each system a second shim, as a standby (default: if hosts in two zones run shims)")
 	flags.StringVar(&hosts, "hosts", "", "a `FILE` of regions, and of the hosts and zones to lay them out over")
 	flags.StringVar(&options.Data, "data", "", "put the nodes' data folders under this `PATH` (default: DIR/data)")
-	cmd.MarkFlagsMutuallyExclusive("hosts", "cells")
+	cmd.MarkFlagsMutuallyExclusive("hosts", "cells", "rate")
 	return cmd
 }

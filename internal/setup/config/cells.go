@@ -30,26 +30,6 @@ func (d *Deployment) Cell(name string) (*Cell, error) {
 	return &d.Cells[i], nil
 }
 
-// PreferredLeader returns the id of the replica that should lead the named cell, so that cells
-// which share machines lead on different ones. It is zero for a cell that shares none. The
-// choice depends only on the cells before it in the file, so a new cell moves no other's lead.
-func (d *Deployment) PreferredLeader(name string) uint64 {
-	replicas, leaders := map[string]int{}, map[string]int{}
-	for _, node := range d.Nodes("") {
-		if node.Role == RoleReplica && node.Host != "" {
-			replicas[node.Host]++
-		}
-	}
-	for _, cell := range d.Cells {
-		chosen := slices.MinFunc(cell.Replicas, func(a, b Replica) int { return leaders[a.Host] - leaders[b.Host] })
-		leaders[chosen.Host]++
-		if cell.Name == name && slices.ContainsFunc(cell.Replicas, func(r Replica) bool { return replicas[r.Host] > 1 }) {
-			return 1 + uint64(slices.IndexFunc(cell.Replicas, func(r Replica) bool { return r.Name == chosen.Name }))
-		}
-	}
-	return 0
-}
-
 // URLs returns the root of each replica's client API.
 func (c Cell) URLs() (urls []string) {
 	for _, replica := range c.Replicas {

@@ -28,7 +28,34 @@ type Region struct {
 	Tenants []string `toml:"-"`
 	// Outside lists the systems that exist already, as ParseOutside reads them.
 	Outside []string `toml:"outside"`
-	Hosts   []Host   `toml:"host"`
+	// ShimZone, if set, gets the first shim of every system. Between distant zones, a call takes about half
+	// as long if its shim is beside the leader, and the lead goes to where the shims are.
+	ShimZone string `toml:"shim_zone"`
+	Hosts    []Host `toml:"host"`
+}
+
+// shimZones returns those that have a host which runs shims.
+func (r Region) shimZones() map[string]bool {
+	zones := map[string]bool{}
+	for _, host := range r.Hosts {
+		if slices.Contains(host.Runs, config.RoleShim) {
+			zones[host.Zone] = true
+		}
+	}
+	return zones
+}
+
+// hostsForShim returns those that a system's shim may go to. The first has the index 0.
+func (r Region) hostsForShim(index int) []Host {
+	if index > 0 || r.ShimZone == "" {
+		return r.Hosts
+	}
+	return slices.DeleteFunc(slices.Clone(r.Hosts), func(h Host) bool { return h.Zone != r.ShimZone })
+}
+
+// HaveRoomForStandbys reports whether there are regions, and each has two zones that run shims.
+func HaveRoomForStandbys(regions []Region) bool {
+	return len(regions) > 0 && !slices.ContainsFunc(regions, func(r Region) bool { return len(r.shimZones()) < 2 })
 }
 
 // Host is a machine.
@@ -72,6 +99,9 @@ func checkRegions(regions []Region) error {
 	for _, region := range regions {
 		if region.Cells < 1 || region.Cells > 1<<16 || region.Name == "" && len(regions) > 1 {
 			return fmt.Errorf("region %q: needs a name, and a rate or cells = 1 or more", region.Name)
+		}
+		if region.ShimZone != "" && !region.shimZones()[region.ShimZone] {
+			return fmt.Errorf("region %q: shim_zone: no host in the zone %q runs shims", region.Name, region.ShimZone)
 		}
 		for _, tenant := range region.Tenants {
 			if err := app.CheckName("it", tenant); err != nil {
@@ -171,8 +201,8 @@ func (r roster) seatCell(cell *config.Cell, hosts []Host) error {
 }
 
 // seatSystem puts a system's shims and stand-in on hosts. Those that it shares with another instance may have theirs already.
-func (r roster) seatSystem(system *config.System, hosts []Host, hostOf map[string]Host) error {
-	pick := func(node string, role config.Role, beside []Host) (host Host, found bool) {
+func (r roster) seatSystem(system *config.System, region Region, hostOf map[string]Host) error {
+	pick := func(hosts []Host, node string, role config.Role, beside []Host) (host Host, found bool) {
 		if host, found = hostOf[node]; !found {
 			host, found = r.pick(hosts, role, beside, 1)
 			hostOf[node] = host
@@ -181,7 +211,7 @@ func (r roster) seatSystem(system *config.System, hosts []Host, hostOf map[strin
 	}
 	var seated []Host
 	for i := range system.Shims {
-		host, found := pick(system.Shims[i].Name, config.RoleShim, seated)
+		host, found := pick(region.hostsForShim(i), system.Shims[i].Name, config.RoleShim, seated)
 		if !found {
 			return fmt.Errorf("%s: no host runs shims, or none in a zone apart from the shim that this one stands by for", system.Shims[i].Name)
 		}
@@ -191,7 +221,7 @@ func (r roster) seatSystem(system *config.System, hosts []Host, hostOf map[strin
 	if system.Standin == nil {
 		return nil
 	}
-	host, found := pick(system.Standin.Name, config.RoleStandin, nil)
+	host, found := pick(region.Hosts, system.Standin.Name, config.RoleStandin, nil)
 	if !found {
 		return fmt.Errorf("%s: no host runs stand-ins, and the system is not given as outside", system.Standin.Name)
 	}

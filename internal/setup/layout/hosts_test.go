@@ -53,7 +53,7 @@ func TestEachReplicaGetsAMachineOfItsOwnIfThereAreEnough(t *testing.T) {
 }
 
 func TestCellsForARateShareFiveMachinesAndLeadOnDifferentOnes(t *testing.T) {
-	d, err := initHosts(t, strings.Replace(hostsText("east", 0, 2, 2, 1), "cells = 0", "rate = 70_000", 1))
+	d, err := initHosts(t, strings.Replace(hostsText("east", 0, 2, 2, 1), "cells = 0", fmt.Sprint("rate = ", 4*CellRate+1), 1))
 	if err != nil || len(d.Cells) != 5 {
 		t.Fatalf("%+v, %v", d, err)
 	}
@@ -66,7 +66,7 @@ func TestCellsForARateShareFiveMachinesAndLeadOnDifferentOnes(t *testing.T) {
 		if len(hosts) != config.CellSize {
 			t.Errorf("cell %s is on %v", cell.Name, hosts)
 		}
-		leading[cell.Replicas[d.PreferredLeader(cell.Name)-1].Host] = true
+		leading[cell.Replicas[d.PreferredLeader(cell.Name)([6]bool{})-1].Host] = true
 	}
 	if len(leading) != len(d.Cells) {
 		t.Errorf("five cells lead on %v", leading)
@@ -75,7 +75,7 @@ func TestCellsForARateShareFiveMachinesAndLeadOnDifferentOnes(t *testing.T) {
 
 func TestACellThatSharesNoMachinePrefersNoLeader(t *testing.T) {
 	d, err := initHosts(t, hostsText("east", 2, 4, 4, 2))
-	if err != nil || d.PreferredLeader("a") != 0 || d.PreferredLeader("b") != 0 {
+	if err != nil || d.PreferredLeader("a") != nil || d.PreferredLeader("b") != nil {
 		t.Errorf("%+v, %v", d, err)
 	}
 }
@@ -206,4 +206,57 @@ func FuzzPlacement(f *testing.F) {
 			t.Errorf("took %v", got)
 		}
 	})
+}
+
+func TestThreeCellsLeadOnThreeMachinesWhicheverTwoAreDown(t *testing.T) {
+	d, err := initHosts(t, strings.Replace(hostsText("east", 0, 2, 2, 1), "cells = 0", "rate = 130_000", 1))
+	if err != nil || len(d.Cells) != 3 {
+		t.Fatalf("%+v, %v", d, err)
+	}
+	leaders := func(down ...string) (chosen []config.Replica) {
+		for _, cell := range d.Cells {
+			var absent [config.CellSize + 1]bool
+			for i, replica := range cell.Replicas {
+				absent[i+1] = slices.Contains(down, replica.Host)
+			}
+			chosen = append(chosen, cell.Replicas[d.PreferredLeader(cell.Name)(absent)-1])
+		}
+		return chosen
+	}
+	calm := leaders()
+	if calm[0].Zone == calm[1].Zone || calm[1].Zone == calm[2].Zone || calm[0].Zone == calm[2].Zone {
+		t.Errorf("one zone has two of %v", calm)
+	}
+	for _, one := range d.Cells[0].Replicas {
+		for _, other := range d.Cells[0].Replicas {
+			taken := []string{one.Host, other.Host}
+			for i, leader := range leaders(taken...) {
+				needless := leader.Name != calm[i].Name && !slices.Contains(taken[:2], calm[i].Host)
+				if slices.Contains(taken, leader.Host) || needless {
+					t.Errorf("with %v down, %s leads on %s", taken[:2], leader.Name, leader.Host)
+				}
+				taken = append(taken, leader.Host)
+			}
+		}
+	}
+}
+
+func TestTheFirstShimsGoToTheirZoneAndTheStandbysElsewhere(t *testing.T) {
+	text := strings.ReplaceAll(hostsText("east", 1, 2, 2, 1), "['replica']", "['replica', 'shim']")
+	withZone := func(zone string) ([]Region, error) {
+		return ParseHosts(pharmacy.Definition, []byte(strings.Replace(text, "cells = 1", "cells = 1\nshim_zone = '"+zone+"'", 1)))
+	}
+	if _, err := withZone("z9"); err == nil || !strings.Contains(err.Error(), "shim_zone") {
+		t.Errorf("an unknown zone gave %v", err)
+	}
+	regions, err := withZone("z1")
+	if err != nil || !HaveRoomForStandbys(regions) {
+		t.Fatalf("%v, %v", regions, err)
+	}
+	d := mustInit(t, Options{Regions: regions, Standby: true})
+	for _, system := range d.Systems {
+		if first, standby := system.Shims[0].Host, system.Shims[1].Host; !strings.HasPrefix(first, "east1-") || strings.HasPrefix(standby, "east1-") {
+			t.Errorf("the shims of %s are on %s and %s", system.Name, first, standby)
+		}
+	}
 }

@@ -40,9 +40,9 @@ const (
 	maxMonitored = (monitorsEnd - standinOffset) / 3
 	maxSystems   = monitorsEnd - standinOffset
 
-	// cellRate is the tasks a second that one cell is given: about two thirds of what its
-	// leader's loop can do. Each cell pays for its own messages, so the fewest cells are cheapest.
-	cellRate = 15_000
+	// CellRate is the tasks a second that one cell is planned for. Each cell pays for its own
+	// messages, so the fewest cells are cheapest.
+	CellRate = 45_000
 
 	// standinSockets is enough for the peak's 330 or so calls at each system.
 	standinSockets = 512
@@ -79,7 +79,7 @@ type Options struct {
 }
 
 // CellsFor returns how many cells it takes to carry that many tasks a second.
-func CellsFor(rate int) int { return (rate + cellRate - 1) / cellRate }
+func CellsFor(rate int) int { return int(math.Ceil(float64(rate) / CellRate)) }
 
 // Init makes a deployment in dir, which may exist but must not hold one. Options
 // that are refused leave dir untouched.

@@ -57,7 +57,7 @@ func planRegion(a *app.Definition, dir string, o Options, region Region, firstCe
 		if len(o.Regions) > 1 {
 			d.Systems[i].Cells = d.CellNames()
 		}
-		if err := seats.seatSystem(&d.Systems[i], region.Hosts, hostOf); err != nil {
+		if err := seats.seatSystem(&d.Systems[i], region, hostOf); err != nil {
 			return nil, err
 		}
 	}
