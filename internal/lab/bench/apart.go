@@ -34,13 +34,13 @@ func RunApart(ctx context.Context, argv []string, name string, options Options) 
 	if err := gob.NewEncoder(&asked).Encode(job{name, options}); err != nil {
 		return nil, err
 	}
-	if row.zones {
+	if row.zones != nil {
 		err = zones.Isolate(cmd)
 	}
 	if err == nil {
 		err = cmd.Start()
 	}
-	if err != nil && row.zones {
+	if err != nil && row.zones != nil {
 		return nil, zones.Unavailable(err)
 	} else if err != nil {
 		return nil, err

@@ -50,12 +50,12 @@ func (r *run) deploy(ctx context.Context, dir string, port int) (err error) {
 	if r.standby {
 		args = append(args, "--standby")
 	}
-	if r.zones {
+	if r.zones != nil {
 		hosts, err := r.layOutZones(dir)
 		if err != nil {
 			return err
 		}
-		args = append(args, "--hosts", hosts)
+		args = append(args, "--hosts", hosts, "--skew", fmt.Sprint(r.Skew))
 	}
 	if r.slowDisks {
 		if r.disks, err = slow.WatchDisks(); err != nil {

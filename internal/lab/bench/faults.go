@@ -7,8 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"larchfield.example/unidose/internal/setup/config"
 	"larchfield.example/unidose/internal/sys/sleep"
 )
@@ -90,11 +88,7 @@ func (r *run) killZone(ctx context.Context) error {
 		if len(zone) < 2 {
 			return errors.New("the lead moved to the zone with one replica before the fault")
 		}
-		var killing errgroup.Group
-		for _, replica := range zone {
-			killing.Go(func() error { return r.cluster.Kill(replica.Name) })
-		}
-		return killing.Wait()
+		return together(zone, r.cluster.Kill)
 	})
 }
 

@@ -35,12 +35,13 @@ type row struct {
 	bursts   bool
 	standby  bool
 	settings []setting
-	// zones puts each replica on a machine of its own, and slowDisks lets syncs be delayed.
-	zones, slowDisks bool
-	front            *front
 	// cabinets, unless 0, is how many instances there are by default, each with one hospital.
 	cabinets int
 	ailments ailments
+	// zones, if set, has the machines for the nodes, and slowDisks lets syncs be delayed.
+	zones     *site
+	slowDisks bool
+	front     *front
 	// outlastsFault has the driver wait that much longer for an order. leavesOwed has it stop
 	// resending one that waits only for billing.
 	outlastsFault, leavesOwed bool
@@ -67,7 +68,7 @@ var rows = []row{
 		script: (*run).killLeader, judge: judgeFault(300),
 	}, {
 		name: "kill-zone", about: "both replicas of the leader's zone are killed at the peak", duration: 15 * time.Second,
-		script: (*run).killZone, judge: judgeFault(300),
+		script: (*run).killZone, judge: all(judgeRareWait(80), judgeFault(300)),
 	}, {
 		name: "freeze-leader", about: "the leader is frozen at the peak, and woken later", duration: 15 * time.Second,
 		script: (*run).freezeLeader, judge: judgeFault(1000),
@@ -133,35 +134,43 @@ var rows = []row{
 	},
 
 	{
-		name: "zones", about: "the peak, on three zones that are 2 ms apart", duration: 15 * time.Second, zones: true,
+		name: "zones", about: "the peak, on three zones that are 2 ms apart", duration: 15 * time.Second, zones: nearZones,
 		script: (*run).steady, judge: judgeZones,
 	}, {
-		name: "late-leader", about: "zones: the leader's packets are 20 ms late", duration: 10 * time.Second, zones: true,
+		name: "late-leader", about: "zones: the leader's packets are 20 ms late", duration: 10 * time.Second, zones: nearZones,
 		fault: fault{aim: theLeader, inflict: impair(zones.Conditions{Delay: 20 * time.Millisecond})}, judge: judgeSlowdown,
 	}, {
-		name: "late-follower", about: "zones: a follower's packets are 50 ms late", duration: 10 * time.Second, zones: true,
+		name: "late-follower", about: "zones: a follower's packets are 50 ms late", duration: 10 * time.Second, zones: nearZones,
 		fault: fault{aim: aFollower, inflict: impair(zones.Conditions{Delay: 50 * time.Millisecond})}, judge: judgeSlowdown,
 	}, {
-		name: "lossy-follower", about: "zones: 5% of a follower's packets are lost", duration: 10 * time.Second, zones: true,
+		name: "lossy-follower", about: "zones: 5% of a follower's packets are lost", duration: 10 * time.Second, zones: nearZones,
 		fault: fault{aim: aFollower, inflict: impair(zones.Conditions{LossOut: 0.05})}, judge: judgeSlowdown,
 	}, {
-		name: "silent-leader", about: "zones: no packet reaches or leaves the leader", duration: 6 * time.Second, zones: true,
+		name: "silent-leader", about: "zones: no packet reaches or leaves the leader", duration: 6 * time.Second, zones: nearZones,
 		fault: fault{aim: theLeader, inflict: impair(zones.Conditions{LossOut: 1, LossIn: 1})}, judge: judgeLongest(250),
 	}, {
-		name: "mute-leader", about: "zones: no packet leaves the leader", duration: 6 * time.Second, zones: true,
+		name: "mute-leader", about: "zones: no packet leaves the leader", duration: 6 * time.Second, zones: nearZones,
 		fault: fault{aim: theLeader, inflict: impair(zones.Conditions{LossOut: 1})}, judge: judgeLongest(250),
 	}, {
-		name: "deaf-leader", about: "zones: no packet reaches the leader", duration: 6 * time.Second, zones: true,
+		name: "deaf-leader", about: "zones: no packet reaches the leader", duration: 6 * time.Second, zones: nearZones,
 		fault: fault{aim: theLeader, inflict: impair(zones.Conditions{LossIn: 1})}, judge: judgeLongest(250),
 	}, {
-		name: "follower-returns", about: "zones: a follower is cut off for 8 s, and then catches up", duration: 8 * time.Second, zones: true,
+		name: "follower-returns", about: "zones: a follower is cut off for 8 s, and then catches up", duration: 8 * time.Second, zones: nearZones,
 		fault: fault{aim: aFollower, inflict: impair(zones.Conditions{LossOut: 1, LossIn: 1}), after: 8 * time.Second}, judge: judgeLongest(250),
 	}, {
-		name: "jitter", about: "zones: for 20 minutes, every packet is up to 30 ms late", duration: 20 * time.Minute, zones: true,
+		name: "jitter", about: "zones: for 20 minutes, every packet is up to 30 ms late", duration: 20 * time.Minute, zones: nearZones,
 		fault: fault{aim: every(func(config.Node) bool { return true }), inflict: (*run).jitter}, judge: all(judgeFailures, judgeZones),
 	}, {
-		name: "wiped-on-zones", about: "zones: the row stored", duration: 10 * time.Second, zones: true,
+		name: "wiped-on-zones", about: "zones: the row stored", duration: 10 * time.Second, zones: nearZones,
 		script: (*run).stored, judge: judgeStored,
+	},
+	distantCalm("z1"), distantCalm("z2"), distantCalm("z3"), distantCut("z1"), distantCut("z2"), distantCut("z3"),
+	{
+		name: "leaders", about: "three cells share five machines; a zone's processes are killed for 10 s, and return", duration: 10 * time.Second, zones: sharedMachines,
+		script: (*run).watchingLeaders, fault: fault{aim: firstZone, inflict: (*run).kill, calm: 8 * time.Second, after: 15 * time.Second}, judge: all(judgeFailures, showSlowdown),
+	}, {
+		name: "big-hospital", about: "at the peak, one more hospital sends twice what a cell is planned for; its 429s are not resent", duration: 6 * time.Second,
+		fault: fault{aim: every(isReplica), inflict: (*run).outgrow}, judge: judgeOutgrown,
 	},
 
 	{
@@ -263,6 +272,13 @@ func judgeZones(_ *run, result *Result) error {
 	added := result.Waits.Added
 	result.add(figure("added p50 ms", added.P50), figure("added p99 ms", added.P99), figure("added p99.9 ms", added.P999))
 	return nil
+}
+
+func judgeRareWait(limitMS float64) judge {
+	return func(_ *run, result *Result) error {
+		result.add(atMost("added p99.9 ms", result.Waits.Added.P999, limitMS))
+		return nil
+	}
 }
 
 // judgeFault needs no figure for failed orders: their added wait is infinite.

@@ -9,6 +9,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"larchfield.example/unidose/internal/setup/config"
 	"larchfield.example/unidose/internal/sys/sleep"
 )
@@ -106,9 +108,17 @@ func (r *run) freeze(ctx context.Context, targets []config.Node) error {
 }
 
 func (r *run) kill(ctx context.Context, targets []config.Node) error {
-	err := r.cluster.Kill(targets[0].Name)
+	err := together(targets, r.cluster.Kill)
 	<-ctx.Done()
-	return errors.Join(err, r.cluster.Start(targets[0].Name))
+	return errors.Join(err, together(targets, r.cluster.Start))
+}
+
+func together(nodes []config.Node, act func(name string) error) error {
+	var acting errgroup.Group
+	for _, node := range nodes {
+		acting.Go(func() error { return act(node.Name) })
+	}
+	return acting.Wait()
 }
 
 // withStandbyIdle restarts the cabinet's second shim before the fault, which leaves the work to the first.

@@ -3,56 +3,13 @@ package bench
 import (
 	"context"
 	"errors"
-	"fmt"
 	"maps"
-	"os"
-	"path/filepath"
 	"slices"
-	"strings"
 	"time"
 
 	"larchfield.example/unidose/internal/lab/zones"
 	"larchfield.example/unidose/internal/setup/config"
 )
-
-const (
-	zoneRoundTrip = 2 * time.Millisecond
-	// homeZone has the driver, the shims and the stand-ins, on the machine with this index.
-	homeZone, homeMachine = "z3", 0
-)
-
-// machineZones has the zone of the home machine, and then those of a machine for each replica.
-var machineZones = []string{homeZone, "z1", "z1", "z2", "z2", homeZone}
-
-// layOutZones makes the machines, and returns the path of a hosts file that describes them.
-func (r *run) layOutZones(dir string) (path string, err error) {
-	if r.network, err = zones.New(zoneRoundTrip, machineZones...); err != nil {
-		return "", err
-	}
-	r.closers = append(r.closers, r.network.Close)
-	var hosts strings.Builder
-	hosts.WriteString("[[region]]\ncells = 1\n")
-	for i, zone := range machineZones {
-		address, runs := zones.Address(i).String(), `"replica"`
-		if i == homeMachine {
-			address, runs = "127.0.0.1", `"shim", "standin"` // Nothing on another machine dials these.
-		}
-		fmt.Fprintf(&hosts, "[[region.host]]\nname = %q\naddress = %q\nzone = %q\nruns = [%s]\n", hostName(i), address, zone, runs)
-	}
-	path = filepath.Join(dir, "hosts.toml")
-	return path, os.WriteFile(path, []byte(hosts.String()), 0o600)
-}
-
-func hostName(machine int) string { return fmt.Sprint("m", machine) }
-
-func machineOf(node config.Node) int {
-	for i := range machineZones {
-		if node.Host == hostName(i) {
-			return i
-		}
-	}
-	return homeMachine
-}
 
 // impair is a fault in the network of each target's machine.
 func impair(conditions zones.Conditions) func(*run, context.Context, []config.Node) error {

@@ -43,9 +43,9 @@ type Conditions struct {
 
 // A Network is some machines and the router between them.
 type Network struct {
-	machines []*machine
-	crossing time.Duration
-	workers  sync.WaitGroup
+	machines  []*machine
+	roundTrip func(from, to string) time.Duration
+	workers   sync.WaitGroup
 }
 
 type machine struct {
@@ -56,10 +56,10 @@ type machine struct {
 	inbound           *queue
 }
 
-// New makes a machine in each of the zones, with that round trip between any two zones.
+// New makes a machine in each of the zones, with those round trips between two zones.
 // The first machine is the caller's own, so the process must have been started by Isolate.
-func New(roundTrip time.Duration, zones ...string) (_ *Network, err error) {
-	n := &Network{crossing: roundTrip / 2}
+func New(roundTrip func(from, to string) time.Duration, zones ...string) (_ *Network, err error) {
+	n := &Network{roundTrip: roundTrip}
 	for i, zone := range zones {
 		m := &machine{zone: zone}
 		m.conditions.Store(new(Conditions))
@@ -156,7 +156,7 @@ func (n *Network) fate(from, to *machine) (delay time.Duration, lost bool) {
 	sender := from.conditions.Load()
 	delay = sender.Delay + rand.N(sender.Jitter+1)
 	if from.zone != to.zone {
-		delay += n.crossing
+		delay += n.roundTrip(from.zone, to.zone) / 2
 	}
 	return delay, rand.Float64() < sender.LossOut || rand.Float64() < to.conditions.Load().LossIn
 }
