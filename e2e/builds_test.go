@@ -14,20 +14,33 @@ import (
 // buildStricter makes a binary whose daily limits are one lower. As far as any version
 // number can tell, it is the same as the usual one.
 var buildStricter = sync.OnceValues(func() (string, error) {
-	const rules, limit = "../pharmacy/rules.go", "dailyTotal > drug.MaxDaily"
+	const limit = "dailyTotal > drug.MaxDaily"
+	return buildEdited("stricter", "package pharmacy", map[string]string{limit: limit + "-1"})
+})
+
+// buildEdited makes a binary whose pharmacy has one more file, and those replacements in its rules.
+func buildEdited(name, added string, edits map[string]string) (string, error) {
+	const rules = "../pharmacy/rules.go"
 	source, err := os.ReadFile(rules)
-	if err != nil || !strings.Contains(string(source), limit) {
-		return "", errors.Join(err, errors.New("the rules no longer have "+limit))
+	edited := string(source)
+	for old, replacement := range edits {
+		if !strings.Contains(edited, old) {
+			return "", errors.Join(err, errors.New("the rules no longer have "+old))
+		}
+		edited = strings.Replace(edited, old, replacement, 1)
 	}
-	edited, overlay := filepath.Join(binaryDir, "stricter.go"), filepath.Join(binaryDir, "stricter.json")
-	replace, err := json.Marshal(map[string]any{"Replace": map[string]string{rules: edited}})
-	err = errors.Join(err, os.WriteFile(overlay, replace, 0o600),
-		os.WriteFile(edited, []byte(strings.Replace(string(source), limit, limit+"-1", 1)), 0o600))
+	write := func(suffix, text string) string {
+		path := filepath.Join(binaryDir, name+suffix)
+		err = errors.Join(err, os.WriteFile(path, []byte(text), 0o600))
+		return path
+	}
+	replace, _ := json.Marshal(map[string]any{"Replace": map[string]string{rules: write(".go", edited), "../pharmacy/added.go": write("-added.go", added)}})
+	overlay := write(".json", string(replace))
 	if err != nil {
 		return "", err
 	}
-	return buildAs("stricter", "-overlay", overlay)
-})
+	return buildAs(name, "-overlay", overlay)
+}
 
 var buildSameRules = sync.OnceValues(func() (string, error) { return buildAs("same-rules", "-ldflags=-s") })
 

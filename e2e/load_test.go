@@ -25,10 +25,15 @@ type play struct {
 // play starts traffic, and returns once some of it has been acknowledged.
 func (c *cell) play() *play {
 	c.t.Helper()
+	return c.playAt(rate)
+}
+
+func (c *cell) playAt(rate float64) *play {
+	c.t.Helper()
 	number := len(c.histories) + 1
 	traffic := load.Traffic{
 		Seed: uint64(number), IDPrefix: fmt.Sprint("load", number),
-		Rate: rate, Duration: time.Hour, Skew: 1, FirstHospital: 1, Hospitals: 10,
+		Rate: rate, Duration: time.Hour, Skew: 1, FirstHospital: 1, Hospitals: max(10, int(rate)/20),
 	}
 	connection, err := load.Connect(c.deployment, 1)
 	must(c.t, err)

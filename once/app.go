@@ -44,7 +44,7 @@ type App[R any] struct {
 	// OldestVersion is that of the oldest rules that the application still has. A cell that needs older ones refuses the build.
 	OldestVersion int
 	// Earlier is given a copy of the App for each older version. It puts back the fields that were different
-	// then and that can't ask for a task's version, such as Check, Same, Stamp, Done and Overridable.
+	// then and that can't ask for a task's version, such as Check, Parse, Stamp, Overridable and Recovery.
 	Earlier func(app *App[R], version int)
 
 	// Check refuses a request before it is admitted. The client is shown the error, and a
@@ -136,7 +136,7 @@ func (a *App[R]) rules(recordFields []string) *rules[R] {
 			break
 		}
 		spec := call.spec()
-		spec.Follows = a.Recovery.Follows[spec.Name]
+		spec.Follows = a.callBefore(spec.Name)
 		if _, twice := engine.FindCall(r, spec.Name); twice {
 			panic("once: two calls are named " + spec.Name + `; to call one system twice, use names such as "` + engine.SystemOf(spec.Name) + `.second"`)
 		}

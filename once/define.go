@@ -37,11 +37,20 @@ func (a *App[R]) Definition() *app.Definition {
 		mustBeName(word)
 	}
 	all := a.allRules(a.recordFields(words))
-	rules := all[len(all)-1]
+	versions := make([]*app.Definition, len(all))
+	for i, rules := range all {
+		if versions[i] = rules.App.define(words, rules); len(all) > 1 {
+			versions[i].Versions = versions
+		}
+	}
+	return versions[len(all)-1]
+}
+
+func (a *App[R]) define(words app.Words, rules *rules[R]) *app.Definition {
 	return &app.Definition{
 		Name: a.Name, Words: words, Rules: rules, Done: rules.done, Deferred: cmp.Or(a.Deferred, "its last calls are deferred"),
 		Parse: a.parser(words), Same: rules.same, Show: a.show, Subject: a.subject, Overridable: a.Overridable,
-		Doors: a.openDoors, Phrases: a.Phrases, OpenAPI: a.OpenAPI, Console: a.Console,
+		Doors: rules.openDoors, Phrases: a.Phrases, OpenAPI: a.OpenAPI, Console: a.Console,
 		Standins: a.standins(), Openers: a.openers(), Recovery: a.recovery(), Shape: a.shapeOf, Config: a.Config.definition(),
 	}
 }

@@ -162,7 +162,7 @@ func (s *Server[R]) OpenTCP(door TCPDoor) {
 	if l := door.Limits; door.Attend == nil || min(l.Strangers, l.StrangerBytes, l.MemberBytes) <= 0 || min(l.Grace, l.Patience) <= 0 {
 		panic("once: the door " + door.Name + " needs Attend, and all of its Limits")
 	}
-	if !slices.ContainsFunc(s.app.Config.Ports, func(port Port) bool { return port.Key == door.Port }) {
+	if !slices.ContainsFunc(s.rules.Config.Ports, func(port Port) bool { return port.Key == door.Port }) {
 		panic("once: the port of the door " + door.Name + " is not in App.Config")
 	}
 	s.host.TCPDoors = append(s.host.TCPDoors, host.TCPDoor{

@@ -4,5 +4,5 @@ import "larchfield.example/unidose/internal/core/record"
 
 // RecordOf returns a stored record as the application's doors get it.
 func RecordOf[R any](app App[R], stored []byte) (*Record[R], error) {
-	return (&Server[R]{app: &app}).typed(record.Decode(app.Definition(), stored))
+	return (&Server[R]{}).typed(record.Decode(app.Definition(), stored))
 }

@@ -22,8 +22,8 @@ import (
 // Each of those checks the client's [Grant], and tells the trail of who did what, so a door
 // can forget neither. They are safe for concurrent use.
 type Server[R any] struct {
-	app  *App[R]
-	host *host.Host
+	rules *rules[R]
+	host  *host.Host
 }
 
 // Grant is what one client's token allows. Its field Name names the holder. Only the
@@ -112,7 +112,7 @@ func (s *Server[R]) Submit(ctx context.Context, grant Grant, tenant, id string, 
 	if err := s.MaySubmit(grant, tenant); err != nil {
 		return nil, err
 	}
-	stored, refusal := s.app.store(&request)
+	stored, refusal := s.rules.at(s.host.Service.Version()).store(&request)
 	if err := s.host.Service.UnlessResent(ctx, grant, tenant, id, stored, refusal); err != nil {
 		return nil, err
 	}
@@ -198,13 +198,13 @@ func (s *Server[R]) ReasonOf(err error) string { return s.host.Service.ReasonOf(
 // tenant or a task: 1 to 64 of A-Z a-z 0-9 . _ - and not dots alone.
 func CheckName(field, value string) error { return app.CheckName(field, value) }
 
-func (a *App[R]) openDoors(replica any) error {
-	server := &Server[R]{a, replica.(*host.Host)}
-	for _, table := range a.Readable {
+func (r *rules[R]) openDoors(replica any) error {
+	server := &Server[R]{r, replica.(*host.Host)}
+	for _, table := range r.Readable {
 		server.expose(table)
 	}
-	if a.Doors == nil {
+	if r.Doors == nil {
 		return nil
 	}
-	return a.Doors(server)
+	return r.Doors(server)
 }

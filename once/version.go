@@ -67,6 +67,17 @@ func (a *App[R]) asOf(version int) *App[R] {
 	return &earlier
 }
 
+// callBefore returns the call that Recovery.Follows puts before another, and passes over those of later versions.
+func (a *App[R]) callBefore(name string) string {
+	for range a.Calls {
+		name = a.Recovery.Follows[name]
+		if !slices.ContainsFunc(a.Calls, func(call AnyCall) bool { return call.Name() == name && call.since() > a.Version }) {
+			return name
+		}
+	}
+	return ""
+}
+
 // An edition places the rules of one version among the others.
 type edition[R any] struct {
 	versions *wire.Versions

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/engine/enginetest"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/once"
 )
@@ -101,6 +102,19 @@ func TestANewBuildWritesWhatTheOldOneWouldUntilTheRaise(t *testing.T) {
 		if !bytes.Equal(old.saved, mixed.saved) || !maps.EqualFunc(old.disk, mixed.disk, bytes.Equal) {
 			t.Fatalf("the disks differ after step %d", i)
 		}
+	}
+}
+
+func TestANewBuildOnABlankDiskReplaysTheFoundingAsTheOldOneDid(t *testing.T) {
+	var saved [2][]byte
+	for newest := range saved {
+		app := versioned(0, newest)
+		c := &cell[transfer]{t: t, rules: app.Definition().Rules, disk: enginetest.Disk{}}
+		c.apply(&wire.Entry{Settings: &wire.Settings{}, FirstVersion: &wire.CellVersion{}})
+		saved[newest] = c.saved
+	}
+	if !bytes.Equal(saved[0], saved[1]) {
+		t.Error("their checkpoints differ")
 	}
 }
 

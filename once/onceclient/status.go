@@ -34,7 +34,8 @@ type Status struct {
 	// Failing is nil unless most of the tasks that ended in the last few seconds failed.
 	Failing *Failing `json:"failing,omitempty"`
 	// Demand is zero unless the token is an admin's for every tenant.
-	Demand Demand `json:"demand,omitzero"`
+	Demand   Demand   `json:"demand,omitzero"`
+	Versions Versions `json:"versions"`
 }
 
 // Demand estimates the tasks a second that a replica has been sent lately, with resends and those that it refused.

@@ -1111,6 +1111,15 @@ components:
         in_doubt: {type: integer}
         incidents: {type: integer, description: The open ones.}
         backup_age_ms: {type: integer, format: int64, description: "How far the cell's newest backup is behind it. Absent if it has none."}
+        versions:
+          type: object
+          description: Each version has the whole numbers `rules` and `library`, and each range an `oldest` and a `newest` version.
+          properties:
+            cell: {type: object, description: The version that the cell goes by.}
+            oldest_in_use: {type: integer, description: "The oldest rules under which an order has yet to end, or else the cell's."}
+            own: {type: object, description: The range that this replica's build has.}
+            shims: {type: object, description: "The range of each shim that it is in touch with, by name."}
+            awaited_system: {type: string, description: "A system that a newer version calls, and that no shim is ready to reach."}
         sync_ms: {type: integer, description: How long a write of the replica's log now takes.}
         slow:
           type: string

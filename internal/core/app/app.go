@@ -29,6 +29,9 @@ type Definition struct {
 	// Shape takes a call's index in the rules.
 	Shape func(call int) CallShape
 
+	// Versions has the definition of each version of the rules, oldest first, if there are several. See At.
+	Versions []*Definition
+
 	// Parse turns the JSON body of a request into what the rules store. An error that
 	// is the client's fault is a *FieldError. If a request comes with it, another build may
 	// have admitted that request, so the error stands only if it is not a resend.
@@ -66,6 +69,14 @@ func (d *Definition) Systems() (names []string) {
 		}
 	}
 	return names
+}
+
+// At returns the application as it was at that version of its rules, or at the nearest that it has.
+func (d *Definition) At(version uint32) *Definition {
+	if len(d.Versions) == 0 || version == d.Rules.Version() {
+		return d
+	}
+	return d.Versions[d.Rules.At(version).Version()-d.Versions[0].Rules.Version()]
 }
 
 // Deferrable returns the systems whose calls may be deferred, unless the configuration says otherwise.

@@ -23,8 +23,8 @@ import (
 // ErrLacksVersion means that a build can't decide for its cell. It has changed nothing.
 var ErrLacksVersion = errors.New("this build lacks a version that the cell needs")
 
-// RaiseAgain ends the reason of a raise that was declined only because of its nodes.
-const RaiseAgain = "not every node is in touch with the leader and has that version"
+// RaiseAgain ends the reason of a raise that was declined only for the moment.
+const RaiseAgain = "run upgrade again"
 
 // Version returns the cell's. It may be kept, and must not be changed.
 func (e *Engine) Version() *wire.CellVersion { return e.state.Version }
@@ -99,6 +99,7 @@ func (e *Engine) canResume(task *wire.Task) bool {
 func (e *Engine) takeVersions(entry *wire.Entry) {
 	if e.state.Settings == nil && entry.Settings != nil {
 		e.changeVersion(cmp.Or(entry.FirstVersion, &wire.CellVersion{}))
+		e.retired = nil // Until now it had the systems of this build's newest version.
 	}
 	e.commonVersion = entry.CommonVersion
 }
@@ -107,12 +108,12 @@ func (e *Engine) takeVersions(entry *wire.Entry) {
 // decide it alike, and one that lacks the version stops. It takes effect as the entry ends.
 func (e *Engine) raiseVersion(raise *wire.Raise) error {
 	switch current := e.state.Version; {
-	case e.raising != nil, current.Covers(raise.To):
-		return errors.New("the cell has been raised already")
 	case !raise.To.Covers(current):
 		return errors.New("a version is never lowered, and the cell is at " + current.Text())
+	case e.raising != nil, current.Covers(raise.To):
+		return errors.New("the cell has been raised meanwhile: " + RaiseAgain)
 	case !e.commonVersion.Covers(raise.To):
-		return errors.New("the cell can't go to " + raise.To.Text() + ": " + RaiseAgain)
+		return errors.New("not every node is in touch with the leader and has " + raise.To.Text() + ": " + RaiseAgain)
 	}
 	if err := e.listNewSystems(raise); err != nil {
 		return err
@@ -126,12 +127,14 @@ func (e *Engine) listNewSystems(raise *wire.Raise) error {
 	if !e.rules.Versions().Has(raise.To) {
 		return nil // It stops in any case.
 	}
-	added := &wire.Instances{List: slices.DeleteFunc(raise.Instances.GetList(), func(in *wire.Instance) bool { return e.system(in.System) != nil })}
+	rules := e.rules.At(raise.To.GetRules())
+	added := CalledBy(rules, raise.Instances)
+	added.List = slices.DeleteFunc(added.List, func(in *wire.Instance) bool { return e.system(in.System) != nil })
 	if raise.Instances = added; len(added.List) == 0 {
 		return nil
 	}
 	trial := &Engine{table: e.table, state: e.state, directory: &directory{}}
-	for i, name := range Systems(e.rules.At(raise.To.GetRules())) {
+	for i, name := range Systems(rules) {
 		trial.systems = append(trial.systems, &system{name: name, index: i})
 	}
 	if _, err := trial.checkedDirectory(added); err != nil {
@@ -141,9 +144,25 @@ func (e *Engine) listNewSystems(raise *wire.Raise) error {
 	if err := all.UnmarshalVT(e.table.get(directoryKey)); err != nil {
 		return err
 	}
-	all.List = slices.DeleteFunc(all.List, func(in *wire.Instance) bool { return e.system(in.System) == nil })
-	e.table.set(directoryKey, wire.Marshal(&wire.Instances{List: append(all.List, added.List...)}))
+	e.table.set(directoryKey, wire.Marshal(&wire.Instances{List: append(CalledBy(e.rules, all).List, added.List...)}))
 	return nil
+}
+
+// FirstToCall returns the version of the rules in which a system is new, or zero if the build has none without it.
+func FirstToCall(rules Rules, system string) uint32 {
+	versions := rules.Versions()
+	for version := versions.GetNewest().GetRules(); version > versions.GetOldest().GetRules(); version-- {
+		if !slices.Contains(Systems(rules.At(version-1)), system) {
+			return version
+		}
+	}
+	return 0
+}
+
+// CalledBy leaves out the instances of the systems that only a later version calls. A configuration lists those before the raise.
+func CalledBy(rules Rules, all *wire.Instances) *wire.Instances {
+	called := Systems(rules)
+	return &wire.Instances{List: slices.DeleteFunc(slices.Clone(all.GetList()), func(in *wire.Instance) bool { return !slices.Contains(called, in.System) })}
 }
 
 // finishRaise comes last in an entry.

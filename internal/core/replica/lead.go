@@ -113,7 +113,7 @@ func (r *Replica) lead() {
 	for ; taken < len(l.queue) && bytes < maxEntryBytes; taken++ {
 		bytes += l.queue[taken].SizeVT()
 	}
-	entry.Proposals = l.queue[:taken]
+	entry.Proposals, entry.CommonVersion = l.queue[:taken], r.commonVersion()
 	if !r.append(entry) {
 		return
 	}

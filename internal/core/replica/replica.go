@@ -48,7 +48,7 @@ type Config struct {
 	Placement    *wire.Placement
 	// Build identifies the executable, and so the rules. See build.go.
 	Build uint64
-	// Witnesses names the shims, which a cell that has just started waits to hear.
+	// Witnesses names the shims, which a cell that has just started waits to hear, and a raise too. It may be replaced at any time.
 	Witnesses []string
 	// Preferred, unless nil, returns the id of the replica that should lead if none is better placed. It is told which can't.
 	Preferred func(absent [Size + 1]bool) uint64

@@ -16,6 +16,8 @@ type shimLink struct {
 	// incarnation sent the message that came at heardAt, and clockMS is what its clock said then.
 	incarnation uint64
 	clockMS     int64
+	// versions are those of that incarnation, or nil until it has said.
+	versions *wire.Versions
 	// able says that it could hold an epoch. gaps has its silences, and trips the round trips to it.
 	able  bool
 	gaps  latency.Peak
@@ -53,8 +55,11 @@ func (r *Replica) FromShim(name, system string, message *wire.FromShim) {
 		link.trips.Add(trip)
 	}
 	if link.incarnation != message.Incarnation || link.byInstance == nil {
-		link.incarnation = message.Incarnation
+		link.incarnation, link.versions = message.Incarnation, nil
 		link.streams = streams{byInstance: map[uint64]*stream{}, teller: wire.NewTeller(message.Incarnation + uint64(r.clockUS))}
+	}
+	if message.Versions != nil {
+		link.versions = message.Versions
 	}
 	if link.hear(message) {
 		r.epochs.settled = false
@@ -108,8 +113,12 @@ func (r *Replica) vote(heartbeat bool) {
 			all = link.teller.OwesAll()
 			serial = link.teller.Tell(all || len(streams) > 0)
 		}
+		var version *wire.CellVersion
+		if heartbeat || all {
+			version = r.view.version
+		}
 		r.effects.Shims = append(r.effects.Shims, ToShim{link.name, &wire.ToShim{
-			Leading: news.leading, Term: r.status.GetTerm(),
+			Leading: news.leading, Term: r.status.GetTerm(), Version: version,
 			All: all, News: serial, WantsAll: heartbeat && link.listener.Lacks(),
 			Streams: streams, ForIncarnation: link.incarnation, TimeLeadMs: r.timeLeadMS(link),
 			Committed: link.committed, Unplaced: link.unplaced, Relays: relays,

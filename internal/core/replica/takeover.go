@@ -85,7 +85,7 @@ func (r *Replica) takeoverEntry(abandoned, next uint64) *wire.Entry {
 	for _, peer := range r.others() {
 		possible = possible && peer.heartbeat.Build != abandoned
 	}
-	if !r.leader.mayTakeOver.lasts(possible, r.now, r.Election) {
+	if !r.leader.mayTakeOver.lasts(possible && !r.lacksPendingVersion(), r.now, r.Election) {
 		return nil
 	}
 	r.leader.mayTakeOver = 0

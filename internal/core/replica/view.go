@@ -19,6 +19,7 @@ type view struct {
 	halt        string
 	fence       *wire.Fence
 	tokens      *wire.Tokens
+	version     *wire.CellVersion
 
 	hasSettings, hasPlacement, replaying, inRollCall bool
 }
@@ -27,7 +28,7 @@ func (r *Replica) viewEngine() {
 	e := r.engine
 	r.view = view{
 		ancestry: e.Ancestry(), digest: e.Digest(), ticks: e.Ticks(), position: e.LastPosition(), nowMS: e.NowMS(), dial: e.Dial(r.ID, r.Boot),
-		inFlight: e.InFlight(), halt: e.Halt(), fence: e.Fence(), tokens: e.Tokens(),
+		inFlight: e.InFlight(), halt: e.Halt(), fence: e.Fence(), tokens: e.Tokens(), version: e.Version(),
 		hasSettings: e.Settings() != nil, hasPlacement: e.Founding() != nil, replaying: e.Replaying(), inRollCall: e.InRollCall(),
 	}
 	for i := range r.view.wrongClocks {

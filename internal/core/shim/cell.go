@@ -24,6 +24,8 @@ type cell struct {
 	ready bool
 	// standsByUntil is zero until a standby has found the cell serving.
 	standsByUntil time.Duration
+	// beyond has the replicas that are at a version which the shim lacks.
+	beyond replicaSet
 	// epochs counts those that the shim holds or is opening.
 	epochs int
 	// changed has the streams of whose new epoch, or lack of one, the replicas have not heard.
@@ -90,6 +92,7 @@ func (s *Shim) FromReplica(cellIndex int, id uint64, message *wire.ToShim) {
 		takesReports: message.TakesReports, patience: min(time.Duration(message.PatienceMs)*time.Millisecond, maxPatience),
 	}
 	link.echo.Hear(message.StampUs, s.now)
+	c.hearVersion(id, message.Version)
 	if message.WantsAll {
 		link.teller.Asked()
 	}
@@ -106,7 +109,7 @@ func (s *Shim) FromReplica(cellIndex int, id uint64, message *wire.ToShim) {
 	if message.All {
 		c.eachStream(func(st *stream) {
 			st.offeredBy.set(id, false)
-			st.withdrawnBy.set(id, true)
+			st.withdrawnBy.set(id, message.Version.GetRules() >= s.Since) // Until then it stays connected, to show that it is able.
 		})
 	}
 	for _, said := range message.Streams {

@@ -81,6 +81,7 @@ func (c *cell) report(heartbeat bool) {
 		if c.tellHolds(id, message); heartbeat {
 			// Were each report to ask for all, a long list would come as often until the first had arrived.
 			message.EchoUs, message.WantsAll = c.links[id].echo.Take(s.now), c.links[id].listener.Lacks()
+			message.Versions = s.Versions
 		}
 		if id == o.to {
 			for _, sent := range o.sent[from:] {

@@ -33,6 +33,9 @@ const (
 type Config struct {
 	Name, System string
 	Cells        []string
+	// Versions are those that its build has. Since is the first version of the rules to call its system.
+	Versions *wire.Versions
+	Since    uint32
 	// Incarnation must be random, and new at every start.
 	Incarnation [2]uint64
 	// Silence is how long replicas may say nothing before the epochs are closed.
@@ -108,6 +111,7 @@ type Shim struct {
 	// agreed has the calls of the Batch that is being made.
 	agreed  []batch.Vote
 	leaving bool
+	lacked  *wire.CellVersion
 	// unserved has what an earlier incarnation saw of cells that the configuration now lacks. One may come back.
 	unserved []*wire.Testimony
 	// journaled says that the journal is not empty.

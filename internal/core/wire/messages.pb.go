@@ -279,8 +279,9 @@ type Heartbeat struct {
 	// The sender holds a charter that is not yet spent. See replica/charter.go.
 	Chartered bool `protobuf:"varint,300,opt,name=chartered,proto3" json:"chartered,omitempty"`
 	// How far the sender has applied.
-	Point *Point `protobuf:"bytes,51,opt,name=point,proto3" json:"point,omitempty"`
-	Build uint64 `protobuf:"fixed64,25,opt,name=build,proto3" json:"build,omitempty"`
+	Point    *Point    `protobuf:"bytes,51,opt,name=point,proto3" json:"point,omitempty"`
+	Build    uint64    `protobuf:"fixed64,25,opt,name=build,proto3" json:"build,omitempty"`
+	Versions *Versions `protobuf:"bytes,650,opt,name=versions,proto3" json:"versions,omitempty"`
 	// The sender has finished leaving, and its process is about to end.
 	Stopping bool `protobuf:"varint,26,opt,name=stopping,proto3" json:"stopping,omitempty"`
 	// The sender's ports are holding back a flood, so its next heartbeats may be late.
@@ -552,6 +553,13 @@ func (x *Heartbeat) GetBuild() uint64 {
 		return x.Build
 	}
 	return 0
+}
+
+func (x *Heartbeat) GetVersions() *Versions {
+	if x != nil {
+		return x.Versions
+	}
+	return nil
 }
 
 func (x *Heartbeat) GetStopping() bool {
@@ -911,7 +919,9 @@ type ToShim struct {
 	// The replica serves, and has heard from this shim lately.
 	TakesReports bool `protobuf:"varint,61,opt,name=takes_reports,json=takesReports,proto3" json:"takes_reports,omitempty"`
 	// When this was sent, if it is a heartbeat. See package latency.
-	StampUs       int64 `protobuf:"varint,70,opt,name=stamp_us,json=stampUs,proto3" json:"stamp_us,omitempty"`
+	StampUs int64 `protobuf:"varint,70,opt,name=stamp_us,json=stampUs,proto3" json:"stamp_us,omitempty"`
+	// The cell's, if this is a heartbeat or has all the streams.
+	Version       *CellVersion `protobuf:"bytes,650,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1114,6 +1124,13 @@ func (x *ToShim) GetStampUs() int64 {
 	return 0
 }
 
+func (x *ToShim) GetVersion() *CellVersion {
+	if x != nil {
+		return x.Version
+	}
+	return nil
+}
+
 // Stream is the latest epoch of one instance of the shim's system, as far as a replica has applied.
 type Stream struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1290,6 +1307,8 @@ type FromShim struct {
 	Able bool `protobuf:"varint,20,opt,name=able,proto3" json:"able,omitempty"`
 	// An echo of the receiver's stamp, if this is a heartbeat.
 	EchoUs int64 `protobuf:"varint,70,opt,name=echo_us,json=echoUs,proto3" json:"echo_us,omitempty"`
+	// Those that the shim has, if this is a heartbeat.
+	Versions *Versions `protobuf:"bytes,650,opt,name=versions,proto3" json:"versions,omitempty"`
 	// The shim's monotonic clock.
 	ClockMs       int64 `protobuf:"varint,180,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1387,6 +1406,13 @@ func (x *FromShim) GetEchoUs() int64 {
 		return x.EchoUs
 	}
 	return 0
+}
+
+func (x *FromShim) GetVersions() *Versions {
+	if x != nil {
+		return x.Versions
+	}
+	return nil
 }
 
 func (x *FromShim) GetClockMs() int64 {
@@ -1691,7 +1717,7 @@ var File_messages_proto protoreflect.FileDescriptor
 
 const file_messages_proto_rawDesc = "" +
 	"\n" +
-	"\x0emessages.proto\x12\aunidose\x1a\tlog.proto\x1a\rwitness.proto\"\x95\x03\n" +
+	"\x0emessages.proto\x12\aunidose\x1a\tlog.proto\x1a\rversion.proto\x1a\rwitness.proto\"\x95\x03\n" +
 	"\vPeerMessage\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12'\n" +
 	"\x0ffor_incarnation\x18\x02 \x01(\x06R\x0eforIncarnation\x12\x12\n" +
@@ -1708,7 +1734,7 @@ const file_messages_proto_rawDesc = "" +
 	"\x06Synced\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x19\n" +
-	"\bheard_us\x18\x03 \x01(\x03R\aheardUs\"\xa6\t\n" +
+	"\bheard_us\x18\x03 \x01(\x03R\aheardUs\"\xd6\t\n" +
 	"\tHeartbeat\x12\x19\n" +
 	"\bclock_ms\x18\x01 \x01(\x03R\aclockMs\x12\x12\n" +
 	"\x04boot\x18( \x01(\x06R\x04boot\x12\x1b\n" +
@@ -1744,7 +1770,8 @@ const file_messages_proto_rawDesc = "" +
 	"\x06joined\x182 \x01(\bR\x06joined\x12\x1d\n" +
 	"\tchartered\x18\xac\x02 \x01(\bR\tchartered\x12$\n" +
 	"\x05point\x183 \x01(\v2\x0e.unidose.PointR\x05point\x12\x14\n" +
-	"\x05build\x18\x19 \x01(\x06R\x05build\x12\x1a\n" +
+	"\x05build\x18\x19 \x01(\x06R\x05build\x12.\n" +
+	"\bversions\x18\x8a\x05 \x01(\v2\x11.unidose.VersionsR\bversions\x12\x1a\n" +
 	"\bstopping\x18\x1a \x01(\bR\bstopping\x12\x18\n" +
 	"\aflooded\x18@ \x01(\bR\aflooded\x12&\n" +
 	"\x05acted\x18\x82\x01 \x01(\v2\x0f.unidose.DigestR\x05acted\x12&\n" +
@@ -1768,7 +1795,7 @@ const file_messages_proto_rawDesc = "" +
 	"\x05bytes\x18\x03 \x01(\x04R\x05bytes\"<\n" +
 	"\x04Loan\x12\x1a\n" +
 	"\bcontents\x18\x01 \x01(\fR\bcontents\x12\x18\n" +
-	"\aserving\x18\x02 \x01(\bR\aserving\"\xd0\x05\n" +
+	"\aserving\x18\x02 \x01(\bR\aserving\"\x81\x06\n" +
 	"\x06ToShim\x12\x18\n" +
 	"\aleading\x18\x01 \x01(\bR\aleading\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12)\n" +
@@ -1797,7 +1824,8 @@ const file_messages_proto_rawDesc = "" +
 	"\troll_call\x187 \x01(\x06R\brollCall\x12&\n" +
 	"\x06relays\x18< \x03(\v2\x0e.unidose.RelayR\x06relays\x12#\n" +
 	"\rtakes_reports\x18= \x01(\bR\ftakesReports\x12\x19\n" +
-	"\bstamp_us\x18F \x01(\x03R\astampUsJ\x04\b\x03\x10\tJ\x06\b\x8f\x01\x10\x90\x01\"\xc2\x01\n" +
+	"\bstamp_us\x18F \x01(\x03R\astampUs\x12/\n" +
+	"\aversion\x18\x8a\x05 \x01(\v2\x14.unidose.CellVersionR\aversionJ\x04\b\x03\x10\tJ\x06\b\x8f\x01\x10\x90\x01\"\xc2\x01\n" +
 	"\x06Stream\x12\x1a\n" +
 	"\binstance\x18\x01 \x01(\x04R\binstance\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
@@ -1809,7 +1837,7 @@ const file_messages_proto_rawDesc = "" +
 	"\twithdrawn\x18\b \x01(\bR\twithdrawn\"A\n" +
 	"\x05Relay\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12$\n" +
-	"\x05reply\x18\x02 \x01(\v2\x0e.unidose.ReplyR\x05reply\"\xb1\x02\n" +
+	"\x05reply\x18\x02 \x01(\v2\x0e.unidose.ReplyR\x05reply\"\xe1\x02\n" +
 	"\bFromShim\x12 \n" +
 	"\vincarnation\x18\x05 \x01(\x06R\vincarnation\x12#\n" +
 	"\x05holds\x18\x06 \x03(\v2\r.unidose.HoldR\x05holds\x12\x12\n" +
@@ -1819,7 +1847,8 @@ const file_messages_proto_rawDesc = "" +
 	"\areports\x18\x03 \x03(\v2\x0f.unidose.ReportR\areports\x12\x1b\n" +
 	"\thears_you\x18\x04 \x01(\bR\bhearsYou\x12\x12\n" +
 	"\x04able\x18\x14 \x01(\bR\x04able\x12\x17\n" +
-	"\aecho_us\x18F \x01(\x03R\x06echoUs\x12\x1a\n" +
+	"\aecho_us\x18F \x01(\x03R\x06echoUs\x12.\n" +
+	"\bversions\x18\x8a\x05 \x01(\v2\x11.unidose.VersionsR\bversions\x12\x1a\n" +
 	"\bclock_ms\x18\xb4\x01 \x01(\x03R\aclockMsJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"Y\n" +
 	"\x04Hold\x12\x1a\n" +
 	"\binstance\x18\x01 \x01(\x04R\binstance\x12\x14\n" +
@@ -1877,9 +1906,11 @@ var file_messages_proto_goTypes = []any{
 	(*Proposal)(nil),      // 17: unidose.Proposal
 	(*Digest)(nil),        // 18: unidose.Digest
 	(*Point)(nil),         // 19: unidose.Point
-	(*Reply)(nil),         // 20: unidose.Reply
-	(*Section)(nil),       // 21: unidose.Section
-	(*Command)(nil),       // 22: unidose.Command
+	(*Versions)(nil),      // 20: unidose.Versions
+	(*CellVersion)(nil),   // 21: unidose.CellVersion
+	(*Reply)(nil),         // 22: unidose.Reply
+	(*Section)(nil),       // 23: unidose.Section
+	(*Command)(nil),       // 24: unidose.Command
 }
 var file_messages_proto_depIdxs = []int32{
 	17, // 0: unidose.PeerMessage.proposals:type_name -> unidose.Proposal
@@ -1891,21 +1922,24 @@ var file_messages_proto_depIdxs = []int32{
 	4,  // 6: unidose.Heartbeat.cost:type_name -> unidose.Range
 	3,  // 7: unidose.Heartbeat.majority:type_name -> unidose.Majority
 	19, // 8: unidose.Heartbeat.point:type_name -> unidose.Point
-	18, // 9: unidose.Heartbeat.acted:type_name -> unidose.Digest
-	9,  // 10: unidose.ToShim.streams:type_name -> unidose.Stream
-	14, // 11: unidose.ToShim.unplaced:type_name -> unidose.Unplaced
-	10, // 12: unidose.ToShim.relays:type_name -> unidose.Relay
-	20, // 13: unidose.Relay.reply:type_name -> unidose.Reply
-	12, // 14: unidose.FromShim.holds:type_name -> unidose.Hold
-	13, // 15: unidose.FromShim.reports:type_name -> unidose.Report
-	21, // 16: unidose.Report.sections:type_name -> unidose.Section
-	16, // 17: unidose.Journal.cells:type_name -> unidose.Journal.Cell
-	22, // 18: unidose.Journal.Cell.commands:type_name -> unidose.Command
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	20, // 9: unidose.Heartbeat.versions:type_name -> unidose.Versions
+	18, // 10: unidose.Heartbeat.acted:type_name -> unidose.Digest
+	9,  // 11: unidose.ToShim.streams:type_name -> unidose.Stream
+	14, // 12: unidose.ToShim.unplaced:type_name -> unidose.Unplaced
+	10, // 13: unidose.ToShim.relays:type_name -> unidose.Relay
+	21, // 14: unidose.ToShim.version:type_name -> unidose.CellVersion
+	22, // 15: unidose.Relay.reply:type_name -> unidose.Reply
+	12, // 16: unidose.FromShim.holds:type_name -> unidose.Hold
+	13, // 17: unidose.FromShim.reports:type_name -> unidose.Report
+	20, // 18: unidose.FromShim.versions:type_name -> unidose.Versions
+	23, // 19: unidose.Report.sections:type_name -> unidose.Section
+	16, // 20: unidose.Journal.cells:type_name -> unidose.Journal.Cell
+	24, // 21: unidose.Journal.Cell.commands:type_name -> unidose.Command
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_messages_proto_init() }
@@ -1914,6 +1948,7 @@ func file_messages_proto_init() {
 		return
 	}
 	file_log_proto_init()
+	file_version_proto_init()
 	file_witness_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -1211,8 +1211,9 @@ type Standing struct {
 	LastSlot      uint64   `protobuf:"varint,5,opt,name=last_slot,json=lastSlot,proto3" json:"last_slot,omitempty"`
 	ClosedSystems []string `protobuf:"bytes,6,rep,name=closed_systems,json=closedSystems,proto3" json:"closed_systems,omitempty"`
 	// The labels of all the instances that serve the tenant.
-	Instances   []string `protobuf:"bytes,490,rep,name=instances,proto3" json:"instances,omitempty"`
-	Incarnation uint64   `protobuf:"fixed64,7,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Instances   []string     `protobuf:"bytes,490,rep,name=instances,proto3" json:"instances,omitempty"`
+	Version     *CellVersion `protobuf:"bytes,650,opt,name=version,proto3" json:"version,omitempty"`
+	Incarnation uint64       `protobuf:"fixed64,7,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// The cell's time.
 	NowMs         int64 `protobuf:"varint,290,opt,name=now_ms,json=nowMs,proto3" json:"now_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1294,6 +1295,13 @@ func (x *Standing) GetClosedSystems() []string {
 func (x *Standing) GetInstances() []string {
 	if x != nil {
 		return x.Instances
+	}
+	return nil
+}
+
+func (x *Standing) GetVersion() *CellVersion {
+	if x != nil {
+		return x.Version
 	}
 	return nil
 }
@@ -1431,7 +1439,7 @@ const file_placement_proto_rawDesc = "" +
 	"\x04copy\x18\x05 \x01(\v2\r.unidose.PageH\x00R\x04copy\x12%\n" +
 	"\x05learn\x18\x06 \x01(\v2\r.unidose.HomeH\x00R\x05learn\x12\x0e\n" +
 	"\x02by\x18Z \x01(\tR\x02byB\x06\n" +
-	"\x04kind\"\xa9\x02\n" +
+	"\x04kind\"\xda\x02\n" +
 	"\bStanding\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12(\n" +
 	"\x06tenant\x18\x02 \x01(\v2\x10.unidose.TenancyR\x06tenant\x12\x1b\n" +
@@ -1439,7 +1447,8 @@ const file_placement_proto_rawDesc = "" +
 	"\bin_doubt\x18\x04 \x01(\x04R\ainDoubt\x12\x1b\n" +
 	"\tlast_slot\x18\x05 \x01(\x04R\blastSlot\x12%\n" +
 	"\x0eclosed_systems\x18\x06 \x03(\tR\rclosedSystems\x12\x1d\n" +
-	"\tinstances\x18\xea\x03 \x03(\tR\tinstances\x12 \n" +
+	"\tinstances\x18\xea\x03 \x03(\tR\tinstances\x12/\n" +
+	"\aversion\x18\x8a\x05 \x01(\v2\x14.unidose.CellVersionR\aversion\x12 \n" +
 	"\vincarnation\x18\a \x01(\x06R\vincarnation\x12\x16\n" +
 	"\x06now_ms\x18\xa2\x02 \x01(\x03R\x05nowMsJ\x04\b(\x10)J\x04\b)\x10*B/Z-larchfield.example/unidose/internal/core/wireb\x06proto3"
 
@@ -1498,11 +1507,12 @@ var file_placement_proto_depIdxs = []int32{
 	7,  // 20: unidose.MoveStep.copy:type_name -> unidose.Page
 	2,  // 21: unidose.MoveStep.learn:type_name -> unidose.Home
 	5,  // 22: unidose.Standing.tenant:type_name -> unidose.Tenancy
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	13, // 23: unidose.Standing.version:type_name -> unidose.CellVersion
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_placement_proto_init() }

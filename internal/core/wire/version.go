@@ -19,8 +19,25 @@ func (v *CellVersion) Meet(other *CellVersion) *CellVersion {
 	return &CellVersion{Library: min(v.GetLibrary(), other.GetLibrary()), Rules: min(v.GetRules(), other.GetRules())}
 }
 
+// Join returns the oldest version that covers both.
+func (v *CellVersion) Join(other *CellVersion) *CellVersion {
+	return &CellVersion{Library: max(v.GetLibrary(), other.GetLibrary()), Rules: max(v.GetRules(), other.GetRules())}
+}
+
 // Text is for people.
 func (v *CellVersion) Text() string { return (&Versions{Oldest: v, Newest: v}).Text() }
+
+// RaisesTo returns the newest version that the entry may raise its cell to, or nil if it can raise nothing.
+func (e *Entry) RaisesTo() (to *CellVersion) {
+	for _, proposal := range e.GetProposals() {
+		for _, command := range CommandsOf(proposal.Sections) {
+			if raise := command.GetAct().GetRaise(); raise != nil && e.CommonVersion.Covers(raise.To) {
+				to = to.Join(raise.To)
+			}
+		}
+	}
+	return to
+}
 
 // Has reports whether the version is among them.
 func (vs *Versions) Has(v *CellVersion) bool {

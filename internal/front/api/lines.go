@@ -34,7 +34,7 @@ func (a *api) parseLine(line []byte, denial error, task *service.Submission) (er
 		return httpdoor.ErrTooLarge
 	}
 	// The application may keep what it is given, and the line is about to be overwritten.
-	task.Request, err = a.service.App.Parse(task.Tenant, task.ID, bytes.Clone(values[2]))
+	task.Request, err = a.service.Parse(task.Tenant, task.ID, bytes.Clone(values[2]))
 	return err
 }
 

@@ -70,10 +70,11 @@ func (a *api) getStatus(w http.ResponseWriter, _ *http.Request, grant access.Gra
 		Holdups   []holdup      `json:"holdups,omitempty"`
 		Failing   *failing      `json:"failing,omitempty"`
 		Demand    health.Demand `json:"demand,omitzero"`
+		Versions  versions      `json:"versions"`
 		Stalls    []stall.Stall `json:"stalls,omitempty"`
 	}{
 		a.member.Name, a.cell, a.member.Zone, status.Role, status.Serving, status.Halt, health.DescribeFence(status.Fence),
 		status.Trusted, status.DiskLoss, status.Term, status.Applied, status.InFlight, status.InDoubt, status.Incidents,
-		status.Sync.Milliseconds(), status.BackupAgeMS, status.Slow, holdups, failures, demand, a.node.Stalls().Recent(),
+		status.Sync.Milliseconds(), status.BackupAgeMS, status.Slow, holdups, failures, demand, showVersions(status), a.node.Stalls().Recent(),
 	})
 }

@@ -27,7 +27,7 @@ func (a *api) submit(w http.ResponseWriter, r *http.Request, grant access.Grant)
 	if err != nil {
 		return err
 	}
-	request, refusal := a.service.App.Parse(tenant, id, body)
+	request, refusal := a.service.Parse(tenant, id, body)
 	if err := a.service.UnlessResent(r.Context(), grant, tenant, id, request, refusal); err != nil {
 		return err
 	}

@@ -105,7 +105,7 @@ func (s Service) Step(ctx context.Context, grant access.Grant, tenant string, st
 	step.By = grant.Name
 	answer := s.Replica.Do(ctx, &replica.Request{Tenant: moving, Command: &wire.Command{Kind: &wire.Command_Move{Move: step}}}, DefaultWait)
 	if answer.Refusal == engine.Malformed {
-		return s.badField("records", "must be final records of this {tenant}, dated no further ahead than this cell's retention")
+		return s.badField("records", "must be final records of this {tenant}, dated no further ahead than this cell's retention, and of a version that it has reached and still has: see `{name} upgrade`")
 	}
 	return s.refusal(answer)
 }

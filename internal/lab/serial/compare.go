@@ -78,7 +78,10 @@ func (s *serialRun) judge(t *task, knownThrough map[string]uint64) bool {
 		return false
 	}
 	request, stamped := t.request()
-	program, err := s.App.Rules.Start(request)
+	if t.final.Version != nil {
+		s.machine.app = s.App.At(*t.final.Version)
+	}
+	program, err := s.machine.app.Rules.Start(request)
 	if err != nil {
 		s.violated(t, "was admitted, though the rules refuse its request: %v", err)
 		return false

@@ -63,7 +63,7 @@ func (l *lone) start(rules engine.Rules, now time.Time) (*engine.Engine, error) 
 		return nil, err
 	}
 	e.Begin(&wire.Entry{
-		FirstVersion: l.app.Rules.Versions().GetNewest(),
+		FirstVersion: &wire.CellVersion{Library: wire.NewestLibrary, Rules: rules.Version()},
 		Settings:     &wire.Settings{WindowMs: l.window.Milliseconds(), DeadlineMs: centuryMS, RetentionMs: 2 * centuryMS, MaxInFlight: 1024, CallTicks: 1},
 		TickMs:       now.UnixMilli(), Clocks: slices.Repeat([]*wire.ClockReading{{WallMs: now.UnixMilli()}}, 5),
 	})

@@ -28,7 +28,9 @@ type Record struct {
 	State      string    `json:"state"`
 	Reason     string    `json:"reason"`
 	Fault      string    `json:"fault"`
-	Override   struct {
+	// Version is nil if the record does not show it. It is then taken to be the newest.
+	Version  *uint32 `json:"-"`
+	Override struct {
 		Waives []string `json:"waives"`
 	} `json:"-"`
 	// Replies are by the name of the call.
@@ -71,7 +73,7 @@ func DecodeRecord(application *app.Definition, encoded []byte) (*Record, error) 
 		return nil, err
 	}
 	r := &Record{
-		Tenant: task.Tenant, ID: task.Id, Cell: task.Cell, Admission: task.Admission, Position: task.Position, Moves: task.Moves,
+		Tenant: task.Tenant, ID: task.Id, Cell: task.Cell, Admission: task.Admission, Position: task.Position, Moves: task.Moves, Version: &task.Version,
 		AdmittedAt: time.UnixMilli(task.AdmittedMs).UTC(), State: record.Pending, Fault: task.Fault, Replies: members{}, Request: task.Request,
 	}
 	r.Override.Waives = task.Overriding.GetWaived()

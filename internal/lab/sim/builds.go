@@ -1,10 +1,12 @@
 package sim
 
 import (
+	"cmp"
 	"time"
 
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/replica"
+	"larchfield.example/unidose/internal/core/wire"
 )
 
 // A build is an executable that a replica can run. Its id is its place in world.builds,
@@ -15,6 +17,16 @@ type build struct {
 	// rejects has the admission numbers of the tasks that this build's rules would reject,
 	// though the first build's let them succeed.
 	rejects map[string]uint64
+	// versions is nil unless it lacks some of the application's.
+	versions *wire.Versions
+}
+
+func (b *build) Versions() *wire.Versions { return cmp.Or(b.versions, b.Rules.Versions()) }
+
+func (b *build) At(version uint32) engine.Rules {
+	other := *b
+	other.Rules = b.Rules.At(min(version, b.Versions().GetNewest().GetRules()))
+	return &other
 }
 
 // newBuild returns a build with the first one's rules or, if stricter, with a rule that
@@ -54,6 +66,8 @@ func (p stricterProgram) Run(task *engine.Task) engine.Outcome {
 	}
 	return p.Program.Run(task)
 }
+
+var buildsChange = fault{name: "replicas change their build", strike: changeBuild}
 
 // changeBuild puts some of a cell's replicas, or all, on a new build. They are stopped
 // cleanly or killed, together or one by one.

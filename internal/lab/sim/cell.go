@@ -50,7 +50,7 @@ func newCell(w *world, index int) *cell {
 	c := &cell{w: w, name: string(rune('a' + index)), index: index, digests: map[uint64]uint64{}}
 	c.silences, c.files = map[*instance]*silence{}, map[uint64][]archive.FileStart{}
 	for id := uint64(1); id <= replica.Size; id++ {
-		r := &replicaNode{cell: c, id: id, disk: newCellsDisk(), build: w.builds[0]}
+		r := &replicaNode{cell: c, id: id, disk: newCellsDisk(), build: w.firstBuild()}
 		r.process = w.newProcess(fmt.Sprint(c.name, id), r)
 		c.replicas = append(c.replicas, r)
 	}

@@ -11,7 +11,11 @@ type punctualRules struct {
 	engine.Rules
 	node *replicaNode
 	// started is false while the replica starts, when no call is made.
-	started bool
+	started *bool
+}
+
+func (r *punctualRules) At(version uint32) engine.Rules {
+	return &punctualRules{r.Rules.At(version), r.node, r.started}
 }
 
 func (r *punctualRules) Start(request []byte) (engine.Program, error) {
@@ -36,7 +40,7 @@ func (p punctualProgram) Same(other engine.Program) bool {
 func (p punctualProgram) Run(task *engine.Task) engine.Outcome {
 	node := p.rules.node
 	decisive, known := node.w.decisive()
-	if !known || !p.rules.started || node.tampered {
+	if !known || !*p.rules.started || node.tampered {
 		return p.Program.Run(task)
 	}
 	// While a snapshot is restored, the core still shows its old engine. That one's time is

@@ -61,7 +61,7 @@ func TestTheCheckOfDeadlinesBearsACallMadeWhileABlankReplicaRestoresASnapshot(t 
 	source := enginetest.New(t)
 	source.Offer(source.Order("o1", "p1", "d1"))
 	saved, _ := source.Save()
-	e, err := engine.Restore("a", &punctualRules{Rules: w.load.App.Rules, node: blank, started: true}, source.Disk, saved)
+	e, err := engine.Restore("a", &punctualRules{Rules: w.load.App.Rules, node: blank, started: new(true)}, source.Disk, saved)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -98,7 +98,7 @@ var cellFaults = []fault{
 	cellIsOff,
 	disksTurnSlow,
 	{name: "restart with machines missing", strike: restartWithMachinesMissing},
-	{name: "replicas change their build", strike: changeBuild},
+	buildsChange,
 	{name: "replicas vote wrongly", strike: func(w *world) {
 		for _, r := range w.anyCell().liars {
 			r.lying, r.hasLied = true, true

@@ -41,6 +41,7 @@ func (w *world) finish() {
 		}
 	}
 	w.healAll()
+	w.demandRaise()
 	w.demandService(w.unrest, nil)
 	w.demandMoves()
 	for _, j := range w.jobs {
@@ -132,9 +133,9 @@ func (r *replicaNode) unrest() string {
 	case r.engine().Parked() > 0:
 		return " has parked tasks"
 	}
-	for _, s := range r.w.systems {
-		if !r.engine().Epoch(s.name).Open {
-			return " has no open epoch for " + s.name
+	for system := range r.engine().Systems() {
+		if !r.engine().Epoch(system).Open {
+			return " has no open epoch for " + system
 		}
 	}
 	return ""

@@ -72,6 +72,8 @@ func reassigns(s setup) bool { return s.reassigning }
 
 // scenarios name the test that catches a bug which seeds find too seldom to be relied on.
 var scenarios = map[string]string{
+	"a raise overlooks a shim that is down":                   "TestNoCellIsRaisedWhileANodeIsDownOrRolledBack",
+	"a raise gives the tasks in flight the new rules":         "TestAnOrderInFlightAtTheRaiseEndsUnderItsOwnRules",
 	"a job that began while its replica was trusted may vote": "TestAJobThatComesBackToAReplicaThatHasTurnedSuspectCastsNoVote",
 	"another machine's disk can be vouched for":               "TestACopyOnAnotherMachineIsVouchedForOnlyOnceTheOldOneHasBeenOff",
 	"one charter founds a cell":                               "TestBlankDisksAreFencedThoughEveryWitnessIsLost",

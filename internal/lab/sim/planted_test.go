@@ -29,6 +29,10 @@ const moduleRoot = "../../.."
 type plantedBug struct{ name, file, old, new string }
 
 var plantedBugs = []plantedBug{
+	{"a raise overlooks a shim that is down", "internal/core/replica/version.go",
+		"} else if name != engine.OtherCells {", "} else if link != nil {"},
+	{"a raise gives the tasks in flight the new rules", "internal/core/engine/version.go",
+		"		e.state.Version = version\n", "		e.state.Version = version\nfor task := range e.tasks.all() {\ntask.Version = version.Rules\n}\n"},
 	{"a shim's quorum is two", "internal/core/shim/tally.go",
 		"if matching >= quorum {", "if matching >= 2 {"},
 	{"a call is resent after its shim crashes", "internal/core/engine/epoch.go",

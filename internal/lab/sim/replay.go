@@ -26,6 +26,7 @@ var errDeclined = errors.New("the cell declined")
 // logs and replays them. The command may die at any step, and is then run again.
 func (c *cell) demandUnfenced() {
 	w := c.w
+	w.demandRaise()
 	logs := map[string][]io.ReaderAt{}
 	var despite []string // A call may have been lost just where its log was rotated, and this operator knows that no file is missing.
 	for _, s := range w.systems {

@@ -79,7 +79,8 @@ func (r *replicaNode) boot() {
 	w := r.w
 	r.wrongVoteStands, r.refusedBuild, r.queued = false, false, fair.Share{}
 	r.machine.countedAtStart = r.counter()
-	rules := &punctualRules{Rules: r.build, node: r}
+	rules := &punctualRules{Rules: r.build, node: r, started: new(bool)}
+	w.noteBuild(r.process, r.build)
 	core, err := replica.New(replica.Config{
 		ID: r.id, Cell: r.cell.name, Rules: rules, Build: r.build.id, Settings: w.setup.settings(), Placement: w.placement(), Incarnation: w.random.Uint64(),
 		Machine: r.machine.name + 1, Boot: r.bootName(), Uptime: r.counter() - r.machine.bootedAt, Witnesses: w.shimNames(),
@@ -93,7 +94,7 @@ func (r *replicaNode) boot() {
 		r.stop(err)
 		return
 	}
-	r.core, r.job, rules.started, r.last = core, nil, true, core.Status()
+	r.core, r.job, *rules.started, r.last = core, nil, true, core.Status()
 	if r.passedAsCurrent = r.last.Trusted && !r.replaced; r.passedAsCurrent {
 		w.reached["replica trusted by its marker"]++
 		r.cell.checkDurable(r.cell.applied)
@@ -177,6 +178,9 @@ func (r *replicaNode) stop(why error) {
 	r.stopped = why
 	if r.refusedBuild = errors.Is(why, engine.ErrDecidedDifferently) && len(r.build.rejects) > 0; r.refusedBuild {
 		r.w.reached["replica stopped because its rules differ"]++
+	} else if errors.Is(why, engine.ErrLacksVersion) && r.build == r.w.upgrade.old {
+		r.w.checkRaiseWasSafe(r.cell)
+		r.w.replaceOutdated(r.process, &r.build)
 	} else if (r.outlived || r.restoredAhead) && errors.Is(why, replica.ErrOutlived) {
 		r.outlived = true
 		r.w.reached["replica stopped because its cell has forgotten"]++

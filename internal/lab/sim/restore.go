@@ -43,6 +43,7 @@ func (w *world) restoreWhole() {
 	w.attendToBuilds()
 	w.healAll()
 	r := w.planRestoration()
+	w.demandRaise()
 	r.makeHistoryToLose()
 	struckUS := w.clock().UnixMicro()
 	seen := r.strike()

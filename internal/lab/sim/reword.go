@@ -49,7 +49,7 @@ func (w *world) quotedItsID(task *wire.Task) bool {
 	if task.Result != "" || task.Fault != "" || task.Suspended || bytes.Contains(task.Request, []byte(task.Id)) {
 		return false
 	}
-	for i, spec := range w.calls() {
+	for i, spec := range w.calls()[:len(task.Calls)] {
 		if spec.Harmless || !made(task.Calls[i]) || task.Calls[i].LoggedCell != "" {
 			continue
 		}

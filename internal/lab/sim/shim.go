@@ -3,6 +3,7 @@ package sim
 import (
 	"time"
 
+	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/shim"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/core/wire/batch"
@@ -12,6 +13,7 @@ import (
 type shimNode struct {
 	*process
 	system      *system
+	build       *build
 	core        *shim.Shim
 	connections map[uint64]*connection
 	// wakeAt is the last time for which its core has asked to be woken.
@@ -56,9 +58,10 @@ func (s *shimNode) boot() {
 	if len(journal.Cells) > 0 {
 		w.reached["shim started with a journal"]++
 	}
+	w.noteBuild(s.process, s.build)
 	config := shim.Config{
 		Name: s.name, System: s.system.name, Incarnation: [2]uint64{w.random.Uint64(), w.random.Uint64()}, Silence: w.setup.silence,
-		Standby: s != s.system.shims[0],
+		Standby: s != s.system.shims[0], Versions: s.build.Versions(), Since: engine.FirstToCall(s.build, s.system.name),
 	}
 	for _, c := range w.cells {
 		config.Cells = append(config.Cells, c.name)
@@ -118,6 +121,12 @@ func (s *shimNode) flush() {
 	}
 	for _, dissent := range effects.Dissent {
 		s.checkDissent(dissent)
+	}
+	if s.core.LackedVersion() != nil && s.build == w.upgrade.old {
+		s.after(w.spread(ms, time.Second), func() {
+			s.crash()
+			w.replaceOutdated(s.process, &s.build)
+		})
 	}
 	if effects.More {
 		s.after(0, func() {})

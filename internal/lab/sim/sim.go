@@ -73,6 +73,7 @@ func playWhole(w *world, seed uint64) (result Result) {
 	w.cutRetention()
 	w.troubleInstances()
 	w.playOutage()
+	w.playUpgrade()
 	w.run(w.setup.storm)
 	if w.setup.restore {
 		w.restoreWhole()

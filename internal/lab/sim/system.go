@@ -55,7 +55,7 @@ func newSystem(w *world, described systemSetup) *system {
 	s.vendor = newVendor(described.vendor)
 	s.process = w.newProcess(described.name, s)
 	for i := range described.shims {
-		shim := &shimNode{system: s, journals: [][]byte{nil}}
+		shim := &shimNode{build: w.firstBuild(), system: s, journals: [][]byte{nil}}
 		shim.process = w.newProcess(fmt.Sprintf("%s-shim%d", s.name, i+1), shim)
 		s.shims = append(s.shims, shim)
 	}

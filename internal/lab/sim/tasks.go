@@ -27,7 +27,7 @@ func (w *world) decodeRecord(encoded []byte) *record {
 	if err := r.UnmarshalVT(encoded); err != nil {
 		w.fail("decoding a record: %v", err)
 	}
-	if r.EndedMs != 0 {
+	if w.withAllCalls(r.Task); r.EndedMs != 0 {
 		r.State = r.Result
 	} else if slices.ContainsFunc(r.Calls, func(call *wire.Call) bool { return call.Binding.GetInDoubt() }) {
 		r.State = inDoubt
@@ -78,7 +78,7 @@ func (w *world) tasksOf(c *cell, e *engine.Engine, wanted func(*job) bool) (task
 	for _, j := range w.jobs {
 		record := &wire.Task{}
 		if wanted(j) && record.UnmarshalVT(e.Record(j.Tenant, j.ID)) == nil && record.Cell == c.name && record.Result == "" && w.matches(j, record) {
-			tasks = append(tasks, task{record, j})
+			tasks = append(tasks, task{w.withAllCalls(record), j})
 		}
 	}
 	slices.SortStableFunc(tasks, func(a, b task) int { return cmp.Compare(a.Position, b.Position) })
@@ -96,6 +96,14 @@ func (w *world) matches(j *job, record *wire.Task) bool {
 
 // calls lists those that the rules may make, in the order of every task's Calls.
 func (w *world) calls() []engine.CallSpec { return w.load.App.Rules.Calls() }
+
+// withAllCalls gives a task of an older version the calls that it will never make.
+func (w *world) withAllCalls(task *wire.Task) *wire.Task {
+	for len(task.Calls) < len(w.calls()) {
+		task.Calls = append(task.Calls, &wire.Call{})
+	}
+	return task
+}
 
 // callOf returns the index of the call that an attempt's id names.
 func (w *world) callOf(attempt string) int {

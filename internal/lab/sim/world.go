@@ -39,6 +39,7 @@ type world struct {
 	cells     []*cell
 	systems   []*system
 	builds    []*build
+	upgrade   upgrade
 	// targets has each system as often as faults should strike it.
 	targets []*system
 	// directory is what the cells are founded with, and proposed one that an admin awaits the answer to.

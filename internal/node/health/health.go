@@ -39,6 +39,9 @@ type Report struct {
 	Crawling bool `json:"crawling"`
 	// Stuck says that it is not serving because most of the cell's disks are stuck.
 	Stuck bool `json:"stuck"`
+	// Version is the cell's, and OldestInUse the oldest of the rules that a task still needs.
+	Version     *wire.CellVersion `json:"-"`
+	OldestInUse uint32            `json:"-"`
 	// Total says that every task waits for all those before it.
 	Total bool `json:"total"`
 	// Position is the highest that a task has taken.
@@ -111,8 +114,8 @@ func read(core *replica.Replica, latest *config.Deployment, cell *config.Cell, s
 		Position: engine.LastPosition(), InFlight: engine.InFlight(), InDoubt: engine.InDoubt(),
 		Incidents: engine.OpenIncidents(), RefusedReports: core.RefusedReports(), Ends: describeEnds(engine.Ends(), engine.NowMS()),
 		MaxInFlight: int(engine.Settings().GetMaxInFlight()), Total: engine.Settings().GetTotal(),
-		Attention: engine.Attention(),
-		Deferred:  engine.Parked(), MaxDeferred: int(engine.Settings().GetMaxDeferred()), BackupAgeMS: backupAgeMS(engine),
+		Attention: engine.Attention(), Version: engine.Version(), OldestInUse: engine.OldestInUse(),
+		Deferred: engine.Parked(), MaxDeferred: int(engine.Settings().GetMaxDeferred()), BackupAgeMS: backupAgeMS(engine),
 	}
 	contacts.Peers[core.ID] = status.Role
 	for i, member := range cell.Replicas {

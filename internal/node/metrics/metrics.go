@@ -83,6 +83,7 @@ func (m monitor[T]) Collect(out chan<- prometheus.Metric) {
 	reading, err := m.watch.Read()
 	s := scrape{m.app, out}
 	s.flag("responsive", "Whether the node's core answered this scrape.", err == nil, "format", strconv.Itoa(wire.Version))
+	s.buildVersions()
 	const evictionsHelp = "Connections that were closed because a port was full, by whether they had shown a token."
 	strangers, members := gate.Evictions()
 	s.counter("evicted_connections_total", evictionsHelp, strangers, "of", "stranger")

@@ -9,6 +9,7 @@ import (
 
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/replica"
+	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/node/store"
 	"larchfield.example/unidose/internal/sys/sleep"
 )
@@ -20,10 +21,23 @@ const changeOfBuild = "Start the replicas on the previous build, let the tasks i
 // advise adds what to do to an error that comes from a change of build.
 func advise(err error) error {
 	if errors.Is(err, engine.ErrDecidedDifferently) {
-		return fmt.Errorf("%w. The disk is unharmed. %s", err, changeOfBuild)
+		return fmt.Errorf("%w. The disk is unharmed. A change of the rules needs a new version, or else a clean stop. %s", err, changeOfBuild)
+	}
+	if errors.Is(err, engine.ErrLacksVersion) {
+		return fmt.Errorf("%w. The disk is unharmed. Start the replica on a build that has it", err)
 	}
 	return err
 }
+
+func (n *Node) followVersion(version *wire.CellVersion) {
+	if !version.EqualVT(n.version.Load()) {
+		n.version.Store(version)
+		slog.Info("the cell's version", "rules", version.GetRules(), "library", version.GetLibrary())
+	}
+}
+
+// RulesVersion returns the cell's, as far as this replica has applied.
+func (n *Node) RulesVersion() uint32 { return n.version.Load().GetRules() }
 
 // thisBuild hashes the running executable. A version number would rest on an author
 // remembering to raise it.

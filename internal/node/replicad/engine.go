@@ -43,6 +43,7 @@ func (n *Node) followEngine() {
 		n.tokens.Store(tokens)
 	}
 	n.engineNowMS, n.engineEarliestMS = e.NowMS(), e.EarliestMS()
+	n.followVersion(e.Version())
 	n.readRevocations()
 	n.noteRollCall()
 }

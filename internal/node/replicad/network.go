@@ -15,6 +15,8 @@ func (n *Node) connect() {
 	n.dialPeers(dialer, n.deployment)
 	go n.deployment.Watch(n.ctx, func(latest *config.Deployment) {
 		n.latest.Store(latest)
+		witnesses := n.witnesses(latest)
+		n.loop.Post(func() { n.core.Witnesses = witnesses })
 		n.dialPeers(dialer, latest)
 	})
 }

@@ -67,6 +67,7 @@ type Node struct {
 	standing    atomic.Pointer[standing]
 	// These are the engine's, as of the last flush.
 	tokens            atomic.Pointer[wire.Tokens]
+	version           atomic.Pointer[wire.CellVersion]
 	nowMS, earliestMS atomic.Int64
 	// jobEdges rises as each of the engine's jobs begins, and as it ends.
 	jobEdges atomic.Uint64
@@ -179,7 +180,7 @@ func (n *Node) openCore(borrow store.Borrower) error {
 	if err != nil {
 		return err
 	}
-	slog.Info("starting", "build", store.BuildName(build))
+	slog.Info("starting", "build", store.BuildName(build), "versions", n.deployment.App.Rules.Versions().Text())
 	if err := layout.TakeCharter(n.deployment, n.member(n.id)); err != nil {
 		slog.Warn("could not take the right to found the cell, so a new cell waits for the command found", "error", err)
 	}
@@ -195,7 +196,7 @@ func (n *Node) openCore(borrow store.Borrower) error {
 	n.stopwatch = startStopwatch()
 	n.core, err = replica.New(replica.Config{
 		ID: n.id, Cell: n.cell.Name, Rules: d.App.Rules, Settings: Settings(d), Instances: Instances(d, n.cell.Name),
-		Placement: founding, Build: build, Witnesses: n.witnesses(), Incarnation: rand.Uint64(),
+		Placement: founding, Build: build, Witnesses: n.witnesses(d), Incarnation: rand.Uint64(),
 		Machine: ThisMachine(), Boot: boot, Uptime: uptime, Election: d.Timing.Election.Duration, Silence: d.Timing.Silence.Duration,
 		Preferred: d.PreferredLeader(n.cell.Name), KeepLogBytes: d.KeepLogBytes, FirstWindows: firstWindows(d, n.cell.Name), Spread: Spread, Logger: raftLogger(),
 	}, saved)
@@ -209,8 +210,8 @@ func (n *Node) openCore(borrow store.Borrower) error {
 }
 
 // witnesses names the shims of the cell, its standbys too, and the other cells.
-func (n *Node) witnesses() []string {
-	return append(n.deployment.ShimsOf(n.cell.Name), engine.OtherCells)
+func (n *Node) witnesses(d *config.Deployment) []string {
+	return append(d.ShimsOf(n.cell.Name), engine.OtherCells)
 }
 
 // flush carries out the core's effects, and waits for none of them.
@@ -292,7 +293,8 @@ func (n *Node) logSettings() {
 	if !n.core.Engine().Settings().EqualVT(Settings(n.Deployment())) {
 		slog.Warn("the settings in unidose.toml are not those that the cell goes by; `unidose settings` shows and changes them")
 	}
-	if !sameInstances(n.core.Engine().Directory(), Instances(n.Deployment(), n.cell.Name)) {
+	rules := n.core.Rules.At(n.core.Engine().Version().GetRules())
+	if !sameInstances(n.core.Engine().Directory(), engine.CalledBy(rules, Instances(n.Deployment(), n.cell.Name))) {
 		slog.Warn(n.deployment.App.Say("the instances in {name}.toml are not those that the cell calls; `{name} systems` shows and changes them"))
 	}
 }

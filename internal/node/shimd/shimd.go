@@ -5,6 +5,7 @@ package shimd
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"path/filepath"
@@ -12,6 +13,7 @@ import (
 	"syscall"
 	"time"
 
+	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/shim"
 	"larchfield.example/unidose/internal/node/connector"
 	"larchfield.example/unidose/internal/node/loop"
@@ -105,12 +107,17 @@ func Run(ctx context.Context, deployment *config.Deployment, name string) error 
 	if err := n.loop.Run(running); err != errDrained {
 		return err
 	}
+	if lacked := n.core.LackedVersion(); lacked != nil {
+		return fmt.Errorf("%w. Start the shim on a build that has it", engine.CheckVersion(n.core.Versions, lacked))
+	}
 	return nil
 }
 
 func (n *node) coreConfig(cells []config.Cell) shim.Config {
 	core := shim.Config{Name: n.name, System: n.system, Incarnation: [2]uint64{rand.Uint64(), rand.Uint64()}, Silence: n.deployment.Timing.Silence.Duration}
 	core.Standby = !slices.ContainsFunc(n.deployment.Fronted(n.name), func(s *config.System) bool { return s.Shims[0].Name == n.name })
+	rules := n.deployment.App.Rules
+	core.Versions, core.Since = rules.Versions(), engine.FirstToCall(rules, n.system)
 	for _, cell := range cells {
 		core.Cells = append(core.Cells, cell.Name)
 	}
@@ -158,6 +165,9 @@ func (n *node) flush() (more bool, err error) {
 	}
 	if effects.Rest > 0 {
 		n.loop.RestGroup(effects.Rest)
+	}
+	if n.core.LackedVersion() != nil && n.leaveBy.IsZero() {
+		n.leave()
 	}
 	if n.hasLeft() {
 		return false, errDrained

@@ -56,6 +56,9 @@ With --json it also shows each replica's recent stalls.`,
 			show = printStatusJSON
 		}
 		errs := []error{show(cmd.OutOrStdout(), reports)}
+		if !*asJSON {
+			p.printVersions(cmd.OutOrStdout(), d, reports)
+		}
 		for _, cell := range d.Cells {
 			if advice := survey.AdviseMove(d, reports, cell.Name); advice != "" && !*asJSON {
 				fmt.Fprintf(cmd.OutOrStdout(), "\n%s\n", advice)

@@ -30,6 +30,8 @@ type Progress struct {
 // A copier copies the records of one move.
 type copier struct {
 	Mover
+	// reached is a version that the destination is known to have reached.
+	reached  *wire.CellVersion
 	move     *wire.Move
 	progress Progress
 	// swept is the last key of stored state that the pages have covered.
@@ -135,6 +137,9 @@ func (c *copier) carryPage(ctx context.Context) (last bool, err error) {
 	if page.GetMove().GetVersion() != c.move.Version {
 		return false, ErrOutOfStep
 	}
+	if err := c.checkVersion(ctx, page.Version); err != nil {
+		return false, err
+	}
 	if page.Unplanned != "" {
 		return false, c.giveUp(ctx, c.move, fmt.Errorf("%s %s: %w", c.App.Words.Task, page.Unplanned, ErrUnplanned))
 	}
@@ -146,4 +151,19 @@ func (c *copier) carryPage(ctx context.Context) (last bool, err error) {
 	p.Records, p.Slot, p.LastSlot = p.Records+len(page.Records)+len(page.Parked), page.Through, max(p.LastSlot, page.Through)
 	c.Copied(*p)
 	return page.Last, nil
+}
+
+// checkVersion is for each page, since the source may be raised at any time.
+func (c *copier) checkVersion(ctx context.Context, source *wire.CellVersion) error {
+	if c.reached.Covers(source) {
+		return nil
+	}
+	destination, err := c.Cells.Standing(ctx, c.move.To, c.Tenant)
+	if err != nil {
+		return err
+	}
+	if c.reached = destination.Version; !c.reached.Covers(source) {
+		return c.giveUp(ctx, c.move, c.errOlder(destination, source))
+	}
+	return nil
 }

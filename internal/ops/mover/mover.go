@@ -183,6 +183,8 @@ func (m Mover) handOver(ctx context.Context, source *wire.Standing, to string) e
 		return fmt.Errorf("a move to cell %s is under way: finish or undo that first", move.To)
 	case source.InDoubt > 0:
 		return m.giveUp(ctx, move, m.errInDoubt(source))
+	case !destination.Version.Covers(source.Version):
+		return m.giveUp(ctx, move, m.errOlder(destination, source.Version))
 	case !slices.Equal(source.Instances, destination.Instances):
 		return m.giveUp(ctx, move, m.errInstances(source, destination))
 	case len(destination.ClosedSystems) > 0:
@@ -222,6 +224,11 @@ func (m Mover) errInDoubt(source *wire.Standing) error {
 func (m Mover) errInstances(source, destination *wire.Standing) error {
 	return fmt.Errorf("the cells disagree on its instances: cell %s has %s, and cell %s has %s: see `%s systems`",
 		source.Cell, strings.Join(source.Instances, ", "), destination.Cell, strings.Join(destination.Instances, ", "), m.App.Name)
+}
+
+func (m Mover) errOlder(destination *wire.Standing, source *wire.CellVersion) error {
+	return fmt.Errorf("%s comes from a cell at %s, and cell %s is only at %s: run `%s upgrade` first",
+		m.Tenant, source.Text(), destination.Cell, destination.Version.Text(), m.App.Name)
 }
 
 // giveUp undoes the move, if there is one, and returns why.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -45,6 +46,7 @@ func CompareInstances(ctx context.Context, replicas *onceclient.Client, cell *co
 			err = fmt.Errorf("cell %s: %w", cell.Name, ErrOtherInstances)
 		}
 	}
+	wanted = &wire.Instances{List: ofSameSystems(wanted.List, found)}
 	unmatched := map[string]*wire.Instance{}
 	for _, instance := range wanted.List {
 		unmatched[instance.Label()] = instance
@@ -68,6 +70,16 @@ func CompareInstances(ctx context.Context, replicas *onceclient.Client, cell *co
 	return list, err
 }
 
+// ofSameSystems leaves out the instances of any system that the cell has none of. Only a later version
+// calls that, and its raise brings them.
+func ofSameSystems(wanted []*wire.Instance, cells *wire.Instances) []*wire.Instance {
+	called := map[string]bool{}
+	for _, in := range cells.GetList() {
+		called[in.System] = true
+	}
+	return slices.DeleteFunc(slices.Clone(wanted), func(in *wire.Instance) bool { return !called[in.System] })
+}
+
 const (
 	// A busy tenant's new calls wait for as long as the act is tried again, so that must be a small part of their deadline.
 	assignPatience = 5 * time.Second
@@ -76,6 +88,11 @@ const (
 
 // Assign gives a cell those instances, and waits for the calls that are in the way.
 func Assign(ctx context.Context, replicas *onceclient.Client, cell *config.Cell, instances *wire.Instances, why string) error {
+	found, err := Instances(ctx, replicas, cell)
+	if err != nil {
+		return err
+	}
+	instances = &wire.Instances{List: ofSameSystems(instances.List, found)}
 	for began := time.Now(); ; {
 		err := Act(ctx, replicas, cell, &wire.Act{Why: why, Kind: &wire.Act_Assign{Assign: instances}})
 		if err == nil || !strings.Contains(err.Error(), engine.AssignAgain) {

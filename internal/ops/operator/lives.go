@@ -166,9 +166,8 @@ func withoutAbandoned(a *app.Definition, life []outside.Action) []outside.Action
 // a call is that a restored cell repeats. It has the life's own position, asks for nothing new, and
 // follows a call that was not made again. A new task's may come first too, by a slow clock or a short log.
 func (s *search) continues(life, later []outside.Action) bool {
-	index, _ := engine.FindCall(s.App.Rules, engine.CallName(later[0].Call))
 	cell, position := engine.ParseOrigin(later[0].Call)
-	before := s.App.Rules.Calls()[index].Follows
+	before := s.callBefore(later[0].Call)
 	askedOtherwise := func(line outside.Action) bool {
 		return engine.CallName(line.Call) == engine.CallName(later[0].Call) && !bytes.Equal(line.Request, later[0].Request)
 	}
@@ -187,6 +186,22 @@ func (s *search) cellTimeOf(line *outside.Action) (us int64) {
 	return us + s.slowUS[wire.Label(system, line.Instance)]
 }
 
+// appOf returns the application as it was for the task of a life.
+func (s *search) appOf(life []outside.Action) *app.Definition {
+	var version uint32
+	for _, line := range life {
+		version = max(version, engine.VersionOf(line.Call))
+	}
+	return s.App.At(version)
+}
+
+// callBefore names the call that the rules made before the one with that id, or returns "".
+func (s *search) callBefore(call string) string {
+	rules := s.App.At(engine.VersionOf(call)).Rules
+	index, _ := engine.FindCall(rules, engine.CallName(call))
+	return rules.Calls()[index].Follows
+}
+
 func hasCall(lines []outside.Action, name string) bool {
 	return slices.ContainsFunc(lines, func(line outside.Action) bool { return engine.CallName(line.Call) == name })
 }
@@ -196,16 +211,15 @@ func hasCall(lines []outside.Action, name string) bool {
 func (s *search) checkLife(task uint64, lines []outside.Action) (sound bool) {
 	sound = true
 	for _, line := range lines {
-		index, _ := engine.FindCall(s.App.Rules, engine.CallName(line.Call))
-		if before := s.App.Rules.Calls()[index].Follows; before != "" && !hasCall(lines, before) && !s.onWord[task] {
+		if before := s.callBefore(line.Call); before != "" && !hasCall(lines, before) && !s.onWord[task] {
 			s.suspect(line.Call, "the log of %s lacks the call that came before it", engine.SystemOf(before))
-			index, _ = engine.FindCall(s.App.Rules, before)
+			index, _ := engine.FindCall(s.App.Rules, before)
 			sound = sound && s.App.Rules.Calls()[index].Harmless
 		}
 	}
 	rebuilds := func(line outside.Action) bool {
 		index, _ := engine.FindCall(s.App.Rules, engine.CallName(line.Call))
-		return s.App.Rules.Rebuild(index, line.Request, 0) != nil
+		return s.App.At(engine.VersionOf(line.Call)).Rules.Rebuild(index, line.Request, 0) != nil
 	}
 	if s.unfinished[task] || slices.ContainsFunc(lines, rebuilds) {
 		return sound
@@ -220,7 +234,7 @@ func (s *search) checkLife(task uint64, lines []outside.Action) (sound bool) {
 // be in a file that was rotated away, and would then be made twice.
 func (s *search) checkReach(lines []outside.Action, acted outside.Action) {
 	tenant, _, _ := engine.ParseCall(acted.Call)
-	for _, spec := range s.App.Rules.Calls() {
+	for _, spec := range s.appOf(lines).Rules.Calls() {
 		if spec.Harmless || !s.mayOwe(lines, spec) {
 			continue
 		}

@@ -26,7 +26,8 @@ func (s *span) add(us int64) {
 
 // systemsOwed lists the systems of the calls that are sure to follow a life's lines, and are not among them.
 func (s *search) systemsOwed(lines []outside.Action) (systems []string) {
-	if s.App.Recovery.Owes == nil {
+	then := s.appOf(lines)
+	if then.Recovery.Owes == nil {
 		return nil
 	}
 	replies := map[string]json.RawMessage{}
@@ -35,8 +36,8 @@ func (s *search) systemsOwed(lines []outside.Action) (systems []string) {
 			replies[engine.CallName(line.Call)] = reply
 		}
 	}
-	for _, spec := range s.App.Rules.Calls() {
-		if !hasCall(lines, spec.Name) && s.App.Recovery.Owes(spec.Name, replies) {
+	for _, spec := range then.Rules.Calls() {
+		if !hasCall(lines, spec.Name) && then.Recovery.Owes(spec.Name, replies) {
 			systems = append(systems, engine.SystemOf(spec.Name))
 		}
 	}
@@ -57,14 +58,15 @@ func (s *search) mayOwe(lines []outside.Action, spec engine.CallSpec) bool {
 		}
 		replies[name] = reply // The task will go by this, and the whole line may not even parse.
 	}
+	then := s.appOf(lines)
 	for before := spec.Follows; before != ""; {
 		if replies[before] == nil {
 			return true
 		}
-		index, _ := engine.FindCall(s.App.Rules, before)
-		before = s.App.Rules.Calls()[index].Follows
+		index, _ := engine.FindCall(then.Rules, before)
+		before = then.Rules.Calls()[index].Follows
 	}
-	return spec.Follows == "" || s.App.Recovery.Owes == nil || s.App.Recovery.Owes(spec.Name, replies)
+	return spec.Follows == "" || then.Recovery.Owes == nil || then.Recovery.Owes(spec.Name, replies)
 }
 
 // logsOwed labels the logs that should have the calls of systemsOwed.

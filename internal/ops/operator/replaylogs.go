@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -18,6 +19,9 @@ import (
 func (r Replay) Instances() []*wire.Instance {
 	all, listed := slices.Clone(r.Configured.GetList()), byLabel(r.Configured.GetList())
 	for _, system := range r.App.Systems() {
+		if engine.FirstToCall(r.App.Rules, system) > 0 && r.Logs[system] == nil {
+			continue // A new one is called only once it is configured.
+		}
 		if !slices.ContainsFunc(all, func(in *wire.Instance) bool { return in.System == system }) {
 			listed[system] = &wire.Instance{System: system, Rest: true}
 			all = append(all, listed[system])
@@ -62,7 +66,7 @@ func someOf(labels []string) string {
 
 // recallInstances keeps the calls that follow the fence from going to instances that have been replaced.
 func (r Replay) recallInstances(ctx context.Context) error {
-	wanted := r.Instances()
+	wanted := ofSameSystems(r.Instances(), r.Restored)
 	if r.Restored == nil || maps.EqualFunc(byLabel(r.Restored.List), byLabel(wanted), (*wire.Instance).EqualVT) {
 		return nil
 	}

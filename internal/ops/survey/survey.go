@@ -44,25 +44,33 @@ func AskAs(ctx context.Context, dir, token string, nodes []config.Node) ([]Repor
 	if err != nil {
 		return nil, err
 	}
-	var reports []Report
+	options := onceclient.Options{Token: token, TLS: trust, Connections: 1, Silence: timeout}
+	return askEach(ctx, nodes, func(ctx context.Context, r *Report) error { return r.fill(ctx, options) }), nil
+}
+
+// AskThrough is Ask with a client that the caller has.
+func AskThrough(ctx context.Context, c *onceclient.Client, nodes []config.Node) []Report {
+	return askEach(ctx, nodes, func(ctx context.Context, r *Report) error { return r.fillThrough(ctx, c) })
+}
+
+func askEach(ctx context.Context, nodes []config.Node, fill func(context.Context, *Report) error) (reports []Report) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
 	for _, node := range nodes {
 		if node.Role == config.RoleReplica {
 			reports = append(reports, Report{Node: node})
 		}
 	}
-	options := onceclient.Options{Token: token, TLS: trust, Connections: 1, Silence: timeout}
 	var asking sync.WaitGroup
 	for i := range reports {
-		asking.Go(func() { reports[i].Err = reports[i].fill(ctx, options) })
+		asking.Go(func() { reports[i].Err = fill(ctx, &reports[i]) })
 	}
 	asking.Wait()
-	return reports, nil
+	return reports
 }
 
 // fill uses a client of its own, so that a frozen replica delays no other.
 func (r *Report) fill(ctx context.Context, options onceclient.Options) error {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
 	options.Cells = [][]string{{r.Node.URL}}
 	c, err := onceclient.New(options)
 	if err != nil {
@@ -70,6 +78,10 @@ func (r *Report) fill(ctx context.Context, options onceclient.Options) error {
 	}
 	defer c.Close()
 	c.Warm(ctx)
+	return r.fillThrough(ctx, c)
+}
+
+func (r *Report) fillThrough(ctx context.Context, c *onceclient.Client) error {
 	if err := c.DoAt(ctx, r.Node.URL, http.MethodGet, "/v1/status", nil, &r.Body); err != nil {
 		return err
 	}

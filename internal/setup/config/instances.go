@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"larchfield.example/unidose/internal/core/app"
+	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -118,7 +119,8 @@ func (v *validator) instancesOf(d *Deployment, cell string) {
 		v.require(cmp.Or(names[id], s.Instance) == s.Instance, "%s: instance: its name has the same hash as %q, so choose another", setting, names[id])
 		names[id], served[s.Name] = s.Instance, served[s.Name] || !s.Retired
 	}
-	for _, name := range d.App.Systems() {
+	// One that is new in a later version may be added once every node runs this build. No cell is raised without it.
+	for _, name := range engine.Systems(d.App.Rules.At(0)) {
 		v.require(served[name], "system %s: is missing for cell %s", name, cell)
 	}
 }

@@ -1,0 +1,170 @@
+package e2e
+
+import (
+	"bytes"
+	"errors"
+	"flag"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"sync"
+	"testing"
+
+	"larchfield.example/unidose/internal/setup/config"
+)
+
+var upgradeRate = flag.Float64("upgrade.rate", rate, "the orders a second that flow during the test of an upgrade")
+
+// blocksAfter returns a page's blocks of code in that language, from a heading on.
+func blocksAfter(page, heading, language string) (blocks []string) {
+	text, _ := os.ReadFile(filepath.Join("../docs", page)) // It then has none.
+	_, section, _ := strings.Cut(string(text), "# "+heading+"\n")
+	for _, block := range regexp.MustCompile("(?s)```"+language+"\n(.*?)```").FindAllStringSubmatch(section, -1) {
+		blocks = append(blocks, block[1])
+	}
+	return blocks
+}
+
+// buildWithAllergies follows the guide.
+var buildWithAllergies = sync.OnceValues(func() (string, error) {
+	code := blocksAfter("library.md", "Adding a check to the pharmacy", "go")
+	if len(code) != 3 {
+		return "", errors.New("the guide no longer adds its check in three steps")
+	}
+	const calls, second = "\tCalls: []once.AnyCall{formulary, cabinet, billing, register},\n", "\t// 2. "
+	return buildEdited("allergies", code[0], map[string]string{calls: code[1], second: code[2] + second})
+})
+
+// roll restarts those nodes on a binary, one at a time.
+func (c *cell) roll(binary string, names ...string) {
+	c.t.Helper()
+	for _, name := range names {
+		must(c.t, errors.Join(c.Install(name, binary), c.Stop(name)))
+		c.restart(name)
+		c.awaitServing()
+	}
+}
+
+func (c *cell) runWith(binary, command string, args ...string) (string, error) {
+	output, err := exec.CommandContext(c.context(), binary, append([]string{command, c.deployment.Dir}, args...)...).CombinedOutput()
+	return string(output), err
+}
+
+func (c *cell) wantSaid(phrase string, succeeds bool, binary, command string, args ...string) {
+	c.t.Helper()
+	if output, err := c.runWith(binary, command, args...); (err == nil) != succeeds || !strings.Contains(output, phrase) {
+		c.t.Fatalf("%s gave %v, and should have said %q:\n%s", command, err, phrase, output)
+	}
+}
+
+// addAllergies follows the page on upgrades.
+func (c *cell) addAllergies(binary string) {
+	free, err := net.Listen("tcp", "127.0.0.1:0")
+	must(c.t, errors.Join(err, free.Close()))
+	table := strings.Replace(blocksAfter("operating/upgrades.md", "A new outside system", "toml")[0], "127.0.0.1:7425", free.Addr().String(), 1)
+	file, err := os.OpenFile(filepath.Join(c.deployment.Dir, "unidose.toml"), os.O_APPEND|os.O_WRONLY, 0)
+	must(c.t, err)
+	_, err = file.WriteString(table)
+	must(c.t, errors.Join(err, file.Close()))
+	c.wantSaid("", true, binary, "keys", "shim-allergies")
+	for _, role := range []string{"standin", "shim"} {
+		node := exec.CommandContext(c.t.Context(), binary, role, c.deployment.Dir, role+"-allergies")
+		must(c.t, node.Start())
+		c.t.Cleanup(func() { _ = node.Wait() }) // It is killed.
+	}
+}
+
+func TestARunningCellGoesToOtherRulesAndBackAndIsRaised(t *testing.T) {
+	c := startCell(t)
+	old := c.binary()
+	next, err := buildWithAllergies()
+	must(t, err)
+	var shims []string
+	for _, node := range c.Nodes() {
+		if node.Role == config.RoleShim {
+			shims = append(shims, node.Name)
+		}
+	}
+	traffic, exported := c.playAt(*upgradeRate), ""
+	endStage := func(id string, checked bool) {
+		t.Helper()
+		traffic.awaitAcknowledged()
+		if got := c.caller.place("a1", newOrder(id, "p8", "d0003", 1)); bytes.Contains(got.body, []byte(`"allergies"`)) != checked {
+			t.Fatalf("order %s: %v", id, got)
+		}
+		all, err := exec.CommandContext(c.context(), next, "export", c.deployment.Dir).Output()
+		if must(t, err); len(all) <= len(exported) || !strings.HasPrefix(string(all), exported) {
+			t.Fatalf("by order %s, the records have changed", id)
+		}
+		exported = string(all)
+	}
+	killLeader := func() string {
+		leader := c.byRank()[0]
+		c.kill(leader)
+		c.awaitServing()
+		return leader
+	}
+	why := "--why=orders are checked for allergies"
+
+	c.roll(next, "a1", "a2", "a3")
+	c.wantSaid("an older build runs on a4, a5, shim-", false, next, "upgrade", why)
+	c.restart(killLeader())
+	c.awaitServing()
+	c.roll(next, append([]string{"a4", "a5"}, shims...)...)
+	endStage("forward", false)
+
+	c.roll(old, append(c.byRank(), shims...)...)
+	c.wantSaid("cell a is at rules 0", true, next, "upgrade", why)
+	endStage("back", false)
+
+	c.roll(next, append(c.byRank(), shims...)...)
+	c.wantSaid("no shim is ready to call the new system allergies", true, next, "status")
+	c.addAllergies(next)
+	c.wantSaid("billing", true, next, "systems")
+	endStage("again", false)
+
+	// The command begins while a replica is down, and waits for it.
+	down := killLeader()
+	c.wantSaid("nothing is heard from "+down, true, next, "status")
+	var said bytes.Buffer
+	raising := exec.CommandContext(c.context(), next, "upgrade", c.deployment.Dir, why)
+	raising.Stdout, raising.Stderr = &said, &said
+	must(t, raising.Start())
+	if c.restart(down); raising.Wait() != nil || !strings.Contains(said.String(), "cell a is raised from rules 0, library 0 to rules 1") {
+		t.Fatalf("upgrade said %s", &said)
+	}
+	c.awaitServing()
+	down = killLeader()
+	endStage("raised", true)
+	c.wantSaid("raise", true, next, "acts")
+
+	// An old build no longer reads the file, so it is given the one from before.
+	before := filepath.Join(t.TempDir(), "before")
+	must(t, os.Mkdir(before, 0o700))
+	entries, err := os.ReadDir(c.deployment.Dir)
+	for _, entry := range entries {
+		err = errors.Join(err, os.Symlink(filepath.Join(c.deployment.Dir, entry.Name()), filepath.Join(before, entry.Name())))
+	}
+	file := filepath.Join(before, "unidose.toml")
+	text, _ := os.ReadFile(file)
+	must(t, errors.Join(err, os.Remove(file), os.WriteFile(file, text[:bytes.LastIndex(text, []byte("[[system]]"))], 0o600), c.Stop("shim-billing")))
+	for role, name := range map[string]string{"replica": down, "shim": "shim-billing"} {
+		if said, _ := exec.CommandContext(c.context(), old, role, before, name).CombinedOutput(); !bytes.Contains(said, []byte("this build lacks a version that the cell needs")) {
+			t.Fatalf("%s on the old build said:\n%s", name, said)
+		}
+	}
+	c.restart(down, "shim-billing")
+	c.awaitServing()
+	endStage("refused", true)
+	traffic.finish()
+	c.auditAllAcknowledged()
+
+	// The audit knows only the usual rules, so this comes last.
+	if got := c.caller.place("a1", newOrder("allergic", "p7", "d0003", 1)); got.record().Reason != "allergy" {
+		t.Errorf("an allergic patient's order: %v", got)
+	}
+	t.Logf("%d records were exported", strings.Count(exported, "\n"))
+}

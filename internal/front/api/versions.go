@@ -1,0 +1,40 @@
+package api
+
+import (
+	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/node/health"
+)
+
+type version struct {
+	Rules   uint32 `json:"rules"`
+	Library uint32 `json:"library"`
+}
+
+type versionRange struct {
+	Oldest version `json:"oldest"`
+	Newest version `json:"newest"`
+}
+
+// versions is a part of the status.
+type versions struct {
+	Cell          version                 `json:"cell"`
+	OldestInUse   uint32                  `json:"oldest_in_use"`
+	Own           versionRange            `json:"own"`
+	Shims         map[string]versionRange `json:"shims"`
+	AwaitedSystem string                  `json:"awaited_system,omitempty"`
+}
+
+func showVersion(v *wire.CellVersion) version { return version{v.GetRules(), v.GetLibrary()} }
+
+func showRange(vs *wire.Versions) versionRange {
+	return versionRange{showVersion(vs.GetOldest()), showVersion(vs.GetNewest())}
+}
+
+func showVersions(status health.Status) versions {
+	known := status.Versions
+	shown := versions{showVersion(known.Cell), status.OldestInUse, showRange(known.Own), map[string]versionRange{}, known.Awaited}
+	for name, has := range known.Shims {
+		shown.Shims[name] = showRange(has)
+	}
+	return shown
+}
