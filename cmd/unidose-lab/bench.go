@@ -52,8 +52,9 @@ Rows on zones need Linux, nsenter and root. Those with slow syncs need Linux.
 	flags.DurationVar(&f.Duration, "duration", 0, "how long to measure for, or how long the row's fault lasts (default: the row's)")
 	flags.DurationVar(&f.WarmUp, "warm-up", bench.DefaultWarmUp, "how long to play before measuring")
 	flags.Uint64Var(&f.Seed, "seed", 0, "repeat the traffic and latencies of an earlier run (default: a fresh seed a row)")
-	flags.IntVar(&f.Orders, "orders", 14_000_000, "how many orders the row stored preloads")
-	flags.Float64Var(&f.PreloadRate, "preload-rate", 15_000, "how fast it does so, in orders a second")
+	flags.IntVar(&f.Orders, "orders", 14_000_000, "how many orders the rows stored and restore preload")
+	flags.StringVar(&f.BackupURL, "backup-url", "", "where the row restore keeps its backups, such as s3://BUCKET (default: in the run's folder)")
+	flags.Float64Var(&f.PreloadRate, "preload-rate", 15_000, "how fast they are preloaded, in orders a second")
 	flags.IntVar(&f.Rounds, "rounds", 1, "how often it then measures the peak and wipes a replica")
 	// --turns lets two builds alternate in a row that is too long to repeat, so that both meet the
 	// same noise. No gain was measured. It is off because a lone run has nobody to wait for. Turn it

@@ -71,7 +71,9 @@ type Options struct {
 	// Orders is how many the row "stored" preloads, at PreloadRate.
 	Orders      int
 	PreloadRate float64
-	// Rounds is how often it then measures. Runs that name the same file in Turns
+	// BackupURL, if set, is where the row "restore" keeps its backups, under the deployment's id.
+	BackupURL string
+	// Rounds is how often "stored" then measures. Runs that name the same file in Turns
 	// preload side by side, and then take their rounds in turn.
 	Rounds int
 	Turns  string
@@ -107,6 +109,8 @@ type run struct {
 	measured  string
 	phases    uint64 // how many have been played
 	rounds    []round
+	// calm is the history that the row restore compares with.
+	calm string
 	// figures are those taken while playing.
 	figures []Figure
 }

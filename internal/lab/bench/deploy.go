@@ -161,7 +161,11 @@ func (r *run) chooseSubjects() {
 
 // tearDown ends the nodes, and removes what they keep outside the deployment.
 func (r *run) tearDown() error {
-	errs := []error{r.cluster.Crashed(), r.cluster.Close()}
+	return errors.Join(r.cluster.Crashed(), r.cluster.Close(), r.removeMarkers())
+}
+
+func (r *run) removeMarkers() error {
+	var errs []error
 	markers, err := filepath.Glob(filepath.Join(r.deployment.MarkerDir, r.deployment.ID+"-*"))
 	for _, marker := range markers {
 		errs = append(errs, os.Remove(marker))

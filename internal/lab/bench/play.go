@@ -94,6 +94,9 @@ func (r *run) newPlayer() load.Player {
 	if r.outlastsFault {
 		player.Patience += r.Duration
 	}
+	if r.twoLives {
+		player.Patience += returnLimit
+	}
 	player.History = filepath.Join(r.deployment.Dir, fmt.Sprintf("history-%d.jsonl", len(r.histories)+1))
 	r.histories = append(r.histories, player.History)
 	return player

@@ -45,6 +45,8 @@ type row struct {
 	// outlastsFault has the driver wait that much longer for an order. leavesOwed has it stop
 	// resending one that waits only for billing.
 	outlastsFault, leavesOwed bool
+	// twoLives says that the cell is lost and restored. The driver waits for that, and the script makes its own audit.
+	twoLives bool
 	// rival, if set, takes the orders, and no replica or shim is started.
 	rival StartRival
 
@@ -125,6 +127,9 @@ var rows = []row{
 	}, {
 		name: "wiped-busy", about: "the row stored, at half of capacity: 15,000 orders/s, or --rate", rate: capacityRate / 2, duration: 10 * time.Second,
 		script: (*run).stored, judge: all(judgeFailures, judgeStored),
+	}, {
+		name: "restore", about: "--orders are preloaded; then the peak with a backup each minute; then every disk is lost, and the cell restored", duration: time.Minute,
+		twoLives: true, script: (*run).restore, judge: judgeRestore,
 	}, {
 		name: "soak", about: "30 minutes of the peak with short retention, a replica down and a call in doubt", duration: 30 * time.Minute,
 		settings: soakSettings, script: (*run).soak, judge: judgeSoak,

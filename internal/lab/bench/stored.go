@@ -31,9 +31,6 @@ type round struct {
 }
 
 func (r *run) stored(ctx context.Context) error {
-	if r.PreloadRate <= 0 {
-		return errors.New("the preload's rate must be above 0")
-	}
 	err := r.inTurn(ctx, shared, func() error { return r.preload(ctx) })
 	for number := 1; number < r.Rounds && err == nil; number++ {
 		err = r.inTurn(ctx, alone, func() error { return r.playRound(ctx, round{suffix: fmt.Sprint(number)}) })
@@ -46,6 +43,9 @@ func (r *run) stored(ctx context.Context) error {
 }
 
 func (r *run) preload(ctx context.Context) error {
+	if r.PreloadRate <= 0 {
+		return errors.New("the preload's rate must be above 0")
+	}
 	for sent := 0; sent < r.Orders; sent += preloadBatch {
 		seconds := float64(min(preloadBatch, r.Orders-sent)) / r.PreloadRate
 		batch := phase{name: fmt.Sprint("pre", sent/preloadBatch), rate: r.PreloadRate, duration: time.Duration(seconds * float64(time.Second))}
