@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"math/bits"
 	"slices"
 	"strconv"
 	"strings"
@@ -32,16 +33,24 @@ type extent struct {
 // that can't be read is an error, unless it is the last and may still be being written.
 // That one is returned as torn.
 func readActions(a *app.Definition, system string, log io.Reader, visit func(*outside.Action, extent) error) (torn []byte, err error) {
+	return studyActions(a, system, log, func(outside.Action) (nothing struct{}) { return }, func(action *outside.Action, at extent, _ *struct{}) error {
+		return visit(action, at)
+	})
+}
+
+// studyActions is readActions, but first shows each line to study, which runs for many at once.
+func studyActions[T any](a *app.Definition, system string, log io.Reader, study func(outside.Action) T, visit func(*outside.Action, extent, *T) error) (torn []byte, err error) {
 	others := slices.DeleteFunc(a.Systems(), func(name string) bool { return name == system })
 	type line struct {
-		action outside.Action
-		at     extent
+		action  outside.Action
+		at      extent
+		studied T
 	}
 	parse := func(text []byte, offset int64) (line, error) {
 		action, err := parseLine(text, others)
-		return line{action, extent{offset, int32(len(text))}}, err
+		return line{action, extent{offset, int32(len(text))}, study(action)}, err
 	}
-	torn, err = textfile.ParseJSONLines(log, parse, func(l *line) error { return visit(&l.action, l.at) })
+	torn, err = textfile.ParseJSONLines(log, parse, func(l *line) error { return visit(&l.action, l.at, &l.studied) })
 	if err != nil {
 		return nil, fmt.Errorf("the action log: %w", err)
 	}
@@ -137,6 +146,8 @@ type logIndex struct {
 	// performed is sorted, and has a call as often as the log does.
 	performed []uint64
 	met       []meeting
+	// starts has where each bucket of hashes begins, so that to find one takes two waits for memory and not twenty.
+	starts []int
 	// unmet counts the calls in performed that no cell has listed yet.
 	unmet  int
 	voided map[uint64]bool
@@ -162,11 +173,27 @@ func newLogIndex() *logIndex {
 func (x *logIndex) seal() {
 	slices.Sort(x.performed)
 	x.met = make([]meeting, len(x.performed))
+	x.starts = make([]int, len(x.performed)/32+2)
 	for i, hash := range x.performed {
-		if i == 0 || hash != x.performed[i-1] {
+		if x.starts[x.bucketOf(hash)+1]++; i == 0 || hash != x.performed[i-1] {
 			x.unmet++
 		}
 	}
+	for i := range x.starts[1:] {
+		x.starts[i+1] += x.starts[i]
+	}
+}
+
+func (x *logIndex) bucketOf(hash uint64) uint64 {
+	bucket, _ := bits.Mul64(hash, uint64(len(x.starts)-1))
+	return bucket
+}
+
+// find returns the call's first place in performed.
+func (x *logIndex) find(hash uint64) (at int, found bool) {
+	bucket := x.bucketOf(hash)
+	at, found = slices.BinarySearch(x.performed[x.starts[bucket]:x.starts[bucket+1]], hash)
+	return x.starts[bucket] + at, found
 }
 
 func (x *logIndex) add(action *outside.Action) {
@@ -181,7 +208,7 @@ func (x *logIndex) add(action *outside.Action) {
 
 // meet notes that a cell has listed the call, and returns what the log says of it.
 func (x *logIndex) meet(hash uint64, answered bool) (performed, voided bool) {
-	i, performed := slices.BinarySearch(x.performed, hash)
+	i, performed := x.find(hash)
 	if performed && x.met[i] == unmet {
 		x.unmet--
 	}
@@ -211,12 +238,12 @@ func (x *logIndex) matched() int {
 
 // lacksMeeting is false for a line that was added to the log after it was indexed.
 func (x *logIndex) lacksMeeting(hash uint64) bool {
-	i, performed := slices.BinarySearch(x.performed, hash)
+	i, performed := x.find(hash)
 	return performed && x.met[i] == unmet
 }
 
 func (x *logIndex) isAnswered(hash uint64) bool {
-	i, performed := slices.BinarySearch(x.performed, hash)
+	i, performed := x.find(hash)
 	return performed && x.met[i] == metAnswered
 }
 

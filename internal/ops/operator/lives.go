@@ -3,9 +3,6 @@ package operator
 import (
 	"bytes"
 	"cmp"
-	"errors"
-	"fmt"
-	"io"
 	"maps"
 	"math"
 	"slices"
@@ -48,13 +45,20 @@ func (s *search) findLives() error {
 	if len(s.wanted)+len(s.old) == 0 {
 		return nil
 	}
+	needed := map[uint32]bool{}
+	for _, tasks := range []map[uint64]bool{s.wanted, s.old, s.overridden} {
+		for task := range tasks {
+			needed[uint32(task)] = true
+		}
+	}
+	mayBeNeeded := func(line *outlined) bool { return needed[line.task] }
 	for _, in := range s.Instances() {
-		_, err := s.read(in, func(action *outside.Action, file io.ReaderAt, at extent) {
-			if task := taskOf(action.Call); (s.wanted[task] || s.old[task] || s.overridden[task]) && performed(action) && engine.IsCallID(s.App.Rules, action.Call) {
-				if file := (logFile{file, in.Name}); len(s.files) == 0 || s.files[len(s.files)-1] != file {
+		err := s.outlines[in.Label()].pick(func() func(*outlined) bool { return mayBeNeeded }, func(line *pickedLine) {
+			if task := taskOf(line.Call); (s.wanted[task] || s.old[task] || s.overridden[task]) && performed(&line.Action) && engine.IsCallID(s.App.Rules, line.Call) {
+				if file := (logFile{line.file, in.Name}); len(s.files) == 0 || s.files[len(s.files)-1] != file {
 					s.files = append(s.files, file)
 				}
-				s.places = append(s.places, place{task, at, int32(len(s.files) - 1)})
+				s.places = append(s.places, place{task, line.at, int32(len(s.files) - 1)})
 			}
 		})
 		if err != nil {
@@ -118,13 +122,9 @@ func (s *search) livesOf(task uint64) (lives [][]outside.Action, err error) {
 	var lines []outside.Action
 	first, _ := slices.BinarySearchFunc(s.places, task, func(p place, task uint64) int { return cmp.Compare(p.task, task) })
 	for i := first; i < len(s.places) && s.places[i].task == task; i++ {
-		text := make([]byte, s.places[i].length)
-		if n, err := s.files[s.places[i].file].ReadAt(text, s.places[i].offset); n < len(text) {
-			return nil, fmt.Errorf("reading an action log again: %w", err)
-		}
-		line, err := readAction(text)
-		if err != nil || taskOf(line.Call) != task {
-			return nil, errors.New("an action log has changed since it was first read: give copies of the files")
+		line, err := readAgain(s.files[s.places[i].file], s.places[i].extent, func(call string) bool { return taskOf(call) == task })
+		if err != nil {
+			return nil, err
 		}
 		line.Instance = s.files[s.places[i].file].instance
 		line.AtUS = s.cellTimeOf(&line)

@@ -1,7 +1,6 @@
 package operator
 
 import (
-	"cmp"
 	"encoding/json"
 	"slices"
 	"strings"
@@ -21,7 +20,7 @@ const (
 	countedAtOnce = 1 << 14
 )
 
-// skips finds the lines of a log just before which a lane's count skips.
+// skips marks the lines of a log just before which a lane's count skips. It has done so after a catchUp.
 type skips struct {
 	count   app.Count
 	finders [skipFinders]skipFinder
@@ -31,23 +30,16 @@ type skips struct {
 type skipFinder struct {
 	lanes   map[tenantLane]func(request, reply json.RawMessage) bool
 	waiting []countedLine
-	found   []countedLine
 }
 
 type countedLine struct {
 	*outside.Action
 	tenant string
-	// matters is false where a skip is no sign that a line is missing.
-	matters bool
-	// reachesBack says that the log does so, to before the lost time. A lane's first line may then have any count.
-	reachesBack bool
-
-	number int
+	marks  *marks
 }
 
 func (s *skips) follow(line countedLine) {
 	s.lines++
-	line.number = s.lines
 	finder := &s.finders[xxhash.Sum64String(line.tenant)%skipFinders]
 	if finder.waiting = append(finder.waiting, line); s.lines%countedAtOnce == 0 {
 		s.catchUp()
@@ -67,37 +59,23 @@ func (f *skipFinder) catchUp(count app.Count) {
 		f.lanes = map[tenantLane]func(request, reply json.RawMessage) bool{}
 	}
 	for _, line := range f.waiting {
-		if f.skipsBefore(count, line) && line.matters {
-			line.Action = &outside.Action{Call: line.Call} // The rest would keep its part of the log in memory.
-			f.found = append(f.found, line)
-		}
+		*line.marks |= f.follow(count, line)
 	}
 	f.waiting = slices.Delete(f.waiting, 0, len(f.waiting))
 }
 
-func (f *skipFinder) skipsBefore(count app.Count, line countedLine) bool {
+func (f *skipFinder) follow(count app.Count, line countedLine) (found marks) {
 	if strictjson.Check(line.Reply) != nil {
-		return false
+		return 0
 	}
 	lane := tenantLane{line.tenant, count.Lane(line.Request)}
 	skipped, followed := f.lanes[lane]
 	if !followed {
-		skipped = count.Follow()
+		skipped, found = count.Follow(), opensLane
 		f.lanes[tenantLane{strings.Clone(lane.tenant), lane.lane}] = skipped
 	}
-	return lane.lane != "" && skipped(line.Request, line.Reply) && (followed || !line.reachesBack)
-}
-
-// calls follows the last line, and names those that were found in the log's order.
-func (s *skips) calls() (calls []string) {
-	s.catchUp()
-	var found []countedLine
-	for i := range s.finders {
-		found = append(found, s.finders[i].found...)
+	if lane.lane != "" && skipped(line.Request, line.Reply) {
+		found |= afterSkip
 	}
-	slices.SortFunc(found, func(a, b countedLine) int { return cmp.Compare(a.number, b.number) })
-	for _, line := range found {
-		calls = append(calls, line.Call)
-	}
-	return calls
+	return found | counted
 }
