@@ -4,6 +4,7 @@ package api
 import (
 	"context"
 	"net/http"
+	"sync/atomic"
 
 	"larchfield.example/unidose/internal/core/app"
 	"larchfield.example/unidose/internal/core/exactjson"
@@ -49,6 +50,8 @@ type api struct {
 	errLine error
 	// lineMembers names the members of a stream's line.
 	lineMembers []string
+	// backups counts those that are under way.
+	backups atomic.Int32
 }
 
 // New returns the API of one replica of the named cell.

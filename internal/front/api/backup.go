@@ -7,12 +7,15 @@ import (
 	"slices"
 	"time"
 
+	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/front/service"
 	"larchfield.example/unidose/internal/node/dump"
 	"larchfield.example/unidose/internal/setup/access"
 )
 
 const (
+	// maxBackups bounds the memory of those that are under way.
+	maxBackups = 4
 	// maxBackupRequestBytes has room for the sums of a table of 40 GB.
 	maxBackupRequestBytes = 16 << 20
 	// A client must take backupSliceBytes within backupPatience. Otherwise it would keep expired files on the disk.
@@ -23,6 +26,10 @@ const (
 func (a *api) postBackup(w http.ResponseWriter, r *http.Request, grant access.Grant) error {
 	if !grant.Operates() {
 		return service.ErrForbidden
+	}
+	defer a.backups.Add(-1)
+	if a.backups.Add(1) > maxBackups {
+		return service.OverloadedError(engine.CauseQueue)
 	}
 	body, err := readJSONUpTo(w, r, maxBackupRequestBytes)
 	if err != nil {

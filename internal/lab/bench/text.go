@@ -16,7 +16,7 @@ func (r *Result) String() string {
 		fmt.Fprintf(&text, "%d cells, skew %g\n", r.Cells, r.Skew)
 	}
 	if r.Audit == nil {
-		text.WriteString("not audited for a serial order, which it does not promise; every reply is in an action log\n")
+		text.WriteString("not audited for a serial order; every reply is in an action log\n")
 	} else {
 		fmt.Fprintf(&text, "audit clean: %d orders, %d outside actions\n", r.Audit.Counts.Orders, r.Audit.Counts.Actions)
 	}
