@@ -54,7 +54,9 @@ func TestABackupOfFormat12IsRestoredAlikeEverywhereThoughARestoreDied(t *testing
 	check(err)
 	head := dump.Head{Cell: "a", Format: 12, Logs: map[dump.Kind]dump.Slots{dump.Records: {After: 30, Through: 100}}}
 	first, crashed := t.TempDir(), t.TempDir()
-	give := func(take func(dump.Piece) error) error { return dump.Cut(hundredRecords{}, whole, dump.Request{}, take) }
+	give := func(take func(dump.Piece) error) error {
+		return dump.Cut(hundredRecords{}, whole, dump.Request{}, take)
+	}
 	check(store.Restore(disksIn(first), pharmacytest.Rules, head, func(take func(dump.Piece) error) error {
 		return errors.Join(os.CopyFS(crashed, os.DirFS(first)), give(take))
 	}))
