@@ -70,6 +70,7 @@ func ServeIfAsked(definition *app.Definition) {
 		os.Exit(1)
 	}
 	runtime.LockOSThread() // The loop's time is that of its thread.
+	garbage.UseHugePages()
 	garbage.CollectLazily(garbage.ReplicaHeapBytes)
 	h := &host{link: link{in: os.NewFile(3, "entries"), out: os.NewFile(4, "answers")}}
 	if err := h.open(definition.Rules, dir, exit); err != nil {

@@ -29,6 +29,7 @@ a disk that is empty, old or damaged: it catches up from its peers by itself.`,
 				return err
 			}
 			spareThreads()
+			garbage.UseHugePages()
 			garbage.CollectLazily(garbage.ReplicaHeapBytes)
 			err = server.Run(cmd.Context(), deployment, args[1])
 			if errors.Is(err, replica.ErrDamaged) {

@@ -1,0 +1,6 @@
+//go:build !linux
+
+package garbage
+
+// UseHugePages does nothing but on Linux.
+func UseHugePages() {}
