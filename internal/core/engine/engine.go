@@ -34,8 +34,9 @@ type Engine struct {
 	histories *shelf.Shelf
 	lineage   *lineage.Lineage
 	burst     prefetch.Burst
-	// lastRead is the memory of read, and readaheadUS the stamp of the entry before the last readahead for histories.
+	// lastRead and tagSpace are the memory of read, and readaheadUS the stamp of the entry before the last readahead for histories.
 	lastRead    []byte
+	tagSpace    [8]string
 	readaheadUS int64
 
 	// state holds the scalars. Its epochs and tasks are kept elsewhere.
