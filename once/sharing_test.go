@@ -1,10 +1,14 @@
 package once_test
 
 import (
+	"slices"
+	"strconv"
+	"strings"
 	"testing"
 	"time"
 
 	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/once"
 )
 
@@ -51,4 +55,59 @@ func TestAStampThatIsNotReportedIsNotKept(t *testing.T) {
 	c := start(t, app)
 	c.submit("1", transfer{"a", "b", 5})
 	c.wantSent("bank", `{"Account":"a","Cents":5}`) // As the record says.
+}
+
+// One task after another has the same memory in the engine.
+func TestTheRulesMayKeepWhatTheyAreGiven(t *testing.T) {
+	seen := once.NewHistory[string]("seen")
+	var texts, copies []string
+	var lists [][]once.Entry[string]
+	c := start(t, once.App[transfer]{
+		Plan: func(p *once.Plan, _ transfer) { seen.Claim(p, "all", "any") },
+		Run: func(t *once.Task, r transfer) error {
+			entries, err := seen.Recent(t, "all")
+			given := []string{t.ID(), r.From}
+			for _, entry := range entries {
+				given = append(given, entry.ID, entry.Value)
+			}
+			for _, text := range given {
+				texts, copies = append(texts, text), append(copies, strings.Clone(text))
+			}
+			lists = append(lists, append(entries, once.Entry[string]{ID: "own"}))
+			seen.Add(t, "all", "any", r.From)
+			return err
+		},
+	})
+	c.neverRestarts = true
+	for i := range 100 {
+		c.submit(strconv.Itoa(i), transfer{From: strconv.Itoa(-i)})
+	}
+	if !slices.Equal(texts, copies) || len(lists) != 100 {
+		t.Fatalf("a string changed within %d passes", len(lists))
+	}
+	for i, list := range lists {
+		if list[i].ID != "own" {
+			t.Fatalf("the list of task %d has changed", i)
+		}
+	}
+}
+
+func TestAResolvedCallDoesNotGetTheReplyOfAnEarlierTask(t *testing.T) {
+	charge := once.NewCall[transfer, struct{ Paid bool }]("card")
+	c := start(t, once.App[transfer]{Calls: []once.AnyCall{charge}, Run: func(t *once.Task, r transfer) error {
+		reply, err := charge.Do(t, r)
+		if err == nil && !reply.Paid {
+			return once.Reject("declined")
+		}
+		return err
+	}})
+	c.neverRestarts = true
+	c.submit("1", transfer{})
+	c.reply("1", charge, `{"Paid":true}`)
+	c.want("1", "done")
+	c.submit("2", transfer{})
+	c.reply("2", charge, `{"Paid":true,"paid":false}`)
+	resolve := &wire.Resolve{Reply: &wire.Reply{Call: engine.AttemptID(c.record("2"), "card", 1), Body: []byte(`{"Paid":false}`)}}
+	c.commit(&wire.Command{Kind: &wire.Command_Resolve{Resolve: resolve}})
+	c.want("2", "rejected: declined")
 }

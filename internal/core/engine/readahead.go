@@ -20,7 +20,7 @@ type Readahead struct {
 // TakeReadahead is for between two entries. It reports false if there is nothing to read.
 func (e *Engine) TakeReadahead() (readahead Readahead, needed bool) {
 	// To wake a goroutine is dear. With so many in flight the next entry is near, so the reading can wait for it.
-	const busyTasks, busyGapUS = 256, 6000
+	const busyTasks, busyGapUS = 256, 10_000
 	if since := e.stampUS - e.readaheadUS; e.InFlight() >= busyTasks && 0 < since && since < busyGapUS {
 		return Readahead{}, false
 	}
