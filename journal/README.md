@@ -53,6 +53,9 @@ Models wrote the code and these notes. Every review and check here was made by a
 | [one engine](one-engine.md) | A benchmark of one engine while records expire, its baseline and its floor |
 | [records](records.md) | The engine on a store that only appends: expiry, doses, the list and the long commands |
 | [plain JSON](plain-json.md) | One pass over ordinary JSON inside `once` |
+| [one program](one-program.md) | The rules with no object for each task, and where decoded replies are kept |
+| [reading ahead](reading-ahead.md) | Doses and old records are read beside the engine, before it needs them |
+| [huge pages](huge-pages.md) | Why a prefetch waits, and how a replica's heap gets huge pages |
 | [position](position.md) | An order takes its position after the formulary's reply, and says where it waited |
 | [door](door.md) | What HTTP costs, and clients that resend without limit |
 | [batches at the door](batches-at-the-door.md) | Runs of admissions, one mechanism in the client, and limits for 60,000 orders a second. Bug [N470](bugs/N470-idle-connections-lock-a-token-out.md) |

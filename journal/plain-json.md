@@ -17,6 +17,8 @@ Requests and notes are now written in memory that an engine's tasks share.
 Both printed the same hash of calls and records as before. **The pharmacy's gain in time is mostly noise.** Its types already coded themselves, and the store's share of the profile fell as much. Reading its
 replies' JSON went from 1.3 to 1.0 µs an order. It is still scanned twice, once by the library's check and once by the reply's own method.
 
+[A later entry](one-program.md) goes on from here.
+
 | Not chosen | Why |
 | --- | --- |
 | A quicker JSON library | They differ from `encoding/json` in what they leave out, and the round trip that finds losses would remain. That was most of the cost. |
