@@ -123,7 +123,7 @@ func (e *Engine) numbered(number uint64) liveTask {
 func (e *Engine) allTasks() iter.Seq[liveTask] {
 	return func(yield func(liveTask) bool) {
 		for _, some := range [...]*roster.Roster[taskSlot]{&e.tasks.admitted, &e.tasks.resumed} {
-			for slot := range some.All() {
+			for slot := range some.All(e.prefetchHead) {
 				if !yield(e.taskAt(slot)) {
 					return
 				}

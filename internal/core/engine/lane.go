@@ -112,7 +112,10 @@ func (e *Engine) tagOf(c lanes.Claim) string {
 
 // latestTagged returns that claim if it has the tag, or else the nearest earlier one that has, or none.
 func (e *Engine) latestTagged(from lanes.Claim, tag string) lanes.Claim {
-	for from != 0 && !e.isTagged(from, tag) {
+	for from != 0 {
+		if from = e.lanes.LatestMarked(from, markOfTag(tag)); from != 0 && e.tagOf(from) == tag {
+			break
+		}
 		from = e.lanes.Earlier(from)
 	}
 	return from

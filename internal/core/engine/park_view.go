@@ -65,7 +65,7 @@ func (v *View) ParkedFrom(from string, limit int) (tasks [][]byte, next string) 
 
 // ResumedTasks returns those in flight that have been parked, each an encoded wire.Task.
 func (e *Engine) ResumedTasks() (tasks [][]byte) {
-	for slot := range e.tasks.resumed.All() {
+	for slot := range e.tasks.resumed.All(e.prefetchHead) {
 		tasks = append(tasks, e.taskAt(slot).encoded())
 	}
 	return tasks

@@ -1,7 +1,11 @@
 package engine
 
 import (
+	"unsafe"
+
+	"larchfield.example/unidose/internal/core/engine/index"
 	"larchfield.example/unidose/internal/core/engine/lanes"
+	"larchfield.example/unidose/internal/core/engine/outbound"
 	"larchfield.example/unidose/internal/core/prefetch"
 	"larchfield.example/unidose/internal/core/wire/batch"
 )
@@ -41,14 +45,12 @@ func (e *Engine) prefetchReplies(system string, replies batch.Replies, count int
 	}
 	prefetchTasks(tasks, replyRoom)
 	for _, t := range tasks {
-		e.program.Prefetch(&e.burst, int(t.slot))
 		if t.hasEnding {
 			e.tasks.byKey.Prefetch(t.keyHash)
 		} else if !t.hasRead() {
 			e.prefetchRead(t.ticket)
 		}
 	}
-	e.burst.Flush()
 	e.prefetchLanes(tasks)
 }
 
@@ -60,7 +62,10 @@ func prefetchTasks(tasks []liveTask, room int) {
 	}
 	for _, t := range tasks {
 		t.texts.Prefetch(room)
-		prefetch.Front(t.tenant(), 64)
+		prefetch.Of(t.tenant())
+	}
+	for _, t := range tasks {
+		prefetch.String(t.tenantName())
 	}
 }
 
@@ -78,33 +83,42 @@ func (e *Engine) prefetchLanes(tasks []liveTask) {
 			}
 		}
 	}
-	for _, c := range claims {
-		e.lanes.PrefetchClaim(c)
-	}
-	for _, c := range claims {
-		e.lanes.PrefetchLane(c)
-	}
-	for _, c := range claims {
-		e.lanes.PrefetchName(c)
+	for _, ahead := range e.lanes.Prefetch(claims, make([]lanes.Holder, 0, usualCalls*tasksAtOnce)) {
+		ref := outbound.Ref(ahead.Ref)
+		task := e.taskOf(ref)
+		prefetch.Of(&task.placedRound)
+		prefetch.Of(&task.callSpace[ref.Index()%usualCalls].Stage)
 	}
 }
 
-// prefetchAdmissions fetches what shows that the next ones are new.
+// prefetchAdmissions fetches the tenants of the next ones, and what shows that they are new.
 func (e *Engine) prefetchAdmissions(admissions batch.Admissions) {
+	tenants := make([]index.Hash, 0, tasksAtOnce)
 	for range tasksAtOnce {
 		a, status := admissions.Next()
 		if status != batch.Sound {
 			break
 		}
 		e.tasks.byKey.Prefetch(e.tasks.hashOf(taskKey{a.Tenant, a.ID}))
-		e.table.records.Prefetch(&e.burst, a.Tenant, a.ID)
+		e.table.records.Prefetch(a.Tenant, a.ID)
+		tenants = append(tenants, e.tenants.hashOf(a.Tenant))
+		e.tenants.byName.Prefetch(tenants[len(tenants)-1])
 	}
-	e.burst.Flush()
+	for _, hash := range tenants {
+		for slot := range e.tenants.byName.With(hash) {
+			prefetch.Of(e.tenants.loads.At(slot))
+		}
+	}
 }
 
 // prefetchBlank fetches the memory of the next task to be admitted.
 func (e *Engine) prefetchBlank() {
-	next := e.tasks.states.At(e.tasks.states.Next())
+	next := e.tasks.states.Upcoming(0)
 	prefetch.Of(&next.taskFields)
 	prefetch.Front(&next.texts, 2*replyRoom)
+}
+
+// prefetchHead fetches the fields that come before a task's claims and calls.
+func (e *Engine) prefetchHead(slot taskSlot) {
+	prefetch.Front(e.tasks.states.At(slot), unsafe.Offsetof(taskFields{}.claimSpace))
 }

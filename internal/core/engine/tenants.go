@@ -39,10 +39,12 @@ func newTenants() tenants {
 	return tenants{loads: slab.New[tenantSlot, tenantLoad](), byName: index.New[tenantSlot]()}
 }
 
+func (t *tenants) hashOf(tenant string) index.Hash { return t.byName.Hash("", tenant) }
+
 // loadOf returns a load that is valid until the next call, and for as long as it has a task.
 func (e *Engine) loadOf(tenant string) *tenantLoad {
 	t := &e.tenants
-	hash := t.byName.Hash("", tenant)
+	hash := t.hashOf(tenant)
 	for slot := range t.byName.With(hash) {
 		if load := t.loads.At(slot); load.name == tenant {
 			return load

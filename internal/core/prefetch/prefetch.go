@@ -12,3 +12,6 @@ func Front[T any](value *T, bytes uintptr) { lines(unsafe.Pointer(value), bytes)
 
 // Bytes fetches those of a slice.
 func Bytes(bytes []byte) { lines(unsafe.Pointer(unsafe.SliceData(bytes)), uintptr(len(bytes))) }
+
+// String fetches the bytes of one.
+func String(text string) { lines(unsafe.Pointer(unsafe.StringData(text)), uintptr(len(text))) }

@@ -67,6 +67,9 @@ func NewTable() Table {
 	return Table{claims: slab.New[Claim, claim](), lanes: slab.New[Lane, lane](), byName: index.New[Lane](), longNames: map[Lane]Name{}}
 }
 
+// takenAhead is how far ahead the memory of new claims and lanes is fetched. That is about two tasks.
+const takenAhead = 6
+
 // Reserve takes room in a lane, and opens that if need be.
 func (t *Table) Reserve(key *Key, holder Holder) Claim {
 	in := t.Find(key)
@@ -74,6 +77,7 @@ func (t *Table) Reserve(key *Key, holder Holder) Claim {
 		in = t.open(key)
 	}
 	added, l := t.claims.Take(), t.lanes.At(in)
+	prefetch.Of(t.claims.Upcoming(takenAhead))
 	c := t.claims.At(added)
 	*c = claim{holder: holder, lane: in, state: Reserved, earlier: l.reserved.last}
 	t.link(&l.reserved, added, c)
@@ -171,6 +175,18 @@ func (t *Table) Behind(of Claim) Claim {
 // Earlier is Ahead for a queued claim. For a reserved one, it is the one that was reserved before it.
 func (t *Table) Earlier(than Claim) Claim { return t.claims.At(than).earlier }
 
+// LatestMarked returns that claim if its holder has the mark, or else the nearest Earlier one that has, or none.
+func (t *Table) LatestMarked(from Claim, mark uint32) Claim {
+	for from != 0 {
+		c := t.claims.At(from)
+		if c.holder.Mark == mark {
+			break
+		}
+		from = c.earlier
+	}
+	return from
+}
+
 // Await notes that a task behind the claim waits for it.
 func (t *Table) Await(c Claim) { t.claims.At(c).awaited = true }
 
@@ -209,28 +225,6 @@ func (t *Table) Unsure(in Lane) int { return int(t.lanes.At(in).unsure) }
 
 // Counts returns those of all lanes and all claims.
 func (t *Table) Counts() (lanes, claims int) { return t.lanes.Len(), t.claims.Len() }
-
-// PrefetchClaim is the first of three stages that ready a claim to join or to leave. Each reads what the last has fetched.
-func (t *Table) PrefetchClaim(c Claim) { prefetch.Of(t.claims.At(c)) }
-
-// PrefetchLane is the second.
-func (t *Table) PrefetchLane(of Claim) {
-	c := t.claims.At(of)
-	prefetch.Of(&t.lanes.At(c.lane).queued)
-	if c.earlier != 0 {
-		t.PrefetchClaim(c.earlier)
-	}
-	if c.later != 0 {
-		t.PrefetchClaim(c.later)
-	}
-}
-
-// PrefetchName is the third.
-func (t *Table) PrefetchName(of Claim) {
-	if l := t.lanes.At(t.LaneOf(of)); l.claims == 1 {
-		t.byName.Prefetch(l.hash)
-	}
-}
 
 // IsSound reports whether a lane is found by its name, its links agree, its queue is in order and its length equals a recount.
 func (t *Table) IsSound(in Lane) bool {

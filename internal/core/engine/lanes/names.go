@@ -4,6 +4,7 @@ import (
 	"strings"
 
 	"larchfield.example/unidose/internal/core/engine/index"
+	"larchfield.example/unidose/internal/core/prefetch"
 )
 
 // Name is that of a lane. Two are the same only if all their parts are.
@@ -70,6 +71,7 @@ func (t *Table) NameOf(in Lane) Name {
 
 func (t *Table) open(key *Key) Lane {
 	opened := t.lanes.Take()
+	prefetch.Of(&t.lanes.Upcoming(takenAhead).queued)
 	l, name := t.lanes.At(opened), &key.name
 	t.byName.Add(key.hash, opened)
 	l.hash, l.unsure = key.hash, 0

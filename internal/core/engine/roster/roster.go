@@ -79,10 +79,16 @@ func (r *Roster[S]) Find(number uint64) S {
 	return 0
 }
 
-// All yields the slots in order. The roster must not change meanwhile.
-func (r *Roster[S]) All() iter.Seq[S] {
+// All yields the slots in order. The roster must not change meanwhile. It calls expect with each
+// but the first few, some time before it yields that one.
+func (r *Roster[S]) All(expect func(S)) iter.Seq[S] {
+	const linesAhead = 16
 	return func(yield func(S) bool) {
-		for _, l := range r.lines[r.first:] {
+		lines := r.lines[r.first:]
+		for i, l := range lines {
+			if i+linesAhead < len(lines) && !r.isStale(lines[i+linesAhead]) {
+				expect(lines[i+linesAhead].slot)
+			}
 			if !r.isStale(l) && !yield(l.slot) {
 				return
 			}

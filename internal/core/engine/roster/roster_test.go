@@ -33,7 +33,7 @@ func TestARosterIsASortedMapThatStaysSmall(t *testing.T) {
 		for _, number := range slices.Sorted(maps.Keys(model)) {
 			want = append(want, model[number])
 		}
-		if got := slices.Collect(r.All()); !slices.Equal(got, want) || r.Len() != len(want) {
+		if got := slices.Collect(r.All(func(uint32) {})); !slices.Equal(got, want) || r.Len() != len(want) {
 			t.Fatalf("at %d it has %v, and should have %v", next, got, want)
 		}
 		if sought := next - random.Uint64N(100); r.Find(sought) != model[sought] {

@@ -47,12 +47,12 @@ func (s *Slab[S, T]) Take() (slot S) {
 // Free gives back a slot that was taken.
 func (s *Slab[S, T]) Free(slot S) { s.free = append(s.free, slot) }
 
-// Next returns the freed slot that Take would, or zero.
-func (s *Slab[S, T]) Next() S {
-	if len(s.free) == 0 {
-		return 0
+// Upcoming returns the value of the freed slot that Take would give after that many others, or else that of slot zero.
+func (s *Slab[S, T]) Upcoming(after int) *T {
+	if after >= len(s.free) {
+		return s.At(0)
 	}
-	return s.free[len(s.free)-1]
+	return s.At(s.free[len(s.free)-1-after])
 }
 
 // Len counts the slots that are taken.

@@ -31,8 +31,8 @@ func TestTheSlotThatWasFreedLastIsTakenFirst(t *testing.T) {
 	a, b := s.Take(), s.Take()
 	s.Free(a)
 	s.Free(b)
-	if s.Len() != 0 || s.Next() != b {
-		t.Errorf("%d are taken, and %d is next", s.Len(), s.Next())
+	if s.Len() != 0 || s.Upcoming(1) != s.At(a) || s.Upcoming(2) != s.At(0) {
+		t.Errorf("%d are taken, or others are upcoming", s.Len())
 	}
 	if got := [3]uint32{s.Take(), s.Take(), s.Take()}; got != [3]uint32{b, a, b + 1} {
 		t.Errorf("it gave %v after %d and %d were freed", got, a, b)
