@@ -41,7 +41,7 @@ var rules = []struct {
 }{
 	{collector, []string{"runtime.gcBgMarkWorker", "runtime.bgsweep", "runtime.bgscavenge"}},
 	{starting, []string{"/node/store.HashBuild", "/node/store.(*Store).KeepBuild"}},
-	{engine, []string{"/core/engine.(*Engine).", "/core/engine.(*Task)."}},
+	{engine, []string{"/core/engine.(*Engine).", "/core/engine.liveTask."}},
 	{path, []string{"/node/store.(*Store).WriteLog", "/node/store.(*Store).NoteActed", "/node/store.(*Store).SyncActed", "/node/store.(*log)."}},
 	{store, []string{"/node/store.", "/node/store/", "github.com/cockroachdb/pebble"}},
 }
