@@ -114,7 +114,6 @@ func (e *Engine) admit(admit *wire.Admit) Receipt {
 	if refusal := e.Serves(admit.Tenant); refusal != Accepted {
 		return Receipt{Refusal: refusal, Owner: e.Owner(admit.Tenant)}
 	}
-	e.prefetchBlank()
 	request := admit.Request
 	program, err := e.startProgram(request)
 	key := taskKey{admit.Tenant, admit.Id}

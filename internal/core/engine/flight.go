@@ -122,14 +122,32 @@ func (e *Engine) numbered(number uint64) liveTask {
 // allTasks goes in the order of their numbers. No task may enter or end meanwhile.
 func (e *Engine) allTasks() iter.Seq[liveTask] {
 	return func(yield func(liveTask) bool) {
-		for _, some := range [...]*roster.Roster[taskSlot]{&e.tasks.admitted, &e.tasks.resumed} {
-			for slot := range some.All(e.prefetchHead) {
-				if !yield(e.taskAt(slot)) {
-					return
-				}
+		_ = e.visit(&e.tasks.admitted, yield) && e.visit(&e.tasks.resumed, yield)
+	}
+}
+
+// visit reports false if it was stopped before the roster's end.
+func (e *Engine) visit(tasks *roster.Roster[taskSlot], goOn func(liveTask) bool) bool {
+	for slots := range tasks.All() {
+		e.prefetchHeads(slots)
+		for _, slot := range slots {
+			if !goOn(e.taskAt(slot)) {
+				return false
 			}
 		}
 	}
+	return true
+}
+
+// slots lists those of allTasks, and fetches no task.
+func (f *flight) slots() []taskSlot {
+	slots := make([]taskSlot, 0, f.byKey.Len())
+	for _, tasks := range [...]*roster.Roster[taskSlot]{&f.admitted, &f.resumed} {
+		for some := range tasks.All() {
+			slots = append(slots, some...)
+		}
+	}
+	return slots
 }
 
 // firstTask passes over the suspended tasks, and returns none if there is no other.

@@ -30,14 +30,17 @@ type plannedLanes struct {
 func (e *Engine) planLanes(tenant *tenantLoad, plan *Plan) *plannedLanes {
 	p := &e.plannedLanes
 	p.Plan, p.claims, p.calls = plan, p.claims[:0], slices.Grow(p.calls[:0], len(e.calls))[:len(e.calls)]
-	for _, claim := range plan.Claims {
+	for i, claim := range plan.Claims {
 		p.claims = append(p.claims, e.claimLaneKey(tenant.name, claim))
+		e.lanes.PrefetchKey(&e.burst, &p.claims[i])
 	}
 	for i := range e.calls {
 		if e.isInLane(plan.Lanes[i] != "") {
 			p.calls[i] = e.callLaneKey(tenant.name, plan.Lanes[i], tenant.route[e.calls[i].system.index])
+			e.lanes.PrefetchKey(&e.burst, &p.calls[i])
 		}
 	}
+	e.burst.Flush()
 	return p
 }
 

@@ -65,8 +65,9 @@ func (v *View) ParkedFrom(from string, limit int) (tasks [][]byte, next string) 
 
 // ResumedTasks returns those in flight that have been parked, each an encoded wire.Task.
 func (e *Engine) ResumedTasks() (tasks [][]byte) {
-	for slot := range e.tasks.resumed.All(e.prefetchHead) {
-		tasks = append(tasks, e.taskAt(slot).encoded())
-	}
+	e.visit(&e.tasks.resumed, func(task liveTask) bool {
+		tasks = append(tasks, task.encoded())
+		return true
+	})
 	return tasks
 }

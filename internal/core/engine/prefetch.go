@@ -17,8 +17,8 @@ import (
 // tasksAtOnce is about as many as stay in the cache together.
 const tasksAtOnce = 64
 
-// replyRoom is about what a task adds to its texts with one reply.
-const replyRoom = 128
+// A usual task is in so many lanes, has that much text at its admission, and adds that much with a reply.
+const usualLanes, requestRoom, replyRoom = 3, 192, 96
 
 // prefetchReplies is for the next replies, up to that many.
 func (e *Engine) prefetchReplies(system string, replies batch.Replies, count int) {
@@ -26,7 +26,7 @@ func (e *Engine) prefetchReplies(system string, replies batch.Replies, count int
 		in   *instance
 		name batch.CallName
 	}
-	targets, tasks := make([]target, 0, tasksAtOnce), make([]liveTask, 0, tasksAtOnce)
+	targets, slots := make([]target, 0, tasksAtOnce), make([]taskSlot, 0, tasksAtOnce)
 	var in *instance
 	for range count {
 		reply, status := replies.Next()
@@ -34,44 +34,54 @@ func (e *Engine) prefetchReplies(system string, replies batch.Replies, count int
 			break
 		}
 		if in = e.instanceAfter(in, system, reply.Call.Instance); in != nil {
-			in.out.Prefetch(reply.Call.Number)
+			in.out.Prefetch(&e.burst, reply.Call.Number)
 			targets = append(targets, target{in, reply.Call})
 		}
 	}
+	e.burst.Flush()
 	for _, to := range targets {
 		if ref, out := to.in.findOut(to.name); out {
-			tasks = append(tasks, e.taskOf(ref))
+			slots = append(slots, taskSlot(ref.Slot()))
+			e.program.Prefetch(&e.burst, int(ref.Slot()))
 		}
 	}
-	prefetchTasks(tasks, replyRoom)
-	for _, t := range tasks {
-		if t.hasEnding {
-			e.tasks.byKey.Prefetch(t.keyHash)
+	e.prefetchTasks(&e.burst, slots, replyRoom)
+	for _, slot := range slots {
+		if t := e.taskAt(slot); t.hasEnding {
+			e.tasks.byKey.Prefetch(&e.burst, t.keyHash)
 		} else if !t.hasRead() {
 			e.prefetchRead(t.ticket)
 		}
 	}
-	e.prefetchLanes(tasks)
+	e.prefetchLanes(slots)
 }
 
 // prefetchTasks fetches all that they have, and room for that many more bytes of text.
-func prefetchTasks(tasks []liveTask, room int) {
-	for _, t := range tasks {
-		prefetch.Of(&t.taskFields)
-		prefetch.Front(&t.texts, 1)
+func (e *Engine) prefetchTasks(burst *prefetch.Burst, slots []taskSlot, room int) {
+	for _, slot := range slots { // One line of each comes first, so that the walks to their pages overlap.
+		prefetch.Add(burst, &e.tasks.states.At(slot).texts)
 	}
-	for _, t := range tasks {
-		t.texts.Prefetch(room)
-		prefetch.Of(t.tenant())
+	burst.Flush()
+	for _, slot := range slots {
+		prefetch.AddWhole(burst, &e.tasks.states.At(slot).taskFields)
 	}
-	for _, t := range tasks {
-		prefetch.String(t.tenantName())
+	burst.Flush()
+	for _, slot := range slots {
+		t := e.taskAt(slot)
+		t.texts.Prefetch(burst, room)
+		prefetch.AddWhole(burst, t.tenant())
 	}
+	burst.Flush()
+	for _, slot := range slots {
+		prefetch.Add(burst, unsafe.StringData(e.taskAt(slot).tenantName()))
+	}
+	burst.Flush()
 }
 
-func (e *Engine) prefetchLanes(tasks []liveTask) {
+func (e *Engine) prefetchLanes(slots []taskSlot) {
 	claims := make([]lanes.Claim, 0, usualCalls*tasksAtOnce)
-	for _, t := range tasks {
+	for _, slot := range slots {
+		t := e.taskAt(slot)
 		for _, c := range t.claims() {
 			if c.claim != 0 {
 				claims = append(claims, c.claim)
@@ -83,42 +93,45 @@ func (e *Engine) prefetchLanes(tasks []liveTask) {
 			}
 		}
 	}
-	for _, ahead := range e.lanes.Prefetch(claims, make([]lanes.Holder, 0, usualCalls*tasksAtOnce)) {
+	for _, ahead := range e.lanes.Prefetch(&e.burst, claims, make([]lanes.Holder, 0, usualCalls*tasksAtOnce)) {
 		ref := outbound.Ref(ahead.Ref)
-		task := e.taskOf(ref)
-		prefetch.Of(&task.placedRound)
-		prefetch.Of(&task.callSpace[ref.Index()%usualCalls].Stage)
+		task := e.tasks.states.At(taskSlot(ref.Slot()))
+		prefetch.AddFront(&e.burst, task, unsafe.Offsetof(task.slot))
+		prefetch.Add(&e.burst, &task.callSpace[ref.Index()%usualCalls])
 	}
+	e.burst.Flush()
 }
 
-// prefetchAdmissions fetches the tenants of the next ones, and what shows that they are new.
+// prefetchAdmissions fetches what shows that the next ones are new, their tenants, and the memory that they will take.
 func (e *Engine) prefetchAdmissions(admissions batch.Admissions) {
 	tenants := make([]index.Hash, 0, tasksAtOnce)
-	for range tasksAtOnce {
+	for i := range tasksAtOnce {
 		a, status := admissions.Next()
 		if status != batch.Sound {
 			break
 		}
-		e.tasks.byKey.Prefetch(e.tasks.hashOf(taskKey{a.Tenant, a.ID}))
-		e.table.records.Prefetch(a.Tenant, a.ID)
 		tenants = append(tenants, e.tenants.hashOf(a.Tenant))
-		e.tenants.byName.Prefetch(tenants[len(tenants)-1])
+		e.tenants.byName.Prefetch(&e.burst, tenants[i])
+		e.tasks.byKey.Prefetch(&e.burst, e.tasks.hashOf(taskKey{a.Tenant, a.ID}))
+		e.table.records.Prefetch(&e.burst, a.Tenant, a.ID)
 	}
+	e.lanes.PrefetchRoom(&e.burst, usualLanes*len(tenants))
+	for _, slot := range e.tasks.states.Upcoming(len(tenants)) {
+		prefetch.AddFront(&e.burst, e.tasks.states.At(slot), unsafe.Sizeof(taskFields{})+requestRoom)
+	}
+	e.burst.Flush()
 	for _, hash := range tenants {
 		for slot := range e.tenants.byName.With(hash) {
-			prefetch.Of(e.tenants.loads.At(slot))
+			prefetch.AddWhole(&e.burst, e.tenants.loads.At(slot))
 		}
 	}
+	e.burst.Flush()
 }
 
-// prefetchBlank fetches the memory of the next task to be admitted.
-func (e *Engine) prefetchBlank() {
-	next := e.tasks.states.Upcoming(0)
-	prefetch.Of(&next.taskFields)
-	prefetch.Front(&next.texts, 2*replyRoom)
-}
-
-// prefetchHead fetches the fields that come before a task's claims and calls.
-func (e *Engine) prefetchHead(slot taskSlot) {
-	prefetch.Front(e.tasks.states.At(slot), unsafe.Offsetof(taskFields{}.claimSpace))
+// prefetchHeads fetches the fields that come before the tasks' claims and calls.
+func (e *Engine) prefetchHeads(slots []taskSlot) {
+	for _, slot := range slots {
+		prefetch.AddFront(&e.burst, e.tasks.states.At(slot), unsafe.Offsetof(taskFields{}.claimSpace))
+	}
+	e.burst.Flush()
 }

@@ -3,6 +3,7 @@ package engine
 import (
 	"slices"
 
+	"larchfield.example/unidose/internal/core/prefetch"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -22,13 +23,13 @@ type savePart struct {
 
 // encodeTasks appends pieces of a wire.EngineState that have its tasks. They are valid until the next call.
 func (e *Engine) encodeTasks(pieces [][]byte) [][]byte {
-	tasks := slices.Collect(e.allTasks())
+	tasks := e.tasks.slots()
 	parts := min(max(len(tasks)/tasksPerSavePart, 1), maxSaveParts)
 	if e.Spread == nil || parts == 1 {
 		parts = 1
-		e.saveParts[0].encode(tasks)
+		e.saveParts[0].encode(e, tasks)
 	} else {
-		e.Spread(parts, func(part int) { e.saveParts[part].encode(tasks[part*len(tasks)/parts : (part+1)*len(tasks)/parts]) })
+		e.Spread(parts, func(part int) { e.saveParts[part].encode(e, tasks[part*len(tasks)/parts:(part+1)*len(tasks)/parts]) })
 	}
 	clear(e.saveParts[parts:])
 	for _, part := range e.saveParts[:parts] {
@@ -37,13 +38,14 @@ func (e *Engine) encodeTasks(pieces [][]byte) [][]byte {
 	return pieces
 }
 
-func (p *savePart) encode(tasks []liveTask) {
+func (p *savePart) encode(e *Engine, slots []taskSlot) {
+	var burst prefetch.Burst
 	encoded := wire.Message(p.encoded[:0])
-	for some := range slices.Chunk(tasks, tasksAtOnce) {
-		prefetchTasks(some, 0)
-		for _, task := range some {
+	for some := range slices.Chunk(slots, tasksAtOnce) {
+		e.prefetchTasks(&burst, some, 0)
+		for _, slot := range some {
 			opened, start := encoded.Open(uint64(wire.EngineStateTasks))
-			encoded = task.appendTo(opened).Close(start)
+			encoded = e.taskAt(slot).appendTo(opened).Close(start)
 		}
 	}
 	p.encoded = encoded

@@ -1,15 +1,16 @@
 #include "textflag.h"
 
-// func lines(from unsafe.Pointer, bytes uintptr)
-TEXT ·lines(SB), NOSPLIT, $0-16
-	MOVD from+0(FP), R0
-	MOVD bytes+8(FP), R1
-	ADD  R0, R1
-	AND  $-64, R0
+// func lines(addresses []uintptr)
+TEXT ·lines(SB), NOSPLIT, $0-24
+	MOVD addresses_base+0(FP), R0
+	MOVD addresses_len+8(FP), R1
+	CBZ  R1, done
 
 next:
-	PRFM (R0), PLDL1KEEP
-	ADD  $64, R0
-	CMP  R1, R0
-	BLO  next
+	MOVD.P 8(R0), R2
+	PRFM   (R2), PLDL1KEEP
+	SUB    $1, R1
+	CBNZ   R1, next
+
+done:
 	RET

@@ -253,7 +253,7 @@ var plantedBugs = []plantedBug{
 	{"a restored replica queues its tasks in order of admission", "internal/core/engine/position.go",
 		// A claim finds its own place in a lane, so it is not enough to join in the wrong order.
 		"func (e *Engine) rejoinLanes() {", `func (e *Engine) rejoinLanes() {
-			for task := range e.tasks.all() {
+			for task := range e.allTasks() {
 				if position := task.Position; position != 0 {
 					task.Position = task.Admission
 					defer func() { task.Position = position }()

@@ -48,7 +48,9 @@ func (t *Table[S]) Hash(group, name string) Hash {
 func (t *Table[S]) wrap(i uint32) uint32 { return i & uint32(len(t.places)-1) }
 
 // Prefetch readies the table for any use of that hash.
-func (t *Table[S]) Prefetch(hash Hash) { prefetch.Front(&t.places[t.wrap(hash.bits)], 32) }
+func (t *Table[S]) Prefetch(burst *prefetch.Burst, hash Hash) {
+	prefetch.AddFront(burst, &t.places[t.wrap(hash.bits)], 24)
+}
 
 // With yields the slots that were added under the hash. The caller must compare their names.
 func (t *Table[S]) With(hash Hash) iter.Seq[S] {

@@ -10,7 +10,6 @@ import (
 
 	"larchfield.example/unidose/internal/core/engine/index"
 	"larchfield.example/unidose/internal/core/engine/slab"
-	"larchfield.example/unidose/internal/core/prefetch"
 )
 
 // Lane stands for one until its last claim leaves. Zero is none, and may be read like an empty lane.
@@ -67,9 +66,6 @@ func NewTable() Table {
 	return Table{claims: slab.New[Claim, claim](), lanes: slab.New[Lane, lane](), byName: index.New[Lane](), longNames: map[Lane]Name{}}
 }
 
-// takenAhead is how far ahead the memory of new claims and lanes is fetched. That is about two tasks.
-const takenAhead = 6
-
 // Reserve takes room in a lane, and opens that if need be.
 func (t *Table) Reserve(key *Key, holder Holder) Claim {
 	in := t.Find(key)
@@ -77,7 +73,6 @@ func (t *Table) Reserve(key *Key, holder Holder) Claim {
 		in = t.open(key)
 	}
 	added, l := t.claims.Take(), t.lanes.At(in)
-	prefetch.Of(t.claims.Upcoming(takenAhead))
 	c := t.claims.At(added)
 	*c = claim{holder: holder, lane: in, state: Reserved, earlier: l.reserved.last}
 	t.link(&l.reserved, added, c)

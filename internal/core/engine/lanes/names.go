@@ -4,7 +4,6 @@ import (
 	"strings"
 
 	"larchfield.example/unidose/internal/core/engine/index"
-	"larchfield.example/unidose/internal/core/prefetch"
 )
 
 // Name is that of a lane. Two are the same only if all their parts are.
@@ -20,11 +19,9 @@ type Key struct {
 	hash index.Hash
 }
 
-// KeyOf returns a key that points into the name. Its first use is quicker if that comes a little later.
+// KeyOf returns a key that points into the name.
 func (t *Table) KeyOf(name Name) Key {
-	hash := t.byName.Hash(name.Group, name.Key).Plus(int(name.Kind))
-	t.byName.Prefetch(hash)
-	return Key{name, hash}
+	return Key{name, t.byName.Hash(name.Group, name.Key).Plus(int(name.Kind))}
 }
 
 // A shortName has the parts of a name end to end. Its size makes a lane two cache lines, of which most use one.
@@ -71,7 +68,6 @@ func (t *Table) NameOf(in Lane) Name {
 
 func (t *Table) open(key *Key) Lane {
 	opened := t.lanes.Take()
-	prefetch.Of(&t.lanes.Upcoming(takenAhead).queued)
 	l, name := t.lanes.At(opened), &key.name
 	t.byName.Add(key.hash, opened)
 	l.hash, l.unsure = key.hash, 0

@@ -126,9 +126,9 @@ func (r *Ring) Find(name Name) (call Ref, out bool) {
 }
 
 // Prefetch readies the ring to find the attempt with that number.
-func (r *Ring) Prefetch(number uint64) {
+func (r *Ring) Prefetch(burst *prefetch.Burst, number uint64) {
 	if len(r.places) > 0 {
-		prefetch.Of(r.place(number))
+		prefetch.AddWhole(burst, r.place(number))
 	}
 }
 

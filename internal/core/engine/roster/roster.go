@@ -79,17 +79,20 @@ func (r *Roster[S]) Find(number uint64) S {
 	return 0
 }
 
-// All yields the slots in order. The roster must not change meanwhile. It calls expect with each
-// but the first few, some time before it yields that one.
-func (r *Roster[S]) All(expect func(S)) iter.Seq[S] {
-	const linesAhead = 16
-	return func(yield func(S) bool) {
-		lines := r.lines[r.first:]
-		for i, l := range lines {
-			if i+linesAhead < len(lines) && !r.isStale(lines[i+linesAhead]) {
-				expect(lines[i+linesAhead].slot)
+// All yields the slots in order, a few at a time. The roster must not change meanwhile.
+// The first batches are small, since many callers stop there.
+func (r *Roster[S]) All() iter.Seq[[]S] {
+	const maxBatch = 64
+	return func(yield func([]S) bool) {
+		var batch [maxBatch]S
+		for lines, size := r.lines[r.first:], 1; len(lines) > 0; size = min(4*size, maxBatch) {
+			count := 0
+			for ; len(lines) > 0 && count < size; lines = lines[1:] {
+				if !r.isStale(lines[0]) {
+					batch[count], count = lines[0].slot, count+1
+				}
 			}
-			if !r.isStale(l) && !yield(l.slot) {
+			if !yield(batch[:count]) {
 				return
 			}
 		}

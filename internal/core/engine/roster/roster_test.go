@@ -29,11 +29,14 @@ func TestARosterIsASortedMapThatStaysSmall(t *testing.T) {
 			r.Remove(slots + 1)
 			delete(model, 1)
 		}
-		var want []uint32
+		var got, want []uint32
 		for _, number := range slices.Sorted(maps.Keys(model)) {
 			want = append(want, model[number])
 		}
-		if got := slices.Collect(r.All(func(uint32) {})); !slices.Equal(got, want) || r.Len() != len(want) {
+		for some := range r.All() {
+			got = append(got, some...)
+		}
+		if !slices.Equal(got, want) || r.Len() != len(want) {
 			t.Fatalf("at %d it has %v, and should have %v", next, got, want)
 		}
 		if sought := next - random.Uint64N(100); r.Find(sought) != model[sought] {

@@ -8,11 +8,7 @@ func TestValuesStayWhereTheyAreAsASlabGrows(t *testing.T) {
 	for range 5000 {
 		slot := s.Take()
 		*s.At(slot), places[slot] = slot, s.At(slot)
-		room := 0
-		for _, block := range s.blocks {
-			room += len(block)
-		}
-		if room > s.Len()*5/4+1 {
+		if room := len(s.pages)*pageSlots + len(s.spare); room > s.Len()*5/4+pageSlots {
 			t.Fatalf("%d values take the room of %d", s.Len(), room)
 		}
 	}
@@ -31,7 +27,7 @@ func TestTheSlotThatWasFreedLastIsTakenFirst(t *testing.T) {
 	a, b := s.Take(), s.Take()
 	s.Free(a)
 	s.Free(b)
-	if s.Len() != 0 || s.Upcoming(1) != s.At(a) || s.Upcoming(2) != s.At(0) {
+	if s.Len() != 0 || s.Upcoming(1)[0] != b || len(s.Upcoming(3)) != 2 {
 		t.Errorf("%d are taken, or others are upcoming", s.Len())
 	}
 	if got := [3]uint32{s.Take(), s.Take(), s.Take()}; got != [3]uint32{b, a, b + 1} {
