@@ -141,7 +141,7 @@ func (t liveTask) placeInChain() {
 	var wait outlook
 	e := t.engine
 	for _, c := range t.claims() {
-		wait.addPlaced(e, e.latestTagged(e.lanes.Last(e.lanes.LaneOf(c.claim)), t.text(c.tag)), true)
+		wait.addPlaced(e, e.lastTagged(e.lanes.LaneOf(c.claim), lanes.Queued, t.text(c.tag)), true)
 	}
 	for i := range t.callCount() {
 		if call := t.call(i); call.claim != 0 {

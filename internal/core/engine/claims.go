@@ -120,7 +120,7 @@ func markOfRead(claim Claim, tags []string) uint32 {
 func (t liveTask) behind(index int, tags []string) bool {
 	e := t.engine
 	for c := e.lanes.Ahead(t.claims()[index].claim); c != 0; c = e.lanes.Ahead(c) {
-		if e.claimant(c) != t && e.isTaggedAny(c, tags) {
+		if e.isTaggedAny(c, tags) && e.claimant(c) != t {
 			t.waitBehind(c)
 			if e.pass.waiting = true; !t.hasWaited(storedState) {
 				t.noteWaitAcross(index, tags)

@@ -17,8 +17,8 @@ func (e *Engine) surveyLanes(tenant *tenantLoad, plan *plannedLanes) (wait outlo
 		if e.isFullFor(lane, tag) {
 			return wait, true
 		}
-		wait.addPlaced(e, e.latestTagged(e.lanes.Last(lane), tag), true)
-		wait.addReserved(e, e.latestTagged(e.lanes.Newest(lane), tag), true)
+		wait.addPlaced(e, e.lastTagged(lane, lanes.Queued, tag), true)
+		wait.addReserved(e, e.lastTagged(lane, lanes.Reserved, tag), true)
 	}
 	if e.state.Settings.Total {
 		return wait, false // Its one lane belongs to all tenants, and isBacklogged shares it out.

@@ -113,15 +113,14 @@ func (e *Engine) tagOf(c lanes.Claim) string {
 	return task.text(task.claims()[ref.Index()].tag)
 }
 
-// latestTagged returns that claim if it has the tag, or else the nearest earlier one that has, or none.
-func (e *Engine) latestTagged(from lanes.Claim, tag string) lanes.Claim {
-	for from != 0 {
-		if from = e.lanes.LatestMarked(from, markOfTag(tag)); from != 0 && e.tagOf(from) == tag {
-			break
+// lastTagged returns the last of the lane's claims in that state that has the tag, or none.
+func (e *Engine) lastTagged(in lanes.Lane, state lanes.State, tag string) lanes.Claim {
+	for c := range e.lanes.Marked(in, state, markOfTag(tag)) {
+		if e.tagOf(c) == tag {
+			return c
 		}
-		from = e.lanes.Earlier(from)
 	}
-	return from
+	return 0
 }
 
 func (c call) lane() lanes.Lane { return c.task.engine.lanes.LaneOf(c.claim) }

@@ -43,13 +43,26 @@ type claim struct {
 	awaited        bool
 }
 
-type list struct{ first, last Claim }
+type list struct {
+	first, last Claim
+	// marks has the bitOf each of its claims' marks, and perhaps of some that have gone.
+	marks uint32
+}
+
+func bitOf(mark uint32) uint32 { return 1 << (mark % 32) }
 
 type lane struct {
 	queued, reserved list
 	claims, unsure   int32
 	hash             index.Hash
 	name             shortName
+}
+
+func (l *lane) listOf(state State) *list {
+	if state == Queued {
+		return &l.queued
+	}
+	return &l.reserved
 }
 
 // Table has all the lanes of a cell.
@@ -99,11 +112,7 @@ func (t *Table) Join(joined Claim, position uint64) {
 func (t *Table) Leave(left Claim) {
 	c := t.claims.At(left)
 	l := t.lanes.At(c.lane)
-	if c.state == Queued {
-		t.unlink(&l.queued, c)
-	} else {
-		t.unlink(&l.reserved, c)
-	}
+	t.unlink(l.listOf(c.state), c)
 	l.claims--
 	if l.claims == 0 {
 		t.close(c.lane, l)
@@ -114,6 +123,7 @@ func (t *Table) Leave(left Claim) {
 
 // link puts a claim between the two that it names.
 func (t *Table) link(in *list, added Claim, c *claim) {
+	in.marks |= bitOf(c.holder.Mark)
 	if c.earlier == 0 {
 		in.first = added
 	} else {
@@ -170,16 +180,23 @@ func (t *Table) Behind(of Claim) Claim {
 // Earlier is Ahead for a queued claim. For a reserved one, it is the one that was reserved before it.
 func (t *Table) Earlier(than Claim) Claim { return t.claims.At(than).earlier }
 
-// LatestMarked returns that claim if its holder has the mark, or else the nearest Earlier one that has, or none.
-func (t *Table) LatestMarked(from Claim, mark uint32) Claim {
-	for from != 0 {
-		c := t.claims.At(from)
-		if c.holder.Mark == mark {
-			break
+// Marked yields the lane's claims in that state whose holders have the mark, the last first. If there
+// is none, it mostly fetches no claim to find that out.
+func (t *Table) Marked(in Lane, state State, mark uint32) iter.Seq[Claim] {
+	return func(yield func(Claim) bool) {
+		claims := t.lanes.At(in).listOf(state)
+		if claims.marks&bitOf(mark) == 0 {
+			return
 		}
-		from = c.earlier
+		var met uint32
+		for next := claims.last; next != 0; next = t.Earlier(next) {
+			own := t.HolderOf(next).Mark
+			if met |= bitOf(own); own == mark && !yield(next) {
+				return
+			}
+		}
+		claims.marks = met
 	}
-	return from
 }
 
 // Await notes that a task behind the claim waits for it.
@@ -233,7 +250,7 @@ func (t *Table) recount(in Lane, claims list, state State) (count int32, sound b
 	var earlier Claim
 	for next := claims.first; next != 0; count++ {
 		c := t.claims.At(next)
-		if c.lane != in || c.state != state {
+		if c.lane != in || c.state != state || claims.marks&bitOf(c.holder.Mark) == 0 {
 			return count, false
 		}
 		if c.earlier != earlier || c.position < t.PositionOf(earlier) {

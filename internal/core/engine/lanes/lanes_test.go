@@ -14,6 +14,9 @@ var names = []Name{
 	{0, "h", "", strings.Repeat("p", 94)}, {0, "h", "a", strings.Repeat("p", 94)}, {0, "h", "b", strings.Repeat("p", 94)},
 }
 
+// Two of these share a bit.
+var marks = []uint32{1, 2, 33}
+
 type modelClaim struct {
 	Claim
 	holder Holder
@@ -28,7 +31,7 @@ func TestLanesKeepTheirClaimsInPositionOrder(t *testing.T) {
 	for step := range uint32(5000) {
 		switch i := random.IntN(40); {
 		case i >= len(model):
-			added := modelClaim{holder: Holder{step, ^step}, name: names[random.IntN(len(names))]}
+			added := modelClaim{holder: Holder{step, marks[random.IntN(len(marks))]}, name: names[random.IntN(len(names))]}
 			added.Claim = table.Reserve(new(table.KeyOf(added.name)), added.holder)
 			model = append(model, added)
 		case model[i].position == 0 && random.IntN(4) > 0:
@@ -43,6 +46,7 @@ func TestLanesKeepTheirClaimsInPositionOrder(t *testing.T) {
 		slices.SortStableFunc(model, func(a, b modelClaim) int { return cmp.Compare(a.position, b.position) })
 		for _, name := range names {
 			expectLane(t, &table, name, model)
+			expectMarked(t, &table, name, model, Reserved+State(random.IntN(2)), marks[random.IntN(len(marks))])
 		}
 	}
 	for _, c := range model {
@@ -96,5 +100,18 @@ func TestAWaitIsReportedOnceAndIsNotInherited(t *testing.T) {
 	table.Leave(first)
 	if next := table.Reserve(&key, Holder{}); next != first || table.TakeAwaited(next) {
 		t.Errorf("claim %d came after %d, or is awaited", next, first)
+	}
+}
+
+func expectMarked(t *testing.T, table *Table, name Name, model []modelClaim, state State, mark uint32) {
+	t.Helper()
+	var want []Claim
+	for _, c := range slices.Backward(model) {
+		if c.name == name && c.holder.Mark == mark && table.StateOf(c.Claim) == state {
+			want = append(want, c.Claim)
+		}
+	}
+	if got := slices.Collect(table.Marked(table.Find(new(table.KeyOf(name))), state, mark)); !slices.Equal(got, want) {
+		t.Fatalf("%v has %v with mark %d, and should have %v", name, got, mark, want)
 	}
 }

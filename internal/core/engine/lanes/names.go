@@ -29,7 +29,7 @@ type shortName struct {
 	kind                       uint8
 	groupEnd, spaceEnd, keyEnd uint8
 	isLong                     bool
-	text                       [95]byte
+	text                       [87]byte
 }
 
 func (s *shortName) is(name *Name) bool {
@@ -70,7 +70,7 @@ func (t *Table) open(key *Key) Lane {
 	opened := t.lanes.Take()
 	l, name := t.lanes.At(opened), &key.name
 	t.byName.Add(key.hash, opened)
-	l.hash, l.unsure = key.hash, 0
+	l.queued, l.reserved, l.hash, l.unsure = list{}, list{}, key.hash, 0
 	s := &l.name
 	if s.isLong = len(name.Group)+len(name.Space)+len(name.Key) > len(s.text); s.isLong {
 		t.longNames[opened] = Name{name.Kind, strings.Clone(name.Group), strings.Clone(name.Space), strings.Clone(name.Key)}

@@ -1,0 +1,11 @@
+package engine
+
+// TasksWithRareParts counts those in flight that have an entry in the side table.
+func (e *Engine) TasksWithRareParts() (tasks int) {
+	for task := range e.allTasks() {
+		if task.hasRare {
+			tasks++
+		}
+	}
+	return tasks
+}
