@@ -22,7 +22,8 @@ type attempt struct {
 	program Program
 	spec    *declaredCall
 	reader  replyReader
-	// If the task is in flight, task is a copy. Its call may change as the attempt is weighed, so live is the call itself.
+	// If the task is in flight, task is a copy. Until its call has finished, that may change as the attempt
+	// is weighed, so live is then the call itself.
 	live call
 	// heard is the system's first reply, if a late one is being weighed against somebody's word.
 	heard []byte
@@ -49,7 +50,10 @@ func (e *Engine) findAttempt(id string) (found attempt, made bool) {
 	}
 	a := attempt{id: strings.Clone(id), number: attemptNumber(id), spec: &e.calls[index]}
 	if task := e.named(taskKey{tenant, name}); task.exists() {
-		a.task, a.program, a.live = task.saved(), e.program, task.call(index)
+		a.task, a.program = task.saved(), e.program
+		if call := task.call(index); call.unfinished() {
+			a.live = call
+		}
 	} else if record := e.storedRecord(taskKey{tenant, name}); record != nil {
 		a.task, a.program = e.decodeRecord(record)
 	}

@@ -15,7 +15,7 @@ func (e *Engine) resend(admit *wire.Admit, key taskKey, running liveTask, at sto
 	var task *wire.Task
 	var first Program
 	if running.exists() {
-		task, receipt.Admission = running.saved(), running.number
+		task, receipt.Admission = running.sendings(), running.number
 		first = programOf(e.rules, task)
 	} else if receipt.Record = e.currentRecordAt(admit.Tenant, at); receipt.Record != nil {
 		task, first = e.decodeRecord(receipt.Record)
@@ -43,6 +43,11 @@ func (e *Engine) resend(admit *wire.Admit, key taskKey, running liveTask, at sto
 		e.refile(key, task, first)
 	}
 	return receipt, true
+}
+
+// sendings has as much of the task as a resend is held against. A failover brings one for each task in flight, so this copies nothing.
+func (t liveTask) sendings() *wire.Task {
+	return &wire.Task{Version: t.Version, Request: t.request(), Door: t.text(t.doorText), Resends: t.rare().Resends, AdmittedMs: t.AdmittedMs}
 }
 
 // IsPlainResend reports whether the engine would answer a request with that record, and change nothing.
