@@ -6,8 +6,8 @@
 Figures are µs an order from profiles of `unidose-lab engine`, on 32 cores with a load of 50 to 175. They wander by a tenth or more, so only those from one row compare.
 Every build printed the same hash of calls and records as the one before it.
 
-**Chosen.** An engine has one program. A pass decodes the request again from the task's bytes, which takes 0.1 µs for the pharmacy and 0.5 for a payment in plain JSON.
-A request that is not plain pays for `encoding/json` at each pass. That was not measured.
+**Chosen.** An engine has one program. A pass decodes the request again from the task's bytes, which takes 0.1 µs for the pharmacy.
+For JSON that came to 2.8 µs a payment. So such a request is kept by its task's slot, which took it to 2.0 or less, and spares one that is not plain a great deal more.
 
 The engine's memory goes from one task to the next, but Go's strings must never change, and rules may keep one, as in a table that saves them work. So all that they are
 given is first copied into an arena, whose chunks are never used again. That costs 0.4 µs and 360 bytes of garbage an order. To lend the task's own bytes would save that,

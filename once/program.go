@@ -75,8 +75,9 @@ type program[R any] struct {
 	// lent says that the application may have changed the request.
 	lent bool
 	plan Plan
-	// task is for Run and Take, which leave the fields above alone.
-	task Task
+	// task and requests are for Run and Take, which leave the fields above alone.
+	task     Task
+	requests []keptRequest[R]
 }
 
 func (p *program[R]) Restart(request []byte) error {
@@ -190,16 +191,13 @@ func (p *program[R]) Run(task *engine.Task) engine.Outcome {
 		task.Misused("the rules can't plan the request")
 		return engine.Outcome{}
 	}
-	request, read := blank[R](t), decode
-	if task.MayDiffer() {
-		read = decodeWhole
-	}
-	if read(t.copies.bytes(task.Request), request) != nil {
+	request, err := p.requestOf(task)
+	if err != nil {
 		task.Misused("the rules can't read all of the request")
 		return engine.Outcome{}
 	}
 	rules := p.rules.at(task.Version)
-	err := rules.Run(t, *request)
+	err = rules.Run(t, *request)
 	if err == nil || task.Stopped() {
 		return engine.Outcome{Result: rules.done}
 	}

@@ -166,7 +166,10 @@ func (t liveTask) Reply(index int) (reply []byte, answered bool) {
 }
 
 // Taken reports whether the call's reply is the last that Program.Take understood for the task's slot.
-func (t liveTask) Taken(index int) (slot int, taken bool) { return int(t.slot), t.call(index).taken }
+func (t liveTask) Taken(index int) bool { return t.call(index).taken }
+
+// Slot is a small number that no other task in flight has. Replicas differ on it, so no result may depend on it.
+func (t liveTask) Slot() int { return int(t.slot) }
 
 func (t liveTask) mayBind(call call) bool {
 	if t.isPaused(call) || !t.reachable(call, call) {

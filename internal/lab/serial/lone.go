@@ -167,8 +167,7 @@ func (p admittedProgram) Date(nowMS int64) []byte {
 func (p admittedProgram) Run(task *engine.Task) engine.Outcome {
 	for i := range p.rules.Calls() {
 		if _, reply := task.Progress(i); p.rules.forgetful && len(reply) > 0 {
-			slot, _ := task.Taken(i)
-			p.Take(slot, i, reply)
+			p.Take(task.Slot(), i, reply)
 		}
 	}
 	task.Overriding = &wire.Overriding{Waived: p.rules.waives}

@@ -1,6 +1,11 @@
 package once
 
-import "larchfield.example/unidose/internal/core/prefetch"
+import (
+	"bytes"
+
+	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/prefetch"
+)
 
 // A task has only the bytes of its replies. So that each pass need not decode them again, the value that was made
 // to check a reply is kept by its task's slot. The engine says whether that is still the task's reply.
@@ -26,6 +31,9 @@ func (kept *keptReplies[A]) prefetch(burst *prefetch.Burst, slot int) {
 }
 
 func (p *program[R]) Prefetch(burst *prefetch.Burst, slot int) {
+	if slot < len(p.requests) {
+		prefetch.Add(burst, &p.requests[slot])
+	}
 	for _, kept := range p.task.workspace().replies[:len(p.task.calls)] {
 		if kept != nil {
 			kept.prefetch(burst, slot)
@@ -42,23 +50,51 @@ func (c *Call[Q, A]) takeReply(t *Task, index, slot int, encoded []byte) bool {
 		space.replies[index] = new(keptReplies[A])
 	}
 	kept := space.replies[index].(*keptReplies[A])
-	if slot >= len(*kept) {
-		*kept = append(*kept, make([]keptReply[A], slot+1-len(*kept))...)
-	}
-	(*kept)[slot] = keptReply[A]{value: *reply}
+	*placeIn(kept, slot) = keptReply[A]{value: *reply}
 	return true
 }
 
 // keptReply returns nil if the running task's reply must be decoded.
 func (c *Call[Q, A]) keptReply(t *Task, index int) *A {
-	slot, taken := t.task.Taken(index)
-	if !taken {
+	if !t.task.Taken(index) {
 		return nil
 	}
-	kept := &(*t.space.replies[index].(*keptReplies[A]))[slot]
+	kept := &(*t.space.replies[index].(*keptReplies[A]))[t.task.Slot()]
 	if kept.spent {
 		return nil
 	}
 	kept.spent = c.reply.references.anySet(&kept.value)
 	return &kept.value
+}
+
+// A keptRequest does the same for a request in JSON. It serves any task that has those bytes.
+type keptRequest[R any] struct {
+	encoded []byte
+	value   R
+}
+
+// requestOf returns a task's request, for one pass.
+func (p *program[R]) requestOf(task *engine.Task) (*R, error) {
+	request := blank[R](&p.task)
+	if task.MayDiffer() || isA[binaryCodec](request) {
+		return request, decodeWhole(p.task.copies.bytes(task.Request), request)
+	}
+	kept := placeIn(&p.requests, task.Slot())
+	if kept.encoded != nil && bytes.Equal(kept.encoded, task.Request) {
+		return &kept.value, nil
+	}
+	encoded := bytes.Clone(task.Request) // In the arena it would hold on to a whole chunk.
+	err := decode(encoded, request)
+	if err == nil && !p.rules.references.anySet(request) {
+		*kept = keptRequest[R]{encoded, *request}
+	}
+	return request, err
+}
+
+// placeIn lengthens the list if it must.
+func placeIn[List ~[]T, T any](list *List, slot int) *T {
+	if slot >= len(*list) {
+		*list = append(*list, make(List, slot+1-len(*list))...)
+	}
+	return &(*list)[slot]
 }
