@@ -240,3 +240,14 @@ func TestNothingFromBeforeARedeliveryVoidsItsCall(t *testing.T) {
 		t.Errorf("a void from a later list met the refusal %d, or left the redelivery's epoch open", refusal)
 	}
 }
+
+func TestATimeThatIsSetBackDelaysNoLookup(t *testing.T) {
+	v := callOut(t, "cabinet", &wire.Abilities{Lookups: []string{"cabinet"}})
+	v.end("first", &wire.Unsent{NoReply: true})
+	v.sendsAfter(time.Second, "lookup first")
+	const back = -3 * time.Minute
+	for range 10 {
+		v.TickWith(100*time.Millisecond, et.Clocks{back, back, back, back, back})
+	}
+	v.WantSent("cabinet", "lookup first", "lookup first")
+}

@@ -26,7 +26,21 @@ func (c call) pause(forMS int64) {
 	c.ownRare().PausedUntilMs = c.task.engine.state.NowMs + min(forMS+tickMS, maxPauseMS)
 }
 
-// isAhead is false for a time that is further off than any pause, as it is once the cell's time has been set back.
+// stepWaits follows a step of the cell's time, so that a pause or a wait between questions keeps its length.
+func (e *Engine) stepWaits(stepMS int64) {
+	for task := range e.allTasks() {
+		for i := range task.rare().calls {
+			call := &task.rare().calls[i]
+			for _, timeMS := range [...]*int64{&call.PausedUntilMs, &call.SettleMs} {
+				if *timeMS != 0 {
+					*timeMS += stepMS
+				}
+			}
+		}
+	}
+}
+
+// isAhead is false for a time that is further off than any pause. A task that was parked may have missed a step.
 func (e *Engine) isAhead(untilMS int64) bool {
 	return e.state.NowMs < untilMS && untilMS <= e.state.NowMs+maxPauseMS
 }
