@@ -78,3 +78,28 @@ func TestAnAnswerThatIsCutShortIsNone(t *testing.T) {
 		t.Errorf("got %q", lines.Text())
 	}
 }
+
+func TestInAnOverloadOnlyWhatTheLeaderDoesNotReadIsSpread(t *testing.T) {
+	c := newCell()
+	for range 3 {
+		via, s := new(conn), &stream{accepted: true}
+		via.stream.Store(s)
+		link := c.add("", 1).links[0]
+		link.conn, link.err = via, nil
+	}
+	c.replicas[0].standing.Store(&standing{leads: true})
+	_, via := c.streamingLeader()
+	unsent := &via.stream.Load().unsent
+	if unsent.Write(make([]byte, backlogBytes)); c.spillsOver(via) {
+		t.Error("a burst was spread, with no sign of overload")
+	}
+	if c.overloadedAt.Store(new(time.Now().Add(time.Hour))); !c.spillsOver(via) {
+		t.Error("lines would wait behind those that the leader has not read")
+	}
+	unsent.Reset()
+	for range 3 {
+		if to, _, _ := c.pick(nil, silent, true); to != c.replicas[0] {
+			t.Error("a line passed over a leader that reads them all")
+		}
+	}
+}
