@@ -25,6 +25,9 @@
 //   - A task that was sent after another was acknowledged comes after it.
 //   - No task met a fault in the rules, such as a panic or a key that Plan did not claim.
 //
+// If the App has several versions, many runs begin on an older one. Nodes then go to the new
+// build and back amid the faults, and the cell is raised. [Pin] checks that the old versions are still what they were.
+//
 // None of this says that the rules do what you meant. Test that as well.
 //
 // # Rules that are not deterministic

@@ -7,10 +7,12 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"iter"
 	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
+	"larchfield.example/unidose/internal/core/app"
 	"larchfield.example/unidose/internal/core/outside"
 	"larchfield.example/unidose/internal/lab/serial"
 	"larchfield.example/unidose/internal/lab/workload"
@@ -32,10 +34,8 @@ func newSubject[R any](app *once.App[R], generate func(Draw) R) (*subject[R], er
 	if len(app.Calls) == 0 {
 		return nil, errors.New("the App has no Calls, and the simulator needs an outside system")
 	}
-	for _, system := range definition.Systems() {
-		if definition.Standins[system] == nil {
-			return nil, fmt.Errorf("App.Standins has none for the system %q: see once.NewStandin", system)
-		}
+	if err := checkStandins(definition); err != nil {
+		return nil, err
 	}
 	s.load = &workload.Workload{
 		App:   definition,
@@ -51,16 +51,35 @@ func newSubject[R any](app *once.App[R], generate func(Draw) R) (*subject[R], er
 	return s, cmp.Or(s.changedRequest(), err)
 }
 
+func checkStandins(definition *app.Definition) error {
+	for _, system := range definition.Systems() {
+		if definition.Standins[system] == nil {
+			return fmt.Errorf("App.Standins has none for the system %q: see once.NewStandin", system)
+		}
+	}
+	return nil
+}
+
+// occasions are always the same. They span every hour of the day, and outlast a history's window.
+func occasions(definition *app.Definition) iter.Seq[Draw] {
+	const tasks = 300
+	return func(yield func(Draw) bool) {
+		at := Draw{Rand: rand.New(rand.NewPCG(1, 1)), Now: time.Date(2027, time.January, 4, 8, 0, 0, 0, time.UTC), Tenant: definition.Words.Tenant[:1] + "0"}
+		for i := range tasks {
+			if at.Now, at.ID = at.Now.Add(10*time.Minute), fmt.Sprint(definition.Words.Task[:1], i); !yield(at) {
+				return
+			}
+		}
+	}
+}
+
 // rehearse also finds out whether the requests are dated.
 func (s *subject[R]) rehearse() error {
-	const tasks, window = 300, 24 * time.Hour
-	rules, tenant := s.load.App.Rules, s.load.App.Words.Tenant[:1]+"0"
-	at := workload.Occasion{Random: rand.New(rand.NewPCG(1, 1)), Now: time.Date(2027, time.January, 4, 8, 0, 0, 0, time.UTC)}
+	const window = 24 * time.Hour
+	rules := s.load.App.Rules
 	var submissions []serial.Submission
-	for i := range tasks {
-		// The tasks span every hour of the day, and outlast a history's window.
-		at.Now, at.ID = at.Now.Add(10*time.Minute), fmt.Sprint(s.load.App.Words.Task[:1], i)
-		request := s.draw(at, tenant)
+	for at := range occasions(s.load.App) {
+		request := s.draw(workload.Occasion{Random: at.Rand, Now: at.Now, ID: at.ID}, at.Tenant)
 		program, err := rules.Start(request.Stored)
 		if err == nil {
 			err = program.Check()
@@ -70,7 +89,7 @@ func (s *subject[R]) rehearse() error {
 		}
 		// A date that the cell stamps on is a new one at each resend.
 		s.load.Undated = s.load.Undated || program.Plan().Undated || program.Date(at.Now.UnixMilli()) != nil
-		submissions = append(submissions, serial.Submission{Tenant: tenant, ID: at.ID, Request: request.Stored, At: at.Now})
+		submissions = append(submissions, serial.Submission{Tenant: at.Tenant, ID: at.ID, Request: request.Stored, At: at.Now})
 	}
 	return serial.Rehearse(s.load.App, window, submissions)
 }
@@ -130,13 +149,22 @@ func (s *subject[R]) changedRequest() error {
 	return nil
 }
 
+type binary interface {
+	encoding.BinaryAppender
+	encoding.BinaryUnmarshaler
+}
+
+func decode[R any](encoded []byte, request *R) error {
+	if own, ok := any(request).(binary); ok {
+		return own.UnmarshalBinary(encoded)
+	}
+	return json.Unmarshal(encoded, request)
+}
+
 // encode gives a request's stored form, as [once.App] describes it.
 func encode[R any](request *R) (encoded []byte) {
 	var err error
-	if own, ok := any(request).(interface {
-		encoding.BinaryAppender
-		encoding.BinaryUnmarshaler
-	}); ok {
+	if own, ok := any(request).(binary); ok {
 		encoded, err = own.AppendBinary(nil)
 	} else {
 		encoded, err = json.Marshal(request)

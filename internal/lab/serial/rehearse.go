@@ -17,10 +17,7 @@ func Rehearse(application *app.Definition, window time.Duration, submissions []S
 	const rounds = 4
 	first := make([]string, len(submissions))
 	for round := range rounds {
-		machine, models := lone{app: application, window: window, disk: newDisk(), forgetful: round%2 == 1}, map[string]outside.Model{}
-		for _, system := range application.Systems() {
-			models[system] = application.Standins[system](nil)
-		}
+		machine, models := lone{app: application, window: window, disk: newDisk(), forgetful: round%2 == 1}, freshStandins(application)
 		for i, s := range submissions {
 			story, err := rehearseOne(&machine, models, s)
 			if round == 0 {
@@ -36,6 +33,14 @@ func Rehearse(application *app.Definition, window time.Duration, submissions []S
 		}
 	}
 	return nil
+}
+
+func freshStandins(application *app.Definition) map[string]outside.Model {
+	models := map[string]outside.Model{}
+	for _, system := range application.Systems() {
+		models[system] = application.Standins[system](nil)
+	}
+	return models
 }
 
 func rehearseOne(machine *lone, models map[string]outside.Model, s Submission) (string, error) {
