@@ -44,12 +44,12 @@ func TestPromtoolAcceptsTheRules(t *testing.T) {
 
 func TestSystemdAcceptsTheUnits(t *testing.T) {
 	dir := t.TempDir() // The timer needs its service beside it.
-	for _, name := range []string{"unidose-replica@.service", "unidose-shim@.service", "unidose-keys.service", "unidose-keys.timer", "unidose-backup.service"} {
+	for _, name := range []string{"unidose-clock.service", "unidose-replica@.service", "unidose-shim@.service", "unidose-keys.service", "unidose-keys.timer", "unidose-backup.service"} {
 		text, err := os.ReadFile("../deploy/systemd/" + name)
 		must(t, err)
 		// The check wants the executable to exist.
 		unit := filepath.Join(dir, strings.Replace(name, "@", "@a1", 1))
-		must(t, os.WriteFile(unit, []byte(strings.ReplaceAll(string(text), "/usr/local/bin/unidose", binary)), 0o644))
+		must(t, os.WriteFile(unit, []byte(strings.ReplaceAll(string(text), "ExecStart=unidose", "ExecStart="+binary)), 0o644))
 		// It exits with 0 on a setting that it doesn't know, and only mentions it.
 		if output, err := exec.Command("systemd-analyze", "verify", unit).CombinedOutput(); err != nil || strings.Contains(string(output), "unidose") {
 			t.Errorf("%s: %v\n%s", name, err, output)

@@ -19,6 +19,7 @@ import (
 // Program is a command line that is being put together. An [Option] may set:
 //
 //   - Summary, the first line of the help.
+//   - Release, which --version prints in place of the module's version.
 //   - Own, a []*cobra.Command of the application's own commands. The GroupID of each says
 //     where the help lists it.
 //   - Help, a map from the name of one of the library's commands to a [Help] that replaces its own.

@@ -37,6 +37,8 @@ type Program struct {
 	App *app.Definition
 	// Summary is the first line of the help.
 	Summary string
+	// Release is what --version prints. By default it is the version of the main module.
+	Release string
 	// Own are the application's own commands.
 	Own []*cobra.Command
 	// Help replaces the help of the library's commands, by their names.
@@ -48,11 +50,14 @@ type Program struct {
 // Root returns the whole command line.
 func (p *Program) Root() *cobra.Command {
 	root := &cobra.Command{
-		Use:   p.App.Name,
-		Short: p.Summary,
+		Use:     p.App.Name,
+		Short:   p.Summary,
+		Version: p.describeBuild(),
 		Example: `  {name} init run
   {name} up run`,
 	}
+	root.SetVersionTemplate("{{.Name}} {{.Version}}\n")
+	root.Flags().Bool("version", false, "print the release, the commit, and the versions that this build has")
 	group := func(id, title string, commands ...*cobra.Command) {
 		root.AddGroup(&cobra.Group{ID: id, Title: title})
 		root.AddCommand(InGroup(id, commands...)...)
