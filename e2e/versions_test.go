@@ -45,6 +45,9 @@ func (c *cell) roll(binary string, names ...string) {
 		must(c.t, errors.Join(c.Install(name, binary), c.Stop(name)))
 		c.restart(name)
 		c.awaitServing()
+		if strings.HasPrefix(name, "shim-") {
+			c.awaitProbe(name, "/readyz", 200, "ok")
+		}
 	}
 }
 
@@ -92,7 +95,7 @@ func TestARunningCellGoesToOtherRulesAndBackAndIsRaised(t *testing.T) {
 	endStage := func(id string, checked bool) {
 		t.Helper()
 		traffic.awaitAcknowledged()
-		if got := c.caller.place("a1", newOrder(id, "p8", "d0003", 1)); bytes.Contains(got.body, []byte(`"allergies"`)) != checked {
+		if got := c.caller.place(c.byRank()[0], newOrder(id, "p8", "d0003", 1)); bytes.Contains(got.body, []byte(`"allergies"`)) != checked {
 			t.Fatalf("order %s: %v", id, got)
 		}
 		all, err := exec.CommandContext(c.context(), next, "export", c.deployment.Dir).Output()
@@ -140,6 +143,7 @@ func TestARunningCellGoesToOtherRulesAndBackAndIsRaised(t *testing.T) {
 	down = killLeader()
 	endStage("raised", true)
 	c.wantSaid("raise", true, next, "acts")
+	c.awaitProbe("shim-cabinet", "/metrics", 200, `unidose_build_newest_version{node="shim-cabinet",of="rules",system="cabinet"} 1`)
 
 	// An old build no longer reads the file, so it is given the one from before.
 	before := filepath.Join(t.TempDir(), "before")

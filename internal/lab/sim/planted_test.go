@@ -31,8 +31,10 @@ type plantedBug struct{ name, file, old, new string }
 var plantedBugs = []plantedBug{
 	{"a raise overlooks a shim that is down", "internal/core/replica/version.go",
 		"} else if name != engine.OtherCells {", "} else if link != nil {"},
-	{"a raise gives the tasks in flight the new rules", "internal/core/engine/version.go",
-		"		e.state.Version = version\n", "		e.state.Version = version\nfor task := range e.tasks.all() {\ntask.Version = version.Rules\n}\n"},
+	{"a raise gives the tasks in flight the new rules", "internal/core/engine/save.go",
+		"if err := e.checkRunnable(saved.Version);", "saved.Version = e.rules.Version()\nif err := e.checkRunnable(saved.Version);"},
+	{"a build takes over a raise that it can't decide", "internal/core/replica/takeover.go",
+		" && !r.lacksPendingVersion()", ""},
 	{"a shim's quorum is two", "internal/core/shim/tally.go",
 		"if matching >= quorum {", "if matching >= 2 {"},
 	{"a call is resent after its shim crashes", "internal/core/engine/epoch.go",
