@@ -159,7 +159,7 @@ func TestACellThatCrashesAmidItsRaiseAndIsRolledBackCanStillGoForward(t *testing
 			r.crash()
 		}
 		s.startAllOn(s.upgrade.old)
-		s.wait(5 * time.Second)
+		s.until(5*time.Second, func() bool { return s.cell.count(func(r *replicaNode) bool { return !r.up }) > 0 })
 		for _, r := range s.cell.replicas {
 			r.losePower()
 		}
