@@ -21,7 +21,12 @@ import (
 // says runs a command on the deployment in dir.
 func (c *cell) says(dir string, succeeds bool, phrase, name string, args ...string) string {
 	c.t.Helper()
-	output, err := exec.Command(c.binary(), append([]string{name, dir}, args...)...).CombinedOutput()
+	return c.binarySays(c.binary(), dir, succeeds, phrase, name, args...)
+}
+
+func (c *cell) binarySays(binary, dir string, succeeds bool, phrase, name string, args ...string) string {
+	c.t.Helper()
+	output, err := exec.CommandContext(c.context(), binary, append([]string{name, dir}, args...)...).CombinedOutput()
 	if (err == nil) != succeeds || !bytes.Contains(output, []byte(phrase)) {
 		c.t.Fatalf("%s %q should have said %q: %v\n%s", name, args, phrase, err, output)
 	}

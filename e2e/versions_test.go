@@ -13,6 +13,8 @@ import (
 	"sync"
 	"testing"
 
+	"larchfield.example/unidose/client"
+	"larchfield.example/unidose/internal/lab/history"
 	"larchfield.example/unidose/internal/setup/config"
 )
 
@@ -51,18 +53,6 @@ func (c *cell) roll(binary string, names ...string) {
 	}
 }
 
-func (c *cell) runWith(binary, command string, args ...string) (string, error) {
-	output, err := exec.CommandContext(c.context(), binary, append([]string{command, c.deployment.Dir}, args...)...).CombinedOutput()
-	return string(output), err
-}
-
-func (c *cell) wantSaid(phrase string, succeeds bool, binary, command string, args ...string) {
-	c.t.Helper()
-	if output, err := c.runWith(binary, command, args...); (err == nil) != succeeds || !strings.Contains(output, phrase) {
-		c.t.Fatalf("%s gave %v, and should have said %q:\n%s", command, err, phrase, output)
-	}
-}
-
 // addAllergies follows the page on upgrades.
 func (c *cell) addAllergies(binary string) {
 	free, err := net.Listen("tcp", "127.0.0.1:0")
@@ -72,7 +62,7 @@ func (c *cell) addAllergies(binary string) {
 	must(c.t, err)
 	_, err = file.WriteString(table)
 	must(c.t, errors.Join(err, file.Close()))
-	c.wantSaid("", true, binary, "keys", "shim-allergies")
+	c.binarySays(binary, c.deployment.Dir, true, "", "keys", "shim-allergies")
 	for _, role := range []string{"standin", "shim"} {
 		node := exec.CommandContext(c.t.Context(), binary, role, c.deployment.Dir, role+"-allergies")
 		must(c.t, node.Start())
@@ -113,25 +103,25 @@ func TestARunningCellGoesToOtherRulesAndBackAndIsRaised(t *testing.T) {
 	why := "--why=orders are checked for allergies"
 
 	c.roll(next, "a1", "a2", "a3")
-	c.wantSaid("an older build runs on a4, a5, shim-", false, next, "upgrade", why)
+	c.binarySays(next, c.deployment.Dir, false, "an older build runs on a4, a5, shim-", "upgrade", why)
 	c.restart(killLeader())
 	c.awaitServing()
 	c.roll(next, append([]string{"a4", "a5"}, shims...)...)
 	endStage("forward", false)
 
 	c.roll(old, append(c.byRank(), shims...)...)
-	c.wantSaid("cell a is at rules 0", true, next, "upgrade", why)
+	c.binarySays(next, c.deployment.Dir, true, "cell a is at rules 0", "upgrade", why)
 	endStage("back", false)
 
 	c.roll(next, append(c.byRank(), shims...)...)
-	c.wantSaid("no shim is ready to call the new system allergies", true, next, "status")
+	c.binarySays(next, c.deployment.Dir, true, "no shim is ready to call the new system allergies", "status")
 	c.addAllergies(next)
-	c.wantSaid("billing", true, next, "systems")
+	c.binarySays(next, c.deployment.Dir, true, "billing", "systems")
 	endStage("again", false)
 
 	// The command begins while a replica is down, and waits for it.
 	down := killLeader()
-	c.wantSaid("nothing is heard from "+down, true, next, "status")
+	c.binarySays(next, c.deployment.Dir, true, "nothing is heard from "+down, "status")
 	var said bytes.Buffer
 	raising := exec.CommandContext(c.context(), next, "upgrade", c.deployment.Dir, why)
 	raising.Stdout, raising.Stderr = &said, &said
@@ -142,7 +132,7 @@ func TestARunningCellGoesToOtherRulesAndBackAndIsRaised(t *testing.T) {
 	c.awaitServing()
 	down = killLeader()
 	endStage("raised", true)
-	c.wantSaid("raise", true, next, "acts")
+	c.binarySays(next, c.deployment.Dir, true, "raise", "acts")
 	c.awaitProbe("shim-cabinet", "/metrics", 200, `unidose_build_newest_version{node="shim-cabinet",of="rules",system="cabinet"} 1`)
 
 	// An old build no longer reads the file, so it is given the one from before.
@@ -156,9 +146,7 @@ func TestARunningCellGoesToOtherRulesAndBackAndIsRaised(t *testing.T) {
 	text, _ := os.ReadFile(file)
 	must(t, errors.Join(err, os.Remove(file), os.WriteFile(file, text[:bytes.LastIndex(text, []byte("[[system]]"))], 0o600), c.Stop("shim-billing")))
 	for role, name := range map[string]string{"replica": down, "shim": "shim-billing"} {
-		if said, _ := exec.CommandContext(c.context(), old, role, before, name).CombinedOutput(); !bytes.Contains(said, []byte("this build lacks a version that the cell needs")) {
-			t.Fatalf("%s on the old build said:\n%s", name, said)
-		}
+		c.binarySays(old, before, false, "this build lacks a version that the cell needs", role, name)
 	}
 	c.restart(down, "shim-billing")
 	c.awaitServing()
@@ -171,4 +159,40 @@ func TestARunningCellGoesToOtherRulesAndBackAndIsRaised(t *testing.T) {
 		t.Errorf("an allergic patient's order: %v", got)
 	}
 	t.Logf("%d records were exported", strings.Count(exported, "\n"))
+}
+
+func TestACellThatIsRestoredFromBeforeItsRaiseGivesEachOrderItsOwnRules(t *testing.T) {
+	c := startCell(t)
+	next, err := buildWithAllergies()
+	must(t, err)
+	dir, place := c.deployment.Dir, "file://"+t.TempDir()
+	c.says(dir, true, "", "backup", "--to", place)
+	early, late := newOrder("early", "ann", "d0003", 1), newOrder("late", "ann", "d0003", 1)
+	c.caller.place("a1", early)
+	c.roll(next, c.named(false)...)
+	c.addAllergies(next)
+	c.says(dir, true, "is raised", "upgrade", "--why=allergies")
+	c.caller.place("a1", late)
+
+	c.kill(replicas...)
+	for _, name := range replicas {
+		must(t, os.RemoveAll(c.member(name).Data))
+	}
+	c.says(dir, true, "", "restore", "--from", place)
+	c.restart(replicas...)
+	log := "--log=allergies=" + filepath.Join(dir, "data", "standin-allergies", "allergies.jsonl")
+	if said, err := c.unfence(log); err == nil || !strings.Contains(said, "run upgrade first") {
+		t.Fatalf("unfence said %s", said)
+	}
+	c.says(dir, true, "is raised", "upgrade", "--why=restored")
+	if said, err := c.unfence(log); err != nil {
+		t.Fatal(said)
+	}
+	for order, checked := range map[history.Request]bool{early: false, late: true} {
+		if got := c.caller.place("a1", order); got.record().State != client.Dispensed || bytes.Contains(got.body, []byte(`"allergies"`)) != checked {
+			t.Errorf("order %s is now %v", order.OrderID, got)
+		}
+	}
+	c.wantDoses("ann", 2)
+	c.wantEachPerformedOnce()
 }

@@ -62,7 +62,7 @@ func upgrade(ctx context.Context, w io.Writer, d *config.Deployment, replicas *o
 	versions := survey.VersionsIn(d, reports)
 	for _, r := range reports {
 		if versions.Cells[r.Node.Cell] == nil {
-			return notYetError{fmt.Errorf("cell %s: %w", r.Node.Cell, r.Err)}
+			return fmt.Errorf("cell %s: %w", r.Node.Cell, r.Err)
 		}
 	}
 	to := versions.Common
