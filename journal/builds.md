@@ -28,7 +28,7 @@ other rules starts from there and replays nothing.
 
 - A cell that loses power needs its last build once more. The last entries have no digest, and nobody can know whether some replica
   had answered for them. So [replicas keep a copy](bugs/R6-crash-during-an-upgrade.md). After a mere crash they do know, and [another build may take over](bugs/L1-rules-that-never-return.md).
-- A change of rules needs a clean stop of the whole cell. A new build with the same rules goes in one replica at a time.
+- A change of rules needed a clean stop of the whole cell, until cells got [versions](versions.md). A new build with the same rules goes in one replica at a time.
 - The checkpoint's digest no longer reads every write a second time, since the running hash has covered them.
 
 ## What the simulator found in the first version
