@@ -1,8 +1,6 @@
 package sim
 
 import (
-	"encoding/json"
-	"errors"
 	"flag"
 	"os"
 	"os/exec"
@@ -297,31 +295,17 @@ var plantedBugs = []plantedBug{
 
 func (b plantedBug) path() string { return filepath.Join(moduleRoot, b.file) }
 
-func (b plantedBug) edit(t *testing.T) []byte {
+func (b plantedBug) edit(t *testing.T) (source, edited string) {
 	t.Helper()
-	source, err := os.ReadFile(b.path())
+	text, err := os.ReadFile(b.path())
 	if err != nil {
 		t.Fatal(err)
 	}
-	if count := strings.Count(string(source), b.old); count != 1 {
+	source = string(text)
+	if count := strings.Count(source, b.old); count != 1 {
 		t.Fatalf("the edit no longer applies: %s has %q %d times", b.file, b.old, count)
 	}
-	return []byte(strings.Replace(string(source), b.old, b.new, 1))
-}
-
-// build returns the path of this test program, built with the bug.
-func (b plantedBug) build(t *testing.T) string {
-	t.Helper()
-	dir := t.TempDir()
-	edited, overlay, binary := filepath.Join(dir, "edited.go"), filepath.Join(dir, "overlay.json"), filepath.Join(dir, "sim.test")
-	replace, err := json.Marshal(map[string]any{"Replace": map[string]string{b.path(): edited}})
-	if err := errors.Join(err, os.WriteFile(edited, b.edit(t), 0o600), os.WriteFile(overlay, replace, 0o600)); err != nil {
-		t.Fatal(err)
-	}
-	if output, err := exec.Command("go", "test", "-c", "-vet=off", "-ldflags=-s -w", "-overlay", overlay, "-o", binary).CombinedOutput(); err != nil {
-		t.Fatalf("%v: %s", err, output)
-	}
-	return binary
+	return source, strings.Replace(source, b.old, b.new, 1)
 }
 
 func TestEachPlantedBugStillApplies(t *testing.T) {
@@ -339,10 +323,11 @@ var caughtBy = regexp.MustCompile(`(?m)^in run \d+, seed (\d+) failed `)
 
 func TestEachPlantedBugIsCaught(t *testing.T) {
 	if !*plant {
-		t.Skip("it builds the product once for each bug: ask for it with -plant")
+		t.Skip("it hunts for over a hundred bugs: ask for it with -plant")
 	}
 	t.Parallel()
-	// Much of a bug's time goes to building it, which keeps few cores busy.
+	planted := plantAll(t)
+	t.Logf("%d of %d bugs share one build", len(planted.has), len(plantedBugs))
 	turns := make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/huntingCores))
 	for _, bug := range plantedBugs {
 		t.Run(bug.name, func(t *testing.T) {
@@ -353,13 +338,13 @@ func TestEachPlantedBugIsCaught(t *testing.T) {
 				if output, err := exec.Command(os.Args[0], "-test.run=^"+scenario+"$").CombinedOutput(); err != nil {
 					t.Fatalf("%s fails without the bug too:\n%s", scenario, output)
 				}
-				output, _ := exec.Command(bug.build(t), "-test.run=^"+scenario+"$").CombinedOutput()
+				output := planted.run(t, bug, "-test.run=^"+scenario+"$")
 				if !strings.Contains(string(output), "--- FAIL: "+scenario) {
 					t.Fatalf("it was not caught by %s:\n%s", scenario, output)
 				}
 				return
 			}
-			output, _ := exec.Command(bug.build(t), "-hunt", bug.name).CombinedOutput()
+			output := planted.run(t, bug, "-hunt", bug.name)
 			failure := caughtBy.FindSubmatch(output)
 			if failure == nil {
 				t.Fatalf("it was not caught:\n%s", output)
