@@ -41,14 +41,29 @@ func newTenants() tenants {
 
 func (t *tenants) hashOf(tenant string) index.Hash { return t.byName.Hash("", tenant) }
 
-// loadOf returns a load that is valid until the next call, and for as long as it has a task.
-func (e *Engine) loadOf(tenant string) *tenantLoad {
-	t := &e.tenants
-	hash := t.hashOf(tenant)
+func (t *tenants) find(tenant string, hash index.Hash) *tenantLoad {
 	for slot := range t.byName.With(hash) {
 		if load := t.loads.At(slot); load.name == tenant {
 			return load
 		}
+	}
+	return nil
+}
+
+// InFlightOf is InFlight for one tenant.
+func (e *Engine) InFlightOf(tenant string) int {
+	if load := e.tenants.find(tenant, e.tenants.hashOf(tenant)); load != nil {
+		return load.tasks
+	}
+	return 0
+}
+
+// loadOf returns a load that is valid until the next call, and for as long as it has a task.
+func (e *Engine) loadOf(tenant string) *tenantLoad {
+	t := &e.tenants
+	hash := t.hashOf(tenant)
+	if load := t.find(tenant, hash); load != nil {
+		return load
 	}
 	if len(t.all) >= 2*t.busy+maxIdleTenants {
 		t.dropIdle()

@@ -98,6 +98,7 @@ func (r *Replica) resizeWindow(madeAt time.Duration, tasks int) {
 
 // fillWindow moves held tasks into the next proposal, as far as the window allows.
 func (r *Replica) fillWindow() {
+	defer r.easeBrake()
 	c, window := &r.controller, r.controller.window
 	if c.held.Len() > 0 && c.released >= window {
 		// Slow disks make each commit longer, and it must then carry more.
@@ -113,11 +114,11 @@ func (r *Replica) fillWindow() {
 }
 
 // queueTask spares a task the queue while nothing waits.
-func (r *Replica) queueTask(t *task) {
+func (r *Replica) queueTask(t *task, tenant string) {
 	if c := &r.controller; c.held.Len() == 0 && c.released < c.window {
 		r.letIn(t)
 	} else {
-		c.held.Push(t.asked().Tenant, heldTask{t, r.now})
+		c.held.Push(tenant, heldTask{t, r.now})
 	}
 }
 

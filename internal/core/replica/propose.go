@@ -117,6 +117,7 @@ func (r *Replica) takeApplied(seq uint64) []item {
 		return nil
 	}
 	items := p.sent[i].items
+	r.adjustBrake(r.now - p.sent[i].madeAt)
 	r.resizeWindow(p.sent[i].madeAt, countTasks(items))
 	p.sent = slices.Delete(p.sent, i, i+1)
 	p.resendAt = max(p.resendAt, r.now+r.Election/2)
@@ -152,6 +153,9 @@ func (r *Replica) abandonProposals() {
 	}
 	p.sent, p.unsent = nil, nil
 	r.shed(0, Answer{Unavailable: true})
+	for len(r.brake.held) > 0 {
+		r.turnAway(r.brake.pop(), Answer{Unavailable: true})
+	}
 }
 
 // retire stops counting an item against the limits on what may wait for its entry.

@@ -121,6 +121,7 @@ type Replica struct {
 	lives          lives
 	election       election
 	controller     controller
+	brake          brake
 	proposer       proposer
 	leader         leader
 	entryBeat      pace.Beat
@@ -193,6 +194,7 @@ func New(config Config, saved Saved) (*Replica, error) {
 	r.proposer.reports = map[uint64]bool{}
 	r.clients.watching = map[uint64]*task{}
 	r.controller = controller{window: calmWindow, limit: MaxTasks}
+	r.brake.limit = MaxTasks
 	r.entryBeat, r.proposer.beat = pace.ForEntries(), pace.ForTasks()
 	r.postponeCampaign()
 	return r, nil

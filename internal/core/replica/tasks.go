@@ -82,14 +82,14 @@ func (r *Replica) submitTasks(request *Request) {
 // hold keeps all five replicas from logging and applying each resend, only to refuse it. That is
 // only thrift, so a task waits for the engine to say so only if one has been refused lately.
 func (r *Replica) hold(t *task) {
+	asked := t.asked()
 	if !r.engineIsOut() {
-		asked := t.asked()
 		if cause := r.engine.FullFor(&wire.Admit{Tenant: asked.Tenant, Id: asked.ID}); cause != "" {
 			r.turnAway(t, Answer{Refusal: engine.Overloaded, Why: cause})
 			return
 		}
 	}
-	r.queueTask(t)
+	r.brakeOrQueue(t, asked.Tenant)
 }
 
 // turnAway ends a task that has been in no proposal.

@@ -20,6 +20,8 @@ type view struct {
 	fence       *wire.Fence
 	tokens      *wire.Tokens
 	version     *wire.CellVersion
+	// crowding says that the brake is needed.
+	crowding bool
 
 	hasSettings, hasPlacement, replaying, inRollCall bool
 }
@@ -31,6 +33,7 @@ func (r *Replica) viewEngine() {
 		inFlight: e.InFlight(), halt: e.Halt(), fence: e.Fence(), tokens: e.Tokens(), version: e.Version(),
 		hasSettings: e.Settings() != nil, hasPlacement: e.Founding() != nil, replaying: e.Replaying(), inRollCall: e.InRollCall(),
 	}
+	r.view.crowding = r.brake.findsCrowding(e)
 	for i := range r.view.wrongClocks {
 		_, r.view.wrongClocks[i] = e.ClockOffset(uint64(i + 1))
 	}

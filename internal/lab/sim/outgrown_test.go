@@ -7,33 +7,37 @@ import (
 	"time"
 )
 
-// One hospital sends a replica several times what the cell can do, and sixty others a third of that.
-func TestAHospitalThatOutgrowsItsCellGetsAllTheRefusals(t *testing.T) {
-	const perByte, capacity, big = 800 * time.Nanosecond, 3000, 0
-	m := newMarket(t, perByte)
-	var refused [2]int
-	var slowest time.Duration
+// One big hospital has the majority, and waits at the brake. Two only take turns with the rest.
+func TestHospitalsThatOutgrowTheirCellGetAllTheRefusals(t *testing.T) {
+	t.Parallel()
+	t.Run("one", func(t *testing.T) { outgrow(t, 1) })
+	t.Run("two", func(t *testing.T) { outgrow(t, 2) })
+}
+
+// outgrow has the big hospitals send a replica four times what the cell can do, and sixty others a third of that.
+func outgrow(t *testing.T, bigOnes int) {
+	m, refused, slowest := newMarket(t, 800*time.Nanosecond), map[bool]int{}, time.Duration(0)
 	send := func(hospital int) {
-		r, due := m.cell.replicas[0], m.now
-		if m.offered++; !r.queued.Room(m.tenant(hospital), r.core.QueueLimit()) {
-			refused[min(hospital, 1)]++
+		r, due, big := m.cell.replicas[0], m.now, hospital < bigOnes
+		if m.offered++; !r.queued.Room(m.tenant(hospital), r.core.QueueLimit()) || r.queued.Held(m.tenant(hospital)) >= r.core.TenantLimit() {
+			refused[big]++
 			return
 		}
 		o := m.newOrder(hospital, fmt.Sprint("p", m.offered), fmt.Sprint("c", m.offered), plainDrug)
 		m.put(o, r, 10*time.Second, func() {
 			if o.status != http.StatusOK {
-				refused[min(hospital, 1)]++
-			} else if m.served++; hospital != big {
+				refused[big]++
+			} else if m.served++; !big {
 				slowest = max(slowest, m.now-due)
 			}
 		})
 	}
 	for end := m.now + 4*time.Second; m.now < end; m.wait(ms) {
-		for range 12 {
-			send(big)
+		for i := range 12 {
+			send(i % bigOnes)
 		}
-		send(1 + m.random.IntN(60))
+		send(bigOnes + m.random.IntN(60))
 	}
-	t.Logf("it served %d, and refused %v; the others' slowest took %v", m.served, refused, slowest)
-	m.expect(refused[big] > 0 && refused[1] == 0 && slowest < 1500*ms, "it refused %d of the others' orders, and their slowest took %v", refused[1], slowest)
+	t.Logf("it served %d, and the others' slowest took %v", m.served, slowest)
+	m.expect(refused[true] > 0 && refused[false] == 0 && slowest < 1500*ms, "it refused %d of the others' orders", refused[false])
 }

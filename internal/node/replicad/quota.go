@@ -15,8 +15,8 @@ type quota struct {
 	// Each kind has places of its own, so that none can get another refused. Commands are
 	// how a person mends a cell that is full.
 	tasks, reads, commands fair.Share
-	// withheld is how many of the tasks' places the core has taken away.
-	withheld int
+	// withheld is how many of the tasks' places the core has taken away, and withheldEach how many from any one tenant.
+	withheld, withheldEach int
 }
 
 // of also returns the cause of a refusal.
@@ -38,29 +38,26 @@ func (q *quota) take(request *replica.Request) (refused []int, cause string) {
 	defer q.mu.Unlock()
 	share, limit, why := q.of(request)
 	for i := range request.Parts() {
-		if name := (replica.Part{Request: request, Index: i}).Share(); share.Room(name, limit) {
-			share.Take(name)
-		} else {
+		name := replica.Part{Request: request, Index: i}.Share()
+		switch held := share.Held(name); {
+		case !fair.Room(held, share.Total(), limit):
 			refused, cause = append(refused, i), why
+		case request.HasTasks() && held >= replica.MaxTasks-q.withheldEach:
+			refused, cause = append(refused, i), engine.CauseOverload
+		default:
+			share.Take(name)
 		}
 	}
 	return refused, cause
 }
 
-// update frees the places of those parts, and takes the core's limit on tasks.
-func (q *quota) update(dequeued []replica.Part, taskLimit int) {
+// update frees the places of those parts, and takes the core's limits on tasks.
+func (q *quota) update(dequeued []replica.Part, taskLimit, tenantLimit int) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.withheld = replica.MaxTasks - taskLimit
+	q.withheld, q.withheldEach = replica.MaxTasks-taskLimit, replica.MaxTasks-tenantLimit
 	for _, part := range dequeued {
 		share, _, _ := q.of(part.Request)
 		share.Release(part.Share())
 	}
-}
-
-// isShort reports whether the core has taken places away, as it does in an overload and for a few seconds after.
-func (q *quota) isShort() bool {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	return q.withheld > 0
 }

@@ -61,6 +61,7 @@ type Node struct {
 
 	quota       quota
 	demand      health.DemandMeter
+	overloaded  atomic.Bool
 	scans       *scanQueue
 	readaheads  store.Readaheads
 	askedStatus atomic.Pointer[statusReading]
@@ -248,7 +249,8 @@ func (n *Node) flush() (more bool, err error) {
 	status := n.core.Status()
 	n.publish(status.Serving || status.Replaying) // Whoever gets an answer may look.
 	n.publishStanding(status)
-	n.quota.update(effects.Dequeued, n.core.QueueLimit())
+	n.quota.update(effects.Dequeued, n.core.QueueLimit(), n.core.TenantLimit())
+	n.overloaded.Store(n.core.Overloaded())
 	for _, answer := range effects.Answers {
 		answer.Request.AnswerTo.(func(replica.Answer))(answer)
 	}

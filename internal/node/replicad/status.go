@@ -64,7 +64,7 @@ func (n *Node) Standing() (replica.Status, error) {
 // Demand says how many tasks the replica is sent, and by whom.
 func (n *Node) Demand() health.Demand {
 	demand := n.demand.Read(time.Now())
-	demand.Overloaded = n.quota.isShort()
+	demand.Overloaded = n.overloaded.Load()
 	return demand
 }
 
