@@ -54,3 +54,25 @@ The linters' Python environment was renamed, with its line in `.gitignore`, afte
 ## The first whole run
 
 `.ci/run` passed in a fresh clone of f212d1b3 in 1,064 s, on 32 cores with a warm cache of dependencies. `scripts/test` took 81 s of that, the simulator 402, the race detector 338, and interop 155.
+
+## When it had grown to 25 minutes
+
+The simulator's step took 640 s, the race detector's 385 and interop 266, one after another.
+
+**The planted bugs were mostly compiling.** An edit to the engine recompiles all above it, which took 55 CPU-seconds on a busy machine, and most bugs are caught in under ten runs.
+
+| Option | CPU-seconds of building, for each bug |
+| --- | --- |
+| As it was | 55 |
+| `GOGC=400` for the compiler | 51 |
+| That, and no DWARF | 44 |
+| **One build for all** | 0 for 115 of 118 |
+
+In that build, each function that a bug edits begins by asking whether that bug is switched on, and if so runs the edited body as a closure. The true body is left as it is.
+Putting the two bodies in the arms of a `switch` was the first thought, but labels would clash, and a `:=` would hide a named result. A bug outside any function still gets a build of its own.
+Three bugs that were hunted both ways were caught in the same run, by the same seed, at the same simulated moment. The price is that one bug which does not compile stops them all.
+
+**Interop had the machine to itself, and used 1.8 cores.** It now runs beside the independent checker, the browser, the fallbacks and the vendor's scenario, if there are 32 cores.
+The race detector's step still runs alone, since it gives each of eight cells four cores.
+
+Together these should save 5 to 6 minutes. That is an estimate, from the parts: the whole was not run.
