@@ -19,7 +19,7 @@ import (
 const browser = `
 const words = (part) => (typeof part === 'string' ? part : part.childNodes.map(words).join(''));
 const element = () => new Proxy({
-  childNodes: [], children: [], classList: { toggle() {} }, style: {}, get innerHTML() { return words(this); },
+  value: '', childNodes: [], children: [], classList: { toggle() {} }, style: {}, get innerHTML() { return words(this); },
   append(...parts) { this.childNodes.push(...parts); }, replaceChildren(...parts) { this.childNodes = parts; },
 }, { get: (it, name) => (name in it ? it[name] : () => {}) });
 const [found, hash, part, answers] = [{}, process.argv[2], process.argv[3], JSON.parse(process.argv[4])];

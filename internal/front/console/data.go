@@ -28,7 +28,8 @@ type user struct {
 
 type overview struct {
 	*health.Report
-	User user `json:"user"`
+	User        user   `json:"user"`
+	VersionText string `json:"version"`
 }
 
 // cell is for any token, as /v1/status is.
@@ -44,7 +45,7 @@ func (c console) cell(_ *http.Request, grant access.Grant) (any, error) {
 			u.InDoubt, u.Incidents = u.InDoubt+waiting.InDoubt, u.Incidents+waiting.Incidents
 		}
 	}
-	return overview{report, u}, nil
+	return overview{report, u, report.Version.Text()}, nil
 }
 
 type review struct {

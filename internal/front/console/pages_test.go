@@ -59,7 +59,7 @@ func TestACellThatServesStillShowsItsTroubleOnEveryPage(t *testing.T) {
 		"Orders have failed":       {Ends: health.Ends{Failed: 1, FailedReason: "blocked", FailedLately: true}},
 	} {
 		report.Serving = true
-		answers := map[string]any{"data/cell": overview{&report, user{Incidents: report.Incidents}}}
+		answers := map[string]any{"data/cell": overview{Report: &report, User: user{Incidents: report.Incidents}}}
 		banner, page := strings.TrimSpace(pageFor(t, "#incidents", "#banner", answers)), pageFor(t, "#cell", "main", answers)
 		if !strings.Contains(banner, want) || (banner == "") != (want == "") || strings.Contains(page, calm) != (want == "") {
 			t.Errorf("for %q the banner is %q, and the page: %s", want, banner, page)
@@ -74,5 +74,26 @@ func TestTheRateCountsOnlyOrdersThatWereServed(t *testing.T) {
 	})
 	if !strings.Contains(page, "Served a second5") || !strings.Contains(page, "Failed a second36") {
 		t.Errorf("it says: %s", page)
+	}
+}
+
+func TestADoubtAtAFormerAddressIsNotLeftToClearByItself(t *testing.T) {
+	for _, changed := range []bool{false, true} {
+		page := pageFor(t, "#doubts", "main", map[string]any{
+			"data/cell":  overview{Report: &health.Report{Serving: true, Systems: []health.System{{Name: "cabinet/boston", Open: true, Settle: true}}}},
+			"/v1/doubts": []map[string]any{{"system": "cabinet", "instance": "boston", "behind": []string{}, "address_changed": changed}},
+		})
+		if strings.Contains(page, "clear by itself") == changed || strings.Contains(page, "a former address of cabinet/boston") != changed {
+			t.Errorf("with address_changed %v, it says: %s", changed, page)
+		}
+	}
+}
+
+func TestTheOverviewHasTheVersionAndTheBackupsAge(t *testing.T) {
+	for want, ageMS := range map[string]*int64{"never been backed up": nil, "backup is 0 ms old": new(int64(0)), "backup is 5 min old": new(int64(300_000))} {
+		page := pageFor(t, "#cell", "main", map[string]any{"data/cell": overview{Report: &health.Report{Serving: true, BackupAgeMS: ageMS}, VersionText: "rules 2"}})
+		if !strings.Contains(page, want) || !strings.Contains(page, "rules 2") {
+			t.Errorf("in place of %q it says: %s", want, page)
+		}
 	}
 }

@@ -10,7 +10,7 @@ const common = [names.tenant, names.id, 'cell', 'admission', 'position'];
 const libraryFields = {
   record: [...common, 'moves', 'admitted_at', 'placed_by', 'state', 'reason', 'fault', 'replies', 'deferred', 'resolutions', 'cancellation',
     ...(names.overridable.length > 0 ? ['overrides', 'override'] : [])],
-  doubt: [...common, 'call', 'system', 'instance', 'redeliveries', 'lane', 'behind', 'reply', 'needs_nobody', 'if_void', 'resend_until', 'listed_us'],
+  doubt: [...common, 'call', 'system', 'instance', 'address_changed', 'redeliveries', 'lane', 'behind', 'reply', 'needs_nobody', 'if_void', 'resend_until', 'listed_us'],
   incident: [...common, names.amended, 'id', 'kind', 'call', 'system', 'instance', 'at', 'believed', 'truth', 'fault', 'taken', 'resolved', 'shim', 'reporter', 'closed'],
 };
 

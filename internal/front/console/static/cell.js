@@ -15,7 +15,8 @@ export function cellPage({ signal, cell }) {
     redraw(title, `Cell ${now.cell}`);
     redraw(source, `As replica ${now.name} ${cell.live ? 'sees it now' : 'last saw it'}.`);
     body.classList.toggle('stale', !cell.live);
-    redraw(body, figures(now, cell), h('h2', null, 'Replicas'), zones(now), h('h2', null, 'Outside systems'), systems(now, cell.live),
+    redraw(body, figures(now, cell), h('h2', null, 'Replicas'), zones(now), upkeep(now),
+      h('h2', null, 'Outside systems'), systems(now, cell.live),
       h('p', null, h('small', null, `${sentence(names.aTask)} is served once it is ${names.done} or rejected. Waits are those of the latest that were served, from admission to the last reply.`)));
   };
   cell.addEventListener('change', draw, { signal });
@@ -73,6 +74,9 @@ function zones(now) {
     h('section', { class: 'card' }, h('h3', null, `Zone ${zone}`), h('ul', null, replicas.map((r) =>
       h('li', null, h('span', null, h('b', null, r.name), r.name === now.name && h('small', null, ' this one')), badge(...roles[r.role])))))));
 }
+
+const upkeep = ({ version, backup_age_ms: ageMS }) => h('p', { class: 'lead' }, `The cell is at ${version}. `,
+  ageMS === undefined ? 'It has never been backed up.' : `Its latest backup is ${duration(1000 * ageMS)} old.`);
 
 function systems(now, live) {
   const rows = now.systems.filter((s) => s.instances > 0).map((s) => ({

@@ -56,7 +56,8 @@ function card(doubt, now) {
     !doubt.reply && !doubt.needs_nobody && doubt.if_void === 'fails'
       && h('p', { class: 'behind' }, h('b', null, `It is too late to send this call again, or its ${names.task} was cancelled. `), `If it was never performed, its ${names.task} fails.`),
     h('p', { class: 'behind' }, doubt.needs_nobody ? app.needsNobody : behind(doubt, now.total)),
-    !doubt.needs_nobody && !doubt.reply && now.systems.find((s) => s.name === label(doubt))?.settle
+    doubt.address_changed && h('p', { class: 'behind' }, h('b', null, `This call went to a former address of ${label(doubt)}. `), 'Settle it from the log of the system that was there.'),
+    !doubt.needs_nobody && !doubt.reply && !doubt.address_changed && now.systems.find((s) => s.name === label(doubt))?.settle
       && h('p', { class: 'behind' }, `${sentence(doubt.system)} can be asked what happened, so this should clear by itself once it is in reach.`));
 }
 

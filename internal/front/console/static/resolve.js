@@ -21,7 +21,7 @@ export function resolve(doubt, user) {
   dialog.append(
     h('h2', { id: 'question' }, app.question(doubt)),
     facts(app.facts(doubt, 'doubt')),
-    h('p', { class: 'lead' }, 'In the log of ', h('b', null, label(doubt)), ', look for the call ', h('code', null, doubt.call)),
+    h('p', { class: 'lead' }, 'In the log of ', h('b', null, label(doubt), doubt.address_changed && ' at its former address'), ', look for the call ', h('code', null, doubt.call)),
     doubt.redeliveries ? h('p', { class: 'note warn' }, 'It has been sent again under its key. Only a check that you make from now on can show that it was never performed.') : '',
     step);
   document.querySelector('main').append(dialog);
