@@ -16,7 +16,7 @@ import (
 )
 
 // The flag -plant shows that the simulator still catches each planted bug, which is no measured gain.
-// It is off because it builds the product once for each. Turn it on after a change to a core or to the
+// It is off because it takes minutes. Turn it on after a change to a core or to the
 // simulator, as .ci/run does. See journal/simulator.md.
 var plant = flag.Bool("plant", false, "build each planted bug, and see the simulator catch it")
 
