@@ -75,7 +75,7 @@ function zones(now) {
       h('li', null, h('span', null, h('b', null, r.name), r.name === now.name && h('small', null, ' this one')), badge(...roles[r.role])))))));
 }
 
-const upkeep = ({ version, backup_age_ms: ageMS }) => h('p', { class: 'lead' }, `The cell is at ${version}. `,
+const upkeep = ({ version, backup_age_ms: ageMS }) => h('p', { class: 'lead' }, `The cell's version is ${version}. `,
   ageMS === undefined ? 'It has never been backed up.' : `Its latest backup is ${duration(1000 * ageMS)} old.`);
 
 function systems(now, live) {
