@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"larchfield.example/unidose/internal/lab/history"
 	"larchfield.example/unidose/internal/setup/config"
 	"larchfield.example/unidose/internal/sys/sleep"
 )
@@ -94,6 +95,7 @@ func cpuOf(what string, ended *exec.Cmd) Figure {
 
 // backUpTwice fails unless the second backup was whole too.
 func (r *run) backUpTwice(ctx context.Context) error {
+	r.strike.began = time.Now()
 	running, stop := context.WithTimeout(ctx, 2*r.Duration-r.Duration/20)
 	defer stop()
 	command := r.command(running, "backup", "--to", r.backupURL(), "--every", r.Duration.String())
@@ -144,5 +146,14 @@ func judgeRestore(r *run, result *Result) error {
 	}
 	calm := result.Groups[len(result.Groups)-1].Waits.Added.P99
 	result.add(figure("p99 with no backup ms", calm), figure("p99 with backups ms", result.Waits.Added.P99), atMost("times calm", result.Waits.Added.P99/calm, 1.1))
+	// On a machine whose other load drifts, the seconds just after each backup are the fairer comparison.
+	for tenth, name := range []string{"in the first tenth of each gap", "in the second tenth"} {
+		if err := r.addGroup(result, name, r.measured, func(o history.Request) bool {
+			due, _ := time.Parse(time.RFC3339, o.OrderedAt) // The player wrote it.
+			return inPhase(measured)(o) && int(due.Sub(r.strike.began)%r.Duration*10/r.Duration) == tenth
+		}); err != nil {
+			return err
+		}
+	}
 	return nil
 }
