@@ -36,3 +36,37 @@ A backup has no private key unless `--with-keys` is given. Without the authority
 
 An old witness that returns after `unfence` fences the new cell again. We thought of writing off all that it saw before the time of the restore. But that would rest on its clock,
 and an old cell that ran on after the logs were read is just what must not be missed.
+
+## `unfence` reads its logs once
+
+It parsed every line three times, and the second and third readings looked at each line on one goroutine. Now the first reading keeps 24 bytes of each line,
+and follows the lanes' counts too. The later steps read again only the lines that could tell them something.
+
+| 620,000 stored and 29,000 forgotten, one run each, at a load of 110 on 32 cores | Before | After |
+| --- | --: | --: |
+| The first reading, and the cell's attempts, which use many cores | 3.9 s | 5.9 s |
+| Finding what is forgotten | 6.2 s | 1.6 s |
+| The replay | 5.5 s | 6.6 s |
+| The command's processor time | 22.3 s | 17.1 s |
+
+To see that no check was lost, we ran each search both ways, on the chosen lines and on all. The signs and the tasks were the same in 2,130 logs, from the tests and 200 simulated seeds.
+Each page of the replay is now also made while the cell takes the one before. That was an eighth of the replay in the profile, and we did not time it alone.
+
+**It still follows the size of the cell and of the logs.** To skip old lines, it would have to believe a system's clock. To skip old records, it would miss a log that lacks them.
+What could go with no loss is the listing of the attempts as JSON, four times over: the cell could send a sum of hashes for each run of positions. That is about a third of what grows with size. We did not build it.
+
+## Runs
+
+`unidose-lab bench restore --backup-url s3://backups` ran against SeaweedFS 4.18, at 3,000 orders a second, with all files in memory. The machine's 32 cores had a load of 90 to 150 from other work, which drifted.
+
+| Stored at the loss | A backup each | Forgotten | `restore` | Serving after | p99 with no backup, and with | Audit of both lives |
+| --: | --: | --: | --: | --: | --- | --- |
+| 561,000, before the change to `unfence` | 10 s | 32,000 | 2.2 s | 30 s | 101 and 80 ms | Clean |
+| 859,000 | 60 s | 180,000 | 2.5 s | 64 s | 27 and 72 ms | Clean |
+| 708,000 | 60 s | 180,000 | 1.8 s | 50 s | 34 and 42 ms | Clean |
+
+**These waits settle nothing.** The ratios are 0.79, 2.66 and 1.22, against a target of 1.1. In the second run the median doubled too, though backups ran for a twentieth of the time.
+In the third, the p99 was 45 ms in the six seconds that had a backup, and 38 in the next six.
+
+A minute's backup at the peak was 21 MB, from whichever follower, and took the command 1.3 s of processor time. Nothing was run with 14 million stored.
+In proportion, on that busy machine, the first backup would take 200 s. A recovery would take 50 s to restore, 135 to read the logs and 45 to replay, plus the time to write 24 GB to real disks.
