@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"slices"
 	"strings"
@@ -87,6 +88,16 @@ func (c *cell) shutDown() {
 func (c *cell) log(name string) string {
 	text, _ := os.ReadFile(c.LogFile(name)) // A node that never started has none.
 	return string(text)
+}
+
+func (c *cell) awaitLogged(name, phrase string) {
+	c.t.Helper()
+	eventually(c.t, func() error {
+		if !strings.Contains(c.log(name), phrase) {
+			return fmt.Errorf("%s has not logged %q", name, phrase)
+		}
+		return nil
+	})
 }
 
 func (c *cell) member(name string) config.Replica {

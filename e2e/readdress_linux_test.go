@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -37,16 +36,6 @@ func (c *cell) replaceMachine(name string) *cluster.Cluster {
 	old := cluster.New(d, cluster.Options{Binary: c.binary(), Only: func(n config.Node) bool { return n.Name == name }})
 	c.t.Cleanup(func() { must(c.t, old.Close()) })
 	return old
-}
-
-func (c *cell) awaitLogged(name, phrase string) {
-	c.t.Helper()
-	eventually(c.t, func() error {
-		if !strings.Contains(c.log(name), phrase) {
-			return fmt.Errorf("%s has not logged %q", name, phrase)
-		}
-		return nil
-	})
 }
 
 // In the end only the two new machines and a4 are left. So every commit and every call needs both of them.

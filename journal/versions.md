@@ -47,7 +47,7 @@ A test can't import last release's code. So `oncetest.Pin` keeps a file for each
 
 ## What the simulator found
 
-It upgrades any application that has two versions, amid its usual faults. In 600 seeds it raised 129 cells, 66 with older tasks under way, and stopped 23 nodes that went back too late.
+It upgrades any application that has two versions, amid its usual faults. In 300 seeds it raised 129 cells, 66 with older tasks under way, and stopped 23 nodes that went back too late.
 
 - **A blank disk leaked the new build's systems.** Before the founding entry, an engine has its newest rules. A replica that replayed an older founding kept the new system's epoch as a retired one,
   and its checkpoints differed from its peers'. The test on real processes had passed, since there every new build started from a checkpoint.

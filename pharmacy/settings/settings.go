@@ -25,7 +25,7 @@ var template string
 var Config = once.Config{
 	Sections: Sections,
 	Ports:    []once.Port{{Key: MLLP, Help: "where HL7 v2 senders reach it, over TLS"}},
-	Standin:  []once.StandinSetting{{Key: Stock, Default: 100_000, Help: "the units that each bin starts with"}},
+	Standin:  []once.StandinSetting{{Key: Stock, Default: 100_000, System: "cabinet", Help: "the units that each bin starts with"}},
 }
 
 // Sections declares the pharmacy's tables.

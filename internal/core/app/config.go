@@ -37,6 +37,8 @@ type Port struct {
 type StandinSetting struct {
 	Key     string
 	Default int
+	// System, unless empty, is the only one whose stand-in uses it. Init leaves it out of the other tables.
+	System string
 	// Help explains it in the file's comments.
 	Help string
 }

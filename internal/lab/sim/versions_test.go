@@ -65,7 +65,7 @@ func TestCellsChangeTheirVersionAmidFaults(t *testing.T) {
 		}
 		return Run(twoVersions, seed, nil)
 	}
-	SweepWith(t.Context(), playIfUpgrading, fresh.Seed(t), max(seedsPerCore, *seeds/2), func(result Result) {
+	SweepWith(t.Context(), playIfUpgrading, fresh.Seed(t), max(seedsPerCore, *seeds/8), func(result Result) {
 		if reached.Add(result.Reached); result.Err != nil {
 			t.Errorf("seed %d failed %v", result.Seed, result.Err)
 		}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	_ "embed"
 	"fmt"
+	"maps"
 	"path/filepath"
 	"strings"
 	"text/template"
@@ -57,6 +58,7 @@ func (d *Deployment) fill(form string, data any) (string, error) {
 		"duration": func(d Duration) string { return quote(compact(d)) },
 		"sections": d.renderSections,
 		"systems":  d.abridgedSystems,
+		"usedBy":   d.settingsUsedBy,
 	}).Parse(form)
 	if err != nil {
 		return "", err
@@ -64,6 +66,17 @@ func (d *Deployment) fill(form string, data any) (string, error) {
 	var text strings.Builder
 	err = tmpl.Execute(&text, data)
 	return text.String(), err
+}
+
+// settingsUsedBy leaves out those that only another system's stand-in uses.
+func (d *Deployment) settingsUsedBy(system string, all map[string]int) map[string]int {
+	used := maps.Clone(all)
+	for _, setting := range d.App.Config.Standin {
+		if setting.System != "" && setting.System != system {
+			delete(used, setting.Key)
+		}
+	}
+	return used
 }
 
 func (d *Deployment) relative(path string) string {
