@@ -87,6 +87,14 @@ func (r *Replica) sendSnapshot(to uint64) {
 	})
 }
 
+// SnapshotPostponed says that a SnapshotSend has yet to choose its checkpoint, so its peer will need no entry
+// up to the latest. Without that, four replicas would hold all the log that grows while gigabytes are sent.
+func (r *Replica) SnapshotPostponed(send SnapshotSend) {
+	if f := &r.applier.feeds[send.To]; send.number == f.begun {
+		f.after = r.log.saved.index
+	}
+}
+
 // StandsBySnapshot reports whether a snapshot that has been copied may now be installed. Its checkpoint
 // is chosen at the end of the copy, and the peers may have contradicted it since the start.
 func (r *Replica) StandsBySnapshot() bool {

@@ -131,6 +131,19 @@ func TestFollowersKeepTheLogForAPeersSnapshotOnlyWhileTheirLeaderDoes(t *testing
 	c.expectFollowersKeep(leader, needed, false)
 }
 
+func TestNoLogIsKeptFromBeforeASnapshotChoosesItsCheckpoint(t *testing.T) {
+	t.Parallel()
+	c, leader := newCellSendingASnapshot(t)
+	begun := c.replicas[leader].Status().Applied
+	c.growLog(leader, 2<<20)
+	c.run(2 * time.Second)
+	c.replicas[leader].SnapshotPostponed(c.snapshots[0])
+	chosen := c.replicas[leader].Status().Applied
+	c.growLog(leader, 2<<20)
+	c.expectFollowersKeep(leader, begun, false)
+	c.expectFollowersKeep(leader, chosen, true)
+}
+
 func TestFollowersKeepTheLogThatFollowsTheirLeadersCheckpoint(t *testing.T) {
 	c := newCell(t)
 	leader := c.leaderID()

@@ -12,6 +12,7 @@ import (
 	"larchfield.example/unidose/internal/core/replica"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/node/transport"
+	"larchfield.example/unidose/internal/sys/sleep"
 )
 
 const (
@@ -42,7 +43,10 @@ func (n *Node) sendSnapshot(send replica.SnapshotSend) {
 
 func (n *Node) streamSnapshot(conn *transport.Conn, send replica.SnapshotSend) error {
 	conn.Send(send.Offer)
-	if err := n.store.SendSnapshot(pacedWriter{n.ctx, conn, rate.NewLimiter(snapshotBytesPerSecond, snapshotBurstBytes)}); err != nil {
+	undecided, choosing := context.WithCancel(n.ctx)
+	defer choosing()
+	go n.postponeWhile(undecided, send)
+	if err := n.store.SendSnapshot(pacedWriter{n.ctx, conn, rate.NewLimiter(snapshotBytesPerSecond, snapshotBurstBytes)}, choosing); err != nil {
 		return err
 	}
 	time.Sleep(send.Pause)
@@ -53,6 +57,17 @@ func (n *Node) streamSnapshot(conn *transport.Conn, send replica.SnapshotSend) e
 	// The offer is repeated to let the peer install the snapshot, and comes back once it has dealt with it.
 	conn.Send(send.Offer)
 	return conn.Receive(&wire.SnapshotOffer{})
+}
+
+// postponeWhile asks on the loop, so that no checkpoint can come between the question and its effect.
+func (n *Node) postponeWhile(undecided context.Context, send replica.SnapshotSend) {
+	for sleep.For(undecided, time.Second/2) {
+		n.loop.Post(func() {
+			if undecided.Err() == nil {
+				n.core.SnapshotPostponed(send)
+			}
+		})
+	}
 }
 
 type pacedWriter struct {

@@ -44,11 +44,13 @@ type sender struct {
 // A snapshot is of use only if the log still reaches back to its checkpoint, and a busy
 // cell's log is much shorter than the time that gigabytes take. So the segments and tables go
 // first, in rounds that each send what is new since the one before. The checkpoint is chosen
-// only when little is left. The receiver removes whatever that turns out not to need.
+// only when little is left, and after the call of choosing. The receiver removes whatever that turns out not to need.
 //
 // It checks each file that it sends. A failure of its own files stops this replica, so that a
-// peer with sound ones takes the lead.
-func (s *Store) SendSnapshot(w io.Writer) error { return s.stream(w, (*sender).sendAll) }
+// peer leads while they are mended.
+func (s *Store) SendSnapshot(w io.Writer, choosing func()) error {
+	return s.stream(w, func(out *sender) error { return out.sendAll(choosing) })
+}
 
 // Scrub checks each segment and table as a snapshot would, and likewise stops the replica
 // for damage. w is given their bytes, and so sets the pace.
@@ -80,7 +82,7 @@ type ownError struct{ error }
 
 func (e *ownError) Unwrap() error { return e.error }
 
-func (out *sender) sendAll() error {
+func (out *sender) sendAll(choosing func()) error {
 	for range maxRounds {
 		bytes, err := out.sendRound()
 		if err != nil {
@@ -90,6 +92,7 @@ func (out *sender) sendAll() error {
 			break
 		}
 	}
+	choosing()
 	return out.sendCheckpoint()
 }
 

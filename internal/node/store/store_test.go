@@ -3,6 +3,7 @@ package store_test
 import (
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
@@ -78,6 +79,8 @@ func (d *disk) checkpoint(index uint64, more ...engine.Write) {
 	writes := append(more, engine.Write{Key: fmt.Sprint("record", index), Value: []byte("dispensed")})
 	must(d.t, d.WriteCheckpoint(d.Generation(), replica.CheckpointWrite{Checkpoint: &wire.Checkpoint{Index: index}, Writes: writes}))
 }
+
+func (d *disk) SendSnapshot(w io.Writer) error { return d.Store.SendSnapshot(w, func() {}) }
 
 func (d *disk) has(key string) bool {
 	value, err := d.Get(key)
