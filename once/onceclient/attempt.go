@@ -72,6 +72,10 @@ func (c *Client) newRequest(method, path string, in any) (m message, err error) 
 	if in == nil {
 		return m, nil
 	}
+	if raw, isRaw := in.(json.RawMessage); isRaw && segment.Valid(raw) { // It may be long, and needs no encoding.
+		m.Body = bytes.Clone(raw)
+		return m, nil
+	}
 	if m.Body, err = exactjson.Marshal(exactjson.PointerTo(in)); err != nil {
 		// It is a Problem, since any other error tells the caller to send the same again.
 		return m, &Problem{Status: http.StatusBadRequest, Detail: "the request was not sent: " + err.Error()}
@@ -93,8 +97,11 @@ func (a *Attempt) decode(out any) error {
 		return nil
 	}
 	unmarshal := json.Unmarshal
-	if page, isLong := out.(longPage); isLong {
+	switch page := out.(type) {
+	case longPage:
 		unmarshal, out = segment.Unmarshal, page.into
+	case *json.RawMessage:
+		unmarshal = segment.Unmarshal
 	}
 	if err := unmarshal(a.Body, out); err != nil {
 		return fmt.Errorf("the answer of %s: %w", a.Replica, err)

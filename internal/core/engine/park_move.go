@@ -23,7 +23,7 @@ func (v *View) addParked(page *wire.Page) {
 		if v.Err() != nil {
 			return
 		}
-		page.Parked, bytes = append(page.Parked, encoded), bytes+len(encoded)+v.addValues(page, task)
+		page.Parked, bytes = append(page.Parked, encoded), bytes+len(encoded)+v.fillerOf(page).addValues(task, noSlot)
 	}
 }
 

@@ -2,6 +2,7 @@ package service
 
 import (
 	"context"
+	"slices"
 	"strings"
 
 	"larchfield.example/unidose/internal/core/app"
@@ -86,7 +87,8 @@ func (s Service) notePage(ctx context.Context, grant access.Grant, page *wire.Pa
 			events = append(events, eventOf(grant, "move", tenant, key, ""))
 		}
 	}
-	if err := s.noteList(ctx, events); err != nil || len(page.Records) == 0 {
+	showsSlots := len(page.Records) > 0 || slices.ContainsFunc(page.Values, (*wire.StoredValue).GetHistory)
+	if err := s.noteList(ctx, events); err != nil || !showsSlots {
 		return err
 	}
 	event := eventOf(grant, "move", tenant, "", "")
