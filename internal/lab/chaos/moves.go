@@ -54,7 +54,7 @@ func move(s *strike) error {
 func (s *strike) resumeMove(tenant, to string) error {
 	untold := false
 	m := mover.Mover{
-		Cells: mover.Remote{Deployment: s.Deployment, Client: s.Client, Patience: operatorPatience}, App: s.Deployment.App, Tenant: tenant,
+		Cells: mover.ReadingAhead(mover.Remote{Deployment: s.Deployment, Client: s.Client, Patience: operatorPatience}), App: s.Deployment.App, Tenant: tenant,
 		Say: func(string, ...any) {}, Copied: func(mover.Progress) {}, Untold: func(string, error) { untold = true },
 	}
 	if s.random.IntN(2) == 0 && m.Move(s.raging, to) == nil && !untold {

@@ -34,7 +34,7 @@ If a move is interrupted, run it again to finish it, or with --undo to leave the
 		everySecond := rate.Sometimes{Interval: time.Second}
 		m := mover.Mover{
 			App:    p.App,
-			Cells:  mover.Remote{Deployment: deployment, Client: replicas, Patience: patience},
+			Cells:  mover.ReadingAhead(mover.Remote{Deployment: deployment, Client: replicas, Patience: patience}),
 			Tenant: cmd.Flags().Arg(1), Say: out.Printf,
 			Untold: func(cell string, why error) {
 				out.Printf("cell %s was not told: run this again once it is back (%v)", cell, why)
