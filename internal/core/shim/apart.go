@@ -47,6 +47,16 @@ func (q *questions) clear(call string) {
 	delete(q.suspects, call)
 }
 
+// withdraw keeps the questions from an address that the cell did not mean them for, where a stranger
+// would call them void. Those that are out count as first tries, after which none goes with the calls.
+func (q *questions) withdraw() {
+	for _, call := range slices.Concat(q.waiting, q.returning) {
+		delete(q.askers, call)
+	}
+	q.waiting, q.returning = nil, nil
+	clear(q.unheard)
+}
+
 // couldStopCalls reports whether a question that the cell suspects must be kept from the calls. Where each has a
 // socket to itself, that is so once it has hung on an old one: it could take the last of every set.
 func (in *instance) couldStopCalls(id string) bool {

@@ -152,3 +152,31 @@ func TestProofThatComesToAQuestionAskedApartIsReportedAheadOfItsVoid(t *testing.
 		t.Errorf("it reported %v", replies)
 	}
 }
+
+// What answers there may be another controller, which would call them all void.
+func TestNoQuestionForOneAddressGoesToTheNext(t *testing.T) {
+	const questions = 20
+	r := newRig(t)
+	var calls []string
+	for number := range questions {
+		calls = append(calls, fmt.Sprint("call", number))
+	}
+	r.askInVain(calls...)
+	for i, call := range slices.Concat(calls[:2], calls) {
+		if r.ask(uint64(questions+1+i), &batch.Vote{Call: call, Apart: true}); i < 2 {
+			r.Unheard(shim.Question{Call: call}) // After one more such try it goes with the calls.
+		}
+	}
+	out := r.asked[2:]
+	r.Unheard(shim.Question{Call: out[0]})
+	r.asked, r.instance.Address = nil, 2
+	r.Front(r.instance)
+	r.flush()
+	r.Connected(r.connection)
+	for _, call := range out[1:] {
+		r.Unheard(shim.Question{Call: call})
+	}
+	if r.flush(); len(r.asked)+len(r.forwarded) > 0 {
+		t.Errorf("the new address was asked about %q apart, and about %d with the calls", r.asked, len(r.forwarded))
+	}
+}

@@ -108,9 +108,10 @@ func (s *Shim) Worn(number uint64) {
 	}
 }
 
-// startAfresh gives up the connection for new calls, and any wait that its system had earned.
+// startAfresh gives up the connection for new calls, the questions that have yet to leave, and any wait that its system had earned.
 func (in *instance) startAfresh() {
 	in.endDial()
+	in.questions.withdraw()
 	in.retireCurrent(true)
 	in.wake()
 	in.outside.dialAt, in.outside.downSince = 0, in.shim.now
