@@ -46,6 +46,7 @@ func withAllergies[R any](app once.App[R]) *once.App[R] {
 var twoVersions = func() *workload.Workload {
 	load := *pharmacysim.Workload
 	load.App, load.Chain = withAllergies(*pharmacy.App).Definition(), load.Chain+1
+	load.Lie += `,"allergic":true` // Or a reply that is meant to be unusable would be a sound one to the new call.
 	load.Model = func(system string, supply int) outside.Model {
 		if standin := load.App.Standins[system]; standin != nil {
 			return standin(nil)
@@ -76,7 +77,7 @@ func TestCellsChangeTheirVersionAmidFaults(t *testing.T) {
 
 func TestUpgradesThatOnceFailed(t *testing.T) {
 	t.Parallel()
-	for _, seed := range []uint64{225399476339200, 27952420591289, 212421851458755, 212421851458800, 212421851458873} {
+	for _, seed := range []uint64{225399476339200, 27952420591289, 212421851458755, 212421851458800, 212421851458873, 212421851458903, 10867687271556, 204954909446744} {
 		if err := Run(twoVersions, seed, nil).Err; err != nil {
 			t.Errorf("seed %d failed %v", seed, err)
 		}
