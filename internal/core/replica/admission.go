@@ -61,10 +61,11 @@ type heldTask struct {
 func (r *Replica) QueueLimit() int {
 	c := &r.controller
 	room := c.limit
-	if r.now < c.lopsidedUntil {
+	if r.now < c.lopsidedUntil || len(r.brake.held) > 0 {
 		room = max(room, lopsidedRoom)
 	}
-	return min(max(c.window, c.released)+room, MaxTasks) // A window that shrinks takes no room from the queue.
+	// Neither a window that shrinks nor the brake takes any room from the queue.
+	return min(max(c.window, c.released)+len(r.brake.held)+room, MaxTasks)
 }
 
 func (c *controller) target() time.Duration {
@@ -103,6 +104,9 @@ func (r *Replica) fillWindow() {
 	if c.held.Len() > 0 && c.released >= window {
 		// Slow disks make each commit longer, and it must then carry more.
 		window = max(window, int(minWindow*r.baseDelay()/targetDelay))
+	}
+	if len(r.brake.held) > 0 && r.view.crowding {
+		window = max(window, brakedWindow)
 	}
 	moves := c.released < window
 	for c.held.Len() > 0 && c.released < window {
@@ -158,7 +162,9 @@ func (r *Replica) shortenQueue(delay time.Duration) {
 	if 4*c.held.Longest() > c.held.Len() {
 		c.lopsidedUntil = r.now + lopsidedMemory
 	}
-	if r.now < c.lopsidedUntil {
+	if len(r.brake.held) > 0 {
+		keep += lopsidedRoom / 2 // The long line is at the brake, which sheds its own.
+	} else if r.now < c.lopsidedUntil {
 		keep += min(c.held.Len()-c.held.Longest(), lopsidedRoom/2)
 	}
 	r.shed(keep, Answer{Refusal: engine.Overloaded, Why: engine.CauseOverload})

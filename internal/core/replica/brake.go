@@ -10,6 +10,8 @@ import (
 const (
 	// freeInFlight is how many tasks a tenant may have in the cell, however slow the commits are. That is about 6,000 a second.
 	freeInFlight = 2048
+	// brakedWindow is the controller's least while the throttle gives way in its place, since the others are not to blame.
+	brakedWindow = 1024
 	// maxBraked is how long tasks may keep waiting at the brake.
 	maxBraked = 500 * time.Millisecond
 )
