@@ -87,3 +87,17 @@ Parsing without copying was tried in `waits`, and made no difference.
 
 So the case against sharing a link between cells, which was made on loopback, does not hold where each packet is dear. That is the next design to try.
 On one machine the limit is still the loop, at 42 µs an order with no part that stands out. Decoding replies takes a tenth of it, and could move to other threads.
+
+## Leaders that stay apart
+
+A cell is now planned for 45,000 orders/s, so the nation is three cells on five machines. With a zone down they have three machines, and each must have one leader. The row `leaders` showed two on one machine for 7.4 of the 10 s that a zone was down.
+
+| Weakness | Now |
+| --- | --- |
+| A cell had no preference while its preferred replica was down. | Every cell works out the same plan from the file and from which machines it hears. A displaced cell takes a machine with no leader, and no other cell moves. |
+| The preferred replica won only ties, so 2 ms between zones drew leaders to the shims. | It is let off 5 ms. Distant zones still outweigh that. |
+| One loss of the lead ended the preference for five minutes. | That takes a loss within 30 s of gaining it, and is undone if the successor does no better. Meanwhile the cell prefers a free machine. |
+
+We considered having the shims tell each cell where the others lead. It would be exact, but needs a message and can chase itself. The plan has one gap: two cells whose preferred replicas both rest may pick the same free machine, since neither knows of the other's rest.
+
+In one run afterwards, at a load of 260, no two leaders shared a machine before, during or after the outage.

@@ -21,4 +21,5 @@ The client had a bug on the way, [N660](bugs/N660-redirect-to-an-unlisted-replic
 `TestTwoMachinesRejoinAtNewAddressesThoughTheOldOnesReturn` moves two replicas under load, one with its disk and one without. It starts both old machines with their markers, and kills two other replicas, so that every commit needs both new ones.
 
 We also followed the page once in six network namespaces, with three cells at 1,500 orders a second. The host that moved had three replicas, one of them a leader, and two standbys. It came up empty, and the old machine was then started again.
-None of 61,100 orders failed, and the audit was clean. No hospital was moved between cells after a change of address.
+None of 61,100 orders failed, and the audit was clean. In a second run a whole zone was cut off with its shims, replaced at two new addresses, and reconnected.
+Another zone was then cut off, and two hospitals moved between cells. None of 10,333 orders failed.
