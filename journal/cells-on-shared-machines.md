@@ -101,3 +101,5 @@ A cell is now planned for 45,000 orders/s, so the nation is three cells on five 
 We considered having the shims tell each cell where the others lead. It would be exact, but needs a message and can chase itself. The plan has one gap: two cells whose preferred replicas both rest may pick the same free machine, since neither knows of the other's rest.
 
 In one run afterwards, at a load of 260, no two leaders shared a machine before, during or after the outage.
+In a second, at a load of 330, the leaders took 8 s to spread from the start, so the row **missed** by 0.2 s before the outage. They then shared a machine for 2.8 s after the election, and not at all after the return.
+An election does not favour the preferred replica, so that second move remains.
