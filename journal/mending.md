@@ -20,5 +20,9 @@ No safety rests on it, since a mended file must have the checksum in its own dis
 
 A sector of zeros read as a run of sound, empty frames, since the checksum of nothing is zero. Only the checksum of the whole file caught it. An empty frame is now damage.
 
+**Seen.** Without mending, `TestACellWithABadBlockOnEveryDiskLosesNothing` ends with a cell that is fenced at position 0.
+We also took a running cell with 3.4 million orders, and spoiled another 4 KiB of one sealed segment, and of its index, on each of four replicas. We then wiped the fifth.
+Each of the four led in turn, found its damage and mended it. The fifth had its snapshot after 35 s, and the export had the same checksum as before.
+
 **Not covered.** The Raft log and Pebble's log and manifest are still changing, so they have no parity, and a peer has other bytes. They are a few megabytes, and mostly short-lived.
 A table that is missing altogether is beyond its parity. A read that the machine refuses still stops the replica, and mends nothing.

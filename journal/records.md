@@ -104,4 +104,4 @@ Only a cell in a replay, which serves nobody, now scans without rest.
 | **As it is** | 150,000 | 0.63 | 1.1 | 0.6 | 2.2 |
 
 The second row was meant to have 3 million. One `unidose load` offered 30,000 orders a second for 100 s to a cell with default settings, and only 620,000 got through. We did not find out why.
-So the target was not measured. At the last row's pace, an export of 3 million would just meet it, and `unfence` may well not.
+So the target was not measured until [later](moving-charts.md). At the last row's pace, an export of 3 million would just meet it, and `unfence` may well not.
