@@ -5,7 +5,6 @@ import (
 
 	"larchfield.example/unidose/internal/core/engine/index"
 	"larchfield.example/unidose/internal/core/engine/lanes"
-	"larchfield.example/unidose/internal/core/engine/outbound"
 	"larchfield.example/unidose/internal/core/prefetch"
 	"larchfield.example/unidose/internal/core/wire/batch"
 )
@@ -17,8 +16,8 @@ import (
 // tasksAtOnce is about as many as stay in the cache together.
 const tasksAtOnce = 64
 
-// A usual task is in so many lanes, has that much text at its admission, and adds that much with a reply.
-const usualLanes, requestRoom, replyRoom = 3, 192, 96
+// replyRoom is about what a task adds to its texts with one reply.
+const replyRoom = 96
 
 // prefetchReplies is for the next replies, up to that many.
 func (e *Engine) prefetchReplies(system string, replies batch.Replies, count int) {
@@ -45,9 +44,11 @@ func (e *Engine) prefetchReplies(system string, replies batch.Replies, count int
 			e.program.Prefetch(&e.burst, int(ref.Slot()))
 		}
 	}
-	e.prefetchTasks(&e.burst, slots, replyRoom)
+	e.prefetchTasks(slots, replyRoom)
 	for _, slot := range slots {
-		if t := e.taskAt(slot); t.hasEnding {
+		t := e.taskAt(slot)
+		prefetch.Add(&e.burst, unsafe.StringData(t.tenantName()))
+		if t.hasEnding {
 			e.tasks.byKey.Prefetch(&e.burst, t.keyHash)
 		} else if !t.hasRead() {
 			e.prefetchRead(t.ticket)
@@ -56,26 +57,16 @@ func (e *Engine) prefetchReplies(system string, replies batch.Replies, count int
 	e.prefetchLanes(slots)
 }
 
-// prefetchTasks fetches all that they have, and room for that many more bytes of text.
-func (e *Engine) prefetchTasks(burst *prefetch.Burst, slots []taskSlot, room int) {
-	for _, slot := range slots { // One line of each comes first, so that the walks to their pages overlap.
-		prefetch.Add(burst, &e.tasks.states.At(slot).texts)
-	}
-	burst.Flush()
+// prefetchTasks fetches all that they have, and room for that many more bytes of text. So many lines are slower as a burst.
+func (e *Engine) prefetchTasks(slots []taskSlot, room int) {
 	for _, slot := range slots {
-		prefetch.AddWhole(burst, &e.tasks.states.At(slot).taskFields)
+		prefetch.Of(&e.tasks.states.At(slot).taskFields)
 	}
-	burst.Flush()
 	for _, slot := range slots {
 		t := e.taskAt(slot)
-		t.texts.Prefetch(burst, room)
-		prefetch.AddWhole(burst, t.tenant())
+		t.texts.Prefetch(room)
+		prefetch.Of(t.tenant())
 	}
-	burst.Flush()
-	for _, slot := range slots {
-		prefetch.Add(burst, unsafe.StringData(e.taskAt(slot).tenantName()))
-	}
-	burst.Flush()
 }
 
 func (e *Engine) prefetchLanes(slots []taskSlot) {
@@ -93,16 +84,10 @@ func (e *Engine) prefetchLanes(slots []taskSlot) {
 			}
 		}
 	}
-	for _, ahead := range e.lanes.Prefetch(&e.burst, claims, make([]lanes.Holder, 0, usualCalls*tasksAtOnce)) {
-		ref := outbound.Ref(ahead.Ref)
-		task := e.tasks.states.At(taskSlot(ref.Slot()))
-		prefetch.AddFront(&e.burst, task, unsafe.Offsetof(task.slot))
-		prefetch.Add(&e.burst, &task.callSpace[ref.Index()%usualCalls])
-	}
-	e.burst.Flush()
+	e.lanes.Prefetch(&e.burst, claims)
 }
 
-// prefetchAdmissions fetches what shows that the next ones are new, their tenants, and the memory that they will take.
+// prefetchAdmissions fetches what shows that the next ones are new, and their tenants.
 func (e *Engine) prefetchAdmissions(admissions batch.Admissions) {
 	tenants := make([]index.Hash, 0, tasksAtOnce)
 	for i := range tasksAtOnce {
@@ -114,10 +99,6 @@ func (e *Engine) prefetchAdmissions(admissions batch.Admissions) {
 		e.tenants.byName.Prefetch(&e.burst, tenants[i])
 		e.tasks.byKey.Prefetch(&e.burst, e.tasks.hashOf(taskKey{a.Tenant, a.ID}))
 		e.table.records.Prefetch(&e.burst, a.Tenant, a.ID)
-	}
-	e.lanes.PrefetchRoom(&e.burst, usualLanes*len(tenants))
-	for _, slot := range e.tasks.states.Upcoming(len(tenants)) {
-		prefetch.AddFront(&e.burst, e.tasks.states.At(slot), unsafe.Sizeof(taskFields{})+requestRoom)
 	}
 	e.burst.Flush()
 	for _, hash := range tenants {

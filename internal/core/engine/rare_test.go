@@ -6,7 +6,7 @@ import (
 	et "larchfield.example/unidose/internal/core/engine/enginetest"
 )
 
-// One needless write to the side table gives no wrong answer, and costs each task a dozen allocations.
+// One needless write to the side table gives no wrong answer, and has each task allocate those parts, and a copy of itself.
 func TestOnlyATaskInTroubleHasRareParts(t *testing.T) {
 	c := et.New(t)
 	c.Place(c.Order("first", "p", "d"), et.Priced)

@@ -3,7 +3,6 @@ package engine
 import (
 	"slices"
 
-	"larchfield.example/unidose/internal/core/prefetch"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -39,10 +38,9 @@ func (e *Engine) encodeTasks(pieces [][]byte) [][]byte {
 }
 
 func (p *savePart) encode(e *Engine, slots []taskSlot) {
-	var burst prefetch.Burst
 	encoded := wire.Message(p.encoded[:0])
 	for some := range slices.Chunk(slots, tasksAtOnce) {
-		e.prefetchTasks(&burst, some, 0)
+		e.prefetchTasks(some, 0)
 		for _, slot := range some {
 			opened, start := encoded.Open(uint64(wire.EngineStateTasks))
 			encoded = e.taskAt(slot).appendTo(opened).Close(start)

@@ -16,3 +16,17 @@ check:
 	CMPQ AX, BX
 	JNE  next
 	RET
+
+// func stretch(from unsafe.Pointer, bytes uintptr)
+TEXT ·stretch(SB), NOSPLIT, $0-16
+	MOVQ from+0(FP), AX
+	MOVQ bytes+8(FP), BX
+	ADDQ AX, BX
+	ANDQ $-64, AX
+
+next:
+	PREFETCHT0 (AX)
+	ADDQ $64, AX
+	CMPQ AX, BX
+	JCS  next
+	RET

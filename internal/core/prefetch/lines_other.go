@@ -2,4 +2,8 @@
 
 package prefetch
 
+import "unsafe"
+
 func lines([]uintptr) {}
+
+func stretch(unsafe.Pointer, uintptr) {}

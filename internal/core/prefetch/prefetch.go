@@ -54,12 +54,7 @@ func (b *Burst) Flush() {
 }
 
 // Of fetches all of a value by itself.
-func Of[T any](value *T) { Bytes(unsafe.Slice((*byte)(unsafe.Pointer(value)), unsafe.Sizeof(*value))) }
+func Of[T any](value *T) { stretch(unsafe.Pointer(value), unsafe.Sizeof(*value)) }
 
 // Bytes fetches those of a slice by themselves.
-func Bytes(bytes []byte) {
-	from := uintptr(unsafe.Pointer(unsafe.SliceData(bytes)))
-	for line := from &^ (lineBytes - 1); line < from+uintptr(len(bytes)); line += lineBytes {
-		lines([]uintptr{line})
-	}
-}
+func Bytes(bytes []byte) { stretch(unsafe.Pointer(unsafe.SliceData(bytes)), uintptr(len(bytes))) }

@@ -51,8 +51,5 @@ func (s *Slab[S, T]) Take() (slot S) {
 // Free gives back a slot that was taken.
 func (s *Slab[S, T]) Free(slot S) { s.free = append(s.free, slot) }
 
-// Upcoming returns up to that many of the freed slots that Take will give next. They must not be changed or kept.
-func (s *Slab[S, T]) Upcoming(count int) []S { return s.free[max(0, len(s.free)-count):] }
-
 // Len counts the slots that are taken.
 func (s *Slab[S, T]) Len() int { return int(s.last) - len(s.free) }

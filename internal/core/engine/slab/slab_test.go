@@ -27,8 +27,8 @@ func TestTheSlotThatWasFreedLastIsTakenFirst(t *testing.T) {
 	a, b := s.Take(), s.Take()
 	s.Free(a)
 	s.Free(b)
-	if s.Len() != 0 || s.Upcoming(1)[0] != b || len(s.Upcoming(3)) != 2 {
-		t.Errorf("%d are taken, or others are upcoming", s.Len())
+	if s.Len() != 0 {
+		t.Errorf("%d are taken", s.Len())
 	}
 	if got := [3]uint32{s.Take(), s.Take(), s.Take()}; got != [3]uint32{b, a, b + 1} {
 		t.Errorf("it gave %v after %d and %d were freed", got, a, b)

@@ -119,6 +119,4 @@ func (b *Box) Empty(spills *Spills) {
 }
 
 // Prefetch fetches the texts that lie in the box, and room for that many bytes more.
-func (b *Box) Prefetch(burst *prefetch.Burst, more int) {
-	prefetch.AddFront(burst, &b.bytes, uintptr(min(int(b.used)+more, BoxBytes)))
-}
+func (b *Box) Prefetch(more int) { prefetch.Bytes(b.bytes[:min(int(b.used)+more, BoxBytes)]) }
