@@ -48,6 +48,7 @@ Models wrote the code and these notes. Every review and check here was made by a
 | [formats](formats.md) | Entries of sections, packed votes, and replies that name their calls by number |
 | [capacity](capacity.md) | What an order costs the one thread that applies it |
 | [flat engine](flat-engine.md) | Fewer waits for memory, with no assembly |
+| [flat tasks](flat-tasks.md) | Tasks with no pointers, in a slab, and why the loop still misses its target |
 | [catching up](catching-up.md) | The log that waits for a snapshot, a wipe at 33,000 orders a second, and a soak |
 | [moving charts](moving-charts.md) | The commands with 3 million stored, and why a large hospital moved slowly |
 | [mending](mending.md) | Curing a bad block without giving up the disk |
