@@ -26,6 +26,9 @@ It adds about a fifth to a seed: 100 seeds took 45 s of processor time without i
 We first tried ten times as many, under the usual minute for coming to rest, and 8 seeds in 100 ran out of time. A thousand orders in one lane can need 200 s. All eight came to rest
 once that limit grew with the orders, as it now does for a crowd alone. Ten times cost 7 s a seed, which is why it is four.
 
+Crowds soon found two things that ordinary seeds had not. The old engine listed a patient's running orders by a 16-bit hash, and the new one lists them exactly. Their caller filters them, so we gave the oracle the exact way too.
+The other was [N620](bugs/N620-switchover-notes-no-wait.md), which both engines had.
+
 **A slip.** The first older build that we cut already had one of the changes that it was to judge. It is now the commit before the rebuild, with only the deliberate changes carried over.
 
 **What it can't show.** A bug that both builds have. Anything about another application than the pharmacy. Anything that needs thousands of orders in flight, for which

@@ -9,6 +9,7 @@ import (
 
 	"larchfield.example/unidose/internal/core/engine"
 	et "larchfield.example/unidose/internal/core/engine/enginetest"
+	"larchfield.example/unidose/internal/core/record"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -179,6 +180,19 @@ func TestASwitchoverEndsByItself(t *testing.T) {
 	answerOnlyVote(c, "cabinet/east", "out", et.Released)
 	tick(c, 10)
 	c.WantSent("cabinet/east", "next")
+}
+
+// An order that had noted no wait would note one only on the replicas that then restarted.
+func TestAnOrderThatASwitchoverHoldsHasNotedItsWait(t *testing.T) {
+	c := eastAndWest(t)
+	placeAt(c, "h1", "out")
+	c.Place(c.Order("billed", "ann", "d2"), et.Controlled)
+	c.Reply("cabinet", "billed", et.Released)
+	wantAssign(t, c, engine.AssignAgain, "cabinet/east h1", "cabinet/west h2", "register", "register/west h1")
+	c.Place(c.Order("held", "bob", "d3"), et.Controlled)
+	c.Close("cabinet/east")
+	tick(c, 1)
+	wantWaits(t, c, "held", record.Wait{Call: "cabinet", Cause: "system_full", System: "register"})
 }
 
 func TestAHospitalWithACallInDoubtOrDeferredIsNotReassigned(t *testing.T) {

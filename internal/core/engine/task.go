@@ -89,6 +89,8 @@ func (t liveTask) Make(index int) (due bool) {
 		if due = t.mayBind(call); !due && t.engine.pass.heldAt == 0 {
 			t.engine.pass.heldAt = t.engine.table.digest
 		}
+		goesOn := due || t.engine.pass.hopeless != nil
+		t.engine.assert(goesOn || call.hasWaited, "a call that is held has noted its wait")
 	}
 	t.endStep()
 	return due
@@ -206,6 +208,7 @@ func (t liveTask) mayBind(call call) bool {
 // moving. If not, the held call waits, and the task is woken when that changes.
 func (t liveTask) reachable(call, held call) bool {
 	if call.awaitsSwitchover() {
+		t.noteWaitFor(held.spec.Name, call.instance())
 		return false
 	}
 	if !t.engine.hasRoom(call.instance()) {

@@ -2,6 +2,7 @@ package sim
 
 import (
 	_ "embed"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -25,7 +26,11 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			expectPass(t, Run(pharmacysim.Workload, seed, nil))
+			run := Run
+			if slices.Contains(words, "crowd") {
+				run = RunCrowd
+			}
+			expectPass(t, run(pharmacysim.Workload, seed, nil))
 		})
 	}
 }
