@@ -55,7 +55,7 @@ func (s *Store) loadMending() (replica.Saved, error) {
 	}
 }
 
-// mend reports whether the text blames any table or segment, all of which are then sound.
+// mend reports whether the text blames any table or segment. Each is then sound, or no longer part of the state.
 func (s *Store) mend(why string) (cured bool, err error) {
 	if err := s.checkLabel(); err != nil {
 		return false, err
@@ -76,11 +76,14 @@ func (s *Store) mend(why string) (cured bool, err error) {
 			return false, fmt.Errorf("mending %s: %w", segment.Items().Name, err)
 		}
 	}
-	return cured || len(segments) > 0, err
+	return cured || tableOrSegment.MatchString(why), err
 }
 
-// fileNumber is how Pebble names a table in an error.
-var fileNumber = regexp.MustCompile(`\b\d{6,}\b`)
+var (
+	// fileNumber is how Pebble names a table in an error, and tableOrSegment how the store names either.
+	fileNumber     = regexp.MustCompile(`\b\d{6,}\b`)
+	tableOrSegment = regexp.MustCompile(fmt.Sprintf(`\b(\d{6,}\%s|(%s|%s)-[0-9a-f]{16})\b`, tableSuffix, archive.Records, archive.Entries))
+)
 
 // mendTables checks them all, since any may have the manifest.
 func (s *Store) mendTables(why string) (blamed bool, err error) {

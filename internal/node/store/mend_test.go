@@ -3,6 +3,7 @@ package store_test
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"os"
@@ -12,6 +13,7 @@ import (
 	"testing"
 
 	"larchfield.example/unidose/internal/core/archive"
+	"larchfield.example/unidose/internal/core/replica"
 	"larchfield.example/unidose/internal/node/store"
 )
 
@@ -152,5 +154,27 @@ func TestOnlyASegmentsFileIsLent(t *testing.T) {
 		if _, err := store.Lend(d.options.Dir, name).ReadAt(make([]byte, 1), 0); (err == nil) != lent {
 			t.Errorf("%s: %v", name, err)
 		}
+	}
+}
+
+// Pebble may report a bad table while the disk is being opened. That table is then mended, and compacted away before the replica stops.
+func TestADiskIsKeptIfTheFileThatWasBlamedIsNoLongerPartOfIt(t *testing.T) {
+	d, _ := newMendingDisk(t)
+	for _, gone := range []string{"reading state/000001.sst", "reading the segment records-00000000000fffff"} {
+		must(t, d.Condemn(fmt.Errorf("%w: %s: its checksum is wrong", replica.ErrDamaged, gone)))
+		if d.reopen(); d.saved.SetAside {
+			t.Fatalf("a sound disk was set aside for %s", gone)
+		}
+		must(t, holds(d, steady(5)))
+	}
+}
+
+func TestADiskThatLacksATableWhichItNeedsIsSetAside(t *testing.T) {
+	d, _ := newMendingDisk(t)
+	must(t, d.Condemn(fmt.Errorf("%w: reading %s", replica.ErrDamaged, d.newest("*.sst"))))
+	d.close()
+	must(t, os.Remove(d.newest("*.sst")))
+	if d.reopen(); !d.saved.SetAside {
+		t.Error("it was kept")
 	}
 }
