@@ -154,12 +154,17 @@ func withoutAbandoned(a *app.Definition, life []outside.Action) []outside.Action
 		if !isHarmless(a, line.Call) {
 			return false
 		}
-		end := strings.LastIndexByte(line.Call, ':') + 1
-		history := line.Call[:end]
-		attempt, _ := strconv.Atoi(line.Call[end:]) // The id has been checked.
+		history, attempt := cutAttempt(line.Call)
 		highest[history] = max(highest[history], attempt)
 		return attempt < highest[history]
 	})
+}
+
+// cutAttempt splits an id that has been checked. The attempts of one history differ only in their numbers.
+func cutAttempt(call string) (history string, attempt int) {
+	end := strings.LastIndexByte(call, ':') + 1
+	attempt, _ = strconv.Atoi(call[end:])
+	return call[:end], attempt
 }
 
 // continues reports whether the first of the later lines is of that life however late it comes, as
@@ -273,9 +278,10 @@ func (s *search) trace(at lifeAt) (*wire.Trace, error) {
 func ownLine(lines []outside.Action, spec engine.CallSpec, acted outside.Action) outside.Action {
 	own := lines[0]
 	for _, line := range lines {
-		sameHistory := strings.HasPrefix(line.Call, own.Call[:strings.LastIndexByte(own.Call, ':')+1])
-		madeAgainInTime := spec.Harmless && line.AtUS <= acted.AtUS
-		if line.Call != own.Call && (sameHistory || madeAgainInTime) {
+		history, attempt := cutAttempt(line.Call)
+		ownHistory, ownAttempt := cutAttempt(own.Call)
+		madeAgainInTime := history != ownHistory && spec.Harmless && line.AtUS <= acted.AtUS
+		if history == ownHistory && attempt > ownAttempt || madeAgainInTime {
 			own = line
 		}
 	}
