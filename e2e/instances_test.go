@@ -220,6 +220,9 @@ func TestOnlyTheSameCabinetAtANewAddressSettlesItsDoubts(t *testing.T) {
 		}
 		return nil
 	})
+	if table := c.mustRun("doubts"); !strings.Contains(table, "address_changed") {
+		t.Errorf("the table of doubts is %s", table)
+	}
 	reach(own, "nothing")
 	c.caller.place("a1", order)
 	c.auditAllAcknowledged()

@@ -66,6 +66,9 @@ func (p *Program) printDoubts(w io.Writer, doubts []onceclient.Doubt, members []
 		} else {
 			row += "\t" + p.ifVoid(d)
 		}
+		if d.AddressChanged {
+			row += " (address_changed: check the system at its former address)"
+		}
 		if d.Redeliveries > 0 {
 			row += fmt.Sprintf(" (redeliveries: %d)", d.Redeliveries)
 		}
