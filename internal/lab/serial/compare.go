@@ -78,7 +78,7 @@ func (s *serialRun) judge(t *task, knownThrough map[string]uint64) bool {
 		return false
 	}
 	request, stamped := t.request()
-	if t.final.Version != nil {
+	if s.machine.app = s.App; t.final.Version != nil {
 		s.machine.app = s.App.At(*t.final.Version)
 	}
 	program, err := s.machine.app.Rules.Start(request)

@@ -27,12 +27,15 @@ func (s *system) hasDoubtsOfFormerAddresses(c *cell) bool {
 }
 
 // noteFormerAddresses also holds that the system, which is always the same, never fails a quiz.
-func (s *system) noteFormerAddresses(e *engine.Engine, in *instance) {
+func (c *cell) noteFormerAddresses(e *engine.Engine, s *system, in *instance) {
 	if _, founded := e.Instance(s.name, in.id()); !founded {
 		return
 	}
 	for _, former := range e.Epoch(in.label).Whereabouts.GetFormer() {
-		if s.leftCallsBehind = s.leftCallsBehind || former.Quiz == "" || !s.spec.Settle; former.FailedEpoch != 0 {
+		if former.Quiz == "" || !s.spec.Settle {
+			c.leftBehind[in] = max(c.leftBehind[in], former.LastEpoch)
+		}
+		if former.FailedEpoch != 0 {
 			s.w.fail("%s has only moved, and failed the quiz about %s", in.label, former.Quiz)
 		}
 		if former.AskedEpoch != 0 {

@@ -133,9 +133,10 @@ func (r *replicaNode) unrest() string {
 	case r.engine().Parked() > 0:
 		return " has parked tasks"
 	}
-	for system := range r.engine().Systems() {
-		if !r.engine().Epoch(system).Open {
-			return " has no open epoch for " + system
+	for _, s := range r.w.systems {
+		isCalled := engine.FirstToCall(r.w.load.App.Rules, s.name) <= r.engine().Version().GetRules()
+		if isCalled && !r.engine().Epoch(s.name).GetOpen() {
+			return " has no open epoch for " + s.name
 		}
 	}
 	return ""

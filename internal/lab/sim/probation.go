@@ -54,7 +54,7 @@ func (c *cell) checkProbation(e *engine.Engine) {
 			continue
 		}
 		for _, in := range s.instances {
-			s.noteFormerAddresses(e, in)
+			c.noteFormerAddresses(e, s, in)
 			c.checkSilence(e, s, in, i, servedBy(e, in, tasks), servedBy(e, in, callers))
 		}
 	}
@@ -87,6 +87,7 @@ func (c *cell) checkSilence(e *engine.Engine, s *system, in *instance, i int, ta
 		c.silences[in] = &silence{replies: in.replies, tick: e.Ticks(), listing: serving.Listing()}
 	}
 	quiet, away, stakes := c.silences[in], e.Epoch(in.label).Health.Probation, map[string]bool{}
+	mayBeLost := func(call *wire.Call) bool { return s.hasHungUp && !s.spec.Settle || call.Epoch <= c.leftBehind[in] }
 	for _, task := range tasks {
 		call, staking := task.Calls[i], task.Calls[decisive]
 		if b := call.Binding; b != nil && b.Tick > quiet.tick && e.Ticks() > b.Tick+uint64(e.Settings().CallTicks) {
@@ -98,7 +99,7 @@ func (c *cell) checkSilence(e *engine.Engine, s *system, in *instance, i int, ta
 			stake := c.w.attemptID(task.Task, decisive)
 			stakes[stake] = true
 			young := task.AdmittedMs <= e.NowMS() && e.NowMS() < task.AdmittedMs+c.w.setup.call.Milliseconds()
-			if quiet.before != nil && !young && s.cannotBeProbedBy(call, staking, e.Epoch(in.label).Number) && !s.holdsUp(task, i, callers) {
+			if quiet.before != nil && !young && cannotProbe(call, staking, e.Epoch(in.label).Number, mayBeLost) && !isHeldUp(task, i, callers, mayBeLost) {
 				quiet.before[stake] = true
 			}
 		}
@@ -108,32 +109,29 @@ func (c *cell) checkSilence(e *engine.Engine, s *system, in *instance, i int, ta
 	}
 }
 
-// cannotBeProbedBy reports whether a task that has made its decisive call may make way for
+// cannotProbe reports whether a task that has made its decisive call may make way for
 // another: it is held up before its call to the system, or a restart may have lost that call.
-func (s *system) cannotBeProbedBy(call, decisive *wire.Call, epoch uint64) bool {
+func cannotProbe(call, decisive *wire.Call, epoch uint64, mayBeLost func(*wire.Call) bool) bool {
 	if call == decisive || !made(call) || !isSent(call) {
 		return decisive.Binding == nil || decisive.Binding.InDoubt
 	}
-	return s.mayHaveLostCalls() && call.Epoch < epoch
+	return mayBeLost(call) && call.Epoch < epoch
 }
-
-// mayHaveLostCalls reports whether some may never be answered or settled.
-func (s *system) mayHaveLostCalls() bool { return s.hasHungUp && !s.spec.Settle || s.leftCallsBehind }
 
 // isSent is false for a call that is in doubt though no shim was ever given it.
 func isSent(call *wire.Call) bool { return call.Binding.GetNonce() != 0 }
 
-// holdsUp reports whether the system owes the answer to a call that is ahead of the task's in its
+// isHeldUp reports whether the system owes the answer to a call that is ahead of the task's in its
 // lane, and may yet give it. The task then waits for this very system, and must keep its turn.
-func (s *system) holdsUp(t task, call int, others []task) bool {
+func isHeldUp(t task, call int, others []task, mayBeLost func(*wire.Call) bool) bool {
 	lane := t.job.program.Plan().Lanes[call]
-	if lane == "" || s.mayHaveLostCalls() {
+	if lane == "" {
 		return false
 	}
 	return slices.ContainsFunc(others, func(other task) bool {
 		ahead := other.Calls[call]
 		return other.Position < t.Position && other.Tenant == t.Tenant && other.job.program.Plan().Lanes[call] == lane &&
-			isSent(ahead) && ahead.Binding.BadReplies == 0 && ahead.SettledVoids == 0
+			isSent(ahead) && !mayBeLost(ahead) && ahead.Binding.BadReplies == 0 && ahead.SettledVoids == 0
 	})
 }
 

@@ -77,7 +77,7 @@ func TestCellsChangeTheirVersionAmidFaults(t *testing.T) {
 
 func TestUpgradesThatOnceFailed(t *testing.T) {
 	t.Parallel()
-	for _, seed := range []uint64{225399476339200, 27952420591289, 212421851458755, 212421851458800, 212421851458873, 212421851458903, 10867687271556, 204954909446744} {
+	for _, seed := range []uint64{225399476339200, 27952420591289, 212421851458755, 212421851458800, 212421851458873, 212421851458903, 10867687271556, 204954909446744, 75155414827381} {
 		if err := Run(twoVersions, seed, nil).Err; err != nil {
 			t.Errorf("seed %d failed %v", seed, err)
 		}
@@ -144,6 +144,16 @@ func TestAnOrderInFlightAtTheRaiseEndsUnderItsOwnRules(t *testing.T) {
 
 // The old build must not take over the log's last entries, since it could never decide them.
 func TestACellThatCrashesAmidItsRaiseAndIsRolledBackCanStillGoForward(t *testing.T) {
+	t.Run("the power is cut at once", func(t *testing.T) {
+		rollBackAmidRaise(t, func(r *replicaNode) bool { return !r.up })
+	})
+	t.Run("its operator has had time to act", func(t *testing.T) {
+		rollBackAmidRaise(t, func(*replicaNode) bool { return false })
+	})
+}
+
+// rollBackAmidRaise cuts the power after five seconds, or as soon as any replica is so.
+func rollBackAmidRaise(t *testing.T, isSo func(*replicaNode) bool) {
 	play(t, upgradingSetup(), func(s scene) {
 		s.installNewBuild()
 		s.wait(8 * time.Second)
@@ -160,7 +170,7 @@ func TestACellThatCrashesAmidItsRaiseAndIsRolledBackCanStillGoForward(t *testing
 			r.crash()
 		}
 		s.startAllOn(s.upgrade.old)
-		s.until(5*time.Second, func() bool { return s.cell.count(func(r *replicaNode) bool { return !r.up }) > 0 })
+		s.until(5*time.Second, func() bool { return s.cell.count(isSo) > 0 })
 		for _, r := range s.cell.replicas {
 			r.losePower()
 		}
