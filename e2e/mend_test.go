@@ -27,17 +27,29 @@ func (c *cell) spoil(name, pattern string) {
 	}
 }
 
-func TestACellWithABadBlockOnEveryDiskLosesNothing(t *testing.T) {
-	c := startCell(t, shortLog)
+func (c *cell) playUntilFiveBlocksAreStored() {
 	traffic := c.play()
-	eventually(t, func() error { // Five places are then in five blocks.
+	eventually(c.t, func() error { // Five places are then in five blocks.
 		info, err := os.Stat(filepath.Join(c.member("a5").Data, "state", "records-0000000000000001.items"))
-		if err == nil && info.Size() < 40<<10 {
+		if err == nil && info.Size() < int64(len(c.histories))*40<<10 {
 			err = fmt.Errorf("only %d bytes are stored", info.Size())
 		}
 		return err
 	})
 	traffic.finish()
+}
+
+func (c *cell) wantAllMended() {
+	for _, name := range replicas {
+		if log := c.log(name); strings.Contains(log, "setting the disk aside") || !strings.Contains(log, "mended the disk") {
+			c.t.Errorf("%s did not mend its disk:\n%s", name, log)
+		}
+	}
+}
+
+func TestACellWithABadBlockOnEveryDiskLosesNothing(t *testing.T) {
+	c := startCell(t, shortLog)
+	c.playUntilFiveBlocksAreStored()
 
 	// All five find it as they start, so none has a peer that serves.
 	c.kill(replicas...)
@@ -57,10 +69,25 @@ func TestACellWithABadBlockOnEveryDiskLosesNothing(t *testing.T) {
 	c.restart("a5")
 	c.awaitLogged("a5", "installing a snapshot")
 	c.awaitServing()
-	for _, name := range replicas {
-		if log := c.log(name); strings.Contains(log, "setting the disk aside") || !strings.Contains(log, "mended the disk") {
-			t.Errorf("%s did not mend its disk:\n%s", name, log)
+	c.wantAllMended()
+	c.proveWhole("a5")
+}
+
+// Pebble reports a bad table from the background, which is a reason to stop. A replica that waits for a loan must still lend.
+func TestACellStartsWithABadTableBesideEachBadBlock(t *testing.T) {
+	c := startCell(t, shortLog)
+	for range 2 { // Each start writes a table, and then compacts it with the last.
+		c.playUntilFiveBlocksAreStored()
+		c.kill(replicas...)
+		if len(c.histories) == 2 {
+			for _, name := range replicas {
+				c.spoil(name, "records-*.items")
+				c.spoil(name, "*.sst")
+			}
 		}
+		c.restart(replicas...)
+		c.awaitServing()
 	}
+	c.wantAllMended()
 	c.proveWhole("a5")
 }

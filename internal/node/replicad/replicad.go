@@ -130,15 +130,19 @@ func Start(ctx context.Context, deployment *config.Deployment, name string, iden
 	if err != nil {
 		return nil, err
 	}
-	serve := sync.OnceFunc(func() { go transport.Serve(n.ctx, listener, identity, n.attend) })
+	// Damage may end n.ctx while the disk is being opened. The replica must still lend, or five could wait for each other.
+	serving, stopServing := context.WithCancel(context.Background())
+	serve := sync.OnceFunc(func() { go transport.Serve(serving, listener, identity, n.attend) })
 	borrow := func(file string, mend func([]io.ReaderAt) error) error {
 		serve()
 		return n.borrow(ctx, file, mend)
 	}
 	if err := n.openCore(borrow); err != nil {
+		stopServing()
 		listener.Close()
 		return nil, err
 	}
+	context.AfterFunc(n.ctx, stopServing)
 
 	n.followEngine()
 	go identity.Watch(n.ctx)
