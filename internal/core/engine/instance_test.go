@@ -342,3 +342,15 @@ func TestAFindingAtOneInstanceSettlesNoCallOfAnother(t *testing.T) {
 		t.Errorf("the incident names the instance %q", got)
 	}
 }
+
+func TestAnInstanceThatIsRemovedWhileAnOrderWaitsForItDisplacesNoOther(t *testing.T) {
+	c := et.New(t)
+	wantAssign(t, c, "", "cabinet/mistake h1", "cabinet/west h2")
+	c.Open("cabinet/west", et.Ordered)
+	placeAt(c, "h1", "o1")
+	wantAssign(t, c, "", "cabinet/west h1 h2")
+	c.WantSent("cabinet/west", "o1")
+	if c.TimeOut(); len(c.Doubts()) != 1 {
+		t.Errorf("no tick attends to the other: the doubts are %+v", c.Doubts())
+	}
+}
