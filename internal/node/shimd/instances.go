@@ -38,7 +38,7 @@ func readDuty(deployment *config.Deployment, systemName, name string, apis conne
 			return duty{}, err
 		}
 		d.instances = append(d.instances, &instance{connector: outside, Instance: shim.Instance{
-			ID: wire.InstanceID(system.Instance), Address: xxhash.Sum64String(system.Address + " " + system.Host()),
+			ID: wire.InstanceID(system.Instance), Address: xxhash.Sum64String(system.Address + " " + system.Host() + system.Path),
 			Cells: system.Cells, Sockets: connector.CallSockets(system),
 			Ordered: system.Ordered, Settle: system.Settle, Abilities: outside.Abilities(),
 			Silence: timing.Silence.Duration, Call: timing.Call.Duration,
