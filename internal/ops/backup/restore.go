@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"os"
 	"strings"
+	"time"
 
+	"larchfield.example/unidose/internal/core/celltime"
 	"larchfield.example/unidose/internal/node/dump"
 	"larchfield.example/unidose/internal/node/replicad"
 	"larchfield.example/unidose/internal/node/store"
@@ -149,6 +151,9 @@ func (r Restore) fill(ctx context.Context, cell lostCell, m *Manifest) error {
 	}
 	for _, disk := range cell.disks {
 		r.Say("cell %s: filled %s", cell.Name, disk.Dir)
+	}
+	if time.Now().UnixMilli()-m.AtMS > celltime.MaxStepMS {
+		r.Say(r.Deployment.App.Say("cell %s: the backup is over an hour old, so run `{name} confirm-time` with --passed before `{name} unfence`"), cell.Name)
 	}
 	return nil
 }

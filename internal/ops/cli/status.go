@@ -116,11 +116,12 @@ func (p *Program) printStatusTable(w io.Writer, reports []survey.Report) error {
 }
 
 // printBackupAges goes by the leaders. It leaves out a cell that has never been backed up, unless another has.
+// It leaves out a halted one too, whose time may have stood still since its backup.
 func printBackupAges(w io.Writer, reports []survey.Report) {
 	lines, backedUp := "\n", false
 	for _, r := range reports {
 		switch ageMS := r.Status.BackupAgeMS; {
-		case r.Status.Role != replica.Leader:
+		case r.Status.Role != replica.Leader, r.Status.Halt != "":
 		case ageMS == nil:
 			lines += fmt.Sprintf("Cell %s has no backup.\n", r.Node.Cell)
 		default:

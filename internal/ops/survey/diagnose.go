@@ -42,7 +42,8 @@ func Diagnose(a *app.Definition, reports []Report, cell string) error {
 			quick++
 		}
 		// A leader whose disk is the last to come back is behind its followers, so those that serve are heard too.
-		if len(delays) == 0 && (r.Node.Name == leader || r.Status.Serving) {
+		// In a halted cell, all that tasks wait for is the end of the halt.
+		if len(delays) == 0 && r.Status.Halt == "" && (r.Node.Name == leader || r.Status.Serving) {
 			delays = r.delays(a)
 		}
 	}

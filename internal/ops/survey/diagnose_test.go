@@ -64,3 +64,11 @@ func TestOrdersThatWaitAreReportedThoughTheLeaderHasYetToSeeThem(t *testing.T) {
 		t.Error("the cell is called well, while every replica that serves says that orders are held up")
 	}
 }
+
+func TestAHaltedCellBlamesNothingButItsHalt(t *testing.T) {
+	status := onceclient.Status{Role: "leader", Halt: "fenced", Holdups: []onceclient.Holdup{{Waiting: 70}, {System: "cabinet", Waiting: 1, OneCall: true}}}
+	got := survey.Diagnose(pharmacy.Definition, []survey.Report{{Node: config.Node{Name: "a1", Cell: "a"}, Status: status}}, "a")
+	if want := "a1 says that cell a is halted: fenced"; fmt.Sprint(got) != want {
+		t.Errorf("got %q, want %q", got, want)
+	}
+}
