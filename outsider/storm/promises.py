@@ -72,6 +72,11 @@ PROMISES = {
     69: ("override-admitted override-denied *serial *at-most-once *no-rollback *fresh-doses", "overrides"),
     70: ("cancel-misdirected *cancel-stopped *cancel-too-late *cancel-stored *cancel-answered *fair-failure", "messages that cancel"),
     71: ("list-pages list-complete *one-answer *fresh-records *no-guess", "lists"),
+    72: ("backup *durable *forgotten *one-answer *recovery", AIMED),
+    73: (" ".join("*" + rule for rule in (SAFETY + "fenced finishes needless-incident").split()), AIMED),
+    74: ("version " + " ".join("*" + rule for rule in (SAFETY + "fair-failure needless-doubt recovery").split()), AIMED),
+    75: (" ".join("*" + rule for rule in (SAFETY + "fair-failure serves recovery").split()), AIMED),
+    76: ("", "no rule holds it yet, only the authors' benchmark"),
 }
 
 

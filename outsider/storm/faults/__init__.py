@@ -25,10 +25,11 @@ from .slowness import SlowFaults
 from .spares import Spares
 from .systems import SystemFaults
 from .vocabularies import Vocabularies
+from .years import Years
 
 
-class Storm(Barrage, LinkFaults, DiskFaults, SlowFaults, SystemFaults, LaneFaults, ClockFaults, Operations, MoveFaults, People, Restores, Returns,
-            Spares, Vocabularies, Doors, Edges, Senders, Faults):
+class Storm(Years, Barrage, LinkFaults, DiskFaults, SlowFaults, SystemFaults, LaneFaults, ClockFaults, Operations, MoveFaults, People, Restores,
+            Returns, Spares, Vocabularies, Doors, Edges, Senders, Faults):
     def __init__(self, machine, network, relays, folder, seed):
         super().__init__(machine, folder, seed)
         self._network, self._relays, self._folder = network, relays, folder

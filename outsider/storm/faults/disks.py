@@ -6,6 +6,7 @@ import re
 import shutil
 import subprocess
 import time
+from collections.abc import Iterator
 from pathlib import Path
 
 from driver.faults import SYSTEMS
@@ -43,13 +44,11 @@ class DiskFaults:
 
     def twin(self, disk="empty"):
         """a1 is given up for lost, and replaced, on an empty disk or on a copy that is vouched for. It was only cut off, and returns during a partition."""
-        folder, others = self._deployment.folder, ["a2", "a3", "a4", "a5"]
+        others = ["a2", "a3", "a4", "a5"]
         self._line["excuses"] = [*SYSTEMS, "majority"]
         self._machine.kill("a1")
-        home = shutil.copytree(folder, folder.with_name("twin"), ignore=shutil.ignore_patterns("data", "*.log"))
-        shutil.copytree(self._deployment.config["marker_dir"], home / "markers")
-        shutil.copytree(folder / "data/a1", home / "data/a1")
-        text = re.sub(r"(?m)^marker_dir = .*$", f'marker_dir = "{home}/markers"', (home / "unidose.toml").read_text())
+        home = self._copy_machine("a1")
+        text = (home / "unidose.toml").read_text()
         for address in (self._deployment.config["cell"][0]["replica"][0][door] for door in ("api", "peer", "mllp")):
             text = text.replace(address, f"127.0.0.1:{int(address.split(':')[1]) + 300}")
         (home / "unidose.toml").write_text(text)
@@ -65,11 +64,28 @@ class DiskFaults:
             self._network.heal()
             time.sleep(3)
         self._machine.await_ready()
-        left, right = ["twin", *others[:2]], ["a1", *others[2:]]
-        self._network.cut(both_ways(left, right))
-        argv = [str(home) if word == str(folder) else word for word in self._deployment.nodes["a1"]["command"]]
-        with open(folder / "twin.txt", "w") as log, subprocess.Popen(argv, stdout=log, stderr=log, group=self._network.gids["twin"]) as old:
+        with self._old_machine_returns("a1", home, others):
             time.sleep(10)
+
+    def _copy_machine(self, name: str) -> Path:
+        """Returns a deployment's folder with all that a stopped replica's machine has: its keys, its disk and its marker."""
+        folder, home = self._deployment.folder, self._deployment.folder.with_name("twin")
+        shutil.rmtree(home, ignore_errors=True)
+        shutil.copytree(folder, home, ignore=shutil.ignore_patterns("data", "*.log"))
+        shutil.copytree(self._deployment.config["marker_dir"], home / "markers")
+        shutil.copytree(folder / "data" / name, home / "data" / name)
+        config = home / "unidose.toml"
+        config.write_text(re.sub(r"(?m)^marker_dir = .*$", f'marker_dir = "{home}/markers"', config.read_text()))
+        return home
+
+    @contextlib.contextmanager
+    def _old_machine_returns(self, name: str, home: Path, others: list[str]) -> Iterator[None]:
+        """It reaches the first two of the others, and the new machine of that name reaches the last two."""
+        folder = self._deployment.folder
+        self._network.cut(both_ways(["twin", *others[:2]], [name, *others[2:]]))
+        argv = [str(home) if word == str(folder) else word for word in self._deployment.nodes[name]["command"]]
+        with open(folder / "twin.txt", "a") as log, subprocess.Popen(argv, stdout=log, stderr=log, group=self._network.gids["twin"]) as old:
+            yield
             old.kill()
         self._network.heal()
 

@@ -12,12 +12,12 @@ from driver.record import now_us
 
 class Restores:
     def restore(self, damage, *company, lag_us=0, witnesses="kept"):
-        """All five disks are rolled back or emptied, with other faults in the time that is lost. Senders resend all along."""
+        """All five disks are rolled back, emptied or filled from a backup, with other faults in the time that is lost. Senders resend all along."""
         replicas = self._replicas()
         time.sleep(3)
-        lost = {"start_us": now_us() if damage == "rollback" else 0}
+        lost = {"start_us": now_us() if damage != "wipe" else 0}
         self._prepare(damage, replicas)
-        lost["backed_up_us"] = now_us() if damage == "rollback" else 0
+        lost["backed_up_us"] = now_us() if damage != "wipe" else 0
         self._meanwhile(company, 8)
         self._machine.kill(*replicas)
         self._excuse("all")
