@@ -43,6 +43,8 @@ Models wrote the code and these notes. Every review and check here was made by a
 | [messages](messages.md) | Ways to send fewer, and what each costs in wait |
 | [engine off the loop](engine-off-the-loop.md) | Lending the engine out for one job at a time |
 | [beat](beat.md) | One entry in a beat, and what else an entry costs |
+| [reserve-follower](reserve-follower.md) | A follower in reserve, and a beat that stretches |
+| [national-load](national-load.md) | How far one machine is from 130,000 orders a second, and overload near capacity |
 | [limits that follow the load](limits.md) | The log that is kept, and the collector's limit |
 | [lean shim](lean-shim.md) | Batches of bytes, and thousands of instances behind one shim. Bug [N480](bugs/N480-stopping-shim-drops-a-reply.md) |
 | [formats](formats.md) | Entries of sections, packed votes, and replies that name their calls by number |

@@ -10,3 +10,6 @@ At `--rate 18000 --duration 3s` it [met that target twice](../capacity-of-the-le
 Those are bounded by a count, which is 65,536 lines for each of five streams, and not by the time that they take to drain.
 
 **To try first.** Record when each line is written and when it is read. If the wait is there, have the client bound a stream by the age of its oldest unread line.
+
+**Since.** [National load](../national-load.md#overload) has changes to the driver, the client and the controller. Ten times 20,000 for 3 s was then normal within 2 s, in three runs.
+It stays open, because twice the rate at a cell's very limit took 3, 1 and 6 s.

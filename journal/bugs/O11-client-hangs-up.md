@@ -72,3 +72,6 @@ It is not as strict as `storm-of-resends.py`. Its bar is 90% of `overload`, whic
 A stricter bar that these cores can meet is 90% of the 2,900 a second that they serve to a client which keeps to its budget.
 
 **The floor, checked.** Another model read the change that added it. It only raises the bar, and keeps both older demands.
+
+**Since the beat stretches,** the command of `storm-of-resends.py` served 113, 146 and 130% of its rate on quiet cores, with no order unserved: see [National load](../national-load.md#overload).
+The two scripts themselves have not been run again, so they stay.

@@ -1,0 +1,64 @@
+# National load on one machine
+
+**The target of 130,000 orders a second on 32 cores is missed.** Three cells carried 75,000 for a few seconds. No run has carried that for a minute, and 130,000 was never offered.
+All runs had TLS, syncs and a clean audit, on a virtual machine whose host sometimes stole half of its cores.
+
+## Where it stands
+
+| Run, on three cells with 6,100 hospitals and `--skew 1` | Added p50, p99, ms | The nodes' µs | The driver's | The stand-ins' | Cores stolen |
+| --- | --- | --: | --: | --: | --: |
+| 54,000/s for 4 s, records expiring, before the flat task | 58, 177; 43, 81; 41, 76 | 358 to 365 | 28 to 34 | 27 to 29 | 0.3 to 0.7 |
+| 75,000/s for 4 s, nothing expiring, with it | 45, 94; 39, 64 | 258, 257 | 24 | 22 | 0.1 |
+| Its third run | it served 61,000/s | 301 | 43 | 27 | 3.5 |
+| `national --rate 75000`, for 60 s | it served 35,000/s | 369 | 78 | 28 | 11.7 |
+
+The long run had a p99 of 98 to 567 ms in each of its first 20 seconds, and refused orders from then on. Its driver fell 12 s behind.
+The host's theft would explain that. But we did not rule out a cause of our own, such as memory that grows or a backlog that feeds itself.
+
+## The bottleneck
+
+It is the sum of all the work. 32 cores give each of 130,000 orders 246 µs, and the nodes and tools take 303. For a p99 of 50 ms they could use perhaps 160.
+
+| At 25,000/s in each cell | µs an order | The floor, from the skeleton and the prototypes |
+| --- | --: | --: |
+| Five engines and stores, by `unidose-lab engine` | about 125 | 39 |
+| The rest of a follower's work, five times over | about 70 | |
+| What the leader does beyond that, which is its door and its fan-out | 40 | |
+| Four shims | 23 | |
+| **The path, which is those three** | about 133 | 20, at 130,000/s in one cell |
+
+Much of the path is for each entry, and would fall at a higher rate. But an engine's one thread holds a cell to about 35,000 a second.
+[The reserve](reserve-follower.md) has what was tried on the path.
+
+## Overload
+
+The driver had one goroutine to begin every order, and gave each refusal a goroutine and a context. An order's wait counts from when it was due, so the driver's lateness would pass for the cell's.
+It now has helpers, and drops a refusal at once. `overload-10 --rate 20000 --duration 3s` was then normal after 2, 1 and 1 s. It served 84, 130 and 124% of that rate, the first with 2 cores stolen.
+We did not run the old driver beside it, so that cause of [N580](bugs/N580-an-overload-clears-slowly.md) is not proven.
+
+Three changes to the product followed, and were measured only together, with the rarer checkpoints that were later taken out. The `overload` rows here had 2 s before and 7 s after, and not 5 and 20.
+
+- The beat [stretches](reserve-follower.md#the-stretched-beat).
+- In an overload the controller aims at 40 ms and not 100. What waits when it ends must be worked off by the little capacity that is spare.
+- The client spreads only what the leader has not read. It had spread everything after a 429, and four more doors cost the cell more than the refusals did.
+
+| Row | Figure | Before | After |
+| --- | --- | --- | --- |
+| `slow-storm --rate 5000`, nodes on two cores | served, % of that rate | 71, 55, 83 | 113, 146, 130 |
+| | the nodes' µs | 590, 636, 445 | 339, 292, 278 |
+| `overload --rate 34000 --duration 3s`, on 20 cores | served, % | 104, 108, 111 | 103, 104, 109 |
+| | the nodes' µs | 264, 252, 247 | 211, 217, 209 |
+| | p99 in the second second after it, ms | 143, 120, 191 | 81, 69, 98 |
+| | normal after, s | 6, never, 3 | 3, 1, 6 |
+
+The last line still **misses** its 2 s. That rate's calm p99 is 70 to 100 ms, and later seconds reached 105 and 102.
+An overload's first half second is still served late, since the controller waits that long to tell it from a pause.
+
+## Bursts, failover and deferred calls
+
+- `bursts --rate 17000`, which is half of a cell's capacity, got no 429 in two runs of 3 s. Its p99 was 175 and 62 ms.
+- `national-leader --rate 60000` ran once. No order failed, the longest wait was 40 ms more than before, and it was normal after 1 s.
+- `national-shim --rate 60000` ran once, and **gave no figures**. Only 29,000 of 728,000 orders were acknowledged, so it had stalled long before its shim was killed.
+  The machine's cores waited 900 s for the host over those two runs. It has to be run again. At 20,000/s on another machine no order failed, and the longest wait grew by 3 ms.
+- Deferred calls were bound twice to about 2,000 a second, by the steps in a tick and by a window of 256. Both now grow by a quarter of the cell's other work. That has a test, but no run under load.
+- A replica still does not split a shim's report. The shim now ends one at 64 KiB, and not at 256.
