@@ -14,7 +14,9 @@ import (
 
 	"larchfield.example/unidose/internal/core/archive"
 	"larchfield.example/unidose/internal/core/replica"
+	"larchfield.example/unidose/internal/node/replicad"
 	"larchfield.example/unidose/internal/node/store"
+	"larchfield.example/unidose/internal/setup/config"
 )
 
 // newMendingDisk has peers whose copies are its own sound files, each with an edit.
@@ -176,5 +178,20 @@ func TestADiskThatLacksATableWhichItNeedsIsSetAside(t *testing.T) {
 	must(t, os.Remove(d.newest("*.sst")))
 	if d.reopen(); !d.saved.SetAside {
 		t.Error("it was kept")
+	}
+}
+
+// A vouch has no peers to borrow from, and is given when the cell can least spare a disk.
+func TestAVouchLeavesADamagedDiskForItsReplicaToMend(t *testing.T) {
+	d, _ := newMendingDisk(t, flipAt(0))
+	d.meetDamage(d.recordSegments()[0], flipAt(8))
+	d.close()
+	offline := d.options
+	offline.Borrow = replicad.StoreOptions(&config.Deployment{}, config.Replica{}, nil).Borrow
+	if err := store.Vouch(offline, 1, replica.Word{}); err == nil || !strings.Contains(err.Error(), "start the replica, which mends it") {
+		t.Errorf("the vouch gave %v", err)
+	}
+	if d.reopen(); d.saved.SetAside || !d.Mended() {
+		t.Error("the disk was not mended afterwards")
 	}
 }
