@@ -72,6 +72,8 @@ type setup struct {
 	reassigning bool
 	// readdressing gives a system another address whenever a shim starts.
 	readdressing bool
+	// noticing has replicas read records ahead.
+	noticing bool
 	// upgradeFrom, unless nil, is the version of the rules that the cells begin at.
 	upgradeFrom *uint32
 }
@@ -170,6 +172,7 @@ func drawSetup(load *workload.Workload, seed uint64) setup {
 	s.drawVendors(seed)
 	s.drawInstances(seed)
 	s.drawAddresses(seed)
+	s.drawNotices(seed)
 	s.drawUpgrade(seed)
 	return s
 }

@@ -74,6 +74,7 @@ func playWhole(w *world, seed uint64) (result Result) {
 	w.troubleInstances()
 	w.playOutage()
 	w.playUpgrade()
+	w.giveNotices()
 	w.run(w.setup.storm)
 	if w.setup.restore {
 		w.restoreWhole()
