@@ -113,6 +113,7 @@ Models wrote the code and these notes. Every review and check here was made by a
 | [benchmarks of January 6](benchmarks-of-january-6.md) | The figures of 2027-01-04 beside those of 6033e26, and what the fixes after them cost |
 | [quiet runs of January 8](quiet-runs-of-january-8.md) | A killed zone costs 200 ms less, and the new formats alone save no CPU |
 | [capacity of the lean path](capacity-of-the-lean-path.md) | A cell carries 24,000 orders a second where it carried 15,000, and a collapse did not come again |
+| [a second look](second-look.md) | Verdicts on changed fault tests, and what broke in new addresses and mending |
 | [checks](checks.md) | What each independent check and each long run found |
 | [check of 3b2a6f30](check-of-3b2a6f30.md) | The independent check of cancellations, the new formats and charters |
 | [check of eb21a6da](check-of-eb21a6da.md) | The independent check of the rebuilt path, shim, calls and store |

@@ -33,4 +33,4 @@ These were tried once each, by scripts that were not kept:
 
 - [N570](bugs/N570-one-log-for-two-instances.md). Our first try at it was refused, and we nearly took that for a check of the logs. It was only the bills that gave it away.
 - [N571](bugs/N571-rejection-denies-its-overrides-dose.md).
-- [N572](bugs/N572-successor-voids-an-old-doubt.md), which is open.
+- [N572](bugs/N572-successor-voids-an-old-doubt.md), which has since been fixed.

@@ -21,3 +21,5 @@ takes no void of theirs for evidence. A cell that the hospital later moves to do
 
 **Tests.** `quiz_test.go` in the engine, and `TestOnlyTheSameCabinetAtANewAddressSettlesItsDoubts` on real processes. In a fifth of the simulator's runs with faults beyond a minority, a system has another address whenever its shim starts.
 The simulator has no stranger.
+
+**It left two ways open:** [N690](N690-queued-questions-reach-a-stranger.md) and [N695](N695-a-new-path-is-no-new-address.md).
