@@ -74,4 +74,4 @@ A stricter bar that these cores can meet is 90% of the 2,900 a second that they 
 **The floor, checked.** Another model read the change that added it. It only raises the bar, and keeps both older demands.
 
 **Since the beat stretches,** the command of `storm-of-resends.py` served 113, 146 and 130% of its rate on quiet cores, with no order unserved: see [National load](../national-load.md#overload).
-The two scripts themselves have not been run again, so they stay.
+That script then passed unchanged on a busy machine, at 133%. `storm-against-overload.py` was cut short. Each ran once.
