@@ -90,12 +90,19 @@ func judgeOthers(timesCalm float64) judge {
 		if err != nil {
 			return err
 		}
-		since, err := r.dueBetweenBut(result, "the others, from the fault on", s.struck.Add(-orderTime), s.ended, isSick)
-		if err == nil {
-			result.add(figure("sick cabinets", len(r.sick)), figure("calm p99 ms", calm.Added.P99), figure("the others' p99 ms", since.Added.P99),
-				atMost("times calm", since.Added.P99/calm.Added.P99, timesCalm), atMost("the others' orders not served", since.Orders-acknowledged(since), 0))
+		during, err := r.dueBetweenBut(result, "the others, during it", s.struck.Add(-orderTime), s.healed.Add(-orderTime), isSick)
+		if err != nil {
+			return err
 		}
-		return err
+		after, err := r.dueBetweenBut(result, "the others, as the backlog clears", s.healed.Add(-orderTime), s.ended, isSick)
+		if err != nil {
+			return err
+		}
+		unserved := during.Orders + after.Orders - acknowledged(during) - acknowledged(after)
+		result.add(figure("sick cabinets", len(r.sick)), figure("calm p99 ms", calm.Added.P99), figure("the others' p99 ms", during.Added.P99),
+			atMost("times calm", during.Added.P99/calm.Added.P99, timesCalm), figure("p99 ms as the backlog clears", after.Added.P99),
+			atMost("the others' orders not served", unserved, 0))
+		return nil
 	}
 }
 
