@@ -31,6 +31,8 @@ def _contradiction(order, claim):
         return "two outcomes"
     if claim.record and claim.state in FINAL and claim.record != record:
         return "a final record changed"
+    if claim.record and (lacking := [name for name in FIXED_AT_ADMISSION if name not in claim.record or name not in record]):
+        return f"a record lacks {lacking}"
     if claim.record and any(claim.record[name] != record[name] for name in FIXED_AT_ADMISSION):
         return "an admitted order changed"
     if claim.record and claim.record.get("admission") != record.get("admission"):  # The contract asks for none.
