@@ -11,7 +11,7 @@ READY_WITHIN_S = 60
 # What is added to the executable's name for another build of the same rules.
 OTHER_BUILD = "-stripped"
 # No fault here damages a file or a replica's memory, so no node has cause to say these words of the runbook's.
-ALARMS = ["setting the disk aside", "was outvoted"]
+ALARMS = ["setting the disk aside", "mended the disk", "was outvoted"]
 
 
 class Machine:
