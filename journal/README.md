@@ -85,6 +85,7 @@ Models wrote the code and these notes. Every review and check here was made by a
 | [backup](backup.md) | What a backup holds, why it needs no lock, what fences a restore, and how `unfence` reads its logs once |
 | [following the runbook](following-the-runbook.md) | The independent check of backups, upgrades, new addresses and zones. Bug [N680](bugs/N680-a-restored-cell-calls-its-backup-fresh.md) |
 | [instances by name](instances-by-name.md) | How reconcile, unfence, the audit and the metrics tell instances apart |
+| [sick cabinets](sick-cabinets.md) | What a few cabinets in trouble cost the other hospitals |
 | [instances](instances.md) | A controller for each hospital, and the engine's calls rebuilt. Bug [N490](bugs/N490-withdrawn-shim-waits-for-its-epoch.md) |
 | [rest](rest.md) | A vendor's own API, and when a call may be sent again. Bugs [N520](bugs/N520-host-is-not-the-server-name.md), [N521](bugs/N521-one-503-holds-an-order.md), [N522](bugs/N522-request-days-on-its-way.md), [N523](bugs/N523-replay-takes-an-abandoned-lookup.md) and [N590](bugs/N590-time-set-back-delays-a-lookup.md) |
 | [controllers from outside](controllers-from-outside.md) | Instances, abilities and overrides, tried against another vendor's server. Bugs [N570](bugs/N570-one-log-for-two-instances.md), [N571](bugs/N571-rejection-denies-its-overrides-dose.md), [N572](bugs/N572-successor-voids-an-old-doubt.md) |

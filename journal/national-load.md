@@ -1,6 +1,6 @@
 # National load on one machine
 
-**The target of 130,000 orders a second on 32 cores is missed.** Three cells carried 75,000 for a few seconds. No run has carried that for a minute, and 130,000 was never offered.
+**The target of 130,000 orders a second on 32 cores is missed.** Three cells carried 75,000 for 40 s, with a p99 of 200 ms. 130,000 was never offered.
 All runs had TLS, syncs and a clean audit, on a virtual machine whose host sometimes stole half of its cores.
 
 ## Where it stands
@@ -14,6 +14,28 @@ All runs had TLS, syncs and a clean audit, on a virtual machine whose host somet
 
 The long run had a p99 of 98 to 567 ms in each of its first 20 seconds, and refused orders from then on. Its driver fell 12 s behind.
 The host's theft would explain that. But we did not rule out a cause of our own, such as memory that grows or a backlog that feeds itself.
+
+On another host, which stole 0.06 cores, `national --rate 75000 --duration 40s` served every order, after a warm-up that outlasted the retention. Its p50 was 58 ms and its p99 200, with 267 µs in the nodes.
+No second's p99 was over 305 ms, and there was no trend. The machine was 57% in programs, 20% in the kernel and 20% idle, and wrote 270 MB a second. So theft is the likelier cause.
+
+## In turn with 0ddbc1a5
+
+That is the build before flat tasks, the reserve and the stretched beat. d669853b's lab tool drove both. A star marks a run in which the host stole over a core.
+
+| Row | Figure | 0ddbc1a5 | d669853b |
+| --- | --- | --- | --- |
+| `capacity --rate 24000 --skew 1` | p99, ms | 487, 50, 58 | 47, refused\*, 44 |
+| | the nodes' µs | 324, 303, 307 | 273, 319\*, 264 |
+| `capacity --rate 32000 --skew 1` | p99, ms | 192, refused\*, refused\* | 71, refused\*, 129 |
+| | the nodes' µs | 253, 287\*, 360\* | 222, 307\*, 227 |
+| `capacity --rate 3000 --skew 1` | p50, ms | 11.8, 36\*, 23\* | 11.0, 12.5, 14.3 |
+| | p99, ms | 15.3, 68\*, 46\* | 14.4, 16.9, 20.4 |
+| | the nodes' µs | 1,325, 1,447\*, 1,532\* | 1,159, 1,303, 1,367 |
+| `kill-zone` | p99.9, ms | 51, 102\*, 59 | 27, 56\*, 35 |
+
+All of that work took an eighth off the nodes' time, where the engine's own benchmark had promised a quarter. One run at 36,000, with 1.6 cores stolen, refused orders.
+
+**A wrong guess.** `init` was first made to plan 45,000 orders a second for each cell, which is what we expected of the flat engine. A cell that was planned so would have refused orders. It plans 26,000.
 
 ## The bottleneck
 

@@ -8,13 +8,12 @@ import (
 
 	"larchfield.example/unidose/internal/lab/load"
 	"larchfield.example/unidose/internal/setup/config"
-	"larchfield.example/unidose/internal/setup/layout"
 	"larchfield.example/unidose/internal/sys/sleep"
 )
 
 const (
 	// The hospital with the number bigHospital sends bigRate orders a second.
-	bigHospital, bigRate = 999_999, 2 * layout.CellRate
+	bigHospital, bigRate = 999_999, 90_000
 	outgrown             = "big"
 )
 

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/internal/setup/layout"
 	"larchfield.example/unidose/once/onceclient"
 	"larchfield.example/unidose/pharmacy"
 )
@@ -25,6 +26,7 @@ func TestTheBusiestHospitalOfAFullCellIsSentWhereThereIsRoom(t *testing.T) {
 		{50_000, 0, 0, 0, false, "would not help."},
 	} {
 		report := func(cell, role, tenant string, rate int) Report {
+			rate = rate * layout.CellRate / 45_000 // The table is for a cell of that size.
 			demand := onceclient.Demand{Rate: rate, Overloaded: test.overloaded && tenant == "big"}
 			if rate > 0 {
 				demand.Busiest = map[string]int{tenant: rate}

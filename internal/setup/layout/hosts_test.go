@@ -209,7 +209,7 @@ func FuzzPlacement(f *testing.F) {
 }
 
 func TestThreeCellsLeadOnThreeMachinesWhicheverTwoAreDown(t *testing.T) {
-	d, err := initHosts(t, strings.Replace(hostsText("east", 0, 2, 2, 1), "cells = 0", "rate = 130_000", 1))
+	d, err := initHosts(t, strings.Replace(hostsText("east", 0, 2, 2, 1), "cells = 0", fmt.Sprint("rate = ", 3*CellRate), 1))
 	if err != nil || len(d.Cells) != 3 {
 		t.Fatalf("%+v, %v", d, err)
 	}
