@@ -118,6 +118,7 @@ Models wrote the code and these notes. Every review and check here was made by a
 | [checks](checks.md) | What each independent check and each long run found |
 | [check of 3b2a6f30](check-of-3b2a6f30.md) | The independent check of cancellations, the new formats and charters |
 | [check of eb21a6da](check-of-eb21a6da.md) | The independent check of the rebuilt path, shim, calls and store |
+| [check of c5cbdcfc](check-of-c5cbdcfc.md) | The whole checker, after flat tasks, mending, backups and versions. Bug [N700](bugs/N700-killed-backup-blames-a-checkpoint.md) |
 
 ## The bugs since 4d6f7d2
 

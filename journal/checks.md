@@ -2,7 +2,9 @@
 
 What each independent check, and each long run of our own, found. Every checker was a model.
 
-## The last independent check
+The last whole check is [that of c5cbdcfc](check-of-c5cbdcfc.md), in which all 164 scenarios held. Those of [eb21a6da](check-of-eb21a6da.md) and [3b2a6f30](check-of-3b2a6f30.md) came before it.
+
+## The independent check of 8b8df6bf
 
 It was made on 2027-01-06 at 8b8df6bf, with the seed 492543, by a model that wrote none of the product. The numbers are those of [the checker's list](../outsider/promises.md).
 Each of the 142 scenarios was played once, with 2,328,335 orders in all. **All 142 held, and none was played again.**
