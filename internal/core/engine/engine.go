@@ -48,6 +48,8 @@ type Engine struct {
 	// call them again, and their shims still remember.
 	retired []*wire.Epoch
 	stampUS int64
+	// admittedBefore is the last admission before the entry that is being applied.
+	admittedBefore uint64
 	// directory, founding and tokens are kept in the table.
 	directory *directory
 	founding  *placement.Founding
@@ -103,7 +105,7 @@ type Ended struct {
 
 // Begin starts an entry: it applies all that comes before the entry's commands.
 func (e *Engine) Begin(entry *wire.Entry) {
-	e.stampUS = entry.StampUs
+	e.stampUS, e.admittedBefore = entry.StampUs, e.state.LastAdmission
 	e.lineage.Extend(entry.Stretch)
 	e.callRoll(entry.Stretch, entry.RollCall)
 	if e.state.Settings == nil {
