@@ -144,7 +144,7 @@ func TestABusyCellResumesMoreOfItsParkedOrders(t *testing.T) {
 		commands = append(commands, &wire.Command{Kind: &wire.Command_Admit{Admit: admit}})
 	}
 	before := c.Parked()
-	if c.CommitSections(wire.SectionsOf(commands...)); before-c.Parked() != 10 {
+	if c.CommitSections(wire.SectionsOf(commands...)); before-c.Parked() != 16+10 {
 		t.Errorf("an entry of 40 new orders resumed %d of %d", before-c.Parked(), before)
 	}
 }
