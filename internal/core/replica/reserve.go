@@ -16,7 +16,7 @@ import (
 const (
 	reserveBeat = 10 * time.Millisecond
 	// promptFollowers make a quorum with the leader, and one more. Without that one, each step would wait for the
-	// slowest of three. journal/reserve.md has the measurements.
+	// slowest of three. journal/reserve-follower.md has the measurements.
 	promptFollowers = quorum
 	// clientsMemory is how long a follower stays out of the reserve after it has passed on a task or a report.
 	clientsMemory = time.Second

@@ -9,8 +9,9 @@ import (
 	"larchfield.example/unidose/internal/core/wire/batch"
 )
 
-// maxReportBytes keeps a backlog from becoming one huge entry.
-const maxReportBytes = 256 << 10
+// maxReportBytes is about as much as a replica puts in a proposal. A report goes into one whole, and an
+// entry can't end within that, so a larger one would hold up all else while it is applied.
+const maxReportBytes = 64 << 10
 
 // A report is things for a cell to learn, packed as they will go into its log.
 type report struct {

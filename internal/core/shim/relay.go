@@ -6,6 +6,9 @@ import (
 	"larchfield.example/unidose/internal/core/wire"
 )
 
+// maxRelayedBytes is how much may be relayed at a time.
+const maxRelayedBytes = 256 << 10
+
 // relayHeartbeats is the least gap between two lists of relays from one replica. An honest
 // one leaves a second.
 const relayHeartbeats = 2
@@ -20,10 +23,10 @@ func (c *cell) relay(id uint64, relays []*wire.Relay) {
 	}
 	c.links[id].relayAt = s.now + relayHeartbeats*s.heartbeatInterval()
 	// Starting anywhere gives each of a long list its turn.
-	first, room := int(s.now.Milliseconds())%len(relays), maxReportBytes
+	first, room := int(s.now.Milliseconds())%len(relays), maxRelayedBytes
 	for _, relay := range slices.Concat(relays[first:], relays[:first]) {
 		i, reply := slices.Index(s.Cells, relay.Cell), relay.Reply
-		if i < 0 || reply == nil || s.cells[i].outbox.sentBytes >= maxReportBytes || systemOf(reply.Call) != s.System {
+		if i < 0 || reply == nil || s.cells[i].outbox.sentBytes >= maxRelayedBytes || systemOf(reply.Call) != s.System {
 			continue
 		}
 		marked := &wire.Reply{Call: reply.Call, Body: reply.Body, Unasked: reply.Unasked, Instance: reply.Instance, RelayedBy: s.Cells[c.index]}

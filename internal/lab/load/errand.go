@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"larchfield.example/unidose/client"
+	"larchfield.example/unidose/internal/sys/sleep"
 )
 
 // maxErrands bounds the player's memory. An event beyond it is not sent, and
@@ -96,8 +97,13 @@ func (p *play) conclude(playing context.Context, e *errand, state client.State) 
 		p.end(e, endingOf(state))
 		return
 	}
+	again, after := p.OnRefusal()
+	if !again {
+		p.end(e, abandoned)
+		return
+	}
 	p.aside(playing, e, func(ctx context.Context) {
-		if !p.OnRefusal(ctx) {
+		if !sleep.For(ctx, after) {
 			p.end(e, abandoned)
 			return
 		}

@@ -118,18 +118,27 @@ func (p *play) dispatch(ctx context.Context, events iter.Seq[Event]) error {
 	p.senders = newSenders()
 	defer p.senders.wait()
 	defer p.errands.Wait()
-	defer flush()
+	due := newDueEvents(func(events []Event) {
+		for _, event := range events {
+			p.begin(ctx, event)
+		}
+		flush()
+	})
+	defer due.finish()
 	var pace pacer
+	var now time.Time
 	for event := range events {
-		if wake := pace.wakeFor(p.timeAt(event.AtMS)); time.Until(wake) > 0 {
-			flush()
-			alarm.Set(time.Until(wake))
-			alarm.Wait()
+		if wake := pace.wakeFor(p.timeAt(event.AtMS)); wake.After(now) {
+			if now = time.Now(); wake.After(now) {
+				due.beginRest()
+				alarm.Set(time.Until(wake))
+				alarm.Wait()
+			}
 		}
 		if ctx.Err() != nil {
 			break
 		}
-		p.begin(ctx, event)
+		due.add(event)
 	}
 	return nil
 }

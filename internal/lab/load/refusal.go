@@ -1,20 +1,14 @@
 package load
 
-import (
-	"context"
-	"time"
+import "time"
 
-	"larchfield.example/unidose/internal/sys/sleep"
-)
-
-// A RefusalPolicy reports, after any wait of its own, whether an event that got a
-// 429 is to be sent again.
-type RefusalPolicy func(ctx context.Context) (again bool)
+// A RefusalPolicy says whether an event that got a 429 is to be sent again, and after how long.
+type RefusalPolicy func() (again bool, after time.Duration)
 
 // Drop gives up, so that resends do not add to the rate that is offered.
-func Drop(context.Context) bool { return false }
+func Drop() (bool, time.Duration) { return false, 0 }
 
 // Pester is a client with no manners: it resends after gap, however many are waiting.
 func Pester(gap time.Duration) RefusalPolicy {
-	return func(ctx context.Context) bool { return sleep.For(ctx, gap) }
+	return func() (bool, time.Duration) { return true, gap }
 }

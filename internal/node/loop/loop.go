@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"larchfield.example/unidose/internal/node/stall"
+	"larchfield.example/unidose/internal/sys/sleep"
 )
 
 const (
@@ -169,7 +170,7 @@ func (l *Loop) Run(ctx context.Context) error {
 	}
 	defer l.poller.close()
 	go l.Stalls.WatchCollector(ctx)
-	var scheduler yielder
+	var scheduler sleep.Yielder
 	for ctx.Err() == nil {
 		if l.takeTurn(l.poller.ready()) {
 			l.dueAt = l.restedAt
@@ -181,7 +182,7 @@ func (l *Loop) Run(ctx context.Context) error {
 		alarmAt := l.dueAt
 		l.alarmAt = alarmAt
 		l.turn.Unlock()
-		scheduler.yieldIfDue()
+		scheduler.YieldIfDue()
 		err := l.poller.wait(max(0, time.Until(alarmAt)))
 		l.turn.Lock()
 		if err != nil {

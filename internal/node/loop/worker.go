@@ -5,6 +5,8 @@ import (
 	"context"
 	"os"
 	"sync/atomic"
+
+	"larchfield.example/unidose/internal/sys/sleep"
 )
 
 // A Worker does one job at a time for a loop. It sleeps in the kernel, as the loop does. To wake a goroutine
@@ -38,13 +40,13 @@ func (w *Worker[T]) Run(ctx context.Context, do func(T) error) (err error) {
 	defer w.heard.Close()
 	defer w.rung.Close()
 	defer context.AfterFunc(ctx, w.wake)()
-	var scheduler yielder
+	var scheduler sleep.Yielder
 	for err == nil && ctx.Err() == nil {
 		select {
 		case job := <-w.jobs:
 			err = do(job)
 		default:
-			scheduler.yieldIfDue()
+			scheduler.YieldIfDue()
 			err = w.sleep(ctx)
 		}
 	}

@@ -22,6 +22,7 @@ It plays every instance that names it there, each with its own port and log.`,
 			if err != nil {
 				return err
 			}
+			spareThreads()
 			garbage.CollectLazily(garbage.StandinHeapBytes)
 			return standin.Run(cmd.Context(), deployment, args[1])
 		},

@@ -34,7 +34,7 @@ type schedule struct {
 }
 
 func newSchedule() (*schedule, error) {
-	alarm, err := alarm.New()
+	alarm, err := alarm.NewOnThread()
 	if err != nil {
 		return nil, err
 	}

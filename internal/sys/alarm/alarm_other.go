@@ -24,6 +24,9 @@ func New() (*Alarm, error) {
 	return &Alarm{timer: timer, closed: make(chan struct{})}, nil
 }
 
+// NewOnThread differs from New only on Linux.
+func NewOnThread() (*Alarm, error) { return New() }
+
 // Set makes the alarm ring after d, in place of any earlier setting.
 func (a *Alarm) Set(d time.Duration) { a.timer.Reset(d) }
 

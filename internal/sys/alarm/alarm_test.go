@@ -6,7 +6,12 @@ import (
 )
 
 func TestTheLastSettingCountsAndNeverRingsEarly(t *testing.T) {
-	alarm, err := New()
+	testAlarm(t, New)
+	testAlarm(t, NewOnThread)
+}
+
+func testAlarm(t *testing.T, open func() (*Alarm, error)) {
+	alarm, err := open()
 	if err != nil {
 		t.Fatal(err)
 	}
