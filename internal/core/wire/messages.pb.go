@@ -911,7 +911,9 @@ type ToShim struct {
 	// The replica serves, and has heard from this shim lately.
 	TakesReports bool `protobuf:"varint,61,opt,name=takes_reports,json=takesReports,proto3" json:"takes_reports,omitempty"`
 	// When this was sent, if it is a heartbeat. See package latency.
-	StampUs       int64 `protobuf:"varint,70,opt,name=stamp_us,json=stampUs,proto3" json:"stamp_us,omitempty"`
+	StampUs int64 `protobuf:"varint,70,opt,name=stamp_us,json=stampUs,proto3" json:"stamp_us,omitempty"`
+	// From a leader whose beat is stretched: how long that is. See replica/strain.go.
+	BeatUs        uint32 `protobuf:"varint,71,opt,name=beat_us,json=beatUs,proto3" json:"beat_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1110,6 +1112,13 @@ func (x *ToShim) GetTakesReports() bool {
 func (x *ToShim) GetStampUs() int64 {
 	if x != nil {
 		return x.StampUs
+	}
+	return 0
+}
+
+func (x *ToShim) GetBeatUs() uint32 {
+	if x != nil {
+		return x.BeatUs
 	}
 	return 0
 }
@@ -1768,7 +1777,7 @@ const file_messages_proto_rawDesc = "" +
 	"\x05bytes\x18\x03 \x01(\x04R\x05bytes\"<\n" +
 	"\x04Loan\x12\x1a\n" +
 	"\bcontents\x18\x01 \x01(\fR\bcontents\x12\x18\n" +
-	"\aserving\x18\x02 \x01(\bR\aserving\"\xd0\x05\n" +
+	"\aserving\x18\x02 \x01(\bR\aserving\"\xe9\x05\n" +
 	"\x06ToShim\x12\x18\n" +
 	"\aleading\x18\x01 \x01(\bR\aleading\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12)\n" +
@@ -1797,7 +1806,8 @@ const file_messages_proto_rawDesc = "" +
 	"\troll_call\x187 \x01(\x06R\brollCall\x12&\n" +
 	"\x06relays\x18< \x03(\v2\x0e.unidose.RelayR\x06relays\x12#\n" +
 	"\rtakes_reports\x18= \x01(\bR\ftakesReports\x12\x19\n" +
-	"\bstamp_us\x18F \x01(\x03R\astampUsJ\x04\b\x03\x10\tJ\x06\b\x8f\x01\x10\x90\x01\"\xc2\x01\n" +
+	"\bstamp_us\x18F \x01(\x03R\astampUs\x12\x17\n" +
+	"\abeat_us\x18G \x01(\rR\x06beatUsJ\x04\b\x03\x10\tJ\x06\b\x8f\x01\x10\x90\x01\"\xc2\x01\n" +
 	"\x06Stream\x12\x1a\n" +
 	"\binstance\x18\x01 \x01(\x04R\binstance\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
