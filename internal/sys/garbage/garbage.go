@@ -76,7 +76,7 @@ func spaceCollections() {
 		allocated, live := heap[0].Value.Uint64(), heap[1].Value.Uint64()
 		room := max(allocated-before, min(live, leastRoomBytes), counted(live)*minGCPercent/100)
 		wanted := int64(min(max(100*room/max(live, 1), 1), maxGCPercent))
-		if allocated-before >= busyBytes {
+		if allocated-before >= busyBytes && os.Getenv("HP") != "0" {
 			useHugePages()
 		}
 		if before = allocated; differsMuch(wanted, percent) {
