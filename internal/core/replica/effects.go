@@ -35,6 +35,9 @@ type Effects struct {
 	FlushIn time.Duration
 	// Stop is why the replica can't go on. It comes with no other effect.
 	Stop error
+
+	// encoded is the memory for the Raft messages of Peers.
+	encoded []byte
 }
 
 // ToPeer is a message for the replica with that id.
@@ -80,5 +83,9 @@ type SnapshotSend struct {
 
 // reset keeps the slices' memory for the next Flush.
 func (e *Effects) reset() {
-	*e = Effects{Peers: e.Peers[:0], Shims: e.Shims[:0], Answers: e.Answers[:0], Dequeued: e.Dequeued[:0]}
+	const maxKeptBytes = 2 << 20
+	if cap(e.encoded) > maxKeptBytes {
+		e.encoded = nil
+	}
+	*e = Effects{Peers: e.Peers[:0], Shims: e.Shims[:0], Answers: e.Answers[:0], Dequeued: e.Dequeued[:0], encoded: e.encoded[:0]}
 }

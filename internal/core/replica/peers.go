@@ -84,7 +84,7 @@ func (r *Replica) heard() iter.Seq2[uint64, *peer] {
 }
 
 // FromPeer takes a message from the replica whose certificate has that id. The
-// message is the replica's to keep.
+// message is the replica's to keep, but for its Raft.
 func (r *Replica) FromPeer(id uint64, message *wire.PeerMessage) {
 	peer, earlier := &r.peers[id], r.isEarlierLife(id, message.Lives)
 	if peer.incarnation != message.Incarnation {
@@ -229,7 +229,7 @@ func (r *Replica) addressPeers() {
 		due := r.dueNow(peer.raft)
 		for _, m := range peer.raft[:due] {
 			out := peer.outgoing()
-			out.Raft = append(out.Raft, encodeRaft(m))
+			out.Raft = append(out.Raft, r.effects.encodeRaft(m))
 		}
 		if out := peer.out; out != nil {
 			out.Incarnation, out.ForIncarnation, out.Lives = r.Incarnation, peer.incarnation, r.livesToTell()

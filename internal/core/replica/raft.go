@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
@@ -160,8 +162,11 @@ func supersedes(m, before *raftpb.Message) bool {
 	return false
 }
 
-func encodeRaft(m *raftpb.Message) []byte {
-	encoded, err := proto.Marshal(m)
+// encodeRaft's result lasts only as long as the effects do.
+func (e *Effects) encodeRaft(m *raftpb.Message) []byte {
+	start := len(e.encoded)
+	encoded, err := proto.MarshalOptions{}.MarshalAppend(e.encoded, m)
 	must(err)
-	return encoded
+	e.encoded = encoded
+	return slices.Clip(encoded[start:])
 }

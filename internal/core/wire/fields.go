@@ -68,6 +68,7 @@ func Append(buffer []byte, message encodable, size int) []byte {
 // The numbers of the lists that are handled in this way.
 const (
 	EntryProposals   protowire.Number = 4
+	peerRaft         protowire.Number = 3
 	proposalSections protowire.Number = 5
 	EngineStateTasks protowire.Number = 9
 	HistoryEntries   protowire.Number = 1

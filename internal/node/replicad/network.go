@@ -63,9 +63,9 @@ func (n *Node) attend(conn *transport.Conn) {
 		}
 	case isPeer:
 		transport.Attend(n.loop, n.links, conn,
-			func(message *wire.PeerMessage) {
+			func(message *wire.BorrowedPeerMessage) {
 				if n.briefing.Hear(conn) {
-					n.core.FromPeer(id, message)
+					n.core.FromPeer(id, &message.PeerMessage)
 				}
 			},
 			func() { n.core.PeerLost(id) })
