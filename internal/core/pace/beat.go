@@ -9,8 +9,8 @@ import "time"
 type Beat struct {
 	least, most time.Duration
 	// fullBytes is as much as is sent in loadMemory when the beat is longest, and recentBytes about as much as has been.
-	fullBytes, recentBytes int64
-	sentAt, nextAt         time.Duration
+	fullBytes, recentBytes    int64
+	sentAt, nextAt, stretched time.Duration
 }
 
 // loadMemory is long enough that one burst does not slow what follows it.
@@ -33,7 +33,12 @@ func newBeat(least, most time.Duration, bytesPerSecond int64) Beat {
 }
 
 // Wait is how long the next message must be held back, or zero.
-func (b *Beat) Wait(now time.Duration) time.Duration { return max(0, b.nextAt-now) }
+func (b *Beat) Wait(now time.Duration) time.Duration {
+	return max(0, b.nextAt-now, b.sentAt+b.stretched-now)
+}
+
+// Stretch makes the beat at least that long, until it is called again.
+func (b *Beat) Stretch(to time.Duration) { b.stretched = to }
 
 // Sent notes a message of that size.
 func (b *Beat) Sent(now time.Duration, bytes int) {

@@ -39,6 +39,7 @@ type leader struct {
 	begun    bool
 	tenure   tenure
 	reserves reserves
+	strain   strain
 	// span is the one at the end of the log, or nil until it is looked up.
 	span *span
 	// mayTakeOver times how long a takeover has been possible.
@@ -78,6 +79,8 @@ func (r *Replica) waitsFor(beat *pace.Beat) bool {
 func (r *Replica) lead() {
 	l := &r.leader
 	r.measureLag()
+	r.measureStrain()
+	r.entryBeat.Stretch(l.strain.beat())
 	tick := r.now >= l.tickAt
 	if !r.leading() || r.logIsFull() || !tick && len(l.queue) == 0 {
 		return
@@ -120,6 +123,7 @@ func (r *Replica) lead() {
 	l.begun = true
 	l.queue = slices.Delete(l.queue, 0, taken)
 	r.entryBeat.Sent(r.now, bytes)
+	l.strain.noteEntry(l.span.last, r.now)
 	if l.overflowed = len(l.queue) > 0; l.overflowed {
 		r.flushIn(time.Microsecond)
 	}

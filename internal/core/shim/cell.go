@@ -13,6 +13,9 @@ import (
 // maxPatience is the most that a replica can add to the wait for it.
 const maxPatience = 10 * time.Second
 
+// maxReportGap is the most that it can put off a report. Two go in each of its beats.
+const maxReportGap = 8 * time.Millisecond
+
 // A cell is what a shim knows of one cell, and has to tell it. Each has its own quorum
 // and epochs.
 type cell struct {
@@ -93,6 +96,9 @@ func (s *Shim) FromReplica(cellIndex int, id uint64, message *wire.ToShim) {
 	}
 	link.echo.Hear(message.StampUs, s.now)
 	c.hearVersion(id, message.Version)
+	if id == c.outbox.to {
+		c.outbox.beat.Stretch(min(time.Duration(message.BeatUs)*time.Microsecond/2, maxReportGap))
+	}
 	if message.WantsAll {
 		link.teller.Asked()
 	}

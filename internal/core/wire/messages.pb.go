@@ -921,7 +921,9 @@ type ToShim struct {
 	// When this was sent, if it is a heartbeat. See package latency.
 	StampUs int64 `protobuf:"varint,70,opt,name=stamp_us,json=stampUs,proto3" json:"stamp_us,omitempty"`
 	// The cell's, if this is a heartbeat or has all the streams.
-	Version       *CellVersion `protobuf:"bytes,650,opt,name=version,proto3" json:"version,omitempty"`
+	Version *CellVersion `protobuf:"bytes,650,opt,name=version,proto3" json:"version,omitempty"`
+	// From a leader whose beat is stretched: how long that is. See replica/strain.go.
+	BeatUs        uint32 `protobuf:"varint,71,opt,name=beat_us,json=beatUs,proto3" json:"beat_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1129,6 +1131,13 @@ func (x *ToShim) GetVersion() *CellVersion {
 		return x.Version
 	}
 	return nil
+}
+
+func (x *ToShim) GetBeatUs() uint32 {
+	if x != nil {
+		return x.BeatUs
+	}
+	return 0
 }
 
 // Stream is the latest epoch of one instance of the shim's system, as far as a replica has applied.
@@ -1795,7 +1804,7 @@ const file_messages_proto_rawDesc = "" +
 	"\x05bytes\x18\x03 \x01(\x04R\x05bytes\"<\n" +
 	"\x04Loan\x12\x1a\n" +
 	"\bcontents\x18\x01 \x01(\fR\bcontents\x12\x18\n" +
-	"\aserving\x18\x02 \x01(\bR\aserving\"\x81\x06\n" +
+	"\aserving\x18\x02 \x01(\bR\aserving\"\x9a\x06\n" +
 	"\x06ToShim\x12\x18\n" +
 	"\aleading\x18\x01 \x01(\bR\aleading\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12)\n" +
@@ -1825,7 +1834,8 @@ const file_messages_proto_rawDesc = "" +
 	"\x06relays\x18< \x03(\v2\x0e.unidose.RelayR\x06relays\x12#\n" +
 	"\rtakes_reports\x18= \x01(\bR\ftakesReports\x12\x19\n" +
 	"\bstamp_us\x18F \x01(\x03R\astampUs\x12/\n" +
-	"\aversion\x18\x8a\x05 \x01(\v2\x14.unidose.CellVersionR\aversionJ\x04\b\x03\x10\tJ\x06\b\x8f\x01\x10\x90\x01\"\xc2\x01\n" +
+	"\aversion\x18\x8a\x05 \x01(\v2\x14.unidose.CellVersionR\aversion\x12\x17\n" +
+	"\abeat_us\x18G \x01(\rR\x06beatUsJ\x04\b\x03\x10\tJ\x06\b\x8f\x01\x10\x90\x01\"\xc2\x01\n" +
 	"\x06Stream\x12\x1a\n" +
 	"\binstance\x18\x01 \x01(\x04R\binstance\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +

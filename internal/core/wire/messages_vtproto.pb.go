@@ -522,6 +522,9 @@ func (this *ToShim) EqualVT(that *ToShim) bool {
 	if this.StampUs != that.StampUs {
 		return false
 	}
+	if this.BeatUs != that.BeatUs {
+		return false
+	}
 	if this.PatienceMs != that.PatienceMs {
 		return false
 	}
@@ -1700,6 +1703,13 @@ func (m *ToShim) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
+	if m.BeatUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BeatUs))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb8
+	}
 	if m.StampUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StampUs))
 		i--
@@ -2812,6 +2822,9 @@ func (m *ToShim) SizeVT() (n int) {
 	}
 	if m.StampUs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.StampUs))
+	}
+	if m.BeatUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BeatUs))
 	}
 	if m.PatienceMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.PatienceMs))
@@ -5500,6 +5513,25 @@ func (m *ToShim) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.StampUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 71:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BeatUs", wireType)
+			}
+			m.BeatUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BeatUs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -9259,6 +9291,25 @@ func (m *ToShim) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.StampUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 71:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BeatUs", wireType)
+			}
+			m.BeatUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BeatUs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
