@@ -26,6 +26,8 @@ const (
 	// what the disks and the network account for.
 	targetDelay   = 100 * time.Millisecond
 	delayInterval = 100 * time.Millisecond
+	// overloadDelay takes its place in an overload. What then waits is worked off only by the little capacity that is spare afterwards.
+	overloadDelay = 40 * time.Millisecond
 	// lateIntervals in a row may miss the target before the queue counts as standing.
 	lateIntervals = 3
 )
@@ -65,6 +67,13 @@ func (r *Replica) QueueLimit() int {
 	return min(max(c.window, c.released)+room, MaxTasks) // A window that shrinks takes no room from the queue.
 }
 
+func (c *controller) target() time.Duration {
+	if c.limit < MaxTasks {
+		return overloadDelay
+	}
+	return targetDelay
+}
+
 // baseDelay is what the disks and the network account for: the commit under way, and a proposal's own.
 // To refuse tasks would not shorten it. Both seem longer than they are to a loop that stalls, and
 // the cost is huge while it is unknown.
@@ -75,7 +84,7 @@ func (r *Replica) baseDelay() time.Duration {
 // resizeWindow follows the entry of a proposal that was made at madeAt, and had that many tasks.
 func (r *Replica) resizeWindow(madeAt time.Duration, tasks int) {
 	c := &r.controller
-	if delay := r.now - madeAt; delay <= targetDelay || delay-r.baseDelay() <= targetDelay {
+	if delay := r.now - madeAt; delay <= c.target() || delay-r.baseDelay() <= c.target() {
 		if c.window < calmWindow {
 			c.window += (tasks + 1) / 2
 		} else if c.held.Len() > 0 {
@@ -131,7 +140,7 @@ func (r *Replica) observeDelay() {
 
 func (r *Replica) endInterval() {
 	c := &r.controller
-	if delay := c.least - r.baseDelay(); delay <= targetDelay {
+	if delay := c.least - r.baseDelay(); delay <= c.target() {
 		c.late, c.limit = 0, min(c.limit*5/4, MaxTasks)
 	} else if c.late++; c.late > lateIntervals && c.least >= c.previous {
 		r.shortenQueue(delay)
@@ -143,7 +152,7 @@ func (r *Replica) endInterval() {
 func (r *Replica) shortenQueue(delay time.Duration) {
 	c := &r.controller
 	// By Little's law, a queue's delay is in proportion to its length.
-	c.limit = max(int(time.Duration(min(c.limit, 2*c.held.Len()))*targetDelay/delay), minWindow)
+	c.limit = max(int(time.Duration(min(c.limit, 2*c.held.Len()))*c.target()/delay), minWindow)
 	keep := c.limit / 2
 	if 4*c.held.Longest() > c.held.Len() {
 		c.lopsidedUntil = r.now + lopsidedMemory
