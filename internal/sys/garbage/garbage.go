@@ -24,8 +24,6 @@ const (
 	minGCPercent, maxGCPercent = 25, 400
 	// It is as much as the live heap, or leastRoomBytes if that is less, however little garbage is made.
 	leastRoomBytes = 64 << 20
-	// A node that allocates busyBytes in a collectionGap gets huge pages. An idle one stays small.
-	busyBytes = 32 << 20
 )
 
 // CollectLazily spends memory, up to a limit, to collect garbage less often, since every
@@ -76,9 +74,6 @@ func spaceCollections() {
 		allocated, live := heap[0].Value.Uint64(), heap[1].Value.Uint64()
 		room := max(allocated-before, min(live, leastRoomBytes), counted(live)*minGCPercent/100)
 		wanted := int64(min(max(100*room/max(live, 1), 1), maxGCPercent))
-		if allocated-before >= busyBytes {
-			useHugePages()
-		}
 		if before = allocated; differsMuch(wanted, percent) {
 			percent = wanted
 			debug.SetGCPercent(int(percent))
