@@ -24,8 +24,9 @@ const shunFor = 250 * time.Millisecond
 // those between two probes, and the rest are spread over the replicas.
 const modestLoad, modestRequests = 1500, 50
 
-// spreadFor is how long everything is spread after a sign of overload. A replica spends only so much on refusals,
-// and then reads more slowly. What the leader alone could not refuse at once would wait here, and prolong the overload.
+// spreadFor is how long a sign of overload lasts. A replica spends only so much on refusals, and then reads more
+// slowly. What the leader alone could not refuse at once would wait here, and prolong the overload, so that is spread.
+// The rest stays with the leader, since five doors cost the cell more than one.
 const spreadFor = time.Second
 
 type cell struct {
@@ -79,8 +80,8 @@ func (c *cell) noteUse() {
 // pick returns the first of the choices that is connected. If there is none, the error says
 // why one is not connected, and is nil if there were no choices.
 func (c *cell) pick(tried []*replica, worst rank, forLine bool) (_ *replica, via *conn, err error) {
-	if forLine && worst >= well && !c.overloadedWithin(spreadFor) {
-		if leader, via := c.streamingLeader(); leader != nil && !slices.Contains(tried, leader) {
+	if forLine && worst >= well {
+		if leader, via := c.streamingLeader(); leader != nil && !slices.Contains(tried, leader) && !c.spillsOver(via) {
 			return leader, via, nil
 		}
 	}
@@ -90,6 +91,10 @@ func (c *cell) pick(tried []*replica, worst rank, forLine bool) (_ *replica, via
 		}
 	}
 	return nil, nil, err
+}
+
+func (c *cell) spillsOver(via *conn) bool {
+	return c.overloadedWithin(spreadFor) && via.stream.Load().backedUp()
 }
 
 // streamingLeader returns nil unless the leader is well, and has a stream that is open and has room.

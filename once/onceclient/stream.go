@@ -24,6 +24,8 @@ const (
 	maxLines = 65536
 	// flushBytes of lines are sent with no flush. They fill a TLS record.
 	flushBytes = 15 << 10
+	// A stream with backlogBytes unsent is not being read as fast as it is filled.
+	backlogBytes = 128 << 10
 	// With spareStreamsFrom attempts under way, a stream is kept open to every replica. Otherwise all that wait
 	// at a leader which is lost would be sent again in requests of their own.
 	spareStreamsFrom = 64
@@ -246,6 +248,12 @@ func (s *stream) use() bool {
 	defer s.mu.Unlock()
 	s.used = !s.over
 	return s.used
+}
+
+func (s *stream) backedUp() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.unsent.Len() >= backlogBytes
 }
 
 // full is false for a nil stream.

@@ -23,6 +23,7 @@ It plays every instance that names it there, each with its own port and log.`,
 				return err
 			}
 			spareThreads()
+			garbage.UseHugePages()
 			garbage.CollectLazily(garbage.StandinHeapBytes)
 			return standin.Run(cmd.Context(), deployment, args[1])
 		},
