@@ -44,6 +44,7 @@ type Window struct {
 	// samples has the newest first.
 	samples [groups * groupSize]time.Duration
 	summary Range
+	least   time.Duration
 	begun   bool
 }
 
@@ -64,11 +65,11 @@ func (w *Window) Add(sample time.Duration) {
 	}
 	slices.Sort(least[:])
 	slices.Sort(most[:])
-	w.summary = Range{least[groups/2], most[groups-recurring]}
+	w.summary, w.least = Range{least[groups/2], most[groups-recurring]}, least[0]
 }
 
 // Least is the shortest sample.
-func (w *Window) Least() time.Duration { return slices.Min(w.samples[:]) }
+func (w *Window) Least() time.Duration { return w.least }
 
 // Range sums up the samples.
 func (w *Window) Range() Range { return w.summary }

@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"cmp"
 	"io"
 	"log"
 	"slices"
@@ -42,6 +43,9 @@ type cell struct {
 	acks []*wire.ToShim
 	// streams counts those that shims have been sent.
 	streams int
+	// While enginesStall, jobs has those that wait to be run.
+	enginesStall bool
+	jobs         [replica.Size + 1]*replica.Job
 	// garble, unless nil, changes a message on its way.
 	garble func(from uint64, message *wire.PeerMessage)
 }
@@ -131,8 +135,9 @@ func (c *cell) step(id uint64) []replica.Answer {
 		r.CheckpointWritten()
 	}
 	answers := slices.Clone(effects.Answers)
-	if effects.Job != nil {
-		effects.Job.Run()
+	if c.jobs[id] = cmp.Or(effects.Job, c.jobs[id]); c.jobs[id] != nil && !c.enginesStall {
+		c.jobs[id].Run()
+		c.jobs[id] = nil
 		r.JobDone()
 		answers = append(answers, c.step(id)...)
 	}

@@ -30,7 +30,8 @@ type learner struct {
 	probedUS int64
 }
 
-func (r *Replica) far(id uint64) bool { return r.peers[id].trips.Range().Best > farTrip }
+// far goes by the quickest trip, or machines that are only busy would send each other more.
+func (r *Replica) far(id uint64) bool { return r.peers[id].trips.Least() > farTrip }
 
 // tellSync addresses the news of this replica's last sync to the followers that gain by it.
 func (r *Replica) tellSync() {

@@ -78,6 +78,30 @@ func TestTheSeedDecidesTheTrafficAndAHotStreamOnlyAddsToIt(t *testing.T) {
 	}
 }
 
+func TestABurstHasAQuarterOfItsSecondsOrders(t *testing.T) {
+	traffic := FreshTraffic()
+	traffic.Seed, traffic.Duration, traffic.Bursts = 1, 10*time.Second, true
+	var orders, early, resends, reads, lastMS float64
+	for e := range traffic.Events() {
+		switch {
+		case e.AtMS < lastMS:
+			t.Fatalf("%+v comes after %v", e, lastMS)
+		case !e.isOrder():
+			reads++
+		case e.AtMS > e.OrderedMS:
+			resends++
+		default:
+			if orders++; int(e.AtMS)%1000 < 50 {
+				early++
+			}
+		}
+		lastMS = e.AtMS
+	}
+	if max(math.Abs(early/orders-0.25), math.Abs(resends/orders-0.1), math.Abs(reads/orders-0.1)) > 0.02 {
+		t.Errorf("of %v orders, %v were early, %v resent and %v read", orders, early, resends, reads)
+	}
+}
+
 func TestImpossibleTrafficIsRefused(t *testing.T) {
 	if err := FreshTraffic().Validate(); err != nil {
 		t.Error(err)
