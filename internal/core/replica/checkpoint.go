@@ -41,7 +41,7 @@ func (j *Job) wantsCheckpoint(after appliedEntry) bool {
 	case after.ticks%(busyCheckpoint*checkpointTicks) == 0:
 		return true
 	}
-	return j.engine.InFlight() < manyInFlight || j.unsavedBytes >= busyLogBytes
+	return j.engine.InFlight() < mif || j.unsavedBytes >= busyLogBytes
 }
 
 func (j *Job) checkpoint(id entryID) *takenCheckpoint {
