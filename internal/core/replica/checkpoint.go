@@ -20,10 +20,6 @@ const (
 	// A checkpoint with fewer than fewWrites is written at once. It takes the disk about as
 	// long as an entry does, so to wait would only leave more to replay after a crash.
 	fewWrites = 16
-	// A checkpoint copies every task in flight, and they all wait for that. So a cell with manyInFlight takes only every
-	// busyCheckpoint, unless it has logged busyLogBytes since the last. That is far from filling the log.
-	manyInFlight, busyCheckpoint = 4096, 4
-	busyLogBytes                 = minUnsavedBytes / 2
 )
 
 type takenCheckpoint struct {
@@ -32,21 +28,13 @@ type takenCheckpoint struct {
 	writes  []engine.Write
 }
 
-func (j *Job) wantsCheckpoint(after appliedEntry) bool {
-	switch {
-	case after.closesSpan:
-		return true
-	case after.ticks == 0 || after.ticks%checkpointTicks != 0:
-		return false
-	case after.ticks%(busyCheckpoint*checkpointTicks) == 0:
-		return true
-	}
-	return j.engine.InFlight() < manyInFlight || j.unsavedBytes >= busyLogBytes
+func (e appliedEntry) wantsCheckpoint() bool {
+	return e.closesSpan || e.ticks != 0 && e.ticks%checkpointTicks == 0
 }
 
 func (j *Job) checkpoint(id entryID) *takenCheckpoint {
 	saved, writes := j.engine.Save()
-	j.chained, j.unsavedBytes = chain(j.chained, saved), 0
+	j.chained = chain(j.chained, saved)
 	return &takenCheckpoint{&wire.Checkpoint{
 		Index: id.index, Term: id.term, Digest: j.chained, Seqs: slices.Clone(j.seqs[:]), Engine: saved,
 		Build: j.span.build, SpanOpen: !j.span.closed,
@@ -106,7 +94,7 @@ func (r *Replica) restore(checkpoint *wire.Checkpoint) error {
 	r.viewEngine()
 	a := &r.applier
 	a.index, a.mark, a.chained = checkpoint.GetIndex(), markOf(r.view.ancestry), checkpoint.GetDigest()
-	a.unwritten, a.saved, a.unsavedBytes = unwritten{}, 0, 0
+	a.unwritten, a.saved = unwritten{}, 0
 	a.span = span{checkpoint.GetBuild(), !checkpoint.GetSpanOpen(), a.index}
 	a.digests = []*wire.Digest{{Index: a.index, Value: checkpoint.GetDigest(), Stretch: restored.Lineage().Stretch}}
 	a.outvotedBy, a.outvotedAt = 0, a.index

@@ -53,8 +53,6 @@ type progress struct {
 	seqs [Size + 1]uint64
 	// chained is the digest of the last checkpoint.
 	chained uint64
-	// unsavedBytes is the size of the entries since then.
-	unsavedBytes int
 }
 
 type appliedEntry struct {
@@ -147,7 +145,7 @@ func (j *Job) applyEntry(committed *raftpb.Entry) {
 	if entry.TickMs != 0 {
 		applied.ticks = j.engine.AllTicks()
 	}
-	if j.unsavedBytes += len(committed.Data); j.wantsCheckpoint(applied) {
+	if applied.wantsCheckpoint() {
 		applied.checkpoint = j.checkpoint(id)
 	}
 	j.applied = append(j.applied, applied)

@@ -28,16 +28,16 @@ var pathReplies = map[string]string{
 // A path is the cores of a cell and its shims. Each has one turn a millisecond, and all that they say
 // to each other is encoded and decoded. Disks and outside systems take no time.
 type path struct {
-	now                   time.Duration
-	replicas              [replica.Size + 1]*replica.Replica
-	shims                 map[string]*shim.Shim
-	answered, checkpoints int
-	bytes                 map[string]int
+	now      time.Duration
+	replicas [replica.Size + 1]*replica.Replica
+	shims    map[string]*shim.Shim
+	answered int
+	bytes    map[string]int
 }
 
 func (p *path) clock() time.Time { return time.Unix(1_800_000_000, 0).Add(p.now) }
 
-func newPath(b testing.TB) *path {
+func newPath(b *testing.B) *path {
 	const dayMS = 86_400_000
 	p := &path{shims: map[string]*shim.Shim{}, bytes: map[string]int{}}
 	for id := uint64(1); id <= replica.Size; id++ {
@@ -110,7 +110,6 @@ func (p *path) flushReplica(id uint64) (more bool) {
 		r.LogWritten()
 	}
 	if effects.Checkpoint != nil {
-		p.checkpoints++
 		r.CheckpointWritten() // No subject comes back, so the disk need not keep anything.
 	}
 	if effects.Job != nil {
@@ -136,37 +135,6 @@ func (p *path) flushShim(s *shim.Shim) {
 	}
 }
 
-func TestACellWithManyTasksInFlightTakesFewerCheckpoints(t *testing.T) {
-	t.Parallel()
-	p := newPath(t)
-	checkpointsIn := func(d time.Duration) int {
-		p.checkpoints = 0
-		for end := p.now + d; p.now < end; p.now += 5 * time.Millisecond { // The shims are away, so no task ends.
-			for id := uint64(1); id <= replica.Size; id++ {
-				for p.replicas[id].Advance(p.now, p.clock()); p.flushReplica(id); {
-				}
-			}
-		}
-		return p.checkpoints / replica.Size
-	}
-	for n := range 5000 {
-		p.replicas[1].Submit(p.request(n))
-	}
-	checkpointsIn(2 * time.Second)
-	if got := checkpointsIn(8 * time.Second); got != 2 {
-		t.Errorf("with %d tasks in flight it took %d checkpoints in 8 s", p.replicas[1].Engine().InFlight(), got)
-	}
-}
-
-func (p *path) request(n int) *replica.Request {
-	admit, _ := pharmacytest.Admit(pharmacy.Order{
-		Hospital: fmt.Sprintf("h%03d", n%140), OrderID: fmt.Sprint("0123456789-", n), Patient: fmt.Sprint("p", n),
-		Cabinet: fmt.Sprint("c", n%23), Drug: fmt.Sprint("d", n%397), Quantity: 1, OrderedAt: p.clock().Format(time.RFC3339),
-	})
-	admit.By = "ehr-" + admit.Tenant
-	return replica.TaskRequest(admit)
-}
-
 func cpuTime() time.Duration {
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for a wrong argument.
@@ -180,7 +148,12 @@ func BenchmarkThePath(b *testing.B) {
 		b.Run(fmt.Sprint(perMS*1000, " a second"), func(b *testing.B) {
 			p, requests := newPath(b), make([]*replica.Request, b.N)
 			for n := range requests {
-				requests[n] = p.request(n)
+				admit, _ := pharmacytest.Admit(pharmacy.Order{
+					Hospital: fmt.Sprintf("h%03d", n%140), OrderID: fmt.Sprint("0123456789-", n), Patient: fmt.Sprint("p", n),
+					Cabinet: fmt.Sprint("c", n%23), Drug: fmt.Sprint("d", n%397), Quantity: 1, OrderedAt: p.clock().Format(time.RFC3339),
+				})
+				admit.By = "ehr-" + admit.Tenant
+				requests[n] = replica.TaskRequest(admit)
 			}
 			b.ReportAllocs()
 			b.ResetTimer()
