@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"larchfield.example/unidose/internal/core/pace"
 	"github.com/segmentio/encoding/json"
 )
 
@@ -37,6 +38,7 @@ const (
 )
 
 var (
+ bl = pace.Knob("BL",128<<10)
 	errStreamEnded = errors.New("the stream ended before its answer")
 	errNoAnswer    = errors.New("a line of the stream is no answer")
 )
@@ -253,7 +255,7 @@ func (s *stream) use() bool {
 func (s *stream) backedUp() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.unsent.Len() >= backlogBytes
+	return s.unsent.Len() >= bl
 }
 
 // full is false for a nil stream.

@@ -20,13 +20,13 @@ const loadMemory = 200 * time.Millisecond
 // they need not keep in step with it. journal/beat.md has the measurements.
 
 // ForEntries is a leader's.
-func ForEntries() Beat { return newBeat(1200*time.Microsecond, 3*time.Millisecond, 15<<20) }
+func ForEntries() Beat { return newBeat(US("EL",1200), US("EM",3000), 15<<20) }
 
 // ForTasks is that of a client, or of a follower that passes tasks on.
 func ForTasks() Beat { return newBeat(400*time.Microsecond, 1500*time.Microsecond, 6<<20) }
 
 // ForReports is that of a shim, toward one cell.
-func ForReports() Beat { return newBeat(400*time.Microsecond, 1500*time.Microsecond, 2<<20) }
+func ForReports() Beat { return newBeat(US("SL",400), US("SM",1500), 2<<20) }
 
 func newBeat(least, most time.Duration, bytesPerSecond int64) Beat {
 	return Beat{least: least, most: most, fullBytes: bytesPerSecond / int64(time.Second/loadMemory)}

@@ -69,7 +69,7 @@ func (r *Replica) QueueLimit() int {
 
 func (c *controller) target() time.Duration {
 	if c.limit < MaxTasks {
-		return overloadDelay
+		return od
 	}
 	return targetDelay
 }

@@ -1,12 +1,12 @@
 package replica
 
-import "time"
+import ("time";"larchfield.example/unidose/internal/core/pace")
 
 // When the processors or a shared disk can hardly keep up, entries only queue behind each other, and each
 // adds to the work. So the beat stretches to a share of the time that they are found to queue for.
 
-const (
-	strainShare      = 2
+var (
+	strainShare      = time.Duration(pace.Knob("DV",2))
 	maxStretchedBeat = 16 * time.Millisecond
 )
 
@@ -33,3 +33,4 @@ func (r *Replica) measureStrain() {
 }
 
 func (s *strain) beat() time.Duration { return s.level / strainShare }
+var od, mif = pace.US("OD",40000), pace.Knob("CK",4096)

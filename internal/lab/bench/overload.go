@@ -13,8 +13,8 @@ import (
 const (
 	before         = "before"
 	after          = "after"
-	beforeDuration = 5 * time.Second
-	afterDuration  = 20 * time.Second
+	beforeDuration = 2 * time.Second
+	afterDuration = 7 * time.Second
 )
 
 func overload(factor float64) func(*run, context.Context) error {
