@@ -62,7 +62,8 @@ Rows on zones need Linux, nsenter and root. Those with slow syncs need Linux.
 	// config.Deployment.Ordering says what total ordering gains and why it is off. Turn it on here to
 	// measure its cost, as journal/ordering.md did.
 	flags.StringVar(&f.Ordering, "ordering", config.OrderingLanes, "lanes or total")
-	flags.IntVar(&f.Cells, "cells", 1, "how many cells share the rate and the shims, in the rows peak, capacity and overload")
+	flags.IntVar(&f.Cells, "cells", 0, "how many cells share the rate and the shims, in the national rows and those with no fault (default: the row's)")
+	flags.DurationVar(&f.Retention, "retention", 0, "let records expire after this long, and warm up for that much longer (default: the row's)")
 	flags.IntVar(&f.Cabinets, "cabinets", 0, "how many instances the cabinet has (default: one)")
 	flags.IntVar(&f.Hospitals, "hospitals", 0, "how many hospitals send orders (default: 140)")
 	flags.Float64Var(&f.Skew, "skew", 0, "Zipf exponent of hospitals and cabinets; 1 is heavy skew (default: 0.5)")

@@ -61,6 +61,8 @@ type Options struct {
 	Skew  float64
 	// Cabinets, unless 0, is how many instances the cabinet has, and Hospitals how many send orders.
 	Cabinets, Hospitals int
+	// Retention, unless 0, is how long records are kept. It is added to the warm-up, so they expire all through the measurement.
+	Retention time.Duration
 	// Plain sends the orders as plain HTTP requests through a load balancer, and not with the Go client.
 	Plain bool
 	// Door is JSON if empty. FHIR goes through the same balancer as Plain.
@@ -145,15 +147,19 @@ func runRow(ctx context.Context, row row, options Options) (*Result, error) {
 	r := &run{Options: options, row: row}
 	r.Seed = cmp.Or(r.Seed, 1+rand.Uint64N(math.MaxUint32))
 	r.Rate, r.Duration = cmp.Or(r.Rate, row.rate, peakRate), cmp.Or(r.Duration, row.duration, 30*time.Second)
-	if r.Rate < 0 || r.Duration < 0 || r.WarmUp < 0 {
-		return nil, errors.New("the rate, duration and warm-up must not be negative")
+	if r.Rate < 0 || min(r.Duration, r.WarmUp, r.Retention) < 0 {
+		return nil, errors.New("the rate, duration, warm-up and retention must not be negative")
 	}
+	if row.national {
+		r.defaultToNational()
+	}
+	r.WarmUp += r.Retention
 	r.Cells, r.Skew = cmp.Or(r.Cells, 1), cmp.Or(r.Skew, load.FreshTraffic().Skew)
 	r.Door = cmp.Or(r.Door, JSON)
 	if r.Door != JSON && !row.anyCells {
 		return nil, errors.New("that door needs a row with no fault, such as capacity")
 	}
-	if r.Cells != 1 && (!row.anyCells || !r.usesGoClient()) {
+	if r.Cells != 1 && (!row.takesCells() || !r.usesGoClient()) {
 		return nil, errors.New("several cells need the Go client, and a row with no fault, such as capacity")
 	}
 	if !r.usesGoClient() && r.leavesOwed {
@@ -194,11 +200,7 @@ func (r *run) in(ctx context.Context, dir string) (*Result, error) {
 	if err := errors.Join(err, r.tearDown()); err != nil {
 		return nil, err
 	}
-	audited, err := r.audit(ctx)
-	if err != nil {
-		return nil, err
-	}
-	result, err := r.result(audited)
+	result, err := r.result(ctx)
 	if err != nil {
 		return nil, err
 	}

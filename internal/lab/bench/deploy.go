@@ -66,7 +66,7 @@ func (r *run) deploy(ctx context.Context, dir string, port int) (err error) {
 		return fmt.Errorf("%s init: %w: %s", r.Binary, err, output)
 	}
 	always := []setting{{key: "seed", value: fmt.Sprint(r.Seed)}, {key: "stock", value: strconv.Itoa(stock)}}
-	if err := edit(dir, append(always, r.settings...)...); err != nil {
+	if err := edit(dir, slices.Concat(always, r.settings, expiringAfter(r.Retention))...); err != nil {
 		return err
 	}
 	if err := r.moveReplicas(dir); err != nil {

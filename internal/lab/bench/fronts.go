@@ -36,7 +36,8 @@ const (
 // A front stands between one system's stand-in and its shim.
 type front struct {
 	system string
-	// open returns the address that the shim is to dial in place of the stand-in's.
+	// open returns the address that the shim is to dial in place of the stand-in's. If it is nil,
+	// the stand-ins only get a configuration of their own.
 	open func(r *run, standin string) (address string, err error)
 }
 
@@ -55,6 +56,14 @@ func behindFront(dir string) string { return filepath.Join(dir, "behind-front") 
 
 func (r *run) openFront() error {
 	dir, copied := r.deployment.Dir, behindFront(r.deployment.Dir)
+	text, err := os.ReadFile(r.deployment.File())
+	err = errors.Join(err,
+		os.Mkdir(copied, 0o700),
+		os.WriteFile(config.File(pharmacy.Definition, copied), text, 0o600),
+		os.Symlink(filepath.Join(dir, "data"), filepath.Join(copied, "data")))
+	if err != nil || r.front.open == nil {
+		return err
+	}
 	system, err := r.deployment.System(r.front.system)
 	if err != nil {
 		return err
@@ -63,12 +72,7 @@ func (r *run) openFront() error {
 	if err != nil {
 		return err
 	}
-	text, err := os.ReadFile(r.deployment.File())
-	return errors.Join(err,
-		os.Mkdir(copied, 0o700),
-		os.WriteFile(config.File(pharmacy.Definition, copied), text, 0o600),
-		os.Symlink(filepath.Join(dir, "data"), filepath.Join(copied, "data")),
-		edit(dir, setting{system.Name, "address", strconv.Quote(address)}))
+	return edit(dir, setting{system.Name, "address", strconv.Quote(address)})
 }
 
 func (r *run) openProxy(target string, replies proxy.Framing) (string, error) {

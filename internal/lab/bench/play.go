@@ -133,7 +133,7 @@ func (r *run) events(phases []phase, scripted *atomic.Bool) iter.Seq[load.Event]
 			r.phases++
 			traffic := load.FreshTraffic()
 			traffic.Seed, traffic.IDPrefix, traffic.Skew = r.Seed+r.phases<<32, p.name, r.Skew
-			traffic.Hospitals = cmp.Or(r.Hospitals, traffic.Hospitals)
+			traffic.Hospitals, traffic.Bursts = cmp.Or(r.Hospitals, traffic.Hospitals), r.bursts
 			// It is cut off below, where no follow-up can hold up the next phase.
 			traffic.Rate, traffic.HotRate, traffic.Duration = p.rate, p.hotRate, p.duration+24*time.Hour
 			lengthMS := p.duration.Seconds() * 1000

@@ -1,9 +1,12 @@
 package bench
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"strings"
+	"sync"
 
 	"larchfield.example/unidose/internal/lab/audit"
 	"larchfield.example/unidose/internal/lab/history"
@@ -95,17 +98,19 @@ func (r *run) headline(result *Result, name string, keep func(history.Request) b
 	return nil
 }
 
-func (r *run) result(audited *audit.Report) (*Result, error) {
+// result reads the run's files three times over, side by side, since they may have ten million orders.
+func (r *run) result(ctx context.Context) (*Result, error) {
 	result := &Result{
 		Row: r.name, Seed: r.Seed, Rate: r.Rate, Cells: r.Cells, Skew: r.Skew, Binary: r.Binary, Plain: r.Plain, Struck: r.strike.String(),
-		Audit: audited, Usage: r.usage, Figures: r.figures,
+		Usage: r.usage, Figures: r.figures,
 	}
-	if err := r.headline(result, "all orders", inPhase(measured)); err != nil {
-		return nil, err
-	}
-	var err error
-	result.Cost, err = r.cost()
-	return result, err
+	var reading sync.WaitGroup
+	var unclean, untimed, uncounted error
+	reading.Go(func() { result.Audit, unclean = r.audit(ctx) })
+	reading.Go(func() { untimed = r.headline(result, "all orders", inPhase(measured)) })
+	reading.Go(func() { result.Cost, uncounted = r.cost() })
+	reading.Wait()
+	return result, cmp.Or(unclean, untimed, uncounted)
 }
 
 func (r *run) waits(path string, keep func(history.Request) bool) (*waits.Report, error) {

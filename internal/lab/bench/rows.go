@@ -29,6 +29,10 @@ type row struct {
 
 	// anyCells says that the row means the same on several cells.
 	anyCells bool
+	// national has the row default to every hospital of the country: see defaultToNational.
+	national bool
+	// bursts is as in load.Traffic.
+	bursts   bool
 	standby  bool
 	settings []setting
 	// zones puts each replica on a machine of its own, and slowDisks lets syncs be delayed.
@@ -72,6 +76,26 @@ var rows = []row{
 	}, {
 		name: "capacity", about: "30,000 orders/s, or --rate; a 429 is not resent", rate: capacityRate, anyCells: true,
 		script: (*run).steadyWithNoResends, judge: judgeCapacity,
+	}, {
+		name: "national", about: "130,000 orders/s from 6,100 hospitals on three cells, with records expiring",
+		rate: nationalRate, duration: time.Minute, national: true, anyCells: true,
+		script: (*run).steadyWithNoResends, judge: judgeNational,
+	}, {
+		name: "national-cabinets", about: "national: each hospital has its own cabinet, and 1% of them go down",
+		rate: nationalRate, duration: 15 * time.Second, national: true, front: ownCabinets,
+		fault: fault{aim: named("standin-cabinet"), inflict: (*run).takeCabinetsDown}, judge: judgeOtherCabinets,
+	}, {
+		name: "national-leader", about: "national: at 100,000 orders/s, one cell's leader is killed",
+		rate: nationalFaultRate, duration: 10 * time.Second, national: true,
+		fault: fault{aim: theLeader, inflict: (*run).killForGood}, judge: all(judgeFailures, judgeFailover),
+	}, {
+		name: "national-shim", about: "the same for the cabinet's shim, which has a standby",
+		rate: nationalFaultRate, duration: 10 * time.Second, national: true, standby: true, script: (*run).withStandbyIdle,
+		fault: fault{aim: named("shim-cabinet"), inflict: (*run).killForGood}, judge: all(judgeFailures, judgeFailover),
+	}, {
+		name: "bursts", about: "27,000 orders/s, a quarter of them in each second's first 50 ms, with 10% reads and 10% resends",
+		rate: burstRate, duration: 15 * time.Second, bursts: true, anyCells: true,
+		script: (*run).steadyWithNoResends, judge: judgeBursts,
 	}, {
 		name: "overload", about: "--rate, twice that, then --rate again; a 429 is not resent", rate: capacityRate, duration: 15 * time.Second, anyCells: true,
 		script: overload(2), judge: judgeOverload,
@@ -196,6 +220,8 @@ var rows = []row{
 		script: (*run).steady, judge: all(judgeFailures, judgeDoubts),
 	},
 }
+
+func (r row) takesCells() bool { return r.anyCells || r.national }
 
 // RowNames lists the rows that Run knows.
 func RowNames() (names []string) {

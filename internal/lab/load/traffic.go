@@ -18,18 +18,21 @@ const (
 	drugs               = 400
 	mostDrugsPerPatient = 8
 
-	// These shares of the orders are followed, within followUpMS, by a resend or
-	// a read. That is short enough for many to meet the order still in flight.
-	resendShare = 0.01
-	dosesShare  = 0.01
-	getShare    = 0.005
-	followUpMS  = 600
+	// followUpMS is short enough for many resends and reads to meet their order still in flight.
+	followUpMS = 600
+	// A burst has burstShare of a second's events, in its first burstMS.
+	burstShare, burstMS = 0.25, 50
 
 	// HotCabinet, in the first hospital, gets the hot stream and nothing else.
 	HotCabinet = "hot"
 	// hotDrug is listed, billed and not controlled.
 	hotDrug = "d0004"
 )
+
+// followUps are the shares of the orders that are followed, within followUpMS, by a resend or a read.
+type followUps struct{ resend, doses, get float64 }
+
+var usualFollowUps, burstFollowUps = followUps{0.01, 0.01, 0.005}, followUps{0.1, 0.05, 0.05}
 
 // Traffic describes medication rounds: patients arrive at random, each with
 // orders for one to eight different drugs at once.
@@ -48,6 +51,8 @@ type Traffic struct {
 	Keep func(hospital string) bool
 	// HotRate is orders a second for one bin, each for a different patient.
 	HotRate float64
+	// Bursts puts a quarter of each second's events in its first 50 ms. A tenth of the orders are then resent, and a tenth read.
+	Bursts bool
 }
 
 // FreshTraffic is a minute of Larchfield's peak, with a random seed and prefix.
@@ -83,13 +88,33 @@ func (t Traffic) Validate() error {
 // Events yields the traffic in time order, the same every time. It holds only a
 // moment's worth in memory.
 func (t Traffic) Events() iter.Seq[Event] {
+	if !t.Bursts {
+		return t.evenEvents()
+	}
+	return func(yield func(Event) bool) {
+		for event := range t.evenEvents() {
+			if event.AtMS, event.OrderedMS = inBursts(event.AtMS), inBursts(event.OrderedMS); !yield(event) {
+				return
+			}
+		}
+	}
+}
+
+// inBursts moves a time within its second. It keeps times in order.
+func inBursts(ms float64) float64 {
+	second, share := math.Modf(ms / 1000)
+	within := burstMS*min(share, burstShare)/burstShare + (1000-burstMS)*max(share-burstShare, 0)/(1-burstShare)
+	return toMicrosecond(1000*second + within)
+}
+
+func (t Traffic) evenEvents() iter.Seq[Event] {
 	return func(yield func(Event) bool) {
 		g := newGenerator(t)
 		endMS := float64(t.Duration) / float64(time.Millisecond)
 		for {
 			nowMS := min(g.roundMS, g.hotMS)
 			for len(g.ready) > 0 && (g.ready[0].AtMS <= nowMS || nowMS >= endMS) {
-				if !yield(g.ready[0]) {
+				if !yield(*g.ready[0]) {
 					return
 				}
 				g.ready = g.ready[1:]
@@ -121,7 +146,7 @@ type generator struct {
 	roundMS, hotMS    float64 // the next arrival of each stream
 	orders, hotOrders int
 	inRound           [mostDrugsPerPatient]Event
-	ready             []Event // follow-ups, in time order
+	ready             []*Event // follow-ups, in time order
 }
 
 func newGenerator(t Traffic) *generator {
@@ -215,20 +240,24 @@ func (g *generator) quantity() int {
 }
 
 func (g *generator) followUp(order Event) {
+	shares := usualFollowUps
+	if g.Bursts {
+		shares = burstFollowUps
+	}
 	var event Event
 	switch draw := g.random.Float64(); {
-	case draw < resendShare:
+	case draw < shares.resend:
 		event = order
-	case draw < resendShare+dosesShare:
+	case draw < shares.resend+shares.doses:
 		event = Event{Hospital: order.Hospital, ReadPatient: order.Patient}
-	case draw < resendShare+dosesShare+getShare:
+	case draw < shares.resend+shares.doses+shares.get:
 		event = Event{Hospital: order.Hospital, ReadOrder: order.OrderID}
 	default:
 		return
 	}
 	event.AtMS = toMicrosecond(order.AtMS + 1 + g.random.Float64()*(followUpMS-1))
-	at, _ := slices.BinarySearchFunc(g.ready, event, byTime)
-	g.ready = slices.Insert(g.ready, at, event)
+	at, _ := slices.BinarySearchFunc(g.ready, event, func(a *Event, b Event) int { return byTime(*a, b) })
+	g.ready = slices.Insert(g.ready, at, new(event))
 }
 
 func (g *generator) hotOrder() Event {
