@@ -36,8 +36,9 @@ type leader struct {
 	beaten time.Duration
 	lag    lag
 	// begun says that it has proposed its first entry.
-	begun  bool
-	tenure tenure
+	begun    bool
+	tenure   tenure
+	reserves reserves
 	// span is the one at the end of the log, or nil until it is looked up.
 	span *span
 	// mayTakeOver times how long a takeover has been possible.
@@ -53,13 +54,21 @@ func (r *Replica) enqueue(proposal *wire.Proposal) {
 	}
 	newest.incarnation, newest.seq = proposal.Incarnation, proposal.Seq
 	r.leader.queue = append(r.leader.queue, proposal)
+	if len(proposal.Sections) > 0 {
+		r.leader.reserves.by[proposal.Replica].usedUntil = r.now + clientsMemory
+	}
+}
+
+// flushIn asks for a Flush within that time.
+func (r *Replica) flushIn(wait time.Duration) {
+	r.effects.FlushIn = min(wait, cmp.Or(r.effects.FlushIn, wait))
 }
 
 // waitsFor reports whether the beat holds a message back, and if so asks for a Flush at its end.
 func (r *Replica) waitsFor(beat *pace.Beat) bool {
 	wait := beat.Wait(r.now)
 	if wait > 0 {
-		r.effects.FlushIn = wait
+		r.flushIn(wait)
 	}
 	return wait > 0
 }
@@ -112,7 +121,7 @@ func (r *Replica) lead() {
 	l.queue = slices.Delete(l.queue, 0, taken)
 	r.entryBeat.Sent(r.now, bytes)
 	if l.overflowed = len(l.queue) > 0; l.overflowed {
-		r.effects.FlushIn = time.Microsecond
+		r.flushIn(time.Microsecond)
 	}
 	if tick {
 		l.tickAt, l.pauses = r.now+TickInterval, 0

@@ -166,6 +166,7 @@ func (r *Replica) withdrawVotes(id uint64) {
 func (r *Replica) PeerLost(id uint64) {
 	r.peers[id].heartbeat = nil
 	r.node.ReportUnreachable(id)
+	r.leader.reserves.callUp()
 	if id == r.status.Lead {
 		r.loseLeader()
 	}
@@ -182,6 +183,7 @@ func (r *Replica) heartbeat() {
 		r.tickRaft()
 		r.informSuspects()
 		r.handOver()
+		r.chooseReserves()
 	}
 	if _, foreign := r.nextRun(); foreign == nil { // That is checked first, since its failure condemns no disk.
 		r.compareDigests()
@@ -220,7 +222,7 @@ func (p *peer) outgoing() *wire.PeerMessage {
 // addressPeers puts all that is due for a peer into one message.
 func (r *Replica) addressPeers() {
 	for id, peer := range r.others() {
-		if r.noticeCanWait(id) {
+		if r.noticeCanWait(id) || r.keptForLater(id) {
 			continue
 		}
 		due := r.dueNow(peer.raft)
