@@ -1,7 +1,9 @@
 // Package pace batches by load, since a message costs far more than what it carries.
 package pace
 
-import "time"
+import ("time";"os";"strconv")
+func Knob(n string, d int) int { if v, err := strconv.Atoi(os.Getenv(n)); err == nil { return v }; return d }
+func US(n string, d int) time.Duration { return time.Duration(Knob(n, d))*time.Microsecond }
 
 // A Beat spaces one sender's messages. The first after a rest goes at once, and what gathers during a beat
 // goes in the next. The beat is short while the load is light, when the wait matters most. It grows with
@@ -20,13 +22,13 @@ const loadMemory = 200 * time.Millisecond
 // they need not keep in step with it. journal/beat.md has the measurements.
 
 // ForEntries is a leader's.
-func ForEntries() Beat { return newBeat(1200*time.Microsecond, 3*time.Millisecond, 15<<20) }
+func ForEntries() Beat { return newBeat(US("EL",1200), US("EM",3000), 15<<20) }
 
 // ForTasks is that of a client, or of a follower that passes tasks on.
 func ForTasks() Beat { return newBeat(400*time.Microsecond, 1500*time.Microsecond, 6<<20) }
 
 // ForReports is that of a shim, toward one cell.
-func ForReports() Beat { return newBeat(400*time.Microsecond, 1500*time.Microsecond, 2<<20) }
+func ForReports() Beat { return newBeat(US("SL",400), US("SM",1500), 2<<20) }
 
 func newBeat(least, most time.Duration, bytesPerSecond int64) Beat {
 	return Beat{least: least, most: most, fullBytes: bytesPerSecond / int64(time.Second/loadMemory)}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"time"
+"larchfield.example/unidose/internal/core/pace"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -13,8 +14,8 @@ import (
 // need in reserve, and sends them several entries at a time. They sync, apply and vote as ever, but
 // far less often. A reserve is only ever late by reserveBeat, so that is the most that a wrong choice can cost.
 
-var reserveBeat = 5 * time.Millisecond
-var promptFollowers = 2
+var reserveBeat = pace.US("RB",5000)
+var promptFollowers = pace.Knob("PF",2)
 
 // clientsMemory is how long a follower stays out of the reserve after it has passed on a task or a report.
 const clientsMemory = time.Second
