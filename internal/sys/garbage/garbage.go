@@ -24,6 +24,8 @@ const (
 	minGCPercent, maxGCPercent = 25, 400
 	// It is as much as the live heap, or leastRoomBytes if that is less, however little garbage is made.
 	leastRoomBytes = 64 << 20
+	// A smaller heap stays on small pages, so that an idle node stays small.
+	hugeHeapBytes = 64 << 20
 )
 
 // CollectLazily spends memory, up to a limit, to collect garbage less often, since every
@@ -61,6 +63,9 @@ func followLiveHeap(l limit) {
 	if differsMuch(wanted-exempt, l.now-exempt) {
 		l.now = wanted
 		debug.SetMemoryLimit(wanted)
+	}
+	if live >= hugeHeapBytes {
+		adviseHugePages()
 	}
 	runtime.AddCleanup(new(*int), followLiveHeap, l)
 }
