@@ -20,6 +20,6 @@ unidose from it. Elsewhere they use the unidose that lies beside this program.
 $UNIDOSE names a binary to use in either case.`,
 		Example: "  unidose-lab sim --seeds 1000",
 	}
-	root.AddCommand(newSimCommand(), newChaosCommand(), newBenchCommand(), newBenchRowCommand(), newEngineCommand())
+	root.AddCommand(newSimCommand(), newReplayCommand(), newChaosCommand(), newBenchCommand(), newBenchRowCommand(), newEngineCommand())
 	return root
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"larchfield.example/unidose/internal/lab/oracle"
 	"larchfield.example/unidose/internal/lab/pharmacysim"
 	"larchfield.example/unidose/internal/lab/sim"
 )
@@ -19,6 +20,7 @@ func newSimCommand() *cobra.Command {
 		first              uint64
 		seeds, maxFailures int
 		trace              bool
+		oraclePath         string
 	)
 	command := &cobra.Command{
 		Use:   "sim",
@@ -27,9 +29,13 @@ func newSimCommand() *cobra.Command {
 follows from one seed, and replays exactly on the same build. It ends by healing
 everything, demanding progress and passing the audit.
 
-Seeds run on every core, or on as many as GOMAXPROCS says.`,
+Seeds run on every core, or on as many as GOMAXPROCS says.
+
+--oracle holds a change that should alter no behaviour against the unidose-lab of an
+older commit. Both builds replay each seed's logs, and must say the same after each entry.`,
 		Example: `  unidose-lab sim --seeds 100000
-  unidose-lab sim --seed 4711 --trace`,
+  unidose-lab sim --seed 4711 --trace
+  unidose-lab sim --oracle ../before/unidose-lab`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if !command.Flags().Changed("seed") {
@@ -37,10 +43,19 @@ Seeds run on every core, or on as many as GOMAXPROCS says.`,
 			} else if !command.Flags().Changed("seeds") {
 				seeds = 1
 			}
-			if trace {
-				return sim.Run(pharmacysim.Workload, first, command.OutOrStdout()).Err
+			var story io.Writer
+			play := func(seed uint64) sim.Result {
+				result := sim.Run(pharmacysim.Workload, seed, story)
+				if oraclePath != "" {
+					oracle.Hold(&result, oracle.Local(pharmacysim.Workload.App.Rules), oracle.Command(oraclePath, replayCommand))
+				}
+				return result
 			}
-			return sweep(command.Context(), command.OutOrStdout(), first, seeds, maxFailures)
+			if trace {
+				story = command.OutOrStdout()
+				return play(first).Err
+			}
+			return sweep(command.Context(), command.OutOrStdout(), play, first, seeds, maxFailures)
 		},
 	}
 	flags := command.Flags()
@@ -48,16 +63,30 @@ Seeds run on every core, or on as many as GOMAXPROCS says.`,
 	flags.Uint64Var(&first, "seed", 0, "the first seed (default: a fresh one)")
 	flags.IntVar(&maxFailures, "max-failures", 10, "stop once this many seeds have failed")
 	flags.BoolVar(&trace, "trace", false, "run one seed, and print all that happens in it")
+	flags.StringVar(&oraclePath, "oracle", "", "another build's unidose-lab, whose engine must agree with this one's")
 	command.MarkFlagsMutuallyExclusive("seeds", "trace")
 	return command
 }
 
-func sweep(ctx context.Context, out io.Writer, first uint64, seeds, maxFailures int) error {
+const replayCommand = "replay-logs"
+
+func newReplayCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: replayCommand, Short: "Answer another build's sim --oracle", Hidden: true, Args: cobra.NoArgs,
+		Example: "  unidose-lab replay-logs <question >answer",
+		RunE: func(command *cobra.Command, _ []string) error {
+			debug.SetGCPercent(sim.GCPercent)
+			return oracle.Serve(oracle.Local(pharmacysim.Workload.App.Rules), command.InOrStdin(), command.OutOrStdout())
+		},
+	}
+}
+
+func sweep(ctx context.Context, out io.Writer, play func(seed uint64) sim.Result, first uint64, seeds, maxFailures int) error {
 	debug.SetGCPercent(sim.GCPercent)
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	began, reached, ran, failed := time.Now(), sim.Counts{}, 0, 0
-	sim.Sweep(ctx, pharmacysim.Workload, first, seeds, func(result sim.Result) {
+	sim.SweepWith(ctx, play, first, seeds, func(result sim.Result) {
 		ran++
 		reached.Add(result.Reached)
 		if result.Err != nil {

@@ -34,11 +34,16 @@ func (e *Engine) HashEntry(encoded []byte) {
 		e.storeHashes((l.Index-2)/hashesPerPage, l.Hashes)
 		l.Hashes = nil
 	}
-	var hash xxhash.Digest
-	hash.ResetWithSeed(l.Chain)
-	_, _ = hash.Write(encoded)
-	l.Chain = hash.Sum64()
+	l.Chain = NextChain(l.Chain, encoded)
 	l.Hashes = binary.BigEndian.AppendUint32(l.Hashes, max(1, uint32(l.Chain)))
+}
+
+// NextChain returns the hash of a log that has one more entry.
+func NextChain(chain uint64, entry []byte) uint64 {
+	var hash xxhash.Digest
+	hash.ResetWithSeed(chain)
+	_, _ = hash.Write(entry)
+	return hash.Sum64()
 }
 
 func (e *Engine) storeHashes(page uint64, hashes []byte) {

@@ -106,6 +106,9 @@ func (j *Job) Run() {
 // Engine is for a simulator, which may look at it while the job waits to be run.
 func (j *Job) Engine() *engine.Engine { return j.engine }
 
+// Entries is for a simulator too.
+func (j *Job) Entries() []*raftpb.Entry { return j.entries }
+
 func (j *Job) failure() error { return cmp.Or(j.engine.Err(), j.err) }
 
 func (j *Job) place() place { return place{j.engine.LastPosition(), j.engine.Incarnation()} }

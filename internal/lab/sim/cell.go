@@ -19,6 +19,7 @@ type cell struct {
 	replicas []*replicaNode
 	// digests has the first digest that any replica computed at each index.
 	digests map[uint64]uint64
+	logged  logTree
 	// applied is the furthest that any replica has got.
 	applied uint64
 	// records has those of the tasks that have ended here, from the slots up to exported.

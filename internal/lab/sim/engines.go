@@ -26,6 +26,7 @@ func (r *replicaNode) engine() *engine.Engine {
 // runJob runs one at the end of the time that it takes. The loop can't tell, since it shares nothing with a job.
 func (r *replicaNode) runJob() {
 	finish := func() {
+		r.cell.logged.take(r.job)
 		r.job.Run()
 		r.job = nil
 		r.core.JobDone()

@@ -36,6 +36,8 @@ type Result struct {
 	Reached Counts
 	// Fingerprint covers every message and answer, and when it was sent.
 	Fingerprint uint64
+	// Logs has every history that a cell had, those that it forgot too.
+	Logs []Log
 }
 
 // Run plays one seed. If trace is not nil, it gets the story of the run.
@@ -49,7 +51,7 @@ func Run(load *workload.Workload, seed uint64, trace io.Writer) (result Result) 
 			run.stop()
 		}
 		w.reached["simulated seconds"] = int(w.now / time.Second)
-		result = Result{Seed: seed, Err: w.err, Reached: w.reached, Fingerprint: w.fingerprint.Sum64()}
+		result = Result{Seed: seed, Err: w.err, Reached: w.reached, Fingerprint: w.fingerprint.Sum64(), Logs: w.logs()}
 	}()
 	w.logf("%+v", w.setup)
 	w.start()
@@ -73,13 +75,18 @@ func Run(load *workload.Workload, seed uint64, trace io.Writer) (result Result) 
 // Sweep plays count seeds from first on, one to a core, until ctx ends. It passes
 // each result to each, one at a time and in no fixed order.
 func Sweep(ctx context.Context, load *workload.Workload, first uint64, count int, each func(Result)) {
+	SweepWith(ctx, func(seed uint64) Result { return Run(load, seed, nil) }, first, count, each)
+}
+
+// SweepWith is Sweep for a caller that has more to do on each seed's core than Run.
+func SweepWith(ctx context.Context, play func(seed uint64) Result, first uint64, count int, each func(Result)) {
 	var taken atomic.Int64
 	var reporting sync.Mutex
 	var workers sync.WaitGroup
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
 			for n := taken.Add(1); n <= int64(count) && ctx.Err() == nil; n = taken.Add(1) {
-				result := Run(load, first+uint64(n-1), nil)
+				result := play(first + uint64(n-1))
 				reporting.Lock()
 				each(result)
 				reporting.Unlock()
