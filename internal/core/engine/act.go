@@ -20,7 +20,7 @@ func (e *Engine) act(act *wire.Act) Receipt {
 	if e.table.get(actIDKey(act.Id)) != nil {
 		return Receipt{} // It is a resend.
 	}
-	isRenewal := e.renewsHold(act)
+	isRenewal := e.renewsHold(act) || act.GetBackedUpMs() != 0
 	if err := e.carryOut(act); err != nil {
 		return Receipt{Refusal: Declined, Why: err.Error()}
 	}
@@ -54,6 +54,8 @@ func (e *Engine) carryOut(act *wire.Act) error {
 		return nil // Its record is all the state that it needs. Each replica's shell reads that.
 	case *wire.Act_Vouch:
 		return nil // It took effect when it was given.
+	case *wire.Act_BackedUpMs:
+		return e.noteBackup(kind.BackedUpMs)
 	case *wire.Act_Found:
 		return e.acceptAsNew()
 	case *wire.Act_Unfence:

@@ -1045,6 +1045,7 @@ type Act struct {
 	//	*Act_MergeTokens
 	//	*Act_Found
 	//	*Act_HoldCalls
+	//	*Act_BackedUpMs
 	//	*Act_Move
 	//	*Act_Vouch
 	//	*Act_Replay
@@ -1190,6 +1191,15 @@ func (x *Act) GetHoldCalls() *HoldCalls {
 	return nil
 }
 
+func (x *Act) GetBackedUpMs() int64 {
+	if x != nil {
+		if x, ok := x.Kind.(*Act_BackedUpMs); ok {
+			return x.BackedUpMs
+		}
+	}
+	return 0
+}
+
 func (x *Act) GetMove() *MoveStep {
 	if x != nil {
 		if x, ok := x.Kind.(*Act_Move); ok {
@@ -1255,6 +1265,11 @@ type Act_HoldCalls struct {
 	HoldCalls *HoldCalls `protobuf:"bytes,520,opt,name=hold_calls,json=holdCalls,proto3,oneof"`
 }
 
+type Act_BackedUpMs struct {
+	// A whole backup has the cell as of this time. It is not listed among the acts.
+	BackedUpMs int64 `protobuf:"varint,640,opt,name=backed_up_ms,json=backedUpMs,proto3,oneof"`
+}
+
 type Act_Move struct {
 	// These three only record what was done in another way. A page has only its move.
 	Move *MoveStep `protobuf:"bytes,120,opt,name=move,proto3,oneof"`
@@ -1285,6 +1300,8 @@ func (*Act_MergeTokens) isAct_Kind() {}
 func (*Act_Found) isAct_Kind() {}
 
 func (*Act_HoldCalls) isAct_Kind() {}
+
+func (*Act_BackedUpMs) isAct_Kind() {}
 
 func (*Act_Move) isAct_Kind() {}
 
@@ -2507,7 +2524,7 @@ const file_log_proto_rawDesc = "" +
 	"\aclosure\x18= \x01(\v2\x10.unidose.ClosureH\x00R\aclosure\x12*\n" +
 	"\x06cancel\x18\xfc\x02 \x01(\v2\x0f.unidose.CancelH\x00R\x06cancel\x120\n" +
 	"\boverride\x18\x92\x04 \x01(\v2\x11.unidose.OverrideH\x00R\boverrideB\x06\n" +
-	"\x04kind\"\xd6\x04\n" +
+	"\x04kind\"\xfb\x04\n" +
 	"\x03Act\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x10\n" +
@@ -2522,7 +2539,9 @@ const file_log_proto_rawDesc = "" +
 	"\fmerge_tokens\x18Z \x01(\v2\x0f.unidose.TokensH\x00R\vmergeTokens\x12\x17\n" +
 	"\x05found\x18\xac\x02 \x01(\bH\x00R\x05found\x124\n" +
 	"\n" +
-	"hold_calls\x18\x88\x04 \x01(\v2\x12.unidose.HoldCallsH\x00R\tholdCalls\x12'\n" +
+	"hold_calls\x18\x88\x04 \x01(\v2\x12.unidose.HoldCallsH\x00R\tholdCalls\x12#\n" +
+	"\fbacked_up_ms\x18\x80\x05 \x01(\x03H\x00R\n" +
+	"backedUpMs\x12'\n" +
 	"\x04move\x18x \x01(\v2\x11.unidose.MoveStepH\x00R\x04move\x12\x16\n" +
 	"\x05vouch\x18y \x01(\tH\x00R\x05vouch\x12-\n" +
 	"\x06replay\x18z \x01(\v2\x13.unidose.ReplayStepH\x00R\x06replayB\x06\n" +
@@ -2769,6 +2788,7 @@ func file_log_proto_init() {
 		(*Act_MergeTokens)(nil),
 		(*Act_Found)(nil),
 		(*Act_HoldCalls)(nil),
+		(*Act_BackedUpMs)(nil),
 		(*Act_Move)(nil),
 		(*Act_Vouch)(nil),
 		(*Act_Replay)(nil),

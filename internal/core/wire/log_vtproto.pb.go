@@ -1078,6 +1078,23 @@ func (this *Act_HoldCalls) EqualVT(thatIface isAct_Kind) bool {
 	return true
 }
 
+func (this *Act_BackedUpMs) EqualVT(thatIface isAct_Kind) bool {
+	that, ok := thatIface.(*Act_BackedUpMs)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if this.BackedUpMs != that.BackedUpMs {
+		return false
+	}
+	return true
+}
+
 func (this *HoldCalls) EqualVT(that *HoldCalls) bool {
 	if this == that {
 		return true
@@ -2907,6 +2924,20 @@ func (m *Act_HoldCalls) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Act_BackedUpMs) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Act_BackedUpMs) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BackedUpMs))
+	i--
+	dAtA[i] = 0x28
+	i--
+	dAtA[i] = 0x80
+	return len(dAtA) - i, nil
+}
 func (m *HoldCalls) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -4550,6 +4581,15 @@ func (m *Act_HoldCalls) SizeVT() (n int) {
 	} else {
 		n += 3
 	}
+	return n
+}
+func (m *Act_BackedUpMs) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 2 + protohelpers.SizeOfVarint(uint64(m.BackedUpMs))
 	return n
 }
 func (m *HoldCalls) SizeVT() (n int) {
@@ -7595,6 +7635,26 @@ func (m *Act) UnmarshalVT(dAtA []byte) error {
 				m.Kind = &Act_HoldCalls{HoldCalls: v}
 			}
 			iNdEx = postIndex
+		case 640:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BackedUpMs", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Kind = &Act_BackedUpMs{BackedUpMs: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12838,6 +12898,26 @@ func (m *Act) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Kind = &Act_HoldCalls{HoldCalls: v}
 			}
 			iNdEx = postIndex
+		case 640:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BackedUpMs", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Kind = &Act_BackedUpMs{BackedUpMs: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -279,6 +279,8 @@ type EngineState struct {
 	Replay *Replay `protobuf:"bytes,54,opt,name=replay,proto3" json:"replay,omitempty"`
 	// The id of the act that last lifted a fence, or zero.
 	Incarnation uint64 `protobuf:"fixed64,53,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// The cell's time in its newest backup, or zero.
+	BackedUpMs int64 `protobuf:"varint,640,opt,name=backed_up_ms,json=backedUpMs,proto3" json:"backed_up_ms,omitempty"`
 	// Covers all that has been decided so far.
 	Digest uint64 `protobuf:"fixed64,13,opt,name=digest,proto3" json:"digest,omitempty"`
 	// The index of the newest checkpoint whose Comparison has been applied.
@@ -526,6 +528,13 @@ func (x *EngineState) GetReplay() *Replay {
 func (x *EngineState) GetIncarnation() uint64 {
 	if x != nil {
 		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *EngineState) GetBackedUpMs() int64 {
+	if x != nil {
+		return x.BackedUpMs
 	}
 	return 0
 }
@@ -3187,7 +3196,7 @@ const file_state_proto_rawDesc = "" +
 	"\x04seqs\x18\x04 \x03(\x04R\x04seqs\x12\x16\n" +
 	"\x06engine\x18\x05 \x01(\fR\x06engine\x12\x14\n" +
 	"\x05build\x18\r \x01(\x06R\x05build\x12\x1b\n" +
-	"\tspan_open\x18\x0e \x01(\bR\bspanOpenJ\x04\b\x0f\x10\x10\"\xa2\v\n" +
+	"\tspan_open\x18\x0e \x01(\bR\bspanOpenJ\x04\b\x0f\x10\x10\"\xc5\v\n" +
 	"\vEngineState\x12-\n" +
 	"\bsettings\x18\x01 \x01(\v2\x11.unidose.SettingsR\bsettings\x12\x15\n" +
 	"\x06now_ms\x18\x02 \x01(\x03R\x05nowMs\x126\n" +
@@ -3221,7 +3230,9 @@ const file_state_proto_rawDesc = "" +
 	"\troll_call\x183 \x01(\v2\x11.unidose.RollCallR\brollCall\x12$\n" +
 	"\x05fence\x184 \x01(\v2\x0e.unidose.FenceR\x05fence\x12'\n" +
 	"\x06replay\x186 \x01(\v2\x0f.unidose.ReplayR\x06replay\x12 \n" +
-	"\vincarnation\x185 \x01(\x06R\vincarnation\x12\x16\n" +
+	"\vincarnation\x185 \x01(\x06R\vincarnation\x12!\n" +
+	"\fbacked_up_ms\x18\x80\x05 \x01(\x03R\n" +
+	"backedUpMs\x12\x16\n" +
 	"\x06digest\x18\r \x01(\x06R\x06digest\x12%\n" +
 	"\x0ecompared_index\x18\x0e \x01(\x04R\rcomparedIndex\x12/\n" +
 	"\tincidents\x18< \x03(\v2\x11.unidose.IncidentR\tincidents\x12*\n" +
