@@ -45,7 +45,9 @@ type cell struct {
 }
 
 type replica struct {
+	// address is the first that the client knew it by. See at.
 	address   string
+	movedTo   atomic.Pointer[string]
 	cell      *cell
 	links     []*link
 	standing  atomic.Pointer[standing]
@@ -144,7 +146,7 @@ func (r *replica) open() (conn *conn, err error) {
 			return conn, nil
 		}
 	}
-	return nil, fmt.Errorf("no connection to %s: %w", r.address, err)
+	return nil, fmt.Errorf("no connection to %s: %w", r.at(), err)
 }
 
 func (r *replica) leads() bool { return r.standing.Load().leads }

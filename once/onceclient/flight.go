@@ -47,7 +47,7 @@ func (f *flight) release() {
 }
 
 func (f *flight) ended(attempt *Attempt) *Attempt {
-	attempt.Replica, attempt.Start, attempt.End = f.to.address, f.start, time.Now()
+	attempt.Replica, attempt.Start, attempt.End = f.to.at(), f.start, time.Now()
 	return attempt
 }
 

@@ -53,7 +53,7 @@ func (l *link) open() (*conn, error) {
 func (l *link) keep(ctx context.Context, to *replica, options Options) {
 	markTried := sync.OnceFunc(func() { close(l.tried) })
 	for gap := minRedialGap; ; gap = min(2*gap, maxRedialGap) {
-		conn, err := dial(ctx, to.address, options)
+		conn, err := dial(ctx, to.at(), options)
 		l.mu.Lock()
 		l.conn, l.err = conn, err
 		l.mu.Unlock()

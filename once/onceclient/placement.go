@@ -111,16 +111,20 @@ func (c *Client) decodePlacement(body json.RawMessage) (*placementMap, error) {
 	return where, errors.Join(json.Unmarshal(body, where), decodeMember(body, c.options.Words.Tenant+"s", &where.listed))
 }
 
-// learnFrom also adds the cells that the client was not told of. It is safe to
-// give them the token, because they must prove themselves to the same authority.
-func (c *Client) learnFrom(ctx context.Context, from *replica) error {
+func (c *Client) askPlacement(ctx context.Context, from *replica) (*placementMap, error) {
 	ctx, cancel := context.WithTimeout(WithObserver(ctx, func(Attempt) {}), learnTimeout)
 	defer cancel()
 	var body json.RawMessage
 	if err := c.DoAt(ctx, "https://"+from.address, http.MethodGet, "/v1/placement", nil, &body); err != nil {
-		return err
+		return nil, err
 	}
-	where, err := c.decodePlacement(body)
+	return c.decodePlacement(body)
+}
+
+// learnFrom also adds the cells that the client was not told of. It is safe to
+// give them the token, because they must prove themselves to the same authority.
+func (c *Client) learnFrom(ctx context.Context, from *replica) error {
+	where, err := c.askPlacement(ctx, from)
 	if err != nil {
 		return err
 	}
@@ -141,19 +145,19 @@ func (c *Client) learnFrom(ctx context.Context, from *replica) error {
 func (c *Client) follow(ctx context.Context, tenant string, from *replica, location string) error {
 	c.learning.Lock()
 	defer c.learning.Unlock()
-	owner, unknown := c.replicaAt(location)
+	owner, unknown := c.cellAt(location)
 	if unknown != nil || c.directory.Load().placement == nil && time.Since(c.askedAt) > learnGap {
 		err := c.learnFrom(ctx, from)
 		c.askedAt = time.Now()
 		if unknown != nil && err != nil && unavailable(err) {
 			return nil // Another replica will redirect it again, and may be able to say more.
 		}
-		owner, unknown = c.replicaAt(location)
+		owner, unknown = c.cellAt(location)
 	}
 	if unknown != nil {
 		return fmt.Errorf("redirected: %w", unknown)
 	}
-	c.homes.Store(tenant, owner.cell)
+	c.homes.Store(tenant, owner)
 	return nil
 }
 
@@ -214,6 +218,7 @@ func (c *Client) connect(cell *cell) *cell {
 			return
 		}
 		c.keepers.Go(func() { cell.probe(c.closed) })
+		c.keepers.Go(func() { c.search(cell) })
 		for _, replica := range cell.replicas {
 			for _, link := range replica.links {
 				c.keepers.Go(func() { link.keep(c.closed, replica, c.options) })

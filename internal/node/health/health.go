@@ -96,7 +96,7 @@ type Replica struct {
 	ClockWrong    bool  `json:"clock_wrong"`
 }
 
-func read(core *replica.Replica, cell *config.Cell, systems []*config.System) *Report {
+func read(core *replica.Replica, latest *config.Deployment, cell *config.Cell, systems []*config.System) *Report {
 	status, contacts, engine := core.Status(), core.Contacts(), core.Engine()
 	v := &Report{
 		Name: cell.Replicas[core.ID-1].Name, Cell: cell.Name,
@@ -110,6 +110,7 @@ func read(core *replica.Replica, cell *config.Cell, systems []*config.System) *R
 	}
 	contacts.Peers[core.ID] = status.Role
 	for i, member := range cell.Replicas {
+		member = latest.Latest(member)
 		role := contacts.Peers[i+1]
 		if role == "" {
 			role = Silent

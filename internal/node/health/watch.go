@@ -79,6 +79,7 @@ func (r *reading[T]) stale() bool {
 // Node is a running replica.
 type Node interface {
 	View(look func(*replica.Replica), scan func(*engine.View)) bool
+	Deployment() *config.Deployment
 }
 
 // WatchReplica returns a watch on a replica of that cell.
@@ -86,7 +87,7 @@ func WatchReplica(node Node, deployment *config.Deployment, cell *config.Cell) *
 	systems := deployment.CalledBy(cell.Name)
 	return NewWatch(func() (v *Report) {
 		var records [][]byte
-		look := func(core *replica.Replica) { v = read(core, cell, systems) }
+		look := func(core *replica.Replica) { v = read(core, node.Deployment(), cell, systems) }
 		scan := func(view *engine.View) { records = view.LatestRecords(sampledRecords) }
 		if !node.View(look, scan) {
 			return nil

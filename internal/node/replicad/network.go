@@ -7,13 +7,31 @@ import (
 
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/node/transport"
+	"larchfield.example/unidose/internal/setup/config"
 )
 
-// connect dials the peers with higher ids. The others, and the shims, dial us.
+// connect also follows the configuration's file.
 func (n *Node) connect(listener net.Listener) {
 	go transport.Serve(n.ctx, listener, n.identity, n.attend)
+	dialer := transport.NewDialer(n.ctx, n.identity)
+	n.dialPeers(dialer, n.deployment)
+	go n.deployment.Watch(n.ctx, func(latest *config.Deployment) {
+		n.latest.Store(latest)
+		n.dialPeers(dialer, latest)
+	})
+}
+
+// dialPeers dials those with higher ids. The others, and the shims, dial us.
+func (n *Node) dialPeers(dialer *transport.Dialer, latest *config.Deployment) {
+	was := n.member(n.id)
+	if is := latest.Latest(was); config.ListenAddress(is.Peer) != config.ListenAddress(was.Peer) {
+		// It may share its folder, and so its key, with the process that replaces it.
+		slog.Warn("the configuration puts this replica where it does not listen, so it dials nobody until it is started there", "peer", is.Peer)
+		dialer.Stop()
+		return
+	}
 	for _, peer := range n.cell.Replicas[n.id:] {
-		go transport.Keep(n.ctx, n.identity, peer.Name, peer.Peer, n.attend)
+		dialer.Keep(peer.Name, latest.Latest(peer).Peer, n.attend)
 	}
 }
 

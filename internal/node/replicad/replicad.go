@@ -139,7 +139,6 @@ func Start(deployment *config.Deployment, name string, identity *keys.Identity) 
 	n.workers.Go(n.syncNoteWhenStuck)
 	n.workers.Go(n.scrub)
 	n.latest.Store(deployment)
-	go deployment.Watch(n.ctx, n.latest.Store)
 	n.connect(listener)
 	go n.followArrivals()
 	go n.answerRollCalls()
@@ -148,7 +147,7 @@ func Start(deployment *config.Deployment, name string, identity *keys.Identity) 
 }
 
 // Deployment returns the configuration as its file now has it. The node itself
-// goes by the one that it started with.
+// goes by the one that it started with, but for shims and addresses.
 func (n *Node) Deployment() *config.Deployment { return n.latest.Load() }
 
 func (n *Node) member(id uint64) config.Replica { return n.cell.Replicas[id-1] }

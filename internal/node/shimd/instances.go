@@ -13,8 +13,9 @@ import (
 
 // A duty is what one version of the configuration asks of a shim.
 type duty struct {
-	instances []*instance
-	cells     []config.Cell
+	deployment *config.Deployment
+	instances  []*instance
+	cells      []config.Cell
 }
 
 // An instance is one version of its table. A change to that makes another.
@@ -26,6 +27,7 @@ type instance struct {
 }
 
 func readDuty(deployment *config.Deployment, systemName, name string, apis connector.APIs) (d duty, err error) {
+	d.deployment = deployment
 	systems := slices.DeleteFunc(deployment.Fronted(name), func(system *config.System) bool { return system.Name != systemName })
 	for _, system := range systems {
 		timing := deployment.TimingOf(system)
@@ -71,7 +73,7 @@ func (n *node) follow(apis connector.APIs) {
 
 // takeUp leaves alone the instances that are as they were.
 func (n *node) takeUp(d duty) {
-	n.addCells(d.cells)
+	n.takeUpCells(d)
 	listed := map[uint64]bool{}
 	for _, in := range d.instances {
 		if was := n.instances[in.ID]; was == nil || was.dropped || !was.isLike(in) {

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"time"
 
@@ -35,7 +36,8 @@ type node struct {
 
 	loop        *loop.Loop
 	core        *shim.Shim
-	cells       []config.Cell
+	cells       []config.Cell // in the core's order
+	dialer      *transport.Dialer
 	links       transport.Links
 	briefing    transport.Briefing
 	connections map[uint64]connector.Connection
@@ -94,9 +96,7 @@ func Run(ctx context.Context, deployment *config.Deployment, name string) error 
 	n.loop.Stalls.QuietGap = deployment.Timing.QuietGap()
 	defer identity.Remember(filepath.Join(member.Data, "revoked.json"))()
 	go identity.Watch(running)
-	for _, cell := range first.cells {
-		n.dial(cell)
-	}
+	n.cells, n.dialer = slices.Clone(first.cells), transport.NewDialer(running, identity)
 	n.takeUp(first)
 	go n.follow(apis)
 	n.serveMonitor(member, identity)

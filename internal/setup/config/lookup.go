@@ -20,6 +20,14 @@ func (d *Deployment) Replica(name string) (cell *Cell, id uint64, err error) {
 	return nil, 0, d.missing("replica", name)
 }
 
+// Latest returns a replica of an earlier version of the file as this one has it, or unchanged if this one lacks it.
+func (d *Deployment) Latest(was Replica) Replica {
+	if cell, id, err := d.Replica(was.Name); err == nil {
+		return cell.Replicas[id-1]
+	}
+	return was
+}
+
 // Shim returns the named shim and the first instance that it stands in front of.
 func (d *Deployment) Shim(name string) (*System, *Shim, error) {
 	for i := range d.Systems {

@@ -97,9 +97,11 @@ func (v *validator) address(setting, address string) {
 func (v *validator) hostPort(setting, address string) {
 	host, portText, splitErr := net.SplitHostPort(address)
 	port, portErr := strconv.ParseUint(portText, 10, 16)
-	hostOK := hostPattern.MatchString(host) || net.ParseIP(host) != nil
-	v.require(splitErr == nil && portErr == nil && port > 0 && hostOK, "%s: %q is not HOST:PORT", setting, address)
+	v.require(splitErr == nil && portErr == nil && port > 0 && IsHost(host), "%s: %q is not HOST:PORT", setting, address)
 }
+
+// IsHost reports whether the text is a machine's name or IP address.
+func IsHost(text string) bool { return hostPattern.MatchString(text) || net.ParseIP(text) != nil }
 
 func (v *validator) between(setting string, d Duration, least, most time.Duration) {
 	v.require(least <= d.Duration && d.Duration <= most, "%s: %v is not between %v and %v", setting, d, least, most)

@@ -1,6 +1,7 @@
 package keys
 
 import (
+	"crypto/tls"
 	"crypto/x509"
 	"errors"
 	"fmt"
@@ -32,6 +33,11 @@ func serialFor(generation uint64) *big.Int {
 
 func generationOf(certificate *x509.Certificate) uint64 {
 	return new(big.Int).Rsh(certificate.SerialNumber, randomSerialBits).Uint64()
+}
+
+// PeerGeneration returns that of the key at the other end of a connection, which must have proved one.
+func PeerGeneration(state tls.ConnectionState) uint64 {
+	return generationOf(state.VerifiedChains[0][0])
 }
 
 func statementOf(r *wire.Revocation) []byte {

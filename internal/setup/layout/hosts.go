@@ -102,8 +102,23 @@ func (h Host) reach(address string) string {
 	if address == "" {
 		return ""
 	}
-	_, port, _ := net.SplitHostPort(address) // It was planned on loopback.
+	_, port, _ := net.SplitHostPort(address) // validated with the deployment
 	return net.JoinHostPort(cmp.Or(h.Address, h.Name), port)
+}
+
+func (h Host) seatReplica(replica *config.Replica) {
+	replica.Host, replica.API, replica.Peer = h.Name, h.reach(replica.API), h.reach(replica.Peer)
+	for key, address := range replica.Ports {
+		replica.Ports[key] = h.reach(address)
+	}
+}
+
+func (h Host) seatShim(shim *config.Shim) { shim.Host, shim.Monitor = h.Name, h.reach(shim.Monitor) }
+
+func (h Host) seatStandin(system *config.System) {
+	system.Standin.Host, system.Address = h.Name, h.reach(system.Address)
+	// A stand-in does nothing real, so it has TLS only if that was asked for.
+	system.Insecure = system.TLS == nil && !system.OnLoopback()
 }
 
 // A roster counts the nodes that each host has been given.
@@ -149,12 +164,8 @@ func (r roster) seatCell(cell *config.Cell, hosts []Host) error {
 			return fmt.Errorf("cell %s: its replicas have hosts only in the zones %v, so losing one zone would lose a majority: it needs three",
 				cell.Name, slices.Sorted(maps.Keys(zones)))
 		}
-		replica := &cell.Replicas[i]
-		replica.Host, replica.Zone, seated = host.Name, host.Zone, append(seated, host)
-		replica.API, replica.Peer = host.reach(replica.API), host.reach(replica.Peer)
-		for key, address := range replica.Ports {
-			replica.Ports[key] = host.reach(address)
-		}
+		host.seatReplica(&cell.Replicas[i])
+		cell.Replicas[i].Zone, seated = host.Zone, append(seated, host)
 	}
 	return nil
 }
@@ -174,8 +185,8 @@ func (r roster) seatSystem(system *config.System, hosts []Host, hostOf map[strin
 		if !found {
 			return fmt.Errorf("%s: no host runs shims, or none in a zone apart from the shim that this one stands by for", system.Shims[i].Name)
 		}
-		shim := &system.Shims[i]
-		shim.Host, shim.Monitor, seated = host.Name, host.reach(shim.Monitor), append(seated, host)
+		host.seatShim(&system.Shims[i])
+		seated = append(seated, host)
 	}
 	if system.Standin == nil {
 		return nil
@@ -184,8 +195,6 @@ func (r roster) seatSystem(system *config.System, hosts []Host, hostOf map[strin
 	if !found {
 		return fmt.Errorf("%s: no host runs stand-ins, and the system is not given as outside", system.Standin.Name)
 	}
-	system.Standin.Host, system.Address = host.Name, host.reach(system.Address)
-	// A stand-in does nothing real, so it has TLS only if that was asked for.
-	system.Insecure = system.TLS == nil && !system.OnLoopback()
+	host.seatStandin(system)
 	return nil
 }
