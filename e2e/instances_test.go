@@ -190,3 +190,37 @@ func stderrOf(err error) string {
 	}
 	return ""
 }
+
+func TestOnlyTheSameCabinetAtANewAddressSettlesItsDoubts(t *testing.T) {
+	c := startCell(t, eastAndWest, func(d *config.Deployment) {
+		d.Systems[4].Settle, d.Systems[5].Settle, d.Timing.Call.Duration = true, true, 2*time.Second
+	})
+	east, west := &c.deployment.Systems[4], &c.deployment.Systems[5]
+	own := east.Address
+	reach := func(address, withheld string) {
+		east.Address = startEditor(t, address, func(line []byte) []byte {
+			if strings.Contains(string(line), withheld) {
+				return nil
+			}
+			return line
+		})
+		must(t, c.deployment.Save())
+	}
+	reach(own, ":lost:")
+	must(t, c.Stop("shim-cabinet"))
+	c.restart("shim-cabinet")
+	c.caller.place("a1", newOrder("first", "ann", "d0001", 1))
+	order := newOrder("lost", "bob", "d0001", 1)
+	c.caller.put("a1", order)
+
+	reach(west.Address, "nothing")
+	eventually(t, func() error {
+		if doubts := c.mustRun("doubts", "--system", "cabinet", "--json"); !strings.Contains(doubts, `"address_changed"`) {
+			return fmt.Errorf("the doubts are %s", doubts)
+		}
+		return nil
+	})
+	reach(own, "nothing")
+	c.caller.place("a1", order)
+	c.auditAllAcknowledged()
+}

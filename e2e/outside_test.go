@@ -32,6 +32,11 @@ func padReplies(text []byte, orderID string) (padded []byte) {
 
 // startPadder stands between a shim and its system, and pads one order's replies.
 func startPadder(t *testing.T, system, orderID string) (address string) {
+	return startEditor(t, system, func(line []byte) []byte { return padReplies(line, orderID) })
+}
+
+// startEditor stands between a shim and its system, and edits each line of the replies.
+func startEditor(t *testing.T, system string, edit func(line []byte) []byte) (address string) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
 	t.Cleanup(func() { listener.Close() })
@@ -45,7 +50,7 @@ func startPadder(t *testing.T, system, orderID string) (address string) {
 		for lines := bufio.NewReader(outside); err == nil; {
 			var line []byte
 			if line, err = lines.ReadBytes('\n'); err == nil {
-				_, err = shim.Write(padReplies(line, orderID))
+				_, err = shim.Write(edit(line))
 			}
 		}
 	}

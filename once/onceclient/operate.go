@@ -27,6 +27,8 @@ type Doubt struct {
 	Reply json.RawMessage `json:"reply,omitempty"`
 	// NeedsNobody says that the call changes nothing, and that its task fails if no reply comes.
 	NeedsNobody bool `json:"needs_nobody,omitempty"`
+	// AddressChanged says that the call went to another address than its system has now, and that settle can't clear it.
+	AddressChanged bool `json:"address_changed,omitempty"`
 	// IfVoid says what follows if the call is now resolved as never performed. With "sent_again"
 	// it is. With "fails" nothing is sent, and the task fails. With "earlier_stands" nothing
 	// is sent, because an incident proves that an earlier attempt was performed.

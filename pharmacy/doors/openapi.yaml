@@ -954,6 +954,7 @@ components:
           type: object
           description: What the system said, perhaps without its long members. It proves that the call was performed, and a resolution must agree with it.
         needs_nobody: {type: boolean, description: "The call changes nothing, and its order fails if no reply comes."}
+        address_changed: {type: boolean, description: "The call went to another address than its system has now, and settle can't clear it."}
         if_void:
           type: string
           enum: [sent_again, fails, earlier_stands]

@@ -92,5 +92,5 @@ func (c *call) mayAskAgain() bool {
 // beyondHope reports whether the call's reply was bad or missing, and no better one is expected.
 func (c *call) beyondHope() bool {
 	b := c.Binding
-	return b.BadReplies > 1 || b.BadReplies == 1 && !c.instance.Settle || c.hasNoWayLeft()
+	return b.BadReplies > 1 || b.BadReplies == 1 && !c.canBeSettled() || c.hasNoWayLeft()
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"larchfield.example/unidose/internal/core/engine/breaker"
+	"larchfield.example/unidose/internal/core/engine/outbound"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/core/wire/batch"
 )
@@ -24,7 +25,11 @@ func (e *Engine) trySettle(call *call) {
 // askIfDue is for a call in doubt, and has no regard for its lane.
 func (e *Engine) askIfDue(call *call, inBatch bool) {
 	in, binding := call.instance, call.Binding
-	if binding.Stopped || !in.Settle || !call.mayBeAskedAbout() {
+	if binding.Stopped || !call.canBeSettled() || !call.mayBeAskedAbout() {
+		return
+	}
+	if call.memory() == outbound.Unproven {
+		e.quiz(call)
 		return
 	}
 	early := call.mayAskEarly()

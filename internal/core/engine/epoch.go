@@ -32,15 +32,19 @@ func (e *Engine) openEpoch(open *wire.OpenEpoch) {
 		return
 	}
 	e.shut(in, true)
+	moved := in.Whereabouts != nil && in.Whereabouts.Address != open.Address
 	in.Begin(open)
 	e.announceEpoch(in)
-	if open.Restarted {
+	if open.Restarted || moved {
 		e.noteLostCalls(in)
 	}
 	// No task need be woken in case the system has become ordered. Those behind a call that is out wait for its end.
+	var epochs []uint64
 	for _, call := range e.callsOut(in) {
+		epochs = append(epochs, call.Epoch)
 		e.trySettle(call)
 	}
+	in.KeepFormer(epochs)
 }
 
 func (e *Engine) closeEpoch(close *wire.CloseEpoch) {

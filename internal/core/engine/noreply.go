@@ -50,7 +50,7 @@ func (c *call) isGivenUp() bool {
 
 // hasNoWayLeft reports whether the exchange is over, and nothing can bring its reply.
 func (c *call) hasNoWayLeft() bool {
-	return c.Binding.NoReply && !c.instance.Settle && !c.mayRedeliver()
+	return c.Binding.NoReply && !c.canBeSettled() && !c.mayRedeliver()
 }
 
 func (c *call) isRepeatable() bool { return c.spec.Harmless && c.instance.Abilities.GetRepeatable() }

@@ -73,7 +73,11 @@ func (t *Task) stake(by *call) {
 // noteLostCalls follows the news that a system has ended its connections, or has answered a far later
 // call than any of this cell's. Unless it can settle, a call that it had is lost.
 func (e *Engine) noteLostCalls(in *instance) {
-	if call := e.probeCall(in); call != nil && call.outOrAhead() != nil && !in.Settle {
+	probe := e.probeCall(in)
+	if probe == nil {
+		return
+	}
+	if out := probe.outOrAhead(); out != nil && !out.canBeSettled() {
 		in.breaker.LoseProbe()
 	}
 }

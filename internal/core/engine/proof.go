@@ -246,7 +246,7 @@ func (e *Engine) weighEvidence(evidence *wire.Evidence) (request []byte) {
 	case !made:
 		return e.weighUnrecorded(evidence)
 	case len(evidence.Replies) == 0:
-		if evidence.Instance == a.call().Instance { // That another never performed it is no news.
+		if evidence.Instance == a.call().Instance && !e.wasQuizzed(evidence) { // That another never performed it is no news.
 			e.weigh(a, nil, informant{person: evidence.By})
 		}
 	default:
@@ -272,7 +272,7 @@ func (e *Engine) weighPerformances(a attempt, evidence *wire.Evidence) {
 	if a.spec.Harmless {
 		return
 	}
-	if evidence.Void {
+	if evidence.Void && !e.wasQuizzed(evidence) {
 		// Even if the cell never heard the void, and so has the right reply, the system broke its word.
 		broken := a.incident(VoidedButPerformed, evidence.Replies[own], from)
 		broken.Believed, broken.Taken = nil, true

@@ -112,6 +112,8 @@ type Doubt struct {
 	Reply []byte
 	// NeedsNobody says that the call changes nothing, and that its task can still fail.
 	NeedsNobody bool
+	// AddressChanged says that the call went to another address than its system has now, and that settle can't clear it.
+	AddressChanged bool
 	// IfVoid says what would follow if the call were resolved as void now.
 	IfVoid string
 	// DeadlineMS, unless zero, is when SentAgain turns into TaskFails.
@@ -135,7 +137,7 @@ func (e *Engine) Doubts() []Doubt {
 			doubt := Doubt{Call: call.attemptID(), System: call.spec.system.name, Instance: call.Instance, Lane: task.plan.Lanes[i], Record: wire.Marshal(&task.Task)}
 			doubt.Reply, doubt.NeedsNobody = ProofOf(call.Binding), call.spec.Harmless && task.canFail()
 			doubt.IfVoid, doubt.DeadlineMS = call.ifVoid()
-			doubt.Redeliveries = call.redeliveries()
+			doubt.Redeliveries, doubt.AddressChanged = call.redeliveries(), call.instance.Settle && !call.canBeSettled()
 			for c, n := call.claim.behind, 0; c != nil && n < maxBehind; c, n = c.behind, n+1 {
 				if c.task.Tenant == task.Tenant {
 					doubt.Behind = append(doubt.Behind, c.task.Id)

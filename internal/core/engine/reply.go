@@ -14,6 +14,7 @@ func (e *Engine) reply(reply *wire.Reply) Refusal {
 	}
 	call := e.boundCall(reply.Call)
 	if call == nil {
+		e.gradeQuiz(reply)
 		return e.lateReply(reply)
 	}
 	if wentTo(&call.Call, reply.Instance) {
@@ -45,6 +46,7 @@ func (e *Engine) replyTo(call *call, reply *wire.Reply) Refusal {
 		call.timeReply()
 		call.timeTurn()
 		call.weighHeard(reply)
+		call.keepForQuiz()
 		e.conclude(call, reply.Body)
 	default:
 		call.takeBadReply(&wire.BadReply{Performed: true, Abridged: reply.Body, Shim: reply.Shim})

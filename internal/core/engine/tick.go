@@ -113,7 +113,7 @@ func (e *Engine) overdue(task *Task, nowMS int64, blocked blockedLanes) Outcome 
 	for i := range task.calls {
 		// Only a harmless call can be in doubt here. Its task fails, since to settle such a call
 		// is not worth a person's time.
-		if call := &task.calls[i]; call.inDoubt() && (late || call.beyondHope() || !call.instance.Settle && e.holdsOthersTooLong(call)) {
+		if call := &task.calls[i]; call.inDoubt() && (late || call.beyondHope() || !call.canBeSettled() && e.holdsOthersTooLong(call)) {
 			return call.instance.unavailable()
 		}
 	}

@@ -60,7 +60,7 @@ func (s *Shim) Connected(number uint64) {
 	}
 	in.endDial()
 	o := &in.outside
-	o.current = &connection{number: number, instance: in, unanswered: owedCalls{spread: s.random.Uint64() | 1}}
+	o.current = &connection{number: number, instance: in, address: in.Address, unanswered: owedCalls{spread: s.random.Uint64() | 1}}
 	o.connections, s.sockets.open[number] = append(o.connections, o.current), o.current
 	s.sockets.current++
 	in.stir()

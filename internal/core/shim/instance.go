@@ -11,6 +11,8 @@ import (
 type Instance struct {
 	// ID is what wire.InstanceID gives.
 	ID uint64
+	// Address is a hash of where it is reached.
+	Address uint64
 	// Cells, unless empty, are the only ones that may call it.
 	Cells           []string
 	Ordered, Settle bool

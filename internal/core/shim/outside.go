@@ -40,6 +40,8 @@ type connection struct {
 	number     uint64
 	instance   *instance
 	unanswered owedCalls
+	// address is the one that its instance had when it was made.
+	address uint64
 	// awaited has the calls that were both made and settled here, and have had one answer, with when
 	// that came. The other may still come: a system can call a slow call void, and then perform it.
 	awaited times
@@ -128,14 +130,14 @@ func (s *Shim) FromOutside(number uint64, reply *wire.Reply) (expected bool) {
 		conn.keepUntil = s.now + 2*in.Call
 	}
 	in.wake()
-	call.stream.reportAnswer(call, reply)
+	call.stream.reportAnswer(call, reply, conn.address)
 	conn.unanswered.remove(call, &s.spareCalls)
 	return true
 }
 
 // report tells the cell of a reply under its call's whole id.
 func (st *stream) report(reply *wire.Reply) {
-	named := &wire.Reply{Call: reply.Call, Body: reply.Body, Unasked: reply.Unasked, Instance: st.instance.ID}
+	named := &wire.Reply{Call: reply.Call, Body: reply.Body, Unasked: reply.Unasked, Address: reply.Address, Instance: st.instance.ID}
 	st.cell.outbox.add(&wire.Command{Kind: &wire.Command_Reply{Reply: named}})
 }
 

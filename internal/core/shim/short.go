@@ -16,12 +16,12 @@ import (
 // nearly sure to be placed, so that the rest cost no second trip through the log.
 
 // reportAnswer uses the short form if the call was answered in time, at first asking, in the epoch that is still held.
-func (st *stream) reportAnswer(call *sentCall, reply *wire.Reply) {
+func (st *stream) reportAnswer(call *sentCall, reply *wire.Reply, address uint64) {
 	in, e := st.instance, st.epoch
 	held := e != nil && call.made() && call.ticket.secret == e.secret
 	plain := !call.askedAbout() && !call.repliedBadly && in.shim.now-call.sentAt <= in.Call
 	if !held || !plain {
-		st.report(reply)
+		st.report(&wire.Reply{Call: reply.Call, Body: reply.Body, Address: address})
 		return
 	}
 	number := call.ticket.number

@@ -115,7 +115,7 @@ func (st *stream) openEpoch() {
 	c.epochs, c.changed = c.epochs+1, append(c.changed, st)
 	c.outbox.add(&wire.Command{Kind: &wire.Command_OpenEpoch{OpenEpoch: &wire.OpenEpoch{
 		System: s.System, Instance: in.ID, Number: e.number, Nonce: e.nonce, Secret: secret, Shim: s.Name,
-		Ordered: in.Ordered, Settle: in.Settle, Abilities: in.Abilities,
+		Ordered: in.Ordered, Settle: in.Settle, Abilities: in.Abilities, Address: e.connection.address,
 		Window: e.told.window, SureWindow: in.sureWindow(), Restarted: st.opened == st.afterRestart,
 	}}})
 }

@@ -1629,7 +1629,9 @@ type Reply struct {
 	// The name in the certificate of the shim that reported it. The engine takes it from the Section.
 	Shim string `protobuf:"bytes,8,opt,name=shim,proto3" json:"shim,omitempty"`
 	// The instance that said it. Its word on another's call is ignored.
-	Instance      uint64 `protobuf:"varint,9,opt,name=instance,proto3" json:"instance,omitempty"`
+	Instance uint64 `protobuf:"varint,9,opt,name=instance,proto3" json:"instance,omitempty"`
+	// Unless zero, it was owed by a connection to this address. See OpenEpoch.
+	Address       uint64 `protobuf:"fixed64,570,opt,name=address,proto3" json:"address,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1702,6 +1704,13 @@ func (x *Reply) GetShim() string {
 func (x *Reply) GetInstance() uint64 {
 	if x != nil {
 		return x.Instance
+	}
+	return 0
+}
+
+func (x *Reply) GetAddress() uint64 {
+	if x != nil {
+		return x.Address
 	}
 	return 0
 }
@@ -1814,8 +1823,10 @@ type OpenEpoch struct {
 	Window     uint32 `protobuf:"varint,130,opt,name=window,proto3" json:"window,omitempty"`
 	SureWindow uint32 `protobuf:"varint,131,opt,name=sure_window,json=sureWindow,proto3" json:"sure_window,omitempty"`
 	// See wire.NonceOf. The engine checks it, here and in the next three messages.
-	Secret        uint64     `protobuf:"fixed64,60,opt,name=secret,proto3" json:"secret,omitempty"`
-	Abilities     *Abilities `protobuf:"bytes,520,opt,name=abilities,proto3" json:"abilities,omitempty"`
+	Secret    uint64     `protobuf:"fixed64,60,opt,name=secret,proto3" json:"secret,omitempty"`
+	Abilities *Abilities `protobuf:"bytes,520,opt,name=abilities,proto3" json:"abilities,omitempty"`
+	// A hash of the address at which the shim reaches the instance.
+	Address       uint64 `protobuf:"fixed64,570,opt,name=address,proto3" json:"address,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1932,6 +1943,13 @@ func (x *OpenEpoch) GetAbilities() *Abilities {
 		return x.Abilities
 	}
 	return nil
+}
+
+func (x *OpenEpoch) GetAddress() uint64 {
+	if x != nil {
+		return x.Address
+	}
+	return 0
 }
 
 // Abilities are the ways, beside settle, in which a call with no reply may be followed up.
@@ -2569,7 +2587,7 @@ const file_log_proto_rawDesc = "" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x0e\n" +
 	"\x02by\x18\x03 \x01(\tR\x02by\x12\x12\n" +
 	"\x04door\x18\x04 \x01(\tR\x04door\x12\x10\n" +
-	"\x03why\x18\x05 \x01(\tR\x03why\"\x98\x01\n" +
+	"\x03why\x18\x05 \x01(\tR\x03why\"\xb3\x01\n" +
 	"\x05Reply\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\tR\x04call\x12\x12\n" +
 	"\x04body\x18\x02 \x01(\fR\x04body\x12\x18\n" +
@@ -2577,14 +2595,15 @@ const file_log_proto_rawDesc = "" +
 	"\n" +
 	"relayed_by\x18\x14 \x01(\tR\trelayedBy\x12\x12\n" +
 	"\x04shim\x18\b \x01(\tR\x04shim\x12\x1a\n" +
-	"\binstance\x18\t \x01(\x04R\binstance\"\xb2\x01\n" +
+	"\binstance\x18\t \x01(\x04R\binstance\x12\x19\n" +
+	"\aaddress\x18\xba\x04 \x01(\x06R\aaddress\"\xb2\x01\n" +
 	"\bBadReply\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\tR\x04call\x12\x1c\n" +
 	"\tperformed\x18\x02 \x01(\bR\tperformed\x12\x18\n" +
 	"\aendless\x18\x03 \x01(\bR\aendless\x12\x1a\n" +
 	"\babridged\x18\x04 \x01(\fR\babridged\x12\x12\n" +
 	"\x04shim\x18< \x01(\tR\x04shim\x12\x1a\n" +
-	"\binstance\x18\t \x01(\x04R\binstanceJ\x06\b\x88\x04\x10\x89\x04J\x06\b\x89\x04\x10\x8a\x04\"\xd7\x02\n" +
+	"\binstance\x18\t \x01(\x04R\binstanceJ\x06\b\x88\x04\x10\x89\x04J\x06\b\x89\x04\x10\x8a\x04\"\xf2\x02\n" +
 	"\tOpenEpoch\x12\x16\n" +
 	"\x06system\x18\x01 \x01(\tR\x06system\x12\x1a\n" +
 	"\binstance\x18\t \x01(\x04R\binstance\x12\x16\n" +
@@ -2598,7 +2617,8 @@ const file_log_proto_rawDesc = "" +
 	"\vsure_window\x18\x83\x01 \x01(\rR\n" +
 	"sureWindow\x12\x16\n" +
 	"\x06secret\x18< \x01(\x06R\x06secret\x121\n" +
-	"\tabilities\x18\x88\x04 \x01(\v2\x12.unidose.AbilitiesR\tabilities\"\x7f\n" +
+	"\tabilities\x18\x88\x04 \x01(\v2\x12.unidose.AbilitiesR\tabilities\x12\x19\n" +
+	"\aaddress\x18\xba\x04 \x01(\x06R\aaddress\"\x7f\n" +
 	"\tAbilities\x12\x1e\n" +
 	"\n" +
 	"repeatable\x18\x01 \x01(\bR\n" +

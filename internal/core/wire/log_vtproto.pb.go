@@ -1246,6 +1246,9 @@ func (this *Reply) EqualVT(that *Reply) bool {
 	if this.RelayedBy != that.RelayedBy {
 		return false
 	}
+	if this.Address != that.Address {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1330,6 +1333,9 @@ func (this *OpenEpoch) EqualVT(that *OpenEpoch) bool {
 		return false
 	}
 	if !this.Abilities.EqualVT(that.Abilities) {
+		return false
+	}
+	if this.Address != that.Address {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3238,6 +3244,14 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Address != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Address))
+		i--
+		dAtA[i] = 0x23
+		i--
+		dAtA[i] = 0xd1
+	}
 	if len(m.RelayedBy) > 0 {
 		i -= len(m.RelayedBy)
 		copy(dAtA[i:], m.RelayedBy)
@@ -3396,6 +3410,14 @@ func (m *OpenEpoch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Address != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Address))
+		i--
+		dAtA[i] = 0x23
+		i--
+		dAtA[i] = 0xd1
 	}
 	if m.Abilities != nil {
 		size, err := m.Abilities.MarshalToSizedBufferVT(dAtA[:i])
@@ -4736,6 +4758,9 @@ func (m *Reply) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Address != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4815,6 +4840,9 @@ func (m *OpenEpoch) SizeVT() (n int) {
 	if m.Abilities != nil {
 		l = m.Abilities.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Address != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8664,6 +8692,16 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 			}
 			m.RelayedBy = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 570:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Address", wireType)
+			}
+			m.Address = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Address = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9179,6 +9217,16 @@ func (m *OpenEpoch) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 570:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Address", wireType)
+			}
+			m.Address = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Address = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13997,6 +14045,16 @@ func (m *Reply) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.RelayedBy = stringValue
 			iNdEx = postIndex
+		case 570:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Address", wireType)
+			}
+			m.Address = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Address = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14525,6 +14583,16 @@ func (m *OpenEpoch) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 570:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Address", wireType)
+			}
+			m.Address = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Address = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

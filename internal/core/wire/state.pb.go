@@ -72,7 +72,7 @@ func (x Wait_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Wait_Cause.Descriptor instead.
 func (Wait_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{11, 0}
+	return file_state_proto_rawDescGZIP(), []int{13, 0}
 }
 
 type Call_Stage int32
@@ -128,7 +128,7 @@ func (x Call_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Call_Stage.Descriptor instead.
 func (Call_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{15, 0}
+	return file_state_proto_rawDescGZIP(), []int{17, 0}
 }
 
 // Checkpoint is a replica's memory after one entry. Every replica takes its
@@ -978,7 +978,8 @@ type Epoch struct {
 	System   string        `protobuf:"bytes,10,opt,name=system,proto3" json:"system,omitempty"`
 	Instance string        `protobuf:"bytes,12,opt,name=instance,proto3" json:"instance,omitempty"`
 	// The cell's time when it was last called.
-	CalledMs      int64 `protobuf:"varint,13,opt,name=called_ms,json=calledMs,proto3" json:"called_ms,omitempty"`
+	CalledMs      int64        `protobuf:"varint,13,opt,name=called_ms,json=calledMs,proto3" json:"called_ms,omitempty"`
+	Whereabouts   *Whereabouts `protobuf:"bytes,570,opt,name=whereabouts,proto3" json:"whereabouts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1118,6 +1119,180 @@ func (x *Epoch) GetCalledMs() int64 {
 	return 0
 }
 
+func (x *Epoch) GetWhereabouts() *Whereabouts {
+	if x != nil {
+		return x.Whereabouts
+	}
+	return nil
+}
+
+// Whereabouts has the addresses that an instance's calls went to. See engine/outbound/address.go.
+type Whereabouts struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// That of the latest epoch.
+	Address uint64 `protobuf:"fixed64,1,opt,name=address,proto3" json:"address,omitempty"`
+	// The id of a call that was answered there, and the count of ticks then.
+	Answered     []byte `protobuf:"bytes,2,opt,name=answered,proto3" json:"answered,omitempty"`
+	AnsweredTick uint64 `protobuf:"varint,3,opt,name=answered_tick,json=answeredTick,proto3" json:"answered_tick,omitempty"`
+	// Those that may have calls out, the oldest first.
+	Former []*FormerAddress `protobuf:"bytes,4,rep,name=former,proto3" json:"former,omitempty"`
+	// The calls of the latest quizzes.
+	Quizzed       []string `protobuf:"bytes,5,rep,name=quizzed,proto3" json:"quizzed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Whereabouts) Reset() {
+	*x = Whereabouts{}
+	mi := &file_state_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Whereabouts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Whereabouts) ProtoMessage() {}
+
+func (x *Whereabouts) ProtoReflect() protoreflect.Message {
+	mi := &file_state_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Whereabouts.ProtoReflect.Descriptor instead.
+func (*Whereabouts) Descriptor() ([]byte, []int) {
+	return file_state_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Whereabouts) GetAddress() uint64 {
+	if x != nil {
+		return x.Address
+	}
+	return 0
+}
+
+func (x *Whereabouts) GetAnswered() []byte {
+	if x != nil {
+		return x.Answered
+	}
+	return nil
+}
+
+func (x *Whereabouts) GetAnsweredTick() uint64 {
+	if x != nil {
+		return x.AnsweredTick
+	}
+	return 0
+}
+
+func (x *Whereabouts) GetFormer() []*FormerAddress {
+	if x != nil {
+		return x.Former
+	}
+	return nil
+}
+
+func (x *Whereabouts) GetQuizzed() []string {
+	if x != nil {
+		return x.Quizzed
+	}
+	return nil
+}
+
+type FormerAddress struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It becomes that of whichever passes the quiz.
+	Address   uint64 `protobuf:"fixed64,1,opt,name=address,proto3" json:"address,omitempty"`
+	LastEpoch uint64 `protobuf:"varint,2,opt,name=last_epoch,json=lastEpoch,proto3" json:"last_epoch,omitempty"`
+	// The id of a call that was answered there, if any was.
+	Quiz          string `protobuf:"bytes,3,opt,name=quiz,proto3" json:"quiz,omitempty"`
+	AskedEpoch    uint64 `protobuf:"varint,4,opt,name=asked_epoch,json=askedEpoch,proto3" json:"asked_epoch,omitempty"`
+	AskedTick     uint64 `protobuf:"varint,5,opt,name=asked_tick,json=askedTick,proto3" json:"asked_tick,omitempty"`
+	FailedEpoch   uint64 `protobuf:"varint,6,opt,name=failed_epoch,json=failedEpoch,proto3" json:"failed_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FormerAddress) Reset() {
+	*x = FormerAddress{}
+	mi := &file_state_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FormerAddress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FormerAddress) ProtoMessage() {}
+
+func (x *FormerAddress) ProtoReflect() protoreflect.Message {
+	mi := &file_state_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FormerAddress.ProtoReflect.Descriptor instead.
+func (*FormerAddress) Descriptor() ([]byte, []int) {
+	return file_state_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *FormerAddress) GetAddress() uint64 {
+	if x != nil {
+		return x.Address
+	}
+	return 0
+}
+
+func (x *FormerAddress) GetLastEpoch() uint64 {
+	if x != nil {
+		return x.LastEpoch
+	}
+	return 0
+}
+
+func (x *FormerAddress) GetQuiz() string {
+	if x != nil {
+		return x.Quiz
+	}
+	return ""
+}
+
+func (x *FormerAddress) GetAskedEpoch() uint64 {
+	if x != nil {
+		return x.AskedEpoch
+	}
+	return 0
+}
+
+func (x *FormerAddress) GetAskedTick() uint64 {
+	if x != nil {
+		return x.AskedTick
+	}
+	return 0
+}
+
+func (x *FormerAddress) GetFailedEpoch() uint64 {
+	if x != nil {
+		return x.FailedEpoch
+	}
+	return 0
+}
+
 // SystemHealth is what a cell knows of whether an outside system is answering.
 type SystemHealth struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1176,7 +1351,7 @@ type SystemHealth struct {
 
 func (x *SystemHealth) Reset() {
 	*x = SystemHealth{}
-	mi := &file_state_proto_msgTypes[7]
+	mi := &file_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1188,7 +1363,7 @@ func (x *SystemHealth) String() string {
 func (*SystemHealth) ProtoMessage() {}
 
 func (x *SystemHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[7]
+	mi := &file_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1201,7 +1376,7 @@ func (x *SystemHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SystemHealth.ProtoReflect.Descriptor instead.
 func (*SystemHealth) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{7}
+	return file_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SystemHealth) GetUnheard() uint64 {
@@ -1480,7 +1655,7 @@ type Task struct {
 
 func (x *Task) Reset() {
 	*x = Task{}
-	mi := &file_state_proto_msgTypes[8]
+	mi := &file_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1492,7 +1667,7 @@ func (x *Task) String() string {
 func (*Task) ProtoMessage() {}
 
 func (x *Task) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[8]
+	mi := &file_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1505,7 +1680,7 @@ func (x *Task) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Task.ProtoReflect.Descriptor instead.
 func (*Task) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{8}
+	return file_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Task) GetCell() string {
@@ -1831,7 +2006,7 @@ type Overriding struct {
 
 func (x *Overriding) Reset() {
 	*x = Overriding{}
-	mi := &file_state_proto_msgTypes[9]
+	mi := &file_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1843,7 +2018,7 @@ func (x *Overriding) String() string {
 func (*Overriding) ProtoMessage() {}
 
 func (x *Overriding) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[9]
+	mi := &file_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1856,7 +2031,7 @@ func (x *Overriding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Overriding.ProtoReflect.Descriptor instead.
 func (*Overriding) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{9}
+	return file_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Overriding) GetSignature() *Signature {
@@ -1891,7 +2066,7 @@ type Sending struct {
 
 func (x *Sending) Reset() {
 	*x = Sending{}
-	mi := &file_state_proto_msgTypes[10]
+	mi := &file_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1903,7 +2078,7 @@ func (x *Sending) String() string {
 func (*Sending) ProtoMessage() {}
 
 func (x *Sending) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[10]
+	mi := &file_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1916,7 +2091,7 @@ func (x *Sending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sending.ProtoReflect.Descriptor instead.
 func (*Sending) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{10}
+	return file_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Sending) GetDoor() string {
@@ -1952,7 +2127,7 @@ type Wait struct {
 
 func (x *Wait) Reset() {
 	*x = Wait{}
-	mi := &file_state_proto_msgTypes[11]
+	mi := &file_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1964,7 +2139,7 @@ func (x *Wait) String() string {
 func (*Wait) ProtoMessage() {}
 
 func (x *Wait) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[11]
+	mi := &file_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1977,7 +2152,7 @@ func (x *Wait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wait.ProtoReflect.Descriptor instead.
 func (*Wait) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{11}
+	return file_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Wait) GetCall() string {
@@ -2032,7 +2207,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_state_proto_msgTypes[12]
+	mi := &file_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2044,7 +2219,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[12]
+	mi := &file_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2057,7 +2232,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{12}
+	return file_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *History) GetEntries() []*HistoryEntry {
@@ -2084,7 +2259,7 @@ type HistoryEntry struct {
 
 func (x *HistoryEntry) Reset() {
 	*x = HistoryEntry{}
-	mi := &file_state_proto_msgTypes[13]
+	mi := &file_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2096,7 +2271,7 @@ func (x *HistoryEntry) String() string {
 func (*HistoryEntry) ProtoMessage() {}
 
 func (x *HistoryEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[13]
+	mi := &file_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2109,7 +2284,7 @@ func (x *HistoryEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryEntry.ProtoReflect.Descriptor instead.
 func (*HistoryEntry) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{13}
+	return file_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *HistoryEntry) GetPosition() uint64 {
@@ -2188,7 +2363,7 @@ type Settled struct {
 
 func (x *Settled) Reset() {
 	*x = Settled{}
-	mi := &file_state_proto_msgTypes[14]
+	mi := &file_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2200,7 +2375,7 @@ func (x *Settled) String() string {
 func (*Settled) ProtoMessage() {}
 
 func (x *Settled) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[14]
+	mi := &file_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2213,7 +2388,7 @@ func (x *Settled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settled.ProtoReflect.Descriptor instead.
 func (*Settled) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{14}
+	return file_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Settled) GetCall() string {
@@ -2312,7 +2487,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_state_proto_msgTypes[15]
+	mi := &file_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2324,7 +2499,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[15]
+	mi := &file_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2337,7 +2512,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{15}
+	return file_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Call) GetStage() Call_Stage {
@@ -2538,7 +2713,7 @@ type Binding struct {
 
 func (x *Binding) Reset() {
 	*x = Binding{}
-	mi := &file_state_proto_msgTypes[16]
+	mi := &file_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2550,7 +2725,7 @@ func (x *Binding) String() string {
 func (*Binding) ProtoMessage() {}
 
 func (x *Binding) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[16]
+	mi := &file_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2563,7 +2738,7 @@ func (x *Binding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Binding.ProtoReflect.Descriptor instead.
 func (*Binding) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{16}
+	return file_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Binding) GetNonce() uint64 {
@@ -2743,7 +2918,7 @@ type FollowUp struct {
 
 func (x *FollowUp) Reset() {
 	*x = FollowUp{}
-	mi := &file_state_proto_msgTypes[17]
+	mi := &file_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2755,7 +2930,7 @@ func (x *FollowUp) String() string {
 func (*FollowUp) ProtoMessage() {}
 
 func (x *FollowUp) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[17]
+	mi := &file_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2768,7 +2943,7 @@ func (x *FollowUp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowUp.ProtoReflect.Descriptor instead.
 func (*FollowUp) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{17}
+	return file_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *FollowUp) GetRequest() []byte {
@@ -2834,7 +3009,7 @@ type LogHead struct {
 
 func (x *LogHead) Reset() {
 	*x = LogHead{}
-	mi := &file_state_proto_msgTypes[18]
+	mi := &file_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2846,7 +3021,7 @@ func (x *LogHead) String() string {
 func (*LogHead) ProtoMessage() {}
 
 func (x *LogHead) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[18]
+	mi := &file_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2859,7 +3034,7 @@ func (x *LogHead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogHead.ProtoReflect.Descriptor instead.
 func (*LogHead) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{18}
+	return file_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LogHead) GetTerm() uint64 {
@@ -2959,7 +3134,7 @@ type LogFrame struct {
 
 func (x *LogFrame) Reset() {
 	*x = LogFrame{}
-	mi := &file_state_proto_msgTypes[19]
+	mi := &file_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2971,7 +3146,7 @@ func (x *LogFrame) String() string {
 func (*LogFrame) ProtoMessage() {}
 
 func (x *LogFrame) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[19]
+	mi := &file_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2984,7 +3159,7 @@ func (x *LogFrame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogFrame.ProtoReflect.Descriptor instead.
 func (*LogFrame) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{19}
+	return file_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LogFrame) GetSerial() uint64 {
@@ -3021,7 +3196,7 @@ type Marker struct {
 
 func (x *Marker) Reset() {
 	*x = Marker{}
-	mi := &file_state_proto_msgTypes[20]
+	mi := &file_state_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3033,7 +3208,7 @@ func (x *Marker) String() string {
 func (*Marker) ProtoMessage() {}
 
 func (x *Marker) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[20]
+	mi := &file_state_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3046,7 +3221,7 @@ func (x *Marker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Marker.ProtoReflect.Descriptor instead.
 func (*Marker) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{20}
+	return file_state_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Marker) GetIncarnation() uint64 {
@@ -3081,7 +3256,7 @@ type Round struct {
 
 func (x *Round) Reset() {
 	*x = Round{}
-	mi := &file_state_proto_msgTypes[21]
+	mi := &file_state_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3093,7 +3268,7 @@ func (x *Round) String() string {
 func (*Round) ProtoMessage() {}
 
 func (x *Round) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[21]
+	mi := &file_state_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3106,7 +3281,7 @@ func (x *Round) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Round.ProtoReflect.Descriptor instead.
 func (*Round) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{21}
+	return file_state_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Round) GetChain() uint64 {
@@ -3134,7 +3309,7 @@ type LogFrame_Entry struct {
 
 func (x *LogFrame_Entry) Reset() {
 	*x = LogFrame_Entry{}
-	mi := &file_state_proto_msgTypes[22]
+	mi := &file_state_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3146,7 +3321,7 @@ func (x *LogFrame_Entry) String() string {
 func (*LogFrame_Entry) ProtoMessage() {}
 
 func (x *LogFrame_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[22]
+	mi := &file_state_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3159,7 +3334,7 @@ func (x *LogFrame_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogFrame_Entry.ProtoReflect.Descriptor instead.
 func (*LogFrame_Entry) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{19, 0}
+	return file_state_proto_rawDescGZIP(), []int{21, 0}
 }
 
 func (x *LogFrame_Entry) GetIndex() uint64 {
@@ -3275,7 +3450,7 @@ const file_state_proto_rawDesc = "" +
 	"\x06copied\x18\t \x01(\x04R\x06copied\x12\x17\n" +
 	"\aleft_ms\x18\n" +
 	" \x01(\x03R\x06leftMs\x12\x15\n" +
-	"\x05stubs\x18\xfe\x03 \x01(\fR\x05stubs\"\xb7\x03\n" +
+	"\x05stubs\x18\xfe\x03 \x01(\fR\x05stubs\"\xf0\x03\n" +
 	"\x05Epoch\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x12\n" +
@@ -3293,8 +3468,25 @@ const file_state_proto_rawDesc = "" +
 	"\x06system\x18\n" +
 	" \x01(\tR\x06system\x12\x1a\n" +
 	"\binstance\x18\f \x01(\tR\binstance\x12\x1b\n" +
-	"\tcalled_ms\x18\r \x01(\x03R\bcalledMsJ\x04\b\t\x10\n" +
-	"\"\xc9\x06\n" +
+	"\tcalled_ms\x18\r \x01(\x03R\bcalledMs\x127\n" +
+	"\vwhereabouts\x18\xba\x04 \x01(\v2\x14.unidose.WhereaboutsR\vwhereaboutsJ\x04\b\t\x10\n" +
+	"\"\xb2\x01\n" +
+	"\vWhereabouts\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\x06R\aaddress\x12\x1a\n" +
+	"\banswered\x18\x02 \x01(\fR\banswered\x12#\n" +
+	"\ranswered_tick\x18\x03 \x01(\x04R\fansweredTick\x12.\n" +
+	"\x06former\x18\x04 \x03(\v2\x16.unidose.FormerAddressR\x06former\x12\x18\n" +
+	"\aquizzed\x18\x05 \x03(\tR\aquizzed\"\xbf\x01\n" +
+	"\rFormerAddress\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\x06R\aaddress\x12\x1d\n" +
+	"\n" +
+	"last_epoch\x18\x02 \x01(\x04R\tlastEpoch\x12\x12\n" +
+	"\x04quiz\x18\x03 \x01(\tR\x04quiz\x12\x1f\n" +
+	"\vasked_epoch\x18\x04 \x01(\x04R\n" +
+	"askedEpoch\x12\x1d\n" +
+	"\n" +
+	"asked_tick\x18\x05 \x01(\x04R\taskedTick\x12!\n" +
+	"\ffailed_epoch\x18\x06 \x01(\x04R\vfailedEpoch\"\xc9\x06\n" +
 	"\fSystemHealth\x12\x18\n" +
 	"\aunheard\x18\x01 \x01(\x04R\aunheard\x12!\n" +
 	"\funheard_tick\x18\x02 \x01(\x04R\vunheardTick\x12\x16\n" +
@@ -3536,7 +3728,7 @@ func file_state_proto_rawDescGZIP() []byte {
 }
 
 var file_state_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_state_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_state_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_state_proto_goTypes = []any{
 	(Wait_Cause)(0),        // 0: unidose.Wait.Cause
 	(Call_Stage)(0),        // 1: unidose.Call.Stage
@@ -3547,83 +3739,87 @@ var file_state_proto_goTypes = []any{
 	(*Parking)(nil),        // 6: unidose.Parking
 	(*ParkedQueue)(nil),    // 7: unidose.ParkedQueue
 	(*Epoch)(nil),          // 8: unidose.Epoch
-	(*SystemHealth)(nil),   // 9: unidose.SystemHealth
-	(*Task)(nil),           // 10: unidose.Task
-	(*Overriding)(nil),     // 11: unidose.Overriding
-	(*Sending)(nil),        // 12: unidose.Sending
-	(*Wait)(nil),           // 13: unidose.Wait
-	(*History)(nil),        // 14: unidose.History
-	(*HistoryEntry)(nil),   // 15: unidose.HistoryEntry
-	(*Settled)(nil),        // 16: unidose.Settled
-	(*Call)(nil),           // 17: unidose.Call
-	(*Binding)(nil),        // 18: unidose.Binding
-	(*FollowUp)(nil),       // 19: unidose.FollowUp
-	(*LogHead)(nil),        // 20: unidose.LogHead
-	(*LogFrame)(nil),       // 21: unidose.LogFrame
-	(*Marker)(nil),         // 22: unidose.Marker
-	(*Round)(nil),          // 23: unidose.Round
-	(*LogFrame_Entry)(nil), // 24: unidose.LogFrame.Entry
-	(*Settings)(nil),       // 25: unidose.Settings
-	(*Timekeeping)(nil),    // 26: unidose.Timekeeping
-	(*Cohorts)(nil),        // 27: unidose.Cohorts
-	(*Eras)(nil),           // 28: unidose.Eras
-	(*Tenancy)(nil),        // 29: unidose.Tenancy
-	(*TrailState)(nil),     // 30: unidose.TrailState
-	(*Lineage)(nil),        // 31: unidose.Lineage
-	(*RollCall)(nil),       // 32: unidose.RollCall
-	(*Fence)(nil),          // 33: unidose.Fence
-	(*Replay)(nil),         // 34: unidose.Replay
-	(*Incident)(nil),       // 35: unidose.Incident
-	(*HoldCalls)(nil),      // 36: unidose.HoldCalls
-	(*Abilities)(nil),      // 37: unidose.Abilities
-	(*Resolve)(nil),        // 38: unidose.Resolve
-	(*Signature)(nil),      // 39: unidose.Signature
+	(*Whereabouts)(nil),    // 9: unidose.Whereabouts
+	(*FormerAddress)(nil),  // 10: unidose.FormerAddress
+	(*SystemHealth)(nil),   // 11: unidose.SystemHealth
+	(*Task)(nil),           // 12: unidose.Task
+	(*Overriding)(nil),     // 13: unidose.Overriding
+	(*Sending)(nil),        // 14: unidose.Sending
+	(*Wait)(nil),           // 15: unidose.Wait
+	(*History)(nil),        // 16: unidose.History
+	(*HistoryEntry)(nil),   // 17: unidose.HistoryEntry
+	(*Settled)(nil),        // 18: unidose.Settled
+	(*Call)(nil),           // 19: unidose.Call
+	(*Binding)(nil),        // 20: unidose.Binding
+	(*FollowUp)(nil),       // 21: unidose.FollowUp
+	(*LogHead)(nil),        // 22: unidose.LogHead
+	(*LogFrame)(nil),       // 23: unidose.LogFrame
+	(*Marker)(nil),         // 24: unidose.Marker
+	(*Round)(nil),          // 25: unidose.Round
+	(*LogFrame_Entry)(nil), // 26: unidose.LogFrame.Entry
+	(*Settings)(nil),       // 27: unidose.Settings
+	(*Timekeeping)(nil),    // 28: unidose.Timekeeping
+	(*Cohorts)(nil),        // 29: unidose.Cohorts
+	(*Eras)(nil),           // 30: unidose.Eras
+	(*Tenancy)(nil),        // 31: unidose.Tenancy
+	(*TrailState)(nil),     // 32: unidose.TrailState
+	(*Lineage)(nil),        // 33: unidose.Lineage
+	(*RollCall)(nil),       // 34: unidose.RollCall
+	(*Fence)(nil),          // 35: unidose.Fence
+	(*Replay)(nil),         // 36: unidose.Replay
+	(*Incident)(nil),       // 37: unidose.Incident
+	(*HoldCalls)(nil),      // 38: unidose.HoldCalls
+	(*Abilities)(nil),      // 39: unidose.Abilities
+	(*Resolve)(nil),        // 40: unidose.Resolve
+	(*Signature)(nil),      // 41: unidose.Signature
 }
 var file_state_proto_depIdxs = []int32{
-	25, // 0: unidose.EngineState.settings:type_name -> unidose.Settings
-	26, // 1: unidose.EngineState.timekeeping:type_name -> unidose.Timekeeping
-	27, // 2: unidose.EngineState.cohorts:type_name -> unidose.Cohorts
-	28, // 3: unidose.EngineState.eras:type_name -> unidose.Eras
+	27, // 0: unidose.EngineState.settings:type_name -> unidose.Settings
+	28, // 1: unidose.EngineState.timekeeping:type_name -> unidose.Timekeeping
+	29, // 2: unidose.EngineState.cohorts:type_name -> unidose.Cohorts
+	30, // 3: unidose.EngineState.eras:type_name -> unidose.Eras
 	8,  // 4: unidose.EngineState.epochs:type_name -> unidose.Epoch
 	4,  // 5: unidose.EngineState.switchover:type_name -> unidose.Switchover
-	10, // 6: unidose.EngineState.tasks:type_name -> unidose.Task
-	29, // 7: unidose.EngineState.tenants:type_name -> unidose.Tenancy
-	30, // 8: unidose.EngineState.trail:type_name -> unidose.TrailState
-	31, // 9: unidose.EngineState.lineage:type_name -> unidose.Lineage
-	32, // 10: unidose.EngineState.roll_call:type_name -> unidose.RollCall
-	33, // 11: unidose.EngineState.fence:type_name -> unidose.Fence
-	34, // 12: unidose.EngineState.replay:type_name -> unidose.Replay
-	35, // 13: unidose.EngineState.incidents:type_name -> unidose.Incident
+	12, // 6: unidose.EngineState.tasks:type_name -> unidose.Task
+	31, // 7: unidose.EngineState.tenants:type_name -> unidose.Tenancy
+	32, // 8: unidose.EngineState.trail:type_name -> unidose.TrailState
+	33, // 9: unidose.EngineState.lineage:type_name -> unidose.Lineage
+	34, // 10: unidose.EngineState.roll_call:type_name -> unidose.RollCall
+	35, // 11: unidose.EngineState.fence:type_name -> unidose.Fence
+	36, // 12: unidose.EngineState.replay:type_name -> unidose.Replay
+	37, // 13: unidose.EngineState.incidents:type_name -> unidose.Incident
 	6,  // 14: unidose.EngineState.parking:type_name -> unidose.Parking
 	5,  // 15: unidose.EngineState.ends:type_name -> unidose.Ends
-	36, // 16: unidose.EngineState.holds:type_name -> unidose.HoldCalls
+	38, // 16: unidose.EngineState.holds:type_name -> unidose.HoldCalls
 	7,  // 17: unidose.Parking.queues:type_name -> unidose.ParkedQueue
-	37, // 18: unidose.Epoch.abilities:type_name -> unidose.Abilities
-	9,  // 19: unidose.Epoch.health:type_name -> unidose.SystemHealth
-	17, // 20: unidose.Task.calls:type_name -> unidose.Call
-	38, // 21: unidose.Task.resolutions:type_name -> unidose.Resolve
-	16, // 22: unidose.Task.settled:type_name -> unidose.Settled
-	23, // 23: unidose.Task.placed_round:type_name -> unidose.Round
-	23, // 24: unidose.Task.unplaced_round:type_name -> unidose.Round
-	13, // 25: unidose.Task.waits:type_name -> unidose.Wait
-	12, // 26: unidose.Task.resends:type_name -> unidose.Sending
-	39, // 27: unidose.Task.cancellation:type_name -> unidose.Signature
-	11, // 28: unidose.Task.overriding:type_name -> unidose.Overriding
-	39, // 29: unidose.Overriding.signature:type_name -> unidose.Signature
-	0,  // 30: unidose.Wait.cause:type_name -> unidose.Wait.Cause
-	15, // 31: unidose.History.entries:type_name -> unidose.HistoryEntry
-	1,  // 32: unidose.Call.stage:type_name -> unidose.Call.Stage
-	18, // 33: unidose.Call.binding:type_name -> unidose.Binding
-	19, // 34: unidose.Binding.follow_up:type_name -> unidose.FollowUp
-	22, // 35: unidose.LogHead.marker:type_name -> unidose.Marker
-	22, // 36: unidose.LogHead.inherited:type_name -> unidose.Marker
-	20, // 37: unidose.LogFrame.head:type_name -> unidose.LogHead
-	24, // 38: unidose.LogFrame.entries:type_name -> unidose.LogFrame.Entry
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	39, // 18: unidose.Epoch.abilities:type_name -> unidose.Abilities
+	11, // 19: unidose.Epoch.health:type_name -> unidose.SystemHealth
+	9,  // 20: unidose.Epoch.whereabouts:type_name -> unidose.Whereabouts
+	10, // 21: unidose.Whereabouts.former:type_name -> unidose.FormerAddress
+	19, // 22: unidose.Task.calls:type_name -> unidose.Call
+	40, // 23: unidose.Task.resolutions:type_name -> unidose.Resolve
+	18, // 24: unidose.Task.settled:type_name -> unidose.Settled
+	25, // 25: unidose.Task.placed_round:type_name -> unidose.Round
+	25, // 26: unidose.Task.unplaced_round:type_name -> unidose.Round
+	15, // 27: unidose.Task.waits:type_name -> unidose.Wait
+	14, // 28: unidose.Task.resends:type_name -> unidose.Sending
+	41, // 29: unidose.Task.cancellation:type_name -> unidose.Signature
+	13, // 30: unidose.Task.overriding:type_name -> unidose.Overriding
+	41, // 31: unidose.Overriding.signature:type_name -> unidose.Signature
+	0,  // 32: unidose.Wait.cause:type_name -> unidose.Wait.Cause
+	17, // 33: unidose.History.entries:type_name -> unidose.HistoryEntry
+	1,  // 34: unidose.Call.stage:type_name -> unidose.Call.Stage
+	20, // 35: unidose.Call.binding:type_name -> unidose.Binding
+	21, // 36: unidose.Binding.follow_up:type_name -> unidose.FollowUp
+	24, // 37: unidose.LogHead.marker:type_name -> unidose.Marker
+	24, // 38: unidose.LogHead.inherited:type_name -> unidose.Marker
+	22, // 39: unidose.LogFrame.head:type_name -> unidose.LogHead
+	26, // 40: unidose.LogFrame.entries:type_name -> unidose.LogFrame.Entry
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_state_proto_init() }
@@ -3645,7 +3841,7 @@ func file_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_state_proto_rawDesc), len(file_state_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   23,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

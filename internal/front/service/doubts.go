@@ -29,6 +29,8 @@ type Doubt struct {
 	Reply json.RawMessage `json:"reply,omitempty"`
 	// NeedsNobody says that the call changes nothing, and that its task fails if no reply comes.
 	NeedsNobody bool `json:"needs_nobody,omitempty"`
+	// AddressChanged says that the call went to another address than its system has now, and that settle can't clear it.
+	AddressChanged bool `json:"address_changed,omitempty"`
 	// IfVoid says what follows if the call is now resolved as never performed. With "sent_again"
 	// it is. With "fails" nothing is sent, and the task fails. With "earlier_stands" nothing
 	// is sent, because an incident proves that an earlier attempt was performed.
@@ -82,7 +84,7 @@ func (s Service) doubts(ctx context.Context, grant access.Grant, tenant string, 
 			}
 			shown, err := record.WithRequest(s.App, Doubt{
 				Call: doubt.Call, System: doubt.System, Instance: doubt.Instance, Lane: doubt.Lane, Cell: task.Cell, Position: task.Position,
-				Behind: append([]string{}, doubt.Behind...), Reply: doubt.Reply, NeedsNobody: doubt.NeedsNobody, ListedUS: listedUS,
+				Behind: append([]string{}, doubt.Behind...), Reply: doubt.Reply, NeedsNobody: doubt.NeedsNobody, AddressChanged: doubt.AddressChanged, ListedUS: listedUS,
 				IfVoid: doubt.IfVoid, ResendUntil: deadline, Redeliveries: doubt.Redeliveries,
 			}, task.Tenant, task.Id, task.Request)
 			if err != nil {

@@ -199,7 +199,5 @@ func (w *world) tryToVoidALongReply(c *cell, s *system, doubt engine.Doubt) {
 
 // hasSpoiledDoubts reports whether a person is needed, even if the system can settle.
 func (s *system) hasSpoiledDoubts(c *cell) bool {
-	return len(s.spoiled) > 0 && c.count(func(r *replicaNode) bool {
-		return r.up && slices.ContainsFunc(r.engine().Doubts(), func(doubt engine.Doubt) bool { return s.spoiled[doubt.Call] != nil })
-	}) > 0
+	return len(s.spoiled) > 0 && c.hasDoubt(func(doubt engine.Doubt) bool { return s.spoiled[doubt.Call] != nil })
 }

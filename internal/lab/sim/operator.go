@@ -70,7 +70,7 @@ func (w *world) attendToDoubts() {
 	for _, c := range w.cells {
 		doubting := c.count(func(r *replicaNode) bool { return r.up && r.engine().InDoubt() > 0 })
 		for _, s := range w.systems {
-			if !s.spec.Settle && doubting > 0 {
+			if doubting > 0 && (!s.spec.Settle || s.hasDoubtsOfFormerAddresses(c)) {
 				w.reconcile(c, s, true)
 			} else if s.hasSpoiledDoubts(c) || s.hasRepliedDoubts(c) {
 				w.reconcile(c, s, false)
@@ -78,4 +78,9 @@ func (w *world) attendToDoubts() {
 		}
 	}
 	w.after(time.Second, w.attendToDoubts)
+}
+
+// hasDoubt reports whether any replica has such a one.
+func (c *cell) hasDoubt(such func(engine.Doubt) bool) bool {
+	return c.count(func(r *replicaNode) bool { return r.up && slices.ContainsFunc(r.engine().Doubts(), such) }) > 0
 }

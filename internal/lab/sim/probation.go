@@ -54,6 +54,7 @@ func (c *cell) checkProbation(e *engine.Engine) {
 			continue
 		}
 		for _, in := range s.instances {
+			s.noteFormerAddresses(e, in)
 			c.checkSilence(e, s, in, i, servedBy(e, in, tasks), servedBy(e, in, callers))
 		}
 	}
@@ -113,8 +114,11 @@ func (s *system) cannotBeProbedBy(call, decisive *wire.Call, epoch uint64) bool 
 	if call == decisive || !made(call) || !isSent(call) {
 		return decisive.Binding == nil || decisive.Binding.InDoubt
 	}
-	return s.hasHungUp && !s.spec.Settle && call.Epoch < epoch
+	return s.mayHaveLostCalls() && call.Epoch < epoch
 }
+
+// mayHaveLostCalls reports whether some may never be answered or settled.
+func (s *system) mayHaveLostCalls() bool { return s.hasHungUp && !s.spec.Settle || s.leftCallsBehind }
 
 // isSent is false for a call that is in doubt though no shim was ever given it.
 func isSent(call *wire.Call) bool { return call.Binding.GetNonce() != 0 }
@@ -123,7 +127,7 @@ func isSent(call *wire.Call) bool { return call.Binding.GetNonce() != 0 }
 // lane, and may yet give it. The task then waits for this very system, and must keep its turn.
 func (s *system) holdsUp(t task, call int, others []task) bool {
 	lane := t.job.program.Plan().Lanes[call]
-	if lane == "" || s.hasHungUp && !s.spec.Settle {
+	if lane == "" || s.mayHaveLostCalls() {
 		return false
 	}
 	return slices.ContainsFunc(others, func(other task) bool {

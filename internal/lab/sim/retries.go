@@ -72,7 +72,5 @@ func (w *world) demandRepeats() {
 // hasRepliedDoubts reports whether a person is needed because settle gives one of a call's
 // two replies, and the cell may have heard the other first.
 func (s *system) hasRepliedDoubts(c *cell) bool {
-	return s.w.setup.retrying && c.count(func(r *replicaNode) bool {
-		return r.up && slices.ContainsFunc(r.engine().Doubts(), func(doubt engine.Doubt) bool { return doubt.System == s.name && doubt.Reply != nil })
-	}) > 0
+	return s.w.setup.retrying && c.hasDoubt(func(doubt engine.Doubt) bool { return doubt.System == s.name && doubt.Reply != nil })
 }

@@ -69,6 +69,8 @@ type setup struct {
 	outage bool
 	// reassigning has an admin deal the tenants to the instances again and again.
 	reassigning bool
+	// readdressing gives a system another address whenever a shim starts.
+	readdressing bool
 }
 
 type systemSetup struct {
@@ -164,6 +166,7 @@ func drawSetup(load *workload.Workload, seed uint64) setup {
 	s.drawOutage(seed)
 	s.drawVendors(seed)
 	s.drawInstances(seed)
+	s.drawAddresses(seed)
 	return s
 }
 

@@ -67,7 +67,7 @@ func (s *shimNode) boot() {
 	spec := s.system.spec
 	for _, in := range s.system.instances {
 		s.core.Front(shim.Instance{
-			ID: in.id(), Ordered: spec.Ordered, Settle: spec.Settle, Abilities: s.system.abilities(), Sockets: spec.Sockets, Silence: w.setup.silence, Call: w.setup.call,
+			ID: in.id(), Address: s.addressOfSystem(), Ordered: spec.Ordered, Settle: spec.Settle, Abilities: s.system.abilities(), Sockets: spec.Sockets, Silence: w.setup.silence, Call: w.setup.call,
 		})
 	}
 }

@@ -34,6 +34,8 @@ type system struct {
 	repliedTo map[string]bool
 	// hasHungUp says that it has ended or refused a connection.
 	hasHungUp bool
+	// leftCallsBehind says that it has had calls out at a former address, which no later one could settle.
+	leftCallsBehind bool
 	// Unless nil, drops is what a request must contain to be lost on its way.
 	drops []byte
 	// vendor is nil unless it is a vendor's own API.

@@ -5,6 +5,8 @@ import (
 	"reflect"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
+
 	"larchfield.example/unidose/internal/core/shim"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/node/connector"
@@ -36,7 +38,8 @@ func readDuty(deployment *config.Deployment, systemName, name string, apis conne
 			return duty{}, err
 		}
 		d.instances = append(d.instances, &instance{connector: outside, Instance: shim.Instance{
-			ID: wire.InstanceID(system.Instance), Cells: system.Cells, Sockets: connector.CallSockets(system),
+			ID: wire.InstanceID(system.Instance), Address: xxhash.Sum64String(system.Address + " " + system.Host()),
+			Cells: system.Cells, Sockets: connector.CallSockets(system),
 			Ordered: system.Ordered, Settle: system.Settle, Abilities: outside.Abilities(),
 			Silence: timing.Silence.Duration, Call: timing.Call.Duration,
 		}})

@@ -61,8 +61,9 @@ func (s *Stream) IsNext(open *wire.OpenEpoch) bool {
 
 // Begin opens the next epoch, which takes over what belongs to the instance.
 func (s *Stream) Begin(open *wire.OpenEpoch) {
+	s.moveTo(open.Address)
 	*s = Stream{Epoch: &wire.Epoch{
-		System: s.System, Instance: s.Instance, Health: s.Health, CalledMs: s.CalledMs,
+		System: s.System, Instance: s.Instance, Health: s.Health, CalledMs: s.CalledMs, Whereabouts: s.Whereabouts,
 		Number: open.Number, Nonce: open.Nonce, Shim: open.Shim, Open: true,
 		Ordered: open.Ordered, Settle: open.Settle, Abilities: open.Abilities, Window: open.Window, SureWindow: open.SureWindow,
 	}}
