@@ -22,6 +22,8 @@ type Incident struct {
 	System string    `json:"system"`
 	Cell   string    `json:"cell"`
 	At     time.Time `json:"at"`
+	// Instance is the one of that system which the call went to, unless that has no name.
+	Instance string `json:"instance,omitempty"`
 	// Believed is the reply that the task went by, and Truth the one that the system
 	// gave. Each is empty if it is that the call never happened.
 	Believed json.RawMessage `json:"believed,omitempty"`

@@ -973,6 +973,7 @@ components:
         id: {type: string}
         kind: {type: string, enum: [voided_but_performed, performed_but_void, different_reply, performed_twice, unexplained, rules_fault]}
         call: {type: string}
+        instance: {type: string, description: "The one of its system that the call went to, unless that has no name."}
         system: {$ref: "#/components/schemas/System"}
         hospital: {$ref: "#/components/schemas/ID"}
         order_id: {$ref: "#/components/schemas/OrderID"}

@@ -324,4 +324,7 @@ func TestAFindingAtOneInstanceSettlesNoCallOfAnother(t *testing.T) {
 			t.Errorf("after a void in the log of %s there are %d incidents", instance, c.OpenIncidents())
 		}
 	}
+	if got := c.Incidents()[0].Instance; got != "east" {
+		t.Errorf("the incident names the instance %q", got)
+	}
 }

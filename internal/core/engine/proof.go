@@ -111,7 +111,7 @@ func (a attempt) contradiction(truth []byte) string {
 func (a attempt) incident(kind string, truth []byte, from informant) *wire.Incident {
 	believed, _ := a.believed()
 	incident := &wire.Incident{
-		Id: a.id + "/" + kind, Kind: kind, Call: a.id, Request: a.task.Request, AdmittedMs: a.task.AdmittedMs,
+		Id: a.id + "/" + kind, Kind: kind, Call: a.id, Instance: a.call().Instance, Request: a.task.Request, AdmittedMs: a.task.AdmittedMs,
 		Believed: bytes.Clone(believed), Truth: bytes.Clone(truth), Shim: strings.Clone(from.shim), Reporter: from.person,
 		Taken: kind == VoidedButPerformed && a.call().Taken == a.number,
 	}

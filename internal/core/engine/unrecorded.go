@@ -84,7 +84,7 @@ func (e *Engine) weighUnrecorded(evidence *wire.Evidence) (request []byte) {
 			continue
 		}
 		incident := &wire.Incident{
-			Id: evidence.Call + "/" + kind, Kind: kind, Call: evidence.Call, Request: request, AdmittedMs: max(atMS, held.GetAdmittedMs()),
+			Id: evidence.Call + "/" + kind, Kind: kind, Call: evidence.Call, Instance: evidence.Instance, Request: request, AdmittedMs: max(atMS, held.GetAdmittedMs()),
 			Truth: bytes.Clone(reply), Reporter: evidence.By,
 		}
 		if i > 0 {

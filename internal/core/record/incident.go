@@ -19,6 +19,8 @@ type Incident struct {
 	System string    `json:"system"`
 	Cell   string    `json:"cell"`
 	At     time.Time `json:"at"`
+	// Instance is the one of that system which the call went to, unless that has no name.
+	Instance string `json:"instance,omitempty"`
 	// Believed is the reply that the task went by, and Truth the one that the system
 	// gave. Each is left out if it is that the call never happened.
 	Believed json.RawMessage `json:"believed,omitempty"`
@@ -48,7 +50,7 @@ type Signature struct {
 func ShowIncident(definition *app.Definition, cell string, kept *wire.Incident) (json.RawMessage, error) {
 	tenant, id, system := engine.ParseCall(kept.Call)
 	shown, err := WithRequest(definition, Incident{
-		ID: kept.Id, Kind: kept.Kind, Call: kept.Call, System: system, Cell: cell, At: time.UnixMilli(kept.AtMs).UTC(),
+		ID: kept.Id, Kind: kept.Kind, Call: kept.Call, System: system, Instance: kept.Instance, Cell: cell, At: time.UnixMilli(kept.AtMs).UTC(),
 		Believed: asJSON(kept.Believed), Truth: asJSON(kept.Truth), Fault: kept.Fault, Taken: kept.Taken,
 		Resolved: SignatureOf(kept.Resolved), Shim: kept.Shim, Reporter: kept.Reporter, Closed: SignatureOf(kept.Closed),
 	}, tenant, id, kept.Request)

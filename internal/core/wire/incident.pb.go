@@ -49,7 +49,9 @@ type Incident struct {
 	// Set once a person has closed it.
 	Closed *Signature `protobuf:"bytes,14,opt,name=closed,proto3" json:"closed,omitempty"`
 	// For a fault in the rules, what they did wrong.
-	Fault         string `protobuf:"bytes,15,opt,name=fault,proto3" json:"fault,omitempty"`
+	Fault string `protobuf:"bytes,15,opt,name=fault,proto3" json:"fault,omitempty"`
+	// The name of the instance that the call went to.
+	Instance      string `protobuf:"bytes,570,opt,name=instance,proto3" json:"instance,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -185,6 +187,13 @@ func (x *Incident) GetClosed() *Signature {
 func (x *Incident) GetFault() string {
 	if x != nil {
 		return x.Fault
+	}
+	return ""
+}
+
+func (x *Incident) GetInstance() string {
+	if x != nil {
+		return x.Instance
 	}
 	return ""
 }
@@ -421,7 +430,7 @@ var File_incident_proto protoreflect.FileDescriptor
 
 const file_incident_proto_rawDesc = "" +
 	"\n" +
-	"\x0eincident.proto\x12\aunidose\"\x92\x03\n" +
+	"\x0eincident.proto\x12\aunidose\"\xaf\x03\n" +
 	"\bIncident\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x12\n" +
@@ -439,7 +448,8 @@ const file_incident_proto_rawDesc = "" +
 	"\x05taken\x18\f \x01(\bR\x05taken\x12\x14\n" +
 	"\x05stray\x18\r \x01(\bR\x05stray\x12*\n" +
 	"\x06closed\x18\x0e \x01(\v2\x12.unidose.SignatureR\x06closed\x12\x14\n" +
-	"\x05fault\x18\x0f \x01(\tR\x05fault\"B\n" +
+	"\x05fault\x18\x0f \x01(\tR\x05fault\x12\x1b\n" +
+	"\binstance\x18\xba\x04 \x01(\tR\binstance\"B\n" +
 	"\tSignature\x12\x0e\n" +
 	"\x02by\x18\x01 \x01(\tR\x02by\x12\x10\n" +
 	"\x03why\x18\x02 \x01(\tR\x03why\x12\x13\n" +

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"text/tabwriter"
 	"time"
 
@@ -56,6 +57,9 @@ func printIncidents(w io.Writer, incidents []onceclient.Incident, members []stri
 	if len(incidents) == 0 {
 		_, err := fmt.Fprintln(w, "no incident is open")
 		return err
+	}
+	if slices.ContainsFunc(incidents, func(i onceclient.Incident) bool { return i.Instance != "" }) {
+		members = append([]string{"instance"}, members...)
 	}
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "AT\tKIND\tCALL"+headings(members)+"\tSTATE")
