@@ -10,6 +10,7 @@ import (
 	et "larchfield.example/unidose/internal/core/engine/enginetest"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/core/wire/batch"
+	"larchfield.example/unidose/pharmacy/pharmacytest"
 )
 
 func deferBilling(s *wire.Settings) { s.Deferrable, s.MaxDeferred = []string{"billing"}, 1000 }
@@ -123,6 +124,29 @@ func TestParkedOrdersLeaveRoomForNewOnesAsTheyDrain(t *testing.T) {
 	bill(c, "o0")
 	wantParked(t, c, 15, 4)
 	wantRefusal(t, c, c.Order("new", "ann", "saline"), engine.Accepted)
+}
+
+func TestABusyCellResumesMoreOfItsParkedOrders(t *testing.T) {
+	t.Parallel()
+	c := et.New(t, deferBilling, func(s *wire.Settings) { s.MaxInFlight = 4000 })
+	takeBillingAway(c)
+	for i := range 60 {
+		release(c, fmt.Sprint("o", i))
+	}
+	c.Open("billing", et.Neither)
+	bill(c, "o0")
+	var commands []*wire.Command
+	for _, vote := range c.Epoch("billing").Stream() {
+		commands = append(commands, &wire.Command{Kind: &wire.Command_Reply{Reply: &wire.Reply{Call: vote.Call, Body: []byte(et.Done)}}})
+	}
+	for i := range 40 {
+		admit, _ := pharmacytest.Admit(c.Order(fmt.Sprint("new", i), "ann", "saline"))
+		commands = append(commands, &wire.Command{Kind: &wire.Command_Admit{Admit: admit}})
+	}
+	before := c.Parked()
+	if c.CommitSections(wire.SectionsOf(commands...)); before-c.Parked() != 16+10 {
+		t.Errorf("an entry of 40 new orders resumed %d of %d", before-c.Parked(), before)
+	}
 }
 
 // refuseAll is a gateway that says 502. It returns the votes.

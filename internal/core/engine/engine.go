@@ -43,6 +43,8 @@ type Engine struct {
 	// call them again, and their shims still remember.
 	retired []*wire.Epoch
 	stampUS int64
+
+	admittedBefore uint64
 	// past, directory, founding and tokens are kept in the table.
 	past      past
 	directory *directory
@@ -98,7 +100,7 @@ type Ended struct {
 
 // Begin starts an entry: it applies all that comes before the entry's commands.
 func (e *Engine) Begin(entry *wire.Entry) {
-	e.stampUS = entry.StampUs
+	e.stampUS, e.admittedBefore = entry.StampUs, e.state.LastAdmission
 	e.extendLineage(entry.Stretch)
 	e.callRoll(entry.Stretch, entry.RollCall)
 	if e.state.Settings == nil {

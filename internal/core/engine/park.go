@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"larchfield.example/unidose/internal/core/engine/breaker"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -21,6 +22,8 @@ const (
 	// A step takes one task out of a queue. These keep the steps from delaying other work.
 	stepsPerTick  = 200
 	stepsPerEntry = 16
+	// Every admissionsPerStep earn one more, since a busy cell has parked that many more.
+	admissionsPerStep = breaker.DrainShare
 )
 
 func parkedKey(tenant string, place uint64) string {
@@ -103,7 +106,12 @@ func (e *Engine) reviewParked() {
 // resumeParked ends each entry. It takes the tenants in turn.
 func (e *Engine) resumeParked() {
 	p, served := e.state.Parking, -1
-	for turns := 0; turns < stepsPerEntry && p.StepsLeft > 0 && len(p.Queues) > 0 && e.runs(); turns++ {
+	if len(p.Queues) == 0 {
+		return
+	}
+	earned := max(e.state.LastAdmission, e.admittedBefore)/admissionsPerStep - e.admittedBefore/admissionsPerStep
+	p.StepsLeft += uint32(earned)
+	for turns := uint64(0); turns < stepsPerEntry+earned && p.StepsLeft > 0 && e.runs(); turns++ {
 		p.Next = (p.Next + 1) % uint32(len(p.Queues))
 		if queue := p.Queues[p.Next]; queue.Head < queue.Live || e.mayResume(queue) {
 			p.StepsLeft, served = p.StepsLeft-1, int(p.Next)

@@ -11,7 +11,7 @@ func (c *call) time() breaker.Time { return c.task.engine.timeAt(c.instance) }
 func (c *call) timeReply() {
 	now := c.time()
 	if c.instance.breaker.TimeReply(now.Tick-c.Binding.Tick, c.inDoubt()); c.task.Resumed != 0 {
-		c.instance.breaker.PaceDrain(now, c.Binding.Tick)
+		c.instance.breaker.PaceDrain(now, c.Binding.Tick, c.instance.Awaited-c.instance.resumed)
 	}
 }
 

@@ -65,7 +65,7 @@ func (r *rig) reply() {
 	r.GoodReply()
 	r.Recover(r.now.Tick)
 	r.TimeReply(r.now.Tick-r.out[0], false)
-	r.PaceDrain(r.now, r.out[0])
+	r.PaceDrain(r.now, r.out[0], 0)
 	r.out = r.out[1:]
 }
 

@@ -9,7 +9,8 @@ package breaker
 
 const (
 	minDrainWindow = 16
-	maxDrainWindow = 256
+	// It grows to maxDrainWindow, and one more for every DrainShare other calls that the system has.
+	maxDrainWindow, DrainShare = 256, 4
 	// A reply is slow after this share of a call's time. The window may have doubled by then.
 	slowReplyShare = 3
 )
@@ -18,10 +19,10 @@ const (
 func (b Breaker) DrainWindow() int { return minDrainWindow + int(b.h.DrainCredit) }
 
 // PaceDrain follows a good reply to such a call, which was sent at that tick.
-func (b Breaker) PaceDrain(now Time, sentTick uint64) {
+func (b Breaker) PaceDrain(now Time, sentTick uint64, otherCalls int) {
 	switch h := b.h; {
 	case now.Tick-sentTick <= now.Call/slowReplyShare:
-		h.DrainCredit = min(h.DrainCredit+1, maxDrainWindow-minDrainWindow)
+		h.DrainCredit = min(h.DrainCredit+1, maxDrainWindow-minDrainWindow+uint32(max(otherCalls, 0)/DrainShare))
 	case h.DrainCredit > 0:
 		h.DrainCredit--
 	}
