@@ -251,7 +251,7 @@ func (e *Engine) inDoubtOf(tenant string) (tasks uint64) {
 // Standing returns the cell's account of a tenant, as an encoded wire.Standing.
 func (e *Engine) Standing(tenant string) []byte {
 	standing := &wire.Standing{
-		Cell: e.cell, Tenant: e.tenancyOrFounding(tenant), LastSlot: e.LastSlot(),
+		Cell: e.cell, Version: &wire.Standing_CellVersion{}, Tenant: e.tenancyOrFounding(tenant), LastSlot: e.LastSlot(),
 		InFlight: uint64(e.share.Held(tenant)), InDoubt: e.inDoubtOf(tenant), Incarnation: e.state.Incarnation, NowMs: e.state.NowMs,
 	}
 	for instance := range e.InstancesOf(tenant) {

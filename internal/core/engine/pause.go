@@ -79,3 +79,17 @@ func (e *Engine) reviewPauses() {
 		}
 	}
 }
+
+// stepWaits follows a step of the cell's time, so that a pause or a wait between questions keeps its length.
+func (e *Engine) stepWaits(stepMS int64) {
+	for task := range e.tasks.all() {
+		for _, call := range task.Calls {
+			if call.PausedUntilMs != 0 {
+				call.PausedUntilMs += stepMS
+			}
+			if call.Binding.GetSettleMs() != 0 {
+				call.Binding.SettleMs += stepMS
+			}
+		}
+	}
+}

@@ -1192,9 +1192,10 @@ func (*MoveStep_Learn) isMoveStep_Kind() {}
 
 // Standing is one cell's account of a tenant, for whoever drives a move.
 type Standing struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Cell   string                 `protobuf:"bytes,1,opt,name=cell,proto3" json:"cell,omitempty"`
-	Tenant *Tenancy               `protobuf:"bytes,2,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version *Standing_CellVersion  `protobuf:"bytes,650,opt,name=version,proto3" json:"version,omitempty"`
+	Cell    string                 `protobuf:"bytes,1,opt,name=cell,proto3" json:"cell,omitempty"`
+	Tenant  *Tenancy               `protobuf:"bytes,2,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	// The tenant's tasks.
 	InFlight uint64 `protobuf:"varint,3,opt,name=in_flight,json=inFlight,proto3" json:"in_flight,omitempty"`
 	InDoubt  uint64 `protobuf:"varint,4,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
@@ -1238,6 +1239,13 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
 	return file_placement_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Standing) GetVersion() *Standing_CellVersion {
+	if x != nil {
+		return x.Version
+	}
+	return nil
 }
 
 func (x *Standing) GetCell() string {
@@ -1301,6 +1309,42 @@ func (x *Standing) GetNowMs() int64 {
 		return x.NowMs
 	}
 	return 0
+}
+
+type Standing_CellVersion struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Standing_CellVersion) Reset() {
+	*x = Standing_CellVersion{}
+	mi := &file_placement_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Standing_CellVersion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Standing_CellVersion) ProtoMessage() {}
+
+func (x *Standing_CellVersion) ProtoReflect() protoreflect.Message {
+	mi := &file_placement_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Standing_CellVersion.ProtoReflect.Descriptor instead.
+func (*Standing_CellVersion) Descriptor() ([]byte, []int) {
+	return file_placement_proto_rawDescGZIP(), []int{9, 0}
 }
 
 var File_placement_proto protoreflect.FileDescriptor
@@ -1421,8 +1465,9 @@ const file_placement_proto_rawDesc = "" +
 	"\x04copy\x18\x05 \x01(\v2\r.unidose.PageH\x00R\x04copy\x12%\n" +
 	"\x05learn\x18\x06 \x01(\v2\r.unidose.HomeH\x00R\x05learn\x12\x0e\n" +
 	"\x02by\x18Z \x01(\tR\x02byB\x06\n" +
-	"\x04kind\"\xa9\x02\n" +
-	"\bStanding\x12\x12\n" +
+	"\x04kind\"\xf2\x02\n" +
+	"\bStanding\x128\n" +
+	"\aversion\x18\x8a\x05 \x01(\v2\x1d.unidose.Standing.CellVersionR\aversion\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12(\n" +
 	"\x06tenant\x18\x02 \x01(\v2\x10.unidose.TenancyR\x06tenant\x12\x1b\n" +
 	"\tin_flight\x18\x03 \x01(\x04R\binFlight\x12\x19\n" +
@@ -1431,7 +1476,8 @@ const file_placement_proto_rawDesc = "" +
 	"\x0eclosed_systems\x18\x06 \x03(\tR\rclosedSystems\x12\x1d\n" +
 	"\tinstances\x18\xea\x03 \x03(\tR\tinstances\x12 \n" +
 	"\vincarnation\x18\a \x01(\x06R\vincarnation\x12\x16\n" +
-	"\x06now_ms\x18\xa2\x02 \x01(\x03R\x05nowMsJ\x04\b(\x10)J\x04\b)\x10*B/Z-larchfield.example/unidose/internal/core/wireb\x06proto3"
+	"\x06now_ms\x18\xa2\x02 \x01(\x03R\x05nowMs\x1a\r\n" +
+	"\vCellVersionJ\x04\b(\x10)J\x04\b)\x10*B/Z-larchfield.example/unidose/internal/core/wireb\x06proto3"
 
 var (
 	file_placement_proto_rawDescOnce sync.Once
@@ -1446,51 +1492,53 @@ func file_placement_proto_rawDescGZIP() []byte {
 }
 
 var file_placement_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_placement_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_placement_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_placement_proto_goTypes = []any{
-	(Move_Stage)(0),     // 0: unidose.Move.Stage
-	(*Placement)(nil),   // 1: unidose.Placement
-	(*Home)(nil),        // 2: unidose.Home
-	(*Departure)(nil),   // 3: unidose.Departure
-	(*Move)(nil),        // 4: unidose.Move
-	(*Tenancy)(nil),     // 5: unidose.Tenancy
-	(*Tenancies)(nil),   // 6: unidose.Tenancies
-	(*Page)(nil),        // 7: unidose.Page
-	(*StoredValue)(nil), // 8: unidose.StoredValue
-	(*MoveStep)(nil),    // 9: unidose.MoveStep
-	(*Standing)(nil),    // 10: unidose.Standing
-	(*Seal)(nil),        // 11: unidose.Seal
-	(*Shelter)(nil),     // 12: unidose.Shelter
-	(*Incident)(nil),    // 13: unidose.Incident
+	(Move_Stage)(0),              // 0: unidose.Move.Stage
+	(*Placement)(nil),            // 1: unidose.Placement
+	(*Home)(nil),                 // 2: unidose.Home
+	(*Departure)(nil),            // 3: unidose.Departure
+	(*Move)(nil),                 // 4: unidose.Move
+	(*Tenancy)(nil),              // 5: unidose.Tenancy
+	(*Tenancies)(nil),            // 6: unidose.Tenancies
+	(*Page)(nil),                 // 7: unidose.Page
+	(*StoredValue)(nil),          // 8: unidose.StoredValue
+	(*MoveStep)(nil),             // 9: unidose.MoveStep
+	(*Standing)(nil),             // 10: unidose.Standing
+	(*Standing_CellVersion)(nil), // 11: unidose.Standing.CellVersion
+	(*Seal)(nil),                 // 12: unidose.Seal
+	(*Shelter)(nil),              // 13: unidose.Shelter
+	(*Incident)(nil),             // 14: unidose.Incident
 }
 var file_placement_proto_depIdxs = []int32{
 	2,  // 0: unidose.Placement.homes:type_name -> unidose.Home
 	3,  // 1: unidose.Home.departures:type_name -> unidose.Departure
-	11, // 2: unidose.Home.seal:type_name -> unidose.Seal
+	12, // 2: unidose.Home.seal:type_name -> unidose.Seal
 	0,  // 3: unidose.Move.stage:type_name -> unidose.Move.Stage
-	11, // 4: unidose.Move.seal:type_name -> unidose.Seal
+	12, // 4: unidose.Move.seal:type_name -> unidose.Seal
 	2,  // 5: unidose.Tenancy.home:type_name -> unidose.Home
 	4,  // 6: unidose.Tenancy.move:type_name -> unidose.Move
 	2,  // 7: unidose.Tenancy.awaited:type_name -> unidose.Home
-	12, // 8: unidose.Tenancy.shelter:type_name -> unidose.Shelter
+	13, // 8: unidose.Tenancy.shelter:type_name -> unidose.Shelter
 	5,  // 9: unidose.Tenancies.list:type_name -> unidose.Tenancy
 	4,  // 10: unidose.Page.move:type_name -> unidose.Move
 	8,  // 11: unidose.Page.values:type_name -> unidose.StoredValue
-	12, // 12: unidose.Page.shelter:type_name -> unidose.Shelter
-	13, // 13: unidose.Page.incidents:type_name -> unidose.Incident
-	11, // 14: unidose.Page.seal:type_name -> unidose.Seal
+	13, // 12: unidose.Page.shelter:type_name -> unidose.Shelter
+	14, // 13: unidose.Page.incidents:type_name -> unidose.Incident
+	12, // 14: unidose.Page.seal:type_name -> unidose.Seal
 	4,  // 15: unidose.MoveStep.offer:type_name -> unidose.Move
 	4,  // 16: unidose.MoveStep.freeze:type_name -> unidose.Move
 	4,  // 17: unidose.MoveStep.undo:type_name -> unidose.Move
 	4,  // 18: unidose.MoveStep.hand_over:type_name -> unidose.Move
 	7,  // 19: unidose.MoveStep.copy:type_name -> unidose.Page
 	2,  // 20: unidose.MoveStep.learn:type_name -> unidose.Home
-	5,  // 21: unidose.Standing.tenant:type_name -> unidose.Tenancy
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	11, // 21: unidose.Standing.version:type_name -> unidose.Standing.CellVersion
+	5,  // 22: unidose.Standing.tenant:type_name -> unidose.Tenancy
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_placement_proto_init() }
@@ -1515,7 +1563,7 @@ func file_placement_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_placement_proto_rawDesc), len(file_placement_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
