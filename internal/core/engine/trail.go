@@ -102,7 +102,7 @@ func decodeEvent(t *table, encoded []byte) *wire.Event {
 func (e *Engine) RunningAbout(tenant, subject string) (records [][]byte) {
 	wanted := markOf(tenant, subject)
 	for task := range e.tasks.all() {
-		if task.mark == wanted {
+		if task.mark == wanted && task.Tenant == tenant && task.plan.Subject == subject {
 			records = append(records, wire.Marshal(&task.Task))
 		}
 	}
