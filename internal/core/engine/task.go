@@ -209,6 +209,7 @@ func (t *Task) mayBind(call *call) bool {
 // moving. If not, the held call waits, and the task is woken when that changes.
 func (t *Task) reachable(call, held *call) bool {
 	if call.awaitsSwitchover() {
+		t.noteWaitFor(held.spec.Name, call.instance)
 		return false
 	}
 	if !t.engine.hasRoom(call.instance) {
