@@ -183,7 +183,7 @@ func (e *Engine) replaceDirectory(d *directory) {
 	for _, in := range e.directory.instances {
 		if d.labelled(in.label) == nil {
 			e.withdraw(in, &wire.Instance{})
-			e.lull(in)
+			e.fileEpoch(in) // It stays marked as awake, or a call that leaves it would rouse it into another's place.
 		}
 	}
 	for i, in := range d.instances {

@@ -120,8 +120,10 @@ func (e *Engine) lullInstances() {
 	}
 }
 
+func (e *Engine) fileEpoch(in *instance) { e.table.set(epochKey(in.label), wire.Marshal(in.Epoch)) }
+
 func (e *Engine) lull(in *instance) {
-	e.table.set(epochKey(in.label), wire.Marshal(in.Epoch))
+	e.fileEpoch(in)
 	e.awake.Delete(in.index)
 	in.awake = false
 }
