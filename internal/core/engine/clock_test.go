@@ -332,3 +332,15 @@ func TestARightDateIsNotTooOldWhileTheTimeWaitsForClocksThatWereSetBack(t *testi
 		}
 	}
 }
+
+func TestClocksThatStepBackLetInNoOrderWhoseCancellationHasExpired(t *testing.T) {
+	c := et.New(t, func(s *wire.Settings) {
+		s.WindowMs, s.AheadMs, s.DeadlineMs, s.RetentionMs = 1000, 1000, 1000, minute.Milliseconds()
+	})
+	order := c.Order("o1", "ann", "aspirin")
+	cancelAs(c, "ward", "o1")
+	sweep(c, 2*minute)
+	c.TickWith(0, allOffBy(-2*minute))
+	wantLead(t, c, -2*minute, "")
+	wantRefusal(t, c, order, engine.TooOld) // Its date is the cell's time.
+}

@@ -161,6 +161,9 @@ func (w *world) demandService(pending func() string, broken []*replicaNode) {
 			if try == tries {
 				w.fail("no progress: cell %s saw none of %d new tasks through", probe.cell.name, tries)
 			}
+			if probe.refused {
+				probe.cell.outliveForgotten()
+			}
 		}
 	}
 }

@@ -56,6 +56,9 @@ type timeWatch struct {
 	corrections map[int64]int64
 	nowMS       int64
 	setBack     bool
+	// Since most clocks were wrong: the latest that the time has been, and what it was while a cancellation was under way.
+	latestMS     int64
+	cancellingMS []int64
 	// sent has, for each admitted_at that the cell has given since restoredAt, the latest first sending of such a task.
 	sent       map[int64]time.Time
 	restoredAt time.Time
@@ -97,6 +100,7 @@ func (c *cell) checkTime(r *replicaNode) {
 	t.nowMS, t.setBack = e.NowMS(), t.setBack || e.NowMS() < t.nowMS
 	t.halted, t.disputed = e.Halt() == engine.HaltClock, e.Timekeeping().State == wire.Timekeeping_DISPUTED_STEP
 	c.noteBoots(e.Timekeeping())
+	c.noteCancellingAt(e.NowMS())
 	c.checkShelters(e.Timekeeping())
 	if t.halted {
 		w.reached["entries applied while halted for the clock"]++

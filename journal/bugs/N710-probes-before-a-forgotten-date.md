@@ -1,0 +1,19 @@
+# N710. The simulator demanded service for dates that the cell had to refuse
+
+**Showed** at seed 154679409122329, as no progress: all five probes got 422. The run's retention was 2.25 s.
+Three clocks were 126 s ahead across a reboot, and stayed so for 4 s. Cancellations overtook their orders, were dated by that time, and expired. Then the clocks were mended, and the cell followed them back.
+
+**Cause.** The check. The cell refuses every date up to the latest that a forgotten cancellation's order could have, and that was still two minutes away.
+The simulator allowed for this only where an operator sets the time back. The guarantees did not name it for a step that the cell takes by itself, and now do.
+With the default retention, no step of under an hour causes it.
+
+| Option | Verdict |
+| --- | --- |
+| Move the forgotten date back with the step, as [N590](N590-time-set-back-delays-a-lookup.md) moves waits | The cell can't tell which time was the true one. If the step back is the error, a cancelled order that comes late is dispensed. |
+| Answer 503 | Those dates stay refused, so no resend would be admitted. |
+| Probe no cell whose time was set back | It would hide a cell that never serves again. |
+| **After a refused probe, let the cell run until that date** | Chosen. The simulator works the date out from when its own clients were cancelling, and does not read the engine's. There are still five tries in all, and no replica is restarted. |
+
+**Tests.** `TestACellThatForgotACancellationAndSteppedBackServesOnceItsDateHasPassed` and the seed both failed without the fix.
+`TestNoRefusalIsExcusedByACancellationThatIsStillKept` bounds the excuse, and `TestClocksThatStepBackLetInNoOrderWhoseCancellationHasExpired` holds the engine to the refusal.
+The first option, planted, fails that last test. An engine that refuses 2 s more than it must fails the new check in the first.
