@@ -33,3 +33,14 @@ The other was [N620](bugs/N620-switchover-notes-no-wait.md), which both engines 
 
 **What it can't show.** A bug that both builds have. Anything about another application than the pharmacy. Anything that needs thousands of orders in flight, for which
 `unidose-lab engine` prints a hash. A deliberate change of behaviour must be carried over to the older build, or the two differ.
+
+**The sweep of d669853b,** with 2bf2b9a0 as its oracle, played 30,000 fresh seeds and no crowds, in 18 minutes on 32 cores. The builds never differed. One seed failed another check.
+
+| First of 5,000 seeds | Failed |
+| --: | --- |
+| 149952263639900 | 0 |
+| 154679409118588 | 1: seed 154679409122329, with no progress. The check was wrong ([N710](bugs/N710-probes-before-a-forgotten-date.md)). |
+| 149802071189832 | 0 |
+| 235632829434559 | 0 |
+| 121606928492249 | 0 |
+| 68106791142269 | 0 |
