@@ -17,3 +17,5 @@ With the default retention, no step of under an hour causes it.
 **Tests.** `TestACellThatForgotACancellationAndSteppedBackServesOnceItsDateHasPassed` and the seed both failed without the fix.
 `TestNoRefusalIsExcusedByACancellationThatIsStillKept` bounds the excuse, and `TestClocksThatStepBackLetInNoOrderWhoseCancellationHasExpired` holds the engine to the refusal.
 The first option, planted, fails that last test. An engine that refuses 2 s more than it must fails the new check in the first.
+
+A model that had not written the change read it. The excuse needs most clocks to be wrong, a cancellation under way then, and a whole retention to pass, so no other run is judged less strictly.
