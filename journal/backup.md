@@ -68,5 +68,14 @@ What could go with no loss is the listing of the attempts as JSON, four times ov
 **These waits settle nothing.** The ratios are 0.79, 2.66 and 1.22, against a target of 1.1. In the second run the median doubled too, though backups ran for a twentieth of the time.
 In the third, the p99 was 45 ms in the six seconds that had a backup, and 38 in the next six.
 
-A minute's backup at the peak was 21 MB, from whichever follower, and took the command 1.3 s of processor time. Nothing was run with 14 million stored.
+A minute's backup at the peak was 21 MB, from whichever follower, and took the command 1.3 s of processor time. We then guessed at 14 million stored.
 In proportion, on that busy machine, the first backup would take 200 s. A recovery would take 50 s to restore, 135 to read the logs and 45 to replay, plus the time to write 24 GB to real disks.
+
+**With 14.4 million stored,** 2c84deb6 then ran once on a machine that did nothing else, with `--hospitals 6100 --preload-rate 30000`. The replicas shared one real disk.
+
+| The first backup | `restore` | Start and `unfence` | Serving after | Forgotten | Resent | p99 with no backup, and with |
+| --: | --: | --: | --: | --: | --: | --- |
+| 150 s | 52 s | 67 s, and 449 of CPU | 125 s | 180,137 | 372,993 | 22.3 and 27.0 ms |
+
+The audit of both lives was clean, over 14,456,158 doses. **The p99 misses its target,** at 1.21 times. It was 32.5 ms in the six seconds that had a backup, and 26.3 in the next six, when none ran.
+So a backup costs something while it runs, but much of the difference may be the core that the host stole. One run can't tell.

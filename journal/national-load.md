@@ -84,3 +84,6 @@ An overload's first half second is still served late, since the controller waits
   The machine's cores waited 900 s for the host over those two runs. It has to be run again. At 20,000/s on another machine no order failed, and the longest wait grew by 3 ms.
 - Deferred calls were bound twice to about 2,000 a second, by the steps in a tick and by a window of 256. Both now grow by a quarter of the cell's other work. That has a test, but no run under load.
 - A replica still does not split a shim's report. The shim now ends one at 64 KiB, and not at 256.
+
+Both failovers ran again at 60,000, once each, at 1ff1edac and with little stolen. No order failed. The leader's death added 58 ms to the longest wait, and it was normal after 1 s.
+The shim's added 88 ms, and it was normal after 5 s. That run's calm p99 was already 132 ms.

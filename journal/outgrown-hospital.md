@@ -54,3 +54,8 @@ The bad run of the last line began at a load of 230. Our guess is that commits t
 ## Which hospital to move
 
 Each replica samples one order in 32 as it arrives, so refused orders count too. The engine's count of orders in flight would have been free, but it shows who was served and who is stuck, and not who asks.
+
+## On a quiet machine
+
+In one run of `big-hospital` at 1ff1edac, the others met no 429, and the big one was served 29,000 orders a second. But the others' p99 went from 16 to 191 ms, so it still hurts them.
+The brake allows each commit 20 ms more, and an order takes four commits or more. A lower allowance was not tried.

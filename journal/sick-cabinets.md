@@ -27,3 +27,5 @@ The host stole 1.75 cores in the second run. **The target holds while the cabine
 The nodes took 508 to 522 µs an order, and the stand-ins 210, with 5.1 packets.
 
 Calls to different cabinets can't share a write. The cabinet's stand-in also has a goroutine for each connection, and opens a log again for most calls. That is the first limit to lift before this row can run at a national rate.
+
+With none down, `capacity --skew 1 --hospitals 6100` ran once each way at 2c84deb6. At 3,000 a second the nodes took 1,367 µs with 6,100 cabinets and 1,178 with one. At 15,000 they took 341 and 329.
