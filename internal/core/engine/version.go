@@ -29,6 +29,10 @@ const RaiseAgain = "run upgrade again"
 // Version returns the cell's. It may be kept, and must not be changed.
 func (e *Engine) Version() *wire.CellVersion { return e.state.Version }
 
+// hasLibrary reports whether the cell has reached that version of the library. Until it has, the
+// engine must decide as the builds before that version do, since they may be applying the same log.
+func (e *Engine) hasLibrary(version uint32) bool { return e.state.Version.GetLibrary() >= version }
+
 // OldestInUse returns the oldest version of the rules under which the cell may still run a task.
 func (e *Engine) OldestInUse() uint32 {
 	oldest := e.oldestParked()
