@@ -1735,7 +1735,9 @@ type Reply struct {
 	// The instance that said it. Its word on another's call is ignored.
 	Instance uint64 `protobuf:"varint,9,opt,name=instance,proto3" json:"instance,omitempty"`
 	// Unless zero, it was owed by a connection to this address. See OpenEpoch.
-	Address       uint64 `protobuf:"fixed64,570,opt,name=address,proto3" json:"address,omitempty"`
+	Address uint64 `protobuf:"fixed64,570,opt,name=address,proto3" json:"address,omitempty"`
+	// It is a void, from a controller that has failed one of its question's quizzes.
+	FailedQuiz    bool `protobuf:"varint,840,opt,name=failed_quiz,json=failedQuiz,proto3" json:"failed_quiz,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1817,6 +1819,13 @@ func (x *Reply) GetAddress() uint64 {
 		return x.Address
 	}
 	return 0
+}
+
+func (x *Reply) GetFailedQuiz() bool {
+	if x != nil {
+		return x.FailedQuiz
+	}
+	return false
 }
 
 // BadReply says that a call's reply was too long or malformed.
@@ -2698,7 +2707,7 @@ const file_log_proto_rawDesc = "" +
 	"\x03why\x18\x05 \x01(\tR\x03why\"0\n" +
 	"\x06Notice\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\tR\x02id\"\xb3\x01\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\"\xd5\x01\n" +
 	"\x05Reply\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\tR\x04call\x12\x12\n" +
 	"\x04body\x18\x02 \x01(\fR\x04body\x12\x18\n" +
@@ -2707,7 +2716,9 @@ const file_log_proto_rawDesc = "" +
 	"relayed_by\x18\x14 \x01(\tR\trelayedBy\x12\x12\n" +
 	"\x04shim\x18\b \x01(\tR\x04shim\x12\x1a\n" +
 	"\binstance\x18\t \x01(\x04R\binstance\x12\x19\n" +
-	"\aaddress\x18\xba\x04 \x01(\x06R\aaddress\"\xb2\x01\n" +
+	"\aaddress\x18\xba\x04 \x01(\x06R\aaddress\x12 \n" +
+	"\vfailed_quiz\x18\xc8\x06 \x01(\bR\n" +
+	"failedQuiz\"\xb2\x01\n" +
 	"\bBadReply\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\tR\x04call\x12\x1c\n" +
 	"\tperformed\x18\x02 \x01(\bR\tperformed\x12\x18\n" +

@@ -72,7 +72,7 @@ func (x Wait_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Wait_Cause.Descriptor instead.
 func (Wait_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{13, 0}
+	return file_state_proto_rawDescGZIP(), []int{15, 0}
 }
 
 type Call_Stage int32
@@ -128,7 +128,7 @@ func (x Call_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Call_Stage.Descriptor instead.
 func (Call_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{17, 0}
+	return file_state_proto_rawDescGZIP(), []int{19, 0}
 }
 
 // Checkpoint is a replica's memory after one entry. Every replica takes its
@@ -1153,7 +1153,9 @@ type Whereabouts struct {
 	// Those that may have calls out, the oldest first.
 	Former []*FormerAddress `protobuf:"bytes,4,rep,name=former,proto3" json:"former,omitempty"`
 	// The calls of the latest quizzes.
-	Quizzed       []string `protobuf:"bytes,5,rep,name=quizzed,proto3" json:"quizzed,omitempty"`
+	Quizzed []string `protobuf:"bytes,5,rep,name=quizzed,proto3" json:"quizzed,omitempty"`
+	// Earlier calls that were answered there, a call's time apart and the oldest first.
+	Earlier       []*AnsweredCall `protobuf:"bytes,6,rep,name=earlier,proto3" json:"earlier,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1223,6 +1225,129 @@ func (x *Whereabouts) GetQuizzed() []string {
 	return nil
 }
 
+func (x *Whereabouts) GetEarlier() []*AnsweredCall {
+	if x != nil {
+		return x.Earlier
+	}
+	return nil
+}
+
+type AnsweredCall struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Call          string                 `protobuf:"bytes,1,opt,name=call,proto3" json:"call,omitempty"`
+	Tick          uint64                 `protobuf:"varint,2,opt,name=tick,proto3" json:"tick,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AnsweredCall) Reset() {
+	*x = AnsweredCall{}
+	mi := &file_state_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AnsweredCall) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AnsweredCall) ProtoMessage() {}
+
+func (x *AnsweredCall) ProtoReflect() protoreflect.Message {
+	mi := &file_state_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AnsweredCall.ProtoReflect.Descriptor instead.
+func (*AnsweredCall) Descriptor() ([]byte, []int) {
+	return file_state_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *AnsweredCall) GetCall() string {
+	if x != nil {
+		return x.Call
+	}
+	return ""
+}
+
+func (x *AnsweredCall) GetTick() uint64 {
+	if x != nil {
+		return x.Tick
+	}
+	return 0
+}
+
+// Recipient is what a cell knows of the controller that an attempt went to. See engine/recipient.go.
+type Recipient struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The ids of calls that it has answered.
+	Quizzes []string `protobuf:"bytes,1,rep,name=quizzes,proto3" json:"quizzes,omitempty"`
+	// It has since ended or refused a connection, so another may have taken its place.
+	Interrupted bool `protobuf:"varint,2,opt,name=interrupted,proto3" json:"interrupted,omitempty"`
+	// The attempt was called void by a controller that could not show that it is this one.
+	UnprovenVoid  bool `protobuf:"varint,3,opt,name=unproven_void,json=unprovenVoid,proto3" json:"unproven_void,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Recipient) Reset() {
+	*x = Recipient{}
+	mi := &file_state_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Recipient) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Recipient) ProtoMessage() {}
+
+func (x *Recipient) ProtoReflect() protoreflect.Message {
+	mi := &file_state_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Recipient.ProtoReflect.Descriptor instead.
+func (*Recipient) Descriptor() ([]byte, []int) {
+	return file_state_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Recipient) GetQuizzes() []string {
+	if x != nil {
+		return x.Quizzes
+	}
+	return nil
+}
+
+func (x *Recipient) GetInterrupted() bool {
+	if x != nil {
+		return x.Interrupted
+	}
+	return false
+}
+
+func (x *Recipient) GetUnprovenVoid() bool {
+	if x != nil {
+		return x.UnprovenVoid
+	}
+	return false
+}
+
 type FormerAddress struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// It becomes that of whichever passes the quiz.
@@ -1239,7 +1364,7 @@ type FormerAddress struct {
 
 func (x *FormerAddress) Reset() {
 	*x = FormerAddress{}
-	mi := &file_state_proto_msgTypes[8]
+	mi := &file_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1251,7 +1376,7 @@ func (x *FormerAddress) String() string {
 func (*FormerAddress) ProtoMessage() {}
 
 func (x *FormerAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[8]
+	mi := &file_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1264,7 +1389,7 @@ func (x *FormerAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerAddress.ProtoReflect.Descriptor instead.
 func (*FormerAddress) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{8}
+	return file_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *FormerAddress) GetAddress() uint64 {
@@ -1367,7 +1492,7 @@ type SystemHealth struct {
 
 func (x *SystemHealth) Reset() {
 	*x = SystemHealth{}
-	mi := &file_state_proto_msgTypes[9]
+	mi := &file_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1379,7 +1504,7 @@ func (x *SystemHealth) String() string {
 func (*SystemHealth) ProtoMessage() {}
 
 func (x *SystemHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[9]
+	mi := &file_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1392,7 +1517,7 @@ func (x *SystemHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SystemHealth.ProtoReflect.Descriptor instead.
 func (*SystemHealth) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{9}
+	return file_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SystemHealth) GetUnheard() uint64 {
@@ -1673,7 +1798,7 @@ type Task struct {
 
 func (x *Task) Reset() {
 	*x = Task{}
-	mi := &file_state_proto_msgTypes[10]
+	mi := &file_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1685,7 +1810,7 @@ func (x *Task) String() string {
 func (*Task) ProtoMessage() {}
 
 func (x *Task) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[10]
+	mi := &file_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1698,7 +1823,7 @@ func (x *Task) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Task.ProtoReflect.Descriptor instead.
 func (*Task) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{10}
+	return file_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Task) GetCell() string {
@@ -2031,7 +2156,7 @@ type Overriding struct {
 
 func (x *Overriding) Reset() {
 	*x = Overriding{}
-	mi := &file_state_proto_msgTypes[11]
+	mi := &file_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2043,7 +2168,7 @@ func (x *Overriding) String() string {
 func (*Overriding) ProtoMessage() {}
 
 func (x *Overriding) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[11]
+	mi := &file_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2056,7 +2181,7 @@ func (x *Overriding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Overriding.ProtoReflect.Descriptor instead.
 func (*Overriding) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{11}
+	return file_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Overriding) GetSignature() *Signature {
@@ -2091,7 +2216,7 @@ type Sending struct {
 
 func (x *Sending) Reset() {
 	*x = Sending{}
-	mi := &file_state_proto_msgTypes[12]
+	mi := &file_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2103,7 +2228,7 @@ func (x *Sending) String() string {
 func (*Sending) ProtoMessage() {}
 
 func (x *Sending) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[12]
+	mi := &file_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2116,7 +2241,7 @@ func (x *Sending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sending.ProtoReflect.Descriptor instead.
 func (*Sending) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{12}
+	return file_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Sending) GetDoor() string {
@@ -2152,7 +2277,7 @@ type Wait struct {
 
 func (x *Wait) Reset() {
 	*x = Wait{}
-	mi := &file_state_proto_msgTypes[13]
+	mi := &file_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2164,7 +2289,7 @@ func (x *Wait) String() string {
 func (*Wait) ProtoMessage() {}
 
 func (x *Wait) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[13]
+	mi := &file_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2177,7 +2302,7 @@ func (x *Wait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wait.ProtoReflect.Descriptor instead.
 func (*Wait) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{13}
+	return file_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Wait) GetCall() string {
@@ -2232,7 +2357,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_state_proto_msgTypes[14]
+	mi := &file_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2244,7 +2369,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[14]
+	mi := &file_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2257,7 +2382,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{14}
+	return file_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *History) GetEntries() []*HistoryEntry {
@@ -2284,7 +2409,7 @@ type HistoryEntry struct {
 
 func (x *HistoryEntry) Reset() {
 	*x = HistoryEntry{}
-	mi := &file_state_proto_msgTypes[15]
+	mi := &file_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2296,7 +2421,7 @@ func (x *HistoryEntry) String() string {
 func (*HistoryEntry) ProtoMessage() {}
 
 func (x *HistoryEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[15]
+	mi := &file_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2309,7 +2434,7 @@ func (x *HistoryEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryEntry.ProtoReflect.Descriptor instead.
 func (*HistoryEntry) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{15}
+	return file_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *HistoryEntry) GetPosition() uint64 {
@@ -2381,14 +2506,16 @@ type Settled struct {
 	// Unless zero, this also stands for the call's attempts from that number on, which were all void.
 	VoidFrom uint32 `protobuf:"varint,6,opt,name=void_from,json=voidFrom,proto3" json:"void_from,omitempty"`
 	// As its Resolve had it.
-	Logged        bool `protobuf:"varint,7,opt,name=logged,proto3" json:"logged,omitempty"`
+	Logged bool `protobuf:"varint,7,opt,name=logged,proto3" json:"logged,omitempty"`
+	// As its Recipient had it.
+	UnprovenVoid  bool `protobuf:"varint,840,opt,name=unproven_void,json=unprovenVoid,proto3" json:"unproven_void,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Settled) Reset() {
 	*x = Settled{}
-	mi := &file_state_proto_msgTypes[16]
+	mi := &file_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2400,7 +2527,7 @@ func (x *Settled) String() string {
 func (*Settled) ProtoMessage() {}
 
 func (x *Settled) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[16]
+	mi := &file_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2413,7 +2540,7 @@ func (x *Settled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settled.ProtoReflect.Descriptor instead.
 func (*Settled) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{16}
+	return file_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Settled) GetCall() string {
@@ -2461,6 +2588,13 @@ func (x *Settled) GetVoidFrom() uint32 {
 func (x *Settled) GetLogged() bool {
 	if x != nil {
 		return x.Logged
+	}
+	return false
+}
+
+func (x *Settled) GetUnprovenVoid() bool {
+	if x != nil {
+		return x.UnprovenVoid
 	}
 	return false
 }
@@ -2513,7 +2647,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_state_proto_msgTypes[17]
+	mi := &file_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2525,7 +2659,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[17]
+	mi := &file_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2538,7 +2672,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{17}
+	return file_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Call) GetStage() Call_Stage {
@@ -2738,15 +2872,17 @@ type Binding struct {
 	// How often it has been asked about together with the rest of its lane.
 	Batches uint32 `protobuf:"varint,16,opt,name=batches,proto3" json:"batches,omitempty"`
 	// Its exchange has ended with no reply.
-	NoReply       bool      `protobuf:"varint,520,opt,name=no_reply,json=noReply,proto3" json:"no_reply,omitempty"`
-	FollowUp      *FollowUp `protobuf:"bytes,521,opt,name=follow_up,json=followUp,proto3" json:"follow_up,omitempty"`
+	NoReply  bool      `protobuf:"varint,520,opt,name=no_reply,json=noReply,proto3" json:"no_reply,omitempty"`
+	FollowUp *FollowUp `protobuf:"bytes,521,opt,name=follow_up,json=followUp,proto3" json:"follow_up,omitempty"`
+	// Absent while its reply is expected in the epoch that it was bound to.
+	Recipient     *Recipient `protobuf:"bytes,840,opt,name=recipient,proto3" json:"recipient,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Binding) Reset() {
 	*x = Binding{}
-	mi := &file_state_proto_msgTypes[18]
+	mi := &file_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2758,7 +2894,7 @@ func (x *Binding) String() string {
 func (*Binding) ProtoMessage() {}
 
 func (x *Binding) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[18]
+	mi := &file_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2771,7 +2907,7 @@ func (x *Binding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Binding.ProtoReflect.Descriptor instead.
 func (*Binding) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{18}
+	return file_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Binding) GetNonce() uint64 {
@@ -2935,6 +3071,13 @@ func (x *Binding) GetFollowUp() *FollowUp {
 	return nil
 }
 
+func (x *Binding) GetRecipient() *Recipient {
+	if x != nil {
+		return x.Recipient
+	}
+	return nil
+}
+
 // FollowUp is kept for an attempt that can be looked up or redelivered. See engine/followup.go.
 type FollowUp struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -2951,7 +3094,7 @@ type FollowUp struct {
 
 func (x *FollowUp) Reset() {
 	*x = FollowUp{}
-	mi := &file_state_proto_msgTypes[19]
+	mi := &file_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2963,7 +3106,7 @@ func (x *FollowUp) String() string {
 func (*FollowUp) ProtoMessage() {}
 
 func (x *FollowUp) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[19]
+	mi := &file_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2976,7 +3119,7 @@ func (x *FollowUp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowUp.ProtoReflect.Descriptor instead.
 func (*FollowUp) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{19}
+	return file_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *FollowUp) GetRequest() []byte {
@@ -3042,7 +3185,7 @@ type LogHead struct {
 
 func (x *LogHead) Reset() {
 	*x = LogHead{}
-	mi := &file_state_proto_msgTypes[20]
+	mi := &file_state_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3054,7 +3197,7 @@ func (x *LogHead) String() string {
 func (*LogHead) ProtoMessage() {}
 
 func (x *LogHead) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[20]
+	mi := &file_state_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3067,7 +3210,7 @@ func (x *LogHead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogHead.ProtoReflect.Descriptor instead.
 func (*LogHead) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{20}
+	return file_state_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *LogHead) GetTerm() uint64 {
@@ -3167,7 +3310,7 @@ type LogFrame struct {
 
 func (x *LogFrame) Reset() {
 	*x = LogFrame{}
-	mi := &file_state_proto_msgTypes[21]
+	mi := &file_state_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3179,7 +3322,7 @@ func (x *LogFrame) String() string {
 func (*LogFrame) ProtoMessage() {}
 
 func (x *LogFrame) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[21]
+	mi := &file_state_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3192,7 +3335,7 @@ func (x *LogFrame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogFrame.ProtoReflect.Descriptor instead.
 func (*LogFrame) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{21}
+	return file_state_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LogFrame) GetSerial() uint64 {
@@ -3229,7 +3372,7 @@ type Marker struct {
 
 func (x *Marker) Reset() {
 	*x = Marker{}
-	mi := &file_state_proto_msgTypes[22]
+	mi := &file_state_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3241,7 +3384,7 @@ func (x *Marker) String() string {
 func (*Marker) ProtoMessage() {}
 
 func (x *Marker) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[22]
+	mi := &file_state_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3254,7 +3397,7 @@ func (x *Marker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Marker.ProtoReflect.Descriptor instead.
 func (*Marker) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{22}
+	return file_state_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Marker) GetIncarnation() uint64 {
@@ -3289,7 +3432,7 @@ type Round struct {
 
 func (x *Round) Reset() {
 	*x = Round{}
-	mi := &file_state_proto_msgTypes[23]
+	mi := &file_state_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3301,7 +3444,7 @@ func (x *Round) String() string {
 func (*Round) ProtoMessage() {}
 
 func (x *Round) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[23]
+	mi := &file_state_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3314,7 +3457,7 @@ func (x *Round) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Round.ProtoReflect.Descriptor instead.
 func (*Round) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{23}
+	return file_state_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Round) GetChain() uint64 {
@@ -3342,7 +3485,7 @@ type LogFrame_Entry struct {
 
 func (x *LogFrame_Entry) Reset() {
 	*x = LogFrame_Entry{}
-	mi := &file_state_proto_msgTypes[24]
+	mi := &file_state_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3354,7 +3497,7 @@ func (x *LogFrame_Entry) String() string {
 func (*LogFrame_Entry) ProtoMessage() {}
 
 func (x *LogFrame_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[24]
+	mi := &file_state_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3367,7 +3510,7 @@ func (x *LogFrame_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogFrame_Entry.ProtoReflect.Descriptor instead.
 func (*LogFrame_Entry) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{21, 0}
+	return file_state_proto_rawDescGZIP(), []int{23, 0}
 }
 
 func (x *LogFrame_Entry) GetIndex() uint64 {
@@ -3505,13 +3648,21 @@ const file_state_proto_rawDesc = "" +
 	"\binstance\x18\f \x01(\tR\binstance\x12\x1b\n" +
 	"\tcalled_ms\x18\r \x01(\x03R\bcalledMs\x127\n" +
 	"\vwhereabouts\x18\xba\x04 \x01(\v2\x14.unidose.WhereaboutsR\vwhereaboutsJ\x04\b\t\x10\n" +
-	"\"\xb2\x01\n" +
+	"\"\xe3\x01\n" +
 	"\vWhereabouts\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\x06R\aaddress\x12\x1a\n" +
 	"\banswered\x18\x02 \x01(\fR\banswered\x12#\n" +
 	"\ranswered_tick\x18\x03 \x01(\x04R\fansweredTick\x12.\n" +
 	"\x06former\x18\x04 \x03(\v2\x16.unidose.FormerAddressR\x06former\x12\x18\n" +
-	"\aquizzed\x18\x05 \x03(\tR\aquizzed\"\xbf\x01\n" +
+	"\aquizzed\x18\x05 \x03(\tR\aquizzed\x12/\n" +
+	"\aearlier\x18\x06 \x03(\v2\x15.unidose.AnsweredCallR\aearlier\"6\n" +
+	"\fAnsweredCall\x12\x12\n" +
+	"\x04call\x18\x01 \x01(\tR\x04call\x12\x12\n" +
+	"\x04tick\x18\x02 \x01(\x04R\x04tick\"l\n" +
+	"\tRecipient\x12\x18\n" +
+	"\aquizzes\x18\x01 \x03(\tR\aquizzes\x12 \n" +
+	"\vinterrupted\x18\x02 \x01(\bR\vinterrupted\x12#\n" +
+	"\runproven_void\x18\x03 \x01(\bR\funprovenVoid\"\xbf\x01\n" +
 	"\rFormerAddress\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\x06R\aaddress\x12\x1d\n" +
 	"\n" +
@@ -3645,7 +3796,7 @@ const file_state_proto_rawDesc = "" +
 	"\x05value\x18\x05 \x01(\fR\x05value\x12\x1a\n" +
 	"\bincident\x18\x06 \x01(\tR\bincident\x12\x12\n" +
 	"\x04rank\x18\a \x01(\x04R\x04rank\x12\x14\n" +
-	"\x05moves\x18\b \x01(\x04R\x05moves\"\xae\x01\n" +
+	"\x05moves\x18\b \x01(\x04R\x05moves\"\xd4\x01\n" +
 	"\aSettled\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\tR\x04call\x12\x14\n" +
 	"\x05reply\x18\x02 \x01(\fR\x05reply\x12\x12\n" +
@@ -3653,7 +3804,8 @@ const file_state_proto_rawDesc = "" +
 	"\bsettlers\x18\x04 \x03(\tR\bsettlers\x12\x14\n" +
 	"\x05heard\x18\x05 \x01(\fR\x05heard\x12\x1b\n" +
 	"\tvoid_from\x18\x06 \x01(\rR\bvoidFrom\x12\x16\n" +
-	"\x06logged\x18\a \x01(\bR\x06logged\"\xbb\x06\n" +
+	"\x06logged\x18\a \x01(\bR\x06logged\x12$\n" +
+	"\runproven_void\x18\xc8\x06 \x01(\bR\funprovenVoid\"\xbb\x06\n" +
 	"\x04Call\x12)\n" +
 	"\x05stage\x18\x01 \x01(\x0e2\x13.unidose.Call.StageR\x05stage\x12\x14\n" +
 	"\x05voids\x18\x02 \x01(\rR\x05voids\x12\x14\n" +
@@ -3686,7 +3838,7 @@ const file_state_proto_rawDesc = "" +
 	"\n" +
 	"\x06NEEDED\x10\x02\x12\t\n" +
 	"\x05BOUND\x10\x03\x12\f\n" +
-	"\bANSWERED\x10\x04\"\x9c\x05\n" +
+	"\bANSWERED\x10\x04\"\xcf\x05\n" +
 	"\aBinding\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x12\n" +
@@ -3713,7 +3865,8 @@ const file_state_proto_rawDesc = "" +
 	"\x05alone\x18\x0f \x01(\bR\x05alone\x12\x18\n" +
 	"\abatches\x18\x10 \x01(\rR\abatches\x12\x1a\n" +
 	"\bno_reply\x18\x88\x04 \x01(\bR\anoReply\x12/\n" +
-	"\tfollow_up\x18\x89\x04 \x01(\v2\x11.unidose.FollowUpR\bfollowUp\"\x94\x01\n" +
+	"\tfollow_up\x18\x89\x04 \x01(\v2\x11.unidose.FollowUpR\bfollowUp\x121\n" +
+	"\trecipient\x18\xc8\x06 \x01(\v2\x12.unidose.RecipientR\trecipient\"\x94\x01\n" +
 	"\bFollowUp\x12\x18\n" +
 	"\arequest\x18\x01 \x01(\fR\arequest\x12\x1e\n" +
 	"\vkey_kept_ms\x18\x02 \x01(\x03R\tkeyKeptMs\x12\x14\n" +
@@ -3765,7 +3918,7 @@ func file_state_proto_rawDescGZIP() []byte {
 }
 
 var file_state_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_state_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_state_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_state_proto_goTypes = []any{
 	(Wait_Cause)(0),        // 0: unidose.Wait.Cause
 	(Call_Stage)(0),        // 1: unidose.Call.Stage
@@ -3777,88 +3930,92 @@ var file_state_proto_goTypes = []any{
 	(*ParkedQueue)(nil),    // 7: unidose.ParkedQueue
 	(*Epoch)(nil),          // 8: unidose.Epoch
 	(*Whereabouts)(nil),    // 9: unidose.Whereabouts
-	(*FormerAddress)(nil),  // 10: unidose.FormerAddress
-	(*SystemHealth)(nil),   // 11: unidose.SystemHealth
-	(*Task)(nil),           // 12: unidose.Task
-	(*Overriding)(nil),     // 13: unidose.Overriding
-	(*Sending)(nil),        // 14: unidose.Sending
-	(*Wait)(nil),           // 15: unidose.Wait
-	(*History)(nil),        // 16: unidose.History
-	(*HistoryEntry)(nil),   // 17: unidose.HistoryEntry
-	(*Settled)(nil),        // 18: unidose.Settled
-	(*Call)(nil),           // 19: unidose.Call
-	(*Binding)(nil),        // 20: unidose.Binding
-	(*FollowUp)(nil),       // 21: unidose.FollowUp
-	(*LogHead)(nil),        // 22: unidose.LogHead
-	(*LogFrame)(nil),       // 23: unidose.LogFrame
-	(*Marker)(nil),         // 24: unidose.Marker
-	(*Round)(nil),          // 25: unidose.Round
-	(*LogFrame_Entry)(nil), // 26: unidose.LogFrame.Entry
-	(*CellVersion)(nil),    // 27: unidose.CellVersion
-	(*Settings)(nil),       // 28: unidose.Settings
-	(*Timekeeping)(nil),    // 29: unidose.Timekeeping
-	(*Cohorts)(nil),        // 30: unidose.Cohorts
-	(*Eras)(nil),           // 31: unidose.Eras
-	(*Tenancy)(nil),        // 32: unidose.Tenancy
-	(*TrailState)(nil),     // 33: unidose.TrailState
-	(*Lineage)(nil),        // 34: unidose.Lineage
-	(*RollCall)(nil),       // 35: unidose.RollCall
-	(*Fence)(nil),          // 36: unidose.Fence
-	(*Replay)(nil),         // 37: unidose.Replay
-	(*Incident)(nil),       // 38: unidose.Incident
-	(*HoldCalls)(nil),      // 39: unidose.HoldCalls
-	(*Abilities)(nil),      // 40: unidose.Abilities
-	(*Resolve)(nil),        // 41: unidose.Resolve
-	(*Signature)(nil),      // 42: unidose.Signature
+	(*AnsweredCall)(nil),   // 10: unidose.AnsweredCall
+	(*Recipient)(nil),      // 11: unidose.Recipient
+	(*FormerAddress)(nil),  // 12: unidose.FormerAddress
+	(*SystemHealth)(nil),   // 13: unidose.SystemHealth
+	(*Task)(nil),           // 14: unidose.Task
+	(*Overriding)(nil),     // 15: unidose.Overriding
+	(*Sending)(nil),        // 16: unidose.Sending
+	(*Wait)(nil),           // 17: unidose.Wait
+	(*History)(nil),        // 18: unidose.History
+	(*HistoryEntry)(nil),   // 19: unidose.HistoryEntry
+	(*Settled)(nil),        // 20: unidose.Settled
+	(*Call)(nil),           // 21: unidose.Call
+	(*Binding)(nil),        // 22: unidose.Binding
+	(*FollowUp)(nil),       // 23: unidose.FollowUp
+	(*LogHead)(nil),        // 24: unidose.LogHead
+	(*LogFrame)(nil),       // 25: unidose.LogFrame
+	(*Marker)(nil),         // 26: unidose.Marker
+	(*Round)(nil),          // 27: unidose.Round
+	(*LogFrame_Entry)(nil), // 28: unidose.LogFrame.Entry
+	(*CellVersion)(nil),    // 29: unidose.CellVersion
+	(*Settings)(nil),       // 30: unidose.Settings
+	(*Timekeeping)(nil),    // 31: unidose.Timekeeping
+	(*Cohorts)(nil),        // 32: unidose.Cohorts
+	(*Eras)(nil),           // 33: unidose.Eras
+	(*Tenancy)(nil),        // 34: unidose.Tenancy
+	(*TrailState)(nil),     // 35: unidose.TrailState
+	(*Lineage)(nil),        // 36: unidose.Lineage
+	(*RollCall)(nil),       // 37: unidose.RollCall
+	(*Fence)(nil),          // 38: unidose.Fence
+	(*Replay)(nil),         // 39: unidose.Replay
+	(*Incident)(nil),       // 40: unidose.Incident
+	(*HoldCalls)(nil),      // 41: unidose.HoldCalls
+	(*Abilities)(nil),      // 42: unidose.Abilities
+	(*Resolve)(nil),        // 43: unidose.Resolve
+	(*Signature)(nil),      // 44: unidose.Signature
 }
 var file_state_proto_depIdxs = []int32{
-	27, // 0: unidose.EngineState.version:type_name -> unidose.CellVersion
-	28, // 1: unidose.EngineState.settings:type_name -> unidose.Settings
-	29, // 2: unidose.EngineState.timekeeping:type_name -> unidose.Timekeeping
-	30, // 3: unidose.EngineState.cohorts:type_name -> unidose.Cohorts
-	31, // 4: unidose.EngineState.eras:type_name -> unidose.Eras
+	29, // 0: unidose.EngineState.version:type_name -> unidose.CellVersion
+	30, // 1: unidose.EngineState.settings:type_name -> unidose.Settings
+	31, // 2: unidose.EngineState.timekeeping:type_name -> unidose.Timekeeping
+	32, // 3: unidose.EngineState.cohorts:type_name -> unidose.Cohorts
+	33, // 4: unidose.EngineState.eras:type_name -> unidose.Eras
 	8,  // 5: unidose.EngineState.epochs:type_name -> unidose.Epoch
 	4,  // 6: unidose.EngineState.switchover:type_name -> unidose.Switchover
-	12, // 7: unidose.EngineState.tasks:type_name -> unidose.Task
-	32, // 8: unidose.EngineState.tenants:type_name -> unidose.Tenancy
-	33, // 9: unidose.EngineState.trail:type_name -> unidose.TrailState
-	34, // 10: unidose.EngineState.lineage:type_name -> unidose.Lineage
-	35, // 11: unidose.EngineState.roll_call:type_name -> unidose.RollCall
-	36, // 12: unidose.EngineState.fence:type_name -> unidose.Fence
-	37, // 13: unidose.EngineState.replay:type_name -> unidose.Replay
-	38, // 14: unidose.EngineState.incidents:type_name -> unidose.Incident
+	14, // 7: unidose.EngineState.tasks:type_name -> unidose.Task
+	34, // 8: unidose.EngineState.tenants:type_name -> unidose.Tenancy
+	35, // 9: unidose.EngineState.trail:type_name -> unidose.TrailState
+	36, // 10: unidose.EngineState.lineage:type_name -> unidose.Lineage
+	37, // 11: unidose.EngineState.roll_call:type_name -> unidose.RollCall
+	38, // 12: unidose.EngineState.fence:type_name -> unidose.Fence
+	39, // 13: unidose.EngineState.replay:type_name -> unidose.Replay
+	40, // 14: unidose.EngineState.incidents:type_name -> unidose.Incident
 	6,  // 15: unidose.EngineState.parking:type_name -> unidose.Parking
 	5,  // 16: unidose.EngineState.ends:type_name -> unidose.Ends
-	39, // 17: unidose.EngineState.holds:type_name -> unidose.HoldCalls
+	41, // 17: unidose.EngineState.holds:type_name -> unidose.HoldCalls
 	7,  // 18: unidose.Parking.queues:type_name -> unidose.ParkedQueue
-	40, // 19: unidose.Epoch.abilities:type_name -> unidose.Abilities
-	11, // 20: unidose.Epoch.health:type_name -> unidose.SystemHealth
+	42, // 19: unidose.Epoch.abilities:type_name -> unidose.Abilities
+	13, // 20: unidose.Epoch.health:type_name -> unidose.SystemHealth
 	9,  // 21: unidose.Epoch.whereabouts:type_name -> unidose.Whereabouts
-	10, // 22: unidose.Whereabouts.former:type_name -> unidose.FormerAddress
-	19, // 23: unidose.Task.calls:type_name -> unidose.Call
-	41, // 24: unidose.Task.resolutions:type_name -> unidose.Resolve
-	18, // 25: unidose.Task.settled:type_name -> unidose.Settled
-	25, // 26: unidose.Task.placed_round:type_name -> unidose.Round
-	25, // 27: unidose.Task.unplaced_round:type_name -> unidose.Round
-	15, // 28: unidose.Task.waits:type_name -> unidose.Wait
-	14, // 29: unidose.Task.resends:type_name -> unidose.Sending
-	42, // 30: unidose.Task.cancellation:type_name -> unidose.Signature
-	13, // 31: unidose.Task.overriding:type_name -> unidose.Overriding
-	42, // 32: unidose.Overriding.signature:type_name -> unidose.Signature
-	0,  // 33: unidose.Wait.cause:type_name -> unidose.Wait.Cause
-	17, // 34: unidose.History.entries:type_name -> unidose.HistoryEntry
-	1,  // 35: unidose.Call.stage:type_name -> unidose.Call.Stage
-	20, // 36: unidose.Call.binding:type_name -> unidose.Binding
-	21, // 37: unidose.Binding.follow_up:type_name -> unidose.FollowUp
-	24, // 38: unidose.LogHead.marker:type_name -> unidose.Marker
-	24, // 39: unidose.LogHead.inherited:type_name -> unidose.Marker
-	22, // 40: unidose.LogFrame.head:type_name -> unidose.LogHead
-	26, // 41: unidose.LogFrame.entries:type_name -> unidose.LogFrame.Entry
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	12, // 22: unidose.Whereabouts.former:type_name -> unidose.FormerAddress
+	10, // 23: unidose.Whereabouts.earlier:type_name -> unidose.AnsweredCall
+	21, // 24: unidose.Task.calls:type_name -> unidose.Call
+	43, // 25: unidose.Task.resolutions:type_name -> unidose.Resolve
+	20, // 26: unidose.Task.settled:type_name -> unidose.Settled
+	27, // 27: unidose.Task.placed_round:type_name -> unidose.Round
+	27, // 28: unidose.Task.unplaced_round:type_name -> unidose.Round
+	17, // 29: unidose.Task.waits:type_name -> unidose.Wait
+	16, // 30: unidose.Task.resends:type_name -> unidose.Sending
+	44, // 31: unidose.Task.cancellation:type_name -> unidose.Signature
+	15, // 32: unidose.Task.overriding:type_name -> unidose.Overriding
+	44, // 33: unidose.Overriding.signature:type_name -> unidose.Signature
+	0,  // 34: unidose.Wait.cause:type_name -> unidose.Wait.Cause
+	19, // 35: unidose.History.entries:type_name -> unidose.HistoryEntry
+	1,  // 36: unidose.Call.stage:type_name -> unidose.Call.Stage
+	22, // 37: unidose.Call.binding:type_name -> unidose.Binding
+	23, // 38: unidose.Binding.follow_up:type_name -> unidose.FollowUp
+	11, // 39: unidose.Binding.recipient:type_name -> unidose.Recipient
+	26, // 40: unidose.LogHead.marker:type_name -> unidose.Marker
+	26, // 41: unidose.LogHead.inherited:type_name -> unidose.Marker
+	24, // 42: unidose.LogFrame.head:type_name -> unidose.LogHead
+	28, // 43: unidose.LogFrame.entries:type_name -> unidose.LogFrame.Entry
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_state_proto_init() }
@@ -3881,7 +4038,7 @@ func file_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_state_proto_rawDesc), len(file_state_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   25,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
