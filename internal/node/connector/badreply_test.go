@@ -71,3 +71,12 @@ func TestABadACKThatWasPerformedIsReportedWithTheFieldsThatItsCallDeclares(t *te
 		wantProof(t, name+" in a second ACK", err, test.want)
 	}
 }
+
+func TestAGarbledLineNamesACallOfAnyKind(t *testing.T) {
+	for _, call := range []string{cabinetCall, "a:1:h1:o1~o:cabinet:1", "a:1:h1:o1:cabinet:v1:1"} {
+		_, err := DecodeLine([]byte(`{"call":"` + call + `","reply":{"relea`))
+		if bad, isBad := errors.AsType[*BadReply](err); !isBad || strings.Join(bad.Calls, " ") != call {
+			t.Errorf("a line about %s gave %#v", call, err)
+		}
+	}
+}

@@ -151,7 +151,8 @@ func DecodeLine(line []byte) (*wire.Reply, error) {
 // maxCallBytes is more than the longest member that names a call.
 const maxCallBytes = 512
 
-var callMember = regexp.MustCompile(`^"(?i:call)"\s*:\s*"([\w.:-]{1,300})"`)
+// callMember takes any text that needs no escape for an id. The shim knows which of those it has sent.
+var callMember = regexp.MustCompile(`^"(?i:call)"\s*:\s*"([^"\\[:^graph:]]{1,300})"`)
 
 // callsNamedIn finds the calls that text which can't be parsed seems to be about. There
 // are two if one line was cut short and the next ran into it. A wrong find only puts a

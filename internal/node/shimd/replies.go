@@ -3,12 +3,12 @@ package shimd
 import (
 	"errors"
 	"log/slog"
-	"regexp"
 	"strings"
 	"sync/atomic"
 
 	"golang.org/x/time/rate"
 
+	"larchfield.example/unidose/internal/core/app"
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/shim"
 	"larchfield.example/unidose/internal/core/wire"
@@ -90,13 +90,14 @@ func (n *node) ask(outside *connector.Connector, question shim.Question) {
 
 // complaints counts and logs bad replies. It is safe for concurrent use.
 type complaints struct {
+	rules engine.Rules
 	count atomic.Uint64
 	// Garbage that names no call has its own limit, so that it can't crowd out what does.
 	named, unnamed *rate.Limiter
 }
 
-func newComplaints() *complaints {
-	return &complaints{named: rate.NewLimiter(10, 1000), unnamed: rate.NewLimiter(1, 10)}
+func newComplaints(rules engine.Rules) *complaints {
+	return &complaints{rules: rules, named: rate.NewLimiter(10, 1000), unnamed: rate.NewLimiter(1, 10)}
 }
 
 func (c *complaints) add(why error, calls ...string) {
@@ -107,7 +108,7 @@ func (c *complaints) add(why error, calls ...string) {
 func (c *complaints) log(why error, calls ...string) {
 	var names []string
 	for _, call := range calls {
-		if callID.MatchString(call) {
+		if c.isCall(call) {
 			names = append(names, call)
 		}
 	}
@@ -118,6 +119,10 @@ func (c *complaints) log(why error, calls ...string) {
 	}
 }
 
-// callID matches CELL:POSITION:TENANT:ID:NAME:ATTEMPT. It keeps anything else that a bad
-// reply offers as its call out of the log.
-var callID = regexp.MustCompile(`^[a-z0-9-]{1,63}:\d{1,20}(:[A-Za-z0-9._-]{1,65}(~o){0,4}){3}:\d{1,10}$`)
+// isCall keeps anything else that a bad reply offers as its call out of the log.
+func (c *complaints) isCall(call string) bool {
+	cell, _ := engine.ParseOrigin(call)
+	tenant, id, _ := engine.ParseCall(call)
+	misspelt := errors.Join(app.CheckName("cell", cell), app.CheckName("tenant", tenant), app.CheckTaskID("id", id))
+	return misspelt == nil && engine.IsCallID(c.rules, call)
+}

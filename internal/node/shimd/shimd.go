@@ -89,7 +89,7 @@ func Run(ctx context.Context, deployment *config.Deployment, name string) error 
 	n := &node{
 		ctx: running, deployment: deployment, name: name, system: system.Name, identity: identity, journal: journal, memory: memory,
 		links: transport.Links{}, connections: map[uint64]connector.Connection{}, instances: map[uint64]*instance{}, dissents: map[string]uint64{},
-		complaints: newComplaints(),
+		complaints: newComplaints(deployment.App.Rules),
 	}
 	n.core = shim.New(n.coreConfig(first.cells), saved)
 	n.core.Remember(remembered)
