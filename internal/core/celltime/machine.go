@@ -59,6 +59,8 @@ type lead struct {
 	byMostMS int64
 	// proven says that three are beyond the tolerance, which two wrong machines can't bring about.
 	proven bool
+	// setBackMS is how far the time is behind three of them, or zero if that is within the tolerance.
+	setBackMS int64
 }
 
 // leadOver changes nothing. A machine's two bases are added to the same reading, so its wait cancels out.
@@ -73,7 +75,15 @@ func leadOver(heard []machine, span agreement, byWalls bool) lead {
 		return lead{}
 	}
 	slices.Sort(leads)
-	return lead{leads[(len(leads)-1)/2], len(leads) >= majority && leads[len(leads)-majority] > toleranceMS}
+	found := lead{byMostMS: leads[(len(leads)-1)/2]}
+	if len(leads) < majority {
+		return found
+	}
+	found.proven = leads[len(leads)-majority] > toleranceMS
+	if byThreeMS := -leads[majority-1]; byThreeMS > toleranceMS {
+		found.setBackMS = byThreeMS
+	}
+	return found
 }
 
 // isStep needs no proof of a step back, since that is given no shelter.

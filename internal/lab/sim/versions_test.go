@@ -66,7 +66,7 @@ func TestCellsChangeTheirVersionAmidFaults(t *testing.T) {
 		}
 		return Run(twoVersions, seed, nil)
 	}
-	SweepWith(t.Context(), playIfUpgrading, fresh.Seed(t), max(seedsPerCore, *seeds/8), func(result Result) {
+	SweepWith(t.Context(), playIfUpgrading, fresh.Seed(t), max(seedsPerCore, *seeds/2), func(result Result) {
 		if reached.Add(result.Reached); result.Err != nil {
 			t.Errorf("seed %d failed %v", result.Seed, result.Err)
 		}
@@ -77,7 +77,7 @@ func TestCellsChangeTheirVersionAmidFaults(t *testing.T) {
 
 func TestUpgradesThatOnceFailed(t *testing.T) {
 	t.Parallel()
-	for _, seed := range []uint64{225399476339200, 27952420591289, 212421851458755, 212421851458800, 212421851458873, 212421851458903, 10867687271556, 204954909446744, 75155414827381} {
+	for _, seed := range []uint64{225399476339200, 27952420591289, 212421851458755, 212421851458800, 212421851458873, 212421851458903, 10867687271556, 204954909446744, 75155414827381, 4738729254540} {
 		if err := Run(twoVersions, seed, nil).Err; err != nil {
 			t.Errorf("seed %d failed %v", seed, err)
 		}
