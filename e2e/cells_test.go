@@ -20,7 +20,9 @@ import (
 )
 
 // grow adds cell b, and returns its processes.
-func (c *cell) grow() *cluster.Cluster {
+func (c *cell) grow() *cluster.Cluster { return c.growOn(c.binary()) }
+
+func (c *cell) growOn(binary string) *cluster.Cluster {
 	c.t.Helper()
 	basePort, release, err := cluster.ReservePorts(1)
 	must(c.t, err)
@@ -29,7 +31,7 @@ func (c *cell) grow() *cluster.Cluster {
 	must(c.t, err)
 	_, err = layout.Grow(grown, layout.Growth{BasePort: basePort})
 	must(c.t, err)
-	b := cluster.New(grown, cluster.Options{Binary: c.binary(), Only: func(n config.Node) bool { return n.Cell == "b" }})
+	b := cluster.New(grown, cluster.Options{Binary: binary, Only: func(n config.Node) bool { return n.Cell == "b" }})
 	c.t.Cleanup(func() { must(c.t, b.Close()) })
 	must(c.t, b.StartAll())
 	return b

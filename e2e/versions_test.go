@@ -196,3 +196,26 @@ func TestACellThatIsRestoredFromBeforeItsRaiseGivesEachOrderItsOwnRules(t *testi
 	c.wantDoses("ann", 2)
 	c.wantEachPerformedOnce()
 }
+
+func TestACellThatIsAddedBeginsAtTheDeploymentsVersion(t *testing.T) {
+	for want, raised := range map[string]bool{"rules 0": false, "rules 1": true} {
+		t.Run(want, func(t *testing.T) {
+			c := startCell(t)
+			next, err := buildWithAllergies()
+			must(t, err)
+			if raised {
+				c.roll(next, c.named(false)...)
+				c.addAllergies(next)
+				c.says(c.deployment.Dir, true, "is raised", "upgrade", "--why=allergies")
+			}
+			c.growOn(next)
+			eventually(t, func() error {
+				said, _ := exec.Command(next, "status", c.deployment.Dir).Output()
+				if !bytes.Contains(said, []byte("Cell b is at "+want+", library 1")) {
+					return errors.New(string(said))
+				}
+				return nil
+			})
+		})
+	}
+}

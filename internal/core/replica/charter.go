@@ -1,6 +1,10 @@
 package replica
 
-import "larchfield.example/unidose/internal/core/wire"
+import (
+	"cmp"
+
+	"larchfield.example/unidose/internal/core/wire"
+)
 
 // A charter is one replica's share of the right to found its cell. Each disk is given one when the cell
 // is laid out, and never again. It moves into the log's head, so it is lost with the log, and it is spent
@@ -31,7 +35,8 @@ func (r *Replica) addFounding(entry *wire.Entry) bool {
 		holding[peer.heartbeat.Chartered]++
 	}
 	entry.Settings, entry.Instances, entry.FirstWindows = r.Settings, r.Instances, r.FirstWindows
-	entry.FirstVersion = r.Rules.Versions().GetNewest()
+	own := r.Rules.Versions()
+	entry.FirstVersion = cmp.Or(r.FirstVersion, own.GetNewest()).Meet(own.GetNewest()).Join(own.GetOldest())
 	entry.Unchartered = holding[true] < quorum
 	return max(holding[true], holding[false]) >= quorum
 }

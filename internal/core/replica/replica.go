@@ -46,6 +46,8 @@ type Config struct {
 	Instances    *wire.Instances
 	FirstWindows []*wire.FirstWindow
 	Placement    *wire.Placement
+	// FirstVersion is that of a cell which this replica founds, as far as its build has it. Nil is the build's newest.
+	FirstVersion *wire.CellVersion
 	// Build identifies the executable, and so the rules. See build.go.
 	Build uint64
 	// Witnesses names the shims, which a cell that has just started waits to hear, and a raise too. It may be replaced at any time.

@@ -181,6 +181,11 @@ func (n *Node) openCore(borrow store.Borrower) error {
 	if err != nil {
 		return err
 	}
+	firstVersion, err := layout.ReadVersion(n.deployment.Dir)
+	if err != nil {
+		slog.Warn("could not read the deployment's version, so a new cell would begin at the first; upgrade writes it again", "error", err)
+		firstVersion = &wire.CellVersion{}
+	}
 	build, executable, err := thisBuild()
 	if err != nil {
 		return err
@@ -201,7 +206,7 @@ func (n *Node) openCore(borrow store.Borrower) error {
 	n.stopwatch = startStopwatch()
 	n.core, err = replica.New(replica.Config{
 		ID: n.id, Cell: n.cell.Name, Rules: d.App.Rules, Settings: Settings(d), Instances: Instances(d, n.cell.Name),
-		Placement: founding, Build: build, Witnesses: n.witnesses(d), Incarnation: rand.Uint64(),
+		Placement: founding, FirstVersion: firstVersion, Build: build, Witnesses: n.witnesses(d), Incarnation: rand.Uint64(),
 		Machine: ThisMachine(), Boot: boot, Uptime: uptime, Election: d.Timing.Election.Duration, Silence: d.Timing.Silence.Duration,
 		Preferred: d.PreferredLeader(n.cell.Name), KeepLogBytes: d.KeepLogBytes, FirstWindows: firstWindows(d, n.cell.Name), Spread: Spread, Logger: raftLogger(),
 	}, saved)

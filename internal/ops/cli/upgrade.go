@@ -16,6 +16,7 @@ import (
 	"larchfield.example/unidose/internal/ops/operator"
 	"larchfield.example/unidose/internal/ops/survey"
 	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/internal/setup/layout"
 	"larchfield.example/unidose/internal/sys/sleep"
 	"larchfield.example/unidose/once/onceclient"
 )
@@ -83,14 +84,28 @@ func upgrade(ctx context.Context, w io.Writer, d *config.Deployment, replicas *o
 		}
 		return err
 	})...)
-	for i := 0; err == nil && i < len(d.Cells); i++ {
-		if name := d.Cells[i].Name; versions.Cells[name].Covers(to) {
+	if err != nil {
+		return err
+	}
+	for _, cell := range d.Cells {
+		if name := cell.Name; versions.Cells[name].Covers(to) {
 			fmt.Fprintf(w, "cell %s is at %s, the newest that its nodes have\n", name, versions.Cells[name].Text())
 		} else {
 			fmt.Fprintf(w, "cell %s is raised from %s to %s\n", name, versions.Cells[name].Text(), to.Text())
 		}
 	}
-	return err
+	return recordVersion(d, to)
+}
+
+// recordVersion lets the cells that are founded from now on begin at that version.
+func recordVersion(d *config.Deployment, version *wire.CellVersion) error {
+	if recorded, err := layout.ReadVersion(d.Dir); err == nil && recorded.Covers(version) {
+		return nil
+	}
+	if err := layout.WriteVersion(d.Dir, version); err != nil {
+		return fmt.Errorf("the cells are raised, but a new one would begin at an older version; run upgrade again where the deployment's folder can be written: %w", err)
+	}
+	return nil
 }
 
 // printVersions is for status. It says nothing of a deployment that has only ever had the first version.

@@ -29,8 +29,10 @@ func WriteBundles(d *config.Deployment) (int, error) {
 		}
 		if files[node.Host] == nil {
 			files[node.Host] = []string{keys.CAFile(d.Dir), PlacementFile(d.Dir)}
-			if _, err := os.Stat(keys.RevokedFile(d.Dir)); !errors.Is(err, fs.ErrNotExist) {
-				files[node.Host] = append(files[node.Host], keys.RevokedFile(d.Dir))
+			for _, optional := range []string{keys.RevokedFile(d.Dir), versionFile(d.Dir)} {
+				if _, err := os.Stat(optional); !errors.Is(err, fs.ErrNotExist) {
+					files[node.Host] = append(files[node.Host], optional)
+				}
 			}
 		}
 		key := keys.NodeFile(d.Dir, node.Name)

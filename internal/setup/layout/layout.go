@@ -121,6 +121,9 @@ func Init(a *app.Definition, dir string, options Options) (*config.Deployment, e
 	if err := access.Init(a, dir); err != nil {
 		return nil, err
 	}
+	if err := WriteVersion(dir, a.Rules.Versions().GetNewest()); err != nil {
+		return nil, err
+	}
 	if err := grantCharters(d, d.Cells...); err != nil {
 		return nil, err
 	}

@@ -23,7 +23,7 @@ type Files map[string][]byte
 
 // ReadFiles returns all that Recreate needs. Only withKeys does that include a secret: the authority's key and the first token.
 func ReadFiles(d *config.Deployment, withKeys bool) (Files, error) {
-	paths := []string{d.File(), PlacementFile(d.Dir), namesFile(d), access.DigestsFile(d.Dir), keys.CAFile(d.Dir), keys.RevokedFile(d.Dir)}
+	paths := []string{d.File(), PlacementFile(d.Dir), versionFile(d.Dir), namesFile(d), access.DigestsFile(d.Dir), keys.CAFile(d.Dir), keys.RevokedFile(d.Dir)}
 	for _, system := range d.Systems {
 		if paths = append(paths, system.Mapping); system.TLS != nil {
 			paths = append(paths, system.TLS.CA)
