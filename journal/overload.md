@@ -92,3 +92,31 @@ Counted from the flood's start the last is 3.1 times calm, which **misses** the 
   backlog. We first suspected the client's budget, but the backlog cleared at 6,500 to 9,400 a second once the faults ended. [Promises](checks.md#chaos-at-capacity) has the runs.
 - An order is parsed before it is refused, so that a bad one gets its 400. A refused `PUT` still costs a whole HTTP request.
 - When a queue is first cut, its oldest orders are refused whoever sent them.
+
+## A window that jitter does not shrink
+
+On five real machines, a cell refused a fifth of 80,000 orders a second with cores idle. A calm commit took 20 to 35 ms there, and one in a hundred took 70.
+In an overload, any commit over 40 ms halved the window. So the window collapsed, the queue stood, and the overload kept itself going.
+
+`jitter_test.go` simulates such commits, with an engine that can do 11,700 orders a second. It was offered 20,000 for 5 s, and then 8,500. Each figure is from one run.
+
+| The window shrinks | With jitter: served in seconds 3 to 5 | Refused in each second after | With none: the slowest order of the second second after, ms |
+| --- | --- | --- | --: |
+| By half, at any late commit | 4,400; 4,800; 5,900 | 3,684; 1,071; 2,706 | 655 |
+| By half at a commit over 100 ms, and in proportion after 100 ms of late ones | 6,600; 9,300; 8,200 | 935; 1,975; 0 | 969 |
+| Only in proportion, after 100 ms of late ones | 8,100; 8,800; 9,100 | 493; 2,078; 0 | 893 |
+| **By half, if the engine's backlog explains most of a late commit, or after 100 ms of commits that are all over 100 ms** | 7,900; 9,800; 8,800 | 459; 0; 0 | 673 |
+
+A normal slowest order is about 610 ms. The middle two lines bear jitter by being slow to see a real queue, which then outlasts the overload. Only the engine's own backlog tells the two apart.
+With jitter the cell still serves only three quarters of its engine's rate. **This has not been run on real machines.**
+
+We also let a queue stand for longer while the window was still growing, for the sake of a cold start. It changed nothing in the simulator, and was dropped. The window still takes 17 commits to grow from 256 to 2,000.
+
+On real processes, with priority over a machine's other work, each of these ran once with `--skew 1 --duration 3s`:
+
+| Row | Served, % of that rate | p99 of the 2nd, 3rd and 4th second after, ms | Normal after, s |
+| --- | --: | --- | --: |
+| `overload --rate 34000` | 141 | 87, 129, 54 | **3** |
+| `overload-10 --rate 36000` | 131 | 38, 93, 44 | 1 |
+
+The first run had seconds at 154 and 815 ms before its overload, so its 129 may be the machine's. The second served only 25,000 in the overload's first second, and 58,000 from then on.

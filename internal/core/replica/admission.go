@@ -44,6 +44,9 @@ type controller struct {
 	// released counts the tasks in the window. One that was proposed before cutAt can't shrink it again.
 	window, released int
 	cutAt            time.Duration
+	// Every commit since lateSince has missed targetDelay, unless that is zero.
+	lateSince time.Duration
+	backlog   backlog
 	// limit bounds those that are held.
 	limit, late int
 	// least is the delay of the interval which ends at ends, and previous that of the one before.
@@ -83,17 +86,40 @@ func (r *Replica) baseDelay() time.Duration {
 }
 
 // resizeWindow follows the entry of a proposal that was made at madeAt, and had that many tasks.
+//
+// On busy machines a commit is often late with no queue to blame, and a smaller window would only leave the engine idle.
+// So one late commit counts only if the engine's backlog explains most of it. Otherwise all of an interval's must be very late.
 func (r *Replica) resizeWindow(madeAt time.Duration, tasks int) {
-	c := &r.controller
-	if delay := r.now - madeAt; delay <= c.target() || delay-r.baseDelay() <= c.target() {
-		if c.window < calmWindow {
-			c.window += (tasks + 1) / 2
-		} else if c.held.Len() > 0 {
-			// It grows slowly, because most of a task's cost comes later, with its replies.
-			c.window = min(c.window+(tasks+7)/8, maxWindow)
-		}
-	} else if madeAt >= c.cutAt {
-		c.window, c.cutAt = max(c.window/2, overloadWindow), r.now
+	c, took := &r.controller, r.now-madeAt
+	delay := took
+	if took > c.target() {
+		delay -= r.baseDelay()
+	}
+	switch {
+	case delay > c.target() && c.backlog.took > delay/2:
+		c.halveWindow(madeAt, r.now)
+	case delay <= targetDelay:
+		c.lateSince = 0
+		c.growWindow(tasks)
+	case c.lateSince == 0:
+		c.lateSince = r.now
+	case r.now-c.lateSince >= delayInterval:
+		c.halveWindow(madeAt, r.now)
+	}
+}
+
+func (c *controller) growWindow(tasks int) {
+	if c.window < calmWindow {
+		c.window += (tasks + 1) / 2
+	} else if c.held.Len() > 0 {
+		// It grows slowly, because most of a task's cost comes later, with its replies.
+		c.window = min(c.window+(tasks+7)/8, maxWindow)
+	}
+}
+
+func (c *controller) halveWindow(madeAt, now time.Duration) {
+	if madeAt >= c.cutAt {
+		c.window, c.cutAt = max(c.window/2, overloadWindow), now
 	}
 }
 

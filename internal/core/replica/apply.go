@@ -70,6 +70,7 @@ func (r *Replica) lendEngine() {
 	j.replica, j.incarnation, j.progress = r.ID, r.Incarnation, a.progress
 	j.entries, j.foreign = r.log.slice(a.index+1, last), foreign
 	j.saved, a.saved, a.deciding = a.saved, 0, last > a.index && foreign == nil
+	r.controller.backlog.note(a.index, r.status.GetCommit(), r.now)
 	r.lendReads(j)
 	j.engine, r.engine, r.effects.Job = r.engine, nil, j
 }
@@ -82,6 +83,7 @@ func (r *Replica) JobDone() {
 		return
 	}
 	a.progress, a.deciding = j.progress, false
+	r.controller.backlog.note(a.index, r.status.GetCommit(), r.now)
 	r.viewEngine()
 	// A replica that has turned suspect meanwhile is another incarnation, and has given up all that it waited for.
 	current := j.incarnation == r.Incarnation

@@ -50,6 +50,9 @@ func (r *replicaNode) runReadahead() {
 
 func (r *replicaNode) jobTime() time.Duration {
 	w, took := r.w, r.slowEngine
+	for _, entry := range r.job.Entries() {
+		took += time.Duration(len(entry.Data)) * r.enginePerByte
+	}
 	if w.setup.engineLag > 0 {
 		took += w.between(0, w.setup.engineLag)
 	}

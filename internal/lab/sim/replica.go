@@ -22,6 +22,8 @@ type replicaNode struct {
 	// job has the core's engine while it is lent out, and slowEngine is added to the time that each takes.
 	job        *replica.Job
 	slowEngine time.Duration
+	// enginePerByte is added for each byte of its entries.
+	enginePerByte time.Duration
 	// alarmAt is when the core last asked to be flushed.
 	alarmAt time.Duration
 	// last is the core's status after the last flush.

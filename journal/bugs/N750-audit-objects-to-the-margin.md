@@ -1,0 +1,13 @@
+# The audit objects to a dose that counted half a second longer
+
+Open. `bench soak --rate 10000 --duration 8m --skew 1 --hospitals 6100 --seed 463846045` ran at 8940ce5f on a machine that was far too busy for it. One replica was down, as always in that row.
+Its audit had 20 findings against promise 3, such as `called the cabinet with daily_total 2, but in serial order daily_total is 1`. The other four promises were kept.
+
+We went through the doses of the six largest hospitals. Each that counted beyond the row's window of 20 s was 20.13 to 20.54 s old by `admitted_at`. None that was older counted, and no younger one was left out.
+All had been admitted in the 12 s before a starved leader stepped down, and were counted after that.
+
+That fits the margin in `internal/core/celltime/age.go`, though we did not read its value from the cell. If the cell's time may be over half a second behind the true one, doses count for that much longer.
+The promise allows 45 s more, so **the cell's answers were right**. The audit allows nothing more, unless a simulator tells it the margin.
+
+It can only happen in a run that outlasts the window. To allow 45 s would leave the audit blind in every row with a short window, so we left it strict.
+A mend would have the cell tell its margin, and the audit allow just that.
