@@ -66,9 +66,9 @@ func versioned(oldest, newest int) once.App[transfer] {
 
 func (c *cell[R]) tryRaise(to, common uint32, instances ...*wire.Instance) engine.Receipt {
 	c.t.Helper()
-	raise := &wire.Raise{To: &wire.CellVersion{Rules: to}, Instances: &wire.Instances{List: instances}}
+	raise := &wire.Raise{To: &wire.CellVersion{Library: wire.NewestLibrary, Rules: to}, Instances: &wire.Instances{List: instances}}
 	act := &wire.Act{Id: 1000 + c.engine.Lineage().Index, Kind: &wire.Act_Raise{Raise: raise}}
-	return c.apply(&wire.Entry{CommonVersion: &wire.CellVersion{Rules: common}}, &wire.Command{Kind: &wire.Command_Act{Act: act}})
+	return c.apply(&wire.Entry{CommonVersion: &wire.CellVersion{Library: wire.NewestLibrary, Rules: common}}, &wire.Command{Kind: &wire.Command_Act{Act: act}})
 }
 
 func (c *cell[R]) raise() {
@@ -174,7 +174,7 @@ func TestARaiseNeedsTheLeadersWordForEveryNode(t *testing.T) {
 }
 
 func TestABuildThatLacksTheVersionStopsAtTheRaise(t *testing.T) {
-	for _, to := range []*wire.CellVersion{{Rules: 1}, {Library: wire.NewestLibrary + 1}} {
+	for _, to := range []*wire.CellVersion{{Library: wire.NewestLibrary, Rules: 1}, {Library: wire.NewestLibrary + 1}} {
 		e := start(t, versioned(0, 0)).engine
 		e.Begin(&wire.Entry{CommonVersion: to})
 		e.Apply(&wire.Command{Kind: &wire.Command_Act{Act: &wire.Act{Kind: &wire.Act_Raise{Raise: &wire.Raise{To: to}}}}})

@@ -92,7 +92,7 @@ func TestABundleHoldsOnlyItsOwnKeys(t *testing.T) {
 		t.Fatal(err)
 	}
 	host := d.Cells[0].Replicas[0].Host
-	want := []string{"keys/ca.pem", "placement.json", "tokens.toml", "unidose.toml"}
+	want := []string{"keys/ca.pem", "placement.json", "version.json", "tokens.toml", "unidose.toml"}
 	for _, replica := range d.Cells[0].Replicas {
 		if replica.Host == host {
 			want = append(want, "keys/nodes/"+replica.Name+".pem")
@@ -177,7 +177,7 @@ func TestAnEditedOrForeignPlacementIsRefusedByName(t *testing.T) {
 		if err := os.WriteFile(PlacementFile(d.Dir), []byte(text), 0o600); err != nil {
 			t.Fatal(err)
 		}
-		if _, err := ReadPlacement(d); err == nil || !strings.Contains(err.Error(), filepath.Join(d.Dir, "placement.json")) {
+		if _, err := ReadPlacement(d); err == nil || !strings.Contains(err.Error(), filepath.Join(d.Dir, "placement.json", "version.json")) {
 			t.Errorf("%s: %v", text, err)
 		}
 	}
