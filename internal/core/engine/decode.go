@@ -64,7 +64,7 @@ func (c call) layOut(saved *wire.Call) {
 		c.shimName, rare.Settlers = names.refOf(b.Shim), b.Settlers
 		rare.rareBinding = rareBinding{
 			DoubtTick: b.DoubtTick, SettleEpoch: b.SettleEpoch, SettleTick: b.SettleTick, SettleMs: b.SettleMs,
-			BadReplies: b.BadReplies, Batches: b.Batches, Heard: b.Heard, FollowUp: b.FollowUp,
+			BadReplies: b.BadReplies, Batches: b.Batches, Heard: b.Heard, FollowUp: b.FollowUp, Recipient: b.Recipient,
 		}
 	}
 	if !isZero(&rare) {

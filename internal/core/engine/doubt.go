@@ -3,10 +3,10 @@ package engine
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"larchfield.example/unidose/internal/core/engine/breaker"
 	"larchfield.example/unidose/internal/core/engine/lanes"
-	"larchfield.example/unidose/internal/core/engine/outbound"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/core/wire/batch"
 )
@@ -26,11 +26,10 @@ func (e *Engine) trySettle(call call) {
 // askIfDue is for a call in doubt, and has no regard for its lane.
 func (e *Engine) askIfDue(call call, inBatch bool) {
 	in, binding := call.instance(), &call.Binding
-	if binding.Stopped || !call.canBeSettled() || !call.mayBeAskedAbout() {
+	if binding.Stopped || !in.Settle || !call.mayBeAskedAbout() {
 		return
 	}
-	if call.memory() == outbound.Unproven {
-		e.quiz(call)
+	if e.quizAddress(call) || call.restsAfterUnprovenVoid() {
 		return
 	}
 	early := call.mayAskEarly()
@@ -43,7 +42,8 @@ func (e *Engine) askIfDue(call call, inBatch bool) {
 	if call.inGrace() {
 		return
 	}
-	e.ask(call, batch.Vote{Apart: call.isAskedApart(inBatch)})
+	call.noteRecipient()
+	e.ask(call, batch.Vote{Apart: call.isAskedApart(inBatch), Quizzes: strings.Join(call.rare().Recipient.GetQuizzes(), " ")})
 	if inBatch {
 		call.ownRare().Batches++
 	}
@@ -189,6 +189,7 @@ func (e *Engine) resolve(resolve *wire.Resolve) Receipt {
 func (e *Engine) settle(call call, body []byte, logged bool) {
 	settled := &wire.Settled{
 		Call: call.attemptID(), Reply: body, Logged: logged, Shim: call.shim(), Settlers: call.rare().Settlers, Heard: call.rare().Heard,
+		UnprovenVoid: call.rare().Recipient.GetUnprovenVoid(),
 	}
 	if call.rare().SettledVoids > backedOffVoids {
 		call.task.foldVoid(settled)

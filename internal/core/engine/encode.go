@@ -104,5 +104,5 @@ func (c call) appendBinding(m wire.Message) wire.Message {
 	m = m.Bytes(13, rare.Heard).Int(14, rare.SettleMs).Bool(15, b.Alone).Uint(16, uint64(rare.Batches)).Texts(60, rare.Settlers)
 	m = m.Bool(61, b.Stopped).Bool(70, b.OnProbation).Uint(71, uint64(rare.BadReplies)).Bool(72, b.Performed).Bool(73, b.Endless)
 	m = m.Int(130, b.BoundMs).Uint(131, uint64(b.RequestBytes)).Bool(520, b.NoReply)
-	return wire.WithEach(m, 521, rare.FollowUp)
+	return wire.WithEach(wire.WithEach(m, 521, rare.FollowUp), 840, rare.Recipient)
 }

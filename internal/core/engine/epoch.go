@@ -32,6 +32,7 @@ func (e *Engine) openEpoch(open *wire.OpenEpoch) {
 		return
 	}
 	e.shut(in, true)
+	e.noteRecipients(in, open.Restarted)
 	moved := in.Whereabouts != nil && in.Whereabouts.Address != open.Address
 	in.Begin(open)
 	e.announceEpoch(in)
@@ -65,6 +66,7 @@ func (e *Engine) closeEpoch(close *wire.CloseEpoch) {
 		}
 	}
 	if close.Restarted && close.Nonce == in.Nonce {
+		e.noteRecipients(in, true)
 		e.noteLostCalls(in)
 	}
 	if close.Forwarded == nil {

@@ -17,6 +17,7 @@ type Importer struct {
 	table   expiry.Table
 	state   *wire.EngineState
 	cohorts *expiry.Queue
+	answers lastAnswers
 }
 
 // NewImporter takes the saved state, and the disk's keys.
@@ -25,13 +26,14 @@ func NewImporter(cell string, rules Rules, saved []byte, table expiry.Table) (*I
 	if err := state.UnmarshalVT(saved); err != nil {
 		return nil, fmt.Errorf("decoding the engine: %w", err)
 	}
-	return &Importer{cell, rules, table, state, expiry.NewQueue(table, state.Cohorts)}, nil
+	return &Importer{cell, rules, table, state, expiry.NewQueue(table, state.Cohorts), lastAnswers{}}, nil
 }
 
 // An Imported record is ready for the archive.
 type Imported struct {
 	Item    archive.Item
 	summary expiry.Record
+	record  *wire.Task
 }
 
 // Record takes an encoded wire.Task, and points into it. Many goroutines may call it at once.
@@ -44,11 +46,14 @@ func (im *Importer) Record(slot uint64, encoded []byte) (Imported, error) {
 	if !isOvertaking(record) {
 		plan = programOf(im.rules, record).Plan()
 	}
-	return Imported{itemOf(record, plan.Subject, encoded), expiryOf(im.cell, im.state.Settings, slot, record, plan)}, nil
+	return Imported{itemOf(record, plan.Subject, encoded), expiryOf(im.cell, im.state.Settings, slot, record, plan), record}, nil
 }
 
 // Filed must be told of each record, in the order of their slots.
-func (im *Importer) Filed(record Imported) { im.cohorts.Add(record.summary) }
+func (im *Importer) Filed(record Imported) {
+	im.cohorts.Add(record.summary)
+	im.answers.add(record.record)
+}
 
 // Entries returns the archive's items for a part of a history, an encoded wire.History. They point into it.
 // The key is the tenant, the state's name and the claim's key, with slashes between.
@@ -72,4 +77,14 @@ func (im *Importer) IndexParked(hasItsID func(tenant, id, key string) bool) erro
 }
 
 // Saved returns the state that goes with all that was imported.
-func (im *Importer) Saved() []byte { return wire.Marshal(im.state) }
+func (im *Importer) Saved() []byte {
+	for _, task := range im.state.Tasks {
+		im.answers.add(task)
+	}
+	for _, epoch := range im.state.Epochs {
+		if epoch.Number > 0 {
+			epoch.Whereabouts = im.answers.whereabouts(epoch.System)
+		}
+	}
+	return wire.Marshal(im.state)
+}

@@ -256,13 +256,24 @@ func (e *Engine) weighEvidence(evidence *wire.Evidence) (request []byte) {
 	case !made:
 		return e.weighUnrecorded(evidence)
 	case len(evidence.Replies) == 0:
-		if evidence.Instance == a.call().Instance && !e.wasQuizzed(evidence) { // That another never performed it is no news.
+		if e.provesVoid(a, evidence) {
 			e.weigh(a, nil, informant{person: evidence.By})
 		}
 	default:
 		e.weighPerformances(a, evidence)
 	}
 	return a.task.Request
+}
+
+// provesVoid is for a log that has no performance of the attempt. That another instance or controller never performed it is no news.
+func (e *Engine) provesVoid(a attempt, evidence *wire.Evidence) bool {
+	if evidence.Instance != a.call().Instance {
+		return false
+	}
+	if !e.hasLibrary(1) {
+		return !e.wasQuizzed(evidence)
+	}
+	return a.couldBeVoid()
 }
 
 // MaxEvidenceReplies bounds the performances of one attempt that are told apart.

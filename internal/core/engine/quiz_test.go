@@ -22,7 +22,7 @@ func answerQuiz(c *et.Cell, address uint64, body string) {
 
 // outAtTheOldAddress has had the order "done" answered there, and has two more out.
 func outAtTheOldAddress(t *testing.T) *et.Cell {
-	c := et.New(t)
+	c := et.NewAt(t, 0)
 	reachCabinetAt(c, oldAddress)
 	c.Dispense(c.Order("done", "ann", "aspirin"))
 	c.Place(c.Order("lost", "bob", "aspirin"), et.Free)
@@ -73,7 +73,7 @@ func TestAStrangerAtANewAddressIsAskedAboutNoEarlierCall(t *testing.T) {
 }
 
 func TestAnAddressThatAnsweredNothingLeavesItsCallsToAPerson(t *testing.T) {
-	c := et.New(t)
+	c := et.NewAt(t, 0)
 	reachCabinetAt(c, oldAddress)
 	c.Place(c.Order("lost", "bob", "aspirin"), et.Free)
 	c.WantSent("cabinet", "lost")

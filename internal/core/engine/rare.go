@@ -39,6 +39,7 @@ type rareBinding struct {
 	BadReplies, Batches                uint32
 	Heard                              []byte
 	FollowUp                           *wire.FollowUp
+	Recipient                          *wire.Recipient
 }
 
 // rare is only for reading, since the tasks that have no such parts share one blank.

@@ -30,6 +30,8 @@ func (e *Engine) replyTo(call call, reply *wire.Reply) Refusal {
 		return Unentitled
 	case reply.Unasked:
 		call.keepAsProof(reply.Body, reply.Shim)
+	case void && !call.isFromRecipient(reply):
+		call.takeUnprovenVoid()
 	case void && call.Binding.Performed:
 		// The system contradicts itself, and a second attempt could perform the call twice.
 		call.takeBadReply(&wire.BadReply{})

@@ -50,6 +50,9 @@ func (e *Engine) tick(nowMS int64, lagging bool) {
 					call.instance().breaker.RestartDrain()
 				}
 			}
+			if call.lacksReply() {
+				call.noteRecipient()
+			}
 			e.followUp(call, made)
 			e.trySettle(call)
 		}

@@ -28,8 +28,9 @@ type Question struct {
 
 // questions are those that are asked apart, each only once at a time.
 type questions struct {
-	// askers has the stream of each that waits or is out.
-	askers  map[string]*stream
+	// askers has each that waits or is out, and quizzes counts those that are the shim's own.
+	askers  map[string]*asker
+	quizzes int
 	waiting []string
 	// unheard counts each one's tries that got not a byte. returning has those that go with the calls next.
 	unheard   map[string]int
@@ -37,6 +38,23 @@ type questions struct {
 	// suspects has the calls that this shim has asked about, or had a bad reply to, with no answer since, and
 	// when that last happened. The cell suspects more, for it can't know which of its questions were lost on the way here.
 	suspects times
+}
+
+// An asker is what a question apart is asked for.
+type asker struct {
+	stream  *stream
+	address uint64
+	// These are as in a sentCall.
+	isQuiz  bool
+	quizzes string
+}
+
+// forget follows the last try of a question.
+func (q *questions) forget(call string) {
+	if q.askers[call].isQuiz {
+		q.quizzes--
+	}
+	delete(q.askers, call)
 }
 
 func (q *questions) atRest() bool { return len(q.askers) == 0 && len(q.suspects) == 0 }
@@ -51,7 +69,7 @@ func (q *questions) clear(call string) {
 // would call them void. Those that are out count as first tries, after which none goes with the calls.
 func (q *questions) withdraw() {
 	for _, call := range slices.Concat(q.waiting, q.returning) {
-		delete(q.askers, call)
+		q.forget(call)
 	}
 	q.waiting, q.returning = nil, nil
 	clear(q.unheard)
@@ -61,8 +79,7 @@ func (q *questions) withdraw() {
 // socket to itself, that is so once it has hung on an old one: it could take the last of every set.
 func (in *instance) couldStopCalls(id string) bool {
 	if in.Sockets == 0 {
-		_, suspect := in.questions.suspects[id]
-		return suspect
+		return in.questions.suspects.has(id)
 	}
 	return slices.ContainsFunc(in.kept(), func(conn *connection) bool {
 		call := conn.unanswered.find(id)
@@ -70,25 +87,39 @@ func (in *instance) couldStopCalls(id string) bool {
 	})
 }
 
-func (in *instance) askApart(st *stream, call string) {
-	q, call := &in.questions, strings.Clone(call)
+func (in *instance) askApart(st *stream, question *batch.Vote) {
+	asker := in.queueApart(question.Call)
+	asker.stream, asker.quizzes = st, strings.Clone(question.Quizzes)
+	in.questions.suspects.set(question.Call, in.shim.now)
+}
+
+func (in *instance) quizApart(st *stream, quiz string) {
+	if asker := in.queueApart(quiz); asker.stream == nil {
+		asker.stream, asker.isQuiz = st, true
+		in.questions.quizzes++
+	}
+}
+
+// queueApart adds no question if one about that call waits or is out.
+func (in *instance) queueApart(call string) *asker {
+	q := &in.questions
 	if q.askers == nil {
-		q.askers, q.unheard = map[string]*stream{}, map[string]int{}
+		q.askers, q.unheard = map[string]*asker{}, map[string]int{}
 	}
 	if q.askers[call] == nil {
-		q.waiting = append(q.waiting, call)
+		call = strings.Clone(call)
+		q.askers[call], q.waiting = &asker{address: in.Address}, append(q.waiting, call)
 	}
-	q.askers[call] = st
-	q.suspects.set(call, in.shim.now)
+	return q.askers[call]
 }
 
 func (in *instance) ask() {
 	s, q := in.shim, &in.questions
 	for _, call := range q.returning {
-		if in.outside.current != nil {
-			in.write(q.askers[call], &batch.Vote{Call: call}, ticket{})
+		if asker := q.askers[call]; in.outside.current != nil {
+			in.write(asker.stream, &batch.Vote{Call: call, Quizzes: asker.quizzes}, ticket{})
 		}
-		delete(q.askers, call)
+		q.forget(call)
 	}
 	q.returning = nil
 	share := min(max(maxAllAsking/(s.sockets.troubled+1), 1), maxAsking)
@@ -98,42 +129,57 @@ func (in *instance) ask() {
 	}
 }
 
-// endAsk returns the stream that asked.
-func (s *Shim) endAsk(asked Question) *stream {
+func (s *Shim) endAsk(asked Question) (*instance, *asker) {
 	in := s.roster.byID[asked.Instance]
 	s.sockets.asking--
 	in.stir()
-	return in.questions.askers[asked.Call]
+	return in, in.questions.askers[asked.Call]
 }
 
 // Unheard ends an Ask to which not a byte came. The system may serve only one connection, or
 // be slower than a call's time, and so can answer only with the calls. But the question may also
 // be one that stops any connection, so it goes there ever more rarely.
 func (s *Shim) Unheard(asked Question) {
-	q, call := &s.endAsk(asked).instance.questions, asked.Call
+	in, asker := s.endAsk(asked)
+	q, call := &in.questions, asked.Call
+	if asker.isQuiz {
+		q.forget(call)
+		in.quizWithCalls(call)
+		return
+	}
 	q.unheard[call]++
 	if tries := q.unheard[call]; tries%maxUnheardTries == 0 || tries > 1 && bits.OnesCount(uint(tries)) == 1 {
 		q.returning = append(q.returning, call)
 	} else {
-		delete(q.askers, call)
+		q.forget(call)
 	}
 }
 
 // Proved takes an unasked reply that came in the course of an Ask, and does not end it.
 func (s *Shim) Proved(asked Question, proof *wire.Reply) {
-	s.roster.byID[asked.Instance].questions.askers[asked.Call].report(proof)
+	s.roster.byID[asked.Instance].questions.askers[asked.Call].stream.report(proof)
 }
 
 // Answered ends an Ask, with a reply or a void, with a bad reply, or with bytes that were neither.
 func (s *Shim) Answered(asked Question, reply *wire.Reply, bad *wire.BadReply) {
-	st := s.endAsk(asked)
-	q := &st.instance.questions
-	delete(q.askers, asked.Call)
-	delete(q.unheard, asked.Call)
+	in, asker := s.endAsk(asked)
+	in.questions.forget(asked.Call)
+	delete(in.questions.unheard, asked.Call)
 	if reply != nil {
-		q.clear(asked.Call)
-		st.report(reply)
-	} else if bad != nil {
-		st.reportBad(bad)
+		in.questions.clear(asked.Call)
+		in.takeAnswerApart(asker, reply)
+	} else if bad != nil && !asker.isQuiz {
+		asker.stream.reportBad(bad)
+	}
+}
+
+func (in *instance) takeAnswerApart(asker *asker, answer *wire.Reply) {
+	switch {
+	case asker.isQuiz:
+		in.grade(nil, answer)
+	case len(answer.Body) == 0:
+		in.holdVoid(&heldVoid{stream: asker.stream, call: strings.Clone(answer.Call), address: asker.address, lacks: strings.Fields(asker.quizzes)})
+	default:
+		asker.stream.report(answer)
 	}
 }

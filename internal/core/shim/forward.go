@@ -86,7 +86,7 @@ func (st *stream) send(number uint64, vote *batch.Vote, late bool) {
 	case late:
 		st.handBack(t, vote.Call, &wire.Unsent{Late: true})
 	case len(vote.Request) == 0 && vote.Apart && in.couldStopCalls(vote.Call):
-		in.askApart(st, vote.Call)
+		in.askApart(st, vote)
 	default:
 		in.write(st, vote, t)
 	}

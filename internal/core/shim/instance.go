@@ -31,6 +31,7 @@ type instance struct {
 	streams   []*stream
 	outside   outside
 	questions questions
+	voids     []*heldVoid
 	// dropped says that the configuration no longer has it.
 	dropped bool
 	// These say whether it is on the roster's lists.
@@ -113,6 +114,7 @@ func (in *instance) tend() (more bool) {
 		st.tendEpoch()
 		more = st.forward() || more
 	}
+	in.putQuizzes()
 	in.ask()
 	in.endBatch()
 	return more

@@ -45,6 +45,8 @@ type connection struct {
 	// awaited has the calls that were both made and settled here, and have had one answer, with when
 	// that came. The other may still come: a system can call a slow call void, and then perform it.
 	awaited times
+	// passed has the quizzes that were passed here.
+	passed times
 	// senders has the cells that calls' ids have named, each with a cell that sent such calls. A
 	// deferred call keeps its id when its tenant moves, so that may be another.
 	senders []sender
@@ -79,13 +81,18 @@ func (t *times) set(call string, at time.Duration) {
 	(*t)[strings.Clone(call)] = at
 }
 
+func (t times) has(call string) bool {
+	_, found := t[call]
+	return found
+}
+
 // write puts a call, or a question about one, in the batch for the current connection.
-func (in *instance) write(st *stream, vote *batch.Vote, t ticket) {
+func (in *instance) write(st *stream, vote *batch.Vote, t ticket) *sentCall {
 	s, conn := in.shim, in.outside.current
 	call, owed := conn.unanswered.add(vote.Call, &s.spareCalls)
 	switch {
 	case len(vote.Request) == 0:
-		call.questions++
+		call.questions, call.quizzes = call.questions+1, strings.Clone(vote.Quizzes)
 		in.questions.suspects.set(vote.Call, s.now)
 	case vote.FollowsUp():
 		call.followUps++
@@ -104,6 +111,7 @@ func (in *instance) write(st *stream, vote *batch.Vote, t ticket) {
 		conn.unheardSince = s.now
 	}
 	s.agreed = append(s.agreed, *vote)
+	return call
 }
 
 // FromOutside takes a reply, or with no body the word that a call is void, and keeps no part of it. It
@@ -130,14 +138,30 @@ func (s *Shim) FromOutside(number uint64, reply *wire.Reply) (expected bool) {
 		conn.keepUntil = s.now + 2*in.Call
 	}
 	in.wake()
-	call.stream.reportAnswer(call, reply, conn.address)
+	conn.takeAnswer(call, reply)
 	conn.unanswered.remove(call, &s.spareCalls)
 	return true
 }
 
+// takeAnswer is for one that the connection owed.
+func (conn *connection) takeAnswer(call *sentCall, answer *wire.Reply) {
+	if call.askedAbout() {
+		conn.instance.grade(conn, answer)
+	}
+	switch void := len(answer.Body) == 0; {
+	case call.isQuiz && void:
+	case call.isQuiz:
+		conn.passed.set(answer.Call, conn.instance.shim.now)
+	case void:
+		conn.takeVoid(call)
+	default:
+		call.stream.reportAnswer(call, answer, conn.address)
+	}
+}
+
 // report tells the cell of a reply under its call's whole id.
 func (st *stream) report(reply *wire.Reply) {
-	named := &wire.Reply{Call: reply.Call, Body: reply.Body, Unasked: reply.Unasked, Address: reply.Address, Instance: st.instance.ID}
+	named := &wire.Reply{Call: reply.Call, Body: reply.Body, Unasked: reply.Unasked, Address: reply.Address, FailedQuiz: reply.FailedQuiz, Instance: st.instance.ID}
 	st.cell.outbox.add(&wire.Command{Kind: &wire.Command_Reply{Reply: named}})
 }
 
@@ -193,6 +217,9 @@ func (s *Shim) BadReply(number uint64, bad *wire.BadReply) {
 	conn.instance.watch()
 	if conn.unheard = 0; bad.Call == "" {
 		conn.garbledAt = s.now
+	}
+	if call != nil && call.isQuiz {
+		return
 	}
 	if call != nil && !call.repliedBadly {
 		call.repliedBadly = true

@@ -23,6 +23,9 @@ type sentCall struct {
 	questions, followUps int32
 	// repliedBadly keeps a system that repeats itself from flooding the cell's log.
 	repliedBadly bool
+	// isQuiz says that the shim has asked for its own sake. quizzes are those of a cell's latest question.
+	isQuiz  bool
+	quizzes string
 	// room saves most ids a second wait for memory.
 	room [80]byte
 }

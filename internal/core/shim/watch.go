@@ -111,6 +111,7 @@ func (in *instance) sweep() {
 	maps.DeleteFunc(in.questions.suspects, tooLate)
 	for _, conn := range in.outside.connections {
 		maps.DeleteFunc(conn.awaited, tooLate)
+		maps.DeleteFunc(conn.passed, tooLate)
 		for call := range conn.unanswered.all() {
 			if tooLate("", call.sentAt) {
 				conn.unanswered.remove(call, &s.spareCalls)

@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 
 	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/wire"
 )
 
 // drawAddresses has its own source of chance, so other runs are not changed by it. With this
@@ -21,25 +22,32 @@ func (s *shimNode) addressOfSystem() uint64 {
 	return 1 + uint64(s.incarnation)%3
 }
 
-// hasDoubtsOfFormerAddresses can be true only if such an address had answered nothing.
-func (s *system) hasDoubtsOfFormerAddresses(c *cell) bool {
-	return s.w.setup.readdressing && c.hasDoubt(func(doubt engine.Doubt) bool { return doubt.System == s.name && doubt.AddressChanged })
+// hasUnprovenVoids is false while the controller can show who it is, so that nobody helps with its doubts.
+func (s *system) hasUnprovenVoids(c *cell) bool {
+	couldBeAnother := s.w.setup.readdressing || s.predecessorsLines > 0
+	return c.hasDoubt(func(doubt engine.Doubt) bool {
+		if doubt.System != s.name || !doubt.AddressChanged {
+			return false
+		}
+		return couldBeAnother || s.w.hasNoQuiz(doubt)
+	})
 }
 
-// noteFormerAddresses also holds that the system, which is always the same, never fails a quiz.
+// hasNoQuiz reports whether the call went to a controller that had answered none of its cell's.
+func (w *world) hasNoQuiz(doubt engine.Doubt) bool {
+	var task wire.Task
+	if err := task.UnmarshalVT(doubt.Record); err != nil {
+		w.fail("the task of %s: %v", doubt.Call, err)
+		return false
+	}
+	return len(task.Calls[w.callOf(doubt.Call)].Binding.GetRecipient().GetQuizzes()) == 0
+}
+
 func (c *cell) noteFormerAddresses(e *engine.Engine, s *system, in *instance) {
-	if _, founded := e.Instance(s.name, in.id()); !founded {
+	if _, founded := e.Instance(s.name, in.id()); !founded || s.spec.Settle {
 		return
 	}
 	for _, former := range e.Epoch(in.label).Whereabouts.GetFormer() {
-		if former.Quiz == "" || !s.spec.Settle {
-			c.leftBehind[in] = max(c.leftBehind[in], former.LastEpoch)
-		}
-		if former.FailedEpoch != 0 {
-			s.w.fail("%s has only moved, and failed the quiz about %s", in.label, former.Quiz)
-		}
-		if former.AskedEpoch != 0 {
-			s.w.reached["ticks after a new address was quizzed"]++
-		}
+		c.leftBehind[in] = max(c.leftBehind[in], former.LastEpoch)
 	}
 }

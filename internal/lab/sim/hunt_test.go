@@ -77,6 +77,7 @@ var scenarios = map[string]string{
 	"a raise gives the tasks in flight the new rules":         "TestAnOrderInFlightAtTheRaiseEndsUnderItsOwnRules",
 	"a job that began while its replica was trusted may vote": "TestAJobThatComesBackToAReplicaThatHasTurnedSuspectCastsNoVote",
 	"another machine's disk can be vouched for":               "TestACopyOnAnotherMachineIsVouchedForOnlyOnceTheOldOneHasBeenOff",
+	"a spare's void is believed":                              "TestASpareAtTheSameAddressReleasesNoDoseAgain",
 	"one charter founds a cell":                               "TestBlankDisksAreFencedThoughEveryWitnessIsLost",
 	"a key is taken to be kept for good":                      "TestNoCallIsRedeliveredOnceItsKeyMayHaveExpired",
 	"a leader that hears too few charters fences the cell":    "TestANewCellWaitsForItsThirdCharter",

@@ -70,7 +70,7 @@ func (w *world) attendToDoubts() {
 	for _, c := range w.cells {
 		doubting := c.count(func(r *replicaNode) bool { return r.up && r.engine().InDoubt() > 0 })
 		for _, s := range w.systems {
-			if doubting > 0 && (!s.spec.Settle || s.hasDoubtsOfFormerAddresses(c)) {
+			if doubting > 0 && (!s.spec.Settle || s.hasUnprovenVoids(c)) {
 				w.reconcile(c, s, true)
 			} else if s.hasSpoiledDoubts(c) || s.hasRepliedDoubts(c) {
 				w.reconcile(c, s, false)

@@ -186,6 +186,8 @@ var plantedBugs = []plantedBug{
 		"if request.OwnedOnly {", "if false {"},
 	{"a late offer restarts a move that was undone", "internal/core/engine/move.go",
 		" || move.GetVersion() != tenant.Home.Version+1", ""},
+	{"a spare's void is believed", "internal/core/engine/recipient.go",
+		"case void.FailedQuiz, ", "case "},
 	{"a silent system is never found to be away", "internal/core/engine/probation.go",
 		"if silent || closed {", "if silent && false || closed {"},
 	{"a probe that is in doubt makes way for another", "internal/core/engine/probe.go",

@@ -87,7 +87,9 @@ func (c *cell) checkSilence(e *engine.Engine, s *system, in *instance, i int, ta
 		c.silences[in] = &silence{replies: in.replies, tick: e.Ticks(), listing: serving.Listing()}
 	}
 	quiet, away, stakes := c.silences[in], e.Epoch(in.label).Health.Probation, map[string]bool{}
-	mayBeLost := func(call *wire.Call) bool { return s.hasHungUp && !s.spec.Settle || call.Epoch <= c.leftBehind[in] }
+	mayBeLost := func(call *wire.Call) bool {
+		return s.hasHungUp && !s.spec.Settle || call.Epoch <= c.leftBehind[in] || call.Binding.GetRecipient().GetUnprovenVoid()
+	}
 	for _, task := range tasks {
 		call, staking := task.Calls[i], task.Calls[decisive]
 		if b := call.Binding; b != nil && b.Tick > quiet.tick && e.Ticks() > b.Tick+uint64(e.Settings().CallTicks) {

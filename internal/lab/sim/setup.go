@@ -172,6 +172,7 @@ func drawSetup(load *workload.Workload, seed uint64) setup {
 	s.drawVendors(seed)
 	s.drawInstances(seed)
 	s.drawAddresses(seed)
+	s.drawSpares(seed)
 	s.drawNotices(seed)
 	s.drawUpgrade(seed)
 	return s

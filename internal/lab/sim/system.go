@@ -34,6 +34,8 @@ type system struct {
 	repliedTo map[string]bool
 	// hasHungUp says that it has ended or refused a connection.
 	hasHungUp bool
+	// predecessorsLines counts the first lines of the log, which the controllers before the present one wrote.
+	predecessorsLines int
 	// Unless nil, drops is what a request must contain to be lost on its way.
 	drops []byte
 	// vendor is nil unless it is a vendor's own API.
@@ -62,9 +64,9 @@ func newSystem(w *world, described systemSetup) *system {
 
 func (s *system) boot() {
 	var err error
-	model := standin.NewModel(s.spec, s.w.load.Model(s.name, s.w.setup.supply), &s.log, func() string { return strconv.FormatUint(s.w.random.Uint64(), 36) })
+	model := standin.NewModel(s.spec, s.w.load.Model(s.name, s.w.setup.supply), joinedLog{&s.log, s}, func() string { return strconv.FormatUint(s.w.random.Uint64(), 36) })
 	for i := 0; err == nil && i < len(s.log); i++ {
-		err = model.Restore(s.log[i], int64(i))
+		err = model.Restore(s.recall(i), int64(i))
 	}
 	if err != nil {
 		s.w.fail("%s can't start: %v", s, err)

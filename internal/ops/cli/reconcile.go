@@ -20,8 +20,9 @@ func (p *Program) newReconcileCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "reconcile DIR --system SYSTEM --log FILE [--guided | --void-absent DOUBTS_FILE]",
 		Short: "Settle a system's calls in doubt from its action log",
-		Long: `Settle every call in doubt that the action log shows as performed or void. That
-is always safe. Wherever the log contradicts what a cell believes of a call, in doubt
+		Long: `Settle every call in doubt that the action log shows as performed or, if the system
+lacks settle, as void. That is always safe.
+Wherever the log contradicts what a cell believes of a call, in doubt
 or not, raise an incident: see the incidents command. Say how many lines were read and
 matched, and warn of answered calls that the log lacks.
 

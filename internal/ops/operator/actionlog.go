@@ -122,7 +122,8 @@ func (f findings) add(action *outside.Action, seen map[uint64]bool) error {
 		f[evidence.Call] = evidence
 	}
 	if !performed(action) {
-		evidence.Void = true
+		// A controller that calls a performed call void is a successor, whose log has been joined on.
+		evidence.Void = evidence.Void || len(evidence.Replies) == 0
 		return nil
 	}
 	if len(evidence.Replies) == 0 {

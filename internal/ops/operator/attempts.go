@@ -203,7 +203,7 @@ func (s *survey) takeAttempt(cell *cellSurvey, attempt onceclient.CallAttempt) {
 		if cell.past(attempt.SentUS) > cell.newestAt[attempt.Instance].SentUS {
 			cell.newestAt[attempt.Instance] = attempt
 		}
-	case voided:
+	case voided && onWord:
 	case answered && onWord:
 		cell.onWord = append(cell.onWord, attempt)
 	case answered, attempt.Performed:

@@ -71,6 +71,9 @@ type Reconciliation struct {
 	Total bool
 	// OneConnection says that all of an epoch's calls share one connection.
 	OneConnection bool
+	// Settle says that the cells ask the system about their doubts. A void in Log is then worth no more than an
+	// absence, since it may be the answer of a controller that never had the call.
+	Settle bool
 	// Patience, unless zero, is how long each request is tried for.
 	Patience time.Duration
 }
@@ -79,7 +82,7 @@ type Reconciliation struct {
 func NewReconciliation(deployment *config.Deployment, system *config.System, log io.ReadSeeker, voidAbsent []onceclient.Doubt) Reconciliation {
 	r := Reconciliation{
 		App: deployment.App, System: system.Name, Instance: system.Instance, Log: log,
-		Total: deployment.Ordering == config.OrderingTotal, OneConnection: !system.HasSockets(),
+		Total: deployment.Ordering == config.OrderingTotal, OneConnection: !system.HasSockets(), Settle: system.Settle,
 	}
 	for _, cell := range deployment.Cells {
 		r.Configured = append(r.Configured, cell.Name)
@@ -254,7 +257,7 @@ func (r Reconciliation) judge(doubts []onceclient.Doubt, logged findings) (perfo
 			if reply := usableReply(r.App, doubt.Call, standingReply(doubt, evidence.Replies)); reply != nil {
 				performed = append(performed, verdict{doubt, onceclient.Resolution{Call: doubt.Call, Reply: reply, Logged: true, Why: whyPerformed}})
 			}
-		case evidence != nil:
+		case evidence != nil && !r.Settle:
 			void = append(void, verdict{doubt, onceclient.Resolution{Call: doubt.Call, Void: true, Why: whyVoid, Redeliveries: doubt.Redeliveries}})
 		case attested[sending{doubt.Call, doubt.Redeliveries}]:
 			void = append(void, verdict{doubt, onceclient.Resolution{Call: doubt.Call, Void: true, Why: whyAbsent, Redeliveries: doubt.Redeliveries}})

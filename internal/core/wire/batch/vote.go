@@ -9,10 +9,12 @@ import (
 // since the message that carries it names the stream and the first number. Equal votes have
 // equal bytes, so they are compared without being read.
 //
-//	vote  byte     flags: 1 for Apart, 2 if it has a DeadlineMs, 4 if it has a StaleMs, 8 for Lookup, 16 for Redelivery
+//	vote  byte     flags: 1 for Apart, 2 if it has a DeadlineMs, 4 if it has a StaleMs, 8 for Lookup, 16 for Redelivery,
+//	               32 if it has Quizzes
 //	      8 bytes  DeadlineMs, if it has one
 //	      8 bytes  StaleMs, if it has one
 //	      text     Call
+//	      text     Quizzes, if it has any
 //	      rest     Request
 const (
 	flagApart = 1 << iota
@@ -20,7 +22,8 @@ const (
 	flagStale
 	flagLookup
 	flagRedelivery
-	allFlags = flagApart | flagDeadline | flagStale | flagLookup | flagRedelivery
+	flagQuizzes
+	allFlags = flagApart | flagDeadline | flagStale | flagLookup | flagRedelivery | flagQuizzes
 )
 
 // Vote asks a shim to send a call or, with no request, to settle it.
@@ -37,6 +40,8 @@ type Vote struct {
 	// Lookup asks whether an attempt that is out was performed. Redelivery sends it again under its
 	// idempotency key. Both have the attempt's request, and neither can void it.
 	Lookup, Redelivery bool
+	// Quizzes has the ids, with spaces between, of the calls that a controller must know if it is to void this one.
+	Quizzes string
 }
 
 // FollowsUp reports whether the vote is a lookup or a redelivery.
@@ -71,8 +76,13 @@ func AppendVote(items []byte, vote Vote) []byte {
 		head = binary.LittleEndian.AppendUint64(head, uint64(vote.StaleMs))
 		head[0] |= flagStale
 	}
-	items = append(BeginItem(items, len(head)+textSize(vote.Call)+len(vote.Request)), head...)
-	return append(appendText(items, vote.Call), vote.Request...)
+	var quizzes []byte
+	if vote.Quizzes != "" {
+		quizzes = appendText(nil, vote.Quizzes)
+		head[0] |= flagQuizzes
+	}
+	items = append(BeginItem(items, len(head)+textSize(vote.Call)+len(quizzes)+len(vote.Request)), head...)
+	return append(append(appendText(items, vote.Call), quizzes...), vote.Request...)
 }
 
 // ReadVote reads an item that CutItem gave. The vote means nothing unless it is sound.
@@ -87,6 +97,9 @@ func ReadVote(item []byte) (vote Vote, sound bool) {
 	}
 	vote.Call, vote.Apart = f.text(), flags&flagApart != 0
 	vote.Lookup, vote.Redelivery = flags&flagLookup != 0, flags&flagRedelivery != 0
+	if flags&flagQuizzes != 0 {
+		vote.Quizzes = f.text()
+	}
 	if len(f.rest) > 0 {
 		vote.Request = f.rest
 	}

@@ -1,0 +1,159 @@
+package engine_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"larchfield.example/unidose/internal/core/engine"
+	et "larchfield.example/unidose/internal/core/engine/enginetest"
+	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/pharmacy/pharmacytest"
+)
+
+// wantQuizzes checks that the cabinet is asked about "lost" alone, with the calls of those orders as its quizzes.
+func wantQuizzes(t *testing.T, c *et.Cell, want ...string) {
+	t.Helper()
+	var got []string
+	for _, vote := range c.Epoch("cabinet").Stream() {
+		for quiz := range strings.FieldsSeq(vote.Quizzes) {
+			_, id, _ := engine.ParseCall(quiz)
+			got = append(got, id)
+		}
+	}
+	if !slices.Equal(got, want) {
+		t.Fatalf("the quizzes are %q, want %q", got, want)
+	}
+	c.WantSent("cabinet", "settle lost")
+}
+
+func restartCabinetInPlace(c *et.Cell) {
+	number := c.Epoch("cabinet").Number + 1
+	open := &wire.OpenEpoch{System: "cabinet", Number: number, Nonce: number, Settle: true, Address: oldAddress, Restarted: true}
+	c.Commit(&wire.Command{Kind: &wire.Command_OpenEpoch{OpenEpoch: open}})
+}
+
+func voidLost(c *et.Cell, address uint64, failedQuiz bool) {
+	c.Commit(&wire.Command{Kind: &wire.Command_Reply{Reply: &wire.Reply{Call: c.Call("cabinet", "lost", 1), Address: address, FailedQuiz: failedQuiz}}})
+}
+
+func wantLeftToAPerson(t *testing.T, c *et.Cell) {
+	t.Helper()
+	c.TimeOut()
+	c.WantSent("cabinet")
+	if doubts := c.Doubts(); len(doubts) != 1 || !doubts[0].AddressChanged {
+		t.Fatalf("the doubts are %+v", doubts)
+	}
+}
+
+// lostAfter has had those orders answered at the old address, and has the order "lost" out.
+func lostAfter(t *testing.T, answered ...string) *et.Cell {
+	c := et.New(t)
+	reachCabinetAt(c, oldAddress)
+	for _, id := range answered {
+		c.Dispense(c.Order(id, id, "saline"))
+	}
+	c.Tick(100 * time.Millisecond)
+	c.Place(c.Order("lost", "bob", "aspirin"), et.Free)
+	c.WantSent("cabinet", "lost")
+	return c
+}
+
+func TestAControllerThatKnowsTheLastAnsweredCallIsBelieved(t *testing.T) {
+	c := lostAfter(t, "first", "last")
+	restartCabinetInPlace(c)
+	wantQuizzes(t, c, "last")
+	voidLost(c, oldAddress, false)
+	c.WantSent("cabinet", "lost")
+}
+
+func TestASparesOwnRepliesNeverVouchForIt(t *testing.T) {
+	c := lostAfter(t, "done")
+	restartCabinetInPlace(c)
+	wantQuizzes(t, c, "done")
+	voidLost(c, oldAddress, true)
+	wantLeftToAPerson(t, c)
+	c.Dispense(c.Order("later", "dee", "insulin"))
+
+	restartCabinetInPlace(c)
+	wantQuizzes(t, c, "done")
+	voidLost(c, oldAddress, false) // The first controller is back.
+	c.WantSent("cabinet", "lost")
+}
+
+func TestAControllerMustKnowCallsFromBeforeAndAfterTheOneThatItVoids(t *testing.T) {
+	c := lostAfter(t, "before")
+	c.Dispense(c.Order("after", "dee", "insulin"))
+	c.TimeOut()
+	wantQuizzes(t, c, "before", "after")
+	c.Dispense(c.Order("last", "eve", "insulin"))
+	restartCabinetInPlace(c)
+	wantQuizzes(t, c, "before", "after", "last")
+}
+
+func TestANewAddressCanReplyToAnEarlierCallButNotVoidIt(t *testing.T) {
+	c := lostAfter(t, "done")
+	reachCabinetAt(c, newAddress)
+	wantQuizzes(t, c, "done")
+	voidLost(c, newAddress, false)
+	wantLeftToAPerson(t, c)
+	c.Reply("cabinet", "lost", et.Released)
+	c.Want("lost", "dispensed")
+}
+
+func TestAControllerThatHasAnsweredNothingVoidsNoDoseOnceItHasRestarted(t *testing.T) {
+	c := lostAfter(t)
+	restartCabinetInPlace(c)
+	wantQuizzes(t, c)
+	voidLost(c, oldAddress, false)
+	wantLeftToAPerson(t, c)
+
+	c = lostAfter(t)
+	reachCabinetAt(c, oldAddress) // Only its shim has.
+	wantQuizzes(t, c)
+	voidLost(c, oldAddress, false)
+	c.WantSent("cabinet", "lost")
+}
+
+func TestASparesLogRaisesNoIncident(t *testing.T) {
+	c := lostAfter(t, "done")
+	restartCabinetInPlace(c)
+	voidLost(c, oldAddress, true)
+	counted := &wire.Reply{Call: c.Call("cabinet", "lost", 1), Body: []byte(et.Released)}
+	c.Commit(&wire.Command{Kind: &wire.Command_Resolve{Resolve: &wire.Resolve{Reply: counted, By: "asha", Why: "I counted the drawer"}}})
+	for _, id := range []string{"done", "lost"} {
+		c.Want(id, "dispensed")
+		c.Commit(&wire.Command{Kind: &wire.Command_Evidence{Evidence: &wire.Evidence{Call: c.Call("cabinet", id, 1), Void: true}}})
+		if c.OpenIncidents() != 0 {
+			t.Fatalf("the spare's void of %s raised an incident", id)
+		}
+	}
+}
+
+func TestAConvertedSystemIsKnownByTheLastCallThatItAnsweredItself(t *testing.T) {
+	c := lostAfter(t, "first", "last")
+	c.TimeOut()
+	counted := &wire.Reply{Call: c.Call("cabinet", "lost", 1), Body: []byte(et.Released)}
+	c.Commit(&wire.Command{Kind: &wire.Command_Resolve{Resolve: &wire.Resolve{Reply: counted}}})
+
+	old := &wire.EngineState{Settings: c.Settings(), Epochs: []*wire.Epoch{{System: "cabinet", Number: 2}}}
+	importer, err := engine.NewImporter("a", pharmacytest.Rules, wire.Marshal(old), nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for slot, id := range []string{"first", "last", "lost"} {
+		record, err := importer.Record(uint64(slot+1), c.Record(et.Hospital, id))
+		if err != nil {
+			t.Fatal(err)
+		}
+		importer.Filed(record)
+	}
+	var converted wire.EngineState
+	if err := converted.UnmarshalVT(importer.Saved()); err != nil {
+		t.Fatal(err)
+	}
+	if got, want := string(converted.Epochs[0].Whereabouts.GetAnswered()), c.Call("cabinet", "last", 1); got != want {
+		t.Errorf("the cabinet is known by %q, want %q", got, want)
+	}
+}

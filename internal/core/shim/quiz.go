@@ -1,0 +1,127 @@
+package shim
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/core/wire/batch"
+)
+
+// A void counts only from the controller that had the call. Unless it comes on the very socket that took
+// the call, the shim holds it back and puts its question's quizzes: it asks to settle calls which
+// that controller has answered. Only that one can repeat their replies.
+//
+// The quizzes follow the void, on its own socket if that takes more. Otherwise they go on sockets that are opened
+// after it, since an older one may still lead to a controller that has been replaced.
+
+// A void is held for this many times a call's time. If it is dropped then, its cell asks again.
+const heldVoidCalls = 4
+
+// A heldVoid waits for the answers to its quizzes.
+type heldVoid struct {
+	stream *stream
+	call   string
+	// address is where it came from, and heardAt when.
+	address uint64
+	heardAt time.Duration
+	// lacks has the quizzes that are yet to be passed.
+	lacks []string
+	// on is the connection for those, or nil if they go apart. put says that they have gone.
+	on  *connection
+	put bool
+}
+
+// takeVoid is for one that the connection owed.
+func (conn *connection) takeVoid(call *sentCall) {
+	void := &heldVoid{stream: call.stream, call: string(call.id), address: conn.address, lacks: strings.Fields(call.quizzes)}
+	if conn.instance.Sockets == 0 {
+		void.on = conn
+		void.lacks = slices.DeleteFunc(void.lacks, func(quiz string) bool { return call.made() || conn.passed.has(quiz) })
+	}
+	conn.instance.holdVoid(void)
+}
+
+func (in *instance) holdVoid(void *heldVoid) {
+	if len(void.lacks) == 0 {
+		void.report()
+		return
+	}
+	void.heardAt, in.voids = in.shim.now, append(in.voids, void)
+	in.stir()
+}
+
+func (void *heldVoid) report() {
+	void.stream.report(&wire.Reply{Call: void.call, Address: void.address, FailedQuiz: len(void.lacks) > 0})
+}
+
+// putQuizzes sends no more apart until the last are answered, since those left before the voids that have come meanwhile.
+func (in *instance) putQuizzes() {
+	in.dropVoids()
+	busyApart := in.questions.quizzes > 0
+	for _, void := range in.voids {
+		if void.put {
+			continue
+		}
+		if void.on != in.outside.current {
+			void.on = nil
+		}
+		if void.on == nil && busyApart {
+			continue
+		}
+		void.put = true
+		for _, quiz := range void.lacks {
+			in.putQuiz(void, quiz)
+		}
+	}
+}
+
+func (in *instance) putQuiz(void *heldVoid, quiz string) {
+	if void.on == nil {
+		in.quizApart(void.stream, quiz)
+		return
+	}
+	if owed := void.on.unanswered.find(quiz); owed == nil || in.shim.now-owed.sentAt > in.Silence {
+		in.write(void.stream, &batch.Vote{Call: quiz}, ticket{}).isQuiz = true
+	}
+}
+
+// dropVoids forgets those that have waited too long, and those whose address can no longer be quizzed.
+func (in *instance) dropVoids() {
+	in.voids = slices.DeleteFunc(in.voids, func(void *heldVoid) bool {
+		beyondReach := in.dropped || void.address != in.Address
+		return beyondReach || in.shim.now-void.heardAt > heldVoidCalls*in.Call
+	})
+}
+
+// awaits reports whether the void waits for the answer to that quiz, on that connection or apart.
+func (void *heldVoid) awaits(on *connection, quiz string) bool {
+	return void.put && void.on == on && slices.Contains(void.lacks, quiz)
+}
+
+// grade takes any answer that came on that connection, or with none apart.
+func (in *instance) grade(on *connection, answer *wire.Reply) {
+	in.voids = slices.DeleteFunc(in.voids, func(void *heldVoid) (decided bool) {
+		if !void.awaits(on, answer.Call) {
+			return false
+		}
+		passed := len(answer.Body) > 0
+		if passed {
+			void.lacks = slices.DeleteFunc(void.lacks, func(quiz string) bool { return quiz == answer.Call })
+		}
+		if decided = !passed || len(void.lacks) == 0; decided {
+			void.report()
+		}
+		return decided
+	})
+}
+
+// quizWithCalls follows a quiz that went apart and got not a byte. The system may take no more connections.
+func (in *instance) quizWithCalls(quiz string) {
+	for _, void := range in.voids {
+		if void.awaits(nil, quiz) {
+			void.on, void.put = in.outside.current, false
+		}
+	}
+}

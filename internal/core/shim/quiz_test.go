@@ -1,0 +1,108 @@
+package shim_test
+
+import (
+	"slices"
+	"testing"
+
+	"larchfield.example/unidose/internal/core/shim"
+	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/core/wire/batch"
+)
+
+func (r *rig) answer(call, body string) {
+	r.FromOutside(r.connection, &wire.Reply{Call: call, Body: []byte(body)})
+	r.flush()
+}
+
+func (r *rig) answerApart(call, body string) {
+	r.t.Helper()
+	if !slices.Contains(r.asked, call) {
+		r.t.Fatalf("it has asked apart about %q, and not about %s", r.asked, call)
+	}
+	r.asked = slices.DeleteFunc(r.asked, func(asked string) bool { return asked == call })
+	r.Answered(shim.Question{Call: call}, &wire.Reply{Call: call, Body: []byte(body)}, nil)
+	r.flush()
+}
+
+// wantTold checks the calls whose answers were reported since the last check.
+func (r *rig) wantTold(want ...string) {
+	r.t.Helper()
+	var got []string
+	for _, reply := range reported(r, (*wire.Command).GetReply) {
+		if got = append(got, reply.Call); reply.FailedQuiz {
+			got[len(got)-1] += " unproven"
+		}
+	}
+	if !slices.Equal(got, want) {
+		r.t.Fatalf("the cell was told of %q, want %q", got, want)
+	}
+	r.commit()
+}
+
+func TestAVoidWaitsForItsQuizzesOnItsOwnConnection(t *testing.T) {
+	for lastReply, want := range map[string]string{"{}": "dose", "": "dose unproven"} {
+		r := newRig(t)
+		r.ask(1, &batch.Vote{Call: "dose", Quizzes: "earlier last"})
+		r.answer("dose", "")
+		r.answer("earlier", "{}")
+		r.wantTold()
+		r.answer("last", lastReply)
+		r.wantTold(want)
+
+		r.ask(2, &batch.Vote{Call: "next", Quizzes: "earlier"})
+		r.answer("next", "")
+		r.wantTold("next")
+	}
+}
+
+func TestAVoidFromTheSocketThatTookTheCallNeedsNoQuiz(t *testing.T) {
+	r := newRig(t)
+	r.vote(1, "dose", 1, 2, 3)
+	r.ask(2, &batch.Vote{Call: "dose", Quizzes: "last"})
+	r.answer("dose", "")
+	r.wantTold("dose")
+}
+
+func TestAVoidThatCameApartIsQuizzedApart(t *testing.T) {
+	r := newRig(t)
+	r.askInVain("dose")
+	r.ask(2, &batch.Vote{Call: "dose", Quizzes: "last", Apart: true})
+	r.answerApart("dose", "")
+	r.wantTold()
+	r.answerApart("last", "")
+	r.wantTold("dose unproven")
+}
+
+func TestAQuizCountsOnlyForTheVoidsThatCameBeforeItsSocketWasOpened(t *testing.T) {
+	r := newRigWithSockets(t, 4)
+	r.vote(1, "dose", 1, 2, 3)
+	r.ask(2, &batch.Vote{Call: "first", Quizzes: "last"})
+	r.ask(3, &batch.Vote{Call: "dose", Quizzes: "last"})
+	r.answer("first", "")
+	r.answer("dose", "")
+	r.answerApart("last", "{}")
+	r.wantTold("first")
+	r.answerApart("last", "")
+	r.wantTold("dose unproven")
+}
+
+func TestASystemThatTakesNoMoreSocketsIsQuizzedWithTheCalls(t *testing.T) {
+	r := newRigWithSockets(t, 4)
+	r.ask(1, &batch.Vote{Call: "dose", Quizzes: "last"})
+	r.answer("dose", "")
+	r.Unheard(shim.Question{Call: "last"})
+	r.flush()
+	r.answer("last", "{}")
+	r.wantTold("dose")
+}
+
+func TestNoAddressPassesTheQuizForAnothersVoid(t *testing.T) {
+	r := newRig(t)
+	r.ask(1, &batch.Vote{Call: "dose", Quizzes: "last"})
+	r.instance.Address = 2
+	r.Front(r.instance)
+	if r.answer("dose", ""); len(r.asked) > 0 {
+		t.Errorf("the new address was asked about %q", r.asked)
+	}
+	r.wantTold()
+}

@@ -1,0 +1,70 @@
+package sim
+
+import (
+	"math/rand/v2"
+	"slices"
+
+	"larchfield.example/unidose/internal/core/outside"
+	"larchfield.example/unidose/internal/ops/standin"
+)
+
+// A spare takes the place of a controller that has crashed. It has the same address and the same goods, and
+// knows none of the earlier calls. The system's log goes on, so the audit sees what both have done.
+
+// drawSpares has its own source of chance, so other runs are not changed by it. With this
+// source none of the seeds in testdata/failed-seeds.txt that are older than it is among its runs.
+func (s *setup) drawSpares(seed uint64) {
+	if s.readdressing || s.restore {
+		return // Its cells could be left with no answered call by which to tell a spare.
+	}
+	if rand.New(rand.NewPCG(seed, 3013088)).IntN(5) == 0 {
+		s.faults = append(slices.Clone(s.faults), spareTakesOver)
+	}
+}
+
+var spareTakesOver = fault{name: "a system crashes, and a spare may take its place", strike: func(w *world) {
+	s := w.anySystem()
+	s.crash()
+	if s.spec.Settle && !slices.ContainsFunc(w.cells, s.isUnknownTo) {
+		s.replaceBySpare()
+	}
+	w.undo(s.start)
+}}
+
+// replaceBySpare is for a system that is down.
+func (s *system) replaceBySpare() {
+	s.w.logf("a spare takes the place of %s", s)
+	s.w.reached["spare took a controller's place"]++
+	s.predecessorsLines = len(s.log)
+}
+
+// isUnknownTo reports whether some instance has yet to answer that cell.
+func (s *system) isUnknownTo(c *cell) bool {
+	leader := c.leader()
+	return leader == nil || slices.ContainsFunc(s.instances, func(in *instance) bool {
+		_, founded := leader.engine().Instance(s.name, in.id())
+		return !founded || len(leader.engine().Epoch(in.label).Whereabouts.GetAnswered()) == 0
+	})
+}
+
+// recall gives a model that is starting one line of the log. Of a predecessor's it gets only the effect on the goods.
+func (s *system) recall(line int) outside.Action {
+	action := s.log[line]
+	if line < s.predecessorsLines {
+		action.Call += " at a predecessor"
+	}
+	return action
+}
+
+// A joinedLog leaves out a spare's word that a call is void, if a predecessor has performed that.
+type joinedLog struct {
+	*standin.MemoryLog
+	of *system
+}
+
+func (l joinedLog) Append(action outside.Action) int64 {
+	if action.Void && l.of.predecessorsLines > 0 && l.of.loggedReply(action.Call) != nil {
+		return -1
+	}
+	return l.MemoryLog.Append(action)
+}

@@ -1,0 +1,51 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+// playOverEachProtocol plays with a cabinet whose calls share a socket, and with one where each has its own.
+func playOverEachProtocol(t *testing.T, script func(s scene, cabinet *system)) {
+	t.Parallel()
+	for _, sockets := range []int{0, 8} {
+		t.Run(fmt.Sprint(sockets, " sockets"), func(t *testing.T) {
+			setup := defaultSetup()
+			setup.system("cabinet").sockets, setup.system("cabinet").ordered = sockets, false
+			play(t, setup, func(s scene) {
+				s.awaitDispensed(s.placedApart(0, freeDrug))
+				script(s, s.system("cabinet"))
+			})
+		})
+	}
+}
+
+func TestASpareAtTheSameAddressReleasesNoDoseAgain(t *testing.T) {
+	playOverEachProtocol(t, func(s scene, cabinet *system) {
+		o := s.placedApart(0, freeDrug)
+		s.await("its dose is released", func() bool { return s.performed("cabinet", o) > 0 })
+		cabinet.crash()
+		cabinet.replaceBySpare()
+		cabinet.start()
+		s.awaitDispensed(s.placedApart(0, freeDrug))
+		cabinet.shims[0].crash()
+		cabinet.shims[0].start()
+		s.wait(s.setup.deadline / 2)
+		s.expectReleases(o, 1)
+		doubts := s.cell.leader().engine().Doubts()
+		s.expect(len(doubts) == 1 && doubts[0].AddressChanged, "the doubts are %+v", doubts)
+	})
+}
+
+func TestAControllerThatRestartsInPlaceNeedsNobody(t *testing.T) {
+	playOverEachProtocol(t, func(s scene, cabinet *system) {
+		cabinet.pause()
+		o := s.placedApart(0, freeDrug)
+		s.wait(time.Second)
+		cabinet.crash()
+		cabinet.start()
+		s.awaitDispensed(o)
+		s.expect(s.reached["settled as void"] > 0, "the call was not lost")
+	})
+}
