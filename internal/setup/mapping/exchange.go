@@ -7,8 +7,6 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
-	"reflect"
-	"slices"
 	"strings"
 
 	"github.com/tidwall/gjson"
@@ -17,7 +15,7 @@ import (
 	"larchfield.example/unidose/internal/core/wire/batch"
 )
 
-// No error here quotes a request or a response, so each may be logged.
+// No error here quotes a request, so each may be logged.
 
 // Request words a call or its lookup, but for its host and its secrets. One vote always gives the same bytes.
 func (m *Mapping) Request(vote *batch.Vote) (*http.Request, error) {
@@ -77,82 +75,4 @@ func (s scope) target(path template) (string, error) {
 		return url.PathEscape(value)
 	})
 	return target, errors.Join(err, astray)
-}
-
-// ErrNotPerformed is in the error for a response that voids its call.
-var ErrNotPerformed = errors.New("the mapping lists it as not performed")
-
-// Reply returns the reply that a response makes, and the line of the mapping that says so. An error says why it makes none.
-func (m *Mapping) Reply(vote *batch.Vote, status int, body []byte) (reply []byte, line int, err error) {
-	x, err := m.exchangeOf(vote.Call, vote.Lookup)
-	if err != nil {
-		return nil, 0, err
-	}
-	s := scope{call: vote.Call, request: gjson.ParseBytes(vote.Request)}
-	body = bytes.TrimPrefix(body, []byte("\uFEFF"))
-	if json.Valid(body) {
-		s.response = gjson.ParseBytes(body)
-	}
-	for _, r := range x.replies {
-		// A bare error may be about the redelivery itself, as is the 409 for a key whose call is still under way.
-		if !slices.Contains(r.statuses, status) || vote.Redelivery && isFailure(status) && r.when == nil {
-			continue
-		}
-		if reply, err := s.apply(r); err != nil {
-			return nil, 0, fmt.Errorf("its status is %d, and %w", status, err)
-		} else if reply != nil {
-			return reply, r.line, nil
-		}
-	}
-	if slices.Contains(x.notPerformed, status) && !vote.FollowsUp() {
-		return nil, 0, fmt.Errorf("its status is %d, and %w", status, ErrNotPerformed)
-	}
-	return nil, 0, fmt.Errorf("its status is %d, and no reply of the mapping matches", status)
-}
-
-// apply returns nil if a condition does not hold.
-func (s scope) apply(r reply) ([]byte, error) {
-	if !s.response.Exists() && (r.when != nil || hasPointer(r.fields)) {
-		return nil, errors.New("its body is not JSON")
-	}
-	for _, c := range r.when {
-		found, err := c.at.find(s.response)
-		if err != nil {
-			return nil, err
-		}
-		wanted, err := s.fill(c.equals)
-		if err != nil || wanted == nil || !equal(found, gjson.ParseBytes(encode(wanted))) {
-			return nil, err
-		}
-	}
-	filled, err := s.fill(r.fields)
-	if err != nil {
-		return nil, err
-	}
-	fields := filled.(map[string]any)
-	if id, _ := fields[ref.Name].(json.RawMessage); gjson.ParseBytes(id).Type == gjson.Number {
-		fields[ref.Name] = string(id) // A ref is text, and many vendors' ids are numbers.
-	}
-	return encode(fields), nil
-}
-
-// equal takes 1.0 for 1, and tells apart two long ids that are one float64.
-func equal(a, b gjson.Result) bool {
-	return a.Exists() && a.Int() == b.Int() && reflect.DeepEqual(a.Value(), b.Value())
-}
-
-func hasPointer(tree any) bool {
-	switch tree := tree.(type) {
-	case map[string]any:
-		for _, member := range tree {
-			if hasPointer(member) {
-				return true
-			}
-		}
-	case []any:
-		return slices.ContainsFunc(tree, hasPointer)
-	case pointer:
-		return true
-	}
-	return false
 }

@@ -34,6 +34,8 @@ type Mapping struct {
 	headers   map[string]template
 	// calls and lookups are by the call's name.
 	calls, lookups map[string]*exchange
+	// refs has each place where a reply finds its ref.
+	refs []pointer
 }
 
 // OAuth2 says how to get a token with the client credentials grant.
@@ -53,12 +55,17 @@ type exchange struct {
 	body         any
 	notPerformed []int
 	replies      []reply
+	// byTask marks a lookup that goes by its task's id. acrossTenants is its fault if it names no tenant either.
+	byTask        bool
+	acrossTenants error
 }
 
 type reply struct {
 	line     int
 	statuses []int
 	when     []condition
+	// compared has the fields of the request that when names.
+	compared []string
 	// fields is a tree whose texts are templates or pointers.
 	fields map[string]any
 }
@@ -80,20 +87,24 @@ func Load(application *app.Definition, system *config.System) (*Mapping, error) 
 
 // Check loads each mapping of a deployment. It only warns of one that is missing, since only its shims' machines need it.
 func Check(d *config.Deployment) (warnings []string, err error) {
-	seen := map[[2]string]bool{}
-	for i, system := range d.Systems {
-		use := [2]string{system.Name, system.Mapping}
-		if system.Mapping == "" || seen[use] {
+	loaded := map[[2]string]*Mapping{}
+	for i := range d.Systems {
+		system := &d.Systems[i]
+		if system.Mapping == "" {
 			continue
 		}
-		seen[use] = true
-		switch m, err := Load(d.App, &d.Systems[i]); {
-		case errors.Is(err, fs.ErrNotExist):
-			warnings = append(warnings, fmt.Sprintf("%v: its shim can't start without it", err))
-		case err != nil:
+		use := [2]string{system.Name, system.Mapping}
+		if loaded[use] == nil {
+			loaded[use], err = Load(d.App, system)
+			if errors.Is(err, fs.ErrNotExist) {
+				loaded[use] = &Mapping{Warnings: []string{fmt.Sprintf("%v: its shim can't start without it", err)}}
+			} else if err != nil {
+				return nil, err
+			}
+			warnings = append(warnings, loaded[use].Warnings...)
+		}
+		if err := loaded[use].Suits(d, system); err != nil {
 			return nil, err
-		default:
-			warnings = append(warnings, m.Warnings...)
 		}
 	}
 	return warnings, nil

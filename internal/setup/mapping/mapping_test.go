@@ -163,6 +163,15 @@ func TestAResponseMeansOnlyWhatTheMappingLists(t *testing.T) {
 		{"call", 409, `{"error":"in_progress"}`, nothing},
 		{"call", 200, `<html>Down for maintenance</html>`, nothing},
 		{"call", 200, `{"id":"x","onHand":96,"onHand":95}`, nothing},
+		{"call", 200, `{"error":"maintenance"}`, nothing},
+		{"call", 200, `{"id":null,"onHand":null}`, nothing},
+		{"call", 200, `{"error":"maintenance","id":"request-7"}`, nothing},
+		{"call", 200, `{"id":"x","errors":[ ]}`, `{"ref":"x","released":true}`},
+		{"call", 200, `{"id":"x","onHand":"many"}`, `{"ref":"x","released":true,"remaining":"many"}`},
+		{"call", 200, `{"id":"x","onHand":96,"error":"none"}`, `{"ref":"x","released":true,"remaining":96}`},
+		{"call", 410, "Gone\n", `{"released":false}`},
+		{"call", 410, `{"error":"empty"}`, `{"released":false}`},
+		{"call", 410, `<html>Gone</html>`, nothing},
 		{"call", 202, `{"id":"x","onHand":96}`, nothing},
 		{"call", 404, ``, nothing},
 		{"call", 429, `slow down`, void},
@@ -183,6 +192,19 @@ func TestAResponseMeansOnlyWhatTheMappingLists(t *testing.T) {
 		}
 		if string(reply) != c.want {
 			t.Errorf("%d %s to a %s makes %q, %v", c.status, c.body, c.kind, reply, err)
+		}
+	}
+}
+
+func TestAReplyThatReadsNothingIsNotMadeOfAPageOrAnError(t *testing.T) {
+	m := edited(t, `remaining = "/onHand", ref = "/id"`, `remaining = 0, ref = "{call}"`)
+	for body, want := range map[string]bool{
+		``: true, "ok\r\n": true, `{}`: true, `{"saved":true,"error":null}`: true,
+		`<html>Down for maintenance</html>`: false, `Down for maintenance`: false, `{"saved":tr`: false,
+		`{"error":"maintenance"}`: false, `{"Errors":[{"code":7}]}`: false,
+	} {
+		if reply, _, err := m.Reply(voteFor("c1", "p1"), 200, []byte(body)); (err == nil) != want {
+			t.Errorf("%q makes %q, %v", body, reply, err)
 		}
 	}
 }

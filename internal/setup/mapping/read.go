@@ -54,6 +54,7 @@ func (r *reader) read(text []byte) (_ *Mapping, err error) {
 			r.readCall(table, index)
 		}
 	}
+	r.checkLookupsApart()
 	if err := r.err(); err != nil {
 		return nil, err
 	}

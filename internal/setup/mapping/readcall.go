@@ -46,8 +46,19 @@ func (r *reader) readCall(table setting, index int) {
 		r.noteWording(table.get(key))
 	}
 	r.calls[name], r.Warnings = call, append(r.Warnings, warnings...)
+	r.noteRefs(call)
 	if lookup != nil {
 		r.lookups[name] = lookup
+		r.noteRefs(lookup)
+	}
+}
+
+func (r *reader) noteRefs(x *exchange) {
+	for _, row := range x.replies {
+		at, points := row.fields[ref.Name].(pointer)
+		if points && !slices.ContainsFunc(r.refs, func(known pointer) bool { return slices.Equal(known, at) }) {
+			r.refs = append(r.refs, at)
+		}
 	}
 }
 
@@ -123,9 +134,11 @@ func (c *callReader) readReplies(table setting, x *exchange) {
 			r.statuses = append(r.statuses, readStatus(status))
 		}
 		row.get("status").require(len(r.statuses) > 0, "needs at least one status")
+		before := len(c.named)
 		for at, value := range row.get("when").members() {
 			r.when = append(r.when, condition{readPointer(value, at), tree(value, func(s setting, text string) any { return c.template(s, text) })})
 		}
+		r.compared = slices.Clone(c.named[before:])
 		if _, ok := as[map[string]any](row.get("fields"), "a table"); ok {
 			r.fields = tree(row.get("fields"), c.replyValue).(map[string]any)
 			c.checkReply(row.get("fields"), r.fields)
@@ -154,24 +167,6 @@ func (c *callReader) readNotPerformed(list setting, x *exchange) {
 		item.require(!x.alwaysReplies(status), "%d is also the status of a reply with no when", status)
 		x.notPerformed = append(x.notPerformed, status)
 	}
-}
-
-func (c *callReader) readLookup(table setting, call *exchange) *exchange {
-	if !table.given() {
-		return nil
-	}
-	table.only("method", "path", "body", "reply")
-	c.named = nil
-	x := c.readRequest(table)
-	path, id := table.get("path"), c.app.Say("{task}_id")
-	path.require(slices.Contains(c.named, callField) || slices.Contains(c.named, id), "must send {call} or {%s}, or it could find another call", id)
-	path.require(x.method == http.MethodGet || x.method != call.method || !slices.Equal(x.path, call.path), "is the call itself, which a lookup would perform again")
-	c.readReplies(table, x)
-	for i, row := range table.get("reply").items() {
-		row.require(x.replies[i].when != nil, "needs a when, since a search that finds nothing may succeed too")
-		row.require(!slices.ContainsFunc(x.replies[i].statuses, isFailure), "may have only statuses from 200 to 299: a call that is not found may yet be performed")
-	}
-	return x
 }
 
 func isFailure(status int) bool { return status >= 300 }

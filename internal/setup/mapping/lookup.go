@@ -1,0 +1,109 @@
+package mapping
+
+import (
+	"errors"
+	"net/http"
+	"reflect"
+	"slices"
+
+	"larchfield.example/unidose/internal/setup/config"
+)
+
+// A lookup must find no call but its own. The call's id sees to that. A task's id does
+// so only within its tenant, and only if the task's other calls can't be found in the same way.
+
+func (c *callReader) readLookup(table setting, call *exchange) *exchange {
+	if !table.given() {
+		return nil
+	}
+	table.only("method", "path", "body", "reply")
+	c.named = nil
+	x := c.readRequest(table)
+	sent, path := slices.Clone(c.named), table.get("path")
+	path.require(slices.Contains(sent, callField) || slices.Contains(sent, c.taskField()), "must send {call} or {%s}, or it could find another call", c.taskField())
+	path.require(!c.performsAgain(x, call), "is the call itself, which a lookup would perform again")
+	c.readReplies(table, x)
+	for i, row := range table.get("reply").items() {
+		row.require(x.replies[i].when != nil, "needs a when, since a search that finds nothing may succeed too")
+		row.require(!slices.ContainsFunc(x.replies[i].statuses, isFailure), "may have only statuses from 200 to 299: a call that is not found may yet be performed")
+	}
+	x.byTask = !x.isNarrowedBy(callField, sent)
+	for _, header := range c.headers {
+		sent = slices.AppendSeq(sent, header.fields())
+	}
+	if tenant := c.app.Words.Tenant; x.byTask && !x.isNarrowedBy(tenant, sent) {
+		x.acrossTenants = errors.New(path.say("must send {call}, or {%s} beside {%s}, or it could find another %[1]s's call", tenant, c.taskField()))
+	}
+	return x
+}
+
+func (r *reader) taskField() string { return r.app.Say("{task}_id") }
+
+func (c *callReader) performsAgain(lookup, call *exchange) bool {
+	if lookup.method == http.MethodGet && c.app.Rules.Calls()[c.index].Harmless {
+		return false
+	}
+	return lookup.hasTargetOf(call)
+}
+
+func (x *exchange) hasTargetOf(other *exchange) bool {
+	return x.method == other.method && slices.Equal(x.path, other.path)
+}
+
+// isNarrowedBy reports whether a field is sent, or else is a condition of every reply.
+func (x *exchange) isNarrowedBy(field string, sent []string) bool {
+	return slices.Contains(sent, field) || !slices.ContainsFunc(x.replies, func(r reply) bool { return !slices.Contains(r.compared, field) })
+}
+
+// checkLookupsApart refuses a lookup by the task's id that another call of the same task would satisfy.
+func (r *reader) checkLookupsApart() {
+	for name, lookup := range r.lookups {
+		for other := range r.calls {
+			if other != name && lookup.byTask {
+				at := r.top.get("call").get(name).get("lookup").get("path")
+				at.require(!r.areFoundAlike(name, other), "must send {call}, or it could find another call with the same {%s}", r.taskField())
+			}
+		}
+	}
+}
+
+func (r *reader) areFoundAlike(name, other string) bool {
+	own, others := r.lookups[name], r.lookups[other]
+	if others == nil || !others.byTask {
+		return r.calls[name].hasTargetOf(r.calls[other])
+	}
+	if !own.hasTargetOf(others) || !reflect.DeepEqual(own.body, others.body) {
+		return false
+	}
+	return slices.ContainsFunc(own.replies, func(a reply) bool {
+		return slices.ContainsFunc(others.replies, func(b reply) bool { return reflect.DeepEqual(a.when, b.when) })
+	})
+}
+
+// Suits says why an instance may not use the mapping. A lookup that names no tenant
+// is safe only where one tenant has the instance's address to itself.
+func (m *Mapping) Suits(d *config.Deployment, system *config.System) error {
+	var errs []error
+	for _, name := range m.Lookups() {
+		errs = append(errs, m.lookups[name].acrossTenants)
+	}
+	if err := errors.Join(errs...); err != nil && !servesOneTenant(d, system) {
+		return err
+	}
+	return nil
+}
+
+func servesOneTenant(d *config.Deployment, system *config.System) bool {
+	var tenants []string
+	for i := range d.Systems {
+		other := &d.Systems[i]
+		if other.Name != system.Name || other.Address != system.Address {
+			continue
+		}
+		if other.ServesRest() {
+			return false
+		}
+		tenants = append(tenants, other.Tenants...)
+	}
+	return len(slices.Compact(tenants)) <= 1
+}
