@@ -20,10 +20,7 @@ import (
 func (c *Connector) Ask(ctx context.Context, call string, proved func(*BadReply)) (reply *wire.Reply, bad *BadReply, heard bool) {
 	ctx, cancel := context.WithTimeout(ctx, c.CallTime)
 	defer cancel()
-	dial, err := newDialer(c.System)
-	if err != nil {
-		return nil, nil, false
-	}
+	dial := newDialer(c.System)
 	var anyByte atomic.Bool
 	system := *c.System
 	system.Sockets = 1

@@ -7,14 +7,15 @@
 package connector
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
 	"net"
+	"slices"
 	"time"
 
 	"larchfield.example/unidose/internal/core/app"
+	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/core/wire/batch"
 	"larchfield.example/unidose/internal/setup/config"
@@ -77,7 +78,10 @@ type Connector struct {
 	Witness func(vote *batch.Vote, status int, body []byte)
 	// opener is set just if the protocol is go.
 	opener app.Opener
+	// readOnly says that one of the system's calls is.
+	readOnly bool
 
+	refs refWatch
 	// Servers have one timeout for a socket's first request, and another for the rest.
 	beforeFirstCall, betweenCalls keepAlive
 }
@@ -85,20 +89,21 @@ type Connector struct {
 // Connector returns one for the system.
 func (known APIs) Connector(d *config.Deployment, system *config.System) (c *Connector, err error) {
 	c = &Connector{Application: d.App.Name, System: system, CallTime: d.TimingOf(system).Call.Duration}
+	c.readOnly = slices.ContainsFunc(d.App.Rules.Calls(), func(call engine.CallSpec) bool {
+		return call.Harmless && engine.SystemOf(call.Name) == system.Name
+	})
 	if system.Protocol == config.ProtocolGo {
 		c.opener = d.App.Openers[system.Name]
 	}
-	c.API, err = known.Of(d.App, system)
+	if c.API, err = known.Of(d.App, system); c.API != nil {
+		err = c.API.Suits(d, system)
+	}
 	return c, err
 }
 
 // Dial connects to the system in its protocol.
 func (c *Connector) Dial(ctx context.Context) (Connection, error) {
-	dial, err := newDialer(c.System)
-	if err != nil {
-		return nil, err
-	}
-	return c.dialWith(ctx, dial)
+	return c.dialWith(ctx, newDialer(c.System))
 }
 
 func (c *Connector) dialWith(ctx context.Context, dial dialer) (Connection, error) {
@@ -121,32 +126,35 @@ func (c *Connector) dialWith(ctx context.Context, dial dialer) (Connection, erro
 // A dialer opens one socket, and finishes its handshake if it has one.
 type dialer func(ctx context.Context) (net.Conn, error)
 
-func newDialer(system *config.System) (dialer, error) {
-	var settings *tls.Config
-	if system.TLS != nil {
-		var err error
-		if settings, err = system.TLS.Load(); err != nil {
-			return nil, err
-		}
-		host, _, _ := net.SplitHostPort(system.Address) // A bad address fails the dial.
-		settings.ServerName = cmp.Or(settings.ServerName, host)
-	}
+func newDialer(system *config.System) dialer {
+	files := &tlsFiles{system: system}
 	return func(ctx context.Context) (net.Conn, error) {
 		ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 		defer cancel()
-		raw, err := new(net.Dialer).DialContext(ctx, "tcp", system.Address)
+		if system.TLS == nil {
+			return dialTCP(ctx, system.Address)
+		}
+		settings, err := files.latest()
 		if err != nil {
 			return nil, err
 		}
-		bare := &socket{TCPConn: raw.(*net.TCPConn)}
-		if settings == nil {
-			return bare, nil
+		bare, err := dialTCP(ctx, system.Address)
+		if err != nil {
+			return nil, err
 		}
 		secured := tls.Client(bare, settings)
 		if err := secured.HandshakeContext(ctx); err != nil {
-			bare.Close()
+			reset(bare)
 			return nil, err
 		}
 		return secured, nil
-	}, nil
+	}
+}
+
+func dialTCP(ctx context.Context, address string) (net.Conn, error) {
+	raw, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	return &socket{TCPConn: raw.(*net.TCPConn)}, nil
 }

@@ -9,6 +9,8 @@ import (
 	"strconv"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/core/wire/batch"
 )
@@ -21,8 +23,8 @@ type dialect interface {
 	request(ctx context.Context, vote *batch.Vote) (*http.Request, error)
 	// reply's error is a *BadReply or a *Declined.
 	reply(vote *batch.Vote, response *http.Response, body []byte) (*wire.Reply, error)
-	// lateReply returns nil unless the response says that it answers that earlier call.
-	lateReply(call string, response *http.Response, body []byte) *wire.Reply
+	// portBudget returns the one for a new set of sockets.
+	portBudget() *rate.Limiter
 }
 
 func (c *Connector) dialect() dialect {
@@ -36,6 +38,8 @@ func (c *Connector) dialect() dialect {
 type envelope struct{ path string }
 
 func (envelope) ready(context.Context) error { return nil }
+
+func (envelope) portBudget() *rate.Limiter { return newPortBudget() }
 
 // request sends no Idempotency-Key, which a proxy could take as leave to retry.
 func (e envelope) request(_ context.Context, vote *batch.Vote) (*http.Request, error) {
@@ -59,13 +63,6 @@ func (envelope) reply(vote *batch.Vote, response *http.Response, body []byte) (*
 		return nil, &BadReply{Calls: calls, Why: errors.New("it does not answer what was asked")}
 	}
 	return reply, nil
-}
-
-func (envelope) lateReply(call string, response *http.Response, body []byte) *wire.Reply {
-	if late, bad := DecodeLine(body); isSuccess(response) && bad == nil && late.Call == call {
-		return late
-	}
-	return nil
 }
 
 func isSuccess(response *http.Response) bool {

@@ -2,7 +2,6 @@ package connector
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"net"
 	"strings"
@@ -37,15 +36,10 @@ type functions struct {
 	close  context.CancelFunc
 }
 
-func (c *Connector) openFunctions(ctx context.Context) (_ Connection, err error) {
-	var secured *tls.Config
-	if c.System.TLS != nil {
-		if secured, err = c.System.TLS.Load(); err != nil {
-			return nil, err
-		}
-		if secured.ServerName == "" {
-			secured.ServerName, _, _ = net.SplitHostPort(c.System.Address) // The address has been checked.
-		}
+func (c *Connector) openFunctions(ctx context.Context) (Connection, error) {
+	secured, err := loadTLS(c.System)
+	if err != nil {
+		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, max(dialTimeout, c.CallTime))
 	defer cancel()

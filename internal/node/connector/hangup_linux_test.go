@@ -19,7 +19,7 @@ func TestASocketThatTheServerClosedDuringAPauseTakesNoCall(t *testing.T) {
 	defer ours.Close()
 	theirs, err := listener.Accept()
 	must(t, err)
-	p := &pool{Connector: &Connector{System: &config.System{}, CallTime: time.Hour}, received: make(chan received, 1), closed: t.Context()}
+	p := &pool{Connector: &Connector{System: &config.System{}, CallTime: time.Hour}, received: make(chan received, 1), closed: t.Context(), ports: newPortBudget()}
 	call := queued{callVote("c"), time.Now()}
 	sockets := []*idleSocket{{Conn: ours}, {Conn: tls.Client(ours, &tls.Config{})}}
 

@@ -1,16 +1,15 @@
 package connector
 
 import (
-	"bufio"
 	"context"
 	"errors"
-	"io"
 	"net"
 	"net/http"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/core/wire/batch"
@@ -36,6 +35,8 @@ type pool struct {
 	dial dialer
 	// renewing has a place for each socket that is being renewed.
 	renewing chan struct{}
+	// ports is drawn on by each spent socket that is renewed.
+	ports *rate.Limiter
 	// sparing is held by the one socket that may ask on proofWanted. See proveSparingACanary.
 	sparing     sync.Mutex
 	proofWanted chan chan<- bool
@@ -60,6 +61,8 @@ type queued struct {
 type exchange struct {
 	vote    *batch.Vote
 	request *http.Request
+	// successor, unless nil, was opened before the request was written.
+	successor *idleSocket
 }
 
 type received struct {
@@ -72,7 +75,8 @@ func (c *Connector) dialHTTP(ctx context.Context, dial dialer) (Connection, erro
 		return nil, err
 	}
 	p := &pool{
-		Connector: c, dial: dial, renewing: make(chan struct{}, maxDialing), proofWanted: make(chan chan<- bool), spilled: make(chan *batch.Vote),
+		Connector: c, dial: dial, ports: c.dialect().portBudget(),
+		renewing: make(chan struct{}, maxDialing), proofWanted: make(chan chan<- bool), spilled: make(chan *batch.Vote),
 		queue: make(chan queued, minQueued+queuedPerSocket*c.System.Sockets), retired: make(chan struct{}), received: make(chan received, c.System.Sockets),
 	}
 	p.closed, p.close = context.WithCancel(context.Background())
@@ -177,60 +181,56 @@ func (p *pool) take(call queued, socket *idleSocket) *exchange {
 	latest := call.at.Add(p.CallTime / queueShare)
 	ctx, cancel := context.WithDeadline(p.closed, latest)
 	defer cancel()
-	switch request, err := p.word(ctx, call.vote); {
-	case err != nil:
+	request, err := p.word(ctx, call.vote)
+	if err != nil {
 		p.deliver(received{err: refused(call.vote, err, 0)}) // An unsent call would come again at once.
-	case !socket.isOpen() || time.Now().After(latest):
-		p.deliver(received{err: &Unsent{call.vote}})
-	default:
-		return &exchange{call.vote, request}
+		return nil
 	}
-	return nil
+	taken := &exchange{call.vote, request, p.openSuccessor(socket, latest)}
+	if !socket.isOpen() || time.Now().After(latest) {
+		taken.dropSuccessor()
+		p.deliver(received{err: &Unsent{call.vote}})
+		return nil
+	}
+	return taken
 }
 
 // serve fills one place in the set, with a socket and then with each that renews it.
-func (p *pool) serve(socket net.Conn) {
-	for socket != nil {
-		socket = p.use(socket)
+func (p *pool) serve(first net.Conn) {
+	for socket := p.watchNew(first); socket != nil; {
+		var call *exchange
+		if call, socket = p.next(socket); call != nil {
+			socket = p.use(socket, call)
+		}
 	}
 	p.wear()
 }
 
-// use gives a socket calls until it ends or is renewed. A call that it has begun to write is
-// never handed back, whatever became of it.
-func (p *pool) use(socket net.Conn) (renewed net.Conn) {
-	limited := &io.LimitedReader{R: socket}
-	responses := bufio.NewReader(limited)
-	var previous string
-	for keepAlive := &p.beforeFirstCall; ; keepAlive = &p.betweenCalls {
-		limited.N = maxResponseBytes
-		// Reading while idle shows a socket that was closed before it costs a call.
-		idle := &idleSocket{
-			Conn: socket, responses: responses, previous: previous,
-			keepAlive: keepAlive, since: time.Now(), stirred: make(chan struct{}),
-		}
-		go func() {
-			idle.err = awaitResponse(responses) // The next read meets the error again.
-			close(idle.stirred)
-		}()
-		call, renewed := p.next(idle)
-		if call == nil {
-			return renewed
-		}
-		// A call that hangs keeps its socket, in case the reply is merely late.
-		overdue := time.AfterFunc(p.CallTime, p.wear)
-		spare := context.AfterFunc(p.closed, func() { socket.Close() })
-		reusable := p.closed.Err() == nil && call.request.Write(socket) == nil
-		if reusable {
-			<-idle.stirred
-			reusable, previous = p.readAnswer(responses, limited, call, previous), call.vote.Call
-		}
-		overdue.Stop()
-		if !spare() || !reusable {
-			socket.Close()
-			return nil
-		}
+// use makes a call, and returns the socket for the next, if any. A call that it has begun
+// to write is never handed back, whatever became of it.
+func (p *pool) use(socket *idleSocket, call *exchange) *idleSocket {
+	// A call that hangs keeps its socket, in case the reply is merely late.
+	overdue := time.AfterFunc(p.CallTime, func() {
+		p.wear()
+		call.dropSuccessor()
+	})
+	spare := context.AfterFunc(p.closed, func() { socket.Close() })
+	staysOpen := p.closed.Err() == nil && call.request.Write(socket) == nil
+	if staysOpen {
+		<-socket.stirred
+		staysOpen = p.readAnswer(socket, call)
 	}
+	overdue.Stop()
+	if !spare() || !staysOpen {
+		socket.Close()
+		call.dropSuccessor()
+		return nil
+	}
+	if socket.history.isSpent() {
+		return p.replace(socket, call.successor)
+	}
+	call.dropSuccessor()
+	return socket.watch(&p.betweenCalls, awaitResponse)
 }
 
 // word returns a call's request. It is written straight to a socket, so nothing can retry it, as
@@ -243,62 +243,6 @@ func (c *Connector) word(ctx context.Context, vote *batch.Vote) (*http.Request, 
 	if request.Host = c.System.Host(); request.UserAgent() == "" {
 		request.Header.Set("User-Agent", c.Application)
 	}
+	request.Header.Set("Accept-Encoding", "identity") // With none, a server may choose any.
 	return request, nil
-}
-
-// awaitResponse passes over line ends, which some servers send beyond a body's length.
-func awaitResponse(responses *bufio.Reader) error {
-	for {
-		if next, err := responses.Peek(1); err != nil || next[0] != '\r' && next[0] != '\n' {
-			return err
-		}
-		_, _ = responses.Discard(1) // The byte is in the buffer.
-	}
-}
-
-func readResponse(responses *bufio.Reader) (response *http.Response, body []byte, err error) {
-	for err == nil && (response == nil || response.StatusCode < http.StatusOK) {
-		if err = awaitResponse(responses); err == nil {
-			response, err = http.ReadResponse(responses, nil)
-		}
-	}
-	if err == nil {
-		body, err = io.ReadAll(response.Body)
-	}
-	return response, body, err
-}
-
-// readAnswer needs nothing in a bad response to know whose it is: a socket has one call out.
-//
-// But it reads on after a reply to the socket's previous call, which came twice or late. Were that
-// taken for this call's, each later call on the socket would get the one before's, and be in doubt.
-func (p *pool) readAnswer(responses *bufio.Reader, limited *io.LimitedReader, call *exchange, previous string) (reusable bool) {
-	vote := call.vote
-	response, body, err := readResponse(responses)
-	for err == nil && previous != vote.Call && p.passOn(response, body, previous) {
-		response, body, err = readResponse(responses)
-	}
-	switch {
-	case limited.N <= 0:
-		p.deliver(received{err: &BadReply{Calls: []string{vote.Call}, Endless: true, Why: errEndless}})
-		return false
-	case err != nil:
-		p.deliver(received{err: noReply(vote, errors.New("no whole HTTP response came"), 0)})
-		return false
-	}
-	if response.Request = call.request; p.Witness != nil {
-		p.Witness(vote, response.StatusCode, body)
-	}
-	reply, err := p.dialect().reply(vote, response, body)
-	p.deliver(received{reply, err})
-	return !response.Close
-}
-
-// passOn reports whether a response answers the socket's previous call, and if so delivers its reply.
-func (p *pool) passOn(response *http.Response, body []byte, previous string) bool {
-	late := p.dialect().lateReply(previous, response, body)
-	if len(late.GetBody()) > 0 { // A void out of place may be another call's, under the wrong id. It can be asked for again.
-		p.deliver(received{reply: late})
-	}
-	return late != nil
 }

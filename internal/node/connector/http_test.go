@@ -1,6 +1,7 @@
 package connector
 
 import (
+	"compress/gzip"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -152,6 +154,20 @@ func TestAnErrorStatusIsNoAnswerAndAnEndlessBodyIsGivenUp(t *testing.T) {
 	connection = system.connect(t, 1, time.Minute)
 	connection.Send([]*batch.Vote{callVote("c")})
 	wantReceived(t, connection, "endless [c]")
+}
+
+func TestAResponseIsAskedForPlainAndReadThoughItIsCompressed(t *testing.T) {
+	for padding, want := range map[int]string{0: `c {"ref":"identity"}`, maxMessageBytes: "garbled [c]"} {
+		system := startWebSystem(t, func(w http.ResponseWriter, r *http.Request) {
+			w.Header().Set("Content-Encoding", "gzip")
+			packed := gzip.NewWriter(w)
+			defer packed.Close()
+			fmt.Fprintf(packed, `{"call":"c","reply":{"ref":%q}}%s`, r.Header.Get("Accept-Encoding"), strings.Repeat(" ", padding))
+		})
+		connection := system.connect(t, 1, time.Minute)
+		connection.Send([]*batch.Vote{callVote("c"), callVote("good")})
+		wantReceived(t, connection, want, "good {}")
+	}
 }
 
 func TestAnOverdueCallWearsTheConnectionAndStillGetsItsReply(t *testing.T) {

@@ -2,6 +2,7 @@ package connector
 
 import (
 	"bufio"
+	"io"
 	"net"
 	"time"
 )
@@ -12,44 +13,76 @@ const lastWordsTime = 200 * time.Millisecond
 // An idleSocket is one that waits for a call, and is being read meanwhile.
 type idleSocket struct {
 	net.Conn
+	// responses reads through limited.
 	responses *bufio.Reader
-	// previous is the last call that it took, if any.
-	previous  string
+	limited   *io.LimitedReader
+	history   socketHistory
 	keepAlive *keepAlive
 	since     time.Time
 	// stirred is closed when that read returns, with err.
 	stirred chan struct{}
 	err     error
-	// spent says that it has been shut for writing.
-	spent bool
+	// shut says that it has been shut for writing.
+	shut bool
+}
+
+// watchNew takes a socket that has just been opened, or nil.
+func (p *pool) watchNew(opened net.Conn) *idleSocket {
+	if opened == nil {
+		return nil
+	}
+	limited := &io.LimitedReader{R: opened}
+	socket := &idleSocket{Conn: opened, responses: bufio.NewReader(limited), limited: limited, history: p.newHistory()}
+	return socket.watch(&p.beforeFirstCall, awaitResponse)
+}
+
+// watch returns the socket as it is idle from now on. Reading it meanwhile shows that it was closed before that costs a call.
+func (s *idleSocket) watch(keepAlive *keepAlive, read func(*bufio.Reader) error) *idleSocket {
+	s.limited.N = maxResponseBytes
+	idle := &idleSocket{
+		Conn: s.Conn, responses: s.responses, limited: s.limited, history: s.history,
+		keepAlive: keepAlive, since: time.Now(), stirred: make(chan struct{}),
+	}
+	go func() {
+		idle.err = read(idle.responses) // The next read meets the error again.
+		close(idle.stirred)
+	}()
+	return idle
 }
 
 func (s *idleSocket) isOpen() bool { return !isClosed(s.stirred) && !hasHungUp(s.Conn) }
 
-// next waits for a call. If the socket will get none, it disposes of the socket, and returns
-// the one that has renewed it, if any.
+// idleLeft is for how much longer a socket may be given a call.
+func (p *pool) idleLeft(socket *idleSocket) time.Duration {
+	return p.safeIdle(socket.keepAlive) - time.Since(socket.since)
+}
+
+// next waits for a call, and returns it with the socket to write it on. If this socket will get
+// none, it disposes of the socket, and returns the one that has renewed it, if any.
 //
-// A socket that has been idle for too long and can't be renewed wears the pool. Unless it is spent, it
+// A socket that has been idle for too long and can't be renewed wears the pool. Unless it is shut, it
 // stays until the pool is retired, for the calls that were given to the pool before its owner heard.
-func (p *pool) next(socket *idleSocket) (_ *exchange, renewed net.Conn) {
-	stale := time.NewTimer(p.safeIdle(socket.keepAlive))
+func (p *pool) next(socket *idleSocket) (*exchange, *idleSocket) {
+	stale := time.NewTimer(p.idleLeft(socket))
 	defer stale.Stop()
-	for waiting := true; waiting && renewed == nil && !socket.spent; {
+	var renewed net.Conn
+	for waiting := true; waiting && renewed == nil && !socket.shut; {
 		select {
 		case call, open := <-p.queue:
 			if !open {
 				waiting = false
+			} else if !socket.history.takes(call.vote.Call) {
+				return p.takeOnRenewed(call, socket)
 			} else if taken := p.take(call, socket); taken != nil {
-				return taken, nil
+				return taken, socket
 			}
 		case <-p.closed.Done():
 			waiting = false
 		case <-stale.C:
-			due := socket.since.Add(p.safeIdle(socket.keepAlive))
-			if left := time.Until(due); left > 0 {
+			if left := p.idleLeft(socket); left > 0 {
 				stale.Reset(left + time.Millisecond)
 			} else {
-				renewed = p.renew(socket, due, p.proveSparingACanary)
+				renewed = p.renew(socket, time.Now().Add(left), p.proveSparingACanary)
 			}
 		case proved := <-p.proofWanted:
 			renewed = p.renew(socket, time.Now(), p.prove)
@@ -61,12 +94,22 @@ func (p *pool) next(socket *idleSocket) (_ *exchange, renewed net.Conn) {
 		}
 	}
 	p.giveUp(socket)
-	return nil, renewed
+	return nil, p.watchNew(renewed)
+}
+
+// takeOnRenewed is next for a call that the socket's history rules out.
+func (p *pool) takeOnRenewed(call queued, socket *idleSocket) (*exchange, *idleSocket) {
+	renewed := p.renewSpent(socket)
+	if renewed == nil {
+		p.deliver(received{err: &Unsent{call.vote}})
+		return nil, nil
+	}
+	return p.take(call, renewed), renewed
 }
 
 // giveUp closes a socket, or leaves it open as a canary.
 func (p *pool) giveUp(socket *idleSocket) {
-	if socket.spent || !p.keepsCanaries() || !socket.keepAlive.adopt(socket.since) {
+	if socket.shut || !p.keepsCanaries() || !socket.keepAlive.adopt(socket.since) {
 		p.hangUp(socket)
 		return
 	}
@@ -83,19 +126,15 @@ func (p *pool) giveUp(socket *idleSocket) {
 	}()
 }
 
-// hangUp closes an idle socket. What stirred it may be another reply to its previous call, and
+// hangUp closes an idle socket. What stirred it may be another reply to an earlier call, and
 // the only sign of a second performance. Anything else, such as a 408, is a plain end.
 func (p *pool) hangUp(socket *idleSocket) {
 	defer socket.Close()
-	if !isClosed(socket.stirred) || socket.err != nil || socket.previous == "" {
+	if !isClosed(socket.stirred) || socket.err != nil {
 		return
 	}
 	_ = socket.SetReadDeadline(time.Now().Add(lastWordsTime)) // It fails only for a socket that has ended.
-	for {
-		if response, body, err := readResponse(socket.responses); err != nil || !p.passOn(response, body, socket.previous) {
-			return
-		}
-	}
+	_, _, _ = p.readPastEarlier(socket, "")                   // Nothing is out that the rest could answer.
 }
 
 func isClosed(signal <-chan struct{}) bool {

@@ -16,12 +16,15 @@ import (
 	"larchfield.example/unidose/internal/setup/config"
 )
 
-// A pipeServer is an HTTP system in memory, for tests on a seeded clock. It answers
-// every request as the call "c".
+// A pipeServer is an HTTP system in memory, for tests on a seeded clock. With no responder
+// it answers every request as the call "c".
 type pipeServer struct {
 	// Unless zero, keepAlive is how long it lets a socket be idle.
 	latency, keepAlive time.Duration
-	dialed             atomic.Int64
+	// responder returns what makes the responses of one socket.
+	responder func() func(*http.Request) string
+	// These count the sockets that were opened, and that were shut for writing.
+	dialed, shut atomic.Int64
 	// boots counts the resets of its machine.
 	boots atomic.Int64
 
@@ -52,7 +55,7 @@ func (s *pipeServer) dial(context.Context) (net.Conn, error) {
 		s.sockets = append(s.sockets, theirs)
 		s.mu.Unlock()
 	}
-	go s.serve(theirs)
+	go s.serve(theirs, s.boots.Load())
 	return &pipeSocket{Conn: ours, theirs: theirs, server: s, boot: s.boots.Load()}, nil
 }
 
@@ -65,7 +68,10 @@ type pipeSocket struct {
 	boot   int64
 }
 
-func (s *pipeSocket) CloseWrite() error { return s.theirs.Close() }
+func (s *pipeSocket) CloseWrite() error {
+	s.server.shut.Add(1)
+	return s.theirs.Close()
+}
 
 func (s *pipeSocket) Read(into []byte) (int, error) {
 	n, err := s.Conn.Read(into)
@@ -90,15 +96,19 @@ func (s *pipeServer) longestIdle() time.Duration {
 	return s.idle
 }
 
-func (s *pipeServer) serve(socket net.Conn) {
+func (s *pipeServer) serve(socket net.Conn, boot int64) {
 	defer socket.Close()
+	respond := func(*http.Request) string { return answerTo("c") }
+	if s.responder != nil {
+		respond = s.responder()
+	}
 	for requests := bufio.NewReader(socket); ; {
 		idleSince := time.Now()
 		if s.keepAlive > 0 {
 			_ = socket.SetReadDeadline(idleSince.Add(s.keepAlive))
 		}
 		request, err := http.ReadRequest(requests)
-		if err != nil {
+		if err != nil || boot != s.boots.Load() {
 			return
 		}
 		s.mu.Lock()
@@ -106,8 +116,7 @@ func (s *pipeServer) serve(socket net.Conn) {
 		s.mu.Unlock()
 		_, _ = io.Copy(io.Discard, request.Body)
 		time.Sleep(s.latency)
-		const reply = `{"call":"c","reply":{}}`
-		fmt.Fprintf(socket, "HTTP/1.1 200 OK\r\nContent-Length: %d\r\n\r\n%s", len(reply), reply)
+		fmt.Fprint(socket, respond(request))
 	}
 }
 

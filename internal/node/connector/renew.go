@@ -51,7 +51,7 @@ func (p *pool) renew(old *idleSocket, due time.Time, prove func(context.Context,
 // prove spends an old socket to learn whether the machine that accepted it still runs. That one
 // closes its own end in turn, where a machine that has been reset answers with a reset.
 func (p *pool) prove(ctx context.Context, old *idleSocket) bool {
-	if old.spent = true; closeWrite(old.Conn) != nil {
+	if old.shut = true; closeWrite(old.Conn) != nil {
 		return false
 	}
 	select {

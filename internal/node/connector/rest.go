@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
+	"golang.org/x/time/rate"
 
 	"larchfield.example/unidose/internal/core/app"
 	"larchfield.example/unidose/internal/core/wire"
@@ -21,6 +22,8 @@ import (
 type API struct {
 	*mapping.Mapping
 	credentials *credentials.Credentials
+	// ports is for all of its instances, which may share an address.
+	ports *rate.Limiter
 }
 
 // APIs has those of one system by their files, so that its instances share a mapping and a token.
@@ -38,7 +41,7 @@ func (known APIs) Of(application *app.Definition, system *config.System) (*API, 
 	for _, warning := range m.Warnings {
 		slog.Warn(warning)
 	}
-	known[system.Mapping] = &API{m, credentials.New(m)}
+	known[system.Mapping] = &API{m, credentials.New(m), newPortBudget()}
 	return known[system.Mapping], nil
 }
 
@@ -58,6 +61,8 @@ func (c *Connector) Abilities() *wire.Abilities {
 
 // ready keeps an epoch from opening while every call would be turned away.
 func (a *API) ready(ctx context.Context) error { return a.credentials.Add(ctx, http.Header{}) }
+
+func (a *API) portBudget() *rate.Limiter { return a.ports }
 
 func (a *API) request(ctx context.Context, vote *batch.Vote) (*http.Request, error) {
 	// A cell whose clocks have all missed an outage takes an expired key for a young one.
@@ -84,6 +89,3 @@ func (a *API) reply(vote *batch.Vote, response *http.Response, body []byte) (*wi
 	}
 	return nil, noReply(vote, err, retryAfter(response))
 }
-
-// A vendor's response need not name its call, so one that is out of place proves nothing.
-func (*API) lateReply(string, *http.Response, []byte) *wire.Reply { return nil }

@@ -26,16 +26,23 @@ func billVote(patient string) *batch.Vote {
 
 // exampleVendor returns a connector with the example's mapping, and the file in which that expects its secret.
 func exampleVendor(t *testing.T, handler http.HandlerFunc) (_ *Connector, secret string) {
-	server, dir := httptest.NewServer(handler), t.TempDir()
+	server := httptest.NewServer(handler)
 	t.Cleanup(server.Close)
 	example, err := os.ReadFile("../../../deploy/mapping.toml")
 	must(t, err)
-	system := &config.System{Name: "billing", Protocol: config.ProtocolREST, Address: server.Listener.Addr().String(), Sockets: 1, Mapping: filepath.Join(dir, "m.toml")}
-	must(t, os.WriteFile(system.Mapping, example, 0o600))
-	must(t, os.Mkdir(filepath.Join(dir, "secrets"), 0o700))
+	connector := mapped(t, server.Listener.Addr().String(), string(example))
+	secrets := filepath.Join(filepath.Dir(connector.System.Mapping), "secrets")
+	must(t, os.Mkdir(secrets, 0o700))
+	return connector, filepath.Join(secrets, "vendor")
+}
+
+// mapped returns a connector to billing, with one socket.
+func mapped(t *testing.T, address, mapping string) *Connector {
+	system := &config.System{Name: "billing", Protocol: config.ProtocolREST, Address: address, Sockets: 1, Mapping: filepath.Join(t.TempDir(), "m.toml")}
+	must(t, os.WriteFile(system.Mapping, []byte(mapping), 0o600))
 	api, err := APIs{}.Of(pharmacy.Definition, system)
 	must(t, err)
-	return &Connector{Application: "unidose", System: system, CallTime: time.Minute, API: api}, filepath.Join(dir, "secrets", "vendor")
+	return &Connector{Application: "unidose", System: system, CallTime: time.Minute, API: api}
 }
 
 func TestAVendorGetsEachSendingOnceAndARedeliveryHasTheSameBytes(t *testing.T) {

@@ -3,8 +3,8 @@ package shimd
 import (
 	"testing"
 
-	"larchfield.example/unidose/internal/core/app"
 	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/pharmacy"
 )
 
 // A gateway may have many controllers behind one port. One that passed for the last would call its doubts void.
@@ -20,7 +20,7 @@ func TestAllThatChoosesAControllerIsPartOfItsAddress(t *testing.T) {
 			Name: "cabinet", Address: "127.0.0.1:4100", Protocol: config.ProtocolHTTP, Path: "/east", Shims: []config.Shim{{Name: "shim"}},
 		}
 		edit(&system)
-		d, err := readDuty(&config.Deployment{App: &app.Definition{}, Systems: []config.System{system}}, "cabinet", "shim", nil)
+		d, err := readDuty(&config.Deployment{App: pharmacy.Definition, Systems: []config.System{system}}, "cabinet", "shim", nil)
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -1,0 +1,74 @@
+package connector
+
+import (
+	"bufio"
+	"context"
+	"io"
+	"net"
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+// A socket that its history has spent is renewed like an idle one. But that ends it from this side, which keeps its
+// port in TIME_WAIT for a minute, and a system whose every response spends a socket would use up the ports.
+//
+// So past a rate of such renewals, a socket's successor is opened before its call is written. The response then
+// proves, as a renewal must, that the system has not restarted meanwhile. The old socket can be reset, which holds no port.
+
+// newPortBudget lets about 2,400 ports be held, of the 28,000 that Linux has for one address.
+func newPortBudget() *rate.Limiter { return rate.NewLimiter(40, maxDialing) }
+
+// openSuccessor returns nil if none is wanted or can be had. It leaves the call time to be written by latest.
+func (p *pool) openSuccessor(socket *idleSocket, latest time.Time) *idleSocket {
+	if p.ports.Tokens() >= 1 {
+		return nil
+	}
+	patience := min(time.Until(latest)/2, p.idleLeft(socket))
+	ctx, cancel := context.WithTimeout(p.worn, patience)
+	defer cancel()
+	opened, err := p.dial(ctx)
+	if err != nil {
+		return nil
+	}
+	return p.watchNew(opened)
+}
+
+// replace disposes of a spent socket, and returns the one that takes its place, if any. successor may be nil.
+func (p *pool) replace(spent, successor *idleSocket) *idleSocket {
+	switch {
+	case successor == nil:
+	case successor.isOpen() && p.idleLeft(successor) > 0:
+		reset(spent.Conn)
+		return successor
+	default: // The call was slow.
+		p.giveUp(successor)
+	}
+	return p.renewSpent(spent.watch(&p.betweenCalls, discardAll))
+}
+
+func (p *pool) renewSpent(spent *idleSocket) *idleSocket {
+	defer p.hangUp(spent)
+	p.ports.Reserve()
+	return p.watchNew(p.renew(spent, time.Now(), p.prove))
+}
+
+// discardAll reads a spent socket to its end, so that no copy of a response is taken for that.
+func discardAll(responses *bufio.Reader) error {
+	_, err := io.Copy(io.Discard, responses)
+	return err
+}
+
+func (x *exchange) dropSuccessor() {
+	if x.successor != nil {
+		reset(x.successor.Conn)
+	}
+}
+
+func reset(socket net.Conn) {
+	bare := beneathTLS(socket)
+	if lingering, is := bare.(interface{ SetLinger(seconds int) error }); is {
+		_ = lingering.SetLinger(0) // It fails only for a socket that has ended.
+	}
+	bare.Close()
+}
