@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"larchfield.example/unidose/client"
 	"larchfield.example/unidose/internal/ops/cluster"
@@ -140,9 +141,16 @@ func TestRestoreRefusesClearlyAndOldMachinesAreFenced(t *testing.T) {
 		c.says(dir, false, phrase, "restore", append([]string{"--from", place}, more...)...)
 	}
 	c.caller.place("a1", newOrder("kept", "ann", "d0003", 1))
+	hasty := c.newCaller(http2)
+	for hasty.http.Timeout = 200 * time.Millisecond; hasty.http.Timeout > 10*time.Millisecond; hasty.http.Timeout /= 2 {
+		hasty.send("a2", http.MethodPost, "/v1/backup", []byte(`{}`))
+	}
 	c.says(dir, false, "not a directory", "backup", "--to", "file://"+c.deployment.File())
 	c.says(dir, true, "", "backup", "--to", place, "--with-keys")
 	c.awaitProbe("a2", "/metrics", http.StatusOK, "unidose_backup_age_seconds")
+	if log, err := os.ReadFile(c.LogFile("a2")); err != nil || bytes.Contains(log, []byte("could not answer")) {
+		t.Errorf("a backup that hung up is no fault of the replica's: %v\n%s", err, log)
+	}
 	lost := newOrder("lost", "bob", "d0003", 1)
 	c.caller.place("a1", lost)
 	refuses("is not empty")

@@ -43,7 +43,11 @@ func (a *api) postBackup(w http.ResponseWriter, r *http.Request, grant access.Gr
 	ctx, stop := a.untilLeaving(r.Context(), never)
 	defer stop()
 	answer := &backupAnswer{to: w}
-	if err = a.service.Backup(ctx, grant, a.node, request, answer); err == nil || !answer.begun {
+	err = a.service.Backup(ctx, grant, a.node, request, answer)
+	if !answer.begun && ctx.Err() != nil {
+		return service.ErrUnavailable // The client has gone, or the replica is stopping.
+	}
+	if err == nil || !answer.begun {
 		return err
 	}
 	slog.Warn("broke off a backup", "by", grant.Name, "error", err) // The client sees that the stream has no end.

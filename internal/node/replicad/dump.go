@@ -37,14 +37,14 @@ func (n *Node) awaitCheckpoint(ctx context.Context) (*store.Dumped, error) {
 	if !n.loop.Call(func() { applied = n.core.Status().Applied }) {
 		return nil, errStopped
 	}
-	ctx, cancel := context.WithTimeout(ctx, checkpointPatience)
+	ctx, cancel := context.WithTimeoutCause(ctx, checkpointPatience, errors.New("no checkpoint was written in time"))
 	defer cancel()
 	for sleep.For(ctx, checkpointPollGap) {
 		if state, err := n.store.FreezeCheckpoint(applied); state != nil || err != nil {
 			return state, err
 		}
 	}
-	return nil, errors.New("no checkpoint was written in time")
+	return nil, context.Cause(ctx)
 }
 
 func (n *Node) dumpState(ctx context.Context, state *store.Dumped, use func(dump.Head, dump.Cutter) error) error {
