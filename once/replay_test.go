@@ -74,6 +74,25 @@ func TestATaskWhoseRulesDoNotReachItsLoggedCallIsAnIncidentAndIsNotRejected(t *t
 	}
 }
 
+func TestATaskWhoseRulesLeaveOutALoggedCallStillMakesALaterOneToThatSystem(t *testing.T) {
+	c := start(t, once.App[transfer]{
+		Calls: []once.AnyCall{debit, credit},
+		Run: func(t *once.Task, r transfer) error {
+			credit.Start(t, posting{r.To, r.Cents})
+			return nil
+		},
+		Recovery: once.Recovery{
+			Rebuild: func(string, json.RawMessage, time.Time) any { return transfer{"a", "b", 5} },
+		},
+	})
+	c.replay(debit, credit)
+	c.want("1", "done")
+	c.wantSent("bank")
+	if incidents := c.engine.Incidents(); len(incidents) != 1 || incidents[0].Kind != engine.Unexplained {
+		t.Errorf("the incidents are %v", incidents)
+	}
+}
+
 func TestAForgottenTaskThatCannotBeRebuiltIsAnIncidentAndKeepsItsID(t *testing.T) {
 	c := bank(t, debiting().Run)
 	c.replay(debit)

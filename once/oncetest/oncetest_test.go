@@ -164,6 +164,9 @@ func TestUnusualApplicationsPass(t *testing.T) {
 	t.Run("calls side by side, a history, and a rejection after acting", func(t *testing.T) {
 		oncetest.Run(t, unusual(), drawPurchase, oncetest.Seeds(10))
 	})
+	t.Run("a replayed task that now leaves out its first call to a system", func(t *testing.T) {
+		oncetest.Run(t, unusual(), drawPurchase, oncetest.FirstSeed(128307969373737), oncetest.Seeds(1))
+	})
 	t.Run("a date that the cell stamps on", func(t *testing.T) {
 		app := unusual()
 		app.Stamp = func(r *purchase, now time.Time) bool { r.At = now; return true }
