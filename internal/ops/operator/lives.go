@@ -131,6 +131,7 @@ func (s *search) livesOf(task uint64) (lives [][]outside.Action, err error) {
 		lines = append(lines, line)
 	}
 	slices.SortStableFunc(lines, func(a, b outside.Action) int { return cmp.Compare(a.AtUS, b.AtUS) })
+	lines = withoutAbandoned(s.App, lines)
 	start := 0
 	for i := 1; i < len(lines); i++ {
 		madeBefore := func(line outside.Action) bool { return hasCall(lines[start:i], engine.CallName(line.Call)) }
@@ -140,9 +141,6 @@ func (s *search) livesOf(task uint64) (lives [][]outside.Action, err error) {
 	}
 	if len(lines) > 0 {
 		lives = append(lives, lines[start:])
-	}
-	for i, life := range lives {
-		lives[i] = withoutAbandoned(s.App, life)
 	}
 	return lives, nil
 }

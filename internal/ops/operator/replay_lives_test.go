@@ -1,6 +1,7 @@
 package operator_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -66,4 +67,39 @@ func TestAReplayedOrderGoesByItsLastAttemptAtARepeatedLookup(t *testing.T) {
 	w.unfence()
 	w.Want("o", "dispensed")
 	w.WantSent("billing")
+}
+
+// A proxy held the first lookup back for longer than an id stays taken.
+func TestALookupThatWasGivenUpNeitherBeginsALifeNorJoinsTwo(t *testing.T) {
+	for _, usedAgain := range []bool{false, true} {
+		w := newWard(t, deferBilling)
+		backup := w.Backup()
+		w.Offer(w.Order("o", "ann", "saline"))
+		w.answer("formulary", et.Priced)
+		w.answer("cabinet", et.Released)
+		first, _, _ := strings.Cut(w.logs["formulary"][0], `"at_us"`)
+		w.logs["formulary"][0] = strings.Replace(w.logs["formulary"][0], "formulary:1", "formulary:2", 1)
+		arrive := func() {
+			w.logs["formulary"] = append(w.logs["formulary"], fmt.Sprintf(`%s"at_us":%d}`+"\n", first, w.Now.UnixMicro()))
+		}
+		if usedAgain {
+			w.finish()
+			w.Tick(et.Retention / 2)
+			arrive()
+			w.Tick(et.Retention/2 + time.Hour)
+			w.dispense("o", "bob", et.Priced)
+		} else {
+			w.lead = et.Retention + time.Hour
+			w.finish()
+			w.Tick(w.lead - time.Second)
+			arrive()
+			w.Tick(time.Minute)
+		}
+		w.restore(backup)
+		w.unfence()
+		if w.Want("o", "dispensed"); usedAgain {
+			w.wantCounted("bob", 1, 0)
+		}
+		w.WantSent("billing")
+	}
 }
