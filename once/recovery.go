@@ -26,6 +26,9 @@ type Recovery struct {
 	// when one is too old to be made. Given the replies of all the calls that Follows puts before
 	// that one, it must report false only if the task will not make it.
 	Owes func(call string, replies map[string]json.RawMessage) bool
+	// Ends reports whether a task makes no further call after this reply to a harmless one. Without it,
+	// unfence takes any such reply for a sign that an empty log of the call that Follows it is not whole.
+	Ends func(call string, reply json.RawMessage) bool
 
 	// Counts has, by the name of an outside system, a count that its replies carry.
 	Counts map[string]Count
@@ -67,7 +70,7 @@ type Detail struct {
 func (a *App[R]) recovery() app.Recovery {
 	r := app.Recovery{
 		ReplyFields: map[string][]string{}, Counts: map[string]app.Count{}, ReplyByHand: a.Recovery.ReplyByHand,
-		Rebuilds: a.Recovery.Rebuild != nil, Owes: a.Recovery.Owes,
+		Rebuilds: a.Recovery.Rebuild != nil, Owes: a.Recovery.Owes, Ends: a.Recovery.Ends,
 		DoubtColumns: a.Recovery.DoubtColumns, IncidentColumns: a.Recovery.IncidentColumns,
 	}
 	var names, systems []string

@@ -14,6 +14,7 @@ var recovery = once.Recovery{
 	Rebuild: rebuild,
 	Follows: map[string]string{cabinet.Name(): formulary.Name(), billing.Name(): cabinet.Name(), register.Name(): cabinet.Name()},
 	Owes:    owes,
+	Ends:    ends,
 	Counts:  map[string]once.Count{cabinet.Name(): binCount, register.Name(): binCount},
 	Details: []once.Detail{
 		{Name: "remaining", Usage: "cabinet: the dose was released, and left this much in the bin"},
@@ -63,6 +64,12 @@ func (o order) loggedTotal(t *once.Task) (total int64, replayed bool) {
 		return 0, true
 	}
 	return logged.DailyTotal, true
+}
+
+// ends is step 1 of the rules.
+func ends(_ string, reply json.RawMessage) bool {
+	var drug listing
+	return json.Unmarshal(reply, &drug) == nil && !drug.Listed
 }
 
 // owes is step 5 of the rules.

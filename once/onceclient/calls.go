@@ -54,6 +54,24 @@ type CallAttempts struct {
 	FencedAt uint64 `json:"fenced_at,omitempty"`
 	// FencedAdmission is the last admission number that it had.
 	FencedAdmission uint64 `json:"fenced_admission,omitempty"`
+	// Witnesses are those of the system, and are only on a fenced cell's first page.
+	Witnesses []ShimWitness `json:"witnesses,omitempty"`
+}
+
+// ShimWitness is a shim that remembers what a fenced cell has forgotten.
+type ShimWitness struct {
+	Shim string `json:"shim"`
+	// Throughout says that it has noted its calls since before the first task that the cell forgot.
+	Throughout bool       `json:"throughout"`
+	Sightings  []Sighting `json:"sightings,omitempty"`
+}
+
+// Sighting is a call that a shim saw performed.
+type Sighting struct {
+	// Call is the XXH64 of its id. Instance comes from the instance's name, and is zero for the unnamed one.
+	Call     uint64 `json:"call,string"`
+	Instance uint64 `json:"instance"`
+	AtUS     int64  `json:"at_us"`
 }
 
 // Unfinished names a task that is in flight, or is or has been parked.

@@ -1049,6 +1049,18 @@ components:
         expired_us: {type: integer, description: An order that ended by then is past its retention.}
         fenced_at: {type: integer, description: "The last position that the cell had given out, if it is fenced."}
         fenced_admission: {type: integer, description: The last admission number that a fenced cell had.}
+        witnesses:
+          type: array
+          description: On a fenced cell's first page, the system's shims that remember what it has forgotten.
+          items:
+            type: object
+            properties:
+              shim: {type: string}
+              throughout: {type: boolean, description: It has noted its calls since before the first order that the cell forgot.}
+              sightings:
+                type: array
+                description: Calls that it saw performed, by hashes of their ids and of their instances' names.
+                items: {type: object, properties: {call: {type: string}, instance: {type: integer}, at_us: {type: integer}}}
         ended_epoch: {type: integer, description: The latest of the system's epochs that is over.}
         now_us: {type: integer, description: "The leader's clock, which the other times are by, in Unix microseconds."}
     Orders:

@@ -9,8 +9,9 @@ type Recovery struct {
 	ReplyFields map[string][]string
 	// Rebuilds says that the rules can rebuild a forgotten task.
 	Rebuilds bool
-	// Owes may be nil.
+	// Owes and Ends may be nil.
 	Owes func(call string, replies map[string]json.RawMessage) bool
+	Ends func(call string, reply json.RawMessage) bool
 	// Counts is by the system's name.
 	Counts map[string]Count
 	// Details and ReplyByHand are both set, or neither.

@@ -5,6 +5,7 @@ import (
 
 	"larchfield.example/unidose/internal/core/app"
 	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/wire"
 )
 
 // maxParkedListed keeps a page's turn short. A cell may have millions of parked tasks.
@@ -36,6 +37,8 @@ type Listing struct {
 	FencedAt uint64 `json:"fenced_at,omitempty"`
 	// FencedAdmission is the last admission number that it had.
 	FencedAdmission uint64 `json:"fenced_admission,omitempty"`
+	// Witnesses are those of the system, and are only on a fenced cell's first page.
+	Witnesses []ShimWitness `json:"witnesses,omitempty"`
 
 	// Running counts the attempts of the unfinished tasks, which come first.
 	Running int `json:"-"`
@@ -43,6 +46,22 @@ type Listing struct {
 	system, from string
 	after        uint64
 	tasks        [][]byte
+}
+
+// ShimWitness is a shim that remembers what a fenced cell has forgotten.
+type ShimWitness struct {
+	Shim string `json:"shim"`
+	// Throughout says that it has noted its calls since before the first task that the cell forgot.
+	Throughout bool       `json:"throughout"`
+	Sightings  []Sighting `json:"sightings,omitempty"`
+}
+
+// Sighting is a call that a shim saw performed.
+type Sighting struct {
+	// Call is the XXH64 of its id. Instance comes from the instance's name, and is zero for the unnamed one.
+	Call     uint64 `json:"call,string"`
+	Instance uint64 `json:"instance"`
+	AtUS     int64  `json:"at_us"`
 }
 
 // Unfinished names a task that is in flight or parked.
@@ -71,11 +90,27 @@ func BeginListing(e *engine.Engine, label string, after uint64, parked string) *
 	if parked != "" {
 		l.tasks = e.ResumedTasks()
 	} else if after == 0 {
+		l.Witnesses = witnessesOf(e.Fence(), system)
 		if l.tasks = e.Tasks(); e.Parked() > 0 {
 			l.Parked = engine.FirstParked
 		}
 	}
 	return l
+}
+
+func witnessesOf(fence *wire.Fence, system string) (witnesses []ShimWitness) {
+	for _, said := range fence.GetTestimonies() {
+		if said.System != system || said.NotingFrom == 0 {
+			continue
+		}
+		firstForgotten := fence.Position + 1
+		witness := ShimWitness{Shim: said.Witness, Throughout: said.NotingFrom <= firstForgotten && firstForgotten <= said.Point.Position}
+		for _, seen := range said.Sightings {
+			witness.Sightings = append(witness.Sightings, Sighting{seen.Call, seen.Instance, seen.AtMs * 1000})
+		}
+		witnesses = append(witnesses, witness)
+	}
+	return witnesses
 }
 
 // Fill adds the attempts of the tenants that are covered.

@@ -138,6 +138,7 @@ func (s *Shim) FromOutside(number uint64, reply *wire.Reply) (expected bool) {
 		conn.keepUntil = s.now + 2*in.Call
 	}
 	in.wake()
+	call.stream.cell.memory.sight(call, reply.Body)
 	conn.takeAnswer(call, reply)
 	conn.unanswered.remove(call, &s.spareCalls)
 	return true

@@ -1,6 +1,7 @@
 package shim
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -27,7 +28,8 @@ type memory struct {
 	pending   *wire.Testimony
 	verdictAt time.Duration
 	// summons has the last roll call that each replica asked it to answer.
-	summons [cellSize + 1]uint64
+	summons   [cellSize + 1]uint64
+	sightings sightings
 }
 
 // A place is a wire.Point, and the stretch before it as far as that is known.
@@ -51,7 +53,7 @@ func (s *Shim) Remember(testimonies []*wire.Testimony) {
 		} else {
 			m, point := &s.cells[i].memory, saved.Point
 			m.seen = place{stretch: point.Stretch, index: point.Index, position: point.Position, atMS: point.AtMs, hash: point.Hash}
-			m.saved, m.epoch = m.seen, saved.Epoch
+			m.saved, m.epoch, m.sightings = m.seen, saved.Epoch, sightingsOf(saved)
 			for id := range m.told {
 				m.told[id] = point.Index
 			}
@@ -90,6 +92,7 @@ func (c *cell) check(id uint64, message *wire.ToShim) (recognized bool) {
 	// log is as long again: they would go on in the same stretch, with no election.
 	if recognized = message.Index >= m.told[id] && m.recognizes(message); recognized {
 		m.told[id] = message.Index
+		m.sightings.from = cmp.Or(m.sightings.from, m.seen.position+1)
 	}
 	// A replica that is cut off may stay far behind for hours, and says nothing of its cell.
 	if summoned || !recognized && message.Fresh && c.mayTestifyAgain(message) {
@@ -125,18 +128,18 @@ func (c *cell) takeVerdict(message *wire.ToShim) {
 func (c *cell) testimony() *wire.Testimony {
 	s, seen := c.shim, c.memory.seen
 	return &wire.Testimony{
-		Witness: s.Name, System: s.System, Epoch: c.memory.epoch,
+		Witness: s.Name, System: s.System, Epoch: c.memory.epoch, Sightings: c.memory.sightings.list(), NotingFrom: c.memory.sightings.from,
 		Point: &wire.Point{Cell: s.Cells[c.index], Stretch: seen.stretch, Index: seen.index, Position: seen.position, AtMs: seen.atMS, Hash: seen.hash},
 	}
 }
 
 // saveMemory hands the disk what the shim has seen, if that is anything new.
 func (s *Shim) saveMemory() {
-	if !slices.ContainsFunc(s.cells, func(c *cell) bool { return c.memory.seen != c.memory.saved }) {
+	if !slices.ContainsFunc(s.cells, func(c *cell) bool { return c.memory.seen != c.memory.saved || c.memory.sightings.unsaved }) {
 		return
 	}
 	for _, c := range s.cells {
-		c.memory.saved = c.memory.seen
+		c.memory.saved, c.memory.sightings.unsaved = c.memory.seen, false
 		s.effects.Memory = append(s.effects.Memory, c.testimony())
 	}
 	s.effects.Memory = append(s.effects.Memory, s.unserved...)

@@ -125,7 +125,11 @@ type Testimony struct {
 	// The roll call that this answers, or zero.
 	RollCall uint64 `protobuf:"fixed64,5,opt,name=roll_call,json=rollCall,proto3" json:"roll_call,omitempty"`
 	// Another cell and this one disagree over a tenant's home.
-	Disputed      bool `protobuf:"varint,6,opt,name=disputed,proto3" json:"disputed,omitempty"`
+	Disputed bool `protobuf:"varint,6,opt,name=disputed,proto3" json:"disputed,omitempty"`
+	// For a shim: some calls that it saw performed, which the action logs must have. It has
+	// noted them since the cell's next position was noting_from, or never if that is zero.
+	Sightings     []*Sighting `protobuf:"bytes,7,rep,name=sightings,proto3" json:"sightings,omitempty"`
+	NotingFrom    uint64      `protobuf:"varint,8,opt,name=noting_from,json=notingFrom,proto3" json:"noting_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -202,6 +206,83 @@ func (x *Testimony) GetDisputed() bool {
 	return false
 }
 
+func (x *Testimony) GetSightings() []*Sighting {
+	if x != nil {
+		return x.Sightings
+	}
+	return nil
+}
+
+func (x *Testimony) GetNotingFrom() uint64 {
+	if x != nil {
+		return x.NotingFrom
+	}
+	return 0
+}
+
+// Sighting is a call whose reply proved to a shim that it was performed.
+type Sighting struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The hash of its id, which would name the task.
+	Call     uint64 `protobuf:"fixed64,1,opt,name=call,proto3" json:"call,omitempty"`
+	Instance uint64 `protobuf:"varint,2,opt,name=instance,proto3" json:"instance,omitempty"`
+	// The cell's time as the shim last knew it.
+	AtMs          int64 `protobuf:"varint,3,opt,name=at_ms,json=atMs,proto3" json:"at_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Sighting) Reset() {
+	*x = Sighting{}
+	mi := &file_witness_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Sighting) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Sighting) ProtoMessage() {}
+
+func (x *Sighting) ProtoReflect() protoreflect.Message {
+	mi := &file_witness_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Sighting.ProtoReflect.Descriptor instead.
+func (*Sighting) Descriptor() ([]byte, []int) {
+	return file_witness_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Sighting) GetCall() uint64 {
+	if x != nil {
+		return x.Call
+	}
+	return 0
+}
+
+func (x *Sighting) GetInstance() uint64 {
+	if x != nil {
+		return x.Instance
+	}
+	return 0
+}
+
+func (x *Sighting) GetAtMs() int64 {
+	if x != nil {
+		return x.AtMs
+	}
+	return 0
+}
+
 // Lineage is the end of the log's ancestry. The older stretches are in the table.
 type Lineage struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -220,7 +301,7 @@ type Lineage struct {
 
 func (x *Lineage) Reset() {
 	*x = Lineage{}
-	mi := &file_witness_proto_msgTypes[2]
+	mi := &file_witness_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -232,7 +313,7 @@ func (x *Lineage) String() string {
 func (*Lineage) ProtoMessage() {}
 
 func (x *Lineage) ProtoReflect() protoreflect.Message {
-	mi := &file_witness_proto_msgTypes[2]
+	mi := &file_witness_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -245,7 +326,7 @@ func (x *Lineage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lineage.ProtoReflect.Descriptor instead.
 func (*Lineage) Descriptor() ([]byte, []int) {
-	return file_witness_proto_rawDescGZIP(), []int{2}
+	return file_witness_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Lineage) GetStretch() uint64 {
@@ -305,7 +386,7 @@ type RollCall struct {
 
 func (x *RollCall) Reset() {
 	*x = RollCall{}
-	mi := &file_witness_proto_msgTypes[3]
+	mi := &file_witness_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -317,7 +398,7 @@ func (x *RollCall) String() string {
 func (*RollCall) ProtoMessage() {}
 
 func (x *RollCall) ProtoReflect() protoreflect.Message {
-	mi := &file_witness_proto_msgTypes[3]
+	mi := &file_witness_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -330,7 +411,7 @@ func (x *RollCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollCall.ProtoReflect.Descriptor instead.
 func (*RollCall) Descriptor() ([]byte, []int) {
-	return file_witness_proto_rawDescGZIP(), []int{3}
+	return file_witness_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RollCall) GetId() uint64 {
@@ -386,7 +467,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_witness_proto_msgTypes[4]
+	mi := &file_witness_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -398,7 +479,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_witness_proto_msgTypes[4]
+	mi := &file_witness_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -411,7 +492,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_witness_proto_rawDescGZIP(), []int{4}
+	return file_witness_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Fence) GetPosition() uint64 {
@@ -481,7 +562,7 @@ type Memory struct {
 
 func (x *Memory) Reset() {
 	*x = Memory{}
-	mi := &file_witness_proto_msgTypes[5]
+	mi := &file_witness_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -493,7 +574,7 @@ func (x *Memory) String() string {
 func (*Memory) ProtoMessage() {}
 
 func (x *Memory) ProtoReflect() protoreflect.Message {
-	mi := &file_witness_proto_msgTypes[5]
+	mi := &file_witness_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -506,7 +587,7 @@ func (x *Memory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Memory.ProtoReflect.Descriptor instead.
 func (*Memory) Descriptor() ([]byte, []int) {
-	return file_witness_proto_rawDescGZIP(), []int{5}
+	return file_witness_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Memory) GetDeployment() string {
@@ -534,14 +615,21 @@ const file_witness_proto_rawDesc = "" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x1a\n" +
 	"\bposition\x18\x04 \x01(\x04R\bposition\x12\x13\n" +
 	"\x05at_ms\x18\x05 \x01(\x03R\x04atMs\x12\x12\n" +
-	"\x04hash\x18\x06 \x01(\aR\x04hash\"\xb2\x01\n" +
+	"\x04hash\x18\x06 \x01(\aR\x04hash\"\x84\x02\n" +
 	"\tTestimony\x12\x18\n" +
 	"\awitness\x18\x01 \x01(\tR\awitness\x12$\n" +
 	"\x05point\x18\x02 \x01(\v2\x0e.unidose.PointR\x05point\x12\x16\n" +
 	"\x06system\x18\x03 \x01(\tR\x06system\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x1b\n" +
 	"\troll_call\x18\x05 \x01(\x06R\brollCall\x12\x1a\n" +
-	"\bdisputed\x18\x06 \x01(\bR\bdisputed\"\x9e\x01\n" +
+	"\bdisputed\x18\x06 \x01(\bR\bdisputed\x12/\n" +
+	"\tsightings\x18\a \x03(\v2\x11.unidose.SightingR\tsightings\x12\x1f\n" +
+	"\vnoting_from\x18\b \x01(\x04R\n" +
+	"notingFrom\"O\n" +
+	"\bSighting\x12\x12\n" +
+	"\x04call\x18\x01 \x01(\x06R\x04call\x12\x1a\n" +
+	"\binstance\x18\x02 \x01(\x04R\binstance\x12\x13\n" +
+	"\x05at_ms\x18\x03 \x01(\x03R\x04atMs\"\x9e\x01\n" +
 	"\aLineage\x12\x18\n" +
 	"\astretch\x18\x01 \x01(\x06R\astretch\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x16\n" +
@@ -583,28 +671,30 @@ func file_witness_proto_rawDescGZIP() []byte {
 	return file_witness_proto_rawDescData
 }
 
-var file_witness_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_witness_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_witness_proto_goTypes = []any{
 	(*Point)(nil),     // 0: unidose.Point
 	(*Testimony)(nil), // 1: unidose.Testimony
-	(*Lineage)(nil),   // 2: unidose.Lineage
-	(*RollCall)(nil),  // 3: unidose.RollCall
-	(*Fence)(nil),     // 4: unidose.Fence
-	(*Memory)(nil),    // 5: unidose.Memory
-	(*Home)(nil),      // 6: unidose.Home
-	(*Replay)(nil),    // 7: unidose.Replay
+	(*Sighting)(nil),  // 2: unidose.Sighting
+	(*Lineage)(nil),   // 3: unidose.Lineage
+	(*RollCall)(nil),  // 4: unidose.RollCall
+	(*Fence)(nil),     // 5: unidose.Fence
+	(*Memory)(nil),    // 6: unidose.Memory
+	(*Home)(nil),      // 7: unidose.Home
+	(*Replay)(nil),    // 8: unidose.Replay
 }
 var file_witness_proto_depIdxs = []int32{
 	0, // 0: unidose.Testimony.point:type_name -> unidose.Point
-	1, // 1: unidose.Fence.testimonies:type_name -> unidose.Testimony
-	6, // 2: unidose.Fence.homes:type_name -> unidose.Home
-	7, // 3: unidose.Fence.replay:type_name -> unidose.Replay
-	1, // 4: unidose.Memory.cells:type_name -> unidose.Testimony
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	2, // 1: unidose.Testimony.sightings:type_name -> unidose.Sighting
+	1, // 2: unidose.Fence.testimonies:type_name -> unidose.Testimony
+	7, // 3: unidose.Fence.homes:type_name -> unidose.Home
+	8, // 4: unidose.Fence.replay:type_name -> unidose.Replay
+	1, // 5: unidose.Memory.cells:type_name -> unidose.Testimony
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_witness_proto_init() }
@@ -620,7 +710,7 @@ func file_witness_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_witness_proto_rawDesc), len(file_witness_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

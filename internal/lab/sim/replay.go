@@ -27,7 +27,7 @@ var errDeclined = errors.New("the cell declined")
 func (c *cell) demandUnfenced() {
 	w := c.w
 	w.demandRaise()
-	logs := map[string][]io.ReaderAt{}
+	logs, originals := map[string][]io.ReaderAt{}, map[string]bool{}
 	var despite []string // A call may have been lost just where its log was rotated, and this operator knows that no file is missing.
 	for _, s := range w.systems {
 		s.crash()
@@ -35,6 +35,7 @@ func (c *cell) demandUnfenced() {
 		rotated := w.random.IntN(len(s.log) + 1)
 		for _, in := range s.instances {
 			logs[in.label], despite = s.rotatedLog(in, rotated), append(despite, in.label+":2")
+			originals[in.label] = true
 		}
 	}
 	var wholeSince time.Time // The operator says how far back the logs go only when the command asks.
@@ -48,7 +49,7 @@ func (c *cell) demandUnfenced() {
 			}
 			w.runMover(run, "", func(mover.Mover) error {
 				return operator.Replay{
-					App: w.load.App, Cells: run, Cell: c.name, Configured: w.directory, Logs: logs, Despite: despite, WholeSince: wholeSince,
+					App: w.load.App, Cells: run, Cell: c.name, Configured: w.directory, Logs: logs, Originals: originals, Despite: despite, WholeSince: wholeSince,
 					Why: "restored", Say: w.logf, Random: w.random.Uint64, Serial: true,
 				}.Run(context.Background())
 			}, func(err error) {

@@ -58,12 +58,28 @@ func (g *guide) attest(ctx context.Context, logFile string, patience time.Durati
 	if err := g.await(ctx, restart, "restarted"); err != nil {
 		return nil, err
 	}
+	stale := stampOf(logFile)
 	// Another redelivery would outdate the list.
 	if !slices.ContainsFunc(doubts, func(doubt onceclient.Doubt) bool { return doubt.Redeliveries > 0 }) {
 		g.release()
 		g.cmd.PrintErrf("Calls to %s go on.\n", label)
 	}
-	return doubts, g.await(ctx, fmt.Sprintf("\n2. NOW copy its whole action log to %s. An earlier copy does not count.", logFile), "copied")
+	return doubts, g.awaitCopy(ctx, logFile, stale)
+}
+
+// awaitCopy does not take the person's word for a copy that has left the file as it was at the restart.
+func (g *guide) awaitCopy(ctx context.Context, logFile string, stale fileStamp) error {
+	step := fmt.Sprintf("\n2. NOW copy its whole action log to %s. An earlier copy does not count.", logFile)
+	for {
+		if err := g.await(ctx, step, "copied"); err != nil {
+			return err
+		}
+		if stampOf(logFile) != stale || isBeingWritten(logFile) {
+			return nil
+		}
+		step = fmt.Sprintf("\n%s has not been written since the restart, so the copy may have failed. Copy it again.\n"+
+			"   If you have checked that it is the same as the system's own file, touch it.", logFile)
+	}
 }
 
 // await takes nothing but the word, so that neither a stray Enter nor an empty input attests to anything.

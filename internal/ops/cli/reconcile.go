@@ -24,7 +24,7 @@ func (p *Program) newReconcileCommand() *cobra.Command {
 lacks settle, as void. That is always safe.
 Wherever the log contradicts what a cell believes of a call, in doubt
 or not, raise an incident: see the incidents command. Say how many lines were read and
-matched, and warn of answered calls that the log lacks.
+matched, and warn of answered calls that the log lacks. Exit 1 if it lacks them all.
 
 Each instance of a system has its own log, which settles only its own calls.
 
@@ -105,13 +105,13 @@ No call is then voided for being absent, since the log can't be held against tha
 			return unreached
 		}
 		if *asJSON {
-			return errors.Join(unreached, json.NewEncoder(cmd.OutOrStdout()).Encode(struct {
+			return errors.Join(unreached, coverage.Err(), json.NewEncoder(cmd.OutOrStdout()).Encode(struct {
 				operator.Tally
 				operator.Coverage
 			}{tally, coverage}))
 		}
 		_, err = fmt.Fprintf(cmd.OutOrStdout(), "%s: %v\n%[1]s: %[3]v\n", *system, tally, coverage)
-		return errors.Join(unreached, err)
+		return errors.Join(unreached, coverage.Err(), err)
 	})
 	return cmd
 }

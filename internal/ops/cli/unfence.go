@@ -41,7 +41,8 @@ outside, and then lifts the fence. It is safe to run again if it is interrupted.
 You attest that the cell was fenced, then each system was restarted, then its log was
 read, and that the logs reach back as far as records are kept. In any other order, a
 call could be performed twice. A log that shows any sign of not being whole is refused.
-But one that was copied too early looks whole, so check your copy against the original.
+Only a shim that kept its disk can tell a log that was copied too early. So where there
+is none, check your copy against the original.
 
   - A {task} in flight that has changed nothing outside fails, with the reason "fenced".
   - A forgotten {task} that changed nothing outside is new if it is sent again.
@@ -85,6 +86,7 @@ is taken for fenced.`,
 		replay := operator.Replay{
 			App: p.App, Cells: operator.Remote{Remote: mover.Remote{Deployment: deployment, Client: replicas, Patience: patience}}, Cell: cell.Name,
 			Logs: map[string][]io.ReaderAt{}, Despite: *despite, WholeSince: *since, RiskTwoOwners: *risk, Why: *why, Say: say, Random: rand.Uint64,
+			Originals: map[string]bool{}, Shims: shimsOf(deployment, cell),
 		}
 		asking, cancel := context.WithTimeout(ctx, patience)
 		defer cancel()
@@ -104,6 +106,7 @@ is taken for fenced.`,
 			}
 			defer file.Close()
 			replay.Logs[system] = append(replay.Logs[system], file)
+			replay.Originals[system] = isBeingWritten(path)
 		}
 		if err := p.checkKeepsEnough(ctx, deployment, replicas, cell, patience); err != nil {
 			return err
@@ -123,6 +126,17 @@ is taken for fenced.`,
 		return nil
 	})
 	return cmd
+}
+
+// shimsOf names those of each instance that the cell calls, by its label.
+func shimsOf(deployment *config.Deployment, cell *config.Cell) map[string][]string {
+	shims := map[string][]string{}
+	for _, system := range deployment.CalledBy(cell.Name) {
+		for _, shim := range system.Shims {
+			shims[system.Label()] = append(shims[system.Label()], shim.Name)
+		}
+	}
+	return shims
 }
 
 // awaitRollCall gives a cell that has just started time to hear its witnesses. Until it has, each replica shows as recovering.

@@ -52,6 +52,8 @@ type cellSurvey struct {
 	nowUS, takenUS, expiredUS int64
 	// fencedAt is the last position that it remembers, if it is fenced, and fencedAdmission the last admission.
 	fencedAt, fencedAdmission uint64
+	// witnesses are as in its first page.
+	witnesses []onceclient.ShimWitness
 	// endedEpoch is the latest that was over when the survey began.
 	endedEpoch uint64
 	// newest is the last to be sent of the calls that the log has. newestAt has that of each instance.
@@ -160,6 +162,7 @@ func (s *survey) take(page onceclient.CallAttempts) {
 	if cell == nil {
 		cell = &cellSurvey{
 			takenUS: page.TakenUS, expiredUS: page.ExpiredUS, endedEpoch: page.EndedEpoch, fencedAt: page.FencedAt, fencedAdmission: page.FencedAdmission,
+			witnesses:  page.Witnesses,
 			unfinished: map[uint64]bool{}, unplaced: map[uint64]bool{}, firstInFlight: math.MaxUint64, newestAt: map[string]onceclient.CallAttempt{},
 		}
 		s.cells[page.Cell] = cell

@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"errors"
 	"fmt"
 	"time"
 )
@@ -45,6 +46,14 @@ func (c Coverage) Warning() string {
 	}
 	return fmt.Sprintf("the log lacks %s answered calls, so they were not checked. The first is %s, answered at %s. Unless the log was copied before then, it is not whole",
 		count, c.FirstLacking, c.FirstLackingAt.Format(time.RFC3339Nano))
+}
+
+// Err fails for a log that checked none of the calls that there were to check.
+func (c Coverage) Err() error {
+	if c.Matched == 0 && c.Lacking > 0 {
+		return errors.New("the log has none of the calls that were answered, so none was checked: fetch it again, with its rotated files")
+	}
+	return nil
 }
 
 // coverage is for a survey that has run.

@@ -5,9 +5,12 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	et "larchfield.example/unidose/internal/core/engine/enginetest"
 	"larchfield.example/unidose/internal/ops/operator"
+	"larchfield.example/unidose/pharmacy"
 )
 
 func TestAReplaySaysHowMuchOfALogItReadHoweverThatWasSaved(t *testing.T) {
@@ -26,5 +29,25 @@ func TestAReplaySaysHowMuchOfALogItReadHoweverThatWasSaved(t *testing.T) {
 			t.Errorf("with %q it said %q", end, said)
 		}
 		w.wantCounted("ann", 2, 0)
+	}
+}
+
+func TestAReconciliationThatCheckedNothingFails(t *testing.T) {
+	w := newWard(t)
+	w.dispense("first", "ann", et.Free)
+	w.dispense("second", "ann", et.Free)
+	for _, c := range []struct {
+		system, log string
+		fails       bool
+	}{{"cabinet", "", true}, {"cabinet", w.logs["cabinet"][0], false}, {"register", "", false}} {
+		var failed error
+		r := operator.Reconciliation{App: pharmacy.Definition, System: c.system, Log: strings.NewReader(c.log), Cells: []string{"a"}}
+		r.Covered = func(found operator.Coverage) { failed = found.Err() }
+		synctest.Test(t, func(t *testing.T) {
+			time.Sleep(time.Until(w.Now.Add(time.Minute)))
+			if _, err := r.Run(t.Context(), reconciling{ward: w}); err != nil || (failed != nil) != c.fails {
+				t.Errorf("%s's log %q gave %v and %v", c.system, c.log, err, failed)
+			}
+		})
 	}
 }

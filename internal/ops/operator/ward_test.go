@@ -99,8 +99,9 @@ func (w *ward) restore(backup *et.Cell) {
 
 func (w *ward) newReplay() operator.Replay {
 	r := operator.Replay{App: pharmacy.Definition, Cells: replaying{ward: w}, Cell: "a", Logs: map[string][]io.ReaderAt{}, Why: "restored", Say: w.t.Logf, Random: rand.Uint64, Serial: true}
+	r.Originals = map[string]bool{}
 	for system := range w.Systems() {
-		r.Logs[system] = file(w.logs[system]...)
+		r.Logs[system], r.Originals[system] = file(w.logs[system]...), true
 	}
 	return r
 }

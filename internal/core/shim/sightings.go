@@ -1,0 +1,71 @@
+package shim
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tidwall/gjson"
+
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+// A cell that has forgotten calls can't tell whether an action log has them all, but the shim that
+// made them can. So it notes the last that each instance performed, which a log that was copied too
+// early lacks. It also notes one of the system's each hour, which a log with a file missing lacks.
+
+const (
+	sampleGapMS = 3_600_000
+	// maxSamples outlasts the usual retention.
+	maxSamples = 256
+)
+
+// A seenCall is a wire.Sighting.
+type seenCall struct {
+	call, instance uint64
+	atMS           int64
+}
+
+// sightings are those of one cell's calls.
+type sightings struct {
+	// latest has one for each instance, in their order. samples are in the order of their times.
+	latest, samples []seenCall
+	// from is the first position of whose calls none can have gone unseen, or zero until the cell is heard.
+	from    uint64
+	unsaved bool
+}
+
+// sight notes a call if the system has named what it did. Any other reply may be a gateway's, of which no log has a line.
+func (m *memory) sight(call *sentCall, reply []byte) {
+	if call.made() && gjson.GetBytes(reply, "ref").String() != "" {
+		m.sightings.add(seenCall{call.hash, call.stream.instance.ID, m.seen.atMS})
+	}
+}
+
+func (s *sightings) add(seen seenCall) {
+	s.unsaved = true
+	if i, found := slices.BinarySearchFunc(s.latest, seen, func(a, b seenCall) int { return cmp.Compare(a.instance, b.instance) }); found {
+		s.latest[i] = seen
+	} else {
+		s.latest = slices.Insert(s.latest, i, seen)
+	}
+	if len(s.samples) == 0 || seen.atMS-s.samples[len(s.samples)-1].atMS >= sampleGapMS {
+		s.samples = append(s.samples[max(0, len(s.samples)+1-maxSamples):], seen)
+	}
+}
+
+// list has the samples first, so that sightingsOf gets them back.
+func (s *sightings) list() (list []*wire.Sighting) {
+	for _, seen := range slices.Concat(s.samples, s.latest) {
+		list = append(list, &wire.Sighting{Call: seen.call, Instance: seen.instance, AtMs: seen.atMS})
+	}
+	return list
+}
+
+func sightingsOf(saved *wire.Testimony) sightings {
+	s := sightings{from: saved.NotingFrom}
+	for _, seen := range saved.Sightings {
+		s.add(seenCall{seen.Call, seen.Instance, seen.AtMs})
+	}
+	s.unsaved = false
+	return s
+}

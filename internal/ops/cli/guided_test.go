@@ -1,0 +1,44 @@
+package cli
+
+import (
+	"bufio"
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"testing"
+
+	"github.com/spf13/cobra"
+)
+
+func TestAGuideTakesNoFileThatIsAsItWasAtTheRestart(t *testing.T) {
+	for name, c := range map[string]struct {
+		copy  func(path string) error
+		taken bool
+	}{
+		"the copy failed": {func(string) error { return nil }, false},
+		"the same bytes were copied": {func(path string) error {
+			return errors.Join(os.WriteFile(path+".new", []byte("line"), 0o600), os.Rename(path+".new", path))
+		}, true},
+		"more was copied over it": {func(path string) error { return os.WriteFile(path, []byte("two lines"), 0o600) }, true},
+		"it is the system's own": {func(path string) error {
+			file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
+			t.Cleanup(func() { file.Close() })
+			return err
+		}, runtime.GOOS == "linux"},
+	} {
+		path := filepath.Join(t.TempDir(), "cabinet.jsonl")
+		written := os.WriteFile(path, []byte("line"), 0o600)
+		stale := stampOf(path)
+		if err := errors.Join(written, c.copy(path)); err != nil {
+			t.Fatal(err)
+		}
+		g := guide{cmd: &cobra.Command{}, answers: bufio.NewScanner(strings.NewReader("copied\ncopied\n"))}
+		g.cmd.SetErr(io.Discard)
+		if err := g.awaitCopy(t.Context(), path, stale); (err == nil) != c.taken {
+			t.Errorf("%s: it ended with %v", name, err)
+		}
+	}
+}

@@ -1,0 +1,80 @@
+package operator_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/tidwall/gjson"
+
+	et "larchfield.example/unidose/internal/core/engine/enginetest"
+	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/ops/operator"
+)
+
+// testify has a system's shim say that it saw every call of its log performed, and the cell reach that position.
+func (w *ward) testify(system string, notingFrom, position uint64) {
+	said := &wire.Testimony{Witness: "shim-" + system, System: system, NotingFrom: notingFrom, Point: &wire.Point{Cell: "a", Stretch: 99, Index: 150, Position: position}}
+	for _, line := range w.logs[system] {
+		said.Sightings = append(said.Sightings, &wire.Sighting{Call: xxhash.Sum64String(gjson.Get(line, "call").Str), AtMs: gjson.Get(line, "at_us").Int() / 1000})
+	}
+	w.Commit(&wire.Command{Kind: &wire.Command_Testimony{Testimony: said}})
+}
+
+func fromCopies(r *operator.Replay) { r.Originals = nil }
+
+func TestLogsThatLackACallWhichAShimSawAreRefused(t *testing.T) {
+	w := newWard(t)
+	w.dispense("expired", "ann", et.Priced)
+	w.Tick(et.Retention + 24*time.Hour)
+	w.dispense("kept", "ann", et.Priced)
+	backup := w.Backup()
+	w.dispense("lost", "bob", et.Priced)
+	w.restore(backup)
+	w.testify("billing", 1, 3)
+	lines := func(from, to int) func(*operator.Replay) {
+		return func(r *operator.Replay) {
+			for system, log := range w.logs {
+				r.Logs[system] = file(log[from:to]...)
+			}
+		}
+	}
+	w.wantSign("billing:witnessed", lines(0, 2))
+	w.unfence(lines(1, 3))
+	w.Want("lost", "dispensed")
+}
+
+func TestAnEmptyLogIsRefusedIfItsSystemMayHaveBeenCalled(t *testing.T) {
+	for system, listing := range map[string]string{"cabinet": et.Free, "billing": et.Priced, "register": et.Controlled} {
+		w := newWard(t)
+		backup := w.Backup()
+		w.dispense("lost", "ann", listing)
+		w.restore(backup)
+		w.wantSign(system+":empty", func(r *operator.Replay) { r.Logs[system], r.Originals = file(), nil })
+		w.unfence(fromCopies)
+	}
+}
+
+func TestALogThatIsRightlyEmptyPasses(t *testing.T) {
+	w := newWard(t)
+	backup := w.Backup()
+	w.dispense("unlisted", "ann", et.Unlisted)
+	w.restore(backup)
+	w.unfence(fromCopies)
+
+	w = newWard(t)
+	backup = w.Backup()
+	w.Offer(w.Order("unbilled", "ann", "saline"))
+	w.answer("formulary", et.Priced)
+	w.answer("cabinet", et.Released)
+	w.restore(backup)
+	frontedBy := func(shims ...string) func(*operator.Replay) {
+		return func(r *operator.Replay) { r.Shims, r.Originals = map[string][]string{"billing": shims}, nil }
+	}
+	w.testify("billing", 2, 2) // Its disk is newer than the order.
+	w.wantSign("billing:empty", frontedBy("shim-billing"))
+	w.testify("billing", 1, 1)
+	w.wantSign("billing:empty", frontedBy("shim-billing", "lost-standby"))
+	w.unfence(frontedBy("shim-billing"))
+	w.WantSent("billing", "unbilled")
+}
