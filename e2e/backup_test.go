@@ -248,3 +248,16 @@ func TestTwoCellsAreRestoredFromTheMiddleOfAMove(t *testing.T) {
 	restore("cell a: filled", c.Cluster, b)
 	unfence("a", "b")
 }
+
+func TestARestoreOnOneHostLeavesAloneACellThatStillRuns(t *testing.T) {
+	c := startCell(t, onHosts)
+	from := []string{"--from", "file://" + t.TempDir(), "--key", keys.BackupFile(c.deployment.Dir)}
+	c.says(c.deployment.Dir, true, "", "backup", "--to", from[1])
+	host, err := config.Load(c.deployment.App, c.folderOf("a1"))
+	must(t, err)
+	c.kill("a1")
+	must(t, os.RemoveAll(host.Cells[0].Replicas[0].Data))
+	c.says(host.Dir, false, "it still runs", "restore", from...)
+	c.kill(without(replicas, "a1")...)
+	c.says(host.Dir, true, "filled", "restore", from...)
+}

@@ -173,9 +173,9 @@ func (c cell) mustBackUp(t *testing.T, v Vault) *Taken {
 // wantOneOf demands that the newest backup is whole, and has exactly the state of one of those cells.
 func (v Vault) wantOneOf(t *testing.T, cells ...cell) []*Manifest {
 	t.Helper()
-	whole, err := v.Verify(t.Context(), "a")
+	found, err := v.Verify(t.Context(), "a")
 	must(t, err)
-	m := whole[0]
+	whole, m := found.Whole, found.Whole[0]
 	i := slices.IndexFunc(cells, func(c cell) bool { return m.Point == dump.Point{Stretch: c.stretchAt(c.last), Index: c.last} })
 	if i < 0 {
 		t.Fatalf("the newest is %v", m)

@@ -30,16 +30,21 @@ const (
 	retryGap = 500 * time.Millisecond
 	// silence is how long a replica may take to accept a connection, or to answer a ping.
 	silence = 5 * time.Second
+	// maxStall is how long it may send nothing. It may first wait 20 s for a checkpoint.
+	maxStall = 30 * time.Second
 )
 
 // A Job backs up the cells of a running deployment.
 type Job struct {
 	Vault
+	Place      *Place
 	Deployment *config.Deployment
 	Token      string
 	Files      layout.Files
 	// Patience is how long it goes on trying other replicas, from the first that fails.
 	Patience time.Duration
+	// Warn is told of trouble that does not fail the backup.
+	Warn func(cell string, trouble error)
 }
 
 // A replicaError is one that another replica, or a later try, may not meet.
@@ -47,9 +52,16 @@ type replicaError struct{ error }
 
 // Run backs up one cell, and then tells the cell so. It may return both a backup and an error.
 func (j Job) Run(ctx context.Context, cell *config.Cell) (*Taken, error) {
+	asked := map[string]int{}
 	for giveUpAt := (time.Time{}); ; {
-		taken, err := j.try(ctx, cell)
+		taken, err := j.try(ctx, cell, asked)
 		if taken != nil {
+			for _, loss := range taken.Losses {
+				j.Warn(cell.Name, loss)
+			}
+			if err := j.Place.note(cell.Name); err != nil {
+				j.Warn(cell.Name, fmt.Errorf("a later command won't notice if this place is not mounted: %w", err))
+			}
 			return taken, errors.Join(err, j.tell(ctx, cell, taken))
 		}
 		giveUpAt = cmp.Or(giveUpAt, time.Now().Add(j.Patience))
@@ -59,9 +71,13 @@ func (j Job) Run(ctx context.Context, cell *config.Cell) (*Taken, error) {
 	}
 }
 
-func (j Job) try(ctx context.Context, cell *config.Cell) (*Taken, error) {
-	from, err := j.choose(ctx, cell)
+func (j Job) try(ctx context.Context, cell *config.Cell, asked map[string]int) (*Taken, error) {
+	from, err := j.choose(ctx, cell, asked)
 	if err != nil {
+		return nil, err
+	}
+	asked[from.Name]++
+	if err := j.Place.check(ctx, j.Bucket, cell.Name); err != nil {
 		return nil, err
 	}
 	return j.Take(ctx, cell.Name, j.Files, func(ctx context.Context, request dump.Request, begin func(dump.Head) error, take func(dump.Piece) error) error {
@@ -75,12 +91,15 @@ func (j Job) try(ctx context.Context, cell *config.Cell) (*Taken, error) {
 		if problem, ok := errors.AsType[*onceclient.Problem](err); err == refusal || ok && problem.Status < http.StatusTooManyRequests {
 			return err
 		}
-		return replicaError{fmt.Errorf("%s: %w", from.Name, err)}
+		if err = fmt.Errorf("%s: %w", from.Name, err); errors.Is(err, errStalled) {
+			j.Warn(cell.Name, err)
+		}
+		return replicaError{err}
 	})
 }
 
-// choose returns any follower that serves, and one that is not slow if it can.
-func (j Job) choose(ctx context.Context, cell *config.Cell) (config.Node, error) {
+// choose returns a follower that serves and has been asked least often, and one that is not slow if it can.
+func (j Job) choose(ctx context.Context, cell *config.Cell, asked map[string]int) (config.Node, error) {
 	members := slices.DeleteFunc(j.Deployment.Nodes(""), func(node config.Node) bool { return node.Cell != cell.Name })
 	reports, err := survey.AskAs(ctx, j.Deployment.Dir, j.Token, members)
 	if err != nil {
@@ -98,7 +117,9 @@ func (j Job) choose(ctx context.Context, cell *config.Cell) (config.Node, error)
 		case r.Status.Halt != "":
 			err = replicaError{fmt.Errorf("it is halted (%s), and is not backed up until it serves again", r.Status.Halt)}
 		case r.Status.Role != replica.Follower || !r.Status.Serving:
-		case chosen == nil || chosen.Status.Slow != "":
+		case chosen == nil, asked[r.Node.Name] < asked[chosen.Node.Name]:
+			chosen = r
+		case asked[r.Node.Name] == asked[chosen.Node.Name] && chosen.Status.Slow != "":
 			chosen = r
 		}
 	}
@@ -118,6 +139,8 @@ func (j Job) ask(ctx context.Context, replicaURL string, request dump.Request, r
 		TLSClientConfig: trust, ForceAttemptHTTP2: true, DialContext: (&net.Dialer{Timeout: silence}).DialContext, TLSHandshakeTimeout: silence,
 		HTTP2: &http.HTTP2Config{SendPingTimeout: silence, PingTimeout: silence}, DisableKeepAlives: true,
 	}
+	ctx, watch := watchForStall(ctx)
+	defer watch.end()
 	body, _ := json.Marshal(request) // It holds only numbers and bytes.
 	post, err := http.NewRequestWithContext(ctx, http.MethodPost, replicaURL+"/v1/backup", bytes.NewReader(body))
 	if err != nil {
@@ -126,14 +149,15 @@ func (j Job) ask(ctx context.Context, replicaURL string, request dump.Request, r
 	post.Header.Set("Authorization", "Bearer "+j.Token)
 	answer, err := transport.RoundTrip(post)
 	if err != nil {
-		return err
+		return cmp.Or(context.Cause(ctx), err)
 	}
 	defer answer.Body.Close()
+	watch.stream = answer.Body
 	if answer.StatusCode == http.StatusOK {
-		return read(answer.Body)
+		return read(watch)
 	}
 	problem := &onceclient.Problem{Status: answer.StatusCode}
-	_ = json.NewDecoder(answer.Body).Decode(problem) // The status alone is still worth telling.
+	_ = json.NewDecoder(watch).Decode(problem) // The status alone is still worth telling.
 	return problem
 }
 

@@ -32,6 +32,8 @@ type Manifest struct {
 	Objects []Object `json:"objects"`
 	// Others names the last backups of the histories that the cell has left behind, as in a restore.
 	Others []string `json:"others"`
+	// Partial names those of them that were known to lack an object. Nothing can mend those but a copy of it.
+	Partial []string `json:"partial,omitempty"`
 }
 
 // An Object holds one piece.
@@ -101,6 +103,26 @@ func (l listing) last(suffix string) (name string) {
 	return name
 }
 
+func (l listing) lacks(object Object) bool { return l[object.Name] != object.Bytes }
+
+// holds fails unless it has all of the backup's objects.
+func (l listing) holds(m *Manifest) error {
+	if i := slices.IndexFunc(m.Objects, l.lacks); i >= 0 {
+		return fmt.Errorf("%w: %s/%s is missing, or has another size", ErrPartial, m.Cell, m.Objects[i].Name)
+	}
+	return nil
+}
+
+// finished names the backups that have a manifest, the newest first.
+func (l listing) finished() (names []string) {
+	for _, object := range slices.Backward(slices.Sorted(maps.Keys(l))) {
+		if name := writerOf(object); name != "" && object == name+manifestSuffix {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
 func (l listing) nextName() string {
 	last, _, _ := strings.Cut(l.last(""), "-")
 	number, _ := strconv.Atoi(last) // An empty folder has none.
@@ -130,6 +152,11 @@ var cellName = regexp.MustCompile(`^[a-z0-9-]+$`)
 // Manifest returns that of the cell's backup with that name.
 func (v Vault) Manifest(ctx context.Context, cell, name string) (*Manifest, error) {
 	text, err := v.get(ctx, cell, name+manifestSuffix)
+	if errors.Is(err, ErrWrongKey) {
+		if _, unopened := v.get(ctx, cell, name+configSuffix); unopened == nil {
+			err = fmt.Errorf("%w: %s/%s is not as it was written", ErrDamaged, cell, name+manifestSuffix)
+		}
+	}
 	if err != nil {
 		return nil, err
 	}

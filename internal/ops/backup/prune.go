@@ -14,7 +14,7 @@ import (
 //   - It prunes only after its own manifest is written, only under earlier names, and only if it then sees no later name.
 //
 // So a later backup that it has not seen will see its manifest, and use nothing that it deletes. An earlier
-// one that is still running may lose its pieces, but can no longer become the newest.
+// one that is still running may lose its pieces, but can no longer become the newest, and goes again.
 
 // prune deletes what neither the new manifest needs, nor those others.
 func (v Vault) prune(ctx context.Context, own *Manifest, others []*Manifest) error {

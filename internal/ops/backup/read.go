@@ -46,18 +46,22 @@ func (v Vault) read(ctx context.Context, cell string, objects []Object, take fun
 }
 
 // LatestFiles returns the deployment's, as they were at the latest backup of any of those cells.
-func (v Vault) LatestFiles(ctx context.Context, cells []string) (layout.Files, error) {
+// If only one cell is to be restored, it does without the others' backups that are lost.
+func (r Restore) LatestFiles(ctx context.Context, cells []string) (layout.Files, error) {
 	var rows []byte
 	var latestMS int64
 	for _, cell := range cells {
-		if err := v.withNewest(ctx, cell, func(m *Manifest) error {
-			return v.read(ctx, cell, m.objectsOf(configKind), func(_ Object, piece dump.Piece) error {
+		err := r.withNewest(ctx, cell, func(m *Manifest) error {
+			return r.read(ctx, cell, m.objectsOf(configKind), func(_ Object, piece dump.Piece) error {
 				if m.AtMS >= latestMS {
 					rows, latestMS = piece.Data, m.AtMS
 				}
 				return nil
 			})
-		}); err != nil {
+		})
+		if unwanted := cell != r.Cell && slices.Contains(cells, r.Cell); unwanted && isLost(err) {
+			r.Say("cell %s: passed over, though it may have had a later configuration: %v", cell, err)
+		} else if err != nil {
 			return nil, fmt.Errorf("cell %s: %w", cell, err)
 		}
 	}
@@ -84,32 +88,60 @@ func (v Vault) withNewest(ctx context.Context, cell string, use func(*Manifest) 
 	}
 }
 
-// Verify reads back all of the cell's backups, and returns them, the newest first.
-func (v Vault) Verify(ctx context.Context, cell string) (whole []*Manifest, err error) {
+// Verified is what Verify has found.
+type Verified struct {
+	// Whole begins with the newest backup, or is empty if that is not whole.
+	Whole []*Manifest
+	// Partial has what is wrong with those that a backup has already reported.
+	Partial []error
+}
+
+// Verify reads back all of the cell's backups, and judges each by itself.
+func (v Vault) Verify(ctx context.Context, cell string) (found Verified, err error) {
 	sound := map[string]bool{}
-	err = v.withNewest(ctx, cell, func(newest *Manifest) error {
-		whole = []*Manifest{newest}
+	err = v.withNewest(ctx, cell, func(newest *Manifest) (failed error) {
+		found = Verified{}
+		if err := v.readBack(ctx, newest, sound); err != nil {
+			return err
+		}
+		found.Whole = []*Manifest{newest}
 		for _, name := range newest.Others {
 			other, err := v.Manifest(ctx, cell, name)
-			if err != nil {
-				return err
+			if err == nil {
+				err = v.readBack(ctx, other, sound)
 			}
-			whole = append(whole, other)
+			switch {
+			case err == nil:
+				found.Whole = append(found.Whole, other)
+			case errors.Is(err, ErrPartial) && slices.Contains(newest.Partial, name):
+				found.Partial = append(found.Partial, leftBehind(cell, name, err))
+			default:
+				failed = errors.Join(failed, leftBehind(cell, name, err))
+			}
 		}
-		for _, m := range whole {
-			unread := slices.DeleteFunc(slices.Clone(m.Objects), func(object Object) bool { return sound[object.Name] })
-			if err := v.read(ctx, cell, unread, func(object Object, piece dump.Piece) error {
-				if sound[object.Name] = decodes(piece); !sound[object.Name] {
-					return fmt.Errorf("%w: %s/%s can't be decoded", ErrDamaged, cell, object.Name)
-				}
-				return nil
-			}); err != nil {
-				return err
-			}
+		return failed
+	})
+	return found, err
+}
+
+// readBack passes over the objects that are known to be sound, and adds to those.
+func (v Vault) readBack(ctx context.Context, m *Manifest, sound map[string]bool) error {
+	unread := slices.DeleteFunc(slices.Clone(m.Objects), func(object Object) bool { return sound[object.Name] })
+	return v.read(ctx, m.Cell, unread, func(object Object, piece dump.Piece) error {
+		if sound[object.Name] = decodes(piece); !sound[object.Name] {
+			return fmt.Errorf("%w: %s/%s can't be decoded", ErrDamaged, m.Cell, object.Name)
 		}
 		return nil
 	})
-	return whole, err
+}
+
+// leftBehind explains the fault of a backup that no later one can mend.
+func leftBehind(cell, name string, fault error) error {
+	if !isLost(fault) {
+		return fault
+	}
+	return fmt.Errorf("backup %s is of a history that the cell has left, and %w. Put that back from a copy, or give the backup up by deleting %s/%s",
+		name, fault, cell, name+manifestSuffix)
 }
 
 func decodes(piece dump.Piece) bool {

@@ -29,8 +29,8 @@ type Restore struct {
 	Say          func(format string, args ...any)
 }
 
-// Run leaves alone a cell that has lost none of those folders. It writes nothing unless every other has lost them
-// all, and has a backup. After an error the process must end.
+// Run leaves alone a cell that has lost none of those folders, or that lives on at other hosts. It writes nothing
+// unless every other has lost them all, and has a backup. After an error the process must end.
 func (r Restore) Run(ctx context.Context) error {
 	failed := make(chan error, 1)
 	fail := func(err error) {
@@ -44,7 +44,7 @@ func (r Restore) Run(ctx context.Context) error {
 }
 
 func (r Restore) run(ctx context.Context, fail func(error)) error {
-	lost, err := r.lostCells(fail)
+	lost, err := r.lostCells(ctx, fail)
 	if err != nil {
 		return err
 	}
@@ -66,13 +66,13 @@ type lostCell struct {
 	disks []store.Options
 }
 
-func (r Restore) lostCells(fail func(error)) (lost []lostCell, err error) {
+func (r Restore) lostCells(ctx context.Context, fail func(error)) (lost []lostCell, err error) {
 	d := r.Deployment
 	if _, err := d.Cell(r.Cell); r.Cell != "" && err != nil {
 		return nil, err
 	}
 	refusal := fmt.Errorf("%s has the key of no replica to restore", d.Dir)
-	var intact []string
+	var leftAlone []string
 	for _, cell := range d.Cells {
 		var disks []store.Options
 		for _, member := range cell.Replicas {
@@ -87,21 +87,33 @@ func (r Restore) lostCells(fail func(error)) (lost []lostCell, err error) {
 		if err != nil {
 			return nil, err
 		}
+		if len(occupied) < len(disks) && len(disks) < len(cell.Replicas) {
+			survivor, err := survivorOf(ctx, d, &cell)
+			if err != nil {
+				return nil, err
+			}
+			if survivor != "" {
+				refusal = fmt.Errorf("cell %s: %w at %s, and needs no restore: start this host's replicas on empty folders. To restore it all the same, stop all five", cell.Name, ErrAlive, survivor)
+				leftAlone = append(leftAlone, fmt.Sprintf("cell %s: left alone, since %v at %s, and will fill its empty folders itself", cell.Name, ErrAlive, survivor))
+				continue
+			}
+		}
 		if occupied == nil {
 			lost = append(lost, lostCell{&cell, disks})
 			continue
 		}
 		refusal = fmt.Errorf("%w, and may be newer than the backup: %s. To restore cell %s all the same, stop its replicas and set those aside",
 			ErrNotEmpty, strings.Join(occupied, ", "), cell.Name)
-		if intact = append(intact, cell.Name); len(occupied) < len(disks) {
+		if len(occupied) < len(disks) {
 			return nil, refusal
 		}
+		leftAlone = append(leftAlone, fmt.Sprintf("cell %s: left alone, since none of its folders is empty", cell.Name))
 	}
 	if lost == nil {
 		return nil, refusal
 	}
-	for _, name := range intact {
-		r.Say("cell %s: left alone, since none of its folders is empty", name)
+	for _, said := range leftAlone {
+		r.Say("%s", said)
 	}
 	return lost, nil
 }

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
 	"slices"
 	"strings"
@@ -33,6 +34,8 @@ type Taken struct {
 	NewBytes int64
 	// First says that there was none before it.
 	First bool
+	// Losses are what it found wrong with earlier backups.
+	Losses []error
 }
 
 func (t Taken) String() string {
@@ -43,12 +46,17 @@ func (t Taken) String() string {
 type taking struct {
 	Vault
 	Manifest
-	// earlier has the newest manifest and then its others. kept has those of them that are of other histories.
+	// finished names the newest backup that there was when it took stock.
+	finished string
+	losses   []error
+	// earlier has the newest manifest that opens, and then its others. kept has those of them that are of other histories.
 	earlier, kept []*Manifest
 	// sound has those of the newest's objects that the bucket still has.
 	sound []Object
 	// stored has the pieces that need not be written again, by their suffixes.
 	stored map[string]*Object
+	// leftOver has those of backups that were interrupted, which nobody may have checked.
+	leftOver map[string]*Object
 	// sent has each piece that the replica has named, and written each object that is new.
 	sent    []dump.Piece
 	written []*Object
@@ -56,31 +64,85 @@ type taking struct {
 }
 
 // Take backs up one cell. If only the pruning fails, it returns the backup too.
+//
+// A backup that another has overtaken would not be the one that is restored, so it goes again. Whatever
+// overtakes it a second time began later than it did, and so is as good.
 func (v Vault) Take(ctx context.Context, cell string, files layout.Files, source Source) (*Taken, error) {
-	t := &taking{Vault: v, stored: map[string]*Object{}}
-	t.Cell = cell
-	if err := t.announce(ctx, files); err != nil {
-		return nil, err
+	taken, err := v.takeOnce(ctx, cell, files, source)
+	first, overtaken := errors.AsType[overtakenError](err)
+	if !overtaken {
+		return taken, err
 	}
-	request, err := t.takeStock(ctx)
+	taken, err = v.takeOnce(ctx, cell, files, source)
+	if second, overtaken := errors.AsType[overtakenError](err); overtaken && second.by.Name > first.by.Name {
+		return &Taken{Manifest: second.by}, nil
+	}
+	return taken, err
+}
+
+type overtakenError struct{ by *Manifest }
+
+func (e overtakenError) Error() string { return fmt.Sprintf("it was overtaken by %v", e.by) }
+
+func (v Vault) takeOnce(ctx context.Context, cell string, files layout.Files, source Source) (*Taken, error) {
+	t := &taking{Vault: v, stored: map[string]*Object{}, leftOver: map[string]*Object{}}
+	t.Cell = cell
+	err := t.write(ctx, files, source)
+	if err == nil || errors.Is(err, ErrPartial) || errors.Is(err, fs.ErrNotExist) { // A later backup may have pruned its objects.
+		err = cmp.Or(t.checkNotOvertaken(ctx), err)
+	}
 	if err != nil {
 		return nil, err
 	}
-	if err := t.copy(ctx, request, source); err != nil {
-		_ = v.Bucket.Delete(ctx, cell+"/"+t.Name+configSuffix) // Otherwise the next whole backup does.
-		return nil, err
-	}
-	if err := t.finish(ctx); err != nil {
-		return nil, err
-	}
-	taken := &Taken{Manifest: &t.Manifest, First: t.earlier == nil}
+	taken := &Taken{Manifest: &t.Manifest, First: t.finished == "", Losses: t.losses}
 	for _, object := range t.written {
-		taken.NewBytes += object.Bytes
+		if writerOf(object.Name) == t.Name {
+			taken.NewBytes += object.Bytes
+		}
 	}
 	if err := v.prune(ctx, &t.Manifest, t.kept); err != nil {
 		return taken, fmt.Errorf("the backup is whole, but what it replaces could not be deleted: %w", err)
 	}
 	return taken, nil
+}
+
+func (t *taking) write(ctx context.Context, files layout.Files, source Source) error {
+	if err := t.announce(ctx, files); err != nil {
+		return err
+	}
+	request, err := t.takeStock(ctx)
+	if err == nil {
+		err = t.copy(ctx, request, source)
+	}
+	if err != nil {
+		_ = t.Bucket.Delete(ctx, t.Cell+"/"+t.Name+configSuffix) // Otherwise the next whole backup does.
+		return err
+	}
+	return t.finish(ctx)
+}
+
+func (t *taking) checkNotOvertaken(ctx context.Context) error {
+	objects, err := t.Bucket.List(ctx, t.Cell)
+	if err != nil {
+		return err
+	}
+	return t.checkNewestIn(ctx, objects)
+}
+
+// checkNewestIn fails if another backup has a later name, or has meanwhile ended with a later state.
+func (t *taking) checkNewestIn(ctx context.Context, objects listing) error {
+	name := objects.last(manifestSuffix)
+	if name == t.Name || name <= min(t.finished, t.Name) {
+		return nil
+	}
+	other, err := t.Newest(ctx, t.Cell)
+	if err != nil {
+		return err
+	}
+	if other.Name > t.Name || other.AtMS > t.AtMS {
+		return overtakenError{other}
+	}
+	return nil
 }
 
 // isLost reports whether a backup is past saving, so that a new one must do without it.
@@ -109,29 +171,39 @@ func (t *taking) announce(ctx context.Context, files layout.Files) error {
 func (t *taking) takeStock(ctx context.Context) (dump.Request, error) {
 	request := dump.Request{Slots: map[dump.Kind][]dump.Slots{}}
 	newest, objects, err := t.look(ctx, t.Cell)
-	finished := objects.last(manifestSuffix)
-	for name, bytes := range objects {
-		if writer := writerOf(name); writer > finished {
-			t.stored[strings.TrimPrefix(name, writer)] = &Object{Name: name, Bytes: bytes}
-		}
-	}
-	if isLost(err) {
-		return request, nil
-	} else if err != nil {
+	if err != nil && !isLost(err) {
 		return request, err
 	}
-	t.earlier = []*Manifest{newest}
-	for _, name := range newest.Others {
-		if other, err := t.Vault.Manifest(ctx, t.Cell, name); err == nil {
+	if err := objects.holds(&t.Manifest); err != nil { // A list that lacks what was just written may lack anything.
+		return request, err
+	}
+	t.finished = objects.last(manifestSuffix)
+	for name, bytes := range objects {
+		if writer := writerOf(name); writer > t.finished {
+			t.leftOver[strings.TrimPrefix(name, writer)] = &Object{Name: name, Bytes: bytes}
+		}
+	}
+	others := objects.finished()
+	if err == nil {
+		t.earlier, others = []*Manifest{newest}, newest.Others
+	}
+	for _, name := range others {
+		switch other, err := t.Vault.Manifest(ctx, t.Cell, name); {
+		case err == nil:
 			t.earlier = append(t.earlier, other)
-		} else if !isLost(err) {
+		case isLost(err):
+			t.losses = append(t.losses, fmt.Errorf("backup %s is lost: %w", name, err))
+		default:
 			return request, err
 		}
+	}
+	if t.earlier == nil {
+		return request, nil
 	}
 	for _, m := range t.earlier {
 		request.Points = append(request.Points, m.Point)
 	}
-	t.sound = slices.DeleteFunc(slices.Clone(newest.Objects), func(object Object) bool { return objects[object.Name] != object.Bytes })
+	t.sound = slices.DeleteFunc(slices.Clone(t.earlier[0].Objects), objects.lacks)
 	for _, object := range t.sound {
 		if _, isLog := dump.Logs[object.Kind]; isLog {
 			request.Slots[object.Kind] = joined(request.Slots[object.Kind], object.Slots)
@@ -187,6 +259,10 @@ func (t *taking) take(ctx context.Context, piece dump.Piece) error {
 	object := &Object{Name: t.Name + suffix}
 	t.stored[suffix], t.written = object, append(t.written, object)
 	t.writing.Go(func() (err error) {
+		if left := t.leftOver[suffix]; left != nil && t.has(ctx, left.Name, piece.Sum) {
+			*object = *left
+			return nil
+		}
 		if !bytes.Equal(dump.SumOf(data), piece.Sum) {
 			return errors.New("a piece has changed on its way from the replica")
 		}
@@ -196,7 +272,13 @@ func (t *taking) take(ctx context.Context, piece dump.Piece) error {
 	return ctx.Err()
 }
 
-// finish writes the manifest.
+// has reports whether the object can be read, and has that sum.
+func (t *taking) has(ctx context.Context, name string, sum []byte) bool {
+	data, err := t.get(ctx, t.Cell, name)
+	return err == nil && bytes.Equal(dump.SumOf(data), sum)
+}
+
+// finish writes the manifest, if the store has all that it names.
 func (t *taking) finish(ctx context.Context) error {
 	for _, object := range t.sound {
 		if t.Includes[0] && object.Slots.Through > t.Logs[object.Kind].After {
@@ -208,8 +290,17 @@ func (t *taking) finish(ctx context.Context) error {
 		t.Objects = append(t.Objects, Object{stored.Name, piece.Kind, piece.Slots, piece.Sum, stored.Bytes})
 	}
 	slices.SortStableFunc(t.Objects, func(a, b Object) int { return cmp.Compare(a.Slots.Through, b.Slots.Through) })
+	objects, err := t.Bucket.List(ctx, t.Cell)
+	if err != nil {
+		return err
+	}
+	for _, m := range t.kept {
+		if err := listing(objects).holds(m); err != nil {
+			t.Partial, t.losses = append(t.Partial, m.Name), append(t.losses, leftBehind(m.Cell, m.Name, err))
+		}
+	}
 	text, err := json.Marshal(t.Manifest)
-	if err := cmp.Or(err, t.check()); err != nil {
+	if err := cmp.Or(err, t.check(), t.checkNewestIn(ctx, objects), listing(objects).holds(&t.Manifest)); err != nil {
 		return err
 	}
 	_, err = t.put(ctx, t.Cell, t.Name+manifestSuffix, text)

@@ -57,6 +57,7 @@ var (
 	})
 )
 
+// put succeeds only once the store has given the same bytes back.
 func (v Vault) put(ctx context.Context, cell, name string, plain []byte) (storedBytes int64, err error) {
 	var sealed bytes.Buffer
 	sealing, err := age.Encrypt(&sealed, v.Key.Recipient())
@@ -67,17 +68,42 @@ func (v Vault) put(ctx context.Context, cell, name string, plain []byte) (stored
 	if err := errors.Join(err, sealing.Close()); err != nil {
 		return 0, err
 	}
-	return int64(sealed.Len()), v.Bucket.Put(ctx, cell+"/"+name, sealed.Bytes())
+	path := cell + "/" + name
+	if err := v.Bucket.Put(ctx, path, sealed.Bytes()); err != nil {
+		return 0, err
+	}
+	stored, err := v.fetch(ctx, cell, name)
+	if err != nil {
+		return 0, err
+	}
+	if !bytes.Equal(stored, sealed.Bytes()) { // It is deleted, since such a manifest would hide the sound one before it.
+		return 0, errors.Join(fmt.Errorf("the store has not kept %s as it was sent", path), v.Bucket.Delete(ctx, path))
+	}
+	return int64(len(stored)), nil
+}
+
+// fetch believes that an object is missing only if the list lacks it too. A gateway's 404 looks like the store's.
+func (v Vault) fetch(ctx context.Context, cell, name string) ([]byte, error) {
+	sealed, err := v.Bucket.Get(ctx, cell+"/"+name)
+	if !errors.Is(err, fs.ErrNotExist) {
+		return sealed, err
+	}
+	objects, err := v.Bucket.List(ctx, cell)
+	if err != nil {
+		return nil, err
+	}
+	if _, listed := objects[name]; listed {
+		return nil, fmt.Errorf("the store lists %s/%s, and yet did not find it", cell, name)
+	}
+	return nil, fmt.Errorf("%w: %s/%s is missing", ErrPartial, cell, name)
 }
 
 func (v Vault) get(ctx context.Context, cell, name string) (plain []byte, err error) {
-	name = cell + "/" + name
-	sealed, err := v.Bucket.Get(ctx, name)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("%w: %s is missing", ErrPartial, name)
-	} else if err != nil {
+	sealed, err := v.fetch(ctx, cell, name)
+	if err != nil {
 		return nil, err
 	}
+	name = cell + "/" + name
 	opened, err := age.Decrypt(bytes.NewReader(sealed), v.Key)
 	if _, wrong := errors.AsType[*age.NoIdentityMatchError](err); wrong {
 		return nil, fmt.Errorf("%w, or the start of %s is damaged", ErrWrongKey, name)

@@ -25,8 +25,8 @@ func (p *Program) newBackupCommand() *cobra.Command {
 		Use:   "backup DIR --to URL",
 		Short: "Back up every cell, encrypted, to a folder or an S3-compatible store",
 		Long: `Backup copies each cell from one of its followers while {task}s flow, with the
-configuration. It sends only what the place lacks, and then deletes what has expired
-or been replaced. The backup has all that was acknowledged before the command began.
+configuration. It sends only what the place lacks, reads that back, and then deletes what has
+expired or been replaced. The backup has all that was acknowledged before the command began.
 
 URL is file:///PATH or s3://BUCKET/PREFIX. For a store, set AWS_ACCESS_KEY_ID and
 AWS_SECRET_ACCESS_KEY, and AWS_ENDPOINT_URL and AWS_REGION as it needs.
@@ -48,6 +48,7 @@ Nothing can be restored without it, so keep a copy off these machines.`,
 	cmd.MarkFlagsMutuallyExclusive("every", "verify")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		b.dir, b.out = args[0], log.New(cmd.OutOrStdout(), "", 0)
+		b.trouble, b.used = log.New(cmd.ErrOrStderr(), "", 0), &backup.Place{Dir: b.dir, URL: b.place}
 		switch {
 		case *verify:
 			return b.verify(cmd.Context())
@@ -56,7 +57,7 @@ Nothing can be restored without it, so keep a copy off these machines.`,
 		case *every <= 0:
 			return errors.New("--every must be above zero, such as 1m")
 		}
-		return b.repeat(cmd.Context(), *every, log.New(cmd.ErrOrStderr(), "", log.LstdFlags))
+		return b.repeat(cmd.Context(), *every)
 	}
 	return cmd
 }
@@ -99,27 +100,29 @@ func (f *vaultFlags) cellsIn(ctx context.Context, vault backup.Vault) ([]string,
 type backups struct {
 	*Program
 	*vaultFlags
-	dir       string
-	withKeys  bool
-	patience  time.Duration
-	readToken func(*config.Deployment) (string, error)
-	out       *log.Logger
-	// busy has the name of each cell whose backup is under way.
+	dir          string
+	withKeys     bool
+	patience     time.Duration
+	readToken    func(*config.Deployment) (string, error)
+	out, trouble *log.Logger
+	used         *backup.Place
+	// busy has, by its cell's name, when each backup that is under way began.
 	busy sync.Map
 }
 
 // repeat fails only if the command can never work. A cell that is slow or away holds up no other's next backup.
-func (b *backups) repeat(ctx context.Context, gap time.Duration, failures *log.Logger) error {
+func (b *backups) repeat(ctx context.Context, gap time.Duration) error {
 	if _, err := b.prepare(); err != nil && !b.mayMakeKey(err) {
 		return err
 	}
 	b.out.SetFlags(log.LstdFlags)
+	b.trouble.SetFlags(log.LstdFlags)
 	var rounds sync.WaitGroup
 	defer rounds.Wait()
 	for more := true; more; more = sleep.For(ctx, gap) {
 		rounds.Go(func() {
 			if err := b.takeAll(ctx); err != nil && ctx.Err() == nil {
-				failures.Print(err)
+				b.trouble.Print(err)
 			}
 		})
 	}
@@ -128,7 +131,8 @@ func (b *backups) repeat(ctx context.Context, gap time.Duration, failures *log.L
 
 // prepare reads the folder afresh, since cells are added and tokens replaced.
 func (b *backups) prepare() (job backup.Job, err error) {
-	job.Patience = b.patience
+	job.Patience, job.Place = b.patience, b.used
+	job.Warn = func(cell string, trouble error) { b.trouble.Printf("cell %s: %v", cell, trouble) }
 	if job.Deployment, err = config.Load(b.App, b.dir); err != nil {
 		return job, err
 	}
@@ -172,7 +176,10 @@ func (b *backups) takeAll(ctx context.Context) error {
 	errs := make([]error, len(job.Deployment.Cells))
 	var taking sync.WaitGroup
 	for i, cell := range job.Deployment.Cells {
-		if _, busy := b.busy.LoadOrStore(cell.Name, nil); busy {
+		if began, busy := b.busy.LoadOrStore(cell.Name, time.Now()); busy {
+			if lasted := time.Since(began.(time.Time)); lasted > b.patience {
+				b.trouble.Printf("cell %s: no backup is begun, since the last is still under way after %v", cell.Name, lasted.Round(time.Second))
+			}
 			continue
 		}
 		taking.Go(func() {
@@ -207,18 +214,30 @@ func (b *backups) verify(ctx context.Context) error {
 		cells, err = b.cellsIn(ctx, vault)
 	}
 	for _, cell := range cells {
-		whole, failed := vault.Verify(ctx, cell)
-		if failed == nil && d != nil {
-			failed = whole[0].CheckDeployment(d)
-		}
-		if failed != nil {
+		if failed := b.verifyCell(ctx, vault, d, cell); failed != nil {
 			err = errors.Join(err, fmt.Errorf("cell %s: %w", cell, failed))
-			continue
-		}
-		b.out.Printf("cell %s: %v, is whole", cell, whole[0])
-		for _, other := range whole[1:] {
-			b.out.Printf("cell %s: so is %v, from a history that the cell has left", cell, other)
 		}
 	}
 	return err
+}
+
+// verifyCell takes any deployment's backups if d is nil.
+func (b *backups) verifyCell(ctx context.Context, vault backup.Vault, d *config.Deployment, cell string) error {
+	found, failed := vault.Verify(ctx, cell)
+	if len(found.Whole) == 0 {
+		return failed
+	}
+	if d != nil {
+		if err := found.Whole[0].CheckDeployment(d); err != nil {
+			return err
+		}
+	}
+	b.out.Printf("cell %s: %v, is whole", cell, found.Whole[0])
+	for _, other := range found.Whole[1:] {
+		b.out.Printf("cell %s: so is %v, from a history that the cell has left", cell, other)
+	}
+	for _, partial := range found.Partial {
+		b.trouble.Printf("cell %s: %v", cell, partial)
+	}
+	return failed
 }

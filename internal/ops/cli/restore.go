@@ -26,7 +26,8 @@ func (p *Program) newRestoreCommand() *cobra.Command {
 		Long: restoreAttestation + `
 
 Restore fills the folders of each cell that has lost them all, and leaves alone a cell
-that has lost none. In a host's bundle it fills that host's. Start the shims and all five
+that has lost none. In a host's bundle it fills that host's, and leaves alone a cell
+that still runs at other hosts. Start the shims and all five
 replicas afterwards. The cell is then fenced, until "{name} unfence" has brought back
 from the action logs what came after the backup.
 

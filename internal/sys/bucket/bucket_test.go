@@ -72,3 +72,13 @@ func TestAPlaceThatMightMeanSomethingElseIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestAFileBesideTheFoldersIsNotListedAsOne(t *testing.T) {
+	place := bucket.Folder(t.TempDir())
+	if err := errors.Join(place.Put(t.Context(), "readme", nil), place.Put(t.Context(), "a/1", nil)); err != nil {
+		t.Fatal(err)
+	}
+	if folders, err := place.List(t.Context(), ""); len(folders) != 1 {
+		t.Errorf("its folders are %v (%v)", folders, err)
+	}
+}

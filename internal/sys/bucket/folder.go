@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"larchfield.example/unidose/internal/sys/durable"
 )
@@ -44,17 +45,33 @@ func (f Folder) Delete(_ context.Context, name string) error {
 }
 
 // List implements Bucket.
-func (f Folder) List(_ context.Context, folder string) (map[string]int64, error) {
-	files, err := os.ReadDir(f.path(folder))
-	sizes := make(map[string]int64, len(files))
-	for _, file := range files {
-		if info, err := file.Info(); err == nil {
-			sizes[file.Name()] = info.Size()
-		} else if unlessAbsent(err) != nil {
+func (f Folder) List(ctx context.Context, folder string) (map[string]int64, error) {
+	for ctx.Err() == nil {
+		files, err := os.ReadDir(f.path(folder))
+		if unlessAbsent(err) != nil {
 			return nil, err
 		}
+		if folder == "" {
+			files = slices.DeleteFunc(files, func(file fs.DirEntry) bool { return file.Type().IsRegular() })
+		}
+		// What has replaced a file that is gone may have come too late to be read.
+		if sizes, err := sizesOf(files); !errors.Is(err, fs.ErrNotExist) {
+			return sizes, err
+		}
 	}
-	return sizes, unlessAbsent(err)
+	return nil, ctx.Err()
+}
+
+func sizesOf(files []fs.DirEntry) (map[string]int64, error) {
+	sizes := make(map[string]int64, len(files))
+	for _, file := range files {
+		info, err := file.Info()
+		if err != nil {
+			return nil, err
+		}
+		sizes[file.Name()] = info.Size()
+	}
+	return sizes, nil
 }
 
 func unlessAbsent(err error) error {

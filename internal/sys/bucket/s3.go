@@ -4,6 +4,10 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/md5"
+	"crypto/sha256"
+	"encoding/base64"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
@@ -67,8 +71,11 @@ func (s s3) ask(ctx context.Context, name string, request func(context.Context) 
 
 func (s s3) Put(ctx context.Context, name string, contents []byte) error {
 	return s.ask(ctx, name, func(ctx context.Context) error {
-		options := minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true}
-		_, err := s.client.Client.PutObject(ctx, s.bucket, s.key(name), bytes.NewReader(contents), int64(len(contents)), options)
+		// Left to hash the body itself, the library frames it as aws-chunked over http://, and some stores keep that framing.
+		options := minio.PutObjectOptions{DisableContentSha256: true}
+		checked, signed := md5.Sum(contents), sha256.Sum256(contents)
+		_, err := s.client.PutObject(ctx, s.bucket, s.key(name), bytes.NewReader(contents), int64(len(contents)),
+			base64.StdEncoding.EncodeToString(checked[:]), hex.EncodeToString(signed[:]), options)
 		return err
 	})
 }

@@ -1,0 +1,13 @@
+# B26. Restoring one cell fenced its healthy neighbour
+
+**Found** by an independent model's test of operations. The lost cell's hosts had also run two replicas of another. `restore` filled those too, and their cell was fenced as they started.
+
+**Cause.** A cell was judged lost by one host's folders. A restored disk is a fork, so it testifies against the true history.
+
+**Fix.** In a host's bundle, `restore` first asks the cell's other replicas. If any is trusted and not fenced, the cell is left alone, even with `--cell`.
+It reads their metrics, which need no token. `/readyz` would have missed a cell in an election, or one with two replicas left.
+To demand `--cell` would have broken the restore of a whole site, and would not have helped one replaced machine of a single cell. A cell whose replicas are all out of reach still looks lost.
+
+**Cost.** Up to 5 s for each cell whose hosts drop packets.
+
+**Test.** `TestARestoreOnOneHostLeavesAloneACellThatStillRuns`.
