@@ -53,7 +53,9 @@ func TestReconcileSaysHowMuchOfALogItReadHoweverThatWasSaved(t *testing.T) {
 		"": {0, 0, 3}, whole[strings.Index(whole, "\n"):]: {2, 2, 1}, whole + `{"call":"another caller's","reply":{}}`: {4, 3, 0},
 	} {
 		output, err := c.outputOf("reconcile", "--system", "cabinet", "--log", saved(t, log), "--json")
-		must(t, err)
+		if (err != nil) != (want.Matched == 0) {
+			t.Errorf("%q gave %s (%v)", log, output, err)
+		}
 		var got counts
 		must(t, json.NewDecoder(strings.NewReader(output[strings.Index(output, "{"):])).Decode(&got))
 		if got != want || strings.Contains(output, "warning: the log lacks") != (want.Lacking > 0) {

@@ -16,6 +16,9 @@ import (
 	"larchfield.example/unidose/once/onceclient"
 )
 
+// maxCopies is how often a guide asks for the log.
+const maxCopies = 3
+
 // A guide takes a person through the steps after which a call that the log lacks is void.
 type guide struct {
 	cmd        *cobra.Command
@@ -70,16 +73,28 @@ func (g *guide) attest(ctx context.Context, logFile string, patience time.Durati
 // awaitCopy does not take the person's word for a copy that has left the file as it was at the restart.
 func (g *guide) awaitCopy(ctx context.Context, logFile string, stale fileStamp) error {
 	step := fmt.Sprintf("\n2. NOW copy its whole action log to %s. An earlier copy does not count.", logFile)
-	for {
+	for range maxCopies {
 		if err := g.await(ctx, step, "copied"); err != nil {
 			return err
 		}
-		if stampOf(logFile) != stale || isBeingWritten(logFile) {
+		if becomesFresh(ctx, logFile, stale) {
 			return nil
 		}
-		step = fmt.Sprintf("\n%s has not been written since the restart, so the copy may have failed. Copy it again.\n"+
-			"   If you have checked that it is the same as the system's own file, touch it.", logFile)
+		g.cmd.PrintErrln("\nThat file has not been written since the restart, so the copy may have failed.\nIf you have checked that it is the same as the system's own, touch it.")
 	}
+	return fmt.Errorf("nothing was settled, since %s is from before the restart", logFile)
+}
+
+// becomesFresh gives a system that is still starting a moment to open its own file.
+func becomesFresh(ctx context.Context, logFile string, stale fileStamp) bool {
+	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+	defer cancel()
+	for more := true; more; more = sleep.For(ctx, 100*time.Millisecond) {
+		if stampOf(logFile) != stale || isBeingWritten(logFile) {
+			return true
+		}
+	}
+	return false
 }
 
 // await takes nothing but the word, so that neither a stray Enter nor an empty input attests to anything.

@@ -9,6 +9,7 @@ import (
 	"runtime"
 	"strings"
 	"testing"
+	"testing/synctest"
 
 	"github.com/spf13/cobra"
 )
@@ -37,8 +38,10 @@ func TestAGuideTakesNoFileThatIsAsItWasAtTheRestart(t *testing.T) {
 		}
 		g := guide{cmd: &cobra.Command{}, answers: bufio.NewScanner(strings.NewReader("copied\ncopied\n"))}
 		g.cmd.SetErr(io.Discard)
-		if err := g.awaitCopy(t.Context(), path, stale); (err == nil) != c.taken {
-			t.Errorf("%s: it ended with %v", name, err)
-		}
+		synctest.Test(t, func(t *testing.T) {
+			if err := g.awaitCopy(t.Context(), path, stale); (err == nil) != c.taken {
+				t.Errorf("%s: it ended with %v", name, err)
+			}
+		})
 	}
 }

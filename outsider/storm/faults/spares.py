@@ -83,7 +83,7 @@ class Spares:
         copy.write_text("".join(line for line in copy.open() if not lacks.search(line)))
         if "REFUSED" not in (said := self._unfence("b", flags)):
             self._found("fenced", "a log that lacks the release before a bill was replayed")
-        self._unfence("b", flags, *(word for call in set(lacks.findall(said)) for word in ("--despite", call)))
+        self._unfence("b", flags, "--despite", "cabinet:witnessed", *(word for call in set(lacks.findall(said)) for word in ("--despite", call)))
         self._machine.await_ready()
         self._resend([billed])
         self._machine.pause("standin-formulary")
