@@ -58,9 +58,13 @@ func (s Service) scanAs(ctx context.Context, grant access.Grant, request replica
 func (s Service) ask(ctx context.Context, grant access.Grant, request replica.Request, wait time.Duration) error {
 	request.Reader, request.OwnedOnly = shareOf(grant), request.Tenant != ""
 	request.By = grant.Name
-	return s.refusal(hold(ctx, wait, func(wait time.Duration) replica.Answer {
+	answer := hold(ctx, wait, func(wait time.Duration) replica.Answer {
 		return s.Replica.Do(ctx, new(request), wait)
-	}))
+	})
+	if grant.Expired() {
+		return access.ErrUnauthorized
+	}
+	return s.refusal(answer)
 }
 
 // shareOf names a token's part of the replica's limits. No tenant's name has a slash.

@@ -75,7 +75,13 @@ type Grant struct {
 
 	tenants []string
 	roles   []Role
+	// lease is nil but for a JWT.
+	lease *lease
 }
+
+// Expired reports whether the grant is of a JWT that has expired since it was shown. Whatever waits must ask
+// before it shows anything. A token that the cell lists needs no such care, since the cell itself bars it.
+func (g Grant) Expired() bool { return g.lease != nil && g.lease.ended() }
 
 // Covers reports whether the token is good for the tenant.
 func (g Grant) Covers(tenant string) bool {

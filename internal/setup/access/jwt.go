@@ -9,15 +9,15 @@ import (
 
 	"github.com/go-jose/go-jose/v4"
 	"github.com/go-jose/go-jose/v4/jwt"
-	lru "github.com/hashicorp/golang-lru/v2"
 
 	"larchfield.example/unidose/internal/core/app"
 	"larchfield.example/unidose/internal/setup/config"
 )
 
 const (
-	maxJWTBytes  = 16 << 10
-	maxKnownJWTs = 1 << 16
+	maxJWTBytes = 16 << 10
+	// maxSubjectBytes is OpenID Connect's limit. Every task holds its sender's name, on every replica.
+	maxSubjectBytes = 255
 	// leeway allows for an issuer whose clock differs from ours.
 	leeway = 30 * time.Second
 )
@@ -30,7 +30,7 @@ var algorithms = []jose.SignatureAlgorithm{
 // A jwtChecker verifies a JWT's signature once, and then remembers it.
 type jwtChecker struct {
 	issuers map[string]*issuer // by their iss
-	known   *lru.Cache[digest, *knownJWT]
+	known   *jwtCache
 }
 
 type issuer struct {
@@ -48,12 +48,8 @@ type knownJWT struct {
 	keys    *keySet
 }
 
-func newJWTChecker(a *app.Definition, dir string, issuers []config.Issuer) (*jwtChecker, error) {
-	known, err := lru.New[digest, *knownJWT](maxKnownJWTs)
-	if err != nil {
-		return nil, err
-	}
-	c := &jwtChecker{issuers: map[string]*issuer{}, known: known}
+func newJWTChecker(a *app.Definition, dir string, issuers []config.Issuer) (_ *jwtChecker, err error) {
+	c := &jwtChecker{issuers: map[string]*issuer{}, known: newJWTCache()}
 	for _, settings := range issuers {
 		if c.issuers[settings.Issuer], err = newIssuer(a, dir, settings); err != nil {
 			return nil, fmt.Errorf("issuer %s: %w", settings.Name, err)
@@ -78,10 +74,10 @@ func (c *jwtChecker) check(token string, sum digest, now time.Time, log Log) (Gr
 	known, ok := c.known.Get(sum)
 	if !ok || now.After(known.expires) || known.keys != known.issuer.keys.current.Load() {
 		var err error
-		if known, err = c.verify(token, now, log.NowMS()); err != nil {
+		if known, err = c.verify(token, now, log); err != nil {
 			return Grant{}, err
 		}
-		c.known.Add(sum, known)
+		c.known.remember(sum, known)
 	}
 	// This machine's clock may be behind. The cell's time alone could be ahead, and refuse every short-lived token.
 	if log.EarliestMS() > known.expires.UnixMilli() {
@@ -90,8 +86,8 @@ func (c *jwtChecker) check(token string, sum digest, now time.Time, log Log) (Gr
 	return known.grant, known.refusal
 }
 
-// verify returns an error where there is nothing to remember. cellMS is zero if the replica is out of touch.
-func (c *jwtChecker) verify(token string, now time.Time, cellMS int64) (*knownJWT, error) {
+// verify returns an error where there is nothing to remember.
+func (c *jwtChecker) verify(token string, now time.Time, log Log) (*knownJWT, error) {
 	parsed, err := jwt.ParseSigned(token, algorithms)
 	var standard jwt.Claims
 	// These claims are not yet believed: they only refuse the token, or choose the keys to try.
@@ -104,7 +100,7 @@ func (c *jwtChecker) verify(token string, now time.Time, cellMS int64) (*knownJW
 	}
 	if standard.ValidateWithLeeway(jwt.Expected{Time: now}, leeway) != nil {
 		// One machine's clock may be wrong. The cell's time is always a little behind, so it gets less leeway.
-		if cellMS == 0 || standard.ValidateWithLeeway(jwt.Expected{Time: time.UnixMilli(cellMS)}, leeway/2) == nil {
+		if cellMS := log.NowMS(); cellMS == 0 || standard.ValidateWithLeeway(jwt.Expected{Time: time.UnixMilli(cellMS)}, leeway/2) == nil {
 			return nil, ErrUnsure
 		}
 		return nil, ErrUnauthorized
@@ -129,38 +125,66 @@ func (c *jwtChecker) verify(token string, now time.Time, cellMS int64) (*knownJW
 	if !named {
 		return nil, ErrUnauthorized
 	}
-	return &knownJWT{grant: grant, expires: standard.Expiry.Time().Add(leeway), issuer: issuer, keys: keys}, nil
+	grant.lease = &lease{standard.Expiry.Time().Add(leeway), log}
+	return &knownJWT{grant: grant, expires: grant.lease.ends, issuer: issuer, keys: keys}, nil
 }
 
 // grant gives what the claims ask for, as far as the issuer may give it. A token
 // that names nobody in print gets nothing, since its acts could not be recorded.
 func (i *issuer) grant(claims map[string]any) (grant Grant, named bool) {
 	subject, _ := claims[cmp.Or(i.NameClaim, "sub")].(string)
-	named = subject != "" && !unprintable(subject)
+	named = subject != "" && len(subject) <= maxSubjectBytes && !unprintable(subject)
 	grant = Grant{Name: i.Name + ":" + subject, tenants: i.Tenants}
-	for _, name := range words(claims[cmp.Or(i.RolesClaim, "roles")]) {
-		if at := slices.Index(i.Roles, name); at >= 0 {
+	roles := namesIn(claims, cmp.Or(i.RolesClaim, "roles"))
+	for at, name := range i.Roles {
+		if slices.Contains(roles, name) {
 			grant.roles = append(grant.roles, i.roles[at])
 		}
 	}
 	if i.TenantsClaim == "" {
 		return grant, named
 	}
-	if claimed := words(claims[i.TenantsClaim]); !slices.Contains(claimed, AllTenants) {
-		grant.tenants = slices.DeleteFunc(claimed, func(tenant string) bool { return !grant.Covers(tenant) })
+	if claimed := namesIn(claims, i.TenantsClaim); !slices.Contains(claimed, AllTenants) {
+		var covered []string
+		for _, tenant := range claimed {
+			if grant.Covers(tenant) {
+				covered = append(covered, strings.Clone(tenant)) // The grant must not keep the whole claim.
+			}
+		}
+		grant.tenants = covered
 	}
 	return grant, named
 }
 
-// words reads a claim that is a list of strings, or one string as scope is.
-func words(claim any) []string {
-	text, _ := claim.(string)
-	words := strings.Fields(text)
-	list, _ := claim.([]any)
-	for _, item := range list {
-		if word, ok := item.(string); ok {
-			words = append(words, word)
+// namesIn reads a claim that is a list of names, or one name. Only a scope is defined as names with
+// spaces between them (RFC 8693), and some providers call it scp.
+func namesIn(claims map[string]any, claim string) (names []string) {
+	switch value := claims[claim].(type) {
+	case string:
+		if claim == "scope" || claim == "scp" {
+			return strings.FieldsFunc(value, func(r rune) bool { return r == ' ' })
+		}
+		return []string{value}
+	case []any:
+		for _, item := range value {
+			if name, isText := item.(string); isText {
+				names = append(names, name)
+			}
 		}
 	}
-	return words
+	return names
+}
+
+// A lease is the time for which a JWT is good, its leeway included.
+type lease struct {
+	ends time.Time
+	log  Log
+}
+
+// ended is true from when check gives the JWT ErrUnauthorized.
+func (l *lease) ended() bool {
+	if l.log.EarliestMS() > l.ends.UnixMilli() {
+		return true
+	}
+	return time.Now().After(l.ends) && l.log.NowMS() > l.ends.Add(-leeway/2).UnixMilli()
 }

@@ -12,6 +12,8 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"runtime"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -75,7 +77,7 @@ func TestJWTGetsNoMoreThanItsIssuerMayGive(t *testing.T) {
 		"north:asha h2 reading":          {"sites": []string{"h2", "h3"}},
 		"north:asha h1 h2 reading":       {"sites": "*"},
 		"north:asha reading":             {"sites": nil},
-		"north:asha h1 ordering reading": {"roles": "admin ordering reading pharmacist"},
+		"north:asha h1 ordering reading": {"roles": []string{"admin", "ordering", "reading", "pharmacist"}},
 		"north:asha h1":                  {"roles": nil},
 	} {
 		grant, _ := keeper.Check(north.sign(changes))
@@ -108,6 +110,7 @@ func TestBadJWTsAreRefused(t *testing.T) {
 		"from an unknown issuer":      north.sign(claims{"iss": "https://west.example"}),
 		"for nobody":                  north.sign(claims{"sub": nil}),
 		"for a name with a newline":   north.sign(claims{"sub": "asha\na\troot"}),
+		"for a name of 256 bytes":     north.sign(claims{"sub": strings.Repeat("a", 256)}),
 		"signed by another issuer":    south.sign(nil),
 		"altered":                     good[0] + "." + other[1] + "." + good[2],
 		"unsigned":                    base64.RawURLEncoding.EncodeToString([]byte(`{"alg":"none"}`)) + "." + good[1] + ".",
@@ -240,4 +243,48 @@ func TestOneMachinesClockDoesNotRefuseAJWTForGood(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestOnlyAScopeIsSplitIntoWords(t *testing.T) {
+	for claim, split := range map[string]bool{"roles": false, "groups": false, "scope": true, "scp": true} {
+		settings := issuerOf("north", "h1")
+		settings.RolesClaim, settings.TenantsClaim = claim, claim
+		north := &issuer{Issuer: settings, roles: []Role{Submitting, Reading}}
+		for text, want := range map[string]bool{"reading": true, "trainee reading": split} {
+			if grant, _ := north.grant(claims{"sub": "asha", claim: text}); grant.Has(Reading) != want {
+				t.Errorf("%s %q gives the role: %t", claim, text, !want)
+			}
+		}
+		for text, want := range map[string]bool{"h1": true, "h1 annex": split, "not *": split} {
+			if grant, _ := north.grant(claims{"sub": "asha", claim: text}); grant.Covers("h1") != want {
+				t.Errorf("%s %q gives the hospital: %t", claim, text, !want)
+			}
+		}
+	}
+}
+
+func TestRememberedJWTsAreBoundedInBytes(t *testing.T) {
+	sites := make([]string, 1500)
+	for i := range sites {
+		sites[i] = strconv.Itoa(i)
+	}
+	live := func() int64 {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&stats)
+		return int64(stats.HeapAlloc)
+	}
+	dir, north := t.TempDir(), newProvider()
+	succeed(t, Init(hospitals, dir))
+	succeed(t, os.WriteFile(filepath.Join(dir, "north.json"), north.jwks(), 0o600))
+	keeper, before := must(Load(hospitals, dir, issuerOf("north", AllTenants))), live()
+	for i := range 1500 {
+		if grant, err := keeper.Check(north.sign(claims{"jti": strconv.Itoa(i), "sites": sites})); err != nil || !grant.Covers("7") {
+			t.Fatalf("token %d got %v", i, err)
+		}
+	}
+	if held := live() - before; held > 36<<20 {
+		t.Errorf("they hold %d MiB", held>>20)
+	}
+	runtime.KeepAlive(keeper)
 }

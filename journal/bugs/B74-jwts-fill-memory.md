@@ -1,0 +1,13 @@
+# B74. JWTs could fill the replicas' memory
+
+**Found by** an independent model's test of the JSON door.
+
+**Showed.** A subject of 11,000 characters took all five replicas to 1 GiB, since each order holds its sender's name. A new JWT for each request, with 2,000 hospitals in its claim, took one to 1,125 MiB.
+
+**Cause.** The subject had no bound. The cache of verified JWTs was bounded by count, and each entry kept its whole claim alive.
+
+**Fix.** A subject may have 255 bytes, as in OpenID Connect. A grant copies only the names that it gives, and has each role once. The cache holds 32 MiB.
+
+**Cost.** A JWT with a longer subject gets 401. The cache has room for about 50,000 ordinary JWTs, where it had 65,536.
+
+**Test.** `TestBadJWTsAreRefused` and `TestRememberedJWTsAreBoundedInBytes`.
