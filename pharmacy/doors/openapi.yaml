@@ -238,6 +238,7 @@ paths:
               type: object
               description: It has reply or void, and not both.
               required: [call, why]
+              additionalProperties: false
               properties:
                 call: {type: string}
                 reply: {type: object, description: 'The reply that the call got. Begin its ref with "manual:" unless it is copied from the system''s log.'}
@@ -351,6 +352,7 @@ paths:
             schema:
               type: object
               required: [call, why]
+              additionalProperties: false
               properties:
                 call: {type: string}
                 why: {type: string, maxLength: 1000}
@@ -382,6 +384,7 @@ paths:
             schema:
               type: object
               required: [call]
+              additionalProperties: false
               properties:
                 call: {type: string}
                 replies: {type: array, maxItems: 16, items: {type: object}, description: One for each time that the call was performed.}
@@ -856,6 +859,7 @@ components:
         status: {type: integer, description: The status that the order's own PUT would get.}
         retry_after: {type: integer, description: Its header Retry-After.}
         location: {type: string, description: Its header Location.}
+        incidents: {type: integer, description: Its header Unidose-Incidents.}
         body: {anyOf: [{$ref: "#/components/schemas/Record"}, {$ref: "#/components/schemas/Problem"}]}
     Record:
       type: object

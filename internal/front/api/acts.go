@@ -20,13 +20,9 @@ func (a *api) postAct(w http.ResponseWriter, r *http.Request, grant access.Grant
 	if !grant.Operates() {
 		return service.ErrForbidden
 	}
-	body, err := readJSONUpTo(w, r, maxActBytes)
-	if err != nil {
-		return err
-	}
 	act := &wire.Act{}
-	if protojson.Unmarshal(body, act) != nil {
-		return &problem{Status: http.StatusBadRequest, Detail: "the body must be one act"}
+	if err := readMessage(w, r, maxActBytes, act, "one act"); err != nil {
+		return err
 	}
 	if err := a.service.Act(r.Context(), grant, act); err != nil {
 		return err
@@ -42,13 +38,9 @@ func (a *api) postReplay(w http.ResponseWriter, r *http.Request, grant access.Gr
 	if !grant.Operates() {
 		return service.ErrForbidden
 	}
-	body, err := readJSONUpTo(w, r, maxStepBytes)
-	if err != nil {
-		return err
-	}
 	step := &wire.ReplayStep{}
-	if protojson.Unmarshal(body, step) != nil {
-		return &problem{Status: http.StatusBadRequest, Detail: "the body must be one step of a replay"}
+	if err := readMessage(w, r, maxStepBytes, step, "one step of a replay"); err != nil {
+		return err
 	}
 	if err := a.service.Replay(r.Context(), grant, step); err != nil {
 		return err

@@ -31,7 +31,7 @@ func (a *api) postBackup(w http.ResponseWriter, r *http.Request, grant access.Gr
 	if a.backups.Add(1) > maxBackups {
 		return service.OverloadedError(engine.CauseQueue)
 	}
-	body, err := readJSONUpTo(w, r, maxBackupRequestBytes)
+	body, err := readJSON(w, r, maxBackupRequestBytes)
 	if err != nil {
 		return err
 	}

@@ -9,11 +9,7 @@ import (
 	"github.com/segmentio/encoding/json"
 )
 
-func (a *api) readJSON(w http.ResponseWriter, r *http.Request) ([]byte, error) {
-	return readJSONUpTo(w, r, httpdoor.MaxBodyBytes)
-}
-
-func readJSONUpTo(w http.ResponseWriter, r *http.Request, limit int64) ([]byte, error) {
+func readJSON(w http.ResponseWriter, r *http.Request, limit int64) ([]byte, error) {
 	if !hasType(r, "application/json") {
 		return nil, errNotJSON
 	}

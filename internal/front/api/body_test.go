@@ -1,22 +1,43 @@
 package api
 
 import (
+	"context"
 	"io"
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"testing/iotest"
+	"time"
 
+	"larchfield.example/unidose/internal/core/replica"
 	"larchfield.example/unidose/internal/front/host"
 	"larchfield.example/unidose/internal/setup/access"
 	"larchfield.example/unidose/internal/setup/config"
 	"larchfield.example/unidose/pharmacy"
 )
 
+// An acceptor is a replica that takes every command, and counts them.
+type acceptor struct{ refuser }
+
+func (a *acceptor) Do(_ context.Context, request *replica.Request, _ time.Duration) replica.Answer {
+	a.begun.Add(1)
+	return replica.Answer{Request: request, Unavailable: true}
+}
+
+func (a *acceptor) Deployment() *config.Deployment { return &config.Deployment{} }
+
+func (a *acceptor) Vouch(string, replica.Word) error {
+	a.begun.Add(1)
+	return nil
+}
+
 // newDoor returns a door with no replica behind it, and a token that allows everything.
-func newDoor(t *testing.T) (door http.Handler, token string) {
+func newDoor(t *testing.T) (door http.Handler, token string) { return doorOf(t, &refuser{}) }
+
+func doorOf(t *testing.T, node Node) (door http.Handler, token string) {
 	dir := t.TempDir()
 	if err := access.Init(pharmacy.Definition, dir); err != nil {
 		t.Fatal(err)
@@ -29,11 +50,11 @@ func newDoor(t *testing.T) (door http.Handler, token string) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	h, err := host.New(&config.Deployment{App: pharmacy.Definition}, config.Replica{}, &refuser{}, keeper)
+	h, err := host.New(&config.Deployment{App: pharmacy.Definition}, config.Replica{}, node, keeper)
 	if err != nil {
 		t.Fatal(err)
 	}
-	return New("a", nil, h), token
+	return New("a", node, h), token
 }
 
 func TestALateBodyIsToBeSentAgainOnEveryRouteThatTakesOne(t *testing.T) {
@@ -59,5 +80,85 @@ func TestAGoodTokenIsTakenHoweverManySpacesComeBeforeIt(t *testing.T) {
 	request.Header.Set("Authorization", "Bearer  "+token)
 	if door.ServeHTTP(answer, request); !strings.Contains(answer.Body.String(), "patient is required") {
 		t.Errorf("got %d: %s", answer.Code, answer.Body)
+	}
+}
+
+// sender returns what sends one request, and reports its status and whether it reached the replica.
+func sender(t *testing.T) func(route, body string) (status int, reached bool) {
+	node := &acceptor{}
+	door, token := doorOf(t, node)
+	return func(route, body string) (int, bool) {
+		method, path, _ := strings.Cut(route, " ")
+		request, answer := httptest.NewRequest(method, path, strings.NewReader(body)), httptest.NewRecorder()
+		request.Header.Set("Authorization", "Bearer "+token)
+		door.ServeHTTP(answer, request)
+		return answer.Code, node.begun.Swap(0) > 0
+	}
+}
+
+const (
+	anOrder = "/v1/hospitals/h1/orders/o1"
+	aCall   = `"call":"a:1:h1:o1:cabinet:1"`
+)
+
+func TestNoRouteThatChangesSomethingGuessesAtItsBody(t *testing.T) {
+	send := sender(t)
+	for route, members := range map[string][]string{
+		"POST " + anOrder + "/resolutions": {aCall, `"void":true`, `"why":"checked"`, `"redeliveries":0`, `"instance":"boston"`},
+		"POST " + anOrder + "/evidence":    {aCall, `"void":true`, `"replies":[{"ref":"r1","more":null}]`, `"request":{}`},
+		"POST /v1/incidents/closures":      {aCall, `"why":"told the ward"`},
+		"PUT " + anOrder + "/cancellation": {`"why":"stopped"`},
+		"PUT " + anOrder + "/override":     {`"why":"sepsis"`},
+		"POST /v1/acts":                    {`"id":"1"`, `"why":"nightly"`, `"backedUpMs":"1"`},
+		"POST /v1/replay":                  {},
+		"POST /v1/vouch":                   {},
+	} {
+		object := func(members ...string) string { return "{" + strings.Join(members, ",") + "}" }
+		if status, reached := send(route, object(members...)); !reached {
+			t.Errorf("%s got %d for a good body", route, status)
+		}
+		bad := []string{"null", "[]", object(members...) + "{}", object(append(members, `"dry_run":true`)...)}
+		for i, member := range members {
+			name, value, _ := strings.Cut(member, ":")
+			for _, changed := range []string{member + "," + member, strings.ToUpper(name) + ":" + value, name + ":null", name + ":\"\xff\""} {
+				bad = append(bad, object(slices.Replace(slices.Clone(members), i, i+1, changed)...))
+			}
+		}
+		for _, body := range bad {
+			if status, reached := send(route, body); reached || status != http.StatusBadRequest {
+				t.Errorf("%s got %d for %q, which reached the replica: %t", route, status, body, reached)
+			}
+		}
+	}
+}
+
+func TestWhatAnIncidentWouldKeepIsBoundedAtTheDoor(t *testing.T) {
+	send := sender(t)
+	nested := func(depth int) string { return strings.Repeat(`{"a":`, depth) + "1" + strings.Repeat("}", depth) }
+	long := `"instance":"` + strings.Repeat("<", 60_000) + `"`
+	for _, c := range []struct {
+		route, members string
+		taken          bool
+	}{
+		{"/evidence", `"void":true,` + long, false},
+		{"/resolutions", `"void":true,"why":"checked",` + long, false},
+		{"/resolutions", `"void":true,"why":"checked","instance":""`, true},
+		{"/evidence", `"replies":[` + nested(32) + `]`, true},
+		{"/evidence", `"replies":[` + nested(33) + `]`, false},
+		{"/evidence", "\"replies\":[{\"ref\":\"\xff\"}]", false},
+		{"/evidence", `"replies":[null]`, false},
+	} {
+		if status, reached := send("POST "+anOrder+c.route, "{"+aCall+","+c.members+"}"); reached != c.taken {
+			t.Errorf("%s got %d for %.80q", c.route, status, c.members)
+		}
+	}
+}
+
+func TestAListsFilterMayNotBeEmpty(t *testing.T) {
+	send := sender(t)
+	for query, taken := range map[string]bool{"patient=": false, "patient": false, "state=": false, "limit=": false, "patient=p1&after=": true, "": true} {
+		if status, reached := send("GET /v1/hospitals/h1/orders?"+query, ""); reached != taken {
+			t.Errorf("%q got %d", query, status)
+		}
 	}
 }

@@ -1,7 +1,6 @@
 package api
 
 import (
-	"encoding/json"
 	"net/http"
 
 	"larchfield.example/unidose/internal/front/service"
@@ -17,13 +16,9 @@ func (a *api) listIncidents(w http.ResponseWriter, r *http.Request, grant access
 }
 
 func (a *api) closeIncidents(w http.ResponseWriter, r *http.Request, grant access.Grant) error {
-	body, err := a.readJSON(w, r)
-	if err != nil {
-		return err
-	}
 	var closure service.Closure
-	if json.Unmarshal(body, &closure) != nil {
-		return &problem{Status: http.StatusBadRequest, Detail: `the body must have "call" and "why"`}
+	if err := readObject(w, r, &closure); err != nil {
+		return err
 	}
 	if err := a.service.CloseIncidents(r.Context(), grant, closure); err != nil {
 		return err
@@ -33,13 +28,9 @@ func (a *api) closeIncidents(w http.ResponseWriter, r *http.Request, grant acces
 }
 
 func (a *api) submitEvidence(w http.ResponseWriter, r *http.Request, grant access.Grant) error {
-	body, err := a.readJSON(w, r)
-	if err != nil {
-		return err
-	}
 	var evidence service.Evidence
-	if json.Unmarshal(body, &evidence) != nil {
-		return &problem{Status: http.StatusBadRequest, Detail: `the body must have "call", and "replies" or "void"`}
+	if err := readObject(w, r, &evidence); err != nil {
+		return err
 	}
 	tenant, id := a.service.PathOf(r)
 	if err := a.service.SubmitEvidence(r.Context(), grant, tenant, id, evidence); err != nil {

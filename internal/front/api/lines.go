@@ -47,7 +47,7 @@ func (a *api) appendAnswer(text []byte, task *service.Submission) []byte {
 	text = strconv.AppendInt(append(text, `{"line":`...), int64(task.Number), 10)
 	err := task.Err
 	if err == nil {
-		text, err = a.appendRecord(text, task.Task)
+		text, err = a.appendRecord(appendIncidents(text, task.Task), task.Task)
 	}
 	if err != nil {
 		replica, err := a.redirect(err)
@@ -63,6 +63,13 @@ func (a *api) appendAnswer(text []byte, task *service.Submission) []byte {
 		copy(text[start:], bytes.ReplaceAll(text[start:], []byte("\n"), []byte(" ")))
 	}
 	return append(text, "}\n"...)
+}
+
+func appendIncidents(text []byte, task *record.Record) []byte {
+	if task.Incidents == 0 {
+		return text
+	}
+	return strconv.AppendInt(append(text, `,"incidents":`...), int64(task.Incidents), 10)
 }
 
 // appendRecord appends nothing if it returns an error.

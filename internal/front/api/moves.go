@@ -64,7 +64,7 @@ func (a *api) putStep(w http.ResponseWriter, r *http.Request, grant access.Grant
 	if errors.Is(err, service.ErrUnavailable) || errors.Is(err, service.ErrOverloaded) {
 		return err
 	}
-	if err != nil || protojson.Unmarshal(body, step) != nil {
+	if err != nil || !decodeMessage(body, step) {
 		return errNotStep
 	}
 	if err := a.vetStep(r.Context(), step); err != nil {

@@ -1,7 +1,6 @@
 package api
 
 import (
-	"encoding/json"
 	"errors"
 	"log/slog"
 	"net/http"
@@ -20,13 +19,9 @@ func (a *api) listDoubts(w http.ResponseWriter, r *http.Request, grant access.Gr
 }
 
 func (a *api) resolve(w http.ResponseWriter, r *http.Request, grant access.Grant) error {
-	body, err := a.readJSON(w, r)
-	if err != nil {
-		return err
-	}
 	var resolution service.Resolution
-	if json.Unmarshal(body, &resolution) != nil {
-		return &problem{Status: http.StatusBadRequest, Detail: `the body must have "call", "why", and "reply" or "void"`}
+	if err := readObject(w, r, &resolution); err != nil {
+		return err
 	}
 	tenant, id := a.service.PathOf(r)
 	if err := a.service.Resolve(r.Context(), grant, tenant, id, resolution); err != nil {
@@ -39,6 +34,9 @@ func (a *api) resolve(w http.ResponseWriter, r *http.Request, grant access.Grant
 func (a *api) vouch(w http.ResponseWriter, r *http.Request, grant access.Grant) error {
 	if !grant.Operates() {
 		return service.ErrForbidden
+	}
+	if err := readNothing(w, r); err != nil {
+		return err
 	}
 	word := replica.Word{OldMachineIsOff: r.URL.Query().Get("old_machine_is_off") == "true"}
 	err := a.node.Vouch(grant.Name, word)

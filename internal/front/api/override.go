@@ -12,11 +12,13 @@ func (a *api) override(w http.ResponseWriter, r *http.Request, grant access.Gran
 	if err := a.service.Allow(grant, access.Resolving, tenant); err != nil {
 		return err
 	}
-	why, err := a.readWhy(w, r)
-	if err != nil {
+	var sent struct {
+		Why string `json:"why"`
+	}
+	if err := readObject(w, r, &sent); err != nil {
 		return err
 	}
-	task, err := a.service.Override(r.Context(), grant, tenant, id, why, httpdoor.PreferredWait(r))
+	task, err := a.service.Override(r.Context(), grant, tenant, id, sent.Why, httpdoor.PreferredWait(r))
 	if err != nil {
 		return err
 	}

@@ -15,14 +15,15 @@ import (
 type parameter struct {
 	name string
 	// check returns what is wrong with a value, or "". It is nil if any text will do.
-	check func(value string) (problem string)
+	check  func(value string) (problem string)
+	filled bool
 }
 
 func text(name string) parameter { return parameter{name: name} }
 
 // number may be given empty, which is zero.
 func number(name string) parameter {
-	return parameter{name, func(value string) string {
+	return parameter{name: name, check: func(value string) string {
 		if _, err := strconv.ParseUint(value, 10, 64); err != nil && value != "" {
 			return "must be a whole number"
 		}
@@ -30,10 +31,10 @@ func number(name string) parameter {
 	}}
 }
 
-// count is a number from 1 up. It may be given empty, which is as if it were not given.
+// count is a number from 1 up.
 func count(name string, most int) parameter {
-	return parameter{name, func(value string) string {
-		if n, _ := strconv.ParseUint(value, 10, 64); value != "" && (n < 1 || n > uint64(most)) {
+	return parameter{name: name, check: func(value string) string {
+		if n, _ := strconv.ParseUint(value, 10, 64); n < 1 || n > uint64(most) {
 			return "must be a whole number from 1 to " + strconv.Itoa(most)
 		}
 		return ""
@@ -42,7 +43,7 @@ func count(name string, most int) parameter {
 
 // choice may be given empty, which is as if it were not given.
 func choice(name string, values ...string) parameter {
-	return parameter{name, func(value string) string {
+	return parameter{name: name, check: func(value string) string {
 		if value != "" && !slices.Contains(values, value) {
 			return "must be one of: " + strings.Join(values, ", ")
 		}
@@ -52,7 +53,7 @@ func choice(name string, values ...string) parameter {
 
 // label is one of the systems, alone or as SYSTEM/INSTANCE.
 func label(name string, systems []string) parameter {
-	return parameter{name, func(value string) string {
+	return parameter{name: name, check: func(value string) string {
 		if system, instance, _ := strings.Cut(value, "/"); system != "" && instance != "" {
 			value = system
 		}
@@ -61,6 +62,12 @@ func label(name string, systems []string) parameter {
 }
 
 func flag(name string) parameter { return choice(name, "true", "false") }
+
+// filled refuses an empty value, such as a client's unset variable makes. A filter would otherwise let everything through.
+func filled(p parameter) parameter {
+	p.filled = true
+	return p
+}
 
 // maxShownName bounds how much of a client's own text a refusal repeats.
 const maxShownName = 64
@@ -89,6 +96,8 @@ func problemOf(name string, values []string, taken []parameter) string {
 		return "is not a parameter of this route, which takes " + namesOf(taken)
 	case len(values) > 1:
 		return "may be given only once"
+	case taken[at].filled && values[0] == "":
+		return "must have a value, or be left out"
 	case taken[at].check != nil:
 		return taken[at].check(values[0])
 	}

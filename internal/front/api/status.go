@@ -45,33 +45,33 @@ func (a *api) getStatus(w http.ResponseWriter, _ *http.Request, grant access.Gra
 	if status.Failing.Failed > 0 {
 		failures = new(failing(status.Failing))
 	}
-	var demand health.Demand
+	var demand *health.Demand
 	if grant.Operates() { // It names tenants.
-		demand = a.node.Demand()
+		demand = new(a.node.Demand())
 	}
 	return writeJSON(w, http.StatusOK, struct {
-		Name      string        `json:"name"`
-		Cell      string        `json:"cell"`
-		Zone      string        `json:"zone"`
-		Role      string        `json:"role"`
-		Serving   bool          `json:"serving"`
-		Halt      string        `json:"halt,omitempty"`
-		Fence     *health.Fence `json:"fence,omitempty"`
-		Trusted   bool          `json:"trusted"`
-		DiskLoss  string        `json:"disk_loss,omitempty"`
-		Term      uint64        `json:"term"`
-		Applied   uint64        `json:"applied"`
-		InFlight  int           `json:"in_flight"`
-		InDoubt   int           `json:"in_doubt"`
-		Incidents int           `json:"incidents"`
-		SyncMS    int64         `json:"sync_ms"`
-		BackupMS  *int64        `json:"backup_age_ms,omitempty"`
-		Slow      string        `json:"slow,omitempty"`
-		Holdups   []holdup      `json:"holdups,omitempty"`
-		Failing   *failing      `json:"failing,omitempty"`
-		Demand    health.Demand `json:"demand,omitzero"`
-		Versions  versions      `json:"versions"`
-		Stalls    []stall.Stall `json:"stalls,omitempty"`
+		Name      string         `json:"name"`
+		Cell      string         `json:"cell"`
+		Zone      string         `json:"zone"`
+		Role      string         `json:"role"`
+		Serving   bool           `json:"serving"`
+		Halt      string         `json:"halt,omitempty"`
+		Fence     *health.Fence  `json:"fence,omitempty"`
+		Trusted   bool           `json:"trusted"`
+		DiskLoss  string         `json:"disk_loss,omitempty"`
+		Term      uint64         `json:"term"`
+		Applied   uint64         `json:"applied"`
+		InFlight  int            `json:"in_flight"`
+		InDoubt   int            `json:"in_doubt"`
+		Incidents int            `json:"incidents"`
+		SyncMS    int64          `json:"sync_ms"`
+		BackupMS  *int64         `json:"backup_age_ms,omitempty"`
+		Slow      string         `json:"slow,omitempty"`
+		Holdups   []holdup       `json:"holdups,omitempty"`
+		Failing   *failing       `json:"failing,omitempty"`
+		Demand    *health.Demand `json:"demand,omitempty"`
+		Versions  versions       `json:"versions"`
+		Stalls    []stall.Stall  `json:"stalls,omitempty"`
 	}{
 		a.member.Name, a.cell, a.member.Zone, status.Role, status.Serving, status.Halt, health.DescribeFence(status.Fence),
 		status.Trusted, status.DiskLoss, status.Term, status.Applied, status.InFlight, status.InDoubt, status.Incidents,

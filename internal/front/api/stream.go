@@ -27,6 +27,9 @@ const (
 	// A stream is not read while maxUnanswered of its lines have yet to have their answers
 	// written. That is what stops a client which does not read.
 	maxUnanswered = 65536
+	// Nor is it read while maxRefused of those are lines that the door has refused. Those are answered
+	// slowly, and may cost their sender a byte each.
+	maxRefused = 1024
 	// maxWriteBytes of answers are written without waiting for the rest of their batch.
 	maxWriteBytes = 128 << 10
 	// The gate is told that a stream holds streamBytes, beside its lines.
@@ -43,9 +46,10 @@ type stream struct {
 	request  *http.Request
 	conn     *gate.Conn
 	pipeline *service.Pipeline
-	// unanswered counts the lines that have been read, until their answers are written. room gets a value after each write.
-	unanswered atomic.Int64
-	room       chan struct{}
+	// unanswered counts the lines that have been read, until their answers are written, and refused those
+	// of them that the door has refused. room gets a value after each write.
+	unanswered, refused atomic.Int64
+	room                chan struct{}
 
 	// The writer has text, with the answers to so many lines, of that weight.
 	text          *[]byte
@@ -132,7 +136,7 @@ func (s *stream) read(ctx context.Context) {
 	var grant *access.Grant
 	var denial error
 	for number := 1; ; number++ {
-		if !hasLine(lines) || s.unanswered.Load() == maxUnanswered {
+		if !hasLine(lines) || s.isFull() {
 			s.conn.Digested()
 			s.pipeline.Send()
 			grant = nil
@@ -149,21 +153,30 @@ func (s *stream) read(ctx context.Context) {
 		if err == nil {
 			task.Err = s.parseLine(line, denial, &task)
 		}
-		s.pipeline.Add(task)
+		if refused := s.pipeline.Add(task); refused {
+			s.refused.Add(1)
+		}
 	}
 }
 
-// takePlace counts one more unanswered line. It reports false if ctx ends while it waits for room.
+func (s *stream) isFull() bool {
+	return s.unanswered.Load() >= maxUnanswered || s.refused.Load() >= maxRefused
+}
+
+// takePlace waits for room, and counts one more unanswered line. It reports false once ctx has ended, since
+// what is held for a connection that has gone counts against nobody.
 func (s *stream) takePlace(ctx context.Context) bool {
-	for s.unanswered.Load() == maxUnanswered {
+	for ctx.Err() == nil {
+		if !s.isFull() {
+			s.unanswered.Add(1)
+			return true
+		}
 		select {
 		case <-s.room:
 		case <-ctx.Done():
-			return false
 		}
 	}
-	s.unanswered.Add(1)
-	return true
+	return false
 }
 
 // write returns once every line has its answer, and either the body has ended or the
@@ -213,6 +226,9 @@ var answerTexts = sync.Pool{New: func() any { return new([]byte) }}
 func (s *stream) answer(w http.ResponseWriter, task *service.Submission) {
 	if s.text == nil {
 		s.text = answerTexts.Get().(*[]byte)
+	}
+	if task.Refused {
+		s.refused.Add(-1)
 	}
 	*s.text, s.lines, s.weight = s.appendAnswer(*s.text, task), s.lines+1, s.weight+task.Weight
 	if len(*s.text) >= maxWriteBytes {

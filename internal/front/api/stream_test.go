@@ -263,6 +263,8 @@ func (d *dispenser) Begin(_ context.Context, request *replica.Request, _ time.Du
 		switch request.Tasks.At(i).ID {
 		case "excess":
 			answered(replica.Answer{Request: request, Index: i, Refusal: engine.Overloaded, Why: engine.CauseOverload})
+		case "disproved":
+			answered(replica.Answer{Request: request, Index: i, Record: d.record, Incidents: 1})
 		case "taken":
 			answered(replica.Answer{Request: request, Index: i, Refusal: engine.Taken})
 		default:
@@ -323,4 +325,41 @@ func BenchmarkALine(b *testing.B) {
 	b.ReportAllocs()
 	b.ResetTimer()
 	node.serve(b, pipedWriter{httptest.NewRecorder(), io.Discard}, body)
+}
+
+// blankLines never end. It counts those that have been read.
+type blankLines struct{ read atomic.Int64 }
+
+func (b *blankLines) Read(p []byte) (int, error) {
+	b.read.Add(1)
+	return copy(p, "\n"), nil
+}
+
+func TestAStreamKeepsFewBadLinesAndReadsNoneOnceItsClientHasGone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		door, token := refusingDoor(t, &refuser{})
+		ctx, hangUp := context.WithCancel(t.Context())
+		lines := &blankLines{}
+		r := httptest.NewRequestWithContext(ctx, http.MethodPost, "/v1/stream", io.LimitReader(lines, 100_000))
+		r.Header.Set("Authorization", "Bearer "+token)
+		answers, pipe := io.Pipe()
+		go door.ServeHTTP(pipedWriter{httptest.NewRecorder(), pipe}, r)
+		synctest.Wait()
+		waiting := lines.read.Load()
+		hangUp()
+		answers.Close()
+		if synctest.Wait(); waiting > 2000 || lines.read.Load() > waiting+1 {
+			t.Errorf("it read %d lines ahead of its client, and %d in all", waiting, lines.read.Load())
+		}
+	})
+}
+
+func TestALineSaysThatItsTaskHasIncidents(t *testing.T) {
+	w := httptest.NewRecorder()
+	newDispenser(t).serve(t, w, strings.NewReader(lineWithID("o1")+lineWithID("disproved")))
+	for _, want := range []string{`{"line":1,"status":200,"body"`, `{"line":2,"incidents":1,"status":200,"body"`} {
+		if !strings.Contains(w.Body.String(), want) {
+			t.Errorf("%s lacks %s", w.Body, want)
+		}
+	}
 }

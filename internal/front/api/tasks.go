@@ -23,7 +23,7 @@ func (a *api) submit(w http.ResponseWriter, r *http.Request, grant access.Grant)
 	if err := a.service.Allow(grant, access.Submitting, tenant); err != nil {
 		return err
 	}
-	body, err := a.readJSON(w, r)
+	body, err := readJSON(w, r, httpdoor.MaxBodyBytes)
 	if err != nil {
 		return err
 	}

@@ -1,10 +1,12 @@
 package service
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"time"
 
+	"larchfield.example/unidose/internal/core/app"
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/record"
 	"larchfield.example/unidose/internal/core/replica"
@@ -35,8 +37,8 @@ type Doubt struct {
 	// it is. With "fails" nothing is sent, and the task fails. With "earlier_stands" nothing
 	// is sent, because an incident proves that an earlier attempt was performed.
 	IfVoid string `json:"if_void"`
-	// ResendUntil, unless zero, is when "sent_again" turns into "fails".
-	ResendUntil time.Time `json:"resend_until,omitzero"`
+	// ResendUntil, unless nil, is when "sent_again" turns into "fails". Our encoder ignores omitzero.
+	ResendUntil *time.Time `json:"resend_until,omitempty"`
 	// Redeliveries counts the times that the call has been sent again under its idempotency key.
 	Redeliveries uint32 `json:"redeliveries,omitempty"`
 	// ListedUS is when this list was made, by the leader's clock.
@@ -78,9 +80,9 @@ func (s Service) doubts(ctx context.Context, grant access.Grant, tenant string, 
 			if !grant.Covers(task.Tenant) || !wanted(doubt) {
 				continue
 			}
-			var deadline time.Time
+			var deadline *time.Time
 			if doubt.DeadlineMS != 0 {
-				deadline = time.UnixMilli(doubt.DeadlineMS).UTC()
+				deadline = new(time.UnixMilli(doubt.DeadlineMS).UTC())
 			}
 			shown, err := record.WithRequest(s.App, Doubt{
 				Call: doubt.Call, System: doubt.System, Instance: doubt.Instance, Lane: doubt.Lane, Cell: task.Cell, Position: task.Position,
@@ -132,12 +134,20 @@ func (s Service) Resolve(ctx context.Context, grant access.Grant, tenant, id str
 	case r.Void && r.Logged:
 		return s.badField("logged", "goes only with a reply")
 	}
-	if err := s.checkWhy(r.Why); err != nil {
+	if err := cmp.Or(s.checkWhy(r.Why), checkInstance(r.Instance)); err != nil {
 		return err
 	}
 	resolve := &wire.Resolve{Reply: &wire.Reply{Call: r.Call, Body: r.Reply}, By: grant.Name, Why: r.Why, Logged: r.Logged, Redeliveries: r.Redeliveries, Instance: r.Instance}
 	command := &wire.Command{Kind: &wire.Command_Resolve{Resolve: resolve}}
 	return s.refusal(s.Replica.Do(ctx, &replica.Request{Tenant: tenant, Command: command}, DefaultWait))
+}
+
+// checkInstance takes "" for the unnamed one.
+func checkInstance(name string) error {
+	if name == "" {
+		return nil
+	}
+	return app.CheckName("instance", name)
 }
 
 func isCallOf(call, tenant, id string) bool {

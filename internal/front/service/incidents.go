@@ -11,6 +11,7 @@ import (
 	"larchfield.example/unidose/internal/core/replica"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/setup/access"
+	"larchfield.example/unidose/once/strictjson"
 )
 
 // Incidents lists this cell's open incidents at the grant's tenants, oldest first, and
@@ -121,7 +122,12 @@ func (s Service) SubmitEvidence(ctx context.Context, grant access.Grant, tenant,
 	if !isCallOf(e.Call, tenant, id) {
 		return s.badField("call", "is not a call of this {task}")
 	}
-	unfit := func(reply json.RawMessage) bool { return len(reply) > maxEvidenceReplyBytes || reply[0] != '{' }
+	if err := checkInstance(e.Instance); err != nil {
+		return err
+	}
+	unfit := func(reply json.RawMessage) bool {
+		return len(reply) > maxEvidenceReplyBytes || reply[0] != '{' || strictjson.Check(reply) != nil
+	}
 	if len(e.Replies) == 0 && !e.Void || len(e.Replies) > engine.MaxEvidenceReplies || slices.ContainsFunc(e.Replies, unfit) {
 		return s.badField("replies", "must be up to 16 objects of up to 4 KiB, and at least one unless void is given")
 	}

@@ -38,6 +38,8 @@ type Submission struct {
 	// Err may be set from the start, by a door that wants its own refusals among the rest.
 	// If Request is set too, it is a refusal for UnlessResent.
 	Err error
+	// Refused says that Err was final when it was added.
+	Refused bool
 	// Weight is what the door must release, once it has written the answer.
 	Weight int
 }
@@ -97,8 +99,8 @@ func (s Service) NewPipeline(ctx context.Context, replica Batcher, wait time.Dur
 	return &Pipeline{service: s, replica: replica, ctx: ctx, wait: wait, hold: hold, Ready: make(chan struct{}, 1)}
 }
 
-// Add takes a task, which will be collected once. It may wait for the next Send.
-func (p *Pipeline) Add(s Submission) {
+// Add takes a task, which will be collected once. It may wait for the next Send. It returns the task's Refused.
+func (p *Pipeline) Add(s Submission) (refused bool) {
 	if s.Err == nil {
 		if s.Err = p.service.allowSubmission(*s.Grant, s.Tenant, s.ID); s.Err != nil {
 			s.Request = nil
@@ -112,7 +114,7 @@ func (p *Pipeline) Add(s Submission) {
 	case s.Err == nil:
 		p.join(&s)
 	case s.Request == nil:
-		s.Weight = RefusalBytes
+		s.Weight, s.Refused = RefusalBytes, true
 		p.hold(s.Weight)
 		p.end(ending{alone: new(s)})
 	default:
@@ -120,6 +122,7 @@ func (p *Pipeline) Add(s Submission) {
 			s.Err = p.service.UnlessResent(p.ctx, *s.Grant, s.Tenant, s.ID, s.Request, s.Err)
 		})
 	}
+	return s.Refused
 }
 
 func (p *Pipeline) join(s *Submission) {
