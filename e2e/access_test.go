@@ -60,6 +60,7 @@ var rules = map[string]rule{
 	"GET /v1/hospitals/{hospital}/patients/{patient}/doses": {thatHospital, access.Reading, true},
 
 	cancelRoute:                        {thatHospital, cancelling, false},
+	outlookRoute:                       {thatHospital, access.Resolving, false},
 	overrideRoute:                      {thatHospital, access.Resolving, false},
 	"POST " + orderRoute + "/evidence": {thatHospital, access.Resolving, false},
 	"GET " + orderRoute + "/doubts":    {thatHospital, access.Resolving, true},

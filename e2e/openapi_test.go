@@ -110,6 +110,7 @@ func TestAnswersAreAsOpenAPIDescribesThem(t *testing.T) {
 
 	d.check(cancelRoute, 200, c.caller.cancel("a1", newOrder("unlisted", "p1", "d0099", 1)))
 	d.check(put, 200, c.caller.place("a1", newOrder("excess", "p3", "d0003", 99)))
+	d.ask(outlookRoute, newOrder("excess", "p3", "d0003", 99), "", 200)
 	d.check(overrideRoute, 200, c.caller.override("a1", newOrder("excess", "p3", "d0003", 99)))
 	d.ask("POST /v1/stream", order, "", 200)
 	d.ask("POST /v1/stream", order, "{}", 200)

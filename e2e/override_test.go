@@ -13,7 +13,10 @@ import (
 	"larchfield.example/unidose/internal/lab/history"
 )
 
-const overrideRoute = "PUT " + orderRoute + "/override"
+const (
+	overrideRoute = "PUT " + orderRoute + "/override"
+	outlookRoute  = "GET " + orderRoute + "/override"
+)
 
 // override sends one until it has a final answer.
 func (c *caller) override(replica string, order history.Request) answer {
@@ -80,4 +83,36 @@ func TestOverridesThatRaceEachOtherAndCancellationsThroughACrashReleaseOnce(t *t
 	if counts := c.audit(); counts.Rejected != orders || counts.Dispensed < orders/2 {
 		t.Errorf("the orders are %+v", counts)
 	}
+}
+
+// The audit knows only plain overrides, so this run has none.
+func TestAnOverrideGoesNoFurtherThanItsPharmacistConsented(t *testing.T) {
+	c := startCell(t)
+	d := c.description()
+	override := func(order history.Request, upTo string) client.Record {
+		return d.ask(overrideRoute, order, `{"why":"sepsis","up_to":`+upTo+`}`, 200).record()
+	}
+	first, second := newOrder("first", "ann", "d0035", 5), newOrder("second", "ann", "d0035", 5)
+	for _, order := range []history.Request{first, second, newOrder("instead", "ann", "d0035", 4)} {
+		c.caller.place("a1", order)
+	}
+	if got := d.ask(outlookRoute, first, "", 200); !strings.Contains(string(got.body), `"daily_total":9,"max_daily":4`) {
+		t.Errorf("the outlook is %v", got)
+	}
+	d.ask(overrideRoute, first, `{"why":"sepsis","up_to":{"total":9}}`, 400)
+	if got := override(first, `{"dose_limit":9}`); got.State != client.Dispensed || got.DailyTotal != 9 {
+		t.Errorf("the first override is %+v", got)
+	}
+	if got := override(second, `{"dose_limit":9}`); got.State != client.Rejected || got.Rejection.Total != 14 {
+		t.Errorf("the second override is %+v", got)
+	}
+
+	clashing := newOrder("clashing", "bo", "d0011", 1)
+	for _, order := range []history.Request{newOrder("seen", "bo", "d0010", 1), clashing, newOrder("unseen", "bo", "d0010", 1)} {
+		c.caller.place("a1", order)
+	}
+	if got := override(clashing, `{"interaction":1}`); got.State != client.Rejected || got.Rejection.OrderID != "unseen" {
+		t.Errorf("the override of the interaction is %+v", got)
+	}
+	must(t, c.Crashed())
 }

@@ -86,6 +86,22 @@ func TestAPharmacistFindsOrdersAndOverridesOneInChromium(t *testing.T) {
 	s.wantInBoston(t, overAPage+3)
 }
 
+func TestAPharmacistConsentsToTheTotalThatAnOverrideMakesInChromium(t *testing.T) {
+	t.Parallel()
+	s, _, bo := startWard(t, patience)
+	must(t, s.place(t, wardOrder("o-five", "p-ada", "d0035", 5)))
+	must(t, s.place(t, wardOrder("o-three", "p-ada", "d0035", 3)))
+	must(t, s.place(t, wardOrder("o-shared", "p-ben", "d0035", 5)))
+	s.browse(t, scene{"ward.cjs", "consent", map[string]func(){
+		"release another dose": func() { must(t, s.place(t, wardOrder("o-one", "p-ada", "d0035", 1))) },
+		"let a colleague override it": func() {
+			_, err := s.client.Override(patient(t), "h017", "o-shared", "a loading dose")
+			must(t, err)
+		},
+	}}, bo)
+	s.wantInBoston(t, 4)
+}
+
 func TestPharmacistsCancelInTimeAndTooLateInChromium(t *testing.T) {
 	t.Parallel()
 	s, asha, bo := startWard(t, 2*patience)

@@ -91,7 +91,7 @@ func dispense(t *once.Task, o order) error {
 	if err != nil {
 		return err
 	}
-	if len(interacting) > 0 && !passed && !t.Waives(interaction) {
+	if len(interacting) > 0 && !passed && !t.WaivesUpTo(interaction, int64(len(interacting))) {
 		return rejectBeside(t, interacting[len(interacting)-1])
 	}
 
@@ -106,7 +106,7 @@ func dispense(t *once.Task, o order) error {
 	}
 	if loggedTotal > 0 {
 		dailyTotal = loggedTotal
-	} else if !passed && dailyTotal > drug.MaxDaily && !t.Waives(doseLimit) {
+	} else if !passed && dailyTotal > drug.MaxDaily && !t.WaivesUpTo(doseLimit, dailyTotal) {
 		return rejectAbove(t, drug.MaxDaily, dailyTotal)
 	}
 	t.Note("daily_total", dailyTotal)

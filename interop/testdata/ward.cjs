@@ -24,7 +24,7 @@ async function act(page, name, why) {
 
 async function told(page, words) {
   await see(page.getByRole('dialog').getByRole('alert'), words);
-  await page.keyboard.press('Enter');
+  await press(page, button(page.getByRole('dialog'), 'Close'));
 }
 
 play({
@@ -86,6 +86,28 @@ play({
     for (const text of ['Order o-105~o~o', 'Dispensed', 'interaction and dose limit']) await see(page, text);
   },
 
+  async consent(page, bo) {
+    const dialog = page.getByRole('dialog');
+    await signIn(page, bo);
+    await find(page, 'Or order id', 'o-five');
+    await press(page, button(page, 'Override'));
+    await see(dialog, 'daily total to 8, and the limit is 4');
+    await cue('release another dose');
+    await fill(page, 'Why is it', 'sepsis');
+    await page.keyboard.press('Enter');
+    for (const text of ['Nothing was overridden', 'daily total to 9']) await see(dialog, text);
+    await press(page, button(dialog, 'Override, and release'));
+    for (const text of ['Order o-five~o', 'Dispensed', /Daily total\s*9/]) await see(page, text);
+
+    await find(page, 'Or order id', 'o-shared');
+    await press(page, button(page, 'Override'));
+    await see(dialog, 'daily total to 5');
+    await cue('let a colleague override it');
+    await fill(page, 'Why is it', 'sepsis');
+    await page.keyboard.press('Enter');
+    await told(page, /first done by operator, so your reason was not kept/);
+  },
+
   async cancellation(page, asha, bo) {
     await signIn(page, asha);
     await cue('hang the cabinets');
@@ -116,6 +138,8 @@ play({
     await cue('restart the cabinets');
     await fill(page, 'Why is it', 'discontinued');
     await page.keyboard.press('Enter');
+    await see(page.getByRole('dialog'), 'It is too late');
+    await page.keyboard.press('Enter'); // A second press must not dismiss that.
     await told(page, 'It is too late to cancel: the dose was released');
     await find(page, 'Or order id', 'o-void');
     await see(page, /Cancelled by bo.*No dose was released/);

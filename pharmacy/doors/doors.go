@@ -35,6 +35,9 @@ func open(server *once.Server[pharmacy.Request]) error {
 	server.Route("GET /v1/hospitals/{hospital}/patients/{patient}/doses", func(r *http.Request, grant once.Grant) (any, error) {
 		return service.Doses(r.Context(), grant, r.PathValue("hospital"), r.PathValue("patient"), once.PreferredWait(r))
 	})
+	server.Route("GET /v1/hospitals/{hospital}/orders/{order_id}/override", func(r *http.Request, grant once.Grant) (any, error) {
+		return service.Outlook(r.Context(), grant, r.PathValue("hospital"), r.PathValue("order_id"), once.PreferredWait(r))
+	})
 
 	tables := settings.Sections.Of(server)
 	vocabularies, err := intake.Compile(tables.Vocabularies)

@@ -132,6 +132,38 @@ paths:
         "503": {$ref: "#/components/responses/Again"}
 
   /v1/hospitals/{hospital}/orders/{order_id}/override:
+    get:
+      operationId: getOutlook
+      summary: Read what the checks would find if a rejected order were overridden now
+      description: "Role: pharmacist. It waits for the patient's earlier orders."
+      parameters:
+        - $ref: "#/components/parameters/Hospital"
+        - $ref: "#/components/parameters/OrderID"
+        - $ref: "#/components/parameters/Prefer"
+      responses:
+        "200":
+          description: The outlook.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [daily_total, max_daily, interacting]
+                properties:
+                  daily_total: {type: integer, description: What the dose would bring the patient's day to.}
+                  max_daily: {type: integer}
+                  interacting: {$ref: "#/components/schemas/Doses/properties/doses"}
+        "404":
+          description: There is no such order.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        "409":
+          description: The order was not rejected for dose_limit or interaction.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        "307": {$ref: "#/components/responses/Elsewhere"}
+        "400": {$ref: "#/components/responses/Bad"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "429": {$ref: "#/components/responses/Again"}
+        "503": {$ref: "#/components/responses/Again"}
     put:
       operationId: overrideOrder
       summary: Repeat a rejected order, without the check that rejected it
@@ -144,7 +176,21 @@ paths:
         - $ref: "#/components/parameters/Prefer"
       requestBody:
         required: true
-        content: {application/json: {schema: {$ref: "#/components/schemas/Why"}}}
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [why]
+              additionalProperties: false
+              properties:
+                why: {type: string, minLength: 1, maxLength: 1000, description: At most 1000 bytes.}
+                up_to:
+                  type: object
+                  description: The most that the pharmacist consents to. Beyond it the override is rejected.
+                  additionalProperties: false
+                  properties:
+                    dose_limit: {type: integer, description: The patient's daily total.}
+                    interaction: {type: integer, description: The number of recent doses that it interacts with.}
       responses:
         "200":
           description: The override is dispensed, or was rejected for another reason.

@@ -47,6 +47,12 @@ func (t *Task) Waives(reason string) bool {
 	return slices.Contains(t.Overriding.Waived, reason)
 }
 
+// WaivesUpTo is Waives, unless the check finds more than the person consented to.
+func (t *Task) WaivesUpTo(reason string, found int64) bool {
+	exceeded := func(c *wire.Consent) bool { return c.Reason == reason && found > c.UpTo }
+	return t.Waives(reason) && !slices.ContainsFunc(t.Overriding.GetConsents(), exceeded)
+}
+
 // override gives the override's record as it stands, even if that is in flight.
 func (e *Engine) override(override *wire.Override) Receipt {
 	tenant, id := override.Tenant, override.Id+OverrideSuffix
@@ -96,10 +102,21 @@ func (e *Engine) admitOverride(override *wire.Override, first *wire.Task, progra
 	task := e.named(taskKey{first.Tenant, id})
 	task.ownRare().Resends, task.ownRare().Overriding = first.Resends, overridingOf(first)
 	task.ownRare().Overriding.Signature = &wire.Signature{By: e.keepName(override.By), Why: override.Why, AtMs: e.state.NowMs}
+	if e.hasLibrary(1) {
+		task.ownRare().Overriding.Consents = copyConsents(override.Consents)
+	}
 	event := e.changeOf("override", override.By, first.Tenant, first.Id, first.Request)
 	event.Door, event.Why = override.Door, override.Why
 	e.fileEvent(event)
 	return receipt
+}
+
+// copyConsents keeps nothing of the entry that they came in.
+func copyConsents(consents []*wire.Consent) (copied []*wire.Consent) {
+	for _, c := range consents {
+		copied = append(copied, &wire.Consent{Reason: strings.Clone(c.Reason), UpTo: c.UpTo})
+	}
+	return copied
 }
 
 func overridingOf(first *wire.Task) *wire.Overriding {

@@ -1594,9 +1594,11 @@ type Override struct {
 	Tenant string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	Id     string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
 	// The name of the sender's token, and the door that it came through.
-	By            string `protobuf:"bytes,3,opt,name=by,proto3" json:"by,omitempty"`
-	Door          string `protobuf:"bytes,4,opt,name=door,proto3" json:"door,omitempty"`
-	Why           string `protobuf:"bytes,5,opt,name=why,proto3" json:"why,omitempty"`
+	By   string `protobuf:"bytes,3,opt,name=by,proto3" json:"by,omitempty"`
+	Door string `protobuf:"bytes,4,opt,name=door,proto3" json:"door,omitempty"`
+	Why  string `protobuf:"bytes,5,opt,name=why,proto3" json:"why,omitempty"`
+	// A door gives these only from version 1 of the library.
+	Consents      []*Consent `protobuf:"bytes,6,rep,name=consents,proto3" json:"consents,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1666,6 +1668,66 @@ func (x *Override) GetWhy() string {
 	return ""
 }
 
+func (x *Override) GetConsents() []*Consent {
+	if x != nil {
+		return x.Consents
+	}
+	return nil
+}
+
+// Consent is how far a person waived one check, in the rules' own measure.
+type Consent struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Reason        string                 `protobuf:"bytes,1,opt,name=reason,proto3" json:"reason,omitempty"`
+	UpTo          int64                  `protobuf:"varint,2,opt,name=up_to,json=upTo,proto3" json:"up_to,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Consent) Reset() {
+	*x = Consent{}
+	mi := &file_log_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Consent) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Consent) ProtoMessage() {}
+
+func (x *Consent) ProtoReflect() protoreflect.Message {
+	mi := &file_log_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Consent.ProtoReflect.Descriptor instead.
+func (*Consent) Descriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Consent) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *Consent) GetUpTo() int64 {
+	if x != nil {
+		return x.UpTo
+	}
+	return 0
+}
+
 // Notice says that a command about the stored task with this id will follow, so that each replica can
 // read its record ahead. It changes nothing.
 type Notice struct {
@@ -1678,7 +1740,7 @@ type Notice struct {
 
 func (x *Notice) Reset() {
 	*x = Notice{}
-	mi := &file_log_proto_msgTypes[13]
+	mi := &file_log_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1690,7 +1752,7 @@ func (x *Notice) String() string {
 func (*Notice) ProtoMessage() {}
 
 func (x *Notice) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[13]
+	mi := &file_log_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1703,7 +1765,7 @@ func (x *Notice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notice.ProtoReflect.Descriptor instead.
 func (*Notice) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{13}
+	return file_log_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Notice) GetTenant() string {
@@ -1744,7 +1806,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_log_proto_msgTypes[14]
+	mi := &file_log_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1756,7 +1818,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[14]
+	mi := &file_log_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1769,7 +1831,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{14}
+	return file_log_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Reply) GetCall() string {
@@ -1848,7 +1910,7 @@ type BadReply struct {
 
 func (x *BadReply) Reset() {
 	*x = BadReply{}
-	mi := &file_log_proto_msgTypes[15]
+	mi := &file_log_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1860,7 +1922,7 @@ func (x *BadReply) String() string {
 func (*BadReply) ProtoMessage() {}
 
 func (x *BadReply) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[15]
+	mi := &file_log_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1873,7 +1935,7 @@ func (x *BadReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BadReply.ProtoReflect.Descriptor instead.
 func (*BadReply) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{15}
+	return file_log_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *BadReply) GetCall() string {
@@ -1946,7 +2008,7 @@ type OpenEpoch struct {
 
 func (x *OpenEpoch) Reset() {
 	*x = OpenEpoch{}
-	mi := &file_log_proto_msgTypes[16]
+	mi := &file_log_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1958,7 +2020,7 @@ func (x *OpenEpoch) String() string {
 func (*OpenEpoch) ProtoMessage() {}
 
 func (x *OpenEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[16]
+	mi := &file_log_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1971,7 +2033,7 @@ func (x *OpenEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenEpoch.ProtoReflect.Descriptor instead.
 func (*OpenEpoch) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{16}
+	return file_log_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *OpenEpoch) GetSystem() string {
@@ -2083,7 +2145,7 @@ type Abilities struct {
 
 func (x *Abilities) Reset() {
 	*x = Abilities{}
-	mi := &file_log_proto_msgTypes[17]
+	mi := &file_log_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2095,7 +2157,7 @@ func (x *Abilities) String() string {
 func (*Abilities) ProtoMessage() {}
 
 func (x *Abilities) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[17]
+	mi := &file_log_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2108,7 +2170,7 @@ func (x *Abilities) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Abilities.ProtoReflect.Descriptor instead.
 func (*Abilities) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{17}
+	return file_log_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Abilities) GetRepeatable() bool {
@@ -2159,7 +2221,7 @@ type CloseEpoch struct {
 
 func (x *CloseEpoch) Reset() {
 	*x = CloseEpoch{}
-	mi := &file_log_proto_msgTypes[18]
+	mi := &file_log_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2171,7 +2233,7 @@ func (x *CloseEpoch) String() string {
 func (*CloseEpoch) ProtoMessage() {}
 
 func (x *CloseEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[18]
+	mi := &file_log_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2184,7 +2246,7 @@ func (x *CloseEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseEpoch.ProtoReflect.Descriptor instead.
 func (*CloseEpoch) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{18}
+	return file_log_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CloseEpoch) GetSystem() string {
@@ -2262,7 +2324,7 @@ type Forwarded struct {
 
 func (x *Forwarded) Reset() {
 	*x = Forwarded{}
-	mi := &file_log_proto_msgTypes[19]
+	mi := &file_log_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2274,7 +2336,7 @@ func (x *Forwarded) String() string {
 func (*Forwarded) ProtoMessage() {}
 
 func (x *Forwarded) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[19]
+	mi := &file_log_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2287,7 +2349,7 @@ func (x *Forwarded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forwarded.ProtoReflect.Descriptor instead.
 func (*Forwarded) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{19}
+	return file_log_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Forwarded) GetSystem() string {
@@ -2370,7 +2432,7 @@ type Unsent struct {
 
 func (x *Unsent) Reset() {
 	*x = Unsent{}
-	mi := &file_log_proto_msgTypes[20]
+	mi := &file_log_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2382,7 +2444,7 @@ func (x *Unsent) String() string {
 func (*Unsent) ProtoMessage() {}
 
 func (x *Unsent) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[20]
+	mi := &file_log_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2395,7 +2457,7 @@ func (x *Unsent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unsent.ProtoReflect.Descriptor instead.
 func (*Unsent) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{20}
+	return file_log_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Unsent) GetSystem() string {
@@ -2488,7 +2550,7 @@ type Resolve struct {
 
 func (x *Resolve) Reset() {
 	*x = Resolve{}
-	mi := &file_log_proto_msgTypes[21]
+	mi := &file_log_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2500,7 +2562,7 @@ func (x *Resolve) String() string {
 func (*Resolve) ProtoMessage() {}
 
 func (x *Resolve) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[21]
+	mi := &file_log_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2513,7 +2575,7 @@ func (x *Resolve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolve.ProtoReflect.Descriptor instead.
 func (*Resolve) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{21}
+	return file_log_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Resolve) GetReply() *Reply {
@@ -2698,13 +2760,17 @@ const file_log_proto_rawDesc = "" +
 	"\x02by\x18\x03 \x01(\tR\x02by\x12\x12\n" +
 	"\x04door\x18\x04 \x01(\tR\x04door\x12\x10\n" +
 	"\x03why\x18\x05 \x01(\tR\x03why\x12 \n" +
-	"\vparticulars\x18\x06 \x03(\tR\vparticulars\"h\n" +
+	"\vparticulars\x18\x06 \x03(\tR\vparticulars\"\x96\x01\n" +
 	"\bOverride\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x0e\n" +
 	"\x02by\x18\x03 \x01(\tR\x02by\x12\x12\n" +
 	"\x04door\x18\x04 \x01(\tR\x04door\x12\x10\n" +
-	"\x03why\x18\x05 \x01(\tR\x03why\"0\n" +
+	"\x03why\x18\x05 \x01(\tR\x03why\x12,\n" +
+	"\bconsents\x18\x06 \x03(\v2\x10.unidose.ConsentR\bconsents\"6\n" +
+	"\aConsent\x12\x16\n" +
+	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x13\n" +
+	"\x05up_to\x18\x02 \x01(\x03R\x04upTo\"0\n" +
 	"\x06Notice\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\"\xd5\x01\n" +
@@ -2804,7 +2870,7 @@ func file_log_proto_rawDescGZIP() []byte {
 }
 
 var file_log_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_log_proto_goTypes = []any{
 	(Section_Kind)(0),    // 0: unidose.Section.Kind
 	(*Entry)(nil),        // 1: unidose.Entry
@@ -2820,79 +2886,81 @@ var file_log_proto_goTypes = []any{
 	(*Admit)(nil),        // 11: unidose.Admit
 	(*Cancel)(nil),       // 12: unidose.Cancel
 	(*Override)(nil),     // 13: unidose.Override
-	(*Notice)(nil),       // 14: unidose.Notice
-	(*Reply)(nil),        // 15: unidose.Reply
-	(*BadReply)(nil),     // 16: unidose.BadReply
-	(*OpenEpoch)(nil),    // 17: unidose.OpenEpoch
-	(*Abilities)(nil),    // 18: unidose.Abilities
-	(*CloseEpoch)(nil),   // 19: unidose.CloseEpoch
-	(*Forwarded)(nil),    // 20: unidose.Forwarded
-	(*Unsent)(nil),       // 21: unidose.Unsent
-	(*Resolve)(nil),      // 22: unidose.Resolve
-	(*Placement)(nil),    // 23: unidose.Placement
-	(*Instances)(nil),    // 24: unidose.Instances
-	(*CellVersion)(nil),  // 25: unidose.CellVersion
-	(*ClockReading)(nil), // 26: unidose.ClockReading
-	(*MoveStep)(nil),     // 27: unidose.MoveStep
-	(*Events)(nil),       // 28: unidose.Events
-	(*Testimony)(nil),    // 29: unidose.Testimony
-	(*ReplayStep)(nil),   // 30: unidose.ReplayStep
-	(*Evidence)(nil),     // 31: unidose.Evidence
-	(*Closure)(nil),      // 32: unidose.Closure
-	(*ConfirmTime)(nil),  // 33: unidose.ConfirmTime
-	(*Fence)(nil),        // 34: unidose.Fence
-	(*Revocations)(nil),  // 35: unidose.Revocations
-	(*Tokens)(nil),       // 36: unidose.Tokens
-	(*Raise)(nil),        // 37: unidose.Raise
+	(*Consent)(nil),      // 14: unidose.Consent
+	(*Notice)(nil),       // 15: unidose.Notice
+	(*Reply)(nil),        // 16: unidose.Reply
+	(*BadReply)(nil),     // 17: unidose.BadReply
+	(*OpenEpoch)(nil),    // 18: unidose.OpenEpoch
+	(*Abilities)(nil),    // 19: unidose.Abilities
+	(*CloseEpoch)(nil),   // 20: unidose.CloseEpoch
+	(*Forwarded)(nil),    // 21: unidose.Forwarded
+	(*Unsent)(nil),       // 22: unidose.Unsent
+	(*Resolve)(nil),      // 23: unidose.Resolve
+	(*Placement)(nil),    // 24: unidose.Placement
+	(*Instances)(nil),    // 25: unidose.Instances
+	(*CellVersion)(nil),  // 26: unidose.CellVersion
+	(*ClockReading)(nil), // 27: unidose.ClockReading
+	(*MoveStep)(nil),     // 28: unidose.MoveStep
+	(*Events)(nil),       // 29: unidose.Events
+	(*Testimony)(nil),    // 30: unidose.Testimony
+	(*ReplayStep)(nil),   // 31: unidose.ReplayStep
+	(*Evidence)(nil),     // 32: unidose.Evidence
+	(*Closure)(nil),      // 33: unidose.Closure
+	(*ConfirmTime)(nil),  // 34: unidose.ConfirmTime
+	(*Fence)(nil),        // 35: unidose.Fence
+	(*Revocations)(nil),  // 36: unidose.Revocations
+	(*Tokens)(nil),       // 37: unidose.Tokens
+	(*Raise)(nil),        // 38: unidose.Raise
 }
 var file_log_proto_depIdxs = []int32{
 	5,  // 0: unidose.Entry.settings:type_name -> unidose.Settings
-	23, // 1: unidose.Entry.placement:type_name -> unidose.Placement
+	24, // 1: unidose.Entry.placement:type_name -> unidose.Placement
 	2,  // 2: unidose.Entry.first_windows:type_name -> unidose.FirstWindow
-	24, // 3: unidose.Entry.instances:type_name -> unidose.Instances
-	25, // 4: unidose.Entry.first_version:type_name -> unidose.CellVersion
-	25, // 5: unidose.Entry.common_version:type_name -> unidose.CellVersion
-	26, // 6: unidose.Entry.clocks:type_name -> unidose.ClockReading
+	25, // 3: unidose.Entry.instances:type_name -> unidose.Instances
+	26, // 4: unidose.Entry.first_version:type_name -> unidose.CellVersion
+	26, // 5: unidose.Entry.common_version:type_name -> unidose.CellVersion
+	27, // 6: unidose.Entry.clocks:type_name -> unidose.ClockReading
 	6,  // 7: unidose.Entry.proposals:type_name -> unidose.Proposal
 	4,  // 8: unidose.Entry.decided:type_name -> unidose.Digest
 	3,  // 9: unidose.Entry.comparison:type_name -> unidose.Comparison
 	7,  // 10: unidose.Proposal.sections:type_name -> unidose.Section
 	0,  // 11: unidose.Section.kind:type_name -> unidose.Section.Kind
 	11, // 12: unidose.Command.admit:type_name -> unidose.Admit
-	15, // 13: unidose.Command.reply:type_name -> unidose.Reply
-	16, // 14: unidose.Command.bad_reply:type_name -> unidose.BadReply
-	17, // 15: unidose.Command.open_epoch:type_name -> unidose.OpenEpoch
-	19, // 16: unidose.Command.close_epoch:type_name -> unidose.CloseEpoch
-	20, // 17: unidose.Command.forwarded:type_name -> unidose.Forwarded
-	21, // 18: unidose.Command.unsent:type_name -> unidose.Unsent
-	22, // 19: unidose.Command.resolve:type_name -> unidose.Resolve
+	16, // 13: unidose.Command.reply:type_name -> unidose.Reply
+	17, // 14: unidose.Command.bad_reply:type_name -> unidose.BadReply
+	18, // 15: unidose.Command.open_epoch:type_name -> unidose.OpenEpoch
+	20, // 16: unidose.Command.close_epoch:type_name -> unidose.CloseEpoch
+	21, // 17: unidose.Command.forwarded:type_name -> unidose.Forwarded
+	22, // 18: unidose.Command.unsent:type_name -> unidose.Unsent
+	23, // 19: unidose.Command.resolve:type_name -> unidose.Resolve
 	9,  // 20: unidose.Command.act:type_name -> unidose.Act
-	27, // 21: unidose.Command.move:type_name -> unidose.MoveStep
-	28, // 22: unidose.Command.events:type_name -> unidose.Events
-	29, // 23: unidose.Command.testimony:type_name -> unidose.Testimony
-	30, // 24: unidose.Command.replay:type_name -> unidose.ReplayStep
-	31, // 25: unidose.Command.evidence:type_name -> unidose.Evidence
-	32, // 26: unidose.Command.closure:type_name -> unidose.Closure
+	28, // 21: unidose.Command.move:type_name -> unidose.MoveStep
+	29, // 22: unidose.Command.events:type_name -> unidose.Events
+	30, // 23: unidose.Command.testimony:type_name -> unidose.Testimony
+	31, // 24: unidose.Command.replay:type_name -> unidose.ReplayStep
+	32, // 25: unidose.Command.evidence:type_name -> unidose.Evidence
+	33, // 26: unidose.Command.closure:type_name -> unidose.Closure
 	12, // 27: unidose.Command.cancel:type_name -> unidose.Cancel
 	13, // 28: unidose.Command.override:type_name -> unidose.Override
-	14, // 29: unidose.Command.notice:type_name -> unidose.Notice
+	15, // 29: unidose.Command.notice:type_name -> unidose.Notice
 	5,  // 30: unidose.Act.change_settings:type_name -> unidose.Settings
-	24, // 31: unidose.Act.assign:type_name -> unidose.Instances
-	33, // 32: unidose.Act.confirm_time:type_name -> unidose.ConfirmTime
-	34, // 33: unidose.Act.unfence:type_name -> unidose.Fence
-	35, // 34: unidose.Act.revoke_keys:type_name -> unidose.Revocations
-	36, // 35: unidose.Act.merge_tokens:type_name -> unidose.Tokens
+	25, // 31: unidose.Act.assign:type_name -> unidose.Instances
+	34, // 32: unidose.Act.confirm_time:type_name -> unidose.ConfirmTime
+	35, // 33: unidose.Act.unfence:type_name -> unidose.Fence
+	36, // 34: unidose.Act.revoke_keys:type_name -> unidose.Revocations
+	37, // 35: unidose.Act.merge_tokens:type_name -> unidose.Tokens
 	10, // 36: unidose.Act.hold_calls:type_name -> unidose.HoldCalls
-	37, // 37: unidose.Act.raise:type_name -> unidose.Raise
-	27, // 38: unidose.Act.move:type_name -> unidose.MoveStep
-	30, // 39: unidose.Act.replay:type_name -> unidose.ReplayStep
-	18, // 40: unidose.OpenEpoch.abilities:type_name -> unidose.Abilities
-	15, // 41: unidose.Resolve.reply:type_name -> unidose.Reply
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	38, // 37: unidose.Act.raise:type_name -> unidose.Raise
+	28, // 38: unidose.Act.move:type_name -> unidose.MoveStep
+	31, // 39: unidose.Act.replay:type_name -> unidose.ReplayStep
+	14, // 40: unidose.Override.consents:type_name -> unidose.Consent
+	19, // 41: unidose.OpenEpoch.abilities:type_name -> unidose.Abilities
+	16, // 42: unidose.Resolve.reply:type_name -> unidose.Reply
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -2945,14 +3013,14 @@ func file_log_proto_init() {
 		(*Act_Vouch)(nil),
 		(*Act_Replay)(nil),
 	}
-	file_log_proto_msgTypes[18].OneofWrappers = []any{}
+	file_log_proto_msgTypes[19].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_log_proto_rawDesc), len(file_log_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

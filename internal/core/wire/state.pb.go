@@ -2149,7 +2149,9 @@ type Overriding struct {
 	// The reasons for which its first was rejected, and any that that overrides.
 	Waived []string `protobuf:"bytes,2,rep,name=waived,proto3" json:"waived,omitempty"`
 	// An encoded Task.
-	First         []byte `protobuf:"bytes,3,opt,name=first,proto3" json:"first,omitempty"`
+	First []byte `protobuf:"bytes,3,opt,name=first,proto3" json:"first,omitempty"`
+	// A reason that has none is waived without limit.
+	Consents      []*Consent `protobuf:"bytes,4,rep,name=consents,proto3" json:"consents,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2201,6 +2203,13 @@ func (x *Overriding) GetWaived() []string {
 func (x *Overriding) GetFirst() []byte {
 	if x != nil {
 		return x.First
+	}
+	return nil
+}
+
+func (x *Overriding) GetConsents() []*Consent {
+	if x != nil {
+		return x.Consents
 	}
 	return nil
 }
@@ -3764,12 +3773,13 @@ const file_state_proto_rawDesc = "" +
 	"overriding\x18\x93\x04 \x01(\v2\x13.unidose.OverridingR\n" +
 	"overriding\x12!\n" +
 	"\fkept_from_ms\x18\x94\x04 \x01(\x03R\n" +
-	"keptFromMsJ\x04\b\x15\x10\x16\"l\n" +
+	"keptFromMsJ\x04\b\x15\x10\x16\"\x9a\x01\n" +
 	"\n" +
 	"Overriding\x120\n" +
 	"\tsignature\x18\x01 \x01(\v2\x12.unidose.SignatureR\tsignature\x12\x16\n" +
 	"\x06waived\x18\x02 \x03(\tR\x06waived\x12\x14\n" +
-	"\x05first\x18\x03 \x01(\fR\x05first\"7\n" +
+	"\x05first\x18\x03 \x01(\fR\x05first\x12,\n" +
+	"\bconsents\x18\x04 \x03(\v2\x10.unidose.ConsentR\bconsents\"7\n" +
 	"\aSending\x12\x12\n" +
 	"\x04door\x18\x01 \x01(\tR\x04door\x12\x18\n" +
 	"\arequest\x18\x02 \x01(\fR\arequest\"\xe4\x01\n" +
@@ -3965,6 +3975,7 @@ var file_state_proto_goTypes = []any{
 	(*Abilities)(nil),      // 42: unidose.Abilities
 	(*Resolve)(nil),        // 43: unidose.Resolve
 	(*Signature)(nil),      // 44: unidose.Signature
+	(*Consent)(nil),        // 45: unidose.Consent
 }
 var file_state_proto_depIdxs = []int32{
 	29, // 0: unidose.EngineState.version:type_name -> unidose.CellVersion
@@ -4001,21 +4012,22 @@ var file_state_proto_depIdxs = []int32{
 	44, // 31: unidose.Task.cancellation:type_name -> unidose.Signature
 	15, // 32: unidose.Task.overriding:type_name -> unidose.Overriding
 	44, // 33: unidose.Overriding.signature:type_name -> unidose.Signature
-	0,  // 34: unidose.Wait.cause:type_name -> unidose.Wait.Cause
-	19, // 35: unidose.History.entries:type_name -> unidose.HistoryEntry
-	1,  // 36: unidose.Call.stage:type_name -> unidose.Call.Stage
-	22, // 37: unidose.Call.binding:type_name -> unidose.Binding
-	23, // 38: unidose.Binding.follow_up:type_name -> unidose.FollowUp
-	11, // 39: unidose.Binding.recipient:type_name -> unidose.Recipient
-	26, // 40: unidose.LogHead.marker:type_name -> unidose.Marker
-	26, // 41: unidose.LogHead.inherited:type_name -> unidose.Marker
-	24, // 42: unidose.LogFrame.head:type_name -> unidose.LogHead
-	28, // 43: unidose.LogFrame.entries:type_name -> unidose.LogFrame.Entry
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	45, // 34: unidose.Overriding.consents:type_name -> unidose.Consent
+	0,  // 35: unidose.Wait.cause:type_name -> unidose.Wait.Cause
+	19, // 36: unidose.History.entries:type_name -> unidose.HistoryEntry
+	1,  // 37: unidose.Call.stage:type_name -> unidose.Call.Stage
+	22, // 38: unidose.Call.binding:type_name -> unidose.Binding
+	23, // 39: unidose.Binding.follow_up:type_name -> unidose.FollowUp
+	11, // 40: unidose.Binding.recipient:type_name -> unidose.Recipient
+	26, // 41: unidose.LogHead.marker:type_name -> unidose.Marker
+	26, // 42: unidose.LogHead.inherited:type_name -> unidose.Marker
+	24, // 43: unidose.LogFrame.head:type_name -> unidose.LogHead
+	28, // 44: unidose.LogFrame.entries:type_name -> unidose.LogFrame.Entry
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_state_proto_init() }

@@ -2,6 +2,7 @@ package console
 
 import (
 	"encoding/json"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -56,6 +57,7 @@ func TestACellThatServesStillShowsItsTroubleOnEveryPage(t *testing.T) {
 		"2 open incidents":         {Incidents: 2},
 		"Cabinet is out of reach":  {Systems: []health.System{{Name: "cabinet"}}},
 		"Cabinet is not answering": {Systems: []health.System{{Name: "cabinet", Open: true, Probation: true}}},
+		"Nothing is heard from a4": {Replicas: []health.Replica{{Name: "a1", Role: "leader"}, {Name: "a4", Role: health.Silent}}},
 		"Orders have failed":       {Ends: health.Ends{Failed: 1, FailedReason: "blocked", FailedLately: true}},
 	} {
 		report.Serving = true
@@ -94,6 +96,36 @@ func TestTheOverviewHasTheVersionAndTheBackupsAge(t *testing.T) {
 		page := pageFor(t, "#cell", "main", map[string]any{"data/cell": overview{Report: &health.Report{Serving: true, BackupAgeMS: ageMS}, VersionText: "rules 2"}})
 		if !strings.Contains(page, want) || !strings.Contains(page, "rules 2") {
 			t.Errorf("in place of %q it says: %s", want, page)
+		}
+	}
+}
+
+func TestASettledDoubtKeepsItsPlace(t *testing.T) {
+	doubt := func(id string) map[string]any {
+		return map[string]any{"call": id, "order_id": id, "system": "cabinet", "behind": []string{}}
+	}
+	cell := overview{Report: &health.Report{Serving: true, Systems: []health.System{}}}
+	page := pageFor(t, "#doubts", "main", map[string]any{
+		"data/cell": cell, "/v1/doubts": []any{doubt("o-first"), doubt("o-second")},
+		"later": map[string]any{"data/cell": cell, "/v1/doubts": []any{doubt("o-second")}},
+	})
+	if !regexp.MustCompile(`Settled.*o-first.*Resolve….*o-second`).MatchString(page) {
+		t.Errorf("it says: %s", page)
+	}
+}
+
+func TestAnOrdersPageSaysWhatCameAfterItsRejection(t *testing.T) {
+	const rejected = `"record": {"state": "rejected", "reason": "dose_limit", "replies": {}}, "steps": []`
+	for want, sequel := range map[string]string{
+		`Override failed.*No dose was released`: `"override": {"record": {"state": "failed", "reason": "deadline", "replies": {}}, "steps": []}`,
+		`o1Cancelled`:                           `"cancellation": {"by": "asha", "why": "replaced"}`,
+	} {
+		page := pageFor(t, "#order/h1/o1", "main", map[string]any{
+			"data/cell":         overview{Report: &health.Report{Serving: true}},
+			"data/orders/h1/o1": json.RawMessage(`{"review": {` + rejected + `, ` + sequel + `}, "incidents": []}`),
+		})
+		if !regexp.MustCompile(want).MatchString(page) {
+			t.Errorf("want %q in: %s", want, page)
 		}
 	}
 }

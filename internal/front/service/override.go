@@ -3,6 +3,7 @@ package service
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"larchfield.example/unidose/internal/core/engine"
@@ -13,7 +14,7 @@ import (
 
 // Override admits the override of the task with that id, unless it was admitted before, and
 // waits for it to end. After wait it returns the override's record as it stands.
-func (s Service) Override(ctx context.Context, grant access.Grant, tenant, id, why string, wait time.Duration) (*record.Record, error) {
+func (s Service) Override(ctx context.Context, grant access.Grant, tenant, id, why string, wait time.Duration, consents ...*wire.Consent) (*record.Record, error) {
 	if err := cmp.Or(s.allowTask(grant, access.Resolving, tenant, id), s.checkWhy(why)); err != nil {
 		return nil, err
 	}
@@ -21,7 +22,7 @@ func (s Service) Override(ctx context.Context, grant access.Grant, tenant, id, w
 	if err := s.giveNoticeIfStored(ctx, grant, tenant, id, wait); err != nil {
 		return nil, err
 	}
-	command := &wire.Command{Kind: &wire.Command_Override{Override: &wire.Override{Tenant: tenant, Id: id, By: grant.Name, Door: grant.Door, Why: why}}}
+	command := &wire.Command{Kind: &wire.Command_Override{Override: &wire.Override{Tenant: tenant, Id: id, By: grant.Name, Door: grant.Door, Why: why, Consents: consents}}}
 	send := func() (*record.Record, error) {
 		return s.outcome(grant, s.commandAs(ctx, grant, tenant, command, max(0, time.Until(deadline))))
 	}
@@ -32,4 +33,17 @@ func (s Service) Override(ctx context.Context, grant access.Grant, tenant, id, w
 	// However the wait ends, the override is admitted, and its sender is told what is known of it.
 	_ = s.read(ctx, grant, tenant, time.Until(deadline), func(e *engine.Engine, _ uint64) bool { return !e.IsRunning(tenant, task.Id) })
 	return send()
+}
+
+// Overridable returns the record of a task that was rejected for a reason that can be overridden, to whoever may override it.
+func (s Service) Overridable(ctx context.Context, grant access.Grant, tenant, id string) (*record.Record, error) {
+	task, err := s.getAs(ctx, grant, access.Resolving, tenant, id)
+	if err == nil && !s.isOverridable(task) {
+		return nil, s.Worded(ErrNotOverridable)
+	}
+	return task, err
+}
+
+func (s Service) isOverridable(task *record.Record) bool {
+	return task.Result == engine.Rejected && slices.Contains(s.App.Overridable, task.Reason)
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"slices"
 
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/record"
@@ -58,7 +57,7 @@ func (s Service) concernsResolvers(r Review) bool {
 	case task.EndedMs == 0, len(task.Resolutions) > 0, task.Overriding != nil, task.Cancellation != nil:
 		return true
 	default:
-		return task.Result == engine.Rejected && slices.Contains(s.App.Overridable, task.Reason)
+		return s.isOverridable(task)
 	}
 }
 

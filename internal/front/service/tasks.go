@@ -93,7 +93,11 @@ func (s Service) outcomeBy(records *record.Decoder, grant access.Grant, answer r
 
 // Get returns a task's record, in any state.
 func (s Service) Get(ctx context.Context, grant access.Grant, tenant, id string) (*record.Record, error) {
-	task, err := s.find(ctx, grant, access.Reading, tenant, id)
+	return s.getAs(ctx, grant, access.Reading, tenant, id)
+}
+
+func (s Service) getAs(ctx context.Context, grant access.Grant, role access.Role, tenant, id string) (*record.Record, error) {
+	task, err := s.find(ctx, grant, role, tenant, id)
 	if task == nil {
 		return nil, cmp.Or(err, s.Worded(ErrNotFound))
 	}

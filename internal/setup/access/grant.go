@@ -97,3 +97,10 @@ func (g Grant) Has(role Role) bool { return slices.Contains(g.roles, role) }
 // Operates reports whether the token may act on a whole cell. That touches every
 // tenant, so the admin of only some may not.
 func (g Grant) Operates() bool { return g.Has(Admin) && g.Covers(AllTenants) }
+
+// ToRead returns a grant of the same holder that may read one tenant, and do nothing else. It is for a replica's
+// own use, to answer a request that it has found to be allowed.
+func (g Grant) ToRead(tenant string) Grant {
+	g.tenants, g.roles = []string{tenant}, []Role{Reading}
+	return g
+}

@@ -1,5 +1,6 @@
 // What the console says about orders. The library's app.js explains each part.
 import { never } from './findings.js';
+import { ask, taskPath } from './session.js';
 import { moment, plural } from './words.js';
 
 const reply = (fields) => ({ amount }, doubt) => JSON.stringify({ ref: `manual:${doubt.call}`, ...fields(Number(amount)) });
@@ -72,17 +73,44 @@ function rejection({ reason, drug, cabinet, rejection: facts }, link) {
   return {
     not_on_formulary: `The drug ${drug} is not on the formulary.`,
     out_of_stock: `Cabinet ${cabinet} has too little of ${drug} in stock.`,
-    dose_limit: facts ? `It would bring the patient's daily total to ${facts.total}, and the limit is ${facts.max_daily}.` : 'It would take the patient past the daily limit.',
+    dose_limit: facts ? `At the time, it would have brought the patient's daily total to ${facts.total}, and the limit is ${facts.max_daily}.` : 'It would take the patient past the daily limit.',
     interaction: facts?.order_id ? [`It interacts with ${facts.drug}, which order `, link(facts.order_id), ' released for this patient.'] : 'It interacts with a recent dose of this patient.',
   }[reason];
+}
+
+const maxNamedDoses = 10;
+
+function clashes(doses) {
+  if (doses.length === 0) return 'It no longer interacts with any recent dose of this patient.';
+  const named = doses.slice(-maxNamedDoses).map((dose) => `${dose.drug} (order ${dose.order_id})`).join(', ');
+  return `It interacts with ${plural(doses.length, 'recent dose')} of this patient${doses.length > maxNamedDoses ? ', the latest being' : ':'} ${named}.`;
+}
+
+async function outlook(order, reasons) {
+  const { status, body: now } = await ask(`${taskPath(order)}/override`, { waitS: 2 });
+  if (status !== 200) {
+    const total = order.rejection?.total ?? order.quantity;
+    const bounds = { dose_limit: `the daily total would pass ${total}`, interaction: 'it interacts with more than one dose' };
+    return {
+      words: `The patient's doses cannot be read just now, so the override is rejected too if ${reasons.map((reason) => bounds[reason]).join(', or ')}.`,
+      upTo: { dose_limit: total, interaction: 1 }, sure: false,
+    };
+  }
+  const findings = {
+    dose_limit: `It would bring the patient's daily total to ${now.daily_total}, and the limit is ${now.max_daily}.`,
+    interaction: clashes(now.interacting),
+  };
+  return { words: reasons.map((reason) => findings[reason]).join(' '), upTo: { dose_limit: now.daily_total, interaction: now.interacting.length }, sure: true };
 }
 
 export default {
   facts: (o) => ({ Patient: o.patient, Drug: o.drug, Quantity: o.quantity, Cabinet: o.cabinet, Hospital: o.hospital }),
   unsuccessful: ({ state }) => `No dose was released for this order${state === 'failed' ? ', and none will be' : ''}.`,
   rejection,
+  outlook,
+  notes: (order) => (order.replies.cabinet?.released && order.daily_total ? { 'Daily total': order.daily_total } : {}),
   partlyDone: (order) => (order.replies.cabinet?.released ? 'The dose was released.' : ''),
-  overriding: 'An override releases the dose now, without that check, and it counts like any other. This cannot be undone.',
+  overriding: 'An override passes over that check alone. Unless another stops it, the dose is released, and counts like any other. This cannot be undone.',
   overrideAction: 'Override, and release the dose',
   afterRefusal: 'A refused order releases no dose, and a refused cancellation stops none. Tell the ward.',
   byHand: (order, call) => String(order.replies[call]?.ref).startsWith('manual:'),

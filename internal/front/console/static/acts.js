@@ -3,7 +3,7 @@ import { app } from './app.js';
 import { facts, h } from './dom.js';
 import { names } from './names.js';
 import { isUnfinished, mayYetBeStopped, reason, taskHash } from './outcome.js';
-import { ask, taskPath } from './session.js';
+import { ask, reviewPath, taskPath } from './session.js';
 import { askWhy } from './why.js';
 import { capital } from './words.js';
 
@@ -11,6 +11,7 @@ import { capital } from './words.js';
  * @typedef {import('./outcome.js').Review} Review
  * @typedef {import('./why.js').Result} Result
  * @typedef {{name: string, tenants: string[], may_cancel: boolean, may_resolve: boolean}} User
+ * @typedef {{words: string, upTo: Record<string, number>, sure: boolean}} Outlook
  */
 
 /**
@@ -21,7 +22,7 @@ import { capital } from './words.js';
 export function acts(review, user) {
   const { record: task, cancellation } = review.override ?? review;
   if (cancellation) return [];
-  const overridable = task.state === 'rejected' && names.overridable.includes(task.reason);
+  const overridable = task.state === 'rejected' && names.overridable.includes(task.reason) && !task.override?.waives.includes(task.reason);
   const stoppable = overridable || mayYetBeStopped(task);
   return [
     user.may_resolve && overridable && !review.override && h('button', { id: 'override', class: 'primary', onclick: () => override(review, user) }, 'Override…'),
@@ -29,8 +30,8 @@ export function acts(review, user) {
   ];
 }
 
-/** @type {(review: Review, act: string, why: string, waitS: number) => Promise<{status: number, body: any}>} */
-const put = ({ record }, act, why, waitS) => ask(`${taskPath(record)}/${act}`, { method: 'PUT', body: JSON.stringify({ why }), waitS });
+/** @type {(review: Review, act: string, body: object, waitS: number) => Promise<{status: number, body: any}>} */
+const put = ({ record }, act, body, waitS) => ask(`${taskPath(record)}/${act}`, { method: 'PUT', body: JSON.stringify(body), waitS });
 
 /** @type {(answer: {status: number, body: {detail: string}}, done: string) => Result} */
 function refusal({ status, body }, done) {
@@ -39,6 +40,12 @@ function refusal({ status, body }, done) {
   }
   return { words: h('b', null, `${capital(body.detail)}.`), final: status !== 400 };
 }
+
+/**
+ * Only the first person's name and reason are kept. This tells any other so.
+ * @type {(kept: {by?: string, why?: string}, user: User, why: string) => string}
+ */
+const forestalled = (kept, user, why) => (kept.by === user.name && kept.why === why ? '' : ` This was first done by ${kept.by ?? 'somebody else'}, so your reason was not kept.`);
 
 /** @type {(review: Review, user: User) => void} */
 function cancel(review, user) {
@@ -49,9 +56,10 @@ function cancel(review, user) {
       isUnfinished((review.override ?? review).record) ? 'You will be told if it is too late.' : 'Nobody can override it afterwards.')],
     label: 'Why is it cancelled?', hint: `This is kept under the name ${user.name}.`, action: `Cancel the ${names.task}`,
     async send(why) {
-      const answer = await put(review, 'cancellation', why, 2);
-      if (answer.status === stopped) return { words: [h('b', null, 'It is cancelled. '), app.unsuccessful({ state: 'failed' })], tone: 'good', final: true };
-      if (answer.status === stored) return { words: [h('b', null, 'It may be too late. '), cancellationWaits], tone: 'warn', final: true };
+      const answer = await put(review, 'cancellation', { why }, 2);
+      const second = forestalled(answer.body, user, why);
+      if (answer.status === stopped) return { words: [h('b', null, 'It is cancelled. '), app.unsuccessful({ state: 'failed' }), second], tone: second ? 'warn' : 'good', final: true };
+      if (answer.status === stored) return { words: [h('b', null, 'It may be too late. '), cancellationWaits, second], tone: 'warn', final: true };
       return refusal(answer, 'cancelled');
     },
   });
@@ -59,18 +67,44 @@ function cancel(review, user) {
 
 export const cancellationWaits = `A call is out, and may have been performed. It will not be sent again: if it never was performed, the ${names.task} ends as cancelled.`;
 
-/** @type {(review: Review, user: User) => void} */
-function override(review, user) {
-  const [tenant, id] = [review.record[names.tenant], review.record[names.id]];
-  const admitted = [200, 202, 424];
+/**
+ * The person consents to what the checks find now, which the rejection may understate. That is read again as they
+ * confirm, and the cell itself then keeps to it.
+ * @type {(review: Review, user: User) => Promise<void>}
+ */
+async function override(review, user) {
+  const { record } = review;
+  const look = () => app.outlook(record, [...record.override?.waives ?? [], record.reason]);
+  const page = location.hash;
+  let shown = await look();
+  if (location.hash !== page || document.querySelector('dialog')) return;
+  const finding = h('b', null, shown?.words ?? reason(review));
   askWhy({
-    question: `Override the rejection of ${names.task} ${id}?`,
-    about: [facts(app.facts(review.record, 'record')), h('p', { class: 'note warn' }, h('b', null, reason(review)), ' ', app.overriding)],
+    question: `Override the rejection of ${names.task} ${record[names.id]}?`,
+    about: [facts(app.facts(record, 'record')), h('p', { class: 'note warn' }, finding, ' ', app.overriding)],
     label: 'Why is it overridden?', hint: `This stays in the record, under the name ${user.name}.`, action: app.overrideAction,
     async send(why) {
-      const answer = await put(review, 'override', why, 0);
-      if (!admitted.includes(answer.status)) return refusal(answer, 'overridden');
-      location.hash = taskHash(tenant, (answer.body[names.task] ?? answer.body)[names.id]);
+      const { body } = await ask(reviewPath(record[names.tenant], record[names.id]));
+      if (body.review?.override) return overridden(body.review.override.record, user, why);
+      const now = await look();
+      if (now?.sure && now.words !== shown?.words) {
+        finding.textContent = now.words;
+        shown = now;
+        return { words: [h('b', null, 'This has changed since you opened it. '), 'Nothing was overridden. Read it again before you confirm.'], tone: 'warn' };
+      }
+      let answer = await put(review, 'override', { why, up_to: shown?.upTo }, 0);
+      // A cell that is yet to be upgraded can't keep to it, so there the reading must do.
+      if (answer.body.field === 'up_to' && now?.sure) answer = await put(review, 'override', { why }, 0);
+      const admitted = [200, 202, 424].includes(answer.status);
+      return admitted ? overridden(answer.body[names.task] ?? answer.body, user, why) : refusal(answer, 'overridden');
     },
   });
+}
+
+/** @type {(task: import('./outcome.js').Task, user: User, why: string) => Result | undefined} */
+function overridden(task, user, why) {
+  const second = forestalled(task.override ?? {}, user, why);
+  if (second) return { words: [h('b', null, 'It was overridden already.'), second], tone: 'warn', final: true };
+  location.hash = taskHash(task[names.tenant], task[names.id]);
+  return undefined;
 }

@@ -28,6 +28,11 @@ export const app = {
   // What an override does, and the words on the button that confirms it.
   overriding: `An override repeats the ${names.task} without that check. This cannot be undone.`,
   overrideAction: 'Override it',
+  // What the checks for those reasons would find now, in words, and as the override's up_to. If it is sure, it was read just now.
+  // With no outlook, the person is shown the rejection.
+  outlook: async (/** @type {object} */ _record, /** @type {string[]} */ _reasons) => /** @type {import('./acts.js').Outlook | undefined} */ (undefined),
+  // Labelled facts that only a task's own page shows.
+  notes: (/** @type {object} */ _record) => ({}),
   // What a person must do about a task that a door refused.
   afterRefusal: 'Mend the cause, and have it sent again.',
   // Whether a person gave a call's reply.

@@ -3,6 +3,7 @@ import { app } from './app.js';
 import { facts, h, heading, redraw } from './dom.js';
 import { names } from './names.js';
 import { taskLink } from './outcome.js';
+import { firstOpen, keepPlaces } from './places.js';
 import { resolve } from './resolve.js';
 import { ask, poll } from './session.js';
 import { label, number, plural, sentence } from './words.js';
@@ -14,8 +15,9 @@ const maxBehind = 20;
 export function doubtsPage({ signal, cell }) {
   const list = h('div', { id: 'doubts' }, h('p', { class: 'lead' }, 'Asking the cell…'));
   const filter = h('input', { type: 'search', 'aria-label': 'Filter', placeholder: app.filterHint, oninput: () => draw() });
+  const placesOf = keepPlaces((doubt) => doubt.call);
   let answer;
-  const draw = () => answer && redraw(list, queue(answer, filter.value.trim().toLowerCase(), cell));
+  const draw = () => answer && redraw(list, queue(answer, filter.value.trim().toLowerCase(), cell, placesOf));
   poll(signal, async () => {
     answer = await ask('/v1/doubts');
     draw();
@@ -27,27 +29,30 @@ export function doubtsPage({ signal, cell }) {
     list);
 }
 
-function queue({ status, body }, wanted, cell) {
+function queue({ status, body }, wanted, cell, placesOf) {
   if (status === 403) return h('p', { class: 'note' }, `Only a token with the ${names.resolver} role can see calls in doubt.`);
   if (status !== 200 || !cell.live) return h('p', { class: 'note warn' }, 'This replica cannot say which calls are in doubt just now. There may be some.');
-  if (body.length === 0) return h('p', { class: 'card empty' }, `No call is in doubt at your ${names.tenant}s in cell ${cell.readings.at(-1).cell}.`);
-  const matching = body.filter((d) => [d[names.id], label(d), ...Object.values(app.facts(d, 'doubt'))]
+  const matching = placesOf(body).filter(({ item: d }) => [d[names.id], label(d), ...Object.values(app.facts(d, 'doubt'))]
     .some((text) => typeof text === 'string' && text.toLowerCase().includes(wanted)));
+  const places = firstOpen(matching, shown);
+  const cards = places.map(({ item, settled }) => card(item, settled, cell.readings.at(-1)));
+  if (body.length === 0) return [cards, h('p', { class: 'card empty' }, `No call is in doubt at your ${names.tenant}s in cell ${cell.readings.at(-1).cell}.`)];
   return [
-    matching.slice(0, shown).map((doubt) => card(doubt, cell.readings.at(-1))),
-    h('p', { class: 'lead' }, `Showing ${number(Math.min(shown, matching.length))} of ${plural(body.length, 'call')}, oldest first.`,
+    cards,
+    h('p', { class: 'lead' }, `Showing ${number(places.filter(({ settled }) => !settled).length)} of ${plural(body.length, 'call')}, oldest first.`,
       body.length > shown && [' To settle many at once from a system\'s log, use ', h('code', null, `${names.app} reconcile`), '.']),
   ];
 }
 
-function card(doubt, now) {
-  return h('article', { class: 'card doubt' },
+function card(doubt, settled, now) {
+  return h('article', { class: `card doubt ${settled ? 'stale' : ''}` },
     h('div', { class: 'title' },
       h('h2', null, doubt.needs_nobody ? app.unanswered(doubt) : app.question(doubt)),
       !doubt.needs_nobody && h('button', {
-        id: `resolve-${doubt.call}`, class: 'primary', 'aria-label': `Resolve the ${doubt.system} call of ${names.task} ${doubt[names.id]}`,
+        id: `resolve-${doubt.call}`, class: 'primary', disabled: settled,
+        'aria-label': !settled && `Resolve the ${doubt.system} call of ${names.task} ${doubt[names.id]}`,
         onclick: () => resolve(doubt, now.user.name),
-      }, 'Resolve…')),
+      }, settled ? 'Settled' : 'Resolve…')),
     facts({
       ...app.facts(doubt, 'doubt'), ...(doubt.instance && { Instance: label(doubt) }),
       [sentence(names.task)]: taskLink(doubt[names.tenant], doubt[names.id], doubt.call), ...app.doubtFacts(doubt),

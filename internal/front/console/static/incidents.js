@@ -3,6 +3,7 @@ import { app } from './app.js';
 import { facts, h, heading, redraw } from './dom.js';
 import { names } from './names.js';
 import { taskLink } from './outcome.js';
+import { firstOpen, keepPlaces } from './places.js';
 import { consequence, story, title } from './proof.js';
 import { ask, poll } from './session.js';
 import { askWhy } from './why.js';
@@ -12,7 +13,8 @@ const shown = 50;
 
 export function incidentsPage({ signal, cell }) {
   const list = h('div', { id: 'incidents' }, h('p', { class: 'lead' }, 'Asking the cell…'));
-  poll(signal, async () => redraw(list, queue(await ask('/v1/incidents'), cell.readings.at(-1)?.user.name)));
+  const placesOf = keepPlaces((incident) => incident.id);
+  poll(signal, async () => redraw(list, queue(await ask('/v1/incidents'), cell.readings.at(-1)?.user.name, placesOf)));
   return h('div', null,
     heading('Incidents'),
     h('p', { class: 'lead' }, 'Each of these is proof that a record is wrong, or that a system broke its word. Records never change, ',
@@ -20,21 +22,24 @@ export function incidentsPage({ signal, cell }) {
     list);
 }
 
-function queue({ status, body }, user) {
+function queue({ status, body }, user, placesOf) {
   if (status === 403) return h('p', { class: 'note' }, `Only a token with the ${names.resolver} role can see incidents.`);
   if (status !== 200) return h('p', { class: 'note warn' }, 'This replica cannot say which incidents are open just now. There may be some.');
-  if (body.length === 0) return h('p', { class: 'card empty' }, `No incident is open at your ${names.tenant}s in this cell.`);
+  const cards = firstOpen(placesOf(body), shown).map(({ item, settled }) => card(item, settled, user));
+  if (body.length === 0) return [cards, h('p', { class: 'card empty' }, `No incident is open at your ${names.tenant}s in this cell.`)];
   return [
-    body.slice(0, shown).map((incident) => card(incident, user)),
+    cards,
     h('p', { class: 'lead' }, `Showing ${number(Math.min(shown, body.length))} of ${plural(body.length, 'incident')}, oldest first.`),
   ];
 }
 
-function card(incident, user) {
-  return h('article', { class: 'card doubt incident' },
+function card(incident, closed, user) {
+  return h('article', { class: `card doubt incident ${closed ? 'stale' : ''}` },
     h('div', { class: 'title' },
       h('h2', null, title(incident)),
-      h('button', { id: `close-${incident.id}`, 'aria-label': `Close the incident of ${names.task} ${incident[names.id]}`, onclick: () => close(incident, user) }, 'Close…')),
+      h('button', {
+        id: `close-${incident.id}`, disabled: closed, 'aria-label': !closed && `Close the incident of ${names.task} ${incident[names.id]}`, onclick: () => close(incident, user),
+      }, closed ? 'Closed' : 'Close…')),
     facts({
       ...app.facts(incident, 'incident'), ...(incident.instance && { Instance: label(incident) }),
       [sentence(names.task)]: taskLink(incident[names.tenant], incident[names.id], incident.id), Found: moment(incident.at),

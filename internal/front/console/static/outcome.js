@@ -28,6 +28,9 @@ export const isUnfinished = (task) => task.state === 'pending' || task.state ===
 /** @type {(task: Task) => boolean} */
 export const mayYetBeStopped = (task) => isUnfinished(task) && !task.deferred && !app.partlyDone(task);
 
+/** @type {(task: Task) => boolean} */
+export const cameToNothing = (task) => task.state === 'failed' || task.state === 'rejected';
+
 /** @type {Record<string, string>} */
 const tones = { in_doubt: 'warn', [names.done]: 'good', rejected: 'warn', failed: 'bad', unexplained: 'bad' };
 
@@ -35,9 +38,11 @@ const tones = { in_doubt: 'warn', [names.done]: 'good', rejected: 'warn', failed
 export const stateName = (task) => (task.cancellation ? 'Cancelled' : sentence(task.state));
 
 /** @param {Review} review */
-export function stateBadge({ record, challenged, override }) {
+export function stateBadge({ record, challenged, cancellation, override }) {
   if (challenged) return badge('bad', 'Has an incident');
+  if (override && !override.challenged && cameToNothing(override.record)) return badge('warn', `Override ${stateName(override.record).toLowerCase()}`);
   if (override) return badge('busy', 'Overridden');
+  if (cancellation && record.state === 'rejected') return badge('busy', 'Cancelled');
   return badge(record.cancellation ? 'busy' : tones[record.state] ?? 'busy', stateName(record));
 }
 
@@ -57,7 +62,7 @@ const failures = {
  */
 export function reason(review) {
   const { record: task } = review;
-  if (isUnfinished(task)) return [app.partlyDone(task), ' ', holdUp(review)];
+  if (isUnfinished(task)) return task.deferred ? holdUp(review) : [app.partlyDone(task), ' ', holdUp(review)];
   if (task.state === 'unexplained') return 'It changed something outside in a time that the cell has forgotten.';
   if (task.state === 'rejected') {
     const link = (/** @type {string} */ id) => taskLink(task[names.tenant], id, `reason/${task[names.id]}`);

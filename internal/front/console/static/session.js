@@ -15,6 +15,8 @@ export const session = {
 // The path of the task that a record, a doubt or an incident is about.
 export const taskPath = (item) => `/v1/${names.tenant}s/${item[names.tenant]}/${names.task}s/${item[names.id]}`;
 
+export const reviewPath = (tenant, id) => `data/${names.task}s/${encodeURIComponent(tenant)}/${encodeURIComponent(id)}`;
+
 /**
  * Returns {status, body}, and never throws. The status is 0 if no answer came.
  * @param {string} path

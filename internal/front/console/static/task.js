@@ -4,16 +4,16 @@ import { acts, cancellationWaits } from './acts.js';
 import { app } from './app.js';
 import { badge, facts, h, heading, redraw } from './dom.js';
 import { names } from './names.js';
-import { mayYetBeStopped, reason, sequel, stateBadge, stateName, taskLink, waitedFor } from './outcome.js';
+import { cameToNothing, mayYetBeStopped, reason, sequel, stateBadge, stateName, taskLink, waitedFor } from './outcome.js';
 import { consequence, story, title } from './proof.js';
-import { ask, poll } from './session.js';
+import { ask, poll, reviewPath } from './session.js';
 import { duration, moment, number, plural, sentence } from './words.js';
 
 export function taskPage({ signal, cell, path: [tenant, id] }) {
   const [state, buttons, body] = [h('span', { id: 'state', role: 'status' }), h('div', { class: 'actions' }), h('div')];
   // A final record never changes, but an incident or an override can come at any time.
   poll(signal, async () => {
-    const answer = await ask(`data/${names.task}s/${encodeURIComponent(tenant)}/${encodeURIComponent(id)}`);
+    const answer = await ask(reviewPath(tenant, id));
     const { review, incidents = [] } = answer.body;
     const known = incidents.length > 0 && app.nowKnown(review?.record, incidents);
     redraw(state, standing(review, incidents, known));
@@ -47,7 +47,7 @@ const signed = (act, { by, at, why }) => [h('b', null, `${act} by ${by} on ${mom
 function verdict(review, unchallenged) {
   const { record: task, override } = review;
   if (task.state === names.done || task.cancellation) return null;
-  const undone = unchallenged && !override && ['failed', 'rejected'].includes(task.state);
+  const undone = unchallenged && !override?.challenged && cameToNothing((override ?? review).record);
   return h('p', { class: `note ${task.state === 'in_doubt' ? 'warn' : ''}` },
     h('b', null, task.state === 'rejected' && 'Rejected. ', reason(review)), ' ', sequel(review),
     undone && [app.unsuccessful(task), task.state === 'failed' && ` ${app.afterFailure}`],
@@ -56,7 +56,7 @@ function verdict(review, unchallenged) {
 
 function cancelled({ record: task, cancellation }, unchallenged) {
   if (!cancellation) return null;
-  if (['failed', 'rejected'].includes(task.state)) {
+  if (cameToNothing(task)) {
     return h('p', { class: 'note' }, signed('Cancelled', cancellation), unchallenged && task.cancellation && app.unsuccessful(task));
   }
   return h('p', { class: 'note warn' }, signed('A cancellation was sent', cancellation), mayYetBeStopped(task) ? cancellationWaits : 'It came too late.');
@@ -75,7 +75,7 @@ function details(review, unchallenged) {
     verdict(review, unchallenged), cancelled(review, unchallenged), overriding(task),
     task.fault && h('p', { class: 'note bad' }, `${sentence(task.fault)}.`),
     h('div', { class: 'card' }, facts({
-      ...app.facts(task, 'record'),
+      ...app.facts(task, 'record'), ...app.notes(task),
       'Placed by': task.placed_by ?? 'Not known', Admitted: moment(task.admitted_at),
       Position: `${task.position ? number(task.position) : 'None yet'} in cell ${task.cell}`,
     })),

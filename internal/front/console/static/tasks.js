@@ -46,7 +46,7 @@ export function tasksPage({ signal, cell, query }) {
     poll(AbortSignal.any([signal, answered.signal]), async () => {
       const answer = await ask(pathOf(search));
       if (answer.status > 0 && answer.status < 429) answered.abort();
-      redraw(list, answer.status === 200 ? results(search, answer.body, cell.readings.at(-1)?.at_ms ?? Date.now(), refresh) : absence(answer));
+      redraw(list, answer.status === 200 ? results(search, answer.body, cell.readings.at(-1)?.at_ms ?? Date.now(), refresh, own.includes(search.tenant)) : absence(answer));
     });
   };
   if (search.tenant) refresh();
@@ -82,8 +82,8 @@ function form(search, tenants, refresh) {
 const tabs = ({ tenant, subject, view: current }) => h('nav', { class: 'tabs', 'aria-label': `Which ${tasks}` },
   Object.entries(views).map(([view, { label }]) => h('a', { href: hashOf({ tenant, subject, view }), 'aria-current': view === current && 'true' }, label)));
 
-/** @type {(search: Search, page: {reviews: Review[], next: string}, nowMS: number, refresh: () => void) => unknown[]} */
-function results(search, { reviews, next }, nowMS, refresh) {
+/** @type {(search: Search, page: {reviews: Review[], next: string}, nowMS: number, refresh: () => void, isOwn: boolean) => unknown[]} */
+function results(search, { reviews, next }, nowMS, refresh, isOwn) {
   const { withinMS } = views[search.view];
   const shown = reviews.filter(({ record }) => !withinMS || nowMS - Date.parse(record.admitted_at) < withinMS);
   const more = next !== '' && shown.length === reviews.length;
@@ -92,6 +92,7 @@ function results(search, { reviews, next }, nowMS, refresh) {
     h('p', { class: 'lead', role: 'status' },
       `${count} at ${search.tenant}${withinMS ? ' in the last 24 hours' : ''}${more || search.after ? ', on this page' : ''}, as of ${moment(nowMS)}.`,
       h('button', { id: 'refresh', class: 'plain', onclick: refresh }, 'Refresh')),
+    shown.length === 0 && !isOwn && h('p', { class: 'note' }, `Check the spelling of ${search.tenant}, and its case: ${names.app} has no list of ${names.tenant}s to hold it against.`),
     shown.length > 0 && table(shown.map(row)),
     more && h('p', null, h('a', { id: 'older', href: hashOf({ ...search, after: next }) }, `Older ${tasks}`)),
   ];

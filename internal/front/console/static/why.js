@@ -14,7 +14,7 @@ import { field, h, onSubmit } from './dom.js';
 
 /** @param {Act} act */
 export function askWhy({ question, about, label, hint, action, send }) {
-  const told = h('div', { role: 'alert' });
+  const told = h('div', { role: 'alert', tabindex: -1 });
   const [confirm, leave] = [h('button', { class: 'primary' }, action), h('button', { type: 'button', onclick: () => dialog.close() }, 'Go back')];
   const reason = field(label, h('input', { name: 'why', required: true, maxlength: 300, pattern: '.*\\S.*', autocomplete: 'off', autofocus: true }), hint);
   const submit = async (/** @type {{why: string}} */ { why }) => {
@@ -27,7 +27,7 @@ export function askWhy({ question, about, label, hint, action, send }) {
     confirm.disabled = false;
     confirm.hidden = reason.hidden = Boolean(result.final);
     if (result.final) leave.textContent = 'Close';
-    (result.final ? leave : confirm).focus();
+    (result.tone === 'good' ? leave : told).focus(); // Enter, pressed twice, must neither dismiss a warning nor confirm past it.
   };
   const dialog = h('dialog', { 'aria-labelledby': 'question', onclose: () => dialog.remove() },
     h('h2', { id: 'question' }, question), about,
