@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"sync/atomic"
 	"testing"
+	"time"
 )
 
 const stored = `{"state":%q,"by":"ward","why":"discontinued","at":"2030-01-02T03:04:05Z"}`
@@ -62,5 +63,25 @@ func TestACancelThatEndsBeforeTheReplicasWaitStillHearsThatItIsStored(t *testing
 	})
 	if _, err := c.Cancel(ctx, "h1", "o1", "stop"); !errors.Is(err, ErrUnsettled) {
 		t.Errorf("it gave %v", err)
+	}
+}
+
+func TestCancelGivesASlowCellLongerOnceItHasRunOutOfTime(t *testing.T) {
+	ctx, giveUp := context.WithCancel(t.Context())
+	defer giveUp()
+	var hasty atomic.Int32
+	c, _ := connect(t, func(w http.ResponseWriter, r *http.Request) {
+		if r.Header.Get("Prefer") != "wait=0" {
+			fmt.Fprintf(w, stored, "cancelled")
+			return
+		}
+		if hasty.Add(1) > 1 {
+			giveUp()
+		}
+		time.Sleep(time.Second / 2) // This is the slow disk.
+		w.WriteHeader(http.StatusServiceUnavailable)
+	})
+	if _, err := c.Cancel(ctx, "h1", "o1", "stop"); err != nil {
+		t.Error(err)
 	}
 }

@@ -103,3 +103,20 @@ func BenchmarkPlace(b *testing.B) {
 		}
 	}
 }
+
+func TestAnOrdersIncidentsComeWithItsRecord(t *testing.T) {
+	for status, body := range map[int]string{http.StatusOK: `{"state":"rejected"}`, http.StatusFailedDependency: `{"order":{"state":"failed"}}`} {
+		c, _ := connect(t, func(w http.ResponseWriter, _ *http.Request) {
+			w.Header().Set("Unidose-Incidents", "2")
+			w.WriteHeader(status)
+			fmt.Fprint(w, body)
+		})
+		var fed Outcome
+		feed := NewFeed(t.Context(), c, Receiver[int]{Ended: func(_ int, outcome Outcome) { fed = outcome }})
+		feed.Add(anOrder, time.Time{}, 0)
+		feed.Wait()
+		if placed, err := c.Place(t.Context(), anOrder); err != nil || placed.Incidents != 2 || fed.Incidents != 2 {
+			t.Errorf("after a %d, Place counts %d (%v) and a feed %d", status, placed.Incidents, err, fed.Incidents)
+		}
+	}
+}

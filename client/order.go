@@ -71,7 +71,13 @@ type Record struct {
 	// Overrides and Override are there in an override. The first is the id of the rejected order.
 	Overrides string    `json:"overrides,omitempty"`
 	Override  *Override `json:"override,omitempty"`
+	// Incidents counts the order's. Unless it is zero, a dose may have left that the record does not show: read
+	// [Client.IncidentsOf] before you order it again. It comes beside the record, and not in a list or an export.
+	Incidents int `json:"-"`
 }
+
+// SetIncidents is called by the client.
+func (r *Record) SetIncidents(count int) { r.Incidents = count }
 
 // Doses is what a patient was given in the last 24 hours, by orders up to a
 // position of the cell.

@@ -20,6 +20,9 @@ import (
 // healthy one answers within 10 s, if only to say "pending".
 const attemptTimeout = 15 * time.Second
 
+// maxGrace is a replica's usual wait.
+const maxGrace = 10 * time.Second
+
 // Attempt is one HTTP exchange, or one line of a stream and its answer, or the finding that no replica could be asked.
 type Attempt struct {
 	// Replica is the HOST:PORT that was asked, if any.
@@ -29,6 +32,8 @@ type Attempt struct {
 	HTTP int
 	Body []byte
 	Err  error
+	// Incidents counts those of the task whose record the answer has.
+	Incidents int
 
 	location, retryAfterSeconds, role, cell, cells string
 }
@@ -63,8 +68,17 @@ type message struct {
 	Body                        []byte
 	// line, if set, says the same as a line of a stream.
 	line []byte
-	// atOnce asks for the answer as it stands, where the replica would wait for a better one.
+	// atOnce asks for the answer as it stands, where the replica would wait for a better one. grace is how long
+	// it may wait all the same, since a cell with slow disks has no answer at all within a short time.
 	atOnce bool
+	grace  time.Duration
+}
+
+// allowFor gives the next attempt twice the time that a replica took to give up on this one.
+func (m *message) allowFor(last *Attempt) {
+	if last.HTTP == http.StatusServiceUnavailable {
+		m.grace = min(max(m.grace, 2*last.End.Sub(last.Start)), maxGrace)
+	}
 }
 
 func (c *Client) newRequest(method, path string, in any) (m message, err error) {
@@ -91,7 +105,7 @@ func (a *Attempt) decode(out any) error {
 	case a.HTTP/100 != 2:
 		problem := &Problem{}
 		_ = json.Unmarshal(a.Body, problem) // the status alone is still worth reporting
-		problem.Status, problem.JSON = a.HTTP, a.Body
+		problem.Status, problem.JSON, problem.incidents = a.HTTP, a.Body, a.Incidents
 		return problem
 	case out == nil:
 		return nil
@@ -106,7 +120,14 @@ func (a *Attempt) decode(out any) error {
 	if err := unmarshal(a.Body, out); err != nil {
 		return fmt.Errorf("the answer of %s: %w", a.Replica, err)
 	}
+	setIncidents(out, a.Incidents)
 	return nil
+}
+
+func setIncidents(record any, count int) {
+	if flagged, ok := record.(interface{ SetIncidents(int) }); ok {
+		flagged.SetIncidents(count)
+	}
 }
 
 // after is the error of a request that was given up, for that reason, after this attempt.

@@ -11,6 +11,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -23,6 +24,7 @@ type Options struct {
 	// Cells lists, for one cell or more, the https://HOST:PORT of each replica. The
 	// client learns of the others when it is redirected, or asks something of every cell.
 	Cells [][]string
+	// Token may have space around it, as it does in a file.
 	Token string
 	// TLS holds the deployment's certificate authority.
 	TLS *tls.Config
@@ -96,7 +98,7 @@ func New(options Options) (*Client, error) {
 	if len(given.replicas) != len(slices.Concat(options.Cells...)) {
 		return nil, errors.New("client: a replica is listed twice")
 	}
-	c := &Client{authorization: "Bearer " + options.Token, options: options}
+	c := &Client{authorization: "Bearer " + strings.TrimSpace(options.Token), options: options}
 	c.tenantsPath, c.tasksPath = "/v1/"+options.Words.Tenant+"s/", "/"+options.Words.Task+"s/"
 	c.lineStart, c.lineMiddle = "{"+string(json.Escape(options.Words.Tenant))+":", ","+string(json.Escape(options.Words.Task+"_id"))+":"
 	c.directory.Store(given)

@@ -5,9 +5,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -45,6 +47,7 @@ type conn struct {
 // A socket is what lies beneath TLS. Closing it never blocks.
 type socket struct {
 	net.Conn
+	dozer
 	writer        *coalesce.Writer
 	heard, silent atomic.Bool
 }
@@ -52,6 +55,7 @@ type socket struct {
 func (s *socket) Write(p []byte) (int, error) { return s.writer.Write(p) }
 
 func (s *socket) Read(p []byte) (int, error) {
+	s.doze()
 	n, err := s.Conn.Read(p)
 	s.heard.Store(true)
 	return n, err
@@ -60,7 +64,7 @@ func (s *socket) Read(p []byte) (int, error) {
 func dial(ctx context.Context, address string, options Options) (c *conn, err error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
-	c = &conn{address: address, socket: &socket{}}
+	c = &conn{address: address, socket: &socket{dozer: dozer{woken: make(chan struct{}, 1)}}}
 	transport := &http.Transport{
 		TLSClientConfig: options.TLS.Clone(), Protocols: &http.Protocols{}, DisableCompression: true,
 		// The library's pings only give watch something to hear.
@@ -80,6 +84,7 @@ func dial(ctx context.Context, address string, options Options) (c *conn, err er
 // nothing for as many ticks as patience says, or ctx ends.
 func (c *conn) watch(ctx context.Context, silence time.Duration, patience func() int) {
 	defer c.web.Close()
+	defer c.socket.wake()
 	defer c.socket.Close()
 	defer c.ended.Store(true)
 	changed := make(chan struct{}, 1)
@@ -101,7 +106,8 @@ func (c *conn) watch(ctx context.Context, silence time.Duration, patience func()
 		if c.web.Available()+c.web.InFlight() == 0 { // It has used up HTTP/2's stream numbers.
 			return
 		}
-		if quiet++; c.socket.heard.Swap(false) {
+		c.socket.tick(c.web.InFlight())
+		if quiet++; c.socket.heard.Swap(false) || c.socket.dozing.Load() {
 			quiet = 1
 		}
 	}
@@ -134,8 +140,9 @@ func (c *conn) roundTrip(ctx context.Context, m message) Attempt {
 		return Attempt{Err: c.explain(err)}
 	}
 	header := response.Header
+	incidents, _ := strconv.Atoi(header.Get("Unidose-Incidents")) // It is left out if there are none.
 	return Attempt{
-		HTTP: response.StatusCode, Body: body,
+		HTTP: response.StatusCode, Body: body, Incidents: incidents,
 		location: header.Get("Location"), retryAfterSeconds: header.Get("Retry-After"), role: header.Get("Unidose-Role"),
 		cell: header.Get("Unidose-Cell"), cells: header.Get("Unidose-Cells"),
 	}
@@ -150,7 +157,7 @@ func (c *conn) send(ctx context.Context, m message, contentType string, body io.
 		request.Header.Set("Authorization", m.Authorization)
 	}
 	if m.atOnce {
-		request.Header.Set("Prefer", "wait=0")
+		request.Header.Set("Prefer", fmt.Sprint("wait=", int(m.grace.Seconds())))
 	}
 	if request.Body != http.NoBody {
 		request.Header.Set("Content-Type", contentType)
@@ -158,6 +165,7 @@ func (c *conn) send(ctx context.Context, m message, contentType string, body io.
 	if c.web.Reserve() != nil {
 		return nil, errUnavailable
 	}
+	c.socket.wake()
 	return c.web.RoundTrip(request)
 }
 

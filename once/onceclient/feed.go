@@ -27,6 +27,8 @@ type Outcome struct {
 	// Record is JSON.
 	Record []byte
 	Err    error
+	// Incidents is as in a [Record].
+	Incidents int
 }
 
 // A Receiver hears of a Feed's tasks, on many goroutines but on one at a time for each task. Other answers
@@ -44,19 +46,20 @@ type Feed[T any] struct {
 	client   *Client
 	ctx      context.Context
 	receiver Receiver[T]
-	ended    sync.WaitGroup
 	// open counts the tasks that have not ended.
 	open atomic.Int64
 
 	mu        sync.Mutex
 	unflushed []*stream
+	// generation counts the open tasks that were added since the latest Wait began, and that Wait.
+	generation *sync.WaitGroup
 	// unwatch is set only while tasks are open, so that a lasting context does not keep the feed in memory.
 	unwatch func() bool
 }
 
 // NewFeed returns a feed whose tasks are given up on when ctx ends.
 func NewFeed[T any](ctx context.Context, c *Client, receiver Receiver[T]) *Feed[T] {
-	return &Feed[T]{client: c, ctx: ctx, receiver: receiver}
+	return &Feed[T]{client: c, ctx: ctx, receiver: receiver, generation: new(sync.WaitGroup)}
 }
 
 // Add never blocks. The task may not be sent until the next Flush.
@@ -74,7 +77,7 @@ func (f *Feed[T]) Add(s Submission[T]) {
 	}
 	r := &t.round
 	r.request, r.client, r.owner, r.ctx, r.tenant = request{message: put, repeatable: true, task: &t.known}, c, t, f.ctx, c.tenantOf(put.Path)
-	f.ended.Add(1)
+	t.generation = f.join()
 	f.open.Add(1)
 	unflushed := t.begin()
 
@@ -83,6 +86,16 @@ func (f *Feed[T]) Add(s Submission[T]) {
 	if f.watchWhileOpen(); unflushed != nil && !slices.Contains(f.unflushed, unflushed) {
 		f.unflushed = append(f.unflushed, unflushed)
 	}
+	if t.generation != f.generation { // The Wait that is waiting for it has flushed too soon.
+		unflushed.flush()
+	}
+}
+
+func (f *Feed[T]) join() *sync.WaitGroup {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.generation.Add(1)
+	return f.generation
 }
 
 // Flush sends what has been added. Call it whenever no more tasks are at hand.
@@ -97,12 +110,18 @@ func (f *Feed[T]) Flush() {
 
 // Wait flushes, and returns once every task that was added before it has ended.
 func (f *Feed[T]) Wait() {
+	next := new(sync.WaitGroup)
+	next.Add(1)
+	defer next.Done()
+	f.mu.Lock()
+	earlier := f.generation
+	f.generation = next
+	f.mu.Unlock()
 	f.Flush()
-	f.ended.Wait()
+	earlier.Wait()
 }
 
 func (f *Feed[T]) countEnded() {
-	defer f.ended.Done()
 	if f.open.Add(-1) == 0 {
 		f.mu.Lock()
 		defer f.mu.Unlock()

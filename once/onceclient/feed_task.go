@@ -13,9 +13,10 @@ import (
 // A fedTask owns its first round, which advances on whichever goroutine nudges it. That is enough for a calm
 // cell, and for the loss of a replica. It gets a goroutine only if the round ends with no acknowledgment.
 type fedTask[T any] struct {
-	feed     *Feed[T]
-	tag      T
-	deadline time.Time
+	feed       *Feed[T]
+	tag        T
+	deadline   time.Time
+	generation *sync.WaitGroup
 
 	// mu is held while the round advances.
 	mu    sync.Mutex
@@ -67,7 +68,7 @@ func (t *fedTask[T]) nudge() {
 	}
 	last := t.round.last
 	if state := stateIn(last.Body); last.HTTP == http.StatusOK && state.Final() {
-		t.end(Outcome{State: state, Record: last.Body})
+		t.end(Outcome{State: state, Record: last.Body, Incidents: last.Incidents})
 		return
 	}
 	if why := t.givenUp(); why != nil && t.round.ending == refused {
@@ -115,20 +116,26 @@ func (t *fedTask[T]) persist() {
 		heed()
 	})
 	heed()
-	record, err := submitUntilFinal(ctx, t.feed.client, t.round.message, &t.known, func(r *bareRecord) State { return stateIn(*r) })
-	t.end(Outcome{State: stateIn(record), Record: record, Err: err})
+	record, err := submitUntilFinal(ctx, t.feed.client, t.round.message, &t.known, func(r *bareRecord) State { return stateIn(r.text) })
+	t.end(Outcome{State: stateIn(record.text), Record: record.text, Err: err, Incidents: record.incidents})
 }
 
 func (t *fedTask[T]) end(outcome Outcome) {
+	defer t.generation.Done()
 	defer t.feed.countEnded()
 	t.feed.receiver.Ended(t.tag, outcome)
 }
 
 // A bareRecord is one that is kept, and not decoded.
-type bareRecord []byte
+type bareRecord struct {
+	text      []byte
+	incidents int
+}
+
+func (r *bareRecord) SetIncidents(count int) { r.incidents = count }
 
 func (r *bareRecord) UnmarshalJSON(record []byte) error {
-	*r = bytes.Clone(record)
+	r.text = bytes.Clone(record)
 	return nil
 }
 

@@ -18,6 +18,9 @@ type Problem struct {
 	Cause string `json:"cause,omitempty"`
 	// JSON is the whole answer, which need not be JSON if a proxy gave it.
 	JSON json.RawMessage `json:"-"`
+
+	// incidents is that of its Attempt.
+	incidents int
 }
 
 func (p *Problem) Error() string {

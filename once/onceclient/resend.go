@@ -72,6 +72,7 @@ func (c *Client) resend(ctx context.Context, r request, out any) error {
 			r.census.note(r.cell, last)
 			return last.decode(out)
 		}
+		r.allowFor(&last)
 		home := cmp.Or(r.cell, c.home(tenant, 0))
 		wait, overloaded, ration := backoff, last.HTTP == http.StatusTooManyRequests, home.budgetAfter(last)
 		if overloaded {

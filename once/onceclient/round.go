@@ -170,6 +170,7 @@ func (r *round) judge(last *Attempt, from *replica) {
 	if last.leavesFateOpen() {
 		r.task.doubtFate()
 	}
+	r.allowFor(last)
 	if r.ending = r.endingAfter(last, from); r.ending == notOver {
 		r.launch().flush()
 	}

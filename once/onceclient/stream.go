@@ -46,6 +46,7 @@ type answerLine struct {
 	Status     int         `json:"status"`
 	RetryAfter json.Number `json:"retry_after"`
 	Location   string      `json:"location"`
+	Incidents  int         `json:"incidents"`
 }
 
 // cut reads a line, which it spoils, up to its body. That is the last member, so it need not be scanned.
@@ -164,7 +165,7 @@ func (s *stream) run(c *conn) error {
 		f := s.flights.take(answer.Line)
 		s.mu.Unlock()
 		if f != nil {
-			*attempt = Attempt{HTTP: answer.Status, Body: body, location: answer.Location, retryAfterSeconds: string(answer.RetryAfter)}
+			*attempt = Attempt{HTTP: answer.Status, Body: body, Incidents: answer.Incidents, location: answer.Location, retryAfterSeconds: string(answer.RetryAfter)}
 			f.land(attempt)
 		}
 	}

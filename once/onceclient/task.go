@@ -54,7 +54,13 @@ type Record struct {
 	Override  *Override `json:"override,omitempty"`
 	// JSON is the whole record, with the members of the request and the rules' notes.
 	JSON json.RawMessage `json:"-"`
+	// Incidents counts the task's. Unless it is zero the record may be wrong: see [Client.IncidentsOf].
+	// It comes beside the record, and not in a list or an export.
+	Incidents int `json:"-"`
 }
+
+// SetIncidents is called by the client. An application's own type for its records may have this method too.
+func (r *Record) SetIncidents(count int) { r.Incidents = count }
 
 // Task is an admitted request and what became of it.
 type Task[R any] struct {
@@ -126,6 +132,7 @@ func submitUntilFinal[T any](ctx context.Context, c *Client, put message, known 
 		if problem, refused := errors.AsType[*Problem](err); refused {
 			switch {
 			case decodeMember(problem.JSON, c.options.Words.Task, &record) == nil && stateOf(&record) == Failed:
+				setIncidents(&record, problem.incidents)
 				return record, nil
 			case known.admitted:
 				return none, fmt.Errorf("the %s was admitted, but asking for its end was refused: %v", c.options.Words.Task, err)

@@ -57,7 +57,7 @@ func (a *api) statusOf(task *record.Record) (status, retryAfter int, err error) 
 	case engine.Failed:
 		detail := a.service.Worded(service.ErrFailed).Error() + ": " + task.Reason
 		if task.Incidents > 0 {
-			detail = a.service.App.Disproved(task.Reason)
+			detail = a.service.App.Disproved(engine.Failed, task.Reason)
 		}
 		return 0, 0, &problem{Status: http.StatusFailedDependency, Detail: detail, task: task}
 	case record.Pending, record.InDoubt:

@@ -22,6 +22,7 @@ import (
 	"larchfield.example/unidose/internal/front/service"
 	"larchfield.example/unidose/internal/node/health"
 	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/internal/setup/keys"
 )
 
 // Path is where the console is served.
@@ -40,6 +41,7 @@ type console struct {
 	watch    *health.Watch[health.Report]
 	guard    httpdoor.Guard
 	cellName string
+	identity *keys.Identity
 }
 
 func (c console) replicas() []config.Replica {
@@ -51,8 +53,8 @@ func (c console) replicas() []config.Replica {
 }
 
 // New returns the handler of everything under Path.
-func New(cell string, guard httpdoor.Guard, watch *health.Watch[health.Report]) http.Handler {
-	c, definition := console{guard.Service, watch, guard, cell}, guard.Service.App
+func New(cell string, guard httpdoor.Guard, watch *health.Watch[health.Report], identity *keys.Identity) http.Handler {
+	c, definition := console{guard.Service, watch, guard, cell, identity}, guard.Service.App
 	static, _ := fs.Sub(embedded, "static")       // The name is a valid one.
 	index, _ := fs.ReadFile(static, "index.html") // It is embedded.
 	files := http.StripPrefix(Path, http.FileServerFS(static))

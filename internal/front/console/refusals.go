@@ -2,6 +2,7 @@ package console
 
 import (
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"net/http"
 	"sync"
@@ -9,7 +10,6 @@ import (
 
 	"larchfield.example/unidose/internal/front/service"
 	"larchfield.example/unidose/internal/setup/access"
-	"larchfield.example/unidose/internal/setup/keys"
 )
 
 const peerPatience = 3 * time.Second
@@ -21,11 +21,6 @@ func (c console) refusals(r *http.Request, grant access.Grant) (any, error) {
 	if !grant.Has(access.Resolving) {
 		return nil, service.ErrForbidden
 	}
-	trust, err := keys.Trusting(c.guard.Node.Deployment().Dir)
-	if err != nil {
-		return nil, err
-	}
-	transport := &http.Transport{TLSClientConfig: trust, DisableKeepAlives: true, TLSHandshakeTimeout: peerPatience}
 	ctx, cancel := context.WithTimeout(r.Context(), peerPatience)
 	defer cancel()
 	lists := map[string]*json.RawMessage{}
@@ -33,20 +28,27 @@ func (c console) refusals(r *http.Request, grant access.Grant) (any, error) {
 	for _, member := range c.replicas() {
 		list := new(json.RawMessage)
 		lists[member.Name] = list
-		asking.Go(func() { *list = refusalsAt(ctx, transport, member.URL(), r.Header.Get("Authorization")) })
+		asking.Go(func() {
+			*list = refusalsAt(ctx, c.identity.Dialing(member.Name), member.URL(), r.Header.Get("Authorization"))
+		})
 	}
 	asking.Wait()
 	return lists, nil
 }
 
-// refusalsAt returns nil unless the replica gives its list.
-func refusalsAt(ctx context.Context, transport *http.Transport, url, authorization string) (list json.RawMessage) {
+// refusalsAt returns nil unless the replica gives its list. A Transport's own dials would outlast ctx.
+func refusalsAt(ctx context.Context, trust *tls.Config, url, authorization string) (list json.RawMessage) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url+"/v1/refusals", nil)
 	if err != nil {
 		return nil
 	}
 	request.Header.Set("Authorization", authorization)
-	response, err := transport.RoundTrip(request)
+	conn, err := (&http.Transport{TLSClientConfig: trust}).NewClientConn(ctx, "https", request.URL.Host)
+	if err != nil {
+		return nil
+	}
+	defer conn.Close()
+	response, err := conn.RoundTrip(request)
 	if err != nil {
 		return nil
 	}

@@ -9,9 +9,10 @@ import (
 )
 
 const (
-	// controlCost is more than a ping takes. But a reset wastes a whole request, and an honest
-	// client sends few of either.
+	// A reset wastes a whole request, and an honest client sends few of those or of settings.
 	controlCost = 4 * gate.RequestCost
+	// pingCost is about what a ping takes, or its answer. Honest clients send ten a second on each connection.
+	pingCost = 25 * time.Microsecond
 	// smallCost is for the frames that honest clients send all the time.
 	smallCost      = 2 * time.Microsecond
 	smallDataBytes = 16
@@ -38,6 +39,8 @@ func (m *frameMeter) cost(p []byte) (total time.Duration) {
 		case kind == http2.FrameHeaders, kind == http2.FrameData && m.skip >= smallDataBytes:
 		case kind == http2.FrameData, kind == http2.FrameWindowUpdate:
 			total += smallCost
+		case kind == http2.FramePing:
+			total += pingCost
 		default:
 			total += controlCost
 		}

@@ -2,11 +2,14 @@ package server
 
 import (
 	"bytes"
+	"runtime"
 	"slices"
 	"testing"
 	"time"
 
 	"golang.org/x/net/http2"
+
+	"larchfield.example/unidose/internal/node/gate"
 )
 
 func TestFramesArePricedHoweverTheirBytesAreSplit(t *testing.T) {
@@ -25,8 +28,18 @@ func TestFramesArePricedHoweverTheirBytesAreSplit(t *testing.T) {
 		for piece := range slices.Chunk(sent.Bytes(), size) {
 			total += meter.cost(piece)
 		}
-		if want := 3*controlCost + 2*smallCost; total != want {
+		if want := 2*controlCost + pingCost + 2*smallCost; total != want {
 			t.Fatalf("in pieces of %d bytes they cost %v, want %v", size, total, want)
 		}
+	}
+}
+
+func TestThePingsOfAClientAtEachHospitalFitTheBudgetOfTwoCores(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	const clients, connections, pingsPerSecond, ways = 140, 2, 10, 2
+	var ping bytes.Buffer
+	_ = http2.NewFramer(&ping, nil).WritePing(false, [8]byte{})
+	if cost := clients * connections * pingsPerSecond * ways * new(frameMeter).cost(ping.Bytes()); cost > 2*gate.WastePerSecond() {
+		t.Errorf("they are charged %v a second", cost)
 	}
 }

@@ -25,7 +25,7 @@ type System struct {
 	Instances int    `json:"instances"`
 	Epoch     uint64 `json:"epoch"`
 	Open      bool   `json:"open"`
-	// Probation says that it was found to be away, and that a probe is waiting for its reply.
+	// Probation says that it was found to be away, and has answered neither a probe nor its calls in doubt.
 	Probation bool   `json:"probation"`
 	Settle    bool   `json:"settle"`
 	Shims     []Shim `json:"shims"`
@@ -108,8 +108,10 @@ func describeSystems(e *engine.Engine, heard []string, configured []*config.Syst
 // describeInstance is given the table of an unnamed instance, since the cell need not list that one's shims.
 func describeInstance(e *engine.Engine, instance engine.Instance, table *config.System) (s System, shims []string) {
 	epoch, calls := instance.Epoch(), instance.CallCounts()
+	// Under light traffic no probe is out for most of the time.
+	unanswering := e.Probing(instance) || epoch.Health.GetProbation() && calls.InDoubt > 0
 	s = System{
-		Epoch: epoch.Number, Open: epoch.Open, Probation: epoch.Open && e.Probing(instance), Settle: epoch.Settle,
+		Epoch: epoch.Number, Open: epoch.Open, Probation: epoch.Open && unanswering, Settle: epoch.Settle,
 		Unsent: calls.Unsent, Awaited: calls.Awaited, InDoubt: calls.InDoubt,
 	}
 	if shims = instance.Listing().Shims; table != nil && len(shims) == 0 {

@@ -2,6 +2,7 @@ package health
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	et "larchfield.example/unidose/internal/core/engine/enginetest"
@@ -29,5 +30,24 @@ func TestOnlyInstancesInTroubleAreShownByName(t *testing.T) {
 	}
 	if rows := shown(); len(rows) != 5 || rows["cabinet/c0"].Instances != 1 || !rows["cabinet/*"].Open || rows["cabinet/*"].Instances != 299 {
 		t.Errorf("with one away the rows are %+v", rows)
+	}
+}
+
+func TestAHungSystemIsShownAsSuchBetweenItsFewCalls(t *testing.T) {
+	c := et.New(t)
+	hung := func() bool {
+		return slices.ContainsFunc(describeSystems(c.Engine, nil, nil), func(s System) bool { return s.Name == "cabinet" && s.Probation })
+	}
+	c.Place(c.Order("o1", "ann", "d1"), et.Priced)
+	if hung() {
+		t.Error("it is shown as hung before its call is late")
+	}
+	for range 3 {
+		if c.TimeOut(); !hung() {
+			t.Error("it has left a call in doubt, and is shown as well")
+		}
+	}
+	if c.Reply("cabinet", "o1", et.Released); hung() {
+		t.Error("it has answered, and is still shown as hung")
 	}
 }

@@ -116,7 +116,7 @@ func collectSystem(s scrape, system health.System) {
 	name := system.Name
 	s.gauge("system_instances", "How many instances the label stands for. SYSTEM/* is all the named ones that have no series of their own.", float64(system.Instances), "system", name)
 	s.flag("system_open", "Whether a shim holds an open epoch for the outside system.", system.Open, "system", name)
-	s.flag("system_on_probation", "Whether the system was found to be away, and a probe is waiting for its reply.", system.Probation, "system", name)
+	s.flag("system_on_probation", "Whether the system was found to be away, and has answered neither a probe nor its calls in doubt.", system.Probation, "system", name)
 	s.gauge("system_epoch", "The system's latest epoch. It rises with each new shim process or connection.", float64(system.Epoch), "system", name)
 	for stage, calls := range map[string]int{"unsent": system.Unsent, "awaited": system.Awaited, "in_doubt": system.InDoubt} {
 		s.gauge("calls", "The cell's unfinished calls.", float64(calls), "system", name, "stage", stage)

@@ -24,7 +24,7 @@ override, so it is safe to run this again.`,
 	p.Connect(cmd, func(ctx context.Context, replicas *onceclient.Client) error {
 		record, err := replicas.Override(ctx, *tenant, *id, *why)
 		sent := Submission{Tenant: *tenant, ID: *id + engine.OverrideSuffix, Repeat: "the same flags"}
-		if err := p.showOutcome(ctx, cmd.OutOrStdout(), replicas, sent, record, err); err != nil {
+		if err := p.showOutcome(cmd.OutOrStdout(), sent, record, err); err != nil {
 			return err
 		}
 		if string(record.State) != p.App.Done {

@@ -62,13 +62,13 @@ type Submission struct {
 // fate is unknown, the error tells the user how to find out safely.
 func (p *Program) Submit(ctx context.Context, out io.Writer, replicas *onceclient.Client, s Submission) (onceclient.Record, error) {
 	record, err := onceclient.SubmitAs(ctx, replicas, s.Tenant, s.ID, s.Request, func(r *onceclient.Record) onceclient.State { return r.State })
-	return record, p.showOutcome(ctx, out, replicas, s, record, err)
+	return record, p.showOutcome(out, s, record, err)
 }
 
 // showOutcome is given what came of a submission.
-func (p *Program) showOutcome(ctx context.Context, out io.Writer, replicas *onceclient.Client, s Submission, record onceclient.Record, err error) error {
+func (p *Program) showOutcome(out io.Writer, s Submission, record onceclient.Record, err error) error {
 	if err == nil {
-		return cmp.Or(printIndented(out, record), p.checkFailure(ctx, replicas, s, record))
+		return cmp.Or(printIndented(out, record), p.checkFailure(record))
 	}
 	if errors.Is(err, context.DeadlineExceeded) {
 		err = fmt.Errorf(p.App.Say("no final answer within --patience; see `{name} status` and `{name} doubts`: %w"), err)
@@ -79,16 +79,10 @@ func (p *Program) showOutcome(ctx context.Context, out io.Writer, replicas *once
 	return err
 }
 
-// checkFailure keeps a command from saying that a failed task changed nothing, if an incident says otherwise.
-func (p *Program) checkFailure(ctx context.Context, replicas *onceclient.Client, s Submission, record onceclient.Record) error {
-	if record.State != onceclient.Failed {
+// checkFailure keeps a command from saying that a task changed nothing, if an incident says otherwise.
+func (p *Program) checkFailure(record onceclient.Record) error {
+	if record.Incidents == 0 || string(record.State) == p.App.Done {
 		return nil
 	}
-	switch incidents, err := replicas.IncidentsOf(ctx, s.Tenant, s.ID); {
-	case err != nil:
-		return fmt.Errorf(p.App.Say("the {task} is recorded as failed (%s), and its incidents could not be read: %w"), record.Reason, err)
-	case len(incidents) > 0:
-		return errors.New(p.App.Disproved(record.Reason))
-	}
-	return nil
+	return errors.New(p.App.Disproved(string(record.State), record.Reason))
 }
