@@ -147,6 +147,9 @@ func (e *Engine) admit(admit *wire.Admit) Receipt {
 	if refusal := e.checkDate(admit.Tenant, plan.DatedNS); refusal != Accepted && !plan.Undated {
 		return Receipt{Refusal: refusal, TimelyUS: plan.DatedNS/1000 - e.state.Settings.GetAheadMs()*1000}
 	}
+	if e.mayRepeatLapsed(at, plan.Plan) {
+		return Receipt{Refusal: TooOld}
+	}
 	if receipt := e.checkValidity(plan.Validity, cmp.Or(plan.SentNS, plan.DatedNS)); receipt.Refusal != Accepted {
 		return receipt
 	}

@@ -1,6 +1,8 @@
 package engine
 
 import (
+	"cmp"
+
 	"larchfield.example/unidose/internal/core/celltime"
 	"larchfield.example/unidose/internal/core/wire"
 )
@@ -30,6 +32,20 @@ func (e *Engine) lookbackMS(tenant string, windowMS int64) int64 {
 // windowStartMS is where the window began when the task was admitted. A shelter that has gone since still counts.
 func (t liveTask) windowStartMS(windowMS int64) int64 {
 	return min(t.AdmittedMs-windowMS-t.LookbackMs, t.engine.before(t.tenantName(), t.AdmittedMs, windowMS))
+}
+
+// windowMS is the window by which the task reads its histories.
+func (t liveTask) windowMS() int64 {
+	return cmp.Or(t.rare().WindowMs, t.engine.state.Settings.GetWindowMs())
+}
+
+// pinWindows comes before a change of the window, so that no task is judged by two.
+func (e *Engine) pinWindows() {
+	for task := range e.allTasks() {
+		if task.HoldsClaims && task.hasRead() {
+			task.ownRare().WindowMs = task.windowMS()
+		}
+	}
 }
 
 // outlivedMS is the latest admission whose entries no task of a tenant can find recent any more, if it

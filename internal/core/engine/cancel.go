@@ -40,12 +40,16 @@ func (e *Engine) cancel(cancel *wire.Cancel) Receipt {
 		running.heedCancellation()
 		task = running.saved()
 	}
-	if task.Cancellation != nil || e.tookEffect(task) {
+	if e.isCancelledAsOfNow(task) || e.tookEffect(task) {
 		return e.receiptForCancel(task)
 	}
 	// A frozen tenant's last page waits for its running tasks, so those can still be stopped.
 	if !running.exists() && e.moveWouldMiss(task) {
 		return Receipt{Refusal: Moving}
+	}
+	if task.Cancellation != nil {
+		e.renewCancellation(key, task)
+		return e.receiptForCancel(task)
 	}
 	task.Cancellation = &wire.Signature{By: e.keepName(cancel.By), Why: cancel.Why, AtMs: e.state.NowMs}
 	event := e.changeOf("cancellation", cancel.By, task.Tenant, task.Id, task.Request)

@@ -95,7 +95,7 @@ func (t liveTask) readOnce(index int, tags []string) (value []byte, ready bool) 
 		if t.Stopped() || t.behind(index, tags) {
 			return nil, false
 		}
-		value := e.read(t.tenantName(), claim, t.ticket, tags, t.Position, t.windowStartMS(e.state.Settings.GetWindowMs()))
+		value := e.read(t.tenantName(), claim, t.ticket, tags, t.Position, t.windowStartMS(t.windowMS()))
 		t.keepRead(read{asked, value})
 	}
 	first := firstRead(t.bytes(t.readsText)[e.pass.readBytes:])

@@ -39,8 +39,7 @@ func dateMS(settings *wire.Settings, record *wire.Task, plan *Plan) int64 {
 
 // expire forgets the records that are past their retention, and the entries of histories that are as old. It reads neither.
 func (e *Engine) expire() {
-	// A restored cell's retention may be out of date, until the replay that checks it has begun.
-	if e.state.RollCall != nil || e.state.Fence != nil && e.state.Replay.GetRun() == 0 {
+	if !e.isExpiring() {
 		return
 	}
 	throughMS := e.expiredMS()

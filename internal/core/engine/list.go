@@ -56,7 +56,8 @@ func (q ListQuery) wants(state string) bool {
 type List struct {
 	query ListQuery
 	// found has more than the limit if another page follows.
-	found []listed
+	found    []listed
+	carriers carriers
 }
 
 type listed struct {
@@ -66,8 +67,8 @@ type listed struct {
 
 // BeginList takes the tasks in flight, and reads no disk. A view of this same moment must finish the list.
 func (e *Engine) BeginList(q ListQuery) *List {
-	list := &List{query: q}
-	if !q.wants(Pending) && !q.wants(InDoubt) {
+	list := &List{query: q, carriers: e.noCarriers()}
+	if !slices.ContainsFunc([]string{Pending, InDoubt, Rejected}, q.wants) {
 		return list
 	}
 	var tasks []liveTask
@@ -80,6 +81,7 @@ func (e *Engine) BeginList(q ListQuery) *List {
 		if task.tenantSlot != tenant.slot {
 			continue
 		}
+		list.carriers.consider(task)
 		if unseen--; q.wantsRunning(task) {
 			tasks = append(tasks, task)
 		}
@@ -107,7 +109,10 @@ func (q ListQuery) wantsRunning(task liveTask) bool {
 func (v *View) FinishList(list *List) (tasks [][]byte, next *ListPlace) {
 	q := list.query
 	found := slices.Concat(list.found, v.firstOf(q, v.parkedFor(q)), v.firstOf(q, v.endedFor(q)))
-	slices.SortFunc(found, func(a, b listed) int { return b.place.compare(a.place) })
+	latestFirst := func(a, b listed) int { return b.place.compare(a.place) }
+	slices.SortFunc(found, latestFirst)
+	found = append(found, v.carriedFirsts(list, found)...)
+	slices.SortFunc(found, latestFirst)
 	if len(found) > q.Limit {
 		found, next = found[:q.Limit], &found[q.Limit-1].place
 	}
@@ -161,13 +166,18 @@ func (v *View) parkedFor(q ListQuery) iter.Seq[storedTask] {
 		}
 		for place := range v.latestParked(q.Tenant, q.Subject, v.parked[q.Tenant].live, q.Below.AdmittedMS) {
 			belongs := func(task *wire.Task) bool {
-				return v.table.isParkedAt(task, place) && (q.Subject == "" || programOf(v.rules, task).Plan().Subject == q.Subject)
+				return v.table.isParkedAt(task, place) && v.isAbout(task, q.Subject)
 			}
 			if !yield(storedTask{v.get(parkedKey(q.Tenant, place)), belongs}) {
 				return
 			}
 		}
 	}
+}
+
+// isAbout takes an empty subject for any.
+func (v *View) isAbout(task *wire.Task, subject string) bool {
+	return subject == "" || programOf(v.rules, task).Plan().Subject == subject
 }
 
 func (v *View) endedFor(q ListQuery) iter.Seq[storedTask] {
@@ -185,7 +195,7 @@ func (v *View) endedFor(q ListQuery) iter.Seq[storedTask] {
 		for more := ranked.Classes != 0; more; {
 			items := v.records.Ranked(ranked)
 			for _, item := range items {
-				if ranked.Before = item.Place(); !yield(storedTask{item.Value, func(*wire.Task) bool { return !v.isSuperseded(item) }}) {
+				if ranked.Before = item.Place(); !yield(storedTask{item.Value, func(*wire.Task) bool { return v.isShown(item) }}) {
 					return
 				}
 			}

@@ -32,7 +32,7 @@ func (l Lookup) Record(view *View) []byte {
 		if task, known := l.unfinished[id]; known || !l.NeedsView {
 			return task
 		}
-		return latestRecord(view.records, l.tenant, id).current(0)
+		return latestRecord(view.records, l.tenant, id).unlessLapsed(view.lapsedMS).current(0)
 	})
 }
 

@@ -90,7 +90,7 @@ func sameMove(a, b *wire.Move) bool {
 }
 
 func atStage(move *wire.Move, stage wire.Move_Stage) *wire.Move {
-	return &wire.Move{Tenant: move.Tenant, Version: move.Version, From: move.From, To: move.To, Stage: stage}
+	return &wire.Move{Tenant: move.Tenant, Version: move.Version, From: move.From, To: move.To, ShortensRetention: move.ShortensRetention, Stage: stage}
 }
 
 // outgoing returns the move's tenant if this cell is its source, and it is neither

@@ -133,14 +133,19 @@ func (e *Engine) carriedBy(override *wire.Task) *wire.Task {
 // keepFirst follows the filing of an override.
 func (e *Engine) keepFirst(override *wire.Task) {
 	id, _ := FirstOf(override.Id)
-	first := e.underID(override.Tenant, id)
-	if first.AdmittedMs == 0 {
-		first = e.carriedBy(override)
+	first, carried := e.underID(override.Tenant, id), e.carriedBy(override)
+	if first.AdmittedMs == 0 || e.hasLibrary(1) && endedBefore(first, carried) {
+		first = carried
 	}
 	if first.EndedMs != 0 && first.Result == Rejected && keptFromMS(first) < keptFromMS(override) {
 		first.KeptFromMs = keptFromMS(override)
 		e.refile(taskKey{override.Tenant, id}, first, programOf(e.rules, first))
 	}
+}
+
+// endedBefore reports whether a record is of an earlier use of a task's id. A cell may still have one from the tenant's last stay.
+func endedBefore(record, task *wire.Task) bool {
+	return record.EndedMs != 0 && record.EndedMs < task.AdmittedMs
 }
 
 // carriesItsFirst checks a task that came from another cell, since a record that can't be read would stop this one.

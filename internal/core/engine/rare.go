@@ -13,6 +13,7 @@ type rareTask struct {
 	Overriding                *wire.Overriding
 	BroughtBy                 uint64
 	LeftMs, KeptFromMs        int64
+	WindowMs                  int64
 	Copied, Parked, Inherited bool
 
 	// calls has one for each of the task's. claims has all of its claims, if they are more than usual.

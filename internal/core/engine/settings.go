@@ -32,20 +32,12 @@ func (e *Engine) changeSettings(settings *wire.Settings) error {
 		e.state.ShortenedAtMs, e.state.FormerRetentionMs = e.state.NowMs, e.retentionMS()
 	}
 	e.state.WidestWindowMs = max(e.state.WidestWindowMs, e.state.Settings.GetWindowMs())
+	if settings.WindowMs != e.state.Settings.GetWindowMs() && e.hasLibrary(1) {
+		e.pinWindows()
+	}
 	e.state.Settings = settings
 	e.wakeAll() // Limits may have risen.
 	return nil
-}
-
-// retentionMS is how long things are kept just now. A shorter retention must not destroy
-// what was written before it. Things expire in the order that they were written, so it
-// waits until all of that has had its time.
-func (e *Engine) retentionMS() int64 {
-	s := e.state
-	if e.clock().Before(s.NowMs, s.FormerRetentionMs) < s.ShortenedAtMs {
-		return max(s.FormerRetentionMs, s.Settings.GetRetentionMs())
-	}
-	return s.Settings.GetRetentionMs()
 }
 
 // keptWindowMS is how long histories keep their entries. A window that was narrowed by

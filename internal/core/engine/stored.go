@@ -80,6 +80,17 @@ type stored struct {
 	queued      bool
 	place, slot uint64
 	class       class
+	copied      bool
+	// lapsed is a copy that counts as gone. Nothing else is then set.
+	lapsed []byte
+}
+
+// unlessLapsed is told the engine's lapsedMS.
+func (s stored) unlessLapsed(lapsedMS int64) stored {
+	if s.copied && hasLapsed(s.encoded, lapsedMS) {
+		return stored{lapsed: s.encoded}
+	}
+	return s
 }
 
 // record is nil for an overtaking cancellation.
@@ -123,7 +134,7 @@ func findStored(t *table, records *archive.Reader, hasQueue bool, tenant, id str
 
 func latestRecord(records *archive.Reader, tenant, id string) stored {
 	item, _ := records.Latest(tenant, id)
-	return stored{encoded: item.Value, slot: item.Slot, class: item.Class &^ classCopied}
+	return stored{encoded: item.Value, slot: item.Slot, class: item.Class &^ classCopied, copied: item.Class&classCopied != 0}
 }
 
 func (v *View) findStored(tenant, id string) stored {
@@ -139,13 +150,21 @@ func (v *View) isSuperseded(item archive.Item) bool {
 	return v.findStored(item.Group, item.Name).slot != item.Slot
 }
 
+// isShown reports whether a record is the one that its id leads a client to.
+func (v *View) isShown(item archive.Item) bool {
+	return v.findStored(item.Group, item.Name).unlessLapsed(v.lapsedMS).slot == item.Slot
+}
+
 // locate returns the task in flight with that key, or else what is stored under it.
 func (e *Engine) locate(key taskKey) (running liveTask, at stored) {
 	if running = e.named(key); running.exists() {
 		return running, stored{}
 	}
 	tenant, id := key.tenant, key.id
-	return liveTask{}, findStored(e.table, &e.table.records.Reader, e.queueOf(tenant) != nil, tenant, id)
+	if at = findStored(e.table, &e.table.records.Reader, e.queueOf(tenant) != nil, tenant, id); at.copied {
+		at = at.unlessLapsed(e.lapsedMS())
+	}
+	return liveTask{}, at
 }
 
 // storedRecord returns a task that has ended, is parked or was left behind, as an encoded wire.Task, or nil.

@@ -21,6 +21,9 @@ type View struct {
 	records, entries *archive.Reader
 	histories        *shelf.Reader
 
+	// lapsedMS is as in the engine.
+	lapsedMS int64
+
 	acts  uint64
 	trail *wire.TrailState
 	// parked has each tenant's queue.
@@ -42,7 +45,7 @@ func (e *Engine) View(disk Disk) *View {
 
 // ViewOfArchive is always quick, and can only finish a Lookup or a Reading.
 func (e *Engine) ViewOfArchive() *View {
-	v := &View{rules: e.rules, records: e.table.records.Freeze(), entries: e.table.entries.Freeze()}
+	v := &View{rules: e.rules, records: e.table.records.Freeze(), entries: e.table.entries.Freeze(), lapsedMS: e.lapsedMS()}
 	v.histories = e.histories.Freeze(v.entries, v.table.fail)
 	return v
 }
@@ -69,7 +72,7 @@ func (v *View) Err() error { return cmp.Or(v.table.err, v.records.Err(), v.entri
 
 // Record returns a task that had ended, or was parked, as an encoded wire.Task, or nil.
 func (v *View) Record(tenant, id string) []byte {
-	return v.findStored(tenant, id).record()
+	return v.findStored(tenant, id).unlessLapsed(v.lapsedMS).record()
 }
 
 // LatestRecords returns up to limit of the tasks that ended last, newest first,

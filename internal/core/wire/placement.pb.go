@@ -307,9 +307,11 @@ type Move struct {
 	To      string     `protobuf:"bytes,4,opt,name=to,proto3" json:"to,omitempty"`
 	Stage   Move_Stage `protobuf:"varint,5,opt,name=stage,proto3,enum=unidose.Move_Stage" json:"stage,omitempty"`
 	// That of the destination's replica which gave this out as COPIED. It never enters a log.
-	Seal          *Seal `protobuf:"bytes,6,opt,name=seal,proto3" json:"seal,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Seal *Seal `protobuf:"bytes,6,opt,name=seal,proto3" json:"seal,omitempty"`
+	// The operator's word that the destination need keep the tenant's records only for its own retention.
+	ShortensRetention bool `protobuf:"varint,7,opt,name=shortens_retention,json=shortensRetention,proto3" json:"shortens_retention,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Move) Reset() {
@@ -382,6 +384,13 @@ func (x *Move) GetSeal() *Seal {
 		return x.Seal
 	}
 	return nil
+}
+
+func (x *Move) GetShortensRetention() bool {
+	if x != nil {
+		return x.ShortensRetention
+	}
+	return false
 }
 
 // Tenancy is what a cell knows of a tenant that has been part of a move.
@@ -692,6 +701,8 @@ type Page struct {
 	KeptWindowMs int64 `protobuf:"varint,141,opt,name=kept_window_ms,json=keptWindowMs,proto3" json:"kept_window_ms,omitempty"`
 	// The latest admission whose entries can no longer count for the tenant. Only a page that is given again has those.
 	OutlivedMs int64 `protobuf:"varint,510,opt,name=outlived_ms,json=outlivedMs,proto3" json:"outlived_ms,omitempty"`
+	// What the source has promised: its retention, and a longer one that it had until that was shortened.
+	Retentions []*Retention `protobuf:"bytes,511,rep,name=retentions,proto3" json:"retentions,omitempty"`
 	// The last page has all of the tenant's incidents.
 	Incidents []*Incident `protobuf:"bytes,60,rep,name=incidents,proto3" json:"incidents,omitempty"`
 	// The tenant's parked tasks, encoded, from the places in its queue just before
@@ -877,6 +888,13 @@ func (x *Page) GetOutlivedMs() int64 {
 	return 0
 }
 
+func (x *Page) GetRetentions() []*Retention {
+	if x != nil {
+		return x.Retentions
+	}
+	return nil
+}
+
 func (x *Page) GetIncidents() []*Incident {
 	if x != nil {
 		return x.Incidents
@@ -968,6 +986,59 @@ func (x *Page) GetSeal() *Seal {
 	return nil
 }
 
+// A Retention says that whatever was written up to a time is kept for that long.
+type Retention struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	LengthMs      int64                  `protobuf:"varint,1,opt,name=length_ms,json=lengthMs,proto3" json:"length_ms,omitempty"`
+	ThroughMs     int64                  `protobuf:"varint,2,opt,name=through_ms,json=throughMs,proto3" json:"through_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Retention) Reset() {
+	*x = Retention{}
+	mi := &file_placement_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Retention) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Retention) ProtoMessage() {}
+
+func (x *Retention) ProtoReflect() protoreflect.Message {
+	mi := &file_placement_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Retention.ProtoReflect.Descriptor instead.
+func (*Retention) Descriptor() ([]byte, []int) {
+	return file_placement_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Retention) GetLengthMs() int64 {
+	if x != nil {
+		return x.LengthMs
+	}
+	return 0
+}
+
+func (x *Retention) GetThroughMs() int64 {
+	if x != nil {
+		return x.ThroughMs
+	}
+	return 0
+}
+
 type StoredValue struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	State   string                 `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`
@@ -981,7 +1052,7 @@ type StoredValue struct {
 
 func (x *StoredValue) Reset() {
 	*x = StoredValue{}
-	mi := &file_placement_proto_msgTypes[7]
+	mi := &file_placement_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -993,7 +1064,7 @@ func (x *StoredValue) String() string {
 func (*StoredValue) ProtoMessage() {}
 
 func (x *StoredValue) ProtoReflect() protoreflect.Message {
-	mi := &file_placement_proto_msgTypes[7]
+	mi := &file_placement_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1006,7 +1077,7 @@ func (x *StoredValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredValue.ProtoReflect.Descriptor instead.
 func (*StoredValue) Descriptor() ([]byte, []int) {
-	return file_placement_proto_rawDescGZIP(), []int{7}
+	return file_placement_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *StoredValue) GetState() string {
@@ -1057,7 +1128,7 @@ type MoveStep struct {
 
 func (x *MoveStep) Reset() {
 	*x = MoveStep{}
-	mi := &file_placement_proto_msgTypes[8]
+	mi := &file_placement_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1069,7 +1140,7 @@ func (x *MoveStep) String() string {
 func (*MoveStep) ProtoMessage() {}
 
 func (x *MoveStep) ProtoReflect() protoreflect.Message {
-	mi := &file_placement_proto_msgTypes[8]
+	mi := &file_placement_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1082,7 +1153,7 @@ func (x *MoveStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveStep.ProtoReflect.Descriptor instead.
 func (*MoveStep) Descriptor() ([]byte, []int) {
-	return file_placement_proto_rawDescGZIP(), []int{8}
+	return file_placement_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *MoveStep) GetKind() isMoveStep_Kind {
@@ -1222,7 +1293,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_placement_proto_msgTypes[9]
+	mi := &file_placement_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1234,7 +1305,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_placement_proto_msgTypes[9]
+	mi := &file_placement_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1247,7 +1318,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_placement_proto_rawDescGZIP(), []int{9}
+	return file_placement_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Standing) GetCell() string {
@@ -1342,14 +1413,15 @@ const file_placement_proto_rawDesc = "" +
 	"\x04seal\x18\a \x01(\v2\r.unidose.SealR\x04seal\"9\n" +
 	"\tDeparture\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"\xef\x01\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\x9e\x02\n" +
 	"\x04Move\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04from\x18\x03 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x04 \x01(\tR\x02to\x12)\n" +
 	"\x05stage\x18\x05 \x01(\x0e2\x13.unidose.Move.StageR\x05stage\x12!\n" +
-	"\x04seal\x18\x06 \x01(\v2\r.unidose.SealR\x04seal\"C\n" +
+	"\x04seal\x18\x06 \x01(\v2\r.unidose.SealR\x04seal\x12-\n" +
+	"\x12shortens_retention\x18\a \x01(\bR\x11shortensRetention\"C\n" +
 	"\x05Stage\x12\b\n" +
 	"\x04NONE\x10\x00\x12\v\n" +
 	"\aOFFERED\x10\x01\x12\n" +
@@ -1387,7 +1459,7 @@ const file_placement_proto_rawDesc = "" +
 	"\x06fenced\x18\x02 \x01(\bR\x06fenced\x12\x12\n" +
 	"\x04cell\x18\x03 \x01(\tR\x04cell\x12#\n" +
 	"\rhearing_shims\x18\x04 \x01(\bR\fhearingShims\x12\x1a\n" +
-	"\bdisputed\x18\x05 \x01(\bR\bdisputed\"\xf8\a\n" +
+	"\bdisputed\x18\x05 \x01(\bR\bdisputed\"\xad\b\n" +
 	"\x04Page\x12!\n" +
 	"\x04move\x18\x01 \x01(\v2\r.unidose.MoveR\x04move\x12/\n" +
 	"\aversion\x18\x8a\x05 \x01(\v2\x14.unidose.CellVersionR\aversion\x12\x14\n" +
@@ -1409,7 +1481,10 @@ const file_placement_proto_rawDesc = "" +
 	"\ashelter\x18\xa3\x02 \x01(\v2\x10.unidose.ShelterR\ashelter\x12%\n" +
 	"\x0ekept_window_ms\x18\x8d\x01 \x01(\x03R\fkeptWindowMs\x12 \n" +
 	"\voutlived_ms\x18\xfe\x03 \x01(\x03R\n" +
-	"outlivedMs\x12/\n" +
+	"outlivedMs\x123\n" +
+	"\n" +
+	"retentions\x18\xff\x03 \x03(\v2\x12.unidose.RetentionR\n" +
+	"retentions\x12/\n" +
 	"\tincidents\x18< \x03(\v2\x11.unidose.IncidentR\tincidents\x12\x16\n" +
 	"\x06parked\x18\x1e \x03(\fR\x06parked\x12!\n" +
 	"\fparked_after\x18\x1f \x01(\x04R\vparkedAfter\x12%\n" +
@@ -1425,7 +1500,11 @@ const file_placement_proto_rawDesc = "" +
 	"\x04stay\x18& \x01(\x04R\x04stay\x12\x1a\n" +
 	"\breceived\x18' \x01(\x04R\breceived\x12\x1c\n" +
 	"\tunplanned\x18G \x01(\tR\tunplanned\x12!\n" +
-	"\x04seal\x18F \x01(\v2\r.unidose.SealR\x04sealJ\x04\b(\x10)J\x06\b\x8e\x01\x10\x8f\x01\"e\n" +
+	"\x04seal\x18F \x01(\v2\r.unidose.SealR\x04sealJ\x04\b(\x10)J\x06\b\x8e\x01\x10\x8f\x01\"G\n" +
+	"\tRetention\x12\x1b\n" +
+	"\tlength_ms\x18\x01 \x01(\x03R\blengthMs\x12\x1d\n" +
+	"\n" +
+	"through_ms\x18\x02 \x01(\x03R\tthroughMs\"e\n" +
 	"\vStoredValue\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\tR\x05state\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x18\n" +
@@ -1465,7 +1544,7 @@ func file_placement_proto_rawDescGZIP() []byte {
 }
 
 var file_placement_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_placement_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_placement_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_placement_proto_goTypes = []any{
 	(Move_Stage)(0),     // 0: unidose.Move.Stage
 	(*Placement)(nil),   // 1: unidose.Placement
@@ -1475,44 +1554,46 @@ var file_placement_proto_goTypes = []any{
 	(*Tenancy)(nil),     // 5: unidose.Tenancy
 	(*Tenancies)(nil),   // 6: unidose.Tenancies
 	(*Page)(nil),        // 7: unidose.Page
-	(*StoredValue)(nil), // 8: unidose.StoredValue
-	(*MoveStep)(nil),    // 9: unidose.MoveStep
-	(*Standing)(nil),    // 10: unidose.Standing
-	(*Seal)(nil),        // 11: unidose.Seal
-	(*Shelter)(nil),     // 12: unidose.Shelter
-	(*CellVersion)(nil), // 13: unidose.CellVersion
-	(*Incident)(nil),    // 14: unidose.Incident
+	(*Retention)(nil),   // 8: unidose.Retention
+	(*StoredValue)(nil), // 9: unidose.StoredValue
+	(*MoveStep)(nil),    // 10: unidose.MoveStep
+	(*Standing)(nil),    // 11: unidose.Standing
+	(*Seal)(nil),        // 12: unidose.Seal
+	(*Shelter)(nil),     // 13: unidose.Shelter
+	(*CellVersion)(nil), // 14: unidose.CellVersion
+	(*Incident)(nil),    // 15: unidose.Incident
 }
 var file_placement_proto_depIdxs = []int32{
 	2,  // 0: unidose.Placement.homes:type_name -> unidose.Home
 	3,  // 1: unidose.Home.departures:type_name -> unidose.Departure
-	11, // 2: unidose.Home.seal:type_name -> unidose.Seal
+	12, // 2: unidose.Home.seal:type_name -> unidose.Seal
 	0,  // 3: unidose.Move.stage:type_name -> unidose.Move.Stage
-	11, // 4: unidose.Move.seal:type_name -> unidose.Seal
+	12, // 4: unidose.Move.seal:type_name -> unidose.Seal
 	2,  // 5: unidose.Tenancy.home:type_name -> unidose.Home
 	4,  // 6: unidose.Tenancy.move:type_name -> unidose.Move
 	2,  // 7: unidose.Tenancy.awaited:type_name -> unidose.Home
-	12, // 8: unidose.Tenancy.shelter:type_name -> unidose.Shelter
+	13, // 8: unidose.Tenancy.shelter:type_name -> unidose.Shelter
 	5,  // 9: unidose.Tenancies.list:type_name -> unidose.Tenancy
 	4,  // 10: unidose.Page.move:type_name -> unidose.Move
-	13, // 11: unidose.Page.version:type_name -> unidose.CellVersion
-	8,  // 12: unidose.Page.values:type_name -> unidose.StoredValue
-	12, // 13: unidose.Page.shelter:type_name -> unidose.Shelter
-	14, // 14: unidose.Page.incidents:type_name -> unidose.Incident
-	11, // 15: unidose.Page.seal:type_name -> unidose.Seal
-	4,  // 16: unidose.MoveStep.offer:type_name -> unidose.Move
-	4,  // 17: unidose.MoveStep.freeze:type_name -> unidose.Move
-	4,  // 18: unidose.MoveStep.undo:type_name -> unidose.Move
-	4,  // 19: unidose.MoveStep.hand_over:type_name -> unidose.Move
-	7,  // 20: unidose.MoveStep.copy:type_name -> unidose.Page
-	2,  // 21: unidose.MoveStep.learn:type_name -> unidose.Home
-	5,  // 22: unidose.Standing.tenant:type_name -> unidose.Tenancy
-	13, // 23: unidose.Standing.version:type_name -> unidose.CellVersion
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	14, // 11: unidose.Page.version:type_name -> unidose.CellVersion
+	9,  // 12: unidose.Page.values:type_name -> unidose.StoredValue
+	13, // 13: unidose.Page.shelter:type_name -> unidose.Shelter
+	8,  // 14: unidose.Page.retentions:type_name -> unidose.Retention
+	15, // 15: unidose.Page.incidents:type_name -> unidose.Incident
+	12, // 16: unidose.Page.seal:type_name -> unidose.Seal
+	4,  // 17: unidose.MoveStep.offer:type_name -> unidose.Move
+	4,  // 18: unidose.MoveStep.freeze:type_name -> unidose.Move
+	4,  // 19: unidose.MoveStep.undo:type_name -> unidose.Move
+	4,  // 20: unidose.MoveStep.hand_over:type_name -> unidose.Move
+	7,  // 21: unidose.MoveStep.copy:type_name -> unidose.Page
+	2,  // 22: unidose.MoveStep.learn:type_name -> unidose.Home
+	5,  // 23: unidose.Standing.tenant:type_name -> unidose.Tenancy
+	14, // 24: unidose.Standing.version:type_name -> unidose.CellVersion
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_placement_proto_init() }
@@ -1524,7 +1605,7 @@ func file_placement_proto_init() {
 	file_incident_proto_init()
 	file_version_proto_init()
 	file_keys_proto_init()
-	file_placement_proto_msgTypes[8].OneofWrappers = []any{
+	file_placement_proto_msgTypes[9].OneofWrappers = []any{
 		(*MoveStep_Offer)(nil),
 		(*MoveStep_Freeze)(nil),
 		(*MoveStep_Undo)(nil),
@@ -1538,7 +1619,7 @@ func file_placement_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_placement_proto_rawDesc), len(file_placement_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1790,8 +1790,10 @@ type Task struct {
 	Particulars []string `protobuf:"bytes,530,rep,name=particulars,proto3" json:"particulars,omitempty"`
 	// Only in an override.
 	Overriding *Overriding `protobuf:"bytes,531,opt,name=overriding,proto3" json:"overriding,omitempty"`
-	// Unless zero, its retention begins no earlier, because its override's does not.
-	KeptFromMs    int64 `protobuf:"varint,532,opt,name=kept_from_ms,json=keptFromMs,proto3" json:"kept_from_ms,omitempty"`
+	// Unless zero, its retention begins no earlier, because its override's does not or it was cancelled again.
+	KeptFromMs int64 `protobuf:"varint,532,opt,name=kept_from_ms,json=keptFromMs,proto3" json:"kept_from_ms,omitempty"`
+	// Unless zero, the window by which it began to read its histories, before the setting changed.
+	WindowMs      int64 `protobuf:"varint,533,opt,name=window_ms,json=windowMs,proto3" json:"window_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2137,6 +2139,13 @@ func (x *Task) GetOverriding() *Overriding {
 func (x *Task) GetKeptFromMs() int64 {
 	if x != nil {
 		return x.KeptFromMs
+	}
+	return 0
+}
+
+func (x *Task) GetWindowMs() int64 {
+	if x != nil {
+		return x.WindowMs
 	}
 	return 0
 }
@@ -3715,7 +3724,7 @@ const file_state_proto_rawDesc = "" +
 	"\n" +
 	"probe_lost\x18\x0f \x01(\bR\tprobeLost\x12$\n" +
 	"\x0eprobe_needs_ms\x18\x10 \x01(\x03R\fprobeNeedsMs\x12'\n" +
-	"\x0frest_until_tick\x18\x88\x04 \x01(\x04R\rrestUntilTick\"\xb2\v\n" +
+	"\x0frest_until_tick\x18\x88\x04 \x01(\x04R\rrestUntilTick\"\xd0\v\n" +
 	"\x04Task\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x1c\n" +
 	"\tadmission\x18n \x01(\x04R\tadmission\x12\x1a\n" +
@@ -3773,7 +3782,8 @@ const file_state_proto_rawDesc = "" +
 	"overriding\x18\x93\x04 \x01(\v2\x13.unidose.OverridingR\n" +
 	"overriding\x12!\n" +
 	"\fkept_from_ms\x18\x94\x04 \x01(\x03R\n" +
-	"keptFromMsJ\x04\b\x15\x10\x16\"\x9a\x01\n" +
+	"keptFromMs\x12\x1c\n" +
+	"\twindow_ms\x18\x95\x04 \x01(\x03R\bwindowMsJ\x04\b\x15\x10\x16\"\x9a\x01\n" +
 	"\n" +
 	"Overriding\x120\n" +
 	"\tsignature\x18\x01 \x01(\v2\x12.unidose.SignatureR\tsignature\x12\x16\n" +

@@ -898,6 +898,9 @@ func (this *Task) EqualVT(that *Task) bool {
 	if this.KeptFromMs != that.KeptFromMs {
 		return false
 	}
+	if this.WindowMs != that.WindowMs {
+		return false
+	}
 	if this.Version != that.Version {
 		return false
 	}
@@ -2845,6 +2848,13 @@ func (m *Task) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x28
 		i--
 		dAtA[i] = 0xd0
+	}
+	if m.WindowMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WindowMs))
+		i--
+		dAtA[i] = 0x21
+		i--
+		dAtA[i] = 0xa8
 	}
 	if m.KeptFromMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeptFromMs))
@@ -5263,6 +5273,9 @@ func (m *Task) SizeVT() (n int) {
 	}
 	if m.KeptFromMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.KeptFromMs))
+	}
+	if m.WindowMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.WindowMs))
 	}
 	if m.Version != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Version))
@@ -10744,6 +10757,25 @@ func (m *Task) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 533:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WindowMs", wireType)
+			}
+			m.WindowMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WindowMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 650:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Version", wireType)
@@ -15409,6 +15441,25 @@ func (m *Task) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.KeptFromMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 533:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WindowMs", wireType)
+			}
+			m.WindowMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WindowMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -29,13 +29,14 @@ If a move is interrupted, run it again to finish it, or with --undo to leave the
 		Args: cobra.ExactArgs(3),
 	}
 	undo := cmd.Flags().Bool("undo", false, "end an unfinished move to CELL")
+	shorten := cmd.Flags().Bool("shorten-retention", false, "let CELL drop the records and cancellations that are past its own retention")
 	p.operateAtLength(cmd, func(ctx context.Context, deployment *config.Deployment, replicas *onceclient.Client, patience time.Duration) error {
 		out := log.New(cmd.OutOrStdout(), "", log.Ltime|log.Lmicroseconds)
 		everySecond := rate.Sometimes{Interval: time.Second}
 		m := mover.Mover{
 			App:    p.App,
 			Cells:  mover.ReadingAhead(mover.Remote{Deployment: deployment, Client: replicas, Patience: patience}),
-			Tenant: cmd.Flags().Arg(1), Say: out.Printf,
+			Tenant: cmd.Flags().Arg(1), ShortenRetention: *shorten, Say: out.Printf,
 			Untold: func(cell string, why error) {
 				out.Printf("cell %s was not told: run this again once it is back (%v)", cell, why)
 			},

@@ -6,6 +6,7 @@
 package mover
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -53,6 +54,8 @@ type Mover struct {
 	App    *app.Definition
 	Cells  Cells
 	Tenant string
+	// ShortenRetention lets the destination drop the records that are past its own retention.
+	ShortenRetention bool
 	// Say is told of each stage, and Copied of each page.
 	Say    func(format string, args ...any)
 	Copied func(Progress)
@@ -97,7 +100,8 @@ func (m Mover) Move(ctx context.Context, to string) error {
 // Undo ends a move to that cell that has not been handed over. One that has can
 // only be finished, which Undo then does, and says so in its error.
 func (m Mover) Undo(ctx context.Context, to string) error {
-	owner, err := m.locate(ctx, to)
+	// The source alone decides a move's fate, so the destination may be gone.
+	owner, err := m.locate(ctx, cmp.Or(m.claimantBesides(ctx, to), to))
 	if err != nil {
 		return err
 	}
@@ -117,6 +121,27 @@ func (m Mover) Undo(ctx context.Context, to string) error {
 	}
 	m.Say("%s stays in cell %s", m.Tenant, owner.Cell)
 	return nil
+}
+
+// claimantBesides returns another cell that says at once that it owns the tenant, or "".
+func (m Mover) claimantBesides(ctx context.Context, except string) string {
+	for _, cell := range m.Cells.Names() {
+		if cell != except && m.quickStanding(ctx, cell).GetTenant().GetHome().GetCell() == cell {
+			return cell
+		}
+	}
+	return ""
+}
+
+// quickStanding returns nil for a cell that does not answer at once.
+func (m Mover) quickStanding(ctx context.Context, cell string) *wire.Standing {
+	ctx, cancel := context.WithTimeout(ctx, announceTimeout)
+	defer cancel()
+	standing, err := m.Cells.Standing(ctx, cell, m.Tenant)
+	if err != nil {
+		return nil
+	}
+	return standing
 }
 
 // locate asks one cell after another until it comes to the owner. If the tenant
@@ -193,6 +218,7 @@ func (m Mover) handOver(ctx context.Context, source *wire.Standing, to string) e
 		return m.giveUp(ctx, move, ErrTimesDiffer)
 	case move == nil:
 		move = &wire.Move{Tenant: m.Tenant, Version: source.Tenant.Home.Version + 1, From: source.Cell, To: to}
+		move.ShortensRetention = m.ShortenRetention && source.Version.GetLibrary() >= 1 // Before that, every move did.
 		if err := m.step(ctx, source.Cell, &wire.MoveStep{Kind: &wire.MoveStep_Offer{Offer: move}}); err != nil {
 			return err
 		}

@@ -34,6 +34,9 @@ func (c cells) Pause(context.Context, time.Duration) error {
 }
 
 func (c cells) Standing(_ context.Context, cell, hospital string) (*wire.Standing, error) {
+	if c.byName[cell] == nil {
+		return nil, errDown
+	}
 	standing := &wire.Standing{}
 	return standing, standing.UnmarshalVT(c.byName[cell].Standing(hospital))
 }
@@ -51,6 +54,9 @@ func (c cells) Page(_ context.Context, cell, hospital string, after uint64, swep
 }
 
 func (c cells) Step(_ context.Context, cell, _ string, step *wire.MoveStep) (err error) {
+	if c.byName[cell] == nil {
+		return errDown
+	}
 	c.around(step, func() {
 		if c.byName[cell].Commit(&wire.Command{Kind: &wire.Command_Move{Move: step}}).Refusal != engine.Accepted {
 			err = mover.ErrOutOfStep
@@ -79,6 +85,26 @@ func TestAMoveWhoseFreezeMetAPassingDoubtIsUndone(t *testing.T) {
 	}
 	if err := m.Move(t.Context(), "c"); err != nil {
 		t.Errorf("the next move ended with %v", err)
+	}
+}
+
+func TestAMoveToACellThatIsGoneCanBeUndone(t *testing.T) {
+	founding := &wire.Placement{Cells: []string{"a"}}
+	a, untold := et.NewIn(t, "a", founding), ""
+	offer := &wire.MoveStep_Offer{Offer: &wire.Move{Tenant: et.Hospital, Version: 1, From: "a", To: "c"}}
+	a.Commit(&wire.Command{Kind: &wire.Command_Move{Move: &wire.MoveStep{Kind: offer}}})
+	m := mover.Mover{App: pharmacy.Definition, Tenant: et.Hospital, Say: t.Logf, Copied: func(mover.Progress) {}, Cells: cells{
+		byName: map[string]*et.Cell{"a": a, "b": et.NewIn(t, "b", founding), "c": nil},
+		around: func(_ *wire.MoveStep, take func()) { take() },
+	}, Untold: func(cell string, _ error) { untold = cell }}
+	if err := m.Undo(t.Context(), "c"); err != nil || untold != "c" {
+		t.Fatalf("undo ended with %v, and did not tell %q", err, untold)
+	}
+	if err := m.Move(t.Context(), "b"); err != nil {
+		t.Fatalf("the next move ended with %v", err)
+	}
+	if err := m.Undo(t.Context(), "b"); !errors.Is(err, mover.ErrHandedOver) {
+		t.Errorf("undoing a finished move ended with %v", err)
 	}
 }
 

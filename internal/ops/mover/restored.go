@@ -111,12 +111,10 @@ func laterOf(a, b *wire.Home) *wire.Home {
 func (m Mover) compareHomes(ctx context.Context) error {
 	latest, known := homes{}, map[string]*wire.Home{}
 	for _, cell := range m.Cells.Names() {
-		asking, cancel := context.WithTimeout(ctx, announceTimeout)
-		if standing, err := m.Cells.Standing(asking, cell, m.Tenant); err == nil {
+		if standing := m.quickStanding(ctx, cell); standing != nil {
 			known[cell] = standing.Tenant.Home
 			latest.add(standing.Tenant)
 		}
-		cancel()
 	}
 	for _, cell := range slices.Sorted(maps.Keys(known)) {
 		if home := latest[m.Tenant]; engine.CompareHomes(known[cell], home) != 0 || known[cell].Cell != home.Cell {
