@@ -197,15 +197,18 @@ func TestACellThatIsRestoredFromBeforeItsRaiseGivesEachOrderItsOwnRules(t *testi
 	c.wantEachPerformedOnce()
 }
 
+var buildWithRules1 = sync.OnceValues(func() (string, error) {
+	return buildEdited("rules-1", "package pharmacy\n", map[string]string{"\tPlan:  plan,\n": "\tPlan: plan, Version: 1,\n"})
+})
+
 func TestACellThatIsAddedBeginsAtTheDeploymentsVersion(t *testing.T) {
 	for want, raised := range map[string]bool{"rules 0": false, "rules 1": true} {
 		t.Run(want, func(t *testing.T) {
 			c := startCell(t)
-			next, err := buildWithAllergies()
+			next, err := buildWithRules1()
 			must(t, err)
 			if raised {
 				c.roll(next, c.named(false)...)
-				c.addAllergies(next)
 				c.says(c.deployment.Dir, true, "is raised", "upgrade", "--why=allergies")
 			}
 			c.growOn(next)
