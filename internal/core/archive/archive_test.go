@@ -302,3 +302,24 @@ func TestFewAbsentNamesPassAFilter(t *testing.T) {
 		t.Errorf("%d of %d passed", passed, names)
 	}
 }
+
+func TestSegmentsEndAtTheSameItemsHoweverManyBatchesShareAWrite(t *testing.T) {
+	filesAfter := func(batchesPerWrite int) []string {
+		random, memory := rand.New(rand.NewPCG(1, 2)), Memory{}
+		disk := OpenInMemory(memory, 1000)
+		disk.SegmentBytes = 2000
+		log := NewLog(disk.Version(), Records, ignore)
+		var batches []*Batch
+		for slot := range uint64(300) {
+			log.Append(randomItem(random, slot+1))
+			batches = append(batches, log.Save())
+		}
+		for write := range slices.Chunk(batches, batchesPerWrite) {
+			disk.Commit(write)
+		}
+		return slices.Sorted(maps.Keys(memory))
+	}
+	if prompt, late := filesAfter(1), filesAfter(70); len(prompt) < 4 || !slices.Equal(prompt, late) {
+		t.Errorf("one replica has %q, and another %q", prompt, late)
+	}
+}

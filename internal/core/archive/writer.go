@@ -42,8 +42,8 @@ type Options struct {
 	Folder Folder
 	// Secret is used if the archive is new.
 	Secret Secret
-	// SegmentItems, unless zero, makes segments smaller, so that a test fills many.
-	SegmentItems int
+	// SegmentItems and SegmentBytes, unless zero, make segments smaller, so that a test fills many.
+	SegmentItems, SegmentBytes int
 }
 
 // A Writer is an open archive. It is for one goroutine at a time.
@@ -175,13 +175,18 @@ func (w *Writer) makeRoom(kind Kind) error {
 		return w.beginSegment(kind)
 	}
 	// One that has begun to expire takes no more, or a quiet cell would never drop it.
-	if s.count+blockItems > w.SegmentItems || s.Items.Bytes >= segmentBytes || s.first <= log.expired {
+	if w.isFull(s) || s.first <= log.expired {
 		return w.nextSegment(kind, s)
 	}
 	if len(w.pending) < writeBytes {
 		return nil
 	}
 	return w.flush(s)
+}
+
+// isFull counts the pending frames too. When those are flushed differs by replica, and all must end a segment at the same item.
+func (w *Writer) isFull(s *segment) bool {
+	return s.count+blockItems > w.SegmentItems || int(s.Items.Bytes)+len(w.pending) >= cmp.Or(w.SegmentBytes, segmentBytes)
 }
 
 func (w *Writer) nextSegment(kind Kind, full *segment) error {

@@ -22,10 +22,10 @@ func blame(err error) error {
 	return fmt.Errorf("%w: %w", replica.ErrDamaged, err)
 }
 
-// machineFailed reports whether the system refused something, other than for want of the file.
+// machineFailed reports whether the system refused something, other than for want of the file or for a bad block.
 func machineFailed(err error) bool {
 	_, refused := errors.AsType[syscall.Errno](err)
-	return refused && !errors.Is(err, fs.ErrNotExist)
+	return refused && !errors.Is(err, fs.ErrNotExist) && !isBadBlock(err)
 }
 
 // isShortage reports a lack of descriptors or of hard links. That only fails a snapshot. It says nothing

@@ -64,3 +64,9 @@ func WatchUpgrades(t *testing.T, after func(step string)) {
 
 // BootID begins a marker.
 var BootID = bootID
+
+// OpenOn gives that file system to each disk that is opened from now on.
+func OpenOn(t *testing.T, fs vfs.FS) {
+	t.Cleanup(func() { machineFS = vfs.Default })
+	machineFS = fs
+}

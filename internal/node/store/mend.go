@@ -4,13 +4,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"larchfield.example/unidose/internal/core/archive"
 	"larchfield.example/unidose/internal/core/replica"
@@ -112,8 +113,12 @@ func (s *Store) mendTable(name string) error {
 	if err != nil {
 		return err
 	}
-	table, err := os.ReadFile(path)
+	info, err := os.Stat(path)
 	if err != nil {
+		return err
+	}
+	table := make([]byte, info.Size())
+	if _, err := (salvaged{s.file(name)}).ReadAt(table, 0); err != nil {
 		return err
 	}
 	mended, err := parity.Mend(table, kept)
@@ -142,7 +147,7 @@ func (s *Store) mendSegment(segment archive.Listed) error {
 
 func (s *Store) mendUnlessSound(file stateFile, mend func() error) error {
 	found := stateFile{Name: file.Name}
-	if _, err := io.Copy(&found, io.NewSectionReader(Lend(s.Dir, file.Name), 0, file.Bytes)); machineFailed(err) || found == file {
+	if _, err := io.Copy(&found, io.NewSectionReader(s.file(file.Name), 0, file.Bytes)); machineFailed(err) || found == file {
 		return err
 	}
 	return mend()
@@ -152,7 +157,7 @@ func (s *Store) mendItems(segment archive.Listed) error {
 	name := segment.Items().Name
 	err := s.Borrow(name, func(copies []io.ReaderAt) (err error) {
 		// A copy may have frames that are sound, but belong elsewhere. So each gets a turn to come first.
-		copies = append([]io.ReaderAt{Lend(s.Dir, name)}, copies...)
+		copies = append([]io.ReaderAt{salvaged{s.file(name)}}, copies...)
 		for first := range copies {
 			err = s.replaceFile(name, func(draft archive.File) error {
 				return segment.MendItems(draft, slices.Concat(copies[first:], copies[:first]))
@@ -185,15 +190,23 @@ func (s *Store) replaceFile(name string, write func(draft archive.File) error) e
 func (s *Store) Mended() bool { return s.mended }
 
 // Lend returns a segment's file as it is, checked or not. The disk in that folder need not be open.
-func Lend(dir, name string) io.ReaderAt { return lentFile{filepath.Join(dir, stateFolder), name} }
-
-type lentFile struct{ folder, name string }
-
-func (f lentFile) ReadAt(into []byte, at int64) (int, error) {
-	if !archive.IsFile(f.name) || !stateFileName.MatchString(f.name) {
-		return 0, fs.ErrNotExist
+func Lend(dir, name string) io.ReaderAt {
+	if !archive.IsFile(name) || !stateFileName.MatchString(name) {
+		return strings.NewReader("")
 	}
-	file, err := os.Open(filepath.Join(f.folder, f.name))
+	return salvaged{closedFile{vfs.Default, filepath.Join(dir, stateFolder, name)}}
+}
+
+func (s *Store) file(name string) closedFile { return closedFile{s.fs, s.path(stateFolder, name)} }
+
+// A closedFile is opened for each read.
+type closedFile struct {
+	fs   vfs.FS
+	path string
+}
+
+func (f closedFile) ReadAt(into []byte, at int64) (int, error) {
+	file, err := f.fs.Open(f.path)
 	if err != nil {
 		return 0, err
 	}

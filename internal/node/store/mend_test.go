@@ -195,3 +195,33 @@ func TestAVouchLeavesADamagedDiskForItsReplicaToMend(t *testing.T) {
 		t.Error("the disk was not mended afterwards")
 	}
 }
+
+func TestAParityThatWasLostIsWrittenAgain(t *testing.T) {
+	for when, tend := range map[string]func(watchedDisk){
+		"at a start": func(d watchedDisk) { d.reopen() },
+		"by a scrub": func(d watchedDisk) { must(t, d.Scrub(io.Discard)) },
+	} {
+		d := newWatchedDisk(t)
+		d.reopen() // It now has nothing more to flush.
+		path := d.newest("*.sst") + ".parity"
+		whole, err := os.ReadFile(path)
+		must(t, errors.Join(err, os.Truncate(path, 0)))
+		tend(d)
+		if again, err := os.ReadFile(path); !bytes.Equal(again, whole) {
+			t.Errorf("it was not written again %s: %v", when, err)
+		}
+	}
+}
+
+func TestNoParityIsMadeOfADamagedTable(t *testing.T) {
+	d := newWatchedDisk(t)
+	table := d.newest("*.sst")
+	must(t, os.Remove(table+".parity"))
+	flipBit(t, table, 20)
+	if d.Scrub(io.Discard) == nil || d.stopped() == nil {
+		t.Error("the damage was not found")
+	}
+	if _, err := os.Stat(table + ".parity"); err == nil {
+		t.Error("its parity now vouches for the damage")
+	}
+}

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"log/slog"
+	"os"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -12,7 +14,6 @@ import (
 )
 
 // No two replicas have the same tables, so a peer can't mend one. Each has its parity beside it.
-// That is not synced, since a table is as sound without it.
 const paritySuffix = ".parity"
 
 // parityFS keeps that file for each table that Pebble writes.
@@ -52,7 +53,36 @@ func (p parityFS) protect(path string) error {
 		return err
 	}
 	_, err = file.Write(sum.Parity())
-	return errors.Join(err, file.Close())
+	return errors.Join(err, file.Sync(), file.Close())
+}
+
+// renewParities writes each that is missing or damaged, if its table is sound.
+func (s *Store) renewParities() error {
+	names, err := s.fs.List(s.path(stateFolder))
+	for _, name := range names {
+		if strings.HasSuffix(name, tableSuffix) {
+			err = errors.Join(err, s.renewParity(s.path(stateFolder, name)))
+		}
+	}
+	return err
+}
+
+func (s *Store) renewParity(table string) error {
+	if kept, _ := os.ReadFile(table + paritySuffix); parity.IsWhole(kept) || s.checkTable(table) != nil {
+		return nil
+	}
+	err := parityFS{s.fs}.protect(table)
+	if _, gone := s.fs.Stat(table); errors.Is(gone, fs.ErrNotExist) { // It was compacted meanwhile.
+		return os.RemoveAll(table + paritySuffix)
+	}
+	return err
+}
+
+// tendParities never stops a replica, since a table is as sound without its parity.
+func (s *Store) tendParities() {
+	if err := s.renewParities(); err != nil {
+		slog.Warn("could not write a table's parity again, so a bad block there could not be mended", "error", err)
+	}
 }
 
 type newTable struct {

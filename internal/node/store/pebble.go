@@ -23,7 +23,7 @@ func (s *Store) stateOptions() *pebble.Options {
 		Logger:             pebbleLogger{s.Fail},
 		EventListener: &pebble.EventListener{
 			// Pebble would retry for ever on a full disk.
-			BackgroundError: func(err error) { s.Fail(fmt.Errorf("the disk failed: %w", err)) },
+			BackgroundError: func(err error) { s.Fail(fmt.Errorf("the disk failed: %w", blameIfBadBlock(err))) },
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
 				s.Fail(blame(fmt.Errorf("reading %s: %w", info.Path, info.Details)))
 			},

@@ -55,6 +55,9 @@ func (s *Store) SendSnapshot(w io.Writer, choosing func()) error {
 // Scrub checks each segment and table as a snapshot would, and likewise stops the replica
 // for damage. w is given their bytes, and so sets the pace.
 func (s *Store) Scrub(w io.Writer) error {
+	s.swap.RLock()
+	s.tendParities()
+	s.swap.RUnlock()
 	return s.stream(w, func(out *sender) error {
 		_, err := out.sendRound()
 		return err

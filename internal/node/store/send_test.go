@@ -143,19 +143,6 @@ func TestAScrubTakesNoFileThatGrowsOrExpiresForDamaged(t *testing.T) {
 	}
 }
 
-func TestABadSectorStopsASenderButIsNoProofOfDamage(t *testing.T) {
-	for _, suffix := range []string{".sst", ".items", ".index"} {
-		sender := newWatchedDisk(t)
-		sender.UseFS(failing(vfs.Default, syscall.EIO, func(op errorfs.Op) bool {
-			return op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, suffix)
-		}))
-		_ = sender.SendSnapshot(io.Discard)
-		if why := sender.stopped(); !errors.Is(why, syscall.EIO) || errors.Is(why, replica.ErrDamaged) {
-			t.Errorf("a bad sector in a %s file stopped it with %v", suffix, why)
-		}
-	}
-}
-
 type brokenWriter struct{}
 
 func (brokenWriter) Write([]byte) (int, error) { return 0, syscall.EPIPE }

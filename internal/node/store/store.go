@@ -91,6 +91,9 @@ const (
 	divergedFile = "DIVERGED"
 )
 
+// machineFS is a variable so that a test can give it bad blocks.
+var machineFS = vfs.Default
+
 // Open opens a disk and returns what is on it. A damaged disk that can't be mended is set aside, and
 // the replica starts blank.
 func Open(options Options) (*Store, replica.Saved, error) {
@@ -98,9 +101,12 @@ func Open(options Options) (*Store, replica.Saved, error) {
 	if err != nil {
 		return nil, replica.Saved{}, err
 	}
-	s := &Store{Options: options, lock: lock, fs: vfs.Default, cache: pebble.NewCache(cacheBytes)}
+	s := &Store{Options: options, lock: lock, fs: machineFS, cache: pebble.NewCache(cacheBytes)}
 	s.marker = newMarker(options.MarkerDir, options.Deployment+"-"+options.Name)
 	saved, err := s.loadMending()
+	if errors.Is(err, replica.ErrDamaged) && blamesBadBlock(err) {
+		err = fmt.Errorf("%w: %v", errLeftDamaged, err)
+	}
 	if errors.Is(err, replica.ErrDamaged) {
 		slog.Error("setting the disk aside, to catch up from the peers", "error", err, "kept_in", s.path(damagedFolder))
 		if err = errors.Join(s.closeFiles(), s.setAside(err)); err == nil {
@@ -110,6 +116,7 @@ func Open(options Options) (*Store, replica.Saved, error) {
 	if err != nil {
 		return nil, replica.Saved{}, errors.Join(err, s.Close())
 	}
+	s.tendParities()
 	return s, saved, nil
 }
 
