@@ -46,7 +46,7 @@ func (f filler) add(item archive.Item) (bytes int) {
 	case withholds(page, record), record.Parked && (superseded || !page.Again):
 		return 0
 	case superseded:
-		return f.addClaimed(record, f.planOf(record), item.Slot) // An earlier page may have left a history to it.
+		return f.addClaimed(f.planOf(record), item.Slot) // An earlier page may have left a history to it.
 	case record.Parked:
 		page.Parked = append(page.Parked, item.Value)
 	default:
@@ -64,7 +64,7 @@ func (f filler) addValues(task *wire.Task, slot uint64) (bytes int) {
 	if plan.Unknown && task.AdmittedMs > f.page.OutlivedMs {
 		f.page.Unplanned = task.Id
 	}
-	return f.addClaimed(task, plan, slot)
+	return f.addClaimed(plan, slot)
 }
 
 func (f filler) planOf(task *wire.Task) *Plan {
@@ -74,9 +74,9 @@ func (f filler) planOf(task *wire.Task) *Plan {
 	return programOf(f.rules, task).Plan()
 }
 
-func (f filler) addClaimed(task *wire.Task, plan *Plan, slot uint64) (bytes int) {
+func (f filler) addClaimed(plan *Plan, slot uint64) (bytes int) {
 	for _, claim := range plan.Claims {
-		if !claim.History || task.AdmittedMs > entriesSinceMS(f.page) && !f.comesLater(plan.Subject, slot, claim) {
+		if !claim.History || !f.comesLater(plan.Subject, slot, claim) {
 			bytes += f.addValue(f.page, claim)
 		}
 	}

@@ -39,7 +39,7 @@ func withholds(page *wire.Page, record *wire.Task) bool {
 	return page.Again && record.BroughtBy > page.Received
 }
 
-// entriesSinceMS is the latest admission whose entries the page leaves out. The replay that follows one
+// entriesSinceMS is the latest admission whose entries the page may leave out. The replay that follows one
 // that is given again runs old tasks, which read old entries.
 func entriesSinceMS(page *wire.Page) int64 {
 	if page.Again {
@@ -50,11 +50,10 @@ func entriesSinceMS(page *wire.Page) int64 {
 
 // historyFor returns the entries that the page is to have.
 func (v *View) historyFor(page *wire.Page, claim Claim) (history []byte) {
-	whole := v.histories.Read(shelf.Selection{Key: historyKey(page.Move.Tenant, claim), SinceMS: entriesSinceMS(page)}, anyPosition)
 	if !page.Again {
-		return whole
+		return v.historyToMove(page, claim)
 	}
-	for _, entry := range v.table.entriesOf(whole) {
+	for _, entry := range v.table.entriesOf(v.historySince(page, claim, anyTime)) {
 		if isAfterHandOver(page, entry.Moves) {
 			encoded := v.Record(page.Move.Tenant, entry.ID)
 			if encoded == nil {
@@ -71,4 +70,20 @@ func (v *View) historyFor(page *wire.Page, claim Claim) (history []byte) {
 		history = shelf.Append(history, entry)
 	}
 	return history
+}
+
+// maxKeptHistoryBytes leaves a page room for its other values.
+const maxKeptHistoryBytes = 2 << 20
+
+// historyToMove has the entries that no longer count too, since a wider window would count them again.
+// They are left out only where they would keep the tenant from moving at all.
+func (v *View) historyToMove(page *wire.Page, claim Claim) []byte {
+	if kept := v.historySince(page, claim, min(v.expiredMS, page.OutlivedMs)); len(kept) <= maxKeptHistoryBytes {
+		return kept
+	}
+	return v.historySince(page, claim, page.OutlivedMs)
+}
+
+func (v *View) historySince(page *wire.Page, claim Claim, sinceMS int64) []byte {
+	return v.histories.Read(shelf.Selection{Key: historyKey(page.Move.Tenant, claim), SinceMS: sinceMS}, anyPosition)
 }

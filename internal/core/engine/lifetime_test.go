@@ -142,7 +142,7 @@ func TestAListHasAnOrderForAsLongAsItsOverrideCannotEnd(t *testing.T) {
 		exceed(c, "o2")
 		wantList(t, c, "", "", "o2 o1~o o1", 1, 2)
 		wantList(t, c, "ann", "rejected", "o2 o1", 1)
-		wantList(t, c, "ann", "pending", "o1~o")
+		wantList(t, c, "ann", "pending in_doubt", "o1~o")
 		wantList(t, c, "bob", "", "")
 	}
 }
@@ -159,4 +159,15 @@ func TestAnOrderIsJudgedByOneWindow(t *testing.T) {
 	c.Reply("cabinet", "ahead", et.Released)
 	c.Reply("cabinet", "new", et.Released)
 	wantShown(t, c, "new", `"daily_total":2`)
+}
+
+func TestAWiderWindowCountsTheSameDosesAfterAMove(t *testing.T) {
+	a, b := twoCells(t)
+	a.Dispense(a.Order("o1", "ann", "aspirin"))
+	sweep(a, 25*hour)
+	sweep(b, 25*hour)
+	move(t, a, b)
+	setWindow(t, b, 30*hour)
+	b.Place(b.Order("o2", "ann", "warfarin"), et.Clashing)
+	b.Want("o2", "rejected interaction")
 }

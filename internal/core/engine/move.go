@@ -125,7 +125,7 @@ func (e *Engine) freeze(move *wire.Move) Refusal {
 	case e.inDoubtOf(move.Tenant) > 0:
 		return OutOfStep // It would not drain.
 	default:
-		tenant.Move, tenant.FrozenTick = atStage(move, wire.Move_FROZEN), e.state.Ticks
+		tenant.Move, tenant.FrozenTick = atStage(tenant.Move, wire.Move_FROZEN), e.state.Ticks
 	}
 	return Accepted
 }

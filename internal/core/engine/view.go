@@ -21,8 +21,8 @@ type View struct {
 	records, entries *archive.Reader
 	histories        *shelf.Reader
 
-	// lapsedMS is as in the engine.
-	lapsedMS int64
+	// These two are as in the engine.
+	lapsedMS, expiredMS int64
 
 	acts  uint64
 	trail *wire.TrailState
@@ -39,6 +39,7 @@ func (e *Engine) View(disk Disk) *View {
 	open := len(layers) - 1
 	v.table, v.open = table{disk: disk, layers: slices.Clone(layers[:open])}, slices.Clone(layers[open].writes)
 	v.acts, v.parked, v.forgottenMoves = e.state.Acts, e.parkedPlaces(), e.forgottenMoves()
+	v.expiredMS = e.expiredMS()
 	v.trail = &wire.TrailState{LastEvent: trail.LastEvent, ExpiredEvent: trail.ExpiredEvent, EventMarks: trail.EventMarks}
 	return v
 }
