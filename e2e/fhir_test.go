@@ -76,7 +76,7 @@ func TestAFHIROrderIsOneOrderAtEveryReplicaAndDoor(t *testing.T) {
 		wantFHIR(t, path, insist(func() answer { return c.caller.send("a4", http.MethodGet, fhirBase+path, nil) }), 200, mention)
 	}
 	wantFHIR(t, "a filter that we lack", c.caller.send("a4", http.MethodGet, fhirBase+"MedicationDispense?patient=p1&performer=ann", nil), 400, "not-supported")
-	wantFHIR(t, "a deletion", c.caller.send("a4", http.MethodDelete, fhirBase+location, nil), 404, "not-supported")
+	wantFHIR(t, "a deletion", c.caller.send("a4", http.MethodDelete, fhirBase+location, nil), 405, "not-supported")
 	wantFHIR(t, "XML", c.caller.create("a4", order, "Content-Type", "application/fhir+xml"), 415)
 
 	if got := c.caller.place("a5", order); got.status != 200 || got.record().Position != 1 {

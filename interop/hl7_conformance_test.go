@@ -79,7 +79,7 @@ func TestHAPIParsesEveryKindOfHL7ACKInEveryVersion(t *testing.T) {
 		kind{"two-errors", "AE", []string{"|2\r", "|2\rORC|NW|a\\F\\b|||||||" + hl7Time(began) + "\rRXE||d0003||||||||2\r"}},
 		kind{"not-due", "AE", []string{"|2\r", "|2\rTQ1|1||||||" + hl7Time(time.Now().Add(time.Hour)) + "\r"}},
 		kind{"type", "AE", []string{"RDE^O11", "ADT^A01"}},
-		kind{"token", "AE", []string{s.token, "guess"}},
+		kind{"token", "AR", []string{s.token, "guess"}},
 		kind{"too-long", "AE", []string{"|2\r", "|2\rNTE|" + strings.Repeat("x", 256<<10)}},
 		kind{"stored", "CA", []string{usual, enhanced}},
 		kind{"not-stored", "CE", []string{usual, enhanced, "|NW|", "|HD|"}},

@@ -126,7 +126,7 @@ func (s *Server[R]) Get(ctx context.Context, grant Grant, tenant, id string) (*R
 
 // Sendings returns the request that has an id, and then its first resend through each other
 // door, or [ErrNotFound]. It lets a door look into an [ErrTaken], with a grant that may only
-// submit. The trail does not note it, so a door must show its sender nothing of them.
+// submit or cancel. The trail does not note it, so a door must show its sender nothing of them.
 func (s *Server[R]) Sendings(ctx context.Context, grant Grant, tenant, id string) ([]R, error) {
 	r, err := s.typed(s.host.Service.Holder(ctx, grant, tenant, id))
 	if err != nil {

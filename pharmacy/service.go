@@ -3,7 +3,6 @@ package pharmacy
 import (
 	"context"
 	"errors"
-	"strings"
 	"time"
 
 	"larchfield.example/unidose/once"
@@ -66,19 +65,6 @@ func (s Service) Place(ctx context.Context, grant once.Grant, o Order, wait time
 		return nil, err
 	}
 	return recordOf(s.Submit(ctx, grant, o.Hospital, o.OrderID, request, wait))
-}
-
-// Cancel stops the order with o's hospital and id, unless that has another patient or namespace than o names.
-func (s Service) Cancel(ctx context.Context, grant once.Grant, o Order, why string, wait time.Duration) (*once.Cancellation, error) {
-	if err := o.Origin.check(); err != nil {
-		return nil, err
-	}
-	return s.Server.Cancel(ctx, grant, o.Hospital, o.OrderID, why, wait, particulars(o.Patient, o.Origin)...)
-}
-
-// particulars must be text, which a namespace from HL7 need not be.
-func particulars(patient string, origin Origin) []string {
-	return []string{patient, strings.ToValidUTF8(origin.Namespace, "?")}
 }
 
 // IsNoResend reports whether an error of Place says that an order which is ResendOnly is not

@@ -2,6 +2,7 @@ package er7
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 )
@@ -65,4 +66,18 @@ func FuzzWhatIsWrittenIsRead(f *testing.F) {
 			t.Fatalf("read %q", z.text)
 		}
 	})
+}
+
+func TestAnACKNamesItsMessageByTheWholeControlID(t *testing.T) {
+	for header, want := range map[string]string{
+		`MSH|^~\&||||||||Q77^1`:      `Q77^1`,
+		`MSH|^~\&||||||||A&E~\T\"`:   `A&E~\T\"`,
+		"MSH|^~\\&||||||||a\x1c^b":   `a\X1C\^b`,
+		`MSH#$%*@########a$b^|*S*@c`: `a^b\S\\F\$&c`,
+	} {
+		message, _ := Parse([]byte(header))
+		if ack := string(Acknowledge(message.Header(), AA, "")); !strings.HasSuffix(ack, "MSA|AA|"+want+"|\r") {
+			t.Errorf("%q got %q", header, ack)
+		}
+	}
 }

@@ -18,6 +18,8 @@ type Message []Segment
 type Segment struct {
 	text string
 	delimiters
+	// broken is the number of its last field, if the rest of that may be elsewhere.
+	broken int
 }
 
 type delimiters struct {
@@ -28,7 +30,7 @@ type delimiters struct {
 
 // Parse splits a message, whose lines may end in CR, LF or both. It always
 // returns at least one segment, so that even a refusal can be addressed. Its
-// errors never quote the message.
+// errors never quote the message. With one come the segments that it could make out.
 func Parse(text []byte) (Message, error) {
 	lines := strings.FieldsFunc(strings.TrimPrefix(string(text), "\ufeff"), func(r rune) bool { return r == '\r' || r == '\n' })
 	if len(lines) > 0 && (strings.HasPrefix(lines[0], "FHS") || strings.HasPrefix(lines[0], "BHS")) {
@@ -46,22 +48,43 @@ func parseLines(lines []string) (Message, error) {
 	if !ok {
 		return Message{{}}, errors.New("MSH-1 and MSH-2 must be five different punctuation marks")
 	}
-	message := Message{{lines[0], d}}
+	message := Message{{text: lines[0], delimiters: d}}
+	var err error
 	for _, line := range lines[1:] {
-		segment := Segment{line, d}
+		segment := Segment{text: line, delimiters: d}
 		switch name := segment.Name(); {
 		case strings.TrimSpace(line) == "":
 		case name == "MSH":
 			return message, errors.New("a frame must hold one message")
 		case !segmentName.MatchString(name):
 			// Skipping it could skip a request, or accept half of a broken field.
-			return message, errors.New("a line does not start with a segment's name")
+			err = errStrayLine
+			message.BreakOff()
+		case name == "ADD":
+			message.BreakOff()
+			message = append(message, segment)
 		default:
 			message = append(message, segment)
 		}
 	}
-	return message, nil
+	return message, err
 }
+
+var errStrayLine = errors.New("a line does not start with a segment's name")
+
+// BreakOff notes that the message's last segment may lack its end. See [Segment.IsBroken].
+func (m Message) BreakOff() {
+	last := &m[len(m)-1]
+	if last.broken > 0 {
+		return
+	}
+	if last.broken = strings.Count(last.text, last.field); last.Name() == "MSH" { // MSH-1 is the separator after the name.
+		last.broken++
+	}
+}
+
+// IsBroken reports whether a field may be only the start of its value, as the last one before a stray line or an ADD is.
+func (s Segment) IsBroken(field int) bool { return s.broken > 0 && field >= s.broken }
 
 func readDelimiters(text string) (delimiters, bool) {
 	const punctuation = "!\"#$%&'()*+,-./:;<=>?@[\\]^_`{|}~"
@@ -93,6 +116,9 @@ func (m Message) All(name string) []Segment {
 // Name returns the segment's three-letter name.
 func (s Segment) Name() string { return piece(s.text, s.field, 1) }
 
+// Separator returns the mark between the segment's fields.
+func (s Segment) Separator() string { return s.field }
+
 // Without returns the segment as it was written, but with those fields left empty.
 func (s Segment) Without(fields ...int) string {
 	if len(fields) == 0 {
@@ -108,6 +134,20 @@ func (s Segment) Without(fields ...int) string {
 		}
 	}
 	return strings.Join(pieces, s.field)
+}
+
+// Only returns the segment with all but those fields left empty.
+func (s Segment) Only(fields ...int) Segment {
+	pieces := make([]string, slices.Max(fields)+1)
+	for _, field := range fields {
+		pieces[field] = s.rawField(field)
+	}
+	if s.Name() == "MSH" { // MSH-1 is the separator after the name.
+		pieces = pieces[1:]
+	}
+	pieces[0] = s.Name()
+	s.text = strings.Join(pieces, s.field)
+	return s
 }
 
 // Field returns the first component of a field. Like all of HL7, it counts from 1.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"strings"
 	"time"
+	"unicode"
 )
 
 // The acknowledgment codes of MSA-1. Those that start with C answer for
@@ -84,5 +85,23 @@ func Acknowledge(header Segment, code, text string) []byte {
 	if header.Field(12) >= "2.7" { // That withdrew MSA-3, and a strict parser refuses it.
 		text = ""
 	}
-	return Append(ack, "MSA", Field(code), Text(header.Field(10)), Text(text))
+	return Append(ack, "MSA", Field(code), header.echo(10), Text(text))
+}
+
+// echo returns all of a field, as it was sent or else with the same meaning in the usual delimiters.
+func (s Segment) echo(field int) Field {
+	raw := s.rawField(field)
+	if strings.HasPrefix(s.text, `MSH|^~\&`) && !strings.ContainsFunc(raw, unicode.IsControl) {
+		return Field(raw)
+	}
+	var echoed strings.Builder
+	for marks := s.component + s.repetition + s.subcomponent; ; {
+		end := strings.IndexAny(raw, marks)
+		if end < 0 {
+			return Field(echoed.String()) + Text(s.unescape(raw))
+		}
+		echoed.WriteString(string(Text(s.unescape(raw[:end]))))
+		echoed.WriteByte("^~&"[strings.IndexByte(marks, raw[end])])
+		raw = raw[end+1:]
+	}
 }

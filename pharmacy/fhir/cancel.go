@@ -1,85 +1,67 @@
 package fhir
 
 import (
+	"bytes"
 	"encoding/json"
+	"errors"
 	"net/http"
-	"slices"
-	"strings"
 
 	r4 "github.com/samply/golang-fhir-models/fhir-models/fhir"
 
 	"larchfield.example/unidose/once"
 	"larchfield.example/unidose/pharmacy"
-	"larchfield.example/unidose/pharmacy/intake"
 )
 
-var (
-	errOnlyCancels = unprocessable(r4.IssueTypeNotSupported, root+".status", "must be cancelled or stopped: an update can neither place an order nor change one")
-	errOtherID     = refuse(http.StatusBadRequest, r4.IssueTypeInvalid, "the URL, the resource's id and its identifier must name the same order, and the URL may have no parameter but identifier")
-)
-
-func (m *medicationRequest) cancels() bool { return m.Status == "cancelled" || m.Status == "stopped" }
+var errOnlyCancels = unprocessable(r4.IssueTypeNotSupported, root+".status",
+	"must be "+withdrawingStatuses+": an update can neither place an order nor change one, and this one stopped no dose")
 
 func (d *door) update(w http.ResponseWriter, r *http.Request, grant once.Grant, about *pharmacy.Order) error {
 	if err := d.service.MayCancel(grant, r.PathValue("hospital")); err != nil {
 		return err
 	}
-	request, _, err := d.readResource(w, r)
+	about.OrderID = orderID(r.PathValue("id"))
+	body, err := d.readBody(w, r)
 	if err != nil {
 		return err
 	}
-	if !request.cancels() {
-		return errOnlyCancels
+	if withdraws(body) {
+		return d.cancel(w, r, grant, body, about)
 	}
-	return d.cancel(w, r, grant, request, about)
+	if _, err := decode(body); err != nil {
+		return err
+	}
+	return errOnlyCancels
 }
 
 // cancel answers with the resource that it was sent, since a token that may cancel need not be one that may read.
-func (d *door) cancel(w http.ResponseWriter, r *http.Request, grant once.Grant, request *medicationRequest, about *pharmacy.Order) error {
-	order, err := d.readCancellation(r, request)
-	if about.OrderID = order.OrderID; err != nil {
-		return err
-	}
-	why := intake.Why("the status is "+request.Status, strings.Join(strings.Fields(strings.Join(wordings(request.StatusReason), " ")), " "))
-	cancellation, err := d.service.Cancel(r.Context(), grant, order, why, once.PreferredWait(r))
+func (d *door) cancel(w http.ResponseWriter, r *http.Request, grant once.Grant, body []byte, about *pharmacy.Order) error {
+	withdrawal, err := readWithdrawal(r, body, d.vocabularies)
 	if err != nil {
 		return err
 	}
-	status := http.StatusOK
-	if !cancellation.Settled {
-		status, request.members["status"] = http.StatusAccepted, json.RawMessage(`"active"`)
+	about.OrderID = withdrawal.OrderID
+	cancellation, err := d.service.Cancel(r.Context(), grant, withdrawal, once.PreferredWait(r))
+	if errors.Is(err, pharmacy.ErrNothingHeld) {
+		return unprocessable(r4.IssueTypeNotSupported, root+".status", "is on-hold, and "+err.Error())
+	} else if err != nil {
+		return err
 	}
-	request.members["id"] = json.RawMessage(`"` + resourceID(order.OrderID) + `"`)
-	return write(w, status, request.members)
+	status, resource := http.StatusOK, membersOf(bytes.ToValidUTF8(body, []byte("?")))
+	switch {
+	case !cancellation.Settled:
+		status, resource["status"] = http.StatusAccepted, json.RawMessage(`"active"`)
+	case withdrawal.Holds:
+		resource["status"] = json.RawMessage(`"cancelled"`)
+	}
+	resource["id"] = json.RawMessage(`"` + resourceID(withdrawal.OrderID) + `"`)
+	return write(w, status, resource)
 }
 
-// readCancellation reads only what says which order is meant. The rest describes a dose that
-// is no longer wanted, and to refuse the resource for that would let the dose leave.
-func (d *door) readCancellation(r *http.Request, request *medicationRequest) (pharmacy.Order, error) {
-	inURL := r.PathValue("id")
-	order := pharmacy.Order{Hospital: r.PathValue("hospital"), OrderID: orderID(inURL)}
-	t := &translation{Draft: d.vocabularies.Of(order.Hospital).NewDraft(), medicationRequest: request}
-	t.refuseWhatIsNoOrder()
-	if request.members["subject"] != nil {
-		order.Patient = t.patient(order.Hospital)
-	}
-	if len(request.Identifier) > 0 || inURL == "" {
-		order.OrderID, order.Origin, _ = t.identify()
-	}
-	if err := t.refusal(); err != nil {
-		return order, err
-	}
-	namesAnother := func(id string) bool {
-		return id != "" && id != resourceID(order.OrderID) && orderID(id) != order.OrderID
-	}
-	query, err := parseQuery(r.URL.RawQuery)
-	switch {
-	case slices.ContainsFunc([]string{inURL, text(request.Id)}, namesAnother):
-		return order, errOtherID
-	case err != nil, len(query) > 0 && !names(query.Encode(), r4.Identifier{System: &order.Namespace, Value: &order.OrderID}):
-		return order, errOtherID
-	case len(request.Identifier) == 0 && digestID.MatchString(inURL):
-		return order, errDigest
-	}
-	return order, nil
+var errMethod = refuse(http.StatusMethodNotAllowed, r4.IssueTypeNotSupported,
+	"that method changes nothing here, and stopped no dose: to cancel an order, put it with the status "+withdrawingStatuses)
+
+// refuseMethod does not say 404, which a client would take to mean that the order is gone.
+func refuseMethod(w http.ResponseWriter, _ *http.Request, _ once.Grant) error {
+	w.Header().Set("Allow", "GET, PUT")
+	return errMethod
 }

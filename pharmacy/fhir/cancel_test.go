@@ -8,6 +8,7 @@ import (
 
 	et "larchfield.example/unidose/internal/core/engine/enginetest"
 	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/pharmacy/intake"
 )
 
 var cancelled = edit{active, `"status":"cancelled","statusReason":{"text":"allergic"}`}.body()
@@ -29,6 +30,64 @@ func TestACreateOrAnUpdateCancelsAnOrder(t *testing.T) {
 	}
 }
 
+const fillers = `{"type":{"coding":[{"code":"FILL"}]},"value":"f9"}`
+
+func cancelledWith(members string) string {
+	return strings.Replace(cancelled, `"intent"`, members+`,"intent"`, 1)
+}
+
+func TestNothingElseInItsResourceDefeatsACancellation(t *testing.T) {
+	bodies := []string{
+		cancelledWith(`"contained":[{"resourceType":"PractitionerRole","code":[{"text":"doctor"}]}]`),
+		cancelledWith(`"note":[{"text":"caf` + "\xe9" + `"}],"note":null,"statusChanged":7`),
+		cancelledWith(`"meta":{"tag":[{"code":"SUBSETTED"}]}`),
+		cancelledWith(`"dosageInstruction":[{"modifierExtension":[{"url":"urn:x"}]}]`),
+	}
+	for _, e := range []edit{
+		{`"cancelled"`, `"entered-in-error"`}, {`"cancelled"`, `"on-hold"`}, {`"order"`, `"instance-order"`},
+		{`{"text":"allergic"}`, `"allergic"`}, {`"identifier":[`, `"identifier":[` + fillers + `,`},
+		{`Patient/p1`, `https://ehr.example/Patient/p1/_history/2`}, {subject, `"subject":{"display":"Jane"}`},
+	} {
+		bodies = append(bodies, strings.Replace(cancelled, e.old, e.new, 1))
+	}
+	for _, body := range bodies {
+		for path, method := range map[string]string{"": http.MethodPost, "/o.-1": http.MethodPut, "?identifier=o_1": http.MethodPut} {
+			c := &cell{Cell: et.New(t), t: t}
+			c.Offer(goodOrder)
+			c.want(method, "/MedicationRequest"+path, body, http.StatusOK, `"id":"o.-1"`)
+			c.Want("o_1", "failed cancelled")
+		}
+	}
+}
+
+func TestARequestsOwnIDCountsOnlyInAnUpdateByID(t *testing.T) {
+	c, body := &cell{Cell: et.New(t), t: t}, cancelledWith(`"id":"5f0c2a9e"`)
+	c.Offer(goodOrder)
+	c.want(http.MethodPut, "/MedicationRequest/o.-1", body, http.StatusBadRequest, "nothing was cancelled")
+	c.want(http.MethodDelete, "/MedicationRequest/o.-1", "", http.StatusMethodNotAllowed, "stopped no dose")
+	c.Want("o_1", "pending")
+	c.wantCreate(body, http.StatusOK, `"id":"o.-1"`)
+	c.want(http.MethodPut, "/MedicationRequest?identifier=urn:ehr|o_1", body, http.StatusOK, `"id":"o.-1"`)
+	c.Want("o_1", "failed cancelled")
+}
+
+func TestTheResourceThatWasServedCanBeCancelled(t *testing.T) {
+	for _, idType := range []string{"", "MR", "HC"} {
+		c := &cell{Cell: et.New(t), t: t, tables: intake.Tables{PatientIDAuthorities: []string{"STMARY"}, PatientIDType: idType}}
+		c.Offer(goodOrder)
+		stopped := strings.Replace(c.ask(http.MethodGet, "/MedicationRequest/o.-1", "").Body.String(), active, `"status":"stopped"`, 1)
+		c.want(http.MethodPut, "/MedicationRequest/o.-1", strings.Replace(stopped, "p1", "p2", 1), http.StatusUnprocessableEntity, "another patient")
+		c.want(http.MethodPut, "/MedicationRequest/o.-1", stopped, http.StatusOK, "stopped")
+		c.Want("o_1", "failed cancelled")
+	}
+}
+
+func TestAHoldOfNoOrderLeavesItsIDFree(t *testing.T) {
+	c := &cell{Cell: et.New(t), t: t}
+	c.wantCreate(edit{active, `"status":"on-hold"`}.body(), http.StatusUnprocessableEntity, "nothing was stopped")
+	c.wantCreate(good, http.StatusCreated, "completed")
+}
+
 func TestACancellationThatMayMeanAnotherOrderChangesNothing(t *testing.T) {
 	c, order := &cell{Cell: et.New(t), t: t}, goodOrder
 	order.Namespace = "urn:ehr"
@@ -42,6 +101,9 @@ func TestACancellationThatMayMeanAnotherOrderChangesNothing(t *testing.T) {
 		{"/o.-1", strings.ReplaceAll(cancelled, order.Namespace, "urn:lab"), 422, "another patient or namespace"},
 		{"/o.-1", strings.ReplaceAll(cancelled, `"order"`, `"plan"`), 422, ".intent"},
 		{"/o.-1", strings.ReplaceAll(cancelled, `"intent"`, `"meta":{"security":[{"code":"HTEST"}]},"intent"`), 422, ".meta.security"},
+		{"/o.-1", cancelledWith(`"status":"active"`), 400, "given twice"},
+		{"/o.-1", cancelledWith(`"subject":{"reference":"Patient/p2"}`), 400, "given twice"},
+		{"/o.-1", cancelledWith(`"modifierExtension":[{"url":"urn:x"}]`), 400, "modifierExtension"},
 		{"/o.-1", good, 422, ".status"},
 		{"", bareStop, 422, ".identifier"},
 		{"/o2", cancelled, 400, "the same order"},

@@ -7,12 +7,12 @@ import (
 )
 
 // revised is when what this door can do last changed.
-const revised = "2027-01-08"
+const revised = "2027-01-09"
 
 func serveCapabilities(w http.ResponseWriter, _ *http.Request) {
 	creatable := capabilityOf(requests)
 	creatable.Interaction = append(creatable.Interaction, r4.CapabilityStatementRestResourceInteraction{Code: r4.TypeRestfulInteractionCreate},
-		r4.CapabilityStatementRestResourceInteraction{Code: r4.TypeRestfulInteractionUpdate, Documentation: new("Only to the status cancelled or stopped, which cancels the order.")})
+		r4.CapabilityStatementRestResourceInteraction{Code: r4.TypeRestfulInteractionUpdate, Documentation: new("Only to the status " + withdrawingStatuses + ", which cancels the order.")})
 	creatable.ConditionalCreate, creatable.ConditionalUpdate = new(true), new(true)
 	creatable.Documentation = new("One request is one release of doses, from the cabinet in dispenseRequest.performer. " +
 		"Its identifier names the order, so every create is conditional on it.")

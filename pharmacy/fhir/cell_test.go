@@ -130,7 +130,7 @@ func TestAResendWithNoDigestIsKnownByItsRecordThoughTheTablesLackItsNames(t *tes
 		c := &cell{Cell: et.New(t), t: t, tables: lacking}
 		c.Dispense(goodOrder)
 		c.wantCreate(edit{two, `"value":3`}.body(), http.StatusUnprocessableEntity, "may have dispensed")
-		c.wantCreate(edit{"active", "on-hold"}.body(), http.StatusUnprocessableEntity, "may have dispensed")
+		c.wantCreate(edit{"active", "draft"}.body(), http.StatusUnprocessableEntity, "may have dispensed")
 		c.wantCreate(edit{"o_1", "o_2"}.body(), http.StatusUnprocessableEntity, "not-supported")
 		if c.wantCreate(good, http.StatusOK, "completed"); c.LastAdmission() != 1 {
 			t.Errorf("%d orders were admitted", c.LastAdmission())

@@ -27,12 +27,16 @@ func (d *door) create(w http.ResponseWriter, r *http.Request, grant once.Grant, 
 	if err := refuseQuery(r); err != nil {
 		return err
 	}
-	request, body, err := d.readResource(w, r)
+	body, err := d.readBody(w, r)
 	if err != nil {
 		return err
 	}
-	if request.cancels() {
-		return d.cancel(w, r, grant, request, about)
+	if withdraws(body) {
+		return d.cancel(w, r, grant, body, about)
+	}
+	request, err := decode(body)
+	if err != nil {
+		return err
 	}
 	order, err := d.readOrder(r, request, body)
 	if *about = order.Order; order.reading.Gaps.Has(intake.GapPatient | intake.GapAuthority) {
@@ -120,18 +124,15 @@ func digestOf(body []byte) string {
 	return intake.Digest(string(sorted))
 }
 
-func (d *door) readResource(w http.ResponseWriter, r *http.Request) (request *medicationRequest, body []byte, err error) {
+func (d *door) readBody(w http.ResponseWriter, r *http.Request) ([]byte, error) {
 	if given, _, _ := mime.ParseMediaType(r.Header.Get("Content-Type")); given != mediaType && given != "application/json" {
-		return nil, nil, errNotJSON
+		return nil, errNotJSON
 	}
-	if body, err = d.service.ReadBody(w, r); err != nil {
-		return nil, nil, err
+	body, err := d.service.ReadBody(w, r)
+	if err != nil {
+		return nil, err
 	}
-	if err := once.Prepay(r.Context(), intake.ExtraWork(intake.Parts(string(body), ",[{")), cap(body)); err != nil {
-		return nil, nil, err
-	}
-	request, err = decode(body)
-	return request, body, err
+	return body, once.Prepay(r.Context(), intake.ExtraWork(intake.Parts(string(body), ",[{")), cap(body))
 }
 
 // names reports whether a condition is a search for just this identifier. That is

@@ -22,7 +22,7 @@ func (d *door) refuseBatch(_ http.ResponseWriter, r *http.Request, grant once.Gr
 
 // reasons has the word for each kind of issue that a resend would not mend.
 var reasons = map[r4.IssueType]string{
-	r4.IssueTypeStructure: "malformed", r4.IssueTypeValue: "malformed", r4.IssueTypeInvalid: "malformed",
+	r4.IssueTypeStructure: "malformed", r4.IssueTypeValue: "malformed", r4.IssueTypeInvalid: "malformed", r4.IssueTypeDuplicate: "taken",
 	r4.IssueTypeTooLong: "too_long", r4.IssueTypeTooCostly: "too_long", r4.IssueTypeBusinessRule: "not_due", r4.IssueTypeExpired: "expired",
 }
 

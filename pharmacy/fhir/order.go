@@ -69,12 +69,13 @@ func translate(hospital string, request *medicationRequest, settings settings.FH
 	for i, reason := range t.ReasonCode {
 		t.Note(indexed(root+".reasonCode", i), wordings(&reason)...)
 	}
-	order.OrderID, order.Origin = t.identity()
+	var aliases []resend.Alias
+	order.OrderID, order.Origin, aliases = t.identity()
 	t.checkElements()
 	period := t.Period(order.Quantity, order.OrderedAt)
 	order.Validity = pharmacy.Validity{NotBeforeNS: period.NotBeforeNS, NotAfterNS: period.NotAfterNS}
 
-	reading := resend.Reading{Fields: order, Verdict: t.Verdict, In: func(past intake.Past) pharmacy.Order {
+	reading := resend.Reading{Fields: order, Verdict: t.Verdict, Aliases: aliases, In: func(past intake.Past) pharmacy.Order {
 		read, _ := translate(hospital, request, settings, vocabulary.In(past)) // Its problems are this reading's.
 		return read.Order
 	}}
@@ -96,7 +97,7 @@ func (t *translation) refusal() error {
 // refuseOtherMeanings finds the values that say something else than "release this".
 func (t *translation) refuseOtherMeanings() {
 	if t.Status != "active" {
-		t.Refuse(root+".status", "must be active, or cancelled or stopped to cancel: an order cannot be drafted or held here")
+		t.Refuse(root+".status", "must be active to place an order, or "+withdrawingStatuses+" to stop one: this did neither")
 	}
 	t.refuseWhatIsNoOrder()
 	if repeats := t.DispenseRequest.NumberOfRepeatsAllowed; repeats != nil && *repeats != 0 {
@@ -108,21 +109,28 @@ func (t *translation) refuseOtherMeanings() {
 	t.OneOf(root+".courseOfTherapyType", []string{"acute", "short course (acute) therapy"}, wordings(t.CourseOfTherapyType)...)
 }
 
-// refuseWhatIsNoOrder finds the values by which a resource can neither place a real order nor cancel one.
+// These labels mark test data, and a part of a resource.
+var testLabels, partLabels = []string{"HTEST", "TRAIN"}, []string{"SUBSETTED", "REDACTED", "MASKED"}
+
+func isAmong(labels []string, code string) bool {
+	return slices.Contains(labels, strings.ToUpper(strings.TrimSpace(code)))
+}
+
+// refuseWhatIsNoOrder finds the values by which a resource can't place a real order.
 func (t *translation) refuseWhatIsNoOrder() {
 	var meta r4.Meta
 	if t.Meta != nil {
 		meta = *t.Meta
 	}
 	notReal := func(label r4.Coding) bool {
-		return slices.Contains([]string{"HTEST", "TRAIN", "SUBSETTED", "REDACTED", "MASKED"}, strings.ToUpper(strings.TrimSpace(text(label.Code))))
+		return isAmong(testLabels, text(label.Code)) || isAmong(partLabels, text(label.Code))
 	}
 	const marksNotReal = "marks test data or a part of a resource, and the dose would be real"
 	for _, rule := range []struct {
 		broken        bool
 		path, problem string
 	}{
-		{t.Intent != "order" && (t.Intent != "" || !t.cancels()), root + ".intent", "must be order"},
+		{t.Intent != "order", root + ".intent", "must be order"},
 		{isTrue(t.DoNotPerform), root + ".doNotPerform", "is true, and this service can only release doses"},
 		{isTrue(t.ReportedBoolean), root + ".reported", aReport},
 	} {
@@ -137,42 +145,6 @@ func (t *translation) refuseWhatIsNoOrder() {
 	if slices.ContainsFunc(meta.Tag, notReal) {
 		t.Doubt(intake.GapWording, intake.Problem{Where: root + ".meta.tag", Why: marksNotReal})
 	}
-}
-
-// identity is identify for a new order, whose id must be one that FHIR can spell.
-func (t *translation) identity() (string, pharmacy.Origin) {
-	id, origin, found := t.identify()
-	if found && t.name(id, identifierPath+".value") && orderID(resourceID(id)) != id {
-		t.Malformed(identifierPath+".value", `must not hold ".-", and must fit 64 characters with each _ counted twice`)
-	}
-	return id, origin
-}
-
-// identify never chooses by place in the list, which a resend may shuffle.
-func (t *translation) identify() (id string, origin pharmacy.Origin, found bool) {
-	var own []r4.Identifier
-	var numbers []string
-	for _, identifier := range t.Identifier {
-		if len(t.Identifier) == 1 || hasCode(identifier.Type, "PLAC") {
-			own = append(own, identifier)
-		} else {
-			numbers = append(numbers, "identifier "+token(&identifier))
-		}
-	}
-	if len(own) != 1 {
-		t.Malformed(identifierPath, "must name the order, so that a resend is known: give one, or one of type PLAC among several")
-		return "", origin, false
-	}
-	if by := own[0].Assigner; by != nil && own[0].System == nil { // Nothing else says whose number it is.
-		numbers = append(numbers, "assigner "+text(by.Reference)+" "+token(by.Identifier)+" "+text(by.Display))
-	}
-	if t.GroupIdentifier != nil {
-		numbers = append(numbers, "group "+token(t.GroupIdentifier))
-	}
-	for _, parent := range t.BasedOn {
-		numbers = append(numbers, "parent "+text(parent.Reference)+" "+token(parent.Identifier))
-	}
-	return text(own[0].Value), pharmacy.Origin{Door: doorName, Namespace: text(own[0].System), Occurrence: t.Occurrence(numbers)}, true
 }
 
 // target returns the id in a relative reference, which is "" beside an identifier alone.
@@ -200,12 +172,17 @@ func (t *translation) patient(hospital string) string {
 		if use := given.Use; use != nil {
 			t.OneOf(path+".identifier.use", []string{"usual", "official"}, use.Code())
 		}
-		identifiers = append(identifiers, intake.Identifier{
-			Value: text(given.Value), Type: t.IdentifierType(path, wordings(given.Type)...), Authority: []string{text(given.System)},
-			Assigner: namesOf(given.Assigner),
-		})
+		t.CheckIdentifierType(path, wordings(given.Type)...)
+		identifiers = append(identifiers, patientIdentifier(*given))
 	}
 	return t.checked(t.Patient(path, hospital, identifiers...), path)
+}
+
+// patientIdentifier takes the first wording of the type.
+func patientIdentifier(given r4.Identifier) intake.Identifier {
+	return intake.Identifier{
+		Value: text(given.Value), Type: cmp.Or(wordings(given.Type)...), Authority: []string{text(given.System)}, Assigner: namesOf(given.Assigner),
+	}
 }
 
 // namesOf returns each name that a reference gives to an organization.

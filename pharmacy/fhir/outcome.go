@@ -8,6 +8,7 @@ import (
 	r4 "github.com/samply/golang-fhir-models/fhir-models/fhir"
 
 	"larchfield.example/unidose/once"
+	"larchfield.example/unidose/pharmacy/resend"
 )
 
 // maxIssues keeps an answer from outgrowing its request.
@@ -77,6 +78,7 @@ var codes = map[error]struct {
 	once.ErrForbidden:  {http.StatusForbidden, r4.IssueTypeForbidden},
 	once.ErrNotFound:   {http.StatusNotFound, r4.IssueTypeNotFound},
 	once.ErrTooLate:    {http.StatusConflict, r4.IssueTypeConflict},
+	resend.ErrAliased:  {http.StatusUnprocessableEntity, r4.IssueTypeDuplicate},
 	once.ErrOtherTask:  {http.StatusUnprocessableEntity, r4.IssueTypeBusinessRule},
 	once.ErrUnserved:   {http.StatusUnprocessableEntity, r4.IssueTypeBusinessRule},
 	once.ErrOverloaded: {http.StatusTooManyRequests, r4.IssueTypeThrottled},

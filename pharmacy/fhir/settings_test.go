@@ -74,7 +74,7 @@ func TestOnlyTheLostNameCanTellWhetherARequestIsAResend(t *testing.T) {
 	c.Dispense(goodOrder)
 	resend := edit{defaultDrugSystem + `","code":"d0003"`, `urn:local","code":"4711"`}.body()
 	c.wantCreate(resend, http.StatusServiceUnavailable, "vocabulary.drug")
-	c.wantCreate(strings.Replace(resend, "active", "on-hold", 1), http.StatusUnprocessableEntity, "may have dispensed")
+	c.wantCreate(strings.Replace(resend, "active", "draft", 1), http.StatusUnprocessableEntity, "may have dispensed")
 	c.wantCreate(strings.Replace(resend, two, `"value":3`, 1), http.StatusUnprocessableEntity, "may have dispensed")
 	c.tables.Drugs[0].Codes = []string{"urn:local|4711"}
 	if c.wantCreate(resend, http.StatusOK, "completed"); c.LastAdmission() != 1 {

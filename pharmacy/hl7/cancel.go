@@ -1,46 +1,112 @@
 package hl7
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
 	"time"
 
+	"larchfield.example/unidose/once"
 	"larchfield.example/unidose/once/er7"
+	"larchfield.example/unidose/pharmacy"
 	"larchfield.example/unidose/pharmacy/intake"
 )
 
 // A cancellation is read only as far as it says which order is meant. The rest describes a dose
 // that is no longer wanted, and to refuse the message for that would let the dose leave.
+// So its reading is given no other field, and no other field counts toward a limit.
 
-// cancelControls are the codes of HL7's table 0119 that ask to cancel and to discontinue.
-var cancelControls = []string{"CA", "DC"}
+// holdsByControl has the codes of HL7's table 0119 that withdraw an order, and says which of them only hold it.
+var holdsByControl = map[string]bool{
+	"CA": false, "OC": false, "CR": false,
+	"DC": false, "OD": false, "DR": false,
+	"HD": true, "OH": true, "HR": true,
+}
+
+// changeControls withdraw an order if ORC-5 has one of stoppedStatuses.
+var changeControls, stoppedStatuses = []string{"SC", "XO", "XX"}, []string{"CA", "DC", "HD"}
 
 var errUnsettled = &problem{
 	condition: otherError, reason: "pending", again: true, admitted: true,
 	text: "the cancellation is stored, but the cabinet may be releasing the dose; send the message again to find out",
 }
 
+// withdrawnBy returns the field by which an ORC withdraws its order, and the code there.
+func withdrawnBy(orc er7.Segment) (where, code string, withdraws bool) {
+	code = strings.ToUpper(valueOf(orc, 1).String())
+	if slices.Contains(changeControls, code) {
+		code = strings.ToUpper(valueOf(orc, 5).String())
+		return "ORC-5", code, slices.Contains(stoppedStatuses, code)
+	}
+	_, withdraws = holdsByControl[code]
+	return "ORC-1", code, withdraws
+}
+
+// onlyNames keeps the fields that say which order is meant, whose it is, and whether the message is real.
+func (s *site) onlyNames(all er7.Message) (kept er7.Message) {
+	fields := map[string][]int{"MSH": {2, 3, 11}}
+	for _, name := range []string{"hospital", "order_id", "patient"} {
+		for _, path := range s.sources[name].paths {
+			fields[path.Segment] = append(fields[path.Segment], path.Field)
+		}
+	}
+	for _, segment := range all {
+		if wanted := fields[segment.Name()]; wanted != nil {
+			kept = append(kept, segment.Only(wanted...))
+		}
+	}
+	return kept
+}
+
 // readCancellation fills in what names the order, or returns the first problem with that.
-func (s *site) readCancellation(o *order, orc er7.Segment, scope er7.Message) *problem {
-	o.cancels, o.why = true, intake.Why("ORC-1 is "+valueOf(orc, 1).String(), strings.Join(wordings(valueOf(orc, 16)), " "))
+func (s *site) readCancellation(o *order) *problem {
+	orc, scope := o.orc(), o.scope
+	if p := s.checkProcessingID(scope.Header()); p != nil {
+		return p
+	}
 	r, p := s.readNames(o, scope)
 	if p != nil {
 		return p
 	}
-	r.checkFields(scope.Header(), segments[0].fields)
-	switch r.readOrigin(); {
-	case len(r.Problems) > 0:
-		return explainProblem(r.Problems[0])
+	r.readOrigin()
+	where, code, _ := withdrawnBy(orc)
+	o.withdrawal = pharmacy.Withdrawal{
+		Hospital: o.Hospital, OrderID: o.OrderID, Patients: r.possiblePatients(), Origin: o.Origin,
+		Why: intake.Why(where+" is "+code, strings.Join(wordings(valueOf(orc, 16)), " ")), Holds: holdsByControl[code],
+	}
+	switch {
+	case isReplay(valueOf(scope.Header(), 11)):
+		return final(unknownValue, "unsupported", "MSH-11 "+noReplay)
+	case r.found["order_id"].isBroken(), r.found["hospital"].isBroken():
+		return errBrokenName
 	case slices.Contains(s.idsElsewhere, o.Hospital):
 		return errSkipsSite
 	}
-	return nil
+	sendersID, _, _ := strings.Cut(o.OrderID, "~o") // An override's id is its first order's, and more.
+	return s.explainField(cmp.Or(once.CheckName("hospital", o.Hospital), once.CheckName("order_id", sendersID)))
+}
+
+// possiblePatients refuses nothing, since a cancellation's patient is only compared with its order's.
+func (r *reading) possiblePatients() []string {
+	var identifiers []intake.Identifier
+	for _, segment := range r.scope {
+		f, _ := r.site.sources["patient"].find(er7.Message{segment}) // One segment is not ambiguous.
+		identifiers = append(identifiers, f.identifiers()...)
+	}
+	if patient := r.Patient("", r.order.Hospital, identifiers...); len(r.Problems) == 0 {
+		r.order.subject = patient
+	}
+	return r.PossiblePatients(identifiers...)
 }
 
 // cancellationsFirst keeps a cancellation from waiting behind an order that the cell has no room for.
 func cancellationsFirst(orders []*order) []*order {
-	var cancellations, others []*order
+	cancellations, others := partition(orders)
+	return append(cancellations, others...)
+}
+
+func partition(orders []*order) (cancellations, others []*order) {
 	for _, o := range orders {
 		if o.cancels {
 			cancellations = append(cancellations, o)
@@ -48,12 +114,12 @@ func cancellationsFirst(orders []*order) []*order {
 			others = append(others, o)
 		}
 	}
-	return append(cancellations, others...)
+	return cancellations, others
 }
 
 // cancel sets the order's problem, unless it returns an error.
 func (x *exchange) cancel(ctx context.Context, o *order, wait time.Duration) error {
-	cancellation, err := x.service.Cancel(ctx, x.grant, o.Order, o.why, wait)
+	cancellation, err := x.service.Cancel(ctx, x.grant, o.withdrawal, wait)
 	if err == nil {
 		if o.problem = nil; !cancellation.Settled {
 			o.problem = errUnsettled

@@ -25,6 +25,8 @@ import (
 const (
 	maxMessageBytes = 256 << 10
 	maxOrders       = 64 // in one message
+	// maxCancellations are still made of a message that has too many orders.
+	maxCancellations = 512
 	// maxOwedBytes bounds the exchangeBytes of a connection's messages that have had a CA and await
 	// the rest. At that it is read no further, which loses no ACK, as the gate's eviction would.
 	maxOwedBytes = 32 << 20
@@ -50,7 +52,7 @@ func exchangeBytes(frame []byte) int { return 8<<10 + 4*len(frame) }
 type Service interface {
 	resend.Desk
 	MaySubmit(grant once.Grant, hospital string) error
-	Cancel(ctx context.Context, grant once.Grant, order pharmacy.Order, why string, wait time.Duration) (*once.Cancellation, error)
+	Cancel(ctx context.Context, grant once.Grant, withdrawal pharmacy.Withdrawal, wait time.Duration) (*once.Cancellation, error)
 	NoteRefusedTask(grant once.Grant, about once.About, reason, detail string)
 	NoteRefusal(err error, grant once.Grant, what string, about once.About) error
 }

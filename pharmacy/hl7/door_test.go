@@ -44,7 +44,7 @@ func TestATokenIsCheckedAgainForEachMessageOfAConnection(t *testing.T) {
 	f, log := newFixture(t), &tokenLog{}
 	f.keeper.Follow(log)
 	socket, reader := f.dial(t)
-	for _, want := range []string{"AA", "AE :unauthorized"} {
+	for _, want := range []string{"AA", "AR :unauthorized"} {
 		_, err := socket.Write(mllp.Append(nil, f.complete(message("d1"))))
 		must(t, err)
 		ack, err := reader.Next()
@@ -68,7 +68,7 @@ func TestAConnectionOutlastsBadMessagesButNotABadToken(t *testing.T) {
 		{edit(message("d1"), "o1", "o2", "MODE", "AL|AL"), []string{"CA", "AA"}},
 		{"MSH|^~\\&|||||||ACK|a1|P|2.5\rMSA|CA|x", nil},
 		{edit(message("d1"), "o1", "o3"), []string{"AA"}},
-		{edit(message("d3"), "TOKEN", "guess"), []string{"AE :unauthorized"}},
+		{edit(message("d3"), "TOKEN", "guess"), []string{"AR :unauthorized"}},
 	} {
 		_, err := socket.Write(mllp.Append(nil, f.complete(step.text)))
 		must(t, err)

@@ -44,13 +44,15 @@ type order struct {
 	pharmacy.Order
 	// sequence counts the message's ORC segments from 1.
 	sequence int
-	period   intake.Period
+	// group is its ORC and the segments after that. scope is what is read for it, of those and of the head.
+	group, scope er7.Message
+	period       intake.Period
 	// subject is its patient, if that is known to be the hospital's own number.
 	subject string
 	reading resend.Reading
-	// cancels says that it asks for its order to be stopped, and why gives the reason.
-	cancels bool
-	why     string
+	// cancels says that it asks for its order to be stopped, and withdrawal is how.
+	cancels    bool
+	withdrawal pharmacy.Withdrawal
 	// problem is why it has not dispensed, or been stopped. It is also nil until it is placed.
 	problem *problem
 	// refusal, unless nil, becomes its problem if it turns out not to be a resend.
@@ -59,30 +61,22 @@ type order struct {
 	idInUse bool
 }
 
+func (o *order) orc() er7.Segment { return o.group[0] }
+
 // open reads and checks a whole message, and places nothing. The token is in MSH-8. If
 // that is empty, authenticate goes by the connection's client certificate.
 func (d *Door) open(ctx context.Context, authenticate func(token string) (once.Grant, error), frame []byte, tooLong bool) *exchange {
-	message, err := er7.Parse(frame)
-	x := &exchange{service: d.service, header: message.Header()}
-	message = message.InUTF8() // The ACK repeats the header as it was sent.
-	site := d.sites.of(message.Header())
+	p := parse(frame, tooLong)
+	x := &exchange{service: d.service, header: p.header}
+	site := d.sites.of(p.message.Header())
 	x.facility = cmp.Or(site.hospital, valueOf(x.header, 4).String())
 	grant, denial := authenticate(valueOf(x.header, 8).String())
-	x.grant, x.known = grant, denial == nil
-	switch {
-	case tooLong:
-		x.refusal = errTooLong
-	case err != nil:
-		x.refusal = final(segmentError, "malformed", err.Error())
-	case !x.known:
-		x.refusal = explainError(denial)
-	default:
-		x.orders, x.refusal = site.read(ctx, message, func(hospital string) error { return d.service.MaySubmit(grant, hospital) })
-	}
-	if !x.known {
+	if x.grant, x.known = grant, denial == nil; x.known {
+		x.orders, x.refusal = site.read(ctx, p, func(hospital string) error { return d.service.MaySubmit(grant, hospital) })
+	} else {
 		var about pharmacy.Order
-		if err == nil && !tooLong {
-			about = d.firstOrder(message)
+		if x.refusal = p.damage; p.damage == nil {
+			x.refusal, about = explainError(denial), d.firstOrder(p.message)
 		}
 		denial = x.noteRefusal(denial, about)
 	}
@@ -97,8 +91,8 @@ func (d *Door) open(ctx context.Context, authenticate func(token string) (once.G
 }
 
 func (x *exchange) allows(o *order) error {
-	if o.cancels {
-		return nil // Its refusal is noted when it is sent.
+	if o.cancels || o.sequence == 0 {
+		return nil // A cancellation's refusal is noted when it is sent.
 	}
 	return x.service.MaySubmit(x.grant, o.Hospital)
 }
@@ -123,7 +117,7 @@ func (x *exchange) answer(ctx context.Context) []byte {
 // even if it asked for silence, which it would take for success.
 func (x *exchange) accept(ctx context.Context, onAccept, onOutcome string) []byte {
 	x.admit(ctx, 0)
-	switch admitted := x.admitted(); {
+	switch admitted := x.admitted() || wants(onOutcome, false) && x.partlyAdmitted(); {
 	case !admitted && onAccept == never:
 		return x.acknowledge(outcomeCodes)
 	case !admitted:
@@ -227,6 +221,14 @@ func (x *exchange) admitted() bool {
 		}
 	}
 	return true
+}
+
+// partlyAdmitted reports whether some order is stored, and no resend could store another.
+// Only a CA is then true of the message, and its second ACK tells of the rest.
+func (x *exchange) partlyAdmitted() bool {
+	isStored := func(o *order) bool { return o.problem == nil || o.problem.admitted }
+	needsResend := func(o *order) bool { return !isStored(o) && o.problem.again }
+	return slices.ContainsFunc(x.orders, isStored) && !slices.ContainsFunc(x.orders, needsResend)
 }
 
 // troubled returns the orders that have not dispensed. A refusal of the whole

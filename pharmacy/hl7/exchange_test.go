@@ -78,7 +78,7 @@ func TestAFlawAnywherePlacesNothing(t *testing.T) {
 		"training":          {edit(two, "|P|", "|T|"), "AE :unsupported"},
 		"no order":          {message(), "AE :malformed"},
 		"too many":          {message(slices.Repeat([]string{"d1"}, maxOrders+1)...), "AE :malformed"},
-		"hold":              {edit(two, "NW|o2", "HD|o2"), "AE o1:not_placed o2:unsupported"},
+		"change":            {edit(two, "NW|o2", "XO|o2"), "AE o1:not_placed o2:unsupported"},
 		"one id twice":      {edit(two, "o2", "o1"), "AE o1:not_placed o1:malformed"},
 		"half a tablet":     {edit(two, "d2^name||||||||2", "d2||||||||2.5"), "AE o1:not_placed o2:malformed"},
 		"RXO's quantity":    {edit(two, "RXE||d2^name||||||||2", "RXO|d9||||||||||9\rRXE||d2"), "AE o1:not_placed o2:malformed"},
@@ -123,7 +123,7 @@ func TestOnlyTheHospitalsOwnOrderingTokenPlacesAnOrder(t *testing.T) {
 	f := newFixture(t, settings.Site{Facility: "h2", Hospital: "h1"})
 	for name, want := range map[string]string{
 		"reading": "AE o1:forbidden", "pharmacist": "AE o1:forbidden", "admin": "AE o1:forbidden", "h2": "AE o1:forbidden",
-		"revoked": "AE :unauthorized", "none": "AE :unauthorized",
+		"revoked": "AR :unauthorized", "none": "AR :unauthorized",
 	} {
 		// It is the order's hospital that counts, and not MSH-4.
 		for _, facility := range []string{"cpoe|h1", "cpoe|h2"} {

@@ -13,7 +13,7 @@ import (
 func (r *reading) findFields() *problem {
 	required, optional := []string{"order_id", "hospital", "patient", "cabinet", "drug", "quantity"}, []string{"unit", "ordered_at"}
 	if r.order.cancels {
-		required, optional = []string{"order_id", "hospital"}, []string{"patient"}
+		required, optional = []string{"order_id", "hospital"}, nil
 	}
 	for i, name := range slices.Concat(required, optional) {
 		if name == "hospital" && r.site.hospital != "" {
@@ -48,9 +48,9 @@ func (r *reading) text(name string) string {
 func (r *reading) readPatient() {
 	f := r.found["patient"]
 	if f.where == "" {
-		return // A cancellation need name none.
+		return // A cancellation's is read by possiblePatients.
 	}
-	if f.path.Repetition > 1 || f.path.Component > 1 || f.path.Subcomponent > 1 {
+	if !f.isList() {
 		if f.repeated {
 			r.Malformed(f.where, "must not be repeated")
 		}
@@ -60,12 +60,26 @@ func (r *reading) readPatient() {
 		r.order.Patient = r.text("patient")
 		return
 	}
-	var identifiers []intake.Identifier
 	for _, id := range f.segment.Values(f.number) {
 		r.checkParts(field{Value: id, where: f.where}, patientID) // The site may have put the list in a field with no rule.
+	}
+	r.order.Patient = r.Patient(f.where, r.order.Hospital, f.identifiers()...)
+}
+
+// isList reports whether the site's path is to the whole field, and not to one value in it.
+func (f field) isList() bool {
+	return max(f.path.Repetition, f.path.Component, f.path.Subcomponent) == 1
+}
+
+// identifiers returns the patient's numbers at the field's path.
+func (f field) identifiers() (identifiers []intake.Identifier) {
+	if !f.isList() {
+		return []intake.Identifier{{Value: f.Part(f.path.Component).Part(f.path.Subcomponent).String()}}
+	}
+	for _, id := range f.segment.Values(f.number) {
 		identifiers = append(identifiers, identifierOf(id))
 	}
-	r.order.Patient = r.Patient(f.where, r.order.Hospital, identifiers...)
+	return identifiers
 }
 
 // identifierOf takes the assigning facility, agency or jurisdiction for the assigner: the first that is given.

@@ -20,30 +20,46 @@ var errTooWordy = final(otherError, "too_long", fmt.Sprintf(
 	"the segments that are read may have %d KiB for an order and %d KiB for a message, in which those before the first ORC count once for each order",
 	maxOrderRead>>10, maxMessageRead>>10))
 
-// scopes returns the wanted segments for each order, or nil if they are too long.
-func scopes(head er7.Message, groups []er7.Message, wanted func(name string) bool) (scopes []er7.Message) {
-	shared, sharedBytes := pick(head, wanted)
+// giveScopes gives each order what pick keeps of the head and of its own group. If that is too long, it gives none.
+func giveScopes(head er7.Message, orders []*order, pick func(er7.Message) er7.Message) (fits bool) {
+	if len(orders) == 0 {
+		return true
+	}
+	shared := pick(head)
 	// The token is one plain text, which is cheap to read. It may be a long JWT, and longer in a resend.
 	// valueOf would read each of its repetitions, and a stranger may send any number.
-	sharedBytes -= len(head.Header().Repetition(er7.Path{Field: 8, Repetition: 1}).String())
-	total := 0
-	for _, group := range groups {
-		own, bytes := pick(group, wanted)
-		if total += sharedBytes + bytes; sharedBytes+bytes > maxOrderRead || total > maxMessageRead {
-			return nil
+	sharedBytes := lengthOf(shared) - len(shared.Header().Repetition(er7.Path{Field: 8, Repetition: 1}).String())
+	total, own := 0, make([]er7.Message, len(orders))
+	for i, o := range orders {
+		own[i] = pick(o.group)
+		bytes := sharedBytes + lengthOf(own[i])
+		if total += bytes; bytes > maxOrderRead || total > maxMessageRead {
+			return false
 		}
-		scopes = append(scopes, slices.Concat(shared, own))
 	}
-	return scopes
+	for i, o := range orders {
+		o.scope = slices.Concat(shared, own[i])
+	}
+	return true
 }
 
-func pick(all er7.Message, wanted func(name string) bool) (picked er7.Message, bytes int) {
-	for _, segment := range all {
-		if wanted(segment.Name()) {
-			picked, bytes = append(picked, segment), bytes+len(segment.Without())
-		}
+func lengthOf(message er7.Message) (bytes int) {
+	for _, segment := range message {
+		bytes += len(segment.Without())
 	}
-	return picked, bytes
+	return bytes
+}
+
+// named picks whole segments.
+func named(wanted func(name string) bool) func(er7.Message) er7.Message {
+	return func(all er7.Message) (picked er7.Message) {
+		for _, segment := range all {
+			if wanted(segment.Name()) {
+				picked = append(picked, segment)
+			}
+		}
+		return picked
+	}
 }
 
 // reads leaves out the Z segments and the harmless ones, unless the site reads a field from them.
@@ -60,10 +76,15 @@ func (s *site) namesOrder(name string) bool {
 }
 
 // extraWork counts each segment of the message, and the parts of those that are read, for each order.
-func extraWork(message er7.Message, scopes []er7.Message) time.Duration {
+func extraWork(message er7.Message, orders []*order) time.Duration {
 	parts, marks := len(message), message.Header().Without()[len("MSH"):len(`MSH|^~\&`)]
-	for _, segment := range slices.Concat(scopes...) {
-		parts += intake.Parts(segment.Without(), marks)
+	for _, o := range orders {
+		for _, segment := range o.scope {
+			parts += intake.Parts(segment.Without(), marks)
+		}
+		if o.cancels { // Its reason is read too.
+			parts += intake.Parts(o.orc().Without(), marks)
+		}
 	}
 	return intake.ExtraWork(parts)
 }
@@ -72,10 +93,10 @@ func extraWork(message er7.Message, scopes []er7.Message) time.Duration {
 const segmentBytes = 128
 
 // keptBytes counts a message's segments twice, since split copies them, and those of its scopes.
-func keptBytes(message er7.Message, scopes []er7.Message) int {
+func keptBytes(message er7.Message, orders []*order) int {
 	count := 2 * len(message)
-	for _, scope := range scopes {
-		count += len(scope)
+	for _, o := range orders {
+		count += len(o.scope)
 	}
 	return count * segmentBytes
 }

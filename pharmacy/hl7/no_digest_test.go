@@ -33,7 +33,7 @@ func TestOnlyTheLostNameCanTellWhetherAMessageIsAResend(t *testing.T) {
 		if !strings.Contains(ack, "MSA|AR") || !strings.Contains(ack, c.fields[0]) || !strings.Contains(ack, c.setting) {
 			t.Errorf("%v got %q", c.fields, ack)
 		}
-		for _, other := range [][]string{{"ORC-1", "HD"}, {"ORC-5", "DC"}, {"ORC-9", "202701040829"}, {"TQ1-14", "3"}} {
+		for _, other := range [][]string{{"ORC-1", "XO"}, {"ORC-5", "DC"}, {"ORC-9", "202701040829"}, {"TQ1-14", "3"}} {
 			d.want(t, lacking, and(other...), "AE o1:unsupported")
 		}
 		d.want(t, lacking, and("ORC-2", "o2"), "AE o2:unsupported")
@@ -75,7 +75,7 @@ func TestAnOrderFromADiskOfFormat7GetsItsRecord(t *testing.T) {
 			return with(append(append([]string{"ORC-3", "77"}, c.fields...), more...)...)
 		}
 		d.want(t, c.tables, and(), "AA")
-		for _, other := range [][]string{{"RXE-10", "3"}, {"ORC-1", "HD"}, {"PV1-3", "c2"}, {"ORC-3", "78"}, {"ORC-9", "202701040829+0000"}} {
+		for _, other := range [][]string{{"RXE-10", "3"}, {"ORC-1", "XO"}, {"PV1-3", "c2"}, {"ORC-3", "78"}, {"ORC-9", "202701040829+0000"}} {
 			f := newConfiguredFixture(t, c.tables)
 			if f.service = d; f.exchange(t, and(other...)) == "AA" {
 				t.Errorf("%v with %v passed for the resend", c.fields, other)

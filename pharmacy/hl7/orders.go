@@ -24,59 +24,108 @@ var errSkipsSite = final(unknownValue, "unsupported",
 
 // read returns a message's orders, and what is wrong with it as a whole. If any order is
 // malformed or forbidden, then none is new, so that the sender can correct the message as a whole.
-// Its sound cancellations still count.
-func (s *site) read(ctx context.Context, message er7.Message, allow func(hospital string) error) (orders []*order, refusal *problem) {
-	head, groups := split(message)
-	if refusal := checkForm(head, groups); refusal != nil {
-		return nil, refusal
+// Its sound cancellations still count, whatever else is wrong.
+func (s *site) read(ctx context.Context, p content, allow func(hospital string) error) (orders []*order, refusal *problem) {
+	head, groups := split(p.message)
+	if !isOrderType(head.Header()) { // It may cancel a test or a diet that has the same number.
+		return nil, cmp.Or(p.damage, errType)
 	}
-	refusal, toRead := s.checkHeader(message.Header()), scopes(head, groups, s.reads)
-	if toRead == nil {
-		refusal, toRead = errTooWordy, scopes(head, groups, s.namesOrder)
+	refusal = cmp.Or(p.damage, checkForm(head, groups))
+	orders = ordersIn(groups, refusal != nil)
+	cancellations, others := partition(orders)
+	if !giveScopes(head, cancellations, s.onlyNames) {
+		return nil, cmp.Or(refusal, errTooWordy)
 	}
-	if err := once.Prepay(ctx, extraWork(message, toRead), keptBytes(message, toRead)); err != nil {
+	if len(others) > 0 {
+		refusal = cmp.Or(s.checkHeader(head.Header()), s.checkAfter(cancellations, head))
+	}
+	if !giveScopes(head, others, named(s.reads)) {
+		if refusal = errTooWordy; !giveScopes(head, others, named(s.namesOrder)) {
+			orders, others = cancellations, nil
+		}
+	}
+	if err := once.Prepay(ctx, extraWork(p.message, orders), keptBytes(p.message, orders)); err != nil {
 		return nil, explainError(err)
 	}
-	if toRead == nil {
-		return nil, refusal
+	flawed := false
+	for _, o := range cancellations {
+		o.problem = s.readCancellation(o)
+		flawed = flawed || o.problem != nil || allow(o.Hospital) != nil
 	}
-	shared, flawed := s.digest(head), false
+	s.readOrders(head, others, refusal, flawed, allow)
+	if refusal != nil && (len(orders) < len(groups) || p.hidesOrders) {
+		orders = slices.Insert(orders, 0, &order{problem: refusal}) // It stands for all that were not read.
+	}
+	return orders, refusal
+}
+
+// ordersIn returns an order for each group, up to maxCancellations.
+func ordersIn(groups []er7.Message, onlyCancellations bool) (orders []*order) {
 	for i, group := range groups {
-		o := &order{sequence: i + 1}
-		if slices.Contains(cancelControls, valueOf(group[0], 1).String()) {
-			o.problem = cmp.Or(refusal, s.readCancellation(o, group[0], toRead[i]))
-			orders, flawed = append(orders, o), flawed || o.problem != nil
-			continue
+		_, _, cancels := withdrawnBy(group[0])
+		if wanted := cancels || !onlyCancellations; wanted && len(orders) < maxCancellations {
+			orders = append(orders, &order{sequence: i + 1, group: group, cancels: cancels})
 		}
-		ownProblem := s.readOrder(o, toRead[i])
+	}
+	return orders
+}
+
+// readOrders reads those that ask for a dose. flawed says that something else in their message is wrong.
+func (s *site) readOrders(head er7.Message, orders []*order, refusal *problem, flawed bool, allow func(hospital string) error) {
+	shared := s.digest(head)
+	for i, o := range orders {
+		ownProblem := s.readOrder(o, o.scope)
 		o.problem = ownProblem
-		o.Digest = intake.Digest(shared, s.digest(group))
-		if !slices.Contains(s.controls, valueOf(group[0], 1).String()) {
-			o.problem = final(unknownValue, "unsupported", "ORC-1 must be "+strings.Join(s.controls, " or ")+", or CA or DC to cancel: an order cannot be changed or held here")
+		o.Digest = intake.Digest(shared, s.digest(o.group))
+		if !slices.Contains(s.controls, valueOf(o.orc(), 1).String()) {
+			o.problem = final(unknownValue, "unsupported", "ORC-1 must be "+strings.Join(s.controls, " or ")+", or CA or DC to cancel: an order cannot be changed or resumed here, and no dose was stopped")
 		}
 		if o.problem = cmp.Or(refusal, o.problem); o.problem == nil {
-			o.problem = s.check(o, orders, allow)
+			o.problem = s.check(o, orders[:i], allow)
 		}
-		if flawed = flawed || o.problem != nil; o.problem != nil && o.IsNamed() && allow(o.Hospital) == nil && !o.repeats(orders) {
-			o.weighRefusal(group[0], ownProblem)
+		if flawed = flawed || o.problem != nil; o.problem != nil && o.IsNamed() && allow(o.Hospital) == nil && !o.repeats(orders[:i]) {
+			o.weighRefusal(o.orc(), ownProblem)
 			o.Order = o.reading.Refused(o.Order)
 			o.refuseUnlessResent(o.problem)
 		}
-		orders = append(orders, o)
 	}
 	for _, o := range orders {
-		if sound := o.problem == nil && o.refusal == nil; flawed && sound && !o.cancels {
+		if sound := o.problem == nil && o.refusal == nil; flawed && sound {
 			o.refuseUnlessResent(errBeside)
 		}
 	}
-	return orders, refusal
+}
+
+// ofAllOrders are the segments that speak of the patient or of the whole message, wherever they stand.
+var ofAllOrders = []string{"PID", "PV1", "MRG", "DSC", "ADD"}
+
+// checkAfter refuses a message's new orders if something that bears on them follows a cancellation's ORC, where nothing is read.
+func (s *site) checkAfter(cancellations []*order, head er7.Message) *problem {
+	names := slices.Clone(ofAllOrders)
+	for _, from := range s.sources {
+		for _, path := range from.paths {
+			if len(cancellations) > 0 && len(head.All(path.Segment)) > 0 {
+				names = append(names, path.Segment)
+			}
+		}
+	}
+	for _, o := range cancellations {
+		for _, segment := range o.group {
+			if slices.Contains(names, segment.Name()) {
+				return final(segmentError, "malformed", segment.Name()+" follows a cancellation, and may bear on the message's new orders")
+			}
+		}
+	}
+	return nil
+}
+
+func isOrderType(header er7.Segment) bool {
+	return slices.Contains(messageTypes, valueOf(header, 9).String()+"^"+valueOf(header, 9).Part(2).String())
 }
 
 // checkForm refuses what no site could ever have taken.
 func checkForm(head er7.Message, groups []er7.Message) *problem {
 	switch header := head.Header(); {
-	case !slices.Contains(messageTypes, valueOf(header, 9).String()+"^"+valueOf(header, 9).Part(2).String()):
-		return errType
 	case !versionPattern.MatchString(valueOf(header, 12).String()):
 		return errVersion
 	case len(groups) < 1 || len(groups) > maxOrders:
@@ -88,11 +137,19 @@ func checkForm(head er7.Message, groups []er7.Message) *problem {
 }
 
 func (s *site) checkHeader(header er7.Segment) *problem {
-	switch onAccept, onOutcome := ackConditions(header); {
-	case valueOf(header, 11).String() != s.processingID: // A training message must not open a drawer.
-		return final(wrongProcessing, "unsupported", "MSH-11 must be "+s.processingID)
-	case onAccept+onOutcome != "" && !wants(cmp.Or(onOutcome, never), false) && !s.readsOutcomes:
+	if p := s.checkProcessingID(header); p != nil {
+		return p
+	}
+	if onAccept, onOutcome := ackConditions(header); onAccept+onOutcome != "" && !wants(cmp.Or(onOutcome, never), false) && !s.readsOutcomes {
 		return errUnheard
+	}
+	return nil
+}
+
+// checkProcessingID keeps a training message from opening a drawer, or shutting one.
+func (s *site) checkProcessingID(header er7.Segment) *problem {
+	if valueOf(header, 11).String() != s.processingID {
+		return final(wrongProcessing, "unsupported", "MSH-11 must be "+s.processingID)
 	}
 	return nil
 }
@@ -113,8 +170,8 @@ func split(message er7.Message) (head er7.Message, groups []er7.Message) {
 // check foresees each refusal that doesn't depend on the cell's state.
 func (s *site) check(o *order, earlier []*order, allow func(hospital string) error) *problem {
 	_, err := o.Request()
-	if bad, ok := errors.AsType[*once.FieldError](err); ok {
-		return final(badField, "malformed", s.sources[bad.Field].name+" "+bad.Problem)
+	if p := s.explainField(err); p != nil {
+		return p
 	}
 	if err := allow(o.Hospital); err != nil {
 		return explainError(err)
@@ -124,6 +181,14 @@ func (s *site) check(o *order, earlier []*order, allow func(hospital string) err
 	}
 	if o.repeats(earlier) {
 		return errTwice
+	}
+	return nil
+}
+
+// explainField returns nil unless err is a *once.FieldError, of one of an order's own fields.
+func (s *site) explainField(err error) *problem {
+	if bad, ok := errors.AsType[*once.FieldError](err); ok {
+		return final(badField, "malformed", s.sources[bad.Field].name+" "+bad.Problem)
 	}
 	return nil
 }

@@ -74,7 +74,7 @@ func TestNoRefusalThatASiteOrABuildDecidesIsFinalAgainstARecordWithNoDigest(t *t
 			return f.exchange(t, text)[1:]
 		}
 		for _, d := range []*cellDesk{withNoDigest(t), ofFormat7(t, pharmacy.Validity{})} {
-			for text, want := range map[string]string{text: "R o1:cannot_tell", edit(text, "o1", "o2"): "E ", edit(text, "ORC|NW", "ORC|HD", "ORC|RE", "ORC|HD"): "E "} {
+			for text, want := range map[string]string{text: "R o1:cannot_tell", edit(text, "o1", "o2"): "E ", edit(text, "ORC|NW", "ORC|XO", "ORC|RE", "ORC|XO"): "E "} {
 				if got := answer(d, text); !strings.HasPrefix(got, want) || d.released != 0 {
 					t.Errorf("%.20q: got %s, want %s", fields, got, want)
 				}

@@ -9,6 +9,7 @@ import (
 	"larchfield.example/unidose/once"
 	"larchfield.example/unidose/pharmacy"
 	"larchfield.example/unidose/pharmacy/intake"
+	"larchfield.example/unidose/pharmacy/resend"
 )
 
 // A problem is why an order has not dispensed, as an ERR segment tells it.
@@ -38,17 +39,21 @@ var (
 )
 
 var (
-	errTooLong = final(otherError, "too_long", fmt.Sprintf("a message may be %d KiB long", maxMessageBytes>>10))
-	errNoToken = final(otherError, "unauthorized", "MSH-8 must be a valid token, or be empty on a connection with a valid client certificate")
-	errType    = final(unknownType, "unsupported", "MSH-9 must be RDE with O11 or O01, or OMP with O09")
-	errVersion = final(unknownVersion, "unsupported", "MSH-12 must be 2.3 to 2.8")
-	errUnheard = final(unknownValue, "unsupported", "MSH-16 must be AL or ER, or nobody would learn that an order was rejected, unless the site sets reads_outcomes")
-	errCount   = final(segmentError, "malformed", fmt.Sprintf("a message must have 1 to %d ORC segments", maxOrders))
-	errStray   = final(segmentError, "malformed", "an RXE or RXO must follow its ORC")
-	errTwice   = final(duplicateKey, "malformed", "order_id is that of another order in this message")
-	errBeside  = final(otherError, "not_placed", "this message placed nothing, because of another of its orders")
-	errBehind  = passing("not_placed", "waits for an order before it; send the message again")
+	errTooLong    = final(otherError, "too_long", fmt.Sprintf("a message may be %d KiB long", maxMessageBytes>>10))
+	errNoToken    = passing("unauthorized", "MSH-8 must be a valid token, or be empty on a connection with a valid client certificate"+earlierSending)
+	errType       = final(unknownType, "unsupported", "MSH-9 must be RDE with O11 or O01, or OMP with O09")
+	errVersion    = final(unknownVersion, "unsupported", "MSH-12 must be 2.3 to 2.8")
+	errUnheard    = final(unknownValue, "unsupported", "MSH-16 must be AL or ER, or nobody would learn that an order was rejected, unless the site sets reads_outcomes")
+	errCount      = final(segmentError, "malformed", fmt.Sprintf("a message must have 1 to %d ORC segments", maxOrders))
+	errStray      = final(segmentError, "malformed", "an RXE or RXO must follow its ORC")
+	errBrokenName = final(segmentError, "malformed", "the order's id or its hospital is broken off, so nothing was cancelled")
+	errTwice      = final(duplicateKey, "malformed", "order_id is that of another order in this message")
+	errBeside     = final(otherError, "not_placed", "this message placed nothing, because of another of its orders")
+	errBehind     = passing("not_placed", "waits for an order before it; send the message again")
 )
+
+// earlierSending is added to each refusal of a sender, who can't be told whether the order has a record.
+const earlierSending = "; an earlier sending may have dispensed, so send this again with the right token, and do not order it anew"
 
 // wrongCell is the reason of an order whose hospital is in another cell.
 const wrongCell = "wrong_cell"
@@ -65,18 +70,20 @@ func passing(reason, text string) *problem {
 }
 
 var serviceProblems = map[error]problem{
-	once.ErrUnsure:      {condition: otherError, reason: "unavailable", again: true},
-	once.ErrForbidden:   {condition: otherError, reason: "forbidden"},
-	once.ErrTaken:       {condition: duplicateKey, reason: "taken"},
-	once.ErrTooOld:      {condition: otherError, reason: "too_old"},
-	once.ErrTooNew:      {condition: otherError, reason: "too_new"},
-	once.ErrUnserved:    {condition: otherError, reason: "unserved"},
-	once.ErrNotDue:      {condition: otherError, reason: "not_due"},
-	once.ErrExpired:     {condition: otherError, reason: "expired"},
-	once.ErrTooLate:     {condition: otherError, reason: "too_late"},
-	once.ErrOtherTask:   {condition: otherError, reason: "other_order"},
-	once.ErrOverloaded:  {condition: otherError, reason: "overloaded", again: true},
-	once.ErrUnavailable: {condition: otherError, reason: "unavailable", again: true},
+	once.ErrUnsure:          {condition: otherError, reason: "unavailable", again: true},
+	once.ErrForbidden:       {condition: otherError, reason: "forbidden"},
+	once.ErrTaken:           {condition: duplicateKey, reason: "taken"},
+	resend.ErrAliased:       {condition: duplicateKey, reason: "taken"},
+	pharmacy.ErrNothingHeld: {condition: unknownValue, reason: "unsupported"},
+	once.ErrTooOld:          {condition: otherError, reason: "too_old"},
+	once.ErrTooNew:          {condition: otherError, reason: "too_new"},
+	once.ErrUnserved:        {condition: otherError, reason: "unserved"},
+	once.ErrNotDue:          {condition: otherError, reason: "not_due"},
+	once.ErrExpired:         {condition: otherError, reason: "expired"},
+	once.ErrTooLate:         {condition: otherError, reason: "too_late"},
+	once.ErrOtherTask:       {condition: otherError, reason: "other_order"},
+	once.ErrOverloaded:      {condition: otherError, reason: "overloaded", again: true},
+	once.ErrUnavailable:     {condition: otherError, reason: "unavailable", again: true},
 }
 
 func explainError(err error) *problem {
@@ -85,8 +92,11 @@ func explainError(err error) *problem {
 	}
 	for known, p := range serviceProblems {
 		if errors.Is(err, known) {
-			if p.text = err.Error(); known == once.ErrUnavailable {
+			switch p.text = err.Error(); known {
+			case once.ErrUnavailable:
 				p.text = known.Error() // A sender can do nothing with the cause.
+			case once.ErrForbidden:
+				p.text += earlierSending
 			}
 			return &p
 		}

@@ -60,6 +60,8 @@ func (f field) sibling(number int) field {
 	return other
 }
 
+func (f field) isBroken() bool { return f.segment.IsBroken(f.number) }
+
 // valueOf reads a field as the allow-list does. Read otherwise, a spelling could pass its rule and mean something else.
 func valueOf(segment er7.Segment, number int) er7.Value {
 	return field{segment: segment}.sibling(number).Value
@@ -97,6 +99,7 @@ func (s *site) readOrder(o *order, scope er7.Message) *problem {
 		o.SendersClockNS = r.sendersClockNS()
 	}
 	o.reading = resend.Reading{Fields: o.Order, Verdict: r.Verdict, In: func(past intake.Past) pharmacy.Order { return s.readIn(past, scope) }}
+	o.reading.Aliases = r.aliases()
 	switch {
 	case o.OrderedAt == "":
 		return s.sources["ordered_at"].missing()
@@ -148,13 +151,29 @@ func (r *reading) checkFields(segment er7.Segment, allowed rules) {
 	}
 }
 
-// readOrigin takes the namespace from the components after the id, as in 7^EPIC.
+// asID takes the namespace from the components beside the id, as in 7^EPIC.
+func (f field) asID() resend.Alias {
+	id, rest := f.Part(f.path.Component).Part(f.path.Subcomponent).String(), f.Texts()
+	if at := slices.Index(rest, id); at >= 0 {
+		rest = slices.Delete(rest, at, at+1)
+	}
+	return resend.Alias{OrderID: id, Namespace: strings.Join(rest, "^")}
+}
+
+// aliases returns the numbers in the site's other places for an id, which count when its first is empty.
+func (r *reading) aliases() (aliases []resend.Alias) {
+	for _, path := range r.site.sources["order_id"].paths {
+		f, _ := source{paths: []er7.Path{path}}.find(r.scope) // An ambiguous one was no order's id.
+		if f.where != "" && path != r.found["order_id"].path {
+			aliases = append(aliases, f.asID())
+		}
+	}
+	return aliases
+}
+
 func (r *reading) readOrigin() {
-	id := r.found["order_id"]
-	rest := id.Texts()
-	at := slices.Index(rest, r.order.OrderID)
 	r.order.Origin = pharmacy.Origin{
-		Door: doorName, Namespace: strings.Join(slices.Delete(rest, at, at+1), "^"),
+		Door: doorName, Namespace: r.found["order_id"].asID().Namespace,
 		Sender: strings.Join(valueOf(r.scope.Header(), 3).Texts(), "^"), Occurrence: r.Occurrence(r.numbers),
 	}
 }
@@ -173,9 +192,16 @@ func (r *reading) status(f field) {
 }
 
 func (r *reading) processingMode(f field) {
-	if mode := f.Part(2).String(); mode != "" && mode != "T" {
-		r.Refuse(f.where, "must have no processing mode but T: an archive, a restore or an initial load replays old orders")
+	if isReplay(f.Value) {
+		r.Refuse(f.where, noReplay)
 	}
+}
+
+const noReplay = "must have no processing mode but T: an archive, a restore or an initial load replays old orders"
+
+func isReplay(processing er7.Value) bool {
+	mode := processing.Part(2).String()
+	return mode != "" && mode != "T"
 }
 
 func (r *reading) ackCondition(f field) {

@@ -124,7 +124,7 @@ func TestASitesOrdinaryOrderPassesWithOnlyItsConfiguration(t *testing.T) {
 		}
 	}
 	for _, c := range [][]string{
-		{"PID-3", "88^^^COUNTY^MR"}, {"PV1-3", "5 WEST"}, {"ORC-9", ""}, {"ORC-1", "HD"},
+		{"PID-3", "88^^^COUNTY^MR"}, {"PV1-3", "5 WEST"}, {"ORC-9", ""}, {"ORC-1", "XO"},
 		{"RXE-2", "308182^^NDC"}, {"RXE-2", "308182^^RXNORM^INS^^L"}, {"RXE-11", "VIAL"}, {"RXE-11", "CAP"},
 		{"RXE-10", "300", "RXE-11", "mg"}, {"RXE-10", "21"}, {"RXE-25", "500", "RXE-26", "mg"},
 	} {

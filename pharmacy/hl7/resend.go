@@ -76,6 +76,6 @@ func (o *order) refuseUnlessResent(refusal *problem) {
 // pass for its resend, and its dose be dropped.
 func (o *order) repeats(earlier []*order) bool {
 	return slices.ContainsFunc(earlier, func(other *order) bool {
-		return !other.cancels && other.Hospital == o.Hospital && other.OrderID == o.OrderID
+		return other.Hospital == o.Hospital && other.OrderID == o.OrderID
 	})
 }

@@ -47,8 +47,11 @@ func (d *cellDesk) Place(_ context.Context, _ once.Grant, order pharmacy.Order, 
 }
 
 func (d *cellDesk) Sendings(_ context.Context, _ once.Grant, hospital, id string) ([]pharmacy.Request, error) {
-	task := &wire.Task{}
-	if err := task.UnmarshalVT(d.cell.Record(hospital, id)); err != nil {
+	task, record := &wire.Task{}, d.cell.Record(hospital, id)
+	if record == nil {
+		return nil, once.ErrNotFound
+	}
+	if err := task.UnmarshalVT(record); err != nil {
 		return nil, err
 	}
 	requests := make([]pharmacy.Request, 1+len(task.Resends))
@@ -104,7 +107,7 @@ func TestAResendGetsItsRecordWhateverTheTablesNowMakeOfIt(t *testing.T) {
 func TestAFlawedMessageOwnsUpToTheOrdersThatHaveDispensed(t *testing.T) {
 	d, plain := newCellDesk(t), &settings.Tables{}
 	d.want(t, plain, message("d1"), "AA")
-	d.want(t, plain, edit(message("d1", "d2", "d3"), "NW|o2", "HD|o2"), "AE o2:unsupported o3:not_placed")
+	d.want(t, plain, edit(message("d1", "d2", "d3"), "NW|o2", "XO|o2"), "AE o2:unsupported o3:not_placed")
 	d.want(t, plain, edit(message("d1", "d1"), "o2", "o1"), "AE o1:malformed")
 	if d.released != 1 {
 		t.Errorf("%d doses left", d.released)
@@ -116,7 +119,7 @@ func TestNoOrderIsRefusedForGoodUntilTheCellHasBeenAsked(t *testing.T) {
 	d.away = true
 	d.want(t, closed, message("d1"), "AR o1:unavailable")
 	d.want(t, closed, edit(message("d1"), "o1^", "o/1^"), "AE o/1:unsupported")
-	d.want(t, closed, edit(message("d1"), "cpoe|h1", "cpoe|h2", "NW", "CA"), "AE o1:unsupported")
+	d.want(t, closed, edit(message("d1"), "cpoe|h1", "cpoe|h2", "NW", "CA"), "AE o1:forbidden")
 }
 
 func TestAFieldOfTheHeaderThatASiteReadsStillTellsDosesApart(t *testing.T) {
@@ -146,7 +149,7 @@ func TestAResendWithNoDigestIsKnownByItsRecordThoughTheTablesLackItsNames(t *tes
 		d, tables := withNoDigest(t), vocabulary(lacking)
 		for _, change := range [][]string{
 			{"p1^", "p2^"}, {"^h1^", "^OTHER^"}, {"|c1^", "|c2^"}, {"d1^", "d2^"}, {"|2\r", "|3\r"},
-			{"083000", "082900"}, {"NW", "HD"}, {"RXR|PO", "NTE|||hold"}, {"|P|", "|T|"},
+			{"083000", "082900"}, {"NW", "XO"}, {"RXR|PO", "NTE|||hold"}, {"|P|", "|T|"},
 		} {
 			unlisted := map[string]bool{
 				"^h1^": true, "|c1^": true, "RXR|PO": true, "|P|": true, "d1^": lacking.Drugs != nil,
@@ -182,7 +185,7 @@ func TestAWardThatTheTablesLackIsNotOverlookedWhereTheTextHasChanged(t *testing.
 
 func TestARefusalSaysSoIfItsIDHasARecord(t *testing.T) {
 	d := withNoDigest(t)
-	for _, flaw := range [][]string{{"ORC-1", "HD"}, {"ORC-1", "XO"}, {"ORC-5", "HD"}, {"TQ1-14", "3"}, {"ORC-1", "HD", "PID-3", ""}, {"ORC-5", "DC", "MSH-11", "T"}} {
+	for _, flaw := range [][]string{{"ORC-1", "RL"}, {"ORC-1", "XO"}, {"ORC-5", "HD"}, {"TQ1-14", "3"}, {"ORC-1", "XO", "PID-3", ""}, {"ORC-5", "DC", "MSH-11", "T"}} {
 		f := newFixture(t)
 		f.service = d
 		for id, want := range map[string]bool{"o1": true, "o2": false} {

@@ -39,7 +39,7 @@ var segments = []segmentRules{
 		harmless(4, 54, "doctors, other locations, accounts, admission and discharge"),
 	).atMostOnce(),
 	fieldByField("ORC", "common order",
-		honoured(1, "order control", "Must be NW, or among the site's `order_controls`. With CA or DC, the order is [a cancellation](hl7.md#cancelling-an-order).", nil),
+		honoured(1, "order control", "Must be NW, or among the site's `order_controls`. With CA, DC, HD or the like, the order is [a cancellation](hl7.md#cancelling-an-order).", nil),
 		honoured(2, "placer order number", "The order's id and its namespace. "+tellsDosesApart+" if the id is elsewhere.", (*reading).number).of(whole),
 		otherNumber(3, "filler order number"),
 		otherNumber(4, "placer group number"),

@@ -8,11 +8,14 @@ import (
 
 // firstOrder reads a stranger's message only to tell the trail which patient it was about.
 func (d *Door) firstOrder(message er7.Message) pharmacy.Order {
-	var o order
 	site := d.sites.of(message.Header())
 	head, groups := split(message)
-	for _, scope := range scopes(head, groups[:min(1, len(groups))], site.reads) {
-		site.readNames(&o, scope)
+	if len(groups) == 0 {
+		return pharmacy.Order{}
+	}
+	o := &order{group: groups[0]}
+	if giveScopes(head, []*order{o}, named(site.reads)) {
+		site.readNames(o, o.scope)
 	}
 	return o.about()
 }

@@ -80,7 +80,7 @@ func (d *Draft) Beside(a Amount) {
 		}
 	}
 	if items := d.itemsOfDose(quantity, a); items == nil || items.Cmp(quantity) != 0 {
-		d.refuseIfNew(d.stated.UnitWhere, "is required, since the amount to release could be in the unit of "+a.UnitWhere)
+		d.RefuseIfNew(d.stated.UnitWhere, "is required, since the amount to release could be in the unit of "+a.UnitWhere)
 	}
 }
 
@@ -132,7 +132,7 @@ func (d *Draft) itemsOfDose(value *big.Rat, a Amount) *big.Rat {
 	}
 	items := d.items(value, a.unit(), d.strength)
 	if items != nil && d.strengthIsOthers {
-		d.refuseIfNew(a.UnitWhere, "needs a strength, and the message's is not that of the drug to release: the message or the site's vocabulary must say how much one item holds")
+		d.RefuseIfNew(a.UnitWhere, "needs a strength, and the message's is not that of the drug to release: the message or the site's vocabulary must say how much one item holds")
 	}
 	return items
 }

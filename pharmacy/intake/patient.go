@@ -39,13 +39,11 @@ var national = regexp.MustCompile(`(?i)^(SSA|USSSA|SSN|http://hl7\.org/fhir/sid/
 
 func idTypeOf(wording string) string { return cmp.Or(idTypeNames[fold(wording)], wording) }
 
-// IdentifierType returns the first wording of an identifier's type. The others must mean the same.
-func (d *Draft) IdentifierType(where string, wordings ...string) string {
-	first := cmp.Or(wordings...)
-	meant := idTypeOf(first)
+// CheckIdentifierType refuses an identifier's type unless all its wordings mean the same.
+func (d *Draft) CheckIdentifierType(where string, wordings ...string) {
+	meant := idTypeOf(cmp.Or(wordings...))
 	d.Understand(where, "has an identifier whose type's codes and names are not known to mean the same",
 		func(text string) bool { return idTypeOf(text) == meant }, wordings...)
-	return first
 }
 
 // Patient returns the hospital's id for the patient, or "" if it can't be told. It never
@@ -81,6 +79,25 @@ func (d *Draft) Patient(where, hospital string, identifiers ...Identifier) strin
 		d.Gaps |= GapPatient
 	}
 	return ""
+}
+
+// PossiblePatients returns the numbers to which a cancellation's order is held. Those are the
+// hospital's own. For want of any, they are all whose type could be, whoever assigned them.
+func (d *Draft) PossiblePatients(identifiers ...Identifier) []string {
+	var own, alike []string
+	for _, id := range identifiers {
+		switch {
+		case id.Value == "":
+		case d.vocabulary.isOwn(id):
+			own = append(own, id.Value)
+		case plain.isOwn(id), id.Type != "" && id.Type == d.vocabulary.tables.PatientIDType:
+			alike = append(alike, id.Value)
+		}
+	}
+	if own == nil {
+		own = alike
+	}
+	return slices.Compact(slices.Sorted(slices.Values(own)))
 }
 
 // CheckAuthority refuses an identifier that says whose number it is, unless that is the

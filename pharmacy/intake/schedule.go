@@ -158,7 +158,7 @@ func (d *Draft) Period(quantity int64, orderedAt string) Period {
 	if dose.start.given() {
 		lapses := bound{dose.start.at.Add(MaxLateness), dose.start.where}
 		if from.at.After(lapses.at) || dose.start.at.Before(s.start.at) && written.After(lapses.at) {
-			d.refuseIfNew(lapses.where, "says that the dose was due over a day before the order was written or took effect")
+			d.RefuseIfNew(lapses.where, "says that the dose was due over a day before the order was written or took effect")
 		}
 		until = earliest(until, lapses)
 	}
@@ -172,11 +172,11 @@ func (d *Draft) checkOneDose(dose timing, quantity int64, written time.Time) {
 	case dose.once || !dose.end.given():
 	case dose.start.given():
 		if dose.end.at.Sub(dose.start.at) > maxSinglePeriod {
-			d.refuseIfNew(dose.end.where, "is over a day after the start"+unsaid)
+			d.RefuseIfNew(dose.end.where, "is over a day after the start"+unsaid)
 		}
 	// With no start the order's date stands in, which may be the day before the dose is due.
 	case quantity > 1 && !written.IsZero() && dose.end.at.Sub(written) > 2*maxSinglePeriod:
-		d.refuseIfNew(dose.end.where, "is over two days after the order's date"+unsaid)
+		d.RefuseIfNew(dose.end.where, "is over two days after the order's date"+unsaid)
 	}
 }
 

@@ -83,7 +83,7 @@ var index = regexp.MustCompile(`\[\d+\]`)
 func (d *Draft) limitToOneDose(where string) {
 	field := index.ReplaceAllString(where, "")
 	if slices.Contains(d.toldOfDose, field) {
-		d.refuseIfNew(where, "tells of a dose more than once, and an order is one dose")
+		d.RefuseIfNew(where, "tells of a dose more than once, and an order is one dose")
 	} else {
 		d.toldOfDose = append(d.toldOfDose, field)
 	}

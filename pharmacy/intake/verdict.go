@@ -47,9 +47,9 @@ func (d *Draft) Malformed(where, why string) {
 	d.Problems, d.Flawed = append(d.Problems, Problem{Where: where, Why: why, Malformed: true}), true
 }
 
-// refuseIfNew is Refuse for what an earlier build admitted. The reading goes on, so that the
+// RefuseIfNew is Refuse for what an earlier build admitted. The reading goes on, so that the
 // order can still be compared with its id's record.
-func (d *Draft) refuseIfNew(where, why string) {
+func (d *Draft) RefuseIfNew(where, why string) {
 	d.Problems = append(d.Problems, Problem{Where: where, Why: why})
 }
 
@@ -61,7 +61,7 @@ func (v *Verdict) AddGap(gap Gap, p Problem) {
 	v.Gaps |= gap
 }
 
-// Doubt is refuseIfNew for what leaves a gap.
+// Doubt is RefuseIfNew for what leaves a gap.
 func (d *Draft) Doubt(gap Gap, p Problem) {
 	d.Problems = append(d.Problems, p)
 	d.AddGap(gap, p)

@@ -53,6 +53,8 @@ type Reading struct {
 	intake.Verdict
 	// In reads the same text in another way. It is nil if the text was not read at all, and Fields then has only the door.
 	In func(intake.Past) pharmacy.Order
+	// Aliases are the other ids under which it may have been placed.
+	Aliases []Alias
 }
 
 // Refused returns what to place for an order that the door refuses unless it is a resend.
@@ -63,8 +65,11 @@ func (r Reading) Refused(o pharmacy.Order) pharmacy.Order {
 	return o.Unread()
 }
 
-// Place is Service.Place for the order that came of this reading. It may also return a *CannotTell.
+// Place is Service.Place for the order that came of this reading. It may also return a *CannotTell, or ErrAliased.
 func (r Reading) Place(ctx context.Context, desk Desk, grant once.Grant, o pharmacy.Order, wait time.Duration) (*pharmacy.Record, error) {
+	if err := r.checkAliases(ctx, desk, grant, o); err != nil {
+		return nil, err
+	}
 	record, err := desk.Place(ctx, grant, o, wait)
 	if !errors.Is(err, once.ErrTaken) || r.Flawed {
 		return record, err

@@ -26,10 +26,14 @@ type Cancellation struct {
 
 // AllowCancel lets those cancel who may submit, and those who may resolve.
 func (s Service) AllowCancel(grant access.Grant, tenant string) error {
+	return s.Allow(grant, cancellingRole(grant), tenant)
+}
+
+func cancellingRole(grant access.Grant) access.Role {
 	if grant.Has(access.Resolving) {
-		return s.Allow(grant, access.Resolving, tenant)
+		return access.Resolving
 	}
-	return s.Allow(grant, access.Submitting, tenant)
+	return access.Submitting
 }
 
 // Cancel stops the task with that id, even if it has yet to arrive, or returns ErrTooLate.

@@ -107,9 +107,9 @@ func (s Service) getAs(ctx context.Context, grant access.Grant, role access.Role
 	return task, nil
 }
 
-// Holder returns the record that a submission under the id is compared with.
+// Holder returns the record that a submission or a cancellation under the id is compared with.
 func (s Service) Holder(ctx context.Context, grant access.Grant, tenant, id string) (*record.Record, error) {
-	task, err := s.find(ctx, grant, access.Submitting, tenant, id)
+	task, err := s.find(ctx, grant, cancellingRole(grant), tenant, id)
 	if task == nil {
 		return nil, cmp.Or(err, s.Worded(ErrNotFound))
 	}

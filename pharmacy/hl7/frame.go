@@ -1,0 +1,33 @@
+package hl7
+
+import (
+	"bytes"
+
+	"larchfield.example/unidose/once/er7"
+)
+
+// A frame's content is as much of its message as could be made out.
+type content struct {
+	message er7.Message
+	// header is as it was sent, for the ACK to repeat.
+	header er7.Segment
+	// damage, unless nil, is why only its cancellations can be read.
+	damage *problem
+	// hidesOrders says that the frame may have an ORC which the message lacks.
+	hidesOrders bool
+}
+
+// parse is given only the start of a frame that is tooLong.
+func parse(frame []byte, tooLong bool) (p content) {
+	message, err := er7.Parse(frame)
+	switch {
+	case tooLong:
+		message.BreakOff()
+		p.damage, p.hidesOrders = errTooLong, true
+	case err != nil:
+		p.damage = final(segmentError, "malformed", err.Error())
+		p.hidesOrders = bytes.Count(bytes.ToUpper(frame), []byte("ORC"+message.Header().Separator())) > len(message.All("ORC"))
+	}
+	p.header, p.message = message.Header(), message.InUTF8()
+	return p
+}

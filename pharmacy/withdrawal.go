@@ -1,0 +1,42 @@
+package pharmacy
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"time"
+
+	"larchfield.example/unidose/once"
+)
+
+// A Withdrawal is all that a door reads of a message that stops an order.
+type Withdrawal struct {
+	Hospital, OrderID string
+	// Patients has each number that may be the patient's. Unless it is empty, the order's must be among them.
+	Patients []string
+	Origin
+	Why string
+	// Holds says that the sender may want the dose later. An order that was placed is cancelled all the
+	// same, since nothing is kept for later. But an id that has no order is left free for one.
+	Holds bool
+}
+
+// ErrNothingHeld answers a Withdrawal that Holds an id with no order.
+var ErrNothingHeld = errors.New("no order has that id, so nothing was stopped: a hold is not kept, and if the order is sent its dose will leave")
+
+// Cancel stops the order that w names, unless that is another patient's or another sender's.
+func (s Service) Cancel(ctx context.Context, grant once.Grant, w Withdrawal, wait time.Duration) (*once.Cancellation, error) {
+	if w.Holds {
+		if _, err := s.Sendings(ctx, grant, w.Hospital, w.OrderID); errors.Is(err, once.ErrNotFound) {
+			return nil, ErrNothingHeld
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	return s.Server.Cancel(ctx, grant, w.Hospital, w.OrderID, w.Why, wait, particulars(strings.Join(w.Patients, "\n"), w.Origin)...)
+}
+
+// particulars must be text, which a namespace from HL7 need not be.
+func particulars(patient string, origin Origin) []string {
+	return []string{patient, strings.ToValidUTF8(origin.Namespace, "?")}
+}
