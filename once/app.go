@@ -55,9 +55,15 @@ type App[R any] struct {
 	// it is refused. By default the two must be equal. The first resend through each other
 	// door is kept, and stands as first for the later ones through that door.
 	Same func(first, resend R) bool
+	// CheckResend may refuse a request that Same takes for a resend, given when the first was admitted. It
+	// returns nil, [ErrTaken] or [ErrCannotTell]. A cell asks it once it is at library 1.
+	CheckResend func(first, resend R, admission Admission) error
 	// Particulars returns what a cancellation may say of a request besides its id, such as whom
 	// it is for. They must always come in the same order. See [Server.Cancel].
 	Particulars func(request R) []string
+	// Contradict reports whether two sets of particulars are of different requests. By default, and in a cell
+	// at library 0, they are if both give one and it differs.
+	Contradict func(some, others []string) bool
 	// Stamp may change a request as it is admitted, given the cell's time. It reports
 	// whether it has. An App that sets it must set Same too, since a resend is not stamped.
 	Stamp func(request *R, now time.Time) (changed bool)
@@ -81,7 +87,7 @@ type App[R any] struct {
 	Doors func(server *Server[R]) error
 	// Phrases replaces what clients are told with [ErrNotFound], [ErrTaken], [ErrTooOld],
 	// [ErrTooNew], [ErrNotDue], [ErrExpired], [ErrOverloaded], [ErrTooLate], [ErrOtherTask],
-	// [ErrNotOverridable], [ErrWasCancelled], [ErrUnserved] and [ErrFailed].
+	// [ErrNotOverridable], [ErrWasCancelled], [ErrUnserved], [ErrCannotTell] and [ErrFailed].
 	Phrases map[error]string
 	// OpenAPI, if set, is served at /openapi.yaml.
 	OpenAPI []byte

@@ -2,6 +2,7 @@ package once
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"larchfield.example/unidose/internal/core/engine"
@@ -49,4 +50,12 @@ func (p *program[R]) Particulars() []string {
 		return nil
 	}
 	return p.rules.App.Particulars(p.lend())
+}
+
+func (r *rules[R]) Contradict(some, others []string) bool {
+	defer contain("Contradict", nil)
+	if r.App.Contradict == nil {
+		return engine.Differ(some, others)
+	}
+	return r.App.Contradict(slices.Clone(some), slices.Clone(others))
 }

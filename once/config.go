@@ -41,6 +41,9 @@ type Sections[T any] struct {
 	// every setting, because some commands rewrite the file. It may call quote for a
 	// string, list for a []string, and `tables "name" .Rows` for a slice of structs.
 	Template string
+	// Agreed, if set, returns as a text the part of the tables that decides which id a request has. It is never empty.
+	// A cell keeps it in its log, and changes it only by the command "settings". Doors must go by [Server.Terms] for that part.
+	Agreed func(*T) string
 }
 
 // Of returns the tables as a replica's configuration has them. They must not be changed.
@@ -69,6 +72,9 @@ func (s *Sections[T]) definition() *app.Sections {
 			}
 			return s.Check(tables.(*T))
 		},
+	}
+	if s.Agreed != nil {
+		sections.Agreed = func(tables any) string { return s.Agreed(tables.(*T)) }
 	}
 	for _, field := range reflect.VisibleFields(reflect.TypeFor[T]()) {
 		key, _, _ := strings.Cut(field.Tag.Get("toml"), ",")

@@ -21,6 +21,8 @@ var (
 	ErrNotFound = service.ErrNotFound
 	// ErrTaken says that a different request has the id.
 	ErrTaken = service.ErrTaken
+	// ErrCannotTell says that the request may be a resend, or another under the same id. See [App.CheckResend].
+	ErrCannotTell = service.ErrCannotTell
 	// ErrTooOld and ErrTooNew refuse a new request for its [Plan.Dated].
 	ErrTooOld, ErrTooNew = service.ErrTooOld, service.ErrTooNew
 	// ErrNotDue and ErrExpired refuse a new request for its [Plan.Valid].

@@ -41,6 +41,13 @@ func (p *Plan) Valid(from, until time.Time) {
 	}
 }
 
+// Ends brings the task's deadline forward to that time, in a cell that is at library 1. A zero time says nothing.
+func (p *Plan) Ends(at time.Time) {
+	if !at.IsZero() {
+		p.plan.EndNS = unixNano(at)
+	}
+}
+
 // Sent gives the sender's clock when it sent the request, if that may be well after its date.
 // While the cell's time and its replicas' clocks disagree on [Plan.Valid], it decides between
 // them. Without it, the date does. A zero time says nothing.

@@ -36,6 +36,7 @@ func (o Order) encodeDate(request *order) error {
 
 func (o order) planDates(p *once.Plan) {
 	p.Dated(time.Unix(0, o.orderedAtNS))
+	p.Ends(bound(o.validity.NotAfterNS))
 	p.Sent(bound(o.sendersClockNS))
 	if o.resendOnly {
 		p.Valid(time.Time{}, time.Unix(1, 0)) // It ended long ago, by any clock.

@@ -29,6 +29,10 @@ type Order struct {
 	// SendersClockNS, unless zero, is when the sender says that it sent an order that has a
 	// start. It helps a cell that is unsure of the time to tell whether the dose is due.
 	SendersClockNS int64 `json:"-"`
+	// Edition is the intake.Edition by which a door read the text. Earlier builds left it zero.
+	Edition uint32 `json:"-"`
+	// Naming, unless zero, is the mark of the cell's settings by which a door found the hospital and the id.
+	Naming uint32 `json:"-"`
 }
 
 const (
@@ -81,6 +85,7 @@ func (o Order) Request() (Request, error) {
 	request := order{
 		patient: o.Patient, cabinet: o.Cabinet, drug: o.Drug, quantity: o.Quantity,
 		origin: o.Origin, validity: o.Validity, digest: o.Digest, resendOnly: o.ResendOnly, sendersClockNS: o.SendersClockNS,
+		naming: o.Naming, edition: o.Edition,
 	}
 	err := o.encodeDate(&request)
 	return request, err
@@ -109,7 +114,8 @@ type order struct {
 	digest      string
 	resendOnly  bool
 
-	sendersClockNS int64
+	sendersClockNS  int64
+	naming, edition uint32
 	// rebuilt says that the order has only what the cabinet's log has.
 	rebuilt bool
 }
@@ -121,6 +127,7 @@ func (o *order) AppendBinary(to []byte) ([]byte, error) {
 		Door: o.origin.Door, Sender: o.origin.Sender, Namespace: o.origin.Namespace, Occurrence: o.origin.Occurrence,
 		NotBeforeNs: o.validity.NotBeforeNS, NotAfterNs: o.validity.NotAfterNS,
 		Digest: o.digest, ResendOnly: o.resendOnly, SendersClockNs: o.sendersClockNS, Rebuilt: o.rebuilt,
+		Assigner: o.origin.Assigner, Naming: o.naming, Edition: o.edition,
 	}
 	to = extend(to, kept.SizeVT())
 	_, err := kept.MarshalToSizedBufferVT(to)
@@ -133,9 +140,10 @@ func (o *order) UnmarshalBinary(encoded []byte) error {
 	*o = order{
 		patient: s.Patient, cabinet: s.Cabinet, drug: s.Drug, quantity: s.Quantity,
 		orderedAt: s.OrderedAt, orderedAtNS: s.OrderedAtNs,
-		origin:   Origin{Door: s.Door, Sender: s.Sender, Namespace: s.Namespace, Occurrence: s.Occurrence},
+		origin:   Origin{Door: s.Door, Sender: s.Sender, Namespace: s.Namespace, Assigner: s.Assigner, Occurrence: s.Occurrence},
 		validity: Validity{NotBeforeNS: s.NotBeforeNs, NotAfterNS: s.NotAfterNs},
 		digest:   s.Digest, resendOnly: s.ResendOnly, sendersClockNS: s.SendersClockNs, rebuilt: s.Rebuilt,
+		naming: s.Naming, edition: s.Edition,
 	}
 	return err
 }
@@ -155,6 +163,12 @@ func (o order) check() error {
 
 // HasDigest reports whether the order can be known by its text.
 func (o order) HasDigest() bool { return o.digest != "" }
+
+// Naming returns that of the Order that was placed.
+func (o order) Naming() uint32 { return o.naming }
+
+// HasEdition reports whether the order says by which build's rules its text was read.
+func (o order) HasEdition() bool { return o.edition != 0 }
 
 // IsRebuilt reports whether a restore made the order from the cabinet's log.
 func (o order) IsRebuilt() bool { return o.rebuilt }

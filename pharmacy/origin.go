@@ -18,6 +18,8 @@ type Origin struct {
 	Namespace string `json:"namespace,omitempty"`
 	// Sender is the application that sent the message.
 	Sender string `json:"-"`
+	// Assigner stands for a FHIR identifier's. It does for a cancellation what Sender does. A resend has it in Occurrence.
+	Assigner string `json:"-"`
 	// Occurrence stands for the other numbers that the message gives the order, such
 	// as the filler's. They tell one dose from the next under the same id.
 	Occurrence string `json:"-"`

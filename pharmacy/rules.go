@@ -39,11 +39,14 @@ var App = &once.App[order]{
 		once.ErrTooLate:    "it is too late to cancel: the dose was released, or an incident shows that it was",
 		once.ErrFailed:     "the order failed, and released nothing",
 
-		once.ErrOtherTask:      "the order with that id has another patient or namespace, so nothing was cancelled",
+		once.ErrOtherTask:      "the order with that id has another patient or namespace, or is another sender's, so nothing was cancelled",
+		once.ErrCannotTell:     "its id is that of an order which a restore rebuilt, and which may have dispensed; this one is dated later, so it may be the next dose: read that record, and give a next dose an id of its own",
 		once.ErrNotOverridable: "only an order that was rejected for dose_limit or interaction, and released nothing, can be overridden",
 	},
 
 	Overridable: []string{doseLimit, interaction},
+	CheckResend: refuseNextDose,
+	Contradict:  areOfTwoOrders,
 	Particulars: func(o order) []string { return particulars(o.patient, o.origin) },
 
 	Deferred: "released, not yet billed",
@@ -58,6 +61,7 @@ var Definition = App.Definition()
 // register. Its other calls commute with everyone's.
 func plan(p *once.Plan, o order) {
 	p.About(o.patient)
+	p.ReadBy(o.naming)
 	o.planDates(p)
 	chart.Claim(p, o.patient, o.chartedDrug())
 	bin := binLane(o.cabinet, o.drug)

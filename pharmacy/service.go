@@ -3,6 +3,7 @@ package pharmacy
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"larchfield.example/unidose/once"
@@ -41,6 +42,9 @@ const Caution = "it has an incident, so a dose may have been released; ask a pha
 
 // Released reports whether the cabinet has released the dose, even if the order has not ended.
 func (r *Record) Released() bool { return r.Extra > 0 || saysReleased(r.cabinetReply) }
+
+// MayBeOverridden reports whether a dose may leave, or have left, by an override of this rejection.
+func (r *Record) MayBeOverridden() bool { return slices.Contains(App.Overridable, r.Reason) }
 
 func recordOf(r *once.Record[order], err error) (*Record, error) {
 	if err != nil {

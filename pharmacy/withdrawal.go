@@ -33,10 +33,9 @@ func (s Service) Cancel(ctx context.Context, grant once.Grant, w Withdrawal, wai
 			return nil, err
 		}
 	}
-	return s.Server.Cancel(ctx, grant, w.Hospital, w.OrderID, w.Why, wait, particulars(strings.Join(w.Patients, "\n"), w.Origin)...)
-}
-
-// particulars must be text, which a namespace from HL7 need not be.
-func particulars(patient string, origin Origin) []string {
-	return []string{patient, strings.ToValidUTF8(origin.Namespace, "?")}
+	said := particulars(strings.Join(w.Patients, "\n"), w.Origin)
+	if s.Terms().Library < 1 {
+		said = said[:doorParticular]
+	}
+	return s.Server.Cancel(ctx, grant, w.Hospital, w.OrderID, w.Why, wait, said...)
 }

@@ -126,7 +126,7 @@ func Run[R any](t testing.TB, app *once.App[R], generate func(Draw) R, with ...O
 		o.seeds, o.trace = 1, t.Output()
 	}
 
-	if err := checkSource(app.Run, app.Plan, app.Check, app.Same, app.Stamp, app.Amend); err != nil {
+	if err := checkSource(app.Run, app.Plan, app.Check, app.Same, app.CheckResend, app.Contradict, app.Stamp, app.Amend); err != nil {
 		t.Fatal(err)
 	}
 	subject, err := newSubject(app, generate)

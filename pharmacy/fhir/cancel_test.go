@@ -82,6 +82,14 @@ func TestTheResourceThatWasServedCanBeCancelled(t *testing.T) {
 	}
 }
 
+func TestAnotherAssignersNumberCancelsNothing(t *testing.T) {
+	c, placed := &cell{Cell: et.New(t), t: t}, identifiedBy(`{"value":"7","assigner":{"display":"CPOE"}}`)
+	c.wantCreate(placed, http.StatusCreated, "completed")
+	stopped := strings.Replace(placed, active, `"status":"stopped"`, 1)
+	c.wantCreate(strings.Replace(stopped, "CPOE", "THEATRE", 1), http.StatusUnprocessableEntity, "another sender's")
+	c.wantCreate(stopped, http.StatusConflict, "too late")
+}
+
 func TestAHoldOfNoOrderLeavesItsIDFree(t *testing.T) {
 	c := &cell{Cell: et.New(t), t: t}
 	c.wantCreate(edit{active, `"status":"on-hold"`}.body(), http.StatusUnprocessableEntity, "nothing was stopped")
@@ -136,6 +144,7 @@ func TestARejectionSaysWhyAndItsOverrideNamesIt(t *testing.T) {
 	c.Place(order, et.Free)
 	const grounds = "daily total to 5, and the limit is 4"
 	c.wantCreate(edit{two, `"value":5`}.body(), http.StatusUnprocessableEntity, grounds)
+	c.wantCreate(edit{two, `"value":5`}.body(), http.StatusUnprocessableEntity, "except by a pharmacist's override")
 	c.want(http.MethodGet, "/MedicationRequest/o.-1", "", http.StatusOK, grounds)
 	c.Commit(&wire.Command{Kind: &wire.Command_Override{Override: &wire.Override{Tenant: et.Hospital, Id: "o_1"}}})
 	c.want(http.MethodGet, "/MedicationRequest?identifier=o_1~o", "", http.StatusOK, `"priorPrescription":{"reference":"MedicationRequest/o.-1"`)

@@ -59,6 +59,8 @@ func (c *cell) Do(_ context.Context, request *replica.Request, _ time.Duration) 
 	return replica.Answer{Refusal: receipt.Refusal, Created: receipt.Created, Record: c.Record(et.Hospital, id)}
 }
 
+func (c *cell) DoorTerms() *once.Terms { return c.Terms(nil) }
+
 func (c *cell) Trail() *trail.Recorder { return trail.NewRecorder("a1", c) }
 
 func (c *cell) Deployment() *config.Deployment {

@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	et "larchfield.example/unidose/internal/core/engine/enginetest"
 	"larchfield.example/unidose/pharmacy/settings"
@@ -67,6 +68,7 @@ func TestLaterBoundsDoNotHideAnOverdueEvent(t *testing.T) {
 	}
 	c := &cell{Cell: et.New(t), t: t}
 	c.wantCreate(timed(old, now), http.StatusUnprocessableEntity, "due over a day before")
+	c.Tick(30 * time.Minute) // to now
 	c.Dispense(goodOrder)
 	c.wantCreate(timed(old, now), http.StatusOK, "completed")
 }

@@ -90,6 +90,8 @@ func notDispensed(status int, code r4.IssueType, record *pharmacy.Record) error 
 	doses := "and released nothing"
 	if record.Incidents > 0 {
 		doses = "but " + pharmacy.Caution
+	} else if record.MayBeOverridden() {
+		doses += ", except by a pharmacist's override"
 	}
 	o := refuse(status, code, "the order is "+record.State+" for good, "+doses+": "+record.Why())
 	o.issues[0].Details = reason(record)
@@ -108,7 +110,7 @@ func (d *door) readOrder(r *http.Request, request *medicationRequest, body []byt
 			return order, cmp.Or(err, error(errCondition))
 		}
 	}
-	if order.Digest, order.refusal = digestOf(body), err; err != nil {
+	if order.Digest, order.Edition, order.refusal = digestOf(body), intake.Edition, err; err != nil {
 		order.Order = order.reading.Refused(order.Order)
 	}
 	return order, nil

@@ -4,10 +4,12 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"strings"
 
 	r4 "github.com/samply/golang-fhir-models/fhir-models/fhir"
 
 	"larchfield.example/unidose/pharmacy"
+	"larchfield.example/unidose/pharmacy/intake"
 	"larchfield.example/unidose/pharmacy/resend"
 )
 
@@ -38,7 +40,13 @@ func splitIdentifiers(all []r4.Identifier) (own, others []r4.Identifier) {
 }
 
 func originOf(own r4.Identifier) pharmacy.Origin {
-	return pharmacy.Origin{Door: doorName, Namespace: text(own.System)}
+	var assigner []string
+	for _, name := range namesOf(own.Assigner) {
+		if name != "" {
+			assigner = append(assigner, intake.Digest(name))
+		}
+	}
+	return pharmacy.Origin{Door: doorName, Namespace: text(own.System), Assigner: strings.Join(assigner, "^")}
 }
 
 // identity returns a new order's id, and the other ids that an earlier sending of it may have had.

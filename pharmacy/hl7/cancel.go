@@ -120,6 +120,9 @@ func partition(orders []*order) (cancellations, others []*order) {
 // cancel sets the order's problem, unless it returns an error.
 func (x *exchange) cancel(ctx context.Context, o *order, wait time.Duration) error {
 	cancellation, err := x.service.Cancel(ctx, x.grant, o.withdrawal, wait)
+	if cmp.Or(x.service.Terms().Agreed.Mark, x.mark) != x.mark { // Its order may have been placed under another name.
+		return once.ErrUnavailable
+	}
 	if err == nil {
 		if o.problem = nil; !cancellation.Settled {
 			o.problem = errUnsettled

@@ -51,6 +51,7 @@ func exchangeBytes(frame []byte) int { return 8<<10 + 4*len(frame) }
 // Service is what the door needs of pharmacy.Service.
 type Service interface {
 	resend.Desk
+	Terms() *once.Terms
 	MaySubmit(grant once.Grant, hospital string) error
 	Cancel(ctx context.Context, grant once.Grant, withdrawal pharmacy.Withdrawal, wait time.Duration) (*once.Cancellation, error)
 	NoteRefusedTask(grant once.Grant, about once.About, reason, detail string)
@@ -61,6 +62,10 @@ type Service interface {
 type Door struct {
 	service Service
 	sites   sites
+	// ownMark is that of the file's namings. They count only while this replica knows of none that the cell has.
+	ownMark uint32
+	// namings has the sites of each text that the cell has gone by.
+	namings sync.Map
 }
 
 // New returns a door that reads messages as the configuration's sites and vocabularies say.
@@ -69,7 +74,7 @@ func New(service Service, tables *settings.Tables) (*Door, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Door{service, sites}, nil
+	return &Door{service: service, sites: sites, ownMark: once.MarkOf(tables.Namings())}, nil
 }
 
 // TCP returns the door, for once.Server.OpenTCP.

@@ -32,6 +32,8 @@ type exchange struct {
 	grant    once.Grant
 	// known says that the message had a valid token.
 	known bool
+	// mark is that of the naming by which the message was read.
+	mark uint32
 	// refusal is what is wrong with the message as a whole.
 	refusal *problem
 	orders  []*order
@@ -72,7 +74,9 @@ func (d *Door) open(ctx context.Context, authenticate func(token string) (once.G
 	x.facility = cmp.Or(site.hospital, valueOf(x.header, 4).String())
 	grant, denial := authenticate(valueOf(x.header, 8).String())
 	if x.grant, x.known = grant, denial == nil; x.known {
-		x.orders, x.refusal = site.read(ctx, p, func(hospital string) error { return d.service.MaySubmit(grant, hospital) })
+		if err := d.read(ctx, x, p); err != nil {
+			x.orders, x.refusal = nil, explainError(err)
+		}
 	} else {
 		var about pharmacy.Order
 		if x.refusal = p.damage; p.damage == nil {

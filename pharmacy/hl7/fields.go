@@ -39,10 +39,9 @@ func (r *reading) findFields() *problem {
 }
 
 // text returns one of the order's own fields as the message spells it.
-func (r *reading) text(name string) string {
-	f := r.found[name]
-	return f.Part(f.path.Component).Part(f.path.Subcomponent).String()
-}
+func (r *reading) text(name string) string { return r.found[name].text() }
+
+func (f field) text() string { return f.Part(f.path.Component).Part(f.path.Subcomponent).String() }
 
 // readPatient reads a list of identifiers, of the type CX, unless the site points at one value.
 func (r *reading) readPatient() {
@@ -74,7 +73,7 @@ func (f field) isList() bool {
 // identifiers returns the patient's numbers at the field's path.
 func (f field) identifiers() (identifiers []intake.Identifier) {
 	if !f.isList() {
-		return []intake.Identifier{{Value: f.Part(f.path.Component).Part(f.path.Subcomponent).String()}}
+		return []intake.Identifier{{Value: f.text()}}
 	}
 	for _, id := range f.segment.Values(f.number) {
 		identifiers = append(identifiers, identifierOf(id))

@@ -33,7 +33,7 @@ func (d *fakeDesk) Place(_ context.Context, _ once.Grant, order pharmacy.Order, 
 	if order.ResendOnly { // cellDesk knows a resend.
 		return nil, library.Worded(once.ErrExpired)
 	}
-	order.Digest = "" // Tests compare what was read, however it was spelt.
+	order.Digest, order.Edition, order.Naming = "", 0, 0 // Tests compare what was read, however it was spelt.
 	record := &pharmacy.Record{Order: order, State: pharmacy.Dispensed}
 	switch order.Drug {
 	case "unavailable":
@@ -160,3 +160,5 @@ func (*fakeDesk) NoteRefusal(err error, _ once.Grant, _ string, _ once.About) er
 func (*fakeDesk) MaySubmit(grant once.Grant, hospital string) error {
 	return library.Allow(grant, access.Submitting, hospital)
 }
+
+func (*fakeDesk) Terms() *once.Terms { return &once.Terms{} }

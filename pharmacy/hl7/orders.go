@@ -76,7 +76,7 @@ func (s *site) readOrders(head er7.Message, orders []*order, refusal *problem, f
 	for i, o := range orders {
 		ownProblem := s.readOrder(o, o.scope)
 		o.problem = ownProblem
-		o.Digest = intake.Digest(shared, s.digest(o.group))
+		o.Digest, o.Edition, o.Naming = intake.Digest(shared, s.digest(o.group)), intake.Edition, s.mark
 		if !slices.Contains(s.controls, valueOf(o.orc(), 1).String()) {
 			o.problem = final(unknownValue, "unsupported", "ORC-1 must be "+strings.Join(s.controls, " or ")+", or CA or DC to cancel: an order cannot be changed or resumed here, and no dose was stopped")
 		}
@@ -142,6 +142,9 @@ func (s *site) checkHeader(header er7.Segment) *problem {
 	}
 	if onAccept, onOutcome := ackConditions(header); onAccept+onOutcome != "" && !wants(cmp.Or(onOutcome, never), false) && !s.readsOutcomes {
 		return errUnheard
+	}
+	if s.unapplied {
+		return errUnapplied
 	}
 	return nil
 }

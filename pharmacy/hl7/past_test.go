@@ -89,3 +89,34 @@ func TestNoRefusalThatASiteOrABuildDecidesIsFinalAgainstARecordWithNoDigest(t *t
 	withNoDigest(t).want(t, plain, with("ORC-1", "RE", "RXE-10", "3"), "AE o1:unsupported")
 	withNoDigest(t).want(t, siteOf(settings.Site{OrderControls: []string{"RE"}}), with("ORC-1", "RE"), "AA")
 }
+
+func TestNoEarlierBuildsRuleIsTriedOnThisBuildsRecord(t *testing.T) {
+	d, starts := newCellDesk(t), []string{"TQ1-3", "ONCE", "TQ1-7", "202701040600", "ORC-15", "202701040800"}
+	d.cell.Dispense(pharmacy.Order{
+		Hospital: "h1", OrderID: "o1", Patient: "p1", Cabinet: "c1", Drug: "d1", Quantity: 2, OrderedAt: "2027-01-04T08:30:00Z",
+		Validity: validity("2027-01-04T08:00:00Z", "2027-01-05T08:00:00Z"), Digest: "of another text", Edition: intake.Edition,
+		Origin: pharmacy.Origin{Door: doorName, Namespace: "cpoe", Sender: "cpoe", Occurrence: intake.Digest("start 1799042400000000000")},
+	})
+	d.want(t, &settings.Tables{}, with(starts...), "AE o1:taken")
+}
+
+func TestOnlyADoseThatEndsAtItsOwnStartGetsFiveMinutes(t *testing.T) {
+	const start, end = "20270104072800", "20270104082800"
+	ended := with("TQ1-7", start, "TQ1-8", end, "ORC-15", end)
+	for text, want := range map[string]string{
+		ended: "AE o1:expired",
+		with("ORC-7", "^^^"+start+"^"+end, "RXE-1", "^^^"+end): "AE o1:expired",
+		with("TQ1-7", end, "TQ1-8", end, "ORC-15", start):      "AA",
+		with("TQ1-8", end, "ORC-15", end):                      "AA",
+	} {
+		newCellDesk(t).want(t, &settings.Tables{}, text, want)
+	}
+
+	d := newCellDesk(t) // An earlier build admitted it.
+	d.cell.Dispense(pharmacy.Order{
+		Hospital: "h1", OrderID: "o1", Patient: "p1", Cabinet: "c1", Drug: "d1", Quantity: 2, OrderedAt: "2027-01-04T08:30:00Z",
+		Validity: validity("2027-01-04T08:28:00Z", "2027-01-04T08:33:00Z"), Digest: "of another text",
+		Origin: pharmacy.Origin{Door: doorName, Namespace: "cpoe", Sender: "cpoe", Occurrence: intake.Digest("start 1799047680000000000")},
+	})
+	d.want(t, &settings.Tables{}, ended, "AA")
+}

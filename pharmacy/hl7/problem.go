@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"slices"
 
 	"larchfield.example/unidose/once"
 	"larchfield.example/unidose/pharmacy"
@@ -82,6 +81,7 @@ var serviceProblems = map[error]problem{
 	once.ErrExpired:         {condition: otherError, reason: "expired"},
 	once.ErrTooLate:         {condition: otherError, reason: "too_late"},
 	once.ErrOtherTask:       {condition: otherError, reason: "other_order"},
+	once.ErrCannotTell:      {condition: otherError, reason: cannotTell, again: true},
 	once.ErrOverloaded:      {condition: otherError, reason: "overloaded", again: true},
 	once.ErrUnavailable:     {condition: otherError, reason: "unavailable", again: true},
 }
@@ -139,7 +139,7 @@ func explainRecord(record *pharmacy.Record) (p *problem) {
 		doses := "no dose was or will be released"
 		if record.Incidents > 0 {
 			doses = pharmacy.Caution
-		} else if slices.Contains(pharmacy.App.Overridable, record.Reason) { // A resend may come after its override's dose.
+		} else if record.MayBeOverridden() {
 			doses += ", except by a pharmacist's override"
 		}
 		p = final(otherError, record.Reason, fmt.Sprintf("%s (%s): %s", record.State, record.Why(), doses))

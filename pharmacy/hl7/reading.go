@@ -153,7 +153,7 @@ func (r *reading) checkFields(segment er7.Segment, allowed rules) {
 
 // asID takes the namespace from the components beside the id, as in 7^EPIC.
 func (f field) asID() resend.Alias {
-	id, rest := f.Part(f.path.Component).Part(f.path.Subcomponent).String(), f.Texts()
+	id, rest := f.text(), f.Texts()
 	if at := slices.Index(rest, id); at >= 0 {
 		rest = slices.Delete(rest, at, at+1)
 	}

@@ -22,10 +22,12 @@ type cellDesk struct {
 	cell     *et.Cell
 	away     bool
 	released int
+	// lagging, unless nil, is what the replica still takes for the cell's terms.
+	lagging *once.Terms
 }
 
-func newCellDesk(t *testing.T) *cellDesk {
-	cell := et.New(t)
+func newCellDesk(t *testing.T, edits ...func(*wire.Settings)) *cellDesk {
+	cell := et.New(t, edits...)
 	cell.Tick(31 * time.Minute) // to MSH-7
 	return &cellDesk{fakeDesk: &fakeDesk{}, cell: cell}
 }
@@ -36,7 +38,7 @@ func (d *cellDesk) Place(_ context.Context, _ once.Grant, order pharmacy.Order, 
 	}
 	receipt := d.cell.Offer(order)
 	if receipt.Refusal != engine.Accepted {
-		return nil, map[engine.Refusal]error{engine.Taken: once.ErrTaken, engine.TooOld: once.ErrTooOld, engine.Expired: once.ErrExpired}[receipt.Refusal]
+		return nil, map[engine.Refusal]error{engine.Taken: once.ErrTaken, engine.TooOld: once.ErrTooOld, engine.Expired: once.ErrExpired, engine.Misread: once.ErrUnavailable}[receipt.Refusal]
 	}
 	if receipt.Created {
 		d.cell.Reply("formulary", order.OrderID, et.Free)

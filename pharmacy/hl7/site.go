@@ -26,6 +26,9 @@ type site struct {
 	vocabularies       intake.Vocabularies
 	// idsElsewhere has, in the default site, the hospitals whose own sites take an order's id from another field.
 	idsElsewhere []string
+	// mark stands for the text that gave it its naming. unapplied says that the file has another hospital.
+	mark      uint32
+	unapplied bool
 	// past is set only in the copies that readIn makes.
 	past intake.Past
 }

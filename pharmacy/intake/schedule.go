@@ -83,7 +83,7 @@ func (d *Draft) UnknownZone(where, why string) { d.lack(GapZone, where, why) }
 
 // EndInAnyZone notes the earliest moment that an end in an unknown zone could be. Earlier builds did not.
 func (d *Draft) EndInAnyZone(where string, at time.Time) {
-	if d.vocabulary.past.Format == 0 {
+	if !d.vocabulary.past.isBefore(12) {
 		d.ValidUntil(where, at)
 	}
 }
@@ -143,12 +143,12 @@ type Period struct {
 func (d *Draft) Period(quantity int64, orderedAt string) Period {
 	s := d.schedule
 	dose := s.own.over(s.prescribed)
-	if !dose.start.given() || d.vocabulary.past.Format != 0 { // Earlier builds counted lateness from the latest start.
+	if !dose.start.given() || d.vocabulary.past.isBefore(12) { // Earlier builds counted lateness from the latest start.
 		dose.start = s.start
 	}
 	written, _ := time.Parse(time.RFC3339, orderedAt) // The door has reported one that is malformed.
 	d.checkOneDose(dose, quantity, written)
-	if s.start.given() && s.end.given() && d.isOneMoment(s.start.at, s.end.at) {
+	if s.start.given() && s.end.given() && d.isOneMoment(s.start.at, s.end.at) && d.isGivenAtAMoment() {
 		s.end.at = s.start.at.Add(minPeriod)
 	}
 	from, until := latest(s.start, s.validFrom), earliest(s.end, s.validUntil)
@@ -178,6 +178,19 @@ func (d *Draft) checkOneDose(dose timing, quantity int64, written time.Time) {
 	case quantity > 1 && !written.IsZero() && dose.end.at.Sub(written) > 2*maxSinglePeriod:
 		d.RefuseIfNew(dose.end.where, "is over two days after the order's date"+unsaid)
 	}
+}
+
+// isGivenAtAMoment is false if whoever ended the dose also gave it an earlier start. That period is
+// over at its end, though some other start falls there too. Earlier builds did not ask.
+func (d *Draft) isGivenAtAMoment() bool {
+	s := d.schedule
+	for _, t := range []timing{s.own, s.prescribed, s.own.over(s.prescribed)} {
+		endsThen := t.end.given() && t.end.at.Equal(s.end.at)
+		if endsThen && t.start.given() && !d.isOneMoment(t.start.at, t.end.at) {
+			return d.vocabulary.past.Format != 0
+		}
+	}
+	return true
 }
 
 // isOneMoment reports whether a period ends when it starts. An end that is given to the minute

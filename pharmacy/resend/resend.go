@@ -28,18 +28,22 @@ func (c *CannotTell) Error() string {
 
 var errOtherZone = &CannotTell{intake.Problem{Why: "has a time with no offset, and agrees with a record only if time_zone was set otherwise when that was made"}}
 
-// pasts says how the text of a record may have been read, if not as today. It was read in the
+// pasts says how the text of a record may have been read, if not as today. It was read in a
 // likely way unless a time_zone has been changed since.
 type pasts struct {
-	likely intake.Past
-	others []intake.Past
+	likely, others []intake.Past
 }
 
 var (
 	// Only a site had a zone then.
-	withNoDigest = pasts{intake.Past{Format: 7, NoHospitalZone: true}, []intake.Past{{Format: 7, NoHospitalZone: true, NoSiteZone: true}, {Format: 7}}}
-	withDigest   = pasts{intake.Past{Format: 11}, []intake.Past{{Format: 11, NoHospitalZone: true, NoSiteZone: true}, {NoHospitalZone: true, NoSiteZone: true}}}
+	withNoDigest = pasts{[]intake.Past{{Format: 7, NoHospitalZone: true}}, []intake.Past{{Format: 7, NoHospitalZone: true, NoSiteZone: true}, {Format: 7}}}
+	withDigest   = pasts{[]intake.Past{{Format: 12}, {Format: 11}}, []intake.Past{withNoZone(12), withNoZone(11)}}
+	withEdition  = pasts{nil, []intake.Past{withNoZone(0)}}
 )
+
+func withNoZone(format int) intake.Past {
+	return intake.Past{Format: format, NoHospitalZone: true, NoSiteZone: true}
+}
 
 // A Desk is what a Reading needs of a Service.
 type Desk interface {
@@ -113,6 +117,9 @@ func (r Reading) compare(held pharmacy.Request) (isResend bool, unsure *CannotTe
 		if r.In == nil || !r.Comparable() {
 			return false, nil
 		}
+		if held.HasEdition() {
+			return r.compareIn(withEdition, held, 0)
+		}
 		return r.compareIn(withDigest, held, 0)
 	}
 	if r.In == nil {
@@ -135,7 +142,7 @@ func (r Reading) compareIn(ways pasts, held pharmacy.Request, gaps intake.Gap) (
 	switch {
 	case !agree(held, r.Fields, gaps|intake.GapZone): // No other reading would change this, so spare them.
 		return false, nil
-	case gave(ways.likely):
+	case slices.ContainsFunc(ways.likely, gave):
 		return true, nil
 	case slices.ContainsFunc(ways.others, gave):
 		return false, errOtherZone

@@ -16,6 +16,8 @@ const (
 	MLLP = "mllp"
 	// Stock is the key of the units that each bin of a stand-in cabinet starts with.
 	Stock = "stock"
+	// MaxLateness is how long a dose with no end of its own stays due. No file changes it.
+	MaxLateness = intake.MaxLateness
 )
 
 //go:embed settings.toml.tmpl
@@ -29,7 +31,7 @@ var Config = once.Config{
 }
 
 // Sections declares the pharmacy's tables.
-var Sections = &once.Sections[Tables]{Check: (*Tables).check, Template: template}
+var Sections = &once.Sections[Tables]{Check: (*Tables).check, Template: template, Agreed: (*Tables).Namings}
 
 // Tables say how to read the orders that come as FHIR and as HL7.
 type Tables struct {

@@ -45,6 +45,10 @@ type Order struct {
 	ResendOnly bool `protobuf:"varint,16,opt,name=resend_only,json=resendOnly,proto3" json:"resend_only,omitempty"`
 	// Stands for the text that a door made the order from.
 	Digest string `protobuf:"bytes,17,opt,name=digest,proto3" json:"digest,omitempty"`
+	// pharmacy.Origin explains this one, and pharmacy.Order the next two.
+	Assigner string `protobuf:"bytes,18,opt,name=assigner,proto3" json:"assigner,omitempty"`
+	Naming   uint32 `protobuf:"fixed32,7,opt,name=naming,proto3" json:"naming,omitempty"`
+	Edition  uint32 `protobuf:"varint,8,opt,name=edition,proto3" json:"edition,omitempty"`
 	// The sender's clock when it sent an order that has a start, or zero.
 	SendersClockNs int64 `protobuf:"varint,110,opt,name=senders_clock_ns,json=sendersClockNs,proto3" json:"senders_clock_ns,omitempty"`
 	// The order was forgotten, and made again from the cabinet's log, whose time is its date.
@@ -181,6 +185,27 @@ func (x *Order) GetDigest() string {
 	return ""
 }
 
+func (x *Order) GetAssigner() string {
+	if x != nil {
+		return x.Assigner
+	}
+	return ""
+}
+
+func (x *Order) GetNaming() uint32 {
+	if x != nil {
+		return x.Naming
+	}
+	return 0
+}
+
+func (x *Order) GetEdition() uint32 {
+	if x != nil {
+		return x.Edition
+	}
+	return 0
+}
+
 func (x *Order) GetSendersClockNs() int64 {
 	if x != nil {
 		return x.SendersClockNs
@@ -252,7 +277,7 @@ var File_stored_proto protoreflect.FileDescriptor
 
 const file_stored_proto_rawDesc = "" +
 	"\n" +
-	"\fstored.proto\x12\bpharmacy\"\xe1\x03\n" +
+	"\fstored.proto\x12\bpharmacy\"\xaf\x04\n" +
 	"\x05Order\x12\x18\n" +
 	"\apatient\x18\x01 \x01(\tR\apatient\x12\x18\n" +
 	"\acabinet\x18\x02 \x01(\tR\acabinet\x12\x12\n" +
@@ -273,7 +298,10 @@ const file_stored_proto_rawDesc = "" +
 	"notAfterNs\x12\x1f\n" +
 	"\vresend_only\x18\x10 \x01(\bR\n" +
 	"resendOnly\x12\x16\n" +
-	"\x06digest\x18\x11 \x01(\tR\x06digest\x12(\n" +
+	"\x06digest\x18\x11 \x01(\tR\x06digest\x12\x1a\n" +
+	"\bassigner\x18\x12 \x01(\tR\bassigner\x12\x16\n" +
+	"\x06naming\x18\a \x01(\aR\x06naming\x12\x18\n" +
+	"\aedition\x18\b \x01(\rR\aedition\x12(\n" +
 	"\x10senders_clock_ns\x18n \x01(\x03R\x0esendersClockNs\x12\x18\n" +
 	"\arebuilt\x182 \x01(\bR\arebuiltJ\x04\b(\x10)\"A\n" +
 	"\x04Dose\x12\x1a\n" +

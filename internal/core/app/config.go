@@ -17,6 +17,16 @@ type Sections struct {
 	// Check and Template, which may be empty, are for a value from New.
 	Check    func(tables any) error
 	Template string
+	// Agreed, unless nil, returns the part of the tables that a cell keeps in its log.
+	Agreed func(tables any) string
+}
+
+// Agreed returns "" if the application has no such part.
+func (c Config) Agreed(tables any) string {
+	if c.Sections == nil || c.Sections.Agreed == nil {
+		return ""
+	}
+	return c.Sections.Agreed(tables)
 }
 
 // NewSections returns the default tables, or nil if the application has none.

@@ -79,6 +79,10 @@ const (
 	WasCancelled
 	// Unserved: some system has no instance for the tenant.
 	Unserved
+	// Misread: the door read the request by settings that the cell has replaced.
+	Misread
+	// CannotTell: the request may be a resend, or another under the same id.
+	CannotTell
 )
 
 // These are the causes of Overloaded, as clients are told them. The engine gives the first three.
@@ -127,7 +131,7 @@ func (e *Engine) admit(admit *wire.Admit) Receipt {
 	if err != nil || program.Check() != nil { // Only now, since another build may have admitted what this one refuses.
 		return Receipt{Refusal: Malformed}
 	}
-	if overtaking := e.overtakingAt(at); overtaking != nil && contradict(overtaking.Particulars, program.Particulars()) {
+	if overtaking := e.overtakingAt(at); overtaking != nil && e.contradict(overtaking.Particulars, program.Particulars()) {
 		return Receipt{Refusal: Taken} // As it would be if the cancelled task had arrived.
 	}
 	if e.stage(admit.Tenant) == wire.Move_FROZEN {
@@ -144,6 +148,9 @@ func (e *Engine) admit(admit *wire.Admit) Receipt {
 		}
 	}
 	plan := e.planLanes(tenant, program.Plan())
+	if _, isOverride := FirstOf(admit.Id); !isOverride && e.isMisread(plan.Plan) {
+		return Receipt{Refusal: Misread}
+	}
 	if refusal := e.checkDate(admit.Tenant, plan.DatedNS); refusal != Accepted && !plan.Undated {
 		return Receipt{Refusal: refusal, TimelyUS: plan.DatedNS/1000 - e.state.Settings.GetAheadMs()*1000}
 	}

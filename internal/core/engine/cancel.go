@@ -72,15 +72,23 @@ func (e *Engine) cancel(cancel *wire.Cancel) Receipt {
 // isOtherThan reports whether a cancellation with those particulars is meant for another task.
 func (e *Engine) isOtherThan(task *wire.Task, particulars []string) bool {
 	if len(particulars) == 0 || task.Request == nil {
-		return contradict(task.Particulars, particulars)
+		return e.contradict(task.Particulars, particulars)
 	}
 	return slices.ContainsFunc(append([]*wire.Sending{{Request: task.Request}}, task.Resends...), func(sending *wire.Sending) bool {
 		program, _ := e.rules.Start(sending.Request) // One that these rules can't read has no particulars.
-		return contradict(program.Particulars(), particulars)
+		return e.contradict(program.Particulars(), particulars)
 	})
 }
 
-func contradict(some, others []string) bool {
+func (e *Engine) contradict(some, others []string) bool {
+	if !e.hasLibrary(1) {
+		return Differ(some, others)
+	}
+	return e.rules.Contradict(some, others)
+}
+
+// Differ reports whether two sets of particulars both give one, and not alike.
+func Differ(some, others []string) bool {
 	for i := range min(len(some), len(others)) {
 		if some[i] != "" && others[i] != "" && some[i] != others[i] {
 			return true

@@ -59,8 +59,11 @@ type Engine struct {
 	tokens    tokens
 
 	// Everything below follows from the saved state, and Restore rebuilds it.
-	tasks   flight
-	tenants tenants
+	tasks flight
+	// No task in flight that can fail has an end before firstEndMS.
+	firstEndMS int64
+	marked     markedText
+	tenants    tenants
 	// names and instances have all that tasks may refer to. cellName is that of this cell.
 	names     names
 	cellName  nameRef

@@ -107,6 +107,7 @@ func (c call) needsLane() bool {
 func (t liveTask) keepPlan(plan *Plan) {
 	t.unplanned, t.datedNS, t.claimCount = plan.Unknown, plan.DatedNS, uint8(len(plan.Claims))
 	t.keepText(&t.subjectText, plan.Subject)
+	t.keepEnd(plan.EndNS)
 	if len(plan.Claims) > usualClaims {
 		t.engine.assert(len(plan.Claims) <= MaxClaims, "a plan has no more claims than a lane can tell apart")
 		t.ownRare().claims = make([]claimState, len(plan.Claims))

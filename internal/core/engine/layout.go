@@ -29,8 +29,8 @@ type taskFields struct {
 	number                                              uint64
 	Admission, Position, Moves, Resumed                 uint64
 	AdmittedMs, EndedMs, StampUs, SteppedMs, LookbackMs int64
-	// datedNS, unplanned and subjectText are from its Plan.
-	datedNS int64
+	// datedNS, endMS, unplanned and subjectText are from its Plan.
+	datedNS, endMS int64
 	// ticket is for the first history that it claims.
 	ticket archive.Ticket
 	// endingCalls has a bit for each call that the rules made on their way to the ending.

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"slices"
 
 	"larchfield.example/unidose/internal/core/wire"
@@ -23,10 +24,15 @@ func (e *Engine) resend(admit *wire.Admit, key taskKey, running liveTask, at sto
 	} else {
 		return Receipt{}, false
 	}
-	same, newDoor := compareSendings(e.rules, task, first, admit.Door, program)
+	refusal, newDoor := compareSendings(e.rules, task, first, admit.Door, func(earlier Program) Refusal {
+		if !e.hasLibrary(1) && earlier.Same(program) {
+			return Accepted
+		}
+		return checkResend(earlier, program, e.latestDateMS(task), e.skewMS())
+	})
 	switch {
-	case !same:
-		return Receipt{Refusal: Taken}, true
+	case refusal != Accepted:
+		return Receipt{Refusal: refusal}, true
 	case !newDoor:
 		return receipt, true
 	case !running.exists() && e.moveWouldMiss(task):
@@ -53,8 +59,25 @@ func (t liveTask) sendings() *wire.Task {
 // IsPlainResend reports whether the engine would answer a request with that record, and change nothing.
 func IsPlainResend(rules Rules, record *wire.Task, door string, request []byte) bool {
 	program, _ := rules.Start(request)
-	same, newDoor := compareSendings(rules, record, programOf(rules, record), door, program)
-	return record.EndedMs != 0 && same && !newDoor
+	refusal, newDoor := compareSendings(rules, record, programOf(rules, record), door, func(earlier Program) Refusal {
+		return checkResend(earlier, program, record.AdmittedMs, 0) // No cell's settings are stricter.
+	})
+	return record.EndedMs != 0 && refusal == Accepted && !newDoor
+}
+
+// latestDateMS is the latest date that a request could have when the task was admitted. The cell's time may have lagged.
+func (e *Engine) latestDateMS(task *wire.Task) int64 {
+	return task.AdmittedMs + e.state.Settings.GetAheadMs() + maxLagMS
+}
+
+// maxLagMS is how far a task's time of admission may be from the true time.
+const maxLagMS = 5000
+
+func checkResend(earlier, program Program, latestMS, skewMS int64) Refusal {
+	if !earlier.Same(program) {
+		return Taken
+	}
+	return earlier.CheckResend(program, latestMS, skewMS)
 }
 
 // refile stores a task again that is not in flight, and has gained a resend or a cancellation.
@@ -70,20 +93,25 @@ func (e *Engine) refile(key taskKey, task *wire.Task, program Program) {
 
 // compareSendings holds a request to the earlier one through its own door. If there is none,
 // it must agree with them all.
-func compareSendings(rules Rules, task *wire.Task, first Program, door string, program Program) (same, newDoor bool) {
-	if first == nil || door == task.Door {
-		return first != nil && first.Same(program), false
+func compareSendings(rules Rules, task *wire.Task, first Program, door string, check func(earlier Program) Refusal) (_ Refusal, newDoor bool) {
+	if first == nil {
+		return Taken, false
 	}
-	same = first.Same(program)
+	refusal := check(first)
+	if door == task.Door {
+		return refusal, false
+	}
 	for _, sending := range task.Resends {
-		earlier, err := rules.Start(sending.Request)
-		agrees := err == nil && earlier.Same(program)
-		if sending.Door == door {
-			return agrees, false
+		verdict := Taken
+		if earlier, err := rules.Start(sending.Request); err == nil {
+			verdict = check(earlier)
 		}
-		same = same && agrees
+		if sending.Door == door {
+			return verdict, false
+		}
+		refusal = cmp.Or(verdict, refusal)
 	}
-	return same, true
+	return refusal, true
 }
 
 // moveWouldMiss reports whether a move may have copied all that it will of a stored task.

@@ -24,6 +24,8 @@ type Rules interface {
 	CheckReply(call int, reply []byte) error
 	// ChangedNothing reports whether the reply says that the system turned the call down.
 	ChangedNothing(call int, reply []byte) bool
+	// Contradict reports whether two sets of particulars are those of different tasks.
+	Contradict(some, others []string) bool
 	// Start decodes a copy of a request. With an
 	// error it still returns a program, since an earlier build may have admitted the request. That one
 	// judges replies as usual, but its Plan is Unknown, it is the Same as none, and its Run is a fault.
@@ -87,6 +89,9 @@ type Program interface {
 	Plan() *Plan
 	// Same reports whether another request under the same id is a resend.
 	Same(other Program) bool
+	// CheckResend may still refuse one that is the Same, as Taken or CannotTell. The first could be dated latestMS
+	// at most, or later by skewMS if the outside systems' clocks gave its time.
+	CheckResend(other Program, latestMS, skewMS int64) Refusal
 	// Particulars are what a cancellation may say of the request besides its id. An empty one says nothing.
 	Particulars() []string
 	// Overridable lists the reasons for a rejection that an override can waive.
@@ -121,6 +126,10 @@ type Plan struct {
 	Validity Validity
 	// SentNS, unless zero, is the sender's clock when it sent the request.
 	SentNS int64
+	// EndNS, unless zero, is the last moment at which the task may make a call that changes anything.
+	EndNS int64
+	// ReadBy, unless zero, is the mark of the agreed text by which a door read the request.
+	ReadBy uint32
 	// Subject is whom or what the task is about. The trail is searched by it.
 	Subject string
 	// Claims are the stored values that the task may read or change.

@@ -35,6 +35,7 @@ func (e *Engine) changeSettings(settings *wire.Settings) error {
 	if settings.WindowMs != e.state.Settings.GetWindowMs() && e.hasLibrary(1) {
 		e.pinWindows()
 	}
+	e.changeAgreed(settings)
 	e.state.Settings = settings
 	e.wakeAll() // Limits may have risen.
 	return nil

@@ -72,6 +72,7 @@ func (e *Engine) tick(nowMS int64, lagging bool) {
 // past their deadline, and those with a call that is or is about to be in doubt.
 // Looking at them all would slow a cell most just when it has a backlog to clear.
 func (e *Engine) due(nowMS int64) (tasks []liveTask) {
+	tasks = e.pastTheirEnds(nowMS)
 	for task := range e.allTasks() {
 		if !e.late(task, nowMS) || task.Resumed != 0 {
 			break // Those behind it were admitted no earlier, or can't fail.

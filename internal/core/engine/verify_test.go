@@ -22,6 +22,7 @@ func (r sendsTwice) At(uint32) engine.Rules             { return r }
 func (sendsTwice) Rebuild(int, []byte, int64) []byte    { return nil }
 func (sendsTwice) CheckReply(int, []byte) error         { return nil }
 func (sendsTwice) ChangedNothing(int, []byte) bool      { return false }
+func (sendsTwice) Contradict(_, _ []string) bool        { return false }
 func (sendsTwice) Start([]byte) (engine.Program, error) { return sendsTwice{}, nil }
 func (sendsTwice) Date(int64) []byte                    { return nil }
 func (sendsTwice) Check() error                         { return nil }

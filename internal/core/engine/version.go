@@ -122,6 +122,7 @@ func (e *Engine) raiseVersion(raise *wire.Raise) error {
 	if err := e.listNewSystems(raise); err != nil {
 		return err
 	}
+	e.takeFirstAgreed(raise)
 	raise.From, e.raising = e.state.Version, raise.To
 	return nil
 }

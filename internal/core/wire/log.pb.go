@@ -480,8 +480,10 @@ type Settings struct {
 	MaxInFlight uint32                 `protobuf:"varint,6,opt,name=max_in_flight,json=maxInFlight,proto3" json:"max_in_flight,omitempty"`
 	CallTicks   uint32                 `protobuf:"varint,7,opt,name=call_ticks,json=callTicks,proto3" json:"call_ticks,omitempty"`
 	// The systems whose calls may be deferred, and the most tasks that may be parked for them.
-	Deferrable    []string `protobuf:"bytes,30,rep,name=deferrable,proto3" json:"deferrable,omitempty"`
-	MaxDeferred   uint32   `protobuf:"varint,31,opt,name=max_deferred,json=maxDeferred,proto3" json:"max_deferred,omitempty"`
+	Deferrable  []string `protobuf:"bytes,30,rep,name=deferrable,proto3" json:"deferrable,omitempty"`
+	MaxDeferred uint32   `protobuf:"varint,31,opt,name=max_deferred,json=maxDeferred,proto3" json:"max_deferred,omitempty"`
+	// The doors' settings, in the application's own words. It is empty before library 1. See engine/agreed.go.
+	Agreed        string `protobuf:"bytes,860,opt,name=agreed,proto3" json:"agreed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -577,6 +579,13 @@ func (x *Settings) GetMaxDeferred() uint32 {
 		return x.MaxDeferred
 	}
 	return 0
+}
+
+func (x *Settings) GetAgreed() string {
+	if x != nil {
+		return x.Agreed
+	}
+	return ""
 }
 
 // Proposal is one replica's batch of commands. It takes effect only if its seq
@@ -2669,7 +2678,7 @@ const file_log_proto_rawDesc = "" +
 	"\x06Digest\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x06R\x05value\x12\x18\n" +
-	"\astretch\x18\x03 \x01(\x06R\astretch\"\xa2\x02\n" +
+	"\astretch\x18\x03 \x01(\x06R\astretch\"\xbb\x02\n" +
 	"\bSettings\x12\x14\n" +
 	"\x05total\x18\x01 \x01(\bR\x05total\x12\x1b\n" +
 	"\twindow_ms\x18\x02 \x01(\x03R\bwindowMs\x12\x19\n" +
@@ -2683,7 +2692,8 @@ const file_log_proto_rawDesc = "" +
 	"\n" +
 	"deferrable\x18\x1e \x03(\tR\n" +
 	"deferrable\x12!\n" +
-	"\fmax_deferred\x18\x1f \x01(\rR\vmaxDeferred\"\x8c\x01\n" +
+	"\fmax_deferred\x18\x1f \x01(\rR\vmaxDeferred\x12\x17\n" +
+	"\x06agreed\x18\xdc\x06 \x01(\tR\x06agreed\"\x8c\x01\n" +
 	"\bProposal\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x04R\areplica\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x10\n" +

@@ -227,6 +227,9 @@ func (this *Settings) EqualVT(that *Settings) bool {
 	if this.MaxDeferred != that.MaxDeferred {
 		return false
 	}
+	if this.Agreed != that.Agreed {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1920,6 +1923,15 @@ func (m *Settings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Agreed) > 0 {
+		i -= len(m.Agreed)
+		copy(dAtA[i:], m.Agreed)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Agreed)))
+		i--
+		dAtA[i] = 0x35
+		i--
+		dAtA[i] = 0xe2
 	}
 	if m.MaxDeferred != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxDeferred))
@@ -4288,6 +4300,10 @@ func (m *Settings) SizeVT() (n int) {
 	if m.MaxDeferred != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxDeferred))
 	}
+	l = len(m.Agreed)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6352,6 +6368,38 @@ func (m *Settings) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 860:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Agreed", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Agreed = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

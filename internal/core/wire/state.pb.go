@@ -253,8 +253,9 @@ type EngineState struct {
 	// The widest window that a change of settings has replaced.
 	WidestWindowMs int64 `protobuf:"varint,41,opt,name=widest_window_ms,json=widestWindowMs,proto3" json:"widest_window_ms,omitempty"`
 	// When the retention was last shortened, and how long what was written until then is kept.
-	ShortenedAtMs     int64 `protobuf:"varint,91,opt,name=shortened_at_ms,json=shortenedAtMs,proto3" json:"shortened_at_ms,omitempty"`
-	FormerRetentionMs int64 `protobuf:"varint,92,opt,name=former_retention_ms,json=formerRetentionMs,proto3" json:"former_retention_ms,omitempty"`
+	ShortenedAtMs     int64             `protobuf:"varint,91,opt,name=shortened_at_ms,json=shortenedAtMs,proto3" json:"shortened_at_ms,omitempty"`
+	FormerRetentionMs int64             `protobuf:"varint,92,opt,name=former_retention_ms,json=formerRetentionMs,proto3" json:"former_retention_ms,omitempty"`
+	FormerlyAgreed    []*FormerlyAgreed `protobuf:"bytes,860,rep,name=formerly_agreed,json=formerlyAgreed,proto3" json:"formerly_agreed,omitempty"`
 	// The latest epoch of each instance that is awake. See engine/instance.go.
 	Epochs []*Epoch `protobuf:"bytes,8,rep,name=epochs,proto3" json:"epochs,omitempty"`
 	// The number of the epoch that a new instance starts from. A lost history may have had it, and used lower ones.
@@ -440,6 +441,13 @@ func (x *EngineState) GetFormerRetentionMs() int64 {
 		return x.FormerRetentionMs
 	}
 	return 0
+}
+
+func (x *EngineState) GetFormerlyAgreed() []*FormerlyAgreed {
+	if x != nil {
+		return x.FormerlyAgreed
+	}
+	return nil
 }
 
 func (x *EngineState) GetEpochs() []*Epoch {
@@ -3492,6 +3500,59 @@ func (x *Round) GetNumber() uint64 {
 	return 0
 }
 
+// FormerlyAgreed is a Settings.agreed that has been replaced, and when that was.
+type FormerlyAgreed struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Text          string                 `protobuf:"bytes,1,opt,name=text,proto3" json:"text,omitempty"`
+	UntilMs       int64                  `protobuf:"varint,2,opt,name=until_ms,json=untilMs,proto3" json:"until_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FormerlyAgreed) Reset() {
+	*x = FormerlyAgreed{}
+	mi := &file_state_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FormerlyAgreed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FormerlyAgreed) ProtoMessage() {}
+
+func (x *FormerlyAgreed) ProtoReflect() protoreflect.Message {
+	mi := &file_state_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FormerlyAgreed.ProtoReflect.Descriptor instead.
+func (*FormerlyAgreed) Descriptor() ([]byte, []int) {
+	return file_state_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *FormerlyAgreed) GetText() string {
+	if x != nil {
+		return x.Text
+	}
+	return ""
+}
+
+func (x *FormerlyAgreed) GetUntilMs() int64 {
+	if x != nil {
+		return x.UntilMs
+	}
+	return 0
+}
+
 type LogFrame_Entry struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
@@ -3503,7 +3564,7 @@ type LogFrame_Entry struct {
 
 func (x *LogFrame_Entry) Reset() {
 	*x = LogFrame_Entry{}
-	mi := &file_state_proto_msgTypes[26]
+	mi := &file_state_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3515,7 +3576,7 @@ func (x *LogFrame_Entry) String() string {
 func (*LogFrame_Entry) ProtoMessage() {}
 
 func (x *LogFrame_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[26]
+	mi := &file_state_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3565,7 +3626,7 @@ const file_state_proto_rawDesc = "" +
 	"\x04seqs\x18\x04 \x03(\x04R\x04seqs\x12\x16\n" +
 	"\x06engine\x18\x05 \x01(\fR\x06engine\x12\x14\n" +
 	"\x05build\x18\r \x01(\x06R\x05build\x12\x1b\n" +
-	"\tspan_open\x18\x0e \x01(\bR\bspanOpenJ\x04\b\x0f\x10\x10\"\xf6\v\n" +
+	"\tspan_open\x18\x0e \x01(\bR\bspanOpenJ\x04\b\x0f\x10\x10\"\xb9\f\n" +
 	"\vEngineState\x12/\n" +
 	"\aversion\x18\x8a\x05 \x01(\v2\x14.unidose.CellVersionR\aversion\x12-\n" +
 	"\bsettings\x18\x01 \x01(\v2\x11.unidose.SettingsR\bsettings\x12\x15\n" +
@@ -3582,7 +3643,8 @@ const file_state_proto_rawDesc = "" +
 	"\agone_ms\x187 \x01(\x03R\x06goneMs\x12(\n" +
 	"\x10widest_window_ms\x18) \x01(\x03R\x0ewidestWindowMs\x12&\n" +
 	"\x0fshortened_at_ms\x18[ \x01(\x03R\rshortenedAtMs\x12.\n" +
-	"\x13former_retention_ms\x18\\ \x01(\x03R\x11formerRetentionMs\x12&\n" +
+	"\x13former_retention_ms\x18\\ \x01(\x03R\x11formerRetentionMs\x12A\n" +
+	"\x0fformerly_agreed\x18\xdc\x06 \x03(\v2\x17.unidose.FormerlyAgreedR\x0eformerlyAgreed\x12&\n" +
 	"\x06epochs\x18\b \x03(\v2\x0e.unidose.EpochR\x06epochs\x12 \n" +
 	"\vepoch_floor\x18\xea\x03 \x01(\x04R\n" +
 	"epochFloor\x124\n" +
@@ -3923,7 +3985,10 @@ const file_state_proto_rawDesc = "" +
 	"\avouched\x18\x03 \x01(\bR\avouched\"5\n" +
 	"\x05Round\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\x04R\x05chain\x12\x16\n" +
-	"\x06number\x18\x02 \x01(\x04R\x06numberB/Z-larchfield.example/unidose/internal/core/wireb\x06proto3"
+	"\x06number\x18\x02 \x01(\x04R\x06number\"?\n" +
+	"\x0eFormerlyAgreed\x12\x12\n" +
+	"\x04text\x18\x01 \x01(\tR\x04text\x12\x19\n" +
+	"\buntil_ms\x18\x02 \x01(\x03R\auntilMsB/Z-larchfield.example/unidose/internal/core/wireb\x06proto3"
 
 var (
 	file_state_proto_rawDescOnce sync.Once
@@ -3938,7 +4003,7 @@ func file_state_proto_rawDescGZIP() []byte {
 }
 
 var file_state_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_state_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_state_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_state_proto_goTypes = []any{
 	(Wait_Cause)(0),        // 0: unidose.Wait.Cause
 	(Call_Stage)(0),        // 1: unidose.Call.Stage
@@ -3968,76 +4033,78 @@ var file_state_proto_goTypes = []any{
 	(*LogFrame)(nil),       // 25: unidose.LogFrame
 	(*Marker)(nil),         // 26: unidose.Marker
 	(*Round)(nil),          // 27: unidose.Round
-	(*LogFrame_Entry)(nil), // 28: unidose.LogFrame.Entry
-	(*CellVersion)(nil),    // 29: unidose.CellVersion
-	(*Settings)(nil),       // 30: unidose.Settings
-	(*Timekeeping)(nil),    // 31: unidose.Timekeeping
-	(*Cohorts)(nil),        // 32: unidose.Cohorts
-	(*Eras)(nil),           // 33: unidose.Eras
-	(*Tenancy)(nil),        // 34: unidose.Tenancy
-	(*TrailState)(nil),     // 35: unidose.TrailState
-	(*Lineage)(nil),        // 36: unidose.Lineage
-	(*RollCall)(nil),       // 37: unidose.RollCall
-	(*Fence)(nil),          // 38: unidose.Fence
-	(*Replay)(nil),         // 39: unidose.Replay
-	(*Incident)(nil),       // 40: unidose.Incident
-	(*HoldCalls)(nil),      // 41: unidose.HoldCalls
-	(*Abilities)(nil),      // 42: unidose.Abilities
-	(*Resolve)(nil),        // 43: unidose.Resolve
-	(*Signature)(nil),      // 44: unidose.Signature
-	(*Consent)(nil),        // 45: unidose.Consent
+	(*FormerlyAgreed)(nil), // 28: unidose.FormerlyAgreed
+	(*LogFrame_Entry)(nil), // 29: unidose.LogFrame.Entry
+	(*CellVersion)(nil),    // 30: unidose.CellVersion
+	(*Settings)(nil),       // 31: unidose.Settings
+	(*Timekeeping)(nil),    // 32: unidose.Timekeeping
+	(*Cohorts)(nil),        // 33: unidose.Cohorts
+	(*Eras)(nil),           // 34: unidose.Eras
+	(*Tenancy)(nil),        // 35: unidose.Tenancy
+	(*TrailState)(nil),     // 36: unidose.TrailState
+	(*Lineage)(nil),        // 37: unidose.Lineage
+	(*RollCall)(nil),       // 38: unidose.RollCall
+	(*Fence)(nil),          // 39: unidose.Fence
+	(*Replay)(nil),         // 40: unidose.Replay
+	(*Incident)(nil),       // 41: unidose.Incident
+	(*HoldCalls)(nil),      // 42: unidose.HoldCalls
+	(*Abilities)(nil),      // 43: unidose.Abilities
+	(*Resolve)(nil),        // 44: unidose.Resolve
+	(*Signature)(nil),      // 45: unidose.Signature
+	(*Consent)(nil),        // 46: unidose.Consent
 }
 var file_state_proto_depIdxs = []int32{
-	29, // 0: unidose.EngineState.version:type_name -> unidose.CellVersion
-	30, // 1: unidose.EngineState.settings:type_name -> unidose.Settings
-	31, // 2: unidose.EngineState.timekeeping:type_name -> unidose.Timekeeping
-	32, // 3: unidose.EngineState.cohorts:type_name -> unidose.Cohorts
-	33, // 4: unidose.EngineState.eras:type_name -> unidose.Eras
-	8,  // 5: unidose.EngineState.epochs:type_name -> unidose.Epoch
-	4,  // 6: unidose.EngineState.switchover:type_name -> unidose.Switchover
-	14, // 7: unidose.EngineState.tasks:type_name -> unidose.Task
-	34, // 8: unidose.EngineState.tenants:type_name -> unidose.Tenancy
-	35, // 9: unidose.EngineState.trail:type_name -> unidose.TrailState
-	36, // 10: unidose.EngineState.lineage:type_name -> unidose.Lineage
-	37, // 11: unidose.EngineState.roll_call:type_name -> unidose.RollCall
-	38, // 12: unidose.EngineState.fence:type_name -> unidose.Fence
-	39, // 13: unidose.EngineState.replay:type_name -> unidose.Replay
-	40, // 14: unidose.EngineState.incidents:type_name -> unidose.Incident
-	6,  // 15: unidose.EngineState.parking:type_name -> unidose.Parking
-	5,  // 16: unidose.EngineState.ends:type_name -> unidose.Ends
-	41, // 17: unidose.EngineState.holds:type_name -> unidose.HoldCalls
-	7,  // 18: unidose.Parking.queues:type_name -> unidose.ParkedQueue
-	42, // 19: unidose.Epoch.abilities:type_name -> unidose.Abilities
-	13, // 20: unidose.Epoch.health:type_name -> unidose.SystemHealth
-	9,  // 21: unidose.Epoch.whereabouts:type_name -> unidose.Whereabouts
-	12, // 22: unidose.Whereabouts.former:type_name -> unidose.FormerAddress
-	10, // 23: unidose.Whereabouts.earlier:type_name -> unidose.AnsweredCall
-	21, // 24: unidose.Task.calls:type_name -> unidose.Call
-	43, // 25: unidose.Task.resolutions:type_name -> unidose.Resolve
-	20, // 26: unidose.Task.settled:type_name -> unidose.Settled
-	27, // 27: unidose.Task.placed_round:type_name -> unidose.Round
-	27, // 28: unidose.Task.unplaced_round:type_name -> unidose.Round
-	17, // 29: unidose.Task.waits:type_name -> unidose.Wait
-	16, // 30: unidose.Task.resends:type_name -> unidose.Sending
-	44, // 31: unidose.Task.cancellation:type_name -> unidose.Signature
-	15, // 32: unidose.Task.overriding:type_name -> unidose.Overriding
-	44, // 33: unidose.Overriding.signature:type_name -> unidose.Signature
-	45, // 34: unidose.Overriding.consents:type_name -> unidose.Consent
-	0,  // 35: unidose.Wait.cause:type_name -> unidose.Wait.Cause
-	19, // 36: unidose.History.entries:type_name -> unidose.HistoryEntry
-	1,  // 37: unidose.Call.stage:type_name -> unidose.Call.Stage
-	22, // 38: unidose.Call.binding:type_name -> unidose.Binding
-	23, // 39: unidose.Binding.follow_up:type_name -> unidose.FollowUp
-	11, // 40: unidose.Binding.recipient:type_name -> unidose.Recipient
-	26, // 41: unidose.LogHead.marker:type_name -> unidose.Marker
-	26, // 42: unidose.LogHead.inherited:type_name -> unidose.Marker
-	24, // 43: unidose.LogFrame.head:type_name -> unidose.LogHead
-	28, // 44: unidose.LogFrame.entries:type_name -> unidose.LogFrame.Entry
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	30, // 0: unidose.EngineState.version:type_name -> unidose.CellVersion
+	31, // 1: unidose.EngineState.settings:type_name -> unidose.Settings
+	32, // 2: unidose.EngineState.timekeeping:type_name -> unidose.Timekeeping
+	33, // 3: unidose.EngineState.cohorts:type_name -> unidose.Cohorts
+	34, // 4: unidose.EngineState.eras:type_name -> unidose.Eras
+	28, // 5: unidose.EngineState.formerly_agreed:type_name -> unidose.FormerlyAgreed
+	8,  // 6: unidose.EngineState.epochs:type_name -> unidose.Epoch
+	4,  // 7: unidose.EngineState.switchover:type_name -> unidose.Switchover
+	14, // 8: unidose.EngineState.tasks:type_name -> unidose.Task
+	35, // 9: unidose.EngineState.tenants:type_name -> unidose.Tenancy
+	36, // 10: unidose.EngineState.trail:type_name -> unidose.TrailState
+	37, // 11: unidose.EngineState.lineage:type_name -> unidose.Lineage
+	38, // 12: unidose.EngineState.roll_call:type_name -> unidose.RollCall
+	39, // 13: unidose.EngineState.fence:type_name -> unidose.Fence
+	40, // 14: unidose.EngineState.replay:type_name -> unidose.Replay
+	41, // 15: unidose.EngineState.incidents:type_name -> unidose.Incident
+	6,  // 16: unidose.EngineState.parking:type_name -> unidose.Parking
+	5,  // 17: unidose.EngineState.ends:type_name -> unidose.Ends
+	42, // 18: unidose.EngineState.holds:type_name -> unidose.HoldCalls
+	7,  // 19: unidose.Parking.queues:type_name -> unidose.ParkedQueue
+	43, // 20: unidose.Epoch.abilities:type_name -> unidose.Abilities
+	13, // 21: unidose.Epoch.health:type_name -> unidose.SystemHealth
+	9,  // 22: unidose.Epoch.whereabouts:type_name -> unidose.Whereabouts
+	12, // 23: unidose.Whereabouts.former:type_name -> unidose.FormerAddress
+	10, // 24: unidose.Whereabouts.earlier:type_name -> unidose.AnsweredCall
+	21, // 25: unidose.Task.calls:type_name -> unidose.Call
+	44, // 26: unidose.Task.resolutions:type_name -> unidose.Resolve
+	20, // 27: unidose.Task.settled:type_name -> unidose.Settled
+	27, // 28: unidose.Task.placed_round:type_name -> unidose.Round
+	27, // 29: unidose.Task.unplaced_round:type_name -> unidose.Round
+	17, // 30: unidose.Task.waits:type_name -> unidose.Wait
+	16, // 31: unidose.Task.resends:type_name -> unidose.Sending
+	45, // 32: unidose.Task.cancellation:type_name -> unidose.Signature
+	15, // 33: unidose.Task.overriding:type_name -> unidose.Overriding
+	45, // 34: unidose.Overriding.signature:type_name -> unidose.Signature
+	46, // 35: unidose.Overriding.consents:type_name -> unidose.Consent
+	0,  // 36: unidose.Wait.cause:type_name -> unidose.Wait.Cause
+	19, // 37: unidose.History.entries:type_name -> unidose.HistoryEntry
+	1,  // 38: unidose.Call.stage:type_name -> unidose.Call.Stage
+	22, // 39: unidose.Call.binding:type_name -> unidose.Binding
+	23, // 40: unidose.Binding.follow_up:type_name -> unidose.FollowUp
+	11, // 41: unidose.Binding.recipient:type_name -> unidose.Recipient
+	26, // 42: unidose.LogHead.marker:type_name -> unidose.Marker
+	26, // 43: unidose.LogHead.inherited:type_name -> unidose.Marker
+	24, // 44: unidose.LogFrame.head:type_name -> unidose.LogHead
+	29, // 45: unidose.LogFrame.entries:type_name -> unidose.LogFrame.Entry
+	46, // [46:46] is the sub-list for method output_type
+	46, // [46:46] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_state_proto_init() }
@@ -4060,7 +4127,7 @@ func file_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_state_proto_rawDesc), len(file_state_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

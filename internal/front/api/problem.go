@@ -58,6 +58,7 @@ var statuses = map[error]int{
 	service.ErrTooNew:        http.StatusUnprocessableEntity,
 	service.ErrUnavailable:   http.StatusServiceUnavailable,
 
+	service.ErrCannotTell:     http.StatusServiceUnavailable,
 	service.ErrOtherTask:      http.StatusUnprocessableEntity,
 	service.ErrNotOverridable: http.StatusConflict,
 	service.ErrWasCancelled:   http.StatusConflict,

@@ -36,6 +36,7 @@ var (
 	ErrOtherTask      = errors.New("the {task} with that id is not the one that the cancellation describes, so nothing was cancelled")
 	ErrNotOverridable = errors.New("the {task} was not rejected for a reason that can be overridden")
 	ErrWasCancelled   = errors.New("the {task} was cancelled, so it can't be overridden")
+	ErrCannotTell     = errors.New("it can't be told whether this is a resend of the {task} that has its id, or another: read that record, and give another {task} an id of its own")
 	// ErrFailed is only a phrase for doors. A task that has failed has a record like any other.
 	ErrFailed = errors.New("the {task} failed, and changed nothing")
 )
@@ -53,7 +54,7 @@ func (e *wordedError) Unwrap() error { return e.kind }
 // wordErrors does its work once, since a cell that is overloaded has no time for it.
 func wordErrors(definition *app.Definition) map[error]error {
 	worded := map[error]error{}
-	for _, kind := range []error{ErrNotFound, ErrTaken, ErrTooOld, ErrTooNew, ErrUnserved, ErrNotDue, ErrExpired, ErrOverloaded, ErrTooLate, ErrOtherTask, ErrNotOverridable, ErrWasCancelled, ErrFailed} {
+	for _, kind := range []error{ErrNotFound, ErrTaken, ErrTooOld, ErrTooNew, ErrUnserved, ErrNotDue, ErrExpired, ErrOverloaded, ErrTooLate, ErrOtherTask, ErrNotOverridable, ErrWasCancelled, ErrCannotTell, ErrFailed} {
 		worded[kind] = &wordedError{kind, cmp.Or(definition.Phrases[kind], definition.Say(kind.Error()))}
 	}
 	return worded
@@ -93,6 +94,8 @@ var refusals = map[engine.Refusal]error{
 	engine.TooOld:         ErrTooOld,
 	engine.TooNew:         ErrTooNew,
 	engine.Unserved:       ErrUnserved,
+	engine.Misread:        ErrUnavailable,
+	engine.CannotTell:     ErrCannotTell,
 	engine.NotDue:         ErrNotDue,
 	engine.Expired:        ErrExpired,
 	engine.TooLate:        ErrTooLate,

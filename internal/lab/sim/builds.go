@@ -56,6 +56,10 @@ type stricterProgram struct {
 	build *build
 }
 
+func (p stricterProgram) CheckResend(other engine.Program, latestMS, skewMS int64) engine.Refusal {
+	return p.Program.CheckResend(other.(stricterProgram).Program, latestMS, skewMS)
+}
+
 func (p stricterProgram) Same(other engine.Program) bool {
 	return p.Program.Same(other.(stricterProgram).Program)
 }

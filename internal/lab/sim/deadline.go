@@ -33,6 +33,10 @@ type punctualProgram struct {
 	rules *punctualRules
 }
 
+func (p punctualProgram) CheckResend(other engine.Program, latestMS, skewMS int64) engine.Refusal {
+	return p.Program.CheckResend(other.(punctualProgram).Program, latestMS, skewMS)
+}
+
 func (p punctualProgram) Same(other engine.Program) bool {
 	return p.Program.Same(other.(punctualProgram).Program)
 }

@@ -30,6 +30,10 @@ type clockProgram struct {
 	reading int
 }
 
+func (p clockProgram) CheckResend(other engine.Program, latestMS, skewMS int64) engine.Refusal {
+	return p.Program.CheckResend(other.(clockProgram).Program, latestMS, skewMS)
+}
+
 func (p clockProgram) Same(other engine.Program) bool {
 	return p.Program.Same(other.(clockProgram).Program)
 }

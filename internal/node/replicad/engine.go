@@ -44,6 +44,7 @@ func (n *Node) followEngine() {
 	}
 	n.engineNowMS, n.engineEarliestMS = e.NowMS(), e.EarliestMS()
 	n.followVersion(e.Version())
+	n.terms.Store(e.Terms(n.terms.Load()))
 	n.readRevocations()
 	n.noteRollCall()
 }

@@ -69,6 +69,7 @@ type Node struct {
 	// These are the engine's, as of the last flush.
 	tokens            atomic.Pointer[wire.Tokens]
 	version           atomic.Pointer[wire.CellVersion]
+	terms             atomic.Pointer[engine.Terms]
 	nowMS, earliestMS atomic.Int64
 	// jobEdges rises as each of the engine's jobs begins, and as it ends.
 	jobEdges atomic.Uint64
@@ -301,7 +302,7 @@ func (n *Node) logChanges(status replica.Status) {
 }
 
 func (n *Node) logSettings() {
-	if !n.core.Engine().Settings().EqualVT(Settings(n.Deployment())) {
+	if found := n.core.Engine().Settings(); !found.EqualVT(Settings(n.Deployment()).For(found)) {
 		slog.Warn("the settings in unidose.toml are not those that the cell goes by; `unidose settings` shows and changes them")
 	}
 	rules := n.core.Rules.At(n.core.Engine().Version().GetRules())

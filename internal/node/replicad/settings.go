@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/replica"
 	"larchfield.example/unidose/internal/core/shim"
 	"larchfield.example/unidose/internal/core/wire"
@@ -20,8 +21,12 @@ func Settings(d *config.Deployment) *wire.Settings {
 		DeadlineMs: d.Tasks.Deadline.Milliseconds(), RetentionMs: d.Tasks.Retention.Milliseconds(),
 		MaxInFlight: uint32(d.Tasks.MaxInFlight), CallTicks: callTicks(d.Timing.Call),
 		Deferrable: d.Tasks.Defer, MaxDeferred: uint32(d.Tasks.MaxDeferred),
+		Agreed: d.App.Config.Agreed(d.Sections),
 	})
 }
+
+// DoorTerms returns the cell's, as far as this replica has applied, or nil if that is nothing.
+func (n *Node) DoorTerms() *engine.Terms { return n.terms.Load() }
 
 func callTicks(call config.Duration) uint32 { return uint32(call.Duration/replica.TickInterval) + 1 }
 

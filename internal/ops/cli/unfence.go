@@ -191,6 +191,9 @@ func (p *Program) checkKeepsEnough(ctx context.Context, deployment *config.Deplo
 	if wanted := replicad.Settings(deployment); found.WindowMs < wanted.WindowMs || found.AheadMs < wanted.AheadMs || found.RetentionMs < wanted.RetentionMs {
 		return fmt.Errorf(p.App.Say("cell %s goes by a shorter window, ahead or retention than {name}.toml has: run `{name} settings --apply` first"), cell.Name)
 	}
+	if found.Agreed != replicad.Settings(deployment).For(found).Agreed { // A resend from the lost time could get another id.
+		return fmt.Errorf(p.App.Say("the doors of cell %s name {task}s otherwise than {name}.toml says: run `{name} settings --apply` first"), cell.Name)
+	}
 	return nil
 }
 

@@ -1,0 +1,63 @@
+package pharmacy
+
+import (
+	"slices"
+	"strings"
+)
+
+// A cancellation is held against its order by their particulars, which are in this order.
+const (
+	// patientsParticular has a line for each number that may be the patient's.
+	patientsParticular = iota
+	namespaceParticular
+	// A cell at library 0 knows only those above, and compares them as they are spelt.
+	doorParticular
+	senderParticular
+	particularCount
+)
+
+func particulars(patients string, origin Origin) []string {
+	all := []string{patients, origin.Namespace, origin.Door, origin.Sender + origin.Assigner}
+	for i, text := range all { // They must be short, and be text, which nothing from HL7 need be.
+		all[i] = strings.ToValidUTF8(text[:min(len(text), maxOriginLength+1)], "?")
+	}
+	return all
+}
+
+// areOfTwoOrders reports whether two sets of particulars contradict each other.
+func areOfTwoOrders(some, others []string) bool {
+	var a, b [particularCount]string
+	copy(a[:], some)
+	copy(b[:], others)
+	switch {
+	case !mayShare(strings.Split(a[patientsParticular], "\n"), strings.Split(b[patientsParticular], "\n"), func(x, y string) bool { return x == y }):
+		return true
+	case a[namespaceParticular] != "" && b[namespaceParticular] != "":
+		return !isOneName(a[namespaceParticular], b[namespaceParticular])
+	case a[doorParticular] != b[doorParticular]: // Each door has its own names for a sender.
+		return false
+	}
+	// An id with no namespace is one of its sender's own.
+	return !mayShare([]string{a[namespaceParticular], a[senderParticular]}, []string{b[namespaceParticular], b[senderParticular]}, isOneName)
+}
+
+// mayShare reports whether the lists have a name in common, or either has none.
+func mayShare(some, others []string, same func(a, b string) bool) bool {
+	isEmpty := func(name string) bool { return name == "" }
+	some, others = slices.DeleteFunc(some, isEmpty), slices.DeleteFunc(others, isEmpty)
+	for _, name := range some {
+		if slices.ContainsFunc(others, func(other string) bool { return same(name, other) }) {
+			return true
+		}
+	}
+	return len(some) == 0 || len(others) == 0
+}
+
+// isOneName lets either leave out some of the other's parts, as EPIC does of EPIC^1.2.3^ISO.
+func isOneName(a, b string) bool {
+	fewer, more := strings.Split(a, "^"), strings.Split(b, "^")
+	if len(fewer) > len(more) {
+		fewer, more = more, fewer
+	}
+	return !slices.ContainsFunc(fewer, func(part string) bool { return !slices.Contains(more, part) })
+}

@@ -1,0 +1,53 @@
+package pharmacy_test
+
+import (
+	"strings"
+	"testing"
+
+	"larchfield.example/unidose/internal/core/engine"
+	et "larchfield.example/unidose/internal/core/engine/enginetest"
+	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/pharmacy"
+)
+
+func TestACancellationStopsOnlyItsOwnSendersOrder(t *testing.T) {
+	for _, c := range []struct {
+		// The order is ann's, and comes from CPOE. The cancellation has a patient, a namespace, a door and a sender.
+		namespace, cancellation string
+		stops                   bool
+	}{
+		{"", "||hl7|CPOE", true},
+		{"", "||hl7|CPOE^1.2.3^ISO", true},
+		{"", "|CPOE|hl7|PHARMACY", true},
+		{"", "|EPIC|hl7|CPOE", true},
+		{"EPIC", "||hl7|CPOE", true},
+		{"EPIC", "||hl7|EPIC", true},
+		{"EPIC^1.2.3^ISO", "|EPIC|hl7|PHARMACY", true},
+		{"", "ann|urn:ehr|fhir|", true},
+		{"", "ann\nbob||hl7|", true},
+		{"", "ann|", true},
+		{"", "ann||hl7|THEATRE", false},
+		{"", "|THEATRE|hl7|THEATRE", false},
+		{"CPOE", "||hl7|THEATRE", false},
+		{"EPIC^1.2.3^ISO", "|EPIC^4.5.6^ISO|hl7|CPOE", false},
+		{"", "bob\ncy||hl7|CPOE", false},
+	} {
+		cell := et.New(t)
+		place := func(id string) engine.Refusal {
+			order := cell.Order(id, "ann", "aspirin")
+			order.Origin = pharmacy.Origin{Door: "hl7", Sender: "CPOE", Namespace: c.namespace}
+			return cell.Offer(order).Refusal
+		}
+		cancel := func(id string) engine.Refusal {
+			cancel := &wire.Cancel{Tenant: et.Hospital, Id: id, Particulars: strings.Split(c.cancellation, "|")}
+			return cell.Commit(&wire.Command{Kind: &wire.Command_Cancel{Cancel: cancel}}).Refusal
+		}
+		got := [...]engine.Refusal{place("waiting"), cancel("waiting"), cancel("overtaken"), place("overtaken")}
+		if c.stops {
+			cell.Want("waiting", "failed cancelled")
+			cell.Want("overtaken", "failed cancelled")
+		} else if got != [...]engine.Refusal{engine.Accepted, engine.OtherTask, engine.Accepted, engine.Taken} {
+			t.Errorf("%+v got %v", c, got)
+		}
+	}
+}
