@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -46,4 +47,23 @@ func TestWhatWasRevokedInTheLostTimeIsRevokedAgainBeforeTheFenceIsLifted(t *test
 	if acts := c.mustRun("acts", "--json"); !strings.Contains(acts, "revokeKeys") {
 		t.Errorf("the cell has forgotten that a key was revoked:\n%s", acts)
 	}
+}
+
+func TestARevocationReachesACellThatWasDown(t *testing.T) {
+	c := startCell(t)
+	c.grow()
+	laptop := c.laptop()
+	stolen := c.issue(laptop, "stolen", "reading")
+	c.as(stolen).wantRead(http.StatusOK, "a1")
+	c.kill(replicas...)
+	c.revoke(laptop, "stolen")
+	c.restart(replicas...)
+	eventually(t, func() error {
+		if acts, err := c.outputOf("acts", "--json"); !strings.Contains(acts, "holds them as revoked") {
+			return fmt.Errorf("the acts are %s (%v)", acts, err)
+		}
+		return nil
+	})
+	c.awaitServing()
+	c.as(stolen).wantRead(http.StatusUnauthorized, replicas...)
 }

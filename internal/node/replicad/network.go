@@ -54,6 +54,8 @@ func (n *Node) attend(conn *transport.Conn) {
 	switch {
 	case conn.Protocol == transport.Homes:
 		n.tellHome(conn)
+	case conn.Protocol == transport.Tokens:
+		n.tellRevoked(conn)
 	case conn.Protocol == transport.Upgrade:
 		n.tellUpgraded(conn)
 	case isPeer && conn.Protocol == transport.Snapshot:

@@ -53,6 +53,8 @@ type Node struct {
 
 	// askingForHomes has the name of each replica of another cell whose question is being answered.
 	askingForHomes sync.Map
+	// askingForRevoked is the same for questions about tokens.
+	askingForRevoked sync.Map
 	// rollCalls has the latest roll call that waits for the other cells, until it is taken up.
 	rollCalls chan uint64
 	// noting is held to write the note of a vouch. occasion tells this process's from those of others.
@@ -164,6 +166,7 @@ func Start(ctx context.Context, deployment *config.Deployment, name string, iden
 	n.connect()
 	go n.followArrivals()
 	go n.answerRollCalls()
+	go n.followRevocations()
 	go n.recordVouches()
 	return n, nil
 }

@@ -50,9 +50,13 @@ func (n *Node) CatchUp() bool {
 // Offer adds tokens and revocations to the log. It is no error if the cell can't be
 // reached: they are then still lacking, and are offered again.
 func (n *Node) Offer(ctx context.Context, news *wire.Tokens) error {
+	return n.offer(ctx, news, "they are in its tokens.toml")
+}
+
+func (n *Node) offer(ctx context.Context, news *wire.Tokens, why string) error {
 	act := &wire.Act{
 		// Replicas whose files agree make one act between them.
-		Id: xxhash.Sum64(wire.Marshal(news)), By: n.ownName(), Why: "they are in its tokens.toml",
+		Id: xxhash.Sum64(wire.Marshal(news)), By: n.ownName(), Why: why,
 		Kind: &wire.Act_MergeTokens{MergeTokens: news},
 	}
 	answer := n.Do(ctx, &replica.Request{Tenant: tokensShare, Command: &wire.Command{Kind: &wire.Command_Act{Act: act}}}, tokensWait)

@@ -33,9 +33,10 @@ func (p *Program) newTokenCommand() *cobra.Command {
 		Long: `Each cell keeps the tokens' digests in its log. These commands tell every cell, with
 a token that has the role admin at every {tenant}, and keep a copy in DIR/tokens.toml.
 
-A cell that is down is named, and the others are told all the same. It learns of the
-change from the next issue or sync, or from the tokens.toml of any of its
-replicas. That file is also the way back when no admin token is left.`,
+A cell that is down is named, and the others are told all the same. It learns of a
+revocation from them, and of any change from the next issue or sync, or from the
+tokens.toml of any of its replicas.
+That file is also the way back when no admin token is left.`,
 		Example: "  {name} token issue run app-{tenant-id} --{tenant} {tenant-id} --role {submitter},reading",
 	}
 	command.AddCommand(p.newTokenIssueCommand(), p.newTokenListCommand(), p.newTokenRevokeCommand(), p.newTokenSyncCommand())
