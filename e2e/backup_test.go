@@ -99,7 +99,10 @@ func TestACellComesBackElsewhereFromItsBackupAndItsKeyAlone(t *testing.T) {
 	next := c.successor(dir)
 	c.says(dir, true, "you attest", "restore", "--from", place)
 	must(t, next.StartAll())
-	if output, err := next.unfence(); err != nil {
+	if output, err := next.unfence(); err == nil || !strings.Contains(output, `tokens ["operator"] may have been revoked`) {
+		t.Fatalf("nothing knows whether the old token was revoked, and it gave %s (%v)", output, err)
+	}
+	if output, err := next.unfence("--tokens-checked"); err != nil {
 		t.Fatal(output)
 	}
 

@@ -49,9 +49,11 @@ is none, check your copy against the original.
   - One that is older than retention comes back only with --whole-since. Give that if a
     system had been away for so long, or the calls that are owed to it are never made.
   - Tokens, and revocations of tokens and keys, are first repeated from this folder and
-    from the other cells. So use the folder in which they were last changed.
+    from the other cells. So use the folder in which they were last changed. If that was
+    lost with every cell, see --tokens-checked.
   - The cell takes up this folder's instances of the systems. A log is needed for each of
-    those, retired or not, and for each that the cell had.
+    those, retired or not, for each that the cell had, and for each of a cell that shares
+    a system with it.
   - Whatever else was done in the lost time is undone.
 
 The other cells are asked where the {tenant}s are. One that moved away in the lost time
@@ -77,6 +79,7 @@ is taken for fenced.`,
 	// Turn it on only if the other cell can't be brought back first, or if two restored cells wait for
 	// each other, as in bug N195. See "Two owners are not merged" in journal/moves.md.
 	risk := flags.Bool("risk-two-owners", false, p.App.Say("go on if a cell can't be asked, though a {tenant} that moved there is then served by both"))
+	tokensChecked := flags.Bool("tokens-checked", false, "for a folder that came from a backup: you attest that every token which was revoked since has been revoked again")
 	p.operateAtLength(cmd, func(ctx context.Context, deployment *config.Deployment, replicas *onceclient.Client, patience time.Duration) error {
 		cell, err := deployment.Cell(flags.Arg(1))
 		if err != nil {
@@ -90,7 +93,7 @@ is taken for fenced.`,
 		}
 		asking, cancel := context.WithTimeout(ctx, patience)
 		defer cancel()
-		replay.Configured = replicad.Instances(deployment, cell.Name)
+		replay.Configured, replay.Neighbours = replicad.Instances(deployment, cell.Name), neighboursOf(deployment, cell)
 		if replay.Restored, err = operator.Instances(asking, replicas, cell); err != nil {
 			return err
 		}
@@ -111,21 +114,37 @@ is taken for fenced.`,
 		if err := p.checkKeepsEnough(ctx, deployment, replicas, cell, patience); err != nil {
 			return err
 		}
-		if err := repeatRevocations(ctx, operator.TokenStores{Deployment: deployment, Replicas: replicas, Patience: patience}, cell, *why, say); err != nil {
+		working, err := repeatRevocations(ctx, operator.TokenStores{Deployment: deployment, Replicas: replicas, Patience: patience}, cell, *why, say)
+		if err != nil {
 			return err
 		}
 		awaitRollCall(asking, replicas, cell)
+		if *tokensChecked {
+			replay.Why += " (the tokens were checked)"
+		} else if err := p.checkTokens(ctx, deployment, replay.Cells, working); err != nil {
+			return err
+		}
 		if err := replay.Run(ctx); err != nil {
 			return err
 		}
 		// A cell that has served is not new, however it came to serve.
-		if err := layout.SpendCharters(deployment, cell); err != nil {
+		if err := errors.Join(layout.SpendCharters(deployment, cell), layout.NoteTokensChecked(deployment.Dir)); err != nil {
 			return err
 		}
 		say(`cell %s is no longer fenced; now look at "%s incidents" and "%[2]s doubts"`, cell.Name, p.App.Name)
 		return nil
 	})
 	return cmd
+}
+
+// neighboursOf lists the instances of the cells with which this one may exchange tenants.
+func neighboursOf(deployment *config.Deployment, cell *config.Cell) (instances []*wire.Instance) {
+	for _, other := range deployment.CellNames() {
+		if deployment.MayExchange(cell.Name, other) && !deployment.ShareSystems(cell.Name, other) {
+			instances = append(instances, replicad.Instances(deployment, other).GetList()...)
+		}
+	}
+	return instances
 }
 
 // shimsOf names those of each instance that the cell calls, by its label.
@@ -193,23 +212,6 @@ func (p *Program) checkKeepsEnough(ctx context.Context, deployment *config.Deplo
 	}
 	if found.Agreed != replicad.Settings(deployment).For(found).Agreed { // A resend from the lost time could get another id.
 		return fmt.Errorf(p.App.Say("the doors of cell %s name {task}s otherwise than {name}.toml says: run `{name} settings --apply` first"), cell.Name)
-	}
-	return nil
-}
-
-func repeatRevocations(ctx context.Context, stores operator.TokenStores, cell *config.Cell, why string, say func(string, ...any)) error {
-	repeated, err := stores.RepeatRevocations(ctx, cell, why)
-	if err != nil {
-		return err
-	}
-	if repeated.Tokens != nil {
-		say("revoked again the tokens %q", repeated.Tokens)
-	}
-	if repeated.Nodes != nil {
-		say("revoked again the earlier keys of %q", repeated.Nodes)
-	}
-	if repeated.Missed != nil {
-		say("the cell may still lack some tokens or revocations, so run `token sync` once this is mended: %v", repeated.Missed)
 	}
 	return nil
 }

@@ -9,6 +9,8 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/cespare/xxhash/v2"
+
 	"larchfield.example/unidose/internal/core/app"
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/outside"
@@ -33,6 +35,8 @@ type lifeAt struct {
 	// foreign says that another cell gave it that position. It then comes after this cell's own,
 	// which so keep theirs.
 	foreign bool
+	// stay counts its tenant's forgotten moves before it, and matters more than its position.
+	stay int
 	// leftOwing is as in wire.Trace. Such a task gets a new position too.
 	leftOwing bool
 	life      int32
@@ -71,6 +75,7 @@ func (s *search) findLives() error {
 	if err := s.checkOld(); err != nil {
 		return err
 	}
+	acts := map[string][]firstAct{}
 	for _, task := range slices.Sorted(maps.Keys(s.wanted)) {
 		lives, err := s.livesOf(task)
 		if err != nil {
@@ -99,8 +104,14 @@ func (s *search) findLives() error {
 			if err != nil {
 				return err
 			}
-			s.lives = append(s.lives, lifeAt{task, position, cell != s.Cell, leftOwing, int32(i), firsts, nil})
+			if s.forgottenActs[xxhash.Sum64String(lines[acted].Call)] {
+				acts[tenant] = append(acts[tenant], firstAct{len(s.lives), strings.Clone(cell), lines[acted].AtUS})
+			}
+			s.lives = append(s.lives, lifeAt{task, position, cell != s.Cell, 0, leftOwing, int32(i), firsts, nil})
 		}
+	}
+	for _, ofTenant := range acts {
+		s.countStays(ofTenant)
 	}
 	turn := func(life lifeAt) uint64 {
 		if life.foreign || life.leftOwing {
@@ -108,13 +119,35 @@ func (s *search) findLives() error {
 		}
 		return life.position
 	}
-	byTurn := func(a, b lifeAt) int { return cmp.Compare(turn(a), turn(b)) }
+	byTurn := func(a, b lifeAt) int { return cmp.Or(cmp.Compare(a.stay, b.stay), cmp.Compare(turn(a), turn(b))) }
 	slices.SortStableFunc(s.lives, byTurn)
 	if added := s.livesOfOverridden(s.lives); len(added) > 0 {
 		s.lives = append(added, s.lives...)
 		slices.SortStableFunc(s.lives, byTurn)
 	}
 	return nil
+}
+
+// A firstAct is that of one of the search's lives, and names the cell that made it.
+type firstAct struct {
+	life int
+	cell string
+	atUS int64
+}
+
+// countStays keeps one tenant's tasks in their order, which the positions of different cells don't show.
+func (s *search) countStays(acts []firstAct) {
+	slices.SortStableFunc(acts, func(a, b firstAct) int { return cmp.Compare(a.atUS, b.atUS) })
+	cell, stay := s.Cell, 0
+	for _, act := range acts {
+		if act.atUS == math.MaxInt64 { // It has no time.
+			return
+		}
+		if act.cell != cell {
+			cell, stay = act.cell, stay+1
+		}
+		s.lives[act.life].stay = stay
+	}
 }
 
 // livesOf returns each life's lines in the order of their times. A life begins where a call is made

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/setup/access"
@@ -16,6 +17,8 @@ import (
 type Repeated struct {
 	// Tokens names the tokens that it now holds as revoked, and Nodes those whose earlier keys it does.
 	Tokens, Nodes []string
+	// Working has the tokens that are still not revoked.
+	Working []*wire.Token
 	// Missed says which other cells could not be asked, and why.
 	Missed error
 }
@@ -53,6 +56,7 @@ func (s TokenStores) RepeatRevocations(ctx context.Context, cell *config.Cell, w
 	defer cancel()
 	repeated := Repeated{Missed: errors.Join(missed...)}
 	every := union(append(tokens, filedTokens)).GetTokens()
+	repeated.Working = slices.DeleteFunc(slices.Clone(every), func(token *wire.Token) bool { return token.Ended(time.Now().UnixMilli()) })
 	for _, token := range slices.Concat(tokens[own].Lacks(every...)...) {
 		if token.Revoked != nil {
 			repeated.Tokens = append(repeated.Tokens, token.Name)

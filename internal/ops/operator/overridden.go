@@ -66,7 +66,7 @@ func (s *search) livesOfOverridden(lives []lifeAt) (added []lifeAt) {
 	var gaps []gap
 	taken := s.cell.fencedAt
 	for _, life := range lives {
-		own := !life.foreign && !life.leftOwing
+		own := !life.foreign && !life.leftOwing && life.stay == 0
 		if own && life.position > taken+1 {
 			gaps = append(gaps, gap{taken, life.position - 1})
 		}

@@ -15,8 +15,29 @@ import (
 // A restored cell has forgotten who was reassigned, so any instance that it or the configuration
 // has may have been called in the lost time. A replay needs the logs of them all.
 
-// Instances lists those whose logs are needed. One that only the cell has is retired.
+// Instances lists those whose logs are needed. A tenant may have been in another cell
+// and called that cell's, which are here as retired.
 func (r Replay) Instances() []*wire.Instance {
+	all := r.ownInstances()
+	for _, in := range r.onlyNeighbours() {
+		all = append(all, &wire.Instance{System: in.System, Name: in.Name})
+	}
+	return all
+}
+
+// onlyNeighbours lists those of the Neighbours that the cell has nothing to do with, each once.
+func (r Replay) onlyNeighbours() (only []*wire.Instance) {
+	listed := byLabel(r.ownInstances())
+	for _, in := range r.Neighbours {
+		if listed[in.Label()] == nil {
+			listed[in.Label()], only = in, append(only, in)
+		}
+	}
+	return only
+}
+
+// ownInstances lists those that the cell is to have. One that the configuration lacks is retired.
+func (r Replay) ownInstances() []*wire.Instance {
 	all, listed := slices.Clone(r.Configured.GetList()), byLabel(r.Configured.GetList())
 	for _, system := range r.App.Systems() {
 		if engine.FirstToCall(r.App.Rules, system) > 0 && r.Logs[system] == nil {
@@ -66,12 +87,25 @@ func someOf(labels []string) string {
 
 // recallInstances keeps the calls that follow the fence from going to instances that have been replaced.
 func (r Replay) recallInstances(ctx context.Context) error {
-	wanted := ofSameSystems(r.Instances(), r.Restored)
+	wanted := ofSameSystems(r.ownInstances(), r.Restored)
 	if r.Restored == nil || maps.EqualFunc(byLabel(r.Restored.List), byLabel(wanted), (*wire.Instance).EqualVT) {
 		return nil
 	}
 	r.Say("giving cell %s the configuration's instances", r.Cell)
 	return r.Cells.Act(ctx, r.Cell, &wire.Act{Id: r.Random() | 1, Why: r.Why, Kind: &wire.Act_Assign{Assign: &wire.Instances{List: wanted}}})
+}
+
+// checkReachable fails if a tenant whose move was forgotten is back in a cell that does not call its instance.
+// Its calls would go to another's.
+func (s *search) checkReachable() error {
+	for _, in := range s.onlyNeighbours() {
+		for _, tenant := range in.Tenants {
+			if s.owned[tenant] && s.serving[tenantAt{in.System, tenant}] == "" {
+				return fmt.Errorf("%s is in cell %s, which does not call its instance %s: add that cell to the table's cells, hand out the file, and run this again", tenant, s.Cell, in.Label())
+			}
+		}
+	}
+	return nil
 }
 
 // A tenantAt is a tenant of one system. With no tenant, it stands for all that no instance lists.

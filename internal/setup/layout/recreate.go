@@ -111,6 +111,7 @@ func Recreate(a *app.Definition, dir string, files Files) (Recreated, error) {
 	if err := files.read(draft, paths); err != nil {
 		return made, err
 	}
+	files[recreatedFile] = []byte("This folder came from a backup, so it lacks any later revocation.\n")
 	return made, files.write(a, dir)
 }
 

@@ -1,0 +1,64 @@
+package operator_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	et "larchfield.example/unidose/internal/core/engine/enginetest"
+	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/ops/operator"
+)
+
+// besideB is a deployment whose cell b has forgotten its moves too.
+type besideB struct{ replaying }
+
+func (besideB) Names() []string { return []string{"a", "b"} }
+
+// madeInB has cell b make the calls with that number, under a higher one.
+func (w *ward) madeInB(number int) {
+	for _, log := range w.logs {
+		for i := range log {
+			log[i] = strings.Replace(log[i], fmt.Sprintf(`"a:%d:`, number), `"b:9:`, 1)
+		}
+	}
+}
+
+func TestOrdersKeepTheirOrderThoughTheirHospitalsMovesAreForgotten(t *testing.T) {
+	w := newWard(t)
+	backup := w.Backup()
+	for _, id := range []string{"before", "away", "back"} {
+		w.dispense(id, "ann", et.Free)
+		w.Tick(time.Second)
+	}
+	w.madeInB(2)
+	w.restore(backup)
+	w.unfence(func(r *operator.Replay) { r.Cells = besideB{replaying{ward: w}} })
+	if before, away, back := w.Lookup("before").Position, w.Lookup("away").Position, w.Lookup("back").Position; before != 1 || away > back {
+		t.Errorf("their positions are %d, %d and %d", before, away, back)
+	}
+}
+
+func TestAReplayReadsTheLogOfAnInstanceThatOnlyAnotherCellCalls(t *testing.T) {
+	w := newWard(t)
+	backup := w.Backup()
+	w.dispense("away", "ann", et.Priced)
+	w.madeInB(1)
+	w.restore(backup)
+	r, boston := w.newReplay(), &wire.Instance{System: "cabinet", Name: "boston", Tenants: []string{et.Hospital}}
+	r.Cells, r.Neighbours, r.Logs["cabinet"] = besideB{replaying{ward: w}}, []*wire.Instance{boston}, file()
+	wantRefusal := func(phrase string) {
+		if err := r.Run(t.Context()); !strings.Contains(fmt.Sprint(err), phrase) {
+			t.Fatalf("it ended with %v, and not with %q", err, phrase)
+		}
+	}
+	wantRefusal("--log cabinet/boston=")
+	r.Logs["cabinet/boston"] = file(w.logs["cabinet"]...)
+	wantRefusal("does not call its instance cabinet/boston")
+	boston.Tenants = nil
+	if err := r.Run(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	w.wantCounted("ann", 1, 0)
+}

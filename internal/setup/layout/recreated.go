@@ -1,0 +1,25 @@
+package layout
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+)
+
+// recreatedFile is in a folder that came from a backup, and so may lack revocations, until a person has checked its tokens.
+const recreatedFile = "tokens-unchecked"
+
+// MayLackRevocations reports whether the folder came from a backup, and no fence has been lifted from it since.
+func MayLackRevocations(dir string) bool {
+	_, err := os.Stat(filepath.Join(dir, recreatedFile))
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
+// NoteTokensChecked ends MayLackRevocations.
+func NoteTokensChecked(dir string) error {
+	if !MayLackRevocations(dir) {
+		return nil
+	}
+	return os.Remove(filepath.Join(dir, recreatedFile))
+}
