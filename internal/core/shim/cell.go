@@ -51,6 +51,8 @@ type replica struct {
 	// recognized says that its history includes all that the shim has seen.
 	recognized   bool
 	takesReports bool
+	// fresh says that it has applied a tick lately.
+	fresh bool
 }
 
 // A link is what lasts from one of a replica's messages to the next.
@@ -64,6 +66,8 @@ type link struct {
 	timeLeadMS int64
 	// relayAt is when it may next ask for relays.
 	relayAt time.Duration
+	// keptUpAt is when it last spoke while it was fresh, or while no replica was.
+	keptUpAt time.Duration
 }
 
 // A replicaSet has a bit for each id.
@@ -91,8 +95,11 @@ func (s *Shim) FromReplica(cellIndex int, id uint64, message *wire.ToShim) {
 	c := s.cells[cellIndex]
 	link, recognized := &c.links[id], c.check(id, message)
 	c.replicas[id] = replica{
-		heard: true, heardAt: s.now, leading: message.Leading, term: message.Term, recognized: recognized,
+		heard: true, heardAt: s.now, leading: message.Leading, term: message.Term, recognized: recognized, fresh: message.Fresh,
 		takesReports: message.TakesReports, patience: min(time.Duration(message.PatienceMs)*time.Millisecond, maxPatience),
+	}
+	if message.Fresh || !c.hearsFresh() {
+		link.keptUpAt = s.now
 	}
 	link.echo.Hear(message.StampUs, s.now)
 	c.hearVersion(id, message.Version)
@@ -158,13 +165,31 @@ func (s *Shim) ReplicaLost(cellIndex int, id uint64) {
 	c.links[id].listener.Forget()
 }
 
-func (c *cell) hears(id uint64) bool {
-	return c.replicas[id].heard && c.shim.now-c.replicas[id].heardAt <= max(c.shim.Silence, c.replicas[id].patience)
+// isRecent reports whether the replica may have been silent since then.
+func (c *cell) isRecent(id uint64, at time.Duration) bool {
+	return c.shim.now-at <= max(c.shim.Silence, c.replicas[id].patience)
 }
 
-func (c *cell) hearsQuorum() bool { return c.quorumOf(c.hears) }
+func (c *cell) hears(id uint64) bool {
+	return c.replicas[id].heard && c.isRecent(id, c.replicas[id].heardAt)
+}
 
-func (c *cell) heeds(id uint64) bool { return c.hears(id) && c.replicas[id].recognized }
+func (c *cell) hearsFresh() bool {
+	for id, replica := range c.replicas {
+		if replica.fresh && c.hears(uint64(id)) {
+			return true
+		}
+	}
+	return false
+}
+
+// canVote is false of a replica that its cell has gone on without. That one is as good as silent, and
+// a shim that counted on it would keep a standby from the work. A stall of the whole cell leaves nobody behind.
+func (c *cell) canVote(id uint64) bool { return c.hears(id) && c.isRecent(id, c.links[id].keptUpAt) }
+
+func (c *cell) hearsQuorum() bool { return c.quorumOf(c.canVote) }
+
+func (c *cell) heeds(id uint64) bool { return c.canVote(id) && c.replicas[id].recognized }
 
 func (c *cell) quorumOf(counts func(id uint64) bool) bool {
 	counted := 0
