@@ -129,5 +129,8 @@ func (s *Store) FallBack(build, applied uint64) (path string, err error) {
 	case slices.Equal(s.marker.readNote(fallBackSuffix, 2), []uint64{build, applied}):
 		return "", fmt.Errorf("%s has been tried at this entry, and got no further", path)
 	}
+	if err := s.marker.makeFolder(); err != nil {
+		return "", err
+	}
 	return path, os.WriteFile(s.marker.path+fallBackSuffix, s.marker.encodeNote(build, applied), 0o600)
 }

@@ -4,11 +4,9 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
-	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
-	"syscall"
 
 	"larchfield.example/unidose/internal/core/replica"
 	"larchfield.example/unidose/internal/core/wire"
@@ -20,22 +18,22 @@ import (
 //
 // Where there is no way to keep one, the replica is simply suspect at every start.
 type marker struct {
-	path string
+	bootFile
 	// boot is nil if no marker can be kept.
 	boot []byte
-	file *os.File
 }
 
 func newMarker(dir, name string) *marker {
+	file := bootFile{path: filepath.Join(dir, name)}
 	boot, err := bootID()
 	if err == nil {
-		err = os.MkdirAll(dir, 0o700)
+		err = file.makeFolder()
 	}
 	if err != nil {
 		slog.Warn("no marker can be kept, so every restart needs three trusted peers or all four", "error", err)
 		boot = nil
 	}
-	return &marker{path: filepath.Join(dir, name), boot: boot}
+	return &marker{file, boot}
 }
 
 func (m *marker) read() *wire.Marker {
@@ -49,25 +47,16 @@ func (m *marker) read() *wire.Marker {
 
 // write removes the marker if given nil, or if none can be kept: an earlier start may have left
 // one. An error must stop the replica, since a marker left behind would vouch for an old disk.
-func (m *marker) write(marker *wire.Marker) (err error) {
+func (m *marker) write(marker *wire.Marker) error {
 	if marker == nil || m.boot == nil {
-		if err := os.Remove(m.path); err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.ENOTDIR) {
-			return err
-		}
-		return closeIfOpen(&m.file)
-	}
-	if m.file == nil {
-		if m.file, err = os.OpenFile(m.path, os.O_WRONLY|os.O_CREATE, 0o600); err != nil {
-			return err
-		}
+		return m.remove()
 	}
 	contents := binary.BigEndian.AppendUint64(bytes.Clone(m.boot), marker.Incarnation)
 	contents = append(binary.BigEndian.AppendUint64(contents, marker.Syncs), 0)
 	if marker.Vouched {
 		contents[len(contents)-1] = 1
 	}
-	_, err = m.file.WriteAt(contents, 0)
-	return err
+	return m.overwrite(contents)
 }
 
 // Vouch leaves the operator's word in a marker, for a replica that is not

@@ -42,18 +42,12 @@ func (s *Store) readActed() *wire.Digest {
 
 // NoteActed keeps the note of how far the replica has acted. An error must stop the replica,
 // since a note that is too low would let another build decide an entry again.
-func (s *Store) NoteActed(acted *wire.Digest) (err error) {
+func (s *Store) NoteActed(acted *wire.Digest) error {
 	if err := s.lasting.follow(acted); err != nil {
 		return err
 	}
 	if s.marker.boot == nil {
 		return nil
 	}
-	if s.acted == nil {
-		if s.acted, err = os.OpenFile(s.marker.path+actedSuffix, os.O_WRONLY|os.O_CREATE, 0o600); err != nil {
-			return err
-		}
-	}
-	_, err = s.acted.WriteAt(s.marker.encodeNote(acted.Index, acted.Value, acted.Stretch), 0)
-	return err
+	return s.acted.overwrite(s.marker.encodeNote(acted.Index, acted.Value, acted.Stretch))
 }

@@ -51,8 +51,8 @@ type Store struct {
 	Options
 	lock   io.Closer
 	marker *marker
-	// acted is the file for NoteActed, once that has been called.
-	acted   *os.File
+	// acted is the file for NoteActed.
+	acted   bootFile
 	lasting lastingNote
 
 	mended bool
@@ -103,6 +103,7 @@ func Open(options Options) (*Store, replica.Saved, error) {
 	}
 	s := &Store{Options: options, lock: lock, fs: machineFS, cache: pebble.NewCache(cacheBytes)}
 	s.marker = newMarker(options.MarkerDir, options.Deployment+"-"+options.Name)
+	s.acted.path = s.marker.path + actedSuffix
 	saved, err := s.loadMending()
 	if errors.Is(err, replica.ErrDamaged) && blamesBadBlock(err) {
 		err = fmt.Errorf("%w: %v", errLeftDamaged, err)
@@ -169,7 +170,7 @@ func (s *Store) Close() error {
 	s.swap.Lock()
 	defer s.swap.Unlock()
 	defer s.cache.Unref()
-	return errors.Join(s.closeFiles(), closeIfOpen(&s.marker.file), closeIfOpen(&s.acted), s.lock.Close())
+	return errors.Join(s.closeFiles(), s.marker.close(), s.acted.close(), s.lock.Close())
 }
 
 func (s *Store) closeFiles() error {
