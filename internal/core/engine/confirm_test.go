@@ -8,51 +8,42 @@ import (
 	et "larchfield.example/unidose/internal/core/engine/enginetest"
 )
 
-func TestATypedTimeOnlyChoosesBetweenTheCellsOwnAndItsClocks(t *testing.T) {
-	const ms = time.Millisecond
+func TestATypedTimeIsNoBetterThanFiveMinutes(t *testing.T) {
+	const second = time.Second
+	// Every time is a lead over the one that the uptimes have kept.
 	for name, test := range map[string]struct {
-		clocks      et.Clocks
-		typed, lead time.Duration
-		order       string
+		walls, typed, want time.Duration
+		refusal            engine.Refusal
 	}{
-		"typed a while ago, and the clocks lead": {allOffBy(5 * ms), -40 * time.Second, 5 * ms, "pending"},
-		"typed a while ago, and the clocks lag":  {allOffBy(-5 * ms), -40 * time.Second, 0, "pending"},
-		"typed ahead, and the clocks lag":        {allOffBy(-5 * ms), 4 * minute, 0, "pending"},
-		"no three clocks agree":                  {et.Clocks{-minute, 0, minute}, -40 * time.Second, 0, "pending"},
-		"the clocks have stepped, and are right": {allOffBy(20 * minute), 18 * minute, 20 * minute, "pending"},
-		"the clocks have stepped, and are wrong": {allOffBy(20 * minute), 2 * minute, 0, "failed deadline"},
-		"the clocks are hours ahead, and right":  {allOffBy(3 * hour), 3*hour - minute, 3 * hour, "failed deadline"},
+		"a short step is confirmed":                    {50 * second, 50 * second, 50 * second, engine.Accepted},
+		"by a slow typist":                             {4 * minute, 3 * minute, 4 * minute, engine.Accepted},
+		"who is slower than half the step":             {50 * second, 20 * second, 50 * second, engine.Declined},
+		"or just as slow as the step":                  {50 * second, 0, 50 * second, engine.Declined},
+		"or takes nearly five minutes":                 {9 * minute, 250 * second, 9 * minute, engine.Declined},
+		"a short step back is confirmed":               {-50 * second, -55 * second, -50 * second, engine.Accepted},
+		"but not by a time that is merely old":         {-50 * second, -30 * second, -50 * second, engine.Declined},
+		"a short step back is overruled":               {-50 * second, 0, 0, engine.Accepted},
+		"but not by a time that is rounded up":         {-50 * second, -20 * second, -50 * second, engine.Declined},
+		"clocks that are clearly ahead are overruled":  {6 * minute, -30 * second, 0, engine.Accepted},
+		"clocks that are clearly behind are overruled": {-6 * minute, -30 * second, 0, engine.Accepted},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := et.New(t)
-			c.Offer(c.Order("o1", "ann", "aspirin"))
-			c.TickWith(0, test.clocks)
-			confirm(t, c, test.typed, engine.Accepted)
-			wantLead(t, c, test.lead, "")
-			c.Want("o1", test.order)
-			c.TickWith(time.Second, test.clocks)
-			if lead := time.UnixMilli(c.NowMS()).Sub(c.Now); (lead-test.lead).Abs() > 5*ms || c.Halt() != "" {
-				t.Errorf("after the next tick the cell is %v ahead with halt %q", lead, c.Halt())
+			for _, passed := range []bool{false, true} {
+				c := et.New(t)
+				c.TickWith(0, rightClocks)
+				c.TickWith(0, allOffBy(test.walls))
+				giveTime(t, c, test.typed, passed, test.refusal)
+				c.TickWith(second, allOffBy(test.walls))
+				wantLead(t, c, test.want, "")
 			}
 		})
 	}
 }
 
-func TestATimeThatNoThreeClocksBearOutIsDeclined(t *testing.T) {
-	c := et.New(t)
-	for _, lead := range []time.Duration{6 * minute, -6 * minute, 50 * minute, 365 * day} {
-		confirm(t, c, lead, engine.Declined)
-	}
-	c.Outage(minute, et.Clocks{-minute, 0, minute})
-	confirm(t, c, 0, engine.Declined)
-	wantLead(t, c, -minute, engine.HaltClock)
-}
-
-func TestAFreezeAgesADoseOnTheOperatorsWord(t *testing.T) {
-	c := et.New(t)
-	c.Dispense(c.Order("o1", "ann", "aspirin"))
-	c.MonotonicError = -15 * minute
-	c.Tick(15 * minute)
-	giveTime(t, c, 0, true, engine.Accepted)
-	wantCountsFor(t, c, day-15*minute)
+func TestACellAtLibraryZeroTakesTheNearestTime(t *testing.T) {
+	c := et.NewAt(t, 0)
+	c.TickWith(0, rightClocks)
+	c.TickWith(0, allOffBy(minute))
+	confirm(t, c, 20*time.Second, engine.Accepted)
+	wantLead(t, c, 0, "")
 }

@@ -25,6 +25,8 @@ when a time server goes wrong, and when the cell starts after being off for over
 State the time by a clock that does not depend on the replicas' time servers. That only
 chooses between the time of three wall clocks and the time that three uptimes have kept.
 The cell takes the nearer if it is within five minutes, and records who said so and why.
+If both are that near, state the time to the second. Wall clocks that are under five
+minutes ahead can't be overruled, so set those.
 
 A later time ages no history and no record, since the cell may have been behind when it last
 served. What is recent then counts for up to a whole window from now. If you know that the cell
