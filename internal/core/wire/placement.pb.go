@@ -415,6 +415,8 @@ type Tenancy struct {
 	ForgottenMs int64 `protobuf:"varint,7,opt,name=forgotten_ms,json=forgottenMs,proto3" json:"forgotten_ms,omitempty"`
 	// The same for what another cell's replay may have passed over.
 	PassedOverMs int64 `protobuf:"varint,203,opt,name=passed_over_ms,json=passedOverMs,proto3" json:"passed_over_ms,omitempty"`
+	// When a fence was last lifted in a cell that the tenant has been in.
+	LostUntilMs int64 `protobuf:"varint,880,opt,name=lost_until_ms,json=lostUntilMs,proto3" json:"lost_until_ms,omitempty"`
 	// Set while the tenant has been handed to this cell, which has forgotten its records.
 	Awaited *Home `protobuf:"bytes,11,opt,name=awaited,proto3" json:"awaited,omitempty"`
 	// Which of two sets of keys has the tenant's plain values, and which a move's pages write to.
@@ -536,6 +538,13 @@ func (x *Tenancy) GetForgottenMs() int64 {
 func (x *Tenancy) GetPassedOverMs() int64 {
 	if x != nil {
 		return x.PassedOverMs
+	}
+	return 0
+}
+
+func (x *Tenancy) GetLostUntilMs() int64 {
+	if x != nil {
+		return x.LostUntilMs
 	}
 	return 0
 }
@@ -694,6 +703,8 @@ type Page struct {
 	Expired      uint64 `protobuf:"varint,11,opt,name=expired,proto3" json:"expired,omitempty"`
 	ForgottenMs  int64  `protobuf:"varint,6,opt,name=forgotten_ms,json=forgottenMs,proto3" json:"forgotten_ms,omitempty"`
 	PassedOverMs int64  `protobuf:"varint,203,opt,name=passed_over_ms,json=passedOverMs,proto3" json:"passed_over_ms,omitempty"`
+	// When a fence was last lifted in a cell that the tenant has been in.
+	LostUntilMs int64 `protobuf:"varint,880,opt,name=lost_until_ms,json=lostUntilMs,proto3" json:"lost_until_ms,omitempty"`
 	// The source's time when the page was read, and how much older than they are the tenant's dates may look.
 	NowMs   int64    `protobuf:"varint,290,opt,name=now_ms,json=nowMs,proto3" json:"now_ms,omitempty"`
 	Shelter *Shelter `protobuf:"bytes,291,opt,name=shelter,proto3" json:"shelter,omitempty"`
@@ -856,6 +867,13 @@ func (x *Page) GetForgottenMs() int64 {
 func (x *Page) GetPassedOverMs() int64 {
 	if x != nil {
 		return x.PassedOverMs
+	}
+	return 0
+}
+
+func (x *Page) GetLostUntilMs() int64 {
+	if x != nil {
+		return x.LostUntilMs
 	}
 	return 0
 }
@@ -1429,7 +1447,7 @@ const file_placement_proto_rawDesc = "" +
 	"\x06FROZEN\x10\x02\x12\v\n" +
 	"\aCOPYING\x10\x03\x12\n" +
 	"\n" +
-	"\x06COPIED\x10\x04\"\x9e\x05\n" +
+	"\x06COPIED\x10\x04\"\xc3\x05\n" +
 	"\aTenancy\x12!\n" +
 	"\x04home\x18\x01 \x01(\v2\r.unidose.HomeR\x04home\x12!\n" +
 	"\x04move\x18\x02 \x01(\v2\r.unidose.MoveR\x04move\x12\x1f\n" +
@@ -1445,7 +1463,8 @@ const file_placement_proto_rawDesc = "" +
 	"\rswept_through\x18\t \x01(\fR\fsweptThrough\x12%\n" +
 	"\x0esince_position\x18\x06 \x01(\x04R\rsincePosition\x12!\n" +
 	"\fforgotten_ms\x18\a \x01(\x03R\vforgottenMs\x12%\n" +
-	"\x0epassed_over_ms\x18\xcb\x01 \x01(\x03R\fpassedOverMs\x12'\n" +
+	"\x0epassed_over_ms\x18\xcb\x01 \x01(\x03R\fpassedOverMs\x12#\n" +
+	"\rlost_until_ms\x18\xf0\x06 \x01(\x03R\vlostUntilMs\x12'\n" +
 	"\aawaited\x18\v \x01(\v2\r.unidose.HomeR\aawaited\x12\x1d\n" +
 	"\n" +
 	"second_set\x18\f \x01(\bR\tsecondSet\x12/\n" +
@@ -1459,7 +1478,7 @@ const file_placement_proto_rawDesc = "" +
 	"\x06fenced\x18\x02 \x01(\bR\x06fenced\x12\x12\n" +
 	"\x04cell\x18\x03 \x01(\tR\x04cell\x12#\n" +
 	"\rhearing_shims\x18\x04 \x01(\bR\fhearingShims\x12\x1a\n" +
-	"\bdisputed\x18\x05 \x01(\bR\bdisputed\"\xad\b\n" +
+	"\bdisputed\x18\x05 \x01(\bR\bdisputed\"\xd2\b\n" +
 	"\x04Page\x12!\n" +
 	"\x04move\x18\x01 \x01(\v2\r.unidose.MoveR\x04move\x12/\n" +
 	"\aversion\x18\x8a\x05 \x01(\v2\x14.unidose.CellVersionR\aversion\x12\x14\n" +
@@ -1476,7 +1495,8 @@ const file_placement_proto_rawDesc = "" +
 	" \x01(\fR\fsweptThrough\x12\x18\n" +
 	"\aexpired\x18\v \x01(\x04R\aexpired\x12!\n" +
 	"\fforgotten_ms\x18\x06 \x01(\x03R\vforgottenMs\x12%\n" +
-	"\x0epassed_over_ms\x18\xcb\x01 \x01(\x03R\fpassedOverMs\x12\x16\n" +
+	"\x0epassed_over_ms\x18\xcb\x01 \x01(\x03R\fpassedOverMs\x12#\n" +
+	"\rlost_until_ms\x18\xf0\x06 \x01(\x03R\vlostUntilMs\x12\x16\n" +
 	"\x06now_ms\x18\xa2\x02 \x01(\x03R\x05nowMs\x12+\n" +
 	"\ashelter\x18\xa3\x02 \x01(\v2\x10.unidose.ShelterR\ashelter\x12%\n" +
 	"\x0ekept_window_ms\x18\x8d\x01 \x01(\x03R\fkeptWindowMs\x12 \n" +

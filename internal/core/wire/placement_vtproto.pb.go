@@ -206,6 +206,9 @@ func (this *Tenancy) EqualVT(that *Tenancy) bool {
 	if this.ShelteredAtMs != that.ShelteredAtMs {
 		return false
 	}
+	if this.LostUntilMs != that.LostUntilMs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -401,6 +404,9 @@ func (this *Page) EqualVT(that *Page) bool {
 		}
 	}
 	if !this.Version.EqualVT(that.Version) {
+		return false
+	}
+	if this.LostUntilMs != that.LostUntilMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -971,6 +977,13 @@ func (m *Tenancy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LostUntilMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LostUntilMs))
+		i--
+		dAtA[i] = 0x37
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.ShelteredAtMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShelteredAtMs))
 		i--
@@ -1216,6 +1229,13 @@ func (m *Page) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LostUntilMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LostUntilMs))
+		i--
+		dAtA[i] = 0x37
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.Version != nil {
 		size, err := m.Version.MarshalToSizedBufferVT(dAtA[:i])
@@ -2078,6 +2098,9 @@ func (m *Tenancy) SizeVT() (n int) {
 	if m.ShelteredAtMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ShelteredAtMs))
 	}
+	if m.LostUntilMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LostUntilMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2234,6 +2257,9 @@ func (m *Page) SizeVT() (n int) {
 	if m.Version != nil {
 		l = m.Version.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.LostUntilMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LostUntilMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3624,6 +3650,25 @@ func (m *Tenancy) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 880:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostUntilMs", wireType)
+			}
+			m.LostUntilMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LostUntilMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4636,6 +4681,25 @@ func (m *Page) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 880:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostUntilMs", wireType)
+			}
+			m.LostUntilMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LostUntilMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

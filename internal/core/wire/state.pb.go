@@ -72,7 +72,7 @@ func (x Wait_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Wait_Cause.Descriptor instead.
 func (Wait_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{15, 0}
+	return file_state_proto_rawDescGZIP(), []int{16, 0}
 }
 
 type Call_Stage int32
@@ -128,7 +128,7 @@ func (x Call_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Call_Stage.Descriptor instead.
 func (Call_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{19, 0}
+	return file_state_proto_rawDescGZIP(), []int{20, 0}
 }
 
 // Checkpoint is a replica's memory after one entry. Every replica takes its
@@ -248,6 +248,9 @@ type EngineState struct {
 	ForgottenMs int64 `protobuf:"varint,7,opt,name=forgotten_ms,json=forgottenMs,proto3" json:"forgotten_ms,omitempty"`
 	// The latest date of any request that a replay may have passed over, as beyond retention.
 	PassedOverMs int64 `protobuf:"varint,203,opt,name=passed_over_ms,json=passedOverMs,proto3" json:"passed_over_ms,omitempty"`
+	// When a fence was last lifted. See engine/losttime.go.
+	LostUntilMs int64       `protobuf:"varint,880,opt,name=lost_until_ms,json=lostUntilMs,proto3" json:"lost_until_ms,omitempty"`
+	SlotLeaps   []*SlotLeap `protobuf:"bytes,881,rep,name=slot_leaps,json=slotLeaps,proto3" json:"slot_leaps,omitempty"`
 	// The latest that a record can have ended and be gone, whatever the retention is now.
 	GoneMs int64 `protobuf:"varint,55,opt,name=gone_ms,json=goneMs,proto3" json:"gone_ms,omitempty"`
 	// The widest window that a change of settings has replaced.
@@ -413,6 +416,20 @@ func (x *EngineState) GetPassedOverMs() int64 {
 		return x.PassedOverMs
 	}
 	return 0
+}
+
+func (x *EngineState) GetLostUntilMs() int64 {
+	if x != nil {
+		return x.LostUntilMs
+	}
+	return 0
+}
+
+func (x *EngineState) GetSlotLeaps() []*SlotLeap {
+	if x != nil {
+		return x.SlotLeaps
+	}
+	return nil
 }
 
 func (x *EngineState) GetGoneMs() int64 {
@@ -611,6 +628,59 @@ func (x *EngineState) GetHolds() []*HoldCalls {
 	return nil
 }
 
+// SlotLeap numbers the slots after one from that number on. See engine/slotnumbers.go.
+type SlotLeap struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	After         uint64                 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`
+	Number        uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SlotLeap) Reset() {
+	*x = SlotLeap{}
+	mi := &file_state_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SlotLeap) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SlotLeap) ProtoMessage() {}
+
+func (x *SlotLeap) ProtoReflect() protoreflect.Message {
+	mi := &file_state_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SlotLeap.ProtoReflect.Descriptor instead.
+func (*SlotLeap) Descriptor() ([]byte, []int) {
+	return file_state_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *SlotLeap) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *SlotLeap) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
 // Switchover lists, in order, each TENANT/SYSTEM whose tasks begin nothing with that system until the tick.
 type Switchover struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -622,7 +692,7 @@ type Switchover struct {
 
 func (x *Switchover) Reset() {
 	*x = Switchover{}
-	mi := &file_state_proto_msgTypes[2]
+	mi := &file_state_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -634,7 +704,7 @@ func (x *Switchover) String() string {
 func (*Switchover) ProtoMessage() {}
 
 func (x *Switchover) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[2]
+	mi := &file_state_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -647,7 +717,7 @@ func (x *Switchover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Switchover.ProtoReflect.Descriptor instead.
 func (*Switchover) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{2}
+	return file_state_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Switchover) GetKeys() []string {
@@ -682,7 +752,7 @@ type Ends struct {
 
 func (x *Ends) Reset() {
 	*x = Ends{}
-	mi := &file_state_proto_msgTypes[3]
+	mi := &file_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -694,7 +764,7 @@ func (x *Ends) String() string {
 func (*Ends) ProtoMessage() {}
 
 func (x *Ends) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[3]
+	mi := &file_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -707,7 +777,7 @@ func (x *Ends) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ends.ProtoReflect.Descriptor instead.
 func (*Ends) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{3}
+	return file_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Ends) GetDone() uint64 {
@@ -770,7 +840,7 @@ type Parking struct {
 
 func (x *Parking) Reset() {
 	*x = Parking{}
-	mi := &file_state_proto_msgTypes[4]
+	mi := &file_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -782,7 +852,7 @@ func (x *Parking) String() string {
 func (*Parking) ProtoMessage() {}
 
 func (x *Parking) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[4]
+	mi := &file_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -795,7 +865,7 @@ func (x *Parking) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Parking.ProtoReflect.Descriptor instead.
 func (*Parking) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{4}
+	return file_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Parking) GetQueues() []*ParkedQueue {
@@ -869,7 +939,7 @@ type ParkedQueue struct {
 
 func (x *ParkedQueue) Reset() {
 	*x = ParkedQueue{}
-	mi := &file_state_proto_msgTypes[5]
+	mi := &file_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -881,7 +951,7 @@ func (x *ParkedQueue) String() string {
 func (*ParkedQueue) ProtoMessage() {}
 
 func (x *ParkedQueue) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[5]
+	mi := &file_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -894,7 +964,7 @@ func (x *ParkedQueue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParkedQueue.ProtoReflect.Descriptor instead.
 func (*ParkedQueue) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{5}
+	return file_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ParkedQueue) GetTenant() string {
@@ -1010,7 +1080,7 @@ type Epoch struct {
 
 func (x *Epoch) Reset() {
 	*x = Epoch{}
-	mi := &file_state_proto_msgTypes[6]
+	mi := &file_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1022,7 +1092,7 @@ func (x *Epoch) String() string {
 func (*Epoch) ProtoMessage() {}
 
 func (x *Epoch) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[6]
+	mi := &file_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1035,7 +1105,7 @@ func (x *Epoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Epoch.ProtoReflect.Descriptor instead.
 func (*Epoch) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{6}
+	return file_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Epoch) GetNumber() uint64 {
@@ -1170,7 +1240,7 @@ type Whereabouts struct {
 
 func (x *Whereabouts) Reset() {
 	*x = Whereabouts{}
-	mi := &file_state_proto_msgTypes[7]
+	mi := &file_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1182,7 +1252,7 @@ func (x *Whereabouts) String() string {
 func (*Whereabouts) ProtoMessage() {}
 
 func (x *Whereabouts) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[7]
+	mi := &file_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1195,7 +1265,7 @@ func (x *Whereabouts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Whereabouts.ProtoReflect.Descriptor instead.
 func (*Whereabouts) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{7}
+	return file_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Whereabouts) GetAddress() uint64 {
@@ -1250,7 +1320,7 @@ type AnsweredCall struct {
 
 func (x *AnsweredCall) Reset() {
 	*x = AnsweredCall{}
-	mi := &file_state_proto_msgTypes[8]
+	mi := &file_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1262,7 +1332,7 @@ func (x *AnsweredCall) String() string {
 func (*AnsweredCall) ProtoMessage() {}
 
 func (x *AnsweredCall) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[8]
+	mi := &file_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1275,7 +1345,7 @@ func (x *AnsweredCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnsweredCall.ProtoReflect.Descriptor instead.
 func (*AnsweredCall) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{8}
+	return file_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AnsweredCall) GetCall() string {
@@ -1307,7 +1377,7 @@ type Recipient struct {
 
 func (x *Recipient) Reset() {
 	*x = Recipient{}
-	mi := &file_state_proto_msgTypes[9]
+	mi := &file_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1319,7 +1389,7 @@ func (x *Recipient) String() string {
 func (*Recipient) ProtoMessage() {}
 
 func (x *Recipient) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[9]
+	mi := &file_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1332,7 +1402,7 @@ func (x *Recipient) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recipient.ProtoReflect.Descriptor instead.
 func (*Recipient) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{9}
+	return file_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Recipient) GetQuizzes() []string {
@@ -1372,7 +1442,7 @@ type FormerAddress struct {
 
 func (x *FormerAddress) Reset() {
 	*x = FormerAddress{}
-	mi := &file_state_proto_msgTypes[10]
+	mi := &file_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1384,7 +1454,7 @@ func (x *FormerAddress) String() string {
 func (*FormerAddress) ProtoMessage() {}
 
 func (x *FormerAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[10]
+	mi := &file_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1397,7 +1467,7 @@ func (x *FormerAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerAddress.ProtoReflect.Descriptor instead.
 func (*FormerAddress) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{10}
+	return file_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FormerAddress) GetAddress() uint64 {
@@ -1500,7 +1570,7 @@ type SystemHealth struct {
 
 func (x *SystemHealth) Reset() {
 	*x = SystemHealth{}
-	mi := &file_state_proto_msgTypes[11]
+	mi := &file_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1512,7 +1582,7 @@ func (x *SystemHealth) String() string {
 func (*SystemHealth) ProtoMessage() {}
 
 func (x *SystemHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[11]
+	mi := &file_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1525,7 +1595,7 @@ func (x *SystemHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SystemHealth.ProtoReflect.Descriptor instead.
 func (*SystemHealth) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{11}
+	return file_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SystemHealth) GetUnheard() uint64 {
@@ -1808,7 +1878,7 @@ type Task struct {
 
 func (x *Task) Reset() {
 	*x = Task{}
-	mi := &file_state_proto_msgTypes[12]
+	mi := &file_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1820,7 +1890,7 @@ func (x *Task) String() string {
 func (*Task) ProtoMessage() {}
 
 func (x *Task) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[12]
+	mi := &file_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1833,7 +1903,7 @@ func (x *Task) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Task.ProtoReflect.Descriptor instead.
 func (*Task) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{12}
+	return file_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Task) GetCell() string {
@@ -2175,7 +2245,7 @@ type Overriding struct {
 
 func (x *Overriding) Reset() {
 	*x = Overriding{}
-	mi := &file_state_proto_msgTypes[13]
+	mi := &file_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2187,7 +2257,7 @@ func (x *Overriding) String() string {
 func (*Overriding) ProtoMessage() {}
 
 func (x *Overriding) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[13]
+	mi := &file_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2200,7 +2270,7 @@ func (x *Overriding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Overriding.ProtoReflect.Descriptor instead.
 func (*Overriding) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{13}
+	return file_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Overriding) GetSignature() *Signature {
@@ -2242,7 +2312,7 @@ type Sending struct {
 
 func (x *Sending) Reset() {
 	*x = Sending{}
-	mi := &file_state_proto_msgTypes[14]
+	mi := &file_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2254,7 +2324,7 @@ func (x *Sending) String() string {
 func (*Sending) ProtoMessage() {}
 
 func (x *Sending) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[14]
+	mi := &file_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2267,7 +2337,7 @@ func (x *Sending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sending.ProtoReflect.Descriptor instead.
 func (*Sending) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{14}
+	return file_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Sending) GetDoor() string {
@@ -2303,7 +2373,7 @@ type Wait struct {
 
 func (x *Wait) Reset() {
 	*x = Wait{}
-	mi := &file_state_proto_msgTypes[15]
+	mi := &file_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2315,7 +2385,7 @@ func (x *Wait) String() string {
 func (*Wait) ProtoMessage() {}
 
 func (x *Wait) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[15]
+	mi := &file_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2328,7 +2398,7 @@ func (x *Wait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wait.ProtoReflect.Descriptor instead.
 func (*Wait) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{15}
+	return file_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Wait) GetCall() string {
@@ -2383,7 +2453,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_state_proto_msgTypes[16]
+	mi := &file_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2395,7 +2465,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[16]
+	mi := &file_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2408,7 +2478,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{16}
+	return file_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *History) GetEntries() []*HistoryEntry {
@@ -2435,7 +2505,7 @@ type HistoryEntry struct {
 
 func (x *HistoryEntry) Reset() {
 	*x = HistoryEntry{}
-	mi := &file_state_proto_msgTypes[17]
+	mi := &file_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2447,7 +2517,7 @@ func (x *HistoryEntry) String() string {
 func (*HistoryEntry) ProtoMessage() {}
 
 func (x *HistoryEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[17]
+	mi := &file_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2460,7 +2530,7 @@ func (x *HistoryEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryEntry.ProtoReflect.Descriptor instead.
 func (*HistoryEntry) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{17}
+	return file_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *HistoryEntry) GetPosition() uint64 {
@@ -2541,7 +2611,7 @@ type Settled struct {
 
 func (x *Settled) Reset() {
 	*x = Settled{}
-	mi := &file_state_proto_msgTypes[18]
+	mi := &file_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2553,7 +2623,7 @@ func (x *Settled) String() string {
 func (*Settled) ProtoMessage() {}
 
 func (x *Settled) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[18]
+	mi := &file_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2566,7 +2636,7 @@ func (x *Settled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settled.ProtoReflect.Descriptor instead.
 func (*Settled) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{18}
+	return file_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Settled) GetCall() string {
@@ -2673,7 +2743,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_state_proto_msgTypes[19]
+	mi := &file_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2685,7 +2755,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[19]
+	mi := &file_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2698,7 +2768,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{19}
+	return file_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Call) GetStage() Call_Stage {
@@ -2908,7 +2978,7 @@ type Binding struct {
 
 func (x *Binding) Reset() {
 	*x = Binding{}
-	mi := &file_state_proto_msgTypes[20]
+	mi := &file_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2920,7 +2990,7 @@ func (x *Binding) String() string {
 func (*Binding) ProtoMessage() {}
 
 func (x *Binding) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[20]
+	mi := &file_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2933,7 +3003,7 @@ func (x *Binding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Binding.ProtoReflect.Descriptor instead.
 func (*Binding) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{20}
+	return file_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Binding) GetNonce() uint64 {
@@ -3120,7 +3190,7 @@ type FollowUp struct {
 
 func (x *FollowUp) Reset() {
 	*x = FollowUp{}
-	mi := &file_state_proto_msgTypes[21]
+	mi := &file_state_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3132,7 +3202,7 @@ func (x *FollowUp) String() string {
 func (*FollowUp) ProtoMessage() {}
 
 func (x *FollowUp) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[21]
+	mi := &file_state_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3145,7 +3215,7 @@ func (x *FollowUp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowUp.ProtoReflect.Descriptor instead.
 func (*FollowUp) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{21}
+	return file_state_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *FollowUp) GetRequest() []byte {
@@ -3211,7 +3281,7 @@ type LogHead struct {
 
 func (x *LogHead) Reset() {
 	*x = LogHead{}
-	mi := &file_state_proto_msgTypes[22]
+	mi := &file_state_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3223,7 +3293,7 @@ func (x *LogHead) String() string {
 func (*LogHead) ProtoMessage() {}
 
 func (x *LogHead) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[22]
+	mi := &file_state_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3236,7 +3306,7 @@ func (x *LogHead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogHead.ProtoReflect.Descriptor instead.
 func (*LogHead) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{22}
+	return file_state_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LogHead) GetTerm() uint64 {
@@ -3336,7 +3406,7 @@ type LogFrame struct {
 
 func (x *LogFrame) Reset() {
 	*x = LogFrame{}
-	mi := &file_state_proto_msgTypes[23]
+	mi := &file_state_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3348,7 +3418,7 @@ func (x *LogFrame) String() string {
 func (*LogFrame) ProtoMessage() {}
 
 func (x *LogFrame) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[23]
+	mi := &file_state_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3361,7 +3431,7 @@ func (x *LogFrame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogFrame.ProtoReflect.Descriptor instead.
 func (*LogFrame) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{23}
+	return file_state_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *LogFrame) GetSerial() uint64 {
@@ -3398,7 +3468,7 @@ type Marker struct {
 
 func (x *Marker) Reset() {
 	*x = Marker{}
-	mi := &file_state_proto_msgTypes[24]
+	mi := &file_state_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3410,7 +3480,7 @@ func (x *Marker) String() string {
 func (*Marker) ProtoMessage() {}
 
 func (x *Marker) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[24]
+	mi := &file_state_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3423,7 +3493,7 @@ func (x *Marker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Marker.ProtoReflect.Descriptor instead.
 func (*Marker) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{24}
+	return file_state_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Marker) GetIncarnation() uint64 {
@@ -3458,7 +3528,7 @@ type Round struct {
 
 func (x *Round) Reset() {
 	*x = Round{}
-	mi := &file_state_proto_msgTypes[25]
+	mi := &file_state_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3470,7 +3540,7 @@ func (x *Round) String() string {
 func (*Round) ProtoMessage() {}
 
 func (x *Round) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[25]
+	mi := &file_state_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3483,7 +3553,7 @@ func (x *Round) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Round.ProtoReflect.Descriptor instead.
 func (*Round) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{25}
+	return file_state_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Round) GetChain() uint64 {
@@ -3511,7 +3581,7 @@ type FormerlyAgreed struct {
 
 func (x *FormerlyAgreed) Reset() {
 	*x = FormerlyAgreed{}
-	mi := &file_state_proto_msgTypes[26]
+	mi := &file_state_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3523,7 +3593,7 @@ func (x *FormerlyAgreed) String() string {
 func (*FormerlyAgreed) ProtoMessage() {}
 
 func (x *FormerlyAgreed) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[26]
+	mi := &file_state_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3536,7 +3606,7 @@ func (x *FormerlyAgreed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerlyAgreed.ProtoReflect.Descriptor instead.
 func (*FormerlyAgreed) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{26}
+	return file_state_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *FormerlyAgreed) GetText() string {
@@ -3564,7 +3634,7 @@ type LogFrame_Entry struct {
 
 func (x *LogFrame_Entry) Reset() {
 	*x = LogFrame_Entry{}
-	mi := &file_state_proto_msgTypes[27]
+	mi := &file_state_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3576,7 +3646,7 @@ func (x *LogFrame_Entry) String() string {
 func (*LogFrame_Entry) ProtoMessage() {}
 
 func (x *LogFrame_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[27]
+	mi := &file_state_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3589,7 +3659,7 @@ func (x *LogFrame_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogFrame_Entry.ProtoReflect.Descriptor instead.
 func (*LogFrame_Entry) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{23, 0}
+	return file_state_proto_rawDescGZIP(), []int{24, 0}
 }
 
 func (x *LogFrame_Entry) GetIndex() uint64 {
@@ -3626,7 +3696,7 @@ const file_state_proto_rawDesc = "" +
 	"\x04seqs\x18\x04 \x03(\x04R\x04seqs\x12\x16\n" +
 	"\x06engine\x18\x05 \x01(\fR\x06engine\x12\x14\n" +
 	"\x05build\x18\r \x01(\x06R\x05build\x12\x1b\n" +
-	"\tspan_open\x18\x0e \x01(\bR\bspanOpenJ\x04\b\x0f\x10\x10\"\xb9\f\n" +
+	"\tspan_open\x18\x0e \x01(\bR\bspanOpenJ\x04\b\x0f\x10\x10\"\x91\r\n" +
 	"\vEngineState\x12/\n" +
 	"\aversion\x18\x8a\x05 \x01(\v2\x14.unidose.CellVersionR\aversion\x12-\n" +
 	"\bsettings\x18\x01 \x01(\v2\x11.unidose.SettingsR\bsettings\x12\x15\n" +
@@ -3639,7 +3709,10 @@ const file_state_proto_rawDesc = "" +
 	"\acohorts\x18\xfe\x03 \x01(\v2\x10.unidose.CohortsR\acohorts\x12\"\n" +
 	"\x04eras\x18\xff\x03 \x01(\v2\r.unidose.ErasR\x04eras\x12!\n" +
 	"\fforgotten_ms\x18\a \x01(\x03R\vforgottenMs\x12%\n" +
-	"\x0epassed_over_ms\x18\xcb\x01 \x01(\x03R\fpassedOverMs\x12\x17\n" +
+	"\x0epassed_over_ms\x18\xcb\x01 \x01(\x03R\fpassedOverMs\x12#\n" +
+	"\rlost_until_ms\x18\xf0\x06 \x01(\x03R\vlostUntilMs\x121\n" +
+	"\n" +
+	"slot_leaps\x18\xf1\x06 \x03(\v2\x11.unidose.SlotLeapR\tslotLeaps\x12\x17\n" +
 	"\agone_ms\x187 \x01(\x03R\x06goneMs\x12(\n" +
 	"\x10widest_window_ms\x18) \x01(\x03R\x0ewidestWindowMs\x12&\n" +
 	"\x0fshortened_at_ms\x18[ \x01(\x03R\rshortenedAtMs\x12.\n" +
@@ -3673,7 +3746,10 @@ const file_state_proto_rawDesc = "" +
 	"\n" +
 	"last_chain\x18\x86\x01 \x01(\x04R\tlastChain\x12\"\n" +
 	"\x04ends\x18\x98\x02 \x01(\v2\r.unidose.EndsR\x04ends\x12)\n" +
-	"\x05holds\x18\x88\x04 \x03(\v2\x12.unidose.HoldCallsR\x05holdsJ\x04\b\x05\x10\x06J\x04\b\x06\x10\aJ\x06\b\x82\x01\x10\x85\x01\"?\n" +
+	"\x05holds\x18\x88\x04 \x03(\v2\x12.unidose.HoldCallsR\x05holdsJ\x04\b\x05\x10\x06J\x04\b\x06\x10\aJ\x06\b\x82\x01\x10\x85\x01\"8\n" +
+	"\bSlotLeap\x12\x14\n" +
+	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x16\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\"?\n" +
 	"\n" +
 	"Switchover\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\tR\x04keys\x12\x1d\n" +
@@ -4003,108 +4079,110 @@ func file_state_proto_rawDescGZIP() []byte {
 }
 
 var file_state_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_state_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_state_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_state_proto_goTypes = []any{
 	(Wait_Cause)(0),        // 0: unidose.Wait.Cause
 	(Call_Stage)(0),        // 1: unidose.Call.Stage
 	(*Checkpoint)(nil),     // 2: unidose.Checkpoint
 	(*EngineState)(nil),    // 3: unidose.EngineState
-	(*Switchover)(nil),     // 4: unidose.Switchover
-	(*Ends)(nil),           // 5: unidose.Ends
-	(*Parking)(nil),        // 6: unidose.Parking
-	(*ParkedQueue)(nil),    // 7: unidose.ParkedQueue
-	(*Epoch)(nil),          // 8: unidose.Epoch
-	(*Whereabouts)(nil),    // 9: unidose.Whereabouts
-	(*AnsweredCall)(nil),   // 10: unidose.AnsweredCall
-	(*Recipient)(nil),      // 11: unidose.Recipient
-	(*FormerAddress)(nil),  // 12: unidose.FormerAddress
-	(*SystemHealth)(nil),   // 13: unidose.SystemHealth
-	(*Task)(nil),           // 14: unidose.Task
-	(*Overriding)(nil),     // 15: unidose.Overriding
-	(*Sending)(nil),        // 16: unidose.Sending
-	(*Wait)(nil),           // 17: unidose.Wait
-	(*History)(nil),        // 18: unidose.History
-	(*HistoryEntry)(nil),   // 19: unidose.HistoryEntry
-	(*Settled)(nil),        // 20: unidose.Settled
-	(*Call)(nil),           // 21: unidose.Call
-	(*Binding)(nil),        // 22: unidose.Binding
-	(*FollowUp)(nil),       // 23: unidose.FollowUp
-	(*LogHead)(nil),        // 24: unidose.LogHead
-	(*LogFrame)(nil),       // 25: unidose.LogFrame
-	(*Marker)(nil),         // 26: unidose.Marker
-	(*Round)(nil),          // 27: unidose.Round
-	(*FormerlyAgreed)(nil), // 28: unidose.FormerlyAgreed
-	(*LogFrame_Entry)(nil), // 29: unidose.LogFrame.Entry
-	(*CellVersion)(nil),    // 30: unidose.CellVersion
-	(*Settings)(nil),       // 31: unidose.Settings
-	(*Timekeeping)(nil),    // 32: unidose.Timekeeping
-	(*Cohorts)(nil),        // 33: unidose.Cohorts
-	(*Eras)(nil),           // 34: unidose.Eras
-	(*Tenancy)(nil),        // 35: unidose.Tenancy
-	(*TrailState)(nil),     // 36: unidose.TrailState
-	(*Lineage)(nil),        // 37: unidose.Lineage
-	(*RollCall)(nil),       // 38: unidose.RollCall
-	(*Fence)(nil),          // 39: unidose.Fence
-	(*Replay)(nil),         // 40: unidose.Replay
-	(*Incident)(nil),       // 41: unidose.Incident
-	(*HoldCalls)(nil),      // 42: unidose.HoldCalls
-	(*Abilities)(nil),      // 43: unidose.Abilities
-	(*Resolve)(nil),        // 44: unidose.Resolve
-	(*Signature)(nil),      // 45: unidose.Signature
-	(*Consent)(nil),        // 46: unidose.Consent
+	(*SlotLeap)(nil),       // 4: unidose.SlotLeap
+	(*Switchover)(nil),     // 5: unidose.Switchover
+	(*Ends)(nil),           // 6: unidose.Ends
+	(*Parking)(nil),        // 7: unidose.Parking
+	(*ParkedQueue)(nil),    // 8: unidose.ParkedQueue
+	(*Epoch)(nil),          // 9: unidose.Epoch
+	(*Whereabouts)(nil),    // 10: unidose.Whereabouts
+	(*AnsweredCall)(nil),   // 11: unidose.AnsweredCall
+	(*Recipient)(nil),      // 12: unidose.Recipient
+	(*FormerAddress)(nil),  // 13: unidose.FormerAddress
+	(*SystemHealth)(nil),   // 14: unidose.SystemHealth
+	(*Task)(nil),           // 15: unidose.Task
+	(*Overriding)(nil),     // 16: unidose.Overriding
+	(*Sending)(nil),        // 17: unidose.Sending
+	(*Wait)(nil),           // 18: unidose.Wait
+	(*History)(nil),        // 19: unidose.History
+	(*HistoryEntry)(nil),   // 20: unidose.HistoryEntry
+	(*Settled)(nil),        // 21: unidose.Settled
+	(*Call)(nil),           // 22: unidose.Call
+	(*Binding)(nil),        // 23: unidose.Binding
+	(*FollowUp)(nil),       // 24: unidose.FollowUp
+	(*LogHead)(nil),        // 25: unidose.LogHead
+	(*LogFrame)(nil),       // 26: unidose.LogFrame
+	(*Marker)(nil),         // 27: unidose.Marker
+	(*Round)(nil),          // 28: unidose.Round
+	(*FormerlyAgreed)(nil), // 29: unidose.FormerlyAgreed
+	(*LogFrame_Entry)(nil), // 30: unidose.LogFrame.Entry
+	(*CellVersion)(nil),    // 31: unidose.CellVersion
+	(*Settings)(nil),       // 32: unidose.Settings
+	(*Timekeeping)(nil),    // 33: unidose.Timekeeping
+	(*Cohorts)(nil),        // 34: unidose.Cohorts
+	(*Eras)(nil),           // 35: unidose.Eras
+	(*Tenancy)(nil),        // 36: unidose.Tenancy
+	(*TrailState)(nil),     // 37: unidose.TrailState
+	(*Lineage)(nil),        // 38: unidose.Lineage
+	(*RollCall)(nil),       // 39: unidose.RollCall
+	(*Fence)(nil),          // 40: unidose.Fence
+	(*Replay)(nil),         // 41: unidose.Replay
+	(*Incident)(nil),       // 42: unidose.Incident
+	(*HoldCalls)(nil),      // 43: unidose.HoldCalls
+	(*Abilities)(nil),      // 44: unidose.Abilities
+	(*Resolve)(nil),        // 45: unidose.Resolve
+	(*Signature)(nil),      // 46: unidose.Signature
+	(*Consent)(nil),        // 47: unidose.Consent
 }
 var file_state_proto_depIdxs = []int32{
-	30, // 0: unidose.EngineState.version:type_name -> unidose.CellVersion
-	31, // 1: unidose.EngineState.settings:type_name -> unidose.Settings
-	32, // 2: unidose.EngineState.timekeeping:type_name -> unidose.Timekeeping
-	33, // 3: unidose.EngineState.cohorts:type_name -> unidose.Cohorts
-	34, // 4: unidose.EngineState.eras:type_name -> unidose.Eras
-	28, // 5: unidose.EngineState.formerly_agreed:type_name -> unidose.FormerlyAgreed
-	8,  // 6: unidose.EngineState.epochs:type_name -> unidose.Epoch
-	4,  // 7: unidose.EngineState.switchover:type_name -> unidose.Switchover
-	14, // 8: unidose.EngineState.tasks:type_name -> unidose.Task
-	35, // 9: unidose.EngineState.tenants:type_name -> unidose.Tenancy
-	36, // 10: unidose.EngineState.trail:type_name -> unidose.TrailState
-	37, // 11: unidose.EngineState.lineage:type_name -> unidose.Lineage
-	38, // 12: unidose.EngineState.roll_call:type_name -> unidose.RollCall
-	39, // 13: unidose.EngineState.fence:type_name -> unidose.Fence
-	40, // 14: unidose.EngineState.replay:type_name -> unidose.Replay
-	41, // 15: unidose.EngineState.incidents:type_name -> unidose.Incident
-	6,  // 16: unidose.EngineState.parking:type_name -> unidose.Parking
-	5,  // 17: unidose.EngineState.ends:type_name -> unidose.Ends
-	42, // 18: unidose.EngineState.holds:type_name -> unidose.HoldCalls
-	7,  // 19: unidose.Parking.queues:type_name -> unidose.ParkedQueue
-	43, // 20: unidose.Epoch.abilities:type_name -> unidose.Abilities
-	13, // 21: unidose.Epoch.health:type_name -> unidose.SystemHealth
-	9,  // 22: unidose.Epoch.whereabouts:type_name -> unidose.Whereabouts
-	12, // 23: unidose.Whereabouts.former:type_name -> unidose.FormerAddress
-	10, // 24: unidose.Whereabouts.earlier:type_name -> unidose.AnsweredCall
-	21, // 25: unidose.Task.calls:type_name -> unidose.Call
-	44, // 26: unidose.Task.resolutions:type_name -> unidose.Resolve
-	20, // 27: unidose.Task.settled:type_name -> unidose.Settled
-	27, // 28: unidose.Task.placed_round:type_name -> unidose.Round
-	27, // 29: unidose.Task.unplaced_round:type_name -> unidose.Round
-	17, // 30: unidose.Task.waits:type_name -> unidose.Wait
-	16, // 31: unidose.Task.resends:type_name -> unidose.Sending
-	45, // 32: unidose.Task.cancellation:type_name -> unidose.Signature
-	15, // 33: unidose.Task.overriding:type_name -> unidose.Overriding
-	45, // 34: unidose.Overriding.signature:type_name -> unidose.Signature
-	46, // 35: unidose.Overriding.consents:type_name -> unidose.Consent
-	0,  // 36: unidose.Wait.cause:type_name -> unidose.Wait.Cause
-	19, // 37: unidose.History.entries:type_name -> unidose.HistoryEntry
-	1,  // 38: unidose.Call.stage:type_name -> unidose.Call.Stage
-	22, // 39: unidose.Call.binding:type_name -> unidose.Binding
-	23, // 40: unidose.Binding.follow_up:type_name -> unidose.FollowUp
-	11, // 41: unidose.Binding.recipient:type_name -> unidose.Recipient
-	26, // 42: unidose.LogHead.marker:type_name -> unidose.Marker
-	26, // 43: unidose.LogHead.inherited:type_name -> unidose.Marker
-	24, // 44: unidose.LogFrame.head:type_name -> unidose.LogHead
-	29, // 45: unidose.LogFrame.entries:type_name -> unidose.LogFrame.Entry
-	46, // [46:46] is the sub-list for method output_type
-	46, // [46:46] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	31, // 0: unidose.EngineState.version:type_name -> unidose.CellVersion
+	32, // 1: unidose.EngineState.settings:type_name -> unidose.Settings
+	33, // 2: unidose.EngineState.timekeeping:type_name -> unidose.Timekeeping
+	34, // 3: unidose.EngineState.cohorts:type_name -> unidose.Cohorts
+	35, // 4: unidose.EngineState.eras:type_name -> unidose.Eras
+	4,  // 5: unidose.EngineState.slot_leaps:type_name -> unidose.SlotLeap
+	29, // 6: unidose.EngineState.formerly_agreed:type_name -> unidose.FormerlyAgreed
+	9,  // 7: unidose.EngineState.epochs:type_name -> unidose.Epoch
+	5,  // 8: unidose.EngineState.switchover:type_name -> unidose.Switchover
+	15, // 9: unidose.EngineState.tasks:type_name -> unidose.Task
+	36, // 10: unidose.EngineState.tenants:type_name -> unidose.Tenancy
+	37, // 11: unidose.EngineState.trail:type_name -> unidose.TrailState
+	38, // 12: unidose.EngineState.lineage:type_name -> unidose.Lineage
+	39, // 13: unidose.EngineState.roll_call:type_name -> unidose.RollCall
+	40, // 14: unidose.EngineState.fence:type_name -> unidose.Fence
+	41, // 15: unidose.EngineState.replay:type_name -> unidose.Replay
+	42, // 16: unidose.EngineState.incidents:type_name -> unidose.Incident
+	7,  // 17: unidose.EngineState.parking:type_name -> unidose.Parking
+	6,  // 18: unidose.EngineState.ends:type_name -> unidose.Ends
+	43, // 19: unidose.EngineState.holds:type_name -> unidose.HoldCalls
+	8,  // 20: unidose.Parking.queues:type_name -> unidose.ParkedQueue
+	44, // 21: unidose.Epoch.abilities:type_name -> unidose.Abilities
+	14, // 22: unidose.Epoch.health:type_name -> unidose.SystemHealth
+	10, // 23: unidose.Epoch.whereabouts:type_name -> unidose.Whereabouts
+	13, // 24: unidose.Whereabouts.former:type_name -> unidose.FormerAddress
+	11, // 25: unidose.Whereabouts.earlier:type_name -> unidose.AnsweredCall
+	22, // 26: unidose.Task.calls:type_name -> unidose.Call
+	45, // 27: unidose.Task.resolutions:type_name -> unidose.Resolve
+	21, // 28: unidose.Task.settled:type_name -> unidose.Settled
+	28, // 29: unidose.Task.placed_round:type_name -> unidose.Round
+	28, // 30: unidose.Task.unplaced_round:type_name -> unidose.Round
+	18, // 31: unidose.Task.waits:type_name -> unidose.Wait
+	17, // 32: unidose.Task.resends:type_name -> unidose.Sending
+	46, // 33: unidose.Task.cancellation:type_name -> unidose.Signature
+	16, // 34: unidose.Task.overriding:type_name -> unidose.Overriding
+	46, // 35: unidose.Overriding.signature:type_name -> unidose.Signature
+	47, // 36: unidose.Overriding.consents:type_name -> unidose.Consent
+	0,  // 37: unidose.Wait.cause:type_name -> unidose.Wait.Cause
+	20, // 38: unidose.History.entries:type_name -> unidose.HistoryEntry
+	1,  // 39: unidose.Call.stage:type_name -> unidose.Call.Stage
+	23, // 40: unidose.Call.binding:type_name -> unidose.Binding
+	24, // 41: unidose.Binding.follow_up:type_name -> unidose.FollowUp
+	12, // 42: unidose.Binding.recipient:type_name -> unidose.Recipient
+	27, // 43: unidose.LogHead.marker:type_name -> unidose.Marker
+	27, // 44: unidose.LogHead.inherited:type_name -> unidose.Marker
+	25, // 45: unidose.LogFrame.head:type_name -> unidose.LogHead
+	30, // 46: unidose.LogFrame.entries:type_name -> unidose.LogFrame.Entry
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_state_proto_init() }
@@ -4127,7 +4205,7 @@ func file_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_state_proto_rawDesc), len(file_state_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

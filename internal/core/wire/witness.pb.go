@@ -380,6 +380,8 @@ type RollCall struct {
 	// It lasts until the ticks that count have reached the first, and all ticks the second.
 	UntilTick     uint64 `protobuf:"varint,3,opt,name=until_tick,json=untilTick,proto3" json:"until_tick,omitempty"`
 	UntilAllTicks uint64 `protobuf:"varint,4,opt,name=until_all_ticks,json=untilAllTicks,proto3" json:"until_all_ticks,omitempty"`
+	// No shim has answered yet, so those two are still being put off.
+	AwaitsShim    bool `protobuf:"varint,5,opt,name=awaits_shim,json=awaitsShim,proto3" json:"awaits_shim,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -442,6 +444,13 @@ func (x *RollCall) GetUntilAllTicks() uint64 {
 	return 0
 }
 
+func (x *RollCall) GetAwaitsShim() bool {
+	if x != nil {
+		return x.AwaitsShim
+	}
+	return false
+}
+
 // Fence is the evidence that a cell has forgotten something.
 type Fence struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -460,7 +469,9 @@ type Fence struct {
 	// The calls at which a log did not look whole, and the operator went on.
 	Despite []string `protobuf:"bytes,7,rep,name=despite,proto3" json:"despite,omitempty"`
 	// The last admission that the cell remembered when it was fenced.
-	Admission     uint64 `protobuf:"varint,530,opt,name=admission,proto3" json:"admission,omitempty"`
+	Admission uint64 `protobuf:"varint,530,opt,name=admission,proto3" json:"admission,omitempty"`
+	// The last slot that it had filled.
+	Slot          uint64 `protobuf:"varint,880,opt,name=slot,proto3" json:"slot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -551,6 +562,13 @@ func (x *Fence) GetAdmission() uint64 {
 	return 0
 }
 
+func (x *Fence) GetSlot() uint64 {
+	if x != nil {
+		return x.Slot
+	}
+	return 0
+}
+
 // Memory is a shim's file of what it would testify to each cell.
 type Memory struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -637,13 +655,15 @@ const file_witness_proto_rawDesc = "" +
 	"\n" +
 	"parent_end\x18\x04 \x01(\x04R\tparentEnd\x12\x14\n" +
 	"\x05chain\x18\x05 \x01(\x06R\x05chain\x12\x16\n" +
-	"\x06hashes\x18\x06 \x01(\fR\x06hashes\"y\n" +
+	"\x06hashes\x18\x06 \x01(\fR\x06hashes\"\x9a\x01\n" +
 	"\bRollCall\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x16\n" +
 	"\x06absent\x18\x02 \x03(\tR\x06absent\x12\x1d\n" +
 	"\n" +
 	"until_tick\x18\x03 \x01(\x04R\tuntilTick\x12&\n" +
-	"\x0funtil_all_ticks\x18\x04 \x01(\x04R\runtilAllTicks\"\xa3\x02\n" +
+	"\x0funtil_all_ticks\x18\x04 \x01(\x04R\runtilAllTicks\x12\x1f\n" +
+	"\vawaits_shim\x18\x05 \x01(\bR\n" +
+	"awaitsShim\"\xb8\x02\n" +
 	"\x05Fence\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x124\n" +
 	"\vtestimonies\x18\x02 \x03(\v2\x12.unidose.TestimonyR\vtestimonies\x12#\n" +
@@ -652,7 +672,8 @@ const file_witness_proto_rawDesc = "" +
 	"\x06replay\x18\x05 \x01(\v2\x0f.unidose.ReplayR\x06replay\x12'\n" +
 	"\x0flogged_position\x18\x06 \x01(\x04R\x0eloggedPosition\x12\x18\n" +
 	"\adespite\x18\a \x03(\tR\adespite\x12\x1d\n" +
-	"\tadmission\x18\x92\x04 \x01(\x04R\tadmission\"R\n" +
+	"\tadmission\x18\x92\x04 \x01(\x04R\tadmission\x12\x13\n" +
+	"\x04slot\x18\xf0\x06 \x01(\x04R\x04slot\"R\n" +
 	"\x06Memory\x12\x1e\n" +
 	"\n" +
 	"deployment\x18\x01 \x01(\tR\n" +

@@ -162,6 +162,9 @@ func (this *RollCall) EqualVT(that *RollCall) bool {
 	if this.UntilAllTicks != that.UntilAllTicks {
 		return false
 	}
+	if this.AwaitsShim != that.AwaitsShim {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -233,6 +236,9 @@ func (this *Fence) EqualVT(that *Fence) bool {
 		}
 	}
 	if this.Admission != that.Admission {
+		return false
+	}
+	if this.Slot != that.Slot {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -576,6 +582,16 @@ func (m *RollCall) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AwaitsShim {
+		i--
+		if m.AwaitsShim {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.UntilAllTicks != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UntilAllTicks))
 		i--
@@ -633,6 +649,13 @@ func (m *Fence) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Slot != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Slot))
+		i--
+		dAtA[i] = 0x37
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.Admission != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Admission))
@@ -896,6 +919,9 @@ func (m *RollCall) SizeVT() (n int) {
 	if m.UntilAllTicks != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UntilAllTicks))
 	}
+	if m.AwaitsShim {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -942,6 +968,9 @@ func (m *Fence) SizeVT() (n int) {
 	}
 	if m.Admission != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Admission))
+	}
+	if m.Slot != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Slot))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1741,6 +1770,26 @@ func (m *RollCall) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitsShim", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AwaitsShim = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2013,6 +2062,25 @@ func (m *Fence) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Admission |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 880:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Slot", wireType)
+			}
+			m.Slot = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Slot |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
