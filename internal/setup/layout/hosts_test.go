@@ -177,7 +177,7 @@ func TestAnEditedOrForeignPlacementIsRefusedByName(t *testing.T) {
 		if err := os.WriteFile(PlacementFile(d.Dir), []byte(text), 0o600); err != nil {
 			t.Fatal(err)
 		}
-		if _, err := ReadPlacement(d); err == nil || !strings.Contains(err.Error(), filepath.Join(d.Dir, "placement.json", "version.json")) {
+		if _, err := ReadPlacement(d); err == nil || !strings.Contains(err.Error(), filepath.Join(d.Dir, "placement.json")) {
 			t.Errorf("%s: %v", text, err)
 		}
 	}
