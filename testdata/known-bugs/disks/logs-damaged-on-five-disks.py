@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """What is sound on some disk should be mended on the others, with no person.
 
-Three replicas are killed, and one byte of each one's log is changed. With --control only two are damaged.
+All replicas are killed, and another byte of each one's log is changed. With --control only two are damaged.
 """
 import sys
 from pathlib import Path
@@ -12,11 +12,11 @@ from lib.cell import REPLICAS, Cell, no_verdict, order, verdict
 cell, body = Cell().up(), order()
 if cell.put("o1", body)[0] != 200:
     no_verdict("the order is not answered")
-cell.kill(*REPLICAS[:3])
-for name in REPLICAS[:2 if "--control" in sys.argv else 3]:
+cell.kill(*REPLICAS)
+for place, name in enumerate(REPLICAS[:2 if "--control" in sys.argv else 5]):
     log = min((cell.data(name) / "log").iterdir())
     written = bytearray(log.read_bytes())
-    written[500] ^= 1
+    written[500 + 500 * place] ^= 1
     log.write_bytes(written)
 cell.start()
 cell.ready(seconds=20)
