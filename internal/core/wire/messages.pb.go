@@ -1153,7 +1153,9 @@ type Stream struct {
 	First uint64 `protobuf:"varint,6,opt,name=first,proto3" json:"first,omitempty"`
 	Votes []byte `protobuf:"bytes,7,opt,name=votes,proto3" json:"votes,omitempty"`
 	// The cell does not want this shim to hold an epoch of the instance.
-	Withdrawn     bool `protobuf:"varint,8,opt,name=withdrawn,proto3" json:"withdrawn,omitempty"`
+	Withdrawn bool `protobuf:"varint,8,opt,name=withdrawn,proto3" json:"withdrawn,omitempty"`
+	// As in an Epoch. When it grows, the shim dials afresh before it forwards another vote.
+	ReleasedMs    int64 `protobuf:"varint,840,opt,name=released_ms,json=releasedMs,proto3" json:"released_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1242,6 +1244,13 @@ func (x *Stream) GetWithdrawn() bool {
 		return x.Withdrawn
 	}
 	return false
+}
+
+func (x *Stream) GetReleasedMs() int64 {
+	if x != nil {
+		return x.ReleasedMs
+	}
+	return 0
 }
 
 // Relay asks a shim to report a reply of its own once more, to the cell that the
@@ -1835,7 +1844,7 @@ const file_messages_proto_rawDesc = "" +
 	"\rtakes_reports\x18= \x01(\bR\ftakesReports\x12\x19\n" +
 	"\bstamp_us\x18F \x01(\x03R\astampUs\x12/\n" +
 	"\aversion\x18\x8a\x05 \x01(\v2\x14.unidose.CellVersionR\aversion\x12\x17\n" +
-	"\abeat_us\x18G \x01(\rR\x06beatUsJ\x04\b\x03\x10\tJ\x06\b\x8f\x01\x10\x90\x01\"\xc2\x01\n" +
+	"\abeat_us\x18G \x01(\rR\x06beatUsJ\x04\b\x03\x10\tJ\x06\b\x8f\x01\x10\x90\x01\"\xe4\x01\n" +
 	"\x06Stream\x12\x1a\n" +
 	"\binstance\x18\x01 \x01(\x04R\binstance\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
@@ -1844,7 +1853,9 @@ const file_messages_proto_rawDesc = "" +
 	"\x04open\x18\x05 \x01(\bR\x04open\x12\x14\n" +
 	"\x05first\x18\x06 \x01(\x04R\x05first\x12\x14\n" +
 	"\x05votes\x18\a \x01(\fR\x05votes\x12\x1c\n" +
-	"\twithdrawn\x18\b \x01(\bR\twithdrawn\"A\n" +
+	"\twithdrawn\x18\b \x01(\bR\twithdrawn\x12 \n" +
+	"\vreleased_ms\x18\xc8\x06 \x01(\x03R\n" +
+	"releasedMs\"A\n" +
 	"\x05Relay\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12$\n" +
 	"\x05reply\x18\x02 \x01(\v2\x0e.unidose.ReplyR\x05reply\"\xe1\x02\n" +

@@ -510,6 +510,9 @@ func (this *Stream) EqualVT(that *Stream) bool {
 	if this.Withdrawn != that.Withdrawn {
 		return false
 	}
+	if this.ReleasedMs != that.ReleasedMs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1820,6 +1823,13 @@ func (m *Stream) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReleasedMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReleasedMs))
+		i--
+		dAtA[i] = 0x34
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.Withdrawn {
 		i--
 		if m.Withdrawn {
@@ -2751,6 +2761,9 @@ func (m *Stream) SizeVT() (n int) {
 	}
 	if m.Withdrawn {
 		n += 2
+	}
+	if m.ReleasedMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReleasedMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5716,6 +5729,25 @@ func (m *Stream) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Withdrawn = bool(v != 0)
+		case 840:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReleasedMs", wireType)
+			}
+			m.ReleasedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReleasedMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7533,6 +7565,25 @@ func (m *Stream) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Withdrawn = bool(v != 0)
+		case 840:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReleasedMs", wireType)
+			}
+			m.ReleasedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReleasedMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

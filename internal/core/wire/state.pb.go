@@ -72,7 +72,7 @@ func (x Wait_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Wait_Cause.Descriptor instead.
 func (Wait_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{16, 0}
+	return file_state_proto_rawDescGZIP(), []int{17, 0}
 }
 
 type Call_Stage int32
@@ -128,7 +128,7 @@ func (x Call_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Call_Stage.Descriptor instead.
 func (Call_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{20, 0}
+	return file_state_proto_rawDescGZIP(), []int{21, 0}
 }
 
 // Checkpoint is a replica's memory after one entry. Every replica takes its
@@ -297,9 +297,11 @@ type EngineState struct {
 	// foreseen. See engine/round.go.
 	FoundRoundsPpm int64 `protobuf:"varint,133,opt,name=found_rounds_ppm,json=foundRoundsPpm,proto3" json:"found_rounds_ppm,omitempty"`
 	// The number of the latest chain of rounds. See engine/chain.go.
-	LastChain     uint64       `protobuf:"varint,134,opt,name=last_chain,json=lastChain,proto3" json:"last_chain,omitempty"`
-	Ends          *Ends        `protobuf:"bytes,280,opt,name=ends,proto3" json:"ends,omitempty"`
-	Holds         []*HoldCalls `protobuf:"bytes,520,rep,name=holds,proto3" json:"holds,omitempty"`
+	LastChain uint64       `protobuf:"varint,134,opt,name=last_chain,json=lastChain,proto3" json:"last_chain,omitempty"`
+	Ends      *Ends        `protobuf:"bytes,280,opt,name=ends,proto3" json:"ends,omitempty"`
+	Holds     []*HoldCalls `protobuf:"bytes,520,rep,name=holds,proto3" json:"holds,omitempty"`
+	// The labels, in order, of the instances that have too many open incidents. See engine/incident_limit.go.
+	Distrusted    []string `protobuf:"bytes,840,rep,name=distrusted,proto3" json:"distrusted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -624,6 +626,13 @@ func (x *EngineState) GetEnds() *Ends {
 func (x *EngineState) GetHolds() []*HoldCalls {
 	if x != nil {
 		return x.Holds
+	}
+	return nil
+}
+
+func (x *EngineState) GetDistrusted() []string {
+	if x != nil {
+		return x.Distrusted
 	}
 	return nil
 }
@@ -1072,8 +1081,10 @@ type Epoch struct {
 	System   string        `protobuf:"bytes,10,opt,name=system,proto3" json:"system,omitempty"`
 	Instance string        `protobuf:"bytes,12,opt,name=instance,proto3" json:"instance,omitempty"`
 	// The cell's time when it was last called.
-	CalledMs      int64        `protobuf:"varint,13,opt,name=called_ms,json=calledMs,proto3" json:"called_ms,omitempty"`
-	Whereabouts   *Whereabouts `protobuf:"bytes,570,opt,name=whereabouts,proto3" json:"whereabouts,omitempty"`
+	CalledMs    int64        `protobuf:"varint,13,opt,name=called_ms,json=calledMs,proto3" json:"called_ms,omitempty"`
+	Whereabouts *Whereabouts `protobuf:"bytes,570,opt,name=whereabouts,proto3" json:"whereabouts,omitempty"`
+	// The cell's time when its last hold ended. See engine/hold.go.
+	ReleasedMs    int64 `protobuf:"varint,840,opt,name=released_ms,json=releasedMs,proto3" json:"released_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1218,6 +1229,13 @@ func (x *Epoch) GetWhereabouts() *Whereabouts {
 		return x.Whereabouts
 	}
 	return nil
+}
+
+func (x *Epoch) GetReleasedMs() int64 {
+	if x != nil {
+		return x.ReleasedMs
+	}
+	return 0
 }
 
 // Whereabouts has the addresses that an instance's calls went to. See engine/outbound/address.go.
@@ -1564,8 +1582,17 @@ type SystemHealth struct {
 	ProbeNeedsMs int64 `protobuf:"varint,16,opt,name=probe_needs_ms,json=probeNeedsMs,proto3" json:"probe_needs_ms,omitempty"`
 	// On probation, it gets no probe before this count of ticks. See engine/noreply.go.
 	RestUntilTick uint64 `protobuf:"varint,520,opt,name=rest_until_tick,json=restUntilTick,proto3" json:"rest_until_tick,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// At the last tick it had calls in doubt, and had been silent for a call's time. See engine/owntrouble.go.
+	Stalled bool `protobuf:"varint,840,opt,name=stalled,proto3" json:"stalled,omitempty"`
+	// The tenants whose calls it has lately turned away, in order of name.
+	Refused []*RefusedTenant `protobuf:"bytes,841,rep,name=refused,proto3" json:"refused,omitempty"`
+	// Its probe is in trouble of its own, and holds back only the tasks that are too.
+	ProbeYields bool `protobuf:"varint,842,opt,name=probe_yields,json=probeYields,proto3" json:"probe_yields,omitempty"`
+	// At the last tick, its needed and planned calls whose tenants had another instance out of reach. See engine/places.go.
+	StrandedNeeded  uint32 `protobuf:"varint,843,opt,name=stranded_needed,json=strandedNeeded,proto3" json:"stranded_needed,omitempty"`
+	StrandedPlanned uint32 `protobuf:"varint,844,opt,name=stranded_planned,json=strandedPlanned,proto3" json:"stranded_planned,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *SystemHealth) Reset() {
@@ -1787,6 +1814,112 @@ func (x *SystemHealth) GetRestUntilTick() uint64 {
 	return 0
 }
 
+func (x *SystemHealth) GetStalled() bool {
+	if x != nil {
+		return x.Stalled
+	}
+	return false
+}
+
+func (x *SystemHealth) GetRefused() []*RefusedTenant {
+	if x != nil {
+		return x.Refused
+	}
+	return nil
+}
+
+func (x *SystemHealth) GetProbeYields() bool {
+	if x != nil {
+		return x.ProbeYields
+	}
+	return false
+}
+
+func (x *SystemHealth) GetStrandedNeeded() uint32 {
+	if x != nil {
+		return x.StrandedNeeded
+	}
+	return 0
+}
+
+func (x *SystemHealth) GetStrandedPlanned() uint32 {
+	if x != nil {
+		return x.StrandedPlanned
+	}
+	return 0
+}
+
+// RefusedTenant is explained in engine/breaker/refused.go.
+type RefusedTenant struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Tenant string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	// The counts of ticks at the latest refusal, and before which none of its calls is tried again.
+	Tick          uint64 `protobuf:"varint,2,opt,name=tick,proto3" json:"tick,omitempty"`
+	RestUntilTick uint64 `protobuf:"varint,3,opt,name=rest_until_tick,json=restUntilTick,proto3" json:"rest_until_tick,omitempty"`
+	// One of its calls has been answered since.
+	Served        bool `protobuf:"varint,4,opt,name=served,proto3" json:"served,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RefusedTenant) Reset() {
+	*x = RefusedTenant{}
+	mi := &file_state_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RefusedTenant) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RefusedTenant) ProtoMessage() {}
+
+func (x *RefusedTenant) ProtoReflect() protoreflect.Message {
+	mi := &file_state_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RefusedTenant.ProtoReflect.Descriptor instead.
+func (*RefusedTenant) Descriptor() ([]byte, []int) {
+	return file_state_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *RefusedTenant) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *RefusedTenant) GetTick() uint64 {
+	if x != nil {
+		return x.Tick
+	}
+	return 0
+}
+
+func (x *RefusedTenant) GetRestUntilTick() uint64 {
+	if x != nil {
+		return x.RestUntilTick
+	}
+	return 0
+}
+
+func (x *RefusedTenant) GetServed() bool {
+	if x != nil {
+		return x.Served
+	}
+	return false
+}
+
 // Task is a request in flight and, once ended_ms is set, its record.
 type Task struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1878,7 +2011,7 @@ type Task struct {
 
 func (x *Task) Reset() {
 	*x = Task{}
-	mi := &file_state_proto_msgTypes[13]
+	mi := &file_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1890,7 +2023,7 @@ func (x *Task) String() string {
 func (*Task) ProtoMessage() {}
 
 func (x *Task) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[13]
+	mi := &file_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1903,7 +2036,7 @@ func (x *Task) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Task.ProtoReflect.Descriptor instead.
 func (*Task) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{13}
+	return file_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Task) GetCell() string {
@@ -2245,7 +2378,7 @@ type Overriding struct {
 
 func (x *Overriding) Reset() {
 	*x = Overriding{}
-	mi := &file_state_proto_msgTypes[14]
+	mi := &file_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2257,7 +2390,7 @@ func (x *Overriding) String() string {
 func (*Overriding) ProtoMessage() {}
 
 func (x *Overriding) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[14]
+	mi := &file_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2270,7 +2403,7 @@ func (x *Overriding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Overriding.ProtoReflect.Descriptor instead.
 func (*Overriding) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{14}
+	return file_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Overriding) GetSignature() *Signature {
@@ -2312,7 +2445,7 @@ type Sending struct {
 
 func (x *Sending) Reset() {
 	*x = Sending{}
-	mi := &file_state_proto_msgTypes[15]
+	mi := &file_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2324,7 +2457,7 @@ func (x *Sending) String() string {
 func (*Sending) ProtoMessage() {}
 
 func (x *Sending) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[15]
+	mi := &file_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2337,7 +2470,7 @@ func (x *Sending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sending.ProtoReflect.Descriptor instead.
 func (*Sending) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{15}
+	return file_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Sending) GetDoor() string {
@@ -2373,7 +2506,7 @@ type Wait struct {
 
 func (x *Wait) Reset() {
 	*x = Wait{}
-	mi := &file_state_proto_msgTypes[16]
+	mi := &file_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2385,7 +2518,7 @@ func (x *Wait) String() string {
 func (*Wait) ProtoMessage() {}
 
 func (x *Wait) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[16]
+	mi := &file_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2398,7 +2531,7 @@ func (x *Wait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wait.ProtoReflect.Descriptor instead.
 func (*Wait) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{16}
+	return file_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Wait) GetCall() string {
@@ -2453,7 +2586,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_state_proto_msgTypes[17]
+	mi := &file_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2465,7 +2598,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[17]
+	mi := &file_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2478,7 +2611,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{17}
+	return file_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *History) GetEntries() []*HistoryEntry {
@@ -2505,7 +2638,7 @@ type HistoryEntry struct {
 
 func (x *HistoryEntry) Reset() {
 	*x = HistoryEntry{}
-	mi := &file_state_proto_msgTypes[18]
+	mi := &file_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2517,7 +2650,7 @@ func (x *HistoryEntry) String() string {
 func (*HistoryEntry) ProtoMessage() {}
 
 func (x *HistoryEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[18]
+	mi := &file_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2530,7 +2663,7 @@ func (x *HistoryEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryEntry.ProtoReflect.Descriptor instead.
 func (*HistoryEntry) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{18}
+	return file_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *HistoryEntry) GetPosition() uint64 {
@@ -2604,14 +2737,16 @@ type Settled struct {
 	// As its Resolve had it.
 	Logged bool `protobuf:"varint,7,opt,name=logged,proto3" json:"logged,omitempty"`
 	// As its Recipient had it.
-	UnprovenVoid  bool `protobuf:"varint,840,opt,name=unproven_void,json=unprovenVoid,proto3" json:"unproven_void,omitempty"`
+	UnprovenVoid bool `protobuf:"varint,840,opt,name=unproven_void,json=unprovenVoid,proto3" json:"unproven_void,omitempty"`
+	// The name of the instance that it went to. Absent unless its call has since followed its tenant to another.
+	Instance      *string `protobuf:"bytes,841,opt,name=instance,proto3,oneof" json:"instance,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Settled) Reset() {
 	*x = Settled{}
-	mi := &file_state_proto_msgTypes[19]
+	mi := &file_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2623,7 +2758,7 @@ func (x *Settled) String() string {
 func (*Settled) ProtoMessage() {}
 
 func (x *Settled) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[19]
+	mi := &file_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2636,7 +2771,7 @@ func (x *Settled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settled.ProtoReflect.Descriptor instead.
 func (*Settled) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{19}
+	return file_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Settled) GetCall() string {
@@ -2695,6 +2830,13 @@ func (x *Settled) GetUnprovenVoid() bool {
 	return false
 }
 
+func (x *Settled) GetInstance() string {
+	if x != nil && x.Instance != nil {
+		return *x.Instance
+	}
+	return ""
+}
+
 type Call struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Stage Call_Stage             `protobuf:"varint,1,opt,name=stage,proto3,enum=unidose.Call_Stage" json:"stage,omitempty"`
@@ -2743,7 +2885,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_state_proto_msgTypes[20]
+	mi := &file_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2755,7 +2897,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[20]
+	mi := &file_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2768,7 +2910,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{20}
+	return file_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Call) GetStage() Call_Stage {
@@ -2978,7 +3120,7 @@ type Binding struct {
 
 func (x *Binding) Reset() {
 	*x = Binding{}
-	mi := &file_state_proto_msgTypes[21]
+	mi := &file_state_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2990,7 +3132,7 @@ func (x *Binding) String() string {
 func (*Binding) ProtoMessage() {}
 
 func (x *Binding) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[21]
+	mi := &file_state_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3003,7 +3145,7 @@ func (x *Binding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Binding.ProtoReflect.Descriptor instead.
 func (*Binding) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{21}
+	return file_state_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Binding) GetNonce() uint64 {
@@ -3190,7 +3332,7 @@ type FollowUp struct {
 
 func (x *FollowUp) Reset() {
 	*x = FollowUp{}
-	mi := &file_state_proto_msgTypes[22]
+	mi := &file_state_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3202,7 +3344,7 @@ func (x *FollowUp) String() string {
 func (*FollowUp) ProtoMessage() {}
 
 func (x *FollowUp) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[22]
+	mi := &file_state_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3215,7 +3357,7 @@ func (x *FollowUp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowUp.ProtoReflect.Descriptor instead.
 func (*FollowUp) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{22}
+	return file_state_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *FollowUp) GetRequest() []byte {
@@ -3281,7 +3423,7 @@ type LogHead struct {
 
 func (x *LogHead) Reset() {
 	*x = LogHead{}
-	mi := &file_state_proto_msgTypes[23]
+	mi := &file_state_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3293,7 +3435,7 @@ func (x *LogHead) String() string {
 func (*LogHead) ProtoMessage() {}
 
 func (x *LogHead) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[23]
+	mi := &file_state_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3306,7 +3448,7 @@ func (x *LogHead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogHead.ProtoReflect.Descriptor instead.
 func (*LogHead) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{23}
+	return file_state_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *LogHead) GetTerm() uint64 {
@@ -3406,7 +3548,7 @@ type LogFrame struct {
 
 func (x *LogFrame) Reset() {
 	*x = LogFrame{}
-	mi := &file_state_proto_msgTypes[24]
+	mi := &file_state_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3418,7 +3560,7 @@ func (x *LogFrame) String() string {
 func (*LogFrame) ProtoMessage() {}
 
 func (x *LogFrame) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[24]
+	mi := &file_state_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3431,7 +3573,7 @@ func (x *LogFrame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogFrame.ProtoReflect.Descriptor instead.
 func (*LogFrame) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{24}
+	return file_state_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *LogFrame) GetSerial() uint64 {
@@ -3468,7 +3610,7 @@ type Marker struct {
 
 func (x *Marker) Reset() {
 	*x = Marker{}
-	mi := &file_state_proto_msgTypes[25]
+	mi := &file_state_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3480,7 +3622,7 @@ func (x *Marker) String() string {
 func (*Marker) ProtoMessage() {}
 
 func (x *Marker) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[25]
+	mi := &file_state_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3493,7 +3635,7 @@ func (x *Marker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Marker.ProtoReflect.Descriptor instead.
 func (*Marker) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{25}
+	return file_state_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Marker) GetIncarnation() uint64 {
@@ -3528,7 +3670,7 @@ type Round struct {
 
 func (x *Round) Reset() {
 	*x = Round{}
-	mi := &file_state_proto_msgTypes[26]
+	mi := &file_state_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3540,7 +3682,7 @@ func (x *Round) String() string {
 func (*Round) ProtoMessage() {}
 
 func (x *Round) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[26]
+	mi := &file_state_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3553,7 +3695,7 @@ func (x *Round) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Round.ProtoReflect.Descriptor instead.
 func (*Round) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{26}
+	return file_state_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Round) GetChain() uint64 {
@@ -3581,7 +3723,7 @@ type FormerlyAgreed struct {
 
 func (x *FormerlyAgreed) Reset() {
 	*x = FormerlyAgreed{}
-	mi := &file_state_proto_msgTypes[27]
+	mi := &file_state_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3593,7 +3735,7 @@ func (x *FormerlyAgreed) String() string {
 func (*FormerlyAgreed) ProtoMessage() {}
 
 func (x *FormerlyAgreed) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[27]
+	mi := &file_state_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3606,7 +3748,7 @@ func (x *FormerlyAgreed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerlyAgreed.ProtoReflect.Descriptor instead.
 func (*FormerlyAgreed) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{27}
+	return file_state_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *FormerlyAgreed) GetText() string {
@@ -3634,7 +3776,7 @@ type LogFrame_Entry struct {
 
 func (x *LogFrame_Entry) Reset() {
 	*x = LogFrame_Entry{}
-	mi := &file_state_proto_msgTypes[28]
+	mi := &file_state_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3646,7 +3788,7 @@ func (x *LogFrame_Entry) String() string {
 func (*LogFrame_Entry) ProtoMessage() {}
 
 func (x *LogFrame_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[28]
+	mi := &file_state_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3659,7 +3801,7 @@ func (x *LogFrame_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogFrame_Entry.ProtoReflect.Descriptor instead.
 func (*LogFrame_Entry) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{24, 0}
+	return file_state_proto_rawDescGZIP(), []int{25, 0}
 }
 
 func (x *LogFrame_Entry) GetIndex() uint64 {
@@ -3696,7 +3838,7 @@ const file_state_proto_rawDesc = "" +
 	"\x04seqs\x18\x04 \x03(\x04R\x04seqs\x12\x16\n" +
 	"\x06engine\x18\x05 \x01(\fR\x06engine\x12\x14\n" +
 	"\x05build\x18\r \x01(\x06R\x05build\x12\x1b\n" +
-	"\tspan_open\x18\x0e \x01(\bR\bspanOpenJ\x04\b\x0f\x10\x10\"\x91\r\n" +
+	"\tspan_open\x18\x0e \x01(\bR\bspanOpenJ\x04\b\x0f\x10\x10\"\xb2\r\n" +
 	"\vEngineState\x12/\n" +
 	"\aversion\x18\x8a\x05 \x01(\v2\x14.unidose.CellVersionR\aversion\x12-\n" +
 	"\bsettings\x18\x01 \x01(\v2\x11.unidose.SettingsR\bsettings\x12\x15\n" +
@@ -3746,7 +3888,10 @@ const file_state_proto_rawDesc = "" +
 	"\n" +
 	"last_chain\x18\x86\x01 \x01(\x04R\tlastChain\x12\"\n" +
 	"\x04ends\x18\x98\x02 \x01(\v2\r.unidose.EndsR\x04ends\x12)\n" +
-	"\x05holds\x18\x88\x04 \x03(\v2\x12.unidose.HoldCallsR\x05holdsJ\x04\b\x05\x10\x06J\x04\b\x06\x10\aJ\x06\b\x82\x01\x10\x85\x01\"8\n" +
+	"\x05holds\x18\x88\x04 \x03(\v2\x12.unidose.HoldCallsR\x05holds\x12\x1f\n" +
+	"\n" +
+	"distrusted\x18\xc8\x06 \x03(\tR\n" +
+	"distrustedJ\x04\b\x05\x10\x06J\x04\b\x06\x10\aJ\x06\b\x82\x01\x10\x85\x01\"8\n" +
 	"\bSlotLeap\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\"?\n" +
@@ -3784,7 +3929,7 @@ const file_state_proto_rawDesc = "" +
 	"\x06copied\x18\t \x01(\x04R\x06copied\x12\x17\n" +
 	"\aleft_ms\x18\n" +
 	" \x01(\x03R\x06leftMs\x12\x15\n" +
-	"\x05stubs\x18\xfe\x03 \x01(\fR\x05stubs\"\xf0\x03\n" +
+	"\x05stubs\x18\xfe\x03 \x01(\fR\x05stubs\"\x92\x04\n" +
 	"\x05Epoch\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x12\n" +
@@ -3803,7 +3948,9 @@ const file_state_proto_rawDesc = "" +
 	" \x01(\tR\x06system\x12\x1a\n" +
 	"\binstance\x18\f \x01(\tR\binstance\x12\x1b\n" +
 	"\tcalled_ms\x18\r \x01(\x03R\bcalledMs\x127\n" +
-	"\vwhereabouts\x18\xba\x04 \x01(\v2\x14.unidose.WhereaboutsR\vwhereaboutsJ\x04\b\t\x10\n" +
+	"\vwhereabouts\x18\xba\x04 \x01(\v2\x14.unidose.WhereaboutsR\vwhereabouts\x12 \n" +
+	"\vreleased_ms\x18\xc8\x06 \x01(\x03R\n" +
+	"releasedMsJ\x04\b\t\x10\n" +
 	"\"\xe3\x01\n" +
 	"\vWhereabouts\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\x06R\aaddress\x12\x1a\n" +
@@ -3828,7 +3975,7 @@ const file_state_proto_rawDesc = "" +
 	"askedEpoch\x12\x1d\n" +
 	"\n" +
 	"asked_tick\x18\x05 \x01(\x04R\taskedTick\x12!\n" +
-	"\ffailed_epoch\x18\x06 \x01(\x04R\vfailedEpoch\"\xc9\x06\n" +
+	"\ffailed_epoch\x18\x06 \x01(\x04R\vfailedEpoch\"\x91\b\n" +
 	"\fSystemHealth\x12\x18\n" +
 	"\aunheard\x18\x01 \x01(\x04R\aunheard\x12!\n" +
 	"\funheard_tick\x18\x02 \x01(\x04R\vunheardTick\x12\x16\n" +
@@ -3862,7 +4009,17 @@ const file_state_proto_rawDesc = "" +
 	"\n" +
 	"probe_lost\x18\x0f \x01(\bR\tprobeLost\x12$\n" +
 	"\x0eprobe_needs_ms\x18\x10 \x01(\x03R\fprobeNeedsMs\x12'\n" +
-	"\x0frest_until_tick\x18\x88\x04 \x01(\x04R\rrestUntilTick\"\xd0\v\n" +
+	"\x0frest_until_tick\x18\x88\x04 \x01(\x04R\rrestUntilTick\x12\x19\n" +
+	"\astalled\x18\xc8\x06 \x01(\bR\astalled\x121\n" +
+	"\arefused\x18\xc9\x06 \x03(\v2\x16.unidose.RefusedTenantR\arefused\x12\"\n" +
+	"\fprobe_yields\x18\xca\x06 \x01(\bR\vprobeYields\x12(\n" +
+	"\x0fstranded_needed\x18\xcb\x06 \x01(\rR\x0estrandedNeeded\x12*\n" +
+	"\x10stranded_planned\x18\xcc\x06 \x01(\rR\x0fstrandedPlanned\"{\n" +
+	"\rRefusedTenant\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x12\n" +
+	"\x04tick\x18\x02 \x01(\x04R\x04tick\x12&\n" +
+	"\x0frest_until_tick\x18\x03 \x01(\x04R\rrestUntilTick\x12\x16\n" +
+	"\x06served\x18\x04 \x01(\bR\x06served\"\xd0\v\n" +
 	"\x04Task\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x1c\n" +
 	"\tadmission\x18n \x01(\x04R\tadmission\x12\x1a\n" +
@@ -3954,7 +4111,7 @@ const file_state_proto_rawDesc = "" +
 	"\x05value\x18\x05 \x01(\fR\x05value\x12\x1a\n" +
 	"\bincident\x18\x06 \x01(\tR\bincident\x12\x12\n" +
 	"\x04rank\x18\a \x01(\x04R\x04rank\x12\x14\n" +
-	"\x05moves\x18\b \x01(\x04R\x05moves\"\xd4\x01\n" +
+	"\x05moves\x18\b \x01(\x04R\x05moves\"\x83\x02\n" +
 	"\aSettled\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\tR\x04call\x12\x14\n" +
 	"\x05reply\x18\x02 \x01(\fR\x05reply\x12\x12\n" +
@@ -3963,7 +4120,9 @@ const file_state_proto_rawDesc = "" +
 	"\x05heard\x18\x05 \x01(\fR\x05heard\x12\x1b\n" +
 	"\tvoid_from\x18\x06 \x01(\rR\bvoidFrom\x12\x16\n" +
 	"\x06logged\x18\a \x01(\bR\x06logged\x12$\n" +
-	"\runproven_void\x18\xc8\x06 \x01(\bR\funprovenVoid\"\xbb\x06\n" +
+	"\runproven_void\x18\xc8\x06 \x01(\bR\funprovenVoid\x12 \n" +
+	"\binstance\x18\xc9\x06 \x01(\tH\x00R\binstance\x88\x01\x01B\v\n" +
+	"\t_instance\"\xbb\x06\n" +
 	"\x04Call\x12)\n" +
 	"\x05stage\x18\x01 \x01(\x0e2\x13.unidose.Call.StageR\x05stage\x12\x14\n" +
 	"\x05voids\x18\x02 \x01(\rR\x05voids\x12\x14\n" +
@@ -4079,7 +4238,7 @@ func file_state_proto_rawDescGZIP() []byte {
 }
 
 var file_state_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_state_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_state_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_state_proto_goTypes = []any{
 	(Wait_Cause)(0),        // 0: unidose.Wait.Cause
 	(Call_Stage)(0),        // 1: unidose.Call.Stage
@@ -4096,93 +4255,95 @@ var file_state_proto_goTypes = []any{
 	(*Recipient)(nil),      // 12: unidose.Recipient
 	(*FormerAddress)(nil),  // 13: unidose.FormerAddress
 	(*SystemHealth)(nil),   // 14: unidose.SystemHealth
-	(*Task)(nil),           // 15: unidose.Task
-	(*Overriding)(nil),     // 16: unidose.Overriding
-	(*Sending)(nil),        // 17: unidose.Sending
-	(*Wait)(nil),           // 18: unidose.Wait
-	(*History)(nil),        // 19: unidose.History
-	(*HistoryEntry)(nil),   // 20: unidose.HistoryEntry
-	(*Settled)(nil),        // 21: unidose.Settled
-	(*Call)(nil),           // 22: unidose.Call
-	(*Binding)(nil),        // 23: unidose.Binding
-	(*FollowUp)(nil),       // 24: unidose.FollowUp
-	(*LogHead)(nil),        // 25: unidose.LogHead
-	(*LogFrame)(nil),       // 26: unidose.LogFrame
-	(*Marker)(nil),         // 27: unidose.Marker
-	(*Round)(nil),          // 28: unidose.Round
-	(*FormerlyAgreed)(nil), // 29: unidose.FormerlyAgreed
-	(*LogFrame_Entry)(nil), // 30: unidose.LogFrame.Entry
-	(*CellVersion)(nil),    // 31: unidose.CellVersion
-	(*Settings)(nil),       // 32: unidose.Settings
-	(*Timekeeping)(nil),    // 33: unidose.Timekeeping
-	(*Cohorts)(nil),        // 34: unidose.Cohorts
-	(*Eras)(nil),           // 35: unidose.Eras
-	(*Tenancy)(nil),        // 36: unidose.Tenancy
-	(*TrailState)(nil),     // 37: unidose.TrailState
-	(*Lineage)(nil),        // 38: unidose.Lineage
-	(*RollCall)(nil),       // 39: unidose.RollCall
-	(*Fence)(nil),          // 40: unidose.Fence
-	(*Replay)(nil),         // 41: unidose.Replay
-	(*Incident)(nil),       // 42: unidose.Incident
-	(*HoldCalls)(nil),      // 43: unidose.HoldCalls
-	(*Abilities)(nil),      // 44: unidose.Abilities
-	(*Resolve)(nil),        // 45: unidose.Resolve
-	(*Signature)(nil),      // 46: unidose.Signature
-	(*Consent)(nil),        // 47: unidose.Consent
+	(*RefusedTenant)(nil),  // 15: unidose.RefusedTenant
+	(*Task)(nil),           // 16: unidose.Task
+	(*Overriding)(nil),     // 17: unidose.Overriding
+	(*Sending)(nil),        // 18: unidose.Sending
+	(*Wait)(nil),           // 19: unidose.Wait
+	(*History)(nil),        // 20: unidose.History
+	(*HistoryEntry)(nil),   // 21: unidose.HistoryEntry
+	(*Settled)(nil),        // 22: unidose.Settled
+	(*Call)(nil),           // 23: unidose.Call
+	(*Binding)(nil),        // 24: unidose.Binding
+	(*FollowUp)(nil),       // 25: unidose.FollowUp
+	(*LogHead)(nil),        // 26: unidose.LogHead
+	(*LogFrame)(nil),       // 27: unidose.LogFrame
+	(*Marker)(nil),         // 28: unidose.Marker
+	(*Round)(nil),          // 29: unidose.Round
+	(*FormerlyAgreed)(nil), // 30: unidose.FormerlyAgreed
+	(*LogFrame_Entry)(nil), // 31: unidose.LogFrame.Entry
+	(*CellVersion)(nil),    // 32: unidose.CellVersion
+	(*Settings)(nil),       // 33: unidose.Settings
+	(*Timekeeping)(nil),    // 34: unidose.Timekeeping
+	(*Cohorts)(nil),        // 35: unidose.Cohorts
+	(*Eras)(nil),           // 36: unidose.Eras
+	(*Tenancy)(nil),        // 37: unidose.Tenancy
+	(*TrailState)(nil),     // 38: unidose.TrailState
+	(*Lineage)(nil),        // 39: unidose.Lineage
+	(*RollCall)(nil),       // 40: unidose.RollCall
+	(*Fence)(nil),          // 41: unidose.Fence
+	(*Replay)(nil),         // 42: unidose.Replay
+	(*Incident)(nil),       // 43: unidose.Incident
+	(*HoldCalls)(nil),      // 44: unidose.HoldCalls
+	(*Abilities)(nil),      // 45: unidose.Abilities
+	(*Resolve)(nil),        // 46: unidose.Resolve
+	(*Signature)(nil),      // 47: unidose.Signature
+	(*Consent)(nil),        // 48: unidose.Consent
 }
 var file_state_proto_depIdxs = []int32{
-	31, // 0: unidose.EngineState.version:type_name -> unidose.CellVersion
-	32, // 1: unidose.EngineState.settings:type_name -> unidose.Settings
-	33, // 2: unidose.EngineState.timekeeping:type_name -> unidose.Timekeeping
-	34, // 3: unidose.EngineState.cohorts:type_name -> unidose.Cohorts
-	35, // 4: unidose.EngineState.eras:type_name -> unidose.Eras
+	32, // 0: unidose.EngineState.version:type_name -> unidose.CellVersion
+	33, // 1: unidose.EngineState.settings:type_name -> unidose.Settings
+	34, // 2: unidose.EngineState.timekeeping:type_name -> unidose.Timekeeping
+	35, // 3: unidose.EngineState.cohorts:type_name -> unidose.Cohorts
+	36, // 4: unidose.EngineState.eras:type_name -> unidose.Eras
 	4,  // 5: unidose.EngineState.slot_leaps:type_name -> unidose.SlotLeap
-	29, // 6: unidose.EngineState.formerly_agreed:type_name -> unidose.FormerlyAgreed
+	30, // 6: unidose.EngineState.formerly_agreed:type_name -> unidose.FormerlyAgreed
 	9,  // 7: unidose.EngineState.epochs:type_name -> unidose.Epoch
 	5,  // 8: unidose.EngineState.switchover:type_name -> unidose.Switchover
-	15, // 9: unidose.EngineState.tasks:type_name -> unidose.Task
-	36, // 10: unidose.EngineState.tenants:type_name -> unidose.Tenancy
-	37, // 11: unidose.EngineState.trail:type_name -> unidose.TrailState
-	38, // 12: unidose.EngineState.lineage:type_name -> unidose.Lineage
-	39, // 13: unidose.EngineState.roll_call:type_name -> unidose.RollCall
-	40, // 14: unidose.EngineState.fence:type_name -> unidose.Fence
-	41, // 15: unidose.EngineState.replay:type_name -> unidose.Replay
-	42, // 16: unidose.EngineState.incidents:type_name -> unidose.Incident
+	16, // 9: unidose.EngineState.tasks:type_name -> unidose.Task
+	37, // 10: unidose.EngineState.tenants:type_name -> unidose.Tenancy
+	38, // 11: unidose.EngineState.trail:type_name -> unidose.TrailState
+	39, // 12: unidose.EngineState.lineage:type_name -> unidose.Lineage
+	40, // 13: unidose.EngineState.roll_call:type_name -> unidose.RollCall
+	41, // 14: unidose.EngineState.fence:type_name -> unidose.Fence
+	42, // 15: unidose.EngineState.replay:type_name -> unidose.Replay
+	43, // 16: unidose.EngineState.incidents:type_name -> unidose.Incident
 	7,  // 17: unidose.EngineState.parking:type_name -> unidose.Parking
 	6,  // 18: unidose.EngineState.ends:type_name -> unidose.Ends
-	43, // 19: unidose.EngineState.holds:type_name -> unidose.HoldCalls
+	44, // 19: unidose.EngineState.holds:type_name -> unidose.HoldCalls
 	8,  // 20: unidose.Parking.queues:type_name -> unidose.ParkedQueue
-	44, // 21: unidose.Epoch.abilities:type_name -> unidose.Abilities
+	45, // 21: unidose.Epoch.abilities:type_name -> unidose.Abilities
 	14, // 22: unidose.Epoch.health:type_name -> unidose.SystemHealth
 	10, // 23: unidose.Epoch.whereabouts:type_name -> unidose.Whereabouts
 	13, // 24: unidose.Whereabouts.former:type_name -> unidose.FormerAddress
 	11, // 25: unidose.Whereabouts.earlier:type_name -> unidose.AnsweredCall
-	22, // 26: unidose.Task.calls:type_name -> unidose.Call
-	45, // 27: unidose.Task.resolutions:type_name -> unidose.Resolve
-	21, // 28: unidose.Task.settled:type_name -> unidose.Settled
-	28, // 29: unidose.Task.placed_round:type_name -> unidose.Round
-	28, // 30: unidose.Task.unplaced_round:type_name -> unidose.Round
-	18, // 31: unidose.Task.waits:type_name -> unidose.Wait
-	17, // 32: unidose.Task.resends:type_name -> unidose.Sending
-	46, // 33: unidose.Task.cancellation:type_name -> unidose.Signature
-	16, // 34: unidose.Task.overriding:type_name -> unidose.Overriding
-	46, // 35: unidose.Overriding.signature:type_name -> unidose.Signature
-	47, // 36: unidose.Overriding.consents:type_name -> unidose.Consent
-	0,  // 37: unidose.Wait.cause:type_name -> unidose.Wait.Cause
-	20, // 38: unidose.History.entries:type_name -> unidose.HistoryEntry
-	1,  // 39: unidose.Call.stage:type_name -> unidose.Call.Stage
-	23, // 40: unidose.Call.binding:type_name -> unidose.Binding
-	24, // 41: unidose.Binding.follow_up:type_name -> unidose.FollowUp
-	12, // 42: unidose.Binding.recipient:type_name -> unidose.Recipient
-	27, // 43: unidose.LogHead.marker:type_name -> unidose.Marker
-	27, // 44: unidose.LogHead.inherited:type_name -> unidose.Marker
-	25, // 45: unidose.LogFrame.head:type_name -> unidose.LogHead
-	30, // 46: unidose.LogFrame.entries:type_name -> unidose.LogFrame.Entry
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	15, // 26: unidose.SystemHealth.refused:type_name -> unidose.RefusedTenant
+	23, // 27: unidose.Task.calls:type_name -> unidose.Call
+	46, // 28: unidose.Task.resolutions:type_name -> unidose.Resolve
+	22, // 29: unidose.Task.settled:type_name -> unidose.Settled
+	29, // 30: unidose.Task.placed_round:type_name -> unidose.Round
+	29, // 31: unidose.Task.unplaced_round:type_name -> unidose.Round
+	19, // 32: unidose.Task.waits:type_name -> unidose.Wait
+	18, // 33: unidose.Task.resends:type_name -> unidose.Sending
+	47, // 34: unidose.Task.cancellation:type_name -> unidose.Signature
+	17, // 35: unidose.Task.overriding:type_name -> unidose.Overriding
+	47, // 36: unidose.Overriding.signature:type_name -> unidose.Signature
+	48, // 37: unidose.Overriding.consents:type_name -> unidose.Consent
+	0,  // 38: unidose.Wait.cause:type_name -> unidose.Wait.Cause
+	21, // 39: unidose.History.entries:type_name -> unidose.HistoryEntry
+	1,  // 40: unidose.Call.stage:type_name -> unidose.Call.Stage
+	24, // 41: unidose.Call.binding:type_name -> unidose.Binding
+	25, // 42: unidose.Binding.follow_up:type_name -> unidose.FollowUp
+	12, // 43: unidose.Binding.recipient:type_name -> unidose.Recipient
+	28, // 44: unidose.LogHead.marker:type_name -> unidose.Marker
+	28, // 45: unidose.LogHead.inherited:type_name -> unidose.Marker
+	26, // 46: unidose.LogFrame.head:type_name -> unidose.LogHead
+	31, // 47: unidose.LogFrame.entries:type_name -> unidose.LogFrame.Entry
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_state_proto_init() }
@@ -4199,13 +4360,14 @@ func file_state_proto_init() {
 	file_trail_proto_init()
 	file_version_proto_init()
 	file_witness_proto_init()
+	file_state_proto_msgTypes[20].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_state_proto_rawDesc), len(file_state_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   29,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

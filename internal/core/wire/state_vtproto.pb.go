@@ -255,6 +255,15 @@ func (this *EngineState) EqualVT(that *EngineState) bool {
 	if !this.Version.EqualVT(that.Version) {
 		return false
 	}
+	if len(this.Distrusted) != len(that.Distrusted) {
+		return false
+	}
+	for i, vx := range this.Distrusted {
+		vy := that.Distrusted[i]
+		if vx != vy {
+			return false
+		}
+	}
 	if len(this.FormerlyAgreed) != len(that.FormerlyAgreed) {
 		return false
 	}
@@ -504,6 +513,9 @@ func (this *Epoch) EqualVT(that *Epoch) bool {
 	if !this.Whereabouts.EqualVT(that.Whereabouts) {
 		return false
 	}
+	if this.ReleasedMs != that.ReleasedMs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -719,6 +731,56 @@ func (this *SystemHealth) EqualVT(that *SystemHealth) bool {
 		return false
 	}
 	if this.RestUntilTick != that.RestUntilTick {
+		return false
+	}
+	if this.Stalled != that.Stalled {
+		return false
+	}
+	if len(this.Refused) != len(that.Refused) {
+		return false
+	}
+	for i, vx := range this.Refused {
+		vy := that.Refused[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &RefusedTenant{}
+			}
+			if q == nil {
+				q = &RefusedTenant{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if this.ProbeYields != that.ProbeYields {
+		return false
+	}
+	if this.StrandedNeeded != that.StrandedNeeded {
+		return false
+	}
+	if this.StrandedPlanned != that.StrandedPlanned {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *RefusedTenant) EqualVT(that *RefusedTenant) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Tenant != that.Tenant {
+		return false
+	}
+	if this.Tick != that.Tick {
+		return false
+	}
+	if this.RestUntilTick != that.RestUntilTick {
+		return false
+	}
+	if this.Served != that.Served {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1135,6 +1197,9 @@ func (this *Settled) EqualVT(that *Settled) bool {
 		return false
 	}
 	if this.UnprovenVoid != that.UnprovenVoid {
+		return false
+	}
+	if p, q := this.Instance, that.Instance; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1639,6 +1704,17 @@ func (m *EngineState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x35
 			i--
 			dAtA[i] = 0xe2
+		}
+	}
+	if len(m.Distrusted) > 0 {
+		for iNdEx := len(m.Distrusted) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Distrusted[iNdEx])
+			copy(dAtA[i:], m.Distrusted[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Distrusted[iNdEx])))
+			i--
+			dAtA[i] = 0x34
+			i--
+			dAtA[i] = 0xc2
 		}
 	}
 	if m.Version != nil {
@@ -2361,6 +2437,13 @@ func (m *Epoch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReleasedMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReleasedMs))
+		i--
+		dAtA[i] = 0x34
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.Whereabouts != nil {
 		size, err := m.Whereabouts.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2780,6 +2863,58 @@ func (m *SystemHealth) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.StrandedPlanned != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StrandedPlanned))
+		i--
+		dAtA[i] = 0x34
+		i--
+		dAtA[i] = 0xe0
+	}
+	if m.StrandedNeeded != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StrandedNeeded))
+		i--
+		dAtA[i] = 0x34
+		i--
+		dAtA[i] = 0xd8
+	}
+	if m.ProbeYields {
+		i--
+		if m.ProbeYields {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x34
+		i--
+		dAtA[i] = 0xd0
+	}
+	if len(m.Refused) > 0 {
+		for iNdEx := len(m.Refused) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Refused[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x34
+			i--
+			dAtA[i] = 0xca
+		}
+	}
+	if m.Stalled {
+		i--
+		if m.Stalled {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x34
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.RestUntilTick != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RestUntilTick))
 		i--
@@ -2953,6 +3088,66 @@ func (m *SystemHealth) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Unheard))
 		i--
 		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *RefusedTenant) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *RefusedTenant) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *RefusedTenant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Served {
+		i--
+		if m.Served {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.RestUntilTick != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RestUntilTick))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.Tick != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Tick))
+		i--
+		dAtA[i] = 0x10
+	}
+	if len(m.Tenant) > 0 {
+		i -= len(m.Tenant)
+		copy(dAtA[i:], m.Tenant)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Tenant)))
+		i--
+		dAtA[i] = 0xa
 	}
 	return len(dAtA) - i, nil
 }
@@ -3758,6 +3953,15 @@ func (m *Settled) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Instance != nil {
+		i -= len(*m.Instance)
+		copy(dAtA[i:], *m.Instance)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(*m.Instance)))
+		i--
+		dAtA[i] = 0x34
+		i--
+		dAtA[i] = 0xca
 	}
 	if m.UnprovenVoid {
 		i--
@@ -4893,6 +5097,12 @@ func (m *EngineState) SizeVT() (n int) {
 		l = m.Version.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if len(m.Distrusted) > 0 {
+		for _, s := range m.Distrusted {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	if len(m.FormerlyAgreed) > 0 {
 		for _, e := range m.FormerlyAgreed {
 			l = e.SizeVT()
@@ -5120,6 +5330,9 @@ func (m *Epoch) SizeVT() (n int) {
 		l = m.Whereabouts.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.ReleasedMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReleasedMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5316,6 +5529,47 @@ func (m *SystemHealth) SizeVT() (n int) {
 	}
 	if m.RestUntilTick != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RestUntilTick))
+	}
+	if m.Stalled {
+		n += 3
+	}
+	if len(m.Refused) > 0 {
+		for _, e := range m.Refused {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.ProbeYields {
+		n += 3
+	}
+	if m.StrandedNeeded != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.StrandedNeeded))
+	}
+	if m.StrandedPlanned != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.StrandedPlanned))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *RefusedTenant) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	l = len(m.Tenant)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Tick != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Tick))
+	}
+	if m.RestUntilTick != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RestUntilTick))
+	}
+	if m.Served {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5674,6 +5928,10 @@ func (m *Settled) SizeVT() (n int) {
 	}
 	if m.UnprovenVoid {
 		n += 3
+	}
+	if m.Instance != nil {
+		l = len(*m.Instance)
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7326,6 +7584,38 @@ func (m *EngineState) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 840:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Distrusted", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Distrusted = append(m.Distrusted, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		case 860:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FormerlyAgreed", wireType)
@@ -8749,6 +9039,25 @@ func (m *Epoch) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 840:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReleasedMs", wireType)
+			}
+			m.ReleasedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReleasedMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9924,6 +10233,259 @@ func (m *SystemHealth) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 840:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stalled", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Stalled = bool(v != 0)
+		case 841:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Refused", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Refused = append(m.Refused, &RefusedTenant{})
+			if err := m.Refused[len(m.Refused)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 842:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProbeYields", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ProbeYields = bool(v != 0)
+		case 843:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StrandedNeeded", wireType)
+			}
+			m.StrandedNeeded = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StrandedNeeded |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 844:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StrandedPlanned", wireType)
+			}
+			m.StrandedPlanned = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StrandedPlanned |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *RefusedTenant) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: RefusedTenant: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: RefusedTenant: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Tenant", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Tenant = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Tick", wireType)
+			}
+			m.Tick = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Tick |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestUntilTick", wireType)
+			}
+			m.RestUntilTick = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RestUntilTick |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Served", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Served = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12333,6 +12895,39 @@ func (m *Settled) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.UnprovenVoid = bool(v != 0)
+		case 841:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Instance", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			s := string(dAtA[iNdEx:postIndex])
+			m.Instance = &s
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17068,6 +17663,43 @@ func (m *Settled) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.UnprovenVoid = bool(v != 0)
+		case 841:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Instance", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			s := stringValue
+			m.Instance = &s
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
