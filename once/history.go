@@ -42,22 +42,28 @@ func (h *History[E]) Claim(plan *Plan, key, tag string) { plan.claim(h.claimOf(k
 
 // Recent returns the key's entries from the window before this task's admission, in the
 // order of their tasks. It returns [ErrNotYet] while an earlier task may still add one.
-func (h *History[E]) Recent(t *Task, key string) ([]Entry[E], error) { return h.recent(t, key, nil) }
+func (h *History[E]) Recent(t *Task, key string) ([]Entry[E], error) { return h.recent(t, key, nil, nil) }
 
 // RecentWith is Recent for only the entries with one of the tags.
 func (h *History[E]) RecentWith(t *Task, key string, tags ...string) ([]Entry[E], error) {
+	return h.RecentLike(t, key, tags, nil)
+}
+
+// RecentLike is RecentWith for tags as an outside system spells them. The aliases are
+// further tags that they may stand for. A cell reads those too once it is at library 1.
+func (h *History[E]) RecentLike(t *Task, key string, tags, aliases []string) ([]Entry[E], error) {
 	if len(tags) == 0 {
 		return nil, nil
 	}
-	return h.recent(t, key, tags)
+	return h.recent(t, key, tags, aliases)
 }
 
-func (h *History[E]) recent(t *Task, key string, tags []string) ([]Entry[E], error) {
+func (h *History[E]) recent(t *Task, key string, tags, aliases []string) ([]Entry[E], error) {
 	index, ok := t.claimed(h.claimOf(key, ""), true)
 	if !ok {
 		return nil, ErrNotYet
 	}
-	encoded, ready := t.task.Recent(index, tags)
+	encoded, ready := t.task.Recent(index, tags, aliases)
 	if !ready {
 		return nil, ErrNotYet
 	}

@@ -2,6 +2,7 @@ package pharmacy_test
 
 import (
 	"encoding/json"
+	"strings"
 	"testing"
 
 	segment "github.com/segmentio/encoding/json"
@@ -39,4 +40,39 @@ func FuzzReplies(f *testing.F) {
 			t.Fatalf("the record encodes as %q: %v", encoded, err)
 		}
 	})
+}
+
+func listingWith(interacts string) string {
+	return strings.Replace(et.Clashing, `"aspirin"`, `"`+interacts+`"`, 1)
+}
+
+func TestNoPaddingOrNameBesideACodeHidesAnInteraction(t *testing.T) {
+	for _, c := range []struct{ given, spelt, want string }{
+		{"aspirin", "aspirin   ", "rejected interaction"},
+		{"aspirin", `\ufeff\taspirin\u00a0\u0000`, "rejected interaction"},
+		{"aspirin", "heparin,aspirin", "rejected interaction"},
+		{"aspirin", "aspirin^A DRUG^L", "rejected interaction"},
+		{"00002322730", " 0002-3227-30 ", "rejected interaction"},
+		{"aspirin", "aspirin-81 ", "pending"},
+		{"aspirin", "   ", "pending"},
+	} {
+		t.Run(c.spelt, func(t *testing.T) {
+			cell := et.New(t)
+			cell.Dispense(cell.Order("o1", "ann", c.given))
+			cell.Place(cell.Order("o2", "ann", "warfarin"), listingWith(c.spelt))
+			cell.Want("o2", c.want)
+		})
+	}
+}
+
+// Older builds apply the same log until the raise, and an order that has called the cabinet can't be rejected after it.
+func TestAnOrderThatPassedAPaddedCodeBeforeTheRaiseEndsAsItBegan(t *testing.T) {
+	c := et.NewAt(t, 0)
+	c.Dispense(c.Order("o1", "ann", "aspirin"))
+	c.Place(c.Order("o2", "ann", "warfarin"), listingWith("aspirin "))
+	c.RaiseLibrary(1)
+	c.Reply("cabinet", "o2", et.Released)
+	c.Want("o2", "dispensed")
+	c.Place(c.Order("o3", "ann", "warfarin"), listingWith("aspirin "))
+	c.Want("o3", "rejected interaction")
 }

@@ -91,7 +91,7 @@ func dispense(t *once.Task, o order) error {
 
 	// 2. Does it interact with a recent dose? Reading the chart waits for this patient's
 	// earlier orders of those drugs. Orders for unrelated drugs run side by side.
-	interacting, err := chart.RecentWith(t, o.patient, drug.Interacts...)
+	interacting, err := chart.RecentLike(t, o.patient, drug.Interacts, drugcode.Within(drug.Interacts))
 	if err != nil {
 		return err
 	}

@@ -22,3 +22,21 @@ func Canonical(code string) string {
 	}
 	return strings.Join(parts, "")
 }
+
+// Within returns the codes in those texts that are more than a code: one that is padded, has
+// its name beside it, or is listed with others. Any word of such a text may be a code.
+func Within(texts []string) (codes []string) {
+	for _, text := range texts {
+		for word := range strings.FieldsFuncSeq(text, isInNoCode) {
+			if word != text {
+				codes = append(codes, Canonical(word))
+			}
+		}
+	}
+	return codes
+}
+
+func isInNoCode(r rune) bool {
+	const alphabet = "0123456789abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ._-"
+	return !strings.ContainsRune(alphabet, r)
+}

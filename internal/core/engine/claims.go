@@ -18,7 +18,7 @@ func (t liveTask) Get(claim int) (value []byte, ready bool) {
 	if !t.beginClaimStep() {
 		return nil, false
 	}
-	value, ready = t.readOnce(claim, nil)
+	value, ready = t.readOnce(claim, nil, nil)
 	for _, change := range t.engine.pass.changes {
 		if change.Claim == claim {
 			value = change.Value
@@ -29,12 +29,12 @@ func (t liveTask) Get(claim int) (value []byte, ready bool) {
 }
 
 // Recent returns the entries of a claimed history that have one of the tags, or with
-// nil tags all of them. CutEntry takes them apart.
-func (t liveTask) Recent(claim int, tags []string) (history []byte, ready bool) {
+// nil tags all of them. CutEntry takes them apart. The aliases are further tags that those stand for.
+func (t liveTask) Recent(claim int, tags, aliases []string) (history []byte, ready bool) {
 	if !t.beginClaimStep() {
 		return nil, false
 	}
-	history, ready = t.readOnce(claim, tags)
+	history, ready = t.readOnce(claim, tags, aliases)
 	for _, change := range t.engine.pass.changes {
 		own, read := t.plannedClaim(change.Claim), t.plannedClaim(claim)
 		if own.State == read.State && own.Key == read.Key && hasTag(tags, own.Tag) {
@@ -85,12 +85,16 @@ func (t liveTask) beginClaimStep() bool {
 
 // readOnce gives every pass what the first one read, since the task may have let go of
 // the value by now, or have outlasted a history's window.
-func (t liveTask) readOnce(index int, tags []string) (value []byte, ready bool) {
+func (t liveTask) readOnce(index int, tags, aliases []string) (value []byte, ready bool) {
 	e, claim := t.engine, t.plannedClaim(index)
 	asked := markOfRead(claim, tags)
 	if e.pass.readBytes == len(t.bytes(t.readsText)) {
 		if !t.HoldsClaims {
 			t.Misused("the rules read more when they were run again than they had before Commit")
+		}
+		// The read's mark leaves these out, so a task that read before the raise keeps what it read.
+		if e.hasLibrary(1) {
+			tags = append(slices.Clip(tags), aliases...)
 		}
 		if t.Stopped() || t.behind(index, tags) {
 			return nil, false
