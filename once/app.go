@@ -70,6 +70,9 @@ type App[R any] struct {
 	// Amend is called when there is proof that a call did other than its task believes,
 	// so that it can add the missing entries with [History.Amend].
 	Amend func(incident *Incident, request R)
+	// Screen may refuse a reply that its call's type would take, which leaves the call in doubt. It runs in
+	// the shim, before the cell sees the reply, so a change to it needs no new Version. Its errors are logged.
+	Screen func(call AnyCall, reply []byte) error
 
 	// Parse reads the body of a request at the JSON door. The default takes a JSON object
 	// with exactly R's fields, of which only pointers and those tagged omitempty or omitzero

@@ -42,7 +42,9 @@ func (h *History[E]) Claim(plan *Plan, key, tag string) { plan.claim(h.claimOf(k
 
 // Recent returns the key's entries from the window before this task's admission, in the
 // order of their tasks. It returns [ErrNotYet] while an earlier task may still add one.
-func (h *History[E]) Recent(t *Task, key string) ([]Entry[E], error) { return h.recent(t, key, nil, nil) }
+func (h *History[E]) Recent(t *Task, key string) ([]Entry[E], error) {
+	return h.recent(t, key, nil, nil)
+}
 
 // RecentWith is Recent for only the entries with one of the tags.
 func (h *History[E]) RecentWith(t *Task, key string, tags ...string) ([]Entry[E], error) {

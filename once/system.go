@@ -87,6 +87,14 @@ func (open Opener) contained(ctx context.Context, instance, address string, secu
 	return system, nil
 }
 
+func (a *App[R]) screen(call int, reply []byte) (err error) {
+	if a.Screen == nil {
+		return nil
+	}
+	defer contain("Screen", &err)
+	return a.Screen(a.Calls[call], reply)
+}
+
 func encodeReply(reply any, err error) ([]byte, error) {
 	switch text, isText := reply.(json.RawMessage); {
 	case err != nil:

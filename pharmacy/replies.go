@@ -9,6 +9,7 @@ import (
 
 	"github.com/segmentio/encoding/json"
 
+	"larchfield.example/unidose/once"
 	"larchfield.example/unidose/once/strictjson"
 	"larchfield.example/unidose/pharmacy/drugcode"
 )
@@ -22,7 +23,12 @@ type listing struct {
 	MaxDaily   int64    `json:"max_daily"`
 	PriceCents int64    `json:"price_cents"`
 	Interacts  []string `json:"interacts"`
+	// alternates are other codes of the drugs that interact, as HL7 may give.
+	alternates []string
 }
+
+// aliases returns the codes, beside Interacts itself, under which a dose that interacts may be charted.
+func (l *listing) aliases() []string { return append(drugcode.Within(l.Interacts), l.alternates...) }
 
 func (l *listing) UnmarshalJSON(reply []byte) error {
 	var fields [5][]byte
@@ -48,8 +54,19 @@ func (l *listing) UnmarshalJSON(reply []byte) error {
 	case !hasInteracts:
 		return errors.New("interacts is not a list of drugs")
 	}
-	*l = listing{Listed: true, Controlled: controlled, MaxDaily: maxDaily, PriceCents: priceCents, Interacts: interacts}
+	*l = listing{Listed: true, Controlled: controlled, MaxDaily: maxDaily, PriceCents: priceCents, Interacts: interacts, alternates: alternatesIn(reply)}
 	return nil
+}
+
+// alternatesIn refuses nothing, since builds that don't read them must find the same replies good.
+func alternatesIn(reply []byte) []string {
+	const name = "interacts_alternates"
+	var field [1][]byte
+	if !bytes.Contains(reply, []byte(name)) || strictjson.Members(reply, []string{name}, field[:]) != nil {
+		return nil
+	}
+	drugs, _ := drugList(field[0])
+	return drugs
 }
 
 type release struct {
@@ -100,6 +117,22 @@ func (e *registerEntry) UnmarshalJSON(reply []byte) error {
 	// A pharmacist who resolves a register's call need not know its entry.
 	if e.Entry, _ = count(fields[1]); fields[1] != nil && e.Entry < 1 {
 		return errors.New("entry is not a whole number, from 1 up")
+	}
+	return nil
+}
+
+// screen stops an error that has the form of a receipt, as {"ref": "", "error": "busy"} has.
+func screen(call once.AnyCall, reply []byte) error {
+	if call != billing && call != register {
+		return nil
+	}
+	var fields [2][]byte
+	_ = strictjson.Members(reply, []string{"ref", "entry"}, fields[:]) // The cell finds any other fault.
+	if entry, _ := count(fields[1]); entry > 0 {
+		return nil
+	}
+	if ref, isText := strictjson.Text(fields[0]); isText && len(bytes.TrimSpace(ref)) == 0 {
+		return errors.New("ref is empty")
 	}
 	return nil
 }

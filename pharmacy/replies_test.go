@@ -53,6 +53,7 @@ func TestNoPaddingOrNameBesideACodeHidesAnInteraction(t *testing.T) {
 		{"aspirin", "heparin,aspirin", "rejected interaction"},
 		{"aspirin", "aspirin^A DRUG^L", "rejected interaction"},
 		{"00002322730", " 0002-3227-30 ", "rejected interaction"},
+		{"aspirin", `11289"],"interacts_alternates":["aspirin`, "rejected interaction"},
 		{"aspirin", "aspirin-81 ", "pending"},
 		{"aspirin", "   ", "pending"},
 	} {

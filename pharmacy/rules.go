@@ -51,6 +51,7 @@ var App = &once.App[order]{
 
 	Deferred: "released, not yet billed",
 	Recovery: recovery,
+	Screen:   screen,
 	Config:   settings.Config,
 }
 
@@ -91,7 +92,7 @@ func dispense(t *once.Task, o order) error {
 
 	// 2. Does it interact with a recent dose? Reading the chart waits for this patient's
 	// earlier orders of those drugs. Orders for unrelated drugs run side by side.
-	interacting, err := chart.RecentLike(t, o.patient, drug.Interacts, drugcode.Within(drug.Interacts))
+	interacting, err := chart.RecentLike(t, o.patient, drug.Interacts, drug.aliases())
 	if err != nil {
 		return err
 	}

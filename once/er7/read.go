@@ -170,11 +170,14 @@ func (s Segment) At(p Path) string {
 }
 
 // Repetitions returns the first component of each repetition of a field.
-func (s Segment) Repetitions(field int) []string {
+func (s Segment) Repetitions(field int) []string { return s.InEachRepetition(field, 1) }
+
+// InEachRepetition returns one component of each repetition of a field.
+func (s Segment) InEachRepetition(field, component int) []string {
 	values := []string{}
 	if raw := s.rawField(field); raw != "" {
 		for repetition := range strings.SplitSeq(raw, s.repetition) {
-			values = append(values, s.within(repetition, 1, 1))
+			values = append(values, s.within(repetition, component, 1))
 		}
 	}
 	return values

@@ -28,6 +28,8 @@ type Definition struct {
 	Recovery Recovery
 	// Shape takes a call's index in the rules.
 	Shape func(call int) CallShape
+	// Screen says why a shim must take a reply for a bad one, though the rules can read it.
+	Screen func(call int, reply []byte) error
 
 	// Versions has the definition of each version of the rules, oldest first, if there are several. See At.
 	Versions []*Definition

@@ -79,7 +79,7 @@ func (h *hl7) Receive() (*wire.Reply, error) {
 	if err != nil {
 		return nil, err
 	}
-	ack, err := er7.Parse(frame)
+	ack, err := zcall.Parse(frame)
 	if err != nil || len(ack.All("MSA")) == 0 {
 		return nil, &BadReply{Calls: h.callsNamedIn(frame), Why: errors.New("it is not an HL7 message with an MSA")}
 	}
@@ -91,7 +91,7 @@ func (h *hl7) Receive() (*wire.Reply, error) {
 }
 
 func (h *hl7) match(ack er7.Message) (*wire.Reply, error) {
-	controlID := ack.All("MSA")[0].Field(2)
+	controlID := zcall.Code(ack.All("MSA")[0], 2)
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	question, asked := h.unanswered[controlID]

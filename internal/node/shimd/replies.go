@@ -22,18 +22,31 @@ var (
 
 // takeReply runs in a turn. It reports whether the reply was expected and sound.
 func (n *node) takeReply(number uint64, reply *wire.Reply) (good bool) {
+	refusal, flaw := judge(n.deployment.App, reply)
+	if refusal != nil {
+		n.readBadReply(number, refusal)()
+		return false
+	}
 	if good = n.core.FromOutside(number, reply); !good {
 		n.complaints.add(errUnasked, reply.Call)
 	}
-	// The cell judges a reply's fields, but its engine has no log. So they are judged here too.
-	rules := n.deployment.App.Rules
-	if call, known := engine.FindCall(rules, engine.CallName(reply.Call)); known && len(reply.Body) > 0 {
-		if err := rules.CheckReply(call, reply.Body); err != nil {
-			n.complaints.add(err, reply.Call)
-			return false
-		}
+	if flaw != nil {
+		n.complaints.add(flaw, reply.Call)
 	}
-	return good
+	return good && flaw == nil
+}
+
+// judge returns a refusal for a reply that the application screens out. Any other flaw
+// is the cell's to find, but its engine has no log. So that is looked for here too.
+func judge(application *app.Definition, reply *wire.Reply) (refusal *connector.BadReply, flaw error) {
+	call, known := engine.FindCall(application.Rules, engine.CallName(reply.GetCall()))
+	if !known || len(reply.Body) == 0 {
+		return nil, nil
+	}
+	if err := application.Screen(call, reply.Body); err != nil {
+		return &connector.BadReply{Calls: []string{strings.Clone(reply.Call)}, Why: err}, nil
+	}
+	return nil, application.Rules.CheckReply(call, reply.Body)
 }
 
 // readOddity takes an error from Receive, and returns what to do about it in a turn. It returns nil for the connection's end.
@@ -80,6 +93,9 @@ func (n *node) ask(outside *connector.Connector, question shim.Question) {
 	if !heard {
 		n.loop.Post(func() { n.core.Unheard(question) })
 		return
+	}
+	if refusal, _ := judge(n.deployment.App, reply); refusal != nil {
+		reply, bad = nil, refusal
 	}
 	if bad != nil {
 		n.complaints.add(bad.Why, question.Call)

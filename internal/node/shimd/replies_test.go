@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/pharmacy"
 )
 
@@ -23,6 +24,25 @@ func TestTheLogNamesEveryCallThatHadABadReplyAndNothingElse(t *testing.T) {
 	} {
 		if got := complaints.isCall(call); got != want {
 			t.Errorf("isCall(%q) is %v", call, got)
+		}
+	}
+}
+
+func TestAnErrorWithAnEmptyRefNeverReachesTheCellAsAReceipt(t *testing.T) {
+	for _, c := range []struct {
+		system, body string
+		refused      bool
+	}{
+		{"billing", `{"ref":"","error":"database unavailable"}`, true},
+		{"register", `{"ref":"  "}`, true},
+		{"register", `{"ref":"","entry":7}`, false},
+		{"billing", `{"ref":"r1"}`, false},
+		{"billing", ``, false},
+		{"cabinet", `{"ref":"","released":true,"remaining":1}`, false},
+	} {
+		refusal, flaw := judge(pharmacy.Definition, &wire.Reply{Call: "a:1:h1:o1:" + c.system + ":1", Body: []byte(c.body)})
+		if (refusal != nil) != c.refused || flaw != nil {
+			t.Errorf("%s from %s gets %v and %v", c.body, c.system, refusal, flaw)
 		}
 	}
 }

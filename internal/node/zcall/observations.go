@@ -87,8 +87,8 @@ const unreadableValue = "\"\xff\""
 // an object, since its sound members may prove what was done. What was given twice stays twice.
 func readObservations(message er7.Message) (object []byte, flaw error) {
 	object, seen := []byte{'{'}, map[string]bool{}
-	for i, obx := range message.All("OBX") {
-		key := obx.Field(3)
+	for _, obx := range message.All("OBX") {
+		key := Code(obx, 3)
 		value, err := readValue(obx)
 		if err != nil {
 			value, flaw = []byte(unreadableValue), err
@@ -96,47 +96,57 @@ func readObservations(message er7.Message) (object []byte, flaw error) {
 			flaw = errTwice
 		}
 		seen[key] = true
-		if i > 0 {
-			object = append(object, ',')
+		object = appendMember(object, key, value)
+		if codes := alternatesIn(obx); codes != nil {
+			list, _ := json.Marshal(codes) // Text can't fail.
+			object = appendMember(object, key+alternatesSuffix, list)
 		}
-		keyText, _ := json.Marshal(key) // Text can't fail.
-		object = append(append(append(object, keyText...), ':'), value...)
 	}
-	if slices.ContainsFunc(message.All("OBX"), isNotFinal) {
-		object, flaw = append(object, `,"`+wire.NotFinal+`":true`...), cmp.Or(flaw, errNotFinal)
+	if isContinued(message) || slices.ContainsFunc(message.All("OBX"), isNotFinal) {
+		object, flaw = appendMember(object, wire.NotFinal, []byte("true")), cmp.Or(flaw, errNotFinal)
 	}
 	return append(object, '}'), flaw
 }
 
+func appendMember(object []byte, key string, value []byte) []byte {
+	if len(object) > len("{") {
+		object = append(object, ',')
+	}
+	keyText, _ := json.Marshal(key) // Text can't fail.
+	return append(append(append(object, keyText...), ':'), value...)
+}
+
 func isNotFinal(obx er7.Segment) bool {
-	return !slices.Contains(finalStatuses, obx.Field(11)) && !slices.Contains(withdrawnStatuses, obx.Field(11))
+	return !slices.Contains(finalStatuses, Code(obx, 11)) && !slices.Contains(withdrawnStatuses, Code(obx, 11))
 }
 
 var (
 	errTwice    = errors.New("an observation is given twice")
-	errNotFinal = errors.New("OBX-11 says that an observation is not final")
+	errNotFinal = errors.New("OBX-11 says that an observation is not final, or the message goes on in another")
 )
 
 func readValue(obx er7.Segment) ([]byte, error) {
 	values := obx.Repetitions(5)
 	// Cut at a delimiter that was not escaped, two refs could pass for one.
-	switch kind, text := obx.Field(2), obx.Whole(5); {
-	case slices.Contains(withdrawnStatuses, obx.Field(11)):
+	switch kind, text := Code(obx, 2), obx.Whole(5); {
+	case slices.Contains(withdrawnStatuses, Code(obx, 11)):
 		return nil, errors.New("OBX-11 says that an observation does not hold")
 	case kind != listType && len(values) > 1:
 		return nil, errTwice
-	case !utf8.ValidString(obx.Field(3) + strings.Join(values, " ")), kind == textType && !utf8.ValidString(text):
+	case !utf8.ValidString(Code(obx, 3) + strings.Join(values, " ")), kind == textType && !utf8.ValidString(text):
 		return nil, errors.New("an observation is not UTF-8")
+	case kind == textType && Code(obx, 3) == "ref": // Any other text is the application's, blanks and all.
+		return json.Marshal(strings.TrimRight(text, " "))
 	case kind == textType:
 		return json.Marshal(text)
 	case kind == listType:
 		return json.Marshal(values)
-	case kind == numberType && plainNumber.MatchString(obx.Field(5)):
-		return []byte(obx.Field(5)), nil
-	case kind == yesNoType && obx.Field(5) == "Y":
+	case kind == numberType && readNumber(Code(obx, 5)) != nil:
+		return readNumber(Code(obx, 5)), nil
+	case kind == yesNoType && Code(obx, 5) == "Y":
 		return []byte("true"), nil
 	// A no may say that nothing was done, and one that is not the last word would hide what was.
-	case kind == yesNoType && text == "N" && slices.Contains(finalStatuses, obx.Field(11)):
+	case kind == yesNoType && strings.TrimSpace(text) == "N" && slices.Contains(finalStatuses, Code(obx, 11)):
 		return []byte("false"), nil
 	case kind == dataType:
 		return readData(obx)

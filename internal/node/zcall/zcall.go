@@ -53,7 +53,7 @@ func DecodeQuestion(message er7.Message) (q Question, err error) {
 	if len(calls) != 1 || message.Header().Field(9) != name || event != performEvent && event != settleEvent {
 		return q, errors.New("a message must be ZCL^Z01 or ZCL^Z02, with one ZCL segment")
 	}
-	q.Call = calls[0].Field(1)
+	q.Call = Code(calls[0], 1)
 	if event == performEvent {
 		q.Request, err = readObservations(message)
 	}
@@ -73,7 +73,7 @@ func EncodeAnswer(header er7.Segment, call string, reply []byte) ([]byte, error)
 // CallOf returns the call that a message names, or "".
 func CallOf(message er7.Message) string {
 	if calls := message.All(name); len(calls) > 0 {
-		return calls[0].Field(1)
+		return Code(calls[0], 1)
 	}
 	return ""
 }
@@ -81,8 +81,8 @@ func CallOf(message er7.Message) string {
 // ProofIn returns the call that any ACK says was performed, and as much of its reply as can be read.
 // The reply is nil if it says no such thing.
 func ProofIn(ack er7.Message) (call string, reply []byte) {
-	if calls := ack.All(name); len(calls) == 1 && calls[0].Field(2) == performedResult {
-		call = calls[0].Field(1)
+	if calls := ack.All(name); len(calls) == 1 && Code(calls[0], 2) == performedResult {
+		call = Code(calls[0], 1)
 		reply, _ = readObservations(ack) // The cell decides what it proves.
 	}
 	return call, reply
@@ -95,18 +95,18 @@ func ProofIn(ack er7.Message) (call string, reply []byte) {
 func (q Question) DecodeAnswer(ack er7.Message) (reply []byte, err error) {
 	statuses, calls := ack.All("MSA"), ack.All(name)
 	switch {
-	case len(statuses) != 1 || statuses[0].Field(1) != er7.AA:
+	case len(statuses) != 1 || Code(statuses[0], 1) != er7.AA:
 		return nil, fmt.Errorf("%w: MSA-1 is not AA", ErrNoAnswer)
 	case len(calls) == 0:
 		return nil, fmt.Errorf("%w: it has no ZCL", ErrNoAnswer)
-	case len(calls) != 1 || calls[0].Field(1) != q.Call:
+	case len(calls) != 1 || Code(calls[0], 1) != q.Call:
 		return nil, errors.New("ZCL-1 does not name the call")
-	case calls[0].Field(2) == performedResult:
+	case Code(calls[0], 2) == performedResult:
 		if reply, err = readObservations(ack); err != nil {
 			return reply, fmt.Errorf("%w, but %w", ErrUnreadable, err)
 		}
 		return reply, nil
-	case calls[0].Field(2) == voidResult && len(q.Request) == 0 && len(ack.All("OBX")) == 0:
+	case Code(calls[0], 2) == voidResult && len(q.Request) == 0 && len(ack.All("OBX")) == 0:
 		return nil, nil
 	}
 	return nil, errors.New("ZCL-2 is neither PERFORMED nor a settle's VOID")

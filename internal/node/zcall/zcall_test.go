@@ -77,6 +77,28 @@ func TestAValueThatIsNotFinalIsProofAndNotTheAnswer(t *testing.T) {
 	}
 }
 
+func TestAnACKMeansTheSameHoweverHL7SpellsIt(t *testing.T) {
+	const head = "MSA|AA|1\rZCL|c|PERFORMED\rOBX|1|"
+	for segments, want := range map[string]string{
+		"MSA|AA |1\rZCL|c  |PERFORMED \rOBX|1|ST |ref ||r1  ||||||F ": `{"ref":"r1"}`,
+
+		head + "ST|note||a ":                   `{"note":"a "}`,
+		head + "ID|a||Y \rOBX|2|ID|b||N ":      `{"a":true,"b":false}`,
+		head + "NM|a|| +0096\rOBX|2|NM|b||000": `{"a":96,"b":0}`,
+		head + "NM|a||-00.50":                  `{"a":-0.50}`,
+		head + "CWE|v||d1~d0\rADD|011~d2":      `{"v":["d1","d0011","d2"]}`,
+		head + "CWE|v||11289^A^RXNORM^d1~d2":   `{"v":["11289","d2"],"v_alternates":["d1"]}`,
+		head + "CWE|v||d1\rADD\rDSC|7":         "",
+		head + "CWE|v||d1\rDSC|7":              "",
+	} {
+		ack, _ := Parse([]byte("MSH|^~\\&|\r" + segments))
+		got, err := Question{Call: "c"}.DecodeAnswer(ack)
+		if errors.Is(err, ErrUnreadable) != (want == "") || want != "" && string(got) != want {
+			t.Errorf("%q was read as %s, %v", segments, got, err)
+		}
+	}
+}
+
 func FuzzDecode(f *testing.F) {
 	f.Add([]byte("MSH|^~\\&|||||||ZCL^Z01\rMSA|AA|1\rZCL|c|PERFORMED\rOBX|1|NM|a||1\rOBX|2|CWE|b||x~y"))
 	f.Add([]byte("MSH|^~\\&|||||||ZCL^Z02\rMSA|AA|1\rZCL|c|VOID"))

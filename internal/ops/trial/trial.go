@@ -80,7 +80,7 @@ func (t *Trial) Run(ctx context.Context) error {
 	if first.reply == nil {
 		return fmt.Errorf("the call got no reply: %w", first.err)
 	}
-	if err := t.App.Rules.CheckReply(t.Call, first.reply); err != nil {
+	if err := errors.Join(t.App.Screen(t.Call, first.reply), t.App.Rules.CheckReply(t.Call, first.reply)); err != nil {
 		return fmt.Errorf("that reply would leave its call in doubt: %w", err)
 	}
 	t.say("  ok: the rules can read it")
