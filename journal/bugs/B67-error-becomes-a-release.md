@@ -8,10 +8,11 @@
 
 **Fix.** A row with no `when` must be borne out by the body: at least one pointer finds a value. A true release with only a bad count therefore stays proof.
 That alone was not enough. An error often has a request's `id`, which the example's `/id` finds, and a row with `ref = "{call}"` has no pointer at all.
-So a success with a member `error`, `errors` or `fault` matches only if the row has pointers and all find a value. To refuse every such body would break a vendor that says `"error": "none"`.
+So a success that reports an error in one of the common ways matches only if all of the row's pointers find a value, and one is not the ref's.
+The first fix lacked that last part, and an independent model's test of it got `{"error": "maintenance", "id": "req-7"}` acknowledged as a bill. An error in other words, with an id, still needs a `when` to keep it out.
 
 The example's success row got no `when`, since its made-up vendor has no member to compare. The manual advises one.
 
-**Test.** `TestAResponseMeansOnlyWhatTheMappingLists` has the cases, and fails without the fix.
+**Test.** `TestAResponseMeansOnlyWhatTheMappingLists` and `TestAnErrorsIDIsNoRef` have the cases, and fail without the fix.
 
 **Cost.** A row whose only pointer is to something that the vendor may leave out now needs a `when`.

@@ -6,7 +6,7 @@
 
 **Cause.** A set of sockets loaded its files once, and then renewed its sockets with that copy for ever.
 
-**Fix.** Each new socket has the files as they were at most 0.1 s ago, or the last good copy if one is half written. That covers `tls.ca` too. A change empties the cache of sessions, since a resumed one keeps the old certificate.
+**Fix.** Each new socket has the files as they were at most 0.1 s ago, or the last good copy if one is half written. That covers `tls.ca` too.
 A system in Go is given its settings when it is opened.
 
 **Test.** `TestEachNewSocketPresentsTheLatestGoodCertificate` fails without the fix.

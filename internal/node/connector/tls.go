@@ -1,10 +1,8 @@
 package connector
 
 import (
-	"bytes"
 	"crypto/tls"
 	"net"
-	"slices"
 	"sync"
 	"time"
 
@@ -14,7 +12,8 @@ import (
 // reloadAfter is for how long a system's certificates are used without another look at their files.
 const reloadAfter = 100 * time.Millisecond
 
-// loadTLS returns nil for a system without TLS.
+// loadTLS returns nil for a system without TLS. No session is resumed: a server on OpenSSL that
+// asks for a certificate may give tickets, and then end each handshake that offers one.
 func loadTLS(system *config.System) (*tls.Config, error) {
 	if system.TLS == nil {
 		return nil, nil
@@ -45,20 +44,11 @@ func (f *tlsFiles) latest() (*tls.Config, error) {
 	if time.Since(f.loadedAt) < reloadAfter {
 		return f.settings, nil
 	}
-	loaded, err := loadTLS(f.system)
-	switch {
-	case err != nil && f.settings == nil:
+	if loaded, err := loadTLS(f.system); err == nil {
+		f.settings = loaded
+	} else if f.settings == nil {
 		return nil, err
-	case err != nil:
-	case f.settings == nil || !sameCertificates(f.settings, loaded):
-		// To resume a session makes a socket cheaper. It would also present the old certificate, so none is carried over.
-		f.settings, loaded.ClientSessionCache = loaded, tls.NewLRUClientSessionCache(1)
 	}
 	f.loadedAt = time.Now()
 	return f.settings, nil
-}
-
-func sameCertificates(a, b *tls.Config) bool {
-	sameChain := func(a, b tls.Certificate) bool { return slices.EqualFunc(a.Certificate, b.Certificate, bytes.Equal) }
-	return a.RootCAs.Equal(b.RootCAs) && slices.EqualFunc(a.Certificates, b.Certificates, sameChain)
 }

@@ -22,7 +22,7 @@ func TestEachNewSocketPresentsTheLatestGoodCertificate(t *testing.T) {
 	go func() {
 		for socket, err := listener.Accept(); err == nil; socket, err = listener.Accept() {
 			name, secured := "none", socket.(*tls.Conn)
-			if secured.Handshake() == nil {
+			if secured.Handshake() == nil && !secured.ConnectionState().DidResume {
 				name = secured.ConnectionState().PeerCertificates[0].Subject.CommonName
 			}
 			socket.Close()
@@ -41,7 +41,7 @@ func TestEachNewSocketPresentsTheLatestGoodCertificate(t *testing.T) {
 		time.Sleep(reloadAfter)
 		socket, err := dial(t.Context())
 		must(t, err)
-		_, _ = socket.Read(make([]byte, 1)) // It takes any ticket for resuming the session.
+		_, _ = socket.Read(make([]byte, 1)) // It takes any ticket, which some servers give and then refuse.
 		socket.Close()
 		if got := <-presented; got != step.want {
 			t.Errorf("with 1/%d of the file of %s, it presented %s", step.share, step.file, got)

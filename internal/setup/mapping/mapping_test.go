@@ -166,6 +166,8 @@ func TestAResponseMeansOnlyWhatTheMappingLists(t *testing.T) {
 		{"call", 200, `{"error":"maintenance"}`, nothing},
 		{"call", 200, `{"id":null,"onHand":null}`, nothing},
 		{"call", 200, `{"error":"maintenance","id":"request-7"}`, nothing},
+		{"call", 200, `{"success":false,"id":"request-7"}`, nothing},
+		{"call", 200, `{"status":"ERROR","id":"request-7"}`, nothing},
 		{"call", 200, `{"id":"x","errors":[ ]}`, `{"ref":"x","released":true}`},
 		{"call", 200, `{"id":"x","onHand":"many"}`, `{"ref":"x","released":true,"remaining":"many"}`},
 		{"call", 200, `{"id":"x","onHand":96,"error":"none"}`, `{"ref":"x","released":true,"remaining":96}`},
@@ -203,6 +205,15 @@ func TestAReplyThatReadsNothingIsNotMadeOfAPageOrAnError(t *testing.T) {
 		`<html>Down for maintenance</html>`: false, `Down for maintenance`: false, `{"saved":tr`: false,
 		`{"error":"maintenance"}`: false, `{"Errors":[{"code":7}]}`: false,
 	} {
+		if reply, _, err := m.Reply(voteFor("c1", "p1"), 200, []byte(body)); (err == nil) != want {
+			t.Errorf("%q makes %q, %v", body, reply, err)
+		}
+	}
+}
+
+func TestAnErrorsIDIsNoRef(t *testing.T) {
+	m := edited(t, `remaining = "/onHand"`, `remaining = 0`)
+	for body, want := range map[string]bool{`{"id":7,"error":"None","status":"ok"}`: true, `{"id":7,"error":"maintenance"}`: false} {
 		if reply, _, err := m.Reply(voteFor("c1", "p1"), 200, []byte(body)); (err == nil) != want {
 			t.Errorf("%q makes %q, %v", body, reply, err)
 		}

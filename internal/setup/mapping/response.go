@@ -85,27 +85,28 @@ func (s scope) bearsOut(r reply, status int) bool {
 			found++
 		}
 	}
-	saysError := !isFailure(status) && hasError(s.response)
-	switch {
-	case len(pointers) == 0:
-		return !saysError
-	case found == len(pointers):
-		return true
+	if isFailure(status) || !hasError(s.response) {
+		return found > 0 || len(pointers) == 0
 	}
-	return found > 0 && !saysError
+	// An error may have an id too, so only the rest of a whole reply outweighs it.
+	return found == len(pointers) && found > len(pointersIn(r.fields[ref.Name]))
 }
 
-// hasError reports whether a body has a member by which APIs commonly report one, with something in it.
-func hasError(body gjson.Result) bool {
-	for key, member := range body.Map() {
-		if !slices.Contains([]string{"error", "errors", "fault"}, strings.ToLower(key)) {
-			continue
+// hasError reports whether a body says so in one of the ways that APIs commonly do.
+func hasError(body gjson.Result) (has bool) {
+	body.ForEach(func(key, member gjson.Result) bool {
+		is := func(values ...string) bool { return slices.Contains(values, strings.ToLower(member.Get("@ugly").Raw)) }
+		switch strings.ToLower(key.Str) {
+		case "error", "errors", "fault":
+			has = !is(`null`, `false`, `0`, `""`, `[]`, `{}`, `"0"`, `"none"`, `"ok"`)
+		case "success", "ok":
+			has = is(`false`)
+		case "status":
+			has = is(`"error"`, `"fail"`, `"failed"`, `"failure"`)
 		}
-		if !slices.Contains([]string{`null`, `false`, `0`, `""`, `[]`, `{}`}, member.Get("@ugly").Raw) {
-			return true
-		}
-	}
-	return false
+		return !has
+	})
+	return has
 }
 
 // apply returns nil if the reply does not match.
