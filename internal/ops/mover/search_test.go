@@ -149,8 +149,9 @@ func (d *busyDeployment) restoreAndReplay(names ...string) {
 	for tries := 1; len(names) > 0; tries++ {
 		name := names[0]
 		r := operator.Replay{App: pharmacy.Definition, Cells: d, Cell: name, Logs: map[string][]io.ReaderAt{}, Say: d.t.Logf, Random: d.random.Uint64, Serial: true}
+		r.Originals = map[string]bool{}
 		for system := range replies {
-			r.Logs[system] = []io.ReaderAt{strings.NewReader(d.logs[system])}
+			r.Logs[system], r.Originals[system] = []io.ReaderAt{strings.NewReader(d.logs[system])}, true
 		}
 		d.stepsLeft, names = 100, names[1:]
 		if err := r.Run(d.t.Context()); err != nil && tries > 4 {
