@@ -93,6 +93,12 @@ func (s *Server[R]) ReadBody(w http.ResponseWriter, r *http.Request) ([]byte, er
 	return body, s.host.Service.Worded(err)
 }
 
+// Hold counts memory that a door keeps for a request against the client of ctx, until release is called.
+// It returns [ErrOverloaded] if that client holds too much already.
+func Hold(ctx context.Context, bytes int) (release func(), err error) {
+	return httpdoor.Hold(ctx, bytes)
+}
+
 // Prepay is for a door that is about to spend unusual processor time on one message. It waits
 // until the client of ctx has had its turn for that much, so that a flood of those is read slowly.
 // keptBytes is the memory that the message takes meanwhile, which counts against the client.

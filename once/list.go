@@ -2,6 +2,7 @@ package once
 
 import (
 	"context"
+	"time"
 
 	"larchfield.example/unidose/internal/front/service"
 )
@@ -28,6 +29,8 @@ type List[R any] struct {
 	Records []*Record[R]
 	// Next is empty on the last page.
 	Next string
+	// At is the cell's time when it was made. A task that it shows as unfinished ends no earlier.
+	At time.Time
 }
 
 // List returns a page of a tenant's tasks, ended or not. It is never stale. A task keeps its place
@@ -37,7 +40,7 @@ func (s *Server[R]) List(ctx context.Context, grant Grant, q ListQuery) (*List[R
 	if err != nil {
 		return nil, err
 	}
-	list := &List[R]{Records: make([]*Record[R], len(page.Records)), Next: page.Next}
+	list := &List[R]{Records: make([]*Record[R], len(page.Records)), Next: page.Next, At: page.At}
 	for i, kept := range page.Records {
 		if list.Records[i], err = s.typed(kept, nil); err != nil {
 			return nil, err

@@ -10,6 +10,7 @@ import (
 	"larchfield.example/unidose/internal/core/app"
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/record"
+	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/front/host"
 	"larchfield.example/unidose/internal/front/service"
 	"larchfield.example/unidose/internal/setup/access"
@@ -84,10 +85,19 @@ func (r *Record[R]) Reply(call AnyCall) json.RawMessage {
 // MadeAt returns when the attempt that has the call's reply was made, by the cell's time. It is
 // zero if there is no reply. The reply itself may have come far later, as from a person.
 func (r *Record[R]) MadeAt(call AnyCall) time.Time {
+	return r.timeOf(call, (*wire.Call).GetBoundAfterUs)
+}
+
+// AnsweredAt is MadeAt for the reply itself.
+func (r *Record[R]) AnsweredAt(call AnyCall) time.Time {
+	return r.timeOf(call, (*wire.Call).GetAnsweredAfterUs)
+}
+
+func (r *Record[R]) timeOf(call AnyCall, afterUS func(*wire.Call) int64) time.Time {
 	for name, kept := range engine.CallsOf(&r.kept.Task) {
 		if name == call.Name() && len(kept.Reply) > 0 {
 			// That is measured by the leaders' clocks, which may be wrong.
-			madeMS := min(r.kept.AdmittedMs+kept.BoundAfterUs/1000, cmp.Or(r.kept.EndedMs, math.MaxInt64))
+			madeMS := min(r.kept.AdmittedMs+afterUS(kept)/1000, cmp.Or(r.kept.EndedMs, math.MaxInt64))
 			return time.UnixMilli(max(madeMS, r.kept.AdmittedMs)).UTC()
 		}
 	}

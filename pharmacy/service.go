@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	"larchfield.example/unidose/once"
@@ -33,15 +34,17 @@ type Record struct {
 	AdmittedAt, EndedAt time.Time
 	// ReleasedAt is when the cabinet was told to release the dose. It means nothing unless that was Released.
 	ReleasedAt time.Time
+	// AnsweredAt is when the cabinet's reply came, or zero.
+	AnsweredAt time.Time
 
-	cabinetReply []byte
+	released bool
 }
 
 // Caution takes the place of "no dose was released", for an order that has Incidents.
 const Caution = "it has an incident, so a dose may have been released; ask a pharmacist before you order it anew"
 
 // Released reports whether the cabinet has released the dose, even if the order has not ended.
-func (r *Record) Released() bool { return r.Extra > 0 || saysReleased(r.cabinetReply) }
+func (r *Record) Released() bool { return r.Extra > 0 || r.released }
 
 // MayBeOverridden reports whether a dose may leave, or have left, by an override of this rejection.
 func (r *Record) MayBeOverridden() bool { return slices.Contains(App.Overridable, r.Reason) }
@@ -57,7 +60,7 @@ func recordOf(r *once.Record[order], err error) (*Record, error) {
 	return &Record{
 		Order: r.Request.Order(r.Tenant, r.ID), State: r.State, Reason: r.Reason, Grounds: explainRejection(r), Overrides: r.Overrides,
 		Created: r.Created, Incidents: r.Incidents, Origins: origins,
-		AdmittedAt: r.AdmittedAt, EndedAt: r.EndedAt, ReleasedAt: r.MadeAt(cabinet), cabinetReply: r.Reply(cabinet),
+		AdmittedAt: r.AdmittedAt, EndedAt: r.EndedAt, ReleasedAt: r.MadeAt(cabinet), AnsweredAt: r.AnsweredAt(cabinet), released: saysReleased(r.Reply(cabinet)),
 	}, nil
 }
 
@@ -87,17 +90,39 @@ func (s Service) Get(ctx context.Context, grant once.Grant, hospital, orderID st
 	return recordOf(s.Server.Get(ctx, grant, hospital, orderID))
 }
 
-// List returns a page of orders, the latest admitted first, and the cursor of the next if there is one.
-func (s Service) List(ctx context.Context, grant once.Grant, q once.ListQuery) (records []*Record, next string, err error) {
-	list, err := s.Server.List(ctx, grant, q)
+// A List is a page of orders, the latest admitted first. Next and At are those of a [once.List].
+type List struct {
+	Records []*Record
+	Next    string
+	At      time.Time
+}
+
+// List returns a page whose records hold on to none of their replies, so that a search may keep many.
+func (s Service) List(ctx context.Context, grant once.Grant, q once.ListQuery) (*List, error) {
+	page, err := s.Server.List(ctx, grant, q)
 	if err != nil {
-		return nil, "", err
+		return nil, err
 	}
-	for _, listed := range list.Records {
+	list := &List{Next: page.Next, At: page.At}
+	for _, listed := range page.Records {
 		record, _ := recordOf(listed, nil)
-		records = append(records, record)
+		record.detach()
+		list.Records = append(list.Records, record)
 	}
-	return records, list.Next, nil
+	return list, nil
+}
+
+// detach copies the texts that point into the stored record.
+func (r *Record) detach() {
+	texts := []*string{&r.Hospital, &r.OrderID, &r.Patient, &r.Cabinet, &r.Drug, &r.OrderedAt, &r.State, &r.Reason, &r.Overrides}
+	for i := range r.Origins {
+		o := &r.Origins[i]
+		texts = append(texts, &o.Door, &o.Namespace, &o.Sender, &o.Assigner, &o.Occurrence)
+	}
+	for _, text := range texts {
+		*text = strings.Clone(*text)
+	}
+	r.Origin = r.Origins[0]
 }
 
 // Doses returns a patient's recent doses, in position order, once the orders ahead have been heard.
@@ -117,8 +142,8 @@ func (s Service) Doses(ctx context.Context, grant once.Grant, hospital, patient 
 	return answer, nil
 }
 
-// DoseRecords returns a record for each of a patient's recent doses.
-func (s Service) DoseRecords(ctx context.Context, grant once.Grant, hospital, patient string) (records []*Record, err error) {
+// ExtraDoses returns a record for each of a patient's recent doses that its order's own does not show.
+func (s Service) ExtraDoses(ctx context.Context, grant once.Grant, hospital, patient string) (records []*Record, err error) {
 	query, err := s.chartOf(grant, hospital, patient, once.DefaultWait)
 	if err != nil {
 		return nil, err
@@ -126,9 +151,8 @@ func (s Service) DoseRecords(ctx context.Context, grant once.Grant, hospital, pa
 	entries, found, err := once.RecordsIn(ctx, s.Server, grant, chart, query)
 	shown, extras := map[string]bool{}, map[string]int{}
 	for i, entry := range entries {
-		if r := found[i]; !shown[entry.ID] && showsDose(r, patient, entry) {
-			record, _ := recordOf(r, nil)
-			records, shown[entry.ID] = append(records, record), true
+		if !shown[entry.ID] && showsDose(found[i], patient, entry) {
+			shown[entry.ID] = true
 			continue
 		}
 		extras[entry.ID]++

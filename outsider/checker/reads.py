@@ -45,7 +45,8 @@ def fresh_doses(evidence):
         chart = charts[read["request"]["hospital"], read["request"]["patient"]]
         listed, due = _fhir_search(read, chart, evidence.skew_us) if read.get("door") == "fhir" else _json(read, chart)
         known = [order for order in chart if order.released_us < read["start_us"] - evidence.skew_us]
-        may = {order.key[1] for order in due if order.counts_from_us > read["start_us"] - evidence.window_us - CLOCK_US}
+        oldest_us = 0 if read.get("door") == "fhir" else read["start_us"] - evidence.window_us - CLOCK_US
+        may = {order.key[1] for order in due if order.counts_from_us > oldest_us}
         must = {o.key[1] for o in due + known if o.counts_from_us > read["end_us"] - evidence.window_us + CLOCK_US}
         if len(set(listed)) < len(listed) or not must <= set(listed) <= may:
             yield f"should list {sorted(must)}: {read}"
@@ -59,8 +60,9 @@ def _json(read, chart):
     return [dose[0] if dose in true else None for dose in doses], [o for o in chart if rank(o.record) <= rank(read["body"])]
 
 
-def _fhir_search(read, chart, skew_us):
-    """A search names no position, so it must be a prefix of the chart that has all that had ended."""
-    listed = [entry["resource"]["identifier"][0]["value"] for entry in read["body"].get("entry", [])]
-    reached = [i for i, o in enumerate(chart) if o.key[1] in listed or o.ended_us < read["start_us"] - skew_us]
-    return listed, [o for o in chart[:max(reached, default=-1) + 1] if o.sent_us < read["end_us"] + skew_us]
+def _fhir_search(read: dict, chart: list, skew_us: int) -> tuple[list[str], list]:
+    """A search names no position. It shows each dispense as it stands, with a quantity once its dose has left."""
+    dispenses = [entry["resource"] for entry in read["body"].get("entry", [])]
+    listed = [dispense["identifier"][0]["value"] for dispense in dispenses if "quantity" in dispense]
+    reached = [o for o in chart if o.key[1] in listed or o.ended_us < read["start_us"] - skew_us]
+    return listed, [o for o in reached if o.sent_us < read["end_us"] + skew_us]

@@ -1,28 +1,20 @@
 package fhir
 
 import (
-	"cmp"
 	"context"
-	"fmt"
-	"net/http"
 	"slices"
-	"time"
-
-	r4 "github.com/samply/golang-fhir-models/fhir-models/fhir"
 
 	"larchfield.example/unidose/once"
 	"larchfield.example/unidose/pharmacy"
 )
 
-// A cell lists orders the latest first, a page at a time. To sort or count them, the door must gather them all.
+// A cell lists orders the latest first, a page at a time.
 const (
-	maxGathered = 5000
-	// maxLists bounds how often one search asks the cell.
-	maxLists = 20
+	// maxSeen bounds how many one search has it list.
+	maxSeen = 20 * once.MaxListed
+	// recordBytes is about the most that a listed record takes.
+	recordBytes = 2 << 10
 )
-
-var errTooMany = refuse(http.StatusBadRequest, r4.IssueTypeTooCostly, fmt.Sprintf(
-	"at most %d orders can be sorted or counted: name a patient or a status, or leave out _sort, and get the latest first", maxGathered))
 
 // A page is one answer to a search.
 type page struct {
@@ -32,30 +24,47 @@ type page struct {
 	next  string
 }
 
-// list returns up to count matches, the latest admitted first.
-func (d *door) list(ctx context.Context, grant once.Grant, hospital string, q *query, after string, count int) (found page, err error) {
-	asked := once.ListQuery{Tenant: hospital, States: q.states(), Limit: min(count, once.MaxListed), After: after}
+// listQuery has no States if nothing can match.
+func (q *query) listQuery(hospital string) once.ListQuery {
+	asked := once.ListQuery{Tenant: hospital, States: q.states(), Limit: once.MaxListed}
 	if q.by.ofPatient {
 		asked.Subject = q.by.id(q.value)
-		err = once.CheckName("patient", asked.Subject)
 	}
-	if err != nil || len(asked.States) == 0 {
-		return found, err
+	return asked
+}
+
+// listHolding counts against the client the records that its search keeps while it waits for more.
+func (d *door) listHolding(ctx context.Context, grant once.Grant, asked once.ListQuery, kept int) (*pharmacy.List, error) {
+	release, err := once.Hold(ctx, kept*recordBytes)
+	if err != nil {
+		return nil, err
 	}
-	for range maxLists {
-		records, next, err := d.service.List(ctx, grant, asked)
+	defer release()
+	return d.service.List(ctx, grant, asked)
+}
+
+// list returns a page of matches, the latest admitted first.
+func (d *door) list(ctx context.Context, grant once.Grant, hospital string, q *query) (found page, err error) {
+	asked, count := q.listQuery(hospital), q.pageSize()
+	asked.After, asked.Limit = q.after, count
+	for seen := 0; seen < maxSeen && len(asked.States) > 0; {
+		list, err := d.listHolding(ctx, grant, asked, len(found.records))
 		if err != nil {
 			return found, err
 		}
 		// The cell can't tell a cancelled order from another that failed, and gives a cursor only for a page's end.
-		if fit := q.longestWith(count-len(found.records), records); fit < len(records) {
+		if fit := q.longestWith(count-len(found.records), list.Records); fit < len(list.Records) {
 			asked.Limit = fit
 			continue
 		}
-		found.records, found.next = append(found.records, slices.DeleteFunc(records, q.excludes)...), next
-		if asked.After, asked.Limit = next, once.MaxListed; next == "" || len(found.records) == count {
+		seen += len(list.Records)
+		found.records, found.next = append(found.records, slices.DeleteFunc(list.Records, q.excludes)...), list.Next
+		if asked.After, asked.Limit = list.Next, once.MaxListed; list.Next == "" || len(found.records) == count {
 			break
 		}
+	}
+	if q.after+found.next == "" {
+		found.total = new(len(found.records))
 	}
 	return found, nil
 }
@@ -73,55 +82,12 @@ func (q *query) longestWith(matches int, records []*pharmacy.Record) int {
 	return len(records)
 }
 
-// pageOf is given every match. Its cursor is a place in their order, so new ones shift no page.
-func (q *query) pageOf(records []*pharmacy.Record) page {
-	found := page{records: records, total: new(len(records))}
-	if q.sort == "" && q.count < 0 {
-		return found
-	}
-	places := map[*pharmacy.Record]string{}
-	for _, record := range records {
-		if places[record] = sortable(record.AdmittedAt) + " " + shownID(record); q.sort != "" {
-			places[record] = q.sortBy[q.sort](record) + " " + places[record]
-		}
-	}
-	sign := 1
-	if q.descending || q.sort == "" {
-		sign = -1
-	}
-	records = slices.DeleteFunc(records, func(r *pharmacy.Record) bool { return q.after != "" && sign*cmp.Compare(places[r], q.after) <= 0 })
-	slices.SortFunc(records, func(a, b *pharmacy.Record) int { return sign * cmp.Compare(places[a], places[b]) })
-	found.records = records[:min(len(records), q.pageSize())]
-	if shown := len(found.records); 0 < shown && shown < len(records) {
-		found.next = places[records[shown-1]]
-	}
-	return found
-}
-
 func (q *query) pageSize() int {
-	if q.count < 0 {
-		return once.DefaultListed
+	switch {
+	case q.count >= 0:
+		return q.count
+	case q.asksForDoses(): // A client that adds them up may not follow a link.
+		return once.MaxListed
 	}
-	return q.count
-}
-
-// A sortKey gives the text by which a record is sorted.
-type sortKey func(*pharmacy.Record) string
-
-func sortable(at time.Time) string { return at.UTC().Format("20060102150405.000000000") }
-
-func byAuthoredOn(record *pharmacy.Record) string {
-	orderedAt, _ := time.Parse(time.RFC3339, record.OrderedAt) // It was checked at admission.
-	return sortable(orderedAt)
-}
-
-func byHandedOver(record *pharmacy.Record) string {
-	if !record.Released() {
-		return ""
-	}
-	return sortable(record.ReleasedAt)
-}
-
-func byLastUpdated(record *pharmacy.Record) string {
-	return sortable(cmp.Or(record.EndedAt, record.AdmittedAt))
+	return once.DefaultListed
 }

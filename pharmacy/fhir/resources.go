@@ -40,12 +40,12 @@ type view struct {
 var (
 	requests = view{
 		r4.ResourceTypeMedicationRequest, showRequest, []parameter{byID, byIdentifier, byPatient, bySubject},
-		map[string]sortKey{"_id": shownID, "_lastUpdated": byLastUpdated, "authoredon": byAuthoredOn},
+		map[string]sortKey{"_id": byShownID, "_lastUpdated": byLastUpdated, "authoredon": byAuthoredOn},
 		requestStatus, strings.Fields("active on-hold cancelled completed entered-in-error stopped draft unknown"),
 	}
 	dispenses = view{
 		r4.ResourceTypeMedicationDispense, showDispense, []parameter{byID, byIdentifier, byPrescription, byPatient, bySubject},
-		map[string]sortKey{"_id": shownID, "_lastUpdated": byLastUpdated, "whenhandedover": byHandedOver},
+		map[string]sortKey{"_id": byShownID, "_lastUpdated": byLastUpdated, "whenhandedover": byHandedOver},
 		dispenseStatus, strings.Fields("preparation in-progress cancelled on-hold completed entered-in-error stopped declined unknown"),
 	}
 )

@@ -36,7 +36,7 @@ var (
 		id: func(reference string) string { return orderID(strings.TrimPrefix(reference, "MedicationRequest/")) },
 	}
 	byPatient = parameter{
-		name: "patient", kind: r4.SearchParamTypeReference, doc: "Finds the patient's orders. Of dispenses it finds only the doses released in the last 24 hours, unless status asks for others than completed. It is refused where a Patient's id is not the hospital's number for the patient.",
+		name: "patient", kind: r4.SearchParamTypeReference, doc: "Finds all of the patient's that are kept. It is refused where a Patient's id is not the hospital's number for the patient.",
 		id: func(reference string) string { return strings.TrimPrefix(reference, "Patient/") }, ofPatient: true,
 	}
 	bySubject = parameter{name: "subject", kind: byPatient.kind, doc: byPatient.doc, id: byPatient.id, ofPatient: true}
@@ -81,34 +81,47 @@ func (d *door) search(v view) once.Handler {
 	}
 }
 
-func (d *door) find(ctx context.Context, grant once.Grant, hospital string, q *query) (found page, err error) {
+func (d *door) find(ctx context.Context, grant once.Grant, hospital string, q *query) (page, error) {
+	if q.by.name != "" && !q.by.ofPatient {
+		records, err := d.findOrder(ctx, grant, hospital, q)
+		alone := &ranking{query: q}
+		alone.add(records)
+		return alone.page(), err
+	}
+	if err := d.checkPatient(hospital, q); err != nil {
+		return page{}, err
+	}
+	extras, err := d.extraDoses(ctx, grant, hospital, q)
 	switch {
-	case q.by.name != "" && !q.by.ofPatient:
-		found.records, err = d.findOrder(ctx, grant, hospital, q)
-	case q.by.ofPatient && !d.vocabularies.Of(hospital).OwnsPatientIDs():
-		err = errPatientIDs
-	case q.asksForDoses():
-		found.records, err = d.service.DoseRecords(ctx, grant, hospital, q.by.id(q.value))
-	case q.sort != "", q.wantsTotal, q.count == 0:
-		if found, err = d.list(ctx, grant, hospital, q, "", maxGathered); err == nil && found.next != "" {
-			err = errTooMany
-		}
-	default:
-		if found, err = d.list(ctx, grant, hospital, q, q.after, q.pageSize()); q.after+found.next == "" {
-			found.total = new(len(found.records))
-		}
-		return found, err
+	case err != nil:
+		return page{}, err
+	case q.sort != "", q.wantsTotal, q.count == 0, q.followsARanking(), len(extras) > 0 && q.after == "":
+		return d.rank(ctx, grant, hospital, q, extras)
 	}
-	if err != nil {
-		return found, err
-	}
-	return q.pageOf(slices.DeleteFunc(found.records, q.excludes)), nil
+	return d.list(ctx, grant, hospital, q)
 }
 
-// asksForDoses reports whether the search is for what a patient has been given. Only the chart has all of that.
+func (d *door) checkPatient(hospital string, q *query) error {
+	switch {
+	case !q.by.ofPatient:
+		return nil
+	case !d.vocabularies.Of(hospital).OwnsPatientIDs():
+		return errPatientIDs
+	}
+	return once.CheckName("patient", q.by.id(q.value))
+}
+
+// asksForDoses reports whether what a patient has been given matches the search.
 func (q *query) asksForDoses() bool {
-	wantsOthers := slices.ContainsFunc(q.statuses, func(status string) bool { return status != statuses[pharmacy.Dispensed].dispense })
-	return q.kind == dispenses.kind && q.by.ofPatient && !wantsOthers
+	return q.kind == dispenses.kind && q.by.ofPatient && !q.excludes(&pharmacy.Record{State: pharmacy.Dispensed})
+}
+
+// extraDoses returns the matches that only the chart has.
+func (d *door) extraDoses(ctx context.Context, grant once.Grant, hospital string, q *query) ([]*pharmacy.Record, error) {
+	if !q.asksForDoses() {
+		return nil, nil
+	}
+	return d.service.ExtraDoses(ctx, grant, hospital, q.by.id(q.value))
 }
 
 // mayBeUnder reports whether an order was sent under a system, or could still be resent here under it.

@@ -29,7 +29,7 @@ func TestASearchByPatientShowsADoseThatNoRecordDoesAsADispenseOfItsOwn(t *testin
 	const released, withdrawal = `{"released":true,"remaining":1,"ref":"again"}`, `{"patient":"ann","cabinet":"c1","drug":"saline","quantity":3,"daily_total":3}`
 	for name, c := range map[string]struct{ patient, reply, total string }{
 		"a second release":           {"ann", et.Released, "2"},
-		"that of a rejected order":   {"ann", `{"released":false,"remaining":0}`, "1"},
+		"that of a rejected order":   {"ann", `{"released":false,"remaining":0}`, "2"},
 		"under another patient's id": {"bob", et.Released, "1"},
 		"that of an unknown order":   {"", "", "1"},
 	} {

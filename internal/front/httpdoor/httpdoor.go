@@ -3,6 +3,7 @@
 package httpdoor
 
 import (
+	"context"
 	"errors"
 	"io"
 	"math/rand/v2"
@@ -52,6 +53,20 @@ func CleanPaths(mux *http.ServeMux, unclean http.HandlerFunc) http.Handler {
 	})
 }
 
+// Hold counts memory against a request's client until release, or returns service.ErrOverloaded.
+func Hold(ctx context.Context, bytes int) (release func(), err error) {
+	conn := gate.From(ctx)
+	switch {
+	case bytes <= gate.SmallBytes:
+		return func() {}, nil
+	case conn.Crowded():
+		conn.Charge(gate.RequestCost)
+		return nil, service.OverloadedError(engine.CauseToken)
+	}
+	conn.Hold(bytes)
+	return func() { conn.Release(bytes) }, nil
+}
+
 // ReadBody returns the whole body, or ErrTooLarge, ErrCutShort, service.ErrOverloaded or
 // service.ErrUnavailable.
 func ReadBody(w http.ResponseWriter, r *http.Request, limitBytes int64) ([]byte, error) {
@@ -60,14 +75,11 @@ func ReadBody(w http.ResponseWriter, r *http.Request, limitBytes int64) ([]byte,
 		expected = min(r.ContentLength, limitBytes)
 	}
 	// A client can stop just short of the end, and leave us holding the rest.
-	if held := 2 * int(expected); held > gate.SmallBytes {
-		if conn.Crowded() {
-			conn.Charge(gate.RequestCost)
-			return nil, service.OverloadedError(engine.CauseToken)
-		}
-		conn.Hold(held)
-		defer conn.Release(held)
+	release, err := Hold(r.Context(), 2*int(expected))
+	if err != nil {
+		return nil, err
 	}
+	defer release()
 	defer conn.Digested()
 	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, limitBytes))
 	if _, tooLarge := errors.AsType[*http.MaxBytesError](err); tooLarge {

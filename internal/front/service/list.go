@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"larchfield.example/unidose/internal/core/app"
 	"larchfield.example/unidose/internal/core/engine"
@@ -36,6 +37,8 @@ type List struct {
 	Records []*record.Record
 	// Next is empty on the last page.
 	Next string
+	// At is the cell's time when it was made.
+	At time.Time
 }
 
 // States names all that a task can be in.
@@ -54,7 +57,8 @@ func (s Service) List(ctx context.Context, grant access.Grant, q ListQuery) (*Li
 	}
 	var begun *engine.List
 	var list *List
-	err = s.scan(ctx, grant, q.Tenant, func(e *engine.Engine) { begun = e.BeginList(query) }, func(view *engine.View) (err error) {
+	var nowMS int64
+	err = s.scan(ctx, grant, q.Tenant, func(e *engine.Engine) { begun, nowMS = e.BeginList(query), e.NowMS() }, func(view *engine.View) (err error) {
 		list, err = s.decodeList(view.FinishList(begun))
 		return err
 	})
@@ -64,6 +68,7 @@ func (s Service) List(ctx context.Context, grant access.Grant, q ListQuery) (*Li
 	if err != nil {
 		return nil, err
 	}
+	list.At = time.UnixMilli(nowMS).UTC()
 	return list, nil
 }
 
