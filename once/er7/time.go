@@ -44,14 +44,24 @@ func firstShowing(t time.Time) time.Time {
 	return t
 }
 
+// startOfDay allows for a midnight that the clocks skip, which package time may put on the day before.
+func startOfDay(noon time.Time) time.Time {
+	year, month, day := noon.Date()
+	start := time.Date(year, month, day, 0, 0, 0, 0, noon.Location())
+	if start.Day() != day {
+		_, start = start.ZoneBounds()
+	}
+	return firstShowing(start)
+}
+
 var coarsePattern = regexp.MustCompile(`^(\d{8})(\d\d)?([+-]\d{4})?$`)
 
 // ParseSpan reads a time that is given to the day or better, and returns the first and
 // the last moment that it stands for: a period that ends on a day lasts all that day.
 func ParseSpan(text string, zone *time.Location) (first, last time.Time, err error) {
 	if parts := coarsePattern.FindStringSubmatch(text); parts != nil {
-		if first, err = ParseTime(parts[1]+cmp.Or(parts[2], "00")+"00"+parts[3], zone); parts[2] == "" {
-			return first, firstShowing(first.AddDate(0, 0, 1)).Add(-time.Nanosecond), err
+		if first, err = ParseTime(parts[1]+cmp.Or(parts[2], "12")+"00"+parts[3], zone); parts[2] == "" {
+			return startOfDay(first), startOfDay(first.AddDate(0, 0, 1)).Add(-time.Nanosecond), err
 		}
 		return first, first.Add(time.Hour - time.Nanosecond), err
 	}

@@ -48,9 +48,9 @@ func (d *door) create(w http.ResponseWriter, r *http.Request, grant once.Grant, 
 	record, err := order.reading.Place(r.Context(), d.service, grant, order.Order, once.PreferredWait(r))
 	switch unsure, cannotTell := errors.AsType[*resend.CannotTell](err); {
 	case cannotTell:
-		o := &outcome{status: http.StatusServiceUnavailable}
-		o.add(r4.IssueTypeTransient, cmp.Or(unsure.Where, root), unsure.Error())
-		return o
+		return untold(cmp.Or(unsure.Where, root), unsure.Error())
+	case errors.Is(err, once.ErrCannotTell):
+		return untold(root, "may be a resend: "+err.Error())
 	case order.refusal != nil && errors.Is(err, once.ErrTaken):
 		return withIDInUse(order.refusal)
 	case order.refusal != nil && pharmacy.IsNoResend(err):
@@ -77,6 +77,13 @@ func (d *door) create(w http.ResponseWriter, r *http.Request, grant once.Grant, 
 		status = http.StatusCreated
 	}
 	return write(w, status, d.show(requests, record))
+}
+
+// untold answers a request that may be a resend, or another order.
+func untold(path, problem string) *outcome {
+	o := &outcome{status: http.StatusServiceUnavailable}
+	o.add(r4.IssueTypeTransient, path, problem)
+	return o
 }
 
 func withIDInUse(refusal error) error {

@@ -6,6 +6,7 @@ import (
 
 	r4 "github.com/samply/golang-fhir-models/fhir-models/fhir"
 
+	"larchfield.example/unidose/once/er7"
 	"larchfield.example/unidose/pharmacy/intake"
 )
 
@@ -131,8 +132,9 @@ func (t *translation) span(dateTime, where string) (first, last time.Time, guess
 	}
 	if authored, err := time.Parse(time.RFC3339, text(t.AuthoredOn)); err == nil {
 		_, offset := authored.Zone() // Its Location could be this machine's own.
-		if day, err := time.ParseInLocation(time.DateOnly, dateTime, cmp.Or(t.zone, time.FixedZone("", offset))); err == nil {
-			return day, day.AddDate(0, 0, 1).Add(-time.Nanosecond), t.zone == nil && offset == 0, true
+		if day, err := time.Parse(time.DateOnly, dateTime); err == nil {
+			first, last, _ = er7.ParseSpan(day.Format("20060102"), cmp.Or(t.zone, time.FixedZone("", offset))) // It is a date.
+			return first, last, t.zone == nil && offset == 0, true
 		}
 	}
 	t.Malformed(where, "must have a time and a zone, or be a whole date beside an authoredOn that has them")

@@ -3,6 +3,7 @@ package fhir
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"larchfield.example/unidose/pharmacy/intake"
 	"larchfield.example/unidose/pharmacy/settings"
@@ -103,4 +104,12 @@ func TestRepetitionsMayNotEachTellOfADose(t *testing.T) {
 		adding(active, `"note":[{"text":"2 tablets now"},{"text":"2 tablets now"}]`),
 		dosage(`"additionalInstruction":[{"text":"one dose now"},{"text":"one dose"}]`),
 	})
+}
+
+func TestADayWithNoMidnightBeginsWhenTheClocksAreChanged(t *testing.T) {
+	havana := intake.Tables{Hospitals: []string{"h1"}, TimeZone: "America/Havana"}
+	order, err := wholeOrderOf(dosage(`"timing":{"event":["2027-03-14"]}`).body(), settings.FHIR{}, havana)
+	if want := time.Date(2027, 3, 14, 5, 0, 0, 0, time.UTC); err != nil || order.Validity.NotBeforeNS != want.UnixNano() {
+		t.Errorf("it is due from %v: %v", time.Unix(0, order.Validity.NotBeforeNS).UTC(), err)
+	}
 }

@@ -75,7 +75,6 @@ var codes = map[error]struct {
 	once.ErrCutShort:   {http.StatusBadRequest, r4.IssueTypeStructure},
 	once.ErrTooLarge:   {http.StatusRequestEntityTooLarge, r4.IssueTypeTooLong},
 	once.ErrUnsure:     {http.StatusServiceUnavailable, r4.IssueTypeTransient},
-	once.ErrCannotTell: {http.StatusServiceUnavailable, r4.IssueTypeTransient},
 	once.ErrForbidden:  {http.StatusForbidden, r4.IssueTypeForbidden},
 	once.ErrNotFound:   {http.StatusNotFound, r4.IssueTypeNotFound},
 	once.ErrTooLate:    {http.StatusConflict, r4.IssueTypeConflict},

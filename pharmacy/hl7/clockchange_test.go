@@ -99,3 +99,16 @@ func TestAtAClockChangeBerlinsDoseDoesNotLeaveEarlyEither(t *testing.T) {
 	}
 	f.orderOf(t, with("MSH-7", "202710310210+0100", "ORC-9", "202710310100", "TQ1-7", "202710310250+0200"))
 }
+
+func TestADoseForOneDayIsDueForAllOfThatDay(t *testing.T) {
+	for _, c := range []struct{ zone, day, first, last string }{
+		{"America/New_York", "20271107", "2027-11-07T04:00:00Z", "2027-11-08T04:59:59.999999999Z"},
+		{"America/Havana", "20270313", "2027-03-13T05:00:00Z", "2027-03-14T04:59:59.999999999Z"},
+		{"America/Havana", "20270314", "2027-03-14T05:00:00Z", "2027-03-15T03:59:59.999999999Z"},
+	} {
+		f := newFixture(t, settings.Site{Facility: "h1", TimeZone: c.zone})
+		if got := f.orderOf(t, with("MSH-7", c.day+"1200", "ORC-9", c.day+"1200", "TQ1-7", c.day, "TQ1-8", c.day)).Validity; got != validity(c.first, c.last) {
+			t.Errorf("%+v is %v", c, got)
+		}
+	}
+}

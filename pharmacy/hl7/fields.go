@@ -96,16 +96,18 @@ func identifierOf(cx er7.Value) intake.Identifier {
 // codeComponents are where a coded field has its codes. Each one's system is two further on.
 var codeComponents = []int{1, 4, 10}
 
-// codes returns the code at the site's path and any other of its system. With a table of
-// drugs it returns those of other systems too.
+// codes returns the code at the site's path and any other of its system, where all declared ones are one.
+// With a table of drugs it returns those of other systems too.
 func (r *reading) codes(f field) (codes []intake.Code) {
 	path := r.found["drug"].path
 	if !slices.Contains(codeComponents, path.Component) || path.Subcomponent > 1 {
 		return []intake.Code{{Value: f.Part(path.Component).Part(path.Subcomponent).String()}}
 	}
 	for _, at := range codeComponents {
-		if code := f.Part(at); !code.Empty() && (f.Part(at+2).String() == f.Part(path.Component+2).String() || r.HasDrugTable()) {
-			codes = append(codes, intake.Code{System: f.Part(at + 2).String(), Value: code.String()})
+		code, own := intake.Code{System: f.Part(at + 2).String(), Value: f.Part(at).String()}, intake.Code{System: f.Part(path.Component + 2).String()}
+		isAlike := code.System == own.System || r.IsDeclared(code) && r.IsDeclared(own)
+		if !f.Part(at).Empty() && (isAlike || r.HasDrugTable()) {
+			codes = append(codes, code)
 		}
 	}
 	return codes

@@ -120,3 +120,28 @@ func TestOnlyADoseThatEndsAtItsOwnStartGetsFiveMinutes(t *testing.T) {
 	})
 	d.want(t, &settings.Tables{}, ended, "AA")
 }
+
+func TestAResendInLatin1GetsTheRecordOfABuildThatKeptItsBytes(t *testing.T) {
+	const sender = "P\xc4DIATRIE"
+	d := newCellDesk(t)
+	d.cell.Dispense(pharmacy.Order{
+		Hospital: "h1", OrderID: "o1", Patient: "p1", Cabinet: "c1", Drug: "d1", Quantity: 2, OrderedAt: "2027-01-04T08:30:00Z",
+		Origin: pharmacy.Origin{Door: doorName, Sender: sender},
+	})
+	d.want(t, &settings.Tables{}, with("MSH-3", sender, "MSH-18", "8859/1", "ORC-2", "o1"), "AA")
+	d.want(t, &settings.Tables{}, with("MSH-3", sender+"2", "MSH-18", "8859/1", "ORC-2", "o1"), "AE o1:taken")
+}
+
+func TestAWardThatHasAnotherCabinetNowCannotBeToldFromARebuiltOrders(t *testing.T) {
+	d := rebuiltDesk{newCellDesk(t)}
+	d.want(t, &settings.Tables{}, with(), "AA")
+	f := newConfiguredFixture(t, vocabulary(intake.Tables{Wards: map[string]string{"EAST": "c2"}}))
+	f.service = d
+	for text, want := range map[string]string{
+		with("PV1-3", "EAST"): "AR o1:cannot_tell", with("PV1-3", "c2"): "AE o1:taken", with("PV1-3", "EAST", "RXE-10", "3"): "AE o1:taken",
+	} {
+		if got := f.exchange(t, text); got != want {
+			t.Errorf("%q got %s, want %s", text, got, want)
+		}
+	}
+}

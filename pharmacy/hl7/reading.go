@@ -221,6 +221,14 @@ func (r *reading) sameCabinet(f field) {
 	}
 }
 
+// sameLocation reads a location in the component that the site reads of the patient's, if it has that one.
+func (r *reading) sameLocation(f field) {
+	if f.path = r.found["cabinet"].path; r.found["cabinet"].where == "PV1-3" && f.text() != "" {
+		f.Value = f.Part(f.path.Component).Part(f.path.Subcomponent)
+	}
+	r.sameCabinet(f)
+}
+
 func (r *reading) sameDrug(f field) {
 	if r.LookUpDrug(f.where, r.codes(f)...) != r.order.Drug {
 		r.Refuse(f.where, "is not the drug that "+r.found["drug"].where+" names")

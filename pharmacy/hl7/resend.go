@@ -49,6 +49,9 @@ func (s *site) readIn(past intake.Past, scope er7.Message) pharmacy.Order {
 	if earlier.past = past; past.NoSiteZone {
 		earlier.zone = nil
 	}
+	if past.IsBefore(12) { // Those builds did not decode a message.
+		scope = scope.AsSent()
+	}
 	earlier.readOrder(o, scope)
 	return o.Order
 }

@@ -116,6 +116,12 @@ func note(number int, name string) rule {
 	}).of(whole).repeating()
 }
 
+const isTheCabinet = "Must be the order's cabinet, or a ward that it serves."
+
 func deliverTo(number int, name string) rule {
-	return honoured(number, name, "Must be the order's cabinet, or a ward that it serves.", (*reading).sameCabinet).of(location)
+	return honoured(number, name, isTheCabinet, (*reading).sameLocation).of(location)
+}
+
+func dispensingPharmacy(number int) rule {
+	return honoured(number, "dispensing pharmacy", isTheCabinet, (*reading).sameCabinet).of(facility)
 }

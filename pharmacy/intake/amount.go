@@ -137,6 +137,9 @@ func (d *Draft) itemsOfDose(value *big.Rat, a Amount) *big.Rat {
 	return items
 }
 
+// leastPart is the least of a tablet or a capsule that can be a dose.
+var leastPart = big.NewRat(1, 20)
+
 // Dose checks what the patient is to be given at one time against the quantity. One
 // tablet at a time out of 21 is a course, even if the message has no timing. Part of an
 // item needs a whole one. A dose in mg needs a strength, or it is refused.
@@ -153,5 +156,8 @@ func (d *Draft) Dose(a Amount) {
 		d.Refuse(a.Where, "is one dose, and "+d.stated.Where+" is not the number of items that it needs")
 	case items.Cmp(quantity) != 0:
 		d.particulars = append(d.particulars, "dose "+items.String())
+		if base := unitOf(d.stated.unit()).base; items.Cmp(leastPart) < 0 && (base == "tablet" || base == "capsule") {
+			d.RefuseIfNew(a.Where, "is less than a twentieth of the tablet or capsule, so its unit or the strength may be wrong")
+		}
 	}
 }

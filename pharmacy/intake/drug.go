@@ -94,6 +94,7 @@ func (d *Draft) listedDrug(where string, codes []Code) string {
 	switch drugs = slices.Compact(drugs); {
 	// A code of another system is harmless, but a second one of the same system is a second drug.
 	case len(drugs) == 1 && !slices.ContainsFunc(unlistedIn, func(system string) bool { return listedIn[system] }):
+		d.Translated |= GapDrug
 		return drugs[0]
 	case len(drugs) == 0:
 		d.lack(GapDrug, where, "has no code that is in the site's table of drugs: list its coding system and code in a vocabulary.drug")

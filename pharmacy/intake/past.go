@@ -11,8 +11,8 @@ type Past struct {
 	NoHospitalZone, NoSiteZone bool
 }
 
-// isBefore reports whether the text was read by a build whose format is older than that.
-func (p Past) isBefore(format int) bool { return p.Format != 0 && p.Format < format }
+// IsBefore reports whether the text was read by a build whose format is older than that.
+func (p Past) IsBefore(format int) bool { return p.Format != 0 && p.Format < format }
 
 // In returns the vocabulary by which a text is read in that way.
 func (v *Vocabulary) In(past Past) *Vocabulary {

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"regexp"
 	"slices"
+	"strings"
 
 	"larchfield.example/unidose/once"
 )
@@ -136,9 +137,9 @@ func (v *Vocabulary) isOwn(id Identifier) bool {
 		}
 	}
 	if wantType != "" {
-		return id.Type == wantType
+		return strings.EqualFold(id.Type, wantType)
 	}
-	return slices.Contains(ownIDTypes, idTypeOf(id.Type)) && (id.Type != "" || !slices.ContainsFunc(id.Authority, national.MatchString))
+	return among(ownIDTypes, idTypeOf(id.Type)) && (id.Type != "" || !slices.ContainsFunc(id.Authority, national.MatchString))
 }
 
 // Cabinet returns the cabinet that serves a ward, or "" if it can't be told. A cabinet's
@@ -146,6 +147,7 @@ func (v *Vocabulary) isOwn(id Identifier) bool {
 func (d *Draft) Cabinet(where, ward string) string {
 	wards := d.vocabulary.tables.Wards
 	if cabinet, listed := wards[ward]; listed {
+		d.Translated |= GapCabinet
 		return cabinet
 	}
 	if len(wards) > 0 && !slices.Contains(slices.Collect(maps.Values(wards)), ward) {

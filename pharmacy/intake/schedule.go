@@ -63,6 +63,11 @@ func (t timing) over(under timing) timing {
 	return timing{start: cmp.Or(t.start, under.start), end: cmp.Or(t.end, under.end), once: t.once || under.once && !t.end.given()}
 }
 
+// isWithinADay goes by the clocks of the start's zone, whose day may have 25 hours.
+func (t timing) isWithinADay() bool {
+	return t.end.given() && !t.end.at.After(t.start.at.AddDate(0, 0, 1))
+}
+
 // A schedule is what a message says about when. It may say so in several places. Every
 // bound holds, but only one timing says when the dose is due, and whether it is one dose.
 type schedule struct {
@@ -83,7 +88,7 @@ func (d *Draft) UnknownZone(where, why string) { d.lack(GapZone, where, why) }
 
 // EndInAnyZone notes the earliest moment that an end in an unknown zone could be. Earlier builds did not.
 func (d *Draft) EndInAnyZone(where string, at time.Time) {
-	if !d.vocabulary.past.isBefore(12) {
+	if !d.vocabulary.past.IsBefore(12) {
 		d.ValidUntil(where, at)
 	}
 }
@@ -143,7 +148,7 @@ type Period struct {
 func (d *Draft) Period(quantity int64, orderedAt string) Period {
 	s := d.schedule
 	dose := s.own.over(s.prescribed)
-	if !dose.start.given() || d.vocabulary.past.isBefore(12) { // Earlier builds counted lateness from the latest start.
+	if !dose.start.given() || d.vocabulary.past.IsBefore(12) { // Earlier builds counted lateness from the latest start.
 		dose.start = s.start
 	}
 	written, _ := time.Parse(time.RFC3339, orderedAt) // The door has reported one that is malformed.
@@ -160,7 +165,9 @@ func (d *Draft) Period(quantity int64, orderedAt string) Period {
 		if from.at.After(lapses.at) || dose.start.at.Before(s.start.at) && written.After(lapses.at) {
 			d.RefuseIfNew(lapses.where, "says that the dose was due over a day before the order was written or took effect")
 		}
-		until = earliest(until, lapses)
+		if !dose.isWithinADay() || d.vocabulary.past.Format != 0 {
+			until = earliest(until, lapses)
+		}
 	}
 	return Period{from.nanoseconds(), until.nanoseconds(), from.where, until.where}
 }
@@ -171,7 +178,7 @@ func (d *Draft) checkOneDose(dose timing, quantity int64, written time.Time) {
 	switch {
 	case dose.once || !dose.end.given():
 	case dose.start.given():
-		if dose.end.at.Sub(dose.start.at) > maxSinglePeriod {
+		if dose.end.at.Sub(dose.start.at) > maxSinglePeriod && !dose.isWithinADay() {
 			d.RefuseIfNew(dose.end.where, "is over a day after the start"+unsaid)
 		}
 	// With no start the order's date stands in, which may be the day before the dose is due.

@@ -30,6 +30,8 @@ type Verdict struct {
 	Gaps   Gap
 	// FirstGap is the problem that the first of them caused.
 	FirstGap Problem
+	// Translated has what a table has explained, and an earlier one may have explained otherwise.
+	Translated Gap
 }
 
 // Comparable reports whether the message is a record's resend if their fields are equal.

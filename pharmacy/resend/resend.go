@@ -28,6 +28,8 @@ func (c *CannotTell) Error() string {
 
 var errOtherZone = &CannotTell{intake.Problem{Why: "has a time with no offset, and agrees with a record only if time_zone was set otherwise when that was made"}}
 
+var errRemapped = &CannotTell{intake.Problem{Why: "differs from a record that a restore rebuilt only in a cabinet or a drug that the vocabulary gives"}}
+
 // pasts says how the text of a record may have been read, if not as today. It was read in a
 // likely way unless a time_zone has been changed since.
 type pasts struct {
@@ -90,6 +92,9 @@ func (r Reading) Place(ctx context.Context, desk Desk, grant once.Grant, o pharm
 		if r.Gaps != 0 && !slices.ContainsFunc(sendings, r.differsFrom) {
 			return nil, &CannotTell{r.FirstGap}
 		}
+		if len(sendings) == 1 && r.differsOnlyByTables(sendings[0]) {
+			return nil, errRemapped
+		}
 		return nil, err
 	}
 	isResend, unsure := r.compare(sendings[i])
@@ -100,6 +105,11 @@ func (r Reading) Place(ctx context.Context, desk Desk, grant once.Grant, o pharm
 		return nil, unsure
 	}
 	return nil, err
+}
+
+// differsOnlyByTables reports whether a rebuilt order may have come of this message, before a table was changed.
+func (r Reading) differsOnlyByTables(held pharmacy.Request) bool {
+	return held.IsRebuilt() && !agree(held, r.Fields, r.Gaps) && agree(held, r.Fields, r.Gaps|r.Translated)
 }
 
 // differsFrom reports whether the message is another order, whatever its gaps hide.
@@ -139,8 +149,10 @@ func (r Reading) compare(held pharmacy.Request) (isResend bool, unsure *CannotTe
 // compareIn reports whether the held order came of this text, but for what the gaps hide.
 func (r Reading) compareIn(ways pasts, held pharmacy.Request, gaps intake.Gap) (agrees bool, unsure *CannotTell) {
 	gave := func(past intake.Past) bool { return agree(held, r.In(past), gaps) }
+	fields := r.Fields
+	fields.Origin = fieldsOf(held).Origin
 	switch {
-	case !agree(held, r.Fields, gaps|intake.GapZone): // No other reading would change this, so spare them.
+	case !agree(held, fields, gaps|intake.GapZone): // No other reading would change this, so spare them.
 		return false, nil
 	case slices.ContainsFunc(ways.likely, gave):
 		return true, nil
