@@ -151,7 +151,13 @@ func hasTag(tags []string, tag string) bool { return tags == nil || slices.Conta
 // store does nothing if an earlier pass has stored the same changes.
 func (t liveTask) store(changes []Change) {
 	e := t.engine
-	for i := 0; t.HoldsClaims && i < len(changes); i++ {
+	if !t.HoldsClaims || len(changes) == 0 {
+		return
+	}
+	if e.hasLibrary(1) {
+		t.Committed = true // It has taken effect, even if it goes on to reject.
+	}
+	for i := range changes {
 		claim := t.plannedClaim(changes[i].Claim)
 		if claim.History {
 			entry := t.entryOf(changes[i])

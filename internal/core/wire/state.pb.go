@@ -1968,7 +1968,7 @@ type Task struct {
 	Settled []*Settled `protobuf:"bytes,60,rep,name=settled,proto3" json:"settled,omitempty"`
 	// An incident has changed a history since the task read it.
 	StaleReads bool `protobuf:"varint,61,opt,name=stale_reads,json=staleReads,proto3" json:"stale_reads,omitempty"`
-	// It has stored its changes before making any call that changes something outside.
+	// It has stored its changes. Below library 1, this is set only if it then had just deferred calls to make.
 	Committed bool `protobuf:"varint,130,opt,name=committed,proto3" json:"committed,omitempty"`
 	// It opens a round of total ordering, and still holds its claims. See engine/round.go.
 	OpensRound bool `protobuf:"varint,131,opt,name=opens_round,json=opensRound,proto3" json:"opens_round,omitempty"`
