@@ -12,7 +12,7 @@ type Problem struct {
 	Type   string `json:"type"`
 	Title  string `json:"title"`
 	Detail string `json:"detail"`
-	// Cause says why a 429 was given, such as "overload" or "lane_full". A 422 that time will end has "too_early".
+	// Cause says why a 429 was given, such as "overload" or "lane_full". A 422 that may end has "too_early", "too_old" or "unserved".
 	Cause string `json:"cause,omitempty"`
 	// Order is the record of a failed order.
 	Order *Record `json:"order,omitempty"`

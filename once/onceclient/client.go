@@ -15,6 +15,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+	"unicode"
 
 	"github.com/segmentio/encoding/json"
 )
@@ -86,6 +87,10 @@ func New(options Options) (*Client, error) {
 	if len(options.Cells) == 0 {
 		return nil, errors.New("client: no cells")
 	}
+	options.Token = strings.TrimSpace(options.Token)
+	if strings.ContainsFunc(options.Token, unicode.IsControl) {
+		return nil, errors.New("client: the token has a line break or another control character inside it")
+	}
 	options.Connections = cmp.Or(max(options.Connections, 0), 2)
 	options.Silence = cmp.Or(options.Silence, 350*time.Millisecond)
 	options.Words = Words{cmp.Or(options.Words.Tenant, "tenant"), cmp.Or(options.Words.Task, "task"), cmp.Or(options.Words.Subject, "subject")}
@@ -98,7 +103,7 @@ func New(options Options) (*Client, error) {
 	if len(given.replicas) != len(slices.Concat(options.Cells...)) {
 		return nil, errors.New("client: a replica is listed twice")
 	}
-	c := &Client{authorization: "Bearer " + strings.TrimSpace(options.Token), options: options}
+	c := &Client{authorization: "Bearer " + options.Token, options: options}
 	c.tenantsPath, c.tasksPath = "/v1/"+options.Words.Tenant+"s/", "/"+options.Words.Task+"s/"
 	c.lineStart, c.lineMiddle = "{"+string(json.Escape(options.Words.Tenant))+":", ","+string(json.Escape(options.Words.Task+"_id"))+":"
 	c.directory.Store(given)

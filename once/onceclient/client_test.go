@@ -109,6 +109,40 @@ func TestTooEarlyIsAProblemOnlyIfNoEarlierAttemptCanStillBeAdmitted(t *testing.T
 	}
 }
 
+func TestARefusalThatMayEndIsAProblemOnlyIfNoAttemptIsStillOnItsWay(t *testing.T) {
+	crash := func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }
+	for name, refuse := range map[string]http.HandlerFunc{
+		"no instance yet":        answer(422, `{"cause":"unserved"}`),
+		"outside the window":     answer(422, `{"cause":"too_old"}`),
+		"no such task yet":       answer(404, ""),
+		"not rejected yet":       answer(409, ""),
+		"cut short on its way":   answer(400, ""),
+		"too long for one proxy": answer(413, ""),
+	} {
+		for isProblem, first := range map[bool]http.HandlerFunc{true: refuse, false: crash} {
+			_, err := connect(t, []*fakeReplica{newFakeReplica(t, inTurn(first, refuse))}).Override(t.Context(), "h1", "o1", "why")
+			if _, got := errors.AsType[*Problem](err); err == nil || got != isProblem {
+				t.Errorf("%s gave %T: %v", name, err, err)
+			}
+		}
+	}
+}
+
+func TestATokenIsTakenAsAFileHoldsItOrElseRefusedAtOnce(t *testing.T) {
+	for token, good := range map[string]bool{"secret\n": true, " secret\r\n": true, "secret\nanother\n": false, "s\x00e\x00": false} {
+		c, err := New(Options{Cells: [][]string{{newFakeReplica(t, succeed).URL}}, Token: token})
+		if (err == nil) != good {
+			t.Errorf("%q met the error %v", token, err)
+		}
+		if err != nil {
+			continue
+		}
+		if c.Close(); c.authorization != "Bearer secret" {
+			t.Errorf("%q would be sent as %q", token, c.authorization)
+		}
+	}
+}
+
 func TestRetryAfterIsHonouredOnlyForOverload(t *testing.T) {
 	refuse := func(status int, seconds string) http.HandlerFunc {
 		return func(w http.ResponseWriter, _ *http.Request) {

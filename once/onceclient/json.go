@@ -3,6 +3,9 @@ package onceclient
 import (
 	"bytes"
 	"encoding/json"
+	"strings"
+
+	"github.com/tidwall/gjson"
 )
 
 // A record, a doubt and an incident each show their task's request, whose members only
@@ -13,7 +16,28 @@ import (
 func (r *Record) UnmarshalJSON(object []byte) error {
 	type plain Record
 	*r = Record{JSON: bytes.Clone(object)}
-	return json.Unmarshal(object, (*plain)(r))
+	if isOverride(object) {
+		return json.Unmarshal(object, (*plain)(r))
+	}
+	// An application with no overrides may have members of its own with these two names.
+	return json.Unmarshal(object, &struct {
+		*plain
+		Overrides json.RawMessage `json:"overrides"`
+		Override  json.RawMessage `json:"override"`
+	}{plain: (*plain)(r)})
+}
+
+// isOverride looks for an override's id, whose name begins with the application's word for a task.
+func isOverride(record []byte) (found bool) {
+	first := gjson.GetBytes(record, "overrides").Str
+	if first == "" {
+		return false
+	}
+	gjson.ParseBytes(record).ForEach(func(name, value gjson.Result) bool {
+		found = strings.HasSuffix(name.Str, "_id") && value.Str == first+"~o"
+		return !found
+	})
+	return found
 }
 
 // UnmarshalJSON also keeps the whole object.

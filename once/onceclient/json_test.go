@@ -56,3 +56,24 @@ func TestARequestThatJSONWouldChangeIsNotSent(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAnOverrideHasItsMembersReadAsThoseOfOne(t *testing.T) {
+	type note struct {
+		Override any `json:"override"`
+	}
+	for members, first := range map[string]string{
+		`"task_id":"o1","override":true`:                                    "",
+		`"task_id":"o1","Override":"yes","overrides":[1]`:                   "",
+		`"task_id":"o1","overrides":"o0","override":{"waives":["limit"]}`:   "",
+		`"task_id":"o1~o","overrides":"o1","override":{"waives":["limit"]}`: "o1",
+	} {
+		c := connect(t, []*fakeReplica{newFakeReplica(t, answer(200, `{"state":"done",`+members+`}`))})
+		task, err := Get[note](t.Context(), c, "h1", "o1")
+		if err != nil || task.State != "done" || task.Request.Override == nil {
+			t.Errorf("%s gave %+v, %v", members, task, err)
+		}
+		if task.Overrides != first || (task.Override != nil) != (first != "") {
+			t.Errorf("%s overrides %q, with %+v", members, task.Overrides, task.Override)
+		}
+	}
+}

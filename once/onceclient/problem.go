@@ -13,8 +13,8 @@ type Problem struct {
 	Type   string `json:"type"`
 	Title  string `json:"title"`
 	Detail string `json:"detail"`
-	// Cause says why a 429 was given, such as "overload" or "lane_full". A 422 that time will end has "too_early",
-	// and a 409 for an incident that another closure came to first has "already_closed".
+	// Cause says why a 429 was given, such as "overload" or "lane_full". A 422 that may end has "too_early",
+	// "too_old" or "unserved", and a 409 for an incident that another closure came to first has "already_closed".
 	Cause string `json:"cause,omitempty"`
 	// JSON is the whole answer, which need not be JSON if a proxy gave it.
 	JSON json.RawMessage `json:"-"`
@@ -29,4 +29,10 @@ func (p *Problem) Error() string {
 		text += ": " + p.Detail
 	}
 	return text
+}
+
+// bindsEveryAttempt reports whether any other attempt to submit the same task meets this refusal too, wherever and whenever
+// it arrives. Other statuses may come from one replica or proxy alone, or speak of a task that has yet to arrive or end.
+func (p *Problem) bindsEveryAttempt() bool {
+	return p.Status == http.StatusUnprocessableEntity && p.Cause == ""
 }

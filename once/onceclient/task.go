@@ -77,7 +77,7 @@ func (t *Task[R]) UnmarshalJSON(record []byte) error {
 // final. The tenant and the id name the task, so to send it again keep them and the
 // request the same.
 //
-// A *Problem means that the request was not admitted this time. After any other error
+// A *Problem means that no attempt of this call was admitted, or will be. After any other error
 // its fate is unknown: submit the same request again.
 func Submit[R any](ctx context.Context, c *Client, tenant, id string, request R) (Task[R], error) {
 	return SubmitAs(ctx, c, tenant, id, &request, func(task *Task[R]) State { return task.State })
@@ -136,10 +136,8 @@ func submitUntilFinal[T any](ctx context.Context, c *Client, put message, known 
 				return record, nil
 			case known.admitted:
 				return none, fmt.Errorf("the %s was admitted, but asking for its end was refused: %v", c.options.Words.Task, err)
-			case known.mayBeAdmitted && isDenial(problem.Status):
-				return none, fmt.Errorf("the %s's fate is unknown: it may have been admitted before its resend was refused: %v", c.options.Words.Task, err)
-			case known.mayBeAdmitted && problem.Cause == "too_early":
-				return none, fmt.Errorf("the %s's fate is unknown: its resend was too early, but an attempt that is still on its way may not be: %v", c.options.Words.Task, err)
+			case known.mayBeAdmitted && !problem.bindsEveryAttempt():
+				return none, fmt.Errorf("the %s's fate is unknown: its resend was refused, but an earlier attempt may have been admitted, or may yet be: %v", c.options.Words.Task, err)
 			}
 		}
 		if err != nil {

@@ -1243,7 +1243,8 @@ components:
           description: >-
             Why a 429 was given. overload: the cell is offered more than it can do. queue_full: the sender's share of one of this replica's queues is full.
             token_full: the token has too many requests waiting. cell_full, deferred_full: the cell, or the hospital's share of it, has too many
-            unfinished or deferred orders. lane_full: too many orders wait for this bin or patient. A 422 has too_early if ordered_at is too far ahead:
-            a sending that is still on its way may be admitted once it no longer is. A 409 has already_closed if another closure came first.
+            unfinished or deferred orders. lane_full: too many orders wait for this bin or patient. A 422 has too_early if ordered_at is too far ahead,
+            too_old if it is too long ago, and unserved if the hospital lacks an instance of some system:
+            a sending that is still on its way may be admitted once that is no longer so. A 409 has already_closed if another closure came first.
           enum: [overload, queue_full, token_full, cell_full, deferred_full, lane_full, too_early, already_closed]
         order: {$ref: "#/components/schemas/Record"}

@@ -64,8 +64,13 @@ var statuses = map[error]int{
 	service.ErrWasCancelled:   http.StatusConflict,
 }
 
-// causes marks the refusals that time will end, since a sending that is still on its way may then be admitted.
-var causes = map[error]string{service.ErrTooNew: "too_early", service.ErrNotDue: "too_early"}
+// causes marks the refusals that time or an operator may end, since a sending that is still on its way may then be admitted.
+var causes = map[error]string{
+	service.ErrTooNew:   "too_early",
+	service.ErrNotDue:   "too_early",
+	service.ErrTooOld:   "too_old",
+	service.ErrUnserved: "unserved",
+}
 
 func (a *api) explain(err error) problem {
 	if cause, ok := errors.AsType[service.OverloadedError](err); ok { // It is first, because it must be cheap.

@@ -134,6 +134,16 @@ func TestOnlyARefusalThatTimeWillEndSaysThatItIsTooEarly(t *testing.T) {
 	}
 }
 
+func TestARefusalThatAnOperatorCanEndHasACause(t *testing.T) {
+	for refusal, mayEnd := range map[engine.Refusal]bool{engine.Unserved: true, engine.TooOld: true, engine.Expired: false, engine.Taken: false} {
+		w := httptest.NewRecorder()
+		serve(t, &refuser{refusal: refusal}, w, strings.NewReader(aLine))
+		if got := w.Body.String(); strings.Contains(got, `"cause":`) != mayEnd {
+			t.Errorf("refusal %d got %s", refusal, got)
+		}
+	}
+}
+
 func TestAnHTTP1StreamIsAnsweredWhileItIsOpenAndItsConnectionIsNotUsedAgain(t *testing.T) {
 	door, token := refusingDoor(t, &refuser{refusal: engine.Overloaded})
 	server := httptest.NewServer(door)

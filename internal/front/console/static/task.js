@@ -64,7 +64,7 @@ function cancelled({ record: task, cancellation }, unchallenged) {
 
 // An override that a restore rebuilt has no signature.
 function overriding(task) {
-  return task.override && h('p', { class: 'note' }, task.override.by && signed('Overridden', task.override),
+  return names.overridable.length > 0 && task.override && h('p', { class: 'note' }, task.override.by && signed('Overridden', task.override),
     `It repeats ${names.task} `, taskLink(task[names.tenant], task.overrides, 'first'),
     `, and passes over the check for ${task.override.waives.join(' and ').replaceAll('_', ' ')}.`);
 }
