@@ -311,6 +311,7 @@ func TestAParkedOrderThatCouldStillFailIsNotTaken(t *testing.T) {
 	for _, call := range task.Calls {
 		call.Stage = wire.Call_PLANNED
 	}
+	task.Committed = false
 	page.Parked[0] = wire.Marshal(task)
 	step(t, b, copyOf(page), engine.Malformed)
 }
