@@ -34,7 +34,8 @@
 //
 // Replicas in one process share a clock and their global variables, so they would agree on
 // a rule such as time.Now().Hour() > 17. Run therefore reads the source code of the App's
-// functions, and of all that they call in their own module. It refuses code that reads the
+// functions, of the methods by which the library encodes, decodes and judges its requests, replies
+// and stored values, and of all that they call in their own module. It refuses code that reads the
 // clock, ranges over a map, draws random numbers, does I/O, starts a goroutine or uses a
 // variable that changes. Of the standard library it takes only the packages that are known
 // just to compute, such as strings, math and slices. If a line is safe all the same, as a sum over a map is, end it
@@ -126,7 +127,8 @@ func Run[R any](t testing.TB, app *once.App[R], generate func(Draw) R, with ...O
 		o.seeds, o.trace = 1, t.Output()
 	}
 
-	if err := checkSource(app.Run, app.Plan, app.Check, app.Same, app.CheckResend, app.Contradict, app.Stamp, app.Amend); err != nil {
+	if err := checkSource(app.Run, app.Plan, app.Check, app.Same, app.CheckResend, app.Contradict, app.Particulars,
+		app.Stamp, app.Amend, app.Earlier, app.Recovery.Rebuild); err != nil {
 		t.Fatal(err)
 	}
 	subject, err := newSubject(app, generate)

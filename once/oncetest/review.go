@@ -8,12 +8,16 @@ import (
 	"path"
 	"slices"
 	"strings"
+
+	"golang.org/x/tools/go/types/typeutil"
 )
 
 // A review goes through some functions, and all that they refer to.
 type review struct {
 	*source
-	visited  map[line]bool
+	visited map[line]bool
+	// coded has the types whose coding has been followed.
+	coded    typeutil.Map
 	findings []string
 }
 
@@ -27,6 +31,9 @@ func (r *review) visit(c code) {
 		if name, isName := node.(*ast.Ident); isName && !r.allowed[r.lineOf(name.Pos())] {
 			r.follow(c.info.Uses[name])
 			r.followIndirect(c, c.info.Uses[name])
+		}
+		if expression, isExpression := node.(ast.Expr); isExpression {
+			r.followCarried(c.info.TypeOf(expression))
 		}
 		return true
 	})

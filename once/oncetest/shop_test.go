@@ -79,10 +79,15 @@ func (v *verdict) Fatalf(format string, args ...any) { v.Fatal(fmt.Sprintf(forma
 // wantCaught fails unless the kit fails the application, and says all of the phrases.
 func wantCaught(t *testing.T, app *once.App[purchase], phrases ...string) {
 	t.Helper()
+	wantCaughtWith(t, app, drawPurchase, phrases...)
+}
+
+func wantCaughtWith[R any](t *testing.T, app *once.App[R], draw func(oncetest.Draw) R, phrases ...string) {
+	t.Helper()
 	v, done := &verdict{T: t}, make(chan struct{})
 	go func() {
 		defer close(done)
-		oncetest.Run(v, app, drawPurchase, oncetest.FirstSeed(1))
+		oncetest.Run(v, app, draw, oncetest.FirstSeed(1))
 	}()
 	<-done
 	t.Log(v.failure)

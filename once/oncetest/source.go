@@ -187,6 +187,7 @@ func checkSource(functions ...any) error {
 		}
 		for _, f := range found {
 			r.visit(f)
+			r.followRequest(f)
 		}
 	}
 	if len(r.findings) == 0 {
