@@ -31,6 +31,39 @@ func (c *cell) trail(flags ...string) (entries []trailEntry) {
 	return entries
 }
 
+func TestAPatientsTrailHasWhatNamedAnOrderInACellThatNeverHadIt(t *testing.T) {
+	c := startCell(t)
+	anns, bobs := newOrder("o1", "ann", "d0004", 1), newOrder("o2", "bob", "d0004", 1)
+	for _, path := range []string{pathOf(anns), pathOf(bobs)} {
+		insist(func() answer {
+			return c.caller.send("a1", http.MethodPut, path+"/cancellation", []byte(`{"why":"discontinued"}`))
+		})
+		insist(func() answer { return c.as("guess").send("a1", http.MethodGet, path, nil) })
+	}
+	c.grow()
+	eventually(t, func() error { _, err := c.command("move", "h900", "b"); return err })
+	for id, patient := range map[string]string{"o1": "ann", "o2": "bob"} {
+		// The command fails, as its order does.
+		output, err := c.command("order", "--hospital", "h900", "--order-id", id, "--patient", patient, "--cabinet", "c1", "--drug", "d0004", "--quantity", "1")
+		if !strings.Contains(output, `"cancelled"`) {
+			t.Fatalf("got %s, %v", output, err)
+		}
+	}
+
+	eventually(t, func() error {
+		var lines []string
+		for _, e := range c.trail("--hospital", "h900", "--patient", "ann") {
+			if e.OrderID != "" {
+				lines = append(lines, e.Cell+" "+e.Action+" "+e.Patient+" "+e.OrderID)
+			}
+		}
+		if slices.Sort(lines); !slices.Equal(lines, []string{"a changed ann o1", "a refused ann o1", "b placed ann o1"}) {
+			return fmt.Errorf("the trail has %q", lines)
+		}
+		return nil
+	})
+}
+
 func TestTheTrailSaysWhoDidWhatAtEveryDoorAndAfterAMove(t *testing.T) {
 	tokens := map[string]string{"": "guess"}
 	c := startCell(t, func(d *config.Deployment) {

@@ -692,6 +692,12 @@ paths:
         - {name: patient, in: query, schema: {type: string}}
         - {name: after, in: query, description: The `next` of the page before., schema: {type: integer}}
         - {name: copies, in: query, description: "Also say who placed the orders that came with a move. Their own cell says the same, unless it was restored.", schema: {type: boolean}}
+        - name: ids
+          in: query
+          description: >-
+            Orders' ids, joined by commas. Gives only what named one of them and no patient, such as a cancellation that came before its order.
+            A cell can't tell whose that is if it lacks the order, so ask it for the patient's orders that only other cells have.
+          schema: {type: string}
       responses:
         "200":
           description: One page. Its entries are not sorted.

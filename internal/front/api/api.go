@@ -93,7 +93,7 @@ func New(cell string, node Node, h *host.Host) http.Handler {
 		"/v1/settings":                 {http.MethodGet: on(a.getSettings)},
 		"/v1/status":                   {http.MethodGet: on(a.getStatus)},
 		"/v1/tokens":                   {http.MethodGet: on(a.listTokens)},
-		"/v1/trail":                    {http.MethodGet: on(a.getTrail, text(a.words.Tenant), text(a.words.Subject), after, copies)},
+		"/v1/trail":                    {http.MethodGet: on(a.getTrail, text(a.words.Tenant), text(a.words.Subject), after, copies, filled(text("ids")))},
 		"/v1/vouch":                    {http.MethodPost: on(a.vouch, flag("old_machine_is_off"))},
 		"/":                            nil,
 	} {

@@ -28,6 +28,9 @@ type Query struct {
 	// Copies also says who placed the tasks that came with a move. Their own cell says the same, unless
 	// a restore has made it forget them.
 	Copies bool
+	// IDs, if there are any, asks only for the events that name one of these tasks and no subject. A cell
+	// that lacks a task can't tell whose those are, but the task's own cell can.
+	IDs []string
 }
 
 // Page is a part of one cell's answer.
@@ -83,12 +86,16 @@ func Search(definition *app.Definition, cell string, view *engine.View, running 
 			})
 		}
 	}
+	for _, id := range q.IDs {
+		ids[id] = true
+	}
 	looked := 0
 	for number, event := range view.EventsAbout(q.Tenant, q.Subject, slices.Collect(maps.Keys(ids)), q.After) {
-		entry := entryOf(cell, event)
+		entry, byIDAlone := entryOf(cell, event), event.Subject == "" && ids[event.Id]
 		switch {
 		case !q.coversTenantOf(event):
-		case q.Subject == "", event.Subject == q.Subject, event.Subject == "" && ids[event.Id]:
+		case len(q.IDs) > 0 && !byIDAlone:
+		case q.Subject == "", event.Subject == q.Subject, byIDAlone:
 			entry.Tenant, entry.Subject = cmp.Or(entry.Tenant, q.Tenant), cmp.Or(entry.Subject, q.Subject)
 			page.Entries = append(page.Entries, entry)
 		case event.Slots != nil:
@@ -110,7 +117,7 @@ func Search(definition *app.Definition, cell string, view *engine.View, running 
 }
 
 func findTasks(definition *app.Definition, view *engine.View, running [][]byte, q Query) (tasks []task, err error) {
-	if q.Subject == "" {
+	if q.Subject == "" || len(q.IDs) > 0 {
 		return nil, nil
 	}
 	consider := func(slot uint64, encoded []byte) error {

@@ -5,13 +5,16 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"net/url"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 
+	"larchfield.example/unidose/internal/core/app"
 	"larchfield.example/unidose/internal/node/trail"
 	"larchfield.example/unidose/internal/setup/config"
 	"larchfield.example/unidose/once/onceclient"
@@ -22,24 +25,27 @@ import (
 // there, and what it refused. With an error it returns what the other cells hold.
 func Trail(ctx context.Context, deployment *config.Deployment, replicas *onceclient.Client, patience time.Duration, tenant, subject string) ([]trail.Entry, error) {
 	byCell, errs := make([][]trail.Entry, len(deployment.Cells)), make([]error, len(deployment.Cells))
-	words := deployment.App.Words
+	reader := trailReader{deployment.App, replicas, patience, tenant, subject}
 	var asking sync.WaitGroup
 	for i, cell := range deployment.Cells {
+		asking.Go(func() { byCell[i], errs[i] = reader.read(ctx, cell, nil) })
+	}
+	asking.Wait()
+	// An event may name only a task, as an early cancellation does. A cell that lacks the task has left it out.
+	ids := placedIDs(slices.Concat(byCell...))
+	for i, cell := range deployment.Cells {
 		asking.Go(func() {
-			for after, more := uint64(0), true; more; {
-				query := url.Values{words.Tenant: {tenant}, words.Subject: {subject}, "after": {strconv.FormatUint(after, 10)}, "copies": {"true"}}
-				var body json.RawMessage
-				var page trail.Page
-				ctx, cancel := context.WithTimeout(ctx, patience)
-				err := replicas.DoInCell(ctx, cell.Replicas[0].URL(), http.MethodGet, "/v1/trail?"+query.Encode(), nil, &body)
-				if err == nil {
-					err = deployment.App.Unmarshal(body, &page)
-				}
-				if cancel(); err != nil {
-					errs[i] = fmt.Errorf("the trail of cell %s is missing: %w", cell.Name, err)
+			lacked := maps.Clone(ids)
+			for id := range placedIDs(byCell[i]) {
+				delete(lacked, id)
+			}
+			for some := range slices.Chunk(slices.Sorted(maps.Keys(lacked)), maxTrailIDs) {
+				if errs[i] != nil {
 					return
 				}
-				byCell[i], after, more = append(byCell[i], page.Entries...), page.Next, page.Next != 0
+				var more []trail.Entry
+				more, errs[i] = reader.read(ctx, cell, some)
+				byCell[i] = append(byCell[i], more...)
 			}
 		})
 	}
@@ -55,4 +61,46 @@ func Trail(ctx context.Context, deployment *config.Deployment, replicas *oncecli
 	})
 	slices.SortStableFunc(entries, func(a, b trail.Entry) int { return a.At.Compare(b.At) })
 	return entries, errors.Join(errs...)
+}
+
+// maxTrailIDs keeps a query within a replica's limit on headers, even beside the longest token.
+const maxTrailIDs = 128
+
+func placedIDs(entries []trail.Entry) map[string]bool {
+	ids := map[string]bool{}
+	for _, entry := range entries {
+		if entry.Action == "placed" {
+			ids[entry.ID] = true
+		}
+	}
+	return ids
+}
+
+type trailReader struct {
+	app             *app.Definition
+	replicas        *onceclient.Client
+	patience        time.Duration
+	tenant, subject string
+}
+
+// read returns all of a cell's pages, or those before an error. ids are those of a [trail.Query].
+func (r trailReader) read(ctx context.Context, cell config.Cell, ids []string) (entries []trail.Entry, err error) {
+	query := url.Values{r.app.Words.Tenant: {r.tenant}, r.app.Words.Subject: {r.subject}, "copies": {"true"}, "ids": {strings.Join(ids, ",")}}
+	maps.DeleteFunc(query, func(_ string, values []string) bool { return values[0] == "" })
+	for {
+		var body json.RawMessage
+		var page trail.Page
+		ctx, cancel := context.WithTimeout(ctx, r.patience)
+		err := r.replicas.DoInCell(ctx, cell.Replicas[0].URL(), http.MethodGet, "/v1/trail?"+query.Encode(), nil, &body)
+		if err == nil {
+			err = r.app.Unmarshal(body, &page)
+		}
+		if cancel(); err != nil {
+			return entries, fmt.Errorf("the trail of cell %s is missing: %w", cell.Name, err)
+		}
+		if entries = append(entries, page.Entries...); page.Next == 0 {
+			return entries, nil
+		}
+		query.Set("after", strconv.FormatUint(page.Next, 10))
+	}
 }
