@@ -6,10 +6,12 @@
 
 **Cause.** CA needed every order to be stored, and a final refusal never is.
 
-**Fix.** In HL7, CE and CR say that the message was not accepted. So a message gets CA once any of it is stored and no resend could store more. The second ACK has the refusals. That covers an order that is `taken` beside a new one too.
+**Fix.** In HL7, CE and CR say that the message was not accepted. So a message gets CA once all of it is stored but for cancellations that are refused for good. The second ACK has those refusals.
 
 **Weighed.** To count `too_late` as stored. A lone DC would then get CA, and a sender with MSH-16 `NE` would never learn that it was too late. Such a sender still gets CE or CR with the ERRs, for the same reason.
 
-**Cost.** CA no longer says that every order was admitted. It never said that one dispensed.
+**A wrong first fix** gave CA to any message that was partly stored, even beside an order that was `taken`. The outsider's checker rightly objected: CA promises that every new order is stored. Such a message gets CR and then CE again, with an ERR for each order that did not dispense.
 
-**Test.** `TestAMessageThatIsPartlyStoredGetsCAAndThenItsOutcome`, which fails on 3db4aa1d.
+**Cost.** None.
+
+**Test.** `TestALateCancellationDoesNotKeepItsMessageFromCA`, which fails on 3db4aa1d.

@@ -121,7 +121,7 @@ func (x *exchange) answer(ctx context.Context) []byte {
 // even if it asked for silence, which it would take for success.
 func (x *exchange) accept(ctx context.Context, onAccept, onOutcome string) []byte {
 	x.admit(ctx, 0)
-	switch admitted := x.admitted() || wants(onOutcome, false) && x.partlyAdmitted(); {
+	switch admitted := x.admitted() || wants(onOutcome, false) && x.onlyCancellationsRefused(); {
 	case !admitted && onAccept == never:
 		return x.acknowledge(outcomeCodes)
 	case !admitted:
@@ -227,12 +227,19 @@ func (x *exchange) admitted() bool {
 	return true
 }
 
-// partlyAdmitted reports whether some order is stored, and no resend could store another.
-// Only a CA is then true of the message, and its second ACK tells of the rest.
-func (x *exchange) partlyAdmitted() bool {
-	isStored := func(o *order) bool { return o.problem == nil || o.problem.admitted }
-	needsResend := func(o *order) bool { return !isStored(o) && o.problem.again }
-	return slices.ContainsFunc(x.orders, isStored) && !slices.ContainsFunc(x.orders, needsResend)
+// onlyCancellationsRefused reports whether all of the message is stored, but for some cancellations that are refused
+// for good. Only a CA is then true of it, and its second ACK tells of those.
+func (x *exchange) onlyCancellationsRefused() bool {
+	stored := false
+	for _, o := range x.orders {
+		switch {
+		case o.problem == nil, o.problem.admitted:
+			stored = true
+		case o.problem.again, !o.cancels:
+			return false
+		}
+	}
+	return stored
 }
 
 // troubled returns the orders that have not dispensed. A refusal of the whole
