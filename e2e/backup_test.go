@@ -117,7 +117,7 @@ func TestACellComesBackElsewhereFromItsBackupAndItsKeyAlone(t *testing.T) {
 		"a dose from the lost time":                     {next.caller.place("a1", lost), `"state":"dispensed"`},
 		"the order that was overridden then":            {next.caller.place("a1", overridden), `"reason":"dose_limit"`},
 		"its override":                                  {next.caller.override("a1", overridden), `"state":"dispensed"`},
-		"an order whose cancellation was lost":          {next.caller.place("a1", cancelledLater), `"state":"dispensed"`},
+		"an order whose cancellation was lost":          {next.caller.place("a1", cancelledLater), "may have been cancelled"},
 	} {
 		if !bytes.Contains(test.got.body, []byte(test.want)) {
 			t.Errorf("%s got %v", what, test.got)

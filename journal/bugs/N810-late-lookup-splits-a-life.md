@@ -12,3 +12,6 @@ The abandoned line still took part in measuring the gaps, so one that fell betwe
 
 **Test.** `TestALookupThatWasGivenUpNeitherBeginsALifeNorJoinsTwo` failed without the fix. The seed is kept, and so is 259584221987598, the one failure among 30,000.
 Both showed the bug on a build with other timing, which never landed. On this one they pass without the fix too, so they do not guard it.
+
+**Two leads, read and not changed.** A quiet register's log that begins with a forgotten entry is taken for one that skips. So is a deferred bill's whose release is older than the cabinet's log.
+Both are just what a missing first file looks like, so to let them pass would be a guess. Fetching the logs from further back ends either refusal.

@@ -1,7 +1,8 @@
 """What the runbook says that a restored cell forgets. It is taken out of a record, so that the ordinary rules hold the rest."""
 
-from checker.claims import claim_of
+from checker.claims import Claim, claim_of
 from checker.evidence import CLOCK_US, Evidence, instant_us, sender
+from checker.record import Record
 
 # No action log has these members of a record.
 UNLOGGED = ("ordered_at", "admitted_at", "placed_by", "admission")
@@ -10,6 +11,7 @@ UNLOGGED = ("ordered_at", "admitted_at", "placed_by", "admission")
 def allow_for_restore(recorded):
     """Changes a record in place, and yields a sentence for each order that has lost more than it may."""
     for lost in (fault["lost"] for fault in recorded.faults if "lost" in fault and recorded.export is not None):
+        _set_refused_aside(recorded, lost)
         evidence, unheard = Evidence(recorded), set()
         for order in evidence.orders.values():
             kept = next(iter(order.exported), None)
@@ -24,6 +26,23 @@ def allow_for_restore(recorded):
                     unheard |= _forget(order, kept, lost)
         recorded.attempts = [attempt for attempt in recorded.attempts if id(attempt) not in unheard]
         recorded.logs["formulary"] = [line for line in recorded.logs["formulary"] if id(line) not in unheard]
+
+
+def _set_refused_aside(recorded: Record, lost: dict[str, int]) -> None:
+    """An unknown order that is dated before the fence was lifted is refused. It must have called no cabinet, and have no record."""
+    def is_refused(claim: Claim) -> bool:
+        dated = claim.attempt["request"]["ordered_at"]
+        return bool(claim.state == "refused" and dated and not claim.attempt.get("flaw")
+                    and claim.attempt["end_us"] > lost["end_us"] and instant_us(dated) < lost["lifted_us"])
+
+    refused = {order.key for order in Evidence(recorded).orders.values()
+               if any(map(is_refused, order.sendings)) and order.admitted_us > lost["start_us"] and not order.exported and not order.actions.get("cabinet")}
+
+    def is_kept(line: dict) -> bool:
+        return (line["request"].get("hospital"), line["request"].get("order_id")) not in refused
+
+    recorded.attempts = list(filter(is_kept, recorded.attempts))
+    recorded.logs["formulary"] = [line for line in recorded.logs["formulary"] if "request" not in line or is_kept(line)]
 
 
 def _forget(order, kept, lost):

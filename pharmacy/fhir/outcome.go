@@ -62,7 +62,7 @@ var outcomes = map[error]*outcome{
 	once.ErrUnauthorized: errUnauthorized,
 	once.ErrNoRoute:      errNoRoute,
 	once.ErrTaken:        unprocessable(r4.IssueTypeDuplicate, identifierPath, "is taken by a different order"),
-	once.ErrTooOld:       unprocessable(r4.IssueTypeBusinessRule, authoredOnPath, "is too long ago for a new order"),
+	once.ErrTooOld:       unprocessable(r4.IssueTypeBusinessRule, authoredOnPath, "is too long ago for a new order, or is before a restore that may have lost its cancellation"),
 	once.ErrTooNew:       unprocessable(r4.IssueTypeBusinessRule, authoredOnPath, "is too far ahead"),
 	once.ErrUnavailable:  errUnavailable,
 }

@@ -157,6 +157,9 @@ func (e *Engine) admit(admit *wire.Admit) Receipt {
 	if e.mayRepeatLapsed(at, plan.Plan) {
 		return Receipt{Refusal: TooOld}
 	}
+	if e.mayHaveEnded(admit.Tenant, plan.DatedNS) && !plan.Undated && e.overtakingAt(at) == nil {
+		return Receipt{Refusal: TooOld, Why: MayHaveEnded}
+	}
 	if receipt := e.checkValidity(plan.Validity, cmp.Or(plan.SentNS, plan.DatedNS)); receipt.Refusal != Accepted {
 		return receipt
 	}

@@ -10,7 +10,7 @@ import (
 // witnesses have spoken, it might deny knowing a task that it has run, or fail one whose
 // calls were performed. So it halts for a roll call.
 
-// CallingRoll is the reason of the halt. It ends by itself.
+// CallingRoll is the reason of the halt. It ends by itself, once some shim has been heard.
 const CallingRoll = "roll_call"
 
 const (
@@ -29,11 +29,19 @@ func (e *Engine) callRoll(id uint64, witnesses []string) {
 		witnesses = slices.DeleteFunc(slices.Clone(witnesses), func(name string) bool { return name == OtherCells })
 	}
 	if len(witnesses) > 0 {
-		e.state.RollCall = &wire.RollCall{
-			Id: id, Absent: witnesses, UntilTick: e.state.Ticks + rollCallCountedTicks, UntilAllTicks: e.AllTicks() + rollCallTicks,
-		}
+		e.state.RollCall = &wire.RollCall{Id: id, Absent: witnesses}
+		e.prolongRollCall()
+		isFounded := e.state.Settings != nil // Blank disks go by their charter.
+		e.state.RollCall.AwaitsShim = e.hasLibrary(1) && isFounded && e.isHearingShims()
+	} else if e.state.RollCall.GetAwaitsShim() {
+		e.prolongRollCall()
 	}
 	e.tendRollCall()
+}
+
+// prolongRollCall starts its time afresh. That runs from the first shim's answer, since that one may have lost its disk.
+func (e *Engine) prolongRollCall() {
+	e.state.RollCall.UntilTick, e.state.RollCall.UntilAllTicks = e.state.Ticks+rollCallCountedTicks, e.AllTicks()+rollCallTicks
 }
 
 // markPresent ignores a testimony that was made before the roll call. Its witness may
@@ -41,6 +49,7 @@ func (e *Engine) callRoll(id uint64, witnesses []string) {
 func (e *Engine) markPresent(testimony *wire.Testimony) {
 	if call := e.state.RollCall; call != nil && call.Id == testimony.RollCall {
 		call.Absent = slices.DeleteFunc(call.Absent, func(name string) bool { return name == testimony.Witness })
+		call.AwaitsShim = call.AwaitsShim && testimony.Witness == OtherCells
 		e.tendRollCall()
 	}
 }

@@ -91,6 +91,9 @@ func (a *api) explain(err error) problem {
 	if errors.Is(err, service.ErrAlreadyClosed) {
 		return problem{Status: http.StatusConflict, Detail: err.Error(), Cause: "already_closed"}
 	}
+	if errors.Is(err, service.ErrTooOld) { // It has other words after a restore.
+		return problem{Status: statuses[service.ErrTooOld], Detail: err.Error()}
+	}
 	for known, status := range statuses {
 		if errors.Is(err, known) {
 			return problem{Status: status, Detail: a.service.Worded(known).Error(), Cause: causes[known]}

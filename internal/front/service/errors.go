@@ -77,7 +77,7 @@ type HaltedError struct{ Why string }
 
 func (e *HaltedError) Error() string {
 	if e.Why == engine.CallingRoll {
-		return "the cell has just started, and is halted (" + e.Why + ") for a few seconds at most; send it again"
+		return "the cell has just started, and is halted (" + e.Why + ") until it has heard from its shims; send it again"
 	}
 	return "the cell is halted (" + e.Why + ") and needs its operator; send it again later"
 }
@@ -118,6 +118,8 @@ func (s Service) refusal(answer replica.Answer) error {
 		return ErrUnavailable
 	case answer.Refusal == engine.Accepted:
 		return nil
+	case answer.Refusal == engine.TooOld && answer.Why == engine.MayHaveEnded:
+		return &wordedError{ErrTooOld, s.App.Say("the {task} is dated before its cell was restored, and may have been cancelled or have failed in the time that was lost; if it is still wanted, place a new one")}
 	case answer.Refusal == engine.Overloaded:
 		return OverloadedError(answer.Why)
 	case answer.Refusal == engine.Malformed:

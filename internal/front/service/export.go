@@ -52,23 +52,33 @@ func (e *Export) isCaughtUp() bool { return len(e.Records) == 0 && e.Through == 
 
 func (s Service) exportPage(ctx context.Context, grant access.Grant, after uint64, copies bool) (*Export, error) {
 	var cell string
+	var numbers engine.SlotNumbers
 	var export *Export
-	err := s.scan(ctx, grant, "", func(e *engine.Engine) { cell = e.Cell() }, func(view *engine.View) (err error) {
+	err := s.scan(ctx, grant, "", func(e *engine.Engine) { cell, numbers = e.Cell(), e.SlotNumbers() }, func(view *engine.View) (err error) {
 		read := view.Export
 		if copies {
 			read = view.ExportWithCopies
 		}
-		export, err = s.grantedExport(read(after), grant, cell, after)
+		export, err = s.grantedExport(read(numbers.Slot(after)), grant, cell, numbers.Slot(after))
 		return err
 	})
 	if err == nil {
 		copies = copies || export.hasCopies
-		err = noteSlots(ctx, s, grant, "export", &wire.Slots{After: after, Through: export.Through, Copies: copies}, export.tenants, strings.Clone)
+		err = noteSlots(ctx, s, grant, "export", &wire.Slots{After: numbers.Slot(after), Through: export.Through, Copies: copies}, export.tenants, strings.Clone)
 	}
 	if err != nil {
 		return nil, err
 	}
+	export.renumber(numbers)
 	return export, nil
+}
+
+// renumber turns the cell's slots into those that clients know.
+func (e *Export) renumber(numbers engine.SlotNumbers) {
+	e.Through, e.Last, e.Expired = numbers.Number(e.Through), numbers.Number(e.Last), numbers.Number(e.Expired)
+	for i, slot := range e.Slots {
+		e.Slots[i] = numbers.Number(slot)
+	}
 }
 
 func (s Service) grantedExport(found engine.Export, grant access.Grant, cell string, after uint64) (*Export, error) {

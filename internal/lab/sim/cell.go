@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"larchfield.example/unidose/internal/core/archive"
 	"larchfield.example/unidose/internal/core/replica"
@@ -46,6 +47,8 @@ type cell struct {
 	// silences are as of checkedTick, the furthest that any replica has counted.
 	silences    map[*instance]*silence
 	checkedTick uint64
+	// fencedUntil is when its last fence was seen to have been lifted, or that by its own time if that was ahead.
+	fencedUntil time.Time
 }
 
 func newCell(w *world, index int) *cell {

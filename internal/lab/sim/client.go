@@ -138,7 +138,7 @@ func (w *world) put(j *job, r *replicaNode, wait time.Duration, done func()) {
 	sentAt := w.clock()
 	j.sentAt = cmp.Or(j.sentAt, sentAt)
 	respond := func(answer *replica.Answer, line *workload.Attempt) {
-		w.checkRefusedDate(j, r, answer.Refusal, sentAt)
+		w.checkRefusedDate(j, r, answer, sentAt)
 		line.HTTP, line.Record = w.respondToPut(j, answer)
 	}
 	w.attempt(j, r, workload.Submit, request, wait, respond, func(status int) {

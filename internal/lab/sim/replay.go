@@ -41,6 +41,7 @@ func (c *cell) demandUnfenced() {
 	var wholeSince time.Time // The operator says how far back the logs go only when the command asks.
 	pending, running := "the fence is not lifted", false
 	w.demandNo(func() string {
+		c.fencedUntil = w.clock().Add(max(0, c.time.lead))
 		if !running && pending != "" {
 			running = true
 			run := &moverRun{}

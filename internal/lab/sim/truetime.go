@@ -246,8 +246,11 @@ func (w *world) noteAdmission(j *job) {
 
 // checkRefusedDate fails if a task got a final refusal for a date that was right.
 // A majority of wrong clocks is an excuse only if the cell had nothing else to go by.
-func (w *world) checkRefusedDate(j *job, r *replicaNode, refusal engine.Refusal, sentAt time.Time) {
-	datedAt := time.Unix(0, j.program.Plan().DatedNS)
+func (w *world) checkRefusedDate(j *job, r *replicaNode, answer *replica.Answer, sentAt time.Time) {
+	refusal, datedAt := answer.Refusal, time.Unix(0, j.program.Plan().DatedNS)
+	if answer.Why == engine.MayHaveEnded && slices.ContainsFunc(w.cells, func(c *cell) bool { return datedAt.Before(c.fencedUntil) }) {
+		return
+	}
 	// A replica whose own clock is wrong goes by its peers', whose readings come too late
 	// for a limit of under a second.
 	unaided := r.cell.time.wrong[r] && refusal == engine.TooNew && w.setup.ahead < time.Second

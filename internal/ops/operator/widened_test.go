@@ -21,13 +21,13 @@ func TestAnOrderThatAReplayPassedOverIsStillTooOldOnceTheWindowIsWidened(t *test
 	w.Tick(23 * time.Hour)
 	w.restore(backup)
 	w.unfence()
-	if got := w.Offer(late).Refusal; got != engine.Accepted {
-		t.Errorf("a new order from within the window got the refusal %d", got)
+	if got := w.Offer(late); got.Why != engine.MayHaveEnded {
+		t.Errorf("a new order from within the window got %+v", got)
 	}
 
 	w.widen()
-	if got := w.Offer(forgotten).Refusal; got != engine.TooOld {
-		t.Errorf("the resend got the refusal %d", got)
+	if got := w.Offer(forgotten); got.Refusal != engine.TooOld || got.Why != "" {
+		t.Errorf("the resend got %+v", got)
 	}
 }
 

@@ -33,6 +33,7 @@ class Restores:
             flags = ["--why", "restored", *self._fetch_logs(lag_us)]
             self._line["fenced"] = {"start_us": start_us, "end_us": now_us(), "statuses": [self._status(name) for name in replicas]}
         self._lift_fence(replicas, flags)
+        self._line["lost"]["lifted_us"] = now_us()
         time.sleep(8)
         self._machine.await_ready()
         self._meanwhile(["crash/2/wipe"], 0)
