@@ -92,7 +92,7 @@ func (a *api) explain(err error) problem {
 		return problem{Status: http.StatusConflict, Detail: err.Error(), Cause: "already_closed"}
 	}
 	if errors.Is(err, service.ErrTooOld) { // It has other words after a restore.
-		return problem{Status: statuses[service.ErrTooOld], Detail: err.Error()}
+		return problem{Status: statuses[service.ErrTooOld], Detail: err.Error(), Cause: causes[service.ErrTooOld]}
 	}
 	for known, status := range statuses {
 		if errors.Is(err, known) {
