@@ -13,7 +13,7 @@ No safety rests on it, since a mended file must have the checksum in its own dis
 | What is fetched? | Runs of frames, each from the first copy that has it sound, its own included. | A whole segment, which fails once each peer has a bad block in it. A snapshot from several peers, which costs the whole disk for one block. |
 | Where is it written? | To a new file, which replaces the old once it is whole. | In place. A wrong loan would then spoil what was sound. |
 | What if all five are damaged? | A replica lends bytes before it has opened its disk, and checks none. | Lending through the archive's reader, which needs an open disk. All five would wait for each other. |
-| When does it give up? | Once all four peers have answered, or one says that the cell serves. | After a time. The silent peer may have the last copy. |
+| When does it give up? | Once all four peers have answered, or the cell serves and no peer that answers has the whole file ([N936](bugs/N936-disk-is-given-up-while-its-lender-restarts.md)). | After a time. The silent peer may have the last copy. |
 | An index? | It is made again from the items. | A peer's, which has another key for its hashes. |
 | Pebble's tables? | Parity: 64 KiB beside each, and a checksum for each page. It mends any run of up to 60 KiB. | A peer's rows. No peer has the same tables, or the same checkpoint for longer than a second. |
 | Which file? | The one that the error names, and any table. | All segments, which would take as long as reading the disk. |

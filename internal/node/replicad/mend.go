@@ -48,12 +48,18 @@ func (n *Node) borrow(ctx context.Context, file string, mend func(copies []io.Re
 	}
 }
 
-// isHopeless reports whether every peer has given what it has, or the cell serves without this disk.
+// isHopeless reports whether every peer has given what it has, or the cell serves without this file.
+// A peer that has all of the file and can't mend it is damaged too, even if it serves, and could catch nobody up.
 func isHopeless(lenders []*lender, peers int) bool {
-	if slices.ContainsFunc(lenders, func(l *lender) bool { return l.broken != nil }) {
+	switch {
+	case slices.ContainsFunc(lenders, func(l *lender) bool { return l.broken != nil }):
+		return false
+	case len(lenders) == peers:
+		return true
+	case slices.ContainsFunc(lenders, func(l *lender) bool { return !l.short }):
 		return false
 	}
-	return len(lenders) == peers || slices.ContainsFunc(lenders, func(l *lender) bool { return l.serving })
+	return slices.ContainsFunc(lenders, func(l *lender) bool { return l.serving })
 }
 
 func (n *Node) dialLenders(ctx context.Context, file string) []*lender {
@@ -78,7 +84,9 @@ type lender struct {
 	conn    *transport.Conn
 	file    string
 	serving bool
-	broken  error
+	// short says that it lacks some of what was asked for.
+	short  bool
+	broken error
 }
 
 func (l *lender) ReadAt(into []byte, at int64) (read int, err error) {
@@ -89,6 +97,7 @@ func (l *lender) ReadAt(into []byte, at int64) (read int, err error) {
 			break
 		}
 		if l.serving = loan.Serving; len(loan.Contents) == 0 {
+			l.short = true
 			return read, io.EOF
 		}
 		read += copy(into[read:], loan.Contents)
