@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"errors"
+	"net/http"
 	"os"
 	"strings"
 	"testing"
@@ -10,6 +11,8 @@ import (
 	"larchfield.example/unidose/internal/core/replica"
 	"larchfield.example/unidose/internal/node/replicad"
 	"larchfield.example/unidose/internal/node/store"
+	"larchfield.example/unidose/internal/setup/access"
+	"larchfield.example/unidose/internal/setup/config"
 	"larchfield.example/unidose/internal/sys/durable"
 )
 
@@ -96,5 +99,28 @@ func TestAReplicaThatStartsWhileVouchHasItsDiskWaitsForIt(t *testing.T) {
 	c.restart("a1")
 	time.Sleep(time.Second)
 	must(t, lock.Close())
+	c.awaitServing()
+}
+
+func TestALoneReplicaHoldsAVouchUntilItsPeersCanSpeakForTheToken(t *testing.T) {
+	var thief string
+	c := startCell(t, func(d *config.Deployment) {
+		var err error
+		thief, err = access.Issue(d.App, d.Dir, "thief", []string{"*"}, access.AllRoles())
+		must(t, err)
+	})
+	c.kill("a1")
+	c.revoke(c.laptop(), "thief")
+	c.kill(replicas[1:]...)
+	must(t, os.RemoveAll(c.deployment.MarkerDir))
+	c.restart("a1")
+	insist(func() answer { return c.as(thief).send("a1", http.MethodPost, "/v1/vouch", nil) })
+	if got := c.caller.send("a1", http.MethodGet, "/v1/status", nil); !strings.Contains(string(got.body), `"trusted":false`) {
+		t.Fatalf("after a revoked token's vouch the status is %v", got)
+	}
+
+	c.vouch("a1")
+	c.restart("a2", "a3")
+	c.vouch("a2", "a3")
 	c.awaitServing()
 }

@@ -741,7 +741,7 @@ paths:
       parameters:
         - {name: old_machine_is_off, in: query, description: "Attest too that the machine which last used the disk has been off since then.", schema: {type: boolean}}
       responses:
-        "204": {description: The replica has been told.}
+        "204": {description: The replica has been told. It is trusted as soon as it hears two peers that know of no revocation of the token.}
         "400": {$ref: "#/components/responses/Bad"}
         "401": {$ref: "#/components/responses/Unauthorized"}
         "403": {$ref: "#/components/responses/Forbidden"}

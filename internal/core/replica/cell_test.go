@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"larchfield.example/unidose/internal/core/engine/enginetest"
 	"larchfield.example/unidose/internal/core/replica"
@@ -33,6 +34,8 @@ type cell struct {
 	snapshots []replica.SnapshotSend
 	// heads has the head of each replica's last write of its log.
 	heads [replica.Size + 1]*wire.LogHead
+	// written has the entries of all those writes.
+	written [replica.Size + 1][]*raftpb.Entry
 	// unverified leaves out Verify, which recounts the log at each new entry.
 	unverified bool
 	// dequeued counts the requests that any replica has dequeued.
@@ -105,6 +108,7 @@ func (c *cell) step(id uint64) []replica.Answer {
 	c.snapshots = append(c.snapshots, effects.Snapshots...)
 	if effects.Log != nil {
 		c.heads[id] = effects.Log.Head
+		c.written[id] = append(c.written[id], effects.Log.Entries...)
 	}
 	c.dequeued += len(effects.Dequeued)
 	for _, out := range effects.Shims {

@@ -146,7 +146,8 @@ type Replica struct {
 	// joined says that it has applied a proposal of this incarnation.
 	joined bool
 	// hadCharter says that it started with one: see charter.go.
-	hadCharter bool
+	hadCharter  bool
+	revocations revocationSearch
 	// inspector decodes entries as they arrive.
 	inspector wire.EntryDecoder
 

@@ -99,7 +99,7 @@ func CommandOf(a batch.Admission) *Command {
 }
 
 // CommandsOf returns the items of sound sections as commands. A reply in the short form
-// has its number in place of its call's id, as in "#7". It is for traces and tests.
+// has its number in place of its call's id, as in "#7". It is too slow for the engine.
 func CommandsOf(sections []*Section) (commands []*Command) {
 	for _, section := range sections {
 		switch section.Kind {

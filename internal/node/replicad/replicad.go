@@ -60,6 +60,8 @@ type Node struct {
 	// noting is held to write the note of a vouch. occasion tells this process's from those of others.
 	noting   sync.Mutex
 	occasion string
+	// heldVouches has each vouch that waits for peers.
+	heldVouches sync.Map
 
 	quota       quota
 	demand      health.DemandMeter

@@ -7,7 +7,6 @@ import (
 
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/replica"
-	"larchfield.example/unidose/internal/setup/access"
 )
 
 // admissionGrace is how much longer than its wait a task may take to be admitted.
@@ -94,19 +93,4 @@ func (n *Node) blameHalt(answer replica.Answer) replica.Answer {
 		answer.Refusal, answer.Why = engine.Halted, last.Halt
 	}
 	return answer
-}
-
-// Vouch passes on the operator's word that this replica's disk is current. by names
-// the operator's token, which gets access.ErrUnauthorized if it has ended.
-func (n *Node) Vouch(by string, word replica.Word) error {
-	err := errStopped
-	n.withEngine(func() {
-		if err = access.ErrUnauthorized; !n.core.Bars(by) {
-			err = n.core.Vouch(word)
-		}
-	})
-	if err != nil {
-		return err
-	}
-	return n.noteVouch(by, n.occasion, "the disk of "+n.member(n.id).Name+" is current")
 }

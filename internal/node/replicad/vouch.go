@@ -2,6 +2,7 @@ package replicad
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -14,6 +15,7 @@ import (
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/replica"
 	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/setup/access"
 	"larchfield.example/unidose/internal/sys/durable"
 	"larchfield.example/unidose/internal/sys/sleep"
 )
@@ -26,6 +28,8 @@ const (
 	// vouchShare is the share of the replica that this takes. It is no tenant's name.
 	vouchShare = "/vouch"
 	vouchGap   = 500 * time.Millisecond
+	// heldVouchGap is how often a vouch that waits for peers is tried again.
+	heldVouchGap = 20 * time.Millisecond
 )
 
 // ThisMachine names the machine by its id and its host name, since either may be missing or be a clone's.
@@ -33,6 +37,49 @@ func ThisMachine() uint64 {
 	id, _ := os.ReadFile("/etc/machine-id") // Not every system has one.
 	host, _ := os.Hostname()
 	return xxhash.Sum64String(string(id)+"\x00"+host) | 1
+}
+
+// A vouch is an operator's word, and the name of the token that gave it.
+type vouch struct {
+	by   string
+	word replica.Word
+}
+
+// Vouch passes on the operator's word that this replica's disk is current. by names the operator's
+// token, which gets access.ErrUnauthorized if it has ended. A replica that hears too few peers to know
+// that holds the word until it hears more. It could not serve before then anyway.
+func (n *Node) Vouch(by string, word replica.Word) error {
+	given := vouch{by, word}
+	if err := n.takeVouch(given); errors.Is(err, replica.ErrTooFewPeers) {
+		go n.holdVouch(given)
+	} else if err != nil {
+		return err
+	}
+	return n.noteVouch(by, n.occasion, "the disk of "+n.member(n.id).Name+" is current")
+}
+
+func (n *Node) holdVouch(held vouch) {
+	if _, already := n.heldVouches.LoadOrStore(held, nil); already {
+		return
+	}
+	defer n.heldVouches.Delete(held)
+	slog.Warn("a vouch takes effect once this replica hears two peers, and is lost if it stops first", "by", held.by)
+	err := replica.ErrTooFewPeers
+	for errors.Is(err, replica.ErrTooFewPeers) && sleep.For(n.ctx, heldVouchGap) {
+		err = n.takeVouch(held)
+	}
+	if err != nil {
+		slog.Warn("a vouch that waited for peers has failed", "by", held.by, "error", err)
+	}
+}
+
+func (n *Node) takeVouch(given vouch) error {
+	err := errStopped
+	n.withEngine(func() { err = n.core.VouchAs(given.by, given.word) })
+	if errors.Is(err, replica.ErrBarred) {
+		return access.ErrUnauthorized
+	}
+	return err
 }
 
 // noteVouch makes one act of all the vouches that have the same giver and occasion.

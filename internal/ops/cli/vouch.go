@@ -27,8 +27,9 @@ A disk that was last used on another machine needs --old-machine-is-off. By that
 attest that the machine has been switched off or rebooted since. If it has only been cut
 off, or its replica stopped, it could come back and undo what the cell did meanwhile.
 
-A running replica is told at once. For a stopped one, run this on its machine, as the
-user that owns its data folder.`,
+A running replica is trusted as soon as it hears two peers, who would know if your token
+was revoked. If it stops before then, vouch again. For a stopped one, run this on its
+machine, as the user that owns its data folder.`,
 		Example: "  {name} vouch run a1 a2 a3",
 		Args:    cobra.MinimumNArgs(2),
 	}
@@ -55,7 +56,7 @@ user that owns its data folder.`,
 			case errs[i] != nil:
 				errs[i] = fmt.Errorf("%s: %w", name, errs[i])
 			case running[i]:
-				fmt.Fprintln(cmd.OutOrStdout(), name, "is trusted")
+				fmt.Fprintln(cmd.OutOrStdout(), name, "is trusted, or will be as soon as it hears two peers")
 			default:
 				fmt.Fprintln(cmd.OutOrStdout(), name, "is stopped, and will be trusted when it starts")
 			}
