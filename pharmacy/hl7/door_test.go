@@ -35,8 +35,7 @@ func (f *fixture) dial(t *testing.T) (net.Conn, *mllp.Reader) {
 type tokenLog struct{ tokens atomic.Pointer[wire.Tokens] }
 
 func (l *tokenLog) Tokens() *wire.Tokens                    { return l.tokens.Load() }
-func (*tokenLog) NowMS() int64                              { return time.Now().UnixMilli() }
-func (*tokenLog) EarliestMS() int64                         { return 0 }
+func (*tokenLog) Time() access.CellTime                     { return access.CellTime{NowMS: time.Now().UnixMilli()} }
 func (*tokenLog) CatchUp() bool                             { return true }
 func (*tokenLog) Offer(context.Context, *wire.Tokens) error { return nil }
 

@@ -140,8 +140,8 @@ func (e *Engine) digested(receipt Receipt) Receipt {
 }
 
 func (e *Engine) apply(command *wire.Command) Receipt {
-	if e.Bars(senderOf(command)) {
-		return Receipt{Refusal: Barred}
+	if refusal := e.judgeSender(senderOf(command)); refusal != Accepted {
+		return Receipt{Refusal: refusal}
 	}
 	switch kind := command.Kind.(type) {
 	case *wire.Command_Admit:

@@ -70,7 +70,28 @@ func (e *Engine) Tokens() *wire.Tokens { return e.tokens.list }
 
 // Bars reports whether the named token is revoked or has expired. A name that the cell
 // does not know, such as the subject of a JWT, is left to the front door.
-func (e *Engine) Bars(sender string) bool { return e.tokens.byName[sender].Ended(e.state.NowMs) }
+func (e *Engine) Bars(sender string) bool { return e.tokens.byName[sender].Ended(e.EarliestMS()) }
+
+// MayBar is Bars, and is true too of a token whose expiry depends on whether the recent steps of the wall clocks were right.
+func (e *Engine) MayBar(sender string) bool {
+	_, latestMS := e.clock().Range(e.state.NowMs)
+	return e.tokens.byName[sender].Ended(latestMS)
+}
+
+func (e *Engine) judgeSender(sender string) Refusal {
+	switch {
+	case !e.hasLibrary(1):
+		if e.tokens.byName[sender].Ended(e.state.NowMs) {
+			return Barred
+		}
+		return Accepted
+	case !e.MayBar(sender):
+		return Accepted
+	case e.Bars(sender):
+		return Barred
+	}
+	return TimeInDoubt
+}
 
 func senderOf(command *wire.Command) string {
 	if command.GetAct().GetVouch() != "" {

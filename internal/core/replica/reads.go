@@ -63,7 +63,7 @@ func (r *Replica) answerReads(reads []triedRead, current bool) {
 // real time only if another read, made after this one began, has already been answered.
 func (r *Replica) ReadNow(request *Request) Answer {
 	answer, done := read(r.engine, request, r.engine.LastPosition())
-	answer.Unavailable = !done
+	answer.Unavailable = answer.Unavailable || !done
 	if answer.Refusal == engine.Halted {
 		answer.Why = r.view.halt
 	}
@@ -76,6 +76,8 @@ func read(e *engine.Engine, request *Request, position uint64) (answer Answer, d
 	answer = Answer{Request: request}
 	if e.Bars(request.By) {
 		answer.Refusal = engine.Barred
+	} else if e.MayBar(request.By) {
+		return Answer{Request: request, Unavailable: true}, true
 	} else if request.OwnedOnly {
 		answer.Refusal, answer.Cell = e.Serves(request.Tenant), e.Owner(request.Tenant)
 	}

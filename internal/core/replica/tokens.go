@@ -68,7 +68,7 @@ func (r *Replica) barredTokens() (hashes []uint64) {
 		return nil
 	}
 	for _, token := range r.view.tokens.GetTokens() {
-		if token.Ended(r.view.nowMS) {
+		if token.Ended(r.view.earliestMS) {
 			hashes = append(hashes, xxhash.Sum64String(token.Name))
 		}
 	}

@@ -11,7 +11,7 @@ import (
 type view struct {
 	ancestry                lineage.Ancestry
 	digest, ticks, position uint64
-	nowMS                   int64
+	nowMS, earliestMS       int64
 	// dial gives the cell's time by this replica's uptime.
 	dial        celltime.Dial
 	wrongClocks [Size]bool
@@ -30,7 +30,7 @@ func (r *Replica) viewEngine() {
 	e := r.engine
 	r.view = view{
 		ancestry: e.Ancestry(), digest: e.Digest(), ticks: e.Ticks(), position: e.LastPosition(), nowMS: e.NowMS(), dial: e.Dial(r.ID, r.Boot),
-		inFlight: e.InFlight(), halt: e.Halt(), fence: e.Fence(), tokens: e.Tokens(), version: e.Version(),
+		inFlight: e.InFlight(), halt: e.Halt(), fence: e.Fence(), tokens: e.Tokens(), version: e.Version(), earliestMS: e.EarliestMS(),
 		hasSettings: e.Settings() != nil, hasPlacement: e.Founding() != nil, replaying: e.Replaying(), inRollCall: e.InRollCall(),
 	}
 	r.view.crowding = r.brake.findsCrowding(e)

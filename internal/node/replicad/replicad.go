@@ -22,6 +22,7 @@ import (
 	"larchfield.example/unidose/internal/node/loop"
 	"larchfield.example/unidose/internal/node/store"
 	"larchfield.example/unidose/internal/node/transport"
+	"larchfield.example/unidose/internal/setup/access"
 	"larchfield.example/unidose/internal/setup/config"
 	"larchfield.example/unidose/internal/setup/keys"
 	"larchfield.example/unidose/internal/setup/layout"
@@ -71,10 +72,10 @@ type Node struct {
 	askedStatus atomic.Pointer[statusReading]
 	standing    atomic.Pointer[standing]
 	// These are the engine's, as of the last flush.
-	tokens            atomic.Pointer[wire.Tokens]
-	version           atomic.Pointer[wire.CellVersion]
-	terms             atomic.Pointer[engine.Terms]
-	nowMS, earliestMS atomic.Int64
+	tokens   atomic.Pointer[wire.Tokens]
+	version  atomic.Pointer[wire.CellVersion]
+	terms    atomic.Pointer[engine.Terms]
+	cellTime atomic.Pointer[access.CellTime]
 	// jobEdges rises as each of the engine's jobs begins, and as it ends.
 	jobEdges atomic.Uint64
 
@@ -86,8 +87,8 @@ type Node struct {
 	// stopwatch gives the core its time.
 	stopwatch *stopwatch
 	// lentAt is when the engine was given its job, or zero if it has none.
-	lentAt                        time.Time
-	engineNowMS, engineEarliestMS int64
+	lentAt     time.Time
+	engineTime access.CellTime
 	// actsRead counts the acts that have been searched for revocations.
 	actsRead uint64
 	// summons is the last roll call that was put in rollCalls.

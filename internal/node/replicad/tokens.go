@@ -10,6 +10,7 @@ import (
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/replica"
 	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/setup/access"
 )
 
 // This file makes a Node an access.Log.
@@ -22,24 +23,28 @@ const (
 
 // publish puts the time, which authentication needs, where it can be read without the loop.
 func (n *Node) publish(current bool) {
-	var nowMS, earliestMS int64
+	var now access.CellTime
 	if current {
-		nowMS, earliestMS = n.engineNowMS, n.engineEarliestMS
+		now = n.engineTime
 	}
-	if nowMS != n.nowMS.Load() || earliestMS != n.earliestMS.Load() {
-		n.nowMS.Store(nowMS)
-		n.earliestMS.Store(earliestMS)
+	if now != n.Time() {
+		n.cellTime.Store(new(now))
 	}
 }
 
 // Tokens returns the cell's tokens, as far as this replica has applied its log.
 func (n *Node) Tokens() *wire.Tokens { return n.tokens.Load() }
 
-// NowMS returns the cell's time, or zero while this replica is neither serving nor in a replay.
-func (n *Node) NowMS() int64 { return n.nowMS.Load() }
+// Time returns the cell's time, or zero while this replica is neither serving nor in a replay.
+func (n *Node) Time() access.CellTime {
+	if published := n.cellTime.Load(); published != nil {
+		return *published
+	}
+	return access.CellTime{}
+}
 
-// EarliestMS is NowMS, or the time by the majority of the clocks if that is earlier.
-func (n *Node) EarliestMS() int64 { return n.earliestMS.Load() }
+// NowMS is Time, for those that only date something.
+func (n *Node) NowMS() int64 { return n.Time().NowMS }
 
 // CatchUp reports whether Tokens now has every change that was made before the call.
 func (n *Node) CatchUp() bool {

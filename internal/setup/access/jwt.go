@@ -80,8 +80,11 @@ func (c *jwtChecker) check(token string, sum digest, now time.Time, log Log) (Gr
 		c.known.remember(sum, known)
 	}
 	// This machine's clock may be behind. The cell's time alone could be ahead, and refuse every short-lived token.
-	if log.EarliestMS() > known.expires.UnixMilli() {
+	switch cell, expiresMS := log.Time(), known.expires.UnixMilli(); {
+	case cell.earliestMS() > expiresMS:
 		return Grant{}, ErrUnauthorized
+	case cell.unsteppedMS() > expiresMS:
+		return Grant{}, ErrUnsure
 	}
 	return known.grant, known.refusal
 }
@@ -100,7 +103,10 @@ func (c *jwtChecker) verify(token string, now time.Time, log Log) (*knownJWT, er
 	}
 	if standard.ValidateWithLeeway(jwt.Expected{Time: now}, leeway) != nil {
 		// One machine's clock may be wrong. The cell's time is always a little behind, so it gets less leeway.
-		if cellMS := log.NowMS(); cellMS == 0 || standard.ValidateWithLeeway(jwt.Expected{Time: time.UnixMilli(cellMS)}, leeway/2) == nil {
+		invalidAt := func(ms int64) bool {
+			return standard.ValidateWithLeeway(jwt.Expected{Time: time.UnixMilli(ms)}, leeway/2) != nil
+		}
+		if !log.Time().surely(invalidAt) {
 			return nil, ErrUnsure
 		}
 		return nil, ErrUnauthorized
@@ -183,8 +189,9 @@ type lease struct {
 
 // ended is true from when check gives the JWT ErrUnauthorized.
 func (l *lease) ended() bool {
-	if l.log.EarliestMS() > l.ends.UnixMilli() {
+	earliestMS := l.log.Time().earliestMS()
+	if earliestMS > l.ends.UnixMilli() {
 		return true
 	}
-	return time.Now().After(l.ends) && l.log.NowMS() > l.ends.Add(-leeway/2).UnixMilli()
+	return time.Now().After(l.ends) && earliestMS > l.ends.Add(-leeway/2).UnixMilli()
 }

@@ -208,22 +208,30 @@ func FuzzKeySet(f *testing.F) {
 // A logAt is the log of a cell whose time is that, or zero if the replica is out of touch.
 type logAt struct {
 	noLog
-	nowMS, earliestMS int64
+	nowMS, steppedMS int64
 }
 
-func (l logAt) NowMS() int64      { return l.nowMS }
-func (l logAt) EarliestMS() int64 { return l.earliestMS }
+func (l logAt) Time() CellTime { return CellTime{l.nowMS, l.steppedMS} }
+
+func TestAStepOfTheClocksNeitherRevivesAJWTNorEndsOne(t *testing.T) {
+	keeper, north, _ := twoIssuers(t)
+	for _, step := range []time.Duration{-time.Hour, time.Hour} {
+		keeper.Follow(logAt{nowMS: time.Now().UnixMilli(), steppedMS: step.Milliseconds()})
+		wantCheck(t, keeper, north.sign(claims{"exp": time.Now().Add(-step / 2).Unix()}), ErrUnsure)
+		wantCheck(t, keeper, north.sign(claims{"exp": time.Now().Add(2 * time.Hour).Unix()}), nil)
+	}
+}
 
 func TestAReplicaWhoseClockIsBehindTakesNoExpiredJWT(t *testing.T) {
 	keeper, north, _ := twoIssuers(t)
 	own, later := time.Now().UnixMilli(), time.Now().Add(2*time.Hour).UnixMilli()
 	sign := func() string { return north.sign(claims{"exp": time.Now().Add(time.Hour).Unix(), "jti": rand.Text()}) }
 	seen := sign()
-	keeper.Follow(logAt{nowMS: later, earliestMS: own})
+	keeper.Follow(logAt{nowMS: later, steppedMS: later - own})
 	if _, err := keeper.Check(seen); err != nil {
 		t.Errorf("with only the cell's time ahead, it got %v", err)
 	}
-	keeper.Follow(logAt{nowMS: later, earliestMS: later})
+	keeper.Follow(logAt{nowMS: later})
 	for _, token := range []string{seen, sign()} {
 		if _, err := keeper.Check(token); err != ErrUnauthorized {
 			t.Errorf("a JWT that expired an hour ago got %v", err)

@@ -27,10 +27,8 @@ type Log interface {
 	// Tokens returns the tokens so far. It must not wait, and must return the same
 	// list until there is a change.
 	Tokens() *wire.Tokens
-	// NowMS returns the cell's time, or zero if the replica is out of touch.
-	NowMS() int64
-	// EarliestMS is NowMS, or the time by the majority of the clocks if that is earlier.
-	EarliestMS() int64
+	// Time must not wait.
+	Time() CellTime
 	// CatchUp reports whether Tokens now has every change made before the call.
 	CatchUp() bool
 	// Offer tries once to add tokens and revocations to the log.
@@ -102,8 +100,7 @@ func (k *Keeper) Follow(log Log) { k.log = log }
 type noLog struct{}
 
 func (noLog) Tokens() *wire.Tokens                      { return nil }
-func (noLog) NowMS() int64                              { return time.Now().UnixMilli() }
-func (noLog) EarliestMS() int64                         { return 0 }
+func (noLog) Time() CellTime                            { return CellTime{NowMS: time.Now().UnixMilli()} }
 func (noLog) CatchUp() bool                             { return true }
 func (noLog) Offer(context.Context, *wire.Tokens) error { return nil }
 
@@ -151,18 +148,21 @@ func (k *Keeper) judge(h holder) (Grant, error) {
 
 // unlessBarred goes by the cell's time, so that every replica gives the same answer.
 func (k *Keeper) unlessBarred(grant Grant, barredAt func(nowMS int64) bool) (Grant, error) {
-	nowMS := k.log.NowMS()
-	switch {
-	case nowMS != 0 && barredAt(nowMS):
+	switch cell := k.log.Time(); {
+	case cell.surely(barredAt):
 		return Grant{Name: grant.Name}, ErrUnauthorized
-	case nowMS == 0 && barredAt(time.Now().UnixMilli()):
+	case cell.perhaps(barredAt):
+		return Grant{}, ErrUnsure
+	case !cell.known() && barredAt(time.Now().UnixMilli()):
 		return Grant{}, ErrUnsure // One machine's clock may be wrong.
 	}
 	return grant, nil
 }
 
 // Ended reports whether the named token is revoked or has expired.
-func (k *Keeper) Ended(name string) bool { return k.current().byName[name].Ended(k.log.NowMS()) }
+func (k *Keeper) Ended(name string) bool {
+	return k.current().byName[name].Ended(k.log.Time().earliestMS())
+}
 
 func (k *Keeper) current() *index {
 	if x := k.index.Load(); k.isCurrent(x) {

@@ -16,13 +16,12 @@ import (
 // A fakeLog is a replica that has applied some of its cell's tokens.
 type fakeLog struct {
 	applied, committed *wire.Tokens
-	nowMS              int64
+	nowMS, steppedMS   int64
 	catchUps           int
 }
 
 func (l *fakeLog) Tokens() *wire.Tokens { return l.applied }
-func (l *fakeLog) NowMS() int64         { return l.nowMS }
-func (l *fakeLog) EarliestMS() int64    { return l.nowMS }
+func (l *fakeLog) Time() CellTime       { return CellTime{l.nowMS, l.steppedMS} }
 
 func (l *fakeLog) CatchUp() bool {
 	if l.catchUps++; l.nowMS != 0 {
@@ -94,6 +93,19 @@ func TestATokenExpiresByTheCellsTimeAndNotByOneMachinesClock(t *testing.T) {
 	for nowMS, want := range map[int64]error{0: ErrUnsure, token.ExpiresMs - 1: nil, token.ExpiresMs: ErrUnauthorized} {
 		log.nowMS = nowMS
 		wantCheck(t, keeper, secret, want)
+	}
+}
+
+func TestAStepOfTheClocksNeitherRevivesATokenNorEndsOne(t *testing.T) {
+	dir := t.TempDir()
+	token, secret := NewToken(hospitals, "locum", []string{"h1"}, []Role{Reading})
+	token.ExpiresMs = time.Now().UnixMilli()
+	must(Record(hospitals, dir, nil, token))
+	for _, test := range []struct {
+		pastItsEndMS, steppedMS int64
+		want                    error
+	}{{-10, -20, ErrUnsure}, {-30, -20, nil}, {10, -20, ErrUnauthorized}, {10, 20, ErrUnsure}, {30, 20, ErrUnauthorized}, {-10, 20, nil}} {
+		wantCheck(t, follow(t, dir, &fakeLog{nowMS: token.ExpiresMs + test.pastItsEndMS, steppedMS: test.steppedMS}), secret, test.want)
 	}
 }
 
