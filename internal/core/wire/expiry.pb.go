@@ -36,7 +36,9 @@ type Cohort struct {
 	// The same for each tenant's requests that another cell admitted.
 	Foreign []*TenantDate `protobuf:"bytes,5,rep,name=foreign,proto3" json:"foreign,omitempty"`
 	// Stored keys that are deleted with the records.
-	Keys          [][]byte `protobuf:"bytes,6,rep,name=keys,proto3" json:"keys,omitempty"`
+	Keys [][]byte `protobuf:"bytes,6,rep,name=keys,proto3" json:"keys,omitempty"`
+	// From library 1.
+	Unexported    *Unexported `protobuf:"bytes,20,opt,name=unexported,proto3" json:"unexported,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -113,6 +115,68 @@ func (x *Cohort) GetKeys() [][]byte {
 	return nil
 }
 
+func (x *Cohort) GetUnexported() *Unexported {
+	if x != nil {
+		return x.Unexported
+	}
+	return nil
+}
+
+// Unexported counts the last slots of a run that an export passes over.
+type Unexported struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// They hold no task that ended in this cell.
+	WithoutOwn uint64 `protobuf:"varint,1,opt,name=without_own,json=withoutOwn,proto3" json:"without_own,omitempty"`
+	// They hold no copy of one that ended elsewhere either.
+	WithoutAny    uint64 `protobuf:"varint,2,opt,name=without_any,json=withoutAny,proto3" json:"without_any,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Unexported) Reset() {
+	*x = Unexported{}
+	mi := &file_expiry_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Unexported) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Unexported) ProtoMessage() {}
+
+func (x *Unexported) ProtoReflect() protoreflect.Message {
+	mi := &file_expiry_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Unexported.ProtoReflect.Descriptor instead.
+func (*Unexported) Descriptor() ([]byte, []int) {
+	return file_expiry_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Unexported) GetWithoutOwn() uint64 {
+	if x != nil {
+		return x.WithoutOwn
+	}
+	return 0
+}
+
+func (x *Unexported) GetWithoutAny() uint64 {
+	if x != nil {
+		return x.WithoutAny
+	}
+	return 0
+}
+
 type TenantDate struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Tenant        string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
@@ -123,7 +187,7 @@ type TenantDate struct {
 
 func (x *TenantDate) Reset() {
 	*x = TenantDate{}
-	mi := &file_expiry_proto_msgTypes[1]
+	mi := &file_expiry_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -135,7 +199,7 @@ func (x *TenantDate) String() string {
 func (*TenantDate) ProtoMessage() {}
 
 func (x *TenantDate) ProtoReflect() protoreflect.Message {
-	mi := &file_expiry_proto_msgTypes[1]
+	mi := &file_expiry_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -148,7 +212,7 @@ func (x *TenantDate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantDate.ProtoReflect.Descriptor instead.
 func (*TenantDate) Descriptor() ([]byte, []int) {
-	return file_expiry_proto_rawDescGZIP(), []int{1}
+	return file_expiry_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *TenantDate) GetTenant() string {
@@ -178,7 +242,7 @@ type Cohorts struct {
 
 func (x *Cohorts) Reset() {
 	*x = Cohorts{}
-	mi := &file_expiry_proto_msgTypes[2]
+	mi := &file_expiry_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -190,7 +254,7 @@ func (x *Cohorts) String() string {
 func (*Cohorts) ProtoMessage() {}
 
 func (x *Cohorts) ProtoReflect() protoreflect.Message {
-	mi := &file_expiry_proto_msgTypes[2]
+	mi := &file_expiry_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -203,7 +267,7 @@ func (x *Cohorts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cohorts.ProtoReflect.Descriptor instead.
 func (*Cohorts) Descriptor() ([]byte, []int) {
-	return file_expiry_proto_rawDescGZIP(), []int{2}
+	return file_expiry_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Cohorts) GetList() []*Cohort {
@@ -239,7 +303,7 @@ type Era struct {
 
 func (x *Era) Reset() {
 	*x = Era{}
-	mi := &file_expiry_proto_msgTypes[3]
+	mi := &file_expiry_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -251,7 +315,7 @@ func (x *Era) String() string {
 func (*Era) ProtoMessage() {}
 
 func (x *Era) ProtoReflect() protoreflect.Message {
-	mi := &file_expiry_proto_msgTypes[3]
+	mi := &file_expiry_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -264,7 +328,7 @@ func (x *Era) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Era.ProtoReflect.Descriptor instead.
 func (*Era) Descriptor() ([]byte, []int) {
-	return file_expiry_proto_rawDescGZIP(), []int{3}
+	return file_expiry_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Era) GetAfterSlot() uint64 {
@@ -292,7 +356,7 @@ type Eras struct {
 
 func (x *Eras) Reset() {
 	*x = Eras{}
-	mi := &file_expiry_proto_msgTypes[4]
+	mi := &file_expiry_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -304,7 +368,7 @@ func (x *Eras) String() string {
 func (*Eras) ProtoMessage() {}
 
 func (x *Eras) ProtoReflect() protoreflect.Message {
-	mi := &file_expiry_proto_msgTypes[4]
+	mi := &file_expiry_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -317,7 +381,7 @@ func (x *Eras) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Eras.ProtoReflect.Descriptor instead.
 func (*Eras) Descriptor() ([]byte, []int) {
-	return file_expiry_proto_rawDescGZIP(), []int{4}
+	return file_expiry_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Eras) GetList() []*Era {
@@ -338,7 +402,7 @@ var File_expiry_proto protoreflect.FileDescriptor
 
 const file_expiry_proto_rawDesc = "" +
 	"\n" +
-	"\fexpiry.proto\x12\aunidose\"\xbe\x01\n" +
+	"\fexpiry.proto\x12\aunidose\"\xf3\x01\n" +
 	"\x06Cohort\x12\x1b\n" +
 	"\tlast_slot\x18\x01 \x01(\x04R\blastSlot\x12 \n" +
 	"\fkept_from_ms\x18\x02 \x01(\x03R\n" +
@@ -346,7 +410,16 @@ const file_expiry_proto_rawDesc = "" +
 	"\bended_ms\x18\x03 \x01(\x03R\aendedMs\x12\x17\n" +
 	"\adate_ms\x18\x04 \x01(\x03R\x06dateMs\x12-\n" +
 	"\aforeign\x18\x05 \x03(\v2\x13.unidose.TenantDateR\aforeign\x12\x12\n" +
-	"\x04keys\x18\x06 \x03(\fR\x04keys\"=\n" +
+	"\x04keys\x18\x06 \x03(\fR\x04keys\x123\n" +
+	"\n" +
+	"unexported\x18\x14 \x01(\v2\x13.unidose.UnexportedR\n" +
+	"unexported\"N\n" +
+	"\n" +
+	"Unexported\x12\x1f\n" +
+	"\vwithout_own\x18\x01 \x01(\x04R\n" +
+	"withoutOwn\x12\x1f\n" +
+	"\vwithout_any\x18\x02 \x01(\x04R\n" +
+	"withoutAny\"=\n" +
 	"\n" +
 	"TenantDate\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x17\n" +
@@ -375,23 +448,25 @@ func file_expiry_proto_rawDescGZIP() []byte {
 	return file_expiry_proto_rawDescData
 }
 
-var file_expiry_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_expiry_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_expiry_proto_goTypes = []any{
 	(*Cohort)(nil),     // 0: unidose.Cohort
-	(*TenantDate)(nil), // 1: unidose.TenantDate
-	(*Cohorts)(nil),    // 2: unidose.Cohorts
-	(*Era)(nil),        // 3: unidose.Era
-	(*Eras)(nil),       // 4: unidose.Eras
+	(*Unexported)(nil), // 1: unidose.Unexported
+	(*TenantDate)(nil), // 2: unidose.TenantDate
+	(*Cohorts)(nil),    // 3: unidose.Cohorts
+	(*Era)(nil),        // 4: unidose.Era
+	(*Eras)(nil),       // 5: unidose.Eras
 }
 var file_expiry_proto_depIdxs = []int32{
-	1, // 0: unidose.Cohort.foreign:type_name -> unidose.TenantDate
-	0, // 1: unidose.Cohorts.list:type_name -> unidose.Cohort
-	3, // 2: unidose.Eras.list:type_name -> unidose.Era
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	2, // 0: unidose.Cohort.foreign:type_name -> unidose.TenantDate
+	1, // 1: unidose.Cohort.unexported:type_name -> unidose.Unexported
+	0, // 2: unidose.Cohorts.list:type_name -> unidose.Cohort
+	4, // 3: unidose.Eras.list:type_name -> unidose.Era
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_expiry_proto_init() }
@@ -405,7 +480,7 @@ func file_expiry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_expiry_proto_rawDesc), len(file_expiry_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

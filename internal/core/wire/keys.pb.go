@@ -147,7 +147,9 @@ type Holding struct {
 	Authority  string                 `protobuf:"bytes,3,opt,name=authority,proto3" json:"authority,omitempty"`
 	Trusts     []string               `protobuf:"bytes,4,rep,name=trusts,proto3" json:"trusts,omitempty"`
 	// The node is a replica that does not yet count toward a majority.
-	Recovering    bool `protobuf:"varint,5,opt,name=recovering,proto3" json:"recovering,omitempty"`
+	Recovering bool `protobuf:"varint,5,opt,name=recovering,proto3" json:"recovering,omitempty"`
+	// The node is a replica, and that authority has not signed the placement.json with which it would start again.
+	OldPlacement  bool `protobuf:"varint,24,opt,name=old_placement,json=oldPlacement,proto3" json:"old_placement,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -213,6 +215,13 @@ func (x *Holding) GetTrusts() []string {
 func (x *Holding) GetRecovering() bool {
 	if x != nil {
 		return x.Recovering
+	}
+	return false
+}
+
+func (x *Holding) GetOldPlacement() bool {
+	if x != nil {
+		return x.OldPlacement
 	}
 	return false
 }
@@ -382,7 +391,7 @@ const file_keys_proto_rawDesc = "" +
 	"\x05below\x18\x03 \x01(\x04R\x05below\x12\x1c\n" +
 	"\tsignature\x18\x04 \x01(\fR\tsignature\"6\n" +
 	"\vRevocations\x12'\n" +
-	"\x04list\x18\x01 \x03(\v2\x13.unidose.RevocationR\x04list\"\x93\x01\n" +
+	"\x04list\x18\x01 \x03(\v2\x13.unidose.RevocationR\x04list\"\xb8\x01\n" +
 	"\aHolding\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1e\n" +
 	"\n" +
@@ -392,7 +401,8 @@ const file_keys_proto_rawDesc = "" +
 	"\x06trusts\x18\x04 \x03(\tR\x06trusts\x12\x1e\n" +
 	"\n" +
 	"recovering\x18\x05 \x01(\bR\n" +
-	"recovering\"0\n" +
+	"recovering\x12#\n" +
+	"\rold_placement\x18\x18 \x01(\bR\foldPlacement\"0\n" +
 	"\bHoldings\x12$\n" +
 	"\x04list\x18\x01 \x03(\v2\x10.unidose.HoldingR\x04list\"l\n" +
 	"\aKeyNews\x12*\n" +

@@ -253,6 +253,8 @@ type EngineState struct {
 	SlotLeaps   []*SlotLeap `protobuf:"bytes,881,rep,name=slot_leaps,json=slotLeaps,proto3" json:"slot_leaps,omitempty"`
 	// The latest that a record can have ended and be gone, whatever the retention is now.
 	GoneMs int64 `protobuf:"varint,55,opt,name=gone_ms,json=goneMs,proto3" json:"gone_ms,omitempty"`
+	// Of all the slots that have expired.
+	Unexported *Unexported `protobuf:"bytes,923,opt,name=unexported,proto3" json:"unexported,omitempty"`
 	// The widest window that a change of settings has replaced.
 	WidestWindowMs int64 `protobuf:"varint,41,opt,name=widest_window_ms,json=widestWindowMs,proto3" json:"widest_window_ms,omitempty"`
 	// When the retention was last shortened, and how long what was written until then is kept.
@@ -439,6 +441,13 @@ func (x *EngineState) GetGoneMs() int64 {
 		return x.GoneMs
 	}
 	return 0
+}
+
+func (x *EngineState) GetUnexported() *Unexported {
+	if x != nil {
+		return x.Unexported
+	}
+	return nil
 }
 
 func (x *EngineState) GetWidestWindowMs() int64 {
@@ -3838,7 +3847,7 @@ const file_state_proto_rawDesc = "" +
 	"\x04seqs\x18\x04 \x03(\x04R\x04seqs\x12\x16\n" +
 	"\x06engine\x18\x05 \x01(\fR\x06engine\x12\x14\n" +
 	"\x05build\x18\r \x01(\x06R\x05build\x12\x1b\n" +
-	"\tspan_open\x18\x0e \x01(\bR\bspanOpenJ\x04\b\x0f\x10\x10\"\xb2\r\n" +
+	"\tspan_open\x18\x0e \x01(\bR\bspanOpenJ\x04\b\x0f\x10\x10\"\xe8\r\n" +
 	"\vEngineState\x12/\n" +
 	"\aversion\x18\x8a\x05 \x01(\v2\x14.unidose.CellVersionR\aversion\x12-\n" +
 	"\bsettings\x18\x01 \x01(\v2\x11.unidose.SettingsR\bsettings\x12\x15\n" +
@@ -3855,7 +3864,10 @@ const file_state_proto_rawDesc = "" +
 	"\rlost_until_ms\x18\xf0\x06 \x01(\x03R\vlostUntilMs\x121\n" +
 	"\n" +
 	"slot_leaps\x18\xf1\x06 \x03(\v2\x11.unidose.SlotLeapR\tslotLeaps\x12\x17\n" +
-	"\agone_ms\x187 \x01(\x03R\x06goneMs\x12(\n" +
+	"\agone_ms\x187 \x01(\x03R\x06goneMs\x124\n" +
+	"\n" +
+	"unexported\x18\x9b\a \x01(\v2\x13.unidose.UnexportedR\n" +
+	"unexported\x12(\n" +
 	"\x10widest_window_ms\x18) \x01(\x03R\x0ewidestWindowMs\x12&\n" +
 	"\x0fshortened_at_ms\x18[ \x01(\x03R\rshortenedAtMs\x12.\n" +
 	"\x13former_retention_ms\x18\\ \x01(\x03R\x11formerRetentionMs\x12A\n" +
@@ -4277,18 +4289,19 @@ var file_state_proto_goTypes = []any{
 	(*Timekeeping)(nil),    // 34: unidose.Timekeeping
 	(*Cohorts)(nil),        // 35: unidose.Cohorts
 	(*Eras)(nil),           // 36: unidose.Eras
-	(*Tenancy)(nil),        // 37: unidose.Tenancy
-	(*TrailState)(nil),     // 38: unidose.TrailState
-	(*Lineage)(nil),        // 39: unidose.Lineage
-	(*RollCall)(nil),       // 40: unidose.RollCall
-	(*Fence)(nil),          // 41: unidose.Fence
-	(*Replay)(nil),         // 42: unidose.Replay
-	(*Incident)(nil),       // 43: unidose.Incident
-	(*HoldCalls)(nil),      // 44: unidose.HoldCalls
-	(*Abilities)(nil),      // 45: unidose.Abilities
-	(*Resolve)(nil),        // 46: unidose.Resolve
-	(*Signature)(nil),      // 47: unidose.Signature
-	(*Consent)(nil),        // 48: unidose.Consent
+	(*Unexported)(nil),     // 37: unidose.Unexported
+	(*Tenancy)(nil),        // 38: unidose.Tenancy
+	(*TrailState)(nil),     // 39: unidose.TrailState
+	(*Lineage)(nil),        // 40: unidose.Lineage
+	(*RollCall)(nil),       // 41: unidose.RollCall
+	(*Fence)(nil),          // 42: unidose.Fence
+	(*Replay)(nil),         // 43: unidose.Replay
+	(*Incident)(nil),       // 44: unidose.Incident
+	(*HoldCalls)(nil),      // 45: unidose.HoldCalls
+	(*Abilities)(nil),      // 46: unidose.Abilities
+	(*Resolve)(nil),        // 47: unidose.Resolve
+	(*Signature)(nil),      // 48: unidose.Signature
+	(*Consent)(nil),        // 49: unidose.Consent
 }
 var file_state_proto_depIdxs = []int32{
 	32, // 0: unidose.EngineState.version:type_name -> unidose.CellVersion
@@ -4297,53 +4310,54 @@ var file_state_proto_depIdxs = []int32{
 	35, // 3: unidose.EngineState.cohorts:type_name -> unidose.Cohorts
 	36, // 4: unidose.EngineState.eras:type_name -> unidose.Eras
 	4,  // 5: unidose.EngineState.slot_leaps:type_name -> unidose.SlotLeap
-	30, // 6: unidose.EngineState.formerly_agreed:type_name -> unidose.FormerlyAgreed
-	9,  // 7: unidose.EngineState.epochs:type_name -> unidose.Epoch
-	5,  // 8: unidose.EngineState.switchover:type_name -> unidose.Switchover
-	16, // 9: unidose.EngineState.tasks:type_name -> unidose.Task
-	37, // 10: unidose.EngineState.tenants:type_name -> unidose.Tenancy
-	38, // 11: unidose.EngineState.trail:type_name -> unidose.TrailState
-	39, // 12: unidose.EngineState.lineage:type_name -> unidose.Lineage
-	40, // 13: unidose.EngineState.roll_call:type_name -> unidose.RollCall
-	41, // 14: unidose.EngineState.fence:type_name -> unidose.Fence
-	42, // 15: unidose.EngineState.replay:type_name -> unidose.Replay
-	43, // 16: unidose.EngineState.incidents:type_name -> unidose.Incident
-	7,  // 17: unidose.EngineState.parking:type_name -> unidose.Parking
-	6,  // 18: unidose.EngineState.ends:type_name -> unidose.Ends
-	44, // 19: unidose.EngineState.holds:type_name -> unidose.HoldCalls
-	8,  // 20: unidose.Parking.queues:type_name -> unidose.ParkedQueue
-	45, // 21: unidose.Epoch.abilities:type_name -> unidose.Abilities
-	14, // 22: unidose.Epoch.health:type_name -> unidose.SystemHealth
-	10, // 23: unidose.Epoch.whereabouts:type_name -> unidose.Whereabouts
-	13, // 24: unidose.Whereabouts.former:type_name -> unidose.FormerAddress
-	11, // 25: unidose.Whereabouts.earlier:type_name -> unidose.AnsweredCall
-	15, // 26: unidose.SystemHealth.refused:type_name -> unidose.RefusedTenant
-	23, // 27: unidose.Task.calls:type_name -> unidose.Call
-	46, // 28: unidose.Task.resolutions:type_name -> unidose.Resolve
-	22, // 29: unidose.Task.settled:type_name -> unidose.Settled
-	29, // 30: unidose.Task.placed_round:type_name -> unidose.Round
-	29, // 31: unidose.Task.unplaced_round:type_name -> unidose.Round
-	19, // 32: unidose.Task.waits:type_name -> unidose.Wait
-	18, // 33: unidose.Task.resends:type_name -> unidose.Sending
-	47, // 34: unidose.Task.cancellation:type_name -> unidose.Signature
-	17, // 35: unidose.Task.overriding:type_name -> unidose.Overriding
-	47, // 36: unidose.Overriding.signature:type_name -> unidose.Signature
-	48, // 37: unidose.Overriding.consents:type_name -> unidose.Consent
-	0,  // 38: unidose.Wait.cause:type_name -> unidose.Wait.Cause
-	21, // 39: unidose.History.entries:type_name -> unidose.HistoryEntry
-	1,  // 40: unidose.Call.stage:type_name -> unidose.Call.Stage
-	24, // 41: unidose.Call.binding:type_name -> unidose.Binding
-	25, // 42: unidose.Binding.follow_up:type_name -> unidose.FollowUp
-	12, // 43: unidose.Binding.recipient:type_name -> unidose.Recipient
-	28, // 44: unidose.LogHead.marker:type_name -> unidose.Marker
-	28, // 45: unidose.LogHead.inherited:type_name -> unidose.Marker
-	26, // 46: unidose.LogFrame.head:type_name -> unidose.LogHead
-	31, // 47: unidose.LogFrame.entries:type_name -> unidose.LogFrame.Entry
-	48, // [48:48] is the sub-list for method output_type
-	48, // [48:48] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	37, // 6: unidose.EngineState.unexported:type_name -> unidose.Unexported
+	30, // 7: unidose.EngineState.formerly_agreed:type_name -> unidose.FormerlyAgreed
+	9,  // 8: unidose.EngineState.epochs:type_name -> unidose.Epoch
+	5,  // 9: unidose.EngineState.switchover:type_name -> unidose.Switchover
+	16, // 10: unidose.EngineState.tasks:type_name -> unidose.Task
+	38, // 11: unidose.EngineState.tenants:type_name -> unidose.Tenancy
+	39, // 12: unidose.EngineState.trail:type_name -> unidose.TrailState
+	40, // 13: unidose.EngineState.lineage:type_name -> unidose.Lineage
+	41, // 14: unidose.EngineState.roll_call:type_name -> unidose.RollCall
+	42, // 15: unidose.EngineState.fence:type_name -> unidose.Fence
+	43, // 16: unidose.EngineState.replay:type_name -> unidose.Replay
+	44, // 17: unidose.EngineState.incidents:type_name -> unidose.Incident
+	7,  // 18: unidose.EngineState.parking:type_name -> unidose.Parking
+	6,  // 19: unidose.EngineState.ends:type_name -> unidose.Ends
+	45, // 20: unidose.EngineState.holds:type_name -> unidose.HoldCalls
+	8,  // 21: unidose.Parking.queues:type_name -> unidose.ParkedQueue
+	46, // 22: unidose.Epoch.abilities:type_name -> unidose.Abilities
+	14, // 23: unidose.Epoch.health:type_name -> unidose.SystemHealth
+	10, // 24: unidose.Epoch.whereabouts:type_name -> unidose.Whereabouts
+	13, // 25: unidose.Whereabouts.former:type_name -> unidose.FormerAddress
+	11, // 26: unidose.Whereabouts.earlier:type_name -> unidose.AnsweredCall
+	15, // 27: unidose.SystemHealth.refused:type_name -> unidose.RefusedTenant
+	23, // 28: unidose.Task.calls:type_name -> unidose.Call
+	47, // 29: unidose.Task.resolutions:type_name -> unidose.Resolve
+	22, // 30: unidose.Task.settled:type_name -> unidose.Settled
+	29, // 31: unidose.Task.placed_round:type_name -> unidose.Round
+	29, // 32: unidose.Task.unplaced_round:type_name -> unidose.Round
+	19, // 33: unidose.Task.waits:type_name -> unidose.Wait
+	18, // 34: unidose.Task.resends:type_name -> unidose.Sending
+	48, // 35: unidose.Task.cancellation:type_name -> unidose.Signature
+	17, // 36: unidose.Task.overriding:type_name -> unidose.Overriding
+	48, // 37: unidose.Overriding.signature:type_name -> unidose.Signature
+	49, // 38: unidose.Overriding.consents:type_name -> unidose.Consent
+	0,  // 39: unidose.Wait.cause:type_name -> unidose.Wait.Cause
+	21, // 40: unidose.History.entries:type_name -> unidose.HistoryEntry
+	1,  // 41: unidose.Call.stage:type_name -> unidose.Call.Stage
+	24, // 42: unidose.Call.binding:type_name -> unidose.Binding
+	25, // 43: unidose.Binding.follow_up:type_name -> unidose.FollowUp
+	12, // 44: unidose.Binding.recipient:type_name -> unidose.Recipient
+	28, // 45: unidose.LogHead.marker:type_name -> unidose.Marker
+	28, // 46: unidose.LogHead.inherited:type_name -> unidose.Marker
+	26, // 47: unidose.LogFrame.head:type_name -> unidose.LogHead
+	31, // 48: unidose.LogFrame.entries:type_name -> unidose.LogFrame.Entry
+	49, // [49:49] is the sub-list for method output_type
+	49, // [49:49] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_state_proto_init() }

@@ -301,6 +301,9 @@ func (this *EngineState) EqualVT(that *EngineState) bool {
 			}
 		}
 	}
+	if !this.Unexported.EqualVT(that.Unexported) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1670,6 +1673,18 @@ func (m *EngineState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Unexported != nil {
+		size, err := m.Unexported.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x39
+		i--
+		dAtA[i] = 0xda
 	}
 	if len(m.SlotLeaps) > 0 {
 		for iNdEx := len(m.SlotLeaps) - 1; iNdEx >= 0; iNdEx-- {
@@ -5118,6 +5133,10 @@ func (m *EngineState) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.Unexported != nil {
+		l = m.Unexported.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7700,6 +7719,42 @@ func (m *EngineState) UnmarshalVT(dAtA []byte) error {
 			}
 			m.SlotLeaps = append(m.SlotLeaps, &SlotLeap{})
 			if err := m.SlotLeaps[len(m.SlotLeaps)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 923:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unexported", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Unexported == nil {
+				m.Unexported = &Unexported{}
+			}
+			if err := m.Unexported.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
