@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"errors"
+	"net/http"
 	"os"
 	"os/exec"
 	"strings"
@@ -9,6 +10,7 @@ import (
 
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/setup/keys"
+	"larchfield.example/unidose/internal/setup/layout"
 )
 
 // refuses runs a command that must fail, with these words.
@@ -70,6 +72,19 @@ func TestTheAuthorityRotatesUnderLoadOnHostsAndWaitsForEachOfThem(t *testing.T) 
 
 	c.unidose("authority", "switch", dir)
 	c.deliver(without(hosts, "a3")...)
+	c.refuses("a3", "authority", "drop")
+	placement := layout.PlacementFile(c.folderOf("a3"))
+	old, err := os.ReadFile(placement)
+	must(t, err)
+	c.deliver("a3")
+	must(t, os.WriteFile(placement, old, 0o600))
+	trustingBoth := c.newCaller(http2)
+	eventually(t, func() error {
+		if got := trustingBoth.send("a3", http.MethodGet, "/v1/keys", nil); !strings.Contains(string(got.body), "oldPlacement") {
+			return errors.New("a3 does not say that its placement is older than its key")
+		}
+		return nil
+	})
 	c.refuses("a3", "authority", "drop")
 	c.deliver("a3")
 

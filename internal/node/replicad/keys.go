@@ -6,6 +6,7 @@ import (
 	"larchfield.example/unidose/internal/core/replica"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/setup/keys"
+	"larchfield.example/unidose/internal/setup/layout"
 )
 
 // readRevocations puts into force those that the cell has recorded since the last call,
@@ -34,7 +35,9 @@ func (n *Node) Identity() *keys.Identity { return n.identity }
 
 // Holdings returns the key that this replica holds, and those that its shims say they do.
 func (n *Node) Holdings() *wire.Holdings {
-	holdings := &wire.Holdings{List: []*wire.Holding{n.identity.View().Holding()}}
+	view := n.identity.View()
+	holdings := &wire.Holdings{List: []*wire.Holding{view.Holding()}}
+	holdings.List[0].OldPlacement = layout.HasOldPlacement(n.deployment, view)
 	shims := n.latest.Load().ShimsOf(n.cell.Name)
 	n.loop.Call(func() {
 		holdings.List[0].Recovering = n.core.Status().Role == replica.Recovering

@@ -42,7 +42,7 @@ between add and switch.`,
 		}.command(p),
 		rotationStep{
 			name: "drop", short: "Stop trusting the old authority, which cuts the connections of its keys",
-			ready: func(node *wire.Holding, newer string) bool { return node.Authority == newer },
+			ready: func(node *wire.Holding, newer string) bool { return node.Authority == newer && !node.OldPlacement },
 			take:  func(_ *config.Deployment, authority *keys.Authority) error { return authority.Drop() },
 			next:  "keys/ca.pem now has only the new authority. Each node and client trusts the old one until it has that file.",
 		}.command(p),

@@ -38,6 +38,14 @@ func Verify(dir string, statement, signature []byte) error {
 	return nil
 }
 
+// VerifyByIssuer checks that the authority which issued the node's own certificate signed the statement.
+func (v *View) VerifyByIssuer(statement, signature []byte) error {
+	if !signed(v.issuer, statement, signature) {
+		return errors.New("the node's own authority has not signed it")
+	}
+	return nil
+}
+
 func signed(root *x509.Certificate, statement, signature []byte) bool {
 	return root.CheckSignature(x509.ECDSAWithSHA256, statement, signature) == nil
 }

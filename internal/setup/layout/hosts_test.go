@@ -202,7 +202,7 @@ func FuzzPlacement(f *testing.F) {
 	f.Add(text)
 	f.Add([]byte(`{"placement":{"cells":["a"],"homes":[null]}}`))
 	f.Fuzz(func(t *testing.T, text []byte) {
-		if got, err := verifyPlacement(d, text); err == nil && !got.EqualVT(founding) {
+		if got, err := verifyPlacement(d, text, anyAuthorityOf(d)); err == nil && !got.EqualVT(founding) {
 			t.Errorf("took %v", got)
 		}
 	})

@@ -42,19 +42,35 @@ func writePlacement(d *config.Deployment, authority *keys.Authority, founding *w
 
 // ReadPlacement returns the founding placement, if it is as Init wrote it.
 func ReadPlacement(d *config.Deployment) (*wire.Placement, error) {
+	return readPlacement(d, anyAuthorityOf(d))
+}
+
+// HasOldPlacement reports whether the node could not start again if it trusted only its own certificate's authority.
+func HasOldPlacement(d *config.Deployment, node *keys.View) bool {
+	_, err := readPlacement(d, node.VerifyByIssuer)
+	return err != nil
+}
+
+type verifier func(statement, signature []byte) error
+
+func anyAuthorityOf(d *config.Deployment) verifier {
+	return func(statement, signature []byte) error { return keys.Verify(d.Dir, statement, signature) }
+}
+
+func readPlacement(d *config.Deployment, verify verifier) (*wire.Placement, error) {
 	text, err := os.ReadFile(PlacementFile(d.Dir))
 	if err != nil {
 		return nil, err
 	}
-	placement, err := verifyPlacement(d, text)
+	placement, err := verifyPlacement(d, text, verify)
 	if err != nil {
 		return nil, fmt.Errorf("%s %s: %w", PlacementFile(d.Dir),
-			d.App.Say("is not as `{name} init` wrote it; put that copy back, and use `{name} move` to move a {tenant}"), err)
+			d.App.Say("is not as `{name} init` wrote it, or `{name} authority switch` signed it again; put that copy back, as from the newest bundle, and use `{name} move` to move a {tenant}"), err)
 	}
 	return placement, nil
 }
 
-func verifyPlacement(d *config.Deployment, text []byte) (*wire.Placement, error) {
+func verifyPlacement(d *config.Deployment, text []byte, verify verifier) (*wire.Placement, error) {
 	var signed signedPlacement
 	decoder := json.NewDecoder(bytes.NewReader(text))
 	decoder.DisallowUnknownFields()
@@ -64,5 +80,5 @@ func verifyPlacement(d *config.Deployment, text []byte) (*wire.Placement, error)
 	if len(signed.Placement.GetCells()) == 0 {
 		return nil, errors.New("it has no cells")
 	}
-	return signed.Placement, keys.Verify(d.Dir, signed.statement(d), signed.Signature)
+	return signed.Placement, verify(signed.statement(d), signed.Signature)
 }
