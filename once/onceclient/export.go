@@ -16,7 +16,7 @@ type Export struct {
 	// Through is the slot to go on after. The export has caught up once that is Last.
 	Through uint64 `json:"through"`
 	Last    uint64 `json:"last"`
-	// Expired is the newest slot that is past retention, and gone.
+	// Expired is the newest slot that is past retention, and might have been exported.
 	Expired uint64 `json:"expired"`
 }
 

@@ -1133,7 +1133,7 @@ components:
         orders: {type: array, items: {$ref: "#/components/schemas/Record"}}
         through: {type: integer, description: The slot to go on after. The export has caught up once it is last.}
         last: {type: integer}
-        expired: {type: integer, description: "The newest slot that is past retention, and gone."}
+        expired: {type: integer, description: "The newest slot that is past retention, and might have been exported."}
     Placement:
       type: object
       required: [founding, hospitals, cells]

@@ -59,6 +59,7 @@ func (e *Engine) expire() {
 // forget raises the dates up to which a request is too old, so that none of the cohort's can be admitted again.
 func (e *Engine) forget(cohort *wire.Cohort) {
 	state := e.state
+	state.Unexported = expiry.JoinUnexported(state.Unexported, cohort.Unexported, cohort.LastSlot-e.table.records.Expired())
 	e.table.records.Expire(cohort.LastSlot)
 	state.GoneMs, state.ForgottenMs = max(state.GoneMs, cohort.EndedMs), max(state.ForgottenMs, cohort.DateMs)
 	for _, date := range cohort.Foreign {

@@ -25,17 +25,20 @@ type Export struct {
 	// HasCopies says that some of them are Copied.
 	HasCopies bool
 	// Through is the last slot looked at, Last the cell's newest, and Expired the
-	// newest that is gone.
+	// newest that is gone and might have been exported.
 	Through, Last, Expired uint64
 }
 
 // Ended has no copies.
 func (v *View) Ended(after uint64) Export {
-	return v.export(after, func(*wire.Task) bool { return false })
+	return v.export(after, nil)
 }
 
 // Export adds the copies of tasks that their own cell may have forgotten.
 func (v *View) Export(after uint64) Export {
+	if len(v.forgottenMoves) == 0 {
+		return v.Ended(after)
+	}
 	return v.export(after, func(copied *wire.Task) bool { return copied.Moves < v.forgottenMoves[copied.Tenant] })
 }
 
@@ -44,17 +47,34 @@ func (v *View) ExportWithCopies(after uint64) Export {
 	return v.export(after, func(*wire.Task) bool { return true })
 }
 
+func holdsNoTask(c class) bool { return c == classOvertaking || c == classLeftBehind }
+
+func unexportedOf(record *wire.Task) *wire.Unexported {
+	switch {
+	case holdsNoTask(classOf(record)):
+		return &wire.Unexported{WithoutOwn: 1, WithoutAny: 1}
+	case record.Copied:
+		return &wire.Unexported{WithoutOwn: 1}
+	}
+	return nil
+}
+
+// export has no copies if wantsCopy is nil.
 func (v *View) export(after uint64, wantsCopy func(*wire.Task) bool) Export {
-	export := Export{Through: max(after, v.records.Expired()), Last: v.records.Last(), Expired: v.records.Expired()}
+	passedOver := v.unexported.GetWithoutAny()
+	if wantsCopy == nil {
+		passedOver = v.unexported.GetWithoutOwn()
+	}
+	export := Export{Through: max(after, v.records.Expired()), Last: v.records.Last(), Expired: v.records.Expired() - passedOver}
 	end := min(export.Last, export.Through+maxScanSlots)
 	for bytes := 0; export.Through < end && bytes < maxScanBytes && v.Err() == nil; {
 		export.Through++
 		item, _ := v.records.At(export.Through)
 		bytes += len(item.Value)
-		if class := item.Class &^ classCopied; class == classOvertaking || class == classLeftBehind {
+		if holdsNoTask(item.Class &^ classCopied) {
 			continue
 		}
-		if item.Class&classCopied == 0 || wantsCopy(v.decode(item.Value)) {
+		if item.Class&classCopied == 0 || wantsCopy != nil && wantsCopy(v.decode(item.Value)) {
 			export.Slots, export.Records = append(export.Slots, item.Slot), append(export.Records, item.Value)
 			export.Tenants, export.HasCopies = append(export.Tenants, item.Group), export.HasCopies || item.Class&classCopied != 0
 		}

@@ -30,6 +30,8 @@ type View struct {
 	parked map[string]places
 	// forgottenMoves has each tenant's ForgottenMove.
 	forgottenMoves map[string]uint64
+	// unexported is of the expired slots. The engine replaces it, and never changes it.
+	unexported *wire.Unexported
 }
 
 // View reads nothing, but takes time for each queue of parked tasks and each key that was lately written.
@@ -40,6 +42,7 @@ func (e *Engine) View(disk Disk) *View {
 	v.table, v.open = table{disk: disk, layers: slices.Clone(layers[:open])}, slices.Clone(layers[open].writes)
 	v.acts, v.parked, v.forgottenMoves = e.state.Acts, e.parkedPlaces(), e.forgottenMoves()
 	v.expiredMS = e.expiredMS()
+	v.unexported = e.state.Unexported
 	v.trail = &wire.TrailState{LastEvent: trail.LastEvent, ExpiredEvent: trail.ExpiredEvent, EventMarks: trail.EventMarks}
 	return v
 }

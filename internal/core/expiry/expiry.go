@@ -33,6 +33,8 @@ type Record struct {
 	Foreign string
 	// Keys are deleted from the table when it expires.
 	Keys []string
+	// Unexported counts this one slot, or is nil.
+	Unexported *wire.Unexported
 }
 
 // A Queue has the cohorts that have yet to expire.
@@ -54,6 +56,7 @@ func blockKey(number uint64) string {
 func (q *Queue) Add(record Record) {
 	cohort := q.cohortFor(record.KeptFromMS)
 	cohort.LastSlot, cohort.EndedMs = record.Slot, max(cohort.EndedMs, record.EndedMS)
+	cohort.Unexported = JoinUnexported(cohort.Unexported, record.Unexported, 1)
 	for _, key := range record.Keys {
 		cohort.Keys = append(cohort.Keys, []byte(key))
 	}

@@ -20,7 +20,7 @@ type Export struct {
 	Slots   []uint64
 	// Through is the slot to go on after. The export has caught up once that is Last.
 	Through, Last uint64
-	// Expired is the newest slot that is past retention, and gone.
+	// Expired is the newest slot that is past retention, and might have been exported.
 	Expired uint64
 
 	tenants   []string
