@@ -80,8 +80,10 @@ func TestEachBookingTakesOneRowWhileTheShimTheLeaderAndPostgreSQLCrash(t *testin
 	run(t, bookings, "init", dir, "--base-port", fmt.Sprint(port), "--outside", fmt.Sprint("seats=127.0.0.1:", port+50, ",go,settle"))
 	t.Log(run(t, bookings, "try", dir, "--system=seats", "--perform", `{"venue":"none","booking":"b","show":"s","guest":"g"}`))
 
+	running := map[string]*exec.Cmd{}
 	node := func(role, name string) func() {
-		return start(t, syscall.SIGKILL, exec.Command(bookings, role, dir, name))
+		running[name] = exec.Command(bookings, role, dir, name)
+		return start(t, syscall.SIGKILL, running[name])
 	}
 	var urls []string
 	for i := 1; i <= 5; i++ {
@@ -136,6 +138,15 @@ func TestEachBookingTakesOneRowWhileTheShimTheLeaderAndPostgreSQLCrash(t *testin
 		}
 	}
 	progress()
+	// A frozen shim, like a dead machine, closes no socket. The database must end its transactions by itself.
+	for caught := false; !caught && !t.Failed(); progress() {
+		must(t, running["shim-seats"].Process.Signal(syscall.SIGSTOP))
+		for sql("SELECT count(*) FROM pg_stat_activity WHERE state = 'idle in transaction'") != "0" {
+			caught = true
+			must(t, ctx.Err())
+		}
+		must(t, running["shim-seats"].Process.Signal(syscall.SIGCONT))
+	}
 	finishing.Store(true)
 	guests.Wait()
 

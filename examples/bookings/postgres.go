@@ -23,6 +23,8 @@ func openPostgres(ctx context.Context, at once.Endpoint) (once.System, error) {
 		return nil, err
 	}
 	settings.ConnConfig.TLSConfig = at.TLS
+	// A machine that dies closes no socket. Its transaction would keep its locks for hours, and Settle would wait for them.
+	settings.ConnConfig.RuntimeParams["idle_in_transaction_session_timeout"] = "2s"
 	pool, err := pgxpool.NewWithConfig(ctx, settings)
 	if err != nil {
 		return nil, err
