@@ -5,7 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"strconv"
 	"time"
+
+	"github.com/tidwall/gjson"
 
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/wire/batch"
@@ -75,7 +79,7 @@ func (t *Trial) looksUp(ctx context.Context, first outcome) error {
 		return err
 	}
 	other := t.newCall()
-	other.Lookup = true
+	other.Lookup, other.Request = true, t.ofAnotherTask(other.Call)
 	found := t.exchange(ctx, other)
 	if found.reply != nil {
 		return errors.New("it found a call that was never sent, so it may take one call's reply for another's")
@@ -84,6 +88,16 @@ func (t *Trial) looksUp(ctx context.Context, first outcome) error {
 		return found.err
 	}
 	return nil
+}
+
+// ofAnotherTask returns the request under the id of that call's own task, since a lookup may go by that.
+func (t *Trial) ofAnotherTask(call string) []byte {
+	given := gjson.GetBytes(t.Request, gjson.Escape(t.App.Say("{task}_id")))
+	if given.Type != gjson.String {
+		return t.Request
+	}
+	_, id, _ := engine.ParseCall(call)
+	return slices.Concat(t.Request[:given.Index], []byte(strconv.Quote(id)), t.Request[given.Index+len(given.Raw):])
 }
 
 func (t *Trial) redelivery(call string) *batch.Vote {

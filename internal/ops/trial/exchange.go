@@ -49,7 +49,7 @@ func (t *Trial) prepare(ctx context.Context, vote *batch.Vote) (send func() outc
 		context.AfterFunc(ctx, connection.Close)
 		o, sent := outcome{call: vote.Call}, time.Now()
 		connection.Send([]*batch.Vote{vote})
-		if o.reply, o.err = await(connection, vote.Call); o.err != nil && ctx.Err() != nil {
+		if o.reply, o.err = t.await(connection, vote.Call); o.err != nil && ctx.Err() != nil {
 			o.err = errSilence
 		}
 		o.took = time.Since(sent)
@@ -58,14 +58,18 @@ func (t *Trial) prepare(ctx context.Context, vote *batch.Vote) (send func() outc
 	}
 }
 
-func await(connection connector.Connection, call string) ([]byte, error) {
+// await reads on after a receipt or an error that answers nothing, as a shim does. The reply may follow it.
+func (t *Trial) await(connection connector.Connection, call string) ([]byte, error) {
 	for {
 		reply, err := connection.Receive()
+		bad, isBad := errors.AsType[*connector.BadReply](err)
 		switch _, unsent := errors.AsType[*connector.Unsent](err); {
 		case errors.Is(err, connector.ErrWorn):
 			connection.Retire()
 		case unsent:
 			return nil, errUnsent
+		case isBad && bad.NoAnswer:
+			t.say("  (%v, so it reads on)", err)
 		case err != nil:
 			return nil, err
 		case reply.Call != call:

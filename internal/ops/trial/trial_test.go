@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -13,7 +14,10 @@ import (
 	"testing"
 	"time"
 
+	"larchfield.example/unidose/internal/node/zcall"
 	"larchfield.example/unidose/internal/ops/cli"
+	"larchfield.example/unidose/once/er7"
+	"larchfield.example/unidose/once/mllp"
 	"larchfield.example/unidose/pharmacy"
 )
 
@@ -26,6 +30,8 @@ body = {call = "{call}"}
 reply = [{status = [200], fields = {ref = "/reply/ref"}}]
 lookup = {path = "/charges?call={call}", reply = [{status = [200], when = {"/found" = true}, fields = {ref = "/ref"}}]}
 `
+
+const bill = `{"hospital":"h1","order_id":"o1","patient":"p1","drug":"d1","amount_cents":5}`
 
 // A biller speaks both our envelope and that mapping, and has one flaw or none.
 type biller struct {
@@ -82,8 +88,18 @@ func unidose(args ...string) string {
 	return out.String()
 }
 
+// try makes a deployment whose billing is at that address. With the protocol rest, it has the mapping.
+func try(t *testing.T, at net.Addr, protocol, mapping string, args ...string) string {
+	dir := t.TempDir()
+	file := filepath.Join(dir, "bills.toml")
+	if err := os.WriteFile(file, []byte(mapping), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	out := unidose("init", dir, "--outside", "billing="+at.String()+","+strings.Replace(protocol, "rest", "rest="+file, 1))
+	return out + unidose(append([]string{"try", dir, "--system", "billing", "--patience=1m"}, args...)...)
+}
+
 func TestATrialFindsEachFalseAbility(t *testing.T) {
-	const bill = `{"hospital":"h1","order_id":"o1","patient":"p1","drug":"d1","amount_cents":5}`
 	for _, c := range []struct {
 		protocol, flaw, request, flag, want string
 		performed                           int
@@ -100,16 +116,45 @@ func TestATrialFindsEachFalseAbility(t *testing.T) {
 	} {
 		t.Run(c.protocol+" "+c.flaw, func(t *testing.T) {
 			t.Parallel()
-			b, dir := &biller{flaw: c.flaw, refs: map[string]int{}}, t.TempDir()
-			server, mapping := httptest.NewServer(b), filepath.Join(dir, "bills.toml")
-			if err := os.WriteFile(mapping, []byte(billsMapping), 0o600); err != nil {
-				t.Fatal(err)
-			}
-			out := unidose("init", dir, "--outside", "billing="+server.Listener.Addr().String()+","+strings.Replace(c.protocol, "rest", "rest="+mapping, 1))
-			out += unidose("try", dir, "--system", "billing", c.request, c.flag, "--patience=1m")
+			b := &biller{flaw: c.flaw, refs: map[string]int{}}
+			server := httptest.NewServer(b)
+			out := try(t, server.Listener.Addr(), c.protocol, billsMapping, c.request, c.flag)
 			if server.Close(); !strings.Contains(out, c.want) || strings.Contains(out, "hunter2") || b.performed > c.performed {
 				t.Errorf("it performed %d, and said:\n%s", b.performed, out)
 			}
 		})
+	}
+}
+
+func TestATrialPassesALookupByHospitalAndOrder(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		fmt.Fprintf(w, `{"found":%v,"ref":"1","reply":{"ref":"1"}}`, r.FormValue("order") == "h1/o1")
+	}))
+	defer server.Close()
+	byOrder := strings.Replace(billsMapping, "?call={call}", "?order={hospital}/{order_id}", 1)
+	if out := try(t, server.Listener.Addr(), "rest", byOrder, bill, "--perform"); !strings.Contains(out, "Nothing was found wrong") {
+		t.Error(out)
+	}
+}
+
+func TestATrialReadsOnAfterAReceipt(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	go func() {
+		socket, err := listener.Accept()
+		if err != nil {
+			return
+		}
+		defer socket.Close()
+		frame, _ := mllp.NewReader(socket, 1<<16).Next()
+		message, _ := er7.Parse(frame)
+		answer, _ := zcall.EncodeAnswer(message.Header(), zcall.CallOf(message), []byte(`{"ref":"1"}`))
+		_, _ = socket.Write(mllp.Append(mllp.Append(nil, er7.Acknowledge(message.Header(), er7.CA, "")), answer))
+	}()
+	if out := try(t, listener.Addr(), "mllp", "", bill, "--perform"); !strings.Contains(out, "Nothing was found wrong") {
+		t.Error(out)
 	}
 }
