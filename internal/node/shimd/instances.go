@@ -65,12 +65,12 @@ func asReached(system config.System) *config.System {
 // follow takes up each change to the configuration. A restart could put calls in doubt, and
 // would hold up every instance for the sake of one.
 func (n *node) follow(apis connector.APIs) {
-	n.deployment.Watch(n.ctx, func(latest *config.Deployment) {
-		if d, err := readDuty(latest, n.system, n.name, apis); err != nil {
-			slog.Error("the configuration changed, and is left unread", "error", err)
-		} else {
+	n.deployment.Follow(n.ctx, func(latest *config.Deployment) error {
+		d, err := readDuty(latest, n.system, n.name, apis)
+		if err == nil {
 			n.loop.Post(func() { n.takeUp(d) })
 		}
+		return err
 	})
 }
 

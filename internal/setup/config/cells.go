@@ -2,6 +2,7 @@ package config
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"os"
 	"slices"
@@ -12,6 +13,9 @@ import (
 
 // watchInterval is how soon a running node learns of a new cell.
 const watchInterval = 250 * time.Millisecond
+
+// retryInterval is how soon it reads again a configuration that it could not take up.
+const retryInterval = time.Second
 
 // CellNames lists the cells in the order of the file.
 func (d *Deployment) CellNames() (names []string) {
@@ -42,17 +46,40 @@ func (c Cell) URLs() (urls []string) {
 // whenever the file changes, until ctx ends. It passes over a file that is invalid
 // or another deployment's.
 func (d *Deployment) Watch(ctx context.Context, changed func(*Deployment)) {
-	var seen os.FileInfo
-	for sleep.For(ctx, watchInterval) {
+	d.Follow(ctx, func(latest *Deployment) error {
+		changed(latest)
+		return nil
+	})
+}
+
+// Follow is Watch for one who may fail to take a change up. What fails is tried again
+// until it succeeds, since a file that the configuration names may come after it.
+func (d *Deployment) Follow(ctx context.Context, takeUp func(*Deployment) error) {
+	var taken os.FileInfo
+	var complaint string
+	for wait := watchInterval; sleep.For(ctx, wait); {
 		info, err := os.Stat(d.File())
-		if err != nil || seen != nil && info.ModTime().Equal(seen.ModTime()) && info.Size() == seen.Size() {
+		if err != nil || taken != nil && info.ModTime().Equal(taken.ModTime()) && info.Size() == taken.Size() {
 			continue
 		}
-		seen = info
-		if latest, err := Load(d.App, d.Dir); err == nil && latest.ID == d.ID {
-			changed(latest)
-		} else {
+		if err = d.reload(takeUp); err == nil {
+			taken, complaint, wait = info, "", watchInterval
+			continue
+		}
+		if err.Error() != complaint {
 			slog.Warn("the configuration changed, and is left unread", "path", d.File(), "error", err)
 		}
+		taken, complaint, wait = nil, err.Error(), retryInterval
 	}
+}
+
+func (d *Deployment) reload(takeUp func(*Deployment) error) error {
+	latest, err := Load(d.App, d.Dir)
+	if err != nil {
+		return err
+	}
+	if latest.ID != d.ID {
+		return errors.New("it is another deployment's")
+	}
+	return takeUp(latest)
 }
