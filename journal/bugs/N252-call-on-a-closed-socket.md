@@ -19,3 +19,7 @@ The kernel is asked only on Linux. `call_at_the_end_of_a_keep_alive_test.go` sho
 **Reviewed.** A model that did not write the fix saw its test fail without it. On real processes, with and without TLS, a server closed or reset its sockets during 54 pauses of the shim.
 All 6,298 orders were dispensed, each once. Without the fix, 17 pauses with resets left 67 in doubt. The first case left 23 in doubt in 14 pauses without the fix, and still 2 in 44 pauses with it, on a very busy machine.
 Those two never reached the cabinet, and were not traced. With no pauses there was none in 3,322 orders.
+
+**The rest, fixed later.** The estimate of the keep-alive is now a lower bound that no pause can lengthen: a canary counts only for as long as it has been seen open, and a socket's end can only shorten it.
+A socket that has been idle for seven eighths of that is renewed before it takes a call, on any system. `TestASocketThatHasBeenIdleForAllOfTheKeepAliveIsGivenNoCall` fails without either part.
+It costs 16 looks at a canary each time that its age doubles. What is left is a pause between that check and the write, which no check can close.

@@ -8,6 +8,6 @@
 
 **Fix.** No session is resumed. To dial again without the ticket was weighed, but a resumed handshake still needs its key exchange, and so saved too little for another mechanism.
 
-**Test.** `TestEachNewSocketPresentsTheLatestGoodCertificate` now fails if a session is resumed.
+**Test.** `TestEachNewSocketPresentsTheLatestGoodCertificateAndOpensOnlyIfThatIsTaken` now fails if a session is resumed.
 
 **Cost.** Each new socket has a full handshake, as it always had.

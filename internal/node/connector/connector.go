@@ -8,7 +8,6 @@ package connector
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"net"
 	"slices"
@@ -81,7 +80,8 @@ type Connector struct {
 	// readOnly says that one of the system's calls is.
 	readOnly bool
 
-	refs refWatch
+	refs   refWatch
+	pauses pauses
 	// Servers have one timeout for a socket's first request, and another for the rest.
 	beforeFirstCall, betweenCalls keepAlive
 }
@@ -95,9 +95,7 @@ func (known APIs) Connector(d *config.Deployment, system *config.System) (c *Con
 	if system.Protocol == config.ProtocolGo {
 		c.opener = d.App.Openers[system.Name]
 	}
-	if c.API, err = known.Of(d.App, system); c.API != nil {
-		err = c.API.Suits(d, system)
-	}
+	c.API, err = known.Of(d, system)
 	return c, err
 }
 
@@ -134,20 +132,7 @@ func newDialer(system *config.System) dialer {
 		if system.TLS == nil {
 			return dialTCP(ctx, system.Address)
 		}
-		settings, err := files.latest()
-		if err != nil {
-			return nil, err
-		}
-		bare, err := dialTCP(ctx, system.Address)
-		if err != nil {
-			return nil, err
-		}
-		secured := tls.Client(bare, settings)
-		if err := secured.HandshakeContext(ctx); err != nil {
-			reset(bare)
-			return nil, err
-		}
-		return secured, nil
+		return files.dial(ctx)
 	}
 }
 

@@ -9,10 +9,14 @@ import (
 	"strconv"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/core/wire/batch"
+)
+
+// These are among the errors of a dialect's request.
+var (
+	errUnready  = errors.New("no call can be made")
+	errUnworded = errors.New("nothing was sent, since the mapping can't word this call")
 )
 
 // A dialect is one way to put calls into HTTP.
@@ -24,7 +28,7 @@ type dialect interface {
 	// reply's error is a *BadReply or a *Declined.
 	reply(vote *batch.Vote, response *http.Response, body []byte) (*wire.Reply, error)
 	// portBudget returns the one for a new set of sockets.
-	portBudget() *rate.Limiter
+	portBudget() *portBudget
 }
 
 func (c *Connector) dialect() dialect {
@@ -39,7 +43,7 @@ type envelope struct{ path string }
 
 func (envelope) ready(context.Context) error { return nil }
 
-func (envelope) portBudget() *rate.Limiter { return newPortBudget() }
+func (envelope) portBudget() *portBudget { return newPortBudget() }
 
 // request sends no Idempotency-Key, which a proxy could take as leave to retry.
 func (e envelope) request(_ context.Context, vote *batch.Vote) (*http.Request, error) {

@@ -6,10 +6,13 @@ import (
 	"net"
 	"strings"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"larchfield.example/unidose/internal/core/app"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/core/wire/batch"
+	"larchfield.example/unidose/internal/sys/sleep"
 )
 
 const (
@@ -17,6 +20,8 @@ const (
 	functionCalls = 10
 	// runningPerSocket leaves room beside the window for questions, and for functions that are late.
 	runningPerSocket = 4
+	// checkGap keeps a system that gives many errors from being opened for each.
+	checkGap = time.Second
 )
 
 var errAllBusy = errors.New("too many of the system's functions have yet to return")
@@ -29,6 +34,8 @@ type functions struct {
 	running  chan struct{}
 	sent     sync.WaitGroup
 	received chan received
+	// checking is set while checkReach runs, and for good once the connection is worn.
+	checking atomic.Bool
 
 	// mu keeps a Send from starting a function once Close has begun to wait for them.
 	mu     sync.Mutex
@@ -36,14 +43,18 @@ type functions struct {
 	close  context.CancelFunc
 }
 
-func (c *Connector) openFunctions(ctx context.Context) (Connection, error) {
-	secured, err := loadTLS(c.System)
+func (c *Connector) openSystem(ctx context.Context) (*app.System, error) {
+	secured, err := lastingTLS(c.System)
 	if err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, max(dialTimeout, c.CallTime))
 	defer cancel()
-	system, err := c.opener(ctx, c.System.Instance, c.System.Address, secured)
+	return c.opener(ctx, c.System.Instance, c.System.Address, secured)
+}
+
+func (c *Connector) openFunctions(ctx context.Context) (Connection, error) {
+	system, err := c.openSystem(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -69,12 +80,34 @@ func (f *functions) Send(votes []*batch.Vote) {
 	for _, vote := range votes {
 		f.sent.Go(func() {
 			reply, err := f.run(vote)
-			select {
-			case f.received <- received{reply, err}:
-			case <-f.closed.Done():
+			f.deliver(received{reply, err})
+			if err != nil && !f.checking.Swap(true) {
+				f.checkReach()
 			}
 		})
 	}
+}
+
+func (f *functions) deliver(r received) {
+	select {
+	case f.received <- r:
+	case <-f.closed.Done():
+	}
+}
+
+// checkReach follows an error, which does not say whether this machine is cut off from the system. If
+// the system can't be opened anew, the connection is worn, which leaves the work to a standby.
+func (f *functions) checkReach() {
+	if !sleep.For(f.closed, checkGap) {
+		return
+	}
+	system, err := f.openSystem(f.closed)
+	if err != nil {
+		f.deliver(received{err: ErrWorn})
+		return
+	}
+	system.Close()
+	f.checking.Store(false)
 }
 
 func (f *functions) run(vote *batch.Vote) (_ *wire.Reply, err error) {

@@ -5,8 +5,10 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"larchfield.example/unidose/internal/core/wire/batch"
 	"larchfield.example/unidose/internal/setup/config"
@@ -40,9 +42,13 @@ func (scripted) Settle(ctx context.Context, attempt once.Attempt) (any, error) {
 }
 
 func openScripted(t *testing.T, system once.System) (Connection, error) {
+	return openWith(t, func(context.Context, once.Endpoint) (once.System, error) { return system, nil })
+}
+
+func openWith(t *testing.T, open once.Opener) (Connection, error) {
 	application := &once.App[struct{}]{
 		Name: "shop", Calls: []once.AnyCall{once.NewCall[struct{}, struct{}]("stock")}, Run: func(*once.Task, struct{}) error { return nil },
-		Systems: map[string]once.Opener{"stock": func(context.Context, once.Endpoint) (once.System, error) { return system, nil }},
+		Systems: map[string]once.Opener{"stock": open},
 	}
 	connector, err := APIs{}.Connector(new(config.Defaults(application.Definition())), &config.System{Name: "stock", Protocol: config.ProtocolGo, Settle: true, Sockets: 1})
 	must(t, err)
@@ -72,6 +78,29 @@ func TestOnlyErrNotPerformedVoidsAFunctionsCall(t *testing.T) {
 		if synctest.Wait(); !*system.closed {
 			t.Error("the system was not closed")
 		}
+	})
+}
+
+func TestFunctionsGiveWayOnceTheirSystemCannotBeOpened(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var cutOff atomic.Bool
+		connection, err := openWith(t, func(context.Context, once.Endpoint) (once.System, error) {
+			if cutOff.Load() {
+				return nil, errors.New("connection refused")
+			}
+			return scripted{new(false)}, nil
+		})
+		must(t, err)
+		defer connection.Close()
+		for _, isCutOff := range []bool{false, true} {
+			connection.Send([]*batch.Vote{callVote("replies")})
+			nextReply(t, connection) // and not ErrWorn
+			cutOff.Store(isCutOff)
+			connection.Send([]*batch.Vote{callVote("refuses")})
+			wantReceived(t, connection, "refused for 0 ms")
+			time.Sleep(time.Minute)
+		}
+		wantWorn(t, connection)
 	})
 }
 

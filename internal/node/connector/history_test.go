@@ -1,7 +1,9 @@
 package connector
 
 import (
+	"context"
 	"fmt"
+	"net"
 	"net/http"
 	"strings"
 	"sync"
@@ -150,6 +152,36 @@ func TestASocketIsUsedAgainJustIfItsResponsesCanBeToldApart(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The server has a worker for a handshake only once it has answered, so a socket can be renewed but can have no successor.
+func TestAServerWithFewWorkersHoldsUpFewCallsForSuccessors(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const calls, latency = 1000, 10 * time.Millisecond
+		connector, server := mapped(t, "vendor:80", strings.ReplaceAll(billing, "/id", "{call}")), answering("", new(atomic.Int64))
+		connector.CallTime, server.latency = 3*time.Second, latency
+		var mayDial atomic.Bool
+		mayDial.Store(true)
+		connector.Witness = func(*batch.Vote, int, []byte) { mayDial.Store(true) }
+		connection, err := connector.dialHTTP(t.Context(), func(ctx context.Context) (net.Conn, error) {
+			if mayDial.Swap(false) {
+				return server.dial(ctx)
+			}
+			<-ctx.Done()
+			return nil, ctx.Err()
+		})
+		must(t, err)
+		defer time.Sleep(time.Second)
+		defer connection.Close()
+		began := time.Now()
+		for n := range calls {
+			connection.Send([]*batch.Vote{nthBill(n)})
+			nextReply(t, connection)
+		}
+		if took := time.Since(began); took > calls*latency+time.Second {
+			t.Errorf("they took %v", took)
+		}
+	})
 }
 
 func TestASecondPerformanceThatNamesItsCallIsPassedOn(t *testing.T) {

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/time/rate"
 
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/core/wire/batch"
@@ -36,7 +35,7 @@ type pool struct {
 	// renewing has a place for each socket that is being renewed.
 	renewing chan struct{}
 	// ports is drawn on by each spent socket that is renewed.
-	ports *rate.Limiter
+	ports *portBudget
 	// sparing is held by the one socket that may ask on proofWanted. See proveSparingACanary.
 	sparing     sync.Mutex
 	proofWanted chan chan<- bool
@@ -183,7 +182,7 @@ func (p *pool) take(call queued, socket *idleSocket) *exchange {
 	defer cancel()
 	request, err := p.word(ctx, call.vote)
 	if err != nil {
-		p.deliver(received{err: refused(call.vote, err, 0)}) // An unsent call would come again at once.
+		p.decline(call.vote, err)
 		return nil
 	}
 	taken := &exchange{call.vote, request, p.openSuccessor(socket, latest)}
@@ -193,6 +192,20 @@ func (p *pool) take(call queued, socket *idleSocket) *exchange {
 		return nil
 	}
 	return taken
+}
+
+// decline ends a call that got no request. An unsent one would come again at once.
+func (p *pool) decline(vote *batch.Vote, why error) {
+	declined := refused(vote, why, 0)
+	// Each attempt would be refused alike. If no deadline will end that, a person must be shown the call.
+	if errors.Is(why, errUnworded) && vote.DeadlineMs == 0 {
+		declined = noReply(vote, why, 0)
+	}
+	p.deliver(received{err: declined})
+	// The next dial fails too, which leaves the work to a standby.
+	if errors.Is(why, errUnready) {
+		p.wear()
+	}
 }
 
 // serve fills one place in the set, with a socket and then with each that renews it.
@@ -236,6 +249,9 @@ func (p *pool) use(socket *idleSocket, call *exchange) *idleSocket {
 // word returns a call's request. It is written straight to a socket, so nothing can retry it, as
 // http.Transport would one that has an Idempotency-Key.
 func (c *Connector) word(ctx context.Context, vote *batch.Vote) (*http.Request, error) {
+	if vote.FollowsUp() && c.pauses.holds(vote.Call) {
+		return nil, errPaused
+	}
 	request, err := c.dialect().request(ctx, vote)
 	if err != nil {
 		return nil, err

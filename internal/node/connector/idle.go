@@ -57,6 +57,11 @@ func (p *pool) idleLeft(socket *idleSocket) time.Duration {
 	return p.safeIdle(socket.keepAlive) - time.Since(socket.since)
 }
 
+// isNearItsEnd reports whether a pause of this process, or a renewal that failed, has used up half of the socket's margin.
+func (p *pool) isNearItsEnd(socket *idleSocket) bool {
+	return time.Since(socket.since) > p.knownIdle(socket.keepAlive)*7/8
+}
+
 // next waits for a call, and returns it with the socket to write it on. If this socket will get
 // none, it disposes of the socket, and returns the one that has renewed it, if any.
 //
@@ -71,7 +76,7 @@ func (p *pool) next(socket *idleSocket) (*exchange, *idleSocket) {
 		case call, open := <-p.queue:
 			if !open {
 				waiting = false
-			} else if !socket.history.takes(call.vote.Call) {
+			} else if p.isNearItsEnd(socket) || !socket.history.takes(call.vote.Call) {
 				return p.takeOnRenewed(call, socket)
 			} else if taken := p.take(call, socket); taken != nil {
 				return taken, socket
@@ -88,7 +93,7 @@ func (p *pool) next(socket *idleSocket) (*exchange, *idleSocket) {
 			renewed = p.renew(socket, time.Now(), p.prove)
 			proved <- renewed != nil
 		case <-socket.stirred:
-			socket.keepAlive.ended(socket.since)
+			p.noteEnd(socket)
 			p.hangUp(socket)
 			return nil, nil
 		}
@@ -97,7 +102,7 @@ func (p *pool) next(socket *idleSocket) (*exchange, *idleSocket) {
 	return nil, p.watchNew(renewed)
 }
 
-// takeOnRenewed is next for a call that the socket's history rules out.
+// takeOnRenewed is next for a call that the socket may not take.
 func (p *pool) takeOnRenewed(call queued, socket *idleSocket) (*exchange, *idleSocket) {
 	renewed := p.renewSpent(socket)
 	if renewed == nil {
@@ -114,16 +119,12 @@ func (p *pool) giveUp(socket *idleSocket) {
 		return
 	}
 	if isClosed(socket.stirred) { // A canary may outlive the pool, so it could deliver nothing.
-		socket.keepAlive.ended(socket.since)
+		p.noteEnd(socket)
 		p.hangUp(socket)
 		return
 	}
 	_ = socket.SetReadDeadline(socket.since.Add(maxKeepAlive)) // It fails only for a socket that has ended.
-	go func() {
-		<-socket.stirred
-		socket.keepAlive.ended(socket.since)
-		socket.Close()
-	}()
+	go p.keepCanary(socket)
 }
 
 // hangUp closes an idle socket. What stirred it may be another reply to an earlier call, and

@@ -27,6 +27,8 @@ const (
 	maxKeepAlive = 80 * time.Second
 	// maxCanaries is one for each keepAlive of a Connector.
 	maxCanaries = 2
+	// looksAtACanary is about how often one is looked at while its age doubles.
+	looksAtACanary = 16
 )
 
 func (c *Connector) keepsCanaries() bool { return CallSockets(c.System) < c.System.Sockets }
@@ -47,29 +49,52 @@ type keepAlive struct {
 	lasted time.Duration
 	// canarySince is when the canary fell idle, and zero if there is none.
 	canarySince time.Time
+	// survived is for how long the canary has been seen to be open. The time since then may have been a pause of this process.
+	survived time.Duration
 }
 
 // safeIdle is how long a socket may be idle and still be given a call.
-func (c *Connector) safeIdle(k *keepAlive) time.Duration {
+func (c *Connector) safeIdle(k *keepAlive) time.Duration { return c.knownIdle(k) * 3 / 4 }
+
+// knownIdle is how long the server is taken to keep an idle socket.
+func (c *Connector) knownIdle(k *keepAlive) time.Duration {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	known := cmp.Or(k.lasted, assumedKeepAlive)
 	if !c.keepsCanaries() { // Nothing would correct a guess that is too short.
-		known = max(cmp.Or(k.lasted, maxKeepAlive), assumedKeepAlive)
+		return max(cmp.Or(k.lasted, maxKeepAlive), assumedKeepAlive)
 	}
-	if !k.canarySince.IsZero() {
-		known = max(known, time.Since(k.canarySince))
-	}
-	return known * 3 / 4
+	return max(cmp.Or(k.lasted, assumedKeepAlive), k.survived)
 }
 
-// ended notes the end of a socket that has been idle since then.
-func (k *keepAlive) ended(idleSince time.Time) {
+// keepCanary looks at one ever more rarely, until it ends. It teaches nothing before it has outlived what is known.
+func (c *Connector) keepCanary(canary *idleSocket) {
+	defer canary.Close()
+	k := canary.keepAlive
+	for open := true; open; {
+		due := c.knownIdle(k) * (looksAtACanary + 1) / looksAtACanary
+		select {
+		case <-canary.stirred:
+		case <-time.After(due - time.Since(canary.since)):
+		}
+		age := time.Since(canary.since)
+		if open = canary.isOpen(); open || age <= due { // An end that is noticed later may have come long before.
+			k.mu.Lock()
+			k.survived = age
+			k.mu.Unlock()
+		}
+	}
+	c.noteEnd(canary)
+}
+
+// noteEnd takes an idle socket that has ended. That never lengthens what is known, since a pause may have hidden it.
+func (c *Connector) noteEnd(socket *idleSocket) {
+	k := socket.keepAlive
+	lasted := min(time.Since(socket.since), c.knownIdle(k))
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	k.lasted = max(time.Since(idleSince), minKeepAlive)
-	if k.canarySince.Equal(idleSince) {
-		k.canarySince = time.Time{}
+	k.lasted = max(lasted, minKeepAlive)
+	if k.canarySince.Equal(socket.since) {
+		k.canarySince, k.survived = time.Time{}, 0
 	}
 }
 

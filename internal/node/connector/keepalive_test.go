@@ -119,6 +119,31 @@ func TestRealServersAnswerTheEndOfASocketAsARenewalNeeds(t *testing.T) {
 	}
 }
 
+// A pause has kept the socket from being renewed, and the server's close is on its way. It has hidden another socket's end too.
+func TestASocketThatHasBeenIdleForAllOfTheKeepAliveIsGivenNoCall(t *testing.T) {
+	for range 20 { // The call and the renewal are both due.
+		synctest.Test(t, func(t *testing.T) {
+			const timeout = 2 * time.Second
+			server := &pipeServer{}
+			p := &pool{
+				Connector: &Connector{System: &config.System{Sockets: 4}, CallTime: time.Hour}, dial: server.dial,
+				ports: newPortBudget(), renewing: make(chan struct{}, 1), queue: make(chan queued, 1), closed: t.Context(), worn: t.Context(),
+			}
+			p.beforeFirstCall.lasted = timeout
+			p.beforeFirstCall.adopt(time.Now().Add(-time.Minute))
+			opened, _ := server.dial(t.Context())
+			old := p.watchNew(opened)
+			time.Sleep(timeout)
+			p.noteEnd(&idleSocket{keepAlive: old.keepAlive, since: old.since.Add(-timeout)})
+			p.Send([]*batch.Vote{callVote("c")})
+			_, socket := p.next(old)
+			if socket.Close(); socket == old {
+				t.Fatal("it took the call")
+			}
+		})
+	}
+}
+
 func wantWorn(t *testing.T, connection Connection) {
 	t.Helper()
 	defer time.AfterFunc(time.Minute, connection.Close).Stop()

@@ -2,7 +2,6 @@ package connector
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"net"
 	"syscall"
@@ -41,7 +40,7 @@ func (p *pool) renew(old *idleSocket, due time.Time, prove func(context.Context,
 	if err != nil {
 		return nil
 	}
-	if isClosed(old.stirred) || isClosed(p.retired) || ctx.Err() != nil || time.Now().After(overdue) || !prove(ctx, old) {
+	if !old.isOpen() || isClosed(p.retired) || ctx.Err() != nil || time.Now().After(overdue) || !prove(ctx, old) {
 		socket.Close()
 		return nil
 	}
@@ -88,7 +87,7 @@ func closeWrite(socket net.Conn) error {
 }
 
 func beneathTLS(socket net.Conn) net.Conn {
-	if secured, is := socket.(*tls.Conn); is {
+	if secured, is := socket.(interface{ NetConn() net.Conn }); is {
 		return secured.NetConn()
 	}
 	return socket

@@ -65,6 +65,9 @@ func (p *pool) readAnswer(socket *idleSocket, call *exchange) (staysOpen bool) {
 		p.Witness(vote, response.StatusCode, body)
 	}
 	reply, err := p.dialect().reply(vote, response, body)
+	if vote.FollowsUp() && err != nil {
+		p.pauses.add(vote.Call, retryAfter(response))
+	}
 	socket.history.note(vote, response, body, err == nil)
 	p.deliver(received{reply, err})
 	return !response.Close

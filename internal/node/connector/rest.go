@@ -3,14 +3,13 @@ package connector
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net/http"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
-	"golang.org/x/time/rate"
 
-	"larchfield.example/unidose/internal/core/app"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/core/wire/batch"
 	"larchfield.example/unidose/internal/node/credentials"
@@ -23,18 +22,24 @@ type API struct {
 	*mapping.Mapping
 	credentials *credentials.Credentials
 	// ports is for all of its instances, which may share an address.
-	ports *rate.Limiter
+	ports *portBudget
 }
 
 // APIs has those of one system by their files, so that its instances share a mapping and a token.
 type APIs map[string]*API
 
-// Of reads a file only the first time. It returns nil for a system of another protocol.
-func (known APIs) Of(application *app.Definition, system *config.System) (*API, error) {
-	if system.Protocol != config.ProtocolREST || known[system.Mapping] != nil {
-		return known[system.Mapping], nil
+// Of returns one instance's, or nil for a system of another protocol. It reads a file until it has found it good.
+func (known APIs) Of(d *config.Deployment, system *config.System) (*API, error) {
+	if system.Protocol != config.ProtocolREST {
+		return nil, nil
 	}
-	m, err := mapping.Load(application, system)
+	if shared := known[system.Mapping]; shared != nil && shared.Suits(d, system) == nil {
+		return &API{shared.Mapping, shared.credentials.Share(), shared.ports}, nil
+	}
+	m, err := mapping.Load(d.App, system)
+	if err == nil {
+		err = m.Suits(d, system)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -62,7 +67,7 @@ func (c *Connector) Abilities() *wire.Abilities {
 // ready keeps an epoch from opening while every call would be turned away.
 func (a *API) ready(ctx context.Context) error { return a.credentials.Add(ctx, http.Header{}) }
 
-func (a *API) portBudget() *rate.Limiter { return a.ports }
+func (a *API) portBudget() *portBudget { return a.ports }
 
 func (a *API) request(ctx context.Context, vote *batch.Vote) (*http.Request, error) {
 	// A cell whose clocks have all missed an outage takes an expired key for a young one.
@@ -71,9 +76,12 @@ func (a *API) request(ctx context.Context, vote *batch.Vote) (*http.Request, err
 	}
 	request, err := a.Request(vote)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("%w: %w", errUnworded, err)
 	}
-	return request, a.credentials.Add(ctx, request.Header)
+	if err = a.credentials.Add(ctx, request.Header); err != nil && !errors.Is(err, credentials.ErrNotYet) {
+		return nil, fmt.Errorf("%w: %w", errUnready, err)
+	}
+	return request, err
 }
 
 func (a *API) reply(vote *batch.Vote, response *http.Response, body []byte) (*wire.Reply, error) {

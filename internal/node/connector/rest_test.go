@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"larchfield.example/unidose/internal/core/wire/batch"
@@ -40,7 +41,7 @@ func exampleVendor(t *testing.T, handler http.HandlerFunc) (_ *Connector, secret
 func mapped(t *testing.T, address, mapping string) *Connector {
 	system := &config.System{Name: "billing", Protocol: config.ProtocolREST, Address: address, Sockets: 1, Mapping: filepath.Join(t.TempDir(), "m.toml")}
 	must(t, os.WriteFile(system.Mapping, []byte(mapping), 0o600))
-	api, err := APIs{}.Of(pharmacy.Definition, system)
+	api, err := APIs{}.Of(&config.Deployment{App: pharmacy.Definition}, system)
 	must(t, err)
 	return &Connector{Application: "unidose", System: system, CallTime: time.Minute, API: api}
 }
@@ -66,8 +67,10 @@ func TestAVendorGetsEachSendingOnceAndARedeliveryHasTheSameBytes(t *testing.T) {
 	must(t, err)
 	defer connection.Close()
 
-	connection.Send([]*batch.Vote{billVote("..")})
-	wantReceived(t, connection, "refused for 0 ms")
+	mayFail := billVote("..")
+	mayFail.DeadlineMs = time.Now().Add(time.Minute).UnixMilli()
+	connection.Send([]*batch.Vote{mayFail, billVote("..")})
+	wantReceived(t, connection, "refused for 0 ms", "no answer ["+bill+"]")
 	for _, c := range []struct {
 		again  bool
 		status int
@@ -76,6 +79,7 @@ func TestAVendorGetsEachSendingOnceAndARedeliveryHasTheSameBytes(t *testing.T) {
 		vote := billVote("p1")
 		vote.Redelivery = c.again
 		statuses <- c.status
+		connector.pauses.calls.Clear() // as if the last Retry-After had passed
 		connection.Send([]*batch.Vote{vote})
 		wantReceived(t, connection, c.want)
 	}
@@ -150,4 +154,41 @@ func TestNoRedeliveryLeavesLongAfterItsTimeByTheShimsOwnClock(t *testing.T) {
 		connection.Send([]*batch.Vote{vote})
 		wantReceived(t, connection, want)
 	}
+}
+
+func TestAConnectionThatHasLostItsCredentialsGivesWay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		connector, server := mapped(t, "vendor:80", "headers = {Key = {file = \"key\"}}\n"+billing), &pipeServer{}
+		secret := filepath.Join(filepath.Dir(connector.System.Mapping), "key")
+		must(t, os.WriteFile(secret, []byte("s3"), 0o600))
+		connection := dialPipes(t, connector, server)
+		must(t, os.Remove(secret))
+		time.Sleep(time.Second)
+		connection.Send([]*batch.Vote{billVote("p1")})
+		wantReceived(t, connection, "refused for 0 ms")
+		wantWorn(t, connection)
+		if _, err := connector.dialHTTP(t.Context(), server.dial); err == nil {
+			t.Error("it connected again")
+		}
+	})
+}
+
+func TestAFollowUpsRetryAfterHoldsBackOnlyThatCallsNext(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server := &pipeServer{responder: func() func(*http.Request) string {
+			return func(*http.Request) string { return "HTTP/1.1 503 X\r\nRetry-After: 20\r\nContent-Length: 0\r\n\r\n" }
+		}}
+		connection := dialPipes(t, mapped(t, "vendor:80", billing), server)
+		for _, step := range []struct {
+			after time.Duration
+			bill  int
+			want  string
+		}{{0, 1, "no answer [CALL]"}, {19 * time.Second, 1, "refused for 0 ms"}, {0, 2, "no answer [CALL]"}, {2 * time.Second, 1, "no answer [CALL]"}} {
+			time.Sleep(step.after)
+			vote := nthBill(step.bill)
+			vote.Lookup = true
+			connection.Send([]*batch.Vote{vote})
+			wantReceived(t, connection, fillIn(step.want, vote.Call))
+		}
+	})
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"io"
 	"net"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -16,19 +17,41 @@ import (
 // So past a rate of such renewals, a socket's successor is opened before its call is written. The response then
 // proves, as a renewal must, that the system has not restarted meanwhile. The old socket can be reset, which holds no port.
 
-// newPortBudget lets about 2,400 ports be held, of the 28,000 that Linux has for one address.
-func newPortBudget() *rate.Limiter { return rate.NewLimiter(40, maxDialing) }
+const (
+	// These rates hold 2,400 and 18,000 ports, of the 28,000 that Linux has for one address.
+	usualRenewals, crowdedRenewals = 40, 300
+	// crowdedTime is for how long a system is taken to have no room for successors, once one could not be had.
+	crowdedTime = 10 * time.Minute
+)
+
+// A portBudget says how many spent sockets a second may be renewed. It is safe for concurrent use.
+type portBudget struct {
+	usual, crowded *rate.Limiter
+	crowdedAt      atomic.Pointer[time.Time]
+}
+
+func newPortBudget() *portBudget {
+	return &portBudget{usual: rate.NewLimiter(usualRenewals, maxDialing), crowded: rate.NewLimiter(crowdedRenewals, crowdedRenewals)}
+}
+
+func (b *portBudget) current() *rate.Limiter {
+	if at := b.crowdedAt.Load(); at != nil && time.Since(*at) < crowdedTime {
+		return b.crowded
+	}
+	return b.usual
+}
 
 // openSuccessor returns nil if none is wanted or can be had. It leaves the call time to be written by latest.
 func (p *pool) openSuccessor(socket *idleSocket, latest time.Time) *idleSocket {
-	if p.ports.Tokens() >= 1 {
+	if p.ports.current().Tokens() >= 1 {
 		return nil
 	}
 	patience := min(time.Until(latest)/2, p.idleLeft(socket))
 	ctx, cancel := context.WithTimeout(p.worn, patience)
 	defer cancel()
 	opened, err := p.dial(ctx)
-	if err != nil {
+	if err != nil { // A server may have no more workers than the set has sockets.
+		p.ports.crowdedAt.Store(new(time.Now()))
 		return nil
 	}
 	return p.watchNew(opened)
@@ -49,7 +72,7 @@ func (p *pool) replace(spent, successor *idleSocket) *idleSocket {
 
 func (p *pool) renewSpent(spent *idleSocket) *idleSocket {
 	defer p.hangUp(spent)
-	p.ports.Reserve()
+	p.ports.current().Reserve()
 	return p.watchNew(p.renew(spent, time.Now(), p.prove))
 }
 

@@ -1,9 +1,16 @@
 package connector
 
 import (
+	"bufio"
+	"context"
 	"crypto/tls"
+	"errors"
+	"fmt"
 	"net"
+	"os"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"larchfield.example/unidose/internal/setup/config"
@@ -12,12 +19,9 @@ import (
 // reloadAfter is for how long a system's certificates are used without another look at their files.
 const reloadAfter = 100 * time.Millisecond
 
-// loadTLS returns nil for a system without TLS. No session is resumed: a server on OpenSSL that
+// loadTLS resumes no session: a server on OpenSSL that
 // asks for a certificate may give tickets, and then end each handshake that offers one.
 func loadTLS(system *config.System) (*tls.Config, error) {
-	if system.TLS == nil {
-		return nil, nil
-	}
 	settings, err := system.TLS.Load()
 	if err != nil {
 		return nil, err
@@ -31,6 +35,8 @@ func loadTLS(system *config.System) (*tls.Config, error) {
 // tlsFiles gives each socket of a connection the certificates as they are now, since a set of sockets outlives them.
 type tlsFiles struct {
 	system *config.System
+	// accepted are the last settings whose certificate the server has been seen to take.
+	accepted atomic.Pointer[tls.Config]
 
 	mu       sync.Mutex
 	settings *tls.Config
@@ -52,3 +58,93 @@ func (f *tlsFiles) latest() (*tls.Config, error) {
 	f.loadedAt = time.Now()
 	return f.settings, nil
 }
+
+// lastingTLS returns settings for code that opens its own sockets, or nil for a system without TLS.
+func lastingTLS(system *config.System) (*tls.Config, error) {
+	if system.TLS == nil {
+		return nil, nil
+	}
+	files := &tlsFiles{system: system}
+	first, err := files.latest()
+	if err != nil {
+		return nil, err
+	}
+	lasting := first.Clone()
+	lasting.GetClientCertificate = func(asked *tls.CertificateRequestInfo) (*tls.Certificate, error) {
+		latest, _ := files.latest() // It has had a good copy.
+		return certificateFor(asked, latest)
+	}
+	return lasting, nil
+}
+
+// certificateFor shows none that has expired. A proxy may take it, and then answer each call with an error that leaves it in doubt.
+func certificateFor(asked *tls.CertificateRequestInfo, settings *tls.Config) (*tls.Certificate, error) {
+	if len(settings.Certificates) == 0 || asked.SupportsCertificate(&settings.Certificates[0]) != nil {
+		return &tls.Certificate{}, nil
+	}
+	own := &settings.Certificates[0]
+	if time.Now().After(own.Leaf.NotAfter) {
+		return nil, errors.New("the certificate of tls.identity has expired")
+	}
+	return own, nil
+}
+
+func (f *tlsFiles) dial(ctx context.Context) (net.Conn, error) {
+	settings, err := f.latest()
+	if err != nil {
+		return nil, err
+	}
+	began, wasAsked, own := time.Now(), false, settings.Clone()
+	own.GetClientCertificate = func(asked *tls.CertificateRequestInfo) (*tls.Certificate, error) {
+		wasAsked = true
+		return certificateFor(asked, settings)
+	}
+	bare, err := dialTCP(ctx, f.system.Address)
+	if err != nil {
+		return nil, err
+	}
+	secured := newSecuredSocket(bare, own)
+	if err = secured.HandshakeContext(ctx); err == nil && wasAsked {
+		err = f.awaitVerdict(secured, settings, time.Since(began)+verdictSlack)
+	}
+	if err != nil {
+		reset(bare)
+		return nil, err
+	}
+	return secured, nil
+}
+
+// verdictSlack is for a server to check a certificate, beyond the time that connecting took.
+const verdictSlack = 100 * time.Millisecond
+
+// awaitVerdict waits for the server to refuse a certificate, which under TLS 1.3 comes only after the
+// handshake. A call that was written meanwhile would be in doubt. One connection waits once for each certificate.
+func (f *tlsFiles) awaitVerdict(secured *securedSocket, settings *tls.Config, patience time.Duration) error {
+	if secured.ConnectionState().Version < tls.VersionTLS13 || f.wasAccepted(settings) {
+		return nil
+	}
+	_ = secured.SetReadDeadline(time.Now().Add(patience)) // It fails only for a socket that has ended.
+	if _, err := secured.ahead.Peek(1); err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
+		return fmt.Errorf("the server did not take the client certificate: %w", err)
+	}
+	f.accepted.Store(settings)
+	return secured.SetReadDeadline(time.Time{})
+}
+
+func (f *tlsFiles) wasAccepted(settings *tls.Config) bool {
+	accepted := f.accepted.Load()
+	return accepted != nil && slices.EqualFunc(accepted.Certificates, settings.Certificates, func(a, b tls.Certificate) bool { return a.Leaf.Equal(b.Leaf) })
+}
+
+// A securedSocket can be read ahead with no byte lost.
+type securedSocket struct {
+	*tls.Conn
+	ahead *bufio.Reader
+}
+
+func newSecuredSocket(bare net.Conn, settings *tls.Config) *securedSocket {
+	secured := tls.Client(bare, settings)
+	return &securedSocket{secured, bufio.NewReaderSize(secured, 1)}
+}
+
+func (s *securedSocket) Read(p []byte) (int, error) { return s.ahead.Read(p) }

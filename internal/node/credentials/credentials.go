@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/net/http/httpguts"
@@ -19,11 +20,13 @@ import (
 // rereadAfter is for how long a secret is used without another look at its file.
 const rereadAfter = 100 * time.Millisecond
 
-// Credentials is safe for concurrent use.
+// Credentials are those of one instance. They are safe for concurrent use.
 type Credentials struct {
 	headers map[string]*secret
 	// tokens is nil without OAuth 2.
 	tokens *tokens
+	// rejected is the last token that got 401 from this instance. The others go on with it until its successor comes.
+	rejected atomic.Pointer[token]
 }
 
 // New reads nothing yet.
@@ -33,10 +36,14 @@ func New(m *mapping.Mapping) *Credentials {
 		c.headers[name] = &secret{file: file}
 	}
 	if m.OAuth2 != nil {
-		c.tokens = &tokens{OAuth2: m.OAuth2, secret: secret{file: m.OAuth2.SecretFile}}
+		from := &provider{OAuth2: m.OAuth2, secret: secret{file: m.OAuth2.SecretFile}}
+		c.tokens = &tokens{fetch: from.fetch, fetched: make(chan struct{})}
 	}
 	return c
 }
+
+// Share returns those of another instance, which has the same secrets and token.
+func (c *Credentials) Share() *Credentials { return &Credentials{headers: c.headers, tokens: c.tokens} }
 
 // Add may wait for a token until ctx ends.
 func (c *Credentials) Add(ctx context.Context, to http.Header) error {
@@ -50,7 +57,7 @@ func (c *Credentials) Add(ctx context.Context, to http.Header) error {
 	if c.tokens == nil {
 		return nil
 	}
-	value, err := c.tokens.get(ctx)
+	value, err := c.tokens.get(ctx, c.rejected.Load())
 	if err != nil {
 		return fmt.Errorf("no OAuth 2 token: %w", err)
 	}
@@ -60,8 +67,12 @@ func (c *Credentials) Add(ctx context.Context, to http.Header) error {
 
 // Rejected takes the headers of a request that got 401. Its token may have been revoked before its time.
 func (c *Credentials) Rejected(sent http.Header) {
-	if c.tokens != nil {
-		c.tokens.rejected(sent.Get("Authorization"))
+	if c.tokens == nil {
+		return
+	}
+	if rejected := c.tokens.withHeader(sent.Get("Authorization")); rejected != nil {
+		c.rejected.Store(rejected)
+		c.tokens.hurry()
 	}
 }
 

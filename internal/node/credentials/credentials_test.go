@@ -81,7 +81,6 @@ func TestCallsShareATokenUntilItIsRejected(t *testing.T) {
 			})
 		}
 		calls.Wait()
-		c.tokens.fetchedAt = time.Time{}
 		c.Rejected(http.Header{"Authorization": {"Bearer t1"}})
 	}
 }
@@ -91,15 +90,33 @@ func TestATokenServesUntilItExpiresWhileTheProviderFails(t *testing.T) {
 	c := withProvider(t, &failing)
 	authorization(t, c)
 	failing.Store(true)
-	past := time.Now().Add(-time.Minute)
-	c.tokens.fetchedAt, c.tokens.renewAt = past, past
+	c.tokens.next.Stop()
+	c.tokens.renew()
 	if got := authorization(t, c); got != "Bearer t1" {
 		t.Errorf("after half of its life: %q", got)
 	}
 	c.tokens.mu.Lock()
-	c.tokens.expiresAt = past
+	c.tokens.latest.expiresAt = time.Now()
 	c.tokens.mu.Unlock()
 	if got := authorization(t, c); !strings.Contains(got, "401") || strings.Contains(got, "hunter2") {
 		t.Errorf("after its life: %q", got)
+	}
+}
+
+func TestAProviderThatWantsTheSecretInTheBodyRefusesOnlyOneLogin(t *testing.T) {
+	var refusals atomic.Int64
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if w.Header().Set("Content-Type", "application/json"); r.FormValue("client_secret") == "" {
+			refusals.Add(1)
+			w.WriteHeader(http.StatusUnauthorized)
+		}
+		fmt.Fprint(w, `{"access_token":"t"}`)
+	}))
+	defer server.Close()
+	from := &provider{OAuth2: &mapping.OAuth2{TokenURL: server.URL}, secret: secret{file: write(t, filepath.Join(t.TempDir(), "secret"), "hunter2")}}
+	for range 3 {
+		if _, err := from.fetch(); err != nil || refusals.Load() != 1 {
+			t.Fatalf("%v, after %d refusals", err, refusals.Load())
+		}
 	}
 }

@@ -28,9 +28,7 @@ func (c *callReader) readLookup(table setting, call *exchange) *exchange {
 		row.require(!slices.ContainsFunc(x.replies[i].statuses, isFailure), "may have only statuses from 200 to 299: a call that is not found may yet be performed")
 	}
 	x.byTask = !x.isNarrowedBy(callField, sent)
-	for _, header := range c.headers {
-		sent = slices.AppendSeq(sent, header.fields())
-	}
+	sent = append(sent, c.fieldsInHeaders()...)
 	if tenant := c.app.Words.Tenant; x.byTask && !x.isNarrowedBy(tenant, sent) {
 		x.acrossTenants = errors.New(path.say("must send {call}, or {%s} beside {%s}, or it could find another %[1]s's call", tenant, c.taskField()))
 	}

@@ -27,7 +27,7 @@ type Mapping struct {
 	KeyKept time.Duration
 	// Wording differs between two mappings that could word a call differently.
 	Wording string
-	// Warnings are about what is allowed, and would hinder a restore.
+	// Warnings are about what is allowed, and may hinder a call or a restore.
 	Warnings []string
 
 	keyHeader string

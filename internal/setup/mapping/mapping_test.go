@@ -117,6 +117,12 @@ func TestOnlyWhatIsSentIsPartOfTheWording(t *testing.T) {
 			t.Errorf("%s is not part of it", sent)
 		}
 	}
+	asClient := func(id string) string {
+		return edited(t, "headers = {Authorization = ", `oauth2 = {token_url = "https://id.example", client_id = "`+id+`", client_secret = `).Wording
+	}
+	if asClient("one") == asClient("other") {
+		t.Error("the OAuth 2 client is not part of it")
+	}
 }
 
 func voteFor(cabinet, patient string) *batch.Vote {
@@ -225,5 +231,12 @@ func TestTheExampleSuitsEachOfThePharmacysSystems(t *testing.T) {
 		if m, err := mapping.Load(pharmacy.Definition, &config.System{Name: system, Mapping: "../../../deploy/mapping.toml"}); err != nil || m.Warnings != nil {
 			t.Errorf("%s: %v, %+v", system, err, m)
 		}
+	}
+}
+
+func TestAnOptionalFieldInAPathIsWarnedOf(t *testing.T) {
+	warnings, err := check(t, ledger, ledgerMapping("POST", "/KIND/{call}/{tenant}?memo={memo}", "/{call}", "done"), config.System{Name: "ledger"})
+	if err != nil || len(warnings) != 2 || !strings.Contains(warnings[0], "has the optional {memo}") {
+		t.Errorf("got %q, %v", warnings, err)
 	}
 }

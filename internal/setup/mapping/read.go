@@ -141,6 +141,7 @@ func (r *reader) readOAuth2(table setting) {
 	for name, param := range table.get("params").members() {
 		o.Params[name] = []string{param.text()}
 	}
+	r.noteWording(table.get("client_id")) // A vendor may keep each client's idempotency keys apart.
 	r.OAuth2 = o
 }
 

@@ -35,7 +35,7 @@ func (r *reader) readCall(table setting, index int) {
 	}
 	table.get("method").text()
 	call := c.readRequest(table)
-	warnings := c.whatARestoreLacks(table)
+	warnings := append(c.whatARestoreLacks(table), c.whatMayBeMissing(table, call)...)
 	c.readReplies(table, call)
 	c.readNotPerformed(table.get("not_performed"), call)
 	lookup := c.readLookup(table.get("lookup"), call)

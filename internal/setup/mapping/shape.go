@@ -103,3 +103,21 @@ func (c *callReader) whatARestoreLacks(table setting) (warnings []string) {
 	}
 	return []string{table.say("does not send {%s}, so the vendor's records may lack what unfence needs after a restore", strings.Join(unsent, "}, {"))}
 }
+
+// whatMayBeMissing warns of each optional field without which the call can't be worded.
+func (c *callReader) whatMayBeMissing(table setting, call *exchange) (warnings []string) {
+	needed := slices.AppendSeq(c.fieldsInHeaders(), call.path.fields())
+	for _, field := range c.shape.Request {
+		if !field.Required && slices.Contains(needed, field.Name) {
+			warnings = append(warnings, table.say("has the optional {%s} in its path or a header, so a call that lacks it can't be sent", field.Name))
+		}
+	}
+	return warnings
+}
+
+func (r *reader) fieldsInHeaders() (fields []string) {
+	for _, header := range r.headers {
+		fields = slices.AppendSeq(fields, header.fields())
+	}
+	return fields
+}

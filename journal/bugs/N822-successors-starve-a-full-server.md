@@ -1,0 +1,14 @@
+# N822. Successors starved a TLS server with no spare workers
+
+**Found by** an independent model's test of the fix of [B3](B3-doubled-response.md), which had caused it. No release had it.
+
+**Showed.** A vendor with no ids had 64 workers for 64 `sockets`, at 150 orders a second. 101 orders failed, and the median wait was 17 s, against 0.3 s before.
+
+**Cause.** Above 40 renewals a second, each call first waited up to half a second for [a successor](../telling-responses-apart.md#ports) that no worker was free for.
+
+**Fix.** Once a successor can't be had, the budget is 300 renewals a second for ten minutes. To open none at all would let one slow handshake use up the ports at 3,000 calls a second.
+To allow 300 always would do so for two systems at one address.
+
+**Test.** `TestAServerWithFewWorkersHoldsUpFewCallsForSuccessors` fails without the fix.
+
+**Cost.** Such a vendor's calls wait half a second once in ten minutes. Its handshakes take turns at the few workers that are spare, so it does better with up to 32 fewer `sockets`. Above 300 a second they must be halved.
