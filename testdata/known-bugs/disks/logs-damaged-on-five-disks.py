@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """What is sound on some disk should be mended on the others, with no person.
 
-All replicas are killed, and another byte of each one's log is changed. With --control only two are damaged.
+All replicas are killed, and another part of each one's log is zeroed. With --control only two are damaged.
 """
 import sys
 from pathlib import Path
@@ -14,10 +14,10 @@ if cell.put("o1", body)[0] != 200:
     no_verdict("the order is not answered")
 cell.kill(*REPLICAS)
 for place, name in enumerate(REPLICAS[:2 if "--control" in sys.argv else 5]):
-    log = min((cell.data(name) / "log").iterdir())
-    written = bytearray(log.read_bytes())
-    written[500 + 500 * place] ^= 1
-    log.write_bytes(written)
+    for log in (cell.data(name) / "log").iterdir():
+        written = bytearray(log.read_bytes())
+        written[1000 * place:1000 * place + 1000] = bytes(1000)
+        log.write_bytes(written)
 cell.start()
 cell.ready(seconds=20)
 status = cell.put("o1", body, at="a5")[0]
