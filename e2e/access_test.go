@@ -101,6 +101,9 @@ var rules = map[string]rule{
 	"GET /fhir/{hospital}/MedicationDispense":      {thatHospital, access.Reading, true},
 	"GET /fhir/{hospital}/MedicationDispense/{id}": {thatHospital, access.Reading, true},
 
+	"PATCH /fhir/{hospital}/MedicationRequest/{id}":  {scope: anyToken},
+	"DELETE /fhir/{hospital}/MedicationRequest/{id}": {scope: anyToken},
+
 	"GET /console/":                                  {scope: public},
 	"GET /console/data/cell":                         {scope: anyToken},
 	"GET /console/data/refusals":                     {anyHospital, access.Resolving, true},
