@@ -40,3 +40,6 @@ excuses only a call from an earlier epoch, at a system without `settle` that has
 
 A third read the argument for what is still open, and sees no fix left: the two registers show a new shim the same until one more dose leaves. A report that the system answers another cell
 is ignored once a later call has been bound, so it can't free two probes.
+
+**Tried again** with [a probe's own trouble](../a-probes-own-trouble.md). A bound of N doses with no entry, in place of probation, only puts this off until the Nth lost reply, and gives a hung register N doses.
+Nor does the probe's yielding help, since here the register itself has lost the reply, and every hospital needs that register.

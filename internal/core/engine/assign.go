@@ -10,8 +10,8 @@ import (
 )
 
 // An act replaces the directory. Every unfinished call of a tenant goes to that tenant's one instance, so
-// the calls of a lane can't pass each other on the way to two. And a task that has begun with an instance
-// stays there, for its later attempts, settle and doubts. So a tenant is not reassigned while it has such a task.
+// the calls of a lane can't pass each other on the way to two. And a task that has a call out or answered at an
+// instance stays there, for its later calls, settle and doubts. So a tenant is not reassigned while it has such a task.
 //
 // A busy tenant always has one. So an act that finds only calls whose replies are on their way begins a
 // switchover: for a moment those tenants' other tasks begin nothing with that system. The act is then given again.
@@ -141,14 +141,21 @@ func (c call) isTied(d *directory) bool {
 		return true // It would come after calls with later positions in that instance's log.
 	case d.routeOf(c.task.tenantName())[c.spec.system.index].Instance == nobody && !c.task.canFail():
 		return true
+	case !c.task.engine.hasLibrary(1):
+		return c.hasBegun()
 	}
-	return c.hasBegun()
+	return c.anyAtInstance(call.made)
 }
 
 // hasBegun reports whether the task has made an attempt at any call to this one's system.
 func (c call) hasBegun() bool {
+	return c.anyAtInstance(func(other call) bool { return other.Epoch != 0 || other.made() })
+}
+
+// anyAtInstance reports whether any of the task's calls to this one's instance is such.
+func (c call) anyAtInstance(such func(call) bool) bool {
 	for i := range c.task.callCount() {
-		if other := c.task.call(i); other.instance() == c.instance() && (other.Epoch != 0 || other.made()) {
+		if other := c.task.call(i); other.instance() == c.instance() && such(other) {
 			return true
 		}
 	}
@@ -234,6 +241,9 @@ func (c call) follow(in *instance) {
 	if c.instance() == in {
 		return
 	}
+	if c.Stage == wire.Call_NEEDED && e.hasLibrary(1) {
+		c.leaveVoids()
+	}
 	c.count(-1)
 	c.servedBy = in.ref
 	if c.claim != 0 && e.state.Settings.GetTotal() { // There each instance has its own lane.
@@ -242,4 +252,13 @@ func (c call) follow(in *instance) {
 		e.lanes.Join(c.claim, c.task.Position)
 	}
 	c.count(+1)
+}
+
+// leaveVoids notes where the call's settled attempts went, since late proof against those can come only from there.
+func (c call) leaveVoids() {
+	for _, settled := range c.task.rare().Settled {
+		if CallName(settled.Call) == c.spec.Name && settled.Instance == nil {
+			settled.Instance = new(c.madeTo())
+		}
+	}
 }

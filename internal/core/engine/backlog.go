@@ -72,14 +72,16 @@ func (e *Engine) overfills(tenant *tenantLoad, in *instance) bool {
 		return false
 	}
 	needed, planned := e.callsOf(tenant, in)
-	return e.exceeds(possibleWork, in.Needed+in.Planned, needed+planned, e.sureWindow(in), e.turnUS(in)) ||
+	allNeeded, allPlanned := e.queueFor(tenant, in)
+	return e.exceeds(possibleWork, allNeeded+allPlanned, needed+planned, e.sureWindow(in), e.turnUS(in)) ||
 		(needed > 0 || !in.fewNeedIt()) && e.likelyWaitUS(tenant, in, 0) > e.allowedUS(likelyWork)
 }
 
 // likelyWaitUS is how long the system's likely work holds up a new task of the tenant, less some calls that are counted elsewhere.
 func (e *Engine) likelyWaitUS(tenant *tenantLoad, in *instance, counted int) int64 {
 	needed, planned := e.callsOf(tenant, in)
-	length := max(0, in.Needed+in.likely(in.Planned)-counted)
+	allNeeded, allPlanned := e.queueFor(tenant, in)
+	length := max(0, allNeeded+in.likely(allPlanned)-counted)
 	return likelyWork.turns(length, needed+in.likely(planned), e.sureWindow(in)) * e.turnUS(in)
 }
 
@@ -112,7 +114,8 @@ func (e *Engine) overfillsProbation(tenant *tenantLoad, in *instance) bool {
 		return false
 	}
 	needed, planned := e.callsOf(tenant, in)
-	return e.exceeds(likelyWork, in.Needed+in.likely(in.Planned), needed+in.likely(planned), 1, e.roundUS(tenant))
+	allNeeded, allPlanned := e.queueFor(tenant, in)
+	return e.exceeds(likelyWork, allNeeded+in.likely(allPlanned), needed+in.likely(planned), 1, e.roundUS(tenant))
 }
 
 func (in *instance) fewNeedIt() bool { return in.Health.SkippedPpm > maxSkippedPPM }

@@ -18,8 +18,11 @@ func (e *Engine) mayDefer(s *system) bool {
 	return !e.state.Settings.GetTotal() && slices.Contains(e.state.Settings.GetDeferrable(), s.name)
 }
 
-// deferrable is false for a call in a lane, which could not keep its place from the disk.
+// deferrable is false for a call in a lane, which could not keep its place from the disk, and for one that has no instance to be owed to.
 func (c call) deferrable() bool {
+	if c.instance().Instance == nobody && c.task.engine.hasLibrary(1) {
+		return false
+	}
 	return c.task.engine.mayDefer(c.spec.system) && !c.hasLane
 }
 
@@ -30,7 +33,10 @@ func (e *Engine) defers(in *instance) bool {
 
 // probeIsDue needs no gap if no call is in doubt, as after a person has reconciled.
 func (e *Engine) probeIsDue(in *instance) bool {
-	return !in.breaker.IsResting(e.state.Ticks) && (in.InDoubt == 0 || in.breaker.GapIsOver(e.state.Ticks))
+	if in.breaker.IsResting(e.state.Ticks) && e.restsWhole(in) {
+		return false
+	}
+	return in.InDoubt == 0 || in.breaker.GapIsOver(e.state.Ticks)
 }
 
 // mayCommitUnsent follows a pass that took the rules to their end. It reports whether they have

@@ -205,7 +205,8 @@ func (t liveTask) foldVoid(void *wire.Settled) {
 		if CallName(last.Call) != CallName(void.Call) {
 			continue
 		}
-		if len(last.Reply)+len(void.Reply) == 0 && last.Shim == void.Shim && slices.Equal(last.Settlers, void.Settlers) {
+		sameWitnesses := last.Instance == nil && last.Shim == void.Shim && slices.Equal(last.Settlers, void.Settlers)
+		if len(last.Reply)+len(void.Reply) == 0 && sameWitnesses {
 			void.VoidFrom = cmp.Or(last.VoidFrom, attemptNumber(last.Call))
 			t.ownRare().Settled = slices.Delete(t.rare().Settled, i, i+1)
 		}

@@ -10,6 +10,8 @@ import (
 
 // A restart of a system puts in doubt the calls that are out. So an operator first has the cell hold back its
 // calls. A hold lapses unless it is renewed, so a command that is killed leaves no system cut off.
+//
+// A power cycle closes no connection. So the end of a hold has the shims dial afresh.
 
 // HoldTicks is less than half of the default deadline, so a hold that is not renewed fails no task.
 const HoldTicks = 100
@@ -25,7 +27,7 @@ func (e *Engine) renewsHold(act *wire.Act) bool {
 }
 
 func (e *Engine) holdCalls(hold *wire.HoldCalls) error {
-	if name, instance, _ := strings.Cut(hold.System, "/"); e.directory.find(name, wire.InstanceID(instance)) == nil {
+	if e.heldInstance(hold) == nil {
 		return errors.New("the cell calls no such system")
 	}
 	wasHeld := e.isHeld(hold.System)
@@ -33,15 +35,33 @@ func (e *Engine) holdCalls(hold *wire.HoldCalls) error {
 	if !hold.Release {
 		e.state.Holds = append(e.state.Holds, &wire.HoldCalls{System: hold.System, UntilTick: e.AllTicks() + HoldTicks})
 	}
+	if hold.Release && wasHeld {
+		e.noteRelease(hold)
+	}
 	if e.isHeld(hold.System) != wasHeld {
 		e.wakeAll()
 	}
 	return nil
 }
 
+// heldInstance returns nil if the cell has no such instance.
+func (e *Engine) heldInstance(hold *wire.HoldCalls) *instance {
+	name, instance, _ := strings.Cut(hold.System, "/")
+	return e.directory.find(name, wire.InstanceID(instance))
+}
+
+// noteRelease leaves a mark that goes to the shims with every later vote.
+func (e *Engine) noteRelease(hold *wire.HoldCalls) {
+	if in := e.heldInstance(hold); in != nil && e.hasLibrary(1) {
+		e.rouse(in)
+		in.NoteRelease(e.state.NowMs)
+	}
+}
+
 // reviewHolds is for each tick. The first hold is the first to lapse.
 func (e *Engine) reviewHolds() {
 	for len(e.state.Holds) > 0 && e.AllTicks() >= e.state.Holds[0].UntilTick {
+		e.noteRelease(e.state.Holds[0])
 		e.state.Holds = e.state.Holds[1:]
 		e.wakeAll()
 	}

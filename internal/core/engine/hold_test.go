@@ -36,3 +36,16 @@ func TestAHoldThatIsNotRenewedLapses(t *testing.T) {
 	v.sendsAfter(100 * time.Millisecond)
 	v.sendsAfter(100*time.Millisecond, "first")
 }
+
+func TestTheEndOfAHoldLeavesAMarkForTheShims(t *testing.T) {
+	v := vendor{et.New(t), t, "cabinet"}
+	v.hold(1, &wire.HoldCalls{System: "cabinet"})
+	v.hold(2, &wire.HoldCalls{System: "cabinet", Release: true})
+	v.reopen(nil)
+	released := v.Epoch("cabinet").ReleasedMs
+	v.hold(3, &wire.HoldCalls{System: "cabinet"})
+	v.votesOver(engine.HoldTicks, 100*time.Millisecond)
+	if lapsed := v.Epoch("cabinet").ReleasedMs; released == 0 || lapsed <= released {
+		t.Errorf("the mark is %d after a release, and %d after a lapse", released, lapsed)
+	}
+}

@@ -32,10 +32,6 @@ const (
 )
 
 const (
-	// The cell halts at maxOpenIncidents that are proof against a system. None is dropped even
-	// then, but a halted cell makes no calls, so few more can arise.
-	maxOpenIncidents = 2048
-	haltIncidents    = "incidents"
 	// maxReportedIncidents bounds those that are kept, open or closed, on a person's evidence.
 	maxReportedIncidents = 4096
 	// incidentSweepTicks is how often old incidents are looked for.
@@ -86,7 +82,7 @@ func (e *Engine) incidentsChanged(tenant string) {
 		// The destination may already have the last page, which lacks this change.
 		e.endMove(e.tenancy(tenant), e.cell)
 	}
-	e.haltForIncidents()
+	e.limitIncidents()
 }
 
 // closeIncidents accepts a closure only if its words are then kept. So a copy of one that
@@ -135,10 +131,6 @@ func (e *Engine) isOpenProof(incident *wire.Incident) bool {
 	return incident.Kind != RulesFault && e.isOpen(incident)
 }
 
-func (e *Engine) haltForIncidents() {
-	e.setHalt(haltIncidents, e.countIncidents(e.isOpenProof) >= maxOpenIncidents)
-}
-
 // OpenIncidents counts those that wait for a person.
 func (e *Engine) OpenIncidents() int { return e.countIncidents(e.isOpen) }
 
@@ -179,7 +171,7 @@ func (e *Engine) expireIncidents() {
 	if e.state.Ticks%incidentSweepTicks != 0 || len(e.state.Incidents) == 0 {
 		return
 	}
-	e.haltForIncidents() // A move may have changed the count.
+	e.limitIncidents() // A move may have changed the count.
 	e.state.Incidents = slices.DeleteFunc(e.state.Incidents, func(incident *wire.Incident) bool {
 		return !e.isOpen(incident) && e.stage(tenantOf(incident)) != wire.Move_COPIED && e.outlasted(incident)
 	})

@@ -87,6 +87,9 @@ func (e *Engine) newInstance(s *system, name string, saved *wire.Epoch) *instanc
 	return in
 }
 
+// servesAll reports whether its system has no other instance for any tenant.
+func (in *instance) servesAll() bool { return in.system.serving == 1 && !in.listing.Retired() }
+
 func (in *instance) unavailable() Outcome { return Outcome{Failed, in.system.name + "_unavailable"} }
 
 // timeAt returns the time as the instance's breaker counts it.

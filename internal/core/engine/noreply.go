@@ -8,16 +8,23 @@ package engine
 const restTicks = 2 * reconnectTicks
 
 // noteError counts an exchange that gave no reply. It is no sign of life: a proxy answers so for a system that is away.
-func (e *Engine) noteError(in *instance) {
+func (c call) noteError() {
+	e, in := c.task.engine, c.instance()
 	if in.breaker.BadReply(); in.breaker.IsBroken() {
 		e.putOnProbation(in)
 	}
 	in.breaker.RestUntil(e.state.Ticks + restTicks)
+	if e.hasLibrary(1) {
+		in.breaker.Refuse(c.task.tenantName(), e.state.Ticks, e.state.Ticks+restTicks)
+	}
 }
 
 // takeRefusal follows a status that proves the attempt void.
 func (c call) takeRefusal(retryAfterMS uint32) {
-	c.task.engine.noteError(c.instance())
+	if !c.wasTurnedAway() && c.instance().breaker.Refuses(c.task.tenantName()) {
+		c.yield() // Its tenant was refused already, so this says nothing of the others.
+	}
+	c.noteError()
 	c.retryLater(retryAfterMS)
 }
 
@@ -27,7 +34,7 @@ func (c call) takeRefusal(retryAfterMS uint32) {
 func (c call) takeNoReply(retryAfterMS uint32) {
 	e, b := c.task.engine, &c.Binding
 	if !b.NoReply {
-		e.noteError(c.instance())
+		c.noteError()
 	}
 	if c.isRepeatable() {
 		c.retryLater(retryAfterMS)

@@ -133,6 +133,9 @@ func (e *Engine) mayResume(queue *wire.ParkedQueue) bool {
 		s := e.system(name)
 		return s != nil && !e.takesResumed(e.directory.routeOf(queue.Tenant)[s.index])
 	}
+	if e.needsDistrusted(queue.Tenant) {
+		return false
+	}
 	// Half of the cell, and of each tenant's share, is kept for new tasks.
 	return owed(queue) > 0 && !slices.ContainsFunc(queue.Systems, unready) && e.stage(queue.Tenant) != wire.Move_FROZEN &&
 		e.hasShareLeft(e.loadOf(queue.Tenant), (int(e.state.Settings.MaxInFlight)+1)/2) && e.stuck.Room(queue.Tenant, maxStuck)

@@ -51,6 +51,13 @@ func (c call) retryLater(retryAfterMS uint32) {
 	c.void()
 }
 
+// wasTurnedAway reports whether the call has had to pause.
+func (c call) wasTurnedAway() bool { return c.rare().PausedUntilMs != 0 }
+
+func (c call) mustPause() bool {
+	return c.wasTurnedAway() && (c.task.engine.isAhead(c.rare().PausedUntilMs) || c.isTenantResting())
+}
+
 // outlastsDeadline reports whether the task would fail before its paused call could be made.
 func (c call) outlastsDeadline() bool {
 	return c.task.canFail() && c.rare().PausedUntilMs >= c.task.engine.deadlineMS(c.task)
@@ -59,7 +66,7 @@ func (c call) outlastsDeadline() bool {
 // isPaused is for a call that is about to be bound. A task with no time left gives up, and lets its lanes go on.
 func (t liveTask) isPaused(call call) bool {
 	switch {
-	case !t.engine.isAhead(call.rare().PausedUntilMs):
+	case !call.mustPause():
 		return false
 	case call.outlastsDeadline():
 		t.engine.pass.hopeless = call.instance()
@@ -89,7 +96,7 @@ func (c call) endPause() {
 // reviewPauses is for each tick.
 func (e *Engine) reviewPauses() {
 	for _, call := range e.paused.Values() {
-		if !e.isAhead(call.rare().PausedUntilMs) || call.outlastsDeadline() {
+		if !call.mustPause() || call.outlastsDeadline() {
 			call.forgetPause()
 			e.wake(call.task)
 		}

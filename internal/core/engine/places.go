@@ -1,5 +1,7 @@
 package engine
 
+import "slices"
+
 // Tasks that wait for an instance keep their places in the cell. Each tenant has only its share of those, but an
 // instance may have thousands of tenants, and a shim thousands of instances. So instances have shares too,
 // by the same rule: none may hold more than is still free. All that are out of reach count as one.
@@ -8,10 +10,49 @@ package engine
 func (e *Engine) countStranded() {
 	e.state.Stranded = 0
 	for in := range e.awakeInstances() {
-		if in.Unfinished > 0 && in.system.serving > 1 && e.outOfReach(in) {
+		in.Health.StrandedNeeded, in.Health.StrandedPlanned = 0, 0
+		if e.strands(in) {
 			e.state.Stranded += uint64(in.Unfinished)
 		}
 	}
+	if e.state.Stranded == 0 || !e.hasLibrary(1) {
+		return
+	}
+	for _, slot := range e.tenants.all {
+		e.countStrandedOf(e.tenants.loads.At(slot))
+	}
+}
+
+// strands reports whether the instance holds up tasks of its tenants, while other tenants have another.
+func (e *Engine) strands(in *instance) bool {
+	return in.Unfinished > 0 && in.system.serving > 1 && e.outOfReach(in)
+}
+
+// isStranded reports whether another instance keeps most of the tenant's tasks from calling this one.
+func (e *Engine) isStranded(tenant *tenantLoad, in *instance) bool {
+	return slices.ContainsFunc(tenant.route, func(other *instance) bool {
+		letsTasksBy := other.fewNeedIt() || e.parksFor(other)
+		return other != in && !letsTasksBy && e.strands(other)
+	})
+}
+
+func (e *Engine) countStrandedOf(tenant *tenantLoad) {
+	for _, in := range tenant.route {
+		if needed, planned := tenant.needed[in.system.index], tenant.planned[in.system.index]; needed+planned > 0 && e.isStranded(tenant, in) {
+			in.Health.StrandedNeeded += uint32(needed)
+			in.Health.StrandedPlanned += uint32(planned)
+		}
+	}
+}
+
+// queueFor counts the instance's calls that a new task of the tenant may have to wait for. Those of
+// stranded tenants are in nobody's way but each other's, since they all come at once when their outage ends.
+func (e *Engine) queueFor(tenant *tenantLoad, in *instance) (needed, planned int) {
+	h := in.Health
+	if h.StrandedNeeded+h.StrandedPlanned == 0 || e.isStranded(tenant, in) {
+		return in.Needed, in.Planned
+	}
+	return max(0, in.Needed-int(h.StrandedNeeded)), max(0, in.Planned-int(h.StrandedPlanned))
 }
 
 // hasItsShare is false for a system's only instance, which has nobody to leave room for.

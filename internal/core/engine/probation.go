@@ -47,6 +47,7 @@ func (e *Engine) hear(call call) {
 	fresh := b.OnProbation || in.Holds(b.Nonce) || in.Open && call.rare().SettleEpoch == in.Number
 	if fresh || !in.breaker.OnProbation() {
 		in.breaker.Recover(e.state.Ticks)
+		in.breaker.Serve(call.task.tenantName())
 		e.stir(in)
 	}
 }
@@ -80,7 +81,10 @@ func (e *Engine) takesCalls(in *instance) bool {
 	return !in.breaker.OnProbation() || in.Probing == 0 && e.probeIsDue(in)
 }
 
-// outOfReach reports whether the instance has no open epoch, or owes the answer to a probe.
+// outOfReach reports whether the instance has no open epoch, has just failed a probe, or owes the answer to one.
 // One that is on probation and has been asked nothing is within reach, since it may well
 // be back.
-func (e *Engine) outOfReach(in *instance) bool { return !e.takesCalls(in) || e.probeIsOut(in) }
+func (e *Engine) outOfReach(in *instance) bool {
+	justFailed := in.breaker.OnProbation() && in.breaker.IsResting(e.state.Ticks)
+	return justFailed || !e.takesCalls(in) || e.probeIsOut(in)
+}

@@ -123,7 +123,7 @@ func (c call) wasJustAsked() bool {
 func (c call) findsSystemAway() bool {
 	e, in := c.task.engine, c.instance()
 	unasked := in.breaker.Probe() == c.task.number && e.takesCalls(in) && !c.outOrAhead().exists()
-	return e.outOfReach(in) && !unasked
+	return e.outOfReach(in) && !unasked && e.holdsUpAll(in)
 }
 
 // outOrAhead returns the call if it is out, or else one ahead in its lane that the system has yet to

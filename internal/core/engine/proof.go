@@ -79,15 +79,28 @@ func (a attempt) call() *wire.Call {
 }
 
 // settled returns nil unless the attempt ended on somebody's word.
-func (a attempt) settled() *wire.Settled {
-	for _, settled := range a.task.GetSettled() {
-		folded := settled.VoidFrom != 0 && settled.VoidFrom <= a.number && a.number < attemptNumber(settled.Call)
-		if settled.Call == a.id || folded && CallName(settled.Call) == a.spec.Name {
+func (a attempt) settled() *wire.Settled { return settledOf(a.task, a.id) }
+
+func settledOf(task *wire.Task, id string) *wire.Settled {
+	number := attemptNumber(id)
+	for _, settled := range task.GetSettled() {
+		folded := settled.VoidFrom != 0 && settled.VoidFrom <= number && number < attemptNumber(settled.Call)
+		if settled.Call == id || folded && CallName(settled.Call) == CallName(id) {
 			return settled
 		}
 	}
 	return nil
 }
+
+// InstanceOf names the instance that one of the task's attempts went to.
+func InstanceOf(task *wire.Task, id string) string {
+	if settled := settledOf(task, id); settled != nil && settled.Instance != nil {
+		return *settled.Instance
+	}
+	return callNamed(task, CallName(id)).GetInstance()
+}
+
+func (a attempt) instance() string { return InstanceOf(a.task, a.id) }
 
 // believed returns the reply that the cell holds for the attempt, which is empty if
 // that is void. It holds none while the attempt is out.
@@ -122,7 +135,7 @@ func (a attempt) contradiction(truth []byte) string {
 func (a attempt) incident(kind string, truth []byte, from informant) *wire.Incident {
 	believed, _ := a.believed()
 	incident := &wire.Incident{
-		Id: a.id + "/" + kind, Kind: kind, Call: a.id, Instance: a.call().Instance, Request: a.task.Request, AdmittedMs: a.task.AdmittedMs,
+		Id: a.id + "/" + kind, Kind: kind, Call: a.id, Instance: a.instance(), Request: a.task.Request, AdmittedMs: a.task.AdmittedMs,
 		Believed: bytes.Clone(believed), Truth: bytes.Clone(truth), Shim: strings.Clone(from.shim), Reporter: from.person,
 		Taken: kind == VoidedButPerformed && a.call().Taken == a.number,
 	}
@@ -267,7 +280,7 @@ func (e *Engine) weighEvidence(evidence *wire.Evidence) (request []byte) {
 
 // provesVoid is for a log that has no performance of the attempt. That another instance or controller never performed it is no news.
 func (e *Engine) provesVoid(a attempt, evidence *wire.Evidence) bool {
-	if evidence.Instance != a.call().Instance {
+	if evidence.Instance != a.instance() {
 		return false
 	}
 	if !e.hasLibrary(1) {

@@ -79,7 +79,7 @@ func (e *Engine) lateReply(reply *wire.Reply) Refusal {
 		e.hearDropped(attempt, reply)
 		return Accepted
 	}
-	if !wentTo(attempt.call().Instance, reply.Instance) && reply.RelayedBy == "" { // The cell that relays a reply has checked that.
+	if !wentTo(attempt.instance(), reply.Instance) && reply.RelayedBy == "" { // The cell that relays a reply has checked that.
 		return Accepted
 	}
 	if settled := attempt.settled(); settled != nil {

@@ -66,6 +66,7 @@ func (c call) count(sign int) {
 	in.Add(c.counted.State, c.Binding.RequestBytes, sign)
 	if c.counted.State == outbound.Planned {
 		in.system.planned += sign
+		c.task.tenant().planned[in.system.index] += int32(sign)
 	}
 	if c.counted.unsure {
 		e.lanes.CountUnsure(c.lane(), sign)

@@ -186,6 +186,10 @@ func (t liveTask) mayBind(call call) bool {
 	if call.spec.Harmless || !t.canFail() {
 		return true
 	}
+	if t.engine.needsDistrusted(t.tenantName()) {
+		t.noteWaitFor(call.spec.Name, call.instance())
+		return false
+	}
 	// After this call the task can only wait, so don't start what can't be finished.
 	for i := range t.callCount() {
 		other := t.call(i)
@@ -195,7 +199,7 @@ func (t liveTask) mayBind(call call) bool {
 		if !t.reachable(other, call) {
 			return false
 		}
-		if !t.engine.mayStake(other.instance()) {
+		if !call.mayStakeOn(other.instance()) {
 			t.waitsForSystem = other.servedBy
 			t.noteWaitFor(call.spec.Name, other.instance())
 			t.listIn(&other.instance().heldBack)

@@ -15,12 +15,12 @@ type tenantSlot uint32
 type tenantLoad struct {
 	name  string
 	tasks int
-	// needed counts its needed calls to each system, and mostly lies in neededSpace.
-	needed      []int32
-	neededSpace [usualCalls]int32
-	route       route
-	slot        tenantSlot
-	hash        index.Hash
+	// needed and planned count its calls of those states to each system, and mostly lie in their spaces.
+	needed, planned           []int32
+	neededSpace, plannedSpace [usualCalls]int32
+	route                     route
+	slot                      tenantSlot
+	hash                      index.Hash
 }
 
 // tenants has a load for each tenant with a task in flight. It keeps some idle ones too, which decides nothing.
@@ -72,6 +72,7 @@ func (e *Engine) loadOf(tenant string) *tenantLoad {
 	load := t.loads.At(slot)
 	*load = tenantLoad{name: strings.Clone(tenant), route: e.directory.routeOf(tenant), slot: slot, hash: hash}
 	load.needed = append(load.neededSpace[:0], make([]int32, len(e.systems))...)
+	load.planned = append(load.plannedSpace[:0], make([]int32, len(e.systems))...)
 	t.byName.Add(hash, slot)
 	t.all = append(t.all, slot)
 	return load

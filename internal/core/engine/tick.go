@@ -57,6 +57,7 @@ func (e *Engine) tick(nowMS int64, lagging bool) {
 			e.trySettle(call)
 		}
 	}
+	e.reviewStalls()
 	e.reviewPauses()
 	e.reviewHolds()
 	e.countStranded()

@@ -43,10 +43,11 @@ func (r *Record) Attempts(system string) (attempts []Attempt) {
 
 func attemptsAt(task *wire.Task, name string, call *wire.Call) (attempts []Attempt) {
 	for number := call.Voids - min(call.Voids, maxListedVoids); number < call.Voids; number++ {
-		attempts = append(attempts, Attempt{Call: engine.AttemptID(task, name, number+1), Instance: call.Instance, Stage: Void})
+		id := engine.AttemptID(task, name, number+1)
+		attempts = append(attempts, Attempt{Call: id, Instance: engine.InstanceOf(task, id), Stage: Void})
 	}
 	for _, settled := range task.Settled {
-		void := Attempt{Call: settled.Call, Instance: call.Instance, Stage: Void}
+		void := Attempt{Call: settled.Call, Instance: engine.InstanceOf(task, settled.Call), Stage: Void}
 		if engine.CallName(settled.Call) == name && len(settled.Reply) == 0 && !slices.Contains(attempts, void) {
 			attempts = append(attempts, void)
 		}

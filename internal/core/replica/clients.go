@@ -170,7 +170,7 @@ func (r *Replica) answer(answer Answer) {
 
 func (r *Replica) give(answer Answer) {
 	if answer.Refusal == engine.Halted {
-		answer.Why = r.view.halt
+		answer.Why = cmp.Or(r.view.halt, answer.Why)
 	}
 	r.effects.Answers = append(r.effects.Answers, answer)
 }

@@ -161,6 +161,7 @@ func (r *Replica) appendStream(told []*wire.Stream, link *shimLink, instance eng
 	}
 	told = append(told, &wire.Stream{
 		Instance: st.instance, Epoch: epoch.Number, Nonce: epoch.Nonce, Shim: epoch.Shim, Open: epoch.Open, First: st.voted + 1, Votes: votes,
+		ReleasedMs: epoch.ReleasedMs,
 	})
 	st.voted, st.told = max(st.voted, last), news
 	return told

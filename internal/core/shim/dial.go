@@ -93,7 +93,7 @@ func (s *Shim) Disconnected(number uint64) (current bool) {
 	if current {
 		in.endDial()
 		in.retireCurrent(false)
-		in.stopBlocking()
+		in.noteFailure()
 		o.dialAt = s.now + in.dialGap()
 	}
 	in.stir()

@@ -173,11 +173,17 @@ func TestAVoidedCallDoesNotBlockASystemThatRefusesASecondConnection(t *testing.T
 		r.Worn(old)
 		r.wait(heartbeat)
 		r.FromOutside(old, &wire.Reply{Call: "late", Body: []byte("{}")})
-		if accepts {
-			r.Connected(r.connection)
+		for failures := range 16 {
+			if slices.Contains(r.hungUp, old) {
+				t.Fatalf("after %d failures it gave up the connection on which a voided call may reply", failures)
+			}
+			if accepts {
+				r.Connected(r.connection)
+			}
+			r.Disconnected(r.connection)
+			r.wait(heartbeat)
 		}
-		r.Disconnected(r.connection)
-		if r.wait(heartbeat); !slices.Contains(r.hungUp, old) {
+		if !slices.Contains(r.hungUp, old) {
 			t.Errorf("it still holds the only connection that the system allows (accepted first: %t)", accepts)
 		}
 	}

@@ -27,6 +27,8 @@ type outside struct {
 	wokeAt time.Duration
 	// lastHeard is the connection that the latest reply came on, if that had been replaced by then.
 	lastHeard *connection
+	// failures counts the connections for new calls that were refused or ended since one had a reply.
+	failures int
 	// silentAt is when a connection last went silent, and repliedAt when any last had a reply.
 	silentAt, repliedAt time.Duration
 	// servedUntil is when the latest call that has been answered was sent.
@@ -130,7 +132,7 @@ func (s *Shim) FromOutside(number uint64, reply *wire.Reply) (expected bool) {
 		conn.awaited.set(reply.Call, s.now)
 	}
 	if o.lastHeard = conn; conn == o.current {
-		o.lastHeard = nil
+		o.lastHeard, o.failures = nil, 0
 	}
 	in.questions.clear(reply.Call)
 	conn.unheard, o.repliedAt, o.servedUntil = 0, s.now, max(o.servedUntil, call.sentAt)

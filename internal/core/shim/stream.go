@@ -32,6 +32,8 @@ type stream struct {
 	opened uint64
 	// afterRestart is the number of the first epoch since the system last ended or refused a connection.
 	afterRestart uint64
+	// releasedMS is the latest end of a hold that it has heard of.
+	releasedMS int64
 }
 
 // An epoch is the right to forward one numbered run of calls.
@@ -69,6 +71,10 @@ func (st *stream) hear(id uint64, said *wire.Stream) {
 	if latest := &st.latest; said.Epoch > latest.number || said.Epoch == latest.number && !said.Open {
 		latest.number, latest.nonce, latest.shim, latest.open = said.Epoch, said.Nonce, strings.Clone(said.Shim), said.Open
 		st.cell.memory.epoch = max(st.cell.memory.epoch, said.Epoch)
+	}
+	if said.ReleasedMs > st.releasedMS { // The system's power may have been cycled, which no socket shows.
+		st.releasedMS = said.ReleasedMs
+		st.instance.startAfresh()
 	}
 	if st.epoch != nil && said.Open && said.Nonce == st.epoch.nonce {
 		st.count(id, said)

@@ -270,10 +270,13 @@ func (w *world) checkOutcomes() {
 			}
 			continue
 		}
+		if w.needsLostInstance(j) {
+			continue
+		}
 		// With a longer chain, the traffic alone can make a backlog that outlasts the deadline.
 		queued := w.load.Chain > 1 && j.record.Reason == "deadline" && w.waitedInAMovingQueue(j.record)
 		if w.setup.minority && j.record.State == engine.Failed && !queued {
-			w.fail("task %s failed as %s, though only a minority of replicas was hurt", j.ID, j.record.Reason)
+			w.fail("task %s failed as %s, though its systems were well and only a minority of replicas was hurt", j.ID, j.record.Reason)
 		}
 		if w.setup.slowDisksOnly && j.record.State == engine.Failed {
 			w.fail("task %s failed as %s, though nothing was wrong but slow disks", j.ID, j.record.Reason)

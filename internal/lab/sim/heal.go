@@ -88,4 +88,6 @@ func (s *shimNode) mend() {
 	}
 }
 
-func (s *system) mend() { s.lostReplies, s.lateReplies, s.badReplies, s.drops = 0, 0, 0, nil }
+func (s *system) mend() {
+	s.lostReplies, s.lateReplies, s.badReplies, s.drops, s.refuses = 0, 0, 0, nil, nil
+}

@@ -116,23 +116,27 @@ func (w *world) troubleInstances() {
 func (s *system) troubleAnInstance() {
 	w := s.w
 	w.later(w.between(0, 4*time.Second), func() {
-		in, length, hangs := oneOf(w.random, s.instances...), w.spread(10*ms, 2*time.Second), w.chance(0.5)
-		w.logf("FAULT %s is out for %v, hung %v", in.label, length, hangs)
-		w.reached["fault: one instance is out"]++
-		if hangs {
-			in.hungUntil = w.now + length
-		} else {
-			in.awayUntil = w.now + length
-		}
-		for _, c := range s.connections {
-			if c.instance == in && hangs {
-				c.stall(length)
-			} else if c.instance == in {
-				c.reset()
-			}
-		}
+		s.putOut(oneOf(w.random, s.instances...), w.spread(10*ms, 2*time.Second), w.chance(0.5))
 		s.troubleAnInstance()
 	})
+}
+
+func (s *system) putOut(in *instance, length time.Duration, hangs bool) {
+	w := s.w
+	w.logf("FAULT %s is out for %v, hung %v", in.label, length, hangs)
+	w.reached["fault: one instance is out"]++
+	if hangs {
+		in.hungUntil = w.now + length
+	} else {
+		in.awayUntil = w.now + length
+	}
+	for _, c := range s.connections {
+		if c.instance == in && hangs {
+			c.stall(length)
+		} else if c.instance == in {
+			c.reset()
+		}
+	}
 }
 
 // reassign gives one act at a time. Like the operator's command, it tries again while calls are under way.
@@ -166,24 +170,24 @@ func (w *world) reassign(all *wire.Instances, tries int) {
 }
 
 // checkInstance fails if a call or a question goes to an instance that does not serve its tenant, or
-// to another than the call's first attempt did.
+// to another than its attempt first did.
 func (s *system) checkInstance(in *instance, call string) {
 	if len(s.instances) == 1 {
 		return
 	}
-	w, attempts := s.w, call[:strings.LastIndexByte(call, ':')]
-	if first := s.calledAt[attempts]; first != nil && first != in {
-		w.fail("%s goes to %s, and an earlier attempt went to %s", call, in.label, first.label)
+	w := s.w
+	if first := s.calledAt[call]; first != nil && first != in {
+		w.fail("%s goes to %s, and first went to %s", call, in.label, first.label)
 	}
-	s.calledAt[attempts] = in
+	s.calledAt[strings.Clone(call)] = in
 	if tenant, id, _ := engine.ParseCall(call); !w.mayServe(in, tenant, id) {
 		w.fail("%s goes to %s, which does not serve %s", call, in.label, tenant)
 	}
 }
 
-// instanceCalled returns the one that got an attempt at that call.
+// instanceCalled returns the one that got that attempt.
 func (s *system) instanceCalled(call string) *instance {
-	return cmp.Or(s.calledAt[call[:strings.LastIndexByte(call, ':')]], s.instances[0])
+	return cmp.Or(s.calledAt[call], s.instances[0])
 }
 
 func (w *world) mayServe(in *instance, tenant, id string) bool {

@@ -100,6 +100,9 @@ func (c *cell) checkSilence(e *engine.Engine, s *system, in *instance, i int, ta
 		if unfinished(call) && staking.Taken == 0 && made(staking) && (i != decisive || staking.SettledVoids == 0) {
 			stake := c.w.attemptID(task.Task, decisive)
 			stakes[stake] = true
+			if quiet.before != nil && call != staking && wasRefused(call) {
+				quiet.before[stake] = true // A system that refuses is not silent. TestARegisterThatRefusesEveryHospitalGetsFewDoses bounds its probes.
+			}
 			young := task.AdmittedMs <= e.NowMS() && e.NowMS() < task.AdmittedMs+c.w.setup.call.Milliseconds()
 			if quiet.before != nil && !young && cannotProbe(call, staking, e.Epoch(in.label).Number, mayBeLost) && !isHeldUp(task, i, callers, mayBeLost) {
 				quiet.before[stake] = true
@@ -119,6 +122,8 @@ func cannotProbe(call, decisive *wire.Call, epoch uint64, mayBeLost func(*wire.C
 	}
 	return mayBeLost(call) && call.Epoch < epoch
 }
+
+func wasRefused(call *wire.Call) bool { return call.Voids > 0 && call.PausedUntilMs != 0 }
 
 // isSent is false for a call that is in doubt though no shim was ever given it.
 func isSent(call *wire.Call) bool { return call.Binding.GetNonce() != 0 }

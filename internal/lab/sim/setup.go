@@ -51,6 +51,8 @@ type setup struct {
 	badRepliesOnly, slowDisksOnly bool
 	// slowLeaderOnly has one replica turn slow for good, and no other fault.
 	slowLeaderOnly bool
+	// lostInstance has one instance out for most of the storm. Only its own tenants' tasks may fail.
+	lostInstance bool
 	// patientClients wait for as long as a commit takes in a cell that is slow.
 	patientClients bool
 	// cancelling has clients cancel some of their jobs.
@@ -149,6 +151,9 @@ func drawSetup(load *workload.Workload, seed uint64) setup {
 	s.drawSlowDisksOnly(seed)
 	s.drawSlowLeaderOnly(seed)
 	if s.drawEngineLag(seed); s.badRepliesOnly || s.slowDisksOnly || s.slowLeaderOnly {
+		return s
+	}
+	if s.drawLostInstance(seed); s.lostInstance {
 		return s
 	}
 	if s.drawDistances(seed); s.minority {

@@ -72,6 +72,7 @@ func playWhole(w *world, seed uint64) (result Result) {
 	w.guessAtDoubts()
 	w.cutRetention()
 	w.troubleInstances()
+	w.playLostInstance()
 	w.playOutage()
 	w.playUpgrade()
 	w.giveNotices()

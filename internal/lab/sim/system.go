@@ -20,7 +20,7 @@ type system struct {
 	model *standin.Model
 	log   standin.MemoryLog
 
-	// instances begins with the unnamed one. calledAt has the one that each call went to, by its id without the attempt.
+	// instances begins with the unnamed one. calledAt has the one that each attempt went to.
 	instances []*instance
 	calledAt  map[string]*instance
 
@@ -36,8 +36,8 @@ type system struct {
 	hasHungUp bool
 	// predecessorsLines counts the first lines of the log, which the controllers before the present one wrote.
 	predecessorsLines int
-	// Unless nil, drops is what a request must contain to be lost on its way.
-	drops []byte
+	// Unless nil, drops is what a request must contain to be lost on its way, and refuses to be turned away by a vendor.
+	drops, refuses []byte
 	// vendor is nil unless it is a vendor's own API.
 	vendor *vendor
 }

@@ -105,6 +105,10 @@ func (s *system) serve(from *connection, vote *batch.Vote) {
 		from.decline(vote, &wire.Unsent{Refused: true})
 		return
 	}
+	if s.refuses != nil && bytes.Contains(vote.Request, s.refuses) {
+		from.decline(vote, &wire.Unsent{Refused: true})
+		return
+	}
 	if w.healed || !w.chance(s.vendor.errors) {
 		s.handle(from, vote)
 		return

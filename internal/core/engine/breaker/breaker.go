@@ -154,12 +154,13 @@ func (b Breaker) Tick(tick uint64) {
 		b.h.Staked = 0 // It owes no reply, so no task may be held back until one comes.
 	}
 	b.learnPatience(tick)
+	b.forgetRefusals(tick)
 }
 
 // IsIdle reports whether ticks would change nothing, so long as no call is out.
 func (b Breaker) IsIdle() bool {
 	switch h := b.h; {
-	case h.Replies >= periodReplies:
+	case h.Replies >= periodReplies, h.Stalled:
 		return false
 	case h.Unheard > 0:
 		return h.Probation

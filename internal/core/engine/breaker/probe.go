@@ -21,7 +21,7 @@ func (b Breaker) Probe() uint64 { return b.h.Probe }
 // StartProbe gives the task the turn, unless it has it. The system must be on probation.
 func (b Breaker) StartProbe(task, tick uint64) {
 	if b.h.Probe != task {
-		b.h.Probe, b.h.TurnTick, b.h.ProbeLost = task, tick, false
+		b.h.Probe, b.h.TurnTick, b.h.ProbeLost, b.h.ProbeYields = task, tick, false, false
 	}
 }
 
@@ -37,6 +37,17 @@ func (b Breaker) LoseProbe() { b.h.ProbeLost = true }
 
 // ProbeIsLost reports whether that has been noted.
 func (b Breaker) ProbeIsLost() bool { return b.h.ProbeLost }
+
+// Yield lets another task take the turn from this one. It reports whether that is news.
+func (b Breaker) Yield(task uint64) (news bool) {
+	if news = b.h.Probe == task && !b.h.ProbeYields; news {
+		b.h.ProbeYields = true
+	}
+	return news
+}
+
+// ProbeYields reports whether there is a probe, and another may take its turn.
+func (b Breaker) ProbeYields() bool { return b.State() == Probing && b.h.ProbeYields }
 
 // PassTurn is for each tick at which the probe is stuck. It ends the turn once that has lasted
 // long enough, or with slowly twice as long.

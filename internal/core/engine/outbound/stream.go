@@ -63,7 +63,7 @@ func (s *Stream) IsNext(open *wire.OpenEpoch) bool {
 func (s *Stream) Begin(open *wire.OpenEpoch) {
 	s.moveTo(open.Address)
 	*s = Stream{Epoch: &wire.Epoch{
-		System: s.System, Instance: s.Instance, Health: s.Health, CalledMs: s.CalledMs, Whereabouts: s.Whereabouts,
+		System: s.System, Instance: s.Instance, Health: s.Health, CalledMs: s.CalledMs, Whereabouts: s.Whereabouts, ReleasedMs: s.ReleasedMs,
 		Number: open.Number, Nonce: open.Nonce, Shim: open.Shim, Open: true,
 		Ordered: open.Ordered, Settle: open.Settle, Abilities: open.Abilities, Window: open.Window, SureWindow: open.SureWindow,
 	}}
@@ -83,6 +83,9 @@ func (s *Stream) Resize(window, sureWindow uint32) { s.Window, s.SureWindow = wi
 
 // NoteCall notes that the instance's action log may have a line of that time.
 func (s *Stream) NoteCall(nowMS int64) { s.CalledMs = max(s.CalledMs, nowMS) }
+
+// NoteRelease notes that a hold on the instance's calls has ended.
+func (s *Stream) NoteRelease(nowMS int64) { s.ReleasedMs = max(s.ReleasedMs+1, nowMS) }
 
 // IsStepped reports whether the calls of a lane are known to go one at a time.
 func (s *Stream) IsStepped() bool { return s.Phase() != Unopened && !s.Ordered }

@@ -1,0 +1,52 @@
+package engine_test
+
+import (
+	"testing"
+
+	et "larchfield.example/unidose/internal/core/engine/enginetest"
+)
+
+func controlledAt(c *et.Cell, hospital string, ids ...string) {
+	for _, id := range ids {
+		order := c.Order(id, id, id)
+		order.Hospital = hospital
+		c.Offer(order)
+		answerOnlyVote(c, "formulary", id, et.Controlled)
+	}
+}
+
+// probingByEast has had every shim restarted. The register's probe is out at the cabinet east.
+func probingByEast(t *testing.T) *et.Cell {
+	c := eastAndWest(t)
+	for _, label := range []string{"register", "cabinet/east", "cabinet/west"} {
+		c.Close(label)
+		c.Open(label, et.Neither)
+	}
+	controlledAt(c, "h1", "probe", "e1", "e2", "e3")
+	c.WantSent("cabinet/east", "probe")
+	return c
+}
+
+func TestAProbeAtADeadCabinetYieldsToOneDoseOfAnother(t *testing.T) {
+	c := probingByEast(t)
+	c.Close("cabinet/east")
+	controlledAt(c, "h2", "w1", "w2")
+	tick(c, et.CallTicks-1)
+	c.WantSent("cabinet/west")
+	tick(c, 1)
+	answerOnlyVote(c, "cabinet/west", "w1", et.Released)
+	answerOnlyVote(c, "billing", "w1", et.Done)
+
+	tick(c, 10*et.CallTicks) // The register hangs too.
+	c.WantSent("cabinet/west")
+	answerOnlyVote(c, "register", "w1", et.Done)
+	c.WantSent("cabinet/west", "w2")
+}
+
+func TestAHungCabinetsEverLongerTurnsHoldUpNoOtherCabinet(t *testing.T) {
+	c := probingByEast(t)
+	tick(c, 14*et.CallTicks)
+	c.WantSent("cabinet/east", "e1", "e2")
+	controlledAt(c, "h2", "w1")
+	c.WantSent("cabinet/west", "w1")
+}

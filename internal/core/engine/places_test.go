@@ -1,0 +1,29 @@
+package engine_test
+
+import (
+	"fmt"
+	"testing"
+
+	"larchfield.example/unidose/internal/core/engine"
+	et "larchfield.example/unidose/internal/core/engine/enginetest"
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+func TestOrdersThatWaitForADeadCabinetAreNoOtherCabinetsBacklog(t *testing.T) {
+	c := et.New(t, func(s *wire.Settings) { s.CallTicks = 60 })
+	wantAssign(t, c, "", "cabinet *", "cabinet/west h2")
+	c.Open("cabinet/west", et.Neither)
+	c.Commit(&wire.Command{Kind: &wire.Command_OpenEpoch{OpenEpoch: &wire.OpenEpoch{System: "register", Number: 2, Nonce: 2, Window: 1}}})
+	c.Close("cabinet")
+	stranded := 0
+	for ; stranded < 100 && offerAt(c, fmt.Sprint("far", stranded), "o").Refusal == engine.Accepted; stranded++ {
+		answerOnlyVote(c, "formulary", "o", et.Controlled)
+		tick(c, 1)
+	}
+	if stranded > 40 {
+		t.Errorf("%d orders were admitted, which the register could not serve in time once their cabinet is back", stranded)
+	}
+	if receipt := offerAt(c, "h2", "w1"); receipt.Refusal != engine.Accepted {
+		t.Errorf("behind %d stranded orders, the other cabinet's hospital got %+v", stranded, receipt)
+	}
+}

@@ -1,0 +1,56 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+// refusingSetup makes the system a vendor's, whose refusals prove a call void.
+func refusingSetup(name string) setup {
+	setup := defaultSetup()
+	system := setup.system(name)
+	system.ordered, system.settle, system.sockets = false, false, 64
+	system.vendor = vendorSetup{errors: 1e-9, notPerformed: true}
+	return setup
+}
+
+func TestOthersAreServedWhileASharedSystemRefusesOneHospital(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"formulary", "cabinet", "register"} {
+		t.Run(name, func(t *testing.T) {
+			play(t, refusingSetup(name), func(s scene) {
+				s.system(name).refuses = fmt.Appendf(nil, `"hospital":%q`, s.tenant(0))
+				for range 20 {
+					s.placedApart(0, controlledDrug)
+				}
+				for range 10 {
+					s.wait(time.Second)
+					for range 3 {
+						s.placedApart(0, controlledDrug)
+					}
+					s.wait(300 * ms)
+					o := s.placedApart(1, controlledDrug)
+					s.expect(s.until(s.setup.call, func() bool { return o.final }), "order %s is held up by another hospital's refusals", o.ID)
+					s.awaitDispensed(o)
+				}
+			})
+		})
+	}
+}
+
+func TestARegisterThatRefusesEveryHospitalGetsFewDoses(t *testing.T) {
+	play(t, refusingSetup("register"), func(s scene) {
+		s.system("register").refuses = []byte("hospital")
+		s.placedApart(0, controlledDrug)
+		s.placedApart(1, controlledDrug)
+		s.await("it is found to be away", func() bool { return s.cell.leader().engine().Epoch("register").Health.Probation })
+		for hospital := range 40 {
+			s.placedApart(hospital%20, controlledDrug)
+			s.wait(500 * ms)
+		}
+		// Turns begin at once, after 6 s and after 18 s. In each, a refused hospital's probe may yield to one other.
+		probes := len(s.system("cabinet").log) - 2
+		s.expect(probes <= 6, "%d doses left in three turns", probes)
+	})
+}
