@@ -119,3 +119,25 @@ func (c call) followUpIsDue() bool {
 	}
 	return !e.isAhead(b.SettleMs + wait)
 }
+
+// HasUnsentRedelivery reports whether a shim has yet to send, or to drop, a redelivery that was voted for the task.
+func (e *Engine) HasUnsentRedelivery(tenant, id string) bool {
+	task := e.named(taskKey{tenant, id})
+	if !task.exists() {
+		return false
+	}
+	for i := range task.callCount() {
+		if task.call(i).hasUnsentRedelivery() {
+			return true
+		}
+	}
+	return false
+}
+
+func (c call) hasUnsentRedelivery() bool {
+	if c.redeliveries() == 0 {
+		return false
+	}
+	id := c.attemptID()
+	return slices.ContainsFunc(c.instance().Epoch.Stream(), func(vote *batch.Vote) bool { return vote.Redelivery && vote.Call == id })
+}

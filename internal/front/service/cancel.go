@@ -22,7 +22,12 @@ type Cancellation struct {
 	Settled bool
 	// Signature is that of the first cancellation of the id.
 	record.Signature
+	// redelivered is the id of its task, if a call that is out has been sent again under its key.
+	redelivered string
 }
+
+// redeliveryWait is longer than a shim that has stopped keeps its epoch, by default.
+const redeliveryWait = 3 * time.Second
 
 // AllowCancel lets those cancel who may submit, and those who may resolve.
 func (s Service) AllowCancel(grant access.Grant, tenant string) error {
@@ -49,8 +54,14 @@ func (s Service) Cancel(ctx context.Context, grant access.Grant, tenant, id, why
 	cancel := &wire.Cancel{Tenant: tenant, Id: id, By: grant.Name, Door: grant.Door, Why: why, Particulars: particulars}
 	answer := s.commandAs(ctx, grant, tenant, &wire.Command{Kind: &wire.Command_Cancel{Cancel: cancel}}, wait)
 	stored, err := s.cancellationIn(grant, answer)
-	if wait -= time.Since(began); err != nil || stored.Settled || wait <= 0 {
+	if err != nil || stored.Settled {
 		return stored, err
+	}
+	if err := s.awaitRedelivery(ctx, grant, tenant, stored); err != nil {
+		return nil, err
+	}
+	if wait -= time.Since(began); wait <= 0 {
+		return stored, nil
 	}
 	var receipt engine.Receipt
 	if s.read(ctx, grant, tenant, wait, func(e *engine.Engine, _ uint64) (settled bool) {
@@ -60,6 +71,26 @@ func (s Service) Cancel(ctx context.Context, grant access.Grant, tenant, id, why
 		return stored, nil // Whatever has ended the wait, the cancellation is stored.
 	}
 	return s.cancellationIn(grant, replica.Answer{Refusal: receipt.Refusal, Record: receipt.Record})
+}
+
+// awaitRedelivery keeps the sender from being told that nothing more is sent, while a vote that can't be recalled waits at a shim.
+func (s Service) awaitRedelivery(ctx context.Context, grant access.Grant, tenant string, stored *Cancellation) error {
+	if stored.redelivered == "" {
+		return nil
+	}
+	return s.read(ctx, grant, tenant, redeliveryWait, func(e *engine.Engine, _ uint64) bool {
+		return !e.HasUnsentRedelivery(tenant, stored.redelivered)
+	})
+}
+
+func cancellationOf(task *wire.Task) *Cancellation {
+	stored := &Cancellation{Settled: task.Result != "", Signature: *record.SignatureOf(task.Cancellation)}
+	for _, call := range task.Calls {
+		if call.GetBinding().GetFollowUp().GetRedeliveries() > 0 {
+			stored.redelivered = task.Id
+		}
+	}
+	return stored
 }
 
 // maxParticularBytes bounds all of a cancellation's together, each with its length.
@@ -91,7 +122,7 @@ func (s Service) cancellationIn(grant access.Grant, answer replica.Answer) (*Can
 	case refusal == nil && task.Cancellation == nil:
 		return nil, ErrUnavailable // The cell was restored during the wait.
 	case refusal == nil:
-		return &Cancellation{Settled: task.Result != "", Signature: *record.SignatureOf(task.Cancellation)}, nil
+		return cancellationOf(&task.Task), nil
 	case !s.Replica.Trail().AddListed(eventOf(grant, "late cancellation", task.Tenant, task.Subject(), task.Id)):
 		return nil, ErrUnavailable // The refusal tells how the task went, as a read does.
 	}

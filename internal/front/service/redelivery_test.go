@@ -1,0 +1,47 @@
+package service_test
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	et "larchfield.example/unidose/internal/core/engine/enginetest"
+	"larchfield.example/unidose/internal/core/replica"
+	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/front/service"
+	"larchfield.example/unidose/pharmacy"
+)
+
+// A stillCell answers from an engine to which nothing happens while a read waits.
+type stillCell struct {
+	service.Replica
+	cell *et.Cell
+}
+
+func (s stillCell) Do(_ context.Context, request *replica.Request, _ time.Duration) replica.Answer {
+	if request.Command == nil {
+		return replica.Answer{Request: request, Unavailable: !request.Read(s.cell.Engine, 0)}
+	}
+	request.Command.GetCancel().By = "" // The cell knows no tokens.
+	receipt := s.cell.Commit(request.Command)
+	return replica.Answer{Request: request, Refusal: receipt.Refusal, Record: receipt.Record}
+}
+
+func TestACancellationIsNotConfirmedWhileARedeliveryWaitsAtItsShim(t *testing.T) {
+	c := et.New(t)
+	keyed := &wire.OpenEpoch{System: "cabinet", Number: 2, Nonce: 2, Abilities: &wire.Abilities{KeyKeptMs: time.Hour.Milliseconds()}}
+	c.Commit(&wire.Command{Kind: &wire.Command_OpenEpoch{OpenEpoch: keyed}})
+	c.Place(c.Order("o1", "ann", "aspirin"), et.Free)
+	c.TimeOut()
+	c.TimeOut()
+
+	front, grant := service.New(pharmacy.Definition, stillCell{cell: c}), adminGrant(t, t.TempDir(), "rph")
+	if stored, err := front.Cancel(t.Context(), grant, et.Hospital, "o1", "a test", 0); !errors.Is(err, service.ErrUnavailable) {
+		t.Fatalf("before the shim's word it gave %+v, with error %v", stored, err)
+	}
+	c.WantSent("cabinet", "o1", "redeliver o1")
+	if stored, err := front.Cancel(t.Context(), grant, et.Hospital, "o1", "a test", 0); err != nil || stored.Settled {
+		t.Errorf("after the shim's word it gave %+v, with error %v", stored, err)
+	}
+}
