@@ -11,7 +11,10 @@ import (
 // no task. It outlasts the deadline, and the only other fault is that shims are restarted cleanly.
 // None of the seeds in testdata/failed-seeds.txt that are older than it is among its runs.
 func (s *setup) drawLostInstance(seed uint64) {
-	if s.total || s.cells > 1 || rand.New(rand.NewPCG(seed, 4000001)).IntN(25) != 0 {
+	if s.total || s.cells > 1 || s.load.Decisive == "" {
+		return
+	}
+	if rand.New(rand.NewPCG(seed, 4000001)).IntN(25) != 0 {
 		return
 	}
 	s.lostInstance, s.minority, s.restore, s.faults = true, true, false, []fault{shimRestartsCleanly}

@@ -101,7 +101,7 @@ func (c *cell) checkSilence(e *engine.Engine, s *system, in *instance, i int, ta
 			stake := c.w.attemptID(task.Task, decisive)
 			stakes[stake] = true
 			if quiet.before != nil && call != staking && wasRefused(call) {
-				quiet.before[stake] = true // A system that refuses is not silent. TestARegisterThatRefusesEveryHospitalGetsFewDoses bounds its probes.
+				quiet.before[stake] = true // A system that refuses is not silent. refusals_test.go bounds its probes.
 			}
 			young := task.AdmittedMs <= e.NowMS() && e.NowMS() < task.AdmittedMs+c.w.setup.call.Milliseconds()
 			if quiet.before != nil && !young && cannotProbe(call, staking, e.Epoch(in.label).Number, mayBeLost) && !isHeldUp(task, i, callers, mayBeLost) {
