@@ -17,7 +17,7 @@ So the least bound is one more dose for each such probe.
 A task has *trouble of its own* if the instance at which it acts is stalled, or if the probed system refuses its tenant. A probe with such trouble holds back only the tasks that have it too.
 Among those the old turns go on, with their doubling waits.
 
-- *Stalled* is calls in doubt, and silence for a call's time. We first thought of "on probation". But a restart of the cabinets' shim puts every instance on that, and then either none may probe or all may.
+- *Stalled* is calls in doubt, with silence for a call's time or a bad last reply. An independent model showed that silence alone misses a gateway's maintenance page. We first thought of "on probation". But a restart of the cabinets' shim puts every instance on that, and then either none may probe or all may.
 - A probe that is the first of its hospital to be refused does not yield. Otherwise a register that refuses everybody would get a dose from each hospital within seconds.
 - With one cabinet and no refusals, nothing has changed.
 
@@ -34,6 +34,9 @@ Among those the old turns go on, with their doubling waits.
 - A system that refuses everybody gets each new order's call, one at a time, and one retry a second for each hospital. It used to get one call a second. Billing still does, since its tasks need that time to be parked.
 
 ## What is left
+
+If a probation begins before any of several refused hospitals has been tried, each of them costs a whole turn. An independent model failed 12 of 20 orders of another hospital with three such, and all with five.
+To yield at every first refusal would mend that, and give a register that refuses everybody a dose from each hospital.
 
 A register that refuses one station still costs that station's own hospital its turns. [A6](bugs/A6-restarted-register-is-never-asked.md) is not touched: there the probe's trouble is the register's.
 

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"maps"
 	"slices"
 
 	"larchfield.example/unidose/internal/core/wire"
@@ -32,23 +33,21 @@ func (e *Engine) limitIncidents() {
 
 // instancesToDistrust returns those that have an equal share of the limit or more, or nil if every tenant needs one of them.
 func (e *Engine) instancesToDistrust() (labels []string) {
-	type source struct{ system, instance string }
-	open := map[source]int{}
+	open := map[string]int{}
 	for _, incident := range e.state.Incidents {
 		if _, _, system := ParseCall(incident.Call); e.isOpenProof(incident) {
-			open[source{system, incident.Instance}]++
+			open[wire.Label(system, incident.Instance)]++
 		}
 	}
-	for from, count := range open {
-		if count < maxOpenIncidents/len(open) {
+	for _, label := range slices.Sorted(maps.Keys(open)) {
+		if open[label] < maxOpenIncidents/len(open) {
 			continue
 		}
-		if in := e.directory.find(from.system, wire.InstanceID(from.instance)); in != nil && in.servesAll() {
+		if in := e.directory.labelled(label); in != nil && in.servesAll() {
 			return nil
 		}
-		labels = append(labels, wire.Label(from.system, from.instance))
+		labels = append(labels, label)
 	}
-	slices.Sort(labels)
 	return labels
 }
 

@@ -50,3 +50,14 @@ func TestAHungCabinetsEverLongerTurnsHoldUpNoOtherCabinet(t *testing.T) {
 	controlledAt(c, "h2", "w1")
 	c.WantSent("cabinet/west", "w1")
 }
+
+func TestAProbeAtACabinetThatGivesOnlyBadRepliesYields(t *testing.T) {
+	c := eastAndWest(t)
+	c.Close("register")
+	c.Open("register", et.Neither)
+	controlledAt(c, "h1", "probe", "e1")
+	answerOnlyVote(c, "cabinet/east", "probe", `{"released":"maintenance"}`)
+	controlledAt(c, "h2", "w1")
+	tick(c, et.CallTicks)
+	c.WantSent("cabinet/west", "w1")
+}
