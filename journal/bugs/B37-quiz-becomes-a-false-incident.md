@@ -6,7 +6,7 @@
 
 **Cause.** Such voids were excused by a list of the last 16 quizzes, which stayed in the old cell.
 
-**Fix.** From library 1 there is no list. A log's void is held only against a person's word, and never against the system's own reply. Nor is it held against a person if a stranger was asked about that attempt, which the record says.
+**Fix.** From library 1 there is no list. A log's void is held only against a person's word, and never against the system's own reply. For that, see [N841](N841-whose-void-is-held-against-a-person.md).
 In joined logs, `reconcile` passes over a void that follows its call's performance. That part needs no raise.
 
 **Not chosen.** To mark each quiz in its call's record would file a record again for each, and the engine no longer knows which quizzes were put.

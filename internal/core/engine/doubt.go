@@ -189,7 +189,7 @@ func (e *Engine) resolve(resolve *wire.Resolve) Receipt {
 func (e *Engine) settle(call call, body []byte, logged bool) {
 	settled := &wire.Settled{
 		Call: call.attemptID(), Reply: body, Logged: logged, Shim: call.shim(), Settlers: call.rare().Settlers, Heard: call.rare().Heard,
-		UnprovenVoid: call.rare().Recipient.GetUnprovenVoid(),
+		UnprovenVoid: call.mayGetUnprovenVoid(),
 	}
 	if call.rare().SettledVoids > backedOffVoids {
 		call.task.foldVoid(settled)

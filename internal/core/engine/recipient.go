@@ -99,9 +99,21 @@ func (c call) restsAfterUnprovenVoid() bool {
 	return b.Recipient.GetUnprovenVoid() && askedLately
 }
 
-// couldBeVoid is false if a log that calls the attempt void shows only that it is not its recipient's.
+// mayGetUnprovenVoid is for an attempt that is about to end on somebody's word.
+func (c call) mayGetUnprovenVoid() bool {
+	if c.rare().Recipient.GetUnprovenVoid() {
+		return true
+	}
+	return len(c.rare().Settlers) > 0 && !c.isFromRecipient(&wire.Reply{Address: c.instance().Whereabouts.GetAddress()})
+}
+
+// isUnprovenVoid is for an answer that comes after its attempt was settled.
+func isUnprovenVoid(late *wire.Reply, settled *wire.Settled) bool {
+	return late.FailedQuiz || len(late.Body) == 0 && settled.UnprovenVoid
+}
+
+// couldBeVoid is false if the attempt has its system's own reply. A log that calls it void is then another controller's.
 func (a attempt) couldBeVoid() bool {
 	said := a.settled()
-	onPersonsWord := said != nil && !said.Logged
-	return onPersonsWord && !said.UnprovenVoid
+	return said != nil && !said.Logged
 }

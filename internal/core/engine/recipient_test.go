@@ -118,15 +118,25 @@ func TestAControllerThatHasAnsweredNothingVoidsNoDoseOnceItHasRestarted(t *testi
 
 func TestASparesLogRaisesNoIncident(t *testing.T) {
 	c := lostAfter(t, "done")
-	restartCabinetInPlace(c)
-	voidLost(c, oldAddress, true)
-	counted := &wire.Reply{Call: c.Call("cabinet", "lost", 1), Body: []byte(et.Released)}
-	c.Commit(&wire.Command{Kind: &wire.Command_Resolve{Resolve: &wire.Resolve{Reply: counted, By: "asha", Why: "I counted the drawer"}}})
-	for _, id := range []string{"done", "lost"} {
-		c.Want(id, "dispensed")
-		c.Commit(&wire.Command{Kind: &wire.Command_Evidence{Evidence: &wire.Evidence{Call: c.Call("cabinet", id, 1), Void: true}}})
-		if c.OpenIncidents() != 0 {
-			t.Fatalf("the spare's void of %s raised an incident", id)
+	c.Commit(&wire.Command{Kind: &wire.Command_Evidence{Evidence: &wire.Evidence{Call: c.Call("cabinet", "done", 1), Void: true}}})
+	if c.OpenIncidents() != 0 {
+		t.Error("a failed quiz raised an incident")
+	}
+}
+
+func TestOnlyTheRecipientsLateVoidIsHeldAgainstAPerson(t *testing.T) {
+	for name, void := range map[string]struct {
+		address    uint64
+		failedQuiz bool
+		incidents  int
+	}{"the recipient": {oldAddress, false, 1}, "a spare": {oldAddress, true, 0}, "a copy": {newAddress, false, 0}} {
+		c := lostAfter(t, "done")
+		reachCabinetAt(c, void.address)
+		counted := &wire.Reply{Call: c.Call("cabinet", "lost", 1), Body: []byte(et.Released)}
+		c.Commit(&wire.Command{Kind: &wire.Command_Resolve{Resolve: &wire.Resolve{Reply: counted, By: "asha", Why: "I counted the drawer"}}})
+		c.Want("lost", "dispensed")
+		if voidLost(c, void.address, void.failedQuiz); c.OpenIncidents() != void.incidents {
+			t.Errorf("the void of %s raised %d incidents", name, c.OpenIncidents())
 		}
 	}
 }

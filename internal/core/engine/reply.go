@@ -86,6 +86,9 @@ func (e *Engine) lateReply(reply *wire.Reply) Refusal {
 		if !entitled(reply.Shim, len(reply.Body) == 0, heardBy{settled.Shim, settled.Settlers}) {
 			return Unentitled
 		}
+		if isUnprovenVoid(reply, settled) {
+			return Accepted
+		}
 		attempt.heard = e.heardOf(settled)
 	} else if !attempt.secondReply(reply) {
 		return Accepted

@@ -168,7 +168,9 @@ func (s *Shim) Answered(asked Question, reply *wire.Reply, bad *wire.BadReply) {
 	if reply != nil {
 		in.questions.clear(asked.Call)
 		in.takeAnswerApart(asker, reply)
-	} else if bad != nil && !asker.isQuiz {
+	} else if asker.isQuiz {
+		in.quizWithCalls(asked.Call)
+	} else if bad != nil {
 		asker.stream.reportBad(bad)
 	}
 }

@@ -117,7 +117,7 @@ func (in *instance) grade(on *connection, answer *wire.Reply) {
 	})
 }
 
-// quizWithCalls follows a quiz that went apart and got not a byte. The system may take no more connections.
+// quizWithCalls follows a quiz that went apart and got no answer. The system may take no more connections.
 func (in *instance) quizWithCalls(quiz string) {
 	for _, void := range in.voids {
 		if void.awaits(nil, quiz) {

@@ -87,13 +87,18 @@ func TestAQuizCountsOnlyForTheVoidsThatCameBeforeItsSocketWasOpened(t *testing.T
 }
 
 func TestASystemThatTakesNoMoreSocketsIsQuizzedWithTheCalls(t *testing.T) {
-	r := newRigWithSockets(t, 4)
-	r.ask(1, &batch.Vote{Call: "dose", Quizzes: "last"})
-	r.answer("dose", "")
-	r.Unheard(shim.Question{Call: "last"})
-	r.flush()
-	r.answer("last", "{}")
-	r.wantTold("dose")
+	for _, givesAnError := range []bool{false, true} {
+		r := newRigWithSockets(t, 4)
+		r.ask(1, &batch.Vote{Call: "dose", Quizzes: "last"})
+		if r.answer("dose", ""); givesAnError {
+			r.Answered(shim.Question{Call: "last"}, nil, nil)
+		} else {
+			r.Unheard(shim.Question{Call: "last"})
+		}
+		r.flush()
+		r.answer("last", "{}")
+		r.wantTold("dose")
+	}
 }
 
 func TestNoAddressPassesTheQuizForAnothersVoid(t *testing.T) {

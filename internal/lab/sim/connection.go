@@ -80,7 +80,7 @@ func (c *connection) reply(call string, body []byte) {
 			c.takeLine(badLine)
 		default:
 			c.take(&wire.Reply{Call: call, Body: body})
-			if s.w.setup.guessing || s.w.setup.retrying {
+			if len(body) > 0 && (s.w.setup.guessing || s.w.setup.retrying) {
 				s.w.hearings[call] = append(s.w.hearings[call], hearing{c.shim, c.shim.incarnation, body})
 			}
 		}

@@ -9,6 +9,7 @@ import (
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/outside"
 	"larchfield.example/unidose/internal/core/replica"
+	"larchfield.example/unidose/internal/core/shim"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -25,11 +26,29 @@ type hearing struct {
 // stands reports whether the shim has not crashed since, and so must have got it through.
 func (h hearing) stands() bool { return h.incarnation == h.shim.incarnation }
 
+// noteReportedVoids counts a void as heard only once its shim passes it on, with its quizzes passed.
+func (s *shimNode) noteReportedVoids(messages []shim.ToReplica) {
+	if !s.w.setup.guessing {
+		return
+	}
+	for _, out := range messages {
+		for _, report := range out.Message.Reports {
+			for _, command := range wire.CommandsOf(report.Sections) {
+				if reply := command.GetReply(); reply != nil && len(reply.Body) == 0 && !reply.FailedQuiz {
+					s.w.hearings[reply.Call] = append(s.w.hearings[reply.Call], hearing{s, s.incarnation, nil})
+				}
+			}
+		}
+	}
+}
+
 // A guess is one that took effect.
 type guess struct {
 	said []byte
 	// wrong says that the system's log contradicts it.
 	wrong bool
+	// unprovenVoid says that its voids may be another controller's, so that of those only the log is proof.
+	unprovenVoid bool
 }
 
 // checkIncidents returns the tenants at which a wrong guess or a made-up reply took effect,
@@ -43,7 +62,10 @@ func (w *world) checkIncidents() (excused map[string]bool) {
 		w.demandRest()
 	}
 	guesses := w.guesses()
-	w.demandIncidents(guesses, func(call string) bool { return slices.ContainsFunc(w.hearings[call], hearing.stands) })
+	w.demandIncidents(guesses, func(call string) bool {
+		proves := func(h hearing) bool { return h.stands() && (h.reply != nil || !guesses[call].unprovenVoid) }
+		return slices.ContainsFunc(w.hearings[call], proves)
+	})
 	w.demandRepeats()
 	misled := slices.Clone(w.retried)
 	for call, g := range guesses {
@@ -80,7 +102,8 @@ func (w *world) guesses() map[string]guess {
 		for _, resolution := range j.record.Resolutions {
 			if resolution.By == guesser {
 				said, logged := []byte(resolution.Why), w.logged(resolution.Reply.Call)
-				guesses[resolution.Reply.Call] = guess{said, logged != nil && w.load.Guessing.Contradict(said, logged.Reply)}
+				unproven := slices.ContainsFunc(j.record.Settled, func(s *wire.Settled) bool { return s.Call == resolution.Reply.Call && s.UnprovenVoid })
+				guesses[resolution.Reply.Call] = guess{said, logged != nil && w.load.Guessing.Contradict(said, logged.Reply), unproven}
 			}
 		}
 	}

@@ -119,6 +119,7 @@ func (s *shimNode) flush() {
 	if effects.Memory != nil {
 		s.memory = effects.Memory
 	}
+	s.noteReportedVoids(effects.Replicas)
 	for _, dissent := range effects.Dissent {
 		s.checkDissent(dissent)
 	}

@@ -24,6 +24,9 @@ const (
 
 // A survey holds a log against every attempt that the cells remember.
 type survey struct {
+	// maySpeakForAnother says that a void in the log may be about a call that a predecessor had.
+	maySpeakForAnother bool
+
 	log      *logIndex
 	attested map[string]bool
 	// instance names the one whose log it is, or is nil if log has them all. stray is a call that the log has, and that went to another.
@@ -190,6 +193,9 @@ func (s *survey) takeAttempt(cell *cellSurvey, attempt onceclient.CallAttempt) {
 		return
 	}
 	performed, voided := s.log.meet(hash, answered)
+	if s.maySpeakForAnother && !performed {
+		voided = false
+	}
 	// A reply that an earlier reconcile took from the log is the system's own word.
 	onWord := attempt.Why != "" && attempt.Why != whyPerformed
 	if attempt.Stage == onceclient.Void && performed || answered && (voided || onWord && performed) {

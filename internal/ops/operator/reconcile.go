@@ -213,7 +213,7 @@ func (r Reconciliation) settle(ctx context.Context, service Service, doubts []on
 func (r Reconciliation) survey(ctx context.Context, service Service, log *logIndex, began time.Time) (*survey, error) {
 	s := newSurvey(log, callsOf(r.VoidAbsent))
 	s.beganUS, s.onlyLogged = began.UnixMicro(), r.VoidAbsent == nil
-	s.instance = &r.Instance
+	s.instance, s.maySpeakForAnother = &r.Instance, r.Settle
 	err := s.run(ctx, r.Cells, false, func(ctx context.Context, cell string, after uint64, parked string) (onceclient.CallAttempts, error) {
 		ctx, cancel := r.patiently(ctx)
 		defer cancel()

@@ -43,3 +43,12 @@ func TestASparesLogThatIsJoinedOnContradictsNothing(t *testing.T) {
 		}
 	}
 }
+
+func TestASparesLogIsNotHeldAgainstAPerson(t *testing.T) {
+	service := withAnsweredCall(inDoubt(0))
+	service.attempts[0].Why = "I counted the drawer"
+	r := Reconciliation{App: Pharmacy, System: "cabinet", Settle: true, Log: strings.NewReader(sparesLog), Cells: []string{"a"}}
+	if _, err := r.Run(t.Context(), service); len(service.submitted) > 0 {
+		t.Errorf("it submitted %v, with error %v", service.submitted, err)
+	}
+}
