@@ -9,6 +9,8 @@
 **Fix.** Once a successor can't be had, the budget is 300 renewals a second for ten minutes. To open none at all would let one slow handshake use up the ports at 3,000 calls a second.
 To allow 300 always would do so for two systems at one address.
 
-**Test.** `TestAServerWithFewWorkersHoldsUpFewCallsForSuccessors` fails without the fix.
+That alone failed no order, but left the median at 2.8 s: all handshakes took turns at the one spare worker. So for that time the set also gives up an eighth of its sockets, and at most 32. The median was then 0.3 s, in 2 runs of 2.
 
-**Cost.** Such a vendor's calls wait half a second once in ten minutes. Its handshakes take turns at the few workers that are spare, so it does better with up to 32 fewer `sockets`. Above 300 a second they must be halved.
+**Test.** `TestAServerWithNoMoreWorkersThanSocketsKeepsUp` fails if the set gives up none.
+
+**Cost.** Such a vendor has fewer calls at once, and once in ten minutes a new epoch and half a second's wait. Above 300 a second its `sockets` must be halved.

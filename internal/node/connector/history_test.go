@@ -154,34 +154,46 @@ func TestASocketIsUsedAgainJustIfItsResponsesCanBeToldApart(t *testing.T) {
 	}
 }
 
-// The server has a worker for a handshake only once it has answered, so a socket can be renewed but can have no successor.
-func TestAServerWithFewWorkersHoldsUpFewCallsForSuccessors(t *testing.T) {
+func TestAServerWithNoMoreWorkersThanSocketsKeepsUp(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const calls, latency = 1000, 10 * time.Millisecond
+		const calls, workers, gap, handshake = 2000, 64, 7 * time.Millisecond, 20 * time.Millisecond
 		connector, server := mapped(t, "vendor:80", strings.ReplaceAll(billing, "/id", "{call}")), answering("", new(atomic.Int64))
-		connector.CallTime, server.latency = 3*time.Second, latency
-		var mayDial atomic.Bool
-		mayDial.Store(true)
-		connector.Witness = func(*batch.Vote, int, []byte) { mayDial.Store(true) }
+		connector.CallTime, connector.System.Sockets, server.latency = 6*time.Second, workers, 100*time.Millisecond
+		connector.beforeFirstCall.lasted = time.Minute
+		busy := make(chan struct{}, workers)
 		connection, err := connector.dialHTTP(t.Context(), func(ctx context.Context) (net.Conn, error) {
-			if mayDial.Swap(false) {
-				return server.dial(ctx)
+			select {
+			case busy <- struct{}{}:
+			case <-ctx.Done():
+				return nil, ctx.Err()
 			}
-			<-ctx.Done()
-			return nil, ctx.Err()
+			time.Sleep(handshake)
+			socket, err := server.dial(ctx)
+			return workersSocket{socket.(*pipeSocket), sync.OnceFunc(func() { <-busy })}, err
 		})
 		must(t, err)
-		defer time.Sleep(time.Second)
+		defer time.Sleep(2 * maxKeepAlive)
 		defer connection.Close()
-		began := time.Now()
-		for n := range calls {
-			connection.Send([]*batch.Vote{nthBill(n)})
-			nextReply(t, connection)
-		}
-		if took := time.Since(began); took > calls*latency+time.Second {
-			t.Errorf("they took %v", took)
+		go func() {
+			for n := range calls {
+				connection.Send([]*batch.Vote{nthBill(n)})
+				time.Sleep(gap)
+			}
+		}()
+		for range calls {
+			nextReply(t, connection) // and none is handed back
 		}
 	})
+}
+
+type workersSocket struct {
+	*pipeSocket
+	freeWorker func()
+}
+
+func (s workersSocket) Close() error {
+	s.freeWorker()
+	return s.pipeSocket.Close()
 }
 
 func TestASecondPerformanceThatNamesItsCallIsPassedOn(t *testing.T) {

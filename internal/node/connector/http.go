@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -36,6 +37,8 @@ type pool struct {
 	renewing chan struct{}
 	// ports is drawn on by each spent socket that is renewed.
 	ports *portBudget
+	// emptied counts the places that shouldMakeRoom has been asked to empty.
+	emptied atomic.Int64
 	// sparing is held by the one socket that may ask on proofWanted. See proveSparingACanary.
 	sparing     sync.Mutex
 	proofWanted chan chan<- bool

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"larchfield.example/unidose/internal/sys/sleep"
 )
 
 // A socket that its history has spent is renewed like an idle one. But that ends it from this side, which keeps its
@@ -22,6 +24,8 @@ const (
 	usualRenewals, crowdedRenewals = 40, 300
 	// crowdedTime is for how long a system is taken to have no room for successors, once one could not be had.
 	crowdedTime = 10 * time.Minute
+	// Meanwhile a set gives up this share of its sockets.
+	roomShare = 8
 )
 
 // A portBudget says how many spent sockets a second may be renewed. It is safe for concurrent use.
@@ -34,8 +38,13 @@ func newPortBudget() *portBudget {
 	return &portBudget{usual: rate.NewLimiter(usualRenewals, maxDialing), crowded: rate.NewLimiter(crowdedRenewals, crowdedRenewals)}
 }
 
+func (b *portBudget) isCrowded() bool {
+	at := b.crowdedAt.Load()
+	return at != nil && time.Since(*at) < crowdedTime
+}
+
 func (b *portBudget) current() *rate.Limiter {
-	if at := b.crowdedAt.Load(); at != nil && time.Since(*at) < crowdedTime {
+	if b.isCrowded() {
 		return b.crowded
 	}
 	return b.usual
@@ -60,6 +69,10 @@ func (p *pool) openSuccessor(socket *idleSocket, latest time.Time) *idleSocket {
 // replace disposes of a spent socket, and returns the one that takes its place, if any. successor may be nil.
 func (p *pool) replace(spent, successor *idleSocket) *idleSocket {
 	switch {
+	case successor == nil && p.shouldMakeRoom():
+		reset(spent.Conn)
+		sleep.For(p.worn, crowdedTime) // The empty place then wears the set, and the next one is whole.
+		return nil
 	case successor == nil:
 	case successor.isOpen() && p.idleLeft(successor) > 0:
 		reset(spent.Conn)
@@ -68,6 +81,12 @@ func (p *pool) replace(spent, successor *idleSocket) *idleSocket {
 		p.giveUp(successor)
 	}
 	return p.renewSpent(spent.watch(&p.betweenCalls, discardAll))
+}
+
+// shouldMakeRoom reports whether one more place of the set is to stay empty. The
+// handshakes of a crowded system would otherwise take turns at its last free worker.
+func (p *pool) shouldMakeRoom() bool {
+	return p.ports.isCrowded() && p.emptied.Add(1) <= int64(min(p.System.Sockets/roomShare, maxDialing))
 }
 
 func (p *pool) renewSpent(spent *idleSocket) *idleSocket {
