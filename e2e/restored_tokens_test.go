@@ -34,8 +34,13 @@ func TestWhatWasRevokedInTheLostTimeIsRevokedAgainBeforeTheFenceIsLifted(t *test
 		must(t, os.RemoveAll(c.member(name).Data))
 		must(t, os.Rename(filepath.Join(backups, name), c.member(name).Data))
 	}
+	c.kill("shim-billing")
 	c.restart(replicas...)
 	c.awaitStatus("shim-cabinet saw entry")
+	if output, err := c.unfence(); err == nil || !strings.Contains(output, "--despite billing:unheard") {
+		t.Fatalf("with a shim down it gave %s (%v)", output, err)
+	}
+	c.restart("shim-billing")
 	args := []string{"unfence", laptop, "a", "--why", "restored"}
 	for _, system := range c.deployment.Systems {
 		args = append(args, "--log", system.Name+"="+system.ActionLog())

@@ -11,3 +11,8 @@ The date below which a replay passes over requests would not do either: it keeps
 **Cost.** Every order that queued during the outage gets 422, and must be placed anew. Two promises conflicted, and a refusal is better than a cancelled dose. It holds from version 1 of the library.
 
 **Test.** `TestAnOrderThatMayHaveBeenCancelledInTheLostTimeIsRefusedAndALaterOneIsServed`.
+
+**What is left,** as an independent model showed. A sender whose clock is fast can date a cancelled order after a prompt `unfence`, and that can't be told from a new one.
+A cell at library 0 has no such date at all, so `unfence` warns there.
+The fix also refuses new orders whose dates read as early: for up to 60 s if they are to the minute, and for hours from an HL7 site west of UTC with no offset and no `time_zone`.
+To allow for an unknown zone would let that site's cancelled orders through for as long, so the refusal names the zone instead. To allow for minutes needs the date's precision in the request, and was not tried.

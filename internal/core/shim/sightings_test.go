@@ -33,3 +33,13 @@ func TestAShimTestifiesToTheFirstAndLastCallsThatItSawPerformedThoughItHasRestar
 		t.Errorf("it testified %v", said)
 	}
 }
+
+func TestAShimThatFirstMeetsAFencedCellDoesNotSpeakForItsLostTime(t *testing.T) {
+	r := startIncarnation(t, 1, nil, nil)
+	r.Remember([]*wire.Testimony{{Point: &wire.Point{Cell: "a"}}})
+	r.lineage, r.fenced = wire.Lineage{Stretch: first, Index: 150}, true
+	r.wait(2 * heartbeat)
+	if said := r.memory[0]; said.Point.Index != 150 || said.NotingFrom != 0 {
+		t.Errorf("it would testify %v", said)
+	}
+}

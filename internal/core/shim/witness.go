@@ -92,6 +92,8 @@ func (c *cell) check(id uint64, message *wire.ToShim) (recognized bool) {
 	// log is as long again: they would go on in the same stretch, with no election.
 	if recognized = message.Index >= m.told[id] && m.recognizes(message); recognized {
 		m.told[id] = message.Index
+	}
+	if mayHaveForgotten := message.Fenced || message.RollCall != 0; recognized && !mayHaveForgotten {
 		m.sightings.from = cmp.Or(m.sightings.from, m.seen.position+1)
 	}
 	// A replica that is cut off may stay far behind for hours, and says nothing of its cell.

@@ -19,6 +19,7 @@ import (
 	"larchfield.example/unidose/internal/node/replicad"
 	"larchfield.example/unidose/internal/ops/mover"
 	"larchfield.example/unidose/internal/ops/operator"
+	"larchfield.example/unidose/internal/ops/survey"
 	"larchfield.example/unidose/internal/setup/config"
 	"larchfield.example/unidose/internal/setup/layout"
 	"larchfield.example/unidose/internal/sys/sleep"
@@ -89,7 +90,7 @@ is taken for fenced.`,
 		replay := operator.Replay{
 			App: p.App, Cells: operator.Remote{Remote: mover.Remote{Deployment: deployment, Client: replicas, Patience: patience}}, Cell: cell.Name,
 			Logs: map[string][]io.ReaderAt{}, Despite: *despite, WholeSince: *since, RiskTwoOwners: *risk, Why: *why, Say: say, Random: rand.Uint64,
-			Originals: map[string]bool{}, Shims: shimsOf(deployment, cell),
+			Originals: map[string]bool{}, Written: map[string]time.Time{}, Shims: shimsOf(deployment, cell),
 		}
 		asking, cancel := context.WithTimeout(ctx, patience)
 		defer cancel()
@@ -109,7 +110,11 @@ is taken for fenced.`,
 			}
 			defer file.Close()
 			replay.Logs[system] = append(replay.Logs[system], file)
-			replay.Originals[system] = isBeingWritten(path)
+			info, err := file.Stat()
+			if err != nil {
+				return err
+			}
+			replay.Originals[system], replay.Written[system] = isBeingWritten(path), info.ModTime()
 		}
 		if err := p.checkKeepsEnough(ctx, deployment, replicas, cell, patience); err != nil {
 			return err
@@ -119,6 +124,13 @@ is taken for fenced.`,
 			return err
 		}
 		awaitRollCall(asking, replicas, cell)
+		if err := operator.AwaitWitnesses(ctx, deployment, replicas, min(patience, restartPatience), cell.Name, *despite); err != nil {
+			return err
+		}
+		if versions := survey.VersionsIn(deployment, survey.AskThrough(ctx, replicas, deployment.Nodes(""))); versions.Cells[cell.Name] != nil && versions.Cells[cell.Name].Library == 0 {
+			say("%s", p.App.Say("warning: the cell is at library 0, so it will run a {task} whose cancellation it has forgotten, and exports must go back to before the backup. "+
+				"`{name} upgrade` before this command prevents both"))
+		}
 		if *tokensChecked {
 			replay.Why += " (the tokens were checked)"
 		} else if err := p.checkTokens(ctx, deployment, replay.Cells, working); err != nil {

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -86,6 +87,23 @@ func AwaitEveryNode(ctx context.Context, deployment *config.Deployment, replicas
 		}
 		if late != nil {
 			return fmt.Errorf("these nodes are down, or lack the files of the last step: %s", strings.Join(late, " "))
+		}
+		return nil
+	})
+}
+
+// AwaitWitnesses waits until some shim of each of the cell's instances is running, since one that is down
+// may know that a log is not whole. It does without those that despite names as LABEL:unheard.
+func AwaitWitnesses(ctx context.Context, deployment *config.Deployment, replicas *onceclient.Client, patience time.Duration, cell string, despite []string) error {
+	return awaitHoldings(ctx, deployment, replicas, patience, func(held holdings) error {
+		for _, system := range deployment.CalledBy(cell) {
+			sign := system.Label() + ":unheard"
+			if system.Retired || slices.Contains(despite, sign) {
+				continue
+			}
+			if !slices.ContainsFunc(system.Shims, func(shim config.Shim) bool { return held[shim.Name] != nil }) {
+				return fmt.Errorf("no shim of %s is running, and one may know that its log is not whole: start it, or give --despite %s", system.Label(), sign)
+			}
 		}
 		return nil
 	})

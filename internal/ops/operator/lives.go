@@ -95,7 +95,7 @@ func (s *search) findLives() error {
 			cell, position := engine.ParseOrigin(lines[acted].Call)
 			if last && !s.onWord[task] {
 				s.checkSeams(lines, lines[acted])
-				s.checkBlank(s.logsOwed(lines), lines[acted].Call)
+				s.checkBlank(s.logsOwed(lines), &lines[acted])
 			}
 			tenant, _, _ := engine.ParseCall(end.Call)
 			leftOwing := s.hasLeft[tenant] && position <= s.cell.fencedAt && last && !s.unfinished[task] && !s.onWord[task] &&

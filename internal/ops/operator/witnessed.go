@@ -32,7 +32,7 @@ func (s *search) checkSightings(system string, found surveyedLog) {
 	}
 }
 
-// noteBlank finds the empty logs, but for originals and those of instances whose shims all know them to have been idle.
+// noteBlank finds the empty logs, but for those of instances whose shims all know them to have been idle.
 func (s *search) noteBlank(found surveyedLog) {
 	watched := map[string]bool{}
 	for _, witness := range s.cell.witnesses {
@@ -40,7 +40,7 @@ func (s *search) noteBlank(found surveyedLog) {
 	}
 	for _, in := range found.instances {
 		label := in.Label()
-		if len(s.outlines[label].parts) > 0 || s.Originals[label] {
+		if len(s.outlines[label].parts) > 0 {
 			continue
 		}
 		if shims := s.Shims[label]; len(shims) == 0 || slices.ContainsFunc(shims, func(shim string) bool { return !watched[shim] }) {
@@ -50,10 +50,12 @@ func (s *search) noteBlank(found surveyedLog) {
 }
 
 // checkBlank is given the logs that may have had a call after that forgotten one.
-func (s *search) checkBlank(labels []string, after string) {
+func (s *search) checkBlank(labels []string, after *outside.Action) {
 	for _, label := range labels {
-		if s.blank[label] {
-			s.suspectOnce(label+":empty", "its log is empty, as a copy that failed would be, though a call may have followed %.300s", after)
+		// A copy that has stalled is held open like an original, but was emptied later.
+		wasEmptyThen := s.Originals[label] && !s.Written[label].After(time.UnixMicro(after.AtUS))
+		if s.blank[label] && !wasEmptyThen {
+			s.suspectOnce(label+":empty", "its log is empty, as a copy that failed would be, though a call may have followed %.300s", after.Call)
 		}
 	}
 }
@@ -66,7 +68,7 @@ func (s *search) checkBlankAfterHarmless(found surveyedLog) error {
 	forgotten := func(line *outlined) bool { return line.marks == usual|harmless && !found.log.isAnswered(line.call) }
 	for _, in := range found.instances {
 		err := s.outlines[in.Label()].pick(func() func(*outlined) bool { return forgotten }, func(line *pickedLine) {
-			s.checkBlank(s.logsAfter(&line.Action), line.Call)
+			s.checkBlank(s.logsAfter(&line.Action), &line.Action)
 		})
 		if err != nil {
 			return err

@@ -51,6 +51,9 @@ func TestAnEmptyLogIsRefusedIfItsSystemMayHaveBeenCalled(t *testing.T) {
 		w.dispense("lost", "ann", listing)
 		w.restore(backup)
 		w.wantSign(system+":empty", func(r *operator.Replay) { r.Logs[system], r.Originals = file(), nil })
+		w.wantSign(system+":empty", func(r *operator.Replay) {
+			r.Logs[system], r.Written = file(), map[string]time.Time{system: w.Now.Add(time.Minute)}
+		})
 		w.unfence(fromCopies)
 	}
 }
