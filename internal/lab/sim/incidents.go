@@ -9,7 +9,6 @@ import (
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/outside"
 	"larchfield.example/unidose/internal/core/replica"
-	"larchfield.example/unidose/internal/core/shim"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -25,22 +24,6 @@ type hearing struct {
 
 // stands reports whether the shim has not crashed since, and so must have got it through.
 func (h hearing) stands() bool { return h.incarnation == h.shim.incarnation }
-
-// noteReportedVoids counts a void as heard only once its shim passes it on, with its quizzes passed.
-func (s *shimNode) noteReportedVoids(messages []shim.ToReplica) {
-	if !s.w.setup.guessing {
-		return
-	}
-	for _, out := range messages {
-		for _, report := range out.Message.Reports {
-			for _, command := range wire.CommandsOf(report.Sections) {
-				if reply := command.GetReply(); reply != nil && len(reply.Body) == 0 && !reply.FailedQuiz {
-					s.w.hearings[reply.Call] = append(s.w.hearings[reply.Call], hearing{s, s.incarnation, nil})
-				}
-			}
-		}
-	}
-}
 
 // A guess is one that took effect.
 type guess struct {

@@ -1,0 +1,32 @@
+package sim
+
+import (
+	"larchfield.example/unidose/internal/core/shim"
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+// noteReportedVoids passes over the other runs, where a quiz that wrongly fails leaves a doubt that nobody helps with.
+func (s *shimNode) noteReportedVoids(messages []shim.ToReplica) {
+	if !s.w.setup.guessing && !s.w.setup.readdressing {
+		return
+	}
+	for _, out := range messages {
+		for _, report := range out.Message.Reports {
+			for _, command := range wire.CommandsOf(report.Sections) {
+				if reply := command.GetReply(); reply != nil && len(reply.Body) == 0 {
+					s.noteVoid(reply)
+				}
+			}
+		}
+	}
+}
+
+// noteVoid counts one as heard only if it has passed its quizzes, as all must but a spare's.
+func (s *shimNode) noteVoid(void *wire.Reply) {
+	switch {
+	case !void.FailedQuiz:
+		s.w.hearings[void.Call] = append(s.w.hearings[void.Call], hearing{s, s.incarnation, nil})
+	case s.system.predecessorsLines == 0:
+		s.w.fail("%s was never replaced, and failed a quiz about %s", s.system, void.Call)
+	}
+}
