@@ -30,3 +30,6 @@ An independent model found three ways past the first form, each since closed.
 - A shim that was down was not heard. `unfence` now waits for one of each instance's.
 
 It also showed an honest refusal that stays: with no surviving shim, an idle cabinet whose hospital had an order rejected for its dose. No log has that order's quantity, so it looks just like a release whose line is lost.
+
+It then found two more. A shim took an instance for idle whose first calls had had no reply, so it now notes that it has called one.
+And the hourly calls missed a second instance's older file, so each instance's first call is kept too. Once that is past retention, only the hourly calls show a missing file.

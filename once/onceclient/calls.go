@@ -68,7 +68,8 @@ type ShimWitness struct {
 
 // Sighting is a call that a shim saw performed.
 type Sighting struct {
-	// Call is the XXH64 of its id. Instance comes from the instance's name, and is zero for the unnamed one.
+	// Call is the XXH64 of its id, or zero if the instance was called and has yet to reply.
+	// Instance comes from the instance's name, and is zero for the unnamed one.
 	Call     uint64 `json:"call,string"`
 	Instance uint64 `json:"instance"`
 	AtUS     int64  `json:"at_us"`

@@ -58,7 +58,8 @@ type ShimWitness struct {
 
 // Sighting is a call that a shim saw performed.
 type Sighting struct {
-	// Call is the XXH64 of its id. Instance comes from the instance's name, and is zero for the unnamed one.
+	// Call is the XXH64 of its id, or zero if the instance was called and has yet to reply.
+	// Instance comes from the instance's name, and is zero for the unnamed one.
 	Call     uint64 `json:"call,string"`
 	Instance uint64 `json:"instance"`
 	AtUS     int64  `json:"at_us"`
@@ -103,8 +104,7 @@ func witnessesOf(fence *wire.Fence, system string) (witnesses []ShimWitness) {
 		if said.System != system || said.NotingFrom == 0 {
 			continue
 		}
-		firstForgotten := fence.Position + 1
-		witness := ShimWitness{Shim: said.Witness, Throughout: said.NotingFrom <= firstForgotten && firstForgotten <= said.Point.Position}
+		witness := ShimWitness{Shim: said.Witness, Throughout: said.NotingFrom <= fence.Position+1}
 		for _, seen := range said.Sightings {
 			witness.Sightings = append(witness.Sightings, Sighting{seen.Call, seen.Instance, seen.AtMs * 1000})
 		}

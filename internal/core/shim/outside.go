@@ -100,6 +100,7 @@ func (in *instance) write(st *stream, vote *batch.Vote, t ticket) *sentCall {
 		call.followUps++
 	default:
 		call.ticket, owed = t, false
+		st.cell.memory.sightings.noteCalled(in.ID)
 	}
 	if owed {
 		conn.askedTwice++

@@ -11,7 +11,8 @@ import (
 
 // A cell that has forgotten calls can't tell whether an action log has them all, but the shim that
 // made them can. So it notes the last that each instance performed, which a log that was copied too
-// early lacks. It also notes one of the system's each hour, which a log with a file missing lacks.
+// early lacks. It also notes each instance's first, and one of the system's each hour, which a log with a
+// file missing lacks.
 
 const (
 	sampleGapMS = 3_600_000
@@ -41,16 +42,24 @@ func (m *memory) sight(call *sentCall, reply []byte) {
 	}
 }
 
+// noteCalled returns the instance's latest, which names no call until one has been seen performed.
+func (s *sightings) noteCalled(instance uint64) *seenCall {
+	i, found := slices.BinarySearchFunc(s.latest, instance, func(seen seenCall, id uint64) int { return cmp.Compare(seen.instance, id) })
+	if !found {
+		s.latest, s.unsaved = slices.Insert(s.latest, i, seenCall{instance: instance}), true
+	}
+	return &s.latest[i]
+}
+
 func (s *sightings) add(seen seenCall) {
-	s.unsaved = true
-	if i, found := slices.BinarySearchFunc(s.latest, seen, func(a, b seenCall) int { return cmp.Compare(a.instance, b.instance) }); found {
-		s.latest[i] = seen
-	} else {
-		s.latest = slices.Insert(s.latest, i, seen)
+	latest := s.noteCalled(seen.instance)
+	if seen.call == 0 {
+		return
 	}
-	if len(s.samples) == 0 || seen.atMS-s.samples[len(s.samples)-1].atMS >= sampleGapMS {
-		s.samples = append(s.samples[max(0, len(s.samples)+1-maxSamples):], seen)
+	if latest.call == 0 || seen.atMS-s.samples[len(s.samples)-1].atMS >= sampleGapMS {
+		s.samples = append(s.samples[max(0, len(s.samples)+1-maxSamples-len(s.latest)):], seen)
 	}
+	*latest, s.unsaved = seen, true
 }
 
 // list has the samples first, so that sightingsOf gets them back.

@@ -43,3 +43,12 @@ func TestAShimThatFirstMeetsAFencedCellDoesNotSpeakForItsLostTime(t *testing.T) 
 		t.Errorf("it would testify %v", said)
 	}
 }
+
+func TestAShimRemembersAnInstanceThatItCalledInVain(t *testing.T) {
+	r := newWitness(t)
+	r.vote(1, "unanswered", 1, 2, 3)
+	r.wait(heartbeat)
+	if seen := r.memory[0].Sightings; len(seen) != 1 || seen[0].Call != 0 {
+		t.Errorf("it would testify to %v", seen)
+	}
+}

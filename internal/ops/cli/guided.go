@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"time"
@@ -77,7 +78,7 @@ func (g *guide) awaitCopy(ctx context.Context, logFile string, stale fileStamp) 
 		if err := g.await(ctx, step, "copied"); err != nil {
 			return err
 		}
-		if becomesFresh(ctx, logFile, stale) {
+		if stampOf(logFile) != stale || g.isStandinsOwn(logFile) {
 			return nil
 		}
 		g.cmd.PrintErrln("\nThat file has not been written since the restart, so the copy may have failed.\nIf you have checked that it is the same as the system's own, touch it.")
@@ -85,16 +86,14 @@ func (g *guide) awaitCopy(ctx context.Context, logFile string, stale fileStamp) 
 	return fmt.Errorf("nothing was settled, since %s is from before the restart", logFile)
 }
 
-// becomesFresh gives a system that is still starting a moment to open its own file.
-func becomesFresh(ctx context.Context, logFile string, stale fileStamp) bool {
-	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
-	defer cancel()
-	for more := true; more; more = sleep.For(ctx, 100*time.Millisecond) {
-		if stampOf(logFile) != stale || isBeingWritten(logFile) {
-			return true
-		}
+// isStandinsOwn knows the one kind of file that is sure to be no copy.
+func (g *guide) isStandinsOwn(logFile string) bool {
+	if g.system.Standin == nil {
+		return false
 	}
-	return false
+	given, _ := os.Stat(logFile) // One that is not there is the same as none.
+	own, _ := os.Stat(g.system.ActionLog())
+	return os.SameFile(given, own)
 }
 
 // await takes nothing but the word, so that neither a stray Enter nor an empty input attests to anything.

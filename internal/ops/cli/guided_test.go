@@ -6,12 +6,13 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"runtime"
 	"strings"
 	"testing"
 	"testing/synctest"
 
 	"github.com/spf13/cobra"
+
+	"larchfield.example/unidose/internal/setup/config"
 )
 
 func TestAGuideTakesNoFileThatIsAsItWasAtTheRestart(t *testing.T) {
@@ -24,11 +25,11 @@ func TestAGuideTakesNoFileThatIsAsItWasAtTheRestart(t *testing.T) {
 			return errors.Join(os.WriteFile(path+".new", []byte("line"), 0o600), os.Rename(path+".new", path))
 		}, true},
 		"more was copied over it": {func(path string) error { return os.WriteFile(path, []byte("two lines"), 0o600) }, true},
-		"it is the system's own": {func(path string) error {
+		"the copy has stalled": {func(path string) error {
 			file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
 			t.Cleanup(func() { file.Close() })
 			return err
-		}, runtime.GOOS == "linux"},
+		}, false},
 	} {
 		path := filepath.Join(t.TempDir(), "cabinet.jsonl")
 		written := os.WriteFile(path, []byte("line"), 0o600)
@@ -36,7 +37,7 @@ func TestAGuideTakesNoFileThatIsAsItWasAtTheRestart(t *testing.T) {
 		if err := errors.Join(written, c.copy(path)); err != nil {
 			t.Fatal(err)
 		}
-		g := guide{cmd: &cobra.Command{}, answers: bufio.NewScanner(strings.NewReader("copied\ncopied\n"))}
+		g := guide{system: &config.System{}, cmd: &cobra.Command{}, answers: bufio.NewScanner(strings.NewReader("copied\ncopied\n"))}
 		g.cmd.SetErr(io.Discard)
 		synctest.Test(t, func(t *testing.T) {
 			if err := g.awaitCopy(t.Context(), path, stale); (err == nil) != c.taken {

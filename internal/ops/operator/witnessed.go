@@ -22,6 +22,9 @@ func (s *search) checkSightings(system string, found surveyedLog) {
 	}
 	for _, witness := range s.cell.witnesses {
 		for _, seen := range witness.Sightings {
+			if seen.Call == 0 {
+				continue
+			}
 			if _, logged := found.log.find(seen.Call); logged || !s.isCovered(&outside.Action{AtUS: seen.AtUS}) {
 				continue
 			}
@@ -34,16 +37,21 @@ func (s *search) checkSightings(system string, found surveyedLog) {
 
 // noteBlank finds the empty logs, but for those of instances whose shims all know them to have been idle.
 func (s *search) noteBlank(found surveyedLog) {
-	watched := map[string]bool{}
+	watched, called := map[string]bool{}, map[uint64]bool{}
 	for _, witness := range s.cell.witnesses {
 		watched[witness.Shim] = witness.Throughout
+		for _, seen := range witness.Sightings {
+			called[seen.Instance] = called[seen.Instance] || seen.Call == 0
+		}
 	}
 	for _, in := range found.instances {
 		label := in.Label()
 		if len(s.outlines[label].parts) > 0 {
 			continue
 		}
-		if shims := s.Shims[label]; len(shims) == 0 || slices.ContainsFunc(shims, func(shim string) bool { return !watched[shim] }) {
+		shims := s.Shims[label]
+		unwatched := len(shims) == 0 || slices.ContainsFunc(shims, func(shim string) bool { return !watched[shim] })
+		if unwatched || called[wire.InstanceID(in.Name)] {
 			s.blank[label] = true
 		}
 	}
