@@ -158,7 +158,7 @@ func TestTheTrailSaysWhoDidWhatAtEveryDoorAndAfterAMove(t *testing.T) {
 	}
 }
 
-func TestLosingTwoReplicasLosesAtMostTheLastSecondOfReads(t *testing.T) {
+func TestLosingTwoReplicasLosesNoReadThatWasAnswered(t *testing.T) {
 	c := startCell(t)
 	traffic, victims := c.play(), c.byRank()[:2]
 	answeredAt := map[string]time.Time{}
@@ -179,7 +179,7 @@ func TestLosingTwoReplicasLosesAtMostTheLastSecondOfReads(t *testing.T) {
 		seen[entry.Patient]++
 	}
 	for patient, at := range answeredAt {
-		if seen[patient] > 1 || seen[patient] == 0 && lostAt.Sub(at) > time.Second {
+		if seen[patient] != 1 {
 			t.Errorf("a read that was answered %v before the loss is in the trail %d times", lostAt.Sub(at), seen[patient])
 		}
 	}

@@ -16,6 +16,7 @@ import (
 	"larchfield.example/unidose/internal/front/api"
 	"larchfield.example/unidose/internal/front/host"
 	"larchfield.example/unidose/internal/node/trail"
+	"larchfield.example/unidose/internal/node/trail/trailtest"
 	"larchfield.example/unidose/internal/setup/access"
 	"larchfield.example/unidose/internal/setup/config"
 	"larchfield.example/unidose/once"
@@ -87,7 +88,7 @@ func openCounterOf(t *testing.T, app once.App[sale]) *counter {
 	app.Name = "shop"
 	definition := app.Definition()
 	c := &counter{cell: start(t, app)}
-	c.recorder = trail.NewRecorder("a1", c)
+	c.recorder = trailtest.New(t)
 	initErr := access.Init(definition, dir)
 	token, tokenErr := access.Token(dir)
 	c.tokens = map[access.Role]string{}

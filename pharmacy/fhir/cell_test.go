@@ -18,6 +18,7 @@ import (
 	"larchfield.example/unidose/internal/node/gate"
 	"larchfield.example/unidose/internal/node/gate/gatetest"
 	"larchfield.example/unidose/internal/node/trail"
+	"larchfield.example/unidose/internal/node/trail/trailtest"
 	"larchfield.example/unidose/internal/setup/access"
 	"larchfield.example/unidose/internal/setup/config"
 	"larchfield.example/unidose/once"
@@ -61,7 +62,7 @@ func (c *cell) Do(_ context.Context, request *replica.Request, _ time.Duration) 
 
 func (c *cell) DoorTerms() *once.Terms { return c.Terms(nil) }
 
-func (c *cell) Trail() *trail.Recorder { return trail.NewRecorder("a1", c) }
+func (c *cell) Trail() *trail.Recorder { return trailtest.New(c.t) }
 
 func (c *cell) Deployment() *config.Deployment {
 	app := *pharmacy.App

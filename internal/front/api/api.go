@@ -68,7 +68,7 @@ func New(cell string, node Node, h *host.Host) http.Handler {
 	for pattern, methods := range map[string]methods{
 		task:                           {http.MethodPut: sending(on(a.submit)), http.MethodGet: on(a.getTask)},
 		task + "/cancellation":         {http.MethodPut: sending(on(a.cancel))},
-		task + "/override":             {http.MethodPut: on(a.override)},
+		task + "/override":             {http.MethodPut: sending(on(a.override))},
 		task + "/resolutions":          {http.MethodPost: on(a.resolve)},
 		task + "/doubts":               {http.MethodGet: on(a.listOfTask(a.service.DoubtsOf))},
 		task + "/incidents":            {http.MethodGet: on(a.listOfTask(a.service.IncidentsOf))},

@@ -6,6 +6,7 @@ import (
 	"strconv"
 
 	"github.com/segmentio/encoding/json"
+	"github.com/tidwall/gjson"
 
 	"larchfield.example/unidose/internal/core/app"
 	"larchfield.example/unidose/internal/core/record"
@@ -36,6 +37,12 @@ func (a *api) parseLine(line []byte, denial error, task *service.Submission) (er
 	// The application may keep what it is given, and the line is about to be overwritten.
 	task.Request, err = a.service.Parse(task.Tenant, task.ID, bytes.Clone(values[2]))
 	return err
+}
+
+// nameLongLine takes what names it can from the start of a line that is refused for its length, so that its tenant hears of that.
+func (a *api) nameLongLine(start []byte, task *service.Submission) {
+	names := gjson.GetManyBytes(start, a.lineMembers[:2]...)
+	task.Tenant, task.ID = keptName([]byte(names[0].Str)), keptName([]byte(names[1].Str))
 }
 
 // keptName is enough of a name to show that it is too long. It is kept until the line's answer has been written.

@@ -152,6 +152,8 @@ func (s *stream) read(ctx context.Context) {
 		task := service.Submission{Number: number, Grant: grant, Err: err}
 		if err == nil {
 			task.Err = s.parseLine(line, denial, &task)
+		} else {
+			s.nameLongLine(line, &task)
 		}
 		if refused := s.pipeline.Add(task); refused {
 			s.refused.Add(1)
@@ -269,11 +271,14 @@ func hasLine(lines *bufio.Reader) bool {
 	return bytes.IndexByte(buffered, '\n') >= 0
 }
 
-// readLine skips a line that is too long, and returns httpdoor.ErrTooLarge for it. The last
+// readLine skips a line that is too long, and returns its start with httpdoor.ErrTooLarge. The last
 // line needs no newline.
 func readLine(lines *bufio.Reader) ([]byte, error) {
 	line, err := lines.ReadSlice('\n')
 	tooLong := err == bufio.ErrBufferFull
+	if tooLong {
+		line = bytes.Clone(line)
+	}
 	for err == bufio.ErrBufferFull {
 		_, err = lines.ReadSlice('\n')
 	}
@@ -281,7 +286,7 @@ func readLine(lines *bufio.Reader) ([]byte, error) {
 	case err != nil && (err != io.EOF || len(line) == 0):
 		return nil, err
 	case tooLong:
-		return nil, httpdoor.ErrTooLarge
+		return line, httpdoor.ErrTooLarge
 	}
 	return line, nil
 }

@@ -373,3 +373,55 @@ func TestALineSaysThatItsTaskHasIncidents(t *testing.T) {
 		}
 	}
 }
+
+// A recording replica has a trail, whose batches wait for stored to be closed.
+type recording struct {
+	*dispenser
+	trail  *trail.Recorder
+	stored chan struct{}
+}
+
+func newRecording(t *testing.T) *recording {
+	r := &recording{dispenser: newDispenser(t), stored: make(chan struct{})}
+	r.trail = trail.NewRecorder("a1", r)
+	return r
+}
+
+func (r *recording) Trail() *trail.Recorder { return r.trail }
+
+func (r *recording) Do(_ context.Context, request *replica.Request, _ time.Duration) replica.Answer {
+	<-r.stored
+	return replica.Answer{Request: request}
+}
+
+// ask is made with another token than the one that placed the dispenser's task.
+func (r *recording) ask(t *testing.T, w http.ResponseWriter, method, path, body string) {
+	door, token := doorOf(t, r)
+	request := httptest.NewRequest(method, path, strings.NewReader(body))
+	request.Header.Set("Authorization", "Bearer "+token)
+	door.ServeHTTP(w, request)
+}
+
+func TestAnotherTokensResendIsShownOnlyOnceItIsInTheTrailAndHoldsUpNoOtherLine(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node, w := newRecording(t), httptest.NewRecorder()
+		go node.trail.Run(t.Context())
+		go node.ask(t, w, http.MethodPost, "/v1/stream", lineWithID("excess")+lineWithID("o1"))
+		if synctest.Wait(); !strings.Contains(w.Body.String(), `"line":1`) || strings.Contains(w.Body.String(), `"line":2`) {
+			t.Errorf("before the trail has it: %s", w.Body)
+		}
+		close(node.stored)
+		if synctest.Wait(); !strings.Contains(w.Body.String(), `"line":2,"status":200`) {
+			t.Errorf("afterwards: %s", w.Body)
+		}
+	})
+}
+
+func TestALongLineAndABadOverrideAreAmongTheirHospitalsRefusals(t *testing.T) {
+	node := newRecording(t)
+	node.ask(t, httptest.NewRecorder(), http.MethodPost, "/v1/stream", `{"hospital":"h1","order_id":"o1","body":{"patient":"`+strings.Repeat("x", 200_000)+`"}}`)
+	node.ask(t, httptest.NewRecorder(), http.MethodPut, anOrder+"/override", `{}`)
+	if listed := node.trail.RecentlyRefused(func(tenant string) bool { return tenant == "h1" }); len(listed) != 2 || listed[1].ID != "o1" {
+		t.Errorf("it has %+v", listed)
+	}
+}

@@ -53,7 +53,7 @@ func (s Service) Cancel(ctx context.Context, grant access.Grant, tenant, id, why
 	}
 	cancel := &wire.Cancel{Tenant: tenant, Id: id, By: grant.Name, Door: grant.Door, Why: why, Particulars: particulars}
 	answer := s.commandAs(ctx, grant, tenant, &wire.Command{Kind: &wire.Command_Cancel{Cancel: cancel}}, wait)
-	stored, err := s.cancellationIn(grant, answer)
+	stored, err := s.cancellationIn(ctx, grant, answer)
 	if err != nil || stored.Settled {
 		return stored, err
 	}
@@ -70,7 +70,7 @@ func (s Service) Cancel(ctx context.Context, grant access.Grant, tenant, id, why
 	}) != nil {
 		return stored, nil // Whatever has ended the wait, the cancellation is stored.
 	}
-	return s.cancellationIn(grant, replica.Answer{Refusal: receipt.Refusal, Record: receipt.Record})
+	return s.cancellationIn(ctx, grant, replica.Answer{Refusal: receipt.Refusal, Record: receipt.Record})
 }
 
 // awaitRedelivery keeps the sender from being told that nothing more is sent, while a vote that can't be recalled waits at a shim.
@@ -110,7 +110,7 @@ func (s Service) commandAs(ctx context.Context, grant access.Grant, tenant strin
 	})
 }
 
-func (s Service) cancellationIn(grant access.Grant, answer replica.Answer) (*Cancellation, error) {
+func (s Service) cancellationIn(ctx context.Context, grant access.Grant, answer replica.Answer) (*Cancellation, error) {
 	refusal := s.refusal(answer)
 	if refusal != nil && !errors.Is(refusal, ErrTooLate) {
 		return nil, refusal
@@ -123,7 +123,7 @@ func (s Service) cancellationIn(grant access.Grant, answer replica.Answer) (*Can
 		return nil, ErrUnavailable // The cell was restored during the wait.
 	case refusal == nil:
 		return cancellationOf(&task.Task), nil
-	case !s.Replica.Trail().AddListed(eventOf(grant, "late cancellation", task.Tenant, task.Subject(), task.Id)):
+	case !s.Replica.Trail().StoreListed(ctx, eventOf(grant, "late cancellation", task.Tenant, task.Subject(), task.Id)):
 		return nil, ErrUnavailable // The refusal tells how the task went, as a read does.
 	}
 	return nil, refusal

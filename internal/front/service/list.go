@@ -117,12 +117,13 @@ func (s Service) decodeList(tasks [][]byte, next *engine.ListPlace) (*List, erro
 // noteListed puts a page in the trail of its tenant, and in that of each subject that it shows.
 func (s Service) noteListed(ctx context.Context, grant access.Grant, q ListQuery, shown []*record.Record) error {
 	what := s.App.Words.Task + "s"
-	if err := s.noteRead(ctx, eventOf(grant, what, q.Tenant, q.Subject, "")); err != nil || q.Subject != "" {
-		return err
+	page := eventOf(grant, what, q.Tenant, q.Subject, "")
+	if q.Subject != "" {
+		return s.noteRead(ctx, page)
 	}
 	events := make([]*wire.Event, len(shown))
 	for i, task := range shown {
-		events[i] = eventOf(grant, what, q.Tenant, task.Subject(), strings.Clone(task.Id))
+		events[i] = eventOf(grant, what, q.Tenant, task.Subject(), task.Id)
 	}
-	return s.noteList(ctx, events)
+	return s.noteRead(ctx, page, events...)
 }

@@ -24,7 +24,7 @@ func (s Service) Override(ctx context.Context, grant access.Grant, tenant, id, w
 	}
 	command := &wire.Command{Kind: &wire.Command_Override{Override: &wire.Override{Tenant: tenant, Id: id, By: grant.Name, Door: grant.Door, Why: why, Consents: consents}}}
 	send := func() (*record.Record, error) {
-		return s.outcome(grant, s.commandAs(ctx, grant, tenant, command, max(0, time.Until(deadline))))
+		return s.outcome(ctx, grant, s.commandAs(ctx, grant, tenant, command, max(0, time.Until(deadline))))
 	}
 	task, err := send()
 	if err != nil || task.EndedMs != 0 || task.Parked || time.Until(deadline) <= 0 {

@@ -10,6 +10,7 @@ import (
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/record"
 	"larchfield.example/unidose/internal/core/replica"
+	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/core/wire/batch"
 	"larchfield.example/unidose/internal/setup/access"
 )
@@ -74,6 +75,8 @@ type Pipeline struct {
 	// The rest belongs to Collect.
 	current Submission
 	records record.Decoder
+	// unnoted has the resends that may not be shown until they are in the trail.
+	unnoted []*Submission
 }
 
 type pipedBatch struct {
@@ -210,9 +213,27 @@ func (p *Pipeline) Collect(take func(*Submission)) {
 	}
 	*ended = slices.Delete(*ended, 0, len(*ended))
 	endingLists.Put(ended)
+	if len(p.unnoted) > 0 {
+		go p.endOnceNoted(p.unnoted)
+		p.unnoted = nil
+	}
 }
 
-// conclude sets current, and reports false if the task is to be tried again instead.
+func (p *Pipeline) endOnceNoted(resends []*Submission) {
+	var events []*wire.Event
+	for _, s := range resends {
+		events = append(events, resendEvents(*s.Grant, s.Task)...)
+	}
+	err := p.service.noteList(p.ctx, events)
+	for _, s := range resends {
+		if err != nil {
+			s.Task, s.Err = nil, err
+		}
+		p.end(ending{alone: s})
+	}
+}
+
+// conclude sets current, and reports false if the task will be collected later instead.
 func (p *Pipeline) conclude(b *pipedBatch, answer *replica.Answer) bool {
 	p.replica.Observe(p.ctx, *answer, b.began)
 	s := &p.current
@@ -229,6 +250,12 @@ func (p *Pipeline) conclude(b *pipedBatch, answer *replica.Answer) bool {
 			return false
 		}
 	}
-	s.Task, s.Err = p.service.outcomeBy(&p.records, *b.grant, *answer)
-	return true
+	s.Task, s.Err = p.service.recordIn(&p.records, *answer)
+	if s.Err != nil || resendEvents(*s.Grant, s.Task) == nil {
+		return true
+	}
+	kept := *s
+	kept.Task, _ = p.service.recordIn(new(record.Decoder), *answer) // It has just been decoded, but into memory that is used again.
+	p.unnoted = append(p.unnoted, &kept)
+	return false
 }

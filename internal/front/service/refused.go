@@ -26,7 +26,7 @@ func (s Service) ReasonOf(err error) string {
 func (s Service) NoteRefusedTask(grant access.Grant, tenant, subject, id, reason, detail string) {
 	event := eventOf(grant, s.App.Words.Task, tenant, subject, id)
 	event.Why = detail
-	s.Replica.Trail().AddRefusedTask(event, reason)
+	s.Replica.Trail().AddRefusedTask(event, reason, !grant.Covers(tenant))
 }
 
 // RefusedTasks lists the latest that this replica refused.

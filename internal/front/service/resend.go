@@ -48,17 +48,17 @@ func (s Service) answerResend(ctx context.Context, grant access.Grant, tenant, i
 	if !engine.IsPlainResend(s.App.Rules, &task.Task, senderOf(grant).Door, request) {
 		return nil, s.giveNotice(ctx, grant, tenant, id, took, wait)
 	}
-	if err := s.noteResend(grant, task); err != nil {
+	if err := s.noteList(ctx, resendEvents(grant, task)); err != nil {
 		return nil, err
 	}
 	s.stored.Observe(ctx, replica.Answer{Request: replica.TasksRequest(runOf(grant, tenant, id, request)), Record: wire.Marshal(&task.Task)}, began)
 	return task, nil
 }
 
-// noteResend is because another token's resend shows the record, as a read does.
-func (s Service) noteResend(grant access.Grant, task *record.Record) error {
-	if task.PlacedBy != grant.Name && !s.Replica.Trail().AddListed(eventOf(grant, "resend", task.Tenant, task.Subject(), task.Id)) {
-		return ErrUnavailable
+// resendEvents returns one for another token's resend, which shows the record as a read does.
+func resendEvents(grant access.Grant, task *record.Record) []*wire.Event {
+	if task.PlacedBy == grant.Name {
+		return nil
 	}
-	return nil
+	return []*wire.Event{eventOf(grant, "resend", task.Tenant, task.Subject(), task.Id)}
 }

@@ -28,7 +28,7 @@ func (s Service) Submit(ctx context.Context, grant access.Grant, tenant, id stri
 		}
 	}
 	run := runOf(grant, tenant, id, request)
-	return s.outcome(grant, hold(ctx, wait, func(wait time.Duration) replica.Answer {
+	return s.outcome(ctx, grant, hold(ctx, wait, func(wait time.Duration) replica.Answer {
 		return s.Replica.Do(ctx, replica.TasksRequest(run), wait)
 	}))
 }
@@ -69,11 +69,18 @@ func runOf(grant access.Grant, tenant, id string, request []byte) batch.Run {
 	return run
 }
 
-func (s Service) outcome(grant access.Grant, answer replica.Answer) (*record.Record, error) {
-	return s.outcomeBy(new(record.Decoder), grant, answer)
+func (s Service) outcome(ctx context.Context, grant access.Grant, answer replica.Answer) (*record.Record, error) {
+	task, err := s.recordIn(new(record.Decoder), answer)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.noteList(ctx, resendEvents(grant, task)); err != nil {
+		return nil, err
+	}
+	return task, nil
 }
 
-func (s Service) outcomeBy(records *record.Decoder, grant access.Grant, answer replica.Answer) (*record.Record, error) {
+func (s Service) recordIn(records *record.Decoder, answer replica.Answer) (*record.Record, error) {
 	if answer.Refusal == engine.Malformed {
 		return nil, s.badField("body", "is not a request that the rules can plan")
 	}
@@ -82,9 +89,6 @@ func (s Service) outcomeBy(records *record.Decoder, grant access.Grant, answer r
 	}
 	task, err := records.Decode(s.App, answer.Record)
 	if err != nil {
-		return nil, err
-	}
-	if err := s.noteResend(grant, task); err != nil {
 		return nil, err
 	}
 	task.Created, task.Incidents = answer.Created, answer.Incidents

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"larchfield.example/unidose/internal/core/app"
 	"larchfield.example/unidose/internal/core/engine"
@@ -17,9 +18,9 @@ func eventOf(grant access.Grant, what, tenant, subject, id string) *wire.Event {
 	return &wire.Event{By: grant.Name, Door: grant.Door, Address: grant.Address, What: what, Tenant: tenant, Subject: subject, Id: id}
 }
 
-// noteRead puts a read in the trail. After an error, what was read must not be shown.
-func (s Service) noteRead(ctx context.Context, event *wire.Event) error {
-	if !s.Replica.Trail().KeepsUp(ctx) || !s.Replica.Trail().Add(event) {
+// noteRead puts a read in the trail, with any items as noteList would. After an error, what was read must not be shown.
+func (s Service) noteRead(ctx context.Context, event *wire.Event, items ...*wire.Event) error {
+	if !s.Replica.Trail().Store(ctx, event, items...) {
 		return ErrUnavailable
 	}
 	return nil
@@ -27,13 +28,8 @@ func (s Service) noteRead(ctx context.Context, event *wire.Event) error {
 
 // noteList is noteRead for each item of a list that programs keep asking for.
 func (s Service) noteList(ctx context.Context, events []*wire.Event) error {
-	if len(events) > 0 && !s.Replica.Trail().KeepsUp(ctx) {
+	if len(events) > 0 && !s.Replica.Trail().StoreListed(ctx, events...) {
 		return ErrUnavailable
-	}
-	for _, event := range events {
-		if !s.Replica.Trail().AddListed(event) {
-			return ErrUnavailable
-		}
 	}
 	return nil
 }
@@ -71,17 +67,19 @@ func (s Service) NoteRefusal(err error, grant access.Grant, what, tenant, subjec
 	return err
 }
 
+// refusalsTime lets the other replicas store what they have just refused.
+const refusalsTime = 100 * time.Millisecond
+
 // Trail returns a page of this cell's trail, whichever cell owns the tenant now. It is
 // for the tenant's admin, and works while the cell is halted.
 func (s Service) Trail(ctx context.Context, grant access.Grant, q trail.Query) (*trail.Page, error) {
 	if err := s.allowTrail(grant, q); err != nil {
 		return nil, err
 	}
-	if !s.Replica.Trail().Add(eventOf(grant, "trail", q.Tenant, q.Subject, "")) {
-		return nil, ErrUnavailable
+	if err := s.noteRead(ctx, eventOf(grant, "trail", q.Tenant, q.Subject, "")); err != nil {
+		return nil, err
 	}
-	// The pause gives the other replicas time to store what they have just been asked.
-	if q.After == 0 && !sleep.For(ctx, 2*trail.BatchGap) || !s.Replica.Trail().Flush(ctx) {
+	if q.After == 0 && !sleep.For(ctx, refusalsTime) || !s.Replica.Trail().Flush(ctx) {
 		return nil, ErrUnavailable
 	}
 	var cell string

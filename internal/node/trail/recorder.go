@@ -6,7 +6,7 @@ import (
 	"context"
 	"maps"
 	"math/rand/v2"
-	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -17,14 +17,18 @@ import (
 )
 
 const (
-	// BatchGap is the pause between two batches, unless the first was full.
-	BatchGap       = 50 * time.Millisecond
-	maxBatchEvents = 256
-	// maxLag bounds what dies with a replica: once an event has waited that long for
-	// the log, reads wait too. After maxWait they are refused.
-	maxLag  = 500 * time.Millisecond
-	maxWait = 5 * time.Second
+	maxBatchEvents = 1024
+	// A reader adds no more events while it has maxOwnPending.
+	maxOwnPending = 4 * maxBatchEvents
+	// maxWait is how long a reader waits while the log takes none of its events.
+	maxWait = 10 * time.Second
+	// retryGap is the pause before a batch is sent again.
+	retryGap = 50 * time.Millisecond
+	// Beyond maxListed in a period, all are forgotten, and a repeat is noted again.
+	maxListed = 1 << 16
 
+	// refused names the queue that all refusals share. It is no token's name.
+	refused = ""
 	// share is what batches take of the replica. It is no tenant's name.
 	share = "the trail"
 )
@@ -36,80 +40,98 @@ type Node interface {
 	NowMS() int64
 }
 
-// Recorder gathers one replica's events and puts them into the log in batches, so that
-// no read pays for a trip of its own. It is safe for concurrent use.
+// Recorder gathers one replica's events and puts them into the log in batches, one at a time. What
+// comes during one batch shares the next. It is safe for concurrent use.
 type Recorder struct {
 	name string
 	node Node
 
-	mu sync.Mutex
-	// pending is oldest first. stored counts the events that have left it for the log,
-	// and progress is closed and replaced whenever that rises.
-	pending  []pendingEvent
-	stored   uint64
-	progress chan struct{}
-	// listed has what AddListed has added in this period.
+	// added gets a value when there may be an event to store.
+	added chan struct{}
+
+	mu     sync.Mutex
+	queues queues
+	// listed has what StoreListed has added in this period.
 	listed       map[listing]bool
 	refusals     refusals
 	refusedTasks refusedTasks
 	closed       bool
 }
 
-type pendingEvent struct {
-	*wire.Event
-	since time.Time
-}
-
 type listing struct{ by, what, tenant, subject, id string }
 
 // NewRecorder returns the named replica's recorder, which stores nothing until Run.
 func NewRecorder(name string, node Node) *Recorder {
-	return &Recorder{name: name, node: node, progress: make(chan struct{}), listed: map[listing]bool{}, refusals: newRefusals()}
+	return &Recorder{
+		name: name, node: node, added: make(chan struct{}, 1),
+		queues: queues{byReader: map[string]*queue{}}, listed: map[listing]bool{}, refusals: newRefusals(),
+	}
 }
 
-// Add takes an event, and never waits. It reports false after Close, and what the event tells of must then not be shown.
-func (r *Recorder) Add(event *wire.Event) bool {
+// Store waits until the event of a read is in the log. Unless it reports that it is, what was read must not be shown.
+// The items of a list, which are of the same reader, are stored with it as by StoreListed.
+func (r *Recorder) Store(ctx context.Context, read *wire.Event, items ...*wire.Event) bool {
+	return r.storeFor(ctx, read.By, func() {
+		r.add(read.By, read)
+		r.addListed(items)
+	})
+}
+
+// StoreListed is Store for what programs ask for every few seconds, such as the calls in doubt. It keeps one
+// event a period for each reader and task. All the events are of one reader.
+func (r *Recorder) StoreListed(ctx context.Context, items ...*wire.Event) bool {
+	return len(items) == 0 || r.storeFor(ctx, items[0].By, func() { r.addListed(items) })
+}
+
+// storeFor waits for all that the reader has pending, since that may have the event which a repeat relies on.
+func (r *Recorder) storeFor(ctx context.Context, reader string, add func()) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if !r.closed {
-		r.add(event)
+	if !r.awaitRoom(ctx, reader) || r.closed {
+		return false
 	}
-	return !r.closed
+	add()
+	q := r.queues.byReader[reader]
+	return q == nil || r.awaitStored(ctx, q, q.added())
 }
 
-func (r *Recorder) add(event *wire.Event) {
-	now := time.Now()
+func (r *Recorder) add(reader string, event *wire.Event) {
 	if event.AtMs = r.node.NowMS(); event.AtMs == 0 {
-		event.AtMs = now.UnixMilli()
+		event.AtMs = time.Now().UnixMilli()
 	}
-	r.pending = append(r.pending, pendingEvent{event, now})
+	// Its names may be parts of a long record.
+	event.Tenant, event.Subject, event.Id = strings.Clone(event.Tenant), strings.Clone(event.Subject), strings.Clone(event.Id)
+	r.queues.add(reader, event)
+	r.wake()
 }
 
-// AddListed is Add for a read that programs repeat every few seconds, such as that of
-// the calls in doubt. It keeps one event a period for each reader and task.
-func (r *Recorder) AddListed(event *wire.Event) bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if key := (listing{event.By, event.What, event.Tenant, event.Subject, event.Id}); !r.listed[key] && !r.closed {
-		r.listed[key] = true
-		r.add(event)
+func (r *Recorder) wake() {
+	select {
+	case r.added <- struct{}{}:
+	default:
 	}
-	return !r.closed
 }
 
-// KeepsUp reports whether the log is taking the events, and waits a while for that.
-// Nothing may be shown to a reader otherwise.
-func (r *Recorder) KeepsUp(ctx context.Context) bool {
-	return r.await(ctx, func() bool { return len(r.pending) == 0 || time.Since(r.pending[0].since) < maxLag })
+func (r *Recorder) addListed(items []*wire.Event) {
+	if len(r.listed) >= maxListed {
+		clear(r.listed)
+	}
+	listingOf := func(e *wire.Event) listing { return listing{e.By, e.What, e.Tenant, e.Subject, e.Id} }
+	for _, event := range items {
+		if !r.listed[listingOf(event)] {
+			r.add(event.By, event)
+			r.listed[listingOf(event)] = true
+		}
+	}
 }
 
-// Flush reports whether every event so far is in the log, and waits a while for that.
+// Flush reports whether every refusal so far is in the log, and waits a while for that.
 func (r *Recorder) Flush(ctx context.Context) bool {
 	r.mu.Lock()
+	defer r.mu.Unlock()
 	r.addCounts()
-	added := r.stored + uint64(len(r.pending))
-	r.mu.Unlock()
-	return r.await(ctx, func() bool { return r.stored >= added })
+	q := r.queues.byReader[refused]
+	return q == nil || r.awaitStored(ctx, q, q.added())
 }
 
 // Close is the last Flush. It takes no more events, since a replica that is leaving could not store them.
@@ -120,41 +142,48 @@ func (r *Recorder) Close(ctx context.Context) {
 	r.Flush(ctx)
 }
 
-func (r *Recorder) await(ctx context.Context, holds func() bool) bool {
-	var timeout <-chan time.Time
+// awaitRoom and awaitStored are called with the lock, which they let go while they wait.
+func (r *Recorder) awaitRoom(ctx context.Context, reader string) bool {
 	for {
-		r.mu.Lock()
-		held, progress := holds(), r.progress
-		r.mu.Unlock()
-		if held {
+		q := r.queues.byReader[reader]
+		if q == nil || len(q.pending) < maxOwnPending {
 			return true
 		}
-		if timeout == nil {
-			timeout = time.After(maxWait)
-		}
-		select {
-		case <-progress:
-		case <-timeout:
-			return false
-		case <-ctx.Done():
+		if !r.awaitStored(ctx, q, q.stored+1) {
 			return false
 		}
 	}
 }
 
+func (r *Recorder) awaitStored(ctx context.Context, q *queue, count uint64) bool {
+	for patient := true; patient && q.stored < count; {
+		progress := q.progress
+		r.mu.Unlock()
+		select {
+		case <-progress:
+		case <-time.After(maxWait):
+			patient = false
+		case <-ctx.Done():
+			patient = false
+		}
+		r.mu.Lock()
+	}
+	return q.stored >= count
+}
+
 // Run stores events until ctx ends.
 func (r *Recorder) Run(ctx context.Context) {
-	for began := time.Now(); ctx.Err() == nil; {
-		if time.Since(began) >= period {
-			began = time.Now()
-			r.endPeriod()
-		}
-		batch := r.nextBatch()
-		if len(batch.Events) > 0 {
+	periods := time.Tick(period)
+	for ctx.Err() == nil {
+		if batch := r.nextBatch(); len(batch.Events) > 0 {
 			r.store(ctx, batch)
+			r.wake()
 		}
-		if len(batch.Events) < maxBatchEvents {
-			sleep.For(ctx, BatchGap)
+		select {
+		case <-r.added:
+		case <-periods:
+			r.endPeriod()
+		case <-ctx.Done():
 		}
 	}
 }
@@ -169,11 +198,7 @@ func (r *Recorder) endPeriod() {
 func (r *Recorder) nextBatch() *wire.Events {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	batch := &wire.Events{Replica: r.name, Id: rand.Uint64()}
-	for _, event := range r.pending[:min(len(r.pending), maxBatchEvents)] {
-		batch.Events = append(batch.Events, event.Event)
-	}
-	return batch
+	return &wire.Events{Replica: r.name, Id: rand.Uint64(), Events: r.queues.nextBatch()}
 }
 
 func (r *Recorder) store(ctx context.Context, batch *wire.Events) {
@@ -183,16 +208,13 @@ func (r *Recorder) store(ctx context.Context, batch *wire.Events) {
 		if !answer.Unavailable && answer.Refusal == engine.Accepted {
 			break
 		}
-		if !sleep.For(ctx, BatchGap) {
+		if !sleep.For(ctx, retryGap) {
 			return
 		}
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.pending = slices.Delete(r.pending, 0, len(batch.Events))
-	r.stored += uint64(len(batch.Events))
-	close(r.progress)
-	r.progress = make(chan struct{})
+	r.queues.dropBatch()
 }
 
 // FailedAuthentications counts the tokens that each door has found not valid.

@@ -68,14 +68,21 @@ func (r *Recorder) AddRefusal(event *wire.Event) bool {
 		r.refusals.failures[event.Door]++
 	}
 	own := allowance{event.By, event.Action == wire.Event_REFUSED}
-	if r.refusals.detailed[own] >= maxDetailed || len(r.pending) >= maxPending {
+	if r.refusals.detailed[own] >= maxDetailed || r.pendingRefusals() >= maxPending {
 		r.refusals.counted[refusalKind{event.Action, event.By, event.Door}]++
 		return true
 	}
 	r.refusals.detailed[own]++
 	event.Tenant, event.Subject, event.Id = nameOrNothing(event.Tenant), nameOrNothing(event.Subject), nameOrNothing(event.Id)
-	r.add(event)
+	r.add(refused, event)
 	return true
+}
+
+func (r *Recorder) pendingRefusals() int {
+	if q := r.queues.byReader[refused]; q != nil {
+		return len(q.pending)
+	}
+	return 0
 }
 
 // nameOrNothing copies the name, since it may be part of a long request.
@@ -89,8 +96,8 @@ func nameOrNothing(text string) string {
 // addCounts makes an event of each count.
 func (r *Recorder) addCounts() {
 	for kind, count := range r.refusals.counted {
-		if len(r.pending) < maxPending {
-			r.add(&wire.Event{Action: kind.action, By: kind.by, Door: kind.door, Count: count})
+		if r.pendingRefusals() < maxPending {
+			r.add(refused, &wire.Event{Action: kind.action, By: kind.by, Door: kind.door, Count: count})
 			delete(r.refusals.counted, kind)
 		}
 	}

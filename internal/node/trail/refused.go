@@ -2,7 +2,6 @@ package trail
 
 import (
 	"maps"
-	"slices"
 	"strings"
 	"time"
 
@@ -13,11 +12,10 @@ import (
 // reads. So each replica counts those that it refused, and keeps the latest in memory, where they can
 // be listed at once and without a majority. The trail has them for longer.
 const (
-	// maxRecent is for each tenant, so that one's flood hides nothing of another's.
-	maxRecent = 20
-	// A token may name any tenant. Beyond maxKinds counts, the rest go to the tenant "".
-	maxKinds       = 2048
-	maxDetailBytes = 400
+	// A token may name any tenant. Beyond maxKinds counts, the rest go to the tenant "". Tenants that
+	// their senders' tokens lack may use only the first maxForeignKinds.
+	maxKinds, maxForeignKinds = 2048, 512
+	maxDetailBytes            = 400
 )
 
 // RefusedKind is what refused tasks are counted by. Its tenant is empty unless a valid token named one.
@@ -38,12 +36,12 @@ type RefusedTask struct {
 
 type refusedTasks struct {
 	counts map[RefusedKind]uint64
-	// recent is by the tenant of the kind, and oldest first.
-	recent map[string][]RefusedTask
+	recent recentRefusals
 }
 
 // AddRefusedTask never waits. The event's names may be whatever the sender gave, and its Why is what that was told.
-func (r *Recorder) AddRefusedTask(event *wire.Event, reason string) {
+// foreign says that the sender's token is not for that tenant.
+func (r *Recorder) AddRefusedTask(event *wire.Event, reason string, foreign bool) {
 	event.Action, event.Why = wire.Event_REFUSED, strings.Clone(strings.ToValidUTF8(event.Why[:min(len(event.Why), maxDetailBytes)], "?"))
 	task := RefusedTask{time.Now().UTC(), nameOrNothing(event.Tenant), nameOrNothing(event.Id), reason, event.Why, event.By, event.Door, event.Address, r.name}
 	r.AddRefusal(event)
@@ -52,14 +50,17 @@ func (r *Recorder) AddRefusedTask(event *wire.Event, reason string) {
 	defer r.mu.Unlock()
 	all, kind := &r.refusedTasks, RefusedKind{task.Tenant, task.Door, reason}
 	if all.counts == nil {
-		all.counts, all.recent = map[RefusedKind]uint64{}, map[string][]RefusedTask{}
+		all.counts, all.recent.bySender = map[RefusedKind]uint64{}, map[string]map[audience][]RefusedTask{}
 	}
-	if task.By == "" || all.counts[kind] == 0 && len(all.counts) >= maxKinds {
+	most := maxKinds
+	if foreign {
+		most = maxForeignKinds
+	}
+	if task.By == "" || all.counts[kind] == 0 && len(all.counts) >= most {
 		kind.Tenant = ""
 	}
 	all.counts[kind]++
-	recent := all.recent[kind.Tenant]
-	all.recent[kind.Tenant] = append(slices.Delete(recent, 0, len(recent)/maxRecent), task)
+	all.recent.add(task, foreign)
 }
 
 // RefusedCounts is since the replica started.
@@ -71,16 +72,9 @@ func (r *Recorder) RefusedCounts() map[RefusedKind]uint64 {
 
 // RecentlyRefused returns those of the wanted tenants, the latest first.
 func (r *Recorder) RecentlyRefused(wanted func(tenant string) bool) []RefusedTask {
-	tasks := []RefusedTask{}
 	r.mu.Lock()
-	for tenant, recent := range r.refusedTasks.recent {
-		if wanted(tenant) {
-			tasks = append(tasks, recent...)
-		}
-	}
-	r.mu.Unlock()
-	slices.SortFunc(tasks, LatestFirst)
-	return tasks
+	defer r.mu.Unlock()
+	return r.refusedTasks.recent.list(wanted)
 }
 
 // LatestFirst is for sorting.

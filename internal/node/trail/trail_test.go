@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -119,23 +120,74 @@ func (n flakyNode) Do(_ context.Context, request *replica.Request, _ time.Durati
 
 func (n flakyNode) NowMS() int64 { return n.Now.UnixMilli() }
 
-func TestReadsWaitForATrailThatLagsAndNoEventIsStoredTwice(t *testing.T) {
+func TestAReadIsShownOnlyOnceItIsStoredAndNoEventIsStoredTwice(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := enginetest.New(t)
-		r := NewRecorder("a1", flakyNode{c, time.Now().Add(time.Second + MaxWait + time.Second)})
+		r := NewRecorder("a1", flakyNode{c, time.Now().Add(2*MaxWait + time.Second)})
 		go r.Run(t.Context())
-		r.Add(&wire.Event{By: "nurse", What: "doses"})
-		if !r.KeepsUp(t.Context()) {
-			t.Error("a read was refused for an event that had only just come")
+		for _, which := range []string{"a read", "its repeat"} {
+			if r.StoreListed(t.Context(), &wire.Event{By: "nurse", What: "doses"}) {
+				t.Errorf("%s may be shown, though the log has not answered", which)
+			}
 		}
-		if time.Sleep(time.Second); r.KeepsUp(t.Context()) {
-			t.Error("reads go on while the trail is a second behind")
-		}
-		if !r.KeepsUp(t.Context()) {
+		if !r.StoreListed(t.Context(), &wire.Event{By: "nurse", What: "doses"}) {
 			t.Error("reads do not go on once the log is back")
 		}
 		want(t, search(t, c, Query{}), "nurse read doses")
 	})
+}
+
+// A slowNode takes a second over each batch.
+type slowNode struct{}
+
+func (slowNode) Do(context.Context, *replica.Request, time.Duration) replica.Answer {
+	time.Sleep(time.Second)
+	return replica.Answer{}
+}
+
+func (slowNode) NowMS() int64 { return 0 }
+
+func TestAReaderWhoFillsTheTrailWaitsAlone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := NewRecorder("a1", slowNode{})
+		go r.Run(t.Context())
+		var lists sync.WaitGroup
+		for page := range 50 {
+			var items []*wire.Event
+			for i := range 1000 {
+				items = append(items, &wire.Event{By: "reports", Id: fmt.Sprint(page, i)})
+			}
+			lists.Go(func() {
+				if !r.StoreListed(t.Context(), items...) {
+					t.Error("a list was refused while the log was taking its reader's events")
+				}
+			})
+		}
+		synctest.Wait()
+		if began := time.Now(); !r.Store(t.Context(), &wire.Event{By: "nurse"}) || time.Since(began) > 2*time.Second {
+			t.Errorf("another reader waited %v", time.Since(began))
+		}
+		lists.Wait()
+	})
+}
+
+func TestNoSenderHidesAnothersRefusals(t *testing.T) {
+	r := NewRecorder("a1", slowNode{})
+	r.AddRefusedTask(&wire.Event{By: "own", Tenant: "h2", Id: "before"}, "malformed", false)
+	for i := range 2100 {
+		r.AddRefusedTask(&wire.Event{By: "stray", Tenant: fmt.Sprint("x", i)}, "forbidden", true)
+		r.AddRefusedTask(&wire.Event{By: "stray", Tenant: "h2"}, "forbidden", true)
+	}
+	r.AddRefusedTask(&wire.Event{By: "own", Tenant: "h3", Id: "after"}, "malformed", false)
+	for tenant, id := range map[string]string{"h2": "before", "h3": "after"} {
+		listed := r.RecentlyRefused(func(wanted string) bool { return wanted == tenant })
+		if !slices.ContainsFunc(listed, func(task RefusedTask) bool { return task.ID == id }) || r.RefusedCounts()[RefusedKind{tenant, "", "malformed"}] != 1 {
+			t.Errorf("the refusal at %s is not among its %d, or is not counted", tenant, len(listed))
+		}
+	}
+	if kept := len(r.RecentlyRefused(func(string) bool { return true })); kept > 2100 {
+		t.Errorf("it keeps %d", kept)
+	}
 }
 
 func TestAStrangerAddsLittleToTheTrailAndHidesNobodyElse(t *testing.T) {
@@ -200,12 +252,12 @@ func TestAClosedTrailHasStoredEveryReadThatItTookAndTakesNoMore(t *testing.T) {
 		c := enginetest.New(t)
 		r := NewRecorder("a1", flakyNode{Cell: c})
 		go r.Run(t.Context())
-		if !r.Add(&wire.Event{By: "early", What: "doses"}) {
+		if !r.Store(t.Context(), &wire.Event{By: "early", What: "doses"}) {
 			t.Error("an open trail refused a read")
 		}
 		r.Close(t.Context())
 		want(t, search(t, c, Query{}), "early read doses")
-		if late := (&wire.Event{By: "late", What: "doses"}); r.Add(late) || r.AddListed(late) {
+		if late := (&wire.Event{By: "late", What: "doses"}); r.Store(t.Context(), late) || r.StoreListed(t.Context(), late) {
 			t.Error("it took a read that it may never store")
 		}
 	})
