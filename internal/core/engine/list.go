@@ -55,7 +55,7 @@ func (q ListQuery) wants(state string) bool {
 // A List is one page.
 type List struct {
 	query ListQuery
-	// found has more than the limit if another page follows.
+	// found has more than the page if another page follows.
 	found    []listed
 	carriers carriers
 }
@@ -63,6 +63,21 @@ type List struct {
 type listed struct {
 	place   ListPlace
 	encoded []byte
+}
+
+// A page ends with the task that takes it to maxListBytes, even if that is short of its limit.
+const maxListBytes = 4 << 20
+
+// A filling gathers a page and, if another follows, the first task of that.
+type filling struct {
+	limit, bytes int
+	found        []listed
+	overflows    bool
+}
+
+func (f *filling) add(task listed) {
+	f.overflows = len(f.found) >= f.limit || f.bytes >= maxListBytes
+	f.found, f.bytes = append(f.found, task), f.bytes+len(task.encoded)
 }
 
 // BeginList takes the tasks in flight, and reads no disk. A view of this same moment must finish the list.
@@ -87,9 +102,13 @@ func (e *Engine) BeginList(q ListQuery) *List {
 		}
 	}
 	slices.SortFunc(tasks, func(a, b liveTask) int { return a.listPlace().compare(b.listPlace()) })
-	for _, task := range tasks[max(0, len(tasks)-q.Limit-1):] {
-		list.found = append(list.found, listed{task.listPlace(), task.encoded()})
+	page := filling{limit: q.Limit}
+	for _, task := range slices.Backward(tasks) {
+		if page.add(listed{task.listPlace(), task.encoded()}); page.overflows {
+			break
+		}
 	}
+	list.found = page.found
 	return list
 }
 
@@ -113,10 +132,11 @@ func (v *View) FinishList(list *List) (tasks [][]byte, next *ListPlace) {
 	slices.SortFunc(found, latestFirst)
 	found = append(found, v.carriedFirsts(list, found)...)
 	slices.SortFunc(found, latestFirst)
-	if len(found) > q.Limit {
-		found, next = found[:q.Limit], &found[q.Limit-1].place
-	}
-	for _, task := range found {
+	page := filling{limit: q.Limit}
+	for i, task := range found {
+		if page.add(task); page.overflows {
+			return tasks, &found[i-1].place
+		}
 		tasks = append(tasks, task.encoded)
 	}
 	return tasks, next
@@ -130,17 +150,18 @@ type storedTask struct {
 
 // firstOf takes tasks that come the latest first, but in no order within a millisecond. It returns
 // those that can be on the page, and one more.
-func (v *View) firstOf(q ListQuery, tasks iter.Seq[storedTask]) (found []listed) {
+func (v *View) firstOf(q ListQuery, tasks iter.Seq[storedTask]) []listed {
 	type candidate struct {
 		storedTask
 		place ListPlace
 	}
 	var alike []candidate
+	page := filling{limit: q.Limit}
 	take := func() {
 		slices.SortFunc(alike, func(a, b candidate) int { return b.place.compare(a.place) })
 		for _, c := range alike {
-			if len(found) <= q.Limit && c.place.compare(q.Below) < 0 && c.belongs(v.decode(c.encoded)) {
-				found = append(found, listed{c.place, c.encoded})
+			if !page.overflows && c.place.compare(q.Below) < 0 && c.belongs(v.decode(c.encoded)) {
+				page.add(listed{c.place, c.encoded})
 			}
 		}
 		alike = alike[:0]
@@ -150,13 +171,13 @@ func (v *View) firstOf(q ListQuery, tasks iter.Seq[storedTask]) (found []listed)
 		if len(alike) > 0 && place.AdmittedMS != alike[0].place.AdmittedMS {
 			take()
 		}
-		if len(found) > q.Limit || v.Err() != nil {
-			return found
+		if page.overflows || v.Err() != nil {
+			return page.found
 		}
 		alike = append(alike, candidate{task, place})
 	}
 	take()
-	return found
+	return page.found
 }
 
 func (v *View) parkedFor(q ListQuery) iter.Seq[storedTask] {

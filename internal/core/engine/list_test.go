@@ -148,3 +148,24 @@ func TestALookupFindsWhatTheEngineDoesAndNeedsNoViewForAnOrderInFlight(t *testin
 		}
 	}
 }
+
+func TestAPageOfLongRecordsEndsEarlyAndTheNextGoesOnFromIt(t *testing.T) {
+	c, padding := et.New(t), `{"padding":"`+strings.Repeat("x", 60_000)+`",`
+	const orders = 80
+	for i := range orders {
+		listing := `{"ref":"r","listed":false}`
+		if i%20 == 0 {
+			listing = et.Free // It stays in flight.
+		}
+		c.Place(c.Order(fmt.Sprint("o", i), fmt.Sprint("p", i), "d1"), padding+listing[1:])
+	}
+	var pages []int
+	for below := &engine.ListTop; below != nil; {
+		var tasks [][]byte
+		tasks, below = c.View(c.Disk).FinishList(c.BeginList(engine.ListQuery{Tenant: et.Hospital, Below: *below, Limit: 1000}))
+		pages = append(pages, len(tasks))
+	}
+	if !slices.Equal(pages, []int{70, 10}) {
+		t.Errorf("the pages have %d", pages)
+	}
+}

@@ -42,8 +42,8 @@ func (a *api) noteIfRefused(err error, grant access.Grant, tenant, id string) {
 	}
 }
 
-func (a *api) listRefusals(w http.ResponseWriter, _ *http.Request, grant access.Grant) error {
-	tasks, err := a.service.RefusedTasks(grant)
+func (a *api) listRefusals(w http.ResponseWriter, r *http.Request, grant access.Grant) error {
+	tasks, err := a.service.RefusedTasks(r.Context(), grant)
 	if err != nil {
 		return err
 	}

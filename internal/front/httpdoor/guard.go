@@ -30,7 +30,9 @@ func (g Guard) Serve(w http.ResponseWriter, r *http.Request, handle Handler) err
 	grant, err := g.Check(r)
 	if err == nil {
 		gate.From(r.Context()).Admit(grant.Name)
-		err = handle(w, r, grant)
+		ctx, answered := g.Service.WithTab(r.Context(), grant)
+		defer answered()
+		err = handle(w, r.WithContext(ctx), grant)
 	} else {
 		// A false JWT is parsed anew each time, and HTTP/2 can send the same one again in a byte.
 		gate.From(r.Context()).Charge(time.Duration(len(r.Header.Get("Authorization"))) * gate.ByteCost)

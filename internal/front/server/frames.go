@@ -1,6 +1,7 @@
 package server
 
 import (
+	"encoding/binary"
 	"time"
 
 	"golang.org/x/net/http2"
@@ -23,7 +24,10 @@ const (
 type frameMeter struct {
 	// skip counts the bytes before the next header, of which filled bytes have been seen.
 	skip, filled int
-	header       [9]byte
+	header       [frameHeaderBytes]byte
+	// lastStream is the latest that has been opened, and inHeaders says that more of its header is to come.
+	lastStream uint32
+	inHeaders  bool
 }
 
 // cost takes the next bytes, which may begin and end anywhere.
@@ -34,8 +38,12 @@ func (m *frameMeter) cost(p []byte) (total time.Duration) {
 		if m.filled < len(m.header) {
 			break
 		}
-		m.skip, m.filled = int(m.header[0])<<16|int(m.header[1])<<8|int(m.header[2]), 0
-		switch kind := http2.FrameType(m.header[3]); {
+		frame := frameHeaderIn(m.header[:])
+		m.skip, m.filled = int(frame.Length), 0
+		if frame.Type == http2.FrameHeaders || frame.Type == http2.FrameContinuation {
+			m.lastStream, m.inHeaders = max(m.lastStream, frame.StreamID), !frame.Flags.Has(http2.FlagHeadersEndHeaders)
+		}
+		switch kind := frame.Type; {
 		case kind == http2.FrameHeaders, kind == http2.FrameData && m.skip >= smallDataBytes:
 		case kind == http2.FrameData, kind == http2.FrameWindowUpdate:
 			total += smallCost
@@ -47,4 +55,15 @@ func (m *frameMeter) cost(p []byte) (total time.Duration) {
 	}
 	m.skip -= len(p)
 	return total
+}
+
+// isBetweenFrames reports whether any kind of frame may come next.
+func (m *frameMeter) isBetweenFrames() bool { return m.skip+m.filled == 0 && !m.inHeaders }
+
+const frameHeaderBytes = 9
+
+func frameHeaderIn(p []byte) http2.FrameHeader {
+	return http2.FrameHeader{
+		Length: binary.BigEndian.Uint32(p) >> 8, Type: http2.FrameType(p[3]), Flags: http2.Flags(p[4]), StreamID: binary.BigEndian.Uint32(p[5:]) &^ (1 << 31),
+	}
 }

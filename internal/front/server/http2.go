@@ -7,6 +7,7 @@ import (
 	"crypto/tls"
 	"net/http"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/net/http2"
 
@@ -33,12 +34,11 @@ func useHTTP2(server *http.Server) {
 		ctx := handler.(interface{ BaseContext() context.Context }).BaseContext()
 		gated := gate.Of(conn)
 		gated.Enlarge(http2Bytes)
-		// A first burst of requests can fill a TLS record, which must be read whole.
-		gated.Expect(maxFrameBytes)
 		own := *h2 // The scheduler must know its connection. The copy shares all else.
 		streams := &meteredScheduler{WriteScheduler: http2.NewRandomWriteScheduler(), gated: gated}
 		own.NewWriteScheduler = func() http2.WriteScheduler { return streams }
 		metered := &meteredConn{Conn: conn, gated: gated, writer: coalesce.NewWriter(conn), in: frameMeter{skip: len(http2.ClientPreface)}}
+		metered.reader = lookahead{from: conn, gated: gated}
 		own.ServeConn(metered, &http2.ServeConnOpts{Context: ctx, BaseConfig: server, Handler: streams.counting(handler)})
 	}
 }
@@ -89,21 +89,38 @@ func (s *meteredScheduler) CloseStream(id uint32) {
 }
 
 // A meteredConn is not read while a stranger has its few streams open. The server reads
-// a frame at a time, so the rest wait in the socket until a token has been seen. Nor is it
+// a frame at a time, so the rest wait until a token has been seen. Nor is it
 // read while it owes for its frames. Those that we send count too, since a malformed one gets a reset.
 type meteredConn struct {
 	*tls.Conn
 	gated   *gate.Conn
+	reader  lookahead
 	writer  *coalesce.Writer
 	in, out frameMeter
 }
 
 func (c *meteredConn) Read(p []byte) (int, error) {
-	c.gated.AwaitRelease(http2Bytes + strangerStreams*streamBytes)
+	if c.in.isBetweenFrames() {
+		c.holdBack()
+	}
 	c.gated.Pay()
-	n, err := c.Conn.Read(p)
+	n, err := c.reader.Read(p)
 	c.gated.Charge(c.in.cost(p[:n]))
 	return n, err
+}
+
+// holdBack returns once the connection may open another stream, or its next frame is a window update.
+// It looks for one less and less often while nothing arrives.
+func (c *meteredConn) holdBack() {
+	const least, most = time.Millisecond, time.Second
+	for patience := least; !c.gated.AwaitRelease(strangerStreams*streamBytes, patience); {
+		if patience = min(2*patience, most); c.reader.gather() {
+			patience = least
+		}
+		if c.reader.hoistUpdate(c.in.lastStream) {
+			return
+		}
+	}
 }
 
 // Write takes an answer to any frame as a sign that the server has dealt with those

@@ -68,19 +68,19 @@ func (s Service) checkWhy(why string) error {
 // Acts returns a page of the cell's acts, oldest first, leaving out the first so many.
 func (s Service) Acts(ctx context.Context, grant access.Grant, after uint64) ([]*wire.Act, error) {
 	acts := []*wire.Act{}
-	err := s.inspectAtLength(ctx, grant, func(view *engine.View) error {
+	err := s.inspectAtLength(ctx, grant, func(view *engine.View) (int, error) {
 		room := maxActPageBytes
 		for encoded := range view.ActsAfter(after) {
 			act := &wire.Act{}
 			if err := act.UnmarshalVT(encoded); err != nil {
-				return err
+				return 0, err
 			}
 			acts = append(acts, act)
 			if room -= len(encoded); room <= 0 {
 				break
 			}
 		}
-		return nil
+		return maxActPageBytes - room, nil
 	})
 	if err != nil {
 		return nil, err
@@ -127,7 +127,7 @@ func (s Service) inspect(ctx context.Context, grant access.Grant, read func(*eng
 }
 
 // inspectAtLength is to inspect what scan is to read.
-func (s Service) inspectAtLength(ctx context.Context, grant access.Grant, scan func(*engine.View) error) error {
+func (s Service) inspectAtLength(ctx context.Context, grant access.Grant, scan scanner) error {
 	if !grant.Operates() {
 		return ErrForbidden
 	}

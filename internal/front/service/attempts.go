@@ -17,7 +17,10 @@ func (s Service) Attempts(ctx context.Context, grant access.Grant, system string
 	}
 	var page *record.Listing
 	look := func(e *engine.Engine) { page = record.BeginListing(e, system, after, parked) }
-	err := s.scanAs(ctx, grant, replica.Request{InReplay: true}, look, func(view *engine.View) error { return page.Fill(s.App, view, grant.Covers) })
+	err := s.scanAs(ctx, grant, replica.Request{InReplay: true}, look, func(view *engine.View) (int, error) {
+		err := page.Fill(s.App, view, grant.Covers)
+		return (len(page.Attempts) + len(page.Unfinished)) * itemBytes, err
+	})
 	if err == nil {
 		err = s.noteAttempts(ctx, grant, page.Attempts[:page.Running], page.Attempts[page.Running:], &wire.Slots{After: after, Through: page.Through})
 	}

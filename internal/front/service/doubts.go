@@ -71,11 +71,11 @@ func (s Service) doubts(ctx context.Context, grant access.Grant, tenant string, 
 	var events []*wire.Event
 	doubts := []json.RawMessage{}
 	// The tasks in doubt are in memory, so only the loop can list them.
-	err := s.scan(ctx, grant, tenant, func(e *engine.Engine) { all, listedUS = e.Doubts(), e.StampUS() }, func(*engine.View) error {
+	err := s.scan(ctx, grant, tenant, func(e *engine.Engine) { all, listedUS = e.Doubts(), e.StampUS() }, func(*engine.View) (int, error) {
 		for _, doubt := range all {
 			task, err := record.Decode(s.App, doubt.Record)
 			if err != nil {
-				return err
+				return 0, err
 			}
 			if !grant.Covers(task.Tenant) || !wanted(doubt) {
 				continue
@@ -90,11 +90,11 @@ func (s Service) doubts(ctx context.Context, grant access.Grant, tenant string, 
 				IfVoid: doubt.IfVoid, ResendUntil: deadline, Redeliveries: doubt.Redeliveries,
 			}, task.Tenant, task.Id, task.Request)
 			if err != nil {
-				return err
+				return 0, err
 			}
 			doubts, events = append(doubts, shown), append(events, eventOf(grant, "doubt", task.Tenant, task.Subject(), task.Id))
 		}
-		return nil
+		return sizeOf(doubts), nil
 	})
 	if err == nil {
 		err = s.noteList(ctx, events)

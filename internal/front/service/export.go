@@ -54,13 +54,15 @@ func (s Service) exportPage(ctx context.Context, grant access.Grant, after uint6
 	var cell string
 	var numbers engine.SlotNumbers
 	var export *Export
-	err := s.scan(ctx, grant, "", func(e *engine.Engine) { cell, numbers = e.Cell(), e.SlotNumbers() }, func(view *engine.View) (err error) {
+	err := s.scan(ctx, grant, "", func(e *engine.Engine) { cell, numbers = e.Cell(), e.SlotNumbers() }, func(view *engine.View) (_ int, err error) {
 		read := view.Export
 		if copies {
 			read = view.ExportWithCopies
 		}
-		export, err = s.grantedExport(read(numbers.Slot(after)), grant, cell, numbers.Slot(after))
-		return err
+		if export, err = s.grantedExport(read(numbers.Slot(after)), grant, cell, numbers.Slot(after)); err != nil {
+			return 0, err
+		}
+		return sizeOf(export.Records), nil
 	})
 	if err == nil {
 		copies = copies || export.hasCopies

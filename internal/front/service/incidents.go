@@ -20,14 +20,10 @@ func (s Service) Incidents(ctx context.Context, grant access.Grant, closedToo bo
 	if !grant.Has(access.Resolving) {
 		return nil, ErrForbidden
 	}
-	var cell string
-	var all []*wire.Incident
 	// Only the loop can list them, but as a scan that takes its turn.
-	err := s.scanEvenHalted(ctx, grant, func(e *engine.Engine) { cell, all = e.Cell(), e.Incidents() }, func(*engine.View) error { return nil })
-	if err != nil {
-		return nil, err
-	}
-	return s.showIncidents(ctx, grant, cell, slices.DeleteFunc(all, func(kept *wire.Incident) bool { return !closedToo && kept.Closed != nil }))
+	return s.readIncidents(ctx, grant, replica.Request{EvenHalted: true}, func(e *engine.Engine) []*wire.Incident {
+		return slices.DeleteFunc(e.Incidents(), func(kept *wire.Incident) bool { return !closedToo && kept.Closed != nil })
+	})
 }
 
 // IncidentsOf lists one task's incidents, open and closed, oldest first. It is for whoever may
@@ -40,20 +36,30 @@ func (s Service) IncidentsOf(ctx context.Context, grant access.Grant, tenant, id
 }
 
 func (s Service) incidentsOf(ctx context.Context, grant access.Grant, tenant, id string) ([]json.RawMessage, error) {
+	if err := s.read(ctx, grant, tenant, DefaultWait, always(func(*engine.Engine) {})); err != nil {
+		return nil, err
+	}
+	return s.readIncidents(ctx, grant, replica.Request{Tenant: tenant, Fetch: true}, func(e *engine.Engine) []*wire.Incident { return e.IncidentsOf(tenant, id) })
+}
+
+func (s Service) readIncidents(ctx context.Context, grant access.Grant, request replica.Request, list func(*engine.Engine) []*wire.Incident) (incidents []json.RawMessage, _ error) {
 	var cell string
 	var all []*wire.Incident
-	err := s.read(ctx, grant, tenant, DefaultWait, func(e *engine.Engine, _ uint64) bool {
-		cell, all = e.Cell(), e.IncidentsOf(tenant, id)
-		return true
+	var events []*wire.Event
+	err := s.scanAs(ctx, grant, request, func(e *engine.Engine) { cell, all = e.Cell(), list(e) }, func(*engine.View) (_ int, err error) {
+		incidents, events, err = s.showIncidents(grant, cell, all)
+		return sizeOf(incidents), err
 	})
+	if err == nil {
+		err = s.noteList(ctx, events)
+	}
 	if err != nil {
 		return nil, err
 	}
-	return s.showIncidents(ctx, grant, cell, all)
+	return incidents, nil
 }
 
-func (s Service) showIncidents(ctx context.Context, grant access.Grant, cell string, all []*wire.Incident) ([]json.RawMessage, error) {
-	var events []*wire.Event
+func (s Service) showIncidents(grant access.Grant, cell string, all []*wire.Incident) (_ []json.RawMessage, events []*wire.Event, _ error) {
 	incidents := []json.RawMessage{}
 	for _, kept := range slices.SortedStableFunc(slices.Values(all), func(a, b *wire.Incident) int { return cmp.Compare(a.AtMs, b.AtMs) }) {
 		tenant, id, _ := engine.ParseCall(kept.Call)
@@ -62,14 +68,11 @@ func (s Service) showIncidents(ctx context.Context, grant access.Grant, cell str
 		}
 		shown, err := record.ShowIncident(s.App, cell, kept)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		incidents, events = append(incidents, shown), append(events, eventOf(grant, "incident", tenant, s.App.Subject(kept.Request), id))
 	}
-	if err := s.noteList(ctx, events); err != nil {
-		return nil, err
-	}
-	return incidents, nil
+	return incidents, events, nil
 }
 
 // Closure is a person's word that a call's incidents have been dealt with.

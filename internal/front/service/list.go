@@ -58,9 +58,10 @@ func (s Service) List(ctx context.Context, grant access.Grant, q ListQuery) (*Li
 	var begun *engine.List
 	var list *List
 	var nowMS int64
-	err = s.scan(ctx, grant, q.Tenant, func(e *engine.Engine) { begun, nowMS = e.BeginList(query), e.NowMS() }, func(view *engine.View) (err error) {
-		list, err = s.decodeList(view.FinishList(begun))
-		return err
+	err = s.scan(ctx, grant, q.Tenant, func(e *engine.Engine) { begun, nowMS = e.BeginList(query), e.NowMS() }, func(view *engine.View) (_ int, err error) {
+		tasks, next := view.FinishList(begun)
+		list, err = s.decodeList(tasks, next)
+		return sizeOf(tasks), err
 	})
 	if err == nil {
 		err = s.noteListed(ctx, grant, q, list.Records)
@@ -83,7 +84,7 @@ func (s Service) checkList(q ListQuery) (engine.ListQuery, error) {
 		}
 	}
 	if below := &query.Below; q.After != "" {
-		if _, err := fmt.Sscanf(q.After, cursorFormat, &below.AdmittedMS, &below.Moves, &below.Admission); err != nil || cursorOf(*below) != q.After {
+		if _, err := fmt.Sscanf(q.After, cursorFormat, &below.AdmittedMS, &below.Moves, &below.Admission); err != nil || below.AdmittedMS < 0 || cursorOf(*below) != q.After {
 			return query, s.badField("after", "must be the next of an earlier page")
 		}
 	}

@@ -99,7 +99,7 @@ var endingLists = sync.Pool{New: func() any { return new([]ending) }}
 // NewPipeline returns one whose tasks are each waited for as by a Submit with these arguments.
 // hold is told of the memory that they take, on any goroutine. A negative amount is a release.
 func (s Service) NewPipeline(ctx context.Context, replica Batcher, wait time.Duration, hold func(bytes int)) *Pipeline {
-	return &Pipeline{service: s, replica: replica, ctx: ctx, wait: wait, hold: hold, Ready: make(chan struct{}, 1)}
+	return &Pipeline{service: s, replica: replica, ctx: withoutTab(ctx), wait: wait, hold: hold, Ready: make(chan struct{}, 1)}
 }
 
 // Add takes a task, which will be collected once. It may wait for the next Send. It returns the task's Refused.

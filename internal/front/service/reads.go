@@ -17,9 +17,12 @@ func (s Service) read(ctx context.Context, grant access.Grant, tenant string, wa
 	return s.ask(ctx, grant, replica.Request{Tenant: tenant, Read: read}, wait)
 }
 
-// fetch is scan for a record or a history, which takes no turn. It must follow a read on this
+// A scanner returns about how many bytes it has kept, as for build.
+type scanner func(*engine.View) (bytes int, _ error)
+
+// fetch is scan for a few records or a history, which takes no turn. It must follow a read on this
 // replica, and respects real time only because that did.
-func (s Service) fetch(ctx context.Context, grant access.Grant, tenant string, look func(*engine.Engine), scan func(*engine.View) error) error {
+func (s Service) fetch(ctx context.Context, grant access.Grant, tenant string, look func(*engine.Engine), scan scanner) error {
 	return s.scanAs(ctx, grant, replica.Request{Tenant: tenant, Fetch: true}, look, scan)
 }
 
@@ -35,24 +38,34 @@ func always(look func(*engine.Engine)) func(*engine.Engine, uint64) bool {
 // for what the engine has only in memory. It then calls scan off the loop, with the
 // stored state of that same moment. Scans take turns, so the costly work, such as
 // decoding, belongs inside. After an error, nothing that they saw may be used.
-func (s Service) scan(ctx context.Context, grant access.Grant, tenant string, look func(*engine.Engine), scan func(*engine.View) error) error {
+func (s Service) scan(ctx context.Context, grant access.Grant, tenant string, look func(*engine.Engine), scan scanner) error {
 	return s.scanAs(ctx, grant, replica.Request{Tenant: tenant}, look, scan)
 }
 
 // scanEvenHalted is a scan of the cell itself, for what people need in task to end a
 // halt or to look into it.
-func (s Service) scanEvenHalted(ctx context.Context, grant access.Grant, look func(*engine.Engine), scan func(*engine.View) error) error {
+func (s Service) scanEvenHalted(ctx context.Context, grant access.Grant, look func(*engine.Engine), scan scanner) error {
 	return s.scanAs(ctx, grant, replica.Request{EvenHalted: true}, look, scan)
 }
 
-func (s Service) scanAs(ctx context.Context, grant access.Grant, request replica.Request, look func(*engine.Engine), scan func(*engine.View) error) error {
-	var failed error
-	request.Scan = func(view *engine.View) { failed = scan(view) }
-	if look != nil {
-		request.Read = always(look)
+func (s Service) scanAs(ctx context.Context, grant access.Grant, request replica.Request, look func(*engine.Engine), scan scanner) error {
+	return s.build(ctx, grant, pageBytes, s.scanning(ctx, grant, request, look, scan))
+}
+
+// fetchRecord is fetch for no more than one record.
+func (s Service) fetchRecord(ctx context.Context, grant access.Grant, tenant string, look func(*engine.Engine), scan scanner) error {
+	return s.build(ctx, grant, recordBytes, s.scanning(ctx, grant, replica.Request{Tenant: tenant, Fetch: true}, look, scan))
+}
+
+func (s Service) scanning(ctx context.Context, grant access.Grant, request replica.Request, look func(*engine.Engine), scan scanner) func() (int, error) {
+	return func() (bytes int, failed error) {
+		request.Scan = func(view *engine.View) { bytes, failed = scan(view) }
+		if look != nil {
+			request.Read = always(look)
+		}
+		err := s.ask(ctx, grant, request, DefaultWait)
+		return bytes, cmp.Or(err, failed)
 	}
-	err := s.ask(ctx, grant, request, DefaultWait)
-	return cmp.Or(err, failed)
 }
 
 func (s Service) ask(ctx context.Context, grant access.Grant, request replica.Request, wait time.Duration) error {

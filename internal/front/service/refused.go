@@ -1,6 +1,7 @@
 package service
 
 import (
+	"context"
 	"errors"
 
 	"larchfield.example/unidose/internal/node/trail"
@@ -30,9 +31,13 @@ func (s Service) NoteRefusedTask(grant access.Grant, tenant, subject, id, reason
 }
 
 // RefusedTasks lists the latest that this replica refused.
-func (s Service) RefusedTasks(grant access.Grant) ([]trail.RefusedTask, error) {
+func (s Service) RefusedTasks(ctx context.Context, grant access.Grant) (tasks []trail.RefusedTask, _ error) {
 	if !grant.Has(access.Resolving) {
 		return nil, ErrForbidden
 	}
-	return s.Replica.Trail().RecentlyRefused(grant.Covers), nil
+	err := s.build(ctx, grant, pageBytes, func() (int, error) {
+		tasks = s.Replica.Trail().RecentlyRefused(grant.Covers)
+		return len(tasks) * itemBytes, nil
+	})
+	return tasks, err
 }

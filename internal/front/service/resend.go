@@ -38,7 +38,7 @@ func (s Service) answerResend(ctx context.Context, grant access.Grant, tenant, i
 		return nil, nil
 	}
 	took := time.Since(began)
-	task, err := s.lookUp(ctx, grant, tenant, id, max(wait, resendGrace))
+	task, err := s.lookUp(withoutTab(ctx), grant, tenant, id, max(wait, resendGrace))
 	if errors.Is(err, ErrUnavailable) {
 		return nil, err
 	}

@@ -85,7 +85,7 @@ func (s Service) withSequels(ctx context.Context, grant access.Grant, tenant str
 			}
 		}
 	}
-	return reviews, s.fetch(ctx, grant, tenant, look, func(view *engine.View) (err error) {
+	return reviews, s.fetch(ctx, grant, tenant, look, func(view *engine.View) (bytes int, err error) {
 		for i, task := range tasks {
 			task.Incidents, reviews[i].Record = incidents[task.Id], task
 			for _, lookup := range overrides[i] {
@@ -94,11 +94,12 @@ func (s Service) withSequels(ctx context.Context, grant access.Grant, tenant str
 					break
 				}
 				if reviews[i].Override, err = record.Decode(s.App, encoded); err != nil {
-					return err
+					return 0, err
 				}
+				bytes += len(encoded)
 				reviews[i].Override.Incidents = incidents[reviews[i].Override.Id]
 			}
 		}
-		return nil
+		return bytes, nil
 	})
 }

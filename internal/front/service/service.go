@@ -33,12 +33,13 @@ type Service struct {
 	worded  map[error]error
 	// stored is nil for a replica that has no disk.
 	stored Stored
+	budget *budget
 }
 
 // New returns the service of a replica that runs the application.
 func New(definition *app.Definition, replica Replica) Service {
 	stored, _ := replica.(Stored)
-	return Service{definition, replica, definition.Say("{task}_id"), wordErrors(definition), stored}
+	return Service{definition, replica, definition.Say("{task}_id"), wordErrors(definition), stored, &budget{accounts: map[string]*account{}}}
 }
 
 // PathOf returns the tenant and the task's id in a request whose route names them in the

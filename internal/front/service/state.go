@@ -43,14 +43,17 @@ func (s Service) Read(ctx context.Context, grant access.Grant, what, tenant stri
 	return found, nil
 }
 
+// historyInflation is because a history's entries are packed far tighter than records are.
+const historyInflation = 3
+
 // fetchHistory is told the tenant's count of moves when the read was ready.
 func (s Service) fetchHistory(ctx context.Context, grant access.Grant, tenant string, reading engine.Reading, moves uint64) (entries []byte, err error) {
 	moved := false
-	err = s.fetch(ctx, grant, tenant, func(e *engine.Engine) { moved = e.Arrived(tenant) > moves }, func(view *engine.View) error {
+	err = s.fetch(ctx, grant, tenant, func(e *engine.Engine) { moved = e.Arrived(tenant) > moves }, func(view *engine.View) (int, error) {
 		if entries = view.Value(reading); moved {
-			return ErrUnavailable
+			return 0, ErrUnavailable
 		}
-		return nil
+		return historyInflation * len(entries), nil
 	})
 	return entries, err
 }
@@ -65,7 +68,7 @@ func (s Service) RecordsOf(ctx context.Context, grant access.Grant, tenant strin
 			encoded[i] = e.RunningRecord(tenant, id)
 		}
 	}
-	err := s.scan(ctx, grant, tenant, running, func(view *engine.View) (err error) {
+	err := s.scan(ctx, grant, tenant, running, func(view *engine.View) (_ int, err error) {
 		for i, id := range ids {
 			if encoded[i] == nil {
 				encoded[i] = view.Record(tenant, id)
@@ -74,10 +77,10 @@ func (s Service) RecordsOf(ctx context.Context, grant access.Grant, tenant strin
 				continue
 			}
 			if records[i], err = record.Decode(s.App, encoded[i]); err != nil {
-				return err
+				return 0, err
 			}
 		}
-		return nil
+		return sizeOf(encoded), nil
 	})
 	if err != nil {
 		return nil, err

@@ -137,15 +137,15 @@ func (s Service) lookUp(ctx context.Context, grant access.Grant, tenant, id stri
 	var incidents int
 	var lookup engine.Lookup
 	look := func(e *engine.Engine) { lookup, incidents = e.BeginLookup(tenant, id), len(e.IncidentsOf(tenant, id)) }
-	finish := func(view *engine.View) error {
+	finish := func(view *engine.View) (int, error) {
 		encoded = lookup.Record(view)
-		return nil
+		return len(encoded), nil
 	}
 	err := s.read(ctx, grant, tenant, wait, always(look))
 	if err == nil && lookup.NeedsView {
-		err = s.fetch(ctx, grant, tenant, look, finish)
+		err = s.fetchRecord(ctx, grant, tenant, look, finish)
 	} else if err == nil {
-		err = finish(nil)
+		_, err = finish(nil)
 	}
 	if err != nil || encoded == nil {
 		return nil, err

@@ -86,9 +86,11 @@ func (s Service) Trail(ctx context.Context, grant access.Grant, q trail.Query) (
 	var running [][]byte
 	var page *trail.Page
 	look := func(e *engine.Engine) { cell, running = e.Cell(), e.RunningAbout(q.Tenant, q.Subject) }
-	err := s.scanEvenHalted(ctx, grant, look, func(view *engine.View) (err error) {
-		page, err = trail.Search(s.App, cell, view, running, q)
-		return err
+	err := s.scanEvenHalted(ctx, grant, look, func(view *engine.View) (_ int, err error) {
+		if page, err = trail.Search(s.App, cell, view, running, q); err != nil {
+			return 0, err
+		}
+		return len(page.Entries) * itemBytes, nil
 	})
 	if err != nil {
 		return nil, err

@@ -45,14 +45,17 @@ type Conn struct {
 	settled   chan struct{}
 	overdue   *time.Timer
 	allowance *rate.Limiter
-	bonus     atomic.Int64
+	// bonus is what is left of firstBytes.
+	bonus atomic.Int64
 
 	// The rest is guarded by the gate's lock.
 	place            *list.Element
 	holder           *holder
 	held, undigested int
 	// own is the part of held that is the connection itself, and no work.
-	own      int
+	own int
+	// spare is its part of the gate's spareBytes.
+	spare    int
 	released sync.Cond
 	// abandon, if set, ends the context of the work that is done for the connection.
 	abandon context.CancelFunc
@@ -101,6 +104,7 @@ func (l *Listener) enter(raw net.Conn) *Conn {
 	}
 	c.released.L = &l.mu
 	c.owed.Store(-int64(freeCost))
+	c.bonus.Store(firstBytes)
 	c.place = l.strangers[silent].PushBack(c)
 	c.overdue = time.AfterFunc(l.limits.Patience, func() {
 		if c.Stranger() {
@@ -124,6 +128,17 @@ func (l *Listener) chargeIdle(c *Conn, bytes int) {
 	}
 }
 
+// reviewSpare follows any change of what the connection holds, or of its stage.
+func (l *Listener) reviewSpare(c *Conn) {
+	spare := 0
+	if c.at() == member && c.held == c.own {
+		spare = c.idleBytes()
+	}
+	if change := spare - c.spare; change != 0 {
+		c.spare, c.holder.spareBytes, l.spareBytes = spare, c.holder.spareBytes+change, l.spareBytes+change
+	}
+}
+
 // Stranger reports whether the connection is open and has not been admitted.
 func (c *Conn) Stranger() bool { return c != nil && c.at() < member }
 
@@ -144,6 +159,7 @@ func (l *Listener) remove(c *Conn) {
 	if c.stage.Store(int32(gone)); c.abandon != nil {
 		c.abandon()
 	}
+	l.reviewSpare(c)
 }
 
 // settle takes a stranger off the strangers' books, and wakes whatever waits for it.
@@ -173,6 +189,7 @@ func (c *Conn) update(change func(*Listener)) {
 	}
 	c.gate.mu.Lock()
 	change(c.gate)
+	c.gate.reviewSpare(c)
 	evicted := c.gate.shed()
 	c.gate.mu.Unlock()
 	c.gate.hangUp(evicted)
@@ -250,8 +267,10 @@ func (c *Conn) Crowded() bool {
 	l := c.gate
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	busy := c.holder.bytes - c.holder.idleBytes
-	return busy > max(l.memberRoom(), l.limits.MemberBytes/16)
+	// The others' spare connections count as free, since they can be closed at no cost to any request.
+	h := c.holder
+	busy, free := h.bytes-h.idleBytes, l.memberRoom()+l.spareBytes-h.spareBytes
+	return busy > max(free, l.limits.MemberBytes/16)
 }
 
 // Read implements net.Conn.
@@ -269,7 +288,9 @@ func (c *Conn) Read(p []byte) (int, error) {
 		if c.advance(); greeting {
 			c.gate.greetings.pass(1, c.settled)
 		}
-		c.pace(n)
+		if c.bonus.Add(-int64(n)) < 0 {
+			c.pace(n)
+		}
 	}
 	return n, err
 }

@@ -79,6 +79,8 @@ type Listener struct {
 	strangerBytes int
 	holders       map[string]*holder
 	memberBytes   int
+	// spareBytes is the part of that which is held by connections that have no work at all.
+	spareBytes int
 	// chores has each name's turnstile. It outlives the holders, so that a client can't get a
 	// fresh one by reconnecting.
 	chores *simplelru.LRU[string, turnstile]
@@ -89,9 +91,9 @@ type holder struct {
 	name string
 	// conns has each *Conn, the least recently used first.
 	conns list.List
-	// idleBytes is the part of bytes that is not for work.
-	bytes, idleBytes int
-	chores           turnstile
+	// idleBytes is the part of bytes that is not for work, and spareBytes its part of the gate's.
+	bytes, idleBytes, spareBytes int
+	chores                       turnstile
 	// paying is filled by the one of its connections whose turn it is to Pay.
 	paying chan struct{}
 }
@@ -172,7 +174,7 @@ func (l *Listener) shed() (evicted []*Conn) {
 		l.remove(evicted[len(evicted)-1])
 	}
 	for l.memberRoom() < 0 {
-		evicted = append(evicted, l.heaviestHolder().conns.Front().Value.(*Conn))
+		evicted = append(evicted, l.memberToEvict())
 		l.remove(evicted[len(evicted)-1])
 	}
 	return evicted
@@ -194,13 +196,25 @@ func (l *Listener) costliestStranger() (costliest *Conn) {
 	return costliest
 }
 
-func (l *Listener) heaviestHolder() (heaviest *holder) {
+// memberToEvict takes a spare connection, unless one holder has far more than the half at which it is Crowded.
+func (l *Listener) memberToEvict() *Conn {
+	var heaviest, idlest *holder
 	for _, h := range l.holders {
 		if heaviest == nil || h.bytes > heaviest.bytes {
 			heaviest = h
 		}
+		if idlest == nil || h.spareBytes > idlest.spareBytes {
+			idlest = h
+		}
 	}
-	return heaviest
+	if idlest.spareBytes == 0 || heaviest.bytes > l.limits.MemberBytes*3/4 {
+		return heaviest.conns.Front().Value.(*Conn)
+	}
+	place := idlest.conns.Front()
+	for place.Value.(*Conn).spare == 0 {
+		place = place.Next()
+	}
+	return place.Value.(*Conn)
 }
 
 const expelInterval = 250 * time.Millisecond

@@ -2,6 +2,7 @@ package gate_test
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"math"
 	"net"
@@ -275,4 +276,21 @@ func TestATokenPaysForItsOwnFloodHoweverManyConnectionsItHas(t *testing.T) {
 		paid.Store(math.MinInt64)
 		time.Sleep(time.Minute)
 	})
+}
+
+func TestOthersIdleConnectionsGiveWayToATokensWork(t *testing.T) {
+	for _, tokens := range []int{1, 20} {
+		withPort(t, func(t *testing.T, p *port) {
+			for i := range 500 {
+				p.member(fmt.Sprint("reports", i%tokens))
+			}
+			ehr := p.member("ehr")
+			if ehr.Hold(7 * mib); ehr.Crowded() || ehr.gone() {
+				t.Errorf("beside %d idle tokens, it is crowded %t and gone %t below half", tokens, ehr.Crowded(), ehr.gone())
+			}
+			if ehr.Hold(2 * mib); !ehr.Crowded() {
+				t.Error("it is not crowded above half")
+			}
+		})
+	}
 }

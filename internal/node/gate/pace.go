@@ -16,19 +16,15 @@ const (
 	ownBytesPerSecond    = 1 << 10
 	commonBytesPerSecond = 256 << 10
 	sentPerReceived      = 8
+	// The firstBytes that it sends are not paced, or a flood could keep a token out. They have room
+	// for a handshake, the longest header, and the rest of the TLS record in which that ends.
+	firstBytes = 64 << 10
 )
 
 // pace makes a stranger wait until it has paid for that much work.
 func (c *Conn) pace(bytes int) {
-	if c.Stranger() && c.bonus.Add(-int64(bytes)) < 0 && !c.allowance.AllowN(time.Now(), bytes) {
+	if c.Stranger() && !c.allowance.AllowN(time.Now(), bytes) {
 		c.gate.commons.pass(bytes, c.settled)
-	}
-}
-
-// Expect lets a stranger send that much more, once, before it is made to wait.
-func (c *Conn) Expect(bytes int) {
-	if c != nil {
-		c.bonus.Store(int64(bytes))
 	}
 }
 
@@ -75,17 +71,31 @@ func (c *Conn) countWrites(change int32) {
 	}
 }
 
-// AwaitRelease makes a stranger wait while it holds more than that many bytes. It is
+// AwaitRelease makes a stranger wait while its work holds more than that many bytes. It is
 // for a protocol in which a client can start more work before the last has ended. To
 // close the connection would be wrong: an honest client's first burst arrives before
 // any of its tokens has been looked at.
-func (c *Conn) AwaitRelease(bytes int) {
+// It reports false if it is still so after patience.
+func (c *Conn) AwaitRelease(bytes int, patience time.Duration) bool {
 	if !c.Stranger() {
-		return
+		return true
 	}
-	c.gate.mu.Lock()
-	defer c.gate.mu.Unlock()
-	for c.Stranger() && c.held > bytes {
+	l := c.gate
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	holdsMore := func() bool { return c.Stranger() && c.held-c.own > bytes }
+	if !holdsMore() {
+		return true
+	}
+	late := false
+	defer time.AfterFunc(patience, func() {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		late = true
+		c.released.Broadcast()
+	}).Stop()
+	for holdsMore() && !late {
 		c.released.Wait()
 	}
+	return !holdsMore()
 }
