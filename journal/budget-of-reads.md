@@ -19,7 +19,7 @@ There are 128 MiB, shared by the rule of `fair.Share`, and a token that holds un
 **Waiting, and not refusing.** A guess is usually far too high, so a refusal on it would turn away a token's ninth small list. A read waits for room for up to 10 s, holding nothing, and then gets 429.
 
 **Requests that read twice.** If a tab were the sum of its reads, an export that waits would use up its own share, and half-finished searches would wait for each other.
-So a tab is its largest read, and a request that holds over 1 MiB does not wait again. A door that gathers many pages must bound what it keeps of them.
+So a tab is its largest read. A request that holds something goes first, and one such always goes on if its token has no read under way. The first rule for this [deadlocked](bugs/N900-searches-waited-for-each-other.md). A door that gathers many pages must bound what it keeps of them.
 
 **What it does not cover.** An admin's lists of tokens and instances, which come from memory, and backups, of which there are at most four.
 `TestEveryRouteCountsWhatItReadsAgainstItsTokenBeforehand` walks the JSON door's `GET` routes, as the OpenAPI file has them.

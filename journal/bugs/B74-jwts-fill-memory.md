@@ -11,3 +11,5 @@
 **Cost.** A JWT with a longer subject gets 401. The cache has room for about 50,000 ordinary JWTs, where it had 65,536.
 
 **Test.** `TestBadJWTsAreRefused` and `TestRememberedJWTsAreBoundedInBytes`.
+
+The script that first showed the second fault gives its 2,000 names as one text with spaces, under `groups`. Since [B55](B55-one-role-split-into-words.md) that is one name, so its reads get 403. The Go test gives a list, at an issuer for every hospital, where the grant keeps them all.

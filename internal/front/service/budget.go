@@ -25,20 +25,31 @@ type budget struct {
 }
 
 type account struct {
-	held    int
+	held int
+	// reading counts the claims that have been granted, and whose reads have not ended.
+	reading int
 	waiting []*claim
 }
 
 // A claim's granted is closed once its bytes have been counted.
 type claim struct {
-	bytes   int
+	bytes int
+	// beside is what its request holds already.
+	beside  int
 	granted chan struct{}
 }
 
-// take counts the bytes once the name is within its share. It reports false if that takes longer than wait.
-func (b *budget) take(ctx context.Context, name string, bytes int, wait time.Duration) bool {
-	c := &claim{bytes, make(chan struct{})}
-	b.change(name, func(a *account) { a.waiting = append(a.waiting, c) })
+// take counts the bytes of a read until endRead, once the name is within its share. It reports false if that
+// takes longer than wait. A request that holds something beside goes first, since it frees that only by ending.
+func (b *budget) take(ctx context.Context, name string, bytes, beside int, wait time.Duration) bool {
+	c := &claim{bytes, beside, make(chan struct{})}
+	b.change(name, func(a *account) {
+		place := len(a.waiting)
+		if beside > 0 {
+			place = 0
+		}
+		a.waiting = slices.Insert(a.waiting, place, c)
+	})
 	select {
 	case <-c.granted:
 		return true
@@ -52,6 +63,10 @@ func (b *budget) take(ctx context.Context, name string, bytes int, wait time.Dur
 		}
 	})
 	return granted
+}
+
+func (b *budget) endRead(name string, bytes int) {
+	b.change(name, func(a *account) { a.reading, a.held, b.total = a.reading-1, a.held-bytes, b.total-bytes })
 }
 
 // add never waits, and a negative amount is a release. It returns what the name held before.
@@ -72,9 +87,10 @@ func (b *budget) change(name string, edit func(*account)) {
 	}
 	a := b.accounts[name]
 	edit(a)
-	for len(a.waiting) > 0 && b.hasRoomFor(a) {
+	for len(a.waiting) > 0 && b.hasRoomFor(a, a.waiting[0]) {
 		next := a.waiting[0]
 		a.waiting, a.held, b.total = a.waiting[1:], a.held+next.bytes, b.total+next.bytes
+		a.reading++
 		close(next.granted)
 	}
 	if a.held == 0 {
@@ -82,6 +98,9 @@ func (b *budget) change(name string, edit func(*account)) {
 	}
 }
 
-func (b *budget) hasRoomFor(a *account) bool {
+func (b *budget) hasRoomFor(a *account, c *claim) bool {
+	if c.beside > 0 && a.reading == 0 {
+		return true // Otherwise requests that are half done could all wait for each other.
+	}
 	return a.held < leastShare || fair.Room(a.held, b.total, budgetBytes)
 }

@@ -56,10 +56,10 @@ func (t *tab) raise(bytes int) (more int) {
 	return more
 }
 
-func (t *tab) isLarge() bool {
+func (t *tab) holding() int {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return t.held >= recordBytes
+	return t.held
 }
 
 // build calls read once the grant's token has room for the guess, or returns an OverloadedError. read returns about
@@ -71,19 +71,17 @@ func (s Service) build(ctx context.Context, grant access.Grant, guess int, read 
 		// This is for a task, which its token's slow readers must not hold up. No token's name has a newline.
 		name, t = name+"\ntasks", &tab{closed: true}
 	}
-	if t.isLarge() {
-		s.budget.add(name, guess) // Requests that hold much must finish, or they would wait for each other.
-	} else if !s.budget.take(ctx, name, guess, DefaultWait) {
+	if !s.budget.take(ctx, name, guess, t.holding(), DefaultWait) {
 		return OverloadedError(engine.CauseToken)
 	}
-	defer s.budget.add(name, -guess)
+	defer s.budget.endRead(name, guess)
 	bytes, err := read()
 	if err != nil {
 		return err
 	}
 	more := t.raise(bytes * inflation)
-	if others := s.budget.add(name, more); more > guess && others > budgetBytes {
-		return OverloadedError(engine.CauseToken) // Several have outgrown their guesses at once.
+	if others := s.budget.add(name, more) + more - t.holding(); more > 0 && others > budgetBytes {
+		return OverloadedError(engine.CauseToken) // The token's requests have grown since they were let in.
 	}
 	return nil
 }

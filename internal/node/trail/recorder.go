@@ -156,15 +156,15 @@ func (r *Recorder) awaitRoom(ctx context.Context, reader string) bool {
 }
 
 func (r *Recorder) awaitStored(ctx context.Context, q *queue, count uint64) bool {
-	for patient := true; patient && q.stored < count; {
+	for waiting := true; waiting && q.stored < count; {
 		progress := q.progress
 		r.mu.Unlock()
 		select {
 		case <-progress:
 		case <-time.After(maxWait):
-			patient = false
+			waiting = false
 		case <-ctx.Done():
-			patient = false
+			waiting = false
 		}
 		r.mu.Lock()
 	}
