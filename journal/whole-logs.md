@@ -27,7 +27,7 @@ An independent model found three ways past the first form, each since closed.
 
 - A copy that stalls at 0 bytes is held open, like the system's own file. An original must now also be older than the call that it lacks.
 - A shim that began blank in one restore spoke for the lost time in the next. It now counts only from a cell that is neither fenced nor calling the roll.
-- A shim that was down was not heard. `unfence` now waits for one of each instance's.
+- A shim that was down was not heard. `unfence` now waits for them all, since a standby can't speak for the first.
 
 It also showed an honest refusal that stays: with no surviving shim, an idle cabinet whose hospital had an order rejected for its dose. No log has that order's quantity, so it looks just like a release whose line is lost.
 

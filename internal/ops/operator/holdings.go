@@ -92,7 +92,7 @@ func AwaitEveryNode(ctx context.Context, deployment *config.Deployment, replicas
 	})
 }
 
-// AwaitWitnesses waits until some shim of each of the cell's instances is running, since one that is down
+// AwaitWitnesses waits until every shim of the cell's instances is running, since one that is down
 // may know that a log is not whole. It does without those that despite names as LABEL:unheard.
 func AwaitWitnesses(ctx context.Context, deployment *config.Deployment, replicas *onceclient.Client, patience time.Duration, cell string, despite []string) error {
 	return awaitHoldings(ctx, deployment, replicas, patience, func(held holdings) error {
@@ -101,8 +101,8 @@ func AwaitWitnesses(ctx context.Context, deployment *config.Deployment, replicas
 			if system.Retired || slices.Contains(despite, sign) {
 				continue
 			}
-			if !slices.ContainsFunc(system.Shims, func(shim config.Shim) bool { return held[shim.Name] != nil }) {
-				return fmt.Errorf("no shim of %s is running, and one may know that its log is not whole: start it, or give --despite %s", system.Label(), sign)
+			if slices.ContainsFunc(system.Shims, func(shim config.Shim) bool { return held[shim.Name] == nil }) {
+				return fmt.Errorf("a shim of %s is not running, and may know that its log is not whole: start it, or give --despite %s", system.Label(), sign)
 			}
 		}
 		return nil
