@@ -68,6 +68,8 @@ type link struct {
 	relayAt time.Duration
 	// keptUpAt is when it last spoke while it was fresh, or while no replica was.
 	keptUpAt time.Duration
+	// tooEarly says that the replica's rules don't call this system yet. One that has applied nothing offers it all the same.
+	tooEarly bool
 }
 
 // A replicaSet has a bit for each id.
@@ -120,9 +122,10 @@ func (s *Shim) FromReplica(cellIndex int, id uint64, message *wire.ToShim) {
 	}
 	c.relay(id, message.Relays)
 	if message.All {
+		link.tooEarly = message.Version.GetRules() < s.Since
 		c.eachStream(func(st *stream) {
 			st.offeredBy.set(id, false)
-			st.withdrawnBy.set(id, message.Version.GetRules() >= s.Since) // Until then it stays connected, to show that it is able.
+			st.withdrawnBy.set(id, !link.tooEarly) // Until then it stays connected, to show that it is able.
 		})
 	}
 	for _, said := range message.Streams {

@@ -66,7 +66,7 @@ func (e *epoch) atRest() bool { return e.covered == e.sent && slices.Max(e.voted
 
 // hear takes what a replica says of the stream.
 func (st *stream) hear(id uint64, said *wire.Stream) {
-	st.offeredBy.set(id, !said.Withdrawn)
+	st.offeredBy.set(id, !said.Withdrawn && !st.cell.links[id].tooEarly)
 	st.withdrawnBy.set(id, said.Withdrawn)
 	if latest := &st.latest; said.Epoch > latest.number || said.Epoch == latest.number && !said.Open {
 		latest.number, latest.nonce, latest.shim, latest.open = said.Epoch, said.Nonce, strings.Clone(said.Shim), said.Open
