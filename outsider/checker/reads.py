@@ -63,6 +63,6 @@ def _json(read, chart):
 def _fhir_search(read: dict, chart: list, skew_us: int) -> tuple[list[str], list]:
     """A search names no position. It shows each dispense as it stands, with a quantity once its dose has left."""
     dispenses = [entry["resource"] for entry in read["body"].get("entry", [])]
-    listed = [dispense["identifier"][0]["value"] for dispense in dispenses if "quantity" in dispense]
+    listed = [dispense["identifier"][0]["value"] for dispense in dispenses if "quantity" in dispense or dispense["status"] == "completed"]
     reached = [o for o in chart if o.key[1] in listed or o.ended_us < read["start_us"] - skew_us]
     return listed, [o for o in reached if o.sent_us < read["end_us"] + skew_us]
