@@ -6,7 +6,7 @@
 
 **Cause.** Admission counts orders and not bytes. By the code, each checkpoint copies all that is in flight four times, and the collector then allows one and a half times the live heap as garbage. This was not profiled.
 
-**Tried, and not yet merged.** Two changes, which need no version. A replica's quota answers 429 while its latest checkpoint is over a limit. And a large heap gets only 192 MiB, or a third of itself, for garbage. Each figure is one run, on a busy machine.
+**Tried, and not yet merged.** [Two changes](../B69-attempt.patch), which need no version. A replica's quota answers 429 while its latest checkpoint is over a limit. And a large heap gets only 192 MiB, or a third of itself, for garbage. Each figure is one run, on a busy machine.
 
 | Limit | Usual replies | 16 KB replies |
 | --- | --- | --- |
