@@ -1,0 +1,25 @@
+#!/usr/bin/env python3
+"""The deployment's folder is copied just after init. The site is later lost and the copy is put back, so a resend releases its dose again.
+
+With --control the copy has no data folder."""
+import shutil
+import sys
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "lib"))
+from cell import SCRATCH, Cell, no_verdict, order, verdict
+from runbook import CONTROL, lose_site
+
+cell = Cell()
+shutil.copytree(cell.home, SCRATCH / "copy", ignore=shutil.ignore_patterns("data") if CONTROL else None)
+cell.up()
+body = order()
+if cell.put("o1", body)[0] != 200:
+    no_verdict("the order is not answered")
+lose_site(cell)
+shutil.copytree(SCRATCH / "copy", cell.home, dirs_exist_ok=True)
+cell.start()
+cell.ready()
+status = cell.put("o1", body)[0]
+doses = cell.performed("cabinet")["o1"]
+verdict(doses == 1, f"the resend got {status}, and the cabinet released {doses}")
