@@ -14,3 +14,4 @@ The frames are the same on every disk, so a lender could find them by slot. Fram
 **Cost.** None.
 
 **Test.** `TestSegmentsEndAtTheSameItemsHoweverManyBatchesShareAWrite`.
+`testdata/known-bugs/run B29` shows what is still open.

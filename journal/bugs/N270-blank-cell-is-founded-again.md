@@ -18,3 +18,6 @@ That is so even if the replicas' own folders are elsewhere, and the whole deploy
 
 The changed tests and the simulator's restore are as strict as they were. But `spare-unwitnessed` no longer reached the move that finds a serving cell without its records, since its blank cell is now fenced first.
 `spare-old-unwitnessed` plays that with old disks.
+
+**Still open** is that copy from before the founding. An independent model's test of the operator's tools played it on real processes, as `testdata/known-bugs/run N270` does: the resend got 200, and a second dose left.
+To bind a charter to its inode was weighed and not tried, since a new deployment could then not be copied into an image. Left to try: let a charter lapse, so that a late start needs `found`.

@@ -71,3 +71,7 @@ twice: once the vouch is refused, and once the old machine was off. Both times t
 
 **Reviewed.** A second model gave a replica another host name, on a new cell and on one upgraded from format 11. The vouch was refused while it ran, while it was stopped, and after a restart there. With the flag the cell served.
 After that the new name needed no flag, and the old one did. A plain reboot needed none. The test that replaces the reproduction keeps its faults and its assertions, and also counts the releases.
+
+**Still open** is the clone that keeps both names. An independent model's test of the operator's tools played it on real processes, with the shims' disks lost, as `testdata/known-bugs/run N41` does.
+The acknowledged order read 404, and its resend released a second dose. If the first machine has rebooted, both get 503.
+A token's vouch now [waits for two peers](N925-revoked-token-vouches.md), which does not help, since the clone has two. Left to try: have every `vouch` say that any other machine with this disk must have been off.

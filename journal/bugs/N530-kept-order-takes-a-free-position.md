@@ -8,3 +8,17 @@ The last then took its override's position, and pushed that on.
 **Fix.** Only an order that lacks a position gets one. The cell says its last admission, and an order's line at the formulary has its own. Rules that make no harmless call leave no such line, and can still be pushed on.
 
 **Test.** `TestAnOverriddenOrderThatTheCellStillHasTakesNoFreePosition`, and both seeds are kept.
+
+## Still open: a restore of both ends of a move
+
+**Found** by [following the runbook](../following-the-runbook.md), and played again on real processes by an independent model's test of the operator's tools.
+
+**Shows.** A hospital moves after the backup, and both cells are restored. Its orders since the move come back in the old cell, so their final records have another `cell` and `position`. No dose is lost or doubled.
+
+**Cause.** Neither cell remembers the move, and a replay gives another cell's order the next free position.
+
+**Tried.** [N882](N882-restore-reverses-two-orders.md) keeps such orders in their order, but not in their places.
+
+**Left to try.** Rebuild the forgotten moves, and let a record keep the cell and position in its calls' ids. `moves` must not then run ahead of the home's version, and histories are read by position.
+
+**Reproduction.** `testdata/known-bugs/run N530`.
