@@ -78,9 +78,6 @@ func upgrade(ctx context.Context, w io.Writer, d *config.Deployment, replicas *o
 			return nil
 		}
 		raise := &wire.Raise{To: to, Instances: replicad.Instances(d, cell.Name)}
-		if to.GetLibrary() >= 1 {
-			raise.Agreed = d.App.Config.Agreed(d.Sections)
-		}
 		err := operator.Act(ctx, replicas, cell, &wire.Act{Why: why, Kind: &wire.Act_Raise{Raise: raise}})
 		if err != nil && strings.Contains(err.Error(), engine.RaiseAgain) {
 			return notYetError{err}
