@@ -55,6 +55,8 @@ type order struct {
 	// cancels says that it asks for its order to be stopped, and withdrawal is how.
 	cancels    bool
 	withdrawal pharmacy.Withdrawal
+	// renamed says that it was read by a former naming, under which it has a record.
+	renamed bool
 	// problem is why it has not dispensed, or been stopped. It is also nil until it is placed.
 	problem *problem
 	// refusal, unless nil, becomes its problem if it turns out not to be a resend.

@@ -75,18 +75,22 @@ func (d *Door) read(ctx context.Context, x *exchange, p content) error {
 	}
 	x.mark = current.mark
 	x.orders, x.refusal = current.read(ctx, p, allow)
+	alike, unlike := []uint32{current.mark}, []formerSite(nil)
 	for _, agreed := range slices.Backward(terms.Former) {
 		former, err := d.siteFor(header, agreed)
 		if err != nil {
 			return err
 		}
-		if former.namesLike(current, header) {
-			continue
+		if former.unapplied = false; former.namesLike(current, header) {
+			alike = append(alike, agreed.Mark)
+		} else {
+			unlike = append(unlike, formerSite{former, agreed})
 		}
-		former.unapplied = false
+	}
+	for _, former := range unlike {
 		earlier, _ := former.read(ctx, p, allow)
 		for _, was := range earlier {
-			if err := x.renameIfPlaced(ctx, was, agreed); err != nil {
+			if err := x.renameIfPlaced(ctx, was, former.agreed, alike); err != nil {
 				return err
 			}
 		}
@@ -94,22 +98,29 @@ func (d *Door) read(ctx context.Context, x *exchange, p content) error {
 	return nil
 }
 
-// renameIfPlaced puts an order's former reading in its place, if only that one has a record.
-func (x *exchange) renameIfPlaced(ctx context.Context, was *order, former once.Agreed) error {
-	i := slices.IndexFunc(x.orders, func(o *order) bool { return o.sequence == was.sequence })
+type formerSite struct {
+	*site
+	agreed once.Agreed
+}
+
+// renameIfPlaced puts an order's former reading in its place, if only that one has a record which the message is about.
+// The marks are those of the namings that read the message as the present one does.
+func (x *exchange) renameIfPlaced(ctx context.Context, was *order, former once.Agreed, marks []uint32) error {
+	i := slices.IndexFunc(x.orders, func(o *order) bool { return o.sequence == was.sequence && !o.renamed })
 	if i < 0 || was.problem != nil {
 		return nil
 	}
 	sendings, err := x.service.Sendings(ctx, x.grant, was.Hospital, was.OrderID)
-	if _, elsewhere := errors.AsType[*once.ElsewhereError](err); elsewhere && was.isDatedBefore(former) {
+	if _, elsewhere := errors.AsType[*once.ElsewhereError](err); elsewhere && isDatedBefore(was.Order, former) {
 		return err // Only that cell knows whether it has dispensed.
 	}
 	if !slices.ContainsFunc(sendings, func(held pharmacy.Request) bool { return was.means(held, former) }) {
 		return unlessAbsent(err)
 	}
 	now := x.orders[i]
-	if sendings, err = x.service.Sendings(ctx, x.grant, now.Hospital, now.OrderID); sendings == nil {
-		x.orders[i] = was
+	sendings, err = x.service.Sendings(ctx, x.grant, now.Hospital, now.OrderID)
+	if !slices.ContainsFunc(sendings, func(held pharmacy.Request) bool { return now.meansNow(held, former, marks) }) {
+		x.orders[i], was.renamed = was, true
 	}
 	return unlessAbsent(err)
 }
@@ -125,7 +136,7 @@ func unlessAbsent(err error) error {
 	return err
 }
 
-func (o *order) isDatedBefore(former once.Agreed) bool {
+func isDatedBefore(o pharmacy.Order, former once.Agreed) bool {
 	date, dated := pharmacy.ParseDate(o.OrderedAt)
 	return dated && date.Before(former.Until)
 }
@@ -135,6 +146,21 @@ func (o *order) means(held pharmacy.Request, former once.Agreed) bool {
 	if o.cancels {
 		return held.Naming() == former.Mark || held.Naming() == 0
 	}
+	return o.resends(held)
+}
+
+// meansNow is means for the present reading. A former naming may have given its name to another order.
+func (o *order) meansNow(held pharmacy.Request, former once.Agreed, marks []uint32) bool {
+	switch {
+	case !o.cancels:
+		return o.resends(held)
+	case held.Naming() == 0: // An earlier build, another door or a restore made it.
+		return !isDatedBefore(held.Order(o.Hospital, o.OrderID), former)
+	}
+	return slices.Contains(marks, held.Naming())
+}
+
+func (o *order) resends(held pharmacy.Request) bool {
 	request, err := o.Request()
 	return err == nil && held.IsResentBy(request)
 }

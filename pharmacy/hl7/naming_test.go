@@ -74,3 +74,16 @@ func TestAnOrderKeepsItsNameWhenTheCellChangesItsNaming(t *testing.T) {
 		t.Errorf("%d doses left", d.released)
 	}
 }
+
+func TestAnOrderKeepsItsNameThoughItsNewOneIsAnOlderOrders(t *testing.T) {
+	d, second := newCellDesk(t, namedBy(byPlacer)), with("ORC-2", "1001", "ORC-3", "1002", "RXE-2", "d2")
+	d.want(t, byPlacer, with("ORC-2", "1002", "ORC-3", "1003"), "AA")
+	d.want(t, byPlacer, second, "AA")
+	d.apply(t, byFiller)
+
+	d.want(t, byFiller, second, "AA")
+	d.want(t, byFiller, edit(second, "|NW|", "|DC|"), "AA")
+	if want := []string{"h1 1001 p1  ORC-1 is DC"}; !slices.Equal(d.cancelled, want) || d.released != 2 {
+		t.Errorf("cancelled %q, and %d doses left", d.cancelled, d.released)
+	}
+}
