@@ -138,11 +138,16 @@ func (s *Server[R]) Get(ctx context.Context, grant Grant, tenant, id string) (*R
 // door, or [ErrNotFound]. It lets a door look into an [ErrTaken], with a grant that may only
 // submit or cancel. The trail does not note it, so a door must show its sender nothing of them.
 func (s *Server[R]) Sendings(ctx context.Context, grant Grant, tenant, id string) ([]R, error) {
-	r, err := s.typed(s.host.Service.Holder(ctx, grant, tenant, id))
+	r, err := s.Holder(ctx, grant, tenant, id)
 	if err != nil {
 		return nil, err
 	}
 	return append([]R{r.Request}, r.Resends...), nil
+}
+
+// Holder returns the whole record of which Sendings returns a part, on the same terms.
+func (s *Server[R]) Holder(ctx context.Context, grant Grant, tenant, id string) (*Record[R], error) {
+	return s.typed(s.host.Service.Holder(ctx, grant, tenant, id))
 }
 
 func (s *Server[R]) typed(kept *record.Record, err error) (*Record[R], error) {

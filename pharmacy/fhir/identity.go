@@ -10,7 +10,6 @@ import (
 
 	"larchfield.example/unidose/pharmacy"
 	"larchfield.example/unidose/pharmacy/intake"
-	"larchfield.example/unidose/pharmacy/resend"
 )
 
 const mustNameTheOrder = "must name the order by its placer's number, so that a resend is known: give one that is not of type FILL, or one of type PLAC among several"
@@ -50,7 +49,7 @@ func originOf(own r4.Identifier) pharmacy.Origin {
 }
 
 // identity returns a new order's id, and the other ids that an earlier sending of it may have had.
-func (t *translation) identity() (id string, origin pharmacy.Origin, aliases []resend.Alias) {
+func (t *translation) identity() (id string, origin pharmacy.Origin, aliases []pharmacy.Alias) {
 	own, others := splitIdentifiers(t.Identifier)
 	switch {
 	case len(own) == 0 && len(others) == 1: // Earlier builds took a filler's number for the id.
@@ -67,11 +66,11 @@ func (t *translation) identity() (id string, origin pharmacy.Origin, aliases []r
 		t.Malformed(identifierPath+".value", `must not hold ".-", and must fit 64 characters with each _ counted twice`)
 	}
 	origin.Occurrence = t.Occurrence(t.otherNumbers(own[0], others))
-	if len(others) > resend.MaxAliases {
-		t.RefuseIfNew(identifierPath, fmt.Sprintf("may have %d numbers besides the order's id", resend.MaxAliases))
+	if len(others) > pharmacy.MaxAliases {
+		t.RefuseIfNew(identifierPath, fmt.Sprintf("may have %d numbers besides the order's id", pharmacy.MaxAliases))
 	}
 	for _, other := range others {
-		aliases = append(aliases, resend.Alias{OrderID: text(other.Value), Namespace: text(other.System)})
+		aliases = append(aliases, pharmacy.Alias{OrderID: text(other.Value), Namespace: text(other.System)})
 	}
 	return id, origin, aliases
 }

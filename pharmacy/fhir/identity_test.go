@@ -32,3 +32,30 @@ func TestAnOrderThatGainsAPlacersNumberIsNotPlacedAgain(t *testing.T) {
 	c.wantCreate(identifiedBy(untyped, fillers), http.StatusUnprocessableEntity, "may have dispensed")
 	c.wantCreate(strings.Replace(both, "08:30", "08:31", 1), http.StatusCreated, "completed") // It is the next dose.
 }
+
+func TestAHeldOrderIsResumedUnderANewIDThoughItKeepsItsFirstNumber(t *testing.T) {
+	const untyped = `{"value":"rx1"}`
+	c, waiting := &cell{Cell: et.New(t), t: t}, goodOrder
+	waiting.OrderID, waiting.Door = "rx1", doorName
+	c.Offer(waiting)
+	c.wantCreate(identifiedBy(untyped, placer), http.StatusUnprocessableEntity, "may have dispensed")
+	c.wantCreate(strings.Replace(identifiedBy(untyped), active, `"status":"on-hold"`, 1), http.StatusOK, "cancelled")
+	c.wantCreate(identifiedBy(untyped, placer), http.StatusCreated, "completed")
+}
+
+func TestACancellationThatGainedANumberIsNotToldThatItsOrderStopped(t *testing.T) {
+	const untyped = `{"value":"rx1"}`
+	stopped := func(identifiers ...string) string {
+		return strings.Replace(identifiedBy(identifiers...), active, `"status":"stopped"`, 1)
+	}
+	c, waiting := &cell{Cell: et.New(t), t: t}, goodOrder
+	waiting.OrderID, waiting.Door = "rx1", doorName
+	c.Offer(waiting)
+	for range 2 {
+		c.wantCreate(stopped(untyped, placer), http.StatusUnprocessableEntity, "was not stopped")
+	}
+	ofAnother := strings.ReplaceAll(stopped(untyped, `{"type":{"coding":[{"code":"PLAC"}]},"value":"rx3"}`), "Patient/", "Patient/not-")
+	c.wantCreate(ofAnother, http.StatusOK, "stopped")
+	c.wantCreate(stopped(untyped), http.StatusOK, "stopped")
+	c.wantCreate(stopped(untyped, placer), http.StatusOK, "stopped")
+}

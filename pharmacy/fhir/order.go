@@ -69,7 +69,7 @@ func translate(hospital string, request *medicationRequest, settings settings.FH
 	for i, reason := range t.ReasonCode {
 		t.Note(indexed(root+".reasonCode", i), wordings(&reason)...)
 	}
-	var aliases []resend.Alias
+	var aliases []pharmacy.Alias
 	order.OrderID, order.Origin, aliases = t.identity()
 	t.checkElements()
 	period := t.Period(order.Quantity, order.OrderedAt)

@@ -40,10 +40,19 @@ func readWithdrawal(r *http.Request, body []byte, vocabularies intake.Vocabulari
 	}
 	status, reason := resource.Get("status").Str, leniently[r4.CodeableConcept](resource.Get("statusReason"))
 	return pharmacy.Withdrawal{
-		Hospital: hospital, OrderID: text(own.Value), Origin: originOf(own), Holds: holdsByStatus[status],
+		Hospital: hospital, OrderID: text(own.Value), Origin: originOf(own), Aliases: aliasesIn(resource, own), Holds: holdsByStatus[status],
 		Patients: vocabularies.Of(hospital).NewDraft().PossiblePatients(patientsIn(resource.Get("subject"))...),
 		Why:      intake.Why("the status is "+status, strings.Join(strings.Fields(strings.Join(wordings(reason), " ")), " ")),
 	}, nil
+}
+
+func aliasesIn(resource gjson.Result, own r4.Identifier) (aliases []pharmacy.Alias) {
+	for _, element := range resource.Get("identifier").Array() {
+		if value := element.Get("value").String(); value != text(own.Value) {
+			aliases = append(aliases, pharmacy.Alias{OrderID: value, Namespace: element.Get("system").String()})
+		}
+	}
+	return aliases
 }
 
 // leniently decodes as much of an element as has the right type.

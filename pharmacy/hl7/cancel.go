@@ -72,7 +72,7 @@ func (s *site) readCancellation(o *order) *problem {
 	r.readOrigin()
 	where, code, _ := withdrawnBy(orc)
 	o.withdrawal = pharmacy.Withdrawal{
-		Hospital: o.Hospital, OrderID: o.OrderID, Patients: r.possiblePatients(), Origin: o.Origin,
+		Hospital: o.Hospital, OrderID: o.OrderID, Patients: r.possiblePatients(), Origin: o.Origin, Aliases: r.aliases(),
 		Why: intake.Why(where+" is "+code, strings.Join(wordings(valueOf(orc, 16)), " ")), Holds: holdsByControl[code],
 	}
 	switch {

@@ -155,6 +155,10 @@ func (*fakeDesk) Sendings(context.Context, once.Grant, string, string) ([]pharma
 	return nil, once.ErrNotFound
 }
 
+func (*fakeDesk) WouldDouble(context.Context, once.Grant, pharmacy.Order) (bool, error) {
+	return true, nil
+}
+
 func (*fakeDesk) NoteRefusal(err error, _ once.Grant, _ string, _ once.About) error { return err }
 
 func (*fakeDesk) MaySubmit(grant once.Grant, hospital string) error {

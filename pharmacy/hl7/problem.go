@@ -84,6 +84,8 @@ var serviceProblems = map[error]problem{
 	once.ErrCannotTell:      {condition: otherError, reason: cannotTell, again: true},
 	once.ErrOverloaded:      {condition: otherError, reason: "overloaded", again: true},
 	once.ErrUnavailable:     {condition: otherError, reason: "unavailable", again: true},
+
+	pharmacy.ErrAliasNotStopped: {condition: otherError, reason: "other_order"},
 }
 
 func explainError(err error) *problem {

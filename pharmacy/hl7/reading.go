@@ -152,16 +152,16 @@ func (r *reading) checkFields(segment er7.Segment, allowed rules) {
 }
 
 // asID takes the namespace from the components beside the id, as in 7^EPIC.
-func (f field) asID() resend.Alias {
+func (f field) asID() pharmacy.Alias {
 	id, rest := f.text(), f.Texts()
 	if at := slices.Index(rest, id); at >= 0 {
 		rest = slices.Delete(rest, at, at+1)
 	}
-	return resend.Alias{OrderID: id, Namespace: strings.Join(rest, "^")}
+	return pharmacy.Alias{OrderID: id, Namespace: strings.Join(rest, "^")}
 }
 
 // aliases returns the numbers in the site's other places for an id, which count when its first is empty.
-func (r *reading) aliases() (aliases []resend.Alias) {
+func (r *reading) aliases() (aliases []pharmacy.Alias) {
 	for _, path := range r.site.sources["order_id"].paths {
 		f, _ := source{paths: []er7.Path{path}}.find(r.scope) // An ambiguous one was no order's id.
 		if f.where != "" && path != r.found["order_id"].path {

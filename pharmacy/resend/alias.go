@@ -9,12 +9,6 @@ import (
 	"larchfield.example/unidose/pharmacy"
 )
 
-// An Alias is a number that would have been the order's id, if the message had lacked the one that is.
-type Alias struct{ OrderID, Namespace string }
-
-// MaxAliases bounds the reads that one order costs. A door must refuse a new order that has more.
-const MaxAliases = 16
-
 // ErrAliased refuses an order that was placed before it gained the number that is now its id.
 var ErrAliased = errors.New("another of this order's numbers is the id of the same order, which may have dispensed, so read that record before ordering anew")
 
@@ -35,10 +29,14 @@ func (r Reading) checkAliases(ctx context.Context, desk Desk, grant once.Grant, 
 		if !slices.ContainsFunc(sendings, func(held pharmacy.Request) bool { return agreeButForNumbers(held, earlier) }) {
 			continue
 		}
-		if _, err = desk.Sendings(ctx, grant, o.Hospital, o.OrderID); errors.Is(err, once.ErrNotFound) {
+		if _, err = desk.Sendings(ctx, grant, o.Hospital, o.OrderID); !errors.Is(err, once.ErrNotFound) {
+			return err
+		}
+		if doubles, err := desk.WouldDouble(ctx, grant, earlier); err != nil {
+			return err
+		} else if doubles {
 			return ErrAliased
 		}
-		return err
 	}
 	return nil
 }

@@ -51,6 +51,7 @@ func withNoZone(format int) intake.Past {
 type Desk interface {
 	Place(ctx context.Context, grant once.Grant, order pharmacy.Order, wait time.Duration) (*pharmacy.Record, error)
 	Sendings(ctx context.Context, grant once.Grant, hospital, orderID string) ([]pharmacy.Request, error)
+	WouldDouble(ctx context.Context, grant once.Grant, order pharmacy.Order) (bool, error)
 }
 
 // A Reading is all that a door made of one order in a message, even if it refuses that.
@@ -60,7 +61,7 @@ type Reading struct {
 	// In reads the same text in another way. It is nil if the text was not read at all, and Fields then has only the door.
 	In func(intake.Past) pharmacy.Order
 	// Aliases are the other ids under which it may have been placed.
-	Aliases []Alias
+	Aliases []pharmacy.Alias
 }
 
 // Refused returns what to place for an order that the door refuses unless it is a resend.

@@ -67,8 +67,10 @@ func IsPlainResend(rules Rules, record *wire.Task, door string, request []byte) 
 
 // latestDateMS is the latest date that a request could have when the task was admitted. The cell's time may have lagged.
 func (e *Engine) latestDateMS(task *wire.Task) int64 {
-	return task.AdmittedMs + e.state.Settings.GetAheadMs() + maxLagMS
+	return task.AdmittedMs + e.aheadMS()
 }
+
+func (e *Engine) aheadMS() int64 { return e.state.Settings.GetAheadMs() + maxLagMS }
 
 // maxLagMS is how far a task's time of admission may be from the true time.
 const maxLagMS = 5000

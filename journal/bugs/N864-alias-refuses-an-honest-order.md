@@ -1,0 +1,18 @@
+# N864. The check of aliases refused an honest new order for good
+
+**Showed.** An order was held, and placed again under a new id with its first id as another identifier. It got a final 422. So did a dose for 8 hours later, once a restore had rebuilt the first.
+
+**Found by** an independent model's test of the doors' fixes. [B10](B10-fillers-number-becomes-the-id.md)'s fix caused it.
+
+**Cause.** The check compared only fields. It did not ask whether the alias's order could release anything, and a rebuilt record has no date to compare.
+
+**Fix.** `Service.WouldDouble` passes an order whose alias has failed, or is rejected beyond an override, with no incident. It also asks `refuseNextDose`, as the cell does under one id, with the cell's own bounds from `Terms`.
+
+**Weighed.** To go on refusing after a cancellation. But a hold is stored as one, and the manual says to resume under a new id.
+
+**Cost.** One more read when an alias agrees. A late resend of a cancelled order that has also gained a placer's number can't be told from a resumption, and is placed, as on 3db4aa1d.
+
+**Test.** `TestAHeldOrderIsResumedUnderANewIDThoughItKeepsItsFirstNumber` fails without it. `TestOnlyADoseThatMayLeaveUnderAnAliasWouldBeDoubled` has the states and times.
+
+**Still open.** The tester's script for a restore still gets 422. Its first dose is dated 8 hours back, but was released only seconds before the next one's date. A rebuilt record has only the time of release, and the first order could itself have been dated up to `ahead` after that.
+So to pass it could double a dose. The refusal tells the sender to read that record. To tell the two apart, the cabinet's log would need the order's date.
