@@ -15,8 +15,8 @@ Each showed at least twice, and passes with its trigger left out.
 | N865. After a change of naming, an order's new number may be an older order's id. Its resend is then taken, and its DC can get AA while its dose leaves. | It has no such command |
 | N868. B9 stays if the two senders use different doors, and the cancellation names no patient. | Yes |
 | N870. A FHIR cancellation whose assigner has the same reference and another display gets 422, and the dose leaves. | No |
-| N871. A dose whose start and end are one moment is taken when it is resent at the other door, if FHIR gives them in `validityPeriod`. | No |
-| N872. An HL7 message with an NW and an HD of one id dispenses. | No |
+| N872. A dose whose start and end are one moment is taken when it is resent at the other door, if FHIR gives them in `validityPeriod`. | No |
+| N871. An HL7 message with an NW and an HD of one id dispenses. | No |
 
 ## What held
 

@@ -14,7 +14,7 @@
 
 **Still open:** that one order was not traced. By reading, a pause can leave a socket idle until the very moment when the server closes it, and the close is then still on its way when the call is written.
 To go by the socket's age was weighed, and not built: a pause also lengthens the shim's estimate of the keep-alive, since it notices a close late, so that estimate must be mended first.
-The kernel is asked only on Linux. `call_at_the_end_of_a_keep_alive_test.go` shows the first gap.
+The kernel is asked only on Linux.
 
 **Reviewed.** A model that did not write the fix saw its test fail without it. On real processes, with and without TLS, a server closed or reset its sockets during 54 pauses of the shim.
 All 6,298 orders were dispensed, each once. Without the fix, 17 pauses with resets left 67 in doubt. The first case left 23 in doubt in 14 pauses without the fix, and still 2 in 44 pauses with it, on a very busy machine.
