@@ -3,6 +3,7 @@ package hl7
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"strings"
 	"time"
@@ -122,6 +123,10 @@ func (x *exchange) cancel(ctx context.Context, o *order, wait time.Duration) err
 	cancellation, err := x.service.Cancel(ctx, x.grant, o.withdrawal, wait)
 	if cmp.Or(x.service.Terms().Agreed.Mark, x.mark) != x.mark { // Its order may have been placed under another name.
 		return once.ErrUnavailable
+	}
+	if errors.Is(err, pharmacy.ErrNothingHeld) { // The order that it holds may be in this very message.
+		_, others := partition(x.orders)
+		placeNoneAnew(others)
 	}
 	if err == nil {
 		if o.problem = nil; !cancellation.Settled {

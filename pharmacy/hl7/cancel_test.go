@@ -19,7 +19,7 @@ func (d *fakeDesk) Cancel(_ context.Context, grant once.Grant, o pharmacy.Withdr
 	if err := map[string]error{"late": once.ErrTooLate, "other": once.ErrOtherTask}[o.OrderID]; err != nil {
 		return nil, library.Worded(err)
 	}
-	if o.Holds && o.OrderID == "unknown" {
+	if o.Holds && o.OrderID != "o9" {
 		return nil, pharmacy.ErrNothingHeld
 	}
 	d.cancelled = append(d.cancelled, strings.Join([]string{o.Hospital, o.OrderID, strings.Join(o.Patients, ","), o.Namespace, o.Why}, " "))

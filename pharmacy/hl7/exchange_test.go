@@ -78,6 +78,8 @@ func TestAFlawAnywherePlacesNothing(t *testing.T) {
 		"training":          {edit(two, "|P|", "|T|"), "AE :unsupported"},
 		"no order":          {message(), "AE :malformed"},
 		"too many":          {message(slices.Repeat([]string{"d1"}, maxOrders+1)...), "AE :malformed"},
+		"hold":              {edit(two, "NW|o2", "HD|o2"), "AE o1:not_placed o2:unsupported"},
+		"hold of a new id":  {edit(two, "NW|o2", "HD|o1"), "AE o1:not_placed o1:unsupported"},
 		"change":            {edit(two, "NW|o2", "XO|o2"), "AE o1:not_placed o2:unsupported"},
 		"one id twice":      {edit(two, "o2", "o1"), "AE o1:not_placed o1:malformed"},
 		"half a tablet":     {edit(two, "d2^name||||||||2", "d2||||||||2.5"), "AE o1:not_placed o2:malformed"},

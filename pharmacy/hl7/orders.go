@@ -89,8 +89,15 @@ func (s *site) readOrders(head er7.Message, orders []*order, refusal *problem, f
 			o.refuseUnlessResent(o.problem)
 		}
 	}
+	if flawed {
+		placeNoneAnew(orders)
+	}
+}
+
+// placeNoneAnew is for the orders of a message in which something else is refused.
+func placeNoneAnew(orders []*order) {
 	for _, o := range orders {
-		if sound := o.problem == nil && o.refusal == nil; flawed && sound {
+		if sound := o.problem == nil && o.refusal == nil; sound {
 			o.refuseUnlessResent(errBeside)
 		}
 	}
