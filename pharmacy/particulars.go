@@ -12,6 +12,7 @@ const (
 	namespaceParticular
 	// A cell at library 0 knows only those above, and compares them as they are spelt.
 	doorParticular
+	// senderParticular has a line for each name that is enough to know the sender by.
 	senderParticular
 	particularCount
 )
@@ -38,15 +39,20 @@ func areOfTwoOrders(some, others []string) bool {
 		return false
 	}
 	// An id with no namespace is one of its sender's own.
-	return !mayShare([]string{a[namespaceParticular], a[senderParticular]}, []string{b[namespaceParticular], b[senderParticular]}, isOneName)
+	return !mayShare(sendersNames(a), sendersNames(b), isOneName)
 }
 
-// mayShare reports whether the lists have a name in common, or either has none.
-func mayShare(some, others []string, same func(a, b string) bool) bool {
-	isEmpty := func(name string) bool { return name == "" }
+func sendersNames(of [particularCount]string) []string {
+	return append(strings.Split(of[senderParticular], "\n"), of[namespaceParticular])
+}
+
+// mayShare reports whether the lists have a value in common, or either has none but zero.
+func mayShare[T comparable](some, others []T, same func(a, b T) bool) bool {
+	var absent T
+	isEmpty := func(value T) bool { return value == absent }
 	some, others = slices.DeleteFunc(some, isEmpty), slices.DeleteFunc(others, isEmpty)
-	for _, name := range some {
-		if slices.ContainsFunc(others, func(other string) bool { return same(name, other) }) {
+	for _, value := range some {
+		if slices.ContainsFunc(others, func(other T) bool { return same(value, other) }) {
 			return true
 		}
 	}

@@ -90,6 +90,25 @@ func TestAnotherAssignersNumberCancelsNothing(t *testing.T) {
 	c.wantCreate(stopped, http.StatusConflict, "too late")
 }
 
+func TestOneReferenceOrIdentifierNamesAnAssigner(t *testing.T) {
+	by := func(assigner string) string { return identifiedBy(`{"value":"7","assigner":{` + assigner + `}}`) }
+	for assigner, same := range map[string]bool{
+		`"reference":"Organization/x","display":"St Mary's"`:                  true,
+		`"identifier":{"system":"urn:org","value":"1"},"display":"St Mary's"`: true,
+		`"display":"St Mary"`:                                                true,
+		`"reference":"Organization/y","display":"St Mary"`:                   false,
+		`"identifier":{"system":"urn:other","value":"1"},"display":"County"`: false,
+	} {
+		c := &cell{Cell: et.New(t), t: t}
+		c.wantCreate(by(`"reference":"Organization/x","identifier":{"system":"urn:org","value":"1"},"display":"St Mary"`), http.StatusCreated, "completed")
+		if stopped := strings.Replace(by(assigner), active, `"status":"stopped"`, 1); same {
+			c.wantCreate(stopped, http.StatusConflict, "too late")
+		} else {
+			c.wantCreate(stopped, http.StatusUnprocessableEntity, "another sender's")
+		}
+	}
+}
+
 func TestAHoldOfNoOrderLeavesItsIDFree(t *testing.T) {
 	c := &cell{Cell: et.New(t), t: t}
 	c.wantCreate(edit{active, `"status":"on-hold"`}.body(), http.StatusUnprocessableEntity, "nothing was stopped")

@@ -39,13 +39,29 @@ func splitIdentifiers(all []r4.Identifier) (own, others []r4.Identifier) {
 }
 
 func originOf(own r4.Identifier) pharmacy.Origin {
-	var assigner []string
-	for _, name := range namesOf(own.Assigner) {
+	return pharmacy.Origin{Door: doorName, Namespace: text(own.System), Assigner: assignerOf(own.Assigner)}
+}
+
+// assignerOf gives a line to all the assigner's names together. Its reference and its identifier
+// also have a line each, since either tells who it is, however its display is worded.
+func assignerOf(by *r4.Reference) string {
+	if by == nil {
+		return ""
+	}
+	var names []string
+	for _, name := range namesOf(by) {
 		if name != "" {
-			assigner = append(assigner, intake.Digest(name))
+			names = append(names, intake.Digest(name))
 		}
 	}
-	return pharmacy.Origin{Door: doorName, Namespace: text(own.System), Assigner: strings.Join(assigner, "^")}
+	lines := []string{strings.Join(names, "^")}
+	if address, _, _ := strings.Cut(text(by.Reference), "#"); address != "" { // Any sender may have a contained #org.
+		lines = append(lines, intake.Digest("reference", text(by.Reference)))
+	}
+	if by.Identifier != nil && text(by.Identifier.Value) != "" {
+		lines = append(lines, intake.Digest("identifier", token(by.Identifier)))
+	}
+	return strings.Join(lines, "\n")
 }
 
 // identity returns a new order's id, and the other ids that an earlier sending of it may have had.
