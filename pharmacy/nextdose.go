@@ -24,7 +24,7 @@ func refuseNextDose(first, next order, admission once.Admission) error {
 	switch {
 	case first.origin.Door == next.origin.Door: // They have one text or one period.
 		return nil
-	case a.endsBefore(b), b.endsBefore(a), !mayBeOneEnd(a.statedEnd(), b.statedEnd()):
+	case a.endsBefore(b), b.endsBefore(a), !mayShare(a.statedEnds(), b.statedEnds(), mayBeOneEnd):
 		return once.ErrTaken
 	case a.NotBeforeNS == 0 && bound(b.NotBeforeNS).After(admission.Latest):
 		return once.ErrTaken
@@ -36,21 +36,22 @@ func (v Validity) endsBefore(other Validity) bool {
 	return v.NotAfterNS != 0 && v.NotAfterNS < other.NotBeforeNS
 }
 
-// statedEnd is zero for the end that a door gives to a dose with none of its own.
-func (v Validity) statedEnd() time.Time {
-	if v.NotAfterNS-v.NotBeforeNS == int64(settings.MaxLateness) {
-		return time.Time{}
+// statedEnds returns each end that the sender may have stated. A door gives an end to a dose that has
+// none of its own, and a later one to a dose that ends when it starts.
+func (v Validity) statedEnds() []time.Time {
+	switch time.Duration(v.NotAfterNS - v.NotBeforeNS) {
+	case settings.MaxLateness:
+		return nil
+	case settings.MinPeriod:
+		return []time.Time{bound(v.NotBeforeNS), bound(v.NotAfterNS)}
 	}
-	return bound(v.NotAfterNS)
+	return []time.Time{bound(v.NotAfterNS)}
 }
 
 // longSpans are the lengths of an hour and of a day, on which the clocks may be changed.
 var longSpans = []time.Duration{time.Hour, 23 * time.Hour, 24 * time.Hour, 25 * time.Hour}
 
 func mayBeOneEnd(a, b time.Time) bool {
-	if a.IsZero() || b.IsZero() {
-		return true
-	}
 	return a.Sub(b).Abs() < time.Second || spans(a, b) || spans(b, a)
 }
 

@@ -8,8 +8,8 @@ import (
 const (
 	// MaxLateness is how long after it was due a dose with no end of its own may be released.
 	MaxLateness = 24 * time.Hour
-	// minPeriod is for the senders that give a single dose the same start and end.
-	minPeriod = 5 * time.Minute
+	// MinPeriod is how long a single dose lasts if its sender gives it the same start and end.
+	MinPeriod = 5 * time.Minute
 	// maxSinglePeriod is the longest dosing period that is taken for one dose when the
 	// message does not say "once". A longer one is a course whose frequency we were not told.
 	maxSinglePeriod = 24 * time.Hour
@@ -154,7 +154,7 @@ func (d *Draft) Period(quantity int64, orderedAt string) Period {
 	written, _ := time.Parse(time.RFC3339, orderedAt) // The door has reported one that is malformed.
 	d.checkOneDose(dose, quantity, written)
 	if s.start.given() && s.end.given() && d.isOneMoment(s.start.at, s.end.at) && d.isGivenAtAMoment() {
-		s.end.at = s.start.at.Add(minPeriod)
+		s.end.at = s.start.at.Add(MinPeriod)
 	}
 	from, until := latest(s.start, s.validFrom), earliest(s.end, s.validUntil)
 	if from.given() && until.given() && until.at.Before(from.at) {
@@ -204,7 +204,7 @@ func (d *Draft) isGivenAtAMoment() bool {
 // has been read as the last instant of that minute.
 func (d *Draft) isOneMoment(start, end time.Time) bool {
 	if d.vocabulary.past.Format == 7 {
-		return end.Sub(start) < minPeriod
+		return end.Sub(start) < MinPeriod
 	}
 	return end.Equal(start) || end.Equal(start.Truncate(time.Minute).Add(time.Minute-time.Nanosecond))
 }

@@ -18,6 +18,8 @@ const (
 	Stock = "stock"
 	// MaxLateness is how long a dose with no end of its own stays due. No file changes it.
 	MaxLateness = intake.MaxLateness
+	// MinPeriod is how long a dose that ends when it starts stays due. No file changes it.
+	MinPeriod = intake.MinPeriod
 )
 
 //go:embed settings.toml.tmpl
