@@ -60,9 +60,15 @@ func (r *Replica) notice(status raft.BasicStatus) {
 
 // postponeCampaign gives an election time to finish, and more after each that
 // didn't.
-func (r *Replica) postponeCampaign() {
-	patience := max(r.Election/4<<min(r.election.leaderless, 4), r.campaignTime())
-	r.campaignIn(patience)
+func (r *Replica) postponeCampaign() { r.campaignIn(r.electionPatience()) }
+
+func (r *Replica) electionPatience() time.Duration {
+	return max(r.Election/4<<min(r.election.leaderless, 4), r.campaignTime())
+}
+
+// hastenCampaign cuts short a wait of minutes that was meant for stuck disks, once those are quick again.
+func (r *Replica) hastenCampaign() {
+	r.election.campaignAt = min(r.election.campaignAt, r.now+2*max(r.electionPatience(), maxSync))
 }
 
 func (r *Replica) campaignIn(least time.Duration) {
@@ -99,7 +105,11 @@ func (r *Replica) watchLeader() {
 	if r.status.Lead != raft.None && r.silent(&r.peers[r.status.Lead], r.election.leaderHeardAt) {
 		r.loseLeader()
 	}
-	if r.status.Lead == raft.None && r.now >= r.campaignDue() && r.trust.mayCampaign(r.log.last()) {
+	if r.status.Lead != raft.None {
+		return
+	}
+	r.hastenCampaign()
+	if r.now >= r.campaignDue() && r.trust.mayCampaign(r.log.last()) {
 		// This is a pre-vote, which disturbs nobody, so it can be tried again soon.
 		r.campaignIn(r.heartbeatInterval())
 		_ = r.node.Campaign()
