@@ -87,12 +87,23 @@ func TestAChangedRuleRewritesNoFinishedOrder(t *testing.T) {
 	c.kill(replicas...)
 	c.install(stricter)
 	c.restart(replicas...)
+	// One that is behind never meets the order's entries, if three peers stop at them first.
+	mostHaveStopped := func() bool {
+		stopped := 0
+		for _, name := range replicas {
+			if strings.Contains(c.log(name), "stopped: this build decides differently") {
+				stopped++
+			}
+		}
+		return stopped > len(replicas)/2
+	}
 	for _, name := range replicas {
 		eventually(t, func() error {
 			switch got := c.caller.get(name, newOrder("o1", "p1", "d0003", 16)); {
 			case got.status == http.StatusOK && got.record().State == "dispensed":
 			case got.status != 0 && got.status != http.StatusServiceUnavailable:
 				t.Fatalf("%s answered %v", name, got)
+			case got.status == http.StatusServiceUnavailable && mostHaveStopped():
 			case !strings.Contains(c.log(name), "Start the replicas on the previous build"):
 				return errors.New(name + " has not asked for the previous build")
 			}
