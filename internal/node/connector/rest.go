@@ -64,6 +64,13 @@ func (c *Connector) Abilities() *wire.Abilities {
 	return abilities
 }
 
+// KeepReadyWhile has a token renewed ahead of the calls only while expectsCalls says so.
+func (c *Connector) KeepReadyWhile(expectsCalls func() bool) {
+	if c.API != nil {
+		c.API.credentials.RenewWhile(expectsCalls)
+	}
+}
+
 // ready keeps an epoch from opening while every call would be turned away.
 func (a *API) ready(ctx context.Context) error { return a.credentials.Add(ctx, http.Header{}) }
 
@@ -85,8 +92,11 @@ func (a *API) request(ctx context.Context, vote *batch.Vote) (*http.Request, err
 }
 
 func (a *API) reply(vote *batch.Vote, response *http.Response, body []byte) (*wire.Reply, error) {
-	if response.StatusCode == http.StatusUnauthorized {
+	switch {
+	case response.StatusCode == http.StatusUnauthorized:
 		a.credentials.Rejected(response.Request.Header)
+	case response.StatusCode < http.StatusMultipleChoices:
+		a.credentials.Accepted()
 	}
 	reply, _, err := a.Reply(vote, response.StatusCode, body)
 	switch {

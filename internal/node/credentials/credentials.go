@@ -27,6 +27,8 @@ type Credentials struct {
 	tokens *tokens
 	// rejected is the last token that got 401 from this instance. The others go on with it until its successor comes.
 	rejected atomic.Pointer[token]
+	// minAge is the Duration for which a 401 is not blamed on a new token. It grows while the instance rejects one after another.
+	minAge atomic.Int64
 }
 
 // New reads nothing yet.
@@ -44,6 +46,16 @@ func New(m *mapping.Mapping) *Credentials {
 
 // Share returns those of another instance, which has the same secrets and token.
 func (c *Credentials) Share() *Credentials { return &Credentials{headers: c.headers, tokens: c.tokens} }
+
+// RenewWhile has the shared token renewed ahead of need only while needed says so.
+func (c *Credentials) RenewWhile(needed func() bool) {
+	if c.tokens == nil {
+		return
+	}
+	c.tokens.mu.Lock()
+	defer c.tokens.mu.Unlock()
+	c.tokens.needed = needed
+}
 
 // Add may wait for a token until ctx ends.
 func (c *Credentials) Add(ctx context.Context, to http.Header) error {
@@ -70,11 +82,18 @@ func (c *Credentials) Rejected(sent http.Header) {
 	if c.tokens == nil {
 		return
 	}
-	if rejected := c.tokens.withHeader(sent.Get("Authorization")); rejected != nil {
-		c.rejected.Store(rejected)
+	rejected, minAge := c.tokens.withHeader(sent.Get("Authorization")), time.Duration(c.minAge.Load())
+	if rejected == nil || time.Since(rejected.givenAt) < minAge {
+		return
+	}
+	if c.rejected.Swap(rejected) != rejected {
+		c.minAge.Store(int64(min(2*max(minAge, fetchGap), maxFetchGap)))
 		c.tokens.hurry()
 	}
 }
+
+// Accepted says that a request has succeeded, so the next 401 may well be its token's fault.
+func (c *Credentials) Accepted() { c.minAge.Store(0) }
 
 type secret struct {
 	file string

@@ -25,7 +25,8 @@ var ErrNotYet = errors.New("the provider has yet to answer")
 // A token is what one fetch gave. Another may give the same header.
 type token struct {
 	// header is the value of Authorization.
-	header string
+	header  string
+	givenAt time.Time
 	// expiresAt is zero if it is not known.
 	expiresAt time.Time
 }
@@ -39,12 +40,17 @@ type tokens struct {
 
 	mu     sync.Mutex
 	latest *token
+	// needed, unless nil, says whether to renew a token that nobody has asked for. hurried says that somebody has.
+	needed  func() bool
+	hurried bool
 	// next begins the next fetch, and fetched is closed as that ends.
 	next    *time.Timer
 	fetched chan struct{}
 	// These are of the last fetch.
 	fetchedAt time.Time
 	failure   error
+	// hadLife says that the provider gave the latest token some time to live.
+	hadLife bool
 	// backoff grows with each fetch in a row that gave no token with any life.
 	backoff time.Duration
 }
@@ -52,14 +58,16 @@ type tokens struct {
 // get returns a token other than the rejected one, which may be nil.
 func (t *tokens) get(ctx context.Context, rejected *token) (string, error) {
 	header, fetched, err := t.current(rejected)
-	if err == nil {
-		return header, nil
-	}
-	t.hurry()
-	select {
-	case <-fetched:
-		header, _, err = t.current(rejected)
-	case <-ctx.Done():
+	for tries := 0; err != nil && tries < 2; tries++ { // The first may give a token in its last second.
+		t.hurry()
+		select {
+		case <-fetched:
+		case <-ctx.Done():
+			return "", err
+		}
+		if header, fetched, err = t.current(rejected); !errors.Is(err, ErrNotYet) {
+			break
+		}
 	}
 	return header, err
 }
@@ -78,6 +86,7 @@ func (t *tokens) current(rejected *token) (header string, fetched <-chan struct{
 func (t *tokens) hurry() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	t.hurried = true
 	if t.next == nil || t.next.Stop() {
 		t.next = time.AfterFunc(fetchGap-time.Since(t.fetchedAt), t.renew)
 	}
@@ -93,30 +102,59 @@ func (t *tokens) withHeader(header string) *token {
 	return t.latest
 }
 
+// renewIfNeeded holds a standby back, since a provider may end a client's token when it gives another.
+func (t *tokens) renewIfNeeded() {
+	t.mu.Lock()
+	needed := t.needed
+	t.mu.Unlock()
+	if needed == nil || needed() || !t.putOff() {
+		t.renew()
+	}
+}
+
+// putOff reports false if somebody has asked for the fetch meanwhile.
+func (t *tokens) putOff() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.hurried {
+		return false
+	}
+	if t.latest != nil && t.latest.expiresAt.IsZero() { // It may be long dead by the time it is needed.
+		t.latest = nil
+	}
+	t.next = time.AfterFunc(fetchGap, t.renewIfNeeded)
+	return true
+}
+
 func (t *tokens) renew() {
 	given, err := t.fetch()
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	close(t.fetched)
-	t.fetched, t.fetchedAt, t.failure = make(chan struct{}), time.Now(), err
+	t.fetched, t.fetchedAt, t.failure, t.hurried = make(chan struct{}), time.Now(), err, false
 	t.backoff = min(max(2*t.backoff, fetchGap), maxFetchGap)
 	wait := t.backoff
 	if err == nil {
 		wait = t.keep(given)
 	}
-	t.next = time.AfterFunc(max(wait, fetchGap), t.renew)
+	t.next = time.AfterFunc(max(wait, fetchGap), t.renewIfNeeded)
 }
 
 // keep returns how soon the token should be renewed.
 func (t *tokens) keep(given *oauth2.Token) time.Duration {
-	t.latest = &token{header: schemeOf(given) + " " + given.AccessToken}
+	t.latest = &token{header: schemeOf(given) + " " + given.AccessToken, givenAt: t.fetchedAt}
+	lastHadLife := t.hadLife
+	t.hadLife = !given.Expiry.IsZero()
 	switch {
-	case !given.Expiry.IsZero():
+	case t.hadLife:
 		life := time.Until(given.Expiry)
 		t.latest.expiresAt, t.backoff = t.fetchedAt.Add(life-life/10), 0 // Its last tenth is left for calls that are on their way.
 		return life / 2
-	// A provider that repeats a token says so in its last second. Another means that it never ends.
+	// A provider that repeats a token says so in its last second. One that says so every time means that it never ends.
 	case fmt.Sprint(given.Extra("expires_in")) == "0":
+		if lastHadLife {
+			t.latest.expiresAt = t.fetchedAt
+		}
 		return t.backoff
 	}
 	return maxFetchGap

@@ -90,3 +90,55 @@ func TestAnIdleShimHasATokenThroughAShortOutageOfItsProvider(t *testing.T) {
 		wantAuthorization(t, c, "Bearer 30s", 0)
 	})
 }
+
+func TestAStandbyRenewsNoTokenUntilItTakesOver(t *testing.T) {
+	for _, life := range []time.Duration{0, 20 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			var fetches atomic.Int64
+			var holds atomic.Bool
+			c := issuing(func(time.Duration) (string, time.Duration) { return fmt.Sprint(fetches.Add(1)), life })
+			c.RenewWhile(holds.Load)
+			authorization(t, c)
+			time.Sleep(time.Hour)
+			wantAuthorization(t, c, "Bearer 2", 0)
+			time.Sleep(time.Hour + fetchGap/2)
+			holds.Store(true)
+			if time.Sleep(fetchGap); fetches.Load() != 3 {
+				t.Errorf("with a life of %v, %d were fetched", life, fetches.Load())
+			}
+		})
+	}
+}
+
+func TestATokenIsNotSentInItsLastSecond(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const life = 13 * time.Second
+		began := time.Now()
+		c := issuing(func(at time.Duration) (string, time.Duration) { return fmt.Sprint(int(at / life)), life - at%life - 1 })
+		for range 600 {
+			if got := authorization(t, c); got != fmt.Sprint("Bearer ", int(time.Since(began)/life)) {
+				t.Fatalf("got %q after %v", got, time.Since(began))
+			}
+			time.Sleep(100 * time.Millisecond)
+		}
+	})
+}
+
+func TestAnInstanceThatRejectsEveryTokenSparesTheProvider(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var fetches atomic.Int64
+		c := issuing(func(time.Duration) (string, time.Duration) { return fmt.Sprint(fetches.Add(1)), time.Hour })
+		for range 600 {
+			c.Rejected(http.Header{"Authorization": {authorization(t, c)}})
+			time.Sleep(time.Second)
+		}
+		if fetches.Load() > 20 {
+			t.Errorf("it was asked %d times in ten minutes", fetches.Load())
+		}
+		revoked := authorization(t, c)
+		c.Accepted()
+		if c.Rejected(http.Header{"Authorization": {revoked}}); authorization(t, c) == revoked {
+			t.Error("once the instance was well again, its 401 was not heeded")
+		}
+	})
+}

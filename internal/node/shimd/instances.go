@@ -81,6 +81,7 @@ func (n *node) takeUp(d duty) {
 	for _, in := range d.instances {
 		if was := n.instances[in.ID]; was == nil || was.dropped || !was.isLike(in) {
 			n.instances[in.ID] = in
+			in.connector.KeepReadyWhile(n.holdsAnEpoch)
 			n.core.Front(in.Instance)
 		}
 		listed[in.ID] = true
@@ -92,6 +93,15 @@ func (n *node) takeUp(d duty) {
 			n.core.Drop(id)
 		}
 	}
+}
+
+// holdsAnEpoch is called outside the loop.
+func (n *node) holdsAnEpoch() bool {
+	var status shim.Status
+	if !n.loop.Call(func() { status = n.core.Status() }) {
+		return false
+	}
+	return slices.ContainsFunc(status.Cells, func(cell shim.CellStatus) bool { return cell.Holds })
 }
 
 func (in *instance) isLike(other *instance) bool {
