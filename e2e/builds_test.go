@@ -91,7 +91,7 @@ func TestAChangedRuleRewritesNoFinishedOrder(t *testing.T) {
 	mostHaveStopped := func() bool {
 		stopped := 0
 		for _, name := range replicas {
-			if strings.Contains(c.log(name), "stopped: this build decides differently") {
+			if log := c.log(name); strings.Contains(log, "stopped: this build") && strings.Contains(log, "Start the replicas on the previous build") {
 				stopped++
 			}
 		}

@@ -2,10 +2,13 @@ package shimd
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -21,12 +24,13 @@ func TestAnOutvotedReplicaShowsInTheMetrics(t *testing.T) {
 	d := clustertest.Deploy(t)
 	system, member, _ := d.Shim("shim-cabinet")
 	listenAt(t, system.Address) // It takes calls, and answers none.
+	var granted epochs
 	for _, replica := range d.Cells[0].Replicas {
 		request := `{"quantity":1}`
 		if replica.Name == "a4" {
 			request = `{"quantity":100}`
 		}
-		keepVoting(t, d, replica, request)
+		keepVoting(t, d, replica, request, &granted)
 	}
 	ctx, stop := context.WithTimeout(t.Context(), time.Minute)
 	stopped := make(chan error)
@@ -49,18 +53,35 @@ func TestAnOutvotedReplicaShowsInTheMetrics(t *testing.T) {
 	}
 }
 
-// keepVoting plays a replica that grants the first epoch, and binds one call to it.
-func keepVoting(t *testing.T, d *config.Deployment, replica config.Replica, request string) {
+// epochs numbers the nonces that a shim has held.
+type epochs struct {
+	sync.Mutex
+	nonces []uint64
+}
+
+func (e *epochs) numberOf(nonce uint64) uint64 {
+	e.Lock()
+	defer e.Unlock()
+	if !slices.Contains(e.nonces, nonce) {
+		e.nonces = append(e.nonces, nonce)
+	}
+	return uint64(slices.Index(e.nonces, nonce) + 1)
+}
+
+// keepVoting plays a replica that grants each epoch, and binds one call to it. A starved shim may give its first one up.
+func keepVoting(t *testing.T, d *config.Deployment, replica config.Replica, request string, granted *epochs) {
 	identity, err := keys.Load(d.Dir, replica.Name)
 	if err != nil {
 		t.Fatal(err)
 	}
 	go transport.Serve(t.Context(), listenAt(t, replica.Peer), identity, func(conn *transport.Conn) {
+		var epoch uint64
 		for heard := new(wire.FromShim); conn.Receive(heard) == nil; heard = new(wire.FromShim) {
-			news := &wire.ToShim{Streams: []*wire.Stream{{}}}
+			news := &wire.ToShim{Streams: []*wire.Stream{{Epoch: epoch}}}
 			if len(heard.Holds) > 0 && heard.Holds[0].Nonce != 0 {
-				vote := &batch.Vote{Call: "a:1:h:o:cabinet:1", Request: []byte(request)}
-				news = &wire.ToShim{Streams: []*wire.Stream{{Epoch: 1, Nonce: heard.Holds[0].Nonce, Shim: conn.Name, Open: true, First: 1, Votes: batch.PackVotes(vote)}}}
+				epoch = granted.numberOf(heard.Holds[0].Nonce)
+				vote := &batch.Vote{Call: fmt.Sprint("a:1:h:o:cabinet:", epoch), Request: []byte(request)}
+				news = &wire.ToShim{Streams: []*wire.Stream{{Epoch: epoch, Nonce: heard.Holds[0].Nonce, Shim: conn.Name, Open: true, First: 1, Votes: batch.PackVotes(vote)}}}
 			}
 			conn.Send(news)
 		}
