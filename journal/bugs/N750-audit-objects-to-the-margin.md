@@ -11,3 +11,5 @@ The promise allows 45 s more, so **the cell's answers were right**. The audit al
 
 It can only happen in a run that outlasts the window. To allow 45 s would leave the audit blind in every row with a short window, so we left it strict.
 A mend would have the cell tell its margin, and the audit allow just that.
+
+The outside checker's rule `serial` is as strict, and broke so in `retention` at seed 70109, on a busy machine. In the 14 orders whose totals differed, the further doses were at most 0.6 s past the window, all just after the same faults.

@@ -16,3 +16,6 @@ Two senders' orders of one number for one patient look just the same, so to canc
 **Cost.** An order with an assigner stores up to 50 more bytes.
 
 **Test.** `TestOneReferenceOrIdentifierNamesAnAssigner`, which fails without the fix.
+
+A later test found two more cases, both open. A reference that has gained `/_history/2` is taken for another's, where 3db4aa1d cancelled: cutting there should mend it.
+And two senders that are each `Organization/1` cancel each other's orders, though their identifiers differ. `assigner-is-named-in-another-way.py` is expected to fail.

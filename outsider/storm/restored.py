@@ -32,7 +32,7 @@ def _set_refused_aside(recorded: Record, lost: dict[str, int]) -> None:
     """An unknown order that is dated before the fence was lifted is refused. It must have called no cabinet, and have no record."""
     def is_refused(claim: Claim) -> bool:
         dated = claim.attempt["request"]["ordered_at"]
-        return bool(claim.state == "refused" and dated and "before its cell was restored" in str(claim.attempt)
+        return bool(claim.state == "refused" and dated and "restore" in str(claim.attempt["body"])
                     and claim.attempt["end_us"] > lost["end_us"] and instant_us(dated) < lost["lifted_us"])
 
     refused = {order.key for order in Evidence(recorded).orders.values()
