@@ -166,7 +166,7 @@ Each file says how the bug showed, its cause, its fix, its test and what the fix
 | Closed by [the second model of time](time-by-agreement.md) | [H1](bugs/H1-one-wrong-clock.md), [N50](bugs/N50-replayed-dose-counts-from-confirm-time.md), [N63](bugs/N63-fast-leader-speaks-for-a-peer.md), [N68](bugs/N68-false-debt-holds-time-back.md), [N140](bugs/N140-correction-with-right-clocks.md), [N193](bugs/N193-two-jumps-as-a-link-mends.md), [N195](bugs/N195-swapped-hospitals-wait-for-each-other.md), [N197](bugs/N197-reboot-while-behind.md), [N249](bugs/N249-many-releases-hide-the-lag.md), [N290](bugs/N290-one-long-entry-costs-the-lead.md) |
 | Found by the independent check | [X1](bugs/X1-stale-time-in-a-turn.md), [X2](bugs/X2-waiting-read-takes-a-later-moves.md), [X3](bugs/X3-placed-twice-in-the-trail.md) |
 | Found by independent tests of 3db4aa1d | [B1](bugs/B1-garbled-reply-names-no-override.md), [B2](bugs/B2-test-counts-the-clients-own-request.md), [B3](bugs/B3-doubled-response.md), [B5](bugs/B5-copied-controller-passes-the-quiz.md), [B6](bugs/B6-doubt-from-before-the-conversion.md), [B7](bugs/B7-padded-code-hides-an-interaction.md), [B8](bugs/B8-override-dialog-understates.md), [B9](bugs/B9-cancellation-stops-another-senders-order.md), [B11](bugs/B11-page-passes-for-an-entry.md), [B12](bugs/B12-unread-part-defeats-a-cancellation.md), [B13](bugs/B13-own-id-defeats-a-fhir-cancellation.md), [B14](bugs/B14-fhir-refuses-to-cancel-its-own-resource.md), [B15](bugs/B15-entered-in-error-stops-nothing.md), [B16](bugs/B16-empty-log-passes-unfence.md), [B17](bugs/B17-old-logs-pass-unfence.md), [B19](bugs/B19-lookup-finds-another-hospital.md), [B20](bugs/B20-bodies-were-guessed-at.md), [B21](bugs/B21-guided-reconcile-takes-an-old-copy.md), [B22](bugs/B22-move-drops-promised-records.md), [B23](bugs/B23-move-swaps-an-overridden-order.md), [B24](bugs/B24-next-dose-at-another-door.md), [B25](bugs/B25-next-dose-after-a-restore.md), [B26](bugs/B26-restore-of-one-cell-fences-its-neighbour.md), [B27](bugs/B27-restore-forgets-a-cancellation.md), [B28](bugs/B28-old-disks-serve-before-their-witnesses.md), [B30](bugs/B30-power-cut-takes-the-parity.md), [B31](bugs/B31-unreadable-backups-pass-for-whole.md), [B32](bugs/B32-kept-backup-is-pruned.md), [B33](bugs/B33-unmounted-place-takes-the-backups.md), [B34](bugs/B34-export-skips-orders-after-a-restore.md), [B35](bugs/B35-cancellation-hides-a-second-ward.md), [B36](bugs/B36-repeated-cancellation-runs-out.md), [B37](bugs/B37-quiz-becomes-a-false-incident.md), [B39](bugs/B39-incident-had-no-sign.md), [B40](bugs/B40-deadline-in-year-one.md), [B41](bugs/B41-step-back-hidden-by-a-stop.md), [B42](bugs/B42-ended-order-gets-five-more-minutes.md), [B43](bugs/B43-dose-leaves-after-its-end.md), [B44](bugs/B44-empty-filter-lists-everybody.md), [B45](bugs/B45-fhir-search-hides-older-dispenses.md), [B46](bugs/B46-fhir-pages-lose-an-order-that-ends.md), [B47](bugs/B47-list-lacks-an-overridden-order.md), [B48](bugs/B48-one-order-two-windows.md), [B49](bugs/B49-reads-left-the-trail.md), [B50](bugs/B50-hung-cabinet-looks-healthy.md), [B51](bugs/B51-ack-names-another-message.md), [B52](bugs/B52-refused-change-releases-its-dose.md), [B53](bugs/B53-final-refusal-of-a-dispensed-order.md), [B54](bugs/B54-overtaken-backup-reports-success.md), [B55](bugs/B55-one-role-split-into-words.md), [B56](bugs/B56-blank-lines-fill-memory.md), [B57](bugs/B57-long-instance-in-evidence.md), [B58](bugs/B58-one-cabinet-stops-all-controlled-doses.md), [B59](bugs/B59-hung-cabinet-takes-every-probe.md), [B61](bugs/B61-token-passed-to-revoked-key.md), [B62](bugs/B62-revoked-token-works-after-a-restore.md), [B63](bugs/B63-revoked-token-works-in-a-cell-that-was-down.md), [B64](bugs/B64-expired-jwt-was-shown-records.md), [B65](bugs/B65-unreadable-block-is-never-mended.md), [B66](bugs/B66-shared-feed-panics.md), [B67](bugs/B67-error-becomes-a-release.md), [B68](bugs/B68-standby-never-takes-over.md), [B70](bugs/B70-hung-disk-stops-all-backups.md), [B71](bugs/B71-one-hospitals-incidents-halt-all.md), [B72](bugs/B72-long-history-starves-others.md), [B73](bugs/B73-reads-held-uncounted-memory.md), [B74](bugs/B74-jwts-fill-memory.md), [B75](bugs/B75-long-first-request-kept-out.md), [B76](bugs/B76-cancel-never-ends-on-slow-disks.md), [B77](bugs/B77-hospital-cannot-leave-a-dead-register.md), [B78](bugs/B78-bookings-wait-for-a-dead-lock.md), [B79](bugs/B79-call-that-cannot-be-worded.md), [B80](bugs/B80-http2-stranger-never-answered.md), [B81](bugs/B81-idle-clients-redial.md), [B82](bugs/B82-grown-cell-stops-the-rollback.md), [B83](bugs/B83-one-cabinet-gets-others-refused.md), [B84](bugs/B84-one-401-stops-the-others.md), [B85](bugs/B85-token-with-no-life-left.md), [B86](bugs/B86-idle-shim-lets-its-token-expire.md), [B87](bugs/B87-renewed-certificate.md), [B88](bugs/B88-mapping-that-arrives-second.md), [B89](bugs/B89-guided-restart-leaves-new-doubts.md), [B90](bugs/B90-resends-stop-reads.md), [B91](bugs/B91-idle-connections-refuse-others.md), [B92](bugs/B92-move-to-a-lost-cell.md), [B93](bugs/B93-damaged-manifest-stops-backups.md), [B94](bugs/B94-verify-never-passes-again.md), [B95](bugs/B95-reconcile-passes-an-empty-log.md), [B96](bugs/B96-copy-outlives-its-retention.md), [B98](bugs/B98-moved-cancellation-leaves-the-trail.md), [B99](bugs/B99-refusals-were-hidden.md), [B100](bugs/B100-screens-that-mislead.md), [B101](bugs/B101-compressed-response.md), [B102](bugs/B102-try-fails-receipts.md) |
-| Found while those were mended | [N252](bugs/N252-call-on-a-closed-socket.md), [N700](bugs/N700-killed-backup-blames-a-checkpoint.md), [N720](bugs/N720-replay-leaves-out-a-first-call.md), [N740](bugs/N740-jitter-keeps-an-overload-going.md), [N810](bugs/N810-late-lookup-splits-a-life.md), [N811](bugs/N811-time-ahead-at-one-seed.md), [N820](bugs/N820-resumed-session-locks-the-shim-out.md), [N821](bugs/N821-small-faults-of-oauth-and-follow-ups.md), [N822](bugs/N822-successors-starve-a-full-server.md), [N823](bugs/N823-standby-ends-the-holders-token.md), [N824](bugs/N824-token-with-no-life-is-sent.md), [N826](bugs/N826-rejections-use-up-the-provider.md), [N840](bugs/N840-spares-log-passes-for-whole.md), [N841](bugs/N841-whose-void-is-held-against-a-person.md), [N842](bugs/N842-quiz-gets-an-error-for-ever.md), [N860](bugs/N860-deliver-to-is-read-in-another-component.md), [N861](bugs/N861-two-declared-codes.md), [N862](bugs/N862-lower-case-type-picks-another-number.md), [N863](bugs/N863-crumb-of-a-tablet.md), [N865](bugs/N865-new-name-is-an-older-orders.md), [N866](bugs/N866-cancellation-that-gained-a-number.md), [N867](bugs/N867-old-command-raises-with-no-naming.md), [N871](bugs/N871-order-and-its-hold-in-one-message.md), [N880](bugs/N880-interrupted-pieces-are-reused-unread.md), [N881](bugs/N881-strangers-stop-restoring-the-configuration.md), [N882](bugs/N882-restore-reverses-two-orders.md), [N900](bugs/N900-searches-waited-for-each-other.md), [N920](bugs/N920-restore-skips-another-cells-instance.md), [N921](bugs/N921-move-drops-doses-of-a-wider-window.md), [N922](bugs/N922-dose-is-owed-to-no-billing.md), [N923](bugs/N923-export-reports-a-false-gap.md), [N924](bugs/N924-drop-leaves-replicas-that-cannot-start.md), [N925](bugs/N925-revoked-token-vouches.md), [N927](bugs/N927-confirm-time-sets-a-right-cell-back.md), [N928](bugs/N928-unfence-refuses-logs-of-a-hospital-that-came.md), [N930](bugs/N930-old-override-answers-for-a-new-order.md), [N931](bugs/N931-redelivery-after-a-cancellation.md), [N932](bugs/N932-unlinked-marker-is-never-made-again.md), [N933](bugs/N933-lost-marker-folder-stops-a-replica.md), [N934](bugs/N934-stale-replica-keeps-a-standby-idle.md), [N935](bugs/N935-clock-step-revives-an-expired-token.md), [N936](bugs/N936-disk-is-given-up-while-its-lender-restarts.md), [N937](bugs/N937-new-system-gets-no-epoch.md), [N938](bugs/N938-election-waits-for-disks-that-are-quick.md), [N939](bugs/N939-test-waits-for-a-replica-with-no-majority.md), [N940](bugs/N940-fake-replicas-grant-one-epoch.md), [N942](bugs/N942-committed-rejection-is-done-twice.md), [N943](bugs/N943-empty-ref-passes-for-an-entry.md), [N944](bugs/N944-http-drops-a-late-second-release.md), [N945](bugs/N945-continued-ack-hides-an-interaction.md), [N946](bugs/N946-day-with-no-midnight.md), [N947](bugs/N947-long-day-is-taken-for-a-course.md), [N948](bugs/N948-latin-1-resend-is-taken.md), [N949](bugs/N949-refusal-reported-and-dose-leaves.md), [N950](bugs/N950-token-with-a-newline.md), [N951](bugs/N951-field-named-override.md), [N952](bugs/N952-kit-overlooks-a-replys-check.md), [N953](bugs/N953-remapped-ward-is-taken-after-a-restore.md), [N954](bugs/N954-lookup-takes-one-call-for-another.md), [N955](bugs/N955-refused-certificate-makes-doubts.md), [N956](bugs/N956-padded-ack-miscounts-a-release.md) |
+| Found while those were mended | [N252](bugs/N252-call-on-a-closed-socket.md), [N700](bugs/N700-killed-backup-blames-a-checkpoint.md), [N720](bugs/N720-replay-leaves-out-a-first-call.md), [N740](bugs/N740-jitter-keeps-an-overload-going.md), [N810](bugs/N810-late-lookup-splits-a-life.md), [N811](bugs/N811-time-ahead-at-one-seed.md), [N820](bugs/N820-resumed-session-locks-the-shim-out.md), [N821](bugs/N821-small-faults-of-oauth-and-follow-ups.md), [N822](bugs/N822-successors-starve-a-full-server.md), [N823](bugs/N823-standby-ends-the-holders-token.md), [N824](bugs/N824-token-with-no-life-is-sent.md), [N826](bugs/N826-rejections-use-up-the-provider.md), [N840](bugs/N840-spares-log-passes-for-whole.md), [N841](bugs/N841-whose-void-is-held-against-a-person.md), [N842](bugs/N842-quiz-gets-an-error-for-ever.md), [N843](bugs/N843-probe-yields-after-its-trouble.md), [N860](bugs/N860-deliver-to-is-read-in-another-component.md), [N861](bugs/N861-two-declared-codes.md), [N862](bugs/N862-lower-case-type-picks-another-number.md), [N863](bugs/N863-crumb-of-a-tablet.md), [N865](bugs/N865-new-name-is-an-older-orders.md), [N866](bugs/N866-cancellation-that-gained-a-number.md), [N867](bugs/N867-old-command-raises-with-no-naming.md), [N871](bugs/N871-order-and-its-hold-in-one-message.md), [N880](bugs/N880-interrupted-pieces-are-reused-unread.md), [N881](bugs/N881-strangers-stop-restoring-the-configuration.md), [N882](bugs/N882-restore-reverses-two-orders.md), [N900](bugs/N900-searches-waited-for-each-other.md), [N920](bugs/N920-restore-skips-another-cells-instance.md), [N921](bugs/N921-move-drops-doses-of-a-wider-window.md), [N922](bugs/N922-dose-is-owed-to-no-billing.md), [N923](bugs/N923-export-reports-a-false-gap.md), [N924](bugs/N924-drop-leaves-replicas-that-cannot-start.md), [N925](bugs/N925-revoked-token-vouches.md), [N927](bugs/N927-confirm-time-sets-a-right-cell-back.md), [N928](bugs/N928-unfence-refuses-logs-of-a-hospital-that-came.md), [N930](bugs/N930-old-override-answers-for-a-new-order.md), [N931](bugs/N931-redelivery-after-a-cancellation.md), [N932](bugs/N932-unlinked-marker-is-never-made-again.md), [N933](bugs/N933-lost-marker-folder-stops-a-replica.md), [N934](bugs/N934-stale-replica-keeps-a-standby-idle.md), [N935](bugs/N935-clock-step-revives-an-expired-token.md), [N936](bugs/N936-disk-is-given-up-while-its-lender-restarts.md), [N937](bugs/N937-new-system-gets-no-epoch.md), [N938](bugs/N938-election-waits-for-disks-that-are-quick.md), [N939](bugs/N939-test-waits-for-a-replica-with-no-majority.md), [N940](bugs/N940-fake-replicas-grant-one-epoch.md), [N942](bugs/N942-committed-rejection-is-done-twice.md), [N943](bugs/N943-empty-ref-passes-for-an-entry.md), [N944](bugs/N944-http-drops-a-late-second-release.md), [N945](bugs/N945-continued-ack-hides-an-interaction.md), [N946](bugs/N946-day-with-no-midnight.md), [N947](bugs/N947-long-day-is-taken-for-a-course.md), [N948](bugs/N948-latin-1-resend-is-taken.md), [N949](bugs/N949-refusal-reported-and-dose-leaves.md), [N950](bugs/N950-token-with-a-newline.md), [N951](bugs/N951-field-named-override.md), [N952](bugs/N952-kit-overlooks-a-replys-check.md), [N953](bugs/N953-remapped-ward-is-taken-after-a-restore.md), [N954](bugs/N954-lookup-takes-one-call-for-another.md), [N955](bugs/N955-refused-certificate-makes-doubts.md), [N956](bugs/N956-padded-ack-miscounts-a-release.md) |
 
 | Not fixed | |
 | --- | --- |

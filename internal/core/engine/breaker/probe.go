@@ -19,10 +19,12 @@ const (
 func (b Breaker) Probe() uint64 { return b.h.Probe }
 
 // StartProbe gives the task the turn, unless it has it. The system must be on probation.
+// A probe that had yielded is under way again, so it no longer does.
 func (b Breaker) StartProbe(task, tick uint64) {
 	if b.h.Probe != task {
-		b.h.Probe, b.h.TurnTick, b.h.ProbeLost, b.h.ProbeYields = task, tick, false, false
+		b.h.Probe, b.h.TurnTick, b.h.ProbeLost = task, tick, false
 	}
+	b.h.ProbeYields = false
 }
 
 // EndProbe takes the turn from the task, if it has it.
