@@ -171,7 +171,7 @@ Each file says how the bug showed, its cause, its fix, its test and what the fix
 | Not fixed | |
 | --- | --- |
 | Fixed in part: the file says what is still open, and what was tried | [A6](bugs/A6-restarted-register-is-never-asked.md), [C2](bugs/C2-one-drug-halts-the-cell.md), [L1](bugs/L1-rules-that-never-return.md), [N73](bugs/N73-hung-disk-after-a-power-cut.md), [N99](bugs/N99-empty-bins-never-end-a-probation.md), [N216](bugs/N216-cut-holds-calls-twice-as-long.md), [N217](bugs/N217-doubts-settled-one-at-a-time.md), [O11](bugs/O11-client-hangs-up.md), [O12](bugs/O12-total-admits-too-many.md), [T1](bugs/T1-chaos-at-capacity.md), [N219](bugs/N219-fhir-denies-its-own-id.md), [N223](bugs/N223-message-for-two-cells.md), [B4](bugs/B4-replaced-controller-doubles-a-dose.md), [B10](bugs/B10-fillers-number-becomes-the-id.md), [B18](bugs/B18-edited-site-doubles-a-resend.md), [B29](bugs/B29-segments-end-apart.md), [B38](bugs/B38-late-proof-is-lost-with-a-connection.md), [B60](bugs/B60-one-facilitys-refusals-stop-all.md), [N870](bugs/N870-reworded-assigner-defeats-a-cancellation.md), [N872](bugs/N872-dose-of-one-moment-is-taken.md), [N864](bugs/N864-alias-refuses-an-honest-order.md) |
-| Open | [B69](bugs/B69-full-cell-passes-a-gibibyte.md), [B97](bugs/B97-expired-order-stays-in-the-log.md), [N750](bugs/N750-audit-objects-to-the-margin.md), [N800](bugs/N800-lost-replies-cost-a-whole-call.md), [N825](bugs/N825-one-401-bars-a-good-token.md), [N868](bugs/N868-cancellation-through-another-door.md), [N873](bugs/N873-cancellation-lacks-a-number.md), [N874](bugs/N874-cancellation-meets-an-older-name.md), [N883](bugs/N883-idle-cabinets-whole-log-is-refused.md), [N884](bugs/N884-new-hl7-orders-read-as-early.md), [N885](bugs/N885-cancelled-order-dated-ahead.md), [N886](bugs/N886-stale-logs-pass-with-no-shim.md), [N926](bugs/N926-clients-accept-a-revoked-key.md) |
+| Open | [B69](bugs/B69-full-cell-passes-a-gibibyte.md), [B97](bugs/B97-expired-order-stays-in-the-log.md), [N750](bugs/N750-audit-objects-to-the-margin.md), [N800](bugs/N800-lost-replies-cost-a-whole-call.md), [N825](bugs/N825-one-401-bars-a-good-token.md), [N868](bugs/N868-cancellation-through-another-door.md), [N873](bugs/N873-cancellation-lacks-a-number.md), [N874](bugs/N874-cancellation-meets-an-older-name.md), [N883](bugs/N883-idle-cabinets-whole-log-is-refused.md), [N884](bugs/N884-new-hl7-orders-read-as-early.md), [N885](bugs/N885-cancelled-order-dated-ahead.md), [N886](bugs/N886-stale-logs-pass-with-no-shim.md), [N926](bugs/N926-clients-accept-a-revoked-key.md), [N941](bugs/N941-parity-outlives-its-table.md) |
 | Tried in vain | [N61](bugs/N61-burst-served-in-time-is-refused.md), [N212](bugs/N212-dose-leaves-in-the-slack.md), [N256](bugs/N256-lookups-lengthen-a-chain.md) |
 | Left open, since the only fix would end doses early | [N440](bugs/N440-one-counter-halts-a-rebooted-cell.md) |
 | Checks that broke rules of time on starved cores, and held on quiet ones | [N143](bugs/N143-check-on-stolen-cores.md), [N196](bugs/N196-check-on-full-cores.md), [N242](bugs/N242-check-on-a-frozen-machine.md), [N267](bugs/N267-no-lasting-leader-on-full-cores.md) |
