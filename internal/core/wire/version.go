@@ -6,7 +6,7 @@ import "fmt"
 // to what a node sends or stores, raises the newest, and takes effect only in a cell that has reached it.
 const (
 	OldestLibrary = 0
-	NewestLibrary = 1
+	NewestLibrary = 2
 )
 
 // Covers reports whether no part of the other version is newer. A nil version is the first.
