@@ -6,8 +6,8 @@
 
 **Cause.** By reading. [B30](B30-power-cut-takes-the-parity.md)'s fix writes a missing parity again, and then deletes it if the table has gone. But a table's removal takes its parity first. If both steps of the renewal fall between the removal's two, the new parity stays.
 
-**Fix.** None yet: it is open. Remove the table before its parity, and have a start delete any parity with no table.
+**Fix.** A table is removed before its parity. So a renewal either writes before the parity's removal, or finds the table gone afterwards. A start and a scrub delete any parity that a crash between the two steps has left.
 
-**Cost.** About 64 KiB of disk each time.
+**Cost.** None.
 
-**Test.** `parity_outlives_its_table_test.go` is expected to fail. It shows that nothing deletes such a file.
+**Test.** `TestAStartDeletesAParityWhoseTableHasGone` failed before. No test forces the race itself. The test that met it has since passed 96 runs of 96, which alone would prove little.

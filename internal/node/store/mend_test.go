@@ -113,6 +113,13 @@ func TestEachTableHasItsParityAndLeavesNoneBehind(t *testing.T) {
 	d.wantProtectedTables()
 }
 
+func TestAStartDeletesAParityWhoseTableHasGone(t *testing.T) {
+	d := newWatchedDisk(t)
+	must(t, os.WriteFile(filepath.Join(d.options.Dir, "state", "000000.sst.parity"), nil, 0o600))
+	d.reopen()
+	d.wantProtectedTables()
+}
+
 func (d *disk) wantProtectedTables() int {
 	d.close()
 	defer d.reopen()

@@ -29,13 +29,23 @@ func (p parityFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File,
 	return newTable{file, p, name}, nil
 }
 
+// Remove takes a table before its parity. A renewal that writes the parity later than that then finds the table gone.
 func (p parityFS) Remove(name string) error {
-	if strings.HasSuffix(name, tableSuffix) {
-		if err := p.FS.Remove(name + paritySuffix); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
+	if err := p.FS.Remove(name); err != nil || !strings.HasSuffix(name, tableSuffix) {
+		return err
 	}
-	return p.FS.Remove(name)
+	return p.dropStrayParity(name)
+}
+
+// dropStrayParity deletes the table's parity if the table has gone.
+func (p parityFS) dropStrayParity(table string) error {
+	if _, err := p.Stat(table); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := p.FS.Remove(table + paritySuffix); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
 }
 
 func (p parityFS) protect(path string) error {
@@ -56,12 +66,15 @@ func (p parityFS) protect(path string) error {
 	return errors.Join(err, file.Sync(), file.Close())
 }
 
-// renewParities writes each that is missing or damaged, if its table is sound.
+// renewParities writes each that is missing or damaged, if its table is sound. It deletes each that a crash left with no table.
 func (s *Store) renewParities() error {
 	names, err := s.fs.List(s.path(stateFolder))
 	for _, name := range names {
-		if strings.HasSuffix(name, tableSuffix) {
-			err = errors.Join(err, s.renewParity(s.path(stateFolder, name)))
+		switch table, isParity := strings.CutSuffix(s.path(stateFolder, name), paritySuffix); {
+		case isParity:
+			err = errors.Join(err, parityFS{s.fs}.dropStrayParity(table))
+		case strings.HasSuffix(table, tableSuffix):
+			err = errors.Join(err, s.renewParity(table))
 		}
 	}
 	return err
