@@ -1808,7 +1808,9 @@ type Reply struct {
 	// Unless zero, it was owed by a connection to this address. See OpenEpoch.
 	Address uint64 `protobuf:"fixed64,570,opt,name=address,proto3" json:"address,omitempty"`
 	// It is a void, from a controller that has failed one of its question's quizzes.
-	FailedQuiz    bool `protobuf:"varint,840,opt,name=failed_quiz,json=failedQuiz,proto3" json:"failed_quiz,omitempty"`
+	FailedQuiz bool `protobuf:"varint,840,opt,name=failed_quiz,json=failedQuiz,proto3" json:"failed_quiz,omitempty"`
+	// It is a void, and its question had quizzes.
+	Quizzed       bool `protobuf:"varint,1100,opt,name=quizzed,proto3" json:"quizzed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1895,6 +1897,13 @@ func (x *Reply) GetAddress() uint64 {
 func (x *Reply) GetFailedQuiz() bool {
 	if x != nil {
 		return x.FailedQuiz
+	}
+	return false
+}
+
+func (x *Reply) GetQuizzed() bool {
+	if x != nil {
+		return x.Quizzed
 	}
 	return false
 }
@@ -2222,7 +2231,9 @@ type CloseEpoch struct {
 	// The shim still expects the replies, so the calls are not yet in doubt.
 	Draining bool `protobuf:"varint,5,opt,name=draining,proto3" json:"draining,omitempty"`
 	// As in OpenEpoch, which this shim may not live to send.
-	Restarted     bool   `protobuf:"varint,6,opt,name=restarted,proto3" json:"restarted,omitempty"`
+	Restarted bool `protobuf:"varint,6,opt,name=restarted,proto3" json:"restarted,omitempty"`
+	// With restarted, the last call of any cell that this shim had heard answered at that address.
+	Answered      string `protobuf:"bytes,1100,opt,name=answered,proto3" json:"answered,omitempty"`
 	Secret        uint64 `protobuf:"fixed64,60,opt,name=secret,proto3" json:"secret,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2305,6 +2316,13 @@ func (x *CloseEpoch) GetRestarted() bool {
 		return x.Restarted
 	}
 	return false
+}
+
+func (x *CloseEpoch) GetAnswered() string {
+	if x != nil {
+		return x.Answered
+	}
+	return ""
 }
 
 func (x *CloseEpoch) GetSecret() uint64 {
@@ -2783,7 +2801,7 @@ const file_log_proto_rawDesc = "" +
 	"\x05up_to\x18\x02 \x01(\x03R\x04upTo\"0\n" +
 	"\x06Notice\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\tR\x02id\"\xd5\x01\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\"\xf0\x01\n" +
 	"\x05Reply\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\tR\x04call\x12\x12\n" +
 	"\x04body\x18\x02 \x01(\fR\x04body\x12\x18\n" +
@@ -2794,7 +2812,8 @@ const file_log_proto_rawDesc = "" +
 	"\binstance\x18\t \x01(\x04R\binstance\x12\x19\n" +
 	"\aaddress\x18\xba\x04 \x01(\x06R\aaddress\x12 \n" +
 	"\vfailed_quiz\x18\xc8\x06 \x01(\bR\n" +
-	"failedQuiz\"\xb2\x01\n" +
+	"failedQuiz\x12\x19\n" +
+	"\aquizzed\x18\xcc\b \x01(\bR\aquizzed\"\xb2\x01\n" +
 	"\bBadReply\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\tR\x04call\x12\x1c\n" +
 	"\tperformed\x18\x02 \x01(\bR\tperformed\x12\x18\n" +
@@ -2823,7 +2842,7 @@ const file_log_proto_rawDesc = "" +
 	"repeatable\x12\x18\n" +
 	"\alookups\x18\x02 \x03(\tR\alookups\x12\x1e\n" +
 	"\vkey_kept_ms\x18\x03 \x01(\x03R\tkeyKeptMs\x12\x18\n" +
-	"\awording\x18\x04 \x01(\x06R\awording\"\xf1\x01\n" +
+	"\awording\x18\x04 \x01(\x06R\awording\"\x8e\x02\n" +
 	"\n" +
 	"CloseEpoch\x12\x16\n" +
 	"\x06system\x18\x01 \x01(\tR\x06system\x12\x1a\n" +
@@ -2832,7 +2851,8 @@ const file_log_proto_rawDesc = "" +
 	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\x12!\n" +
 	"\tforwarded\x18\x04 \x01(\x04H\x00R\tforwarded\x88\x01\x01\x12\x1a\n" +
 	"\bdraining\x18\x05 \x01(\bR\bdraining\x12\x1c\n" +
-	"\trestarted\x18\x06 \x01(\bR\trestarted\x12\x16\n" +
+	"\trestarted\x18\x06 \x01(\bR\trestarted\x12\x1b\n" +
+	"\banswered\x18\xcc\b \x01(\tR\banswered\x12\x16\n" +
 	"\x06secret\x18< \x01(\x06R\x06secretB\f\n" +
 	"\n" +
 	"_forwarded\"\xe3\x01\n" +

@@ -1266,6 +1266,9 @@ func (this *Reply) EqualVT(that *Reply) bool {
 	if this.FailedQuiz != that.FailedQuiz {
 		return false
 	}
+	if this.Quizzed != that.Quizzed {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1399,6 +1402,9 @@ func (this *CloseEpoch) EqualVT(that *CloseEpoch) bool {
 		return false
 	}
 	if this.Secret != that.Secret {
+		return false
+	}
+	if this.Answered != that.Answered {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3396,6 +3402,18 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Quizzed {
+		i--
+		if m.Quizzed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x44
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.FailedQuiz {
 		i--
 		if m.FailedQuiz {
@@ -3772,6 +3790,15 @@ func (m *CloseEpoch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Answered) > 0 {
+		i -= len(m.Answered)
+		copy(dAtA[i:], m.Answered)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Answered)))
+		i--
+		dAtA[i] = 0x44
+		i--
+		dAtA[i] = 0xe2
 	}
 	if m.Secret != 0 {
 		i -= 8
@@ -5009,6 +5036,9 @@ func (m *Reply) SizeVT() (n int) {
 	if m.FailedQuiz {
 		n += 3
 	}
+	if m.Quizzed {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5151,6 +5181,10 @@ func (m *CloseEpoch) SizeVT() (n int) {
 	}
 	if m.Secret != 0 {
 		n += 10
+	}
+	l = len(m.Answered)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9407,6 +9441,26 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.FailedQuiz = bool(v != 0)
+		case 1100:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Quizzed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Quizzed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10265,6 +10319,38 @@ func (m *CloseEpoch) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Secret = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 1100:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Answered", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Answered = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11498,6 +11584,26 @@ func (m *Reply) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.FailedQuiz = bool(v != 0)
+		case 1100:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Quizzed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Quizzed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

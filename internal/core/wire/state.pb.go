@@ -1397,7 +1397,9 @@ type Recipient struct {
 	// It has since ended or refused a connection, so another may have taken its place.
 	Interrupted bool `protobuf:"varint,2,opt,name=interrupted,proto3" json:"interrupted,omitempty"`
 	// The attempt was called void by a controller that could not show that it is this one.
-	UnprovenVoid  bool `protobuf:"varint,3,opt,name=unproven_void,json=unprovenVoid,proto3" json:"unproven_void,omitempty"`
+	UnprovenVoid bool `protobuf:"varint,3,opt,name=unproven_void,json=unprovenVoid,proto3" json:"unproven_void,omitempty"`
+	// Its first quiz was found only after the interruption, so a question may have gone out with none.
+	KnownLate     bool `protobuf:"varint,4,opt,name=known_late,json=knownLate,proto3" json:"known_late,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1449,6 +1451,13 @@ func (x *Recipient) GetInterrupted() bool {
 func (x *Recipient) GetUnprovenVoid() bool {
 	if x != nil {
 		return x.UnprovenVoid
+	}
+	return false
+}
+
+func (x *Recipient) GetKnownLate() bool {
+	if x != nil {
+		return x.KnownLate
 	}
 	return false
 }
@@ -1597,6 +1606,8 @@ type SystemHealth struct {
 	Refused []*RefusedTenant `protobuf:"bytes,841,rep,name=refused,proto3" json:"refused,omitempty"`
 	// Its probe is in trouble of its own, and holds back only the tasks that are too.
 	ProbeYields bool `protobuf:"varint,842,opt,name=probe_yields,json=probeYields,proto3" json:"probe_yields,omitempty"`
+	// Its probe was refused, and does not hold back this tenant, which it served last.
+	ProbeYieldsTo string `protobuf:"bytes,1100,opt,name=probe_yields_to,json=probeYieldsTo,proto3" json:"probe_yields_to,omitempty"`
 	// At the last tick, its needed and planned calls whose tenants had another instance out of reach. See engine/places.go.
 	StrandedNeeded  uint32 `protobuf:"varint,843,opt,name=stranded_needed,json=strandedNeeded,proto3" json:"stranded_needed,omitempty"`
 	StrandedPlanned uint32 `protobuf:"varint,844,opt,name=stranded_planned,json=strandedPlanned,proto3" json:"stranded_planned,omitempty"`
@@ -1842,6 +1853,13 @@ func (x *SystemHealth) GetProbeYields() bool {
 		return x.ProbeYields
 	}
 	return false
+}
+
+func (x *SystemHealth) GetProbeYieldsTo() string {
+	if x != nil {
+		return x.ProbeYieldsTo
+	}
+	return ""
 }
 
 func (x *SystemHealth) GetStrandedNeeded() uint32 {
@@ -3973,11 +3991,13 @@ const file_state_proto_rawDesc = "" +
 	"\aearlier\x18\x06 \x03(\v2\x15.unidose.AnsweredCallR\aearlier\"6\n" +
 	"\fAnsweredCall\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\tR\x04call\x12\x12\n" +
-	"\x04tick\x18\x02 \x01(\x04R\x04tick\"l\n" +
+	"\x04tick\x18\x02 \x01(\x04R\x04tick\"\x8b\x01\n" +
 	"\tRecipient\x12\x18\n" +
 	"\aquizzes\x18\x01 \x03(\tR\aquizzes\x12 \n" +
 	"\vinterrupted\x18\x02 \x01(\bR\vinterrupted\x12#\n" +
-	"\runproven_void\x18\x03 \x01(\bR\funprovenVoid\"\xbf\x01\n" +
+	"\runproven_void\x18\x03 \x01(\bR\funprovenVoid\x12\x1d\n" +
+	"\n" +
+	"known_late\x18\x04 \x01(\bR\tknownLate\"\xbf\x01\n" +
 	"\rFormerAddress\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\x06R\aaddress\x12\x1d\n" +
 	"\n" +
@@ -3987,7 +4007,7 @@ const file_state_proto_rawDesc = "" +
 	"askedEpoch\x12\x1d\n" +
 	"\n" +
 	"asked_tick\x18\x05 \x01(\x04R\taskedTick\x12!\n" +
-	"\ffailed_epoch\x18\x06 \x01(\x04R\vfailedEpoch\"\x91\b\n" +
+	"\ffailed_epoch\x18\x06 \x01(\x04R\vfailedEpoch\"\xba\b\n" +
 	"\fSystemHealth\x12\x18\n" +
 	"\aunheard\x18\x01 \x01(\x04R\aunheard\x12!\n" +
 	"\funheard_tick\x18\x02 \x01(\x04R\vunheardTick\x12\x16\n" +
@@ -4024,7 +4044,8 @@ const file_state_proto_rawDesc = "" +
 	"\x0frest_until_tick\x18\x88\x04 \x01(\x04R\rrestUntilTick\x12\x19\n" +
 	"\astalled\x18\xc8\x06 \x01(\bR\astalled\x121\n" +
 	"\arefused\x18\xc9\x06 \x03(\v2\x16.unidose.RefusedTenantR\arefused\x12\"\n" +
-	"\fprobe_yields\x18\xca\x06 \x01(\bR\vprobeYields\x12(\n" +
+	"\fprobe_yields\x18\xca\x06 \x01(\bR\vprobeYields\x12'\n" +
+	"\x0fprobe_yields_to\x18\xcc\b \x01(\tR\rprobeYieldsTo\x12(\n" +
 	"\x0fstranded_needed\x18\xcb\x06 \x01(\rR\x0estrandedNeeded\x12*\n" +
 	"\x10stranded_planned\x18\xcc\x06 \x01(\rR\x0fstrandedPlanned\"{\n" +
 	"\rRefusedTenant\x12\x16\n" +

@@ -619,6 +619,9 @@ func (this *Recipient) EqualVT(that *Recipient) bool {
 	if this.UnprovenVoid != that.UnprovenVoid {
 		return false
 	}
+	if this.KnownLate != that.KnownLate {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -763,6 +766,9 @@ func (this *SystemHealth) EqualVT(that *SystemHealth) bool {
 		return false
 	}
 	if this.StrandedPlanned != that.StrandedPlanned {
+		return false
+	}
+	if this.ProbeYieldsTo != that.ProbeYieldsTo {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2750,6 +2756,16 @@ func (m *Recipient) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.KnownLate {
+		i--
+		if m.KnownLate {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.UnprovenVoid {
 		i--
 		if m.UnprovenVoid {
@@ -2877,6 +2893,15 @@ func (m *SystemHealth) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.ProbeYieldsTo) > 0 {
+		i -= len(m.ProbeYieldsTo)
+		copy(dAtA[i:], m.ProbeYieldsTo)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ProbeYieldsTo)))
+		i--
+		dAtA[i] = 0x44
+		i--
+		dAtA[i] = 0xe2
 	}
 	if m.StrandedPlanned != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StrandedPlanned))
@@ -5429,6 +5454,9 @@ func (m *Recipient) SizeVT() (n int) {
 	if m.UnprovenVoid {
 		n += 2
 	}
+	if m.KnownLate {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5566,6 +5594,10 @@ func (m *SystemHealth) SizeVT() (n int) {
 	}
 	if m.StrandedPlanned != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.StrandedPlanned))
+	}
+	l = len(m.ProbeYieldsTo)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9552,6 +9584,26 @@ func (m *Recipient) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.UnprovenVoid = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KnownLate", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KnownLate = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10400,6 +10452,38 @@ func (m *SystemHealth) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 1100:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProbeYieldsTo", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ProbeYieldsTo = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15330,6 +15414,26 @@ func (m *Recipient) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.UnprovenVoid = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KnownLate", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KnownLate = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
