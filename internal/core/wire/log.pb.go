@@ -1809,7 +1809,7 @@ type Reply struct {
 	Address uint64 `protobuf:"fixed64,570,opt,name=address,proto3" json:"address,omitempty"`
 	// It is a void, from a controller that has failed one of its question's quizzes.
 	FailedQuiz bool `protobuf:"varint,840,opt,name=failed_quiz,json=failedQuiz,proto3" json:"failed_quiz,omitempty"`
-	// It is a void, and its question had quizzes.
+	// It is a void that needed a quiz: its question had some, and it did not come on the socket that took the call.
 	Quizzed       bool `protobuf:"varint,1100,opt,name=quizzed,proto3" json:"quizzed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2232,7 +2232,7 @@ type CloseEpoch struct {
 	Draining bool `protobuf:"varint,5,opt,name=draining,proto3" json:"draining,omitempty"`
 	// As in OpenEpoch, which this shim may not live to send.
 	Restarted bool `protobuf:"varint,6,opt,name=restarted,proto3" json:"restarted,omitempty"`
-	// With restarted, the last call of any cell that this shim had heard answered at that address.
+	// The last call of any cell that was performed on the epoch's connection while the epoch lasted.
 	Answered      string `protobuf:"bytes,1100,opt,name=answered,proto3" json:"answered,omitempty"`
 	Secret        uint64 `protobuf:"fixed64,60,opt,name=secret,proto3" json:"secret,omitempty"`
 	unknownFields protoimpl.UnknownFields

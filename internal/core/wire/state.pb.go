@@ -1260,7 +1260,9 @@ type Whereabouts struct {
 	// The calls of the latest quizzes.
 	Quizzed []string `protobuf:"bytes,5,rep,name=quizzed,proto3" json:"quizzed,omitempty"`
 	// Earlier calls that were answered there, a call's time apart and the oldest first.
-	Earlier       []*AnsweredCall `protobuf:"bytes,6,rep,name=earlier,proto3" json:"earlier,omitempty"`
+	Earlier []*AnsweredCall `protobuf:"bytes,6,rep,name=earlier,proto3" json:"earlier,omitempty"`
+	// The controller there has failed a quiz, and has answered no call since the one that would have passed.
+	Stranger      bool `protobuf:"varint,7,opt,name=stranger,proto3" json:"stranger,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1337,6 +1339,13 @@ func (x *Whereabouts) GetEarlier() []*AnsweredCall {
 	return nil
 }
 
+func (x *Whereabouts) GetStranger() bool {
+	if x != nil {
+		return x.Stranger
+	}
+	return false
+}
+
 type AnsweredCall struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Call          string                 `protobuf:"bytes,1,opt,name=call,proto3" json:"call,omitempty"`
@@ -1399,7 +1408,9 @@ type Recipient struct {
 	// The attempt was called void by a controller that could not show that it is this one.
 	UnprovenVoid bool `protobuf:"varint,3,opt,name=unproven_void,json=unprovenVoid,proto3" json:"unproven_void,omitempty"`
 	// Its first quiz was found only after the interruption, so a question may have gone out with none.
-	KnownLate     bool `protobuf:"varint,4,opt,name=known_late,json=knownLate,proto3" json:"known_late,omitempty"`
+	KnownLate bool `protobuf:"varint,4,opt,name=known_late,json=knownLate,proto3" json:"known_late,omitempty"`
+	// It may be a stranger, so its quizzes may be another controller's.
+	MayBeStranger bool `protobuf:"varint,5,opt,name=may_be_stranger,json=mayBeStranger,proto3" json:"may_be_stranger,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1458,6 +1469,13 @@ func (x *Recipient) GetUnprovenVoid() bool {
 func (x *Recipient) GetKnownLate() bool {
 	if x != nil {
 		return x.KnownLate
+	}
+	return false
+}
+
+func (x *Recipient) GetMayBeStranger() bool {
+	if x != nil {
+		return x.MayBeStranger
 	}
 	return false
 }
@@ -3981,23 +3999,25 @@ const file_state_proto_rawDesc = "" +
 	"\vwhereabouts\x18\xba\x04 \x01(\v2\x14.unidose.WhereaboutsR\vwhereabouts\x12 \n" +
 	"\vreleased_ms\x18\xc8\x06 \x01(\x03R\n" +
 	"releasedMsJ\x04\b\t\x10\n" +
-	"\"\xe3\x01\n" +
+	"\"\xff\x01\n" +
 	"\vWhereabouts\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\x06R\aaddress\x12\x1a\n" +
 	"\banswered\x18\x02 \x01(\fR\banswered\x12#\n" +
 	"\ranswered_tick\x18\x03 \x01(\x04R\fansweredTick\x12.\n" +
 	"\x06former\x18\x04 \x03(\v2\x16.unidose.FormerAddressR\x06former\x12\x18\n" +
 	"\aquizzed\x18\x05 \x03(\tR\aquizzed\x12/\n" +
-	"\aearlier\x18\x06 \x03(\v2\x15.unidose.AnsweredCallR\aearlier\"6\n" +
+	"\aearlier\x18\x06 \x03(\v2\x15.unidose.AnsweredCallR\aearlier\x12\x1a\n" +
+	"\bstranger\x18\a \x01(\bR\bstranger\"6\n" +
 	"\fAnsweredCall\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\tR\x04call\x12\x12\n" +
-	"\x04tick\x18\x02 \x01(\x04R\x04tick\"\x8b\x01\n" +
+	"\x04tick\x18\x02 \x01(\x04R\x04tick\"\xb3\x01\n" +
 	"\tRecipient\x12\x18\n" +
 	"\aquizzes\x18\x01 \x03(\tR\aquizzes\x12 \n" +
 	"\vinterrupted\x18\x02 \x01(\bR\vinterrupted\x12#\n" +
 	"\runproven_void\x18\x03 \x01(\bR\funprovenVoid\x12\x1d\n" +
 	"\n" +
-	"known_late\x18\x04 \x01(\bR\tknownLate\"\xbf\x01\n" +
+	"known_late\x18\x04 \x01(\bR\tknownLate\x12&\n" +
+	"\x0fmay_be_stranger\x18\x05 \x01(\bR\rmayBeStranger\"\xbf\x01\n" +
 	"\rFormerAddress\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\x06R\aaddress\x12\x1d\n" +
 	"\n" +
