@@ -63,7 +63,7 @@ func New(cell string, node Node, h *host.Host) http.Handler {
 	errUncleanPath := &problem{Status: http.StatusBadRequest, Detail: definition.Say("{tenant}, {task}_id and {subject} must not be empty or dots alone")}
 	const tasks = "/v1/{tenant}s/{{tenant}}/{task}s"
 	const task = tasks + "/{{task}_id}"
-	after, copies, system := number("after"), flag("copies"), label("system", definition.Systems())
+	after, copies, system := orEmpty(number("after")), flag("copies"), label("system", definition.Systems())
 	routes := map[string]methods{}
 	for pattern, methods := range map[string]methods{
 		task:                           {http.MethodPut: sending(on(a.submit)), http.MethodGet: on(a.getTask)},
@@ -76,14 +76,14 @@ func New(cell string, node Node, h *host.Host) http.Handler {
 		"/v1/stream":                   {http.MethodPost: sending(on(a.serveStream))},
 		"/v1/acts":                     {http.MethodGet: on(a.listActs, after), http.MethodPost: on(a.postAct)},
 		task + "/evidence":             {http.MethodPost: on(a.submitEvidence)},
-		"/v1/attempts":                 {http.MethodGet: on(a.listAttempts, system, after, text("parked"))},
+		"/v1/attempts":                 {http.MethodGet: on(a.listAttempts, system, after, orEmpty(text("parked")))},
 		"/v1/backup":                   {http.MethodPost: on(a.postBackup)},
 		"/v1/incidents":                {http.MethodGet: on(a.namingCells(a.listIncidents), flag("closed"))},
 		"/v1/incidents/closures":       {http.MethodPost: on(a.namingCells(a.closeIncidents))},
-		"/v1/doubts":                   {http.MethodGet: on(a.namingCells(a.listDoubts), system)},
+		"/v1/doubts":                   {http.MethodGet: on(a.namingCells(a.listDoubts), orEmpty(system))}, // The Go client asks so for all.
 		"/v1/moves":                    {http.MethodGet: on(a.getTenancies)},
 		"/v1/moves/{{tenant}}":         {http.MethodGet: on(a.getStanding), http.MethodPut: on(a.putStep)},
-		"/v1/moves/{{tenant}}/records": {http.MethodGet: on(a.getPage, after, text("swept_after"), number("parked_after"))},
+		"/v1/moves/{{tenant}}/records": {http.MethodGet: on(a.getPage, after, orEmpty(text("swept_after")), orEmpty(number("parked_after")))},
 		"/v1/export":                   {http.MethodGet: on(a.export, after, copies)},
 		"/v1/keys":                     {http.MethodGet: on(a.listKeys)},
 		"/v1/placement":                {http.MethodGet: on(a.getPlacement)},
@@ -93,7 +93,7 @@ func New(cell string, node Node, h *host.Host) http.Handler {
 		"/v1/settings":                 {http.MethodGet: on(a.getSettings)},
 		"/v1/status":                   {http.MethodGet: on(a.getStatus)},
 		"/v1/tokens":                   {http.MethodGet: on(a.listTokens)},
-		"/v1/trail":                    {http.MethodGet: on(a.getTrail, text(a.words.Tenant), text(a.words.Subject), after, copies, filled(text("ids")))},
+		"/v1/trail":                    {http.MethodGet: on(a.getTrail, text(a.words.Tenant), text(a.words.Subject), after, copies, text("ids"))},
 		"/v1/vouch":                    {http.MethodPost: on(a.vouch, flag("old_machine_is_off"))},
 		"/":                            nil,
 	} {

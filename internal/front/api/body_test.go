@@ -12,11 +12,14 @@ import (
 	"testing/iotest"
 	"time"
 
+	"github.com/getkin/kin-openapi/openapi3"
+
 	"larchfield.example/unidose/internal/core/replica"
 	"larchfield.example/unidose/internal/front/host"
 	"larchfield.example/unidose/internal/setup/access"
 	"larchfield.example/unidose/internal/setup/config"
 	"larchfield.example/unidose/pharmacy"
+	"larchfield.example/unidose/pharmacy/doors"
 )
 
 // An acceptor is a replica that takes every command, and counts them.
@@ -159,6 +162,28 @@ func TestAListsFilterMayNotBeEmpty(t *testing.T) {
 	for query, taken := range map[string]bool{"patient=": false, "patient": false, "state=": false, "limit=": false, "patient=p1&after=": true, "": true} {
 		if status, reached := send("GET /v1/hospitals/h1/orders?"+query, ""); reached != taken {
 			t.Errorf("%q got %d", query, status)
+		}
+	}
+}
+
+func TestOnlyACursorMayBeEmptyAtAnyRoute(t *testing.T) {
+	described, err := openapi3.NewLoader().LoadFromData(doors.App().OpenAPI)
+	if err != nil {
+		t.Fatal(err)
+	}
+	send := sender(t)
+	for pattern, item := range described.Paths.Map() {
+		for method, operation := range item.Operations() {
+			for _, p := range operation.Parameters {
+				isCursor := strings.HasSuffix(p.Value.Name, "after") || p.Value.Name == "parked"
+				if p.Value.In != "query" || isCursor || pattern == "/v1/doubts" {
+					continue
+				}
+				request := method + " " + strings.ReplaceAll(pattern, "{hospital}", "h1") + "?" + p.Value.Name + "="
+				if status, reached := send(request, ""); status != http.StatusBadRequest || reached {
+					t.Errorf("%s got %d", request, status)
+				}
+			}
 		}
 	}
 }

@@ -12,7 +12,7 @@ import (
 )
 
 func (a *api) listEndpoint() endpoint {
-	return on(a.listTasks, filled(text(a.words.Subject)), filled(choice("state", a.service.States()...)), count("limit", service.MaxListed), text("after"))
+	return on(a.listTasks, text(a.words.Subject), choice("state", a.service.States()...), count("limit", service.MaxListed), orEmpty(text("after")))
 }
 
 func (a *api) listTasks(w http.ResponseWriter, r *http.Request, grant access.Grant) error {

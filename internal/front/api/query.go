@@ -12,19 +12,19 @@ import (
 
 // A parameter is one that a route takes in its query. A route refuses every other, since a
 // filter that is passed over would have its client take the wrong rows for the right ones.
+// For the same reason it refuses an empty value, such as a client's unset variable makes.
 type parameter struct {
 	name string
 	// check returns what is wrong with a value, or "". It is nil if any text will do.
-	check  func(value string) (problem string)
-	filled bool
+	check      func(value string) (problem string)
+	mayBeEmpty bool
 }
 
 func text(name string) parameter { return parameter{name: name} }
 
-// number may be given empty, which is zero.
 func number(name string) parameter {
 	return parameter{name: name, check: func(value string) string {
-		if _, err := strconv.ParseUint(value, 10, 64); err != nil && value != "" {
+		if _, err := strconv.ParseUint(value, 10, 64); err != nil {
 			return "must be a whole number"
 		}
 		return ""
@@ -41,10 +41,9 @@ func count(name string, most int) parameter {
 	}}
 }
 
-// choice may be given empty, which is as if it were not given.
 func choice(name string, values ...string) parameter {
 	return parameter{name: name, check: func(value string) string {
-		if value != "" && !slices.Contains(values, value) {
+		if !slices.Contains(values, value) {
 			return "must be one of: " + strings.Join(values, ", ")
 		}
 		return ""
@@ -63,9 +62,9 @@ func label(name string, systems []string) parameter {
 
 func flag(name string) parameter { return choice(name, "true", "false") }
 
-// filled refuses an empty value, such as a client's unset variable makes. A filter would otherwise let everything through.
-func filled(p parameter) parameter {
-	p.filled = true
+// orEmpty takes an empty value for none. That suits a cursor, since a loop over pages begins with an empty one.
+func orEmpty(p parameter) parameter {
+	p.mayBeEmpty = true
 	return p
 }
 
@@ -96,7 +95,9 @@ func problemOf(name string, values []string, taken []parameter) string {
 		return "is not a parameter of this route, which takes " + namesOf(taken)
 	case len(values) > 1:
 		return "may be given only once"
-	case taken[at].filled && values[0] == "":
+	case values[0] == "" && taken[at].mayBeEmpty:
+		return ""
+	case values[0] == "":
 		return "must have a value, or be left out"
 	case taken[at].check != nil:
 		return taken[at].check(values[0])

@@ -55,6 +55,7 @@ func (p *Program) Root() *cobra.Command {
 		Version: p.describeBuild(),
 		Example: `  {name} init run
   {name} up run`,
+		PersistentPreRunE: refuseEmptyFlags,
 	}
 	root.SetVersionTemplate("{{.Name}} {{.Version}}\n")
 	root.Flags().Bool("version", false, "print the release, the commit, and the versions that this build has")
@@ -82,6 +83,16 @@ func (p *Program) Root() *cobra.Command {
 	p.offerCompletion(root)
 	p.reword(root)
 	return root
+}
+
+// refuseEmptyFlags keeps a script's unset variable from standing for a flag's default, such as every tenant or the deployment's own token.
+func refuseEmptyFlags(cmd *cobra.Command, _ []string) (err error) {
+	cmd.Flags().Visit(func(flag *pflag.Flag) {
+		if flag.Value.Type() == "string" && flag.Value.String() == "" {
+			err = fmt.Errorf("--%s must not be empty", flag.Name)
+		}
+	})
+	return err
 }
 
 // InGroup puts the commands in one of the help's groups, and returns them.

@@ -13,7 +13,13 @@ import (
 // journal entry covers the flag or says why it is off. Turn it on to find out why a node is busy.
 func offerProfiling(root *cobra.Command) {
 	path := root.PersistentFlags().String("cpuprofile", "", "write a CPU profile to `FILE`, complete once the command ends")
-	root.PersistentPreRunE = func(*cobra.Command, []string) error {
+	check := root.PersistentPreRunE
+	root.PersistentPreRunE = func(cmd *cobra.Command, args []string) error {
+		if check != nil {
+			if err := check(cmd, args); err != nil {
+				return err
+			}
+		}
 		if *path == "" {
 			return nil
 		}
