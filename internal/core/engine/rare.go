@@ -9,7 +9,7 @@ type rareTask struct {
 	Settled                   []*wire.Settled
 	Resends                   []*wire.Sending
 	Cancellation              *wire.Signature
-	Particulars               []string
+	Particulars, Bearers      []string
 	Overriding                *wire.Overriding
 	BroughtBy                 uint64
 	LeftMs, KeptFromMs        int64

@@ -200,10 +200,12 @@ func (x *Incident) GetInstance() string {
 
 // Signature says who did something, why and when.
 type Signature struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	By            string                 `protobuf:"bytes,1,opt,name=by,proto3" json:"by,omitempty"`
-	Why           string                 `protobuf:"bytes,2,opt,name=why,proto3" json:"why,omitempty"`
-	AtMs          int64                  `protobuf:"varint,3,opt,name=at_ms,json=atMs,proto3" json:"at_ms,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	By    string                 `protobuf:"bytes,1,opt,name=by,proto3" json:"by,omitempty"`
+	Why   string                 `protobuf:"bytes,2,opt,name=why,proto3" json:"why,omitempty"`
+	AtMs  int64                  `protobuf:"varint,3,opt,name=at_ms,json=atMs,proto3" json:"at_ms,omitempty"`
+	// Only in a cancellation's: as in its Cancel.
+	Holds         bool `protobuf:"varint,560,opt,name=holds,proto3" json:"holds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -257,6 +259,13 @@ func (x *Signature) GetAtMs() int64 {
 		return x.AtMs
 	}
 	return 0
+}
+
+func (x *Signature) GetHolds() bool {
+	if x != nil {
+		return x.Holds
+	}
+	return false
 }
 
 // Evidence is all that an action log says of one attempt.
@@ -449,11 +458,12 @@ const file_incident_proto_rawDesc = "" +
 	"\x05stray\x18\r \x01(\bR\x05stray\x12*\n" +
 	"\x06closed\x18\x0e \x01(\v2\x12.unidose.SignatureR\x06closed\x12\x14\n" +
 	"\x05fault\x18\x0f \x01(\tR\x05fault\x12\x1b\n" +
-	"\binstance\x18\xba\x04 \x01(\tR\binstance\"B\n" +
+	"\binstance\x18\xba\x04 \x01(\tR\binstance\"Y\n" +
 	"\tSignature\x12\x0e\n" +
 	"\x02by\x18\x01 \x01(\tR\x02by\x12\x10\n" +
 	"\x03why\x18\x02 \x01(\tR\x03why\x12\x13\n" +
-	"\x05at_ms\x18\x03 \x01(\x03R\x04atMs\"\xc5\x01\n" +
+	"\x05at_ms\x18\x03 \x01(\x03R\x04atMs\x12\x15\n" +
+	"\x05holds\x18\xb0\x04 \x01(\bR\x05holds\"\xc5\x01\n" +
 	"\bEvidence\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\tR\x04call\x12\x18\n" +
 	"\areplies\x18\x02 \x03(\fR\areplies\x12\x12\n" +

@@ -1520,7 +1520,11 @@ type Cancel struct {
 	Door string `protobuf:"bytes,4,opt,name=door,proto3" json:"door,omitempty"`
 	Why  string `protobuf:"bytes,5,opt,name=why,proto3" json:"why,omitempty"`
 	// What else its sender says of the task. See engine.Program.
-	Particulars   []string `protobuf:"bytes,6,rep,name=particulars,proto3" json:"particulars,omitempty"`
+	Particulars []string `protobuf:"bytes,6,rep,name=particulars,proto3" json:"particulars,omitempty"`
+	// The other ids that its task may have. See engine/alias.go.
+	Aliases []string `protobuf:"bytes,7,rep,name=aliases,proto3" json:"aliases,omitempty"`
+	// Its sender may place the request again, under another id.
+	Holds         bool `protobuf:"varint,8,opt,name=holds,proto3" json:"holds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1595,6 +1599,20 @@ func (x *Cancel) GetParticulars() []string {
 		return x.Particulars
 	}
 	return nil
+}
+
+func (x *Cancel) GetAliases() []string {
+	if x != nil {
+		return x.Aliases
+	}
+	return nil
+}
+
+func (x *Cancel) GetHolds() bool {
+	if x != nil {
+		return x.Holds
+	}
+	return false
 }
 
 // Override asks for the override of the rejected task with this id. See engine/override.go.
@@ -2781,14 +2799,16 @@ const file_log_proto_rawDesc = "" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x18\n" +
 	"\arequest\x18\x03 \x01(\fR\arequest\x12\x0e\n" +
 	"\x02by\x18\t \x01(\tR\x02by\x12\x12\n" +
-	"\x04door\x18[ \x01(\tR\x04door\"\x88\x01\n" +
+	"\x04door\x18[ \x01(\tR\x04door\"\xb8\x01\n" +
 	"\x06Cancel\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x0e\n" +
 	"\x02by\x18\x03 \x01(\tR\x02by\x12\x12\n" +
 	"\x04door\x18\x04 \x01(\tR\x04door\x12\x10\n" +
 	"\x03why\x18\x05 \x01(\tR\x03why\x12 \n" +
-	"\vparticulars\x18\x06 \x03(\tR\vparticulars\"\x96\x01\n" +
+	"\vparticulars\x18\x06 \x03(\tR\vparticulars\x12\x18\n" +
+	"\aaliases\x18\a \x03(\tR\aaliases\x12\x14\n" +
+	"\x05holds\x18\b \x01(\bR\x05holds\"\x96\x01\n" +
 	"\bOverride\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x0e\n" +

@@ -714,6 +714,8 @@ type Page struct {
 	OutlivedMs int64 `protobuf:"varint,510,opt,name=outlived_ms,json=outlivedMs,proto3" json:"outlived_ms,omitempty"`
 	// What the source has promised: its retention, and a longer one that it had until that was shortened.
 	Retentions []*Retention `protobuf:"bytes,511,rep,name=retentions,proto3" json:"retentions,omitempty"`
+	// In the last page: the texts by which the source may have named the tenant's records.
+	NamedBy []*FormerlyAgreed `protobuf:"bytes,560,rep,name=named_by,json=namedBy,proto3" json:"named_by,omitempty"`
 	// The last page has all of the tenant's incidents.
 	Incidents []*Incident `protobuf:"bytes,60,rep,name=incidents,proto3" json:"incidents,omitempty"`
 	// The tenant's parked tasks, encoded, from the places in its queue just before
@@ -909,6 +911,13 @@ func (x *Page) GetOutlivedMs() int64 {
 func (x *Page) GetRetentions() []*Retention {
 	if x != nil {
 		return x.Retentions
+	}
+	return nil
+}
+
+func (x *Page) GetNamedBy() []*FormerlyAgreed {
+	if x != nil {
+		return x.NamedBy
 	}
 	return nil
 }
@@ -1409,6 +1418,59 @@ func (x *Standing) GetNowMs() int64 {
 	return 0
 }
 
+// FormerlyAgreed is a Settings.agreed that has been replaced, and when that was.
+type FormerlyAgreed struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Text          string                 `protobuf:"bytes,1,opt,name=text,proto3" json:"text,omitempty"`
+	UntilMs       int64                  `protobuf:"varint,2,opt,name=until_ms,json=untilMs,proto3" json:"until_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FormerlyAgreed) Reset() {
+	*x = FormerlyAgreed{}
+	mi := &file_placement_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FormerlyAgreed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FormerlyAgreed) ProtoMessage() {}
+
+func (x *FormerlyAgreed) ProtoReflect() protoreflect.Message {
+	mi := &file_placement_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FormerlyAgreed.ProtoReflect.Descriptor instead.
+func (*FormerlyAgreed) Descriptor() ([]byte, []int) {
+	return file_placement_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *FormerlyAgreed) GetText() string {
+	if x != nil {
+		return x.Text
+	}
+	return ""
+}
+
+func (x *FormerlyAgreed) GetUntilMs() int64 {
+	if x != nil {
+		return x.UntilMs
+	}
+	return 0
+}
+
 var File_placement_proto protoreflect.FileDescriptor
 
 const file_placement_proto_rawDesc = "" +
@@ -1478,7 +1540,7 @@ const file_placement_proto_rawDesc = "" +
 	"\x06fenced\x18\x02 \x01(\bR\x06fenced\x12\x12\n" +
 	"\x04cell\x18\x03 \x01(\tR\x04cell\x12#\n" +
 	"\rhearing_shims\x18\x04 \x01(\bR\fhearingShims\x12\x1a\n" +
-	"\bdisputed\x18\x05 \x01(\bR\bdisputed\"\xd2\b\n" +
+	"\bdisputed\x18\x05 \x01(\bR\bdisputed\"\x87\t\n" +
 	"\x04Page\x12!\n" +
 	"\x04move\x18\x01 \x01(\v2\r.unidose.MoveR\x04move\x12/\n" +
 	"\aversion\x18\x8a\x05 \x01(\v2\x14.unidose.CellVersionR\aversion\x12\x14\n" +
@@ -1504,7 +1566,8 @@ const file_placement_proto_rawDesc = "" +
 	"outlivedMs\x123\n" +
 	"\n" +
 	"retentions\x18\xff\x03 \x03(\v2\x12.unidose.RetentionR\n" +
-	"retentions\x12/\n" +
+	"retentions\x123\n" +
+	"\bnamed_by\x18\xb0\x04 \x03(\v2\x17.unidose.FormerlyAgreedR\anamedBy\x12/\n" +
 	"\tincidents\x18< \x03(\v2\x11.unidose.IncidentR\tincidents\x12\x16\n" +
 	"\x06parked\x18\x1e \x03(\fR\x06parked\x12!\n" +
 	"\fparked_after\x18\x1f \x01(\x04R\vparkedAfter\x12%\n" +
@@ -1549,7 +1612,10 @@ const file_placement_proto_rawDesc = "" +
 	"\tinstances\x18\xea\x03 \x03(\tR\tinstances\x12/\n" +
 	"\aversion\x18\x8a\x05 \x01(\v2\x14.unidose.CellVersionR\aversion\x12 \n" +
 	"\vincarnation\x18\a \x01(\x06R\vincarnation\x12\x16\n" +
-	"\x06now_ms\x18\xa2\x02 \x01(\x03R\x05nowMsJ\x04\b(\x10)J\x04\b)\x10*B/Z-larchfield.example/unidose/internal/core/wireb\x06proto3"
+	"\x06now_ms\x18\xa2\x02 \x01(\x03R\x05nowMsJ\x04\b(\x10)J\x04\b)\x10*\"?\n" +
+	"\x0eFormerlyAgreed\x12\x12\n" +
+	"\x04text\x18\x01 \x01(\tR\x04text\x12\x19\n" +
+	"\buntil_ms\x18\x02 \x01(\x03R\auntilMsB/Z-larchfield.example/unidose/internal/core/wireb\x06proto3"
 
 var (
 	file_placement_proto_rawDescOnce sync.Once
@@ -1564,56 +1630,58 @@ func file_placement_proto_rawDescGZIP() []byte {
 }
 
 var file_placement_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_placement_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_placement_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_placement_proto_goTypes = []any{
-	(Move_Stage)(0),     // 0: unidose.Move.Stage
-	(*Placement)(nil),   // 1: unidose.Placement
-	(*Home)(nil),        // 2: unidose.Home
-	(*Departure)(nil),   // 3: unidose.Departure
-	(*Move)(nil),        // 4: unidose.Move
-	(*Tenancy)(nil),     // 5: unidose.Tenancy
-	(*Tenancies)(nil),   // 6: unidose.Tenancies
-	(*Page)(nil),        // 7: unidose.Page
-	(*Retention)(nil),   // 8: unidose.Retention
-	(*StoredValue)(nil), // 9: unidose.StoredValue
-	(*MoveStep)(nil),    // 10: unidose.MoveStep
-	(*Standing)(nil),    // 11: unidose.Standing
-	(*Seal)(nil),        // 12: unidose.Seal
-	(*Shelter)(nil),     // 13: unidose.Shelter
-	(*CellVersion)(nil), // 14: unidose.CellVersion
-	(*Incident)(nil),    // 15: unidose.Incident
+	(Move_Stage)(0),        // 0: unidose.Move.Stage
+	(*Placement)(nil),      // 1: unidose.Placement
+	(*Home)(nil),           // 2: unidose.Home
+	(*Departure)(nil),      // 3: unidose.Departure
+	(*Move)(nil),           // 4: unidose.Move
+	(*Tenancy)(nil),        // 5: unidose.Tenancy
+	(*Tenancies)(nil),      // 6: unidose.Tenancies
+	(*Page)(nil),           // 7: unidose.Page
+	(*Retention)(nil),      // 8: unidose.Retention
+	(*StoredValue)(nil),    // 9: unidose.StoredValue
+	(*MoveStep)(nil),       // 10: unidose.MoveStep
+	(*Standing)(nil),       // 11: unidose.Standing
+	(*FormerlyAgreed)(nil), // 12: unidose.FormerlyAgreed
+	(*Seal)(nil),           // 13: unidose.Seal
+	(*Shelter)(nil),        // 14: unidose.Shelter
+	(*CellVersion)(nil),    // 15: unidose.CellVersion
+	(*Incident)(nil),       // 16: unidose.Incident
 }
 var file_placement_proto_depIdxs = []int32{
 	2,  // 0: unidose.Placement.homes:type_name -> unidose.Home
 	3,  // 1: unidose.Home.departures:type_name -> unidose.Departure
-	12, // 2: unidose.Home.seal:type_name -> unidose.Seal
+	13, // 2: unidose.Home.seal:type_name -> unidose.Seal
 	0,  // 3: unidose.Move.stage:type_name -> unidose.Move.Stage
-	12, // 4: unidose.Move.seal:type_name -> unidose.Seal
+	13, // 4: unidose.Move.seal:type_name -> unidose.Seal
 	2,  // 5: unidose.Tenancy.home:type_name -> unidose.Home
 	4,  // 6: unidose.Tenancy.move:type_name -> unidose.Move
 	2,  // 7: unidose.Tenancy.awaited:type_name -> unidose.Home
-	13, // 8: unidose.Tenancy.shelter:type_name -> unidose.Shelter
+	14, // 8: unidose.Tenancy.shelter:type_name -> unidose.Shelter
 	5,  // 9: unidose.Tenancies.list:type_name -> unidose.Tenancy
 	4,  // 10: unidose.Page.move:type_name -> unidose.Move
-	14, // 11: unidose.Page.version:type_name -> unidose.CellVersion
+	15, // 11: unidose.Page.version:type_name -> unidose.CellVersion
 	9,  // 12: unidose.Page.values:type_name -> unidose.StoredValue
-	13, // 13: unidose.Page.shelter:type_name -> unidose.Shelter
+	14, // 13: unidose.Page.shelter:type_name -> unidose.Shelter
 	8,  // 14: unidose.Page.retentions:type_name -> unidose.Retention
-	15, // 15: unidose.Page.incidents:type_name -> unidose.Incident
-	12, // 16: unidose.Page.seal:type_name -> unidose.Seal
-	4,  // 17: unidose.MoveStep.offer:type_name -> unidose.Move
-	4,  // 18: unidose.MoveStep.freeze:type_name -> unidose.Move
-	4,  // 19: unidose.MoveStep.undo:type_name -> unidose.Move
-	4,  // 20: unidose.MoveStep.hand_over:type_name -> unidose.Move
-	7,  // 21: unidose.MoveStep.copy:type_name -> unidose.Page
-	2,  // 22: unidose.MoveStep.learn:type_name -> unidose.Home
-	5,  // 23: unidose.Standing.tenant:type_name -> unidose.Tenancy
-	14, // 24: unidose.Standing.version:type_name -> unidose.CellVersion
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	12, // 15: unidose.Page.named_by:type_name -> unidose.FormerlyAgreed
+	16, // 16: unidose.Page.incidents:type_name -> unidose.Incident
+	13, // 17: unidose.Page.seal:type_name -> unidose.Seal
+	4,  // 18: unidose.MoveStep.offer:type_name -> unidose.Move
+	4,  // 19: unidose.MoveStep.freeze:type_name -> unidose.Move
+	4,  // 20: unidose.MoveStep.undo:type_name -> unidose.Move
+	4,  // 21: unidose.MoveStep.hand_over:type_name -> unidose.Move
+	7,  // 22: unidose.MoveStep.copy:type_name -> unidose.Page
+	2,  // 23: unidose.MoveStep.learn:type_name -> unidose.Home
+	5,  // 24: unidose.Standing.tenant:type_name -> unidose.Tenancy
+	15, // 25: unidose.Standing.version:type_name -> unidose.CellVersion
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_placement_proto_init() }
@@ -1639,7 +1707,7 @@ func file_placement_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_placement_proto_rawDesc), len(file_placement_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

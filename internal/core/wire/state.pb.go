@@ -2049,7 +2049,9 @@ type Task struct {
 	// Unless zero, its retention begins no earlier, because its override's does not or it was cancelled again.
 	KeptFromMs int64 `protobuf:"varint,532,opt,name=kept_from_ms,json=keptFromMs,proto3" json:"kept_from_ms,omitempty"`
 	// Unless zero, the window by which it began to read its histories, before the setting changed.
-	WindowMs      int64 `protobuf:"varint,533,opt,name=window_ms,json=windowMs,proto3" json:"window_ms,omitempty"`
+	WindowMs int64 `protobuf:"varint,533,opt,name=window_ms,json=windowMs,proto3" json:"window_ms,omitempty"`
+	// Only in a name's entry: the ids that have it as an alias. See engine/alias.go.
+	Bearers       []string `protobuf:"bytes,560,rep,name=bearers,proto3" json:"bearers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2404,6 +2406,13 @@ func (x *Task) GetWindowMs() int64 {
 		return x.WindowMs
 	}
 	return 0
+}
+
+func (x *Task) GetBearers() []string {
+	if x != nil {
+		return x.Bearers
+	}
+	return nil
 }
 
 // Overriding is what makes a task the override of another, its first. See engine/override.go.
@@ -3757,59 +3766,6 @@ func (x *Round) GetNumber() uint64 {
 	return 0
 }
 
-// FormerlyAgreed is a Settings.agreed that has been replaced, and when that was.
-type FormerlyAgreed struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Text          string                 `protobuf:"bytes,1,opt,name=text,proto3" json:"text,omitempty"`
-	UntilMs       int64                  `protobuf:"varint,2,opt,name=until_ms,json=untilMs,proto3" json:"until_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *FormerlyAgreed) Reset() {
-	*x = FormerlyAgreed{}
-	mi := &file_state_proto_msgTypes[28]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *FormerlyAgreed) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*FormerlyAgreed) ProtoMessage() {}
-
-func (x *FormerlyAgreed) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[28]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use FormerlyAgreed.ProtoReflect.Descriptor instead.
-func (*FormerlyAgreed) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{28}
-}
-
-func (x *FormerlyAgreed) GetText() string {
-	if x != nil {
-		return x.Text
-	}
-	return ""
-}
-
-func (x *FormerlyAgreed) GetUntilMs() int64 {
-	if x != nil {
-		return x.UntilMs
-	}
-	return 0
-}
-
 type LogFrame_Entry struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
@@ -3821,7 +3777,7 @@ type LogFrame_Entry struct {
 
 func (x *LogFrame_Entry) Reset() {
 	*x = LogFrame_Entry{}
-	mi := &file_state_proto_msgTypes[29]
+	mi := &file_state_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3833,7 +3789,7 @@ func (x *LogFrame_Entry) String() string {
 func (*LogFrame_Entry) ProtoMessage() {}
 
 func (x *LogFrame_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[29]
+	mi := &file_state_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4072,7 +4028,7 @@ const file_state_proto_rawDesc = "" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x12\n" +
 	"\x04tick\x18\x02 \x01(\x04R\x04tick\x12&\n" +
 	"\x0frest_until_tick\x18\x03 \x01(\x04R\rrestUntilTick\x12\x16\n" +
-	"\x06served\x18\x04 \x01(\bR\x06served\"\xd0\v\n" +
+	"\x06served\x18\x04 \x01(\bR\x06served\"\xeb\v\n" +
 	"\x04Task\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x1c\n" +
 	"\tadmission\x18n \x01(\x04R\tadmission\x12\x1a\n" +
@@ -4131,7 +4087,8 @@ const file_state_proto_rawDesc = "" +
 	"overriding\x12!\n" +
 	"\fkept_from_ms\x18\x94\x04 \x01(\x03R\n" +
 	"keptFromMs\x12\x1c\n" +
-	"\twindow_ms\x18\x95\x04 \x01(\x03R\bwindowMsJ\x04\b\x15\x10\x16\"\x9a\x01\n" +
+	"\twindow_ms\x18\x95\x04 \x01(\x03R\bwindowMs\x12\x19\n" +
+	"\abearers\x18\xb0\x04 \x03(\tR\abearersJ\x04\b\x15\x10\x16\"\x9a\x01\n" +
 	"\n" +
 	"Overriding\x120\n" +
 	"\tsignature\x18\x01 \x01(\v2\x12.unidose.SignatureR\tsignature\x12\x16\n" +
@@ -4273,10 +4230,7 @@ const file_state_proto_rawDesc = "" +
 	"\avouched\x18\x03 \x01(\bR\avouched\"5\n" +
 	"\x05Round\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\x04R\x05chain\x12\x16\n" +
-	"\x06number\x18\x02 \x01(\x04R\x06number\"?\n" +
-	"\x0eFormerlyAgreed\x12\x12\n" +
-	"\x04text\x18\x01 \x01(\tR\x04text\x12\x19\n" +
-	"\buntil_ms\x18\x02 \x01(\x03R\auntilMsB/Z-larchfield.example/unidose/internal/core/wireb\x06proto3"
+	"\x06number\x18\x02 \x01(\x04R\x06numberB/Z-larchfield.example/unidose/internal/core/wireb\x06proto3"
 
 var (
 	file_state_proto_rawDescOnce sync.Once
@@ -4291,7 +4245,7 @@ func file_state_proto_rawDescGZIP() []byte {
 }
 
 var file_state_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_state_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_state_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_state_proto_goTypes = []any{
 	(Wait_Cause)(0),        // 0: unidose.Wait.Cause
 	(Call_Stage)(0),        // 1: unidose.Call.Stage
@@ -4323,14 +4277,14 @@ var file_state_proto_goTypes = []any{
 	(*LogFrame)(nil),       // 27: unidose.LogFrame
 	(*Marker)(nil),         // 28: unidose.Marker
 	(*Round)(nil),          // 29: unidose.Round
-	(*FormerlyAgreed)(nil), // 30: unidose.FormerlyAgreed
-	(*LogFrame_Entry)(nil), // 31: unidose.LogFrame.Entry
-	(*CellVersion)(nil),    // 32: unidose.CellVersion
-	(*Settings)(nil),       // 33: unidose.Settings
-	(*Timekeeping)(nil),    // 34: unidose.Timekeeping
-	(*Cohorts)(nil),        // 35: unidose.Cohorts
-	(*Eras)(nil),           // 36: unidose.Eras
-	(*Unexported)(nil),     // 37: unidose.Unexported
+	(*LogFrame_Entry)(nil), // 30: unidose.LogFrame.Entry
+	(*CellVersion)(nil),    // 31: unidose.CellVersion
+	(*Settings)(nil),       // 32: unidose.Settings
+	(*Timekeeping)(nil),    // 33: unidose.Timekeeping
+	(*Cohorts)(nil),        // 34: unidose.Cohorts
+	(*Eras)(nil),           // 35: unidose.Eras
+	(*Unexported)(nil),     // 36: unidose.Unexported
+	(*FormerlyAgreed)(nil), // 37: unidose.FormerlyAgreed
 	(*Tenancy)(nil),        // 38: unidose.Tenancy
 	(*TrailState)(nil),     // 39: unidose.TrailState
 	(*Lineage)(nil),        // 40: unidose.Lineage
@@ -4345,14 +4299,14 @@ var file_state_proto_goTypes = []any{
 	(*Consent)(nil),        // 49: unidose.Consent
 }
 var file_state_proto_depIdxs = []int32{
-	32, // 0: unidose.EngineState.version:type_name -> unidose.CellVersion
-	33, // 1: unidose.EngineState.settings:type_name -> unidose.Settings
-	34, // 2: unidose.EngineState.timekeeping:type_name -> unidose.Timekeeping
-	35, // 3: unidose.EngineState.cohorts:type_name -> unidose.Cohorts
-	36, // 4: unidose.EngineState.eras:type_name -> unidose.Eras
+	31, // 0: unidose.EngineState.version:type_name -> unidose.CellVersion
+	32, // 1: unidose.EngineState.settings:type_name -> unidose.Settings
+	33, // 2: unidose.EngineState.timekeeping:type_name -> unidose.Timekeeping
+	34, // 3: unidose.EngineState.cohorts:type_name -> unidose.Cohorts
+	35, // 4: unidose.EngineState.eras:type_name -> unidose.Eras
 	4,  // 5: unidose.EngineState.slot_leaps:type_name -> unidose.SlotLeap
-	37, // 6: unidose.EngineState.unexported:type_name -> unidose.Unexported
-	30, // 7: unidose.EngineState.formerly_agreed:type_name -> unidose.FormerlyAgreed
+	36, // 6: unidose.EngineState.unexported:type_name -> unidose.Unexported
+	37, // 7: unidose.EngineState.formerly_agreed:type_name -> unidose.FormerlyAgreed
 	9,  // 8: unidose.EngineState.epochs:type_name -> unidose.Epoch
 	5,  // 9: unidose.EngineState.switchover:type_name -> unidose.Switchover
 	16, // 10: unidose.EngineState.tasks:type_name -> unidose.Task
@@ -4393,7 +4347,7 @@ var file_state_proto_depIdxs = []int32{
 	28, // 45: unidose.LogHead.marker:type_name -> unidose.Marker
 	28, // 46: unidose.LogHead.inherited:type_name -> unidose.Marker
 	26, // 47: unidose.LogFrame.head:type_name -> unidose.LogHead
-	31, // 48: unidose.LogFrame.entries:type_name -> unidose.LogFrame.Entry
+	30, // 48: unidose.LogFrame.entries:type_name -> unidose.LogFrame.Entry
 	49, // [49:49] is the sub-list for method output_type
 	49, // [49:49] is the sub-list for method input_type
 	49, // [49:49] is the sub-list for extension type_name
@@ -4422,7 +4376,7 @@ func file_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_state_proto_rawDesc), len(file_state_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   30,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
