@@ -70,7 +70,7 @@ def refusals(evidence):
                     yield f"{order}: an order with no date was not refused: {attempt}"
             elif claim.state == "refused" and not _has_aged(evidence, attempt) and not evidence.may_be_revoked(attempt):
                 yield f"{order}: a good request was refused: {attempt}"
-            elif claim.state == "taken" and (not order.record or order.is_(attempt["request"])):
+            elif claim.state == "taken" and not _is_taken(evidence, order, attempt):
                 yield f"{order}: was called taken, by no other order: {attempt}"
     for attempt in evidence.attempts:
         if attempt["op"] == "doses" and attempt["http"] not in (0, 200, 307, 429, 503):
@@ -83,10 +83,20 @@ def finishes(evidence):
     for order in evidence.orders.values():
         dated = [claim for claim in order.sendings if claim.attempt["request"]["ordered_at"]]
         excused = any(claim.state in ("refused", "denied") or claim.attempt.get("flaw") for claim in dated)
+        excused = excused or any(claim.state == "taken" and _is_taken(evidence, order, claim.attempt) for claim in dated)
         if not order.record and (_was_admitted(order) or dated and not excused):
             yield f"{order}: never ended"
     if not any(order.record["state"] == "dispensed" for order in evidence.ended):
         yield "nothing was dispensed, so the record shows nothing"
+
+
+def _is_taken(evidence, order, attempt):
+    """An id with no record is taken only by a cancellation that came first, named another patient, and got 200."""
+    if order.record:
+        return not order.is_(attempt["request"])
+    patient = attempt["request"]["patient"]
+    others = [each for each in order.cancellations if each["request"].get("patient", patient) != patient]
+    return any(each["start_us"] < attempt["end_us"] + evidence.skew_us for each in others) and any(each["http"] == 200 for each in others)
 
 
 def _was_admitted(order):

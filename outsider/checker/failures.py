@@ -108,7 +108,9 @@ def _troubles(evidence, order):
 
 
 def _excuses(fault, order):
-    """An outage shorter than half the deadline excuses only an order whose reply it may have lost."""
+    """An outage shorter than half the deadline excuses only an order whose reply it may have lost. An instance's excuses only its hospitals'."""
+    if order.key[0] not in fault.get("hospitals", order.key):
+        return []
     if fault.get("brief"):
         return [span["system"] for span in fault.get("away", []) if order.sent_us < span["start_us"]]
     return fault["excuses"]

@@ -19,6 +19,7 @@ class Deployment:
         self.tls = ssl.create_default_context(cafile=listing["ca"])
         self.nodes = {node["name"]: node for node in listing["nodes"]}
         self.replicas = [node for node in listing["nodes"] if node["role"] == "replica"]
+        self.entrances = self.replicas  # Those that the ward and the canaries send to.
         self.cells = sorted({replica["cell"] for replica in self.replicas})
 
     def command(self, verb, *args):

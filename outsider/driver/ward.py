@@ -137,7 +137,7 @@ class Ward:
 
     def _attempt(self, doors, door, op, request, flaw=None, waits_s=(0, 1, 3, 3)):
         """Asks one replica: mostly of the cell that last served the hospital, but sometimes of any."""
-        replicas = self._deployment.replicas
+        replicas = self._deployment.entrances
         home = self._homes.get(request["hospital"]) if self._random.random() < 0.8 else None
         replica = self._random.choice([r for r in replicas if home in (None, r["cell"])])
         tokens = self._deployment.tokens

@@ -8,7 +8,7 @@ from checker import record as records, report
 from checker.claims import claim_of
 from checker.evidence import instant_us
 
-from . import rules
+from . import plants, rules
 from .restored import allow_for_restore
 from .scenarios import SCENARIOS
 from .senders import ODD
@@ -20,7 +20,10 @@ NEED_EVERY_END = ("durable", "no-rollback", "serial", "fresh-doses", "refusals")
 
 
 def read_lines(path):
-    return [json.loads(line) for line in path.open() if line.endswith("\n")] if path.exists() else []
+    if not path.exists():
+        return []
+    with path.open() as file:
+        return [json.loads(line) for line in file if line.endswith("\n")]
 
 
 def flat(faults):
@@ -32,6 +35,14 @@ def flat(faults):
 
 def judge(folder):
     """Returns the verdict on a record: its figures, what it put to the test, and each broken rule's count and first violations."""
+    verdict, violations, evidence, others = examine(folder)
+    if not violations:
+        violations["plants"] = list(plants.missed(evidence, others, SCENARIOS[verdict["scenario"]].aims))
+    return verdict | {"broken": abridged(violations)}
+
+
+def examine(folder):
+    """Returns the verdict's figures, every violation by rule, the evidence and the record's other files."""
     recorded, violations = records.read(folder), defaultdict(list)
     scenario, others = SCENARIOS[recorded.setup["scenario"]], rules.Others(folder, read_lines)
     recorded.attempts += [attempt for message in others.messages for attempt in _split(message, violations["hl7-many"])]
@@ -46,14 +57,15 @@ def judge(folder):
     violations["forgotten"] = [sentence for sentence in verdict["fresh-records"] if "not found after it was admitted" in sentence]
     for rule, sentence in [(line["rule"], line["sentence"]) for line in others.findings] + [pair for f in flat(recorded.faults) for pair in f.get("found", [])]:
         violations[rule].append(sentence)
+    for rule, sentence in rules.trials(evidence):
+        violations[rule].append(sentence)
     is_stuck = any(line["rule"] in ("finishes", "recovery") for line in others.findings)
     unjudged = [*scenario.unjudged, *(NEED_EVERY_END if is_stuck and any(o.actions and not o.record for o in evidence.orders.values()) else [])]
     unjudged += ["archive"] * is_stuck  # Orders may still end between the archive's last page and the export.
     violations = {rule: found for rule, found in violations.items() if found and rule not in unjudged}
     return {"scenario": recorded.setup["scenario"], "seed": recorded.setup["seed"], "orders": len(evidence.ended),
             "attempts": len(evidence.attempts), "faults": len(list(flat(recorded.faults))), "outcomes": list(report.lines(evidence, {}))[1],
-            "met": sorted(_conditions(evidence, others)), "unjudged": unjudged,
-            "broken": abridged(violations)}
+            "met": sorted(_conditions(evidence, others)), "unjudged": unjudged}, violations, evidence, others
 
 
 def abridged(violations):
@@ -76,6 +88,8 @@ def _conditions(evidence, others):
            "messages that cancel": {(door, status) for door in ("hl7", "fhir") for status in (200, 409, 422)}
            <= {(a.get("door"), a["http"]) for a in evidence.attempts if a["op"] == "cancel"},
            "lists": any(a["http"] == 200 and "after" in a["request"] for a in evidence.lists),
+           "partial logs": any(trial["rule"] == "partial-log" for fault in evidence.faults for trial in fault.get("trials", [])),
+           "reserve": any(fault.get("reserve") for fault in evidence.faults),
            "trail": bool(others.trail), "export": evidence.has_export, "audit": SCENARIOS[evidence.setup["scenario"]].audit}
     return [name for name, holds in met.items() if holds]
 
@@ -109,6 +123,7 @@ def _split(message, flaws):
 
 def _set_odd_aside(recorded, others):
     """The messages of known meaning are in no history. Their sender has judged them."""
+    others.odd_releases = [line for line in recorded.logs["cabinet"] if line.get("request", {}).get("hospital") == ODD]
     recorded.export = recorded.export and [r for r in recorded.export if r["hospital"] != ODD]
     recorded.logs = {system: [line for line in log if line.get("request", {}).get("hospital") != ODD] for system, log in recorded.logs.items()}
     others.archive = [r for r in others.archive if r["hospital"] != ODD]

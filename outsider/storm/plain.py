@@ -21,6 +21,7 @@ class Plain:
     cores: int
     seconds: int
     aims: tuple = ()
+    build: str = ""
 
 
 SCENARIOS = {PREFIX + name: Plain(cores=10, seconds=180) if scenario.rate > 1000 or scenario.crowd else Plain(cores=4, seconds=90)

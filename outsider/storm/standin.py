@@ -15,6 +15,7 @@ import uuid
 from pathlib import Path
 
 STOCK = 60
+UNKNOWN = "unknown-calls.txt"  # A spare has the goods of the controller that it replaces, but does not know the calls in this file.
 
 
 class System:
@@ -27,6 +28,9 @@ class System:
         self._log = os.open(path, os.O_WRONLY | os.O_APPEND | os.O_CREAT)
         for line in map(json.loads, path.open()):
             self._remember(line)
+        if (unknown := path.with_name(UNKNOWN)).exists():
+            for call in unknown.read_text().split():
+                self._replies.pop(call, None)
 
     async def serve(self, source, sink):
         last, answers = None, set()

@@ -14,9 +14,10 @@ TOKEN = "Bearer ward-7"
 SLOW_S = 3.5  # Longer than a call may take.
 SCARCE_DRUG = "d0004"
 # What a request gets, having done nothing or all of its work. With None its socket is closed.
-BEFORE: dict[str, tuple[int, dict] | None] = {"busy": (429, {}), "denied": (401, {}), "down": (503, {}), "lost-request": None}
+BEFORE: dict[str, tuple[int, dict] | None] = {"busy": (429, {}), "denied": (401, {}), "down": (503, {}), "lost-request": None,
+                                              "meaningless": (200, {}), "error-in-a-success": (200, {"error": "maintenance"})}
 AFTER: dict[str, tuple[int, dict] | None] = {"error": (500, {}), "lost-reply": None}
-TROUBLES = [*BEFORE, *AFTER, "slow"]
+TROUBLES = [*BEFORE, *AFTER, "slow", "doubled"]
 
 Response = tuple[int, dict] | None
 
@@ -43,8 +44,8 @@ class Vendor(ThreadingHTTPServer):
                 with contextlib.suppress(OSError):
                     self.sockets.pop().shutdown(socket.SHUT_RDWR)
 
-    def dispense(self, station: str, body: str, key: str | None, connection: socket.socket) -> Response:
-        asked, fate = json.loads(body), self.draw_fate()
+    def dispense(self, station: str, body: str, key: str | None, connection: socket.socket, fate: str) -> Response:
+        asked = json.loads(body)
         call = asked["reference"]
         self.deliveries.append({"instance": self.name, "call": call, "key": key, "body": body, "fate": fate, "at": time.time()})
         if fate in BEFORE:
@@ -82,6 +83,7 @@ class Handler(BaseHTTPRequestHandler):
     protocol_version = "HTTP/1.1"
     disable_nagle_algorithm = True
     server: Vendor
+    _repeat: Response = None  # A doubled response comes again at the worst time: just after the next request on its socket.
 
     def handle(self) -> None:
         with self.server.lock:
@@ -93,7 +95,12 @@ class Handler(BaseHTTPRequestHandler):
         body = self.rfile.read(int(self.headers["Content-Length"])).decode()
         if self.headers["Authorization"] != TOKEN:
             return self._respond((401, {}))
-        self._respond(self.server.dispense(self.path.split("/")[4], body, self.headers["Idempotency-Key"], self.connection))
+        if self._repeat:
+            self._respond(self._repeat)
+        fate = self.server.draw_fate()
+        response = self.server.dispense(self.path.split("/")[4], body, self.headers["Idempotency-Key"], self.connection, fate)
+        self._repeat = response if fate == "doubled" else None
+        self._respond(response)
 
     def do_GET(self) -> None:
         url = urlsplit(self.path)

@@ -11,25 +11,32 @@ from driver.record import now_us
 from ..senders import Senders
 from .barrage import Barrage
 from .clocks import ClockFaults
+from .controllers import Controllers
 from .disks import DiskFaults
+from .dissent import Dissent
 from .doors import Doors
 from .edges import Edges
+from .instances import Instances
+from .keeping import Keeping
 from .lanes import LaneFaults
 from .links import LinkFaults
 from .moves import MoveFaults
 from .operations import Operations
 from .people import People
+from .reserves import Reserves
 from .restores import Restores
 from .returns import Returns
 from .slowness import SlowFaults
 from .spares import Spares
+from .surfaces import Surfaces
 from .systems import SystemFaults
 from .vocabularies import Vocabularies
+from .wallclocks import WallClocks
 from .years import Years
 
 
-class Storm(Years, Barrage, LinkFaults, DiskFaults, SlowFaults, SystemFaults, LaneFaults, ClockFaults, Operations, MoveFaults, People, Restores,
-            Returns, Spares, Vocabularies, Doors, Edges, Senders, Faults):
+class Storm(Years, Reserves, Dissent, WallClocks, Instances, Controllers, Surfaces, Keeping, Barrage, LinkFaults, DiskFaults, SlowFaults, SystemFaults,
+            LaneFaults, ClockFaults, Operations, MoveFaults, People, Restores, Returns, Spares, Vocabularies, Doors, Edges, Senders, Faults):
     def __init__(self, machine, network, relays, folder, seed):
         super().__init__(machine, folder, seed)
         self._network, self._relays, self._folder = network, relays, folder

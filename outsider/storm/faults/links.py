@@ -18,6 +18,13 @@ class LinkFaults:
         victims, rest = replicas[:int(count)], replicas[int(count):] + (self._shims if whom == "all" else [])
         self._hold(self._links(victims, rest, way), replicas[:1])
 
+    def lose_zone(self, shims):
+        """The leader's zone is cut off from all else, and with it the first or the second shim of each system."""
+        leader, nodes = self._replicas()[0], self._deployment.nodes
+        zone = [r["name"] for r in self._deployment.replicas if r["zone"] == nodes[leader]["zone"]]
+        lost = zone + [shim for shim in self._shims if shim.endswith("-2") == (shims == "second")]
+        self._hold(both_ways(lost, [name for name in nodes if name not in lost]), zone, 15)
+
     def tangle(self):
         """Cuts links at random, each way by itself, but for those among three replicas and from them to the shims."""
         replicas = self._replicas()

@@ -1,10 +1,12 @@
 """Moves of hospitals whose movers are killed."""
 
 import contextlib
+import re
 import subprocess
 import threading
 import time
 
+from driver.deployment import Deployment
 from driver.record import now_us
 from driver.ward import HOSPITALS
 
@@ -19,6 +21,31 @@ class MoveFaults:
         self._meanwhile(company, 0)
         for thread in threads:
             thread.join()
+
+    def grow(self, *company: str) -> None:
+        """A cell is added, and takes hospitals. No other node is restarted for that, and nor is the load."""
+        deployment = self._deployment
+        deployment.command("grow")
+        grown = Deployment(deployment.binary, deployment.folder)
+        added = [name for name in grown.nodes if name not in deployment.nodes]
+        self._network.gids |= dict.fromkeys(added)
+        deployment.nodes, deployment.config = grown.nodes, grown.config
+        self._machine.start(*added)
+        deployment.replicas[:], deployment.cells[:] = grown.replicas, grown.cells
+        self._machine.await_ready()
+        time.sleep(2)  # A new cell needs a moment to meet the shims.
+        for hospital in HOSPITALS:
+            deployment.command("move", hospital, grown.cells[-1])
+        self._meanwhile(company, 8)
+
+    def cut_retention(self, to_s: str, *company: str) -> None:
+        """The retention is shortened. Other faults follow once the first records are older than that, though they were promised longer."""
+        config = self._deployment.folder / "unidose.toml"
+        time.sleep(5)
+        config.write_text(re.sub(r"(?m)^retention = .*", f'retention = "{to_s}s"', config.read_text()))
+        self._deployment.command("settings", "--apply", "--why", "a shorter retention")
+        time.sleep(int(to_s) + 5)
+        self._meanwhile(company, 0)
 
     def _torn_move(self, hospital, notes):
         def run(*args, for_s=100):

@@ -11,7 +11,7 @@ from driver.record import now_us
 
 
 class Restores:
-    def restore(self, damage, *company, lag_us=0, witnesses="kept"):
+    def restore(self, damage, *company, lag_us=0, witnesses="kept", short_logs=False):
         """All five disks are rolled back, emptied or filled from a backup, with other faults in the time that is lost. Senders resend all along."""
         replicas = self._replicas()
         time.sleep(3)
@@ -32,6 +32,8 @@ class Restores:
             time.sleep(FENCED_S)
             flags = ["--why", "restored", *self._fetch_logs(lag_us)]
             self._line["fenced"] = {"start_us": start_us, "end_us": now_us(), "statuses": [self._status(name) for name in replicas]}
+        if short_logs:
+            self._offer_short_logs(self._deployment.nodes[replicas[0]]["cell"], flags, lost["backed_up_us"] + 3 * 10**6)
         self._lift_fence(replicas, flags)
         self._line["lost"]["lifted_us"] = now_us()
         time.sleep(8)
@@ -45,6 +47,19 @@ class Restores:
     def restore_unwitnessed(self):
         """Every replica's and every shim's disk is emptied, so only the outside systems know that the cell ever ran."""
         self.restore("wipe", witnesses="lost")
+
+    def restore_from_short_logs(self) -> None:
+        self.restore("rollback", short_logs=True)
+
+    def _offer_short_logs(self, cell: str, flags: list[str], copied_us: int) -> None:
+        """First the logs are all empty. Then they are all as they were some way into the lost time, so they agree with each other and with the disks."""
+        whole = {path: path.read_text() for path in self._deployment.folder.glob("fetched-*.jsonl")}
+        for what, until_us in ("empty", 0), ("stale", copied_us):
+            for path, text in whole.items():
+                path.write_text("".join(line for line in text.splitlines(keepends=True) if json.loads(line).get("at_us", until_us) < until_us))
+            self._trial("whole-logs", f"`unfence` refuses {what} logs", True, "REFUSED" in self._try("unfence", cell, *flags))
+        for path, text in whole.items():
+            path.write_text(text)
 
     def _fetch_logs(self, lag_us):
         """Restarts the outside systems, and only then copies their logs. Returns the flags that name the copies."""

@@ -1,4 +1,4 @@
-"""The runbook's three procedures for a cell that runs for years: a backup and its restore, a new version, and a new address."""
+"""The runbook's procedures for a cell that runs for years: a backup and its restore, a new version, a new format, and a new address."""
 
 import json
 import subprocess
@@ -9,6 +9,7 @@ from pathlib import Path
 from driver.faults import Faults
 from driver.record import now_us
 
+from ..builds import ALLERGIC, NEXT_VERSION
 from ..judge import read_lines
 from ..senders import ODD
 from ..ward import StrictDoors
@@ -17,21 +18,10 @@ from .disks import DiskFaults
 from .operations import Operations
 from .restores import Restores
 
-# What is added to the executable's name for the build of the next version, and the one patient whom that rejects.
-NEXT_VERSION, ALLERGIC = "-next", "allergic"
-
-
-def next_rules(source: str) -> str:
-    """Returns pharmacy/rules.go with a new version, as the library's guide says to make one."""
-    check = f'\tif t.Version() >= 1 && o.patient == "{ALLERGIC}" && !passed {{\n\t\treturn once.Reject("allergy")\n\t}}\n'
-    for place, addition in ("\tPlan: ", "\tVersion: 1,\n"), ("\t// 2. ", check):
-        assert source.count(place) == 1, f"pharmacy/rules.go has no one line that begins with {place!r}"
-        source = source.replace(place, addition + place)
-    return source
-
 
 class Years(DiskFaults, Operations, Restores, Faults):
     # Storm has these.
+    _shims: list[str]
     _try: Callable[..., str]
     _found: Callable[[str, str], None]
     _log: Callable[[str], Path]
@@ -76,6 +66,26 @@ class Years(DiskFaults, Operations, Restores, Faults):
         self._expect_of_allergic("rejected", "after the raise")
         self._meanwhile(["crash/2/wipe"], 0)
         self._expect_one_version_each(began_us)
+
+    def convert(self) -> None:
+        """A cell of an earlier format is stopped with orders in flight and unbilled. It is started on this build, and killed as it converts."""
+        time.sleep(10)
+        replicas = self._replicas()
+        self._excuse("all")
+        self._machine.kill("standin-billing")
+        time.sleep(3)
+        self._machine.stop(*self._shims)
+        self._machine.stop(*replicas)
+        with self._outage(replicas):
+            self._deployment.binary = self._deployment.binary.rpartition("-")[0]
+            self._machine.install(self._deployment.binary)
+        for _ in range(3):
+            self._machine.start(*replicas)
+            time.sleep(self._random.uniform(0.05, 0.4))
+            self._machine.kill(*replicas)
+        self._machine.start(*replicas, *self._shims, "standin-billing")
+        self._machine.await_ready()
+        self._meanwhile(["crash/2/wipe"], 5)
 
     def new_address(self, address: str, damage: str) -> None:
         """The leader moves, with its disk or without. Its old machine returns during a partition, and is locked out. It excuses nothing."""
