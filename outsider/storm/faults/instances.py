@@ -16,7 +16,7 @@ class Instances(Family):
     def sick_instance(self, how: str, for_s: str, rate: str, *company: str) -> None:
         """It hangs or is dead, while its hospitals send so many more orders a second. A hung one is then restarted, or wakes."""
         self._line |= {"excuses": ["cabinet"], "hospitals": EAST_HOSPITALS, "holds_calls": how == "wakes"}
-        surge = threading.Thread(target=self._surge, args=(int(rate), int(for_s), lambda n: {"hospital": EAST_HOSPITALS[n % len(EAST_HOSPITALS)]}))
+        surge = threading.Thread(target=self._surge, args=(int(rate), int(for_s), _eastern_order))
         with self._sparing(5, "sending"):
             (self._machine.kill if how == "dead" else self._machine.pause)(EAST_NODE)
             surge.start()
@@ -28,6 +28,11 @@ class Instances(Family):
             self._machine.await_ready()
             if not self._settles:
                 self._settle_east()
+
+    def restart_shim(self, system: str) -> None:
+        """It stops cleanly, which excuses nothing."""
+        self._machine.stop("shim-" + system)
+        self._machine.start("shim-" + system)
 
     def _settle_east(self) -> None:
         """Follows the runbook, but first offers logs that are not this instance's whole one. The shim runs on, since both instances have it."""
@@ -60,3 +65,8 @@ class Instances(Family):
                     print("copied", file=command.stdin, flush=True)
         if command.returncode:
             raise RuntimeError(f"unidose reconcile failed: {line}")
+
+
+def _eastern_order(n: int) -> dict[str, str]:
+    """Every other one is controlled, and so needs the register that all hospitals share."""
+    return {"hospital": EAST_HOSPITALS[n % len(EAST_HOSPITALS)], "drug": ("d0013", "d0001")[n % 2]}
