@@ -76,8 +76,8 @@ type setup struct {
 	readdressing bool
 	// noticing has replicas read records ahead.
 	noticing bool
-	// upgradeFrom, unless nil, is the version of the rules that the cells begin at.
-	upgradeFrom *uint32
+	// upgradeFrom, unless nil, is the version that the cells begin at.
+	upgradeFrom *wire.CellVersion
 }
 
 type systemSetup struct {

@@ -26,11 +26,16 @@ type upgrade struct {
 func (s *setup) drawUpgrade(seed uint64) {
 	random, versions := rand.New(rand.NewPCG(seed, 650)), s.load.App.Rules.Versions()
 	if older := versions.GetNewest().GetRules() - versions.GetOldest().GetRules(); older > 0 && random.IntN(2) == 0 {
-		s.upgradeFrom = new(versions.Oldest.Rules + random.Uint32N(older))
-		s.faults = slices.DeleteFunc(slices.Clone(s.faults), func(f fault) bool { return f.name == buildsChange.name })
-		s.faults = append(s.faults, fault{name: "a node goes to the other version's build", strike: func(w *world) { w.changeVersion(w.chance(0.7)) }})
-		s.reassigning = false
+		s.beginAt(&wire.CellVersion{Library: versions.Newest.Library, Rules: versions.Oldest.Rules + random.Uint32N(older)})
 	}
+}
+
+// beginAt has the cells begin on a build whose newest version is that one.
+func (s *setup) beginAt(version *wire.CellVersion) {
+	s.upgradeFrom = version
+	s.faults = slices.DeleteFunc(slices.Clone(s.faults), func(f fault) bool { return f.name == buildsChange.name })
+	s.faults = append(s.faults, fault{name: "a node goes to the other version's build", strike: func(w *world) { w.changeVersion(w.chance(0.7)) }})
+	s.reassigning = false
 }
 
 // firstBuild is what every node starts on.
@@ -40,8 +45,8 @@ func (w *world) firstBuild() *build {
 	}
 	if w.upgrade.old == nil {
 		old, versions := w.newBuild(false), w.load.App.Rules.Versions()
-		old.Rules = old.Rules.At(*w.setup.upgradeFrom)
-		old.versions = &wire.Versions{Oldest: versions.Oldest, Newest: &wire.CellVersion{Library: versions.Newest.Library, Rules: *w.setup.upgradeFrom}}
+		old.Rules = old.Rules.At(w.setup.upgradeFrom.Rules)
+		old.versions = &wire.Versions{Oldest: versions.Oldest, Newest: w.setup.upgradeFrom}
 		w.upgrade = upgrade{old: old, hasRunNew: map[*process]bool{}}
 	}
 	return w.upgrade.old

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -75,6 +76,28 @@ func TestCellsChangeTheirVersionAmidFaults(t *testing.T) {
 		reached["cell raised"], reached["cell raised with older tasks under way"], reached["node stopped because it lacks the cell's version"])
 }
 
+// raiseLibrary plays a run that changes its rules, and has it begin at an older library too.
+func raiseLibrary(seed uint64) Result {
+	s := drawSetup(twoVersions, seed)
+	if s.upgradeFrom == nil {
+		return Result{}
+	}
+	s.upgradeFrom.Library = uint32(seed % wire.NewestLibrary)
+	if s.upgradeFrom.Library == 0 { // It believes a spare's voids.
+		s.faults = slices.DeleteFunc(s.faults, func(f fault) bool { return f.name == spareTakesOver.name })
+	}
+	return playWhole(newWorld(seed, s, nil), seed)
+}
+
+func TestCellsRaiseTheirLibraryAmidFaults(t *testing.T) {
+	t.Parallel()
+	SweepWith(t.Context(), raiseLibrary, fresh.Seed(t), max(seedsPerCore, *seeds/4), func(result Result) {
+		if result.Err != nil {
+			t.Errorf("seed %d failed %v", result.Seed, result.Err)
+		}
+	})
+}
+
 func TestUpgradesThatOnceFailed(t *testing.T) {
 	t.Parallel()
 	for _, seed := range []uint64{225399476339200, 27952420591289, 212421851458755, 212421851458800, 212421851458873, 212421851458903, 10867687271556, 204954909446744, 75155414827381, 4738729254540,
@@ -87,7 +110,7 @@ func TestUpgradesThatOnceFailed(t *testing.T) {
 
 func upgradingSetup() setup {
 	s := calmSetup(twoVersions)
-	s.upgradeFrom = new(uint32(0))
+	s.upgradeFrom = &wire.CellVersion{Library: wire.NewestLibrary}
 	return s
 }
 
