@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** The kept seed.
+**Test.** `TestAProbeThatCallsAgainNoLongerYields`, which fails without the fix.

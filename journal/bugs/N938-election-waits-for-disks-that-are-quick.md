@@ -11,4 +11,5 @@ We first took it for the forged heartbeat by which a candidate withdraws, since 
 
 **Cost.** None.
 
-**Test.** The kept seed.
+**Test.** `TestAnElectionThatBeganOnSlowDisksIsSoonTriedAgainOnceTheyAreQuick`, which fails without the fix. Our first three drafts passed without it.
+Disks that hang outright begin no term, since a pre-vote's answer waits for them. The wait is long only after three failed terms, and only if no replica is left outside the last.

@@ -18,6 +18,8 @@ func controlledAt(c *et.Cell, hospital string, ids ...string) {
 // probingByEast has had every shim restarted. The register's probe is out at the cabinet east.
 func probingByEast(t *testing.T) *et.Cell {
 	c := eastAndWest(t)
+	controlledAt(c, "h1", "first")
+	answerOnlyVote(c, "cabinet/east", "first", et.Empty) // A void counts only from a controller that is known by a reply.
 	for _, label := range []string{"register", "cabinet/east", "cabinet/west"} {
 		c.Close(label)
 		c.Open(label, et.Neither)
@@ -60,4 +62,17 @@ func TestAProbeAtACabinetThatGivesOnlyBadRepliesYields(t *testing.T) {
 	controlledAt(c, "h2", "w1")
 	tick(c, et.CallTicks)
 	c.WantSent("cabinet/west", "w1")
+}
+
+func TestAProbeThatCallsAgainNoLongerYields(t *testing.T) {
+	c := probingByEast(t)
+	c.Close("cabinet/east")
+	tick(c, et.CallTicks)
+	c.Open("cabinet/east", et.Ordered|et.Settle)
+	tick(c, 1)
+	c.WantSent("cabinet/east", "settle probe")
+	c.Reply("cabinet", "probe", et.Void)
+	c.WantSent("cabinet/east", "probe")
+	controlledAt(c, "h2", "w1")
+	c.WantSent("cabinet/west")
 }
