@@ -37,7 +37,7 @@ func TestWhatWasRevokedInTheLostTimeIsRevokedAgainBeforeTheFenceIsLifted(t *test
 	c.kill("shim-billing")
 	c.restart(replicas...)
 	c.awaitStatus("shim-cabinet saw entry")
-	if output, err := c.unfence(); err == nil || !strings.Contains(output, "--despite billing:unheard") {
+	if output, err := c.unfence(); err == nil || !strings.Contains(output, "--despite shim-billing:unheard") {
 		t.Fatalf("with a shim down it gave %s (%v)", output, err)
 	}
 	c.restart("shim-billing")

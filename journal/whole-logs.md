@@ -33,3 +33,7 @@ It also showed an honest refusal that stays: with no surviving shim, an idle cab
 
 It then found two more. A shim took an instance for idle whose first calls had had no reply, so it now notes that it has called one.
 And the hourly calls missed a second instance's older file, so each instance's first call is kept too. Once that is past retention, only the hourly calls show a missing file.
+
+## Asking the instance, and the file
+
+The inference about empty logs refused honest restores, and [N883](bugs/N883-idle-cabinets-whole-log-is-refused.md) replaced it with a question to the instance. [N886](bugs/N886-stale-logs-pass-with-no-shim.md) found a sound way to go by the files' dates.

@@ -1,17 +1,34 @@
 # N883. `unfence` refuses an idle cabinet's whole log
 
-**Open. Found** by an independent model's [test of the fixes of restores](../test-of-the-fixes-of-restores.md). It came with the fix of [B16](B16-empty-log-passes-unfence.md), and 3db4aa1d does not have it.
+**Fixed wherever anything can tell. Found** by an independent model's [test of the fixes of restores](../test-of-the-fixes-of-restores.md). It came with the fix of [B16](B16-empty-log-passes-unfence.md), and 3db4aa1d does not have it.
 
 **Shows.** A cabinet instance has never released a dose, and one of its hospital's orders is rejected for its dose in the lost time. The site is lost with the shims' disks.
 Given whole copies of the logs, `unfence` exits 1 and names `cabinet/c002:empty`. The cell stays fenced until a person passes over that sign with `--despite`.
 
 **Cause.** With no shim to testify, an empty log is suspect if another log shows a forgotten order that may have called it. The formulary's line has no quantity, so that rejection looks just like a release whose line is lost.
 
-**Tried.** The sign is withheld if the shims watched the whole lost time, or the file is the system's own. [The other signs that were weighed](../whole-logs.md) refuse whole logs too.
-It stays because the old bug was worse: a copy that had failed passed for whole.
+**Tried first.** The sign was withheld if the shims watched the whole lost time, or the file is the system's own. [The other signs that were weighed](../whole-logs.md) refuse whole logs too.
+It stayed because the old bug was worse: a copy that had failed passed for whole.
 
 The tester also saw it with the shims' disks kept, 3 times of 3, when the rejection was the first order of the lost time and the loss followed at once. The shim had then saved no later position. With the loss 2 s later it passed.
 
-**Left to try.** Another proof that an empty copy is rightly empty, such as a settled nonce where the system has `settle`.
+**Fix.** The instance is the one party that knows, so `unfence` asks it to `settle` the calls that those orders may have made (`operator/blank.go`). One reply proves that the copy failed, and voids show that it was idle.
+A bill's id follows from its release's. A release's id has a position that no line shows, so the 16 free positions nearest to the order's admission number are tried, for two attempts, and for up to 256 orders.
+An empty file also passes if it was last written before the call, and is either held open or was put there since the loss, as by `cp -p`.
 
-**Reproduction.** `testdata/known-bugs/run N883` plays the first form.
+| Also weighed | Why not |
+| --- | --- |
+| A settled nonce, whose void the log must have | The copy is made before `unfence` runs. A shim could ask earlier, but a copy that is made just after the system's restart would race it. |
+| Ask through the shim | A fenced cell has no open epoch, so it needs a new message and a new version. A backup of an older library would not have those. |
+| Pass if the drug has a price and billing has no line | A disk that fills while the logs are copied empties billing's too. |
+| Lift the fence, and put the calls in doubt | No line has the patient, so there is no order to hold the doubt. |
+
+**Where the instance can't be asked,** a plain empty copy of an idle cabinet's log after a rejection, and a failed copy after a free dose, are the same bytes in every file. No rule can pass one and refuse the other.
+The operator's word then stands for up to four such orders. Five, or a call that was surely owed, are refused until the log is copied with its date. The other side of that line is part of [N886](N886-stale-logs-pass-with-no-shim.md).
+
+**Cost.** Void lines in an idle instance's log: two for a lone rejection, and at most 8,192. A blank spare answers as an idle instance does, and with no answered call there is nothing to quiz it with.
+
+**Tests.** `TestAnIdleCabinetsEmptyLogPassesThoughOrdersWereRejectedForTheirDoses`, and `TestWithNoShimLeftUnfenceTakesWholeCopiesAndNeitherEarlyNorFailedOnes` on real processes, which fails at 6b4191c7.
+The simulator's, the operator's and the mover's tests now give plain copies. Calling every log an original had also let two tests pass an emptied log unnoticed.
+
+**Reproduction** of what is left: `testdata/known-bugs/run N883`.

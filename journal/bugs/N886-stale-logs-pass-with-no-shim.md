@@ -1,6 +1,6 @@
 # N886. Stale logs pass `unfence` if no shim kept its disk
 
-**Open. Found** as [B17](B17-old-logs-pass-unfence.md), by an independent model's test of the limits that the documents admit. This is the part that its fix leaves.
+**Fixed in part. Found** as [B17](B17-old-logs-pass-unfence.md), by an independent model's test of the limits that the documents admit. This is the part that its fix leaves.
 
 **Shows.** The site is lost with every shim's disk. `unfence` is given copies of the action logs that are not empty, but were made with the backup. It exits 0.
 On real processes, all ten orders that had been dispensed since then read 404. The five that were dated 2 minutes ahead left twice when they were resent.
@@ -10,6 +10,16 @@ The other five got 422 by the rule of [B27](B27-restore-forgets-a-cancellation.m
 
 **Tried.** Shims now testify to calls that they saw performed, which closes the case if they kept their disks. [Three other signs](../whole-logs.md) were weighed, and each refuses some whole logs. Without `settle`, no fix is possible.
 
-**Left to try.** Where a system has `settle` and none of its shims remembers the lost time, have the fenced cell settle a nonce, and demand its void in the log. Logs must then be copied after the cell has started.
+**Fix.** That proof overlooked the file's own dates. The operator attests that each log was read after the cell was fenced, and a copy that is older than the cell's disks shows that to be false (`operator/unwitnessed.go`).
+Dates had been put aside because an idle system's own file is as old as a stale copy. But an original is created before its first line, and a copy after it.
+The time of the inode's last change says when a copy was made, even with `cp -p`. Replicas give their disks' ages and not dates, so no two machines' clocks are compared for that.
+The time of the fence itself would have been closer, but a restored cell's time is then still the backup's.
 
-**Reproduction.** `testdata/known-bugs/run N886`.
+**Cost.** With no shim left, a whole copy that was made between the loss and `restore` is refused too, and must be made again. The documented order of steps never had it so.
+
+**What is left.** A new copy of a stale copy has new dates, and so does a stale one on a file system that keeps no time of creation. So does an empty copy for a system without `settle`, within [N883](N883-idle-cabinets-whole-log-is-refused.md)'s four orders.
+A nonce would catch the first where there is `settle`. It was not built, since it refuses a whole copy that is made before a shim has redialled its restarted system, which is just when the steps say to make it.
+
+**Tests.** `TestACopyFromBeforeTheLossIsRefusedThoughNoShimRemembers`, and `TestWithNoShimLeftUnfenceTakesWholeCopiesAndNeitherEarlyNorFailedOnes`.
+
+**Reproduction** of what is left: `testdata/known-bugs/run N886`.

@@ -19,6 +19,8 @@ type Status struct {
 	Halt string `json:"halt,omitempty"`
 	// DiskLoss is "set_aside", "blank" or "rolled_back" until a replica that has lost its disk has caught up.
 	DiskLoss string `json:"disk_loss,omitempty"`
+	// DiskAgeMS is how long ago its data folder was begun, restored or converted.
+	DiskAgeMS int64 `json:"disk_age_ms"`
 	// Fence is nil unless the cell has forgotten something.
 	Fence *Fence `json:"fence,omitempty"`
 	// Serving says whether it would take a task now.

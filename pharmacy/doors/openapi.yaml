@@ -1169,6 +1169,7 @@ components:
                   entry: {type: integer}
                   position: {type: integer}
                   at: {type: string, format: date-time}
+        disk_age_ms: {type: integer, format: int64, description: "How long ago its data folder was begun, restored or converted."}
         disk_loss:
           type: string
           enum: [set_aside, blank, rolled_back]

@@ -5,6 +5,7 @@ import (
 	"context"
 	"net/http"
 	"sync/atomic"
+	"time"
 
 	"larchfield.example/unidose/internal/core/app"
 	"larchfield.example/unidose/internal/core/exactjson"
@@ -31,6 +32,7 @@ type Node interface {
 	Status() health.Status
 	Demand() health.Demand
 	Stalls() *stall.Log
+	DiskAge() time.Duration
 	Vouch(by string, word replica.Word) error
 	Holdings() *wire.Holdings
 	Identity() *keys.Identity

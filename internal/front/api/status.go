@@ -59,6 +59,7 @@ func (a *api) getStatus(w http.ResponseWriter, _ *http.Request, grant access.Gra
 		Fence     *health.Fence  `json:"fence,omitempty"`
 		Trusted   bool           `json:"trusted"`
 		DiskLoss  string         `json:"disk_loss,omitempty"`
+		DiskAgeMS int64          `json:"disk_age_ms"`
 		Term      uint64         `json:"term"`
 		Applied   uint64         `json:"applied"`
 		InFlight  int            `json:"in_flight"`
@@ -74,7 +75,7 @@ func (a *api) getStatus(w http.ResponseWriter, _ *http.Request, grant access.Gra
 		Stalls    []stall.Stall  `json:"stalls,omitempty"`
 	}{
 		a.member.Name, a.cell, a.member.Zone, status.Role, status.Serving, status.Halt, health.DescribeFence(status.Fence),
-		status.Trusted, status.DiskLoss, status.Term, status.Applied, status.InFlight, status.InDoubt, status.Incidents,
+		status.Trusted, status.DiskLoss, a.node.DiskAge().Milliseconds(), status.Term, status.Applied, status.InFlight, status.InDoubt, status.Incidents,
 		status.Sync.Milliseconds(), status.BackupAgeMS, status.Slow, holdups, failures, demand, showVersions(status), a.node.Stalls().Recent(),
 	})
 }

@@ -22,12 +22,12 @@ import (
 
 var errDeclined = errors.New("the cell declined")
 
-// demandUnfenced follows the runbook with the real command: it restarts the systems, reads their
+// demandUnfenced follows the runbook with the real command: it restarts the systems, copies their
 // logs and replays them. The command may die at any step, and is then run again.
 func (c *cell) demandUnfenced() {
 	w := c.w
 	w.demandRaise()
-	logs, originals := map[string][]io.ReaderAt{}, map[string]bool{}
+	logs, files := map[string][]io.ReaderAt{}, map[string]operator.FileHistory{}
 	var despite []string // A call may have been lost just where its log was rotated, and this operator knows that no file is missing.
 	for _, s := range w.systems {
 		s.crash()
@@ -35,7 +35,6 @@ func (c *cell) demandUnfenced() {
 		rotated := w.random.IntN(len(s.log) + 1)
 		for _, in := range s.instances {
 			logs[in.label], despite = s.rotatedLog(in, rotated), append(despite, in.label+":2")
-			originals[in.label] = true
 		}
 	}
 	var wholeSince time.Time // The operator says how far back the logs go only when the command asks.
@@ -50,11 +49,13 @@ func (c *cell) demandUnfenced() {
 			}
 			w.runMover(run, "", func(mover.Mover) error {
 				return operator.Replay{
-					App: w.load.App, Cells: run, Cell: c.name, Configured: w.directory, Logs: logs, Originals: originals, Despite: despite, WholeSince: wholeSince,
+					App: w.load.App, Cells: run, Cell: c.name, Configured: w.directory, Logs: logs, Files: files, Settle: w.settleDirectly, Despite: despite, WholeSince: wholeSince,
 					Why: "restored", Say: w.logf, Random: w.random.Uint64, Serial: true,
 				}.Run(context.Background())
 			}, func(err error) {
-				if wholeSince.IsZero() && asksHowFarBack(err) {
+				if label := w.unprovablyIdle(err); label != "" && !files[label].Open {
+					files[label] = operator.FileHistory{Open: true}
+				} else if wholeSince.IsZero() && asksHowFarBack(err) {
 					// These logs have never been cut, however late their first lines are.
 					wholeSince = dawn
 					for _, s := range w.systems {
@@ -77,6 +78,29 @@ func (c *cell) demandUnfenced() {
 	})
 	w.reached["action logs replayed"]++
 	c.restored = false // The same loss must not fence it again.
+}
+
+// settleDirectly is an operator.Settler.
+func (w *world) settleDirectly(_ context.Context, label, call string) (performed bool, err error) {
+	for _, s := range w.systems {
+		if s.spec.Settle && slices.ContainsFunc(s.instances, func(in *instance) bool { return in.label == label }) {
+			answer, _, err := s.model.Settle(call)
+			return !answer.Void && s.instanceCalled(call).label == label, err
+		}
+	}
+	return false, operator.ErrNoSettle
+}
+
+// unprovablyIdle labels an instance that lacks settle, if the copy of its empty log was refused. Only its own file will do.
+func (w *world) unprovablyIdle(err error) string {
+	for _, s := range w.systems {
+		for _, in := range s.instances {
+			if !s.spec.Settle && strings.Contains(fmt.Sprint(err), "\n"+in.label+":empty") {
+				return in.label
+			}
+		}
+	}
+	return ""
 }
 
 // asksHowFarBack reports whether a replay was refused for a task that is older than retention.

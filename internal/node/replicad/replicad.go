@@ -36,6 +36,7 @@ type Node struct {
 	id         uint64
 	identity   *keys.Identity
 	store      *store.Store
+	labelledAt time.Time
 
 	// ctx ends, with the reason, when the node stops.
 	ctx  context.Context
@@ -204,6 +205,9 @@ func (n *Node) openCore(borrow store.Borrower) error {
 	saved, err := n.openStore(borrow)
 	if err != nil {
 		return err
+	}
+	if n.labelledAt, err = n.store.LabelledAt(); err != nil {
+		return errors.Join(err, n.store.Close())
 	}
 	if err := n.noteVouchInMarker(saved.Marker); err != nil {
 		return errors.Join(err, n.store.Close())

@@ -68,6 +68,9 @@ func (n *Node) Demand() health.Demand {
 	return demand
 }
 
+// DiskAge returns how long ago the replica's disk was begun, restored or converted.
+func (n *Node) DiskAge() time.Duration { return time.Since(n.labelledAt) }
+
 // Stalls returns the node's account of its own delays.
 func (n *Node) Stalls() *stall.Log { return n.loop.Stalls }
 

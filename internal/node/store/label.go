@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"strings"
+	"time"
 
 	"larchfield.example/unidose/internal/core/replica"
 	"larchfield.example/unidose/internal/node/migrate"
@@ -26,6 +27,15 @@ func (s *Store) label(format int) string {
 
 func (s *Store) writeLabel() error {
 	return durable.Replace(s.path(labelFile), strings.NewReader(labelText(s.label(migrate.Format))))
+}
+
+// LabelledAt returns when the disk was begun, restored or converted.
+func (s *Store) LabelledAt() (time.Time, error) {
+	info, err := os.Stat(s.path(labelFile))
+	if err != nil {
+		return time.Time{}, err
+	}
+	return info.ModTime(), nil
 }
 
 // readLabel returns the disk's format. It refuses the disk of another replica or deployment.

@@ -1,6 +1,13 @@
 package cli
 
-import "golang.org/x/sys/unix"
+import (
+	"io/fs"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"larchfield.example/unidose/internal/ops/operator"
+)
 
 // A fileStamp differs after any write to a file or replacement of it, even one that keeps its bytes and its date.
 type fileStamp struct {
@@ -16,4 +23,9 @@ func stampOf(path string) fileStamp {
 		return fileStamp{}
 	}
 	return fileStamp{stat.Ino, stat.Size, stat.Ctim}
+}
+
+func historyOf(path string, info fs.FileInfo) operator.FileHistory {
+	stamp := stampOf(path)
+	return operator.FileHistory{Open: isBeingWritten(path), Created: creationOf(path), Written: info.ModTime(), Changed: time.Unix(stamp.changed.Unix())}
 }

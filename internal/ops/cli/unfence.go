@@ -42,8 +42,9 @@ outside, and then lifts the fence. It is safe to run again if it is interrupted.
 You attest that the cell was fenced, then each system was restarted, then its log was
 read, and that the logs reach back as far as records are kept. In any other order, a
 call could be performed twice. A log that shows any sign of not being whole is refused.
-Only a shim that kept its disk can tell a log that was copied too early. So where there
-is none, check your copy against the original.
+Only a shim that kept its disk is sure to know a log that lacks its end. So where there
+is none, check your copy against the original. A system whose log is empty may then be
+asked from this machine to settle the calls that it could have had.
 
   - A {task} in flight that has changed nothing outside fails, with the reason "fenced".
   - A forgotten {task} that changed nothing outside is new if it is sent again.
@@ -90,7 +91,7 @@ is taken for fenced.`,
 		replay := operator.Replay{
 			App: p.App, Cells: operator.Remote{Remote: mover.Remote{Deployment: deployment, Client: replicas, Patience: patience}}, Cell: cell.Name,
 			Logs: map[string][]io.ReaderAt{}, Despite: *despite, WholeSince: *since, RiskTwoOwners: *risk, Why: *why, Say: say, Random: rand.Uint64,
-			Originals: map[string]bool{}, Written: map[string]time.Time{}, Shims: shimsOf(deployment, cell),
+			Files: map[string]operator.FileHistory{}, Settle: operator.SettleDirectly(deployment, cell.Name), Shims: shimsOf(deployment, cell),
 		}
 		asking, cancel := context.WithTimeout(ctx, patience)
 		defer cancel()
@@ -114,7 +115,7 @@ is taken for fenced.`,
 			if err != nil {
 				return err
 			}
-			replay.Originals[system], replay.Written[system] = isBeingWritten(path), info.ModTime()
+			replay.Files[system] = historyOf(path, info)
 		}
 		if err := p.checkKeepsEnough(ctx, deployment, replicas, cell, patience); err != nil {
 			return err
@@ -131,6 +132,7 @@ is taken for fenced.`,
 			say("%s", p.App.Say("warning: the cell is at library 0, so it will run a {task} whose cancellation it has forgotten, and exports must go back to before the backup. "+
 				"`{name} upgrade` before this command prevents both"))
 		}
+		replay.FencedAfter = oldestDiskOf(ctx, deployment, replicas, cell)
 		if *tokensChecked {
 			replay.Why += " (the tokens were checked)"
 		} else if err := p.checkTokens(ctx, deployment, replay.Cells, working); err != nil {
@@ -180,6 +182,19 @@ func awaitRollCall(ctx context.Context, replicas *onceclient.Client, cell *confi
 	}
 	for !slices.ContainsFunc(cell.Replicas, leads) && sleep.For(ctx, 50*time.Millisecond) {
 	}
+}
+
+// oldestDiskOf returns when the first of the cell's disks was begun or restored, by this machine's clock. It is zero if no replica says.
+func oldestDiskOf(ctx context.Context, deployment *config.Deployment, replicas *onceclient.Client, cell *config.Cell) time.Time {
+	asked, ageMS := time.Now(), int64(0)
+	others := func(node config.Node) bool { return node.Cell != cell.Name }
+	for _, report := range survey.AskThrough(ctx, replicas, slices.DeleteFunc(deployment.Nodes(""), others)) {
+		ageMS = max(ageMS, report.Status.DiskAgeMS)
+	}
+	if ageMS == 0 {
+		return time.Time{}
+	}
+	return asked.Add(-time.Duration(ageMS) * time.Millisecond)
 }
 
 // logsInFolders returns a LABEL=FILE for each instance that has a file there, and is not among those given.

@@ -8,6 +8,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -149,9 +150,11 @@ func (d *busyDeployment) restoreAndReplay(names ...string) {
 	for tries := 1; len(names) > 0; tries++ {
 		name := names[0]
 		r := operator.Replay{App: pharmacy.Definition, Cells: d, Cell: name, Logs: map[string][]io.ReaderAt{}, Say: d.t.Logf, Random: d.random.Uint64, Serial: true}
-		r.Originals = map[string]bool{}
+		r.Settle = func(_ context.Context, system, call string) (bool, error) {
+			return strings.Contains(d.logs[system], strconv.Quote(call)), nil
+		}
 		for system := range replies {
-			r.Logs[system], r.Originals[system] = []io.ReaderAt{strings.NewReader(d.logs[system])}, true
+			r.Logs[system] = []io.ReaderAt{strings.NewReader(d.logs[system])}
 		}
 		d.stepsLeft, names = 100, names[1:]
 		if err := r.Run(d.t.Context()); err != nil && tries > 4 {

@@ -14,7 +14,7 @@ import (
 	"larchfield.example/unidose/internal/ops/operator"
 )
 
-func withoutTheCabinetsLines(r *operator.Replay) { r.Logs["cabinet"] = file() }
+func withoutTheCabinetsLines(r *operator.Replay) { r.Logs["cabinet"], r.Settle = file(), nil }
 
 func TestReconcileFindsAReleaseThatAReplayWasNotShown(t *testing.T) {
 	w := newWard(t)

@@ -93,16 +93,17 @@ func AwaitEveryNode(ctx context.Context, deployment *config.Deployment, replicas
 }
 
 // AwaitWitnesses waits until every shim of the cell's instances is running, since one that is down
-// may know that a log is not whole. It does without those that despite names as LABEL:unheard.
+// may know that a log is not whole. It does without those that despite names as SHIM:unheard.
 func AwaitWitnesses(ctx context.Context, deployment *config.Deployment, replicas *onceclient.Client, patience time.Duration, cell string, despite []string) error {
 	return awaitHoldings(ctx, deployment, replicas, patience, func(held holdings) error {
 		for _, system := range deployment.CalledBy(cell) {
-			sign := system.Label() + ":unheard"
-			if system.Retired || slices.Contains(despite, sign) {
+			if system.Retired {
 				continue
 			}
-			if slices.ContainsFunc(system.Shims, func(shim config.Shim) bool { return held[shim.Name] == nil }) {
-				return fmt.Errorf("a shim of %s is not running, and may know that its log is not whole: start it, or give --despite %s", system.Label(), sign)
+			for _, shim := range system.Shims {
+				if sign := shim.Name + ":unheard"; held[shim.Name] == nil && !slices.Contains(despite, sign) {
+					return fmt.Errorf("%s is not running, and may know that the log of %s is not whole: start it, or give --despite %s", shim.Name, system.Label(), sign)
+				}
 			}
 		}
 		return nil

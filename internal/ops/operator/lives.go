@@ -95,11 +95,13 @@ func (s *search) findLives() error {
 			cell, position := engine.ParseOrigin(lines[acted].Call)
 			if last && !s.onWord[task] {
 				s.checkSeams(lines, lines[acted])
-				s.checkBlank(s.logsOwed(lines), &lines[acted])
+				for _, name := range s.callsOwed(lines) {
+					s.noteCaller(name, &lines[acted], true)
+				}
 			}
 			tenant, _, _ := engine.ParseCall(end.Call)
 			leftOwing := s.hasLeft[tenant] && position <= s.cell.fencedAt && last && !s.unfinished[task] && !s.onWord[task] &&
-				!s.cell.isRecent(end) && len(s.systemsOwed(lines)) > 0
+				!s.cell.isRecent(end) && len(s.callsOwed(lines)) > 0
 			firsts, err := s.findFirsts(lines[acted])
 			if err != nil {
 				return err

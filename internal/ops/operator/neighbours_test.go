@@ -48,6 +48,7 @@ func TestAReplayReadsTheLogOfAnInstanceThatOnlyAnotherCellCalls(t *testing.T) {
 	w.restore(backup)
 	r, boston := w.newReplay(), &wire.Instance{System: "cabinet", Name: "boston", Tenants: []string{et.Hospital}}
 	r.Cells, r.Neighbours, r.Logs["cabinet"] = besideB{replaying{ward: w}}, []*wire.Instance{boston}, file()
+	withoutSettle(&r)
 	wantRefusal := func(phrase string) {
 		if err := r.Run(t.Context()); !strings.Contains(fmt.Sprint(err), phrase) {
 			t.Fatalf("it ended with %v, and not with %q", err, phrase)

@@ -24,8 +24,8 @@ func (s *span) add(us int64) {
 	}
 }
 
-// systemsOwed lists the systems of the calls that are sure to follow a life's lines, and are not among them.
-func (s *search) systemsOwed(lines []outside.Action) (systems []string) {
+// callsOwed names the calls that are sure to follow a life's lines, and are not among them.
+func (s *search) callsOwed(lines []outside.Action) (names []string) {
 	then := s.appOf(lines)
 	if then.Recovery.Owes == nil {
 		return nil
@@ -38,10 +38,10 @@ func (s *search) systemsOwed(lines []outside.Action) (systems []string) {
 	}
 	for _, spec := range then.Rules.Calls() {
 		if !hasCall(lines, spec.Name) && then.Recovery.Owes(spec.Name, replies) {
-			systems = append(systems, engine.SystemOf(spec.Name))
+			names = append(names, spec.Name)
 		}
 	}
-	return systems
+	return names
 }
 
 // mayOwe reports whether the call may follow a life's lines, and is not among them. The application
@@ -69,11 +69,11 @@ func (s *search) mayOwe(lines []outside.Action, spec engine.CallSpec) bool {
 	return spec.Follows == "" || then.Recovery.Owes == nil || then.Recovery.Owes(spec.Name, replies)
 }
 
-// logsOwed labels the logs that should have the calls of systemsOwed.
+// logsOwed labels the logs that should have the callsOwed.
 func (s *search) logsOwed(lines []outside.Action) (labels []string) {
 	tenant, _, _ := engine.ParseCall(lines[0].Call)
-	for _, system := range s.systemsOwed(lines) {
-		labels = append(labels, s.logsOf(system, tenant)...)
+	for _, name := range s.callsOwed(lines) {
+		labels = append(labels, s.logsOf(engine.SystemOf(name), tenant)...)
 	}
 	return labels
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -99,9 +100,11 @@ func (w *ward) restore(backup *et.Cell) {
 
 func (w *ward) newReplay() operator.Replay {
 	r := operator.Replay{App: pharmacy.Definition, Cells: replaying{ward: w}, Cell: "a", Logs: map[string][]io.ReaderAt{}, Why: "restored", Say: w.t.Logf, Random: rand.Uint64, Serial: true}
-	r.Originals = map[string]bool{}
+	r.Settle = func(_ context.Context, system, call string) (bool, error) {
+		return strings.Contains(strings.Join(w.logs[system], ""), strconv.Quote(call)), nil
+	}
 	for system := range w.Systems() {
-		r.Logs[system], r.Originals[system] = file(w.logs[system]...), true
+		r.Logs[system] = file(w.logs[system]...)
 	}
 	return r
 }

@@ -1,6 +1,7 @@
 package operator_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -21,7 +22,33 @@ func (w *ward) testify(system string, notingFrom, position uint64) {
 	w.Commit(&wire.Command{Kind: &wire.Command_Testimony{Testimony: said}})
 }
 
-func fromCopies(r *operator.Replay) { r.Originals = nil }
+func withoutSettle(r *operator.Replay) { r.Settle = nil }
+
+func all(edits ...func(*operator.Replay)) func(*operator.Replay) {
+	return func(r *operator.Replay) {
+		for _, edit := range edits {
+			edit(r)
+		}
+	}
+}
+
+// filed gives one system's log that history. The cell's disks are of just now.
+func (w *ward) filed(system string, history operator.FileHistory) func(*operator.Replay) {
+	return func(r *operator.Replay) {
+		r.Files, r.FencedAfter = map[string]operator.FileHistory{system: history}, w.Now
+	}
+}
+
+// reject has that many orders rejected for their doses.
+func (w *ward) reject(count int, listing string) {
+	for i := range count {
+		order := w.Order(fmt.Sprint("rejected", i), "ann", "saline")
+		order.Quantity = 1000
+		w.Offer(order)
+		w.answer("formulary", listing)
+		w.Want(fmt.Sprint("rejected", i), "rejected dose_limit")
+	}
+}
 
 func TestLogsThatLackACallWhichAShimSawAreRefused(t *testing.T) {
 	w := newWard(t)
@@ -50,11 +77,73 @@ func TestAnEmptyLogIsRefusedIfItsSystemMayHaveBeenCalled(t *testing.T) {
 		backup := w.Backup()
 		w.dispense("lost", "ann", listing)
 		w.restore(backup)
-		w.wantSign(system+":empty", func(r *operator.Replay) { r.Logs[system], r.Originals = file(), nil })
-		w.wantSign(system+":empty", func(r *operator.Replay) {
-			r.Logs[system], r.Written = file(), map[string]time.Time{system: w.Now.Add(time.Minute)}
+		emptied := func(r *operator.Replay) { r.Logs[system] = file() }
+		stalled := w.filed(system, operator.FileHistory{Open: true, Written: w.Now.Add(time.Minute)})
+		w.wantSign(system+":empty: its log is empty, though it says that it performed", emptied)
+		w.wantSign(system+":empty", all(emptied, stalled))
+		if system != "cabinet" {
+			w.wantSign(system+":empty", all(emptied, withoutSettle))
+		}
+		w.unfence()
+	}
+}
+
+func TestAnEmptyLogIsRefusedThoughItsOneDoseTookAnotherOrdersNumber(t *testing.T) {
+	w := newWard(t)
+	backup := w.Backup()
+	w.Offer(w.Order("slow", "ann", "saline"))
+	slow := w.perform("formulary", et.Unlisted)[0]
+	w.dispense("quick", "bob", et.Free)
+	w.ReplyTo(slow[0], slow[1])
+	w.restore(backup)
+	w.wantSign("it performed a:1:h1:quick:cabinet:1", func(r *operator.Replay) { r.Logs["cabinet"] = file() })
+}
+
+func TestAnIdleCabinetsEmptyLogPassesThoughOrdersWereRejectedForTheirDoses(t *testing.T) {
+	lose := func(rejections int) *ward {
+		w := newWard(t)
+		backup := w.Backup()
+		w.reject(rejections, et.Free)
+		w.restore(backup)
+		return w
+	}
+	lose(1).unfence()
+	lose(30).unfence()
+	lose(4).unfence(withoutSettle)
+
+	w := lose(5)
+	long := w.Now.Add(-time.Hour)
+	w.wantSign("cabinet:empty", withoutSettle)
+	w.wantSign("cabinet:empty", all(withoutSettle, w.filed("cabinet", operator.FileHistory{Written: long, Changed: long})))
+	w.unfence(withoutSettle, w.filed("cabinet", operator.FileHistory{Written: long, Changed: w.Now.Add(time.Second)}))
+	w = lose(5)
+	w.unfence(withoutSettle, w.filed("cabinet", operator.FileHistory{Open: true, Written: long, Changed: long}))
+}
+
+func TestACopyFromBeforeTheLossIsRefusedThoughNoShimRemembers(t *testing.T) {
+	const never = -time.Hour
+	for name, c := range map[string]struct {
+		created, changed time.Duration
+		open, refused    bool
+	}{
+		"copied with the backup":    {created: time.Second, changed: time.Second, refused: true},
+		"copied over since":         {created: time.Second, changed: time.Hour},
+		"an idle system's own":      {created: never},
+		"moved with its own system": {created: time.Second, changed: time.Second, open: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWard(t)
+			w.dispense("kept", "ann", et.Priced)
+			backup, at := w.Backup(), w.Now
+			w.Tick(time.Minute)
+			w.restore(backup)
+			dated := w.filed("cabinet", operator.FileHistory{Open: c.open, Created: at.Add(c.created), Written: at, Changed: at.Add(c.changed)})
+			if c.refused {
+				w.wantSign("cabinet:early", dated)
+			} else {
+				w.unfence(dated)
+			}
 		})
-		w.unfence(fromCopies)
 	}
 }
 
@@ -63,7 +152,7 @@ func TestALogThatIsRightlyEmptyPasses(t *testing.T) {
 	backup := w.Backup()
 	w.dispense("unlisted", "ann", et.Unlisted)
 	w.restore(backup)
-	w.unfence(fromCopies)
+	w.unfence(withoutSettle)
 
 	w = newWard(t)
 	backup = w.Backup()
@@ -72,7 +161,7 @@ func TestALogThatIsRightlyEmptyPasses(t *testing.T) {
 	w.answer("cabinet", et.Released)
 	w.restore(backup)
 	frontedBy := func(shims ...string) func(*operator.Replay) {
-		return func(r *operator.Replay) { r.Shims, r.Originals = map[string][]string{"billing": shims}, nil }
+		return func(r *operator.Replay) { r.Shims, r.Settle = map[string][]string{"billing": shims}, nil }
 	}
 	w.testify("billing", 2, 2) // Its disk is newer than the order.
 	w.wantSign("billing:empty", frontedBy("shim-billing"))

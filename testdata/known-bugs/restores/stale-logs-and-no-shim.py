@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
-"""The action logs are copied with a backup. Ten more doses leave, and the site is lost with the shims' disks. Unfence takes the stale copies.
+"""The action logs are copied with a backup. Ten more doses leave, and the site is lost with the shims' disks. Unfence takes new copies of the stale ones.
 
 Half of the orders are dated 2 minutes ahead, and their resends release again. With --control unfence is given fresh copies."""
+import shutil
 import sys
 import time
 from pathlib import Path
@@ -30,7 +31,7 @@ if any(cell.put(*each)[1].get("state") != "dispensed" for each in orders.items()
     no_verdict("an order was not dispensed")
 lose_site(cell)
 restore(cell)
-lifted = unfence(cell, logs=copy_logs(cell, "fresh") if CONTROL else stale)
+lifted = unfence(cell, logs=copy_logs(cell, "fresh") if CONTROL else shutil.copytree(stale, stale.with_name("again")))
 if lifted.returncode:
     verdict(not CONTROL, f"unfence refuses: {said(lifted)[-300:]}")
 await_ready(cell)
