@@ -1,15 +1,29 @@
-# B97. An expired order stays in a quiet cell's log
+# B97. An expired order stayed in a quiet cell's log
 
-**Open. Found** by an independent model that held clients' records against the promises, on real processes.
+**Found** by an independent model that held clients' records against the promises, on real processes.
 
-**Shows.** An expired record's bytes should leave the disk within one more retention. In 4 runs of 4, the patient's id was still in `log/` five retentions after the order ended.
-In another run an order's id was in a `.log` file of `state/` too. The segments did go, and the record reads 404.
-It takes a cell that writes under 24 MiB in a retention, such as one whose hospitals have left.
+**Showed.** An expired record's bytes should leave the disk within one more retention. In 4 runs of 4, the patient's id was still in `log/` five retentions after the order ended.
+In another run an order's id was in a `.log` file of `state/` too. The segments did go, and the record read 404.
 
-**Cause,** from reading. `trimLog` in internal/core/replica/trim.go trims by size alone, and keeps 24 MiB though no peer needs it.
+**Cause.** Five things kept old bytes until new ones pushed them out, and none went by time:
 
-**Tried.** No fix was tried.
+- The core kept 24 MiB of log that no peer needed.
+- The log's files are kept to be written over.
+- Pebble keeps its own log until 32 MiB have gathered, and then keeps the file to write over. Each checkpoint there has the orders in flight.
+- A deleted row stays in its table until a compaction happens to reach it. This one can outlast even the default retention.
+- Pebble's manifest has the first and last key of every table since the replica started.
 
-**Left to try.** Trim by age too. The bytes must then also leave the files of `log/` and `state/`.
+**Fix.** Four times in a retention a replica *purges* its disk (`replica/purge.go`). It drops the spare log, begins a new file and deletes those that it no longer needs, and compacts all of Pebble.
+Pebble now deletes its old logs, and begins a new manifest as often as it will. The rounds go by the cell's time, so restarts put none off, and the replicas take turns.
 
-**Reproduction.** `testdata/known-bugs/run B97`. Its control shows only that the search can come up empty.
+**Not chosen.**
+
+- To trim by each entry's stamp. That is the leader's wall clock, so one wrong clock would hold the whole log.
+- To drop entries that a peer still needs. Under a short retention every restart would cost a snapshot. So a peer that is heard, and saves no checkpoint, still holds the log up to `keep_log_bytes`.
+- To stop writing over the log's files. Every sync would take twice as long.
+
+**Cost.** Every 42 hours by default, one replica at a time compacts its tables, and its log's files grow again, which makes those syncs slower. A peer that is away for over 30 s across a leader's purge needs a snapshot.
+No version and no format changes.
+
+**Tests.** `TestAQuietCellDropsItsEntriesWithinHalfARetention`, `TestAPurgeLeavesNoEntryFromBehindTheBaseInAnyFile` and `TestPurgesLeaveNothingThatWasDeletedInAnyFileOfTheState` each failed without its part.
+`TestAPurgeKeepsTheEntriesThatAPeerWouldNeedAfterARestart` holds the limit.

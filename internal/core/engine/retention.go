@@ -20,6 +20,9 @@ func (e *Engine) retentionMS() int64 {
 	return s.Settings.GetRetentionMs()
 }
 
+// RetentionMS is how long a record is now kept.
+func (e *Engine) RetentionMS() int64 { return e.retentionMS() }
+
 func (e *Engine) hasTimeLeft(retentionMS, writtenMS int64) bool {
 	return e.clock().Before(e.state.NowMs, retentionMS) < writtenMS
 }

@@ -36,6 +36,8 @@ type applier struct {
 	// outvotedBy has the peers whose digest was commoner than its own, last at the entry outvotedAt.
 	outvotedBy replicaSet
 	outvotedAt uint64
+	// purgedIn is the round of the last purge, or zero.
+	purgedIn int64
 	// feeds is by the peer's id.
 	feeds [Size + 1]feed
 }

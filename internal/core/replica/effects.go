@@ -27,6 +27,8 @@ type Effects struct {
 	// Checkpoint is to be written atomically, and then CheckpointWritten called. There
 	// is one at a time.
 	Checkpoint *CheckpointWrite
+	// PurgeState asks that what checkpoints have deleted or replaced leave the disk. Nothing waits for it.
+	PurgeState bool
 	// Snapshots are to be sent, and then SnapshotSent called.
 	Snapshots []SnapshotSend
 	// Refused is for a person to look into. It has the first of each proposal.
@@ -62,6 +64,8 @@ type LogWrite struct {
 	Marker *wire.Marker
 	// KeepsMarker leaves that one alone instead.
 	KeepsMarker bool
+	// Purges asks that no file be kept only to be written over, with the old entries that it has.
+	Purges bool
 }
 
 // CheckpointWrite is the engine's state after an entry.

@@ -39,7 +39,9 @@ type log struct {
 	dirtyFrom uint64
 	// lacksLoss says that the disk has yet to be told that it is rolled back.
 	lacksLoss bool
-	syncs     uint64
+	// purges is for the next write.
+	purges bool
+	syncs  uint64
 	// held waits for the next write, and writing.held for the one under way.
 	held    []*raftpb.Message
 	writing *write
@@ -192,6 +194,7 @@ func (r *Replica) writeLog() {
 		Entries: l.slice(max(l.dirtyFrom, base.index+1), last.index),
 		// A write that only notes the loss promises nothing. So the marker still tells the true disk from any other copy.
 		KeepsMarker: !l.dirty,
+		Purges:      l.purges,
 	}
 	if r.trust.trusted {
 		r.effects.Log.Marker = marker
@@ -200,7 +203,7 @@ func (r *Replica) writeLog() {
 	if r.trust.trusted && last.term == l.term {
 		l.writing.vouched = last
 	}
-	l.dirty, l.lacksLoss, l.dirtyFrom, l.held = false, false, math.MaxUint64, nil
+	l.dirty, l.lacksLoss, l.purges, l.dirtyFrom, l.held = false, false, false, math.MaxUint64, nil
 }
 
 // LogWritten says that the LogWrite is synced and its marker is in place.

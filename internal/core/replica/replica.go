@@ -166,6 +166,7 @@ func New(config Config, saved Saved) (*Replica, error) {
 	if err := r.restore(saved.Checkpoint); err != nil {
 		return nil, err
 	}
+	r.applier.purgedIn = r.purgeRound()
 	r.applier.outvotedBy = replicaSet(saved.Head.GetOutvotedBy())
 	if r.applier.span.build != r.Build {
 		// A peer of this build might not be able to replay the other build's entries.

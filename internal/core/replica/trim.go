@@ -5,7 +5,7 @@ import "time"
 // The log is kept in memory, so its length follows what peers need of it. That follows the load.
 
 const (
-	// spareLogBytes is kept though no peer is known to need it, unless Config.KeepLogBytes is less.
+	// spareLogBytes is kept until the next purge though no peer is known to need it, unless Config.KeepLogBytes is less.
 	spareLogBytes = 24 << 20
 	// A peer that has been silent for maxAbsence may never return, so nothing more is kept for it.
 	maxAbsence = 30 * time.Second
@@ -24,7 +24,11 @@ func (r *Replica) trimLog() {
 	// Raft still reads the entries that it hasn't counted as applied.
 	done := min(r.log.saved.index, r.node.BasicStatus().Applied)
 	unfed := min(done, r.tendFeeds())
-	r.log.compact(min(unfed, r.savedByPeers()), spareLogBytes)
+	spareBytes := spareLogBytes
+	if r.purgeIsDue() {
+		spareBytes, r.log.purges, r.effects.PurgeState = 0, true, true
+	}
+	r.log.compact(min(unfed, r.savedByPeers()), spareBytes)
 	r.log.compact(unfed, r.KeepLogBytes)
 	r.log.compact(done, max(catchUpFactor*r.KeepLogBytes, minCatchUpBytes))
 	// A backlog that the engine can't work off is no reason to keep as much as a peer is.

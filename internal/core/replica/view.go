@@ -12,6 +12,7 @@ type view struct {
 	ancestry                lineage.Ancestry
 	digest, ticks, position uint64
 	nowMS, earliestMS       int64
+	retentionMS             int64
 	// dial gives the cell's time by this replica's uptime.
 	dial        celltime.Dial
 	wrongClocks [Size]bool
@@ -32,6 +33,7 @@ func (r *Replica) viewEngine() {
 		ancestry: e.Ancestry(), digest: e.Digest(), ticks: e.Ticks(), position: e.LastPosition(), nowMS: e.NowMS(), dial: e.Dial(r.ID, r.Boot),
 		inFlight: e.InFlight(), halt: e.Halt(), fence: e.Fence(), tokens: e.Tokens(), version: e.Version(), earliestMS: e.EarliestMS(),
 		hasSettings: e.Settings() != nil, hasPlacement: e.Founding() != nil, replaying: e.Replaying(), inRollCall: e.InRollCall(),
+		retentionMS: e.RetentionMS(),
 	}
 	r.view.crowding = r.brake.findsCrowding(e)
 	for i := range r.view.wrongClocks {

@@ -80,3 +80,14 @@ func (n *Node) writeCheckpoints() {
 		}
 	}
 }
+
+func (n *Node) purgeState() {
+	for {
+		select {
+		case <-n.statePurges:
+			_ = n.store.PurgeState(n.ctx) // It stops the replica for any error that matters.
+		case <-n.ctx.Done():
+			return
+		}
+	}
+}

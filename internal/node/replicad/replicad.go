@@ -49,6 +49,8 @@ type Node struct {
 	jobs             *loop.Worker[*replica.Job]
 	logWrites        *loop.Worker[*replica.LogWrite]
 	checkpointWrites chan checkpointWrite
+	// statePurges has one that waits, at most.
+	statePurges chan struct{}
 	// receiving is held for a snapshot, and offered is the newest one's connection.
 	receiving sync.Mutex
 	offered   atomic.Pointer[transport.Conn]
@@ -130,7 +132,8 @@ func Start(ctx context.Context, deployment *config.Deployment, name string, iden
 	n := &Node{
 		deployment: deployment, cell: cell, id: id, identity: identity,
 		jobs: loop.NewWorker[*replica.Job](), logWrites: loop.NewWorker[*replica.LogWrite](), checkpointWrites: make(chan checkpointWrite, 64),
-		links: transport.Links{}, scans: newScanQueue(), occasion: fmt.Sprint(rand.Uint64()), rollCalls: make(chan uint64, 1),
+		statePurges: make(chan struct{}, 1),
+		links:       transport.Links{}, scans: newScanQueue(), occasion: fmt.Sprint(rand.Uint64()), rollCalls: make(chan uint64, 1),
 	}
 	n.ctx, n.stop = context.WithCancelCause(context.Background())
 	listener, err := net.Listen("tcp", config.ListenAddress(n.member(id).Peer))
@@ -162,6 +165,7 @@ func Start(ctx context.Context, deployment *config.Deployment, name string, iden
 	n.workers.Go(func() { n.stop(n.jobs.Run(n.ctx, n.runJob)) })
 	n.workers.Go(func() { n.stop(n.logWrites.Run(n.ctx, n.writeLog)) })
 	n.workers.Go(n.writeCheckpoints)
+	n.workers.Go(n.purgeState)
 	n.workers.Go(n.syncNoteWhenStuck)
 	n.workers.Go(n.scrub)
 	n.latest.Store(deployment)
@@ -279,6 +283,9 @@ func (n *Node) flush() (more bool, err error) {
 		case n.checkpointWrites <- checkpointWrite{n.store.Generation(), *write}:
 		case <-n.ctx.Done():
 		}
+	}
+	if effects.PurgeState && len(n.statePurges) == 0 {
+		n.statePurges <- struct{}{}
 	}
 	for _, send := range effects.Snapshots {
 		go n.sendSnapshot(send)

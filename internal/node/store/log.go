@@ -50,10 +50,8 @@ func (s *Store) WriteLog(write *replica.LogWrite) error {
 }
 
 func (l *log) write(write *replica.LogWrite) error {
-	if l.file == nil || l.offset >= segmentBytes {
-		if err := l.startSegment(); err != nil {
-			return err
-		}
+	if err := l.makeRoom(write); err != nil {
+		return err
 	}
 	open := &l.segments[len(l.segments)-1]
 	body := &wire.LogFrame{Serial: l.serial + 1, Head: write.Head}
@@ -70,7 +68,21 @@ func (l *log) write(write *replica.LogWrite) error {
 	}
 	l.offset += int64(len(frame))
 	l.note(body)
-	return durable.SyncData(l.file)
+	if err := durable.SyncData(l.file); err != nil || !write.Purges {
+		return err
+	}
+	return l.purge()
+}
+
+// makeRoom opens the segment that a write goes into.
+func (l *log) makeRoom(write *replica.LogWrite) error {
+	switch {
+	case write.Purges:
+		return l.addSegment(l.nextSegment())
+	case l.file == nil, l.offset >= segmentBytes:
+		return l.startSegment()
+	}
+	return nil
 }
 
 // note updates the log's counts for a frame that is in the last segment.

@@ -29,6 +29,8 @@ func (s *Store) stateOptions() *pebble.Options {
 			},
 		},
 	}
+	// Its old logs have deleted rows, and its manifest has the first and last key of each table that ever was.
+	options.Cleaner, options.MaxManifestFileSize = deletingCleaner{}, 1
 	options.MemTableSize = memTableBytes
 	options.L0StopWritesThreshold = 24
 	options.CompactionConcurrencyRange = func() (lower, upper int) { return 1, 2 }
