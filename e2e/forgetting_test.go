@@ -48,7 +48,7 @@ func TestNobodyCanVouchForADiskThatWasSetAside(t *testing.T) {
 	c := startCell(t)
 	c.play().finish()
 	c.cutPower()
-	flip(t, filepath.Join(c.member("a1").Data, "label"), middle)
+	flip(t, filepath.Join(c.member("a1").Data, "label*"), middle)
 	wantRefusal := func(when string) {
 		if output, err := c.outputOf("vouch", "a1"); err == nil || !strings.Contains(output, "set_aside") {
 			t.Fatalf("vouching for it %s gave %q (%v)", when, output, err)

@@ -91,3 +91,19 @@ func TestACellStartsWithABadTableBesideEachBadBlock(t *testing.T) {
 	c.wantAllMended()
 	c.proveWhole("a5")
 }
+
+func TestACellWithABadLabelLogAndManifestOnEveryDiskLosesNothing(t *testing.T) {
+	c := startCell(t)
+	c.play().finish()
+	c.kill(replicas...)
+	for _, name := range replicas {
+		for _, pattern := range []string{"label", "state/*.log", "state/MANIFEST-??????"} {
+			flip(t, filepath.Join(c.member(name).Data, pattern), middle)
+		}
+		flip(t, filepath.Join(c.member(name).Data, "log/*.log"), func(log []byte) int { return inLastWrite(log) * int(name[1]-'0') / 7 })
+	}
+	c.restart(replicas...)
+	c.awaitServing()
+	c.wantAllMended()
+	c.proveWhole("a5")
+}

@@ -24,7 +24,7 @@ A sector of zeros read as a run of sound, empty frames, since the checksum of no
 We also took a running cell with 3.4 million orders, and spoiled another 4 KiB of one sealed segment, and of its index, on each of four replicas. We then wiped the fifth.
 Each of the four led in turn, found its damage and mended it. The fifth had its snapshot after 35 s, and the export had the same checksum as before.
 
-**Not covered.** The Raft log and Pebble's log and manifest are still changing, so they have no parity, and a peer has other bytes. They are a few megabytes, and mostly short-lived.
+**The rest.** The Raft log, the label, and Pebble's log and manifest were left out at first, and [are mended in other ways](bugs/N550-damage-gathers-unseen.md#the-rest-of-the-disk).
 A table that is missing altogether is beyond its parity.
 
 Independent tests later showed three holes: segments did not end alike ([B29](bugs/B29-segments-end-apart.md)), a parity was not synced ([B30](bugs/B30-power-cut-takes-the-parity.md)), and a read that failed was never mended ([B65](bugs/B65-unreadable-block-is-never-mended.md)).

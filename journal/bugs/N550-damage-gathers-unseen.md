@@ -15,7 +15,29 @@ That left three disks that are damaged between two readings to end the same way.
 
 **The cure.** A replica now [mends the file](../mending.md), and keeps its disk.
 
-**Still open.** The Raft log, the label, and Pebble's own log and manifest are not mended.
-
 **Tests.** `TestACellWithABadBlockOnEveryDiskLosesNothing`, `TestEachFileOfASegmentIsMendedThoughNoPeerHasItWhole`, `TestATableIsMendedFromItsParity`,
 `TestAScrubFindsDamageThatNothingHasRead` and `TestAScrubTakesNoFileThatGrowsOrExpiresForDamaged`. No kept test waits out the rest on a real cell.
+
+## The rest of the disk
+
+That left the Raft log, the label, and Pebble's own log, manifest and options. One bad block in any of those still cost the whole disk, and one on each of five left the cell blank and fenced.
+A script that zeroed another kilobyte of each replica's log showed it.
+
+| File | Now | Not chosen |
+| --- | --- | --- |
+| The Raft log, before the checkpoint | That is nearly all of it, and nothing needs it. The log begins at the checkpoint. | |
+| The Raft log, after the checkpoint | Peers lend runs of entries before they have opened their disks. Two logs that share an entry share all before it, so any run with the first entry after the gap leads further back. The replica ends with just the log that it had, and keeps its trust. | To cut the log at the gap, and go on as an old disk. Five such disks would forget acknowledged orders, and serve if no shim remembered. |
+| Pebble's log and manifest | Each has a mirror. Every start reads both, and goes on in the other wherever one is broken. That can't wait for an error, since Pebble takes some damage for a torn write. | Parity, which would be written again at each checkpoint. A replay of the Raft log, which may not reach back so far. A snapshot, which needs one sound peer. |
+| The label | It has a mirror. | To write it again if the marker matches. That fails after a reboot. |
+| Pebble's options | They are deleted before each start. Pebble only compares them with those that it is given. | |
+
+A page that reads as an error counts as damage in all of these. In the Raft log it must not pass for a torn end, or a loose cable would roll a disk back. So a replica still stops if its last write may be there.
+
+**Wrong first design.** The mirror was to be written beside its file, and synced in parallel. After a power cut it could then be the longer, and a sound disk would report that it had been mended. It now gets only what its file has synced.
+
+**What no copy can give back.** Damage to a log's very last write is a rollback by one write, which the marker shows, and counts among a cell's two lost disks. A table that is missing altogether still costs its disk.
+
+**Cost.** One more write and sync for each checkpoint, which is once a second and on no order's path. No version and no format changes: an earlier build ignores mirrors, reads a mended log, and lends no entries.
+
+**Tests.** `TestACellWithABadLabelLogAndManifestOnEveryDiskLosesNothing` on real processes, and those of `store/mendlog_test.go` and `store/mirror_test.go`.
+`TestNobodyCanVouchForADiskThatWasSetAside` used a bad label to have a disk set aside, so it now damages the mirror too.

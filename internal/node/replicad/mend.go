@@ -106,9 +106,13 @@ func (l *lender) ReadAt(into []byte, at int64) (read int, err error) {
 }
 
 func (n *Node) lend(conn *transport.Conn) {
+	var file io.ReaderAt // A connection is for one file.
 	for request := new(wire.LoanRequest); conn.Receive(request) == nil; request.Reset() {
+		if file == nil {
+			file = store.Lend(n.member(n.id).Data, request.File)
+		}
 		contents := make([]byte, min(request.Bytes, maxLoanBytes))
-		read, _ := store.Lend(n.member(n.id).Data, request.File).ReadAt(contents, request.At) // The borrower tries another.
+		read, _ := file.ReadAt(contents, request.At) // The borrower tries another.
 		loan := &wire.Loan{Contents: contents[:read]}
 		if n.started.Load() {
 			n.loop.Call(func() { loan.Serving = n.core.Status().Serving })

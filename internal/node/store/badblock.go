@@ -8,44 +8,65 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // A drive reports a bad sector as an error, and so does a file system with checksums report a flipped bit.
-// In a segment or a table that is damage like any other, and is mended. But the same error may come
+// That is damage like any other, and is mended. But the same error may come
 // from a loose cable, so no disk is set aside for it.
 
 // badBlockErrors ends with Linux's EUCLEAN.
 var badBlockErrors = []error{syscall.EIO, syscall.EBADMSG, syscall.Errno(0x75)}
 
-// isBadBlock reports whether the machine refused to read a part of a segment or a table.
-func isBadBlock(err error) bool {
+// isUnreadable reports whether the machine refused to read a part of a file.
+func isUnreadable(err error) bool {
 	failure, ofFile := errors.AsType[*fs.PathError](err)
-	if !ofFile || failure.Op != "read" {
-		return false
-	}
-	return slices.Contains(badBlockErrors, failure.Err) && tableOrSegment.MatchString(filepath.Base(failure.Path))
+	return ofFile && failure.Op == "read" && slices.Contains(badBlockErrors, failure.Err)
+}
+
+// isBadBlock reports whether that file is a segment or a table. The others are mended at every start.
+func isBadBlock(err error) bool {
+	failure, _ := errors.AsType[*fs.PathError](err)
+	return isUnreadable(err) && tableOrSegment.MatchString(filepath.Base(failure.Path))
 }
 
 // salvaged gives zeros for each page that can't be read. Those fail their checksum, as any damage does.
 type salvaged struct{ file io.ReaderAt }
 
 func (s salvaged) ReadAt(into []byte, at int64) (int, error) {
+	read, _, err := s.read(into, at)
+	return read, err
+}
+
+// read also returns the error of a page that it has passed over.
+func (s salvaged) read(into []byte, at int64) (read int, bad, err error) {
 	const pageBytes = 4 << 10
-	read, err := s.file.ReadAt(into, at)
-	if !isBadBlock(err) {
-		return read, err
+	if read, err = s.file.ReadAt(into, at); !isUnreadable(err) {
+		return read, bad, err
 	}
 	for err = nil; read < len(into) && err == nil; {
 		start := at + int64(read)
 		page := into[read:min(len(into), read+pageBytes-int(start%pageBytes))]
 		var n int
-		if n, err = s.file.ReadAt(page, start); isBadBlock(err) {
+		if n, err = s.file.ReadAt(page, start); isUnreadable(err) {
 			clear(page)
-			n, err = len(page), nil
+			n, bad, err = len(page), err, nil
 		}
 		read += n
 	}
-	return read, err
+	return read, bad, err
+}
+
+// readSalvaged reads a whole file.
+func readSalvaged(fs vfs.FS, path string) (contents []byte, bad, err error) {
+	info, err := fs.Stat(path)
+	if err != nil {
+		return nil, nil, err
+	}
+	contents = make([]byte, info.Size())
+	read, bad, err := salvaged{closedFile{fs, path}}.read(contents, 0)
+	return contents[:read], bad, err
 }
 
 // blamesBadBlock goes by the text, since that is all that a note of earlier damage has.

@@ -16,7 +16,10 @@ import (
 // disk or a wrong permission is no reason to set data aside. Nor are bytes that pass
 // their checksum and can't be decoded, since all five replicas may hold the same ones.
 func blame(err error) error {
-	if err == nil || machineFailed(err) || errors.Is(err, replica.ErrUndecodable) || errors.Is(err, replica.ErrDamaged) {
+	switch {
+	case err == nil, machineFailed(err), errors.Is(err, replica.ErrUndecodable):
+		return err
+	case errors.Is(err, replica.ErrDamaged), errors.Is(err, errLeftDamaged):
 		return err
 	}
 	return fmt.Errorf("%w: %w", replica.ErrDamaged, err)
@@ -52,7 +55,7 @@ func (s *Store) setAside(why error) error {
 	if err := errors.Join(s.marker.write(nil), s.keepEarlierDamage(), os.MkdirAll(s.path(damagedFolder), 0o700)); err != nil {
 		return err
 	}
-	for _, name := range []string{logFolder, stateFolder, replacedFolder, labelFile, lastingFile, damagedFile} {
+	for _, name := range []string{logFolder, stateFolder, replacedFolder, labelFile, labelMirror, lastingFile, damagedFile} {
 		if err := os.Rename(s.path(name), s.path(damagedFolder, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}

@@ -14,7 +14,10 @@ import (
 	"larchfield.example/unidose/internal/sys/durable"
 )
 
-const labelFile = "label"
+const (
+	labelFile   = "label"
+	labelMirror = labelFile + mirrorSuffix
+)
 
 // The checksum tells a label that is damaged from one that is somebody else's.
 func labelText(label string) string {
@@ -25,8 +28,8 @@ func (s *Store) label(format int) string {
 	return fmt.Sprintf("format %d, deployment %s, replica %s", format, s.Deployment, s.Name)
 }
 
-func (s *Store) writeLabel() error {
-	return durable.Replace(s.path(labelFile), strings.NewReader(labelText(s.label(migrate.Format))))
+func (s *Store) writeLabel(file string) error {
+	return durable.Replace(s.path(file), strings.NewReader(labelText(s.label(migrate.Format))))
 }
 
 // LabelledAt returns when the disk was begun, restored or converted.
@@ -39,8 +42,8 @@ func (s *Store) LabelledAt() (time.Time, error) {
 }
 
 // readLabel returns the disk's format. It refuses the disk of another replica or deployment.
-func (s *Store) readLabel() (format int, err error) {
-	text, err := os.ReadFile(s.path(labelFile))
+func (s *Store) readLabel(file string) (format int, err error) {
+	text, err := os.ReadFile(s.path(file))
 	if err != nil {
 		return 0, err
 	}
@@ -56,16 +59,18 @@ func (s *Store) readLabel() (format int, err error) {
 
 // checkLabel labels a blank disk, and refuses one of another format.
 func (s *Store) checkLabel() error {
-	format, err := s.readLabel()
+	format, err := s.readLabel(labelFile)
 	switch blank := errors.Is(err, fs.ErrNotExist); {
 	case blank && s.exists(logFolder):
-		return fmt.Errorf("%w: it has no label", replica.ErrDamaged)
+		return s.mendLabel(fmt.Errorf("%w: it has no label", replica.ErrDamaged))
+	case errors.Is(err, replica.ErrDamaged), isUnreadable(err):
+		return s.mendLabel(err)
 	case blank:
 		// What an upgrade left half made must not count as finished under the new label.
 		if err := os.RemoveAll(s.path(upgradeFolder)); err != nil {
 			return err
 		}
-		return s.writeLabel()
+		return s.writeLabel(labelFile)
 	case err != nil:
 		return err
 	case format == migrate.Format:
@@ -74,4 +79,29 @@ func (s *Store) checkLabel() error {
 		return fmt.Errorf("%s is in format %d: start its replica, which converts it", s.Dir, format)
 	}
 	return fmt.Errorf("%s is in format %d, which this build of format %d can't read: %s", s.Dir, format, migrate.Format, migrate.OtherFormatAdvice)
+}
+
+// mendLabel returns the damage, unless the mirror says that this is the replica's own disk, in this build's format.
+func (s *Store) mendLabel(damage error) error {
+	if !s.hasLabelMirror() {
+		return damage
+	}
+	if err := s.writeLabel(labelFile); err != nil {
+		return err
+	}
+	s.noteMended(damage)
+	return nil
+}
+
+func (s *Store) hasLabelMirror() bool {
+	format, _ := s.readLabel(labelMirror) // One that can't be read is as good as none.
+	return format == migrate.Format
+}
+
+// mirrorLabel follows checkLabel.
+func (s *Store) mirrorLabel() error {
+	if s.hasLabelMirror() {
+		return nil
+	}
+	return s.writeLabel(labelMirror)
 }

@@ -6,6 +6,9 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3/raftpb"
+
 	"larchfield.example/unidose/internal/core/replica"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/sys/durable"
@@ -24,6 +27,8 @@ const (
 // costs one write and one sync on the caller's own thread. Old segments are written
 // over, because a sync of a file that has grown takes twice as long.
 type log struct {
+	// fs is for reading.
+	fs  vfs.FS
 	dir string
 	// segments is oldest first. The last is open as file, and filled up to offset.
 	segments []segment
@@ -53,16 +58,11 @@ func (l *log) write(write *replica.LogWrite) error {
 	if err := l.makeRoom(write); err != nil {
 		return err
 	}
-	open := &l.segments[len(l.segments)-1]
-	body := &wire.LogFrame{Serial: l.serial + 1, Head: write.Head}
-	for _, entry := range write.Entries {
-		body.Entries = append(body.Entries, &wire.LogFrame_Entry{Index: entry.GetIndex(), Term: entry.GetTerm(), Data: entry.Data})
-	}
-	frame := wire.Append(append(l.frame[:0], make([]byte, frameHeaderBytes)...), body, body.SizeVT())
+	body := frameOf(l.serial+1, write.Head, write.Entries)
+	frame := l.segments[len(l.segments)-1].encode(l.frame, body)
 	if len(frame) <= maxKeptFrameBytes {
 		l.frame = frame
 	}
-	open.seal(frame)
 	if _, err := l.file.WriteAt(frame, l.offset); err != nil {
 		return err
 	}
@@ -74,12 +74,20 @@ func (l *log) write(write *replica.LogWrite) error {
 	return l.purge()
 }
 
+func frameOf(serial uint64, head *wire.LogHead, entries []*raftpb.Entry) *wire.LogFrame {
+	frame := &wire.LogFrame{Serial: serial, Head: head}
+	for _, entry := range entries {
+		frame.Entries = append(frame.Entries, &wire.LogFrame_Entry{Index: entry.GetIndex(), Term: entry.GetTerm(), Data: entry.Data})
+	}
+	return frame
+}
+
 // makeRoom opens the segment that a write goes into.
 func (l *log) makeRoom(write *replica.LogWrite) error {
 	switch {
 	case write.Purges:
 		return l.addSegment(l.nextSegment())
-	case l.file == nil, l.offset >= segmentBytes:
+	case l.file == nil, l.offset >= segmentBytes, l.segments[len(l.segments)-1].hasBadPage:
 		return l.startSegment()
 	}
 	return nil
@@ -118,20 +126,22 @@ func (l *log) reserve(keepBytes int) error {
 
 // startSegment uses the oldest file again, if the log has no need of it.
 func (l *log) startSegment() error {
-	next, spare := l.nextSegment(), l.spare()
+	next := l.nextSegment()
 	// Deleting is slow, so any excess goes one file at a time.
-	if spare > spareSegments {
+	if l.spare() > spareSegments || l.oldestSpareIsBad() {
 		if err := os.Remove(l.takeOldest()); err != nil {
 			return err
 		}
 	}
-	if spare > 0 {
+	if l.spare() > 0 && !l.oldestSpareIsBad() {
 		if err := os.Rename(l.takeOldest(), l.path(next)); err != nil {
 			return err
 		}
 	}
 	return l.addSegment(next)
 }
+
+func (l *log) oldestSpareIsBad() bool { return l.spare() > 0 && l.segments[0].hasBadPage }
 
 func (l *log) nextSegment() segment {
 	next := segment{number: 1, stamp: rand.Uint64()}

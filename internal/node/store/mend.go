@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -20,10 +21,10 @@ import (
 )
 
 // Damage may lie unread on every disk of a cell, so no replica can afford to give up its disk for a bad block.
-// It mends the file as it starts, and is then as if it had only crashed. Items come from peers, an index
-// from its items, and a table from its parity. A file is replaced only by one that has passed its check.
+// It mends the file as it starts, and is then as if it had only crashed. Items and entries come from peers,
+// an index from its items, a table from its parity, and the rest from mirrors. A file is replaced only by one that has passed its check.
 
-// A Borrower calls mend with the peers' copies of a segment's file, until that returns anything
+// A Borrower calls mend with the peers' copies of a file, until that returns anything
 // but archive.ErrUnmended, or waiting is of no more use. It then returns the last error.
 type Borrower func(file string, mend func(copies []io.ReaderAt) error) error
 
@@ -51,17 +52,26 @@ func (s *Store) loadMending() (replica.Saved, error) {
 		if err := errors.Join(os.RemoveAll(s.path(damagedFile)), durable.SyncFolder(s.Dir)); err != nil {
 			return saved, err
 		}
-		s.mended = true
-		slog.Warn("mended the disk; check its hardware", "damage", why)
+		s.noteMended(why)
 	}
 }
 
-// mend reports whether the text blames any table or segment. Each is then sound, or no longer part of the state.
+func (s *Store) noteMended(damage error) {
+	s.mended = true
+	slog.Warn("mended the disk; check its hardware", "damage", damage)
+}
+
+// mend reports whether the text blames any table or segment, or a mirror has shown the damage.
+// Each such file is then sound, or no longer part of the state.
 func (s *Store) mend(why string) (cured bool, err error) {
 	if err := s.checkLabel(); err != nil {
 		return false, err
 	}
 	if err := s.undoTransfers(); err != nil {
+		return false, err
+	}
+	mirrored, err := s.mendFromMirrors()
+	if err != nil {
 		return false, err
 	}
 	if cured, err = s.mendTables(why); err != nil {
@@ -77,7 +87,7 @@ func (s *Store) mend(why string) (cured bool, err error) {
 			return false, fmt.Errorf("mending %s: %w", segment.Items().Name, err)
 		}
 	}
-	return cured || tableOrSegment.MatchString(why), err
+	return cured || mirrored || tableOrSegment.MatchString(why), err
 }
 
 var (
@@ -113,12 +123,8 @@ func (s *Store) mendTable(name string) error {
 	if err != nil {
 		return err
 	}
-	info, err := os.Stat(path)
+	table, _, err := readSalvaged(s.fs, path)
 	if err != nil {
-		return err
-	}
-	table := make([]byte, info.Size())
-	if _, err := (salvaged{s.file(name)}).ReadAt(table, 0); err != nil {
 		return err
 	}
 	mended, err := parity.Mend(table, kept)
@@ -155,7 +161,7 @@ func (s *Store) mendUnlessSound(file stateFile, mend func() error) error {
 
 func (s *Store) mendItems(segment archive.Listed) error {
 	name := segment.Items().Name
-	err := s.Borrow(name, func(copies []io.ReaderAt) (err error) {
+	return s.borrow(name, func(copies []io.ReaderAt) (err error) {
 		// A copy may have frames that are sound, but belong elsewhere. So each gets a turn to come first.
 		copies = append([]io.ReaderAt{salvaged{s.file(name)}}, copies...)
 		for first := range copies {
@@ -168,6 +174,10 @@ func (s *Store) mendItems(segment archive.Listed) error {
 		}
 		return err
 	})
+}
+
+func (s *Store) borrow(name string, mend func(copies []io.ReaderAt) error) error {
+	err := s.Borrow(name, mend)
 	if err != nil && !errors.Is(err, archive.ErrUnmended) {
 		return fmt.Errorf("%w: %w", errLeftDamaged, err)
 	}
@@ -189,8 +199,12 @@ func (s *Store) replaceFile(name string, write func(draft archive.File) error) e
 // Mended reports whether Open had to mend the disk.
 func (s *Store) Mended() bool { return s.mended }
 
-// Lend returns a segment's file as it is, checked or not. The disk in that folder need not be open.
+// Lend returns a segment's file as it is, checked or not, or a part of the log. The disk in that folder need not be open.
 func Lend(dir, name string) io.ReaderAt {
+	var first, last uint64
+	if _, err := fmt.Sscanf(name, runsPattern, &first, &last); err == nil {
+		return bytes.NewReader(lendRuns(filepath.Join(dir, logFolder), first, last))
+	}
 	if !archive.IsFile(name) || !stateFileName.MatchString(name) {
 		return strings.NewReader("")
 	}

@@ -44,7 +44,7 @@ func (s *Store) stateOptions() *pebble.Options {
 
 // openPebble gives Pebble the store's files, through a stoppingFS.
 func (s *Store) openPebble(dir string, options *pebble.Options) (*pebble.DB, error) {
-	fs := stoppingFS{FS: parityFS{s.fs}, logger: pebbleLogger{s.Fail}, open: new(atomic.Bool), readOnly: options.ReadOnly}
+	fs := stoppingFS{FS: mirrorFS{parityFS{s.fs}, dir}, logger: pebbleLogger{s.Fail}, open: new(atomic.Bool), readOnly: options.ReadOnly}
 	defer fs.open.Store(true)
 	options.FS = fs
 	if !options.ReadOnly {

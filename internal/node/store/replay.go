@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"os"
@@ -15,38 +16,77 @@ import (
 	"larchfield.example/unidose/internal/sys/durable"
 )
 
-// open plays the writes again, and fills in the head and the entries of saved.
+// open plays the writes again, and fills in the head and the entries of saved. After errLogGap
+// the log is open, and saved has the entries that follow the gap.
 //
 // A broken last frame is taken for one that a crash tore, whose write nobody was
 // told of. If it was damage, the disk is merely older, and its marker says so.
 func (l *log) open(dir string, keepBytes int, saved *replica.Saved) error {
-	*l = log{dir: dir}
+	*l = log{fs: machineFS, dir: dir}
 	if err := errors.Join(os.MkdirAll(dir, 0o700), durable.SyncFolder(filepath.Dir(dir))); err != nil {
 		return err
 	}
-	files, err := os.ReadDir(dir) // In the order of their names, and so of their numbers.
+	segments, err := l.list()
 	if err != nil {
 		return err
 	}
-	var lastFrame []byte
-	for _, file := range files {
-		if segment, ok := parseSegment(file.Name()); ok {
-			if lastFrame, err = l.replay(segment, saved); err != nil {
-				return err
-			}
-		}
-	}
-	if head := saved.Head; uint64(len(saved.Entries)) != head.GetLastIndex()-head.GetBaseIndex() {
-		return errors.New("entries are missing from the log")
-	}
-	if len(l.segments) == 0 {
+	if len(segments) == 0 {
 		return l.reserve(keepBytes)
 	}
+	var lastFrame []byte
+	// A page that can't be read proves nothing, so it must not pass for the end of the log.
+	var unread, unreadAtEnd error
+	for _, segment := range segments {
+		contents, bad, err := readSalvaged(l.fs, l.path(segment))
+		if err != nil {
+			return err
+		}
+		segment.hasBadPage, unread = bad != nil, cmp.Or(unread, bad)
+		if lastFrame, err = l.replay(segment, contents, saved); err != nil {
+			return err
+		}
+		if bad != nil && l.mayGoOn(segment) {
+			unreadAtEnd = bad
+		} else if lastFrame != nil {
+			unreadAtEnd = nil
+		}
+	}
+	if unreadAtEnd != nil {
+		return unreadAtEnd
+	}
+	if err := l.resume(lastFrame); err != nil {
+		return err
+	}
+	if head := saved.Head; uint64(len(saved.Entries)) == head.GetLastIndex()-head.GetBaseIndex() {
+		return nil
+	}
+	return errors.Join(errLogGap, unread)
+}
+
+// mayGoOn reports whether a frame may begin where the segment's sound ones end.
+func (l *log) mayGoOn(s segment) bool {
+	var stamp [stampBytes]byte
+	_, err := closedFile{l.fs, l.path(s)}.ReadAt(stamp[:], l.offset)
+	return isUnreadable(err) || binary.BigEndian.Uint64(stamp[:]) == s.stamp
+}
+
+// list returns the folder's segments in the order of their names, and so of their numbers.
+func (l *log) list() (segments []segment, err error) {
+	files, err := os.ReadDir(l.dir)
+	for _, file := range files {
+		if segment, ok := parseSegment(file.Name()); ok {
+			segments = append(segments, segment)
+		}
+	}
+	return segments, err
+}
+
+// resume writes the last frame again. Each is synced before the next is written, so only the last can be
+// missing from the disk. See rewrite.go for why a sync alone would not put it there.
+func (l *log) resume(lastFrame []byte) error {
 	if err := l.openLast(); err != nil {
 		return err
 	}
-	// Each frame is synced before the next is written, so only the last can be missing from the disk.
-	// See rewrite.go for why a sync alone would not put it there.
 	if _, err := l.file.WriteAt(lastFrame, l.offset-int64(len(lastFrame))); err != nil {
 		return err
 	}
@@ -54,11 +94,7 @@ func (l *log) open(dir string, keepBytes int, saved *replica.Saved) error {
 }
 
 // replay returns the segment's last frame as it lies in the file, if it has any.
-func (l *log) replay(s segment, saved *replica.Saved) (lastFrame []byte, err error) {
-	contents, err := os.ReadFile(l.path(s))
-	if err != nil {
-		return nil, err
-	}
+func (l *log) replay(s segment, contents []byte, saved *replica.Saved) (lastFrame []byte, err error) {
 	l.segments, l.offset = append(l.segments, s), 0
 	for body, end := range s.frames(contents) {
 		frame := &wire.LogFrame{}

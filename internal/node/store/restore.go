@@ -123,7 +123,7 @@ func (s *Store) takeState(draft string) error {
 			return err
 		}
 	}
-	return errors.Join(durable.SyncFolder(s.path(stateFolder)), s.writeLabel())
+	return errors.Join(durable.SyncFolder(s.path(stateFolder)), s.writeLabel(labelFile))
 }
 
 func copyFile(from, to string) error {

@@ -26,7 +26,7 @@ func rewriteManifests(fs vfs.FS, dir string) error {
 		return nil
 	}
 	for _, name := range names {
-		if strings.HasPrefix(name, "MANIFEST-") {
+		if strings.HasPrefix(name, manifestPrefix) {
 			err = errors.Join(err, rewrite(fs, fs.PathJoin(dir, name)))
 		}
 	}

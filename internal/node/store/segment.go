@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"hash/crc32"
 	"iter"
+
+	"larchfield.example/unidose/internal/core/wire"
 )
 
 // A segment is one file of the log. It holds frames, end to end, each of
@@ -21,6 +23,8 @@ type segment struct {
 	number, stamp uint64
 	// lastIndex is that of the highest entry in it.
 	lastIndex uint64
+	// hasBadPage says that it could not all be read, so nothing more is written to it.
+	hasBadPage bool
 }
 
 const (
@@ -38,11 +42,13 @@ func parseSegment(name string) (s segment, ok bool) {
 	return s, err == nil && s.name() == name
 }
 
-// seal fills in the header of a frame whose body is in place.
-func (s segment) seal(frame []byte) {
+// encode returns a frame, in the buffer's memory if that has room.
+func (s segment) encode(buffer []byte, body *wire.LogFrame) []byte {
+	frame := wire.Append(append(buffer[:0], make([]byte, frameHeaderBytes)...), body, body.SizeVT())
 	binary.BigEndian.PutUint64(frame, s.stamp)
 	binary.BigEndian.PutUint32(frame[stampBytes+4:], uint32(len(frame)-frameHeaderBytes))
 	binary.BigEndian.PutUint32(frame[stampBytes:], crc32.Checksum(frame[stampBytes+4:], castagnoli))
+	return frame
 }
 
 // frames yields the body of each whole frame, with the offset of its end. It looks

@@ -95,7 +95,7 @@ func TestAFlippedBitAnywhereInATableStopsItsSender(t *testing.T) {
 
 func TestDamageInAnyOtherFileStopsItsSender(t *testing.T) {
 	for name, spoil := range map[string]func(*testing.T, watchedDisk){
-		"the manifest":        func(t *testing.T, d watchedDisk) { flipBit(t, d.newest("MANIFEST-*"), 20) },
+		"the manifest":        func(t *testing.T, d watchedDisk) { flipBit(t, d.newest("MANIFEST-??????"), 20) },
 		"Pebble's log":        func(t *testing.T, d watchedDisk) { flipBit(t, d.newest("*.log"), 100) },
 		"a missing table":     func(t *testing.T, d watchedDisk) { must(t, os.Remove(d.newest("*.sst"))) },
 		"a missing segment":   func(t *testing.T, d watchedDisk) { must(t, os.Remove(d.newest("*.items"))) },

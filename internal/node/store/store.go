@@ -1,6 +1,6 @@
 // Package store is a replica's disk. Its data folder holds
 //
-//	label   whose disk this is, and in which format
+//	label   whose disk this is, and in which format, with a mirror
 //	log/    the Raft log, synced before anything is acknowledged
 //	state/  the latest checkpoint, with the records and stored values under it
 //	acted   how far the replica had acted, if it was stuck there
@@ -142,7 +142,7 @@ func (s *Store) load() (saved replica.Saved, err error) {
 	if err := s.checkLabel(); err != nil {
 		return saved, err
 	}
-	if err := s.undoTransfers(); err != nil {
+	if err := errors.Join(s.mirrorLabel(), s.undoTransfers()); err != nil {
 		return saved, err
 	}
 	if err := unpanicked(func() error { return s.loadFiles(&saved) }); err != nil {
@@ -158,11 +158,21 @@ func (s *Store) load() (saved replica.Saved, err error) {
 }
 
 func (s *Store) loadFiles(saved *replica.Saved) (err error) {
-	if err := s.log.open(s.path(logFolder), s.KeepLogBytes, saved); err != nil {
+	gap := s.log.open(s.path(logFolder), s.KeepLogBytes, saved)
+	if gap != nil && !errors.Is(gap, errLogGap) {
+		return gap
+	}
+	if _, err := s.mendFromMirrors(); err != nil {
 		return err
 	}
-	saved.Checkpoint, err = s.openState()
-	return err
+	if saved.Checkpoint, err = s.openState(); err != nil || gap == nil {
+		return err
+	}
+	if err := s.mendLog(saved); err != nil {
+		return fmt.Errorf("%w: %w", gap, err)
+	}
+	s.noteMended(gap)
+	return nil
 }
 
 // Close releases the disk, once nothing is using it.

@@ -78,7 +78,7 @@ func Upgrade(options Options, cell string, rules engine.Rules, check func(engine
 
 // NeedsUpgrade reports whether the disk is of an earlier format.
 func NeedsUpgrade(options Options) bool {
-	format, _ := (&Store{Options: options}).readLabel() // Open says what is wrong with a label.
+	format, _ := (&Store{Options: options}).readLabel(labelFile) // Open says what is wrong with a label.
 	return migrate.Knows(format)
 }
 
@@ -98,7 +98,7 @@ func upgrade(options Options, fill func(old, next *Store, format int) error) err
 		return err
 	}
 	defer lock.Close()
-	format, err := old.readLabel()
+	format, err := old.readLabel(labelFile)
 	if err != nil || !migrate.Knows(format) {
 		return err // Another process has been quicker.
 	}
@@ -118,7 +118,7 @@ func upgrade(options Options, fill func(old, next *Store, format int) error) err
 		return errors.Join(err, os.RemoveAll(next.Dir))
 	}
 	afterUpgradeStep("made the next disk")
-	return old.writeLabel()
+	return old.writeLabel(labelFile)
 }
 
 // copyCheckpoint opens the draft as the state of next. The head is nil if the replica never wrote its log.

@@ -1,0 +1,119 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"larchfield.example/unidose/internal/core/archive"
+	"larchfield.example/unidose/internal/core/replica"
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+// Damage within a log leaves its head, and the entries that were written since. It needs only those from
+// its checkpoint on. Two Raft logs that share an entry share all before it. So a run of entries from any
+// peer's log leads further back, if it has the first entry that this one knows.
+
+var errLogGap = errors.New("entries are missing from the log")
+
+// runsPattern names the loan of a log's entries from one index to another. It is lent as a
+// segment with no stamp, which has a frame for each run.
+const runsPattern = "log-%d-%d"
+
+// mendLog makes the log begin at the checkpoint, with the same entries after that as it had before.
+func (s *Store) mendLog(saved *replica.Saved) error {
+	head, checkpoint := saved.Head, saved.Checkpoint
+	if head.LastIndex <= checkpoint.GetIndex() {
+		head.BaseIndex, head.BaseTerm, head.LastIndex, saved.Entries = checkpoint.Index, checkpoint.Term, checkpoint.Index, nil
+		return s.log.write(&replica.LogWrite{Head: head})
+	}
+	entries, err := s.entriesFrom(max(checkpoint.GetIndex(), head.BaseIndex+1), saved.Entries)
+	if err != nil {
+		return err
+	}
+	if first := entries[0]; first.GetIndex() == checkpoint.GetIndex() {
+		head.BaseIndex, head.BaseTerm, entries = first.GetIndex(), first.GetTerm(), entries[1:]
+	}
+	saved.Entries = entries
+	return s.log.write(&replica.LogWrite{Head: head, Entries: entries})
+}
+
+// entriesFrom returns the log that ends in the known entries, from that index on.
+func (s *Store) entriesFrom(first uint64, known []*raftpb.Entry) ([]*raftpb.Entry, error) {
+	switch {
+	case len(known) == 0:
+		return nil, archive.ErrUnmended
+	case known[0].GetIndex() <= first:
+		return known[first-known[0].GetIndex():], nil
+	case s.Borrow == nil:
+		return nil, archive.ErrUnmended
+	}
+	name := fmt.Sprintf(runsPattern, first, known[0].GetIndex())
+	err := s.borrow(name, func(copies []io.ReaderAt) error {
+		var runs [][]*raftpb.Entry
+		for _, lent := range append(copies, Lend(s.Dir, name)) {
+			runs = append(runs, readRuns(lent)...)
+		}
+		if known = leadBack(known, runs); known[0].GetIndex() != first {
+			return archive.ErrUnmended
+		}
+		return nil
+	})
+	return known, err
+}
+
+// leadBack puts as many entries before the known ones as the runs lead to.
+func leadBack(known []*raftpb.Entry, runs [][]*raftpb.Entry) []*raftpb.Entry {
+	isFirst := func(e *raftpb.Entry) bool {
+		return e.GetIndex() == known[0].GetIndex() && e.GetTerm() == known[0].GetTerm() && bytes.Equal(e.Data, known[0].Data)
+	}
+	for _, run := range runs {
+		if shared := slices.IndexFunc(run, isFirst); shared > 0 {
+			return leadBack(slices.Concat(run[:shared], known), runs)
+		}
+	}
+	return known
+}
+
+func readRuns(lent io.ReaderAt) (runs [][]*raftpb.Entry) {
+	contents, _ := io.ReadAll(io.NewSectionReader(lent, 0, math.MaxInt64)) // Each frame that came whole is of use.
+	for body := range (segment{}).frames(contents) {
+		if frame := new(wire.LogFrame); frame.UnmarshalVT(body) == nil {
+			runs = append(runs, redo(nil, frame))
+		}
+	}
+	return runs
+}
+
+// lendRuns reads a log that may be damaged, or in use. A run is what it had just before a lost write, or has now.
+func lendRuns(dir string, first, last uint64) (lent []byte) {
+	l := log{fs: vfs.Default, dir: dir}
+	var run []*raftpb.Entry
+	endRun := func() {
+		lent = append(lent, segment{}.encode(nil, frameOf(0, &wire.LogHead{BaseIndex: first - 1, LastIndex: last}, run))...)
+		run = nil
+	}
+	segments, _ := l.list() // What can't be read is a lost write.
+	for _, s := range segments {
+		contents, _, _ := readSalvaged(l.fs, l.path(s))
+		for body := range s.frames(contents) {
+			frame := &wire.LogFrame{}
+			if frame.UnmarshalVT(body) != nil {
+				continue
+			}
+			if frame.Serial != l.serial+1 {
+				endRun()
+			}
+			frame.Head = &wire.LogHead{BaseIndex: max(frame.Head.GetBaseIndex(), first-1), LastIndex: min(frame.Head.GetLastIndex(), last)}
+			run, l.serial = redo(run, frame), frame.Serial
+		}
+	}
+	endRun()
+	return lent
+}
