@@ -434,7 +434,9 @@ type ConfirmTime struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	TimeMs int64                  `protobuf:"varint,1,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	// The step to that time has really passed since the cell last admitted anything.
-	Passed        bool `protobuf:"varint,2,opt,name=passed,proto3" json:"passed,omitempty"`
+	Passed bool `protobuf:"varint,2,opt,name=passed,proto3" json:"passed,omitempty"`
+	// From library 2, the cell records how far it moved its time.
+	StepMs        *int64 `protobuf:"zigzag64,3,opt,name=step_ms,json=stepMs,proto3,oneof" json:"step_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -483,6 +485,13 @@ func (x *ConfirmTime) GetPassed() bool {
 	return false
 }
 
+func (x *ConfirmTime) GetStepMs() int64 {
+	if x != nil && x.StepMs != nil {
+		return *x.StepMs
+	}
+	return 0
+}
+
 var File_clock_proto protoreflect.FileDescriptor
 
 const file_clock_proto_rawDesc = "" +
@@ -527,10 +536,13 @@ const file_clock_proto_rawDesc = "" +
 	"\aShelter\x12\x1b\n" +
 	"\tlength_ms\x18\x01 \x01(\x03R\blengthMs\x12\x1d\n" +
 	"\n" +
-	"through_ms\x18\x02 \x01(\x03R\tthroughMs\">\n" +
+	"through_ms\x18\x02 \x01(\x03R\tthroughMs\"h\n" +
 	"\vConfirmTime\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x16\n" +
-	"\x06passed\x18\x02 \x01(\bR\x06passedB/Z-larchfield.example/unidose/internal/core/wireb\x06proto3"
+	"\x06passed\x18\x02 \x01(\bR\x06passed\x12\x1c\n" +
+	"\astep_ms\x18\x03 \x01(\x12H\x00R\x06stepMs\x88\x01\x01B\n" +
+	"\n" +
+	"\b_step_msB/Z-larchfield.example/unidose/internal/core/wireb\x06proto3"
 
 var (
 	file_clock_proto_rawDescOnce sync.Once
@@ -573,6 +585,7 @@ func file_clock_proto_init() {
 		return
 	}
 	file_clock_proto_msgTypes[1].OneofWrappers = []any{}
+	file_clock_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -161,6 +161,9 @@ func (this *ConfirmTime) EqualVT(that *ConfirmTime) bool {
 	if this.Passed != that.Passed {
 		return false
 	}
+	if p, q := this.StepMs, that.StepMs; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -475,6 +478,11 @@ func (m *ConfirmTime) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.StepMs != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint64(*m.StepMs)<<1)^uint64((*m.StepMs>>63))))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.Passed {
 		i--
 		if m.Passed {
@@ -618,6 +626,9 @@ func (m *ConfirmTime) SizeVT() (n int) {
 	}
 	if m.Passed {
 		n += 2
+	}
+	if m.StepMs != nil {
+		n += 1 + protohelpers.SizeOfZigzag(uint64(*m.StepMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1373,6 +1384,28 @@ func (m *ConfirmTime) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Passed = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StepMs", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
+			v2 := int64(v)
+			m.StepMs = &v2
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

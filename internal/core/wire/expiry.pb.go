@@ -38,9 +38,11 @@ type Cohort struct {
 	// Stored keys that are deleted with the records.
 	Keys [][]byte `protobuf:"bytes,6,rep,name=keys,proto3" json:"keys,omitempty"`
 	// From library 1.
-	Unexported    *Unexported `protobuf:"bytes,20,opt,name=unexported,proto3" json:"unexported,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Unexported *Unexported `protobuf:"bytes,20,opt,name=unexported,proto3" json:"unexported,omitempty"`
+	// From library 2, this and not date_ms has the dates of cancellations whose requests never came.
+	CancelledDateMs int64 `protobuf:"varint,21,opt,name=cancelled_date_ms,json=cancelledDateMs,proto3" json:"cancelled_date_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Cohort) Reset() {
@@ -120,6 +122,13 @@ func (x *Cohort) GetUnexported() *Unexported {
 		return x.Unexported
 	}
 	return nil
+}
+
+func (x *Cohort) GetCancelledDateMs() int64 {
+	if x != nil {
+		return x.CancelledDateMs
+	}
+	return 0
 }
 
 // Unexported counts the last slots of a run that an export passes over.
@@ -402,7 +411,7 @@ var File_expiry_proto protoreflect.FileDescriptor
 
 const file_expiry_proto_rawDesc = "" +
 	"\n" +
-	"\fexpiry.proto\x12\aunidose\"\xf3\x01\n" +
+	"\fexpiry.proto\x12\aunidose\"\x9f\x02\n" +
 	"\x06Cohort\x12\x1b\n" +
 	"\tlast_slot\x18\x01 \x01(\x04R\blastSlot\x12 \n" +
 	"\fkept_from_ms\x18\x02 \x01(\x03R\n" +
@@ -413,7 +422,8 @@ const file_expiry_proto_rawDesc = "" +
 	"\x04keys\x18\x06 \x03(\fR\x04keys\x123\n" +
 	"\n" +
 	"unexported\x18\x14 \x01(\v2\x13.unidose.UnexportedR\n" +
-	"unexported\"N\n" +
+	"unexported\x12*\n" +
+	"\x11cancelled_date_ms\x18\x15 \x01(\x03R\x0fcancelledDateMs\"N\n" +
 	"\n" +
 	"Unexported\x12\x1f\n" +
 	"\vwithout_own\x18\x01 \x01(\x04R\n" +

@@ -65,6 +65,9 @@ func (this *Cohort) EqualVT(that *Cohort) bool {
 	if !this.Unexported.EqualVT(that.Unexported) {
 		return false
 	}
+	if this.CancelledDateMs != that.CancelledDateMs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -203,6 +206,13 @@ func (m *Cohort) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CancelledDateMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CancelledDateMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
 	}
 	if m.Unexported != nil {
 		size, err := m.Unexported.MarshalToSizedBufferVT(dAtA[:i])
@@ -530,6 +540,9 @@ func (m *Cohort) SizeVT() (n int) {
 		l = m.Unexported.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.CancelledDateMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CancelledDateMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -831,6 +844,25 @@ func (m *Cohort) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CancelledDateMs", wireType)
+			}
+			m.CancelledDateMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CancelledDateMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -44,7 +44,9 @@ type PeerMessage struct {
 	Decided *Digest `protobuf:"bytes,13,opt,name=decided,proto3" json:"decided,omitempty"`
 	Synced  *Synced `protobuf:"bytes,14,opt,name=synced,proto3" json:"synced,omitempty"`
 	// The latest life of each replica that the sender knows of, and its own, in the order of their ids.
-	Lives         []uint64 `protobuf:"fixed64,15,rep,packed,name=lives,proto3" json:"lives,omitempty"`
+	Lives []uint64 `protobuf:"fixed64,15,rep,packed,name=lives,proto3" json:"lives,omitempty"`
+	// An encoded raftpb.Message, with entries for a suspect from a replica whose disk hangs.
+	Relayed       []byte `protobuf:"bytes,1150,opt,name=relayed,proto3" json:"relayed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -159,6 +161,13 @@ func (x *PeerMessage) GetSynced() *Synced {
 func (x *PeerMessage) GetLives() []uint64 {
 	if x != nil {
 		return x.Lives
+	}
+	return nil
+}
+
+func (x *PeerMessage) GetRelayed() []byte {
+	if x != nil {
+		return x.Relayed
 	}
 	return nil
 }
@@ -906,7 +915,7 @@ type ToShim struct {
 	Hashes []byte `protobuf:"bytes,13,opt,name=hashes,proto3" json:"hashes,omitempty"`
 	// Unless zero, most of the cell's replicas keep stalling, and may be silent for this long.
 	PatienceMs uint32 `protobuf:"varint,140,opt,name=patience_ms,json=patienceMs,proto3" json:"patience_ms,omitempty"`
-	// The replica has applied a tick lately.
+	// The replica has applied a tick lately, and is not far behind a majority.
 	Fresh bool `protobuf:"varint,53,opt,name=fresh,proto3" json:"fresh,omitempty"`
 	// How far the cell's time is ahead of the clock of that incarnation of the shim. Unlike a span
 	// of time, that stays true however long the message is on its way.
@@ -1735,7 +1744,7 @@ var File_messages_proto protoreflect.FileDescriptor
 
 const file_messages_proto_rawDesc = "" +
 	"\n" +
-	"\x0emessages.proto\x12\aunidose\x1a\tlog.proto\x1a\rversion.proto\x1a\rwitness.proto\"\x95\x03\n" +
+	"\x0emessages.proto\x12\aunidose\x1a\tlog.proto\x1a\rversion.proto\x1a\rwitness.proto\"\xb0\x03\n" +
 	"\vPeerMessage\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12'\n" +
 	"\x0ffor_incarnation\x18\x02 \x01(\x06R\x0eforIncarnation\x12\x12\n" +
@@ -1748,7 +1757,8 @@ const file_messages_proto_rawDesc = "" +
 	"\x06forked\x182 \x01(\bR\x06forked\x12)\n" +
 	"\adecided\x18\r \x01(\v2\x0f.unidose.DigestR\adecided\x12'\n" +
 	"\x06synced\x18\x0e \x01(\v2\x0f.unidose.SyncedR\x06synced\x12\x14\n" +
-	"\x05lives\x18\x0f \x03(\x06R\x05lives\"M\n" +
+	"\x05lives\x18\x0f \x03(\x06R\x05lives\x12\x19\n" +
+	"\arelayed\x18\xfe\b \x01(\fR\arelayed\"M\n" +
 	"\x06Synced\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x19\n" +

@@ -88,6 +88,9 @@ func (this *PeerMessage) EqualVT(that *PeerMessage) bool {
 	if this.Forked != that.Forked {
 		return false
 	}
+	if string(this.Relayed) != string(that.Relayed) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -756,6 +759,15 @@ func (m *PeerMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Relayed) > 0 {
+		i -= len(m.Relayed)
+		copy(dAtA[i:], m.Relayed)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Relayed)))
+		i--
+		dAtA[i] = 0x47
+		i--
+		dAtA[i] = 0xf2
 	}
 	if m.Forked {
 		i--
@@ -2383,6 +2395,10 @@ func (m *PeerMessage) SizeVT() (n int) {
 	if m.Forked {
 		n += 3
 	}
+	l = len(m.Relayed)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3271,6 +3287,40 @@ func (m *PeerMessage) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Forked = bool(v != 0)
+		case 1150:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Relayed", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Relayed = append(m.Relayed[:0], dAtA[iNdEx:postIndex]...)
+			if m.Relayed == nil {
+				m.Relayed = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

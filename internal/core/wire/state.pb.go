@@ -246,6 +246,8 @@ type EngineState struct {
 	Eras    *Eras    `protobuf:"bytes,511,opt,name=eras,proto3" json:"eras,omitempty"`
 	// The latest date of any request whose record has expired.
 	ForgottenMs int64 `protobuf:"varint,7,opt,name=forgotten_ms,json=forgottenMs,proto3" json:"forgotten_ms,omitempty"`
+	// From library 2, the latest date that a request can have whose cancellation came without it, and has expired.
+	ForgottenCancelledMs int64 `protobuf:"varint,1150,opt,name=forgotten_cancelled_ms,json=forgottenCancelledMs,proto3" json:"forgotten_cancelled_ms,omitempty"`
 	// The latest date of any request that a replay may have passed over, as beyond retention.
 	PassedOverMs int64 `protobuf:"varint,203,opt,name=passed_over_ms,json=passedOverMs,proto3" json:"passed_over_ms,omitempty"`
 	// When a fence was last lifted. See engine/losttime.go.
@@ -411,6 +413,13 @@ func (x *EngineState) GetEras() *Eras {
 func (x *EngineState) GetForgottenMs() int64 {
 	if x != nil {
 		return x.ForgottenMs
+	}
+	return 0
+}
+
+func (x *EngineState) GetForgottenCancelledMs() int64 {
+	if x != nil {
+		return x.ForgottenCancelledMs
 	}
 	return 0
 }
@@ -3839,7 +3848,7 @@ const file_state_proto_rawDesc = "" +
 	"\x04seqs\x18\x04 \x03(\x04R\x04seqs\x12\x16\n" +
 	"\x06engine\x18\x05 \x01(\fR\x06engine\x12\x14\n" +
 	"\x05build\x18\r \x01(\x06R\x05build\x12\x1b\n" +
-	"\tspan_open\x18\x0e \x01(\bR\bspanOpenJ\x04\b\x0f\x10\x10\"\xe8\r\n" +
+	"\tspan_open\x18\x0e \x01(\bR\bspanOpenJ\x04\b\x0f\x10\x10\"\x9f\x0e\n" +
 	"\vEngineState\x12/\n" +
 	"\aversion\x18\x8a\x05 \x01(\v2\x14.unidose.CellVersionR\aversion\x12-\n" +
 	"\bsettings\x18\x01 \x01(\v2\x11.unidose.SettingsR\bsettings\x12\x15\n" +
@@ -3851,7 +3860,8 @@ const file_state_proto_rawDesc = "" +
 	"\x0elast_admission\x18x \x01(\x04R\rlastAdmission\x12+\n" +
 	"\acohorts\x18\xfe\x03 \x01(\v2\x10.unidose.CohortsR\acohorts\x12\"\n" +
 	"\x04eras\x18\xff\x03 \x01(\v2\r.unidose.ErasR\x04eras\x12!\n" +
-	"\fforgotten_ms\x18\a \x01(\x03R\vforgottenMs\x12%\n" +
+	"\fforgotten_ms\x18\a \x01(\x03R\vforgottenMs\x125\n" +
+	"\x16forgotten_cancelled_ms\x18\xfe\b \x01(\x03R\x14forgottenCancelledMs\x12%\n" +
 	"\x0epassed_over_ms\x18\xcb\x01 \x01(\x03R\fpassedOverMs\x12#\n" +
 	"\rlost_until_ms\x18\xf0\x06 \x01(\x03R\vlostUntilMs\x121\n" +
 	"\n" +

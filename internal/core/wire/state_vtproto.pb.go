@@ -304,6 +304,9 @@ func (this *EngineState) EqualVT(that *EngineState) bool {
 	if !this.Unexported.EqualVT(that.Unexported) {
 		return false
 	}
+	if this.ForgottenCancelledMs != that.ForgottenCancelledMs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1679,6 +1682,13 @@ func (m *EngineState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ForgottenCancelledMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ForgottenCancelledMs))
+		i--
+		dAtA[i] = 0x47
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.Unexported != nil {
 		size, err := m.Unexported.MarshalToSizedBufferVT(dAtA[:i])
@@ -5148,6 +5158,9 @@ func (m *EngineState) SizeVT() (n int) {
 		l = m.Unexported.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.ForgottenCancelledMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ForgottenCancelledMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7771,6 +7784,25 @@ func (m *EngineState) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 1150:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForgottenCancelledMs", wireType)
+			}
+			m.ForgottenCancelledMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ForgottenCancelledMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
