@@ -81,6 +81,8 @@ type SnapshotSend struct {
 	To    uint64
 	Offer *wire.SnapshotOffer
 	Pause time.Duration
+	// Patience is how long the copy, or the wait for the peer's answer, may get nowhere.
+	Patience time.Duration
 
 	number uint64
 }

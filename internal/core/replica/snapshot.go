@@ -15,6 +15,10 @@ const (
 	catchUpTime = 30 * time.Second
 	// digestHeartbeats is how many heartbeats the peers get to contradict a snapshot's checkpoint.
 	digestHeartbeats = 4
+	// A snapshot may get nowhere for minPatience, and for as long as its peer takes for patienceSyncs.
+	// That one syncs each file, and then opens them all, before it answers.
+	minPatience   = time.Minute
+	patienceSyncs = 100
 )
 
 // A snapshot is just a checkpoint and the stored state under it. Tasks in flight
@@ -29,6 +33,10 @@ type feed struct {
 	after uint64
 	// until is when it should have read them.
 	until time.Duration
+	// The latest began at since, with that patience. outlasted counts those that failed later than
+	// that, since the last one that was delivered.
+	since, patience time.Duration
+	outlasted       int
 }
 
 // tendFeeds ends the feeds of peers that have caught up. It returns the last entry that none of the rest needs.
@@ -81,10 +89,16 @@ func (r *Replica) sendSnapshot(to uint64) {
 		return
 	}
 	f := &r.applier.feeds[to]
-	*f = feed{begun: f.begun + 1, sending: true, after: r.log.saved.index}
+	*f = feed{begun: f.begun + 1, sending: true, after: r.log.saved.index, since: r.now, patience: r.snapshotPatience(to), outlasted: f.outlasted}
 	r.effects.Snapshots = append(r.effects.Snapshots, SnapshotSend{
-		To: to, Offer: &wire.SnapshotOffer{Term: r.status.GetTerm()}, Pause: digestHeartbeats * r.heartbeatInterval(), number: f.begun,
+		To: to, Offer: &wire.SnapshotOffer{Term: r.status.GetTerm()}, Pause: digestHeartbeats * r.heartbeatInterval(), Patience: f.patience, number: f.begun,
 	})
+}
+
+// snapshotPatience grows with each snapshot that may have failed for want of it, so no disk is too slow to take one.
+func (r *Replica) snapshotPatience(to uint64) time.Duration {
+	sync := time.Duration(r.peers[to].heartbeat.GetSyncMs()) * time.Millisecond
+	return (minPatience + patienceSyncs*min(sync, maxSync)) * time.Duration(1+r.applier.feeds[to].outlasted)
 }
 
 // SnapshotPostponed says that a SnapshotSend has yet to choose its checkpoint, so its peer will need no entry
@@ -109,10 +123,12 @@ func (r *Replica) SnapshotSent(send SnapshotSend, delivered bool) {
 		// Raft waits for a later one, which has broken this one off. It would take this for the
 		// end of that one, and start yet another.
 	case delivered:
-		f.sending, f.until = false, r.now+catchUpTime
+		f.sending, f.until, f.outlasted = false, r.now+catchUpTime, 0
 		r.node.ReportSnapshot(send.To, raft.SnapshotFinish)
 	default:
-		f.sending = false
+		if f.sending = false; r.now-f.since >= f.patience {
+			f.outlasted++
+		}
 		r.node.ReportSnapshot(send.To, raft.SnapshotFailure)
 	}
 }

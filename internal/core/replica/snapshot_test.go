@@ -179,3 +179,20 @@ func TestALongLogIsKeptOnlyForAPeerThatLacksItAndMayReturn(t *testing.T) {
 		t.Error("it is kept for a peer that has long been gone")
 	}
 }
+
+func TestASnapshotThatRanOutOfPatienceIsFollowedByOneWithMore(t *testing.T) {
+	c, leader := newCellSendingASnapshot(t)
+	fail := func(after time.Duration) time.Duration {
+		c.run(after)
+		c.replicas[leader].SnapshotSent(c.snapshots[len(c.snapshots)-1], false)
+		c.run(time.Second)
+		return c.snapshots[len(c.snapshots)-1].Patience
+	}
+	first := c.snapshots[0].Patience
+	if got := fail(time.Second); got != first {
+		t.Errorf("a quick failure changed the patience from %v to %v", first, got)
+	}
+	if got := fail(first); got <= first {
+		t.Errorf("after %v were not enough, it waits for %v", first, got)
+	}
+}

@@ -42,6 +42,7 @@ func (n *Node) sendSnapshot(send replica.SnapshotSend) {
 }
 
 func (n *Node) streamSnapshot(conn *transport.Conn, send replica.SnapshotSend) error {
+	conn.SetPatience(send.Patience)
 	conn.Send(send.Offer)
 	undecided, choosing := context.WithCancel(n.ctx)
 	defer choosing()

@@ -10,6 +10,8 @@ import (
 	"path/filepath"
 	"regexp"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"larchfield.example/unidose/internal/core/archive"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/sys/durable"
@@ -86,19 +88,17 @@ func (s *Store) unpack(stream *tar.Reader, folder string, received map[string]st
 	}
 }
 
-// receiveFile adds to what was received before, and syncs as it goes. One large sync would hold up any log that shares the disk.
+// receiveFile adds to what was received before, and syncs as it goes, at the archive's pace.
 func receiveFile(path string, received *stateFile, contents io.Reader) error {
-	const syncBytes = 1 << 20
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	opened, err := vfs.Default.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	err = file.Truncate(received.Bytes)
-	for copied := int64(syncBytes); copied == syncBytes && err == nil; {
-		copied, err = io.Copy(io.MultiWriter(file, received), io.LimitReader(contents, syncBytes))
-		err = errors.Join(err, durable.SyncData(file))
+	file := &archiveFile{file: opened}
+	if err = errors.Join(os.Chmod(path, 0o600), os.Truncate(path, received.Bytes)); err == nil {
+		_, err = io.Copy(io.MultiWriter(io.NewOffsetWriter(file, received.Bytes), received), contents)
 	}
-	return errors.Join(err, file.Close())
+	return errors.Join(err, file.Sync(), file.Close())
 }
 
 // Discard removes the snapshot or, once it is installed, the state it replaced.

@@ -93,6 +93,9 @@ func newConn(conn *tls.Conn, identity *keys.Identity) *Conn {
 	return c
 }
 
+// SetPatience replaces the protocol's limit on how long a read or write may get nowhere.
+func (c *Conn) SetPatience(idle time.Duration) { c.socket.idle = idle }
+
 // Send writes one message. Only one goroutine may send at a time. If it fails, so will
 // the next Receive.
 func (c *Conn) Send(message Message) {
