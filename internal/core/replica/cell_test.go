@@ -46,6 +46,8 @@ type cell struct {
 	acks []*wire.ToShim
 	// streams counts those that shims have been sent.
 	streams int
+	// fresh says what each replica last told a shim of itself.
+	fresh [replica.Size + 1]bool
 	// While enginesStall, jobs has those that wait to be run.
 	enginesStall bool
 	jobs         [replica.Size + 1]*replica.Job
@@ -114,6 +116,7 @@ func (c *cell) step(id uint64) []replica.Answer {
 	for _, out := range effects.Shims {
 		c.committedReports = append(c.committedReports, out.Message.Committed...)
 		c.streams += len(out.Message.Streams)
+		c.fresh[id] = out.Message.Fresh
 		if len(out.Message.Committed)+len(out.Message.Unplaced) > 0 {
 			c.acks = append(c.acks, out.Message)
 		}

@@ -5,6 +5,8 @@ const (
 	// stallElections, or is maxTicksBehind a peer.
 	stallElections = 3
 	maxTicksBehind = 10
+	// The votes of one that is maxVoterLagTicks behind a majority come too late to wait for.
+	maxVoterLagTicks = 30
 )
 
 func (r *Replica) serving() bool {
@@ -19,6 +21,17 @@ func (r *Replica) behind() bool {
 		}
 	}
 	return r.outvoted()
+}
+
+// leftBehind reports whether the cell has gone on without this replica, though it may be applying old ticks.
+func (r *Replica) leftBehind() bool {
+	ahead := 0
+	for _, peer := range r.heard() {
+		if peer.heartbeat.Trusted && peer.heartbeat.Ticks > r.view.ticks+maxVoterLagTicks {
+			ahead++
+		}
+	}
+	return ahead >= quorum
 }
 
 // serveClients answers every waiting request if the replica has stopped serving, so that

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"larchfield.example/unidose/internal/core/replica"
+	"larchfield.example/unidose/internal/core/wire"
 )
 
 func TestAReplicaWhoseDiskCrawlsSendsClientsElsewhereUntilItRecovers(t *testing.T) {
@@ -99,5 +100,20 @@ func TestAReplicaThatReturnsToAStoppedCellDoesNotServeOnTicksFromBeforeTheStop(t
 	}
 	if passedMS := returned.Engine().NowMS() - stoppedMS; passedMS < 10_000 {
 		t.Errorf("it serves though it knows of only %d ms of the stop", passedMS)
+	}
+}
+
+func TestAReplicaThatIsFarBehindAMajorityDoesNotTellAShimThatItKeepsUp(t *testing.T) {
+	for ahead, want := range map[uint64]bool{2: true, 3: false} {
+		c := newCell(t)
+		c.garble = func(from uint64, message *wire.PeerMessage) {
+			if message.Heartbeat != nil && from <= ahead && message.ForIncarnation == c.replicas[5].Incarnation {
+				message.Heartbeat.Ticks += 100
+			}
+		}
+		c.replicas[5].FromShim("shim", "cabinet", &wire.FromShim{})
+		if c.run(200 * time.Millisecond); c.fresh[5] != want {
+			t.Errorf("with %d peers 10 s ahead, it says %v", ahead, c.fresh[5])
+		}
 	}
 }

@@ -124,7 +124,7 @@ func (r *Replica) vote(heartbeat bool) {
 			Committed: link.committed, Unplaced: link.unplaced, Relays: relays,
 			Stretch: lineage.Stretch, Index: lineage.Index, Parent: lineage.Parent, ParentEnd: lineage.ParentEnd,
 			Position: r.view.position, AtMs: r.view.nowMS, Hashes: lineage.HashesSince(link.toldIndex),
-			Fresh: r.fresh(), Fenced: r.view.fence != nil, RollCall: news.rollCall, StampUs: stampUS, BeatUs: microseconds(r.leader.strain.beat()),
+			Fresh: r.fresh() && !r.leftBehind(), Fenced: r.view.fence != nil, RollCall: news.rollCall, StampUs: stampUS, BeatUs: microseconds(r.leader.strain.beat()),
 			PatienceMs:   uint32(r.stallAllowance().Milliseconds()),
 			TakesReports: r.now-link.heardAt <= r.timeout() && r.serving(),
 		}})
