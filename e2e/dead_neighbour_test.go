@@ -28,6 +28,6 @@ func TestADeadCellKeepsNoCommandFromTheCellsAfterIt(t *testing.T) {
 		})
 	}
 	wantOfB("cell b ", "settings", "--apply", "--why", "more room")
-	wantOfB("cell b has taken the time", "confirm-time", "--time", time.Now().Format(time.RFC3339), "--why", "checked")
+	wantOfB("cell b has taken the time, which it had already", "confirm-time", "--time", time.Now().Format(time.RFC3339), "--why", "checked")
 	wantOfB("more room", "acts")
 }

@@ -11,4 +11,7 @@ The simulator could have waited longer before its new orders, but the refusal is
 **Test.** `TestARightDateIsNotTooOldWhileTheTimeWaitsForClocksThatWereSetBack`, and the seed is kept.
 
 **Review.** A second model looked for a stale or unbounded lead. A longer one than the tolerance is a step, and `Confirm` moves the offset with the time, so it found none.
-An order's own end still goes by the cell's time alone, so it can come up to 4 s early. That is left: otherwise a record would show an admission after its end.
+
+**An order's own end** still went by the cell's time alone, so it could come up to 4 s early, as a final refusal. That was left, since to admit the order would show an admission after its end.
+There is a third answer, which the cell already gives after a longer step: 503. From library 2 an order gets that while its end lies between the wall clocks and the cell's time.
+It may then pass its end unadmitted, but its sender is told so only once that is true. `TestAnOrdersEndDoesNotComeEarlyWhileTheTimeWaitsForClocksThatWereSetBack` plays both libraries.

@@ -19,3 +19,11 @@ With the default retention, no step of under an hour causes it.
 The first option, planted, fails that last test. An engine that refuses 2 s more than it must fails the new check in the first.
 
 A model that had not written the change read it. The excuse needs most clocks to be wrong, a cancellation under way then, and a whole retention to pass, so no other run is judged less strictly.
+
+## No fix without a person
+
+Take two histories. In one, three clocks are two minutes ahead, a cancellation expires, and the clocks are mended. In the other they are right, it expires, and they wrongly step back. The logs are the same, but for a constant in every time.
+An unknown order then comes, dated by the cell's time. In the first it is new, and in the second it is the cancelled one, whose id the cell has forgotten. Any rule that serves the one dispenses the other, and a refusal does less harm.
+To remember the id for longer is to lengthen the retention, and the default is already long enough for every step that a cell takes by itself.
+
+An operator's word does tell the two apart. Since [N453](N453-operator-did-not-wait.md#the-cell-was-at-fault-too), `confirm-time` ends these refusals at once.

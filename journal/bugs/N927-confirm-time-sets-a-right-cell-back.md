@@ -18,3 +18,6 @@ To take the wall clocks' time without a word would age doses, with `--passed`, o
 **Cost.** Wall clocks that are under five minutes ahead can't be overruled, only mended. The cell serves meanwhile, and their step ages nothing. It waits for `unidose upgrade`.
 
 **Tests.** `TestATypedTimeIsNoBetterThanFiveMinutes`, and `TestACellAtLibraryZeroTakesTheNearestTime` for a cell that has not been raised.
+
+**The step was not shown.** The command said only that the cell had taken the time, so nobody saw that it had been set back. From library 2 the act records its step, and the command prints it.
+`TestTheStepOfThisConfirmationIsShownIfTheCellRecordedIt` holds the words.

@@ -47,3 +47,23 @@ func TestACellAtLibraryZeroTakesTheNearestTime(t *testing.T) {
 	confirm(t, c, 20*time.Second, engine.Accepted)
 	wantLead(t, c, 0, "")
 }
+
+func TestACancellationThatExpiredFarAheadDoesNotKeepTheTimeFromBeingSetBack(t *testing.T) {
+	for library, want := range map[uint32]engine.Refusal{1: engine.Declined, 2: engine.Accepted} {
+		c := et.NewAt(t, library)
+		setClocks := func(lead time.Duration, want engine.Refusal) {
+			c.TickWith(time.Second, allOffBy(lead))
+			giveTime(t, c, lead, true, want)
+			c.TickWith(time.Second, allOffBy(lead))
+		}
+		const day = 24 * time.Hour
+		setClocks(5*day, engine.Accepted)
+		cancelled := c.Order("o1", "ann", "aspirin")
+		cancelAs(c, "ward", "o1")
+		setClocks(13*day, engine.Accepted)
+		if setClocks(0, want); want == engine.Accepted {
+			wantRefusal(t, c, cancelled, engine.TooOld)
+			c.Dispense(c.Order("o2", "ann", "aspirin"))
+		}
+	}
+}

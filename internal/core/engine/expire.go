@@ -17,6 +17,18 @@ type cohortTable struct{ *table }
 func (t cohortTable) Get(key string) []byte        { return t.get(key) }
 func (t cohortTable) Set(key string, value []byte) { t.set(key, value) }
 
+// awaitExpiry follows the filing of a record.
+func (e *Engine) awaitExpiry(slot uint64, record *wire.Task, plan *Plan) {
+	summary := expiryOf(e.cell, e.state.Settings, slot, record, plan)
+	if e.hasLibrary(1) {
+		summary.Unexported = unexportedOf(record)
+	}
+	if datedHere := isOvertaking(record) && summary.Foreign == ""; datedHere && e.hasLibrary(2) {
+		summary.CancelledDateMS, summary.DateMS = summary.DateMS, 0
+	}
+	e.cohorts.Add(summary)
+}
+
 // expiryOf sums up a record that is filed in that slot of the named cell.
 func expiryOf(cell string, settings *wire.Settings, slot uint64, record *wire.Task, plan *Plan) expiry.Record {
 	summary := expiry.Record{
@@ -62,6 +74,7 @@ func (e *Engine) forget(cohort *wire.Cohort) {
 	state.Unexported = expiry.JoinUnexported(state.Unexported, cohort.Unexported, cohort.LastSlot-e.table.records.Expired())
 	e.table.records.Expire(cohort.LastSlot)
 	state.GoneMs, state.ForgottenMs = max(state.GoneMs, cohort.EndedMs), max(state.ForgottenMs, cohort.DateMs)
+	state.ForgottenCancelledMs = max(state.ForgottenCancelledMs, cohort.CancelledDateMs)
 	for _, date := range cohort.Foreign {
 		forgottenMS := &state.ForgottenMs
 		if tenant := e.tenancy(date.Tenant); tenant != nil {

@@ -76,11 +76,7 @@ func (t liveTask) filingPlan() Plan {
 func (e *Engine) fileEncoded(record *wire.Task, plan *Plan, encoded []byte) []byte {
 	slot := e.table.records.Append(itemOf(record, plan.Subject, encoded))
 	filed := e.table.records.Newest()
-	summary := expiryOf(e.cell, e.state.Settings, slot, record, plan)
-	if e.hasLibrary(1) {
-		summary.Unexported = unexportedOf(record)
-	}
-	e.cohorts.Add(summary)
+	e.awaitExpiry(slot, record, plan)
 	e.freeParkedID(record.Tenant, record.Id)
 	if record.Overriding != nil {
 		e.keepFirst(record)

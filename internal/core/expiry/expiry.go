@@ -29,6 +29,8 @@ type Record struct {
 	Slot uint64
 	// KeptFromMS is when its retention begins, and DateMS the date of its request.
 	KeptFromMS, EndedMS, DateMS int64
+	// CancelledDateMS stands for DateMS if only the request's cancellation came, so that the cell had to date it.
+	CancelledDateMS int64
 	// Foreign is its tenant if another cell admitted it, and otherwise empty.
 	Foreign string
 	// Keys are deleted from the table when it expires.
@@ -57,6 +59,7 @@ func (q *Queue) Add(record Record) {
 	cohort := q.cohortFor(record.KeptFromMS)
 	cohort.LastSlot, cohort.EndedMs = record.Slot, max(cohort.EndedMs, record.EndedMS)
 	cohort.Unexported = JoinUnexported(cohort.Unexported, record.Unexported, 1)
+	cohort.CancelledDateMs = max(cohort.CancelledDateMs, record.CancelledDateMS)
 	for _, key := range record.Keys {
 		cohort.Keys = append(cohort.Keys, []byte(key))
 	}

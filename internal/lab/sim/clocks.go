@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"strings"
 	"time"
 
 	"larchfield.example/unidose/internal/core/engine"
@@ -115,36 +114,10 @@ func (w *world) attendToClocks() {
 	for _, c := range w.cells {
 		if c.time.lead.Abs() > clocksAgree && (c.mayNeedItsOperator() || c.mostWereWrong() || c.time.disputed) {
 			// The time has passed if the cell gave no date by wrong clocks. Not every operator says so.
-			w.confirmTime(c, w.clock(), !c.mostWereWrong() && w.chance(0.5), c.heedRefusedTime)
+			w.confirmTime(c, w.clock(), !c.mostWereWrong() && w.chance(0.5), func(*replica.Answer) {})
 		}
 	}
 	w.after(time.Second, w.attendToClocks)
-}
-
-// heedRefusedTime waits as long as the cell says, if most of its clocks were ahead for a whole retention.
-// Tasks are dated by their clients' right clocks, but a cancellation that overtook one has only the cell's date.
-func (c *cell) heedRefusedTime(answer *replica.Answer) {
-	w := c.w
-	if answer == nil || !c.mostWereWrong() {
-		return
-	}
-	_, text, _ := strings.Cut(answer.Why, "once the true time is past ")
-	until, err := time.Parse(time.RFC3339, text)
-	if wait := until.Sub(w.clock()); err == nil && wait > w.recoveryLimit()/2 && len(w.cancellers) > 0 {
-		if ahead := c.byThree(func(m *machine) time.Duration { return m.fastest }); wait > ahead+time.Second {
-			w.fail("cell %s tells its operator to wait for %v, though three of its clocks were at most %v ahead", c.name, wait, ahead)
-		}
-		w.reached["time waited for"]++
-		for _, each := range w.cells {
-			for _, r := range each.replicas {
-				if r.up {
-					r.crash()
-					w.after(ms, r.start)
-				}
-			}
-		}
-		c.stopFor(wait + time.Second)
-	}
 }
 
 func (w *world) confirmTime(c *cell, stated time.Time, passed bool, done func(*replica.Answer)) {

@@ -267,7 +267,7 @@ func TestNoOrderIsDatedByTheOldReadingsOfStalledReplicas(t *testing.T) {
 	})
 }
 
-func TestACellThatForgotACancellationWhileFarAheadServesOnceItsOperatorHasWaited(t *testing.T) {
+func TestACellThatForgotACancellationWhileFarAheadServesOnceItsTimeIsConfirmed(t *testing.T) {
 	play(t, defaultSetup(), func(s scene) {
 		runAhead := func(by time.Duration) {
 			setClocks(s.cell.replicas, by)
@@ -283,8 +283,15 @@ func TestACellThatForgotACancellationWhileFarAheadServesOnceItsOperatorHasWaited
 		runAhead(13 * day)
 
 		setClocks(s.cell.replicas, 0)
-		s.attendToClocks()
-		s.await("the operator is told to wait", func() bool { return s.reached["time waited for"] > 0 })
+		s.wait(2 * time.Second)
+		s.expectConfirmed(s.clock(), engine.Accepted)
+		s.wait(time.Second)
+		s.awaitDispensed(s.placed(plainDrug))
+
+		s.cell.stopFor(2 * day)
+		for _, r := range s.cell.replicas {
+			r.start()
+		}
 		s.place(c.job)
 	})
 }

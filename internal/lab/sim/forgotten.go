@@ -35,7 +35,7 @@ func (c *cell) mayHaveForgotten() time.Time {
 }
 
 // outliveForgotten lets the cell run until that date has passed. After a longer step than a
-// cell takes by itself, it is the operator who waits: see heedRefusedTime.
+// cell takes by itself, the operator's word on the time ends the refusals.
 func (c *cell) outliveForgotten() {
 	if wait := c.mayHaveForgotten().Sub(c.w.clock()); 0 <= wait && wait <= celltime.MaxStepMS*ms {
 		c.w.reached["forgotten cancellation outlived"]++

@@ -51,17 +51,45 @@ back nothing that has expired.`,
 			}
 			cells = []config.Cell{*cell}
 		}
-		errs := inEachCell(cells, func(_ int, cell *config.Cell) error {
-			return confirmTime(ctx, *stated, *passed, *why, func(ctx context.Context, act *wire.Act) error { return operator.Act(ctx, replicas, cell, act) })
+		steps := make([]string, len(cells))
+		errs := inEachCell(cells, func(i int, cell *config.Cell) error {
+			return confirmTime(ctx, *stated, *passed, *why, func(ctx context.Context, act *wire.Act) error {
+				if err := operator.Act(ctx, replicas, cell, act); err != nil {
+					return err
+				}
+				acts, _ := operator.Acts(ctx, replicas, cell) // The time is taken, even if its step can't be shown.
+				steps[i] = describeStep(acts, act.Id)
+				return nil
+			})
 		})
 		for i, cell := range cells {
 			if errs[i] == nil {
-				fmt.Fprintf(cmd.OutOrStdout(), "cell %s has taken the time\n", cell.Name)
+				fmt.Fprintf(cmd.OutOrStdout(), "cell %s has taken the time%s\n", cell.Name, steps[i])
 			}
 		}
 		return errors.Join(errs...)
 	})
 	return cmd
+}
+
+// describeStep says what a confirmation did, if its cell has recorded that.
+func describeStep(acts []*wire.Act, id uint64) string {
+	for _, act := range acts {
+		if confirm := act.GetConfirmTime(); act.Id == id && confirm != nil && confirm.StepMs != nil {
+			return sayStep(time.Duration(*confirm.StepMs) * time.Millisecond)
+		}
+	}
+	return ""
+}
+
+func sayStep(step time.Duration) string {
+	switch {
+	case step > 0:
+		return fmt.Sprintf(", and moved its own forward by %v", step)
+	case step < 0:
+		return fmt.Sprintf(", and set its own back by %v", -step)
+	}
+	return ", which it had already"
 }
 
 // restateAfter is how long one statement of the time is resent. It outlasts a slow commit.
