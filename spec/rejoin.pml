@@ -216,6 +216,12 @@ inline append(e) {
   check_committed()
 }
 
+/* A suspect with a floor may be relayed entries that follow its last, at any later time. It acknowledges none. */
+#define EXTENDS(e) (!last[me] || holds[e] & BIT(last[me]))
+#define CAN_TAKE(e) (holds[e] && e != last[me] && TERM_OF(e) <= term[me] && mine && floored[mine] && !leads[me] && EXTENDS(e))
+
+inline take_relayed(e) { end_campaign(me); last[me] = e }
+
 /* Once the learner has answered a poll, it counts nothing that the asker sent before its loss. */
 inline report(r, poll) {
 #if defined(LEARNER) && !defined(STALE_SYNCS)
@@ -315,6 +321,10 @@ end:
   :: d_step { CAN_APPEND(2) -> append(2); sort() }
   :: d_step { CAN_APPEND(3) -> append(3); sort() }
   :: d_step { CAN_APPEND(4) -> append(4); sort() }
+  :: d_step { CAN_TAKE(1) -> take_relayed(1); sort() }
+  :: d_step { CAN_TAKE(2) -> take_relayed(2); sort() }
+  :: d_step { CAN_TAKE(3) -> take_relayed(3); sort() }
+  :: d_step { CAN_TAKE(4) -> take_relayed(4); sort() }
   :: atomic { CAN_LOSE ->
        do
        :: old < last[me] -> old++

@@ -16,7 +16,9 @@ needed a vouch. A replica is promised its trust once all four peers are there.
 
 **Cost.** A heartbeat has one more field. If that fourth replica forgets and is then vouched for, it is like one that was away: see [N41](N41-vouched-copy-shares-a-life.md).
 
-**Still open:** if the hung disk's log alone is the longest, the other four still wait for a vouch. Its last entry may be committed, with the two other copies rolled back, so they
+## The longest log
+
+**Left open at first:** if the hung disk's log alone is the longest, the other four still wait for a vouch. Its last entry may be committed, with the two other copies rolled back, so they
 may elect nobody who lacks it. Only a leader hands entries on, and that replica can't lead, since it can sync neither its life nor its vote. A fix needs a second way to copy a log,
 outside Raft, which risks more than the wait does and was not tried. `hung_disk_has_the_longest_log_test.go` shows it. A disk that hangs before its replica has opened it also calls for a vouch.
 
@@ -43,3 +45,19 @@ None of these helps a disk that hangs before it has been read. The wait guesses 
 
 A fourth model agrees that the four must get that entry or a person's word. That proves no fix impossible, since a copy outside Raft remains, but none that is small. In 8 of 8 seeds the five waited for 15 s,
 and then served with the earlier order once the hung replica was started on an empty disk.
+
+## The relay
+
+**Fix.** The third way, less what made it dangerous (`replica/relay.go`). A replica with no leader, whose sync has taken longer than an election, sends each suspect the entries that follow that one's last.
+The suspect takes them only if it is below its floor, and its log still ends there. So no entry is ever dropped, none is acknowledged, and the suspect ends with a log that one of the five has already. It can then be elected by the usual rules.
+A suspect whose log ends in other entries, or needs a snapshot, gets none. One that can take them is enough.
+
+**Wrong first design.** The hung replica was to send an ordinary append in the suspect's own term, which needs no change in the receiver. But one that arrives late, after a vouch has let another leader write there, would replace committed entries.
+Its acknowledgment could also reach a sender that had since lost its disk and won that term. So the receiver checks that its log only grows, and forges the append in its own name.
+
+**What remains is no bug.** A replica whose disk hangs before it is open never joins, so only three peers are there. The fault model asks for a vouch then, as for a machine that is gone.
+
+**Cost.** One more field between peers, which an earlier build ignores. No version.
+
+**Tests.** `TestACellStartsByItselfAfterAPowerCutThoughTheDiskWithTheLongestLogHangs` was the expected failure. `TestACellStartsByItselfAfterAPowerCutThoughOneDiskHangs` draws its disk blindly again.
+`spec/rejoin.pml` lets any suspect with a floor be relayed any entries that follow its last, at any time.

@@ -1,6 +1,8 @@
 package etcdraft
 
 import (
+	"slices"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 )
@@ -126,6 +128,23 @@ func (n Node) LearnCommit(commit, lastTerm, lastIndex uint64) {
 			LogTerm: &lastTerm, Index: &lastIndex, Commit: &commit,
 		})
 	}
+}
+
+// Extend adds entries to the log of a node that has no leader, and whose log ends at that term and index.
+// It does nothing if any is of a later term than the node's.
+//
+// The library takes entries only from a leader. So we forge an append that commits nothing, and forget its sender. That
+// is the node itself, so the acknowledgment reaches no leader of this term.
+func (n Node) Extend(lastTerm, lastIndex uint64, entries []*raftpb.Entry) {
+	status := n.BasicStatus()
+	if status.Lead != raft.None || slices.ContainsFunc(entries, func(e *raftpb.Entry) bool { return e.GetTerm() > status.GetTerm() }) {
+		return
+	}
+	_ = n.Step(&raftpb.Message{
+		Type: raftpb.MsgApp.Enum(), From: &status.ID, To: &status.ID, Term: new(status.GetTerm()),
+		LogTerm: &lastTerm, Index: &lastIndex, Entries: entries,
+	})
+	_ = n.ForgetLeader()
 }
 
 // MustAwaitSync reports whether a message that the library says may be sent at once has

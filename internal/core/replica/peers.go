@@ -118,6 +118,7 @@ func (r *Replica) FromPeer(id uint64, message *wire.PeerMessage) {
 	}
 	if forThisIncarnation {
 		r.hearSync(id, message.Synced)
+		r.takeRelayed(id, message.Relayed)
 	}
 	for _, proposal := range message.Proposals {
 		if proposal.Replica == id && plausible(proposal.Seq) {
@@ -191,6 +192,7 @@ func (r *Replica) heartbeat() {
 	}
 	r.watchForks()
 	r.askToRejoin()
+	r.relayEntries()
 
 	last, silent, shims, reach := r.log.last(), r.epochs.silent, r.linkedShims(), r.reach()
 	digests, point, needsAfter := slices.Clone(r.applier.digests), r.point(), r.feedsToTell()
