@@ -38,6 +38,7 @@ Its restart and a blank spare show a shim the very same. Two wishes then conflic
 
 We first left every such doubt to a person, once a shim had seen the controller go down. `TestAStandbyShimDoesNotEndAProbationAndTheSystemsReturnDoes` failed: its register hangs from its first call, and is restarted.
 So the person is asked only about a call on which its task would be staked, which is the dose. A bill or an entry is made again, and a spare lacks it in any case.
+Library 2 narrows that to a controller that has *performed* nothing, and [B4](bugs/B4-replaced-controller-doubles-a-dose.md) shows why no more can be done.
 We did not ask for a person when only a shim had restarted. With thousands of instances, each lost shim would leave some first calls to people.
 
 ## What it costs

@@ -10,6 +10,16 @@
 
 **Cost.** A system that allows one connection waits about a second longer.
 
-**What is left.** A new connection that stays silent still ends the wait on the old one, if only that has had replies. A system that serves one connection at a time shows just the same, and would otherwise be cut off for ten minutes. `reconcile` finds the dose.
-
 **Test.** `TestAVoidedCallDoesNotBlockASystemThatRefusesASecondConnection` demanded the hang-up after one failure. It now holds both that the connection is kept, and that it is given up in the end.
+
+## A new connection that stays silent
+
+That first fix left this case: silence on a new connection also ended the wait on the old one, if only that had had replies. A system that hangs and one that serves one connection at a time had looked alike.
+
+**Fix.** They differ if they are asked. The shim now asks again, on the old connection, about a call that was answered there. It hangs up only if that is answered, and no other connection then answers for a call's time (`shim/blocking.go`). It needs no raise.
+
+**Not chosen.** To go back to the old connection for new calls would never lose a proof. But after a proxy's reload it may lead to a controller that has been replaced, which would pass the quiz and void its successor's dose.
+
+**Cost.** A system that serves one connection waits for one more `timing.call`. A system that refuses 16 connections in a row is still taken to allow only one, since the old one answers in either case.
+
+**Tests.** `TestAVoidedCallIsListenedForThroughAHangOfItsSystem`. `TestAVoidedCallDoesNotBlockASystemThatServesOneConnectionAtATime` demanded the hang-up on silence alone, and now answers the question first.

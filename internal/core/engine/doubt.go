@@ -17,10 +17,10 @@ func (e *Engine) trySettle(call call) {
 	if !call.inDoubt() {
 		return
 	}
-	if !call.Overtaken && call.canBeOvertaken() {
-		return
+	hasItsTurn := call.Overtaken || !call.canBeOvertaken()
+	if hasItsTurn || call.mayRevealRecipient() {
+		e.askIfDue(call, false)
 	}
-	e.askIfDue(call, false)
 }
 
 // askIfDue is for a call in doubt, and has no regard for its lane.

@@ -61,6 +61,7 @@ func (e *Engine) closeEpoch(close *wire.CloseEpoch) {
 		// Only the first close counts. While a shim's own is on its way through a slow log,
 		// the leader sees an epoch that nobody holds, and adds another.
 		e.shut(in, !close.Draining)
+		e.takeLastAnswered(in, close.Answered)
 		if !close.Draining {
 			e.putOnProbation(in)
 		}

@@ -198,15 +198,18 @@ func TestBillingAndTheRegisterHaveIncidentsToo(t *testing.T) {
 
 func TestAnActionLogShowsWhatNoReplyCan(t *testing.T) {
 	const again = `{"released":true,"remaining":95}`
-	c := et.New(t)
-	c.Dispense(c.Order("o1", "ann", "aspirin"))
-	call := c.Call("cabinet", "o1", 1)
-	showLog(c, call, false, et.Released)
-	showLog(c, c.Call("cabinet", "o1", 2), false, et.Released)
-	wantIncidents(t, c, 1)
-	for range 2 {
-		showLog(c, call, true, again, et.Released)
-		wantIncidents(t, c, 2, engine.PerformedTwice, engine.VoidedButPerformed)
+	// A void that the cell never believed may be a spare's answer to a quiz.
+	for library, want := range map[uint32][]string{1: {engine.PerformedTwice, engine.VoidedButPerformed}, 2: {engine.PerformedTwice}} {
+		c := et.NewAt(t, library)
+		c.Dispense(c.Order("o1", "ann", "aspirin"))
+		call := c.Call("cabinet", "o1", 1)
+		showLog(c, call, false, et.Released)
+		showLog(c, c.Call("cabinet", "o1", 2), false, et.Released)
+		wantIncidents(t, c, 1)
+		for range 2 {
+			showLog(c, call, true, again, et.Released)
+			wantIncidents(t, c, 2, want...)
+		}
 	}
 }
 

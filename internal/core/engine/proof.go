@@ -306,11 +306,16 @@ func (e *Engine) weighPerformances(a attempt, evidence *wire.Evidence) {
 	if a.spec.Harmless {
 		return
 	}
-	if evidence.Void && !e.wasQuizzed(evidence) {
-		// Even if the cell never heard the void, and so has the right reply, the system broke its word.
+	if e.blamesLoggedVoid(evidence) {
 		broken := a.incident(VoidedButPerformed, evidence.Replies[own], from)
 		broken.Believed, broken.Taken = nil, true
 		e.raise(broken)
 	}
 	e.weighLoggedRepeats(a, evidence, own)
+}
+
+// blamesLoggedVoid is for cells below library 2, which raise an incident even for a void that they never believed.
+// But a log may be two controllers', and each calls the other's calls void.
+func (e *Engine) blamesLoggedVoid(evidence *wire.Evidence) bool {
+	return !e.hasLibrary(2) && evidence.Void && !e.wasQuizzed(evidence)
 }

@@ -44,7 +44,7 @@ func (c call) noteRecipient() {
 	}
 	in, r := c.instance(), c.rare().Recipient
 	if r == nil {
-		r = &wire.Recipient{}
+		r = &wire.Recipient{MayBeStranger: in.Whereabouts.GetStranger()}
 		c.ownRare().Recipient = r
 		addQuiz(r, in.AnsweredBefore(c.Epoch, c.Binding.Tick))
 	}
@@ -69,6 +69,50 @@ func (e *Engine) noteRecipients(in *instance, restarted bool) {
 	}
 }
 
+// takeLastAnswered is for the end of an epoch. A cell that has been quiet knows only old calls, or none, and its shim knows the other cells' too.
+func (e *Engine) takeLastAnswered(in *instance, call string) {
+	if call == "" || !e.hasLibrary(2) {
+		return
+	}
+	e.noteRecipients(in, false)
+	in.NoteAnswered([]byte(call), e.state.Ticks)
+	e.noteRecipients(in, false)
+}
+
+// hasUnknownRecipient reports whether the attempt's controller was interrupted before it had answered anything.
+func (c call) hasUnknownRecipient() bool {
+	r := c.rare().Recipient
+	return r.GetInterrupted() && len(r.Quizzes) == 0
+}
+
+// mayRevealRecipient reports whether the attempt is asked about out of its lane's turn, which an unproven void has stopped.
+// Its reply would be the quiz that the others lack. If a later call should pass it meanwhile, its task can fail.
+func (c call) mayRevealRecipient() bool {
+	if !c.task.engine.hasLibrary(2) || !c.hasUnknownRecipient() {
+		return false
+	}
+	return c.rare().Recipient.UnprovenVoid && c.Binding.Alone
+}
+
+// revealRecipient comes before an attempt is answered by its system's own reply. The other attempts of its epoch went to the same controller.
+func (c call) revealRecipient() {
+	e := c.task.engine
+	if !c.hasUnknownRecipient() || !e.hasLibrary(2) {
+		return
+	}
+	for _, other := range e.callsOut(c.instance()) {
+		if other.Epoch == c.Epoch && other.hasUnknownRecipient() {
+			other.ownRare().Recipient = &wire.Recipient{Quizzes: []string{c.attemptID()}, Interrupted: true, KnownLate: true}
+			other.ownRare().SettleEpoch = 0 // It is asked about again at once.
+		}
+	}
+}
+
+// predatesQuiz reports whether a void answers a question that was put before its recipient was revealed.
+func (c call) predatesQuiz(void *wire.Reply) bool {
+	return c.rare().Recipient.GetKnownLate() && !void.Quizzed
+}
+
 // isFromRecipient reports whether a void may be believed.
 func (c call) isFromRecipient(void *wire.Reply) bool {
 	switch r := c.rare().Recipient; {
@@ -76,7 +120,9 @@ func (c call) isFromRecipient(void *wire.Reply) bool {
 		return true
 	case void.FailedQuiz, !c.instance().WentTo(c.Epoch, void.Address):
 		return false
-	case len(r.Quizzes) > 0, !r.Interrupted:
+	case r.MayBeStranger && void.Quizzed:
+		return false
+	case !c.hasUnknownRecipient():
 		return true
 	}
 	// It had answered nothing, so nothing tells its restart from a spare. Then no task is staked on a guess.
@@ -84,7 +130,10 @@ func (c call) isFromRecipient(void *wire.Reply) bool {
 }
 
 // takeUnprovenVoid leaves the attempt to a person, and with it the doubts that can only be settled after it.
-func (c call) takeUnprovenVoid() {
+func (c call) takeUnprovenVoid(void *wire.Reply) {
+	if void.FailedQuiz && c.task.engine.hasLibrary(2) {
+		c.instance().NoteFailed(c.rare().Recipient.Quizzes)
+	}
 	for _, doubt := range append(c.doubtsAhead(), c) {
 		doubt.noteRecipient()
 		doubt.ownRare().Recipient.UnprovenVoid = true
@@ -101,10 +150,10 @@ func (c call) restsAfterUnprovenVoid() bool {
 
 // mayGetUnprovenVoid is for an attempt that is about to end on somebody's word.
 func (c call) mayGetUnprovenVoid() bool {
-	if c.rare().Recipient.GetUnprovenVoid() {
+	if r := c.rare().Recipient; r.GetUnprovenVoid() || r.GetKnownLate() {
 		return true
 	}
-	return len(c.rare().Settlers) > 0 && !c.isFromRecipient(&wire.Reply{Address: c.instance().Whereabouts.GetAddress()})
+	return len(c.rare().Settlers) > 0 && !c.isFromRecipient(&wire.Reply{Address: c.instance().Whereabouts.GetAddress(), Quizzed: true})
 }
 
 // isUnprovenVoid is for an answer that comes after its attempt was settled.

@@ -167,3 +167,47 @@ func TestAConvertedSystemIsKnownByTheLastCallThatItAnsweredItself(t *testing.T) 
 		t.Errorf("the cabinet is known by %q, want %q", got, want)
 	}
 }
+
+func TestAVoidThatWasNeverQuizzedDoesNotCountOnceItsRecipientIsKnown(t *testing.T) {
+	c := lostAfter(t)
+	c.Place(c.Order("performed", "dee", "insulin"), et.Free)
+	restartCabinetInPlace(c)
+	c.WantSent("cabinet", "settle lost", "settle performed")
+	c.Reply("cabinet", "performed", et.Released)
+	voidLost(c, oldAddress, false)
+	c.Tick(100 * time.Millisecond)
+	wantQuizzes(t, c, "performed")
+}
+
+func TestAReplyInALaterEpochRevealsNoRecipient(t *testing.T) {
+	c := lostAfter(t)
+	restartCabinetInPlace(c)
+	c.Place(c.Order("spares", "dee", "insulin"), et.Free)
+	restartCabinetInPlace(c)
+	c.WantSent("cabinet", "settle lost", "settle spares")
+	c.Reply("cabinet", "spares", et.Released)
+	voidLost(c, oldAddress, false)
+	wantLeftToAPerson(t, c)
+}
+
+func TestAQuietCellQuizzesWithTheLastCallOfAnyCell(t *testing.T) {
+	c := lostAfter(t, "early")
+	epoch := c.Epoch("cabinet")
+	closing := &wire.CloseEpoch{System: "cabinet", Number: epoch.Number, Nonce: epoch.Nonce, Answered: "b:9:h2:busy:cabinet:1"}
+	c.Commit(&wire.Command{Kind: &wire.Command_CloseEpoch{CloseEpoch: closing}})
+	restartCabinetInPlace(c)
+	wantQuizzes(t, c, "early", "busy")
+}
+
+func TestAControllerThatIsBroughtBackVoidsNoCallOfItsSpare(t *testing.T) {
+	c := lostAfter(t, "done")
+	restartCabinetInPlace(c)
+	voidLost(c, oldAddress, true)
+	c.Place(c.Order("spares", "dee", "insulin"), et.Free)
+	restartCabinetInPlace(c)
+	c.WantSent("cabinet", "settle lost", "settle spares")
+	for _, id := range []string{"lost", "spares"} {
+		c.Commit(&wire.Command{Kind: &wire.Command_Reply{Reply: &wire.Reply{Call: c.Call("cabinet", id, 1), Address: oldAddress, Quizzed: true}}})
+	}
+	c.WantSent("cabinet", "lost")
+}

@@ -30,8 +30,9 @@ func (e *Engine) replyTo(call call, reply *wire.Reply) Refusal {
 		return Unentitled
 	case reply.Unasked:
 		call.keepAsProof(reply.Body, reply.Shim)
+	case void && call.predatesQuiz(reply):
 	case void && !call.isFromRecipient(reply):
-		call.takeUnprovenVoid()
+		call.takeUnprovenVoid(reply)
 	case void && call.Binding.Performed:
 		// The system contradicts itself, and a second attempt could perform the call twice.
 		call.takeBadReply(&wire.BadReply{})
@@ -49,6 +50,7 @@ func (e *Engine) replyTo(call call, reply *wire.Reply) Refusal {
 		call.timeTurn()
 		call.weighHeard(reply)
 		call.keepForQuiz()
+		call.revealRecipient()
 		e.conclude(call, reply.Body)
 		call.taken = true
 	default:

@@ -167,6 +167,7 @@ func (s *Shim) Answered(asked Question, reply *wire.Reply, bad *wire.BadReply) {
 	delete(in.questions.unheard, asked.Call)
 	if reply != nil {
 		in.questions.clear(asked.Call)
+		in.outside.blocking = blocking{}
 		in.takeAnswerApart(asker, reply)
 	} else if asker.isQuiz {
 		in.quizWithCalls(asked.Call)
@@ -180,7 +181,7 @@ func (in *instance) takeAnswerApart(asker *asker, answer *wire.Reply) {
 	case asker.isQuiz:
 		in.grade(nil, answer)
 	case len(answer.Body) == 0:
-		in.holdVoid(&heldVoid{stream: asker.stream, call: strings.Clone(answer.Call), address: asker.address, lacks: strings.Fields(asker.quizzes)})
+		in.holdVoid(asker.stream.newVoid(strings.Clone(answer.Call), asker.address, asker.quizzes))
 	default:
 		asker.stream.report(answer)
 	}

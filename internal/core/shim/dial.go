@@ -137,5 +137,8 @@ func (in *instance) hangUp(conn *connection) {
 
 func (in *instance) forget(conn *connection) {
 	delete(in.shim.sockets.open, conn.number)
+	if b := &in.outside.blocking; b.old == conn {
+		b.old = nil
+	}
 	in.outside.connections = slices.DeleteFunc(in.outside.connections, func(other *connection) bool { return other == conn })
 }

@@ -14,8 +14,6 @@ const (
 	// maxHeldSockets bounds the sockets on which old connections wait for their replies, so that there are always
 	// descriptors left for new ones. The instances that are in trouble have equal shares, of one connection at least.
 	maxHeldSockets = 2048
-	// So many failed connections in a row, which take about a second, suggest that a system allows only one.
-	blockedDials = 16
 )
 
 // owed counts the calls of which something may still come.
@@ -33,21 +31,6 @@ func (in *instance) kept() []*connection {
 // share is how many sockets the instance's old connections may hold.
 func (in *instance) share() int {
 	return max(maxHeldSockets/max(in.shim.sockets.troubled, 1), in.Sockets, 1)
-}
-
-// noteFailure follows the refusal or end of the current connection. One alone may be any passing fault.
-func (in *instance) noteFailure() {
-	if in.outside.failures++; in.outside.failures >= blockedDials {
-		in.stopBlocking()
-	}
-}
-
-// stopBlocking follows the silence or the repeated failure of the current connection. If the system has answered only
-// on an old one, it may serve one at a time. That one must not then be kept for calls that have had an answer.
-func (in *instance) stopBlocking() {
-	if old := in.outside.lastHeard; old != nil && in.Sockets == 0 {
-		clear(old.awaited)
-	}
 }
 
 // probeGap is how long a hung system is left alone, so that no connection on which it may yet

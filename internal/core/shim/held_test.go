@@ -153,15 +153,36 @@ func TestConnectionsThatAreKeptForVoidedCallsAreBoundedAndTheOldestGoFirst(t *te
 	}
 }
 
-func TestAVoidedCallDoesNotBlockASystemThatServesOneConnectionAtATime(t *testing.T) {
-	r := newRig(t)
-	old := r.voidOnItsConnection(slowCall)
+// silenceBesideAVoidedCall returns the connection that has that call, and a later one that has gone silent.
+func (r *rig) silenceBesideAVoidedCall() (old, silent uint64) {
+	old = r.voidOnItsConnection(slowCall)
 	r.vote(3, "late", 1, 2, 3)
 	r.replaceConnection()
 	r.FromOutside(old, &wire.Reply{Call: "late", Body: []byte("{}")})
+	silent = r.connection
 	r.vote(1, "blocked", 1, 2, 3)
-	if r.wait(callTime + silence); !slices.Contains(r.hungUp, old) {
+	r.wait(callTime + 2*heartbeat)
+	return old, silent
+}
+
+func TestAVoidedCallDoesNotBlockASystemThatServesOneConnectionAtATime(t *testing.T) {
+	r := newRig(t)
+	old, _ := r.silenceBesideAVoidedCall()
+	question := r.batches[len(r.batches)-1]
+	r.FromOutside(old, &wire.Reply{Call: question.Votes[0].Call, Body: []byte("{}")})
+	if r.wait(callTime + 2*heartbeat); question.On != old || !slices.Contains(r.hungUp, old) {
 		t.Error("it still holds the only connection that the system serves")
+	}
+}
+
+func TestAVoidedCallIsListenedForThroughAHangOfItsSystem(t *testing.T) {
+	r := newRig(t)
+	old, silent := r.silenceBesideAVoidedCall()
+	r.wait(time.Minute)
+	r.FromOutside(silent, &wire.Reply{Call: "blocked", Body: []byte("{}")})
+	r.FromOutside(old, &wire.Reply{Call: "late", Body: []byte("{}")})
+	if r.wait(time.Minute); slices.Contains(r.hungUp, old) {
+		t.Error("it gave up the connection on which a voided call may reply")
 	}
 }
 

@@ -23,12 +23,9 @@ type outside struct {
 	dialAt  time.Duration
 	sweepAt time.Duration
 	// hung says that the system has gone silent, and wokeAt is when that last ended.
-	hung   bool
-	wokeAt time.Duration
-	// lastHeard is the connection that the latest reply came on, if that had been replaced by then.
-	lastHeard *connection
-	// failures counts the connections for new calls that were refused or ended since one had a reply.
-	failures int
+	hung     bool
+	wokeAt   time.Duration
+	blocking blocking
 	// silentAt is when a connection last went silent, and repliedAt when any last had a reply.
 	silentAt, repliedAt time.Duration
 	// servedUntil is when the latest call that has been answered was sent.
@@ -49,6 +46,9 @@ type connection struct {
 	awaited times
 	// passed has the quizzes that were passed here.
 	passed times
+	// performed is the id of the last call that was made and performed here, and performedAt when its reply came.
+	performed   []byte
+	performedAt time.Duration
 	// senders has the cells that calls' ids have named, each with a cell that sent such calls. A
 	// deferred call keeps its id when its tenant moves, so that may be another.
 	senders []sender
@@ -132,16 +132,14 @@ func (s *Shim) FromOutside(number uint64, reply *wire.Reply) (expected bool) {
 	if call.made() && call.askedAbout() {
 		conn.awaited.set(reply.Call, s.now)
 	}
-	if o.lastHeard = conn; conn == o.current {
-		o.lastHeard, o.failures = nil, 0
-	}
+	conn.noteServed(reply.Call)
 	in.questions.clear(reply.Call)
 	conn.unheard, o.repliedAt, o.servedUntil = 0, s.now, max(o.servedUntil, call.sentAt)
 	if s.now-call.sentAt > in.Call {
 		conn.keepUntil = s.now + 2*in.Call
 	}
 	in.wake()
-	call.stream.cell.memory.sight(call, reply.Body)
+	conn.sight(call, reply.Body)
 	conn.takeAnswer(call, reply)
 	conn.unanswered.remove(call, &s.spareCalls)
 	return true
@@ -165,7 +163,10 @@ func (conn *connection) takeAnswer(call *sentCall, answer *wire.Reply) {
 
 // report tells the cell of a reply under its call's whole id.
 func (st *stream) report(reply *wire.Reply) {
-	named := &wire.Reply{Call: reply.Call, Body: reply.Body, Unasked: reply.Unasked, Address: reply.Address, FailedQuiz: reply.FailedQuiz, Instance: st.instance.ID}
+	named := &wire.Reply{
+		Call: reply.Call, Body: reply.Body, Unasked: reply.Unasked, Address: reply.Address, Instance: st.instance.ID,
+		Quizzed: reply.Quizzed, FailedQuiz: reply.FailedQuiz,
+	}
 	st.cell.outbox.add(&wire.Command{Kind: &wire.Command_Reply{Reply: named}})
 }
 

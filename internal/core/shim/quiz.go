@@ -26,19 +26,27 @@ type heldVoid struct {
 	// address is where it came from, and heardAt when.
 	address uint64
 	heardAt time.Duration
-	// lacks has the quizzes that are yet to be passed.
-	lacks []string
+	// lacks has the quizzes that are yet to be passed. quizzed says that any were needed.
+	lacks   []string
+	quizzed bool
 	// on is the connection for those, or nil if they go apart. put says that they have gone.
 	on  *connection
 	put bool
 }
 
+func (st *stream) newVoid(call string, address uint64, quizzes string) *heldVoid {
+	return &heldVoid{stream: st, call: call, address: address, lacks: strings.Fields(quizzes), quizzed: quizzes != ""}
+}
+
 // takeVoid is for one that the connection owed.
 func (conn *connection) takeVoid(call *sentCall) {
-	void := &heldVoid{stream: call.stream, call: string(call.id), address: conn.address, lacks: strings.Fields(call.quizzes)}
-	if conn.instance.Sockets == 0 {
-		void.on = conn
-		void.lacks = slices.DeleteFunc(void.lacks, func(quiz string) bool { return call.made() || conn.passed.has(quiz) })
+	void := call.stream.newVoid(string(call.id), conn.address, call.quizzes)
+	switch {
+	case conn.instance.Sockets > 0:
+	case call.made():
+		void.lacks, void.quizzed = nil, false
+	default:
+		void.on, void.lacks = conn, slices.DeleteFunc(void.lacks, conn.passed.has)
 	}
 	conn.instance.holdVoid(void)
 }
@@ -53,7 +61,7 @@ func (in *instance) holdVoid(void *heldVoid) {
 }
 
 func (void *heldVoid) report() {
-	void.stream.report(&wire.Reply{Call: void.call, Address: void.address, FailedQuiz: len(void.lacks) > 0})
+	void.stream.report(&wire.Reply{Call: void.call, Address: void.address, Quizzed: void.quizzed, FailedQuiz: len(void.lacks) > 0})
 }
 
 // putQuizzes sends no more apart until the last are answered, since those left before the voids that have come meanwhile.

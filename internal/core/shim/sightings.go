@@ -36,8 +36,9 @@ type sightings struct {
 }
 
 // sight notes a call if the system has named what it did. Any other reply may be a gateway's, of which no log has a line.
-func (m *memory) sight(call *sentCall, reply []byte) {
-	if call.made() && gjson.GetBytes(reply, "ref").String() != "" {
+func (conn *connection) sight(call *sentCall, reply []byte) {
+	if m := &call.stream.cell.memory; call.made() && gjson.GetBytes(reply, "ref").String() != "" {
+		conn.performed, conn.performedAt = append(conn.performed[:0], call.id...), conn.instance.shim.now
 		m.sightings.add(seenCall{call.hash, call.stream.instance.ID, m.seen.atMS})
 	}
 }

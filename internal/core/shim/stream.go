@@ -44,8 +44,8 @@ type epoch struct {
 	// connection is the only one on which its calls may go, and sent counts them.
 	connection *connection
 	sent       uint64
-	// sentAt is when the last went, or the epoch began.
-	sentAt time.Duration
+	// sentAt is when the last went, or else openedAt.
+	openedAt, sentAt time.Duration
 	tally
 	// told is the last that the cell was told in so many words.
 	told progress
@@ -63,6 +63,14 @@ type progress struct {
 }
 
 func (e *epoch) atRest() bool { return e.covered == e.sent && slices.Max(e.voted[:]) < e.next }
+
+// lastPerformed returns "" for a call from before the epoch, since the cell may know a later one.
+func (e *epoch) lastPerformed() string {
+	if e.connection.performedAt < e.openedAt {
+		return ""
+	}
+	return string(e.connection.performed)
+}
 
 // hear takes what a replica says of the stream.
 func (st *stream) hear(id uint64, said *wire.Stream) {
@@ -115,7 +123,7 @@ func (st *stream) openEpoch() {
 	in, c, s := st.instance, st.cell, st.instance.shim
 	st.opened = st.latest.number + 1
 	secret := s.random.Uint64()
-	e := &epoch{number: st.opened, nonce: wire.NonceOf(secret), secret: secret, connection: in.outside.current, sentAt: s.now}
+	e := &epoch{number: st.opened, nonce: wire.NonceOf(secret), secret: secret, connection: in.outside.current, openedAt: s.now, sentAt: s.now}
 	e.next, e.told.window = 1, st.window()
 	st.epoch, c.memory.epoch = e, max(c.memory.epoch, e.number)
 	c.epochs, c.changed = c.epochs+1, append(c.changed, st)
@@ -135,7 +143,7 @@ func (st *stream) closeEpoch(repliesExpected bool) {
 	}
 	c.outbox.add(&wire.Command{Kind: &wire.Command_CloseEpoch{CloseEpoch: &wire.CloseEpoch{
 		System: in.shim.System, Instance: in.ID, Number: e.number, Nonce: e.nonce, Secret: e.secret,
-		Forwarded: new(e.next - 1), Draining: repliesExpected, Restarted: st.afterRestart > e.number,
+		Forwarded: new(e.next - 1), Draining: repliesExpected, Restarted: st.afterRestart > e.number, Answered: e.lastPerformed(),
 	}}})
 	st.epoch, c.epochs, c.changed = nil, c.epochs-1, append(c.changed, st)
 }

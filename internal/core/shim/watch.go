@@ -30,6 +30,7 @@ func (s *Shim) watchOutside() {
 	}
 	for _, in := range s.roster.watched {
 		in.noteSilence()
+		in.stopBlocking()
 		in.letGo()
 		if in.outside.current == nil || len(in.questions.waiting) > 0 {
 			in.stir()
@@ -59,7 +60,7 @@ func (in *instance) noteSilence() {
 		}
 		if o.hung, o.silentAt, conn.silent = true, in.shim.now, true; conn == o.current {
 			in.retireCurrent(false)
-			in.stopBlocking()
+			in.askOldConnection()
 		}
 	}
 }

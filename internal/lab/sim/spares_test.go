@@ -49,3 +49,43 @@ func TestAControllerThatRestartsInPlaceNeedsNobody(t *testing.T) {
 		s.expect(s.reached["settled as void"] > 0, "the call was not lost")
 	})
 }
+
+// The calls share a bin, whose newest is asked about first, and only the oldest was performed.
+func TestAControllerThatRestartsBeforeItsFirstReplyIsKnownByACallThatItPerformed(t *testing.T) {
+	play(t, defaultSetup(), func(s scene) {
+		cabinet := s.system("cabinet")
+		cabinet.lostReplies = 1
+		orders := []*order{s.placed(freeDrug)}
+		s.await("its dose is released", func() bool { return s.performed("cabinet", orders[0]) > 0 })
+		cabinet.pause()
+		orders = append(orders, s.placed(freeDrug), s.placed(freeDrug))
+		s.wait(time.Second)
+		cabinet.crash()
+		cabinet.lostReplies = 0
+		cabinet.start()
+		s.wait(s.setup.call)
+		for _, o := range orders {
+			s.expectReleases(o, 1)
+			s.awaitDispensed(o)
+		}
+	})
+}
+
+func TestACellIsToldOfTheLastCallThatItsControllerAnsweredToAnother(t *testing.T) {
+	setup := defaultSetup()
+	setup.cells = 2
+	play(t, setup, func(s scene) {
+		quiet, cabinet := 1, s.system("cabinet")
+		for s.firstHome(s.tenant(quiet)) == s.firstHome(s.tenant(0)) {
+			quiet++
+		}
+		s.awaitDispensed(s.placedApart(0, freeDrug))
+		cabinet.pause()
+		o := s.placedApart(quiet, freeDrug)
+		s.wait(time.Second)
+		cabinet.crash()
+		cabinet.start()
+		s.wait(s.setup.call)
+		s.expectReleases(o, 1)
+	})
+}

@@ -58,8 +58,8 @@ type Connection interface {
 	// Receive waits for the next reply. After any error but ErrWorn, a *BadReply, an
 	// *Unsent or a *Declined, there are no more.
 	Receive() (*wire.Reply, error)
-	// Retire says, once, that there will be no more Sends. The connection lets go of all
-	// that it does not need for the replies that it is owed.
+	// Retire says, once, that there will be no more Sends, but for a question where calls share a socket.
+	// The connection lets go of all that it does not need for the replies that it is owed.
 	Retire()
 	// Close never waits.
 	Close()

@@ -1,0 +1,15 @@
+# N1101. A controller that was brought back voided its spare's dose
+
+**Found by** an independent model's test of the core. An earlier one had it as a lead.
+
+**Showed.** A spare failed a quiz, released its first dose, and lost the reply. The old controller came back and called that dose void. It left again, or its cancellation got 200.
+
+**Cause.** Until a spare has answered, the last answered call is its predecessor's, and so were the quizzes of the spare's own calls.
+
+**Fix.** From library 2, a failed quiz about the last answered call marks the address as a stranger's, until the next reply. An attempt whose reply is missed meanwhile is voided only on the socket that took it.
+
+**Not chosen.** To forget the last answered call. Behind a gateway, a call that the old controller performed may still be out, and with no quiz the spare's void of it would be believed.
+
+**Cost.** A person, for a call that such a spare never got. A spare that has neither answered nor failed a quiz can't be told from a restart.
+
+**Test.** `TestAControllerThatIsBroughtBackVoidsNoCallOfItsSpare`.
