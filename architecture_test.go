@@ -37,8 +37,9 @@ var pure = map[string]string{
 	"internal/core/shim":       "invariant latency pace wire batch",
 	"internal/core/wire/batch": "unsafe",
 	"internal/core/plainjson":  "exactjson encoding/json reflect regexp sync unsafe", // It keeps what it has found out about each type.
+	"once/apierror":            "",
 	"once/strictjson":          "plainjson",
-	"pharmacy":                 "context drugcode once settings stored strictjson",
+	"pharmacy":                 "apierror context drugcode once settings stored strictjson",
 	"pharmacy/drugcode":        "",
 
 	"internal/core/engine/breaker":  "wire",

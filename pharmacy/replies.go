@@ -10,6 +10,7 @@ import (
 	"github.com/segmentio/encoding/json"
 
 	"larchfield.example/unidose/once"
+	"larchfield.example/unidose/once/apierror"
 	"larchfield.example/unidose/once/strictjson"
 	"larchfield.example/unidose/pharmacy/drugcode"
 )
@@ -121,7 +122,7 @@ func (e *registerEntry) UnmarshalJSON(reply []byte) error {
 	return nil
 }
 
-// screen stops an error that has the form of a receipt, as {"ref": "", "error": "busy"} has.
+// screen stops an error that has the form of a receipt, as {"ref": "e7", "error": "busy"} has.
 func screen(call once.AnyCall, reply []byte) error {
 	if call != billing && call != register {
 		return nil
@@ -133,6 +134,9 @@ func screen(call once.AnyCall, reply []byte) error {
 	}
 	if ref, isText := strictjson.Text(fields[0]); isText && len(bytes.TrimSpace(ref)) == 0 {
 		return errors.New("ref is empty")
+	}
+	if apierror.IsIn(reply) {
+		return errors.New("it reports an error")
 	}
 	return nil
 }

@@ -14,4 +14,4 @@ To wear it after a run of refusals was weighed: a busy database would then lose 
 
 **Cost.** At most one more call of an `Opener` a second, while there are errors.
 
-**Not covered.** A secret that is there but stale, on the first machine only. Its 401s look like those for one facility, and to give way for them would hold up the others.
+**Not covered.** A secret that is there but stale, on the first machine only. That was mended later, as [N1105](N1105-stale-secret-keeps-the-work.md).

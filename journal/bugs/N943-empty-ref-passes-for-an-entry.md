@@ -9,6 +9,6 @@
 **Fix.** The shim takes such a reply for a bad one, unless it has an `entry`. The check could not go in the reply's type, since old and new builds must find the same replies in a log good.
 Nor could the library make it for every application: another's may rightly have an empty `ref` when it declines. So it is the pharmacy's `App.Screen`, which `try` asks too. A line of an action log is not screened, since it is itself the proof.
 
-**Test.** `TestAnErrorWithAnEmptyRefNeverReachesTheCellAsAReceipt` fails without the pharmacy's `Screen`.
+**Test.** `TestAnErrorNeverReachesTheCellAsAReceipt` fails without the pharmacy's `Screen`.
 
 **Cost.** A billing system whose every `ref` is empty now leaves its bills in doubt. The shim makes one more pass over each receipt.

@@ -73,6 +73,8 @@ type Connector struct {
 	CallTime time.Duration
 	// API is set just if the protocol is rest.
 	API *API
+	// HasStandby says that another shim can make the system's calls.
+	HasStandby bool
 	// Witness, if set, is shown each HTTP response.
 	Witness func(vote *batch.Vote, status int, body []byte)
 	// opener is set just if the protocol is go.
@@ -80,8 +82,11 @@ type Connector struct {
 	// readOnly says that one of the system's calls is.
 	readOnly bool
 
-	refs   refWatch
-	pauses pauses
+	refs refWatch
+	// urls has those of the latest reads, by their calls.
+	urls    recent[string]
+	denials denials
+	pauses  pauses
 	// Servers have one timeout for a socket's first request, and another for the rest.
 	beforeFirstCall, betweenCalls keepAlive
 }

@@ -89,7 +89,7 @@ func (h *vendorHistory) note(vote *batch.Vote, response *http.Response, body []b
 		marks = calls
 	case replied && response.StatusCode < http.StatusMultipleChoices: // An error's id may be only that of its kind.
 		marks, h.byRef = h.API.Refs(body), true
-		h.noteRefs(marks, vote.Call)
+		h.noteRefs(marks, vote.Call, body)
 	}
 	h.previous, h.unmarked = vote, len(marks) == 0
 	for _, mark := range marks {

@@ -73,6 +73,9 @@ type received struct {
 }
 
 func (c *Connector) dialHTTP(ctx context.Context, dial dialer) (Connection, error) {
+	if c.denials.standsAside() {
+		return nil, errDenied
+	}
 	if err := c.dialect().ready(ctx); err != nil {
 		return nil, err
 	}

@@ -2,7 +2,6 @@ package connector
 
 import (
 	"log/slog"
-	"sync"
 	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
@@ -12,40 +11,26 @@ import (
 // number, and a true response would then be passed over as a copy. So no socket is used again on the strength
 // of a ref until the instance's refs have been seen to differ, nor once one has come twice.
 
-const (
-	// So many must have differed. A read-only system needs more, since its ref is often the id of what was read.
-	refsOnTrial, readOnlyRefsOnTrial = 8, 256
-	maxRefsWatched                   = readOnlyRefsOnTrial
-)
+// So many must have differed. A read-only system needs more, since its ref is often the id of what was read.
+const refsOnTrial, readOnlyRefsOnTrial = 8, 256
 
 // A refWatch is safe for concurrent use. The zero value has seen no ref.
 type refWatch struct {
 	differed atomic.Int64
 	recurred atomic.Bool
-
-	mu sync.Mutex
-	// calls has the call of each of the latest refs.
-	calls map[uint64]uint64
+	latest   recent[refUse]
 }
 
-// add reports whether no other call is known to have had the ref.
-func (w *refWatch) add(ref, call uint64) bool {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	if first, seen := w.calls[ref]; seen {
-		return first == call
-	}
-	if w.calls == nil || len(w.calls) == maxRefsWatched {
-		w.calls = map[uint64]uint64{}
-	}
-	w.calls[ref] = call
-	w.differed.Add(1)
-	return true
-}
+// A refUse has the hashes of the call that had a ref, and of its response's body.
+type refUse struct{ call, body uint64 }
 
-func (c *Connector) noteRefs(refs []string, call string) {
+func (c *Connector) noteRefs(refs []string, call string, body []byte) {
+	use := refUse{xxhash.Sum64String(call), xxhash.Sum64(body)}
 	for _, ref := range refs {
-		if !c.refs.add(xxhash.Sum64String(ref), xxhash.Sum64String(call)) {
+		switch earlier, seen := c.refs.latest.swap(ref, use); {
+		case !seen:
+			c.refs.differed.Add(1)
+		case earlier.call != use.call:
 			c.distrustRefs()
 		}
 	}

@@ -64,7 +64,8 @@ func (p *pool) readAnswer(socket *idleSocket, call *exchange) (staysOpen bool) {
 	if response.Request = call.request; p.Witness != nil {
 		p.Witness(vote, response.StatusCode, body)
 	}
-	reply, err := p.dialect().reply(vote, response, body)
+	reply, err := p.replyTo(vote, response, body)
+	p.noteAccess(response.StatusCode, err == nil)
 	if vote.FollowsUp() && err != nil {
 		p.pauses.add(vote.Call, retryAfter(response))
 	}

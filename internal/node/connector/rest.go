@@ -10,6 +10,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/core/wire/batch"
 	"larchfield.example/unidose/internal/node/credentials"
@@ -20,6 +21,7 @@ import (
 // API is the dialect of a vendor's own REST API.
 type API struct {
 	*mapping.Mapping
+	rules       engine.Rules
 	credentials *credentials.Credentials
 	// ports is for all of its instances, which may share an address.
 	ports *portBudget
@@ -34,7 +36,7 @@ func (known APIs) Of(d *config.Deployment, system *config.System) (*API, error) 
 		return nil, nil
 	}
 	if shared := known[system.Mapping]; shared != nil && shared.Suits(d, system) == nil {
-		return &API{shared.Mapping, shared.credentials.Share(), shared.ports}, nil
+		return &API{shared.Mapping, shared.rules, shared.credentials.Share(), shared.ports}, nil
 	}
 	m, err := mapping.Load(d.App, system)
 	if err == nil {
@@ -46,7 +48,7 @@ func (known APIs) Of(d *config.Deployment, system *config.System) (*API, error) 
 	for _, warning := range m.Warnings {
 		slog.Warn(warning)
 	}
-	known[system.Mapping] = &API{m, credentials.New(m), newPortBudget()}
+	known[system.Mapping] = &API{m, d.App.Rules, credentials.New(m), newPortBudget()}
 	return known[system.Mapping], nil
 }
 

@@ -25,8 +25,8 @@ type Credentials struct {
 	headers map[string]*secret
 	// tokens is nil without OAuth 2.
 	tokens *tokens
-	// rejected is the last token that got 401 from this instance. The others go on with it until its successor comes.
-	rejected atomic.Pointer[token]
+	// rejected is of the last token that got 401 from this instance. The others go on with that until its successor comes.
+	rejected atomic.Pointer[rejection]
 	// minAge is the Duration for which a 401 is not blamed on a new token. It grows while the instance rejects one after another.
 	minAge atomic.Int64
 }
@@ -86,7 +86,7 @@ func (c *Credentials) Rejected(sent http.Header) {
 	if rejected == nil || time.Since(rejected.givenAt) < minAge {
 		return
 	}
-	if c.rejected.Swap(rejected) != rejected {
+	if last := c.rejected.Load(); !last.isOf(rejected) && c.rejected.CompareAndSwap(last, &rejection{rejected, time.Now()}) {
 		c.minAge.Store(int64(min(2*max(minAge, fetchGap), maxFetchGap)))
 		c.tokens.hurry()
 	}

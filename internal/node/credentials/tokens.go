@@ -17,6 +17,8 @@ const (
 	fetchGap = time.Second
 	// maxFetchGap ends the doubling of the gap while no call waits. It is also how often a token of unknown life is renewed.
 	maxFetchGap = time.Minute
+	// barTime is long enough for a fetch to fail, and for a standby that can get a token to take over.
+	barTime = 3 * fetchGap
 )
 
 // ErrNotYet says that nothing is known to be wrong, and that a token is on its way.
@@ -32,6 +34,14 @@ type token struct {
 }
 
 func (t *token) hasExpired() bool { return !t.expiresAt.IsZero() && !time.Now().Before(t.expiresAt) }
+
+// A rejection is a token's first 401 at one instance.
+type rejection struct {
+	token *token
+	at    time.Time
+}
+
+func (r *rejection) isOf(t *token) bool { return r != nil && r.token == t }
 
 // tokens keeps one token. From its first use on, it fetches the next once half of that one's
 // life is over, so calls wait for the provider only if it has been away for the other half.
@@ -55,8 +65,8 @@ type tokens struct {
 	backoff time.Duration
 }
 
-// get returns a token other than the rejected one, which may be nil.
-func (t *tokens) get(ctx context.Context, rejected *token) (string, error) {
+// get returns a token that is not barred by the rejection, which may be nil.
+func (t *tokens) get(ctx context.Context, rejected *rejection) (string, error) {
 	header, fetched, err := t.current(rejected)
 	for tries := 0; err != nil && tries < 2; tries++ { // The first may give a token in its last second.
 		t.hurry()
@@ -72,14 +82,20 @@ func (t *tokens) get(ctx context.Context, rejected *token) (string, error) {
 	return header, err
 }
 
-func (t *tokens) current(rejected *token) (header string, fetched <-chan struct{}, err error) {
+func (t *tokens) current(rejected *rejection) (header string, fetched <-chan struct{}, err error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	switch {
-	case t.latest == nil, t.latest == rejected, t.latest.hasExpired():
+	case t.latest == nil, t.isBarredBy(rejected), t.latest.hasExpired():
 		return "", t.fetched, cmp.Or(t.failure, ErrNotYet)
 	}
 	return t.latest.header, nil, nil
+}
+
+// isBarredBy reports whether to wait for the latest token's successor. The 401 may have been about
+// one facility alone, so the token is better than none if the provider is away.
+func (t *tokens) isBarredBy(rejected *rejection) bool {
+	return rejected.isOf(t.latest) && (t.failure == nil || time.Since(rejected.at) < barTime)
 }
 
 // hurry brings the next fetch forward, unless it is under way.

@@ -142,3 +142,23 @@ func TestAnInstanceThatRejectsEveryTokenSparesTheProvider(t *testing.T) {
 		}
 	})
 }
+
+func TestARejectedTokenIsSoonUsedAgainWhileTheProviderIsAway(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := issuing(func(at time.Duration) (string, time.Duration) {
+			if at > 0 {
+				return "", 0
+			}
+			return "good", time.Hour
+		})
+		sent := http.Header{"Authorization": {authorization(t, c)}}
+		if c.Rejected(sent); c.Add(t.Context(), http.Header{}) == nil {
+			t.Fatal("a standby was given no time to take over")
+		}
+		time.Sleep(barTime)
+		for range 3 {
+			wantAuthorization(t, c, "Bearer good", 0)
+			c.Rejected(sent)
+		}
+	})
+}

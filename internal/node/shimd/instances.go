@@ -37,6 +37,7 @@ func readDuty(deployment *config.Deployment, systemName, name string, apis conne
 		if err != nil {
 			return duty{}, err
 		}
+		outside.HasStandby = len(system.Shims) > 1
 		d.instances = append(d.instances, &instance{connector: outside, Instance: shim.Instance{
 			ID: wire.InstanceID(system.Instance), Address: xxhash.Sum64String(system.Address + " " + system.Host() + system.Path),
 			Cells: system.Cells, Sockets: connector.CallSockets(system),
@@ -105,5 +106,6 @@ func (n *node) holdsAnEpoch() bool {
 }
 
 func (in *instance) isLike(other *instance) bool {
-	return reflect.DeepEqual(in.Instance, other.Instance) && reflect.DeepEqual(in.connector.System, other.connector.System)
+	reachedAlike := reflect.DeepEqual(in.connector.System, other.connector.System) && in.connector.HasStandby == other.connector.HasStandby
+	return reachedAlike && reflect.DeepEqual(in.Instance, other.Instance)
 }

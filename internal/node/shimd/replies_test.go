@@ -28,12 +28,15 @@ func TestTheLogNamesEveryCallThatHadABadReplyAndNothingElse(t *testing.T) {
 	}
 }
 
-func TestAnErrorWithAnEmptyRefNeverReachesTheCellAsAReceipt(t *testing.T) {
+func TestAnErrorNeverReachesTheCellAsAReceipt(t *testing.T) {
 	for _, c := range []struct {
 		system, body string
 		refused      bool
 	}{
 		{"billing", `{"ref":"","error":"database unavailable"}`, true},
+		{"billing", `{"ref":"e7","error":"duplicate"}`, true},
+		{"register", `{"ref":"e7","success":false}`, true},
+		{"billing", `{"ref":"r1","error":null}`, false},
 		{"register", `{"ref":"  "}`, true},
 		{"register", `{"ref":"","entry":7}`, false},
 		{"billing", `{"ref":"r1"}`, false},

@@ -13,6 +13,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	"larchfield.example/unidose/internal/core/wire/batch"
+	"larchfield.example/unidose/once/apierror"
 )
 
 // No error here quotes a response, so each may be logged.
@@ -85,28 +86,11 @@ func (s scope) bearsOut(r reply, status int) bool {
 			found++
 		}
 	}
-	if isFailure(status) || !hasError(s.response) {
+	if isFailure(status) || !apierror.IsIn([]byte(s.response.Raw)) {
 		return found > 0 || len(pointers) == 0
 	}
 	// An error may have an id too, so only the rest of a whole reply outweighs it.
 	return found == len(pointers) && found > len(pointersIn(r.fields[ref.Name]))
-}
-
-// hasError reports whether a body says so in one of the ways that APIs commonly do.
-func hasError(body gjson.Result) (has bool) {
-	body.ForEach(func(key, member gjson.Result) bool {
-		is := func(values ...string) bool { return slices.Contains(values, strings.ToLower(member.Get("@ugly").Raw)) }
-		switch strings.ToLower(key.Str) {
-		case "error", "errors", "fault":
-			has = !is(`null`, `false`, `0`, `""`, `[]`, `{}`, `"0"`, `"none"`, `"ok"`)
-		case "success", "ok":
-			has = is(`false`)
-		case "status":
-			has = is(`"error"`, `"fail"`, `"failed"`, `"failure"`)
-		}
-		return !has
-	})
-	return has
 }
 
 // apply returns nil if the reply does not match.

@@ -1,0 +1,17 @@
+# N1103. A gateway brought a doubled response on another socket
+
+**Found by** an independent model's test of the connectors.
+
+**Showed.** A vendor behind nginx, with `keepalive` upstream, sent one response twice. The next order was `dispensed` with no dose, and another `out_of_stock` with one. Each wrong body named the other call.
+
+**Cause.** [B3](B3-doubled-response.md)'s fix kept its marks for each socket. A gateway shares its upstream connections, so the copy came on a socket that had no such mark.
+
+**Fix.** `connector/crossed.go` judges each response for the whole instance. One makes no reply and no void if it names other calls and not its own, or repeats to the byte the body of another call whose ref was trusted. It needs no raise.
+
+**Traps.** A lookup may name an earlier attempt. A cached read names the call that filled the cache, so a GET's is refused only if that call lately read another URL.
+A hardware address has as many colons as an id, so the id's own grammar decides. A ref alone is not enough, since a bin's line number recurs in plain use with another count.
+
+**Cost.** A 429 that names only the call which holds the station is now a doubt. A vendor that numbers each facility's bills from 1, and says nothing else, can cost one doubt for each start of the shim.
+A crossed response with no id and no ref that was seen before can't be told by anybody but the gateway.
+
+**Test.** `TestAResponseThatWasAnotherCallsMakesNoReplyOnAnySocket`.
