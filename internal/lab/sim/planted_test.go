@@ -161,7 +161,7 @@ var plantedBugs = []plantedBug{
 	{"a bin's lane is left early at an unordered system", "internal/core/engine/task.go",
 		"call.instance().Ordered && ahead.Stage", "ahead.Stage"},
 	{"a lane is settled oldest first", "internal/core/engine/doubt.go",
-		"if !call.Overtaken && call.canBeOvertaken() {", "if false {"},
+		"if hasItsTurn || call.mayRevealRecipient() {", "if hasItsTurn || true {"},
 	{"a lane is pipelined across epochs", "internal/core/engine/task.go",
 		"t.engine.lanes.Unsure(lane) > 0 {", "false {"},
 	{"a cabinet call in doubt fails its order", "internal/core/engine/task.go",
