@@ -19,5 +19,4 @@ Once a change has committed, nothing more is admitted under the former naming. S
 
 A replica whose file gives a facility another *hospital* places none of its new orders. By the cell's naming, a new facility's doses could leave another hospital's cabinet, or be refused for good.
 
-**Left.** A cancellation that overtakes its order is kept under the name of its own moment. If the naming changes before the order arrives, the two don't meet.
-A hospital that moves to a cell which was founded after the change loses the former naming.
+**Later.** An early cancellation under a former name, and a move to a younger cell, were mended afterwards: see [B18](bugs/B18-edited-site-doubles-a-resend.md).

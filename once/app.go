@@ -64,6 +64,17 @@ type App[R any] struct {
 	// Contradict reports whether two sets of particulars are of different requests. By default, and in a cell
 	// at library 0, they are if both give one and it differs.
 	Contradict func(some, others []string) bool
+	// Match says whether a cancellation with those particulars means the request. Each has that name as its id or as an
+	// alias. From library 2 on, a cell asks it in place of Contradict, which is left to compare two cancellations. One that
+	// only [MayMatch] stops the task, unless it is a [SureMatch] for a request that was refused under the same id.
+	Match func(name string, particulars []string, request R) Match
+	// Aliases returns the other ids that a door could have given the request, had its message lacked the one that it
+	// has. An App that sets it needs Match and CheckRenamed too.
+	Aliases func(request R) []string
+	// CheckRenamed is given a new request and an earlier one, of which one has that name as its id, and the other as an
+	// alias. It returns nil if they are two requests, [ErrTaken] if they are one, or [ErrCannotTell]. The new one is admitted
+	// all the same if the first can never take effect, unless that was cancelled.
+	CheckRenamed func(name string, first, next R, admission Admission) error
 	// Stamp may change a request as it is admitted, given the cell's time. It reports
 	// whether it has. An App that sets it must set Same too, since a resend is not stamped.
 	Stamp func(request *R, now time.Time) (changed bool)
@@ -90,7 +101,7 @@ type App[R any] struct {
 	Doors func(server *Server[R]) error
 	// Phrases replaces what clients are told with [ErrNotFound], [ErrTaken], [ErrTooOld],
 	// [ErrTooNew], [ErrNotDue], [ErrExpired], [ErrOverloaded], [ErrTooLate], [ErrOtherTask],
-	// [ErrNotOverridable], [ErrWasCancelled], [ErrUnserved], [ErrCannotTell] and [ErrFailed].
+	// [ErrNotOverridable], [ErrWasCancelled], [ErrUnserved], [ErrCannotTell], [ErrRenamed] and [ErrFailed].
 	Phrases map[error]string
 	// OpenAPI, if set, is served at /openapi.yaml.
 	OpenAPI []byte
@@ -133,6 +144,8 @@ func (a *App[R]) rules(recordFields []string) *rules[R] {
 		panic("once: an App needs a Name and Run")
 	case a.Stamp != nil && a.Same == nil:
 		panic("once: an App with Stamp needs Same, because a resend lacks what Stamp gave the first request")
+	case a.Aliases != nil && (a.Match == nil || a.CheckRenamed == nil):
+		panic("once: an App with Aliases needs Match and CheckRenamed, because two requests may share a name by chance")
 	case len(a.Calls) > engine.MaxCalls:
 		panic(fmt.Sprintf("once: an App may have at most %d calls", engine.MaxCalls))
 	case len(a.Overridable) > engine.MaxOverrides:

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/front/service"
 )
 
 // Cancelled is the Reason of a task that has [Failed] because of [Server.Cancel].
@@ -32,7 +33,23 @@ type Cancellation struct {
 // A door gives as particulars whatever its message says of [App.Particulars], with "" for the rest. If
 // one differs from the task's, Cancel returns [ErrOtherTask]. If the cancellation came first, that task gets [ErrTaken].
 func (s *Server[R]) Cancel(ctx context.Context, grant Grant, tenant, id, why string, wait time.Duration, particulars ...string) (*Cancellation, error) {
-	stored, err := s.host.Service.Cancel(ctx, grant, tenant, id, why, wait, particulars...)
+	return s.Withdraw(ctx, grant, Withdrawal{Tenant: tenant, ID: id, Why: why, Particulars: particulars}, wait)
+}
+
+// A Withdrawal has the arguments of [Server.Cancel], and more.
+type Withdrawal struct {
+	Tenant, ID, Why string
+	// Aliases are to it what [App.Aliases] are to a request.
+	Particulars, Aliases []string
+	// Holds says that its sender may submit the request again under another id, which [App.CheckRenamed] then does
+	// not refuse. If there is no task, nothing is stored, and the answer is [ErrNotFound].
+	Holds bool
+}
+
+// Withdraw is [Server.Cancel]. If it has particulars, and its id has no task that they match, it also stops each task that
+// they match whose id is among its aliases, or whose aliases have its id. The answer then speaks for all of those.
+func (s *Server[R]) Withdraw(ctx context.Context, grant Grant, w Withdrawal, wait time.Duration) (*Cancellation, error) {
+	stored, err := s.host.Service.Withdraw(ctx, grant, service.Withdrawal(w), wait)
 	if err != nil {
 		return nil, err
 	}

@@ -21,6 +21,8 @@ var (
 	ErrNotFound = service.ErrNotFound
 	// ErrTaken says that a different request has the id.
 	ErrTaken = service.ErrTaken
+	// ErrRenamed is an ErrTaken that comes from [App.CheckRenamed].
+	ErrRenamed = service.ErrRenamed
 	// ErrCannotTell says that the request may be a resend, or another under the same id. See [App.CheckResend].
 	ErrCannotTell = service.ErrCannotTell
 	// ErrTooOld and ErrTooNew refuse a new request for its [Plan.Dated].

@@ -3,6 +3,8 @@ package once
 import (
 	"context"
 	"time"
+
+	"larchfield.example/unidose/internal/core/engine"
 )
 
 // Waives reports whether the task is an override that must pass over the check which rejects for
@@ -34,3 +36,6 @@ func (s *Server[R]) ReviewOverride(ctx context.Context, grant Grant, tenant, id 
 	}
 	return record, grant.ToRead(tenant), nil
 }
+
+// SendersID returns the id under which a request was first sent, given that or the id of one of its overrides.
+func SendersID(id string) string { return engine.SendersID(id) }

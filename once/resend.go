@@ -20,8 +20,15 @@ func (p *program[R]) CheckResend(other engine.Program, latestMS, skewMS int64) e
 	if p.rules.App.CheckResend == nil {
 		return engine.Accepted
 	}
-	admission := Admission{time.UnixMilli(latestMS).UTC(), time.Duration(skewMS) * time.Millisecond}
-	switch err := p.rules.App.CheckResend(p.lend(), other.(*program[R]).lend(), admission); {
+	return refusalOf(p.rules.App.CheckResend(p.lend(), other.(*program[R]).lend(), admissionOf(latestMS, skewMS)))
+}
+
+func admissionOf(latestMS, skewMS int64) Admission {
+	return Admission{time.UnixMilli(latestMS).UTC(), time.Duration(skewMS) * time.Millisecond}
+}
+
+func refusalOf(err error) engine.Refusal {
+	switch {
 	case err == nil:
 		return engine.Accepted
 	case errors.Is(err, ErrCannotTell):

@@ -19,6 +19,7 @@ type Order struct {
 	Quantity  int64  `json:"quantity"`
 	OrderedAt string `json:"ordered_at"`
 	Origin
+	Names    Names    `json:"-"`
 	Validity Validity `json:"-"`
 	// Digest, unless empty, stands for the text that a door made the order from. The same text
 	// is the same order, whatever a site's tables make of it today.
@@ -85,7 +86,7 @@ func (o Order) Request() (Request, error) {
 	request := order{
 		patient: o.Patient, cabinet: o.Cabinet, drug: o.Drug, quantity: o.Quantity,
 		origin: o.Origin, validity: o.Validity, digest: o.Digest, resendOnly: o.ResendOnly, sendersClockNS: o.SendersClockNS,
-		naming: o.Naming, edition: o.Edition,
+		naming: o.Naming, edition: o.Edition, names: o.Names,
 	}
 	err := o.encodeDate(&request)
 	return request, err
@@ -110,6 +111,7 @@ type order struct {
 	orderedAt   string
 	orderedAtNS int64
 	origin      Origin
+	names       Names
 	validity    Validity
 	digest      string
 	resendOnly  bool
@@ -127,7 +129,7 @@ func (o *order) AppendBinary(to []byte) ([]byte, error) {
 		Door: o.origin.Door, Sender: o.origin.Sender, Namespace: o.origin.Namespace, Occurrence: o.origin.Occurrence,
 		NotBeforeNs: o.validity.NotBeforeNS, NotAfterNs: o.validity.NotAfterNS,
 		Digest: o.digest, ResendOnly: o.resendOnly, SendersClockNs: o.sendersClockNS, Rebuilt: o.rebuilt,
-		Assigner: o.origin.Assigner, Naming: o.naming, Edition: o.edition,
+		Assigner: o.origin.Assigner, Naming: o.naming, Edition: o.edition, Names: []byte(o.names),
 	}
 	to = extend(to, kept.SizeVT())
 	_, err := kept.MarshalToSizedBufferVT(to)
@@ -143,7 +145,7 @@ func (o *order) UnmarshalBinary(encoded []byte) error {
 		origin:   Origin{Door: s.Door, Sender: s.Sender, Namespace: s.Namespace, Assigner: s.Assigner, Occurrence: s.Occurrence},
 		validity: Validity{NotBeforeNS: s.NotBeforeNs, NotAfterNS: s.NotAfterNs},
 		digest:   s.Digest, resendOnly: s.ResendOnly, sendersClockNS: s.SendersClockNs, rebuilt: s.Rebuilt,
-		naming: s.Naming, edition: s.Edition,
+		naming: s.Naming, edition: s.Edition, names: Names(s.Names),
 	}
 	return err
 }

@@ -15,6 +15,8 @@ const (
 	// senderParticular has a line for each name that is enough to know the sender by.
 	senderParticular
 	particularCount
+	// Only a cancellation has its Names here, quoted. An order keeps its own apart.
+	namesParticular = particularCount
 )
 
 func particulars(patients string, origin Origin) []string {
@@ -25,13 +27,14 @@ func particulars(patients string, origin Origin) []string {
 	return all
 }
 
-// areOfTwoOrders reports whether two sets of particulars contradict each other.
+// areOfTwoOrders reports whether two sets of particulars contradict each other. From library 2 on it only
+// compares two cancellations that have no order: see matchCancellation.
 func areOfTwoOrders(some, others []string) bool {
 	var a, b [particularCount]string
 	copy(a[:], some)
 	copy(b[:], others)
 	switch {
-	case !mayShare(strings.Split(a[patientsParticular], "\n"), strings.Split(b[patientsParticular], "\n"), func(x, y string) bool { return x == y }):
+	case areOfTwoPatients(a, b):
 		return true
 	case a[namespaceParticular] != "" && b[namespaceParticular] != "":
 		return !isOneName(a[namespaceParticular], b[namespaceParticular])
@@ -40,6 +43,10 @@ func areOfTwoOrders(some, others []string) bool {
 	}
 	// An id with no namespace is one of its sender's own.
 	return !mayShare(sendersNames(a), sendersNames(b), isOneName)
+}
+
+func areOfTwoPatients(a, b [particularCount]string) bool {
+	return !mayShare(strings.Split(a[patientsParticular], "\n"), strings.Split(b[patientsParticular], "\n"), func(x, y string) bool { return x == y })
 }
 
 func sendersNames(of [particularCount]string) []string {

@@ -51,3 +51,21 @@ func TestACancellationStopsOnlyItsOwnSendersOrder(t *testing.T) {
 		}
 	}
 }
+
+func TestABareCancellationStopsAnotherDoorsOrderUnlessItsSendersOwnWasRefused(t *testing.T) {
+	for sender, want := range map[string]string{"THEATRE": "pending", "CPOE": "failed cancelled"} {
+		cell := et.New(t)
+		cpoes, theatres := cell.Order("1001", "ann", "aspirin"), cell.Order("1001", "bob", "aspirin")
+		cpoes.Origin, theatres.Origin = pharmacy.Origin{Door: "fhir", Namespace: "urn:cpoe"}, pharmacy.Origin{Door: "hl7", Sender: "THEATRE"}
+		cell.Offer(cpoes)
+		for range 3 {
+			cell.Offer(theatres)
+		}
+		if cell.LastSlot() != 1 {
+			t.Errorf("one refused order took %d slots", cell.LastSlot())
+		}
+		cancel := &wire.Cancel{Tenant: et.Hospital, Id: "1001", Particulars: []string{"", "", "hl7", sender}}
+		cell.Commit(&wire.Command{Kind: &wire.Command_Cancel{Cancel: cancel}})
+		cell.Want("1001", want)
+	}
+}

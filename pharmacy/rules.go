@@ -41,13 +41,17 @@ var App = &once.App[order]{
 
 		once.ErrOtherTask:      "the order with that id has another patient or namespace, or is another sender's, so nothing was cancelled",
 		once.ErrCannotTell:     "its id is that of an order which a restore rebuilt, and which may have dispensed; this one is dated later, so it may be the next dose: read that record, and give a next dose an id of its own",
+		once.ErrRenamed:        "this order was sent before with another of its numbers as its id, and may have dispensed or been cancelled, so read that record before ordering anew",
 		once.ErrNotOverridable: "only an order that was rejected for dose_limit or interaction, and released nothing, can be overridden",
 	},
 
-	Overridable: []string{doseLimit, interaction},
-	CheckResend: refuseNextDose,
-	Contradict:  areOfTwoOrders,
-	Particulars: func(o order) []string { return particulars(o.patient, o.origin) },
+	Overridable:  []string{doseLimit, interaction},
+	CheckResend:  refuseNextDose,
+	CheckRenamed: refuseRenumbered,
+	Match:        matchCancellation,
+	Aliases:      func(o order) []string { return o.names.aliases() },
+	Contradict:   areOfTwoOrders,
+	Particulars:  func(o order) []string { return particulars(o.patient, o.origin) },
 
 	Deferred: "released, not yet billed",
 	Recovery: recovery,

@@ -15,3 +15,8 @@ A new order is refused as taken if an alias has a record that agrees with it in 
 **Cost.** One read for each alias of a new order, and a limit of 16. Senders of a lone filler's number are refused. The read and the admission are two steps, so two differently numbered sendings that are both on their way at once can still both pass, unless one has only a filler's number.
 
 **Test.** `TestAFillersNumberNamesNoNewOrderAndNoCancellation`, `TestAnOrderThatGainsAPlacersNumberIsNotPlacedAgain` and `TestAnOrderThatGainsItsFirstChoiceOfIDIsNotPlacedAgain`. All fail on 3db4aa1d.
+
+## The second fix
+
+The check has moved from the doors into admission, so two sendings that are on their way at once can't both pass. It now also finds an order that has lost a number, and refuses the renumbered resend of one that was cancelled and not just held.
+See [the names of an order](../names-of-an-order.md). That waits for `upgrade`. `TestTwoNumberingsOfAnOrderInFlightAtOnceReleaseOneDose` was the expected failure.

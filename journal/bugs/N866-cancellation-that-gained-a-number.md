@@ -13,3 +13,5 @@
 **Cost.** Up to 17 reads for a cancellation that has aliases. Only its first 16 are read, since no new order may have more. The sender must cancel again, and a next dose's early cancellation is refused although it holds.
 
 **Test.** `TestACancellationThatGainedANumberIsNotToldThatItsOrderStopped` fails without it.
+
+**Later.** The refusal was honest, but the dose still left. Such a cancellation now stops the order: see [the names of an order](../names-of-an-order.md). The test is now `TestACancellationThatGainedANumberStopsItsOrder`.

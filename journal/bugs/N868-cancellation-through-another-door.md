@@ -1,15 +1,15 @@
 # N868. One sender's bare cancellation stops another's order that came through another door
 
-**This is open.**
-
 **Showed.** CPOE placed `urn:cpoe|1001` over FHIR. THEATRE's HL7 order 1001 was refused as taken, and THEATRE withdrew it with only an MSH and an ORC. That got AA, and CPOE's order failed. With a PID it gets `other_order`.
 
 **Found by** an independent model's test of the doors' fixes. 3db4aa1d has it too.
 
 **Cause.** Each door has its own names for a sender, so `areOfTwoOrders` compares none across doors unless both have a namespace.
 
-**To try.** Have an HL7 or FHIR cancellation of the other door's order name the patient or the namespace. No attempt has been made. It has two traps.
-An honest bare cancellation through the other door has the same bytes, and would be refused while its dose leaves, so senders need an upgrade step.
-And `isOtherThan` refuses if any sending contradicts, so an order that was sent through both doors could take a bare cancellation at neither. The sending through the cancellation's own door should decide alone.
+**Not taken.** To have a cancellation of another door's order name the patient or the namespace. An honest bare cancellation has the same bytes, and would be refused while its dose leaves.
 
-**Test.** None yet. It would be a row of `TestACancellationStopsOnlyItsOwnSendersOrder`: `{"", "||fhir|", false}`.
+**Fix.** The cell keeps THEATRE's refused order beside the id. A cancellation that surely means that one, and only may mean CPOE's, is refused: see [the names of an order](../names-of-an-order.md). If the order was sent through several doors, one sending that it surely means is enough.
+
+**Cost.** It waits for `upgrade`. The first refusal of each other sender under an id takes a slot, up to four.
+
+**Test.** `TestABareCancellationStopsAnotherDoorsOrderUnlessItsSendersOwnWasRefused`. It replaces an expected failure that left out THEATRE's refused order, and so asked for the honest cancellation to be refused too.

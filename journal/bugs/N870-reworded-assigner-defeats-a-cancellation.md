@@ -10,12 +10,22 @@
 
 **Weighed.** To let any shared part do. Two organizations with the display "Pharmacy" would then cancel each other's orders.
 
-**Still refused.** Two sides with nothing to compare: only a system against only an assigner, or only a display against only a reference. They get 422, and the dose leaves, where 3db4aa1d stopped it.
+**What that fix left.** Two sides with nothing to compare: only a system against only an assigner, or only a display against only a reference. They get 422, and the dose leaves, where 3db4aa1d stopped it.
 Two senders' orders of one number for one patient look just the same, so to cancel would bring B9 back.
 
 **Cost.** An order with an assigner stores up to 50 more bytes.
 
 **Test.** `TestOneReferenceOrIdentifierNamesAnAssigner`, which fails without the fix.
 
-A later test found two more cases, both open. A reference that has gained `/_history/2` is taken for another's, where 3db4aa1d cancelled: cutting there should mend it.
-And two senders that are each `Organization/1` cancel each other's orders, though their identifiers differ. `assigner-is-named-in-another-way.py` is expected to fail.
+## The second fix
+
+A later test found two more cases. A reference that had gained `/_history/2` was taken for another's, where 3db4aa1d cancelled. And two senders that are each `Organization/1` cancelled each other's orders, though their identifiers differed.
+
+**Cause.** The names had lost their kinds, so "nothing in common" stood for "different", and "anything in common" for "the same".
+
+**Fix.** Each name keeps its kind, and the surest kind that both sides give decides: an identifier of one system, a whole URL, a reference with no server or version, and last the display.
+With no kind in common the cancellation stops the order, unless it surely means an order that was refused under that id. So the fear above, that this must bring B9 back, was wrong: see [the names of an order](../names-of-an-order.md).
+
+**Cost.** It waits for `upgrade`. An order stores about 40 bytes more for each name of its assigner.
+
+**Test.** `TestAnAssignerIsKnownByTheSurestNameThatBothGive` and `TestTheCancellationOfARefusedOrderStopsNoOtherAssigners`. Both fail at library 1.

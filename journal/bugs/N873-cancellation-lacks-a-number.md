@@ -6,8 +6,9 @@
 
 **Cause.** [N866](N866-cancellation-that-gained-a-number.md) looks a cancellation's other numbers up among orders' ids. But a new order does not look for a cancellation under its other numbers, and nothing leads from those to an order.
 
-**Fix.** None yet: it is open. The first two ways need that lookup. The third needs each alias stored, as an early cancellation is.
+**Fix.** It was first left open, since it needs state. Now each number of an order, and of a cancellation that has no order, is claimed in the log: see [the names of an order](../names-of-an-order.md).
+The same search found a double dose, which is fixed too: an order that was resent without its placer's number was placed again.
 
-**Cost.** None so far.
+**Cost.** It waits for `upgrade`. Each such number takes a slot.
 
-**Test.** `cancellation-lacks-a-number.py` is expected to fail.
+**Test.** `TestAnOrderIsOneUnderEachOfItsNumbers`, whose rows from library 2 fail at library 1, and `TestASecondNumberNamesAnOrderUnlessItIsGivenAsAnID`. `TestAnAliasMovesWithItsHospitalAndIsShownToNobody` covers moves and exports.

@@ -6,8 +6,10 @@
 
 **Cause.** `renameIfPlaced` asks which naming placed a record only if the former name has one too.
 
-**Fix.** None yet: it is open. A cancellation should be refused if its present name leads to a record that a former naming placed, and that this message would not have named so.
+**Fix.** An order keeps the field that its id came from, and a cancellation also carries the number that each former naming gives it. The two then differ in ORC-2, so they are of two orders: see [the names of an order](../names-of-an-order.md).
 
-**Cost.** None so far.
+**Weighed.** To refuse whenever a former naming placed the record, as was first proposed. But a sender may have moved its number to the new field, and its true cancellation would be refused.
 
-**Test.** `cancellation-meets-an-older-name.py` is expected to fail.
+**Cost.** It waits for `upgrade`, and holds for the orders that this build has read.
+
+**Test.** `TestACancellationFindsItsOwnOrderAcrossAChangeOfNaming`.

@@ -30,3 +30,12 @@ func ParsePath(text string) (Path, error) {
 	}
 	return Path{parts[1], number(2), number(3), number(4), number(5)}, nil
 }
+
+// String returns a text that ParsePath reads as p.
+func (p Path) String() string {
+	text := fmt.Sprintf("%s-%d", p.Segment, p.Field)
+	if max(p.Repetition, p.Component, p.Subcomponent) > 1 {
+		text += fmt.Sprintf("(%d).%d.%d", p.Repetition, p.Component, p.Subcomponent)
+	}
+	return text
+}

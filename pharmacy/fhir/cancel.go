@@ -43,8 +43,6 @@ func (d *door) cancel(w http.ResponseWriter, r *http.Request, grant once.Grant, 
 	cancellation, err := d.service.Cancel(r.Context(), grant, withdrawal, once.PreferredWait(r))
 	if errors.Is(err, pharmacy.ErrNothingHeld) {
 		return unprocessable(r4.IssueTypeNotSupported, root+".status", "is on-hold, and "+err.Error())
-	} else if errors.Is(err, pharmacy.ErrAliasNotStopped) {
-		return unprocessable(r4.IssueTypeBusinessRule, identifierPath, "is not enough: "+err.Error())
 	} else if err != nil {
 		return err
 	}

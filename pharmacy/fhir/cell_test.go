@@ -57,7 +57,7 @@ func (c *cell) Do(_ context.Context, request *replica.Request, _ time.Duration) 
 		c.Reply("formulary", id, et.Free)
 		c.Reply("cabinet", id, et.Released)
 	}
-	return replica.Answer{Refusal: receipt.Refusal, Created: receipt.Created, Record: c.Record(et.Hospital, id)}
+	return replica.Answer{Refusal: receipt.Refusal, Why: receipt.Why, Created: receipt.Created, Record: c.Record(et.Hospital, id)}
 }
 
 func (c *cell) DoorTerms() *once.Terms { return c.Terms(nil) }

@@ -117,6 +117,7 @@ func (d *door) readOrder(r *http.Request, request *medicationRequest, body []byt
 			return order, cmp.Or(err, error(errCondition))
 		}
 	}
+	order.Names = order.names
 	if order.Digest, order.Edition, order.refusal = digestOf(body), intake.Edition, err; err != nil {
 		order.Order = order.reading.Refused(order.Order)
 	}

@@ -43,19 +43,62 @@ func TestAHeldOrderIsResumedUnderANewIDThoughItKeepsItsFirstNumber(t *testing.T)
 	c.wantCreate(identifiedBy(untyped, placer), http.StatusCreated, "completed")
 }
 
-func TestACancellationThatGainedANumberIsNotToldThatItsOrderStopped(t *testing.T) {
+func stoppedBy(identifiers ...string) string {
+	return strings.Replace(identifiedBy(identifiers...), active, `"status":"stopped"`, 1)
+}
+
+func TestACancellationThatGainedANumberStopsItsOrder(t *testing.T) {
 	const untyped = `{"value":"rx1"}`
-	stopped := func(identifiers ...string) string {
-		return strings.Replace(identifiedBy(identifiers...), active, `"status":"stopped"`, 1)
-	}
 	c, waiting := &cell{Cell: et.New(t), t: t}, goodOrder
 	waiting.OrderID, waiting.Door = "rx1", doorName
 	c.Offer(waiting)
-	for range 2 {
-		c.wantCreate(stopped(untyped, placer), http.StatusUnprocessableEntity, "was not stopped")
-	}
-	ofAnother := strings.ReplaceAll(stopped(untyped, `{"type":{"coding":[{"code":"PLAC"}]},"value":"rx3"}`), "Patient/", "Patient/not-")
+	ofAnother := strings.ReplaceAll(stoppedBy(untyped, `{"type":{"coding":[{"code":"PLAC"}]},"value":"rx3"}`), "Patient/", "Patient/not-")
 	c.wantCreate(ofAnother, http.StatusOK, "stopped")
-	c.wantCreate(stopped(untyped), http.StatusOK, "stopped")
-	c.wantCreate(stopped(untyped, placer), http.StatusOK, "stopped")
+	c.Want("rx1", "pending")
+	c.wantCreate(stoppedBy(untyped, placer), http.StatusOK, "stopped")
+	c.Want("rx1", "failed cancelled")
+}
+
+func TestASecondNumberNamesAnOrderUnlessItIsGivenAsAnID(t *testing.T) {
+	const untyped = `{"value":"rx1"}`
+	c := &cell{Cell: et.New(t), t: t}
+	c.wantCreate(identifiedBy(untyped, fillers, placer), http.StatusCreated, "completed")
+	c.wantCreate(identifiedBy(untyped), http.StatusUnprocessableEntity, "may have dispensed")
+	c.wantCreate(stoppedBy(untyped), http.StatusConflict, "too late")
+	c.want(http.MethodPut, "/MedicationRequest?identifier=f9", stoppedBy(fillers), http.StatusConflict, "too late")
+	c.want(http.MethodPut, "/MedicationRequest?identifier=f9", bareStop, http.StatusOK, "stopped")
+	c.want(http.MethodPut, "/MedicationRequest/f9", bareStop, http.StatusOK, "stopped")
+	c.wantCreate(stoppedBy(strings.Replace(fillers, "FILL", "PLAC", 1)), http.StatusOK, "stopped")
+}
+
+func TestAnAssignerIsKnownByTheSurestNameThatBothGive(t *testing.T) {
+	const north, south = `"identifier":{"system":"urn:org","value":"n"}`, `"identifier":{"system":"urn:org","value":"s"}`
+	by := func(names string) string { return `{"value":"7","assigner":{` + names + `}}` }
+	for _, pair := range []struct {
+		a, b   string
+		status int
+	}{
+		{by(`"reference":"Organization/1"`), by(`"reference":"Organization/1/_history/2"`), http.StatusConflict},
+		{by(`"reference":"Organization/1"`), by(`"reference":"https://ehr.example/Organization/1"`), http.StatusConflict},
+		{by(`"reference":"Organization/1"`), by(`"display":"North"`), http.StatusConflict},
+		{by(`"display":"NORTH "`), by(`"display":"North"`), http.StatusConflict},
+		{`{"value":"7","system":"urn:north"}`, by(north), http.StatusConflict},
+		{by(`"reference":"Organization/1",` + north), by(`"reference":"Organization/1",` + south), http.StatusUnprocessableEntity},
+		{by(`"reference":"https://n.example/Organization/1"`), by(`"reference":"https://s.example/Organization/1"`), http.StatusUnprocessableEntity},
+	} {
+		for order, cancellation := range map[string]string{pair.a: pair.b, pair.b: pair.a} {
+			c := &cell{Cell: et.New(t), t: t}
+			c.wantCreate(identifiedBy(order), http.StatusCreated, "completed")
+			c.wantCreate(stoppedBy(cancellation), pair.status, "cancel")
+		}
+	}
+}
+
+func TestTheCancellationOfARefusedOrderStopsNoOtherAssigners(t *testing.T) {
+	const cpoes, theatres = `{"value":"7","system":"urn:cpoe"}`, `{"value":"7","assigner":{"display":"THEATRE"}}`
+	c := &cell{Cell: et.New(t), t: t}
+	c.wantCreate(identifiedBy(cpoes), http.StatusCreated, "completed")
+	c.wantCreate(identifiedBy(theatres), http.StatusUnprocessableEntity, "duplicate")
+	c.wantCreate(stoppedBy(theatres), http.StatusUnprocessableEntity, "another sender's")
+	c.wantCreate(stoppedBy(`{"value":"7","assigner":{"display":"CPOE"}}`), http.StatusConflict, "too late")
 }

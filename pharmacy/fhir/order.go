@@ -43,6 +43,7 @@ type translation struct {
 // A translated request is an order, and the elements that set its period.
 type translated struct {
 	pharmacy.Order
+	names        pharmacy.Names
 	period       intake.Period
 	reading      resend.Reading
 	endsInNoZone map[string]bool
@@ -69,17 +70,17 @@ func translate(hospital string, request *medicationRequest, settings settings.FH
 	for i, reason := range t.ReasonCode {
 		t.Note(indexed(root+".reasonCode", i), wordings(&reason)...)
 	}
-	var aliases []pharmacy.Alias
-	order.OrderID, order.Origin, aliases = t.identity()
+	var names pharmacy.Names
+	order.OrderID, order.Origin, names = t.identity()
 	t.checkElements()
 	period := t.Period(order.Quantity, order.OrderedAt)
 	order.Validity = pharmacy.Validity{NotBeforeNS: period.NotBeforeNS, NotAfterNS: period.NotAfterNS}
 
-	reading := resend.Reading{Fields: order, Verdict: t.Verdict, Aliases: aliases, In: func(past intake.Past) pharmacy.Order {
+	reading := resend.Reading{Fields: order, Verdict: t.Verdict, In: func(past intake.Past) pharmacy.Order {
 		read, _ := translate(hospital, request, settings, vocabulary.In(past)) // Its problems are this reading's.
 		return read.Order
 	}}
-	return translated{Order: order, period: period, reading: reading, endsInNoZone: t.endsInNoZone}, t.refusal()
+	return translated{Order: order, names: names, period: period, reading: reading, endsInNoZone: t.endsInNoZone}, t.refusal()
 }
 
 func (t *translation) refusal() error {

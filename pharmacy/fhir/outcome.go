@@ -8,7 +8,6 @@ import (
 	r4 "github.com/samply/golang-fhir-models/fhir-models/fhir"
 
 	"larchfield.example/unidose/once"
-	"larchfield.example/unidose/pharmacy/resend"
 )
 
 // maxIssues keeps an answer from outgrowing its request.
@@ -78,7 +77,6 @@ var codes = map[error]struct {
 	once.ErrForbidden:  {http.StatusForbidden, r4.IssueTypeForbidden},
 	once.ErrNotFound:   {http.StatusNotFound, r4.IssueTypeNotFound},
 	once.ErrTooLate:    {http.StatusConflict, r4.IssueTypeConflict},
-	resend.ErrAliased:  {http.StatusUnprocessableEntity, r4.IssueTypeDuplicate},
 	once.ErrOtherTask:  {http.StatusUnprocessableEntity, r4.IssueTypeBusinessRule},
 	once.ErrUnserved:   {http.StatusUnprocessableEntity, r4.IssueTypeBusinessRule},
 	once.ErrOverloaded: {http.StatusTooManyRequests, r4.IssueTypeThrottled},
@@ -93,6 +91,9 @@ func unprocessable(code r4.IssueType, path, problem string) *outcome {
 func explain(err error) *outcome {
 	if o, ok := errors.AsType[*outcome](err); ok {
 		return o
+	}
+	if errors.Is(err, once.ErrRenamed) { // It is an ErrTaken too.
+		return unprocessable(r4.IssueTypeDuplicate, identifierPath, "shows that "+err.Error())
 	}
 	for known, o := range outcomes {
 		if errors.Is(err, known) {

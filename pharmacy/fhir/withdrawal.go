@@ -40,19 +40,17 @@ func readWithdrawal(r *http.Request, body []byte, vocabularies intake.Vocabulari
 	}
 	status, reason := resource.Get("status").Str, leniently[r4.CodeableConcept](resource.Get("statusReason"))
 	return pharmacy.Withdrawal{
-		Hospital: hospital, OrderID: text(own.Value), Origin: originOf(own), Aliases: aliasesIn(resource, own), Holds: holdsByStatus[status],
+		Hospital: hospital, OrderID: text(own.Value), Origin: originOf(own), Names: orderNames(own, identifiersIn(resource)), Holds: holdsByStatus[status],
 		Patients: vocabularies.Of(hospital).NewDraft().PossiblePatients(patientsIn(resource.Get("subject"))...),
 		Why:      intake.Why("the status is "+status, strings.Join(strings.Fields(strings.Join(wordings(reason), " ")), " ")),
 	}, nil
 }
 
-func aliasesIn(resource gjson.Result, own r4.Identifier) (aliases []pharmacy.Alias) {
+func identifiersIn(resource gjson.Result) (given []r4.Identifier) {
 	for _, element := range resource.Get("identifier").Array() {
-		if value := element.Get("value").String(); value != text(own.Value) {
-			aliases = append(aliases, pharmacy.Alias{OrderID: value, Namespace: element.Get("system").String()})
-		}
+		given = append(given, identifierIn(element))
 	}
-	return aliases
+	return given
 }
 
 // leniently decodes as much of an element as has the right type.
@@ -108,10 +106,7 @@ func refuseUnreal(resource gjson.Result) error {
 
 // withdrawnOrder returns the identifier of the order that the URL and the resource name.
 func withdrawnOrder(r *http.Request, resource gjson.Result) (r4.Identifier, error) {
-	var given []r4.Identifier
-	for _, element := range resource.Get("identifier").Array() {
-		given = append(given, identifierIn(element))
-	}
+	given := identifiersIn(resource)
 	inURL, err := namedByURL(r, len(given) > 0)
 	if err != nil {
 		return inURL, err
@@ -149,10 +144,11 @@ func namedByURL(r *http.Request, hasIdentifiers bool) (named r4.Identifier, err 
 	case path != "":
 		named.Value = new(orderID(path))
 	}
+	named.Type = &r4.CodeableConcept{Coding: []r4.Coding{{Code: new("PLAC")}}} // A URL gives an id, and no order's second number.
 	return named, nil
 }
 
-// chooseIdentifier lets the URL choose among those that could be the order's own, or stand in if there is none.
+// chooseIdentifier lets the URL choose among those that are given, or stand in if none could be the order's own.
 func chooseIdentifier(given []r4.Identifier, inURL r4.Identifier) (r4.Identifier, error) {
 	own, _ := splitIdentifiers(given)
 	switch {
@@ -160,13 +156,14 @@ func chooseIdentifier(given []r4.Identifier, inURL r4.Identifier) (r4.Identifier
 		return own[0], nil
 	case inURL.Value == nil:
 		return inURL, unprocessable(r4.IssueTypeValue, identifierPath, mustNameTheOrder)
-	case len(own) == 0:
-		return inURL, nil
 	}
-	for _, identifier := range own {
+	for _, identifier := range slices.Concat(own, given) {
 		if system := text(inURL.System); *identifier.Value == *inURL.Value && (system == "" || system == *identifier.System) {
 			return identifier, nil
 		}
+	}
+	if len(own) == 0 {
+		return inURL, nil
 	}
 	return inURL, errOtherID
 }

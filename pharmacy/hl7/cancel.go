@@ -73,7 +73,7 @@ func (s *site) readCancellation(o *order) *problem {
 	r.readOrigin()
 	where, code, _ := withdrawnBy(orc)
 	o.withdrawal = pharmacy.Withdrawal{
-		Hospital: o.Hospital, OrderID: o.OrderID, Patients: r.possiblePatients(), Origin: o.Origin, Aliases: r.aliases(),
+		Hospital: o.Hospital, OrderID: o.OrderID, Patients: r.possiblePatients(), Origin: o.Origin, Names: pharmacy.NamesOf(o.numbers, nil),
 		Why: intake.Why(where+" is "+code, strings.Join(wordings(valueOf(orc, 16)), " ")), Holds: holdsByControl[code],
 	}
 	switch {
@@ -84,8 +84,7 @@ func (s *site) readCancellation(o *order) *problem {
 	case slices.Contains(s.idsElsewhere, o.Hospital):
 		return errSkipsSite
 	}
-	sendersID, _, _ := strings.Cut(o.OrderID, "~o") // An override's id is its first order's, and more.
-	return s.explainField(cmp.Or(once.CheckName("hospital", o.Hospital), once.CheckName("order_id", sendersID)))
+	return s.explainField(cmp.Or(once.CheckName("hospital", o.Hospital), once.CheckName("order_id", once.SendersID(o.OrderID))))
 }
 
 // possiblePatients refuses nothing, since a cancellation's patient is only compared with its order's.

@@ -49,6 +49,8 @@ type order struct {
 	// group is its ORC and the segments after that. scope is what is read for it, of those and of the head.
 	group, scope er7.Message
 	period       intake.Period
+	// numbers are its id, and then the others that could have been.
+	numbers []pharmacy.Name
 	// subject is its patient, if that is known to be the hospital's own number.
 	subject string
 	reading resend.Reading

@@ -33,7 +33,7 @@ func (d *fakeDesk) Place(_ context.Context, _ once.Grant, order pharmacy.Order, 
 	if order.ResendOnly { // cellDesk knows a resend.
 		return nil, library.Worded(once.ErrExpired)
 	}
-	order.Digest, order.Edition, order.Naming = "", 0, 0 // Tests compare what was read, however it was spelt.
+	order.Digest, order.Names, order.Edition, order.Naming = "", "", 0, 0 // Tests compare what was read, however it was spelt.
 	record := &pharmacy.Record{Order: order, State: pharmacy.Dispensed}
 	switch order.Drug {
 	case "unavailable":
@@ -155,8 +155,8 @@ func (*fakeDesk) Sendings(context.Context, once.Grant, string, string) ([]pharma
 	return nil, once.ErrNotFound
 }
 
-func (*fakeDesk) WouldDouble(context.Context, once.Grant, pharmacy.Order) (bool, error) {
-	return true, nil
+func (*fakeDesk) IsOvertaken(context.Context, once.Grant, string, string, pharmacy.Request) (bool, error) {
+	return false, nil
 }
 
 func (*fakeDesk) NoteRefusal(err error, _ once.Grant, _ string, _ once.About) error { return err }

@@ -93,6 +93,9 @@ func (d *Door) read(ctx context.Context, x *exchange, p content) error {
 			if err := x.renameIfPlaced(ctx, was, former.agreed, alike); err != nil {
 				return err
 			}
+			if err := x.heedFormerName(ctx, was); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
@@ -106,7 +109,7 @@ type formerSite struct {
 // renameIfPlaced puts an order's former reading in its place, if only that one has a record which the message is about.
 // The marks are those of the namings that read the message as the present one does.
 func (x *exchange) renameIfPlaced(ctx context.Context, was *order, former once.Agreed, marks []uint32) error {
-	i := slices.IndexFunc(x.orders, func(o *order) bool { return o.sequence == was.sequence && !o.renamed })
+	i := x.presentReadingOf(was)
 	if i < 0 || was.problem != nil {
 		return nil
 	}
@@ -121,6 +124,37 @@ func (x *exchange) renameIfPlaced(ctx context.Context, was *order, former once.A
 	sendings, err = x.service.Sendings(ctx, x.grant, now.Hospital, now.OrderID)
 	if !slices.ContainsFunc(sendings, func(held pharmacy.Request) bool { return now.meansNow(held, former, marks) }) {
 		x.orders[i], was.renamed = was, true
+	}
+	return unlessAbsent(err)
+}
+
+// presentReadingOf returns an index of the orders, or -1 if a former reading has taken its place.
+func (x *exchange) presentReadingOf(was *order) int {
+	return slices.IndexFunc(x.orders, func(o *order) bool { return o.sequence == was.sequence && !o.renamed })
+}
+
+// heedFormerName is for a former reading that has no record. A cancellation's former name tells its order from an older
+// one that has its present name. An order's may have a cancellation that overtook it before the change.
+func (x *exchange) heedFormerName(ctx context.Context, was *order) error {
+	i := x.presentReadingOf(was)
+	if i < 0 || was.problem != nil || x.orders[i].problem != nil {
+		return nil
+	}
+	now := x.orders[i]
+	if now.cancels {
+		now.numbers = append(now.numbers, was.numbers...)
+		now.withdrawal.Names = pharmacy.NamesOf(now.numbers, nil)
+		return nil
+	}
+	was.Names = pharmacy.NamesOf(slices.Concat(was.numbers, now.numbers), nil)
+	request, err := was.Request()
+	if err != nil || now.ResendOnly {
+		return nil
+	}
+	overtaken, err := x.service.IsOvertaken(ctx, x.grant, was.Hospital, was.OrderID, request)
+	if overtaken { // Under that name it fails, and has a record for its resends to find.
+		was.Naming, was.renamed = x.mark, true
+		x.orders[i] = was
 	}
 	return unlessAbsent(err)
 }

@@ -10,6 +10,7 @@ import (
 
 	"larchfield.example/unidose/once"
 	"larchfield.example/unidose/once/er7"
+	"larchfield.example/unidose/pharmacy"
 	"larchfield.example/unidose/pharmacy/intake"
 )
 
@@ -76,6 +77,7 @@ func (s *site) readOrders(head er7.Message, orders []*order, refusal *problem, f
 	for i, o := range orders {
 		ownProblem := s.readOrder(o, o.scope)
 		o.problem = ownProblem
+		o.Names = pharmacy.NamesOf(o.numbers, nil)
 		o.Digest, o.Edition, o.Naming = intake.Digest(shared, s.digest(o.group)), intake.Edition, s.mark
 		if !slices.Contains(s.controls, valueOf(o.orc(), 1).String()) {
 			o.problem = final(unknownValue, "unsupported", "ORC-1 must be "+strings.Join(s.controls, " or ")+", or CA or DC to cancel: an order cannot be changed or resumed here, and no dose was stopped")

@@ -8,7 +8,6 @@ import (
 	"larchfield.example/unidose/once"
 	"larchfield.example/unidose/pharmacy"
 	"larchfield.example/unidose/pharmacy/intake"
-	"larchfield.example/unidose/pharmacy/resend"
 )
 
 // A problem is why an order has not dispensed, as an ERR segment tells it.
@@ -72,7 +71,6 @@ var serviceProblems = map[error]problem{
 	once.ErrUnsure:          {condition: otherError, reason: "unavailable", again: true},
 	once.ErrForbidden:       {condition: otherError, reason: "forbidden"},
 	once.ErrTaken:           {condition: duplicateKey, reason: "taken"},
-	resend.ErrAliased:       {condition: duplicateKey, reason: "taken"},
 	pharmacy.ErrNothingHeld: {condition: unknownValue, reason: "unsupported"},
 	once.ErrTooOld:          {condition: otherError, reason: "too_old"},
 	once.ErrTooNew:          {condition: otherError, reason: "too_new"},
@@ -84,8 +82,6 @@ var serviceProblems = map[error]problem{
 	once.ErrCannotTell:      {condition: otherError, reason: cannotTell, again: true},
 	once.ErrOverloaded:      {condition: otherError, reason: "overloaded", again: true},
 	once.ErrUnavailable:     {condition: otherError, reason: "unavailable", again: true},
-
-	pharmacy.ErrAliasNotStopped: {condition: otherError, reason: "other_order"},
 }
 
 func explainError(err error) *problem {

@@ -99,7 +99,6 @@ func (s *site) readOrder(o *order, scope er7.Message) *problem {
 		o.SendersClockNS = r.sendersClockNS()
 	}
 	o.reading = resend.Reading{Fields: o.Order, Verdict: r.Verdict, In: func(past intake.Past) pharmacy.Order { return s.readIn(past, scope) }}
-	o.reading.Aliases = r.aliases()
 	switch {
 	case o.OrderedAt == "":
 		return s.sources["ordered_at"].missing()
@@ -152,16 +151,16 @@ func (r *reading) checkFields(segment er7.Segment, allowed rules) {
 }
 
 // asID takes the namespace from the components beside the id, as in 7^EPIC.
-func (f field) asID() pharmacy.Alias {
+func (f field) asID() pharmacy.Name {
 	id, rest := f.text(), f.Texts()
 	if at := slices.Index(rest, id); at >= 0 {
 		rest = slices.Delete(rest, at, at+1)
 	}
-	return pharmacy.Alias{OrderID: id, Namespace: strings.Join(rest, "^")}
+	return pharmacy.Name{Kind: f.path.String(), Value: id, Namespace: strings.Join(rest, "^")}
 }
 
 // aliases returns the numbers in the site's other places for an id, which count when its first is empty.
-func (r *reading) aliases() (aliases []pharmacy.Alias) {
+func (r *reading) aliases() (aliases []pharmacy.Name) {
 	for _, path := range r.site.sources["order_id"].paths {
 		f, _ := source{paths: []er7.Path{path}}.find(r.scope) // An ambiguous one was no order's id.
 		if f.where != "" && path != r.found["order_id"].path {
@@ -172,6 +171,7 @@ func (r *reading) aliases() (aliases []pharmacy.Alias) {
 }
 
 func (r *reading) readOrigin() {
+	r.order.numbers = append([]pharmacy.Name{r.found["order_id"].asID()}, r.aliases()...)
 	r.order.Origin = pharmacy.Origin{
 		Door: doorName, Namespace: r.found["order_id"].asID().Namespace,
 		Sender: strings.Join(valueOf(r.scope.Header(), 3).Texts(), "^"), Occurrence: r.Occurrence(r.numbers),

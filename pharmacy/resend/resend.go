@@ -51,7 +51,6 @@ func withNoZone(format int) intake.Past {
 type Desk interface {
 	Place(ctx context.Context, grant once.Grant, order pharmacy.Order, wait time.Duration) (*pharmacy.Record, error)
 	Sendings(ctx context.Context, grant once.Grant, hospital, orderID string) ([]pharmacy.Request, error)
-	WouldDouble(ctx context.Context, grant once.Grant, order pharmacy.Order) (bool, error)
 }
 
 // A Reading is all that a door made of one order in a message, even if it refuses that.
@@ -60,8 +59,6 @@ type Reading struct {
 	intake.Verdict
 	// In reads the same text in another way. It is nil if the text was not read at all, and Fields then has only the door.
 	In func(intake.Past) pharmacy.Order
-	// Aliases are the other ids under which it may have been placed.
-	Aliases []pharmacy.Alias
 }
 
 // Refused returns what to place for an order that the door refuses unless it is a resend.
@@ -72,11 +69,8 @@ func (r Reading) Refused(o pharmacy.Order) pharmacy.Order {
 	return o.Unread()
 }
 
-// Place is Service.Place for the order that came of this reading. It may also return a *CannotTell, or ErrAliased.
+// Place is Service.Place for the order that came of this reading. It may also return a *CannotTell.
 func (r Reading) Place(ctx context.Context, desk Desk, grant once.Grant, o pharmacy.Order, wait time.Duration) (*pharmacy.Record, error) {
-	if err := r.checkAliases(ctx, desk, grant, o); err != nil {
-		return nil, err
-	}
 	record, err := desk.Place(ctx, grant, o, wait)
 	if !errors.Is(err, once.ErrTaken) || r.Flawed {
 		return record, err

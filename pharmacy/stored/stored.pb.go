@@ -49,6 +49,8 @@ type Order struct {
 	Assigner string `protobuf:"bytes,18,opt,name=assigner,proto3" json:"assigner,omitempty"`
 	Naming   uint32 `protobuf:"fixed32,7,opt,name=naming,proto3" json:"naming,omitempty"`
 	Edition  uint32 `protobuf:"varint,8,opt,name=edition,proto3" json:"edition,omitempty"`
+	// An encoded Names.
+	Names []byte `protobuf:"bytes,9,opt,name=names,proto3" json:"names,omitempty"`
 	// The sender's clock when it sent an order that has a start, or zero.
 	SendersClockNs int64 `protobuf:"varint,110,opt,name=senders_clock_ns,json=sendersClockNs,proto3" json:"senders_clock_ns,omitempty"`
 	// The order was forgotten, and made again from the cabinet's log, whose time is its date.
@@ -206,6 +208,13 @@ func (x *Order) GetEdition() uint32 {
 	return 0
 }
 
+func (x *Order) GetNames() []byte {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
 func (x *Order) GetSendersClockNs() int64 {
 	if x != nil {
 		return x.SendersClockNs
@@ -220,6 +229,121 @@ func (x *Order) GetRebuilt() bool {
 	return false
 }
 
+// Names is all that a message calls its order. pharmacy.Name explains the parts of each.
+type Names struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The id comes first.
+	Numbers []*Name `protobuf:"bytes,1,rep,name=numbers,proto3" json:"numbers,omitempty"`
+	// Those of whoever assigned the id, the surest first.
+	Assigner      []*Name `protobuf:"bytes,2,rep,name=assigner,proto3" json:"assigner,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Names) Reset() {
+	*x = Names{}
+	mi := &file_stored_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Names) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Names) ProtoMessage() {}
+
+func (x *Names) ProtoReflect() protoreflect.Message {
+	mi := &file_stored_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Names.ProtoReflect.Descriptor instead.
+func (*Names) Descriptor() ([]byte, []int) {
+	return file_stored_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Names) GetNumbers() []*Name {
+	if x != nil {
+		return x.Numbers
+	}
+	return nil
+}
+
+func (x *Names) GetAssigner() []*Name {
+	if x != nil {
+		return x.Assigner
+	}
+	return nil
+}
+
+type Name struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Kind          string                 `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
+	Value         string                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	Namespace     string                 `protobuf:"bytes,3,opt,name=namespace,proto3" json:"namespace,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Name) Reset() {
+	*x = Name{}
+	mi := &file_stored_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Name) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Name) ProtoMessage() {}
+
+func (x *Name) ProtoReflect() protoreflect.Message {
+	mi := &file_stored_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Name.ProtoReflect.Descriptor instead.
+func (*Name) Descriptor() ([]byte, []int) {
+	return file_stored_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Name) GetKind() string {
+	if x != nil {
+		return x.Kind
+	}
+	return ""
+}
+
+func (x *Name) GetValue() string {
+	if x != nil {
+		return x.Value
+	}
+	return ""
+}
+
+func (x *Name) GetNamespace() string {
+	if x != nil {
+		return x.Namespace
+	}
+	return ""
+}
+
 // Dose is an entry of a patient's chart.
 type Dose struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -231,7 +355,7 @@ type Dose struct {
 
 func (x *Dose) Reset() {
 	*x = Dose{}
-	mi := &file_stored_proto_msgTypes[1]
+	mi := &file_stored_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -243,7 +367,7 @@ func (x *Dose) String() string {
 func (*Dose) ProtoMessage() {}
 
 func (x *Dose) ProtoReflect() protoreflect.Message {
-	mi := &file_stored_proto_msgTypes[1]
+	mi := &file_stored_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -256,7 +380,7 @@ func (x *Dose) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dose.ProtoReflect.Descriptor instead.
 func (*Dose) Descriptor() ([]byte, []int) {
-	return file_stored_proto_rawDescGZIP(), []int{1}
+	return file_stored_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Dose) GetQuantity() int64 {
@@ -277,7 +401,7 @@ var File_stored_proto protoreflect.FileDescriptor
 
 const file_stored_proto_rawDesc = "" +
 	"\n" +
-	"\fstored.proto\x12\bpharmacy\"\xaf\x04\n" +
+	"\fstored.proto\x12\bpharmacy\"\xc5\x04\n" +
 	"\x05Order\x12\x18\n" +
 	"\apatient\x18\x01 \x01(\tR\apatient\x12\x18\n" +
 	"\acabinet\x18\x02 \x01(\tR\acabinet\x12\x12\n" +
@@ -301,9 +425,17 @@ const file_stored_proto_rawDesc = "" +
 	"\x06digest\x18\x11 \x01(\tR\x06digest\x12\x1a\n" +
 	"\bassigner\x18\x12 \x01(\tR\bassigner\x12\x16\n" +
 	"\x06naming\x18\a \x01(\aR\x06naming\x12\x18\n" +
-	"\aedition\x18\b \x01(\rR\aedition\x12(\n" +
+	"\aedition\x18\b \x01(\rR\aedition\x12\x14\n" +
+	"\x05names\x18\t \x01(\fR\x05names\x12(\n" +
 	"\x10senders_clock_ns\x18n \x01(\x03R\x0esendersClockNs\x12\x18\n" +
-	"\arebuilt\x182 \x01(\bR\arebuiltJ\x04\b(\x10)\"A\n" +
+	"\arebuilt\x182 \x01(\bR\arebuiltJ\x04\b(\x10)\"]\n" +
+	"\x05Names\x12(\n" +
+	"\anumbers\x18\x01 \x03(\v2\x0e.pharmacy.NameR\anumbers\x12*\n" +
+	"\bassigner\x18\x02 \x03(\v2\x0e.pharmacy.NameR\bassigner\"N\n" +
+	"\x04Name\x12\x12\n" +
+	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value\x12\x1c\n" +
+	"\tnamespace\x18\x03 \x01(\tR\tnamespace\"A\n" +
 	"\x04Dose\x12\x1a\n" +
 	"\bquantity\x18\x01 \x01(\x03R\bquantity\x12\x1d\n" +
 	"\n" +
@@ -321,17 +453,21 @@ func file_stored_proto_rawDescGZIP() []byte {
 	return file_stored_proto_rawDescData
 }
 
-var file_stored_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_stored_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_stored_proto_goTypes = []any{
 	(*Order)(nil), // 0: pharmacy.Order
-	(*Dose)(nil),  // 1: pharmacy.Dose
+	(*Names)(nil), // 1: pharmacy.Names
+	(*Name)(nil),  // 2: pharmacy.Name
+	(*Dose)(nil),  // 3: pharmacy.Dose
 }
 var file_stored_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	2, // 0: pharmacy.Names.numbers:type_name -> pharmacy.Name
+	2, // 1: pharmacy.Names.assigner:type_name -> pharmacy.Name
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_stored_proto_init() }
@@ -345,7 +481,7 @@ func file_stored_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_stored_proto_rawDesc), len(file_stored_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

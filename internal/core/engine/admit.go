@@ -131,8 +131,13 @@ func (e *Engine) admit(admit *wire.Admit) Receipt {
 	if err != nil || program.Check() != nil { // Only now, since another build may have admitted what this one refuses.
 		return Receipt{Refusal: Malformed}
 	}
-	if overtaking := e.overtakingAt(at); overtaking != nil && e.contradict(overtaking.Particulars, program.Particulars()) {
-		return Receipt{Refusal: Taken} // As it would be if the cancelled task had arrived.
+	var aliases []string
+	if _, isOverride := FirstOf(admit.Id); !isOverride {
+		aliases = program.Aliases()
+	}
+	cancellation, refused := e.meetEarlier(key, at, aliases, program)
+	if refused.Refusal != Accepted {
+		return refused
 	}
 	if e.stage(admit.Tenant) == wire.Move_FROZEN {
 		return Receipt{Refusal: Moving}
@@ -157,7 +162,7 @@ func (e *Engine) admit(admit *wire.Admit) Receipt {
 	if e.mayRepeatLapsed(at, plan.Plan) {
 		return Receipt{Refusal: TooOld}
 	}
-	if e.mayHaveEnded(admit.Tenant, plan.DatedNS) && !plan.Undated && e.overtakingAt(at) == nil {
+	if e.mayHaveEnded(admit.Tenant, plan.DatedNS) && !plan.Undated && cancellation == nil {
 		return Receipt{Refusal: TooOld, Why: MayHaveEnded}
 	}
 	if receipt := e.checkValidity(plan.Validity, cmp.Or(plan.SentNS, plan.DatedNS)); receipt.Refusal != Accepted {
@@ -185,7 +190,10 @@ func (e *Engine) admit(admit *wire.Admit) Receipt {
 	for i := range task.callCount() {
 		task.call(i).Stage = wire.Call_PLANNED
 	}
-	task.takeOvertaking(at)
+	if cancellation != nil {
+		task.ownRare().Cancellation = cancellation
+	}
+	e.claimAliases(key, aliases)
 	e.enterLanes(task, plan)
 	if e.state.Settings.GetTotal() {
 		task.takePosition()

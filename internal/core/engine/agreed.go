@@ -3,6 +3,7 @@ package engine
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -34,6 +35,32 @@ func (e *Engine) changeAgreed(settings *wire.Settings) {
 	if settings.Agreed != agreed {
 		e.state.FormerlyAgreed = append(slices.Clone(e.FormerlyAgreed()), &wire.FormerlyAgreed{Text: agreed, UntilMs: e.state.NowMs})
 	}
+}
+
+// textsThatNamed returns all by which a tenant's records may have been named here, for the cell that it moves to.
+func (e *Engine) textsThatNamed() []*wire.FormerlyAgreed {
+	agreed := e.state.Settings.GetAgreed()
+	if agreed == "" || !e.hasLibrary(2) {
+		return nil
+	}
+	return append(slices.Clone(e.FormerlyAgreed()), &wire.FormerlyAgreed{Text: agreed, UntilMs: e.state.NowMs})
+}
+
+// adoptFormerlyAgreed takes another cell's text as one that this cell has had, and replaced.
+func (e *Engine) adoptFormerlyAgreed(given *wire.FormerlyAgreed) {
+	if given.Text == e.state.Settings.GetAgreed() {
+		return
+	}
+	adopted, former := &wire.FormerlyAgreed{Text: strings.Clone(given.Text), UntilMs: min(given.UntilMs, e.state.NowMs)}, []*wire.FormerlyAgreed(nil)
+	for _, own := range e.FormerlyAgreed() {
+		if own.Text == adopted.Text {
+			adopted.UntilMs = max(adopted.UntilMs, own.UntilMs)
+		} else {
+			former = append(former, own)
+		}
+	}
+	e.state.FormerlyAgreed = append(former, adopted)
+	slices.SortStableFunc(e.state.FormerlyAgreed, func(a, b *wire.FormerlyAgreed) int { return cmp.Compare(a.UntilMs, b.UntilMs) })
 }
 
 func (e *Engine) takeFirstAgreed(raise *wire.Raise) {

@@ -24,3 +24,16 @@ func TestACellKeepsAReplacedTextForARetention(t *testing.T) {
 		t.Errorf("it still has %+v", former)
 	}
 }
+
+func TestAHospitalBringsTheTextsThatNamedItsOrders(t *testing.T) {
+	founding, byNew := &wire.Placement{Cells: []string{"a"}}, func(s *wire.Settings) { s.Agreed = "new" }
+	a, b := et.NewIn(t, "a", founding, byNew), et.NewIn(t, "b", founding, byNew)
+	for i, text := range []string{"old", "new"} {
+		act := &wire.Act{Id: uint64(i + 1), Kind: &wire.Act_ChangeSettings{ChangeSettings: a.Settings().WithAgreed(text)}}
+		a.Commit(&wire.Command{Kind: &wire.Command_Act{Act: act}})
+	}
+	move(t, a, b)
+	if former := b.Terms(nil).Former; len(former) != 1 || former[0].Text != "old" {
+		t.Errorf("the new cell has %+v", former)
+	}
+}

@@ -31,7 +31,7 @@ func (e *Engine) cancel(cancel *wire.Cancel) Receipt {
 		return Receipt{Refusal: refusal, Owner: e.Owner(cancel.Tenant)}
 	}
 	task := e.cancellable(cancel.Tenant, cancel.Id)
-	if e.isOtherThan(task, cancel.Particulars) {
+	if e.isOtherThan(task, cancel) {
 		return Receipt{Refusal: OtherTask}
 	}
 	key := taskKey{task.Tenant, task.Id}
@@ -40,18 +40,25 @@ func (e *Engine) cancel(cancel *wire.Cancel) Receipt {
 		running.heedCancellation()
 		task = running.saved()
 	}
-	if e.isCancelledAsOfNow(task) || e.tookEffect(task) {
+	isRepeat := e.isCancelledAsOfNow(task) && !e.addsAliases(cancel, task)
+	if isRepeat || e.tookEffect(task) {
 		return e.receiptForCancel(task)
 	}
 	// A frozen tenant's last page waits for its running tasks, so those can still be stopped.
 	if !running.exists() && e.moveWouldMiss(task) {
 		return Receipt{Refusal: Moving}
 	}
+	if task.Request == nil {
+		e.claimAliases(key, cancel.Aliases)
+	}
+	if e.addsAliases(cancel, task) {
+		task.Particulars = cancel.Particulars
+	}
 	if task.Cancellation != nil {
 		e.renewCancellation(key, task)
 		return e.receiptForCancel(task)
 	}
-	task.Cancellation = &wire.Signature{By: e.keepName(cancel.By), Why: cancel.Why, AtMs: e.state.NowMs}
+	task.Cancellation = &wire.Signature{By: e.keepName(cancel.By), Why: cancel.Why, AtMs: e.state.NowMs, Holds: cancel.Holds && e.hasLibrary(2)}
 	event := e.changeOf("cancellation", cancel.By, task.Tenant, task.Id, task.Request)
 	event.Door, event.Why = cancel.Door, cancel.Why
 	e.fileEvent(event)
@@ -62,39 +69,11 @@ func (e *Engine) cancel(cancel *wire.Cancel) Receipt {
 		task = running.saved()
 	case isOvertaking(task):
 		task.Particulars = cancel.Particulars
-		e.keepOvertaking(task)
+		e.fileTaskless(task)
 	default:
 		e.refile(key, task, programOf(e.rules, task))
 	}
 	return e.receiptForCancel(task)
-}
-
-// isOtherThan reports whether a cancellation with those particulars is meant for another task.
-func (e *Engine) isOtherThan(task *wire.Task, particulars []string) bool {
-	if len(particulars) == 0 || task.Request == nil {
-		return e.contradict(task.Particulars, particulars)
-	}
-	return slices.ContainsFunc(append([]*wire.Sending{{Request: task.Request}}, task.Resends...), func(sending *wire.Sending) bool {
-		program, _ := e.rules.Start(sending.Request) // One that these rules can't read has no particulars.
-		return e.contradict(program.Particulars(), particulars)
-	})
-}
-
-func (e *Engine) contradict(some, others []string) bool {
-	if !e.hasLibrary(1) {
-		return Differ(some, others)
-	}
-	return e.rules.Contradict(some, others)
-}
-
-// Differ reports whether two sets of particulars both give one, and not alike.
-func Differ(some, others []string) bool {
-	for i := range min(len(some), len(others)) {
-		if some[i] != "" && others[i] != "" && some[i] != others[i] {
-			return true
-		}
-	}
-	return false
 }
 
 // cancellable returns the task that answers for the id. That is its last override, if it has any,
@@ -127,6 +106,9 @@ func (e *Engine) underID(tenant, id string) *wire.Task {
 	}
 	return &wire.Task{Tenant: tenant, Id: id}
 }
+
+// IsFree reports whether the id has neither a task nor a cancellation.
+func (e *Engine) IsFree(tenant, id string) bool { return e.cancellable(tenant, id).AdmittedMs == 0 }
 
 // tookEffect reports whether the task has succeeded, or is proven to have changed something.
 func (e *Engine) tookEffect(task *wire.Task) bool {

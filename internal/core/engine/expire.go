@@ -43,7 +43,7 @@ func expiryOf(cell string, settings *wire.Settings, slot uint64, record *wire.Ta
 
 // dateMS is the date of a record's request, rounded up. If that is unknown, it is the latest that could have been admitted.
 func dateMS(settings *wire.Settings, record *wire.Task, plan *Plan) int64 {
-	if isOvertaking(record) || plan.Unknown {
+	if isTaskless(record) || plan.Unknown {
 		return record.AdmittedMs + settings.GetAheadMs()
 	}
 	return (plan.DatedNS + nsPerMS - 1) / nsPerMS

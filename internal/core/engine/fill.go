@@ -68,7 +68,7 @@ func (f filler) addValues(task *wire.Task, slot uint64) (bytes int) {
 }
 
 func (f filler) planOf(task *wire.Task) *Plan {
-	if isOvertaking(task) {
+	if isTaskless(task) {
 		return &Plan{}
 	}
 	return programOf(f.rules, task).Plan()

@@ -43,7 +43,7 @@ func (im *Importer) Record(slot uint64, encoded []byte) (Imported, error) {
 		return Imported{}, fmt.Errorf("slot %d: %w", slot, err)
 	}
 	plan := &Plan{Unknown: true}
-	if !isOvertaking(record) {
+	if !isTaskless(record) {
 		plan = programOf(im.rules, record).Plan()
 	}
 	return Imported{itemOf(record, plan.Subject, encoded), expiryOf(im.cell, im.state.Settings, slot, record, plan), record}, nil

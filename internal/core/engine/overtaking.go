@@ -1,6 +1,11 @@
 package engine
 
-import "larchfield.example/unidose/internal/core/wire"
+import (
+	"cmp"
+	"slices"
+
+	"larchfield.example/unidose/internal/core/wire"
+)
 
 // A cancellation that overtakes its task takes a slot, as a task that was never admitted and
 // has no request. So it expires and moves as a record does.
@@ -11,6 +16,9 @@ import "larchfield.example/unidose/internal/core/wire"
 // isOvertaking tells such a cancellation from a record, which always has a position.
 func isOvertaking(task *wire.Task) bool { return task.Cancellation != nil && task.Position == 0 }
 
+// isTaskless is true of all that has that class.
+func isTaskless(task *wire.Task) bool { return isOvertaking(task) || isNameEntry(task) }
+
 // overtakingAt returns nil unless what is stored is such a cancellation.
 func (e *Engine) overtakingAt(at stored) *wire.Task {
 	if at.class != classOvertaking {
@@ -20,16 +28,38 @@ func (e *Engine) overtakingAt(at stored) *wire.Task {
 	return overtaking
 }
 
-// keepOvertaking is given a task that has only its names and its cancellation.
-func (e *Engine) keepOvertaking(task *wire.Task) {
+// fileTaskless is given such a cancellation, or a name's entry.
+func (e *Engine) fileTaskless(task *wire.Task) {
 	task.Cell, task.Result, task.Reason = e.cell, Failed, ReasonCancelled
 	task.AdmittedMs, task.EndedMs = e.state.NowMs, e.state.NowMs
 	e.file(task, &Plan{Unknown: true})
 }
 
-// takeOvertaking gives a new task the cancellation that came before it, if one did.
-func (t liveTask) takeOvertaking(at stored) {
-	if overtaking := t.engine.overtakingAt(at); overtaking != nil {
-		t.ownRare().Cancellation = overtaking.Cancellation
+// addsAliases reports whether a cancellation repeats an overtaking one, and may give it more names.
+func (e *Engine) addsAliases(cancel *wire.Cancel, held *wire.Task) bool {
+	if !e.hasLibrary(2) || !isOvertaking(held) {
+		return false
 	}
+	return len(cancel.Aliases) > 0 && !slices.Equal(cancel.Particulars, held.Particulars)
+}
+
+// meetEarlier returns the cancellation that has overtaken a new request under any of its names, or refuses the request.
+func (e *Engine) meetEarlier(key taskKey, at stored, aliases []string, program Program) (*wire.Signature, Receipt) {
+	overtaking := e.overtakingAt(at)
+	_, isOverride := FirstOf(key.id)
+	switch {
+	case overtaking != nil && e.overtookOther(overtaking, program):
+		return nil, Receipt{Refusal: Taken} // As it would be if the cancelled task had arrived.
+	case isOverride, !e.hasLibrary(2):
+		return overtaking.GetCancellation(), Receipt{}
+	}
+	cancellation, receipt := e.meetNamesakes(key, aliases, program)
+	return cmp.Or(overtaking.GetCancellation(), cancellation), receipt
+}
+
+// IsOvertaken reports whether a cancellation waits under the id for that request.
+func (e *Engine) IsOvertaken(tenant, id string, request []byte) bool {
+	held := e.underID(tenant, id)
+	program, _ := e.rules.Start(request) // One that these rules can't read has no particulars.
+	return isOvertaking(held) && program.Match(id, held.Particulars) != NoMatch
 }

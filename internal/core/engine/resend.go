@@ -32,12 +32,14 @@ func (e *Engine) resend(admit *wire.Admit, key taskKey, running liveTask, at sto
 	})
 	switch {
 	case refusal != Accepted:
+		e.keepRival(admit, program, task)
 		return Receipt{Refusal: refusal}, true
 	case !newDoor:
 		return receipt, true
 	case !running.exists() && e.moveWouldMiss(task):
 		return Receipt{Refusal: Moving}, true
 	}
+	e.claimAliases(key, program.Aliases())
 	request := program.Date(task.AdmittedMs) // It will stand where a first sending does.
 	if len(request) == 0 {
 		request = slices.Clone(admit.Request)
@@ -128,7 +130,7 @@ func (e *Engine) hasEarlierCopy(key taskKey, record *wire.Task) bool {
 		return false
 	}
 	_, at := e.locate(key)
-	if overtaking := e.overtakingAt(at); overtaking != nil {
+	if overtaking := e.overtakingAt(at); overtaking.GetCancellation() != nil {
 		return !isOvertaking(record) && overtaking.Cancellation.EqualVT(record.Cancellation)
 	}
 	held, err := decodeStored(at.record())
@@ -139,5 +141,5 @@ func additionsTo(record *wire.Task) int {
 	if record.Cancellation != nil {
 		return len(record.Resends) + 1
 	}
-	return len(record.Resends)
+	return len(record.Resends) + len(record.Bearers)
 }

@@ -39,7 +39,9 @@ func TestOnlyOneSendersOrderPassesForTheResendOfARecordUntilItExpires(t *testing
 	record := c.Lookup("7")
 	wantRefusal(t, c, overHL7(order, "EPIC"), engine.Accepted)
 	wantEpics(t, c, order)
-	if now := c.Lookup("7"); !reflect.DeepEqual(now, record) || len(c.Export(0).Records) != 1 || c.LastSlot() != 2 {
+	wantEpics(t, c, order)
+	const slots = 4 // The record takes two, and each other sender's first refusal one.
+	if now := c.Lookup("7"); !reflect.DeepEqual(now, record) || len(c.Export(0).Records) != 1 || c.LastSlot() != slots {
 		t.Errorf("the record was %+v and is %+v, with %d slots and the export %+v", record, now, c.LastSlot(), c.Export(0))
 	}
 	c.Tick(et.Retention + time.Hour)

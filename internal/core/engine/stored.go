@@ -19,7 +19,7 @@ const (
 	classRejected
 	classFailed
 	classUnexplained
-	// No client is shown these two. See overtaking.go, and leaveBehind.
+	// No client is shown these two. See overtaking.go, alias.go and leaveBehind.
 	classOvertaking
 	classLeftBehind
 
@@ -29,7 +29,7 @@ const (
 
 func classOf(record *wire.Task) class {
 	switch {
-	case isOvertaking(record):
+	case isTaskless(record):
 		return classOvertaking
 	case record.Parked:
 		return classLeftBehind

@@ -14,8 +14,6 @@ type Terms struct {
 	// Agreed has no Text until the cell has one. Former has those that it has replaced, the latest last.
 	Agreed Agreed
 	Former []Agreed
-	// Ahead is how long after its admission a request may be dated. Skew is how far off an outside system's clock may be.
-	Ahead, Skew time.Duration
 }
 
 // Agreed is one text of the doors' settings. See agreed.go.
@@ -29,12 +27,10 @@ type Agreed struct {
 // Terms returns the cell's. That is known itself, if it is still true.
 func (e *Engine) Terms(known *Terms) *Terms {
 	library, agreed, former := int(e.state.Version.GetLibrary()), e.state.Settings.GetAgreed(), e.FormerlyAgreed()
-	ahead, skew := time.Duration(e.aheadMS())*time.Millisecond, time.Duration(e.skewMS())*time.Millisecond
-	sameTimes := known != nil && known.Ahead == ahead && known.Skew == skew
-	if sameTimes && known.Library == library && known.Agreed.Text == agreed && slices.EqualFunc(known.Former, former, isFormer) {
+	if known != nil && known.Library == library && known.Agreed.Text == agreed && slices.EqualFunc(known.Former, former, isFormer) {
 		return known
 	}
-	terms := &Terms{Library: library, Ahead: ahead, Skew: skew}
+	terms := &Terms{Library: library}
 	if agreed != "" {
 		terms.Agreed = Agreed{Text: agreed, Mark: AgreedMark(agreed)}
 	}
@@ -45,5 +41,5 @@ func (e *Engine) Terms(known *Terms) *Terms {
 }
 
 func isFormer(known Agreed, kept *wire.FormerlyAgreed) bool {
-	return known.Until.UnixMilli() == kept.UntilMs
+	return known.Until.UnixMilli() == kept.UntilMs && known.Text == kept.Text
 }

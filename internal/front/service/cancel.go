@@ -24,6 +24,8 @@ type Cancellation struct {
 	record.Signature
 	// redelivered is the id of its task, if a call that is out has been sent again under its key.
 	redelivered string
+	// overtook says that its id has no task.
+	overtook bool
 }
 
 // redeliveryWait is longer than a shim that has stopped keeps its epoch, by default.
@@ -44,14 +46,67 @@ func cancellingRole(grant access.Grant) access.Role {
 // Cancel stops the task with that id, even if it has yet to arrive, or returns ErrTooLate.
 // If a call of the task is out, it waits to hear how that ends, for no longer than wait.
 func (s Service) Cancel(ctx context.Context, grant access.Grant, tenant, id, why string, wait time.Duration, particulars ...string) (*Cancellation, error) {
-	if err := cmp.Or(s.AllowCancel(grant, tenant), app.CheckTaskID(s.idField, id), s.checkWhy(why), s.checkParticulars(particulars)); err != nil {
+	return s.Withdraw(ctx, grant, Withdrawal{Tenant: tenant, ID: id, Why: why, Particulars: particulars}, wait)
+}
+
+// A Withdrawal is all that a door can say of a cancellation.
+type Withdrawal struct {
+	Tenant, ID, Why      string
+	Particulars, Aliases []string
+	Holds                bool
+}
+
+// Withdraw is Cancel for a task that may have another of the withdrawal's names as its id, or the withdrawal's id as an alias.
+func (s Service) Withdraw(ctx context.Context, grant access.Grant, w Withdrawal, wait time.Duration) (*Cancellation, error) {
+	if err := cmp.Or(s.AllowCancel(grant, w.Tenant), app.CheckTaskID(s.idField, w.ID), s.checkWhy(w.Why), s.checkParticulars(w.Particulars)); err != nil {
 		return nil, err
 	}
-	began := time.Now()
+	cancel := &wire.Cancel{Tenant: w.Tenant, Id: w.ID, By: grant.Name, Door: grant.Door, Why: w.Why, Particulars: w.Particulars, Holds: w.Holds}
+	for _, alias := range w.Aliases[:min(len(w.Aliases), engine.MaxAliases)] {
+		if app.CheckName(s.idField, alias) == nil {
+			cancel.Aliases = append(cancel.Aliases, alias)
+		}
+	}
+	deadline := time.Now().Add(wait)
+	stored, err := s.cancel(ctx, grant, cancel, wait)
+	if len(w.Particulars) == 0 || !metNoTask(stored, err) {
+		return stored, err
+	}
+	if other, otherErr := s.cancelNamesakes(ctx, grant, cancel, deadline); other != nil || otherErr != nil {
+		return other, otherErr
+	}
+	return stored, err
+}
+
+func metNoTask(stored *Cancellation, err error) bool {
+	if err != nil {
+		return errors.Is(err, ErrOtherTask) || errors.Is(err, ErrNotFound)
+	}
+	return stored.overtook
+}
+
+// refuseIdleHold leaves an id that has no task free for one.
+func (s Service) refuseIdleHold(ctx context.Context, grant access.Grant, cancel *wire.Cancel) error {
+	if !cancel.Holds {
+		return nil
+	}
+	var free bool
+	err := s.read(ctx, grant, cancel.Tenant, DefaultWait, always(func(e *engine.Engine) { free = e.IsFree(cancel.Tenant, cancel.Id) }))
+	if err == nil && free {
+		return s.Worded(ErrNotFound)
+	}
+	return err
+}
+
+// cancel goes by the id alone.
+func (s Service) cancel(ctx context.Context, grant access.Grant, cancel *wire.Cancel, wait time.Duration) (*Cancellation, error) {
+	tenant, id, began := cancel.Tenant, cancel.Id, time.Now()
+	if err := s.refuseIdleHold(ctx, grant, cancel); err != nil {
+		return nil, err
+	}
 	if err := s.giveNoticeIfStored(ctx, grant, tenant, id, wait); err != nil {
 		return nil, err
 	}
-	cancel := &wire.Cancel{Tenant: tenant, Id: id, By: grant.Name, Door: grant.Door, Why: why, Particulars: particulars}
 	answer := s.commandAs(ctx, grant, tenant, &wire.Command{Kind: &wire.Command_Cancel{Cancel: cancel}}, wait)
 	stored, err := s.cancellationIn(ctx, grant, answer)
 	if err != nil || stored.Settled {
@@ -84,7 +139,7 @@ func (s Service) awaitRedelivery(ctx context.Context, grant access.Grant, tenant
 }
 
 func cancellationOf(task *wire.Task) *Cancellation {
-	stored := &Cancellation{Settled: task.Result != "", Signature: *record.SignatureOf(task.Cancellation)}
+	stored := &Cancellation{Settled: task.Result != "", Signature: *record.SignatureOf(task.Cancellation), overtook: task.Request == nil}
 	for _, call := range task.Calls {
 		if call.GetBinding().GetFollowUp().GetRedeliveries() > 0 {
 			stored.redelivered = task.Id
@@ -94,11 +149,11 @@ func cancellationOf(task *wire.Task) *Cancellation {
 }
 
 // maxParticularBytes bounds all of a cancellation's together, each with its length.
-const maxParticularBytes = 1 << 10
+const maxParticularBytes = 16 << 10
 
 func (s Service) checkParticulars(particulars []string) error {
 	if all := strings.Join(particulars, " "); len(all) > maxParticularBytes || !utf8.ValidString(all) {
-		return s.badField("particulars", "must be UTF-8, and may be 1 KiB long")
+		return s.badField("particulars", "must be UTF-8, and may be 16 KiB long")
 	}
 	return nil
 }

@@ -37,6 +37,8 @@ var (
 	ErrNotOverridable = errors.New("the {task} was not rejected for a reason that can be overridden")
 	ErrWasCancelled   = errors.New("the {task} was cancelled, so it can't be overridden")
 	ErrCannotTell     = errors.New("it can't be told whether this is a resend of the {task} that has its id, or another: read that record, and give another {task} an id of its own")
+	// ErrRenamed is also an ErrTaken.
+	ErrRenamed error = &wordedError{ErrTaken, "the same {task} was sent before under another of its names"}
 	// ErrFailed is only a phrase for doors. A task that has failed has a record like any other.
 	ErrFailed = errors.New("the {task} failed, and changed nothing")
 )
@@ -54,7 +56,7 @@ func (e *wordedError) Unwrap() error { return e.kind }
 // wordErrors does its work once, since a cell that is overloaded has no time for it.
 func wordErrors(definition *app.Definition) map[error]error {
 	worded := map[error]error{}
-	for _, kind := range []error{ErrNotFound, ErrTaken, ErrTooOld, ErrTooNew, ErrUnserved, ErrNotDue, ErrExpired, ErrOverloaded, ErrTooLate, ErrOtherTask, ErrNotOverridable, ErrWasCancelled, ErrCannotTell, ErrFailed} {
+	for _, kind := range []error{ErrNotFound, ErrTaken, ErrTooOld, ErrTooNew, ErrUnserved, ErrNotDue, ErrExpired, ErrOverloaded, ErrTooLate, ErrOtherTask, ErrNotOverridable, ErrWasCancelled, ErrCannotTell, ErrRenamed, ErrFailed} {
 		worded[kind] = &wordedError{kind, cmp.Or(definition.Phrases[kind], definition.Say(kind.Error()))}
 	}
 	return worded
@@ -120,6 +122,8 @@ func (s Service) refusal(answer replica.Answer) error {
 		return nil
 	case answer.Refusal == engine.TooOld && answer.Why == engine.MayHaveEnded:
 		return &wordedError{ErrTooOld, s.App.Say("the {task} is dated before its cell was restored, and may have been cancelled or have failed in the time that was lost; if it is still wanted, place a new one. If it is new, check its date's clock and time zone")}
+	case answer.Refusal == engine.Taken && answer.Why == engine.Renamed:
+		return s.Worded(ErrRenamed)
 	case answer.Refusal == engine.Overloaded:
 		return OverloadedError(answer.Why)
 	case answer.Refusal == engine.Malformed:

@@ -1,0 +1,86 @@
+package engine_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"larchfield.example/unidose/internal/core/engine"
+	et "larchfield.example/unidose/internal/core/engine/enginetest"
+	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/pharmacy"
+)
+
+// numbered returns an order with the first number as its id, and the rest as aliases.
+func numbered(c *et.Cell, numbers ...string) pharmacy.Order {
+	order, names := c.Order(numbers[0], "ann", "aspirin"), []pharmacy.Name(nil)
+	for _, number := range numbers {
+		names = append(names, pharmacy.Name{Value: number})
+	}
+	order.Names = pharmacy.NamesOf(names, nil)
+	return order
+}
+
+func meantBy(c *et.Cell, name string) (ids []string, all bool) {
+	return c.NamesakesMeantBy(&wire.Cancel{Tenant: et.Hospital, Id: name, Particulars: []string{"ann"}})
+}
+
+func TestAnAliasMovesWithItsHospitalAndIsShownToNobody(t *testing.T) {
+	a, b := twoCells(t)
+	withOneNumber := numbered(a, "f")
+	a.Dispense(numbered(a, "p", "f"))
+	for _, way := range [][2]*et.Cell{{a, b}, {b, a}} {
+		move(t, way[0], way[1])
+		home := way[1]
+		if got := home.Offer(withOneNumber); got.Refusal != engine.Taken || got.Why != engine.Renamed {
+			t.Errorf("the order with one number got %+v", got)
+		}
+		if ids, _ := meantBy(home, "f"); !slices.Equal(ids, []string{"p"}) {
+			t.Errorf("the alias leads to %q", ids)
+		}
+		if got := home.View(home.Disk).ExportWithCopies(0).Records; len(got) != 1 {
+			t.Errorf("the export has %d records", len(got))
+		}
+	}
+}
+
+func TestANameThatManyShareLeadsToTheLatestAndSaysSo(t *testing.T) {
+	c := et.New(t)
+	for i := range 20 {
+		c.Offer(numbered(c, fmt.Sprint("p", i), "f"))
+	}
+	if ids, all := meantBy(c, "f"); all || len(ids) != 16 || ids[15] != "p19" {
+		t.Errorf("got %q and %t", ids, all)
+	}
+}
+
+func TestACellAtLibrary1StoresNoAliasAndNoRival(t *testing.T) {
+	c := et.NewAt(t, 1)
+	rival := c.Order("p", "bob", "aspirin")
+	rival.Origin = pharmacy.Origin{Door: "hl7", Sender: "THEATRE"}
+	c.Offer(numbered(c, "f"))
+	if !c.Offer(numbered(c, "p", "f")).Created || c.Offer(rival).Refusal != engine.Taken || c.LastSlot() != 0 {
+		t.Error("it decides otherwise than a replica that has only that library")
+	}
+}
+
+func TestOnlyADoseThatMayLeaveUnderAnAliasBarsANewOrder(t *testing.T) {
+	for name, row := range map[string]struct {
+		end  func(*et.Cell)
+		want engine.Refusal
+	}{
+		"waiting":     {func(*et.Cell) {}, engine.Taken},
+		"overridable": {func(c *et.Cell) { c.Reply("formulary", "f", et.Free) }, engine.Taken},
+		"unlisted":    {func(c *et.Cell) { c.Reply("formulary", "f", et.Unlisted) }, engine.Accepted},
+		"failed":      {func(c *et.Cell) { c.Tick(time.Minute) }, engine.Accepted},
+	} {
+		c := et.New(t)
+		first, next := numbered(c, "f"), numbered(c, "p", "f")
+		first.Quantity, next.Quantity = 5, 5
+		c.Offer(first)
+		if row.end(c); c.Offer(next).Refusal != row.want {
+			t.Errorf("after one that is %s, want refusal %d", name, row.want)
+		}
+	}
+}

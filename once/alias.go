@@ -1,0 +1,66 @@
+package once
+
+import (
+	"context"
+	"slices"
+
+	"larchfield.example/unidose/internal/core/engine"
+)
+
+// MaxAliases bounds [App.Aliases], and those of a [Withdrawal]. Any more are overlooked.
+const MaxAliases = engine.MaxAliases
+
+// A Match is the answer of [App.Match].
+type Match = engine.Match
+
+// MayMatch says that nothing but the name ties a cancellation to a request, and that nothing contradicts it.
+const (
+	NoMatch   = engine.NoMatch
+	MayMatch  = engine.MayMatch
+	SureMatch = engine.SureMatch
+)
+
+// IsOvertaken reports whether the request would fail as [Cancelled] if it were submitted under that id. It is
+// for a door whose settings gave the message that id until lately.
+func (s *Server[R]) IsOvertaken(ctx context.Context, grant Grant, tenant, id string, request R) (bool, error) {
+	stored, err := s.rules.store(&request)
+	if err != nil {
+		return false, err
+	}
+	return s.host.Service.IsOvertaken(ctx, grant, tenant, id, stored)
+}
+
+// refuseRenamed stands in for admission in a cell that is not yet at library 2.
+func (s *Server[R]) refuseRenamed(ctx context.Context, grant Grant, tenant, id string, request R, stored []byte) error {
+	if s.rules.App.Aliases == nil || s.Terms().Library >= 2 || len(s.rules.App.Aliases(request)) == 0 {
+		return nil
+	}
+	return s.host.Service.RefuseRenamed(ctx, grant, tenant, id, stored)
+}
+
+func (p *program[R]) Aliases() []string {
+	if p.rules.App.Aliases == nil || p.Plan().Unknown {
+		return nil
+	}
+	defer contain("Aliases", nil)
+	return p.rules.App.Aliases(p.lend())
+}
+
+func (p *program[R]) Match(name string, particulars []string) Match {
+	defer contain("Match", nil)
+	switch {
+	case p.rules.App.Match != nil && !p.Plan().Unknown:
+		return p.rules.App.Match(name, slices.Clone(particulars), p.lend())
+	case p.rules.Contradict(p.Particulars(), particulars):
+		return NoMatch
+	}
+	return MayMatch
+}
+
+func (p *program[R]) CheckRenamed(name string, other engine.Program, latestMS, skewMS int64) engine.Refusal {
+	defer contain("CheckRenamed", nil)
+	if p.rules.App.CheckRenamed == nil || p.Plan().Unknown {
+		return engine.Accepted
+	}
+	return refusalOf(p.rules.App.CheckRenamed(name, p.lend(), other.(*program[R]).lend(), admissionOf(latestMS, skewMS)))
+}

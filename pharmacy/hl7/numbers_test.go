@@ -1,0 +1,148 @@
+package hl7
+
+import (
+	"context"
+	"strings"
+	"testing"
+	"time"
+
+	et "larchfield.example/unidose/internal/core/engine/enginetest"
+	"larchfield.example/unidose/internal/core/replica"
+	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/front/host"
+	"larchfield.example/unidose/internal/node/trail"
+	"larchfield.example/unidose/internal/node/trail/trailtest"
+	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/once"
+	"larchfield.example/unidose/pharmacy"
+	"larchfield.example/unidose/pharmacy/settings"
+)
+
+// A waitingCell is a replica with a real engine behind the real service. Its orders wait for the formulary.
+type waitingCell struct {
+	*cellDesk
+	t *testing.T
+	// meanwhile, unless nil, happens just before the next order reaches the log.
+	meanwhile func()
+}
+
+func newWaitingCell(t *testing.T, library uint32, tables *settings.Tables) *waitingCell {
+	cell := et.NewAt(t, library, namedBy(tables))
+	cell.Tick(31 * time.Minute) // to MSH-7
+	return &waitingCell{cellDesk: &cellDesk{cell: cell}, t: t}
+}
+
+func (c *waitingCell) Do(_ context.Context, request *replica.Request, _ time.Duration) replica.Answer {
+	switch {
+	case request.Read != nil:
+		ready := request.Read(c.cell.Engine, c.cell.LastPosition())
+		if ready && request.Scan != nil {
+			request.Scan(c.cell.View(c.cell.Disk))
+		}
+		return replica.Answer{Unavailable: !ready}
+	case request.Command != nil:
+		receipt := c.cell.Commit(request.Command)
+		return replica.Answer{Refusal: receipt.Refusal, Record: receipt.Record}
+	}
+	if meanwhile := c.meanwhile; meanwhile != nil {
+		c.meanwhile = nil
+		meanwhile()
+	}
+	asked := request.Tasks.At(0)
+	receipt := c.cell.Commit(wire.CommandOf(asked))
+	return replica.Answer{Refusal: receipt.Refusal, Why: receipt.Why, Record: c.cell.Record(asked.Tenant, asked.ID)}
+}
+
+func (c *waitingCell) DoorTerms() *once.Terms { return c.Terms() }
+
+func (c *waitingCell) Deployment() *config.Deployment {
+	return &config.Deployment{App: pharmacy.Definition}
+}
+
+func (c *waitingCell) Trail() *trail.Recorder { return trailtest.New(c.t) }
+
+func (c *waitingCell) send(tables *settings.Tables, text string) string {
+	f, app := newConfiguredFixture(c.t, tables), *pharmacy.App
+	app.Doors = func(server *once.Server[pharmacy.Request]) error {
+		f.service = pharmacy.Service{Server: server}
+		return nil
+	}
+	_, err := host.New(&config.Deployment{App: app.Definition()}, config.Replica{}, c, f.keeper)
+	must(c.t, err)
+	return f.exchange(c.t, text)
+}
+
+// tell sends a message such as "NW P|F", which has ORC-1, ORC-2 and ORC-3. It returns AA or the reason.
+func (c *waitingCell) tell(tables *settings.Tables, said string) string {
+	control, numbers, _ := strings.Cut(said, " ")
+	placer, filler, _ := strings.Cut(numbers, "|")
+	ack := c.send(tables, with("ORC-1", control, "ORC-2", placer, "ORC-3", filler))
+	return ack[strings.LastIndex(ack, ":")+1:]
+}
+
+var byEither = siteOf(settings.Site{Fields: map[string][]string{"order_id": {"ORC-2", "ORC-3"}}})
+
+// play takes steps with "; " between: a message and its answer, an id and its state, or a change of naming.
+func (c *waitingCell) play(tables *settings.Tables, script string) {
+	for step := range strings.SplitSeq(script, "; ") {
+		if said, want, isMessage := strings.Cut(step, " gets "); isMessage {
+			if got := c.tell(tables, said); got != want {
+				c.t.Errorf("%s got %s, want %s", said, got, want)
+			}
+		} else if id, state, isState := strings.Cut(step, " is "); isState {
+			c.cell.Want(id, state)
+		} else if id, leaves := strings.CutSuffix(step, " leaves"); leaves {
+			c.cell.Reply("formulary", id, et.Free)
+			c.cell.Reply("cabinet", id, et.Released)
+		} else {
+			tables = map[string]*settings.Tables{"by filler": byFiller}[step]
+			c.apply(c.t, tables)
+		}
+	}
+}
+
+func TestAnOrderIsOneUnderEachOfItsNumbers(t *testing.T) {
+	for name, c := range map[string]struct {
+		since  uint32
+		script string
+	}{
+		"the order gains one":           {0, "NW |F^rx gets pending; NW P^cpoe|F^rx gets taken"},
+		"the cancellation gains one":    {0, "NW |F^rx gets pending; DC P^cpoe|F^rx gets AA; F is failed cancelled"},
+		"the order loses one":           {2, "NW P|F gets pending; NW |F gets taken"},
+		"the cancellation loses one":    {2, "NW P^cpoe|F^rx gets pending; DC |F^rx gets AA; P is failed cancelled; DC |F^rx gets AA"},
+		"and is too late":               {2, "NW P|F gets pending; P leaves; DC |F gets too_late; DC |F gets too_late"},
+		"and is a hold":                 {2, "NW P|F gets pending; HD |F gets AA; P is failed cancelled; NW P2|F gets pending"},
+		"an early one lacks one":        {2, "DC |F gets AA; NW P|F gets cancelled"},
+		"an early one has one more":     {2, "DC P|F gets AA; NW |F gets cancelled"},
+		"an early one gains one":        {2, "DC P| gets AA; DC P|F gets AA; NW |F gets cancelled"},
+		"a cancelled order gains one":   {2, "NW |F gets pending; DC |F gets AA; NW P|F gets taken"},
+		"a held order is resumed":       {0, "NW |F gets pending; HD |F gets AA; NW P|F gets pending"},
+		"a hold follows an early one":   {0, "HD P| gets unsupported; DC P| gets AA; HD P| gets AA"},
+		"two doses share one":           {2, "NW P|F gets pending; NW Q|F gets pending; DC R|F gets AA; DC P|F gets AA; Q is pending"},
+		"and it cancels what it can":    {2, "NW P|F gets pending; P leaves; NW Q|F gets pending; DC |F gets too_late; Q is failed cancelled"},
+		"two counters overlap":          {2, "NW 2|3 gets pending; NW 3|4 gets pending; DC 1|2 gets AA; DC 4|5 gets AA; 2 is pending; 3 is pending"},
+		"and one number is of two":      {2, "NW 2|3 gets pending; NW 3|4 gets pending; DC |3 gets AA; 2 is failed cancelled; 3 is pending"},
+		"another filler has the number": {2, "NW P|F^rx gets pending; DC |F^lab gets AA; P is pending"},
+	} {
+		for library := c.since; library <= wire.NewestLibrary; library++ {
+			t.Run(name, func(t *testing.T) { newWaitingCell(t, library, byEither).play(byEither, c.script) })
+		}
+	}
+}
+
+func TestTwoNumberingsOfAnOrderInFlightAtOnceReleaseOneDose(t *testing.T) {
+	c := newWaitingCell(t, wire.NewestLibrary, byEither)
+	c.meanwhile = func() { c.play(byEither, "NW |F gets pending") }
+	c.play(byEither, "NW P|F gets taken")
+}
+
+func TestACancellationFindsItsOwnOrderAcrossAChangeOfNaming(t *testing.T) {
+	for name, script := range map[string]string{
+		"it came before the change":       "DC P|F gets AA; by filler; NW P|F gets cancelled; NW P|F gets cancelled; NW Q|G gets pending",
+		"its name is an older order's":    "NW 2|3 gets pending; by filler; NW 7|2 gets taken; DC 7|2 gets other_order; 2 is pending",
+		"its name is another's former":    "by filler; DC |2 gets AA; NW 2|3 gets pending",
+		"its sender has moved the number": "NW 2| gets pending; by filler; DC |2 gets AA; 2 is failed cancelled",
+	} {
+		t.Run(name, func(t *testing.T) { newWaitingCell(t, wire.NewestLibrary, byPlacer).play(byPlacer, script) })
+	}
+}

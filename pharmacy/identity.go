@@ -1,0 +1,131 @@
+package pharmacy
+
+import (
+	"errors"
+	"slices"
+	"strconv"
+
+	"larchfield.example/unidose/once"
+	"larchfield.example/unidose/pharmacy/stored"
+)
+
+// This file decides whether two messages that share a number are about one order.
+
+// A mention is what a message says of the order that it gives a certain number.
+type mention struct {
+	// said has the particulars that the message would have if that number were its id.
+	said    [particularCount]string
+	isAlias bool
+	*stored.Names
+}
+
+func mentionOf(number string, particulars []string, names Names) mention {
+	m := mention{Names: names.decode()}
+	copy(m.said[:], particulars)
+	if i := slices.IndexFunc(m.Numbers, hasValue(number)); i > 0 {
+		m.isAlias, m.said[namespaceParticular] = true, m.Numbers[i].Namespace
+	}
+	return m
+}
+
+func (o order) mention(number string) mention {
+	return mentionOf(number, particulars(o.patient, o.origin), o.names)
+}
+
+func hasValue(value string) func(*stored.Name) bool {
+	return func(name *stored.Name) bool { return name.Value == value }
+}
+
+// matchCancellation says whether a cancellation with those particulars means the order.
+func matchCancellation(number string, said []string, o order) once.Match {
+	var names string
+	if len(said) > namesParticular {
+		names, _ = strconv.Unquote(said[namesParticular]) // What is damaged names nothing.
+	}
+	a, b := mentionOf(number, said, Names(names)), o.mention(number)
+	if areOfTwoPatients(a.said, b.said) || a.deniesIDOf(b) || b.deniesIDOf(a) {
+		return once.NoMatch
+	}
+	match := matchAssigners(a, b)
+	if byAlias := a.isAlias || b.isAlias; byAlias && match == once.MayMatch && !shareDoorOrPatient(a.said, b.said) {
+		return once.NoMatch // Any sender's id may be some other order's second number.
+	}
+	return match
+}
+
+func shareDoorOrPatient(a, b [particularCount]string) bool {
+	oneDoor := a[doorParticular] != "" && a[doorParticular] == b[doorParticular]
+	return oneDoor || a[patientsParticular] != "" && b[patientsParticular] != ""
+}
+
+// deniesIDOf reports whether m has another number of the kind that the other's id is.
+func (m mention) deniesIDOf(other mention) bool {
+	return matchByKind(other.Numbers[:min(1, len(other.Numbers))], m.Numbers) == once.NoMatch
+}
+
+// matchByKind goes by the first kind of name that both have.
+func matchByKind(some, others []*stored.Name) once.Match {
+	for _, name := range some {
+		ofItsKind := slices.DeleteFunc(slices.Clone(others), func(other *stored.Name) bool { return other.Kind != name.Kind })
+		switch {
+		case name.Kind == "", len(ofItsKind) == 0:
+		case slices.ContainsFunc(ofItsKind, hasValue(name.Value)):
+			return once.SureMatch
+		default:
+			return once.NoMatch
+		}
+	}
+	return once.MayMatch
+}
+
+// matchAssigners says whether one sender gave both orders that number.
+func matchAssigners(a, b mention) once.Match {
+	switch {
+	case a.said[namespaceParticular] != "" && b.said[namespaceParticular] != "":
+		return surely(isOneName(a.said[namespaceParticular], b.said[namespaceParticular]))
+	case a.said[doorParticular] != b.said[doorParticular], a.isAnonymous(), b.isAnonymous():
+		return once.MayMatch
+	case a.hasOnlySender(), b.hasOnlySender():
+		return surely(mayShare(sendersNames(a.said), sendersNames(b.said), isOneName))
+	}
+	return matchByKind(a.Assigner, b.Assigner)
+}
+
+func (m mention) isAnonymous() bool {
+	return m.said[namespaceParticular] == "" && m.said[senderParticular] == ""
+}
+
+// hasOnlySender is true of an HL7 message, whose sender is named as a namespace is, and of an assigner that an earlier build read.
+func (m mention) hasOnlySender() bool { return m.said[senderParticular] != "" && len(m.Assigner) == 0 }
+
+func surely(matches bool) once.Match {
+	if matches {
+		return once.SureMatch
+	}
+	return once.NoMatch
+}
+
+// refuseRenumbered refuses an order that is the first again, and has only gained or lost the number that is its id.
+func refuseRenumbered(number string, first, next order, admission once.Admission) error {
+	a, b := first.mention(number), next.mention(number)
+	if next.resendOnly || !a.hasNumbersOf(b) && !b.hasNumbersOf(a) {
+		return nil
+	}
+	first.origin.Namespace, next.origin.Namespace = a.said[namespaceParticular], b.said[namespaceParticular]
+	next.origin.Occurrence = first.origin.Occurrence
+	if !first.IsResentBy(next) {
+		return nil
+	}
+	switch err := refuseNextDose(first, next, admission); {
+	case err == nil:
+		return once.ErrTaken
+	case errors.Is(err, once.ErrTaken): // Their times show that they are two doses.
+		return nil
+	default:
+		return err
+	}
+}
+
+func (m mention) hasNumbersOf(other mention) bool {
+	return !slices.ContainsFunc(other.Numbers, func(number *stored.Name) bool { return !slices.ContainsFunc(m.Numbers, hasValue(number.Value)) })
+}
