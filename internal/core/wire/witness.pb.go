@@ -471,7 +471,9 @@ type Fence struct {
 	// The last admission that the cell remembered when it was fenced.
 	Admission uint64 `protobuf:"varint,530,opt,name=admission,proto3" json:"admission,omitempty"`
 	// The last slot that it had filled.
-	Slot          uint64 `protobuf:"varint,880,opt,name=slot,proto3" json:"slot,omitempty"`
+	Slot uint64 `protobuf:"varint,880,opt,name=slot,proto3" json:"slot,omitempty"`
+	// Unless zero, the ticks that it had counted, and one more.
+	NextTick      uint64 `protobuf:"varint,1010,opt,name=next_tick,json=nextTick,proto3" json:"next_tick,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -565,6 +567,13 @@ func (x *Fence) GetAdmission() uint64 {
 func (x *Fence) GetSlot() uint64 {
 	if x != nil {
 		return x.Slot
+	}
+	return 0
+}
+
+func (x *Fence) GetNextTick() uint64 {
+	if x != nil {
+		return x.NextTick
 	}
 	return 0
 }
@@ -663,7 +672,7 @@ const file_witness_proto_rawDesc = "" +
 	"until_tick\x18\x03 \x01(\x04R\tuntilTick\x12&\n" +
 	"\x0funtil_all_ticks\x18\x04 \x01(\x04R\runtilAllTicks\x12\x1f\n" +
 	"\vawaits_shim\x18\x05 \x01(\bR\n" +
-	"awaitsShim\"\xb8\x02\n" +
+	"awaitsShim\"\xd6\x02\n" +
 	"\x05Fence\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x124\n" +
 	"\vtestimonies\x18\x02 \x03(\v2\x12.unidose.TestimonyR\vtestimonies\x12#\n" +
@@ -673,7 +682,8 @@ const file_witness_proto_rawDesc = "" +
 	"\x0flogged_position\x18\x06 \x01(\x04R\x0eloggedPosition\x12\x18\n" +
 	"\adespite\x18\a \x03(\tR\adespite\x12\x1d\n" +
 	"\tadmission\x18\x92\x04 \x01(\x04R\tadmission\x12\x13\n" +
-	"\x04slot\x18\xf0\x06 \x01(\x04R\x04slot\"R\n" +
+	"\x04slot\x18\xf0\x06 \x01(\x04R\x04slot\x12\x1c\n" +
+	"\tnext_tick\x18\xf2\a \x01(\x04R\bnextTick\"R\n" +
 	"\x06Memory\x12\x1e\n" +
 	"\n" +
 	"deployment\x18\x01 \x01(\tR\n" +

@@ -241,6 +241,9 @@ func (this *Fence) EqualVT(that *Fence) bool {
 	if this.Slot != that.Slot {
 		return false
 	}
+	if this.NextTick != that.NextTick {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -650,6 +653,13 @@ func (m *Fence) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NextTick != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextTick))
+		i--
+		dAtA[i] = 0x3f
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.Slot != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Slot))
 		i--
@@ -971,6 +981,9 @@ func (m *Fence) SizeVT() (n int) {
 	}
 	if m.Slot != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Slot))
+	}
+	if m.NextTick != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.NextTick))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2081,6 +2094,25 @@ func (m *Fence) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Slot |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1010:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NextTick", wireType)
+			}
+			m.NextTick = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NextTick |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
