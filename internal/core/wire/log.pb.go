@@ -2360,9 +2360,11 @@ type Forwarded struct {
 	// The system has answered another cell's call, which was sent long after all of these.
 	PassedOver bool `protobuf:"varint,4,opt,name=passed_over,json=passedOver,proto3" json:"passed_over,omitempty"`
 	// As in OpenEpoch. They change with the demand and the number of the shim's other cells.
-	Window        uint32 `protobuf:"varint,130,opt,name=window,proto3" json:"window,omitempty"`
-	SureWindow    uint32 `protobuf:"varint,131,opt,name=sure_window,json=sureWindow,proto3" json:"sure_window,omitempty"`
-	Secret        uint64 `protobuf:"fixed64,60,opt,name=secret,proto3" json:"secret,omitempty"`
+	Window     uint32 `protobuf:"varint,130,opt,name=window,proto3" json:"window,omitempty"`
+	SureWindow uint32 `protobuf:"varint,131,opt,name=sure_window,json=sureWindow,proto3" json:"sure_window,omitempty"`
+	Secret     uint64 `protobuf:"fixed64,60,opt,name=secret,proto3" json:"secret,omitempty"`
+	// As in CloseEpoch.
+	Answered      string `protobuf:"bytes,1100,opt,name=answered,proto3" json:"answered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2453,6 +2455,13 @@ func (x *Forwarded) GetSecret() uint64 {
 	return 0
 }
 
+func (x *Forwarded) GetAnswered() string {
+	if x != nil {
+		return x.Answered
+	}
+	return ""
+}
+
 // Unsent hands back the call that has this number in its epoch. Though it counts as
 // forwarded, no byte of it has left the shim, and none will.
 type Unsent struct {
@@ -2469,7 +2478,9 @@ type Unsent struct {
 	// It did leave, and its exchange ended with no reply, as with HTTP's 503. This one voids nothing.
 	NoReply bool `protobuf:"varint,522,opt,name=no_reply,json=noReply,proto3" json:"no_reply,omitempty"`
 	// With either, how long the system asked to be left alone.
-	RetryAfterMs  uint32 `protobuf:"varint,521,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
+	RetryAfterMs uint32 `protobuf:"varint,521,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
+	// With no_reply, its status was 4xx: the fault was found in this request, and not in the system.
+	Rejected      bool   `protobuf:"varint,1100,opt,name=rejected,proto3" json:"rejected,omitempty"`
 	Secret        uint64 `protobuf:"fixed64,60,opt,name=secret,proto3" json:"secret,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2566,6 +2577,13 @@ func (x *Unsent) GetRetryAfterMs() uint32 {
 		return x.RetryAfterMs
 	}
 	return 0
+}
+
+func (x *Unsent) GetRejected() bool {
+	if x != nil {
+		return x.Rejected
+	}
+	return false
 }
 
 func (x *Unsent) GetSecret() uint64 {
@@ -2875,7 +2893,7 @@ const file_log_proto_rawDesc = "" +
 	"\banswered\x18\xcc\b \x01(\tR\banswered\x12\x16\n" +
 	"\x06secret\x18< \x01(\x06R\x06secretB\f\n" +
 	"\n" +
-	"_forwarded\"\xe3\x01\n" +
+	"_forwarded\"\x80\x02\n" +
 	"\tForwarded\x12\x16\n" +
 	"\x06system\x18\x01 \x01(\tR\x06system\x12\x1a\n" +
 	"\binstance\x18\t \x01(\x04R\binstance\x12\x14\n" +
@@ -2886,7 +2904,8 @@ const file_log_proto_rawDesc = "" +
 	"\x06window\x18\x82\x01 \x01(\rR\x06window\x12 \n" +
 	"\vsure_window\x18\x83\x01 \x01(\rR\n" +
 	"sureWindow\x12\x16\n" +
-	"\x06secret\x18< \x01(\x06R\x06secret\"\x88\x02\n" +
+	"\x06secret\x18< \x01(\x06R\x06secret\x12\x1b\n" +
+	"\banswered\x18\xcc\b \x01(\tR\banswered\"\xa5\x02\n" +
 	"\x06Unsent\x12\x16\n" +
 	"\x06system\x18\x01 \x01(\tR\x06system\x12\x1a\n" +
 	"\binstance\x18\t \x01(\x04R\binstance\x12\x14\n" +
@@ -2896,7 +2915,8 @@ const file_log_proto_rawDesc = "" +
 	"\x04late\x18\x05 \x01(\bR\x04late\x12\x19\n" +
 	"\arefused\x18\x88\x04 \x01(\bR\arefused\x12\x1a\n" +
 	"\bno_reply\x18\x8a\x04 \x01(\bR\anoReply\x12%\n" +
-	"\x0eretry_after_ms\x18\x89\x04 \x01(\rR\fretryAfterMs\x12\x16\n" +
+	"\x0eretry_after_ms\x18\x89\x04 \x01(\rR\fretryAfterMs\x12\x1b\n" +
+	"\brejected\x18\xcc\b \x01(\bR\brejected\x12\x16\n" +
 	"\x06secret\x18< \x01(\x06R\x06secret\"\xc0\x01\n" +
 	"\aResolve\x12$\n" +
 	"\x05reply\x18\x01 \x01(\v2\x0e.unidose.ReplyR\x05reply\x12\x0e\n" +

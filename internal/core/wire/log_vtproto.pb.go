@@ -1452,6 +1452,9 @@ func (this *Forwarded) EqualVT(that *Forwarded) bool {
 	if this.SureWindow != that.SureWindow {
 		return false
 	}
+	if this.Answered != that.Answered {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1489,6 +1492,9 @@ func (this *Unsent) EqualVT(that *Unsent) bool {
 		return false
 	}
 	if this.NoReply != that.NoReply {
+		return false
+	}
+	if this.Rejected != that.Rejected {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3920,6 +3926,15 @@ func (m *Forwarded) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Answered) > 0 {
+		i -= len(m.Answered)
+		copy(dAtA[i:], m.Answered)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Answered)))
+		i--
+		dAtA[i] = 0x44
+		i--
+		dAtA[i] = 0xe2
+	}
 	if m.SureWindow != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SureWindow))
 		i--
@@ -4007,6 +4022,18 @@ func (m *Unsent) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Rejected {
+		i--
+		if m.Rejected {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x44
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.NoReply {
 		i--
@@ -5261,6 +5288,10 @@ func (m *Forwarded) SizeVT() (n int) {
 	if m.SureWindow != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SureWindow))
 	}
+	l = len(m.Answered)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5301,6 +5332,9 @@ func (m *Unsent) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RetryAfterMs))
 	}
 	if m.NoReply {
+		n += 3
+	}
+	if m.Rejected {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -10642,6 +10676,38 @@ func (m *Forwarded) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 1100:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Answered", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Answered = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10894,6 +10960,26 @@ func (m *Unsent) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.NoReply = bool(v != 0)
+		case 1100:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Rejected", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Rejected = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1653,6 +1653,8 @@ type SystemHealth struct {
 	ProbeYields bool `protobuf:"varint,842,opt,name=probe_yields,json=probeYields,proto3" json:"probe_yields,omitempty"`
 	// Its probe was refused, and does not hold back this tenant, which it served last.
 	ProbeYieldsTo string `protobuf:"bytes,1100,opt,name=probe_yields_to,json=probeYieldsTo,proto3" json:"probe_yields_to,omitempty"`
+	// On probation, the tenants that it has refused make no call before this count of ticks.
+	RefusedWaitTick uint64 `protobuf:"varint,1101,opt,name=refused_wait_tick,json=refusedWaitTick,proto3" json:"refused_wait_tick,omitempty"`
 	// At the last tick, its needed and planned calls whose tenants had another instance out of reach. See engine/places.go.
 	StrandedNeeded  uint32 `protobuf:"varint,843,opt,name=stranded_needed,json=strandedNeeded,proto3" json:"stranded_needed,omitempty"`
 	StrandedPlanned uint32 `protobuf:"varint,844,opt,name=stranded_planned,json=strandedPlanned,proto3" json:"stranded_planned,omitempty"`
@@ -1905,6 +1907,13 @@ func (x *SystemHealth) GetProbeYieldsTo() string {
 		return x.ProbeYieldsTo
 	}
 	return ""
+}
+
+func (x *SystemHealth) GetRefusedWaitTick() uint64 {
+	if x != nil {
+		return x.RefusedWaitTick
+	}
+	return 0
 }
 
 func (x *SystemHealth) GetStrandedNeeded() uint32 {
@@ -4083,7 +4092,7 @@ const file_state_proto_rawDesc = "" +
 	"askedEpoch\x12\x1d\n" +
 	"\n" +
 	"asked_tick\x18\x05 \x01(\x04R\taskedTick\x12!\n" +
-	"\ffailed_epoch\x18\x06 \x01(\x04R\vfailedEpoch\"\xba\b\n" +
+	"\ffailed_epoch\x18\x06 \x01(\x04R\vfailedEpoch\"\xe7\b\n" +
 	"\fSystemHealth\x12\x18\n" +
 	"\aunheard\x18\x01 \x01(\x04R\aunheard\x12!\n" +
 	"\funheard_tick\x18\x02 \x01(\x04R\vunheardTick\x12\x16\n" +
@@ -4121,7 +4130,8 @@ const file_state_proto_rawDesc = "" +
 	"\astalled\x18\xc8\x06 \x01(\bR\astalled\x121\n" +
 	"\arefused\x18\xc9\x06 \x03(\v2\x16.unidose.RefusedTenantR\arefused\x12\"\n" +
 	"\fprobe_yields\x18\xca\x06 \x01(\bR\vprobeYields\x12'\n" +
-	"\x0fprobe_yields_to\x18\xcc\b \x01(\tR\rprobeYieldsTo\x12(\n" +
+	"\x0fprobe_yields_to\x18\xcc\b \x01(\tR\rprobeYieldsTo\x12+\n" +
+	"\x11refused_wait_tick\x18\xcd\b \x01(\x04R\x0frefusedWaitTick\x12(\n" +
 	"\x0fstranded_needed\x18\xcb\x06 \x01(\rR\x0estrandedNeeded\x12*\n" +
 	"\x10stranded_planned\x18\xcc\x06 \x01(\rR\x0fstrandedPlanned\"{\n" +
 	"\rRefusedTenant\x12\x16\n" +

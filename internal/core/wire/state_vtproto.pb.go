@@ -800,6 +800,9 @@ func (this *SystemHealth) EqualVT(that *SystemHealth) bool {
 	if this.ProbeYieldsTo != that.ProbeYieldsTo {
 		return false
 	}
+	if this.RefusedWaitTick != that.RefusedWaitTick {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2985,6 +2988,13 @@ func (m *SystemHealth) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RefusedWaitTick != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RefusedWaitTick))
+		i--
+		dAtA[i] = 0x44
+		i--
+		dAtA[i] = 0xe8
 	}
 	if len(m.ProbeYieldsTo) > 0 {
 		i -= len(m.ProbeYieldsTo)
@@ -5731,6 +5741,9 @@ func (m *SystemHealth) SizeVT() (n int) {
 	l = len(m.ProbeYieldsTo)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.RefusedWaitTick != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RefusedWaitTick))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10742,6 +10755,25 @@ func (m *SystemHealth) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ProbeYieldsTo = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 1101:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RefusedWaitTick", wireType)
+			}
+			m.RefusedWaitTick = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RefusedWaitTick |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
