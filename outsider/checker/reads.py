@@ -61,8 +61,13 @@ def _json(read, chart):
 
 
 def _fhir_search(read: dict, chart: list, skew_us: int) -> tuple[list[str], list]:
-    """A search names no position. It shows each dispense as it stands, with a quantity once its dose has left."""
+    """A search names no position. It shows each dispense as it stands, with a quantity once its dose has left.
+
+    So it must be a prefix of the chart that has all that had ended, but for those that it shows as under way.
+    """
     dispenses = [entry["resource"] for entry in read["body"].get("entry", [])]
     listed = [dispense["identifier"][0]["value"] for dispense in dispenses if "quantity" in dispense or dispense["status"] == "completed"]
-    reached = [o for o in chart if o.key[1] in listed or o.ended_us < read["start_us"] - skew_us]
-    return listed, [o for o in reached if o.sent_us < read["end_us"] + skew_us]
+    under_way = {dispense["identifier"][0]["value"] for dispense in dispenses} - set(listed)
+    reached = [i for i, o in enumerate(chart) if o.key[1] in listed or o.ended_us < read["start_us"] - skew_us]
+    due = [o for i, o in enumerate(chart[:max(reached, default=-1) + 1]) if i in reached or o.key[1] not in under_way]
+    return listed, [o for o in due if o.sent_us < read["end_us"] + skew_us]

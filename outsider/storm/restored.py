@@ -1,6 +1,6 @@
 """What the runbook says that a restored cell forgets. It is taken out of a record, so that the ordinary rules hold the rest."""
 
-from checker.claims import Claim, claim_of
+from checker.claims import ADMITTED, Claim, claim_of
 from checker.evidence import CLOCK_US, Evidence, instant_us, sender
 from checker.record import Record
 
@@ -29,14 +29,18 @@ def allow_for_restore(recorded):
 
 
 def _set_refused_aside(recorded: Record, lost: dict[str, int]) -> None:
-    """An unknown order that is dated before the fence was lifted is refused. It must have called no cabinet, and have no record."""
+    """An unknown order that is dated before the fence was lifted is refused. It must have called no cabinet, and had a record only in the lost time."""
     def is_refused(claim: Claim) -> bool:
         dated = claim.attempt["request"]["ordered_at"]
         return bool(claim.state == "refused" and dated and "restore" in str(claim.attempt["body"])
                     and claim.attempt["end_us"] > lost["end_us"] and instant_us(dated) < lost["lifted_us"])
 
+    def may_be_forgotten(claim: Claim) -> bool:
+        return claim.state not in ADMITTED or claim.state != "dispensed" and lost["start_us"] < claim.attempt["end_us"] < lost["end_us"]
+
     refused = {order.key for order in Evidence(recorded).orders.values()
-               if any(map(is_refused, order.sendings)) and order.admitted_us > lost["start_us"] and not order.exported and not order.actions.get("cabinet")}
+               if any(map(is_refused, order.sendings)) and all(map(may_be_forgotten, order.claims)) and order.admitted_us > lost["start_us"]
+               and not order.exported and not order.actions.get("cabinet")}
 
     def is_kept(line: dict) -> bool:
         return (line["request"].get("hospital"), line["request"].get("order_id")) not in refused

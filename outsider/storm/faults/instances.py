@@ -1,6 +1,7 @@
 """Trouble at one of the cabinet's two instances. It excuses nothing for the hospitals of the other."""
 
 import json
+import shutil
 import subprocess
 import threading
 import time
@@ -51,10 +52,10 @@ class Instances(Family):
             said = self._try(*reconcile, "--void-absent", listing)
             left = {doubt["call"] for doubt in json.loads(self._deployment.command("doubts", "--system", EAST, "--json"))}
             self._trial("partial-log", f"a log {what} is refused, and settles nothing", [True, []], ["REFUSED" in said, sorted(doubts - left)])
-        self._reconcile_guided(log)
+        self._reconcile_guided(log, fetched)
 
-    def _reconcile_guided(self, log: Path) -> None:
-        argv = [self._deployment.binary, "reconcile", self._deployment.folder, "--system", EAST, "--log", log, "--guided"]
+    def _reconcile_guided(self, log: Path, fetched: Path) -> None:
+        argv = [self._deployment.binary, "reconcile", self._deployment.folder, "--system", EAST, "--log", fetched, "--guided"]
         with subprocess.Popen(argv, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as command:
             for line in command.stdout or []:
                 if "NOW restart" in line:
@@ -62,6 +63,7 @@ class Instances(Family):
                     self._machine.start(EAST_NODE)
                     print("restarted", file=command.stdin, flush=True)
                 elif "NOW copy" in line:
+                    shutil.copy(log, fetched)
                     print("copied", file=command.stdin, flush=True)
         if command.returncode:
             raise RuntimeError(f"unidose reconcile failed: {line}")

@@ -104,11 +104,11 @@ class Surfaces(Family):
         pem.write_text(self._issue("certified", ODD, "ordering,reading", "--certificate"))
         tls.load_cert_chain(pem)
         self._trial("certificate", "an HL7 order with it", "AA", self._ack(hl7_message(new_order(ODD, "certified"), "", False), tls))
-        self._trial("certificate", "one without it", "AE", self._ack(hl7_message(new_order(ODD, "uncertified"), "", False), self._deployment.tls))
+        self._trial("certificate", "one without it", "AR", self._ack(hl7_message(new_order(ODD, "uncertified"), "", False), self._deployment.tls))
         asking = f"GET /v1/hospitals/{ODD}/orders/certified HTTP/1.1\r\nHost: a\r\n\r\n"
         self._trial("certificate", "a JSON read with it", "HTTP/1.1 401", _exchange(self._deployment.replicas[0]["url"][8:], tls, asking)[:12])
         self._deployment.revoke_token("certified")
-        self._trial("certificate", "an HL7 order once it is revoked", "AE", self._ack(hl7_message(new_order(ODD, "decertified"), "", False), tls))
+        self._trial("certificate", "an HL7 order once it is revoked", "AR", self._ack(hl7_message(new_order(ODD, "decertified"), "", False), tls))
 
     def acts(self) -> None:
         """Commands are given under an admin's own token. They must be listed in that name after a power cut with two disks lost."""
