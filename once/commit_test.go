@@ -68,3 +68,33 @@ var (
 	askFirst  = once.NewCall[posting, turnedDown]("lender.first")
 	askSecond = once.NewCall[posting, turnedDown]("lender.second")
 )
+
+func TestACancelledTaskMakesNoCallAfterOneThatWasTurnedDown(t *testing.T) {
+	wallet := once.NewCall[posting, struct{}]("wallet")
+	begin := func() *cell[transfer] {
+		c := start(t, once.App[transfer]{
+			Calls: []once.AnyCall{askFirst, wallet},
+			Run: func(t *once.Task, _ transfer) error {
+				_, _ = askFirst.Do(t, posting{})
+				_, err := wallet.Do(t, posting{})
+				return err
+			},
+		})
+		c.submit("1", transfer{})
+		return c
+	}
+
+	c := begin()
+	c.cancel("1")
+	c.reply("1", askFirst, `{}`)
+	c.wantSent("wallet")
+	c.want("1", "failed: cancelled")
+
+	c = begin()
+	c.closeEpoch("wallet")
+	c.reply("1", askFirst, `{}`)
+	c.cancel("1")
+	c.want("1", "failed: cancelled")
+	c.openEpoch("wallet")
+	c.wantSent("wallet")
+}

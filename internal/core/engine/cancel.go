@@ -65,6 +65,9 @@ func (e *Engine) cancel(cancel *wire.Cancel) Receipt {
 	switch {
 	case running.exists():
 		running.ownRare().Cancellation = task.Cancellation
+		if running.isCancelledAfterRefusals() {
+			e.wake(running)
+		}
 		running.heedCancellation()
 		task = running.saved()
 	case isOvertaking(task):
@@ -161,8 +164,25 @@ func (e *Engine) SettledCancel(tenant, id string) (_ Receipt, settled bool) {
 	return e.receiptForCancel(task), true
 }
 
-// heedCancellation reports whether the task must not be run. Once one of its calls has been
-// performed it can't fail, and so goes on to its end.
+// isCancelledAfterRefusals reports whether the task is cancelled, and its systems have turned down all that they
+// performed for it. Its rules then go on, and may end. It fails if they come to another call.
+func (t liveTask) isCancelledAfterRefusals() bool {
+	if t.rare().Cancellation == nil || !t.engine.hasLibrary(2) {
+		return false
+	}
+	return t.hasActed() && !t.engine.tookEffect(t.saved())
+}
+
+func (t liveTask) hasCallOut() bool {
+	for i := range t.callCount() {
+		if call := t.call(i); call.isOut() && !call.spec.Harmless {
+			return true
+		}
+	}
+	return false
+}
+
+// heedCancellation reports whether the task must not be run. One whose call has been performed is run.
 func (t liveTask) heedCancellation() (stopped bool) {
 	switch {
 	case t.rare().Cancellation == nil, t.isDecided(), t.hasActed():

@@ -29,6 +29,8 @@ type pass struct {
 	readBytes int
 	// hopeless, unless nil, is an instance that the task can no longer be served by in time or in order.
 	hopeless *instance
+	// cancelled says that the rules came to a call which the task's cancellation forbids.
+	cancelled bool
 	// staked is the call with which this pass took the task past its point of no return.
 	staked call
 	// heldAt is the digest when a call first had to wait for its turn, or zero.
@@ -156,6 +158,10 @@ func (t liveTask) run() {
 		t.decide(outcome)
 	case p.hopeless != nil && t.canFail():
 		t.decide(p.hopeless.unavailable())
+	case p.cancelled:
+		if !t.hasCallOut() {
+			t.decide(cancelled)
+		}
 	case t.hasEnding:
 		t.parkIfDeferred()
 	}

@@ -84,6 +84,8 @@ func (t liveTask) Make(index int) (due bool) {
 	case call.made():
 		due = t.mayDiffer && call.RequestMark != 0
 	case t.rare().Cancellation != nil && !t.hasActed(): // It makes no further call, unless one proves to have been performed.
+	case t.isCancelledAfterRefusals():
+		t.engine.pass.cancelled = true
 	case t.giveUpIfOvertaken():
 	default:
 		if due = t.mayBind(call); !due && t.engine.pass.heldAt == 0 {
@@ -259,7 +261,7 @@ func (t liveTask) isDecided() bool { return t.outcome.result.IsSet() }
 func (t liveTask) decide(outcome Outcome) {
 	e := t.engine
 	e.assert(!t.isDecided(), "a task is decided once")
-	e.assert(outcome.Result != Failed || t.canFail(), "a task fails only if it has changed nothing outside")
+	e.assert(outcome.Result != Failed || t.canFail() || t.isCancelledAfterRefusals(), "a task fails only if it has changed nothing outside")
 	t.takePosition()
 	t.keepOutcome(&t.outcome, outcome)
 	t.dropReads()

@@ -27,7 +27,7 @@ func (c *checker) checkCalls(t *task) {
 			}
 		case !t.placed().explains(cell, number, c.App.Rules.Calls()[index]):
 			c.violated(t, "is at %s, but made the call %s from another, which was rolled back", t.placed().place(), actions[0].Call)
-		case t.final != nil && t.final.State == engine.Failed && !c.App.Rules.Calls()[index].Harmless:
+		case t.final != nil && t.final.State == engine.Failed && !c.mayFailAfter(t.final, index, actions[0].Reply):
 			c.violated(t, "ended as %s, and yet its call %s was performed", t.final.outcome(), call)
 		}
 	}
@@ -42,6 +42,10 @@ func (c *checker) checkCalls(t *task) {
 			}
 		}
 	}
+}
+
+func (c *checker) mayFailAfter(final *Record, call int, reply []byte) bool {
+	return c.App.Rules.Calls()[call].Harmless || final.Reason == engine.ReasonCancelled && c.App.Rules.ChangedNothing(call, reply)
 }
 
 // explains reports whether a call's id can begin with that cell and number. Only a harmless
