@@ -101,11 +101,13 @@ func (d *Door) attend(ctx context.Context, socket once.Conn) {
 			}
 			return
 		}
-		x := d.open(ctx, socket.Authenticate, frame, err != nil)
-		socket.Digested()
-		if valueOf(x.header, 9).String() == "ACK" && patience == maxIdle {
-			continue // Senders acknowledge our ACKs, and to answer could start a loop.
+		p := parse(frame, err != nil)
+		if valueOf(p.header, 9).String() == "ACK" && patience == maxIdle {
+			socket.Digested()
+			continue // Senders acknowledge our ACKs, with no token, and to answer could start a loop.
 		}
+		x := d.open(ctx, socket.Authenticate, p)
+		socket.Digested()
 		held := exchangeBytes(frame)
 		socket.Hold(held)
 		if send(socket, x.answer(ctx)); x.owesOutcome && room.Acquire(ctx, int64(held)) == nil {

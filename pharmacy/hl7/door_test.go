@@ -14,6 +14,7 @@ import (
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/front/host"
 	"larchfield.example/unidose/internal/setup/access"
+	"larchfield.example/unidose/once"
 	"larchfield.example/unidose/once/er7"
 	"larchfield.example/unidose/once/mllp"
 )
@@ -107,4 +108,38 @@ func FuzzMessage(f *testing.F) {
 			t.Fatalf("%s for %d orders, of which %d were placed", code, orders, len(door.placed))
 		}
 	})
+}
+
+func (f *fixture) open(ctx context.Context, authenticate func(string) (once.Grant, error), frame []byte, tooLong bool) *exchange {
+	return f.Door.open(ctx, authenticate, parse(frame, tooLong))
+}
+
+type countingDesk struct {
+	*fakeDesk
+	refusals atomic.Int32
+}
+
+func (d *countingDesk) NoteRefusal(err error, _ once.Grant, _ string, _ once.About) error {
+	if err != nil {
+		d.refusals.Add(1)
+	}
+	return err
+}
+
+func TestASendersOwnACKIsNoRefusal(t *testing.T) {
+	f := newFixture(t)
+	desk := &countingDesk{fakeDesk: f.fakeDesk}
+	f.service = desk
+	socket, reader := f.dial(t)
+	for _, text := range []string{message("d1"), "MSH|^~\\&|||||||ACK|a1|P|2.5\rMSA|CA|x", message("d1")} {
+		_, err := socket.Write(mllp.Append(nil, f.complete(text)))
+		must(t, err)
+	}
+	for range 2 {
+		_, err := reader.Next()
+		must(t, err)
+	}
+	if got := desk.refusals.Load(); got != 0 {
+		t.Errorf("the trail has %d refusals", got)
+	}
 }

@@ -71,8 +71,7 @@ func (o *order) orc() er7.Segment { return o.group[0] }
 
 // open reads and checks a whole message, and places nothing. The token is in MSH-8. If
 // that is empty, authenticate goes by the connection's client certificate.
-func (d *Door) open(ctx context.Context, authenticate func(token string) (once.Grant, error), frame []byte, tooLong bool) *exchange {
-	p := parse(frame, tooLong)
+func (d *Door) open(ctx context.Context, authenticate func(token string) (once.Grant, error), p content) *exchange {
 	x := &exchange{service: d.service, header: p.header}
 	site := d.sites.of(p.message.Header())
 	x.facility = cmp.Or(site.hospital, valueOf(x.header, 4).String())
