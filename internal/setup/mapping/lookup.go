@@ -6,6 +6,7 @@ import (
 	"reflect"
 	"slices"
 
+	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/setup/config"
 )
 
@@ -54,21 +55,26 @@ func (x *exchange) isNarrowedBy(field string, sent []string) bool {
 }
 
 // checkLookupsApart refuses a lookup by the task's id that another call of the same task would satisfy.
+// If that call is another system's, it depends on their addresses, and so is left to Suits.
 func (r *reader) checkLookupsApart() {
+	const flaw = "must send {call}, or it could find another call with the same {%s}"
+	r.besideSystem = map[string]error{}
 	for name, lookup := range r.lookups {
-		for other := range r.calls {
-			if other != name && lookup.byTask {
-				at := r.top.get("call").get(name).get("lookup").get("path")
-				at.require(!r.areFoundAlike(name, other), "must send {call}, or it could find another call with the same {%s}", r.taskField())
+		at := r.top.get("call").get(name).get("lookup").get("path")
+		for other := range r.everyCall {
+			if other == name || !lookup.byTask || !r.areFoundAlike(name, other) {
+				continue
 			}
+			at.require(engine.SystemOf(other) != r.system, flaw, r.taskField())
+			r.besideSystem[engine.SystemOf(other)] = errors.New(at.say(flaw, r.taskField()))
 		}
 	}
 }
 
 func (r *reader) areFoundAlike(name, other string) bool {
-	own, others := r.lookups[name], r.lookups[other]
+	own, others := r.everyLookup[name], r.everyLookup[other]
 	if others == nil || !others.byTask {
-		return r.calls[name].hasTargetOf(r.calls[other])
+		return r.everyCall[name].hasTargetOf(r.everyCall[other])
 	}
 	if !own.hasTargetOf(others) || !reflect.DeepEqual(own.body, others.body) {
 		return false
@@ -81,6 +87,11 @@ func (r *reader) areFoundAlike(name, other string) bool {
 // Suits says why an instance may not use the mapping. A lookup that names no tenant
 // is safe only where one tenant has the instance's address to itself.
 func (m *Mapping) Suits(d *config.Deployment, system *config.System) error {
+	for _, other := range d.Systems {
+		if err := m.besideSystem[other.Name]; err != nil && other.Address == system.Address {
+			return err
+		}
+	}
 	var errs []error
 	for _, name := range m.Lookups() {
 		errs = append(errs, m.lookups[name].acrossTenants)

@@ -93,3 +93,20 @@ func TestALookupMustNeitherFindItsTasksOtherCallNorPerformItsOwn(t *testing.T) {
 		wantRefusal(t, text, err, want)
 	}
 }
+
+func TestALookupMustNotFindTheCallOfAnotherSystemAtItsAddress(t *testing.T) {
+	application := (&once.App[struct{ Memo string }]{
+		Name:  "books",
+		Calls: []once.AnyCall{once.NewCall[posting, struct{}]("debit"), once.NewCall[posting, struct{}]("credit")},
+		Run:   func(*once.Task, struct{ Memo string }) error { return nil },
+	}).Definition()
+	for _, c := range []struct{ lookup, address, want string }{
+		{"/{tenant}/{task_id}", "x", "could find another call with the same {task_id}"},
+		{"/{tenant}/{task_id}", "y", ""},
+		{"/{tenant}/{task_id}/KIND", "x", ""},
+	} {
+		text := strings.ReplaceAll(ledgerMapping("POST", "/KIND/{call}", c.lookup, "done"), "ledger.", "")
+		_, err := check(t, application, text, config.System{Name: "debit", Address: "x"}, config.System{Name: "credit", Address: c.address})
+		wantRefusal(t, c.lookup+" at "+c.address, err, c.want)
+	}
+}

@@ -34,6 +34,8 @@ type Mapping struct {
 	headers   map[string]template
 	// calls and lookups are by the call's name.
 	calls, lookups map[string]*exchange
+	// besideSystem says why the mapping can't be used at the address of each other system whose call a lookup could find.
+	besideSystem map[string]error
 	// refs has each place where a reply finds its ref.
 	refs []pointer
 }

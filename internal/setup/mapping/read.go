@@ -28,6 +28,8 @@ type reader struct {
 	app         *app.Definition
 	system, dir string
 	top         setting
+	// These have the file's calls to other systems too.
+	everyCall, everyLookup map[string]*exchange
 	Mapping
 }
 
@@ -42,6 +44,7 @@ func (r *reader) read(text []byte) (_ *Mapping, err error) {
 	r.readHeaders(r.top.get("headers"), taken)
 
 	r.calls, r.lookups = map[string]*exchange{}, map[string]*exchange{}
+	r.everyCall, r.everyLookup = map[string]*exchange{}, map[string]*exchange{}
 	var names []string
 	for _, spec := range r.app.Rules.Calls() {
 		names = append(names, spec.Name)

@@ -39,6 +39,7 @@ func (r *reader) readCall(table setting, index int) {
 	c.readReplies(table, call)
 	c.readNotPerformed(table.get("not_performed"), call)
 	lookup := c.readLookup(table.get("lookup"), call)
+	r.everyCall[name], r.everyLookup[name] = call, lookup
 	if engine.SystemOf(name) != r.system {
 		return
 	}
