@@ -3,6 +3,7 @@ package oncetest_test
 import (
 	crypto "crypto/rand"
 	"crypto/sha256"
+	"flag"
 	"fmt"
 	"io"
 	"log"
@@ -32,8 +33,27 @@ var (
 	journal   io.Writer
 )
 
+var (
+	holiday, strike bool
+	byPrice         = map[int]string{}
+)
+
+func init() {
+	said := os.Getenv("HOLIDAY")
+	holiday = said != ""
+}
+
+func init() {
+	for item, price := range prices {
+		byPrice[price] = item
+	}
+}
+
 // CloseTheShop is never called, but the kit can't know that.
 func CloseTheShop() { closed = true }
+
+// AddFlags is never called either.
+func AddFlags() { flag.BoolVar(&strike, "strike", false, "") }
 
 func isEvening() bool { return time.Now().Hour() > 17 }
 
@@ -81,6 +101,12 @@ func TestRulesThatAreNotDeterministicAreNamedFromTheirSource(t *testing.T) {
 		}},
 		{"the environment", "does I/O", func(t *once.Task, r purchase) error {
 			return sellUnless(os.Getenv("CLOSED") != "", t, r)
+		}},
+		{"the environment, in init", "os.Getenv", func(t *once.Task, r purchase) error {
+			return sellUnless(holiday && byPrice[1] != "", t, r)
+		}},
+		{"a flag", "flag.BoolVar", func(t *once.Task, r purchase) error {
+			return sellUnless(strike, t, r)
 		}},
 		{"mail", "smtp.SendMail", func(t *once.Task, r purchase) error {
 			_ = smtp.SendMail("", nil, "", nil, nil)

@@ -19,6 +19,17 @@ type review struct {
 	// coded has the types whose coding has been followed.
 	coded    typeutil.Map
 	findings []string
+	// setUp is the code that gives values to the global variables which have been met.
+	setUp []code
+	// inSetUp is set once that is reviewed. It may change what it likes, but not by what differs between machines.
+	inSetUp bool
+}
+
+func (r *review) visitSetUp() {
+	r.inSetUp = true
+	for i := 0; i < len(r.setUp); i++ { // A visit may add more.
+		r.visit(r.setUp[i])
+	}
 }
 
 func (r *review) visit(c code) {
@@ -44,6 +55,11 @@ func (r *review) follow(object types.Object) {
 		return
 	}
 	declaration := r.declarationOf(object)
+	for _, c := range r.setUpBy[declaration] {
+		if !slices.Contains(r.setUp, c) {
+			r.setUp = append(r.setUp, c)
+		}
+	}
 	if c, known := r.declared[declaration]; known && !r.visited[declaration.line] {
 		r.visited[declaration.line] = true
 		r.visit(c)
@@ -101,6 +117,9 @@ const (
 
 // problem returns a sentence about the node, which is part of c, or "".
 func (r *review) problem(c code, node ast.Node, stack []ast.Node) string {
+	if r.inSetUp {
+		return r.problemOfSetUp(c, node, stack)
+	}
 	for _, variable := range changes(c.info, node) {
 		if isGlobal(variable) {
 			return "changes the global variable " + variable.Name() + "." + useState
@@ -138,6 +157,14 @@ func (r *review) problem(c code, node ast.Node, stack []ast.Node) string {
 				return "reads the global variable " + object.Name() + ", which " + r.at(pos) + " changes." + useState
 			}
 		}
+	}
+	return ""
+}
+
+func (r *review) problemOfSetUp(c code, node ast.Node, stack []ast.Node) string {
+	name, _ := node.(*ast.Ident)
+	if function, isFunction := c.info.Uses[name].(*types.Func); isFunction {
+		return r.problemOfCalling(function, stack)
 	}
 	return ""
 }

@@ -28,6 +28,8 @@ type source struct {
 	declared map[declaration]code
 	// changedAt has a place outside of init at which each global variable is changed.
 	changedAt map[declaration]token.Pos
+	// setUpBy has the init functions that change each global variable, and the calls that are given its address.
+	setUpBy map[declaration][]code
 	// allowed has the lines that end with the comment that allows them.
 	allowed map[line]bool
 	// judged has the paths of the standard packages and of ours, which are known and not read.
@@ -86,7 +88,8 @@ var loadSource = sync.OnceValues(func() (*source, error) {
 			others = append(others, p.PkgPath)
 		}
 	}
-	s := &source{files: token.NewFileSet(), declared: map[declaration]code{}, changedAt: map[declaration]token.Pos{}, allowed: map[line]bool{}, judged: judged}
+	s := &source{files: token.NewFileSet(), declared: map[declaration]code{}, changedAt: map[declaration]token.Pos{},
+		setUpBy: map[declaration][]code{}, allowed: map[line]bool{}, judged: judged}
 	if err := s.load(true, "."); err != nil || len(others) == 0 {
 		return s, err
 	}
@@ -125,14 +128,35 @@ func (s *source) index(file *ast.File, info *types.Info) {
 			for _, name := range node.Names {
 				s.declared[declaration{s.lineOf(name.Pos()), name.Name}] = code{node, info}
 			}
+		case *ast.CallExpr:
+			s.indexAddresses(node, info)
 		}
 		for _, variable := range changes(info, node) {
-			if function, inFunction := stack[1].(*ast.FuncDecl); isGlobal(variable) && inFunction && function.Name.Name != "init" {
+			switch function, inFunction := stack[1].(*ast.FuncDecl); {
+			case !isGlobal(variable) || !inFunction:
+			case function.Name.Name == "init":
+				s.noteSetUp(variable, code{function, info})
+			default:
 				s.changedAt[s.declarationOf(variable)] = node.Pos()
 			}
 		}
 		return true
 	})
+}
+
+func (s *source) indexAddresses(call *ast.CallExpr, info *types.Info) {
+	for _, argument := range call.Args {
+		if address, isUnary := argument.(*ast.UnaryExpr); isUnary && address.Op == token.AND {
+			if variable := rootOf(info, address.X); variable != nil && isGlobal(variable) {
+				s.noteSetUp(variable, code{call, info})
+			}
+		}
+	}
+}
+
+func (s *source) noteSetUp(variable *types.Var, by code) {
+	declaration := s.declarationOf(variable)
+	s.setUpBy[declaration] = append(s.setUpBy[declaration], by)
 }
 
 // find returns the code of a function. It can't tell two apart that begin on one line.
@@ -190,7 +214,7 @@ func checkSource(functions ...any) error {
 			r.followRequest(f)
 		}
 	}
-	if len(r.findings) == 0 {
+	if r.visitSetUp(); len(r.findings) == 0 {
 		return nil
 	}
 	return errors.New("The rules are not deterministic, so replicas could disagree.\n" + strings.Join(r.findings, "\n") +
