@@ -275,6 +275,8 @@ type EngineState struct {
 	Switchover *Switchover `protobuf:"bytes,491,opt,name=switchover,proto3" json:"switchover,omitempty"`
 	// The unfinished calls of the instances that were out of reach at the last tick. See engine/places.go.
 	Stranded uint64 `protobuf:"varint,492,opt,name=stranded,proto3" json:"stranded,omitempty"`
+	// The size of the replies that the tasks in flight are still likely to get. See engine/weight.go.
+	ExpectedReplyBytes uint64 `protobuf:"varint,1200,opt,name=expected_reply_bytes,json=expectedReplyBytes,proto3" json:"expected_reply_bytes,omitempty"`
 	// In order of admission.
 	Tasks []*Task `protobuf:"bytes,9,rep,name=tasks,proto3" json:"tasks,omitempty"`
 	// The tenants that have been part of a move, in order of name.
@@ -529,6 +531,13 @@ func (x *EngineState) GetSwitchover() *Switchover {
 func (x *EngineState) GetStranded() uint64 {
 	if x != nil {
 		return x.Stranded
+	}
+	return 0
+}
+
+func (x *EngineState) GetExpectedReplyBytes() uint64 {
+	if x != nil {
+		return x.ExpectedReplyBytes
 	}
 	return 0
 }
@@ -1658,8 +1667,10 @@ type SystemHealth struct {
 	// At the last tick, its needed and planned calls whose tenants had another instance out of reach. See engine/places.go.
 	StrandedNeeded  uint32 `protobuf:"varint,843,opt,name=stranded_needed,json=strandedNeeded,proto3" json:"stranded_needed,omitempty"`
 	StrandedPlanned uint32 `protobuf:"varint,844,opt,name=stranded_planned,json=strandedPlanned,proto3" json:"stranded_planned,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The mean size of its latest replies. See engine/weight.go.
+	ReplyBytes    uint32 `protobuf:"varint,1200,opt,name=reply_bytes,json=replyBytes,proto3" json:"reply_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SystemHealth) Reset() {
@@ -1926,6 +1937,13 @@ func (x *SystemHealth) GetStrandedNeeded() uint32 {
 func (x *SystemHealth) GetStrandedPlanned() uint32 {
 	if x != nil {
 		return x.StrandedPlanned
+	}
+	return 0
+}
+
+func (x *SystemHealth) GetReplyBytes() uint32 {
+	if x != nil {
+		return x.ReplyBytes
 	}
 	return 0
 }
@@ -3945,7 +3963,7 @@ const file_state_proto_rawDesc = "" +
 	"\x04seqs\x18\x04 \x03(\x04R\x04seqs\x12\x16\n" +
 	"\x06engine\x18\x05 \x01(\fR\x06engine\x12\x14\n" +
 	"\x05build\x18\r \x01(\x06R\x05build\x12\x1b\n" +
-	"\tspan_open\x18\x0e \x01(\bR\bspanOpenJ\x04\b\x0f\x10\x10\"\x86\x0f\n" +
+	"\tspan_open\x18\x0e \x01(\bR\bspanOpenJ\x04\b\x0f\x10\x10\"\xb9\x0f\n" +
 	"\vEngineState\x12/\n" +
 	"\aversion\x18\x8a\x05 \x01(\v2\x14.unidose.CellVersionR\aversion\x12-\n" +
 	"\bsettings\x18\x01 \x01(\v2\x11.unidose.SettingsR\bsettings\x12\x15\n" +
@@ -3979,7 +3997,8 @@ const file_state_proto_rawDesc = "" +
 	"\n" +
 	"switchover\x18\xeb\x03 \x01(\v2\x13.unidose.SwitchoverR\n" +
 	"switchover\x12\x1b\n" +
-	"\bstranded\x18\xec\x03 \x01(\x04R\bstranded\x12#\n" +
+	"\bstranded\x18\xec\x03 \x01(\x04R\bstranded\x121\n" +
+	"\x14expected_reply_bytes\x18\xb0\t \x01(\x04R\x12expectedReplyBytes\x12#\n" +
 	"\x05tasks\x18\t \x03(\v2\r.unidose.TaskR\x05tasks\x12*\n" +
 	"\atenants\x18\f \x03(\v2\x10.unidose.TenancyR\atenants\x12\x12\n" +
 	"\x04acts\x18\n" +
@@ -4092,7 +4111,7 @@ const file_state_proto_rawDesc = "" +
 	"askedEpoch\x12\x1d\n" +
 	"\n" +
 	"asked_tick\x18\x05 \x01(\x04R\taskedTick\x12!\n" +
-	"\ffailed_epoch\x18\x06 \x01(\x04R\vfailedEpoch\"\xe7\b\n" +
+	"\ffailed_epoch\x18\x06 \x01(\x04R\vfailedEpoch\"\x89\t\n" +
 	"\fSystemHealth\x12\x18\n" +
 	"\aunheard\x18\x01 \x01(\x04R\aunheard\x12!\n" +
 	"\funheard_tick\x18\x02 \x01(\x04R\vunheardTick\x12\x16\n" +
@@ -4133,7 +4152,9 @@ const file_state_proto_rawDesc = "" +
 	"\x0fprobe_yields_to\x18\xcc\b \x01(\tR\rprobeYieldsTo\x12+\n" +
 	"\x11refused_wait_tick\x18\xcd\b \x01(\x04R\x0frefusedWaitTick\x12(\n" +
 	"\x0fstranded_needed\x18\xcb\x06 \x01(\rR\x0estrandedNeeded\x12*\n" +
-	"\x10stranded_planned\x18\xcc\x06 \x01(\rR\x0fstrandedPlanned\"{\n" +
+	"\x10stranded_planned\x18\xcc\x06 \x01(\rR\x0fstrandedPlanned\x12 \n" +
+	"\vreply_bytes\x18\xb0\t \x01(\rR\n" +
+	"replyBytes\"{\n" +
 	"\rRefusedTenant\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x12\n" +
 	"\x04tick\x18\x02 \x01(\x04R\x04tick\x12&\n" +

@@ -327,6 +327,9 @@ func (this *EngineState) EqualVT(that *EngineState) bool {
 	if this.ForgottenCancelledMs != that.ForgottenCancelledMs {
 		return false
 	}
+	if this.ExpectedReplyBytes != that.ExpectedReplyBytes {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -801,6 +804,9 @@ func (this *SystemHealth) EqualVT(that *SystemHealth) bool {
 		return false
 	}
 	if this.RefusedWaitTick != that.RefusedWaitTick {
+		return false
+	}
+	if this.ReplyBytes != that.ReplyBytes {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1726,6 +1732,13 @@ func (m *EngineState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ExpectedReplyBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpectedReplyBytes))
+		i--
+		dAtA[i] = 0x4b
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.ForgottenCancelledMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ForgottenCancelledMs))
@@ -2988,6 +3001,13 @@ func (m *SystemHealth) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ReplyBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReplyBytes))
+		i--
+		dAtA[i] = 0x4b
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.RefusedWaitTick != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RefusedWaitTick))
@@ -5299,6 +5319,9 @@ func (m *EngineState) SizeVT() (n int) {
 	if m.ForgottenCancelledMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ForgottenCancelledMs))
 	}
+	if m.ExpectedReplyBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ExpectedReplyBytes))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5744,6 +5767,9 @@ func (m *SystemHealth) SizeVT() (n int) {
 	}
 	if m.RefusedWaitTick != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RefusedWaitTick))
+	}
+	if m.ReplyBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReplyBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8017,6 +8043,25 @@ func (m *EngineState) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ForgottenCancelledMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1200:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpectedReplyBytes", wireType)
+			}
+			m.ExpectedReplyBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExpectedReplyBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -10770,6 +10815,25 @@ func (m *SystemHealth) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RefusedWaitTick |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1200:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplyBytes", wireType)
+			}
+			m.ReplyBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReplyBytes |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
