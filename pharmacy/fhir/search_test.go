@@ -60,3 +60,12 @@ func TestAReadTakesNoFilter(t *testing.T) {
 	c.want(http.MethodGet, path+"?_format=json&_pretty=true", "", http.StatusOK, "MedicationDispense")
 	c.want(http.MethodGet, path+"?status=declined", "", http.StatusBadRequest, "takes no parameter")
 }
+
+func TestASearchOfDispensesDoesNotWaitForThePatientsOrders(t *testing.T) {
+	c := &cell{Cell: et.New(t), t: t}
+	c.Dispense(c.Order("a", "ann", "aspirin"))
+	c.Place(c.Order("b", "ann", "aspirin"), et.Free)
+	if got := c.pages("Dispense?patient=ann"); got != "ba" {
+		t.Errorf("while the cabinet has not answered, the search gives %q", got)
+	}
+}

@@ -195,6 +195,7 @@ func (e *Engine) admit(admit *wire.Admit) Receipt {
 	}
 	e.claimAliases(key, aliases)
 	e.enterLanes(task, plan)
+	e.expectReplies(tenant)
 	if e.state.Settings.GetTotal() {
 		task.takePosition()
 		task.foreseeRound()
@@ -233,7 +234,7 @@ func (e *Engine) checkDate(tenant string, datedNS int64) Refusal {
 // lacksRoom returns the cause for which any new task of the tenant is refused, or "".
 func (e *Engine) lacksRoom(tenant *tenantLoad) (cause string) {
 	switch {
-	case !e.hasShareLeft(tenant, int(e.state.Settings.GetMaxInFlight())), e.isBacklogged(tenant):
+	case !e.hasShareLeft(tenant, e.Places()), e.isBacklogged(tenant):
 		return CauseCell
 	case e.owesTooMuch(tenant.name):
 		return CauseDeferred

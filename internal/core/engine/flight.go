@@ -21,6 +21,7 @@ type flight struct {
 	admitted, resumed roster.Roster[taskSlot]
 	// removed become free after a Run, when no handle to them is left.
 	removed []taskSlot
+	weight  int64
 
 	// These have what does not fit a taskState. The lists go by slot.
 	spills       text.Spills
@@ -72,12 +73,14 @@ func (f *flight) add(task liveTask) {
 	f.rosterOf(task.number).Add(task.number, task.slot)
 	f.byKey.Add(task.keyHash, task.slot)
 	task.tenant().tasks++
+	task.setWeight(task.weigh())
 }
 
 func (f *flight) remove(task liveTask) {
 	f.rosterOf(task.number).Remove(task.slot)
 	f.byKey.Remove(task.keyHash, task.slot)
 	task.tenant().tasks--
+	task.setWeight(0)
 	f.removed = append(f.removed, task.slot)
 }
 

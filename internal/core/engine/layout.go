@@ -31,6 +31,8 @@ type taskFields struct {
 	AdmittedMs, EndedMs, StampUs, SteppedMs, LookbackMs int64
 	// datedNS, endMS, unplanned and subjectText are from its Plan.
 	datedNS, endMS int64
+	// weight is what it adds to that of all in flight. See weight.go.
+	weight int64
 	// ticket is for the first history that it claims.
 	ticket archive.Ticket
 	// endingCalls has a bit for each call that the rules made on their way to the ending.
@@ -178,11 +180,13 @@ func (t liveTask) plannedClaim(index int) Claim {
 // keep gives one of the task's spans a copy of the value.
 func (t liveTask) keep(span *text.Span, value []byte) {
 	t.texts.Set(&t.engine.tasks.spills, span, value)
+	t.reweigh()
 }
 
 func (t liveTask) keepText(span *text.Span, value string) {
 	if value != t.text(*span) {
 		t.texts.SetString(&t.engine.tasks.spills, span, value)
+		t.reweigh()
 	}
 }
 
@@ -193,4 +197,5 @@ func (t liveTask) keepOutcome(kept *outcomeText, outcome Outcome) {
 
 func (t liveTask) extend(span *text.Span, more []byte) {
 	t.texts.Append(&t.engine.tasks.spills, span, more)
+	t.reweigh()
 }

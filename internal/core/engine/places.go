@@ -60,6 +60,6 @@ func (e *Engine) hasItsShare(in *instance) bool {
 	if in.system.serving == 1 {
 		return false
 	}
-	free := int(e.state.Settings.GetMaxInFlight()) - e.InFlight()
+	free := e.Places() - e.InFlight()
 	return in.Unfinished >= free || int(e.state.Stranded) >= free && e.outOfReach(in)
 }

@@ -48,6 +48,7 @@ func (e *Engine) replyTo(call call, reply *wire.Reply) Refusal {
 		e.hear(call)
 		call.timeReply()
 		call.timeTurn()
+		call.weighReply(reply.Body)
 		call.weighHeard(reply)
 		call.keepForQuiz()
 		call.revealRecipient()

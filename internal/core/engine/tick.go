@@ -61,6 +61,7 @@ func (e *Engine) tick(nowMS int64, lagging bool) {
 	e.reviewPauses()
 	e.reviewHolds()
 	e.countStranded()
+	e.countExpectedReplies()
 	e.lullInstances()
 	e.reviewSwitchover()
 	e.thaw()

@@ -39,6 +39,7 @@ func (e *Engine) Verify() {
 func (e *Engine) verifyTasks() {
 	var share, rounds fair.Share
 	var last, unplaced uint64
+	var weight int64
 	chained := chains{}
 	for task := range e.allTasks() {
 		e.assert(last < task.number && (task.Admission <= e.state.LastAdmission || task.rare().Inherited), "tasks are in order of admission")
@@ -49,7 +50,7 @@ func (e *Engine) verifyTasks() {
 		}
 		e.assert(e.named(task.key()) == task, "a task is found by its name")
 		e.assert(!task.isDecided() || e.state.Settings.GetTotal(), "a decided task ends at once, except in total ordering")
-		last = task.number
+		last, weight = task.number, weight+task.weigh()
 		share.Take(task.tenantName())
 		if task.OpensRound {
 			rounds.Take(task.tenantName())
@@ -65,6 +66,7 @@ func (e *Engine) verifyTasks() {
 	}
 	e.assert(e.state.LastAdmission == e.state.LastPosition+unplaced || e.state.Replay != nil, "every task that was admitted takes one position")
 	e.assert(share.Total() == e.InFlight() && share.Total()+len(e.tasks.removed) == e.tasks.states.Len(), "the count of tasks equals a recount")
+	e.assert(weight == e.tasks.weight, "the weight of the tasks equals a recount")
 	e.assert(rounds.Equal(&e.rounds.Share), "each tenant's rounds equal a recount")
 	for _, slot := range e.tenants.all {
 		tenant := e.tenants.loads.At(slot)

@@ -33,6 +33,12 @@ func (e appliedEntry) wantsCheckpoint() bool {
 }
 
 func (j *Job) checkpoint(id entryID) *takenCheckpoint {
+	// A job that catches up passes many checkpoints. Only the last one's engine is written, and each may be large.
+	for _, earlier := range j.applied {
+		if earlier.checkpoint != nil {
+			earlier.checkpoint.Engine = nil
+		}
+	}
 	saved, writes := j.engine.Save()
 	j.chained = chain(j.chained, saved)
 	return &takenCheckpoint{&wire.Checkpoint{

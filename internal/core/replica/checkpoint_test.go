@@ -47,3 +47,26 @@ func TestAReplicaWhoseCheckpointsAreStuckGoesOnForMinutesButNotForEver(t *testin
 		t.Errorf("it has applied %d ticks, and has %+v", ticks(stuck), status)
 	}
 }
+
+func TestAJobThatCatchesUpHoldsOnlyOneSavedEngine(t *testing.T) {
+	const late, healthy = 2, 3
+	c := newCell(t)
+	c.noCheckpoints[late] = true
+	for c.replicas[healthy].Engine().AllTicks() < c.replicas[late].Engine().AllTicks()+50 {
+		c.now += replica.TickInterval
+		c.run(time.Millisecond)
+	}
+	c.replicas[late].CheckpointWritten()
+	c.noCheckpoints[late], c.enginesStall = false, true
+	for most := 0; most < 3; {
+		c.step(late)
+		job := c.jobs[late]
+		job.Run()
+		taken, whole := job.Checkpoints()
+		if most = max(most, taken); whole != min(taken, 1) {
+			t.Fatalf("of %d checkpoints, %d hold an engine", taken, whole)
+		}
+		c.jobs[late] = nil
+		c.replicas[late].JobDone()
+	}
+}

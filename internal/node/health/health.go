@@ -113,7 +113,7 @@ func read(core *replica.Replica, latest *config.Deployment, cell *config.Cell, s
 		Trusted: status.Trusted, DiskLoss: status.DiskLoss, Term: status.Term, Applied: status.Applied,
 		Position: engine.LastPosition(), InFlight: engine.InFlight(), InDoubt: engine.InDoubt(),
 		Incidents: engine.OpenIncidents(), RefusedReports: core.RefusedReports(), Ends: describeEnds(engine.Ends(), engine.NowMS()),
-		MaxInFlight: int(engine.Settings().GetMaxInFlight()), Total: engine.Settings().GetTotal(),
+		MaxInFlight: engine.Places(), Total: engine.Settings().GetTotal(),
 		Attention: engine.Attention(), Version: engine.Version(), OldestInUse: engine.OldestInUse(),
 		Deferred: engine.Parked(), MaxDeferred: int(engine.Settings().GetMaxDeferred()), BackupAgeMS: backupAgeMS(engine),
 	}

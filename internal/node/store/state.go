@@ -76,8 +76,10 @@ func (s *Store) WriteCheckpoint(generation uint64, write replica.CheckpointWrite
 	}
 	// Pebble inserts keys fastest in their order.
 	slices.SortFunc(writes, func(a, b engine.Write) int { return strings.Compare(a.Key, b.Key) })
-	// The tasks in flight are much alike, and would otherwise fill Pebble's memory.
-	checkpoint := s2.Encode(nil, wire.Marshal(write.Checkpoint))
+	checkpoint, err := encodeCheckpoint(write.Checkpoint)
+	if err != nil {
+		return err
+	}
 	batch := s.state.NewBatchWithSize(len(checkpoint) + len(manifest) + batchBytes(writes))
 	defer batch.Close()
 	err = errors.Join(

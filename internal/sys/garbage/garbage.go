@@ -49,15 +49,22 @@ func Exempt(bytes int64) { exemptBytes.Add(bytes) }
 // counted returns the part of a live heap that is not exempt.
 func counted(live uint64) uint64 { return live - min(live, uint64(exemptBytes.Load())) }
 
+// roomBeside returns the room for garbage that a live heap earns. What has pointers earns half as much again as itself,
+// since a collection must read it. The rest, such as the tasks that an outage piles up, earns little once there is ample room.
+func roomBeside(live, withPointers uint64) uint64 {
+	const ampleBytes = 128 << 20
+	return min(live*3/2, max(withPointers*3/2, ampleBytes, live*minGCPercent/100))
+}
+
 type limit struct{ least, now int64 }
 
 // followLiveHeap runs after each collection. A fixed limit would free nothing once the live heap had reached
 // it. The collector would only run without a rest, and just when the node is busiest.
 func followLiveHeap(l limit) {
-	used := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
+	used := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}, {Name: "/gc/scan/heap:bytes"}}
 	metrics.Read(used)
 	live := used[0].Value.Uint64()
-	wanted, exempt := max(l.least, int64(live+counted(live)*3/2+used[1].Value.Uint64())), int64(live-counted(live))
+	wanted, exempt := max(l.least, int64(live+roomBeside(counted(live), used[2].Value.Uint64())+used[1].Value.Uint64())), int64(live-counted(live))
 	if differsMuch(wanted-exempt, l.now-exempt) {
 		l.now = wanted
 		debug.SetMemoryLimit(wanted)

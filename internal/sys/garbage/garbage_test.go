@@ -27,3 +27,11 @@ func TestTheLimitRisesWithTheLiveHeapAndFallsAgain(t *testing.T) {
 	runtime.KeepAlive(live)
 	await("fallen", func(limit int64) bool { return limit == least })
 }
+
+func TestALargeHeapEarnsRoomByItsPointers(t *testing.T) {
+	for _, c := range []struct{ liveMiB, withPointersMiB, wantMiB uint64 }{{40, 2, 60}, {400, 40, 128}, {400, 300, 450}, {2000, 40, 500}} {
+		if got := roomBeside(c.liveMiB<<20, c.withPointersMiB<<20) >> 20; got != c.wantMiB {
+			t.Errorf("%+v got %d MiB", c, got)
+		}
+	}
+}
