@@ -1,7 +1,6 @@
 package once
 
 import (
-	"cmp"
 	"context"
 	"net/http"
 	"time"
@@ -20,6 +19,9 @@ type Query struct {
 	// Wait is how long the tasks ahead may take. After that the read is [ErrUnavailable].
 	// Use [DefaultWait], or [PreferredWait].
 	Wait time.Duration
+	// SoFar reads what tasks have committed so far, and does not wait for those ahead. The
+	// Reading may then lack what an unfinished task up to its Position has yet to do.
+	SoFar bool
 }
 
 // Reading is a stored value as a client may see it. It respects real time: it shows what
@@ -59,7 +61,7 @@ func (h *History[E]) Read(ctx context.Context, server AnyServer, grant Grant, q 
 }
 
 func read(ctx context.Context, server AnyServer, grant Grant, claim engine.Claim, q Query) (service.Reading, error) {
-	return server.replica().Service.Read(ctx, grant, cmp.Or(q.What, claim.State), q.Tenant, claim, q.Wait)
+	return server.replica().Service.Read(ctx, grant, claim, service.Query(q))
 }
 
 // RecordsIn is [History.Read], and also returns the record under each entry's id. An entry that an

@@ -148,6 +148,7 @@ func (s Service) ExtraDoses(ctx context.Context, grant once.Grant, hospital, pat
 	if err != nil {
 		return nil, err
 	}
+	query.SoFar = true // An incident charts its dose at once, and an order that waits has none to add.
 	entries, found, err := once.RecordsIn(ctx, s.Server, grant, chart, query)
 	shown, extras := map[string]bool{}, map[string]int{}
 	for i, entry := range entries {

@@ -1,6 +1,7 @@
 package service
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -18,17 +19,28 @@ type Reading struct {
 	Value []byte
 }
 
-// Read returns a stored value, once the tasks ahead are done with it. The trail shows it
-// as a read of what, whose subject is the key.
-func (s Service) Read(ctx context.Context, grant access.Grant, what, tenant string, claim engine.Claim, wait time.Duration) (found Reading, err error) {
+// A Query is a once.Query, which explains it.
+type Query struct {
+	Tenant, Key string
+	What        string
+	Wait        time.Duration
+	SoFar       bool
+}
+
+// Read returns a stored value. The trail shows it as a read whose subject is the key.
+func (s Service) Read(ctx context.Context, grant access.Grant, claim engine.Claim, q Query) (found Reading, err error) {
+	tenant, what := q.Tenant, cmp.Or(q.What, claim.State)
 	if err := s.Allow(grant, access.Reading, tenant); err != nil {
 		return found, err
 	}
 	var reading engine.Reading
-	err = s.read(ctx, grant, tenant, wait, func(e *engine.Engine, position uint64) (ready bool) {
-		if reading, ready = e.Read(tenant, claim, position); ready {
-			found = Reading{Cell: e.Cell(), Position: position, Moves: e.Moves(tenant)}
+	err = s.read(ctx, grant, tenant, q.Wait, func(e *engine.Engine, position uint64) (ready bool) {
+		found = Reading{Cell: e.Cell(), Position: position, Moves: e.Moves(tenant)}
+		if q.SoFar {
+			reading = e.ReadSoFar(tenant, claim, position)
+			return true
 		}
+		reading, ready = e.Read(tenant, claim, position)
 		return ready
 	})
 	if found.Value = reading.Plain(); err == nil && claim.History {
