@@ -8,6 +8,9 @@
 
 **Fix.** No connection's first 64 KiB are paced, at any port. That allowance is no longer spent on answers, so it buys a stranger no downloads.
 
-**Cost.** Each new connection can have 64 KiB parsed at once. An HL7 sender with no certificate whose first message is longer still queues for the rest.
+**Cost.** Each new connection can have 64 KiB parsed at once.
 
-**Test.** `TestALongFirstRequestDoesNotQueueBehindStrangers`.
+**At the HL7 door.** A first message may have 256 KiB, and its token was looked at only once it was whole. So the rest of a long one still queued. The door now checks the token after the first 24 KiB.
+A larger allowance would have let each stranger have four times as much parsed, and left the sender to be evicted as one.
+
+**Test.** `TestALongFirstRequestDoesNotQueueBehindStrangers` and `TestALongFirstMessageShowsItsTokenBeforeItHasAllArrived`.

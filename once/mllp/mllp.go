@@ -22,10 +22,15 @@ func Append(buffer, message []byte) []byte {
 	return append(append(append(buffer, start), message...), end, '\r')
 }
 
+// HeadBytes is how much of a message [Reader.Long] is shown. It has room for a header with a long token.
+const HeadBytes = 24 << 10
+
 // Reader reads the messages of a stream.
 type Reader struct {
 	// Unframed, if set, is called at the first text that is outside any frame. Its sender may be waiting for an answer.
 	Unframed func()
+	// Long, if set, is shown the first HeadBytes of the first message that has more, before the rest is read.
+	Long func(head []byte)
 
 	stream   *bufio.Reader
 	maxBytes int
@@ -44,6 +49,10 @@ func (r *Reader) Next() ([]byte, error) {
 	var message []byte
 	var inside, ending, tooLong bool
 	keep := func(b byte) {
+		if len(message) == HeadBytes && r.Long != nil {
+			r.Long(message)
+			r.Long = nil
+		}
 		if tooLong = len(message) == r.maxBytes; !tooLong {
 			message = append(message, b)
 		}

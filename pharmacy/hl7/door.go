@@ -92,6 +92,8 @@ func (d *Door) attend(ctx context.Context, socket once.Conn) {
 
 	reader := mllp.NewReader(socket, maxMessageBytes)
 	reader.Unframed = func() { warnOfFrame(socket, "it was sent outside a frame") }
+	// A stranger's bytes queue behind every other's. Whether the token will do is judged once the message is whole.
+	reader.Long = func(head []byte) { _, _ = socket.Authenticate(valueOf(parse(head, true).header, 8).String()) }
 	for patience := maxStranger; ; patience = maxIdle {
 		_ = socket.SetDeadline(time.Now().Add(patience)) // It fails only if the read will.
 		frame, err := reader.Next()

@@ -87,3 +87,36 @@ func TestOrdersThatAreHeldBackStopAConnectionOnlyAtItsShareOfMemory(t *testing.T
 		})
 	}
 }
+
+// A pacedConn is read no further than a stranger's would be in a flood, until it has shown a token.
+type pacedConn struct {
+	meteredConn
+	read     int
+	admitted bool
+}
+
+func (c *pacedConn) Authenticate(token string) (once.Grant, error) {
+	grant, err := c.meteredConn.Authenticate(token)
+	c.admitted = err == nil
+	return grant, err
+}
+
+func (c *pacedConn) Read(p []byte) (int, error) {
+	if c.read > 40<<10 && !c.admitted {
+		return 0, c.Close()
+	}
+	n, err := c.Conn.Read(p)
+	c.read += n
+	return n, err
+}
+
+func TestALongFirstMessageShowsItsTokenBeforeItHasAllArrived(t *testing.T) {
+	f := newFixture(t)
+	ours, theirs := net.Pipe()
+	defer ours.Close()
+	go f.attend(t.Context(), &pacedConn{meteredConn: meteredConn{Conn: theirs, fixture: f}})
+	_, _ = ours.Write(mllp.Append(nil, f.complete(message("d1")+"OBX|1|ST|||"+strings.Repeat("x", 250<<10))))
+	if ack, err := mllp.NewReader(ours, maxMessageBytes).Next(); err != nil || !strings.Contains(string(ack), "MSA|AA") {
+		t.Errorf("it got %q, %v", ack, err)
+	}
+}
