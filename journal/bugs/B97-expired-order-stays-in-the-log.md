@@ -27,3 +27,6 @@ No version and no format changes.
 
 **Tests.** `TestAQuietCellDropsItsEntriesWithinHalfARetention`, `TestAPurgeLeavesNoEntryFromBehindTheBaseInAnyFile` and `TestPurgesLeaveNothingThatWasDeletedInAnyFileOfTheState` each failed without its part.
 `TestAPurgeKeepsTheEntriesThatAPeerWouldNeedAfterARestart` holds the limit.
+
+**Seen.** The script that showed it holds, and so does its control. In a cell that took no further order, no file of any replica or shim had the patient two retentions later.
+The id of each instance's last answered call did stay, with its order's id in it. The cell knows the controller by that call, until the next one.

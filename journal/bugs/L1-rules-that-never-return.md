@@ -43,3 +43,7 @@ A third model added the synced note, and sees nothing left to try for a disk tha
 A fourth found that a synced note would outlast a return to a build that knows nothing of it. Every such build has an earlier format, and so refuses the disk. By reading: a slow replica's note is true all the same, a failed sync stops the replica before
 it acts, and a suspect neither votes nor answers. An older copy's note counts only on a false vouch. For a lost disk the one fix is the one above, which adds a round trip to every
 answer, for the sake of a mistake in the rules that meets a second fault. It was not tried.
+
+**The round trip has now been tried,** for [N1151](N1151-answers-before-a-divergence.md). With it, whatever has left a cell was applied by three replicas, so any three notes would bound it, and this bug would go with that one.
+It broke three of the simulator's limits on waits, and would silence a follower that reaches only its leader, so it was not kept.
+Without it no fix is possible. The lost replica may have got through a rule that was only slow, and acknowledged a rejection. The other four disks are the same whether it did or not, and a mended build that dispensed that order would change a final record.
