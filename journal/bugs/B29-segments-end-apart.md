@@ -8,10 +8,11 @@
 
 **Fix.** They are counted. A segment's end now follows from the items alone, in a restore and a conversion too.
 
-**Still open.** Segments that 3db4aa1d has already ended apart stay so, and so may one that reaches 512 MiB while a cell runs on both builds. That takes records of over 512 bytes, where the stand-ins' have about 200.
-The frames are the same on every disk, so a lender could find them by slot. Frames don't carry their slots, so it would have to count items from its own segment's start, past its own damage. We have not tried that yet.
+**Segments that were already apart.** Those that 3db4aa1d has already ended apart stay so, and so may one that reaches 512 MiB while a cell runs on both builds. That takes records of over 512 bytes, where the stand-ins' have about 200.
+The frames are the same on every disk, so a lender now finds them by slot, and joins its files end to end (`archive/lend.go`). Frames don't carry their slots, so it counts items from the start of its segment that has the wanted one.
+If that stretch is damaged too, this lender gives nothing. Its index could skip the stretch, but only an open disk has the manifest that places it. To end segments alike again would have needed every disk rewritten.
 
 **Cost.** None.
 
 **Test.** `TestSegmentsEndAtTheSameItemsHoweverManyBatchesShareAWrite`.
-`testdata/known-bugs/run B29` shows what is still open.
+`TestEachSegmentIsMendedFromAPeerWhoseSegmentsEndedElsewhere` was the expected failure, and now covers every segment and smaller ones too.

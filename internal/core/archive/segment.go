@@ -82,16 +82,21 @@ func readFrame(from *bufio.Reader, left uint32, into []byte) ([]byte, error) {
 	return frame, nil
 }
 
+// readBlock returns the next frame and its items, in the memory of the last.
+func (k Kind) readBlock(from *bufio.Reader, left uint32, frame, block []byte) (_, _ []byte, err error) {
+	if frame, err = readFrame(from, left, frame); err == nil {
+		block, err = k.decodeFrame(block, frame)
+	}
+	return frame, block, err
+}
+
 // rebuild makes the index and the directory of a segment that is not sealed, from its items.
 func (s *segment) rebuild(kind Kind, secret Secret) (err error) {
 	from := bufio.NewReaderSize(io.NewSectionReader(s.items, 0, int64(s.Items.Bytes)), int(min(s.Items.Bytes, writeBytes)))
 	var read extent
 	var frame, block, encoded []byte
 	for read.Bytes < s.Items.Bytes {
-		if frame, err = readFrame(from, s.Items.Bytes-read.Bytes, frame); err == nil {
-			block, err = kind.decodeFrame(block, frame)
-		}
-		if err != nil {
+		if frame, block, err = kind.readBlock(from, s.Items.Bytes-read.Bytes, frame, block); err != nil {
 			return fmt.Errorf("the block at byte %d: %w", read.Bytes, err)
 		}
 		read.add(frame)

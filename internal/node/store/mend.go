@@ -199,16 +199,21 @@ func (s *Store) replaceFile(name string, write func(draft archive.File) error) e
 // Mended reports whether Open had to mend the disk.
 func (s *Store) Mended() bool { return s.mended }
 
-// Lend returns a segment's file as it is, checked or not, or a part of the log. The disk in that folder need not be open.
+// Lend returns a segment's items as they are, checked or not, or a part of the log. The disk in that folder need not be open.
 func Lend(dir, name string) io.ReaderAt {
 	var first, last uint64
 	if _, err := fmt.Sscanf(name, runsPattern, &first, &last); err == nil {
 		return bytes.NewReader(lendRuns(filepath.Join(dir, logFolder), first, last))
 	}
-	if !archive.IsFile(name) || !stateFileName.MatchString(name) {
-		return strings.NewReader("")
+	files := map[string]*io.SectionReader{}
+	listed, _ := os.ReadDir(filepath.Join(dir, stateFolder)) // What can't be read is not lent.
+	for _, entry := range listed {
+		if info, err := entry.Info(); err == nil {
+			file := closedFile{vfs.Default, filepath.Join(dir, stateFolder, entry.Name())}
+			files[entry.Name()] = io.NewSectionReader(salvaged{file}, 0, info.Size())
+		}
 	}
-	return salvaged{closedFile{vfs.Default, filepath.Join(dir, stateFolder, name)}}
+	return archive.Lend(name, files)
 }
 
 func (s *Store) file(name string) closedFile { return closedFile{s.fs, s.path(stateFolder, name)} }

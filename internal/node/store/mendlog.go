@@ -18,7 +18,7 @@ import (
 
 // Damage within a log leaves its head, and the entries that were written since. It needs only those from
 // its checkpoint on. Two Raft logs that share an entry share all before it. So a run of entries from any
-// peer's log leads further back, if it has the first entry that this one knows.
+// peer's log leads further back, if it has the first entry that this one knows, or the one before it in its term.
 
 var errLogGap = errors.New("entries are missing from the log")
 
@@ -70,15 +70,29 @@ func (s *Store) entriesFrom(first uint64, known []*raftpb.Entry) ([]*raftpb.Entr
 
 // leadBack puts as many entries before the known ones as the runs lead to.
 func leadBack(known []*raftpb.Entry, runs [][]*raftpb.Entry) []*raftpb.Entry {
-	isFirst := func(e *raftpb.Entry) bool {
-		return e.GetIndex() == known[0].GetIndex() && e.GetTerm() == known[0].GetTerm() && bytes.Equal(e.Data, known[0].Data)
-	}
 	for _, run := range runs {
-		if shared := slices.IndexFunc(run, isFirst); shared > 0 {
-			return leadBack(slices.Concat(run[:shared], known), runs)
+		if earlier := ancestors(known[0], run); len(earlier) > 0 {
+			return leadBack(slices.Concat(earlier, known), runs)
 		}
 	}
 	return known
+}
+
+// ancestors returns those of a run that are sure to come just before an entry.
+func ancestors(entry *raftpb.Entry, run []*raftpb.Entry) []*raftpb.Entry {
+	for i, other := range slices.Backward(run) {
+		switch {
+		case other.GetTerm() != entry.GetTerm():
+		case other.GetIndex() == entry.GetIndex()-1: // One leader wrote both.
+			return run[:i+1]
+		case other.GetIndex() != entry.GetIndex():
+		case bytes.Equal(other.Data, entry.Data):
+			return run[:i]
+		default:
+			return nil // It is of a history that a restore has left behind.
+		}
+	}
+	return nil
 }
 
 func readRuns(lent io.ReaderAt) (runs [][]*raftpb.Entry) {

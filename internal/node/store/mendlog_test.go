@@ -61,6 +61,13 @@ func TestALogIsMendedThoughNoPeerHasItWhole(t *testing.T) {
 	d.wantMendedLog("1@1 2@1 3@1 4@2 5@2 6@2 7@2")
 }
 
+func TestALogIsMendedThoughNoPeerHasItsLastEntry(t *testing.T) {
+	d := newLog(t, 1, 2, 2)
+	d.spoil(flipping("2@2"))
+	d.borrowFrom(newLog(t, 1, 2))
+	d.wantMendedLog("1@1 2@2 3@2")
+}
+
 func TestALogIsNotMendedWithEntriesThatItNeverHad(t *testing.T) {
 	d := newLog(t, 1, 3, 3)
 	d.spoil(flipping("2@3"))
