@@ -20,10 +20,16 @@ The first option, planted, fails that last test. An engine that refuses 2 s more
 
 A model that had not written the change read it. The excuse needs most clocks to be wrong, a cancellation under way then, and a whole retention to pass, so no other run is judged less strictly.
 
-## No fix without a person
+## Fixed where the cell saw the step
 
-Take two histories. In one, three clocks are two minutes ahead, a cancellation expires, and the clocks are mended. In the other they are right, it expires, and they wrongly step back. The logs are the same, but for a constant in every time.
-An unknown order then comes, dated by the cell's time. In the first it is new, and in the second it is the cancelled one, whose id the cell has forgotten. Any rule that serves the one dispenses the other, and a refusal does less harm.
+From library 2 the dates of forgotten cancellations are [kept apart](N453-operator-did-not-wait.md#the-cell-was-at-fault-too), and each step lowers them to the latest that the true time may be.
+So clocks that step forward and are mended leave no right date refused from then on. A step back that undoes nothing is itself in doubt, and lowers nothing.
+`TestACancellationThatExpiredDuringAStepBarsNoRightDateOnceThatIsMended` plays both libraries.
+
+## Still open where it believed the clocks
+
+Take two histories. In one, three clocks are two minutes ahead across a reboot, a cancellation expires, and the clocks are mended. In the other they are right, it expires, and they wrongly step back. The logs are the same, but for a constant in every time.
+An unknown order then comes, dated by the cell's time. In the first it is new, and in the second it is the cancelled one, whose id the cell has forgotten. Any rule that serves the one dispenses the other. A cancellation speaks only for a retention, so that would break no promise, but a refusal does less harm.
 To remember the id for longer is to lengthen the retention, and the default is already long enough for every step that a cell takes by itself.
 
-An operator's word does tell the two apart. Since [N453](N453-operator-did-not-wait.md#the-cell-was-at-fault-too), `confirm-time` ends these refusals at once.
+An operator's word does tell the two apart, so `confirm-time` ends these refusals at once.

@@ -6,6 +6,7 @@ import (
 
 	"larchfield.example/unidose/internal/core/engine"
 	et "larchfield.example/unidose/internal/core/engine/enginetest"
+	"larchfield.example/unidose/internal/core/wire"
 )
 
 func TestATypedTimeIsNoBetterThanFiveMinutes(t *testing.T) {
@@ -65,5 +66,19 @@ func TestACancellationThatExpiredFarAheadDoesNotKeepTheTimeFromBeingSetBack(t *t
 			wantRefusal(t, c, cancelled, engine.TooOld)
 			c.Dispense(c.Order("o2", "ann", "aspirin"))
 		}
+	}
+}
+
+func TestACancellationThatExpiredDuringAStepBarsNoRightDateOnceThatIsMended(t *testing.T) {
+	for library, want := range map[uint32]engine.Refusal{1: engine.TooOld, 2: engine.Accepted} {
+		c := et.NewAt(t, library, func(s *wire.Settings) {
+			s.WindowMs, s.AheadMs, s.DeadlineMs, s.RetentionMs = 1000, 1000, 1000, minute.Milliseconds()
+		})
+		c.TickWith(time.Second, allOffBy(30*minute))
+		cancelAs(c, "ward", "o1")
+		c.TickWith(2*minute, allOffBy(30*minute))
+		c.Tick(time.Second)
+		c.Tick(time.Second)
+		wantRefusal(t, c, c.Order("o2", "ann", "aspirin"), want)
 	}
 }

@@ -84,6 +84,12 @@ func (e *Engine) forget(cohort *wire.Cohort) {
 	}
 }
 
+// keepCancellationsPast follows a step. Whatever date the cell gave those that it has forgotten, none came later than now.
+func (e *Engine) keepCancellationsPast() {
+	_, latestMS := e.clock().Range(e.state.NowMs)
+	e.state.ForgottenCancelledMs = min(e.state.ForgottenCancelledMs, latestMS)
+}
+
 // expireEntries spares those that a task may still read. One that can't fail may be of any age.
 func (e *Engine) expireEntries(throughMS int64) {
 	if !e.histories.CanExpire(throughMS) {
