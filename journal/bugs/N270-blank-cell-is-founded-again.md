@@ -19,5 +19,17 @@ That is so even if the replicas' own folders are elsewhere, and the whole deploy
 The changed tests and the simulator's restore are as strict as they were. But `spare-unwitnessed` no longer reached the move that finds a serving cell without its records, since its blank cell is now fenced first.
 `spare-old-unwitnessed` plays that with old disks.
 
-**Still open** is that copy from before the founding. An independent model's test of the operator's tools played it on real processes, as `testdata/known-bugs/run N270` does: the resend got 200, and a second dose left.
-To bind a charter to its inode was weighed and not tried, since a new deployment could then not be copied into an image. Left to try: let a charter lapse, so that a late start needs `found`.
+## The copy from before the founding
+
+An independent model's test of the operator's tools played that copy on real processes: the resend got 200, and a second dose left.
+
+**Fix.** `init` notes beside each charter when that very file was created, which no copy can keep. A replica takes no charter that is a copy, so the cell starts fenced. `found` still takes it, on a person's word that the cell has never served.
+The inode's number would not do, since ext4 gives a deleted file's number to the next. A charter that lapses would miss a prompt loss, and stop a slow first start.
+A folder that is renamed keeps its charters. Those of an earlier build's `init` have no note, and work as before.
+
+**Cost.** A deployment that is copied before its first start, as into an image, needs `found` once. That is the case which had put this aside, and it is also the worst: such an image founded its cell again at every start on a blank disk.
+
+**Test.** `TestACopiedDeploymentIsFoundedOnlyByAPersonAndAMovedOneByItself`.
+
+**What no fix can reach.** A snapshot of the whole volume from before the first start, put back with every witness lost, is block for block a first start. The contract says of such old disks that the cell can't tell.
+So it is on a file system that keeps no time of creation.

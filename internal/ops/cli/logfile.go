@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"larchfield.example/unidose/internal/ops/operator"
+	"larchfield.example/unidose/internal/sys/durable"
 )
 
 // A fileStamp differs after any write to a file or replacement of it, even one that keeps its bytes and its date.
@@ -27,5 +28,5 @@ func stampOf(path string) fileStamp {
 
 func historyOf(path string, info fs.FileInfo) operator.FileHistory {
 	stamp := stampOf(path)
-	return operator.FileHistory{Open: isBeingWritten(path), Created: creationOf(path), Written: info.ModTime(), Changed: time.Unix(stamp.changed.Unix())}
+	return operator.FileHistory{Open: isBeingWritten(path), Created: durable.CreatedAt(path), Written: info.ModTime(), Changed: time.Unix(stamp.changed.Unix())}
 }

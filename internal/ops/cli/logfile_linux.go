@@ -1,10 +1,6 @@
 package cli
 
-import (
-	"time"
-
-	"golang.org/x/sys/unix"
-)
+import "golang.org/x/sys/unix"
 
 // isBeingWritten reports whether some process is known to have the file open for writing, as a system has its own log.
 // That is when fcntl(2) refuses a lease for reading.
@@ -24,13 +20,4 @@ func isBeingWritten(path string) bool {
 	}
 	_, err = unix.FcntlInt(uintptr(file), unix.F_SETLEASE, unix.F_RDLCK)
 	return err == unix.EAGAIN
-}
-
-// creationOf returns zero if the file system does not keep that time.
-func creationOf(path string) time.Time {
-	var stat unix.Statx_t
-	if unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_BTIME, &stat) != nil || stat.Mask&unix.STATX_BTIME == 0 {
-		return time.Time{}
-	}
-	return time.Unix(stat.Btime.Sec, int64(stat.Btime.Nsec))
 }

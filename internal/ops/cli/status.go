@@ -65,7 +65,7 @@ With --json it also shows each replica's recent stalls.`,
 			}
 			trouble := survey.Diagnose(p.App, reports, cell.Name)
 			if isNew, _ := layout.MayFound(d, &cell); isNew && isFenced(reports, cell.Name) {
-				trouble = fmt.Errorf(p.App.Say("cell %s is fenced, and has not been founded from this folder: if it is new, run `{name} found`"), cell.Name)
+				trouble = fmt.Errorf(p.App.Say("cell %s is fenced, and has not been founded from this folder: if it has never served, run `{name} found`"), cell.Name)
 			}
 			errs = append(errs, trouble)
 		}

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"larchfield.example/unidose/internal/sys/durable"
 )
@@ -45,4 +46,25 @@ func Spend(folder string) error {
 		return err
 	}
 	return durable.SyncFolder(folder)
+}
+
+// originFile says which file a folder's charter is. A copy of the charter may have outlived its use.
+const originFile = "origin"
+
+func originOf(folder string) string {
+	return durable.CreatedAt(filepath.Join(folder, File)).UTC().Format(time.RFC3339Nano) + "\n"
+}
+
+// MarkOriginal lets IsCopy tell the folder's charter from any copy of that folder.
+func MarkOriginal(folder string) error {
+	return durable.Replace(filepath.Join(folder, originFile), strings.NewReader(originOf(folder)))
+}
+
+// IsCopy reports whether the folder's charter is known not to be the one that was marked.
+func IsCopy(folder string) (bool, error) {
+	marked, err := os.ReadFile(filepath.Join(folder, originFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return string(marked) != originOf(folder), err
 }

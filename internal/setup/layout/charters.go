@@ -22,10 +22,16 @@ func grantCharters(d *config.Deployment, cells ...config.Cell) error {
 			if err := charter.Grant(charterFolder(d, replica), d.ID, replica.Name); err != nil {
 				return err
 			}
+			if err := charter.MarkOriginal(charterFolder(d, replica)); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
 }
+
+// errCopiedCharter leaves the founding to a person, who alone can know whether the original has been used.
+var errCopiedCharter = errors.New("its charter is a copy, so the cell may have been founded before")
 
 // TakeCharter moves a replica's charter, if one waits, to its disk. It comes before that disk is opened.
 // So a crash that leaves two is harmless: the next start comes here again before either is used.
@@ -33,6 +39,9 @@ func TakeCharter(d *config.Deployment, replica config.Replica) error {
 	from := charterFolder(d, replica)
 	if held, err := charter.Held(from, d.ID, replica.Name); !held {
 		return err
+	}
+	if copied, err := charter.IsCopy(from); copied {
+		return errors.Join(errCopiedCharter, err)
 	}
 	err := charter.Grant(replica.Data, d.ID, replica.Name)
 	if err == nil {

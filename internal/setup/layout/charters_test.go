@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"larchfield.example/unidose/internal/setup/charter"
+	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/internal/sys/durable"
 	"larchfield.example/unidose/pharmacy"
 )
 
@@ -68,5 +70,35 @@ func TestAReplicaGetsItsCharterOnceWhateverBecameOfItsDataFolder(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestACopiedDeploymentIsFoundedOnlyByAPersonAndAMovedOneByItself(t *testing.T) {
+	made, moved, copied := filepath.Join(t.TempDir(), "made"), filepath.Join(t.TempDir(), "moved"), t.TempDir()
+	if _, err := Init(pharmacy.Definition, made, Options{}); err != nil {
+		t.Fatal(err)
+	}
+	lastMade := durable.CreatedAt(t.TempDir())
+	if lastMade.IsZero() {
+		t.Skip("this file system can't tell a copy")
+	}
+	for durable.CreatedAt(t.TempDir()).Equal(lastMade) { // Files are dated by a coarse clock.
+	}
+	if err := errors.Join(os.CopyFS(copied, os.DirFS(made)), os.Rename(made, moved)); err != nil {
+		t.Fatal(err)
+	}
+	for dir, want := range map[string]error{moved: nil, copied: errCopiedCharter} {
+		d, err := config.Load(pharmacy.Definition, dir)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, replica := range d.Cells[0].Replicas {
+			if err := TakeCharter(d, replica); !errors.Is(err, want) {
+				t.Errorf("%s got %v, want %v", replica.Name, err, want)
+			}
+		}
+		if may, err := MayFound(d, &d.Cells[0]); may != (dir == copied) {
+			t.Errorf("the right is left in %s: %v (%v)", dir, may, err)
+		}
 	}
 }
