@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"larchfield.example/unidose/internal/setup/keys"
 )
 
 func TestWhatWasRevokedInTheLostTimeIsRevokedAgainBeforeTheFenceIsLifted(t *testing.T) {
@@ -71,4 +73,18 @@ func TestARevocationReachesACellThatWasDown(t *testing.T) {
 	})
 	c.awaitServing()
 	c.as(stolen).wantRead(http.StatusUnauthorized, replicas...)
+}
+
+func TestUnfenceNamesTheTokenThatCameWithTheBackup(t *testing.T) {
+	c := startCell(t)
+	place, dir := "file://"+t.TempDir(), t.TempDir()
+	c.says(c.deployment.Dir, true, "", "backup", "--to", place, "--with-keys")
+	c.kill(c.named(false)...)
+	c.says(dir, true, "", "restore", "--from", place, "--key", keys.BackupFile(c.deployment.Dir), "--configuration")
+	next := c.successor(dir)
+	c.says(dir, true, "", "restore", "--from", place)
+	must(t, next.StartAll())
+	if output, err := next.unfence(); err == nil || !strings.Contains(output, `tokens ["operator"] may have been revoked`) {
+		t.Fatalf("it gave %s (%v)", output, err)
+	}
 }

@@ -28,6 +28,10 @@ type oldAnswers struct {
 	Tokens                 struct{ Kept, Revoked string }
 	Incidents, Trail, Acts []any
 	StoppedAt              time.Time `json:"stopped_at"`
+	// BackedUp counts the first of the orders, which its backup has.
+	BackedUp int `json:"backed_up"`
+	// lead is how far the nodes' clocks are ahead.
+	lead time.Duration
 }
 
 type oldOrder struct {
@@ -39,11 +43,11 @@ type oldOrder struct {
 func (o oldOrder) path() string { return pathOf(history.Request{Hospital: o.Hospital, OrderID: o.ID}) }
 
 // openOldCells returns two cells that have not been started. Their clocks say that they stopped a minute ago.
-func openOldCells(t *testing.T, format int) (c *cell, old oldAnswers) {
+func openOldCells(t *testing.T, name string) (c *cell, old oldAnswers) {
 	takeTurn(t)
 	binary, err := falseClockBinary()
 	must(t, err)
-	dir := migratetest.Unpack(t, "..", format)
+	dir := migratetest.Unpack(t, "..", name)
 	answers, err := os.ReadFile(filepath.Join(dir, "answers.json"))
 	must(t, err)
 	must(t, json.Unmarshal(answers, &old))
@@ -69,8 +73,9 @@ func openOldCells(t *testing.T, format int) (c *cell, old oldAnswers) {
 	c = &cell{Cluster: cluster.New(d, cluster.Options{Binary: binary}), t: t, deployment: d}
 	c.caller = c.newCaller(http2)
 	t.Cleanup(c.shutDown)
+	old.lead = time.Until(old.StoppedAt.Add(time.Minute))
 	for _, node := range c.Nodes() {
-		c.setClocks(time.Until(old.StoppedAt.Add(time.Minute)), node.Name)
+		c.setClocks(old.lead, node.Name)
 	}
 	return c, old
 }
@@ -155,9 +160,9 @@ func (c *cell) resendOld(o oldOrder) {
 }
 
 func TestTheCellsOfEveryReleasedFormatOpenWhole(t *testing.T) {
-	for _, format := range migratetest.Formats {
-		t.Run(fmt.Sprint(format), func(t *testing.T) {
-			c, old := openOldCells(t, format)
+	for _, release := range migratetest.Releases() {
+		t.Run(release, func(t *testing.T) {
+			c, old := openOldCells(t, release)
 			must(t, c.StartAll())
 			c.awaitServing()
 
@@ -188,6 +193,10 @@ func TestTheCellsOfEveryReleasedFormatOpenWhole(t *testing.T) {
 					t.Errorf("an old token got %v, want %d", got, status)
 				}
 			}
+			c.says(c.deployment.Dir, true, "cell b is raised", "upgrade", "--why", "it has opened")
+			for _, o := range old.Orders {
+				c.resendOld(o)
+			}
 			c.checkNewOrdersAfterUpgrade(old)
 
 			// b1 missed the clean stop. It has caught up, and knows where its hospital went.
@@ -208,7 +217,7 @@ func (c *cell) checkNewOrdersAfterUpgrade(old oldAnswers) {
 		{"h001", "ann", "dose_limit"}, {"h002", "ann", "dose_limit"}, {"h001", "ian", "dose_limit"}, {"h002", "p0", ""},
 	} {
 		order := newOrder(fmt.Sprint("new", i), want.patient, "d0005", 1)
-		order.Hospital, order.OrderedAt = want.hospital, old.StoppedAt.Format(time.RFC3339)
+		order.Hospital, order.OrderedAt = want.hospital, time.Now().Add(old.lead).UTC().Format(time.RFC3339)
 		if got := c.caller.place("a5", order); got.status != http.StatusOK || got.record().Reason != want.reason {
 			c.t.Errorf("a new order got %v, want the reason %q", got, want.reason)
 		}
@@ -233,7 +242,7 @@ func (c *cell) wantEachPerformedOnce() {
 }
 
 func TestACellThatWasNotStoppedCleanlyIsRefusedWithTheWayOut(t *testing.T) {
-	c, _ := openOldCells(t, 11)
+	c, _ := openOldCells(t, "11")
 	// b1 and b2 missed the last checkpoint. With such a disk b3 has too, as if the cell had been killed.
 	b3 := c.member("b3").Data
 	for _, folder := range []string{"log", "state"} {

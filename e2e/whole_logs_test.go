@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"larchfield.example/unidose/internal/ops/operator"
 	"larchfield.example/unidose/internal/setup/config"
 )
 
@@ -48,5 +49,20 @@ func TestWithNoShimLeftUnfenceTakesWholeCopiesAndNeitherEarlyNorFailedOnes(t *te
 	unfence(true, "no longer fenced", whole)
 	if resent := c.caller.place("a2", free).record(); resent.State != "dispensed" {
 		t.Errorf("a resend got %+v", resent)
+	}
+}
+
+func TestAShimThatOnlyAnotherCellHearsIsNoWitness(t *testing.T) {
+	c := startCell(t)
+	c.grow()
+	d, err := config.Load(c.deployment.App, c.deployment.Dir)
+	must(t, err)
+	client, err := operator.Connect(d, c.caller.token, 1)
+	must(t, err)
+	defer client.Close()
+	must(t, operator.AwaitWitnesses(c.context(), d, client, patience, "b", nil))
+	c.kill(replicas...)
+	if err := operator.AwaitWitnesses(c.context(), d, client, 0, "a", nil); err == nil {
+		t.Error("cell b spoke for the shims of cell a")
 	}
 }

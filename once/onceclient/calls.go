@@ -50,6 +50,8 @@ type CallAttempts struct {
 	// A task's id stays taken for TakenUS, and no record is kept of one that ended by ExpiredUS.
 	TakenUS   int64 `json:"taken_us"`
 	ExpiredUS int64 `json:"expired_us"`
+	// WindowUS is how long an entry of a history counts. No retention is shorter.
+	WindowUS int64 `json:"window_us"`
 	// FencedAt is the last position that a fenced cell had given out.
 	FencedAt uint64 `json:"fenced_at,omitempty"`
 	// FencedAdmission is the last admission number that it had.

@@ -1102,6 +1102,7 @@ components:
           items: {type: object, properties: {tenant: {type: string}, id: {type: string}, position: {type: integer}, parked: {type: boolean}}}
         parked: {type: string, description: "It asks for the next page of deferred orders, and is left out if there is none."}
         taken_us: {type: integer, description: How long an order's id stays taken at least.}
+        window_us: {type: integer, description: How long a dose counts.}
         expired_us: {type: integer, description: An order that ended by then is past its retention.}
         fenced_at: {type: integer, description: "The last position that the cell had given out, if it is fenced."}
         fenced_admission: {type: integer, description: The last admission number that a fenced cell had.}

@@ -4,7 +4,8 @@
     testdata/formats/make.py EXECUTABLE ARCHIVE
 
 The archive has the deployment's folder as a clean stop left it, and answers.json: the requests
-that the build was sent, and what it said. It uses ports 7400 to 7599.
+that the build was sent, and what it said. A build that makes backups leaves one in backups/,
+from before the last few orders. It uses ports 7400 to 7599.
 """
 
 import json
@@ -94,6 +95,21 @@ def until(what: str, condition: Callable[[], object]) -> None:
         time.sleep(0.1)
 
 
+def back_up(d: Deployment) -> bool:
+    """Takes a backup between two cancellations, if the build can."""
+    if subprocess.run([d.executable, "backup", "--help"], check=False, capture_output=True).returncode:
+        return False
+
+    def cancel(order_id: str) -> None:
+        path = f"/v1/hospitals/{STAYING}/orders/{order_id}/cancellation"
+        until(order_id, lambda: d.http(STAYING, "PUT", path, {"why": "not needed"})[0] == 200)
+
+    cancel("cancelled")
+    d.run("backup", "--to", f"file://{d.folder}/backups")
+    cancel("cancelled-later")
+    return True
+
+
 def fill(d: Deployment) -> dict[str, Any]:
     now = time.gmtime()
     stamp, hl7_stamp = time.strftime("%Y-%m-%dT%H:%M:%SZ", now), time.strftime("%Y%m%d%H%M%S+0000", now)
@@ -153,6 +169,8 @@ def fill(d: Deployment) -> dict[str, Any]:
     d.send_signal("standin-cabinet", signal.SIGCONT)
     until("the incident", lambda: json.loads(d.run("incidents", "--json")))
 
+    backed_up = len(sent) if back_up(d) else 0
+
     d.stop("standin-billing")
     place(STAYING, "unbilled", "una", "d0002", 1, "pending")
     until("its dose", lambda: read(STAYING, "patients/una/doses")["doses"])
@@ -176,6 +194,7 @@ def fill(d: Deployment) -> dict[str, Any]:
             order["doses"] = read(order["hospital"], f"patients/{order['patient']}/doses")["doses"]
     answers = {
         "orders": sent,
+        "backed_up": backed_up,
         "tokens": tokens,
         "incidents": json.loads(d.run("incidents", "--json")),
         "trail": json.loads(d.run("trail", "--hospital", MOVING, "--patient", "ann", "--json")),
@@ -195,7 +214,7 @@ def fill(d: Deployment) -> dict[str, Any]:
 def wanted(member: tarfile.TarInfo) -> tarfile.TarInfo | None:
     """Leaves out the copies of the executable, the markers, which a reboot takes too, and who ran this."""
     member.uid, member.gid, member.uname, member.gname = 0, 0, "", ""
-    return None if Path(member.name).name in ("builds", "markers", "issued.log") else member
+    return None if Path(member.name).name in ("builds", "markers", "issued.log", "backed-up") else member
 
 
 def main(executable: str, archive: str) -> None:

@@ -46,7 +46,7 @@ func (e *Engine) mayHaveExpired(tenant string, attempt *wire.Evidence) bool {
 	if atMS == 0 || atMS > e.state.NowMs+maxSkewMS {
 		return e.forgottenMS(tenant) != 0
 	}
-	goneMS := max(e.state.GoneMs, e.expiredMS())
+	goneMS := e.GoneMS()
 	if dateMS := e.tenancy(tenant).GetForgottenMs(); dateMS != 0 { // Its last cell may have had a shorter retention.
 		goneMS = max(goneMS, min(dateMS+settings.GetWindowMs(), e.WindowStartMS(tenant)))
 	}

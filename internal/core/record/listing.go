@@ -33,6 +33,8 @@ type Listing struct {
 	// A task's id stays taken for TakenUS, and no record is kept of one that ended by ExpiredUS.
 	TakenUS   int64 `json:"taken_us"`
 	ExpiredUS int64 `json:"expired_us"`
+	// WindowUS is how long an entry of a history counts. No retention is shorter.
+	WindowUS int64 `json:"window_us"`
 	// FencedAt is the last position that a fenced cell had given out.
 	FencedAt uint64 `json:"fenced_at,omitempty"`
 	// FencedAdmission is the last admission number that it had.
@@ -85,9 +87,9 @@ func BeginListing(e *engine.Engine, label string, after uint64, parked string) *
 	if l.EndedEpoch = epoch.GetNumber(); epoch.GetOpen() {
 		l.EndedEpoch--
 	}
-	takenMS, expiredMS := e.Horizon()
-	l.TakenUS, l.ExpiredUS, l.FencedAt = takenMS*1000, expiredMS*1000, e.Fence().GetPosition()
-	l.FencedAdmission = e.Fence().GetAdmission()
+	takenMS, _ := e.Horizon()
+	l.TakenUS, l.ExpiredUS, l.FencedAt = takenMS*1000, e.GoneMS()*1000, e.Fence().GetPosition()
+	l.FencedAdmission, l.WindowUS = e.Fence().GetAdmission(), e.Settings().GetWindowMs()*1000
 	if parked != "" {
 		l.tasks = e.ResumedTasks()
 	} else if after == 0 {

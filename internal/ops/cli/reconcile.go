@@ -28,8 +28,9 @@ matched, and warn of answered calls that the log lacks. Exit 1 if it lacks them 
 
 Each instance of a system has its own log, which settles only its own calls.
 
-With --void-absent, the calls that DOUBTS_FILE names and the log lacks are settled
-as never performed. Each is then made again, unless it is too late: then its {task}
+With --void-absent, the calls that DOUBTS_FILE names, and that the log lacks or only
+calls void, are settled as never performed.
+Each is then made again, unless it is too late: then its {task}
 fails, and the call is named on standard error. You attest that the list was taken,
 then the system was restarted, then the log was read. In any other order, a call
 could still arrive and be performed twice. A log that lacks calls which were answered
@@ -92,7 +93,7 @@ No call is then voided for being absent, since the log can't be held against tha
 		reconciliation := operator.NewReconciliation(deployment, logged, log, voidAbsent)
 		reconciliation.Patience = patience
 		reconciliation.Unconfirmed = func(call string) {
-			fmt.Fprintf(cmd.ErrOrStderr(), "%s was resolved as performed, and the log lacks it: see --void-absent\n", call)
+			fmt.Fprintf(cmd.ErrOrStderr(), "%s was resolved as performed, and the log does not show that: see --void-absent\n", call)
 		}
 		var coverage operator.Coverage
 		reconciliation.Covered = func(found operator.Coverage) {

@@ -56,6 +56,8 @@ asked from this machine to settle the calls that it could have had.
   - The cell takes up this folder's instances of the systems. A log is needed for each of
     those, retired or not, for each that the cell had, and for each of a cell that shares
     a system with it.
+  - The cell is raised to the library that this folder records, or from library 0 to
+    the newest that its nodes have. That can't be undone.
   - Whatever else was done in the lost time is undone.
 
 The other cells are asked where the {tenant}s are. One that moved away in the lost time
@@ -128,15 +130,17 @@ is taken for fenced.`,
 		if err := operator.AwaitWitnesses(ctx, deployment, replicas, min(patience, restartPatience), cell.Name, *despite); err != nil {
 			return err
 		}
-		if versions := survey.VersionsIn(deployment, survey.AskThrough(ctx, replicas, deployment.Nodes(""))); versions.Cells[cell.Name] != nil && versions.Cells[cell.Name].Library == 0 {
-			say("%s", p.App.Say("warning: the cell is at library 0, so it will run a {task} whose cancellation it has forgotten, and exports must go back to before the backup. "+
-				"`{name} upgrade` before this command prevents both"))
-		}
 		replay.FencedAfter = oldestDiskOf(ctx, deployment, replicas, cell)
 		if *tokensChecked {
 			replay.Why += " (the tokens were checked)"
 		} else if err := p.checkTokens(ctx, deployment, replay.Cells, working); err != nil {
 			return err
+		}
+		if !slices.Contains(*despite, oldLibrarySign) {
+			err := onceNodesAreBack(ctx, func() error { return raiseLibrary(ctx, cmd.OutOrStdout(), deployment, replicas, cell, *why) })
+			if err != nil {
+				return fmt.Errorf(p.App.Say("%w. With --despite %s it stays as it is, and may run a {task} whose cancellation it has forgotten"), err, oldLibrarySign)
+			}
 		}
 		if err := replay.Run(ctx); err != nil {
 			return err

@@ -33,16 +33,17 @@ func repeatRevocations(ctx context.Context, stores operator.TokenStores, cell *c
 }
 
 // checkTokens fails if a token may have been revoked in the lost time, and nothing is left that would know.
-// The operator vouches for their own by using it.
+// The operator vouches for their own by using it, unless the restore put it there.
 func (p *Program) checkTokens(ctx context.Context, d *config.Deployment, cells mover.Cells, working []*wire.Token) error {
 	if !layout.MayLackRevocations(d.Dir) {
 		return nil
 	}
 	own, _ := access.Token(d.Dir) // With none, every token is named.
 	digest := sha256.Sum256([]byte(own))
+	unchosen := layout.HasBackedUpToken(d.Dir)
 	var names []string
 	for _, token := range working {
-		if !bytes.Equal(token.Sha256, digest[:]) {
+		if unchosen || !bytes.Equal(token.Sha256, digest[:]) {
 			names = append(names, token.Name)
 		}
 	}
@@ -54,5 +55,5 @@ func (p *Program) checkTokens(ctx context.Context, d *config.Deployment, cells m
 		return nil
 	}
 	return fmt.Errorf(p.App.Say("this folder came from a backup, so any of the tokens %q may have been revoked since, and would work again. "+
-		"Run `{name} token revoke` for each that was, and then add --tokens-checked"), names)
+		"Run `{name} token revoke` for each that was, repeat any revocation of a node's key, and then add --tokens-checked"), names)
 }

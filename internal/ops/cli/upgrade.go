@@ -44,17 +44,31 @@ safe. "{name} status" shows the versions, and "{name} acts" who raised them.`,
 	}
 	why := requireWhy(cmd)
 	p.operate(cmd, func(ctx context.Context, deployment *config.Deployment, replicas *onceclient.Client) error {
-		for began := time.Now(); ; {
-			err := upgrade(ctx, cmd.OutOrStdout(), deployment, replicas, *why)
-			if _, mayPass := errors.AsType[notYetError](err); !mayPass || time.Since(began) > restartPatience {
-				return err
-			}
-			if !sleep.For(ctx, upgradeGap) {
-				return err
-			}
-		}
+		return onceNodesAreBack(ctx, func() error { return upgrade(ctx, cmd.OutOrStdout(), deployment, replicas, *why) })
 	})
 	return cmd
+}
+
+// onceNodesAreBack tries again after a notYetError, for as long as a restart may take.
+func onceNodesAreBack(ctx context.Context, try func() error) error {
+	for began := time.Now(); ; {
+		err := try()
+		if _, mayPass := errors.AsType[notYetError](err); !mayPass || time.Since(began) > restartPatience {
+			return err
+		}
+		if !sleep.For(ctx, upgradeGap) {
+			return err
+		}
+	}
+}
+
+func raise(ctx context.Context, d *config.Deployment, replicas *onceclient.Client, cell *config.Cell, to *wire.CellVersion, why string) error {
+	raise := &wire.Raise{To: to, Instances: replicad.Instances(d, cell.Name)}
+	err := operator.Act(ctx, replicas, cell, &wire.Act{Why: why, Kind: &wire.Act_Raise{Raise: raise}})
+	if err != nil && strings.Contains(err.Error(), engine.RaiseAgain) {
+		return notYetError{err}
+	}
+	return err
 }
 
 // upgrade only chooses the version, and explains. It is each cell that finds whether the raise is safe.
@@ -77,12 +91,7 @@ func upgrade(ctx context.Context, w io.Writer, d *config.Deployment, replicas *o
 		if versions.Cells[cell.Name].Covers(to) {
 			return nil
 		}
-		raise := &wire.Raise{To: to, Instances: replicad.Instances(d, cell.Name)}
-		err := operator.Act(ctx, replicas, cell, &wire.Act{Why: why, Kind: &wire.Act_Raise{Raise: raise}})
-		if err != nil && strings.Contains(err.Error(), engine.RaiseAgain) {
-			return notYetError{err}
-		}
-		return err
+		return raise(ctx, d, replicas, cell, to, why)
 	})...)
 	if err != nil {
 		return err

@@ -10,10 +10,10 @@ import (
 	"math"
 	"math/bits"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/cespare/xxhash/v2"
+	"github.com/tidwall/gjson"
 
 	"larchfield.example/unidose/internal/core/app"
 	"larchfield.example/unidose/internal/core/engine"
@@ -63,7 +63,7 @@ func readAction(line []byte) (outside.Action, error) {
 	var members [6][]byte
 	err := strictjson.Members(line, []string{"call", "request", "reply", "void", "ignored", "at_us"}, members[:])
 	call, _ := strictjson.Text(members[0])
-	atUS, _ := strconv.ParseInt(string(members[5]), 10, 64) // Only a performance has one.
+	atUS := gjson.ParseBytes(members[5]).Int() // Only a performance has one. A converter may have quoted it, or given it a fraction.
 	return outside.Action{
 		Call: string(call), Request: members[1], Reply: members[2],
 		Void: string(members[3]) == "true", Ignored: string(members[4]) == "true", AtUS: atUS,

@@ -51,8 +51,8 @@ type survey struct {
 
 // A cellSurvey has what one cell's attempts show of whether the log is whole.
 type cellSurvey struct {
-	// nowUS is the latest time that the cell has told. The next two are as in its first page.
-	nowUS, takenUS, expiredUS int64
+	// nowUS is the latest time that the cell has told. The next three are as in its first page.
+	nowUS, takenUS, expiredUS, windowUS int64
 	// fencedAt is the last position that it remembers, if it is fenced, and fencedAdmission the last admission.
 	fencedAt, fencedAdmission uint64
 	// witnesses are as in its first page.
@@ -69,6 +69,9 @@ type cellSurvey struct {
 	// answered, the next two are the one that was answered first and the one with the lowest epoch.
 	lacking                     []onceclient.CallAttempt
 	firstLacking, oldestLacking *onceclient.CallAttempt
+	// oldestSentUS is when the first of the calls that the log has was sent, and lackingSentUS when each that it lacks was.
+	oldestSentUS  int64
+	lackingSentUS []int64
 	// onWord has the calls that a person said were performed, and that the log lacks.
 	onWord []onceclient.CallAttempt
 	// unfinished has the tasks that have not ended, by hashOfTask. firstInFlight is the lowest
@@ -165,8 +168,8 @@ func (s *survey) take(page onceclient.CallAttempts) {
 	if cell == nil {
 		cell = &cellSurvey{
 			takenUS: page.TakenUS, expiredUS: page.ExpiredUS, endedEpoch: page.EndedEpoch, fencedAt: page.FencedAt, fencedAdmission: page.FencedAdmission,
-			witnesses:  page.Witnesses,
-			unfinished: map[uint64]bool{}, unplaced: map[uint64]bool{}, firstInFlight: math.MaxUint64, newestAt: map[string]onceclient.CallAttempt{},
+			witnesses: page.Witnesses, windowUS: cmp.Or(page.WindowUS, page.TakenUS),
+			unfinished: map[uint64]bool{}, unplaced: map[uint64]bool{}, firstInFlight: math.MaxUint64, oldestSentUS: math.MaxInt64, newestAt: map[string]onceclient.CallAttempt{},
 		}
 		s.cells[page.Cell] = cell
 	}
@@ -206,6 +209,7 @@ func (s *survey) takeAttempt(cell *cellSurvey, attempt onceclient.CallAttempt) {
 	}
 	switch {
 	case performed:
+		cell.oldestSentUS = min(cell.oldestSentUS, attempt.SentUS)
 		if cell.past(attempt.SentUS) > cell.newest.SentUS {
 			cell.newest = attempt
 		}
@@ -236,7 +240,20 @@ func (c *cellSurvey) isRecent(action *outside.Action) bool {
 	return timeOf(action) == 0 || action.AtUS > c.expiredUS
 }
 
+// mayHaveExpired allows for a shorter retention than the cell knows of, in another cell or before its disks were lost.
+func (c *cellSurvey) mayHaveExpired(action *outside.Action) bool {
+	return timeOf(action) != 0 && action.AtUS <= max(c.expiredUS, c.nowUS-c.windowUS)
+}
+
+// isUnbrokenUpTo reports whether the log has the calls that were answered last before that one was sent. It
+// is then the log of the controller to which that one went.
+func (c *cellSurvey) isUnbrokenUpTo(attempt onceclient.CallAttempt) bool {
+	between := func(sentUS int64) bool { return c.oldestSentUS <= sentUS && sentUS <= attempt.SentUS }
+	return c.oldestSentUS < attempt.SentUS && !slices.ContainsFunc(c.lackingSentUS, between)
+}
+
 func (c *cellSurvey) lacks(attempt onceclient.CallAttempt) {
+	c.lackingSentUS = append(c.lackingSentUS, attempt.SentUS)
 	if len(c.lacking) < maxLacking {
 		c.lacking = append(c.lacking, attempt)
 	}

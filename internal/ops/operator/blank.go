@@ -132,18 +132,12 @@ func (s *search) askInstance(ctx context.Context, label string, calls []string) 
 
 // possibleCalls lists the ids that those calls are likely to have had.
 func (s *search) possibleCalls(callers []caller) (calls []string) {
-	taken := map[uint64]bool{}
-	for _, life := range s.lives {
-		if !life.foreign && life.overridden == nil {
-			taken[life.position] = true
-		}
-	}
 	for _, caller := range callers {
 		tenant, id, _ := engine.ParseCall(caller.after)
 		cell, number := engine.ParseOrigin(caller.after)
 		positions := []uint64{number}
 		if isHarmless(s.App, caller.after) {
-			positions = positionsNear(number, func(position uint64) bool { return cell != s.Cell || s.mayBeFree(position, taken) })
+			positions = positionsNear(number, func(position uint64) bool { return cell != s.Cell || s.mayBeFree(position) })
 		}
 		for _, position := range positions {
 			task := &wire.Task{Cell: cell, Tenant: tenant, Id: id, Position: position, Version: engine.VersionOf(caller.after)}
@@ -156,11 +150,11 @@ func (s *search) possibleCalls(callers []caller) (calls []string) {
 }
 
 // mayBeFree reports whether the position is of the lost time, and no log says whose it was.
-func (s *search) mayBeFree(position uint64, taken map[uint64]bool) bool {
+func (s *search) mayBeFree(position uint64) bool {
 	if position <= s.cell.fencedAt || position > s.highest {
 		return false
 	}
-	return !taken[position]
+	return !s.acted[position]
 }
 
 // positionsNear lists those that a task with that admission number most likely took. The two differ

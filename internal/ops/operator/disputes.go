@@ -64,13 +64,16 @@ func (r Reconciliation) submitDisputed(ctx context.Context, submitting *submitte
 }
 
 // submitNeverPerformed holds a log's silence against the people who resolved a call as performed.
-// That is proof only if the log is whole, and the call was sent before the attested restart.
+// That is proof only if the log is whole, and the call was sent before the attested restart. A void
+// line is proof if it is from the controller that had the call.
 func (r Reconciliation) submitNeverPerformed(ctx context.Context, submitting *submitter, log *reading, counts *laneCounts, s *survey) error {
-	var never []onceclient.Doubt
+	var voided, never []onceclient.Doubt
 	for _, name := range slices.Sorted(maps.Keys(s.cells)) {
 		for _, attempt := range s.cells[name].onWord {
 			switch {
 			case isHarmless(r.App, attempt.Call):
+			case log.voided[xxhash.Sum64String(attempt.Call)] && s.cells[name].isUnbrokenUpTo(attempt):
+				voided = append(voided, onceclient.Doubt{Call: attempt.Call})
 			case r.VoidAbsent != nil && attempt.SentUS < r.restartedAfterUS(s, name):
 				never = append(never, onceclient.Doubt{Call: attempt.Call})
 			case r.Unconfirmed != nil:
@@ -78,15 +81,14 @@ func (r Reconciliation) submitNeverPerformed(ctx context.Context, submitting *su
 			}
 		}
 	}
-	if len(never) == 0 {
-		return nil
-	}
-	if err := r.checkWhole(never, log, counts, s); err != nil {
-		return err
+	if len(never) > 0 {
+		if err := r.checkWhole(never, log, counts, s); err != nil {
+			return err
+		}
 	}
 	// What the log has of a call's earlier attempts may bear a resolution out, so that goes first.
 	_ = submitting.Wait() // It keeps its error for the last Wait.
-	for _, doubt := range never {
+	for _, doubt := range slices.Concat(voided, never) {
 		submitting.submit(ctx, &onceclient.Evidence{Call: doubt.Call, Void: true})
 	}
 	return nil

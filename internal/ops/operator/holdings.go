@@ -92,17 +92,21 @@ func AwaitEveryNode(ctx context.Context, deployment *config.Deployment, replicas
 	})
 }
 
-// AwaitWitnesses waits until every shim of the cell's instances is running, since one that is down
+// AwaitWitnesses waits until every shim of the cell's instances is heard by that very cell, since one that is not
 // may know that a log is not whole. It does without those that despite names as SHIM:unheard.
 func AwaitWitnesses(ctx context.Context, deployment *config.Deployment, replicas *onceclient.Client, patience time.Duration, cell string, despite []string) error {
-	return awaitHoldings(ctx, deployment, replicas, patience, func(held holdings) error {
+	part, err := deployment.Part([]string{cell})
+	if err != nil {
+		return err
+	}
+	return awaitHoldings(ctx, part, replicas, patience, func(held holdings) error {
 		for _, system := range deployment.CalledBy(cell) {
 			if system.Retired {
 				continue
 			}
 			for _, shim := range system.Shims {
 				if sign := shim.Name + ":unheard"; held[shim.Name] == nil && !slices.Contains(despite, sign) {
-					return fmt.Errorf("%s is not running, and may know that the log of %s is not whole: start it, or give --despite %s", shim.Name, system.Label(), sign)
+					return fmt.Errorf("%s is not running or can't reach the cell, and may know that the log of %s is not whole: start it, or give --despite %s", shim.Name, system.Label(), sign)
 				}
 			}
 		}

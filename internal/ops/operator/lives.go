@@ -89,7 +89,7 @@ func (s *search) findLives() error {
 			if acted < 0 || !covered && !s.unfinished[task] || (covered || last) && !s.checkLife(task, lines) {
 				continue
 			}
-			if !s.unfinished[task] && !s.cell.isRecent(&lines[acted]) {
+			if !s.unfinished[task] && s.cell.mayHaveExpired(&lines[acted]) {
 				s.checkReach(lines, lines[acted])
 			}
 			cell, position := engine.ParseOrigin(lines[acted].Call)
@@ -269,7 +269,7 @@ func (s *search) checkLife(task uint64, lines []outside.Action) (sound bool) {
 	return true // No rules will run. Its lines become incidents, which keep a resend from acting again.
 }
 
-// checkReach is for a task that acted before the retention began. A call that it seems to owe may
+// checkReach is for a task whose record may have expired. A call that it seems to owe may
 // be in a file that was rotated away, and would then be made twice.
 func (s *search) checkReach(lines []outside.Action, acted outside.Action) {
 	tenant, _, _ := engine.ParseCall(acted.Call)
@@ -278,7 +278,11 @@ func (s *search) checkReach(lines []outside.Action, acted outside.Action) {
 			continue
 		}
 		for _, label := range s.logsOf(engine.SystemOf(spec.Name), tenant) {
-			if firstUS, dated := s.firstUS[label]; !dated || firstUS+s.slowUS[label] > acted.AtUS {
+			firstUS, dated := s.firstUS[label]
+			if !dated && s.cell.isRecent(&acted) {
+				continue // An empty log has its own check.
+			}
+			if !dated || firstUS+s.slowUS[label] > acted.AtUS {
 				s.suspectOnce(label, "its log begins after %.300s, so it may lack a call that followed that one", acted.Call)
 			}
 		}

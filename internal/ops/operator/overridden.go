@@ -62,22 +62,19 @@ func (s *search) findFirsts(acted outside.Action) (firsts []first, err error) {
 // livesOfOverridden is given the lives in their order. Each first that needs a position takes the last one before its
 // override's that is free. If none is, it takes its override's, and the cell gives that the next.
 func (s *search) livesOfOverridden(lives []lifeAt) (added []lifeAt) {
-	type gap struct{ after, last uint64 }
-	var gaps []gap
+	var skipped gaps
 	taken := s.cell.fencedAt
 	for _, life := range lives {
 		own := !life.foreign && !life.leftOwing && life.stay == 0
 		if own && life.position > taken+1 {
-			gaps = append(gaps, gap{taken, life.position - 1})
+			skipped = append(skipped, gap{taken, life.position - 1})
 		}
 		taken = max(taken, life.position)
 		turn := life
 		for _, first := range life.firsts {
-			if own && !first.placed && len(gaps) > 0 {
-				free := &gaps[len(gaps)-1]
-				first.Position, turn.position = free.last, free.last
-				if free.last--; free.last == free.after {
-					gaps = gaps[:len(gaps)-1]
+			if own && !first.placed {
+				if free, found := skipped.takeLast(s.acted); found {
+					first.Position, turn.position = free, free
 				}
 			}
 			turn.overridden = first.Overridden
@@ -86,4 +83,25 @@ func (s *search) livesOfOverridden(lives []lifeAt) (added []lifeAt) {
 	}
 	slices.Reverse(added) // Of two with one position, the one that was overridden first must come first.
 	return added
+}
+
+// A gap has the positions above after, through last.
+type gap struct{ after, last uint64 }
+
+// gaps are in their order.
+type gaps []gap
+
+// takeLast removes and returns the last position that is not among the used.
+func (g *gaps) takeLast(used map[uint64]bool) (position uint64, found bool) {
+	for len(*g) > 0 {
+		latest := &(*g)[len(*g)-1]
+		position = latest.last
+		if latest.last--; latest.last == latest.after {
+			*g = (*g)[:len(*g)-1]
+		}
+		if !used[position] {
+			return position, true
+		}
+	}
+	return 0, false
 }

@@ -30,7 +30,7 @@ const maxResolving = 1024
 const (
 	whyPerformed = "reconcile: the action log shows it performed"
 	whyVoid      = "reconcile: the action log shows it void"
-	whyAbsent    = "reconcile: absent from the action log after a restart"
+	whyAbsent    = "reconcile: the action log does not show it performed after a restart"
 )
 
 // Service is the part of *onceclient.Client that settles doubts and raises incidents.

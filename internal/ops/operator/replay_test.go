@@ -252,7 +252,7 @@ func TestALineWithNoTimeOrOneStillToComeIsDatedNow(t *testing.T) {
 			w.lead = lead
 			w.dispense("lost", "ann", et.Free)
 			w.restore(backup)
-			w.unfence()
+			w.unfence(func(r *operator.Replay) { r.Despite = []string{"cabinet:untimed"} })
 			w.wantCounted("ann", 1, 0)
 			w.Tick(et.Retention + time.Hour)
 			w.dispense("later", "ann", et.Free)

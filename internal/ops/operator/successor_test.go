@@ -1,6 +1,8 @@
 package operator
 
 import (
+	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -50,5 +52,18 @@ func TestASparesLogIsNotHeldAgainstAPerson(t *testing.T) {
 	r := Reconciliation{App: Pharmacy, System: "cabinet", Settle: true, Log: strings.NewReader(sparesLog), Cells: []string{"a"}}
 	if _, err := r.Run(t.Context(), service); len(service.submitted) > 0 {
 		t.Errorf("it submitted %v, with error %v", service.submitted, err)
+	}
+}
+
+func TestAVoidLineIsHeldAgainstAPersonIfItsLogHasTheCallsJustBeforeIt(t *testing.T) {
+	d := newDay()
+	void := fmt.Sprintf(`{"call":%q,"void":true}`+"\n", callAt(7))
+	for log, held := range map[string]bool{d.log(3, 6) + void: true, d.log(1, 2, 3) + void: false, void + d.log(8, 9): false} {
+		d := newDay()
+		d.doubts, d.attempts[6].Stage, d.attempts[6].Why = nil, onceclient.Answered, "the drawer looked used"
+		r := Reconciliation{App: Pharmacy, System: "cabinet", Settle: true, Log: strings.NewReader(log), Cells: []string{"a"}}
+		if _, err := r.Run(t.Context(), d); err != nil || slices.Equal(d.submitted, []string{"o7 [] true"}) != held {
+			t.Errorf("it submitted %q, with error %v, for the log\n%s", d.submitted, err, log)
+		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -104,6 +105,11 @@ func Leader(reports []Report, cell string) (string, error) {
 		return claims[0], nil
 	}
 	return "", fmt.Errorf("%v all claim to lead cell %s", claims, cell)
+}
+
+// IsFenced reports whether any of the replicas says that its cell is.
+func IsFenced(reports []Report) bool {
+	return slices.ContainsFunc(reports, func(r Report) bool { return r.Status.Fence != nil })
 }
 
 // Ready returns an error unless the replica answered and is not recovering.

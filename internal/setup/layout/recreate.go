@@ -82,6 +82,7 @@ type Recreated struct{ Authority, Token bool }
 
 // Recreate makes the folder of a deployment again, in dir, which is absolute. Every node gets a new key, and no cell a charter.
 func Recreate(a *app.Definition, dir string, files Files) (Recreated, error) {
+	backedUpToken := files[access.TokenFile("")]
 	draft := filepath.Join(dir, ".restoring")
 	defer os.RemoveAll(draft)
 	if err := errors.Join(os.RemoveAll(draft), files.read(dir, secretFiles(dir)), files.write(a, draft)); err != nil {
@@ -111,7 +112,10 @@ func Recreate(a *app.Definition, dir string, files Files) (Recreated, error) {
 	if err := files.read(draft, paths); err != nil {
 		return made, err
 	}
-	files[recreatedFile] = []byte("This folder came from a backup, so it lacks any later revocation.\n")
+	files[recreatedFile] = []byte(recreatedText)
+	if bytes.Equal(files[access.TokenFile("")], backedUpToken) {
+		files[recreatedFile] = []byte(recreatedText + backedUpTokenText)
+	}
 	return made, files.write(a, dir)
 }
 

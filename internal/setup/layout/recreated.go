@@ -10,6 +10,17 @@ import (
 // recreatedFile is in a folder that came from a backup, and so may lack revocations, until a person has checked its tokens.
 const recreatedFile = "tokens-unchecked"
 
+const (
+	recreatedText     = "This folder came from a backup, so it lacks any later revocation.\n"
+	backedUpTokenText = "Its own token came from there too.\n"
+)
+
+// HasBackedUpToken reports whether MayLackRevocations, and the folder's own token is the one in the backup.
+func HasBackedUpToken(dir string) bool {
+	text, _ := os.ReadFile(filepath.Join(dir, recreatedFile)) // A folder that did not come from a backup has none.
+	return string(text) == recreatedText+backedUpTokenText
+}
+
 // MayLackRevocations reports whether the folder came from a backup, and no fence has been lifted from it since.
 func MayLackRevocations(dir string) bool {
 	_, err := os.Stat(filepath.Join(dir, recreatedFile))
