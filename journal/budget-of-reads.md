@@ -12,7 +12,7 @@ and of incidents each took a replica past 1 GiB under one token ([B72](bugs/B72-
 | Hold the bytes at the gate, and refuse when it is crowded | The gate learns a size too late: 256 reads can begin before the first is counted. And a token's reads would get its orders refused. |
 | Reserve a guess, and settle it once the size is known | Chosen. |
 
-**How it works.** Every read of stored state passes `Service.build`, and its function must return how much it kept, or it does not compile. `build` first takes 8 MiB from the token's share, or 1 MiB for
+**How it works.** Every read of stored state passes `Service.Build`, and its function must return how much it kept, or it does not compile. `Build` first takes 8 MiB from the token's share, or 1 MiB for
 one record. It then puts eight times the bytes that were read on the request's tab. `httpdoor.Guard`, which every HTTP route passes, closes the tab once the answer is sent.
 There are 128 MiB, shared by the rule of `fair.Share`, and a token that holds under 2 MiB never waits. The factor of eight is an estimate, and was not measured.
 
@@ -21,5 +21,7 @@ There are 128 MiB, shared by the rule of `fair.Share`, and a token that holds un
 **Requests that read twice.** If a tab were the sum of its reads, an export that waits would use up its own share, and half-finished searches would wait for each other.
 So a tab is its largest read. A request that holds something goes first, and one such always goes on if its token has no read under way. The first rule for this [deadlocked](bugs/N900-searches-waited-for-each-other.md). A door that gathers many pages must bound what it keeps of them.
 
-**What it does not cover.** An admin's lists of tokens and instances, which come from memory, and backups, of which there are at most four.
-`TestEveryRouteCountsWhatItReadsAgainstItsTokenBeforehand` walks the JSON door's `GET` routes, as the OpenAPI file has them.
+**The guard is the backstop.** At first only the stored state was counted. An admin's lists, the placement and the console's refusals were not, and the console wrote its answers after their tabs had closed ([N1202](bugs/N1202-lists-outside-the-budget.md)).
+Those now pass `Build` too. And `Guard` makes every read wait until its token has room, and puts whatever is written on the tab. So a route that counts nothing is still held to its share.
+
+**What it does not cover.** Backups, of which there are at most four. Bodies and streams are counted at the gate.

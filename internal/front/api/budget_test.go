@@ -35,6 +35,8 @@ type library struct {
 	scans    atomic.Int64
 	// slowDisk keeps each scan waiting until its client has gone.
 	slowDisk bool
+	// inMemoryToo takes any read for a scan.
+	inMemoryToo bool
 }
 
 func (l *library) Deployment() *config.Deployment {
@@ -46,7 +48,7 @@ func (l *library) DoorTerms() *once.Terms { return l.cell.Terms(nil) }
 func (l *library) Trail() *trail.Recorder { return l.recorder }
 
 func (l *library) Do(ctx context.Context, request *replica.Request, _ time.Duration) replica.Answer {
-	if request.Scan != nil {
+	if request.Scan != nil || l.inMemoryToo {
 		if l.scans.Add(1); l.slowDisk {
 			<-ctx.Done()
 			return replica.Answer{Request: request, Unavailable: true}
@@ -74,10 +76,8 @@ func (w unreadWriter) Write(p []byte) (int, error) {
 	return len(p), nil
 }
 
-// flood makes many requests under one token and then one under another, and counts how many of each reached the stored state.
-func (l *library) flood(t *testing.T, path string, requests int) (loud, quiet int64) {
+func (l *library) host(t *testing.T) (_ *host.Host, tokens []string) {
 	dir, definition := t.TempDir(), doors.App().Definition()
-	var tokens []string
 	for _, name := range []string{"loud", "quiet"} {
 		token, _ := access.Issue(definition, dir, name, []string{access.AllTenants}, access.AllRoles())
 		tokens = append(tokens, token)
@@ -87,6 +87,12 @@ func (l *library) flood(t *testing.T, path string, requests int) (loud, quiet in
 	if err != nil {
 		t.Fatal(err)
 	}
+	return h, tokens
+}
+
+// flood makes many requests under one token and then one under another, and counts how many of each reached the stored state.
+func (l *library) flood(t *testing.T, path string, requests int) (loud, quiet int64) {
+	h, tokens := l.host(t)
 	door := New("a", l, h)
 	synctest.Test(t, func(t *testing.T) {
 		l.recorder = trailtest.New(t)
@@ -135,5 +141,14 @@ func TestAnAnswerIsCountedUntilItsClientHasTakenIt(t *testing.T) {
 	}
 	if loud, _ := node.flood(t, "/v1/hospitals/h1/orders?patient=bo", 300); loud != 300 {
 		t.Errorf("only %d short answers were built", loud)
+	}
+}
+
+func TestAListThatComesFromMemoryIsCountedBeforehandToo(t *testing.T) {
+	node := &library{cell: enginetest.New(t), slowDisk: true, inMemoryToo: true}
+	for _, path := range []string{"/v1/tokens", "/v1/instances", "/v1/settings", "/v1/moves", "/v1/placement"} {
+		if loud, quiet := node.flood(t, path, 100); loud > 64 || quiet != 1 {
+			t.Errorf("at %s, one token had %d reads under way, and another then %d", path, loud, quiet)
+		}
 	}
 }

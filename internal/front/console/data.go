@@ -91,22 +91,27 @@ func (c console) tasks(r *http.Request, grant access.Grant) (any, error) {
 
 func (c console) data(read func(*http.Request, access.Grant) (any, error)) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		var body any
-		err := c.guard.Serve(w, r, func(_ http.ResponseWriter, r *http.Request, grant access.Grant) (err error) {
-			body, err = read(r, grant)
+		err := c.guard.Serve(w, r, func(w http.ResponseWriter, r *http.Request, grant access.Grant) error {
+			body, err := read(r, grant)
+			if err == nil {
+				write(w, http.StatusOK, body)
+			}
 			return err
 		})
-		w.Header().Set("Content-Type", "application/json")
 		if err != nil {
-			w.WriteHeader(status(err))
 			problem := map[string]string{"detail": err.Error()}
 			if elsewhere, ok := errors.AsType[*service.ElsewhereError](err); ok {
 				problem["url"] = httpdoor.AnyReplica(c.guard.Node, elsewhere.Cell)
 			}
-			body = problem
+			write(w, status(err), problem)
 		}
-		_ = json.NewEncoder(w).Encode(body) // A page that has gone will ask again.
 	}
+}
+
+func write(w http.ResponseWriter, status int, body any) {
+	w.Header().Set("Content-Type", "application/json")
+	w.WriteHeader(status)
+	_ = json.NewEncoder(w).Encode(body) // A page that has gone will ask again.
 }
 
 func status(err error) int {
@@ -119,6 +124,8 @@ func status(err error) int {
 		return http.StatusForbidden
 	case errors.Is(err, service.ErrNotFound):
 		return http.StatusNotFound
+	case errors.Is(err, service.ErrOverloaded):
+		return http.StatusTooManyRequests
 	case elsewhere:
 		return http.StatusMisdirectedRequest
 	case malformed:

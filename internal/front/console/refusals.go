@@ -21,6 +21,18 @@ func (c console) refusals(r *http.Request, grant access.Grant) (any, error) {
 	if !grant.Has(access.Resolving) {
 		return nil, service.ErrForbidden
 	}
+	var lists map[string]*json.RawMessage
+	err := c.service.Build(r.Context(), grant, service.PageBytes, func() (bytes int, _ error) {
+		lists = c.askForRefusals(r)
+		for _, list := range lists {
+			bytes += len(*list)
+		}
+		return bytes, nil
+	})
+	return lists, err
+}
+
+func (c console) askForRefusals(r *http.Request) map[string]*json.RawMessage {
 	ctx, cancel := context.WithTimeout(r.Context(), peerPatience)
 	defer cancel()
 	lists := map[string]*json.RawMessage{}
@@ -33,7 +45,7 @@ func (c console) refusals(r *http.Request, grant access.Grant) (any, error) {
 		})
 	}
 	asking.Wait()
-	return lists, nil
+	return lists
 }
 
 // refusalsAt returns nil unless the replica gives its list. A Transport's own dials would outlast ctx.

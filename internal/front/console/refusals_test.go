@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"larchfield.example/unidose/internal/front/httpdoor"
+	"larchfield.example/unidose/internal/front/service"
 	"larchfield.example/unidose/internal/setup/access"
 	"larchfield.example/unidose/internal/setup/config"
 	"larchfield.example/unidose/internal/setup/keys"
@@ -52,7 +53,7 @@ func TestATokenIsNotPassedToAKeyThatTheReplicaHasHeardIsRevoked(t *testing.T) {
 	peer.StartTLS()
 	defer peer.Close()
 
-	c := console{cellName: "a", guard: httpdoor.Guard{Node: withPeer{address: peer.Listener.Addr().String()}}, identity: must(keys.Load(dir, "a1"))}
+	c := console{service: service.New(pharmacy.Definition, nil), cellName: "a", guard: httpdoor.Guard{Node: withPeer{address: peer.Listener.Addr().String()}}, identity: must(keys.Load(dir, "a1"))}
 	grant := must(must(access.Load(pharmacy.Definition, dir)).Check(must(access.Token(dir))))
 	reaches := func() bool {
 		must(c.refusals(httptest.NewRequest(http.MethodGet, "/", nil), grant))

@@ -30,9 +30,7 @@ func (g Guard) Serve(w http.ResponseWriter, r *http.Request, handle Handler) err
 	grant, err := g.Check(r)
 	if err == nil {
 		gate.From(r.Context()).Admit(grant.Name)
-		ctx, answered := g.Service.WithTab(r.Context(), grant)
-		defer answered()
-		err = handle(w, r.WithContext(ctx), grant)
+		err = g.withinBudget(w, r, grant, handle)
 	} else {
 		// A false JWT is parsed anew each time, and HTTP/2 can send the same one again in a byte.
 		gate.From(r.Context()).Charge(time.Duration(len(r.Header.Get("Authorization"))) * gate.ByteCost)
@@ -46,6 +44,33 @@ func (g Guard) Serve(w http.ResponseWriter, r *http.Request, handle Handler) err
 	}
 	return err
 }
+
+// withinBudget gives a request its tab. A read first waits for its token to have room, and
+// its answer counts until the client has taken it, so no route can forget either.
+func (g Guard) withinBudget(w http.ResponseWriter, r *http.Request, grant access.Grant, handle Handler) error {
+	ctx, answered := g.Service.WithTab(r.Context(), grant)
+	defer answered()
+	if gate.IsRead(r) {
+		if err := g.Service.AwaitRoom(ctx, grant); err != nil {
+			return err
+		}
+		w = countedWriter{w, func(bytes int) { g.Service.CountAnswer(ctx, grant, bytes) }}
+	}
+	return handle(w, r.WithContext(ctx), grant)
+}
+
+type countedWriter struct {
+	http.ResponseWriter
+	count func(bytes int)
+}
+
+func (w countedWriter) Write(p []byte) (int, error) {
+	w.count(len(p))
+	return w.ResponseWriter.Write(p)
+}
+
+// Unwrap is for http.ResponseController.
+func (w countedWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
 
 // Check returns what the request's token allows now.
 func (g Guard) Check(r *http.Request) (access.Grant, error) {

@@ -88,42 +88,36 @@ func (s Service) Acts(ctx context.Context, grant access.Grant, after uint64) ([]
 	return acts, nil
 }
 
-// Settings returns those that the cell goes by.
+// Settings returns those that the cell goes by. The engine replaces its settings, and never edits them.
 func (s Service) Settings(ctx context.Context, grant access.Grant) (*wire.Settings, error) {
-	var settings *wire.Settings // The engine replaces its settings, and never edits them.
-	if err := s.inspect(ctx, grant, func(e *engine.Engine) { settings = e.Settings() }); err != nil {
-		return nil, err
-	}
-	return settings, nil
+	return inspect(ctx, s, grant, (*engine.Engine).Settings, (*wire.Settings).SizeVT)
 }
 
 // Instances returns those that the cell calls.
 func (s Service) Instances(ctx context.Context, grant access.Grant) (*wire.Instances, error) {
-	var instances *wire.Instances
-	if err := s.inspect(ctx, grant, func(e *engine.Engine) { instances = e.Directory() }); err != nil {
-		return nil, err
-	}
-	return instances, nil
+	return inspect(ctx, s, grant, (*engine.Engine).Directory, (*wire.Instances).SizeVT)
 }
 
 // Tokens returns every token that the cell has known.
 func (s Service) Tokens(ctx context.Context, grant access.Grant) (*wire.Tokens, error) {
-	var tokens *wire.Tokens
-	if err := s.inspect(ctx, grant, func(e *engine.Engine) { tokens = e.Tokens() }); err != nil {
-		return nil, err
-	}
-	return tokens, nil
+	return inspect(ctx, s, grant, (*engine.Engine).Tokens, (*wire.Tokens).SizeVT)
 }
 
 // inspect is an operator's read of the cell itself. It works while the cell is halted.
-func (s Service) inspect(ctx context.Context, grant access.Grant, read func(*engine.Engine)) error {
+func inspect[T any](ctx context.Context, s Service, grant access.Grant, read func(*engine.Engine) T, size func(T) int) (shown T, err error) {
 	if !grant.Operates() {
-		return ErrForbidden
+		return shown, ErrForbidden
 	}
-	return s.refusal(s.Replica.Do(ctx, &replica.Request{Tenant: operating + grant.Name, By: grant.Name, EvenHalted: true, Read: func(e *engine.Engine, _ uint64) bool {
-		read(e)
-		return true
-	}}, DefaultWait))
+	err = s.Build(ctx, grant, PageBytes, func() (int, error) {
+		var found T // After an error, the loop may still write it.
+		request := &replica.Request{Tenant: operating + grant.Name, By: grant.Name, EvenHalted: true, Read: always(func(e *engine.Engine) { found = read(e) })}
+		if err := s.refusal(s.Replica.Do(ctx, request, DefaultWait)); err != nil {
+			return 0, err
+		}
+		shown = found
+		return size(shown), nil
+	})
+	return shown, err
 }
 
 // inspectAtLength is to inspect what scan is to read.

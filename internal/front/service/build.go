@@ -9,11 +9,11 @@ import (
 )
 
 // What a read makes the replica hold is counted against its token before it is built. No route can
-// reach the stored state but through build, and a door's guard gives each request its tab.
+// reach the stored state or a list but through Build, and a door's guard gives each request its tab.
 
 const (
 	// These are counted for a read until its size is known.
-	pageBytes, recordBytes = 8 << 20, 1 << 20
+	PageBytes, recordBytes = 8 << 20, 1 << 20
 	// A byte that is read takes about inflation bytes, once it has been decoded and encoded for its client.
 	inflation = 8
 	// itemBytes is the size of an item of a list that has only names and numbers.
@@ -42,6 +42,18 @@ func (s Service) WithTab(ctx context.Context, grant access.Grant) (_ context.Con
 	}
 }
 
+// AwaitRoom returns once the grant's token is within its share, or else an OverloadedError.
+func (s Service) AwaitRoom(ctx context.Context, grant access.Grant) error {
+	return s.Build(ctx, grant, itemBytes, func() (int, error) { return 0, nil })
+}
+
+// CountAnswer has the request's tab hold at least an answer of that size, wherever it came from.
+func (s Service) CountAnswer(ctx context.Context, grant access.Grant, bytes int) {
+	if t, hasTab := ctx.Value(tabKey{}).(*tab); hasTab {
+		s.budget.add(grant.Name, t.raise(bytes))
+	}
+}
+
 // withoutTab is for the reads that serve tasks. The answer to a task is counted where it is sent.
 func withoutTab(ctx context.Context) context.Context { return context.WithValue(ctx, tabKey{}, nil) }
 
@@ -62,9 +74,9 @@ func (t *tab) holding() int {
 	return t.held
 }
 
-// build calls read once the grant's token has room for the guess, or returns an OverloadedError. read returns about
+// Build calls read once the grant's token has room for the guess, or returns an OverloadedError. read returns about
 // how many bytes it has kept. If that may be more than a few megabytes, it should give its client a page.
-func (s Service) build(ctx context.Context, grant access.Grant, guess int, read func() (bytes int, _ error)) error {
+func (s Service) Build(ctx context.Context, grant access.Grant, guess int, read func() (bytes int, _ error)) error {
 	name := grant.Name
 	t, hasTab := ctx.Value(tabKey{}).(*tab)
 	if !hasTab {

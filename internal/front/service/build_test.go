@@ -22,7 +22,7 @@ func TestRequestsThatReadTwiceDoNotWaitForEachOther(t *testing.T) {
 				ctx, answered := s.WithTab(t.Context(), grant)
 				defer answered()
 				for range 2 {
-					if err := s.build(ctx, grant, pageBytes, read); err != nil {
+					if err := s.Build(ctx, grant, PageBytes, read); err != nil {
 						t.Error(err)
 					}
 					time.Sleep(100 * time.Millisecond) // This is the trail's commit.

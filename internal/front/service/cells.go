@@ -68,7 +68,20 @@ type Placement struct {
 }
 
 // Placement returns where this cell knows the grant's tenants to be.
-func (s Service) Placement(ctx context.Context, grant access.Grant) (*Placement, error) {
+func (s Service) Placement(ctx context.Context, grant access.Grant) (where *Placement, err error) {
+	err = s.Build(ctx, grant, recordBytes, func() (_ int, err error) {
+		if where, err = s.readPlacement(ctx, grant); err != nil {
+			return 0, err
+		}
+		return len(where.Tenants) * homeBytes, nil
+	})
+	return where, err
+}
+
+// homeBytes is about the size of a tenant's name and its cell's.
+const homeBytes = 24
+
+func (s Service) readPlacement(ctx context.Context, grant access.Grant) (*Placement, error) {
 	var founding *placement.Founding
 	where := &Placement{Tenants: map[string]string{}}
 	err := s.read(ctx, grant, "", DefaultWait, func(e *engine.Engine, _ uint64) bool {

@@ -114,8 +114,8 @@ func (s Service) Step(ctx context.Context, grant access.Grant, tenant string, st
 
 // Tenancies returns what this cell knows of every move, even while it is halted.
 func (s Service) Tenancies(ctx context.Context, grant access.Grant) (*wire.Tenancies, error) {
-	var encoded []byte
-	if err := s.inspect(ctx, grant, func(e *engine.Engine) { encoded = e.Tenancies() }); err != nil {
+	encoded, err := inspect(ctx, s, grant, (*engine.Engine).Tenancies, func(encoded []byte) int { return len(encoded) })
+	if err != nil {
 		return nil, err
 	}
 	tenancies := &wire.Tenancies{}

@@ -17,7 +17,7 @@ func (s Service) read(ctx context.Context, grant access.Grant, tenant string, wa
 	return s.ask(ctx, grant, replica.Request{Tenant: tenant, Read: read}, wait)
 }
 
-// A scanner returns about how many bytes it has kept, as for build.
+// A scanner returns about how many bytes it has kept, as for Build.
 type scanner func(*engine.View) (bytes int, _ error)
 
 // fetch is scan for a few records or a history, which takes no turn. It must follow a read on this
@@ -49,12 +49,12 @@ func (s Service) scanEvenHalted(ctx context.Context, grant access.Grant, look fu
 }
 
 func (s Service) scanAs(ctx context.Context, grant access.Grant, request replica.Request, look func(*engine.Engine), scan scanner) error {
-	return s.build(ctx, grant, pageBytes, s.scanning(ctx, grant, request, look, scan))
+	return s.Build(ctx, grant, PageBytes, s.scanning(ctx, grant, request, look, scan))
 }
 
 // fetchRecord is fetch for no more than one record.
 func (s Service) fetchRecord(ctx context.Context, grant access.Grant, tenant string, look func(*engine.Engine), scan scanner) error {
-	return s.build(ctx, grant, recordBytes, s.scanning(ctx, grant, replica.Request{Tenant: tenant, Fetch: true}, look, scan))
+	return s.Build(ctx, grant, recordBytes, s.scanning(ctx, grant, replica.Request{Tenant: tenant, Fetch: true}, look, scan))
 }
 
 func (s Service) scanning(ctx context.Context, grant access.Grant, request replica.Request, look func(*engine.Engine), scan scanner) func() (int, error) {

@@ -35,7 +35,7 @@ func (s Service) RefusedTasks(ctx context.Context, grant access.Grant) (tasks []
 	if !grant.Has(access.Resolving) {
 		return nil, ErrForbidden
 	}
-	err := s.build(ctx, grant, pageBytes, func() (int, error) {
+	err := s.Build(ctx, grant, PageBytes, func() (int, error) {
 		tasks = s.Replica.Trail().RecentlyRefused(grant.Covers)
 		return len(tasks) * itemBytes, nil
 	})

@@ -20,7 +20,7 @@ func Meter(next http.Handler) http.Handler {
 		conn.Digested()
 		conn.Hold(bytes)
 		defer conn.Release(bytes)
-		if !reads(r) {
+		if !IsRead(r) {
 			conn.countWrites(1)
 			defer conn.countWrites(-1)
 		} else if !conn.AwaitChore(r.Context()) {
@@ -34,7 +34,8 @@ func Meter(next http.Handler) http.Handler {
 	})
 }
 
-func reads(r *http.Request) bool { return r.Method == http.MethodGet || r.Method == http.MethodHead }
+// IsRead reports whether a request changes nothing.
+func IsRead(r *http.Request) bool { return r.Method == http.MethodGet || r.Method == http.MethodHead }
 
 func weigh(r *http.Request) int {
 	// The path is kept both as it came and unescaped.
@@ -62,7 +63,7 @@ func IsMistake(status int) bool {
 
 // WriteHeader makes a mistake wait its turn, as a read already has.
 func (w meteredWriter) WriteHeader(status int) {
-	if IsMistake(status) && !reads(w.request) {
+	if IsMistake(status) && !IsRead(w.request) {
 		w.conn.AwaitChore(w.request.Context())
 	}
 	w.ResponseWriter.WriteHeader(status)
