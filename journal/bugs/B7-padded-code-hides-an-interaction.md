@@ -20,4 +20,4 @@ So the engine reads the further spellings from library 1, through `History.Recen
 
 **Tests.** `TestNoPaddingOrNameBesideACodeHidesAnInteraction` fails without the fix. `TestAnOrderThatPassedAPaddedCodeBeforeTheRaiseEndsAsItBegan` holds the raise.
 
-**Cost.** It waits for `upgrade`. A word of a name may be another drug's code, and reject an order that a pharmacist must then override. `audit` compares codes as they are written, here as for a National Drug Code.
+**Cost.** It waits for `upgrade`. A word of a name may be another drug's code, and reject an order that a pharmacist must then override. `audit` at first objected to such rejections ([N1203](N1203-audit-objects-to-right-runs.md)).

@@ -57,6 +57,7 @@ type reply struct {
 	Released   bool     `json:"released"`
 	MaxDaily   int      `json:"max_daily"`
 	Interacts  []string `json:"interacts"`
+	Alternates []string `json:"interacts_alternates"`
 	PriceCents int      `json:"price_cents"`
 	Remaining  int      `json:"remaining"`
 	Entry      int      `json:"entry"`

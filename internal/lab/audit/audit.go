@@ -17,6 +17,9 @@ import (
 // DefaultClockSlack is Evidence.ClockSlack where none is given.
 const DefaultClockSlack = 5 * time.Second
 
+// PromisedLonger is Evidence.Longer for a run in which a cell may have stalled. A dose may then rightly count for that much longer.
+const PromisedLonger = 45 * time.Second
+
 // Evidence is one run. The history must hold every attempt of every client
 // since the outside systems were empty, timed by one clock, and the logs must
 // have been read after its last attempt ended. Zero settings mean the
@@ -37,7 +40,7 @@ type Evidence struct {
 	// ClockSlack is how far a cell's time may be from the history's: 5 seconds.
 	ClockSlack time.Duration
 	// Longer and Shorter are how far from the window a dose may have counted. They are
-	// for a run in which a cell's time was corrected, and otherwise zero.
+	// for a run in which a cell's time was corrected or may have lagged, and otherwise zero.
 	Longer, Shorter time.Duration
 	// Corrections age no dose. They are for a run of one cell.
 	Corrections correction.Spans

@@ -5,7 +5,7 @@ import "fmt"
 // bin is a bin within one hospital. Each instance keeps its own count of it.
 type bin struct{ instance, cabinet, drug string }
 
-func (a *action) bin() bin { return bin{a.instance, a.request.Cabinet, a.request.Drug} }
+func (a *action) bin() bin { return bin{a.instance, a.request.Cabinet, spelled(a.request.Drug)} }
 
 // replayBins checks that each bin's lines are in serial order, and that their
 // replies are those of one machine taking them in that order.

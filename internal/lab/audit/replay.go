@@ -25,7 +25,7 @@ type past struct {
 func (h *hospital) pastOf(o *order, drug *reply) past {
 	p := past{least: o.fields.Quantity, most: o.fields.Quantity, waivesInteraction: o.waives(interaction), waivesLimit: o.waives(doseLimit)}
 	for _, dose := range h.doses[o.fields.Patient] {
-		same, clashes := dose.fields.Drug == o.fields.Drug, slices.Contains(drug.Interacts, dose.fields.Drug)
+		same, clashes := sameDrug(dose.fields.Drug, o.fields.Drug), drug.interactsWith(dose.fields.Drug)
 		if dose == o || !same && !clashes {
 			continue
 		}
@@ -87,8 +87,8 @@ func (p past) bearsOut(drug *reply, r *record) bool {
 	case facts == nil:
 		return true
 	case r.Reason == interaction:
-		return slices.Contains(drug.Interacts, facts.Drug) &&
-			slices.ContainsFunc(p.orders, func(dose *order) bool { return dose.id == facts.OrderID && dose.fields.Drug == facts.Drug })
+		return drug.interactsWith(facts.Drug) &&
+			slices.ContainsFunc(p.orders, func(dose *order) bool { return dose.id == facts.OrderID && sameDrug(dose.fields.Drug, facts.Drug) })
 	}
 	return facts.MaxDaily == drug.MaxDaily && max(p.least, drug.MaxDaily+1) <= facts.Total && facts.Total <= p.most
 }

@@ -155,7 +155,8 @@ func TestARunThatFailsItsAuditHasNoResult(t *testing.T) {
 func repeatFirstLine(t *testing.T, path string) {
 	text, err := os.ReadFile(path)
 	if err == nil {
-		err = os.WriteFile(path, append(text, text[:bytes.IndexByte(text, '\n')+1]...), 0o600)
+		again := bytes.Replace(text[:bytes.IndexByte(text, '\n')+1], []byte(`"ref":"`), []byte(`"ref":"again-`), 1)
+		err = os.WriteFile(path, append(text, again...), 0o600)
 	}
 	if err != nil {
 		t.Fatal(err)

@@ -3,6 +3,7 @@ package load
 import (
 	"fmt"
 	"maps"
+	"reflect"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -90,7 +91,7 @@ func readWhole(evidence audit.Evidence, histories []string, logs actionLogs) (_ 
 	err = readers.Wait()
 	evidence.Actions = map[string][]history.Action{}
 	for i, system := range systems {
-		evidence.Actions[system] = actions[i]
+		evidence.Actions[system] = withoutCopies(actions[i])
 	}
 	return evidence, err
 }
@@ -112,4 +113,16 @@ func attribute[Line history.Attempt | history.Action](lines []Line, instance str
 	for i := range actions {
 		actions[i].Instance = instance
 	}
+}
+
+// withoutCopies keeps the first of the lines that are the same in all, their time too. A log that is joined to its copy's has such.
+func withoutCopies(lines []history.Action) []history.Action {
+	kept, byCall := lines[:0], make(map[string][]int, len(lines))
+	for _, line := range lines {
+		isSame := func(i int) bool { return reflect.DeepEqual(kept[i], line) }
+		if line.AtUS == 0 || !slices.ContainsFunc(byCall[line.Call], isSame) {
+			byCall[line.Call], kept = append(byCall[line.Call], len(kept)), append(kept, line)
+		}
+	}
+	return kept
 }

@@ -41,7 +41,7 @@ func Audit(ctx context.Context, deployment *config.Deployment, histories []strin
 	if err != nil {
 		return audit.Report{}, err
 	}
-	settings.SearchLimit = searchLimit
+	settings.SearchLimit, settings.Longer = searchLimit, audit.PromisedLonger
 	if parts == 1 || settings.Total {
 		evidence, err := readWhole(settings, histories, logs)
 		if err != nil {
@@ -139,9 +139,11 @@ func (f indexedFiles) size(part int) (bytes int64) {
 func (f indexedFiles) read(evidence audit.Evidence, part int) (_ audit.Evidence, err error) {
 	evidence.Actions = map[string][]history.Action{}
 	for system, logs := range f.logs {
-		if evidence.Actions[system], err = readPart[history.Action](logs, part); err != nil {
+		lines, err := readPart[history.Action](logs, part)
+		if err != nil {
 			return evidence, err
 		}
+		evidence.Actions[system] = withoutCopies(lines)
 	}
 	evidence.Attempts, err = readPart[history.Attempt](f.histories, part)
 	return evidence, err
