@@ -29,6 +29,7 @@ type recentEnds struct {
 	// sinceSuccess counts from the first failure since a task last got through. The latest was at failedMS.
 	sinceSuccess Failing
 	failedMS     int64
+	failures     Failures
 }
 
 func (r *recentEnds) add(outcome Outcome, nowMS int64) {

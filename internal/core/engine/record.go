@@ -38,6 +38,7 @@ func (e *Engine) end(task liveTask) {
 	}
 	e.recentEnds.add(outcome, e.state.NowMs)
 	e.countEnd(outcome)
+	e.noteFailure(task.tenantName(), outcome)
 	e.ended = append(e.ended, Ended{task.number, task.file()})
 	e.remove(task)
 }

@@ -43,6 +43,7 @@ func (e *Engine) load(saved []byte) error {
 	if err := e.state.UnmarshalVT(saved); err != nil {
 		return fmt.Errorf("decoding the engine: %w", err)
 	}
+	e.recentEnds.failures.UnknownMS = e.state.Ends.GetFailedMs()
 	if e.state.Timekeeping == nil {
 		e.state.Timekeeping = &wire.Timekeeping{}
 	}

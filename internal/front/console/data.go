@@ -6,6 +6,7 @@ import (
 	"net/http"
 
 	"larchfield.example/unidose/internal/core/app"
+	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/record"
 	"larchfield.example/unidose/internal/front/httpdoor"
 	"larchfield.example/unidose/internal/front/service"
@@ -24,6 +25,8 @@ type user struct {
 	MayResolve bool     `json:"may_resolve"`
 	InDoubt    int      `json:"in_doubt"`
 	Incidents  int      `json:"incidents"`
+	// Failures says whose the cell's recent ones are: "own", "others", or "" if this replica can't tell.
+	Failures string `json:"failures"`
 }
 
 type overview struct {
@@ -40,12 +43,28 @@ func (c console) cell(_ *http.Request, grant access.Grant) (any, error) {
 	}
 	u := user{Name: grant.Name, Tenants: grant.Tenants(), MayResolve: grant.Has(access.Resolving)}
 	u.MayCancel = u.MayResolve || grant.Has(access.Submitting)
+	u.Failures = whose(report.Failures, grant.Covers)
 	for tenant, waiting := range report.Attention {
 		if grant.Covers(tenant) {
 			u.InDoubt, u.Incidents = u.InDoubt+waiting.InDoubt, u.Incidents+waiting.Incidents
 		}
 	}
 	return overview{report, u, report.Version.Text()}, nil
+}
+
+func whose(failures engine.Failures, covers func(tenant string) bool) string {
+	for tenant := range failures.LatestMS {
+		if covers(tenant) {
+			return "own"
+		}
+	}
+	switch {
+	case failures.UnknownMS == 0:
+		return "others"
+	case covers(access.AllTenants):
+		return "own"
+	}
+	return ""
 }
 
 type review struct {

@@ -58,6 +58,8 @@ type Report struct {
 	Incidents int `json:"incidents"`
 	// Attention has InDoubt and Incidents by tenant.
 	Attention map[string]engine.Attention `json:"-"`
+	// Failures has those of the last five minutes.
+	Failures engine.Failures `json:"-"`
 	// BackupAgeMS is nil if the cell has never been backed up.
 	BackupAgeMS *int64 `json:"backup_age_ms,omitempty"`
 	// RefusedReports counts those that shims had no right to make, since the replica started.
@@ -114,7 +116,8 @@ func read(core *replica.Replica, latest *config.Deployment, cell *config.Cell, s
 		Position: engine.LastPosition(), InFlight: engine.InFlight(), InDoubt: engine.InDoubt(),
 		Incidents: engine.OpenIncidents(), RefusedReports: core.RefusedReports(), Ends: describeEnds(engine.Ends(), engine.NowMS()),
 		MaxInFlight: engine.Places(), Total: engine.Settings().GetTotal(),
-		Attention: engine.Attention(), Version: engine.Version(), OldestInUse: engine.OldestInUse(),
+		Attention: engine.Attention(), Failures: engine.FailuresAfter(engine.NowMS() - lately.Milliseconds()),
+		Version: engine.Version(), OldestInUse: engine.OldestInUse(),
 		Deferred: engine.Parked(), MaxDeferred: int(engine.Settings().GetMaxDeferred()), BackupAgeMS: backupAgeMS(engine),
 	}
 	contacts.Peers[core.ID] = status.Role
