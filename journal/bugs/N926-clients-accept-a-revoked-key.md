@@ -7,9 +7,17 @@ The order gets 503, since the peers do refuse the key.
 
 **Cause.** A revocation is the project's own signed statement, which no stock TLS client can read.
 
-**Tried.** No fix was. None is possible for a client that has only the same `ca.pem`. To replace the authority ends it.
+**No fix is possible for a stock client.** Its verdict on a server follows from four things: its `ca.pem`, the name that it dials, its clock, and the chain that it is shown. It asks nobody else.
+The thief shows the chain that was good before `revoke`, which changes none of the other three. So the verdict is the same, until the client gets a new `ca.pem`, dials another name, or the certificate ends.
+The first is [replacing the authority](../../docs/operating/keys.md), which does end it.
 
-**Left to try.** It can be narrowed by shorter certificates, by a standard CRL beside `ca.pem`, and by having the Go client fetch the signed revocations.
-The authority may already sign a CRL, but that needs serial numbers, which are not recorded.
+| Weighed | Why not |
+| --- | --- |
+| A standard CRL beside `ca.pem` | The client needs a new file, so it gains nothing over a new `ca.pem`. Go's TLS reads no CRL. And a revocation ends a range of serial numbers, which a CRL can't say. |
+| A certificate that demands a stapled OCSP answer | Go's and Python's default clients ignore the demand. The authority would have to sign every few hours. |
+| Certificates of an hour | That only narrows it, and an hour's outage of the authority's machine would then stop every ward. |
+| The Go client asks other replicas first | It covers no other client. A new client may reach the thief first, and to wait for a majority would stop its calls to a cell that has none, such as `vouch`. |
+
+None of those was built.
 
 **Reproduction.** `testdata/known-bugs/run N926`.
