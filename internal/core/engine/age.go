@@ -39,6 +39,18 @@ func (t liveTask) windowMS() int64 {
 	return cmp.Or(t.rare().WindowMs, t.engine.state.Settings.GetWindowMs())
 }
 
+// pinWindowStart returns where a read of a history begins. From library 2 the task's first read settles that, whatever shelters come later.
+func (t liveTask) pinWindowStart() (startMS int64) {
+	windowMS := t.windowMS()
+	if !t.engine.hasLibrary(2) {
+		return t.windowStartMS(windowMS)
+	}
+	if !t.hasRead() {
+		t.LookbackMs = t.AdmittedMs - windowMS - t.windowStartMS(windowMS)
+	}
+	return t.AdmittedMs - windowMS - t.LookbackMs
+}
+
 // pinWindows comes before a change of the window, so that no task is judged by two.
 func (e *Engine) pinWindows() {
 	for task := range e.allTasks() {

@@ -99,7 +99,7 @@ func (t liveTask) readOnce(index int, tags, aliases []string) (value []byte, rea
 		if t.Stopped() || t.behind(index, tags) {
 			return nil, false
 		}
-		value := e.read(t.tenantName(), claim, t.ticket, tags, t.Position, t.windowStartMS(t.windowMS()))
+		value := e.read(t.tenantName(), claim, t.ticket, tags, t.Position, t.pinWindowStart())
 		t.keepRead(read{asked, value})
 	}
 	first := firstRead(t.bytes(t.readsText)[e.pass.readBytes:])
