@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/setup/config"
 	"larchfield.example/unidose/internal/setup/keys"
 	"larchfield.example/unidose/pharmacy"
@@ -258,5 +259,18 @@ func TestTheFirstShimsGoToTheirZoneAndTheStandbysElsewhere(t *testing.T) {
 		if first, standby := system.Shims[0].Host, system.Shims[1].Host; !strings.HasPrefix(first, "east1-") || strings.HasPrefix(standby, "east1-") {
 			t.Errorf("the shims of %s are on %s and %s", system.Name, first, standby)
 		}
+	}
+}
+
+func TestARaiseReachesTheBundles(t *testing.T) {
+	d, err := initHosts(t, hostsText("east", 1, 2, 2, 1))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := WriteVersion(d.Dir, &wire.CellVersion{Rules: 7}); err != nil {
+		t.Fatal(err)
+	}
+	if got, err := ReadVersion(BundleDir(d.Dir, "east0-0")); got.GetRules() != 7 {
+		t.Errorf("a bundle has %v (%v)", got, err)
 	}
 }

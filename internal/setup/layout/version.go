@@ -35,8 +35,20 @@ func ReadVersion(dir string) (*wire.CellVersion, error) {
 	return version, nil
 }
 
-// WriteVersion records that every cell of the deployment in dir has reached that version.
+// WriteVersion records that every cell of the deployment in dir has reached that version. So does each bundle that is there.
 func WriteVersion(dir string, version *wire.CellVersion) error {
 	text := fmt.Appendf(nil, "{\"rules\": %d, \"library\": %d}\n", version.GetRules(), version.GetLibrary())
+	bundles, err := os.ReadDir(BundleDir(dir, ""))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	for _, bundle := range bundles {
+		if !bundle.IsDir() {
+			continue
+		}
+		if err := durable.Replace(versionFile(BundleDir(dir, bundle.Name())), bytes.NewReader(text)); err != nil {
+			return err
+		}
+	}
 	return durable.Replace(versionFile(dir), bytes.NewReader(text))
 }
