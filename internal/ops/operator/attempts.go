@@ -62,6 +62,8 @@ type cellSurvey struct {
 	// newest is the last to be sent of the calls that the log has. newestAt has that of each instance.
 	newest   onceclient.CallAttempt
 	newestAt map[string]onceclient.CallAttempt
+	// lastAnswered is the last to be answered of them.
+	lastAnswered onceclient.CallAttempt
 	// attestedEpoch and attestedSentUS are the latest among the attested calls.
 	attestedEpoch  uint64
 	attestedSentUS int64
@@ -213,6 +215,9 @@ func (s *survey) takeAttempt(cell *cellSurvey, attempt onceclient.CallAttempt) {
 		if cell.past(attempt.SentUS) > cell.newest.SentUS {
 			cell.newest = attempt
 		}
+		if answered && attempt.Why == "" && cell.past(attempt.AnsweredUS) > cell.lastAnswered.AnsweredUS {
+			cell.lastAnswered = attempt
+		}
 		if cell.past(attempt.SentUS) > cell.newestAt[attempt.Instance].SentUS {
 			cell.newestAt[attempt.Instance] = attempt
 		}
@@ -236,8 +241,18 @@ func (c *cellSurvey) past(us int64) int64 {
 }
 
 // isRecent reports whether a line's task can't have passed its retention.
-func (c *cellSurvey) isRecent(action *outside.Action) bool {
-	return timeOf(action) == 0 || action.AtUS > c.expiredUS
+func (c *cellSurvey) isRecent(action *outside.Action) bool { return c.isRecentDespite(action, 0) }
+
+func (c *cellSurvey) isRecentDespite(action *outside.Action, leadUS int64) bool {
+	return timeOf(action) == 0 || action.AtUS-leadUS > c.expiredUS
+}
+
+// leadOf returns how far the line shows its log's clock to be ahead of the cell's, which may be nil.
+func (c *cellSurvey) leadOf(action *outside.Action) (us int64) {
+	if c == nil || action.Call != c.lastAnswered.Call {
+		return 0
+	}
+	return min(timeOf(action)-c.lastAnswered.AnsweredUS, maxClockLag.Microseconds())
 }
 
 // mayHaveExpired allows for a shorter retention than the cell knows of, in another cell or before its disks were lost.

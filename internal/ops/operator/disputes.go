@@ -32,35 +32,61 @@ func (r Reconciliation) submitDisputed(ctx context.Context, submitting *submitte
 	if len(s.disputed) == 0 && !unlisted {
 		return nil
 	}
-	if _, err := r.Log.Seek(0, io.SeekStart); err != nil {
-		return fmt.Errorf("the action log must be read twice, so it must be a file: %w", err)
-	}
 	disputed, seen := findings{}, map[uint64]bool{}
 	heirs := &heirs{submitting: submitting, survey: s, homes: map[string]func(string) string{}}
-	_, err := readActions(r.App, r.System, r.Log, func(action *outside.Action, _ extent) error {
-		hash := xxhash.Sum64String(action.Call)
-		if s.disputed[hash] {
+	var leadUS int64
+	var mayBeUnexplained bool
+	err := r.readAgain(s, func(action *outside.Action, cell *cellSurvey) error {
+		leadUS = max(leadUS, cell.leadOf(action))
+		switch {
+		case s.disputed[xxhash.Sum64String(action.Call)]:
 			return disputed.add(action, seen)
-		}
-		if !performed(action) || !s.log.lacksMeeting(hash) || isHarmless(r.App, action.Call) {
-			return nil
-		}
-		// A cell that is configured and was not surveyed may well have the record.
-		origin, _ := engine.ParseOrigin(action.Call)
-		cell, removed := s.cells[origin], !slices.Contains(r.Configured, origin) && engine.IsCallID(r.App.Rules, action.Call)
-		if cell != nil && cell.isRecent(action) || cell == nil && removed && heirs.inherit(ctx, action) {
-			alone := findings{}
-			_ = alone.add(action, map[uint64]bool{}) // It refuses only a line that was not performed.
-			submitting.submit(ctx, alone[action.Call])
+		case !r.isUnlisted(s, action):
+		case cell != nil:
+			mayBeUnexplained = mayBeUnexplained || cell.isRecent(action)
+		case r.isOfRemovedCell(action) && heirs.inherit(ctx, action):
+			submitting.submitAlone(ctx, action)
 		}
 		return nil
 	})
-	for _, evidence := range disputed {
-		if err == nil {
-			submitting.submit(ctx, evidence)
-		}
+	if err != nil {
+		return err
 	}
+	for _, evidence := range disputed {
+		submitting.submit(ctx, evidence)
+	}
+	if !mayBeUnexplained {
+		return nil
+	}
+	return r.readAgain(s, func(action *outside.Action, cell *cellSurvey) error {
+		if cell != nil && r.isUnlisted(s, action) && cell.isRecentDespite(action, leadUS) {
+			submitting.submitAlone(ctx, action)
+		}
+		return nil
+	})
+}
+
+// readAgain gives each line with the cell that made its call, or with nil if that was not surveyed.
+func (r Reconciliation) readAgain(s *survey, each func(*outside.Action, *cellSurvey) error) error {
+	if _, err := r.Log.Seek(0, io.SeekStart); err != nil {
+		return fmt.Errorf("the action log must be read twice, so it must be a file: %w", err)
+	}
+	_, err := readActions(r.App, r.System, r.Log, func(action *outside.Action, _ extent) error {
+		origin, _ := engine.ParseOrigin(action.Call)
+		return each(action, s.cells[origin])
+	})
 	return err
+}
+
+func (r Reconciliation) isUnlisted(s *survey, action *outside.Action) bool {
+	hash := xxhash.Sum64String(action.Call)
+	return performed(action) && s.log.lacksMeeting(hash) && !s.disputed[hash] && !isHarmless(r.App, action.Call)
+}
+
+// isOfRemovedCell is false for a cell that is configured and was not surveyed, which may well have the record.
+func (r Reconciliation) isOfRemovedCell(action *outside.Action) bool {
+	origin, _ := engine.ParseOrigin(action.Call)
+	return !slices.Contains(r.Configured, origin) && engine.IsCallID(r.App.Rules, action.Call)
 }
 
 // submitNeverPerformed holds a log's silence against the people who resolved a call as performed.
@@ -133,6 +159,12 @@ func (s *submitter) submit(ctx context.Context, evidence *onceclient.Evidence) {
 		s.refused.Store(tenant, true)
 		return fmt.Errorf("%s: %w", call, err)
 	})
+}
+
+func (s *submitter) submitAlone(ctx context.Context, action *outside.Action) {
+	alone := findings{}
+	_ = alone.add(action, map[uint64]bool{}) // It refuses only a line that was not performed.
+	s.submit(ctx, alone[action.Call])
 }
 
 // holdsBack reports whether a void must wait for evidence that has yet to be taken. That of another

@@ -89,7 +89,7 @@ func (s *search) findLives() error {
 			if acted < 0 || !covered && !s.unfinished[task] || (covered || last) && !s.checkLife(task, lines) {
 				continue
 			}
-			if !s.unfinished[task] && s.cell.mayHaveExpired(&lines[acted]) {
+			if s.mayBeRotatedAway(task, &lines[acted]) {
 				s.checkReach(lines, lines[acted])
 			}
 			cell, position := engine.ParseOrigin(lines[acted].Call)
@@ -269,7 +269,15 @@ func (s *search) checkLife(task uint64, lines []outside.Action) (sound bool) {
 	return true // No rules will run. Its lines become incidents, which keep a resend from acting again.
 }
 
-// checkReach is for a task whose record may have expired. A call that it seems to owe may
+// mayBeRotatedAway reports whether the logs need not reach back to that line of the task.
+func (s *search) mayBeRotatedAway(task uint64, line *outside.Action) bool {
+	if s.unfinished[task] {
+		return !s.cell.isRecent(line)
+	}
+	return s.cell.mayHaveExpired(line)
+}
+
+// checkReach is for such a task. A call that it seems to owe may
 // be in a file that was rotated away, and would then be made twice.
 func (s *search) checkReach(lines []outside.Action, acted outside.Action) {
 	tenant, _, _ := engine.ParseCall(acted.Call)
