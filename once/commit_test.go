@@ -71,11 +71,16 @@ var (
 
 func TestACancelledTaskMakesNoCallAfterOneThatWasTurnedDown(t *testing.T) {
 	wallet := once.NewCall[posting, struct{}]("wallet")
-	begin := func() *cell[transfer] {
+	declines := once.NewState[int]("declines")
+	begin := func(commits bool) *cell[transfer] {
 		c := start(t, once.App[transfer]{
 			Calls: []once.AnyCall{askFirst, wallet},
+			Plan:  func(p *once.Plan, _ transfer) { declines.Claim(p, "a") },
 			Run: func(t *once.Task, _ transfer) error {
-				_, _ = askFirst.Do(t, posting{})
+				if _, _ = askFirst.Do(t, posting{}); commits {
+					declines.Set(t, "a", 1)
+					t.Commit()
+				}
 				_, err := wallet.Do(t, posting{})
 				return err
 			},
@@ -84,13 +89,15 @@ func TestACancelledTaskMakesNoCallAfterOneThatWasTurnedDown(t *testing.T) {
 		return c
 	}
 
-	c := begin()
-	c.cancel("1")
-	c.reply("1", askFirst, `{}`)
-	c.wantSent("wallet")
-	c.want("1", "failed: cancelled")
+	for _, commits := range []bool{false, true} {
+		c := begin(commits)
+		c.cancel("1")
+		c.reply("1", askFirst, `{}`)
+		c.wantSent("wallet")
+		c.want("1", "failed: cancelled")
+	}
 
-	c = begin()
+	c := begin(false)
 	c.closeEpoch("wallet")
 	c.reply("1", askFirst, `{}`)
 	c.cancel("1")

@@ -65,7 +65,7 @@ func (t liveTask) Commit() {
 	}
 	p := &t.engine.pass
 	p.commitAsked, p.committed = true, len(p.changes)
-	if t.hasActed() {
+	if t.hasActed() && !t.isCancelledAfterRefusals() {
 		t.store(p.changes)
 		t.leaveClaims()
 	}
