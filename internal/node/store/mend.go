@@ -61,7 +61,7 @@ func (s *Store) noteMended(damage error) {
 	slog.Warn("mended the disk; check its hardware", "damage", damage)
 }
 
-// mend reports whether the text blames any table or segment, or a mirror has shown the damage.
+// mend reports whether the text blames any table or segment, or Pebble's other files, which inspect checks again.
 // Each such file is then sound, or no longer part of the state.
 func (s *Store) mend(why string) (cured bool, err error) {
 	if err := s.checkLabel(); err != nil {
@@ -70,8 +70,7 @@ func (s *Store) mend(why string) (cured bool, err error) {
 	if err := s.undoTransfers(); err != nil {
 		return false, err
 	}
-	mirrored, err := s.mendFromMirrors()
-	if err != nil {
+	if err := s.mendFromMirrors(); err != nil {
 		return false, err
 	}
 	if cured, err = s.mendTables(why); err != nil {
@@ -87,7 +86,7 @@ func (s *Store) mend(why string) (cured bool, err error) {
 			return false, fmt.Errorf("mending %s: %w", segment.Items().Name, err)
 		}
 	}
-	return cured || mirrored || tableOrSegment.MatchString(why), err
+	return cured || strings.Contains(why, freezing) || tableOrSegment.MatchString(why), err
 }
 
 var (

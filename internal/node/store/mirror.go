@@ -26,6 +26,10 @@ const (
 	optionsPrefix  = "OPTIONS-"
 )
 
+func isManifest(name string) bool {
+	return strings.HasPrefix(name, manifestPrefix) && !strings.HasSuffix(name, mirrorSuffix)
+}
+
 // mirrorFS keeps the mirrors of one folder, and so none in a snapshot that is made of it.
 type mirrorFS struct {
 	vfs.FS
@@ -40,7 +44,7 @@ func (m mirrorFS) hasMirror(path string) bool {
 		return false
 	}
 	_, _, isLog := wal.ParseLogFilename(name)
-	return isLog || strings.HasPrefix(name, manifestPrefix)
+	return isLog || isManifest(name)
 }
 
 func (m mirrorFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
@@ -92,43 +96,42 @@ func (f *mirroredFile) syncBoth(syncFile func() error) error {
 func (f *mirroredFile) Close() error { return errors.Join(f.File.Close(), f.mirror.Close()) }
 
 // mendFromMirrors comes before Pebble opens the state, since that may take damage for a torn write, and drop all that follows.
-func (s *Store) mendFromMirrors() (mended bool, err error) {
+func (s *Store) mendFromMirrors() error {
 	names, err := s.fs.List(s.path(stateFolder))
 	if errors.Is(err, fs.ErrNotExist) {
-		return false, nil
+		return nil
 	}
 	for _, name := range names {
 		if file, isMirror := strings.CutSuffix(name, mirrorSuffix); isMirror {
-			changed, failure := s.mendFromMirror(file)
-			mended, err = mended || changed, errors.Join(err, failure)
+			err = errors.Join(err, s.mendFromMirror(file))
 		} else if strings.HasPrefix(name, optionsPrefix) { // Pebble needs none, but refuses one that is damaged.
 			err = errors.Join(err, os.Remove(s.path(stateFolder, name)))
 		}
 	}
-	return mended, err
+	return err
 }
 
-func (s *Store) mendFromMirror(name string) (changed bool, err error) {
+func (s *Store) mendFromMirror(name string) error {
 	path := s.path(stateFolder, name)
 	own, _, ownErr := readSalvaged(s.fs, path)
 	mirror, _, mirrorErr := readSalvaged(s.fs, path+mirrorSuffix)
 	if machineFailed(ownErr) || mirrorErr != nil {
-		return false, errors.Join(ownErr, mirrorErr)
+		return errors.Join(ownErr, mirrorErr)
 	}
 	mended := splice(name, own, mirror)
 	if bytes.Equal(mended, own) {
-		return false, nil
+		return nil
 	}
 	if err := s.replaceFile(name, func(draft archive.File) error {
 		_, err := draft.WriteAt(mended, 0)
 		return errors.Join(err, draft.Sync())
 	}); err != nil {
-		return false, err
+		return err
 	}
 	if ownErr == nil { // Otherwise a build that keeps no mirrors may have deleted it, as Pebble now will again.
 		s.noteMended(errors.New(name + " lacked what its mirror has"))
 	}
-	return true, nil
+	return nil
 }
 
 // splice reads on in the other copy wherever one is broken.

@@ -7,9 +7,11 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/node/store"
@@ -92,14 +94,32 @@ func TestAnUnreadablePageIsMendedFromTheMirror(t *testing.T) {
 }
 
 func TestDamageThatASnapshotFindsIsMendedFromTheMirror(t *testing.T) {
-	for _, pattern := range []string{pebbleLogs, pebbleManifests} {
+	for pattern, eighths := range map[string]int{pebbleLogs: 3, pebbleManifests: 3, "state/OPTIONS-*": 0} {
 		d := newMirroredDisk(t)
-		editFile(t, d.lastOf(pattern), flipAt(3))
+		editFile(t, d.lastOf(pattern), flipAt(eighths))
 		found := d.SendSnapshot(io.Discard)
 		if found == nil {
 			t.Fatalf("the damage to %s was not found", pattern)
 		}
-		must(t, d.Condemn(found))
+		for range 2 { // The note may outlive the damage.
+			must(t, d.Condemn(found))
+			d.wantAllCheckpoints()
+		}
+	}
+}
+
+func TestAnUnreadableMirrorHarmsNoSoundDisk(t *testing.T) {
+	for _, pattern := range []string{pebbleLogs, pebbleManifests} {
+		d := newMirroredDisk(t)
+		d.close()
+		mirror := d.lastOf(pattern) + ".mirror"
+		store.OpenOn(t, errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if isRead := op.Kind == errorfs.OpFileRead || op.Kind == errorfs.OpFileReadAt; isRead && op.Path == mirror {
+				return &os.PathError{Op: "read", Path: op.Path, Err: syscall.EIO}
+			}
+			return nil
+		})))
+		d.options.Fail = func(err error) { panic(err) } // Open would never return.
 		d.wantAllCheckpoints()
 	}
 }

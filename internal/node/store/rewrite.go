@@ -4,7 +4,6 @@ import (
 	"errors"
 	"io"
 	"os"
-	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -26,7 +25,7 @@ func rewriteManifests(fs vfs.FS, dir string) error {
 		return nil
 	}
 	for _, name := range names {
-		if strings.HasPrefix(name, manifestPrefix) {
+		if isManifest(name) {
 			err = errors.Join(err, rewrite(fs, fs.PathJoin(dir, name)))
 		}
 	}

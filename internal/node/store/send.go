@@ -146,7 +146,7 @@ func (out *sender) sendCheckpoint() error {
 	frozen := filepath.Join(folder, stateFolder)
 	files, err := out.freeze(frozen)
 	if err != nil {
-		return &ownError{err}
+		return &ownError{fmt.Errorf("%s: %w", freezing, err)}
 	}
 	for _, file := range files {
 		if err := out.send(frozen, file); err != nil {
@@ -155,6 +155,9 @@ func (out *sender) sendCheckpoint() error {
 	}
 	return out.stream.Close()
 }
+
+// freezing is in each error of freeze, by which a later start knows what to check again.
+const freezing = "freezing its state"
 
 // freeze copies the state with hard links, checks that the copy has the checkpoint, and lists its files.
 func (out *sender) freeze(frozen string) (files []stateFile, err error) {

@@ -162,7 +162,7 @@ func (s *Store) loadFiles(saved *replica.Saved) (err error) {
 	if gap != nil && !errors.Is(gap, errLogGap) {
 		return gap
 	}
-	if _, err := s.mendFromMirrors(); err != nil {
+	if err := s.mendFromMirrors(); err != nil {
 		return err
 	}
 	if saved.Checkpoint, err = s.openState(); err != nil || gap == nil {
