@@ -16,3 +16,6 @@ replicas 418 ms to apply. That is longer than the election timeout. `maxApplyByt
 | And proposals of 512 commands | 1 | 3,019/s |
 
 **Test.** That one, unchanged. What the shorter entries cost at the highest rates has not been measured.
+
+**The seed that was left.** We played 18 seeds again, at 792 to 809 ns a byte so that they differ. One still changed its leader, and served 3,941 a second all the same.
+But that test pauses a replica's whole process while it applies, and the engine has since [left the Raft loop](../engine-off-the-loop.md). With the same cost in the engine, as a real replica has it, none of the 18 changed its leader, and each served over 4,400.
