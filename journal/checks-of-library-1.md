@@ -43,3 +43,11 @@ Independent models read the tests that changed. These of their findings are not 
 - Its early demand for an incident trusts the engine's own mark of an unproven void.
 - The outside checker drops every attempt of an order that a restore refused, and no longer holds FHIR's search to a prefix of the chart.
 - Few tests run the engine at library 0, which every rolled cell runs until `upgrade`.
+
+## Three of the simulator's checks, made strict again
+
+- A probe that has had an error is no longer simply excused. In every run their number must fit the doubling turns: two for each, and one more. The planted bug "every refused probe yields" shows it.
+- A call may change its instance only if no earlier attempt was performed at another, by the systems' own logs. The planted bug that was removed had become the intended behaviour, so a new one moves a call that is out.
+- A cell's mark of an unproven void excuses it only if the system truly had another controller or address, or was asked with no quiz. A planted bug marks every void.
+
+The simulator also calls the connector's own guard on redeliveries, where it had a copy. It still gives that the true time, since its shims have no wall clock.

@@ -42,7 +42,7 @@ func TestAnOrderThatWaitsStillCountsWhatWasRecentAtItsAdmission(t *testing.T) {
 	c.Tick(day - time.Millisecond)
 	c.Offer(c.Order("o2", "ann", "warfarin"))
 	c.WantSent("formulary", "o2")
-	c.Tick(et.Deadline - time.Millisecond)
+	c.Tick(et.CallsUntil - time.Millisecond)
 	c.Dispense(c.Order("prunes-the-chart", "ann", "saline"))
 	c.Reply("formulary", "o2", et.Clashing)
 	c.Want("o2", "rejected interaction")

@@ -43,3 +43,16 @@ is ignored once a later call has been bound, so it can't free two probes.
 
 **Tried again** with [a probe's own trouble](../a-probes-own-trouble.md). A bound of N doses with no entry, in place of probation, only puts this off until the Nth lost reply, and gives a hung register N doses.
 Nor does the probe's yielding help, since here the register itself has lost the reply, and every hospital needs that register.
+
+## From library 2, it needs nobody
+
+The argument above stands: one probe, and no failure at a well register, can't both be had. But it does not say that the cell must wait for ever. That stopped every ward's controlled doses to spare one late entry.
+So at a system without `settle`, a probe now gives up its turn after the longest turn that there is, about three minutes. A register that voids every call already got a dose that often ([C2](C2-one-drug-halts-the-cell.md)).
+
+**Weighed.** To free the probe at once when its shim is lost, since its reply can then never come. A hung register whose shim is restarted a few times would get a dose for each, and a lost reply on an open connection would still stop the cell.
+
+**Cost.** A hung register without `settle` gets one more dose from each cell every three minutes, and each is a doubt.
+
+**Test.** `TestOthersAreServedInTheEndIfARegisterRestartedWhileItsShimWasDown`, which also holds that no dose leaves sooner.
+
+**Still open.** Orders fail for those three minutes. `unseen_restart_test.go` shows that.

@@ -7,10 +7,11 @@
 **Cause.** A cell quizzed with the last of its own calls, which may be days old.
 
 **Fix.** As a shim closes an epoch, it names the last call of any cell that was performed on that connection while the epoch lasted. From library 2 the cell takes that for its last answered call.
+The same model then killed the shim with the controller, and a cell that had had no answer believed even a blank spare. So the shim also names that call as it forwards a cell's first call after a quiet of `timing.call`.
 
 **Not chosen.** The shim could add a quiz of its own, with no raise. But it does not know whether a doubt is from before or after a change of controller, and a standby knows nothing. In the log, the quiz outlives both.
 We first meant to send it only with a restart. A machine that loses power shows only as silence.
 
-**Cost.** A copy of each call's id in the shim. If the shim dies with the controller, the cell still has only its own calls. To close that would take a write to every cell for each reply.
+**Cost.** A copy of each call's id in the shim. One more small report for each such call. If the shim dies with the controller, the cell lacks other cells' calls since then. To close that would take a write to every cell for each reply.
 
-**Tests.** `TestAQuietCellQuizzesWithTheLastCallOfAnyCell`, and `TestACellIsToldOfTheLastCallThatItsControllerAnsweredToAnother` in the simulator.
+**Tests.** `TestAQuietCellQuizzesWithTheLastCallOfAnyCell`, and `TestACellIsToldOfTheLastCallThatItsControllerAnsweredToAnother` and `TestANewCellBelievesNoSpareThoughTheShimDiedWithTheController` in the simulator.

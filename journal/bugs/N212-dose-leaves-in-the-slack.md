@@ -6,7 +6,17 @@
 
 **Cause.** A cell adds half a second to the deadline, so that no order fails early though its admission was dated by a time that lagged ([A14](A14-early-deadline.md)). The vote for the dose carried that longer deadline too.
 
-**Still open:** all of it. `dose_in_the_slack_test.go` shows it. Two attempts failed.
+**Fix.** From library 2 an order's failure is *decided* as soon as its deadline may have passed, and it *ends* half a second later, once that surely has (`failsTooSoon` in `engine/deadline.go`).
+A decided task holds no claim and makes no call, and late proof about it is an incident like any other. The state that was thought to be missing was there all along: under `total` a decided task waits for its turn to end.
+
+The first draft still let a late probe demand half of the *longer* deadline of the next. With a deadline of half a second no order had that, and the probation never ended. Seed 192114252584057 showed it.
+
+**Cost.** An order has half a second less in which to call the cabinet, which matters only with a deadline of a second or two. It reads as `pending` for that half second.
+
+**Tests.** `TestNoDoseLeavesInTheTimeThatIsAddedToTheDeadlineForLag` and `TestAnOrderWhoseDeadlineMayHavePassedHoldsUpNobodyUntilItSurelyHas`. `TestABusyPatientIsServedAtOnceAfterAnOutageThatOutlastsTheDeadline` guards against the first attempt's fault.
+Eight of the engine's tests pinned a call in the last half second, and now make it just before that. Two gave the cell a deadline shorter than the allowance, which no configuration can.
+
+## Two earlier attempts failed
 
 1. **The vote left the half second out,** so that in it an order neither failed nor called the cabinet. That went in as 4ba7ed11, and passed 2,500 seeds. But an order kept its claim on the patient until it failed, and by then the next was
    in its own last half second. The testing model of that fix showed on real processes that, after an outage just longer than the deadline, a bin with seven orders a second and two doses a patient released nothing for as long as its orders kept coming.
@@ -14,13 +24,11 @@
 2. **Such an order also gave up its claims** as its call was handed back. But it has not ended, so proof that the call was performed after all can still reach it. In the engine it then ended `dispensed` with nothing on the patient's chart,
    where without that change the dose was charted.
 
-Both are worse than the bug, so the first was undone. To fail the order at once brings A14 back. What is left is to decide its failure at once and end it later, which `lanes` has no state for, and which was not written.
-
-**Cost.** None.
+Both are worse than the bug, so the first was undone. To fail the order at once brings A14 back. That left only to decide its failure at once and end it later.
 
 **Reviewed.** A second model played the first attempt with real processes. It ended the late doses, and its two tests failed without it. Besides the starved bin, it failed up to 4 orders after a pause of just under half a deadline of 1 or 2 s.
 With it undone, the same bin and patient got a dose within 0.2 s of the cabinet's return, also at the default deadline, and the first case showed 7 late doses again. The second attempt was not reviewed.
 
 Another model reran the starved bin and patient after the undoing, at deadlines of 10 and 30 s. Each got a dose 0.1 s after the cabinet's return, and no order of theirs failed over 0.2 s after it. The pauses under a deadline of 1 and 2 s failed none.
-That model sees no small and safe fix left, by argument alone. An admission is dated only to within the half second, so there must be a span in which an order neither calls nor fails. If it keeps its claims in that span, others starve,
+That model saw no small and safe fix left, by argument alone. An admission is dated only to within the half second, so there must be a span in which an order neither calls nor fails. If it keeps its claims in that span, others starve,
 and it can safely give them up only once its failure is decided, which is the new state named above. To hold back only an order that has nobody behind it should starve nobody, but would leave the bug in every busy bin.

@@ -18,7 +18,7 @@ func handBackLate(c *et.Cell, id string, number uint64) {
 func TestOnlyTheVoteForTheDoseCarriesTheDeadline(t *testing.T) {
 	c := et.New(t)
 	c.Place(c.Order("o", "p", "d"), et.Controlled)
-	if got, want := c.Epoch("cabinet").Stream()[0].DeadlineMs, c.Now.Add(et.Deadline).UnixMilli(); got != want {
+	if got, want := c.Epoch("cabinet").Stream()[0].DeadlineMs, c.Now.Add(et.CallsUntil).UnixMilli(); got != want {
 		t.Errorf("the vote for the dose has the deadline %d, want %d", got, want)
 	}
 	if c.Epoch("cabinet").Stream()[0].StaleMs != 0 {
@@ -35,11 +35,12 @@ func TestOnlyTheVoteForTheDoseCarriesTheDeadline(t *testing.T) {
 func TestAnOrderThatItsShimFindsLateFailsAndLeavesTheCabinetInGoodStanding(t *testing.T) {
 	c := et.New(t)
 	c.Offer(c.Order("o", "p", "d"))
-	c.Tick(et.Deadline - 100*time.Millisecond)
+	c.Tick(et.CallsUntil - 100*time.Millisecond)
 	c.Reply("formulary", "o", et.Free)
 	c.WantSent("cabinet", "o")
 	handBackLate(c, "o", 1)
 	c.WantSent("cabinet")
+	c.Tick(et.Deadline - et.CallsUntil)
 	c.Want("o", "pending")
 	c.Tick(100 * time.Millisecond)
 	c.Want("o", "failed deadline")
@@ -154,5 +155,18 @@ func TestAnOrderThatProbesAHungFormularyJustBeforeItsDeadlineFailsInItsName(t *t
 	tick(c, 50)
 	for _, id := range ids {
 		c.Want(id, "failed formulary_unavailable")
+	}
+}
+
+func TestAnOrderWhoseDeadlineMayHavePassedHoldsUpNobodyUntilItSurelyHas(t *testing.T) {
+	for library, wantSent := range map[uint32]string{1: "late", 2: "next"} {
+		c := et.NewAt(t, library)
+		c.Offer(c.Order("late", "p", "d"))
+		c.WantSent("formulary", "late")
+		c.Tick(et.CallsUntil)
+		c.Reply("formulary", "late", et.Free)
+		c.Place(c.Order("next", "p", "d"), et.Free)
+		c.WantSent("cabinet", wantSent)
+		c.Want("late", "pending")
 	}
 }

@@ -91,6 +91,7 @@ func (e *Engine) shut(in *instance, doubt bool) {
 	in.Close()
 	for _, call := range e.callsOut(in) {
 		if call.counted.IsAwaited() {
+			call.leavePlaceToOthers()
 			call.change(func() { call.Binding.InDoubt, call.ownRare().DoubtTick = doubt, e.state.Ticks })
 		}
 	}
@@ -111,8 +112,20 @@ func (e *Engine) forwarded(forwarded *wire.Forwarded) {
 	if forwarded.PassedOver && forwarded.Through == in.NextNumber()-1 {
 		e.noteLostCalls(in)
 	}
+	if e.hasLibrary(2) {
+		e.takeNewsOfCalls(in, forwarded)
+	}
 	in.DropVotes(forwarded.Through)
 	in.Resize(forwarded.Window, forwarded.SureWindow)
+}
+
+func (e *Engine) takeNewsOfCalls(in *instance, news *wire.Forwarded) {
+	if news.Answered != "" {
+		in.NoteAnswered([]byte(news.Answered), e.state.Ticks)
+	}
+	if denied := e.boundCall(news.Denied); denied.exists() && denied.instance() == in {
+		denied.takeDenial()
+	}
 }
 
 // unsent takes back an attempt on the word of the epoch that it was bound to, open or closed.
@@ -124,9 +137,9 @@ func (e *Engine) unsent(unsent *wire.Unsent) {
 	if b := &call.Binding; b.Nonce == unsent.Nonce && b.Number == unsent.Number && !b.Performed && !call.contradicts(nil, true) {
 		switch {
 		case unsent.NoReply:
-			call.takeNoReply(unsent.RetryAfterMs)
+			call.takeNoReply(unsent)
 		case unsent.Refused:
-			call.takeRefusal(unsent.RetryAfterMs)
+			call.takeRefusal(unsent)
 		case unsent.Late:
 			call.takeBackLate()
 		default:

@@ -187,7 +187,7 @@ func TestANewShimLooksACallUpAndThenRedeliversIt(t *testing.T) {
 	v.reopen(both)
 	v.sendsAfter(100*time.Millisecond, "lookup first")
 	vote := v.votesOver(1, 200*time.Millisecond)[0]
-	if !vote.Redelivery || vote.Call != v.Call("cabinet", "first", 1) || vote.DeadlineMs != v.Lookup("first").AdmittedAt.Add(et.Deadline).UnixMilli() {
+	if !vote.Redelivery || vote.Call != v.Call("cabinet", "first", 1) || vote.DeadlineMs != v.Lookup("first").AdmittedAt.Add(et.CallsUntil).UnixMilli() {
 		t.Errorf("it voted for %+v", vote)
 	}
 }

@@ -52,7 +52,7 @@ func (e *Engine) Holdups() (holdups []Holdup) {
 
 // holdupOf follows the task's wait to its cause. Each lane's is found once, and kept in causes.
 func (e *Engine) holdupOf(task liveTask, causes map[lanes.Lane]Holdup) Holdup {
-	if first := e.firstTask(); task.isDecided() && task != first { // Only total ordering keeps a task that is decided.
+	if first := e.firstTask(); task.isDecided() && task != first && e.state.Settings.GetTotal() {
 		task = first
 	}
 	if doubt := task.firstDoubt(); doubt.exists() {

@@ -47,7 +47,7 @@ func TestADoubtForetellsWhatItsVoidDoes(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := et.New(t)
-			deadlineMS := c.Now.Add(et.Deadline).UnixMilli()
+			deadlineMS := c.Now.Add(et.CallsUntil).UnixMilli()
 			if test.doubt(t, c); !test.hasDeadline {
 				deadlineMS = 0
 			}

@@ -10,7 +10,7 @@ import "larchfield.example/unidose/internal/core/wire"
 // have twice as long as it had, and as long as it took to come back. But a call that had much time was held up by some other fault.
 func (c call) noteLateProbe(boundMS int64) {
 	t, e := c.task, c.task.engine
-	hadMS, wholeMS := e.deadlineMS(t)-boundMS, e.state.Settings.DeadlineMs
+	hadMS, wholeMS := e.deadlineMS(t)-boundMS, e.timeToCallMS()
 	if hadMS >= wholeMS/4 {
 		return
 	}

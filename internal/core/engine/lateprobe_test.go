@@ -20,7 +20,7 @@ func TestAfterAProbeThatWasTooLateTheTurnGoesToAnOrderWithTime(t *testing.T) {
 		c.Place(c.Order(id, id, "d"), et.Free)
 		c.Tick(200 * time.Millisecond)
 	}
-	c.Tick(et.Deadline - 900*time.Millisecond)
+	c.Tick(et.CallsUntil - 900*time.Millisecond)
 	c.Open("cabinet", et.Ordered|et.Settle)
 	c.WantSent("cabinet", "first")
 	handBackLate(c, "first", 1)
@@ -34,11 +34,11 @@ func TestAfterAProbeThatWasTooLateTheTurnGoesToAnOrderWithTime(t *testing.T) {
 }
 
 func TestTheNextProbeNeedsAsLongAsTheLastTookToComeBackUpToHalfTheDeadline(t *testing.T) {
-	for took, want := range map[time.Duration]time.Duration{3 * time.Second: 3200 * time.Millisecond, et.Deadline: et.Deadline / 2} {
+	for took, want := range map[time.Duration]time.Duration{3 * time.Second: 3200 * time.Millisecond, et.Deadline: et.CallsUntil / 2} {
 		c := et.New(t)
 		loseSystem(c, "cabinet")
 		c.Place(c.Order("o", "p", "d"), et.Free)
-		c.Tick(et.Deadline - 100*time.Millisecond)
+		c.Tick(et.CallsUntil - 100*time.Millisecond)
 		c.Open("cabinet", et.Ordered|et.Settle)
 		c.Tick(took)
 		handBackLate(c, "o", 1)
@@ -56,7 +56,7 @@ func TestAProbeThatAPausedShimHeldUpCostsNoOtherOrderItsTurn(t *testing.T) {
 	c.Tick(200 * time.Millisecond)
 	c.Place(c.Order("second", "bob", "d"), et.Free)
 	c.WantSent("cabinet", "first")
-	c.Tick(et.Deadline - 300*time.Millisecond)
+	c.Tick(et.CallsUntil - 300*time.Millisecond)
 	handBackLate(c, "first", 1)
 	c.WantSent("cabinet", "second")
 }
@@ -65,7 +65,7 @@ func TestTheFormularysReplyToAProbeThatHasFailedEndsItsProbation(t *testing.T) {
 	c := et.New(t)
 	loseSystem(c, "formulary")
 	c.Offer(c.Order("o", "p", "d"))
-	c.Tick(et.Deadline - 100*time.Millisecond)
+	c.Tick(et.CallsUntil - 100*time.Millisecond)
 	c.Open("formulary", et.Ordered|et.Settle)
 	call := c.Call("formulary", "o", 1)
 	if c.Tick(100 * time.Millisecond); !c.Epoch("formulary").Health.Probation {

@@ -1,5 +1,7 @@
 package engine
 
+import "larchfield.example/unidose/internal/core/wire"
+
 // Over HTTP an exchange can end with no reply. That proves nothing of what the system did, unless the
 // operator has listed its status as not_performed. But it does show that to wait is of no use.
 
@@ -8,8 +10,9 @@ package engine
 const restTicks = 2 * reconnectTicks
 
 // noteError counts an exchange that gave no reply. It is no sign of life: a proxy answers so for a system that is away.
-func (c call) noteError() {
+func (c call) noteError(report *wire.Unsent) {
 	e, in := c.task.engine, c.instance()
+	c.makeWayAfter(report)
 	if in.breaker.BadReply(); in.breaker.IsBroken() {
 		e.putOnProbation(in)
 	}
@@ -19,22 +22,25 @@ func (c call) noteError() {
 	}
 }
 
+// takeDenial follows an error that ends no exchange. The call is still awaited, and silence will show if its system is away.
+func (c call) takeDenial() {
+	c.makeWayAfter(&wire.Unsent{NoReply: true})
+	c.noteUnserved()
+}
+
 // takeRefusal follows a status that proves the attempt void.
-func (c call) takeRefusal(retryAfterMS uint32) {
-	if !c.wasTurnedAway() && c.instance().breaker.Refuses(c.task.tenantName()) {
-		c.yield() // Its tenant was refused already, so this says nothing of the others.
-	}
-	c.noteError()
-	c.retryLater(retryAfterMS)
+func (c call) takeRefusal(report *wire.Unsent) {
+	c.noteError(report)
+	c.retryLater(report.RetryAfterMs)
 }
 
 // takeNoReply leaves the call awaited, so that it keeps its place in the window or its turn as a probe. An
 // outage would otherwise put calls in doubt as fast as a proxy can answer. Only one that changes
 // nothing is given up sooner, and only while its system is otherwise well.
-func (c call) takeNoReply(retryAfterMS uint32) {
-	e, b := c.task.engine, &c.Binding
+func (c call) takeNoReply(report *wire.Unsent) {
+	e, b, retryAfterMS := c.task.engine, &c.Binding, report.RetryAfterMs
 	if !b.NoReply {
-		c.noteError()
+		c.noteError(report)
 	}
 	if c.isRepeatable() {
 		c.retryLater(retryAfterMS)

@@ -1,5 +1,12 @@
 package engine
 
+import (
+	"slices"
+
+	"larchfield.example/unidose/internal/core/engine/outbound"
+	"larchfield.example/unidose/internal/core/wire"
+)
+
 // A probe stands for all the tasks that need its system, unless it has trouble of its own: the instance at
 // which it acts is stalled, or the system refuses its tenant. Such a probe yields. It then holds back only the
 // tasks that have trouble of their own too, and the first that has none takes its turn.
@@ -16,7 +23,7 @@ func (c call) mayStakeOn(in *instance) bool {
 	if c.task.engine.mayStake(in) {
 		return true
 	}
-	return in.breaker.ProbeYields() && !c.hasOwnTrouble(in)
+	return in.breaker.ProbeYieldsTo(c.task.tenantName()) && !c.hasOwnTrouble(in)
 }
 
 // reviewStalls is for each tick.
@@ -52,13 +59,89 @@ func (c call) isStalledElsewhere() bool {
 
 // yield does nothing unless the call's task is the probe of its instance.
 func (c call) yield() {
-	e, in := c.task.engine, c.instance()
-	if !in.breaker.Yield(c.task.number) {
-		return
+	if in := c.instance(); in.breaker.Yield(c.task.number) {
+		c.task.engine.wakeHeldBack(in)
 	}
+}
+
+func (e *Engine) wakeHeldBack(in *instance) {
 	for _, number := range in.heldBack.Keys() {
 		e.wake(e.numbered(number))
 	}
+}
+
+// makeWayAfter comes before the breaker is told of the call's error.
+func (c call) makeWayAfter(report *wire.Unsent) {
+	e, in := c.task.engine, c.instance()
+	// If its tenant was refused already, this says nothing of the others.
+	isOwnTrouble := !c.wasTurnedAway() && in.breaker.Refuses(c.task.tenantName())
+	if !e.hasLibrary(2) {
+		if isOwnTrouble && !report.NoReply {
+			c.yield()
+		}
+		return
+	}
+	probe := e.probeCall(in)
+	if !probe.exists() {
+		return
+	}
+	if probe.task != c.task {
+		probe.yieldIfNextToBeRefused()
+		return
+	}
+	if report.Rejected {
+		in.breaker.LoseProbe() // The system's return would not bring this reply.
+	}
+	switch {
+	case isOwnTrouble:
+		c.yield()
+	case report.Refused, report.Rejected:
+		e.yieldToLastServed(in)
+	}
+}
+
+// yieldIfNextToBeRefused is for a probe that may wait behind many calls with errors before it gets its own.
+func (c call) yieldIfNextToBeRefused() {
+	if !c.hasBegun() && c.instance().breaker.Refuses(c.task.tenantName()) {
+		c.yield()
+	}
+}
+
+// yieldToLastServed follows a refusal that may be for many tenants or for all. To try each in turn could outlast
+// the deadline, so the likeliest to be served goes at once.
+func (e *Engine) yieldToLastServed(in *instance) {
+	if tenant, _, _ := ParseCall(in.LastAnswered(in.Number)); in.breaker.YieldTo(tenant) {
+		e.wakeHeldBack(in)
+	}
+}
+
+// noteUnserved counts the call's tenant among the refused, with no rest.
+func (c call) noteUnserved() {
+	tick := c.task.engine.state.Ticks
+	c.instance().breaker.Refuse(c.task.tenantName(), tick, tick)
+}
+
+// leavePlaceToOthers comes before a call goes into doubt. If it has the one place of a probation, the oldest
+// task would get that next, and may well be its own tenant's every time.
+func (c call) leavePlaceToOthers() {
+	e, in := c.task.engine, c.instance()
+	if c.counted.State != outbound.Probing || !e.hasLibrary(2) || e.restsWhole(in) {
+		return
+	}
+	c.noteUnserved()
+	mayWantIt := func(slot tenantSlot) bool {
+		tenant := e.tenants.loads.At(slot)
+		return tenant.tasks > 0 && tenant.route[in.system.index] == in && !in.breaker.Refuses(tenant.name)
+	}
+	if slices.ContainsFunc(e.tenants.all, mayWantIt) {
+		in.breaker.HoldRefused(e.state.Ticks + reconnectTicks)
+	}
+}
+
+// awaitsOthersTurn reports whether the call is held for that.
+func (c call) awaitsOthersTurn() bool {
+	b := c.instance().breaker
+	return b.HoldsRefused(c.task.engine.state.Ticks) && b.Refuses(c.task.tenantName())
 }
 
 // isTenantResting is for a call that its system has turned away.

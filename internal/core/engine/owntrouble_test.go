@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	et "larchfield.example/unidose/internal/core/engine/enginetest"
+	"larchfield.example/unidose/internal/core/wire"
 )
 
 func controlledAt(c *et.Cell, hospital string, ids ...string) {
@@ -75,4 +76,23 @@ func TestAProbeThatCallsAgainNoLongerYields(t *testing.T) {
 	c.WantSent("cabinet/east", "probe")
 	controlledAt(c, "h2", "w1")
 	c.WantSent("cabinet/west")
+}
+
+func TestAProbeThatIsDeniedLikeItsHospitalsLastCallYields(t *testing.T) {
+	c := eastAndWest(t)
+	releaseAndDeny := func(id string) {
+		controlledAt(c, "h1", id)
+		answerOnlyVote(c, "cabinet/east", id, et.Released)
+		answerOnlyVote(c, "billing", id, et.Done)
+		epoch := c.Epoch("register")
+		news := &wire.Forwarded{System: "register", Nonce: epoch.Nonce, Denied: epoch.Stream()[0].Call}
+		c.Commit(&wire.Command{Kind: &wire.Command_Forwarded{Forwarded: news}})
+		c.WantSent("register", id)
+		tick(c, et.CallTicks)
+	}
+	c.Open("register", et.Neither)
+	releaseAndDeny("first")
+	releaseAndDeny("probe")
+	controlledAt(c, "h2", "w1", "w2")
+	c.WantSent("cabinet/west", "w1")
 }

@@ -55,6 +55,9 @@ func (c call) retryLater(retryAfterMS uint32) {
 func (c call) wasTurnedAway() bool { return c.rare().PausedUntilMs != 0 }
 
 func (c call) mustPause() bool {
+	if c.awaitsOthersTurn() {
+		return true
+	}
 	return c.wasTurnedAway() && (c.task.engine.isAhead(c.rare().PausedUntilMs) || c.isTenantResting())
 }
 
@@ -80,15 +83,14 @@ func (t liveTask) isPaused(call call) bool {
 
 // forgetPause is for a task that stops waiting. It finds the pause again when it is next run.
 func (c call) forgetPause() {
-	if c.rare().PausedUntilMs != 0 {
+	if c.task.engine.paused.Len() > 0 {
 		c.task.engine.paused.Delete(c.task.number*MaxCalls + uint64(c.spec.index))
 	}
 }
 
 // endPause is for a call that has finished.
 func (c call) endPause() {
-	if c.rare().PausedUntilMs != 0 {
-		c.forgetPause()
+	if c.forgetPause(); c.wasTurnedAway() {
 		c.ownRare().PausedUntilMs = 0
 	}
 }

@@ -48,6 +48,9 @@ func (e *Engine) hear(call call) {
 	if fresh || !in.breaker.OnProbation() {
 		in.breaker.Recover(e.state.Ticks)
 		in.breaker.Serve(call.task.tenantName())
+		if in.breaker.ReleaseRefused() {
+			e.reviewPauses()
+		}
 		e.stir(in)
 	}
 }

@@ -15,7 +15,9 @@ import (
 func keepFor(t *testing.T, c *et.Cell, id uint64, retention time.Duration) {
 	t.Helper()
 	ms := retention.Milliseconds()
-	receipt := changeSettings(c, id, func(s *wire.Settings) { s.RetentionMs, s.WindowMs, s.DeadlineMs, s.AheadMs = ms, ms/4, ms/4, ms/4 })
+	receipt := changeSettings(c, id, func(s *wire.Settings) {
+		s.RetentionMs, s.WindowMs, s.DeadlineMs, s.AheadMs = ms, ms/4, engine.LagMS+ms/8, ms/8
+	})
 	if receipt.Refusal != engine.Accepted {
 		t.Fatalf("a retention of %v: %+v", retention, receipt)
 	}

@@ -266,9 +266,15 @@ func (t liveTask) decide(outcome Outcome) {
 	t.keepOutcome(&t.outcome, outcome)
 	t.dropReads()
 	t.letGo((call).drop)
-	if e.state.Settings.Total {
+	t.endIfDue()
+}
+
+// endIfDue is for a task that is decided.
+func (t liveTask) endIfDue() {
+	switch e := t.engine; {
+	case e.state.Settings.Total:
 		e.endDecided()
-	} else {
+	case !t.failsTooSoon():
 		e.end(t)
 	}
 }
@@ -292,6 +298,9 @@ func (t liveTask) letGo(drop func(call)) {
 // A suspended task holds up nobody.
 func (e *Engine) endDecided() {
 	for first := e.firstTask(); first.exists() && first.isDecided(); first = e.firstTask() {
+		if first.failsTooSoon() {
+			return
+		}
 		e.end(first)
 	}
 }

@@ -45,6 +45,7 @@ func (e *Engine) tick(nowMS int64, lagging bool) {
 		for i := range task.callCount() {
 			call := task.call(i)
 			if b := &call.Binding; call.isOut() && !b.InDoubt && call.isUnanswered() {
+				call.leavePlaceToOthers()
 				call.change(func() { b.InDoubt, call.ownRare().DoubtTick = true, e.state.Ticks })
 				if task.Resumed != 0 {
 					call.instance().breaker.RestartDrain()
@@ -55,6 +56,9 @@ func (e *Engine) tick(nowMS int64, lagging bool) {
 			}
 			e.followUp(call, made)
 			e.trySettle(call)
+		}
+		if task.isDecided() && task.EndedMs == 0 {
+			task.endIfDue()
 		}
 	}
 	e.reviewStalls()

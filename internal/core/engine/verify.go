@@ -49,7 +49,8 @@ func (e *Engine) verifyTasks() {
 			unplaced++
 		}
 		e.assert(e.named(task.key()) == task, "a task is found by its name")
-		e.assert(!task.isDecided() || e.state.Settings.GetTotal(), "a decided task ends at once, except in total ordering")
+		mayWaitToEnd := e.state.Settings.GetTotal() || task.result() == Failed
+		e.assert(!task.isDecided() || mayWaitToEnd, "a decided task ends at once, except in total ordering or if it has failed")
 		last, weight = task.number, weight+task.weigh()
 		share.Take(task.tenantName())
 		if task.OpensRound {

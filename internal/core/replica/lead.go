@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/pace"
 	"larchfield.example/unidose/internal/core/wire"
 )
@@ -149,7 +150,7 @@ func (r *Replica) append(entry *wire.Entry) bool {
 // it would end while an entry of a history still counts.
 func AllowingForLag(s *wire.Settings) *wire.Settings {
 	s = proto.CloneOf(s)
-	s.DeadlineMs += timeLag.Milliseconds()
+	s.DeadlineMs += engine.LagMS
 	s.RetentionMs = max(s.RetentionMs, s.WindowMs+s.AheadMs+s.DeadlineMs)
 	return s
 }

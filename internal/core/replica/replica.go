@@ -31,9 +31,6 @@ const (
 
 	// TickInterval is how often a leader puts the time into the log.
 	TickInterval = 100 * time.Millisecond
-	// timeLag is how far the cell's time may be behind when it dates a task: a tick, and the
-	// delay of the heartbeats that the tick was made from.
-	timeLag = 5 * TickInterval
 )
 
 // Config is what a replica is told when it starts.

@@ -75,6 +75,7 @@ func (st *stream) forward() (more bool) {
 
 func (st *stream) send(number uint64, vote *batch.Vote, late bool) {
 	in, e := st.instance, st.epoch
+	st.catchUp()
 	e.sent, e.sentAt = e.sent+1, in.shim.now
 	invariant.Assert(number == e.sent, "an epoch's calls are forwarded once each, in order and with no gap")
 	invariant.Assert(in.outside.current == e.connection, "an epoch's calls all go on one connection")

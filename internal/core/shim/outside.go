@@ -235,6 +235,17 @@ func (s *Shim) BadReply(number uint64, bad *wire.BadReply) {
 	}
 }
 
+// Denied takes the news of an error that the call's reply may still follow. A proxy gives those too, so it is no sign of life.
+func (s *Shim) Denied(number uint64, id string) {
+	_, call := s.find(number, id)
+	if call == nil || !call.made() || call.denied {
+		return
+	}
+	if call.denied = true; call.stream.epoch != nil {
+		call.stream.tellProgress(&wire.Forwarded{Denied: id})
+	}
+}
+
 // find returns a connection, unless it has ended, and the call if it is unanswered there.
 func (s *Shim) find(number uint64, id string) (conn *connection, call *sentCall) {
 	if conn = s.sockets.open[number]; conn != nil {

@@ -21,8 +21,8 @@ type sentCall struct {
 	// has been asked there to settle it, and followUps its lookups and redeliveries.
 	ticket               ticket
 	questions, followUps int32
-	// repliedBadly keeps a system that repeats itself from flooding the cell's log.
-	repliedBadly bool
+	// These keep a system that repeats itself from flooding the cell's log.
+	repliedBadly, denied bool
 	// isQuiz says that the shim has asked for its own sake. quizzes are those of a cell's latest question.
 	isQuiz  bool
 	quizzes string

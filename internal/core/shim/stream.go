@@ -186,8 +186,24 @@ func (st *stream) reportForwarded() {
 		return
 	}
 	e.told, e.covered, e.uncoveredFor = now, e.sent, 0
-	st.cell.outbox.add(&wire.Command{Kind: &wire.Command_Forwarded{Forwarded: &wire.Forwarded{
-		System: in.shim.System, Instance: in.ID, Nonce: e.nonce, Secret: e.secret,
-		Through: now.through, PassedOver: now.passedOver, Window: now.window, SureWindow: in.sureWindow(),
-	}}})
+	st.tellProgress(&wire.Forwarded{})
+}
+
+// catchUp comes before each call. It tells a cell that has been quiet of another's last call, since this shim may die with the controller.
+func (st *stream) catchUp() {
+	s, e := st.instance.shim, st.epoch
+	if e.sent > 0 && s.now-e.sentAt < st.instance.Call {
+		return
+	}
+	if last := e.lastPerformed(); last != "" && originOf(last) != s.Cells[st.cell.index] {
+		st.tellProgress(&wire.Forwarded{Answered: last})
+	}
+}
+
+// tellProgress sends the news with what the cell was last told.
+func (st *stream) tellProgress(news *wire.Forwarded) {
+	in, e := st.instance, st.epoch
+	news.System, news.Instance, news.Nonce, news.Secret = in.shim.System, in.ID, e.nonce, e.secret
+	news.Through, news.PassedOver, news.Window, news.SureWindow = e.told.through, e.told.passedOver, e.told.window, in.sureWindow()
+	st.cell.outbox.add(&wire.Command{Kind: &wire.Command_Forwarded{Forwarded: news}})
 }

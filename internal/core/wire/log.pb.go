@@ -2364,7 +2364,9 @@ type Forwarded struct {
 	SureWindow uint32 `protobuf:"varint,131,opt,name=sure_window,json=sureWindow,proto3" json:"sure_window,omitempty"`
 	Secret     uint64 `protobuf:"fixed64,60,opt,name=secret,proto3" json:"secret,omitempty"`
 	// As in CloseEpoch.
-	Answered      string `protobuf:"bytes,1100,opt,name=answered,proto3" json:"answered,omitempty"`
+	Answered string `protobuf:"bytes,1100,opt,name=answered,proto3" json:"answered,omitempty"`
+	// This call has had an error, such as HL7's AR, which its reply may still follow.
+	Denied        string `protobuf:"bytes,1101,opt,name=denied,proto3" json:"denied,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2458,6 +2460,13 @@ func (x *Forwarded) GetSecret() uint64 {
 func (x *Forwarded) GetAnswered() string {
 	if x != nil {
 		return x.Answered
+	}
+	return ""
+}
+
+func (x *Forwarded) GetDenied() string {
+	if x != nil {
+		return x.Denied
 	}
 	return ""
 }
@@ -2893,7 +2902,7 @@ const file_log_proto_rawDesc = "" +
 	"\banswered\x18\xcc\b \x01(\tR\banswered\x12\x16\n" +
 	"\x06secret\x18< \x01(\x06R\x06secretB\f\n" +
 	"\n" +
-	"_forwarded\"\x80\x02\n" +
+	"_forwarded\"\x99\x02\n" +
 	"\tForwarded\x12\x16\n" +
 	"\x06system\x18\x01 \x01(\tR\x06system\x12\x1a\n" +
 	"\binstance\x18\t \x01(\x04R\binstance\x12\x14\n" +
@@ -2905,7 +2914,8 @@ const file_log_proto_rawDesc = "" +
 	"\vsure_window\x18\x83\x01 \x01(\rR\n" +
 	"sureWindow\x12\x16\n" +
 	"\x06secret\x18< \x01(\x06R\x06secret\x12\x1b\n" +
-	"\banswered\x18\xcc\b \x01(\tR\banswered\"\xa5\x02\n" +
+	"\banswered\x18\xcc\b \x01(\tR\banswered\x12\x17\n" +
+	"\x06denied\x18\xcd\b \x01(\tR\x06denied\"\xa5\x02\n" +
 	"\x06Unsent\x12\x16\n" +
 	"\x06system\x18\x01 \x01(\tR\x06system\x12\x1a\n" +
 	"\binstance\x18\t \x01(\x04R\binstance\x12\x14\n" +

@@ -1455,6 +1455,9 @@ func (this *Forwarded) EqualVT(that *Forwarded) bool {
 	if this.Answered != that.Answered {
 		return false
 	}
+	if this.Denied != that.Denied {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -3926,6 +3929,15 @@ func (m *Forwarded) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Denied) > 0 {
+		i -= len(m.Denied)
+		copy(dAtA[i:], m.Denied)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Denied)))
+		i--
+		dAtA[i] = 0x44
+		i--
+		dAtA[i] = 0xea
+	}
 	if len(m.Answered) > 0 {
 		i -= len(m.Answered)
 		copy(dAtA[i:], m.Answered)
@@ -5289,6 +5301,10 @@ func (m *Forwarded) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SureWindow))
 	}
 	l = len(m.Answered)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.Denied)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -10707,6 +10723,38 @@ func (m *Forwarded) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Answered = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 1101:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Denied", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Denied = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -24,12 +24,11 @@ func (s *shimNode) addressOfSystem() uint64 {
 
 // hasUnprovenVoids is false while the controller can show who it is, so that nobody helps with its doubts.
 func (s *system) hasUnprovenVoids(c *cell) bool {
-	couldBeAnother := s.w.setup.readdressing || s.predecessorsLines > 0
 	return c.hasDoubt(func(doubt engine.Doubt) bool {
 		if doubt.System != s.name || !doubt.AddressChanged {
 			return false
 		}
-		return couldBeAnother || s.w.hasNoQuiz(doubt)
+		return s.couldBeAnother() || s.w.hasNoQuiz(doubt)
 	})
 }
 

@@ -213,3 +213,42 @@ func TestAJumpOfTwoCountersFailsNoOrderWhileAllFiveAreUp(t *testing.T) {
 		s.awaitDispensed(o)
 	})
 }
+
+// The formulary answers 50 ms after the order's deadline. In the control it answers a second after it.
+func TestNoDoseLeavesInTheTimeThatIsAddedToTheDeadlineForLag(t *testing.T) {
+	for name, lateBy := range map[string]time.Duration{"in the slack": 50 * ms, "control": time.Second} {
+		t.Run(name, func(t *testing.T) {
+			setup := defaultSetup()
+			setup.deadline, setup.deferrable = 2*time.Second, nil
+			play(t, setup, func(s scene) {
+				s.awaitDispensed(s.placed(plainDrug))
+				s.system("formulary").pause()
+				o := s.placed(plainDrug)
+				s.wait(setup.deadline + lateBy)
+				s.system("formulary").resume()
+				s.wait(2 * time.Second)
+				s.expectReleases(o, 0)
+			})
+		})
+	}
+}
+
+// Each order waits for the one before it, which must not keep the patient until the next has no time left either.
+func TestABusyPatientIsServedAtOnceAfterAnOutageThatOutlastsTheDeadline(t *testing.T) {
+	setup := defaultSetup()
+	setup.deadline = 4 * time.Second
+	play(t, setup, func(s scene) {
+		cabinet := s.system("cabinet")
+		keepOrdering := func(length time.Duration) {
+			for range length / (300 * ms) {
+				s.place(s.newOrder(0, "ann", "c0", freeDrug))
+				s.wait(300 * ms)
+			}
+		}
+		cabinet.crash()
+		keepOrdering(setup.deadline + time.Second)
+		cabinet.start()
+		keepOrdering(2 * time.Second)
+		s.expect(len(cabinet.log) > 0, "no dose has left since the cabinet came back")
+	})
+}

@@ -86,7 +86,7 @@ func (w *world) guesses() map[string]guess {
 			if resolution.By == guesser {
 				said, logged := []byte(resolution.Why), w.logged(resolution.Reply.Call)
 				unproven := slices.ContainsFunc(j.record.Settled, func(s *wire.Settled) bool { return s.Call == resolution.Reply.Call && s.UnprovenVoid })
-				guesses[resolution.Reply.Call] = guess{said, logged != nil && w.load.Guessing.Contradict(said, logged.Reply), unproven}
+				guesses[resolution.Reply.Call] = guess{said, logged != nil && w.load.Guessing.Contradict(said, logged.Reply), unproven && w.mayGiveUnprovenVoid(resolution.Reply.Call)}
 			}
 		}
 	}

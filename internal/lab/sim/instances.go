@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -180,10 +181,29 @@ func (s *system) checkInstance(in *instance, call string) {
 		w.fail("%s goes to %s, and first went to %s", call, in.label, first.label)
 	}
 	s.calledAt[strings.Clone(call)] = in
+	s.checkEarlierAttempts(in, call)
 	if tenant, id, _ := engine.ParseCall(call); !w.mayServe(in, tenant, id) {
 		w.fail("%s goes to %s, which does not serve %s", call, in.label, tenant)
 	}
 }
+
+// checkEarlierAttempts fails if a call changes its instance after an attempt that was not void. Only a wrong guess can excuse that.
+func (s *system) checkEarlierAttempts(in *instance, call string) {
+	if s.w.setup.guessing || s.w.calls()[s.w.callOf(call)].Harmless {
+		return
+	}
+	cut := strings.LastIndexByte(call, ':') + 1
+	number, _ := strconv.Atoi(call[cut:])
+	for n := number - 1; n > max(0, number-maxAttemptsChecked); n-- {
+		earlier := call[:cut] + strconv.Itoa(n)
+		if at := s.calledAt[earlier]; at != nil && at != in && s.loggedReply(earlier) != nil {
+			s.w.fail("%s goes to %s, though %s has performed %s", call, in.label, at.label, earlier)
+		}
+	}
+}
+
+// maxAttemptsChecked matters only after a restore, which skips very many.
+const maxAttemptsChecked = 1000
 
 // instanceCalled returns the one that got that attempt.
 func (s *system) instanceCalled(call string) *instance {

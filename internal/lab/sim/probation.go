@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/replica"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -34,6 +35,8 @@ type silence struct {
 	// before is nil until the system is found to be away. Then it has the attempts at
 	// the decisive call that were already made, and those of probes that are stuck.
 	before map[string]bool
+	// passed has those of the probes that may pass their turns on, though nothing else is wrong with them.
+	passed map[string]bool
 }
 
 // checkProbation holds, at each of a cell's ticks, that once a silent system is found to
@@ -100,8 +103,8 @@ func (c *cell) checkSilence(e *engine.Engine, s *system, in *instance, i int, ta
 		if unfinished(call) && staking.Taken == 0 && made(staking) && (i != decisive || staking.SettledVoids == 0) {
 			stake := c.w.attemptID(task.Task, decisive)
 			stakes[stake] = true
-			if quiet.before != nil && call != staking && wasRefused(call) {
-				quiet.before[stake] = true // A system that refuses is not silent. refusals_test.go bounds its probes.
+			if call != staking && (hadError(call) || !s.spec.Settle && hasHadLongestTurn(e, task)) {
+				quiet.pass(stake)
 			}
 			young := task.AdmittedMs <= e.NowMS() && e.NowMS() < task.AdmittedMs+c.w.setup.call.Milliseconds()
 			if quiet.before != nil && !young && cannotProbe(call, staking, e.Epoch(in.label).Number, mayBeLost) && !isHeldUp(task, i, callers, mayBeLost) {
@@ -112,6 +115,31 @@ func (c *cell) checkSilence(e *engine.Engine, s *system, in *instance, i int, ta
 	if away || quiet.before != nil {
 		quiet.checkStakes(s, stakes)
 	}
+	if most := mostProbes(e.Ticks()-quiet.tick, uint64(e.Settings().CallTicks)); len(quiet.passed) > most {
+		c.w.fail("%s has had %d probes that passed their turns, and there was time for %d", s, len(quiet.passed), most)
+	}
+}
+
+func (quiet *silence) pass(stake string) {
+	if quiet.before != nil && !quiet.before[stake] {
+		quiet.before[stake], quiet.passed[stake] = true, true
+	}
+}
+
+// Turns double from firstTurnCalls times a call's time to longestTurnCalls.
+const firstTurnCalls, longestTurnCalls = 2, 64
+
+// mostProbes allows each turn a tenant that is known to be refused, and one that is not. The tenant that was served last goes out of turn.
+func mostProbes(ticks, callTicks uint64) int {
+	probes := 1
+	for begins, turn := uint64(0), uint64(firstTurnCalls); begins <= ticks; turn = min(2*turn, longestTurnCalls) {
+		probes, begins = probes+2, begins+turn*callTicks
+	}
+	return probes
+}
+
+func hasHadLongestTurn(e *engine.Engine, t task) bool {
+	return e.NowMS()-t.AdmittedMs-t.SteppedMs >= longestTurnCalls*int64(e.Settings().CallTicks)*replica.TickInterval.Milliseconds()
 }
 
 // cannotProbe reports whether a task that has made its decisive call may make way for
@@ -123,7 +151,10 @@ func cannotProbe(call, decisive *wire.Call, epoch uint64, mayBeLost func(*wire.C
 	return mayBeLost(call) && call.Epoch < epoch
 }
 
-func wasRefused(call *wire.Call) bool { return call.Voids > 0 && call.PausedUntilMs != 0 }
+func hadError(call *wire.Call) bool {
+	refused := call.Voids > 0 && call.PausedUntilMs != 0
+	return refused || call.Binding.GetNoReply()
+}
 
 // isSent is false for a call that is in doubt though no shim was ever given it.
 func isSent(call *wire.Call) bool { return call.Binding.GetNonce() != 0 }
@@ -144,7 +175,7 @@ func isHeldUp(t task, call int, others []task, mayBeLost func(*wire.Call) bool) 
 
 func (quiet *silence) checkStakes(s *system, stakes map[string]bool) {
 	if quiet.before == nil {
-		quiet.before = stakes
+		quiet.before, quiet.passed = stakes, map[string]bool{}
 		s.w.reached["silent system found to be away"]++
 		return
 	}

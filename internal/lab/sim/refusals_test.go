@@ -54,3 +54,52 @@ func TestARegisterThatRefusesEveryHospitalGetsFewDoses(t *testing.T) {
 		s.expect(probes <= 6, "%d doses left in three turns", probes)
 	})
 }
+
+// The register is on probation before any hospital is refused.
+func TestTheHospitalThatWasServedLastNeedNotWaitWhileTheRegisterRefusesOthersInTurn(t *testing.T) {
+	play(t, refusingSetup("register"), func(s scene) {
+		register := s.system("register")
+		s.awaitDispensed(s.placedApart(0, controlledDrug))
+		s.putOnProbation("register")
+		register.refuses = []byte(`"hospital":"h1`) // h10, h11 and so on
+		for i := range 30 {
+			s.placedApart(10+i%5, controlledDrug)
+		}
+		s.wait(time.Second)
+		s.awaitDispensed(s.placedApart(0, controlledDrug))
+	})
+}
+
+func TestOthersAreServedWhileASharedSystemGivesOneHospitalErrorsThatVoidNothing(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"formulary", "cabinet", "register"} {
+		t.Run(name, func(t *testing.T) {
+			setup := refusingSetup(name)
+			setup.system(name).vendor.notPerformed = false
+			play(t, setup, func(s scene) {
+				s.system(name).refuses = fmt.Appendf(nil, `"hospital":%q`, s.tenant(0))
+				for range 2 {
+					for range 30 {
+						s.placedApart(0, controlledDrug)
+						s.wait(100 * ms)
+					}
+					o := s.placedApart(1, controlledDrug)
+					s.expect(s.until(s.setup.deadline/2, func() bool { return o.final }), "order %s is held up by another hospital's errors", o.ID)
+					s.awaitDispensed(o)
+				}
+			})
+		})
+	}
+}
+
+func TestAProbeWhoseRequestIsRejectedPassesItsTurn(t *testing.T) {
+	setup := refusingSetup("register")
+	setup.system("register").vendor.notPerformed = false
+	play(t, setup, func(s scene) {
+		s.putOnProbation("register")
+		s.system("register").refuses = []byte(controlledDrug)
+		s.placedApart(1, controlledDrug)
+		s.wait(time.Second)
+		s.expectOthersAreServed()
+	})
+}

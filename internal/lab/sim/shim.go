@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"strings"
 	"time"
 
 	"larchfield.example/unidose/internal/core/engine"
@@ -146,6 +147,8 @@ func (s *shimNode) forward(vote *batch.Vote, on uint64) {
 	s.system.checkInstance(s.connections[on].instance, vote.Call)
 	if len(vote.Request) > 0 {
 		s.system.checkForward(vote)
+	} else if vote.Quizzes == "" {
+		s.system.unquizzed[strings.Clone(vote.Call)] = true
 	}
 	if c := s.connections[on]; !c.handsBack(vote) {
 		c.write(vote)

@@ -71,7 +71,8 @@ func TestAControllerThatRestartsBeforeItsFirstReplyIsKnownByACallThatItPerformed
 	})
 }
 
-func TestACellIsToldOfTheLastCallThatItsControllerAnsweredToAnother(t *testing.T) {
+// playAtAQuietCell gives the script a hospital whose cabinet has answered only another cell.
+func playAtAQuietCell(t *testing.T, script func(s scene, cabinet *system, quiet int)) {
 	setup := defaultSetup()
 	setup.cells = 2
 	play(t, setup, func(s scene) {
@@ -80,11 +81,33 @@ func TestACellIsToldOfTheLastCallThatItsControllerAnsweredToAnother(t *testing.T
 			quiet++
 		}
 		s.awaitDispensed(s.placedApart(0, freeDrug))
+		script(s, cabinet, quiet)
+	})
+}
+
+func TestACellIsToldOfTheLastCallThatItsControllerAnsweredToAnother(t *testing.T) {
+	playAtAQuietCell(t, func(s scene, cabinet *system, quiet int) {
 		cabinet.pause()
 		o := s.placedApart(quiet, freeDrug)
 		s.wait(time.Second)
 		cabinet.crash()
 		cabinet.start()
+		s.wait(s.setup.call)
+		s.expectReleases(o, 1)
+	})
+}
+
+func TestANewCellBelievesNoSpareThoughTheShimDiedWithTheController(t *testing.T) {
+	playAtAQuietCell(t, func(s scene, cabinet *system, quiet int) {
+		cabinet.lostReplies = 1
+		o := s.placedApart(quiet, freeDrug)
+		s.wait(time.Second)
+		cabinet.shims[0].crash()
+		cabinet.crash()
+		cabinet.lostReplies = 0
+		cabinet.replaceBySpare()
+		cabinet.start()
+		cabinet.shims[0].start()
 		s.wait(s.setup.call)
 		s.expectReleases(o, 1)
 	})

@@ -159,3 +159,25 @@ func TestOthersAreServedOnceARegisterThatLostItsProbeHasAnsweredAnotherCell(t *t
 		s.awaitDispensed(held)
 	})
 }
+
+func TestOthersAreServedInTheEndIfARegisterRestartedWhileItsShimWasDown(t *testing.T) {
+	setup := defaultSetup()
+	setup.system("register").settle, setup.call = false, time.Second
+	play(t, setup, func(s scene) {
+		register := s.system("register")
+		s.putOnProbation("register")
+		register.pause()
+		s.placedApart(0, controlledDrug)
+		s.wait(2 * s.setup.call)
+		register.shims[0].crash()
+		register.crash()
+		register.start()
+		s.wait(time.Second)
+		register.shims[0].start()
+		s.wait(50 * s.setup.call)
+		held := s.placedApart(1, controlledDrug)
+		s.wait(5 * s.setup.call)
+		s.expectReleases(held, 0)
+		s.expectOthersAreServed()
+	})
+}

@@ -32,6 +32,8 @@ type system struct {
 	spoiled                              map[string]*spoiled
 	// repliedTo has the calls to which it has sent a reply, good or bad.
 	repliedTo map[string]bool
+	// unquizzed has the calls that it was asked to settle with no quiz.
+	unquizzed map[string]bool
 	// hasHungUp says that it has ended or refused a connection.
 	hasHungUp bool
 	// predecessorsLines counts the first lines of the log, which the controllers before the present one wrote.
@@ -50,7 +52,7 @@ func newSystem(w *world, described systemSetup) *system {
 			MinLatency: config.Duration{Duration: described.minLatency}, MaxLatency: config.Duration{Duration: described.maxLatency},
 		},
 	}}
-	s.spoiled, s.repliedTo = map[string]*spoiled{}, map[string]bool{}
+	s.spoiled, s.repliedTo, s.unquizzed = map[string]*spoiled{}, map[string]bool{}, map[string]bool{}
 	s.instances, s.calledAt = newInstances(described), map[string]*instance{}
 	s.vendor = newVendor(described.vendor)
 	s.process = w.newProcess(described.name, s)

@@ -8,6 +8,7 @@ import (
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/core/wire/batch"
+	"larchfield.example/unidose/internal/node/connector"
 )
 
 // A vendorSetup makes a system a vendor's own API behind a proxy, which has those abilities.
@@ -100,13 +101,14 @@ func (s *system) checkForward(vote *batch.Vote) {
 // serve takes a request through the vendor's proxy.
 func (s *system) serve(from *connection, vote *batch.Vote) {
 	w := s.w
-	if vote.Redelivery && w.clock().Sub(time.UnixMilli(vote.DeadlineMs)) > s.vendor.keyKept/4 {
+	if connector.IsTooLateToRedeliver(vote, s.vendor.keyKept, w.clock()) {
 		w.reached["redelivery stopped by the connector's clock"]++
 		from.decline(vote, &wire.Unsent{Refused: true})
 		return
 	}
 	if s.refuses != nil && bytes.Contains(vote.Request, s.refuses) {
-		from.decline(vote, &wire.Unsent{Refused: true})
+		listed := s.vendor.notPerformed
+		from.decline(vote, &wire.Unsent{Refused: listed, NoReply: !listed, Rejected: !listed})
 		return
 	}
 	if w.healed || !w.chance(s.vendor.errors) {
@@ -117,7 +119,7 @@ func (s *system) serve(from *connection, vote *batch.Vote) {
 	case 0:
 		refused := s.vendor.notPerformed && !vote.FollowsUp()
 		w.reached["vendor answered 429"]++
-		from.decline(vote, &wire.Unsent{Refused: refused, NoReply: !refused, RetryAfterMs: oneOf[uint32](w.random, 0, 0, 1000, 5000)})
+		from.decline(vote, &wire.Unsent{Refused: refused, NoReply: !refused, Rejected: !refused, RetryAfterMs: oneOf[uint32](w.random, 0, 0, 1000, 5000)})
 	case 1:
 		from.decline(vote, &wire.Unsent{NoReply: true})
 	default:

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/shim"
 	"larchfield.example/unidose/internal/core/wire"
 )
@@ -30,3 +31,12 @@ func (s *shimNode) noteVoid(void *wire.Reply) {
 		s.w.fail("%s was never replaced, and failed a quiz about %s", s.system, void.Call)
 	}
 }
+
+// mayGiveUnprovenVoid goes by what truly happened, so that no cell can excuse itself by marking every void as unproven.
+func (w *world) mayGiveUnprovenVoid(call string) bool {
+	_, _, name := engine.ParseCall(call)
+	s := w.system(name)
+	return s.couldBeAnother() || s.unquizzed[call]
+}
+
+func (s *system) couldBeAnother() bool { return s.w.setup.readdressing || s.predecessorsLines > 0 }

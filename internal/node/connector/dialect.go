@@ -56,7 +56,7 @@ func (e envelope) request(_ context.Context, vote *batch.Vote) (*http.Request, e
 
 func (envelope) reply(vote *batch.Vote, response *http.Response, body []byte) (*wire.Reply, error) {
 	if !isSuccess(response) {
-		return nil, noReply(vote, fmt.Errorf("its status is %d", response.StatusCode), retryAfter(response))
+		return nil, errorResponse(vote, fmt.Errorf("its status is %d", response.StatusCode), response)
 	}
 	calls := []string{vote.Call}
 	reply, err := DecodeLine(body)
@@ -75,6 +75,13 @@ func isSuccess(response *http.Response) bool {
 
 func noReply(vote *batch.Vote, why error, wait time.Duration) *Declined {
 	return &Declined{vote, &wire.Unsent{NoReply: true, RetryAfterMs: uint32(wait.Milliseconds())}, why}
+}
+
+// errorResponse is noReply for an exchange that ended with a response.
+func errorResponse(vote *batch.Vote, why error, response *http.Response) *Declined {
+	declined := noReply(vote, why, retryAfter(response))
+	declined.Report.Rejected = response.StatusCode/100 == 4
+	return declined
 }
 
 func refused(vote *batch.Vote, why error, wait time.Duration) *Declined {

@@ -78,9 +78,13 @@ func (a *API) ready(ctx context.Context) error { return a.credentials.Add(ctx, h
 
 func (a *API) portBudget() *portBudget { return a.ports }
 
+// IsTooLateToRedeliver goes by the shim's own clock. A cell whose clocks have all missed an outage takes an expired key for a young one.
+func IsTooLateToRedeliver(vote *batch.Vote, keyKept time.Duration, now time.Time) bool {
+	return vote.Redelivery && vote.DeadlineMs != 0 && now.Sub(time.UnixMilli(vote.DeadlineMs)) > keyKept/4
+}
+
 func (a *API) request(ctx context.Context, vote *batch.Vote) (*http.Request, error) {
-	// A cell whose clocks have all missed an outage takes an expired key for a young one.
-	if vote.Redelivery && vote.DeadlineMs != 0 && time.Since(time.UnixMilli(vote.DeadlineMs)) > a.KeyKept/4 {
+	if IsTooLateToRedeliver(vote, a.KeyKept, time.Now()) {
 		return nil, errors.New("by this machine's clock it is far too late to redeliver the call")
 	}
 	request, err := a.Request(vote)
@@ -107,5 +111,5 @@ func (a *API) reply(vote *batch.Vote, response *http.Response, body []byte) (*wi
 	case errors.Is(err, mapping.ErrNotPerformed):
 		return nil, refused(vote, err, retryAfter(response))
 	}
-	return nil, noReply(vote, err, retryAfter(response))
+	return nil, errorResponse(vote, err, response)
 }

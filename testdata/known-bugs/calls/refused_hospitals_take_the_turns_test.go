@@ -7,13 +7,13 @@ import (
 	"time"
 )
 
-// The register's shim has been restarted, so it is on probation before any hospital is refused. The control refuses only one.
+// The register's shim has been restarted, so it is on probation before any hospital is refused. The one that it served last is among those. The control refuses only one.
 func TestOthersAreServedWhileTheRegisterRefusesSeveralHospitals(t *testing.T) {
 	for name, refused := range map[string]int{"control": 1, "five": 5} {
 		t.Run(name, func(t *testing.T) {
 			play(t, refusingSetup("register"), func(s scene) {
 				register := s.system("register")
-				s.awaitDispensed(s.placedApart(0, controlledDrug))
+				s.awaitDispensed(s.placedApart(10, controlledDrug))
 				register.shims[0].restartCleanly()
 				s.wait(3 * time.Second)
 				register.refuses = []byte(`"hospital":"h1`) // h10, h11 and so on

@@ -24,7 +24,7 @@ func (b Breaker) StartProbe(task, tick uint64) {
 	if b.h.Probe != task {
 		b.h.Probe, b.h.TurnTick, b.h.ProbeLost = task, tick, false
 	}
-	b.h.ProbeYields = false
+	b.h.ProbeYields, b.h.ProbeYieldsTo = false, ""
 }
 
 // EndProbe takes the turn from the task, if it has it.
@@ -48,8 +48,21 @@ func (b Breaker) Yield(task uint64) (news bool) {
 	return news
 }
 
-// ProbeYields reports whether there is a probe, and another may take its turn.
-func (b Breaker) ProbeYields() bool { return b.State() == Probing && b.h.ProbeYields }
+// YieldTo lets a task of that tenant alone take the turn from the probe. It reports whether that is news.
+func (b Breaker) YieldTo(tenant string) (news bool) {
+	news, b.h.ProbeYieldsTo = b.h.ProbeYieldsTo != tenant, tenant
+	return news
+}
+
+// ProbeYieldsTo reports whether there is a probe, and a task of that tenant may take its turn.
+func (b Breaker) ProbeYieldsTo(tenant string) bool {
+	return b.State() == Probing && (b.h.ProbeYields || b.h.ProbeYieldsTo == tenant)
+}
+
+// HasHadLongestTurn reports whether the probe has.
+func (b Breaker) HasHadLongestTurn(now Time) bool {
+	return now.Tick >= b.h.TurnTick+turnCalls*now.Call<<maxTurnDoublings
+}
 
 // PassTurn is for each tick at which the probe is stuck. It ends the turn once that has lasted
 // long enough, or with slowly twice as long.

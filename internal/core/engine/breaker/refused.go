@@ -63,3 +63,15 @@ func (b Breaker) forgetRefusals(tick uint64) {
 	}
 	b.h.Refused = slices.DeleteFunc(b.h.Refused, func(refused *wire.RefusedTenant) bool { return tick >= refused.Tick+refusalTicks })
 }
+
+// HoldRefused has all the tenants that are refused make no call before that tick.
+func (b Breaker) HoldRefused(untilTick uint64) { b.h.RefusedWaitTick = untilTick }
+
+// HoldsRefused reports whether that tick is still to come.
+func (b Breaker) HoldsRefused(tick uint64) bool { return tick < b.h.RefusedWaitTick }
+
+// ReleaseRefused follows Recover, and reports whether any may have been held.
+func (b Breaker) ReleaseRefused() (held bool) {
+	held, b.h.RefusedWaitTick = b.h.RefusedWaitTick != 0, 0
+	return held
+}

@@ -24,6 +24,9 @@ const (
 	CallTicks = 3
 )
 
+// CallsUntil is the Deadline less its allowance for lag.
+const CallsUntil = Deadline - engine.LagMS*time.Millisecond
+
 // Disk is an engine.Disk in memory.
 type Disk map[string][]byte
 
