@@ -201,6 +201,7 @@ func (e *Engine) admit(admit *wire.Admit) Receipt {
 		task.foreseeRound()
 	} else {
 		task.takeRounds(wait.placed, wait.unplaced())
+		task.noteCrossing(wait)
 	}
 	return Receipt{Admission: task.Admission, Created: true}
 }

@@ -105,6 +105,9 @@ type outlook struct {
 	// reserved is the latest place among those that have none, and opens says that it may have to wait for one of them.
 	reserved place
 	opens    bool
+	// awaited is the number of such a task, and crosses says that there is another, in another lane.
+	awaited uint64
+	crosses bool
 }
 
 // addPlaced and addReserved are told whether the task waits until the other is done, or goes beside it.
@@ -119,9 +122,14 @@ func (o *outlook) addPlaced(e *Engine, ahead lanes.Claim, waits bool) {
 }
 
 func (o *outlook) addReserved(e *Engine, older lanes.Claim, waits bool) {
-	if older != 0 {
-		task := e.claimant(older)
-		o.placed, o.reserved, o.opens = o.placed.orLater(task.placed()), o.reserved.orLater(task.unplaced()), o.opens || waits
+	if older == 0 {
+		return
+	}
+	task := e.claimant(older)
+	o.placed, o.reserved = o.placed.orLater(task.placed()), o.reserved.orLater(task.unplaced())
+	if waits {
+		o.crosses = o.crosses || o.opens && o.awaited != task.number
+		o.opens, o.awaited = true, task.number
 	}
 }
 
@@ -162,7 +170,7 @@ var chainWork = allowance{percent: 42, ratio: 1}
 // isChainTooLong allows a new task as many rounds as a lane that goes one at a time has calls, and fewer if
 // the systems are slow or have a backlog, or the deadline is short.
 func (e *Engine) isChainTooLong(tenant *tenantLoad, wait outlook) bool {
-	rounds := wait.placed.depth + wait.unplaced().depth
+	rounds := wait.placed.depth + e.unplacedRounds(tenant, wait)
 	if rounds == 0 {
 		return false
 	}

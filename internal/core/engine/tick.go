@@ -66,6 +66,7 @@ func (e *Engine) tick(nowMS int64, lagging bool) {
 	e.reviewHolds()
 	e.countStranded()
 	e.countExpectedReplies()
+	e.forgetCrossings()
 	e.lullInstances()
 	e.reviewSwitchover()
 	e.thaw()

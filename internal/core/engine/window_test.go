@@ -77,7 +77,7 @@ func foundRush(t *testing.T, total bool, first []*wire.FirstWindow) *rush {
 	r := &rush{backlog: &backlog{t: t}, nowMS: backlogStart.UnixMilli(), answers: make([][]*wire.Command, 2), drugs: []string{"d"}}
 	r.listing = func(int) string { return et.Free }
 	r.Engine, _ = engine.Restore("a", pharmacytest.Rules, r.backlog, nil)
-	r.Begin(&wire.Entry{TickMs: 1, Clocks: et.Readings(r.nowMS), FirstWindows: first, Settings: &wire.Settings{
+	r.Begin(&wire.Entry{TickMs: 1, Clocks: et.Readings(r.nowMS), FirstVersion: &wire.CellVersion{Library: wire.NewestLibrary}, FirstWindows: first, Settings: &wire.Settings{
 		Total: total, MaxInFlight: 32768, WindowMs: hourMS, DeadlineMs: 30_000, RetentionMs: 9 * hourMS, CallTicks: 30,
 	}})
 	r.End()

@@ -330,6 +330,15 @@ func (this *EngineState) EqualVT(that *EngineState) bool {
 	if this.ExpectedReplyBytes != that.ExpectedReplyBytes {
 		return false
 	}
+	if len(this.CrossedChains) != len(that.CrossedChains) {
+		return false
+	}
+	for i, vx := range this.CrossedChains {
+		vy := that.CrossedChains[i]
+		if vx != vy {
+			return false
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1732,6 +1741,28 @@ func (m *EngineState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.CrossedChains) > 0 {
+		var pksize2 int
+		for _, num := range m.CrossedChains {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num := range m.CrossedChains {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x4b
+		i--
+		dAtA[i] = 0x8a
 	}
 	if m.ExpectedReplyBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpectedReplyBytes))
@@ -5322,6 +5353,13 @@ func (m *EngineState) SizeVT() (n int) {
 	if m.ExpectedReplyBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ExpectedReplyBytes))
 	}
+	if len(m.CrossedChains) > 0 {
+		l = 0
+		for _, e := range m.CrossedChains {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -8065,6 +8103,82 @@ func (m *EngineState) UnmarshalVT(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 1201:
+			if wireType == 0 {
+				var v uint64
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint64(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.CrossedChains = append(m.CrossedChains, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.CrossedChains) == 0 {
+					m.CrossedChains = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.CrossedChains = append(m.CrossedChains, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field CrossedChains", wireType)
 			}
 		default:
 			iNdEx = preIndex
