@@ -104,3 +104,13 @@ func TestNotesAndReasonsAreBounded(t *testing.T) {
 		}
 	}
 }
+
+func TestNoTwoRolesAndNoTwoNounsShareAWord(t *testing.T) {
+	for _, words := range []once.Words{{Resolver: "admin"}, {Submitter: "reading"}, {Submitter: "clerk", Resolver: "clerk"}, {Tenant: "account", Subject: "account"}} {
+		app := debiting(debit)
+		app.Words = words
+		if said := panicOf(func() { app.Definition() }); !strings.Contains(said, "two meanings") {
+			t.Errorf("%+v gave %s", words, said)
+		}
+	}
+}

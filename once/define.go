@@ -36,6 +36,8 @@ func (a *App[R]) Definition() *app.Definition {
 	for _, word := range []string{words.Tenant, words.Task, words.Subject, words.Submitter, words.Resolver, words.Amended} {
 		mustBeName(word)
 	}
+	mustDiffer(words.Tenant, words.Task, words.Subject)
+	mustDiffer(words.Submitter, words.Resolver, "reading", "admin")
 	all := a.allRules(a.recordFields(words))
 	versions := make([]*app.Definition, len(all))
 	for i, rules := range all {

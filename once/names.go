@@ -1,6 +1,9 @@
 package once
 
-import "strings"
+import (
+	"slices"
+	"strings"
+)
 
 const (
 	maxNameLength = 32
@@ -16,5 +19,13 @@ func isName(text string) bool {
 func mustBeName(text string) {
 	if !isName(text) {
 		panic("once: " + text + " is not a name: " + nameRule)
+	}
+}
+
+func mustDiffer(words ...string) {
+	for i, word := range words {
+		if slices.Contains(words[:i], word) {
+			panic("once: in Words, " + word + " has two meanings")
+		}
 	}
 }

@@ -13,3 +13,6 @@
 **Test.** `TestBadJWTsAreRefused` and `TestRememberedJWTsAreBoundedInBytes`.
 
 The script that first showed the second fault gives its 2,000 names as one text with spaces, under `groups`. Since [B55](B55-one-role-split-into-words.md) that is one name, so its reads get 403. The Go test gives a list, at an issuer for every hospital, where the grant keeps them all.
+
+That claim was never defined as a list with spaces: no page of 3db4aa1d says that any is split. And no rule could split `"h001 0 1"` but not `"h017 annex"`, which must not give h017. So the product stays, and that script can have no verdict.
+With only the claim's name changed to `scope`, which is split, it holds: the replica grew from 60 to 144 MiB in 29,996 reads, and to 97 MiB in its control.

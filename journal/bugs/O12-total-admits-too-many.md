@@ -27,3 +27,5 @@ A third model read the rounds for what a restored replica might count otherwise,
 flight lets go of the round. They see no fix for what is still open. At the peak, with a formulary that takes 0.11 s, over 300 ordinary orders await it at any time, and as many that conflict can
 fill the deadline. So no limit on unread orders admits the one and refuses the other. They also found that the line is slower than its rounds on a probation with empty bins, which is [N99](N99-empty-bins-never-end-a-probation.md).
 With real processes, an outage under ordinary traffic showed [N122](N122-few-conflicts-refuse-in-an-outage.md).
+
+**Looked at again** with [N256](N256-lookups-lengthen-a-chain.md). That fix does not reach this, since orders for different drugs show no wait at admission. Nothing new was tried.

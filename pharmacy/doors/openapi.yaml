@@ -459,7 +459,7 @@ paths:
       summary: Read the next attempts that this cell has made at one system's calls, to hold against its action log
       description: "Role: pharmacist. It goes by slots, as an export does. The page after slot 0 also covers the orders in flight. Read the pages of deferred orders next, and then the slots up to the last of the last of those."
       parameters:
-        - {name: system, in: query, description: "A system. SYSTEM/INSTANCE lists the same attempts, with the ended_epoch of that instance.", schema: {type: string}}
+        - {name: system, in: query, required: true, description: "A system. SYSTEM/INSTANCE lists the same attempts, with the ended_epoch of that instance.", schema: {type: string}}
         - {name: parked, in: query, description: "An earlier page's parked, to read the next deferred orders in place of slots.", schema: {type: string}}
         - $ref: "#/components/parameters/After"
       responses:

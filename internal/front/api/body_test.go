@@ -187,3 +187,9 @@ func TestOnlyACursorMayBeEmptyAtAnyRoute(t *testing.T) {
 		}
 	}
 }
+
+func TestAttemptsAtNoSystemAreNotSaidToBeNone(t *testing.T) {
+	if status, _ := sender(t)("GET /v1/attempts", ""); status != http.StatusBadRequest {
+		t.Errorf("it got %d", status)
+	}
+}

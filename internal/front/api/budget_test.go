@@ -121,6 +121,9 @@ func TestEveryRouteCountsWhatItReadsAgainstItsTokenBeforehand(t *testing.T) {
 		if item.Get == nil || slices.Contains([]string{"/v1/status", "/v1/keys", "/v1/moves/{hospital}"}, pattern) { // These need a replica's process or its key.
 			continue
 		}
+		if pattern == "/v1/attempts" {
+			pattern += "?system=cabinet"
+		}
 		loud, quiet := node.flood(t, regexp.MustCompile(`{\w+}`).ReplaceAllString(pattern, "h1"), 100)
 		if loud > 64 || quiet != min(loud, 1) {
 			t.Errorf("at %s, one token had %d reads under way, and another then %d", pattern, loud, quiet)

@@ -15,6 +15,9 @@ func (s Service) Attempts(ctx context.Context, grant access.Grant, system string
 	if !grant.Has(access.Resolving) {
 		return nil, ErrForbidden
 	}
+	if system == "" {
+		return nil, s.badField("system", "is required")
+	}
 	var page *record.Listing
 	look := func(e *engine.Engine) { page = record.BeginListing(e, system, after, parked) }
 	err := s.scanAs(ctx, grant, replica.Request{InReplay: true}, look, func(view *engine.View) (int, error) {
