@@ -123,6 +123,7 @@ func (e *Engine) raiseVersion(raise *wire.Raise) error {
 		return err
 	}
 	e.takeFirstAgreed(raise)
+	e.recallFencesSlot(raise.To)
 	raise.From, e.raising = e.state.Version, raise.To
 	return nil
 }

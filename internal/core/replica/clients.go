@@ -44,6 +44,8 @@ type Request struct {
 	EvenHalted bool
 	// InReplay lets it be answered while a fenced cell replays the action logs.
 	InReplay bool
+	// EvenFenced lets it be answered before that replay has begun too.
+	EvenFenced bool
 	// AnswerTo is where the shell should deliver the answer. The core never looks at it.
 	AnswerTo any
 

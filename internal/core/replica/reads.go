@@ -81,11 +81,19 @@ func read(e *engine.Engine, request *Request, position uint64) (answer Answer, d
 	} else if request.OwnedOnly {
 		answer.Refusal, answer.Cell = e.Serves(request.Tenant), e.Owner(request.Tenant)
 	}
-	if e.Halt() != "" && !request.EvenHalted && !(request.InReplay && e.Replaying()) {
+	if e.Halt() != "" && !request.passesHalt(e) {
 		answer.Refusal = engine.Halted
 	}
 	if answer.Refusal != engine.Accepted || request.Read == nil {
 		return answer, true
 	}
 	return answer, request.Read(e, e.ReadPosition(request.Tenant, position))
+}
+
+func (r *Request) passesHalt(e *engine.Engine) bool {
+	switch {
+	case r.InReplay && e.Replaying(), r.EvenFenced && e.Fence() != nil:
+		return true
+	}
+	return r.EvenHalted
 }

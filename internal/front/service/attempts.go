@@ -20,7 +20,7 @@ func (s Service) Attempts(ctx context.Context, grant access.Grant, system string
 	}
 	var page *record.Listing
 	look := func(e *engine.Engine) { page = record.BeginListing(e, system, after, parked) }
-	err := s.scanAs(ctx, grant, replica.Request{InReplay: true}, look, func(view *engine.View) (int, error) {
+	err := s.scanAs(ctx, grant, replica.Request{InReplay: true, EvenFenced: true}, look, func(view *engine.View) (int, error) {
 		err := page.Fill(s.App, view, grant.Covers)
 		return (len(page.Attempts) + len(page.Unfinished)) * itemBytes, err
 	})

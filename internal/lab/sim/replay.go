@@ -130,7 +130,7 @@ func (s *system) rotatedLog(in *instance, rotated int) []io.ReaderAt {
 // Attempts implements operator.ReplayCells.
 func (m *moverRun) Attempts(ctx context.Context, cell, system string, after uint64, parked string) (page onceclient.CallAttempts, err error) {
 	var encoded []byte
-	err = m.ask(ctx, cell, replica.Request{InReplay: true, Read: func(e *engine.Engine, _ uint64) bool {
+	err = m.ask(ctx, cell, replica.Request{InReplay: true, EvenFenced: true, Read: func(e *engine.Engine, _ uint64) bool {
 		listed := listing.BeginListing(e, system, after, parked)
 		if err := listed.Fill(m.w.load.App, m.view(cell, e), func(string) bool { return true }); err != nil {
 			m.w.fail("listing attempts: %v", err)

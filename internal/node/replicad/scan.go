@@ -44,7 +44,7 @@ func (n *Node) scan(ctx context.Context, request *replica.Request, wait time.Dur
 	defer cancel()
 
 	replaying := false
-	barrier := &replica.Request{Reader: request.Reader, EvenHalted: request.EvenHalted, InReplay: request.InReplay, Read: func(e *engine.Engine, _ uint64) bool {
+	barrier := &replica.Request{Reader: request.Reader, EvenHalted: request.EvenHalted, InReplay: request.InReplay, EvenFenced: request.EvenFenced, Read: func(e *engine.Engine, _ uint64) bool {
 		replaying = e.Replaying()
 		return true
 	}}

@@ -98,6 +98,7 @@ is taken for fenced.`,
 		asking, cancel := context.WithTimeout(ctx, patience)
 		defer cancel()
 		replay.Configured, replay.Neighbours = replicad.Instances(deployment, cell.Name), neighboursOf(deployment, cell)
+		replay.Strangers = slices.DeleteFunc(deployment.CellNames(), func(other string) bool { return deployment.MayExchange(cell.Name, other) })
 		if replay.Restored, err = operator.Instances(asking, replicas, cell); err != nil {
 			return err
 		}

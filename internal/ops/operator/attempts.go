@@ -255,6 +255,16 @@ func (c *cellSurvey) leadOf(action *outside.Action) (us int64) {
 	return min(timeOf(action)-c.lastAnswered.AnsweredUS, maxClockLag.Microseconds())
 }
 
+// mayHaveFreedID reports whether a task's id can have been given up between two of its lines. The
+// retention may have been shorter then.
+func (c *cellSurvey) mayHaveFreedID(fromUS, toUS int64) bool {
+	if toUS-fromUS >= c.takenUS {
+		return true
+	}
+	wentEarly := c.nowUS-c.takenUS < fromUS && fromUS <= c.expiredUS
+	return wentEarly && toUS > c.expiredUS
+}
+
 // mayHaveExpired allows for a shorter retention than the cell knows of, in another cell or before its disks were lost.
 func (c *cellSurvey) mayHaveExpired(action *outside.Action) bool {
 	return timeOf(action) != 0 && action.AtUS <= max(c.expiredUS, c.nowUS-c.windowUS)

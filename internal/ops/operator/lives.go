@@ -171,7 +171,7 @@ func (s *search) livesOf(task uint64) (lives [][]outside.Action, err error) {
 	start := 0
 	for i := 1; i < len(lines); i++ {
 		madeBefore := func(line outside.Action) bool { return hasCall(lines[start:i], engine.CallName(line.Call)) }
-		if lines[i].AtUS-lines[i-1].AtUS >= s.cell.takenUS && slices.ContainsFunc(lines[i:], madeBefore) && !s.continues(lines[start:i], lines[i:]) {
+		if s.cell.mayHaveFreedID(lines[i-1].AtUS, lines[i].AtUS) && slices.ContainsFunc(lines[i:], madeBefore) && !s.continues(lines[start:i], lines[i:]) {
 			lives, start = append(lives, lines[start:i]), i
 		}
 	}

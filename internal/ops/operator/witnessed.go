@@ -2,32 +2,107 @@ package operator
 
 import (
 	"cmp"
+	"context"
+	"fmt"
+	"slices"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	"larchfield.example/unidose/internal/core/outside"
 	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/once/onceclient"
 )
 
 // A log that was copied too early, or not at all, agrees with a cell that has forgotten the same calls.
 // Shims that outlived the cell know better, and what they saw is proof. Where none did, see unwitnessed.go.
 
 // checkSightings looks for the calls that the system's shims saw performed.
-func (s *search) checkSightings(system string, found surveyedLog) {
+func (s *search) checkSightings(ctx context.Context, system string, found surveyedLog) error {
 	labels := map[uint64]string{}
 	for _, in := range found.instances {
 		labels[wire.InstanceID(in.Name)] = in.Label()
 	}
 	for _, witness := range s.cell.witnesses {
 		for _, seen := range witness.Sightings {
-			if seen.Call == 0 {
-				continue
-			}
-			if _, logged := found.log.find(seen.Call); logged || !s.isCovered(&outside.Action{AtUS: seen.AtUS}) {
-				continue
-			}
-			label, at := labels[seen.Instance], time.UnixMicro(seen.AtUS).UTC().Format(time.RFC3339)
-			s.suspectOnce(cmp.Or(label, system+"/unknown")+":witnessed", "%s saw a call performed at %s by %s, and no log has it",
-				witness.Shim, at, cmp.Or(label, "an instance that the configuration lacks"))
+			s.checkSighting(system, labels[seen.Instance], witness.Shim, seen, found)
 		}
 	}
+	// A tenant whose move was forgotten comes back here with its calls from the other cell.
+	for _, cell := range s.fencedOthers {
+		page, err := s.Cells.Attempts(ctx, cell, system, 0, "")
+		if err != nil {
+			return fmt.Errorf("cell %s is fenced too, and its witnesses may know that a log is not whole: %w", cell, err)
+		}
+		for _, witness := range page.Witnesses {
+			for _, seen := range witness.Sightings {
+				if label := labels[seen.Instance]; slices.Contains(s.Shims[label], witness.Shim) {
+					s.checkSighting(system, label, witness.Shim, seen, found)
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// checkSighting is given no label for an instance that the configuration lacks.
+func (s *search) checkSighting(system, label, shim string, seen onceclient.Sighting, found surveyedLog) {
+	if seen.Call == 0 || !s.isCovered(&outside.Action{AtUS: seen.AtUS}) {
+		return
+	}
+	if _, logged := found.log.find(seen.Call); !logged {
+		s.suspectOnce(cmp.Or(label, system+"/unknown")+":witnessed", "%s saw a call performed at %s by %s, and no log has it",
+			shim, time.UnixMicro(seen.AtUS).UTC().Format(time.RFC3339), cmp.Or(label, "an instance that the configuration lacks"))
+	}
+}
+
+// findFencedOthers lists the other cells of the region that are fenced, but for those that could not be asked.
+func (r Replay) findFencedOthers(ctx context.Context, unasked []string) (fenced []string, err error) {
+	skipped := slices.Concat(unasked, r.Strangers, []string{r.Cell})
+	for _, cell := range r.Cells.Names() {
+		if slices.Contains(skipped, cell) {
+			continue
+		}
+		found, err := r.Cells.Tenancies(ctx, cell)
+		if err != nil {
+			return nil, err
+		}
+		if found.Fenced {
+			fenced = append(fenced, cell)
+		}
+	}
+	return fenced, nil
+}
+
+// A knownCall is one whose time the cell or a shim knows, so its line shows how slow its log's clock is.
+type knownCall struct {
+	hash uint64
+	atUS int64
+	// slackUS is the lag that shows nothing.
+	slackUS int64
+}
+
+// maxReplyLag is how long after its action a shim may well see a reply.
+const maxReplyLag = time.Minute
+
+// latestKnownAt returns the zero value if nobody knows of a call to the instance.
+func (s *search) latestKnownAt(in *wire.Instance) (latest knownCall) {
+	if newest := s.cell.newestAt[in.Name]; newest.Call != "" {
+		return knownCall{hash: xxhash.Sum64String(newest.Call), atUS: newest.SentUS}
+	}
+	for _, witness := range s.cell.witnesses {
+		for _, seen := range witness.Sightings {
+			if seen.Instance == wire.InstanceID(in.Name) && seen.AtUS > latest.atUS {
+				latest = knownCall{seen.Call, seen.AtUS, maxReplyLag.Microseconds()}
+			}
+		}
+	}
+	return latest
+}
+
+func (k knownCall) lagOf(line *outside.Action) (us int64) {
+	if us = k.atUS - line.AtUS; us <= k.slackUS {
+		return 0
+	}
+	return us
 }

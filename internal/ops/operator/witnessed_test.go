@@ -17,7 +17,7 @@ import (
 func (w *ward) testify(system string, notingFrom, position uint64) {
 	said := &wire.Testimony{Witness: "shim-" + system, System: system, NotingFrom: notingFrom, Point: &wire.Point{Cell: "a", Stretch: 99, Index: 150, Position: position}}
 	for _, line := range w.logs[system] {
-		said.Sightings = append(said.Sightings, &wire.Sighting{Call: xxhash.Sum64String(gjson.Get(line, "call").Str), AtMs: gjson.Get(line, "at_us").Int() / 1000})
+		said.Sightings = append(said.Sightings, &wire.Sighting{Call: xxhash.Sum64String(gjson.Get(line, "call").Str), AtMs: gjson.Get(line, "at_us").Int()/1000 - w.lead.Milliseconds()})
 	}
 	w.Commit(&wire.Command{Kind: &wire.Command_Testimony{Testimony: said}})
 }

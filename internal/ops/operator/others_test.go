@@ -1,0 +1,100 @@
+package operator_test
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	et "larchfield.example/unidose/internal/core/engine/enginetest"
+	"larchfield.example/unidose/internal/ops/operator"
+	"larchfield.example/unidose/once/onceclient"
+)
+
+// fencedB is a cell b whose fence has what the cabinet's shim saw.
+type fencedB struct{ besideB }
+
+func (f fencedB) Attempts(ctx context.Context, cell, system string, after uint64, parked string) (onceclient.CallAttempts, error) {
+	if cell != "b" || system != "cabinet" {
+		return f.besideB.Attempts(ctx, cell, system, after, parked)
+	}
+	seen := onceclient.Sighting{Call: xxhash.Sum64String("b:9:h1:away:cabinet:1"), AtUS: f.ward.Now.UnixMicro()}
+	return onceclient.CallAttempts{Witnesses: []onceclient.ShimWitness{{Shim: "shared", Sightings: []onceclient.Sighting{seen}}}}, nil
+}
+
+func TestALogMustHaveWhatItsShimSawOfAnotherFencedCell(t *testing.T) {
+	w := newWard(t)
+	w.dispense("kept", "ann", et.Free)
+	w.restore(w.Backup())
+	frontedBy := func(shim string) func(*operator.Replay) {
+		return func(r *operator.Replay) {
+			r.Cells, r.Shims = fencedB{besideB{replaying{ward: w}}}, map[string][]string{"cabinet": {shim}}
+		}
+	}
+	w.wantSign("cabinet:witnessed", frontedBy("shared"))
+	w.unfence(frontedBy("its-own"))
+}
+
+func TestAnotherRegionsLogsAreRefused(t *testing.T) {
+	w := newWard(t)
+	backup := w.Backup()
+	w.dispense("theirs", "ann", et.Free)
+	w.madeInB(1)
+	w.dispense("ours", "bob", et.Free)
+	w.restore(backup)
+	apart := func(r *operator.Replay) { r.Cells, r.Strangers = besideB{replaying{ward: w}}, []string{"b"} }
+	w.wantSign("cabinet:foreign", all(apart, func(r *operator.Replay) { r.Logs["cabinet"] = file(w.logs["cabinet"][0]) }))
+	w.unfence(apart) // One export may cover both regions.
+}
+
+func TestAShimsSightingShowsHowSlowALogsClockIs(t *testing.T) {
+	lose := func(lag time.Duration) *ward {
+		w := newWard(t)
+		blank := w.Backup()
+		w.lead = -lag
+		w.dispense("lost", "ann", et.Free)
+		w.restore(blank)
+		w.testify("cabinet", 1, 1)
+		return w
+	}
+	lose(25*time.Hour).wantSign("dated over a day before", all())
+	w := lose(5 * time.Hour)
+	w.unfence()
+	w.Tick(23 * time.Hour)
+	w.wantCounted("ann", 1, 0)
+}
+
+func TestAnIDThatWasUsedAgainUnderAShorterRetentionComesBackAsItsLastOrder(t *testing.T) {
+	w := newWard(t)
+	w.expireOne()
+	backup := w.Backup()
+	again := w.dispense("old", "cy", et.Priced)
+	w.restore(backup)
+	if err := w.changeSettings(lengthenRetention); err != nil {
+		t.Fatal(err)
+	}
+	w.unfence()
+	w.wantCounted("cy", 1, 0)
+	if receipt := w.Offer(again); receipt.Record == nil {
+		t.Errorf("its resend got %+v", receipt)
+	}
+}
+
+func TestACellThatIsRaisedWhileFencedKeepsTheNumbersOfItsExpiredSlots(t *testing.T) {
+	w := &ward{Cell: et.NewAt(t, 0), t: t, logs: map[string][]string{}}
+	w.Stamps = true
+	w.expireOne()
+	backup := w.Backup()
+	for i := range 3 {
+		w.dispense(fmt.Sprint("lost", i), "ann", et.Unlisted)
+	}
+	read := w.LastSlot()
+	w.restore(backup)
+	w.RaiseLibrary(2)
+	w.unfence()
+	if numbers := w.SlotNumbers(); numbers.Number(1) != 1 || numbers.Slot(read) > 2 {
+		t.Errorf("the leaps are %v", numbers)
+	}
+}

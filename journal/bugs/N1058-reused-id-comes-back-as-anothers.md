@@ -1,0 +1,14 @@
+# N1058. After a longer `retention`, a reused id came back as another patient's order
+
+**Found** by an independent model's second test of the operator's tools, on real processes.
+
+**Showed.** An id was used again once its record had expired, and the retention was then lengthened. A restore rebuilt the first order, and made incidents of the second one's calls.
+
+**Cause.** Two lives of one id were told apart by today's retention, as in [N1051](N1051-longer-retention-bills-twice.md).
+
+**Fix.** A life also ends where the cell knows its record to have gone, though today's retention would have kept it.
+Disks from before that expiry, or blank ones, don't know. The second order's calls are then incidents, and its dose counts. To split at every gap of a window would hide a true second release.
+
+**Cost.** None.
+
+**Test.** `TestAnIDThatWasUsedAgainUnderAShorterRetentionComesBackAsItsLastOrder`.
