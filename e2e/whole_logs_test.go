@@ -36,10 +36,17 @@ func TestWithNoShimLeftUnfenceTakesWholeCopiesAndNeitherEarlyNorFailedOnes(t *te
 	}
 	free := newOrder("free", "bob", "d0007", 1)
 	free.Hospital = "h001"
-	time.Sleep(100 * time.Millisecond) // A file that is as old as its first line passes for the system's own.
+	time.Sleep(time.Second / 2) // A file that is as old as its last line passes for the system's own.
+	place := "file://" + t.TempDir()
+	c.says(c.deployment.Dir, true, "", "backup", "--to", place)
 	early := c.copyLogs()
 	c.caller.place("a1", free)
-	c.loseEveryDisk()
+	c.kill(c.named(false)...)
+	for _, name := range c.named(false) {
+		must(t, os.RemoveAll(filepath.Join(c.deployment.Dir, "data", name)))
+	}
+	c.says(c.deployment.Dir, true, "", "restore", "--from", place)
+	c.restart(c.named(false)...)
 	c.awaitStatus("Cell a is fenced")
 
 	failed, whole := c.copyLogs(), c.copyLogs()

@@ -58,5 +58,5 @@ so that a cell which is down or a wrong token costs nothing. It then spends the 
 
 - Three disks that are copies from between the first start and the founding, with the markers and every witness lost too, found the cell again. They are old disks, of which the cell can't tell.
   With the markers left it can, since only a replica of a founded cell writes one.
-- A copy of the whole deployment's folder from before the founding has the charters, if it has `data`. A copy of the files [now needs `found`](bugs/N270-blank-cell-is-founded-again.md#the-copy-from-before-the-founding), but a snapshot of the volume does not.
+- A copy of the whole deployment's folder from before the founding has the charters, if it has `data`. A copy that is put back in its place [now needs `found`](bugs/N270-blank-cell-is-founded-again.md#the-copy-from-before-the-founding), but a snapshot of the volume does not.
 - Old disks with no witness are still fenced by way of a blank cell that the shims have seen. That blank cell is now fenced itself, so no sender can get in meanwhile.

@@ -8,6 +8,7 @@
 
 **Fix.** The cell reports how far records are really gone, under any retention that it has had. That is a read, so it needs no version.
 A cell on blank disks can't know, nor can one whose hospital's records expired in another. But no retention is shorter than the window. So an owed call of a release that is older than that is made only if its log begins before the release.
+A cabinet's fast clock opened the same gap, so its lead is measured and taken off first.
 To demand that of every release would refuse whole logs, when a new system's first bill was still out at the loss.
 
 **Cost.** A bill that has been owed for over a window, since before billing's first line, needs `--despite`.

@@ -23,13 +23,15 @@ The changed tests and the simulator's restore are as strict as they were. But `s
 
 An independent model's test of the operator's tools played that copy on real processes: the resend got 200, and a second dose left.
 
-**Fix.** `init` notes beside each charter when that very file was created, which no copy can keep. A replica takes no charter that is a copy, so the cell starts fenced. `found` still takes it, on a person's word that the cell has never served.
+**Fix.** `init` notes beside each charter when that very file was created, which no copy can keep. A replica takes no charter that is a copy in the place of that file, so the cell starts fenced. `found` still takes it, on a person's word that the cell has never served.
 The inode's number would not do, since ext4 gives a deleted file's number to the next. A charter that lapses would miss a prompt loss, and stop a slow first start.
 A folder that is renamed keeps its charters. Those of an earlier build's `init` have no note, and work as before.
 
-**Cost.** A deployment that is copied before its first start, as into an image, needs `found` once. That is the case which had put this aside, and it is also the worst: such an image founded its cell again at every start on a blank disk.
+**The first form** refused every copy. An independent model showed that this fenced a new deployment which had only been moved to another file system, though a node's one command must start it the first time.
 
-**Test.** `TestACopiedDeploymentIsFoundedOnlyByAPersonAndAMovedOneByItself`.
+**Cost.** A deployment that is copied to the same path before its first start, as into an image, needs `found` once.
 
-**What no fix can reach.** A snapshot of the whole volume from before the first start, put back with every witness lost, is block for block a first start. The contract says of such old disks that the cell can't tell.
-So it is on a file system that keeps no time of creation.
+**Test.** `TestADeploymentThatIsPutBackIsFoundedOnlyByAPerson`.
+
+**Still open, and no fix is possible:** a copy that is installed at another path for the second time, or a snapshot of the volume. With every witness lost, each is just what the first installation was, and that must serve.
+So is any copy on a file system that keeps no time of creation. `testdata/known-bugs/run N270` plays the first.

@@ -15,6 +15,7 @@ The tester also saw it with the shims' disks kept, 3 times of 3, when the reject
 **Fix.** The instance is the one party that knows, so `unfence` asks it to `settle` the calls that those orders may have made (`operator/blank.go`). One reply proves that the copy failed, and voids show that it was idle.
 A bill's id follows from its release's. A release's id has a position that no line shows, so the 16 free positions nearest to the order's admission number are tried, for two attempts, and for up to 256 orders.
 An empty file also passes if it was last written before the call, and is either held open or was put there since the loss, as by `cp -p`.
+An independent model found that a stand-in's restart moved that date. It no longer does, and an open file that is older than the cell's disks passes whatever its date, if its system can't be asked.
 
 | Also weighed | Why not |
 | --- | --- |

@@ -15,7 +15,11 @@ Dates had been put aside because an idle system's own file is as old as a stale 
 The time of the inode's last change says when a copy was made, even with `cp -p`. Replicas give their disks' ages and not dates, so no two machines' clocks are compared for that.
 The time of the fence itself would have been closer, but a restored cell's time is then still the backup's.
 
-**Cost.** With no shim left, a whole copy that was made between the loss and `restore` is refused too, and must be made again. The documented order of steps never had it so.
+**The first form** refused every such copy, and an independent model found two honest restores that it stopped. One fetched whole logs between the loss and `restore`. In the other a system created its file 120 ms after its first action.
+So a copy must now be younger than its last line, or than its own date of writing. And early copies are refused only if none has a line of the lost time, as when they were made with the backup.
+A copy from the middle of the lost time can't be told from one made just after an earlier loss. The command says when it was made, and goes on.
+
+**Cost.** With no shim left and no order in the lost time, a copy that was made before `restore` must be made again.
 
 **What is left.** A new copy of a stale copy has new dates, and so does a stale one on a file system that keeps no time of creation. So does an empty copy for a system without `settle`, within [N883](N883-idle-cabinets-whole-log-is-refused.md)'s four orders.
 A nonce would catch the first where there is `settle`. It was not built, since it refuses a whole copy that is made before a shim has redialled its restarted system, which is just when the steps say to make it.

@@ -21,8 +21,8 @@ func (p *Program) newFoundCommand() *cobra.Command {
 Only "init" and "grow" give the right to be a new cell, and it is used once. They leave
 it in DIR/data, and no bundle holds it.
 
-Replicas that run from that very DIR use it by themselves. If they run from bundles or
-from a copy of DIR, start all five and then run this, with the DIR that has the right.
+Replicas that run from that very DIR use it by themselves. If they run from bundles, or
+DIR was put back from a copy, start all five and then run this on that DIR.
 It founds each cell whose right is still there. You attest that it has never served:
 a cell that has lost its disks needs "unfence" instead.`,
 		Example: "  {name} found run",

@@ -107,6 +107,8 @@ func (s *search) checkBlankLogs(ctx context.Context) error {
 			s.Say("%s: its log is empty, and it has performed none of the calls that it was asked about", label)
 		case wasPerformed:
 			s.suspect(sign, "its log is empty, though it says that it performed %.300s", string(call))
+		case s.looksOwn(label):
+			s.Say("%s: its own file is empty", label)
 		case log.called || len(log.callers) > maxIdleCallers:
 			s.suspect(sign, "its log is empty, as a copy that failed would be, though a call may have followed %.300s. It can't be asked: %v", log.callers[0].after, err)
 		default:

@@ -1,8 +1,12 @@
 package operator_test
 
 import (
+	"fmt"
 	"regexp"
+	"strings"
 	"testing"
+
+	"github.com/tidwall/gjson"
 
 	et "larchfield.example/unidose/internal/core/engine/enginetest"
 	"larchfield.example/unidose/internal/core/wire"
@@ -31,7 +35,8 @@ func TestAnOrderThatExpiredUnderAShorterRetentionIsNotBilledAgain(t *testing.T) 
 		t.Fatal(err)
 	}
 	w.restore(w.Backup())
-	w.unfence(w.withoutTheFirstBill)
+	w.madeInB(1)
+	w.unfence(w.withoutTheFirstBill, func(r *operator.Replay) { r.Cells = besideB{replaying{ward: w}} })
 	w.WantSent("billing")
 }
 
@@ -61,4 +66,15 @@ func TestAnExpiredDoseDoesNotCountAgainHoweverItsLinesAreDated(t *testing.T) {
 		w.unfence()
 		w.wantCounted("ann", 0, 0)
 	}
+}
+
+func TestAFastClockDoesNotMakeAnExpiredOrderOweItsBill(t *testing.T) {
+	w := newWard(t)
+	w.expireOne()
+	w.restore(w.Backup())
+	for i, line := range w.logs["cabinet"] {
+		at := gjson.Get(line, "at_us")
+		w.logs["cabinet"][i] = strings.Replace(line, at.Raw, fmt.Sprint(at.Int()+2*et.Retention.Microseconds()), 1)
+	}
+	w.wantSign("billing: its log begins after", w.withoutTheFirstBill)
 }

@@ -89,8 +89,8 @@ func (s *search) findLives() error {
 			if acted < 0 || !covered && !s.unfinished[task] || (covered || last) && !s.checkLife(task, lines) {
 				continue
 			}
-			if s.mayBeRotatedAway(task, &lines[acted]) {
-				s.checkReach(lines, lines[acted])
+			if act := s.withoutLead(lines[acted]); s.mayBeRotatedAway(task, &act) {
+				s.checkReach(lines, act)
 			}
 			cell, position := engine.ParseOrigin(lines[acted].Call)
 			if last && !s.onWord[task] {
@@ -225,6 +225,13 @@ func (s *search) cellTimeOf(line *outside.Action) (us int64) {
 	return us + s.slowUS[wire.Label(system, line.Instance)]
 }
 
+// withoutLead makes up for a fast clock, by which an expired task would look recent.
+func (s *search) withoutLead(line outside.Action) outside.Action {
+	_, _, system := engine.ParseCall(line.Call)
+	line.AtUS -= s.fastUS[wire.Label(system, line.Instance)]
+	return line
+}
+
 // appOf returns the application as it was for the task of a life.
 func (s *search) appOf(life []outside.Action) *app.Definition {
 	var version uint32
@@ -290,7 +297,7 @@ func (s *search) checkReach(lines []outside.Action, acted outside.Action) {
 			if !dated && s.cell.isRecent(&acted) {
 				continue // An empty log has its own check.
 			}
-			if !dated || firstUS+s.slowUS[label] > acted.AtUS {
+			if !dated || firstUS+s.slowUS[label]-s.fastUS[label] > acted.AtUS {
 				s.suspectOnce(label, "its log begins after %.300s, so it may lack a call that followed that one", acted.Call)
 			}
 		}

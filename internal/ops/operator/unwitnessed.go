@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -18,8 +19,8 @@ type FileHistory struct {
 	Created, Written, Changed time.Time
 }
 
-// maxCreationLag is how long after its first action a system may create its log.
-const maxCreationLag = 50 * time.Millisecond
+// maxCreationLag is how long after an action a system may create its log for that line.
+const maxCreationLag = 300 * time.Millisecond
 
 func (s *search) checkUnwitnessed(found surveyedLog) {
 	for _, in := range s.unwitnessed(found.instances) {
@@ -30,8 +31,22 @@ func (s *search) checkUnwitnessed(found surveyedLog) {
 		}
 		retired := len(in.Tenants) == 0 && !in.Rest // Its log may rightly have been put away long ago.
 		if !retired && s.isEarlyCopy(label) {
-			s.suspect(label+":early", "this copy was made at %s, before the cell was fenced, so it may lack the last calls",
-				s.Files[label].Changed.UTC().Format(time.RFC3339))
+			s.early[label] = found.highestIn[label]
+		}
+	}
+}
+
+// checkEarlyCopies is for those from before the cell got its present disks. Nobody knows when the loss was, so copies
+// that show some of the lost time may be from after it. If none does, they were most likely made with the backup.
+func (s *search) checkEarlyCopies() {
+	labels := slices.Sorted(maps.Keys(s.early))
+	showLostTime := slices.ContainsFunc(labels, func(label string) bool { return s.early[label] > s.cell.fencedAdmission })
+	for _, label := range labels {
+		at := s.Files[label].Changed.UTC().Format(time.RFC3339)
+		if showLostTime {
+			s.Say("%s: this copy was made at %s, and is taken on your word to be from after the loss", label, at)
+		} else {
+			s.suspect(label+":early", "this copy was made at %s, before the cell was fenced, and has nothing of the lost time", at)
 		}
 	}
 }
@@ -73,10 +88,22 @@ func (s *search) isCurrent(label string) bool {
 
 // isEarlyCopy tells a copy from an idle system's own file, which is as old, by its being younger than its lines.
 func (s *search) isEarlyCopy(label string) bool {
-	files := s.Logs[label]
-	firstUS := s.spans[files[len(files)-1]].firstUS
-	if firstUS == 0 || s.isCurrent(label) {
+	if s.isCurrent(label) {
 		return false
 	}
-	return s.Files[label].Created.After(time.UnixMicro(firstUS).Add(maxCreationLag))
+	files, file := s.Logs[label], s.Files[label]
+	if file.Written.Before(file.Created) {
+		return true
+	}
+	lastUS := s.spans[files[len(files)-1]].lastUS
+	return lastUS != 0 && file.Created.After(time.UnixMicro(lastUS).Add(maxCreationLag))
+}
+
+// looksOwn reports whether a log's file is held open, and is older than the cell's disks. A copy that has stalled is seldom that old.
+func (s *search) looksOwn(label string) bool {
+	file := s.Files[label]
+	if !file.Open || file.Created.IsZero() {
+		return false
+	}
+	return file.Created.Before(s.FencedAfter)
 }

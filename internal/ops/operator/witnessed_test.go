@@ -118,6 +118,19 @@ func TestAnIdleCabinetsEmptyLogPassesThoughOrdersWereRejectedForTheirDoses(t *te
 	w.unfence(withoutSettle, w.filed("cabinet", operator.FileHistory{Written: long, Changed: w.Now.Add(time.Second)}))
 	w = lose(5)
 	w.unfence(withoutSettle, w.filed("cabinet", operator.FileHistory{Open: true, Written: long, Changed: long}))
+	w = lose(5)
+	w.unfence(withoutSettle, w.filed("cabinet", operator.FileHistory{Open: true, Created: long, Written: w.Now.Add(time.Second)}))
+}
+
+func TestWholeLogsPassThoughTheyWereCopiedBeforeTheRestore(t *testing.T) {
+	w := newWard(t)
+	w.dispense("kept", "ann", et.Priced)
+	backup := w.Backup()
+	w.dispense("lost", "bob", et.Free)
+	copied := operator.FileHistory{Written: w.Now, Created: w.Now.Add(time.Second), Changed: w.Now.Add(time.Second)}
+	w.Tick(time.Minute)
+	w.restore(backup)
+	w.unfence(w.filed("billing", copied), func(r *operator.Replay) { r.Files["cabinet"] = copied })
 }
 
 func TestACopyFromBeforeTheLossIsRefusedThoughNoShimRemembers(t *testing.T) {
@@ -128,6 +141,7 @@ func TestACopyFromBeforeTheLossIsRefusedThoughNoShimRemembers(t *testing.T) {
 	}{
 		"copied with the backup":    {created: time.Second, changed: time.Second, refused: true},
 		"copied over since":         {created: time.Second, changed: time.Hour},
+		"made for its one line":     {created: 200 * time.Millisecond, changed: 200 * time.Millisecond},
 		"an idle system's own":      {created: never},
 		"moved with its own system": {created: time.Second, changed: time.Second, open: true},
 	} {
@@ -137,7 +151,7 @@ func TestACopyFromBeforeTheLossIsRefusedThoughNoShimRemembers(t *testing.T) {
 			backup, at := w.Backup(), w.Now
 			w.Tick(time.Minute)
 			w.restore(backup)
-			dated := w.filed("cabinet", operator.FileHistory{Open: c.open, Created: at.Add(c.created), Written: at, Changed: at.Add(c.changed)})
+			dated := w.filed("cabinet", operator.FileHistory{Open: c.open, Created: at.Add(c.created), Written: at.Add(c.changed), Changed: at.Add(c.changed)})
 			if c.refused {
 				w.wantSign("cabinet:early", dated)
 			} else {

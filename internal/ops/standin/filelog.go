@@ -63,6 +63,9 @@ func (l *fileLog) replay(restore func(outside.Action, int64) error) error {
 	reader := bufio.NewReaderSize(l.file, 32<<10)
 	for number := 1; ; number++ {
 		line, err := reader.ReadBytes('\n')
+		if errors.Is(err, io.EOF) && len(line) == 0 {
+			return l.file.Sync() // Even a cut of nothing would change the file's date.
+		}
 		if errors.Is(err, io.EOF) {
 			return errors.Join(l.file.Truncate(l.synced), l.file.Sync())
 		}

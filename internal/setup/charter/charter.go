@@ -48,23 +48,31 @@ func Spend(folder string) error {
 	return durable.SyncFolder(folder)
 }
 
-// originFile says which file a folder's charter is. A copy of the charter may have outlived its use.
+// originFile says where a folder's charter was made, and which file it is.
 const originFile = "origin"
 
-func originOf(folder string) string {
-	return durable.CreatedAt(filepath.Join(folder, File)).UTC().Format(time.RFC3339Nano) + "\n"
+func originOf(folder string) (created, place string, err error) {
+	place, err = filepath.Abs(folder)
+	return durable.CreatedAt(filepath.Join(folder, File)).UTC().Format(time.RFC3339Nano), place, err
 }
 
-// MarkOriginal lets IsCopy tell the folder's charter from any copy of that folder.
+// MarkOriginal is for IsPutBack.
 func MarkOriginal(folder string) error {
-	return durable.Replace(filepath.Join(folder, originFile), strings.NewReader(originOf(folder)))
+	created, place, err := originOf(folder)
+	if err != nil {
+		return err
+	}
+	return durable.Replace(filepath.Join(folder, originFile), strings.NewReader(created+"\n"+place))
 }
 
-// IsCopy reports whether the folder's charter is known not to be the one that was marked.
-func IsCopy(folder string) (bool, error) {
+// IsPutBack reports whether a copy stands in the very place of the marked charter, which may so have been used.
+// One in another place is how a new deployment is installed.
+func IsPutBack(folder string) (bool, error) {
 	marked, err := os.ReadFile(filepath.Join(folder, originFile))
 	if errors.Is(err, fs.ErrNotExist) {
 		return false, nil
 	}
-	return string(marked) != originOf(folder), err
+	created, place, unplaced := originOf(folder)
+	wasCreated, wasIn, _ := strings.Cut(string(marked), "\n")
+	return place == wasIn && created != wasCreated, errors.Join(err, unplaced)
 }

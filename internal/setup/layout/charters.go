@@ -40,8 +40,10 @@ func TakeCharter(d *config.Deployment, replica config.Replica) error {
 	if held, err := charter.Held(from, d.ID, replica.Name); !held {
 		return err
 	}
-	if copied, err := charter.IsCopy(from); copied {
-		return errors.Join(errCopiedCharter, err)
+	if putBack, err := charter.IsPutBack(from); err != nil {
+		return err
+	} else if putBack {
+		return errCopiedCharter
 	}
 	err := charter.Grant(replica.Data, d.ID, replica.Name)
 	if err == nil {

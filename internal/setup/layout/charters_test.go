@@ -73,7 +73,7 @@ func TestAReplicaGetsItsCharterOnceWhateverBecameOfItsDataFolder(t *testing.T) {
 	}
 }
 
-func TestACopiedDeploymentIsFoundedOnlyByAPersonAndAMovedOneByItself(t *testing.T) {
+func TestADeploymentThatIsPutBackIsFoundedOnlyByAPerson(t *testing.T) {
 	made, moved, copied := filepath.Join(t.TempDir(), "made"), filepath.Join(t.TempDir(), "moved"), t.TempDir()
 	if _, err := Init(pharmacy.Definition, made, Options{}); err != nil {
 		t.Fatal(err)
@@ -84,10 +84,10 @@ func TestACopiedDeploymentIsFoundedOnlyByAPersonAndAMovedOneByItself(t *testing.
 	}
 	for durable.CreatedAt(t.TempDir()).Equal(lastMade) { // Files are dated by a coarse clock.
 	}
-	if err := errors.Join(os.CopyFS(copied, os.DirFS(made)), os.Rename(made, moved)); err != nil {
+	if err := errors.Join(os.CopyFS(copied, os.DirFS(made)), os.Rename(made, moved), os.CopyFS(made, os.DirFS(copied))); err != nil {
 		t.Fatal(err)
 	}
-	for dir, want := range map[string]error{moved: nil, copied: errCopiedCharter} {
+	for dir, want := range map[string]error{moved: nil, copied: nil, made: errCopiedCharter} {
 		d, err := config.Load(pharmacy.Definition, dir)
 		if err != nil {
 			t.Fatal(err)
@@ -97,7 +97,7 @@ func TestACopiedDeploymentIsFoundedOnlyByAPersonAndAMovedOneByItself(t *testing.
 				t.Errorf("%s got %v, want %v", replica.Name, err, want)
 			}
 		}
-		if may, err := MayFound(d, &d.Cells[0]); may != (dir == copied) {
+		if may, err := MayFound(d, &d.Cells[0]); may != (dir == made) {
 			t.Errorf("the right is left in %s: %v (%v)", dir, may, err)
 		}
 	}
