@@ -16,3 +16,7 @@
 
 **Still open.** The tester's script for a restore still gets 422. Its first dose is dated 8 hours back, but was released only seconds before the next one's date. A rebuilt record has only the time of release, and the first order could itself have been dated up to `ahead` after that.
 So to pass it could double a dose. The refusal tells the sender to read that record. To tell the two apart, the cabinet's log would need the order's date.
+
+**Why that can't be mended.** Take a first order that is dated a minute ahead, is dispensed, and is resent after the restore with a placer's number. Its rebuilt record, and the bytes and time of the resend, can be exactly those of the script. One must be refused and the other served, so the refusal stays: it is told, and a second dose is not.
+
+**Later.** The check moved into admission, and the cell now keeps whether a cancellation was a hold. So the cost above is gone: a cancelled order's renumbered resend is refused. An independent model's test of clients had shown it again. The test of the states is now `TestOnlyADoseThatMayLeaveUnderAnAliasBarsANewOrder`.

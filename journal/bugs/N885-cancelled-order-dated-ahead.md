@@ -9,7 +9,17 @@ The order is delivered again and gets 200, and its dose leaves.
 
 **Tried.** Only the fix of B27. By its date, this order can't be told from a new one of the same sender.
 
-**Left to try.** Also refuse an unknown order that is still ahead of the cell's time, and is dated within `ahead` of the lifting. That would refuse a fast sender's new orders for some minutes, and miss a resend that comes after its date.
-Or keep the fence until `ahead` has passed since the loss, which lengthens a quick restore.
+**Fixed in part.** An HL7 resend whose MSH-7 is ahead of the cell's time shows how fast its clock is, and the date is corrected by that. The same sender's new orders are still served. `TestAResendThatShowsItsClockToBeFastIsKnownForOneOfTheLostTime` fails without it. It waits for `upgrade`.
+
+**Why no more can be done.** Let the loss be at L, the lifting at U, and a date D lie after U but within `ahead` of L. In one history a fast sender's order with that date is cancelled before L, and is delivered again at D. In another, a right sender writes the same order at D.
+The backup, the action logs, the bytes and their time of arrival are the same in both. So no cell can refuse the first and serve the second. There are only three ways out:
+
+| Way | What it gives up |
+| --- | --- |
+| Refuse every unknown order that is dated within `ahead` of the loss. | An order that is dated after `unfence` is served. Every ward would get final refusals for up to 5 more minutes. |
+| Keep the fence for that long. | The same minutes, for all hospitals, and `unfence` would no longer let a cell serve. |
+| Refuse only an order that is still ahead when it arrives. | It refuses a fast sender's new orders, and the same resend a little later still leaves. |
+
+There is no such D once `ahead` has passed between the loss and the lifting, which it has in all but a scripted restore. So the promise to serve was kept.
 
 **Reproduction.** `testdata/known-bugs/run N885`.

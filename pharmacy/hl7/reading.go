@@ -95,9 +95,7 @@ func (s *site) readOrder(o *order, scope er7.Message) *problem {
 	r.readOrigin()
 	o.period = r.Period(o.Quantity, o.OrderedAt)
 	o.Validity = pharmacy.Validity{NotBeforeNS: o.period.NotBeforeNS, NotAfterNS: o.period.NotAfterNS}
-	if o.period.NotBeforeNS != 0 {
-		o.SendersClockNS = r.sendersClockNS()
-	}
+	r.readSendersClock()
 	o.reading = resend.Reading{Fields: o.Order, Verdict: r.Verdict, In: func(past intake.Past) pharmacy.Order { return s.readIn(past, scope) }}
 	switch {
 	case o.OrderedAt == "":

@@ -132,7 +132,8 @@ func (e *Engine) admit(admit *wire.Admit) Receipt {
 		return Receipt{Refusal: Malformed}
 	}
 	var aliases []string
-	if _, isOverride := FirstOf(admit.Id); !isOverride {
+	_, isOverride := FirstOf(admit.Id)
+	if !isOverride {
 		aliases = program.Aliases()
 	}
 	cancellation, refused := e.meetEarlier(key, at, aliases, program)
@@ -153,7 +154,7 @@ func (e *Engine) admit(admit *wire.Admit) Receipt {
 		}
 	}
 	plan := e.planLanes(tenant, program.Plan())
-	if _, isOverride := FirstOf(admit.Id); !isOverride && e.isMisread(plan.Plan) {
+	if !isOverride && e.isMisread(plan.Plan) {
 		return Receipt{Refusal: Misread}
 	}
 	if refusal := e.checkDate(admit.Tenant, plan.DatedNS); refusal != Accepted && !plan.Undated {
@@ -162,7 +163,7 @@ func (e *Engine) admit(admit *wire.Admit) Receipt {
 	if e.mayRepeatLapsed(at, plan.Plan) {
 		return Receipt{Refusal: TooOld}
 	}
-	if e.mayHaveEnded(admit.Tenant, plan.DatedNS) && !plan.Undated && cancellation == nil {
+	if e.mayHaveEnded(admit.Tenant, plan.Plan) && !plan.Undated && cancellation == nil {
 		return Receipt{Refusal: TooOld, Why: MayHaveEnded}
 	}
 	if receipt := e.checkValidity(plan.Validity, cmp.Or(plan.SentNS, plan.DatedNS)); receipt.Refusal != Accepted {
@@ -193,7 +194,10 @@ func (e *Engine) admit(admit *wire.Admit) Receipt {
 	if cancellation != nil {
 		task.ownRare().Cancellation = cancellation
 	}
-	e.claimAliases(key, aliases)
+	if !isOverride {
+		e.claimAliases(key, aliases)
+		e.readSenderClock(admit.Tenant, plan.Plan)
+	}
 	e.enterLanes(task, plan)
 	e.expectReplies(tenant)
 	if e.state.Settings.GetTotal() {

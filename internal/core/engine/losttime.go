@@ -11,10 +11,32 @@ const MayHaveEnded = "may_have_ended"
 func (e *Engine) endLostTime() {
 	earliestMS, _ := e.clock().Range(e.state.NowMs)
 	e.state.LostUntilMs = max(e.state.LostUntilMs, (earliestMS-e.clock().Lead())/1000*1000)
+	e.spareMinute()
 }
 
-func (e *Engine) mayHaveEnded(tenant string, datedNS int64) bool {
-	return datedNS < e.lostUntilMS(tenant)*nsPerMS
+// leastTickMS is a little less than a leader leaves between two ticks.
+const leastTickMS, minuteMS = 90, 60_000
+
+// spareMinute is for dates that have no seconds. No request of the lost time has a minute that began under the fence.
+func (e *Engine) spareMinute() {
+	s := e.state
+	s.SparedMinuteMs = 0
+	if first := s.Fence.NextTick; first != 0 && s.LostUntilMs%minuteMS < (int64(s.Ticks)-int64(first))*leastTickMS {
+		s.SparedMinuteMs = s.LostUntilMs / minuteMS * minuteMS
+	}
+}
+
+func (e *Engine) mayHaveEnded(tenant string, plan *Plan) bool {
+	untilMS := e.lostUntilMS(tenant)
+	if !e.hasLibrary(2) {
+		return plan.DatedNS < untilMS*nsPerMS
+	}
+	if untilMS == 0 {
+		return false
+	}
+	writtenMS := e.writtenMS(tenant, plan)
+	isSpared := untilMS == e.state.LostUntilMs && writtenMS == e.state.SparedMinuteMs
+	return writtenMS < untilMS && !isSpared
 }
 
 // lostUntilMS covers the fences of the cells that the tenant has come from.
