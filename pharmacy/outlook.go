@@ -34,11 +34,15 @@ func (s Service) Outlook(ctx context.Context, grant once.Grant, hospital, orderI
 		return nil, err
 	}
 	outlook := &Outlook{DailyTotal: o.quantity, MaxDaily: drug.MaxDaily, Interacting: []Dose{}}
+	interacts := drug.Interacts
+	if s.Terms().Library >= 1 { // As in the rules' RecentLike.
+		interacts = slices.Concat(interacts, drug.aliases())
+	}
 	for _, dose := range recent.Doses {
 		if dose.Drug == o.chartedDrug() {
 			outlook.DailyTotal += dose.Quantity
 		}
-		if slices.Contains(drug.Interacts, dose.Drug) {
+		if slices.Contains(interacts, dose.Drug) {
 			outlook.Interacting = append(outlook.Interacting, dose)
 		}
 	}

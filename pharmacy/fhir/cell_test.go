@@ -35,6 +35,9 @@ type cell struct {
 	tables intake.Tables
 	// conn, unless nil, is the context of the connection that the requests come on.
 	conn context.Context
+	// These are the last request's.
+	service pharmacy.Service
+	grant   once.Grant
 }
 
 func (c *cell) Do(_ context.Context, request *replica.Request, _ time.Duration) replica.Answer {
@@ -69,7 +72,8 @@ func (c *cell) Deployment() *config.Deployment {
 	app.Doors = func(server *once.Server[pharmacy.Request]) error {
 		c.tables.Hospitals = []string{et.Hospital}
 		vocabularies, err := intake.Compile([]intake.Tables{c.tables})
-		server.OpenHTTP(New(pharmacy.Service{Server: server}, settings.FHIR{}, vocabularies))
+		c.service = pharmacy.Service{Server: server}
+		server.OpenHTTP(New(c.service, settings.FHIR{}, vocabularies))
 		return err
 	}
 	return &config.Deployment{App: app.Definition()}
@@ -90,6 +94,7 @@ func (c *cell) ask(method, path, body string) *httptest.ResponseRecorder {
 	}
 	token, _ := access.Token(dir)
 	keeper, _ := access.Load(pharmacy.Definition, dir)
+	c.grant, _ = keeper.Check(token)
 	h, err := host.New(c.Deployment(), config.Replica{}, c, keeper)
 	if err != nil {
 		c.t.Fatal(err)

@@ -63,6 +63,9 @@ func (s *site) onlyNames(all er7.Message) (kept er7.Message) {
 // readCancellation fills in what names the order, or returns the first problem with that.
 func (s *site) readCancellation(o *order) *problem {
 	orc, scope := o.orc(), o.scope
+	if scope == nil {
+		return errLongNames
+	}
 	if p := s.checkProcessingID(scope.Header()); p != nil {
 		return p
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"larchfield.example/unidose/once"
@@ -166,4 +167,33 @@ func TestARejectionDoesNotDenyTheDoseOfItsOverride(t *testing.T) {
 			t.Errorf("the sender is told %q", got.text)
 		}
 	}
+}
+
+func TestEachCancellationThatFitsIsMadeAndEachOtherHasItsERR(t *testing.T) {
+	for patientBytes, made := range map[int]int{200: 300, 4000: 129} {
+		f, text := newFixture(t), edit(head, "other", strings.Repeat("9", patientBytes))+strings.Repeat("ORC|DC|o9\r", 300)
+		if got := f.exchange(t, text); len(f.cancelled) != made || strings.Count(got, "too_long") != 300-made {
+			t.Errorf("with %d bytes, %d were made, and the answer is %.60s", patientBytes, len(f.cancelled), got)
+		}
+	}
+}
+
+// A slowDesk takes longer to commit than a request with no wait is given.
+type slowDesk struct{ *fakeDesk }
+
+func (d slowDesk) Cancel(ctx context.Context, grant once.Grant, o pharmacy.Withdrawal, wait time.Duration) (*once.Cancellation, error) {
+	if time.Sleep(2 * time.Second); wait == 0 {
+		return nil, once.ErrUnavailable
+	}
+	return d.fakeDesk.Cancel(ctx, grant, o, wait)
+}
+
+func TestASlowCellIsGivenLongerThanEnhancedModeWouldWait(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.service = slowDesk{f.fakeDesk}
+		if got := f.exchange(t, edit(head, "MODE", "AL|AL")+"ORC|DC|o9\r"); got != "CA / AA" {
+			t.Errorf("got %s", got)
+		}
+	})
 }

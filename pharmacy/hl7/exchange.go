@@ -19,6 +19,8 @@ const (
 	// outcomeWait is how long orders are waited for after their CA. It outlasts the
 	// usual deadline, since this sender is not held up meanwhile.
 	outcomeWait = 2 * time.Minute
+	// slowCommit tells a cell that is too slow for a sending with no wait from one that has refused it.
+	slowCommit = time.Second
 	// never is one of the conditions of MSH-15 and MSH-16.
 	never = "NE"
 )
@@ -206,7 +208,11 @@ func (x *exchange) send(ctx context.Context, o *order, wait time.Duration) error
 }
 
 func (x *exchange) place(ctx context.Context, o *order, wait time.Duration) {
+	began := time.Now()
 	err := x.send(ctx, o, wait)
+	if ranOutOfTime := wait == 0 && time.Since(began) > slowCommit; ranOutOfTime && errors.Is(err, once.ErrUnavailable) {
+		err = x.send(ctx, o, once.DefaultWait)
+	}
 	switch unsure, isUnsure := errors.AsType[*resend.CannotTell](err); {
 	case err == nil:
 	case isUnsure:

@@ -14,33 +14,45 @@ import (
 const (
 	maxOrderRead   = 8 << 10
 	maxMessageRead = 64 << 10
+	// maxNamesRead is for all of a message's cancellations, of which only the names are read.
+	maxNamesRead = maxCancellations << 10
 )
 
 var errTooWordy = final(otherError, "too_long", fmt.Sprintf(
 	"the segments that are read may have %d KiB for an order and %d KiB for a message, in which those before the first ORC count once for each order",
 	maxOrderRead>>10, maxMessageRead>>10))
 
+var errLongNames = final(otherError, "too_long", fmt.Sprintf(
+	"this order was not cancelled: the fields that name a cancellation's order and patient may have %d KiB, and %d KiB for all of a message's",
+	maxOrderRead>>10, maxNamesRead>>10))
+
 // giveScopes gives each order what pick keeps of the head and of its own group. If that is too long, it gives none.
 func giveScopes(head er7.Message, orders []*order, pick func(er7.Message) er7.Message) (fits bool) {
-	if len(orders) == 0 {
+	if len(scopeWithin(maxMessageRead, head, orders, pick)) == len(orders) {
 		return true
+	}
+	for _, o := range orders {
+		o.scope = nil
+	}
+	return false
+}
+
+// scopeWithin is giveScopes for as many of the orders as fit in that many bytes. It returns those.
+func scopeWithin(room int, head er7.Message, orders []*order, pick func(er7.Message) er7.Message) (fitting []*order) {
+	if len(orders) == 0 {
+		return nil
 	}
 	shared := pick(head)
 	// The token is one plain text, which is cheap to read. It may be a long JWT, and longer in a resend.
 	// valueOf would read each of its repetitions, and a stranger may send any number.
 	sharedBytes := lengthOf(shared) - len(shared.Header().Repetition(er7.Path{Field: 8, Repetition: 1}).String())
-	total, own := 0, make([]er7.Message, len(orders))
-	for i, o := range orders {
-		own[i] = pick(o.group)
-		bytes := sharedBytes + lengthOf(own[i])
-		if total += bytes; bytes > maxOrderRead || total > maxMessageRead {
-			return false
+	for _, o := range orders {
+		own := pick(o.group)
+		if bytes := sharedBytes + lengthOf(own); bytes <= min(room, maxOrderRead) {
+			o.scope, fitting, room = slices.Concat(shared, own), append(fitting, o), room-bytes
 		}
 	}
-	for i, o := range orders {
-		o.scope = slices.Concat(shared, own[i])
-	}
-	return true
+	return fitting
 }
 
 func lengthOf(message er7.Message) (bytes int) {

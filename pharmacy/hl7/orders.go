@@ -34,9 +34,7 @@ func (s *site) read(ctx context.Context, p content, allow func(hospital string) 
 	refusal = cmp.Or(p.damage, checkForm(head, groups))
 	orders = ordersIn(groups, refusal != nil)
 	cancellations, others := partition(orders)
-	if !giveScopes(head, cancellations, s.onlyNames) {
-		return nil, cmp.Or(refusal, errTooWordy)
-	}
+	scopeWithin(maxNamesRead, head, cancellations, s.onlyNames)
 	if len(others) > 0 {
 		refusal = cmp.Or(s.checkHeader(head.Header()), s.checkAfter(cancellations, head))
 	}

@@ -73,9 +73,17 @@ func (s Service) Withdraw(ctx context.Context, grant access.Grant, w Withdrawal,
 		return stored, err
 	}
 	if other, otherErr := s.cancelNamesakes(ctx, grant, cancel, deadline); other != nil || otherErr != nil {
-		return other, otherErr
+		return other, unlessUnauthorized(otherErr)
 	}
 	return stored, err
+}
+
+// unlessUnauthorized is for a token that ends once its cancellation may be stored. To refuse it would say that nothing was.
+func unlessUnauthorized(err error) error {
+	if errors.Is(err, access.ErrUnauthorized) {
+		return ErrUnavailable
+	}
+	return err
 }
 
 func metNoTask(stored *Cancellation, err error) bool {
@@ -113,7 +121,7 @@ func (s Service) cancel(ctx context.Context, grant access.Grant, cancel *wire.Ca
 		return stored, err
 	}
 	if err := s.awaitRedelivery(ctx, grant, tenant, stored); err != nil {
-		return nil, err
+		return nil, unlessUnauthorized(err)
 	}
 	if wait -= time.Since(began); wait <= 0 {
 		return stored, nil

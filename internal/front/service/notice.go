@@ -28,7 +28,8 @@ func (s Service) giveNoticeIfStored(ctx context.Context, grant access.Grant, ten
 func (s Service) giveNotice(ctx context.Context, grant access.Grant, tenant, id string, took, wait time.Duration) error {
 	notice := &wire.Command{Kind: &wire.Command_Notice{Notice: &wire.Notice{Tenant: tenant, Id: id}}}
 	pause := min(leastNotice+took*3/2, max(wait, resendGrace))
-	if s.commandAs(ctx, grant, tenant, notice, wait).Unavailable || !sleep.For(ctx, pause) {
+	s.commandAs(ctx, grant, tenant, notice, 0) // It only saves time, so the command follows even if it is late.
+	if !sleep.For(ctx, pause) {
 		return ErrUnavailable
 	}
 	return nil

@@ -38,3 +38,21 @@ func TestOnlyACommandAboutAStoredRecordFollowsANotice(t *testing.T) {
 		t.Errorf("the commands gave notice of %s", got)
 	}
 }
+
+// A lateNoticer is too slow for a notice.
+type lateNoticer struct{ *noticeTaker }
+
+func (n lateNoticer) Do(ctx context.Context, request *replica.Request, wait time.Duration) replica.Answer {
+	if request.Command.GetNotice() != nil {
+		return replica.Answer{Request: request, Unavailable: true}
+	}
+	return n.noticeTaker.Do(ctx, request, wait)
+}
+
+func TestACommandFollowsANoticeThatIsLate(t *testing.T) {
+	taker := &noticeTaker{}
+	_, _ = service.New(pharmacy.Definition, lateNoticer{taker}).Cancel(t.Context(), adminGrant(t, t.TempDir(), "rph"), "h1", "old", "a test", 0)
+	if len(taker.noticed) != 1 {
+		t.Error("the cancellation was never proposed")
+	}
+}

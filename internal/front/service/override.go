@@ -32,7 +32,10 @@ func (s Service) Override(ctx context.Context, grant access.Grant, tenant, id, w
 	}
 	// However the wait ends, the override is admitted, and its sender is told what is known of it.
 	_ = s.read(ctx, grant, tenant, time.Until(deadline), func(e *engine.Engine, _ uint64) bool { return !e.IsRunning(tenant, task.Id) })
-	return send()
+	if later, err := send(); err == nil {
+		return later, nil
+	}
+	return task, nil
 }
 
 // Overridable returns the record of a task that was rejected for a reason that can be overridden, to whoever may override it.
