@@ -20,3 +20,6 @@ is restored with the records, which was not tried. `MedicationDispense/a.-b` is 
 **Reviewed.** A second model reran the first case on real processes: both requests get 400, and a plain id still gets 200. The test fails with the fix taken
 out. Nothing was found in the fix. Beside it, a search by patient showed an incident's extra dose as `cancelled` or `declined`, or as a second entry with the
 same id.
+
+**Later.** Most such ids are short, and every override has one. They are now escaped, and can be read: `o1~o` is `escaped.o1.to`. `TestAnOrderIsReadByTheIDThatItWasShownWith` fails without that. Their FHIR ids have changed once more.
+A digest is left only for an id that passes 56 characters when each `.`, `_` and `~` counts twice. No spelling can cover them all, since orders have 65 letters and FHIR 64. The digest could be claimed as [a name](../names-of-an-order.md), but every door and the restore would have to know FHIR's spelling.

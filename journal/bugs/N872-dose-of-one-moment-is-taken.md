@@ -10,9 +10,9 @@
 
 **Weighed.** Not to compare such an end at all. A next dose with no start and a later end would then get the first one's success.
 
-**Still open.** The same date alone as the end at both doors, in UTC with no `time_zone`, is taken too. The FHIR door takes 14 hours off an end whose zone it can't tell, and the record does not say that it did.
-To allow those 14 hours to every such end would let some next doses pass for resends. It needs a mark in the record, which was not tried.
+**What that left.** The same date alone as the end at both doors, in UTC with no `time_zone`, was taken too. The FHIR door takes 14 hours off an end whose zone it can't tell. We thought that this needed a mark in the record.
+It does not: one end is then the last instant of a day in UTC, and the other is exactly 14 hours before it. A door that sees such a pair asks again with the record's end. That needs no version, and lets no other end pass.
 
 **Cost.** None.
 
-**Test.** The rows "one moment" of `TestTheNextDoseThroughAnotherDoorIsToldByItsTimes`. The two resends fail without the fix.
+**Test.** The rows "one moment" of `TestTheNextDoseThroughAnotherDoorIsToldByItsTimes`, and `TestAnEndThatIsADateAloneIsTheOneThatTheOtherDoorCutShort`. Each fails without its fix.

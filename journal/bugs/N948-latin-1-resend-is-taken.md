@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Test.** `TestAResendInLatin1GetsTheRecordOfABuildThatKeptItsBytes`, which fails without the fix.
+
+**Later.** The repeated hour was mended too. The reading for format 7 now chooses between the two moments as that build did. `TestAResendFromTheRepeatedHourGetsTheRecordOfABuildThatTookTheLaterOne` fails without it.

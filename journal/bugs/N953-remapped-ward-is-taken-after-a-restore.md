@@ -13,3 +13,5 @@
 **Cost.** Another order under such an id gets no final answer until a person reads the record. A changed `per_item`, or another choice of the patient's number, still gives `taken`.
 
 **Test.** `TestAWardThatHasAnotherCabinetNowCannotBeToldFromARebuiltOrders`, which fails without the fix.
+
+**Later.** Those two now get `cannot_tell` as well: a quantity that `per_item` gave, and a record's patient who is among the message's numbers. Another patient's order is still `taken`. `TestAChangedStrengthOrChoiceOfPatientCannotBeToldFromARebuiltOrders` fails without it.

@@ -135,7 +135,7 @@ func TestACancellationThatMayMeanAnotherOrderChangesNothing(t *testing.T) {
 		{"", bareStop, 422, ".identifier"},
 		{"/o2", cancelled, 400, "the same order"},
 		{"?identifier=o2", cancelled, 400, "the same order"},
-		{"/" + resourceID("o_1~o"), bareStop, 400, "digest"},
+		{"/" + resourceID(strings.Repeat("o_", 31)), bareStop, 400, "digest"},
 	} {
 		c.want(http.MethodPut, "/MedicationRequest"+refused.path, refused.body, refused.status, refused.phrase)
 	}

@@ -85,7 +85,7 @@ func (t *translation) readRepeat(repeat r4.TimingRepeat, where string) {
 
 // A day begins this much sooner or later than in UTC, at most.
 const (
-	furthestEast = 14 * time.Hour
+	furthestEast = intake.FurthestEast
 	furthestWest = 12 * time.Hour
 )
 

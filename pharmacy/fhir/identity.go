@@ -135,7 +135,7 @@ func (t *translation) identity() (id string, origin pharmacy.Origin, names pharm
 		t.Malformed(identifierPath, mustNameTheOrder)
 	}
 	id, origin = text(own[0].Value), originOf(own[0])
-	if t.name(id, identifierPath+".value") && orderID(resourceID(id)) != id {
+	if t.name(id, identifierPath+".value") && resourceID(id) != plainID(id) {
 		t.Malformed(identifierPath+".value", `must not hold ".-", and must fit 64 characters with each _ counted twice`)
 	}
 	origin.Occurrence = t.Occurrence(t.otherNumbers(own[0], others))

@@ -186,12 +186,14 @@ func quantity(record *pharmacy.Record) *r4.Quantity {
 
 var validID = regexp.MustCompile(`^[A-Za-z0-9.-]{1,64}$`)
 
-// resourceID writes each _ of an order's id, which FHIR forbids, as ".-". An id
-// that could not be read back, which only another door lets in, gets a digest:
-// that order can be found by its identifier, but not read by its id.
+// resourceID writes each _ of an order's id, which FHIR forbids, as ".-". An id that could not then be read back, as
+// an override's or one from another door, is escaped. One that is too long for that gets a digest: that
+// order can be found by its identifier, but not read by its id.
 func resourceID(order string) string {
-	if id := strings.ReplaceAll(order, "_", ".-"); validID.MatchString(id) && orderID(id) == order {
-		return id
+	for _, id := range []string{plainID(order), escapedPrefix + escape.Replace(order)} {
+		if validID.MatchString(id) && orderID(id) == order {
+			return id
+		}
 	}
 	sum := sha256.Sum256([]byte(order))
 	return "digest." + hex.EncodeToString(sum[:28])
@@ -207,4 +209,22 @@ func shownID(record *pharmacy.Record) string {
 
 var digestID = regexp.MustCompile(`^digest\.[0-9a-f]{56}$`)
 
-func orderID(resource string) string { return strings.ReplaceAll(resource, ".-", "_") }
+const escapedPrefix = "escaped."
+
+var escape, unescape = strings.NewReplacer(".", "..", "_", ".-", "~", ".t"), strings.NewReplacer("..", ".", ".-", "_", ".t", "~")
+
+func plainID(order string) string { return strings.ReplaceAll(order, "_", ".-") }
+
+// orderID takes an id for escaped only if its order has no plain one, since an order's own may begin with that prefix.
+func orderID(resource string) string {
+	if escaped, found := strings.CutPrefix(resource, escapedPrefix); found {
+		if order := unescape.Replace(escaped); needsEscape(order) {
+			return order
+		}
+	}
+	return strings.ReplaceAll(resource, ".-", "_")
+}
+
+func needsEscape(order string) bool {
+	return strings.Contains(order, ".-") || once.SendersID(order) != order
+}

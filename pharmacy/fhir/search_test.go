@@ -10,7 +10,7 @@ import (
 )
 
 func TestAnOrderIsNotSaidToBeMissingByTheIDThatItWasShownWith(t *testing.T) {
-	for _, id := range []string{"a.-b", strings.Repeat("a_", 31)} {
+	for _, id := range []string{strings.Repeat("a.-", 20), strings.Repeat("a_", 31)} {
 		c, order, shown := &cell{Cell: et.New(t), t: t}, goodOrder, resourceID(id)
 		order.OrderID = id
 		c.Dispense(order)
@@ -21,6 +21,22 @@ func TestAnOrderIsNotSaidToBeMissingByTheIDThatItWasShownWith(t *testing.T) {
 		c.want(http.MethodGet, "/MedicationDispense/"+strings.Repeat("0", 64), "", http.StatusNotFound, "not-found")
 		if !validID.MatchString(shown) {
 			t.Errorf("%s is no FHIR id", shown)
+		}
+	}
+}
+
+func TestAnOrderIsReadByTheIDThatItWasShownWith(t *testing.T) {
+	c, ids := &cell{Cell: et.New(t), t: t}, []string{"a_b", "a.-b", "escaped.a..-b", "escaped.to.me", "escaped.a"}
+	for _, id := range ids {
+		c.Dispense(c.Order(id, id, "saline"))
+	}
+	rejected := c.Order("0f8fad5b-d9cb-469f-a165-70867728950e", "ann", "aspirin")
+	rejected.Quantity = 5
+	c.Place(rejected, et.Free)
+	c.Commit(&wire.Command{Kind: &wire.Command_Override{Override: &wire.Override{Tenant: et.Hospital, Id: rejected.OrderID}}})
+	for _, id := range append(ids, rejected.OrderID+"~o") {
+		for _, path := range []string{"Dispense/", "Request/", "Request?_id=", "Dispense?prescription=MedicationRequest/"} {
+			c.want(http.MethodGet, "/Medication"+path+resourceID(id), "", http.StatusOK, `"value":"`+id+`"`)
 		}
 	}
 }

@@ -4,7 +4,9 @@ import (
 	"context"
 	"strings"
 	"testing"
+	"time"
 
+	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/once"
 	"larchfield.example/unidose/pharmacy"
 	"larchfield.example/unidose/pharmacy/intake"
@@ -143,5 +145,44 @@ func TestAWardThatHasAnotherCabinetNowCannotBeToldFromARebuiltOrders(t *testing.
 		if got := f.exchange(t, text); got != want {
 			t.Errorf("%q got %s, want %s", text, got, want)
 		}
+	}
+}
+
+func TestAChangedStrengthOrChoiceOfPatientCannotBeToldFromARebuiltOrders(t *testing.T) {
+	d := rebuiltDesk{newCellDesk(t)}
+	d.want(t, &settings.Tables{}, with(), "AA")
+	drugs := []intake.Drug{{ID: "d1", Codes: []string{"L|d1"}, PerItem: map[string]string{"mg": "1"}}}
+	f := newConfiguredFixture(t, vocabulary(intake.Tables{PatientIDType: "PI", Drugs: drugs}))
+	f.service = d
+	for text, want := range map[string]string{
+		with("PID-3", "p1^^^h1^PI", "RXE-10", "4", "RXE-11", "mg"): "AR o1:cannot_tell",
+		with("PID-3", "p1^^^h1^PI", "RXE-10", "4"):                 "AE o1:taken",
+		with("PID-3", "p1^^^h1^MR~x1^^^h1^PI"):                     "AR o1:cannot_tell",
+		with("PID-3", "p2^^^h1^MR~x2^^^h1^PI"):                     "AE o1:taken",
+	} {
+		if got := f.exchange(t, text); got != want {
+			t.Errorf("%q got %s, want %s", text, got, want)
+		}
+	}
+}
+
+func TestAResendFromTheRepeatedHourGetsTheRecordOfABuildThatTookTheLaterOne(t *testing.T) {
+	d := newCellDesk(t, func(s *wire.Settings) { s.WindowMs, s.RetentionMs = 100*s.WindowMs, 100*s.RetentionMs })
+	d.cell.Dispense(pharmacy.Order{
+		Hospital: "h1", OrderID: "o1", Patient: "p1", Cabinet: "c1", Drug: "d1", Quantity: 2, OrderedAt: "2026-10-25T01:30:00Z",
+		Origin: pharmacy.Origin{Door: doorName, Sender: "cpoe"},
+	})
+	d.want(t, siteOf(settings.Site{TimeZone: "Europe/Berlin"}), with("MSH-7", "202610250230", "ORC-9", "202610250230", "ORC-2", "o1"), "AA")
+}
+
+func TestAnEndThatIsADateAloneIsTheOneThatTheOtherDoorCutShort(t *testing.T) {
+	d := newCellDesk(t)
+	d.cell.Dispense(pharmacy.Order{
+		Hospital: "h1", OrderID: "o1", Patient: "p1", Cabinet: "c1", Drug: "d1", Quantity: 2, OrderedAt: "2027-01-04T08:30:00Z",
+		Origin: pharmacy.Origin{Door: "fhir"}, Validity: pharmacy.Validity{NotAfterNS: time.Date(2027, 1, 5, 10, 0, 0, -1, time.UTC).UnixNano()},
+	})
+	d.want(t, &settings.Tables{}, with("TQ1-8", "202701051200"), "AE o1:taken")
+	for range 2 {
+		d.want(t, &settings.Tables{}, with("TQ1-8", "20270105"), "AA")
 	}
 }

@@ -14,16 +14,13 @@ import (
 // doses had not left. So an order carries a digest of its text, and none is refused before the
 // cell has been asked whether it is a resend.
 
-// renewed are the fields of MSH that a resend may change: its time, token and control id.
-var renewed = []int{7, 8, 10}
-
 // digest keeps a renewed field if the site reads a part of the order from it. Otherwise a
 // second dose that differed only there would get the first one's AA.
 func (s *site) digest(segments er7.Message) string {
 	texts := make([]string, len(segments))
 	for i, segment := range segments {
 		if texts[i] = segment.Without(); segment.Name() == "MSH" {
-			texts[i] = segment.Without(slices.DeleteFunc(slices.Clone(renewed), s.readsFromHeader)...)
+			texts[i] = segment.Without(slices.DeleteFunc(slices.Clone(settings.RenewedFields), s.readsFromHeader)...)
 		}
 	}
 	return intake.Digest(texts...)

@@ -52,6 +52,9 @@ func (d *Draft) Quantity(a Amount) int64 {
 	if value == nil {
 		return 0
 	}
+	if d.perItem[unitOf(a.unit()).base] != nil {
+		d.Translated |= GapAmount
+	}
 	switch items := d.items(value, a.unit(), d.perItem); {
 	case items == nil:
 		d.lack(GapAmount, a.UnitWhere, "must count what the bin holds, as TAB, CAP or EA do, or be a unit that the site's vocabulary gives for this drug")

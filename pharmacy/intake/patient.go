@@ -53,6 +53,7 @@ func (d *Draft) CheckIdentifierType(where string, wordings ...string) {
 func (d *Draft) Patient(where, hospital string, identifiers ...Identifier) string {
 	var values []string
 	for _, id := range identifiers {
+		d.PatientNumbers = append(d.PatientNumbers, id.Value)
 		if id.Value == "" || !d.vocabulary.isOwn(id) {
 			continue
 		}

@@ -10,6 +10,8 @@ const (
 	MaxLateness = 24 * time.Hour
 	// MinPeriod is how long a single dose lasts if its sender gives it the same start and end.
 	MinPeriod = 5 * time.Minute
+	// FurthestEast is how far ahead of UTC a zone can be.
+	FurthestEast = 14 * time.Hour
 	// maxSinglePeriod is the longest dosing period that is taken for one dose when the
 	// message does not say "once". A longer one is a course whose frequency we were not told.
 	maxSinglePeriod = 24 * time.Hour

@@ -32,6 +32,8 @@ type Verdict struct {
 	FirstGap Problem
 	// Translated has what a table has explained, and an earlier one may have explained otherwise.
 	Translated Gap
+	// PatientNumbers has all that the message gives its patient. An earlier table may have chosen any.
+	PatientNumbers []string
 }
 
 // Comparable reports whether the message is a record's resend if their fields are equal.

@@ -28,7 +28,7 @@ func (c *CannotTell) Error() string {
 
 var errOtherZone = &CannotTell{intake.Problem{Why: "has a time with no offset, and agrees with a record only if time_zone was set otherwise when that was made"}}
 
-var errRemapped = &CannotTell{intake.Problem{Why: "differs from a record that a restore rebuilt only in a cabinet or a drug that the vocabulary gives"}}
+var errRemapped = &CannotTell{intake.Problem{Why: "differs from a record that a restore rebuilt only in a cabinet, a drug, a quantity or a choice of the patient's number that the vocabulary gives"}}
 
 // pasts says how the text of a record may have been read, if not as today. It was read in a
 // likely way unless a time_zone has been changed since.
@@ -84,6 +84,9 @@ func (r Reading) Place(ctx context.Context, desk Desk, grant once.Grant, o pharm
 	// As in the cell, an earlier sending through this door is the only one that counts.
 	i := slices.IndexFunc(sendings, func(s pharmacy.Request) bool { return fieldsOf(s).Door == r.Fields.Door })
 	if i < 0 {
+		if alike, oneDate := withHeldEnd(o, sendings); oneDate {
+			return desk.Place(ctx, grant, alike.AsResend(), wait)
+		}
 		if r.Gaps != 0 && !slices.ContainsFunc(sendings, r.differsFrom) {
 			return nil, &CannotTell{r.FirstGap}
 		}
@@ -104,7 +107,17 @@ func (r Reading) Place(ctx context.Context, desk Desk, grant once.Grant, o pharm
 
 // differsOnlyByTables reports whether a rebuilt order may have come of this message, before a table was changed.
 func (r Reading) differsOnlyByTables(held pharmacy.Request) bool {
-	return held.IsRebuilt() && !agree(held, r.Fields, r.Gaps) && agree(held, r.Fields, r.Gaps|r.Translated)
+	if !held.IsRebuilt() || agree(held, r.Fields, r.Gaps) {
+		return false
+	}
+	earlier, kept := r.Fields, fieldsOf(held)
+	if r.Translated.Has(intake.GapAmount) {
+		earlier.Quantity = kept.Quantity
+	}
+	if slices.Contains(r.PatientNumbers, kept.Patient) {
+		earlier.Patient = kept.Patient
+	}
+	return agree(held, earlier, r.Gaps|r.Translated)
 }
 
 // differsFrom reports whether the message is another order, whatever its gaps hide.

@@ -55,6 +55,9 @@ func UsualFields() map[string][]string {
 	}
 }
 
+// RenewedFields are those of MSH that a resend may change: its time, token and control id.
+var RenewedFields = []int{7, 8, 10}
+
 var (
 	// newOrderControls are the codes of HL7's table 0119 that can stand for a new order.
 	// Every other changes, stops or asks after one, and must never release a dose.
@@ -84,8 +87,12 @@ func (s Site) check(v *problems) {
 		v.require(UsualFields()[field] != nil, "%sfields: an order has no %s", at, field)
 		v.require(len(paths) > 0 || field == "ordered_at" || field == "unit", "%sfields.%s: needs a path", at, field)
 		for _, path := range paths {
-			_, err := er7.ParsePath(path)
+			parsed, err := er7.ParsePath(path)
 			v.require(err == nil, "%sfields.%s: %v", at, field, err)
+			if field == "order_id" && parsed.Segment == "MSH" {
+				v.require(!slices.Contains(RenewedFields, parsed.Field),
+					"%sfields.order_id: %s names a message, so a resend would be a second dose, and a cancellation would miss its order: choose a field such as ORC-2", at, path)
+			}
 		}
 	}
 }

@@ -4,14 +4,15 @@ package fhir
 
 import (
 	"net/http"
+	"strings"
 	"testing"
 
 	et "larchfield.example/unidose/internal/core/engine/enginetest"
 )
 
 // The control is the first id, which FHIR can spell.
-func TestAnOrderIsReadByTheIDThatItWasShownWith(t *testing.T) {
-	for _, id := range []string{"ord_1", "a.-b"} {
+func TestAnOrderWithALongIDIsReadByTheIDThatItWasShownWith(t *testing.T) {
+	for _, id := range []string{"ord_1", strings.Repeat("a_", 31)} {
 		c, order, shown := &cell{Cell: et.New(t), t: t}, goodOrder, resourceID(id)
 		order.OrderID = id
 		c.Dispense(order)
