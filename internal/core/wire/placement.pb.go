@@ -417,6 +417,8 @@ type Tenancy struct {
 	PassedOverMs int64 `protobuf:"varint,203,opt,name=passed_over_ms,json=passedOverMs,proto3" json:"passed_over_ms,omitempty"`
 	// When a fence was last lifted in a cell that the tenant has been in.
 	LostUntilMs int64 `protobuf:"varint,880,opt,name=lost_until_ms,json=lostUntilMs,proto3" json:"lost_until_ms,omitempty"`
+	// This cell's own, when the tenant last came to it with all its records.
+	ArrivedAfterLostMs int64 `protobuf:"varint,1010,opt,name=arrived_after_lost_ms,json=arrivedAfterLostMs,proto3" json:"arrived_after_lost_ms,omitempty"`
 	// Set while the tenant has been handed to this cell, which has forgotten its records.
 	Awaited *Home `protobuf:"bytes,11,opt,name=awaited,proto3" json:"awaited,omitempty"`
 	// Which of two sets of keys has the tenant's plain values, and which a move's pages write to.
@@ -545,6 +547,13 @@ func (x *Tenancy) GetPassedOverMs() int64 {
 func (x *Tenancy) GetLostUntilMs() int64 {
 	if x != nil {
 		return x.LostUntilMs
+	}
+	return 0
+}
+
+func (x *Tenancy) GetArrivedAfterLostMs() int64 {
+	if x != nil {
+		return x.ArrivedAfterLostMs
 	}
 	return 0
 }
@@ -1509,7 +1518,7 @@ const file_placement_proto_rawDesc = "" +
 	"\x06FROZEN\x10\x02\x12\v\n" +
 	"\aCOPYING\x10\x03\x12\n" +
 	"\n" +
-	"\x06COPIED\x10\x04\"\xc3\x05\n" +
+	"\x06COPIED\x10\x04\"\xf7\x05\n" +
 	"\aTenancy\x12!\n" +
 	"\x04home\x18\x01 \x01(\v2\r.unidose.HomeR\x04home\x12!\n" +
 	"\x04move\x18\x02 \x01(\v2\r.unidose.MoveR\x04move\x12\x1f\n" +
@@ -1526,7 +1535,8 @@ const file_placement_proto_rawDesc = "" +
 	"\x0esince_position\x18\x06 \x01(\x04R\rsincePosition\x12!\n" +
 	"\fforgotten_ms\x18\a \x01(\x03R\vforgottenMs\x12%\n" +
 	"\x0epassed_over_ms\x18\xcb\x01 \x01(\x03R\fpassedOverMs\x12#\n" +
-	"\rlost_until_ms\x18\xf0\x06 \x01(\x03R\vlostUntilMs\x12'\n" +
+	"\rlost_until_ms\x18\xf0\x06 \x01(\x03R\vlostUntilMs\x122\n" +
+	"\x15arrived_after_lost_ms\x18\xf2\a \x01(\x03R\x12arrivedAfterLostMs\x12'\n" +
 	"\aawaited\x18\v \x01(\v2\r.unidose.HomeR\aawaited\x12\x1d\n" +
 	"\n" +
 	"second_set\x18\f \x01(\bR\tsecondSet\x12/\n" +

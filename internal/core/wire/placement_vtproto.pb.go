@@ -209,6 +209,9 @@ func (this *Tenancy) EqualVT(that *Tenancy) bool {
 	if this.LostUntilMs != that.LostUntilMs {
 		return false
 	}
+	if this.ArrivedAfterLostMs != that.ArrivedAfterLostMs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1008,6 +1011,13 @@ func (m *Tenancy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ArrivedAfterLostMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ArrivedAfterLostMs))
+		i--
+		dAtA[i] = 0x3f
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.LostUntilMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LostUntilMs))
@@ -2191,6 +2201,9 @@ func (m *Tenancy) SizeVT() (n int) {
 	}
 	if m.LostUntilMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LostUntilMs))
+	}
+	if m.ArrivedAfterLostMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ArrivedAfterLostMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3779,6 +3792,25 @@ func (m *Tenancy) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LostUntilMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1010:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ArrivedAfterLostMs", wireType)
+			}
+			m.ArrivedAfterLostMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ArrivedAfterLostMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
