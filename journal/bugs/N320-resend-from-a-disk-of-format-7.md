@@ -12,3 +12,5 @@ An order with no date, or with an authority that is not listed, would have been 
 **Not covered.** What that build took and later ones can't read to its end, such as an order of over 8 KiB or an extension that replaces another order. That gets its refusal, and the warning that the id may have dispensed.
 
 **Second review.** A second model upgraded a real cell of format 7 and resent 15 kinds of dispensed order. Twelve got their record. The three that are not covered above now get `cannot_tell`: [N361](N361-final-answer-where-none-can-tell.md). The test fails without the old hash.
+
+**Played again.** A list of admitted faults still had this one. A real cell of format 7 dispensed six HL7 orders: a plain one, and ones with a filler's number, no date, an unlisted authority, a start and a PID of 9 KB. After the conversion five resends got AA, and the long one got AR with `cannot_tell`. None was refused for good, and no dose left twice.

@@ -1,5 +1,7 @@
 package engine
 
+import "larchfield.example/unidose/internal/core/wire"
+
 // No action log shows a cancellation, or a task that failed or was rejected before it acted. Its sender was
 // told that it would never take effect. So once a fence is lifted, a new request that is dated before then
 // is refused: it may be one of those.
@@ -41,7 +43,19 @@ func (e *Engine) mayHaveEnded(tenant string, plan *Plan) bool {
 
 // lostUntilMS covers the fences of the cells that the tenant has come from.
 func (e *Engine) lostUntilMS(tenant string) int64 {
-	return max(e.state.LostUntilMs, e.tenancy(tenant).GetLostUntilMs())
+	tenancy := e.tenancy(tenant)
+	if e.state.LostUntilMs <= tenancy.GetArrivedAfterLostMs() {
+		return tenancy.GetLostUntilMs()
+	}
+	return max(e.state.LostUntilMs, tenancy.GetLostUntilMs())
+}
+
+// takeLostTime lets a tenant that arrives go by its pages alone. What this cell lost before then was not the tenant's.
+func (e *Engine) takeLostTime(tenant *wire.Tenancy, page *wire.Page) {
+	tenant.LostUntilMs = max(tenant.LostUntilMs, min(page.LostUntilMs, e.state.NowMs))
+	if arrives := page.Last && !page.Again; arrives && e.hasLibrary(2) {
+		tenant.ArrivedAfterLostMs = e.state.LostUntilMs
+	}
 }
 
 // keepLostTimePast follows a step back, after which right dates would otherwise be refused.
@@ -49,5 +63,6 @@ func (e *Engine) keepLostTimePast() {
 	e.state.LostUntilMs = min(e.state.LostUntilMs, e.state.NowMs)
 	for _, tenant := range e.state.Tenants {
 		tenant.LostUntilMs = min(tenant.LostUntilMs, e.state.NowMs)
+		tenant.ArrivedAfterLostMs = min(tenant.ArrivedAfterLostMs, e.state.NowMs)
 	}
 }
