@@ -187,7 +187,7 @@ func (r *Replica) writeLog() {
 	marker := &wire.Marker{Incarnation: r.Incarnation, Syncs: l.syncs}
 	r.effects.Log = &LogWrite{
 		Head: &wire.LogHead{
-			Term: l.term, Vote: l.vote, BaseIndex: base.index, BaseTerm: base.term, LastIndex: last.index,
+			Term: l.term, Vote: l.vote, BaseIndex: base.index, BaseTerm: base.term, LastIndex: last.index, LastTerm: last.term,
 			Marker: marker, Inherited: r.trust.inherited, Loss: r.trust.loss, Lives: slices.Clone(r.lives.known[1:]),
 			OutvotedBy: uint32(r.applier.outvotedBy), Chartered: r.chartered(), Machine: r.trustedOn(),
 		},

@@ -3518,10 +3518,12 @@ type LogHead struct {
 	Term  uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
 	Vote  uint64                 `protobuf:"varint,2,opt,name=vote,proto3" json:"vote,omitempty"`
 	// The entry before the first that the log holds.
-	BaseIndex uint64  `protobuf:"varint,3,opt,name=base_index,json=baseIndex,proto3" json:"base_index,omitempty"`
-	BaseTerm  uint64  `protobuf:"varint,4,opt,name=base_term,json=baseTerm,proto3" json:"base_term,omitempty"`
-	LastIndex uint64  `protobuf:"varint,5,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
-	Marker    *Marker `protobuf:"bytes,6,opt,name=marker,proto3" json:"marker,omitempty"`
+	BaseIndex uint64 `protobuf:"varint,3,opt,name=base_index,json=baseIndex,proto3" json:"base_index,omitempty"`
+	BaseTerm  uint64 `protobuf:"varint,4,opt,name=base_term,json=baseTerm,proto3" json:"base_term,omitempty"`
+	LastIndex uint64 `protobuf:"varint,5,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	// Unless zero, the term of that entry, by which a peer's copy of it is known.
+	LastTerm uint64  `protobuf:"varint,1150,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	Marker   *Marker `protobuf:"bytes,6,opt,name=marker,proto3" json:"marker,omitempty"`
 	// The marker that proved this disk current when this incarnation started, if one did.
 	Inherited *Marker `protobuf:"bytes,7,opt,name=inherited,proto3" json:"inherited,omitempty"`
 	// Unless empty, how the disk lost something that the replica has not yet caught up on.
@@ -3599,6 +3601,13 @@ func (x *LogHead) GetBaseTerm() uint64 {
 func (x *LogHead) GetLastIndex() uint64 {
 	if x != nil {
 		return x.LastIndex
+	}
+	return 0
+}
+
+func (x *LogHead) GetLastTerm() uint64 {
+	if x != nil {
+		return x.LastTerm
 	}
 	return 0
 }
@@ -4340,7 +4349,7 @@ const file_state_proto_rawDesc = "" +
 	"\vkey_kept_ms\x18\x02 \x01(\x03R\tkeyKeptMs\x12\x14\n" +
 	"\x05terms\x18\x03 \x01(\x06R\x05terms\x12\x14\n" +
 	"\x05count\x18\x04 \x01(\rR\x05count\x12\"\n" +
-	"\fredeliveries\x18\x05 \x01(\rR\fredeliveries\"\xe9\x02\n" +
+	"\fredeliveries\x18\x05 \x01(\rR\fredeliveries\"\x87\x03\n" +
 	"\aLogHead\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x02 \x01(\x04R\x04vote\x12\x1d\n" +
@@ -4348,7 +4357,8 @@ const file_state_proto_rawDesc = "" +
 	"base_index\x18\x03 \x01(\x04R\tbaseIndex\x12\x1b\n" +
 	"\tbase_term\x18\x04 \x01(\x04R\bbaseTerm\x12\x1d\n" +
 	"\n" +
-	"last_index\x18\x05 \x01(\x04R\tlastIndex\x12'\n" +
+	"last_index\x18\x05 \x01(\x04R\tlastIndex\x12\x1c\n" +
+	"\tlast_term\x18\xfe\b \x01(\x04R\blastTerm\x12'\n" +
 	"\x06marker\x18\x06 \x01(\v2\x0f.unidose.MarkerR\x06marker\x12-\n" +
 	"\tinherited\x18\a \x01(\v2\x0f.unidose.MarkerR\tinherited\x12\x12\n" +
 	"\x04loss\x182 \x01(\tR\x04loss\x12\x14\n" +

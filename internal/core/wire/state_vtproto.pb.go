@@ -1513,6 +1513,9 @@ func (this *LogHead) EqualVT(that *LogHead) bool {
 	if this.Machine != that.Machine {
 		return false
 	}
+	if this.LastTerm != that.LastTerm {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -4768,6 +4771,13 @@ func (m *LogHead) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LastTerm != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastTerm))
+		i--
+		dAtA[i] = 0x47
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.Machine != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Machine))
@@ -6451,6 +6461,9 @@ func (m *LogHead) SizeVT() (n int) {
 	}
 	if m.Machine != 0 {
 		n += 10
+	}
+	if m.LastTerm != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastTerm))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -15232,6 +15245,25 @@ func (m *LogHead) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Machine = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 1150:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastTerm", wireType)
+			}
+			m.LastTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

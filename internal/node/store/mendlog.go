@@ -30,10 +30,11 @@ const runsPattern = "log-%d-%d"
 func (s *Store) mendLog(saved *replica.Saved) error {
 	head, checkpoint := saved.Head, saved.Checkpoint
 	if head.LastIndex <= checkpoint.GetIndex() {
-		head.BaseIndex, head.BaseTerm, head.LastIndex, saved.Entries = checkpoint.Index, checkpoint.Term, checkpoint.Index, nil
+		head.BaseIndex, head.BaseTerm, saved.Entries = checkpoint.Index, checkpoint.Term, nil
+		head.LastIndex, head.LastTerm = checkpoint.Index, checkpoint.Term
 		return s.log.write(&replica.LogWrite{Head: head})
 	}
-	entries, err := s.entriesFrom(max(checkpoint.GetIndex(), head.BaseIndex+1), saved.Entries)
+	entries, err := s.entriesFrom(max(checkpoint.GetIndex(), head.BaseIndex+1), head, saved.Entries)
 	if err != nil {
 		return err
 	}
@@ -44,17 +45,17 @@ func (s *Store) mendLog(saved *replica.Saved) error {
 	return s.log.write(&replica.LogWrite{Head: head, Entries: entries})
 }
 
-// entriesFrom returns the log that ends in the known entries, from that index on.
-func (s *Store) entriesFrom(first uint64, known []*raftpb.Entry) ([]*raftpb.Entry, error) {
-	switch {
-	case len(known) == 0:
-		return nil, archive.ErrUnmended
-	case known[0].GetIndex() <= first:
-		return known[first-known[0].GetIndex():], nil
-	case s.Borrow == nil:
+// entriesFrom returns the log that has that head and ends in the known entries, from that index on.
+func (s *Store) entriesFrom(first uint64, head *wire.LogHead, known []*raftpb.Entry) ([]*raftpb.Entry, error) {
+	if count := int(head.LastIndex + 1 - first); count <= len(known) {
+		return known[len(known)-count:], nil
+	}
+	if s.Borrow == nil {
 		return nil, archive.ErrUnmended
 	}
-	name := fmt.Sprintf(runsPattern, first, known[0].GetIndex())
+	// If no entry is known, the one that the last one's leader would have written next leads back as well.
+	known = append(known, &raftpb.Entry{Index: new(head.LastIndex + 1), Term: new(head.LastTerm)})
+	name := fmt.Sprintf(runsPattern, first, min(known[0].GetIndex(), head.LastIndex))
 	err := s.borrow(name, func(copies []io.ReaderAt) error {
 		var runs [][]*raftpb.Entry
 		for _, lent := range append(copies, Lend(s.Dir, name)) {
@@ -65,7 +66,7 @@ func (s *Store) entriesFrom(first uint64, known []*raftpb.Entry) ([]*raftpb.Entr
 		}
 		return nil
 	})
-	return known, err
+	return known[:len(known)-1], err
 }
 
 // leadBack puts as many entries before the known ones as the runs lead to.
@@ -105,13 +106,16 @@ func readRuns(lent io.ReaderAt) (runs [][]*raftpb.Entry) {
 	return runs
 }
 
-// lendRuns reads a log that may be damaged, or in use. A run is what it had just before a lost write, or has now.
+// lendRuns reads a log that may be damaged, or in use. A run is what it had just before a lost write or a trim, or has now.
 func lendRuns(dir string, first, last uint64) (lent []byte) {
 	l := log{fs: vfs.Default, dir: dir}
 	var run []*raftpb.Entry
-	endRun := func() {
-		lent = append(lent, segment{}.encode(nil, frameOf(0, &wire.LogHead{BaseIndex: first - 1, LastIndex: last}, run))...)
-		run = nil
+	var lentThrough *raftpb.Entry
+	lendRun := func() {
+		if len(run) > 0 && run[len(run)-1] != lentThrough {
+			lent = append(lent, segment{}.encode(nil, frameOf(0, &wire.LogHead{BaseIndex: first - 1, LastIndex: last}, run))...)
+			lentThrough = run[len(run)-1]
+		}
 	}
 	segments, _ := l.list() // What can't be read is a lost write.
 	for _, s := range segments {
@@ -122,12 +126,15 @@ func lendRuns(dir string, first, last uint64) (lent []byte) {
 				continue
 			}
 			if frame.Serial != l.serial+1 {
-				endRun()
+				lendRun()
+				run = nil
+			} else if len(run) > 0 && run[0].GetIndex() <= frame.Head.GetBaseIndex() {
+				lendRun()
 			}
 			frame.Head = &wire.LogHead{BaseIndex: max(frame.Head.GetBaseIndex(), first-1), LastIndex: min(frame.Head.GetLastIndex(), last)}
 			run, l.serial = redo(run, frame), frame.Serial
 		}
 	}
-	endRun()
+	lendRun()
 	return lent
 }

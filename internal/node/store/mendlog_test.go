@@ -9,6 +9,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"larchfield.example/unidose/internal/core/replica"
+	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/node/store"
 )
 
@@ -66,6 +68,24 @@ func TestALogIsMendedThoughNoPeerHasItsLastEntry(t *testing.T) {
 	d.spoil(flipping("2@2"))
 	d.borrowFrom(newLog(t, 1, 2))
 	d.wantMendedLog("1@1 2@2 3@2")
+}
+
+func TestALogThatHasBeenMendedStillLendsItsOlderEntries(t *testing.T) {
+	d, peer := newLog(t, 1, 1, 1, 1), newLog(t, 1, 1, 1, 1, 1, 1)
+	peer.checkpoint(5)
+	peer.spoil(flipping("1@1"))
+	peer.wantMendedLog("6@1")
+	d.spoil(flipping("3@1"))
+	d.borrowFrom(peer)
+	d.wantMendedLog("1@1 2@1 3@1 4@1")
+}
+
+func TestALogIsMendedThoughOnlyAHeadFollowsItsGap(t *testing.T) {
+	d := newLog(t, 1, 1, 2)
+	must(t, d.WriteLog(&replica.LogWrite{Head: &wire.LogHead{Term: 3, LastIndex: 3, LastTerm: 2}}))
+	d.spoil(flipping("3@2"))
+	d.borrowFrom(newLog(t, 1, 1, 1), newLog(t, 1, 1, 2, 2))
+	d.wantMendedLog("1@1 2@1 3@2")
 }
 
 func TestALogIsNotMendedWithEntriesThatItNeverHad(t *testing.T) {
