@@ -9,7 +9,7 @@ import (
 
 // Nothing at a start shows that the last sync failed, so every start must act as if it had.
 func TestAStartWritesAgainWhatAFailedSyncMayHaveLeftOnlyInTheCache(t *testing.T) {
-	for _, pattern := range []string{"log/*.log", "state/MANIFEST-*"} {
+	for _, pattern := range []string{"log/*.log", "state/MANIFEST-??????"} {
 		t.Run(filepath.Dir(pattern), func(t *testing.T) {
 			d := newDisk(t)
 			d.writeLog(1, 0, 1, 1)
