@@ -15,3 +15,6 @@ We first meant to send it only with a restart. A machine that loses power shows 
 **Cost.** A copy of each call's id in the shim. One more small report for each such call. If the shim dies with the controller, the cell lacks other cells' calls since then. To close that would take a write to every cell for each reply.
 
 **Tests.** `TestAQuietCellQuizzesWithTheLastCallOfAnyCell`, and `TestACellIsToldOfTheLastCallThatItsControllerAnsweredToAnother` and `TestANewCellBelievesNoSpareThoughTheShimDiedWithTheController` in the simulator.
+
+**The other way round.** A model that tested this fix replaced a controller in good order. A quiet cell then quizzed the new one with its own old call too, so a restart in place needed a person.
+The call that the shim names as it forwards is from the same connection and from before, so it now takes the place of all earlier ones. `TestAQuietCellDoesNotQuizWithARetiredControllersCall` shows it.

@@ -13,3 +13,6 @@
 **Cost.** A person, for a call that such a spare never got. A spare that has neither answered nor failed a quiz can't be told from a restart.
 
 **Test.** `TestAControllerThatIsBroughtBackVoidsNoCallOfItsSpare`.
+
+**With two cells.** A model that tested this fix gave the spare's first dose to the cell that had not quizzed it, and that left twice. So the shim now says, as it closes any cell's epoch, that its connection
+has failed a quiz and answered no call. `TestASpareThatAnotherCellFoundOutHasItsCallsVoidedByNoOtherController` shows it.

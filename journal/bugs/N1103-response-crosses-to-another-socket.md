@@ -6,12 +6,15 @@
 
 **Cause.** [B3](B3-doubled-response.md)'s fix kept its marks for each socket. A gateway shares its upstream connections, so the copy came on a socket that had no such mark.
 
-**Fix.** `connector/crossed.go` judges each response for the whole instance. One makes no reply and no void if it names other calls and not its own, or repeats to the byte the body of another call whose ref was trusted. It needs no raise.
+**Fix.** `connector/crossed.go` judges each response for the whole instance. One makes no reply and no void if it names another call where the vendor's responses name their own, or repeats to the byte the body of another call whose ref was trusted. It needs no raise.
 
 **Traps.** A lookup may name an earlier attempt. A cached read names the call that filled the cache, so a GET's is refused only if that call lately read another URL.
-A hardware address has as many colons as an id, so the id's own grammar decides. A ref alone is not enough, since a bin's line number recurs in plain use with another count.
+A ref alone is not enough, since a bin's line number recurs in plain use with another count.
 
-**Cost.** A 429 that names only the call which holds the station is now a doubt. A vendor that numbers each facility's bills from 1, and says nothing else, can cost one doubt for each start of the shim.
+**The first fix was too wide.** It counted another call's id anywhere in the body, and we took the doubts for a small cost. A model that tested it showed that they come in plain use: a 429 that names the call
+which holds its station, and a ledger whose every line names the one before. So the place now decides. It is learnt with no key, since a response comes before its copy.
+
+**Cost.** A vendor that numbers each facility's bills from 1, and says nothing else, can cost one doubt for each start of the shim.
 A crossed response with no id and no ref that was seen before can't be told by anybody but the gateway.
 
 **Test.** `TestAResponseThatWasAnotherCallsMakesNoReplyOnAnySocket`.

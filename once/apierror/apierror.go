@@ -9,18 +9,45 @@ import (
 )
 
 // IsIn reports whether a body tells of an error in one of the ways that APIs commonly do.
-func IsIn(body []byte) (has bool) {
-	gjson.ParseBytes(body).ForEach(func(key, member gjson.Result) bool {
-		is := func(values ...string) bool { return slices.Contains(values, strings.ToLower(member.Get("@ugly").Raw)) }
-		switch strings.ToLower(key.Str) {
-		case "error", "errors", "fault":
-			has = !is(`null`, `false`, `0`, `""`, `[]`, `{}`, `"0"`, `"none"`, `"ok"`)
-		case "success", "ok":
-			has = is(`false`)
-		case "status":
-			has = is(`"error"`, `"fail"`, `"failed"`, `"failure"`)
+func IsIn(body []byte) bool {
+	for key, member := range gjson.ParseBytes(body).ForEach {
+		if tellsOfError(strings.ToLower(key.Str), member) {
+			return true
 		}
-		return !has
-	})
-	return has
+	}
+	return false
+}
+
+func tellsOfError(name string, member gjson.Result) bool {
+	switch name {
+	case "error", "errors", "fault":
+		return !meansNone(member)
+	case "success", "ok":
+		return member.Type == gjson.False
+	case "status":
+		return isAnyOf(member, "error", "fail", "failed", "failure")
+	}
+	return false
+}
+
+// meansNone is for a member that some APIs send with every success, as {"code": 0, "message": "done"}.
+func meansNone(member gjson.Result) bool {
+	if code := member.Get("code"); member.IsObject() && code.String() != "" {
+		return isBlank(code)
+	}
+	for _, part := range member.ForEach { // A value with no parts is its own.
+		if !isBlank(part) {
+			return false
+		}
+	}
+	return true
+}
+
+func isBlank(value gjson.Result) bool {
+	isZero := strings.Trim(value.String(), "0.[]{} ") == ""
+	return isZero || isAnyOf(value, "false", "none", "ok", "success", "no_error", "no error", "noerror")
+}
+
+func isAnyOf(value gjson.Result, words ...string) bool {
+	return slices.Contains(words, strings.ToLower(value.String()))
 }

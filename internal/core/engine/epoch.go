@@ -61,7 +61,7 @@ func (e *Engine) closeEpoch(close *wire.CloseEpoch) {
 		// Only the first close counts. While a shim's own is on its way through a slow log,
 		// the leader sees an epoch that nobody holds, and adds another.
 		e.shut(in, !close.Draining)
-		e.takeLastAnswered(in, close.Answered)
+		e.takeNewsOfRecipient(in, close)
 		if !close.Draining {
 			e.putOnProbation(in)
 		}
@@ -121,7 +121,7 @@ func (e *Engine) forwarded(forwarded *wire.Forwarded) {
 
 func (e *Engine) takeNewsOfCalls(in *instance, news *wire.Forwarded) {
 	if news.Answered != "" {
-		in.NoteAnswered([]byte(news.Answered), e.state.Ticks)
+		in.KnowOnlyBy(news.Answered)
 	}
 	if denied := e.boundCall(news.Denied); denied.exists() && denied.instance() == in {
 		denied.takeDenial()

@@ -69,14 +69,22 @@ func (e *Engine) noteRecipients(in *instance, restarted bool) {
 	}
 }
 
-// takeLastAnswered is for the end of an epoch. A cell that has been quiet knows only old calls, or none, and its shim knows the other cells' too.
-func (e *Engine) takeLastAnswered(in *instance, call string) {
-	if call == "" || !e.hasLibrary(2) {
-		return
+// takeNewsOfRecipient is for the end of an epoch. A cell that has been quiet knows little of the controller, and its shim has seen the other cells' calls too.
+func (e *Engine) takeNewsOfRecipient(in *instance, news *wire.CloseEpoch) {
+	switch {
+	case !e.hasLibrary(2):
+	case news.Stranger:
+		for _, call := range e.callsOut(in) {
+			if call.Epoch == in.Number {
+				call.noteRecipient()
+				call.ownRare().Recipient.MayBeStranger = true
+			}
+		}
+	case news.Answered != "":
+		e.noteRecipients(in, false)
+		in.NoteAnswered([]byte(news.Answered), e.state.Ticks)
+		e.noteRecipients(in, false)
 	}
-	e.noteRecipients(in, false)
-	in.NoteAnswered([]byte(call), e.state.Ticks)
-	e.noteRecipients(in, false)
 }
 
 // hasUnknownRecipient reports whether the attempt's controller was interrupted before it had answered anything.

@@ -211,3 +211,22 @@ func TestAControllerThatIsBroughtBackVoidsNoCallOfItsSpare(t *testing.T) {
 	}
 	c.WantSent("cabinet", "lost")
 }
+
+func TestASpareThatAnotherCellFoundOutHasItsCallsVoidedByNoOtherController(t *testing.T) {
+	c := lostAfter(t, "done")
+	epoch := c.Epoch("cabinet")
+	closing := &wire.CloseEpoch{System: "cabinet", Number: epoch.Number, Nonce: epoch.Nonce, Stranger: true}
+	c.Commit(&wire.Command{Kind: &wire.Command_CloseEpoch{CloseEpoch: closing}})
+	restartCabinetInPlace(c)
+	wantQuizzes(t, c, "done")
+	c.Commit(&wire.Command{Kind: &wire.Command_Reply{Reply: &wire.Reply{Call: c.Call("cabinet", "lost", 1), Address: oldAddress, Quizzed: true}}})
+	wantLeftToAPerson(t, c)
+}
+
+func TestAQuietCellDoesNotQuizWithARetiredControllersCall(t *testing.T) {
+	c := lostAfter(t, "retired")
+	news := &wire.Forwarded{System: "cabinet", Nonce: c.Epoch("cabinet").Nonce, Answered: "b:9:h2:busy:cabinet:1"}
+	c.Commit(&wire.Command{Kind: &wire.Command_Forwarded{Forwarded: news}})
+	restartCabinetInPlace(c)
+	wantQuizzes(t, c, "busy")
+}

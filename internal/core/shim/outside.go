@@ -46,6 +46,8 @@ type connection struct {
 	awaited times
 	// passed has the quizzes that were passed here.
 	passed times
+	// failedQuiz says that one was failed, here or apart, while this was the connection for new calls.
+	failedQuiz bool
 	// performed is the id of the last call that was made and performed here, and performedAt when its reply came.
 	performed   []byte
 	performedAt time.Duration

@@ -117,6 +117,8 @@ func (in *instance) grade(on *connection, answer *wire.Reply) {
 		passed := len(answer.Body) > 0
 		if passed {
 			void.lacks = slices.DeleteFunc(void.lacks, func(quiz string) bool { return quiz == answer.Call })
+		} else if current := in.outside.current; current != nil {
+			current.failedQuiz = true
 		}
 		if decided = !passed || len(void.lacks) == 0; decided {
 			void.report()

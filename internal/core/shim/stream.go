@@ -143,7 +143,8 @@ func (st *stream) closeEpoch(repliesExpected bool) {
 	}
 	c.outbox.add(&wire.Command{Kind: &wire.Command_CloseEpoch{CloseEpoch: &wire.CloseEpoch{
 		System: in.shim.System, Instance: in.ID, Number: e.number, Nonce: e.nonce, Secret: e.secret,
-		Forwarded: new(e.next - 1), Draining: repliesExpected, Restarted: st.afterRestart > e.number, Answered: e.lastPerformed(),
+		Forwarded: new(e.next - 1), Draining: repliesExpected, Restarted: st.afterRestart > e.number,
+		Answered: e.lastPerformed(), Stranger: e.connection.failedQuiz && len(e.connection.performed) == 0,
 	}}})
 	st.epoch, c.epochs, c.changed = nil, c.epochs-1, append(c.changed, st)
 }

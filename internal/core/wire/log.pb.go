@@ -2251,7 +2251,9 @@ type CloseEpoch struct {
 	// As in OpenEpoch, which this shim may not live to send.
 	Restarted bool `protobuf:"varint,6,opt,name=restarted,proto3" json:"restarted,omitempty"`
 	// The last call of any cell that was performed on the epoch's connection while the epoch lasted.
-	Answered      string `protobuf:"bytes,1100,opt,name=answered,proto3" json:"answered,omitempty"`
+	Answered string `protobuf:"bytes,1100,opt,name=answered,proto3" json:"answered,omitempty"`
+	// The controller has failed a quiz since that connection was made, and has answered no call on it.
+	Stranger      bool   `protobuf:"varint,1101,opt,name=stranger,proto3" json:"stranger,omitempty"`
 	Secret        uint64 `protobuf:"fixed64,60,opt,name=secret,proto3" json:"secret,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2341,6 +2343,13 @@ func (x *CloseEpoch) GetAnswered() string {
 		return x.Answered
 	}
 	return ""
+}
+
+func (x *CloseEpoch) GetStranger() bool {
+	if x != nil {
+		return x.Stranger
+	}
+	return false
 }
 
 func (x *CloseEpoch) GetSecret() uint64 {
@@ -2889,7 +2898,7 @@ const file_log_proto_rawDesc = "" +
 	"repeatable\x12\x18\n" +
 	"\alookups\x18\x02 \x03(\tR\alookups\x12\x1e\n" +
 	"\vkey_kept_ms\x18\x03 \x01(\x03R\tkeyKeptMs\x12\x18\n" +
-	"\awording\x18\x04 \x01(\x06R\awording\"\x8e\x02\n" +
+	"\awording\x18\x04 \x01(\x06R\awording\"\xab\x02\n" +
 	"\n" +
 	"CloseEpoch\x12\x16\n" +
 	"\x06system\x18\x01 \x01(\tR\x06system\x12\x1a\n" +
@@ -2899,7 +2908,8 @@ const file_log_proto_rawDesc = "" +
 	"\tforwarded\x18\x04 \x01(\x04H\x00R\tforwarded\x88\x01\x01\x12\x1a\n" +
 	"\bdraining\x18\x05 \x01(\bR\bdraining\x12\x1c\n" +
 	"\trestarted\x18\x06 \x01(\bR\trestarted\x12\x1b\n" +
-	"\banswered\x18\xcc\b \x01(\tR\banswered\x12\x16\n" +
+	"\banswered\x18\xcc\b \x01(\tR\banswered\x12\x1b\n" +
+	"\bstranger\x18\xcd\b \x01(\bR\bstranger\x12\x16\n" +
 	"\x06secret\x18< \x01(\x06R\x06secretB\f\n" +
 	"\n" +
 	"_forwarded\"\x99\x02\n" +

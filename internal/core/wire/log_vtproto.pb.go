@@ -1419,6 +1419,9 @@ func (this *CloseEpoch) EqualVT(that *CloseEpoch) bool {
 	if this.Answered != that.Answered {
 		return false
 	}
+	if this.Stranger != that.Stranger {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -3831,6 +3834,18 @@ func (m *CloseEpoch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Stranger {
+		i--
+		if m.Stranger {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x44
+		i--
+		dAtA[i] = 0xe8
+	}
 	if len(m.Answered) > 0 {
 		i -= len(m.Answered)
 		copy(dAtA[i:], m.Answered)
@@ -5264,6 +5279,9 @@ func (m *CloseEpoch) SizeVT() (n int) {
 	l = len(m.Answered)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Stranger {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10493,6 +10511,26 @@ func (m *CloseEpoch) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Answered = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 1101:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stranger", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Stranger = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

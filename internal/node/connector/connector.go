@@ -83,6 +83,8 @@ type Connector struct {
 	readOnly bool
 
 	refs refWatch
+	// ownPlaces has those at which responses have named their own calls.
+	ownPlaces recent[struct{}]
 	// urls has those of the latest reads, by their calls.
 	urls    recent[string]
 	denials denials

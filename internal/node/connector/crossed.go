@@ -8,10 +8,11 @@ import (
 	"strings"
 
 	"github.com/cespare/xxhash/v2"
+	"github.com/tidwall/gjson"
 
-	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/core/wire/batch"
+	"larchfield.example/unidose/once/strictjson"
 )
 
 // A gateway shares its own connections among the shim's sockets. So a response that a vendor sends twice may
@@ -32,18 +33,52 @@ func (c *Connector) isCrossed(vote *batch.Vote, request *http.Request, body []by
 	if mayBeCached {
 		c.urls.swap(vote.Call, url)
 	}
+	mentions := mentionsIn(body)
+	for _, m := range mentions {
+		if m.call == vote.Call {
+			c.ownPlaces.swap(m.place, struct{}{})
+		}
+	}
 	if names(body, vote) {
 		return false
 	}
-	isAnothers := func(call string) bool {
-		if !mayBeCached {
-			return engine.IsCallID(c.API.rules, call)
+	isAnothers := func(m mention) bool {
+		// Elsewhere a response may rightly name another call, such as the one that its station is busy with.
+		if _, isOwnPlace := c.ownPlaces.get(m.place); !isOwnPlace || !mayBeCached {
+			return isOwnPlace
 		}
 		// A cached body names the first call that read it.
-		itsURL, isRecent := c.urls.get(call)
+		itsURL, isRecent := c.urls.get(m.call)
 		return isRecent && itsURL != url
 	}
-	return slices.ContainsFunc(callsIn(body), isAnothers) || c.repeatsAnothersBody(vote.Call, body)
+	return slices.ContainsFunc(mentions, isAnothers) || c.repeatsAnothersBody(vote.Call, body)
+}
+
+// A mention is a word that may be a call's id. Its place is the names of the members that lead to it.
+type mention struct{ place, call string }
+
+func mentionsIn(body []byte) (mentions []mention) {
+	add := func(place string, text []byte) {
+		for _, call := range callsIn(text) {
+			mentions = append(mentions, mention{place, call})
+		}
+	}
+	var walk func(place string, value gjson.Result)
+	walk = func(place string, value gjson.Result) {
+		if value.Type != gjson.JSON {
+			add(place, []byte(value.Str))
+			return
+		}
+		for key, member := range value.ForEach {
+			walk(place+"/"+key.Str, member)
+		}
+	}
+	if strictjson.Check(body) == nil {
+		walk("", gjson.ParseBytes(body))
+	} else {
+		add("", body)
+	}
+	return mentions
 }
 
 // names reports whether the body has the vote's call. A lookup may rightly find an earlier attempt.

@@ -23,12 +23,13 @@ reply = [{status = [200], fields = {ref = "/id"}}]
 		status           int
 		body, want       string
 	}{
-		"a reply that names its call": {billing, "p1", 200, `{"id":#,"for":"CALL"}`, "no answer [CALL]"},
-		"a void that names its call":  {billing, "p1", 429, `{"for":"CALL"}`, "no answer [CALL]"},
-		"a reply with a ref":          {billing, "p1", 200, `{"id":#}`, "no answer [CALL]"},
-		"another read":                {reading, "p2", 200, `{"id":1,"for":"CALL"}`, "no answer [CALL]"},
-		"the same read from a cache":  {reading, "p1", 200, `{"id":1,"for":"CALL"}`, `CALL {"ref":"1"}`},
-		"a word that is no call":      {billing, "p1", 200, `{"id":1,"mac":"00:11:22:33:44:55"}`, `CALL {"ref":"1"}`},
+		"a reply that names its call":      {billing, "p1", 200, `{"id":#,"for":"CALL"}`, "no answer [CALL]"},
+		"a void that names its call":       {billing, "p1", 429, `{"for":"CALL"}`, "no answer [CALL]"},
+		"a reply with a ref":               {billing, "p1", 200, `{"id":#}`, "no answer [CALL]"},
+		"a void that names the call ahead": {billing, "p1", 429, `{"busy":{"for":"a:99:h1:o99:billing:1"}}`, "refused for 0 ms"},
+		"another read":                     {reading, "p2", 200, `{"id":1,"for":"CALL"}`, "no answer [CALL]"},
+		"the same read from a cache":       {reading, "p1", 200, `{"id":1,"for":"CALL"}`, `CALL {"ref":"1"}`},
+		"a word that is no call":           {billing, "p1", 200, `{"id":1,"mac":"00:11:22:33:44:55"}`, `CALL {"ref":"1"}`},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {

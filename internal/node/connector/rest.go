@@ -10,7 +10,6 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/core/wire/batch"
 	"larchfield.example/unidose/internal/node/credentials"
@@ -21,7 +20,6 @@ import (
 // API is the dialect of a vendor's own REST API.
 type API struct {
 	*mapping.Mapping
-	rules       engine.Rules
 	credentials *credentials.Credentials
 	// ports is for all of its instances, which may share an address.
 	ports *portBudget
@@ -36,7 +34,7 @@ func (known APIs) Of(d *config.Deployment, system *config.System) (*API, error) 
 		return nil, nil
 	}
 	if shared := known[system.Mapping]; shared != nil && shared.Suits(d, system) == nil {
-		return &API{shared.Mapping, shared.rules, shared.credentials.Share(), shared.ports}, nil
+		return &API{shared.Mapping, shared.credentials.Share(), shared.ports}, nil
 	}
 	m, err := mapping.Load(d.App, system)
 	if err == nil {
@@ -48,7 +46,7 @@ func (known APIs) Of(d *config.Deployment, system *config.System) (*API, error) 
 	for _, warning := range m.Warnings {
 		slog.Warn(warning)
 	}
-	known[system.Mapping] = &API{m, d.App.Rules, credentials.New(m), newPortBudget()}
+	known[system.Mapping] = &API{m, credentials.New(m), newPortBudget()}
 	return known[system.Mapping], nil
 }
 

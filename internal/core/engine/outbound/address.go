@@ -58,6 +58,14 @@ func (s *Stream) NoteAnswered(call []byte, tick uint64) {
 	}
 }
 
+// KnowOnlyBy takes a call that was answered before any that is awaited was sent. Earlier ones may be a retired controller's.
+func (s *Stream) KnowOnlyBy(call string) {
+	s.NoteAnswered([]byte(call), 0)
+	if w := s.Whereabouts; w != nil {
+		w.Earlier = []*wire.AnsweredCall{{Call: string(w.Answered)}}
+	}
+}
+
 // NoteFailed takes quizzes that the present address has failed. If the last answered call is one, that no longer marks who is there.
 func (s *Stream) NoteFailed(quizzes []string) {
 	if slices.Contains(quizzes, string(s.Whereabouts.GetAnswered())) {

@@ -1,0 +1,17 @@
+package apierror
+
+import "testing"
+
+func TestOnlyAnErrorIsFound(t *testing.T) {
+	for body, want := range map[string]bool{
+		`{"error":"busy"}`: true, `{"Errors":[{"code":7}]}`: true, `{"error":{"code":5,"message":""}}`: true, `{"error":true}`: true,
+		`{"error":{"code":null,"message":"busy"}}`: true, `{"success":false}`: true, `{"status":"FAILED"}`: true, `{"error":100}`: true,
+
+		`{"ref":"r"}`: false, `{"error":null}`: false, `{"error":0.0}`: false, `{"errors":[ ]}`: false, `{"error":"NO_ERROR"}`: false,
+		`{"error":{"code":"000","message":"done"}}`: false, `{"error":{"message":"","details":[]}}`: false, `{"error":""}`: false,
+	} {
+		if IsIn([]byte(body)) != want {
+			t.Errorf("an error is found in %s: %t", body, !want)
+		}
+	}
+}
