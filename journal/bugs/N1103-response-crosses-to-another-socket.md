@@ -13,6 +13,7 @@ A ref alone is not enough, since a bin's line number recurs in plain use with an
 
 **The first fix was too wide.** It counted another call's id anywhere in the body, and we took the doubts for a small cost. A model that tested it showed that they come in plain use: a 429 that names the call
 which holds its station, and a ledger whose every line names the one before. So the place now decides. It is learnt with no key, since a response comes before its copy.
+The same model had a vendor give each empty bin the id 0, and the second was a doubt. Zeros alone now count as no ref. Any other such placeholder still costs one doubt for each start of the shim.
 
 **Cost.** A vendor that numbers each facility's bills from 1, and says nothing else, can cost one doubt for each start of the shim.
 A crossed response with no id and no ref that was seen before can't be told by anybody but the gateway.

@@ -138,6 +138,19 @@ func (c call) hasUnsentRedelivery() bool {
 	if c.redeliveries() == 0 {
 		return false
 	}
+	if c.mayBeQueued() {
+		return true
+	}
 	id := c.attemptID()
 	return slices.ContainsFunc(c.instance().Epoch.Stream(), func(vote *batch.Vote) bool { return vote.Redelivery && vote.Call == id })
+}
+
+// QueueShare is the share of a call's time for which a shim may hold what it has forwarded, for want of a socket or a token.
+const QueueShare = 3
+
+// mayBeQueued is for a call that has been redelivered. Lookups go on after a cancellation, and redeliveries don't.
+func (c call) mayBeQueued() bool {
+	e := c.task.engine
+	lastVotedMS := min(c.rare().SettleMs, c.task.rare().Cancellation.GetAtMs())
+	return e.isAhead(lastVotedMS + tickMS + e.callMS(c.instance())/QueueShare)
 }

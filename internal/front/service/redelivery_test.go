@@ -33,14 +33,19 @@ func TestACancellationIsNotConfirmedWhileARedeliveryWaitsAtItsShim(t *testing.T)
 	keyed := &wire.OpenEpoch{System: "cabinet", Number: 2, Nonce: 2, Abilities: &wire.Abilities{KeyKeptMs: time.Hour.Milliseconds()}}
 	c.Commit(&wire.Command{Kind: &wire.Command_OpenEpoch{OpenEpoch: keyed}})
 	c.Place(c.Order("o1", "ann", "aspirin"), et.Free)
-	c.TimeOut()
-	c.TimeOut()
+	for len(c.Epoch("cabinet").Stream()) < 2 {
+		c.Tick(100 * time.Millisecond)
+	}
 
 	front, grant := service.New(pharmacy.Definition, stillCell{cell: c}), adminGrant(t, t.TempDir(), "rph")
 	if stored, err := front.Cancel(t.Context(), grant, et.Hospital, "o1", "a test", 0); !errors.Is(err, service.ErrUnavailable) {
 		t.Fatalf("before the shim's word it gave %+v, with error %v", stored, err)
 	}
 	c.WantSent("cabinet", "o1", "redeliver o1")
+	if stored, err := front.Cancel(t.Context(), grant, et.Hospital, "o1", "a test", 0); !errors.Is(err, service.ErrUnavailable) {
+		t.Fatalf("while the shim may wait for a token it gave %+v, with error %v", stored, err)
+	}
+	c.TimeOut()
 	if stored, err := front.Cancel(t.Context(), grant, et.Hospital, "o1", "a test", 0); err != nil || stored.Settled {
 		t.Errorf("after the shim's word it gave %+v, with error %v", stored, err)
 	}

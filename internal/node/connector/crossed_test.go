@@ -2,6 +2,7 @@ package connector
 
 import (
 	"net/http"
+	"strconv"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -51,4 +52,19 @@ reply = [{status = [200], fields = {ref = "/id"}}]
 			})
 		})
 	}
+}
+
+func TestARefOfZeroMarksNoResponse(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const numbered = refsOnTrial + 1
+		server := &pipeServer{responder: func() func(*http.Request) string {
+			return func(r *http.Request) string { return response(200, `{"id":`+r.URL.Query().Get("patient")+`}`) }
+		}}
+		connection := dialPipes(t, mapped(t, "vendor:80", billing), server)
+		for n := range numbered + 2 {
+			ref, call := strconv.Itoa(max(numbered-n, 0)), nthBill(n+1).Call
+			connection.Send([]*batch.Vote{{Call: call, Request: billVote(ref).Request}})
+			wantReceived(t, connection, call+` {"ref":"`+ref+`"}`)
+		}
+	})
 }

@@ -139,7 +139,7 @@ func TestASocketIsUsedAgainJustIfItsResponsesCanBeToldApart(t *testing.T) {
 				connector, server := mapped(t, "vendor:80", strings.ReplaceAll(billing, "/id", c.ref)), answering(c.body, &used)
 				connector.readOnly = c.readOnly
 				connection := dialPipes(t, connector, server)
-				for n := range calls {
+				for n := 1; n <= calls; n++ {
 					connection.Send([]*batch.Vote{nthBill(n)})
 					wantReceived(t, connection, fillIn(`CALL {"ref":"`+c.want+`"}`, nthBill(n).Call))
 				}

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/core/wire/batch"
 )
@@ -21,7 +22,7 @@ const (
 	// maxResponseBytes leaves room for headers around a reply.
 	maxResponseBytes = maxMessageBytes + 64<<10
 	// A call may wait for a socket, and a renewal may take, this share of a call's time.
-	queueShare = 3
+	queueShare = engine.QueueShare
 	// The cells' windows keep the queue far shorter than this, unless many grow busy at once.
 	minQueued, queuedPerSocket = 64, 8
 )

@@ -56,11 +56,11 @@ func parseBody(body []byte) gjson.Result {
 	return gjson.Result{}
 }
 
-// Refs returns what a body has wherever any reply of the mapping finds its ref.
+// Refs returns what a body has wherever any reply of the mapping finds its ref. Zeros alone stand for none.
 func (m *Mapping) Refs(body []byte) (refs []string) {
 	response := parseBody(body)
 	for _, at := range m.refs {
-		if found, _ := at.find(response); found.String() != "" { // Of two members the first will do.
+		if found, _ := at.find(response); strings.Trim(found.String(), "0-") != "" { // Of two members the first will do.
 			refs = append(refs, found.String())
 		}
 	}
