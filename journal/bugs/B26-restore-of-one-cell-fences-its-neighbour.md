@@ -6,8 +6,16 @@
 
 **Fix.** In a host's bundle, `restore` first asks the cell's other replicas. If any is trusted and not fenced, the cell is left alone, even with `--cell`.
 It reads their metrics, which need no token. `/readyz` would have missed a cell in an election, or one with two replicas left.
-To demand `--cell` would have broken the restore of a whole site, and would not have helped one replaced machine of a single cell. A cell whose replicas are all out of reach still looks lost.
+To demand `--cell` would have broken the restore of a whole site, and would not have helped one replaced machine of a single cell.
 
 **Cost.** Up to 5 s for each cell whose hosts drop packets.
 
 **Test.** `TestARestoreOnOneHostLeavesAloneACellThatStillRuns`.
+
+## A neighbour that is wholly out of reach
+
+The first fix still took silence for a loss. In a deployment of several cells, `restore` now demands `--cell` if three of a cell's hosts neither answer nor refuse. New hosts that run nothing yet do refuse, so a whole site is restored as before.
+That costs the flag where one host is restored before the others are on the network. `TestAHostDoesNotTakeACellForLostBecauseItsOtherHostsAreSilent` shows it.
+
+A neighbour whose replicas are all stopped refuses just as new hosts do, so no host can tell the two apart, and the runbook asks for `--cell` there.
+A restored disk could give way to three trusted peers instead. But old machines that return are three trusted peers too, and must be fenced.

@@ -74,4 +74,8 @@ After that the new name needed no flag, and the old one did. A plain reboot need
 
 **Still open** is the clone that keeps both names. An independent model's test of the operator's tools played it on real processes, with the shims' disks lost, as `testdata/known-bugs/run N41` does.
 The acknowledged order read 404, and its resend released a second dose. If the first machine has rebooted, both get 503.
-A token's vouch now [waits for two peers](N925-revoked-token-vouches.md), which does not help, since the clone has two. Left to try: have every `vouch` say that any other machine with this disk must have been off.
+A token's vouch now [waits for two peers](N925-revoked-token-vouches.md), which does not help, since the clone has two.
+
+**A third look.** A file's time of creation tells a copy from its original, as it now does for [a charter](N270-blank-cell-is-founded-again.md). It was weighed for disks, and not built.
+A cloned machine is copied block by block, and keeps those times, so it would mend only the reproduction, which copies files. And it would refuse the contract's plain `vouch` for a folder that was moved to a larger volume.
+A clone differs from its original in nothing but its boot, and a reboot is the case that `vouch` must serve. So no fix is possible beyond the operator's word, which the command's help now asks for.

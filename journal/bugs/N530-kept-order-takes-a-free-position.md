@@ -19,6 +19,12 @@ The last then took its override's position, and pushed that on.
 
 **Tried.** [N882](N882-restore-reverses-two-orders.md) keeps such orders in their order, but not in their places.
 
-**Left to try.** Rebuild the forgotten moves, and let a record keep the cell and position in its calls' ids. `moves` must not then run ahead of the home's version, and histories are read by position.
+A second attempt had each answer show the cell and position in the ids of its logged calls, which needs no version. Two tests then failed, and rightly.
+Three orders read as positions 1, 9 and 3 with one count of `moves`, so a client that sorts as the documents say reverses the last two. That is N882 again, and worse than a changed label. And in a cell that served before it was fenced, two orders showed one position.
+
+**Why no whole fix is possible.** `cell` and `position` give a serial order only together with `moves`, and no action log has that count. A hospital that went away and back with no order in between leaves no line at all.
+So some field of such a record must change, as `admitted_at` and `placed_by` do in every rebuilt one.
+
+**Left to try.** At a new library, keep `cell` and `position`, and let only `moves` change. The replay would raise the hospital's count at each change of cell, in both cells, and the history would need a position of its own.
 
 **Reproduction.** `testdata/known-bugs/run N530`.

@@ -88,7 +88,7 @@ func (r Restore) lostCells(ctx context.Context, fail func(error)) (lost []lostCe
 			return nil, err
 		}
 		if len(occupied) < len(disks) && len(disks) < len(cell.Replicas) {
-			survivor, err := survivorOf(ctx, d, &cell)
+			survivor, unreached, err := survivorOf(ctx, d, &cell)
 			if err != nil {
 				return nil, err
 			}
@@ -96,6 +96,9 @@ func (r Restore) lostCells(ctx context.Context, fail func(error)) (lost []lostCe
 				refusal = fmt.Errorf("cell %s: %w at %s, and needs no restore: start this host's replicas on empty folders. To restore it all the same, stop all five", cell.Name, ErrAlive, survivor)
 				leftAlone = append(leftAlone, fmt.Sprintf("cell %s: left alone, since %v at %s, and will fill its empty folders itself", cell.Name, ErrAlive, survivor))
 				continue
+			}
+			if mayBeAnother := r.Cell == "" && len(d.Cells) > 1; mayBeAnother && unreached > config.CellSize/2 {
+				return nil, fmt.Errorf("cell %s: %w. Run this with --cell for each cell that is lost", cell.Name, ErrOutOfReach)
 			}
 		}
 		if occupied == nil {

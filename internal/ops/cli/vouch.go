@@ -26,6 +26,7 @@ or is older than its marker, and it has not caught up since.
 A disk that was last used on another machine needs --old-machine-is-off. By that you
 attest that the machine has been switched off or rebooted since. If it has only been cut
 off, or its replica stopped, it could come back and undo what the cell did meanwhile.
+A clone passes for its original, so any vouch attests the same of a machine that was cloned.
 
 A running replica is trusted as soon as it hears two peers, who would know if your token
 was revoked. If it stops before then, vouch again. For a stopped one, run this on its
