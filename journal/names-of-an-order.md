@@ -21,8 +21,8 @@ A cancellation is first stored under its own id, which claims its names. Only th
 ## When two messages are about one order
 
 - One's id must be among the other's numbers. Two doses of a prescription share a second number, and are two.
-- A number has a kind: its HL7 field, or its FHIR type. A message that has another number of the kind of an order's id is not about that order. My first sketch compared only values, and let the cancellation of `1|2` stop the order `2|3`.
-- Two orders are one only if all else agrees too, and one has every number of the other.
+- A number has a kind: its HL7 field, or its FHIR type. A message that has another number of the kind of an order's id is not about that order, if the number that they share is of two kinds. My first sketch compared only values, and let the cancellation of `1|2` stop the order `2|3`.
+- Two orders are one only if all else agrees too, and, if the shared number is of two kinds, one has every number of the other.
 - A sender is compared by the surest name that both sides give.
 
 I weighed comparing a FHIR cancellation's `authoredOn` where only a second number ties it to an order, to tell it from the next dose's. But a sender may date a cancellation anew, and it would then get 200 while its dose left.
@@ -34,6 +34,11 @@ A bare HL7 cancellation of a FHIR order has the same bytes whether it is honest 
 But the cell has seen what tells them apart: the other sender's own order, which it refused as taken. The name's entry now keeps up to four such *rivals*. A cancellation that only may be the order's, and surely is a rival's, is refused.
 What no rule can tell is another sender's cancellation that says nothing comparable and arrives before its own order. It stops the order that has the number, whose sender is told so.
 
+## What a test of it found
+
+An independent model raced 2,100 orders and their cancellations through ten leaders' deaths and 38 moves, and the claims held. But it found eight faults in the comparisons and in the life of an early cancellation, N1006 to N1013, six of them new.
+Three had one cause: I had made a rule for overlapping counters stricter than that case needs.
+
 ## Cost
 
 - Each admission looks up one more name in the archive's filters.
@@ -41,4 +46,5 @@ What no rule can tell is another sender's cancellation that says nothing compara
 - Each HL7 or FHIR order stores its numbers and its assigner's names: about 15 bytes more than its id, in the usual case.
 - An HL7 or FHIR cancellation that meets no order makes one more read.
 - The claims wait for `upgrade`. Until then a door asks the same code by a read, which finds only orders by their ids.
+- An order from before `upgrade` has claimed nothing, and a hold from then is not marked as one.
 - A restore rebuilds an order from the cabinet's log, which has only its id. Its other numbers are claimed again by its first resend.

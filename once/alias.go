@@ -3,6 +3,7 @@ package once
 import (
 	"context"
 	"slices"
+	"time"
 
 	"larchfield.example/unidose/internal/core/engine"
 )
@@ -20,14 +21,14 @@ const (
 	SureMatch = engine.SureMatch
 )
 
-// IsOvertaken reports whether the request would fail as [Cancelled] if it were submitted under that id. It is
-// for a door whose settings gave the message that id until lately.
-func (s *Server[R]) IsOvertaken(ctx context.Context, grant Grant, tenant, id string, request R) (bool, error) {
+// IsOvertaken reports whether the request would fail as [Cancelled] if it were submitted under that id, for a cancellation
+// from no later than until. It is for a door whose settings gave the message that id until then.
+func (s *Server[R]) IsOvertaken(ctx context.Context, grant Grant, tenant, id string, request R, until time.Time) (bool, error) {
 	stored, err := s.rules.store(&request)
 	if err != nil {
 		return false, err
 	}
-	return s.host.Service.IsOvertaken(ctx, grant, tenant, id, stored)
+	return s.host.Service.IsOvertaken(ctx, grant, tenant, id, stored, until)
 }
 
 // refuseRenamed stands in for admission in a cell that is not yet at library 2.

@@ -16,14 +16,24 @@ type mention struct {
 	// said has the particulars that the message would have if that number were its id.
 	said    [particularCount]string
 	isAlias bool
+	// kind is that of the number.
+	kind string
 	*stored.Names
 }
 
 func mentionOf(number string, particulars []string, names Names) mention {
 	m := mention{Names: names.decode()}
 	copy(m.said[:], particulars)
-	if i := slices.IndexFunc(m.Numbers, hasValue(number)); i > 0 {
-		m.isAlias, m.said[namespaceParticular] = true, m.Numbers[i].Namespace
+	i := slices.IndexFunc(m.Numbers, hasValue(number))
+	if i < 0 {
+		return m
+	}
+	if m.kind, m.isAlias = m.Numbers[i].Kind, i > 0; !m.isAlias {
+		return m
+	}
+	m.said[namespaceParticular] = m.Numbers[i].Namespace
+	if len(m.Assigner) > 0 { // That is only the id's.
+		m.Assigner, m.said[senderParticular] = nil, ""
 	}
 	return m
 }
@@ -43,19 +53,25 @@ func matchCancellation(number string, said []string, o order) once.Match {
 		names, _ = strconv.Unquote(said[namesParticular]) // What is damaged names nothing.
 	}
 	a, b := mentionOf(number, said, Names(names)), o.mention(number)
-	if areOfTwoPatients(a.said, b.said) || a.deniesIDOf(b) || b.deniesIDOf(a) {
-		return once.NoMatch
-	}
 	match := matchAssigners(a, b)
-	if byAlias := a.isAlias || b.isAlias; byAlias && match == once.MayMatch && !shareDoorOrPatient(a.said, b.said) {
-		return once.NoMatch // Any sender's id may be some other order's second number.
+	namePatient := a.said[patientsParticular] != "" && b.said[patientsParticular] != ""
+	switch {
+	case areOfTwoPatients(a.said, b.said):
+		return once.NoMatch
+	case a.deniesIDOf(b), b.deniesIDOf(a): // It may have been renumbered, and have kept its first id as a number of no kind.
+		if contradict(a.kind, b.kind) || !namePatient {
+			return once.NoMatch
+		}
+	case a.isAlias, b.isAlias: // Any sender's id may be some other order's second number.
+		if match == once.MayMatch && !namePatient && !a.sharesDoorWith(b) {
+			return once.NoMatch
+		}
 	}
 	return match
 }
 
-func shareDoorOrPatient(a, b [particularCount]string) bool {
-	oneDoor := a[doorParticular] != "" && a[doorParticular] == b[doorParticular]
-	return oneDoor || a[patientsParticular] != "" && b[patientsParticular] != ""
+func (m mention) sharesDoorWith(other mention) bool {
+	return m.said[doorParticular] != "" && m.said[doorParticular] == other.said[doorParticular]
 }
 
 // deniesIDOf reports whether m has another number of the kind that the other's id is.
@@ -108,7 +124,8 @@ func surely(matches bool) once.Match {
 // refuseRenumbered refuses an order that is the first again, and has only gained or lost the number that is its id.
 func refuseRenumbered(number string, first, next order, admission once.Admission) error {
 	a, b := first.mention(number), next.mention(number)
-	if next.resendOnly || !a.hasNumbersOf(b) && !b.hasNumbersOf(a) {
+	byChance := contradict(a.kind, b.kind) && !a.hasNumbersOf(b) && !b.hasNumbersOf(a)
+	if next.resendOnly || byChance {
 		return nil
 	}
 	first.origin.Namespace, next.origin.Namespace = a.said[namespaceParticular], b.said[namespaceParticular]

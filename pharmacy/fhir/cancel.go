@@ -2,6 +2,7 @@ package fhir
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"net/http"
@@ -53,7 +54,7 @@ func (d *door) cancel(w http.ResponseWriter, r *http.Request, grant once.Grant, 
 	case withdrawal.Holds:
 		resource["status"] = json.RawMessage(`"cancelled"`)
 	}
-	resource["id"] = json.RawMessage(`"` + resourceID(withdrawal.OrderID) + `"`)
+	resource["id"] = json.RawMessage(`"` + resourceID(cmp.Or(orderID(r.PathValue("id")), withdrawal.OrderID)) + `"`)
 	return write(w, status, resource)
 }
 

@@ -96,6 +96,9 @@ func assignerNames(by *r4.Reference) (names []pharmacy.Name) {
 		add("identifier", text(identifier.Value))
 	}
 	add("display", strings.ToLower(strings.Join(strings.Fields(text(by.Display)), " ")))
+	if strings.HasPrefix(text(by.Reference), "#") {
+		add("contained", text(by.Reference))
+	}
 	return names
 }
 

@@ -102,3 +102,25 @@ func TestTheCancellationOfARefusedOrderStopsNoOtherAssigners(t *testing.T) {
 	c.wantCreate(stoppedBy(theatres), http.StatusUnprocessableEntity, "another sender's")
 	c.wantCreate(stoppedBy(`{"value":"7","assigner":{"display":"CPOE"}}`), http.StatusConflict, "too late")
 }
+
+func TestARenumberedRequestIsItsOrderAsAResendAndAsACancellation(t *testing.T) {
+	const asPlacers, wards = `"type":{"coding":[{"code":"PLAC"}]},`, `"value":"w5","assigner":{"reference":"Organization/ward"}}`
+	const cpoes = `{` + asPlacers + `"value":"p5","assigner":{"reference":"Organization/cpoe"}}`
+	for _, first := range [][]string{{"{" + wards}, {"{" + asPlacers + wards, fillers}} {
+		c := &cell{Cell: et.New(t), t: t}
+		c.wantCreate(identifiedBy(first...), http.StatusCreated, "completed")
+		c.wantCreate(identifiedBy(cpoes, "{"+wards), http.StatusUnprocessableEntity, "may have dispensed")
+		c.wantCreate(stoppedBy(cpoes, "{"+wards), http.StatusConflict, "too late")
+	}
+}
+
+func TestAURLThatNamesASecondNumberLeavesThatIDFree(t *testing.T) {
+	for _, path := range []string{"?identifier=f9", "/f9"} {
+		c := &cell{Cell: et.New(t), t: t}
+		c.Offer(goodOrder)
+		c.want(http.MethodPut, "/MedicationRequest"+path, stoppedBy(placer, fillers), http.StatusOK, "stopped")
+		if c.Want("o_1", "failed cancelled"); !c.IsFree(et.Hospital, "f9") {
+			t.Errorf("%s took the filler's number as an id", path)
+		}
+	}
+}

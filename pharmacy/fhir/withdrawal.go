@@ -117,8 +117,9 @@ func withdrawnOrder(r *http.Request, resource gjson.Result) (r4.Identifier, erro
 	}
 	// Elsewhere the resource's id is the one that its sender's own server gave it.
 	if path := r.PathValue("id"); path != "" {
+		named := *cmp.Or(inURL.Value, own.Value)
 		for _, id := range []string{path, cmp.Or(resource.Get("id").String(), path)} {
-			if id != resourceID(*own.Value) && orderID(id) != *own.Value {
+			if id != resourceID(named) && orderID(id) != named {
 				return own, errOtherID
 			}
 		}
@@ -157,12 +158,16 @@ func chooseIdentifier(given []r4.Identifier, inURL r4.Identifier) (r4.Identifier
 	case inURL.Value == nil:
 		return inURL, unprocessable(r4.IssueTypeValue, identifierPath, mustNameTheOrder)
 	}
-	for _, identifier := range slices.Concat(own, given) {
-		if system := text(inURL.System); *identifier.Value == *inURL.Value && (system == "" || system == *identifier.System) {
-			return identifier, nil
-		}
+	isInURL := func(identifier r4.Identifier) bool {
+		return *identifier.Value == *inURL.Value && (text(inURL.System) == "" || *inURL.System == *identifier.System)
 	}
-	if len(own) == 0 {
+	all := slices.Concat(own, given)
+	switch i := slices.IndexFunc(all, isInURL); {
+	case i >= 0 && len(own) == 1: // A cancellation takes its id, which must not be some later order's.
+		return own[0], nil
+	case i >= 0:
+		return all[i], nil
+	case len(own) == 0:
 		return inURL, nil
 	}
 	return inURL, errOtherID

@@ -52,7 +52,7 @@ func exchangeBytes(frame []byte) int { return 8<<10 + 4*len(frame) }
 type Service interface {
 	resend.Desk
 	Terms() *once.Terms
-	IsOvertaken(ctx context.Context, grant once.Grant, hospital, orderID string, request pharmacy.Request) (bool, error)
+	IsOvertaken(ctx context.Context, grant once.Grant, hospital, orderID string, request pharmacy.Request, until time.Time) (bool, error)
 	MaySubmit(grant once.Grant, hospital string) error
 	Cancel(ctx context.Context, grant once.Grant, withdrawal pharmacy.Withdrawal, wait time.Duration) (*once.Cancellation, error)
 	NoteRefusedTask(grant once.Grant, about once.About, reason, detail string)

@@ -157,7 +157,7 @@ func (*fakeDesk) Sendings(context.Context, once.Grant, string, string) ([]pharma
 	return nil, once.ErrNotFound
 }
 
-func (*fakeDesk) IsOvertaken(context.Context, once.Grant, string, string, pharmacy.Request) (bool, error) {
+func (*fakeDesk) IsOvertaken(context.Context, once.Grant, string, string, pharmacy.Request, time.Time) (bool, error) {
 	return false, nil
 }
 

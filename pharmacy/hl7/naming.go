@@ -93,7 +93,7 @@ func (d *Door) read(ctx context.Context, x *exchange, p content) error {
 			if err := x.renameIfPlaced(ctx, was, former.agreed, alike); err != nil {
 				return err
 			}
-			if err := x.heedFormerName(ctx, was); err != nil {
+			if err := x.heedFormerName(ctx, was, former.agreed); err != nil {
 				return err
 			}
 		}
@@ -135,7 +135,7 @@ func (x *exchange) presentReadingOf(was *order) int {
 
 // heedFormerName is for a former reading that has no record. A cancellation's former name tells its order from an older
 // one that has its present name. An order's may have a cancellation that overtook it before the change.
-func (x *exchange) heedFormerName(ctx context.Context, was *order) error {
+func (x *exchange) heedFormerName(ctx context.Context, was *order, former once.Agreed) error {
 	i := x.presentReadingOf(was)
 	if i < 0 || was.problem != nil || x.orders[i].problem != nil {
 		return nil
@@ -151,7 +151,7 @@ func (x *exchange) heedFormerName(ctx context.Context, was *order) error {
 	if err != nil || now.ResendOnly {
 		return nil
 	}
-	overtaken, err := x.service.IsOvertaken(ctx, x.grant, was.Hospital, was.OrderID, request)
+	overtaken, err := x.service.IsOvertaken(ctx, x.grant, was.Hospital, was.OrderID, request, former.Until)
 	if overtaken { // Under that name it fails, and has a record for its resends to find.
 		was.Naming, was.renamed = x.mark, true
 		x.orders[i] = was

@@ -118,6 +118,11 @@ func TestAnOrderIsOneUnderEachOfItsNumbers(t *testing.T) {
 		"a cancelled order gains one":   {2, "NW |F gets pending; DC |F gets AA; NW P|F gets taken"},
 		"a held order is resumed":       {0, "NW |F gets pending; HD |F gets AA; NW P|F gets pending"},
 		"a hold follows an early one":   {0, "HD P| gets unsupported; DC P| gets AA; HD P| gets AA"},
+		"unless it was then cancelled":  {2, "NW |F gets pending; HD |F gets AA; DC |F gets AA; HD |F gets AA; NW P|F gets taken"},
+		"two early ones share an id":    {2, "DC 2|3 gets AA; DC |2 gets AA; NW 1|2 gets cancelled; NW 2|3 gets cancelled"},
+		"or differ in another number":   {2, "DC P|F gets AA; DC P|G gets AA; NW |F gets cancelled; NW |G gets cancelled"},
+		"one has met its order":         {2, "NW P|F gets pending; DC |F gets AA; NW Q|F gets pending"},
+		"or was too late for it":        {2, "NW P|F gets pending; P leaves; DC |F gets too_late; NW Q|F gets pending"},
 		"two doses share one":           {2, "NW P|F gets pending; NW Q|F gets pending; DC R|F gets AA; DC P|F gets AA; Q is pending"},
 		"and it cancels what it can":    {2, "NW P|F gets pending; P leaves; NW Q|F gets pending; DC |F gets too_late; Q is failed cancelled"},
 		"two counters overlap":          {2, "NW 2|3 gets pending; NW 3|4 gets pending; DC 1|2 gets AA; DC 4|5 gets AA; 2 is pending; 3 is pending"},
@@ -145,4 +150,12 @@ func TestACancellationFindsItsOwnOrderAcrossAChangeOfNaming(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) { newWaitingCell(t, wire.NewestLibrary, byPlacer).play(byPlacer, script) })
 	}
+}
+
+func TestACancellationFromAfterAChangeOfNamingStopsNoOrderByItsFormerName(t *testing.T) {
+	c := newWaitingCell(t, wire.NewestLibrary, byPlacer)
+	c.apply(t, byFiller)
+	c.cell.Tick(time.Second)
+	c.cell.Commit(&wire.Command{Kind: &wire.Command_Cancel{Cancel: &wire.Cancel{Tenant: et.Hospital, Id: "2"}}})
+	c.play(byFiller, "NW 2|3 gets pending")
 }

@@ -81,7 +81,7 @@ func (e *Engine) namesakesOf(key taskKey, aliases []string) (found []namesake) {
 func (e *Engine) meetNamesakes(key taskKey, aliases []string, program Program) (cancellation *wire.Signature, _ Receipt) {
 	for _, other := range e.namesakesOf(key, aliases) {
 		if isOvertaking(other.Task) {
-			if program.Match(other.name, other.Particulars) != NoMatch {
+			if e.waitsFor(other, program) {
 				cancellation = other.Cancellation
 			}
 			continue
@@ -92,6 +92,14 @@ func (e *Engine) meetNamesakes(key taskKey, aliases []string, program Program) (
 		}
 	}
 	return cancellation, Receipt{}
+}
+
+// waitsFor reports whether an overtaking cancellation means the request, and has not already met a task that bears its id.
+func (e *Engine) waitsFor(overtaking namesake, program Program) bool {
+	return slices.ContainsFunc(wordingsFor(program, overtaking.name, overtaking.Task), func(said []string) bool {
+		met, _ := e.NamesakesMeantBy(&wire.Cancel{Tenant: overtaking.Tenant, Id: overtaking.Id, Particulars: said})
+		return len(met) == 0
+	})
 }
 
 // mayBePlacedAnew reports whether a task can never take effect, even by an override, and is still wanted.

@@ -84,3 +84,17 @@ func TestOnlyADoseThatMayLeaveUnderAnAliasBarsANewOrder(t *testing.T) {
 		}
 	}
 }
+
+func TestAFailedOrderBarsItsRenumberedResendIfAnIncidentShowsItsDose(t *testing.T) {
+	c := et.New(t)
+	again := numbered(c, "p", "o1")
+	again.Quantity = 4
+	call := doubtFour(c)
+	c.Tick(time.Minute)
+	resolveAs(t, c, call, et.Void)
+	showLog(c, call, false, et.Released)
+	if state := c.Lookup("o1").State; state != engine.Failed {
+		t.Fatalf("the first is %s", state)
+	}
+	wantRefusal(t, c, again, engine.Taken)
+}

@@ -40,7 +40,11 @@ func (e *Engine) cancel(cancel *wire.Cancel) Receipt {
 		running.heedCancellation()
 		task = running.saved()
 	}
-	isRepeat := e.isCancelledAsOfNow(task) && !e.addsAliases(cancel, task)
+	saysMore, endsHold := e.saysMore(cancel, task), task.Cancellation.GetHolds() && !cancel.Holds
+	if saysMore && len(task.Resends) == maxRewordings {
+		return Receipt{Refusal: OtherTask}
+	}
+	isRepeat := e.isCancelledAsOfNow(task) && !saysMore && !endsHold
 	if isRepeat || e.tookEffect(task) {
 		return e.receiptForCancel(task)
 	}
@@ -51,11 +55,16 @@ func (e *Engine) cancel(cancel *wire.Cancel) Receipt {
 	if task.Request == nil {
 		e.claimAliases(key, cancel.Aliases)
 	}
-	if e.addsAliases(cancel, task) {
-		task.Particulars = cancel.Particulars
+	if saysMore {
+		task.Resends = append(task.Resends, &wire.Sending{Request: wire.Marshal(&wire.Cancel{Particulars: cancel.Particulars})})
 	}
-	if task.Cancellation != nil {
-		e.renewCancellation(key, task)
+	if first := task.Cancellation; first != nil {
+		task.Cancellation = &wire.Signature{By: first.By, Why: first.Why, AtMs: first.AtMs, Holds: first.Holds && cancel.Holds}
+		if running.exists() {
+			running.ownRare().Cancellation = task.Cancellation
+		} else {
+			e.renewCancellation(key, task)
+		}
 		return e.receiptForCancel(task)
 	}
 	task.Cancellation = &wire.Signature{By: e.keepName(cancel.By), Why: cancel.Why, AtMs: e.state.NowMs, Holds: cancel.Holds && e.hasLibrary(2)}

@@ -44,7 +44,7 @@ func (e *Engine) overtookOther(overtaking *wire.Task, program Program) bool {
 	if !e.hasLibrary(2) {
 		return e.contradict(overtaking.Particulars, program.Particulars())
 	}
-	return program.Match(SendersID(overtaking.Id), overtaking.Particulars) == NoMatch
+	return len(wordingsFor(program, SendersID(overtaking.Id), overtaking)) == 0
 }
 
 // match needs only one of the task's sendings to be sure, since each door has its own names for a sender.

@@ -35,12 +35,33 @@ func (e *Engine) fileTaskless(task *wire.Task) {
 	e.file(task, &Plan{Unknown: true})
 }
 
-// addsAliases reports whether a cancellation repeats an overtaking one, and may give it more names.
-func (e *Engine) addsAliases(cancel *wire.Cancel, held *wire.Task) bool {
+// Later cancellations under the id may name more of the task, or another task that has the id as an alias. The
+// first keeps up to maxRewordings of those as its Resends, each an encoded wire.Cancel.
+const maxRewordings = 8
+
+// saysMore reports whether a cancellation follows an overtaking one, and has other particulars.
+func (e *Engine) saysMore(cancel *wire.Cancel, held *wire.Task) bool {
 	if !e.hasLibrary(2) || !isOvertaking(held) {
 		return false
 	}
-	return len(cancel.Aliases) > 0 && !slices.Equal(cancel.Particulars, held.Particulars)
+	isSame := func(said []string) bool { return slices.Equal(said, cancel.Particulars) }
+	return len(cancel.Particulars) > 0 && !slices.ContainsFunc(wordingsOf(held), isSame)
+}
+
+// wordingsOf returns each set of particulars that an overtaking cancellation has been sent with.
+func wordingsOf(overtaking *wire.Task) [][]string {
+	wordings := [][]string{overtaking.Particulars}
+	for _, later := range overtaking.Resends {
+		if cancel := (&wire.Cancel{}); cancel.UnmarshalVT(later.Request) == nil {
+			wordings = append(wordings, cancel.Particulars)
+		}
+	}
+	return wordings
+}
+
+// wordingsFor returns those that mean the request, which shares that name.
+func wordingsFor(program Program, name string, overtaking *wire.Task) [][]string {
+	return slices.DeleteFunc(wordingsOf(overtaking), func(said []string) bool { return program.Match(name, said) == NoMatch })
 }
 
 // meetEarlier returns the cancellation that has overtaken a new request under any of its names, or refuses the request.
@@ -57,9 +78,9 @@ func (e *Engine) meetEarlier(key taskKey, at stored, aliases []string, program P
 	return cmp.Or(overtaking.GetCancellation(), cancellation), receipt
 }
 
-// IsOvertaken reports whether a cancellation waits under the id for that request.
-func (e *Engine) IsOvertaken(tenant, id string, request []byte) bool {
+// IsOvertaken reports whether a cancellation has waited under the id for that request since that time.
+func (e *Engine) IsOvertaken(tenant, id string, request []byte, sinceMS int64) bool {
 	held := e.underID(tenant, id)
 	program, _ := e.rules.Start(request) // One that these rules can't read has no particulars.
-	return isOvertaking(held) && program.Match(id, held.Particulars) != NoMatch
+	return isOvertaking(held) && held.Cancellation.AtMs <= sinceMS && len(wordingsFor(program, id, held)) > 0
 }

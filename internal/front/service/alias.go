@@ -58,13 +58,13 @@ func (s Service) RefuseRenamed(ctx context.Context, grant access.Grant, tenant, 
 	return s.refusal(replica.Answer{Refusal: receipt.Refusal, Why: receipt.Why})
 }
 
-// IsOvertaken reports whether a cancellation waits under the id for that request.
-func (s Service) IsOvertaken(ctx context.Context, grant access.Grant, tenant, id string, request []byte) (bool, error) {
+// IsOvertaken reports whether a cancellation has waited under the id for that request since that time.
+func (s Service) IsOvertaken(ctx context.Context, grant access.Grant, tenant, id string, request []byte, since time.Time) (bool, error) {
 	if err := s.allowSubmission(grant, tenant, id); err != nil {
 		return false, err
 	}
 	var overtaken bool
-	if err := s.read(ctx, grant, tenant, DefaultWait, always(func(e *engine.Engine) { overtaken = e.IsOvertaken(tenant, id, request) })); err != nil {
+	if err := s.read(ctx, grant, tenant, DefaultWait, always(func(e *engine.Engine) { overtaken = e.IsOvertaken(tenant, id, request, since.UnixMilli()) })); err != nil {
 		return false, err
 	}
 	return overtaken, nil
