@@ -83,7 +83,8 @@ class Dissent(Family):
         time.sleep(1)
         self._disputes += 1
         order = new_order(ODD, f"dispute-{self._disputes}", f"d{self._disputes:02}04", patient=DISPUTED)
-        dispute = self._line["dispute"] = {"order_id": order["order_id"], "votes": [1 + miscounts.get(name, 0) for name in self._replicas()]}
+        dispute = self._line["dispute"] = {"order_id": order["order_id"], "votes": [1 + miscounts.get(name, 0) for name in self._replicas()],
+                                           "dissenters": list(miscounts)}
         doors, replica = StrictDoors(self._deployment.tls), self._deployment.nodes[at]
         if not comes_true(lambda: doors.send(replica, self._deployment.token, "json", "order", order, 0)[0] in (200, 202), FOUND_WITHIN_S):
             raise RuntimeError(f"{at} admitted no order")
