@@ -6,7 +6,9 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -39,7 +41,8 @@ func TestAnOutvotedReplicaShowsInTheMetrics(t *testing.T) {
 
 	const series = `unidose_shim_dissents_total{node="shim-cabinet",replica=`
 	var text []byte
-	for !strings.Contains(string(text), series+`"a4",system="cabinet"} 1`) {
+	counted := regexp.MustCompile(regexp.QuoteMeta(series+`"a4",system="cabinet"} `) + `([1-9]\d*)`)
+	for !counted.Match(text) {
 		if time.Sleep(50 * time.Millisecond); ctx.Err() != nil {
 			t.Fatalf("a4's dissent was never counted:\n%s", text)
 		}
@@ -47,6 +50,9 @@ func TestAnOutvotedReplicaShowsInTheMetrics(t *testing.T) {
 			text, _ = io.ReadAll(response.Body)
 			response.Body.Close()
 		}
+	}
+	if count, _ := strconv.Atoi(string(counted.FindSubmatch(text)[1])); count > granted.count() {
+		t.Errorf("a4 dissented once in each of at most %d epochs, and yet:\n%s", granted.count(), text)
 	}
 	if !strings.Contains(string(text), series+`"a1",system="cabinet"} 0`) {
 		t.Errorf("a1 voted with the rest, and yet:\n%s", text)
@@ -68,6 +74,12 @@ func (e *epochs) numberOf(nonce uint64) uint64 {
 	return uint64(slices.Index(e.nonces, nonce) + 1)
 }
 
+func (e *epochs) count() int {
+	e.Lock()
+	defer e.Unlock()
+	return len(e.nonces)
+}
+
 // keepVoting plays a replica that grants each epoch, and binds one call to it. A starved shim may give its first one up.
 func keepVoting(t *testing.T, d *config.Deployment, replica config.Replica, request string, granted *epochs) {
 	identity, err := keys.Load(d.Dir, replica.Name)
@@ -76,9 +88,13 @@ func keepVoting(t *testing.T, d *config.Deployment, replica config.Replica, requ
 	}
 	go transport.Serve(t.Context(), listenAt(t, replica.Peer), identity, func(conn *transport.Conn) {
 		var epoch uint64
+		news := &wire.ToShim{Streams: []*wire.Stream{{}}}
 		for heard := new(wire.FromShim); conn.Receive(heard) == nil; heard = new(wire.FromShim) {
-			news := &wire.ToShim{Streams: []*wire.Stream{{Epoch: epoch}}}
-			if len(heard.Holds) > 0 && heard.Holds[0].Nonce != 0 {
+			switch {
+			case len(heard.Holds) == 0: // Nothing has changed.
+			case heard.Holds[0].Nonce == 0:
+				news = &wire.ToShim{Streams: []*wire.Stream{{Epoch: epoch}}}
+			default:
 				epoch = granted.numberOf(heard.Holds[0].Nonce)
 				vote := &batch.Vote{Call: fmt.Sprint("a:1:h:o:cabinet:", epoch), Request: []byte(request)}
 				news = &wire.ToShim{Streams: []*wire.Stream{{Epoch: epoch, Nonce: heard.Holds[0].Nonce, Shim: conn.Name, Open: true, First: 1, Votes: batch.PackVotes(vote)}}}
