@@ -82,3 +82,15 @@ func TestACancellationThatExpiredDuringAStepBarsNoRightDateOnceThatIsMended(t *t
 		wantRefusal(t, c, c.Order("o2", "ann", "aspirin"), want)
 	}
 }
+
+func TestANameThatExpiredDuringAStepBarsNoRightDateOnceThatIsMended(t *testing.T) {
+	c := et.NewAt(t, 2, func(s *wire.Settings) {
+		s.WindowMs, s.AheadMs, s.DeadlineMs, s.RetentionMs = 1000, 1000, 1000, minute.Milliseconds()
+	})
+	c.TickWith(time.Second, allOffBy(30*minute))
+	c.Commit(&wire.Command{Kind: &wire.Command_Cancel{Cancel: &wire.Cancel{Tenant: et.Hospital, Id: "P1", Aliases: []string{"F1"}, By: "ward", Why: "discontinued"}}})
+	c.TickWith(2*minute, allOffBy(30*minute))
+	c.Tick(time.Second)
+	c.Tick(time.Second)
+	wantRefusal(t, c, c.Order("o2", "ann", "aspirin"), engine.Accepted)
+}

@@ -23,7 +23,7 @@ func (e *Engine) awaitExpiry(slot uint64, record *wire.Task, plan *Plan) {
 	if e.hasLibrary(1) {
 		summary.Unexported = unexportedOf(record)
 	}
-	if datedHere := isOvertaking(record) && summary.Foreign == ""; datedHere && e.hasLibrary(2) {
+	if datedHere := isTaskless(record) && summary.Foreign == ""; datedHere && e.hasLibrary(2) {
 		summary.CancelledDateMS, summary.DateMS = summary.DateMS, 0
 	}
 	e.cohorts.Add(summary)

@@ -29,7 +29,7 @@ type Record struct {
 	Slot uint64
 	// KeptFromMS is when its retention begins, and DateMS the date of its request.
 	KeptFromMS, EndedMS, DateMS int64
-	// CancelledDateMS stands for DateMS if only the request's cancellation came, so that the cell had to date it.
+	// CancelledDateMS stands for DateMS if the slot has only a cancellation or a name, so that the cell had to date it.
 	CancelledDateMS int64
 	// Foreign is its tenant if another cell admitted it, and otherwise empty.
 	Foreign string
