@@ -2,7 +2,6 @@ package once
 
 import (
 	"slices"
-	"strconv"
 	"time"
 
 	"larchfield.example/unidose/internal/core/engine"
@@ -56,12 +55,6 @@ func (p *Plan) Sent(at time.Time) {
 	if !at.IsZero() {
 		p.plan.SentNS = unixNano(at)
 	}
-}
-
-// Zoneless says that the date and [Plan.Sent] had no zone, and were read as UTC. The cell learns from those how far behind
-// the named sender of the tenant is. After a restore it then does not take that sender's new requests for ones of the lost time.
-func (p *Plan) Zoneless(sender string) {
-	p.plan.ZonelessClock = strconv.FormatUint(uint64(MarkOf(sender)), 36)
 }
 
 // About names whom or what the task is about, such as a customer. The trail of who did

@@ -38,9 +38,6 @@ func (o order) planDates(p *once.Plan) {
 	p.Dated(time.Unix(0, o.orderedAtNS))
 	p.Ends(bound(o.validity.NotAfterNS))
 	p.Sent(bound(o.sendersClockNS))
-	if o.zoneless {
-		p.Zoneless(o.origin.Sender)
-	}
 	if o.resendOnly {
 		p.Valid(time.Time{}, time.Unix(1, 0)) // It ended long ago, by any clock.
 	} else {

@@ -27,11 +27,9 @@ type Order struct {
 	// ResendOnly says that the door refuses this as a new order. It asks the cell all the same,
 	// because a resend must still get its record.
 	ResendOnly bool `json:"-"`
-	// SendersClockNS, unless zero, is when the sender says that it sent the order. It helps a cell that is unsure of the
-	// time to tell whether the dose is due, and one that was restored to tell whether the order is new.
+	// SendersClockNS, unless zero, is when the sender says that it sent an order that has a
+	// start. It helps a cell that is unsure of the time to tell whether the dose is due.
 	SendersClockNS int64 `json:"-"`
-	// Zoneless says that neither that nor OrderedAt had a zone, so that both were read as UTC.
-	Zoneless bool `json:"-"`
 	// Edition is the intake.Edition by which a door read the text. Earlier builds left it zero.
 	Edition uint32 `json:"-"`
 	// Naming, unless zero, is the mark of the cell's settings by which a door found the hospital and the id.
@@ -88,7 +86,7 @@ func (o Order) Request() (Request, error) {
 	request := order{
 		patient: o.Patient, cabinet: o.Cabinet, drug: o.Drug, quantity: o.Quantity,
 		origin: o.Origin, validity: o.Validity, digest: o.Digest, resendOnly: o.ResendOnly, sendersClockNS: o.SendersClockNS,
-		naming: o.Naming, edition: o.Edition, names: o.Names, zoneless: o.Zoneless,
+		naming: o.Naming, edition: o.Edition, names: o.Names,
 	}
 	err := o.encodeDate(&request)
 	return request, err
@@ -119,7 +117,6 @@ type order struct {
 	resendOnly  bool
 
 	sendersClockNS  int64
-	zoneless        bool
 	naming, edition uint32
 	// rebuilt says that the order has only what the cabinet's log has.
 	rebuilt bool
@@ -132,7 +129,7 @@ func (o *order) AppendBinary(to []byte) ([]byte, error) {
 		Door: o.origin.Door, Sender: o.origin.Sender, Namespace: o.origin.Namespace, Occurrence: o.origin.Occurrence,
 		NotBeforeNs: o.validity.NotBeforeNS, NotAfterNs: o.validity.NotAfterNS,
 		Digest: o.digest, ResendOnly: o.resendOnly, SendersClockNs: o.sendersClockNS, Rebuilt: o.rebuilt,
-		Assigner: o.origin.Assigner, Naming: o.naming, Edition: o.edition, Names: []byte(o.names), Zoneless: o.zoneless,
+		Assigner: o.origin.Assigner, Naming: o.naming, Edition: o.edition, Names: []byte(o.names),
 	}
 	to = extend(to, kept.SizeVT())
 	_, err := kept.MarshalToSizedBufferVT(to)
@@ -148,7 +145,7 @@ func (o *order) UnmarshalBinary(encoded []byte) error {
 		origin:   Origin{Door: s.Door, Sender: s.Sender, Namespace: s.Namespace, Assigner: s.Assigner, Occurrence: s.Occurrence},
 		validity: Validity{NotBeforeNS: s.NotBeforeNs, NotAfterNS: s.NotAfterNs},
 		digest:   s.Digest, resendOnly: s.ResendOnly, sendersClockNS: s.SendersClockNs, rebuilt: s.Rebuilt,
-		naming: s.Naming, edition: s.Edition, names: Names(s.Names), zoneless: s.Zoneless,
+		naming: s.Naming, edition: s.Edition, names: Names(s.Names),
 	}
 	return err
 }

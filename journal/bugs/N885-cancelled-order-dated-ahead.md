@@ -7,9 +7,7 @@ The order is delivered again and gets 200, and its dose leaves.
 
 **Cause.** The cancellation went with the lost time. The cell refuses only the new ids that are dated before its fence was lifted, and `endLostTime` does not allow for `orders.ahead`.
 
-**Tried.** Only the fix of B27. By its date, this order can't be told from a new one of the same sender.
-
-**Fixed in part.** An HL7 resend whose MSH-7 is ahead of the cell's time shows how fast its clock is, and the date is corrected by that. The same sender's new orders are still served. `TestAResendThatShowsItsClockToBeFastIsKnownForOneOfTheLostTime` fails without it. It waits for `upgrade`.
+**Tried, and taken out.** The commit "Allow for a sender's clock after a restore" took the lead of a resend's MSH-7 off its date. That caught only HL7 resends that are stamped anew, and it [refused rightly dated new orders](N1251-fast-msh-7-refused-a-new-order.md).
 
 **Why no more can be done.** Let the loss be at L, the lifting at U, and a date D lie after U but within `ahead` of L. In one history a fast sender's order with that date is cancelled before L, and is delivered again at D. In another, a right sender writes the same order at D.
 The backup, the action logs, the bytes and their time of arrival are the same in both. So no cell can refuse the first and serve the second. There are only three ways out:

@@ -27,7 +27,6 @@ type fakeDesk struct {
 	refused []string
 	// sendersClockNS is the last order's. It is kept apart, since a resend may change it.
 	sendersClockNS int64
-	zoneless       bool
 }
 
 func (d *fakeDesk) Place(_ context.Context, _ once.Grant, order pharmacy.Order, wait time.Duration) (*pharmacy.Record, error) {
@@ -54,7 +53,6 @@ func (d *fakeDesk) Place(_ context.Context, _ once.Grant, order pharmacy.Order, 
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.sendersClockNS, order.SendersClockNS = order.SendersClockNS, 0
-	d.zoneless, order.Zoneless = order.Zoneless, false
 	for _, earlier := range d.placed {
 		if earlier == order {
 			return record, nil

@@ -95,7 +95,9 @@ func (s *site) readOrder(o *order, scope er7.Message) *problem {
 	r.readOrigin()
 	o.period = r.Period(o.Quantity, o.OrderedAt)
 	o.Validity = pharmacy.Validity{NotBeforeNS: o.period.NotBeforeNS, NotAfterNS: o.period.NotAfterNS}
-	r.readSendersClock()
+	if o.period.NotBeforeNS != 0 {
+		o.SendersClockNS = r.sendersClockNS()
+	}
 	o.reading = resend.Reading{Fields: o.Order, Verdict: r.Verdict, In: func(past intake.Past) pharmacy.Order { return s.readIn(past, scope) }}
 	switch {
 	case o.OrderedAt == "":

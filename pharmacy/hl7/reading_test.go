@@ -58,15 +58,6 @@ func TestEveryStartAndEndIsCarriedToAdmission(t *testing.T) {
 	f.wantRefusal(t, with("RXE-2", "not_due", "TQ1-7", "202701050900+0000"), "TQ1-7: the dose is not due")
 }
 
-func TestAnOrderSaysWhetherItsDateHadAZone(t *testing.T) {
-	for text, want := range map[string]bool{with("MSH-7", "202701040831"): true, with("MSH-7", "202701040831+0000"): false, with("ORC-9", "202701040830+0000"): false} {
-		f := newFixture(t)
-		if f.orderOf(t, text); f.zoneless != want || want && f.sendersClockNS == 0 {
-			t.Errorf("%q gave %t, and the clock %d", text, f.zoneless, f.sendersClockNS)
-		}
-	}
-}
-
 func TestAnOrderWithAStartCarriesItsSendersClock(t *testing.T) {
 	f := newFixture(t)
 	f.orderOf(t, with("MSH-7", "202701040400-0500", "TQ1-7", "202701040400-0500"))

@@ -37,14 +37,6 @@ func (r *reading) readDate() {
 // sent returns MSH-7 as any other field is read.
 func (r *reading) sent() string { return valueOf(r.scope.Header(), 7).String() }
 
-// readSendersClock leaves out an MSH-7 that can't be held against the order's date, unless the order has a start.
-func (r *reading) readSendersClock() {
-	dateHasZone, sentHasZone := r.zone != nil || hasOffset(r.sent()+r.text("ordered_at")), r.zone != nil || hasOffset(r.sent())
-	if dateHasZone == sentHasZone || r.order.period.NotBeforeNS != 0 {
-		r.order.SendersClockNS, r.order.Zoneless = r.sendersClockNS(), !dateHasZone
-	}
-}
-
 // sendersClockNS returns MSH-7, or zero if the message has none.
 func (r *reading) sendersClockNS() int64 {
 	sent, _, err := er7.ParseSpan(r.sent(), cmp.Or(r.zone, time.UTC))

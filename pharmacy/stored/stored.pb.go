@@ -51,10 +51,8 @@ type Order struct {
 	Edition  uint32 `protobuf:"varint,8,opt,name=edition,proto3" json:"edition,omitempty"`
 	// An encoded Names.
 	Names []byte `protobuf:"bytes,9,opt,name=names,proto3" json:"names,omitempty"`
-	// The sender's clock when it sent the order, or zero.
+	// The sender's clock when it sent an order that has a start, or zero.
 	SendersClockNs int64 `protobuf:"varint,110,opt,name=senders_clock_ns,json=sendersClockNs,proto3" json:"senders_clock_ns,omitempty"`
-	// Neither that nor the date had a zone.
-	Zoneless bool `protobuf:"varint,19,opt,name=zoneless,proto3" json:"zoneless,omitempty"`
 	// The order was forgotten, and made again from the cabinet's log, whose time is its date.
 	Rebuilt       bool `protobuf:"varint,50,opt,name=rebuilt,proto3" json:"rebuilt,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -222,13 +220,6 @@ func (x *Order) GetSendersClockNs() int64 {
 		return x.SendersClockNs
 	}
 	return 0
-}
-
-func (x *Order) GetZoneless() bool {
-	if x != nil {
-		return x.Zoneless
-	}
-	return false
 }
 
 func (x *Order) GetRebuilt() bool {
@@ -410,7 +401,7 @@ var File_stored_proto protoreflect.FileDescriptor
 
 const file_stored_proto_rawDesc = "" +
 	"\n" +
-	"\fstored.proto\x12\bpharmacy\"\xe1\x04\n" +
+	"\fstored.proto\x12\bpharmacy\"\xc5\x04\n" +
 	"\x05Order\x12\x18\n" +
 	"\apatient\x18\x01 \x01(\tR\apatient\x12\x18\n" +
 	"\acabinet\x18\x02 \x01(\tR\acabinet\x12\x12\n" +
@@ -436,8 +427,7 @@ const file_stored_proto_rawDesc = "" +
 	"\x06naming\x18\a \x01(\aR\x06naming\x12\x18\n" +
 	"\aedition\x18\b \x01(\rR\aedition\x12\x14\n" +
 	"\x05names\x18\t \x01(\fR\x05names\x12(\n" +
-	"\x10senders_clock_ns\x18n \x01(\x03R\x0esendersClockNs\x12\x1a\n" +
-	"\bzoneless\x18\x13 \x01(\bR\bzoneless\x12\x18\n" +
+	"\x10senders_clock_ns\x18n \x01(\x03R\x0esendersClockNs\x12\x18\n" +
 	"\arebuilt\x182 \x01(\bR\arebuiltJ\x04\b(\x10)\"]\n" +
 	"\x05Names\x12(\n" +
 	"\anumbers\x18\x01 \x03(\v2\x0e.pharmacy.NameR\anumbers\x12*\n" +

@@ -163,7 +163,7 @@ func (e *Engine) admit(admit *wire.Admit) Receipt {
 	if e.mayRepeatLapsed(at, plan.Plan) {
 		return Receipt{Refusal: TooOld}
 	}
-	if e.mayHaveEnded(admit.Tenant, plan.Plan) && !plan.Undated && cancellation == nil {
+	if e.mayHaveEnded(admit.Tenant, plan.DatedNS) && !plan.Undated && cancellation == nil {
 		return Receipt{Refusal: TooOld, Why: MayHaveEnded}
 	}
 	if receipt := e.checkValidity(plan.Validity, cmp.Or(plan.SentNS, plan.DatedNS)); receipt.Refusal != Accepted {
@@ -196,7 +196,6 @@ func (e *Engine) admit(admit *wire.Admit) Receipt {
 	}
 	if !isOverride {
 		e.claimAliases(key, aliases)
-		e.readSenderClock(admit.Tenant, plan.Plan)
 	}
 	e.enterLanes(task, plan)
 	e.expectReplies(tenant)

@@ -19,26 +19,21 @@ func (e *Engine) endLostTime() {
 // leastTickMS is a little less than a leader leaves between two ticks.
 const leastTickMS, minuteMS = 90, 60_000
 
-// spareMinute is for dates that have no seconds. No request of the lost time has a minute that began under the fence.
+// spareMinute is for dates that have no seconds. No request of the lost time, even by a fast clock, has a minute
+// that began when the fence had stood for longer than a date may be ahead.
 func (e *Engine) spareMinute() {
 	s := e.state
 	s.SparedMinuteMs = 0
-	if first := s.Fence.NextTick; first != 0 && s.LostUntilMs%minuteMS < (int64(s.Ticks)-int64(first))*leastTickMS {
+	if first := s.Fence.NextTick; first != 0 && s.LostUntilMs%minuteMS+e.aheadMS() < (int64(s.Ticks)-int64(first))*leastTickMS {
 		s.SparedMinuteMs = s.LostUntilMs / minuteMS * minuteMS
 	}
 }
 
-func (e *Engine) mayHaveEnded(tenant string, plan *Plan) bool {
-	untilMS := e.lostUntilMS(tenant)
-	if !e.hasLibrary(2) {
-		return plan.DatedNS < untilMS*nsPerMS
-	}
-	if untilMS == 0 {
-		return false
-	}
-	writtenMS := e.writtenMS(tenant, plan)
-	isSpared := untilMS == e.state.LostUntilMs && writtenMS == e.state.SparedMinuteMs
-	return writtenMS < untilMS && !isSpared
+// mayHaveEnded goes by the date alone. A message that has waited looks just like one from a clock that is behind.
+func (e *Engine) mayHaveEnded(tenant string, datedNS int64) bool {
+	untilMS, sparedMS := e.lostUntilMS(tenant), e.state.SparedMinuteMs
+	isSpared := sparedMS != 0 && datedNS == sparedMS*nsPerMS && untilMS == e.state.LostUntilMs
+	return datedNS < untilMS*nsPerMS && !isSpared
 }
 
 // lostUntilMS covers the fences of the cells that the tenant has come from.

@@ -132,8 +132,6 @@ type Plan struct {
 	Validity Validity
 	// SentNS, unless zero, is the sender's clock when it sent the request.
 	SentNS int64
-	// ZonelessClock, unless empty, names the clock of DatedNS and SentNS, which were read as UTC for want of a zone.
-	ZonelessClock string
 	// EndNS, unless zero, is the last moment at which the task may make a call that changes anything.
 	EndNS int64
 	// ReadBy, unless zero, is the mark of the agreed text by which a door read the request.

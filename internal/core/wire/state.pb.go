@@ -252,11 +252,9 @@ type EngineState struct {
 	PassedOverMs int64 `protobuf:"varint,203,opt,name=passed_over_ms,json=passedOverMs,proto3" json:"passed_over_ms,omitempty"`
 	// When a fence was last lifted. See engine/losttime.go.
 	LostUntilMs int64 `protobuf:"varint,880,opt,name=lost_until_ms,json=lostUntilMs,proto3" json:"lost_until_ms,omitempty"`
-	// Unless zero, the start of the minute in which that was, if the fence had been raised by then.
-	SparedMinuteMs int64 `protobuf:"varint,1010,opt,name=spared_minute_ms,json=sparedMinuteMs,proto3" json:"spared_minute_ms,omitempty"`
-	// By tenant and name. See engine/senderclock.go.
-	SenderClocks []*SenderClock `protobuf:"bytes,1011,rep,name=sender_clocks,json=senderClocks,proto3" json:"sender_clocks,omitempty"`
-	SlotLeaps    []*SlotLeap    `protobuf:"bytes,881,rep,name=slot_leaps,json=slotLeaps,proto3" json:"slot_leaps,omitempty"`
+	// Unless zero, the start of the minute in which that was, if no request of the lost time can have that date.
+	SparedMinuteMs int64       `protobuf:"varint,1010,opt,name=spared_minute_ms,json=sparedMinuteMs,proto3" json:"spared_minute_ms,omitempty"`
+	SlotLeaps      []*SlotLeap `protobuf:"bytes,881,rep,name=slot_leaps,json=slotLeaps,proto3" json:"slot_leaps,omitempty"`
 	// The latest that a record can have ended and be gone, whatever the retention is now.
 	GoneMs int64 `protobuf:"varint,55,opt,name=gone_ms,json=goneMs,proto3" json:"gone_ms,omitempty"`
 	// Of all the slots that have expired.
@@ -451,13 +449,6 @@ func (x *EngineState) GetSparedMinuteMs() int64 {
 		return x.SparedMinuteMs
 	}
 	return 0
-}
-
-func (x *EngineState) GetSenderClocks() []*SenderClock {
-	if x != nil {
-		return x.SenderClocks
-	}
-	return nil
 }
 
 func (x *EngineState) GetSlotLeaps() []*SlotLeap {
@@ -3838,76 +3829,6 @@ func (x *Round) GetNumber() uint64 {
 	return 0
 }
 
-// SenderClock is what a cell has seen of a clock whose readings have no zone.
-type SenderClock struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Tenant string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
-	Name   string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	// The fewest whole hours by which a reading has lately been behind the cell's time, and when one last was.
-	HoursBehind   int64 `protobuf:"varint,3,opt,name=hours_behind,json=hoursBehind,proto3" json:"hours_behind,omitempty"`
-	SeenMs        int64 `protobuf:"varint,4,opt,name=seen_ms,json=seenMs,proto3" json:"seen_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *SenderClock) Reset() {
-	*x = SenderClock{}
-	mi := &file_state_proto_msgTypes[28]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *SenderClock) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*SenderClock) ProtoMessage() {}
-
-func (x *SenderClock) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[28]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use SenderClock.ProtoReflect.Descriptor instead.
-func (*SenderClock) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{28}
-}
-
-func (x *SenderClock) GetTenant() string {
-	if x != nil {
-		return x.Tenant
-	}
-	return ""
-}
-
-func (x *SenderClock) GetName() string {
-	if x != nil {
-		return x.Name
-	}
-	return ""
-}
-
-func (x *SenderClock) GetHoursBehind() int64 {
-	if x != nil {
-		return x.HoursBehind
-	}
-	return 0
-}
-
-func (x *SenderClock) GetSeenMs() int64 {
-	if x != nil {
-		return x.SeenMs
-	}
-	return 0
-}
-
 type LogFrame_Entry struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
@@ -3919,7 +3840,7 @@ type LogFrame_Entry struct {
 
 func (x *LogFrame_Entry) Reset() {
 	*x = LogFrame_Entry{}
-	mi := &file_state_proto_msgTypes[29]
+	mi := &file_state_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3931,7 +3852,7 @@ func (x *LogFrame_Entry) String() string {
 func (*LogFrame_Entry) ProtoMessage() {}
 
 func (x *LogFrame_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[29]
+	mi := &file_state_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3981,7 +3902,7 @@ const file_state_proto_rawDesc = "" +
 	"\x04seqs\x18\x04 \x03(\x04R\x04seqs\x12\x16\n" +
 	"\x06engine\x18\x05 \x01(\fR\x06engine\x12\x14\n" +
 	"\x05build\x18\r \x01(\x06R\x05build\x12\x1b\n" +
-	"\tspan_open\x18\x0e \x01(\bR\bspanOpenJ\x04\b\x0f\x10\x10\"\xe1\x0f\n" +
+	"\tspan_open\x18\x0e \x01(\bR\bspanOpenJ\x04\b\x0f\x10\x10\"\xa5\x0f\n" +
 	"\vEngineState\x12/\n" +
 	"\aversion\x18\x8a\x05 \x01(\v2\x14.unidose.CellVersionR\aversion\x12-\n" +
 	"\bsettings\x18\x01 \x01(\v2\x11.unidose.SettingsR\bsettings\x12\x15\n" +
@@ -3997,8 +3918,7 @@ const file_state_proto_rawDesc = "" +
 	"\x16forgotten_cancelled_ms\x18\xfe\b \x01(\x03R\x14forgottenCancelledMs\x12%\n" +
 	"\x0epassed_over_ms\x18\xcb\x01 \x01(\x03R\fpassedOverMs\x12#\n" +
 	"\rlost_until_ms\x18\xf0\x06 \x01(\x03R\vlostUntilMs\x12)\n" +
-	"\x10spared_minute_ms\x18\xf2\a \x01(\x03R\x0esparedMinuteMs\x12:\n" +
-	"\rsender_clocks\x18\xf3\a \x03(\v2\x14.unidose.SenderClockR\fsenderClocks\x121\n" +
+	"\x10spared_minute_ms\x18\xf2\a \x01(\x03R\x0esparedMinuteMs\x121\n" +
 	"\n" +
 	"slot_leaps\x18\xf1\x06 \x03(\v2\x11.unidose.SlotLeapR\tslotLeaps\x12\x17\n" +
 	"\agone_ms\x187 \x01(\x03R\x06goneMs\x124\n" +
@@ -4381,12 +4301,7 @@ const file_state_proto_rawDesc = "" +
 	"\avouched\x18\x03 \x01(\bR\avouched\"5\n" +
 	"\x05Round\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\x04R\x05chain\x12\x16\n" +
-	"\x06number\x18\x02 \x01(\x04R\x06number\"u\n" +
-	"\vSenderClock\x12\x16\n" +
-	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04name\x12!\n" +
-	"\fhours_behind\x18\x03 \x01(\x03R\vhoursBehind\x12\x17\n" +
-	"\aseen_ms\x18\x04 \x01(\x03R\x06seenMsB/Z-larchfield.example/unidose/internal/core/wireb\x06proto3"
+	"\x06number\x18\x02 \x01(\x04R\x06numberB/Z-larchfield.example/unidose/internal/core/wireb\x06proto3"
 
 var (
 	file_state_proto_rawDescOnce sync.Once
@@ -4401,7 +4316,7 @@ func file_state_proto_rawDescGZIP() []byte {
 }
 
 var file_state_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_state_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_state_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_state_proto_goTypes = []any{
 	(Wait_Cause)(0),        // 0: unidose.Wait.Cause
 	(Call_Stage)(0),        // 1: unidose.Call.Stage
@@ -4433,84 +4348,82 @@ var file_state_proto_goTypes = []any{
 	(*LogFrame)(nil),       // 27: unidose.LogFrame
 	(*Marker)(nil),         // 28: unidose.Marker
 	(*Round)(nil),          // 29: unidose.Round
-	(*SenderClock)(nil),    // 30: unidose.SenderClock
-	(*LogFrame_Entry)(nil), // 31: unidose.LogFrame.Entry
-	(*CellVersion)(nil),    // 32: unidose.CellVersion
-	(*Settings)(nil),       // 33: unidose.Settings
-	(*Timekeeping)(nil),    // 34: unidose.Timekeeping
-	(*Cohorts)(nil),        // 35: unidose.Cohorts
-	(*Eras)(nil),           // 36: unidose.Eras
-	(*Unexported)(nil),     // 37: unidose.Unexported
-	(*FormerlyAgreed)(nil), // 38: unidose.FormerlyAgreed
-	(*Tenancy)(nil),        // 39: unidose.Tenancy
-	(*TrailState)(nil),     // 40: unidose.TrailState
-	(*Lineage)(nil),        // 41: unidose.Lineage
-	(*RollCall)(nil),       // 42: unidose.RollCall
-	(*Fence)(nil),          // 43: unidose.Fence
-	(*Replay)(nil),         // 44: unidose.Replay
-	(*Incident)(nil),       // 45: unidose.Incident
-	(*HoldCalls)(nil),      // 46: unidose.HoldCalls
-	(*Abilities)(nil),      // 47: unidose.Abilities
-	(*Resolve)(nil),        // 48: unidose.Resolve
-	(*Signature)(nil),      // 49: unidose.Signature
-	(*Consent)(nil),        // 50: unidose.Consent
+	(*LogFrame_Entry)(nil), // 30: unidose.LogFrame.Entry
+	(*CellVersion)(nil),    // 31: unidose.CellVersion
+	(*Settings)(nil),       // 32: unidose.Settings
+	(*Timekeeping)(nil),    // 33: unidose.Timekeeping
+	(*Cohorts)(nil),        // 34: unidose.Cohorts
+	(*Eras)(nil),           // 35: unidose.Eras
+	(*Unexported)(nil),     // 36: unidose.Unexported
+	(*FormerlyAgreed)(nil), // 37: unidose.FormerlyAgreed
+	(*Tenancy)(nil),        // 38: unidose.Tenancy
+	(*TrailState)(nil),     // 39: unidose.TrailState
+	(*Lineage)(nil),        // 40: unidose.Lineage
+	(*RollCall)(nil),       // 41: unidose.RollCall
+	(*Fence)(nil),          // 42: unidose.Fence
+	(*Replay)(nil),         // 43: unidose.Replay
+	(*Incident)(nil),       // 44: unidose.Incident
+	(*HoldCalls)(nil),      // 45: unidose.HoldCalls
+	(*Abilities)(nil),      // 46: unidose.Abilities
+	(*Resolve)(nil),        // 47: unidose.Resolve
+	(*Signature)(nil),      // 48: unidose.Signature
+	(*Consent)(nil),        // 49: unidose.Consent
 }
 var file_state_proto_depIdxs = []int32{
-	32, // 0: unidose.EngineState.version:type_name -> unidose.CellVersion
-	33, // 1: unidose.EngineState.settings:type_name -> unidose.Settings
-	34, // 2: unidose.EngineState.timekeeping:type_name -> unidose.Timekeeping
-	35, // 3: unidose.EngineState.cohorts:type_name -> unidose.Cohorts
-	36, // 4: unidose.EngineState.eras:type_name -> unidose.Eras
-	30, // 5: unidose.EngineState.sender_clocks:type_name -> unidose.SenderClock
-	4,  // 6: unidose.EngineState.slot_leaps:type_name -> unidose.SlotLeap
-	37, // 7: unidose.EngineState.unexported:type_name -> unidose.Unexported
-	38, // 8: unidose.EngineState.formerly_agreed:type_name -> unidose.FormerlyAgreed
-	9,  // 9: unidose.EngineState.epochs:type_name -> unidose.Epoch
-	5,  // 10: unidose.EngineState.switchover:type_name -> unidose.Switchover
-	16, // 11: unidose.EngineState.tasks:type_name -> unidose.Task
-	39, // 12: unidose.EngineState.tenants:type_name -> unidose.Tenancy
-	40, // 13: unidose.EngineState.trail:type_name -> unidose.TrailState
-	41, // 14: unidose.EngineState.lineage:type_name -> unidose.Lineage
-	42, // 15: unidose.EngineState.roll_call:type_name -> unidose.RollCall
-	43, // 16: unidose.EngineState.fence:type_name -> unidose.Fence
-	44, // 17: unidose.EngineState.replay:type_name -> unidose.Replay
-	45, // 18: unidose.EngineState.incidents:type_name -> unidose.Incident
-	7,  // 19: unidose.EngineState.parking:type_name -> unidose.Parking
-	6,  // 20: unidose.EngineState.ends:type_name -> unidose.Ends
-	46, // 21: unidose.EngineState.holds:type_name -> unidose.HoldCalls
-	8,  // 22: unidose.Parking.queues:type_name -> unidose.ParkedQueue
-	47, // 23: unidose.Epoch.abilities:type_name -> unidose.Abilities
-	14, // 24: unidose.Epoch.health:type_name -> unidose.SystemHealth
-	10, // 25: unidose.Epoch.whereabouts:type_name -> unidose.Whereabouts
-	13, // 26: unidose.Whereabouts.former:type_name -> unidose.FormerAddress
-	11, // 27: unidose.Whereabouts.earlier:type_name -> unidose.AnsweredCall
-	15, // 28: unidose.SystemHealth.refused:type_name -> unidose.RefusedTenant
-	23, // 29: unidose.Task.calls:type_name -> unidose.Call
-	48, // 30: unidose.Task.resolutions:type_name -> unidose.Resolve
-	22, // 31: unidose.Task.settled:type_name -> unidose.Settled
-	29, // 32: unidose.Task.placed_round:type_name -> unidose.Round
-	29, // 33: unidose.Task.unplaced_round:type_name -> unidose.Round
-	19, // 34: unidose.Task.waits:type_name -> unidose.Wait
-	18, // 35: unidose.Task.resends:type_name -> unidose.Sending
-	49, // 36: unidose.Task.cancellation:type_name -> unidose.Signature
-	17, // 37: unidose.Task.overriding:type_name -> unidose.Overriding
-	49, // 38: unidose.Overriding.signature:type_name -> unidose.Signature
-	50, // 39: unidose.Overriding.consents:type_name -> unidose.Consent
-	0,  // 40: unidose.Wait.cause:type_name -> unidose.Wait.Cause
-	21, // 41: unidose.History.entries:type_name -> unidose.HistoryEntry
-	1,  // 42: unidose.Call.stage:type_name -> unidose.Call.Stage
-	24, // 43: unidose.Call.binding:type_name -> unidose.Binding
-	25, // 44: unidose.Binding.follow_up:type_name -> unidose.FollowUp
-	12, // 45: unidose.Binding.recipient:type_name -> unidose.Recipient
-	28, // 46: unidose.LogHead.marker:type_name -> unidose.Marker
-	28, // 47: unidose.LogHead.inherited:type_name -> unidose.Marker
-	26, // 48: unidose.LogFrame.head:type_name -> unidose.LogHead
-	31, // 49: unidose.LogFrame.entries:type_name -> unidose.LogFrame.Entry
-	50, // [50:50] is the sub-list for method output_type
-	50, // [50:50] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	31, // 0: unidose.EngineState.version:type_name -> unidose.CellVersion
+	32, // 1: unidose.EngineState.settings:type_name -> unidose.Settings
+	33, // 2: unidose.EngineState.timekeeping:type_name -> unidose.Timekeeping
+	34, // 3: unidose.EngineState.cohorts:type_name -> unidose.Cohorts
+	35, // 4: unidose.EngineState.eras:type_name -> unidose.Eras
+	4,  // 5: unidose.EngineState.slot_leaps:type_name -> unidose.SlotLeap
+	36, // 6: unidose.EngineState.unexported:type_name -> unidose.Unexported
+	37, // 7: unidose.EngineState.formerly_agreed:type_name -> unidose.FormerlyAgreed
+	9,  // 8: unidose.EngineState.epochs:type_name -> unidose.Epoch
+	5,  // 9: unidose.EngineState.switchover:type_name -> unidose.Switchover
+	16, // 10: unidose.EngineState.tasks:type_name -> unidose.Task
+	38, // 11: unidose.EngineState.tenants:type_name -> unidose.Tenancy
+	39, // 12: unidose.EngineState.trail:type_name -> unidose.TrailState
+	40, // 13: unidose.EngineState.lineage:type_name -> unidose.Lineage
+	41, // 14: unidose.EngineState.roll_call:type_name -> unidose.RollCall
+	42, // 15: unidose.EngineState.fence:type_name -> unidose.Fence
+	43, // 16: unidose.EngineState.replay:type_name -> unidose.Replay
+	44, // 17: unidose.EngineState.incidents:type_name -> unidose.Incident
+	7,  // 18: unidose.EngineState.parking:type_name -> unidose.Parking
+	6,  // 19: unidose.EngineState.ends:type_name -> unidose.Ends
+	45, // 20: unidose.EngineState.holds:type_name -> unidose.HoldCalls
+	8,  // 21: unidose.Parking.queues:type_name -> unidose.ParkedQueue
+	46, // 22: unidose.Epoch.abilities:type_name -> unidose.Abilities
+	14, // 23: unidose.Epoch.health:type_name -> unidose.SystemHealth
+	10, // 24: unidose.Epoch.whereabouts:type_name -> unidose.Whereabouts
+	13, // 25: unidose.Whereabouts.former:type_name -> unidose.FormerAddress
+	11, // 26: unidose.Whereabouts.earlier:type_name -> unidose.AnsweredCall
+	15, // 27: unidose.SystemHealth.refused:type_name -> unidose.RefusedTenant
+	23, // 28: unidose.Task.calls:type_name -> unidose.Call
+	47, // 29: unidose.Task.resolutions:type_name -> unidose.Resolve
+	22, // 30: unidose.Task.settled:type_name -> unidose.Settled
+	29, // 31: unidose.Task.placed_round:type_name -> unidose.Round
+	29, // 32: unidose.Task.unplaced_round:type_name -> unidose.Round
+	19, // 33: unidose.Task.waits:type_name -> unidose.Wait
+	18, // 34: unidose.Task.resends:type_name -> unidose.Sending
+	48, // 35: unidose.Task.cancellation:type_name -> unidose.Signature
+	17, // 36: unidose.Task.overriding:type_name -> unidose.Overriding
+	48, // 37: unidose.Overriding.signature:type_name -> unidose.Signature
+	49, // 38: unidose.Overriding.consents:type_name -> unidose.Consent
+	0,  // 39: unidose.Wait.cause:type_name -> unidose.Wait.Cause
+	21, // 40: unidose.History.entries:type_name -> unidose.HistoryEntry
+	1,  // 41: unidose.Call.stage:type_name -> unidose.Call.Stage
+	24, // 42: unidose.Call.binding:type_name -> unidose.Binding
+	25, // 43: unidose.Binding.follow_up:type_name -> unidose.FollowUp
+	12, // 44: unidose.Binding.recipient:type_name -> unidose.Recipient
+	28, // 45: unidose.LogHead.marker:type_name -> unidose.Marker
+	28, // 46: unidose.LogHead.inherited:type_name -> unidose.Marker
+	26, // 47: unidose.LogFrame.head:type_name -> unidose.LogHead
+	30, // 48: unidose.LogFrame.entries:type_name -> unidose.LogFrame.Entry
+	49, // [49:49] is the sub-list for method output_type
+	49, // [49:49] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_state_proto_init() }
@@ -4534,7 +4447,7 @@ func file_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_state_proto_rawDesc), len(file_state_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   30,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

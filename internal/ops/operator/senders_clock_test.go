@@ -8,56 +8,46 @@ import (
 	"larchfield.example/unidose/pharmacy"
 )
 
-// dated returns an order of this moment, by a clock that is that far ahead.
-func (w *ward) dated(id string, ahead time.Duration, zoneless bool) pharmacy.Order {
-	order, reading := w.Order(id, id, "saline"), w.Now.Add(ahead)
-	order.OrderedAt, order.SendersClockNS, order.Zoneless = reading.Format(time.RFC3339), reading.UnixNano(), zoneless
+// dated returns an order whose date and time of sending are each that far from this moment.
+func (w *ward) dated(id string, date, sent time.Duration) pharmacy.Order {
+	order := w.Order(id, id, "saline")
+	order.OrderedAt, order.SendersClockNS = w.Now.Add(date).Format(time.RFC3339), w.Now.Add(sent).UnixNano()
 	return order
 }
 
-func (w *ward) wantOnlyTheLaterServed(earlier, later pharmacy.Order) {
-	w.t.Helper()
-	if receipt := w.Offer(later); !receipt.Created {
-		w.t.Errorf("the new order got %+v", receipt)
-	}
-	if receipt := w.Offer(earlier); receipt.Why != engine.MayHaveEnded {
-		w.t.Errorf("the order of the lost time got %+v", receipt)
-	}
-}
-
-func TestARestoredCellAllowsForTheZoneThatItHasSeenASenderIn(t *testing.T) {
-	const chicago = -6 * time.Hour
-	for name, zoneSince := range map[string]time.Duration{"the same": chicago, "summer time has begun": chicago + time.Hour} {
-		t.Run(name, func(t *testing.T) {
-			w := newWard(t)
-			w.Offer(w.dated("prompt", chicago, true))
-			w.Offer(w.dated("queued", chicago-3*time.Hour, true))
-			w.Tick(time.Minute)
-			backup, lost := w.Backup(), w.dated("lost", zoneSince, true)
-			w.Tick(20 * time.Minute)
-			w.restore(backup)
-			w.unfence()
-			w.wantOnlyTheLaterServed(lost, w.dated("new", zoneSince, true))
-		})
-	}
-}
-
-func TestAResendThatShowsItsClockToBeFastIsKnownForOneOfTheLostTime(t *testing.T) {
-	const fast = 2 * time.Minute
+func TestAMessageThatWaitedDoesNotMakeAnOrderOfTheLostTimeLookNew(t *testing.T) {
 	w := newWard(t)
-	backup, lost := w.Backup(), w.dated("lost", fast, false)
-	w.Tick(time.Minute)
+	if receipt := w.Offer(w.dated("queued", -time.Hour, -time.Hour)); !receipt.Created {
+		t.Fatalf("the order that had waited got %+v", receipt)
+	}
+	backup, lost := w.Backup(), w.dated("lost", 0, 0)
+	w.Tick(20 * time.Minute)
 	w.restore(backup)
 	w.unfence()
-	lost.SendersClockNS = w.Now.Add(fast).UnixNano()
-	w.wantOnlyTheLaterServed(lost, w.dated("new", fast, false))
+	for range 3 { // At last it is an hour old, and looks just like a new order from the next zone.
+		if receipt := w.Offer(lost); receipt.Why != engine.MayHaveEnded {
+			t.Fatalf("the order of the lost time got %+v", receipt)
+		}
+		w.Tick(20 * time.Minute)
+	}
 }
 
-func TestADateWithNoSecondsIsServedIfTheCellWasFencedForAllOfItsMinute(t *testing.T) {
-	for fencedAt, served := range map[time.Duration]bool{50 * time.Second: true, 61 * time.Second: false} {
+func TestAnOrderDatedAfterTheFenceIsServedWhateverClockStampedItsMessage(t *testing.T) {
+	w := newWard(t)
+	w.restore(w.Backup())
+	w.unfence()
+	w.Tick(3 * time.Second)
+	if receipt := w.Offer(w.dated("new", 0, 4*time.Minute)); !receipt.Created {
+		t.Errorf("the new order got %+v", receipt)
+	}
+}
+
+func TestADateWithNoSecondsIsServedIfNoOrderOfTheLostTimeCanHaveIt(t *testing.T) {
+	const ahead = 5 * time.Minute
+	for fencedBefore, served := range map[time.Duration]bool{ahead + time.Minute: true, ahead - time.Second: false, -time.Second: false} {
 		w := newWard(t)
-		backup, minute := w.Backup(), w.Now.Truncate(time.Minute).Add(time.Minute)
-		w.Tick(fencedAt)
+		backup, minute := w.Backup(), w.Now.Truncate(time.Minute).Add(2*ahead)
+		w.Tick(minute.Sub(w.Now) - fencedBefore)
 		w.restore(backup)
 		for w.Now.Before(minute.Add(5 * time.Second)) {
 			w.Tick(100 * time.Millisecond)
@@ -65,7 +55,7 @@ func TestADateWithNoSecondsIsServedIfTheCellWasFencedForAllOfItsMinute(t *testin
 		w.unfence()
 		order := w.Order("new", "ann", "saline")
 		if order.OrderedAt = minute.Format(time.RFC3339); w.Offer(order).Created != served {
-			t.Errorf("with a fence after %v, want served to be %t", fencedAt, served)
+			t.Errorf("with a fence %v before the minute, want served to be %t", fencedBefore, served)
 		}
 	}
 }
