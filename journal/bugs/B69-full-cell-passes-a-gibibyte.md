@@ -29,6 +29,11 @@ An instance that has never replied counts for nothing, so the very first replies
 | 700 a second, 16 KB, cabinet away for 24 s | over 1,800 | 966 | 800 |
 | The same, formulary away for 13 s | | | 680 |
 
+Replies of 60 KB took 807 MiB, and 16 KB with billing away 813.
+
+**A short outage.** With 16 KB replies and the cabinet away for 13 s, 14,589 of 18,900 orders met 429, and none failed.
+At 3,000 usual orders a second the limit is not reached in 13 s. That run could not be judged: at six times the machine's load, neither this build nor the one before cleared its backlog. Here 1,944 and 153 orders failed at their deadline. The earlier build, side by side with the second run, served half as many and ended none of the rest. It should be repeated on a quiet machine.
+
 **An earlier attempt** ([patch](../B69-attempt.patch)) had a replica refuse every order while its latest checkpoint was over 32 MiB. That kept 808 MiB, but one instance's outage got all hospitals 429, and incidents could have kept an idle cell full.
 
 **A wrong turn.** A reply at first counted both as expected and as held until the next tick. That got other hospitals 429 for a tenth of a second, which the new test caught.
