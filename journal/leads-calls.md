@@ -15,5 +15,5 @@ That load is too light to fill a cell.
 | [N99](bugs/N99-empty-bins-never-end-a-probation.md) | Its argument stands: every way to go faster releases doses that have no entry. Nothing new was built. |
 | [C2](bugs/C2-one-drug-halts-the-cell.md) | Several probes at once would shorten the wait, but a billing that performs nothing must be probed seldom. The second queue was not built. |
 | [N216](bugs/N216-cut-holds-calls-twice-as-long.md) | Only the system's own machine can send its reply again. Nothing new was built. |
-| [N217](bugs/N217-doubts-settled-one-at-a-time.md) | A lost batch could be told from a slow one with no new state, if each void renewed the time of the questions ahead of it. It was not built, nor was a bound under `lanes`. |
+| [N217](bugs/N217-doubts-settled-one-at-a-time.md) | A lost batch is now repeated. The bound on a register's lane under `lanes` was not built. |
 | [N800](bugs/N800-lost-replies-cost-a-whole-call.md) | To judge the next connection after `timing.silence` too should give about 2.2 s, by reading, which still misses the target. It was not built. |

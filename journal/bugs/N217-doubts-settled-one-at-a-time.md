@@ -54,12 +54,16 @@ The fourth batch still went apart after every replica was restarted. The engine'
 The review found a cost that is not listed above. A repeated batch is now served in series, as a first one is, where it used to go 16 at a time. Under `total`, a cabinet took 0.15 s over each question of a connection, and that was reset amid the batch.
 With 111 to 303 calls lost, three of four runs failed 88 to 1,097 orders. Before the fix, with 154 to 225 lost, none of four failed any. Without the reset such a cabinet failed orders before the fix too: 861, with 206 calls lost.
 
-## Still open: a batch that is lost on a connection that stays open
+## A batch that is lost on a connection that stays open
 
 The review found this gap. A call is asked about in a batch only once an epoch. So if the link silently loses the batch as well, and the connection stays open, the lane is settled one at a time again.
 With a link of 0.1 s and two such outages of 4 s, 342 and 392 orders failed. With the second fix in place, a proxy lost 261 calls under `total` and then all but three of their questions, and 871 of 1,208 orders failed.
-`batch_lost_on_an_open_connection_test.go` shows it.
 
 **Tried.** A build repeated a batch within its epoch once it was overdue, twice at most. That case then failed no order. But the cell can't tell a lost batch from a slow one.
 A cabinet that took 60 ms over each question of a connection lost 139 and 150 calls in two runs, got 4,005 and 3,501 questions, and 470 and 267 orders failed. Without that change it lost 217 calls, got 415 questions, and no order failed.
-That takes one fault where the gap takes two, so the change was not kept. To repeat a batch only when none of its answers has come for `timing.call` is left to try.
+That takes one fault where the gap takes two, so the change was not kept.
+
+**Fix.** From library 2 a batch is repeated only when none of its answers has come for `timing.call`, and twice at most. That needs no new state: each answer renews the time of the questions ahead of it.
+`TestABatchThatIsLostOnAConnectionThatStaysOpenIsAskedTogetherAgain` and `TestABatchThatIsAnsweredSlowlyIsNotRepeated` show the two sides. It was not played on real processes.
+
+**Still open.** On probation the newest question may be repeated sooner. If that is answered within a call's time of the lost batch, the batch passes for a slow one.

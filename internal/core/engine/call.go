@@ -274,6 +274,7 @@ func (e *Engine) conclude(c call, body []byte) {
 		if len(body) == 0 && len(doubts) > maxSettledInTurn && doubt.mayJoinBatch() {
 			e.askIfDue(doubt, true)
 		} else {
+			doubt.awaitBatch()
 			e.trySettle(doubt)
 		}
 	}

@@ -148,7 +148,27 @@ const maxSettledInTurn = 8
 // to, so this is only for a call whose task can fail, as it must if a later call arrives between two questions.
 func (c call) mayJoinBatch() bool {
 	next, epoch := c.nextOut(), c.instance().Number
-	return c.inDoubt() && c.Binding.Alone && c.task.canFailBut(c) && c.rare().SettleEpoch != epoch && (!next.exists() || next.rare().SettleEpoch == epoch)
+	mayFail := c.inDoubt() && c.Binding.Alone && c.task.canFailBut(c)
+	needsAsking := c.rare().SettleEpoch != epoch || c.lostItsBatch()
+	followsNext := !next.exists() || next.rare().SettleEpoch == epoch
+	return mayFail && needsAsking && followsNext
+}
+
+// isInBatch reports whether the call has been asked about in one, and in the open epoch. Below library 2 that changes nothing.
+func (c call) isInBatch() bool {
+	return c.task.engine.hasLibrary(2) && c.rare().Batches > 0 && c.rare().SettleEpoch == c.instance().Number
+}
+
+// lostItsBatch reports whether none of its answers has come for a call's time. To repeat one that is only slow would slow it further.
+func (c call) lostItsBatch() bool {
+	return c.isInBatch() && c.rare().Batches < maxBatchesWithCalls && c.questionIsOverdue()
+}
+
+// awaitBatch follows the answer about a later call of the lane, which shows that this one's may be on its way.
+func (c call) awaitBatch() {
+	if state := c.task.engine.state; c.isInBatch() && !c.questionIsOverdue() {
+		c.ownRare().SettleTick, c.ownRare().SettleMs = state.Ticks, state.NowMs
+	}
 }
 
 func (e *Engine) resolve(resolve *wire.Resolve) Receipt {

@@ -214,3 +214,25 @@ func TestUnderTotalOrderingAFormularyCallThatStaysInDoubtFailsItsOrder(t *testin
 	c.Reply("formulary", "o1", et.Free)
 	c.WantSent("cabinet")
 }
+
+func TestABatchThatIsLostOnAConnectionThatStaysOpenIsAskedTogetherAgain(t *testing.T) {
+	c, ids := longLaneInDoubt(t, "cabinet")
+	c.WantSent("cabinet", questionsNewestFirst(ids[:19])...)
+	c.TimeOut()
+	c.WantSent("cabinet", "settle o18")
+	c.Reply("cabinet", "o18", et.Void)
+	c.WantSent("cabinet", questionsNewestFirst(ids[:18])...)
+}
+
+func TestABatchThatIsAnsweredSlowlyIsNotRepeated(t *testing.T) {
+	c, ids := longLaneInDoubt(t, "cabinet")
+	c.WantSent("cabinet", questionsNewestFirst(ids[:19])...)
+	for _, id := range slices.Backward(ids[1:19]) {
+		tick(c, 1)
+		c.Reply("cabinet", id, et.Void)
+	}
+	// A probation repeats the newest question now and then.
+	if repeats := len(c.Epoch("cabinet").Stream()); repeats >= len(ids) {
+		t.Errorf("%d questions were repeated", repeats)
+	}
+}
