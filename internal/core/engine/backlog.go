@@ -55,7 +55,7 @@ func (a allowance) turns(length, held, perTurn int) int64 {
 }
 
 func (e *Engine) allowedUS(a allowance) int64 {
-	return e.state.Settings.GetDeadlineMs() * 1000 / 100 * a.percent
+	return e.timeToCallMS() * 1000 / 100 * a.percent
 }
 
 func (e *Engine) exceeds(a allowance, length, held, perTurn int, turnUS int64) bool {

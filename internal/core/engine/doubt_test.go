@@ -206,7 +206,7 @@ func TestUnderTotalOrderingAFormularyCallThatStaysInDoubtFailsItsOrder(t *testin
 	c.WantSent("formulary", "o1")
 	c.TimeOut()
 	c.Want("o1", "in_doubt")
-	tick(c, int(et.Deadline/2/(100*time.Millisecond))) // An outage of half the deadline must fail no order.
+	tick(c, int(et.CallsUntil/2/(100*time.Millisecond))) // An outage of half the deadline must fail no order.
 	c.Want("o1", "in_doubt")
 	c.Tick(0)
 	c.Want("o1", "failed formulary_unavailable")

@@ -113,7 +113,7 @@ func (e *Engine) holdsOthersTooLong(c call) bool {
 }
 
 // briefOutageTicks is half the deadline. An outage that is shorter fails no task.
-func (e *Engine) briefOutageTicks() uint64 { return uint64(e.state.Settings.DeadlineMs / 2 / tickMS) }
+func (e *Engine) briefOutageTicks() uint64 { return uint64(e.timeToCallMS() / 2 / tickMS) }
 
 // overdue returns the failure of a task that has waited too long and may fail.
 func (e *Engine) overdue(task liveTask, nowMS int64, blocked blockedLanes) Outcome {

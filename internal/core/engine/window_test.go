@@ -78,7 +78,7 @@ func foundRush(t *testing.T, total bool, first []*wire.FirstWindow) *rush {
 	r.listing = func(int) string { return et.Free }
 	r.Engine, _ = engine.Restore("a", pharmacytest.Rules, r.backlog, nil)
 	r.Begin(&wire.Entry{TickMs: 1, Clocks: et.Readings(r.nowMS), FirstVersion: &wire.CellVersion{Library: wire.NewestLibrary}, FirstWindows: first, Settings: &wire.Settings{
-		Total: total, MaxInFlight: 32768, WindowMs: hourMS, DeadlineMs: 30_000, RetentionMs: 9 * hourMS, CallTicks: 30,
+		Total: total, MaxInFlight: 32768, WindowMs: hourMS, DeadlineMs: 30_000 + engine.LagMS, RetentionMs: 9 * hourMS, CallTicks: 30,
 	}})
 	r.End()
 	return r
