@@ -13,10 +13,6 @@ func TestADeadCellKeepsNoCommandFromTheCellsAfterIt(t *testing.T) {
 	c := startCell(t)
 	c.grow()
 	c.kill(replicas...)
-	grown, err := config.Load(c.deployment.App, c.deployment.Dir)
-	must(t, err)
-	grown.Tasks.MaxInFlight++
-	must(t, grown.Save())
 	wantOfB := func(phrase, command string, flags ...string) {
 		t.Helper()
 		eventually(t, func() error {
@@ -27,6 +23,11 @@ func TestADeadCellKeepsNoCommandFromTheCellsAfterIt(t *testing.T) {
 			return nil
 		})
 	}
+	wantOfB("cell b ", "settings") // It must be founded before the file changes, or there is nothing to apply.
+	grown, err := config.Load(c.deployment.App, c.deployment.Dir)
+	must(t, err)
+	grown.Tasks.MaxInFlight++
+	must(t, grown.Save())
 	wantOfB("cell b ", "settings", "--apply", "--why", "more room")
 	wantOfB("cell b has taken the time, which it had already", "confirm-time", "--time", time.Now().Format(time.RFC3339), "--why", "checked")
 	wantOfB("more room", "acts")
