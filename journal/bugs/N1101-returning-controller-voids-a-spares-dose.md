@@ -16,3 +16,4 @@
 
 **With two cells.** A model that tested this fix gave the spare's first dose to the cell that had not quizzed it, and that left twice. So the shim now says, as it closes any cell's epoch, that its connection
 has failed a quiz and answered no call. `TestASpareThatAnotherCellFoundOutHasItsCallsVoidedByNoOtherController` shows it.
+That still doubled the dose in 2 runs of 16. The cell took the news only from an epoch's first close, and the leader's may come before the shim's. It now takes it from either.

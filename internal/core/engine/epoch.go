@@ -61,10 +61,12 @@ func (e *Engine) closeEpoch(close *wire.CloseEpoch) {
 		// Only the first close counts. While a shim's own is on its way through a slow log,
 		// the leader sees an epoch that nobody holds, and adds another.
 		e.shut(in, !close.Draining)
-		e.takeNewsOfRecipient(in, close)
 		if !close.Draining {
 			e.putOnProbation(in)
 		}
+	}
+	if close.Nonce == in.Nonce {
+		e.takeNewsOfRecipient(in, close)
 	}
 	if close.Restarted && close.Nonce == in.Nonce {
 		e.noteRecipients(in, true)

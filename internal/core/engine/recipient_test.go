@@ -216,6 +216,7 @@ func TestASpareThatAnotherCellFoundOutHasItsCallsVoidedByNoOtherController(t *te
 	c := lostAfter(t, "done")
 	epoch := c.Epoch("cabinet")
 	closing := &wire.CloseEpoch{System: "cabinet", Number: epoch.Number, Nonce: epoch.Nonce, Stranger: true}
+	c.Close("cabinet") // The leader's may come first.
 	c.Commit(&wire.Command{Kind: &wire.Command_CloseEpoch{CloseEpoch: closing}})
 	restartCabinetInPlace(c)
 	wantQuizzes(t, c, "done")
