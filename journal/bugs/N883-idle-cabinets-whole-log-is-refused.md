@@ -29,7 +29,7 @@ The operator's word then stands for up to four such orders. Five, or a call that
 
 **Cost.** Void lines in an idle instance's log: two for a lone rejection, and at most 8,192. A blank spare answers as an idle instance does, and with no answered call there is nothing to quiz it with.
 
-**Tests.** `TestAnIdleCabinetsEmptyLogPassesThoughOrdersWereRejectedForTheirDoses`, and `TestWithNoShimLeftUnfenceTakesWholeCopiesAndNeitherEarlyNorFailedOnes` on real processes, which fails at 6b4191c7.
+**Tests.** `TestAnIdleCabinetsEmptyLogPassesThoughOrdersWereRejectedForTheirDoses`, and `TestWithNoShimLeftUnfenceTakesWholeCopiesAndNeitherEarlyNorFailedOnes` on real processes. We did not run that one against 6b4191c7.
 The simulator's, the operator's and the mover's tests now give plain copies. Calling every log an original had also let two tests pass an emptied log unnoticed.
 
 **Reproduction** of what is left: `testdata/known-bugs/run N883`.
