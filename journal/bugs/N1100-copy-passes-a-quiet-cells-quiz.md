@@ -18,3 +18,5 @@ We first meant to send it only with a restart. A machine that loses power shows 
 
 **The other way round.** A model that tested this fix replaced a controller in good order. A quiet cell then quizzed the new one with its own old call too, so a restart in place needed a person.
 The call that the shim names as it forwards is from the same connection and from before, so it now takes the place of all earlier ones. `TestAQuietCellDoesNotQuizWithARetiredControllersCall` shows it.
+
+**Still open.** If the shim dies with the controller, a copy that lacks another cell's later call passes the quiz, and the dose leaves twice. `testdata/known-bugs/calls/stale-copy-after-a-dead-shim.py` shows it. With the shim alive, the order waits.
