@@ -19,3 +19,5 @@ The same model had a vendor give each empty bin the id 0, and the second was a d
 A crossed response with no id and no ref that was seen before can't be told by anybody but the gateway.
 
 **Test.** `TestAResponseThatWasAnotherCallsMakesNoReplyOnAnySocket`.
+
+**Still open.** A copy of a bare 429 on another socket voids a call that was performed. `testdata/known-bugs/calls/crossed_response_with_no_mark_test.go` shows it.
