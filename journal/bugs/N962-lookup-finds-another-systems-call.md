@@ -11,3 +11,5 @@
 **Cost.** Such a mapping must be mended before its shim restarts.
 
 **Test.** `TestALookupMustNotFindTheCallOfAnotherSystemAtItsAddress`.
+
+**Still open.** Two files with the same lookup at one address pass the check, even where both are at hand. `testdata/known-bugs/calls/two_mappings_at_one_address_test.go` shows it.
