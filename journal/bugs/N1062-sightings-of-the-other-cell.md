@@ -12,3 +12,5 @@ To have shims testify to every cell's calls would refuse whole logs beside a nei
 **Cost.** A fenced neighbour must answer. One whose fence has been lifted no longer speaks, so give every cell the same logs.
 
 **Test.** `TestALogMustHaveWhatItsShimSawOfAnotherFencedCell`.
+
+**Still open.** Once the neighbour is unfenced, the old cell takes the early copies, and a second full day's dose is dispensed. `testdata/known-bugs/restores/early-logs-after-the-neighbour.py` shows it.
