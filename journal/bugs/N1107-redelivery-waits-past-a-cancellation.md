@@ -13,3 +13,5 @@
 **Cost.** Such a cancellation is answered up to a second later. If `timing.call` is 9 s or more, it may get 503 first. The wait counts from the vote, so a shim that is paused *and* then waits for a token can still be late.
 
 **Test.** `TestACancellationIsNotConfirmedWhileARedeliveryWaitsAtItsShim`.
+
+**Still open.** After a pause of 1.2 s, the 202 is given as soon as the shim has forwarded the vote, while its connector may still hold it. `testdata/known-bugs/calls/redelivery_at_a_paused_shim_test.go` shows that answer. The late request itself was not played on real processes.
