@@ -12,3 +12,5 @@ Disks from before that expiry, or blank ones, don't know. The second order's cal
 **Cost.** None.
 
 **Test.** `TestAnIDThatWasUsedAgainUnderAShorterRetentionComesBackAsItsLastOrder`.
+
+**Still open.** On blank disks the second order's resend is refused, and its calls are incidents. `testdata/known-bugs/restores/reused_id_on_blank_disks_test.go` shows it.
