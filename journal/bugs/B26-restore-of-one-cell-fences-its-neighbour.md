@@ -19,3 +19,5 @@ That costs the flag where one host is restored before the others are on the netw
 
 A neighbour whose replicas are all stopped refuses just as new hosts do, so no host can tell the two apart, and the runbook asks for `--cell` there.
 A restored disk could give way to three trusted peers instead. But old machines that return are three trusted peers too, and must be fenced.
+
+**Still open.** A neighbour that is stopped is restored too, and then fenced. `testdata/known-bugs/restores/stopped-neighbour-looks-lost.py` shows it.
