@@ -13,3 +13,5 @@
 **Cost.** It waits for `upgrade`. The first refusal of each other sender under an id takes a slot, up to four.
 
 **Test.** `TestABareCancellationStopsAnotherDoorsOrderUnlessItsSendersOwnWasRefused`. It replaces an expected failure that left out THEATRE's refused order, and so asked for the honest cancellation to be refused too.
+
+**What is left is no bug.** If its sender's own order was never refused, a bare cancellation still stops another door's order of that id. An id belongs to its hospital, and the promise is to refuse a cancellation that names another patient or namespace. This one names neither, and has the same bytes as an honest one, which the test above demands be obeyed.
