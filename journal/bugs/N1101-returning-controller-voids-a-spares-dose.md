@@ -16,7 +16,7 @@
 
 **With two cells.** A model that tested this fix gave the spare's first dose to the cell that had not quizzed it, and that left twice. So the shim now says, as it closes any cell's epoch, that its connection
 has failed a quiz and answered no call. `TestASpareThatAnotherCellFoundOutHasItsCallsVoidedByNoOtherController` shows it.
-That still doubled the dose in 2 runs of 16. The cell took the news only from an epoch's first close, and the leader's may come before the shim's. It now takes it from either.
+That still doubled the dose in 2 runs of 16. The cell took the news only from an epoch's first close, and the leader's may come before the shim's. It now takes it from either. The same case then doubled no dose in 19 runs, and a twentieth gave no verdict.
 
 **Still open.** The news of a stranger travels only in the shim's close. If the shim dies with the spare, the cell that did not quiz it believes the old controller, and the dose leaves twice. `testdata/known-bugs/calls/controller-returns-after-its-spare.py` shows it.
 A spare that no cell has quizzed is a stated limit: the controller that returns has the same address, and knows the last answered call.
