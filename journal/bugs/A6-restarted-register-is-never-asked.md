@@ -44,15 +44,11 @@ is ignored once a later call has been bound, so it can't free two probes.
 **Tried again** with [a probe's own trouble](../a-probes-own-trouble.md). A bound of N doses with no entry, in place of probation, only puts this off until the Nth lost reply, and gives a hung register N doses.
 Nor does the probe's yielding help, since here the register itself has lost the reply, and every hospital needs that register.
 
-## From library 2, it needs nobody
+## A probe every three minutes, tried and taken out
 
-The argument above stands: one probe, and no failure at a well register, can't both be had. But it does not say that the cell must wait for ever. That stopped every ward's controlled doses to spare one late entry.
-So at a system without `settle`, a probe now gives up its turn after the longest turn that there is, about three minutes. A register that voids every call already got a dose that often ([C2](C2-one-drug-halts-the-cell.md)).
+The argument above does not say that the cell must wait for ever. So we let a probe at a system without `settle` give up its turn after the longest turn that there is, about three minutes. The cell then needed nobody.
+We had also weighed freeing the probe when its shim is lost. A hung register would then get a dose for each restart of its shim, and a lost reply would still stop the cell.
 
-**Weighed.** To free the probe at once when its shim is lost, since its reply can then never come. A hung register whose shim is restarted a few times would get a dose for each, and a lost reply on an open connection would still stop the cell.
-
-**Cost.** A hung register without `settle` gets one more dose from each cell every three minutes, and each is a doubt.
-
-**Test.** `TestOthersAreServedInTheEndIfARegisterRestartedWhileItsShimWasDown`, which also holds that no dose leaves sooner.
-
-**Still open.** Orders fail for those three minutes. `unseen_restart_test.go` shows that.
+An independent model then paused a register on real processes, and saw a controlled dose leave after each turn: about 19 an hour for each cell by default. The contract holds such doses back, and the simulator's check had had to be loosened for them.
+Orders still failed for the three minutes, so this bug stayed open all the same. We took the change out. `TestAHungRegisterGetsOneProbeHoweverLongItHangs` now holds the promise.
+If the customer would rather have those late entries than a stop, it is three lines in `reviewProbe`.

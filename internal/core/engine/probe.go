@@ -85,14 +85,7 @@ func (e *Engine) noteLostCalls(in *instance) {
 // reviewProbe is for each tick.
 func (e *Engine) reviewProbe(in *instance) {
 	call := e.probeCall(in)
-	if !call.exists() || !e.takesCalls(in) {
-		return
-	}
-	// A lost reply, or a restart that no shim saw, looks just like a hang. Only another probe can tell.
-	if e.hasLibrary(2) && in.breaker.HasHadLongestTurn(e.timeAt(in)) {
-		e.noteLostCalls(in)
-	}
-	if !call.cannotProbe() {
+	if !call.exists() || !e.takesCalls(in) || !call.cannotProbe() {
 		return
 	}
 	doubt := call.task.firstDoubt()

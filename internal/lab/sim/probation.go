@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"larchfield.example/unidose/internal/core/engine"
-	"larchfield.example/unidose/internal/core/replica"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -103,7 +102,7 @@ func (c *cell) checkSilence(e *engine.Engine, s *system, in *instance, i int, ta
 		if unfinished(call) && staking.Taken == 0 && made(staking) && (i != decisive || staking.SettledVoids == 0) {
 			stake := c.w.attemptID(task.Task, decisive)
 			stakes[stake] = true
-			if call != staking && (hadError(call) || !s.spec.Settle && hasHadLongestTurn(e, task)) {
+			if call != staking && hadError(call) {
 				quiet.pass(stake)
 			}
 			young := task.AdmittedMs <= e.NowMS() && e.NowMS() < task.AdmittedMs+c.w.setup.call.Milliseconds()
@@ -136,10 +135,6 @@ func mostProbes(ticks, callTicks uint64) int {
 		probes, begins = probes+2, begins+turn*callTicks
 	}
 	return probes
-}
-
-func hasHadLongestTurn(e *engine.Engine, t task) bool {
-	return e.NowMS()-t.AdmittedMs-t.SteppedMs >= longestTurnCalls*int64(e.Settings().CallTicks)*replica.TickInterval.Milliseconds()
 }
 
 // cannotProbe reports whether a task that has made its decisive call may make way for

@@ -160,24 +160,16 @@ func TestOthersAreServedOnceARegisterThatLostItsProbeHasAnsweredAnotherCell(t *t
 	})
 }
 
-func TestOthersAreServedInTheEndIfARegisterRestartedWhileItsShimWasDown(t *testing.T) {
+func TestAHungRegisterGetsOneProbeHoweverLongItHangs(t *testing.T) {
 	setup := defaultSetup()
 	setup.system("register").settle, setup.call = false, time.Second
 	play(t, setup, func(s scene) {
-		register := s.system("register")
 		s.putOnProbation("register")
-		register.pause()
+		s.system("register").pause()
 		s.placedApart(0, controlledDrug)
-		s.wait(2 * s.setup.call)
-		register.shims[0].crash()
-		register.crash()
-		register.start()
-		s.wait(time.Second)
-		register.shims[0].start()
-		s.wait(50 * s.setup.call)
+		s.wait(80 * s.setup.call)
 		held := s.placedApart(1, controlledDrug)
-		s.wait(5 * s.setup.call)
+		s.wait(10 * s.setup.call)
 		s.expectReleases(held, 0)
-		s.expectOthersAreServed()
 	})
 }

@@ -59,11 +59,6 @@ func (b Breaker) ProbeYieldsTo(tenant string) bool {
 	return b.State() == Probing && (b.h.ProbeYields || b.h.ProbeYieldsTo == tenant)
 }
 
-// HasHadLongestTurn reports whether the probe has.
-func (b Breaker) HasHadLongestTurn(now Time) bool {
-	return now.Tick >= b.h.TurnTick+turnCalls*now.Call<<maxTurnDoublings
-}
-
 // PassTurn is for each tick at which the probe is stuck. It ends the turn once that has lasted
 // long enough, or with slowly twice as long.
 func (b Breaker) PassTurn(now Time, slowly bool) {
