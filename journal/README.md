@@ -140,6 +140,8 @@ Models wrote the code and these notes. Every review and check here was made by a
 | [test of the upgrade](test-of-the-upgrade.md) | An independent test of the upgrade, of the fixes to expiry and to the nodes, and of the changed tests |
 | [test of the last fixes](test-of-the-last-fixes.md) | The fixes that those tests led to |
 | [checks of library 1](checks-of-library-1.md) | Sweeps, the oracle and the outside checker after the fixes, and what they cost |
+| [checks of library 2](checks-of-library-2.md) | What its fixes cost, and the faults that our own checks now draw |
+| [second test of the last fixes](second-test-of-the-last-fixes.md) | The fixes that the second tests led to |
 | [leads calls](leads-calls.md) | Leads about outside calls |
 | [leads disks](leads-disks.md) | Leads about disks, expiry and time |
 | [leads front](leads-front.md) | Leads about the JSON door, budgets, the console and the Go client |

@@ -1,0 +1,66 @@
+# Checks of the fixes that brought library 2
+
+The independent tests have their own pages. These are the checks that the authors ran.
+
+## What the fixes cost
+
+3db4aa1d and 7cf74bc8 took turns, three times each, on an idle virtual machine with 32 cores (AMD EPYC). Each run had a fresh deployment and seed, and its own build's driver and audit. All 30 audits were clean, and no order failed.
+
+| Row | Figure | 3db4aa1d | 7cf74bc8 |
+| --- | --- | --- | --- |
+| `capacity --duration 15s` | p50, ms | 11.8, 12.3, 12.6 | 13.4, 13.3, 12.5 |
+| | p99, ms | 19.5, 16.0, 16.7 | 17.2, 17.4, 17.4 |
+| | the nodes' µs for an order | 1,197, 1,248, 1,277 | 1,312, 1,328, 1,233 |
+| `kill-zone --duration 57s` | p99.9, ms | 48.7, 49.0, 42.3 | 48.5, 46.3, **62.6** |
+| | max, ms | 209, 201, 194 | 203, 208, 197 |
+| | max of orders behind no other, ms | 36, 36, 36 | 39, 40, **68** |
+| The formulary's shim stops for 13 s | backlog cleared after, s | 2.1, 2.2, 2.0 | 1.9, 1.8, 2.0 |
+| | 503s | 0, 0, 0 | 0, 0, 0 |
+| | 429s | 3,178, 1,146, 0 | 0, 0, 2,990 |
+| A read of any patient | p50, ms | 3.0, 3.4, 3.1 | **5.6, 6.0, 5.6** |
+| | p99, ms | 103, 75, 71 | 86, 82, 75 |
+| A read of a patient with no order in flight | p50, ms | 3.4, 3.6, 3.2 | **5.8, 5.3, 5.6** |
+| | p99, ms | 5.4, 5.4, 4.9 | **8.7, 7.7, 7.8** |
+
+**The one clear cost is that a read takes about 2.5 ms longer.** That fits its new wait for its entry in the trail, but we did not measure the cause. The long p99 of reads in both builds goes away when patients with an order in flight are left out.
+By the medians, a calm order waits 1 ms longer and takes 5% more processor time. The ranges overlap, and the third pair went the other way. We don't know why one `kill-zone` run was slower. Recovery from the outage is no slower. Nothing was measured above 3,000 orders a second.
+
+- The first two rows are `unidose-lab bench ROW --rate 3000 --skew 1 --cabinets 4`, and their times are added waits. The others use the defaults of `unidose init` and `unidose up`, and the default skew of 0.5.
+- The outage is `unidose load --rate 3000 --duration 45s --patience 2m`. After 10 s, `shim-formulary` gets SIGSTOP, and 13 s later SIGCONT. About 40,000 orders are then waiting. The time runs from SIGCONT until the orders in flight stay within 1.25 times their highest number before the outage. The counts are of answers, and every 429 was resent.
+- The reads are 200 `read_patient` lines a second for 15 s, beside 1,000 orders a second. They ask for the doses of h001's patients who have an order in the trace. The last row leaves out those with an order due in the 1.5 s before the read or the 0.1 s after. A read is timed from when it was due, and each got a 200. Up to 15 reads of h001 from the made-up traffic are counted with each run's 3,000.
+
+On a machine with a load average near 200, the same outage did not clear for minutes, and failed up to 1,944 orders. 6b4191c7 did not clear it there either. We take that for [T1](bugs/T1-chaos-at-capacity.md), and did not trace it.
+
+## The outside checker now draws the faults that it had missed
+
+All of its runs had held at 3db4aa1d, with a hundred bugs in place. Each of these breaks on that build, and holds on a later one.
+
+| Fault | Scenario | What 3db4aa1d did |
+| --- | --- | --- |
+| A doubled or meaningless response | `outsider/controllers all` | It held `{"released":true}` for a call that was never performed, and `reconcile` then refused the true log. The run ended there, so the doubled response was not judged by itself. |
+| A replaced controller | `replaced` | It made 125 calls twice. |
+| One instance down among several | `instances-shims` | It failed 16 orders of other hospitals. |
+| Empty and stale logs at a restore | `unfence-short-logs` | It refused the empty ones, took the stale ones, and made 340 calls twice. |
+| A move under a short retention | `retention-cut` | It lost 396 records. |
+
+Our first two forms of `instances-shims` held on 3db4aa1d. A healthy hospital's order was nearly always the register's probe, until the sick instance's hospitals sent most of the controlled orders.
+Our first `retention-cut` dated orders further ahead than its own settings allow, and so also broke on the new build. The figure above is from that form, and the mended one held at 2cbb57c5.
+
+We also took 16 scenarios from [the speed work](speed-work.patch), which needed none of its code. They play wrong wall clocks, outvoted replicas, the reserve, earlier formats and the contract's surfaces. Two expected answers that [B21](bugs/B21-guided-reconcile-takes-an-old-copy.md) and [B53](bugs/B53-final-refusal-of-a-dispensed-order.md) had changed.
+The rule of the trail no longer allows a lost second. FHIR's search is held to a prefix of the chart again, and an order that a restore refused may have had a record only in the lost time.
+
+## The simulator
+
+Every simulated cell had begun at the newest library, though a real one is raised from an older. `TestCellsRaiseTheirLibraryAmidFaults` now plays that, with no spare at library 0.
+
+A kept seed shows little, since what it plays shifts with the code. We weighed naming for each seed a count that its run must reach. Any change would then have failed dozens of seeds that can't be replaced.
+So each names a test that builds its case, and that must exist. Two lacked one, and have it now. Three seeds of the first model of time name only the general test of the second, since their mechanism has gone.
+
+Sweeps of fresh seeds passed at f80b17f8 (7,692) and at a4ccc278 (4,485).
+
+## Checks that are weaker than they were
+
+- `audit` and the benchmarks always allow a dose the 45 s by which it may count longer.
+- The simulator lets a probe pass its turn after any error, within a bound.
+- The serial audit lets a cancelled task fail after a call that changed nothing, at any library.
+- With no shim and no `settle`, an empty copy of a log passes if at most four orders may have called it.
