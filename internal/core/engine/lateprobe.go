@@ -28,12 +28,21 @@ func (t liveTask) giveUpIfTooLateToProbe(call call) bool {
 	e := t.engine
 	for i := range t.callCount() {
 		other := t.call(i)
-		if needsMS := other.instance().breaker.ProbeNeedsMS(); needsMS > 0 && other.isStakedBy(call) && e.late(t, e.state.NowMs+needsMS) {
+		if needsMS := e.probeNeedsMS(other.instance()); needsMS > 0 && other.isStakedBy(call) && e.late(t, e.state.NowMs+needsMS) {
 			t.engine.pass.hopeless = other.instance()
 			return true
 		}
 	}
 	return false
+}
+
+// probeNeedsMS lapses once no task has met it for a whole deadline, since it may be more than any has left.
+func (e *Engine) probeNeedsMS(in *instance) int64 {
+	unmetMS := int64(e.state.Ticks-in.breaker.TurnTick()) * tickMS
+	if e.hasLibrary(2) && unmetMS > e.state.Settings.GetDeadlineMs() {
+		return 0
+	}
+	return in.breaker.ProbeNeedsMS()
 }
 
 // hearDropped takes the reply to a probe whose task has meanwhile failed. Only a harmless call is dropped

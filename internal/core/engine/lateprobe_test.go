@@ -76,3 +76,19 @@ func TestTheFormularysReplyToAProbeThatHasFailedEndsItsProbation(t *testing.T) {
 		t.Error("the formulary has answered, and is still on probation")
 	}
 }
+
+func TestASystemIsProbedInTheEndThoughNoOrderHasAsMuchTimeAsWasDemanded(t *testing.T) {
+	c := et.New(t)
+	loseSystem(c, "cabinet")
+	c.Place(c.Order("late", "ann", "d"), et.Free)
+	c.Tick(et.CallsUntil - 100*time.Millisecond)
+	c.Open("cabinet", et.Ordered|et.Settle)
+	c.WantSent("cabinet", "late")
+	c.Tick(et.Deadline)
+	handBackLate(c, "late", 1)
+	tick(c, 150)
+	c.Offer(c.Order("slow", "bob", "d"))
+	tick(c, 200)
+	c.Reply("formulary", "slow", et.Free)
+	c.WantSent("cabinet", "slow")
+}

@@ -106,6 +106,9 @@ func TestUpgradesThatOnceFailed(t *testing.T) {
 			t.Errorf("seed %d failed %v", seed, err)
 		}
 	}
+	if result := raiseLibrary(184195380349768); result.Err != nil {
+		t.Errorf("seed %d failed %v", result.Seed, result.Err)
+	}
 }
 
 func upgradingSetup() setup {

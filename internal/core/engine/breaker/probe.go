@@ -72,6 +72,9 @@ func (b Breaker) PassTurn(now Time, slowly bool) {
 	}
 }
 
+// TurnTick is when the last probe's turn began.
+func (b Breaker) TurnTick() uint64 { return b.h.TurnTick }
+
 // ProbeNeedsMS is how much of its deadline a task must have left to be the next probe.
 func (b Breaker) ProbeNeedsMS() int64 { return b.h.ProbeNeedsMs }
 
