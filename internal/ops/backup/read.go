@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"larchfield.example/unidose/internal/core/archive"
 	"larchfield.example/unidose/internal/core/wire"
@@ -15,6 +16,8 @@ import (
 
 // read gives take those of a cell's objects in their order, and fetches a few ahead.
 func (v Vault) read(ctx context.Context, cell string, objects []Object, take func(Object, dump.Piece) error) error {
+	var fetching sync.WaitGroup
+	defer fetching.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type fetched struct {
@@ -26,13 +29,13 @@ func (v Vault) read(ctx context.Context, cell string, objects []Object, take fun
 		for len(ahead) < min(i+atOnce, len(objects)) {
 			next, done := objects[len(ahead)], make(chan fetched, 1)
 			ahead = append(ahead, done)
-			go func() {
+			fetching.Go(func() {
 				data, err := v.get(ctx, cell, next.Name)
 				if errors.Is(err, ErrWrongKey) || err == nil && !bytes.Equal(dump.SumOf(data), next.Sum) { // The key has opened the manifest.
 					err = fmt.Errorf("%w: %s/%s is not as it was written", ErrDamaged, cell, next.Name)
 				}
 				done <- fetched{data, errors.Join(err, ctx.Err())}
-			}()
+			})
 		}
 		got := <-ahead[i]
 		if got.err != nil {
