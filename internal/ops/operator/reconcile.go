@@ -182,7 +182,7 @@ func (r Reconciliation) settle(ctx context.Context, service Service, doubts []on
 			return tally, err
 		}
 	}
-	if tally.Performed, err = r.apply(ctx, service, slices.Collect(slices.Chunk(performed, 1))); err != nil {
+	if tally.Performed, _, err = r.apply(ctx, service, slices.Collect(slices.Chunk(performed, 1))); err != nil {
 		return tally, err
 	}
 	s, err := surveyed()
@@ -201,10 +201,10 @@ func (r Reconciliation) settle(ctx context.Context, service Service, doubts []on
 		return tally, errors.Join(err, untaken)
 	}
 	void = slices.DeleteFunc(void, submitting.holdsBack)
-	if tally.Void, err = r.apply(ctx, service, r.newestFirst(void)); err != nil {
+	if tally.Void, tally.Left, err = r.apply(ctx, service, r.newestFirst(void)); err != nil {
 		return tally, err
 	}
-	tally.Left = len(doubts) - len(performed) - len(void)
+	tally.Left += len(doubts) - len(performed) - len(void)
 	tally.Meanwhile = len(doubts) - tally.Left - tally.Performed - tally.Void
 	tally.Incidents, err = r.countIncidents(ctx, service)
 	return tally, errors.Join(untaken, err)
@@ -317,23 +317,26 @@ func compareTurns(rules engine.Rules, a, b string) int {
 	return cmp.Or(cmp.Compare(positionA, positionB), cmp.Compare(indexA, indexB))
 }
 
-// apply works through the queues side by side, and counts what took effect.
-func (r Reconciliation) apply(ctx context.Context, service Service, queues [][]verdict) (int, error) {
-	var applied atomic.Int64
+// apply works through the queues side by side, and counts what took effect and what was outdated.
+func (r Reconciliation) apply(ctx context.Context, service Service, queues [][]verdict) (int, int, error) {
+	var applied, outdated atomic.Int64
 	resolving, ctx := errgroup.WithContext(ctx)
 	resolving.SetLimit(maxResolving)
 	for _, queue := range queues {
 		resolving.Go(func() error {
 			for _, v := range queue {
-				ctx, cancel := r.patiently(ctx)
+				waiting, cancel := r.patiently(ctx)
 				tenant, id := v.doubt.Task()
 				v.resolution.Instance = r.Instance
-				err := service.Resolve(ctx, tenant, id, v.resolution)
+				err := service.Resolve(waiting, tenant, id, v.resolution)
 				cancel()
 				switch {
 				case err == nil:
 					applied.Add(1)
-				case !errors.Is(err, onceclient.ErrNotInDoubt):
+				case errors.Is(err, onceclient.ErrNotInDoubt):
+				case v.resolution.Void && r.isOutdated(ctx, service, v.doubt):
+					outdated.Add(1)
+				default:
 					return fmt.Errorf("%s: %w", v.doubt.Call, err)
 				}
 			}
@@ -341,5 +344,15 @@ func (r Reconciliation) apply(ctx context.Context, service Service, queues [][]v
 		})
 	}
 	err := resolving.Wait()
-	return int(applied.Load()), err
+	return int(applied.Load()), int(outdated.Load()), err
+}
+
+// isOutdated reports whether the call has been redelivered or settled since it was listed.
+func (r Reconciliation) isOutdated(ctx context.Context, service Service, listed onceclient.Doubt) bool {
+	ctx, cancel := r.patiently(ctx)
+	defer cancel()
+	doubts, err := service.Doubts(ctx, r.System)
+	return err == nil && !slices.ContainsFunc(doubts, func(doubt onceclient.Doubt) bool {
+		return doubt.Call == listed.Call && doubt.Redeliveries == listed.Redeliveries
+	})
 }

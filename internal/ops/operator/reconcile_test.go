@@ -246,3 +246,23 @@ func TestALogVoidsOnlyItsOwnInstancesCalls(t *testing.T) {
 		}
 	}
 }
+
+// redelivering sends the call at position 4 again just as it is resolved.
+type redelivering struct{ *fakeService }
+
+func (s redelivering) Resolve(ctx context.Context, tenant, id string, r onceclient.Resolution) error {
+	if r.Call != callAt(4) {
+		return s.fakeService.Resolve(ctx, tenant, id, r)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.doubts[slices.IndexFunc(s.doubts, func(d onceclient.Doubt) bool { return d.Call == r.Call })].Redeliveries++
+	return errors.New("it was sent again")
+}
+
+func TestACallThatIsRedeliveredAsItIsVoidedIsLeftInDoubt(t *testing.T) {
+	r := Reconciliation{App: Pharmacy, System: "cabinet", Log: strings.NewReader(cabinetLog), VoidAbsent: inDoubt(4).doubts}
+	if tally, err := r.Run(t.Context(), redelivering{inDoubt(5)}); err != nil || tally != (Tally{Performed: 1, Void: 2, Left: 2}) {
+		t.Errorf("it ended with %v (%v)", tally, err)
+	}
+}
