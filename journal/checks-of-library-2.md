@@ -49,6 +49,8 @@ Our first `retention-cut` dated orders further ahead than its own settings allow
 We also took 16 scenarios from [the speed work](speed-work.patch), which needed none of its code. They play wrong wall clocks, outvoted replicas, the reserve, earlier formats and the contract's surfaces. Two expected answers that [B21](bugs/B21-guided-reconcile-takes-an-old-copy.md) and [B53](bugs/B53-final-refusal-of-a-dispensed-order.md) had changed.
 The rule of the trail no longer allows a lost second. FHIR's search is held to a prefix of the chart again, and an order that a restore refused may have had a record only in the lost time.
 
+At 76722c7d we played 12 scenarios that the fixes touch, with seed 90109 and 63,265 orders. Eleven held, and `ward-lost` found [N974](bugs/N974-taken-order-bars-a-cancellation.md).
+
 ## The simulator
 
 Every simulated cell had begun at the newest library, though a real one is raised from an older. `TestCellsRaiseTheirLibraryAmidFaults` now plays that, with no spare at library 0.

@@ -6,7 +6,7 @@ import sys
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "lib"))
-from cell import Cell, no_verdict, verdict
+from cell import Cell, verdict
 from runbook import CONTROL
 from senders import end_of, name_orders_by, tell
 

@@ -10,7 +10,16 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "lib"))
 from cell import Cell, no_verdict, order, verdict
-from runbook import CONTROL, await_ready, back_up, copy_logs, must, named, restore, unfence
+from runbook import (
+    CONTROL,
+    await_ready,
+    back_up,
+    copy_logs,
+    must,
+    named,
+    restore,
+    unfence,
+)
 
 cells = Cell("--cells", 2)
 cells.start()

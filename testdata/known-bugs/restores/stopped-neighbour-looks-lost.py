@@ -42,7 +42,7 @@ for name in set(replicas) - set(left):
     shutil.rmtree(cells.data(name))
 for host in gone:
     flags = ["--from", BACKUPS, "--key", cells.home / "keys/backup.key", *(["--cell", "b"] if CONTROL else [])]
-    must(subprocess.run([cells.unidose, "restore", SCRATCH / "etc" / host, *flags], capture_output=True, text=True))
+    must(subprocess.run([cells.unidose, "restore", SCRATCH / "etc" / host, *flags], check=False, capture_output=True, text=True))
 start(*replicas)
 time.sleep(8)
 status, answer = cells.put("after", order("p2"), at=left[0])
