@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"crypto/tls"
 	"io"
-	"net"
 	"runtime"
 	"testing"
 	"time"
@@ -17,9 +16,8 @@ import (
 
 // timeRequests sends that many HTTP/2 requests with a header of that name, each when the last has been answered.
 func timeRequests(t *testing.T, d *door, count int, header string) time.Duration {
-	ours, theirs := net.Pipe()
-	d.listener <- theirs
-	conn := tls.Client(newBufferedConn(ours), &tls.Config{InsecureSkipVerify: true, NextProtos: []string{http2.NextProtoTLS}})
+	ours := d.connect()
+	conn := tls.Client(ours, &tls.Config{InsecureSkipVerify: true, NextProtos: []string{http2.NextProtoTLS}})
 	defer ours.Close()
 	_, _ = io.WriteString(conn, http2.ClientPreface) // The first read meets any error too.
 	framer := http2.NewFramer(conn, conn)

@@ -21,6 +21,28 @@ import (
 // A door is a server in memory.
 type door struct {
 	listener pipeListener
+	mu       sync.Mutex
+	clients  []net.Conn
+}
+
+// connect returns the client's end of a new connection.
+func (d *door) connect() net.Conn {
+	ours, theirs := net.Pipe()
+	d.listener <- theirs
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.clients = append(d.clients, ours)
+	return newBufferedConn(ours)
+}
+
+// hangUp must come before the server is closed. That holds a lock while it says goodbye
+// to each client, so one that did not read would stop the test's clock for good.
+func (d *door) hangUp() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, conn := range d.clients {
+		conn.Close()
+	}
 }
 
 // withDoor runs a test on a clock of its own.
@@ -32,6 +54,7 @@ func withDoor(t *testing.T, handler http.HandlerFunc, test func(*testing.T, *doo
 		server := newHTTPS(handler, &tls.Config{Certificates: lender.TLS.Certificates})
 		go server.ServeTLS(hangUpListener{gate.Guard(d.listener, httpsLimits)}, "", "")
 		test(t, d)
+		d.hangUp()
 		server.Close()
 		time.Sleep(time.Minute)
 	})
@@ -67,11 +90,7 @@ func (c bufferedConn) Write(p []byte) (int, error) {
 func (d *door) client(http2 bool) *http.Client {
 	return &http.Client{Transport: &http.Transport{
 		ForceAttemptHTTP2: http2, TLSClientConfig: &tls.Config{InsecureSkipVerify: true}, ExpectContinueTimeout: time.Hour,
-		DialContext: func(context.Context, string, string) (net.Conn, error) {
-			ours, theirs := net.Pipe()
-			d.listener <- theirs
-			return newBufferedConn(ours), nil
-		},
+		DialContext: func(context.Context, string, string) (net.Conn, error) { return d.connect(), nil },
 	}}
 }
 
@@ -91,6 +110,9 @@ func put(t *testing.T, client *http.Client, path, body string, header http.Heade
 }
 
 func echo(w http.ResponseWriter, r *http.Request) {
+	if r.URL.Path == "/anonymous" {
+		return
+	}
 	gate.From(r.Context()).Admit("somebody")
 	if r.URL.Path == "/refused" {
 		gate.From(r.Context()).Charge(gate.RequestCost)
@@ -121,6 +143,9 @@ func TestAClientThatResendsWithoutLimitIsSlowedAndNoOtherIs(t *testing.T) {
 	for _, http2 := range []bool{false, true} {
 		withDoor(t, echo, func(t *testing.T, d *door) {
 			pest, other := d.client(http2), d.client(http2)
+			// The frames of a greeting are free only if they come before a token does.
+			put(t, pest, "/anonymous", "", nil)
+			synctest.Wait()
 			began, allowance := time.Now(), int(gate.WastePerSecond()/gate.RequestCost)
 			for range allowance {
 				put(t, pest, "/refused", "", nil)

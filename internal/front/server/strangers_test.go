@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"crypto/tls"
 	"io"
-	"net"
 	"net/http"
 	"strings"
 	"testing"
@@ -28,10 +27,9 @@ func serveFileOrAdmit(w http.ResponseWriter, r *http.Request) {
 
 // dial returns a connection that is closed after 30 s.
 func (d *door) dial(protocol string) *tls.Conn {
-	ours, theirs := net.Pipe()
-	d.listener <- theirs
+	ours := d.connect()
 	time.AfterFunc(30*time.Second, func() { ours.Close() })
-	return tls.Client(newBufferedConn(ours), &tls.Config{InsecureSkipVerify: true, NextProtos: []string{protocol}})
+	return tls.Client(ours, &tls.Config{InsecureSkipVerify: true, NextProtos: []string{protocol}})
 }
 
 func TestAStrangerWhoseAnswersWaitForItsWindowIsAnswered(t *testing.T) {
