@@ -73,6 +73,10 @@ func (step rotationStep) command(p *Program) *cobra.Command {
 		if err != nil {
 			return err
 		}
+		// A step that was killed before it wrote the bundles counts as taken, and is refused if it is run again.
+		if _, err := layout.WriteBundles(d); err != nil {
+			return err
+		}
 		if err := awaitNodes(d, authority); err != nil {
 			return err
 		}

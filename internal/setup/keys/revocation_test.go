@@ -136,6 +136,27 @@ func TestTheStepsOfARotationComeInOrderAndSurviveAnInterruption(t *testing.T) {
 	}
 }
 
+func TestADropThatStopsAtEitherWriteIsFinishedByTheNext(t *testing.T) {
+	for _, file := range []func(string) string{CAKeyFile, CAFile} {
+		dir := t.TempDir()
+		must(NewAuthority(dir))
+		load := func() *Authority { return must(LoadAuthority(dir)) }
+		check(t, load().Add())
+		check(t, load().Switch())
+		draft := file(dir) + ".new"
+		check(t, os.MkdirAll(filepath.Join(draft, "in the way"), 0o700))
+		if load().Drop() == nil {
+			t.Fatal("the first drop did not stop")
+		}
+		check(t, os.RemoveAll(draft))
+		check(t, load().Drop())
+		keys, roots := strings.Count(string(must(os.ReadFile(CAKeyFile(dir)))), "-----BEGIN"), len(must(readRoots(dir)))
+		if keys != 1 || roots != 1 {
+			t.Errorf("%d keys and %d authorities are left", keys, roots)
+		}
+	}
+}
+
 func TestWhichWrongClocksAndLongOutagesAHandshakeSurvives(t *testing.T) {
 	_, ids := deploy(t)
 	for _, c := range []struct {

@@ -34,15 +34,16 @@ func (a *Authority) Add() error {
 
 // Newer returns the id of the authority that Add made, and whether it issues yet.
 func (a *Authority) Newer() (id string, issues bool, err error) {
-	if len(a.signers) == 1 {
-		return "", false, errNoRotation
-	}
 	trusted, err := readRoots(a.dir)
 	if err != nil {
 		return "", false, err
 	}
 	newer := trusted[len(trusted)-1]
-	return authorityID(newer), newer.Equal(a.signers[0].Leaf), nil
+	issues = newer.Equal(a.signers[0].Leaf)
+	if hasItsKey := issues || len(a.signers) > 1; len(trusted) == 1 || !hasItsKey {
+		return "", false, errNoRotation
+	}
+	return authorityID(newer), issues, nil
 }
 
 // Switch makes the newer authority the one that issues. It may be repeated.
@@ -55,7 +56,7 @@ func (a *Authority) Switch() error {
 }
 
 // Drop ends the trust in the older authority, and so in every key that it issued, and
-// erases its key.
+// erases its key. The trust goes last, since that is what shows a rotation to be unfinished.
 func (a *Authority) Drop() error {
 	if _, issues, err := a.Newer(); err != nil {
 		return err
@@ -63,8 +64,8 @@ func (a *Authority) Drop() error {
 		return errors.New("the older authority still issues: run the command `authority switch` first")
 	}
 	a.signers = a.signers[:1]
-	if err := writeRoots(a.dir, a.signers[0].Leaf); err != nil {
+	if err := a.writeKeys(); err != nil {
 		return err
 	}
-	return a.writeKeys()
+	return writeRoots(a.dir, a.signers[0].Leaf)
 }
