@@ -64,15 +64,23 @@ func (e *FallBackError) Error() string {
 // since one that runs the old build is enough.
 const fallBackElections, turnElections = 8, 3
 
+// adviceElections is how many a wait must last to be an error. Peers that are heard late end one, and so does a takeover.
+const adviceElections = 6
+
 // awaitBuild is given each status. Without a leader the old build could decide nothing, and
 // its one attempt would be wasted. A replica that was told to stop must end, and not start again.
 func (n *Node) awaitBuild(status replica.Status) {
-	patience := time.Duration(fallBackElections+turnElections*(n.id-1)) * n.deployment.Timing.Election.Duration
+	after := func(elections uint64) time.Time {
+		return time.Now().Add(time.Duration(elections) * n.deployment.Timing.Election.Duration)
+	}
 	switch {
 	case status.AwaitedBuild == 0 || status.Leader == 0 || status.Leaving:
 		n.fallBackAt = time.Time{}
 	case n.fallBackAt.IsZero():
-		n.fallBackAt = time.Now().Add(patience)
+		n.adviseAt, n.fallBackAt = after(adviceElections), after(fallBackElections+turnElections*(n.id-1))
+	case !n.adviseAt.IsZero() && time.Now().After(n.adviseAt):
+		n.adviseAt = time.Time{}
+		slog.Error("the log ends in entries that only another build may decide. "+changeOfBuild, "needs_build", store.BuildName(status.AwaitedBuild))
 	case time.Now().After(n.fallBackAt):
 		n.fallBackAt = time.Now().Add(time.Minute)
 		if executable, err := n.store.FallBack(status.AwaitedBuild, status.Applied); err == nil {

@@ -101,8 +101,8 @@ type Node struct {
 	// logged is the last status that was written to the log.
 	logged          replica.Status
 	refusalLoggedAt time.Time
-	// fallBackAt is zero unless the cell waits for a build.
-	fallBackAt time.Time
+	// fallBackAt is zero unless the cell waits for a build. adviseAt is zero too once that has been logged.
+	fallBackAt, adviseAt time.Time
 }
 
 const (
@@ -304,9 +304,6 @@ func (n *Node) logChanges(status replica.Status) {
 	}
 	if status != n.logged {
 		slog.Info("replica", "role", status.Role, "term", status.Term, "leader", status.Leader, "trusted", status.Trusted, "disk_loss", status.DiskLoss, "serving", status.Serving, "slow", status.Slow, "halt", status.Halt)
-		if status.Halt == replica.HaltBuild && n.logged.Halt != status.Halt {
-			slog.Error("the log ends in entries that only another build may decide. "+changeOfBuild, "needs_build", store.BuildName(status.AwaitedBuild))
-		}
 		if status.Serving && !n.logged.Serving {
 			n.core.WithEngine(n.logSettings)
 		}
