@@ -9,8 +9,10 @@
 **Fix.** `unfence` also demands what its shims have told each other fenced cell. For that, a fenced cell lists its attempts before its replay has begun.
 To have shims testify to every cell's calls would refuse whole logs beside a neighbour that goes on working.
 
-**Cost.** A fenced neighbour must answer. One whose fence has been lifted no longer speaks, so give every cell the same logs.
+That left the neighbour that had been unfenced first, which no longer spoke. A second full day's dose was then dispensed.
+The act that lifts a fence has always kept its testimonies, so `unfence` now reads the other cells' acts too. It reads them after it has asked for a standing fence, so two commands side by side miss nothing.
+To keep the testimonies in the cell's state would have needed library 2, and a restored cell may be at library 1.
 
-**Test.** `TestALogMustHaveWhatItsShimSawOfAnotherFencedCell`.
+**Cost.** Each other cell of the region must list its acts. A `--despite` for a call that a shim saw, and that no log has any more, must be repeated for a neighbour within the retention.
 
-**Still open.** Once the neighbour is unfenced, the old cell takes the early copies, and a second full day's dose is dispensed. `testdata/known-bugs/restores/early-logs-after-the-neighbour.py` shows it.
+**Tests.** `TestALogMustHaveWhatItsShimSawOfAnotherFencedCell` and `TestALogMustHaveWhatItsShimSawOfACellThatHasBeenUnfenced`. On real processes the early copies are now refused, and the second dose is rejected.

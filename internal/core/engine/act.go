@@ -84,3 +84,17 @@ func actsAfter(get func(key string) []byte, after, last uint64) iter.Seq[[]byte]
 		}
 	}
 }
+
+// DecodeActs decodes what ActsAfter yields, until that has taken up so many bytes. It returns how many it took.
+func DecodeActs(encoded iter.Seq[[]byte], maxBytes int) (acts []*wire.Act, bytes int, err error) {
+	for one := range encoded {
+		act := &wire.Act{}
+		if err := act.UnmarshalVT(one); err != nil {
+			return nil, 0, err
+		}
+		if acts, bytes = append(acts, act), bytes+len(one); bytes >= maxBytes {
+			break
+		}
+	}
+	return acts, bytes, nil
+}

@@ -67,20 +67,10 @@ func (s Service) checkWhy(why string) error {
 
 // Acts returns a page of the cell's acts, oldest first, leaving out the first so many.
 func (s Service) Acts(ctx context.Context, grant access.Grant, after uint64) ([]*wire.Act, error) {
-	acts := []*wire.Act{}
-	err := s.inspectAtLength(ctx, grant, func(view *engine.View) (int, error) {
-		room := maxActPageBytes
-		for encoded := range view.ActsAfter(after) {
-			act := &wire.Act{}
-			if err := act.UnmarshalVT(encoded); err != nil {
-				return 0, err
-			}
-			acts = append(acts, act)
-			if room -= len(encoded); room <= 0 {
-				break
-			}
-		}
-		return maxActPageBytes - room, nil
+	var acts []*wire.Act
+	err := s.inspectAtLength(ctx, grant, func(view *engine.View) (bytes int, err error) {
+		acts, bytes, err = engine.DecodeActs(view.ActsAfter(after), maxActPageBytes)
+		return bytes, err
 	})
 	if err != nil {
 		return nil, err

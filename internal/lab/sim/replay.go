@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -153,6 +154,20 @@ func (m *moverRun) Replay(ctx context.Context, cell string, step *wire.ReplaySte
 // Act implements operator.ReplayCells.
 func (m *moverRun) Act(ctx context.Context, cell string, act *wire.Act) error {
 	return m.ask(ctx, cell, replica.Request{Command: &wire.Command{Kind: &wire.Command_Act{Act: act}}})
+}
+
+// Acts implements operator.ReplayCells.
+func (m *moverRun) Acts(ctx context.Context, cell string) ([]*wire.Act, error) {
+	var encoded [][]byte
+	err := m.ask(ctx, cell, replica.Request{EvenHalted: true, Read: func(e *engine.Engine, _ uint64) bool {
+		encoded = slices.Collect(e.ActsAfter(0))
+		return true
+	}})
+	if err != nil {
+		return nil, err
+	}
+	acts, _, err := engine.DecodeActs(slices.Values(encoded), math.MaxInt)
+	return acts, err
 }
 
 // resendAll has the senders send every task again, but for those that they were told had failed.

@@ -131,6 +131,11 @@ func (d *busyDeployment) Act(_ context.Context, cell string, act *wire.Act) erro
 	return d.command(cell, &wire.Command{Kind: &wire.Command_Act{Act: act}})
 }
 
+func (d *busyDeployment) Acts(_ context.Context, cell string) ([]*wire.Act, error) {
+	acts, _, err := engine.DecodeActs(d.byName[cell].ActsAfter(0), 1<<30)
+	return acts, err
+}
+
 func (d *busyDeployment) command(cell string, command *wire.Command) error {
 	if receipt := d.byName[cell].Commit(command); receipt.Refusal != engine.Accepted {
 		return fmt.Errorf("refusal %d: %s", receipt.Refusal, receipt.Why)

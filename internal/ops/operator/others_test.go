@@ -9,6 +9,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	et "larchfield.example/unidose/internal/core/engine/enginetest"
+	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/ops/operator"
 	"larchfield.example/unidose/once/onceclient"
 )
@@ -35,6 +36,38 @@ func TestALogMustHaveWhatItsShimSawOfAnotherFencedCell(t *testing.T) {
 	}
 	w.wantSign("cabinet:witnessed", frontedBy("shared"))
 	w.unfence(frontedBy("its-own"))
+}
+
+// unfencedB is a cell b whose fence had what the cabinet's shim saw at that time.
+type unfencedB struct {
+	besideB
+	seenAt time.Time
+}
+
+func (u unfencedB) Acts(context.Context, string) ([]*wire.Act, error) {
+	seen := &wire.Sighting{Call: xxhash.Sum64String("b:9:h1:away:cabinet:1"), AtMs: u.seenAt.UnixMilli()}
+	lifted := &wire.Fence{Testimonies: []*wire.Testimony{{Witness: "shared", Sightings: []*wire.Sighting{seen}}}}
+	return []*wire.Act{{}, {Kind: &wire.Act_Unfence{Unfence: lifted}}}, nil
+}
+
+func TestALogMustHaveWhatItsShimSawOfACellThatHasBeenUnfenced(t *testing.T) {
+	w := newWard(t)
+	w.dispense("kept", "ann", et.Free)
+	backup := w.Backup()
+	w.dispense("away", "ann", et.Free)
+	w.madeInB(2)
+	seen := func(ago time.Duration) func(*operator.Replay) {
+		return func(r *operator.Replay) {
+			r.Cells, r.Shims = unfencedB{besideB{replaying{ward: w}}, w.Now.Add(-ago)}, map[string][]string{"cabinet": {"shared"}}
+		}
+	}
+	early := func(r *operator.Replay) { r.Logs["cabinet"] = file(w.logs["cabinet"][0]) }
+	w.restore(backup.Backup())
+	w.wantSign("cabinet:witnessed", all(seen(0), early))
+	w.unfence(seen(0))
+	w.wantCounted("ann", 2, 0)
+	w.restore(backup)
+	w.unfence(seen(2*et.Retention), early)
 }
 
 func TestAnotherRegionsLogsAreRefused(t *testing.T) {

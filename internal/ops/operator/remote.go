@@ -32,3 +32,14 @@ func (r Remote) Replay(ctx context.Context, cell string, step *wire.ReplayStep) 
 func (r Remote) Act(ctx context.Context, cell string, act *wire.Act) error {
 	return r.Send(ctx, cell, http.MethodPost, "/v1/acts", act)
 }
+
+// Acts implements ReplayCells.
+func (r Remote) Acts(ctx context.Context, name string) ([]*wire.Act, error) {
+	cell, err := r.Deployment.Cell(name)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, r.Patience)
+	defer cancel()
+	return Acts(ctx, r.Client, cell)
+}

@@ -203,6 +203,8 @@ func (r replaying) Act(_ context.Context, _ string, act *wire.Act) error {
 	return r.ward.command(&wire.Command{Kind: &wire.Command_Act{Act: act}})
 }
 
+func (replaying) Acts(context.Context, string) ([]*wire.Act, error) { return nil, nil }
+
 // reconciling is operator.Service for a cell that has no call in doubt.
 type reconciling struct {
 	operator.Service

@@ -18,7 +18,7 @@ import (
 // Shims that outlived the cell know better, and what they saw is proof. Where none did, see unwitnessed.go.
 
 // checkSightings looks for the calls that the system's shims saw performed.
-func (s *search) checkSightings(ctx context.Context, system string, found surveyedLog) error {
+func (s *search) checkSightings(system string, found surveyedLog) {
 	labels := map[uint64]string{}
 	for _, in := range found.instances {
 		labels[wire.InstanceID(in.Name)] = in.Label()
@@ -29,20 +29,13 @@ func (s *search) checkSightings(ctx context.Context, system string, found survey
 		}
 	}
 	// A tenant whose move was forgotten comes back here with its calls from the other cell.
-	for _, cell := range s.fencedOthers {
-		page, err := s.Cells.Attempts(ctx, cell, system, 0, "")
-		if err != nil {
-			return fmt.Errorf("cell %s is fenced too, and its witnesses may know that a log is not whole: %w", cell, err)
-		}
-		for _, witness := range page.Witnesses {
-			for _, seen := range witness.Sightings {
-				if label := labels[seen.Instance]; slices.Contains(s.Shims[label], witness.Shim) {
-					s.checkSighting(system, label, witness.Shim, seen, found)
-				}
+	for _, said := range s.toldOthers {
+		for _, seen := range said.Sightings {
+			if label := labels[seen.Instance]; slices.Contains(s.Shims[label], said.Shim) {
+				s.checkSighting(system, label, said.Shim, seen, found)
 			}
 		}
 	}
-	return nil
 }
 
 // checkSighting is given no label for an instance that the configuration lacks.
@@ -56,22 +49,53 @@ func (s *search) checkSighting(system, label, shim string, seen onceclient.Sight
 	}
 }
 
-// findFencedOthers lists the other cells of the region that are fenced, but for those that could not be asked.
-func (r Replay) findFencedOthers(ctx context.Context, unasked []string) (fenced []string, err error) {
+// witnessesOfOthers is for the other cells of the region, but for those that could not be asked.
+func (r Replay) witnessesOfOthers(ctx context.Context, unasked []string) (all []onceclient.ShimWitness, err error) {
 	skipped := slices.Concat(unasked, r.Strangers, []string{r.Cell})
 	for _, cell := range r.Cells.Names() {
 		if slices.Contains(skipped, cell) {
 			continue
 		}
-		found, err := r.Cells.Tenancies(ctx, cell)
+		// In this order, a fence that is lifted meanwhile is not missed.
+		standing, err := r.witnessesOfFence(ctx, cell)
+		if err != nil {
+			return nil, fmt.Errorf("cell %s may be fenced too, and its witnesses may know that a log is not whole: %w", cell, err)
+		}
+		acts, err := r.Cells.Acts(ctx, cell)
+		if err != nil {
+			return nil, fmt.Errorf("cell %s may have been fenced too, and its witnesses may know that a log is not whole: %w", cell, err)
+		}
+		all = slices.Concat(all, standing, witnessesOfLifted(acts))
+	}
+	return all, nil
+}
+
+func (r Replay) witnessesOfFence(ctx context.Context, cell string) (witnesses []onceclient.ShimWitness, err error) {
+	if found, err := r.Cells.Tenancies(ctx, cell); err != nil || !found.Fenced {
+		return nil, err
+	}
+	for _, system := range r.App.Systems() {
+		page, err := r.Cells.Attempts(ctx, cell, system, 0, "")
 		if err != nil {
 			return nil, err
 		}
-		if found.Fenced {
-			fenced = append(fenced, cell)
+		witnesses = append(witnesses, page.Witnesses...)
+	}
+	return witnesses, nil
+}
+
+// witnessesOfLifted goes by the record of each act that lifted a fence, which has its testimonies.
+func witnessesOfLifted(acts []*wire.Act) (witnesses []onceclient.ShimWitness) {
+	for _, act := range acts {
+		for _, said := range act.GetUnfence().GetTestimonies() {
+			witness := onceclient.ShimWitness{Shim: said.Witness}
+			for _, seen := range said.Sightings {
+				witness.Sightings = append(witness.Sightings, onceclient.Sighting{Call: seen.Call, Instance: seen.Instance, AtUS: seen.AtMs * 1000})
+			}
+			witnesses = append(witnesses, witness)
 		}
 	}
-	return fenced, nil
+	return witnesses
 }
 
 // A knownCall is one whose time the cell or a shim knows, so its line shows how slow its log's clock is.

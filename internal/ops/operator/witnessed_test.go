@@ -2,6 +2,7 @@ package operator_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -120,6 +121,35 @@ func TestAnIdleCabinetsEmptyLogPassesThoughOrdersWereRejectedForTheirDoses(t *te
 	w.unfence(withoutSettle, w.filed("cabinet", operator.FileHistory{Open: true, Written: long, Changed: long}))
 	w = lose(5)
 	w.unfence(withoutSettle, w.filed("cabinet", operator.FileHistory{Open: true, Created: long, Written: w.Now.Add(time.Second)}))
+}
+
+func TestRejectionsTellNothingAgainstAnEmptyLogIfBillingWouldHaveShownTheirDoses(t *testing.T) {
+	lose := func(listing string, billingIsAway bool) *ward {
+		w := newWard(t)
+		backup := w.Backup()
+		w.dispense("billed", "bob", et.Priced)
+		if billingIsAway {
+			w.Offer(w.Order("unbilled", "cy", "saline"))
+			w.answer("formulary", et.Priced)
+			w.answer("cabinet", et.Released)
+		}
+		for _, log := range w.logs {
+			for i := range log {
+				log[i] = strings.ReplaceAll(log[i], "h1", "h2")
+			}
+		}
+		w.reject(30, listing)
+		w.restore(backup)
+		return w
+	}
+	idle := all(withoutSettle, func(r *operator.Replay) {
+		r.Configured = &wire.Instances{List: []*wire.Instance{{System: "cabinet", Rest: true}, {System: "cabinet", Name: "idle", Tenants: []string{"h1"}}}}
+		r.Logs["cabinet/idle"] = file()
+	})
+	lose(et.Priced, false).unfence(idle)
+	lose(et.Free, false).wantSign("cabinet/idle:empty", idle)
+	lose(et.Priced, true).wantSign("cabinet/idle:empty", idle)
+	lose(et.Priced, false).wantSign("cabinet/idle:empty", all(idle, func(r *operator.Replay) { r.Logs["billing"] = file() }))
 }
 
 func TestWholeLogsPassThoughTheyWereCopiedBeforeTheRestore(t *testing.T) {
