@@ -17,3 +17,7 @@ To have the cell tell its margin would let the product set its own checker's lim
 **Test.** `TestADoseMayCountForAsMuchLongerAsIsPromised`.
 
 The outside checker's rule `serial` is as strict, and broke so in `retention` at seed 70109, on a busy machine. In the 14 orders whose totals differed, the further doses were at most 0.6 s past the window, all just after the same faults.
+
+A second model met it again at seed 70110, in 6 of 16,321 orders. One machine gives each of those answers if a dose may count for 0.75 s longer, so the rule was wrong.
+It now allows the promised 45 s too, and never less than the window. Of the doses that one cell dated, the older must still end first. That record then passes the rule, which caught all of 60 short totals that we planted in it.
+Two tests in `outsider/checker/test_serial.py` failed before. `fresh-doses` still allows only 5 s, since no run has needed more.

@@ -3,8 +3,12 @@
 import bisect
 import itertools
 from collections import Counter, defaultdict
+from collections.abc import Iterator
 
-from .evidence import CLOCK_US, rank
+from .evidence import CLOCK_US, Order, rank
+
+# A dose may count for this much longer than the window (P93).
+LONGER_US = 45 * 10**6
 
 
 class OneMachine:
@@ -16,13 +20,38 @@ class OneMachine:
         self._entries = Counter()
         self._doses = defaultdict(list)
 
-    def take(self, order, listing):
-        """Returns what the order's record must say, given the formulary's reply."""
+    def take(self, order: Order, listing: dict, told: dict) -> dict:
+        """Returns what the order's record must say, given the formulary's reply. That is what it told, if it may."""
+        results = (self._result(order, listing, recent) for recent in self._recent_doses(order))
+        result = next(results)
+        if not says(told, result):
+            result = next((other for other in results if says(told, other)), result)
+        if result.get("released"):
+            self._stock[order.bin] = result["remaining"]
+            self._entries[order.bin] += "entry" in result
+            self._doses[order.patient].append(order)
+        return result
+
+    def _recent_doses(self, order: Order) -> Iterator[list[dict]]:
+        """Yields those in the window, and then those with each choice of the ones that may still count.
+
+        Each cell ages by its own time the doses that it dated. So of one stay's, the older end first.
+        """
+        recent, stays = [], defaultdict(list)
+        for dose in self._doses[order.patient]:
+            over_us = order.counts_from_us - dose.counts_from_us - self._window_us
+            if over_us < 0:
+                recent.append(dose.record)
+            elif over_us <= LONGER_US:
+                stays[dose.record.get("moves", 0)].append((over_us, dose.record))
+        choices = [[[], *([dose for over_us, dose in stay if over_us <= most_us] for most_us, _ in stay)] for stay in stays.values()]
+        for further in itertools.product(*choices):
+            yield list(itertools.chain(recent, *further))
+
+    def _result(self, order: Order, listing: dict, recent: list[dict]) -> dict:
         drug, quantity = order.record["drug"], order.record["quantity"]
         if not listing.get("listed"):
             return {"state": "rejected", "reason": "not_on_formulary"}
-        recent = [dose.record for dose in self._doses[order.patient]
-                  if dose.counts_from_us > order.counts_from_us - self._window_us]
         if any(dose["drug"] in listing["interacts"] for dose in recent) and "interaction" not in order.waived:
             return {"state": "rejected", "reason": "interaction"}
         total = quantity + sum(dose["quantity"] for dose in recent if dose["drug"] == drug)
@@ -31,13 +60,14 @@ class OneMachine:
         if self._stock[order.bin] < quantity:
             return {"state": "rejected", "reason": "out_of_stock", "daily_total": total,
                     "released": False, "remaining": self._stock[order.bin]}
-        self._stock[order.bin] -= quantity
-        self._doses[order.patient].append(order)
-        result = {"state": "dispensed", "daily_total": total, "released": True, "remaining": self._stock[order.bin]}
+        result = {"state": "dispensed", "daily_total": total, "released": True, "remaining": self._stock[order.bin] - quantity}
         if listing["controlled"]:
-            self._entries[order.bin] += 1
-            result["entry"] = self._entries[order.bin]
+            result["entry"] = self._entries[order.bin] + 1
         return result
+
+
+def says(told: dict, result: dict) -> bool:
+    return all(told.get(name) == value for name, value in result.items())
 
 
 def replay(evidence):
@@ -47,9 +77,9 @@ def replay(evidence):
     for order in evidence.ended:
         if order.record["state"] != "failed":
             replies = order.record.get("replies", {})
-            due = machine.take(order, replies.get("formulary", {}))
             told = order.record | replies.get("cabinet", {}) | replies.get("register", {})
-            if any(told.get(name) != value for name, value in due.items()):
+            due = machine.take(order, replies.get("formulary", {}), told)
+            if not says(told, due):
                 yield f"{order}: one machine gives {due}, but the record is {order.record}"
 
 
