@@ -10,7 +10,8 @@
 A decided task holds no claim and makes no call, and late proof about it is an incident like any other. The state that was thought to be missing was there all along: under `total` a decided task waits for its turn to end.
 
 The first draft still let a late probe demand half of the *longer* deadline of the next. With a deadline of half a second no order had that, and the probation never ended. Seed 192114252584057 showed it.
-By reading, admission made the same mistake. `TestAFirstFloodFailsNoOrderThoughAnOutageFollows` led us there, but it failed only because its cell lacked the half second that every real cell adds. A review found that it passes without the change to admission, so no test guards that.
+By reading, admission made the same mistake. `TestAFirstFloodFailsNoOrderThoughAnOutageFollows` led us there, but it failed only because its cell lacked the half second that every real cell adds. It passes without the change to admission.
+`TestNoOrderIsAdmittedForTheTimeThatIsAddedToTheDeadlineForLag` has a deadline of 3 s, and then fails 4 orders of 32. Writing it showed [N1460](N1460-full-queue-and-a-short-deadline.md).
 
 **Cost.** An order has half a second less in which to call the cabinet, which matters only with a deadline of a second or two. It reads as `pending` for that half second.
 

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"larchfield.example/unidose/internal/core/engine"
 	et "larchfield.example/unidose/internal/core/engine/enginetest"
 	"larchfield.example/unidose/internal/core/wire"
 )
@@ -92,6 +93,18 @@ func TestAFirstFloodFailsNoOrderThoughAnOutageFollows(t *testing.T) {
 				r.wantServed(30)
 			})
 		}
+	}
+}
+
+func TestNoOrderIsAdmittedForTheTimeThatIsAddedToTheDeadlineForLag(t *testing.T) {
+	for _, system := range []string{"cabinet", "register"} {
+		t.Run(system, func(t *testing.T) {
+			r := bottlenecks[system](t)
+			r.Settings().DeadlineMs = 3000 + engine.LagMS
+			r.flood(140, 1000)
+			r.stall(14)
+			r.wantServed(20)
+		})
 	}
 }
 
