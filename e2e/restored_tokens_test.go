@@ -84,6 +84,7 @@ func TestUnfenceNamesTheTokenThatCameWithTheBackup(t *testing.T) {
 	next := c.successor(dir)
 	c.says(dir, true, "", "restore", "--from", place)
 	must(t, next.StartAll())
+	next.awaitStatus("Cell a is fenced")
 	if output, err := next.unfence(); err == nil || !strings.Contains(output, `tokens ["operator"] may have been revoked`) {
 		t.Fatalf("it gave %s (%v)", output, err)
 	}

@@ -57,12 +57,13 @@ Every simulated cell had begun at the newest library, though a real one is raise
 
 A kept seed shows little, since what it plays shifts with the code. We weighed naming for each seed a count that its run must reach. Any change would then have failed dozens of seeds that can't be replaced.
 So each names a test that builds its case, and that must exist. Two lacked one, and have it now. Three seeds of the first model of time name only the general test of the second, since their mechanism has gone.
+A second model checked that change. Every seed that the file ever had is still in it, and the test that plays them is unchanged.
 
 Sweeps of fresh seeds passed at f80b17f8 (7,692) and at a4ccc278 (4,485). Of 4,124 at 00c6b9da, one found [N970](bugs/N970-quiz-hears-of-a-second-dose.md). No sweep of 30,000 on one build has been made.
 
 ## Checks that are weaker than they were
 
-- `audit` and the benchmarks always allow a dose the 45 s by which it may count longer.
+- `audit`, the benchmarks and the outside checker's `serial` always allow a dose the 45 s by which it may count longer.
 - The simulator lets a probe pass its turn after any error, within a bound.
 - The serial audit lets a cancelled task fail after a call that changed nothing, at any library.
 - With no shim and no `settle`, an empty copy of a log passes if at most four orders may have called it.

@@ -10,12 +10,12 @@ To demand `--cell` would have broken the restore of a whole site, and would not 
 
 **Cost.** Up to 5 s for each cell whose hosts drop packets.
 
-**Test.** `TestARestoreOnOneHostLeavesAloneACellThatStillRuns`.
+**Test.** `TestARestoreOnOneHostLeavesAloneACellThatStillRuns`. A second model saw it fail with the fix undone.
 
 ## A neighbour that is wholly out of reach
 
 The first fix still took silence for a loss. In a deployment of several cells, `restore` now demands `--cell` if three of a cell's hosts neither answer nor refuse. New hosts that run nothing yet do refuse, so a whole site is restored as before.
-That costs the flag where one host is restored before the others are on the network. `TestAHostDoesNotTakeACellForLostBecauseItsOtherHostsAreSilent` shows it.
+That costs the flag where one host is restored before the others are on the network. `TestAHostDoesNotTakeACellForLostBecauseItsOtherHostsAreSilent` shows it, and failed too when that model undid this.
 
 A neighbour whose replicas are all stopped refuses just as new hosts do, so no host can tell the two apart, and the runbook asks for `--cell` there.
 A restored disk could give way to three trusted peers instead. But old machines that return are three trusted peers too, and must be fenced.

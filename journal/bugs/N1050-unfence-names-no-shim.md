@@ -10,4 +10,4 @@
 
 **Cost.** A script that gives the old sign must give the new one.
 
-**Test.** The test in `e2e/restored_tokens_test.go` demands the shim's name.
+**Test.** The test in `e2e/restored_tokens_test.go` demands the shim's name. So does `TestAShimIsAwaitedByItsNameUntilThatVeryCellHearsIt`, which a second model wrote and saw fail with the fix undone.

@@ -10,4 +10,5 @@
 
 **Cost.** None.
 
-**Test.** `TestAShimThatOnlyAnotherCellHearsIsNoWitness`.
+**Test.** `TestAShimThatOnlyAnotherCellHearsIsNoWitness` passed when a second model undid the fix, on a starved machine. It asks once, for 2 s, so we take it that the other cell was too slow to speak for the shim.
+`TestAShimIsAwaitedByItsNameUntilThatVeryCellHearsIt` needs no processes, and failed five times of five without the fix.

@@ -10,4 +10,4 @@
 
 **Cost.** Such a restore always needs `--tokens-checked`.
 
-**Test.** `TestUnfenceNamesTheTokenThatCameWithTheBackup`.
+**Test.** `TestUnfenceNamesTheTokenThatCameWithTheBackup`. A second model saw it fail with the fix undone.

@@ -12,4 +12,4 @@ To refuse until `upgrade` has run would break the contract's command line. To re
 **Cost.** After `unfence` there is no going back to 3db4aa1d, for that cell or its shims. Hospitals can't move from it to a cell that is still at library 0, until `upgrade`.
 A raise needs all five replicas. `--despite library:old` does without it.
 
-**Test.** `TestTheBackupsOfEveryReleaseAreRestoredWhole`, with a backup that 3db4aa1d made.
+**Test.** `TestTheBackupsOfEveryReleaseAreRestoredWhole`, with a backup that 3db4aa1d made. A second model saw it fail with the fix undone. It fails at the missing raise, before it comes to the cancelled order.

@@ -11,4 +11,4 @@
 
 **Cost.** Up to `max_in_flight` orders are exported again. A raise only to library 1 still gives the false report, once.
 
-**Test.** `TestACellThatIsRaisedWhileFencedKeepsTheNumbersOfItsExpiredSlots`.
+**Test.** `TestACellThatIsRaisedWhileFencedKeepsTheNumbersOfItsExpiredSlots`. A second model saw it fail with the fix undone.

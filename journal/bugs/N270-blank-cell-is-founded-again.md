@@ -31,7 +31,7 @@ A folder that is renamed keeps its charters. Those of an earlier build's `init` 
 
 **Cost.** A deployment that is copied to the same path before its first start, as into an image, needs `found` once.
 
-**Test.** `TestADeploymentThatIsPutBackIsFoundedOnlyByAPerson`.
+**Test.** `TestADeploymentThatIsPutBackIsFoundedOnlyByAPerson`. A second model saw it fail with the fix undone.
 
 **Still open, and no fix is possible:** a copy that is installed at another path for the second time, or a snapshot of the volume. With every witness lost, each is just what the first installation was, and that must serve.
 So is any copy on a file system that keeps no time of creation. `testdata/known-bugs/run N270` plays the first.

@@ -19,4 +19,4 @@ To count only fresh replicas would close every epoch in a stall of the whole cel
 The random runs drew such cuts already, but demand progress only after healing them.
 
 **A replica that is far behind** was a lead of the same test. One that works off a backlog, or is fed over a thin link, applies old ticks, and so called itself fresh though its votes came too late.
-It no longer does while three trusted peers are over 3 s ahead of it. Under overload the followers lag together, so no three are. `TestAReplicaThatIsFarBehindAMajorityDoesNotTellAShimThatItKeepsUp` holds what it tells the shim. We did not play it on real processes.
+It no longer does while three trusted peers are over 3 s ahead of it. Under overload the followers lag together, so no three are. `TestAReplicaThatIsFarBehindAMajorityDoesNotTellAShimThatItKeepsUp` holds what it tells the shim. A second model saw it fail with the fix undone. We did not play it on real processes.

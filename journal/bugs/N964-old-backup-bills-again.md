@@ -11,3 +11,5 @@
 **Cost.** A bill that has been owed for over a retention, since before billing's first line, needs `--despite`.
 
 **Test.** `TestABackupsParkedOrderIsNotBilledAgainOnceItsBillHasBeenRotatedAway`, which failed before.
+
+**Reviewed** by a second model, by reading. It found no fault.

@@ -11,3 +11,5 @@
 **Cost.** The log is read a third time if it has a line that may be unexplained. A log with no call that a cell still knows shows no lead.
 
 **Test.** `TestALogInTheWrongZoneRaisesNoIncidentForAnExpiredOrder`, which failed before.
+
+**Reviewed** by a second model, by reading. Any line with that call's id counts, so a late second performance of it passes for a lead. That is the wild line above: it hides unexplained lines only from the oldest part of the retention, and for no longer than it was late.

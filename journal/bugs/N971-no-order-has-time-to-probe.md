@@ -12,3 +12,5 @@ That is old, and a formulary that takes over 15 s would show it under the defaul
 **Cost.** At worst one more late probe in each deadline.
 
 **Test.** `TestASystemIsProbedInTheEndThoughNoOrderHasAsMuchTimeAsWasDemanded`, which fails without the fix, and the seed in `TestUpgradesThatOnceFailed`.
+
+**Reviewed** by a second model, by reading. Libraries 0 and 1 decide as before. The lapse counts ticks from the start of the last turn, so each new probe brings the demand back, and no step of the clocks can hasten it.

@@ -10,4 +10,6 @@
 
 **Cost.** None.
 
-**Test.** That one, which shows it only by chance.
+**Test.** That one shows it only by chance. `TestAReadThatFailsLeavesNoFetchBehind` holds a fetch, and fails without the fix.
+
+**Reviewed** by a second model, which wrote that test. A read of a folder can't be cancelled, so a failed read now waits for a file that hangs, as a sound read always did.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `TestACallThatIsRedeliveredAsItIsVoidedIsLeftInDoubt`, which failed before.
+
+**Reviewed** by a second model, by reading. It makes no void that it would not have made had the redelivery come before the listing. A void that took effect but whose answer was lost is now counted as left in doubt, where it was an error. Only the tally is wrong.

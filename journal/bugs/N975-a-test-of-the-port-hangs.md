@@ -13,3 +13,5 @@ Connections that had been closed before it waited for the mutex. `synctest` move
 **Test.** The same one: 1,100 runs under the race detector, with no hang.
 
 **What we had got wrong.** We had counted a test on a clock of its own as one that can't fail by chance, and had never repeated those. The scheduler is still random. Repeating them also found [N976](N976-a-greeting-races-its-token.md).
+
+**Reviewed** by a second model. The hang-up comes after each test's last assertion, so they are as strict as they were.

@@ -10,3 +10,5 @@ That frame then costs 0.5 ms, which is what it costs the server too. The throttl
 **Fix.** The client ends its greeting, with one request that has no token, before the count begins. The limits and the counted requests are as they were.
 
 **Test.** The same one: 580 runs under the race detector, with no failure.
+
+**Reviewed** by a second model. It is as strict: the added request is charged to no token, and the test's clock does not move before the count begins.

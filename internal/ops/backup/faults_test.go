@@ -126,6 +126,26 @@ func TestAStoreThatWronglyFindsNothingCostsNoBackup(t *testing.T) {
 	}
 }
 
+func TestAReadThatFailsLeavesNoFetchBehind(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		slow, failed := make(chan struct{}), make(chan error, 1)
+		v := newVault(t).with(faulty{notFound: func(name string) bool {
+			if name == "a/slow" {
+				<-slow
+			}
+			return true
+		}})
+		go func() { failed <- v.read(t.Context(), "a", []Object{{Name: "lost"}, {Name: "slow"}}, nil) }()
+		if time.Sleep(time.Hour); len(failed) > 0 {
+			t.Error("it returned while a fetch was under way")
+		}
+		close(slow)
+		if err := <-failed; !errors.Is(err, ErrPartial) {
+			t.Errorf("it gave %v", err)
+		}
+	})
+}
+
 func TestAKeptBackupThatLacksAPieceFailsVerifyUntilABackupHasReportedIt(t *testing.T) {
 	v, kept, _ := newVaultWithKept(t)
 	piece := "a/" + kept.objectsOf(dump.Checkpoint)[0].Name

@@ -3,6 +3,7 @@ package backup
 import (
 	"errors"
 	"net"
+	"net/http/httptest"
 	"os"
 	"testing"
 
@@ -22,6 +23,13 @@ func TestAHostDoesNotTakeACellForLostBecauseItsOtherHostsAreSilent(t *testing.T)
 		t.Fatal(err)
 	}
 	defer silent.Close()
+	hangsUp := httptest.NewServer(nil) // It speaks no TLS.
+	defer hangsUp.Close()
+	for _, cell := range d.Cells {
+		for i := range cell.Replicas {
+			cell.Replicas[i].API = hangsUp.Listener.Addr().String()
+		}
+	}
 	for i := range 3 {
 		member := &d.Cells[0].Replicas[i]
 		member.Host, member.API = "elsewhere", silent.Addr().String()
