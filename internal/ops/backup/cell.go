@@ -80,6 +80,7 @@ func (j Job) try(ctx context.Context, cell *config.Cell, asked map[string]int) (
 	if err := j.Place.check(ctx, j.Bucket, cell.Name); err != nil {
 		return nil, err
 	}
+	j.Bucket = j.Place.guard(j.Bucket, cell.Name)
 	return j.Take(ctx, cell.Name, j.Files, func(ctx context.Context, request dump.Request, begin func(dump.Head) error, take func(dump.Piece) error) error {
 		var refusal error
 		err := j.ask(ctx, from.URL, request, func(stream io.Reader) error {

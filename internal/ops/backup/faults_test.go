@@ -6,6 +6,8 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -186,6 +188,20 @@ func TestAPlaceThatHasLostItsBackupsIsRefusedByALaterCommandToo(t *testing.T) {
 	must(t, at("file:///mnt").check(t.Context(), v.Bucket, "a"))
 	must(t, at("file:///mnt").check(t.Context(), bare, "b"))
 	must(t, at("file:///other").check(t.Context(), bare, "a"))
+}
+
+func TestABackupWhoseVolumeGoesAwayDoesNotMakeAPlaceOfTheMountPoint(t *testing.T) {
+	place, bare := &Place{Dir: t.TempDir(), URL: "file:///mnt"}, bucket.Folder(filepath.Join(t.TempDir(), "unidose"))
+	must(t, place.note("a"))
+	const name = "a/0000000002-00000000"
+	err := place.guard(bare, "a").Put(t.Context(), name+manifestSuffix, nil)
+	if _, absent := os.Stat(string(bare)); err == nil || absent == nil {
+		t.Fatalf("it wrote under the mount point, and gave %v", err)
+	}
+	must(t, bare.Put(t.Context(), name+".00.piece", nil)) // A first backup has no guard.
+	if err := place.check(t.Context(), bare, "a"); !errors.Is(err, ErrEmptied) {
+		t.Errorf("with only a piece there, it gave %v", err)
+	}
 }
 
 func TestAReplicaThatSendsNothingIsGivenUpButASlowStoreIsNot(t *testing.T) {

@@ -42,10 +42,19 @@ func (p *Place) check(ctx context.Context, in bucket.Bucket, cell string) error 
 		return nil
 	}
 	objects, err := in.List(ctx, cell)
-	if err != nil || listing(objects).last("") != "" {
+	// Pieces alone are what is left of a backup whose volume went away under it.
+	if err != nil || listing(objects).last(configSuffix) != "" || listing(objects).last(manifestSuffix) != "" {
 		return err
 	}
 	return fmt.Errorf("%w, so its volume may not be mounted. To begin anew at %s, delete %s and start this command again", ErrEmptied, p.URL, p.noteOf(cell))
+}
+
+// guard returns the bucket through which a cell's backup is to be written.
+func (p *Place) guard(in bucket.Bucket, cell string) bucket.Bucket {
+	if p.hasHad(cell) {
+		return bucket.Existing(in)
+	}
+	return in
 }
 
 // note fails only the first time.

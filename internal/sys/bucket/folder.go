@@ -18,11 +18,25 @@ type Folder string
 func (f Folder) path(name string) string { return filepath.Join(string(f), name) }
 
 // Put implements Bucket.
-func (f Folder) Put(_ context.Context, name string, contents []byte) error {
+func (f Folder) Put(ctx context.Context, name string, contents []byte) error {
 	if err := makeFolder(filepath.Dir(f.path(name))); err != nil {
 		return err
 	}
-	return durable.Replace(f.path(name), bytes.NewReader(contents))
+	return existing{f}.Put(ctx, name, contents)
+}
+
+// Existing returns a bucket that makes no folder, and so writes nothing under the mount point of a volume that has gone.
+func Existing(b Bucket) Bucket {
+	if folder, isFolder := b.(Folder); isFolder {
+		return existing{folder}
+	}
+	return b
+}
+
+type existing struct{ Folder }
+
+func (e existing) Put(_ context.Context, name string, contents []byte) error {
+	return durable.Replace(e.path(name), bytes.NewReader(contents))
 }
 
 // makeFolder is os.MkdirAll, and lasts through a power cut.
