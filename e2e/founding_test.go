@@ -86,3 +86,23 @@ func TestACellIsFoundedOnceAndBlankDisksAreThenFenced(t *testing.T) {
 		})
 	}
 }
+
+func TestANewCellThatIsUnfencedForWantOfChartersStaysAtTheFirstLibrary(t *testing.T) {
+	c := startCell(t, func(d *config.Deployment) { must(t, os.Remove(filepath.Join(d.Dir, "version.json"))) })
+	unfenceBlank := func() (raised bool) {
+		c.loseEveryDisk()
+		c.awaitStatus("halted: fenced")
+		output, err := c.unfence()
+		if err != nil {
+			t.Fatal(output)
+		}
+		return strings.Contains(output, "is raised")
+	}
+	if unfenceBlank() {
+		t.Fatal("a cell that never had an order was raised")
+	}
+	c.caller.place("a1", newOrder("lost", "bob", "d0003", 1))
+	if !unfenceBlank() {
+		t.Error("a cell that has lost an order was left at library 0")
+	}
+}

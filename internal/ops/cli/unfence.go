@@ -106,6 +106,7 @@ is taken for fenced.`,
 		if err != nil {
 			return err
 		}
+		var logBytes int64
 		for _, log := range append(found, *logs...) {
 			system, path, _ := strings.Cut(log, "=")
 			file, err := os.Open(path)
@@ -119,6 +120,7 @@ is taken for fenced.`,
 				return err
 			}
 			replay.Files[system] = historyOf(path, info)
+			logBytes += info.Size()
 		}
 		if err := p.checkKeepsEnough(ctx, deployment, replicas, cell, patience); err != nil {
 			return err
@@ -138,7 +140,9 @@ is taken for fenced.`,
 			return err
 		}
 		if !slices.Contains(*despite, oldLibrarySign) {
-			err := onceNodesAreBack(ctx, func() error { return raiseLibrary(ctx, cmd.OutOrStdout(), deployment, replicas, cell, *why) })
+			err := onceNodesAreBack(ctx, func() error {
+				return raiseLibrary(ctx, cmd.OutOrStdout(), deployment, replicas, cell, *why, logBytes == 0)
+			})
 			if err != nil {
 				return fmt.Errorf(p.App.Say("%w. With --despite %s it stays as it is, and may run a {task} whose cancellation it has forgotten"), err, oldLibrarySign)
 			}
