@@ -19,7 +19,7 @@ import (
 	"larchfield.example/unidose/internal/setup/layout"
 )
 
-// grow adds cell b, and returns its processes.
+// grow adds a cell, and returns its processes.
 func (c *cell) grow() *cluster.Cluster { return c.growOn(c.binary()) }
 
 func (c *cell) growOn(binary string) *cluster.Cluster {
@@ -29,9 +29,9 @@ func (c *cell) growOn(binary string) *cluster.Cluster {
 	c.t.Cleanup(release)
 	grown, err := config.Load(c.deployment.App, c.deployment.Dir)
 	must(c.t, err)
-	_, err = layout.Grow(grown, layout.Growth{BasePort: basePort})
+	added, err := layout.Grow(grown, layout.Growth{BasePort: basePort})
 	must(c.t, err)
-	b := cluster.New(grown, cluster.Options{Binary: binary, Only: func(n config.Node) bool { return n.Cell == "b" }})
+	b := cluster.New(grown, cluster.Options{Binary: binary, Only: func(n config.Node) bool { return n.Cell == added.Name }})
 	c.t.Cleanup(func() { must(c.t, b.Close()) })
 	must(c.t, b.StartAll())
 	return b
@@ -81,6 +81,22 @@ func TestAHospitalMovesUnderLoadToACellAddedMeanwhileAndBack(t *testing.T) {
 	if orders := c.audit().Orders; exported != orders {
 		t.Errorf("the cells export %d orders of %d", exported, orders)
 	}
+}
+
+func TestACellThatIsAddedLearnsOfEarlierMoves(t *testing.T) {
+	c := startCell(t)
+	c.grow()
+	eventually(t, func() error { _, err := c.command("move", "h001", "b"); return err })
+	c.grow()
+	eventually(t, func() error {
+		acts, err := c.command("acts")
+		for line := range strings.Lines(acts) {
+			if strings.Contains(line, "replica:c") && strings.Contains(line, "h001 is in cell b") {
+				return nil
+			}
+		}
+		return fmt.Errorf("the acts are %s (%v)", acts, err)
+	})
 }
 
 func TestTheDoubtsOfTwoCellsAreListedAndReconciledTogether(t *testing.T) {

@@ -30,12 +30,16 @@ func (n *Node) followArrivals() {
 		for _, move := range moves {
 			source, _ := n.AskCell(n.ctx, move.From, move.Tenant)
 			if home := source.GetHome(); home.GetTenant() == move.Tenant && home.Version >= move.Version {
-				step := &wire.MoveStep{Kind: &wire.MoveStep_Learn{Learn: home}, By: n.ownName()}
-				// If this gets nowhere, the move is still among the arrivals next time.
-				n.Do(n.ctx, &replica.Request{Tenant: arrivalsShare, Command: &wire.Command{Kind: &wire.Command_Move{Move: step}}}, arrivalsGap)
+				n.learn(home) // If this gets nowhere, the move is still among the arrivals next time.
 			}
 		}
 	}
+}
+
+func (n *Node) learn(home *wire.Home) (taken bool) {
+	step := &wire.MoveStep{Kind: &wire.MoveStep_Learn{Learn: home}, By: n.ownName()}
+	answer := n.Do(n.ctx, &replica.Request{Tenant: arrivalsShare, Command: &wire.Command{Kind: &wire.Command_Move{Move: step}}}, arrivalsGap)
+	return !answer.Unavailable && answer.Refusal == engine.Accepted
 }
 
 // AskCell returns what another cell knows of a tenant, and whether that cell is fenced. It returns

@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -103,6 +104,9 @@ type Node struct {
 	refusalLoggedAt time.Time
 	// fallBackAt is zero unless the cell waits for a build. adviseAt is zero too once that has been logged.
 	fallBackAt, adviseAt time.Time
+
+	// wasAdded says that the cell is not one of the founding placement's.
+	wasAdded bool
 }
 
 const (
@@ -173,6 +177,9 @@ func Start(ctx context.Context, deployment *config.Deployment, name string, iden
 	serve()
 	n.connect()
 	go n.followArrivals()
+	if n.wasAdded {
+		n.learnEarlierMoves()
+	}
 	go n.answerRollCalls()
 	go n.followRevocations()
 	go n.recordVouches()
@@ -193,6 +200,7 @@ func (n *Node) openCore(borrow store.Borrower) error {
 	if err != nil {
 		return err
 	}
+	n.wasAdded = !slices.Contains(founding.GetCells(), n.cell.Name)
 	firstVersion, err := layout.ReadVersion(n.deployment.Dir)
 	if err != nil {
 		slog.Warn("could not read the deployment's version, so a new cell would begin at the first; upgrade writes it again", "error", err)
