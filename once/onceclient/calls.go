@@ -58,6 +58,8 @@ type CallAttempts struct {
 	FencedAdmission uint64 `json:"fenced_admission,omitempty"`
 	// Witnesses are those of the system, and are only on a fenced cell's first page.
 	Witnesses []ShimWitness `json:"witnesses,omitempty"`
+	// Brought has the ids of the attempts in the records that came with a move. Only a fenced cell lists them.
+	Brought []string `json:"brought,omitempty"`
 }
 
 // ShimWitness is a shim that remembers what a fenced cell has forgotten.

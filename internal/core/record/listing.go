@@ -41,6 +41,8 @@ type Listing struct {
 	FencedAdmission uint64 `json:"fenced_admission,omitempty"`
 	// Witnesses are those of the system, and are only on a fenced cell's first page.
 	Witnesses []ShimWitness `json:"witnesses,omitempty"`
+	// Brought has the ids of the attempts in the records that came with a move. Only a fenced cell lists them.
+	Brought []string `json:"brought,omitempty"`
 
 	// Running counts the attempts of the unfinished tasks, which come first.
 	Running int `json:"-"`
@@ -48,6 +50,7 @@ type Listing struct {
 	system, from string
 	after        uint64
 	tasks        [][]byte
+	fenced       bool
 }
 
 // ShimWitness is a shim that remembers what a fenced cell has forgotten.
@@ -90,6 +93,7 @@ func BeginListing(e *engine.Engine, label string, after uint64, parked string) *
 	takenMS, _ := e.Horizon()
 	l.TakenUS, l.ExpiredUS, l.FencedAt = takenMS*1000, e.GoneMS()*1000, e.Fence().GetPosition()
 	l.FencedAdmission, l.WindowUS = e.Fence().GetAdmission(), e.Settings().GetWindowMs()*1000
+	l.fenced = e.Fence() != nil
 	if parked != "" {
 		l.tasks = e.ResumedTasks()
 	} else if after == 0 {
@@ -121,7 +125,11 @@ func (l *Listing) Fill(definition *app.Definition, view *engine.View, covers fun
 	if l.from != "" {
 		stored, l.Parked = view.ParkedFrom(l.from, maxParkedListed)
 	} else {
-		ended := view.Ended(l.after)
+		export := view.Ended
+		if l.fenced {
+			export = view.ExportWithCopies
+		}
+		ended := export(l.after)
 		stored, l.Through = ended.Records, ended.Through
 	}
 	var decoder Decoder
@@ -131,6 +139,12 @@ func (l *Listing) Fill(definition *app.Definition, view *engine.View, covers fun
 			return err
 		}
 		if !covers(task.Tenant) {
+			continue
+		}
+		if isFinalCopy := task.Copied && task.EndedMs != 0; isFinalCopy {
+			for _, attempt := range task.Attempts(l.system) {
+				l.Brought = append(l.Brought, attempt.Call)
+			}
 			continue
 		}
 		if l.Attempts = append(l.Attempts, task.Attempts(l.system)...); task.EndedMs == 0 {

@@ -40,14 +40,16 @@ type copier struct {
 	parked, parkedTail uint64
 }
 
-// beginCopy goes on from where an earlier copy left off, if there was one.
-func (m Mover) beginCopy(move *wire.Move, source, destination *wire.Standing) *copier {
+func (m Mover) beginCopy(move *wire.Move) *copier {
 	m.Say("copying the records of %s from cell %s to cell %s", m.Tenant, move.From, move.To)
-	c := &copier{Mover: m, move: move}
+	return &copier{Mover: m, move: move}
+}
+
+// skipCopied goes on from where an earlier copy left off, if there was one.
+func (c *copier) skipCopied(source, destination *wire.Standing) {
 	if engine.CopiedFrom(destination.Tenant, source.Cell, source.Incarnation) {
 		c.progress.Slot = destination.Tenant.CopiedThrough
 	}
-	return c
 }
 
 // caughtUp reports whether the pages have reached the end of the records, the state and the parked tasks.

@@ -73,6 +73,9 @@ func (m Mover) Move(ctx context.Context, to string) error {
 		return err
 	}
 	source, err := m.locate(ctx, to)
+	if err == nil {
+		source, err = m.undoIfItShortens(ctx, source, to)
+	}
 	if err != nil {
 		return err
 	}
@@ -95,6 +98,19 @@ func (m Mover) Move(ctx context.Context, to string) error {
 		return fmt.Errorf("%s is in cell %s: %w", m.Tenant, owner.Cell, why)
 	}
 	return nil
+}
+
+// undoIfItShortens keeps a run that is to drop no record from taking up a move that would. It returns the owner afterwards.
+func (m Mover) undoIfItShortens(ctx context.Context, source *wire.Standing, to string) (*wire.Standing, error) {
+	move := source.Tenant.Move
+	if m.ShortenRetention || !move.GetShortensRetention() || move.To != to {
+		return source, nil
+	}
+	m.Say("undoing the move that was begun with a shorter retention")
+	if err := undo(ctx, m.Cells, move.From, move); err != nil {
+		return nil, err
+	}
+	return m.locate(ctx, source.Cell)
 }
 
 // Undo ends a move to that cell that has not been handed over. One that has can
@@ -223,7 +239,12 @@ func (m Mover) handOver(ctx context.Context, source *wire.Standing, to string) e
 			return err
 		}
 	}
-	if err := m.beginCopy(move, source, destination).copyAll(ctx); err != nil {
+	// An earlier move may have let the destination drop records that this one must bring. So each move offers them all before its freeze.
+	copying := m.beginCopy(move)
+	if move.Stage == wire.Move_FROZEN {
+		copying.skipCopied(source, destination)
+	}
+	if err := copying.copyAll(ctx); err != nil {
 		return err
 	}
 	if destination, err = m.Cells.Standing(ctx, to, m.Tenant); err != nil {

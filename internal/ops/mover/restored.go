@@ -160,7 +160,8 @@ func (m Mover) copyAgain(ctx context.Context, destination *wire.Standing) error 
 	if engine.TooFarAhead(destination.NowMs, source.NowMs) {
 		return ErrTimesDiffer
 	}
-	c := m.beginCopy(engine.MoveInto(home, source.Cell), source, destination)
+	c := m.beginCopy(engine.MoveInto(home, source.Cell))
+	c.skipCopied(source, destination)
 	for last := false; !last; {
 		if last, err = c.copyPage(ctx); err == nil {
 			err = m.Cells.Pause(ctx, pageGap)

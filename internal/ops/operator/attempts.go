@@ -82,6 +82,8 @@ type cellSurvey struct {
 	firstInFlight uint64
 	// unplaced has those of them that have no position.
 	unplaced map[uint64]bool
+	// brought has the hashes of the calls whose records came with a move, if it is fenced.
+	brought map[uint64]bool
 }
 
 // A lister reads one page of a cell's attempts.
@@ -170,7 +172,7 @@ func (s *survey) take(page onceclient.CallAttempts) {
 	if cell == nil {
 		cell = &cellSurvey{
 			takenUS: page.TakenUS, expiredUS: page.ExpiredUS, endedEpoch: page.EndedEpoch, fencedAt: page.FencedAt, fencedAdmission: page.FencedAdmission,
-			witnesses: page.Witnesses, windowUS: cmp.Or(page.WindowUS, page.TakenUS),
+			witnesses: page.Witnesses, windowUS: cmp.Or(page.WindowUS, page.TakenUS), brought: map[uint64]bool{},
 			unfinished: map[uint64]bool{}, unplaced: map[uint64]bool{}, firstInFlight: math.MaxUint64, oldestSentUS: math.MaxInt64, newestAt: map[string]onceclient.CallAttempt{},
 		}
 		s.cells[page.Cell] = cell
@@ -183,6 +185,9 @@ func (s *survey) take(page onceclient.CallAttempts) {
 		if task.Position == 0 {
 			cell.unplaced[hashOfTask(task.Tenant, task.ID)] = true
 		}
+	}
+	for _, call := range page.Brought {
+		cell.brought[xxhash.Sum64String(call)] = true
 	}
 	for _, attempt := range page.Attempts {
 		s.takeAttempt(cell, attempt)

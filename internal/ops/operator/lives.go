@@ -106,8 +106,8 @@ func (s *search) findLives() error {
 			if err != nil {
 				return err
 			}
-			if s.forgottenActs[xxhash.Sum64String(lines[acted].Call)] {
-				acts[tenant] = append(acts[tenant], firstAct{len(s.lives), strings.Clone(cell), lines[acted].AtUS})
+			if hash := xxhash.Sum64String(lines[acted].Call); s.forgottenActs[hash] {
+				acts[tenant] = append(acts[tenant], firstAct{len(s.lives), strings.Clone(cell), lines[acted].AtUS, s.brought[hash]})
 			}
 			s.lives = append(s.lives, lifeAt{task, position, cell != s.Cell, 0, leftOwing, int32(i), firsts, nil})
 		}
@@ -135,11 +135,20 @@ type firstAct struct {
 	life int
 	cell string
 	atUS int64
+	// brought says that its record came with a move which the cell remembers.
+	brought bool
 }
 
 // countStays keeps one tenant's tasks in their order, which the positions of different cells don't show.
+// Only the moves after the last that the cell remembers count.
 func (s *search) countStays(acts []firstAct) {
 	slices.SortStableFunc(acts, func(a, b firstAct) int { return cmp.Compare(a.atUS, b.atUS) })
+	for i, act := range slices.Backward(acts) {
+		if act.brought {
+			acts = acts[i+1:]
+			break
+		}
+	}
 	cell, stay := s.Cell, 0
 	for _, act := range acts {
 		if act.atUS == math.MaxInt64 { // It has no time.
