@@ -15,10 +15,12 @@ const MaxAliases = engine.MaxAliases
 type Match = engine.Match
 
 // MayMatch says that nothing but the name ties a cancellation to a request, and that nothing contradicts it.
+// LikelyMatch says that more does, such as whom it is for, though their senders can't be compared.
 const (
-	NoMatch   = engine.NoMatch
-	MayMatch  = engine.MayMatch
-	SureMatch = engine.SureMatch
+	NoMatch     = engine.NoMatch
+	MayMatch    = engine.MayMatch
+	LikelyMatch = engine.LikelyMatch
+	SureMatch   = engine.SureMatch
 )
 
 // IsOvertaken reports whether the request would fail as [Cancelled] if it were submitted under that id, for a cancellation

@@ -67,6 +67,12 @@ func matchCancellation(number string, said []string, o order) once.Match {
 			return once.NoMatch
 		}
 	}
+	switch {
+	case a.sharesDoorWith(b) && contradict(a.kind, b.kind): // Its sender has moved the number, or two counters overlap.
+		return min(match, once.MayMatch)
+	case match == once.MayMatch && namePatient && !a.sharesDoorWith(b):
+		return once.LikelyMatch
+	}
 	return match
 }
 

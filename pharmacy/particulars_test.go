@@ -69,3 +69,16 @@ func TestABareCancellationStopsAnotherDoorsOrderUnlessItsSendersOwnWasRefused(t 
 		cell.Want("1001", want)
 	}
 }
+
+func TestARefusedOrderBarsNoCancellationThatNamesThePatientOfAnotherDoorsOrder(t *testing.T) {
+	for patient, want := range map[string]string{"ann": "failed cancelled", "bob": "pending", "": "pending"} {
+		cell := et.New(t)
+		amended := cell.Order("1001", "ann", "warfarin")
+		amended.Origin = pharmacy.Origin{Door: "hl7", Sender: "CPOE"}
+		cell.Offer(cell.Order("1001", "ann", "aspirin"))
+		cell.Offer(amended)
+		cancel := &wire.Cancel{Tenant: et.Hospital, Id: "1001", Particulars: []string{patient, "", "hl7", "CPOE"}}
+		cell.Commit(&wire.Command{Kind: &wire.Command_Cancel{Cancel: cancel}})
+		cell.Want("1001", want)
+	}
+}

@@ -52,7 +52,7 @@ func (c *cell) Do(_ context.Context, request *replica.Request, _ time.Duration) 
 	}
 	if request.Command.GetCancel() != nil {
 		receipt := c.Commit(request.Command)
-		return replica.Answer{Refusal: receipt.Refusal, Record: receipt.Record}
+		return replica.Answer{Refusal: receipt.Refusal, Why: receipt.Why, Record: receipt.Record}
 	}
 	asked := request.Tasks.At(0)
 	receipt, id := c.Commit(wire.CommandOf(asked)), asked.ID

@@ -42,7 +42,7 @@ func (c *waitingCell) Do(_ context.Context, request *replica.Request, _ time.Dur
 		return replica.Answer{Unavailable: !ready}
 	case request.Command != nil:
 		receipt := c.cell.Commit(request.Command)
-		return replica.Answer{Refusal: receipt.Refusal, Record: receipt.Record}
+		return replica.Answer{Refusal: receipt.Refusal, Why: receipt.Why, Record: receipt.Record}
 	}
 	if meanwhile := c.meanwhile; meanwhile != nil {
 		c.meanwhile = nil
@@ -62,6 +62,10 @@ func (c *waitingCell) Deployment() *config.Deployment {
 func (c *waitingCell) Trail() *trail.Recorder { return trailtest.New(c.t) }
 
 func (c *waitingCell) send(tables *settings.Tables, text string) string {
+	return c.door(tables).exchange(c.t, text)
+}
+
+func (c *waitingCell) door(tables *settings.Tables) *fixture {
 	f, app := newConfiguredFixture(c.t, tables), *pharmacy.App
 	app.Doors = func(server *once.Server[pharmacy.Request]) error {
 		f.service = pharmacy.Service{Server: server}
@@ -69,14 +73,14 @@ func (c *waitingCell) send(tables *settings.Tables, text string) string {
 	}
 	_, err := host.New(&config.Deployment{App: app.Definition()}, config.Replica{}, c, f.keeper)
 	must(c.t, err)
-	return f.exchange(c.t, text)
+	return f
 }
 
-// tell sends a message such as "NW P|F", which has ORC-1, ORC-2 and ORC-3. It returns AA or the reason.
-func (c *waitingCell) tell(tables *settings.Tables, said string) string {
-	control, numbers, _ := strings.Cut(said, " ")
-	placer, filler, _ := strings.Cut(numbers, "|")
-	ack := c.send(tables, with("ORC-1", control, "ORC-2", placer, "ORC-3", filler))
+// tell sends a message such as "NW P|F", which has ORC-1, ORC-2 and ORC-3, and may end with a drug. It returns AA or the reason.
+func (f *fixture) tell(t *testing.T, said string) string {
+	words := strings.Fields(said + " d1")
+	placer, filler, _ := strings.Cut(words[1], "|")
+	ack := f.exchange(t, with("ORC-1", words[0], "ORC-2", placer, "ORC-3", filler, "RXE-2", words[2]))
 	return ack[strings.LastIndex(ack, ":")+1:]
 }
 
@@ -86,7 +90,7 @@ var byEither = siteOf(settings.Site{Fields: map[string][]string{"order_id": {"OR
 func (c *waitingCell) play(tables *settings.Tables, script string) {
 	for step := range strings.SplitSeq(script, "; ") {
 		if said, want, isMessage := strings.Cut(step, " gets "); isMessage {
-			if got := c.tell(tables, said); got != want {
+			if got := c.door(tables).tell(c.t, said); got != want {
 				c.t.Errorf("%s got %s, want %s", said, got, want)
 			}
 		} else if id, state, isState := strings.Cut(step, " is "); isState {
@@ -94,6 +98,8 @@ func (c *waitingCell) play(tables *settings.Tables, script string) {
 		} else if id, leaves := strings.CutSuffix(step, " leaves"); leaves {
 			c.cell.Reply("formulary", id, et.Free)
 			c.cell.Reply("cabinet", id, et.Released)
+		} else if step == "a minute passes" {
+			c.cell.Tick(time.Minute)
 		} else {
 			tables = map[string]*settings.Tables{"by filler": byFiller}[step]
 			c.apply(c.t, tables)
@@ -127,6 +133,14 @@ func TestAnOrderIsOneUnderEachOfItsNumbers(t *testing.T) {
 		"and it cancels what it can":    {2, "NW P|F gets pending; P leaves; NW Q|F gets pending; DC |F gets too_late; Q is failed cancelled"},
 		"two counters overlap":          {2, "NW 2|3 gets pending; NW 3|4 gets pending; DC 1|2 gets AA; DC 4|5 gets AA; 2 is pending; 3 is pending"},
 		"and one number is of two":      {2, "NW 2|3 gets pending; NW 3|4 gets pending; DC |3 gets AA; 2 is failed cancelled; 3 is pending"},
+		"one placed anew has lost one":  {2, "NW P|F gets pending; HD P|F gets AA; NW |F gets pending; DC P|F gets AA; F is failed cancelled"},
+		"or has gained one":             {2, "NW |F gets pending; HD |F gets AA; NW P|F d2 gets pending; HD |F gets AA; P is failed cancelled"},
+		"or follows a failure":          {2, "NW P|F gets pending; a minute passes; NW |F gets pending; F leaves; DC P|F gets too_late; DC P|F gets too_late"},
+		"a next dose is no successor":   {2, "NW |F gets pending; NW P|F d2 gets pending; HD |F gets AA; DC |F gets AA; DC |F gets AA; P is pending"},
+		"nor is one after a DC":         {2, "NW |F gets pending; DC |F gets AA; NW P|F d2 gets pending; DC |F gets AA; P is pending"},
+		"an order takes a shared id":    {2, "DC 2|3 gets AA; DC |2 gets AA; NW 2|3 gets cancelled; DC |2 gets AA; NW 1|2 gets cancelled"},
+		"its id is a number elsewhere":  {2, "NW 2| gets pending; NW 1|2 d2 gets pending; DC |2 gets AA; 1 is failed cancelled"},
+		"and it comes before both":      {2, "DC |2 gets AA; NW 2| gets cancelled; NW 1|2 d2 gets cancelled"},
 		"another filler has the number": {2, "NW P|F^rx gets pending; DC |F^lab gets AA; P is pending"},
 	} {
 		for library := c.since; library <= wire.NewestLibrary; library++ {

@@ -136,7 +136,7 @@ func (e *Engine) admit(admit *wire.Admit) Receipt {
 	if !isOverride {
 		aliases = program.Aliases()
 	}
-	cancellation, refused := e.meetEarlier(key, at, aliases, program)
+	met, refused := e.meetEarlier(key, at, aliases, program)
 	if refused.Refusal != Accepted {
 		return refused
 	}
@@ -163,7 +163,7 @@ func (e *Engine) admit(admit *wire.Admit) Receipt {
 	if e.mayRepeatLapsed(at, plan.Plan) {
 		return Receipt{Refusal: TooOld}
 	}
-	if e.mayHaveEnded(admit.Tenant, plan.DatedNS) && !plan.Undated && cancellation == nil {
+	if e.mayHaveEnded(admit.Tenant, plan.DatedNS) && !plan.Undated && met.cancellation == nil {
 		return Receipt{Refusal: TooOld, Why: MayHaveEnded}
 	}
 	if receipt := e.checkValidity(plan.Validity, cmp.Or(plan.SentNS, plan.DatedNS)); receipt.Refusal != Accepted {
@@ -191,12 +191,10 @@ func (e *Engine) admit(admit *wire.Admit) Receipt {
 	for i := range task.callCount() {
 		task.call(i).Stage = wire.Call_PLANNED
 	}
-	if cancellation != nil {
-		task.ownRare().Cancellation = cancellation
+	if met.cancellation != nil {
+		task.ownRare().Cancellation = met.cancellation
 	}
-	if !isOverride {
-		e.claimAliases(key, aliases)
-	}
+	e.claimNames(key, aliases, met)
 	e.enterLanes(task, plan)
 	e.expectReplies(tenant)
 	if e.state.Settings.GetTotal() {

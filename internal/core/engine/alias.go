@@ -10,35 +10,12 @@ import (
 // A request or a cancellation may have aliases: names that would have been its id, had its message lacked the
 // one that is. Two of them are namesakes if one's id is the other's alias. The engine finds namesakes, and
 // only the rules can tell whether they are of one task.
-//
-// A name's entry leads from the name to those who claim it, other than as their id. It takes a slot as an
-// overtaking cancellation does, so it expires and moves as a record does.
 
-const (
-	// MaxAliases bounds those of a request or a cancellation. Any more are overlooked.
-	MaxAliases = 16
-	// maxBearers bounds the ids in an entry. The newest stay.
-	maxBearers = 16
-	// entrySuffix has a character that no sender's id has.
-	entrySuffix = "~n"
-)
+// MaxAliases bounds those of a request or a cancellation. Any more are overlooked.
+const MaxAliases = 16
 
 // Renamed is the Why of a request that is Taken because it has been admitted under another of its names.
 const Renamed = "renamed"
-
-func isNameEntry(task *wire.Task) bool {
-	return task.Position == 0 && strings.HasSuffix(task.Id, entrySuffix)
-}
-
-// nameEntry returns nil if the name has none.
-func (e *Engine) nameEntry(tenant, name string) *wire.Task {
-	at := latestRecord(&e.table.records.Reader, tenant, name+entrySuffix)
-	if at.encoded == nil {
-		return nil
-	}
-	entry, _ := e.decodeRecord(at.encoded)
-	return entry
-}
 
 // claimAliases lets each of them lead to the id.
 func (e *Engine) claimAliases(key taskKey, aliases []string) {
@@ -46,10 +23,7 @@ func (e *Engine) claimAliases(key taskKey, aliases []string) {
 		return
 	}
 	for _, alias := range bounded(aliases) {
-		entry := e.nameEntry(key.tenant, alias)
-		others := slices.DeleteFunc(entry.GetBearers(), func(id string) bool { return id == key.id })
-		bearers := append(others[max(0, len(others)+1-maxBearers):], key.id)
-		e.fileTaskless(&wire.Task{Tenant: key.tenant, Id: alias + entrySuffix, Bearers: bearers, Resends: entry.GetResends()})
+		e.changeNameEntry(key.tenant, alias, func(entry *wire.NameEntry) { entry.Bearers = withNewest(entry.Bearers, key.id) })
 	}
 }
 
@@ -76,35 +50,59 @@ func (e *Engine) namesakesOf(key taskKey, aliases []string) (found []namesake) {
 	return found
 }
 
-// meetNamesakes refuses a new request if a namesake is the same task. Otherwise it returns
-// the cancellation that has overtaken it under another id, if one has.
-func (e *Engine) meetNamesakes(key taskKey, aliases []string, program Program) (cancellation *wire.Signature, _ Receipt) {
-	for _, other := range e.namesakesOf(key, aliases) {
-		if isOvertaking(other.Task) {
-			if e.waitsFor(other, program) {
-				cancellation = other.Cancellation
-			}
-			continue
-		}
-		refusal := programOf(e.rules, other.Task).CheckRenamed(other.name, program, e.latestDateMS(other.Task), e.skewMS())
-		if refusal != Accepted && !e.mayBePlacedAnew(other.Task) {
-			return nil, Receipt{Refusal: refusal, Why: Renamed}
-		}
-	}
-	return cancellation, Receipt{}
+// A meeting is what a new request has found under its names.
+type meeting struct {
+	// cancellation is set if one has overtaken it.
+	cancellation *wire.Signature
+	// displaced waits under its id, and may mean another request too.
+	displaced *wire.Task
+	// predecessors are the ids of the namesakes whose place it may be taking.
+	predecessors []string
 }
 
-// waitsFor reports whether an overtaking cancellation means the request, and has not already met a task that bears its id.
-func (e *Engine) waitsFor(overtaking namesake, program Program) bool {
-	return slices.ContainsFunc(wordingsFor(program, overtaking.name, overtaking.Task), func(said []string) bool {
-		met, _ := e.NamesakesMeantBy(&wire.Cancel{Tenant: overtaking.Tenant, Id: overtaking.Id, Particulars: said})
-		return len(met) == 0
-	})
+// meetNamesakes refuses a new request if a namesake is the same task.
+func (e *Engine) meetNamesakes(key taskKey, aliases []string, program Program) (met meeting, _ Receipt) {
+	for _, other := range e.namesakesOf(key, aliases) {
+		if waiting := e.waitingUnder(other.Task); waiting != nil && e.waitsFor(namesake{waiting, other.name}, program) {
+			met.cancellation = waiting.Cancellation
+		}
+		if isOvertaking(other.Task) {
+			continue
+		}
+		latest := e.cancellable(other.Tenant, other.Id)
+		refusal := programOf(e.rules, other.Task).CheckRenamed(other.name, program, e.latestDateMS(other.Task), e.skewMS())
+		if refusal != Accepted && !e.mayBePlacedAnew(latest) {
+			return meeting{}, Receipt{Refusal: refusal, Why: Renamed}
+		}
+		if e.isUnfilled(latest) {
+			met.predecessors = append(met.predecessors, strings.Clone(other.Id))
+		}
+	}
+	return met, Receipt{}
+}
+
+// claimNames follows a request's admission.
+func (e *Engine) claimNames(key taskKey, aliases []string, met meeting) {
+	e.claimAliases(key, aliases)
+	for _, id := range met.predecessors {
+		e.changeNameEntry(key.tenant, id, func(entry *wire.NameEntry) { entry.Successors = withNewest(entry.Successors, key.id) })
+	}
+	if met.displaced != nil {
+		e.keepDisplaced(met.displaced)
+	}
+}
+
+// isUnfilled reports whether a task is held, or has ended with no effect, and is still wanted.
+func (e *Engine) isUnfilled(task *wire.Task) bool {
+	if task.Cancellation != nil {
+		return task.Cancellation.Holds && !e.tookEffect(task)
+	}
+	return task.Result != "" && !e.tookEffect(task)
 }
 
 // mayBePlacedAnew reports whether a task can never take effect, even by an override, and is still wanted.
-func (e *Engine) mayBePlacedAnew(first *wire.Task) bool {
-	switch task := e.cancellable(first.Tenant, first.Id); {
+func (e *Engine) mayBePlacedAnew(task *wire.Task) bool {
+	switch {
 	case task.EndedMs == 0, e.tookEffect(task):
 		return false
 	case task.Cancellation != nil:
@@ -122,15 +120,4 @@ func (e *Engine) RefusalAsRenamed(tenant, id string, request []byte) Receipt {
 	program, _ := e.rules.Start(request) // Admission refuses one that the rules can't read.
 	_, receipt := e.meetNamesakes(taskKey{tenant, id}, program.Aliases(), program)
 	return receipt
-}
-
-// NamesakesMeantBy returns the ids of the tasks that a cancellation means, other than its own. They may
-// not be all if its id is the alias of too many.
-func (e *Engine) NamesakesMeantBy(cancel *wire.Cancel) (ids []string, all bool) {
-	for _, other := range e.namesakesOf(taskKey{cancel.Tenant, cancel.Id}, cancel.Aliases) {
-		if !isOvertaking(other.Task) && e.match(other.name, cancel.Particulars, other.Task) != NoMatch {
-			ids = append(ids, strings.Clone(other.Id))
-		}
-	}
-	return ids, len(e.nameEntry(cancel.Tenant, cancel.Id).GetBearers()) < maxBearers
 }

@@ -98,3 +98,33 @@ func TestAFailedOrderBarsItsRenumberedResendIfAnIncidentShowsItsDose(t *testing.
 	}
 	wantRefusal(t, c, again, engine.Taken)
 }
+
+func withdrawAnns(c *et.Cell, id string, holds bool) engine.Receipt {
+	cancel := &wire.Cancel{Tenant: et.Hospital, Id: id, Particulars: []string{"ann", "", "hl7", "CPOE"}, Holds: holds}
+	return c.Commit(&wire.Command{Kind: &wire.Command_Cancel{Cancel: cancel}})
+}
+
+func fromCPOE(order pharmacy.Order) pharmacy.Order {
+	order.Drug, order.Origin = "warfarin", pharmacy.Origin{Door: "hl7", Sender: "CPOE"}
+	return order
+}
+
+func TestASuccessorMovesWithItsHospital(t *testing.T) {
+	a, b := twoCells(t)
+	a.Offer(fromCPOE(numbered(a, "f")))
+	withdrawAnns(a, "f", true)
+	a.Dispense(fromCPOE(numbered(a, "p", "f")))
+	move(t, a, b)
+	if got := withdrawAnns(b, "f", false); got.Why != engine.MeansOthers {
+		t.Errorf("the cancellation stopped at the held order: %+v", got)
+	}
+}
+
+func TestACancellationThatAnOrderDisplacedMovesWithItsHospital(t *testing.T) {
+	a, b := twoCells(t)
+	withdrawAnns(a, "f", false)
+	a.Offer(numbered(a, "f"))
+	move(t, a, b)
+	b.Offer(fromCPOE(numbered(b, "p", "f")))
+	b.Want("p", "failed cancelled")
+}

@@ -32,7 +32,7 @@ func (e *Engine) cancel(cancel *wire.Cancel) Receipt {
 	}
 	task := e.cancellable(cancel.Tenant, cancel.Id)
 	if e.isOtherThan(task, cancel) {
-		return Receipt{Refusal: OtherTask}
+		return e.cancelOther(task, cancel)
 	}
 	key := taskKey{task.Tenant, task.Id}
 	running := e.named(key)

@@ -27,7 +27,7 @@ func (e *Engine) layOut(saved *wire.Task) liveTask {
 	}
 	rare := rareTask{
 		Fault: saved.Fault, Resolutions: saved.Resolutions, Settled: saved.Settled, Resends: saved.Resends,
-		Cancellation: saved.Cancellation, Particulars: saved.Particulars, Bearers: saved.Bearers, Overriding: saved.Overriding,
+		Cancellation: saved.Cancellation, Particulars: saved.Particulars, NameEntry: saved.NameEntry, Overriding: saved.Overriding,
 		BroughtBy: saved.BroughtBy, LeftMs: saved.LeftMs, KeptFromMs: saved.KeptFromMs, WindowMs: saved.WindowMs,
 		Copied: saved.Copied, Parked: saved.Parked, Inherited: saved.Inherited,
 	}

@@ -49,7 +49,8 @@ func (t liveTask) appendTo(m wire.Message) wire.Message {
 	m = wire.WithEach(m, 170, rare.Resends...).Uint(190, rare.BroughtBy).Int(290, t.LookbackMs).Sint(291, t.SteppedMs)
 	if t.hasRare {
 		m = wire.WithEach(m, 380, rare.Cancellation).Texts(530, rare.Particulars)
-		m = wire.WithEach(m, 531, rare.Overriding).Int(532, rare.KeptFromMs).Int(533, rare.WindowMs).Texts(560, rare.Bearers)
+		m = wire.WithEach(m, 531, rare.Overriding).Int(532, rare.KeptFromMs).Int(533, rare.WindowMs)
+		m = wire.WithEach(m, 561, rare.NameEntry)
 	}
 	return m.Uint(650, uint64(t.Version))
 }

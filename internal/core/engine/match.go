@@ -13,11 +13,13 @@ const (
 	NoMatch Match = iota
 	// MayMatch: nothing contradicts that, and nothing but a name shows it.
 	MayMatch
+	// LikelyMatch: more than the name agrees, but their senders can't be compared.
+	LikelyMatch
 	SureMatch
 )
 
 // A sender whose request was refused as Taken may then cancel it. If that cancellation only may be for the task
-// that has the id, it looks just like a true one. So the id's entry keeps such requests, its rivals, as Resends.
+// that has the id, it looks just like a true one. So the id's entry keeps such requests, its rivals.
 
 const maxRivals = 4
 
@@ -49,7 +51,7 @@ func (e *Engine) overtookOther(overtaking *wire.Task, program Program) bool {
 
 // match needs only one of the task's sendings to be sure, since each door has its own names for a sender.
 func (e *Engine) match(name string, particulars []string, task *wire.Task) Match {
-	least := MayMatch
+	least := LikelyMatch
 	for _, sending := range sendingsOf(task) {
 		match := e.programOfSending(sending).Match(name, particulars)
 		if match == SureMatch {
@@ -60,8 +62,8 @@ func (e *Engine) match(name string, particulars []string, task *wire.Task) Match
 	return least
 }
 
-func (e *Engine) isOfARival(name string, particulars []string, entry *wire.Task) bool {
-	return slices.ContainsFunc(entry.GetResends(), func(rival *wire.Sending) bool {
+func (e *Engine) isOfARival(name string, particulars []string, entry *wire.NameEntry) bool {
+	return slices.ContainsFunc(entry.GetRivals(), func(rival *wire.Sending) bool {
 		return e.programOfSending(rival).Match(name, particulars) == SureMatch
 	})
 }
@@ -76,11 +78,12 @@ func (e *Engine) keepRival(admit *wire.Admit, program Program, task *wire.Task) 
 		return
 	}
 	entry := e.nameEntry(admit.Tenant, name)
-	if len(entry.GetResends()) == maxRivals || e.isOfARival(name, said, entry) {
+	if len(entry.GetRivals()) == maxRivals || e.isOfARival(name, said, entry) {
 		return
 	}
-	rivals := append(entry.GetResends(), &wire.Sending{Door: admit.Door, Request: admit.Request})
-	e.fileTaskless(&wire.Task{Tenant: admit.Tenant, Id: name + entrySuffix, Bearers: entry.GetBearers(), Resends: rivals})
+	e.changeNameEntry(admit.Tenant, name, func(entry *wire.NameEntry) {
+		entry.Rivals = append(entry.Rivals, &wire.Sending{Door: admit.Door, Request: admit.Request})
+	})
 }
 
 func sendingsOf(task *wire.Task) []*wire.Sending {

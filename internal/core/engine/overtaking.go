@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"cmp"
 	"slices"
 
 	"larchfield.example/unidose/internal/core/wire"
@@ -64,18 +63,64 @@ func wordingsFor(program Program, name string, overtaking *wire.Task) [][]string
 	return slices.DeleteFunc(wordingsOf(overtaking), func(said []string) bool { return program.Match(name, said) == NoMatch })
 }
 
-// meetEarlier returns the cancellation that has overtaken a new request under any of its names, or refuses the request.
-func (e *Engine) meetEarlier(key taskKey, at stored, aliases []string, program Program) (*wire.Signature, Receipt) {
+// meetEarlier holds a new request against all that came before it under any of its names, and may refuse it.
+func (e *Engine) meetEarlier(key taskKey, at stored, aliases []string, program Program) (meeting, Receipt) {
 	overtaking := e.overtakingAt(at)
 	_, isOverride := FirstOf(key.id)
 	switch {
 	case overtaking != nil && e.overtookOther(overtaking, program):
-		return nil, Receipt{Refusal: Taken} // As it would be if the cancelled task had arrived.
+		return meeting{}, Receipt{Refusal: Taken} // As it would be if the cancelled task had arrived.
 	case isOverride, !e.hasLibrary(2):
-		return overtaking.GetCancellation(), Receipt{}
+		return meeting{cancellation: overtaking.GetCancellation()}, Receipt{}
 	}
-	cancellation, receipt := e.meetNamesakes(key, aliases, program)
-	return cmp.Or(overtaking.GetCancellation(), cancellation), receipt
+	met, receipt := e.meetNamesakes(key, aliases, program)
+	if overtaking == nil {
+		return met, receipt
+	}
+	met.cancellation = overtaking.Cancellation
+	mayMeanOthers := func(said []string) bool { return e.goesByNames(said) && program.Match(key.id, said) != SureMatch }
+	if slices.ContainsFunc(wordingsOf(overtaking), mayMeanOthers) {
+		met.displaced = overtaking
+	}
+	return met, receipt
+}
+
+// A task's record takes the place of the cancellations that overtook it. If some may mean another task,
+// they go on waiting in the entry of its id.
+
+func (e *Engine) keepDisplaced(overtaking *wire.Task) {
+	e.changeNameEntry(overtaking.Tenant, overtaking.Id, func(entry *wire.NameEntry) { entry.Displaced = wire.Marshal(overtaking) })
+}
+
+// waitingUnder is given what has an id. It returns the overtaking cancellation that waits under that, or nil.
+func (e *Engine) waitingUnder(holder *wire.Task) *wire.Task {
+	if isOvertaking(holder) {
+		return holder
+	}
+	encoded := e.nameEntry(holder.Tenant, SendersID(holder.Id)).GetDisplaced()
+	if len(encoded) == 0 {
+		return nil
+	}
+	displaced, _ := e.decodeRecord(encoded)
+	if keptFromMS(displaced) <= e.expiredMS() { // Its entry has been filed again since.
+		return nil
+	}
+	return displaced
+}
+
+// cancelOther answers a cancellation whose id is another task's. It is refused, unless it repeats one that this task displaced.
+func (e *Engine) cancelOther(task *wire.Task, cancel *wire.Cancel) Receipt {
+	displaced := e.waitingUnder(task)
+	switch {
+	case isOvertaking(task), displaced == nil, e.saysMore(cancel, displaced):
+		return Receipt{Refusal: OtherTask}
+	case e.moveWouldMiss(displaced):
+		return Receipt{Refusal: Moving}
+	}
+	displaced.KeptFromMs = e.state.NowMs
+	e.keepDisplaced(displaced)
+	e.claimAliases(taskKey{displaced.Tenant, displaced.Id}, cancel.Aliases)
+	return Receipt{Record: wire.Marshal(displaced)}
 }
 
 // IsOvertaken reports whether a cancellation has waited under the id for that request since that time.

@@ -9,7 +9,8 @@ type rareTask struct {
 	Settled                   []*wire.Settled
 	Resends                   []*wire.Sending
 	Cancellation              *wire.Signature
-	Particulars, Bearers      []string
+	Particulars               []string
+	NameEntry                 *wire.NameEntry
 	Overriding                *wire.Overriding
 	BroughtBy                 uint64
 	LeftMs, KeptFromMs        int64

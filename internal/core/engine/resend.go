@@ -141,5 +141,5 @@ func additionsTo(record *wire.Task) int {
 	if record.Cancellation != nil {
 		return len(record.Resends) + 1
 	}
-	return len(record.Resends) + len(record.Bearers)
+	return len(record.Resends) + record.NameEntry.SizeVT()
 }

@@ -72,7 +72,7 @@ func (x Wait_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Wait_Cause.Descriptor instead.
 func (Wait_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{17, 0}
+	return file_state_proto_rawDescGZIP(), []int{18, 0}
 }
 
 type Call_Stage int32
@@ -128,7 +128,7 @@ func (x Call_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Call_Stage.Descriptor instead.
 func (Call_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{21, 0}
+	return file_state_proto_rawDescGZIP(), []int{22, 0}
 }
 
 // Checkpoint is a replica's memory after one entry. Every replica takes its
@@ -2104,8 +2104,8 @@ type Task struct {
 	KeptFromMs int64 `protobuf:"varint,532,opt,name=kept_from_ms,json=keptFromMs,proto3" json:"kept_from_ms,omitempty"`
 	// Unless zero, the window by which it began to read its histories, before the setting changed.
 	WindowMs int64 `protobuf:"varint,533,opt,name=window_ms,json=windowMs,proto3" json:"window_ms,omitempty"`
-	// Only in a name's entry: the ids that have it as an alias. See engine/alias.go.
-	Bearers       []string `protobuf:"bytes,560,rep,name=bearers,proto3" json:"bearers,omitempty"`
+	// Only in what is no task, but a name's entry.
+	NameEntry     *NameEntry `protobuf:"bytes,561,opt,name=name_entry,json=nameEntry,proto3" json:"name_entry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2462,9 +2462,82 @@ func (x *Task) GetWindowMs() int64 {
 	return 0
 }
 
-func (x *Task) GetBearers() []string {
+func (x *Task) GetNameEntry() *NameEntry {
+	if x != nil {
+		return x.NameEntry
+	}
+	return nil
+}
+
+// A NameEntry has what a cell knows of a name, besides the task whose id it is. See engine/nameentry.go.
+type NameEntry struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The ids that have the name as an alias.
+	Bearers []string `protobuf:"bytes,1,rep,name=bearers,proto3" json:"bearers,omitempty"`
+	// Other senders' requests, which were refused because the name was taken.
+	Rivals []*Sending `protobuf:"bytes,2,rep,name=rivals,proto3" json:"rivals,omitempty"`
+	// The ids of the namesakes that were admitted while the task of that name was held, or had ended with no effect.
+	Successors []string `protobuf:"bytes,3,rep,name=successors,proto3" json:"successors,omitempty"`
+	// An encoded Task: the cancellations that waited under the name until a task took it as its id.
+	Displaced     []byte `protobuf:"bytes,4,opt,name=displaced,proto3" json:"displaced,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NameEntry) Reset() {
+	*x = NameEntry{}
+	mi := &file_state_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NameEntry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NameEntry) ProtoMessage() {}
+
+func (x *NameEntry) ProtoReflect() protoreflect.Message {
+	mi := &file_state_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NameEntry.ProtoReflect.Descriptor instead.
+func (*NameEntry) Descriptor() ([]byte, []int) {
+	return file_state_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *NameEntry) GetBearers() []string {
 	if x != nil {
 		return x.Bearers
+	}
+	return nil
+}
+
+func (x *NameEntry) GetRivals() []*Sending {
+	if x != nil {
+		return x.Rivals
+	}
+	return nil
+}
+
+func (x *NameEntry) GetSuccessors() []string {
+	if x != nil {
+		return x.Successors
+	}
+	return nil
+}
+
+func (x *NameEntry) GetDisplaced() []byte {
+	if x != nil {
+		return x.Displaced
 	}
 	return nil
 }
@@ -2486,7 +2559,7 @@ type Overriding struct {
 
 func (x *Overriding) Reset() {
 	*x = Overriding{}
-	mi := &file_state_proto_msgTypes[15]
+	mi := &file_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2498,7 +2571,7 @@ func (x *Overriding) String() string {
 func (*Overriding) ProtoMessage() {}
 
 func (x *Overriding) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[15]
+	mi := &file_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2511,7 +2584,7 @@ func (x *Overriding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Overriding.ProtoReflect.Descriptor instead.
 func (*Overriding) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{15}
+	return file_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Overriding) GetSignature() *Signature {
@@ -2553,7 +2626,7 @@ type Sending struct {
 
 func (x *Sending) Reset() {
 	*x = Sending{}
-	mi := &file_state_proto_msgTypes[16]
+	mi := &file_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2565,7 +2638,7 @@ func (x *Sending) String() string {
 func (*Sending) ProtoMessage() {}
 
 func (x *Sending) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[16]
+	mi := &file_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2578,7 +2651,7 @@ func (x *Sending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sending.ProtoReflect.Descriptor instead.
 func (*Sending) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{16}
+	return file_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Sending) GetDoor() string {
@@ -2614,7 +2687,7 @@ type Wait struct {
 
 func (x *Wait) Reset() {
 	*x = Wait{}
-	mi := &file_state_proto_msgTypes[17]
+	mi := &file_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2626,7 +2699,7 @@ func (x *Wait) String() string {
 func (*Wait) ProtoMessage() {}
 
 func (x *Wait) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[17]
+	mi := &file_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2639,7 +2712,7 @@ func (x *Wait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wait.ProtoReflect.Descriptor instead.
 func (*Wait) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{17}
+	return file_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Wait) GetCall() string {
@@ -2694,7 +2767,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_state_proto_msgTypes[18]
+	mi := &file_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2706,7 +2779,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[18]
+	mi := &file_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2719,7 +2792,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{18}
+	return file_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *History) GetEntries() []*HistoryEntry {
@@ -2746,7 +2819,7 @@ type HistoryEntry struct {
 
 func (x *HistoryEntry) Reset() {
 	*x = HistoryEntry{}
-	mi := &file_state_proto_msgTypes[19]
+	mi := &file_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2758,7 +2831,7 @@ func (x *HistoryEntry) String() string {
 func (*HistoryEntry) ProtoMessage() {}
 
 func (x *HistoryEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[19]
+	mi := &file_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2771,7 +2844,7 @@ func (x *HistoryEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryEntry.ProtoReflect.Descriptor instead.
 func (*HistoryEntry) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{19}
+	return file_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *HistoryEntry) GetPosition() uint64 {
@@ -2854,7 +2927,7 @@ type Settled struct {
 
 func (x *Settled) Reset() {
 	*x = Settled{}
-	mi := &file_state_proto_msgTypes[20]
+	mi := &file_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2866,7 +2939,7 @@ func (x *Settled) String() string {
 func (*Settled) ProtoMessage() {}
 
 func (x *Settled) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[20]
+	mi := &file_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2879,7 +2952,7 @@ func (x *Settled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settled.ProtoReflect.Descriptor instead.
 func (*Settled) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{20}
+	return file_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Settled) GetCall() string {
@@ -2993,7 +3066,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_state_proto_msgTypes[21]
+	mi := &file_state_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3005,7 +3078,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[21]
+	mi := &file_state_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3018,7 +3091,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{21}
+	return file_state_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Call) GetStage() Call_Stage {
@@ -3228,7 +3301,7 @@ type Binding struct {
 
 func (x *Binding) Reset() {
 	*x = Binding{}
-	mi := &file_state_proto_msgTypes[22]
+	mi := &file_state_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3240,7 +3313,7 @@ func (x *Binding) String() string {
 func (*Binding) ProtoMessage() {}
 
 func (x *Binding) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[22]
+	mi := &file_state_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3253,7 +3326,7 @@ func (x *Binding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Binding.ProtoReflect.Descriptor instead.
 func (*Binding) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{22}
+	return file_state_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Binding) GetNonce() uint64 {
@@ -3440,7 +3513,7 @@ type FollowUp struct {
 
 func (x *FollowUp) Reset() {
 	*x = FollowUp{}
-	mi := &file_state_proto_msgTypes[23]
+	mi := &file_state_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3452,7 +3525,7 @@ func (x *FollowUp) String() string {
 func (*FollowUp) ProtoMessage() {}
 
 func (x *FollowUp) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[23]
+	mi := &file_state_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3465,7 +3538,7 @@ func (x *FollowUp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowUp.ProtoReflect.Descriptor instead.
 func (*FollowUp) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{23}
+	return file_state_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *FollowUp) GetRequest() []byte {
@@ -3533,7 +3606,7 @@ type LogHead struct {
 
 func (x *LogHead) Reset() {
 	*x = LogHead{}
-	mi := &file_state_proto_msgTypes[24]
+	mi := &file_state_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3545,7 +3618,7 @@ func (x *LogHead) String() string {
 func (*LogHead) ProtoMessage() {}
 
 func (x *LogHead) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[24]
+	mi := &file_state_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3558,7 +3631,7 @@ func (x *LogHead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogHead.ProtoReflect.Descriptor instead.
 func (*LogHead) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{24}
+	return file_state_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *LogHead) GetTerm() uint64 {
@@ -3665,7 +3738,7 @@ type LogFrame struct {
 
 func (x *LogFrame) Reset() {
 	*x = LogFrame{}
-	mi := &file_state_proto_msgTypes[25]
+	mi := &file_state_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3677,7 +3750,7 @@ func (x *LogFrame) String() string {
 func (*LogFrame) ProtoMessage() {}
 
 func (x *LogFrame) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[25]
+	mi := &file_state_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3690,7 +3763,7 @@ func (x *LogFrame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogFrame.ProtoReflect.Descriptor instead.
 func (*LogFrame) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{25}
+	return file_state_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *LogFrame) GetSerial() uint64 {
@@ -3727,7 +3800,7 @@ type Marker struct {
 
 func (x *Marker) Reset() {
 	*x = Marker{}
-	mi := &file_state_proto_msgTypes[26]
+	mi := &file_state_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3739,7 +3812,7 @@ func (x *Marker) String() string {
 func (*Marker) ProtoMessage() {}
 
 func (x *Marker) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[26]
+	mi := &file_state_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3752,7 +3825,7 @@ func (x *Marker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Marker.ProtoReflect.Descriptor instead.
 func (*Marker) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{26}
+	return file_state_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Marker) GetIncarnation() uint64 {
@@ -3787,7 +3860,7 @@ type Round struct {
 
 func (x *Round) Reset() {
 	*x = Round{}
-	mi := &file_state_proto_msgTypes[27]
+	mi := &file_state_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3799,7 +3872,7 @@ func (x *Round) String() string {
 func (*Round) ProtoMessage() {}
 
 func (x *Round) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[27]
+	mi := &file_state_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3812,7 +3885,7 @@ func (x *Round) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Round.ProtoReflect.Descriptor instead.
 func (*Round) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{27}
+	return file_state_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Round) GetChain() uint64 {
@@ -3840,7 +3913,7 @@ type LogFrame_Entry struct {
 
 func (x *LogFrame_Entry) Reset() {
 	*x = LogFrame_Entry{}
-	mi := &file_state_proto_msgTypes[28]
+	mi := &file_state_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3852,7 +3925,7 @@ func (x *LogFrame_Entry) String() string {
 func (*LogFrame_Entry) ProtoMessage() {}
 
 func (x *LogFrame_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[28]
+	mi := &file_state_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3865,7 +3938,7 @@ func (x *LogFrame_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogFrame_Entry.ProtoReflect.Descriptor instead.
 func (*LogFrame_Entry) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{25, 0}
+	return file_state_proto_rawDescGZIP(), []int{26, 0}
 }
 
 func (x *LogFrame_Entry) GetIndex() uint64 {
@@ -4098,7 +4171,7 @@ const file_state_proto_rawDesc = "" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x12\n" +
 	"\x04tick\x18\x02 \x01(\x04R\x04tick\x12&\n" +
 	"\x0frest_until_tick\x18\x03 \x01(\x04R\rrestUntilTick\x12\x16\n" +
-	"\x06served\x18\x04 \x01(\bR\x06served\"\xeb\v\n" +
+	"\x06served\x18\x04 \x01(\bR\x06served\"\x8c\f\n" +
 	"\x04Task\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x1c\n" +
 	"\tadmission\x18n \x01(\x04R\tadmission\x12\x1a\n" +
@@ -4157,8 +4230,16 @@ const file_state_proto_rawDesc = "" +
 	"overriding\x12!\n" +
 	"\fkept_from_ms\x18\x94\x04 \x01(\x03R\n" +
 	"keptFromMs\x12\x1c\n" +
-	"\twindow_ms\x18\x95\x04 \x01(\x03R\bwindowMs\x12\x19\n" +
-	"\abearers\x18\xb0\x04 \x03(\tR\abearersJ\x04\b\x15\x10\x16\"\x9a\x01\n" +
+	"\twindow_ms\x18\x95\x04 \x01(\x03R\bwindowMs\x122\n" +
+	"\n" +
+	"name_entry\x18\xb1\x04 \x01(\v2\x12.unidose.NameEntryR\tnameEntryJ\x04\b\x15\x10\x16J\x06\b\xb0\x04\x10\xb1\x04\"\x8d\x01\n" +
+	"\tNameEntry\x12\x18\n" +
+	"\abearers\x18\x01 \x03(\tR\abearers\x12(\n" +
+	"\x06rivals\x18\x02 \x03(\v2\x10.unidose.SendingR\x06rivals\x12\x1e\n" +
+	"\n" +
+	"successors\x18\x03 \x03(\tR\n" +
+	"successors\x12\x1c\n" +
+	"\tdisplaced\x18\x04 \x01(\fR\tdisplaced\"\x9a\x01\n" +
 	"\n" +
 	"Overriding\x120\n" +
 	"\tsignature\x18\x01 \x01(\v2\x12.unidose.SignatureR\tsignature\x12\x16\n" +
@@ -4316,7 +4397,7 @@ func file_state_proto_rawDescGZIP() []byte {
 }
 
 var file_state_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_state_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_state_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_state_proto_goTypes = []any{
 	(Wait_Cause)(0),        // 0: unidose.Wait.Cause
 	(Call_Stage)(0),        // 1: unidose.Call.Stage
@@ -4335,95 +4416,98 @@ var file_state_proto_goTypes = []any{
 	(*SystemHealth)(nil),   // 14: unidose.SystemHealth
 	(*RefusedTenant)(nil),  // 15: unidose.RefusedTenant
 	(*Task)(nil),           // 16: unidose.Task
-	(*Overriding)(nil),     // 17: unidose.Overriding
-	(*Sending)(nil),        // 18: unidose.Sending
-	(*Wait)(nil),           // 19: unidose.Wait
-	(*History)(nil),        // 20: unidose.History
-	(*HistoryEntry)(nil),   // 21: unidose.HistoryEntry
-	(*Settled)(nil),        // 22: unidose.Settled
-	(*Call)(nil),           // 23: unidose.Call
-	(*Binding)(nil),        // 24: unidose.Binding
-	(*FollowUp)(nil),       // 25: unidose.FollowUp
-	(*LogHead)(nil),        // 26: unidose.LogHead
-	(*LogFrame)(nil),       // 27: unidose.LogFrame
-	(*Marker)(nil),         // 28: unidose.Marker
-	(*Round)(nil),          // 29: unidose.Round
-	(*LogFrame_Entry)(nil), // 30: unidose.LogFrame.Entry
-	(*CellVersion)(nil),    // 31: unidose.CellVersion
-	(*Settings)(nil),       // 32: unidose.Settings
-	(*Timekeeping)(nil),    // 33: unidose.Timekeeping
-	(*Cohorts)(nil),        // 34: unidose.Cohorts
-	(*Eras)(nil),           // 35: unidose.Eras
-	(*Unexported)(nil),     // 36: unidose.Unexported
-	(*FormerlyAgreed)(nil), // 37: unidose.FormerlyAgreed
-	(*Tenancy)(nil),        // 38: unidose.Tenancy
-	(*TrailState)(nil),     // 39: unidose.TrailState
-	(*Lineage)(nil),        // 40: unidose.Lineage
-	(*RollCall)(nil),       // 41: unidose.RollCall
-	(*Fence)(nil),          // 42: unidose.Fence
-	(*Replay)(nil),         // 43: unidose.Replay
-	(*Incident)(nil),       // 44: unidose.Incident
-	(*HoldCalls)(nil),      // 45: unidose.HoldCalls
-	(*Abilities)(nil),      // 46: unidose.Abilities
-	(*Resolve)(nil),        // 47: unidose.Resolve
-	(*Signature)(nil),      // 48: unidose.Signature
-	(*Consent)(nil),        // 49: unidose.Consent
+	(*NameEntry)(nil),      // 17: unidose.NameEntry
+	(*Overriding)(nil),     // 18: unidose.Overriding
+	(*Sending)(nil),        // 19: unidose.Sending
+	(*Wait)(nil),           // 20: unidose.Wait
+	(*History)(nil),        // 21: unidose.History
+	(*HistoryEntry)(nil),   // 22: unidose.HistoryEntry
+	(*Settled)(nil),        // 23: unidose.Settled
+	(*Call)(nil),           // 24: unidose.Call
+	(*Binding)(nil),        // 25: unidose.Binding
+	(*FollowUp)(nil),       // 26: unidose.FollowUp
+	(*LogHead)(nil),        // 27: unidose.LogHead
+	(*LogFrame)(nil),       // 28: unidose.LogFrame
+	(*Marker)(nil),         // 29: unidose.Marker
+	(*Round)(nil),          // 30: unidose.Round
+	(*LogFrame_Entry)(nil), // 31: unidose.LogFrame.Entry
+	(*CellVersion)(nil),    // 32: unidose.CellVersion
+	(*Settings)(nil),       // 33: unidose.Settings
+	(*Timekeeping)(nil),    // 34: unidose.Timekeeping
+	(*Cohorts)(nil),        // 35: unidose.Cohorts
+	(*Eras)(nil),           // 36: unidose.Eras
+	(*Unexported)(nil),     // 37: unidose.Unexported
+	(*FormerlyAgreed)(nil), // 38: unidose.FormerlyAgreed
+	(*Tenancy)(nil),        // 39: unidose.Tenancy
+	(*TrailState)(nil),     // 40: unidose.TrailState
+	(*Lineage)(nil),        // 41: unidose.Lineage
+	(*RollCall)(nil),       // 42: unidose.RollCall
+	(*Fence)(nil),          // 43: unidose.Fence
+	(*Replay)(nil),         // 44: unidose.Replay
+	(*Incident)(nil),       // 45: unidose.Incident
+	(*HoldCalls)(nil),      // 46: unidose.HoldCalls
+	(*Abilities)(nil),      // 47: unidose.Abilities
+	(*Resolve)(nil),        // 48: unidose.Resolve
+	(*Signature)(nil),      // 49: unidose.Signature
+	(*Consent)(nil),        // 50: unidose.Consent
 }
 var file_state_proto_depIdxs = []int32{
-	31, // 0: unidose.EngineState.version:type_name -> unidose.CellVersion
-	32, // 1: unidose.EngineState.settings:type_name -> unidose.Settings
-	33, // 2: unidose.EngineState.timekeeping:type_name -> unidose.Timekeeping
-	34, // 3: unidose.EngineState.cohorts:type_name -> unidose.Cohorts
-	35, // 4: unidose.EngineState.eras:type_name -> unidose.Eras
+	32, // 0: unidose.EngineState.version:type_name -> unidose.CellVersion
+	33, // 1: unidose.EngineState.settings:type_name -> unidose.Settings
+	34, // 2: unidose.EngineState.timekeeping:type_name -> unidose.Timekeeping
+	35, // 3: unidose.EngineState.cohorts:type_name -> unidose.Cohorts
+	36, // 4: unidose.EngineState.eras:type_name -> unidose.Eras
 	4,  // 5: unidose.EngineState.slot_leaps:type_name -> unidose.SlotLeap
-	36, // 6: unidose.EngineState.unexported:type_name -> unidose.Unexported
-	37, // 7: unidose.EngineState.formerly_agreed:type_name -> unidose.FormerlyAgreed
+	37, // 6: unidose.EngineState.unexported:type_name -> unidose.Unexported
+	38, // 7: unidose.EngineState.formerly_agreed:type_name -> unidose.FormerlyAgreed
 	9,  // 8: unidose.EngineState.epochs:type_name -> unidose.Epoch
 	5,  // 9: unidose.EngineState.switchover:type_name -> unidose.Switchover
 	16, // 10: unidose.EngineState.tasks:type_name -> unidose.Task
-	38, // 11: unidose.EngineState.tenants:type_name -> unidose.Tenancy
-	39, // 12: unidose.EngineState.trail:type_name -> unidose.TrailState
-	40, // 13: unidose.EngineState.lineage:type_name -> unidose.Lineage
-	41, // 14: unidose.EngineState.roll_call:type_name -> unidose.RollCall
-	42, // 15: unidose.EngineState.fence:type_name -> unidose.Fence
-	43, // 16: unidose.EngineState.replay:type_name -> unidose.Replay
-	44, // 17: unidose.EngineState.incidents:type_name -> unidose.Incident
+	39, // 11: unidose.EngineState.tenants:type_name -> unidose.Tenancy
+	40, // 12: unidose.EngineState.trail:type_name -> unidose.TrailState
+	41, // 13: unidose.EngineState.lineage:type_name -> unidose.Lineage
+	42, // 14: unidose.EngineState.roll_call:type_name -> unidose.RollCall
+	43, // 15: unidose.EngineState.fence:type_name -> unidose.Fence
+	44, // 16: unidose.EngineState.replay:type_name -> unidose.Replay
+	45, // 17: unidose.EngineState.incidents:type_name -> unidose.Incident
 	7,  // 18: unidose.EngineState.parking:type_name -> unidose.Parking
 	6,  // 19: unidose.EngineState.ends:type_name -> unidose.Ends
-	45, // 20: unidose.EngineState.holds:type_name -> unidose.HoldCalls
+	46, // 20: unidose.EngineState.holds:type_name -> unidose.HoldCalls
 	8,  // 21: unidose.Parking.queues:type_name -> unidose.ParkedQueue
-	46, // 22: unidose.Epoch.abilities:type_name -> unidose.Abilities
+	47, // 22: unidose.Epoch.abilities:type_name -> unidose.Abilities
 	14, // 23: unidose.Epoch.health:type_name -> unidose.SystemHealth
 	10, // 24: unidose.Epoch.whereabouts:type_name -> unidose.Whereabouts
 	13, // 25: unidose.Whereabouts.former:type_name -> unidose.FormerAddress
 	11, // 26: unidose.Whereabouts.earlier:type_name -> unidose.AnsweredCall
 	15, // 27: unidose.SystemHealth.refused:type_name -> unidose.RefusedTenant
-	23, // 28: unidose.Task.calls:type_name -> unidose.Call
-	47, // 29: unidose.Task.resolutions:type_name -> unidose.Resolve
-	22, // 30: unidose.Task.settled:type_name -> unidose.Settled
-	29, // 31: unidose.Task.placed_round:type_name -> unidose.Round
-	29, // 32: unidose.Task.unplaced_round:type_name -> unidose.Round
-	19, // 33: unidose.Task.waits:type_name -> unidose.Wait
-	18, // 34: unidose.Task.resends:type_name -> unidose.Sending
-	48, // 35: unidose.Task.cancellation:type_name -> unidose.Signature
-	17, // 36: unidose.Task.overriding:type_name -> unidose.Overriding
-	48, // 37: unidose.Overriding.signature:type_name -> unidose.Signature
-	49, // 38: unidose.Overriding.consents:type_name -> unidose.Consent
-	0,  // 39: unidose.Wait.cause:type_name -> unidose.Wait.Cause
-	21, // 40: unidose.History.entries:type_name -> unidose.HistoryEntry
-	1,  // 41: unidose.Call.stage:type_name -> unidose.Call.Stage
-	24, // 42: unidose.Call.binding:type_name -> unidose.Binding
-	25, // 43: unidose.Binding.follow_up:type_name -> unidose.FollowUp
-	12, // 44: unidose.Binding.recipient:type_name -> unidose.Recipient
-	28, // 45: unidose.LogHead.marker:type_name -> unidose.Marker
-	28, // 46: unidose.LogHead.inherited:type_name -> unidose.Marker
-	26, // 47: unidose.LogFrame.head:type_name -> unidose.LogHead
-	30, // 48: unidose.LogFrame.entries:type_name -> unidose.LogFrame.Entry
-	49, // [49:49] is the sub-list for method output_type
-	49, // [49:49] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	24, // 28: unidose.Task.calls:type_name -> unidose.Call
+	48, // 29: unidose.Task.resolutions:type_name -> unidose.Resolve
+	23, // 30: unidose.Task.settled:type_name -> unidose.Settled
+	30, // 31: unidose.Task.placed_round:type_name -> unidose.Round
+	30, // 32: unidose.Task.unplaced_round:type_name -> unidose.Round
+	20, // 33: unidose.Task.waits:type_name -> unidose.Wait
+	19, // 34: unidose.Task.resends:type_name -> unidose.Sending
+	49, // 35: unidose.Task.cancellation:type_name -> unidose.Signature
+	18, // 36: unidose.Task.overriding:type_name -> unidose.Overriding
+	17, // 37: unidose.Task.name_entry:type_name -> unidose.NameEntry
+	19, // 38: unidose.NameEntry.rivals:type_name -> unidose.Sending
+	49, // 39: unidose.Overriding.signature:type_name -> unidose.Signature
+	50, // 40: unidose.Overriding.consents:type_name -> unidose.Consent
+	0,  // 41: unidose.Wait.cause:type_name -> unidose.Wait.Cause
+	22, // 42: unidose.History.entries:type_name -> unidose.HistoryEntry
+	1,  // 43: unidose.Call.stage:type_name -> unidose.Call.Stage
+	25, // 44: unidose.Call.binding:type_name -> unidose.Binding
+	26, // 45: unidose.Binding.follow_up:type_name -> unidose.FollowUp
+	12, // 46: unidose.Binding.recipient:type_name -> unidose.Recipient
+	29, // 47: unidose.LogHead.marker:type_name -> unidose.Marker
+	29, // 48: unidose.LogHead.inherited:type_name -> unidose.Marker
+	27, // 49: unidose.LogFrame.head:type_name -> unidose.LogHead
+	31, // 50: unidose.LogFrame.entries:type_name -> unidose.LogFrame.Entry
+	51, // [51:51] is the sub-list for method output_type
+	51, // [51:51] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_state_proto_init() }
@@ -4440,14 +4524,14 @@ func file_state_proto_init() {
 	file_trail_proto_init()
 	file_version_proto_init()
 	file_witness_proto_init()
-	file_state_proto_msgTypes[20].OneofWrappers = []any{}
+	file_state_proto_msgTypes[21].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_state_proto_rawDesc), len(file_state_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   29,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

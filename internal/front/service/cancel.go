@@ -68,14 +68,20 @@ func (s Service) Withdraw(ctx context.Context, grant access.Grant, w Withdrawal,
 		}
 	}
 	deadline := time.Now().Add(wait)
-	stored, err := s.cancel(ctx, grant, cancel, wait)
-	if len(w.Particulars) == 0 || !metNoTask(stored, err) {
-		return stored, err
+	own := s.store(ctx, grant, cancel, wait)
+	met, all := []withdrawn{own}, true
+	if len(w.Particulars) > 0 && (own.meansOthers || own.metNoTask()) {
+		var others []withdrawn
+		if others, all = s.storeForNamesakes(ctx, grant, cancel, wait); len(others) > 0 && own.metNoTask() {
+			met = nil
+		}
+		met = append(met, others...)
 	}
-	if other, otherErr := s.cancelNamesakes(ctx, grant, cancel, deadline); other != nil || otherErr != nil {
-		return other, unlessUnauthorized(otherErr)
+	worst, err := s.awaitEach(ctx, grant, met, deadline) // Only now, so that none runs on while another is waited for.
+	if err == nil && !all {
+		return nil, &wordedError{ErrOtherTask, s.App.Say("so many {task}s have that name besides their id that only the latest were cancelled: cancel each by its own id")}
 	}
-	return stored, err
+	return worst, err
 }
 
 // unlessUnauthorized is for a token that ends once its cancellation may be stored. To refuse it would say that nothing was.
@@ -86,11 +92,19 @@ func unlessUnauthorized(err error) error {
 	return err
 }
 
-func metNoTask(stored *Cancellation, err error) bool {
-	if err != nil {
-		return errors.Is(err, ErrOtherTask) || errors.Is(err, ErrNotFound)
+// withdrawn is the log's answer to a cancellation under one id.
+type withdrawn struct {
+	tenant, id  string
+	stored      *Cancellation
+	err         error
+	meansOthers bool
+}
+
+func (w withdrawn) metNoTask() bool {
+	if w.err != nil {
+		return errors.Is(w.err, ErrOtherTask) || errors.Is(w.err, ErrNotFound)
 	}
-	return stored.overtook
+	return w.stored.overtook
 }
 
 // refuseIdleHold leaves an id that has no task free for one.
@@ -106,24 +120,48 @@ func (s Service) refuseIdleHold(ctx context.Context, grant access.Grant, cancel 
 	return err
 }
 
-// cancel goes by the id alone.
-func (s Service) cancel(ctx context.Context, grant access.Grant, cancel *wire.Cancel, wait time.Duration) (*Cancellation, error) {
-	tenant, id, began := cancel.Tenant, cancel.Id, time.Now()
+// store goes by the id alone. It waits for the log, and not for the task.
+func (s Service) store(ctx context.Context, grant access.Grant, cancel *wire.Cancel, wait time.Duration) withdrawn {
 	if err := s.refuseIdleHold(ctx, grant, cancel); err != nil {
-		return nil, err
+		return withdrawn{err: err}
 	}
-	if err := s.giveNoticeIfStored(ctx, grant, tenant, id, wait); err != nil {
-		return nil, err
+	if err := s.giveNoticeIfStored(ctx, grant, cancel.Tenant, cancel.Id, wait); err != nil {
+		return withdrawn{err: err}
 	}
-	answer := s.commandAs(ctx, grant, tenant, &wire.Command{Kind: &wire.Command_Cancel{Cancel: cancel}}, wait)
+	answer := s.commandAs(ctx, grant, cancel.Tenant, &wire.Command{Kind: &wire.Command_Cancel{Cancel: cancel}}, wait)
 	stored, err := s.cancellationIn(ctx, grant, answer)
-	if err != nil || stored.Settled {
-		return stored, err
+	return withdrawn{cancel.Tenant, cancel.Id, stored, err, answer.Why == engine.MeansOthers}
+}
+
+// awaitEach returns the answer that promises least.
+func (s Service) awaitEach(ctx context.Context, grant access.Grant, met []withdrawn, deadline time.Time) (worst *Cancellation, tooLate error) {
+	for _, w := range met {
+		switch stored, err := s.awaitCall(ctx, grant, w, deadline); {
+		case errors.Is(err, ErrTooLate):
+			tooLate = err
+		case err != nil:
+			return nil, err
+		case worst == nil, !stored.Settled:
+			worst = stored
+		}
+	}
+	if tooLate != nil {
+		return nil, tooLate
+	}
+	return worst, nil
+}
+
+// awaitCall waits to hear how a call that is out ends.
+func (s Service) awaitCall(ctx context.Context, grant access.Grant, w withdrawn, deadline time.Time) (*Cancellation, error) {
+	tenant, id, stored := w.tenant, w.id, w.stored
+	if w.err != nil || stored.Settled {
+		return stored, w.err
 	}
 	if err := s.awaitRedelivery(ctx, grant, tenant, stored); err != nil {
 		return nil, unlessUnauthorized(err)
 	}
-	if wait -= time.Since(began); wait <= 0 {
+	wait := time.Until(deadline)
+	if wait <= 0 {
 		return stored, nil
 	}
 	var receipt engine.Receipt

@@ -1,0 +1,78 @@
+package engine
+
+import (
+	"slices"
+	"strings"
+
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+// A cancellation means every task that shares a name with it and that it matches, whichever came first. There is
+// one exception, since the next request of a series may bear the last one's id: the task under the cancellation's
+// own id stands in for a namesake, unless that is its successor, or is the only one of the two that surely matches.
+
+// MeansOthers is the Why of a cancellation that means some namesake.
+const MeansOthers = "means_others"
+
+// matchUnderID is NoMatch unless the cancellation means a task that has its id.
+func (e *Engine) matchUnderID(cancel *wire.Cancel) Match {
+	task := e.cancellable(cancel.Tenant, cancel.Id)
+	if task.Request == nil || e.isOtherThan(task, cancel) {
+		return NoMatch
+	}
+	return e.match(SendersID(cancel.Id), cancel.Particulars, task)
+}
+
+// reachesPast reports whether a cancellation means a namesake that it matches so, given how it matches under its id.
+func reachesPast(underID, ofNamesake Match) bool {
+	if underID == NoMatch {
+		return ofNamesake != NoMatch
+	}
+	return underID != SureMatch && ofNamesake == SureMatch
+}
+
+// NamesakesMeantBy returns the ids of the tasks that a cancellation means, other than its own. They may
+// not be all if its id is the alias of too many.
+func (e *Engine) NamesakesMeantBy(cancel *wire.Cancel) (ids []string, all bool) {
+	entry := e.nameEntry(cancel.Tenant, cancel.Id)
+	for _, other := range e.namesakesOf(taskKey{cancel.Tenant, cancel.Id}, cancel.Aliases) {
+		if isOvertaking(other.Task) {
+			continue
+		}
+		underID := NoMatch
+		if !slices.Contains(entry.GetSuccessors(), other.Id) {
+			underID = e.matchUnderID(cancel)
+		}
+		if reachesPast(underID, e.match(other.name, cancel.Particulars, other.Task)) {
+			ids = append(ids, strings.Clone(other.Id))
+		}
+	}
+	return ids, len(entry.GetBearers()) < maxListed
+}
+
+func (e *Engine) meansNamesakes(cancel *wire.Cancel) bool {
+	ids, _ := e.NamesakesMeantBy(cancel)
+	return len(ids) > 0
+}
+
+// cancelByNames cancels under the id, and says whether its sender must go on to the namesakes.
+func (e *Engine) cancelByNames(cancel *wire.Cancel) Receipt {
+	receipt := e.cancel(cancel)
+	if receipt.Record != nil && e.goesByNames(cancel.Particulars) && e.meansNamesakes(cancel) {
+		receipt.Why = MeansOthers
+	}
+	return receipt
+}
+
+// goesByNames is false of a cancellation that has only an id.
+func (e *Engine) goesByNames(particulars []string) bool {
+	return len(particulars) > 0 && e.hasLibrary(2)
+}
+
+// waitsFor reports whether an overtaking cancellation means the request, and has not already met a task that bears its id.
+func (e *Engine) waitsFor(overtaking namesake, program Program) bool {
+	return slices.ContainsFunc(wordingsOf(overtaking.Task), func(said []string) bool {
+		cancel := &wire.Cancel{Tenant: overtaking.Tenant, Id: overtaking.Id, Particulars: said}
+		return reachesPast(e.matchUnderID(cancel), program.Match(overtaking.name, said)) && !e.meansNamesakes(cancel)
+	})
+}
