@@ -6,7 +6,10 @@
 
 **Cause.** By the code, `Service.Withdraw` goes on to the namesakes only if it met no order. Here it meets the first, which has failed.
 
-**Weighed, and not built.** To go on whenever the order that was met has ended. That would also cancel an honest next dose that carries this id as another number.
-The rule needs to know that the first was held or failed, even after a repeated DC.
+**Fix.** An order that is admitted while a namesake is held, or has ended with no dose, is noted as that one's *successor*. A cancellation that names both stops both: see [which orders a cancellation means](../what-a-cancellation-means.md).
 
-**Still open.** `testdata/known-bugs/doors/cancellation-stops-at-a-held-order.py` shows it.
+**Not taken.** To go on whenever the order that was met has ended. A repeated DC would then cancel an honest next dose that carries this id as another number.
+
+**Cost.** It waits for `upgrade`. Each successor takes a slot. A late copy of the hold stops the new order too, as a second hold must, and its sender is told so.
+
+**Test.** `TestAWithdrawalStopsItsDoseAndNoOtherInAnyInterleaving`, three rows of `TestAnOrderIsOneUnderEachOfItsNumbers`, and `TestASuccessorMovesWithItsHospital`. The reproduction passed on real processes.

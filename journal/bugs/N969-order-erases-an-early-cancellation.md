@@ -6,6 +6,8 @@
 
 **Cause.** By the code, both cancellations are kept in one entry under the id 205. The record of the order 205 replaces that entry, so the second is lost.
 
-**Not tried.** To keep them in the name's entry, `205~n`.
+**Fix.** Unless they all surely mean the order that takes the id, they go on waiting in the name's entry, for the rest of their retention. A repeat of one gets AA, and renews it.
 
-**Still open.** `testdata/known-bugs/doors/order-erases-an-early-cancellation.py` shows it.
+**Cost.** It waits for `upgrade`, and takes a slot.
+
+**Test.** `TestAWithdrawalStopsItsDoseAndNoOtherInAnyInterleaving`, the row "an order takes a shared id" of `TestAnOrderIsOneUnderEachOfItsNumbers`, and `TestACancellationThatAnOrderDisplacedMovesWithItsHospital`. The reproduction passed on real processes.

@@ -6,8 +6,11 @@
 
 **Cause.** 6b4191c7 does not have it. By reading, it is the fix of [N868](N868-cancellation-through-another-door.md). It keeps the refused order as a rival, and refuses a cancellation that surely matches the rival and only may match the order.
 
-**Fix.** None yet: it is open. A rival should count only against a cancellation that names no patient, which was N868's case. That changes what the engine decides, so it needs a version.
+**Fix.** A cancellation that names the patient of another door's order is now a `LikelyMatch`, and a rival counts only against a `MayMatch`.
 
-**Cost.** The sender is told that nothing was stopped, and the dose leaves.
+**Not taken.** To call it a sure match. One sure sending outweighs the others, so a JSON order that CPOE had resent through HL7 could then be stopped under THEATRE's namespace.
+Nor does the patient count within one door, where a system and an assigner show two senders: that was a part of B9.
 
-**Test.** `taken-order-bars-a-cancellation.py` is expected to fail.
+**Cost.** If two senders use one id for one patient at two doors, the second's cancellation stops the first's order, as the contract has it. One with no patient is still refused, since its bytes are N868's.
+
+**Test.** `TestARefusedOrderBarsNoCancellationThatNamesThePatientOfAnotherDoorsOrder`. The reproduction passed on real processes.

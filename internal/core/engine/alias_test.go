@@ -113,7 +113,8 @@ func TestASuccessorMovesWithItsHospital(t *testing.T) {
 	a, b := twoCells(t)
 	a.Offer(fromCPOE(numbered(a, "f")))
 	withdrawAnns(a, "f", true)
-	a.Dispense(fromCPOE(numbered(a, "p", "f")))
+	a.Offer(fromCPOE(numbered(a, "p", "f")))
+	a.Tick(time.Minute)
 	move(t, a, b)
 	if got := withdrawAnns(b, "f", false); got.Why != engine.MeansOthers {
 		t.Errorf("the cancellation stopped at the held order: %+v", got)

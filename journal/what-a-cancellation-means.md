@@ -1,0 +1,20 @@
+# Which orders a cancellation means
+
+**Problem.** Under [the first rule](names-of-an-order.md), whatever had a cancellation's id hid every other order from it. A dead order hid its replacement ([N968](bugs/N968-cancellation-stops-at-a-held-order.md)), and a new record hid the cancellations that it replaced ([N969](bugs/N969-order-erases-an-early-cancellation.md)).
+The service chose when to look further, and the engine chose again for an order that came later.
+
+**The rule.** A cancellation means every order that shares a name with it and that it matches. The order under its own id stands in for a namesake, unless that is its successor or matches more surely.
+One function, `reachesPast` in `engine/meant.go`, decides this whichever came first.
+
+| Option | Why not, or why |
+| --- | --- |
+| Stop every match. | A FHIR dose may carry the last dose's id. The cancellation of either would stop both, or be too late for the wrong one. |
+| Go on past any order that has ended with no dose. | A message with a DC and its replacement's NW is sent again after AR. Its DC would then stop its own NW. |
+| Compare times of admission. | A hold's signature does not say when it became a cancellation, and many commands share a millisecond. |
+| **Note a successor as it is admitted.** | Chosen. The first real cancellation closes the list, so a repeat means just what the first did. |
+
+The receipt says whether there are namesakes to stop, so a plain cancellation makes no more trips than before. All are stored before any is waited for.
+
+**How it is held.** `TestAWithdrawalStopsItsDoseAndNoOtherInAnyInterleaving` knows only which dose each message is about. It draws orders, resends, holds, cancellations and outcomes for three doses whose numbers overlap.
+
+**What no rule can tell.** After a DC that has met its order, an order with a new id and the same filler's number may be an overtaken replacement or a new prescription. It is placed, as [N1011](bugs/N1011-spent-cancellation-stops-later-doses.md) decided.
