@@ -54,26 +54,60 @@ func matchCancellation(number string, said []string, o order) once.Match {
 	}
 	a, b := mentionOf(number, said, Names(names)), o.mention(number)
 	match := matchAssigners(a, b)
-	namePatient := a.said[patientsParticular] != "" && b.said[patientsParticular] != ""
-	switch {
+	switch isRenumbered := a.deniesIDOf(b) || b.deniesIDOf(a); {
+	case isRenumbered: // It may have kept its first id as a number of no kind.
+		if contradict(a.kind, b.kind) || !a.sharesPatientWith(b) {
+			return once.NoMatch
+		}
+	case a.isAlias, b.isAlias:
+		match = matchByAlias(a, b, match)
 	case areOfTwoPatients(a.said, b.said):
 		return once.NoMatch
-	case a.deniesIDOf(b), b.deniesIDOf(a): // It may have been renumbered, and have kept its first id as a number of no kind.
-		if contradict(a.kind, b.kind) || !namePatient {
-			return once.NoMatch
-		}
-	case a.isAlias, b.isAlias: // Any sender's id may be some other order's second number.
-		if match == once.MayMatch && !namePatient && !a.sharesDoorWith(b) {
-			return once.NoMatch
-		}
 	}
 	switch {
 	case a.sharesDoorWith(b) && contradict(a.kind, b.kind): // Its sender has moved the number, or two counters overlap.
 		return min(match, once.MayMatch)
-	case match == once.MayMatch && namePatient && !a.sharesDoorWith(b):
+	case match == once.MayMatch && a.sharesPatientWith(b) && !a.sharesDoorWith(b):
 		return once.LikelyMatch
 	}
 	return match
+}
+
+// matchByAlias asks for more than a number, since any sender's id may be some other order's second number.
+func matchByAlias(a, b mention, ofAssigners once.Match) once.Match {
+	twoPatients, twoSenders := areOfTwoPatients(a.said, b.said), ofAssigners == once.NoMatch
+	switch {
+	case !twoPatients && !twoSenders:
+		if ofAssigners == once.SureMatch || a.sharesPatientWith(b) || a.sharesDoorWith(b) {
+			return ofAssigners
+		}
+		return once.NoMatch
+	case twoPatients && twoSenders, !a.sharesCounterWith(b):
+		return once.NoMatch
+	case a.sharesPatientWith(b): // A filler cancels by its own number what a placer has sent.
+		return once.MayMatch
+	}
+	return once.Mismatch
+}
+
+func (m mention) sharesPatientWith(other mention) bool {
+	return m.said[patientsParticular] != "" && other.said[patientsParticular] != "" && !areOfTwoPatients(m.said, other.said)
+}
+
+// sharesCounterWith reports whether both have the number as one of the same series.
+func (m mention) sharesCounterWith(other mention) bool {
+	switch {
+	case !m.sharesDoorWith(other), m.kind != other.kind:
+		return false
+	case m.kind == "":
+		return m.said[namespaceParticular] != "" && m.said[namespaceParticular] == other.said[namespaceParticular]
+	}
+	return !m.deniesNamespaceOf(other)
+}
+
+func (m mention) deniesNamespaceOf(other mention) bool {
+	a, b := m.said[namespaceParticular], other.said[namespaceParticular]
+	return contradict(a, b) && !isOneName(a, b)
 }
 
 func (m mention) sharesDoorWith(other mention) bool {
@@ -131,11 +165,15 @@ func surely(matches bool) once.Match {
 func refuseRenumbered(number string, first, next order, admission once.Admission) error {
 	a, b := first.mention(number), next.mention(number)
 	byChance := contradict(a.kind, b.kind) && !a.hasNumbersOf(b) && !b.hasNumbersOf(a)
-	if next.resendOnly || byChance {
+	if next.resendOnly || byChance || a.deniesNamespaceOf(b) {
 		return nil
 	}
-	first.origin.Namespace, next.origin.Namespace = a.said[namespaceParticular], b.said[namespaceParticular]
-	next.origin.Occurrence = first.origin.Occurrence
+	if sameText := a.Unnumbered != "" && a.Unnumbered == b.Unnumbered; sameText {
+		return once.ErrTaken
+	}
+	// Under one id any difference gets an order refused. Here it would release a dose, so only what makes two doses counts.
+	first.origin, next.origin = Origin{Door: first.origin.Door}, Origin{Door: next.origin.Door}
+	next.cabinet = first.cabinet
 	if !first.IsResentBy(next) {
 		return nil
 	}

@@ -40,6 +40,12 @@ func NamesOf(numbers, assigner []Name) Names {
 	return Names(encoded)
 }
 
+// WithText adds the digest of an order's text without its numbers. That shows a renumbered resend, whatever a site's tables make of it today.
+func (n Names) WithText(unnumbered string) Names {
+	encoded, _ := (&stored.Names{Unnumbered: unnumbered}).MarshalVT() // It has only a text.
+	return n + Names(encoded)
+}
+
 func (n Names) decode() *stored.Names {
 	names := &stored.Names{}
 	_ = names.UnmarshalVTUnsafe([]byte(n)) // What is damaged names nothing.

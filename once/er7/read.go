@@ -7,6 +7,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"unicode"
 
 	"golang.org/x/text/encoding/charmap"
 )
@@ -56,6 +57,8 @@ func parseLines(lines []string) (Message, error) {
 		case strings.TrimSpace(line) == "":
 		case name == "MSH":
 			return message, errors.New("a frame must hold one message")
+		case strings.TrimFunc(line, unicode.IsControl) == "": // A NUL or a Ctrl-Z is the rest of no field.
+			err = errStrayLine
 		case !segmentName.MatchString(name):
 			// Skipping it could skip a request, or accept half of a broken field.
 			err = errStrayLine

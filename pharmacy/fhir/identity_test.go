@@ -21,6 +21,7 @@ func TestAFillersNumberNamesNoNewOrderAndNoCancellation(t *testing.T) {
 	earlier.OrderID, earlier.Door = "f9", doorName
 	c.Dispense(earlier)
 	c.wantCreate(body, http.StatusOK, "completed")
+	c.wantCreate(stoppedBy(fillers), http.StatusConflict, "too late")
 	c.wantCreate(identifiedBy(fillers, placer), http.StatusUnprocessableEntity, "may have dispensed")
 }
 
@@ -123,4 +124,24 @@ func TestAURLThatNamesASecondNumberLeavesThatIDFree(t *testing.T) {
 			t.Errorf("%s took the filler's number as an id", path)
 		}
 	}
+}
+
+func TestAFillersNumberAloneCancelsTheOrderThatHasIt(t *testing.T) {
+	ofRx := strings.Replace(fillers, `"value"`, `"system":"urn:rx","value"`, 1)
+	for _, path := range []string{"", "?identifier=urn:rx|f9"} {
+		c := &cell{Cell: et.New(t), t: t}
+		if c.wantCreate(identifiedBy(placer, ofRx), http.StatusCreated, "completed"); path != "" {
+			c.want(http.MethodPut, "/MedicationRequest"+path, bareStop, http.StatusConflict, "too late")
+		} else if c.wantCreate(stoppedBy(ofRx), http.StatusConflict, "too late"); !c.IsFree(et.Hospital, "f9") {
+			t.Error("it took the filler's number as an id")
+		}
+	}
+}
+
+func TestARenumberedResendIsKnownThoughItsSystemOrItsTablesAreNew(t *testing.T) {
+	c := &cell{Cell: et.New(t), t: t}
+	c.wantCreate(identifiedBy(`{"value":"rx1"}`), http.StatusCreated, "completed")
+	c.wantCreate(identifiedBy(`{"value":"rx1","system":"urn:rx"}`, placer), http.StatusUnprocessableEntity, "may have dispensed")
+	c.tables.Wards = map[string]string{"c1": "c2"}
+	c.wantCreate(identifiedBy(`{"value":"rx1"}`, placer), http.StatusUnprocessableEntity, "may have dispensed")
 }

@@ -86,6 +86,8 @@ func TestNothingElseInItsMessageDefeatsACancellation(t *testing.T) {
 		"a repeated PID":           dc + "PID|1||p1",
 		"another authority":        edit(dc, "p1^^^h1", "p1^^^COUNTY"),
 		"an identifier's expiry":   edit(dc, "h1^MR", "h1^MR^^^2020"),
+		"a NUL at its end":         head + "ORC|DC|o9\r\x00",
+		"a Ctrl-Z at its end":      head + "ORC|DC|o9\r\x1a",
 		"lower case":               edit(dc, "|DC|", "|dc|"),
 	} {
 		f := newFixture(t)

@@ -33,9 +33,9 @@ type ward struct {
 	history []string
 }
 
-func newWard(t *testing.T, seed uint64) *ward {
+func newWard(t *testing.T, door *fixture, seed uint64) *ward {
 	c := newWaitingCell(t, wire.NewestLibrary, byEither)
-	w := &ward{waitingCell: c, door: c.door(byEither), random: rand.New(rand.NewPCG(seed, 0))}
+	w := &ward{waitingCell: c, door: c.behind(door), random: rand.New(rand.NewPCG(seed, 0))}
 	for i := 1; i <= 3; i++ {
 		short := fmt.Sprint("|", i+1)
 		if seed%4 == 0 {
@@ -107,9 +107,10 @@ func (w *ward) step() {
 }
 
 func TestAWithdrawalStopsItsDoseAndNoOtherInAnyInterleaving(t *testing.T) {
+	door := newConfiguredFixture(t, byEither)
 	for seed := range uint64(60) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			w := newWard(t, seed)
+			w := newWard(t, door, seed)
 			for range 20 {
 				w.step()
 			}

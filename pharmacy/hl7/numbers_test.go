@@ -15,6 +15,7 @@ import (
 	"larchfield.example/unidose/internal/setup/config"
 	"larchfield.example/unidose/once"
 	"larchfield.example/unidose/pharmacy"
+	"larchfield.example/unidose/pharmacy/intake"
 	"larchfield.example/unidose/pharmacy/settings"
 )
 
@@ -62,11 +63,12 @@ func (c *waitingCell) Deployment() *config.Deployment {
 func (c *waitingCell) Trail() *trail.Recorder { return trailtest.New(c.t) }
 
 func (c *waitingCell) send(tables *settings.Tables, text string) string {
-	return c.door(tables).exchange(c.t, text)
+	return c.behind(newConfiguredFixture(c.t, tables)).exchange(c.t, text)
 }
 
-func (c *waitingCell) door(tables *settings.Tables) *fixture {
-	f, app := newConfiguredFixture(c.t, tables), *pharmacy.App
+// behind puts the cell behind a fixture's door.
+func (c *waitingCell) behind(f *fixture) *fixture {
+	app := *pharmacy.App
 	app.Doors = func(server *once.Server[pharmacy.Request]) error {
 		f.service = pharmacy.Service{Server: server}
 		return nil
@@ -90,7 +92,7 @@ var byEither = siteOf(settings.Site{Fields: map[string][]string{"order_id": {"OR
 func (c *waitingCell) play(tables *settings.Tables, script string) {
 	for step := range strings.SplitSeq(script, "; ") {
 		if said, want, isMessage := strings.Cut(step, " gets "); isMessage {
-			if got := c.door(tables).tell(c.t, said); got != want {
+			if got := c.behind(newConfiguredFixture(c.t, tables)).tell(c.t, said); got != want {
 				c.t.Errorf("%s got %s, want %s", said, got, want)
 			}
 		} else if id, state, isState := strings.Cut(step, " is "); isState {
@@ -139,8 +141,9 @@ func TestAnOrderIsOneUnderEachOfItsNumbers(t *testing.T) {
 		"a next dose is no successor":   {2, "NW |F gets pending; NW P|F d2 gets pending; HD |F gets AA; DC |F gets AA; DC |F gets AA; P is pending"},
 		"nor is one after a DC":         {2, "NW |F gets pending; DC |F gets AA; NW P|F d2 gets pending; DC |F gets AA; P is pending"},
 		"an order takes a shared id":    {2, "DC 2|3 gets AA; DC |2 gets AA; NW 2|3 gets cancelled; DC |2 gets AA; NW 1|2 gets cancelled"},
-		"its id is a number elsewhere":  {2, "NW 2| gets pending; NW 1|2 d2 gets pending; DC |2 gets AA; 1 is failed cancelled"},
+		"its id is a number elsewhere":  {2, "NW 2| gets pending; NW 1|2 d2 gets pending; DC |2 gets AA; 1 is failed cancelled; 2 is pending"},
 		"and it comes before both":      {2, "DC |2 gets AA; NW 2| gets cancelled; NW 1|2 d2 gets cancelled"},
+		"its namespace is respelt":      {0, "NW |F^rx gets pending; NW P|F^rx^1.2^ISO gets taken; NW |G gets pending; NW Q|G^rx gets taken"},
 		"another filler has the number": {2, "NW P|F^rx gets pending; DC |F^lab gets AA; P is pending"},
 	} {
 		for library := c.since; library <= wire.NewestLibrary; library++ {
@@ -172,4 +175,32 @@ func TestACancellationFromAfterAChangeOfNamingStopsNoOrderByItsFormerName(t *tes
 	c.cell.Tick(time.Second)
 	c.cell.Commit(&wire.Command{Kind: &wire.Command_Cancel{Cancel: &wire.Cancel{Tenant: et.Hospital, Id: "2"}}})
 	c.play(byFiller, "NW 2|3 gets pending")
+}
+
+func TestACancellationByASecondNumberStopsItsOrderOrIsRefused(t *testing.T) {
+	for _, row := range []struct{ sender, patient, ack, state string }{
+		{"PHARM", "p1", "AA", "failed cancelled"},
+		{"PHARM", "", "AE F:other_order", "pending"},
+		{"CPOE", "p9", "AE F:other_order", "pending"},
+		{"THEATRE", "p9", "AA", "pending"},
+	} {
+		c := newWaitingCell(t, wire.NewestLibrary, byEither)
+		c.send(byEither, with("MSH-3", "CPOE", "ORC-2", "P", "ORC-3", "F"))
+		if got := c.send(byEither, with("MSH-3", row.sender, "PID-3", row.patient, "ORC-1", "DC", "ORC-2", "", "ORC-3", "F")); got != row.ack {
+			t.Errorf("%+v got %s", row, got)
+		}
+		c.cell.Want("P", row.state)
+	}
+}
+
+func TestARenumberedResendIsKnownWhateverTheTablesNowMakeOfIt(t *testing.T) {
+	readBy := func(tables intake.Tables) *settings.Tables {
+		tables.Hospitals, tables.DrugSystems = []string{et.Hospital}, []string{"L"}
+		return &settings.Tables{Sites: byEither.Sites, Vocabularies: []intake.Tables{tables}}
+	}
+	for _, tables := range []intake.Tables{{Wards: map[string]string{"c1": "c2"}}, {Drugs: []intake.Drug{{ID: "d2", Codes: []string{"L|d1"}}}}} {
+		c := newWaitingCell(t, wire.NewestLibrary, byEither)
+		c.play(readBy(intake.Tables{}), "NW |F d1^^L gets pending")
+		c.play(readBy(tables), "NW P|F d1^^L gets taken; NW Q|G d1^^L gets pending")
+	}
 }

@@ -16,12 +16,19 @@ import (
 
 // digest keeps a renewed field if the site reads a part of the order from it. Otherwise a
 // second dose that differed only there would get the first one's AA.
-func (s *site) digest(segments er7.Message) string {
+func (s *site) digest(segments er7.Message, without ...er7.Path) string {
 	texts := make([]string, len(segments))
 	for i, segment := range segments {
-		if texts[i] = segment.Without(); segment.Name() == "MSH" {
-			texts[i] = segment.Without(slices.DeleteFunc(slices.Clone(settings.RenewedFields), s.readsFromHeader)...)
+		var fields []int
+		if segment.Name() == "MSH" {
+			fields = slices.DeleteFunc(slices.Clone(settings.RenewedFields), s.readsFromHeader)
 		}
+		for _, path := range without {
+			if path.Segment == segment.Name() {
+				fields = append(fields, path.Field)
+			}
+		}
+		texts[i] = segment.Without(fields...)
 	}
 	return intake.Digest(texts...)
 }

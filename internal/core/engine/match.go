@@ -11,6 +11,8 @@ type Match uint8
 
 const (
 	NoMatch Match = iota
+	// Mismatch: it seems to be about the request, and yet contradicts it. So it stops nothing, and is not told that it has.
+	Mismatch
 	// MayMatch: nothing contradicts that, and nothing but a name shows it.
 	MayMatch
 	// LikelyMatch: more than the name agrees, but their senders can't be compared.
@@ -36,9 +38,18 @@ func (e *Engine) isOtherThan(task *wire.Task, cancel *wire.Cancel) bool {
 	name := SendersID(cancel.Id)
 	match := e.match(name, cancel.Particulars, task)
 	if match == MayMatch {
-		return e.isOfARival(name, cancel.Particulars, e.nameEntry(task.Tenant, name))
+		entry := e.nameEntry(task.Tenant, name)
+		return e.isOfARival(name, cancel.Particulars, entry) || e.isOfABearer(cancel, entry)
 	}
-	return match == NoMatch
+	return match < MayMatch
+}
+
+func (e *Engine) isOfABearer(cancel *wire.Cancel, entry *wire.NameEntry) bool {
+	_, isOverride := FirstOf(cancel.Id)
+	return !isOverride && slices.ContainsFunc(entry.GetBearers(), func(id string) bool {
+		bearer := e.underID(cancel.Tenant, id)
+		return bearer.Request != nil && e.match(cancel.Id, cancel.Particulars, bearer) == SureMatch
+	})
 }
 
 // overtookOther is isOtherThan for a request that comes after the cancellation.

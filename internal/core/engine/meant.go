@@ -26,7 +26,7 @@ func (e *Engine) matchUnderID(cancel *wire.Cancel) Match {
 // reachesPast reports whether a cancellation means a namesake that it matches so, given how it matches under its id.
 func reachesPast(underID, ofNamesake Match) bool {
 	if underID == NoMatch {
-		return ofNamesake != NoMatch
+		return ofNamesake >= MayMatch
 	}
 	return underID != SureMatch && ofNamesake == SureMatch
 }
@@ -48,6 +48,13 @@ func (e *Engine) NamesakesMeantBy(cancel *wire.Cancel) (ids []string, all bool) 
 		}
 	}
 	return ids, len(entry.GetBearers()) < maxListed
+}
+
+// ContradictsANamesake reports whether a cancellation is a Mismatch for one.
+func (e *Engine) ContradictsANamesake(cancel *wire.Cancel) bool {
+	return slices.ContainsFunc(e.namesakesOf(taskKey{cancel.Tenant, cancel.Id}, cancel.Aliases), func(other namesake) bool {
+		return !isOvertaking(other.Task) && e.match(other.name, cancel.Particulars, other.Task) == Mismatch
+	})
 }
 
 func (e *Engine) meansNamesakes(cancel *wire.Cancel) bool {

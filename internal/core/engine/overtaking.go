@@ -60,7 +60,7 @@ func wordingsOf(overtaking *wire.Task) [][]string {
 
 // wordingsFor returns those that mean the request, which shares that name.
 func wordingsFor(program Program, name string, overtaking *wire.Task) [][]string {
-	return slices.DeleteFunc(wordingsOf(overtaking), func(said []string) bool { return program.Match(name, said) == NoMatch })
+	return slices.DeleteFunc(wordingsOf(overtaking), func(said []string) bool { return program.Match(name, said) < MayMatch })
 }
 
 // meetEarlier holds a new request against all that came before it under any of its names, and may refuse it.

@@ -15,7 +15,15 @@ import (
 // finds the cancellation, and this finds those from before. It reports whether it could find them all.
 func (s Service) storeForNamesakes(ctx context.Context, grant access.Grant, like *wire.Cancel, wait time.Duration) (met []withdrawn, all bool) {
 	var ids []string
-	if err := s.read(ctx, grant, like.Tenant, DefaultWait, always(func(e *engine.Engine) { ids, all = e.NamesakesMeantBy(like) })); err != nil {
+	var onlyContradicts bool
+	err := s.read(ctx, grant, like.Tenant, DefaultWait, always(func(e *engine.Engine) {
+		ids, all = e.NamesakesMeantBy(like)
+		onlyContradicts = len(ids) == 0 && e.ContradictsANamesake(like)
+	}))
+	if err == nil && onlyContradicts {
+		err = s.Worded(ErrOtherTask)
+	}
+	if err != nil {
 		return []withdrawn{{err: unlessUnauthorized(err)}}, false
 	}
 	for _, id := range ids {

@@ -54,6 +54,8 @@ type Withdrawal struct {
 	Tenant, ID, Why      string
 	Particulars, Aliases []string
 	Holds                bool
+	// NeedsTask says that it gets ErrNotFound unless it meets a task, and is not kept for one. So does one that Holds.
+	NeedsTask bool
 }
 
 // Withdraw is Cancel for a task that may have another of the withdrawal's names as its id, or the withdrawal's id as an alias.
@@ -68,7 +70,10 @@ func (s Service) Withdraw(ctx context.Context, grant access.Grant, w Withdrawal,
 		}
 	}
 	deadline := time.Now().Add(wait)
-	own := s.store(ctx, grant, cancel, wait)
+	own := withdrawn{err: s.refuseIdle(ctx, grant, w)}
+	if own.err == nil {
+		own = s.store(ctx, grant, cancel, wait)
+	}
 	met, all := []withdrawn{own}, true
 	if len(w.Particulars) > 0 && (own.meansOthers || own.metNoTask()) {
 		var others []withdrawn
@@ -107,13 +112,13 @@ func (w withdrawn) metNoTask() bool {
 	return w.stored.overtook
 }
 
-// refuseIdleHold leaves an id that has no task free for one.
-func (s Service) refuseIdleHold(ctx context.Context, grant access.Grant, cancel *wire.Cancel) error {
-	if !cancel.Holds {
+// refuseIdle leaves an id that has no task free for one.
+func (s Service) refuseIdle(ctx context.Context, grant access.Grant, w Withdrawal) error {
+	if !w.Holds && !w.NeedsTask {
 		return nil
 	}
 	var free bool
-	err := s.read(ctx, grant, cancel.Tenant, DefaultWait, always(func(e *engine.Engine) { free = e.IsFree(cancel.Tenant, cancel.Id) }))
+	err := s.read(ctx, grant, w.Tenant, DefaultWait, always(func(e *engine.Engine) { free = e.IsFree(w.Tenant, w.ID) }))
 	if err == nil && free {
 		return s.Worded(ErrNotFound)
 	}
@@ -122,9 +127,6 @@ func (s Service) refuseIdleHold(ctx context.Context, grant access.Grant, cancel 
 
 // store goes by the id alone. It waits for the log, and not for the task.
 func (s Service) store(ctx context.Context, grant access.Grant, cancel *wire.Cancel, wait time.Duration) withdrawn {
-	if err := s.refuseIdleHold(ctx, grant, cancel); err != nil {
-		return withdrawn{err: err}
-	}
 	if err := s.giveNoticeIfStored(ctx, grant, cancel.Tenant, cancel.Id, wait); err != nil {
 		return withdrawn{err: err}
 	}
