@@ -26,7 +26,7 @@ func (e *Engine) reply(reply *wire.Reply) Refusal {
 // replyTo takes a reply to an attempt that is out. It does not look at the reply's Call.
 func (e *Engine) replyTo(call call, reply *wire.Reply) Refusal {
 	switch void := len(reply.Body) == 0; {
-	case !entitled(reply.Shim, void, call.heardBy()):
+	case !e.canHaveHeard(reply, call.heardBy(), call.madeTo()):
 		return Unentitled
 	case reply.Unasked:
 		call.keepAsProof(reply.Body, reply.Shim)
@@ -75,6 +75,27 @@ func entitled(shim string, void bool, attempt heardBy) bool {
 	return !void && shim == attempt.shim || slices.Contains(attempt.settlers, shim)
 }
 
+// canHaveHeard is entitled for a reply to an attempt that went to the instance of that name. Any of the instance's
+// shims may have been given the attempt as a quiz, by any cell, so none can check that. Such a reply therefore
+// answers no call, and is proof only within its tenant's share of the incidents.
+func (e *Engine) canHaveHeard(reply *wire.Reply, attempt heardBy, instance string) bool {
+	if entitled(reply.Shim, len(reply.Body) == 0, attempt) {
+		return true
+	}
+	if !e.hasLibrary(2) || !mayAnswerAQuiz(reply) {
+		return false
+	}
+	tenant, _, system := ParseCall(reply.Call)
+	in := e.directory.find(system, wire.InstanceID(instance))
+	return in != nil && in.listing.MayFront(reply.Shim) && e.roomForEvidence(tenant) == nil
+}
+
+// mayAnswerAQuiz is true of a relay, since the incident that it is made from keeps no such mark.
+func mayAnswerAQuiz(reply *wire.Reply) bool {
+	isProof := reply.Unasked && len(reply.Body) > 0
+	return isProof && (reply.Quizzed || reply.RelayedBy != "")
+}
+
 // lateReply takes a reply to an attempt that is over. Nearly all are copies.
 func (e *Engine) lateReply(reply *wire.Reply) Refusal {
 	attempt, made := e.findAttempt(reply.Call)
@@ -86,14 +107,14 @@ func (e *Engine) lateReply(reply *wire.Reply) Refusal {
 		return Accepted
 	}
 	if settled := attempt.settled(); settled != nil {
-		if !entitled(reply.Shim, len(reply.Body) == 0, heardBy{settled.Shim, settled.Settlers}) {
+		if !e.canHaveHeard(reply, heardBy{settled.Shim, settled.Settlers}, attempt.instance()) {
 			return Unentitled
 		}
 		if isUnprovenVoid(reply, settled) {
 			return Accepted
 		}
 		attempt.heard = e.heardOf(settled)
-	} else if !attempt.secondReply(reply) {
+	} else if !e.isSecondReply(attempt, reply) {
 		return Accepted
 	}
 	body, from := reply.Body, informant{shim: reply.Shim}
@@ -115,9 +136,10 @@ func (e *Engine) lateReply(reply *wire.Reply) Refusal {
 	return Accepted
 }
 
-// secondReply reports whether a shim that can know gives other bytes than those that
+// isSecondReply reports whether a shim that can know gives other bytes than those that
 // answered the attempt.
-func (a attempt) secondReply(reply *wire.Reply) bool {
+func (e *Engine) isSecondReply(a attempt, reply *wire.Reply) bool {
 	call := a.call()
-	return a.number > call.Voids && len(reply.Body) > 0 && entitled(reply.Shim, false, heardBy{call.Shim, call.Settlers}) && !bytes.Equal(reply.Body, call.Reply)
+	differs := a.number > call.Voids && len(reply.Body) > 0 && !bytes.Equal(reply.Body, call.Reply)
+	return differs && e.canHaveHeard(reply, heardBy{call.Shim, call.Settlers}, a.instance())
 }

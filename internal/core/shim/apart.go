@@ -157,7 +157,11 @@ func (s *Shim) Unheard(asked Question) {
 
 // Proved takes an unasked reply that came in the course of an Ask, and does not end it.
 func (s *Shim) Proved(asked Question, proof *wire.Reply) {
-	s.roster.byID[asked.Instance].questions.askers[asked.Call].stream.report(proof)
+	if asker := s.roster.byID[asked.Instance].questions.askers[asked.Call]; asker.isQuiz {
+		asker.stream.reportQuiz(proof.Call, proof.Body)
+	} else {
+		asker.stream.report(proof)
+	}
 }
 
 // Answered ends an Ask, with a reply or a void, with a bad reply, or with bytes that were neither.
@@ -170,6 +174,7 @@ func (s *Shim) Answered(asked Question, reply *wire.Reply, bad *wire.BadReply) {
 		in.outside.blocking = blocking{}
 		in.takeAnswerApart(asker, reply)
 	} else if asker.isQuiz {
+		asker.stream.reportQuiz(asked.Call, bad.GetAbridged())
 		in.quizWithCalls(asked.Call)
 	} else if bad != nil {
 		asker.stream.reportBad(bad)
@@ -180,6 +185,7 @@ func (in *instance) takeAnswerApart(asker *asker, answer *wire.Reply) {
 	switch {
 	case asker.isQuiz:
 		in.grade(nil, answer)
+		asker.stream.reportQuiz(answer.Call, answer.Body)
 	case len(answer.Body) == 0:
 		in.holdVoid(asker.stream.newVoid(strings.Clone(answer.Call), asker.address, asker.quizzes))
 	default:

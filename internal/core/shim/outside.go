@@ -156,6 +156,7 @@ func (conn *connection) takeAnswer(call *sentCall, answer *wire.Reply) {
 	case call.isQuiz && void:
 	case call.isQuiz:
 		conn.passed.set(answer.Call, conn.instance.shim.now)
+		call.stream.reportQuiz(answer.Call, answer.Body)
 	case void:
 		conn.takeVoid(call)
 	default:
@@ -226,6 +227,7 @@ func (s *Shim) BadReply(number uint64, bad *wire.BadReply) {
 		conn.garbledAt = s.now
 	}
 	if call != nil && call.isQuiz {
+		call.stream.reportQuiz(bad.Call, bad.Abridged)
 		return
 	}
 	if call != nil && !call.repliedBadly {

@@ -135,3 +135,16 @@ func (in *instance) quizWithCalls(quiz string) {
 		}
 	}
 }
+
+// reportQuiz passes on the reply to one of the stream's quizzes, which may be the only sign of a second performance.
+// The call may be another cell's.
+func (st *stream) reportQuiz(call string, reply []byte) {
+	if len(reply) == 0 {
+		return
+	}
+	for _, to := range st.instance.streams {
+		if to == st || st.instance.shim.Cells[to.cell.index] == originOf(call) {
+			to.report(&wire.Reply{Call: call, Body: reply, Unasked: true, Quizzed: true})
+		}
+	}
+}

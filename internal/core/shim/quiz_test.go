@@ -24,11 +24,14 @@ func (r *rig) answerApart(call, body string) {
 	r.flush()
 }
 
-// wantTold checks the calls whose answers were reported since the last check.
+// wantTold checks the calls whose answers were reported since the last check. A quiz's reply answers nothing.
 func (r *rig) wantTold(want ...string) {
 	r.t.Helper()
 	var got []string
 	for _, reply := range reported(r, (*wire.Command).GetReply) {
+		if reply.Unasked && reply.Quizzed && len(reply.Body) > 0 {
+			continue
+		}
 		if got = append(got, reply.Call); reply.FailedQuiz {
 			got[len(got)-1] += " unproven"
 		}

@@ -1828,6 +1828,7 @@ type Reply struct {
 	// It is a void, from a controller that has failed one of its question's quizzes.
 	FailedQuiz bool `protobuf:"varint,840,opt,name=failed_quiz,json=failedQuiz,proto3" json:"failed_quiz,omitempty"`
 	// It is a void that needed a quiz: its question had some, and it did not come on the socket that took the call.
+	// With a body and unasked, it is the reply to a quiz.
 	Quizzed       bool `protobuf:"varint,1100,opt,name=quizzed,proto3" json:"quizzed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

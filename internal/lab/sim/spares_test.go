@@ -4,6 +4,9 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/ops/standin"
 )
 
 // playOverEachProtocol plays with a cabinet whose calls share a socket, and with one where each has its own.
@@ -76,13 +79,18 @@ func playAtAQuietCell(t *testing.T, script func(s scene, cabinet *system, quiet 
 	setup := defaultSetup()
 	setup.cells = 2
 	play(t, setup, func(s scene) {
-		quiet, cabinet := 1, s.system("cabinet")
-		for s.firstHome(s.tenant(quiet)) == s.firstHome(s.tenant(0)) {
-			quiet++
-		}
 		s.awaitDispensed(s.placedApart(0, freeDrug))
-		script(s, cabinet, quiet)
+		script(s, s.system("cabinet"), s.quietTenant())
 	})
+}
+
+// quietTenant returns one whose cell is not the first tenant's.
+func (s scene) quietTenant() int {
+	quiet := 1
+	for s.firstHome(s.tenant(quiet)) == s.firstHome(s.tenant(0)) {
+		quiet++
+	}
+	return quiet
 }
 
 func TestACellIsToldOfTheLastCallThatItsControllerAnsweredToAnother(t *testing.T) {
@@ -111,4 +119,49 @@ func TestANewCellBelievesNoSpareThoughTheShimDiedWithTheController(t *testing.T)
 		s.wait(s.setup.call)
 		s.expectReleases(o, 1)
 	})
+}
+
+// The second performance's reply is lost, and the controller repeats it only when it is quizzed with that call.
+func TestASecondDoseThatOnlyAQuizHearsOfIsAnIncident(t *testing.T) {
+	for name, test := range map[string]struct {
+		sockets            int
+		standby, otherCell bool
+	}{
+		"the same shim":           {},
+		"on a socket of its own":  {sockets: 8},
+		"a standby":               {standby: true},
+		"another cell's question": {otherCell: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			setup := defaultSetup()
+			setup.cells = 2
+			setup.system("cabinet").sockets, setup.system("cabinet").ordered = test.sockets, false
+			if test.standby {
+				setup.system("cabinet").shims = 2
+			}
+			play(t, setup, func(s scene) {
+				cabinet, asking := s.system("cabinet"), 0
+				s.awaitDispensed(s.placedApart(0, freeDrug))
+				first := cabinet.log[0]
+				call, err := cabinet.model.ParseCall(first.Call, first.Request)
+				s.expect(err == nil, "%v", err)
+				cabinet.model.Perform(call, standin.Plan{}, s.clock().UnixMicro())
+				if test.otherCell {
+					asking = s.quietTenant()
+				}
+				cabinet.pause()
+				lost := s.placedApart(asking, freeDrug)
+				s.wait(time.Second)
+				if cabinet.crash(); test.standby {
+					cabinet.shims[0].crash()
+				}
+				cabinet.start()
+				s.await("the lost call is made again", func() bool { return s.performed("cabinet", lost) > 0 })
+				s.wait(time.Second)
+				incidents := s.homeOf(s.tenant(0)).furthest().Incidents()
+				s.expect(len(incidents) == 1 && incidents[0].Kind == engine.PerformedTwice, "the incidents are %v", incidents)
+				s.retried, s.setup.retrying = append(s.retried, first.Call), true
+			})
+		})
+	}
 }
