@@ -20,4 +20,10 @@ A crossed response with no id and no ref that was seen before can't be told by a
 
 **Test.** `TestAResponseThatWasAnotherCallsMakesNoReplyOnAnySocket`.
 
-**Still open.** A copy of a bare 429 on another socket voids a call that was performed. `testdata/known-bugs/calls/crossed_response_with_no_mark_test.go` shows it.
+**The proof was thrown away.** After a crossed void, the voided call's own response comes to a later call. That was rightly a doubt, but nobody heard that the voided call had been performed.
+The connector now keeps the latest voided calls, and reports such a response as their reply, which raises the incident and charts the dose. It does so for no other call, since a lookup's response could pass for a performance.
+`TestACrossedResponseProvesThatAVoidedCallWasPerformed` shows it. See also [N1342](N1342-copy-names-the-call-that-it-voids.md), [N1343](N1343-old-copy-passes-for-a-cache.md) and [N1345](N1345-mention-passes-for-a-copy.md).
+
+**Still open, with no fix.** A copy of a bare 429 on another socket voids a call that was performed. `testdata/known-bugs/calls/crossed_response_with_no_mark_test.go` shows it.
+A vendor that refuses two calls alike sends the shim the very same bytes on the same sockets, and the second must then be voided. No header helps, since `Connection: close` ends only the hop to the gateway.
+To void nothing on a bare status would leave each rate limit of a gateway to a person.

@@ -6,10 +6,13 @@
 
 **Cause.** The check that lookups differ saw only the calls of one system.
 
-**Fix.** It sees all of the file's calls, and refuses the mapping if the other system has the same address. Two systems that share an address but have a file each are not compared, since a shim's machine may have only its own.
+**Fix.** It sees all of the file's calls, and refuses the mapping if the other system has the same address.
 
 **Cost.** Such a mapping must be mended before its shim restarts.
 
 **Test.** `TestALookupMustNotFindTheCallOfAnotherSystemAtItsAddress`.
 
-**Still open.** Two files with the same lookup at one address pass the check, even where both are at hand. `testdata/known-bugs/calls/two_mappings_at_one_address_test.go` shows it.
+**With a file each.** The first fix did not compare those, since a shim's machine may have only its own. Now `init`, `up` and each shim read the other system's file too, and a shim's bundle gets it.
+Two files are apart if a plain header has another value in each, or the servers' names differ, since a gateway can route by those. `TestALookupMustNotFindTheCallOfAnotherMappingAtItsAddress` shows it.
+
+**Not chosen.** To refuse a shim whose machine lacks the other file. That would stop sound deployments as they are upgraded. Files that never meet on any machine rest on the operator's word, as every `lookup` does.

@@ -85,8 +85,12 @@ type Connector struct {
 	refs refWatch
 	// ownPlaces has those at which responses have named their own calls.
 	ownPlaces recent[struct{}]
+	// mentioners has the latest calls whose responses named another, by those bodies.
+	mentioners recent[string]
 	// urls has those of the latest reads, by their calls.
-	urls    recent[string]
+	urls recent[string]
+	// voided has the latest calls that got a status of not_performed.
+	voided  recent[*batch.Vote]
 	denials denials
 	pauses  pauses
 	// Servers have one timeout for a socket's first request, and another for the rest.

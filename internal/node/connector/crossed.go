@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"net/http"
+	"net/url"
 	"slices"
 	"strings"
 
@@ -25,33 +26,94 @@ func (c *Connector) replyTo(vote *batch.Vote, response *http.Response, body []by
 	if c.API != nil && c.isCrossed(vote, response.Request, body) {
 		return nil, noReply(vote, errCrossed, 0)
 	}
-	return c.dialect().reply(vote, response, body)
+	reply, err := c.dialect().reply(vote, response, body)
+	if declined, is := errors.AsType[*Declined](err); is && declined.Report.Refused {
+		c.voided.swap(vote.Call, &batch.Vote{Call: strings.Clone(vote.Call), Request: bytes.Clone(vote.Request)})
+	}
+	return reply, err
+}
+
+// proofIn returns the reply that a crossed response makes to a call which was lately voided, or nil. That void
+// was then another call's too. A voided call is never followed up, so the response is to no lookup.
+func (c *Connector) proofIn(response *http.Response, body []byte) *wire.Reply {
+	for _, m := range c.subjectsAmong(mentionsIn(body)) {
+		if vote, wasVoided := c.voided.get(m.call); wasVoided {
+			return c.lateReply(vote, response, body)
+		}
+	}
+	return nil
+}
+
+// lateReply returns nil unless the response makes a reply to that earlier vote.
+func (c *Connector) lateReply(vote *batch.Vote, response *http.Response, body []byte) *wire.Reply {
+	reply, _, err := c.API.Reply(vote, response.StatusCode, body)
+	if err != nil {
+		return nil
+	}
+	late, _ := newReply(vote.Call, reply) // One that is too long is left out.
+	return late
 }
 
 func (c *Connector) isCrossed(vote *batch.Vote, request *http.Request, body []byte) bool {
-	mayBeCached, url := c.readOnly && request.Method == http.MethodGet, request.URL.RequestURI()
+	mayBeCached, target := c.mayBeCached(vote, request), request.URL.RequestURI()
 	if mayBeCached {
-		c.urls.swap(vote.Call, url)
+		c.urls.swap(vote.Call, target)
 	}
 	mentions := mentionsIn(body)
+	isAnothers := func(m mention) bool {
+		if !mayBeCached {
+			return true
+		}
+		// A cached body names the first call that read it.
+		itsURL, isRecent := c.urls.get(m.call)
+		return isRecent && itsURL != target
+	}
+	subjects := c.subjectsAmong(mentions)
+	if !anyNames(subjects, vote) && slices.ContainsFunc(subjects, isAnothers) {
+		return true
+	}
+	if c.wasAnothersMention(vote, mentions, body) {
+		return true
+	}
 	for _, m := range mentions {
 		if m.call == vote.Call {
 			c.ownPlaces.swap(m.place, struct{}{})
 		}
 	}
-	if names(body, vote) {
+	return !anyNames(mentions, vote) && c.repeatsAnothersBody(vote.Call, body)
+}
+
+// mayBeCached is false for a URL with the call's id, which no other call has read.
+func (c *Connector) mayBeCached(vote *batch.Vote, request *http.Request) bool {
+	if !c.readOnly || request.Method != http.MethodGet {
 		return false
 	}
-	isAnothers := func(m mention) bool {
-		// Elsewhere a response may rightly name another call, such as the one that its station is busy with.
-		if _, isOwnPlace := c.ownPlaces.get(m.place); !isOwnPlace || !mayBeCached {
-			return isOwnPlace
-		}
-		// A cached body names the first call that read it.
-		itsURL, isRecent := c.urls.get(m.call)
-		return isRecent && itsURL != url
+	target, _ := url.PathUnescape(request.URL.RequestURI()) // The mapping has escaped it well.
+	return !strings.Contains(target, vote.Call)
+}
+
+// subjectsAmong returns the mentions at the places where the vendor's responses name their own calls.
+// Elsewhere a response may rightly name another, such as the one that its station is busy with.
+func (c *Connector) subjectsAmong(mentions []mention) []mention {
+	return slices.DeleteFunc(slices.Clone(mentions), func(m mention) bool {
+		_, isOwnPlace := c.ownPlaces.get(m.place)
+		return !isOwnPlace
+	})
+}
+
+// wasAnothersMention reports whether a body names the vote's call only because it is a copy of another call's
+// response. Lookups and reads may rightly get one body, such as a list with both calls.
+func (c *Connector) wasAnothersMention(vote *batch.Vote, mentions []mention, body []byte) bool {
+	if vote.Lookup || c.readOnly || len(mentions) == 0 {
+		return false
 	}
-	return slices.ContainsFunc(mentions, isAnothers) || c.repeatsAnothersBody(vote.Call, body)
+	if first, seen := c.mentioners.get(string(body)); seen && first != vote.Call && anyNames(mentions, vote) {
+		return true
+	}
+	if slices.ContainsFunc(mentions, func(m mention) bool { return m.call != vote.Call }) {
+		c.mentioners.swap(string(body), strings.Clone(vote.Call))
+	}
+	return false
 }
 
 // A mention is a word that may be a call's id. Its place is the names of the members that lead to it.
@@ -81,13 +143,13 @@ func mentionsIn(body []byte) (mentions []mention) {
 	return mentions
 }
 
-// names reports whether the body has the vote's call. A lookup may rightly find an earlier attempt.
-func names(body []byte, vote *batch.Vote) bool {
+// anyNames reports whether one of them is of the vote's call. A lookup may rightly find an earlier attempt.
+func anyNames(mentions []mention, vote *batch.Vote) bool {
 	id := vote.Call
 	if vote.Lookup {
 		id = strings.TrimRight(id, "0123456789")
 	}
-	return bytes.Contains(body, []byte(id))
+	return slices.ContainsFunc(mentions, func(m mention) bool { return strings.Contains(m.call, id) })
 }
 
 // repeatsAnothersBody is for a vendor whose refs have all differed so far. Two reads may rightly get the same body.

@@ -10,14 +10,15 @@ import (
 	"larchfield.example/unidose/internal/core/wire/batch"
 )
 
-// The copy comes on a new connection, as it may through a gateway that shares its own.
-func TestAResponseThatWasAnotherCallsMakesNoReplyOnAnySocket(t *testing.T) {
-	const reading = `headers = {X-Call = "{call}"}
+const reading = `headers = {X-Call = "{call}"}
 [call.billing]
 method = "GET"
 path = "/prices/{patient}"
 reply = [{status = [200], fields = {ref = "/id"}}]
 `
+
+// The copy comes on a new connection, as it may through a gateway that shares its own.
+func TestAResponseThatWasAnotherCallsMakesNoReplyOnAnySocket(t *testing.T) {
 	first, last := nthBill(refsOnTrial+1), nthBill(refsOnTrial+2)
 	for name, c := range map[string]struct {
 		mapping, patient string
@@ -66,5 +67,97 @@ func TestARefOfZeroMarksNoResponse(t *testing.T) {
 			connection.Send([]*batch.Vote{{Call: call, Request: billVote(ref).Request}})
 			wantReceived(t, connection, call+` {"ref":"`+ref+`"}`)
 		}
+	})
+}
+
+// A gateway has one connection to the vendor, which sends a bare refusal twice. So each later response is one call behind.
+func TestACrossedResponseProvesThatAVoidedCallWasPerformed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		connector, gateway := mapped(t, "vendor:80", billing), inTurn(billed(1), response(429, `{}`), response(429, `{}`), billed(3))
+		for n, want := range [][]string{
+			{nthBill(1).Call + ` {"ref":"1"}`},
+			{"refused for 0 ms"},
+			{"refused for 0 ms"},
+			{nthBill(3).Call + ` {"ref":"3"}`, "no answer [" + nthBill(4).Call + "]"},
+		} {
+			connection := dialPipes(t, connector, gateway)
+			connection.Send([]*batch.Vote{nthBill(n + 1)})
+			for _, next := range want {
+				wantReceived(t, connection, next)
+			}
+		}
+	})
+}
+
+// inTurn answers each request with the next of those responses, on whichever socket.
+func inTurn(responses ...string) *pipeServer {
+	queue := make(chan string, len(responses))
+	for _, next := range responses {
+		queue <- next
+	}
+	return &pipeServer{responder: func() func(*http.Request) string {
+		return func(*http.Request) string { return <-queue }
+	}}
+}
+
+func billed(n int) string { return response(200, fillIn(`{"id":#,"for":"CALL"}`, nthBill(n).Call)) }
+
+func TestACopyOfARefusalDoesNotVoidTheCallThatItsStationWasBusyWith(t *testing.T) {
+	refused, busy := nthBill(1), nthBill(2)
+	for _, body := range []string{`{"for":"CALL","busy":"BUSY"}`, `{"busy":"BUSY"}`, `{"queue":["BUSY","CALL"]}`} {
+		synctest.Test(t, func(t *testing.T) {
+			refusal := response(429, strings.Replace(fillIn(body, refused.Call), "BUSY", busy.Call, 1))
+			connector, gateway := mapped(t, "vendor:80", billing), inTurn(refusal, refusal)
+			one, other := dialPipes(t, connector, gateway), dialPipes(t, connector, gateway)
+			one.Send([]*batch.Vote{refused})
+			wantReceived(t, one, "refused for 0 ms")
+			other.Send([]*batch.Vote{busy})
+			wantReceived(t, other, "no answer ["+busy.Call+"]")
+		})
+	}
+}
+
+func TestARefusalMayNameAnEarlierCallOfItsSocket(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		connector := mapped(t, "vendor:80", billing)
+		connector.System.Sockets = 1
+		connection := dialPipes(t, connector, inTurn(billed(1), response(429, fillIn(`{"busy":"CALL"}`, nthBill(1).Call))))
+		connection.Send([]*batch.Vote{nthBill(1)})
+		wantReceived(t, connection, nthBill(1).Call+` {"ref":"1"}`)
+		connection.Send([]*batch.Vote{nthBill(2)})
+		wantReceived(t, connection, "refused for 0 ms")
+	})
+}
+
+func TestNoCacheAnswersAReadWhoseURLHasItsCall(t *testing.T) {
+	const uncached = `[call.billing]
+method = "GET"
+path = "/prices/{patient}?reference={call}"
+reply = [{status = [200], fields = {ref = "/id"}}]
+`
+	synctest.Test(t, func(t *testing.T) {
+		const longAgo = 1
+		connector := mapped(t, "vendor:80", uncached)
+		connector.readOnly = true
+		connection := dialPipes(t, connector, inTurn(billed(700), billed(longAgo)))
+		connection.Send([]*batch.Vote{nthBill(700)})
+		wantReceived(t, connection, nthBill(700).Call+` {"ref":"700"}`)
+		connection.Send([]*batch.Vote{nthBill(701)})
+		wantReceived(t, connection, "no answer ["+nthBill(701).Call+"]")
+	})
+}
+
+func TestACachedBodyAnswersTheSameReadOnTheSocketThatFilledTheCache(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		connector := mapped(t, "vendor:80", reading)
+		connector.readOnly, connector.System.Sockets = true, 1
+		connection := dialPipes(t, connector, inTurn(billed(1), billed(1)+billed(2), billed(1)))
+		connection.Send([]*batch.Vote{nthBill(1)})
+		wantReceived(t, connection, nthBill(1).Call+` {"ref":"1"}`)
+		connection.Send([]*batch.Vote{{Call: nthBill(2).Call, Request: billVote("p2").Request}})
+		wantReceived(t, connection, nthBill(1).Call+` {"ref":"1"}`)
+		wantReceived(t, connection, nthBill(2).Call+` {"ref":"2"}`)
+		connection.Send([]*batch.Vote{nthBill(3)})
+		wantReceived(t, connection, nthBill(3).Call+` {"ref":"1"}`)
 	})
 }

@@ -32,7 +32,7 @@ type socketHistory interface {
 
 func (c *Connector) newHistory() socketHistory {
 	if c.API != nil {
-		return &vendorHistory{Connector: c, marks: map[uint64]struct{}{}}
+		return &vendorHistory{Connector: c, marks: map[uint64]struct{}{}, reads: map[uint64]uint64{}}
 	}
 	return &envelopeHistory{readOnly: c.readOnly}
 }
@@ -76,6 +76,8 @@ const maxMarks = 1024
 type vendorHistory struct {
 	*Connector
 	marks map[uint64]struct{}
+	// reads has the URL of each marked call whose response a cache may have kept, all as hashes.
+	reads map[uint64]uint64
 	// previous is the last vote that had its response.
 	previous *batch.Vote
 	// unmarked says that a response had no mark, and byRef that one's mark is a ref.
@@ -84,10 +86,18 @@ type vendorHistory struct {
 
 func (h *vendorHistory) note(vote *batch.Vote, response *http.Response, body []byte, replied bool) {
 	var marks []string
-	switch calls := callsIn(body); {
-	case slices.Contains(calls, vote.Call):
-		marks = calls
-	case replied && response.StatusCode < http.StatusMultipleChoices: // An error's id may be only that of its kind.
+	mentions := mentionsIn(body)
+	for _, m := range mentions {
+		if m.call == vote.Call {
+			marks = append(marks, m.call)
+		}
+	}
+	if marks != nil && h.mayBeCached(vote, response.Request) {
+		h.reads[xxhash.Sum64String(vote.Call)] = hashOfURL(response.Request)
+	}
+	// An error's id may be only that of its kind. A cached body may be a copy, with this call's own response behind it.
+	isSuccess := replied && response.StatusCode < http.StatusMultipleChoices
+	if isSuccess && len(h.subjectsAmong(mentions)) == 0 {
 		marks, h.byRef = h.API.Refs(body), true
 		h.noteRefs(marks, vote.Call, body)
 	}
@@ -112,11 +122,18 @@ func (h *vendorHistory) isSpent() bool {
 func (h *vendorHistory) takes(call string) bool { return !h.isSpent() && !h.has(call) }
 
 func (h *vendorHistory) isEarlier(out string, response *http.Response, body []byte) (*wire.Reply, bool) {
-	switch calls := callsIn(body); {
+	var calls []string
+	for _, m := range h.subjectsAmong(mentionsIn(body)) {
+		if !h.isSameRead(m.call, response.Request) {
+			calls = append(calls, m.call)
+		}
+	}
+	switch {
 	case slices.Contains(calls, out):
 		return nil, false
 	case slices.ContainsFunc(calls, h.has):
 		return h.secondReply(calls, response, body), true
+	case out != "" && bytes.Contains(body, []byte(out)):
 	case slices.ContainsFunc(h.API.Refs(body), h.has):
 		h.distrustRefs() // It may be no copy, but a ref that the vendor has used again.
 		return nil, true
@@ -124,17 +141,20 @@ func (h *vendorHistory) isEarlier(out string, response *http.Response, body []by
 	return nil, false
 }
 
+// isSameRead reports whether that earlier call's response may rightly answer the request, which is nil on an idle socket.
+func (h *vendorHistory) isSameRead(call string, request *http.Request) bool {
+	url, wasRead := h.reads[xxhash.Sum64String(call)]
+	return wasRead && request != nil && url == hashOfURL(request)
+}
+
+func hashOfURL(request *http.Request) uint64 { return xxhash.Sum64String(request.URL.RequestURI()) }
+
 // secondReply reads a response that names the previous call alone. It may be the only sign of a second performance.
 func (h *vendorHistory) secondReply(calls []string, response *http.Response, body []byte) *wire.Reply {
 	if !slices.Equal(slices.Compact(calls), []string{h.previous.Call}) {
 		return nil
 	}
-	reply, _, err := h.API.Reply(h.previous, response.StatusCode, body)
-	if err != nil {
-		return nil
-	}
-	late, _ := newReply(h.previous.Call, reply) // One that is too long is left out.
-	return late
+	return h.lateReply(h.previous, response, body)
 }
 
 // callsIn returns the words of a body that may be calls' ids.

@@ -135,7 +135,7 @@ func (p *pool) hangUp(socket *idleSocket) {
 		return
 	}
 	_ = socket.SetReadDeadline(time.Now().Add(lastWordsTime)) // It fails only for a socket that has ended.
-	_, _, _ = p.readPastEarlier(socket, "")                   // Nothing is out that the rest could answer.
+	_, _, _ = p.readPastEarlier(socket, "", nil)              // Nothing is out that the rest could answer.
 }
 
 func isClosed(signal <-chan struct{}) bool {

@@ -52,7 +52,7 @@ func gunzip(body []byte) []byte {
 // other one is this call's, however bad it is: a socket has one call out.
 func (p *pool) readAnswer(socket *idleSocket, call *exchange) (staysOpen bool) {
 	vote := call.vote
-	response, body, err := p.readPastEarlier(socket, vote.Call)
+	response, body, err := p.readPastEarlier(socket, vote.Call, call.request)
 	switch {
 	case socket.limited.N <= 0:
 		p.deliver(received{err: &BadReply{Calls: []string{vote.Call}, Endless: true, Why: errEndless}})
@@ -61,10 +61,16 @@ func (p *pool) readAnswer(socket *idleSocket, call *exchange) (staysOpen bool) {
 		p.deliver(received{err: noReply(vote, errors.New("no whole HTTP response came"), 0)})
 		return false
 	}
-	if response.Request = call.request; p.Witness != nil {
+	if p.Witness != nil {
 		p.Witness(vote, response.StatusCode, body)
 	}
 	reply, err := p.replyTo(vote, response, body)
+	if declined, is := errors.AsType[*Declined](err); is && declined.Why == errCrossed {
+		if proof := p.proofIn(response, body); proof != nil {
+			p.deliver(received{reply: proof})
+		}
+		body = nil // It must not mark this call's response, which may still come.
+	}
 	p.noteAccess(response.StatusCode, err == nil)
 	if vote.FollowsUp() && err != nil {
 		p.pauses.add(vote.Call, retryAfter(response))
@@ -75,12 +81,13 @@ func (p *pool) readAnswer(socket *idleSocket, call *exchange) (staysOpen bool) {
 }
 
 // readPastEarlier returns the first response that is to no earlier call than the one that is out. It delivers the late replies on its way.
-func (p *pool) readPastEarlier(socket *idleSocket, out string) (*http.Response, []byte, error) {
+func (p *pool) readPastEarlier(socket *idleSocket, out string, request *http.Request) (*http.Response, []byte, error) {
 	for {
 		response, body, err := readResponse(socket.responses)
 		if err != nil {
 			return nil, nil, err
 		}
+		response.Request = request
 		late, earlier := socket.history.isEarlier(out, response, body)
 		if !earlier {
 			return response, body, nil

@@ -12,6 +12,7 @@ import (
 	"larchfield.example/unidose/internal/setup/access"
 	"larchfield.example/unidose/internal/setup/config"
 	"larchfield.example/unidose/internal/setup/keys"
+	"larchfield.example/unidose/internal/setup/mapping"
 	"larchfield.example/unidose/internal/sys/durable"
 )
 
@@ -59,12 +60,19 @@ func WriteBundles(d *config.Deployment) (int, error) {
 // mappingsOf returns those that a shim needs and the deployment's folder has. Their secrets are never copied.
 func mappingsOf(d *config.Deployment, shim string) (files []string) {
 	for _, system := range d.Fronted(shim) {
-		if _, err := os.Stat(system.Mapping); err == nil && strings.HasPrefix(system.Mapping, d.Dir+string(filepath.Separator)) {
-			files = append(files, system.Mapping)
+		if system.Mapping == "" {
+			continue
+		}
+		files = append(files, system.Mapping)
+		for _, neighbour := range mapping.Neighbours(d, system) { // It compares its lookups with theirs.
+			files = append(files, neighbour.Mapping)
 		}
 	}
 	slices.Sort(files)
-	return slices.Compact(files)
+	return slices.DeleteFunc(slices.Compact(files), func(file string) bool {
+		_, err := os.Stat(file)
+		return err != nil || !strings.HasPrefix(file, d.Dir+string(filepath.Separator))
+	})
 }
 
 // dropOthersKeys takes a node's key out of the bundle of a host that no longer runs it.

@@ -58,23 +58,30 @@ func (x *exchange) isNarrowedBy(field string, sent []string) bool {
 // If that call is another system's, it depends on their addresses, and so is left to Suits.
 func (r *reader) checkLookupsApart() {
 	const flaw = "must send {call}, or it could find another call with the same {%s}"
-	r.besideSystem = map[string]error{}
 	for name, lookup := range r.lookups {
 		at := r.top.get("call").get(name).get("lookup").get("path")
-		for other := range r.everyCall {
-			if other == name || !lookup.byTask || !r.areFoundAlike(name, other) {
-				continue
-			}
-			at.require(engine.SystemOf(other) != r.system, flaw, r.taskField())
-			r.besideSystem[engine.SystemOf(other)] = errors.New(at.say(flaw, r.taskField()))
-		}
+		at.require(!r.findsCallOf(name, r.system, &r.Mapping), flaw, r.taskField())
+		lookup.acrossSystems = errors.New(at.say(flaw, r.taskField()))
 	}
 }
 
-func (r *reader) areFoundAlike(name, other string) bool {
-	own, others := r.everyLookup[name], r.everyLookup[other]
+// findsCallOf reports whether a call's lookup could find another call, to a system that has that mapping.
+func (m *Mapping) findsCallOf(name, system string, theirs *Mapping) bool {
+	if !m.lookups[name].byTask {
+		return false
+	}
+	for other := range theirs.everyCall {
+		if other != name && engine.SystemOf(other) == system && m.areFoundAlike(name, other, theirs) {
+			return true
+		}
+	}
+	return false
+}
+
+func (m *Mapping) areFoundAlike(name, other string, theirs *Mapping) bool {
+	own, others := m.everyLookup[name], theirs.everyLookup[other]
 	if others == nil || !others.byTask {
-		return r.everyCall[name].hasTargetOf(r.everyCall[other])
+		return m.everyCall[name].hasTargetOf(theirs.everyCall[other])
 	}
 	if !own.hasTargetOf(others) || !reflect.DeepEqual(own.body, others.body) {
 		return false
@@ -87,10 +94,8 @@ func (r *reader) areFoundAlike(name, other string) bool {
 // Suits says why an instance may not use the mapping. A lookup that names no tenant
 // is safe only where one tenant has the instance's address to itself.
 func (m *Mapping) Suits(d *config.Deployment, system *config.System) error {
-	for _, other := range d.Systems {
-		if err := m.besideSystem[other.Name]; err != nil && other.Address == system.Address {
-			return err
-		}
+	if err := m.checkNeighbours(d, system); err != nil {
+		return err
 	}
 	var errs []error
 	for _, name := range m.Lookups() {
@@ -100,6 +105,58 @@ func (m *Mapping) Suits(d *config.Deployment, system *config.System) error {
 		return err
 	}
 	return nil
+}
+
+// Neighbours returns an instance of each other system at that one's address, for each mapping that it has there.
+func Neighbours(d *config.Deployment, system *config.System) (neighbours []*config.System) {
+	seen := map[[2]string]bool{}
+	for i := range d.Systems {
+		other := &d.Systems[i]
+		if other.Name == system.Name || other.Address != system.Address {
+			continue
+		}
+		if use := [2]string{other.Name, other.Mapping}; !seen[use] {
+			seen[use], neighbours = true, append(neighbours, other)
+		}
+	}
+	return neighbours
+}
+
+func (m *Mapping) checkNeighbours(d *config.Deployment, system *config.System) error {
+	for _, name := range m.Lookups() {
+		if !m.lookups[name].byTask {
+			continue
+		}
+		for _, other := range Neighbours(d, system) {
+			theirs := m.mappingOf(d, other, system)
+			if !m.isSetApartFrom(theirs) && m.findsCallOf(name, other.Name, theirs) {
+				return m.lookups[name].acrossSystems
+			}
+		}
+	}
+	return nil
+}
+
+// mappingOf goes by this file's own tables if the neighbour's file is for another host's name, is not at hand, or is bad.
+func (m *Mapping) mappingOf(d *config.Deployment, neighbour, system *config.System) *Mapping {
+	if neighbour.Mapping == system.Mapping || neighbour.Host() != system.Host() {
+		return m
+	}
+	theirs, err := Load(d.App, neighbour)
+	if err != nil {
+		return m
+	}
+	return theirs
+}
+
+// isSetApartFrom reports whether a plain header has one value in each file, by which a gateway can route them.
+func (m *Mapping) isSetApartFrom(theirs *Mapping) bool {
+	for name, value := range m.headers {
+		if others, has := theirs.headers[name]; has && !slices.Equal(value, others) {
+			return true
+		}
+	}
+	return false
 }
 
 func servesOneTenant(d *config.Deployment, system *config.System) bool {

@@ -94,19 +94,61 @@ func TestALookupMustNeitherFindItsTasksOtherCallNorPerformItsOwn(t *testing.T) {
 	}
 }
 
+var books = (&once.App[struct{ Memo string }]{
+	Name:  "books",
+	Calls: []once.AnyCall{once.NewCall[posting, struct{}]("debit"), once.NewCall[posting, struct{}]("credit")},
+	Run:   func(*once.Task, struct{ Memo string }) error { return nil },
+}).Definition()
+
 func TestALookupMustNotFindTheCallOfAnotherSystemAtItsAddress(t *testing.T) {
-	application := (&once.App[struct{ Memo string }]{
-		Name:  "books",
-		Calls: []once.AnyCall{once.NewCall[posting, struct{}]("debit"), once.NewCall[posting, struct{}]("credit")},
-		Run:   func(*once.Task, struct{ Memo string }) error { return nil },
-	}).Definition()
 	for _, c := range []struct{ lookup, address, want string }{
 		{"/{tenant}/{task_id}", "x", "could find another call with the same {task_id}"},
 		{"/{tenant}/{task_id}", "y", ""},
 		{"/{tenant}/{task_id}/KIND", "x", ""},
 	} {
 		text := strings.ReplaceAll(ledgerMapping("POST", "/KIND/{call}", c.lookup, "done"), "ledger.", "")
-		_, err := check(t, application, text, config.System{Name: "debit", Address: "x"}, config.System{Name: "credit", Address: c.address})
+		_, err := check(t, books, text, config.System{Name: "debit", Address: "x"}, config.System{Name: "credit", Address: c.address})
 		wantRefusal(t, c.lookup+" at "+c.address, err, c.want)
 	}
+}
+
+func TestALookupMustNotFindTheCallOfAnotherMappingAtItsAddress(t *testing.T) {
+	for _, c := range []struct {
+		lookup, address string
+		filesAtHand     int
+		want            string
+	}{
+		{"/{tenant}/{task_id}", "x", 2, "could find another call with the same {task_id}"},
+		{"/{tenant}/{task_id}", "y", 2, ""},
+		{"/{tenant}/{task_id}/KIND", "x", 2, ""},
+		{"/{tenant}/{task_id}/KIND", "x", 1, ""},
+	} {
+		dir := t.TempDir()
+		d := &config.Deployment{App: books, Systems: []config.System{
+			{Name: "debit", Address: "x", Mapping: filepath.Join(dir, "debit.toml")},
+			{Name: "credit", Address: c.address, Mapping: filepath.Join(dir, "credit.toml")},
+		}}
+		both := strings.ReplaceAll(ledgerMapping("POST", "/KIND/{call}", c.lookup, "done"), "ledger.", "")
+		for i, table := range strings.Split(both, "[call.")[1:][:c.filesAtHand] {
+			if err := os.WriteFile(d.Systems[i].Mapping, []byte("[call."+table), 0o600); err != nil {
+				t.Fatal(err)
+			}
+		}
+		_, err := mapping.Check(d)
+		wantRefusal(t, c.lookup+" at "+c.address, err, c.want)
+	}
+}
+
+func TestHeadersKeepTheLookupsOfTwoMappingsApart(t *testing.T) {
+	d := &config.Deployment{App: books}
+	both := strings.ReplaceAll(ledgerMapping("POST", "/KIND/{call}", "/{tenant}/{task_id}", "done"), "ledger.", "")
+	for i, name := range []string{"debit", "credit"} {
+		file, table := filepath.Join(t.TempDir(), "mapping.toml"), strings.Split(both, "[call.")[i+1]
+		if err := os.WriteFile(file, []byte(`headers = {X-Book = "`+name+"\"}\n[call."+table), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		d.Systems = append(d.Systems, config.System{Name: name, Address: "x", Mapping: file})
+	}
+	_, err := mapping.Check(d)
+	wantRefusal(t, "one lookup with two headers", err, "")
 }

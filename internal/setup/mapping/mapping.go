@@ -34,8 +34,8 @@ type Mapping struct {
 	headers   map[string]template
 	// calls and lookups are by the call's name.
 	calls, lookups map[string]*exchange
-	// besideSystem says why the mapping can't be used at the address of each other system whose call a lookup could find.
-	besideSystem map[string]error
+	// These have the file's calls to other systems too.
+	everyCall, everyLookup map[string]*exchange
 	// refs has each place where a reply finds its ref.
 	refs []pointer
 }
@@ -57,9 +57,10 @@ type exchange struct {
 	body         any
 	notPerformed []int
 	replies      []reply
-	// byTask marks a lookup that goes by its task's id. acrossTenants is its fault if it names no tenant either.
-	byTask        bool
-	acrossTenants error
+	// byTask marks a lookup that goes by its task's id. acrossTenants is its fault if it names no tenant either,
+	// and acrossSystems what to say if it could find another system's call.
+	byTask                       bool
+	acrossTenants, acrossSystems error
 }
 
 type reply struct {

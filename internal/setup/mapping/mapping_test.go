@@ -226,6 +226,18 @@ func TestAnErrorsIDIsNoRef(t *testing.T) {
 	}
 }
 
+func TestAnErrorWithEveryMemberOfAReplyMakesNoneUnlessTheReplyQuotesItsVerdict(t *testing.T) {
+	constant, quoting := edited(t), edited(t, `released = true, remaining = "/onHand"`, `released = "/success", remaining = "/onHand"`)
+	for _, body := range []string{`{"success":false,"error":"jammed","id":0,"onHand":0}`, `{"success":false,"error":"jammed","id":"r7","onHand":96}`} {
+		if reply, _, err := constant.Reply(voteFor("c1", "p1"), 200, []byte(body)); err == nil {
+			t.Errorf("%s makes %s", body, reply)
+		}
+		if reply, _, err := quoting.Reply(voteFor("c1", "p1"), 200, []byte(body)); !strings.Contains(string(reply), `"released":false`) {
+			t.Errorf("quoted, %s makes %s, %v", body, reply, err)
+		}
+	}
+}
+
 func TestTheExampleSuitsEachOfThePharmacysSystems(t *testing.T) {
 	for _, system := range pharmacy.Definition.Systems() {
 		if m, err := mapping.Load(pharmacy.Definition, &config.System{Name: system, Mapping: "../../../deploy/mapping.toml"}); err != nil || m.Warnings != nil {

@@ -28,8 +28,6 @@ type reader struct {
 	app         *app.Definition
 	system, dir string
 	top         setting
-	// These have the file's calls to other systems too.
-	everyCall, everyLookup map[string]*exchange
 	Mapping
 }
 

@@ -80,17 +80,27 @@ func (r reply) canDoWithout(status int, body []byte) bool {
 // bearsOut reports whether a body is the one that a reply with no when was written for. A status
 // alone does not show that, and the reply's constants would say what the vendor never did.
 func (s scope) bearsOut(r reply, status int) bool {
-	pointers, found := pointersIn(r.fields), 0
+	pointers, found, quotesVerdict := pointersIn(r.fields), 0, false
 	for _, at := range pointers {
 		if value, _ := at.find(s.response); value.String() != "" { // fill reports a member that comes twice.
 			found++
+			quotesVerdict = quotesVerdict || value.IsBool()
 		}
 	}
 	if isFailure(status) || !apierror.IsIn([]byte(s.response.Raw)) {
 		return found > 0 || len(pointers) == 0
 	}
-	// An error may have an id too, so only the rest of a whole reply outweighs it.
-	return found == len(pointers) && found > len(pointersIn(r.fields[ref.Name]))
+	// An error may have every member of a success. So it makes a reply only if each yes or no in that is the vendor's own.
+	return found == len(pointers) && quotesVerdict && !r.hasVerdict()
+}
+
+func (r reply) hasVerdict() bool {
+	for _, field := range r.fields {
+		if _, is := field.(bool); is {
+			return true
+		}
+	}
+	return false
 }
 
 // apply returns nil if the reply does not match.
