@@ -40,3 +40,6 @@ All that a shim can have left in it beforehand, with no dose, is a void. That sh
 
 **Tests.** `TestAControllerThatRestartsBeforeItsFirstReplyIsKnownByACallThatItPerformed` and `TestACellIsToldOfTheLastCallThatItsControllerAnsweredToAnother` in the simulator, and
 `TestAVoidThatWasNeverQuizzedDoesNotCountOnceItsRecipientIsKnown`. `TestAReplyInALaterEpochRevealsNoRecipient` holds that a spare can't use this. `restart_before_a_first_reply_test.go` shows the last case.
+
+**A cell's first call, after a shim's restart.** A cell that had never called an instance learnt of it only from the shim that had seen the other cells' calls, and only as it called. So a restart in place could need a person though the controller had served for months.
+Each cell is now told of one call in each epoch: `TestARestartNeedsNobodyThoughOnlyAnEarlierShimSawTheControllerAnswer`. The other side of the last case is [N1340](N1340-silent-controllers-spare-is-believed.md).

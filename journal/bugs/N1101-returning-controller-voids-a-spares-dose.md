@@ -18,5 +18,11 @@
 has failed a quiz and answered no call. `TestASpareThatAnotherCellFoundOutHasItsCallsVoidedByNoOtherController` shows it.
 That still doubled the dose in 2 runs of 16. The cell took the news only from an epoch's first close, and the leader's may come before the shim's. It now takes it from either. The same case then doubled no dose in 19 runs, and a twentieth gave no verdict.
 
-**Still open.** The news of a stranger travels only in the shim's close. If the shim dies with the spare, the cell that did not quiz it believes the old controller, and the dose leaves twice. `testdata/known-bugs/calls/controller-returns-after-its-spare.py` shows it.
-A spare that no cell has quizzed is a stated limit: the controller that returns has the same address, and knows the last answered call.
+**If the shim dies with the spare.** The news of a stranger travelled only in the shim's close, and was lost with it. Now each cell is told as the quiz is failed (`shim/news.go`).
+`TestEveryCellLearnsOfAStrangerBeforeTheShimDies` and `TestNewsOfAStrangerCoversTheCallsBeforeAndAfterIt` show it.
+
+**Still open: a spare that has said nothing.** Take two runs. In one the old controller restarts, hangs before it reads a call, and restarts again. In the other a spare performs that call in between.
+The shim reads the same bytes in both, and the first must need nobody. `testdata/known-bugs/calls/controller-returns-after-its-spare.py` shows the second.
+
+**Not chosen.** A quiz at the start of each connection would find a spare that answers questions and loses only the dose's reply. But every instance would be sent a `settle` for each start of a shim,
+and an idle one that is slow to answer would go on probation with no call out. It was not built.

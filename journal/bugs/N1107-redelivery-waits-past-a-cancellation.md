@@ -10,8 +10,10 @@
 
 **Not chosen.** To let a redelivery wait for nothing. A busy set of sockets would then never take one.
 
-**Cost.** Such a cancellation is answered up to a second later. If `timing.call` is 9 s or more, it may get 503 first. The wait counts from the vote, so a shim that is paused *and* then waits for a token can still be late.
+**Cost.** Such a cancellation is answered up to a second later. If `timing.call` is 9 s or more, it may get 503 first.
 
 **Test.** `TestACancellationIsNotConfirmedWhileARedeliveryWaitsAtItsShim`.
 
-**Still open.** After a pause of 1.2 s, the 202 is given as soon as the shim has forwarded the vote, while its connector may still hold it. `testdata/known-bugs/calls/redelivery_at_a_paused_shim_test.go` shows that answer. The late request itself was not played on real processes.
+**With a paused shim.** A model that tested this fix paused the shim for 0.85 s. The cell counted its wait from the vote and the connector from the forward, so the dose still left after the 202.
+From library 2, each tick looks whether a redelivery's vote has been forwarded or its epoch is over, and the wait counts from the first that finds it so. The answer is 503 after 4 s, where it was after 3.
+To have the door sleep instead would need no raise, but each resend of the cancellation would sleep again. `TestACancellationIsNotConfirmedJustAsAPausedShimTakesUpARedelivery` shows it.

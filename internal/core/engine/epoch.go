@@ -125,6 +125,13 @@ func (e *Engine) takeNewsOfCalls(in *instance, news *wire.Forwarded) {
 	if news.Answered != "" {
 		in.KnowOnlyBy(news.Answered)
 	}
+	if news.JustAnswered != "" {
+		e.knowBy(in, []byte(news.JustAnswered))
+	}
+	if news.Stranger {
+		in.NoteStranger()
+		e.suspectStranger(in)
+	}
 	if denied := e.boundCall(news.Denied); denied.exists() && denied.instance() == in {
 		denied.takeDenial()
 	}

@@ -62,6 +62,7 @@ type followUps map[*instance]int
 
 // followUp is for each tick, and each call that lacks its reply.
 func (e *Engine) followUp(c call, made followUps) {
+	c.noteForwarded()
 	if !c.lacksReply() || !c.wasSent() || !c.instance().Open || c.task.Suspended {
 		return
 	}
@@ -82,7 +83,9 @@ func (e *Engine) followUp(c call, made followUps) {
 	// They take turns, and the lookup goes first because it performs nothing.
 	switch lookupsTurn := canLookUp && f.Count%2 == 0; {
 	case c.mayRedeliver() && !lookupsTurn:
-		f.Redeliveries++
+		if f.Redeliveries++; e.hasLibrary(2) {
+			f.UnsentNonce, f.UnsentNumber = c.instance().Nonce, c.instance().NextNumber()
+		}
 		e.ask(c, batch.Vote{Request: f.Request, Redelivery: true, DeadlineMs: c.redeliverUntilMS()})
 	case canLookUp:
 		e.ask(c, batch.Vote{Request: f.Request, Lookup: true})
@@ -120,6 +123,17 @@ func (c call) followUpIsDue() bool {
 	return !e.isAhead(b.SettleMs + wait)
 }
 
+// noteForwarded dates the end of a redelivery's wait for its shim, which may have been paused.
+func (c call) noteForwarded() {
+	f := c.rare().FollowUp
+	if f.GetUnsentNumber() == 0 {
+		return
+	}
+	if in := c.instance(); !in.Holds(f.UnsentNonce) || in.Forwarded >= f.UnsentNumber {
+		f.UnsentNonce, f.UnsentNumber, f.ForwardedMs = 0, 0, c.task.engine.state.NowMs
+	}
+}
+
 // HasUnsentRedelivery reports whether a shim has yet to send, or to drop, a redelivery that was voted for the task.
 func (e *Engine) HasUnsentRedelivery(tenant, id string) bool {
 	task := e.named(taskKey{tenant, id})
@@ -138,9 +152,10 @@ func (c call) hasUnsentRedelivery() bool {
 	if c.redeliveries() == 0 {
 		return false
 	}
-	if c.mayBeQueued() {
+	if c.rare().FollowUp.UnsentNumber != 0 || c.mayBeQueued() {
 		return true
 	}
+	// A vote from before library 2 has left no number.
 	id := c.attemptID()
 	return slices.ContainsFunc(c.instance().Epoch.Stream(), func(vote *batch.Vote) bool { return vote.Redelivery && vote.Call == id })
 }
@@ -152,5 +167,5 @@ const QueueShare = 3
 func (c call) mayBeQueued() bool {
 	e := c.task.engine
 	lastVotedMS := min(c.rare().SettleMs, c.task.rare().Cancellation.GetAtMs())
-	return e.isAhead(lastVotedMS + tickMS + e.callMS(c.instance())/QueueShare)
+	return e.isAhead(max(lastVotedMS, c.rare().FollowUp.ForwardedMs) + tickMS + e.callMS(c.instance())/QueueShare)
 }

@@ -106,6 +106,17 @@ func TestAnUnlistedErrorLeavesACallInDoubt(t *testing.T) {
 	v.Want("first", "in_doubt")
 }
 
+func TestADoubtSaysThatAVoidFailsItsTaskIfThePauseOutlastsTheDeadline(t *testing.T) {
+	for retryAfterMS, want := range map[uint32]string{5_000: engine.SentAgain, 120_000: engine.TaskFails} {
+		v := callOut(t, "cabinet", nil)
+		v.end("first", &wire.Unsent{NoReply: true, RetryAfterMs: retryAfterMS})
+		v.votesOver(40, 100*time.Millisecond)
+		if doubts := v.Doubts(); len(doubts) != 1 || doubts[0].IfVoid != want {
+			t.Errorf("with a pause of %d ms, the doubts are %+v", retryAfterMS, doubts)
+		}
+	}
+}
+
 func TestAReadOnlyCallWithNoReplyFailsItsTaskAtOnce(t *testing.T) {
 	v := callOut(t, "formulary", nil)
 	v.end("first", &wire.Unsent{NoReply: true})

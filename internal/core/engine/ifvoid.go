@@ -23,6 +23,8 @@ func (c call) ifVoid() (outcome string, deadlineMS int64) {
 		return SentAgain, 0
 	case t.rare().Cancellation != nil, e.late(t, e.state.NowMs), c.Overtaken, c.LeftLane, t.rare().Fault != "":
 		return TaskFails, 0
+	case e.isAhead(c.rare().PausedUntilMs) && c.pausesPastDeadline():
+		return TaskFails, 0
 	}
 	return SentAgain, e.deadlineMS(t)
 }

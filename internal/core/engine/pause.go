@@ -62,8 +62,10 @@ func (c call) mustPause() bool {
 }
 
 // outlastsDeadline reports whether the task would fail before its paused call could be made.
-func (c call) outlastsDeadline() bool {
-	return c.task.canFail() && c.rare().PausedUntilMs >= c.task.engine.deadlineMS(c.task)
+func (c call) outlastsDeadline() bool { return c.task.canFail() && c.pausesPastDeadline() }
+
+func (c call) pausesPastDeadline() bool {
+	return c.rare().PausedUntilMs >= c.task.engine.deadlineMS(c.task)
 }
 
 // isPaused is for a call that is about to be bound. A task with no time left gives up, and lets its lanes go on.

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"slices"
 
 	"larchfield.example/unidose/internal/core/wire"
@@ -32,9 +33,33 @@ func (c call) keepForQuiz() {
 	case !c.task.engine.hasLibrary(1):
 		c.keepForAddressQuiz()
 	case in.WentTo(c.Epoch, in.Whereabouts.GetAddress()):
-		in.NoteAnswered(c.scratchID(), c.time().Tick)
-		in.KeepAnswered(c.time().Call)
+		later := c.laterAnswered()
+		c.task.engine.knowBy(in, c.scratchID())
+		in.NoteDisplaced(later)
 	}
+}
+
+// laterAnswered returns a call that a doubt's recipient has answered since it was sent, or "". A stale copy may know the doubt and not that.
+func (c call) laterAnswered() string {
+	r, w := c.rare().Recipient, c.instance().Whereabouts
+	if r == nil || r.UnprovenVoid || !c.task.engine.hasLibrary(2) {
+		return ""
+	}
+	if w.GetAnsweredTick() < c.Binding.Tick {
+		return ""
+	}
+	// Only its quizzes are known to be its recipient's.
+	if later := cmp.Or(w.GetDisplaced(), string(w.GetAnswered())); slices.Contains(r.Quizzes, later) {
+		return later
+	}
+	return ""
+}
+
+// knowBy takes the id of a call that the instance has just answered.
+func (e *Engine) knowBy(in *instance, call []byte) {
+	now := e.timeAt(in)
+	in.NoteAnswered(call, now.Tick)
+	in.KeepAnswered(now.Call)
 }
 
 // noteRecipient is for an attempt whose reply is missed, or whose epoch is over.
@@ -47,6 +72,7 @@ func (c call) noteRecipient() {
 		r = &wire.Recipient{MayBeStranger: in.Whereabouts.GetStranger()}
 		c.ownRare().Recipient = r
 		addQuiz(r, in.AnsweredBefore(c.Epoch, c.Binding.Tick))
+		addQuiz(r, in.Whereabouts.GetDisplaced())
 	}
 	if !r.Interrupted && !r.UnprovenVoid {
 		addQuiz(r, in.LastAnswered(c.Epoch))
@@ -74,16 +100,21 @@ func (e *Engine) takeNewsOfRecipient(in *instance, news *wire.CloseEpoch) {
 	switch {
 	case !e.hasLibrary(2):
 	case news.Stranger:
-		for _, call := range e.callsOut(in) {
-			if call.Epoch == in.Number {
-				call.noteRecipient()
-				call.ownRare().Recipient.MayBeStranger = true
-			}
-		}
+		e.suspectStranger(in)
 	case news.Answered != "":
 		e.noteRecipients(in, false)
 		in.NoteAnswered([]byte(news.Answered), e.state.Ticks)
 		e.noteRecipients(in, false)
+	}
+}
+
+// suspectStranger marks the calls that are out in the latest epoch.
+func (e *Engine) suspectStranger(in *instance) {
+	for _, call := range e.callsOut(in) {
+		if call.Epoch == in.Number {
+			call.noteRecipient()
+			call.ownRare().Recipient.MayBeStranger = true
+		}
 	}
 }
 
@@ -130,11 +161,18 @@ func (c call) isFromRecipient(void *wire.Reply) bool {
 		return false
 	case r.MayBeStranger && void.Quizzed:
 		return false
-	case !c.hasUnknownRecipient():
+	case void.OnOwnSocket && c.task.engine.hasLibrary(2):
+		return true
+	case !c.hasUnknownRecipient() && !c.bypassesRecipient(void):
 		return true
 	}
 	// It had answered nothing, so nothing tells its restart from a spare. Then no task is staked on a guess.
 	return c.spec.Harmless || c.task.hasActed()
+}
+
+// bypassesRecipient reports whether a void with no quiz has come round a recipient that has fallen silent.
+func (c call) bypassesRecipient(void *wire.Reply) bool {
+	return void.PastOwnSocket && c.task.engine.hasLibrary(2)
 }
 
 // takeUnprovenVoid leaves the attempt to a person, and with it the doubts that can only be settled after it.
@@ -144,7 +182,8 @@ func (c call) takeUnprovenVoid(void *wire.Reply) {
 	}
 	for _, doubt := range append(c.doubtsAhead(), c) {
 		doubt.noteRecipient()
-		doubt.ownRare().Recipient.UnprovenVoid = true
+		r := doubt.ownRare().Recipient
+		r.UnprovenVoid, r.Interrupted = true, r.Interrupted || c.bypassesRecipient(void)
 	}
 	c.task.engine.noteLostCalls(c.instance())
 }

@@ -231,3 +231,55 @@ func TestAQuietCellDoesNotQuizWithARetiredControllersCall(t *testing.T) {
 	restartCabinetInPlace(c)
 	wantQuizzes(t, c, "busy")
 }
+
+func tellOfCabinet(c *et.Cell, news *wire.Forwarded) {
+	news.System, news.Nonce = "cabinet", c.Epoch("cabinet").Nonce
+	c.Commit(&wire.Command{Kind: &wire.Command_Forwarded{Forwarded: news}})
+}
+
+func TestNewsOfAStrangerCoversTheCallsBeforeAndAfterIt(t *testing.T) {
+	c := lostAfter(t, "done")
+	tellOfCabinet(c, &wire.Forwarded{Stranger: true})
+	c.Place(c.Order("later", "dee", "insulin"), et.Free)
+	restartCabinetInPlace(c)
+	c.WantSent("cabinet", "settle lost", "settle later")
+	for _, id := range []string{"lost", "later"} {
+		report(c, &wire.Reply{Call: c.Call("cabinet", id, 1), Address: oldAddress, Quizzed: true})
+	}
+	c.WantSent("cabinet")
+}
+
+func TestAnotherCellsLaterCallIsAQuizBesideTheEarlierOne(t *testing.T) {
+	c := lostAfter(t, "early")
+	tellOfCabinet(c, &wire.Forwarded{JustAnswered: "b:9:h2:busy:cabinet:1"})
+	restartCabinetInPlace(c)
+	wantQuizzes(t, c, "early", "busy")
+}
+
+func TestTheReplyThatSettlesAnOldDoubtMovesNoQuizBack(t *testing.T) {
+	c := et.New(t)
+	reachCabinetAt(c, oldAddress)
+	c.Place(c.Order("old", "ann", "insulin"), et.Free)
+	c.WantSent("cabinet", "old")
+	c.Tick(100 * time.Millisecond)
+	c.Dispense(c.Order("last", "dee", "saline"))
+	c.TimeOut()
+	c.WantSent("cabinet", "settle old")
+	c.Reply("cabinet", "old", et.Released)
+	c.Tick(100 * time.Millisecond)
+	c.Place(c.Order("lost", "bob", "aspirin"), et.Free)
+	c.WantSent("cabinet", "lost")
+	restartCabinetInPlace(c)
+	wantQuizzes(t, c, "old", "last")
+}
+
+func TestAControllerThatFellSilentAtItsFirstDoseIsKnownOnlyByItsSocket(t *testing.T) {
+	c := lostAfter(t)
+	reachCabinetAt(c, oldAddress)
+	wantQuizzes(t, c)
+	report(c, &wire.Reply{Call: c.Call("cabinet", "lost", 1), Address: oldAddress, PastOwnSocket: true})
+	voidLost(c, oldAddress, false)
+	wantLeftToAPerson(t, c)
+	report(c, &wire.Reply{Call: c.Call("cabinet", "lost", 1), Address: oldAddress, OnOwnSocket: true})
+	c.WantSent("cabinet", "lost")
+}

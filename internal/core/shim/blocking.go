@@ -3,8 +3,6 @@ package shim
 import (
 	"strings"
 	"time"
-
-	"larchfield.example/unidose/internal/core/wire/batch"
 )
 
 // An old connection is kept in case a call that has had one answer gets another. But a system may serve only one
@@ -50,7 +48,7 @@ func (in *instance) askOldConnection() {
 	b.asked = true
 	call, _ := b.old.unanswered.add(b.call, &s.spareCalls)
 	call.stream, call.sentAt, call.questions, call.isQuiz = b.old.senders[0].stream, s.now, 1, true
-	s.effects.Forward = append(s.effects.Forward, Batch{b.old.number, []*batch.Vote{{Call: b.call}}})
+	b.old.sendQuestion(b.call)
 }
 
 // mayBeBlocked reports whether the connection that answered last is being kept for second answers.

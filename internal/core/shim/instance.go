@@ -114,7 +114,9 @@ func (in *instance) tend() (more bool) {
 		st.tendEpoch()
 		more = st.forward() || more
 	}
+	in.spreadNews()
 	in.putQuizzes()
+	in.sendOwnQuestions()
 	in.ask()
 	in.endBatch()
 	return more
@@ -128,7 +130,7 @@ func (in *instance) wanted() bool {
 // watchStreams is a heartbeat's look at the epochs, and ends the watch on the instances that are at rest.
 func (s *Shim) watchStreams() {
 	s.roster.watched = slices.DeleteFunc(s.roster.watched, func(in *instance) bool {
-		in.watched = in.stirred || !in.outsideAtRest() || !in.questions.atRest()
+		in.watched = in.spreadNews() || in.stirred || !in.outsideAtRest() || !in.questions.atRest()
 		for _, st := range in.streams {
 			if st.epoch != nil {
 				st.reportForwarded()

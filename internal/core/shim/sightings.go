@@ -38,14 +38,23 @@ type sightings struct {
 // sight notes a call if the system has named what it did. Any other reply may be a gateway's, of which no log has a line.
 func (conn *connection) sight(call *sentCall, reply []byte) {
 	if m := &call.stream.cell.memory; call.made() && gjson.GetBytes(reply, "ref").String() != "" {
-		conn.performed, conn.performedAt = append(conn.performed[:0], call.id...), conn.instance.shim.now
+		conn.notePerformed(call)
 		m.sightings.add(seenCall{call.hash, call.stream.instance.ID, m.seen.atMS})
 	}
 }
 
+func (s *sightings) find(instance uint64) (i int, found bool) {
+	return slices.BinarySearchFunc(s.latest, instance, func(seen seenCall, id uint64) int { return cmp.Compare(seen.instance, id) })
+}
+
+func (s *sightings) hasCalled(instance uint64) bool {
+	_, found := s.find(instance)
+	return found
+}
+
 // noteCalled returns the instance's latest, which names no call until one has been seen performed.
 func (s *sightings) noteCalled(instance uint64) *seenCall {
-	i, found := slices.BinarySearchFunc(s.latest, instance, func(seen seenCall, id uint64) int { return cmp.Compare(seen.instance, id) })
+	i, found := s.find(instance)
 	if !found {
 		s.latest, s.unsaved = slices.Insert(s.latest, i, seenCall{instance: instance}), true
 	}

@@ -53,6 +53,7 @@ type epoch struct {
 	// uncoveredFor counts the heartbeats for which it has stood still while there was more.
 	covered      uint64
 	uncoveredFor int
+	news         toldNews
 }
 
 type progress struct {
@@ -63,14 +64,6 @@ type progress struct {
 }
 
 func (e *epoch) atRest() bool { return e.covered == e.sent && slices.Max(e.voted[:]) < e.next }
-
-// lastPerformed returns "" for a call from before the epoch, since the cell may know a later one.
-func (e *epoch) lastPerformed() string {
-	if e.connection.performedAt < e.openedAt {
-		return ""
-	}
-	return string(e.connection.performed)
-}
 
 // hear takes what a replica says of the stream.
 func (st *stream) hear(id uint64, said *wire.Stream) {
@@ -124,7 +117,7 @@ func (st *stream) openEpoch() {
 	st.opened = st.latest.number + 1
 	secret := s.random.Uint64()
 	e := &epoch{number: st.opened, nonce: wire.NonceOf(secret), secret: secret, connection: in.outside.current, openedAt: s.now, sentAt: s.now}
-	e.next, e.told.window = 1, st.window()
+	e.next, e.told.window, e.news.performances = 1, st.window(), e.connection.performances
 	st.epoch, c.memory.epoch = e, max(c.memory.epoch, e.number)
 	c.epochs, c.changed = c.epochs+1, append(c.changed, st)
 	c.outbox.add(&wire.Command{Kind: &wire.Command_OpenEpoch{OpenEpoch: &wire.OpenEpoch{
@@ -144,7 +137,7 @@ func (st *stream) closeEpoch(repliesExpected bool) {
 	c.outbox.add(&wire.Command{Kind: &wire.Command_CloseEpoch{CloseEpoch: &wire.CloseEpoch{
 		System: in.shim.System, Instance: in.ID, Number: e.number, Nonce: e.nonce, Secret: e.secret,
 		Forwarded: new(e.next - 1), Draining: repliesExpected, Restarted: st.afterRestart > e.number,
-		Answered: e.lastPerformed(), Stranger: e.connection.failedQuiz && len(e.connection.performed) == 0,
+		Answered: e.lastPerformed(), Stranger: e.connection.isStrangers(),
 	}}})
 	st.epoch, c.epochs, c.changed = nil, c.epochs-1, append(c.changed, st)
 }
@@ -188,17 +181,6 @@ func (st *stream) reportForwarded() {
 	}
 	e.told, e.covered, e.uncoveredFor = now, e.sent, 0
 	st.tellProgress(&wire.Forwarded{})
-}
-
-// catchUp comes before each call. It tells a cell that has been quiet of another's last call, since this shim may die with the controller.
-func (st *stream) catchUp() {
-	s, e := st.instance.shim, st.epoch
-	if e.sent > 0 && s.now-e.sentAt < st.instance.Call {
-		return
-	}
-	if last := e.lastPerformed(); last != "" && originOf(last) != s.Cells[st.cell.index] {
-		st.tellProgress(&wire.Forwarded{Answered: last})
-	}
 }
 
 // tellProgress sends the news with what the cell was last told.

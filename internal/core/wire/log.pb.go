@@ -1829,7 +1829,11 @@ type Reply struct {
 	FailedQuiz bool `protobuf:"varint,840,opt,name=failed_quiz,json=failedQuiz,proto3" json:"failed_quiz,omitempty"`
 	// It is a void that needed a quiz: its question had some, and it did not come on the socket that took the call.
 	// With a body and unasked, it is the reply to a quiz.
-	Quizzed       bool `protobuf:"varint,1100,opt,name=quizzed,proto3" json:"quizzed,omitempty"`
+	Quizzed bool `protobuf:"varint,1100,opt,name=quizzed,proto3" json:"quizzed,omitempty"`
+	// It is a void that came on the very socket that took the call.
+	OnOwnSocket bool `protobuf:"varint,1340,opt,name=on_own_socket,json=onOwnSocket,proto3" json:"on_own_socket,omitempty"`
+	// It is a void with no quiz that came on another, while that socket is still open and has said nothing of the call.
+	PastOwnSocket bool `protobuf:"varint,1341,opt,name=past_own_socket,json=pastOwnSocket,proto3" json:"past_own_socket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1923,6 +1927,20 @@ func (x *Reply) GetFailedQuiz() bool {
 func (x *Reply) GetQuizzed() bool {
 	if x != nil {
 		return x.Quizzed
+	}
+	return false
+}
+
+func (x *Reply) GetOnOwnSocket() bool {
+	if x != nil {
+		return x.OnOwnSocket
+	}
+	return false
+}
+
+func (x *Reply) GetPastOwnSocket() bool {
+	if x != nil {
+		return x.PastOwnSocket
 	}
 	return false
 }
@@ -2373,8 +2391,12 @@ type Forwarded struct {
 	Window     uint32 `protobuf:"varint,130,opt,name=window,proto3" json:"window,omitempty"`
 	SureWindow uint32 `protobuf:"varint,131,opt,name=sure_window,json=sureWindow,proto3" json:"sure_window,omitempty"`
 	Secret     uint64 `protobuf:"fixed64,60,opt,name=secret,proto3" json:"secret,omitempty"`
-	// As in CloseEpoch.
+	// Another cell's call, which was performed on the epoch's connection before any that this cell now awaits was sent.
 	Answered string `protobuf:"bytes,1100,opt,name=answered,proto3" json:"answered,omitempty"`
+	// The last call that was performed there, if it is another cell's. Calls that are out may be older.
+	JustAnswered string `protobuf:"bytes,1340,opt,name=just_answered,json=justAnswered,proto3" json:"just_answered,omitempty"`
+	// As in CloseEpoch.
+	Stranger bool `protobuf:"varint,1341,opt,name=stranger,proto3" json:"stranger,omitempty"`
 	// This call has had an error, such as HL7's AR, which its reply may still follow.
 	Denied        string `protobuf:"bytes,1101,opt,name=denied,proto3" json:"denied,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2472,6 +2494,20 @@ func (x *Forwarded) GetAnswered() string {
 		return x.Answered
 	}
 	return ""
+}
+
+func (x *Forwarded) GetJustAnswered() string {
+	if x != nil {
+		return x.JustAnswered
+	}
+	return ""
+}
+
+func (x *Forwarded) GetStranger() bool {
+	if x != nil {
+		return x.Stranger
+	}
+	return false
 }
 
 func (x *Forwarded) GetDenied() string {
@@ -2858,7 +2894,7 @@ const file_log_proto_rawDesc = "" +
 	"\x05up_to\x18\x02 \x01(\x03R\x04upTo\"0\n" +
 	"\x06Notice\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\tR\x02id\"\xf0\x01\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\"\xbe\x02\n" +
 	"\x05Reply\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\tR\x04call\x12\x12\n" +
 	"\x04body\x18\x02 \x01(\fR\x04body\x12\x18\n" +
@@ -2870,7 +2906,11 @@ const file_log_proto_rawDesc = "" +
 	"\aaddress\x18\xba\x04 \x01(\x06R\aaddress\x12 \n" +
 	"\vfailed_quiz\x18\xc8\x06 \x01(\bR\n" +
 	"failedQuiz\x12\x19\n" +
-	"\aquizzed\x18\xcc\b \x01(\bR\aquizzed\"\xb2\x01\n" +
+	"\aquizzed\x18\xcc\b \x01(\bR\aquizzed\x12#\n" +
+	"\ron_own_socket\x18\xbc\n" +
+	" \x01(\bR\vonOwnSocket\x12'\n" +
+	"\x0fpast_own_socket\x18\xbd\n" +
+	" \x01(\bR\rpastOwnSocket\"\xb2\x01\n" +
 	"\bBadReply\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\tR\x04call\x12\x1c\n" +
 	"\tperformed\x18\x02 \x01(\bR\tperformed\x12\x18\n" +
@@ -2913,7 +2953,7 @@ const file_log_proto_rawDesc = "" +
 	"\bstranger\x18\xcd\b \x01(\bR\bstranger\x12\x16\n" +
 	"\x06secret\x18< \x01(\x06R\x06secretB\f\n" +
 	"\n" +
-	"_forwarded\"\x99\x02\n" +
+	"_forwarded\"\xdc\x02\n" +
 	"\tForwarded\x12\x16\n" +
 	"\x06system\x18\x01 \x01(\tR\x06system\x12\x1a\n" +
 	"\binstance\x18\t \x01(\x04R\binstance\x12\x14\n" +
@@ -2925,7 +2965,11 @@ const file_log_proto_rawDesc = "" +
 	"\vsure_window\x18\x83\x01 \x01(\rR\n" +
 	"sureWindow\x12\x16\n" +
 	"\x06secret\x18< \x01(\x06R\x06secret\x12\x1b\n" +
-	"\banswered\x18\xcc\b \x01(\tR\banswered\x12\x17\n" +
+	"\banswered\x18\xcc\b \x01(\tR\banswered\x12$\n" +
+	"\rjust_answered\x18\xbc\n" +
+	" \x01(\tR\fjustAnswered\x12\x1b\n" +
+	"\bstranger\x18\xbd\n" +
+	" \x01(\bR\bstranger\x12\x17\n" +
 	"\x06denied\x18\xcd\b \x01(\tR\x06denied\"\xa5\x02\n" +
 	"\x06Unsent\x12\x16\n" +
 	"\x06system\x18\x01 \x01(\tR\x06system\x12\x1a\n" +

@@ -1281,6 +1281,12 @@ func (this *Reply) EqualVT(that *Reply) bool {
 	if this.Quizzed != that.Quizzed {
 		return false
 	}
+	if this.OnOwnSocket != that.OnOwnSocket {
+		return false
+	}
+	if this.PastOwnSocket != that.PastOwnSocket {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1459,6 +1465,12 @@ func (this *Forwarded) EqualVT(that *Forwarded) bool {
 		return false
 	}
 	if this.Denied != that.Denied {
+		return false
+	}
+	if this.JustAnswered != that.JustAnswered {
+		return false
+	}
+	if this.Stranger != that.Stranger {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3445,6 +3457,30 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PastOwnSocket {
+		i--
+		if m.PastOwnSocket {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x53
+		i--
+		dAtA[i] = 0xe8
+	}
+	if m.OnOwnSocket {
+		i--
+		if m.OnOwnSocket {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x53
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.Quizzed {
 		i--
 		if m.Quizzed {
@@ -3943,6 +3979,27 @@ func (m *Forwarded) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Stranger {
+		i--
+		if m.Stranger {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x53
+		i--
+		dAtA[i] = 0xe8
+	}
+	if len(m.JustAnswered) > 0 {
+		i -= len(m.JustAnswered)
+		copy(dAtA[i:], m.JustAnswered)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.JustAnswered)))
+		i--
+		dAtA[i] = 0x53
+		i--
+		dAtA[i] = 0xe2
 	}
 	if len(m.Denied) > 0 {
 		i -= len(m.Denied)
@@ -5133,6 +5190,12 @@ func (m *Reply) SizeVT() (n int) {
 	if m.Quizzed {
 		n += 3
 	}
+	if m.OnOwnSocket {
+		n += 3
+	}
+	if m.PastOwnSocket {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5325,6 +5388,13 @@ func (m *Forwarded) SizeVT() (n int) {
 	l = len(m.Denied)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.JustAnswered)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Stranger {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9621,6 +9691,46 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Quizzed = bool(v != 0)
+		case 1340:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OnOwnSocket", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OnOwnSocket = bool(v != 0)
+		case 1341:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PastOwnSocket", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.PastOwnSocket = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10794,6 +10904,58 @@ func (m *Forwarded) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Denied = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 1340:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field JustAnswered", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.JustAnswered = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 1341:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stranger", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Stranger = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11868,6 +12030,46 @@ func (m *Reply) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Quizzed = bool(v != 0)
+		case 1340:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OnOwnSocket", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OnOwnSocket = bool(v != 0)
+		case 1341:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PastOwnSocket", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.PastOwnSocket = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

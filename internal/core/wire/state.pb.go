@@ -1298,7 +1298,9 @@ type Whereabouts struct {
 	// Earlier calls that were answered there, a call's time apart and the oldest first.
 	Earlier []*AnsweredCall `protobuf:"bytes,6,rep,name=earlier,proto3" json:"earlier,omitempty"`
 	// The controller there has failed a quiz, and has answered no call since the one that would have passed.
-	Stranger      bool `protobuf:"varint,7,opt,name=stranger,proto3" json:"stranger,omitempty"`
+	Stranger bool `protobuf:"varint,7,opt,name=stranger,proto3" json:"stranger,omitempty"`
+	// If the answered call is an old doubt, this is the one whose place it took. That may have been performed later.
+	Displaced     string `protobuf:"bytes,1340,opt,name=displaced,proto3" json:"displaced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1380,6 +1382,13 @@ func (x *Whereabouts) GetStranger() bool {
 		return x.Stranger
 	}
 	return false
+}
+
+func (x *Whereabouts) GetDisplaced() string {
+	if x != nil {
+		return x.Displaced
+	}
+	return ""
 }
 
 type AnsweredCall struct {
@@ -3505,8 +3514,12 @@ type FollowUp struct {
 	KeyKeptMs int64  `protobuf:"varint,2,opt,name=key_kept_ms,json=keyKeptMs,proto3" json:"key_kept_ms,omitempty"`
 	Terms     uint64 `protobuf:"fixed64,3,opt,name=terms,proto3" json:"terms,omitempty"`
 	// How often it has been followed up, and how many of those were redeliveries.
-	Count         uint32 `protobuf:"varint,4,opt,name=count,proto3" json:"count,omitempty"`
-	Redeliveries  uint32 `protobuf:"varint,5,opt,name=redeliveries,proto3" json:"redeliveries,omitempty"`
+	Count        uint32 `protobuf:"varint,4,opt,name=count,proto3" json:"count,omitempty"`
+	Redeliveries uint32 `protobuf:"varint,5,opt,name=redeliveries,proto3" json:"redeliveries,omitempty"`
+	// The last redelivery's epoch and number, until a tick finds that vote forwarded or that epoch over. Then that tick's time.
+	UnsentNonce   uint64 `protobuf:"fixed64,1340,opt,name=unsent_nonce,json=unsentNonce,proto3" json:"unsent_nonce,omitempty"`
+	UnsentNumber  uint64 `protobuf:"varint,1341,opt,name=unsent_number,json=unsentNumber,proto3" json:"unsent_number,omitempty"`
+	ForwardedMs   int64  `protobuf:"varint,1342,opt,name=forwarded_ms,json=forwardedMs,proto3" json:"forwarded_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3572,6 +3585,27 @@ func (x *FollowUp) GetCount() uint32 {
 func (x *FollowUp) GetRedeliveries() uint32 {
 	if x != nil {
 		return x.Redeliveries
+	}
+	return 0
+}
+
+func (x *FollowUp) GetUnsentNonce() uint64 {
+	if x != nil {
+		return x.UnsentNonce
+	}
+	return 0
+}
+
+func (x *FollowUp) GetUnsentNumber() uint64 {
+	if x != nil {
+		return x.UnsentNumber
+	}
+	return 0
+}
+
+func (x *FollowUp) GetForwardedMs() int64 {
+	if x != nil {
+		return x.ForwardedMs
 	}
 	return 0
 }
@@ -4095,7 +4129,7 @@ const file_state_proto_rawDesc = "" +
 	"\vwhereabouts\x18\xba\x04 \x01(\v2\x14.unidose.WhereaboutsR\vwhereabouts\x12 \n" +
 	"\vreleased_ms\x18\xc8\x06 \x01(\x03R\n" +
 	"releasedMsJ\x04\b\t\x10\n" +
-	"\"\xff\x01\n" +
+	"\"\x9e\x02\n" +
 	"\vWhereabouts\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\x06R\aaddress\x12\x1a\n" +
 	"\banswered\x18\x02 \x01(\fR\banswered\x12#\n" +
@@ -4103,7 +4137,9 @@ const file_state_proto_rawDesc = "" +
 	"\x06former\x18\x04 \x03(\v2\x16.unidose.FormerAddressR\x06former\x12\x18\n" +
 	"\aquizzed\x18\x05 \x03(\tR\aquizzed\x12/\n" +
 	"\aearlier\x18\x06 \x03(\v2\x15.unidose.AnsweredCallR\aearlier\x12\x1a\n" +
-	"\bstranger\x18\a \x01(\bR\bstranger\"6\n" +
+	"\bstranger\x18\a \x01(\bR\bstranger\x12\x1d\n" +
+	"\tdisplaced\x18\xbc\n" +
+	" \x01(\tR\tdisplaced\"6\n" +
 	"\fAnsweredCall\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\tR\x04call\x12\x12\n" +
 	"\x04tick\x18\x02 \x01(\x04R\x04tick\"\xb3\x01\n" +
@@ -4344,13 +4380,19 @@ const file_state_proto_rawDesc = "" +
 	"\abatches\x18\x10 \x01(\rR\abatches\x12\x1a\n" +
 	"\bno_reply\x18\x88\x04 \x01(\bR\anoReply\x12/\n" +
 	"\tfollow_up\x18\x89\x04 \x01(\v2\x11.unidose.FollowUpR\bfollowUp\x121\n" +
-	"\trecipient\x18\xc8\x06 \x01(\v2\x12.unidose.RecipientR\trecipient\"\x94\x01\n" +
+	"\trecipient\x18\xc8\x06 \x01(\v2\x12.unidose.RecipientR\trecipient\"\x82\x02\n" +
 	"\bFollowUp\x12\x18\n" +
 	"\arequest\x18\x01 \x01(\fR\arequest\x12\x1e\n" +
 	"\vkey_kept_ms\x18\x02 \x01(\x03R\tkeyKeptMs\x12\x14\n" +
 	"\x05terms\x18\x03 \x01(\x06R\x05terms\x12\x14\n" +
 	"\x05count\x18\x04 \x01(\rR\x05count\x12\"\n" +
-	"\fredeliveries\x18\x05 \x01(\rR\fredeliveries\"\x87\x03\n" +
+	"\fredeliveries\x18\x05 \x01(\rR\fredeliveries\x12\"\n" +
+	"\funsent_nonce\x18\xbc\n" +
+	" \x01(\x06R\vunsentNonce\x12$\n" +
+	"\runsent_number\x18\xbd\n" +
+	" \x01(\x04R\funsentNumber\x12\"\n" +
+	"\fforwarded_ms\x18\xbe\n" +
+	" \x01(\x03R\vforwardedMs\"\x87\x03\n" +
 	"\aLogHead\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x02 \x01(\x04R\x04vote\x12\x1d\n" +

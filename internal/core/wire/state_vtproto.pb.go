@@ -601,6 +601,9 @@ func (this *Whereabouts) EqualVT(that *Whereabouts) bool {
 	if this.Stranger != that.Stranger {
 		return false
 	}
+	if this.Displaced != that.Displaced {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1484,6 +1487,15 @@ func (this *FollowUp) EqualVT(that *FollowUp) bool {
 		return false
 	}
 	if this.Redeliveries != that.Redeliveries {
+		return false
+	}
+	if this.UnsentNonce != that.UnsentNonce {
+		return false
+	}
+	if this.UnsentNumber != that.UnsentNumber {
+		return false
+	}
+	if this.ForwardedMs != that.ForwardedMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2737,6 +2749,15 @@ func (m *Whereabouts) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Displaced) > 0 {
+		i -= len(m.Displaced)
+		copy(dAtA[i:], m.Displaced)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Displaced)))
+		i--
+		dAtA[i] = 0x53
+		i--
+		dAtA[i] = 0xe2
 	}
 	if m.Stranger {
 		i--
@@ -4770,6 +4791,28 @@ func (m *FollowUp) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ForwardedMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ForwardedMs))
+		i--
+		dAtA[i] = 0x53
+		i--
+		dAtA[i] = 0xf0
+	}
+	if m.UnsentNumber != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnsentNumber))
+		i--
+		dAtA[i] = 0x53
+		i--
+		dAtA[i] = 0xe8
+	}
+	if m.UnsentNonce != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.UnsentNonce))
+		i--
+		dAtA[i] = 0x53
+		i--
+		dAtA[i] = 0xe1
+	}
 	if m.Redeliveries != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Redeliveries))
 		i--
@@ -5623,6 +5666,10 @@ func (m *Whereabouts) SizeVT() (n int) {
 	if m.Stranger {
 		n += 2
 	}
+	l = len(m.Displaced)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6439,6 +6486,15 @@ func (m *FollowUp) SizeVT() (n int) {
 	}
 	if m.Redeliveries != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Redeliveries))
+	}
+	if m.UnsentNonce != 0 {
+		n += 10
+	}
+	if m.UnsentNumber != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnsentNumber))
+	}
+	if m.ForwardedMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ForwardedMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9751,6 +9807,38 @@ func (m *Whereabouts) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Stranger = bool(v != 0)
+		case 1340:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Displaced", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Displaced = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15050,6 +15138,54 @@ func (m *FollowUp) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 1340:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnsentNonce", wireType)
+			}
+			m.UnsentNonce = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnsentNonce = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 1341:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnsentNumber", wireType)
+			}
+			m.UnsentNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnsentNumber |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1342:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForwardedMs", wireType)
+			}
+			m.ForwardedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ForwardedMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -20011,6 +20147,54 @@ func (m *FollowUp) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Redeliveries |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1340:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnsentNonce", wireType)
+			}
+			m.UnsentNonce = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnsentNonce = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 1341:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnsentNumber", wireType)
+			}
+			m.UnsentNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnsentNumber |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1342:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForwardedMs", wireType)
+			}
+			m.ForwardedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ForwardedMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

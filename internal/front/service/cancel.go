@@ -28,8 +28,8 @@ type Cancellation struct {
 	overtook bool
 }
 
-// redeliveryWait is longer than a shim that has stopped keeps its epoch, by default.
-const redeliveryWait = 3 * time.Second
+// redeliveryWait is longer than a shim that has stopped keeps its epoch and may then hold a call, by default.
+const redeliveryWait = 4 * time.Second
 
 // AllowCancel lets those cancel who may submit, and those who may resolve.
 func (s Service) AllowCancel(grant access.Grant, tenant string) error {

@@ -29,6 +29,14 @@ func (s stillCell) Do(_ context.Context, request *replica.Request, _ time.Durati
 }
 
 func TestACancellationIsNotConfirmedWhileARedeliveryWaitsAtItsShim(t *testing.T) {
+	cancelBehindARedelivery(t, 0)
+}
+
+func TestACancellationIsNotConfirmedJustAsAPausedShimTakesUpARedelivery(t *testing.T) {
+	cancelBehindARedelivery(t, 12)
+}
+
+func cancelBehindARedelivery(t *testing.T, pausedTicks int) {
 	c := et.New(t)
 	keyed := &wire.OpenEpoch{System: "cabinet", Number: 2, Nonce: 2, Abilities: &wire.Abilities{KeyKeptMs: time.Hour.Milliseconds()}}
 	c.Commit(&wire.Command{Kind: &wire.Command_OpenEpoch{OpenEpoch: keyed}})
@@ -41,9 +49,15 @@ func TestACancellationIsNotConfirmedWhileARedeliveryWaitsAtItsShim(t *testing.T)
 	if stored, err := front.Cancel(t.Context(), grant, et.Hospital, "o1", "a test", 0); !errors.Is(err, service.ErrUnavailable) {
 		t.Fatalf("before the shim's word it gave %+v, with error %v", stored, err)
 	}
+	for range pausedTicks {
+		c.Tick(100 * time.Millisecond)
+	}
 	c.WantSent("cabinet", "o1", "redeliver o1")
-	if stored, err := front.Cancel(t.Context(), grant, et.Hospital, "o1", "a test", 0); !errors.Is(err, service.ErrUnavailable) {
-		t.Fatalf("while the shim may wait for a token it gave %+v, with error %v", stored, err)
+	for range 2 {
+		if stored, err := front.Cancel(t.Context(), grant, et.Hospital, "o1", "a test", 0); !errors.Is(err, service.ErrUnavailable) {
+			t.Fatalf("while the shim may wait for a token it gave %+v, with error %v", stored, err)
+		}
+		c.Tick(100 * time.Millisecond)
 	}
 	c.TimeOut()
 	if stored, err := front.Cancel(t.Context(), grant, et.Hospital, "o1", "a test", 0); err != nil || stored.Settled {

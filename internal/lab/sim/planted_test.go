@@ -215,7 +215,7 @@ var plantedBugs = []plantedBug{
 	{"a call with a long reply may be voided", "internal/core/engine/doubt.go",
 		"call.contradicts(body, resolve.Logged)", "false"},
 	{"a second reply is dropped once its epoch is over", "internal/core/engine/reply.go",
-		"!attempt.secondReply(reply)", "!attempt.secondReply(reply) || attempt.call().Epoch != e.directory.routeOf(attempt.task.Tenant)[attempt.spec.system.index].Number"},
+		"!e.isSecondReply(attempt, reply)", "!e.isSecondReply(attempt, reply) || attempt.call().Epoch != e.directory.routeOf(attempt.task.Tenant)[attempt.spec.system.index].Number"},
 	{"a second reply is not relayed as one", "internal/core/engine/incident_move.go",
 		"incident.Kind == PerformedTwice", "false"},
 	{"a reply that differs in its ref is an incident", "pharmacy/replies.go",

@@ -165,3 +165,48 @@ func TestASecondDoseThatOnlyAQuizHearsOfIsAnIncident(t *testing.T) {
 		})
 	}
 }
+
+func TestARestartNeedsNobodyThoughOnlyAnEarlierShimSawTheControllerAnswer(t *testing.T) {
+	playAtAQuietCell(t, func(s scene, cabinet *system, quiet int) {
+		s.wait(time.Second)
+		cabinet.shims[0].crash()
+		cabinet.shims[0].start()
+		s.wait(time.Second)
+		cabinet.pause()
+		o := s.placedApart(quiet, freeDrug)
+		s.wait(time.Second)
+		cabinet.crash()
+		cabinet.start()
+		s.wait(s.setup.call)
+		s.expectReleases(o, 1)
+	})
+}
+
+func TestACellThatAwaitsAReplyLearnsOfLaterCallsBeforeTheShimDies(t *testing.T) {
+	playAtAQuietCell(t, func(s scene, cabinet *system, quiet int) {
+		cabinet.lostReplies = 1
+		o := s.placedApart(quiet, freeDrug)
+		s.await("its dose is released", func() bool { return s.performed("cabinet", o) > 0 })
+		cabinet.lostReplies = 0
+		s.awaitDispensed(s.placedApart(0, freeDrug))
+		s.wait(100 * time.Millisecond)
+		cabinet.shims[0].crash()
+		known := s.homeOf(s.tenant(quiet)).furthest().Epoch("cabinet").Whereabouts.Answered
+		s.expect(string(known) == cabinet.log[len(cabinet.log)-1].Call, "a copy that knows %s would pass", known)
+	})
+}
+
+func TestEveryCellLearnsOfAStrangerBeforeTheShimDies(t *testing.T) {
+	playAtAQuietCell(t, func(s scene, cabinet *system, quiet int) {
+		cabinet.pause()
+		s.placedApart(0, freeDrug)
+		s.wait(time.Second)
+		cabinet.crash()
+		cabinet.replaceBySpare()
+		cabinet.start()
+		s.wait(time.Second)
+		cabinet.shims[0].crash()
+		known := s.homeOf(s.tenant(quiet)).furthest().Epoch("cabinet").Whereabouts
+		s.expect(known.Stranger, "the spare's calls would be quizzed with %s", known.Answered)
+	})
+}

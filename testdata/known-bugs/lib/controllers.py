@@ -14,8 +14,8 @@ HOSPITALS = {"a": "h001", "b": "h002"}
 class Controller:
     """It has `settle`. Its database has each call's reply, or None for a void."""
 
-    def __init__(self, copy_of: "Controller | None" = None) -> None:
-        self.database: dict[str, dict | None] = dict(copy_of.database) if copy_of else {}
+    def __init__(self) -> None:
+        self.database: dict[str, dict | None] = {}
         self.released: list[str] = []
         self.mute_about = ""  # Its answers about this order are lost.
 
@@ -56,14 +56,11 @@ class SharedCabinet:
                 if controller is self.at_work:
                     connection.sendall(controller.answer(json.loads(line)))
 
-    def switch_to(self, controller: Controller, shim_dies: bool = False) -> None:
-        if shim_dies:
-            self.cells.kill("shim-cabinet")
+    def switch_to(self, controller: Controller) -> None:
         ended, self.connections, self.at_work = self.connections, [], controller
         for connection in ended:
             with contextlib.suppress(OSError):
                 connection.shutdown(socket.SHUT_RDWR)
-        self.cells.start()
 
     def place(self, cell: str, order_id: str, wait: int = 10) -> int:
         body = self.orders.setdefault(order_id, order(order_id, cabinet=order_id))
