@@ -1,4 +1,4 @@
-# N1340. The spare of a controller that fell silent was believed with no quiz
+# N1340. The spare of a controller that fell silent is believed with no quiz
 
 **Found by** an independent model's test of the core.
 
@@ -7,14 +7,12 @@ So it did if the shim died with the controller, and with the first dose after an
 
 **Cause.** With no answered call there is no quiz. [B4](B4-replaced-controller-doubles-a-dose.md)'s fix then doubts a void only if a shim saw a connection end or a dial fail.
 
-**Fix.** If the socket that took the call is still open, the shim says so with the void, and puts the question there too. From library 2 such a void is unproven, and so is each later one but that socket's own.
-A controller that was only slow answers there, and needs nobody.
+**A fix that was taken out.** In ba09b614, if the socket that took the call was still open, the shim put the question there too, and only that socket's void counted. The first case then released one dose.
+But a link that is cut may leave that one connection silent for good, and a controller that is power-cycled resets it. Both would have needed a person for a first dose, with the controller and its database whole.
 
-**Cost.** A first dose waits for a person if that one connection stays silent for good, or ends before it has answered.
-
-**Tests.** `TestAVoidWithNoQuizIsCheckedOnTheSilentSocketThatTookTheCall` and `TestAControllerThatFellSilentAtItsFirstDoseIsKnownOnlyByItsSocket`.
-
-**Still open.** A new shim has no such socket, and over `http` a socket takes no second question. Two runs then look alike: a shim dies with its first call unwritten, or it dies with the controller that performed it.
-The first is a plain crash of a shim, which must need nobody, and with thousands of instances most crashes would meet some first call. `testdata/known-bugs/calls/spare_at_a_first_dose_test.go` shows the second.
+**Why there is no fix.** Take two runs. In one the link drops a first call and its connection, or the shim dies with the call unwritten. In the other the controller performs it, and gives way to a spare.
+A shim reads the same bytes in both: nothing, and then a void from a controller that has performed nothing. The first is a fault that must need nobody, and with thousands of instances most crashes of a shim meet some first call.
 
 **Not chosen.** To quiz a new address with the old one's calls. An honest successor fails that just as its spare does.
+
+**Test.** `testdata/known-bugs/calls/spare_at_a_first_dose_test.go` is expected to fail.

@@ -161,18 +161,11 @@ func (c call) isFromRecipient(void *wire.Reply) bool {
 		return false
 	case r.MayBeStranger && void.Quizzed:
 		return false
-	case void.OnOwnSocket && c.task.engine.hasLibrary(2):
-		return true
-	case !c.hasUnknownRecipient() && !c.bypassesRecipient(void):
+	case !c.hasUnknownRecipient():
 		return true
 	}
 	// It had answered nothing, so nothing tells its restart from a spare. Then no task is staked on a guess.
 	return c.spec.Harmless || c.task.hasActed()
-}
-
-// bypassesRecipient reports whether a void with no quiz has come round a recipient that has fallen silent.
-func (c call) bypassesRecipient(void *wire.Reply) bool {
-	return void.PastOwnSocket && c.task.engine.hasLibrary(2)
 }
 
 // takeUnprovenVoid leaves the attempt to a person, and with it the doubts that can only be settled after it.
@@ -182,8 +175,7 @@ func (c call) takeUnprovenVoid(void *wire.Reply) {
 	}
 	for _, doubt := range append(c.doubtsAhead(), c) {
 		doubt.noteRecipient()
-		r := doubt.ownRare().Recipient
-		r.UnprovenVoid, r.Interrupted = true, r.Interrupted || c.bypassesRecipient(void)
+		doubt.ownRare().Recipient.UnprovenVoid = true
 	}
 	c.task.engine.noteLostCalls(c.instance())
 }

@@ -272,14 +272,3 @@ func TestTheReplyThatSettlesAnOldDoubtMovesNoQuizBack(t *testing.T) {
 	restartCabinetInPlace(c)
 	wantQuizzes(t, c, "old", "last")
 }
-
-func TestAControllerThatFellSilentAtItsFirstDoseIsKnownOnlyByItsSocket(t *testing.T) {
-	c := lostAfter(t)
-	reachCabinetAt(c, oldAddress)
-	wantQuizzes(t, c)
-	report(c, &wire.Reply{Call: c.Call("cabinet", "lost", 1), Address: oldAddress, PastOwnSocket: true})
-	voidLost(c, oldAddress, false)
-	wantLeftToAPerson(t, c)
-	report(c, &wire.Reply{Call: c.Call("cabinet", "lost", 1), Address: oldAddress, OnOwnSocket: true})
-	c.WantSent("cabinet", "lost")
-}

@@ -3,6 +3,8 @@ package shim
 import (
 	"strings"
 	"time"
+
+	"larchfield.example/unidose/internal/core/wire/batch"
 )
 
 // An old connection is kept in case a call that has had one answer gets another. But a system may serve only one
@@ -48,7 +50,7 @@ func (in *instance) askOldConnection() {
 	b.asked = true
 	call, _ := b.old.unanswered.add(b.call, &s.spareCalls)
 	call.stream, call.sentAt, call.questions, call.isQuiz = b.old.senders[0].stream, s.now, 1, true
-	b.old.sendQuestion(b.call)
+	s.effects.Forward = append(s.effects.Forward, Batch{b.old.number, []*batch.Vote{{Call: b.call}}})
 }
 
 // mayBeBlocked reports whether the connection that answered last is being kept for second answers.

@@ -116,7 +116,6 @@ func (in *instance) tend() (more bool) {
 	}
 	in.spreadNews()
 	in.putQuizzes()
-	in.sendOwnQuestions()
 	in.ask()
 	in.endBatch()
 	return more

@@ -46,8 +46,6 @@ type connection struct {
 	awaited times
 	// passed has the quizzes that were passed here.
 	passed times
-	// toAsk has the shim's own questions until the next Flush, before which the connection may end.
-	toAsk []*batch.Vote
 	// failedQuiz says that one was failed, here or apart, while this was the connection for new calls.
 	failedQuiz bool
 	// performed is the id of the last call that was made and performed here, and performedAt when its reply came.
@@ -172,7 +170,7 @@ func (conn *connection) takeAnswer(call *sentCall, answer *wire.Reply) {
 func (st *stream) report(reply *wire.Reply) {
 	named := &wire.Reply{
 		Call: reply.Call, Body: reply.Body, Unasked: reply.Unasked, Address: reply.Address, Instance: st.instance.ID,
-		Quizzed: reply.Quizzed, FailedQuiz: reply.FailedQuiz, OnOwnSocket: reply.OnOwnSocket, PastOwnSocket: reply.PastOwnSocket,
+		Quizzed: reply.Quizzed, FailedQuiz: reply.FailedQuiz,
 	}
 	st.cell.outbox.add(&wire.Command{Kind: &wire.Command_Reply{Reply: named}})
 }

@@ -32,8 +32,6 @@ type heldVoid struct {
 	// on is the connection for those, or nil if they go apart. put says that they have gone.
 	on  *connection
 	put bool
-	// These are as in a wire.Reply.
-	onOwnSocket, pastOwnSocket bool
 }
 
 func (st *stream) newVoid(call string, address uint64, quizzes string) *heldVoid {
@@ -46,7 +44,7 @@ func (conn *connection) takeVoid(call *sentCall) {
 	switch {
 	case conn.instance.Sockets > 0:
 	case call.made():
-		void.lacks, void.quizzed, void.onOwnSocket = nil, false, true
+		void.lacks, void.quizzed = nil, false
 	default:
 		void.on, void.lacks = conn, slices.DeleteFunc(void.lacks, conn.passed.has)
 	}
@@ -54,9 +52,6 @@ func (conn *connection) takeVoid(call *sentCall) {
 }
 
 func (in *instance) holdVoid(void *heldVoid) {
-	if !void.quizzed && !void.onOwnSocket {
-		void.pastOwnSocket = in.askOwnSocket(void)
-	}
 	if len(void.lacks) == 0 {
 		void.report()
 		return
@@ -65,42 +60,8 @@ func (in *instance) holdVoid(void *heldVoid) {
 	in.stir()
 }
 
-// askOwnSocket is for a void that has no quiz. It reports whether the socket that took the call is still open, and
-// asks there too. Only that tells a controller which was slow from one that has lost its power, and has a spare.
-func (in *instance) askOwnSocket(void *heldVoid) bool {
-	if in.Sockets > 0 {
-		return false
-	}
-	for _, conn := range in.outside.connections {
-		if call := conn.unanswered.find(void.call); call != nil && call.made() && conn.address == void.address {
-			call.questions++
-			conn.askedTwice++
-			conn.sendQuestion(void.call)
-			return true
-		}
-	}
-	return false
-}
-
-// sendQuestion is for one of the shim's own, which may go on a connection that gets no more calls.
-func (conn *connection) sendQuestion(call string) {
-	conn.toAsk = append(conn.toAsk, &batch.Vote{Call: call})
-	conn.instance.stir()
-}
-
-func (in *instance) sendOwnQuestions() {
-	for _, conn := range in.outside.connections {
-		if effects := &in.shim.effects; conn.toAsk != nil {
-			effects.Forward, conn.toAsk = append(effects.Forward, Batch{conn.number, conn.toAsk}), nil
-		}
-	}
-}
-
 func (void *heldVoid) report() {
-	void.stream.report(&wire.Reply{
-		Call: void.call, Address: void.address, Quizzed: void.quizzed, FailedQuiz: len(void.lacks) > 0,
-		OnOwnSocket: void.onOwnSocket, PastOwnSocket: void.pastOwnSocket,
-	})
+	void.stream.report(&wire.Reply{Call: void.call, Address: void.address, Quizzed: void.quizzed, FailedQuiz: len(void.lacks) > 0})
 }
 
 // putQuizzes sends no more apart until the last are answered, since those left before the voids that have come meanwhile.

@@ -114,21 +114,3 @@ func TestNoAddressPassesTheQuizForAnothersVoid(t *testing.T) {
 	}
 	r.wantTold()
 }
-
-func TestAVoidWithNoQuizIsCheckedOnTheSilentSocketThatTookTheCall(t *testing.T) {
-	r := newRig(t)
-	r.vote(1, "dose", 1, 2, 3)
-	silent := r.connection
-	r.wait(callTime + 2*heartbeat)
-	r.reopen()
-	r.ask(1, &batch.Vote{Call: "dose"})
-	r.answer("dose", "")
-	if last := r.batches[len(r.batches)-1]; last.On != silent || len(last.Votes[0].Request) > 0 {
-		t.Fatalf("its last batch is %v, and the call went on %d", last, silent)
-	}
-	r.FromOutside(silent, &wire.Reply{Call: "dose"})
-	r.flush()
-	if voids := reported(r, (*wire.Command).GetReply); len(voids) != 2 || !voids[0].PastOwnSocket || !voids[1].OnOwnSocket {
-		t.Errorf("the cell was told %v", voids)
-	}
-}

@@ -1829,11 +1829,7 @@ type Reply struct {
 	FailedQuiz bool `protobuf:"varint,840,opt,name=failed_quiz,json=failedQuiz,proto3" json:"failed_quiz,omitempty"`
 	// It is a void that needed a quiz: its question had some, and it did not come on the socket that took the call.
 	// With a body and unasked, it is the reply to a quiz.
-	Quizzed bool `protobuf:"varint,1100,opt,name=quizzed,proto3" json:"quizzed,omitempty"`
-	// It is a void that came on the very socket that took the call.
-	OnOwnSocket bool `protobuf:"varint,1340,opt,name=on_own_socket,json=onOwnSocket,proto3" json:"on_own_socket,omitempty"`
-	// It is a void with no quiz that came on another, while that socket is still open and has said nothing of the call.
-	PastOwnSocket bool `protobuf:"varint,1341,opt,name=past_own_socket,json=pastOwnSocket,proto3" json:"past_own_socket,omitempty"`
+	Quizzed       bool `protobuf:"varint,1100,opt,name=quizzed,proto3" json:"quizzed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1927,20 +1923,6 @@ func (x *Reply) GetFailedQuiz() bool {
 func (x *Reply) GetQuizzed() bool {
 	if x != nil {
 		return x.Quizzed
-	}
-	return false
-}
-
-func (x *Reply) GetOnOwnSocket() bool {
-	if x != nil {
-		return x.OnOwnSocket
-	}
-	return false
-}
-
-func (x *Reply) GetPastOwnSocket() bool {
-	if x != nil {
-		return x.PastOwnSocket
 	}
 	return false
 }
@@ -2894,7 +2876,7 @@ const file_log_proto_rawDesc = "" +
 	"\x05up_to\x18\x02 \x01(\x03R\x04upTo\"0\n" +
 	"\x06Notice\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\tR\x02id\"\xbe\x02\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\"\xf0\x01\n" +
 	"\x05Reply\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\tR\x04call\x12\x12\n" +
 	"\x04body\x18\x02 \x01(\fR\x04body\x12\x18\n" +
@@ -2906,11 +2888,7 @@ const file_log_proto_rawDesc = "" +
 	"\aaddress\x18\xba\x04 \x01(\x06R\aaddress\x12 \n" +
 	"\vfailed_quiz\x18\xc8\x06 \x01(\bR\n" +
 	"failedQuiz\x12\x19\n" +
-	"\aquizzed\x18\xcc\b \x01(\bR\aquizzed\x12#\n" +
-	"\ron_own_socket\x18\xbc\n" +
-	" \x01(\bR\vonOwnSocket\x12'\n" +
-	"\x0fpast_own_socket\x18\xbd\n" +
-	" \x01(\bR\rpastOwnSocket\"\xb2\x01\n" +
+	"\aquizzed\x18\xcc\b \x01(\bR\aquizzed\"\xb2\x01\n" +
 	"\bBadReply\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\tR\x04call\x12\x1c\n" +
 	"\tperformed\x18\x02 \x01(\bR\tperformed\x12\x18\n" +

@@ -1281,12 +1281,6 @@ func (this *Reply) EqualVT(that *Reply) bool {
 	if this.Quizzed != that.Quizzed {
 		return false
 	}
-	if this.OnOwnSocket != that.OnOwnSocket {
-		return false
-	}
-	if this.PastOwnSocket != that.PastOwnSocket {
-		return false
-	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -3457,30 +3451,6 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.PastOwnSocket {
-		i--
-		if m.PastOwnSocket {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x53
-		i--
-		dAtA[i] = 0xe8
-	}
-	if m.OnOwnSocket {
-		i--
-		if m.OnOwnSocket {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x53
-		i--
-		dAtA[i] = 0xe0
-	}
 	if m.Quizzed {
 		i--
 		if m.Quizzed {
@@ -5188,12 +5158,6 @@ func (m *Reply) SizeVT() (n int) {
 		n += 3
 	}
 	if m.Quizzed {
-		n += 3
-	}
-	if m.OnOwnSocket {
-		n += 3
-	}
-	if m.PastOwnSocket {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -9691,46 +9655,6 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Quizzed = bool(v != 0)
-		case 1340:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field OnOwnSocket", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.OnOwnSocket = bool(v != 0)
-		case 1341:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PastOwnSocket", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.PastOwnSocket = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12030,46 +11954,6 @@ func (m *Reply) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Quizzed = bool(v != 0)
-		case 1340:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field OnOwnSocket", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.OnOwnSocket = bool(v != 0)
-		case 1341:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PastOwnSocket", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.PastOwnSocket = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
