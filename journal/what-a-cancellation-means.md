@@ -18,3 +18,4 @@ The receipt says whether there are namesakes to stop, so a plain cancellation ma
 **How it is held.** `TestAWithdrawalStopsItsDoseAndNoOtherInAnyInterleaving` knows only which dose each message is about. It draws orders, resends, holds, cancellations and outcomes for three doses whose numbers overlap.
 
 **What no rule can tell.** After a DC that has met its order, an order with a new id and the same filler's number may be an overtaken replacement or a new prescription. It is placed, as [N1011](bugs/N1011-spent-cancellation-stops-later-doses.md) decided.
+Nor can a repeat be told from a second withdrawal with the same numbers. So a message that withdraws by a filler's number alone, and places a new order with that number, stops that order if it is sent again. Its sender is told so.

@@ -53,6 +53,9 @@ func matchCancellation(number string, said []string, o order) once.Match {
 		names, _ = strconv.Unquote(said[namesParticular]) // What is damaged names nothing.
 	}
 	a, b := mentionOf(number, said, Names(names)), o.mention(number)
+	if len(a.Numbers) > 0 && !slices.ContainsFunc(a.Numbers, hasValue(number)) { // Another cancellation under its id gave that.
+		return once.NoMatch
+	}
 	match := matchAssigners(a, b)
 	switch isRenumbered := a.deniesIDOf(b) || b.deniesIDOf(a); {
 	case isRenumbered: // It may have kept its first id as a number of no kind.

@@ -70,8 +70,8 @@ func TestABareCancellationStopsAnotherDoorsOrderUnlessItsSendersOwnWasRefused(t 
 	}
 }
 
-func TestARefusedOrderBarsNoCancellationThatNamesThePatientOfAnotherDoorsOrder(t *testing.T) {
-	for patient, want := range map[string]string{"ann": "failed cancelled", "bob": "pending", "": "pending"} {
+func TestARefusedOrderBarsNoCancellationOfThatPatientsOrderFromAnotherDoor(t *testing.T) {
+	for patient, want := range map[string]string{"ann": "failed cancelled", "bob": "pending", "": "failed cancelled"} {
 		cell := et.New(t)
 		amended := cell.Order("1001", "ann", "warfarin")
 		amended.Origin = pharmacy.Origin{Door: "hl7", Sender: "CPOE"}

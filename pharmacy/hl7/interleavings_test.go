@@ -108,7 +108,7 @@ func (w *ward) step() {
 
 func TestAWithdrawalStopsItsDoseAndNoOtherInAnyInterleaving(t *testing.T) {
 	door := newConfiguredFixture(t, byEither)
-	for seed := range uint64(60) {
+	for seed := range uint64(200) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			w := newWard(t, door, seed)
 			for range 20 {

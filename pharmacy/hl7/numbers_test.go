@@ -144,6 +144,7 @@ func TestAnOrderIsOneUnderEachOfItsNumbers(t *testing.T) {
 		"its id is a number elsewhere":  {2, "NW 2| gets pending; NW 1|2 d2 gets pending; DC |2 gets AA; 1 is failed cancelled; 2 is pending"},
 		"and it comes before both":      {2, "DC |2 gets AA; NW 2| gets cancelled; NW 1|2 d2 gets cancelled"},
 		"its namespace is respelt":      {0, "NW |F^rx gets pending; NW P|F^rx^1.2^ISO gets taken; NW |G gets pending; NW Q|G^rx gets taken"},
+		"a wording lacks the number":    {2, "DC 2| gets AA; DC 2|3 gets AA; NW 3|4 gets pending"},
 		"another filler has the number": {2, "NW P|F^rx gets pending; DC |F^lab gets AA; P is pending"},
 	} {
 		for library := c.since; library <= wire.NewestLibrary; library++ {
@@ -203,4 +204,10 @@ func TestARenumberedResendIsKnownWhateverTheTablesNowMakeOfIt(t *testing.T) {
 		c.play(readBy(intake.Tables{}), "NW |F d1^^L gets pending")
 		c.play(readBy(tables), "NW P|F d1^^L gets taken; NW Q|G d1^^L gets pending")
 	}
+}
+
+func TestACancellationWithOnlyAnIDGainsNoNumberFromAnother(t *testing.T) {
+	c := newWaitingCell(t, wire.NewestLibrary, byEither)
+	c.cell.Commit(&wire.Command{Kind: &wire.Command_Cancel{Cancel: &wire.Cancel{Tenant: et.Hospital, Id: "2"}}})
+	c.play(byEither, "DC 2|3 gets AA; NW 3|4 gets pending")
 }

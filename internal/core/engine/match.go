@@ -79,13 +79,14 @@ func (e *Engine) isOfARival(name string, particulars []string, entry *wire.NameE
 	})
 }
 
-// keepRival is for a request that is refused because the task has its id. It keeps only one of another sender than it knows.
+// keepRival is for a request that is refused because the task has its id. It keeps only one of another sender than it knows,
+// and none whose cancellation would stop the task even if it said all that the request does.
 func (e *Engine) keepRival(admit *wire.Admit, program Program, task *wire.Task) {
 	if !e.hasLibrary(2) || e.stage(admit.Tenant) == wire.Move_FROZEN {
 		return
 	}
 	name, said := admit.Id, program.Particulars()
-	if program.Match(name, said) != SureMatch || e.match(name, said, task) == SureMatch {
+	if program.Match(name, said) != SureMatch || e.match(name, said, task) >= LikelyMatch {
 		return
 	}
 	entry := e.nameEntry(admit.Tenant, name)

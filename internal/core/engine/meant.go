@@ -80,6 +80,6 @@ func (e *Engine) goesByNames(particulars []string) bool {
 func (e *Engine) waitsFor(overtaking namesake, program Program) bool {
 	return slices.ContainsFunc(wordingsOf(overtaking.Task), func(said []string) bool {
 		cancel := &wire.Cancel{Tenant: overtaking.Tenant, Id: overtaking.Id, Particulars: said}
-		return reachesPast(e.matchUnderID(cancel), program.Match(overtaking.name, said)) && !e.meansNamesakes(cancel)
+		return e.goesByNames(said) && reachesPast(e.matchUnderID(cancel), program.Match(overtaking.name, said)) && !e.meansNamesakes(cancel)
 	})
 }
