@@ -21,4 +21,8 @@ Independent models listed these with no id. Each was followed by reading today's
 | A cancellation that has met a held order does not stop a replacement that is still on its way | It does if the two share an id and are the same dose. Otherwise [no rule can tell](what-a-cancellation-means.md). |
 | A cancellation by a filler's number holds that id against a later placer's number | Left, as in [N1011](bugs/N1011-spent-cancellation-stops-later-doses.md). Moves and restores rely on a cancelled id having no dose. |
 | A name's entry may expire before the record of an order that waited long for billing | So it may, a retention after admission. A resend is then too old. A cancellation by the second number alone would get AA, as it does once the record has gone. Not played. |
+| An `order_id` in two segments is not sought in the second | That is meant, and the message is refused. The manual now says so. |
+| `A` alone is dispensed, after `F` was and a message with both was refused | Left. The two orders share no number, and only a refused message tied them. Its sender was told to read the record. |
+| An early cancellation with a wrong patient gets the corrected one refused | Left. The refusal is true, and once the order has come the corrected one stops it. |
+| An `up_to` of -1 uses up an override | Left. Any bound that is too low does, and no dose leaves. |
 | The budgets of reads and of the port, together | Not played. |
