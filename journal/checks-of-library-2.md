@@ -64,6 +64,7 @@ Sweeps of fresh seeds passed at f80b17f8 (7,692) and at a4ccc278 (4,485). Of 4,1
 ## Checks that are weaker than they were
 
 - `audit`, the benchmarks and the outside checker's `serial` always allow a dose the 45 s by which it may count longer.
+- In `format-7`, the trail may lack the reads that 4d6f7d2 answered as it was stopped.
 - The simulator lets a probe pass its turn after any error, within a bound.
 - The serial audit lets a cancelled task fail after a call that changed nothing, at any library.
 - With no shim and no `settle`, an empty copy of a log passes if at most four orders may have called it.

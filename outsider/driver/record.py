@@ -1,13 +1,22 @@
 """The record folder, as the driver writes it. README.md describes its files."""
 
+import itertools
 import json
 import re
 import threading
 import time
+from collections.abc import Iterator
+from pathlib import Path
 
 
 def now_us():
     return time.time_ns() // 1000
+
+
+def whole_lines(path: Path) -> Iterator[str]:
+    """Ends at a line with no newline. If that is still being written, its rest would pass for the next."""
+    with path.open() as file:
+        yield from itertools.takewhile(lambda line: line.endswith("\n"), file)
 
 
 def seconds(duration):

@@ -7,6 +7,7 @@ import checker
 from checker import record as records, report
 from checker.claims import claim_of
 from checker.evidence import instant_us
+from driver.record import whole_lines
 
 from . import plants, rules
 from .restored import allow_for_restore
@@ -22,8 +23,7 @@ NEED_EVERY_END = ("durable", "no-rollback", "serial", "fresh-doses", "refusals")
 def read_lines(path):
     if not path.exists():
         return []
-    with path.open() as file:
-        return [json.loads(line) for line in file if line.endswith("\n")]
+    return [json.loads(line) for line in whole_lines(path)]
 
 
 def flat(faults):

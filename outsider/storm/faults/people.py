@@ -6,7 +6,7 @@ import shutil
 import time
 
 from driver.faults import NOTICE_S, SYSTEMS
-from driver.record import now_us
+from driver.record import now_us, whole_lines
 from driver.ward import HOSPITALS
 
 from ..clerk import performed, resolution
@@ -150,7 +150,7 @@ class People:
         time.sleep(5)
         self._relays.harm("cabinet")
         time.sleep(3)
-        lines = [line for text in self._log("cabinet").open() if text.endswith("\n") and "reply" in (line := json.loads(text))]
+        lines = [line for text in whole_lines(self._log("cabinet")) if "reply" in (line := json.loads(text))]
         released = collections.Counter(line["call"] for line in lines if line["reply"]["released"])
         self._line["lies"] = [call for call, count in collections.Counter(line["call"] for line in lines).items() if count > 1]
         self._expect_incidents([call for call in self._line["lies"] if released[call] > 1])

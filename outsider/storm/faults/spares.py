@@ -6,6 +6,7 @@ import re
 import time
 
 from driver.faults import NOTICE_S, SYSTEMS
+from driver.record import whole_lines
 
 from ..senders import ODD
 from ..ward import StrictDoors
@@ -167,7 +168,7 @@ class Spares:
 
     def _expect_once(self, orders):
         for system in "cabinet", "billing":
-            lines = [json.loads(text) for text in self._log(system).open() if ODD in text and text.endswith("\n")]
+            lines = [json.loads(text) for text in whole_lines(self._log(system)) if ODD in text]
             made = collections.Counter(line["request"]["order_id"] for line in lines if "reply" in line)
             for order in orders:
                 if (count := made[order["order_id"]]) != (system == "cabinet" or order["drug"] == DRUG):

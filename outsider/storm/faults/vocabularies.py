@@ -9,6 +9,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from driver.doors import fhir_request, hl7_message
+from driver.record import whole_lines
 
 from ..senders import ODD
 from ..watchers import new_order
@@ -73,7 +74,7 @@ class Vocabularies:
 
     def _judge_resends(self, answers):
         left = collections.defaultdict(list)
-        for line in (json.loads(text) for text in self._log("cabinet").open() if "worded-" in text and text.endswith("\n")):
+        for line in (json.loads(text) for text in whole_lines(self._log("cabinet")) if "worded-" in text):
             if line.get("reply", {}).get("released"):
                 left[line["request"]["order_id"]].append((line["request"]["drug"], line["request"]["quantity"]))
         for name, told in answers.items():

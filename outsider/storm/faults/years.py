@@ -9,7 +9,7 @@ from pathlib import Path
 from driver.faults import Faults
 from driver.record import now_us
 
-from ..builds import ALLERGIC, NEXT_VERSION
+from ..builds import ALLERGIC, FORMAT_7, NEXT_VERSION
 from ..judge import read_lines
 from ..senders import ODD
 from ..ward import StrictDoors
@@ -75,7 +75,10 @@ class Years(DiskFaults, Operations, Restores, Faults):
         self._machine.kill("standin-billing")
         time.sleep(3)
         self._machine.stop(*self._shims)
+        stopping_us = now_us()
         self._machine.stop(*replicas)
+        if self._deployment.binary.endswith(FORMAT_7):  # That build showed a read up to half a second before it stored it.
+            self._line["untrailed"] = [stopping_us - 500_000, now_us()]
         with self._outage(replicas):
             self._deployment.binary = self._deployment.binary.rpartition("-")[0]
             self._machine.install(self._deployment.binary)
