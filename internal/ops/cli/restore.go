@@ -85,6 +85,10 @@ func (p *Program) restoreConfiguration(ctx context.Context, from *vaultFlags, re
 	if dir, err = filepath.Abs(dir); err != nil {
 		return nil, err
 	}
+	// The key comes first, since this is not run again once the folder has a configuration.
+	if err := keys.KeepBackupKey(dir, restore.Key); err != nil {
+		return nil, err
+	}
 	made, err := layout.Recreate(p.App, dir, files)
 	if err != nil {
 		return nil, err
@@ -101,5 +105,5 @@ func (p *Program) restoreConfiguration(ctx context.Context, from *vaultFlags, re
 		return nil, err
 	}
 	_, err = layout.WriteBundles(d)
-	return d, errors.Join(err, keys.KeepBackupKey(dir, restore.Key))
+	return d, err
 }

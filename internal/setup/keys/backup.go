@@ -31,6 +31,9 @@ func MakeBackupKey(dir string) error {
 // KeepBackupKey is MakeBackupKey with that key.
 func KeepBackupKey(dir string, key *age.HybridIdentity) error {
 	path := BackupFile(dir)
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return err
+	}
 	draft := path + "." + rand.Text()
 	defer os.Remove(draft)
 	if err := durable.Create(draft, strings.NewReader("# No backup can be restored without this key. Keep a copy off these machines.\n"+key.String()+"\n")); err != nil {

@@ -30,7 +30,7 @@ func WriteBundles(d *config.Deployment) (int, error) {
 		}
 		if files[node.Host] == nil {
 			files[node.Host] = []string{keys.CAFile(d.Dir), PlacementFile(d.Dir)}
-			for _, optional := range []string{keys.RevokedFile(d.Dir), versionFile(d.Dir)} {
+			for _, optional := range []string{keys.RevokedFile(d.Dir), versionFile(d.Dir), filepath.Join(d.Dir, recreatedFile)} {
 				if _, err := os.Stat(optional); !errors.Is(err, fs.ErrNotExist) {
 					files[node.Host] = append(files[node.Host], optional)
 				}

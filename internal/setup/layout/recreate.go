@@ -84,8 +84,8 @@ type Recreated struct{ Authority, Token bool }
 func Recreate(a *app.Definition, dir string, files Files) (Recreated, error) {
 	backedUpToken := files[access.TokenFile("")]
 	draft := filepath.Join(dir, ".restoring")
-	defer os.RemoveAll(draft)
-	if err := errors.Join(os.RemoveAll(draft), files.read(dir, secretFiles(dir)), files.write(a, draft)); err != nil {
+	defer discardDraft(a, dir, draft)
+	if err := errors.Join(discardDraft(a, dir, draft), files.read(dir, secretFiles(dir)), files.write(a, draft)); err != nil {
 		return Recreated{}, err
 	}
 	d, err := config.Load(a, draft)
@@ -95,12 +95,14 @@ func Recreate(a *app.Definition, dir string, files Files) (Recreated, error) {
 	made := Recreated{Authority: files[keys.CAKeyFile("")] == nil, Token: files[access.TokenFile("")] == nil}
 	if made.Authority {
 		err = replaceAuthority(d)
+	} else if _, unfit := keys.LoadAuthority(draft); unfit != nil {
+		err = fmt.Errorf("%s is not the key of the backup's authority: put that one there, or none: %w", keys.CAKeyFile(dir), unfit)
 	}
 	if made.Token && err == nil {
 		err = access.IssueOwn(a, draft, "operator-"+time.Now().UTC().Format("20060102-150405"))
 	}
 	if err == nil {
-		err = IssueKeys(d)
+		err = errors.Join(IssueKeys(d), made.mark(draft))
 	}
 	if err != nil {
 		return made, err
@@ -117,6 +119,38 @@ func Recreate(a *app.Definition, dir string, files Files) (Recreated, error) {
 		files[recreatedFile] = []byte(recreatedText + backedUpTokenText)
 	}
 	return made, files.write(a, dir)
+}
+
+// madeSuffix names the mark beside a draft's secret which says that it is new.
+const madeSuffix = ".made"
+
+func (made Recreated) mark(draft string) (err error) {
+	for secret, isNew := range map[string]bool{keys.CAKeyFile(draft): made.Authority, access.TokenFile(draft): made.Token} {
+		if isNew {
+			err = errors.Join(err, durable.Replace(secret+madeSuffix, bytes.NewReader(nil)))
+		}
+	}
+	return err
+}
+
+// discardDraft also takes back the new secrets that an unfinished run has put in dir. They would pass for the operator's copies.
+func discardDraft(a *app.Definition, dir, draft string) error {
+	if _, err := os.Stat(config.File(a, dir)); !errors.Is(err, fs.ErrNotExist) {
+		return os.RemoveAll(draft)
+	}
+	for _, name := range secretFiles("") {
+		if _, err := os.Stat(filepath.Join(draft, name+madeSuffix)); err != nil {
+			continue
+		}
+		drafted, _ := os.ReadFile(filepath.Join(draft, name)) // If it can't be read, the other stays.
+		if placed, err := os.ReadFile(filepath.Join(dir, name)); err != nil || !bytes.Equal(placed, drafted) {
+			continue
+		}
+		if err := os.Remove(filepath.Join(dir, name)); err != nil {
+			return err
+		}
+	}
+	return os.RemoveAll(draft)
 }
 
 func replaceAuthority(d *config.Deployment) error {

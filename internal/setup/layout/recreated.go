@@ -27,10 +27,19 @@ func MayLackRevocations(dir string) bool {
 	return !errors.Is(err, fs.ErrNotExist)
 }
 
-// NoteTokensChecked ends MayLackRevocations.
+// NoteTokensChecked ends MayLackRevocations, in the folder and in its bundles.
 func NoteTokensChecked(dir string) error {
 	if !MayLackRevocations(dir) {
 		return nil
+	}
+	bundles, _ := os.ReadDir(BundleDir(dir, "")) // A deployment on one machine has none.
+	for _, bundle := range bundles {
+		if !bundle.IsDir() {
+			continue
+		}
+		if err := NoteTokensChecked(BundleDir(dir, bundle.Name())); err != nil {
+			return err
+		}
 	}
 	return os.Remove(filepath.Join(dir, recreatedFile))
 }
