@@ -58,8 +58,15 @@ type CallAttempts struct {
 	FencedAdmission uint64 `json:"fenced_admission,omitempty"`
 	// Witnesses are those of the system, and are only on a fenced cell's first page.
 	Witnesses []ShimWitness `json:"witnesses,omitempty"`
-	// Brought has the ids of the attempts in the records that came with a move. Only a fenced cell lists them.
-	Brought []string `json:"brought,omitempty"`
+	// Brought has the attempts in the records that came with a move. Only a fenced cell lists them.
+	Brought []BroughtAttempt `json:"brought,omitempty"`
+}
+
+// BroughtAttempt is one that another cell made.
+type BroughtAttempt struct {
+	Call string `json:"call"`
+	// Complete says that its system answered it, and that the cell has all the changes of its task.
+	Complete bool `json:"complete,omitempty"`
 }
 
 // ShimWitness is a shim that remembers what a fenced cell has forgotten.

@@ -1106,7 +1106,14 @@ components:
         expired_us: {type: integer, description: An order that ended by then is past its retention.}
         fenced_at: {type: integer, description: "The last position that the cell had given out, if it is fenced."}
         fenced_admission: {type: integer, description: The last admission number that a fenced cell had.}
-        brought: {type: array, items: {type: string}, description: The ids of the attempts in the records that came with a move. Only a fenced cell lists them.}
+        brought:
+          type: array
+          description: The attempts in the records that came with a move. Only a fenced cell lists them.
+          items:
+            type: object
+            properties:
+              call: {type: string}
+              complete: {type: boolean, description: "Its system answered it, and the cell has all the changes of its order."}
         witnesses:
           type: array
           description: On a fenced cell's first page, the system's shims that remember what it has forgotten.

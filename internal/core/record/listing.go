@@ -41,8 +41,8 @@ type Listing struct {
 	FencedAdmission uint64 `json:"fenced_admission,omitempty"`
 	// Witnesses are those of the system, and are only on a fenced cell's first page.
 	Witnesses []ShimWitness `json:"witnesses,omitempty"`
-	// Brought has the ids of the attempts in the records that came with a move. Only a fenced cell lists them.
-	Brought []string `json:"brought,omitempty"`
+	// Brought has the attempts in the records that came with a move. Only a fenced cell lists them.
+	Brought []BroughtAttempt `json:"brought,omitempty"`
 
 	// Running counts the attempts of the unfinished tasks, which come first.
 	Running int `json:"-"`
@@ -51,6 +51,13 @@ type Listing struct {
 	after        uint64
 	tasks        [][]byte
 	fenced       bool
+}
+
+// BroughtAttempt is one that another cell made.
+type BroughtAttempt struct {
+	Call string `json:"call"`
+	// Complete says that its system answered it, and that the cell has all the changes of its task.
+	Complete bool `json:"complete,omitempty"`
 }
 
 // ShimWitness is a shim that remembers what a fenced cell has forgotten.
@@ -143,7 +150,8 @@ func (l *Listing) Fill(definition *app.Definition, view *engine.View, covers fun
 		}
 		if isFinalCopy := task.Copied && task.EndedMs != 0; isFinalCopy {
 			for _, attempt := range task.Attempts(l.system) {
-				l.Brought = append(l.Brought, attempt.Call)
+				answered := attempt.Stage == Answered && attempt.Why == ""
+				l.Brought = append(l.Brought, BroughtAttempt{attempt.Call, answered && task.BroughtBy == 0})
 			}
 			continue
 		}

@@ -9,18 +9,23 @@ import (
 	"larchfield.example/unidose/internal/core/wire"
 )
 
+func deployWithLogs(t *testing.T) *busyDeployment {
+	return &busyDeployment{deployment: deploy(t), random: rand.New(rand.NewPCG(1, 1)), backups: map[string]*et.Cell{}, logs: map[string]string{}}
+}
+
+func (d *busyDeployment) dispenseIn(cell, hospital, id string) {
+	order := d.byName[cell].Order(id, "ann", "saline")
+	order.Hospital = hospital
+	d.byName[cell].Offer(order)
+	for range 4 {
+		d.work(100)
+	}
+}
+
 func TestARestoreKeepsThePositionsOfAHospitalThatHasMovedIn(t *testing.T) {
 	for name, backupHasTheMove := range map[string]bool{"before the backup": true, "after it": false} {
 		t.Run(name, func(t *testing.T) {
-			d := &busyDeployment{deployment: deploy(t), random: rand.New(rand.NewPCG(1, 1)), backups: map[string]*et.Cell{}, logs: map[string]string{}}
-			dispense := func(cell, hospital, id string) {
-				order := d.byName[cell].Order(id, "ann", "saline")
-				order.Hospital = hospital
-				d.byName[cell].Offer(order)
-				for range 4 {
-					d.work(100)
-				}
-			}
+			d := deployWithLogs(t)
 			moveToB := func(hospital string) {
 				m := d.mover(100)
 				m.Tenant = hospital
@@ -30,12 +35,12 @@ func TestARestoreKeepsThePositionsOfAHospitalThatHasMovedIn(t *testing.T) {
 			}
 			moveToB("other")
 			d.backups["b"] = d.byName["b"].Backup()
-			dispense("a", et.Hospital, "brought")
+			d.dispenseIn("a", et.Hospital, "brought")
 			if moveToB(et.Hospital); backupHasTheMove {
 				d.backups["b"] = d.byName["b"].Backup()
 			}
-			dispense("b", et.Hospital, "first")
-			dispense("b", "other", "second")
+			d.dispenseIn("b", et.Hospital, "first")
+			d.dispenseIn("b", "other", "second")
 			before := d.byName["b"].Lookup("first").Position
 			d.restoreAndReplay("b")
 			if after := d.byName["b"].Lookup("first").Position; after != before {

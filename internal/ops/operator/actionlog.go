@@ -84,7 +84,10 @@ func parseLine(line []byte, otherSystems []string) (outside.Action, error) {
 
 // performed is true however bad the reply is, unless the line says that the call was not.
 func performed(action *outside.Action) bool {
-	return isObject(action.Reply) || action.Reply != nil && !action.Void && !action.Ignored
+	if action.Void || action.Ignored {
+		return isObject(action.Reply) && bytes.ContainsRune(action.Reply, ':') // An export may give every line an empty one.
+	}
+	return action.Reply != nil
 }
 
 // timeOf returns zero for a line that has no time. One from before 2020 must be in another unit.

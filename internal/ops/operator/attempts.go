@@ -82,7 +82,7 @@ type cellSurvey struct {
 	firstInFlight uint64
 	// unplaced has those of them that have no position.
 	unplaced map[uint64]bool
-	// brought has the hashes of the calls whose records came with a move, if it is fenced.
+	// brought has the hashes of the calls whose records came with a move, if it is fenced, and whether each is Complete.
 	brought map[uint64]bool
 }
 
@@ -186,8 +186,8 @@ func (s *survey) take(page onceclient.CallAttempts) {
 			cell.unplaced[hashOfTask(task.Tenant, task.ID)] = true
 		}
 	}
-	for _, call := range page.Brought {
-		cell.brought[xxhash.Sum64String(call)] = true
+	for _, attempt := range page.Brought {
+		cell.brought[xxhash.Sum64String(attempt.Call)] = attempt.Complete
 	}
 	for _, attempt := range page.Attempts {
 		s.takeAttempt(cell, attempt)

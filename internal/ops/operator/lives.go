@@ -107,7 +107,10 @@ func (s *search) findLives() error {
 				return err
 			}
 			if hash := xxhash.Sum64String(lines[acted].Call); s.forgottenActs[hash] {
-				acts[tenant] = append(acts[tenant], firstAct{len(s.lives), strings.Clone(cell), lines[acted].AtUS, s.brought[hash]})
+				acts[tenant] = append(acts[tenant], firstAct{len(s.lives), strings.Clone(cell), lines[acted].AtUS, s.wasBrought(hash)})
+			}
+			if s.isOldCopy(lines) {
+				continue
 			}
 			s.lives = append(s.lives, lifeAt{task, position, cell != s.Cell, 0, leftOwing, int32(i), firsts, nil})
 		}
@@ -135,7 +138,7 @@ type firstAct struct {
 	life int
 	cell string
 	atUS int64
-	// brought says that its record came with a move which the cell remembers.
+	// brought says that its record came with a move which the cell remembers. It may then have no life.
 	brought bool
 }
 

@@ -1,6 +1,7 @@
 package operator_test
 
 import (
+	"context"
 	"fmt"
 	"strings"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	et "larchfield.example/unidose/internal/core/engine/enginetest"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/ops/operator"
+	"larchfield.example/unidose/once/onceclient"
 )
 
 // besideB is a deployment whose cell b has forgotten its moves too.
@@ -62,4 +64,32 @@ func TestAReplayReadsTheLogOfAnInstanceThatOnlyAnotherCellCalls(t *testing.T) {
 		t.Fatal(err)
 	}
 	w.wantCounted("ann", 1, 0)
+}
+
+// bringing is a cell a that lists the calls which cell b made as brought, and whose copies expire before the replay's first page.
+type bringing struct{ besideB }
+
+func (b bringing) Attempts(ctx context.Context, cell, system string, after uint64, parked string) (onceclient.CallAttempts, error) {
+	page, err := b.besideB.Attempts(ctx, cell, system, after, parked)
+	page.Brought = []onceclient.BroughtAttempt{{Call: "b:9:h1:brought:" + system + ":1", Complete: true}}
+	return page, err
+}
+
+func TestARecordThatCameWithAMoveIsNotTakenForForgotten(t *testing.T) {
+	w := newWard(t)
+	release := func(id string, remaining int) {
+		w.Offer(w.Order(id, id, "saline"))
+		w.answer("formulary", et.Free)
+		w.answer("cabinet", fmt.Sprintf(`{"released":true,"remaining":%d}`, remaining))
+	}
+	release("kept", 90)
+	backup := w.Backup()
+	release("brought", 50) // Somebody has taken stock out by hand.
+	w.madeInB(2)
+	w.Tick(et.Retention - time.Hour)
+	w.restore(backup)
+	w.unfence(func(r *operator.Replay) { r.Cells = bringing{besideB{replaying{ward: w}}} })
+	if w.LastSlot() != 1 {
+		t.Error("it came back")
+	}
 }

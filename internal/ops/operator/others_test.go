@@ -131,3 +131,14 @@ func TestACellThatIsRaisedWhileFencedKeepsTheNumbersOfItsExpiredSlots(t *testing
 		t.Errorf("the leaps are %v", numbers)
 	}
 }
+
+func TestAVoidWithAnEmptyReplyIsNoBill(t *testing.T) {
+	w := newWard(t)
+	backup := w.Backup()
+	w.dispense("lost", "ann", et.Priced)
+	w.restore(backup)
+	w.unfence(func(r *operator.Replay) {
+		r.Logs["billing"] = file(`{"call":"a:1:h1:lost:billing:1","void":true,"reply":{ }}` + "\n")
+	})
+	w.WantSent("billing", "lost")
+}

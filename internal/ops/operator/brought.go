@@ -1,0 +1,29 @@
+package operator
+
+import (
+	"github.com/cespare/xxhash/v2"
+
+	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/outside"
+)
+
+// A cell does not answer for the calls of records that came with a move, but nor has it forgotten them.
+
+func (s *search) wasBrought(call uint64) bool {
+	_, brought := s.brought[call]
+	return brought
+}
+
+// isOldCopy reports whether a life adds nothing to a record that was brought, and that may expire
+// before its turn. The cell would then take it for forgotten, and bring it back.
+func (s *search) isOldCopy(life []outside.Action) bool {
+	for i, line := range life {
+		if isHarmless(s.App, line.Call) {
+			continue
+		}
+		if !s.brought[xxhash.Sum64String(line.Call)] || hasCall(life[:i], engine.CallName(line.Call)) {
+			return false
+		}
+	}
+	return s.cell.mayHaveExpired(&life[len(life)-1])
+}
