@@ -45,6 +45,9 @@ func (s *Store) checkTable(path string) error {
 // inspectReceived also holds the archive's files against the checksums that their writer took.
 func (s *Store) inspectReceived(snapshot *Snapshot, received map[string]stateFile) error {
 	checkpoint, manifest, err := s.inspect(snapshot.folder, false)
+	if errors.Is(err, pebble.ErrDBDoesNotExist) {
+		return errors.New("its sender broke off, and says why in its own log")
+	}
 	if err != nil {
 		return err
 	}

@@ -37,6 +37,12 @@ func TestASnapshotReplacesTheStateAndOvertakesEarlierCheckpoints(t *testing.T) {
 	}
 }
 
+func TestASnapshotThatEndsBeforeItsCheckpointPointsToItsSender(t *testing.T) {
+	if _, err := newDisk(t).ReceiveSnapshot(bytes.NewReader(nil)); err == nil || err.Error() != "its sender broke off, and says why in its own log" {
+		t.Errorf("it gave %v", err)
+	}
+}
+
 func TestASnapshotThatIsCutShortIsRefusedOrWhole(t *testing.T) {
 	stream := snapshotBytes(t)
 	const tarBlockBytes = 512
