@@ -21,3 +21,7 @@ A neighbour whose replicas are all stopped refuses just as new hosts do, so no h
 A restored disk could give way to three trusted peers instead. But old machines that return are three trusted peers too, and must be fenced.
 
 **Still open.** A neighbour that is stopped is restored too, and then fenced. `testdata/known-bugs/restores/stopped-neighbour-looks-lost.py` shows it.
+
+**Why that can't be mended.** One more design was worked through, and not built: a restored disk that has never run would testify only to its backup, and give way to three running peers.
+But take a whole site that is restored host by host, two of whose new replicas start while three old machines return. Every command, disk and message is as in the reproduction.
+That old cell is promised to be fenced as soon as it meets a new replica, since the operator has attested that it is off. So only the operator's `--cell` tells the two apart, and to demand it would refuse the contract's command for a whole site.

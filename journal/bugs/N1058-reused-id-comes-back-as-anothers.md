@@ -14,3 +14,6 @@ Disks from before that expiry, or blank ones, don't know. The second order's cal
 **Test.** `TestAnIDThatWasUsedAgainUnderAShorterRetentionComesBackAsItsLastOrder`.
 
 **Still open.** On blank disks the second order's resend is refused, and its calls are incidents. `testdata/known-bugs/restores/reused_id_on_blank_disks_test.go` shows it.
+
+**Why blank disks can't tell.** The same lines are left by a cell that always had the longer retention, forgot the first order, and took the second under its id. That first record is still promised, and the second release must be an incident.
+Neither the logs nor the file say which retention held at the time. A split wherever the patient or the dose differs was worked through. It would drop that promised record in silence, and would not help a backup that still has it, whose final record no replay replaces.

@@ -45,5 +45,6 @@ One disk of the 120 was set aside for a gap in its log. We took it that no peer 
 **Tests.** `TestACellWithABadLabelLogAndManifestOnEveryDiskLosesNothing` on real processes, and those of `store/mendlog_test.go` and `store/mirror_test.go`.
 `TestNobodyCanVouchForADiskThatWasSetAside` used a bad label to have a disk set aside, so it now damages the mirror too.
 
-**Still open.** A log's last write is dropped though a peer has it whole. `testdata/known-bugs/disks/last_write_of_a_log_test.go` shows it, on one disk.
+**The last write is no bug.** It has the log's latest head, with the replica's term and vote, and no peer has those. A replica that borrowed its entries and stayed trusted could vote twice in a term, or forget an acknowledgment that only a lost leader knew of.
+After a power cut the disk is also, byte for byte, one whose last write was torn. So it is a rollback, of which the fault model allows two at a time, and the peers give the entries back as it catches up. The promise of mending is for stored records. Its expected failure asked for that unsafe loan, and has been deleted.
 A table that is missing altogether is not counted as a bug. That is the loss of a disk, of which the fault model allows two at a time: the disk is set aside and caught up. `TestADiskThatLacksATableWhichItNeedsIsSetAside` pins the first of those.

@@ -23,6 +23,7 @@ A copy from the middle of the lost time can't be told from one made just after a
 
 **What is left.** A new copy of a stale copy has new dates, and so does a stale one on a file system that keeps no time of creation. So does an empty copy for a system without `settle`, within [N883](N883-idle-cabinets-whole-log-is-refused.md)'s four orders.
 A nonce would catch the first where there is `settle`. It was not built, since it refuses a whole copy that is made before a shim has redialled its restarted system, which is just when the steps say to make it.
+Nor can `unfence` ask its way out. `settle` answers only for an id, and the ids that stale logs lack have orders' names in them. So a copy from the middle of the lost time, and a whole one from just after an earlier loss, get the same answers.
 
 **Tests.** `TestACopyFromBeforeTheLossIsRefusedThoughNoShimRemembers`, and `TestWithNoShimLeftUnfenceTakesWholeCopiesAndNeitherEarlyNorFailedOnes`.
 
