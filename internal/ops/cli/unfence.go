@@ -95,6 +95,9 @@ is taken for fenced.`,
 			Logs: map[string][]io.ReaderAt{}, Despite: *despite, WholeSince: *since, RiskTwoOwners: *risk, Why: *why, Say: say, Random: rand.Uint64,
 			Files: map[string]operator.FileHistory{}, Settle: operator.SettleDirectly(deployment, cell.Name), Shims: shimsOf(deployment, cell),
 		}
+		if founding, err := layout.ReadPlacement(deployment); err == nil { // Without it, the logs are only checked more strictly.
+			replay.Added = !slices.Contains(founding.Cells, cell.Name)
+		}
 		asking, cancel := context.WithTimeout(ctx, patience)
 		defer cancel()
 		replay.Configured, replay.Neighbours = replicad.Instances(deployment, cell.Name), neighboursOf(deployment, cell)

@@ -60,9 +60,15 @@ func TestAMoveBringsTheRecordsThatAnUnfinishedOneWasAllowedToDrop(t *testing.T) 
 			a.Tick(2 * time.Hour)
 			b.Tick(2 * time.Hour)
 			move := &wire.Move{Tenant: et.Hospital, Version: 1, From: "a", To: "b", ShortensRetention: true}
-			a.Commit(&wire.Command{Kind: &wire.Command_Move{Move: &wire.MoveStep{Kind: &wire.MoveStep_Offer{Offer: move}}}})
-			if d.moveUntil("b", isHandOver); undone {
-				a.Commit(&wire.Command{Kind: &wire.Command_Move{Move: &wire.MoveStep{Kind: &wire.MoveStep_Undo{Undo: move}}}})
+			take := func(cell string, step *wire.MoveStep) {
+				if err := d.Step(t.Context(), cell, et.Hospital, step); err != nil {
+					t.Fatal(err)
+				}
+			}
+			take("a", &wire.MoveStep{Kind: &wire.MoveStep_Offer{Offer: move}})
+			take("b", &wire.MoveStep{Kind: &wire.MoveStep_Copy{Copy: a.Page(et.Hospital, 0)}})
+			if undone {
+				take("a", &wire.MoveStep{Kind: &wire.MoveStep_Undo{Undo: move}})
 			}
 			d.move("b")
 			b.Want("old", "dispensed")

@@ -70,6 +70,14 @@ func TestALogMustHaveWhatItsShimSawOfACellThatHasBeenUnfenced(t *testing.T) {
 	w.unfence(seen(2*et.Retention), early)
 }
 
+func TestACellWithNoHospitalNeedsNoneOfItsNeighboursCalls(t *testing.T) {
+	w := newWard(t)
+	w.restore(w.Backup())
+	w.unfence(func(r *operator.Replay) {
+		r.Cells, r.Shims, r.Added = unfencedB{besideB{replaying{ward: w}}, w.Now}, map[string][]string{"cabinet": {"shared"}}, true
+	})
+}
+
 func TestAnotherRegionsLogsAreRefused(t *testing.T) {
 	w := newWard(t)
 	backup := w.Backup()

@@ -51,6 +51,9 @@ func (s *search) checkSighting(system, label, shim string, seen onceclient.Sight
 
 // witnessesOfOthers is for the other cells of the region, but for those that could not be asked.
 func (r Replay) witnessesOfOthers(ctx context.Context, unasked []string) (all []onceclient.ShimWitness, err error) {
+	if empty, err := r.hasNoTenant(ctx); empty || err != nil {
+		return nil, err
+	}
 	skipped := slices.Concat(unasked, r.Strangers, []string{r.Cell})
 	for _, cell := range r.Cells.Names() {
 		if slices.Contains(skipped, cell) {
@@ -68,6 +71,20 @@ func (r Replay) witnessesOfOthers(ctx context.Context, unasked []string) (all []
 		all = slices.Concat(all, standing, witnessesOfLifted(acts))
 	}
 	return all, nil
+}
+
+// hasNoTenant is true of a cell that will replay nobody's calls.
+func (r Replay) hasNoTenant(ctx context.Context) (bool, error) {
+	if !r.Added {
+		return false, nil
+	}
+	known, err := r.Cells.Tenancies(ctx, r.Cell)
+	return !slices.ContainsFunc(known.GetList(), r.isOwn), err
+}
+
+// isOwn is also true of a tenant that the cell awaits. The cell passes over its lines, unless it has just come.
+func (r Replay) isOwn(tenant *wire.Tenancy) bool {
+	return tenant.Home.Cell == r.Cell || tenant.Awaited != nil || tenant.Move.GetTo() == r.Cell
 }
 
 func (r Replay) witnessesOfFence(ctx context.Context, cell string) (witnesses []onceclient.ShimWitness, err error) {
