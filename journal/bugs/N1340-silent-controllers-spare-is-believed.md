@@ -9,6 +9,7 @@ So it did if the shim died with the controller, and with the first dose after an
 
 **A fix that was taken out.** In ba09b614, if the socket that took the call was still open, the shim put the question there too, and only that socket's void counted. The first case then released one dose.
 But a link that is cut may leave that one connection silent for good, and a controller that is power-cycled resets it. Both would have needed a person for a first dose, with the controller and its database whole.
+An independent model's test of that fix showed the first, with a firewall that had forgotten an idle connection.
 
 **Why there is no fix.** Take two runs. In one the link drops a first call and its connection, or the shim dies with the call unwritten. In the other the controller performs it, and gives way to a spare.
 A shim reads the same bytes in both: nothing, and then a void from a controller that has performed nothing. The first is a fault that must need nobody, and with thousands of instances most crashes of a shim meet some first call.

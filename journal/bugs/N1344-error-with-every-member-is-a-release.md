@@ -8,6 +8,8 @@
 
 **Fix.** A body that reports an error matches a reply with no `when` only if that quotes the vendor's own true or false, and has no such constant.
 
+The first form of this overlooked an application whose reply quotes `"status": "failed"` as text, which would have been a doubt. So a pointer into the member that reports the error counts too: `TestAReplyMayQuoteTheMemberThatTellsOfAFailure`.
+
 **Not chosen.** To count zero as no value. A jam may come with a request's id and the bin's true count.
 
 **Cost.** A vendor that puts a mere warning under `errors` now needs a `when`. Until it has one, those calls are in doubt.

@@ -2,6 +2,7 @@ package engine_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -261,4 +262,18 @@ func TestATimeThatIsSetBackDelaysNoLookup(t *testing.T) {
 		v.TickWith(100*time.Millisecond, et.Clocks{back, back, back, back, back})
 	}
 	v.WantSent("cabinet", "lookup first", "lookup first")
+}
+
+func TestARefThatIsOnlyTheCallsIDProvesNoSecondPerformance(t *testing.T) {
+	for _, refs := range [][2]string{{"vendors", "CALL"}, {"CALL", "vendors"}} {
+		v := callOut(t, "cabinet", &wire.Abilities{Lookups: []string{"cabinet"}})
+		v.votesOver(40, 100*time.Millisecond)
+		call := v.Call("cabinet", "first", 1)
+		for _, ref := range refs {
+			v.ReplyTo(call, `{"ref":"`+strings.Replace(ref, "CALL", call, 1)+`","released":true,"remaining":96}`)
+		}
+		if v.Want("first", "dispensed"); v.OpenIncidents() != 0 {
+			t.Errorf("the refs %q raised %v", refs, v.Incidents())
+		}
+	}
 }

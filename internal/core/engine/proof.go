@@ -27,6 +27,8 @@ type attempt struct {
 	live call
 	// heard is the system's first reply, if a late one is being weighed against somebody's word.
 	heard []byte
+	// idIsAnyRef is set from library 2. A mapping gives the call's id as its ref where a response has no other.
+	idIsAnyRef bool
 }
 
 // An informant brings proof of what became of an attempt. It is either a shim or a person.
@@ -48,7 +50,7 @@ func (e *Engine) findAttempt(id string) (found attempt, made bool) {
 	if attemptNumber(id) == 0 || !known {
 		return attempt{}, false
 	}
-	a := attempt{id: strings.Clone(id), number: attemptNumber(id), spec: &e.calls[index]}
+	a := attempt{id: strings.Clone(id), number: attemptNumber(id), spec: &e.calls[index], idIsAnyRef: e.hasLibrary(2)}
 	if task := e.named(taskKey{tenant, name}); task.exists() {
 		a.task, a.program = task.saved(), e.program
 		if call := task.call(index); call.unfinished() {

@@ -149,6 +149,13 @@ func (s *Shim) FromOutside(number uint64, reply *wire.Reply) (expected bool) {
 	return true
 }
 
+// Flawed comes before FromOutside is given a reply that the rules can't read. That may be a gateway's error, though it has a ref.
+func (s *Shim) Flawed(number uint64, id string) {
+	if _, call := s.find(number, id); call != nil {
+		call.flawed = true
+	}
+}
+
 // takeAnswer is for one that the connection owed.
 func (conn *connection) takeAnswer(call *sentCall, answer *wire.Reply) {
 	if call.askedAbout() {

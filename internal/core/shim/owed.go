@@ -23,6 +23,8 @@ type sentCall struct {
 	questions, followUps int32
 	// These keep a system that repeats itself from flooding the cell's log.
 	repliedBadly, denied bool
+	// flawed says that the rules can't read its reply.
+	flawed bool
 	// isQuiz says that the shim has asked for its own sake. quizzes are those of a cell's latest question.
 	isQuiz  bool
 	quizzes string

@@ -114,3 +114,17 @@ func TestNoAddressPassesTheQuizForAnothersVoid(t *testing.T) {
 	}
 	r.wantTold()
 }
+
+func TestAnErrorWithARefBecomesNoQuiz(t *testing.T) {
+	r := newRig(t)
+	r.vote(1, "done", 1, 2, 3)
+	r.vote(2, "turned away", 1, 2, 3)
+	r.answer("done", `{"ref":"r1"}`)
+	r.Flawed(r.connection, "turned away")
+	r.answer("turned away", `{"ref":"e1","error":"busy"}`)
+	r.Disconnected(r.connection)
+	r.flush()
+	if closes := reported(r, (*wire.Command).GetCloseEpoch); len(closes) == 0 || closes[0].Answered != "done" {
+		t.Errorf("its epoch was closed with %v", closes)
+	}
+}

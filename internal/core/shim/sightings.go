@@ -37,7 +37,10 @@ type sightings struct {
 
 // sight notes a call if the system has named what it did. Any other reply may be a gateway's, of which no log has a line.
 func (conn *connection) sight(call *sentCall, reply []byte) {
-	if m := &call.stream.cell.memory; call.made() && gjson.GetBytes(reply, "ref").String() != "" {
+	if !call.made() || call.flawed {
+		return
+	}
+	if m := &call.stream.cell.memory; gjson.GetBytes(reply, "ref").String() != "" {
 		conn.notePerformed(call)
 		m.sightings.add(seenCall{call.hash, call.stream.instance.ID, m.seen.atMS})
 	}

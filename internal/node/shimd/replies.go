@@ -27,11 +27,12 @@ func (n *node) takeReply(number uint64, reply *wire.Reply) (good bool) {
 		n.readBadReply(number, refusal)()
 		return false
 	}
-	if good = n.core.FromOutside(number, reply); !good {
-		n.complaints.add(errUnasked, reply.Call)
-	}
 	if flaw != nil {
 		n.complaints.add(flaw, reply.Call)
+		n.core.Flawed(number, reply.Call)
+	}
+	if good = n.core.FromOutside(number, reply); !good {
+		n.complaints.add(errUnasked, reply.Call)
 	}
 	return good && flaw == nil
 }

@@ -238,6 +238,13 @@ func TestAnErrorWithEveryMemberOfAReplyMakesNoneUnlessTheReplyQuotesItsVerdict(t
 	}
 }
 
+func TestAReplyMayQuoteTheMemberThatTellsOfAFailure(t *testing.T) {
+	m := edited(t, `released = true, remaining = "/onHand"`, `released = "/status", remaining = "/onHand"`)
+	if reply, _, err := m.Reply(voteFor("c1", "p1"), 200, []byte(`{"status":"failed","id":"r7","onHand":0}`)); err != nil {
+		t.Errorf("it makes %s, %v", reply, err)
+	}
+}
+
 func TestTheExampleSuitsEachOfThePharmacysSystems(t *testing.T) {
 	for _, system := range pharmacy.Definition.Systems() {
 		if m, err := mapping.Load(pharmacy.Definition, &config.System{Name: system, Mapping: "../../../deploy/mapping.toml"}); err != nil || m.Warnings != nil {

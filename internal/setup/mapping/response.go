@@ -84,14 +84,21 @@ func (s scope) bearsOut(r reply, status int) bool {
 	for _, at := range pointers {
 		if value, _ := at.find(s.response); value.String() != "" { // fill reports a member that comes twice.
 			found++
-			quotesVerdict = quotesVerdict || value.IsBool()
+			quotesVerdict = quotesVerdict || value.IsBool() || s.leadsToError(at)
 		}
 	}
 	if isFailure(status) || !apierror.IsIn([]byte(s.response.Raw)) {
 		return found > 0 || len(pointers) == 0
 	}
 	// An error may have every member of a success. So it makes a reply only if each yes or no in that is the vendor's own.
-	return found == len(pointers) && quotesVerdict && !r.hasVerdict()
+	isWhole := found == len(pointers) && found > len(pointersIn(r.fields[ref.Name]))
+	return isWhole && quotesVerdict && !r.hasVerdict()
+}
+
+// leadsToError reports whether a pointer goes into the member that tells of an error.
+func (s scope) leadsToError(at pointer) bool {
+	member, _ := at[:1].find(s.response)
+	return apierror.IsIn(encode(map[string]any{at[0]: member.Value()}))
 }
 
 func (r reply) hasVerdict() bool {
