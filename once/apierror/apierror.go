@@ -33,14 +33,21 @@ func tellsOfError(name string, member gjson.Result) bool {
 // meansNone is for a member that some APIs send with every success, as {"code": 0, "message": "done"}.
 func meansNone(member gjson.Result) bool {
 	if code := member.Get("code"); member.IsObject() && code.String() != "" {
-		return isBlank(code)
+		saysOK := code.String() == "200" && isBlank(member.Get("message"))
+		return isBlank(code) || saysOK
 	}
 	for _, part := range member.ForEach { // A value with no parts is its own.
-		if !isBlank(part) {
+		if !isBlank(part) && !isWarning(part) {
 			return false
 		}
 	}
 	return true
+}
+
+func isWarning(item gjson.Result) bool {
+	return slices.ContainsFunc([]string{"severity", "level"}, func(name string) bool {
+		return isAnyOf(item.Get(name), "warning", "warn", "info", "information")
+	})
 }
 
 func isBlank(value gjson.Result) bool {

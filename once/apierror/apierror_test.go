@@ -9,6 +9,9 @@ func TestOnlyAnErrorIsFound(t *testing.T) {
 
 		`{"ref":"r"}`: false, `{"error":null}`: false, `{"error":0.0}`: false, `{"errors":[ ]}`: false, `{"error":"NO_ERROR"}`: false,
 		`{"error":{"code":"000","message":"done"}}`: false, `{"error":{"message":"","details":[]}}`: false, `{"error":""}`: false,
+
+		`{"error":{"code":200,"message":"OK"}}`: false, `{"error":{"code":200,"message":"jammed"}}`: true,
+		`{"errors":[{"severity":"warning","text":"low"}]}`: false, `{"errors":[{"level":"INFO"},{"severity":"error"}]}`: true,
 	} {
 		if IsIn([]byte(body)) != want {
 			t.Errorf("an error is found in %s: %t", body, !want)

@@ -85,6 +85,8 @@ type Connector struct {
 	refs refWatch
 	// ownPlaces has those at which responses have named their own calls.
 	ownPlaces recent[struct{}]
+	// awaited is true for the latest calls that have been worded, until a response of their own has named them.
+	awaited recent[bool]
 	// mentioners has the latest calls whose responses named another, by those bodies.
 	mentioners recent[string]
 	// urls has those of the latest reads, by their calls.

@@ -60,7 +60,12 @@ func (c *Connector) isCrossed(vote *batch.Vote, request *http.Request, body []by
 		c.urls.swap(vote.Call, target)
 	}
 	mentions := mentionsIn(body)
+	isNamed := anyNames(mentions, vote)
 	isAnothers := func(m mention) bool {
+		if isNamed { // A copy of a response that has come is found below.
+			awaited, _ := c.awaited.get(m.call)
+			return awaited
+		}
 		if !mayBeCached {
 			return true
 		}
@@ -78,9 +83,10 @@ func (c *Connector) isCrossed(vote *batch.Vote, request *http.Request, body []by
 	for _, m := range mentions {
 		if m.call == vote.Call {
 			c.ownPlaces.swap(m.place, struct{}{})
+			c.awaited.swap(m.call, false)
 		}
 	}
-	return !anyNames(mentions, vote) && c.repeatsAnothersBody(vote.Call, body)
+	return !isNamed && c.repeatsAnothersBody(vote.Call, body)
 }
 
 // mayBeCached is false for a URL with the call's id, which no other call has read.

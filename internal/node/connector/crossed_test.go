@@ -161,3 +161,24 @@ func TestACachedBodyAnswersTheSameReadOnTheSocketThatFilledTheCache(t *testing.T
 		wantReceived(t, connection, nthBill(3).Call+` {"ref":"1"}`)
 	})
 }
+
+func TestAResponseThatNamesBothCallsIsThisOnesOnceTheOtherHasHadItsOwn(t *testing.T) {
+	first, second := nthBill(2), nthBill(3)
+	refusal := response(429, `{"rejected":"`+second.Call+`","for":"`+first.Call+`"}`)
+	for firstGets, want := range map[string]string{billed(2): "refused for 0 ms", response(502, ``): "no answer [" + second.Call + "]"} {
+		synctest.Test(t, func(t *testing.T) {
+			connector := mapped(t, "vendor:80", billing)
+			connector.System.Sockets = 1
+			gateway := inTurn(billed(1), firstGets, refusal)
+			connection := dialPipes(t, connector, gateway)
+			for _, vote := range []*batch.Vote{nthBill(1), first} {
+				connection.Send([]*batch.Vote{vote})
+				if _, err := connection.Receive(); err != nil {
+					connection = dialPipes(t, connector, gateway)
+				}
+			}
+			connection.Send([]*batch.Vote{second})
+			wantReceived(t, connection, want)
+		})
+	}
+}

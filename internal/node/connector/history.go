@@ -129,11 +129,10 @@ func (h *vendorHistory) isEarlier(out string, response *http.Response, body []by
 		}
 	}
 	switch {
-	case slices.Contains(calls, out):
+	case slices.Contains(callsIn(body), out):
 		return nil, false
 	case slices.ContainsFunc(calls, h.has):
 		return h.secondReply(calls, response, body), true
-	case out != "" && bytes.Contains(body, []byte(out)):
 	case slices.ContainsFunc(h.API.Refs(body), h.has):
 		h.distrustRefs() // It may be no copy, but a ref that the vendor has used again.
 		return nil, true

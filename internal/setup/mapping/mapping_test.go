@@ -245,6 +245,15 @@ func TestAReplyMayQuoteTheMemberThatTellsOfAFailure(t *testing.T) {
 	}
 }
 
+func TestAnErrorMakesAReplyThatSaysNoAndAWarningOneThatSaysYes(t *testing.T) {
+	for released, report := range map[string]string{"false": `"success":false`, "true": `"errors":[{"severity":"warning","text":"low stock"}]`} {
+		m := edited(t, `released = true, remaining = "/onHand"`, `released = `+released+`, remaining = "/onHand"`)
+		if _, _, err := m.Reply(voteFor("c1", "p1"), 200, []byte(`{"id":"r7","onHand":0,`+report+`}`)); err != nil {
+			t.Errorf("with %s, %v", report, err)
+		}
+	}
+}
+
 func TestTheExampleSuitsEachOfThePharmacysSystems(t *testing.T) {
 	for _, system := range pharmacy.Definition.Systems() {
 		if m, err := mapping.Load(pharmacy.Definition, &config.System{Name: system, Mapping: "../../../deploy/mapping.toml"}); err != nil || m.Warnings != nil {

@@ -90,9 +90,10 @@ func (s scope) bearsOut(r reply, status int) bool {
 	if isFailure(status) || !apierror.IsIn([]byte(s.response.Raw)) {
 		return found > 0 || len(pointers) == 0
 	}
-	// An error may have every member of a success. So it makes a reply only if each yes or no in that is the vendor's own.
+	// An error may have every member of a success. So it makes only a reply that says no, or quotes the vendor's own verdict.
 	isWhole := found == len(pointers) && found > len(pointersIn(r.fields[ref.Name]))
-	return isWhole && quotesVerdict && !r.hasVerdict()
+	canSayNo := quotesVerdict || r.hasConstant(false)
+	return isWhole && canSayNo && !r.hasConstant(true)
 }
 
 // leadsToError reports whether a pointer goes into the member that tells of an error.
@@ -101,9 +102,9 @@ func (s scope) leadsToError(at pointer) bool {
 	return apierror.IsIn(encode(map[string]any{at[0]: member.Value()}))
 }
 
-func (r reply) hasVerdict() bool {
+func (r reply) hasConstant(verdict bool) bool {
 	for _, field := range r.fields {
-		if _, is := field.(bool); is {
+		if constant, is := field.(bool); is && constant == verdict {
 			return true
 		}
 	}
