@@ -43,3 +43,6 @@ All that a shim can have left in it beforehand, with no dose, is a void. That sh
 
 **A cell's first call, after a shim's restart.** A cell that had never called an instance learnt of it only from the shim that had seen the other cells' calls, and only as it called. So a restart in place could need a person though the controller had served for months.
 Each cell is now told of one call in each epoch: `TestARestartNeedsNobodyThoughOnlyAnEarlierShimSawTheControllerAnswer`. The other side of the last case is [N1340](N1340-silent-controllers-spare-is-believed.md).
+
+**A cut link counts as a restart.** An independent model cut the link for 8 s at an instance's first dose, with the controller untouched, and that dose waited for a person. A dial that times out is taken like one that is refused.
+It was left so, since a controller that loses its power and is replaced minutes later shows a shim just those timeouts. To believe its spare would double the dose.
