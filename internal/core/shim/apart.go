@@ -47,6 +47,9 @@ type asker struct {
 	// These are as in a sentCall.
 	isQuiz  bool
 	quizzes string
+	try     try
+	// recalls counts its earlier tries.
+	recalls int
 }
 
 // forget follows the last try of a question.
@@ -73,6 +76,9 @@ func (q *questions) withdraw() {
 	}
 	q.waiting, q.returning = nil, nil
 	clear(q.unheard)
+	for _, asker := range q.askers {
+		asker.recalls = maxRecalls
+	}
 }
 
 // couldStopCalls reports whether a question that the cell suspects must be kept from the calls. Where each has a
@@ -90,6 +96,7 @@ func (in *instance) couldStopCalls(id string) bool {
 func (in *instance) askApart(st *stream, question *batch.Vote) {
 	asker := in.queueApart(question.Call)
 	asker.stream, asker.quizzes = st, strings.Clone(question.Quizzes)
+	asker.try.repeat()
 	in.questions.suspects.set(question.Call, in.shim.now)
 }
 
@@ -124,6 +131,7 @@ func (in *instance) ask() {
 	q.returning = nil
 	share := min(max(maxAllAsking/(s.sockets.troubled+1), 1), maxAsking)
 	for len(q.waiting) > 0 && len(q.askers)-len(q.waiting) < share && s.sockets.asking < maxAllAsking {
+		q.askers[q.waiting[0]].try = try{tryOut, s.now}
 		s.effects.Ask, q.waiting = append(s.effects.Ask, Question{in.ID, q.waiting[0]}), q.waiting[1:]
 		s.sockets.asking++
 	}
@@ -147,6 +155,9 @@ func (s *Shim) Unheard(asked Question) {
 		in.quizWithCalls(call)
 		return
 	}
+	if q.renew(call) {
+		return
+	}
 	q.unheard[call]++
 	if tries := q.unheard[call]; tries%maxUnheardTries == 0 || tries > 1 && bits.OnesCount(uint(tries)) == 1 {
 		q.returning = append(q.returning, call)
@@ -166,6 +177,10 @@ func (s *Shim) Proved(asked Question, proof *wire.Reply) {
 
 // Answered ends an Ask, with a reply or a void, with a bad reply, or with bytes that were neither.
 func (s *Shim) Answered(asked Question, reply *wire.Reply, bad *wire.BadReply) {
+	if reply == nil && bad == nil && s.isRecalled(asked) {
+		s.Unheard(asked) // The rest of its answer may have been on its way.
+		return
+	}
 	in, asker := s.endAsk(asked)
 	in.questions.forget(asked.Call)
 	delete(in.questions.unheard, asked.Call)

@@ -41,6 +41,7 @@ type rig struct {
 	sent        []shim.ToReplica
 	journal     []*wire.Journal_Cell
 	memory      []*wire.Testimony
+	recalled    []shim.Question
 }
 
 // newRig returns a shim that has connected, and whose epoch the cell has opened.
@@ -77,6 +78,7 @@ func (r *rig) flush() {
 	for _, question := range effects.Ask {
 		r.asked = append(r.asked, question.Call)
 	}
+	r.recalled = append(r.recalled, effects.Recall...)
 	r.hungUp = append(r.hungUp, effects.HangUp...)
 	for _, calls := range effects.Forward {
 		r.batches, r.forwarded = append(r.batches, calls), append(r.forwarded, calls.Votes...)

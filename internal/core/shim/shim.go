@@ -53,6 +53,8 @@ type Effects struct {
 	// Ask has the calls to settle, each on a connection of its own. The shell calls Answered
 	// or Unheard once for each, within a call's time.
 	Ask []Question
+	// Recall has those of earlier Asks that are to end now, as if their time were up.
+	Recall []Question
 	// Retire has the connections that will get no more calls, and HangUp those to close.
 	Retire, HangUp []uint64
 	Replicas       []ToReplica

@@ -30,6 +30,7 @@ func (s *Shim) watchOutside() {
 	}
 	for _, in := range s.roster.watched {
 		in.noteSilence()
+		in.recallQuestions()
 		in.stopBlocking()
 		in.letGo()
 		if in.outside.current == nil || len(in.questions.waiting) > 0 {

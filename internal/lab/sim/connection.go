@@ -68,6 +68,9 @@ func (c *connection) stall(duration time.Duration) {
 // reply with no body says that the call is void.
 func (c *connection) reply(call string, body []byte) {
 	s := c.system
+	if s.mute {
+		return
+	}
 	if len(body) > 0 {
 		c.instance.replies++
 		s.repliedTo[call] = true

@@ -98,6 +98,9 @@ func (s *shimNode) flush() {
 			s.forward(vote, calls.On)
 		}
 	}
+	for _, question := range effects.Recall {
+		s.recall(question.Call)
+	}
 	for _, question := range effects.Ask {
 		s.ask(s.system.instance(question.Instance), question.Call)
 	}
@@ -190,6 +193,15 @@ func (s *shimNode) ask(in *instance, call string) {
 		c.write(&batch.Vote{Call: call})
 		s.after(s.w.setup.call, func() { c.endQuestion(nil, nil) })
 	})
+}
+
+// recall ends a question, if its connection has been made.
+func (s *shimNode) recall(call string) {
+	for _, c := range s.system.connections {
+		if c.shim == s && c.shimIncarnation == s.incarnation && c.question == call {
+			s.after(0, func() { c.endQuestion(nil, nil) })
+		}
+	}
 }
 
 // crash leaves what the shim had written to arrive late, or never.

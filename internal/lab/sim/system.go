@@ -29,7 +29,9 @@ type system struct {
 	settlers map[string][]*connection
 	// These are shares of all replies.
 	lostReplies, lateReplies, badReplies float64
-	spoiled                              map[string]*spoiled
+	// While it is mute, all that it says is lost, its answers to settle too.
+	mute    bool
+	spoiled map[string]*spoiled
 	// repliedTo has the calls to which it has sent a reply, good or bad.
 	repliedTo map[string]bool
 	// unquizzed has the calls that it was asked to settle with no quiz.

@@ -27,11 +27,24 @@ func (n *node) callOutside(effects *shim.Effects) {
 	for _, number := range effects.HangUp {
 		n.hangUp(number)
 	}
+	for _, question := range effects.Recall {
+		n.endAsk(question)
+	}
 	for _, question := range effects.Ask {
-		go n.ask(n.instances[question.Instance].connector, question)
+		ctx, recall := context.WithCancel(n.ctx)
+		n.recalls[question] = recall
+		go n.ask(ctx, n.instances[question.Instance].connector, question)
 	}
 	for _, dial := range effects.Dial {
 		go n.connect(n.instances[dial.Instance], dial.Connection)
+	}
+}
+
+// endAsk closes the question's socket, unless it has ended.
+func (n *node) endAsk(question shim.Question) {
+	if recall := n.recalls[question]; recall != nil {
+		recall()
+		delete(n.recalls, question)
 	}
 }
 

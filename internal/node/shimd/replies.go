@@ -1,6 +1,7 @@
 package shimd
 
 import (
+	"context"
 	"errors"
 	"log/slog"
 	"strings"
@@ -87,13 +88,14 @@ func (n *node) readBadReply(number uint64, bad *connector.BadReply) (take func()
 }
 
 // ask settles a call on a connection of its own.
-func (n *node) ask(outside *connector.Connector, question shim.Question) {
+func (n *node) ask(ctx context.Context, outside *connector.Connector, question shim.Question) {
 	var report *wire.BadReply
-	reply, bad, heard := outside.Ask(n.ctx, question.Call, func(bad *connector.BadReply) {
+	reply, bad, heard := outside.Ask(ctx, question.Call, func(bad *connector.BadReply) {
 		if proof := bad.Proof(n.deployment.App); proof != nil {
 			n.loop.Post(func() { n.core.Proved(question, proof) })
 		}
 	})
+	n.loop.Post(func() { n.endAsk(question) })
 	if !heard {
 		n.loop.Post(func() { n.core.Unheard(question) })
 		return

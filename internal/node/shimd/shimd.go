@@ -44,6 +44,8 @@ type node struct {
 	briefing    transport.Briefing
 	connections map[uint64]connector.Connection
 	instances   map[uint64]*instance
+	// recalls has what ends each question that is out on a socket of its own.
+	recalls map[shim.Question]context.CancelFunc
 	// leaveBy is zero until the shim is told to stop.
 	leaveBy time.Time
 	// These are for the metrics. Dissents are counted by the replica's name.
@@ -89,7 +91,7 @@ func Run(ctx context.Context, deployment *config.Deployment, name string) error 
 	n := &node{
 		ctx: running, deployment: deployment, name: name, system: system.Name, identity: identity, journal: journal, memory: memory,
 		links: transport.Links{}, connections: map[uint64]connector.Connection{}, instances: map[uint64]*instance{}, dissents: map[string]uint64{},
-		complaints: newComplaints(deployment.App.Rules),
+		complaints: newComplaints(deployment.App.Rules), recalls: map[shim.Question]context.CancelFunc{},
 	}
 	n.core = shim.New(n.coreConfig(first.cells), saved)
 	n.core.Remember(remembered)
