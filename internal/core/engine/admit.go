@@ -196,7 +196,7 @@ func (e *Engine) admit(admit *wire.Admit) Receipt {
 	}
 	e.claimNames(key, aliases, met)
 	e.enterLanes(task, plan)
-	e.expectReplies(tenant)
+	task.expectReplies()
 	if e.state.Settings.GetTotal() {
 		task.takePosition()
 		task.foreseeRound()
@@ -236,7 +236,7 @@ func (e *Engine) checkDate(tenant string, datedNS int64) Refusal {
 // lacksRoom returns the cause for which any new task of the tenant is refused, or "".
 func (e *Engine) lacksRoom(tenant *tenantLoad) (cause string) {
 	switch {
-	case !e.hasShareLeft(tenant, e.Places()), e.isBacklogged(tenant):
+	case !e.hasShareLeft(tenant, e.placesFor(tenant)), e.isBacklogged(tenant):
 		return CauseCell
 	case e.owesTooMuch(tenant.name):
 		return CauseDeferred

@@ -39,7 +39,7 @@ func (e *Engine) isBacklogged(tenant *tenantLoad) bool {
 		if e.parksFor(in) {
 			continue
 		}
-		if e.overfills(tenant, in) || e.overfillsProbation(tenant, in) || e.hasItsShare(in) {
+		if e.overfills(tenant, in) || e.overfillsProbation(tenant, in) || e.hasItsShare(tenant, in) {
 			return true
 		}
 	}

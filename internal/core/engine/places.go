@@ -8,7 +8,7 @@ import "slices"
 
 // countStranded is for each tick.
 func (e *Engine) countStranded() {
-	e.state.Stranded = 0
+	e.state.Stranded, e.state.ServedBytes = 0, 0
 	for in := range e.awakeInstances() {
 		in.Health.StrandedNeeded, in.Health.StrandedPlanned = 0, 0
 		if e.strands(in) {
@@ -19,7 +19,9 @@ func (e *Engine) countStranded() {
 		return
 	}
 	for _, slot := range e.tenants.all {
-		e.countStrandedOf(e.tenants.loads.At(slot))
+		tenant := e.tenants.loads.At(slot)
+		e.countStrandedOf(tenant)
+		e.countServed(tenant, tenant.likelyWeight())
 	}
 }
 
@@ -56,10 +58,10 @@ func (e *Engine) queueFor(tenant *tenantLoad, in *instance) (needed, planned int
 }
 
 // hasItsShare is false for a system's only instance, which has nobody to leave room for.
-func (e *Engine) hasItsShare(in *instance) bool {
+func (e *Engine) hasItsShare(tenant *tenantLoad, in *instance) bool {
 	if in.system.serving == 1 {
 		return false
 	}
-	free := e.Places() - e.InFlight()
+	free := e.placesFor(tenant) - e.InFlight()
 	return in.Unfinished >= free || int(e.state.Stranded) >= free && e.outOfReach(in)
 }

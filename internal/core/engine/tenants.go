@@ -15,6 +15,8 @@ type tenantSlot uint32
 type tenantLoad struct {
 	name  string
 	tasks int
+	// weight is that of those tasks. See weight.go.
+	weight int64
 	// needed and planned count its calls of those states to each system, and mostly lie in their spaces.
 	needed, planned           []int32
 	neededSpace, plannedSpace [usualCalls]int32

@@ -1,10 +1,15 @@
 package engine
 
+import "slices"
+
 // Every replica has the tasks in flight in memory, and copies them several times for each checkpoint. So a cell has
 // fewer places for heavy tasks than for light ones. Tenants and instances share the places that there are.
 //
 // A task is mostly its replies, which come after its admission, and after an outage all at once. So
 // each unfinished call counts too, for as much as its instance's replies have taken of late.
+//
+// Replies may be longer all the same, so the tenants whose instances are out of reach can come to weigh more
+// than their share, which is a half. They bear that excess alone.
 
 const (
 	// The tasks in flight may weigh leastFlightBytes, or placeBytes for each of the settings' places if that is more.
@@ -13,13 +18,29 @@ const (
 )
 
 // Places is how many tasks may be in flight, if they are like those that are.
-func (e *Engine) Places() int {
+func (e *Engine) Places() int { return e.placesAt(e.flightBytes()) }
+
+// placesFor is Places as it is for one tenant.
+func (e *Engine) placesFor(tenant *tenantLoad) int {
+	if e.state.Stranded == 0 || !e.isServed(tenant) {
+		return e.Places()
+	}
+	return e.placesAt(min(e.flightBytes(), int64(e.state.ServedBytes)+e.mostBytes()/2))
+}
+
+func (e *Engine) flightBytes() int64 { return e.tasks.weight + int64(e.state.ExpectedReplyBytes) }
+
+func (e *Engine) mostBytes() int64 {
+	return max(leastFlightBytes, int64(e.state.Settings.GetMaxInFlight())*placeBytes)
+}
+
+// placesAt is told what the tasks in flight count for.
+func (e *Engine) placesAt(weight int64) int {
 	most := int64(e.state.Settings.GetMaxInFlight())
-	weight := e.tasks.weight + int64(e.state.ExpectedReplyBytes)
 	if !e.hasLibrary(2) || e.InFlight() == 0 {
 		return int(most)
 	}
-	return int(min(most, max(leastFlightBytes, most*placeBytes)*int64(e.InFlight())/weight))
+	return int(min(most, e.mostBytes()*int64(e.InFlight())/weight))
 }
 
 // weigh counts the parts of a task that may be long. They are all saved, so a restored task weighs the same.
@@ -40,6 +61,7 @@ func (t liveTask) reweigh() {
 
 func (t liveTask) setWeight(weight int64) {
 	t.engine.tasks.weight += weight - t.weight
+	t.tenant().weight += weight - t.weight
 	t.weight = weight
 }
 
@@ -65,8 +87,31 @@ func (e *Engine) countExpectedReplies() {
 }
 
 // expectReplies counts a new task's, until the next tick.
-func (e *Engine) expectReplies(tenant *tenantLoad) {
-	for _, in := range tenant.route {
-		e.state.ExpectedReplyBytes += uint64(in.Health.ReplyBytes)
+func (t liveTask) expectReplies() {
+	e, replies := t.engine, t.tenant().replyBytes()
+	e.state.ExpectedReplyBytes += uint64(replies)
+	if e.state.Stranded > 0 {
+		e.countServed(t.tenant(), t.weight+replies)
+	}
+}
+
+// replyBytes is what all the replies to one of the tenant's tasks are likely to take.
+func (t *tenantLoad) replyBytes() (bytes int64) {
+	for _, in := range t.route {
+		bytes += int64(in.Health.ReplyBytes)
+	}
+	return bytes
+}
+
+// likelyWeight is about what its tasks will weigh once they have their replies.
+func (t *tenantLoad) likelyWeight() int64 { return max(t.weight, int64(t.tasks)*t.replyBytes()) }
+
+func (e *Engine) isServed(tenant *tenantLoad) bool {
+	return !slices.ContainsFunc(tenant.route, e.strands)
+}
+
+func (e *Engine) countServed(tenant *tenantLoad, bytes int64) {
+	if e.hasLibrary(2) && e.isServed(tenant) {
+		e.state.ServedBytes += uint64(bytes)
 	}
 }

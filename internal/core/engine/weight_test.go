@@ -73,6 +73,46 @@ func TestLongRepliesTakeOnlyTheirInstancesShareOfTheBytesInFlight(t *testing.T) 
 	}
 }
 
+// surprise has orders wait for the cabinet that is away, and then get replies that nothing had foretold.
+func (b *backlog) surprise(hospitals int) {
+	for i := range 500 {
+		b.admits(fmt.Sprint("far", i%hospitals))
+	}
+	b.tick(1)
+	b.answerAtLength()
+}
+
+func TestRepliesThatOutgrowAnAbsentInstancesShareGetOnlyItsHospitalsRefused(t *testing.T) {
+	for _, hospitals := range []int{1, 50} {
+		b := heavyCell(t, wire.NewestLibrary)
+		b.surprise(hospitals)
+		for i := range 50 {
+			if !b.admits("h2") || b.admits("far0") {
+				t.Fatalf("with %d hospitals waiting, order %d got the wrong one refused", hospitals, i)
+			}
+			b.tick(i % 2)
+		}
+		b.Verify()
+	}
+}
+
+func TestOtherHospitalsKeepToTheirHalfOfTheBytesBesideOneThatHasOutgrownIts(t *testing.T) {
+	b, admitted := heavyCell(t, wire.NewestLibrary), 0
+	b.surprise(1)
+	for i := range 600 {
+		if b.admits("h2") {
+			admitted++
+		}
+		if i%250 == 249 {
+			b.answerAtLength()
+			b.tick(1)
+		}
+	}
+	if admitted == 0 || admitted*len(longLookup) > 12<<20 {
+		t.Errorf("it admitted %d orders with long replies", admitted)
+	}
+}
+
 func TestLibrary1CountsNoBytesInFlight(t *testing.T) {
 	if admitted := heavyCell(t, 1).fill(true); admitted != 600 {
 		t.Errorf("it admitted %d orders", admitted)

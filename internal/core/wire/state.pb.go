@@ -275,6 +275,8 @@ type EngineState struct {
 	Stranded uint64 `protobuf:"varint,492,opt,name=stranded,proto3" json:"stranded,omitempty"`
 	// The size of the replies that the tasks in flight are still likely to get. See engine/weight.go.
 	ExpectedReplyBytes uint64 `protobuf:"varint,1200,opt,name=expected_reply_bytes,json=expectedReplyBytes,proto3" json:"expected_reply_bytes,omitempty"`
+	// While any calls are stranded, about the weight of the tenants whose instances are all in reach. See engine/weight.go.
+	ServedBytes uint64 `protobuf:"varint,1420,opt,name=served_bytes,json=servedBytes,proto3" json:"served_bytes,omitempty"`
 	// The chains of tasks without a position in which lanes cross, in order. See engine/crossing.go.
 	CrossedChains []uint64 `protobuf:"varint,1201,rep,packed,name=crossed_chains,json=crossedChains,proto3" json:"crossed_chains,omitempty"`
 	// In order of admission.
@@ -531,6 +533,13 @@ func (x *EngineState) GetStranded() uint64 {
 func (x *EngineState) GetExpectedReplyBytes() uint64 {
 	if x != nil {
 		return x.ExpectedReplyBytes
+	}
+	return 0
+}
+
+func (x *EngineState) GetServedBytes() uint64 {
+	if x != nil {
+		return x.ServedBytes
 	}
 	return 0
 }
@@ -4009,7 +4018,7 @@ const file_state_proto_rawDesc = "" +
 	"\x04seqs\x18\x04 \x03(\x04R\x04seqs\x12\x16\n" +
 	"\x06engine\x18\x05 \x01(\fR\x06engine\x12\x14\n" +
 	"\x05build\x18\r \x01(\x06R\x05build\x12\x1b\n" +
-	"\tspan_open\x18\x0e \x01(\bR\bspanOpenJ\x04\b\x0f\x10\x10\"\xa5\x0f\n" +
+	"\tspan_open\x18\x0e \x01(\bR\bspanOpenJ\x04\b\x0f\x10\x10\"\xc9\x0f\n" +
 	"\vEngineState\x12/\n" +
 	"\aversion\x18\x8a\x05 \x01(\v2\x14.unidose.CellVersionR\aversion\x12-\n" +
 	"\bsettings\x18\x01 \x01(\v2\x11.unidose.SettingsR\bsettings\x12\x15\n" +
@@ -4043,7 +4052,8 @@ const file_state_proto_rawDesc = "" +
 	"switchover\x18\xeb\x03 \x01(\v2\x13.unidose.SwitchoverR\n" +
 	"switchover\x12\x1b\n" +
 	"\bstranded\x18\xec\x03 \x01(\x04R\bstranded\x121\n" +
-	"\x14expected_reply_bytes\x18\xb0\t \x01(\x04R\x12expectedReplyBytes\x12&\n" +
+	"\x14expected_reply_bytes\x18\xb0\t \x01(\x04R\x12expectedReplyBytes\x12\"\n" +
+	"\fserved_bytes\x18\x8c\v \x01(\x04R\vservedBytes\x12&\n" +
 	"\x0ecrossed_chains\x18\xb1\t \x03(\x04R\rcrossedChains\x12#\n" +
 	"\x05tasks\x18\t \x03(\v2\r.unidose.TaskR\x05tasks\x12*\n" +
 	"\atenants\x18\f \x03(\v2\x10.unidose.TenancyR\atenants\x12\x12\n" +

@@ -322,6 +322,9 @@ func (this *EngineState) EqualVT(that *EngineState) bool {
 			return false
 		}
 	}
+	if this.ServedBytes != that.ServedBytes {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1759,6 +1762,13 @@ func (m *EngineState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ServedBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ServedBytes))
+		i--
+		dAtA[i] = 0x58
+		i--
+		dAtA[i] = 0xe0
 	}
 	if len(m.CrossedChains) > 0 {
 		var pksize2 int
@@ -5410,6 +5420,9 @@ func (m *EngineState) SizeVT() (n int) {
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
+	if m.ServedBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ServedBytes))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -8217,6 +8230,25 @@ func (m *EngineState) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field CrossedChains", wireType)
+			}
+		case 1420:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ServedBytes", wireType)
+			}
+			m.ServedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ServedBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
