@@ -62,6 +62,9 @@ func (e *Engine) hasItsShare(tenant *tenantLoad, in *instance) bool {
 	if in.system.serving == 1 {
 		return false
 	}
-	free := e.placesFor(tenant) - e.InFlight()
-	return in.Unfinished >= free || int(e.state.Stranded) >= free && e.outOfReach(in)
+	held, free := in.Unfinished, e.placesFor(tenant)-e.InFlight()
+	if needed, planned := e.queueFor(tenant, in); e.hasLibrary(2) {
+		held -= in.Needed - needed + in.Planned - planned // Those count in the share of the instance that strands them.
+	}
+	return held >= free || int(e.state.Stranded) >= free && e.outOfReach(in)
 }

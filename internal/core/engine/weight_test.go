@@ -113,6 +113,23 @@ func TestOtherHospitalsKeepToTheirHalfOfTheBytesBesideOneThatHasOutgrownIts(t *t
 	}
 }
 
+// The orders that wait for the cabinet have all planned a call to the register that h2 uses too.
+func TestOrdersThatWaitForAnAbsentCabinetDoNotUseUpTheShareOfARegister(t *testing.T) {
+	c := et.NewAt(t, wire.NewestLibrary, func(s *wire.Settings) { s.MaxInFlight = 400 })
+	wantAssign(t, c, "", "cabinet *", "cabinet/west h2", "register *", "register/north h3")
+	c.Open("cabinet/west", et.Ordered|et.Settle)
+	c.Close("cabinet")
+	b := &backlog{Engine: c.Engine, t: t}
+	for b.admits(fmt.Sprint("far", b.orders)) {
+	}
+	b.tick(1)
+	for i := range 50 {
+		if !b.admits("h2") {
+			t.Fatalf("the other cabinet's order %d was refused, with %d in flight", i, b.InFlight())
+		}
+	}
+}
+
 func TestLibrary1CountsNoBytesInFlight(t *testing.T) {
 	if admitted := heavyCell(t, 1).fill(true); admitted != 600 {
 		t.Errorf("it admitted %d orders", admitted)
