@@ -45,6 +45,9 @@ func (e *Engine) placesAt(weight int64) int {
 
 // weigh counts the parts of a task that may be long. They are all saved, so a restored task weighs the same.
 func (t liveTask) weigh() int64 {
+	if t.result() == Failed && !t.engine.state.Settings.GetTotal() {
+		return 1 // It waits for no instance now, and ends within LagMS.
+	}
 	bytes := len(t.id()) + len(t.request()) + len(t.notes()) + len(t.bytes(t.readsText)) + len(t.bytes(t.placedByText))
 	for i := range t.callCount() {
 		bytes += len(t.call(i).reply())

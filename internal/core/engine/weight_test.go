@@ -96,6 +96,22 @@ func TestRepliesThatOutgrowAnAbsentInstancesShareGetOnlyItsHospitalsRefused(t *t
 	}
 }
 
+func TestOrdersWithLongRepliesGetNoOtherHospitalRefusedAsTheyFail(t *testing.T) {
+	b := heavyCell(t, wire.NewestLibrary)
+	b.surprise(1)
+	for b.InFlightOf("far0") > 0 {
+		b.Begin(&wire.Entry{TickMs: 1, Clocks: et.Readings(b.NowMS() + 100)})
+		if b.End(); !b.admits("h2") {
+			t.Fatalf("order %d was refused", b.orders)
+		}
+		b.cancelLast("h2")
+	}
+}
+
+func (b *backlog) cancelLast(hospital string) {
+	b.apply(&wire.Command{Kind: &wire.Command_Cancel{Cancel: &wire.Cancel{Tenant: hospital, Id: fmt.Sprint("o", b.orders), By: "x", Why: "x"}}})
+}
+
 func TestOtherHospitalsKeepToTheirHalfOfTheBytesBesideOneThatHasOutgrownIts(t *testing.T) {
 	b, admitted := heavyCell(t, wire.NewestLibrary), 0
 	b.surprise(1)
