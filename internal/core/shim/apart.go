@@ -1,6 +1,7 @@
 package shim
 
 import (
+	"maps"
 	"math/bits"
 	"slices"
 	"strings"
@@ -76,8 +77,8 @@ func (q *questions) withdraw() {
 	}
 	q.waiting, q.returning = nil, nil
 	clear(q.unheard)
-	for _, asker := range q.askers {
-		asker.recalls = maxRecalls
+	for _, call := range slices.Sorted(maps.Keys(q.askers)) {
+		q.askers[call].recalls = maxRecalls
 	}
 }
 
