@@ -66,7 +66,7 @@ type App[R any] struct {
 	Contradict func(some, others []string) bool
 	// Match says whether a cancellation with those particulars means the request. Each has that name as its id or as an
 	// alias. From library 2 on, a cell asks it in place of Contradict, which is left to compare two cancellations. One that
-	// only [MayMatch] stops the task, unless it is a [SureMatch] for a request that was refused under the same id, or has that as an alias.
+	// only [MayMatch] stops the task, unless it is a [SureMatch] for a request that was refused under the same id.
 	Match func(name string, particulars []string, request R) Match
 	// Aliases returns the other ids that a door could have given the request, had its message lacked the one that it
 	// has. An App that sets it needs Match and CheckRenamed too.

@@ -44,13 +44,11 @@ type Withdrawal struct {
 	// Holds says that its sender may submit the request again under another id, which [App.CheckRenamed] then does
 	// not refuse. If there is no task, nothing is stored, and the answer is [ErrNotFound].
 	Holds bool
-	// NeedsTask gets it [ErrNotFound] unless it meets a task, as Holds does. It is then not kept.
-	NeedsTask bool
 }
 
 // Withdraw is [Server.Cancel]. If it has particulars, and its id has no task that they match, it also stops each task that
 // they match whose id is among its aliases, or whose aliases have its id. The answer then speaks for all of those.
-// If its id has such a task, it stops only those that were admitted once that was held or had ended, or that match more surely.
+// If its id has such a task, it stops only those that took its place once it was held or had failed.
 func (s *Server[R]) Withdraw(ctx context.Context, grant Grant, w Withdrawal, wait time.Duration) (*Cancellation, error) {
 	stored, err := s.host.Service.Withdraw(ctx, grant, service.Withdrawal(w), wait)
 	if err != nil {

@@ -57,7 +57,10 @@ func matchCancellation(number string, said []string, o order) once.Match {
 		return once.NoMatch
 	}
 	match := matchAssigners(a, b)
+	isOfOwnSeries := a.said[namespaceParticular] == b.said[namespaceParticular] && b.deniesNamespaceOf(o.mention(""))
 	switch isRenumbered := a.deniesIDOf(b) || b.deniesIDOf(a); {
+	case isOfOwnSeries && len(a.Numbers) == 1: // Its namespace outweighs its kind.
+		match = matchByAlias(a, b, match)
 	case isRenumbered: // It may have kept its first id as a number of no kind.
 		if contradict(a.kind, b.kind) || !a.sharesPatientWith(b) {
 			return once.NoMatch
@@ -67,10 +70,7 @@ func matchCancellation(number string, said []string, o order) once.Match {
 	case areOfTwoPatients(a.said, b.said):
 		return once.NoMatch
 	}
-	switch {
-	case a.sharesDoorWith(b) && contradict(a.kind, b.kind): // Its sender has moved the number, or two counters overlap.
-		return min(match, once.MayMatch)
-	case match == once.MayMatch && a.sharesPatientWith(b) && !a.sharesDoorWith(b):
+	if match == once.MayMatch && !a.sharesDoorWith(b) && (a.sharesPatientWith(b) || b.isAnonymous()) {
 		return once.LikelyMatch
 	}
 	return match
@@ -87,8 +87,6 @@ func matchByAlias(a, b mention, ofAssigners once.Match) once.Match {
 		return once.NoMatch
 	case twoPatients && twoSenders, !a.sharesCounterWith(b):
 		return once.NoMatch
-	case a.sharesPatientWith(b): // A filler cancels by its own number what a placer has sent.
-		return once.MayMatch
 	}
 	return once.Mismatch
 }
@@ -176,7 +174,6 @@ func refuseRenumbered(number string, first, next order, admission once.Admission
 	}
 	// Under one id any difference gets an order refused. Here it would release a dose, so only what makes two doses counts.
 	first.origin, next.origin = Origin{Door: first.origin.Door}, Origin{Door: next.origin.Door}
-	next.cabinet = first.cabinet
 	if !first.IsResentBy(next) {
 		return nil
 	}

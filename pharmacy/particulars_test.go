@@ -82,3 +82,14 @@ func TestARefusedOrderBarsNoCancellationOfThatPatientsOrderFromAnotherDoor(t *te
 		cell.Want("1001", want)
 	}
 }
+
+func TestAnOrderThatNamesNoSenderIsNoOtherSenders(t *testing.T) {
+	cell := et.New(t)
+	refused := cell.Order("1001", "bob", "aspirin")
+	refused.Origin = pharmacy.Origin{Door: "hl7", Sender: "CPOE"}
+	cell.Offer(cell.Order("1001", "ann", "aspirin"))
+	cell.Offer(refused)
+	cancel := &wire.Cancel{Tenant: et.Hospital, Id: "1001", Particulars: []string{"", "", "hl7", "CPOE"}}
+	cell.Commit(&wire.Command{Kind: &wire.Command_Cancel{Cancel: cancel}})
+	cell.Want("1001", "failed cancelled")
+}

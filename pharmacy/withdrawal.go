@@ -21,8 +21,6 @@ type Withdrawal struct {
 	// Holds says that the sender may want the dose later. An order that was placed is cancelled all the
 	// same, since nothing is kept for later. But an id that has no order is left free for one.
 	Holds bool
-	// NeedsOrder says that no new order could have that id, so it is left free too.
-	NeedsOrder bool
 }
 
 // ErrNothingHeld answers a Withdrawal that Holds an id with no order.
@@ -35,10 +33,10 @@ func (s Service) Cancel(ctx context.Context, grant once.Grant, w Withdrawal, wai
 		clear(said[doorParticular:])
 	}
 	cancellation, err := s.Withdraw(ctx, grant, once.Withdrawal{
-		Tenant: w.Hospital, ID: w.OrderID, Why: w.Why, Holds: w.Holds, NeedsTask: w.NeedsOrder, Aliases: w.Names.aliases(),
+		Tenant: w.Hospital, ID: w.OrderID, Why: w.Why, Holds: w.Holds, Aliases: w.Names.aliases(),
 		Particulars: append(said, strconv.QuoteToASCII(string(w.Names))),
 	}, wait)
-	if w.Holds && errors.Is(err, once.ErrNotFound) {
+	if errors.Is(err, once.ErrNotFound) {
 		return nil, ErrNothingHeld
 	}
 	return cancellation, err

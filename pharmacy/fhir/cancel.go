@@ -42,12 +42,9 @@ func (d *door) cancel(w http.ResponseWriter, r *http.Request, grant once.Grant, 
 	}
 	about.OrderID = withdrawal.OrderID
 	cancellation, err := d.service.Cancel(r.Context(), grant, withdrawal, once.PreferredWait(r))
-	switch {
-	case errors.Is(err, pharmacy.ErrNothingHeld):
+	if errors.Is(err, pharmacy.ErrNothingHeld) {
 		return unprocessable(r4.IssueTypeNotSupported, root+".status", "is on-hold, and "+err.Error())
-	case errors.Is(err, once.ErrNotFound):
-		return unprocessable(r4.IssueTypeValue, identifierPath, "is a filler's number that no order is known by, so nothing was cancelled: give the placer's number")
-	case err != nil:
+	} else if err != nil {
 		return err
 	}
 	status, resource := http.StatusOK, membersOf(bytes.ToValidUTF8(body, []byte("?")))

@@ -21,7 +21,6 @@ func TestAFillersNumberNamesNoNewOrderAndNoCancellation(t *testing.T) {
 	earlier.OrderID, earlier.Door = "f9", doorName
 	c.Dispense(earlier)
 	c.wantCreate(body, http.StatusOK, "completed")
-	c.wantCreate(stoppedBy(fillers), http.StatusConflict, "too late")
 	c.wantCreate(identifiedBy(fillers, placer), http.StatusUnprocessableEntity, "may have dispensed")
 }
 
@@ -126,15 +125,14 @@ func TestAURLThatNamesASecondNumberLeavesThatIDFree(t *testing.T) {
 	}
 }
 
-func TestAFillersNumberAloneCancelsTheOrderThatHasIt(t *testing.T) {
-	ofRx := strings.Replace(fillers, `"value"`, `"system":"urn:rx","value"`, 1)
-	for _, path := range []string{"", "?identifier=urn:rx|f9"} {
+func TestAURLFindsASecondNumberOnlyByItsOwnSystem(t *testing.T) {
+	of := func(system, identifier string) string {
+		return `{"type":{"coding":[{"code":"` + system + `"}]},"system":"urn:` + system + `","value":"` + identifier + `"}`
+	}
+	for system, status := range map[string]int{"urn:FILL": http.StatusConflict, "urn:PLAC": http.StatusOK} {
 		c := &cell{Cell: et.New(t), t: t}
-		if c.wantCreate(identifiedBy(placer, ofRx), http.StatusCreated, "completed"); path != "" {
-			c.want(http.MethodPut, "/MedicationRequest"+path, bareStop, http.StatusConflict, "too late")
-		} else if c.wantCreate(stoppedBy(ofRx), http.StatusConflict, "too late"); !c.IsFree(et.Hospital, "f9") {
-			t.Error("it took the filler's number as an id")
-		}
+		c.wantCreate(identifiedBy(of("PLAC", "p1"), of("FILL", "f9")), http.StatusCreated, "completed")
+		c.want(http.MethodPut, "/MedicationRequest?identifier="+system+"|f9", bareStop, status, "")
 	}
 }
 

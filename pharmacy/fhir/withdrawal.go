@@ -41,9 +41,8 @@ func readWithdrawal(r *http.Request, body []byte, vocabularies intake.Vocabulari
 	status, reason := resource.Get("status").Str, leniently[r4.CodeableConcept](resource.Get("statusReason"))
 	return pharmacy.Withdrawal{
 		Hospital: hospital, OrderID: text(own.Value), Origin: originOf(own), Names: orderNames(own, identifiersIn(resource)), Holds: holdsByStatus[status],
-		NeedsOrder: isFillers(own) && !isPlacers(own),
-		Patients:   vocabularies.Of(hospital).NewDraft().PossiblePatients(patientsIn(resource.Get("subject"))...),
-		Why:        intake.Why("the status is "+status, strings.Join(strings.Fields(strings.Join(wordings(reason), " ")), " ")),
+		Patients: vocabularies.Of(hospital).NewDraft().PossiblePatients(patientsIn(resource.Get("subject"))...),
+		Why:      intake.Why("the status is "+status, strings.Join(strings.Fields(strings.Join(wordings(reason), " ")), " ")),
 	}, nil
 }
 
@@ -146,9 +145,7 @@ func namedByURL(r *http.Request, hasIdentifiers bool) (named r4.Identifier, err 
 	case path != "":
 		named.Value = new(orderID(path))
 	}
-	if text(named.System) == "" { // A bare number is an id, and no order's second number.
-		named.Type = &r4.CodeableConcept{Coding: []r4.Coding{{Code: new("PLAC")}}}
-	}
+	named.Type = &r4.CodeableConcept{Coding: []r4.Coding{{Code: new("PLAC")}}} // A URL gives an id, and no order's second number.
 	return named, nil
 }
 
@@ -158,8 +155,6 @@ func chooseIdentifier(given []r4.Identifier, inURL r4.Identifier) (r4.Identifier
 	switch {
 	case inURL.Value == nil && len(own) == 1:
 		return own[0], nil
-	case inURL.Value == nil && len(given) == 1:
-		return given[0], nil
 	case inURL.Value == nil:
 		return inURL, unprocessable(r4.IssueTypeValue, identifierPath, mustNameTheOrder)
 	}

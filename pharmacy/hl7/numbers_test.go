@@ -136,15 +136,15 @@ func TestAnOrderIsOneUnderEachOfItsNumbers(t *testing.T) {
 		"two counters overlap":          {2, "NW 2|3 gets pending; NW 3|4 gets pending; DC 1|2 gets AA; DC 4|5 gets AA; 2 is pending; 3 is pending"},
 		"and one number is of two":      {2, "NW 2|3 gets pending; NW 3|4 gets pending; DC |3 gets AA; 2 is failed cancelled; 3 is pending"},
 		"one placed anew has lost one":  {2, "NW P|F gets pending; HD P|F gets AA; NW |F gets pending; DC P|F gets AA; F is failed cancelled"},
-		"or has gained one":             {2, "NW |F gets pending; HD |F gets AA; NW P|F d2 gets pending; HD |F gets AA; P is failed cancelled"},
+		"or has gained one":             {2, "NW |F gets pending; HD |F gets AA; NW P|F gets pending; HD |F gets AA; P is failed cancelled"},
 		"or follows a failure":          {2, "NW P|F gets pending; a minute passes; NW |F gets pending; F leaves; DC P|F gets too_late; DC P|F gets too_late"},
 		"a next dose is no successor":   {2, "NW |F gets pending; NW P|F d2 gets pending; HD |F gets AA; DC |F gets AA; DC |F gets AA; P is pending"},
 		"nor is one after a DC":         {2, "NW |F gets pending; DC |F gets AA; NW P|F d2 gets pending; DC |F gets AA; P is pending"},
 		"an order takes a shared id":    {2, "DC 2|3 gets AA; DC |2 gets AA; NW 2|3 gets cancelled; DC |2 gets AA; NW 1|2 gets cancelled"},
-		"its id is a number elsewhere":  {2, "NW 2| gets pending; NW 1|2 d2 gets pending; DC |2 gets AA; 1 is failed cancelled; 2 is pending"},
-		"and it comes before both":      {2, "DC |2 gets AA; NW 2| gets cancelled; NW 1|2 d2 gets cancelled"},
 		"its namespace is respelt":      {0, "NW |F^rx gets pending; NW P|F^rx^1.2^ISO gets taken; NW |G gets pending; NW Q|G^rx gets taken"},
 		"a wording lacks the number":    {2, "DC 2| gets AA; DC 2|3 gets AA; NW 3|4 gets pending"},
+		"nor is another drug":           {2, "NW |F gets pending; HD |F gets AA; NW P|F d2 gets pending; DC |F gets AA; P is pending"},
+		"one number is in both fields":  {2, "NW B|B gets pending; NW A|B d2 gets pending; DC |B gets AA; B is failed cancelled"},
 		"another filler has the number": {2, "NW P|F^rx gets pending; DC |F^lab gets AA; P is pending"},
 	} {
 		for library := c.since; library <= wire.NewestLibrary; library++ {
@@ -180,7 +180,7 @@ func TestACancellationFromAfterAChangeOfNamingStopsNoOrderByItsFormerName(t *tes
 
 func TestACancellationByASecondNumberStopsItsOrderOrIsRefused(t *testing.T) {
 	for _, row := range []struct{ sender, patient, ack, state string }{
-		{"PHARM", "p1", "AA", "failed cancelled"},
+		{"PHARM", "p1", "AE F:other_order", "pending"},
 		{"PHARM", "", "AE F:other_order", "pending"},
 		{"CPOE", "p9", "AE F:other_order", "pending"},
 		{"THEATRE", "p9", "AA", "pending"},
@@ -210,4 +210,11 @@ func TestACancellationWithOnlyAnIDGainsNoNumberFromAnother(t *testing.T) {
 	c := newWaitingCell(t, wire.NewestLibrary, byEither)
 	c.cell.Commit(&wire.Command{Kind: &wire.Command_Cancel{Cancel: &wire.Cancel{Tenant: et.Hospital, Id: "2"}}})
 	c.play(byEither, "DC 2|3 gets AA; NW 3|4 gets pending")
+}
+
+func TestAHeldDoseThatIsDatedAnewIsStoppedByItsFirstNumber(t *testing.T) {
+	c := newWaitingCell(t, wire.NewestLibrary, byEither)
+	c.play(byEither, "NW |F gets pending; HD |F gets AA")
+	c.send(byEither, edit(with("ORC-2", "P", "ORC-3", "F"), "083000", "083030"))
+	c.play(byEither, "P is pending; DC |F gets AA; P is failed cancelled")
 }

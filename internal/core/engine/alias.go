@@ -74,7 +74,7 @@ func (e *Engine) meetNamesakes(key taskKey, aliases []string, program Program) (
 		if refusal != Accepted && !e.mayBePlacedAnew(latest) {
 			return meeting{}, Receipt{Refusal: refusal, Why: Renamed}
 		}
-		if e.isUnfilled(latest) {
+		if e.isUnfilled(latest) && (refusal != Accepted || e.isAskedAgain(latest, program)) {
 			met.predecessors = append(met.predecessors, strings.Clone(other.Id))
 		}
 	}
@@ -90,6 +90,15 @@ func (e *Engine) claimNames(key taskKey, aliases []string, met meeting) {
 	if met.displaced != nil {
 		e.keepDisplaced(met.displaced)
 	}
+}
+
+// isAskedAgain is for a request that is not the task's resend. One that follows a rejection is a new decision.
+func (e *Engine) isAskedAgain(task *wire.Task, program Program) bool {
+	return task.Result != Rejected && slices.Equal(historiesOf(programOf(e.rules, task)), historiesOf(program))
+}
+
+func historiesOf(program Program) []Claim {
+	return slices.DeleteFunc(slices.Clone(program.Plan().Claims), func(claim Claim) bool { return !claim.History })
 }
 
 // isUnfilled reports whether a task is held, or has ended with no effect, and is still wanted.

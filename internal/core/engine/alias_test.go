@@ -123,8 +123,9 @@ func TestASuccessorMovesWithItsHospital(t *testing.T) {
 
 func TestACancellationThatAnOrderDisplacedMovesWithItsHospital(t *testing.T) {
 	a, b := twoCells(t)
+	a.Commit(&wire.Command{Kind: &wire.Command_Cancel{Cancel: &wire.Cancel{Tenant: et.Hospital, Id: "f"}}})
 	withdrawAnns(a, "f", false)
-	a.Offer(numbered(a, "f"))
+	a.Offer(a.Order("f", "bob", "aspirin"))
 	move(t, a, b)
 	b.Offer(fromCPOE(numbered(b, "p", "f")))
 	b.Want("p", "failed cancelled")

@@ -38,18 +38,9 @@ func (e *Engine) isOtherThan(task *wire.Task, cancel *wire.Cancel) bool {
 	name := SendersID(cancel.Id)
 	match := e.match(name, cancel.Particulars, task)
 	if match == MayMatch {
-		entry := e.nameEntry(task.Tenant, name)
-		return e.isOfARival(name, cancel.Particulars, entry) || e.isOfABearer(cancel, entry)
+		return e.isOfARival(name, cancel.Particulars, e.nameEntry(task.Tenant, name))
 	}
 	return match < MayMatch
-}
-
-func (e *Engine) isOfABearer(cancel *wire.Cancel, entry *wire.NameEntry) bool {
-	_, isOverride := FirstOf(cancel.Id)
-	return !isOverride && slices.ContainsFunc(entry.GetBearers(), func(id string) bool {
-		bearer := e.underID(cancel.Tenant, id)
-		return bearer.Request != nil && e.match(cancel.Id, cancel.Particulars, bearer) == SureMatch
-	})
 }
 
 // overtookOther is isOtherThan for a request that comes after the cancellation.

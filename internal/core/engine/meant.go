@@ -9,41 +9,26 @@ import (
 
 // A cancellation means every task that shares a name with it and that it matches, whichever came first. There is
 // one exception, since the next request of a series may bear the last one's id: the task under the cancellation's
-// own id stands in for a namesake, unless that is its successor, or is the only one of the two that surely matches.
+// own id stands in for a namesake, unless that is its successor.
 
 // MeansOthers is the Why of a cancellation that means some namesake.
 const MeansOthers = "means_others"
 
-// matchUnderID is NoMatch unless the cancellation means a task that has its id.
-func (e *Engine) matchUnderID(cancel *wire.Cancel) Match {
+func (e *Engine) meansTaskUnderID(cancel *wire.Cancel) bool {
 	task := e.cancellable(cancel.Tenant, cancel.Id)
-	if task.Request == nil || e.isOtherThan(task, cancel) {
-		return NoMatch
-	}
-	return e.match(SendersID(cancel.Id), cancel.Particulars, task)
-}
-
-// reachesPast reports whether a cancellation means a namesake that it matches so, given how it matches under its id.
-func reachesPast(underID, ofNamesake Match) bool {
-	if underID == NoMatch {
-		return ofNamesake >= MayMatch
-	}
-	return underID != SureMatch && ofNamesake == SureMatch
+	return task.Request != nil && !e.isOtherThan(task, cancel)
 }
 
 // NamesakesMeantBy returns the ids of the tasks that a cancellation means, other than its own. They may
 // not be all if its id is the alias of too many.
 func (e *Engine) NamesakesMeantBy(cancel *wire.Cancel) (ids []string, all bool) {
-	entry := e.nameEntry(cancel.Tenant, cancel.Id)
+	entry, metTask := e.nameEntry(cancel.Tenant, cancel.Id), e.meansTaskUnderID(cancel)
 	for _, other := range e.namesakesOf(taskKey{cancel.Tenant, cancel.Id}, cancel.Aliases) {
-		if isOvertaking(other.Task) {
+		isHidden := metTask && !slices.Contains(entry.GetSuccessors(), other.Id)
+		if isHidden || isOvertaking(other.Task) {
 			continue
 		}
-		underID := NoMatch
-		if !slices.Contains(entry.GetSuccessors(), other.Id) {
-			underID = e.matchUnderID(cancel)
-		}
-		if reachesPast(underID, e.match(other.name, cancel.Particulars, other.Task)) {
+		if e.match(other.name, cancel.Particulars, other.Task) >= MayMatch {
 			ids = append(ids, strings.Clone(other.Id))
 		}
 	}
@@ -80,6 +65,9 @@ func (e *Engine) goesByNames(particulars []string) bool {
 func (e *Engine) waitsFor(overtaking namesake, program Program) bool {
 	return slices.ContainsFunc(wordingsOf(overtaking.Task), func(said []string) bool {
 		cancel := &wire.Cancel{Tenant: overtaking.Tenant, Id: overtaking.Id, Particulars: said}
-		return e.goesByNames(said) && reachesPast(e.matchUnderID(cancel), program.Match(overtaking.name, said)) && !e.meansNamesakes(cancel)
+		if !e.goesByNames(said) || program.Match(overtaking.name, said) < MayMatch {
+			return false
+		}
+		return !e.meansTaskUnderID(cancel) && !e.meansNamesakes(cancel)
 	})
 }

@@ -78,7 +78,7 @@ func (e *Engine) meetEarlier(key taskKey, at stored, aliases []string, program P
 		return met, receipt
 	}
 	met.cancellation = overtaking.Cancellation
-	mayMeanOthers := func(said []string) bool { return e.goesByNames(said) && program.Match(key.id, said) != SureMatch }
+	mayMeanOthers := func(said []string) bool { return e.goesByNames(said) && program.Match(key.id, said) < MayMatch }
 	if slices.ContainsFunc(wordingsOf(overtaking), mayMeanOthers) {
 		met.displaced = overtaking
 	}

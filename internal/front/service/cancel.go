@@ -54,8 +54,6 @@ type Withdrawal struct {
 	Tenant, ID, Why      string
 	Particulars, Aliases []string
 	Holds                bool
-	// NeedsTask says that it gets ErrNotFound unless it meets a task, and is not kept for one. So does one that Holds.
-	NeedsTask bool
 }
 
 // Withdraw is Cancel for a task that may have another of the withdrawal's names as its id, or the withdrawal's id as an alias.
@@ -70,7 +68,7 @@ func (s Service) Withdraw(ctx context.Context, grant access.Grant, w Withdrawal,
 		}
 	}
 	deadline := time.Now().Add(wait)
-	own := withdrawn{err: s.refuseIdle(ctx, grant, w)}
+	own := withdrawn{err: s.refuseIdleHold(ctx, grant, w)}
 	if own.err == nil {
 		own = s.store(ctx, grant, cancel, wait)
 	}
@@ -112,9 +110,9 @@ func (w withdrawn) metNoTask() bool {
 	return w.stored.overtook
 }
 
-// refuseIdle leaves an id that has no task free for one.
-func (s Service) refuseIdle(ctx context.Context, grant access.Grant, w Withdrawal) error {
-	if !w.Holds && !w.NeedsTask {
+// refuseIdleHold leaves an id that has no task free for one.
+func (s Service) refuseIdleHold(ctx context.Context, grant access.Grant, w Withdrawal) error {
+	if !w.Holds {
 		return nil
 	}
 	var free bool
