@@ -24,12 +24,13 @@ An independent model found that a stand-in's restart moved that date. It no long
 | Lift the fence, and put the calls in doubt | No line has the patient, so there is no order to hold the doubt. |
 
 **Where the instance can't be asked,** the other logs may speak (`operator/traced.go`). A dose that has a price or is controlled would have a bill or an entry, so an order with neither was not released.
-That was first put aside, because a disk that fills while the logs are copied empties billing's too. So it counts only if that log is not suspect itself, and lacked no owed call by then. Nearly nine drugs in ten are such.
+That was first put aside, because a disk that fills while the logs are copied empties billing's too. So it counts only if that log goes on after the order, and lacked no owed call by then. Nearly nine drugs in ten are such.
+The first form asked only that the log was not empty. An independent model took billing away, emptied the cabinet's copy, and had five doses leave twice. Rejections after the last bill leave the same bytes, so those count as a free drug's do.
 The application's `Owes` needs a reply of the cabinet, and is given those that `ReplyByHand` makes, so the library has no new field.
 
 **What no rule can tell.** A plain empty copy of an idle cabinet's log after a free drug's rejection, and a failed copy after its dose, are the same bytes in every file. So are the log of a system that was away since its first call was owed, and a failed copy of one that performed it.
 The operator's word stands for up to four such orders. Five, or a call that was surely owed, are refused until the log is copied with its date. To pass those would bring back [B16](B16-empty-log-passes-unfence.md), whose ten free doses left twice.
-The other side of that line is part of [N886](N886-stale-logs-pass-with-no-shim.md). It has grown by one case: a failed copy for a cabinet whose every bill is still owed, while no other's is.
+The other side of that line is part of [N886](N886-stale-logs-pass-with-no-shim.md). It has grown by one case: a failed copy for a cabinet whose every bill is still owed, though billing served another's later.
 
 **Cost.** Void lines in an idle instance's log: two for a lone rejection, and at most 8,192. A blank spare answers as an idle instance does, and with no answered call there is nothing to quiz it with.
 

@@ -41,12 +41,20 @@ func sampleReplies(recovery app.Recovery, name string) (replies []json.RawMessag
 	return replies
 }
 
-// wouldBeLogged is false if the call's own log may be a copy that failed, or its system may have been away by the time of the line.
+// wouldBeLogged is true only if the call's own log shows that its system still served after the line, and was not behind by then.
 func (s *search) wouldBeLogged(name string, line *outside.Action) bool {
 	tenant, _, _ := engine.ParseCall(line.Call)
 	labels := s.logsOf(engine.SystemOf(name), tenant)
 	return len(labels) > 0 && !slices.ContainsFunc(labels, func(label string) bool {
 		sinceUS, isOwed := s.owedSinceUS[label]
-		return s.blank[label] != nil || isOwed && sinceUS <= line.AtUS
+		return isOwed && sinceUS <= line.AtUS || s.lastCallUS(label) <= line.AtUS
 	})
+}
+
+// lastCallUS is until when an instance's log shows that it served the cell.
+func (s *search) lastCallUS(label string) (us int64) {
+	for _, file := range s.Logs[label] {
+		us = max(us, s.spans[file].lastUS)
+	}
+	return us - s.fastUS[label]
 }

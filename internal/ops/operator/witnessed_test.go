@@ -124,21 +124,24 @@ func TestAnIdleCabinetsEmptyLogPassesThoughOrdersWereRejectedForTheirDoses(t *te
 }
 
 func TestRejectionsTellNothingAgainstAnEmptyLogIfBillingWouldHaveShownTheirDoses(t *testing.T) {
-	lose := func(listing string, billingIsAway bool) *ward {
+	billed := func(w *ward) { w.dispense("billed", "bob", et.Priced) }
+	unbilled := func(w *ward) { w.dispense("unbilled", "cy", et.Priced) }
+	priced := func(w *ward) { w.reject(30, et.Priced) }
+	free := func(w *ward) { w.reject(30, et.Free) }
+	lose := func(steps ...func(*ward)) *ward {
 		w := newWard(t)
 		backup := w.Backup()
-		w.dispense("billed", "bob", et.Priced)
-		if billingIsAway {
-			w.Offer(w.Order("unbilled", "cy", "saline"))
-			w.answer("formulary", et.Priced)
-			w.answer("cabinet", et.Released)
+		for _, step := range steps {
+			step(w)
+			w.Tick(time.Second)
 		}
 		for _, log := range w.logs {
-			for i := range log {
-				log[i] = strings.ReplaceAll(log[i], "h1", "h2")
+			for i, line := range log {
+				if strings.Contains(line, "billed") {
+					log[i] = strings.ReplaceAll(line, "h1", "h2")
+				}
 			}
 		}
-		w.reject(30, listing)
 		w.restore(backup)
 		return w
 	}
@@ -146,10 +149,12 @@ func TestRejectionsTellNothingAgainstAnEmptyLogIfBillingWouldHaveShownTheirDoses
 		r.Configured = &wire.Instances{List: []*wire.Instance{{System: "cabinet", Rest: true}, {System: "cabinet", Name: "idle", Tenants: []string{"h1"}}}}
 		r.Logs["cabinet/idle"] = file()
 	})
-	lose(et.Priced, false).unfence(idle)
-	lose(et.Free, false).wantSign("cabinet/idle:empty", idle)
-	lose(et.Priced, true).wantSign("cabinet/idle:empty", idle)
-	lose(et.Priced, false).wantSign("cabinet/idle:empty", all(idle, func(r *operator.Replay) { r.Logs["billing"] = file() }))
+	lose(priced, billed).unfence(idle)
+	lose(free, billed).wantSign("cabinet/idle:empty", idle)
+	lose(billed, priced).wantSign("cabinet/idle:empty", idle) // Billing may have gone away.
+	w := lose(unbilled, priced, billed)
+	w.wantSign("cabinet/idle:empty", all(idle, w.withoutTheFirstBill))
+	lose(priced, billed).wantSign("cabinet/idle:empty", all(idle, func(r *operator.Replay) { r.Logs["billing"] = file() }))
 }
 
 func TestWholeLogsPassThoughTheyWereCopiedBeforeTheRestore(t *testing.T) {
