@@ -38,3 +38,9 @@ should.
 
 A third read `passTurn` against a false void whose proof comes while the order is parked or after it has moved. The incident is kept, even once closed, for as long as the order is, and is
 taken when it is resumed. For what is still open they see only the second queue, which would change moves and replays to bring forward a bill that is late and not lost.
+
+## A shorter wait for each probe, tried
+
+A parked order's probe is alone at billing, so we settled it after the system's learnt patience, and not after `timing.call`. With a patience of 0.4 s the wait behind 500 dropped bills fell from 1,500 s to 203 s.
+That is the same bug with a smaller factor, and it does nothing for a billing that has yet to answer enough calls for a patience, as in the known bug's test.
+It also gives a billing that performs nothing seven times the calls. We expected one that comes back slower than it was to have each probe voided in its queue, but our one model of that drained as before. It was not kept.

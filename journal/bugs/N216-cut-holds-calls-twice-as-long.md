@@ -30,3 +30,9 @@ and one such cut without the fix failed 18. A formulary without `settle` that wa
 Another model, which did not write the change, checked that the two tests are together as strict as the one that they replace. The old steps are unchanged under `total`, and fail if the call is given up a tick sooner, a tick later or never.
 The new test fails if the old rule is put back, or if the order does not fail in the formulary's name at its deadline. Both keep the checks that the call is not made again, and that a late reply releases nothing.
 Only the time of the failure under `lanes` differs, and that is the fix.
+
+## Prompting the other machine, tried
+
+If the shim could make the system's kernel send its reply again sooner, this would be mended. We cut five sockets for 14.7 s on Linux, each with a reply on its way.
+On one we did nothing, and on one we had a keepalive each second. Once the link was back, the others sent a blank line ten times a second, or that with a changing window, or closed their sending half.
+All five replies came at 26.7 s. So none of those moves the other machine's timer. That leaves `settle`, or a lower cap on the wait at the system's own machine.

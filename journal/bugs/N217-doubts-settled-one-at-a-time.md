@@ -67,3 +67,8 @@ That takes one fault where the gap takes two, so the change was not kept.
 `TestABatchThatIsLostOnAConnectionThatStaysOpenIsAskedTogetherAgain` and `TestABatchThatIsAnsweredSlowlyIsNotRepeated` show the two sides. It was not played on real processes.
 
 **Still open.** On probation the newest question may be repeated sooner. If that is answered within a call's time of the lost batch, the batch passes for a slow one.
+
+## A bound under `lanes` alone, tried
+
+We let only 64 calls of a lane be out if their tasks could not fail. With no fault, one controlled bin at 400 orders a second then had 1,752 orders in flight after 20 s, where it has 200.
+That queue is near the lane's limit before any outage, and its doses wait for their entries. It costs plain use, so it was not kept. This was the engine alone, with systems that take 0.2 s.

@@ -24,3 +24,15 @@ The register alone has a way out, which is to release controlled doses without w
 
 **Reviewed.** A second model checked the argument, and sees no fix left to try. The two runs are the same up to the admission, so one of them must get either a refusal or a failure,
 and only the refusal can be sent again. The margin below a half is what lets other hospitals in behind a flood, and covers a turn that was guessed too short.
+
+## A wider allowance, tried
+
+We let likely work take 48% of the deadline, as possible work does, and then took both limits out. These are runs of the engine alone.
+
+| Allowance | Admitted of the test's 2,000 | Of those, failed if an outage of 14.9 s follows | Admitted of 1,000 at a narrow cabinet | Then of 100 other hospitals |
+| --- | --: | --: | --: | --: |
+| 40%, as it is | 1,462 | 0 | 210 | 34 |
+| 48% | 1,539 | 0 | 270 | 22 |
+| None | 2,000 | 5 | 1,000 | 100, and 504 in all failed with no outage |
+
+So the contract requires some of the test's refusals. The wider allowance leaves the test failing, and gives the burst a third of the room that other hospitals had. It was not kept.

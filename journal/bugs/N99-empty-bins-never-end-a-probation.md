@@ -31,3 +31,9 @@ That test then passed. But when the bins were full again, 36 controlled doses le
 has the same flaw, since it may be filled at any moment, and does nothing for other bins. They also weighed, and did not build, a probe that needs no dose: to ask `settle` about a call that was answered long ago.
 A register can look that up and yet perform nothing, so each such answer would let out a new batch of doses. And it needs `settle` and an earlier call, and that test has neither.
 What is lost here is the reason on an order that gets no dose either way. Each of these would pay for it with doses that have no entry.
+
+## Refusing on every probation, tried
+
+We deleted the count of empty bins, so that any probation admits only what can go one at a time. The known bug's test then passed.
+But with full bins, an outage of 5 s then admitted 36 of 300 controlled orders, where all 300 are served today, and `TestEmptyBinsGetNoOrderRefusedInAnOutageOnceADoseHasLeftAgain` failed.
+Nor is it a whole fix. At the peak over 300 orders await the formulary as an outage begins, and if all of those are for empty bins they need over 30 s. It was not kept.

@@ -29,3 +29,9 @@ fill the deadline. So no limit on unread orders admits the one and refuses the o
 With real processes, an outage under ordinary traffic showed [N122](N122-few-conflicts-refuse-in-an-outage.md).
 
 **Looked at again** with [N256](N256-lookups-lengthen-a-chain.md). That fix does not reach this, since orders for different drugs show no wait at admission. Nothing new was tried.
+
+## A bound for each hospital, tried
+
+Under `total`, we refused a hospital once 64 of its orders awaited the formulary behind another order of the same patient. The known bug's first test then passed.
+But the same flood from 20 hospitals still failed 703 of 1,000 orders, and so did the one in lanes, which that build left alone.
+And a hospital with 1,000 orders a second, four for each patient and none in conflict, had 2,866 of 5,000 refused, where none is today. It was not kept.
