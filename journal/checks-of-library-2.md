@@ -60,6 +60,8 @@ So each names a test that builds its case, and that must exist. Two lacked one, 
 A second model checked that change. Every seed that the file ever had is still in it, and the test that plays them is unchanged.
 
 Sweeps of fresh seeds passed at f80b17f8 (7,692) and at a4ccc278 (4,485). Of 4,124 at 00c6b9da, one found [N970](bugs/N970-quiz-hears-of-a-second-dose.md). No sweep of 30,000 on one build has been made.
+One was begun at 0506c236, but its machine gave it about two cores. It finished 3,000 fresh seeds and 750 of the serial check, which all passed. It drew 1,500 for changes of version and 750 for raises, and played those that upgrade. One of the former found [N1463](bugs/N1463-demand-on-probes-lapses-late.md).
+We restarted that sweep after six minutes, and deleted its first output by mistake. That had one unread line with the word "failed", so we have probably lost a failing seed.
 
 ## Checks that are weaker than they were
 

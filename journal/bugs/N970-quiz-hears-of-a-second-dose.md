@@ -17,3 +17,5 @@ That alone did not mend the seed, since a cell hears of a call only from the shi
 Such a thief could already open an epoch and forge the replies to new calls. Until `unidose upgrade`, only the shim that made the call is heard.
 
 **Test.** `TestASecondDoseThatOnlyAQuizHearsOfIsAnIncident` builds the case with the same shim, a socket of its own, a standby and another cell's question. The simulator's check is unchanged, and the seed passes.
+
+**The changed tests** were read by a second model. `wantTold` passes over only the report that this fix adds, and the planted bug is the same under its new name. They are as strict as they were.

@@ -14,3 +14,4 @@ That is old, and a formulary that takes over 15 s would show it under the defaul
 **Test.** `TestASystemIsProbedInTheEndThoughNoOrderHasAsMuchTimeAsWasDemanded`, which fails without the fix, and the seed in `TestUpgradesThatOnceFailed`.
 
 **Reviewed** by a second model, by reading. Libraries 0 and 1 decide as before. The lapse counts ticks from the start of the last turn, so each new probe brings the demand back, and no step of the clocks can hasten it.
+That reading missed how late it can come, which a sweep then showed: [N1463](N1463-demand-on-probes-lapses-late.md).
