@@ -8,7 +8,7 @@ Two orders truly ran out of time. One was rejected for an allergy, which the che
 **Cause.** The first was a late probe, so the next had to have half of its deadline left. [N971](N971-no-order-has-time-to-probe.md) lets that demand lapse after a deadline.
 But it counts the half second that a cell adds, and no tick that lags. So the demand still stood 1.6 s later.
 
-**Fix.** None yet: it is open. An earlier lapse would spare those two. But five orders in a row can still rightly miss such a deadline, so the check needs thought too.
+**Fix.** None yet: it is open. With `timeToCallMS` in place of the longer deadline in `probeNeedsMS`, this seed passes. We left that out, since no sweep could follow it. Five orders in a row can still rightly miss such a deadline, so the check needs thought too.
 
 **Cost.** Another fresh seed may meet it: this was one of 1,500 that were drawn for that test.
 
