@@ -12,6 +12,7 @@ Longer replies took them past the whole, and nothing was free for anybody.
 The engine keeps the weight of the tenants that are served, and not the excess of the others. That excess can come within one tick, and a count of it would be too late for that tick.
 
 With that alone, a rerun on real processes still had one 429, at the deadline. A failed order stays for up to half a second more, and was then no longer stranded. Under `lanes` it now weighs nothing.
+Three more reruns had no 429. The two at a load of about 200 had some 503s, which we did not trace. The third, at about 90, dispensed all 52 orders.
 
 **Not chosen.** A few places for each hospital whatever the weight would bound nothing, since there may be thousands of hospitals. A cap for each hospital would miss an instance that has fifty.
 

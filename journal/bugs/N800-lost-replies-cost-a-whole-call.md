@@ -13,6 +13,8 @@ Together they count as one that was unheard, and the next has the whole time. So
 | The cabinet is mute for 1 s | 3.2 s | 0.7 to 0.9 s |
 | For 2.5 s | 4.3 s | 1.1 s |
 
+On real processes, at 200 orders a second on a starved machine, one run of the row took 4.6 s before and one took 1.8 s after. Its calm p99 was 0.4 s, so the target has yet to be judged on a quiet machine.
+
 **Not chosen.** To recall only once a later call has been answered would do nothing for the register, whose one probe has none behind it. A second socket beside the first would double the connections that a vendor must accept.
 
 **Tests.** `TestOrdersWaitLittleLongerThanTheirSystemIsMute`, and the three in `shim/recall_test.go`.
