@@ -6,8 +6,10 @@
 
 **Cause.** The two were compared as a resend is under one id. There a difference gets the second refused, so to be strict is safe. Under two ids it gets the second placed.
 
-**Fix.** Only what makes two doses now counts: the patient, the drug, the quantity, the times, and namespaces that contradict each other. An order also keeps a digest of its text without its numbers, which no table or zone can change.
+**Fix.** Only what makes two doses now counts: the patient, the cabinet, the drug, the quantity, the times, and namespaces that contradict each other. An order also keeps a digest of its text without its numbers, which no table or zone can change.
 
-**Cost.** 26 bytes and one more digest for each FHIR order, and for each HL7 order of a site with several fields for its id. An order that differs from its namesake only in its cabinet or its sender is refused.
+**Cost.** 26 bytes and one more digest for each FHIR order, and for each HL7 order of a site with several fields for its id. An order that differs from its namesake only in its sender is refused.
+
+**Wrong guess.** At first the cabinet did not count. A dose that was cancelled at one ward and ordered at another was then refused.
 
 **Test.** `TestARenumberedResendIsKnownWhateverTheTablesNowMakeOfIt`, `TestARenumberedResendIsKnownThoughItsSystemOrItsTablesAreNew`, and the row "its namespace is respelt" of `TestAnOrderIsOneUnderEachOfItsNumbers`.

@@ -4,11 +4,13 @@
 
 **Showed.** CPOE's `A|F` was cancelled as `|F`, by PHARM with the right patient, or by CPOE with another. Each got AA.
 
-**Cause.** A filler's number was taken for its placer's own. And a cancellation that contradicted its namesake passed for an early one of some other order.
+**Cause.** A cancellation that contradicted its namesake passed for an early one of some other order.
 
-**Fix.** Where both have the number in one series, the patient is enough, whoever sends it. If only the patient differs, or the sender does and no patient is named, it is a `Mismatch`, and gets `other_order`.
-If both differ, or the namespace does, it is another order's, and still gets AA.
+**Fix.** Where both have the number in one series, and only the patient or only the sender differs, it is a `Mismatch`. That gets `other_order`, as it would by the order's id.
+If both differ, or two namespaces do, it is another order's, and still gets AA.
 
-**Cost.** An honest early cancellation is refused if its sender has given the same filler's number to another patient. It is kept all the same, so its order does not leave.
+**Tried, and taken out.** To let the patient be enough, whoever sends it. An independent model's test showed that one sender's cancellation then stops another's order.
+
+**Cost.** An honest early cancellation gets `other_order` if its number so collides with an order's. It is kept all the same, so its own order does not leave.
 
 **Test.** `TestACancellationByASecondNumberStopsItsOrderOrIsRefused`.

@@ -6,10 +6,9 @@
 
 **Cause.** A number's kind counted only if one side had two numbers, and the order under the id hid every other.
 
-**Fix.** A number that one door has read as two kinds is only a `MayMatch`. That yields to an order which bears the number and surely matches, as it does to a rival.
+**Tried, and taken out.** A number that one door had read as two kinds was only a `MayMatch`, and the order under the id then yielded to one that surely matched.
+An independent model's test broke that twice. An order with no system lost its own cancellation to a next dose that carried its id, and so did `B|B` to `A|B`. Each got a success, and its dose left.
 
 **Not taken.** To call it no match. A sender may have moved its number to the other field, and its cancellation would then be refused.
 
-**Cost.** It waits for `upgrade`.
-
-**Test.** The row "its id is a number elsewhere" of `TestAnOrderIsOneUnderEachOfItsNumbers`.
+**Still open.** `testdata/known-bugs/run N1302` shows it.

@@ -6,10 +6,10 @@
 
 **Cause.** The rule that such a number names no new order was applied to cancellations. And each number in a URL was taken for a placer's.
 
-**Fix.** A lone filler's number stops the order that has it. A URL's number is a placer's only if it has no system.
+**Fix, in part.** A system outweighs the type, if it is that of the order's second number and not that of its id. So the put now stops the order. `TestAURLFindsASecondNumberOnlyByItsOwnSystem` holds that.
 
-**Not taken.** To keep such a cancellation for an order that has yet to come. It would take an innocent order's id, and get 200 for an order that has claimed no names ([N1014](N1014-other-numbers-are-not-claimed.md)).
+**Tried, and taken out.** To let a lone filler's number be a cancellation's id, and to give no type to a URL's number that has a system.
+An independent model's test showed that the first stops an innocent order whose id is that number. The second stopped one that has it as a filler's number with no system.
+A fix needs a cancellation that has no id at all.
 
-**Cost.** One that meets no order gets 422. Now it does so in a put too.
-
-**Test.** `TestAFillersNumberAloneCancelsTheOrderThatHasIt`.
+**Still open.** The lone FILL identifier gets 422. `testdata/known-bugs/run N1303` shows it.

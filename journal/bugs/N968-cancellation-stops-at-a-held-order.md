@@ -6,9 +6,12 @@
 
 **Cause.** By the code, `Service.Withdraw` goes on to the namesakes only if it met no order. Here it meets the first, which has failed.
 
-**Fix.** An order that is admitted while a namesake is held, or has ended with no dose, is noted as that one's *successor*. A cancellation that names both stops both: see [which orders a cancellation means](../what-a-cancellation-means.md).
+**Fix.** An order that is admitted while a namesake is held, or has ended with no dose, is noted as that one's *successor* if it is the same order. Unless the first was rejected, the same patient and drug are enough. A cancellation that names both stops both: see [which orders a cancellation means](../what-a-cancellation-means.md).
 
 **Not taken.** To go on whenever the order that was met has ended. A repeated DC would then cancel an honest next dose that carries this id as another number.
+
+**Wrong guess.** At first any later namesake was a successor. An independent model's test showed the cancellation of a rejected order stop the other drug that replaced it.
+A message that does not match the successor still misses it: that is [N1306](N1306-second-number-is-too-little.md).
 
 **Cost.** It waits for `upgrade`. Each successor takes a slot. A late copy of the hold stops the new order too, as a second hold must, and its sender is told so.
 

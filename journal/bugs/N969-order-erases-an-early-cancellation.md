@@ -6,7 +6,7 @@
 
 **Cause.** By the code, both cancellations are kept in one entry under the id 205. The record of the order 205 replaces that entry, so the second is lost.
 
-**Fix.** Unless they all surely mean the order that takes the id, they go on waiting in the name's entry, for the rest of their retention. A repeat of one gets AA, and renews it.
+**Fix.** Unless they all mean the order that takes the id, they go on waiting in the name's entry, for the rest of their retention. A repeat of one gets AA, and renews it.
 
 **Cost.** It waits for `upgrade`, and takes a slot.
 

@@ -6,13 +6,13 @@
 
 **Cause.** 6b4191c7 does not have it. By reading, it is the fix of [N868](N868-cancellation-through-another-door.md). It keeps the refused order as a rival, and refuses a cancellation that surely matches the rival and only may match the order.
 
-**Fix.** A cancellation that names the patient of another door's order is now a `LikelyMatch`, and a rival counts only against a `MayMatch`. A refused order that is itself such a match is no rival, so a bare cancellation passes too.
+**Fix.** A cancellation that names the patient of another door's order is now a `LikelyMatch`, and a rival counts only against a `MayMatch`. A refused order that is itself such a match is no rival, so a bare cancellation passes too. Nor has an order that names no sender any rival at another door, since nothing shows it to be another sender's.
 
 **Wrong guess.** The first half was taken for the whole fix, and passed the reproduction. `ward-lost` then failed again, twice, since its cancellations may name no patient.
 
 **Not taken.** To call it a sure match. One sure sending outweighs the others, so a JSON order that CPOE had resent through HL7 could then be stopped under THEATRE's namespace.
 Nor does the patient count within one door, where a system and an assigner show two senders: that was a part of B9.
 
-**Cost.** If two senders use one id for one patient at two doors, the second's cancellation stops the first's order, as the contract has it. A bare one is still refused after its sender's order for another patient, which is N868.
+**Cost.** If two senders use one id for one patient at two doors, the second's cancellation stops the first's order, as the contract has it. So does a bare one, if the first names no sender or namespace, whichever patient it is for. Both releases do the same. N868's own case is still refused.
 
-**Test.** `TestARefusedOrderBarsNoCancellationOfThatPatientsOrderFromAnotherDoor`. The reproduction passed on real processes.
+**Test.** `TestAnOrderThatNamesNoSenderIsNoOtherSenders` and `TestARefusedOrderBarsNoCancellationOfThatPatientsOrderFromAnotherDoor`. The reproduction passed on real processes.

@@ -17,9 +17,10 @@ def tell(cell: Cell, control: str, numbers: str, drug: str = "d0001", more: str 
         return link.recv(1 << 16).decode().partition("MSA|")[2][:2]
 
 
-def post(cell: Cell, identifier: dict, status: str = "active", **dispense: object) -> int:
+def post(cell: Cell, identifier: dict | list[dict], status: str = "active", **dispense: object) -> int:
     return cell.http("POST", "/fhir/h001/MedicationRequest", {
-        "resourceType": "MedicationRequest", "status": status, "intent": "order", "identifier": [identifier],
+        "resourceType": "MedicationRequest", "status": status, "intent": "order",
+        "identifier": identifier if isinstance(identifier, list) else [identifier],
         "authoredOn": time.strftime("%Y-%m-%dT%H:%M:%SZ", BEGAN),
         "subject": {"reference": "Patient/p1"}, "medicationCodeableConcept": {"coding": [{"code": "d0001"}]},
         "dispenseRequest": {"performer": {"reference": "Organization/c1"}, "quantity": {"value": 1}, **dispense},
