@@ -27,3 +27,6 @@ These are what earlier tests left unproven. Each was read against today's code, 
 | A void line with an empty reply counts as performed. | True: [N1386](bugs/N1386-void-with-an-empty-reply.md). |
 | A reply that a person resolved in the lost time comes back as the log has it. | True, and no log has the person's words. The list of what a restore loses now says so. |
 | A new hospital whose id leads to a cell that has left the configuration can't be served. | Not played. |
+| A `restore --configuration` that is killed as it links `backup.key` leaves a second copy beside it. | True. It is in the same folder, with the same owner. Not changed. |
+| An added cell's first backup makes its folders though the volume is not mounted. | By reading, true. The other cells' backups fail meanwhile. Not played or changed. |
+| Both ends of a move are restored beside an added cell that has learned of it. | Not played. That cell knows just what it would have been told, had it existed then. |
