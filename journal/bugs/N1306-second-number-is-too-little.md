@@ -4,6 +4,7 @@
 
 **Shows.** `[PLAC A, FILL F]` is cancelled as `[C, FILL F]`, where C is the canceller's own number. Or `[F]` is held and placed anew as `[PLAC A, FILL F]`, and then cancelled by a put to `/F` with no identifier.
 So it goes with `[PLAC A]`, held and placed anew as `[PLAC B, A]`, if the cancellation of A names no patient.
+A put to a FILL identifier with the wrong patient also gets 200, where it should be refused. The reproduction has only one of these forms.
 
 **Cause.** By [the rules](../names-of-an-order.md) each is about another order: one's id must be among the other's numbers, and a URL gives a placer's number.
 
