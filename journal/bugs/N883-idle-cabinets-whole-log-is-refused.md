@@ -21,20 +21,27 @@ An independent model found that a stand-in's restart moved that date. It no long
 | --- | --- |
 | A settled nonce, whose void the log must have | The copy is made before `unfence` runs. A shim could ask earlier, but a copy that is made just after the system's restart would race it. |
 | Ask through the shim | A fenced cell has no open epoch, so it needs a new message and a new version. A backup of an older library would not have those. |
+| Pass if the drug has a price and billing has no line | A disk that fills while the logs are copied empties billing's too. |
 | Lift the fence, and put the calls in doubt | No line has the patient, so there is no order to hold the doubt. |
 
-**Where the instance can't be asked,** the other logs may speak (`operator/traced.go`). A dose that has a price or is controlled would have a bill or an entry, so an order with neither was not released.
-That was first put aside, because a disk that fills while the logs are copied empties billing's too. So it counts only if that log goes on after the order, and lacked no owed call by then. Nearly nine drugs in ten are such.
-The first form asked only that the log was not empty. An independent model took billing away, emptied the cabinet's copy, and had five doses leave twice. Rejections after the last bill leave the same bytes, so those count as a free drug's do.
-The application's `Owes` needs a reply of the cabinet, and is given those that `ReplyByHand` makes, so the library has no new field.
-
-**What no rule can tell.** A plain empty copy of an idle cabinet's log after a free drug's rejection, and a failed copy after its dose, are the same bytes in every file. So are the log of a system that was away since its first call was owed, and a failed copy of one that performed it.
-The operator's word stands for up to four such orders. Five, or a call that was surely owed, are refused until the log is copied with its date. To pass those would bring back [B16](B16-empty-log-passes-unfence.md), whose ten free doses left twice.
-The other side of that line is part of [N886](N886-stale-logs-pass-with-no-shim.md). It has grown by one case: a failed copy for a cabinet whose every bill is still owed, though billing served another's later.
+**Where the instance can't be asked,** a plain empty copy of an idle cabinet's log after a rejection, and a failed copy after a free dose, are the same bytes in every file. No rule can pass one and refuse the other.
+The operator's word then stands for up to four such orders. Five, or a call that was surely owed, are refused until the log is copied with its date. The other side of that line is part of [N886](N886-stale-logs-pass-with-no-shim.md).
 
 **Cost.** Void lines in an idle instance's log: two for a lone rejection, and at most 8,192. A blank spare answers as an idle instance does, and with no answered call there is nothing to quiz it with.
 
-**Tests.** `TestRejectionsTellNothingAgainstAnEmptyLogIfBillingWouldHaveShownTheirDoses`, `TestAnIdleCabinetsEmptyLogPassesThoughOrdersWereRejectedForTheirDoses`, and `TestWithNoShimLeftUnfenceTakesWholeCopiesAndNeitherEarlyNorFailedOnes` on real processes. We did not run that one against 6b4191c7.
+**Tests.** `TestAnIdleCabinetsEmptyLogPassesThoughOrdersWereRejectedForTheirDoses`, and `TestWithNoShimLeftUnfenceTakesWholeCopiesAndNeitherEarlyNorFailedOnes` on real processes. We did not run that one against 6b4191c7.
 The simulator's, the operator's and the mover's tests now give plain copies. Calling every log an original had also let two tests pass an emptied log unnoticed.
 
 **Reproduction** of what is left: `testdata/known-bugs/run N883`.
+
+## Letting the other logs speak failed twice
+
+A dose that has a price or is controlled would have a bill or an entry, so we let an order with neither count as not released. An independent model broke each form of that on real processes. Each time the cabinet's failed copy passed, and five doses left twice.
+
+| Form | What broke it |
+| --- | --- |
+| Billing's log is not empty, and lacked no owed bill by the time of the formulary's line (2d7a8446) | Billing went away just before the doses. |
+| Billing's log also goes on after that line (118d4098) | The orders waited for their cabinet. Billing logged another's bill meanwhile, and then went away. |
+
+A third form would ask that billing's log goes on for a whole deadline. That would pass few more honest restores, and would still miss a cabinet whose own bills are all refused.
+A needless refusal is better than a second dose, so we took the change out.

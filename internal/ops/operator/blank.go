@@ -1,7 +1,6 @@
 package operator
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -21,7 +20,7 @@ const (
 	maxAskedCallers = 256
 	askedPositions  = 16
 	askedAttempts   = 2
-	// maxIdleCallers is how many tasks may all have ended just short of an instance that can't be asked, with nothing to show that they did.
+	// maxIdleCallers is how many tasks may all have ended just short of an instance that can't be asked.
 	maxIdleCallers = 4
 )
 
@@ -31,8 +30,6 @@ type blankLog struct {
 	called bool
 	// callers has the first few tasks that may have called it.
 	callers []caller
-	// untraced counts those whose calls would have left no trace in another log.
-	untraced int
 }
 
 // A caller is a forgotten task that may have made the call of that name after the one with that id.
@@ -42,9 +39,6 @@ type caller struct{ name, after string }
 func (s *search) noteCaller(name string, after *outside.Action, owed bool) {
 	tenant, _, _ := engine.ParseCall(after.Call)
 	for _, label := range s.logsOf(engine.SystemOf(name), tenant) {
-		if owed {
-			s.owedSinceUS[label] = min(after.AtUS, cmp.Or(s.owedSinceUS[label], after.AtUS))
-		}
 		log := s.blank[label]
 		// A copy that has failed or stalled was emptied later.
 		wasEmptyThen := s.isCurrent(label) && !s.Files[label].Written.After(time.UnixMicro(after.AtUS))
@@ -52,9 +46,6 @@ func (s *search) noteCaller(name string, after *outside.Action, owed bool) {
 			continue
 		}
 		log.called = log.called || owed
-		if !owed && !s.wouldBeTraced(name, after) {
-			log.untraced++
-		}
 		if len(log.callers) < maxAskedCallers {
 			log.callers = append(log.callers, caller{name, after.Call})
 		}
@@ -118,7 +109,7 @@ func (s *search) checkBlankLogs(ctx context.Context) error {
 			s.suspect(sign, "its log is empty, though it says that it performed %.300s", string(call))
 		case s.looksOwn(label):
 			s.Say("%s: its own file is empty", label)
-		case log.called || log.untraced > maxIdleCallers:
+		case log.called || len(log.callers) > maxIdleCallers:
 			s.suspect(sign, "its log is empty, as a copy that failed would be, though a call may have followed %.300s. It can't be asked: %v", log.callers[0].after, err)
 		default:
 			s.Say("%s: its log is empty, and it is taken for idle on your word. It can't be asked: %v", label, err)

@@ -2,7 +2,6 @@ package operator_test
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 	"time"
 
@@ -121,40 +120,6 @@ func TestAnIdleCabinetsEmptyLogPassesThoughOrdersWereRejectedForTheirDoses(t *te
 	w.unfence(withoutSettle, w.filed("cabinet", operator.FileHistory{Open: true, Written: long, Changed: long}))
 	w = lose(5)
 	w.unfence(withoutSettle, w.filed("cabinet", operator.FileHistory{Open: true, Created: long, Written: w.Now.Add(time.Second)}))
-}
-
-func TestRejectionsTellNothingAgainstAnEmptyLogIfBillingWouldHaveShownTheirDoses(t *testing.T) {
-	billed := func(w *ward) { w.dispense("billed", "bob", et.Priced) }
-	unbilled := func(w *ward) { w.dispense("unbilled", "cy", et.Priced) }
-	priced := func(w *ward) { w.reject(30, et.Priced) }
-	free := func(w *ward) { w.reject(30, et.Free) }
-	lose := func(steps ...func(*ward)) *ward {
-		w := newWard(t)
-		backup := w.Backup()
-		for _, step := range steps {
-			step(w)
-			w.Tick(time.Second)
-		}
-		for _, log := range w.logs {
-			for i, line := range log {
-				if strings.Contains(line, "billed") {
-					log[i] = strings.ReplaceAll(line, "h1", "h2")
-				}
-			}
-		}
-		w.restore(backup)
-		return w
-	}
-	idle := all(withoutSettle, func(r *operator.Replay) {
-		r.Configured = &wire.Instances{List: []*wire.Instance{{System: "cabinet", Rest: true}, {System: "cabinet", Name: "idle", Tenants: []string{"h1"}}}}
-		r.Logs["cabinet/idle"] = file()
-	})
-	lose(priced, billed).unfence(idle)
-	lose(free, billed).wantSign("cabinet/idle:empty", idle)
-	lose(billed, priced).wantSign("cabinet/idle:empty", idle) // Billing may have gone away.
-	w := lose(unbilled, priced, billed)
-	w.wantSign("cabinet/idle:empty", all(idle, w.withoutTheFirstBill))
-	lose(priced, billed).wantSign("cabinet/idle:empty", all(idle, func(r *operator.Replay) { r.Logs["billing"] = file() }))
 }
 
 func TestWholeLogsPassThoughTheyWereCopiedBeforeTheRestore(t *testing.T) {

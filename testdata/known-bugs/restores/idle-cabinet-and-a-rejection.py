@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""An idle cabinet lacks settle, and five of its hospital's orders for a free drug are rejected for their doses. The site is lost with the shims' disks, and unfence refuses whole copies of the logs.
+"""An idle cabinet lacks settle, and five of its hospital's orders are rejected for their doses. The site is lost with the shims' disks, and unfence refuses whole copies of the logs.
 
 With --control the cabinet has settle."""
 import sys
@@ -13,7 +13,7 @@ cell = Cell("--cabinets", 2, settle=CONTROL).up()
 cell.put("o1", order())
 back_up(cell)
 for n in range(5):
-    if cell.http("PUT", f"/v1/hospitals/h002/orders/r{n}", order(drug="d0007", quantity=99))[1].get("reason") != "dose_limit":
+    if cell.http("PUT", f"/v1/hospitals/h002/orders/r{n}", order(quantity=9))[1].get("reason") != "dose_limit":
         no_verdict("an order is not rejected for its dose")
 lose_site(cell)
 restore(cell)
