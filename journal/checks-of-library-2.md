@@ -31,6 +31,20 @@ By the medians, a calm order waits 1 ms longer and takes 5% more processor time.
 
 On a machine with a load average near 200, the same outage did not clear for minutes, and failed up to 1,944 orders. 6b4191c7 did not clear it there either. We take that for [T1](bugs/T1-chaos-at-capacity.md), and did not trace it.
 
+The first two rows were timed again with b95ed854, in the same way. All 12 audits were clean, and no order failed.
+
+| Row | Figure | 3db4aa1d | b95ed854 |
+| --- | --- | --- | --- |
+| `capacity` | p50, ms | 13.6, 12.7, 12.5 | 14.7, 13.5, 14.3 |
+| | p99, ms | 23.8, 16.8, 19.5 | **30.1**, 17.5, 19.0 |
+| | the nodes' µs for an order | 1,313, 1,278, 1,260 | 1,363, 1,337, 1,377 |
+| `kill-zone` | p50, ms | 13.3, 13.1, 12.6 | 14.5, 13.5, 13.8 |
+| | p99.9, ms | 47.4, 51.1, 54.9 | 49.4, 47.4, 53.7 |
+| | max, ms | 210, 201, 197 | 187, 198, 199 |
+| | the nodes' µs for an order | 1,079, 1,092, 1,069 | 1,162, 1,110, 1,128 |
+
+This time the ranges of processor time don't overlap, so the fixes do cost 5 to 7% of it, and about 1 ms at the median. We did not find out which fix does.
+
 ## The outside checker now draws the faults that it had missed
 
 All of its runs had held at 3db4aa1d, with a hundred bugs in place. Each of these breaks on that build, and holds on a later one.

@@ -8,8 +8,11 @@ Two orders truly ran out of time. One was rejected for an allergy, which the che
 **Cause.** The first was a late probe, so the next had to have half of its deadline left. [N971](N971-no-order-has-time-to-probe.md) lets that demand lapse after a deadline.
 But it counts the half second that a cell adds, and no tick that lags. So the demand still stood 1.6 s later.
 
-**Fix.** None yet: it is open. With `timeToCallMS` in place of the longer deadline in `probeNeedsMS`, this seed passes. We left that out, since no sweep could follow it. Five orders in a row can still rightly miss such a deadline, so the check needs thought too.
+A run of CI then met it at seed 104039611247211.
 
-**Cost.** Another fresh seed may meet it: this was one of 1,500 that were drawn for that test.
+**Fix.** The demand lapses after the time that an order has to make its call, which leaves out that half second. Both seeds pass.
+Five orders in a row can still rightly miss so short a deadline, so the check may yet fail by chance. It is unchanged.
 
-**Test.** `late_lapse_test.go` plays the seed, and is expected to fail. The fix should move it to `TestUpgradesThatOnceFailed`, and build the case.
+**Cost.** A late probe can recur half a second sooner.
+
+**Test.** `TestASystemIsProbedInTheEndThoughNoOrderHasAsMuchTimeAsWasDemanded` now brings its order just after the lapse, and fails without the fix. Both seeds are in `TestUpgradesThatOnceFailed`.

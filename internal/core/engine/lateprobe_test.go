@@ -86,7 +86,7 @@ func TestASystemIsProbedInTheEndThoughNoOrderHasAsMuchTimeAsWasDemanded(t *testi
 	c.WantSent("cabinet", "late")
 	c.Tick(et.Deadline)
 	handBackLate(c, "late", 1)
-	tick(c, 150)
+	tick(c, int(et.CallsUntil/(100*time.Millisecond))-199) // The demand has only just lapsed when its turn comes.
 	c.Offer(c.Order("slow", "bob", "d"))
 	tick(c, 200)
 	c.Reply("formulary", "slow", et.Free)
