@@ -1240,7 +1240,7 @@ components:
             type: object
             required: [kind, began, ms]
             properties:
-              kind: {type: string, enum: [loop, processor, sync, collection, link]}
+              kind: {type: string, enum: [loop, engine, processor, sync, collection, link]}
               peer: {type: string, description: The other end of a link.}
               began: {type: string, format: date-time}
               ms: {type: integer}
