@@ -4,19 +4,19 @@ All runs used real processes of b95ed854, one cell at a time, on a busy machine.
 
 ## Found
 
-1. **N883's last form still lets doses leave twice** (`blast-1.py`, 2 of 2). Ten orders wait for a cabinet with no `settle`, and another order is billed meanwhile. Billing goes away, and the ten doses leave. The site is lost with the shims' disks, and the copy of that cabinet's log is empty. `unfence` takes it, and five resends leave again. 0506c236 refuses the logs, and so does the control. By reading, billing's log need only go on after the formulary's line, though the release may come much later. The known issue allows four doses after the last bill, not ten.
-2. **An early cancellation gets AE `other_order`, yet stops its order** (`blast-early.py`, 2 of 2). CPOE has the order `|F`. THEATRE cancels `B|F` for that patient, and then sends it. It is stopped, though its sender was told that the cancellation was refused. 0506c236 answers AA, and so does the control. With no cancellation it is dispensed.
+1. **N883's last form still lets doses leave twice** (2 of 2). Ten orders wait for a cabinet with no `settle`, and another order is billed meanwhile. Billing goes away, and the ten doses leave. The site is lost with the shims' disks, and the copy of that cabinet's log is empty. `unfence` takes it, and five resends leave again. 0506c236 refuses the logs, and so does the control. By reading, billing's log need only go on after the formulary's line, though the release may come much later. The known issue allows four doses after the last bill, not ten.
+2. **An early cancellation gets AE `other_order`, yet stops its order** (N1307, 2 of 2). CPOE has the order `|F`. THEATRE cancels `B|F` for that patient, and then sends it. It is stopped, though its sender was told that the cancellation was refused. 0506c236 answers AA, and so does the control. With no cancellation it is dispensed.
 
 ## What held
 
 - **N800.** 38 cases of 16 orders ran on each of b95ed854 and 0506c236, over `lines`, `http` and `mllp`. Requests or replies were lost for 2.5 s, and `settle` took up to 2 s. No dose left twice. Times were mostly alike or shorter, but see the leads.
-- **N883.** `bops-2.py` passes plain, with `--other` and with `--whole`.
+- **N883.** The script that broke its first form passes, in all three variants.
 - **N1420.** Its first script passes: 66 orders, and no 429.
 - **N962.** Both mappings went into the bundles of those shims' hosts only, and no secret did. Both shims refused alike lookups, also with a header that differs only in its name's case. They did not refuse distinct paths or header values.
 
 ## Leads
 
-The first three are from `blast-settle-cases.py`, which prints outcomes and gives no verdict.
+The first three are from a script that prints outcomes and gives no verdict.
 
 - **Doubts did not clear at an `http` cabinet that answers `settle` in 0.5 s, one at a time.** Six or seven of 16 orders were still in doubt after 45 and 60 s, and 144 to 225 questions. That was 2 of 2 on each build. At 0.25 s all cleared. Repeats and quizzes probably keep its queue longer than `timing.call`. It may break P23.
 - At 0.35 s the new build asked 117 questions and failed three orders. 0506c236 asked 75 and failed none. That is one run each, so a cost of N800 is not shown.
