@@ -69,7 +69,7 @@ func TestCellsChangeTheirVersionAmidFaults(t *testing.T) {
 	}
 	SweepWith(t.Context(), playIfUpgrading, fresh.Seed(t), max(seedsPerCore, *seeds/2), func(result Result) {
 		if reached.Add(result.Reached); result.Err != nil {
-			t.Errorf("seed %d failed %v", result.Seed, result.Err)
+			reportFailure(t, result)
 		}
 	})
 	t.Logf("%d raises, %d with older tasks under way; %d nodes stopped for a late rollback",
@@ -93,7 +93,7 @@ func TestCellsRaiseTheirLibraryAmidFaults(t *testing.T) {
 	t.Parallel()
 	SweepWith(t.Context(), raiseLibrary, fresh.Seed(t), max(seedsPerCore, *seeds/4), func(result Result) {
 		if result.Err != nil {
-			t.Errorf("seed %d failed %v", result.Seed, result.Err)
+			reportFailure(t, result)
 		}
 	})
 }
