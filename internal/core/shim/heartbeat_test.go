@@ -1,9 +1,12 @@
 package shim_test
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"larchfield.example/unidose/internal/core/shim"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -50,5 +53,28 @@ func TestReportsStayWithASlowLeaderForAsLongAsItTakesThem(t *testing.T) {
 	}
 	if ids := sentTo(false); len(ids) < 2 {
 		t.Errorf("once it did not, they went only to %v", ids)
+	}
+}
+
+func TestReportsGoBackToTheLeaderOnlyOnceItTakesThemAgain(t *testing.T) {
+	r := newRig(t)
+	firstTry := func(number uint64) uint64 {
+		call := fmt.Sprint("dose ", number)
+		r.vote(number, call, 1, 2, 3)
+		r.commit()
+		r.reply(call, "{}")
+		i := slices.IndexFunc(r.sent, func(out shim.ToReplica) bool { return len(out.Message.Reports) > 0 })
+		return r.sent[i].To
+	}
+	firstTry(1)
+	r.wait(6 * heartbeat)
+	r.commit()
+	if to := firstTry(2); to == 1 {
+		t.Error("a new report went first to the leader that does not hear the shim")
+	}
+	r.takesReports = true
+	r.commit()
+	if to := firstTry(3); to != 1 {
+		t.Errorf("once the leader heard it again, a new report went to replica %d", to)
 	}
 }

@@ -99,7 +99,7 @@ func (c *cell) redirect() bool {
 	o := &c.outbox
 	for id, replica := range c.replicas {
 		id := uint64(id)
-		returned := replica.term == o.term && id == o.leader && id != o.to && len(o.sent) == 0
+		returned := replica.term == o.term && id == o.leader && id != o.to && len(o.sent) == 0 && replica.takesReports
 		if replica.leading && c.hears(id) && (replica.term > o.term || returned) {
 			o.to, o.leader, o.term = id, id, replica.term
 			return true

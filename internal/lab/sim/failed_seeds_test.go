@@ -37,7 +37,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 
 func expectPass(t *testing.T, result Result) {
 	t.Helper()
-	if result.Err != nil {
-		t.Errorf("seed %[1]d failed %[2]v\nreplay it with: unidose-lab sim --seed %[1]d --trace\nand keep it in testdata/failed-seeds.txt", result.Seed, result.Err)
+	if result.Err != nil && reportFailure(t, result) {
+		t.Logf("replay it with: unidose-lab sim --seed %d --trace\nand keep it in testdata/failed-seeds.txt", result.Seed)
 	}
 }

@@ -163,6 +163,8 @@ func (w *world) demandService(pending func() string, broken []*replicaNode) {
 			}
 			if probe.refused {
 				probe.cell.outliveForgotten()
+			} else {
+				w.makeDeadlineFair()
 			}
 		}
 	}

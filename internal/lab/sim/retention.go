@@ -31,8 +31,12 @@ func (w *world) cutRetention() {
 	w.later(w.between(500*ms, 2*time.Second), w.cutRetention)
 	settings := w.setup.settings()
 	settings.RetentionMs = settings.WindowMs + settings.AheadMs + settings.DeadlineMs
-	act := &wire.Act{Id: w.random.Uint64(), By: "admin", Why: "to hide something", Kind: &wire.Act_ChangeSettings{ChangeSettings: settings}}
+	request := w.settingsRequest(settings, "to hide something")
 	w.logf("an admin cuts the retention to %d ms", settings.RetentionMs)
-	request := &replica.Request{Command: &wire.Command{Kind: &wire.Command_Act{Act: act}}}
 	w.ask(oneOf(w.random, w.anyCell().replicas...), request, time.Second, func(*replica.Answer) {})
+}
+
+func (w *world) settingsRequest(settings *wire.Settings, why string) *replica.Request {
+	act := &wire.Act{Id: w.random.Uint64(), By: "admin", Why: why, Kind: &wire.Act_ChangeSettings{ChangeSettings: settings}}
+	return &replica.Request{Command: &wire.Command{Kind: &wire.Command_Act{Act: act}}}
 }

@@ -22,7 +22,7 @@ func TestTheSerialCheckAgreesWithThePharmacysAudit(t *testing.T) {
 	}
 	Sweep(t.Context(), &load, fresh.Seed(t), max(seedsPerCore, *seeds/4), func(result Result) {
 		if reached.Add(result.Reached); result.Err != nil {
-			t.Errorf("seed %d failed %v", result.Seed, result.Err)
+			reportFailure(t, result)
 		}
 	})
 	t.Logf("%d tasks were held against the serial run", reached[serial.CountCompared])

@@ -101,13 +101,15 @@ func TestCellsRaiseTheirLibraryAmidFaults(t *testing.T) {
 func TestUpgradesThatOnceFailed(t *testing.T) {
 	t.Parallel()
 	for _, seed := range []uint64{225399476339200, 27952420591289, 212421851458755, 212421851458800, 212421851458873, 212421851458903, 10867687271556, 204954909446744, 75155414827381, 4738729254540,
-		92116116095473, 92116116095768, 92116116096145, 92116116096244, 92116116096567, 43041793711407, 104039611247211} {
+		92116116095473, 92116116095768, 92116116096145, 92116116096244, 92116116096567, 43041793711407, 104039611247211, 129028519903594} {
 		if err := Run(twoVersions, seed, nil).Err; err != nil {
 			t.Errorf("seed %d failed %v", seed, err)
 		}
 	}
-	if result := raiseLibrary(184195380349768); result.Err != nil {
-		t.Errorf("seed %d failed %v", result.Seed, result.Err)
+	for _, seed := range []uint64{184195380349768, 277037345631985} {
+		if err := raiseLibrary(seed).Err; err != nil {
+			t.Errorf("seed %d failed %v", seed, err)
+		}
 	}
 }
 
