@@ -16,7 +16,7 @@ type Match = engine.Match
 
 // MayMatch says that nothing but the name ties a cancellation to a request, and that nothing contradicts it.
 // LikelyMatch says that more does, such as whom it is for, though their senders can't be compared.
-// Mismatch is NoMatch for one that seems to be about the request. Unless it means another, it is refused.
+// Mismatch is NoMatch for one that seems to be about the request. Unless it means another, it is refused, and is not kept.
 const (
 	NoMatch     = engine.NoMatch
 	Mismatch    = engine.Mismatch

@@ -11,6 +11,6 @@ If both differ, or two namespaces do, it is another order's, and still gets AA.
 
 **Tried, and taken out.** To let the patient be enough, whoever sends it. An independent model's test showed that one sender's cancellation then stops another's order.
 
-**Cost.** An honest early cancellation gets `other_order` if its number so collides with an order's. It is kept all the same, so its own order does not leave.
+**Cost.** An honest early cancellation gets `other_order` if its number so collides with an order's. It was at first kept all the same, which was [N1307](N1307-refused-cancellation-stops-its-order.md).
 
 **Test.** `TestACancellationByASecondNumberStopsItsOrderOrIsRefused`.

@@ -13,6 +13,6 @@
 **Test.** `TestALookupMustNotFindTheCallOfAnotherSystemAtItsAddress`.
 
 **With a file each.** The first fix did not compare those, since a shim's machine may have only its own. Now `init`, `up` and each shim read the other system's file too, and a shim's bundle gets it.
-Two files are apart if a plain header has another value in each, or the servers' names differ, since a gateway can route by those. `TestALookupMustNotFindTheCallOfAnotherMappingAtItsAddress` shows it.
+Two files are apart if a plain header has another value in each, or the servers' names differ, since a gateway can route by those. `TestALookupMustNotFindTheCallOfAnotherMappingAtItsAddress` shows it, and `TestAShimsBundleHasTheMappingOfAnotherSystemAtItsAddress` the bundle.
 
 **Not chosen.** To refuse a shim whose machine lacks the other file. That would stop sound deployments as they are upgraded. Files that never meet on any machine rest on the operator's word, as every `lookup` does.

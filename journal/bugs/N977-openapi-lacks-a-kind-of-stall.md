@@ -8,4 +8,4 @@
 
 **Fix.** The schema has all six.
 
-**Test.** The same one, which sees it only if an engine stalls. No test yet holds the schema's list against `stall.Kinds`.
+**Test.** `TestOpenAPIListsEveryValueThatAnAnswerMayHave` holds the schema's list against `stall.Kinds`, and fails with `engine` taken out. It found [N1580](N1580-openapi-lacks-two-causes.md).

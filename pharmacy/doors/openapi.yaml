@@ -931,7 +931,7 @@ components:
         admission: {type: integer, description: Its number among the orders that the cell has admitted.}
         position: {type: integer, description: "Its place in the serial order of the cell. It is absent while the order awaits the formulary, is there once the order calls the cabinet or ends, and never changes."}
         moves: {type: integer, description: "Counts the moves of its hospital between cells, and is absent if 0. A hospital's serial order is by this, and then by position."}
-        state: {type: string, enum: [pending, in_doubt, dispensed, rejected, failed]}
+        state: {type: string, enum: [pending, in_doubt, dispensed, rejected, failed, unexplained]}
         reason:
           type: string
           description: |
@@ -1262,5 +1262,5 @@ components:
             unfinished or deferred orders. lane_full: too many orders wait for this bin or patient. A 422 has too_early if ordered_at is too far ahead,
             too_old if it is too long ago, and unserved if the hospital lacks an instance of some system:
             a sending that is still on its way may be admitted once that is no longer so. A 409 has already_closed if another closure came first.
-          enum: [overload, queue_full, token_full, cell_full, deferred_full, lane_full, too_early, already_closed]
+          enum: [overload, queue_full, token_full, cell_full, deferred_full, lane_full, too_early, too_old, unserved, already_closed]
         order: {$ref: "#/components/schemas/Record"}

@@ -194,6 +194,35 @@ func TestACancellationByASecondNumberStopsItsOrderOrIsRefused(t *testing.T) {
 	}
 }
 
+// CPOE has an order with the filler's number F. So has THEATRE, whose cancellation comes before its order.
+func TestAnEarlyCancellationStopsItsOrderJustIfItWasAccepted(t *testing.T) {
+	type step struct{ sender, control, placer, want string }
+	for name, steps := range map[string][]step{
+		"refused for its second number": {
+			{"CPOE", "NW", "", "pending"}, {"THEATRE", "DC", "B", "other_order"}, {"THEATRE", "DC", "B", "other_order"},
+			{"THEATRE", "NW", "B", "pending"}, {"THEATRE", "DC", "B", "AA"}, {"THEATRE", "NW", "B", "cancelled"}, {"CPOE", "NW", "", "pending"},
+		},
+		"refused for its id": {
+			{"CPOE", "NW", "A", "pending"}, {"THEATRE", "DC", "", "other_order"}, {"THEATRE", "NW", "", "pending"}, {"THEATRE", "DC", "", "AA"},
+		},
+		"refused, and its id stays free": {{"CPOE", "NW", "", "pending"}, {"THEATRE", "DC", "B", "other_order"}, {"WARD", "NW", "B", "pending"}},
+		"a hold is refused alike":        {{"CPOE", "NW", "", "pending"}, {"THEATRE", "HD", "B", "other_order"}, {"THEATRE", "NW", "B", "pending"}},
+		"accepted, and sent again": {
+			{"THEATRE", "DC", "B", "AA"}, {"CPOE", "NW", "", "pending"}, {"THEATRE", "DC", "B", "AA"}, {"THEATRE", "NW", "B", "cancelled"},
+		},
+		"another's is no repeat of it": {{"THEATRE", "DC", "", "AA"}, {"CPOE", "NW", "A", "pending"}, {"PHARM", "DC", "", "other_order"}},
+	} {
+		c := newWaitingCell(t, wire.NewestLibrary, byEither)
+		for i, s := range steps {
+			drug := map[string]string{"CPOE": "d1", "THEATRE": "d2", "WARD": "d3"}[s.sender]
+			got := c.send(byEither, with("MSH-3", s.sender, "ORC-1", s.control, "ORC-2", s.placer, "ORC-3", "F", "RXE-2", drug))
+			if !strings.HasSuffix(got, s.want) {
+				t.Errorf("%s: step %d, %v, got %s", name, i, s, got)
+			}
+		}
+	}
+}
+
 func TestARenumberedResendIsKnownWhateverTheTablesNowMakeOfIt(t *testing.T) {
 	readBy := func(tables intake.Tables) *settings.Tables {
 		tables.Hospitals, tables.DrugSystems = []string{et.Hospital}, []string{"L"}

@@ -35,11 +35,22 @@ func (e *Engine) NamesakesMeantBy(cancel *wire.Cancel) (ids []string, all bool) 
 	return ids, len(entry.GetBearers()) < maxListed
 }
 
-// ContradictsANamesake reports whether a cancellation is a Mismatch for one.
-func (e *Engine) ContradictsANamesake(cancel *wire.Cancel) bool {
-	return slices.ContainsFunc(e.namesakesOf(taskKey{cancel.Tenant, cancel.Id}, cancel.Aliases), func(other namesake) bool {
+// OnlyContradicts reports whether a cancellation is a Mismatch for a namesake, and means no task. Such a one is refused.
+// Below library 2 it is stored even so. From then on only one that was accepted is, and so its repeat is accepted too.
+func (e *Engine) OnlyContradicts(cancel *wire.Cancel) bool {
+	contradicts := slices.ContainsFunc(e.namesakesOf(taskKey{cancel.Tenant, cancel.Id}, cancel.Aliases), func(other namesake) bool {
 		return !isOvertaking(other.Task) && e.match(other.name, cancel.Particulars, other.Task) == Mismatch
 	})
+	if !contradicts || e.isWaiting(cancel) {
+		return false
+	}
+	return !e.meansTaskUnderID(cancel) && !e.meansNamesakes(cancel)
+}
+
+// isWaiting reports whether the cancellation has been accepted before, in these words, and overtook its task.
+func (e *Engine) isWaiting(cancel *wire.Cancel) bool {
+	waiting := e.waitingUnder(e.underID(cancel.Tenant, cancel.Id))
+	return waiting != nil && e.hasLibrary(2) && !e.saysMore(cancel, waiting)
 }
 
 func (e *Engine) meansNamesakes(cancel *wire.Cancel) bool {
@@ -49,8 +60,14 @@ func (e *Engine) meansNamesakes(cancel *wire.Cancel) bool {
 
 // cancelByNames cancels under the id, and says whether its sender must go on to the namesakes.
 func (e *Engine) cancelByNames(cancel *wire.Cancel) Receipt {
+	if !e.goesByNames(cancel.Particulars) || e.Serves(cancel.Tenant) != Accepted {
+		return e.cancel(cancel)
+	}
+	if e.OnlyContradicts(cancel) {
+		return Receipt{Refusal: OtherTask}
+	}
 	receipt := e.cancel(cancel)
-	if receipt.Record != nil && e.goesByNames(cancel.Particulars) && e.meansNamesakes(cancel) {
+	if receipt.Record != nil && e.meansNamesakes(cancel) {
 		receipt.Why = MeansOthers
 	}
 	return receipt

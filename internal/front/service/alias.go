@@ -18,7 +18,7 @@ func (s Service) storeForNamesakes(ctx context.Context, grant access.Grant, like
 	var onlyContradicts bool
 	err := s.read(ctx, grant, like.Tenant, DefaultWait, always(func(e *engine.Engine) {
 		ids, all = e.NamesakesMeantBy(like)
-		onlyContradicts = len(ids) == 0 && e.ContradictsANamesake(like)
+		onlyContradicts = e.OnlyContradicts(like)
 	}))
 	if err == nil && onlyContradicts {
 		err = s.Worded(ErrOtherTask)

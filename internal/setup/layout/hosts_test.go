@@ -118,6 +118,39 @@ func TestABundleHoldsOnlyItsOwnKeys(t *testing.T) {
 	}
 }
 
+// A shim that lacks the other file starts without comparing their lookups.
+func TestAShimsBundleHasTheMappingOfAnotherSystemAtItsAddress(t *testing.T) {
+	d, err := initHosts(t, hostsText("east", 1, 1, 1, 1))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for i := range d.Systems {
+		system := &d.Systems[i]
+		system.Mapping = filepath.Join(d.Dir, system.Name+".toml")
+		if err := os.WriteFile(system.Mapping, nil, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if system.Name == "cabinet" || system.Name == "register" {
+			system.Address = "10.0.0.7:443"
+		}
+		system.Shims[0].Host = system.Name + "-host"
+	}
+
+	if _, err := WriteBundles(d); err != nil {
+		t.Fatal(err)
+	}
+
+	for host, want := range map[string][]string{
+		"cabinet-host":  {"cabinet.toml", "register.toml", "unidose.toml"},
+		"register-host": {"cabinet.toml", "register.toml", "unidose.toml"},
+		"billing-host":  {"billing.toml", "unidose.toml"},
+	} {
+		if got, _ := fs.Glob(os.DirFS(BundleDir(d.Dir, host)), "*.toml"); !slices.Equal(got, want) {
+			t.Errorf("the bundle of %s holds %v, want %v", host, got, want)
+		}
+	}
+}
+
 func TestAReplicaGivenToAnotherHostLeavesNoKeyInItsOldBundle(t *testing.T) {
 	d, err := initHosts(t, hostsText("east", 1, 1, 1, 1))
 	if err != nil {
