@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/engine/lineage"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -84,13 +85,42 @@ func (r *Replica) nearestDigest() (nearest *wire.Digest) {
 			consider(noted)
 		}
 		for _, peer := range r.others() {
-			// After a restore, a peer may have had another entry at this index.
-			if peer.decided.GetIndex() == index && peer.decidedIn == stretch {
-				consider(peer.decided)
+			if peer.decided.GetIndex() == index && index <= r.status.GetCommit() {
+				consider(r.digestOf(peer))
 			}
 		}
 	}
 	return nearest
+}
+
+// A logPoint names a log up to some entry, as a wire.Point does. Raft's empty entries are no part of it.
+type logPoint struct {
+	stretch, index uint64
+	hash           uint32
+}
+
+// digestOf returns the peer's digest if this log has the very entries that led to it, or else nil.
+// It is for a digest that is no earlier than the last entry which the engine was given.
+//
+// After a restore a peer may have had other entries at the same indexes. That shows as a fork only
+// once they are applied here, and the stretch alone can't tell, since an empty entry begins none.
+func (r *Replica) digestOf(peer *peer) *wire.Digest {
+	if peer.decided.GetIndex() > r.log.last().index {
+		return nil
+	}
+	own, chain := logPoint{r.view.ancestry.Stretch, r.view.ancestry.Index, r.view.ancestry.Hash()}, r.view.ancestry.Chain
+	for index := r.applier.index + 1; index <= peer.decided.GetIndex(); index++ {
+		if data := r.log.entry(index).Data; len(data) > 0 {
+			chain = lineage.NextChain(chain, data)
+			own = logPoint{cmp.Or(wire.HeaderOf(data).Stretch, own.stretch), own.index + 1, lineage.HashOf(chain)}
+		}
+	}
+	theirs := peer.decidedAt
+	theirs.hash = cmp.Or(theirs.hash, own.hash) // Zero is a hash that is not known.
+	if theirs != own {
+		return nil
+	}
+	return peer.decided
 }
 
 // decided is how far this replica has got, and with what result.
@@ -139,10 +169,10 @@ func (r *Replica) awaitedBuild() uint64 {
 }
 
 // willCatchUpTo reports whether a peer has applied the entry, and there is a leader. A digest or a
-// snapshot is then on its way, however slowly.
+// snapshot is then on its way, however slowly. Only the leader has the log to tell a peer of a lost history.
 func (r *Replica) willCatchUpTo(index uint64) bool {
 	for _, peer := range r.heard() {
-		if peer.decided.GetIndex() >= index {
+		if peer.decided.GetIndex() >= index && (!r.leading() || r.digestOf(peer) != nil) {
 			return r.status.Lead != raft.None
 		}
 	}

@@ -44,8 +44,8 @@ type peer struct {
 	fork *fork
 	// decided is how far it has applied, and its engine's digest there.
 	decided *wire.Digest
-	// decidedIn is the stretch of the log that it was then in.
-	decidedIn uint64
+	// decidedAt says of which history that is. See digestOf.
+	decidedAt logPoint
 
 	// acked is the term and index of the last acknowledgment that it was sent.
 	acked   entryID
@@ -107,7 +107,7 @@ func (r *Replica) FromPeer(id uint64, message *wire.PeerMessage) {
 	}
 	peer.heardAt = r.now
 	if message.Decided != nil {
-		peer.decided, peer.decidedIn = message.Decided, message.Stretch
+		peer.decided, peer.decidedAt = message.Decided, logPoint{message.Stretch, message.Index, message.Hash}
 	}
 	forThisIncarnation := message.ForIncarnation == r.Incarnation
 	for _, encoded := range message.Raft {

@@ -82,7 +82,7 @@ func (r *Replica) digestFrom(build, index uint64) *wire.Digest {
 		return r.decided()
 	}
 	for _, peer := range r.heard() {
-		if peer.heartbeat.Build == build && peer.decided.GetIndex() >= index {
+		if peer.heartbeat.Build == build && peer.decided.GetIndex() >= index && r.digestOf(peer) != nil {
 			return peer.decided
 		}
 	}

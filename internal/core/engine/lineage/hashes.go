@@ -35,8 +35,11 @@ func (l *Lineage) HashEntry(encoded []byte) {
 		end.Hashes = nil
 	}
 	end.Chain = NextChain(end.Chain, encoded)
-	end.Hashes = binary.BigEndian.AppendUint32(end.Hashes, max(1, uint32(end.Chain)))
+	end.Hashes = binary.BigEndian.AppendUint32(end.Hashes, HashOf(end.Chain))
 }
+
+// HashOf returns what a point keeps of a chain. It is never zero, which stands for a hash that is not known.
+func HashOf(chain uint64) uint32 { return max(1, uint32(chain)) }
 
 // NextChain returns the hash of a log that has one more entry.
 func NextChain(chain uint64, entry []byte) uint64 {
