@@ -22,6 +22,8 @@ type ListQuery struct {
 	Limit int
 	// After is empty, or the Next of the page before.
 	After string
+	// Only, unless nil, takes from the page each task whose id it denies. Those count toward the Limit, and are not in the trail.
+	Only func(id string) bool
 }
 
 // List is one page of tasks, the latest admitted first.

@@ -35,6 +35,8 @@ type cell struct {
 	tables intake.Tables
 	// conn, unless nil, is the context of the connection that the requests come on.
 	conn context.Context
+	// recorder, unless nil, takes the trail.
+	recorder *trail.Recorder
 	// These are the last request's.
 	service pharmacy.Service
 	grant   once.Grant
@@ -65,7 +67,12 @@ func (c *cell) Do(_ context.Context, request *replica.Request, _ time.Duration) 
 
 func (c *cell) DoorTerms() *once.Terms { return c.Terms(nil) }
 
-func (c *cell) Trail() *trail.Recorder { return trailtest.New(c.t) }
+func (c *cell) Trail() *trail.Recorder {
+	if c.recorder != nil {
+		return c.recorder
+	}
+	return trailtest.New(c.t)
+}
 
 func (c *cell) Deployment() *config.Deployment {
 	app := *pharmacy.App

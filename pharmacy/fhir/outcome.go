@@ -47,7 +47,7 @@ var (
 	errNotObject     = refuse(http.StatusBadRequest, r4.IssueTypeStructure, "the body must be one JSON object, in UTF-8")
 	errCondition     = refuse(http.StatusBadRequest, r4.IssueTypeNotSupported, "If-None-Exist must be identifier=[SYSTEM|]VALUE, naming this resource's own identifier")
 	errQuery         = refuse(http.StatusBadRequest, r4.IssueTypeNotSupported, "a create or a read takes no parameter but _format and _pretty")
-	errDigest        = refuse(http.StatusBadRequest, r4.IssueTypeNotSupported, "that is the digest of an order's id which FHIR cannot spell, and the order may have dispensed: search by its identifier, or by patient if it stands for an extra dose")
+	errDigest        = refuse(http.StatusBadRequest, r4.IssueTypeNotSupported, "that id is a digest, and its dose may have left: a cancellation must give the order's identifier, and an extra dose is found by patient")
 	errPatientIDs    = refuse(http.StatusBadRequest, r4.IssueTypeNotSupported, "a search by patient or subject takes a Patient's id, which this hospital's vocabulary does not count as its own number: read the patient's doses through the JSON API")
 	errUnauthorized  = refuse(http.StatusUnauthorized, r4.IssueTypeLogin, "Authorization must be Bearer and a valid token")
 	errNoRoute       = refuse(http.StatusNotFound, r4.IssueTypeNotSupported, "there is no such interaction: the base is /fhir/HOSPITAL, and /fhir/metadata lists what it can do")

@@ -187,8 +187,7 @@ func quantity(record *pharmacy.Record) *r4.Quantity {
 var validID = regexp.MustCompile(`^[A-Za-z0-9.-]{1,64}$`)
 
 // resourceID writes each _ of an order's id, which FHIR forbids, as ".-". An id that could not then be read back, as
-// an override's or one from another door, is escaped. One that is too long for that gets a digest: that
-// order can be found by its identifier, but not read by its id.
+// an override's or one from another door, is escaped. One that is too long for that gets a digest.
 func resourceID(order string) string {
 	for _, id := range []string{plainID(order), escapedPrefix + escape.Replace(order)} {
 		if validID.MatchString(id) && orderID(id) == order {

@@ -147,17 +147,39 @@ func refuseQuery(r *http.Request) error {
 	return nil
 }
 
-// get does not say of a digest that there is no such order, since it can't look one up.
+// get is given what orderID makes of a resource's id.
 func (d *door) get(ctx context.Context, grant once.Grant, hospital, id string) (*pharmacy.Record, error) {
 	record, err := d.service.Get(ctx, grant, hospital, id)
 	if errors.Is(err, once.ErrNotFound) && digestID.MatchString(id) {
-		return nil, errDigest
+		return d.getByDigest(ctx, grant, hospital, id)
 	}
 	return record, err
 }
 
+// getByDigest goes through the hospital's orders, the latest first, since nothing leads back from a digest.
+// It never says that there is no such resource, which may be an extra dose.
+func (d *door) getByDigest(ctx context.Context, grant once.Grant, hospital, digest string) (*pharmacy.Record, error) {
+	asked := once.ListQuery{Tenant: hospital, Limit: once.MaxListed, Only: func(id string) bool { return resourceID(id) == digest }}
+	for {
+		switch list, err := d.service.List(ctx, grant, asked); {
+		case err != nil:
+			return nil, err
+		case len(list.Records) > 0:
+			return list.Records[0], nil
+		case list.Next == "":
+			return nil, errDigest
+		default:
+			asked.After = list.Next
+		}
+	}
+}
+
 func (d *door) findOrder(ctx context.Context, grant once.Grant, hospital string, q *query) ([]*pharmacy.Record, error) {
-	record, err := d.get(ctx, grant, hospital, q.by.id(q.value))
+	get := d.get
+	if q.by.name == byIdentifier.name { // That is never a digest.
+		get = d.service.Get
+	}
+	record, err := get(ctx, grant, hospital, q.by.id(q.value))
 	if errors.Is(err, once.ErrNotFound) {
 		return nil, nil
 	}

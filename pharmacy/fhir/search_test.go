@@ -1,27 +1,84 @@
 package fhir
 
 import (
+	"context"
+	"fmt"
 	"net/http"
+	"slices"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	et "larchfield.example/unidose/internal/core/engine/enginetest"
+	"larchfield.example/unidose/internal/core/replica"
 	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/node/trail"
+	"larchfield.example/unidose/once"
+	"larchfield.example/unidose/pharmacy"
+	"larchfield.example/unidose/pharmacy/pharmacytest"
 )
 
-func TestAnOrderIsNotSaidToBeMissingByTheIDThatItWasShownWith(t *testing.T) {
-	for _, id := range []string{strings.Repeat("a.-", 20), strings.Repeat("a_", 31)} {
-		c, order, shown := &cell{Cell: et.New(t), t: t}, goodOrder, resourceID(id)
-		order.OrderID = id
-		c.Dispense(order)
-		c.want(http.MethodGet, "/MedicationDispense?identifier="+id, "", http.StatusOK, `"id":"`+shown+`"`)
-		for _, path := range []string{"Dispense/", "Request/", "Request?_id=", "Dispense?prescription=MedicationRequest/"} {
-			c.want(http.MethodGet, "/Medication"+path+shown, "", http.StatusBadRequest, "search by its identifier")
-		}
-		c.want(http.MethodGet, "/MedicationDispense/"+strings.Repeat("0", 64), "", http.StatusNotFound, "not-found")
+func TestAnOrderWithALongIDIsReadByItsDigest(t *testing.T) {
+	c, ids := &cell{Cell: et.New(t), t: t}, []string{strings.Repeat("a.-", 20), strings.Repeat("a_", 31), strings.Repeat("b_", 31)}
+	c.Dispense(c.Order(ids[0], "ann", "saline"))
+	c.Dispense(c.Order(ids[1], "bob", "saline"))
+	c.Offer(c.Order(ids[2], "cy", "saline"))
+	for _, id := range ids {
+		shown := resourceID(id)
 		if !validID.MatchString(shown) {
 			t.Errorf("%s is no FHIR id", shown)
 		}
+		c.want(http.MethodGet, "/MedicationDispense?identifier="+id, "", http.StatusOK, `"id":"`+shown+`"`)
+		c.want(http.MethodGet, "/MedicationDispense?identifier="+shown, "", http.StatusOK, `"total":0`)
+		for _, path := range []string{"Dispense/", "Request/", "Request?_id=", "Dispense?prescription=MedicationRequest/"} {
+			c.want(http.MethodGet, "/Medication"+path+shown, "", http.StatusOK, `"value":"`+id+`"`)
+		}
+	}
+	c.want(http.MethodGet, "/MedicationDispense/"+shownID(&pharmacy.Record{Extra: 1}), "", http.StatusBadRequest, "an extra dose is found by patient")
+	c.want(http.MethodGet, "/MedicationDispense/"+strings.Repeat("0", 64), "", http.StatusNotFound, "not-found")
+}
+
+// A trailSink keeps the patients of the events that a door puts in the trail.
+type trailSink struct {
+	sync.Mutex
+	patients []string
+}
+
+func (c *trailSink) Do(_ context.Context, request *replica.Request, _ time.Duration) replica.Answer {
+	c.Lock()
+	defer c.Unlock()
+	for _, event := range request.Command.GetEvents().GetEvents() {
+		if event.Subject != "" {
+			c.patients = append(c.patients, event.Subject)
+		}
+	}
+	return replica.Answer{}
+}
+
+func (*trailSink) NowMS() int64 { return 0 }
+
+func TestAReadByADigestPassesOtherPatientsOrdersAndIsNotInTheirTrails(t *testing.T) {
+	events, id := &trailSink{}, strings.Repeat("a_", 31)
+	c := &cell{Cell: et.New(t, func(s *wire.Settings) { s.MaxInFlight = 4 * once.MaxListed }), t: t, recorder: trail.NewRecorder("a1", events)}
+	go c.recorder.Run(t.Context())
+	c.Dispense(c.Order(id, "ann", "saline"))
+	var page []*wire.Section
+	for i := range once.MaxListed {
+		admit, err := pharmacytest.Admit(c.Order(fmt.Sprint("o", i), fmt.Sprint("p", i), fmt.Sprint("d", i)))
+		if err != nil {
+			t.Fatal(err)
+		}
+		page = append(page, wire.SectionsOf(&wire.Command{Kind: &wire.Command_Admit{Admit: admit}})...)
+	}
+	if c.CommitSections(page); c.LastAdmission() <= once.MaxListed {
+		t.Fatalf("%d orders do not fill a page", c.LastAdmission())
+	}
+	c.want(http.MethodGet, "/MedicationDispense/"+resourceID(id), "", http.StatusOK, `"value":"`+id+`"`)
+	events.Lock()
+	defer events.Unlock()
+	if !slices.Equal(events.patients, []string{"ann"}) {
+		t.Errorf("the read is in the trails of %d patients", len(events.patients))
 	}
 }
 

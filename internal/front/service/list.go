@@ -30,6 +30,8 @@ type ListQuery struct {
 	Limit int
 	// After is empty, or the Next of the page before.
 	After string
+	// Only, unless nil, takes from the page each task whose id it denies. Those count toward the Limit, and are not in the trail.
+	Only func(id string) bool
 }
 
 // List is one page of tasks, the latest admitted first.
@@ -60,7 +62,7 @@ func (s Service) List(ctx context.Context, grant access.Grant, q ListQuery) (*Li
 	var nowMS int64
 	err = s.scan(ctx, grant, q.Tenant, func(e *engine.Engine) { begun, nowMS = e.BeginList(query), e.NowMS() }, func(view *engine.View) (_ int, err error) {
 		tasks, next := view.FinishList(begun)
-		list, err = s.decodeList(tasks, next)
+		list, err = s.decodeList(tasks, next, q.Only)
 		return sizeOf(tasks), err
 	})
 	if err == nil {
@@ -100,7 +102,7 @@ func cursorOf(place engine.ListPlace) string {
 	return fmt.Sprintf(cursorFormat, place.AdmittedMS, place.Moves, place.Admission)
 }
 
-func (s Service) decodeList(tasks [][]byte, next *engine.ListPlace) (*List, error) {
+func (s Service) decodeList(tasks [][]byte, next *engine.ListPlace, only func(id string) bool) (*List, error) {
 	list := &List{}
 	if next != nil {
 		list.Next = cursorOf(*next)
@@ -110,7 +112,9 @@ func (s Service) decodeList(tasks [][]byte, next *engine.ListPlace) (*List, erro
 		if err != nil {
 			return nil, err
 		}
-		list.Records = append(list.Records, task)
+		if only == nil || only(task.Id) {
+			list.Records = append(list.Records, task)
+		}
 	}
 	return list, nil
 }
