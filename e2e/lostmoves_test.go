@@ -117,7 +117,7 @@ func putTrueDisksBack(t *testing.T, silent bool) {
 	c.awaitStatus("Cell b is fenced")
 	unfence("a", "no longer fenced")
 	order := newOrder("since", "ann", "d0005", 4) // Its daily limit is 4.
-	c.caller.place("a1", order)
+	first := c.caller.place("a1", order).record()
 
 	if silent {
 		for _, name := range replicas {
@@ -140,8 +140,11 @@ func putTrueDisksBack(t *testing.T, silent bool) {
 	unfence("b", "now fenced too")
 	unfence("a", "no longer fenced")
 	unfence("b", "no longer fenced")
-	if resent := c.caller.place("a2", order).record(); resent.Cell != "b" || resent.State != "dispensed" {
+	if resent := c.caller.place("a2", order).record(); resent.Cell != "a" || resent.Position != first.Position || resent.State != "dispensed" {
 		t.Errorf("a resend got %+v", resent)
+	}
+	if next := c.caller.place("a2", newOrder("next", "ann", "d0005", 1)).record(); next.Cell != "b" || next.Reason != "dose_limit" {
+		t.Errorf("one more dose got %+v", next)
 	}
 	c.wantDoses("ann", 1)
 	must(t, b.Crashed())

@@ -158,10 +158,11 @@ func (s *Server[R]) typed(kept *record.Record, err error) (*Record[R], error) {
 		return nil, err
 	}
 	r := &Record[R]{
-		Tenant: kept.Tenant, ID: kept.Id, Cell: kept.Cell, Position: kept.Position, Moves: kept.Moves, AdmittedAt: kept.AdmittedAt(),
+		Tenant: kept.Tenant, ID: kept.Id, Moves: kept.Moves, AdmittedAt: kept.AdmittedAt(),
 		PlacedBy: kept.PlacedBy, State: kept.State(), Reason: kept.FinalReason(), Fault: kept.Fault, Created: kept.Created,
 		Incidents: kept.Incidents, kept: kept,
 	}
+	r.Cell, r.Position = engine.SeatOf(&kept.Task)
 	if kept.EndedMs != 0 {
 		r.EndedAt = time.UnixMilli(kept.EndedMs).UTC()
 	}

@@ -9,7 +9,7 @@ The last then took its override's position, and pushed that on.
 
 **Test.** `TestAnOverriddenOrderThatTheCellStillHasTakesNoFreePosition`, and both seeds are kept.
 
-## Still open: a restore of both ends of a move
+## A restore of both ends of a move
 
 **Found** by [following the runbook](../following-the-runbook.md), and played again on real processes by an independent model's test of the operator's tools.
 
@@ -25,6 +25,22 @@ Three orders read as positions 1, 9 and 3 with one count of `moves`, so a client
 **Why no whole fix is possible.** `cell` and `position` give a serial order only together with `moves`, and no action log has that count. A hospital that went away and back with no order in between leaves no line at all.
 So some field of such a record must change, as `admitted_at` and `placed_by` do in every rebuilt one.
 
-**Left to try.** At a new library, keep `cell` and `position`, and let only `moves` change. The replay would raise the hospital's count at each change of cell, in both cells, and the history would need a position of its own.
+**Fix.** From library 2 a record keeps `cell` and `position`, and only `moves` may change (`engine/seat.go`). The engine still gives the order the next free position, and goes by that for its lanes and histories. The record shows the *seat* in the id of its release.
+The replay raises the hospital's count of moves, as an undone move does, whenever the next seat does not follow the last. So the documented sort gives the order of the replay by construction. If each stay had a dose, and no move was undone, `moves` is the true one too.
+A seat of the cell's own is shown only if no other order can show it. That is why the second attempt's two failures don't return.
+
+An order that was in flight at the backup, and whose hospital then left and came back, was discarded and replayed at a new position. The search below found that, and it now goes back to its own.
+
+**Tests.** `TestRecordsKeepTheirCellsAndPositionsThoughBothEndsOfTheirMovesAreRestored` and `TestOrdersKeepTheirOrderThoughTheirHospitalsMovesAreForgotten` fail without it. The first reproduction passes on real processes.
+The mover's random search now holds each record against the cabinet's log. Of 400 seeds that restore any cell, 69 changed a seat before the fix, and 7 after its first part. Now 2 of 900 do.
+
+**Cost.** It waits for `upgrade`. A doubt, a timeline and a trace still show the engine's own position for such an order.
+The raised count also orders two histories that used to tie. Disks that remember a forgotten move now give way to the next move, where `unfence` refused them. Either way the cell let go of the hospital in the end.
+The test of that refusal now makes its tie with three moves, and another plays its old steps.
+
+## Still open: a second restore
+
+Both seeds restore a cell while the hospital is away, back it up, and later have it replay that hospital's old orders after all. Their positions are then below its fence's, as are those that a cell gave out twice before it was fenced, so each takes the next.
+To tell the two apart, a cell would have to keep for a retention which positions its replays passed over. That was not built.
 
 **Reproduction.** `testdata/known-bugs/run N530`.

@@ -8,6 +8,6 @@ A patient's second dose then had a lower position than the first, whose dose its
 **Fix.** A hospital's forgotten orders are split into stays, where the cell in their calls' ids changes over time. The stays are replayed in turn.
 
 **Cost.** An order from after the hospital's return now takes the next free position, as those of the other cell do.
-So `cell`, `moves` and `position` still change in such records. To keep them, a replay would have to rebuild the forgotten moves themselves. That was not tried.
+So `cell`, `moves` and `position` still change in such records. To keep them, a replay would have to rebuild the forgotten moves themselves. [N530](N530-kept-order-takes-a-free-position.md) later did that.
 
 **Test.** `TestOrdersKeepTheirOrderThoughTheirHospitalsMovesAreForgotten`.

@@ -52,7 +52,10 @@ func (t liveTask) appendTo(m wire.Message) wire.Message {
 		m = wire.WithEach(m, 531, rare.Overriding).Int(532, rare.KeptFromMs).Int(533, rare.WindowMs)
 		m = wire.WithEach(m, 561, rare.NameEntry)
 	}
-	return m.Uint(650, uint64(t.Version))
+	if m = m.Uint(650, uint64(t.Version)); t.hasRare {
+		m = wire.WithEach(m, 1620, rare.RanAt)
+	}
+	return m
 }
 
 // appendWait adds a field of a task, which keeps its waits in that form.

@@ -84,6 +84,7 @@ func (e *Engine) discardTasks(tenant string) {
 	for _, task := range slices.Collect(e.allTasks()) {
 		if task.tenantName() == tenant {
 			task.leaveCopyBehind()
+			task.vacate()
 			task.abandonCalls()
 			e.remove(task)
 		}

@@ -35,7 +35,7 @@ func (e *Engine) takeOverridden(trace *wire.Trace, acted *wire.Evidence) error {
 	if !task.exists() {
 		return err
 	}
-	task.placeFrom(overridden.Position)
+	task.placeAt(e.cell, overridden.Position)
 	e.enter(task, program)
 	task.joinLanes()
 	for _, attempt := range overridden.Attempts {

@@ -12,6 +12,7 @@ type rareTask struct {
 	Particulars               []string
 	NameEntry                 *wire.NameEntry
 	Overriding                *wire.Overriding
+	RanAt                     *wire.Seat
 	BroughtBy                 uint64
 	LeftMs, KeptFromMs        int64
 	WindowMs                  int64

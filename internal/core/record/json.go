@@ -30,10 +30,11 @@ func (r *Record) AppendJSON(to []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	to = appendText(to, "cell", r.Cell)
+	cell, position := engine.SeatOf(&r.Task)
+	to = appendText(to, "cell", cell)
 	to = appendNumber(to, "admission", r.Admission)
-	if r.Position > 0 {
-		to = appendNumber(to, "position", r.Position)
+	if position > 0 {
+		to = appendNumber(to, "position", position)
 	}
 	if r.Moves > 0 {
 		to = appendNumber(to, "moves", r.Moves)

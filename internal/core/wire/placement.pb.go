@@ -433,6 +433,8 @@ type Tenancy struct {
 	// What the latest pages brought for the tenant's dates, and this cell's time then.
 	Shelter       *Shelter `protobuf:"bytes,290,opt,name=shelter,proto3" json:"shelter,omitempty"`
 	ShelteredAtMs int64    `protobuf:"varint,291,opt,name=sheltered_at_ms,json=shelteredAtMs,proto3" json:"sheltered_at_ms,omitempty"`
+	// That of the tenant's last task, once a replay has met a move which no cell remembers. See engine/seat.go.
+	ReplayedTo    *Seat `protobuf:"bytes,1620,opt,name=replayed_to,json=replayedTo,proto3" json:"replayed_to,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -607,6 +609,66 @@ func (x *Tenancy) GetShelteredAtMs() int64 {
 	return 0
 }
 
+func (x *Tenancy) GetReplayedTo() *Seat {
+	if x != nil {
+		return x.ReplayedTo
+	}
+	return nil
+}
+
+// A Seat is a position in one cell's serial order.
+type Seat struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Cell          string                 `protobuf:"bytes,1,opt,name=cell,proto3" json:"cell,omitempty"`
+	Position      uint64                 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Seat) Reset() {
+	*x = Seat{}
+	mi := &file_placement_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Seat) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Seat) ProtoMessage() {}
+
+func (x *Seat) ProtoReflect() protoreflect.Message {
+	mi := &file_placement_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Seat.ProtoReflect.Descriptor instead.
+func (*Seat) Descriptor() ([]byte, []int) {
+	return file_placement_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Seat) GetCell() string {
+	if x != nil {
+		return x.Cell
+	}
+	return ""
+}
+
+func (x *Seat) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
 // Tenancies is what a cell knows of every tenant that has been part of a move.
 type Tenancies struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -624,7 +686,7 @@ type Tenancies struct {
 
 func (x *Tenancies) Reset() {
 	*x = Tenancies{}
-	mi := &file_placement_proto_msgTypes[5]
+	mi := &file_placement_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -636,7 +698,7 @@ func (x *Tenancies) String() string {
 func (*Tenancies) ProtoMessage() {}
 
 func (x *Tenancies) ProtoReflect() protoreflect.Message {
-	mi := &file_placement_proto_msgTypes[5]
+	mi := &file_placement_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -649,7 +711,7 @@ func (x *Tenancies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tenancies.ProtoReflect.Descriptor instead.
 func (*Tenancies) Descriptor() ([]byte, []int) {
-	return file_placement_proto_rawDescGZIP(), []int{5}
+	return file_placement_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Tenancies) GetList() []*Tenancy {
@@ -756,7 +818,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_placement_proto_msgTypes[6]
+	mi := &file_placement_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -768,7 +830,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_placement_proto_msgTypes[6]
+	mi := &file_placement_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -781,7 +843,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_placement_proto_rawDescGZIP(), []int{6}
+	return file_placement_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Page) GetMove() *Move {
@@ -1033,7 +1095,7 @@ type Retention struct {
 
 func (x *Retention) Reset() {
 	*x = Retention{}
-	mi := &file_placement_proto_msgTypes[7]
+	mi := &file_placement_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1045,7 +1107,7 @@ func (x *Retention) String() string {
 func (*Retention) ProtoMessage() {}
 
 func (x *Retention) ProtoReflect() protoreflect.Message {
-	mi := &file_placement_proto_msgTypes[7]
+	mi := &file_placement_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1058,7 +1120,7 @@ func (x *Retention) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retention.ProtoReflect.Descriptor instead.
 func (*Retention) Descriptor() ([]byte, []int) {
-	return file_placement_proto_rawDescGZIP(), []int{7}
+	return file_placement_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Retention) GetLengthMs() int64 {
@@ -1088,7 +1150,7 @@ type StoredValue struct {
 
 func (x *StoredValue) Reset() {
 	*x = StoredValue{}
-	mi := &file_placement_proto_msgTypes[8]
+	mi := &file_placement_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1100,7 +1162,7 @@ func (x *StoredValue) String() string {
 func (*StoredValue) ProtoMessage() {}
 
 func (x *StoredValue) ProtoReflect() protoreflect.Message {
-	mi := &file_placement_proto_msgTypes[8]
+	mi := &file_placement_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1113,7 +1175,7 @@ func (x *StoredValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredValue.ProtoReflect.Descriptor instead.
 func (*StoredValue) Descriptor() ([]byte, []int) {
-	return file_placement_proto_rawDescGZIP(), []int{8}
+	return file_placement_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StoredValue) GetState() string {
@@ -1164,7 +1226,7 @@ type MoveStep struct {
 
 func (x *MoveStep) Reset() {
 	*x = MoveStep{}
-	mi := &file_placement_proto_msgTypes[9]
+	mi := &file_placement_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1176,7 +1238,7 @@ func (x *MoveStep) String() string {
 func (*MoveStep) ProtoMessage() {}
 
 func (x *MoveStep) ProtoReflect() protoreflect.Message {
-	mi := &file_placement_proto_msgTypes[9]
+	mi := &file_placement_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1189,7 +1251,7 @@ func (x *MoveStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveStep.ProtoReflect.Descriptor instead.
 func (*MoveStep) Descriptor() ([]byte, []int) {
-	return file_placement_proto_rawDescGZIP(), []int{9}
+	return file_placement_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *MoveStep) GetKind() isMoveStep_Kind {
@@ -1329,7 +1391,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_placement_proto_msgTypes[10]
+	mi := &file_placement_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1341,7 +1403,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_placement_proto_msgTypes[10]
+	mi := &file_placement_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1354,7 +1416,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_placement_proto_rawDescGZIP(), []int{10}
+	return file_placement_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Standing) GetCell() string {
@@ -1438,7 +1500,7 @@ type FormerlyAgreed struct {
 
 func (x *FormerlyAgreed) Reset() {
 	*x = FormerlyAgreed{}
-	mi := &file_placement_proto_msgTypes[11]
+	mi := &file_placement_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1450,7 +1512,7 @@ func (x *FormerlyAgreed) String() string {
 func (*FormerlyAgreed) ProtoMessage() {}
 
 func (x *FormerlyAgreed) ProtoReflect() protoreflect.Message {
-	mi := &file_placement_proto_msgTypes[11]
+	mi := &file_placement_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1463,7 +1525,7 @@ func (x *FormerlyAgreed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerlyAgreed.ProtoReflect.Descriptor instead.
 func (*FormerlyAgreed) Descriptor() ([]byte, []int) {
-	return file_placement_proto_rawDescGZIP(), []int{11}
+	return file_placement_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *FormerlyAgreed) GetText() string {
@@ -1518,7 +1580,7 @@ const file_placement_proto_rawDesc = "" +
 	"\x06FROZEN\x10\x02\x12\v\n" +
 	"\aCOPYING\x10\x03\x12\n" +
 	"\n" +
-	"\x06COPIED\x10\x04\"\xf7\x05\n" +
+	"\x06COPIED\x10\x04\"\xa8\x06\n" +
 	"\aTenancy\x12!\n" +
 	"\x04home\x18\x01 \x01(\v2\r.unidose.HomeR\x04home\x12!\n" +
 	"\x04move\x18\x02 \x01(\v2\r.unidose.MoveR\x04move\x12\x1f\n" +
@@ -1544,7 +1606,12 @@ const file_placement_proto_rawDesc = "" +
 	"\x04stay\x18\x0e \x01(\x04R\x04stay\x12\x1a\n" +
 	"\breceived\x18\x0f \x01(\x04R\breceived\x12+\n" +
 	"\ashelter\x18\xa2\x02 \x01(\v2\x10.unidose.ShelterR\ashelter\x12'\n" +
-	"\x0fsheltered_at_ms\x18\xa3\x02 \x01(\x03R\rshelteredAtMs\"\x9e\x01\n" +
+	"\x0fsheltered_at_ms\x18\xa3\x02 \x01(\x03R\rshelteredAtMs\x12/\n" +
+	"\vreplayed_to\x18\xd4\f \x01(\v2\r.unidose.SeatR\n" +
+	"replayedTo\"6\n" +
+	"\x04Seat\x12\x12\n" +
+	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x1a\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition\"\x9e\x01\n" +
 	"\tTenancies\x12$\n" +
 	"\x04list\x18\x01 \x03(\v2\x10.unidose.TenancyR\x04list\x12\x16\n" +
 	"\x06fenced\x18\x02 \x01(\bR\x06fenced\x12\x12\n" +
@@ -1640,7 +1707,7 @@ func file_placement_proto_rawDescGZIP() []byte {
 }
 
 var file_placement_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_placement_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_placement_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_placement_proto_goTypes = []any{
 	(Move_Stage)(0),        // 0: unidose.Move.Stage
 	(*Placement)(nil),      // 1: unidose.Placement
@@ -1648,50 +1715,52 @@ var file_placement_proto_goTypes = []any{
 	(*Departure)(nil),      // 3: unidose.Departure
 	(*Move)(nil),           // 4: unidose.Move
 	(*Tenancy)(nil),        // 5: unidose.Tenancy
-	(*Tenancies)(nil),      // 6: unidose.Tenancies
-	(*Page)(nil),           // 7: unidose.Page
-	(*Retention)(nil),      // 8: unidose.Retention
-	(*StoredValue)(nil),    // 9: unidose.StoredValue
-	(*MoveStep)(nil),       // 10: unidose.MoveStep
-	(*Standing)(nil),       // 11: unidose.Standing
-	(*FormerlyAgreed)(nil), // 12: unidose.FormerlyAgreed
-	(*Seal)(nil),           // 13: unidose.Seal
-	(*Shelter)(nil),        // 14: unidose.Shelter
-	(*CellVersion)(nil),    // 15: unidose.CellVersion
-	(*Incident)(nil),       // 16: unidose.Incident
+	(*Seat)(nil),           // 6: unidose.Seat
+	(*Tenancies)(nil),      // 7: unidose.Tenancies
+	(*Page)(nil),           // 8: unidose.Page
+	(*Retention)(nil),      // 9: unidose.Retention
+	(*StoredValue)(nil),    // 10: unidose.StoredValue
+	(*MoveStep)(nil),       // 11: unidose.MoveStep
+	(*Standing)(nil),       // 12: unidose.Standing
+	(*FormerlyAgreed)(nil), // 13: unidose.FormerlyAgreed
+	(*Seal)(nil),           // 14: unidose.Seal
+	(*Shelter)(nil),        // 15: unidose.Shelter
+	(*CellVersion)(nil),    // 16: unidose.CellVersion
+	(*Incident)(nil),       // 17: unidose.Incident
 }
 var file_placement_proto_depIdxs = []int32{
 	2,  // 0: unidose.Placement.homes:type_name -> unidose.Home
 	3,  // 1: unidose.Home.departures:type_name -> unidose.Departure
-	13, // 2: unidose.Home.seal:type_name -> unidose.Seal
+	14, // 2: unidose.Home.seal:type_name -> unidose.Seal
 	0,  // 3: unidose.Move.stage:type_name -> unidose.Move.Stage
-	13, // 4: unidose.Move.seal:type_name -> unidose.Seal
+	14, // 4: unidose.Move.seal:type_name -> unidose.Seal
 	2,  // 5: unidose.Tenancy.home:type_name -> unidose.Home
 	4,  // 6: unidose.Tenancy.move:type_name -> unidose.Move
 	2,  // 7: unidose.Tenancy.awaited:type_name -> unidose.Home
-	14, // 8: unidose.Tenancy.shelter:type_name -> unidose.Shelter
-	5,  // 9: unidose.Tenancies.list:type_name -> unidose.Tenancy
-	4,  // 10: unidose.Page.move:type_name -> unidose.Move
-	15, // 11: unidose.Page.version:type_name -> unidose.CellVersion
-	9,  // 12: unidose.Page.values:type_name -> unidose.StoredValue
-	14, // 13: unidose.Page.shelter:type_name -> unidose.Shelter
-	8,  // 14: unidose.Page.retentions:type_name -> unidose.Retention
-	12, // 15: unidose.Page.named_by:type_name -> unidose.FormerlyAgreed
-	16, // 16: unidose.Page.incidents:type_name -> unidose.Incident
-	13, // 17: unidose.Page.seal:type_name -> unidose.Seal
-	4,  // 18: unidose.MoveStep.offer:type_name -> unidose.Move
-	4,  // 19: unidose.MoveStep.freeze:type_name -> unidose.Move
-	4,  // 20: unidose.MoveStep.undo:type_name -> unidose.Move
-	4,  // 21: unidose.MoveStep.hand_over:type_name -> unidose.Move
-	7,  // 22: unidose.MoveStep.copy:type_name -> unidose.Page
-	2,  // 23: unidose.MoveStep.learn:type_name -> unidose.Home
-	5,  // 24: unidose.Standing.tenant:type_name -> unidose.Tenancy
-	15, // 25: unidose.Standing.version:type_name -> unidose.CellVersion
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	15, // 8: unidose.Tenancy.shelter:type_name -> unidose.Shelter
+	6,  // 9: unidose.Tenancy.replayed_to:type_name -> unidose.Seat
+	5,  // 10: unidose.Tenancies.list:type_name -> unidose.Tenancy
+	4,  // 11: unidose.Page.move:type_name -> unidose.Move
+	16, // 12: unidose.Page.version:type_name -> unidose.CellVersion
+	10, // 13: unidose.Page.values:type_name -> unidose.StoredValue
+	15, // 14: unidose.Page.shelter:type_name -> unidose.Shelter
+	9,  // 15: unidose.Page.retentions:type_name -> unidose.Retention
+	13, // 16: unidose.Page.named_by:type_name -> unidose.FormerlyAgreed
+	17, // 17: unidose.Page.incidents:type_name -> unidose.Incident
+	14, // 18: unidose.Page.seal:type_name -> unidose.Seal
+	4,  // 19: unidose.MoveStep.offer:type_name -> unidose.Move
+	4,  // 20: unidose.MoveStep.freeze:type_name -> unidose.Move
+	4,  // 21: unidose.MoveStep.undo:type_name -> unidose.Move
+	4,  // 22: unidose.MoveStep.hand_over:type_name -> unidose.Move
+	8,  // 23: unidose.MoveStep.copy:type_name -> unidose.Page
+	2,  // 24: unidose.MoveStep.learn:type_name -> unidose.Home
+	5,  // 25: unidose.Standing.tenant:type_name -> unidose.Tenancy
+	16, // 26: unidose.Standing.version:type_name -> unidose.CellVersion
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_placement_proto_init() }
@@ -1703,7 +1772,7 @@ func file_placement_proto_init() {
 	file_incident_proto_init()
 	file_version_proto_init()
 	file_keys_proto_init()
-	file_placement_proto_msgTypes[9].OneofWrappers = []any{
+	file_placement_proto_msgTypes[10].OneofWrappers = []any{
 		(*MoveStep_Offer)(nil),
 		(*MoveStep_Freeze)(nil),
 		(*MoveStep_Undo)(nil),
@@ -1717,7 +1786,7 @@ func file_placement_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_placement_proto_rawDesc), len(file_placement_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

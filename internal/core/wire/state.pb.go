@@ -294,6 +294,10 @@ type EngineState struct {
 	Fence    *Fence    `protobuf:"bytes,52,opt,name=fence,proto3" json:"fence,omitempty"`
 	// Set from the first step of a replay until the fence is lifted.
 	Replay *Replay `protobuf:"bytes,54,opt,name=replay,proto3" json:"replay,omitempty"`
+	// The last position that a replay gave a task in place of the one that it asked for. See engine/seat.go.
+	PushedTo uint64 `protobuf:"varint,1620,opt,name=pushed_to,json=pushedTo,proto3" json:"pushed_to,omitempty"`
+	// The tasks that a replay has discarded, each with only its tenant, its id and its position.
+	Vacated []*Task `protobuf:"bytes,1621,rep,name=vacated,proto3" json:"vacated,omitempty"`
 	// The id of the act that last lifted a fence, or zero.
 	Incarnation uint64 `protobuf:"fixed64,53,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// The cell's time in its newest backup, or zero.
@@ -610,6 +614,20 @@ func (x *EngineState) GetFence() *Fence {
 func (x *EngineState) GetReplay() *Replay {
 	if x != nil {
 		return x.Replay
+	}
+	return nil
+}
+
+func (x *EngineState) GetPushedTo() uint64 {
+	if x != nil {
+		return x.PushedTo
+	}
+	return 0
+}
+
+func (x *EngineState) GetVacated() []*Task {
+	if x != nil {
+		return x.Vacated
 	}
 	return nil
 }
@@ -2123,7 +2141,9 @@ type Task struct {
 	// Unless zero, the window by which it began to read its histories, before the setting changed.
 	WindowMs int64 `protobuf:"varint,533,opt,name=window_ms,json=windowMs,proto3" json:"window_ms,omitempty"`
 	// Only in what is no task, but a name's entry.
-	NameEntry     *NameEntry `protobuf:"bytes,561,opt,name=name_entry,json=nameEntry,proto3" json:"name_entry,omitempty"`
+	NameEntry *NameEntry `protobuf:"bytes,561,opt,name=name_entry,json=nameEntry,proto3" json:"name_entry,omitempty"`
+	// Where its clients saw it run, if a replay has run it again elsewhere. See engine/seat.go.
+	RanAt         *Seat `protobuf:"bytes,1620,opt,name=ran_at,json=ranAt,proto3" json:"ran_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2483,6 +2503,13 @@ func (x *Task) GetWindowMs() int64 {
 func (x *Task) GetNameEntry() *NameEntry {
 	if x != nil {
 		return x.NameEntry
+	}
+	return nil
+}
+
+func (x *Task) GetRanAt() *Seat {
+	if x != nil {
+		return x.RanAt
 	}
 	return nil
 }
@@ -4018,7 +4045,7 @@ const file_state_proto_rawDesc = "" +
 	"\x04seqs\x18\x04 \x03(\x04R\x04seqs\x12\x16\n" +
 	"\x06engine\x18\x05 \x01(\fR\x06engine\x12\x14\n" +
 	"\x05build\x18\r \x01(\x06R\x05build\x12\x1b\n" +
-	"\tspan_open\x18\x0e \x01(\bR\bspanOpenJ\x04\b\x0f\x10\x10\"\xc9\x0f\n" +
+	"\tspan_open\x18\x0e \x01(\bR\bspanOpenJ\x04\b\x0f\x10\x10\"\x91\x10\n" +
 	"\vEngineState\x12/\n" +
 	"\aversion\x18\x8a\x05 \x01(\v2\x14.unidose.CellVersionR\aversion\x12-\n" +
 	"\bsettings\x18\x01 \x01(\v2\x11.unidose.SettingsR\bsettings\x12\x15\n" +
@@ -4064,7 +4091,9 @@ const file_state_proto_rawDesc = "" +
 	"\alineage\x182 \x01(\v2\x10.unidose.LineageR\alineage\x12.\n" +
 	"\troll_call\x183 \x01(\v2\x11.unidose.RollCallR\brollCall\x12$\n" +
 	"\x05fence\x184 \x01(\v2\x0e.unidose.FenceR\x05fence\x12'\n" +
-	"\x06replay\x186 \x01(\v2\x0f.unidose.ReplayR\x06replay\x12 \n" +
+	"\x06replay\x186 \x01(\v2\x0f.unidose.ReplayR\x06replay\x12\x1c\n" +
+	"\tpushed_to\x18\xd4\f \x01(\x04R\bpushedTo\x12(\n" +
+	"\avacated\x18\xd5\f \x03(\v2\r.unidose.TaskR\avacated\x12 \n" +
 	"\vincarnation\x185 \x01(\x06R\vincarnation\x12!\n" +
 	"\fbacked_up_ms\x18\x80\x05 \x01(\x03R\n" +
 	"backedUpMs\x12\x16\n" +
@@ -4217,7 +4246,7 @@ const file_state_proto_rawDesc = "" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x12\n" +
 	"\x04tick\x18\x02 \x01(\x04R\x04tick\x12&\n" +
 	"\x0frest_until_tick\x18\x03 \x01(\x04R\rrestUntilTick\x12\x16\n" +
-	"\x06served\x18\x04 \x01(\bR\x06served\"\x8c\f\n" +
+	"\x06served\x18\x04 \x01(\bR\x06served\"\xb3\f\n" +
 	"\x04Task\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x1c\n" +
 	"\tadmission\x18n \x01(\x04R\tadmission\x12\x1a\n" +
@@ -4278,7 +4307,8 @@ const file_state_proto_rawDesc = "" +
 	"keptFromMs\x12\x1c\n" +
 	"\twindow_ms\x18\x95\x04 \x01(\x03R\bwindowMs\x122\n" +
 	"\n" +
-	"name_entry\x18\xb1\x04 \x01(\v2\x12.unidose.NameEntryR\tnameEntryJ\x04\b\x15\x10\x16J\x06\b\xb0\x04\x10\xb1\x04\"\x8d\x01\n" +
+	"name_entry\x18\xb1\x04 \x01(\v2\x12.unidose.NameEntryR\tnameEntry\x12%\n" +
+	"\x06ran_at\x18\xd4\f \x01(\v2\r.unidose.SeatR\x05ranAtJ\x04\b\x15\x10\x16J\x06\b\xb0\x04\x10\xb1\x04\"\x8d\x01\n" +
 	"\tNameEntry\x12\x18\n" +
 	"\abearers\x18\x01 \x03(\tR\abearers\x12(\n" +
 	"\x06rivals\x18\x02 \x03(\v2\x10.unidose.SendingR\x06rivals\x12\x1e\n" +
@@ -4501,7 +4531,8 @@ var file_state_proto_goTypes = []any{
 	(*Abilities)(nil),      // 47: unidose.Abilities
 	(*Resolve)(nil),        // 48: unidose.Resolve
 	(*Signature)(nil),      // 49: unidose.Signature
-	(*Consent)(nil),        // 50: unidose.Consent
+	(*Seat)(nil),           // 50: unidose.Seat
+	(*Consent)(nil),        // 51: unidose.Consent
 }
 var file_state_proto_depIdxs = []int32{
 	32, // 0: unidose.EngineState.version:type_name -> unidose.CellVersion
@@ -4521,45 +4552,47 @@ var file_state_proto_depIdxs = []int32{
 	42, // 14: unidose.EngineState.roll_call:type_name -> unidose.RollCall
 	43, // 15: unidose.EngineState.fence:type_name -> unidose.Fence
 	44, // 16: unidose.EngineState.replay:type_name -> unidose.Replay
-	45, // 17: unidose.EngineState.incidents:type_name -> unidose.Incident
-	7,  // 18: unidose.EngineState.parking:type_name -> unidose.Parking
-	6,  // 19: unidose.EngineState.ends:type_name -> unidose.Ends
-	46, // 20: unidose.EngineState.holds:type_name -> unidose.HoldCalls
-	8,  // 21: unidose.Parking.queues:type_name -> unidose.ParkedQueue
-	47, // 22: unidose.Epoch.abilities:type_name -> unidose.Abilities
-	14, // 23: unidose.Epoch.health:type_name -> unidose.SystemHealth
-	10, // 24: unidose.Epoch.whereabouts:type_name -> unidose.Whereabouts
-	13, // 25: unidose.Whereabouts.former:type_name -> unidose.FormerAddress
-	11, // 26: unidose.Whereabouts.earlier:type_name -> unidose.AnsweredCall
-	15, // 27: unidose.SystemHealth.refused:type_name -> unidose.RefusedTenant
-	24, // 28: unidose.Task.calls:type_name -> unidose.Call
-	48, // 29: unidose.Task.resolutions:type_name -> unidose.Resolve
-	23, // 30: unidose.Task.settled:type_name -> unidose.Settled
-	30, // 31: unidose.Task.placed_round:type_name -> unidose.Round
-	30, // 32: unidose.Task.unplaced_round:type_name -> unidose.Round
-	20, // 33: unidose.Task.waits:type_name -> unidose.Wait
-	19, // 34: unidose.Task.resends:type_name -> unidose.Sending
-	49, // 35: unidose.Task.cancellation:type_name -> unidose.Signature
-	18, // 36: unidose.Task.overriding:type_name -> unidose.Overriding
-	17, // 37: unidose.Task.name_entry:type_name -> unidose.NameEntry
-	19, // 38: unidose.NameEntry.rivals:type_name -> unidose.Sending
-	49, // 39: unidose.Overriding.signature:type_name -> unidose.Signature
-	50, // 40: unidose.Overriding.consents:type_name -> unidose.Consent
-	0,  // 41: unidose.Wait.cause:type_name -> unidose.Wait.Cause
-	22, // 42: unidose.History.entries:type_name -> unidose.HistoryEntry
-	1,  // 43: unidose.Call.stage:type_name -> unidose.Call.Stage
-	25, // 44: unidose.Call.binding:type_name -> unidose.Binding
-	26, // 45: unidose.Binding.follow_up:type_name -> unidose.FollowUp
-	12, // 46: unidose.Binding.recipient:type_name -> unidose.Recipient
-	29, // 47: unidose.LogHead.marker:type_name -> unidose.Marker
-	29, // 48: unidose.LogHead.inherited:type_name -> unidose.Marker
-	27, // 49: unidose.LogFrame.head:type_name -> unidose.LogHead
-	31, // 50: unidose.LogFrame.entries:type_name -> unidose.LogFrame.Entry
-	51, // [51:51] is the sub-list for method output_type
-	51, // [51:51] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	16, // 17: unidose.EngineState.vacated:type_name -> unidose.Task
+	45, // 18: unidose.EngineState.incidents:type_name -> unidose.Incident
+	7,  // 19: unidose.EngineState.parking:type_name -> unidose.Parking
+	6,  // 20: unidose.EngineState.ends:type_name -> unidose.Ends
+	46, // 21: unidose.EngineState.holds:type_name -> unidose.HoldCalls
+	8,  // 22: unidose.Parking.queues:type_name -> unidose.ParkedQueue
+	47, // 23: unidose.Epoch.abilities:type_name -> unidose.Abilities
+	14, // 24: unidose.Epoch.health:type_name -> unidose.SystemHealth
+	10, // 25: unidose.Epoch.whereabouts:type_name -> unidose.Whereabouts
+	13, // 26: unidose.Whereabouts.former:type_name -> unidose.FormerAddress
+	11, // 27: unidose.Whereabouts.earlier:type_name -> unidose.AnsweredCall
+	15, // 28: unidose.SystemHealth.refused:type_name -> unidose.RefusedTenant
+	24, // 29: unidose.Task.calls:type_name -> unidose.Call
+	48, // 30: unidose.Task.resolutions:type_name -> unidose.Resolve
+	23, // 31: unidose.Task.settled:type_name -> unidose.Settled
+	30, // 32: unidose.Task.placed_round:type_name -> unidose.Round
+	30, // 33: unidose.Task.unplaced_round:type_name -> unidose.Round
+	20, // 34: unidose.Task.waits:type_name -> unidose.Wait
+	19, // 35: unidose.Task.resends:type_name -> unidose.Sending
+	49, // 36: unidose.Task.cancellation:type_name -> unidose.Signature
+	18, // 37: unidose.Task.overriding:type_name -> unidose.Overriding
+	17, // 38: unidose.Task.name_entry:type_name -> unidose.NameEntry
+	50, // 39: unidose.Task.ran_at:type_name -> unidose.Seat
+	19, // 40: unidose.NameEntry.rivals:type_name -> unidose.Sending
+	49, // 41: unidose.Overriding.signature:type_name -> unidose.Signature
+	51, // 42: unidose.Overriding.consents:type_name -> unidose.Consent
+	0,  // 43: unidose.Wait.cause:type_name -> unidose.Wait.Cause
+	22, // 44: unidose.History.entries:type_name -> unidose.HistoryEntry
+	1,  // 45: unidose.Call.stage:type_name -> unidose.Call.Stage
+	25, // 46: unidose.Call.binding:type_name -> unidose.Binding
+	26, // 47: unidose.Binding.follow_up:type_name -> unidose.FollowUp
+	12, // 48: unidose.Binding.recipient:type_name -> unidose.Recipient
+	29, // 49: unidose.LogHead.marker:type_name -> unidose.Marker
+	29, // 50: unidose.LogHead.inherited:type_name -> unidose.Marker
+	27, // 51: unidose.LogFrame.head:type_name -> unidose.LogHead
+	31, // 52: unidose.LogFrame.entries:type_name -> unidose.LogFrame.Entry
+	53, // [53:53] is the sub-list for method output_type
+	53, // [53:53] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_state_proto_init() }

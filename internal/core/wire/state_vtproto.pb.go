@@ -325,6 +325,26 @@ func (this *EngineState) EqualVT(that *EngineState) bool {
 	if this.ServedBytes != that.ServedBytes {
 		return false
 	}
+	if this.PushedTo != that.PushedTo {
+		return false
+	}
+	if len(this.Vacated) != len(that.Vacated) {
+		return false
+	}
+	for i, vx := range this.Vacated {
+		vy := that.Vacated[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Task{}
+			}
+			if q == nil {
+				q = &Task{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1066,6 +1086,9 @@ func (this *Task) EqualVT(that *Task) bool {
 	if this.Version != that.Version {
 		return false
 	}
+	if !this.RanAt.EqualVT(that.RanAt) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1762,6 +1785,27 @@ func (m *EngineState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Vacated) > 0 {
+		for iNdEx := len(m.Vacated) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Vacated[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x65
+			i--
+			dAtA[i] = 0xaa
+		}
+	}
+	if m.PushedTo != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PushedTo))
+		i--
+		dAtA[i] = 0x65
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.ServedBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ServedBytes))
@@ -3397,6 +3441,18 @@ func (m *Task) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RanAt != nil {
+		size, err := m.RanAt.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x65
+		i--
+		dAtA[i] = 0xa2
 	}
 	if m.Version != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Version))
@@ -5423,6 +5479,15 @@ func (m *EngineState) SizeVT() (n int) {
 	if m.ServedBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ServedBytes))
 	}
+	if m.PushedTo != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PushedTo))
+	}
+	if len(m.Vacated) > 0 {
+		for _, e := range m.Vacated {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6086,6 +6151,10 @@ func (m *Task) SizeVT() (n int) {
 	}
 	if m.Version != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Version))
+	}
+	if m.RanAt != nil {
+		l = m.RanAt.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8250,6 +8319,59 @@ func (m *EngineState) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 1620:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PushedTo", wireType)
+			}
+			m.PushedTo = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PushedTo |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1621:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Vacated", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Vacated = append(m.Vacated, &Task{})
+			if err := m.Vacated[len(m.Vacated)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12516,6 +12638,42 @@ func (m *Task) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 1620:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RanAt", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.RanAt == nil {
+				m.RanAt = &Seat{}
+			}
+			if err := m.RanAt.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17563,6 +17721,42 @@ func (m *Task) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 1620:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RanAt", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.RanAt == nil {
+				m.RanAt = &Seat{}
+			}
+			if err := m.RanAt.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

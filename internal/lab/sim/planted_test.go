@@ -261,7 +261,7 @@ var plantedBugs = []plantedBug{
 					defer func() { task.Position = position }()
 				}
 			}`},
-	{"a replayed order takes a new position", "internal/core/engine/trace.go",
+	{"a replayed order takes a new position", "internal/core/engine/seat.go",
 		"max(e.state.LastPosition+1, position)", "max(e.state.LastPosition+1, position+1)"},
 	{"an early call's next attempt has the position in its id", "internal/core/engine/call.go",
 		"if o.early {", "if o.early && o.position == 0 {"},

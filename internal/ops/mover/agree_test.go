@@ -25,9 +25,12 @@ func deployBusy(t *testing.T, edits ...func(*wire.Settings)) *busyDeployment {
 
 // forgetAMove moves the hospital from a to b, and has every cell forget that and serve again. It
 // returns the disks that remember the move.
-func forgetAMove(t *testing.T) (d *busyDeployment, remembering map[string]*et.Cell) {
+func forgetAMove(t *testing.T, idleStays ...string) (d *busyDeployment, remembering map[string]*et.Cell) {
 	d, remembering = deployBusy(t), map[string]*et.Cell{}
 	d.serve("before")
+	for _, cell := range idleStays {
+		d.move(cell)
+	}
 	d.move("b")
 	d.serve("lost")
 	for name, c := range d.byName {
@@ -105,7 +108,7 @@ func TestAFenceStaysIfDisksThatRememberAMoveComeBackDuringTheReplay(t *testing.T
 }
 
 func TestDisksThatRememberARivalOfTheLatestMoveAreRefused(t *testing.T) {
-	d, remembering := forgetAMove(t)
+	d, remembering := forgetAMove(t, "b", "a") // The replay counts two moves too, so each history has a third.
 	d.move("c")
 	d.restore(remembering["b"])
 	d.wantUnfence("b", mover.ErrOtherHistory)
@@ -113,6 +116,18 @@ func TestDisksThatRememberARivalOfTheLatestMoveAreRefused(t *testing.T) {
 	d.restoreAndReplay("b")
 	d.wantNoDispute()
 	d.finish()
+}
+
+func TestDisksThatRememberAMoveWhichAReplayHasCountedGiveWayToTheNext(t *testing.T) {
+	d, remembering := forgetAMove(t)
+	d.move("c")
+	d.restore(remembering["b"])
+	d.wantUnfence("b", nil)
+	d.wantServedBy("c")
+	d.wantNoDispute()
+	d.move("b")
+	d.finish()
+	d.wantSeatsKept()
 }
 
 func TestTheSourceOfAMoveThatWasUnderWayAtTheBackupCanBeUnfencedBeforeItsDestination(t *testing.T) {

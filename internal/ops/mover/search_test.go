@@ -302,7 +302,8 @@ func (d *busyDeployment) wantExported(onlyOnce bool) {
 func TestOrdersInFlightOrParkedAreDispensedAndBilledOnceThroughMovesAndRestores(t *testing.T) {
 	for name, restored := range map[string][]string{"none": nil, "a": {"a"}, "b": {"b"}, "any": {"a", "b", "c"}} {
 		// From 35 on, they need the copies that an unfinished move made, or that a replay must not take for its own.
-		for _, seed := range []uint64{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 35, 50, 79, 82, 114, 164, 236} {
+		// In the last two, an order is in flight at a backup, and its hospital then leaves and comes back.
+		for _, seed := range []uint64{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 35, 50, 79, 82, 114, 164, 236, 243, 289} {
 			t.Run(fmt.Sprint(name, " restored, seed ", seed), func(t *testing.T) {
 				ordering := deferBilling
 				if seed%4 == 0 {
@@ -317,6 +318,7 @@ func TestOrdersInFlightOrParkedAreDispensedAndBilledOnceThroughMovesAndRestores(
 				d.play(restored)
 				d.finish()
 				d.wantExported(restored == nil)
+				d.wantSeatsKept()
 			})
 		}
 	}

@@ -18,6 +18,14 @@ type besideB struct{ replaying }
 
 func (besideB) Names() []string { return []string{"a", "b"} }
 
+func (b besideB) Tenancies(ctx context.Context, cell string) (*wire.Tenancies, error) {
+	tenancies, err := b.replaying.Tenancies(ctx, cell)
+	if cell == "b" {
+		tenancies.Cell, tenancies.List = cell, nil
+	}
+	return tenancies, err
+}
+
 // madeInB has cell b make the calls with that number, under a higher one.
 func (w *ward) madeInB(number int) {
 	for _, log := range w.logs {
@@ -37,8 +45,11 @@ func TestOrdersKeepTheirOrderThoughTheirHospitalsMovesAreForgotten(t *testing.T)
 	w.madeInB(2)
 	w.restore(backup)
 	w.unfence(func(r *operator.Replay) { r.Cells = besideB{replaying{ward: w}} })
-	if before, away, back := w.Lookup("before").Position, w.Lookup("away").Position, w.Lookup("back").Position; before != 1 || away > back {
-		t.Errorf("their positions are %d, %d and %d", before, away, back)
+	for id, want := range map[string]string{"before": "a:1 after 0 moves", "away": "b:9 after 1 moves", "back": "a:3 after 2 moves"} {
+		r := w.Lookup(id)
+		if got := fmt.Sprintf("%s:%d after %d moves", r.Cell, r.Position, r.Moves); got != want {
+			t.Errorf("%s is at %s, want %s", id, got, want)
+		}
 	}
 }
 

@@ -1,0 +1,104 @@
+package engine
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+// If both ends of a move are restored, the tenant's tasks since then are all replayed in its old cell. They take
+// new positions there, and the engine goes by those. But each record still shows the seat in its calls' ids, which
+// its clients saw. Seats are in serial order only together with the count of moves, so the replay counts those again.
+
+// SeatOf returns the cell and the position that a record shows.
+func SeatOf(task *wire.Task) (cell string, position uint64) {
+	if task.RanAt != nil {
+		return task.RanAt.Cell, task.RanAt.Position
+	}
+	return task.Cell, task.Position
+}
+
+// placeAt gives a replayed task that position, unless it has one. That may be another cell's, or
+// have been passed, or given out again by a cell that served before it was fenced. It then gets the next.
+func (t liveTask) placeAt(cell string, position uint64) {
+	if t.Position != 0 {
+		return
+	}
+	e := t.engine
+	logged := &wire.Seat{Cell: cell, Position: position}
+	if cell != e.cell {
+		position = 0
+	}
+	if !t.hasVacated(position) {
+		e.state.LastPosition = max(e.state.LastPosition+1, position)
+		position = e.state.LastPosition
+	}
+	if t.Position = position; e.hasLibrary(2) {
+		e.followTo(t.tenantName(), t.keepSeat(logged))
+	}
+	t.Moves = e.Moves(t.tenantName())
+}
+
+// vacate is for a task that is discarded. Its tenant may have come back since, and the task is then replayed.
+func (t liveTask) vacate() {
+	if e := t.engine; e.hasLibrary(2) && t.Position != 0 && t.HoldsClaims {
+		e.state.Vacated = append(e.state.Vacated, &wire.Task{Tenant: strings.Clone(t.tenantName()), Id: strings.Clone(t.id()), Position: t.Position})
+	}
+}
+
+// hasVacated reports whether the task had that position on the restored disks, and may go back to it.
+func (t liveTask) hasVacated(position uint64) bool {
+	e := t.engine
+	if position > e.state.Fence.Position || e.tenancy(t.tenantName()).GetReplayedTo() != nil {
+		return false
+	}
+	return slices.ContainsFunc(e.state.Vacated, func(was *wire.Task) bool {
+		return was.Position == position && was.Id == t.id() && was.Tenant == t.tenantName()
+	})
+}
+
+// keepSeat returns the one that the task is to show, which is the logged one unless another task may show that.
+func (t liveTask) keepSeat(logged *wire.Seat) *wire.Seat {
+	e := t.engine
+	if logged.Cell == e.cell && logged.Position == t.Position {
+		return logged
+	}
+	hasReturned := e.tenancy(t.tenantName()).GetReplayedTo() != nil
+	mayBeTaken := logged.Position <= max(e.state.Fence.Position, e.state.PushedTo)
+	if logged.Cell == e.cell && (mayBeTaken || !hasReturned) {
+		e.state.PushedTo = t.Position
+		return &wire.Seat{Cell: e.cell, Position: t.Position}
+	}
+	t.ownRare().RanAt = logged
+	return logged
+}
+
+// followTo counts a move of the tenant, unless its next task's seat comes after the last one's as it is.
+// The move has no other effect, like one that was undone.
+func (e *Engine) followTo(name string, seat *wire.Seat) {
+	last := e.tenancy(name).GetReplayedTo()
+	if seat.Cell != cmp.Or(last.GetCell(), e.cell) || seat.Position < last.GetPosition() {
+		tenant := e.tenancyOrFounding(name)
+		home := proto.CloneOf(tenant.Home)
+		home.Version++
+		e.takeHome(tenant, home)
+	} else if last == nil {
+		return
+	}
+	e.tenancy(name).ReplayedTo = seat
+}
+
+// endReplayedStays puts whatever this cell does next after all that it has replayed.
+func (e *Engine) endReplayedStays() {
+	for _, tenant := range e.state.Tenants {
+		if tenant.ReplayedTo != nil && tenant.Home.Cell == e.cell {
+			e.followTo(tenant.Home.Tenant, &wire.Seat{Cell: e.cell, Position: e.state.LastPosition})
+		}
+		tenant.ReplayedTo = nil
+	}
+	e.state.PushedTo, e.state.Vacated = 0, nil
+}
