@@ -24,6 +24,9 @@ type mention struct {
 func mentionOf(number string, particulars []string, names Names) mention {
 	m := mention{Names: names.decode()}
 	copy(m.said[:], particulars)
+	for _, alias := range m.Patient {
+		m.said[patientsParticular] += "\n" + alias
+	}
 	i := slices.IndexFunc(m.Numbers, hasValue(number))
 	if i < 0 {
 		return m

@@ -46,6 +46,12 @@ func (n Names) WithText(unnumbered string) Names {
 	return n + Names(encoded)
 }
 
+// WithPatient adds the patient's aliases, which are digests of the numbers that other authorities gave.
+func (n Names) WithPatient(aliases []string) Names {
+	encoded, _ := (&stored.Names{Patient: aliases}).MarshalVT() // It has only texts.
+	return n + Names(encoded)
+}
+
 func (n Names) decode() *stored.Names {
 	names := &stored.Names{}
 	_ = names.UnmarshalVTUnsafe([]byte(n)) // What is damaged names nothing.

@@ -13,8 +13,9 @@ import (
 // A Withdrawal is all that a door reads of a message that stops an order.
 type Withdrawal struct {
 	Hospital, OrderID string
-	// Patients has each number that may be the patient's. Unless it is empty, the order's must be among them.
-	Patients []string
+	// Patients has each number that may be the patient's. Unless it is empty, the order's must be among them,
+	// or the order must have one of the PatientAliases.
+	Patients, PatientAliases []string
 	Origin
 	Names Names
 	Why   string
@@ -34,7 +35,7 @@ func (s Service) Cancel(ctx context.Context, grant once.Grant, w Withdrawal, wai
 	}
 	cancellation, err := s.Withdraw(ctx, grant, once.Withdrawal{
 		Tenant: w.Hospital, ID: w.OrderID, Why: w.Why, Holds: w.Holds, Aliases: w.Names.aliases(),
-		Particulars: append(said, strconv.QuoteToASCII(string(w.Names))),
+		Particulars: append(said, strconv.QuoteToASCII(string(w.Names.WithPatient(w.PatientAliases)))),
 	}, wait)
 	if errors.Is(err, once.ErrNotFound) {
 		return nil, ErrNothingHeld

@@ -119,7 +119,7 @@ func (d *door) readOrder(r *http.Request, request *medicationRequest, body []byt
 	}
 	order.Names = order.names
 	whole, unnumbered := digestsOf(body)
-	order.Names = order.Names.WithText(unnumbered)
+	order.Names = order.Names.WithText(unnumbered).WithPatient(order.reading.PatientAliases)
 	if order.Digest, order.Edition, order.refusal = whole, intake.Edition, err; err != nil {
 		order.Order = order.reading.Refused(order.Order)
 	}

@@ -25,6 +25,28 @@ func TestAnotherAuthoritysNumberIsNotThisHospitalsPatient(t *testing.T) {
 	}
 }
 
+func TestACancellationMayNameItsPatientByAnyNumberThatItsOrderGave(t *testing.T) {
+	const mrn = `"identifier":{"system":"urn:mrn","value":"4711"}`
+	for members, stops := range map[string]bool{
+		`"reference":"Patient/17"`:                                        true,
+		`"reference":"https://ehr.example/fhir/Patient/17"`:               true,
+		`"reference":"Patient/18"`:                                        false,
+		`"identifier":{"system":"urn:mrn","value":"17"}`:                  false,
+		`"identifier":{"system":"urn:other","value":"17"}`:                false,
+		`"reference":"Patient/17",` + strings.Replace(mrn, "47", "48", 1): false,
+	} {
+		order := edit{subject, `"subject":{"reference":"Patient/17",` + mrn + `}`}.body()
+		stop := strings.Replace(edit{subject, `"subject":{` + members + `}`}.body(), active, `"status":"cancelled"`, 1)
+		c := &cell{Cell: et.New(t), t: t, tables: intake.Tables{PatientIDAuthorities: []string{"urn:mrn"}}}
+		c.wantCreate(order, http.StatusCreated, "completed")
+		if stops {
+			c.wantCreate(stop, http.StatusConflict, "too late")
+		} else {
+			c.wantCreate(stop, http.StatusUnprocessableEntity, "another patient")
+		}
+	}
+}
+
 func TestARecordNumberIsNotShownOrSearchedAsAPatientsID(t *testing.T) {
 	const typed = `"type":{"coding":[{"system":"http://terminology.hl7.org/CodeSystem/v2-0203","code":"MR"}]}`
 	for said, tables := range map[string]intake.Tables{

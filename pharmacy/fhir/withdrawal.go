@@ -39,10 +39,11 @@ func readWithdrawal(r *http.Request, body []byte, vocabularies intake.Vocabulari
 		return pharmacy.Withdrawal{}, err
 	}
 	status, reason := resource.Get("status").Str, leniently[r4.CodeableConcept](resource.Get("statusReason"))
+	patients, aliases := vocabularies.Of(hospital).NewDraft().PossiblePatients(patientsIn(resource.Get("subject"))...)
 	return pharmacy.Withdrawal{
 		Hospital: hospital, OrderID: text(own.Value), Origin: originOf(own), Names: orderNames(own, identifiersIn(resource)), Holds: holdsByStatus[status],
-		Patients: vocabularies.Of(hospital).NewDraft().PossiblePatients(patientsIn(resource.Get("subject"))...),
-		Why:      intake.Why("the status is "+status, strings.Join(strings.Fields(strings.Join(wordings(reason), " ")), " ")),
+		Patients: patients, PatientAliases: aliases,
+		Why: intake.Why("the status is "+status, strings.Join(strings.Fields(strings.Join(wordings(reason), " ")), " ")),
 	}, nil
 }
 

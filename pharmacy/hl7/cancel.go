@@ -75,8 +75,9 @@ func (s *site) readCancellation(o *order) *problem {
 	}
 	r.readOrigin()
 	where, code, _ := withdrawnBy(orc)
+	patients, aliases := r.possiblePatients()
 	o.withdrawal = pharmacy.Withdrawal{
-		Hospital: o.Hospital, OrderID: o.OrderID, Patients: r.possiblePatients(), Origin: o.Origin, Names: pharmacy.NamesOf(o.numbers, nil),
+		Hospital: o.Hospital, OrderID: o.OrderID, Patients: patients, PatientAliases: aliases, Origin: o.Origin, Names: pharmacy.NamesOf(o.numbers, nil),
 		Why: intake.Why(where+" is "+code, strings.Join(wordings(valueOf(orc, 16)), " ")), Holds: holdsByControl[code],
 	}
 	switch {
@@ -91,7 +92,7 @@ func (s *site) readCancellation(o *order) *problem {
 }
 
 // possiblePatients refuses nothing, since a cancellation's patient is only compared with its order's.
-func (r *reading) possiblePatients() []string {
+func (r *reading) possiblePatients() (numbers, aliases []string) {
 	var identifiers []intake.Identifier
 	for _, segment := range r.scope {
 		f, _ := r.site.sources["patient"].find(er7.Message{segment}) // One segment is not ambiguous.

@@ -146,7 +146,7 @@ func (x *exchange) heedFormerName(ctx context.Context, was *order, former once.A
 		now.withdrawal.Names = pharmacy.NamesOf(now.numbers, nil)
 		return nil
 	}
-	was.Names = pharmacy.NamesOf(slices.Concat(was.numbers, now.numbers), nil)
+	was.Names = pharmacy.NamesOf(slices.Concat(was.numbers, now.numbers), nil).WithPatient(was.reading.PatientAliases)
 	request, err := was.Request()
 	if err != nil || now.ResendOnly {
 		return nil

@@ -75,7 +75,7 @@ func (s *site) readOrders(head er7.Message, orders []*order, refusal *problem, f
 	for i, o := range orders {
 		ownProblem := s.readOrder(o, o.scope)
 		o.problem = ownProblem
-		if o.Names = pharmacy.NamesOf(o.numbers, nil); len(numbers) > 1 {
+		if o.Names = pharmacy.NamesOf(o.numbers, nil).WithPatient(o.reading.PatientAliases); len(numbers) > 1 {
 			o.Names = o.Names.WithText(s.digest(o.scope, numbers...))
 		}
 		o.Digest, o.Edition, o.Naming = intake.Digest(shared, s.digest(o.group)), intake.Edition, s.mark

@@ -3,6 +3,7 @@ package hl7
 import (
 	"testing"
 
+	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/pharmacy/intake"
 	"larchfield.example/unidose/pharmacy/settings"
 )
@@ -29,4 +30,23 @@ func TestAnotherAuthoritysNumberIsNotThisHospitalsPatient(t *testing.T) {
 
 func withTables(t *testing.T, tables intake.Tables) *fixture {
 	return newConfiguredFixture(t, vocabulary(tables))
+}
+
+func TestACancellationMayNameItsPatientByAnyNumberThatItsOrderGave(t *testing.T) {
+	tables := vocabulary(intake.Tables{PatientIDAuthorities: []string{"STMARY"}})
+	order := with("PID-3", "17^^^REGION^PI~4711^^^STMARY^MR")
+	for patient, stops := range map[string]bool{
+		"17^^^REGION^PI": true, "18^^^REGION^PI": false, "17^^^OTHER^PI": false, "17^^^STMARY^MR": false, "17^^^REGION^PI~4811^^^STMARY^MR": false,
+	} {
+		stop := with("ORC-1", "DC", "PID-3", patient)
+		late, early := newWaitingCell(t, wire.NewestLibrary, tables), newWaitingCell(t, wire.NewestLibrary, tables)
+		late.send(tables, order)
+		if got := late.send(tables, stop); (got == "AA") != stops {
+			t.Errorf("the cancellation for %s got %s", patient, got)
+		}
+		early.send(tables, stop)
+		if got := early.send(tables, order); (got == "AE o1:cancelled") != stops {
+			t.Errorf("after the cancellation for %s, the order got %s", patient, got)
+		}
+	}
 }

@@ -52,6 +52,7 @@ func (d *Draft) CheckIdentifierType(where string, wordings ...string) {
 // the same identifiers in another order would start the patient's day afresh.
 func (d *Draft) Patient(where, hospital string, identifiers ...Identifier) string {
 	var values []string
+	d.PatientAliases = digestsOf(d.vocabulary.alike(identifiers))
 	for _, id := range identifiers {
 		d.PatientNumbers = append(d.PatientNumbers, id.Value)
 		if id.Value == "" || !d.vocabulary.isOwn(id) {
@@ -83,23 +84,40 @@ func (d *Draft) Patient(where, hospital string, identifiers ...Identifier) strin
 	return ""
 }
 
-// PossiblePatients returns the numbers to which a cancellation's order is held. Those are the
-// hospital's own. For want of any, they are all whose type could be, whoever assigned them.
-func (d *Draft) PossiblePatients(identifiers ...Identifier) []string {
-	var own, alike []string
+// PossiblePatients returns the numbers to which a cancellation's order is held. Those are the hospital's own. For want
+// of any, they are all whose type could be, whoever assigned them. It is then enough that the order has one of the aliases.
+func (d *Draft) PossiblePatients(identifiers ...Identifier) (numbers, aliases []string) {
+	held := slices.DeleteFunc(slices.Clone(identifiers), func(id Identifier) bool { return id.Value == "" || !d.vocabulary.isOwn(id) })
+	if len(held) == 0 {
+		held = d.vocabulary.alike(identifiers)
+		aliases = digestsOf(held)
+	}
+	for _, id := range held {
+		numbers = append(numbers, id.Value)
+	}
+	return slices.Compact(slices.Sorted(slices.Values(numbers))), aliases
+}
+
+// alike returns those that are not the hospital's own, though their type could be.
+func (v *Vocabulary) alike(identifiers []Identifier) (alike []Identifier) {
 	for _, id := range identifiers {
 		switch {
-		case id.Value == "":
-		case d.vocabulary.isOwn(id):
-			own = append(own, id.Value)
-		case plain.isOwn(id), id.Type != "" && id.Type == d.vocabulary.tables.PatientIDType:
-			alike = append(alike, id.Value)
+		case id.Value == "", v.isOwn(id):
+		case plain.isOwn(id), id.Type != "" && id.Type == v.tables.PatientIDType:
+			alike = append(alike, id)
 		}
 	}
-	if own == nil {
-		own = alike
+	return alike
+}
+
+// maxPatientAliases bounds what an order keeps. Any more are overlooked.
+const maxPatientAliases = 8
+
+func digestsOf(identifiers []Identifier) (digests []string) {
+	for _, id := range identifiers[:min(len(identifiers), maxPatientAliases)] {
+		digests = append(digests, Digest(id.Value, cmp.Or(id.Authority...)))
 	}
-	return slices.Compact(slices.Sorted(slices.Values(own)))
+	return digests
 }
 
 // CheckAuthority refuses an identifier that says whose number it is, unless that is the

@@ -34,6 +34,8 @@ type Verdict struct {
 	Translated Gap
 	// PatientNumbers has all that the message gives its patient. An earlier table may have chosen any.
 	PatientNumbers []string
+	// PatientAliases stand for those of other authorities, by which a cancellation may name the patient.
+	PatientAliases []string
 }
 
 // Comparable reports whether the message is a record's resend if their fields are equal.

@@ -237,7 +237,9 @@ type Names struct {
 	// Those of whoever assigned the id, the surest first.
 	Assigner []*Name `protobuf:"bytes,2,rep,name=assigner,proto3" json:"assigner,omitempty"`
 	// A digest of the order's text without its numbers, if it could come again under another.
-	Unnumbered    string `protobuf:"bytes,3,opt,name=unnumbered,proto3" json:"unnumbered,omitempty"`
+	Unnumbered string `protobuf:"bytes,3,opt,name=unnumbered,proto3" json:"unnumbered,omitempty"`
+	// A digest of each number of the patient's that is not the hospital's own.
+	Patient       []string `protobuf:"bytes,4,rep,name=patient,proto3" json:"patient,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -291,6 +293,13 @@ func (x *Names) GetUnnumbered() string {
 		return x.Unnumbered
 	}
 	return ""
+}
+
+func (x *Names) GetPatient() []string {
+	if x != nil {
+		return x.Patient
+	}
+	return nil
 }
 
 type Name struct {
@@ -437,13 +446,14 @@ const file_stored_proto_rawDesc = "" +
 	"\aedition\x18\b \x01(\rR\aedition\x12\x14\n" +
 	"\x05names\x18\t \x01(\fR\x05names\x12(\n" +
 	"\x10senders_clock_ns\x18n \x01(\x03R\x0esendersClockNs\x12\x18\n" +
-	"\arebuilt\x182 \x01(\bR\arebuiltJ\x04\b(\x10)\"}\n" +
+	"\arebuilt\x182 \x01(\bR\arebuiltJ\x04\b(\x10)\"\x97\x01\n" +
 	"\x05Names\x12(\n" +
 	"\anumbers\x18\x01 \x03(\v2\x0e.pharmacy.NameR\anumbers\x12*\n" +
 	"\bassigner\x18\x02 \x03(\v2\x0e.pharmacy.NameR\bassigner\x12\x1e\n" +
 	"\n" +
 	"unnumbered\x18\x03 \x01(\tR\n" +
-	"unnumbered\"N\n" +
+	"unnumbered\x12\x18\n" +
+	"\apatient\x18\x04 \x03(\tR\apatient\"N\n" +
 	"\x04Name\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value\x12\x1c\n" +
