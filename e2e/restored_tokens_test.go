@@ -5,9 +5,11 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
+	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/setup/keys"
 )
 
@@ -87,5 +89,38 @@ func TestUnfenceNamesTheTokenThatCameWithTheBackup(t *testing.T) {
 	next.awaitStatus("Cell a is fenced")
 	if output, err := next.unfence(); err == nil || !strings.Contains(output, `tokens ["operator"] may have been revoked`) {
 		t.Fatalf("it gave %s (%v)", output, err)
+	}
+}
+
+func TestAKeyThatWasRevokedAfterTheBackupStaysRevokedThoughNoTokenNeedsChecking(t *testing.T) {
+	c := startCell(t)
+	old, place, dir := c.deployment.Dir, "file://"+t.TempDir(), t.TempDir()
+	c.says(old, true, "", "backup", "--to", place)
+	c.mustRun("keys", "a3", "--revoke", "--why", "its disk was not erased")
+	c.kill(c.named(false)...)
+	must(t, os.Mkdir(filepath.Join(dir, "keys"), 0o700))
+	for _, name := range []string{"keys/ca.key", "token"} {
+		kept, err := os.ReadFile(filepath.Join(old, name))
+		must(t, err)
+		must(t, os.WriteFile(filepath.Join(dir, name), kept, 0o600))
+	}
+	c.says(dir, true, "", "restore", "--from", place, "--key", keys.BackupFile(old), "--configuration")
+	next := c.successor(dir)
+	c.says(dir, true, "", "restore", "--from", place)
+	must(t, next.StartAll())
+	next.awaitStatus("Cell a is fenced")
+	if output, err := next.unfence(); err != nil {
+		t.Fatal(output)
+	}
+	lost, err := keys.Revoked(old)
+	must(t, err)
+	revoked, err := keys.Revoked(dir)
+	must(t, err)
+	covers := func(r *wire.Revocation) bool { return r.Node == "a3" && r.Below >= lost[0].Below }
+	if acts := next.mustRun("acts", "--json"); !slices.ContainsFunc(revoked, covers) || !strings.Contains(acts, "revokeKeys") {
+		t.Errorf("the folder has the revocations %v, and the cell has the acts %s", revoked, acts)
+	}
+	if record := next.caller.place("a3", newOrder("since", "ann", "d0003", 1)).record(); record.State != "dispensed" {
+		t.Errorf("a new order ended as %+v", record)
 	}
 }

@@ -94,6 +94,7 @@ is taken for fenced.`,
 			App: p.App, Cells: operator.Remote{Remote: mover.Remote{Deployment: deployment, Client: replicas, Patience: patience}}, Cell: cell.Name,
 			Logs: map[string][]io.ReaderAt{}, Despite: *despite, WholeSince: *since, RiskTwoOwners: *risk, Why: *why, Say: say, Random: rand.Uint64,
 			Files: map[string]operator.FileHistory{}, Settle: operator.SettleDirectly(deployment, cell.Name), Shims: shimsOf(deployment, cell),
+			LiftedBefore: layout.WasUnfenced(deployment.Dir, cell.Name),
 		}
 		if founding, err := layout.ReadPlacement(deployment); err == nil { // Without it, the logs are only checked more strictly.
 			replay.Added = !slices.Contains(founding.Cells, cell.Name)
@@ -128,7 +129,8 @@ is taken for fenced.`,
 		if err := p.checkKeepsEnough(ctx, deployment, replicas, cell, patience); err != nil {
 			return err
 		}
-		working, err := repeatRevocations(ctx, operator.TokenStores{Deployment: deployment, Replicas: replicas, Patience: patience}, cell, *why, say)
+		stores := operator.TokenStores{Deployment: deployment, Replicas: replicas, Patience: patience}
+		working, err := repeatRevocations(ctx, stores, cell, *why, say)
 		if err != nil {
 			return err
 		}
@@ -139,8 +141,13 @@ is taken for fenced.`,
 		replay.FencedAfter = oldestDiskOf(ctx, deployment, replicas, cell)
 		if *tokensChecked {
 			replay.Why += " (the tokens were checked)"
-		} else if err := p.checkTokens(ctx, deployment, replay.Cells, working); err != nil {
-			return err
+		} else if mayLackRevocations(ctx, deployment, replay.Cells) {
+			if err := p.checkTokens(deployment, working); err != nil {
+				return err
+			}
+			if err := revokeReplacedKeys(ctx, stores, cell, *why, say); err != nil {
+				return err
+			}
 		}
 		if !slices.Contains(*despite, oldLibrarySign) {
 			err := onceNodesAreBack(ctx, func() error {
@@ -152,6 +159,9 @@ is taken for fenced.`,
 		}
 		if err := replay.Run(ctx); err != nil {
 			return err
+		}
+		if err := layout.NoteUnfenced(deployment.Dir, cell.Name); err != nil { // The folder may be only for reading.
+			say("a later unfence will not know of this one, so check then that no empty log is a copy which failed: %v", err)
 		}
 		// A cell that has served is not new, however it came to serve.
 		if err := errors.Join(layout.SpendCharters(deployment, cell), layout.NoteTokensChecked(deployment.Dir)); err != nil {

@@ -32,12 +32,18 @@ func repeatRevocations(ctx context.Context, stores operator.TokenStores, cell *c
 	return repeated.Working, nil
 }
 
-// checkTokens fails if a token may have been revoked in the lost time, and nothing is left that would know.
-// The operator vouches for their own by using it, unless the restore put it there.
-func (p *Program) checkTokens(ctx context.Context, d *config.Deployment, cells mover.Cells, working []*wire.Token) error {
-	if !layout.MayLackRevocations(d.Dir) {
-		return nil
+// mayLackRevocations reports whether something may have been revoked in the lost time, and nothing is left that would know.
+func mayLackRevocations(ctx context.Context, d *config.Deployment, cells mover.Cells) bool {
+	survived := func(cell string) bool {
+		found, err := cells.Tenancies(ctx, cell)
+		return err == nil && !found.Fenced && !found.HearingShims
 	}
+	return layout.MayLackRevocations(d.Dir) && !slices.ContainsFunc(cells.Names(), survived)
+}
+
+// checkTokens fails if a person must then say which tokens are good. The operator vouches for
+// their own by using it, unless the restore put it there.
+func (p *Program) checkTokens(d *config.Deployment, working []*wire.Token) error {
 	own, _ := access.Token(d.Dir) // With none, every token is named.
 	digest := sha256.Sum256([]byte(own))
 	unchosen := layout.HasBackedUpToken(d.Dir)
@@ -47,13 +53,21 @@ func (p *Program) checkTokens(ctx context.Context, d *config.Deployment, cells m
 			names = append(names, token.Name)
 		}
 	}
-	survived := func(cell string) bool {
-		found, err := cells.Tenancies(ctx, cell)
-		return err == nil && !found.Fenced && !found.HearingShims
-	}
-	if names == nil || slices.ContainsFunc(cells.Names(), survived) {
+	if names == nil {
 		return nil
 	}
 	return fmt.Errorf(p.App.Say("this folder came from a backup, so any of the tokens %q may have been revoked since, and would work again. "+
 		"Run `{name} token revoke` for each that was, repeat any revocation of a node's key, and then add --tokens-checked"), names)
+}
+
+// revokeReplacedKeys needs no person's word, since the restore of the folder gave every node a new key.
+func revokeReplacedKeys(ctx context.Context, stores operator.TokenStores, cell *config.Cell, why string, say func(string, ...any)) error {
+	ctx, cancel := context.WithTimeout(ctx, stores.Patience)
+	defer cancel()
+	nodes, err := operator.RevokeReplaced(ctx, stores.Deployment, stores.Replicas, cell, why)
+	if err != nil {
+		return fmt.Errorf("this folder came from a backup, and the nodes' earlier keys could not be revoked: %w. Repeat any revocation of a node's key, and then add --tokens-checked", err)
+	}
+	say("revoked the earlier keys of %q, since some may have been revoked after the backup. Repeat any revocation for another node", nodes)
+	return nil
 }

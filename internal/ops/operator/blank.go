@@ -89,6 +89,9 @@ func (s *search) callsAfter(line *outside.Action) (names []string) {
 	return names
 }
 
+// errUnknownAttempts is why voids prove nothing. A cell whose fence is lifted makes the calls that it owes under new ids.
+var errUnknownAttempts = errors.New("after an earlier unfence the call may have had an id that no log shows")
+
 // A performedError names a call that an instance has performed.
 type performedError string
 
@@ -101,6 +104,9 @@ func (s *search) checkBlankLogs(ctx context.Context) error {
 			continue
 		}
 		err := s.askInstance(ctx, label, s.possibleCalls(log.callers))
+		if err == nil && log.called && s.LiftedBefore {
+			err = errUnknownAttempts
+		}
 		call, wasPerformed := errors.AsType[performedError](err)
 		switch {
 		case err == nil:

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -58,10 +59,7 @@ func Revoke(ctx context.Context, deployment *config.Deployment, token string, as
 		}
 	}
 
-	if err := authority.Record(revocations); err != nil {
-		return err
-	}
-	if _, err := layout.WriteBundles(deployment); err != nil {
+	if err := recordRevocations(deployment, authority, revocations); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, asked.Patience)
@@ -74,6 +72,36 @@ func Revoke(ctx context.Context, deployment *config.Deployment, token string, as
 		return fmt.Errorf("the revocation is in %s, which nodes obey once they have it, but not yet in every log: %w", keys.RevokedFile(deployment.Dir), err)
 	}
 	return nil
+}
+
+// RevokeReplaced ends the earlier keys of each node that runs on its current one, which so loses nothing. It tells
+// only that cell, and returns the nodes. The other cells get the revocations from the folder as they are unfenced.
+func RevokeReplaced(ctx context.Context, deployment *config.Deployment, replicas *onceclient.Client, cell *config.Cell, why string) (nodes []string, err error) {
+	authority, err := keys.LoadAuthority(deployment.Dir)
+	if err != nil {
+		return nil, err
+	}
+	held, _ := askHoldings(ctx, deployment, replicas) // A node that is silent may have only an earlier key.
+	revocations, err := authority.RevokeEarlier(slices.Sorted(maps.Keys(held))...)
+	if err != nil {
+		return nil, err
+	}
+	revocations = slices.DeleteFunc(revocations, func(r *wire.Revocation) bool { return held[r.Node].Generation < r.Below })
+	for _, revocation := range revocations {
+		nodes = append(nodes, revocation.Node)
+	}
+	if err := recordRevocations(deployment, authority, revocations); err != nil {
+		return nil, err
+	}
+	return slices.Compact(nodes), tellRevocations(ctx, replicas, cell, revocations, why)
+}
+
+func recordRevocations(deployment *config.Deployment, authority *keys.Authority, revocations []*wire.Revocation) error {
+	if err := authority.Record(revocations); err != nil {
+		return err
+	}
+	_, err := layout.WriteBundles(deployment)
+	return err
 }
 
 func tellRevocations(ctx context.Context, replicas *onceclient.Client, cell *config.Cell, revocations []*wire.Revocation, why string) error {

@@ -184,3 +184,23 @@ func TestALogThatIsRightlyEmptyPasses(t *testing.T) {
 	w.unfence(frontedBy("shim-billing"))
 	w.WantSent("billing", "unbilled")
 }
+
+func TestVoidsDoNotSpeakForAnEmptyLogThatWasOwedCallsWhenAFenceWasLastLifted(t *testing.T) {
+	w := newWard(t, deferBilling)
+	backup := w.Backup()
+	w.takeBillingAway()
+	w.dispense("owed", "ann", et.Priced)
+	w.restore(backup.Backup())
+	w.unfence() // Billing's log is empty, and whole.
+	for range 10 {
+		w.Tick(100 * time.Millisecond)
+		w.finish()
+	}
+	if len(w.logs["billing"]) != 1 {
+		t.Fatalf("the bills are %q", w.logs["billing"])
+	}
+	w.restore(backup)
+	again := func(r *operator.Replay) { r.LiftedBefore = true }
+	w.wantSign("billing:empty", all(again, func(r *operator.Replay) { r.Logs["billing"] = file() }))
+	w.unfence(again)
+}
