@@ -264,3 +264,17 @@ func TestARestoreOnOneHostLeavesAloneACellThatStillRuns(t *testing.T) {
 	c.kill(without(replicas, "a1")...)
 	c.says(host.Dir, true, "filled", "restore", from...)
 }
+
+func TestARestoreOfTheConfigurationThatDiedBeforeItsBundlesIsRunAgain(t *testing.T) {
+	c := startCell(t, onHosts)
+	place, dir := "file://"+t.TempDir(), t.TempDir()
+	c.says(c.deployment.Dir, true, "", "backup", "--to", place)
+	flags := []string{"--from", place, "--key", keys.BackupFile(c.deployment.Dir), "--configuration"}
+	c.says(c.deployment.Dir, false, "has a configuration already", "restore", flags...)
+	c.says(dir, true, "", "restore", flags...)
+	must(t, os.RemoveAll(layout.BundleDir(dir, "")))
+	c.says(dir, true, "", "restore", flags...)
+	if _, err := config.Load(c.deployment.App, layout.BundleDir(dir, c.member("a1").Host)); err != nil {
+		t.Error(err)
+	}
+}

@@ -25,3 +25,5 @@ A restored disk could give way to three trusted peers instead. But old machines 
 **Why that can't be mended.** One more design was worked through, and not built: a restored disk that has never run would testify only to its backup, and give way to three running peers.
 But take a whole site that is restored host by host, two of whose new replicas start while three old machines return. Every command, disk and message is as in the reproduction.
 That old cell is promised to be fenced as soon as it meets a new replica, since the operator has attested that it is off. So only the operator's `--cell` tells the two apart, and to demand it would refuse the contract's command for a whole site.
+
+That demand was then built for a host's bundle, in a deployment of several cells. The neighbour's folders were no longer filled. But when a whole site was restored by the documented steps, all 8 hosts refused, where none does today. It was not kept.

@@ -16,4 +16,7 @@ Disks from before that expiry, or blank ones, don't know. The second order's cal
 **Still open.** On blank disks the second order's resend is refused, and its calls are incidents. `testdata/known-bugs/restores/reused_id_on_blank_disks_test.go` shows it.
 
 **Why blank disks can't tell.** The same lines are left by a cell that always had the longer retention, forgot the first order, and took the second under its id. That first record is still promised, and the second release must be an incident.
-Neither the logs nor the file say which retention held at the time. A split wherever the patient or the dose differs was worked through. It would drop that promised record in silence, and would not help a backup that still has it, whose final record no replay replaces.
+Neither the logs nor the file say which retention held at the time. 
+**Tried.** [An attempt](../N1058-attempt.patch) splits the lines wherever a call is repeated with another request after a window, and replays only the last life. The reproduction passes, and so do the operator's tests.
+We then played that other history. Today the first order keeps its record, and two incidents are raised. With the attempt its record was gone, its resend was refused, and there was no incident. A told refusal would so become a silent loss, and it was not kept.
+Nor would it help a backup that still has the first record, which no replay replaces.

@@ -33,3 +33,7 @@ An unknown order then comes, dated by the cell's time. In the first it is new, a
 To remember the id for longer is to lengthen the retention, and the default is already long enough for every step that a cell takes by itself.
 
 An operator's word does tell the two apart, so `confirm-time` ends these refusals at once.
+
+**Tried.** [An attempt](../N710-attempt.patch) keeps such a cancellation until no step can bring its date back. The reproduction passes, and a cancelled order that comes after a step back ends `cancelled`.
+But slots expire in order. Under a retention of one minute, with right clocks, one early cancellation kept the next order's record in the export for 61 minutes. Each HL7 order's second number is filed as such a cancellation is.
+That breaks the retention in plain use, to mend a refusal that takes three wrong clocks, so it was not kept.

@@ -20,3 +20,5 @@ So to pass it could double a dose. The refusal tells the sender to read that rec
 **Why that can't be mended.** Take a first order that is dated a minute ahead, is dispensed, and is resent after the restore with a placer's number. Its rebuilt record, and the bytes and time of the resend, can be exactly those of the script. One must be refused and the other served, so the refusal stays: it is told, and a second dose is not.
 
 **Later.** The check moved into admission, and the cell now keeps whether a cancellation was a hold. So the cost above is gone: a cancelled order's renumbered resend is refused. An independent model's test of clients had shown it again. The test of the states is now `TestOnlyADoseThatMayLeaveUnderAnAliasBarsANewOrder`.
+
+**Built all the same.** [The attempt](../N864-attempt.patch) takes an order for the next dose if it starts after the rebuilt one's release. The reproduction then passes on real processes. But a first order that starts a minute ahead, and is resent with a placer's number after the restore, got 201 and a second dose. Without the attempt it gets 422.

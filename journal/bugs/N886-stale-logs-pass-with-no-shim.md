@@ -22,8 +22,17 @@ A copy from the middle of the lost time can't be told from one made just after a
 **Cost.** With no shim left and no order in the lost time, a copy that was made before `restore` must be made again.
 
 **What is left.** A new copy of a stale copy has new dates, and so does a stale one on a file system that keeps no time of creation. So does an empty copy for a system without `settle`, within [N883](N883-idle-cabinets-whole-log-is-refused.md)'s four orders.
-A nonce would catch the first where there is `settle`. It was not built, since it refuses a whole copy that is made before a shim has redialled its restarted system, which is just when the steps say to make it.
+A nonce from a shim would catch the first where there is `settle`. It was not built, since it refuses a whole copy that is made before a shim has redialled its restarted system, which is just when the steps say to make it.
 Nor can `unfence` ask its way out. `settle` answers only for an id, and the ids that stale logs lack have orders' names in them. So a copy from the middle of the lost time, and a whole one from just after an earlier loss, get the same answers.
+
+**Two more attempts** were built, and played on real processes. Each passes the reproduction, and each refuses an honest restore that passes today, so neither was kept.
+
+| Attempt | What it catches | What broke it |
+| --- | --- | --- |
+| [Take a file for a copy of an early copy](../N886-dates-attempt.patch) if it was written after its last line and before the fence. | Only a second copy that keeps dates. With a plain `cp`, five doses still left twice. | No order came in the lost time, the cabinet's last line was a void, and its whole log was copied with `cp -p`. |
+| [Have `unfence` settle a mark](../N886-mark-attempt.patch), and demand its void if no log shows the lost time. | Any copy of a copy that was made with the backup. | No order came in the lost time, and the logs were copied just as the steps say. The first run is always refused. |
+
+That second restore has the reproduction's backup, logs and answers, and its files can have the same dates. So whatever `unfence` does by itself, it passes both or refuses both.
 
 **Tests.** `TestACopyFromBeforeTheLossIsRefusedThoughNoShimRemembers`, and `TestWithNoShimLeftUnfenceTakesWholeCopiesAndNeitherEarlyNorFailedOnes`.
 

@@ -57,6 +57,9 @@ if it is interrupted. "{name} backup --help" describes URL.`,
 		restore.Deployment, err = config.Load(p.App, dir)
 		if errors.Is(err, fs.ErrNotExist) {
 			restore.Deployment, err = p.restoreConfiguration(ctx, from, restore, dir)
+		} else if err == nil && *onlyConfiguration && layout.IsRecreated(dir) {
+			restore.Say("The configuration in %s came from a backup already, and stays as it is.", dir)
+			_, err = layout.WriteBundles(restore.Deployment) // An earlier run may have died before it had written them.
 		} else if *onlyConfiguration {
 			return fmt.Errorf("%s is not empty: it has a configuration already", dir)
 		}

@@ -38,6 +38,7 @@ type caller struct{ name, after string }
 // noteCaller is told of a call that may have followed a forgotten line, and that the logs lack.
 func (s *search) noteCaller(name string, after *outside.Action, owed bool) {
 	tenant, _, _ := engine.ParseCall(after.Call)
+	s.noteMayLack(engine.SystemOf(name), tenant)
 	for _, label := range s.logsOf(engine.SystemOf(name), tenant) {
 		log := s.blank[label]
 		// A copy that has failed or stalled was emptied later.
@@ -54,7 +55,7 @@ func (s *search) noteCaller(name string, after *outside.Action, owed bool) {
 
 // findCallersAfterHarmless is for the tasks that no replay would reach, since all that they changed is in the log that is empty.
 func (s *search) findCallersAfterHarmless(found surveyedLog) error {
-	if len(s.blank) == 0 {
+	if len(s.blank)+len(s.early) == 0 {
 		return nil
 	}
 	forgotten := func(line *outlined) bool { return line.marks == usual|harmless && !found.log.isAnswered(line.call) }

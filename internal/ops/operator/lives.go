@@ -93,6 +93,7 @@ func (s *search) findLives() error {
 				s.checkReach(lines, act)
 			}
 			cell, position := engine.ParseOrigin(lines[acted].Call)
+			s.noteMayOwe(lines)
 			if last && !s.onWord[task] {
 				s.checkSeams(lines, lines[acted])
 				for _, name := range s.callsOwed(lines) {

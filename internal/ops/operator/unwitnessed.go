@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/outside"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -38,7 +40,8 @@ func (s *search) checkUnwitnessed(found surveyedLog) {
 
 // checkEarlyCopies is for those from before the cell got its present disks. Nobody knows when the loss was, so copies
 // that show some of the lost time may be from after it. If none does, they were most likely made with the backup.
-func (s *search) checkEarlyCopies() {
+func (s *search) checkEarlyCopies(logs []surveyedLog) {
+	s.excuseIdleCopies(logs)
 	labels := slices.Sorted(maps.Keys(s.early))
 	showLostTime := slices.ContainsFunc(labels, func(label string) bool { return s.early[label] > s.cell.fencedAdmission })
 	for _, label := range labels {
@@ -46,7 +49,48 @@ func (s *search) checkEarlyCopies() {
 		if showLostTime {
 			s.Say("%s: this copy was made at %s, and is taken on your word to be from after the loss", label, at)
 		} else {
-			s.suspect(label+":early", "this copy was made at %s, before the cell was fenced, and has nothing of the lost time", at)
+			s.suspect(label+":early", "this copy was made at %s, before the cell was fenced, and has nothing of the lost time: delete it before you fetch it again", at)
+		}
+	}
+}
+
+// excuseIdleCopies is for a mirror, which leaves alone the copy of a file that has not changed. If the logs of the
+// tasks' first calls go on into the lost time, they show each task that may have called any other instance.
+func (s *search) excuseIdleCopies(logs []surveyedLog) {
+	for _, found := range logs {
+		for _, in := range found.instances {
+			if s.getsFirstCalls(in.System) && found.highestIn[in.Label()] <= s.cell.fencedAdmission {
+				return
+			}
+		}
+	}
+	for _, system := range s.App.Systems() {
+		for tenant := range s.cell.busy {
+			s.noteMayLack(system, tenant)
+		}
+	}
+	maps.DeleteFunc(s.early, func(label string, highest uint64) bool { return highest <= s.cell.fencedAdmission && !s.mayLack[label] })
+}
+
+func (s *search) getsFirstCalls(system string) bool {
+	return slices.ContainsFunc(s.App.Rules.Calls(), func(spec engine.CallSpec) bool { return spec.Follows == "" && engine.SystemOf(spec.Name) == system })
+}
+
+func (s *search) noteMayLack(system, tenant string) {
+	for _, label := range s.logsOf(system, tenant) {
+		s.mayLack[label] = true
+	}
+}
+
+// noteMayOwe is given the lines of each life that is replayed.
+func (s *search) noteMayOwe(lines []outside.Action) {
+	if len(s.early) == 0 {
+		return
+	}
+	tenant, _, _ := engine.ParseCall(lines[0].Call)
+	for _, spec := range s.appOf(lines).Rules.Calls() {
+		if s.mayOwe(lines, spec) {
+			s.noteMayLack(engine.SystemOf(spec.Name), tenant)
 		}
 	}
 }

@@ -204,3 +204,39 @@ func TestVoidsDoNotSpeakForAnEmptyLogThatWasOwedCallsWhenAFenceWasLastLifted(t *
 	w.wantSign("billing:empty", all(again, func(r *operator.Replay) { r.Logs["billing"] = file() }))
 	w.unfence(again)
 }
+
+func TestAMirrorsOldCopyPassesIfNoOrderCanHaveCalledItsInstanceSince(t *testing.T) {
+	for name, c := range map[string]struct {
+		system, lost string
+		owedAtBackup bool
+		refused      bool
+	}{
+		"no bill was due":             {system: "billing", lost: et.Free},
+		"a bill was due":              {system: "billing", lost: et.Priced, refused: true},
+		"the backup owed a bill":      {system: "billing", lost: et.Free, owedAtBackup: true, refused: true},
+		"no dose was due":             {system: "cabinet", lost: et.Unlisted},
+		"a dose may have been due":    {system: "cabinet", lost: et.Free, refused: true},
+		"the formulary's is that old": {system: "formulary", lost: et.Unlisted, refused: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWard(t)
+			w.dispense("kept", "ann", et.Priced)
+			if c.owedAtBackup {
+				w.Offer(w.Order("owed", "cy", "saline"))
+				w.answer("formulary", et.Priced)
+				w.answer("cabinet", et.Released)
+			}
+			backup, at, copied := w.Backup(), w.Now.Add(time.Second), file(w.logs[c.system]...)
+			w.Tick(2 * time.Second)
+			w.dispense("lost", "bob", c.lost)
+			w.Tick(time.Second)
+			w.restore(backup)
+			mirrored := all(w.filed(c.system, operator.FileHistory{Created: at, Written: at, Changed: at}), func(r *operator.Replay) { r.Logs[c.system] = copied })
+			if c.refused {
+				w.wantSign(c.system+":early", mirrored)
+			} else {
+				w.unfence(mirrored)
+			}
+		})
+	}
+}

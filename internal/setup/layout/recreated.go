@@ -5,6 +5,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+
+	"larchfield.example/unidose/internal/setup/keys"
 )
 
 // recreatedFile is in a folder that came from a backup, and so may lack revocations, until a person has checked its tokens.
@@ -25,6 +27,12 @@ func HasBackedUpToken(dir string) bool {
 func MayLackRevocations(dir string) bool {
 	_, err := os.Stat(filepath.Join(dir, recreatedFile))
 	return !errors.Is(err, fs.ErrNotExist)
+}
+
+// IsRecreated reports whether MayLackRevocations, and the folder is not just a bundle of such a one.
+func IsRecreated(dir string) bool {
+	_, err := os.Stat(keys.CAKeyFile(dir))
+	return err == nil && MayLackRevocations(dir)
 }
 
 // NoteTokensChecked ends MayLackRevocations, in the folder and in its bundles.
