@@ -18,9 +18,9 @@ All runs used real processes of b95ed854, one cell at a time, on a busy machine.
 
 The first three are from a script that prints outcomes and gives no verdict.
 
-- **Doubts did not clear at an `http` cabinet that answers `settle` in 0.5 s, one at a time.** Six or seven of 16 orders were still in doubt after 45 and 60 s, and 144 to 225 questions. That was 2 of 2 on each build. At 0.25 s all cleared. Repeats and quizzes probably keep its queue longer than `timing.call`. It may break P23.
+- **Doubts did not clear at an `http` cabinet that answers `settle` in 0.5 s, one at a time.** Six or seven of 16 orders were still in doubt after 45 and 60 s, and 144 to 225 questions. That was 2 of 2 on each build. At 0.25 s all cleared. Repeats and quizzes probably keep its queue longer than `timing.call`. It may break P23. It became [N1540](bugs/N1540-repeats-swamp-a-slow-settle.md).
 - At 0.35 s the new build asked 117 questions and failed three orders. 0506c236 asked 75 and failed none. That is one run each, so a cost of N800 is not shown.
-- **A cabinet that serves one connection, and keeps it, got no question in 45 to 60 s** after such a loss. About half of the orders stayed in doubt, and the rest failed. That was 10 of 10 cases, and 9 of 10 on 0506c236. The shim seems to keep the old socket open while it needs a new one. The manual does ask for 16 more connections. A cabinet whose newest connection ends the last recovers.
+- **A cabinet that serves one connection, and keeps it, got no question in 45 to 60 s** after such a loss. About half of the orders stayed in doubt, and the rest failed. That was 10 of 10 cases, and 9 of 10 on 0506c236. The shim seems to keep the old socket open while it needs a new one. The manual does ask for 16 more connections. A cabinet whose newest connection ends the last recovers. It became [N1541](bugs/N1541-kept-connection-blocks-its-questions.md).
 - `unidose bundle` exits 0 for mappings that the shims then refuse.
 - Different `User-Agent` headers are enough to set two alike lookups apart.
 

@@ -11,8 +11,8 @@ import (
 )
 
 // Where calls share a socket, one answer that never ends holds up all the others. So a question
-// whose answer is suspect goes on a connection of its own, which the shell closes after one
-// answer or a call's time. What comes there says nothing of the calls' connection, which may be dead.
+// whose answer is suspect goes on a connection of its own, which is closed after one
+// answer, or as a rule a call's time. What comes there says nothing of the calls' connection, which may be dead.
 
 const (
 	// maxAsking bounds those connections to one instance, and maxAllAsking to all.
@@ -33,12 +33,16 @@ type questions struct {
 	askers  map[string]*asker
 	quizzes int
 	waiting []string
+	// resting has those that wait for a sign of life, and scout is the one of them that has gone to look for it, or "".
+	resting []string
+	scout   string
 	// unheard counts each one's tries that got not a byte. returning has those that go with the calls next.
 	unheard   map[string]int
 	returning []string
 	// suspects has the calls that this shim has asked about, or had a bad reply to, with no answer since, and
 	// when that last happened. The cell suspects more, for it can't know which of its questions were lost on the way here.
 	suspects times
+	backlog  backlog
 }
 
 // An asker is what a question apart is asked for.
@@ -58,25 +62,29 @@ func (q *questions) forget(call string) {
 	if q.askers[call].isQuiz {
 		q.quizzes--
 	}
-	delete(q.askers, call)
+	if delete(q.askers, call); q.scout == call {
+		q.scout = ""
+	}
 }
 
-func (q *questions) atRest() bool { return len(q.askers) == 0 && len(q.suspects) == 0 }
+func (q *questions) atRest() bool { return len(q.askers)+len(q.suspects)+len(q.backlog.deferred) == 0 }
 
 // clear follows a call's answer.
 func (q *questions) clear(call string) {
 	delete(q.unheard, call)
 	delete(q.suspects, call)
+	delete(q.backlog.deferred, call)
 }
 
 // withdraw keeps the questions from an address that the cell did not mean them for, where a stranger
 // would call them void. Those that are out count as first tries, after which none goes with the calls.
 func (q *questions) withdraw() {
-	for _, call := range slices.Concat(q.waiting, q.returning) {
+	for _, call := range slices.Concat(q.waiting, q.resting, q.returning) {
 		q.forget(call)
 	}
-	q.waiting, q.returning = nil, nil
+	q.waiting, q.resting, q.returning = nil, nil, nil
 	clear(q.unheard)
+	clear(q.backlog.deferred)
 	for _, call := range slices.Sorted(maps.Keys(q.askers)) {
 		q.askers[call].recalls = maxRecalls
 	}
@@ -116,7 +124,11 @@ func (in *instance) queueApart(call string) *asker {
 	}
 	if q.askers[call] == nil {
 		call = strings.Clone(call)
-		q.askers[call], q.waiting = &asker{address: in.Address}, append(q.waiting, call)
+		if q.askers[call] = (&asker{address: in.Address}); q.unheard[call] >= restAfterTries {
+			q.resting = append(q.resting, call)
+		} else {
+			q.waiting = append(q.waiting, call)
+		}
 	}
 	return q.askers[call]
 }
@@ -130,8 +142,9 @@ func (in *instance) ask() {
 		q.forget(call)
 	}
 	q.returning = nil
+	q.rouse()
 	share := min(max(maxAllAsking/(s.sockets.troubled+1), 1), maxAsking)
-	for len(q.waiting) > 0 && len(q.askers)-len(q.waiting) < share && s.sockets.asking < maxAllAsking {
+	for len(q.waiting) > 0 && len(q.askers)-len(q.waiting)-len(q.resting) < share && s.sockets.asking < maxAllAsking {
 		q.askers[q.waiting[0]].try = try{tryOut, s.now}
 		s.effects.Ask, q.waiting = append(s.effects.Ask, Question{in.ID, q.waiting[0]}), q.waiting[1:]
 		s.sockets.asking++
@@ -159,7 +172,9 @@ func (s *Shim) Unheard(asked Question) {
 	if q.renew(call) {
 		return
 	}
+	in.askOldConnection()
 	q.unheard[call]++
+	q.backlog.unheardAt = s.now
 	if tries := q.unheard[call]; tries%maxUnheardTries == 0 || tries > 1 && bits.OnesCount(uint(tries)) == 1 {
 		q.returning = append(q.returning, call)
 	} else {
@@ -187,6 +202,7 @@ func (s *Shim) Answered(asked Question, reply *wire.Reply, bad *wire.BadReply) {
 	delete(in.questions.unheard, asked.Call)
 	if reply != nil {
 		in.questions.clear(asked.Call)
+		in.noteAnswer(asker.try.beganAt, asker.try.beganAt)
 		in.outside.blocking = blocking{}
 		in.takeAnswerApart(asker, reply)
 	} else if asker.isQuiz {

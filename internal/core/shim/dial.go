@@ -121,6 +121,7 @@ func (in *instance) startAfresh() {
 // could pass those that are still on their way on this.
 func (in *instance) retireCurrent(repliesExpected bool) {
 	if s, o := in.shim, &in.outside; o.current != nil {
+		o.current.noteRetired()
 		s.effects.Retire, o.current, o.downSince = append(s.effects.Retire, o.current.number), nil, s.now
 		s.sockets.current--
 	}
@@ -138,7 +139,7 @@ func (in *instance) hangUp(conn *connection) {
 func (in *instance) forget(conn *connection) {
 	delete(in.shim.sockets.open, conn.number)
 	if b := &in.outside.blocking; b.old == conn {
-		b.old = nil
+		*b = blocking{failures: b.failures}
 	}
 	in.outside.connections = slices.DeleteFunc(in.outside.connections, func(other *connection) bool { return other == conn })
 }

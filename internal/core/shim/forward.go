@@ -86,6 +86,7 @@ func (st *stream) send(number uint64, vote *batch.Vote, late bool) {
 	case late && vote.IsQuestion(): // To leave it unsent says nothing of its attempt.
 	case late:
 		st.handBack(t, vote.Call, &wire.Unsent{Late: true})
+	case len(vote.Request) == 0 && st.joinsEarlier(vote):
 	case len(vote.Request) == 0 && vote.Apart && in.couldStopCalls(vote.Call):
 		in.askApart(st, vote)
 	default:

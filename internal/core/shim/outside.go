@@ -70,6 +70,8 @@ type connection struct {
 	keepUntil time.Duration
 	// silent says that it was given up as silent, and that the system has not replied since.
 	silent bool
+	// served says that it has had an answer.
+	served bool
 }
 
 type sender struct {
@@ -98,7 +100,8 @@ func (in *instance) write(st *stream, vote *batch.Vote, t ticket) *sentCall {
 	call, owed := conn.unanswered.add(vote.Call, &s.spareCalls)
 	switch {
 	case len(vote.Request) == 0:
-		call.questions, call.quizzes = call.questions+1, strings.Clone(vote.Quizzes)
+		call.noteQuestion(s.now)
+		call.quizzes = strings.Clone(vote.Quizzes)
 		in.questions.suspects.set(vote.Call, s.now)
 	case vote.FollowsUp():
 		call.followUps++
@@ -136,7 +139,10 @@ func (s *Shim) FromOutside(number uint64, reply *wire.Reply) (expected bool) {
 	if call.made() && call.askedAbout() {
 		conn.awaited.set(reply.Call, s.now)
 	}
-	conn.noteServed(reply.Call)
+	conn.noteServed(call)
+	if call.questions > 0 {
+		in.noteAnswer(call.askedAt, call.sentAt)
+	}
 	in.questions.clear(reply.Call)
 	conn.unheard, o.repliedAt, o.servedUntil = 0, s.now, max(o.servedUntil, call.sentAt)
 	if s.now-call.sentAt > in.Call {
@@ -220,6 +226,7 @@ func (conn *connection) takeUnasked(reply *wire.Reply) (expected bool) {
 	}
 	if expected = conn.askedTwice > 0; expected {
 		conn.askedTwice--
+		in.questions.backlog.noteWork(s.now)
 	}
 	return expected
 }

@@ -16,7 +16,8 @@ type sentCall struct {
 	next *sentCall
 
 	stream *stream
-	sentAt time.Duration
+	// sentAt is when anything about it was last written, and askedAt when its first question was.
+	sentAt, askedAt time.Duration
 	// ticket is zero unless the call itself went on this connection. questions counts the times that the system
 	// has been asked there to settle it, and followUps its lookups and redeliveries.
 	ticket               ticket
@@ -36,6 +37,12 @@ type sentCall struct {
 type ticket struct{ secret, number uint64 }
 
 func (call *sentCall) made() bool { return call.ticket.number != 0 }
+
+func (call *sentCall) noteQuestion(now time.Duration) {
+	if call.questions++; call.questions == 1 {
+		call.askedAt = now
+	}
+}
 
 func (call *sentCall) askedAbout() bool { return call.questions+call.followUps > 0 }
 

@@ -16,7 +16,7 @@ import (
 // The quizzes follow the void, on its own socket if that takes more. Otherwise they go on sockets that are opened
 // after it, since an older one may still lead to a controller that has been replaced.
 
-// A void is held for this many times a call's time. If it is dropped then, its cell asks again.
+// A void is held for this many times a call's time, and then for as long as its quizzes are queued. If it is dropped then, its cell asks again.
 const heldVoidCalls = 4
 
 // A heldVoid waits for the answers to its quizzes.
@@ -29,9 +29,10 @@ type heldVoid struct {
 	// lacks has the quizzes that are yet to be passed. quizzed says that any were needed.
 	lacks   []string
 	quizzed bool
-	// on is the connection for those, or nil if they go apart. put says that they have gone.
-	on  *connection
-	put bool
+	// on is the connection for those, or nil if they go apart. put says that they have gone, at putAt.
+	on    *connection
+	put   bool
+	putAt time.Duration
 }
 
 func (st *stream) newVoid(call string, address uint64, quizzes string) *heldVoid {
@@ -78,7 +79,7 @@ func (in *instance) putQuizzes() {
 		if void.on == nil && busyApart {
 			continue
 		}
-		void.put = true
+		void.put, void.putAt = true, in.shim.now
 		for _, quiz := range void.lacks {
 			in.putQuiz(void, quiz)
 		}
@@ -90,7 +91,7 @@ func (in *instance) putQuiz(void *heldVoid, quiz string) {
 		in.quizApart(void.stream, quiz)
 		return
 	}
-	if owed := void.on.unanswered.find(quiz); owed == nil || in.shim.now-owed.sentAt > in.Silence {
+	if owed := void.on.unanswered.find(quiz); owed == nil || in.shim.now-owed.sentAt > in.Silence && !in.isQueued(owed.sentAt) {
 		in.write(void.stream, &batch.Vote{Call: quiz}, ticket{}).isQuiz = true
 	}
 }
@@ -99,8 +100,17 @@ func (in *instance) putQuiz(void *heldVoid, quiz string) {
 func (in *instance) dropVoids() {
 	in.voids = slices.DeleteFunc(in.voids, func(void *heldVoid) bool {
 		beyondReach := in.dropped || void.address != in.Address
-		return beyondReach || in.shim.now-void.heardAt > heldVoidCalls*in.Call
+		return beyondReach || in.shim.now-void.heardAt > heldVoidCalls*in.Call && !void.isQueued()
 	})
+}
+
+// isQueued reports whether its quizzes seem only to wait for their turn.
+func (void *heldVoid) isQueued() bool {
+	in := void.stream.instance
+	if !void.put {
+		return in.isAtWork()
+	}
+	return in.isQueued(void.putAt)
 }
 
 // awaits reports whether the void waits for the answer to that quiz, on that connection or apart.

@@ -11,6 +11,7 @@ import (
 //
 // The system may only be slow. So each try gets twice as long as the last: an eighth, a quarter and a half
 // of a call's time. Together they count as one that was unheard, after which none is recalled.
+// Nor is more than one question hurried, until the answer to a later one shows that the others were lost.
 const maxRecalls = 3
 
 // A try is a question's time on one socket.
@@ -27,6 +28,8 @@ const (
 	// tryRepeated: it is out, and the cell has asked again.
 	tryRepeated
 	tryRecalled
+	// tryExpired: it has had its whole time.
+	tryExpired
 )
 
 func (t *try) repeat() {
@@ -35,20 +38,33 @@ func (t *try) repeat() {
 	}
 }
 
-// recallQuestions is for each heartbeat.
+func (t *try) isOut() bool { return t.state == tryOut || t.state == tryRepeated }
+
+// recallQuestions is for each heartbeat. It also ends the tries whose time is up.
 func (in *instance) recallQuestions() {
 	s, q := in.shim, &in.questions
 	if len(q.askers) == 0 {
 		return
 	}
-	for _, call := range slices.Sorted(maps.Keys(q.askers)) {
+	calls := slices.Sorted(maps.Keys(q.askers))
+	hurrying := slices.ContainsFunc(calls, func(call string) bool { return q.askers[call].recalls > 0 })
+	for _, call := range calls {
 		asker := q.askers[call]
-		if asker.try.state != tryRepeated || asker.recalls >= maxRecalls || q.unheard[call] > 0 {
+		t, waited := &asker.try, s.now-asker.try.beganAt
+		if !t.isOut() || in.isQueued(t.beganAt) {
 			continue
 		}
-		if s.now-asker.try.beganAt >= in.Call>>(maxRecalls-asker.recalls) {
-			asker.try.state, s.effects.Recall = tryRecalled, append(s.effects.Recall, Question{in.ID, call})
+		mayBeRenewed := t.state == tryRepeated && asker.recalls < maxRecalls && q.unheard[call] == 0
+		hasItsTurn := !hurrying || asker.recalls > 0 || t.beganAt < q.backlog.reached
+		switch {
+		case waited >= in.Call:
+			t.state = tryExpired
+		case mayBeRenewed && hasItsTurn && waited >= in.Call>>(maxRecalls-asker.recalls):
+			t.state, hurrying = tryRecalled, true
+		default:
+			continue
 		}
+		s.effects.Recall = append(s.effects.Recall, Question{in.ID, call})
 	}
 }
 

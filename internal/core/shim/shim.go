@@ -51,9 +51,9 @@ type Effects struct {
 	// Forward counts as forwarded already.
 	Forward []Batch
 	// Ask has the calls to settle, each on a connection of its own. The shell calls Answered
-	// or Unheard once for each, within a call's time.
+	// or Unheard once for each, at the latest when it is recalled.
 	Ask []Question
-	// Recall has those of earlier Asks that are to end now, as if their time were up.
+	// Recall has those of earlier Asks that are to end now.
 	Recall []Question
 	// Retire has the connections that will get no more calls, and HangUp those to close.
 	Retire, HangUp []uint64

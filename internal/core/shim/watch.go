@@ -30,10 +30,11 @@ func (s *Shim) watchOutside() {
 	}
 	for _, in := range s.roster.watched {
 		in.noteSilence()
+		in.putDeferred()
 		in.recallQuestions()
 		in.stopBlocking()
 		in.letGo()
-		if in.outside.current == nil || len(in.questions.waiting) > 0 {
+		if in.outside.current == nil || len(in.questions.waiting)+len(in.questions.resting) > 0 {
 			in.stir()
 		}
 	}
@@ -60,8 +61,8 @@ func (in *instance) noteSilence() {
 			continue
 		}
 		if o.hung, o.silentAt, conn.silent = true, in.shim.now, true; conn == o.current {
-			in.retireCurrent(false)
 			in.askOldConnection()
+			in.retireCurrent(false)
 		}
 	}
 }

@@ -36,6 +36,8 @@ func (c *connection) write(line *batch.Vote) {
 func (c *connection) readOne() {
 	if wait := c.stalledUntil - c.system.w.now; wait > 0 {
 		c.system.after(wait+c.system.w.hop(), c.readOne)
+	} else if !c.system.serves(c) {
+		c.system.after(10*ms, c.readOne)
 	} else if len(c.unread) > 0 {
 		c.read()
 	}

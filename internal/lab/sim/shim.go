@@ -17,6 +17,8 @@ type shimNode struct {
 	build       *build
 	core        *shim.Shim
 	connections map[uint64]*connection
+	// dialingFor has the questions whose connections are being made.
+	dialingFor map[string]bool
 	// wakeAt is the last time for which its core has asked to be woken.
 	wakeAt time.Duration
 	// journals has every one that it has written, encoded. The last is its disk.
@@ -68,6 +70,7 @@ func (s *shimNode) boot() {
 		config.Cells = append(config.Cells, c.name)
 	}
 	s.core, s.connections = shim.New(config, journal.Cells), map[uint64]*connection{}
+	s.dialingFor = map[string]bool{}
 	s.core.Remember(s.memory)
 	spec := s.system.spec
 	for _, in := range s.system.instances {
@@ -183,20 +186,22 @@ func (s *shimNode) dial(in *instance, number uint64) {
 func (s *shimNode) ask(in *instance, call string) {
 	s.system.checkInstance(in, call)
 	s.w.reached["settled on a connection of its own"]++
+	s.dialingFor[call] = true
 	s.whileAlive(s.w.hop(), func() {
-		if !s.system.up || s.w.now < in.awayUntil {
+		recalled := !s.dialingFor[call]
+		if delete(s.dialingFor, call); recalled || !s.system.up || s.w.now < in.awayUntil {
 			s.after(s.w.hop(), func() { s.core.Unheard(shim.Question{Instance: in.id(), Call: call}) })
 			return
 		}
 		c := s.system.accept(s, in, 0)
 		c.question = call
 		c.write(&batch.Vote{Call: call})
-		s.after(s.w.setup.call, func() { c.endQuestion(nil, nil) })
 	})
 }
 
-// recall ends a question, if its connection has been made.
+// recall ends a question.
 func (s *shimNode) recall(call string) {
+	delete(s.dialingFor, call)
 	for _, c := range s.system.connections {
 		if c.shim == s && c.shimIncarnation == s.incarnation && c.question == call {
 			s.after(0, func() { c.endQuestion(nil, nil) })

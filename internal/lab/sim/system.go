@@ -30,7 +30,11 @@ type system struct {
 	// These are shares of all replies.
 	lostReplies, lateReplies, badReplies float64
 	// While it is mute, all that it says is lost, its answers to settle too.
-	mute    bool
+	mute bool
+	// Unless settleTime is zero, it takes questions in turn, and its last is done at settledAt.
+	settleTime, settledAt time.Duration
+	// single says that it serves one connection until that is closed.
+	single  bool
 	spoiled map[string]*spoiled
 	// repliedTo has the calls to which it has sent a reply, good or bad.
 	repliedTo map[string]bool
@@ -105,7 +109,7 @@ func (s *system) accept(shim *shimNode, in *instance, number uint64) *connection
 
 func (s *system) receive(from *connection, line *batch.Vote) {
 	if len(line.Request) == 0 {
-		s.settle(from, line.Call)
+		s.settleInTurn(from, line.Call)
 		return
 	}
 	w := s.w
@@ -156,6 +160,21 @@ func (s *system) perform(from *connection, call standin.Call, plan standin.Plan)
 	} else if !w.chance(s.lostReplies) {
 		s.after(wait, func() { from.reply(call.ID, reply) })
 	}
+}
+
+func (s *system) settleInTurn(from *connection, call string) {
+	if s.settleTime == 0 {
+		s.settle(from, call)
+		return
+	}
+	s.settledAt = max(s.settledAt, s.w.now) + s.settleTime
+	s.after(s.settledAt-s.w.now, func() { s.settle(from, call) })
+}
+
+// serves reports whether it reads that connection now.
+func (s *system) serves(c *connection) bool {
+	isOpen := func(other *connection) bool { return other == c || !other.closed || len(other.unread) > 0 }
+	return !s.single || len(c.unread) == 0 || s.connections[slices.IndexFunc(s.connections, isOpen)] == c
 }
 
 func (s *system) settle(from *connection, call string) {

@@ -20,6 +20,11 @@ import (
 func (c *Connector) Ask(ctx context.Context, call string, proved func(*BadReply)) (reply *wire.Reply, bad *BadReply, heard bool) {
 	ctx, cancel := context.WithTimeout(ctx, c.CallTime)
 	defer cancel()
+	return c.AskUntilDone(ctx, call, proved)
+}
+
+// AskUntilDone is Ask with no limit but the context's, which its caller must end.
+func (c *Connector) AskUntilDone(ctx context.Context, call string, proved func(*BadReply)) (reply *wire.Reply, bad *BadReply, heard bool) {
 	dial := newDialer(c.System)
 	var anyByte atomic.Bool
 	system := *c.System
@@ -63,6 +68,8 @@ func awaitAnswer(connection Connection, call string, proved func(*BadReply)) (*w
 			proved(bad)
 			proved = nil
 		case err == nil, isBad && bad.NoAnswer:
+		case errors.Is(err, ErrWorn): // An overdue answer may still come.
+			connection.Retire()
 		case !isBad:
 			return nil, garbled
 		case bad.Performed && slices.Equal(bad.Calls, []string{call}):

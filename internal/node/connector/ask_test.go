@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -72,6 +73,22 @@ func TestAQuestionAskedApartOverHTTPOpensOneSocket(t *testing.T) {
 	reply, bad, heard := connector.Ask(t.Context(), "c", nil)
 	if reply.GetCall() != "c" || len(reply.Body) > 0 || !heard || system.sockets.Load() != 1 {
 		t.Errorf("it got %v and %v on %d sockets", reply, bad, system.sockets.Load())
+	}
+}
+
+func TestAQuestionAskedApartOverHTTPMayOutlastACallsTime(t *testing.T) {
+	const callTime = 500 * time.Millisecond
+	var arrived atomic.Bool
+	system := startWebSystem(t, func(w http.ResponseWriter, _ *http.Request) {
+		arrived.Store(true)
+		time.Sleep(2 * callTime)
+		_, _ = io.WriteString(w, `{"call":"c","void":true}`)
+	})
+	connector := &Connector{System: &config.System{Protocol: config.ProtocolHTTP, Address: system.Listener.Addr().String(), Sockets: 64}, CallTime: callTime}
+	for !arrived.Load() { // A starved machine may hand the question back.
+		if reply, bad, _ := connector.AskUntilDone(t.Context(), "c", nil); arrived.Load() && reply.GetCall() != "c" {
+			t.Errorf("it got %v and %v", reply, bad)
+		}
 	}
 }
 

@@ -90,7 +90,7 @@ func (n *node) readBadReply(number uint64, bad *connector.BadReply) (take func()
 // ask settles a call on a connection of its own.
 func (n *node) ask(ctx context.Context, outside *connector.Connector, question shim.Question) {
 	var report *wire.BadReply
-	reply, bad, heard := outside.Ask(ctx, question.Call, func(bad *connector.BadReply) {
+	reply, bad, heard := outside.AskUntilDone(ctx, question.Call, func(bad *connector.BadReply) {
 		if proof := bad.Proof(n.deployment.App); proof != nil {
 			n.loop.Post(func() { n.core.Proved(question, proof) })
 		}
