@@ -32,6 +32,9 @@ func tellsOfError(name string, member gjson.Result) bool {
 
 // meansNone is for a member that some APIs send with every success, as {"code": 0, "message": "done"}.
 func meansNone(member gjson.Result) bool {
+	if isWarning(member) {
+		return true
+	}
 	if code := member.Get("code"); member.IsObject() && code.String() != "" {
 		saysOK := code.String() == "200" && isBlank(member.Get("message"))
 		return isBlank(code) || saysOK

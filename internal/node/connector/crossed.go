@@ -28,7 +28,7 @@ func (c *Connector) replyTo(vote *batch.Vote, response *http.Response, body []by
 	}
 	reply, err := c.dialect().reply(vote, response, body)
 	if declined, is := errors.AsType[*Declined](err); is && declined.Report.Refused {
-		c.voided.swap(vote.Call, &batch.Vote{Call: strings.Clone(vote.Call), Request: bytes.Clone(vote.Request)})
+		c.voided.swap(asMentioned(vote.Call), &batch.Vote{Call: strings.Clone(vote.Call), Request: bytes.Clone(vote.Request)})
 	}
 	return reply, err
 }
@@ -57,7 +57,7 @@ func (c *Connector) lateReply(vote *batch.Vote, response *http.Response, body []
 func (c *Connector) isCrossed(vote *batch.Vote, request *http.Request, body []byte) bool {
 	mayBeCached, target := c.mayBeCached(vote, request), request.URL.RequestURI()
 	if mayBeCached {
-		c.urls.swap(vote.Call, target)
+		c.urls.swap(asMentioned(vote.Call), target)
 	}
 	mentions := mentionsIn(body)
 	isNamed := anyNames(mentions, vote)
@@ -81,7 +81,7 @@ func (c *Connector) isCrossed(vote *batch.Vote, request *http.Request, body []by
 		return true
 	}
 	for _, m := range mentions {
-		if m.call == vote.Call {
+		if m.isOf(vote) {
 			c.ownPlaces.swap(m.place, struct{}{})
 			c.awaited.swap(m.call, false)
 		}
@@ -116,7 +116,7 @@ func (c *Connector) wasAnothersMention(vote *batch.Vote, mentions []mention, bod
 	if first, seen := c.mentioners.get(string(body)); seen && first != vote.Call && anyNames(mentions, vote) {
 		return true
 	}
-	if slices.ContainsFunc(mentions, func(m mention) bool { return m.call != vote.Call }) {
+	if slices.ContainsFunc(mentions, func(m mention) bool { return !m.isOf(vote) }) {
 		c.mentioners.swap(string(body), strings.Clone(vote.Call))
 	}
 	return false
@@ -124,6 +124,11 @@ func (c *Connector) wasAnothersMention(vote *batch.Vote, mentions []mention, bod
 
 // A mention is a word that may be a call's id. Its place is the names of the members that lead to it.
 type mention struct{ place, call string }
+
+// asMentioned is the form in which ids are compared, since a vendor may change their case. No two calls' ids differ only in that.
+func asMentioned(call string) string { return strings.ToLower(call) }
+
+func (m mention) isOf(vote *batch.Vote) bool { return m.call == asMentioned(vote.Call) }
 
 func mentionsIn(body []byte) (mentions []mention) {
 	add := func(place string, text []byte) {
@@ -151,7 +156,7 @@ func mentionsIn(body []byte) (mentions []mention) {
 
 // anyNames reports whether one of them is of the vote's call. A lookup may rightly find an earlier attempt.
 func anyNames(mentions []mention, vote *batch.Vote) bool {
-	id := vote.Call
+	id := asMentioned(vote.Call)
 	if vote.Lookup {
 		id = strings.TrimRight(id, "0123456789")
 	}

@@ -182,3 +182,22 @@ func TestAResponseThatNamesBothCallsIsThisOnesOnceTheOtherHasHadItsOwn(t *testin
 		})
 	}
 }
+
+func TestAVendorMayChangeTheCaseOfACallsID(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server := &pipeServer{responder: func() func(*http.Request) string {
+			return func(r *http.Request) string {
+				call := strings.Replace(r.URL.Query().Get("reference"), "a:3:h1:RX3", "a:2:h1:RX2", 1)
+				return response(200, fillIn(`{"id":#,"for":"CALL"}`, strings.ToLower(call)))
+			}
+		}}
+		connector := mapped(t, "vendor:80", billing)
+		for _, step := range []struct{ call, want string }{
+			{"a:1:h1:1001:billing:1", `CALL {"ref":"1"}`}, {"a:2:h1:RX2:billing:1", `CALL {"ref":"2"}`}, {"a:3:h1:RX3:billing:1", "no answer [CALL]"},
+		} {
+			connection := dialPipes(t, connector, server)
+			connection.Send([]*batch.Vote{{Call: step.call, Request: billVote("p1").Request}})
+			wantReceived(t, connection, fillIn(step.want, step.call))
+		}
+	})
+}

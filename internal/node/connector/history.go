@@ -88,12 +88,12 @@ func (h *vendorHistory) note(vote *batch.Vote, response *http.Response, body []b
 	var marks []string
 	mentions := mentionsIn(body)
 	for _, m := range mentions {
-		if m.call == vote.Call {
+		if m.isOf(vote) {
 			marks = append(marks, m.call)
 		}
 	}
 	if marks != nil && h.mayBeCached(vote, response.Request) {
-		h.reads[xxhash.Sum64String(vote.Call)] = hashOfURL(response.Request)
+		h.reads[xxhash.Sum64String(asMentioned(vote.Call))] = hashOfURL(response.Request)
 	}
 	// An error's id may be only that of its kind. A cached body may be a copy, with this call's own response behind it.
 	isSuccess := replied && response.StatusCode < http.StatusMultipleChoices
@@ -119,7 +119,7 @@ func (h *vendorHistory) isSpent() bool {
 	return h.byRef && !h.hasUniqueRefs()
 }
 
-func (h *vendorHistory) takes(call string) bool { return !h.isSpent() && !h.has(call) }
+func (h *vendorHistory) takes(call string) bool { return !h.isSpent() && !h.has(asMentioned(call)) }
 
 func (h *vendorHistory) isEarlier(out string, response *http.Response, body []byte) (*wire.Reply, bool) {
 	var calls []string
@@ -129,7 +129,7 @@ func (h *vendorHistory) isEarlier(out string, response *http.Response, body []by
 		}
 	}
 	switch {
-	case slices.Contains(callsIn(body), out):
+	case slices.Contains(callsIn(body), asMentioned(out)):
 		return nil, false
 	case slices.ContainsFunc(calls, h.has):
 		return h.secondReply(calls, response, body), true
@@ -150,7 +150,7 @@ func hashOfURL(request *http.Request) uint64 { return xxhash.Sum64String(request
 
 // secondReply reads a response that names the previous call alone. It may be the only sign of a second performance.
 func (h *vendorHistory) secondReply(calls []string, response *http.Response, body []byte) *wire.Reply {
-	if !slices.Equal(slices.Compact(calls), []string{h.previous.Call}) {
+	if !slices.Equal(slices.Compact(calls), []string{asMentioned(h.previous.Call)}) {
 		return nil
 	}
 	return h.lateReply(h.previous, response, body)
@@ -164,7 +164,7 @@ func callsIn(body []byte) (calls []string) {
 	}
 	for word := range bytes.FieldsFuncSeq(body, isApart) {
 		if bytes.Count(word, []byte(":")) >= fewestColons {
-			calls = append(calls, string(word))
+			calls = append(calls, asMentioned(string(word)))
 		}
 	}
 	return calls

@@ -249,6 +249,9 @@ func (p *pool) use(socket *idleSocket, call *exchange) *idleSocket {
 	if socket.history.isSpent() {
 		return p.replace(socket, call.successor)
 	}
+	if call.successor != nil {
+		p.ports.closesLate.Store(false)
+	}
 	call.dropSuccessor()
 	return socket.watch(&p.betweenCalls, awaitResponse)
 }
@@ -264,7 +267,7 @@ func (c *Connector) word(ctx context.Context, vote *batch.Vote) (*http.Request, 
 		return nil, err
 	}
 	if c.API != nil {
-		c.awaited.swap(vote.Call, true)
+		c.awaited.swap(asMentioned(vote.Call), true)
 	}
 	if request.Host = c.System.Host(); request.UserAgent() == "" {
 		request.Header.Set("User-Agent", c.Application)

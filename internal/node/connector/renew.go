@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"sync"
 	"syscall"
 	"time"
 )
@@ -36,11 +37,15 @@ func (p *pool) renew(old *idleSocket, due time.Time, prove func(context.Context,
 	case <-ctx.Done():
 		return nil
 	}
-	socket, err := p.dial(ctx)
+	proved := sync.OnceValue(func() bool {
+		inTime := ctx.Err() == nil && !time.Now().After(overdue)
+		return inTime && old.isOpen() && !isClosed(p.retired) && prove(ctx, old)
+	})
+	socket, err := p.dial(withGate(ctx, proved)) // The old socket may hold the only worker that could shake hands.
 	if err != nil {
 		return nil
 	}
-	if !old.isOpen() || isClosed(p.retired) || ctx.Err() != nil || time.Now().After(overdue) || !prove(ctx, old) {
+	if !proved() {
 		socket.Close()
 		return nil
 	}

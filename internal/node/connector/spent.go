@@ -18,6 +18,7 @@ import (
 //
 // So past a rate of such renewals, a socket's successor is opened before its call is written. The response then
 // proves, as a renewal must, that the system has not restarted meanwhile. The old socket can be reset, which holds no port.
+// The same goes for a server that is too slow to close its end for a renewal.
 
 const (
 	// These rates hold 2,400 and 18,000 ports, of the 28,000 that Linux has for one address.
@@ -32,6 +33,8 @@ const (
 type portBudget struct {
 	usual, crowded *rate.Limiter
 	crowdedAt      atomic.Pointer[time.Time]
+	// closesLate says that a spent socket's end was not answered in time, and that each successor since has been needed.
+	closesLate atomic.Bool
 }
 
 func newPortBudget() *portBudget {
@@ -50,9 +53,13 @@ func (b *portBudget) current() *rate.Limiter {
 	return b.usual
 }
 
+func (b *portBudget) allowsRenewal() bool {
+	return b.current().Tokens() >= 1 && (b.isCrowded() || !b.closesLate.Load())
+}
+
 // openSuccessor returns nil if none is wanted or can be had. It leaves the call time to be written by latest.
 func (p *pool) openSuccessor(socket *idleSocket, latest time.Time) *idleSocket {
-	if p.ports.current().Tokens() >= 1 {
+	if p.ports.allowsRenewal() {
 		return nil
 	}
 	patience := min(time.Until(latest)/2, p.idleLeft(socket))
@@ -92,7 +99,11 @@ func (p *pool) shouldMakeRoom() bool {
 func (p *pool) renewSpent(spent *idleSocket) *idleSocket {
 	defer p.hangUp(spent)
 	p.ports.current().Reserve()
-	return p.watchNew(p.renew(spent, time.Now(), p.prove))
+	renewed := p.renew(spent, time.Now(), p.prove)
+	if renewed == nil && spent.shut && !isClosed(spent.stirred) {
+		p.ports.closesLate.Store(true)
+	}
+	return p.watchNew(renewed)
 }
 
 // discardAll reads a spent socket to its end, so that no copy of a response is taken for that.

@@ -89,6 +89,26 @@ func certificateFor(asked *tls.CertificateRequestInfo, settings *tls.Config) (*t
 	return own, nil
 }
 
+var errGateShut = errors.New("the socket is no longer wanted")
+
+type gateKey struct{}
+
+type gate func() (context.Context, bool)
+
+// withGate has a dial over TLS call isOpen between connecting and its handshake, and fail unless that returns true.
+// That may take long, so the handshake has until this context ends.
+func withGate(ctx context.Context, isOpen func() bool) context.Context {
+	return context.WithValue(ctx, gateKey{}, gate(func() (context.Context, bool) { return ctx, isOpen() }))
+}
+
+// passGate returns the context for the handshake.
+func passGate(ctx context.Context) (_ context.Context, passed bool) {
+	if pass, has := ctx.Value(gateKey{}).(gate); has {
+		return pass()
+	}
+	return ctx, true
+}
+
 func (f *tlsFiles) dial(ctx context.Context) (net.Conn, error) {
 	settings, err := f.latest()
 	if err != nil {
@@ -103,9 +123,16 @@ func (f *tlsFiles) dial(ctx context.Context) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
+	connecting := time.Since(began)
+	ctx, passed := passGate(ctx)
+	if !passed {
+		reset(bare)
+		return nil, errGateShut
+	}
+	began = time.Now()
 	secured := newSecuredSocket(bare, own)
 	if err = secured.HandshakeContext(ctx); err == nil && wasAsked {
-		err = f.awaitVerdict(secured, settings, time.Since(began)+verdictSlack)
+		err = f.awaitVerdict(secured, settings, connecting+time.Since(began)+verdictSlack)
 	}
 	if err != nil {
 		reset(bare)
