@@ -123,6 +123,7 @@ func TestAnOrderIsOneUnderEachOfItsNumbers(t *testing.T) {
 		"an early one lacks one":        {2, "DC |F gets AA; NW P|F gets cancelled"},
 		"an early one has one more":     {2, "DC P|F gets AA; NW |F gets cancelled"},
 		"an early one gains one":        {2, "DC P| gets AA; DC P|F gets AA; NW |F gets cancelled"},
+		"and is taken in either form":   {0, "DC P| gets AA; DC P|F gets AA; DC P|G gets AA; NW P|F gets cancelled"},
 		"a cancelled order gains one":   {2, "NW |F gets pending; DC |F gets AA; NW P|F gets taken"},
 		"a held order is resumed":       {0, "NW |F gets pending; HD |F gets AA; NW P|F gets pending"},
 		"a hold follows an early one":   {0, "HD P| gets unsupported; DC P| gets AA; HD P| gets AA"},
