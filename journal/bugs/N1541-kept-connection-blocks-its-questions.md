@@ -14,6 +14,8 @@ It also closes the connections that wait behind, which would each be in the way 
 
 Six such cases on real processes then dispensed all 16 orders, the slowest in 7 to 12 s.
 
+**What failed.** The first version queued that question as soon as a dial failed. By reading, the shim would have crashed if the old connection ended in the same turn. The question now waits for a heartbeat.
+
 **Not chosen.** To hang up on every silence. A late reply is the only proof of a false void, and the only word of a controller that has been replaced.
 To ask about any call that the connection owes, which could void one out of its lane's turn.
 
@@ -22,4 +24,4 @@ To ask about any call that the connection owes, which could void one out of its 
 **No fix without `settle`.** Such a system can't be asked anything. A shim reads the same bytes from one that is blocked and from one that hangs, and whose late replies are all that can clear its doubts.
 The restart that `--void-absent` asks for ends the connection. Over `http`, `sockets` must be no more than the server serves.
 
-**Tests.** `TestDoubtsClearAtASystemThatServesOneConnectionAndKeepsIt`, and the two in `shim/blocking_test.go`.
+**Tests.** `TestDoubtsClearAtASystemThatServesOneConnectionAndKeepsIt`, and the three in `shim/blocking_test.go`.

@@ -172,7 +172,7 @@ func (s *Shim) Unheard(asked Question) {
 	if q.renew(call) {
 		return
 	}
-	in.askOldConnection()
+	in.suspectOldConnection()
 	q.unheard[call]++
 	q.backlog.unheardAt = s.now
 	if tries := q.unheard[call]; tries%maxUnheardTries == 0 || tries > 1 && bits.OnesCount(uint(tries)) == 1 {

@@ -27,6 +27,8 @@ type blocking struct {
 	// Until there is one, it is the first that was given up.
 	old  *connection
 	call string
+	// suspected says that a later one has gone unserved since the last heartbeat.
+	suspected bool
 	// asks counts the questions that old has been put, and askAt is when it may get the next.
 	// Unless zero, answeredAt is when it has since answered.
 	asks              int
@@ -66,10 +68,14 @@ func (conn *connection) noteServed(call *sentCall) {
 	b.answeredAt = in.shim.now
 }
 
-// askOldConnection follows each sign that a later one is not being served.
+// suspectOldConnection follows each sign that a later one is not being served.
+func (in *instance) suspectOldConnection() { in.outside.blocking.suspected = in.mayBeBlocked() }
+
+// askOldConnection is for each heartbeat. Only during a Flush is that connection sure to outlast the question's sending.
 func (in *instance) askOldConnection() {
 	s, b := in.shim, &in.outside.blocking
-	if !in.mayBeBlocked() || b.answeredAt > 0 || s.now < b.askAt {
+	isDue := b.suspected && b.answeredAt == 0 && s.now >= b.askAt
+	if b.suspected = false; !isDue || !in.mayBeBlocked() {
 		return
 	}
 	id := b.topic()
@@ -104,7 +110,7 @@ func (b *blocking) topic() string {
 // mayBeBlocked reports whether the old connection is being kept for anything that may be given up.
 func (in *instance) mayBeBlocked() bool {
 	old := in.outside.blocking.old
-	if old == nil || old.address != in.Address {
+	if old == nil || in.dropped || old.address != in.Address {
 		return false
 	}
 	return len(old.awaited) > 0 || in.Settle && old.unanswered.count > 0
@@ -119,7 +125,7 @@ func (in *instance) noteFailure() {
 	if b.call != "" {
 		clear(b.old.awaited)
 	}
-	in.askOldConnection()
+	in.suspectOldConnection()
 }
 
 // stopBlocking gives up a connection that has shown itself to be in the way, and those that wait behind it

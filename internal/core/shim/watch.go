@@ -32,6 +32,7 @@ func (s *Shim) watchOutside() {
 		in.noteSilence()
 		in.putDeferred()
 		in.recallQuestions()
+		in.askOldConnection()
 		in.stopBlocking()
 		in.letGo()
 		if in.outside.current == nil || len(in.questions.waiting)+len(in.questions.resting) > 0 {
@@ -61,7 +62,7 @@ func (in *instance) noteSilence() {
 			continue
 		}
 		if o.hung, o.silentAt, conn.silent = true, in.shim.now, true; conn == o.current {
-			in.askOldConnection()
+			in.suspectOldConnection()
 			in.retireCurrent(false)
 		}
 	}
