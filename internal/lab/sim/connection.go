@@ -118,6 +118,7 @@ func (c *connection) endQuestion(reply *wire.Reply, bad *wire.BadReply) {
 	default:
 		c.shim.core.Answered(shim.Question{Instance: c.instance.id(), Call: c.question}, reply, bad)
 	}
+	delete(c.shim.asking, c.question)
 	c.question, c.closed = "", true
 }
 

@@ -17,8 +17,8 @@ type shimNode struct {
 	build       *build
 	core        *shim.Shim
 	connections map[uint64]*connection
-	// dialingFor has the questions whose connections are being made.
-	dialingFor map[string]bool
+	// asking has the connection of each question that is out apart, or nil while that is being made.
+	asking map[string]*connection
 	// wakeAt is the last time for which its core has asked to be woken.
 	wakeAt time.Duration
 	// journals has every one that it has written, encoded. The last is its disk.
@@ -70,7 +70,7 @@ func (s *shimNode) boot() {
 		config.Cells = append(config.Cells, c.name)
 	}
 	s.core, s.connections = shim.New(config, journal.Cells), map[uint64]*connection{}
-	s.dialingFor = map[string]bool{}
+	s.asking = map[string]*connection{}
 	s.core.Remember(s.memory)
 	spec := s.system.spec
 	for _, in := range s.system.instances {
@@ -186,27 +186,25 @@ func (s *shimNode) dial(in *instance, number uint64) {
 func (s *shimNode) ask(in *instance, call string) {
 	s.system.checkInstance(in, call)
 	s.w.reached["settled on a connection of its own"]++
-	s.dialingFor[call] = true
+	s.asking[call] = nil
 	s.whileAlive(s.w.hop(), func() {
-		recalled := !s.dialingFor[call]
-		if delete(s.dialingFor, call); recalled || !s.system.up || s.w.now < in.awayUntil {
+		if _, wanted := s.asking[call]; !wanted || !s.system.up || s.w.now < in.awayUntil {
+			delete(s.asking, call)
 			s.after(s.w.hop(), func() { s.core.Unheard(shim.Question{Instance: in.id(), Call: call}) })
 			return
 		}
 		c := s.system.accept(s, in, 0)
-		c.question = call
+		c.question, s.asking[call] = call, c
 		c.write(&batch.Vote{Call: call})
 	})
 }
 
 // recall ends a question.
 func (s *shimNode) recall(call string) {
-	delete(s.dialingFor, call)
-	for _, c := range s.system.connections {
-		if c.shim == s && c.shimIncarnation == s.incarnation && c.question == call {
-			s.after(0, func() { c.endQuestion(nil, nil) })
-		}
+	if c := s.asking[call]; c != nil {
+		s.after(0, func() { c.endQuestion(nil, nil) })
 	}
+	delete(s.asking, call)
 }
 
 // crash leaves what the shim had written to arrive late, or never.
