@@ -51,7 +51,7 @@ type Withdrawal struct {
 
 // Withdraw is [Server.Cancel]. If it has particulars, and its id has no task that they match, it also stops each task that
 // they match whose id is among its aliases, or whose aliases have its id. The answer then speaks for all of those.
-// If its id has such a task, it stops only those that took its place once it was held or had failed.
+// If its id has such a task, it stops only those that took its place once it was held, or had ended with no effect and could not be overridden.
 func (s *Server[R]) Withdraw(ctx context.Context, grant Grant, w Withdrawal, wait time.Duration) (*Cancellation, error) {
 	stored, err := s.host.Service.Withdraw(ctx, grant, service.Withdrawal(w), wait)
 	if err != nil {

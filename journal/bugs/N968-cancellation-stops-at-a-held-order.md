@@ -6,7 +6,7 @@
 
 **Cause.** By the code, `Service.Withdraw` goes on to the namesakes only if it met no order. Here it meets the first, which has failed.
 
-**Fix.** An order that is admitted while a namesake is held, or has ended with no dose, is noted as that one's *successor* if it is the same order. Unless the first was rejected, the same patient and drug are enough. A cancellation that names both stops both: see [which orders a cancellation means](../what-a-cancellation-means.md).
+**Fix.** An order that is admitted while a namesake is held, or has ended with no dose, is noted as that one's *successor* if it is the same order. Unless the first was rejected [and may be overridden](N1583-cancellation-stops-at-an-empty-bin.md), the same patient and drug are enough. A cancellation that names both stops both: see [which orders a cancellation means](../what-a-cancellation-means.md).
 
 **Not taken.** To go on whenever the order that was met has ended. A repeated DC would then cancel an honest next dose that carries this id as another number.
 

@@ -248,3 +248,20 @@ func TestAHeldDoseThatIsDatedAnewIsStoppedByItsFirstNumber(t *testing.T) {
 	c.send(byEither, edit(with("ORC-2", "P", "ORC-3", "F"), "083000", "083030"))
 	c.play(byEither, "P is pending; DC |F gets AA; P is failed cancelled")
 }
+
+func TestACancellationStopsTheDoseThatFollowedAnEmptyBin(t *testing.T) {
+	for _, row := range []struct{ reason, quantity, drug, state string }{
+		{"out_of_stock", "2", "d1", "failed cancelled"},
+		{"out_of_stock", "2", "d2", "pending"},
+		{"dose_limit", "1000", "d1", "pending"},
+	} {
+		c := newWaitingCell(t, wire.NewestLibrary, byEither)
+		c.send(byEither, with("ORC-2", "", "ORC-3", "F", "RXE-10", row.quantity))
+		if c.cell.Reply("formulary", "F", et.Free); row.reason == "out_of_stock" {
+			c.cell.Reply("cabinet", "F", `{"released":false,"remaining":0}`)
+		}
+		c.cell.Want("F", "rejected "+row.reason)
+		c.send(byEither, with("ORC-2", "A", "ORC-3", "F", "PV1-3", "c2", "RXE-2", row.drug))
+		c.play(byEither, "A is pending; DC |F gets AA; A is "+row.state)
+	}
+}

@@ -92,9 +92,12 @@ func (e *Engine) claimNames(key taskKey, aliases []string, met meeting) {
 	}
 }
 
-// isAskedAgain is for a request that is not the task's resend. One that follows a rejection is a new decision.
+// isAskedAgain is for a request that is not the task's resend. One that follows a rejection which may yet be overridden is a new decision.
 func (e *Engine) isAskedAgain(task *wire.Task, program Program) bool {
-	return task.Result != Rejected && slices.Equal(historiesOf(programOf(e.rules, task)), historiesOf(program))
+	if task.Result == Rejected && !e.mayBePlacedAnew(task) {
+		return false
+	}
+	return slices.Equal(historiesOf(programOf(e.rules, task)), historiesOf(program))
 }
 
 func historiesOf(program Program) []Claim {
