@@ -11,7 +11,7 @@ import (
 
 // purePackages may end in "/", for all beneath. Those that take a reader or a writer are as pure as it is.
 var purePackages = strings.Fields(`bufio bytes cmp compress/ container/ crypto/aes crypto/cipher crypto/hkdf crypto/hmac
-	crypto/md5 crypto/pbkdf2 crypto/sha1 crypto/sha256 crypto/sha3 crypto/sha512 crypto/subtle encoding encoding/ errors fmt
+	crypto/md5 crypto/pbkdf2 crypto/sha1 crypto/sha256 crypto/sha3 crypto/sha512 crypto/subtle embed encoding encoding/ errors fmt
 	hash hash/adler32 hash/crc32 hash/crc64 hash/fnv html io iter maps math math/ net/mail net/netip net/url path reflect regexp
 	regexp/ slices sort strconv strings sync sync/atomic text/scanner text/tabwriter time unicode unicode/ ` +
 	library + "once " + library + "once/er7 " + library + "once/strictjson")
@@ -19,6 +19,7 @@ var purePackages = strings.Fields(`bufio bytes cmp compress/ container/ crypto/a
 // exceptions has the prefixes of the functions that are not like the rest of their package.
 var exceptions = map[string]string{
 	"fmt":      "Print Scan",
+	"io/fs":    "ReadFile",
 	"time":     "LoadLocation",
 	"net":      "CIDRMask IPv4 JoinHostPort Parse SplitHostPort",
 	"net/http": "CanonicalHeaderKey StatusText",

@@ -15,6 +15,7 @@ import (
 // A review goes through some functions, and all that they refer to.
 type review struct {
 	*source
+	dispatch
 	visited map[line]bool
 	// coded has the types whose coding has been followed.
 	coded    typeutil.Map
@@ -42,9 +43,11 @@ func (r *review) visit(c code) {
 		if name, isName := node.(*ast.Ident); isName && !r.allowed[r.lineOf(name.Pos())] {
 			r.follow(c.info.Uses[name])
 			r.followIndirect(c, c.info.Uses[name])
+			r.followAsked(c.info.Uses[name])
 		}
 		if expression, isExpression := node.(ast.Expr); isExpression {
 			r.followCarried(c.info.TypeOf(expression))
+			r.followOffered(c.info.TypeOf(expression))
 		}
 		return true
 	})
@@ -55,7 +58,7 @@ func (r *review) follow(object types.Object) {
 		return
 	}
 	declaration := r.declarationOf(object)
-	for _, c := range r.setUpBy[declaration] {
+	for _, c := range r.setUpOf(declaration) {
 		if !slices.Contains(r.setUp, c) {
 			r.setUp = append(r.setUp, c)
 		}
@@ -163,7 +166,7 @@ func (r *review) problem(c code, node ast.Node, stack []ast.Node) string {
 
 func (r *review) problemOfSetUp(c code, node ast.Node, stack []ast.Node) string {
 	name, _ := node.(*ast.Ident)
-	if function, isFunction := c.info.Uses[name].(*types.Func); isFunction {
+	if function, isFunction := c.info.Uses[name].(*types.Func); isFunction && !onlyReports(function) {
 		return r.problemOfCalling(function, stack)
 	}
 	return ""

@@ -28,8 +28,9 @@ type source struct {
 	declared map[declaration]code
 	// changedAt has a place outside of init at which each global variable is changed.
 	changedAt map[declaration]token.Pos
-	// setUpBy has the init functions that change each global variable, and the calls that are given its address.
-	setUpBy map[declaration][]code
+	// setUpBy has the init functions that change each global variable, and handedTo the calls that may.
+	setUpBy  map[declaration][]code
+	handedTo map[declaration][]handing
 	// allowed has the lines that end with the comment that allows them.
 	allowed map[line]bool
 	// judged has the paths of the standard packages and of ours, which are known and not read.
@@ -89,7 +90,7 @@ var loadSource = sync.OnceValues(func() (*source, error) {
 		}
 	}
 	s := &source{files: token.NewFileSet(), declared: map[declaration]code{}, changedAt: map[declaration]token.Pos{},
-		setUpBy: map[declaration][]code{}, allowed: map[line]bool{}, judged: judged}
+		setUpBy: map[declaration][]code{}, handedTo: map[declaration][]handing{}, allowed: map[line]bool{}, judged: judged}
 	if err := s.load(true, "."); err != nil || len(others) == 0 {
 		return s, err
 	}
@@ -129,12 +130,12 @@ func (s *source) index(file *ast.File, info *types.Info) {
 				s.declared[declaration{s.lineOf(name.Pos()), name.Name}] = code{node, info}
 			}
 		case *ast.CallExpr:
-			s.indexAddresses(node, info)
+			s.indexHandings(node, stack[1], info)
 		}
 		for _, variable := range changes(info, node) {
 			switch function, inFunction := stack[1].(*ast.FuncDecl); {
 			case !isGlobal(variable) || !inFunction:
-			case function.Name.Name == "init":
+			case function.Name.Name == "init" && !slices.ContainsFunc(stack, isGoStatement):
 				s.noteSetUp(variable, code{function, info})
 			default:
 				s.changedAt[s.declarationOf(variable)] = node.Pos()
@@ -144,14 +145,9 @@ func (s *source) index(file *ast.File, info *types.Info) {
 	})
 }
 
-func (s *source) indexAddresses(call *ast.CallExpr, info *types.Info) {
-	for _, argument := range call.Args {
-		if address, isUnary := argument.(*ast.UnaryExpr); isUnary && address.Op == token.AND {
-			if variable := rootOf(info, address.X); variable != nil && isGlobal(variable) {
-				s.noteSetUp(variable, code{call, info})
-			}
-		}
-	}
+func isGoStatement(node ast.Node) bool {
+	_, is := node.(*ast.GoStmt)
+	return is
 }
 
 func (s *source) noteSetUp(variable *types.Var, by code) {

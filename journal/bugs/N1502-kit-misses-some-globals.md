@@ -1,0 +1,12 @@
+# N1502. The test kit misses some global variables that differ between machines
+
+**Found** by an independent model's test of the clients, and while fixing [N1501](N1501-kit-passes-what-a-call-set.md).
+
+**Shows.** `oncetest.Run` passes rules that read a variable which `init` picks by ranging over a map. So it does if a function decodes its argument into the variable, and its caller read that from a file.
+
+**Cause.** The review lets `init` range over a map, and follows a value back only within one function. The simulator's replicas share a process, so it sees neither.
+
+**Why it is open.** To refuse the range would also refuse an `init` that inverts or copies a table, which is honest and common, and which one of the kit's own tests has.
+The second needs values to be followed from every caller, which was not tried. No reading of source finds every such case.
+
+**Test.** `testdata/known-bugs/run N1502`.
