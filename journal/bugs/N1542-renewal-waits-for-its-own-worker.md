@@ -15,4 +15,4 @@ Once an end has come too late, each call's successor is opened ahead, as at high
 
 **Cost.** A server that closes late costs one epoch after each start of the shim, and sees up to twice `sockets` connections. If it closes late and has no room for those either, each call still costs an epoch.
 
-**Tests.** `TestASpentSocketIsRenewedAtAServerOverTLSWithOneWorker` and `TestAServerThatIsSlowToCloseASpentSocketCostsOneSet`. The first form's script holds. The second form was not rerun on real processes.
+**Tests.** `TestASpentSocketIsRenewedAtAServerOverTLSWithOneWorker` and `TestAServerThatIsSlowToCloseASpentSocketCostsOneSet`. On real processes both forms now dispense all 80 orders, the slowest in 0.4 and 1.3 s.
