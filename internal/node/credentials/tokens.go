@@ -19,6 +19,8 @@ const (
 	maxFetchGap = time.Minute
 	// barTime is long enough for a fetch to fail, and for a standby that can get a token to take over.
 	barTime = 3 * fetchGap
+	// A lull begins drainTime before its fetch, so that the calls which are on their way arrive. It ends with that, or after maxLull.
+	drainTime, maxLull = 50 * time.Millisecond, 500 * time.Millisecond
 )
 
 // ErrNotYet says that nothing is known to be wrong, and that a token is on its way.
@@ -31,6 +33,8 @@ type token struct {
 	givenAt time.Time
 	// expiresAt is zero if it is not known.
 	expiresAt time.Time
+	// lifeIsUnstated says that the provider gave no expires_in.
+	lifeIsUnstated bool
 }
 
 func (t *token) hasExpired() bool { return !t.expiresAt.IsZero() && !time.Now().Before(t.expiresAt) }
@@ -56,6 +60,8 @@ type tokens struct {
 	// next begins the next fetch, and fetched is closed as that ends.
 	next    *time.Timer
 	fetched chan struct{}
+	// lullEndsAt is zero unless calls are to wait for that fetch, though they have a token.
+	lullEndsAt time.Time
 	// These are of the last fetch.
 	fetchedAt time.Time
 	failure   error
@@ -67,6 +73,7 @@ type tokens struct {
 
 // get returns a token that is not barred by the rejection, which may be nil.
 func (t *tokens) get(ctx context.Context, rejected *rejection) (string, error) {
+	t.awaitLull(ctx)
 	header, fetched, err := t.current(rejected)
 	for tries := 0; err != nil && tries < 2; tries++ { // The first may give a token in its last second.
 		t.hurry()
@@ -124,7 +131,40 @@ func (t *tokens) renewIfNeeded() {
 	needed := t.needed
 	t.mu.Unlock()
 	if needed == nil || needed() || !t.putOff() {
+		if t.beginLull() {
+			time.Sleep(drainTime)
+		}
 		t.renew()
+	}
+}
+
+// beginLull holds calls back while a token of unstated life is replaced. That is done each minute, and the
+// provider may end the token as it gives the next. One that is away is not waited for.
+func (t *tokens) beginLull() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.latest == nil || !t.latest.lifeIsUnstated || t.failure != nil {
+		return false
+	}
+	t.lullEndsAt = time.Now().Add(maxLull)
+	return true
+}
+
+// awaitLull leaves a call half of its time, since the old token may well be good.
+func (t *tokens) awaitLull(ctx context.Context) {
+	t.mu.Lock()
+	wait, fetched := time.Until(t.lullEndsAt), t.fetched
+	t.mu.Unlock()
+	if deadline, has := ctx.Deadline(); has {
+		wait = min(wait, time.Until(deadline)/2)
+	}
+	if wait <= 0 {
+		return
+	}
+	select {
+	case <-fetched:
+	case <-time.After(wait):
+	case <-ctx.Done():
 	}
 }
 
@@ -148,6 +188,7 @@ func (t *tokens) renew() {
 	defer t.mu.Unlock()
 	close(t.fetched)
 	t.fetched, t.fetchedAt, t.failure, t.hurried = make(chan struct{}), time.Now(), err, false
+	t.lullEndsAt = time.Time{}
 	t.backoff = min(max(2*t.backoff, fetchGap), maxFetchGap)
 	wait := t.backoff
 	if err == nil {
@@ -173,6 +214,7 @@ func (t *tokens) keep(given *oauth2.Token) time.Duration {
 		}
 		return t.backoff
 	}
+	t.latest.lifeIsUnstated = true
 	return maxFetchGap
 }
 

@@ -1,6 +1,7 @@
 package credentials
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
@@ -161,4 +162,42 @@ func TestARejectedTokenIsSoonUsedAgainWhileTheProviderIsAway(t *testing.T) {
 			c.Rejected(sent)
 		}
 	})
+}
+
+// The provider ends the last token as it is asked for the next, and answers after a while.
+func TestCallsWaitBrieflyWhileATokenOfUnstatedLifeIsReplaced(t *testing.T) {
+	const slow = time.Hour
+	for _, c := range []struct {
+		answersAfter, patience, waits time.Duration
+		want                          string
+	}{
+		{200 * time.Millisecond, time.Minute, drainTime + 200*time.Millisecond, "Bearer 2"},
+		{slow, time.Minute, maxLull, "Bearer 1"},
+		{slow, 100 * time.Millisecond, 50 * time.Millisecond, "Bearer 1"},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var fetches atomic.Int64
+			credentials := New(&mapping.Mapping{OAuth2: &mapping.OAuth2{}})
+			credentials.tokens.fetch = func() (*oauth2.Token, error) {
+				count := fetches.Add(1)
+				if count == 2 {
+					time.Sleep(c.answersAfter)
+				}
+				return &oauth2.Token{AccessToken: fmt.Sprint(count)}, nil
+			}
+			authorization(t, credentials)
+			time.Sleep(maxFetchGap)
+			synctest.Wait()
+			if fetches.Load() != 1 {
+				t.Error("the token was replaced while calls were on their way")
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), c.patience)
+			defer cancel()
+			began, header := time.Now(), http.Header{}
+			if err := credentials.Add(ctx, header); err != nil || header.Get("Authorization") != c.want || time.Since(began) != c.waits {
+				t.Errorf("%+v: got %v and %v after %v", c, header, err, time.Since(began))
+			}
+			time.Sleep(c.answersAfter)
+		})
+	}
 }
