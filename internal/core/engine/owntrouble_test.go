@@ -3,6 +3,7 @@ package engine_test
 import (
 	"testing"
 
+	"larchfield.example/unidose/internal/core/engine/breaker"
 	et "larchfield.example/unidose/internal/core/engine/enginetest"
 	"larchfield.example/unidose/internal/core/wire"
 )
@@ -95,4 +96,72 @@ func TestAProbeThatIsDeniedLikeItsHospitalsLastCallYields(t *testing.T) {
 	releaseAndDeny("probe")
 	controlledAt(c, "h2", "w1", "w2")
 	c.WantSent("cabinet/west", "w1")
+}
+
+// dropAtRegister has the register drop two attempts, and void each when it is asked. No dose may leave meanwhile.
+func dropAtRegister(c *et.Cell, id string) {
+	for range 2 {
+		c.WantSent("register", id)
+		tickUntilAsked(c, "register")
+		answerOnlyVote(c, "register", "settle "+id, et.Void)
+	}
+	c.WantSent("cabinet/east")
+	c.WantSent("cabinet/west")
+}
+
+func TestAProbeThatTheRegisterKeepsDroppingYieldsToOneDoseOfAnotherHospital(t *testing.T) {
+	const callTicks = 30
+	c := eastAndWest(t, func(s *wire.Settings) { s.CallTicks = callTicks })
+	c.Close("register")
+	c.Open("register", et.Settle)
+	controlledAt(c, "h1", "probe", "e1")
+	answerOnlyVote(c, "cabinet/east", "probe", et.Released)
+	answerOnlyVote(c, "billing", "probe", et.Done)
+	dropAtRegister(c, "probe")
+	controlledAt(c, "h2", "w1", "w2")
+	tick(c, 1)
+	answerOnlyVote(c, "cabinet/west", "w1", et.Released)
+	answerOnlyVote(c, "billing", "w1", et.Done)
+
+	wantAssign(t, c, "", "cabinet/east h1", "cabinet/west h2 h3")
+	controlledAt(c, "h3", "third")
+	for range 20 * callTicks { // The register drops every hospital's calls.
+		for _, vote := range c.Epoch("register").Stream() {
+			if len(vote.Request) == 0 {
+				c.ReplyTo(vote.Call, et.Void)
+			}
+		}
+		tick(c, 1)
+	}
+	c.WantSent("cabinet/east")
+	c.WantSent("cabinet/west")
+}
+
+func TestAProbeInDoubtAtACabinetThatAnswersOtherCallsYieldsToTheHospitalThatWasServedLast(t *testing.T) {
+	c := eastAndWest(t)
+	controlledAt(c, "h2", "first")
+	answerOnlyVote(c, "cabinet/west", "first", et.Released)
+	answerOnlyVote(c, "billing", "first", et.Done)
+	answerOnlyVote(c, "register", "first", et.Done)
+	c.Close("register")
+	c.Open("register", et.Neither)
+	controlledAt(c, "h1", "probe", "e1")
+	c.WantSent("cabinet/east", "probe")
+	controlledAt(c, "h2", "w1", "w2")
+
+	plain := c.Order("plain", "ann", "saline")
+	plain.Hospital = "h1"
+	c.Offer(plain)
+	answerOnlyVote(c, "formulary", "plain", et.Free)
+	answerOnlyVote(c, "cabinet/east", "plain", et.Empty)
+	tick(c, et.CallTicks)
+	c.WantSent("cabinet/west")
+	tick(c, breaker.QuietTicks)
+	answerOnlyVote(c, "cabinet/west", "w1", et.Released)
+	answerOnlyVote(c, "billing", "w1", et.Done)
+
+	tick(c, 10*et.CallTicks) // The register hangs too.
+	c.WantSent("cabinet/west")
+	answerOnlyVote(c, "register", "w1", et.Done)
+	c.WantSent("cabinet/west", "w2")
 }
