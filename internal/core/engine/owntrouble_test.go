@@ -125,8 +125,12 @@ func TestAProbeThatTheRegisterKeepsDroppingYieldsToOneDoseOfAnotherHospital(t *t
 
 	wantAssign(t, c, "", "cabinet/east h1", "cabinet/west h2 h3")
 	controlledAt(c, "h3", "third")
-	for range 20 * callTicks { // The register drops every hospital's calls.
-		for _, vote := range c.Epoch("register").Stream() {
+	for range 10 * callTicks { // The register drops every hospital's calls.
+		epoch := c.Epoch("register")
+		votes := epoch.Stream()
+		forwarded := &wire.Forwarded{System: "register", Nonce: epoch.Nonce, Through: epoch.Forwarded + uint64(len(votes))}
+		c.Commit(&wire.Command{Kind: &wire.Command_Forwarded{Forwarded: forwarded}})
+		for _, vote := range votes {
 			if len(vote.Request) == 0 {
 				c.ReplyTo(vote.Call, et.Void)
 			}
