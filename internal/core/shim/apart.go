@@ -33,9 +33,6 @@ type questions struct {
 	askers  map[string]*asker
 	quizzes int
 	waiting []string
-	// resting has those that wait for a sign of life, and scout is the one of them that has gone to look for it, or "".
-	resting []string
-	scout   string
 	// unheard counts each one's tries that got not a byte. returning has those that go with the calls next.
 	unheard   map[string]int
 	returning []string
@@ -62,9 +59,7 @@ func (q *questions) forget(call string) {
 	if q.askers[call].isQuiz {
 		q.quizzes--
 	}
-	if delete(q.askers, call); q.scout == call {
-		q.scout = ""
-	}
+	delete(q.askers, call)
 }
 
 func (q *questions) atRest() bool { return len(q.askers)+len(q.suspects)+len(q.backlog.deferred) == 0 }
@@ -79,10 +74,10 @@ func (q *questions) clear(call string) {
 // withdraw keeps the questions from an address that the cell did not mean them for, where a stranger
 // would call them void. Those that are out count as first tries, after which none goes with the calls.
 func (q *questions) withdraw() {
-	for _, call := range slices.Concat(q.waiting, q.resting, q.returning) {
+	for _, call := range slices.Concat(q.waiting, q.returning) {
 		q.forget(call)
 	}
-	q.waiting, q.resting, q.returning = nil, nil, nil
+	q.waiting, q.returning = nil, nil
 	clear(q.unheard)
 	clear(q.backlog.deferred)
 	for _, call := range slices.Sorted(maps.Keys(q.askers)) {
@@ -124,11 +119,7 @@ func (in *instance) queueApart(call string) *asker {
 	}
 	if q.askers[call] == nil {
 		call = strings.Clone(call)
-		if q.askers[call] = (&asker{address: in.Address}); q.unheard[call] >= restAfterTries {
-			q.resting = append(q.resting, call)
-		} else {
-			q.waiting = append(q.waiting, call)
-		}
+		q.askers[call], q.waiting = &asker{address: in.Address}, append(q.waiting, call)
 	}
 	return q.askers[call]
 }
@@ -142,9 +133,8 @@ func (in *instance) ask() {
 		q.forget(call)
 	}
 	q.returning = nil
-	q.rouse()
 	share := min(max(maxAllAsking/(s.sockets.troubled+1), 1), maxAsking)
-	for len(q.waiting) > 0 && len(q.askers)-len(q.waiting)-len(q.resting) < share && s.sockets.asking < maxAllAsking {
+	for len(q.waiting) > 0 && len(q.askers)-len(q.waiting) < share && s.sockets.asking < maxAllAsking {
 		q.askers[q.waiting[0]].try = try{tryOut, s.now}
 		s.effects.Ask, q.waiting = append(s.effects.Ask, Question{in.ID, q.waiting[0]}), q.waiting[1:]
 		s.sockets.asking++
@@ -174,7 +164,6 @@ func (s *Shim) Unheard(asked Question) {
 	}
 	in.suspectOldConnection()
 	q.unheard[call]++
-	q.backlog.unheardAt = s.now
 	if tries := q.unheard[call]; tries%maxUnheardTries == 0 || tries > 1 && bits.OnesCount(uint(tries)) == 1 {
 		q.returning = append(q.returning, call)
 	} else {

@@ -13,15 +13,12 @@ import (
 // come faster than the answers, and each quiz then waits behind them all.
 //
 // So while a system is seen to work through earlier questions, one that it has yet to reach is neither given up nor put again.
-// Its work on those that were given up can't be seen. So while it is silent, those that keep going unheard are put one at a time.
 
 const (
 	// The next answer is expected within this many times as long as the last one took, and a call's time at most.
 	backlogSlack = 4
 	// Questions on different sockets may pass each other by this share of that time.
 	passingShare = 16
-	// After so many tries apart a question has also gone with the calls.
-	restAfterTries = 2
 )
 
 // backlog is what the latest answers to questions have shown.
@@ -30,8 +27,6 @@ type backlog struct {
 	reached time.Duration
 	// The system is taken to be at work for span after heardAt.
 	heardAt, span time.Duration
-	// unheardAt is when a question apart last got no byte.
-	unheardAt time.Duration
 	// deferred has the questions that a cell repeated while they were queued. They go apart once they no longer are.
 	deferred times
 }
@@ -44,17 +39,6 @@ func (in *instance) noteAnswer(firstAt, lastAt time.Duration) {
 
 // noteWork follows the answer to a copy of a question.
 func (b *backlog) noteWork(now time.Duration) { b.heardAt = now }
-
-// rouse lets the resting questions go: all of them after an answer, and otherwise each in turn.
-func (q *questions) rouse() {
-	switch {
-	case len(q.resting) == 0:
-	case q.backlog.heardAt > q.backlog.unheardAt:
-		q.waiting, q.resting = append(q.waiting, q.resting...), nil
-	case q.scout == "":
-		q.scout, q.waiting, q.resting = q.resting[0], append(q.waiting, q.resting[0]), q.resting[1:]
-	}
-}
 
 // isQueued reports whether a question that was put then, and has had no answer, seems to wait for its turn.
 func (in *instance) isQueued(putAt time.Duration) bool {

@@ -36,28 +36,22 @@ func TestARepeatGoesAtOnceIfALaterQuestionHasBeenAnswered(t *testing.T) {
 	}
 }
 
-func TestQuestionsThatKeepGoingUnheardTakeTurnsUntilOneIsAnswered(t *testing.T) {
+func TestQuestionsThatKeepGoingUnheardHoldUpNoOther(t *testing.T) {
 	calls, r := []string{"a", "b", "c", "d"}, newRig(t)
 	r.askInVain(calls...)
 	number := uint64(len(calls))
-	for try := range 3 {
+	for try := range 5 {
 		r.asked = nil
 		for _, call := range calls {
 			number++
 			r.ask(number, &batch.Vote{Call: call, Apart: true})
 		}
-		for _, call := range r.asked {
-			if try < 2 {
-				r.Unheard(shim.Question{Call: call})
-			}
+		if !slices.Equal(r.asked, calls) {
+			t.Fatalf("at try %d it asked %q", try, r.asked)
+		}
+		for _, call := range calls {
+			r.Unheard(shim.Question{Call: call})
 		}
 		r.flush()
-	}
-	r.Unheard(shim.Question{Call: "a"})
-	if r.wait(heartbeat); !slices.Equal(r.asked, calls[:2]) {
-		t.Fatalf("it asked %q", r.asked)
-	}
-	if r.answerApart("b", "{}"); !slices.Equal(r.asked, []string{"a", "c", "d"}) {
-		t.Errorf("it asked %q", r.asked)
 	}
 }

@@ -35,7 +35,7 @@ func (s *Shim) watchOutside() {
 		in.askOldConnection()
 		in.stopBlocking()
 		in.letGo()
-		if in.outside.current == nil || len(in.questions.waiting)+len(in.questions.resting) > 0 {
+		if in.outside.current == nil || len(in.questions.waiting) > 0 {
 			in.stir()
 		}
 	}

@@ -1,0 +1,13 @@
+# N1545. Repeats still swamp a system that takes 2 s for each `settle`, in turn
+
+**Found by** the simulator, as the remainder of [N1540](N1540-repeats-swamp-a-slow-settle.md). It has not been played on real processes.
+
+**Shows.** A cabinet loses 12 or 30 calls, and then takes 2 s for each question, one at a time. In 4 of 12 such cases doubts were left after two minutes. At 1 s or less, all 24 cases cleared.
+
+**Cause.** The shim holds back its repeats only while answers come at most `timing.call` apart. The system also works through questions whose sockets have been closed, and two of those in a row make a longer gap.
+The shim then gives up the rest and asks them again, which makes the next gap longer.
+
+**Not fixed.** To put unheard questions one at a time mended none of the four, and held up a question that would have been answered: see N1540.
+To wait longer for every question would slow the recovery from each lost answer. A `timing.call` of several times the system's `settle` should avoid it, and `reconcile` clears the doubts.
+
+**Test.** `testdata/known-bugs/calls/slower_settle_in_turn_test.go` is expected to fail.
