@@ -20,3 +20,4 @@ The receipt says whether there are namesakes to stop, so a plain cancellation ma
 
 **What no rule can tell.** After a DC that has met its order, an order with a new id and the same filler's number may be an overtaken replacement or a new prescription. It is placed, as [N1011](bugs/N1011-spent-cancellation-stops-later-doses.md) decided.
 Nor can a repeat be told from a second withdrawal with the same numbers. So a message that withdraws by a filler's number alone, and places a new order with that number, stops that order if it is sent again. Its sender is told so.
+And a next dose of the same drug that bears a failed order's id looks like that dose, placed and dated anew. The first's cancellation stops it too, and its sender is told so.

@@ -3,6 +3,7 @@
 **Open. Found** by an independent model's test of [the names of an order](../names-of-an-order.md). It is what the fix of [N873](N873-cancellation-lacks-a-number.md) leaves.
 
 **Shows.** `P|F` was dispensed before `upgrade`, or in a restore's lost time. DC `|F` then gets AA. In the first case a resend as `|F` is dispensed again, within a day of its date.
+An early cancellation from before `upgrade` has claimed nothing either: after DC `P|F` got AA, and the raise, the order `|F` is dispensed.
 
 **Cause.** Only admission at library 2 claims an order's other numbers.
 

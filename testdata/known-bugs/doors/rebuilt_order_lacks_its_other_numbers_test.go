@@ -11,3 +11,10 @@ func TestACancellationFindsAnOrderThatHasClaimedNoOtherNumber(t *testing.T) {
 	c.cell.RaiseLibrary(2)
 	c.play(byEither, "DC |F gets too_late")
 }
+
+func TestAnOrderFindsAnEarlyCancellationThatHasClaimedNoOtherNumber(t *testing.T) {
+	c := newWaitingCell(t, 1, byEither)
+	c.play(byEither, "DC P|F gets AA")
+	c.cell.RaiseLibrary(2)
+	c.play(byEither, "NW |F gets cancelled")
+}
