@@ -38,9 +38,15 @@ The mover's random search now holds each record against the cabinet's log. Of 40
 The raised count also orders two histories that used to tie. Disks that remember a forgotten move now give way to the next move, where `unfence` refused them. Either way the cell let go of the hospital in the end.
 The test of that refusal now makes its tie with three moves, and another plays its old steps.
 
-## Still open: a second restore
+## Still open
 
-Both seeds restore a cell while the hospital is away, back it up, and later have it replay that hospital's old orders after all. Their positions are then below its fence's, as are those that a cell gave out twice before it was fenced, so each takes the next.
+**A second restore.** Both seeds restore a cell while the hospital is away, back it up, and later have it replay that hospital's old orders after all. Their positions are then below its fence's, as are those that a cell gave out twice before it was fenced, so each takes the next.
 To tell the two apart, a cell would have to keep for a retention which positions its replays passed over. That was not built.
+
+An independent model's test of the fix, on real processes, found two more remainders. Neither is new.
+
+**A stay with no dose** leaves no line, so the count ends below the one that clients saw, and new orders sort before their answers. The count could jump as the fence is lifted, as positions do. But a hospital that went away and back with no dose there looks like one that never moved, so every hospital's would have to, at every restore. That was not built.
+
+**A backup at library 1** is not raised by `unfence`, so the fix needs `upgrade` first. To raise it unasked would end the rollback to 6b4191c7 at every restore.
 
 **Reproduction.** `testdata/known-bugs/run N530`.

@@ -21,3 +21,20 @@ func TestAnOrderKeepsItsPositionThoughItsCellIsRestoredTwice(t *testing.T) {
 		})
 	}
 }
+
+// In the control each stay has a dose.
+func TestANewOrderSortsAfterOneThatWasAcknowledgedBeforeTheRestore(t *testing.T) {
+	for name, route := range map[string][]string{"control": {"b"}, "idle stays": {"b", "a", "b"}} {
+		t.Run(name, func(t *testing.T) {
+			d := deployBusy(t)
+			for _, cell := range route {
+				d.move(cell)
+			}
+			d.serve("lost")
+			seen := d.owner().Lookup("lost")
+			d.restoreAndReplay(d.Names()...)
+			d.serve("since")
+			d.wantSerial(seen, d.owner().Lookup("since"))
+		})
+	}
+}
