@@ -12,14 +12,16 @@ such a connection only if it was kept for a *second* answer, and had answered so
 If there is none, it takes one that the cell has asked about. If that is answered, it puts the same question on a new socket. Only if that stays silent for `timing.call` does it hang up.
 It also closes the connections that wait behind, which would each be in the way in turn. It needs no raise.
 
-Six such cases on real processes then dispensed all 16 orders, the slowest in 7 to 12 s.
+Six such cases on real processes then dispensed all 16 orders, the slowest in 9 to 12 s, or about 19 s if new connections were closed.
 
 **What failed.** The first version queued that question as soon as a dial failed. By reading, the shim would have crashed if the old connection ended in the same turn. The question now waits for a heartbeat.
 
 **Not chosen.** To hang up on every silence. A late reply is the only proof of a false void, and the only word of a controller that has been replaced.
 To ask about any call that the connection owes, which could void one out of its lane's turn.
 
-**Cost.** A system that hangs gets a few more questions, at doubling gaps. One that takes no new connection, and answers on the old, loses the replies that are slower than about twice `timing.call`. `settle` finds those.
+**Cost.** A system that hangs gets a few more questions, at doubling gaps. One that refuses new connections, and answers on the old, may allow only one, or may be finishing its calls before it stops. Nothing tells those apart, so it is given five times `timing.call`.
+A reply that comes later still, about 19 s after its call by default, is lost. `settle` finds it, unless a spare has taken the address, and then it needs a person.
+The wait was one `timing.call` until an independent model's test of this fix lost a reply so.
 
 **No fix without `settle`.** Such a system can't be asked anything. A shim reads the same bytes from one that is blocked and from one that hangs, and whose late replies are all that can clear its doubts.
 The restart that `--void-absent` asks for ends the connection. Over `http`, `sockets` must be no more than the server serves.

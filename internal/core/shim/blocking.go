@@ -17,6 +17,8 @@ import (
 const (
 	// So many failed connections in a row, which take about a second, suggest that a system allows only one.
 	blockedDials = 16
+	// It may also be finishing its slow calls before it stops, and is given so many times a call's time for that.
+	drainCalls = 5
 	// That question may be lost too. The wait for the next doubles so many times.
 	maxOldDoublings = 6
 )
@@ -132,7 +134,11 @@ func (in *instance) noteFailure() {
 // and would each be so in turn. Their calls can be settled. No question's silence was its own fault.
 func (in *instance) stopBlocking() {
 	b := in.outside.blocking
-	if !in.mayBeBlocked() || b.answeredAt == 0 || in.shim.now-b.answeredAt <= in.Call {
+	patience := in.Call
+	if b.failures >= blockedDials {
+		patience *= drainCalls
+	}
+	if !in.mayBeBlocked() || b.answeredAt == 0 || in.shim.now-b.answeredAt <= patience {
 		return
 	}
 	for _, conn := range slices.Clone(in.kept()) {

@@ -42,6 +42,9 @@ func TestAConnectionThatOwesAReplyIsGivenUpOnlyIfItAloneAnswers(t *testing.T) {
 			if r.flush(); test.newAnswers {
 				r.answerApart("done", `{"ref":"r1"}`)
 			}
+			if r.wait(4 * callTime); slices.Contains(r.hungUp, old) {
+				t.Fatal("it hung up on a system that may be finishing its calls")
+			}
 			if r.wait(2 * callTime); slices.Contains(r.hungUp, old) != test.givenUp {
 				t.Errorf("it hung up on %v", r.hungUp)
 			}
