@@ -30,12 +30,13 @@ func TestACancellationMayNameItsPatientByAnyNumberThatItsOrderGave(t *testing.T)
 	for members, stops := range map[string]bool{
 		`"reference":"Patient/17"`:                                        true,
 		`"reference":"https://ehr.example/fhir/Patient/17"`:               true,
+		`"reference":"Patient/17/_history/2"`:                             true,
 		`"reference":"Patient/18"`:                                        false,
 		`"identifier":{"system":"urn:mrn","value":"17"}`:                  false,
 		`"identifier":{"system":"urn:other","value":"17"}`:                false,
 		`"reference":"Patient/17",` + strings.Replace(mrn, "47", "48", 1): false,
 	} {
-		order := edit{subject, `"subject":{"reference":"Patient/17",` + mrn + `}`}.body()
+		order := edit{subject, `"subject":{"reference":"Patient/17/_history/2",` + mrn + `}`}.body()
 		stop := strings.Replace(edit{subject, `"subject":{` + members + `}`}.body(), active, `"status":"cancelled"`, 1)
 		c := &cell{Cell: et.New(t), t: t, tables: intake.Tables{PatientIDAuthorities: []string{"urn:mrn"}}}
 		c.wantCreate(order, http.StatusCreated, "completed")

@@ -34,9 +34,10 @@ func withTables(t *testing.T, tables intake.Tables) *fixture {
 
 func TestACancellationMayNameItsPatientByAnyNumberThatItsOrderGave(t *testing.T) {
 	tables := vocabulary(intake.Tables{PatientIDAuthorities: []string{"STMARY"}})
-	order := with("PID-3", "17^^^REGION^PI~4711^^^STMARY^MR")
+	order := with("PID-3", "17^^^REGION^PI~4711^^^STMARY^MR~77^^^^MR^CLINIC1~88^^^MRN&1.2.1&ISO^MR")
 	for patient, stops := range map[string]bool{
 		"17^^^REGION^PI": true, "18^^^REGION^PI": false, "17^^^OTHER^PI": false, "17^^^STMARY^MR": false, "17^^^REGION^PI~4811^^^STMARY^MR": false,
+		"17^^^REGION^MR": false, "77^^^^MR^CLINIC1": true, "77^^^^MR^CLINIC2": false, "88^^^MRN&1.2.2&ISO^MR": false,
 	} {
 		stop := with("ORC-1", "DC", "PID-3", patient)
 		late, early := newWaitingCell(t, wire.NewestLibrary, tables), newWaitingCell(t, wire.NewestLibrary, tables)

@@ -115,7 +115,11 @@ const maxPatientAliases = 8
 
 func digestsOf(identifiers []Identifier) (digests []string) {
 	for _, id := range identifiers[:min(len(identifiers), maxPatientAliases)] {
-		digests = append(digests, Digest(id.Value, cmp.Or(id.Authority...)))
+		value := id.Value
+		if slices.Contains(id.Authority, PatientIDs) {
+			value, _, _ = strings.Cut(value, "/_history/") // Each version is of the same patient.
+		}
+		digests = append(digests, Digest(value, id.Type, Digest(id.Authority...), Digest(id.Assigner...)))
 	}
 	return digests
 }
