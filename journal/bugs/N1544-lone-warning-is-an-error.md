@@ -8,6 +8,8 @@
 
 **Fix.** It looks in both. That covers a mapping's replies, and a bill's over any protocol.
 
-**Cost.** None.
+**The first fix was too wide.** An independent model's test of it had billing refuse with `{"code": 429, "level": "warn"}` under `error`, and that passed for a receipt. A lone warning whose `code` or `status` is 400 to 599 is an error again.
 
-**Test.** Three more bodies in `TestOnlyAnErrorIsFound`.
+**Cost.** A refusal that comes as a success, has a `ref`, and calls itself a warning with no such number, is taken for a success, as it is in a list.
+
+**Test.** Five more bodies in `TestOnlyAnErrorIsFound`.

@@ -32,7 +32,7 @@ func tellsOfError(name string, member gjson.Result) bool {
 
 // meansNone is for a member that some APIs send with every success, as {"code": 0, "message": "done"}.
 func meansNone(member gjson.Result) bool {
-	if isWarning(member) {
+	if isWarning(member) && !hasFailingStatus(member) {
 		return true
 	}
 	if code := member.Get("code"); member.IsObject() && code.String() != "" {
@@ -50,6 +50,14 @@ func meansNone(member gjson.Result) bool {
 func isWarning(item gjson.Result) bool {
 	return slices.ContainsFunc([]string{"severity", "level"}, func(name string) bool {
 		return isAnyOf(item.Get(name), "warning", "warn", "info", "information")
+	})
+}
+
+// hasFailingStatus is for a refusal that has only the level at which its server logged it.
+func hasFailingStatus(member gjson.Result) bool {
+	return slices.ContainsFunc([]string{"code", "status"}, func(name string) bool {
+		status := member.Get(name).Int()
+		return status >= 400 && status < 600
 	})
 }
 

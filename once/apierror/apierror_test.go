@@ -13,6 +13,7 @@ func TestOnlyAnErrorIsFound(t *testing.T) {
 		`{"error":{"code":200,"message":"OK"}}`: false, `{"error":{"code":200,"message":"jammed"}}`: true,
 		`{"errors":[{"severity":"warning","text":"low"}]}`: false, `{"errors":[{"level":"INFO"},{"severity":"error"}]}`: true,
 		`{"error":{"severity":"warning","message":"low"}}`: false, `{"error":{"level":"info","code":7}}`: false, `{"error":{"severity":"fatal"}}`: true,
+		`{"error":{"level":"warn","code":429}}`: true, `{"error":{"level":"warn","status":"503"}}`: true,
 	} {
 		if IsIn([]byte(body)) != want {
 			t.Errorf("an error is found in %s: %t", body, !want)
