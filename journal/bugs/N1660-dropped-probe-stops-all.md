@@ -6,16 +6,16 @@
 
 **Cause.** The first call began a probation, and the second order was its probe. A probe made way after an error ([B60](B60-one-facilitys-refusals-stop-all.md), [N1106](N1106-one-facilitys-errors-stop-all.md)), but after voids only once it had had 16.
 
-**Fix, in part.** From library 2 a second void counts as a refusal of the probe's hospital, as does that of a call ahead in its lane. The probe then [yields](../a-probes-own-trouble.md), if the register has failed no other hospital.
-The first void shows nothing, since any outage ends with one. In the same run all 15 are dispensed within 1 s.
+**A fix that was undone.** In 4e870d92 a second void counted as a refusal of the probe's hospital. The probe then [yielded](../a-probes-own-trouble.md), if the register had failed no other hospital. In the same run all 15 were dispensed within 1 s.
 
-**Cost.** A register that drops every call, and yet answers `settle`, gets one more dose in a probation. Other hospitals still wait for the two voids, which take up to twice `timing.call`.
+An independent model's test of that fix had the register drop every call, while a second hospital ordered from an empty bin. The probe yielded to that order, which ended as `out_of_stock`. That freed the turn for the first hospital's next dose, and so on.
+Eight controlled doses left with no entry in 50 s, where one had before. That breaks P28, and is worse than a stop in which no dose leaves.
 
-**Test.** `TestAProbeThatTheRegisterKeepsDroppingYieldsToOneDoseOfAnotherHospital`, which also holds that bound.
+Two mendings were proposed and not tried: give the turn back to the probe that yielded, or yield for voids once in a probation. Each needs more saved state.
 
-## Still open
+**Tests.** `testdata/known-bugs/run N1660` shows the bug. `TestAProbeThatTheRegisterKeepsDroppingLetsNoOtherDoseOut` holds the bound.
 
-A second hospital whose calls are dropped may take the turn, or may have been refused in the last ten minutes and not served since. The probe then keeps its turn for 16 voids, as before.
+## Other options
 
 | Option | Why not |
 | --- | --- |

@@ -41,7 +41,6 @@ func (e *Engine) reviewStalls() {
 	for in := range e.awakeInstances() {
 		if probe := e.probeCall(in); probe.exists() {
 			probe.yieldIfHeldElsewhere()
-			probe.yieldIfDropped()
 		}
 	}
 }
@@ -59,23 +58,6 @@ func (c call) yieldIfHeldElsewhere() {
 		c.yield()
 	case e.hasLibrary(2) && c.cannotProbe() && in.lastServed() != c.task.tenantName():
 		e.yieldToLastServed(in)
-	}
-}
-
-// One void may only show that the system was away. After droppedVoids it has dropped a call while it answered questions.
-const droppedVoids = 2
-
-// yieldIfDropped takes that for a refusal. Once a second tenant has had one, the system may well be dropping every call.
-func (c call) yieldIfDropped() {
-	out, b := c.outOrAhead(), c.instance().breaker
-	if !c.task.engine.hasLibrary(2) || !out.exists() || out.rare().SettledVoids < droppedVoids {
-		return
-	}
-	if !b.Refuses(c.task.tenantName()) {
-		c.noteUnserved()
-	}
-	if b.RefusesOnly(c.task.tenantName()) {
-		c.yield()
 	}
 }
 

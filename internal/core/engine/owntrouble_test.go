@@ -109,7 +109,7 @@ func dropAtRegister(c *et.Cell, id string) {
 	c.WantSent("cabinet/west")
 }
 
-func TestAProbeThatTheRegisterKeepsDroppingYieldsToOneDoseOfAnotherHospital(t *testing.T) {
+func TestAProbeThatTheRegisterKeepsDroppingLetsNoOtherDoseOut(t *testing.T) {
 	const callTicks = 30
 	c := eastAndWest(t, func(s *wire.Settings) { s.CallTicks = callTicks })
 	c.Close("register")
@@ -120,23 +120,6 @@ func TestAProbeThatTheRegisterKeepsDroppingYieldsToOneDoseOfAnotherHospital(t *t
 	dropAtRegister(c, "probe")
 	controlledAt(c, "h2", "w1", "w2")
 	tick(c, 1)
-	answerOnlyVote(c, "cabinet/west", "w1", et.Released)
-	answerOnlyVote(c, "billing", "w1", et.Done)
-
-	wantAssign(t, c, "", "cabinet/east h1", "cabinet/west h2 h3")
-	controlledAt(c, "h3", "third")
-	for range 10 * callTicks { // The register drops every hospital's calls.
-		epoch := c.Epoch("register")
-		votes := epoch.Stream()
-		forwarded := &wire.Forwarded{System: "register", Nonce: epoch.Nonce, Through: epoch.Forwarded + uint64(len(votes))}
-		c.Commit(&wire.Command{Kind: &wire.Command_Forwarded{Forwarded: forwarded}})
-		for _, vote := range votes {
-			if len(vote.Request) == 0 {
-				c.ReplyTo(vote.Call, et.Void)
-			}
-		}
-		tick(c, 1)
-	}
 	c.WantSent("cabinet/east")
 	c.WantSent("cabinet/west")
 }

@@ -50,12 +50,6 @@ func (b Breaker) Refuses(tenant string) bool {
 	return found && !b.h.Refused[at].Served
 }
 
-// RefusesOnly reports whether that is true of this tenant, and of no other.
-func (b Breaker) RefusesOnly(tenant string) bool {
-	isAnother := func(refused *wire.RefusedTenant) bool { return !refused.Served && refused.Tenant != tenant }
-	return b.Refuses(tenant) && !slices.ContainsFunc(b.h.Refused, isAnother)
-}
-
 // Rests reports whether the tenant's calls that were turned away must still wait.
 func (b Breaker) Rests(tenant string, tick uint64) bool {
 	at, found := b.findRefused(tenant)

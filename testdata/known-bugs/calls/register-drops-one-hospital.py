@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
 """Under `lanes`, a doubt holds up only its bin and its patient's related drugs (P26). One hospital's trouble stays its own.
 
-The shared register has `settle`. It drops h001's and h003's calls, truly voids them when asked, and answers all others at once.
-h001 orders two controlled doses, 5 s apart, and h003 one. h002 then orders one every 2 s. No node is touched.
-  --control   h003 orders nothing
+The shared register has `settle`. It drops h001's calls, truly voids them when asked, and answers all others at once.
+h001 orders two controlled doses, 5 s apart. h002 then orders one every 2 s. No node is touched.
+  --control   h001 orders only the first
 Run from the project's root, with PYTHONPATH=testdata/known-bugs/lib.
 """
 import json
@@ -27,7 +27,7 @@ def serve(connection):
             asked = json.loads(line)
             call = asked.get("call") or asked["settle"]
             if "request" in asked:
-                if call in database or asked["request"]["hospital"] in ("h001", "h003"):
+                if call in database or asked["request"]["hospital"] == "h001":
                     continue
                 database[call] = {"ref": uuid.uuid4().hex, "entry": 1}
             reply = database.setdefault(call, None)
@@ -57,10 +57,8 @@ if place("h002", "warm", 10) != "dispensed":
     no_verdict("the first order is not dispensed")
 place("h001", "first", 0)
 time.sleep(5)
-place("h001", "second", 0)
-time.sleep(10)
 if "--control" not in sys.argv:
-    place("h003", "third", 0)
+    place("h001", "second", 0)
 time.sleep(5)
 with ThreadPoolExecutor(30) as pool:
     orders = []
