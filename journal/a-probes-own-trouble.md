@@ -41,7 +41,7 @@ To yield at every first refusal would mend that, and give a register that refuse
 A register that refuses one station still costs that station's own hospital its turns. [A6](bugs/A6-restarted-register-is-never-asked.md) is not touched: there the probe's trouble is the register's.
 
 Library 2 narrows [B60](bugs/B60-one-facilitys-refusals-stop-all.md). It also takes errors that void nothing for a hospital's own trouble ([N1106](bugs/N1106-one-facilitys-errors-stop-all.md)).
-It does so, in part, for a cabinet that drops only some calls ([N1662](bugs/N1662-jammed-drawers-take-every-probe.md)). For calls that the register drops, it was tried and undone ([N1660](bugs/N1660-dropped-probe-stops-all.md)).
+It was tried, and undone, for a cabinet that drops only some calls ([N1662](bugs/N1662-jammed-drawers-take-every-probe.md)), and for calls that the register drops ([N1660](bugs/N1660-dropped-probe-stops-all.md)).
 
 ## The simulator
 

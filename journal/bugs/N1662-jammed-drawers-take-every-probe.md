@@ -6,16 +6,15 @@
 
 **Cause.** A probe [yielded](../a-probes-own-trouble.md) only if its cabinet instance was stalled, and any good reply ends a stall. So the probe only passed its turn, at doubling waits, to the oldest order, which was often its own hospital's.
 
-**Fix, in part.** From library 2 a probe that has been in doubt for a call's time, at one of several instances, makes way for the hospital that the register served last. That is [B60](B60-one-facilitys-refusals-stop-all.md)'s rule for a first refusal.
-In the same run all 41 are dispensed within 1 s. If the controller has `settle`, all are dispensed too, but the longest waited 14 s, since a probe keeps its turn while the answer to a question may be on its way.
+**A fix that was undone.** In 4e870d92 a probe that had been in doubt for a call's time, at one of several instances, made way for the hospital that the register served last. That is [B60](B60-one-facilitys-refusals-stop-all.md)'s rule for a first refusal.
+In the same run all 41 were dispensed within 1 s.
 
-**Cost.** One more dose in a turn may need a register that is away. Once that dose has left, its order keeps the turn until the register answers.
+An independent model's test of that fix hung the register, while the hospital that was served last ordered from an empty bin. Each order that took the turn ended as `out_of_stock` and freed it, which skipped the doubling waits.
+Twelve controlled doses left in 40 s, where three had before. [N1660](N1660-dropped-probe-stops-all.md)'s fix failed in the same way, and one mending would serve both.
 
-**Test.** `TestAProbeInDoubtAtACabinetThatAnswersOtherCallsYieldsToTheHospitalThatWasServedLast`.
+**Test.** `testdata/known-bugs/run N1662` shows the bug.
 
-## Still open
-
-The hospital that was served last may be behind the same controller, or order no controlled dose. And if a hung controller's `timing.call` is over the deadline, its probe is not in doubt before the others fail.
+## Other options
 
 | Option | Why not |
 | --- | --- |

@@ -39,26 +39,22 @@ func (e *Engine) reviewStalls() {
 		e.wakeAll()
 	}
 	for in := range e.awakeInstances() {
-		if probe := e.probeCall(in); probe.exists() {
-			probe.yieldIfHeldElsewhere()
+		if probe := e.probeCall(in); probe.exists() && probe.isStalledElsewhere() {
+			probe.yield()
 		}
 	}
 }
 
-// yieldIfHeldElsewhere is for a probe that a doubt at one of several instances has kept from this call for a call's time.
-// If that instance answers other calls, nothing shows which tasks share the trouble, so only one tenant is let by.
-func (c call) yieldIfHeldElsewhere() {
+// isStalledElsewhere reports whether a stalled instance has kept the probe from this call for a call's time.
+func (c call) isStalledElsewhere() bool {
 	if c.task.hasActed() || c.outOrAhead().exists() {
-		return
+		return false
 	}
-	e, in, doubt := c.task.engine, c.instance(), c.task.firstDoubt()
-	switch {
-	case !doubt.exists() || doubt.instance().servesAll() || !doubt.time().IsUp(doubt.Binding.Tick):
-	case doubt.instance().breaker.IsStalled():
-		c.yield()
-	case e.hasLibrary(2) && c.cannotProbe() && in.lastServed() != c.task.tenantName():
-		e.yieldToLastServed(in)
+	doubt := c.task.firstDoubt()
+	if !doubt.exists() || doubt.instance().servesAll() {
+		return false
 	}
+	return doubt.instance().breaker.IsStalled() && doubt.time().IsUp(doubt.Binding.Tick)
 }
 
 // yield does nothing unless the call's task is the probe of its instance.
@@ -114,14 +110,9 @@ func (c call) yieldIfNextToBeRefused() {
 // yieldToLastServed follows a refusal that may be for many tenants or for all. To try each in turn could outlast
 // the deadline, so the likeliest to be served goes at once.
 func (e *Engine) yieldToLastServed(in *instance) {
-	if in.breaker.YieldTo(in.lastServed()) {
+	if tenant, _, _ := ParseCall(in.LastAnswered(in.Number)); in.breaker.YieldTo(tenant) {
 		e.wakeHeldBack(in)
 	}
-}
-
-func (in *instance) lastServed() (tenant string) {
-	tenant, _, _ = ParseCall(in.LastAnswered(in.Number))
-	return tenant
 }
 
 // noteUnserved counts the call's tenant among the refused, with no rest.

@@ -3,7 +3,6 @@ package engine_test
 import (
 	"testing"
 
-	"larchfield.example/unidose/internal/core/engine/breaker"
 	et "larchfield.example/unidose/internal/core/engine/enginetest"
 	"larchfield.example/unidose/internal/core/wire"
 )
@@ -122,33 +121,4 @@ func TestAProbeThatTheRegisterKeepsDroppingLetsNoOtherDoseOut(t *testing.T) {
 	tick(c, 1)
 	c.WantSent("cabinet/east")
 	c.WantSent("cabinet/west")
-}
-
-func TestAProbeInDoubtAtACabinetThatAnswersOtherCallsYieldsToTheHospitalThatWasServedLast(t *testing.T) {
-	c := eastAndWest(t)
-	controlledAt(c, "h2", "first")
-	answerOnlyVote(c, "cabinet/west", "first", et.Released)
-	answerOnlyVote(c, "billing", "first", et.Done)
-	answerOnlyVote(c, "register", "first", et.Done)
-	c.Close("register")
-	c.Open("register", et.Neither)
-	controlledAt(c, "h1", "probe", "e1")
-	c.WantSent("cabinet/east", "probe")
-	controlledAt(c, "h2", "w1", "w2")
-
-	plain := c.Order("plain", "ann", "saline")
-	plain.Hospital = "h1"
-	c.Offer(plain)
-	answerOnlyVote(c, "formulary", "plain", et.Free)
-	answerOnlyVote(c, "cabinet/east", "plain", et.Empty)
-	tick(c, et.CallTicks)
-	c.WantSent("cabinet/west")
-	tick(c, breaker.QuietTicks)
-	answerOnlyVote(c, "cabinet/west", "w1", et.Released)
-	answerOnlyVote(c, "billing", "w1", et.Done)
-
-	tick(c, 10*et.CallTicks) // The register hangs too.
-	c.WantSent("cabinet/west")
-	answerOnlyVote(c, "register", "w1", et.Done)
-	c.WantSent("cabinet/west", "w2")
 }

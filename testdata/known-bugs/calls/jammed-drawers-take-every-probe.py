@@ -3,9 +3,8 @@
 
 h001 has a cabinet controller of its own. Its drawers for controlled drugs are jammed: it never answers those calls, and answers
 all others. The shared register's shim is restarted cleanly. h001 and h002 then each order a controlled dose every second, and
-h001 a plain one too. h002's cabinet, the register and the cell are well throughout. The register has served h001 last.
+h001 a plain one too. h002's cabinet, the register and the cell are well throughout.
   --control        the shim is not restarted
-  --served-last    the register has served h002 last, which is mended
   --control-hung   the controller answers nothing at all, which is B59 and is mended
   --settle         the controller has `settle`, and truly voids the calls that it dropped
   --long-call      it answers nothing at all, and its table has timing = {call = "40s"}
@@ -71,7 +70,7 @@ def place(hospital, name, drug, wait):
     return record.get("reason") or record.get("state") or status
 
 
-if {place(hospital, "warm", "d0003", 10) for hospital in sorted(["h001", "h002"], reverse="--served-last" not in sys.argv)} != {"dispensed"}:
+if {place(hospital, "warm", "d0003", 10) for hospital in ("h001", "h002")} != {"dispensed"}:
     no_verdict("the first orders are not dispensed")
 jammed = True
 if "--control" not in sys.argv:
