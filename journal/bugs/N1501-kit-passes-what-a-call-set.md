@@ -12,7 +12,10 @@ A method of the application's own interface is followed into each type that the 
 
 **Not chosen.** To review the whole function around the call, which may be `main`. To follow every method of that name, which would condemn a clock that only a stand-in uses.
 
-**Cost.** A function that only reads a table through its address is taken to fill it, so the origins of its other arguments are judged too.
+**What failed.** The first fix judged what fed any call that was given the address, and matched methods without their results. A second test of it found three honest programs refused, such as one that writes a table to a file.
+Now only a call that decodes, or a method that changes its receiver, is followed back.
+
+**Cost.** A method that answers an interface by its name and types is judged, even if its type is never put in that interface.
 So that honest code passes, embedded files now count as pure, and code that sets a variable up may log and exit.
 
 **Test.** `TestAGlobalThatACallSetsFromTheMachineIsNamed` and `TestAGlobalThatIsSetUpAlikeOnEveryMachinePasses`. The finder's three programs are now named. [N1502](N1502-kit-misses-some-globals.md) is what remains.

@@ -2,7 +2,7 @@
 
 **Found** by an independent model's test of the clients, and while fixing [N1501](N1501-kit-passes-what-a-call-set.md).
 
-**Shows.** `oncetest.Run` passes rules that read a variable which `init` picks by ranging over a map. So it does if a function decodes its argument into the variable, and its caller read that from a file.
+**Shows.** `oncetest.Run` passes rules that read a variable which `init` picks by ranging over a map. So it does if a function decodes its argument into the variable, and its caller read that from a file, or gave it both the bytes and the address.
 
 **Cause.** The review lets `init` range over a map, and follows a value back only within one function. The simulator's replicas share a process, so it sees neither.
 

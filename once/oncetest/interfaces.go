@@ -42,9 +42,16 @@ func (r *review) followOffered(kind types.Type) {
 
 // followIfAnswers compares names, since each variant of a package has types of its own.
 func (r *review) followIfAnswers(offered, asked *types.Func) {
-	if offered.Name() == asked.Name() && argumentsOf(offered.Type()) == argumentsOf(asked.Type()) {
+	if offered.Name() == asked.Name() && argumentsOf(offered.Type()) == argumentsOf(asked.Type()) && resultsOf(offered) == resultsOf(asked) {
 		r.follow(offered)
 	}
+}
+
+func resultsOf(function *types.Func) (list string) {
+	for result := range function.Signature().Results().Variables() {
+		list += result.Type().String() + ","
+	}
+	return list
 }
 
 func (s *source) isOwn(function *types.Func) bool {

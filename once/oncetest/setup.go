@@ -61,7 +61,10 @@ func receiverOf(info *types.Info, call *ast.CallExpr) (*types.Var, *types.Func) 
 func (s *source) setUpOf(variable declaration) []code {
 	found := slices.Clone(s.setUpBy[variable])
 	for _, h := range s.handedTo[variable] {
-		if h.method == nil || s.changesOwnReceiver(h.method, map[declaration]bool{}) {
+		switch {
+		case h.method == nil && !decodes(typeutil.Callee(h.call.info, h.call.node.(*ast.CallExpr))):
+			found = append(found, h.call) // It may only read the variable, as to write it to a file.
+		case h.method == nil || s.changesOwnReceiver(h.method, map[declaration]bool{}):
 			found = append(found, feeding(h.call, h.within)...)
 		}
 	}

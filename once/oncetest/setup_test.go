@@ -65,9 +65,14 @@ func SetUpTheShop() {
 	_ = json.Unmarshal(text, &built)
 	built.double()
 	built.save()
+	encoder := json.NewEncoder(file)
+	_ = encoder.Encode(&built)
 	var shown clock = wallClock{}
-	log.Print(shown.now())
+	log.Print(shown.now(), built.now())
 }
+
+// It is no clock, though its method has that name.
+func (l *limits) now() string { return os.Getenv("NOW") }
 
 type clock interface{ now() time.Time }
 
