@@ -18,4 +18,6 @@ The first has half the time that it had before N212, and the others have the sam
 
 **Wrong guesses.** We first took it that the short deadline was new in the simulator. It was not. We also thought of more tries, but in such a setup nearly every order is rightly late.
 
+**Reviewed.** A second model checked the claim against 3db4aa1d, and had no objection. It noted that the check is slightly looser: below library 2 an order then has 1.5 s, and a failure for any reason but a refusal lengthens the deadline.
+
 **Test.** Both seeds are in `TestUpgradesThatOnceFailed`.

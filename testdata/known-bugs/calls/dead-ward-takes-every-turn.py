@@ -7,7 +7,6 @@ From the 20th second the well ward orders one every 2 s. No node is touched.
   --settle           the controller has `settle`, and truly voids the calls that it could not pass on
   --control          the well ward orders from the start, so that the controller is never silent for long
   --other-hospital   the well ward is another hospital's, behind the same controller
-Run from the project's root, with PYTHONPATH=testdata/known-bugs/lib.
 """
 import json
 import socket
@@ -17,7 +16,9 @@ import time
 import uuid
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
+sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "lib"))
 from cell import PORT, Cell, no_verdict, order, verdict
 
 SECONDS, LONGEST_WAIT = 60, 10

@@ -4,7 +4,6 @@
 The register hangs. h001's own controller releases controlled doses but loses those replies, and so is silent.
 h001 orders a controlled dose every second. So does h002, at a bin that is empty.
   --control   h002's bins are stocked
-Run from the project's root, with PYTHONPATH=testdata/known-bugs/lib.
 """
 import json
 import re
@@ -14,7 +13,9 @@ import sys
 import threading
 import time
 import uuid
+from pathlib import Path
 
+sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "lib"))
 from cell import PORT, Cell, no_verdict, order, verdict
 
 SECONDS, BOUND = 40, 4  # Turns begin at 0, 6, 18 and 42 s.

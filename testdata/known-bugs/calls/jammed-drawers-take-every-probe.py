@@ -8,7 +8,6 @@ h001 a plain one too. h002's cabinet, the register and the cell are well through
   --control-hung   the controller answers nothing at all, which is B59 and is mended
   --settle         the controller has `settle`, and truly voids the calls that it dropped
   --long-call      it answers nothing at all, and its table has timing = {call = "40s"}
-Run from the project's root, with PYTHONPATH=testdata/known-bugs/lib.
 """
 import json
 import socket
@@ -18,7 +17,9 @@ import time
 import uuid
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
+sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "lib"))
 from cell import PORT, Cell, no_verdict, order, verdict
 
 ORDERS, LONGEST_WAIT = 45, 10  # The runbook allows 6 s for a probe that is stuck.

@@ -4,7 +4,6 @@
 The shared register has `settle`. It drops h001's calls, truly voids them when asked, and answers all others at once.
 h001 orders two controlled doses, 5 s apart. h002 then orders one every 2 s. No node is touched.
   --control   h001 orders only the first
-Run from the project's root, with PYTHONPATH=testdata/known-bugs/lib.
 """
 import json
 import socket
@@ -14,7 +13,9 @@ import time
 import uuid
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
+sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "lib"))
 from cell import PORT, Cell, no_verdict, order, verdict
 
 ORDERS, LONGEST_WAIT = int(next((word for word in sys.argv if word.isdigit()), 15)), 10

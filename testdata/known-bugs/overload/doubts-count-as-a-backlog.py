@@ -6,7 +6,6 @@ h900 has another cabinet. The systems speak HTTP, and the register has over twic
   --control        nothing goes wrong
   --control-hung   the controller answers nothing at all, which is B83 and is mended
   --no-settle      the controller lacks `settle`
-Run from the project's root, with PYTHONPATH=testdata/known-bugs/lib.
 """
 import json
 import re
@@ -17,7 +16,9 @@ import time
 import uuid
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
+sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "lib"))
 from cell import PORT, REPLICAS, SCRATCH, Cell, order, verdict
 
 RATE, SOCKETS, SECONDS = 130, 32, 60  # A tenth of the orders call the register, for 1 s each.
