@@ -203,6 +203,6 @@ Each file says how the bug showed, its cause, its fix, its test and what the fix
 | --- | --- |
 | Open, in whole or in part: each file says what was tried | [A6](bugs/A6-restarted-register-is-never-asked.md), [B4](bugs/B4-replaced-controller-doubles-a-dose.md), [B26](bugs/B26-restore-of-one-cell-fences-its-neighbour.md), [B60](bugs/B60-one-facilitys-refusals-stop-all.md), [C2](bugs/C2-one-drug-halts-the-cell.md), [L1](bugs/L1-rules-that-never-return.md), [N41](bugs/N41-vouched-copy-shares-a-life.md), [N61](bugs/N61-burst-served-in-time-is-refused.md), [N99](bugs/N99-empty-bins-never-end-a-probation.md), [N216](bugs/N216-cut-holds-calls-twice-as-long.md), [N217](bugs/N217-doubts-settled-one-at-a-time.md), [N223](bugs/N223-message-for-two-cells.md), [N270](bugs/N270-blank-cell-is-founded-again.md), [N292](bugs/N292-stalled-replicas-date-an-order.md), [N440](bugs/N440-one-counter-halts-a-rebooted-cell.md), [N530](bugs/N530-kept-order-takes-a-free-position.md), [N580](bugs/N580-an-overload-clears-slowly.md), [N661](bugs/N661-one-hospital-gets-all-refused.md), [N710](bugs/N710-probes-before-a-forgotten-date.md), [N864](bugs/N864-alias-refuses-an-honest-order.md), [N883](bugs/N883-idle-cabinets-whole-log-is-refused.md), [N884](bugs/N884-new-hl7-orders-read-as-early.md), [N885](bugs/N885-cancelled-order-dated-ahead.md), [N886](bugs/N886-stale-logs-pass-with-no-shim.md), [N926](bugs/N926-clients-accept-a-revoked-key.md), [N980](bugs/N980-empty-bin-frees-the-probes-turn.md), [N981](bugs/N981-kept-token-was-revoked.md), [N1014](bugs/N1014-other-numbers-are-not-claimed.md), [N1058](bugs/N1058-reused-id-comes-back-as-anothers.md), [N1101](bugs/N1101-returning-controller-voids-a-spares-dose.md), [N1103](bugs/N1103-response-crosses-to-another-socket.md), [N1151](bugs/N1151-answers-before-a-divergence.md), [N1302](bugs/N1302-fillers-number-stops-a-placers-order.md), [N1303](bugs/N1303-fhir-cannot-cancel-by-a-fillers-number.md), [N1306](bugs/N1306-second-number-is-too-little.md), [N1340](bugs/N1340-silent-controllers-spare-is-believed.md), [N1341](bugs/N1341-first-bill-is-made-again-at-a-spare.md), [N1422](bugs/N1422-long-replies-after-an-outage.md), [N1460](bugs/N1460-full-queue-and-a-short-deadline.md), [N1502](bugs/N1502-kit-misses-some-globals.md), [N1545](bugs/N1545-given-up-questions-swamp-a-slower-settle.md), [N1585](bugs/N1585-second-number-expires-first.md), [N1621](bugs/N1621-voids-speak-for-an-empty-log.md), [N1622](bugs/N1622-mirrored-log-is-refused.md), [N1660](bugs/N1660-dropped-probe-stops-all.md), [N1661](bugs/N1661-dead-ward-takes-every-turn.md), [N1662](bugs/N1662-jammed-drawers-take-every-probe.md), [N1663](bugs/N1663-doubts-count-as-a-backlog.md), [O11](bugs/O11-client-hangs-up.md), [O12](bugs/O12-total-admits-too-many.md), [T1](bugs/T1-chaos-at-capacity.md) |
 | Checks that broke rules of time on starved cores, and held on quiet ones | [N143](bugs/N143-check-on-stolen-cores.md), [N196](bugs/N196-check-on-full-cores.md), [N242](bugs/N242-check-on-a-frozen-machine.md), [N267](bugs/N267-no-lasting-leader-on-full-cores.md) |
-| No bug | [N13](bugs/N13-site-knows-an-order-by-msh7.md), [N117](bugs/N117-check-on-starved-cores.md), [N251](bugs/N251-upgrade-from-an-unreleased-build.md), [N1350](bugs/N1350-error-in-other-words-passes-for-a-bill.md) |
+| No bug | [N13](bugs/N13-site-knows-an-order-by-msh7.md), [N117](bugs/N117-check-on-starved-cores.md), [N251](bugs/N251-upgrade-from-an-unreleased-build.md), [N982](bugs/N982-undated-resend-of-a-format-7-order.md), [N1350](bugs/N1350-error-in-other-words-passes-for-a-bill.md) |
 
 The numbers N18, N62 and N221 are not used.
