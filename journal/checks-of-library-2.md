@@ -45,6 +45,42 @@ The first two rows were timed again with b95ed854, in the same way. All 12 audit
 
 This time the ranges of processor time don't overlap, so the fixes do cost 5 to 7% of it, and about 1 ms at the median. We did not find out which fix does.
 
+## What the fixes cost at 470e9bdb
+
+3db4aa1d and 470e9bdb took turns, three times each, on an idle virtual machine with 32 cores (AMD EPYC). Each run had a fresh deployment and seed, and its own build's driver and audit. All 24 audits were clean, and no order failed.
+Each row is `unidose-lab bench ROW --rate 3000 --skew 1`, and its times are added waits. The first three rows did not keep their p50, so the last was run afterwards, on a fresh machine of the same kind. A star marks the run in which the host stole 2 cores.
+
+| Row | Figure | 3db4aa1d | 470e9bdb |
+| --- | --- | --- | --- |
+| `capacity --duration 15s --cabinets 4` | p99, ms | **45.0**\*, 16.2, 16.7 | 16.1, 17.9, 17.2 |
+| | the nodes' µs for an order | 1,369\*, 1,223, 1,275 | 1,203, 1,338, 1,322 |
+| `kill-zone --duration 60s --cabinets 4` | p99.9, ms | 49.7, 53.7, 40.1 | 46.5, 51.9, **125.5** |
+| | max, ms | 198, 194, 204 | 208, 199, **292** |
+| | max of orders behind no other, ms | 34, 34, 32 | 43, 38, **135** |
+| | the nodes' µs for an order | 1,015, 1,015, 1,024 | 1,035, 1,142, 1,145 |
+| `capacity --duration 5s` | p99, ms | 16.3, 16.1, 15.1 | 18.2, 17.6, 16.9 |
+| | the nodes' µs for an order | 1,226, 1,245, 1,185 | 1,249, 1,385, 1,353 |
+| The same, on the second machine | p50, ms | 14.8, 14.0, 14.4 | 15.2, 15.4, 14.9 |
+| | p99, ms | **29.2**, 18.3, 18.5 | 19.8, **25.1**, 19.2 |
+| | the nodes' µs for an order | 1,460, 1,477, 1,458 | 1,495, 1,546, 1,530 |
+| | memory, MiB | 761, 745, 777 | 795, 791, 785 |
+
+**By the medians, the fixes cost 4 to 13% of the nodes' processor time,** and 0.8 ms at the p50. The ranges of processor time overlap only in the first row. The two machines differ by more than the builds do: 3db4aa1d took 19% more on the second.
+**One `kill-zone` run of 470e9bdb missed the target of 80 ms for the p99.9.** The host stole next to nothing in it, and we don't know why it was slow. One of 7cf74bc8 was slow too, by less. Three runs can't show whether the fixes are the cause.
+
+The documents gave these figures, each the worst of three runs. They now give the new ones.
+
+| Where | Published | Worst of 470e9bdb | Does it hold? |
+| --- | --- | --- | --- |
+| Performance | 1,367 µs for a calm order | 1,385, and 1,546 on the second machine | No. On the second, nor did it for 3db4aa1d. The target of about 1,200 is still missed. |
+| Performance, README | A p50 of 14 ms | 15.4 | No. 3db4aa1d had 14.8. |
+| Performance, README | A p99 of 20 ms | 18.2, and 25.1 on the second machine | In eight runs of nine. 3db4aa1d was over it in two. |
+| Performance | 770 MiB | 795 | No. 3db4aa1d had 777. |
+| Performance | `kill-zone`: a p99.9 of 56 ms, and a max of 63, or 205 over all orders | 125, 135 and 292 | No. The target of 300 over all is still met. |
+| README | A killed zone adds up to about 200 ms | 292 | In two runs of three. |
+
+The published `kill-zone` row lasts 9 s with one cabinet instance, and was not itself repeated. Nothing was measured above 3,000 orders a second, so the figures for capacity are unchecked.
+
 ## The outside checker now draws the faults that it had missed
 
 All of its runs had held at 3db4aa1d, with a hundred bugs in place. Each of these breaks on that build, and holds on a later one.
@@ -77,6 +113,14 @@ Sweeps of fresh seeds passed at f80b17f8 (7,692) and at a4ccc278 (4,485). Of 4,1
 One was begun at 0506c236, but its machine gave it about two cores. It finished 3,000 fresh seeds and 750 of the serial check, which all passed. It drew 1,500 for changes of version and 750 for raises, and played those that upgrade. One of the former found [N1463](bugs/N1463-demand-on-probes-lapses-late.md).
 We restarted that sweep after six minutes, and deleted its first output by mistake. That had one unread line with the word "failed", so we have probably lost a failing seed.
 
+## The last checks
+
+At ea220c15, 122 of the 123 cases of the independent tests held. The other can have no verdict, as [B74](bugs/B74-jwts-fill-memory.md) shows.
+Of 27 scenarios of the outside checker, with seed 40109 and 233,951 orders, 26 held. `format-7` objected to [an answer that is right](bugs/N982-undated-resend-of-a-format-7-order.md).
+
+At 36f677ca a sweep passed 13,000 fresh seeds, and drew 8,000 for changes of version and 5,000 for raises, of which it played those that upgrade. None failed, though CI had met three failing seeds at that commit ([N978](bugs/N978-five-orders-miss-a-short-deadline.md), [N979](bugs/N979-shim-keeps-returning-to-a-deaf-leader.md), [N1500](bugs/N1500-digest-of-a-lost-history.md)).
+So a clean sweep of that size says little about the next draw. Every sweep in CI can now expect one exact failure of one seed, from `open-seeds.txt`, which is empty.
+
 ## Checks that are weaker than they were
 
 - `audit`, the benchmarks and the outside checker's `serial` always allow a dose the 45 s by which it may count longer.
@@ -84,3 +128,4 @@ We restarted that sweep after six minutes, and deleted its first output by mista
 - The simulator lets a probe pass its turn after any error, within a bound.
 - The serial audit lets a cancelled task fail after a call that changed nothing, at any library.
 - With no shim and no `settle`, an empty copy of a log passes if at most four orders may have called it.
+- The simulator's demand for service lengthens a deadline of under a second, once a new task has failed.
