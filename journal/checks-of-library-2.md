@@ -120,6 +120,7 @@ Of 27 scenarios of the outside checker, with seed 40109 and 233,951 orders, 26 h
 
 At 36f677ca a sweep passed 13,000 fresh seeds, and drew 8,000 for changes of version and 5,000 for raises, of which it played those that upgrade. None failed, though CI had met three failing seeds at that commit ([N978](bugs/N978-five-orders-miss-a-short-deadline.md), [N979](bugs/N979-shim-keeps-returning-to-a-deaf-leader.md), [N1500](bugs/N1500-digest-of-a-lost-history.md)).
 So a clean sweep of that size says little about the next draw. Every sweep in CI can now expect one exact failure of one seed, from `open-seeds.txt`, which is empty.
+Of the first 18,000 fresh seeds of a sweep at 8d4c7fcd, one failed, by [a fault of the check](bugs/N983-check-of-durability-keeps-a-stale-mark.md). None failed of 4,000 that were drawn for changes of version.
 
 ## Checks that are weaker than they were
 

@@ -43,7 +43,7 @@ func (r *replicaNode) bringBack(old oldMachine) {
 	r.w.logf("%s gets its old machine back, with head {%v}", r, old.disk.head)
 	r.w.reached["replaced machine came back"]++
 	r.disk, r.marker, r.acted, r.diskLost, r.replaced = old.disk, old.marker, old.acted, true, true
-	r.machine.name = old.name
+	r.machine.name, r.passedAsCurrent = old.name, false
 	r.resetUptime()
 	r.start()
 }

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"larchfield.example/unidose/internal/core/replica"
 	"larchfield.example/unidose/internal/core/wire"
 )
@@ -315,5 +317,29 @@ func TestAStartOnAnOldCopyLeavesTheMarkerToJudgeTheNextDisk(t *testing.T) {
 			got := r.status()
 			s.expect(got.Trusted == (next == current) && got.Trusted != (got.DiskLoss == replica.RolledBack), "it has %+v", got)
 		}
+	})
+}
+
+func TestAnOldMachineThatCannotStartStillCountsAsALostDisk(t *testing.T) {
+	play(t, defaultSetup(), func(s scene) {
+		replicas := shuffled(s.random, s.cell.replicas)
+		r := replicas[0]
+		old := r.replace()
+		s.awaitRejoined(r)
+		s.wait(time.Second)
+		r.crash()
+		r.start()
+		s.expect(r.passedAsCurrent, "the new machine was not trusted by its marker")
+		replicas[1].crash()
+		replicas[2].crash()
+		s.awaitDispensed(s.placed(plainDrug))
+
+		sound := old.disk.head
+		old.disk.head = proto.CloneOf(sound)
+		old.disk.head.LastIndex, r.tampered = old.disk.head.LastIndex+1, true // Its log now lacks an entry.
+		r.bringBack(old)
+		s.expect(!r.up, "the old machine has started")
+		s.cell.checkDurable(s.cell.applied)
+		r.disk.head, r.tampered = sound, false
 	})
 }

@@ -264,7 +264,7 @@ func (r *restoration) liftFence() {
 	}
 	for _, node := range c.replicas {
 		if node.outlived, node.restoredAhead = false, false; !node.up {
-			node.disk, node.diskLost = blankDisk(), true
+			node.disk, node.diskLost, node.passedAsCurrent = blankDisk(), true, false
 			node.start()
 		}
 	}
