@@ -9,6 +9,8 @@ That mark is set at each start that succeeds. But the old machine stopped at onc
 
 **Fix.** The mark is cleared when the old disk comes back, as it is wherever else the simulator changes a disk. One more place lacked that, before a fence is lifted. The seed then passes to its end, audit and all.
 
-**Cost.** None. A start that is trusted on a lost disk sets the mark again, and is checked at once.
+**Cost.** None. A returned machine's start cleared the mark already if it succeeded, so only failed starts change.
+
+**Reviewed.** A second model found the entry on three disks in the trace, and the check as strict as before. The line before a fence is lifted has no test of its own.
 
 **Test.** `TestAnOldMachineThatCannotStartStillCountsAsALostDisk` fails with the same message without the fix.
