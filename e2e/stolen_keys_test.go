@@ -17,7 +17,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"larchfield.example/unidose/client"
-	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/lab/history"
 	"larchfield.example/unidose/internal/node/transport"
@@ -102,7 +102,7 @@ func (c *cell) holdCall(order history.Request, system string) (call string) {
 
 // reply is a report in the name of the shim that has the call.
 func reply(call, body string) []*wire.Section {
-	_, _, system := engine.ParseCall(call)
+	_, _, system := callid.Parse(call)
 	return wire.SectionsOf(&wire.Command{Kind: &wire.Command_Reply{Reply: &wire.Reply{Call: call, Body: []byte(body), Shim: "shim-" + system}}})
 }
 

@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/engine/incidents"
 	"larchfield.example/unidose/internal/core/replica"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/front/api"
@@ -210,7 +210,7 @@ func TestTheSecondCallToASystemIsDoubtedResolvedAndContradictedByItsName(t *test
 	c.ask("GET /v1/stores/t/sales/1", "", http.StatusOK, `"state":"done"`, `"resolutions":[{`+call+`,"performed":true`)
 
 	c.commit(&wire.Command{Kind: &wire.Command_Evidence{Evidence: &wire.Evidence{Call: "a:1:t:1:shelf.put:1", Replies: [][]byte{[]byte(`{"left":2}`)}}}})
-	incidents := c.ask("GET /v1/incidents", "", http.StatusOK, call, `"kind":"`+engine.DifferentReply+`"`, `"store":"t","sale_id":"1","item":"hat","amended":false}`)
+	incidents := c.ask("GET /v1/incidents", "", http.StatusOK, call, `"kind":"`+incidents.DifferentReply+`"`, `"store":"t","sale_id":"1","item":"hat","amended":false}`)
 	if strings.Contains(incidents, "cash") {
 		t.Errorf("the request's kind hides the incident's: %s", incidents)
 	}

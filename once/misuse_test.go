@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/engine/incidents"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/once"
 )
@@ -93,11 +94,11 @@ func TestAPanicAfterACallWaitsForAPersonAndMendedRules(t *testing.T) {
 	closeIncident := func() {
 		t.Helper()
 		c.want("1", "pending")
-		incidents := c.engine.Incidents()
-		if c.engine.OpenIncidents() != 1 || incidents[0].Kind != engine.RulesFault {
-			t.Fatalf("the incidents are %v", incidents)
+		raised := c.engine.Incidents()
+		if c.engine.OpenIncidents() != 1 || raised[0].Kind != incidents.RulesFault {
+			t.Fatalf("the incidents are %v", raised)
 		}
-		c.commit(&wire.Command{Kind: &wire.Command_Closure{Closure: &wire.Closure{Call: incidents[0].Call, By: "ana", Why: "try again"}}})
+		c.commit(&wire.Command{Kind: &wire.Command_Closure{Closure: &wire.Closure{Call: raised[0].Call, By: "ana", Why: "try again"}}})
 	}
 	closeIncident()
 	mended = true

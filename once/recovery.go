@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"larchfield.example/unidose/internal/core/app"
-	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/callid"
 )
 
 // Recovery helps people to settle calls in doubt, and to recover a cell that was restored from
@@ -76,7 +76,7 @@ func (a *App[R]) recovery() app.Recovery {
 	var names, systems []string
 	for _, call := range a.Calls {
 		names = append(names, call.Name())
-		r.ReplyFields[call.Name()], systems = call.replyFields(), append(systems, engine.SystemOf(call.Name()))
+		r.ReplyFields[call.Name()], systems = call.replyFields(), append(systems, callid.System(call.Name()))
 	}
 	for system, count := range a.Recovery.Counts {
 		if !slices.Contains(systems, system) || count.Lane == nil || count.Follow == nil {

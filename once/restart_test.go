@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/engine/ondisk"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/once"
 )
@@ -143,7 +144,7 @@ func restartAtEachStep(t *testing.T, meddle func(c *cell[script], random *rand.R
 func (c *cell[R]) drawNews(random *rand.Rand, ids []string) (news []*wire.Command) {
 	for _, id := range ids {
 		task := c.record(id)
-		for name, call := range engine.CallsOf(task) {
+		for name, call := range ondisk.CallsOf(task) {
 			reply := &wire.Reply{Call: engine.AttemptID(task, name, call.Voids+1), Body: []byte(yes)}
 			switch draw := random.IntN(16); {
 			case call.Stage != wire.Call_BOUND:

@@ -9,7 +9,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -22,7 +22,7 @@ func (r *region) answer() {
 		for _, vote := range epoch.Stream() {
 			r.t.Logf("  %s sends %s", name, vote.Call)
 			trace := r.traceOf(vote.Call)
-			if slices.ContainsFunc(trace.Attempts, func(made *wire.Evidence) bool { return engine.CallName(made.Call) == engine.CallName(vote.Call) }) {
+			if slices.ContainsFunc(trace.Attempts, func(made *wire.Evidence) bool { return callid.Name(made.Call) == callid.Name(vote.Call) }) {
 				r.t.Fatalf("%s repeats a call", vote.Call)
 			}
 			trace.Attempts = append(trace.Attempts, &wire.Evidence{Call: vote.Call, Request: vote.Request, Replies: [][]byte{[]byte(yes)}})
@@ -32,9 +32,9 @@ func (r *region) answer() {
 }
 
 func (r *region) traceOf(call string) *wire.Trace {
-	_, id, _ := engine.ParseCall(call)
+	_, id, _ := callid.Parse(call)
 	for _, trace := range r.traces {
-		if _, other, _ := engine.ParseCall(trace.Attempts[0].Call); other == id {
+		if _, other, _ := callid.Parse(trace.Attempts[0].Call); other == id {
 			return trace
 		}
 	}

@@ -10,6 +10,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/ops/mover"
@@ -109,7 +110,7 @@ func (r *region) restore(name string, run uint64) {
 		r.t.Fatal(err)
 	}
 	for _, trace := range r.traces {
-		if cell, position := engine.ParseOrigin(trace.Attempts[0].Call); cell == name {
+		if cell, position := callid.Origin(trace.Attempts[0].Call); cell == name {
 			fence.LoggedPosition = max(fence.LoggedPosition, position)
 		}
 		c.commit(&wire.Command{Kind: &wire.Command_Replay{Replay: &wire.ReplayStep{After: fence.Replay, Traces: []*wire.Trace{proto.CloneOf(trace)}}}})

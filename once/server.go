@@ -9,6 +9,7 @@ import (
 
 	"larchfield.example/unidose/internal/core/app"
 	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/engine/ondisk"
 	"larchfield.example/unidose/internal/core/record"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/front/host"
@@ -74,7 +75,7 @@ type Record[R any] struct {
 
 // Reply returns the call's reply as the outside system gave it, or nil if there is none.
 func (r *Record[R]) Reply(call AnyCall) json.RawMessage {
-	for name, kept := range engine.CallsOf(&r.kept.Task) {
+	for name, kept := range ondisk.CallsOf(&r.kept.Task) {
 		if name == call.Name() {
 			return kept.Reply
 		}
@@ -94,7 +95,7 @@ func (r *Record[R]) AnsweredAt(call AnyCall) time.Time {
 }
 
 func (r *Record[R]) timeOf(call AnyCall, afterUS func(*wire.Call) int64) time.Time {
-	for name, kept := range engine.CallsOf(&r.kept.Task) {
+	for name, kept := range ondisk.CallsOf(&r.kept.Task) {
 		if name == call.Name() && len(kept.Reply) > 0 {
 			// That is measured by the leaders' clocks, which may be wrong.
 			madeMS := min(r.kept.AdmittedMs+afterUS(kept)/1000, cmp.Or(r.kept.EndedMs, math.MaxInt64))

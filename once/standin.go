@@ -4,7 +4,7 @@ import (
 	"encoding/json"
 	"slices"
 
-	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/outside"
 )
 
@@ -60,7 +60,7 @@ func NewStandinWithSettings[Q, A any](system string, start func(settings map[str
 func (a *App[R]) standins() map[string]func(outside.Settings) outside.Model {
 	models := map[string]func(outside.Settings) outside.Model{}
 	for _, s := range a.Standins {
-		called := slices.ContainsFunc(a.Calls, func(c AnyCall) bool { return engine.SystemOf(c.Name()) == s.system })
+		called := slices.ContainsFunc(a.Calls, func(c AnyCall) bool { return callid.System(c.Name()) == s.system })
 		if !called || models[s.system] != nil {
 			panic("once: the stand-in for " + s.system + " is not the only one of a system in App.Calls")
 		}

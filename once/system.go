@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	"larchfield.example/unidose/internal/core/app"
-	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/exactjson"
 )
 
@@ -54,7 +54,7 @@ type Opener func(ctx context.Context, at Endpoint) (System, error)
 func (a *App[R]) openers() map[string]app.Opener {
 	openers := map[string]app.Opener{}
 	for name, open := range a.Systems {
-		if !slices.ContainsFunc(a.Calls, func(c AnyCall) bool { return engine.SystemOf(c.Name()) == name }) {
+		if !slices.ContainsFunc(a.Calls, func(c AnyCall) bool { return callid.System(c.Name()) == name }) {
 			panic("once: App.Systems has " + name + ", which is no system in App.Calls")
 		}
 		openers[name] = open.contained
@@ -71,7 +71,7 @@ func (open Opener) contained(ctx context.Context, instance, address string, secu
 	system := &app.System{
 		Perform: func(ctx context.Context, call string, request []byte) (_ []byte, err error) {
 			defer contain("Perform", &err)
-			return encodeReply(own.Perform(ctx, Attempt{call, engine.CallName(call)}, slices.Clone(request)))
+			return encodeReply(own.Perform(ctx, Attempt{call, callid.Name(call)}, slices.Clone(request)))
 		},
 		Close: func() {
 			defer contain("Close", nil)
@@ -81,7 +81,7 @@ func (open Opener) contained(ctx context.Context, instance, address string, secu
 	if settler, settles := own.(Settler); settles {
 		system.Settle = func(ctx context.Context, call string) (_ []byte, err error) {
 			defer contain("Settle", &err)
-			return encodeReply(settler.Settle(ctx, Attempt{call, engine.CallName(call)}))
+			return encodeReply(settler.Settle(ctx, Attempt{call, callid.Name(call)}))
 		}
 	}
 	return system, nil

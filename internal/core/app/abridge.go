@@ -5,7 +5,7 @@ import (
 	"slices"
 	"strings"
 
-	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/once/strictjson"
 )
@@ -33,9 +33,9 @@ func (a *Definition) Abridge(call string, whole []byte, maxBytes int) (reply []b
 			return whole, true
 		}
 	}
-	declared := a.Recovery.ReplyFields[engine.CallName(call)]
+	declared := a.Recovery.ReplyFields[callid.Name(call)]
 	names := declared
-	if !a.ReadsRef(engine.CallName(call)) {
+	if !a.ReadsRef(callid.Name(call)) {
 		names = append(slices.Clip(declared), "ref")
 	}
 	values := make([][]byte, len(names))

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"slices"
 
+	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/outside"
 )
@@ -66,7 +67,7 @@ type Definition struct {
 // Systems returns the names of the outside systems, in the order of their first calls.
 func (d *Definition) Systems() (names []string) {
 	for _, call := range d.Rules.Calls() {
-		if name := engine.SystemOf(call.Name); !slices.Contains(names, name) {
+		if name := callid.System(call.Name); !slices.Contains(names, name) {
 			names = append(names, name)
 		}
 	}
@@ -84,7 +85,7 @@ func (d *Definition) At(version uint32) *Definition {
 // Deferrable returns the systems whose calls may be deferred, unless the configuration says otherwise.
 func (d *Definition) Deferrable() (names []string) {
 	for _, call := range d.Rules.Calls() {
-		if name := engine.SystemOf(call.Name); call.Deferrable && !slices.Contains(names, name) {
+		if name := callid.System(call.Name); call.Deferrable && !slices.Contains(names, name) {
 			names = append(names, name)
 		}
 	}

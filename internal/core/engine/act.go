@@ -5,19 +5,18 @@ import (
 	"errors"
 	"iter"
 
+	"larchfield.example/unidose/internal/core/engine/view"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
 // An act is a command that a person gives to the cell. It passes through the log
 // like any other, and works while the cell is halted, since it is how a halt is ended.
 
-func actKey(number uint64) string { return string(binary.BigEndian.AppendUint64([]byte("a#"), number)) }
-
 func actIDKey(id uint64) string { return string(binary.BigEndian.AppendUint64([]byte("a="), id)) }
 
 // act carries an act out and records it. One that is declined changes nothing, though it may begin a switchover.
 func (e *Engine) act(act *wire.Act) Receipt {
-	if e.table.get(actIDKey(act.Id)) != nil {
+	if e.table.Get(actIDKey(act.Id)) != nil {
 		return Receipt{} // It is a resend.
 	}
 	isRenewal := e.renewsHold(act) || act.GetBackedUpMs() != 0
@@ -28,20 +27,20 @@ func (e *Engine) act(act *wire.Act) Receipt {
 		return Receipt{}
 	}
 	e.fileAct(act)
-	e.table.set(actIDKey(act.Id), []byte(actKey(e.state.Acts)))
+	e.table.Set(actIDKey(act.Id), []byte(view.ActKey(e.state.Acts)))
 	return Receipt{}
 }
 
 func (e *Engine) fileAct(act *wire.Act) {
 	act.AtMs = e.state.NowMs
 	e.state.Acts++
-	e.table.set(actKey(e.state.Acts), wire.Marshal(act))
+	e.table.Set(view.ActKey(e.state.Acts), wire.Marshal(act))
 }
 
 func (e *Engine) carryOut(act *wire.Act) error {
 	switch kind := act.Kind.(type) {
 	case *wire.Act_MergeTokens:
-		return e.mergeTokens(kind.MergeTokens)
+		return e.tokens.Merge(e.table, kind.MergeTokens)
 	case *wire.Act_ChangeSettings:
 		return e.changeSettings(kind.ChangeSettings)
 	case *wire.Act_Assign:
@@ -72,17 +71,7 @@ func (e *Engine) ActCount() uint64 { return e.state.Acts }
 // ActsAfter yields all acts but the first so many, oldest first, each an encoded wire.Act. They
 // are kept for good and may not fit in memory, so it reads one at a time.
 func (e *Engine) ActsAfter(after uint64) iter.Seq[[]byte] {
-	return actsAfter(e.table.get, after, e.state.Acts)
-}
-
-// ActsAfter is the engine's, as of the view.
-func (v *View) ActsAfter(after uint64) iter.Seq[[]byte] { return actsAfter(v.get, after, v.acts) }
-
-func actsAfter(get func(key string) []byte, after, last uint64) iter.Seq[[]byte] {
-	return func(yield func([]byte) bool) {
-		for n := after; n < last && yield(get(actKey(n+1))); n++ {
-		}
-	}
+	return view.ActsAfter(e.table.Get, after, e.state.Acts)
 }
 
 // DecodeActs decodes what ActsAfter yields, until that has taken up so many bytes. It returns how many it took.

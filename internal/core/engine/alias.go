@@ -4,6 +4,8 @@ import (
 	"slices"
 	"strings"
 
+	"larchfield.example/unidose/internal/core/engine/ondisk"
+	"larchfield.example/unidose/internal/core/engine/planning"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -66,11 +68,11 @@ func (e *Engine) meetNamesakes(key taskKey, aliases []string, program Program) (
 		if waiting := e.waitingUnder(other.Task); waiting != nil && e.waitsFor(namesake{waiting, other.name}, program) {
 			met.cancellation = waiting.Cancellation
 		}
-		if isOvertaking(other.Task) {
+		if ondisk.IsOvertaking(other.Task) {
 			continue
 		}
 		latest := e.cancellable(other.Tenant, other.Id)
-		refusal := programOf(e.rules, other.Task).CheckRenamed(other.name, program, e.latestDateMS(other.Task), e.skewMS())
+		refusal := programOf(e.rules, other.Task).CheckRenamed(other.name, program, e.latestDateMS(other.Task), e.ages.SkewMS())
 		if refusal != Accepted && !e.mayBePlacedAnew(latest) {
 			return meeting{}, Receipt{Refusal: refusal, Why: Renamed}
 		}
@@ -94,14 +96,14 @@ func (e *Engine) claimNames(key taskKey, aliases []string, met meeting) {
 
 // isAskedAgain is for a request that is not the task's resend. One that follows a rejection which may yet be overridden is a new decision.
 func (e *Engine) isAskedAgain(task *wire.Task, program Program) bool {
-	if task.Result == Rejected && !e.mayBePlacedAnew(task) {
+	if task.Result == planning.Rejected && !e.mayBePlacedAnew(task) {
 		return false
 	}
 	return slices.Equal(historiesOf(programOf(e.rules, task)), historiesOf(program))
 }
 
-func historiesOf(program Program) []Claim {
-	return slices.DeleteFunc(slices.Clone(program.Plan().Claims), func(claim Claim) bool { return !claim.History })
+func historiesOf(program Program) []planning.Claim {
+	return slices.DeleteFunc(slices.Clone(program.Plan().Claims), func(claim planning.Claim) bool { return !claim.History })
 }
 
 // isUnfilled reports whether a task is held, or has ended with no effect, and is still wanted.
@@ -120,7 +122,7 @@ func (e *Engine) mayBePlacedAnew(task *wire.Task) bool {
 	case task.Cancellation != nil:
 		return task.Cancellation.Holds || !e.hasLibrary(2) // Until then a hold is not marked.
 	default:
-		return task.Result == Failed || !slices.Contains(programOf(e.rules, task).Overridable(), task.Reason)
+		return task.Result == planning.Failed || !slices.Contains(programOf(e.rules, task).Overridable(), task.Reason)
 	}
 }
 

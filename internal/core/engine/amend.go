@@ -1,6 +1,9 @@
 package engine
 
 import (
+	"larchfield.example/unidose/internal/core/callid"
+	"larchfield.example/unidose/internal/core/engine/incidents"
+	"larchfield.example/unidose/internal/core/engine/ondisk"
 	"larchfield.example/unidose/internal/core/shelf"
 	"larchfield.example/unidose/internal/core/wire"
 )
@@ -9,14 +12,14 @@ import (
 // No entry is ever taken away: to count something that did not happen is the safer mistake.
 func Amendments(rules Rules, incident *wire.Incident) (Program, []Change) {
 	program, err := rules.Start(incident.Request)
-	call, known := FindCall(rules, CallName(incident.Call))
+	call, known := FindCall(rules, callid.Name(incident.Call))
 	if err != nil || !known || len(incident.Request) == 0 {
 		return nil, nil
 	}
 	switch {
 	case incident.Taken || len(incident.Truth) == 0:
 		return program, nil
-	case incident.Kind == PerformedTwice:
+	case incident.Kind == incidents.PerformedTwice:
 		return program, program.Amend(call, nil, incident.Truth)
 	}
 	return program, program.Amend(call, incident.Believed, incident.Truth)
@@ -29,17 +32,17 @@ func (e *Engine) amend(incident *wire.Incident) {
 	if program == nil {
 		return
 	}
-	tenant, id, _ := ParseCall(incident.Call)
+	tenant, id, _ := callid.Parse(incident.Call)
 	claims := program.Plan().Claims
 	for _, claim := range claims {
 		if claim.History {
-			whole := shelf.Selection{Key: historyKey(tenant, claim), SinceMS: anyTime}
-			e.histories.Retract(whole, func(entry Entry) bool { return entry.Incident == incident.Id })
+			whole := shelf.Selection{Key: ondisk.HistoryKey(tenant, claim), SinceMS: ondisk.AnyTime}
+			e.histories.Retract(whole, func(entry ondisk.Entry) bool { return entry.Incident == incident.Id })
 		}
 	}
 	for _, change := range changes {
 		claim := claims[change.Claim]
-		entry := Entry{ID: id, AdmittedMS: incident.AdmittedMs, Tag: claim.Tag, Value: change.Value, Incident: incident.Id}
+		entry := ondisk.Entry{ID: id, AdmittedMS: incident.AdmittedMs, Tag: claim.Tag, Value: change.Value, Incident: incident.Id}
 		entry.Rank = uint64(e.state.NowMs) // After those that a move has brought.
 		e.addEntry(tenant, claim, entry)
 		for c := range e.lanes.Queue(e.claimLane(tenant, claim)) {

@@ -1,6 +1,10 @@
 package engine
 
-import "strings"
+import (
+	"strings"
+
+	"larchfield.example/unidose/internal/core/callid"
+)
 
 // Attention counts what waits for a tenant's people: its tasks in doubt, and its open incidents.
 type Attention struct{ InDoubt, Incidents int }
@@ -13,9 +17,9 @@ func (e *Engine) Attention() map[string]Attention {
 		own.InDoubt++
 		all[strings.Clone(task.tenantName())] = own
 	}
-	for _, incident := range e.state.Incidents {
-		if e.isOpen(incident) {
-			tenant, _, _ := ParseCall(incident.Call)
+	for _, incident := range e.incidents.All() {
+		if e.incidents.IsOpen(incident) {
+			tenant, _, _ := callid.Parse(incident.Call)
 			own := all[tenant]
 			own.Incidents++
 			all[tenant] = own

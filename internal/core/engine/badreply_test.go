@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"larchfield.example/unidose/internal/core/engine"
 	et "larchfield.example/unidose/internal/core/engine/enginetest"
+	"larchfield.example/unidose/internal/core/engine/incidents"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -148,7 +148,7 @@ func TestALateReplyThatIsTooLongStillContradictsAResolution(t *testing.T) {
 	c := et.New(t)
 	resolveAs(t, c, doubtFour(c), et.Empty)
 	badReply(c, "cabinet", "o1", &wire.BadReply{Performed: true, Abridged: []byte(et.Released)})
-	wantIncidents(t, c, 4, engine.DifferentReply)
+	wantIncidents(t, c, 4, incidents.DifferentReply)
 }
 
 func TestRepliesThatAreOnlyTooLongNeverMeanThatASystemIsBroken(t *testing.T) {

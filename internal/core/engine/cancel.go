@@ -3,6 +3,9 @@ package engine
 import (
 	"slices"
 
+	"larchfield.example/unidose/internal/core/callid"
+	"larchfield.example/unidose/internal/core/engine/ondisk"
+	"larchfield.example/unidose/internal/core/engine/planning"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -19,11 +22,11 @@ import (
 // ReasonCancelled is the reason of a task that failed because it was cancelled.
 const ReasonCancelled = "cancelled"
 
-var cancelled = Outcome{Failed, ReasonCancelled}
+var cancelled = Outcome{planning.Failed, ReasonCancelled}
 
 // EndedByCancellation reports whether that is why the task failed. Rules may reject for any reason.
 func EndedByCancellation(task *wire.Task) bool {
-	return task.Result == Failed && task.Reason == ReasonCancelled
+	return task.Result == planning.Failed && task.Reason == ReasonCancelled
 }
 
 func (e *Engine) cancel(cancel *wire.Cancel) Receipt {
@@ -67,10 +70,10 @@ func (e *Engine) cancel(cancel *wire.Cancel) Receipt {
 		}
 		return e.receiptForCancel(task)
 	}
-	task.Cancellation = &wire.Signature{By: e.keepName(cancel.By), Why: cancel.Why, AtMs: e.state.NowMs, Holds: cancel.Holds && e.hasLibrary(2)}
+	task.Cancellation = &wire.Signature{By: e.tokens.KeepName(cancel.By), Why: cancel.Why, AtMs: e.state.NowMs, Holds: cancel.Holds && e.hasLibrary(2)}
 	event := e.changeOf("cancellation", cancel.By, task.Tenant, task.Id, task.Request)
 	event.Door, event.Why = cancel.Door, cancel.Why
-	e.fileEvent(event)
+	e.trail.File(event, e.trailTime())
 	switch {
 	case running.exists():
 		running.ownRare().Cancellation = task.Cancellation
@@ -79,7 +82,7 @@ func (e *Engine) cancel(cancel *wire.Cancel) Receipt {
 		}
 		running.heedCancellation()
 		task = running.saved()
-	case isOvertaking(task):
+	case ondisk.IsOvertaking(task):
 		task.Particulars = cancel.Particulars
 		e.fileTaskless(task)
 	default:
@@ -92,8 +95,8 @@ func (e *Engine) cancel(cancel *wire.Cancel) Receipt {
 // since those before it were rejected and can't be overridden again.
 func (e *Engine) cancellable(tenant, id string) *wire.Task {
 	task := e.underID(tenant, id)
-	for i := 0; i < MaxOverrides && !e.IsRunning(tenant, task.Id) && !e.tookEffect(task); i++ {
-		id += OverrideSuffix
+	for i := 0; i < ondisk.MaxOverrides && !e.IsRunning(tenant, task.Id) && !e.tookEffect(task); i++ {
+		id += ondisk.OverrideSuffix
 		if override := e.underID(tenant, id); override.Overriding != nil || e.tookEffect(override) {
 			task = override
 		}
@@ -124,16 +127,16 @@ func (e *Engine) IsFree(tenant, id string) bool { return e.cancellable(tenant, i
 
 // tookEffect reports whether the task has succeeded, or is proven to have changed something.
 func (e *Engine) tookEffect(task *wire.Task) bool {
-	if task.Committed || !slices.Contains([]string{"", Failed, Rejected}, task.Result) {
+	if task.Committed || !slices.Contains([]string{"", planning.Failed, planning.Rejected}, task.Result) {
 		return true
 	}
-	for name, call := range CallsOf(task) {
+	for name, call := range ondisk.CallsOf(task) {
 		if e.showsEffect(task, name, call.Reply) {
 			return true
 		}
 	}
 	return slices.ContainsFunc(e.IncidentsOf(task.Tenant, task.Id), func(incident *wire.Incident) bool {
-		return e.showsEffect(task, CallName(incident.Call), incident.Truth)
+		return e.showsEffect(task, callid.Name(incident.Call), incident.Truth)
 	})
 }
 

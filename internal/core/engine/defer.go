@@ -3,6 +3,7 @@ package engine
 import (
 	"slices"
 
+	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -105,5 +106,5 @@ func (c call) passTurn() {
 // wasSettled reports whether an attempt was sent and then found void. The word for that may
 // prove false, so the call waits in memory, and in its cell, where the proof will come. But see passTurn.
 func (c call) wasSettled() bool {
-	return slices.ContainsFunc(c.task.rare().Settled, func(in *wire.Settled) bool { return CallName(in.Call) == c.spec.Name })
+	return slices.ContainsFunc(c.task.rare().Settled, func(in *wire.Settled) bool { return callid.Name(in.Call) == c.spec.Name })
 }

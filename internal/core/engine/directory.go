@@ -137,7 +137,7 @@ func (e *Engine) useDirectory(d *directory) {
 // restoreDirectory is given the epochs of the instances that were awake.
 func (e *Engine) restoreDirectory(epochs []*wire.Epoch) error {
 	all, saved := &wire.Instances{}, map[string]*wire.Epoch{}
-	if err := all.UnmarshalVT(e.table.get(directoryKey)); err != nil {
+	if err := all.UnmarshalVT(e.table.Get(directoryKey)); err != nil {
 		return fmt.Errorf("decoding the instances: %w", err)
 	}
 	for _, epoch := range epochs {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/engine/breaker"
 	"larchfield.example/unidose/internal/core/engine/lanes"
 	"larchfield.example/unidose/internal/core/wire"
@@ -172,7 +173,7 @@ func (c call) awaitBatch() {
 }
 
 func (e *Engine) resolve(resolve *wire.Resolve) Receipt {
-	tenant, _, _ := ParseCall(resolve.GetReply().GetCall())
+	tenant, _, _ := callid.Parse(resolve.GetReply().GetCall())
 	if refusal := e.Serves(tenant); refusal == Elsewhere || refusal == Halted {
 		return Receipt{Refusal: refusal, Owner: e.Owner(tenant)}
 	}
@@ -222,7 +223,7 @@ func (e *Engine) settle(call call, body []byte, logged bool) {
 // A call may be void without end, and its task must not grow.
 func (t liveTask) foldVoid(void *wire.Settled) {
 	for i, last := range slices.Backward(t.rare().Settled) {
-		if CallName(last.Call) != CallName(void.Call) {
+		if callid.Name(last.Call) != callid.Name(void.Call) {
 			continue
 		}
 		sameWitnesses := last.Instance == nil && last.Shim == void.Shim && slices.Equal(last.Settlers, void.Settlers)

@@ -5,6 +5,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"larchfield.example/unidose/internal/core/engine/planning"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -17,11 +18,11 @@ func (e *Engine) countEnd(outcome Outcome) {
 		return
 	}
 	switch ends := e.state.Ends; outcome.Result {
-	case Failed:
+	case planning.Failed:
 		ends.Failed, ends.FailedMs, ends.FailedReason = ends.Failed+1, e.state.NowMs, outcome.Reason
-	case Rejected:
+	case planning.Rejected:
 		ends.Rejected++
-	case Unexplained: // It was neither served nor sure to have changed nothing, and has an incident.
+	case planning.Unexplained: // It was neither served nor sure to have changed nothing, and has an incident.
 	default:
 		ends.Done++
 	}
@@ -43,7 +44,7 @@ const maxFailedTenants = 8192
 func (e *Engine) noteFailure(tenant string, outcome Outcome) {
 	f := &e.recentEnds.failures
 	switch {
-	case outcome.Result != Failed || outcome == cancelled:
+	case outcome.Result != planning.Failed || outcome == cancelled:
 		return
 	case f.LatestMS == nil:
 		f.LatestMS = map[string]int64{}

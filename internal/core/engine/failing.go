@@ -1,5 +1,7 @@
 package engine
 
+import "larchfield.example/unidose/internal/core/engine/planning"
+
 // A task that fails at once never waits, so no Holdup shows it.
 
 // failingSeconds is how far back Failing looks.
@@ -12,7 +14,7 @@ type Failing struct {
 }
 
 func (f *Failing) add(outcome Outcome) {
-	if f.Ended++; outcome.Result == Failed {
+	if f.Ended++; outcome.Result == planning.Failed {
 		f.Failed, f.Reason = f.Failed+1, outcome.Reason
 	}
 }
@@ -43,10 +45,10 @@ func (r *recentEnds) add(outcome Outcome, nowMS int64) {
 	}
 	count.add(outcome)
 	switch {
-	case outcome.Result == Failed:
+	case outcome.Result == planning.Failed:
 		r.failedMS = nowMS
 		r.sinceSuccess.add(outcome)
-	case outcome.Result == Rejected && r.sinceSuccess.Failed > 0:
+	case outcome.Result == planning.Rejected && r.sinceSuccess.Failed > 0:
 		r.sinceSuccess.add(outcome)
 	default:
 		r.sinceSuccess = Failing{}

@@ -3,6 +3,9 @@ package engine
 import (
 	"bytes"
 
+	"larchfield.example/unidose/internal/core/callid"
+	"larchfield.example/unidose/internal/core/engine/incidents"
+	"larchfield.example/unidose/internal/core/engine/planning"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -17,20 +20,19 @@ const ReasonFault = "fault"
 func (t liveTask) takeFault(why string) {
 	e := t.engine
 	t.setFault(why)
-	e.table.digest.add(why, nil)
+	e.table.Digest.Add(why, nil)
 	if t.canFail() {
-		t.decide(Outcome{Failed, ReasonFault})
+		t.decide(Outcome{planning.Failed, ReasonFault})
 		return
 	}
 	id := t.faultedCall().attemptID()
-	if i, again := e.findIncident(id + "/" + RulesFault); again {
-		earlier := e.state.Incidents[i]
+	if earlier := e.incidents.Find(id + "/" + incidents.RulesFault); earlier != nil {
 		earlier.Closed, earlier.Fault = nil, why
 		e.incidentsChanged(t.tenantName())
 		return
 	}
 	e.raise(&wire.Incident{
-		Id: id + "/" + RulesFault, Kind: RulesFault, Call: id, Request: bytes.Clone(t.request()), AdmittedMs: t.AdmittedMs, Fault: why,
+		Id: id + "/" + incidents.RulesFault, Kind: incidents.RulesFault, Call: id, Request: bytes.Clone(t.request()), AdmittedMs: t.AdmittedMs, Fault: why,
 	})
 }
 
@@ -60,8 +62,8 @@ func (t liveTask) setFault(why string) {
 
 // retryAfterFault follows the closing of an incident.
 func (e *Engine) retryAfterFault(incident *wire.Incident) {
-	tenant, id, _ := ParseCall(incident.Call)
-	if task := e.named(taskKey{tenant, id}); task.exists() && !task.isDecided() && incident.Kind == RulesFault && task.AdmittedMs == incident.AdmittedMs {
+	tenant, id, _ := callid.Parse(incident.Call)
+	if task := e.named(taskKey{tenant, id}); task.exists() && !task.isDecided() && incident.Kind == incidents.RulesFault && task.AdmittedMs == incident.AdmittedMs {
 		task.setFault("")
 		e.wake(task)
 	}

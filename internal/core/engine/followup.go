@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"larchfield.example/unidose/internal/core/engine/table"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/core/wire/batch"
 )
@@ -27,9 +28,9 @@ func (c call) keepForFollowUp(request []byte) {
 // server. A cell that was restored may have forgotten a later attempt. And once the time has stepped, the key's age is unknown.
 func (c call) terms() uint64 {
 	state := c.task.engine.state
-	var terms digest
+	var terms table.Digest
 	for _, term := range [...]uint64{c.instance().Abilities.GetWording(), state.Incarnation, uint64(c.task.SteppedMs), state.Timekeeping.OverdueAdmission} {
-		terms.addNumber(term)
+		terms.AddNumber(term)
 	}
 	return uint64(terms)
 }

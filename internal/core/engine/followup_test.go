@@ -8,6 +8,7 @@ import (
 
 	"larchfield.example/unidose/internal/core/engine"
 	et "larchfield.example/unidose/internal/core/engine/enginetest"
+	"larchfield.example/unidose/internal/core/engine/ondisk"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/core/wire/batch"
 )
@@ -50,7 +51,7 @@ func (v vendor) end(id string, report *wire.Unsent) {
 	if err := task.UnmarshalVT(v.Record(et.Hospital, id)); err != nil {
 		v.t.Fatal(err)
 	}
-	for name, call := range engine.CallsOf(&task) {
+	for name, call := range ondisk.CallsOf(&task) {
 		if name == v.system {
 			report.System, report.Nonce, report.Number, report.Call = name, call.Binding.Nonce, call.Binding.Number, v.Call(name, id, int(call.Voids)+1)
 		}

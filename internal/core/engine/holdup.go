@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"larchfield.example/unidose/internal/core/engine/lanes"
+	"larchfield.example/unidose/internal/core/engine/parking"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -42,8 +43,8 @@ func (e *Engine) Holdups() (holdups []Holdup) {
 	}
 	for _, queue := range e.state.Parking.Queues {
 		route := e.directory.routeOf(queue.Tenant)
-		if i := slices.IndexFunc(route, func(in *instance) bool { return slices.Contains(queue.Systems, in.System) && e.outOfReach(in) }); i >= 0 && owed(queue) > 0 {
-			count(Holdup{System: route[i].label}, owed(queue))
+		if i := slices.IndexFunc(route, func(in *instance) bool { return slices.Contains(queue.Systems, in.System) && e.outOfReach(in) }); i >= 0 && parking.Owed(queue) > 0 {
+			count(Holdup{System: route[i].label}, parking.Owed(queue))
 		}
 	}
 	slices.SortStableFunc(holdups, func(a, b Holdup) int { return b.Tasks - a.Tasks })

@@ -4,6 +4,8 @@ import (
 	"fmt"
 
 	"larchfield.example/unidose/internal/core/archive"
+	"larchfield.example/unidose/internal/core/engine/ondisk"
+	"larchfield.example/unidose/internal/core/engine/planning"
 	"larchfield.example/unidose/internal/core/expiry"
 	"larchfield.example/unidose/internal/core/shelf"
 	"larchfield.example/unidose/internal/core/wire"
@@ -38,15 +40,15 @@ type Imported struct {
 
 // Record takes an encoded wire.Task, and points into it. Many goroutines may call it at once.
 func (im *Importer) Record(slot uint64, encoded []byte) (Imported, error) {
-	record, err := decodeStored(encoded)
+	record, err := ondisk.Decode(encoded)
 	if err != nil {
 		return Imported{}, fmt.Errorf("slot %d: %w", slot, err)
 	}
-	plan := &Plan{Unknown: true}
-	if !isTaskless(record) {
+	plan := &planning.Plan{Unknown: true}
+	if !ondisk.IsTaskless(record) {
 		plan = programOf(im.rules, record).Plan()
 	}
-	return Imported{itemOf(record, plan.Subject, encoded), expiryOf(im.cell, im.state.Settings, slot, record, plan), record}, nil
+	return Imported{ondisk.ItemOf(record, plan.Subject, encoded), expiryOf(im.cell, im.state.Settings, slot, record, plan), record}, nil
 }
 
 // Filed must be told of each record, in the order of their slots.
@@ -65,12 +67,12 @@ func (im *Importer) Entries(key string, part []byte) ([]archive.Item, error) {
 func (im *Importer) IndexParked(hasItsID func(tenant, id, key string) bool) error {
 	for _, queue := range im.state.Parking.GetQueues() {
 		for place := queue.Head; place < queue.Tail; place++ {
-			key := parkedKey(queue.Tenant, place)
-			task, err := decodeStored(im.table.Get(key))
+			key := ondisk.ParkedKey(queue.Tenant, place)
+			task, err := ondisk.Decode(im.table.Get(key))
 			if err != nil {
 				return fmt.Errorf("a parked task: %w", err)
 			}
-			indexParked(im.table.Set, queue, place, task, programOf(im.rules, task).Plan(), hasItsID(task.Tenant, task.Id, key))
+			ondisk.IndexParked(im.table.Set, queue, place, task, programOf(im.rules, task).Plan(), hasItsID(task.Tenant, task.Id, key))
 		}
 	}
 	return nil

@@ -3,6 +3,8 @@ package engine
 import (
 	"slices"
 
+	"larchfield.example/unidose/internal/core/callid"
+	"larchfield.example/unidose/internal/core/engine/ondisk"
 	"larchfield.example/unidose/internal/core/engine/outbound"
 	"larchfield.example/unidose/internal/core/wire"
 )
@@ -23,8 +25,8 @@ func (last lastAnswers) add(task *wire.Task) {
 	if task.Copied {
 		return // The cell that it came from may call other controllers.
 	}
-	for name, call := range CallsOf(task) {
-		system, atUS := SystemOf(name), task.StampUs+call.AnsweredAfterUs
+	for name, call := range ondisk.CallsOf(task) {
+		system, atUS := callid.System(name), task.StampUs+call.AnsweredAfterUs
 		if atUS >= last[system].atUS && hasOwnReply(task, name, call) {
 			last[system] = lastAnswer{task, name, atUS}
 		}
@@ -36,7 +38,7 @@ func hasOwnReply(task *wire.Task, name string, call *wire.Call) bool {
 	if call.Stage != wire.Call_ANSWERED || !LatestIsMade(call) {
 		return false
 	}
-	return !slices.ContainsFunc(task.Resolutions, func(r *wire.Resolve) bool { return CallName(r.Reply.GetCall()) == name })
+	return !slices.ContainsFunc(task.Resolutions, func(r *wire.Resolve) bool { return callid.Name(r.Reply.GetCall()) == name })
 }
 
 func (last lastAnswers) whereabouts(system string) *wire.Whereabouts {

@@ -8,6 +8,7 @@ import (
 
 	"larchfield.example/unidose/internal/core/engine"
 	et "larchfield.example/unidose/internal/core/engine/enginetest"
+	"larchfield.example/unidose/internal/core/engine/incidents"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -76,9 +77,9 @@ func TestATrueReplyIsHeldAgainstAResolution(t *testing.T) {
 		units           int64
 		kinds           []string
 	}{
-		"out of stock, but released":  {et.Empty, et.Released, 4, []string{engine.DifferentReply}},
-		"released, but refused":       {et.Released, et.Empty, 4, []string{engine.DifferentReply}},
-		"miscounted":                  {`{"released":true,"remaining":7}`, et.Released, 4, []string{engine.DifferentReply}},
+		"out of stock, but released":  {et.Empty, et.Released, 4, []string{incidents.DifferentReply}},
+		"released, but refused":       {et.Released, et.Empty, 4, []string{incidents.DifferentReply}},
+		"miscounted":                  {`{"released":true,"remaining":7}`, et.Released, 4, []string{incidents.DifferentReply}},
 		"right, but for the ref":      {`{"ref":"manual","released":true,"remaining":96}`, et.Released, 4, nil},
 		"right, and the reply is bad": {et.Released, `{"released":true,"remaining":-1}`, 4, nil},
 		"right, as far as it went":    {`{"released":false}`, et.Empty, 0, nil},
@@ -162,7 +163,7 @@ func TestACallThatWasWronglyVoided(t *testing.T) {
 			c.ReplyTo(call, et.Released)
 			c.WantSent("cabinet")
 			c.Want("o1", test.state)
-			wantIncidents(t, c, test.units, engine.VoidedButPerformed)
+			wantIncidents(t, c, test.units, incidents.VoidedButPerformed)
 		})
 	}
 }
@@ -180,7 +181,7 @@ func TestProofThatCannotBeReadStopsTheNextAttemptToo(t *testing.T) {
 	showLog(c, call, false, et.Released)
 	resolveAs(t, c, c.Call("cabinet", "o1", 2), et.Void)
 	c.Want("o1", "dispensed")
-	wantIncidents(t, c, 4, engine.VoidedButPerformed, engine.VoidedButPerformed)
+	wantIncidents(t, c, 4, incidents.VoidedButPerformed, incidents.VoidedButPerformed)
 }
 
 func TestBillingAndTheRegisterHaveIncidentsToo(t *testing.T) {
@@ -193,13 +194,13 @@ func TestBillingAndTheRegisterHaveIncidentsToo(t *testing.T) {
 	resolveAs(t, c, c.Call("register", "o1", 1), `{"ref":"r","entry":3}`)
 	c.Reply("billing", "o1", et.Void)
 	c.Reply("register", "o1", `{"ref":"r","entry":4}`)
-	wantIncidents(t, c, 1, engine.PerformedButVoid, engine.DifferentReply)
+	wantIncidents(t, c, 1, incidents.PerformedButVoid, incidents.DifferentReply)
 }
 
 func TestAnActionLogShowsWhatNoReplyCan(t *testing.T) {
 	const again = `{"released":true,"remaining":95}`
 	// A void that the cell never believed may be a spare's answer to a quiz.
-	for library, want := range map[uint32][]string{1: {engine.PerformedTwice, engine.VoidedButPerformed}, 2: {engine.PerformedTwice}} {
+	for library, want := range map[uint32][]string{1: {incidents.PerformedTwice, incidents.VoidedButPerformed}, 2: {incidents.PerformedTwice}} {
 		c := et.NewAt(t, library)
 		c.Dispense(c.Order("o1", "ann", "aspirin"))
 		call := c.Call("cabinet", "o1", 1)
@@ -240,7 +241,7 @@ func TestAnIncidentStaysUntilItIsClosedAndItsProofCannotReopenIt(t *testing.T) {
 		t.Error("a closed incident outlasted its record")
 	}
 	sweep(open)
-	wantIncidents(t, open, 0, engine.DifferentReply)
+	wantIncidents(t, open, 0, incidents.DifferentReply)
 }
 
 func TestAnIncidentAndItsDoseMoveWithTheirHospital(t *testing.T) {
@@ -254,7 +255,7 @@ func TestAnIncidentAndItsDoseMoveWithTheirHospital(t *testing.T) {
 	step(t, a, handOver(b), engine.OutOfStep) // The last page lacks it.
 
 	move(t, a, b)
-	wantIncidents(t, b, 4, engine.DifferentReply)
+	wantIncidents(t, b, 4, incidents.DifferentReply)
 	if a.OpenIncidents() > 0 {
 		t.Error("it stayed open where the hospital was")
 	}
@@ -274,9 +275,9 @@ func TestProofThatComesAfterAMoveIsRelayedToTheNewCell(t *testing.T) {
 		t.Fatalf("the relays are %v", relays)
 	}
 	b.ReplyTo(relays[0].Reply.Call, string(relays[0].Reply.Body))
-	wantIncidents(t, b, 4, engine.DifferentReply)
+	wantIncidents(t, b, 4, incidents.DifferentReply)
 	move(t, b, a)
-	wantIncidents(t, a, 4, engine.DifferentReply)
+	wantIncidents(t, a, 4, incidents.DifferentReply)
 }
 
 func TestADoseCountsThoughItsHospitalMovesBackBeforeItsProofIsRelayed(t *testing.T) {
@@ -286,7 +287,7 @@ func TestADoseCountsThoughItsHospitalMovesBackBeforeItsProofIsRelayed(t *testing
 	move(t, a, b)
 	a.ReplyTo(call, et.Released)
 	move(t, b, a) // The history that comes back lacks the entry.
-	wantIncidents(t, a, 4, engine.DifferentReply)
+	wantIncidents(t, a, 4, incidents.DifferentReply)
 }
 
 func TestTooManyOpenIncidentsHaltTheCellUntilSomeAreClosed(t *testing.T) {

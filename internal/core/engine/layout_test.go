@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
+	"larchfield.example/unidose/internal/core/engine/table"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -96,7 +97,7 @@ func randomTask(random *rand.Rand, calls int) *wire.Task {
 func TestATaskKeepsEveryFieldOfItsSavedForm(t *testing.T) {
 	const calls = usualCalls + 2
 	e := &Engine{
-		table: &table{}, directory: &directory{}, tasks: newFlight(calls), tenants: newTenants(), names: newNames(),
+		table: &table.Table{}, directory: &directory{}, tasks: newFlight(calls), tenants: newTenants(), names: newNames(),
 		calls: make([]declaredCall, calls), callNames: "a b c d e f",
 	}
 	for i := range e.calls {

@@ -2,17 +2,14 @@ package engine
 
 import (
 	"larchfield.example/unidose/internal/core/engine/lineage"
+	"larchfield.example/unidose/internal/core/engine/table"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
 // lineageTable is a lineage.Table.
-type lineageTable struct{ *table }
+type lineageTable struct{ *table.Table }
 
-func (t lineageTable) Get(key string) []byte { return t.get(key) }
-
-func (t lineageTable) Set(key string, value []byte) { t.set(key, value) }
-
-func (t lineageTable) Keys(after, through string) []string { return t.keys(after, through, -1) }
+func (t lineageTable) Keys(after, through string) []string { return t.Table.Keys(after, through, -1) }
 
 // HashEntry follows Begin, with the entry as it is in the log.
 func (e *Engine) HashEntry(encoded []byte) { e.lineage.HashEntry(encoded) }

@@ -1,6 +1,11 @@
 package engine
 
-import "strings"
+import (
+	"strings"
+
+	"larchfield.example/unidose/internal/core/engine/ondisk"
+	"larchfield.example/unidose/internal/core/engine/view"
+)
 
 // A Lookup is a client's read of one task. The engine finds one that is unfinished, and leaves a
 // record to a View, where a wait for the disk holds up no task.
@@ -16,9 +21,9 @@ type Lookup struct {
 func (e *Engine) BeginLookup(tenant, id string) Lookup {
 	l := Lookup{tenant: tenant, id: id, unfinished: map[string][]byte{}}
 	recordOrFirst(id, func(id string) []byte {
-		if e.IsRunning(tenant, id) || e.isParked(tenant, id) {
+		if e.IsRunning(tenant, id) || e.queues.IsParked(tenant, id) {
 			l.unfinished[id] = e.ownRecord(tenant, id)
-		} else if e.table.records.MayHave(tenant, id) {
+		} else if e.table.Records.MayHave(tenant, id) {
 			l.NeedsView = true
 		}
 		return l.unfinished[id]
@@ -27,12 +32,12 @@ func (e *Engine) BeginLookup(tenant, id string) Lookup {
 }
 
 // Record is that of the engine. If it needs a view, that must be of the moment at which it began.
-func (l Lookup) Record(view *View) []byte {
+func (l Lookup) Record(view *view.View) []byte {
 	return recordOrFirst(l.id, func(id string) []byte {
 		if task, known := l.unfinished[id]; known || !l.NeedsView {
 			return task
 		}
-		return latestRecord(view.records, l.tenant, id).unlessLapsed(view.lapsedMS).current(0)
+		return ondisk.LatestRecord(view.Records, l.tenant, id).UnlessLapsed(view.LapsedMS).Current(0)
 	})
 }
 
@@ -51,13 +56,13 @@ func (e *Engine) ownRecord(tenant, id string) []byte {
 // recordOrFirst returns what find has under the id. If that has expired and its override has not, it
 // returns the record that the override carries.
 func recordOrFirst(id string, find func(id string) []byte) []byte {
-	if record := find(id); record != nil || strings.Count(id, OverrideSuffix) >= MaxOverrides {
+	if record := find(id); record != nil || strings.Count(id, ondisk.OverrideSuffix) >= ondisk.MaxOverrides {
 		return record
 	}
-	encoded := recordOrFirst(id+OverrideSuffix, find)
+	encoded := recordOrFirst(id+ondisk.OverrideSuffix, find)
 	if encoded == nil {
 		return nil
 	}
-	override, _ := decodeStored(encoded) // It has passed its checksum, or was just encoded.
+	override, _ := ondisk.Decode(encoded) // It has passed its checksum, or was just encoded.
 	return override.Overriding.GetFirst()
 }

@@ -73,7 +73,7 @@ func (e *Engine) isOfARival(name string, particulars []string, entry *wire.NameE
 // keepRival is for a request that is refused because the task has its id. It keeps only one of another sender than it knows,
 // and none whose cancellation would stop the task even if it said all that the request does.
 func (e *Engine) keepRival(admit *wire.Admit, program Program, task *wire.Task) {
-	if !e.hasLibrary(2) || e.stage(admit.Tenant) == wire.Move_FROZEN {
+	if !e.hasLibrary(2) || e.homes.Stage(admit.Tenant) == wire.Move_FROZEN {
 		return
 	}
 	name, said := admit.Id, program.Particulars()

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 
+	"larchfield.example/unidose/internal/core/engine/ondisk"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -25,7 +26,7 @@ func (e *Engine) NamesakesMeantBy(cancel *wire.Cancel) (ids []string, all bool) 
 	entry, metTask := e.nameEntry(cancel.Tenant, cancel.Id), e.meansTaskUnderID(cancel)
 	for _, other := range e.namesakesOf(taskKey{cancel.Tenant, cancel.Id}, cancel.Aliases) {
 		isHidden := metTask && !slices.Contains(entry.GetSuccessors(), other.Id)
-		if isHidden || isOvertaking(other.Task) {
+		if isHidden || ondisk.IsOvertaking(other.Task) {
 			continue
 		}
 		if e.match(other.name, cancel.Particulars, other.Task) >= MayMatch {
@@ -39,7 +40,7 @@ func (e *Engine) NamesakesMeantBy(cancel *wire.Cancel) (ids []string, all bool) 
 // Below library 2 it is stored even so. From then on only one that was accepted is, and so its repeat is accepted too.
 func (e *Engine) OnlyContradicts(cancel *wire.Cancel) bool {
 	contradicts := slices.ContainsFunc(e.namesakesOf(taskKey{cancel.Tenant, cancel.Id}, cancel.Aliases), func(other namesake) bool {
-		return !isOvertaking(other.Task) && e.match(other.name, cancel.Particulars, other.Task) == Mismatch
+		return !ondisk.IsOvertaking(other.Task) && e.match(other.name, cancel.Particulars, other.Task) == Mismatch
 	})
 	if !contradicts || e.isWaiting(cancel) {
 		return false

@@ -7,6 +7,7 @@ import (
 
 	"larchfield.example/unidose/internal/core/engine"
 	et "larchfield.example/unidose/internal/core/engine/enginetest"
+	"larchfield.example/unidose/internal/core/engine/homes"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/pharmacy"
 )
@@ -193,7 +194,7 @@ func TestAReadThatWaitsThroughAMoveThatIsUndoneComesAfterAllEarlierOrders(t *tes
 		"undo": func(a *et.Cell, m *wire.Move) { step(t, a, undo(m), engine.Accepted) },
 		"thaw": func(a *et.Cell, m *wire.Move) { step(t, a, freeze(m), engine.Accepted); tick(a, 51) },
 		"learn": func(a *et.Cell, m *wire.Move) {
-			step(t, a, &wire.MoveStep{Kind: &wire.MoveStep_Learn{Learn: engine.HomeAfter(known(a).Home, m, "a")}}, engine.Accepted)
+			step(t, a, &wire.MoveStep{Kind: &wire.MoveStep_Learn{Learn: homes.After(known(a).Home, m, "a")}}, engine.Accepted)
 		},
 	} {
 		a, b := twoCells(t)
@@ -236,7 +237,7 @@ func TestTheDateOfAnotherCellsRecordGetsNoOtherHospitalRefused(t *testing.T) {
 
 	other := &wire.Move{Tenant: "h2", Version: 1, From: "a", To: "b"}
 	step(t, b, copyOf(&wire.Page{Move: other, Last: true, NowMs: b.NowMS()}), engine.Accepted)
-	step(t, b, &wire.MoveStep{Kind: &wire.MoveStep_Learn{Learn: engine.HomeAfter(&wire.Home{}, other, "b")}}, engine.Accepted)
+	step(t, b, &wire.MoveStep{Kind: &wire.MoveStep_Learn{Learn: homes.After(&wire.Home{}, other, "b")}}, engine.Accepted)
 	order := b.Order("o2", "bob", "saline")
 	order.Hospital = "h2"
 	wantRefusal(t, b, order, engine.Accepted)

@@ -3,6 +3,7 @@ package engine
 import (
 	"slices"
 
+	"larchfield.example/unidose/internal/core/engine/ondisk"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -16,15 +17,13 @@ const (
 	entrySuffix = "~n"
 )
 
-func isNameEntry(task *wire.Task) bool { return task.NameEntry != nil }
-
 // nameEntry returns nil if the name has none.
 func (e *Engine) nameEntry(tenant, name string) *wire.NameEntry {
-	at := latestRecord(&e.table.records.Reader, tenant, name+entrySuffix)
-	if at.encoded == nil {
+	at := ondisk.LatestRecord(&e.table.Records.Reader, tenant, name+entrySuffix)
+	if at.Encoded == nil {
 		return nil
 	}
-	filed, _ := e.decodeRecord(at.encoded)
+	filed, _ := e.decodeRecord(at.Encoded)
 	return filed.NameEntry
 }
 

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 
+	"larchfield.example/unidose/internal/core/engine/ondisk"
+	"larchfield.example/unidose/internal/core/engine/planning"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -15,19 +17,14 @@ import (
 // Whenever an override is filed, its first is filed again behind it, and so expires no sooner. It
 // also carries the first's record, in case it takes a whole retention to end.
 
-const (
-	// OverrideSuffix has a character that no sender's id has.
-	OverrideSuffix = "~o"
-	// MaxOverrides bounds the reasons that can be overridden, and so the suffixes of an id.
-	MaxOverrides = 4
-)
-
 // FirstOf returns the id of the task that an override repeats.
-func FirstOf(id string) (first string, isOverride bool) { return strings.CutSuffix(id, OverrideSuffix) }
+func FirstOf(id string) (first string, isOverride bool) {
+	return strings.CutSuffix(id, ondisk.OverrideSuffix)
+}
 
 // SendersID returns the id under which a task's request was first sent.
 func SendersID(id string) string {
-	for range MaxOverrides {
+	for range ondisk.MaxOverrides {
 		id, _ = FirstOf(id)
 	}
 	return id
@@ -55,7 +52,7 @@ func (t *Task) WaivesUpTo(reason string, found int64) bool {
 
 // override gives the override's record as it stands, even if that is in flight.
 func (e *Engine) override(override *wire.Override) Receipt {
-	tenant, id := override.Tenant, override.Id+OverrideSuffix
+	tenant, id := override.Tenant, override.Id+ondisk.OverrideSuffix
 	if refusal := e.Serves(tenant); refusal != Accepted {
 		return Receipt{Refusal: refusal, Owner: e.Owner(tenant)}
 	}
@@ -80,34 +77,34 @@ func (e *Engine) override(override *wire.Override) Receipt {
 // repeats is false if the first's id was used again while its override could not end.
 func (e *Engine) repeats(override, first *wire.Task) bool {
 	own, other := programOf(e.rules, e.carriedBy(override)), programOf(e.rules, first)
-	return first.Result == Rejected && (own.Same(other) || other.Same(own))
+	return first.Result == planning.Rejected && (own.Same(other) || other.Same(own))
 }
 
 func (e *Engine) admitOverride(override *wire.Override, first *wire.Task, program Program) Receipt {
 	switch {
 	case first.Cancellation != nil && !e.tookEffect(first):
 		return Receipt{Refusal: WasCancelled}
-	case first.EndedMs == 0, first.Result != Rejected, e.tookEffect(first):
+	case first.EndedMs == 0, first.Result != planning.Rejected, e.tookEffect(first):
 		return Receipt{Refusal: NotOverridable}
 	case !slices.Contains(program.Overridable(), first.Reason), slices.Contains(first.Overriding.GetWaived(), first.Reason):
 		return Receipt{Refusal: NotOverridable}
-	case e.checkDate(first.Tenant, first.AdmittedMs*nsPerMS) == TooOld: // Its request may have no date of its own.
+	case e.checkDate(first.Tenant, first.AdmittedMs*ondisk.NsPerMS) == TooOld: // Its request may have no date of its own.
 		return Receipt{Refusal: TooOld}
 	}
-	id := first.Id + OverrideSuffix
+	id := first.Id + ondisk.OverrideSuffix
 	receipt := e.admit(&wire.Admit{Tenant: first.Tenant, Id: id, Request: first.Request, By: override.By, Door: override.Door})
 	if !receipt.Created {
 		return receipt
 	}
 	task := e.named(taskKey{first.Tenant, id})
 	task.ownRare().Resends, task.ownRare().Overriding = first.Resends, overridingOf(first)
-	task.ownRare().Overriding.Signature = &wire.Signature{By: e.keepName(override.By), Why: override.Why, AtMs: e.state.NowMs}
+	task.ownRare().Overriding.Signature = &wire.Signature{By: e.tokens.KeepName(override.By), Why: override.Why, AtMs: e.state.NowMs}
 	if e.hasLibrary(1) {
 		task.ownRare().Overriding.Consents = copyConsents(override.Consents)
 	}
 	event := e.changeOf("override", override.By, first.Tenant, first.Id, first.Request)
 	event.Door, event.Why = override.Door, override.Why
-	e.fileEvent(event)
+	e.trail.File(event, e.trailTime())
 	return receipt
 }
 
@@ -137,8 +134,8 @@ func (e *Engine) keepFirst(override *wire.Task) {
 	if first.AdmittedMs == 0 || e.hasLibrary(1) && endedBefore(first, carried) {
 		first = carried
 	}
-	if first.EndedMs != 0 && first.Result == Rejected && keptFromMS(first) < keptFromMS(override) {
-		first.KeptFromMs = keptFromMS(override)
+	if first.EndedMs != 0 && first.Result == planning.Rejected && ondisk.KeptFromMS(first) < ondisk.KeptFromMS(override) {
+		first.KeptFromMs = ondisk.KeptFromMS(override)
 		e.refile(taskKey{override.Tenant, id}, first, programOf(e.rules, first))
 	}
 }
@@ -146,18 +143,6 @@ func (e *Engine) keepFirst(override *wire.Task) {
 // endedBefore reports whether a record is of an earlier use of a task's id. A cell may still have one from the tenant's last stay.
 func endedBefore(record, task *wire.Task) bool {
 	return record.EndedMs != 0 && record.EndedMs < task.AdmittedMs
-}
-
-// carriesItsFirst checks a task that came from another cell, since a record that can't be read would stop this one.
-func carriesItsFirst(task *wire.Task) bool {
-	if task.Overriding == nil {
-		return true
-	}
-	first := &wire.Task{}
-	if first.UnmarshalVTUnsafe(task.Overriding.First) != nil || first.Parked || !NamesItsCalls(first) {
-		return false
-	}
-	return first.Tenant == task.Tenant && first.Id+OverrideSuffix == task.Id && carriesItsFirst(first)
 }
 
 // IsRunning reports whether the task is in flight. One that is parked is not.

@@ -6,6 +6,9 @@ import (
 	"slices"
 	"strings"
 
+	"larchfield.example/unidose/internal/core/callid"
+	"larchfield.example/unidose/internal/core/engine/ondisk"
+	"larchfield.example/unidose/internal/core/engine/planning"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -16,12 +19,12 @@ import (
 // takeOverridden is takeTrace for such a task. The trace's attempts are its override's.
 func (e *Engine) takeOverridden(trace *wire.Trace, acted *wire.Evidence) error {
 	overridden := trace.Overridden
-	tenant, overrideID, _ := ParseCall(acted.Call)
-	if !strings.HasPrefix(overrideID, overridden.Id+OverrideSuffix) || overridden.Position >= maxSeenPosition {
+	tenant, overrideID, _ := callid.Parse(acted.Call)
+	if !strings.HasPrefix(overrideID, overridden.Id+ondisk.OverrideSuffix) || overridden.Position >= maxSeenPosition {
 		return errors.New("a trace is not that of the task's override")
 	}
 	for _, attempt := range overridden.Attempts {
-		if t, id, _ := ParseCall(attempt.Call); t != tenant || id != overridden.Id || e.checkTrace(overridden.Attempts) != nil || !e.specOf(attempt).Harmless {
+		if t, id, _ := callid.Parse(attempt.Call); t != tenant || id != overridden.Id || e.checkTrace(overridden.Attempts) != nil || !e.specOf(attempt).Harmless {
 			return errors.New("an overridden task has an attempt that is not a harmless one of its own")
 		}
 	}
@@ -41,7 +44,7 @@ func (e *Engine) takeOverridden(trace *wire.Trace, acted *wire.Evidence) error {
 	for _, attempt := range overridden.Attempts {
 		task.takeLogged(attempt)
 	}
-	task.decide(Outcome{Rejected, task.findReason()})
+	task.decide(Outcome{planning.Rejected, task.findReason()})
 	return nil
 }
 
@@ -50,7 +53,7 @@ func (t liveTask) findReason() string {
 	reasons := slices.DeleteFunc(slices.Clone(t.engine.program.Overridable()), t.lend().Waives)
 	p := &t.engine.pass
 	*p = pass{}
-	if outcome := t.engine.program.Run(t.lend()); !t.Stopped() && outcome.Result == Rejected && slices.Contains(reasons, outcome.Reason) {
+	if outcome := t.engine.program.Run(t.lend()); !t.Stopped() && outcome.Result == planning.Rejected && slices.Contains(reasons, outcome.Reason) {
 		t.keep(&t.notesText, bytes.TrimSuffix(p.notes, []byte(",")))
 		return outcome.Reason
 	}
@@ -60,7 +63,7 @@ func (t liveTask) findReason() string {
 // recallFirst makes a rebuilt task the override that its id says it is. Who placed it, and why, is in no action log.
 func (e *Engine) recallFirst(task *wire.Task) {
 	if id, isOverride := FirstOf(task.Id); isOverride {
-		if first := e.held(task.Tenant, id); first.GetResult() == Rejected {
+		if first := e.held(task.Tenant, id); first.GetResult() == planning.Rejected {
 			task.Overriding = overridingOf(first)
 		}
 	}

@@ -3,6 +3,8 @@ package engine
 import (
 	"slices"
 
+	"larchfield.example/unidose/internal/core/engine/ondisk"
+	"larchfield.example/unidose/internal/core/engine/planning"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -12,26 +14,20 @@ import (
 // It takes the id too, which each admission looks up anyway. It has a class of its own, so that nothing
 // which looks for a record finds it.
 
-// isOvertaking tells such a cancellation from a record, which always has a position.
-func isOvertaking(task *wire.Task) bool { return task.Cancellation != nil && task.Position == 0 }
-
-// isTaskless is true of all that has that class.
-func isTaskless(task *wire.Task) bool { return isOvertaking(task) || isNameEntry(task) }
-
 // overtakingAt returns nil unless what is stored is such a cancellation.
-func (e *Engine) overtakingAt(at stored) *wire.Task {
-	if at.class != classOvertaking {
+func (e *Engine) overtakingAt(at ondisk.Stored) *wire.Task {
+	if at.Class != ondisk.ClassOvertaking {
 		return nil
 	}
-	overtaking, _ := e.decodeRecord(at.encoded)
+	overtaking, _ := e.decodeRecord(at.Encoded)
 	return overtaking
 }
 
 // fileTaskless is given such a cancellation, or a name's entry.
 func (e *Engine) fileTaskless(task *wire.Task) {
-	task.Cell, task.Result, task.Reason = e.cell, Failed, ReasonCancelled
+	task.Cell, task.Result, task.Reason = e.cell, planning.Failed, ReasonCancelled
 	task.AdmittedMs, task.EndedMs = e.state.NowMs, e.state.NowMs
-	e.file(task, &Plan{Unknown: true})
+	e.file(task, &planning.Plan{Unknown: true})
 }
 
 // Later cancellations under the id may name more of the task, or another task that has the id as an alias. The
@@ -40,7 +36,7 @@ const maxRewordings = 8
 
 // saysMore reports whether a cancellation follows an overtaking one, and has other particulars.
 func (e *Engine) saysMore(cancel *wire.Cancel, held *wire.Task) bool {
-	if !e.hasLibrary(2) || !isOvertaking(held) {
+	if !e.hasLibrary(2) || !ondisk.IsOvertaking(held) {
 		return false
 	}
 	isSame := func(said []string) bool { return slices.Equal(said, cancel.Particulars) }
@@ -64,7 +60,7 @@ func wordingsFor(program Program, name string, overtaking *wire.Task) [][]string
 }
 
 // meetEarlier holds a new request against all that came before it under any of its names, and may refuse it.
-func (e *Engine) meetEarlier(key taskKey, at stored, aliases []string, program Program) (meeting, Receipt) {
+func (e *Engine) meetEarlier(key taskKey, at ondisk.Stored, aliases []string, program Program) (meeting, Receipt) {
 	overtaking := e.overtakingAt(at)
 	_, isOverride := FirstOf(key.id)
 	switch {
@@ -94,7 +90,7 @@ func (e *Engine) keepDisplaced(overtaking *wire.Task) {
 
 // waitingUnder is given what has an id. It returns the overtaking cancellation that waits under that, or nil.
 func (e *Engine) waitingUnder(holder *wire.Task) *wire.Task {
-	if isOvertaking(holder) {
+	if ondisk.IsOvertaking(holder) {
 		return holder
 	}
 	encoded := e.nameEntry(holder.Tenant, SendersID(holder.Id)).GetDisplaced()
@@ -102,7 +98,7 @@ func (e *Engine) waitingUnder(holder *wire.Task) *wire.Task {
 		return nil
 	}
 	displaced, _ := e.decodeRecord(encoded)
-	if keptFromMS(displaced) <= e.expiredMS() { // Its entry has been filed again since.
+	if ondisk.KeptFromMS(displaced) <= e.ages.ExpiredMS() { // Its entry has been filed again since.
 		return nil
 	}
 	return displaced
@@ -112,7 +108,7 @@ func (e *Engine) waitingUnder(holder *wire.Task) *wire.Task {
 func (e *Engine) cancelOther(task *wire.Task, cancel *wire.Cancel) Receipt {
 	displaced := e.waitingUnder(task)
 	switch {
-	case isOvertaking(task), displaced == nil, e.saysMore(cancel, displaced):
+	case ondisk.IsOvertaking(task), displaced == nil, e.saysMore(cancel, displaced):
 		return Receipt{Refusal: OtherTask}
 	case e.moveWouldMiss(displaced):
 		return Receipt{Refusal: Moving}
@@ -127,5 +123,5 @@ func (e *Engine) cancelOther(task *wire.Task, cancel *wire.Cancel) Receipt {
 func (e *Engine) IsOvertaken(tenant, id string, request []byte, sinceMS int64) bool {
 	held := e.underID(tenant, id)
 	program, _ := e.rules.Start(request) // One that these rules can't read has no particulars.
-	return isOvertaking(held) && held.Cancellation.AtMs <= sinceMS && len(wordingsFor(program, id, held)) > 0
+	return ondisk.IsOvertaking(held) && held.Cancellation.AtMs <= sinceMS && len(wordingsFor(program, id, held)) > 0
 }

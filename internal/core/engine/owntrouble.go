@@ -3,6 +3,7 @@ package engine
 import (
 	"slices"
 
+	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/engine/outbound"
 	"larchfield.example/unidose/internal/core/wire"
 )
@@ -110,7 +111,7 @@ func (c call) yieldIfNextToBeRefused() {
 // yieldToLastServed follows a refusal that may be for many tenants or for all. To try each in turn could outlast
 // the deadline, so the likeliest to be served goes at once.
 func (e *Engine) yieldToLastServed(in *instance) {
-	if tenant, _, _ := ParseCall(in.LastAnswered(in.Number)); in.breaker.YieldTo(tenant) {
+	if tenant, _, _ := callid.Parse(in.LastAnswered(in.Number)); in.breaker.YieldTo(tenant) {
 		e.wakeHeldBack(in)
 	}
 }

@@ -3,6 +3,7 @@ package engine
 import (
 	"bytes"
 
+	"larchfield.example/unidose/internal/core/engine/incidents"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -58,7 +59,7 @@ func (a attempt) isNews(reply []byte) bool {
 // correctIncidents takes a system's whole reply to a performance that has its incident already.
 // It replaces a partial one, or one that left less to count.
 func (e *Engine) correctIncidents(a attempt, reply []byte) {
-	for _, incident := range e.incidentsUnder(a.id + "/") {
+	for _, incident := range e.incidents.Under(a.id + "/") {
 		earlier := incident.Truth
 		if !sameRef(RefOf(earlier), RefOf(reply)) || a.reader.isPartial(reply) {
 			continue
@@ -68,9 +69,9 @@ func (e *Engine) correctIncidents(a attempt, reply []byte) {
 			continue
 		}
 		incident.Truth, incident.Taken = bytes.Clone(reply), incident.Taken && !more
-		e.table.digest.add(incident.Id, incident.Truth)
+		e.table.Digest.Add(incident.Id, incident.Truth)
 		e.amend(incident)
-		e.incidentsChanged(tenantOf(incident))
+		e.incidentsChanged(incidents.TenantOf(incident))
 		if task := e.named(taskKey{a.task.Tenant, a.task.Id}); task.exists() {
 			task.call(a.spec.index).retakeProof(earlier)
 		}

@@ -5,6 +5,7 @@ import (
 
 	"larchfield.example/unidose/internal/core/engine"
 	et "larchfield.example/unidose/internal/core/engine/enginetest"
+	"larchfield.example/unidose/internal/core/engine/incidents"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -22,7 +23,7 @@ const (
 )
 
 func TestEachRefIsOnePerformanceHoweverPartialItsReplies(t *testing.T) {
-	const twice, voided, different = engine.PerformedTwice, engine.VoidedButPerformed, engine.DifferentReply
+	const twice, voided, different = incidents.PerformedTwice, incidents.VoidedButPerformed, incidents.DifferentReply
 	type step func(t *testing.T, c *et.Cell, call string)
 	says := func(reply string) step { return func(_ *testing.T, c *et.Cell, call string) { c.ReplyTo(call, reply) } }
 	adds := func(reply string) step {
@@ -127,5 +128,5 @@ func TestAnEarlierAttemptsPartialReplyIsNoProofOfOneThatWasNeverSent(t *testing.
 		t.Fatalf("a denial of the dose met %+v", got)
 	}
 	showLog(c, call, false, final1)
-	wantIncidents(t, c, 4, engine.VoidedButPerformed)
+	wantIncidents(t, c, 4, incidents.VoidedButPerformed)
 }

@@ -20,7 +20,7 @@ func (t liveTask) takePosition() {
 	e := t.engine
 	e.state.LastPosition++
 	t.Position = e.state.LastPosition
-	e.table.digest.addNumber(t.Admission)
+	e.table.Digest.AddNumber(t.Admission)
 	t.placeInChain()
 	t.joinLanes()
 }

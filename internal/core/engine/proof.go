@@ -6,6 +6,8 @@ import (
 	"strconv"
 	"strings"
 
+	"larchfield.example/unidose/internal/core/callid"
+	"larchfield.example/unidose/internal/core/engine/incidents"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -45,8 +47,8 @@ func attemptsPrefix(id string) string { return id[:strings.LastIndexByte(id, ':'
 
 // findAttempt also finds the attempts that a tenant made in another cell.
 func (e *Engine) findAttempt(id string) (found attempt, made bool) {
-	tenant, name, _ := ParseCall(id)
-	index, known := FindCall(e.rules, CallName(id))
+	tenant, name, _ := callid.Parse(id)
+	index, known := FindCall(e.rules, callid.Name(id))
 	if attemptNumber(id) == 0 || !known {
 		return attempt{}, false
 	}
@@ -87,7 +89,7 @@ func settledOf(task *wire.Task, id string) *wire.Settled {
 	number := attemptNumber(id)
 	for _, settled := range task.GetSettled() {
 		folded := settled.VoidFrom != 0 && settled.VoidFrom <= number && number < attemptNumber(settled.Call)
-		if settled.Call == id || folded && CallName(settled.Call) == CallName(id) {
+		if settled.Call == id || folded && callid.Name(settled.Call) == callid.Name(id) {
 			return settled
 		}
 	}
@@ -99,7 +101,7 @@ func InstanceOf(task *wire.Task, id string) string {
 	if settled := settledOf(task, id); settled != nil && settled.Instance != nil {
 		return *settled.Instance
 	}
-	return callNamed(task, CallName(id)).GetInstance()
+	return callNamed(task, callid.Name(id)).GetInstance()
 }
 
 func (a attempt) instance() string { return InstanceOf(a.task, a.id) }
@@ -123,13 +125,13 @@ func (a attempt) contradiction(truth []byte) string {
 	case !held, len(believed) == 0 && len(truth) == 0:
 	case len(believed) > 0 && len(truth) > 0:
 		if !a.program.Agree(a.spec.index, believed, truth) {
-			return DifferentReply
+			return incidents.DifferentReply
 		}
 	case a.spec.Harmless: // Whether such a call was performed matters to nobody.
 	case len(truth) == 0:
-		return PerformedButVoid
+		return incidents.PerformedButVoid
 	default:
-		return VoidedButPerformed
+		return incidents.VoidedButPerformed
 	}
 	return ""
 }
@@ -139,7 +141,7 @@ func (a attempt) incident(kind string, truth []byte, from informant) *wire.Incid
 	incident := &wire.Incident{
 		Id: a.id + "/" + kind, Kind: kind, Call: a.id, Instance: a.instance(), Request: a.task.Request, AdmittedMs: a.task.AdmittedMs,
 		Believed: bytes.Clone(believed), Truth: bytes.Clone(truth), Shim: strings.Clone(from.shim), Reporter: from.person,
-		Taken: kind == VoidedButPerformed && a.call().Taken == a.number,
+		Taken: kind == incidents.VoidedButPerformed && a.call().Taken == a.number,
 	}
 	if string(truth) == Unreadable {
 		incident.Id += "/unreadable" // The same proof may yet come in a form that can be read.
@@ -155,7 +157,7 @@ func (a attempt) incident(kind string, truth []byte, from informant) *wire.Incid
 // weigh raises an incident if the truth contradicts what was believed of the attempt.
 func (e *Engine) weigh(a attempt, truth []byte, from informant) {
 	kind := a.contradiction(truth)
-	if kind == "" || kind == PerformedButVoid && e.stoodForAnother(a) {
+	if kind == "" || kind == incidents.PerformedButVoid && e.stoodForAnother(a) {
 		return
 	}
 	e.raise(a.incident(kind, truth, from))
@@ -168,8 +170,8 @@ func (e *Engine) weigh(a attempt, truth []byte, from informant) {
 // of an earlier one. takeProof asks for such a word when that one's reply can't be read.
 func (e *Engine) stoodForAnother(a attempt) bool {
 	said := a.settled()
-	return said != nil && said.Shim == "" && slices.ContainsFunc(e.incidentsUnder(attemptsPrefix(a.id)), func(incident *wire.Incident) bool {
-		return incident.Kind == VoidedButPerformed && attemptNumber(incident.Call) < a.number &&
+	return said != nil && said.Shim == "" && slices.ContainsFunc(e.incidents.Under(attemptsPrefix(a.id)), func(incident *wire.Incident) bool {
+		return incident.Kind == incidents.VoidedButPerformed && attemptNumber(incident.Call) < a.number &&
 			a.bearsOut(incident.Truth, said.Reply)
 	})
 }
@@ -189,12 +191,12 @@ func (a attempt) bearsOut(truth, said []byte) bool {
 // it turn out void there is no attempt 3.
 func (c call) takeProof() {
 	e, task := c.task.engine, c.task
-	if c.Stage != wire.Call_NEEDED || len(e.state.Incidents) == 0 {
+	if c.Stage != wire.Call_NEEDED || len(e.incidents.All()) == 0 {
 		return
 	}
 	proves, performed := c.provesPerformed(), false
 	var partial *wire.Incident
-	for _, incident := range e.state.Incidents {
+	for _, incident := range e.incidents.All() {
 		if !proves(incident) {
 			continue
 		}
@@ -225,7 +227,7 @@ func (c call) takeProof() {
 func (c call) provesPerformed() func(*wire.Incident) bool {
 	own := attemptsPrefix(c.attemptID())
 	return func(incident *wire.Incident) bool {
-		return incident.Kind == VoidedButPerformed && (strings.HasPrefix(incident.Call, own) || c.repeatsForgotten(incident))
+		return incident.Kind == incidents.VoidedButPerformed && (strings.HasPrefix(incident.Call, own) || c.repeatsForgotten(incident))
 	}
 }
 
@@ -241,19 +243,19 @@ func (c call) doubtUnsent() {
 
 // takeEvidence weighs what a person found in an action log.
 func (e *Engine) takeEvidence(evidence *wire.Evidence) Receipt {
-	tenant, _, _ := ParseCall(evidence.Call)
+	tenant, _, _ := callid.Parse(evidence.Call)
 	if refusal := e.Serves(tenant); refusal != Accepted {
 		return Receipt{Refusal: refusal, Owner: e.Owner(tenant)}
 	}
-	if err := e.roomForEvidence(tenant); err != nil {
+	if err := e.incidents.RoomForEvidence(tenant); err != nil {
 		return Receipt{Refusal: Declined, Why: err.Error()}
 	}
 	if !isSound(evidence) {
 		return Receipt{Refusal: Malformed}
 	}
-	incidents := len(e.state.Incidents)
-	if request := e.weighEvidence(evidence); len(e.state.Incidents) > incidents {
-		_, id, _ := ParseCall(evidence.Call)
+	before := len(e.incidents.All())
+	if request := e.weighEvidence(evidence); len(e.incidents.All()) > before {
+		_, id, _ := callid.Parse(evidence.Call)
 		e.fileChange("evidence", evidence.By, tenant, id, request)
 	}
 	return Receipt{}
@@ -309,7 +311,7 @@ func (e *Engine) weighPerformances(a attempt, evidence *wire.Evidence) {
 		return
 	}
 	if e.blamesLoggedVoid(evidence) {
-		broken := a.incident(VoidedButPerformed, evidence.Replies[own], from)
+		broken := a.incident(incidents.VoidedButPerformed, evidence.Replies[own], from)
 		broken.Believed, broken.Taken = nil, true
 		e.raise(broken)
 	}

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/engine/outbound"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/core/wire/batch"
@@ -41,7 +42,7 @@ func (e *Engine) gradeQuiz(reply *wire.Reply) {
 	if e.hasLibrary(1) {
 		return
 	}
-	_, _, system := ParseCall(reply.Call)
+	_, _, system := callid.Parse(reply.Call)
 	if in := e.directory.find(system, reply.Instance); in != nil && in.awake && in.Grade(reply) {
 		e.noteLostCalls(in)
 	}
@@ -49,7 +50,7 @@ func (e *Engine) gradeQuiz(reply *wire.Reply) {
 
 // wasQuizzed reports whether a log's word that the call is void may be only a stranger's answer to such a quiz.
 func (e *Engine) wasQuizzed(evidence *wire.Evidence) bool {
-	_, _, system := ParseCall(evidence.Call)
+	_, _, system := callid.Parse(evidence.Call)
 	in := e.directory.find(system, wire.InstanceID(evidence.Instance))
 	return in != nil && in.WasQuizzed(evidence.Call)
 }

@@ -4,6 +4,8 @@ import (
 	"strings"
 
 	"larchfield.example/unidose/internal/core/archive"
+	"larchfield.example/unidose/internal/core/engine/ondisk"
+	"larchfield.example/unidose/internal/core/engine/planning"
 	"larchfield.example/unidose/internal/core/shelf"
 	"larchfield.example/unidose/internal/core/wire"
 )
@@ -27,7 +29,7 @@ func (e *Engine) TakeReadahead() (readahead Readahead, needed bool) {
 	// The rules may read other tags than they claim, but don't say which. To read a thousand entries a second
 	// costs little, and covers whole histories in a cell so quiet that its pages could be cold.
 	const usPerSpareRead, maxSpareReads = 1000, 2000
-	readahead = Readahead{records: e.table.records.TakeReadahead(), entries: e.table.entries.TakeReadahead()}
+	readahead = Readahead{records: e.table.Records.TakeReadahead(), entries: e.table.Entries.TakeReadahead()}
 	if readahead.entries != nil {
 		readahead.spareReads, e.readaheadUS = int(min((e.stampUS-e.readaheadUS)/usPerSpareRead, maxSpareReads)), e.stampUS
 	}
@@ -42,13 +44,13 @@ func (readahead Readahead) Run() {
 
 // expectRecords takes in those of the task's overrides, which a cancellation covers.
 func (e *Engine) expectRecords(notice *wire.Notice) {
-	for overrides := range MaxOverrides + 1 {
-		e.table.records.ExpectLatest(notice.GetTenant(), notice.GetId()+strings.Repeat(OverrideSuffix, overrides))
+	for overrides := range ondisk.MaxOverrides + 1 {
+		e.table.Records.ExpectLatest(notice.GetTenant(), notice.GetId()+strings.Repeat(ondisk.OverrideSuffix, overrides))
 	}
 }
 
 // expectRead is for a claim of a task that was just admitted. The ticket is for read and prefetchRead.
-func (e *Engine) expectRead(tenant string, claim Claim, sinceMS int64) archive.Ticket {
+func (e *Engine) expectRead(tenant string, claim planning.Claim, sinceMS int64) archive.Ticket {
 	if !claim.History {
 		return 0
 	}
@@ -58,6 +60,6 @@ func (e *Engine) expectRead(tenant string, claim Claim, sinceMS int64) archive.T
 // prefetchRead is for a task that is about to run, and has yet to read that claim.
 func (e *Engine) prefetchRead(ticket archive.Ticket) {
 	if ticket != 0 {
-		e.table.entries.PrefetchExpected(&e.burst, ticket)
+		e.table.Entries.PrefetchExpected(&e.burst, ticket)
 	}
 }

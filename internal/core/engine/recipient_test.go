@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/engine"
 	et "larchfield.example/unidose/internal/core/engine/enginetest"
 	"larchfield.example/unidose/internal/core/wire"
@@ -18,7 +19,7 @@ func wantQuizzes(t *testing.T, c *et.Cell, want ...string) {
 	var got []string
 	for _, vote := range c.Epoch("cabinet").Stream() {
 		for quiz := range strings.FieldsSeq(vote.Quizzes) {
-			_, id, _ := engine.ParseCall(quiz)
+			_, id, _ := callid.Parse(quiz)
 			got = append(got, id)
 		}
 	}

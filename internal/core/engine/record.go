@@ -1,39 +1,19 @@
 package engine
 
 import (
-	"iter"
 	"strings"
 
+	"larchfield.example/unidose/internal/core/engine/ondisk"
+	"larchfield.example/unidose/internal/core/engine/planning"
 	"larchfield.example/unidose/internal/core/wire"
 )
-
-// CallsOf yields a task's calls with their names. A record may be older than the build, so
-// only its own names say which call is which.
-func CallsOf(task *wire.Task) iter.Seq2[string, *wire.Call] {
-	return func(yield func(string, *wire.Call) bool) {
-		name, rest := "", task.CallNames
-		for _, call := range task.Calls {
-			if name, rest, _ = strings.Cut(rest, " "); !yield(name, call) {
-				return
-			}
-		}
-	}
-}
-
-// NamesItsCalls reports whether a task has one name for each of its calls.
-func NamesItsCalls(task *wire.Task) bool {
-	if task.CallNames == "" {
-		return len(task.Calls) == 0
-	}
-	return len(task.Calls) == strings.Count(task.CallNames, " ")+1
-}
 
 // end turns a decided task into a record.
 func (e *Engine) end(task liveTask) {
 	e.assert(task.isDecided() && !task.HoldsClaims, "a task ends only once it is decided and holds nothing")
 	task.EndedMs, task.Resumed = e.state.NowMs, 0
 	outcome := task.outcomeIn(task.outcome)
-	if outcome.Result == Failed {
+	if outcome.Result == planning.Failed {
 		outcome.Reason = strings.Clone(outcome.Reason) // Both counts keep the latest.
 	}
 	e.recentEnds.add(outcome, e.state.NowMs)
@@ -50,7 +30,7 @@ func (e *Engine) remove(task liveTask) {
 }
 
 // file puts a record in the next slot, where it takes its id from whatever had that. It returns the record encoded.
-func (e *Engine) file(record *wire.Task, plan *Plan) []byte {
+func (e *Engine) file(record *wire.Task, plan *planning.Plan) []byte {
 	e.scratch = wire.Append(e.scratch[:0], record, record.SizeVT())
 	return e.fileEncoded(record, plan, e.scratch)
 }
@@ -70,15 +50,15 @@ func (t liveTask) file() []byte {
 }
 
 // filingPlan has as much of the task's Plan as it takes to file or to park it.
-func (t liveTask) filingPlan() Plan {
-	return Plan{Unknown: t.unplanned, DatedNS: t.datedNS, Subject: t.subject()}
+func (t liveTask) filingPlan() planning.Plan {
+	return planning.Plan{Unknown: t.unplanned, DatedNS: t.datedNS, Subject: t.subject()}
 }
 
-func (e *Engine) fileEncoded(record *wire.Task, plan *Plan, encoded []byte) []byte {
-	slot := e.table.records.Append(itemOf(record, plan.Subject, encoded))
-	filed := e.table.records.Newest()
+func (e *Engine) fileEncoded(record *wire.Task, plan *planning.Plan, encoded []byte) []byte {
+	slot := e.table.Records.Append(ondisk.ItemOf(record, plan.Subject, encoded))
+	filed := e.table.Records.Newest()
 	e.awaitExpiry(slot, record, plan)
-	e.freeParkedID(record.Tenant, record.Id)
+	e.queues.FreeParkedID(record.Tenant, record.Id)
 	if record.Overriding != nil {
 		e.keepFirst(record)
 	}
@@ -92,11 +72,6 @@ func programOf(rules Rules, task *wire.Task) Program {
 	return program
 }
 
-// keptFromMS is when a record's retention begins, or zero if it has no end. A cancellation
-// speaks for a whole retention of its own.
-func keptFromMS(record *wire.Task) int64 {
-	if record.EndedMs == 0 {
-		return 0
-	}
-	return max(record.EndedMs, record.Cancellation.GetAtMs(), record.KeptFromMs)
+func plannerOf(rules Rules) func(*wire.Task) *planning.Plan {
+	return func(task *wire.Task) *planning.Plan { return programOf(rules, task).Plan() }
 }

@@ -6,6 +6,7 @@ import (
 
 	"larchfield.example/unidose/internal/core/engine"
 	et "larchfield.example/unidose/internal/core/engine/enginetest"
+	"larchfield.example/unidose/internal/core/engine/incidents"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -42,7 +43,7 @@ func TestARelayedReplyIsProofOnlyAboutATaskThatHasBeenInTheCellThatAsked(t *test
 	wantIncidents(t, c, 2)
 	relaySecondDose(c, "a", inA)
 	relaySecondDose(c, "b", inB)
-	wantIncidents(t, c, 4, engine.PerformedTwice, engine.PerformedTwice)
+	wantIncidents(t, c, 4, incidents.PerformedTwice, incidents.PerformedTwice)
 }
 
 func TestRelayedRepliesCannotHaltACell(t *testing.T) {

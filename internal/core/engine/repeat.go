@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidwall/gjson"
 
+	"larchfield.example/unidose/internal/core/engine/incidents"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -79,9 +80,9 @@ func (e *Engine) firstReply(a attempt, reply *wire.Reply) []byte {
 		}
 		return nil
 	}
-	for _, kind := range [...]string{VoidedButPerformed, DifferentReply} {
-		if i, known := e.findIncident(a.id + "/" + kind); known {
-			return e.state.Incidents[i].Truth
+	for _, kind := range [...]string{incidents.VoidedButPerformed, incidents.DifferentReply} {
+		if incident := e.incidents.Find(a.id + "/" + kind); incident != nil {
+			return incident.Truth
 		}
 	}
 	// An unasked reply may be the only one, as on a new connection, and a person may have miscounted. So the
@@ -100,13 +101,13 @@ func (e *Engine) heardOf(settled *wire.Settled) []byte {
 	if len(settled.Heard) > 0 || len(settled.Reply) == 0 {
 		return settled.Heard
 	}
-	return e.table.get(heardKey(settled.Call))
+	return e.table.Get(heardKey(settled.Call))
 }
 
 func (e *Engine) keepHeard(a attempt, reply []byte) {
 	resolved, readable := len(a.settled().GetReply()) > 0, len(reply) > 0 && string(reply) != Unreadable
 	if resolved && readable && len(a.heard) == 0 && !a.isAmong(e.repeatsOf(a), reply) {
-		e.table.set(heardKey(a.id), bytes.Clone(reply))
+		e.table.Set(heardKey(a.id), bytes.Clone(reply))
 	}
 }
 
@@ -139,7 +140,7 @@ func (c call) weighHeard(reply *wire.Reply) {
 }
 
 func (e *Engine) repeatsOf(a attempt) []*wire.Incident {
-	return e.incidentsUnder(a.id + "/" + PerformedTwice + "/")
+	return e.incidents.Under(a.id + "/" + incidents.PerformedTwice + "/")
 }
 
 func (a attempt) isAmong(repeats []*wire.Incident, reply []byte) bool {
@@ -198,11 +199,11 @@ func mayBeAmong(replies [][]byte, reply []byte) bool {
 // raiseRepeat gives the repeat the first free number. Unless atUS is zero, it counts from
 // then: a restored cell may have given the id to a resend, long after the task's admission.
 func (e *Engine) raiseRepeat(a attempt, reply []byte, atUS int64, from informant) {
-	repeat := a.incident(PerformedTwice, reply, from)
+	repeat := a.incident(incidents.PerformedTwice, reply, from)
 	repeat.AdmittedMs = max(repeat.AdmittedMs, min(atUS/1000, e.state.NowMs))
 	for number, prefix := 1, repeat.Id+"/"; number <= MaxEvidenceReplies; number++ {
 		repeat.Id = prefix + strconv.Itoa(number)
-		if _, taken := e.findIncident(repeat.Id); !taken {
+		if e.incidents.Find(repeat.Id) == nil {
 			e.raise(repeat)
 			return
 		}

@@ -7,6 +7,7 @@ import (
 
 	"larchfield.example/unidose/internal/core/engine"
 	et "larchfield.example/unidose/internal/core/engine/enginetest"
+	"larchfield.example/unidose/internal/core/engine/incidents"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -59,7 +60,7 @@ func TestACallWhoseLongReplyIsOnlyAnErrorMayBeVoided(t *testing.T) {
 }
 
 func TestEachPerformanceThatRepliesCountsOnce(t *testing.T) {
-	const twice, voided, different = engine.PerformedTwice, engine.VoidedButPerformed, engine.DifferentReply
+	const twice, voided, different = incidents.PerformedTwice, incidents.VoidedButPerformed, incidents.DifferentReply
 	for name, test := range map[string]struct {
 		// first is all that happens before the second reply comes.
 		first func(t *testing.T, c *et.Cell, call string)
@@ -110,7 +111,7 @@ func TestAGoodReplyDoesNotHideALongOneThatSaidSomethingElse(t *testing.T) {
 	c.ReplyTo(call, et.Empty)
 	c.Want("o1", "in_doubt")
 	resolveAs(t, c, call, et.Released)
-	wantIncidents(t, c, 4, engine.PerformedTwice)
+	wantIncidents(t, c, 4, incidents.PerformedTwice)
 }
 
 func TestTwoShimsThatHeardDifferentRepliesProveASecondDose(t *testing.T) {
@@ -125,7 +126,7 @@ func TestTwoShimsThatHeardDifferentRepliesProveASecondDose(t *testing.T) {
 		report(c, &wire.Reply{Call: call, Body: []byte(releasedThrice), Shim: "stranger"})
 		wantIncidents(t, c, 1)
 		report(c, &wire.Reply{Call: call, Body: []byte(releasedAgain), Shim: shims[1]})
-		wantIncidents(t, c, 2, engine.PerformedTwice)
+		wantIncidents(t, c, 2, incidents.PerformedTwice)
 	}
 }
 
@@ -139,10 +140,10 @@ func TestASecondReplyThatComesAfterAMoveCountsInTheNewCell(t *testing.T) {
 		for _, relay := range a.Relays("") {
 			report(b, relay.Reply)
 		}
-		wantIncidents(t, b, 2, engine.PerformedTwice)
+		wantIncidents(t, b, 2, incidents.PerformedTwice)
 	}
 	move(t, b, a)
-	wantIncidents(t, a, 2, engine.PerformedTwice)
+	wantIncidents(t, a, 2, incidents.PerformedTwice)
 }
 
 func TestASecondReplyCountsItsDoseAfterSettleWasAskedAndAPersonAnswered(t *testing.T) {
@@ -153,10 +154,10 @@ func TestASecondReplyCountsItsDoseAfterSettleWasAskedAndAPersonAnswered(t *testi
 		units                    int64
 		kinds                    []string
 	}{
-		"two replies":                   {et.Released, et.Released, releasedAgain, 8, []string{engine.PerformedTwice}},
+		"two replies":                   {et.Released, et.Released, releasedAgain, 8, []string{incidents.PerformedTwice}},
 		"one reply, twice":              {et.Released, et.Released, et.Released, 4, nil},
-		"one reply, and a wrong count":  {miscounted, et.Released, et.Released, 4, []string{engine.DifferentReply}},
-		"a void, and then the one dose": {miscounted, et.Void, et.Released, 4, []string{engine.DifferentReply, engine.PerformedButVoid}},
+		"one reply, and a wrong count":  {miscounted, et.Released, et.Released, 4, []string{incidents.DifferentReply}},
+		"a void, and then the one dose": {miscounted, et.Void, et.Released, 4, []string{incidents.DifferentReply, incidents.PerformedButVoid}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := et.New(t)
@@ -204,7 +205,7 @@ func TestRepliesThatDifferOnlyInTheirRefsAreTwoPerformances(t *testing.T) {
 				replyUnasked(c, call, reply)
 			}
 			if c.Want("o1", "dispensed"); test.twice {
-				wantIncidents(t, c, 8, engine.PerformedTwice)
+				wantIncidents(t, c, 8, incidents.PerformedTwice)
 			} else {
 				wantIncidents(t, c, 4)
 			}
@@ -218,7 +219,7 @@ func TestADoubleChargeIsAnIncident(t *testing.T) {
 	c.Reply("cabinet", "o1", et.Released)
 	c.Reply("billing", "o1", `{"ref":"one"}`)
 	replyUnasked(c, c.Call("billing", "o1", 1), `{"ref":"two"}`)
-	wantIncidents(t, c, 1, engine.PerformedTwice)
+	wantIncidents(t, c, 1, incidents.PerformedTwice)
 }
 
 // The one reply is unasked if it comes on a new connection, or after its shim has stopped waiting.
@@ -229,7 +230,7 @@ func TestOneUnaskedReplyAndAPersonsWrongCountAreOneDose(t *testing.T) {
 	for range 2 {
 		replyUnasked(c, call, releasedAs(`"ref":"one"`))
 	}
-	wantIncidents(t, c, 4, engine.DifferentReply)
+	wantIncidents(t, c, 4, incidents.DifferentReply)
 }
 
 func TestTwoRepliesThatBothFollowAResolutionAreTwoPerformances(t *testing.T) {
@@ -246,7 +247,7 @@ func TestTwoRepliesThatBothFollowAResolutionAreTwoPerformances(t *testing.T) {
 			for _, reply := range []string{test.first, test.second, test.first, test.second} {
 				c.ReplyTo(call, reply)
 			}
-			wantIncidents(t, c, 8, engine.PerformedTwice)
+			wantIncidents(t, c, 8, incidents.PerformedTwice)
 		})
 	}
 }
@@ -256,9 +257,9 @@ func TestAReplyThatDiffersFromTheLoggedOneIsASecondDoseThoughItComesFirst(t *tes
 	call := doubtFour(c)
 	resolveFromLog(t, c, call, releasedAs(`"ref":"one"`))
 	replyUnasked(c, call, `{"ref":"two","released":true,"remaining":92}`)
-	wantIncidents(t, c, 8, engine.PerformedTwice)
+	wantIncidents(t, c, 8, incidents.PerformedTwice)
 	c.ReplyTo(call, releasedAs(`"ref": "one"`))
-	wantIncidents(t, c, 8, engine.PerformedTwice)
+	wantIncidents(t, c, 8, incidents.PerformedTwice)
 }
 
 func TestASecondReplyToAResolvedCallCountsInTheNewCell(t *testing.T) {
@@ -272,7 +273,7 @@ func TestASecondReplyToAResolvedCallCountsInTheNewCell(t *testing.T) {
 		relay.Reply.RelayedBy = "a"
 		report(b, relay.Reply)
 	}
-	wantIncidents(t, b, 8, engine.PerformedTwice)
+	wantIncidents(t, b, 8, incidents.PerformedTwice)
 }
 
 func TestAReplyThatFollowedAResolutionIsGoneWithItsRecord(t *testing.T) {
@@ -302,7 +303,7 @@ func TestACopyThatOvertakesItsReplyIsNoSecondDoseAfterAWrongGuess(t *testing.T) 
 		replyUnasked(c, call, reply)
 		c.ReplyTo(call, reply)
 		showLog(c, call, false, reply)
-		wantIncidents(t, c, 4, engine.DifferentReply)
+		wantIncidents(t, c, 4, incidents.DifferentReply)
 	}
 }
 
@@ -312,9 +313,9 @@ func TestAReplyThatDiffersFromTheLoggedOneOnlyInItsRefIsASecondDose(t *testing.T
 		call := doubtFour(c)
 		resolveFromLog(t, c, call, releasedAs(logged))
 		replyUnasked(c, call, releasedAs(`"ref":"two"`))
-		wantIncidents(t, c, 8, engine.PerformedTwice)
+		wantIncidents(t, c, 8, incidents.PerformedTwice)
 		c.ReplyTo(call, releasedAs(`"ref":"one"`))
-		wantIncidents(t, c, 8, engine.PerformedTwice)
+		wantIncidents(t, c, 8, incidents.PerformedTwice)
 	}
 }
 
@@ -325,5 +326,5 @@ func TestAnErrorWithARefOfItsOwnHidesNoSecondRelease(t *testing.T) {
 	c.ReplyTo(call, first)
 	replyUnasked(c, call, `{"ref":"e7","error":"busy"}`)
 	showLog(c, call, false, first, second)
-	wantIncidents(t, c, 8, engine.PerformedTwice)
+	wantIncidents(t, c, 8, incidents.PerformedTwice)
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -85,9 +86,9 @@ func (e *Engine) canHaveHeard(reply *wire.Reply, attempt heardBy, instance strin
 	if !e.hasLibrary(2) || !mayAnswerAQuiz(reply) {
 		return false
 	}
-	tenant, _, system := ParseCall(reply.Call)
+	tenant, _, system := callid.Parse(reply.Call)
 	in := e.directory.find(system, wire.InstanceID(instance))
-	return in != nil && in.listing.MayFront(reply.Shim) && e.roomForEvidence(tenant) == nil
+	return in != nil && in.listing.MayFront(reply.Shim) && e.incidents.RoomForEvidence(tenant) == nil
 }
 
 // mayAnswerAQuiz is true of a relay, since the incident that it is made from keeps no such mark.

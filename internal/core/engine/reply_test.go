@@ -6,6 +6,7 @@ import (
 
 	"larchfield.example/unidose/internal/core/engine"
 	et "larchfield.example/unidose/internal/core/engine/enginetest"
+	"larchfield.example/unidose/internal/core/engine/incidents"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -41,7 +42,7 @@ func TestOnlyAShimThatCanKnowMayReportACall(t *testing.T) {
 	c.Want("o1", "pending")
 	report("first", et.Released, engine.Accepted)
 	c.Want("o1", "dispensed")
-	wantIncidents(t, c, 1, engine.VoidedButPerformed)
+	wantIncidents(t, c, 1, incidents.VoidedButPerformed)
 }
 
 func TestAForgedReplyIsFoundOutByTheTrueOne(t *testing.T) {
@@ -51,7 +52,7 @@ func TestAForgedReplyIsFoundOutByTheTrueOne(t *testing.T) {
 	c.Reply("cabinet", "o1", et.Empty)
 	wantIncidents(t, c, 0)
 	c.Reply("cabinet", "o1", et.Released)
-	wantIncidents(t, c, 1, engine.DifferentReply)
+	wantIncidents(t, c, 1, incidents.DifferentReply)
 }
 
 func TestADoubtWaitsForAPersonIfItsSystemIgnoresSettle(t *testing.T) {
@@ -93,7 +94,7 @@ func TestACallIsMadeAgainHoweverOftenItIsVoidAndProofOfAnyAttemptStillCounts(t *
 		t.Errorf("the record has grown by %d entries", len(record.Settled))
 	}
 	c.ReplyTo(c.Call("cabinet", "o1", 12), releasedAgain)
-	wantIncidents(t, c, 2, engine.VoidedButPerformed)
+	wantIncidents(t, c, 2, incidents.VoidedButPerformed)
 }
 
 func tickUntilAsked(c *et.Cell, system string) {
@@ -183,7 +184,7 @@ func TestAnUnaskedReplyAnswersNothingButCanProveASecondDose(t *testing.T) {
 	replyUnasked(c, call, `{"remaining": 96, "released": true}`)
 	wantIncidents(t, c, 1)
 	replyUnasked(c, call, again)
-	wantIncidents(t, c, 2, engine.PerformedTwice)
+	wantIncidents(t, c, 2, incidents.PerformedTwice)
 	showLog(c, call, false, et.Released, again)
-	wantIncidents(t, c, 2, engine.PerformedTwice)
+	wantIncidents(t, c, 2, incidents.PerformedTwice)
 }

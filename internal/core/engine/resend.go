@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"larchfield.example/unidose/internal/core/engine/ondisk"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -12,7 +13,7 @@ import (
 // keeps the first resend that comes through each other door, and later ones are held to it.
 
 // resend answers a request whose id is already in use.
-func (e *Engine) resend(admit *wire.Admit, key taskKey, running liveTask, at stored, program Program) (receipt Receipt, known bool) {
+func (e *Engine) resend(admit *wire.Admit, key taskKey, running liveTask, at ondisk.Stored, program Program) (receipt Receipt, known bool) {
 	var task *wire.Task
 	var first Program
 	if running.exists() {
@@ -28,7 +29,7 @@ func (e *Engine) resend(admit *wire.Admit, key taskKey, running liveTask, at sto
 		if !e.hasLibrary(1) && earlier.Same(program) {
 			return Accepted
 		}
-		return checkResend(earlier, program, e.latestDateMS(task), e.skewMS())
+		return checkResend(earlier, program, e.latestDateMS(task), e.ages.SkewMS())
 	})
 	switch {
 	case refusal != Accepted:
@@ -44,7 +45,7 @@ func (e *Engine) resend(admit *wire.Admit, key taskKey, running liveTask, at sto
 	if len(request) == 0 {
 		request = slices.Clone(admit.Request)
 	}
-	task.Resends = append(task.Resends, &wire.Sending{Door: e.keepName(admit.Door), Request: request})
+	task.Resends = append(task.Resends, &wire.Sending{Door: e.tokens.KeepName(admit.Door), Request: request})
 	if running.exists() {
 		running.ownRare().Resends = task.Resends
 	} else {
@@ -69,13 +70,8 @@ func IsPlainResend(rules Rules, record *wire.Task, door string, request []byte) 
 
 // latestDateMS is the latest date that a request could have when the task was admitted. The cell's time may have lagged.
 func (e *Engine) latestDateMS(task *wire.Task) int64 {
-	return task.AdmittedMs + e.aheadMS()
+	return task.AdmittedMs + e.ages.AheadMS()
 }
-
-func (e *Engine) aheadMS() int64 { return e.state.Settings.GetAheadMs() + maxLagMS }
-
-// maxLagMS is how far a task's time of admission may be from the true time.
-const maxLagMS = 5000
 
 func checkResend(earlier, program Program, latestMS, skewMS int64) Refusal {
 	if !earlier.Same(program) {
@@ -88,8 +84,8 @@ func checkResend(earlier, program Program, latestMS, skewMS int64) Refusal {
 func (e *Engine) refile(key taskKey, task *wire.Task, program Program) {
 	if task.Parked {
 		_, at := e.locate(key)
-		e.assert(at.queued, "a task that was left behind is not filed again")
-		e.table.set(parkedKey(task.Tenant, at.place), wire.Marshal(task))
+		e.assert(at.Queued, "a task that was left behind is not filed again")
+		e.table.Set(ondisk.ParkedKey(task.Tenant, at.Place), wire.Marshal(task))
 		return
 	}
 	e.fileCopy(task, program) // A slot never changes, and a move that has passed the old one will come to the new.
@@ -120,26 +116,5 @@ func compareSendings(rules Rules, task *wire.Task, first Program, door string, c
 
 // moveWouldMiss reports whether a move may have copied all that it will of a stored task.
 func (e *Engine) moveWouldMiss(task *wire.Task) bool {
-	return e.stage(task.Tenant) == wire.Move_FROZEN || task.Parked && e.tenancy(task.Tenant).GetMove() != nil
-}
-
-// hasEarlierCopy reports whether this cell has that very record as it was before it was refiled, or
-// only the cancellation that overtook it.
-func (e *Engine) hasEarlierCopy(key taskKey, record *wire.Task) bool {
-	if additionsTo(record) == 0 {
-		return false
-	}
-	_, at := e.locate(key)
-	if overtaking := e.overtakingAt(at); overtaking.GetCancellation() != nil {
-		return !isOvertaking(record) && overtaking.Cancellation.EqualVT(record.Cancellation)
-	}
-	held, err := decodeStored(at.record())
-	return err == nil && held.EndedMs == record.EndedMs && additionsTo(held) < additionsTo(record)
-}
-
-func additionsTo(record *wire.Task) int {
-	if record.Cancellation != nil {
-		return len(record.Resends) + 1
-	}
-	return len(record.Resends) + record.NameEntry.SizeVT()
+	return e.homes.Stage(task.Tenant) == wire.Move_FROZEN || task.Parked && e.homes.Tenancy(task.Tenant).GetMove() != nil
 }

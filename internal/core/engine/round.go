@@ -3,6 +3,7 @@ package engine
 import (
 	"github.com/tidwall/btree"
 
+	"larchfield.example/unidose/internal/core/engine/planning"
 	"larchfield.example/unidose/internal/core/fair"
 )
 
@@ -63,7 +64,7 @@ func (t liveTask) openRoundBehind(ahead liveTask) (opened bool) {
 // leaveRound comes just before a task lets go of its claims.
 func (t liveTask) leaveRound() {
 	e := t.engine
-	if t.HoldsClaims && t.result() != Failed {
+	if t.HoldsClaims && t.result() != planning.Failed {
 		e.state.FoundRoundsPpm -= (e.state.FoundRoundsPpm + foundSamples - 1) / foundSamples
 	}
 	if t.OpensRound {

@@ -53,7 +53,7 @@ func (t liveTask) vacate() {
 // hasVacated reports whether the task had that position on the restored disks, and may go back to it.
 func (t liveTask) hasVacated(position uint64) bool {
 	e := t.engine
-	if position > e.state.Fence.Position || e.tenancy(t.tenantName()).GetReplayedTo() != nil {
+	if position > e.state.Fence.Position || e.homes.Tenancy(t.tenantName()).GetReplayedTo() != nil {
 		return false
 	}
 	return slices.ContainsFunc(e.state.Vacated, func(was *wire.Task) bool {
@@ -67,7 +67,7 @@ func (t liveTask) keepSeat(logged *wire.Seat) *wire.Seat {
 	if logged.Cell == e.cell && logged.Position == t.Position {
 		return logged
 	}
-	hasReturned := e.tenancy(t.tenantName()).GetReplayedTo() != nil
+	hasReturned := e.homes.Tenancy(t.tenantName()).GetReplayedTo() != nil
 	mayBeTaken := logged.Position <= max(e.state.Fence.Position, e.state.PushedTo)
 	if logged.Cell == e.cell && (mayBeTaken || !hasReturned) {
 		e.state.PushedTo = t.Position
@@ -80,21 +80,21 @@ func (t liveTask) keepSeat(logged *wire.Seat) *wire.Seat {
 // followTo counts a move of the tenant, unless its next task's seat comes after the last one's as it is.
 // The move has no other effect, like one that was undone.
 func (e *Engine) followTo(name string, seat *wire.Seat) {
-	last := e.tenancy(name).GetReplayedTo()
+	last := e.homes.Tenancy(name).GetReplayedTo()
 	if seat.Cell != cmp.Or(last.GetCell(), e.cell) || seat.Position < last.GetPosition() {
-		tenant := e.tenancyOrFounding(name)
+		tenant := e.homes.TenancyOrFounding(name)
 		home := proto.CloneOf(tenant.Home)
 		home.Version++
-		e.takeHome(tenant, home)
+		e.homes.Take(tenant, home)
 	} else if last == nil {
 		return
 	}
-	e.tenancy(name).ReplayedTo = seat
+	e.homes.Tenancy(name).ReplayedTo = seat
 }
 
 // endReplayedStays puts whatever this cell does next after all that it has replayed.
 func (e *Engine) endReplayedStays() {
-	for _, tenant := range e.state.Tenants {
+	for _, tenant := range e.homes.All() {
 		if tenant.ReplayedTo != nil && tenant.Home.Cell == e.cell {
 			e.followTo(tenant.Home.Tenant, &wire.Seat{Cell: e.cell, Position: e.state.LastPosition})
 		}

@@ -3,17 +3,15 @@ package engine
 import (
 	"errors"
 
+	"larchfield.example/unidose/internal/core/engine/ages"
 	"larchfield.example/unidose/internal/core/wire"
 )
-
-// maxSettingMS is a hundred years, which keeps every sum of times from overflowing.
-const maxSettingMS = 100 * 366 * 24 * 3_600_000
 
 func (e *Engine) changeSettings(settings *wire.Settings) error {
 	// The command checks more, but nothing that arrives by the API may get past this.
 	if min(settings.WindowMs, settings.DeadlineMs, int64(settings.MaxInFlight), int64(settings.CallTicks)) <= 0 || settings.AheadMs < 0 ||
 		len(settings.Deferrable) > 0 && settings.MaxDeferred == 0 ||
-		max(settings.WindowMs, settings.DeadlineMs, settings.AheadMs, settings.RetentionMs) > maxSettingMS ||
+		max(settings.WindowMs, settings.DeadlineMs, settings.AheadMs, settings.RetentionMs) > ages.MaxSettingMS ||
 		settings.RetentionMs < settings.WindowMs+settings.AheadMs+settings.DeadlineMs {
 		return errors.New("a setting is missing or out of range, or records would not be kept for as long as they count")
 	}
@@ -29,22 +27,14 @@ func (e *Engine) changeSettings(settings *wire.Settings) error {
 		e.state.Replay = &wire.Replay{} // Its run chose what to pass over by the old retention, and must be repeated.
 	}
 	if settings.RetentionMs < e.state.Settings.GetRetentionMs() {
-		e.state.ShortenedAtMs, e.state.FormerRetentionMs = e.state.NowMs, e.retentionMS()
+		e.state.ShortenedAtMs, e.state.FormerRetentionMs = e.state.NowMs, e.ages.RetentionMS()
 	}
 	e.state.WidestWindowMs = max(e.state.WidestWindowMs, e.state.Settings.GetWindowMs())
 	if settings.WindowMs != e.state.Settings.GetWindowMs() && e.hasLibrary(1) {
 		e.pinWindows()
 	}
-	e.changeAgreed(settings)
+	e.ages.ChangeAgreed(settings)
 	e.state.Settings = settings
 	e.wakeAll() // Limits may have risen.
 	return nil
-}
-
-// keptWindowMS is how long histories keep their entries. A window that was narrowed by
-// mistake may be put back, and must then find them all. But a history must go with its
-// last record, so it can't be kept for longer than retention allows.
-func (e *Engine) keptWindowMS() int64 {
-	s := e.state.Settings
-	return max(s.GetWindowMs(), min(e.state.WidestWindowMs, e.retentionMS()-s.GetDeadlineMs()))
 }

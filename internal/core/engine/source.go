@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"strings"
 
+	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -44,10 +45,10 @@ func (e *Engine) forestallsAnother(from *wire.Section, close *wire.CloseEpoch) b
 func mayGive(from *wire.Section, command *wire.Command) bool {
 	switch kind := command.Kind.(type) {
 	case *wire.Command_Reply:
-		_, _, called := ParseCall(kind.Reply.Call)
+		_, _, called := callid.Parse(kind.Reply.Call)
 		return called == from.System
 	case *wire.Command_BadReply:
-		_, _, called := ParseCall(kind.BadReply.Call)
+		_, _, called := callid.Parse(kind.BadReply.Call)
 		return called == from.System
 	case *wire.Command_OpenEpoch:
 		return kind.OpenEpoch.Shim == from.Shim && owns(from, kind.OpenEpoch)
@@ -79,7 +80,7 @@ func owns(from *wire.Section, command aboutEpoch) bool {
 func (e *Engine) refuse(from *wire.Section, kind, call string) {
 	left := &e.intake.leftovers
 	if left.Refusals++; left.Refusals == 1 {
-		_, position := ParseOrigin(call)
+		_, position := callid.Origin(call)
 		left.Refused = RefusedReport{strings.Clone(from.Shim), kind, position}
 	}
 }

@@ -26,7 +26,7 @@ type Agreed struct {
 
 // Terms returns the cell's. That is known itself, if it is still true.
 func (e *Engine) Terms(known *Terms) *Terms {
-	library, agreed, former := int(e.state.Version.GetLibrary()), e.state.Settings.GetAgreed(), e.FormerlyAgreed()
+	library, agreed, former := int(e.state.Version.GetLibrary()), e.state.Settings.GetAgreed(), e.ages.FormerlyAgreed()
 	if known != nil && known.Library == library && known.Agreed.Text == agreed && slices.EqualFunc(known.Former, former, isFormer) {
 		return known
 	}

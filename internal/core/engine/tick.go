@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"larchfield.example/unidose/internal/core/engine/outbound"
+	"larchfield.example/unidose/internal/core/engine/planning"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -69,10 +70,10 @@ func (e *Engine) tick(nowMS int64, lagging bool) {
 	e.forgetCrossings()
 	e.lullInstances()
 	e.reviewSwitchover()
-	e.thaw()
+	e.homes.Thaw(e.state.Ticks)
 	e.reviewParked()
 	e.expireIncidents()
-	e.expireEvents(expiriesPerTick)
+	e.trail.Expire(expiriesPerTick, e.trailTime())
 }
 
 // due lists, in order of admission, the tasks that the next tick can affect: those
@@ -140,7 +141,7 @@ func (e *Engine) overdue(task liveTask, nowMS int64, blocked blockedLanes) Outco
 	case awaited != nil && e.toBlame(awaited):
 		return awaited.unavailable()
 	case blocked.has(e, e.lanes.LaneOf(task.waitsInLane)):
-		return Outcome{Failed, "blocked"}
+		return Outcome{planning.Failed, "blocked"}
 	}
 	for i := range task.callCount() {
 		// The oldest task that waits is the next to probe, so its call is often too young to be in doubt.
@@ -148,5 +149,5 @@ func (e *Engine) overdue(task liveTask, nowMS int64, blocked blockedLanes) Outco
 			return call.instance().unavailable()
 		}
 	}
-	return Outcome{Failed, "deadline"}
+	return Outcome{planning.Failed, "deadline"}
 }

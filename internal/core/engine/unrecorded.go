@@ -5,6 +5,10 @@ import (
 	"slices"
 	"strconv"
 
+	"larchfield.example/unidose/internal/core/callid"
+	"larchfield.example/unidose/internal/core/engine/ages"
+	"larchfield.example/unidose/internal/core/engine/incidents"
+	"larchfield.example/unidose/internal/core/engine/planning"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -15,48 +19,33 @@ import (
 // It is the cell that decides this, in its log. Whoever reads the action log can't see every
 // task at one moment, and a mistake would add to a history what never happened.
 
-// maxSkewMS is how far an outside system's clock is taken to be from the cell's time at most.
-const maxSkewMS = 3_600_000
-
-// skewMS stays within what the retention has to spare, so no line that still counts is overlooked.
-func (e *Engine) skewMS() int64 {
-	s := e.state.Settings
-	return min(maxSkewMS, (s.GetRetentionMs()-s.GetWindowMs()-s.GetAheadMs())/2)
-}
-
-// Horizon returns how long a task's id stays taken at least, and the latest time at which a
-// task can have ended and be past its retention. Both are by an outside system's clock.
-func (e *Engine) Horizon() (takenMS, expiredMS int64) {
-	return e.state.Settings.GetRetentionMs() - e.skewMS(), e.expiredMS()
-}
-
 // precedes reports whether an attempt is of an earlier task under the same id. One that bears the
 // task's own number is not, though a wrong clock may have dated it so: the earlier task's are lower.
 func (e *Engine) precedes(attempt *wire.Evidence, task *wire.Task) bool {
-	if cell, number := ParseOrigin(attempt.Call); cell == task.Cell && (number == task.Position || number == task.Admission) {
+	if cell, number := callid.Origin(attempt.Call); cell == task.Cell && (number == task.Position || number == task.Admission) {
 		return false
 	}
-	takenMS, _ := e.Horizon()
+	takenMS, _ := e.ages.Horizon()
 	return e.timeOf(attempt) <= task.AdmittedMs-takenMS
 }
 
 // mayHaveExpired reports whether the record that explained a line may be gone.
 func (e *Engine) mayHaveExpired(tenant string, attempt *wire.Evidence) bool {
 	atMS, settings := attempt.AtUs/1000, e.state.Settings
-	if atMS == 0 || atMS > e.state.NowMs+maxSkewMS {
-		return e.forgottenMS(tenant) != 0
+	if atMS == 0 || atMS > e.state.NowMs+ages.MaxSkewMS {
+		return e.ages.ForgottenMS(tenant) != 0
 	}
 	goneMS := e.GoneMS()
-	if dateMS := e.tenancy(tenant).GetForgottenMs(); dateMS != 0 { // Its last cell may have had a shorter retention.
-		goneMS = max(goneMS, min(dateMS+settings.GetWindowMs(), e.WindowStartMS(tenant)))
+	if dateMS := e.homes.Tenancy(tenant).GetForgottenMs(); dateMS != 0 { // Its last cell may have had a shorter retention.
+		goneMS = max(goneMS, min(dateMS+settings.GetWindowMs(), e.ages.WindowStartMS(tenant)))
 	}
-	return atMS <= goneMS+e.skewMS()
+	return atMS <= goneMS+e.ages.SkewMS()
 }
 
 // weighUnrecorded takes evidence of an attempt that no task here is known to have made. It
 // returns the request of the task that it is about, if that is known.
 func (e *Engine) weighUnrecorded(evidence *wire.Evidence) (request []byte) {
-	tenant, id, _ := ParseCall(evidence.Call)
+	tenant, id, _ := callid.Parse(evidence.Call)
 	if !IsCallID(e.rules, evidence.Call) || e.specOf(evidence).Harmless {
 		return nil
 	}
@@ -70,16 +59,16 @@ func (e *Engine) weighUnrecorded(evidence *wire.Evidence) (request []byte) {
 	if request = e.rules.Rebuild(e.specOf(evidence).index, evidence.Request, atMS); request == nil {
 		request = bytes.Clone(held.GetRequest())
 	}
-	kind, call := Unexplained, (*wire.Call)(nil)
+	kind, call := planning.Unexplained, (*wire.Call)(nil)
 	if held != nil {
-		kind, call = VoidedButPerformed, callNamed(held, CallName(evidence.Call))
+		kind, call = incidents.VoidedButPerformed, callNamed(held, callid.Name(evidence.Call))
 		if call.GetStage() == wire.Call_ANSWERED {
-			kind = PerformedTwice
+			kind = incidents.PerformedTwice
 		}
 	}
 	for i, reply := range evidence.Replies {
 		hasReply := func(incident *wire.Incident) bool { return bytes.Equal(incident.Truth, reply) }
-		earlier := e.incidentsUnder(evidence.Call + "/")
+		earlier := e.incidents.Under(evidence.Call + "/")
 		if bytes.Equal(call.GetReply(), reply) || i < len(earlier) || slices.ContainsFunc(earlier, hasReply) {
 			continue
 		}
@@ -88,7 +77,7 @@ func (e *Engine) weighUnrecorded(evidence *wire.Evidence) (request []byte) {
 			Truth: bytes.Clone(reply), Reporter: evidence.By,
 		}
 		if i > 0 {
-			incident.Id, incident.Kind = evidence.Call+"/"+PerformedTwice+"/"+strconv.Itoa(i), PerformedTwice
+			incident.Id, incident.Kind = evidence.Call+"/"+incidents.PerformedTwice+"/"+strconv.Itoa(i), incidents.PerformedTwice
 			incident.AdmittedMs = max(incident.AdmittedMs, min(evidence.LastAtUs/1000, e.state.NowMs))
 		}
 		e.raise(incident)
@@ -114,8 +103,8 @@ func (c call) repeatsForgotten(incident *wire.Incident) bool {
 	if incident.AdmittedMs < t.AdmittedMs {
 		return false // It is about an earlier task under the id, if not about another.
 	}
-	tenant, id, _ := ParseCall(incident.Call)
-	return tenant == t.tenantName() && id == t.id() && CallName(incident.Call) == c.spec.Name && t.resends(incident.Request)
+	tenant, id, _ := callid.Parse(incident.Call)
+	return tenant == t.tenantName() && id == t.id() && callid.Name(incident.Call) == c.spec.Name && t.resends(incident.Request)
 }
 
 // takeUnrecorded keeps a resend that is in flight from repeating what a forgotten history did for
@@ -133,7 +122,7 @@ func (t liveTask) takeUnrecorded(attempt *wire.Evidence) {
 	case t.isDecided():
 	case mayAct && t.canFail():
 		// The forgotten history may have made that earlier call too, and there is no reply to go by.
-		t.decide(Outcome{Unexplained, Fenced})
+		t.decide(Outcome{planning.Unexplained, Fenced})
 	case call.isPresumed():
 		call.change(func() { call.unbind(wire.Call_NEEDED) })
 		t.takeLogged(attempt)
@@ -152,8 +141,8 @@ func (t liveTask) doubtCallBefore(attempt *wire.Evidence) {
 	if !follows || t.call(index).spec.Harmless || t.call(index).made() {
 		return
 	}
-	call, forgotten := t.call(index), &wire.Task{Tenant: t.tenantName(), Id: t.id(), Version: VersionOf(attempt.Call)}
-	forgotten.Cell, forgotten.Position = ParseOrigin(attempt.Call)
+	call, forgotten := t.call(index), &wire.Task{Tenant: t.tenantName(), Id: t.id(), Version: callid.Version(attempt.Call)}
+	forgotten.Cell, forgotten.Position = callid.Origin(attempt.Call)
 	before := &wire.Evidence{Call: AttemptID(forgotten, call.spec.Name, 1), Replies: [][]byte{[]byte(Unreadable)}, AtUs: attempt.AtUs}
 	if t.takeLogged(before) && call.inDoubt() {
 		call.Binding.Stopped = true // The task would go on to calls whose logs may be still to come.
@@ -179,11 +168,11 @@ func (c call) doubtIfFollowed() {
 // actedUnrecorded reports whether a task that has no record is known to have acted under that
 // id, or as its override. To admit a resend would make its calls again.
 func (e *Engine) actedUnrecorded(tenant, id string) bool {
-	return slices.ContainsFunc(e.state.Incidents, func(incident *wire.Incident) bool {
-		if incident.Kind != Unexplained || incident.AdmittedMs <= e.expiredMS() {
+	return slices.ContainsFunc(e.incidents.All(), func(incident *wire.Incident) bool {
+		if incident.Kind != planning.Unexplained || incident.AdmittedMs <= e.ages.ExpiredMS() {
 			return false
 		}
-		t, i, _ := ParseCall(incident.Call)
+		t, i, _ := callid.Parse(incident.Call)
 		return t == tenant && SendersID(i) == SendersID(id)
 	})
 }

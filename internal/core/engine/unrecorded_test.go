@@ -4,8 +4,8 @@ import (
 	"strings"
 	"testing"
 
-	"larchfield.example/unidose/internal/core/engine"
 	et "larchfield.example/unidose/internal/core/engine/enginetest"
+	"larchfield.example/unidose/internal/core/engine/incidents"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -58,7 +58,7 @@ func TestAResendInFlightTakesTheReleaseThatALogShowsInPlaceOfItsOwn(t *testing.T
 				c.WantSent("cabinet")
 				c.Want("o1", "dispensed")
 				show()
-				wantIncidents(t, c, 1, engine.VoidedButPerformed)
+				wantIncidents(t, c, 1, incidents.VoidedButPerformed)
 			})
 		}
 	}
@@ -195,7 +195,7 @@ func TestAnAttemptThatWasNeverSentIsBorneOutByTheOneThatItStoodFor(t *testing.T)
 			showLog(c, second, true)
 			alarm := false
 			for _, incident := range c.Incidents() {
-				alarm = alarm || incident.Kind == engine.PerformedButVoid
+				alarm = alarm || incident.Kind == incidents.PerformedButVoid
 			}
 			if alarm != log.alarm {
 				t.Errorf("the incidents are %v", c.Incidents())

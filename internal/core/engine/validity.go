@@ -1,8 +1,9 @@
 package engine
 
-// Validity is the period in which a request may be admitted, in Unix nanoseconds.
-// Zero is no bound.
-type Validity struct{ NotBeforeNS, NotAfterNS int64 }
+import (
+	"larchfield.example/unidose/internal/core/engine/ondisk"
+	"larchfield.example/unidose/internal/core/engine/planning"
+)
 
 // checkValidity belongs to admission, and not to a front door, for two reasons. A
 // resend has been answered before it gets here, so it gets its record even after the
@@ -14,15 +15,15 @@ type Validity struct{ NotBeforeNS, NotAfterNS int64 }
 // is wrong. The cell can't tell which, but the sender has a clock too. If that has reached
 // the later of the two times, the earlier one is ruled out. It never counts for more.
 // So it is, from library 2, while the time stands still for wall clocks that were set back a little.
-func (e *Engine) checkValidity(v Validity, sentNS int64) Receipt {
-	earliestMS, latestMS := e.clock().Range(e.state.NowMs)
+func (e *Engine) checkValidity(v planning.Validity, sentNS int64) Receipt {
+	earliestMS, latestMS := e.ages.Clock().Range(e.state.NowMs)
 	if e.hasLibrary(2) {
-		earliestMS -= e.clock().Lead()
+		earliestMS -= e.ages.Clock().Lead()
 	}
-	earliestMS = min(max(earliestMS, sentNS/nsPerMS), latestMS)
+	earliestMS = min(max(earliestMS, sentNS/ondisk.NsPerMS), latestMS)
 	aheadMS := e.state.Settings.GetAheadMs()
-	switch refusal := v.check(earliestMS, aheadMS); {
-	case refusal != v.check(latestMS, aheadMS):
+	switch refusal := checkAt(v, earliestMS, aheadMS); {
+	case refusal != checkAt(v, latestMS, aheadMS):
 		return Receipt{Refusal: TimeInDoubt}
 	case refusal == NotDue:
 		return Receipt{Refusal: NotDue, TimelyUS: v.NotBeforeNS/1000 - aheadMS*1000}
@@ -31,11 +32,11 @@ func (e *Engine) checkValidity(v Validity, sentNS int64) Receipt {
 	}
 }
 
-func (v Validity) check(nowMS, aheadMS int64) Refusal {
+func checkAt(v planning.Validity, nowMS, aheadMS int64) Refusal {
 	switch {
-	case v.NotAfterNS != 0 && v.NotAfterNS < nowMS*nsPerMS:
+	case v.NotAfterNS != 0 && v.NotAfterNS < nowMS*ondisk.NsPerMS:
 		return Expired
-	case v.NotBeforeNS > (nowMS+aheadMS)*nsPerMS:
+	case v.NotBeforeNS > (nowMS+aheadMS)*ondisk.NsPerMS:
 		return NotDue
 	}
 	return Accepted

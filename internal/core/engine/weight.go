@@ -1,6 +1,10 @@
 package engine
 
-import "slices"
+import (
+	"slices"
+
+	"larchfield.example/unidose/internal/core/engine/planning"
+)
 
 // Every replica has the tasks in flight in memory, and copies them several times for each checkpoint. So a cell has
 // fewer places for heavy tasks than for light ones. Tenants and instances share the places that there are.
@@ -45,7 +49,7 @@ func (e *Engine) placesAt(weight int64) int {
 
 // weigh counts the parts of a task that may be long. They are all saved, so a restored task weighs the same.
 func (t liveTask) weigh() int64 {
-	if t.result() == Failed && !t.engine.state.Settings.GetTotal() {
+	if t.result() == planning.Failed && !t.engine.state.Settings.GetTotal() {
 		return 1 // It waits for no instance now, and ends within LagMS.
 	}
 	bytes := len(t.id()) + len(t.request()) + len(t.notes()) + len(t.bytes(t.readsText)) + len(t.bytes(t.placedByText))

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/engine"
 	et "larchfield.example/unidose/internal/core/engine/enginetest"
 	"larchfield.example/unidose/internal/core/wire"
@@ -119,7 +120,7 @@ func (r *rush) step() {
 		for _, vote := range epoch.Stream() {
 			body := `{"ref":"r","released":true,"remaining":1,"entry":1}`
 			if system == "formulary" {
-				_, admission := engine.ParseOrigin(vote.Call)
+				_, admission := callid.Origin(vote.Call)
 				body = r.listing(int(admission))
 			} else if system == "cabinet" {
 				body = cmp.Or(r.release, body)

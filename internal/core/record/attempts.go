@@ -3,7 +3,9 @@ package record
 import (
 	"slices"
 
+	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/engine/ondisk"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -33,8 +35,8 @@ const maxListedVoids = 64
 
 // Attempts lists the task's attempts at each of its calls to one system.
 func (r *Record) Attempts(system string) (attempts []Attempt) {
-	for name, call := range engine.CallsOf(&r.Task) {
-		if engine.SystemOf(name) == system {
+	for name, call := range ondisk.CallsOf(&r.Task) {
+		if callid.System(name) == system {
 			attempts = append(attempts, attemptsAt(&r.Task, name, call)...)
 		}
 	}
@@ -48,7 +50,7 @@ func attemptsAt(task *wire.Task, name string, call *wire.Call) (attempts []Attem
 	}
 	for _, settled := range task.Settled {
 		void := Attempt{Call: settled.Call, Instance: engine.InstanceOf(task, settled.Call), Stage: Void}
-		if engine.CallName(settled.Call) == name && len(settled.Reply) == 0 && !slices.Contains(attempts, void) {
+		if callid.Name(settled.Call) == name && len(settled.Reply) == 0 && !slices.Contains(attempts, void) {
 			attempts = append(attempts, void)
 		}
 	}

@@ -6,7 +6,7 @@ import (
 	"fmt"
 
 	"larchfield.example/unidose/internal/core/app"
-	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/engine/ondisk"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -46,7 +46,7 @@ func (d *Decoder) Decode(definition *app.Definition, encoded []byte) (*Record, e
 	switch r.Calls = d.calls[:calls:calls]; {
 	case r.Id == "":
 		return nil, errors.New("a record names no task")
-	case !engine.NamesItsCalls(&r.Task):
+	case !ondisk.NamesItsCalls(&r.Task):
 		return nil, fmt.Errorf("a record has %d calls", len(r.Calls))
 	}
 	return r, nil

@@ -7,6 +7,7 @@ import (
 	"github.com/segmentio/encoding/json"
 
 	"larchfield.example/unidose/internal/core/app"
+	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/wire"
 )
@@ -48,7 +49,7 @@ type Signature struct {
 // request. The member Words.Amended says whether it added to a history what the task's
 // record does not show.
 func ShowIncident(definition *app.Definition, cell string, kept *wire.Incident) (json.RawMessage, error) {
-	tenant, id, system := engine.ParseCall(kept.Call)
+	tenant, id, system := callid.Parse(kept.Call)
 	shown, err := WithRequest(definition, Incident{
 		ID: kept.Id, Kind: kept.Kind, Call: kept.Call, System: system, Instance: kept.Instance, Cell: cell, At: time.UnixMilli(kept.AtMs).UTC(),
 		Believed: asJSON(kept.Believed), Truth: asJSON(kept.Truth), Fault: kept.Fault, Taken: kept.Taken,

@@ -13,6 +13,7 @@ import (
 
 	"larchfield.example/unidose/internal/core/app"
 	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/engine/ondisk"
 )
 
 // Fields are the library's own in a record, in an export and on the console. Neither a
@@ -71,7 +72,7 @@ func (r *Record) MarshalJSON() ([]byte, error) { return r.AppendJSON(make([]byte
 
 func (r *Record) appendReplies(to []byte) (_ []byte, err error) {
 	to = append(to, `"replies":{`...)
-	for name, call := range engine.CallsOf(&r.Task) {
+	for name, call := range ondisk.CallsOf(&r.Task) {
 		switch {
 		case len(call.Reply) == 0:
 		case bytes.IndexByte(call.Reply, '\n') < 0:

@@ -3,7 +3,8 @@ package record
 import (
 	"time"
 
-	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/callid"
+	"larchfield.example/unidose/internal/core/engine/ondisk"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -66,13 +67,13 @@ var stages = map[wire.Call_Stage]string{
 // Timeline returns the task's.
 func (r *Record) Timeline() Timeline {
 	timeline := Timeline{AdmittedAt: time.UnixMicro(r.StampUs).UTC(), Steps: []Step{}}
-	for name, call := range engine.CallsOf(&r.Task) {
+	for name, call := range ondisk.CallsOf(&r.Task) {
 		if call.Stage == wire.Call_DROPPED {
 			continue
 		}
 		// A new leader's clock may be behind the last one's.
 		sent := max(0, call.BoundAfterUs)
-		step := Step{Call: name, System: engine.SystemOf(name), Stage: stages[call.Stage], Voids: call.Voids, SentAfterUS: sent}
+		step := Step{Call: name, System: callid.System(name), Stage: stages[call.Stage], Voids: call.Voids, SentAfterUS: sent}
 		if call.Stage == wire.Call_ANSWERED {
 			step.AnsweredAfterUS = max(sent, call.AnsweredAfterUs)
 		} else if call.Binding.GetInDoubt() {

@@ -9,11 +9,12 @@
 package wire
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -135,7 +136,7 @@ func (x *Placement) GetHomes() []*Home {
 	return nil
 }
 
-// Home says that a cell owns a tenant. See engine.CompareHomes for which of two is later.
+// Home says that a cell owns a tenant. See homes.Compare for which of two is later.
 type Home struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Tenant string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
@@ -422,7 +423,7 @@ type Tenancy struct {
 	// Set while the tenant has been handed to this cell, which has forgotten its records.
 	Awaited *Home `protobuf:"bytes,11,opt,name=awaited,proto3" json:"awaited,omitempty"`
 	// Which of two sets of keys has the tenant's plain values, and which a move's pages write to.
-	// See engine/handedover.go.
+	// See engine/view/fill.go.
 	SecondSet         bool `protobuf:"varint,12,opt,name=second_set,json=secondSet,proto3" json:"second_set,omitempty"`
 	CopiesToSecondSet bool `protobuf:"varint,13,opt,name=copies_to_second_set,json=copiesToSecondSet,proto3" json:"copies_to_second_set,omitempty"`
 	// Which stay this cell's state of the tenant is from: one more than its home's arrived was then.
@@ -767,7 +768,7 @@ type Page struct {
 	AsOf   uint64         `protobuf:"varint,8,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
 	// The source's incarnation.
 	Incarnation uint64 `protobuf:"fixed64,12,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	// The values include all the plain ones in this range of keys. See engine/sweep.go.
+	// The values include all the plain ones in this range of keys. See engine/transfer/values.go.
 	SweptAfter   []byte `protobuf:"bytes,9,opt,name=swept_after,json=sweptAfter,proto3" json:"swept_after,omitempty"`
 	SweptThrough []byte `protobuf:"bytes,10,opt,name=swept_through,json=sweptThrough,proto3" json:"swept_through,omitempty"`
 	// The source's newest slot whose record has expired.

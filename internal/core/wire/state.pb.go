@@ -9,11 +9,12 @@
 package wire
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -316,7 +317,7 @@ type EngineState struct {
 	LastChain uint64       `protobuf:"varint,134,opt,name=last_chain,json=lastChain,proto3" json:"last_chain,omitempty"`
 	Ends      *Ends        `protobuf:"bytes,280,opt,name=ends,proto3" json:"ends,omitempty"`
 	Holds     []*HoldCalls `protobuf:"bytes,520,rep,name=holds,proto3" json:"holds,omitempty"`
-	// The labels, in order, of the instances that have too many open incidents. See engine/incident_limit.go.
+	// The labels, in order, of the instances that have too many open incidents. See engine/incident.go.
 	Distrusted    []string `protobuf:"bytes,840,rep,name=distrusted,proto3" json:"distrusted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1012,7 +1013,7 @@ type ParkedQueue struct {
 	Copied   uint64 `protobuf:"varint,9,opt,name=copied,proto3" json:"copied,omitempty"`
 	// When the tasks before live were handed over, unless that is not known.
 	LeftMs int64 `protobuf:"varint,10,opt,name=left_ms,json=leftMs,proto3" json:"left_ms,omitempty"`
-	// The block of stubs that is not yet full. See engine/park_index.go.
+	// The block of stubs that is not yet full. See engine/ondisk/parked.go.
 	Stubs         []byte `protobuf:"bytes,510,opt,name=stubs,proto3" json:"stubs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -9,11 +9,12 @@
 package wire
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -358,7 +359,7 @@ type TrailState struct {
 	// Events are numbered as they are applied, and expire in that order.
 	LastEvent    uint64 `protobuf:"varint,1,opt,name=last_event,json=lastEvent,proto3" json:"last_event,omitempty"`
 	ExpiredEvent uint64 `protobuf:"varint,2,opt,name=expired_event,json=expiredEvent,proto3" json:"expired_event,omitempty"`
-	// The block of marks that is not yet full. See engine/marks.go.
+	// The block of marks that is not yet full. See engine/trail/marks.go.
 	EventMarks    []byte `protobuf:"bytes,3,opt,name=event_marks,json=eventMarks,proto3" json:"event_marks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -3,7 +3,7 @@ package api
 import (
 	"net/http"
 
-	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/front/service"
 	"larchfield.example/unidose/internal/node/health"
 	"larchfield.example/unidose/internal/node/stall"
@@ -35,7 +35,7 @@ func (a *api) getStatus(w http.ResponseWriter, _ *http.Request, grant access.Gra
 		shown := holdup{System: found.System, Tasks: found.Tasks, OneCall: found.Call != "", Slow: found.Slow}
 		// A call's id names a task, and any token may ask for the status. A call that holds up
 		// only its own task is left to the list of doubts, whose readers are in the trail.
-		tenant, _, _ := engine.ParseCall(found.Call)
+		tenant, _, _ := callid.Parse(found.Call)
 		if found.Tasks > 1 && (grant.Operates() || grant.Has(access.Resolving) && grant.Covers(tenant)) {
 			shown.Call = found.Call
 		}

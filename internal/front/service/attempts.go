@@ -3,6 +3,7 @@ package service
 import (
 	"context"
 
+	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/record"
 	"larchfield.example/unidose/internal/core/replica"
@@ -35,7 +36,7 @@ func (s Service) Attempts(ctx context.Context, grant access.Grant, system string
 
 func (s Service) noteAttempts(ctx context.Context, grant access.Grant, running, ended []record.Attempt, slots *wire.Slots) error {
 	event := func(a record.Attempt) *wire.Event {
-		tenant, id, _ := engine.ParseCall(a.Call)
+		tenant, id, _ := callid.Parse(a.Call)
 		return eventOf(grant, "calls", tenant, "", id)
 	}
 	var events []*wire.Event

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"larchfield.example/unidose/internal/core/app"
+	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/record"
 	"larchfield.example/unidose/internal/core/replica"
@@ -151,6 +152,6 @@ func checkInstance(name string) error {
 }
 
 func isCallOf(call, tenant, id string) bool {
-	callsTenant, callsID, _ := engine.ParseCall(call)
+	callsTenant, callsID, _ := callid.Parse(call)
 	return callsTenant == tenant && callsID == id
 }

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"slices"
 
+	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/record"
 	"larchfield.example/unidose/internal/core/replica"
@@ -62,7 +63,7 @@ func (s Service) readIncidents(ctx context.Context, grant access.Grant, request 
 func (s Service) showIncidents(grant access.Grant, cell string, all []*wire.Incident) (_ []json.RawMessage, events []*wire.Event, _ error) {
 	incidents := []json.RawMessage{}
 	for _, kept := range slices.SortedStableFunc(slices.Values(all), func(a, b *wire.Incident) int { return cmp.Compare(a.AtMs, b.AtMs) }) {
-		tenant, id, _ := engine.ParseCall(kept.Call)
+		tenant, id, _ := callid.Parse(kept.Call)
 		if !grant.Covers(tenant) {
 			continue
 		}
@@ -84,7 +85,7 @@ type Closure struct {
 // CloseIncidents puts a closure into the log, in the name of the grant. It returns ErrAlreadyClosed
 // if a different closure has left nothing open.
 func (s Service) CloseIncidents(ctx context.Context, grant access.Grant, c Closure) error {
-	tenant, _, system := engine.ParseCall(c.Call)
+	tenant, _, system := callid.Parse(c.Call)
 	if system == "" {
 		return s.badField("call", "is not the id of a call")
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/outside"
 	"larchfield.example/unidose/internal/core/wire"
@@ -160,7 +161,7 @@ func (j *judge) perform(t *task, call string, request []byte) ([]byte, error) {
 	index, _ := engine.FindCall(j.subject.Workload.App.Rules, call)
 	made := t.calls[index]
 	t.calls[index] = performed{}
-	reply, err := ask(j.models[engine.SystemOf(call)], request)
+	reply, err := ask(j.models[callid.System(call)], request)
 	switch {
 	case err != nil:
 		return nil, err

@@ -5,6 +5,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/outside"
 	"larchfield.example/unidose/internal/lab/workload"
@@ -63,8 +64,8 @@ func (s *systems) forward(index int, votes []vote, nowMS int64, live map[name]*t
 		if v.number <= system.forwarded {
 			continue // An engine that restarts votes again for all that it has not seen forwarded.
 		}
-		tenant, id, _ := engine.ParseCall(v.call)
-		call, known := engine.FindCall(s.rules, engine.CallName(v.call))
+		tenant, id, _ := callid.Parse(v.call)
+		call, known := engine.FindCall(s.rules, callid.Name(v.call))
 		t := live[name{tenant, id}]
 		if t == nil || !known || t.calls[call].request != nil || v.number != system.forwarded+1 {
 			return fmt.Errorf("the call %s is a second one, is out of turn, or is of no task in flight", v.call)

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/engine"
 )
 
@@ -12,7 +13,7 @@ import (
 func (c *checker) checkCalls(t *task) {
 	for _, call := range slices.Sorted(maps.Keys(t.performed)) {
 		actions := t.performed[call]
-		cell, number := engine.ParseOrigin(actions[0].Call)
+		cell, number := callid.Origin(actions[0].Call)
 		index, known := engine.FindCall(c.App.Rules, call)
 		switch {
 		case len(actions) > 1:

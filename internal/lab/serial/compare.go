@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/outside"
 )
@@ -147,7 +148,7 @@ func (s *serialRun) perform(t *task, call string, request []byte) ([]byte, error
 	if !sameJSON(request, logged.Request) {
 		return nil, fmt.Errorf("sent %s in its call %s, but sends %s in the serial run. %s", logged.Request, call, request, rulesHint)
 	}
-	reply, err := ask(s.models[engine.SystemOf(call)], request)
+	reply, err := ask(s.models[callid.System(call)], request)
 	if err != nil {
 		return nil, err
 	}

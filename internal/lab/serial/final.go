@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 
+	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/outside"
 )
@@ -57,7 +58,7 @@ func (s *serialRun) checkSystems() {
 				continue
 			}
 			_, _ = ask(actual, action.Request) // It was understood when it was performed.
-			if index, _ := engine.FindCall(s.App.Rules, engine.CallName(action.Call)); s.App.Rules.Calls()[index].Harmless {
+			if index, _ := engine.FindCall(s.App.Rules, callid.Name(action.Call)); s.App.Rules.Calls()[index].Harmless {
 				reads = append(reads, action)
 			} else {
 				writes = append(writes, action)
@@ -66,7 +67,7 @@ func (s *serialRun) checkSystems() {
 		for _, action := range append(reads, writes...) {
 			got, _ := ask(actual, action.Request)
 			if want, _ := ask(s.models[system], action.Request); !sameJSON(got, want) {
-				tenant, id, _ := engine.ParseCall(action.Call)
+				tenant, id, _ := callid.Parse(action.Call)
 				s.violated(s.task(tenant, id), "sent %s to %s, which ends in another state than in the serial run: asked that again, it replies %s and not %s. %s",
 					action.Request, system, got, want, laneHint)
 				break

@@ -8,7 +8,9 @@ import (
 
 	"larchfield.example/unidose/internal/core/app"
 	"larchfield.example/unidose/internal/core/archive"
+	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/engine/table"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/core/wire/batch"
 )
@@ -89,7 +91,7 @@ func (l *lone) run(s Submission, perform func(call string, request []byte) ([]by
 		if vote == nil {
 			break
 		}
-		reply, err := perform(engine.CallName(vote.Call), vote.Request)
+		reply, err := perform(callid.Name(vote.Call), vote.Request)
 		if err != nil {
 			return nil, err
 		}
@@ -103,7 +105,7 @@ func (l *lone) run(s Submission, perform func(call string, request []byte) ([]by
 		return nil, err
 	}
 	l.lastPosition, l.eras = state.LastPosition, state.Eras
-	writes, batches := engine.SplitWrites(writes)
+	writes, batches := table.SplitWrites(writes)
 	l.disk.archive.Commit(batches)
 	for _, write := range writes {
 		l.disk.values[write.Key] = write.Value

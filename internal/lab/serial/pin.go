@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"larchfield.example/unidose/internal/core/app"
+	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/outside"
 )
@@ -36,7 +37,7 @@ func Pin(application *app.Definition, submissions []Submission) (pinned []Pinned
 		for task, again := (Pinned{Tenant: s.Tenant, ID: s.ID, At: s.At, Request: s.Request}), true; again; {
 			task.Replies = members{}
 			record, err := task.play(machine, func(call string, request []byte) ([]byte, error) {
-				reply, err := ask(models[engine.SystemOf(call)], request)
+				reply, err := ask(models[callid.System(call)], request)
 				if err != nil {
 					return nil, err
 				}

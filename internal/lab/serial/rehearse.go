@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"larchfield.example/unidose/internal/core/app"
+	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/outside"
 )
@@ -46,7 +47,7 @@ func freshStandins(application *app.Definition) map[string]outside.Model {
 func rehearseOne(machine *lone, models map[string]outside.Model, s Submission) (string, error) {
 	var story strings.Builder
 	record, err := machine.run(s, func(call string, request []byte) ([]byte, error) {
-		reply, err := ask(models[engine.SystemOf(call)], request)
+		reply, err := ask(models[callid.System(call)], request)
 		if err != nil {
 			return nil, err
 		}

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 
+	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/outside"
 )
@@ -64,8 +65,8 @@ func (c *checker) gather() {
 	for _, system := range slices.Sorted(maps.Keys(c.Actions)) {
 		for _, action := range c.Actions[system] {
 			if wasPerformed(action) {
-				tenant, id, _ := engine.ParseCall(action.Call)
-				t, call := c.task(tenant, id), engine.CallName(action.Call)
+				tenant, id, _ := callid.Parse(action.Call)
+				t, call := c.task(tenant, id), callid.Name(action.Call)
 				t.notePerformed(call, action, c.mayRepeat(call))
 				c.report.Calls++
 			}
@@ -75,7 +76,7 @@ func (c *checker) gather() {
 
 func (c *checker) mayRepeat(call string) bool {
 	index, known := engine.FindCall(c.App.Rules, call)
-	return known && c.App.Rules.Calls()[index].Harmless && slices.Contains(c.Repeatable, engine.SystemOf(call))
+	return known && c.App.Rules.Calls()[index].Harmless && slices.Contains(c.Repeatable, callid.System(call))
 }
 
 // notePerformed keeps only one of a repeatable call's attempts: that whose reply a record has, or else the first.

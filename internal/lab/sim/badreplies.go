@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/replica"
 	"larchfield.example/unidose/internal/core/wire"
@@ -166,7 +167,7 @@ func (w *world) placesOf(task task, own map[int]flaw) (places []place) {
 func (w *world) lastingFlaws(task *wire.Task) map[int]flaw {
 	own := map[int]flaw{}
 	for i, spec := range w.calls() {
-		spoiled := w.system(engine.SystemOf(spec.Name)).spoiled[w.attemptID(task, i)]
+		spoiled := w.system(callid.System(spec.Name)).spoiled[w.attemptID(task, i)]
 		// A lane is settled from its newest call back, so a passing flaw can last too.
 		if spoiled != nil && !(spec.Harmless && w.canFail(task)) && task.Calls[i].Stage == wire.Call_BOUND {
 			own[i] = spoiled.flaw

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/replica"
 	"larchfield.example/unidose/internal/core/wire"
@@ -158,7 +159,7 @@ func (w *world) checkCancellations(excused map[string]bool) {
 func (w *world) performedFor(j *job) (calls []string, tookEffect bool) {
 	for _, s := range w.systems {
 		for _, action := range s.log {
-			tenant, id, _ := engine.ParseCall(action.Call)
+			tenant, id, _ := callid.Parse(action.Call)
 			if index := w.callOf(action.Call); j.covers(tenant, id) && action.Reply != nil && !w.calls()[index].Harmless {
 				calls, tookEffect = append(calls, action.Call), tookEffect || !w.load.App.Rules.ChangedNothing(index, action.Reply)
 			}

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/callid"
 )
 
 // drawDeferral mostly keeps the application's default. It has its own source of chance, as
@@ -52,6 +52,6 @@ func (w *world) parkSome() (back func()) {
 func (w *world) defersEvery(tasks []task, call int) bool {
 	decisive, _ := w.decisive()
 	inLane := func(t task) bool { return t.job.program.Plan().Lanes[call] != "" }
-	return call != decisive && !w.setup.total && slices.Contains(w.setup.deferrable, engine.SystemOf(w.calls()[call].Name)) &&
+	return call != decisive && !w.setup.total && slices.Contains(w.setup.deferrable, callid.System(w.calls()[call].Name)) &&
 		!slices.ContainsFunc(tasks, inLane)
 }

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/outside"
 	"larchfield.example/unidose/internal/lab/workload"
@@ -240,7 +241,7 @@ func (w *world) excuse(evidence *workload.Evidence, excused map[string]bool) {
 	evidence.Records = slices.DeleteFunc(evidence.Records, func(record []byte) bool { return excused[w.decodeRecord(record).Tenant] })
 	for system, log := range evidence.Actions {
 		evidence.Actions[system] = slices.DeleteFunc(slices.Clone(log), func(action outside.Action) bool {
-			tenant, _, _ := engine.ParseCall(action.Call)
+			tenant, _, _ := callid.Parse(action.Call)
 			return excused[tenant]
 		})
 	}

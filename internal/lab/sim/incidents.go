@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/outside"
 	"larchfield.example/unidose/internal/core/replica"
@@ -58,7 +59,7 @@ func (w *world) checkIncidents() (excused map[string]bool) {
 	}
 	excused = map[string]bool{}
 	for _, call := range misled {
-		tenant, _, _ := engine.ParseCall(call)
+		tenant, _, _ := callid.Parse(call)
 		excused[tenant] = true
 	}
 	if len(guesses) == 0 {
@@ -95,7 +96,7 @@ func (w *world) guesses() map[string]guess {
 
 // logged returns the first line that a system has of the call, or nil.
 func (w *world) logged(call string) *outside.Action {
-	_, _, name := engine.ParseCall(call)
+	_, _, name := callid.Parse(call)
 	log := w.system(name).log
 	if i := slices.IndexFunc(log, func(action outside.Action) bool { return action.Call == call }); i >= 0 {
 		return &log[i]
@@ -113,7 +114,7 @@ func (w *world) showLog(call string) {
 	if logged.Reply != nil {
 		evidence.Replies = [][]byte{logged.Reply}
 	}
-	tenant, _, system := engine.ParseCall(call)
+	tenant, _, system := callid.Parse(call)
 	evidence.Instance = w.system(system).instanceCalled(call).name
 	request := &replica.Request{Command: &wire.Command{Kind: &wire.Command_Evidence{Evidence: evidence}}}
 	w.ask(oneOf(w.random, w.homeOf(tenant).replicas...), request, time.Second, func(answer *replica.Answer) {
@@ -141,7 +142,7 @@ func (w *world) demandIncidents(guesses map[string]guess, proven func(call strin
 			if !guesses[incident.Call].wrong && !slices.Contains(w.retried, incident.Call) {
 				w.fail("cell %s has the incident %s, though nobody was wrong", c.name, incident.Id)
 			}
-			if tenant, _, _ := engine.ParseCall(incident.Call); w.homeOf(tenant) == c {
+			if tenant, _, _ := callid.Parse(incident.Call); w.homeOf(tenant) == c {
 				raised[incident.Call]++
 			}
 			w.countIncident(incident)
@@ -186,12 +187,12 @@ func (w *world) demandEntries(guesses map[string]guess, raised map[string]int) {
 	adds, wanted := w.load.Guessing.AddsEntry, map[string]int{}
 	for _, action := range w.decisiveSystem().log {
 		guess, guessed := guesses[action.Call]
-		if _, id, _ := engine.ParseCall(action.Call); adds(action.Reply) && (!guessed || !adds(guess.said) && raised[action.Call] > 0) {
+		if _, id, _ := callid.Parse(action.Call); adds(action.Reply) && (!guessed || !adds(guess.said) && raised[action.Call] > 0) {
 			wanted[id]++
 		}
 	}
 	for call, guess := range guesses {
-		if _, id, _ := engine.ParseCall(call); adds(guess.said) {
+		if _, id, _ := callid.Parse(call); adds(guess.said) {
 			wanted[id]++
 		}
 	}
@@ -215,7 +216,7 @@ func (r *replicaNode) checkProofStopsAttempts() {
 		return
 	}
 	for _, incident := range e.Incidents() {
-		tenant, id, _ := engine.ParseCall(incident.Call)
+		tenant, id, _ := callid.Parse(incident.Call)
 		record := r.w.decodeRecord(e.Record(tenant, id))
 		if len(record.Calls) == 0 {
 			continue

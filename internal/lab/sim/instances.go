@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/replica"
 	"larchfield.example/unidose/internal/core/wire"
@@ -25,7 +26,7 @@ func (s *setup) drawInstances(seed uint64) {
 		return
 	}
 	for i := range s.systems {
-		if s.systems[i].name == engine.SystemOf(s.load.Decisive) || random.IntN(2) == 0 {
+		if s.systems[i].name == callid.System(s.load.Decisive) || random.IntN(2) == 0 {
 			s.systems[i].instances = []string{"east", "west"}
 		}
 	}
@@ -182,7 +183,7 @@ func (s *system) checkInstance(in *instance, call string) {
 	}
 	s.calledAt[strings.Clone(call)] = in
 	s.checkEarlierAttempts(in, call)
-	if tenant, id, _ := engine.ParseCall(call); !w.mayServe(in, tenant, id) {
+	if tenant, id, _ := callid.Parse(call); !w.mayServe(in, tenant, id) {
 		w.fail("%s goes to %s, which does not serve %s", call, in.label, tenant)
 	}
 }

@@ -4,7 +4,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/callid"
 )
 
 // drawLostInstance makes a few runs a test of what one instance's outage may cost the other tenants, which is
@@ -19,7 +19,7 @@ func (s *setup) drawLostInstance(seed uint64) {
 	}
 	s.lostInstance, s.minority, s.restore, s.faults = true, true, false, []fault{shimRestartsCleanly}
 	s.enginesStall = false
-	s.system(engine.SystemOf(s.load.Decisive)).instances = []string{"east"}
+	s.system(callid.System(s.load.Decisive)).instances = []string{"east"}
 	s.storm, s.faultGap, s.traffic.tenants = s.deadline*3/2, 3*time.Second, maxTenants
 }
 

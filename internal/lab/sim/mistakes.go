@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/replica"
 	"larchfield.example/unidose/internal/core/wire"
@@ -35,7 +36,7 @@ func (s *setup) inviteLateProof(random *rand.Rand) {
 			s.faults = append(s.faults, f)
 		}
 	}
-	s.system(engine.SystemOf(s.load.Decisive)).settle = random.IntN(3) == 0
+	s.system(callid.System(s.load.Decisive)).settle = random.IntN(3) == 0
 	if s.moving.moves == 0 && random.IntN(3) == 0 {
 		s.cells, s.moving = 2, moving{moves: 6}
 	}

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/ops/mover"
 )
@@ -113,7 +113,7 @@ func (w *world) demandMove(tenant, to string) {
 	source := w.soleOwner(tenant)
 	incidents := func() int {
 		return len(slices.DeleteFunc(source.furthest().Incidents(), func(incident *wire.Incident) bool {
-			of, _, _ := engine.ParseCall(incident.Call)
+			of, _, _ := callid.Parse(incident.Call)
 			return of != tenant
 		}))
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/wire"
 )
@@ -51,7 +52,7 @@ func (c *cell) checkProbation(e *engine.Engine) {
 	tasks := c.w.tasksInFlight(c, e)
 	callers := slices.Concat(tasks, c.w.droppedInFlight(c, e))
 	for i, spec := range c.w.calls() {
-		s := c.w.system(engine.SystemOf(spec.Name))
+		s := c.w.system(callid.System(spec.Name))
 		if spec.Harmless || c.w.defersEvery(tasks, i) || i == decisive && !s.spec.Settle {
 			continue
 		}

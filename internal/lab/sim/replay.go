@@ -12,6 +12,7 @@ import (
 	"strings"
 	"time"
 
+	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/engine"
 	listing "larchfield.example/unidose/internal/core/record"
 	"larchfield.example/unidose/internal/core/replica"
@@ -192,7 +193,7 @@ func (w *world) checkRemembered(jobs []*job) {
 		}
 		e := w.soleOwner(j.Tenant).furthest()
 		if slices.ContainsFunc(e.Incidents(), func(incident *wire.Incident) bool {
-			tenant, id, _ := engine.ParseCall(incident.Call)
+			tenant, id, _ := callid.Parse(incident.Call)
 			return tenant == j.Tenant && id == j.ID
 		}) {
 			if w.load.App.Recovery.Rebuilds && !w.setup.guessing && !w.setup.retrying {

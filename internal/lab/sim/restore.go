@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/replica"
 	"larchfield.example/unidose/internal/lab/workload"
@@ -304,6 +305,6 @@ func (w *world) wasToldFailed(tenant, id string) bool {
 
 // logicalCall is the same for every attempt at a call, in any history: tenant/id/name.
 func logicalCall(attempt string) string {
-	tenant, id, _ := engine.ParseCall(attempt)
-	return tenant + "/" + id + "/" + engine.CallName(attempt)
+	tenant, id, _ := callid.Parse(attempt)
+	return tenant + "/" + id + "/" + callid.Name(attempt)
 }

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/outside"
 	"larchfield.example/unidose/internal/core/wire"
@@ -23,7 +24,7 @@ func (s *setup) drawRetries(seed uint64) {
 // that the audit can still judge the others.
 func (s *system) maybeRetry(from *connection, call standin.Call, plan standin.Plan) {
 	w := s.w
-	if tenant, _, _ := engine.ParseCall(call.ID); !w.setup.retrying || w.healed || s != w.decisiveSystem() || tenant != w.tenant(0) || !w.chance(0.2) {
+	if tenant, _, _ := callid.Parse(call.ID); !w.setup.retrying || w.healed || s != w.decisiveSystem() || tenant != w.tenant(0) || !w.chance(0.2) {
 		return
 	}
 	reply := s.model.Perform(call, plan, w.clock().UnixMicro()).Reply
@@ -55,7 +56,7 @@ func (w *world) demandRepeats() {
 			continue
 		}
 		w.reached["both replies to a retried call were heard"]++
-		tenant, id, _ := engine.ParseCall(call)
+		tenant, id, _ := callid.Parse(call)
 		e := w.homeOf(tenant).furthest()
 		if !slices.ContainsFunc(e.Incidents(), func(incident *wire.Incident) bool { return incident.Call == call }) {
 			w.fail("%s got two replies that differ, and has no incident", call)

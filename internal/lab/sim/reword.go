@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/wire"
 )
@@ -54,7 +55,7 @@ func (w *world) quotedItsID(task *wire.Task) bool {
 			continue
 		}
 		id := w.attemptID(task, i)
-		for _, action := range w.system(engine.SystemOf(spec.Name)).log {
+		for _, action := range w.system(callid.System(spec.Name)).log {
 			if action.Call == id && bytes.Contains(action.Request, []byte(`"`+task.Id+`"`)) {
 				return true
 			}

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/engine/incidents"
 	"larchfield.example/unidose/internal/ops/standin"
 )
 
@@ -158,8 +158,8 @@ func TestASecondDoseThatOnlyAQuizHearsOfIsAnIncident(t *testing.T) {
 				cabinet.start()
 				s.await("the lost call is made again", func() bool { return s.performed("cabinet", lost) > 0 })
 				s.wait(time.Second)
-				incidents := s.homeOf(s.tenant(0)).furthest().Incidents()
-				s.expect(len(incidents) == 1 && incidents[0].Kind == engine.PerformedTwice, "the incidents are %v", incidents)
+				raised := s.homeOf(s.tenant(0)).furthest().Incidents()
+				s.expect(len(raised) == 1 && raised[0].Kind == incidents.PerformedTwice, "the incidents are %v", raised)
 				s.retried, s.setup.retrying = append(s.retried, first.Call), true
 			})
 		})

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/wire"
 )
@@ -107,7 +108,7 @@ func (w *world) withAllCalls(task *wire.Task) *wire.Task {
 
 // callOf returns the index of the call that an attempt's id names.
 func (w *world) callOf(attempt string) int {
-	index, _ := engine.FindCall(w.load.App.Rules, engine.CallName(attempt))
+	index, _ := engine.FindCall(w.load.App.Rules, callid.Name(attempt))
 	return index
 }
 
@@ -116,7 +117,7 @@ func (w *world) decisive() (index int, known bool) {
 	return engine.FindCall(w.load.App.Rules, w.load.Decisive)
 }
 
-func (w *world) decisiveSystem() *system { return w.system(engine.SystemOf(w.load.Decisive)) }
+func (w *world) decisiveSystem() *system { return w.system(callid.System(w.load.Decisive)) }
 
 // attemptID is that of the task's latest attempt at a call.
 func (w *world) attemptID(task *wire.Task, call int) string {

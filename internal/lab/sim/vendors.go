@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/core/wire/batch"
@@ -68,7 +69,7 @@ func (s *system) abilities() *wire.Abilities {
 	}
 	abilities := &wire.Abilities{Repeatable: s.vendor.repeatable, KeyKeptMs: s.vendor.keyKept.Milliseconds()}
 	for _, call := range s.w.calls() {
-		if s.vendor.lookup && engine.SystemOf(call.Name) == s.spec.Name {
+		if s.vendor.lookup && callid.System(call.Name) == s.spec.Name {
 			abilities.Lookups = append(abilities.Lookups, call.Name)
 		}
 	}

@@ -1,7 +1,7 @@
 package sim
 
 import (
-	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/shim"
 	"larchfield.example/unidose/internal/core/wire"
 )
@@ -34,7 +34,7 @@ func (s *shimNode) noteVoid(void *wire.Reply) {
 
 // mayGiveUnprovenVoid goes by what truly happened, so that no cell can excuse itself by marking every void as unproven.
 func (w *world) mayGiveUnprovenVoid(call string) bool {
-	_, _, name := engine.ParseCall(call)
+	_, _, name := callid.Parse(call)
 	s := w.system(name)
 	return s.couldBeAnother() || s.unquizzed[call]
 }

@@ -12,7 +12,7 @@ import (
 func TestSamplesAreSplitByWhatIsOnTheirStacks(t *testing.T) {
 	p := &profile.Profile{Period: 1e9, SampleType: []*profile.ValueType{{Type: "samples"}}}
 	for stack, count := range map[string]int64{
-		"runtime.mallocgc m/front/api.serveStream m/core/engine.ParseCall":        10,
+		"runtime.mallocgc m/front/api.serveStream m/core/callid.Parse":            10,
 		"m/node/store.stoppingFile.Sync m/node/store.(*Store).WriteLog":           5,
 		"m/node/loop.Run[m/node/store.Store]":                                     5,
 		"runtime.mallocgc m/pharmacy.dispense m/core/engine.(*Engine).Run":        30,

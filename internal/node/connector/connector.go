@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"larchfield.example/unidose/internal/core/app"
+	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/core/wire/batch"
@@ -103,7 +104,7 @@ type Connector struct {
 func (known APIs) Connector(d *config.Deployment, system *config.System) (c *Connector, err error) {
 	c = &Connector{Application: d.App.Name, System: system, CallTime: d.TimingOf(system).Call.Duration}
 	c.readOnly = slices.ContainsFunc(d.App.Rules.Calls(), func(call engine.CallSpec) bool {
-		return call.Harmless && engine.SystemOf(call.Name) == system.Name
+		return call.Harmless && callid.System(call.Name) == system.Name
 	})
 	if system.Protocol == config.ProtocolGo {
 		c.opener = d.App.Openers[system.Name]

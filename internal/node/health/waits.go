@@ -7,6 +7,7 @@ import (
 
 	"larchfield.example/unidose/internal/core/app"
 	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/engine/ondisk"
 	"larchfield.example/unidose/internal/core/record"
 	"larchfield.example/unidose/internal/core/wire"
 )
@@ -57,7 +58,7 @@ func (v *Report) measure(definition *app.Definition, records [][]byte, now time.
 			continue
 		}
 		tasks = append(tasks, lastUS)
-		made := maps.Collect(engine.CallsOf(&task.Task))
+		made := maps.Collect(ondisk.CallsOf(&task.Task))
 		for _, step := range timeline.Steps {
 			label := wire.Label(step.System, made[step.Call].GetInstance())
 			if _, shown := calls[label]; !shown {

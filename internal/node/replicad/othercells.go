@@ -8,13 +8,14 @@ import (
 	"time"
 
 	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/engine/homes"
 	"larchfield.example/unidose/internal/core/replica"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/sys/sleep"
 )
 
 // Other cells have no link to this one, so at a roll call each replica asks them, and testifies for
-// them. See engine/dispute.go. One that is silent is asked on, after the cell has begun to serve.
+// them. See engine/homes/dispute.go. One that is silent is asked on, after the cell has begun to serve.
 
 // The gap between two questions to a cell grows, as a roll call is short and an outage may be long.
 const firstQuestionGap, maxQuestionGap = 100 * time.Millisecond, time.Second
@@ -101,7 +102,7 @@ func (n *Node) compareHomes(ctx context.Context, other string) (done bool) {
 	if after == nil {
 		return false
 	}
-	home := cmp.Or(engine.Forgotten(theirs, before), engine.Forgotten(after, theirs))
+	home := cmp.Or(homes.Forgotten(theirs, before), homes.Forgotten(after, theirs))
 	switch {
 	case home == nil:
 		return true

@@ -10,6 +10,7 @@ import (
 	"github.com/klauspost/compress/s2"
 
 	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/engine/table"
 	"larchfield.example/unidose/internal/core/replica"
 	"larchfield.example/unidose/internal/core/wire"
 )
@@ -69,7 +70,7 @@ func (s *Store) WriteCheckpoint(generation uint64, write replica.CheckpointWrite
 	}
 	s.writing.Lock()
 	defer s.writing.Unlock()
-	writes, batches := engine.SplitWrites(write.Writes)
+	writes, batches := table.SplitWrites(write.Writes)
 	manifest, err := s.archive.Write(batches)
 	if err != nil {
 		return fmt.Errorf("the disk failed: %w", err)

@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/engine"
 )
 
@@ -42,7 +43,7 @@ func (p *Program) examples() *strings.Replacer {
 	if len(calls) > 0 {
 		call = calls[max(0, slices.IndexFunc(calls, func(c engine.CallSpec) bool { return !c.Harmless }))].Name
 	}
-	system, words := engine.SystemOf(call), p.App.Words
+	system, words := callid.System(call), p.App.Words
 	tenant, task := words.Tenant[:1]+"017", words.Task[:1]+"-123"
 	return strings.NewReplacer(
 		"{system}", system, "{node}", strings.ReplaceAll(system, "_", "-"), "{call}", "a:812:"+tenant+":"+task+":"+call+":1",

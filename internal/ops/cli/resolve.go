@@ -13,7 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"larchfield.example/unidose/internal/core/app"
-	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/ops/operator"
 	"larchfield.example/unidose/internal/setup/config"
@@ -80,7 +80,7 @@ func (p *Program) forecast(ctx context.Context, replicas *onceclient.Client, fin
 	if err := finding.Check(p.App); err != nil {
 		return "", err
 	}
-	tenant, id, _ := engine.ParseCall(finding.Call)
+	tenant, id, _ := callid.Parse(finding.Call)
 	doubts, err := replicas.DoubtsOf(ctx, tenant, id)
 	if err != nil {
 		return "", err

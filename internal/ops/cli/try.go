@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/node/connector"
 	"larchfield.example/unidose/internal/ops/trial"
 	"larchfield.example/unidose/internal/setup/config"
@@ -73,7 +73,7 @@ Their ids begin with "trial:", so leave those lines out of the system's action l
 func (p *Program) callOf(system, name string) (index int, _ error) {
 	var names []string
 	for i, call := range p.App.Rules.Calls() {
-		if engine.SystemOf(call.Name) != system {
+		if callid.System(call.Name) != system {
 			continue
 		}
 		if call.Name == name {

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"time"
 
-	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/engine/homes"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -30,7 +30,7 @@ func (m Mover) Agree(ctx context.Context, replaying, other string) error {
 	if err != nil {
 		return errors.Join(ErrUnasked, err)
 	}
-	if home := engine.Forgotten(theirs, before); home != nil && isLater(home, theirs) {
+	if home := homes.Forgotten(theirs, before); home != nil && isLater(home, theirs) {
 		// A cell that was fenced by a restore asks in its turn, whether it gets the logs or other disks.
 		if m.Tenant = home.Tenant; theirs.Disputed {
 			err = ErrFencedAnother // An earlier run may have died before it could say so.
@@ -47,7 +47,7 @@ func (m Mover) Agree(ctx context.Context, replaying, other string) error {
 	if err != nil {
 		return err
 	}
-	if home := engine.Forgotten(after, theirs); home != nil {
+	if home := homes.Forgotten(after, theirs); home != nil {
 		if !isLater(home, after) {
 			return fmt.Errorf("cell %s has %s too: %w", other, home.Tenant, ErrOtherHistory)
 		}
@@ -68,7 +68,7 @@ func (m Mover) shareForgottenMoves(ctx context.Context, replaying, other string,
 	}
 	for _, tenant := range own.List {
 		home, their := tenant.Home, known[tenant.Home.Tenant]
-		if tenant.Awaited != nil || home.ForgottenMove <= their.GetForgottenMove() || engine.CompareHomes(home, their) > 0 {
+		if tenant.Awaited != nil || home.ForgottenMove <= their.GetForgottenMove() || homes.Compare(home, their) > 0 {
 			continue
 		}
 		m.Tenant = home.Tenant
@@ -85,9 +85,9 @@ func (m Mover) shareForgottenMoves(ctx context.Context, replaying, other string,
 }
 
 func isLater(home *wire.Home, than *wire.Tenancies) bool {
-	known := homes{}
+	known := latestHomes{}
 	known.add(than.List...)
-	return engine.CompareHomes(home, known[home.Tenant]) > 0
+	return homes.Compare(home, known[home.Tenant]) > 0
 }
 
 // remind gives a cell the home that it has forgotten. It returns nil if that needed no fence.
@@ -96,7 +96,7 @@ func (m Mover) remind(ctx context.Context, witness, cell string) error {
 	if err != nil {
 		return err
 	}
-	home := engine.LatestHome(standing.Tenant)
+	home := homes.Latest(standing.Tenant)
 	if err = m.tell(ctx, cell, home); err == nil && home.Cell == cell {
 		// The first page fences the cell, which may then only answer 503.
 		copying, cancel := context.WithTimeout(ctx, firstPageTimeout)

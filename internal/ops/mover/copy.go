@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/engine/transfer"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -47,7 +48,7 @@ func (m Mover) beginCopy(move *wire.Move) *copier {
 
 // skipCopied goes on from where an earlier copy left off, if there was one.
 func (c *copier) skipCopied(source, destination *wire.Standing) {
-	if engine.CopiedFrom(destination.Tenant, source.Cell, source.Incarnation) {
+	if transfer.CopiedFrom(destination.Tenant, source.Cell, source.Incarnation) {
 		c.progress.Slot = destination.Tenant.CopiedThrough
 	}
 }

@@ -15,7 +15,8 @@ import (
 	"time"
 
 	"larchfield.example/unidose/internal/core/app"
-	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/engine/homes"
+	"larchfield.example/unidose/internal/core/engine/transfer"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -192,7 +193,7 @@ func (m Mover) follow(ctx context.Context, cell string) (*wire.Standing, error) 
 			if err != nil {
 				return nil, err
 			}
-		case engine.CompareHomes(home, told) < 0:
+		case homes.Compare(home, told) < 0:
 			if err := m.step(ctx, cell, learn(told)); err != nil {
 				return nil, fmt.Errorf("giving cell %s the receipt: %w", cell, err)
 			}
@@ -211,7 +212,7 @@ func (m Mover) handOver(ctx context.Context, source *wire.Standing, to string) e
 		return err
 	}
 	move := source.Tenant.Move
-	if engine.TooFarAhead(destination.NowMs, source.NowMs) {
+	if transfer.TooFarAhead(destination.NowMs, source.NowMs) {
 		// The destination may only have been slow to answer.
 		later, err := m.Cells.Standing(ctx, source.Cell, m.Tenant)
 		if err != nil {
@@ -230,7 +231,7 @@ func (m Mover) handOver(ctx context.Context, source *wire.Standing, to string) e
 		return m.giveUp(ctx, move, m.errInstances(source, destination))
 	case len(destination.ClosedSystems) > 0:
 		return m.giveUp(ctx, move, fmt.Errorf("cell %s has no shim for %s, so %ss would fail there", to, strings.Join(destination.ClosedSystems, ", "), m.App.Words.Task))
-	case engine.TooFarAhead(destination.NowMs, source.NowMs):
+	case transfer.TooFarAhead(destination.NowMs, source.NowMs):
 		return m.giveUp(ctx, move, ErrTimesDiffer)
 	case move == nil:
 		move = &wire.Move{Tenant: m.Tenant, Version: source.Tenant.Home.Version + 1, From: source.Cell, To: to}

@@ -8,7 +8,8 @@ import (
 	"maps"
 	"slices"
 
-	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/engine/homes"
+	"larchfield.example/unidose/internal/core/engine/transfer"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -32,7 +33,7 @@ func RecallHomes(ctx context.Context, cells Cells, fenced string) (*wire.Fence, 
 	if !own.Fenced {
 		return nil, fmt.Errorf(`cell %s is not fenced. If its disks are old all the same, stop it now: see "A restore with no witness" in the runbook`, fenced)
 	}
-	latest := homes{}
+	latest := latestHomes{}
 	latest.add(own.List...)
 	before, fence := maps.Clone(latest), &wire.Fence{}
 	var unasked error
@@ -72,7 +73,7 @@ func RecallHomes(ctx context.Context, cells Cells, fenced string) (*wire.Fence, 
 	}
 	for _, move := range ended {
 		if home := latest[move.Tenant]; home.Cell == fenced {
-			latest[move.Tenant] = laterOf(home, engine.HomeAfter(home, move, fenced))
+			latest[move.Tenant] = laterOf(home, homes.After(home, move, fenced))
 		}
 	}
 	for _, tenant := range slices.Sorted(maps.Keys(latest)) {
@@ -88,19 +89,19 @@ func (m Mover) isFenced(ctx context.Context, cell string) bool {
 	return err == nil && known.Fenced
 }
 
-// homes has the latest of each tenant that any cell has told of.
-type homes map[string]*wire.Home
+// latestHomes has the latest of each tenant that any cell has told of.
+type latestHomes map[string]*wire.Home
 
-func (h homes) add(tenants ...*wire.Tenancy) {
+func (h latestHomes) add(tenants ...*wire.Tenancy) {
 	for _, tenant := range tenants {
 		name := tenant.Home.Tenant
-		h[name] = laterOf(engine.LatestHome(tenant), h[name])
+		h[name] = laterOf(homes.Latest(tenant), h[name])
 	}
 }
 
 // laterOf goes by what they know of forgotten moves if they are the same otherwise.
 func laterOf(a, b *wire.Home) *wire.Home {
-	if cmp.Or(engine.CompareHomes(b, a), cmp.Compare(b.GetForgottenMove(), a.GetForgottenMove())) > 0 {
+	if cmp.Or(homes.Compare(b, a), cmp.Compare(b.GetForgottenMove(), a.GetForgottenMove())) > 0 {
 		return b
 	}
 	return a
@@ -109,7 +110,7 @@ func laterOf(a, b *wire.Home) *wire.Home {
 // compareHomes tells each cell in reach the latest home that any of them knows. Following
 // redirects would never show that a restored cell serves the tenant too.
 func (m Mover) compareHomes(ctx context.Context) error {
-	latest, known := homes{}, map[string]*wire.Home{}
+	latest, known := latestHomes{}, map[string]*wire.Home{}
 	for _, cell := range m.Cells.Names() {
 		if standing := m.quickStanding(ctx, cell); standing != nil {
 			known[cell] = standing.Tenant.Home
@@ -117,7 +118,7 @@ func (m Mover) compareHomes(ctx context.Context) error {
 		}
 	}
 	for _, cell := range slices.Sorted(maps.Keys(known)) {
-		if home := latest[m.Tenant]; engine.CompareHomes(known[cell], home) != 0 || known[cell].Cell != home.Cell {
+		if home := latest[m.Tenant]; homes.Compare(known[cell], home) != 0 || known[cell].Cell != home.Cell {
 			if err := m.tell(ctx, cell, home); errors.Is(err, ErrTwoOwners) {
 				return err
 			}
@@ -157,10 +158,10 @@ func (m Mover) copyAgain(ctx context.Context, destination *wire.Standing) error 
 	if err != nil {
 		return err
 	}
-	if engine.TooFarAhead(destination.NowMs, source.NowMs) {
+	if transfer.TooFarAhead(destination.NowMs, source.NowMs) {
 		return ErrTimesDiffer
 	}
-	c := m.beginCopy(engine.MoveInto(home, source.Cell))
+	c := m.beginCopy(homes.MoveInto(home, source.Cell))
 	c.skipCopied(source, destination)
 	for last := false; !last; {
 		if last, err = c.copyPage(ctx); err == nil {

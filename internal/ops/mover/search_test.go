@@ -15,8 +15,10 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/engine"
 	et "larchfield.example/unidose/internal/core/engine/enginetest"
+	"larchfield.example/unidose/internal/core/engine/homes"
 	"larchfield.example/unidose/internal/core/record"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/ops/mover"
@@ -94,7 +96,7 @@ func (d *busyDeployment) answer(c *et.Cell, system string) {
 		System: system, Nonce: epoch.Nonce, Through: epoch.Forwarded + uint64(len(epoch.Stream())), Window: epoch.Window,
 	}}})
 	for _, vote := range epoch.Stream() {
-		_, id, _ := engine.ParseCall(vote.Call)
+		_, id, _ := callid.Parse(vote.Call)
 		d.t.Logf("  %s sends %s with %d bytes", c.Cell(), vote.Call, len(vote.Request))
 		if len(vote.Request) == 0 {
 			c.ReplyTo(vote.Call, et.Void) // Each call that was performed has had its reply.
@@ -235,7 +237,7 @@ func (d deployment) wantNoDispute() {
 		for _, witness := range d.Names() {
 			theirs, _ := d.Tenancies(d.t.Context(), witness)
 			own, _ := d.Tenancies(d.t.Context(), cell)
-			if home := engine.Forgotten(own, theirs); cell != witness && home != nil {
+			if home := homes.Forgotten(own, theirs); cell != witness && home != nil {
 				d.t.Fatalf("cell %s knows of %v, and cell %s has %v", witness, home, cell, own.List)
 			}
 		}

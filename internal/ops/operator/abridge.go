@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"larchfield.example/unidose/internal/core/app"
+	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/wire"
 )
@@ -23,7 +24,7 @@ func usableReply(a *app.Definition, call string, logged []byte) []byte {
 }
 
 func checkReply(a *app.Definition, call string, reply []byte) error {
-	index, known := engine.FindCall(a.Rules, engine.CallName(call))
+	index, known := engine.FindCall(a.Rules, callid.Name(call))
 	if !known {
 		return errors.New("the application makes no such call")
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	"larchfield.example/unidose/internal/core/app"
+	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/outside"
 	"larchfield.example/unidose/internal/sys/textfile"
@@ -72,7 +73,7 @@ func readAction(line []byte) (outside.Action, error) {
 
 func parseLine(line []byte, otherSystems []string) (outside.Action, error) {
 	action, err := readAction(line)
-	switch _, _, system := engine.ParseCall(action.Call); {
+	switch _, _, system := callid.Parse(action.Call); {
 	case err != nil:
 	case action.Call == "":
 		err = errors.New("it names no call")
@@ -101,7 +102,7 @@ func timeOf(action *outside.Action) (us int64) {
 
 // isHarmless is false for a call that the application does not make.
 func isHarmless(a *app.Definition, call string) bool {
-	index, known := engine.FindCall(a.Rules, engine.CallName(call))
+	index, known := engine.FindCall(a.Rules, callid.Name(call))
 	return known && a.Rules.Calls()[index].Harmless
 }
 

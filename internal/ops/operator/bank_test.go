@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/once/onceclient"
 )
 
@@ -23,7 +23,7 @@ const (
 func ledgerInDoubt(calls ...string) *fakeService {
 	s := &fakeService{}
 	for _, call := range calls {
-		_, position := engine.ParseOrigin(call)
+		_, position := callid.Origin(call)
 		s.doubts = append(s.doubts, onceclient.Doubt{Call: call, Cell: "a", Position: position, Lane: "x"})
 	}
 	return s

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/outside"
 	"larchfield.example/unidose/internal/core/wire"
@@ -37,9 +38,9 @@ type caller struct{ name, after string }
 
 // noteCaller is told of a call that may have followed a forgotten line, and that the logs lack.
 func (s *search) noteCaller(name string, after *outside.Action, owed bool) {
-	tenant, _, _ := engine.ParseCall(after.Call)
-	s.noteMayLack(engine.SystemOf(name), tenant)
-	for _, label := range s.logsOf(engine.SystemOf(name), tenant) {
+	tenant, _, _ := callid.Parse(after.Call)
+	s.noteMayLack(callid.System(name), tenant)
+	for _, label := range s.logsOf(callid.System(name), tenant) {
 		log := s.blank[label]
 		// A copy that has failed or stalled was emptied later.
 		wasEmptyThen := s.isCurrent(label) && !s.Files[label].Written.After(time.UnixMicro(after.AtUS))
@@ -74,11 +75,11 @@ func (s *search) findCallersAfterHarmless(found surveyedLog) error {
 
 // callsAfter names the calls that may have followed a harmless one, and changed something.
 func (s *search) callsAfter(line *outside.Action) (names []string) {
-	tenant, _, _ := engine.ParseCall(line.Call)
+	tenant, _, _ := callid.Parse(line.Call)
 	if !s.owned[tenant] || !s.isCovered(line) {
 		return nil
 	}
-	then, name := s.App.At(engine.VersionOf(line.Call)), engine.CallName(line.Call)
+	then, name := s.App.At(callid.Version(line.Call)), callid.Name(line.Call)
 	if then.Recovery.Ends != nil && then.Recovery.Ends(name, usableReply(s.App, line.Call, line.Reply)) {
 		return nil
 	}
@@ -142,14 +143,14 @@ func (s *search) askInstance(ctx context.Context, label string, calls []string) 
 // possibleCalls lists the ids that those calls are likely to have had.
 func (s *search) possibleCalls(callers []caller) (calls []string) {
 	for _, caller := range callers {
-		tenant, id, _ := engine.ParseCall(caller.after)
-		cell, number := engine.ParseOrigin(caller.after)
+		tenant, id, _ := callid.Parse(caller.after)
+		cell, number := callid.Origin(caller.after)
 		positions := []uint64{number}
 		if isHarmless(s.App, caller.after) {
 			positions = positionsNear(number, func(position uint64) bool { return cell != s.Cell || s.mayBeFree(position) })
 		}
 		for _, position := range positions {
-			task := &wire.Task{Cell: cell, Tenant: tenant, Id: id, Position: position, Version: engine.VersionOf(caller.after)}
+			task := &wire.Task{Cell: cell, Tenant: tenant, Id: id, Position: position, Version: callid.Version(caller.after)}
 			for attempt := range uint32(askedAttempts) {
 				calls = append(calls, engine.AttemptID(task, caller.name, attempt+1))
 			}

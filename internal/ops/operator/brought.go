@@ -3,7 +3,7 @@ package operator
 import (
 	"github.com/cespare/xxhash/v2"
 
-	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/outside"
 )
 
@@ -21,7 +21,7 @@ func (s *search) isOldCopy(life []outside.Action) bool {
 		if isHarmless(s.App, line.Call) {
 			continue
 		}
-		if !s.brought[xxhash.Sum64String(line.Call)] || hasCall(life[:i], engine.CallName(line.Call)) {
+		if !s.brought[xxhash.Sum64String(line.Call)] || hasCall(life[:i], callid.Name(line.Call)) {
 			return false
 		}
 	}

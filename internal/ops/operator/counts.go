@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"larchfield.example/unidose/internal/core/app"
+	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/outside"
 	"larchfield.example/unidose/once/onceclient"
@@ -49,7 +50,7 @@ func (r Reconciliation) countLanes(doubts []onceclient.Doubt) *laneCounts {
 }
 
 func (c *laneCounts) follow(action *outside.Action) {
-	tenant, _, _ := engine.ParseCall(action.Call)
+	tenant, _, _ := callid.Parse(action.Call)
 	if !c.tenants[tenant] || !performed(action) {
 		return
 	}
@@ -67,7 +68,7 @@ func (c *laneCounts) check(absent []onceclient.Doubt) error {
 		if lane == nil {
 			continue
 		}
-		if cell, _ := engine.ParseOrigin(lane.afterGap); cell == doubt.Cell && compareTurns(c.rules, lane.afterGap, doubt.Call) > 0 {
+		if cell, _ := callid.Origin(lane.afterGap); cell == doubt.Cell && compareTurns(c.rules, lane.afterGap, doubt.Call) > 0 {
 			return fmt.Errorf("its lane's count skips just before %s, which is where %s would be", lane.afterGap, doubt.Call)
 		}
 	}

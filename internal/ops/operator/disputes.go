@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"larchfield.example/unidose/internal/core/app"
+	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/outside"
 	"larchfield.example/unidose/once/onceclient"
@@ -27,7 +28,7 @@ const maxSubmitting = 32
 // as it does for a late reply. The survey can't: it misses the tasks that were moving meanwhile.
 func (r Reconciliation) submitDisputed(ctx context.Context, submitting *submitter, s *survey) error {
 	unlisted := slices.Contains(s.log.met, unmet) && slices.ContainsFunc(r.App.Rules.Calls(), func(spec engine.CallSpec) bool {
-		return engine.SystemOf(spec.Name) == r.System && !spec.Harmless
+		return callid.System(spec.Name) == r.System && !spec.Harmless
 	})
 	if len(s.disputed) == 0 && !unlisted {
 		return nil
@@ -72,7 +73,7 @@ func (r Reconciliation) readAgain(s *survey, each func(*outside.Action, *cellSur
 		return fmt.Errorf("the action log must be read twice, so it must be a file: %w", err)
 	}
 	_, err := readActions(r.App, r.System, r.Log, func(action *outside.Action, _ extent) error {
-		origin, _ := engine.ParseOrigin(action.Call)
+		origin, _ := callid.Origin(action.Call)
 		return each(action, s.cells[origin])
 	})
 	return err
@@ -85,7 +86,7 @@ func (r Reconciliation) isUnlisted(s *survey, action *outside.Action) bool {
 
 // isOfRemovedCell is false for a cell that is configured and was not surveyed, which may well have the record.
 func (r Reconciliation) isOfRemovedCell(action *outside.Action) bool {
-	origin, _ := engine.ParseOrigin(action.Call)
+	origin, _ := callid.Origin(action.Call)
 	return !slices.Contains(r.Configured, origin) && engine.IsCallID(r.App.Rules, action.Call)
 }
 
@@ -137,7 +138,7 @@ func (r Reconciliation) newSubmitter(service Service) *submitter {
 
 func (s *submitter) submit(ctx context.Context, evidence *onceclient.Evidence) {
 	call := evidence.Call
-	tenant, id, system := engine.ParseCall(call)
+	tenant, id, system := callid.Parse(call)
 	if _, refused := s.refused.Load(tenant); refused || system != s.System || app.CheckName("tenant", tenant) != nil || app.CheckTaskID("id", id) != nil {
 		return // The system has other callers too.
 	}

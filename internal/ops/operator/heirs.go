@@ -4,7 +4,7 @@ import (
 	"context"
 	"fmt"
 
-	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/outside"
 )
 
@@ -21,7 +21,7 @@ type heirs struct {
 
 // inherit reports whether one of them has the line's tenant, and a retention that covers the line.
 func (h *heirs) inherit(ctx context.Context, action *outside.Action) bool {
-	tenant, _, _ := engine.ParseCall(action.Call)
+	tenant, _, _ := callid.Parse(action.Call)
 	for name, cell := range h.survey.cells {
 		if cell.isRecent(action) && h.owns(ctx, name, tenant) {
 			return true

@@ -12,6 +12,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"larchfield.example/unidose/internal/core/app"
+	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/outside"
 	"larchfield.example/unidose/internal/core/wire"
@@ -92,7 +93,7 @@ func (s *search) findLives() error {
 			if act := s.withoutLead(lines[acted]); s.mayBeRotatedAway(task, &act) {
 				s.checkReach(lines, act)
 			}
-			cell, position := engine.ParseOrigin(lines[acted].Call)
+			cell, position := callid.Origin(lines[acted].Call)
 			s.noteMayOwe(lines)
 			if last && !s.onWord[task] {
 				s.checkSeams(lines, lines[acted])
@@ -100,7 +101,7 @@ func (s *search) findLives() error {
 					s.noteCaller(name, &lines[acted], true)
 				}
 			}
-			tenant, _, _ := engine.ParseCall(end.Call)
+			tenant, _, _ := callid.Parse(end.Call)
 			leftOwing := s.hasLeft[tenant] && position <= s.cell.fencedAt && last && !s.unfinished[task] && !s.onWord[task] &&
 				!s.cell.isRecent(end) && len(s.callsOwed(lines)) > 0
 			firsts, err := s.findFirsts(lines[acted])
@@ -183,7 +184,7 @@ func (s *search) livesOf(task uint64) (lives [][]outside.Action, err error) {
 	lines = withoutAbandoned(s.App, lines)
 	start := 0
 	for i := 1; i < len(lines); i++ {
-		madeBefore := func(line outside.Action) bool { return hasCall(lines[start:i], engine.CallName(line.Call)) }
+		madeBefore := func(line outside.Action) bool { return hasCall(lines[start:i], callid.Name(line.Call)) }
 		if s.cell.mayHaveFreedID(lines[i-1].AtUS, lines[i].AtUS) && slices.ContainsFunc(lines[i:], madeBefore) && !s.continues(lines[start:i], lines[i:]) {
 			lives, start = append(lives, lines[start:i]), i
 		}
@@ -218,20 +219,20 @@ func cutAttempt(call string) (history string, attempt int) {
 // a call is that a restored cell repeats. It has the life's own position, asks for nothing new, and
 // follows a call that was not made again. A new task's may come first too, by a slow clock or a short log.
 func (s *search) continues(life, later []outside.Action) bool {
-	cell, position := engine.ParseOrigin(later[0].Call)
+	cell, position := callid.Origin(later[0].Call)
 	before := s.callBefore(later[0].Call)
 	askedOtherwise := func(line outside.Action) bool {
-		return engine.CallName(line.Call) == engine.CallName(later[0].Call) && !bytes.Equal(line.Request, later[0].Request)
+		return callid.Name(line.Call) == callid.Name(later[0].Call) && !bytes.Equal(line.Request, later[0].Request)
 	}
 	return before != "" && !hasCall(later, before) && !slices.ContainsFunc(life, askedOtherwise) && slices.ContainsFunc(life, func(line outside.Action) bool {
-		c, p := engine.ParseOrigin(line.Call)
+		c, p := callid.Origin(line.Call)
 		return c == cell && p == position
 	})
 }
 
 // cellTimeOf makes up for a slow clock, by which a task's entries would stop counting early.
 func (s *search) cellTimeOf(line *outside.Action) (us int64) {
-	_, _, system := engine.ParseCall(line.Call)
+	_, _, system := callid.Parse(line.Call)
 	if us = timeOf(line); us == 0 || us > s.cell.nowUS {
 		return cmp.Or(us, math.MaxInt64) // The cell takes either for now.
 	}
@@ -240,7 +241,7 @@ func (s *search) cellTimeOf(line *outside.Action) (us int64) {
 
 // withoutLead makes up for a fast clock, by which an expired task would look recent.
 func (s *search) withoutLead(line outside.Action) outside.Action {
-	_, _, system := engine.ParseCall(line.Call)
+	_, _, system := callid.Parse(line.Call)
 	line.AtUS -= s.fastUS[wire.Label(system, line.Instance)]
 	return line
 }
@@ -249,20 +250,20 @@ func (s *search) withoutLead(line outside.Action) outside.Action {
 func (s *search) appOf(life []outside.Action) *app.Definition {
 	var version uint32
 	for _, line := range life {
-		version = max(version, engine.VersionOf(line.Call))
+		version = max(version, callid.Version(line.Call))
 	}
 	return s.App.At(version)
 }
 
 // callBefore names the call that the rules made before the one with that id, or returns "".
 func (s *search) callBefore(call string) string {
-	rules := s.App.At(engine.VersionOf(call)).Rules
-	index, _ := engine.FindCall(rules, engine.CallName(call))
+	rules := s.App.At(callid.Version(call)).Rules
+	index, _ := engine.FindCall(rules, callid.Name(call))
 	return rules.Calls()[index].Follows
 }
 
 func hasCall(lines []outside.Action, name string) bool {
-	return slices.ContainsFunc(lines, func(line outside.Action) bool { return engine.CallName(line.Call) == name })
+	return slices.ContainsFunc(lines, func(line outside.Action) bool { return callid.Name(line.Call) == name })
 }
 
 // checkLife looks for a call that must have come before one that the logs have. It reports false
@@ -271,14 +272,14 @@ func (s *search) checkLife(task uint64, lines []outside.Action) (sound bool) {
 	sound = true
 	for _, line := range lines {
 		if before := s.callBefore(line.Call); before != "" && !hasCall(lines, before) && !s.onWord[task] {
-			s.suspect(line.Call, "the log of %s lacks the call that came before it", engine.SystemOf(before))
+			s.suspect(line.Call, "the log of %s lacks the call that came before it", callid.System(before))
 			index, _ := engine.FindCall(s.App.Rules, before)
 			sound = sound && s.App.Rules.Calls()[index].Harmless
 		}
 	}
 	rebuilds := func(line outside.Action) bool {
-		index, _ := engine.FindCall(s.App.Rules, engine.CallName(line.Call))
-		return s.App.At(engine.VersionOf(line.Call)).Rules.Rebuild(index, line.Request, 0) != nil
+		index, _ := engine.FindCall(s.App.Rules, callid.Name(line.Call))
+		return s.App.At(callid.Version(line.Call)).Rules.Rebuild(index, line.Request, 0) != nil
 	}
 	if s.unfinished[task] || slices.ContainsFunc(lines, rebuilds) {
 		return sound
@@ -300,12 +301,12 @@ func (s *search) mayBeRotatedAway(task uint64, line *outside.Action) bool {
 // checkReach is for such a task. A call that it seems to owe may
 // be in a file that was rotated away, and would then be made twice.
 func (s *search) checkReach(lines []outside.Action, acted outside.Action) {
-	tenant, _, _ := engine.ParseCall(acted.Call)
+	tenant, _, _ := callid.Parse(acted.Call)
 	for _, spec := range s.appOf(lines).Rules.Calls() {
 		if spec.Harmless || !s.mayOwe(lines, spec) {
 			continue
 		}
-		for _, label := range s.logsOf(engine.SystemOf(spec.Name), tenant) {
+		for _, label := range s.logsOf(callid.System(spec.Name), tenant) {
 			firstUS, dated := s.firstUS[label]
 			if !dated && s.cell.isRecent(&acted) {
 				continue // An empty log has its own check.
@@ -326,7 +327,7 @@ func (s *search) trace(at lifeAt) (*wire.Trace, error) {
 	trace, all := &wire.Trace{LeftOwing: at.leftOwing, Overridden: at.overridden}, lives[at.life]
 	acted := all[slices.IndexFunc(all, func(line outside.Action) bool { return !isHarmless(s.App, line.Call) })]
 	for _, spec := range s.App.Rules.Calls() {
-		lines := slices.DeleteFunc(slices.Clone(all), func(line outside.Action) bool { return engine.CallName(line.Call) != spec.Name })
+		lines := slices.DeleteFunc(slices.Clone(all), func(line outside.Action) bool { return callid.Name(line.Call) != spec.Name })
 		if len(lines) == 0 {
 			continue
 		}

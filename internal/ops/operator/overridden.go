@@ -3,6 +3,7 @@ package operator
 import (
 	"slices"
 
+	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/outside"
 	"larchfield.example/unidose/internal/core/wire"
@@ -13,7 +14,7 @@ import (
 
 // firstsOf returns the ids that a call's task overrides, the latest first.
 func firstsOf(call string) (ids []string) {
-	_, id, _ := engine.ParseCall(call)
+	_, id, _ := callid.Parse(call)
 	for id, isOverride := engine.FirstOf(id); isOverride; id, isOverride = engine.FirstOf(id) {
 		ids = append(ids, id)
 	}
@@ -23,7 +24,7 @@ func firstsOf(call string) (ids []string) {
 // noteOverridden is told of each call that the cell lacks.
 func (s *search) noteOverridden(call string) {
 	for _, id := range firstsOf(call) {
-		tenant, _, _ := engine.ParseCall(call)
+		tenant, _, _ := callid.Parse(call)
 		s.overridden[hashOfTask(tenant, id)] = true
 	}
 }
@@ -38,20 +39,20 @@ type first struct {
 // findFirsts returns those that the task which acted overrides, the latest first. Each has its last line at every harmless call.
 func (s *search) findFirsts(acted outside.Action) (firsts []first, err error) {
 	for _, id := range firstsOf(acted.Call) {
-		tenant, _, _ := engine.ParseCall(acted.Call)
+		tenant, _, _ := callid.Parse(acted.Call)
 		task, found := hashOfTask(tenant, id), first{Overridden: &wire.Overridden{Id: id}}
 		lives, err := s.livesOf(task)
 		if err != nil {
 			return nil, err
 		}
 		for _, spec := range s.App.Rules.Calls() {
-			lines := slices.DeleteFunc(slices.Concat(lives...), func(line outside.Action) bool { return engine.CallName(line.Call) != spec.Name })
+			lines := slices.DeleteFunc(slices.Concat(lives...), func(line outside.Action) bool { return callid.Name(line.Call) != spec.Name })
 			if spec.Harmless && len(lines) > 0 {
 				found.Attempts = append(found.Attempts, s.attemptsOf([]outside.Action{ownLine(lines, spec, acted)})...)
 			}
 		}
 		found.placed = !s.cell.unplaced[task] && slices.ContainsFunc(found.Attempts, func(attempt *wire.Evidence) bool {
-			cell, number := engine.ParseOrigin(attempt.Call)
+			cell, number := callid.Origin(attempt.Call)
 			return cell != s.Cell || number <= s.cell.fencedAdmission
 		})
 		firsts = append(firsts, found)

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 
+	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/outside"
 )
@@ -33,7 +34,7 @@ func (s *search) callsOwed(lines []outside.Action) (names []string) {
 	replies := map[string]json.RawMessage{}
 	for _, line := range lines {
 		if reply := usableReply(s.App, line.Call, line.Reply); reply != nil {
-			replies[engine.CallName(line.Call)] = reply
+			replies[callid.Name(line.Call)] = reply
 		}
 	}
 	for _, spec := range then.Rules.Calls() {
@@ -52,7 +53,7 @@ func (s *search) mayOwe(lines []outside.Action, spec engine.CallSpec) bool {
 	}
 	replies := map[string]json.RawMessage{}
 	for _, line := range lines {
-		name, reply := engine.CallName(line.Call), usableReply(s.App, line.Call, line.Reply)
+		name, reply := callid.Name(line.Call), usableReply(s.App, line.Call, line.Reply)
 		if replies[name] != nil || reply == nil {
 			return true
 		}
@@ -71,9 +72,9 @@ func (s *search) mayOwe(lines []outside.Action, spec engine.CallSpec) bool {
 
 // logsOwed labels the logs that should have the callsOwed.
 func (s *search) logsOwed(lines []outside.Action) (labels []string) {
-	tenant, _, _ := engine.ParseCall(lines[0].Call)
+	tenant, _, _ := callid.Parse(lines[0].Call)
 	for _, name := range s.callsOwed(lines) {
-		labels = append(labels, s.logsOf(engine.SystemOf(name), tenant)...)
+		labels = append(labels, s.logsOf(callid.System(name), tenant)...)
 	}
 	return labels
 }

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"larchfield.example/unidose/internal/core/app"
+	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/setup/config"
@@ -92,7 +93,7 @@ func NewReconciliation(deployment *config.Deployment, system *config.System, log
 	}
 	// Another region's calls are absent from this log, and may well have happened.
 	r.VoidAbsent = slices.DeleteFunc(slices.Clone(voidAbsent), func(doubt onceclient.Doubt) bool {
-		cell, _ := engine.ParseOrigin(doubt.Call) // A list that was made by hand may have nothing but calls.
+		cell, _ := callid.Origin(doubt.Call) // A list that was made by hand may have nothing but calls.
 		return !system.Serves(cell)
 	})
 	return r
@@ -310,10 +311,10 @@ func (r Reconciliation) newestFirst(verdicts []verdict) (queues [][]verdict) {
 // compareTurns puts two calls of one cell in the order in which a lane makes them: by their
 // tasks' positions, and within a task as the application lists its calls.
 func compareTurns(rules engine.Rules, a, b string) int {
-	_, positionA := engine.ParseOrigin(a)
-	_, positionB := engine.ParseOrigin(b)
-	indexA, _ := engine.FindCall(rules, engine.CallName(a))
-	indexB, _ := engine.FindCall(rules, engine.CallName(b))
+	_, positionA := callid.Origin(a)
+	_, positionB := callid.Origin(b)
+	indexA, _ := engine.FindCall(rules, callid.Name(a))
+	indexB, _ := engine.FindCall(rules, callid.Name(b))
 	return cmp.Or(cmp.Compare(positionA, positionB), cmp.Compare(indexA, indexB))
 }
 

@@ -11,7 +11,7 @@ import (
 	"testing"
 
 	"larchfield.example/unidose/internal/core/app"
-	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/once/onceclient"
 )
 
@@ -68,7 +68,7 @@ func (s *fakeService) Resolve(_ context.Context, _, _ string, r onceclient.Resol
 		s.logged++
 	}
 	s.doubts = slices.Delete(s.doubts, i, i+1)
-	s.record.Replies = replies{engine.CallName(r.Call): r.Reply}
+	s.record.Replies = replies{callid.Name(r.Call): r.Reply}
 	s.record.Resolutions = append(s.record.Resolutions, onceclient.Resolved{Call: r.Call, Performed: !r.Void, Why: r.Why})
 	return nil
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"larchfield.example/unidose/internal/core/app"
+	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/exactjson"
 	"larchfield.example/unidose/internal/core/wire"
@@ -32,7 +33,7 @@ type Finding struct {
 // Resolve records the finding, and returns it as the task's record has it. If
 // the call was settled before, it is an error unless a person found the same.
 func Resolve(ctx context.Context, a *app.Definition, service Service, finding Finding) (onceclient.Resolved, error) {
-	tenant, id, _ := engine.ParseCall(finding.Call)
+	tenant, id, _ := callid.Parse(finding.Call)
 	reply, err := finding.reply(a)
 	if err != nil {
 		return onceclient.Resolved{}, err
@@ -49,7 +50,7 @@ func Resolve(ctx context.Context, a *app.Definition, service Service, finding Fi
 		if resolved.Call != finding.Call {
 			continue
 		}
-		if resolved.Performed != finding.Performed || finding.Performed && !sameJSON(record.Replies[engine.CallName(finding.Call)], reply) {
+		if resolved.Performed != finding.Performed || finding.Performed && !sameJSON(record.Replies[callid.Name(finding.Call)], reply) {
 			return resolved, fmt.Errorf("%s has already settled this call otherwise: %s", resolved.By, resolved.Why)
 		}
 		return resolved, nil
@@ -72,7 +73,7 @@ func (f Finding) Check(a *app.Definition) error {
 
 // reply makes up the reply that was lost. It fills in nothing by default.
 func (f Finding) reply(a *app.Definition) ([]byte, error) {
-	name := engine.CallName(f.Call)
+	name := callid.Name(f.Call)
 	index, known := engine.FindCall(a.Rules, name)
 	if !known {
 		return nil, fmt.Errorf("%q is not the id of a call", f.Call)

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/outside"
 	"larchfield.example/unidose/internal/core/wire"
@@ -73,7 +74,7 @@ func (s *search) excuseIdleCopies(logs []surveyedLog) {
 }
 
 func (s *search) getsFirstCalls(system string) bool {
-	return slices.ContainsFunc(s.App.Rules.Calls(), func(spec engine.CallSpec) bool { return spec.Follows == "" && engine.SystemOf(spec.Name) == system })
+	return slices.ContainsFunc(s.App.Rules.Calls(), func(spec engine.CallSpec) bool { return spec.Follows == "" && callid.System(spec.Name) == system })
 }
 
 func (s *search) noteMayLack(system, tenant string) {
@@ -87,10 +88,10 @@ func (s *search) noteMayOwe(lines []outside.Action) {
 	if len(s.early) == 0 {
 		return
 	}
-	tenant, _, _ := engine.ParseCall(lines[0].Call)
+	tenant, _, _ := callid.Parse(lines[0].Call)
 	for _, spec := range s.appOf(lines).Rules.Calls() {
 		if s.mayOwe(lines, spec) {
-			s.noteMayLack(engine.SystemOf(spec.Name), tenant)
+			s.noteMayLack(callid.System(spec.Name), tenant)
 		}
 	}
 }

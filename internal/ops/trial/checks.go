@@ -11,6 +11,7 @@ import (
 
 	"github.com/tidwall/gjson"
 
+	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/wire/batch"
 	"larchfield.example/unidose/internal/node/connector"
@@ -96,7 +97,7 @@ func (t *Trial) ofAnotherTask(call string) []byte {
 	if given.Type != gjson.String {
 		return t.Request
 	}
-	_, id, _ := engine.ParseCall(call)
+	_, id, _ := callid.Parse(call)
 	return slices.Concat(t.Request[:given.Index], []byte(strconv.Quote(id)), t.Request[given.Index+len(given.Raw):])
 }
 

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/engine"
 )
 
@@ -94,7 +95,7 @@ func (v *validator) protocol(s System) {
 	v.require(s.TLS != nil || s.Insecure || s.OnLoopback(),
 		"%s%s is not on loopback, so it needs TLS: give it a system.tls table, or else insecure = true (after --outside, add ,tls or ,insecure)", at, s.Address)
 	v.require(s.TLS == nil || !s.Insecure, "%sinsecure: it also has TLS, and can't have both", at)
-	isReadOnly := func(call engine.CallSpec) bool { return engine.SystemOf(call.Name) == s.Name && call.Harmless }
+	isReadOnly := func(call engine.CallSpec) bool { return callid.System(call.Name) == s.Name && call.Harmless }
 	v.require(!s.Repeatable || slices.ContainsFunc(v.app.Rules.Calls(), isReadOnly), "%srepeatable: its calls change something, so none may be made twice", at)
 	v.require((s.Mapping != "") == (s.Protocol == ProtocolREST), `%smapping and protocol = "rest" need each other`, at)
 	v.require(!s.Settle || s.Protocol != ProtocolREST, "%ssettle: a REST API can't be asked that; its mapping may have lookup and idempotency", at)

@@ -6,7 +6,7 @@ import (
 	"reflect"
 	"slices"
 
-	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/setup/config"
 )
 
@@ -71,7 +71,7 @@ func (m *Mapping) findsCallOf(name, system string, theirs *Mapping) bool {
 		return false
 	}
 	for other := range theirs.everyCall {
-		if other != name && engine.SystemOf(other) == system && m.areFoundAlike(name, other, theirs) {
+		if other != name && callid.System(other) == system && m.areFoundAlike(name, other, theirs) {
 			return true
 		}
 	}

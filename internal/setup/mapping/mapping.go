@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"larchfield.example/unidose/internal/core/app"
-	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/setup/config"
 	"larchfield.example/unidose/internal/sys/textfile"
 )
@@ -121,8 +121,8 @@ func (m *Mapping) exchangeOf(call string, lookup bool) (*exchange, error) {
 	if lookup {
 		exchanges = m.lookups
 	}
-	if x := exchanges[engine.CallName(call)]; x != nil {
+	if x := exchanges[callid.Name(call)]; x != nil {
 		return x, nil
 	}
-	return nil, fmt.Errorf("the mapping has no such request for %s", engine.CallName(call))
+	return nil, fmt.Errorf("the mapping has no such request for %s", callid.Name(call))
 }

@@ -12,7 +12,7 @@ import (
 	"golang.org/x/net/http/httpguts"
 
 	"larchfield.example/unidose/internal/core/app"
-	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/setup/config"
 )
 
@@ -46,7 +46,7 @@ func (r *reader) read(text []byte) (_ *Mapping, err error) {
 	var names []string
 	for _, spec := range r.app.Rules.Calls() {
 		names = append(names, spec.Name)
-		if table := r.top.get("call").get(spec.Name); engine.SystemOf(spec.Name) == r.system {
+		if table := r.top.get("call").get(spec.Name); callid.System(spec.Name) == r.system {
 			table.require(table.given(), "is missing: add the table [call.%q]", spec.Name)
 		}
 	}

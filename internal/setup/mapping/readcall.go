@@ -8,7 +8,7 @@ import (
 	"strings"
 
 	"larchfield.example/unidose/internal/core/app"
-	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/callid"
 )
 
 var (
@@ -40,7 +40,7 @@ func (r *reader) readCall(table setting, index int) {
 	c.readNotPerformed(table.get("not_performed"), call)
 	lookup := c.readLookup(table.get("lookup"), call)
 	r.everyCall[name], r.everyLookup[name] = call, lookup
-	if engine.SystemOf(name) != r.system {
+	if callid.System(name) != r.system {
 		return
 	}
 	for _, key := range []string{"method", "path", "body"} {

@@ -13,6 +13,7 @@ import (
 
 	"larchfield.example/unidose/internal/core/archive"
 	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/engine/table"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/pharmacy/pharmacytest"
 )
@@ -63,7 +64,7 @@ func (d Disk) Held() (held []string) {
 
 // Write puts a checkpoint's writes on the disk.
 func (d Disk) Write(writes []engine.Write) {
-	writes, batches := engine.SplitWrites(writes)
+	writes, batches := table.SplitWrites(writes)
 	d.openArchive().Commit(batches)
 	for _, write := range writes {
 		if d[write.Key] = write.Value; write.Value == nil {

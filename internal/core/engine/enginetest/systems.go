@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"slices"
 
-	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -59,7 +59,7 @@ func (c *Cell) WantSent(system string, want ...string) (requests []string) {
 	epoch := c.Epoch(system)
 	var got []string
 	for _, vote := range epoch.Stream() {
-		_, id, _ := engine.ParseCall(vote.Call)
+		_, id, _ := callid.Parse(vote.Call)
 		switch {
 		case len(vote.Request) == 0:
 			id = "settle " + id
@@ -100,7 +100,7 @@ func (c *Cell) Reply(system, id, body string) {
 func (c *Cell) ReplyTo(call, body string) {
 	c.t.Helper()
 	reply := &wire.Reply{Call: call, Body: []byte(body)}
-	hospital, _, system := engine.ParseCall(call)
+	hospital, _, system := callid.Parse(call)
 	for instance := range c.InstancesOf(hospital) {
 		if instance.Listing().System == system {
 			reply.Instance = instance.ID()

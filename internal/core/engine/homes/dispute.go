@@ -1,4 +1,4 @@
-package engine
+package homes
 
 import (
 	"slices"
@@ -10,12 +10,9 @@ import (
 // remember it may still come back, and no shim knows what they contradict. So cells compare their
 // homes wherever such disks can begin to serve: at a roll call, and before a fence is lifted.
 
-// OtherCells is the witness of a roll call that stands for all the cells which tenants can move to.
-const OtherCells = "the other cells"
-
-// LatestHome returns the home that a tenancy awaits, if that is later than the one that it has.
-func LatestHome(tenant *wire.Tenancy) *wire.Home {
-	if CompareHomes(tenant.GetAwaited(), tenant.GetHome()) > 0 {
+// Latest returns the home that a tenancy awaits, if that is later than the one that it has.
+func Latest(tenant *wire.Tenancy) *wire.Home {
+	if Compare(tenant.GetAwaited(), tenant.GetHome()) > 0 {
 		return tenant.Awaited
 	}
 	return tenant.GetHome()
@@ -30,9 +27,9 @@ func Forgotten(cell, witness *wire.Tenancies) *wire.Home {
 		tenants[tenant.GetHome().GetTenant()] = tenant
 	}
 	for _, known := range witness.List {
-		home := LatestHome(known)
+		home := Latest(known)
 		tenant := tenants[home.GetTenant()]
-		own := LatestHome(tenant)
+		own := Latest(tenant)
 		hasLeft := func(left *wire.Departure) bool { return left.Cell == cell.Cell && left.Version > own.GetArrived() }
 		switch {
 		case slices.ContainsFunc(home.GetDepartures(), hasLeft):
@@ -47,7 +44,3 @@ func Forgotten(cell, witness *wire.Tenancies) *wire.Home {
 	}
 	return nil
 }
-
-// HeedsOtherCells is false if the cell knows of no move, and has never been unfenced, so that the
-// shims would know if it had forgotten one.
-func (e *Engine) HeedsOtherCells() bool { return len(e.state.Tenants) > 0 || e.state.Incarnation > 0 }

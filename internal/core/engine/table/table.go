@@ -1,4 +1,5 @@
-package engine
+// Package table is the stored state as the engine sees it: the disk, with the writes that have not reached it yet.
+package table
 
 import (
 	"cmp"
@@ -36,19 +37,19 @@ func SplitWrites(writes []Write) (ofKeys []Write, batches []*archive.Batch) {
 	return ofKeys, batches
 }
 
-// A table is the disk with the writes that have not reached it yet laid over it.
+// A Table is the disk with the writes that have not reached it yet laid over it.
 // The engine never waits for a write: the log can always make it again.
-type table struct {
+type Table struct {
 	disk Disk
 	// layers has one for each checkpoint not yet written, and then the open one.
 	layers []layer
 	// recent has what the rules have read from under the open layer.
 	// Tasks of one subject come together, and each reads it twice.
 	recent map[string][]byte
-	// records and entries keep their own writes until the disk has them.
-	records, entries *archive.Log
-	// digest is here because every write goes into it.
-	digest digest
+	// Records and Entries keep their own writes until the disk has them.
+	Records, Entries *archive.Log
+	// Digest is here because every write goes into it.
+	Digest Digest
 	err    error
 }
 
@@ -57,7 +58,8 @@ type layer struct {
 	byKey  map[string]int
 }
 
-func (t *table) get(key string) []byte {
+// Get returns nil for a key that is not there.
+func (t *Table) Get(key string) []byte {
 	for _, layer := range slices.Backward(t.layers) {
 		if i, ok := layer.byKey[key]; ok {
 			return layer.writes[i].Value
@@ -65,13 +67,13 @@ func (t *table) get(key string) []byte {
 	}
 	value, err := t.disk.Get(key)
 	if err != nil {
-		t.fail(err)
+		t.Fail(err)
 	}
 	return value
 }
 
-// getRecent is get for a key that is likely to be read again soon.
-func (t *table) getRecent(key []byte) []byte {
+// GetRecent is Get for a key that is likely to be read again soon.
+func (t *Table) GetRecent(key []byte) []byte {
 	open := &t.layers[len(t.layers)-1]
 	if i, ok := open.byKey[string(key)]; ok {
 		return open.writes[i].Value
@@ -79,18 +81,18 @@ func (t *table) getRecent(key []byte) []byte {
 	value, ok := t.recent[string(key)]
 	if !ok {
 		kept := string(key)
-		value = t.get(kept)
+		value = t.Get(kept)
 		t.recent[kept] = value
 	}
 	return value
 }
 
-// keys returns, in order, the keys after one and up to another that have a value. It
+// Keys returns, in order, the keys after one and up to another that have a value. It
 // stops at the limit, unless that is negative.
-func (t *table) keys(after, through string, limit int) (keys []string) {
+func (t *Table) Keys(after, through string, limit int) (keys []string) {
 	for _, layer := range t.layers {
 		for _, write := range layer.writes {
-			if after < write.Key && write.Key <= through && t.get(write.Key) != nil {
+			if after < write.Key && write.Key <= through && t.Get(write.Key) != nil {
 				keys = append(keys, write.Key)
 			}
 		}
@@ -98,12 +100,12 @@ func (t *table) keys(after, through string, limit int) (keys []string) {
 	for found := 0; found != limit; {
 		var err error
 		if after, err = t.disk.Next(after); err != nil {
-			t.fail(err)
+			t.Fail(err)
 		}
 		if after == "" || after > through {
 			break
 		}
-		if t.get(after) != nil { // A layer may have deleted it.
+		if t.Get(after) != nil { // A layer may have deleted it.
 			keys, found = append(keys, after), found+1
 		}
 	}
@@ -114,8 +116,9 @@ func (t *table) keys(after, through string, limit int) (keys []string) {
 	return keys
 }
 
-func (t *table) set(key string, value []byte) {
-	t.digest.add(key, value)
+// Set deletes the key if the value is nil.
+func (t *Table) Set(key string, value []byte) {
+	t.Digest.Add(key, value)
 	open := &t.layers[len(t.layers)-1]
 	if i, ok := open.byKey[key]; ok {
 		open.writes[i].Value = value
@@ -125,25 +128,30 @@ func (t *table) set(key string, value []byte) {
 	open.writes = append(open.writes, Write{Key: key, Value: value})
 }
 
-func (t *table) fail(err error) {
+// Fail keeps the first error, for Err.
+func (t *Table) Fail(err error) {
 	if t.err == nil {
 		t.err = err
 	}
 }
 
-func (t *table) failure() error { return cmp.Or(t.err, t.records.Err(), t.entries.Err()) }
+// Err returns the first failure. After one, nothing that was read may be used.
+func (t *Table) Err() error { return cmp.Or(t.err, t.Records.Err(), t.Entries.Err()) }
 
-func (t *table) openArchive() {
-	stored := t.disk.Archive()
-	t.records = archive.NewLog(stored, archive.Records, t.digest.addNumber)
-	t.entries = archive.NewLog(stored, archive.Entries, t.digest.addNumber)
+// Open returns a table with no writes of its own.
+func Open(disk Disk) *Table {
+	t, stored := &Table{disk: disk}, disk.Archive()
+	t.openLayer(0)
+	t.Records = archive.NewLog(stored, archive.Records, t.Digest.AddNumber)
+	t.Entries = archive.NewLog(stored, archive.Entries, t.Digest.AddNumber)
+	return t
 }
 
-// save returns the writes since the last save.
-func (t *table) save() []Write {
+// Save returns the writes since the last save.
+func (t *Table) Save() []Write {
 	writes := t.layers[len(t.layers)-1].writes
 	t.openLayer(len(writes))
-	for _, log := range []*archive.Log{t.records, t.entries} {
+	for _, log := range []*archive.Log{t.Records, t.Entries} {
 		if batch := log.Save(); batch != nil {
 			writes = append(writes, Write{Batch: batch})
 		}
@@ -151,15 +159,18 @@ func (t *table) save() []Write {
 	return writes
 }
 
-// saved drops the oldest of those, which the disk now has.
-func (t *table) saved() {
+// IsSaving reports whether a Save has yet to reach the disk.
+func (t *Table) IsSaving() bool { return len(t.layers) > 1 }
+
+// Saved drops the oldest Save, which the disk now has.
+func (t *Table) Saved() {
 	t.layers = slices.Delete(t.layers, 0, 1)
 	stored := t.disk.Archive()
-	t.records.Stored(stored)
-	t.entries.Stored(stored)
+	t.Records.Stored(stored)
+	t.Entries.Stored(stored)
 }
 
-func (t *table) openLayer(size int) {
+func (t *Table) openLayer(size int) {
 	t.recent = make(map[string][]byte, len(t.recent))
 	t.layers = append(t.layers, layer{writes: make([]Write, 0, size), byKey: make(map[string]int, size)})
 }

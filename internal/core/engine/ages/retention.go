@@ -1,0 +1,126 @@
+package ages
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"strings"
+
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+// retentionMS is how long things are kept just now. A shorter retention must not destroy
+// what was written before it. Things expire in the order that they were written, so it
+// waits until all of that has had its time.
+func (a *Ages) RetentionMS() int64 {
+	s := a.state
+	if a.hasTimeLeft(s.FormerRetentionMs, s.ShortenedAtMs) {
+		return max(s.FormerRetentionMs, s.Settings.GetRetentionMs())
+	}
+	return s.Settings.GetRetentionMs()
+}
+
+func (a *Ages) hasTimeLeft(retentionMS, writtenMS int64) bool {
+	return a.Clock().Before(a.state.NowMs, retentionMS) < writtenMS
+}
+
+// retentionsFor returns what the destination of a move must keep to.
+func (a *Ages) RetentionsFor(move *wire.Move) []*wire.Retention {
+	if !a.hasLibrary(1) || move.ShortensRetention {
+		return nil
+	}
+	s := a.state
+	return []*wire.Retention{
+		{LengthMs: s.Settings.GetRetentionMs(), ThroughMs: s.NowMs},
+		{LengthMs: s.FormerRetentionMs, ThroughMs: s.ShortenedAtMs},
+	}
+}
+
+// honour takes another cell's longer retention as one that this cell has had, and shortened.
+func (a *Ages) Honour(promised *wire.Retention) {
+	s, lengthMS := a.state, min(promised.LengthMs, MaxSettingMS)
+	if lengthMS <= s.Settings.GetRetentionMs() || !a.hasTimeLeft(lengthMS, promised.ThroughMs) {
+		return
+	}
+	if !a.hasTimeLeft(s.FormerRetentionMs, s.ShortenedAtMs) {
+		s.FormerRetentionMs, s.ShortenedAtMs = 0, 0
+	}
+	s.FormerRetentionMs, s.ShortenedAtMs = max(s.FormerRetentionMs, lengthMS), max(s.ShortenedAtMs, promised.ThroughMs)
+}
+
+// isExpiring is false while a restored cell's retention may be out of date, until the replay that checks it has begun.
+func (a *Ages) IsExpiring() bool {
+	awaitsReplay := a.state.Fence != nil && a.state.Replay.GetRun() == 0
+	return a.state.RollCall == nil && !awaitsReplay
+}
+
+// lapsedMS is the latest that a copy can be kept from and count as gone, though its slot has yet to expire.
+func (a *Ages) LapsedMS() int64 {
+	if !a.hasLibrary(1) || !a.IsExpiring() {
+		return math.MinInt64
+	}
+	return a.ExpiredMS()
+}
+
+// keepCancellationsPast follows a step. Whatever date the cell gave those that it has forgotten, none came later than now.
+func (a *Ages) KeepCancellationsPast() {
+	_, latestMS := a.Clock().Range(a.state.NowMs)
+	a.state.ForgottenCancelledMs = min(a.state.ForgottenCancelledMs, latestMS)
+}
+
+// forgottenMS is the latest date of any request of the tenant whose record may be gone.
+func (a *Ages) ForgottenMS(tenant string) int64 {
+	return max(a.state.ForgottenMs, a.state.ForgottenCancelledMs, a.homes.Tenancy(tenant).GetForgottenMs())
+}
+
+// passedOverMS is the same for the requests that a replay left without a record. It is kept apart because
+// it is only a bound, and says nothing of whether a line with no time may be of an expired task.
+func (a *Ages) PassedOverMS(tenant string) int64 {
+	return max(a.state.PassedOverMs, a.homes.Tenancy(tenant).GetPassedOverMs())
+}
+
+// FormerlyAgreed returns the texts by which a record may have been named, the latest last. They must not be changed.
+func (a *Ages) FormerlyAgreed() []*wire.FormerlyAgreed {
+	former := a.state.FormerlyAgreed
+	for len(former) > 0 && former[0].UntilMs+a.state.Settings.GetDeadlineMs() < a.ExpiredMS() {
+		former = former[1:]
+	}
+	return former
+}
+
+// changeAgreed is for settings that are about to be the cell's. Only founding or a raise gives a cell its first text.
+func (a *Ages) ChangeAgreed(settings *wire.Settings) {
+	agreed := a.state.Settings.GetAgreed()
+	if agreed == "" || settings.Agreed == "" {
+		settings.Agreed = agreed
+	}
+	if settings.Agreed != agreed {
+		a.state.FormerlyAgreed = append(slices.Clone(a.FormerlyAgreed()), &wire.FormerlyAgreed{Text: agreed, UntilMs: a.state.NowMs})
+	}
+}
+
+// textsThatNamed returns all by which a tenant's records may have been named here, for the cell that it moves to.
+func (a *Ages) TextsThatNamed() []*wire.FormerlyAgreed {
+	agreed := a.state.Settings.GetAgreed()
+	if agreed == "" || !a.hasLibrary(2) {
+		return nil
+	}
+	return append(slices.Clone(a.FormerlyAgreed()), &wire.FormerlyAgreed{Text: agreed, UntilMs: a.state.NowMs})
+}
+
+// adoptFormerlyAgreed takes another cell's text as one that this cell has had, and replaced.
+func (a *Ages) AdoptFormerlyAgreed(given *wire.FormerlyAgreed) {
+	if given.Text == a.state.Settings.GetAgreed() {
+		return
+	}
+	adopted, former := &wire.FormerlyAgreed{Text: strings.Clone(given.Text), UntilMs: min(given.UntilMs, a.state.NowMs)}, []*wire.FormerlyAgreed(nil)
+	for _, own := range a.FormerlyAgreed() {
+		if own.Text == adopted.Text {
+			adopted.UntilMs = max(adopted.UntilMs, own.UntilMs)
+		} else {
+			former = append(former, own)
+		}
+	}
+	a.state.FormerlyAgreed = append(former, adopted)
+	slices.SortStableFunc(a.state.FormerlyAgreed, func(a, b *wire.FormerlyAgreed) int { return cmp.Compare(a.UntilMs, b.UntilMs) })
+}

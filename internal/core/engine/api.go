@@ -1,0 +1,37 @@
+package engine
+
+import (
+	"larchfield.example/unidose/internal/core/engine/ondisk"
+	"larchfield.example/unidose/internal/core/engine/planning"
+	"larchfield.example/unidose/internal/core/engine/view"
+)
+
+// These lie in the packages below, and are part of what the engine's users see.
+type (
+	Plan      = planning.Plan
+	Claim     = planning.Claim
+	Validity  = planning.Validity
+	Entry     = ondisk.Entry
+	View      = view.View
+	Export    = view.Export
+	Reading   = view.Reading
+	List      = view.List
+	ListPlace = view.ListPlace
+	ListQuery = view.ListQuery
+)
+
+// So are these.
+const (
+	Failed         = planning.Failed
+	Rejected       = planning.Rejected
+	Unexplained    = planning.Unexplained
+	OverrideSuffix = ondisk.OverrideSuffix
+	MaxOverrides   = ondisk.MaxOverrides
+	Pending        = view.Pending
+	InDoubt        = view.InDoubt
+	FirstParked    = view.FirstParked
+	SweepEnd       = view.SweepEnd
+)
+
+// ListTop is above every place in a list.
+var ListTop = view.ListTop

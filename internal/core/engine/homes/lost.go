@@ -1,0 +1,62 @@
+package homes
+
+import (
+	"slices"
+
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+// A cell that is restored may have forgotten moves. The other cells remember them, so the
+// first step of its replay brings the homes that they know.
+//
+//   - If a tenant left in the lost time, the cell lets go of it.
+//   - If one arrived, the cell awaits it, and answers Moving until its records have been
+//     copied again from a cell that had it before. That is done only in a replay, before its
+//     first page, so that the tenant's lines are replayed too.
+//
+// One that left and came back is let go of, and then awaited.
+
+// Recall takes a home from the first step of a replay.
+func (h *Homes) Recall(home *wire.Home) {
+	tenant := h.TenancyOrFounding(home.Tenant)
+	tenant.Home = WithForgottenMove(tenant.Home, home.ForgottenMove)
+	if Compare(home, tenant.Home) <= 0 || home.Cell == "" {
+		return
+	}
+	for _, left := range home.Departures {
+		if left.Cell == h.cell && left.Version > tenant.Home.Arrived {
+			tenant.Home = WithForgottenMove(tenant.Home, left.Version)
+		}
+	}
+	if home.Arrived > tenant.Home.Arrived || home.Cell != h.cell {
+		h.work.Discard(home.Tenant)
+		if tenant.Move.GetFrom() == h.cell {
+			tenant.Move, tenant.FrozenTick = nil, 0
+		}
+	}
+	h.Take(tenant, home)
+}
+
+// await notes a home that names this cell, which lacks the records that came with it.
+// The cell goes back to where it stood before that move, so that the copy can be repeated in full.
+func await(tenant *wire.Tenancy, home *wire.Home) {
+	if Compare(home, tenant.Awaited) > 0 {
+		tenant.Home = &wire.Home{Tenant: home.Tenant, Cell: home.From, Version: home.Arrived - 1, Arrived: tenant.Home.Arrived, ForgottenMove: tenant.Home.ForgottenMove}
+		tenant.Awaited, tenant.Move, tenant.CopiedFrom = home, nil, ""
+	}
+}
+
+// MoveInto returns the move that copies a tenant's records to its home once more, from that cell.
+func MoveInto(home *wire.Home, from string) *wire.Move {
+	return &wire.Move{Tenant: home.Tenant, Version: home.Version, From: from, To: home.Cell}
+}
+
+// HoldBackArrivals follows a replay that left out the tenants which this cell has all the records
+// of, and may have owned in the lost time. A receipt alone must not let it serve them.
+func (h *Homes) HoldBackArrivals(unasked []string) {
+	for _, tenant := range h.tenants {
+		if move := tenant.Move; move.GetStage() == wire.Move_COPIED && (tenant.Awaited != nil || slices.Contains(unasked, move.From)) {
+			tenant.Move = AtStage(move, wire.Move_COPYING)
+		}
+	}
+}
