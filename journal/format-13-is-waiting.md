@@ -18,7 +18,7 @@ git rm journal/format-13.bundle journal/format-13.patch journal/format-13-is-wai
 | 61e171b0 | Lint, models, the simulator with all its seeds and planted bugs, and the quick tests. Beside it, interop. | One test under `race`: a shim counted its challenge as a call. Beside it, one test in the browser. | 400c9580 |
 | 400c9580 | Lint, models and the other simulations. Beside it, `outsider`, `controllers`, `portable` and `release`. | The fresh seeds 94730977966977 and 219186015846962: a spare passed a quiz by voiding it, and a dose left twice (N2141). | 74527db0, which keeps both seeds |
 
-a76a6ccb also has the fix of N2041, in the HTTP connector, which came after those runs.
+a76a6ccb also has the fix of N2041, in the HTTP connector, which came after those runs. `.ci/run simulator` passed on it, so its draw of seeds is good until a Go file changes. No other step has run on it.
 
 ## What went wrong
 
