@@ -33,12 +33,10 @@ func (e *Engine) openEpoch(open *wire.OpenEpoch) {
 	}
 	e.shut(in, true)
 	e.noteRecipients(in, open.Restarted)
-	moved := in.Whereabouts != nil && in.Whereabouts.Address != open.Address
 	in.Begin(open)
+	e.offerPlace(in)
 	e.announceEpoch(in)
-	if open.Restarted || moved {
-		e.noteLostCalls(in)
-	}
+	e.challenge(in)
 	// No task need be woken in case the system has become ordered. Those behind a call that is out wait for its end.
 	var epochs []uint64
 	for _, call := range e.callsOut(in) {
@@ -70,7 +68,6 @@ func (e *Engine) closeEpoch(close *wire.CloseEpoch) {
 	}
 	if close.Restarted && close.Nonce == in.Nonce {
 		e.noteRecipients(in, true)
-		e.noteLostCalls(in)
 	}
 	if close.Forwarded == nil {
 		return
@@ -111,9 +108,6 @@ func (e *Engine) forwarded(forwarded *wire.Forwarded) {
 	if in == nil || !in.Holds(forwarded.Nonce) || forwarded.Through >= in.NextNumber() {
 		return
 	}
-	if forwarded.PassedOver && forwarded.Through == in.NextNumber()-1 {
-		e.noteLostCalls(in)
-	}
 	if e.hasLibrary(2) {
 		e.takeNewsOfCalls(in, forwarded)
 	}
@@ -128,13 +122,7 @@ func (e *Engine) takeNewsOfCalls(in *instance, news *wire.Forwarded) {
 	if news.JustAnswered != "" {
 		e.knowBy(in, []byte(news.JustAnswered))
 	}
-	if news.Stranger {
-		in.NoteStranger()
-		e.suspectStranger(in)
-	}
-	if denied := e.boundCall(news.Denied); denied.exists() && denied.instance() == in {
-		denied.takeDenial()
-	}
+	e.gradeChallenge(in, news)
 }
 
 // unsent takes back an attempt on the word of the epoch that it was bound to, open or closed.

@@ -60,7 +60,7 @@ func (e *Engine) holdupOf(task liveTask, causes map[lanes.Lane]Holdup) Holdup {
 		return doubt.holdup()
 	}
 	if in := e.instances[task.waitsForSystem]; in != nil {
-		if probe := e.probeCall(in); probe.exists() {
+		if probe := e.firstOwed(in); probe.exists() {
 			return probe.holdup()
 		}
 		return Holdup{System: in.label, Slow: !e.outOfReach(in)}

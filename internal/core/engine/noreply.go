@@ -10,27 +10,20 @@ import "larchfield.example/unidose/internal/core/wire"
 const restTicks = 2 * reconnectTicks
 
 // noteError counts an exchange that gave no reply. It is no sign of life: a proxy answers so for a system that is away.
-func (c call) noteError(report *wire.Unsent) {
+func (c call) noteError() {
 	e, in := c.task.engine, c.instance()
-	c.makeWayAfter(report)
 	if in.breaker.BadReply(); in.breaker.IsBroken() {
 		e.putOnProbation(in)
 	}
 	in.breaker.RestUntil(e.state.Ticks + restTicks)
-	if e.hasLibrary(1) {
+	if in.breaker.OnProbation() {
 		in.breaker.Refuse(c.task.tenantName(), e.state.Ticks, e.state.Ticks+restTicks)
 	}
 }
 
-// takeDenial follows an error that ends no exchange. The call is still awaited, and silence will show if its system is away.
-func (c call) takeDenial() {
-	c.makeWayAfter(&wire.Unsent{NoReply: true})
-	c.noteUnserved()
-}
-
 // takeRefusal follows a status that proves the attempt void.
 func (c call) takeRefusal(report *wire.Unsent) {
-	c.noteError(report)
+	c.noteError()
 	c.retryLater(report.RetryAfterMs)
 }
 
@@ -40,7 +33,7 @@ func (c call) takeRefusal(report *wire.Unsent) {
 func (c call) takeNoReply(report *wire.Unsent) {
 	e, b, retryAfterMS := c.task.engine, &c.Binding, report.RetryAfterMs
 	if !b.NoReply {
-		c.noteError(report)
+		c.noteError()
 	}
 	if c.isRepeatable() {
 		c.retryLater(retryAfterMS)

@@ -1,6 +1,10 @@
 package engine
 
-import "slices"
+import (
+	"slices"
+
+	"larchfield.example/unidose/internal/core/wire"
+)
 
 // Tasks that wait for an instance keep their places in the cell. Each tenant has only its share of those, but an
 // instance may have thousands of tenants, and a shim thousands of instances. So instances have shares too,
@@ -10,11 +14,12 @@ import "slices"
 func (e *Engine) countStranded() {
 	e.state.Stranded, e.state.ServedBytes = 0, 0
 	for in := range e.awakeInstances() {
-		in.Health.StrandedNeeded, in.Health.StrandedPlanned = 0, 0
+		in.Health.StrandedNeeded, in.Health.StrandedPlanned, in.Health.NeededBehindDoubts = 0, 0, 0
 		if e.strands(in) {
 			e.state.Stranded += uint64(in.Unfinished)
 		}
 	}
+	e.countBehindDoubts()
 	if e.state.Stranded == 0 || !e.hasLibrary(1) {
 		return
 	}
@@ -23,6 +28,32 @@ func (e *Engine) countStranded() {
 		e.countStrandedOf(tenant)
 		e.countServed(tenant, tenant.likelyWeight())
 	}
+}
+
+// countBehindDoubts looks only at the tasks that are older than a call's time, and that are not counted as stranded.
+func (e *Engine) countBehindDoubts() {
+	for task := range e.allTasks() {
+		if e.state.NowMs < task.AdmittedMs+tickMS*int64(e.state.Settings.GetCallTicks()) {
+			return
+		}
+		for i := range task.callCount() {
+			call := task.call(i)
+			if call.Stage == wire.Call_NEEDED && call.waitsOnDoubtElsewhere() && !e.isStranded(task.tenant(), call.instance()) {
+				call.instance().Health.NeededBehindDoubts++
+			}
+		}
+	}
+}
+
+func (c call) waitsOnDoubtElsewhere() bool {
+	for i := range c.spec.index {
+		other := c.task.call(i)
+		isStuck := other.inDoubt() || other.Voids > 0 || other.claim != 0 && c.task.engine.lanes.Unsure(other.lane()) > 0
+		if other.unfinished() && isStuck && other.instance().system.serving > 1 {
+			return true
+		}
+	}
+	return false
 }
 
 // strands reports whether the instance holds up tasks of its tenants, while other tenants have another.
@@ -51,10 +82,14 @@ func (e *Engine) countStrandedOf(tenant *tenantLoad) {
 // stranded tenants are in nobody's way but each other's, since they all come at once when their outage ends.
 func (e *Engine) queueFor(tenant *tenantLoad, in *instance) (needed, planned int) {
 	h := in.Health
-	if h.StrandedNeeded+h.StrandedPlanned == 0 || e.isStranded(tenant, in) {
+	if h.StrandedNeeded+h.StrandedPlanned+h.NeededBehindDoubts == 0 || e.isStranded(tenant, in) {
 		return in.Needed, in.Planned
 	}
-	return max(0, in.Needed-int(h.StrandedNeeded)), max(0, in.Planned-int(h.StrandedPlanned))
+	apart := h.StrandedNeeded
+	if !slices.ContainsFunc(tenant.route, func(other *instance) bool { return other != in && other.InDoubt > 0 && other.system.serving > 1 }) {
+		apart += h.NeededBehindDoubts
+	}
+	return max(0, in.Needed-int(apart)), max(0, in.Planned-int(h.StrandedPlanned))
 }
 
 // hasItsShare is false for a system's only instance, which has nobody to leave room for.

@@ -19,7 +19,7 @@ func (e *Engine) watch(in *instance) {
 	if silent || closed {
 		e.putOnProbation(in)
 	}
-	e.reviewProbe(in)
+	e.putChallenge(in)
 	e.stir(in)
 }
 
@@ -47,7 +47,6 @@ func (e *Engine) hear(call call) {
 	fresh := b.OnProbation || in.Holds(b.Nonce) || in.Open && call.rare().SettleEpoch == in.Number
 	if fresh || !in.breaker.OnProbation() {
 		in.breaker.Recover(e.state.Ticks)
-		in.breaker.Serve(call.task.tenantName())
 		if in.breaker.ReleaseRefused() {
 			e.reviewPauses()
 		}
@@ -68,17 +67,15 @@ func (e *Engine) hearVoid(call call) {
 }
 
 // hearBadly takes a bad reply as a weaker sign, which ends no probation: a gateway may
-// send one for a system that is hung. It only lets the next task probe.
+// send one for a system that is hung.
 func (e *Engine) hearBadly(call call) {
-	if b := call.instance().breaker; b.OnProbation() {
-		b.EndProbe(call.task.number)
-	} else {
+	if !call.instance().breaker.OnProbation() {
 		e.hear(call)
 	}
 }
 
 func (e *Engine) takesCalls(in *instance) bool {
-	if !in.Open || e.isHeld(in.label) {
+	if !in.Open || e.isHeld(in.label) || in.Whereabouts.GetChallenge() != "" {
 		return false
 	}
 	return !in.breaker.OnProbation() || in.Probing == 0 && e.probeIsDue(in)
@@ -89,5 +86,5 @@ func (e *Engine) takesCalls(in *instance) bool {
 // be back.
 func (e *Engine) outOfReach(in *instance) bool {
 	justFailed := in.breaker.OnProbation() && in.breaker.IsResting(e.state.Ticks)
-	return justFailed || !e.takesCalls(in) || e.probeIsOut(in)
+	return justFailed || !e.takesCalls(in) || e.firstOwed(in).exists()
 }

@@ -43,8 +43,8 @@ func (e *Engine) gradeQuiz(reply *wire.Reply) {
 		return
 	}
 	_, _, system := callid.Parse(reply.Call)
-	if in := e.directory.find(system, reply.Instance); in != nil && in.awake && in.Grade(reply) {
-		e.noteLostCalls(in)
+	if in := e.directory.find(system, reply.Instance); in != nil && in.awake {
+		in.Grade(reply)
 	}
 }
 

@@ -32,10 +32,16 @@ func (c call) keepForQuiz() {
 	switch in := c.instance(); {
 	case !c.task.engine.hasLibrary(1):
 		c.keepForAddressQuiz()
-	case in.WentTo(c.Epoch, in.Whereabouts.GetAddress()):
+	case !in.WentTo(c.Epoch, in.Whereabouts.GetAddress()), in.Abilities.GetStore() && c.Epoch != in.Number:
+	case c.Epoch == in.Number || !in.Open:
 		later := c.laterAnswered()
 		c.task.engine.knowBy(in, c.scratchID())
 		in.NoteDisplaced(later)
+	case len(in.Whereabouts.GetAnswered()) > 0: // It went on an earlier connection, so it may only be one more quiz.
+		in.NoteDisplaced(c.attemptID())
+	default:
+		c.task.engine.knowBy(in, c.scratchID())
+		c.task.engine.challenge(in)
 	}
 }
 
@@ -68,13 +74,19 @@ func (c call) noteRecipient() {
 		return
 	}
 	in, r := c.instance(), c.rare().Recipient
+	// The first quiz must be one that the attempt's own connection has answered. More can only refuse a void.
+	isOwn := c.Epoch == in.Number && in.Whereabouts.GetChallenge() == "" || !c.task.engine.hasLibrary(2)
 	if r == nil {
-		r = &wire.Recipient{MayBeStranger: in.Whereabouts.GetStranger()}
-		c.ownRare().Recipient = r
-		addQuiz(r, in.AnsweredBefore(c.Epoch, c.Binding.Tick))
-		addQuiz(r, in.Whereabouts.GetDisplaced())
+		r = &wire.Recipient{}
+		if c.ownRare().Recipient = r; isOwn && in.Abilities.GetStore() {
+			addQuiz(r, in.Whereabouts.Store)
+			r.Interrupted = true // It needs no other.
+		} else if isOwn {
+			addQuiz(r, in.AnsweredBefore(c.Epoch, c.Binding.Tick))
+			addQuiz(r, in.Whereabouts.GetDisplaced())
+		}
 	}
-	if !r.Interrupted && !r.UnprovenVoid {
+	if !r.Interrupted && !r.UnprovenVoid && (isOwn || len(r.Quizzes) > 0) {
 		addQuiz(r, in.LastAnswered(c.Epoch))
 	}
 }
@@ -99,8 +111,6 @@ func (e *Engine) noteRecipients(in *instance, restarted bool) {
 func (e *Engine) takeNewsOfRecipient(in *instance, news *wire.CloseEpoch) {
 	switch {
 	case !e.hasLibrary(2):
-	case news.Stranger:
-		e.suspectStranger(in)
 	case news.Answered != "":
 		e.noteRecipients(in, false)
 		in.NoteAnswered([]byte(news.Answered), e.state.Ticks)
@@ -108,20 +118,10 @@ func (e *Engine) takeNewsOfRecipient(in *instance, news *wire.CloseEpoch) {
 	}
 }
 
-// suspectStranger marks the calls that are out in the latest epoch.
-func (e *Engine) suspectStranger(in *instance) {
-	for _, call := range e.callsOut(in) {
-		if call.Epoch == in.Number {
-			call.noteRecipient()
-			call.ownRare().Recipient.MayBeStranger = true
-		}
-	}
-}
-
 // hasUnknownRecipient reports whether the attempt's controller was interrupted before it had answered anything.
 func (c call) hasUnknownRecipient() bool {
 	r := c.rare().Recipient
-	return r.GetInterrupted() && len(r.Quizzes) == 0
+	return r != nil && len(r.Quizzes) == 0 && (r.Interrupted || c.Epoch != c.instance().Number)
 }
 
 // mayRevealRecipient reports whether the attempt is asked about out of its lane's turn, which an unproven void has stopped.
@@ -159,25 +159,16 @@ func (c call) isFromRecipient(void *wire.Reply) bool {
 		return true
 	case void.FailedQuiz, !c.instance().WentTo(c.Epoch, void.Address):
 		return false
-	case r.MayBeStranger && void.Quizzed:
-		return false
-	case !c.hasUnknownRecipient():
-		return true
 	}
-	// It had answered nothing, so nothing tells its restart from a spare. Then no task is staked on a guess.
-	return c.spec.Harmless || c.task.hasActed()
+	return void.Quizzed || c.spec.Harmless
 }
 
 // takeUnprovenVoid leaves the attempt to a person, and with it the doubts that can only be settled after it.
-func (c call) takeUnprovenVoid(void *wire.Reply) {
-	if void.FailedQuiz && c.task.engine.hasLibrary(2) {
-		c.instance().NoteFailed(c.rare().Recipient.Quizzes)
-	}
+func (c call) takeUnprovenVoid() {
 	for _, doubt := range append(c.doubtsAhead(), c) {
 		doubt.noteRecipient()
 		doubt.ownRare().Recipient.UnprovenVoid = true
 	}
-	c.task.engine.noteLostCalls(c.instance())
 }
 
 // restsAfterUnprovenVoid reports whether to ask about the attempt now would only bring another.
@@ -192,7 +183,7 @@ func (c call) mayGetUnprovenVoid() bool {
 	if r := c.rare().Recipient; r.GetUnprovenVoid() || r.GetKnownLate() {
 		return true
 	}
-	return len(c.rare().Settlers) > 0 && !c.isFromRecipient(&wire.Reply{Address: c.instance().Whereabouts.GetAddress(), Quizzed: true})
+	return len(c.rare().Settlers) > 0 && !c.isFromRecipient(&wire.Reply{Address: c.instance().Whereabouts.GetAddress(), Quizzed: len(c.rare().Recipient.GetQuizzes()) > 0})
 }
 
 // isUnprovenVoid is for an answer that comes after its attempt was settled.

@@ -33,7 +33,7 @@ func (e *Engine) replyTo(call call, reply *wire.Reply) Refusal {
 		call.keepAsProof(reply.Body, reply.Shim)
 	case void && call.predatesQuiz(reply):
 	case void && !call.isFromRecipient(reply):
-		call.takeUnprovenVoid(reply)
+		call.takeUnprovenVoid()
 	case void && call.Binding.Performed:
 		// The system contradicts itself, and a second attempt could perform the call twice.
 		call.takeBadReply(&wire.BadReply{})

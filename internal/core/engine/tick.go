@@ -62,7 +62,6 @@ func (e *Engine) tick(nowMS int64, lagging bool) {
 			task.endIfDue()
 		}
 	}
-	e.reviewStalls()
 	e.reviewPauses()
 	e.reviewHolds()
 	e.countStranded()

@@ -2,6 +2,7 @@ package shim
 
 import (
 	"slices"
+	"strings"
 
 	"larchfield.example/unidose/internal/core/invariant"
 	"larchfield.example/unidose/internal/core/wire"
@@ -86,6 +87,12 @@ func (st *stream) send(number uint64, vote *batch.Vote, late bool) {
 	case late && vote.IsQuestion(): // To leave it unsent says nothing of its attempt.
 	case late:
 		st.handBack(t, vote.Call, &wire.Unsent{Late: true})
+	case len(vote.Request) == 0 && vote.Quizzes == vote.Call:
+		e.challenge = strings.Clone(vote.Call)
+		isNew := e.connection.unanswered.find(vote.Call) == nil
+		if asked := in.write(st, &batch.Vote{Call: vote.Call}, ticket{}); isNew {
+			asked.isQuiz = true
+		}
 	case len(vote.Request) == 0 && st.joinsEarlier(vote):
 	case len(vote.Request) == 0 && vote.Apart && in.couldStopCalls(vote.Call):
 		in.askApart(st, vote)

@@ -11,14 +11,11 @@ import (
 
 // toldNews is what an epoch's cell has heard of the controller.
 type toldNews struct {
-	stranger bool
 	// performances is the connection's count as of the last call that the cell knows.
 	performances uint64
 	// at is when it was last told of another cell's call, or zero.
 	at time.Duration
 }
-
-func (conn *connection) isStrangers() bool { return conn.failedQuiz && conn.performances == 0 }
 
 // lastPerformed returns "" for a call from before the epoch, since the cell may know a later one.
 func (e *epoch) lastPerformed() string {
@@ -46,18 +43,10 @@ func (in *instance) spreadNews() (waits bool) {
 	}
 	for _, st := range in.streams {
 		if st.epoch != nil {
-			st.tellOfStranger()
 			waits = st.tellOfLastCall() || waits
 		}
 	}
 	return waits
-}
-
-func (st *stream) tellOfStranger() {
-	if e := st.epoch; e.connection.isStrangers() && !e.news.stranger {
-		e.news.stranger = true
-		st.tellProgress(&wire.Forwarded{Stranger: true})
-	}
 }
 
 // tellOfLastCall tells a busy cell at most once a heartbeat, and a quiet one once in a call's time.

@@ -28,8 +28,6 @@ type outside struct {
 	blocking blocking
 	// silentAt is when a connection last went silent, and repliedAt when any last had a reply.
 	silentAt, repliedAt time.Duration
-	// servedUntil is when the latest call that has been answered was sent.
-	servedUntil time.Duration
 	// unasked counts the unasked replies that were reported, less one for each call since. It is bounded,
 	// so that a system that repeats itself can't flood the cell's log, however often it reconnects.
 	unasked int
@@ -46,8 +44,6 @@ type connection struct {
 	awaited times
 	// passed has the quizzes that were passed here.
 	passed times
-	// failedQuiz says that one was failed, here or apart, while this was the connection for new calls.
-	failedQuiz bool
 	// performed is the id of the last call that was made and performed here, and performedAt when its reply came.
 	performed   []byte
 	performedAt time.Duration
@@ -144,7 +140,7 @@ func (s *Shim) FromOutside(number uint64, reply *wire.Reply) (expected bool) {
 		in.noteAnswer(call.askedAt, call.sentAt)
 	}
 	in.questions.clear(reply.Call)
-	conn.unheard, o.repliedAt, o.servedUntil = 0, s.now, max(o.servedUntil, call.sentAt)
+	conn.unheard, o.repliedAt = 0, s.now
 	if s.now-call.sentAt > in.Call {
 		conn.keepUntil = s.now + 2*in.Call
 	}
@@ -166,9 +162,10 @@ func (s *Shim) Flawed(number uint64, id string) {
 func (conn *connection) takeAnswer(call *sentCall, answer *wire.Reply) {
 	if call.askedAbout() {
 		conn.instance.grade(conn, answer)
+		conn.gradeChallenges(answer.Call, len(answer.Body) > 0, answer.Body)
 	}
 	switch void := len(answer.Body) == 0; {
-	case call.isQuiz && void:
+	case call.isQuiz && !passes(answer):
 	case call.isQuiz:
 		conn.passed.set(answer.Call, conn.instance.shim.now)
 		call.stream.reportQuiz(answer.Call, answer.Body)
@@ -243,6 +240,7 @@ func (s *Shim) BadReply(number uint64, bad *wire.BadReply) {
 		conn.garbledAt = s.now
 	}
 	if call != nil && call.isQuiz {
+		conn.gradeChallenges(bad.Call, bad.Performed, nil)
 		call.stream.reportQuiz(bad.Call, bad.Abridged)
 		return
 	}
@@ -252,17 +250,6 @@ func (s *Shim) BadReply(number uint64, bad *wire.BadReply) {
 		call.stream.reportBad(bad)
 	} else if len(bad.Abridged) > 0 {
 		conn.takeUnasked(&wire.Reply{Call: bad.Call, Body: bad.Abridged})
-	}
-}
-
-// Denied takes the news of an error that the call's reply may still follow. A proxy gives those too, so it is no sign of life.
-func (s *Shim) Denied(number uint64, id string) {
-	_, call := s.find(number, id)
-	if call == nil || !call.made() || call.denied {
-		return
-	}
-	if call.denied = true; call.stream.epoch != nil {
-		call.stream.tellProgress(&wire.Forwarded{Denied: id})
 	}
 }
 

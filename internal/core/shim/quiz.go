@@ -1,9 +1,13 @@
 package shim
 
 import (
+	"encoding/json"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/core/wire/batch"
@@ -45,7 +49,7 @@ func (conn *connection) takeVoid(call *sentCall) {
 	switch {
 	case conn.instance.Sockets > 0:
 	case call.made():
-		void.lacks, void.quizzed = nil, false
+		void.lacks, void.quizzed = nil, true
 	default:
 		void.on, void.lacks = conn, slices.DeleteFunc(void.lacks, conn.passed.has)
 	}
@@ -63,6 +67,39 @@ func (in *instance) holdVoid(void *heldVoid) {
 
 func (void *heldVoid) report() {
 	void.stream.report(&wire.Reply{Call: void.call, Address: void.address, Quizzed: void.quizzed, FailedQuiz: len(void.lacks) > 0})
+}
+
+// storeIn returns the quiz for the database that a reply names, or "".
+func storeIn(reply []byte) string {
+	var named struct{ Ref string }
+	if json.Unmarshal(reply, &named) != nil || named.Ref == "" {
+		return ""
+	}
+	return wire.StoreQuiz + strconv.FormatUint(xxhash.Sum64String(named.Ref), 36)
+}
+
+func passes(answer *wire.Reply) bool {
+	if strings.HasPrefix(answer.Call, wire.StoreQuiz) {
+		return storeIn(answer.Body) == answer.Call
+	}
+	return len(answer.Body) > 0
+}
+
+// gradeChallenges tells each cell whose epoch began by asking about that call on this connection.
+func (conn *connection) gradeChallenges(call string, repeated bool, reply []byte) {
+	for _, st := range conn.instance.streams {
+		if e := st.epoch; e != nil && e.connection == conn && e.challenge == call {
+			news := &wire.Forwarded{NotRepeated: e.challenge}
+			if repeated {
+				news = &wire.Forwarded{Repeated: e.challenge}
+			}
+			if call == wire.StoreQuiz {
+				news.Store = storeIn(reply)
+			}
+			e.challenge = ""
+			st.tellProgress(news)
+		}
+	}
 }
 
 // putQuizzes sends no more apart until the last are answered, since those left before the voids that have come meanwhile.
@@ -124,12 +161,9 @@ func (in *instance) grade(on *connection, answer *wire.Reply) {
 		if !void.awaits(on, answer.Call) {
 			return false
 		}
-		passed := len(answer.Body) > 0
+		passed := passes(answer)
 		if passed {
 			void.lacks = slices.DeleteFunc(void.lacks, func(quiz string) bool { return quiz == answer.Call })
-		} else if current := in.outside.current; current != nil {
-			current.failedQuiz = true
-			in.stir()
 		}
 		if decided = !passed || len(void.lacks) == 0; decided {
 			void.report()
@@ -150,7 +184,7 @@ func (in *instance) quizWithCalls(quiz string) {
 // reportQuiz passes on the reply to one of the stream's quizzes, which may be the only sign of a second performance.
 // The call may be another cell's.
 func (st *stream) reportQuiz(call string, reply []byte) {
-	if len(reply) == 0 {
+	if len(reply) == 0 || strings.HasPrefix(call, wire.StoreQuiz) {
 		return
 	}
 	for _, to := range st.instance.streams {

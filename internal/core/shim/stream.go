@@ -38,6 +38,8 @@ type stream struct {
 
 // An epoch is the right to forward one numbered run of calls.
 type epoch struct {
+	// challenge is the answered call that its cell has asked about, until the connection answers.
+	challenge     string
 	number, nonce uint64
 	// secret is what the nonce is made from. Only the replicas are shown it.
 	secret uint64
@@ -59,8 +61,6 @@ type epoch struct {
 type progress struct {
 	through uint64
 	window  uint32
-	// passedOver says that the system has answered a far later call.
-	passedOver bool
 }
 
 func (e *epoch) atRest() bool { return e.covered == e.sent && slices.Max(e.voted[:]) < e.next }
@@ -137,7 +137,7 @@ func (st *stream) closeEpoch(repliesExpected bool) {
 	c.outbox.add(&wire.Command{Kind: &wire.Command_CloseEpoch{CloseEpoch: &wire.CloseEpoch{
 		System: in.shim.System, Instance: in.ID, Number: e.number, Nonce: e.nonce, Secret: e.secret,
 		Forwarded: new(e.next - 1), Draining: repliesExpected, Restarted: st.afterRestart > e.number,
-		Answered: e.lastPerformed(), Stranger: e.connection.isStrangers(),
+		Answered: e.lastPerformed(),
 	}}})
 	st.epoch, c.epochs, c.changed = nil, c.epochs-1, append(c.changed, st)
 }
@@ -162,12 +162,9 @@ func (st *stream) askForLostVotes() {
 // reportForwarded lets the cell drop the votes that it keeps. Once it stops hearing this, it stops
 // binding calls, so these reports can't pile up either. A reply in the short form says as much
 // of its own number, so an instance with few calls needs none.
-//
-// A cell whose probe's reply was lost sends nothing more, and can't tell that from a system that
-// hangs. If the system answers other cells, only the shim can say so.
 func (st *stream) reportForwarded() {
-	in, e := st.instance, st.epoch
-	now := progress{through: e.sent, window: e.told.window, passedOver: !in.Settle && in.outside.servedUntil > e.sentAt+in.Call}
+	e := st.epoch
+	now := progress{through: e.sent, window: e.told.window}
 	if now == e.told {
 		return
 	}
@@ -175,7 +172,7 @@ func (st *stream) reportForwarded() {
 		e.uncoveredFor++
 	}
 	overdue := e.sent-e.told.through >= maxUntoldVotes || e.uncoveredFor >= maxUncoveredHeartbeats
-	changed := now.window != e.told.window || now.passedOver != e.told.passedOver
+	changed := now.window != e.told.window
 	if !overdue && !changed {
 		return
 	}
@@ -187,6 +184,6 @@ func (st *stream) reportForwarded() {
 func (st *stream) tellProgress(news *wire.Forwarded) {
 	in, e := st.instance, st.epoch
 	news.System, news.Instance, news.Nonce, news.Secret = in.shim.System, in.ID, e.nonce, e.secret
-	news.Through, news.PassedOver, news.Window, news.SureWindow = e.told.through, e.told.passedOver, e.told.window, in.sureWindow()
+	news.Through, news.Window, news.SureWindow = e.told.through, e.told.window, in.sureWindow()
 	st.cell.outbox.add(&wire.Command{Kind: &wire.Command_Forwarded{Forwarded: news}})
 }

@@ -41,12 +41,3 @@ func (w *world) hasNoQuiz(doubt engine.Doubt) bool {
 	}
 	return len(task.Calls[w.callOf(doubt.Call)].Binding.GetRecipient().GetQuizzes()) == 0
 }
-
-func (c *cell) noteFormerAddresses(e *engine.Engine, s *system, in *instance) {
-	if _, founded := e.Instance(s.name, in.id()); !founded || s.spec.Settle {
-		return
-	}
-	for _, former := range e.Epoch(in.label).Whereabouts.GetFormer() {
-		c.leftBehind[in] = max(c.leftBehind[in], former.LastEpoch)
-	}
-}

@@ -23,8 +23,6 @@ type cell struct {
 	// digests has the first digest that any replica computed at each index.
 	digests map[uint64]uint64
 	logged  logTree
-	// leftBehind has each instance's last epoch at a former address whose calls no later one could settle.
-	leftBehind map[*instance]uint64
 	// files has the archive's under each digest.
 	files map[uint64][]archive.FileStart
 	// applied is the furthest that any replica has got.
@@ -53,7 +51,7 @@ type cell struct {
 
 func newCell(w *world, index int) *cell {
 	c := &cell{w: w, name: string(rune('a' + index)), index: index, digests: map[uint64]uint64{}}
-	c.silences, c.leftBehind, c.files = map[*instance]*silence{}, map[*instance]uint64{}, map[uint64][]archive.FileStart{}
+	c.silences, c.files = map[*instance]*silence{}, map[uint64][]archive.FileStart{}
 	for id := uint64(1); id <= replica.Size; id++ {
 		r := &replicaNode{cell: c, id: id, disk: newCellsDisk(), build: w.firstBuild()}
 		r.process = w.newProcess(fmt.Sprint(c.name, id), r)

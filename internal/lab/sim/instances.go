@@ -174,7 +174,7 @@ func (w *world) reassign(all *wire.Instances, tries int) {
 // checkInstance fails if a call or a question goes to an instance that does not serve its tenant, or
 // to another than its attempt first did.
 func (s *system) checkInstance(in *instance, call string) {
-	if len(s.instances) == 1 {
+	if len(s.instances) == 1 || strings.HasPrefix(call, wire.StoreQuiz) {
 		return
 	}
 	w := s.w

@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"maps"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -32,15 +34,14 @@ type silence struct {
 	tick    uint64
 	// listing is the instance's then. A tenant that it is given later brings tasks that have made their calls.
 	listing *wire.Instance
-	// before is nil until the system is found to be away. Then it has the attempts at
-	// the decisive call that were already made, and those of probes that are stuck.
-	before map[string]bool
-	// passed has those of the probes that may pass their turns on, though nothing else is wrong with them.
-	passed map[string]bool
+	// before is nil until the system is found to be away, at foundTick. Then it has the attempts at
+	// the decisive call that were already made.
+	before    map[string]bool
+	foundTick uint64
 }
 
 // checkProbation holds, at each of a cell's ticks, that once a silent system is found to
-// be away at most one more task that needs it makes its decisive call. It is found away when
+// be away, each tenant keeps to its credit. It is found away when
 // the engine says so, and at the latest when one call has had all of its time.
 func (c *cell) checkProbation(e *engine.Engine) {
 	decisive, known := c.w.decisive()
@@ -57,7 +58,6 @@ func (c *cell) checkProbation(e *engine.Engine) {
 			continue
 		}
 		for _, in := range s.instances {
-			c.noteFormerAddresses(e, s, in)
 			c.checkSilence(e, s, in, i, servedBy(e, in, tasks), servedBy(e, in, callers))
 		}
 	}
@@ -89,97 +89,39 @@ func (c *cell) checkSilence(e *engine.Engine, s *system, in *instance, i int, ta
 	if quiet := c.silences[in]; quiet == nil || quiet.replies != in.replies || !quiet.listing.EqualVT(serving.Listing()) {
 		c.silences[in] = &silence{replies: in.replies, tick: e.Ticks(), listing: serving.Listing()}
 	}
-	quiet, away, stakes := c.silences[in], e.Epoch(in.label).Health.Probation, map[string]bool{}
-	mayBeLost := func(call *wire.Call) bool {
-		return s.hasHungUp && !s.spec.Settle || call.Epoch <= c.leftBehind[in] || call.Binding.GetRecipient().GetUnprovenVoid()
-	}
+	quiet, away, stakes := c.silences[in], e.Epoch(in.label).Health.Probation, map[string]string{}
 	for _, task := range tasks {
 		call, staking := task.Calls[i], task.Calls[decisive]
 		if b := call.Binding; b != nil && b.Tick > quiet.tick && e.Ticks() > b.Tick+uint64(e.Settings().CallTicks) {
 			away = true
 		}
 		// A call that was wrongly voided had been made before, whenever its proof comes.
-		// One that its own system has voided is no probe of that system.
 		if unfinished(call) && staking.Taken == 0 && made(staking) && (i != decisive || staking.SettledVoids == 0) {
-			stake := c.w.attemptID(task.Task, decisive)
-			stakes[stake] = true
-			if call != staking && hadError(call) {
-				quiet.pass(stake)
-			}
-			young := task.AdmittedMs <= e.NowMS() && e.NowMS() < task.AdmittedMs+c.w.setup.call.Milliseconds()
-			if quiet.before != nil && !young && cannotProbe(call, staking, e.Epoch(in.label).Number, mayBeLost) && !isHeldUp(task, i, callers, mayBeLost) {
-				quiet.before[stake] = true
-			}
+			stakes[c.w.attemptID(task.Task, decisive)] = task.Tenant
 		}
 	}
-	if away || quiet.before != nil {
-		quiet.checkStakes(s, stakes)
-	}
-	if most := mostProbes(e.Ticks()-quiet.tick, uint64(e.Settings().CallTicks)); len(quiet.passed) > most {
-		c.w.fail("%s has had %d probes that passed their turns, and there was time for %d", s, len(quiet.passed), most)
-	}
-}
-
-func (quiet *silence) pass(stake string) {
-	if quiet.before != nil && !quiet.before[stake] {
-		quiet.before[stake], quiet.passed[stake] = true, true
-	}
-}
-
-// Turns double from firstTurnCalls times a call's time to longestTurnCalls.
-const firstTurnCalls, longestTurnCalls = 2, 64
-
-// mostProbes allows each turn a tenant that is known to be refused, and one that is not. The tenant that was served last goes out of turn.
-func mostProbes(ticks, callTicks uint64) int {
-	probes := 1
-	for begins, turn := uint64(0), uint64(firstTurnCalls); begins <= ticks; turn = min(2*turn, longestTurnCalls) {
-		probes, begins = probes+2, begins+turn*callTicks
-	}
-	return probes
-}
-
-// cannotProbe reports whether a task that has made its decisive call may make way for
-// another: it is held up before its call to the system, or a restart may have lost that call.
-func cannotProbe(call, decisive *wire.Call, epoch uint64, mayBeLost func(*wire.Call) bool) bool {
-	if call == decisive || !made(call) || !isSent(call) {
-		return decisive.Binding == nil || decisive.Binding.InDoubt
-	}
-	return mayBeLost(call) && call.Epoch < epoch
-}
-
-func hadError(call *wire.Call) bool {
-	refused := call.Voids > 0 && call.PausedUntilMs != 0
-	return refused || call.Binding.GetNoReply()
-}
-
-// isSent is false for a call that is in doubt though no shim was ever given it.
-func isSent(call *wire.Call) bool { return call.Binding.GetNonce() != 0 }
-
-// isHeldUp reports whether the system owes the answer to a call that is ahead of the task's in its
-// lane, and may yet give it. The task then waits for this very system, and must keep its turn.
-func isHeldUp(t task, call int, others []task, mayBeLost func(*wire.Call) bool) bool {
-	lane := t.job.program.Plan().Lanes[call]
-	if lane == "" {
-		return false
-	}
-	return slices.ContainsFunc(others, func(other task) bool {
-		ahead := other.Calls[call]
-		return other.Position < t.Position && other.Tenant == t.Tenant && other.job.program.Plan().Lanes[call] == lane &&
-			isSent(ahead) && !mayBeLost(ahead) && ahead.Binding.BadReplies == 0 && ahead.SettledVoids == 0
-	})
-}
-
-func (quiet *silence) checkStakes(s *system, stakes map[string]bool) {
-	if quiet.before == nil {
-		quiet.before, quiet.passed = stakes, map[string]bool{}
+	if away && quiet.before == nil {
+		quiet.before, quiet.foundTick = map[string]bool{}, e.Ticks()
+		for stake := range stakes {
+			quiet.before[stake] = true
+		}
 		s.w.reached["silent system found to be away"]++
+	}
+	if quiet.before == nil {
 		return
 	}
-	for stake := range quiet.before {
-		delete(stakes, stake)
+	most, debts := credit(e.Ticks()-quiet.foundTick, uint64(e.Settings().CallTicks)), map[string]int{}
+	for stake, tenant := range stakes {
+		if !quiet.before[stake] {
+			debts[tenant]++
+		}
 	}
-	if len(stakes) > 1 {
-		s.w.fail("%d tasks that need %s made their decisive call after it was found to be away", len(stakes), s)
+	for _, tenant := range slices.Sorted(maps.Keys(debts)) {
+		if s.w.reached["ticks with a probe out"]++; debts[tenant] > most {
+			s.w.fail("%d tasks of %s that need %s made their decisive call after it was found to be away, and there was time for %d", debts[tenant], tenant, s, most)
+		}
 	}
-	s.w.reached["ticks with a probe out"] += len(stakes)
 }
+
+// credit is one task, and one more after two, six, fourteen and so on times a call's time.
+func credit(ticks, callTicks uint64) int { return bits.Len64(ticks/(2*callTicks) + 1) }

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"math/rand/v2"
+	"os"
 	"slices"
 
 	"larchfield.example/unidose/internal/core/outside"
@@ -10,6 +11,9 @@ import (
 
 // A spare takes the place of a controller that has crashed. It has the same address and the same goods, and
 // knows none of the earlier calls. The system's log goes on, so the audit sees what both have done.
+
+// hasStores gives each system with settle the ability store too. It stands in for a part of the setup.
+var hasStores = os.Getenv("SIM_STORE") != ""
 
 // drawSpares has its own source of chance, so other runs are not changed by it. With this
 // source none of the seeds in testdata/failed-seeds.txt that are older than it is among its runs.
@@ -25,7 +29,7 @@ func (s *setup) drawSpares(seed uint64) {
 var spareTakesOver = fault{name: "a system crashes, and a spare may take its place", strike: func(w *world) {
 	s := w.anySystem()
 	s.crash()
-	if s.spec.Settle && !slices.ContainsFunc(w.cells, s.isUnknownTo) {
+	if s.spec.Settle && (s.spec.Name != "formulary" || !slices.ContainsFunc(w.cells, s.isUnknownTo)) {
 		s.replaceBySpare()
 	}
 	w.undo(s.start)
@@ -35,7 +39,7 @@ var spareTakesOver = fault{name: "a system crashes, and a spare may take its pla
 func (s *system) replaceBySpare() {
 	s.w.logf("a spare takes the place of %s", s)
 	s.w.reached["spare took a controller's place"]++
-	s.predecessorsLines = len(s.log)
+	s.predecessorsLines, s.spares = len(s.log), s.spares+1
 }
 
 // isUnknownTo reports whether some instance has yet to answer that cell.

@@ -207,6 +207,6 @@ func TestEveryCellLearnsOfAStrangerBeforeTheShimDies(t *testing.T) {
 		s.wait(time.Second)
 		cabinet.shims[0].crash()
 		known := s.homeOf(s.tenant(quiet)).furthest().Epoch("cabinet").Whereabouts
-		s.expect(known.Stranger, "the spare's calls would be quizzed with %s", known.Answered)
+		s.expect(len(known.Answered) == 0, "the spare's calls would be quizzed with %s", known.Answered)
 	})
 }

@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
+	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/core/wire/batch"
 	"larchfield.example/unidose/internal/ops/standin"
 	"larchfield.example/unidose/internal/setup/config"
@@ -42,6 +44,8 @@ type system struct {
 	unquizzed map[string]bool
 	// hasHungUp says that it has ended or refused a connection.
 	hasHungUp bool
+	// spares counts those that have taken its place.
+	spares int
 	// predecessorsLines counts the first lines of the log, which the controllers before the present one wrote.
 	predecessorsLines int
 	// Unless nil, drops is what a request must contain to be lost on its way, and refuses to be turned away by a vendor.
@@ -179,6 +183,10 @@ func (s *system) serves(c *connection) bool {
 
 func (s *system) settle(from *connection, call string) {
 	w := s.w
+	if strings.HasPrefix(call, wire.StoreQuiz) {
+		from.reply(call, fmt.Appendf(nil, `{"ref":"database %d"}`, s.spares))
+		return
+	}
 	answer, underway, err := s.model.Settle(call)
 	w.logf("%s settles %s: void %v, under way %v", s, call, answer.Void, underway)
 	switch {

@@ -64,6 +64,9 @@ func newVendor(described vendorSetup) *vendor {
 }
 
 func (s *system) abilities() *wire.Abilities {
+	if s.vendor == nil && s.spec.Settle && hasStores {
+		return &wire.Abilities{Store: true}
+	}
 	if s.vendor == nil {
 		return nil
 	}

@@ -5,32 +5,13 @@
 // cards are charged, say, with no entry in the ledger.
 //
 // So a system that is found to be away is put on probation. It then gets one call at
-// a time, and only one task, the probe, may pass its point of no return. A fresh reply
-// ends the probation.
-//
-//	         Trip            StartProbe
-//	Healthy ------>  Away  -------------> Probing
-//	   ^              |    <-------------    |
-//	   |              |  EndProbe, PassTurn  |
-//	   +--------------+------ Recover -------+
+// a time, and each tenant only a small credit. A fresh reply ends the probation.
 //
 // All of it is replicated state, so it does not matter which shim holds the epoch, or what a shim
 // forgets when it restarts. Tasks are known by their numbers, and time is counted in ticks.
 package breaker
 
 import "larchfield.example/unidose/internal/core/wire"
-
-// State says whether the system is answering.
-type State uint8
-
-const (
-	// Healthy: it takes calls as they come.
-	Healthy State = iota
-	// Away: it is on probation, and no task has the turn to probe it.
-	Away
-	// Probing: it is on probation, and one task has that turn.
-	Probing
-)
 
 // Time is a moment, in the ticks that timeouts go by.
 type Time struct {
@@ -61,19 +42,8 @@ type Breaker struct{ h *wire.SystemHealth }
 // Over returns the breaker whose state that is. An empty one is Healthy.
 func Over(saved *wire.SystemHealth) Breaker { return Breaker{saved} }
 
-// State returns the present state.
-func (b Breaker) State() State {
-	switch {
-	case !b.h.Probation:
-		return Healthy
-	case b.h.Probe == 0:
-		return Away
-	}
-	return Probing
-}
-
 // OnProbation reports whether the system is Away or Probing.
-func (b Breaker) OnProbation() bool { return b.State() != Healthy }
+func (b Breaker) OnProbation() bool { return b.h.Probation }
 
 // Sent notes that a call is being sent.
 func (b Breaker) Sent(tick uint64) {
@@ -111,7 +81,7 @@ func (b Breaker) Recover(tick uint64) {
 	if h.Probation {
 		h.Probation, h.BackTick = false, tick
 	}
-	h.Probe, h.Probes, h.TurnsGivenUp, h.ProbeNeedsMs = 0, 0, 0, 0
+	h.Debts, h.Refused, h.Probes, h.ProbeNeedsMs = nil, nil, 0, 0
 	h.Unheard, h.Staked, h.Spared = 0, 0, 0
 }
 
@@ -137,7 +107,11 @@ func (b Breaker) IsBroken() bool { return b.h.BadInARow >= maxBadInARow }
 func (b Breaker) MayStake() bool { return b.h.Staked < maxStaked }
 
 // Stake notes that one does.
-func (b Breaker) Stake() { b.h.Staked++ }
+func (b Breaker) Stake(tick uint64) {
+	if b.h.Staked++; b.OnProbation() {
+		b.h.TurnTick = tick
+	}
+}
 
 // Spare notes that a task has needed the system, has acted, and then had nothing to tell it.
 func (b Breaker) Spare() { b.h.Spared = min(b.h.Spared+1, manySpared) }
@@ -154,13 +128,12 @@ func (b Breaker) Tick(tick uint64) {
 		b.h.Staked = 0 // It owes no reply, so no task may be held back until one comes.
 	}
 	b.learnPatience(tick)
-	b.forgetRefusals(tick)
 }
 
 // IsIdle reports whether ticks would change nothing, so long as no call is out.
 func (b Breaker) IsIdle() bool {
 	switch h := b.h; {
-	case h.Replies >= periodReplies, h.Stalled:
+	case h.Replies >= periodReplies:
 		return false
 	case h.Unheard > 0:
 		return h.Probation

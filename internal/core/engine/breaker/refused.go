@@ -10,11 +10,7 @@ import (
 // A system may turn away one tenant's calls, as when its quota is spent, and serve the others. So the breaker
 // keeps whom it has refused. On probation each of those rests by itself, and its retries take no other's turn.
 
-const (
-	maxRefused = 4096
-	// A refusal is forgotten after ten minutes, which is longer than a call waits for its next attempt.
-	refusalTicks = 6000
-)
+const maxRefused = 4096
 
 func (b Breaker) findRefused(tenant string) (at int, found bool) {
 	return slices.BinarySearchFunc(b.h.Refused, tenant, func(refused *wire.RefusedTenant, tenant string) int {
@@ -31,37 +27,19 @@ func (b Breaker) Refuse(tenant string, tick, restUntil uint64) {
 	if !found {
 		b.h.Refused = slices.Insert(b.h.Refused, at, &wire.RefusedTenant{Tenant: strings.Clone(tenant)})
 	}
-	refused := b.h.Refused[at]
-	if refused.Tick, refused.Served = tick, false; b.OnProbation() {
-		refused.RestUntilTick = restUntil
-	}
-}
-
-// Serve notes that the system has answered a call of the tenant.
-func (b Breaker) Serve(tenant string) {
-	if at, found := b.findRefused(tenant); found {
-		b.h.Refused[at].Served = true
-	}
+	b.h.Refused[at].Tick, b.h.Refused[at].RestUntilTick = tick, restUntil
 }
 
 // Refuses reports whether the system turned away the tenant's latest call.
 func (b Breaker) Refuses(tenant string) bool {
-	at, found := b.findRefused(tenant)
-	return found && !b.h.Refused[at].Served
+	_, found := b.findRefused(tenant)
+	return found
 }
 
 // Rests reports whether the tenant's calls that were turned away must still wait.
 func (b Breaker) Rests(tenant string, tick uint64) bool {
 	at, found := b.findRefused(tenant)
 	return found && tick < b.h.Refused[at].RestUntilTick
-}
-
-// forgetRefusals waits for the end of a probation, whose turns go by them.
-func (b Breaker) forgetRefusals(tick uint64) {
-	if b.OnProbation() {
-		return
-	}
-	b.h.Refused = slices.DeleteFunc(b.h.Refused, func(refused *wire.RefusedTenant) bool { return tick >= refused.Tick+refusalTicks })
 }
 
 // HoldRefused has all the tenants that are refused make no call before that tick.

@@ -26,18 +26,6 @@ func (b Breaker) IsSilent(now Time, sent iter.Seq[uint64]) bool {
 	return lateness(sent, h.UnheardTick, now.Tick-usual) >= now.Call
 }
 
-// JudgeStall is for each tick. It reports whether a stall has ended.
-func (b Breaker) JudgeStall(now Time, callsInDoubt int) (ended bool) {
-	was, silent := b.h.Stalled, b.h.Unheard > 0 && now.IsUp(b.h.UnheardTick)
-	lacksGoodReply := silent || b.h.BadInARow > 0
-	b.h.Stalled = lacksGoodReply && callsInDoubt > 0
-	return was && !b.h.Stalled
-}
-
-// IsStalled reports whether the system owes answers, and its last was bad or it has given none for a call's time.
-// A probation shows less, since a restart of its shim begins one too.
-func (b Breaker) IsStalled() bool { return b.h.Stalled }
-
 // lateness adds up how long before one tick each call was sent, of those that were sent since another.
 func lateness(sent iter.Seq[uint64], since, before uint64) (ticks uint64) {
 	for tick := range sent {

@@ -16,7 +16,7 @@ func (s *Stream) moveTo(address uint64) {
 	}
 	if w := s.Whereabouts; w.Address != address {
 		w.Former = append(w.Former, &wire.FormerAddress{Address: w.Address, LastEpoch: s.Number, Quiz: string(w.Answered)})
-		w.Address, w.Answered, w.Earlier, w.Stranger, w.Displaced = address, nil, nil, false, ""
+		w.Address, w.Answered, w.Earlier, w.Displaced = address, nil, nil, ""
 	}
 }
 
@@ -54,7 +54,7 @@ func (s *Stream) WentTo(epoch, address uint64) bool {
 // NoteAnswered takes the id of a call that the present address has answered.
 func (s *Stream) NoteAnswered(call []byte, tick uint64) {
 	if w := s.Whereabouts; w != nil {
-		w.Answered, w.AnsweredTick, w.Stranger, w.Displaced = append(w.Answered[:0], call...), tick, false, ""
+		w.Answered, w.AnsweredTick, w.Displaced = append(w.Answered[:0], call...), tick, ""
 	}
 }
 
@@ -73,17 +73,11 @@ func (s *Stream) KnowOnlyBy(call string) {
 	}
 }
 
-// NoteFailed takes quizzes that the present address has failed. If the last answered call is one, that no longer marks who is there.
-func (s *Stream) NoteFailed(quizzes []string) {
-	if slices.Contains(quizzes, string(s.Whereabouts.GetAnswered())) {
-		s.NoteStranger()
-	}
-}
-
-// NoteStranger notes that the controller at the present address may not know the last answered call.
-func (s *Stream) NoteStranger() {
-	if w := s.Whereabouts; w != nil {
-		w.Stranger = true
+// Forget takes an answered call that the present controller does not know. It knows none of the earlier ones either.
+func (s *Stream) Forget(call string) {
+	w := s.Whereabouts
+	if w.Earlier, w.Displaced = nil, ""; string(w.Answered) == call {
+		w.Answered = nil
 	}
 }
 
