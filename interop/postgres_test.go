@@ -77,7 +77,7 @@ func TestEachBookingTakesOneRowWhileTheShimTheLeaderAndPostgreSQLCrash(t *testin
 	run(t, "psql", "-Xf", "../examples/bookings/schema.sql")
 	sql("INSERT INTO seats SELECT 'globe', 's' || show, seat FROM generate_series(0, 19) show, generate_series(1, 2000) seat")
 	run(t, "go", "build", "-o", bookings, "../examples/bookings")
-	run(t, bookings, "init", dir, "--base-port", fmt.Sprint(port), "--outside", fmt.Sprint("seats=127.0.0.1:", port+50, ",go,settle"))
+	run(t, bookings, "init", dir, "--base-port", fmt.Sprint(port), "--outside", fmt.Sprint("seats=127.0.0.1:", port+50, ",go,settle,store"))
 	t.Log(run(t, bookings, "try", dir, "--system=seats", "--perform", `{"venue":"none","booking":"b","show":"s","guest":"g"}`))
 
 	running := map[string]*exec.Cmd{}

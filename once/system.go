@@ -31,6 +31,15 @@ type Settler interface {
 	Settle(ctx context.Context, attempt Attempt) (reply any, err error)
 }
 
+// Storer is a [Settler] that names its database, so that even its first call needs no person if the
+// reply is lost. The configuration must say store = true.
+type Storer interface {
+	Settler
+	// Store returns a name that is kept through restarts, and that no other database has. It must
+	// change whenever the database is created, restored or copied.
+	Store(ctx context.Context) (name string, err error)
+}
+
 // ErrNotPerformed says that an attempt has changed nothing, and never will. The call is then made again.
 var ErrNotPerformed = app.ErrNotPerformed
 
@@ -82,6 +91,12 @@ func (open Opener) contained(ctx context.Context, instance, address string, secu
 		system.Settle = func(ctx context.Context, call string) (_ []byte, err error) {
 			defer contain("Settle", &err)
 			return encodeReply(settler.Settle(ctx, Attempt{call, callid.Name(call)}))
+		}
+	}
+	if storer, names := own.(Storer); names {
+		system.Store = func(ctx context.Context) (_ string, err error) {
+			defer contain("Store", &err)
+			return storer.Store(ctx)
 		}
 	}
 	return system, nil

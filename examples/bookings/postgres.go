@@ -73,3 +73,12 @@ func (db postgres) Settle(ctx context.Context, attempt once.Attempt) (any, error
 	}
 	return seatReply{*seat}, nil
 }
+
+// Store changes with the cluster, with its timeline, which each recovery from a backup begins anew, and with the
+// table, which a restored dump makes anew.
+func (db postgres) Store(ctx context.Context) (name string, err error) {
+	const identify = `SELECT concat_ws('/', system_identifier, left(pg_walfile_name(pg_current_wal_lsn()), 8), 'attempts'::regclass::oid, d.oid)
+		FROM pg_control_system(), pg_database d WHERE d.datname = current_database()`
+	err = db.QueryRow(ctx, identify).Scan(&name)
+	return name, err
+}

@@ -15,7 +15,8 @@ type Opener func(ctx context.Context, instance, address string, secured *tls.Con
 // System is once.System. Its functions never panic, and their replies are JSON.
 type System struct {
 	Perform func(ctx context.Context, call string, request []byte) (reply []byte, err error)
-	// Settle may be nil.
+	// Settle and Store may be nil.
 	Settle func(ctx context.Context, call string) (reply []byte, err error)
+	Store  func(ctx context.Context) (name string, err error)
 	Close  func()
 }

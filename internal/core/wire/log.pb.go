@@ -2175,7 +2175,9 @@ type Abilities struct {
 	// Unless zero, for how long the system performs a call only once, however often it gets it.
 	KeyKeptMs int64 `protobuf:"varint,3,opt,name=key_kept_ms,json=keyKeptMs,proto3" json:"key_kept_ms,omitempty"`
 	// With that, a hash of where the shim sends calls and how it words them.
-	Wording       uint64 `protobuf:"fixed64,4,opt,name=wording,proto3" json:"wording,omitempty"`
+	Wording uint64 `protobuf:"fixed64,4,opt,name=wording,proto3" json:"wording,omitempty"`
+	// It names its database, when it is asked to settle an id that begins with "store:".
+	Store         bool `protobuf:"varint,5,opt,name=store,proto3" json:"store,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2236,6 +2238,13 @@ func (x *Abilities) GetWording() uint64 {
 		return x.Wording
 	}
 	return 0
+}
+
+func (x *Abilities) GetStore() bool {
+	if x != nil {
+		return x.Store
+	}
+	return false
 }
 
 type CloseEpoch struct {
@@ -2910,14 +2919,15 @@ const file_log_proto_rawDesc = "" +
 	"sureWindow\x12\x16\n" +
 	"\x06secret\x18< \x01(\x06R\x06secret\x121\n" +
 	"\tabilities\x18\x88\x04 \x01(\v2\x12.unidose.AbilitiesR\tabilities\x12\x19\n" +
-	"\aaddress\x18\xba\x04 \x01(\x06R\aaddress\"\x7f\n" +
+	"\aaddress\x18\xba\x04 \x01(\x06R\aaddress\"\x95\x01\n" +
 	"\tAbilities\x12\x1e\n" +
 	"\n" +
 	"repeatable\x18\x01 \x01(\bR\n" +
 	"repeatable\x12\x18\n" +
 	"\alookups\x18\x02 \x03(\tR\alookups\x12\x1e\n" +
 	"\vkey_kept_ms\x18\x03 \x01(\x03R\tkeyKeptMs\x12\x18\n" +
-	"\awording\x18\x04 \x01(\x06R\awording\"\xab\x02\n" +
+	"\awording\x18\x04 \x01(\x06R\awording\x12\x14\n" +
+	"\x05store\x18\x05 \x01(\bR\x05store\"\xab\x02\n" +
 	"\n" +
 	"CloseEpoch\x12\x16\n" +
 	"\x06system\x18\x01 \x01(\tR\x06system\x12\x1a\n" +

@@ -1383,6 +1383,9 @@ func (this *Abilities) EqualVT(that *Abilities) bool {
 	if this.Wording != that.Wording {
 		return false
 	}
+	if this.Store != that.Store {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -3777,6 +3780,16 @@ func (m *Abilities) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Store {
+		i--
+		if m.Store {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.Wording != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Wording))
@@ -5267,6 +5280,9 @@ func (m *Abilities) SizeVT() (n int) {
 	}
 	if m.Wording != 0 {
 		n += 9
+	}
+	if m.Store {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10312,6 +10328,26 @@ func (m *Abilities) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Wording = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Store", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Store = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

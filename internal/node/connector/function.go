@@ -2,6 +2,7 @@ package connector
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"net"
 	"strings"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"larchfield.example/unidose/internal/core/app"
+	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/core/wire/batch"
 	"larchfield.example/unidose/internal/sys/sleep"
@@ -58,9 +60,9 @@ func (c *Connector) openFunctions(ctx context.Context) (Connection, error) {
 	if err != nil {
 		return nil, err
 	}
-	if c.System.Settle && system.Settle == nil {
+	if err := c.checkAbilities(system); err != nil {
 		system.Close()
-		return nil, errors.New("the configuration says settle, and the application's code for the system has no Settle")
+		return nil, err
 	}
 	f := &functions{Connector: c, system: system, running: make(chan struct{}, runningPerSocket*c.System.Sockets), received: make(chan received)}
 	f.closed, f.close = context.WithCancel(context.Background())
@@ -69,6 +71,16 @@ func (c *Connector) openFunctions(ctx context.Context) (Connection, error) {
 		system.Close()
 	})
 	return f, nil
+}
+
+func (c *Connector) checkAbilities(system *app.System) error {
+	switch {
+	case c.System.Settle && system.Settle == nil:
+		return errors.New("the configuration says settle, and the application's code for the system has no Settle")
+	case c.System.HasStore() && system.Store == nil:
+		return errors.New("the configuration says store, and the application's code for the system has no Store")
+	}
+	return nil
 }
 
 func (f *functions) Send(votes []*batch.Vote) {
@@ -120,9 +132,12 @@ func (f *functions) run(vote *batch.Vote) (_ *wire.Reply, err error) {
 	ctx, cancel := context.WithTimeout(f.closed, functionCalls*f.CallTime)
 	defer cancel()
 	var reply []byte
-	if call := strings.Clone(vote.Call); vote.IsQuestion() {
+	switch call := strings.Clone(vote.Call); {
+	case callid.IsStore(call):
+		reply, err = f.nameStore(ctx)
+	case vote.IsQuestion():
 		reply, err = f.system.Settle(ctx, call)
-	} else {
+	default:
 		reply, err = f.system.Perform(ctx, call, vote.Request)
 	}
 	switch {
@@ -134,6 +149,18 @@ func (f *functions) run(vote *batch.Vote) (_ *wire.Reply, err error) {
 		return &wire.Reply{Call: vote.Call}, nil
 	}
 	return nil, refused(vote, err, 0)
+}
+
+// nameStore may be asked of a system that no longer has the ability, as the quiz of an old doubt.
+func (f *functions) nameStore(ctx context.Context) (reply []byte, err error) {
+	if f.system.Store == nil {
+		return nil, app.ErrNotPerformed
+	}
+	name, err := f.system.Store(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return json.Marshal(map[string]string{"ref": name})
 }
 
 func (f *functions) Receive() (*wire.Reply, error) {

@@ -41,16 +41,25 @@ func (scripted) Settle(ctx context.Context, attempt once.Attempt) (any, error) {
 	panic(attempt.ID)
 }
 
+// A named system has the ability store.
+type named struct{ scripted }
+
+func (named) Store(context.Context) (string, error) { return "first", nil }
+
 func openScripted(t *testing.T, system once.System) (Connection, error) {
 	return openWith(t, func(context.Context, once.Endpoint) (once.System, error) { return system, nil })
 }
 
 func openWith(t *testing.T, open once.Opener) (Connection, error) {
+	return openDeclared(t, open, false)
+}
+
+func openDeclared(t *testing.T, open once.Opener, store bool) (Connection, error) {
 	application := &once.App[struct{}]{
 		Name: "shop", Calls: []once.AnyCall{once.NewCall[struct{}, struct{}]("stock")}, Run: func(*once.Task, struct{}) error { return nil },
 		Systems: map[string]once.Opener{"stock": open},
 	}
-	connector, err := APIs{}.Connector(new(config.Defaults(application.Definition())), &config.System{Name: "stock", Protocol: config.ProtocolGo, Settle: true, Sockets: 1})
+	connector, err := APIs{}.Connector(new(config.Defaults(application.Definition())), &config.System{Name: "stock", Protocol: config.ProtocolGo, Settle: true, Store: &store, Sockets: 1})
 	must(t, err)
 	return connector.Dial(t.Context())
 }
@@ -108,4 +117,18 @@ func TestSettleCannotBeDeclaredOfCodeThatLacksIt(t *testing.T) {
 	if _, err := openScripted(t, struct{ once.System }{scripted{new(false)}}); err == nil {
 		t.Error("it connected")
 	}
+}
+
+func TestOnlyCodeThatHasStoreCanDeclareItAndIsAskedForItsName(t *testing.T) {
+	open := func(system once.System) (Connection, error) {
+		return openDeclared(t, func(context.Context, once.Endpoint) (once.System, error) { return system, nil }, true)
+	}
+	if _, err := open(scripted{new(false)}); err == nil {
+		t.Error("it connected without Store")
+	}
+	connection, err := open(named{scripted{new(false)}})
+	must(t, err)
+	defer connection.Close()
+	connection.Send([]*batch.Vote{{Call: "store:x"}})
+	wantReceived(t, connection, `store:x {"ref":"first"}`)
 }

@@ -52,10 +52,10 @@ func (known APIs) Of(d *config.Deployment, system *config.System) (*API, error) 
 
 // Abilities returns what the system's epochs are opened with. It is nil if there are none.
 func (c *Connector) Abilities() *wire.Abilities {
-	if c.API == nil && !c.System.Repeatable {
+	if c.API == nil && !c.System.Repeatable && !c.System.HasStore() {
 		return nil
 	}
-	abilities := &wire.Abilities{Repeatable: c.System.Repeatable}
+	abilities := &wire.Abilities{Repeatable: c.System.Repeatable, Store: c.System.HasStore()}
 	if c.API != nil {
 		abilities.Lookups, abilities.KeyKeptMs = c.API.Lookups(), c.API.KeyKept.Milliseconds()
 		// A server at another address may never have seen the key.

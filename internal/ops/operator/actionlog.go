@@ -51,7 +51,12 @@ func studyActions[T any](a *app.Definition, system string, log io.Reader, study 
 		action, err := parseLine(text, others)
 		return line{action, extent{offset, int32(len(text))}, study(action)}, err
 	}
-	torn, err = textfile.ParseJSONLines(log, parse, func(l *line) error { return visit(&l.action, l.at, &l.studied) })
+	torn, err = textfile.ParseJSONLines(log, parse, func(l *line) error {
+		if callid.IsStore(l.action.Call) { // A system that lacks the ability logs that question as a void.
+			return nil
+		}
+		return visit(&l.action, l.at, &l.studied)
+	})
 	if err != nil {
 		return nil, fmt.Errorf("the action log: %w", err)
 	}

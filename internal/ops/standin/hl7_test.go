@@ -10,6 +10,20 @@ import (
 	"larchfield.example/unidose/once/mllp"
 )
 
+func TestAStoreIsNamedOverHL7(t *testing.T) {
+	spec := specOf("cabinet")
+	spec.Protocol = config.ProtocolMLLP
+	socket := serve(t, spec, logIn(t)).dial().socket
+	question := zcall.Question{Call: "store:name"}
+	message, _ := question.Encode("shop", "cabinet", "1")
+	socket.Write(mllp.Append(nil, message))
+	frame, _ := mllp.NewReader(socket, maxMessageBytes).Next()
+	ack, _ := er7.Parse(frame)
+	if reply, err := question.DecodeAnswer(ack); err != nil || !strings.HasPrefix(string(reply), `{"ref":"`) {
+		t.Errorf("it was answered %q: %v", frame, err)
+	}
+}
+
 func TestTheLongestRequestIsAnsweredHoweverItsEscapesSwellIt(t *testing.T) {
 	spec := specOf("cabinet")
 	spec.Protocol = config.ProtocolMLLP

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/outside"
 	"larchfield.example/unidose/internal/setup/config"
 )
@@ -22,6 +23,9 @@ var ErrCannotSettle = errors.New("this system does not have the settle ability")
 // Arrive, and to Perform when the plan says so. A crash is modelled by making a
 // new Model and passing it the surviving log through Restore.
 type Model struct {
+	// Store names its database. If it is empty, the system lacks that ability.
+	Store string
+
 	name            string
 	ordered, settle bool
 	settings        config.Standin
@@ -110,6 +114,9 @@ func (m *Model) Perform(call Call, plan Plan, atUS int64) outside.Action {
 func (m *Model) Settle(id string) (answer Answer, underway bool, err error) {
 	if !m.settle {
 		return Answer{}, false, ErrCannotSettle
+	}
+	if m.Store != "" && callid.IsStore(id) {
+		return Answer{Call: id, Reply: outside.WithRef([]byte("{}"), m.Store)}, false, nil
 	}
 	action, found, err := m.performed.find(id, m.log)
 	switch {

@@ -49,6 +49,9 @@ func (t *Trial) checks() (checks []check) {
 			check{"a call that settle has voided is ignored", 1, t.ignoresVoided},
 			check{"settle does not void a call that is under way", len(raceDelays), t.settlesUnderWay})
 	}
+	if t.Connector.System.HasStore() {
+		checks = append(checks, check{"store names the database", 0, t.namesStore})
+	}
 	if slices.Contains(t.Connector.Abilities().GetLookups(), t.name()) {
 		checks = append(checks, check{"lookup finds that call and no other", 0, t.looksUp})
 	}

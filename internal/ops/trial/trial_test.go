@@ -54,6 +54,11 @@ func (b *biller) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case r.Method == http.MethodGet:
 		fmt.Fprintf(w, `{"found":%v,"ref":"%d"}`, known || b.flaw == "finds any call", ref)
 		return
+	case strings.HasPrefix(asked.Settle, "store:") && b.flaw == "repeats the id":
+		fmt.Fprintf(w, `{"call":%q,"reply":{"ref":%[1]q}}`, call)
+		return
+	case strings.HasPrefix(asked.Settle, "store:") && b.flaw != "has no store":
+		ref = -1
 	case asked.Settle != "" && ref == 0:
 		b.refs[call] = 0
 		fmt.Fprintf(w, `{"call":%q,"void":true}`, call)
@@ -111,6 +116,10 @@ func TestATrialFindsEachFalseAbility(t *testing.T) {
 		{"rest", "overlooks calls under way", bill, "--perform", "FAILED: the two replies have different refs", 3},
 		{"rest", "finds any call", bill, "--perform", "FAILED: it found a call that was never sent", 2},
 		{"http,settle", "", bill, "--perform", "Nothing was found wrong", 4},
+		{"http,settle,store", "", bill, "--perform", "Nothing was found wrong", 4},
+		{"http,settle,store", "has no store", bill, "--perform", "FAILED: it gave no name", 4},
+		{"http,settle,store", "repeats the id", bill, "--perform", "FAILED: it gave two different names", 4},
+		{"http,store", "", bill, "--perform", "store: it needs settle", 0},
 		{"http,settle", "forgets voids", bill, "--perform", "FAILED: the call was declared void, and yet performed", 5},
 		{"http,settle", "overlooks calls under way", bill, "--perform", "FAILED: the call was declared void, and yet performed", 4},
 	} {

@@ -73,6 +73,14 @@ func (s *System) OnLoopback() bool {
 	return IsLoopback(host)
 }
 
+// HasStore reports whether the system names its database. A stand-in with settle does, unless its table says otherwise.
+func (s *System) HasStore() bool {
+	if s.Store != nil {
+		return *s.Store
+	}
+	return s.Settle && s.Standin != nil
+}
+
 func (v *validator) systemAddress(protocol, setting, address string) {
 	if protocol == ProtocolREST {
 		v.hostPort(setting, address) // One vendor's host may serve many systems and instances.
@@ -81,7 +89,7 @@ func (v *validator) systemAddress(protocol, setting, address string) {
 	}
 }
 
-func (v *validator) protocol(s System) {
+func (v *validator) protocol(s System, cells []Cell) {
 	s.DefaultProtocol()
 	at := "system " + s.Label() + ": "
 	known := append(Protocols(), ProtocolREST)
@@ -99,6 +107,11 @@ func (v *validator) protocol(s System) {
 	v.require(!s.Repeatable || slices.ContainsFunc(v.app.Rules.Calls(), isReadOnly), "%srepeatable: its calls change something, so none may be made twice", at)
 	v.require((s.Mapping != "") == (s.Protocol == ProtocolREST), `%smapping and protocol = "rest" need each other`, at)
 	v.require(!s.Settle || s.Protocol != ProtocolREST, "%ssettle: a REST API can't be asked that; its mapping may have lookup and idempotency", at)
+	v.require(s.Settle || !s.HasStore(), "%sstore: it needs settle", at)
+	if s.HasStore() && s.Standin == nil {
+		isTaken := func(cell Cell) bool { return cell.Name+":" == callid.StorePrefix }
+		v.require(!slices.ContainsFunc(cells, isTaken), "%sstore: it would take each call of the cell named store for that question", at)
+	}
 	if !s.HasSockets() {
 		v.require(s.Path == "" && s.Sockets == 0, "%spath and sockets are not for the protocol %s", at, s.Protocol)
 		return

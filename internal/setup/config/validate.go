@@ -42,7 +42,7 @@ func (d *Deployment) Validate() error {
 	for _, cell := range d.Cells {
 		v.cell(cell)
 	}
-	v.systems(d.Systems)
+	v.systems(d.Systems, d.Cells)
 	v.service(d)
 	for _, node := range d.Nodes("") {
 		v.require(node.Host == "" || hostPattern.MatchString(node.Host), "%s %s: host: %q is not a machine's name", node.Role, node.Name, node.Host)
@@ -160,13 +160,13 @@ func (v *validator) cell(cell Cell) {
 	}
 }
 
-func (v *validator) systems(systems []System) {
+func (v *validator) systems(systems []System, cells []Cell) {
 	names := v.app.Systems()
 	for _, s := range systems {
 		v.require(slices.Contains(names, s.Name), "system.name: %q is not one of %v", s.Name, names)
 		v.instance(&s)
 		v.systemAddress(s.Protocol, "system "+s.Label()+": address", s.Address)
-		v.protocol(s)
+		v.protocol(s, cells)
 		v.require(len(s.Shims) > 0, "system %s: needs at least one shim", s.Label())
 		for _, shim := range s.Shims {
 			v.unique("system "+s.Label()+" at "+s.Address+": shim", "shim of "+s.Label(), shim.Name)

@@ -14,6 +14,7 @@ type Outside struct {
 	Address    string
 	Ordered    bool
 	Settle     bool
+	Store      bool
 	Repeatable bool
 	// Instance is empty for the unnamed one. With no Tenants it serves all that no other has.
 	Instance string
@@ -28,9 +29,9 @@ type Outside struct {
 
 // OutsideForm is what ParseOutside reads.
 //
-// The words ordered, settle, repeatable, tls and insecure each turn on the field of that name in config.System,
+// The words ordered, settle, store, repeatable, tls and insecure each turn on the field of that name in config.System,
 // which says what it gains, why it is off and when to turn it on, and names its journal entry.
-const OutsideForm = "SYSTEM[/INSTANCE]=HOST:PORT[,for=ID+ID...][,ordered][,settle][,repeatable][,http|mllp|rest=FILE|go][,tls|insecure]"
+const OutsideForm = "SYSTEM[/INSTANCE]=HOST:PORT[,for=ID+ID...][,ordered][,settle][,store][,repeatable][,http|mllp|rest=FILE|go][,tls|insecure]"
 
 // ParseOutside reads OutsideForm. Init checks the system and the address.
 func ParseOutside(text string) (Outside, error) {
@@ -60,6 +61,8 @@ func ParseOutside(text string) (Outside, error) {
 			outside.Ordered = true
 		case "settle":
 			outside.Settle = true
+		case "store":
+			outside.Store = true
 		case "tls":
 			outside.TLS = true
 		case "insecure":
@@ -70,7 +73,7 @@ func ParseOutside(text string) (Outside, error) {
 			}
 			outside.Protocol = word
 		default:
-			return Outside{}, fmt.Errorf("%q: %q is not for=ID+ID, ordered, settle, repeatable, http, mllp, rest=FILE, go, tls or insecure", text, word)
+			return Outside{}, fmt.Errorf("%q: %q is not for=ID+ID, ordered, settle, store, repeatable, http, mllp, rest=FILE, go, tls or insecure", text, word)
 		}
 	}
 	if outside.Protocol == config.ProtocolREST && outside.Mapping == "" {
@@ -84,6 +87,9 @@ func (o Outside) plan() config.System {
 		Name: o.System, Instance: o.Instance, Tenants: o.Tenants,
 		Address: o.Address, Ordered: o.Ordered, Settle: o.Settle, Protocol: o.Protocol, Insecure: o.Insecure,
 		Repeatable: o.Repeatable, Mapping: o.Mapping,
+	}
+	if o.Store {
+		system.Store = new(true)
 	}
 	if o.TLS {
 		system.TLS = &config.TLS{}

@@ -1,0 +1,63 @@
+package standin
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"larchfield.example/unidose/internal/sys/durable"
+)
+
+// A store names a stand-in's database, which is its action log. The name outlasts a restart, but no copy or restore.
+//
+// It is made from a random seed, and from the inode and the time of change of the seed's file, which no copy can keep.
+// If only the log is replaced by an older one, that is shorter than it has been, and the seed is drawn again.
+type store struct{ seedPath, lengthPath string }
+
+func storeOf(logPath string) store {
+	hidden := filepath.Join(filepath.Dir(logPath), "."+filepath.Base(logPath))
+	return store{hidden + ".seed", hidden + ".length"}
+}
+
+// open returns the name, given the log's present length.
+func (s store) open(length int64) (name string, err error) {
+	_, err = os.Stat(s.seedPath)
+	if errors.Is(err, fs.ErrNotExist) || length < s.notedLength() {
+		err = durable.Replace(s.seedPath, strings.NewReader(randomRef()))
+	}
+	if err != nil {
+		return "", err
+	}
+	seed, err := os.ReadFile(s.seedPath)
+	var file unix.Stat_t
+	if err := errors.Join(err, unix.Stat(s.seedPath, &file), s.noteLength(length)); err != nil {
+		return "", err
+	}
+	sum := sha256.Sum256(fmt.Append(seed, file.Ino, file.Ctim))
+	return hex.EncodeToString(sum[:16]), nil
+}
+
+// noteLength follows each sync of the log. It needs none itself, since too low a length only hides a restore.
+func (s store) noteLength(length int64) error {
+	file, err := os.OpenFile(s.lengthPath, os.O_WRONLY|os.O_CREATE, 0o644)
+	if err != nil {
+		return err
+	}
+	return errors.Join(binary.Write(file, binary.BigEndian, length), file.Close())
+}
+
+func (s store) notedLength() int64 {
+	noted, err := os.ReadFile(s.lengthPath)
+	if err != nil || len(noted) != 8 {
+		return 0
+	}
+	return int64(binary.BigEndian.Uint64(noted))
+}
