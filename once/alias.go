@@ -35,14 +35,6 @@ func (s *Server[R]) IsOvertaken(ctx context.Context, grant Grant, tenant, id str
 	return s.host.Service.IsOvertaken(ctx, grant, tenant, id, stored, until)
 }
 
-// refuseRenamed stands in for admission in a cell that is not yet at library 2.
-func (s *Server[R]) refuseRenamed(ctx context.Context, grant Grant, tenant, id string, request R, stored []byte) error {
-	if s.rules.App.Aliases == nil || s.Terms().Library >= 2 || len(s.rules.App.Aliases(request)) == 0 {
-		return nil
-	}
-	return s.host.Service.RefuseRenamed(ctx, grant, tenant, id, stored)
-}
-
 func (p *program[R]) Aliases() []string {
 	if p.rules.App.Aliases == nil || p.Plan().Unknown {
 		return nil

@@ -41,9 +41,6 @@ type Withdrawal struct {
 	Tenant, ID, Why string
 	// Aliases are to it what [App.Aliases] are to a request.
 	Particulars, Aliases []string
-	// Unstored follow the Particulars for [App.Match], but only while tasks are sought under the aliases. They are
-	// for a cell at library 0, which refuses a second cancellation if it spells any particular otherwise.
-	Unstored []string
 	// Holds says that its sender may submit the request again under another id, which [App.CheckRenamed] then does
 	// not refuse. If there is no task, nothing is stored, and the answer is [ErrNotFound].
 	Holds bool

@@ -52,7 +52,7 @@ func (h *History[E]) RecentWith(t *Task, key string, tags ...string) ([]Entry[E]
 }
 
 // RecentLike is RecentWith for tags as an outside system spells them. The aliases are
-// further tags that they may stand for. A cell reads those too once it is at library 1.
+// further tags that they may stand for. Those are read too.
 func (h *History[E]) RecentLike(t *Task, key string, tags, aliases []string) ([]Entry[E], error) {
 	if len(tags) == 0 {
 		return nil, nil

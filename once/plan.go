@@ -41,7 +41,7 @@ func (p *Plan) Valid(from, until time.Time) {
 	}
 }
 
-// Ends brings the task's deadline forward to that time, in a cell that is at library 1. A zero time says nothing.
+// Ends brings the task's deadline forward to that time. A zero time says nothing.
 func (p *Plan) Ends(at time.Time) {
 	if !at.IsZero() {
 		p.plan.EndNS = unixNano(at)

@@ -127,9 +127,6 @@ func (s *Server[R]) Submit(ctx context.Context, grant Grant, tenant, id string, 
 	if err := s.host.Service.UnlessResent(ctx, grant, tenant, id, stored, refusal); err != nil {
 		return nil, err
 	}
-	if err := s.refuseRenamed(ctx, grant, tenant, id, request, stored); err != nil {
-		return nil, err
-	}
 	return s.typed(s.host.Service.Submit(ctx, grant, tenant, id, stored, wait))
 }
 

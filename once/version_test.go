@@ -110,7 +110,7 @@ func TestANewBuildOnABlankDiskReplaysTheFoundingAsTheOldOneDid(t *testing.T) {
 	for newest := range saved {
 		app := versioned(0, newest)
 		c := &cell[transfer]{t: t, rules: app.Definition().Rules, disk: enginetest.Disk{}}
-		c.apply(&wire.Entry{Settings: &wire.Settings{}, FirstVersion: &wire.CellVersion{}})
+		c.apply(&wire.Entry{Settings: &wire.Settings{}, FirstVersion: &wire.CellVersion{Library: wire.NewestLibrary}})
 		saved[newest] = c.saved
 	}
 	if !bytes.Equal(saved[0], saved[1]) {

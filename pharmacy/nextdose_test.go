@@ -43,15 +43,13 @@ func TestTheNextDoseThroughAnotherDoorIsToldByItsTimes(t *testing.T) {
 		"a start after the end":         {period{0, time.Second}, period{minute, minute + 24*hour}, false},
 		"a start long after admission":  {period{}, period{5 * hour, 6 * hour}, false},
 	} {
-		for library := range uint32(2) {
-			cell := et.NewAt(t, library)
-			order := cell.Order("7", "ann", "aspirin")
-			order.Door, order.Validity = "hl7", c.first.in(cell)
-			cell.Dispense(order)
-			order.Door, order.Validity = "fhir", c.next.in(cell)
-			if got := cell.Offer(order).Refusal; (got == engine.Accepted) != (c.resend || library == 0) {
-				t.Errorf("%s: got %v at library %d", name, got, library)
-			}
+		cell := et.New(t)
+		order := cell.Order("7", "ann", "aspirin")
+		order.Door, order.Validity = "hl7", c.first.in(cell)
+		cell.Dispense(order)
+		order.Door, order.Validity = "fhir", c.next.in(cell)
+		if got := cell.Offer(order).Refusal; (got == engine.Accepted) != c.resend {
+			t.Errorf("%s: got %v", name, got)
 		}
 	}
 }
@@ -73,22 +71,20 @@ func TestADoseThatIsDatedAfterARebuiltOrdersReleaseIsNotItsResend(t *testing.T) 
 }
 
 func TestAnOrderFailsIfItsEndPassesBeforeItsCabinetCall(t *testing.T) {
-	for library, want := range []string{"pending", "failed deadline"} {
-		c := et.NewAt(t, uint32(library))
-		for _, o := range []struct {
-			id  string
-			end time.Duration
-		}{{"endless", 0}, {"late", time.Second}, {"timely", time.Minute}} {
-			order := c.Order(o.id, o.id, "aspirin")
-			order.Validity = period{0, o.end}.in(c)
-			c.Offer(order)
-		}
-		c.Tick(time.Second)
-		c.Want("late", "pending")
-		c.Tick(100 * time.Millisecond)
-		c.Want("late", want)
-		c.Want("endless", "pending")
-		c.Reply("formulary", "timely", et.Free)
-		c.WantSent("cabinet", "timely")
+	c := et.New(t)
+	for _, o := range []struct {
+		id  string
+		end time.Duration
+	}{{"endless", 0}, {"late", time.Second}, {"timely", time.Minute}} {
+		order := c.Order(o.id, o.id, "aspirin")
+		order.Validity = period{0, o.end}.in(c)
+		c.Offer(order)
 	}
+	c.Tick(time.Second)
+	c.Want("late", "pending")
+	c.Tick(100 * time.Millisecond)
+	c.Want("late", "failed deadline")
+	c.Want("endless", "pending")
+	c.Reply("formulary", "timely", et.Free)
+	c.WantSent("cabinet", "timely")
 }

@@ -34,10 +34,7 @@ func (s Service) Outlook(ctx context.Context, grant once.Grant, hospital, orderI
 		return nil, err
 	}
 	outlook := &Outlook{DailyTotal: o.quantity, MaxDaily: drug.MaxDaily, Interacting: []Dose{}}
-	interacts := drug.Interacts
-	if s.Terms().Library >= 1 { // As in the rules' RecentLike.
-		interacts = slices.Concat(interacts, drug.aliases())
-	}
+	interacts := slices.Concat(drug.Interacts, drug.aliases()) // As in the rules' RecentLike.
 	for _, dose := range recent.Doses {
 		if dose.Drug == o.chartedDrug() {
 			outlook.DailyTotal += dose.Quantity

@@ -65,15 +65,3 @@ func TestNoPaddingOrNameBesideACodeHidesAnInteraction(t *testing.T) {
 		})
 	}
 }
-
-// Older builds apply the same log until the raise, and an order that has called the cabinet can't be rejected after it.
-func TestAnOrderThatPassedAPaddedCodeBeforeTheRaiseEndsAsItBegan(t *testing.T) {
-	c := et.NewAt(t, 0)
-	c.Dispense(c.Order("o1", "ann", "aspirin"))
-	c.Place(c.Order("o2", "ann", "warfarin"), listingWith("aspirin "))
-	c.RaiseLibrary(1)
-	c.Reply("cabinet", "o2", et.Released)
-	c.Want("o2", "dispensed")
-	c.Place(c.Order("o3", "ann", "warfarin"), listingWith("aspirin "))
-	c.Want("o3", "rejected interaction")
-}

@@ -30,13 +30,8 @@ var ErrNothingHeld = errors.New("no order has that id, so nothing was stopped: a
 // Cancel stops the order that w names, unless that is another patient's or another sender's.
 func (s Service) Cancel(ctx context.Context, grant once.Grant, w Withdrawal, wait time.Duration) (*once.Cancellation, error) {
 	said := append(particulars(strings.Join(w.Patients, "\n"), w.Origin), strconv.QuoteToASCII(string(w.Names.WithPatient(w.PatientAliases))))
-	var unstored []string
-	if s.Terms().Library < 1 {
-		clear(said[doorParticular:particularCount])
-		said, unstored = said[:namesParticular], said[namesParticular:]
-	}
 	cancellation, err := s.Withdraw(ctx, grant, once.Withdrawal{
-		Tenant: w.Hospital, ID: w.OrderID, Why: w.Why, Holds: w.Holds, Aliases: w.Names.aliases(), Particulars: said, Unstored: unstored,
+		Tenant: w.Hospital, ID: w.OrderID, Why: w.Why, Holds: w.Holds, Aliases: w.Names.aliases(), Particulars: said,
 	}, wait)
 	if errors.Is(err, once.ErrNotFound) {
 		return nil, ErrNothingHeld

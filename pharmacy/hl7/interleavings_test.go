@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	et "larchfield.example/unidose/internal/core/engine/enginetest"
-	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/once"
 	"larchfield.example/unidose/pharmacy"
 )
@@ -34,7 +33,7 @@ type ward struct {
 }
 
 func newWard(t *testing.T, door *fixture, seed uint64) *ward {
-	c := newWaitingCell(t, wire.NewestLibrary, byEither)
+	c := newWaitingCell(t, byEither)
 	w := &ward{waitingCell: c, door: c.behind(door), random: rand.New(rand.NewPCG(seed, 0))}
 	for i := 1; i <= 3; i++ {
 		short := fmt.Sprint("|", i+1)

@@ -27,8 +27,8 @@ type waitingCell struct {
 	meanwhile func()
 }
 
-func newWaitingCell(t *testing.T, library uint32, tables *settings.Tables) *waitingCell {
-	cell := et.NewAt(t, library, namedBy(tables))
+func newWaitingCell(t *testing.T, tables *settings.Tables) *waitingCell {
+	cell := et.New(t, namedBy(tables))
 	cell.Tick(31 * time.Minute) // to MSH-7
 	return &waitingCell{cellDesk: &cellDesk{cell: cell}, t: t}
 }
@@ -111,51 +111,48 @@ func (c *waitingCell) play(tables *settings.Tables, script string) {
 
 func TestAnOrderIsOneUnderEachOfItsNumbers(t *testing.T) {
 	for name, c := range map[string]struct {
-		since  uint32
 		script string
 	}{
-		"the order gains one":           {0, "NW |F^rx gets pending; NW P^cpoe|F^rx gets taken"},
-		"the cancellation gains one":    {0, "NW |F^rx gets pending; DC P^cpoe|F^rx gets AA; F is failed cancelled"},
-		"the order loses one":           {2, "NW P|F gets pending; NW |F gets taken"},
-		"the cancellation loses one":    {2, "NW P^cpoe|F^rx gets pending; DC |F^rx gets AA; P is failed cancelled; DC |F^rx gets AA"},
-		"and is too late":               {2, "NW P|F gets pending; P leaves; DC |F gets too_late; DC |F gets too_late"},
-		"and is a hold":                 {2, "NW P|F gets pending; HD |F gets AA; P is failed cancelled; NW P2|F gets pending"},
-		"an early one lacks one":        {2, "DC |F gets AA; NW P|F gets cancelled"},
-		"an early one has one more":     {2, "DC P|F gets AA; NW |F gets cancelled"},
-		"an early one gains one":        {2, "DC P| gets AA; DC P|F gets AA; NW |F gets cancelled"},
-		"and is taken in either form":   {0, "DC P| gets AA; DC P|F gets AA; DC P|G gets AA; NW P|F gets cancelled"},
-		"a cancelled order gains one":   {2, "NW |F gets pending; DC |F gets AA; NW P|F gets taken"},
-		"a held order is resumed":       {0, "NW |F gets pending; HD |F gets AA; NW P|F gets pending"},
-		"a hold follows an early one":   {0, "HD P| gets unsupported; DC P| gets AA; HD P| gets AA"},
-		"unless it was then cancelled":  {2, "NW |F gets pending; HD |F gets AA; DC |F gets AA; HD |F gets AA; NW P|F gets taken"},
-		"two early ones share an id":    {2, "DC 2|3 gets AA; DC |2 gets AA; NW 1|2 gets cancelled; NW 2|3 gets cancelled"},
-		"or differ in another number":   {2, "DC P|F gets AA; DC P|G gets AA; NW |F gets cancelled; NW |G gets cancelled"},
-		"one has met its order":         {2, "NW P|F gets pending; DC |F gets AA; NW Q|F gets pending"},
-		"or was too late for it":        {2, "NW P|F gets pending; P leaves; DC |F gets too_late; NW Q|F gets pending"},
-		"two doses share one":           {2, "NW P|F gets pending; NW Q|F gets pending; DC R|F gets AA; DC P|F gets AA; Q is pending"},
-		"and it cancels what it can":    {2, "NW P|F gets pending; P leaves; NW Q|F gets pending; DC |F gets too_late; Q is failed cancelled"},
-		"two counters overlap":          {2, "NW 2|3 gets pending; NW 3|4 gets pending; DC 1|2 gets AA; DC 4|5 gets AA; 2 is pending; 3 is pending"},
-		"and one number is of two":      {2, "NW 2|3 gets pending; NW 3|4 gets pending; DC |3 gets AA; 2 is failed cancelled; 3 is pending"},
-		"one placed anew has lost one":  {2, "NW P|F gets pending; HD P|F gets AA; NW |F gets pending; DC P|F gets AA; F is failed cancelled"},
-		"or has gained one":             {2, "NW |F gets pending; HD |F gets AA; NW P|F gets pending; HD |F gets AA; P is failed cancelled"},
-		"or follows a failure":          {2, "NW P|F gets pending; a minute passes; NW |F gets pending; F leaves; DC P|F gets too_late; DC P|F gets too_late"},
-		"a next dose is no successor":   {2, "NW |F gets pending; NW P|F d2 gets pending; HD |F gets AA; DC |F gets AA; DC |F gets AA; P is pending"},
-		"nor is one after a DC":         {2, "NW |F gets pending; DC |F gets AA; NW P|F d2 gets pending; DC |F gets AA; P is pending"},
-		"an order takes a shared id":    {2, "DC 2|3 gets AA; DC |2 gets AA; NW 2|3 gets cancelled; DC |2 gets AA; NW 1|2 gets cancelled"},
-		"its namespace is respelt":      {0, "NW |F^rx gets pending; NW P|F^rx^1.2^ISO gets taken; NW |G gets pending; NW Q|G^rx gets taken"},
-		"a wording lacks the number":    {2, "DC 2| gets AA; DC 2|3 gets AA; NW 3|4 gets pending"},
-		"nor is another drug":           {2, "NW |F gets pending; HD |F gets AA; NW P|F d2 gets pending; DC |F gets AA; P is pending"},
-		"one number is in both fields":  {2, "NW B|B gets pending; NW A|B d2 gets pending; DC |B gets AA; B is failed cancelled"},
-		"another filler has the number": {2, "NW P|F^rx gets pending; DC |F^lab gets AA; P is pending"},
+		"the order gains one":           {"NW |F^rx gets pending; NW P^cpoe|F^rx gets taken"},
+		"the cancellation gains one":    {"NW |F^rx gets pending; DC P^cpoe|F^rx gets AA; F is failed cancelled"},
+		"the order loses one":           {"NW P|F gets pending; NW |F gets taken"},
+		"the cancellation loses one":    {"NW P^cpoe|F^rx gets pending; DC |F^rx gets AA; P is failed cancelled; DC |F^rx gets AA"},
+		"and is too late":               {"NW P|F gets pending; P leaves; DC |F gets too_late; DC |F gets too_late"},
+		"and is a hold":                 {"NW P|F gets pending; HD |F gets AA; P is failed cancelled; NW P2|F gets pending"},
+		"an early one lacks one":        {"DC |F gets AA; NW P|F gets cancelled"},
+		"an early one has one more":     {"DC P|F gets AA; NW |F gets cancelled"},
+		"an early one gains one":        {"DC P| gets AA; DC P|F gets AA; NW |F gets cancelled"},
+		"and is taken in either form":   {"DC P| gets AA; DC P|F gets AA; DC P|G gets AA; NW P|F gets cancelled"},
+		"a cancelled order gains one":   {"NW |F gets pending; DC |F gets AA; NW P|F gets taken"},
+		"a held order is resumed":       {"NW |F gets pending; HD |F gets AA; NW P|F gets pending"},
+		"a hold follows an early one":   {"HD P| gets unsupported; DC P| gets AA; HD P| gets AA"},
+		"unless it was then cancelled":  {"NW |F gets pending; HD |F gets AA; DC |F gets AA; HD |F gets AA; NW P|F gets taken"},
+		"two early ones share an id":    {"DC 2|3 gets AA; DC |2 gets AA; NW 1|2 gets cancelled; NW 2|3 gets cancelled"},
+		"or differ in another number":   {"DC P|F gets AA; DC P|G gets AA; NW |F gets cancelled; NW |G gets cancelled"},
+		"one has met its order":         {"NW P|F gets pending; DC |F gets AA; NW Q|F gets pending"},
+		"or was too late for it":        {"NW P|F gets pending; P leaves; DC |F gets too_late; NW Q|F gets pending"},
+		"two doses share one":           {"NW P|F gets pending; NW Q|F gets pending; DC R|F gets AA; DC P|F gets AA; Q is pending"},
+		"and it cancels what it can":    {"NW P|F gets pending; P leaves; NW Q|F gets pending; DC |F gets too_late; Q is failed cancelled"},
+		"two counters overlap":          {"NW 2|3 gets pending; NW 3|4 gets pending; DC 1|2 gets AA; DC 4|5 gets AA; 2 is pending; 3 is pending"},
+		"and one number is of two":      {"NW 2|3 gets pending; NW 3|4 gets pending; DC |3 gets AA; 2 is failed cancelled; 3 is pending"},
+		"one placed anew has lost one":  {"NW P|F gets pending; HD P|F gets AA; NW |F gets pending; DC P|F gets AA; F is failed cancelled"},
+		"or has gained one":             {"NW |F gets pending; HD |F gets AA; NW P|F gets pending; HD |F gets AA; P is failed cancelled"},
+		"or follows a failure":          {"NW P|F gets pending; a minute passes; NW |F gets pending; F leaves; DC P|F gets too_late; DC P|F gets too_late"},
+		"a next dose is no successor":   {"NW |F gets pending; NW P|F d2 gets pending; HD |F gets AA; DC |F gets AA; DC |F gets AA; P is pending"},
+		"nor is one after a DC":         {"NW |F gets pending; DC |F gets AA; NW P|F d2 gets pending; DC |F gets AA; P is pending"},
+		"an order takes a shared id":    {"DC 2|3 gets AA; DC |2 gets AA; NW 2|3 gets cancelled; DC |2 gets AA; NW 1|2 gets cancelled"},
+		"its namespace is respelt":      {"NW |F^rx gets pending; NW P|F^rx^1.2^ISO gets taken; NW |G gets pending; NW Q|G^rx gets taken"},
+		"a wording lacks the number":    {"DC 2| gets AA; DC 2|3 gets AA; NW 3|4 gets pending"},
+		"nor is another drug":           {"NW |F gets pending; HD |F gets AA; NW P|F d2 gets pending; DC |F gets AA; P is pending"},
+		"one number is in both fields":  {"NW B|B gets pending; NW A|B d2 gets pending; DC |B gets AA; B is failed cancelled"},
+		"another filler has the number": {"NW P|F^rx gets pending; DC |F^lab gets AA; P is pending"},
 	} {
-		for library := c.since; library <= wire.NewestLibrary; library++ {
-			t.Run(name, func(t *testing.T) { newWaitingCell(t, library, byEither).play(byEither, c.script) })
-		}
+		t.Run(name, func(t *testing.T) { newWaitingCell(t, byEither).play(byEither, c.script) })
 	}
 }
 
 func TestTwoNumberingsOfAnOrderInFlightAtOnceReleaseOneDose(t *testing.T) {
-	c := newWaitingCell(t, wire.NewestLibrary, byEither)
+	c := newWaitingCell(t, byEither)
 	c.meanwhile = func() { c.play(byEither, "NW |F gets pending") }
 	c.play(byEither, "NW P|F gets taken")
 }
@@ -167,12 +164,12 @@ func TestACancellationFindsItsOwnOrderAcrossAChangeOfNaming(t *testing.T) {
 		"its name is another's former":    "by filler; DC |2 gets AA; NW 2|3 gets pending",
 		"its sender has moved the number": "NW 2| gets pending; by filler; DC |2 gets AA; 2 is failed cancelled",
 	} {
-		t.Run(name, func(t *testing.T) { newWaitingCell(t, wire.NewestLibrary, byPlacer).play(byPlacer, script) })
+		t.Run(name, func(t *testing.T) { newWaitingCell(t, byPlacer).play(byPlacer, script) })
 	}
 }
 
 func TestACancellationFromAfterAChangeOfNamingStopsNoOrderByItsFormerName(t *testing.T) {
-	c := newWaitingCell(t, wire.NewestLibrary, byPlacer)
+	c := newWaitingCell(t, byPlacer)
 	c.apply(t, byFiller)
 	c.cell.Tick(time.Second)
 	c.cell.Commit(&wire.Command{Kind: &wire.Command_Cancel{Cancel: &wire.Cancel{Tenant: et.Hospital, Id: "2"}}})
@@ -186,7 +183,7 @@ func TestACancellationByASecondNumberStopsItsOrderOrIsRefused(t *testing.T) {
 		{"CPOE", "p9", "AE F:other_order", "pending"},
 		{"THEATRE", "p9", "AA", "pending"},
 	} {
-		c := newWaitingCell(t, wire.NewestLibrary, byEither)
+		c := newWaitingCell(t, byEither)
 		c.send(byEither, with("MSH-3", "CPOE", "ORC-2", "P", "ORC-3", "F"))
 		if got := c.send(byEither, with("MSH-3", row.sender, "PID-3", row.patient, "ORC-1", "DC", "ORC-2", "", "ORC-3", "F")); got != row.ack {
 			t.Errorf("%+v got %s", row, got)
@@ -213,7 +210,7 @@ func TestAnEarlyCancellationStopsItsOrderJustIfItWasAccepted(t *testing.T) {
 		},
 		"another's is no repeat of it": {{"THEATRE", "DC", "", "AA"}, {"CPOE", "NW", "A", "pending"}, {"PHARM", "DC", "", "other_order"}},
 	} {
-		c := newWaitingCell(t, wire.NewestLibrary, byEither)
+		c := newWaitingCell(t, byEither)
 		for i, s := range steps {
 			drug := map[string]string{"CPOE": "d1", "THEATRE": "d2", "WARD": "d3"}[s.sender]
 			got := c.send(byEither, with("MSH-3", s.sender, "ORC-1", s.control, "ORC-2", s.placer, "ORC-3", "F", "RXE-2", drug))
@@ -230,20 +227,20 @@ func TestARenumberedResendIsKnownWhateverTheTablesNowMakeOfIt(t *testing.T) {
 		return &settings.Tables{Sites: byEither.Sites, Vocabularies: []intake.Tables{tables}}
 	}
 	for _, tables := range []intake.Tables{{Wards: map[string]string{"c1": "c2"}}, {Drugs: []intake.Drug{{ID: "d2", Codes: []string{"L|d1"}}}}} {
-		c := newWaitingCell(t, wire.NewestLibrary, byEither)
+		c := newWaitingCell(t, byEither)
 		c.play(readBy(intake.Tables{}), "NW |F d1^^L gets pending")
 		c.play(readBy(tables), "NW P|F d1^^L gets taken; NW Q|G d1^^L gets pending")
 	}
 }
 
 func TestACancellationWithOnlyAnIDGainsNoNumberFromAnother(t *testing.T) {
-	c := newWaitingCell(t, wire.NewestLibrary, byEither)
+	c := newWaitingCell(t, byEither)
 	c.cell.Commit(&wire.Command{Kind: &wire.Command_Cancel{Cancel: &wire.Cancel{Tenant: et.Hospital, Id: "2"}}})
 	c.play(byEither, "DC 2|3 gets AA; NW 3|4 gets pending")
 }
 
 func TestAHeldDoseThatIsDatedAnewIsStoppedByItsFirstNumber(t *testing.T) {
-	c := newWaitingCell(t, wire.NewestLibrary, byEither)
+	c := newWaitingCell(t, byEither)
 	c.play(byEither, "NW |F gets pending; HD |F gets AA")
 	c.send(byEither, edit(with("ORC-2", "P", "ORC-3", "F"), "083000", "083030"))
 	c.play(byEither, "P is pending; DC |F gets AA; P is failed cancelled")
@@ -255,7 +252,7 @@ func TestACancellationStopsTheDoseThatFollowedAnEmptyBin(t *testing.T) {
 		{"out_of_stock", "2", "d2", "pending"},
 		{"dose_limit", "1000", "d1", "pending"},
 	} {
-		c := newWaitingCell(t, wire.NewestLibrary, byEither)
+		c := newWaitingCell(t, byEither)
 		c.send(byEither, with("ORC-2", "", "ORC-3", "F", "RXE-10", row.quantity))
 		if c.cell.Reply("formulary", "F", et.Free); row.reason == "out_of_stock" {
 			c.cell.Reply("cabinet", "F", `{"released":false,"remaining":0}`)

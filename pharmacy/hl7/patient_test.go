@@ -3,7 +3,6 @@ package hl7
 import (
 	"testing"
 
-	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/pharmacy/intake"
 	"larchfield.example/unidose/pharmacy/settings"
 )
@@ -40,7 +39,7 @@ func TestACancellationMayNameItsPatientByAnyNumberThatItsOrderGave(t *testing.T)
 		"17^^^REGION^MR": false, "77^^^^MR^CLINIC1": true, "77^^^^MR^CLINIC2": false, "88^^^MRN&1.2.2&ISO^MR": false,
 	} {
 		stop := with("ORC-1", "DC", "PID-3", patient)
-		late, early := newWaitingCell(t, wire.NewestLibrary, tables), newWaitingCell(t, wire.NewestLibrary, tables)
+		late, early := newWaitingCell(t, tables), newWaitingCell(t, tables)
 		late.send(tables, order)
 		if got := late.send(tables, stop); (got == "AA") != stops {
 			t.Errorf("the cancellation for %s got %s", patient, got)

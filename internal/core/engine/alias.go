@@ -21,9 +21,6 @@ const Renamed = "renamed"
 
 // claimAliases lets each of them lead to the id.
 func (e *Engine) claimAliases(key taskKey, aliases []string) {
-	if !e.hasLibrary(2) {
-		return
-	}
 	for _, alias := range bounded(aliases) {
 		e.changeNameEntry(key.tenant, alias, func(entry *wire.NameEntry) { entry.Bearers = withNewest(entry.Bearers, key.id) })
 	}
@@ -120,18 +117,8 @@ func (e *Engine) mayBePlacedAnew(task *wire.Task) bool {
 	case task.EndedMs == 0, e.tookEffect(task):
 		return false
 	case task.Cancellation != nil:
-		return task.Cancellation.Holds || !e.hasLibrary(2) // Until then a hold is not marked.
+		return task.Cancellation.Holds
 	default:
 		return task.Result == planning.Failed || !slices.Contains(programOf(e.rules, task).Overridable(), task.Reason)
 	}
-}
-
-// RefusalAsRenamed lets a door foresee what only a cell at library 2 would say of a request's namesakes. It changes nothing.
-func (e *Engine) RefusalAsRenamed(tenant, id string, request []byte) Receipt {
-	if e.Record(tenant, id) != nil {
-		return Receipt{}
-	}
-	program, _ := e.rules.Start(request) // Admission refuses one that the rules can't read.
-	_, receipt := e.meetNamesakes(taskKey{tenant, id}, program.Aliases(), program)
-	return receipt
 }

@@ -55,16 +55,6 @@ func TestANameThatManyShareLeadsToTheLatestAndSaysSo(t *testing.T) {
 	}
 }
 
-func TestACellAtLibrary1StoresNoAliasAndNoRival(t *testing.T) {
-	c := et.NewAt(t, 1)
-	rival := c.Order("p", "bob", "aspirin")
-	rival.Origin = pharmacy.Origin{Door: "hl7", Sender: "THEATRE"}
-	c.Offer(numbered(c, "f"))
-	if !c.Offer(numbered(c, "p", "f")).Created || c.Offer(rival).Refusal != engine.Taken || c.LastSlot() != 0 {
-		t.Error("it decides otherwise than a replica that has only that library")
-	}
-}
-
 func TestOnlyADoseThatMayLeaveUnderAnAliasBarsANewOrder(t *testing.T) {
 	for name, row := range map[string]struct {
 		end  func(*et.Cell)

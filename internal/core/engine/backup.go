@@ -16,9 +16,8 @@ func (e *Engine) FenceAsRestored() {
 	e.Begin(&wire.Entry{Stretch: e.state.Lineage.Chain | 1})
 	e.HashEntry([]byte(AfterBackup))
 	e.raiseFence(&wire.Testimony{Witness: AfterBackup, Point: &wire.Point{Cell: e.cell}})
-	if e.hasLibrary(2) { // The backup may have been taken under an earlier fence.
-		e.state.Fence.NextTick = e.state.Ticks + 1
-	}
+	// The backup may have been taken under an earlier fence.
+	e.state.Fence.NextTick = e.state.Ticks + 1
 	e.state.BackedUpMs = e.state.NowMs
 }
 

@@ -70,7 +70,7 @@ func (e *Engine) cancel(cancel *wire.Cancel) Receipt {
 		}
 		return e.receiptForCancel(task)
 	}
-	task.Cancellation = &wire.Signature{By: e.tokens.KeepName(cancel.By), Why: cancel.Why, AtMs: e.state.NowMs, Holds: cancel.Holds && e.hasLibrary(2)}
+	task.Cancellation = &wire.Signature{By: e.tokens.KeepName(cancel.By), Why: cancel.Why, AtMs: e.state.NowMs, Holds: cancel.Holds}
 	event := e.changeOf("cancellation", cancel.By, task.Tenant, task.Id, task.Request)
 	event.Door, event.Why = cancel.Door, cancel.Why
 	e.trail.File(event, e.trailTime())
@@ -179,7 +179,7 @@ func (e *Engine) SettledCancel(tenant, id string) (_ Receipt, settled bool) {
 // isCancelledAfterRefusals reports whether the task is cancelled, and its systems have turned down all that they
 // performed for it. Its rules then go on, and may end. It fails if they come to another call.
 func (t liveTask) isCancelledAfterRefusals() bool {
-	if t.rare().Cancellation == nil || !t.engine.hasLibrary(2) {
+	if t.rare().Cancellation == nil {
 		return false
 	}
 	return t.hasActed() && !t.engine.tookEffect(t.saved())

@@ -41,50 +41,37 @@ func TestATypedTimeIsNoBetterThanFiveMinutes(t *testing.T) {
 	}
 }
 
-func TestACellAtLibraryZeroTakesTheNearestTime(t *testing.T) {
-	c := et.NewAt(t, 0)
-	c.TickWith(0, rightClocks)
-	c.TickWith(0, allOffBy(minute))
-	confirm(t, c, 20*time.Second, engine.Accepted)
-	wantLead(t, c, 0, "")
-}
-
 func TestACancellationThatExpiredFarAheadDoesNotKeepTheTimeFromBeingSetBack(t *testing.T) {
-	for library, want := range map[uint32]engine.Refusal{1: engine.Declined, 2: engine.Accepted} {
-		c := et.NewAt(t, library)
-		setClocks := func(lead time.Duration, want engine.Refusal) {
-			c.TickWith(time.Second, allOffBy(lead))
-			giveTime(t, c, lead, true, want)
-			c.TickWith(time.Second, allOffBy(lead))
-		}
-		const day = 24 * time.Hour
-		setClocks(5*day, engine.Accepted)
-		cancelled := c.Order("o1", "ann", "aspirin")
-		cancelAs(c, "ward", "o1")
-		setClocks(13*day, engine.Accepted)
-		if setClocks(0, want); want == engine.Accepted {
-			wantRefusal(t, c, cancelled, engine.TooOld)
-			c.Dispense(c.Order("o2", "ann", "aspirin"))
-		}
+	c := et.New(t)
+	setClocks := func(lead time.Duration, want engine.Refusal) {
+		c.TickWith(time.Second, allOffBy(lead))
+		giveTime(t, c, lead, true, want)
+		c.TickWith(time.Second, allOffBy(lead))
 	}
+	const day = 24 * time.Hour
+	setClocks(5*day, engine.Accepted)
+	cancelled := c.Order("o1", "ann", "aspirin")
+	cancelAs(c, "ward", "o1")
+	setClocks(13*day, engine.Accepted)
+	setClocks(0, engine.Accepted)
+	wantRefusal(t, c, cancelled, engine.TooOld)
+	c.Dispense(c.Order("o2", "ann", "aspirin"))
 }
 
 func TestACancellationThatExpiredDuringAStepBarsNoRightDateOnceThatIsMended(t *testing.T) {
-	for library, want := range map[uint32]engine.Refusal{1: engine.TooOld, 2: engine.Accepted} {
-		c := et.NewAt(t, library, func(s *wire.Settings) {
-			s.WindowMs, s.AheadMs, s.DeadlineMs, s.RetentionMs = 1000, 1000, 1000, minute.Milliseconds()
-		})
-		c.TickWith(time.Second, allOffBy(30*minute))
-		cancelAs(c, "ward", "o1")
-		c.TickWith(2*minute, allOffBy(30*minute))
-		c.Tick(time.Second)
-		c.Tick(time.Second)
-		wantRefusal(t, c, c.Order("o2", "ann", "aspirin"), want)
-	}
+	c := et.New(t, func(s *wire.Settings) {
+		s.WindowMs, s.AheadMs, s.DeadlineMs, s.RetentionMs = 1000, 1000, 1000, minute.Milliseconds()
+	})
+	c.TickWith(time.Second, allOffBy(30*minute))
+	cancelAs(c, "ward", "o1")
+	c.TickWith(2*minute, allOffBy(30*minute))
+	c.Tick(time.Second)
+	c.Tick(time.Second)
+	wantRefusal(t, c, c.Order("o2", "ann", "aspirin"), engine.Accepted)
 }
 
 func TestANameThatExpiredDuringAStepBarsNoRightDateOnceThatIsMended(t *testing.T) {
-	c := et.NewAt(t, 2, func(s *wire.Settings) {
+	c := et.New(t, func(s *wire.Settings) {
 		s.WindowMs, s.AheadMs, s.DeadlineMs, s.RetentionMs = 1000, 1000, 1000, minute.Milliseconds()
 	})
 	c.TickWith(time.Second, allOffBy(30*minute))

@@ -11,18 +11,16 @@ const crossingFactor = 4
 func (e *Engine) unplacedRounds(tenant *tenantLoad, wait outlook) int {
 	at := wait.unplaced()
 	_, crossed := slices.BinarySearch(e.state.CrossedChains, at.chain)
-	if crossed || e.crosses(wait) {
+	if crossed || wait.crosses {
 		return min(crossingFactor*at.depth, tenant.tasks) // Each round takes a task.
 	}
 	return at.depth
 }
 
-func (e *Engine) crosses(wait outlook) bool { return wait.crosses && e.hasLibrary(2) }
-
 // noteCrossing follows the admission of a task with that outlook.
 func (t liveTask) noteCrossing(wait outlook) {
 	state := t.engine.state
-	if i, known := slices.BinarySearch(state.CrossedChains, t.unplacedRound.chain); !known && t.engine.crosses(wait) {
+	if i, known := slices.BinarySearch(state.CrossedChains, t.unplacedRound.chain); !known && wait.crosses {
 		state.CrossedChains = slices.Insert(state.CrossedChains, i, t.unplacedRound.chain)
 	}
 }

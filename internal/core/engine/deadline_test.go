@@ -159,14 +159,13 @@ func TestAnOrderThatProbesAHungFormularyJustBeforeItsDeadlineFailsInItsName(t *t
 }
 
 func TestAnOrderWhoseDeadlineMayHavePassedHoldsUpNobodyUntilItSurelyHas(t *testing.T) {
-	for library, wantSent := range map[uint32]string{1: "late", 2: "next"} {
-		c := et.NewAt(t, library)
-		c.Offer(c.Order("late", "p", "d"))
-		c.WantSent("formulary", "late")
-		c.Tick(et.CallsUntil)
-		c.Reply("formulary", "late", et.Free)
-		c.Place(c.Order("next", "p", "d"), et.Free)
-		c.WantSent("cabinet", wantSent)
-		c.Want("late", "pending")
-	}
+	const wantSent = "next"
+	c := et.New(t)
+	c.Offer(c.Order("late", "p", "d"))
+	c.WantSent("formulary", "late")
+	c.Tick(et.CallsUntil)
+	c.Reply("formulary", "late", et.Free)
+	c.Place(c.Order("next", "p", "d"), et.Free)
+	c.WantSent("cabinet", wantSent)
+	c.Want("late", "pending")
 }

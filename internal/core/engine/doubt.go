@@ -30,7 +30,7 @@ func (e *Engine) askIfDue(call call, inBatch bool) {
 	if binding.Stopped || !in.Settle || !call.mayBeAskedAbout() {
 		return
 	}
-	if e.quizAddress(call) || call.restsAfterUnprovenVoid() {
+	if call.restsAfterUnprovenVoid() {
 		return
 	}
 	early := call.mayAskEarly()
@@ -155,9 +155,9 @@ func (c call) mayJoinBatch() bool {
 	return mayFail && needsAsking && followsNext
 }
 
-// isInBatch reports whether the call has been asked about in one, and in the open epoch. Below library 2 that changes nothing.
+// isInBatch reports whether the call has been asked about in one, and in the open epoch.
 func (c call) isInBatch() bool {
-	return c.task.engine.hasLibrary(2) && c.rare().Batches > 0 && c.rare().SettleEpoch == c.instance().Number
+	return c.rare().Batches > 0 && c.rare().SettleEpoch == c.instance().Number
 }
 
 // lostItsBatch reports whether none of its answers has come for a call's time. To repeat one that is only slow would slow it further.

@@ -114,9 +114,7 @@ func (e *Engine) forwarded(forwarded *wire.Forwarded) {
 	if forwarded.PassedOver && forwarded.Through == in.NextNumber()-1 {
 		e.noteLostCalls(in)
 	}
-	if e.hasLibrary(2) {
-		e.takeNewsOfCalls(in, forwarded)
-	}
+	e.takeNewsOfCalls(in, forwarded)
 	in.DropVotes(forwarded.Through)
 	in.Resize(forwarded.Window, forwarded.SureWindow)
 }

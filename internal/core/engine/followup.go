@@ -84,9 +84,8 @@ func (e *Engine) followUp(c call, made followUps) {
 	// They take turns, and the lookup goes first because it performs nothing.
 	switch lookupsTurn := canLookUp && f.Count%2 == 0; {
 	case c.mayRedeliver() && !lookupsTurn:
-		if f.Redeliveries++; e.hasLibrary(2) {
-			f.UnsentNonce, f.UnsentNumber = c.instance().Nonce, c.instance().NextNumber()
-		}
+		f.Redeliveries++
+		f.UnsentNonce, f.UnsentNumber = c.instance().Nonce, c.instance().NextNumber()
 		e.ask(c, batch.Vote{Request: f.Request, Redelivery: true, DeadlineMs: c.redeliverUntilMS()})
 	case canLookUp:
 		e.ask(c, batch.Vote{Request: f.Request, Lookup: true})

@@ -17,16 +17,15 @@ func wantGapOnceAllHasExpired(t *testing.T, c *et.Cell, through uint64) {
 }
 
 func TestExpiredCancellationsOfOrdersThatNeverCameAreNoGap(t *testing.T) {
-	for library, through := range map[uint32]uint64{0: 5, 1: 2} {
-		c := et.NewAt(t, library)
-		cancelAs(c, "ward", "before")
-		c.Dispense(c.Order("o1", "ann", "saline"))
-		cancelAs(c, "ward", "after")
-		c.Tick(time.Second)
-		cancelAs(c, "ward", "later")
-		cancelAs(c, "ward", "last")
-		wantGapOnceAllHasExpired(t, c, through)
-	}
+	const through = 2
+	c := et.New(t)
+	cancelAs(c, "ward", "before")
+	c.Dispense(c.Order("o1", "ann", "saline"))
+	cancelAs(c, "ward", "after")
+	c.Tick(time.Second)
+	cancelAs(c, "ward", "later")
+	cancelAs(c, "ward", "last")
+	wantGapOnceAllHasExpired(t, c, through)
 }
 
 func TestExpiredCopiesAreAGapOnlyWhereTheirOrdersEnded(t *testing.T) {

@@ -52,7 +52,7 @@ func (e *Engine) heldInstance(hold *wire.HoldCalls) *instance {
 
 // noteRelease leaves a mark that goes to the shims with every later vote.
 func (e *Engine) noteRelease(hold *wire.HoldCalls) {
-	if in := e.heldInstance(hold); in != nil && e.hasLibrary(1) {
+	if in := e.heldInstance(hold); in != nil {
 		e.rouse(in)
 		in.NoteRelease(e.state.NowMs)
 	}

@@ -37,7 +37,7 @@ func (e *Engine) incidentsChanged(tenant string) {
 func (e *Engine) limitIncidents() {
 	tooMany := e.incidents.IsFull()
 	var distrusted []string
-	if tooMany && e.hasLibrary(1) {
+	if tooMany {
 		distrusted = e.incidents.Culprits()
 	}
 	if slices.ContainsFunc(distrusted, e.directory.servesAll) {

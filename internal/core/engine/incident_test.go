@@ -200,17 +200,16 @@ func TestBillingAndTheRegisterHaveIncidentsToo(t *testing.T) {
 func TestAnActionLogShowsWhatNoReplyCan(t *testing.T) {
 	const again = `{"released":true,"remaining":95}`
 	// A void that the cell never believed may be a spare's answer to a quiz.
-	for library, want := range map[uint32][]string{1: {incidents.PerformedTwice, incidents.VoidedButPerformed}, 2: {incidents.PerformedTwice}} {
-		c := et.NewAt(t, library)
-		c.Dispense(c.Order("o1", "ann", "aspirin"))
-		call := c.Call("cabinet", "o1", 1)
-		showLog(c, call, false, et.Released)
-		showLog(c, c.Call("cabinet", "o1", 2), false, et.Released)
-		wantIncidents(t, c, 1)
-		for range 2 {
-			showLog(c, call, true, again, et.Released)
-			wantIncidents(t, c, 2, want...)
-		}
+	want := []string{incidents.PerformedTwice}
+	c := et.New(t)
+	c.Dispense(c.Order("o1", "ann", "aspirin"))
+	call := c.Call("cabinet", "o1", 1)
+	showLog(c, call, false, et.Released)
+	showLog(c, c.Call("cabinet", "o1", 2), false, et.Released)
+	wantIncidents(t, c, 1)
+	for range 2 {
+		showLog(c, call, true, again, et.Released)
+		wantIncidents(t, c, 2, want...)
 	}
 }
 

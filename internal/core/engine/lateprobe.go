@@ -39,7 +39,7 @@ func (t liveTask) giveUpIfTooLateToProbe(call call) bool {
 // probeNeedsMS lapses once no task has met it for a whole deadline, since it may be more than any has left.
 func (e *Engine) probeNeedsMS(in *instance) int64 {
 	unmetMS := int64(e.state.Ticks-in.breaker.TurnTick()) * tickMS
-	if e.hasLibrary(2) && unmetMS > e.timeToCallMS() {
+	if unmetMS > e.timeToCallMS() {
 		return 0
 	}
 	return in.breaker.ProbeNeedsMS()

@@ -162,18 +162,17 @@ func TestAnOrderIsJudgedByOneWindow(t *testing.T) {
 }
 
 func TestAMarginThatComesBetweenAnOrdersReadsDoesNotWidenItsWindow(t *testing.T) {
-	for library, want := range map[uint32]string{1: `"daily_total":3`, 2: `"daily_total":2`} {
-		c := et.NewAt(t, library)
-		c.Dispense(c.Order("old", "ann", "warfarin"))
-		c.Dispense(c.Order("clash", "ann", "aspirin"))
-		c.Tick(day + time.Second)
-		c.Place(c.Order("ahead", "ann", "warfarin"), et.Free)
-		c.Place(c.Order("new", "ann", "warfarin"), et.Clashing)
-		c.TickWith(2*time.Second, et.Clocks{0, 0, 2 * time.Second})
-		c.Reply("cabinet", "ahead", et.Released)
-		c.Reply("cabinet", "new", et.Released)
-		wantShown(t, c, "new", want)
-	}
+	const want = `"daily_total":2`
+	c := et.New(t)
+	c.Dispense(c.Order("old", "ann", "warfarin"))
+	c.Dispense(c.Order("clash", "ann", "aspirin"))
+	c.Tick(day + time.Second)
+	c.Place(c.Order("ahead", "ann", "warfarin"), et.Free)
+	c.Place(c.Order("new", "ann", "warfarin"), et.Clashing)
+	c.TickWith(2*time.Second, et.Clocks{0, 0, 2 * time.Second})
+	c.Reply("cabinet", "ahead", et.Released)
+	c.Reply("cabinet", "new", et.Released)
+	wantShown(t, c, "new", want)
 }
 
 func TestAWiderWindowCountsTheSameDosesAfterAMove(t *testing.T) {

@@ -27,13 +27,8 @@ const maxRivals = 4
 
 // isOtherThan reports whether the cancellation is meant for another task than the one that has its id.
 func (e *Engine) isOtherThan(task *wire.Task, cancel *wire.Cancel) bool {
-	switch {
-	case len(cancel.Particulars) == 0, task.Request == nil:
+	if len(cancel.Particulars) == 0 || task.Request == nil {
 		return e.contradict(task.Particulars, cancel.Particulars)
-	case !e.hasLibrary(2):
-		return slices.ContainsFunc(sendingsOf(task), func(sending *wire.Sending) bool {
-			return e.contradict(e.programOfSending(sending).Particulars(), cancel.Particulars)
-		})
 	}
 	name := SendersID(cancel.Id)
 	match := e.match(name, cancel.Particulars, task)
@@ -45,9 +40,6 @@ func (e *Engine) isOtherThan(task *wire.Task, cancel *wire.Cancel) bool {
 
 // overtookOther is isOtherThan for a request that comes after the cancellation.
 func (e *Engine) overtookOther(overtaking *wire.Task, program Program) bool {
-	if !e.hasLibrary(2) {
-		return e.contradict(overtaking.Particulars, program.Particulars())
-	}
 	return len(wordingsFor(program, SendersID(overtaking.Id), overtaking)) == 0
 }
 
@@ -73,7 +65,7 @@ func (e *Engine) isOfARival(name string, particulars []string, entry *wire.NameE
 // keepRival is for a request that is refused because the task has its id. It keeps only one of another sender than it knows,
 // and none whose cancellation would stop the task even if it said all that the request does.
 func (e *Engine) keepRival(admit *wire.Admit, program Program, task *wire.Task) {
-	if !e.hasLibrary(2) || e.homes.Stage(admit.Tenant) == wire.Move_FROZEN {
+	if e.homes.Stage(admit.Tenant) == wire.Move_FROZEN {
 		return
 	}
 	name, said := admit.Id, program.Particulars()
@@ -99,9 +91,6 @@ func (e *Engine) programOfSending(sending *wire.Sending) Program {
 }
 
 func (e *Engine) contradict(some, others []string) bool {
-	if !e.hasLibrary(1) {
-		return Differ(some, others)
-	}
 	return e.rules.Contradict(some, others)
 }
 

@@ -37,7 +37,7 @@ func (e *Engine) NamesakesMeantBy(cancel *wire.Cancel) (ids []string, all bool) 
 }
 
 // OnlyContradicts reports whether a cancellation is a Mismatch for a namesake, and means no task. Such a one is refused.
-// Below library 2 it is stored even so. From then on only one that was accepted is, and so its repeat is accepted too.
+// Only one that was accepted is stored, and so its repeat is accepted too.
 func (e *Engine) OnlyContradicts(cancel *wire.Cancel) bool {
 	contradicts := slices.ContainsFunc(e.namesakesOf(taskKey{cancel.Tenant, cancel.Id}, cancel.Aliases), func(other namesake) bool {
 		return !ondisk.IsOvertaking(other.Task) && e.match(other.name, cancel.Particulars, other.Task) == Mismatch
@@ -51,7 +51,7 @@ func (e *Engine) OnlyContradicts(cancel *wire.Cancel) bool {
 // isWaiting reports whether the cancellation has been accepted before, in these words, and overtook its task.
 func (e *Engine) isWaiting(cancel *wire.Cancel) bool {
 	waiting := e.waitingUnder(e.underID(cancel.Tenant, cancel.Id))
-	return waiting != nil && e.hasLibrary(2) && !e.saysMore(cancel, waiting)
+	return waiting != nil && !e.saysMore(cancel, waiting)
 }
 
 func (e *Engine) meansNamesakes(cancel *wire.Cancel) bool {
@@ -76,7 +76,7 @@ func (e *Engine) cancelByNames(cancel *wire.Cancel) Receipt {
 
 // goesByNames is false of a cancellation that has only an id.
 func (e *Engine) goesByNames(particulars []string) bool {
-	return len(particulars) > 0 && e.hasLibrary(2)
+	return len(particulars) > 0
 }
 
 // waitsFor reports whether an overtaking cancellation means the request, and has not already met a task that bears its id.

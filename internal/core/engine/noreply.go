@@ -17,9 +17,7 @@ func (c call) noteError(report *wire.Unsent) {
 		e.putOnProbation(in)
 	}
 	in.breaker.RestUntil(e.state.Ticks + restTicks)
-	if e.hasLibrary(1) {
-		in.breaker.Refuse(c.task.tenantName(), e.state.Ticks, e.state.Ticks+restTicks)
-	}
+	in.breaker.Refuse(c.task.tenantName(), e.state.Ticks, e.state.Ticks+restTicks)
 }
 
 // takeDenial follows an error that ends no exchange. The call is still awaited, and silence will show if its system is away.

@@ -99,9 +99,7 @@ func (e *Engine) admitOverride(override *wire.Override, first *wire.Task, progra
 	task := e.named(taskKey{first.Tenant, id})
 	task.ownRare().Resends, task.ownRare().Overriding = first.Resends, overridingOf(first)
 	task.ownRare().Overriding.Signature = &wire.Signature{By: e.tokens.KeepName(override.By), Why: override.Why, AtMs: e.state.NowMs}
-	if e.hasLibrary(1) {
-		task.ownRare().Overriding.Consents = copyConsents(override.Consents)
-	}
+	task.ownRare().Overriding.Consents = copyConsents(override.Consents)
 	event := e.changeOf("override", override.By, first.Tenant, first.Id, first.Request)
 	event.Door, event.Why = override.Door, override.Why
 	e.trail.File(event, e.trailTime())
@@ -131,7 +129,7 @@ func (e *Engine) carriedBy(override *wire.Task) *wire.Task {
 func (e *Engine) keepFirst(override *wire.Task) {
 	id, _ := FirstOf(override.Id)
 	first, carried := e.underID(override.Tenant, id), e.carriedBy(override)
-	if first.AdmittedMs == 0 || e.hasLibrary(1) && endedBefore(first, carried) {
+	if first.AdmittedMs == 0 || endedBefore(first, carried) {
 		first = carried
 	}
 	if first.EndedMs != 0 && first.Result == planning.Rejected && ondisk.KeptFromMS(first) < ondisk.KeptFromMS(override) {

@@ -36,7 +36,7 @@ const maxRewordings = 8
 
 // saysMore reports whether a cancellation follows an overtaking one, and has other particulars.
 func (e *Engine) saysMore(cancel *wire.Cancel, held *wire.Task) bool {
-	if !e.hasLibrary(2) || !ondisk.IsOvertaking(held) {
+	if !ondisk.IsOvertaking(held) {
 		return false
 	}
 	isSame := func(said []string) bool { return slices.Equal(said, cancel.Particulars) }
@@ -66,7 +66,7 @@ func (e *Engine) meetEarlier(key taskKey, at ondisk.Stored, aliases []string, pr
 	switch {
 	case overtaking != nil && e.overtookOther(overtaking, program):
 		return meeting{}, Receipt{Refusal: Taken} // As it would be if the cancelled task had arrived.
-	case isOverride, !e.hasLibrary(2):
+	case isOverride:
 		return meeting{cancellation: overtaking.GetCancellation()}, Receipt{}
 	}
 	met, receipt := e.meetNamesakes(key, aliases, program)

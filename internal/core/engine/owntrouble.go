@@ -29,9 +29,6 @@ func (c call) mayStakeOn(in *instance) bool {
 
 // reviewStalls is for each tick.
 func (e *Engine) reviewStalls() {
-	if !e.hasLibrary(1) {
-		return
-	}
 	anyEnded := false
 	for in := range e.awakeInstances() {
 		anyEnded = in.breaker.JudgeStall(e.timeAt(in), in.InDoubt) || anyEnded
@@ -76,12 +73,6 @@ func (c call) makeWayAfter(report *wire.Unsent) {
 	e, in := c.task.engine, c.instance()
 	// If its tenant was refused already, this says nothing of the others.
 	isOwnTrouble := !c.wasTurnedAway() && in.breaker.Refuses(c.task.tenantName())
-	if !e.hasLibrary(2) {
-		if isOwnTrouble && !report.NoReply {
-			c.yield()
-		}
-		return
-	}
 	probe := e.probeCall(in)
 	if !probe.exists() {
 		return
@@ -126,7 +117,7 @@ func (c call) noteUnserved() {
 // task would get that next, and may well be its own tenant's every time.
 func (c call) leavePlaceToOthers() {
 	e, in := c.task.engine, c.instance()
-	if c.counted.State != outbound.Probing || !e.hasLibrary(2) || e.restsWhole(in) {
+	if c.counted.State != outbound.Probing || e.restsWhole(in) {
 		return
 	}
 	c.noteUnserved()
@@ -152,7 +143,7 @@ func (c call) isTenantResting() bool {
 
 // restsWhole reports whether an error leaves the instance alone for a moment, and not only for that call's
 // tenant. One whose calls are deferred needs that moment to park their tasks.
-func (e *Engine) restsWhole(in *instance) bool { return !e.hasLibrary(1) || e.mayDefer(in.system) }
+func (e *Engine) restsWhole(in *instance) bool { return e.mayDefer(in.system) }
 
 // holdsUpAll reports whether the instance's outage would stop any other probe too.
-func (e *Engine) holdsUpAll(in *instance) bool { return !e.hasLibrary(1) || in.servesAll() }
+func (e *Engine) holdsUpAll(in *instance) bool { return in.servesAll() }

@@ -15,7 +15,7 @@ func (e *Engine) countStranded() {
 			e.state.Stranded += uint64(in.Unfinished)
 		}
 	}
-	if e.state.Stranded == 0 || !e.hasLibrary(1) {
+	if e.state.Stranded == 0 {
 		return
 	}
 	for _, slot := range e.tenants.all {
@@ -63,8 +63,7 @@ func (e *Engine) hasItsShare(tenant *tenantLoad, in *instance) bool {
 		return false
 	}
 	held, free := in.Unfinished, e.placesFor(tenant)-e.InFlight()
-	if needed, planned := e.queueFor(tenant, in); e.hasLibrary(2) {
-		held -= in.Needed - needed + in.Planned - planned // Those count in the share of the instance that strands them.
-	}
+	needed, planned := e.queueFor(tenant, in)
+	held -= in.Needed - needed + in.Planned - planned // Those count in the share of the instance that strands them.
 	return held >= free || int(e.state.Stranded) >= free && e.outOfReach(in)
 }

@@ -29,8 +29,6 @@ type attempt struct {
 	live call
 	// heard is the system's first reply, if a late one is being weighed against somebody's word.
 	heard []byte
-	// idIsAnyRef is set from library 2. A mapping gives the call's id as its ref where a response has no other.
-	idIsAnyRef bool
 }
 
 // An informant brings proof of what became of an attempt. It is either a shim or a person.
@@ -52,7 +50,7 @@ func (e *Engine) findAttempt(id string) (found attempt, made bool) {
 	if attemptNumber(id) == 0 || !known {
 		return attempt{}, false
 	}
-	a := attempt{id: strings.Clone(id), number: attemptNumber(id), spec: &e.calls[index], idIsAnyRef: e.hasLibrary(2)}
+	a := attempt{id: strings.Clone(id), number: attemptNumber(id), spec: &e.calls[index]}
 	if task := e.named(taskKey{tenant, name}); task.exists() {
 		a.task, a.program = task.saved(), e.program
 		if call := task.call(index); call.unfinished() {
@@ -287,9 +285,6 @@ func (e *Engine) provesVoid(a attempt, evidence *wire.Evidence) bool {
 	if evidence.Instance != a.instance() {
 		return false
 	}
-	if !e.hasLibrary(1) {
-		return !e.wasQuizzed(evidence)
-	}
 	return a.couldBeVoid()
 }
 
@@ -310,16 +305,5 @@ func (e *Engine) weighPerformances(a attempt, evidence *wire.Evidence) {
 	if a.spec.Harmless {
 		return
 	}
-	if e.blamesLoggedVoid(evidence) {
-		broken := a.incident(incidents.VoidedButPerformed, evidence.Replies[own], from)
-		broken.Believed, broken.Taken = nil, true
-		e.raise(broken)
-	}
 	e.weighLoggedRepeats(a, evidence, own)
-}
-
-// blamesLoggedVoid is for cells below library 2, which raise an incident even for a void that they never believed.
-// But a log may be two controllers', and each calls the other's calls void.
-func (e *Engine) blamesLoggedVoid(evidence *wire.Evidence) bool {
-	return !e.hasLibrary(2) && evidence.Void && !e.wasQuizzed(evidence)
 }

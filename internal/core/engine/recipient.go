@@ -24,14 +24,12 @@ const (
 
 // canBeSettled is false if only a person can say what became of the attempt that is out, should its reply be lost.
 func (c call) canBeSettled() bool {
-	return c.instance().Settle && !c.rare().Recipient.GetUnprovenVoid() && !c.wentToFormerAddress()
+	return c.instance().Settle && !c.rare().Recipient.GetUnprovenVoid()
 }
 
 // keepForQuiz comes before an attempt is answered by its system's own reply.
 func (c call) keepForQuiz() {
 	switch in := c.instance(); {
-	case !c.task.engine.hasLibrary(1):
-		c.keepForAddressQuiz()
 	case in.WentTo(c.Epoch, in.Whereabouts.GetAddress()):
 		later := c.laterAnswered()
 		c.task.engine.knowBy(in, c.scratchID())
@@ -42,7 +40,7 @@ func (c call) keepForQuiz() {
 // laterAnswered returns a call that a doubt's recipient has answered since it was sent, or "". A stale copy may know the doubt and not that.
 func (c call) laterAnswered() string {
 	r, w := c.rare().Recipient, c.instance().Whereabouts
-	if r == nil || r.UnprovenVoid || !c.task.engine.hasLibrary(2) {
+	if r == nil || r.UnprovenVoid {
 		return ""
 	}
 	if w.GetAnsweredTick() < c.Binding.Tick {
@@ -64,9 +62,6 @@ func (e *Engine) knowBy(in *instance, call []byte) {
 
 // noteRecipient is for an attempt whose reply is missed, or whose epoch is over.
 func (c call) noteRecipient() {
-	if !c.task.engine.hasLibrary(1) {
-		return
-	}
 	in, r := c.instance(), c.rare().Recipient
 	if r == nil {
 		r = &wire.Recipient{MayBeStranger: in.Whereabouts.GetStranger()}
@@ -98,7 +93,6 @@ func (e *Engine) noteRecipients(in *instance, restarted bool) {
 // takeNewsOfRecipient is for the end of an epoch. A cell that has been quiet knows little of the controller, and its shim has seen the other cells' calls too.
 func (e *Engine) takeNewsOfRecipient(in *instance, news *wire.CloseEpoch) {
 	switch {
-	case !e.hasLibrary(2):
 	case news.Stranger:
 		e.suspectStranger(in)
 	case news.Answered != "":
@@ -127,7 +121,7 @@ func (c call) hasUnknownRecipient() bool {
 // mayRevealRecipient reports whether the attempt is asked about out of its lane's turn, which an unproven void has stopped.
 // Its reply would be the quiz that the others lack. If a later call should pass it meanwhile, its task can fail.
 func (c call) mayRevealRecipient() bool {
-	if !c.task.engine.hasLibrary(2) || !c.hasUnknownRecipient() {
+	if !c.hasUnknownRecipient() {
 		return false
 	}
 	return c.rare().Recipient.UnprovenVoid && c.Binding.Alone
@@ -136,7 +130,7 @@ func (c call) mayRevealRecipient() bool {
 // revealRecipient comes before an attempt is answered by its system's own reply. The other attempts of its epoch went to the same controller.
 func (c call) revealRecipient() {
 	e := c.task.engine
-	if !c.hasUnknownRecipient() || !e.hasLibrary(2) {
+	if !c.hasUnknownRecipient() {
 		return
 	}
 	for _, other := range e.callsOut(c.instance()) {
@@ -170,7 +164,7 @@ func (c call) isFromRecipient(void *wire.Reply) bool {
 
 // takeUnprovenVoid leaves the attempt to a person, and with it the doubts that can only be settled after it.
 func (c call) takeUnprovenVoid(void *wire.Reply) {
-	if void.FailedQuiz && c.task.engine.hasLibrary(2) {
+	if void.FailedQuiz {
 		c.instance().NoteFailed(c.rare().Recipient.Quizzes)
 	}
 	for _, doubt := range append(c.doubtsAhead(), c) {

@@ -13,6 +13,13 @@ import (
 	"larchfield.example/unidose/pharmacy/pharmacytest"
 )
 
+const oldAddress, newAddress, thirdAddress = 1, 2, 3
+
+func reachCabinetAt(c *et.Cell, address uint64) {
+	number := c.Epoch("cabinet").Number + 1
+	c.Commit(&wire.Command{Kind: &wire.Command_OpenEpoch{OpenEpoch: &wire.OpenEpoch{System: "cabinet", Number: number, Nonce: number, Settle: true, Address: address}}})
+}
+
 // wantQuizzes checks that the cabinet is asked about "lost" alone, with the calls of those orders as its quizzes.
 func wantQuizzes(t *testing.T, c *et.Cell, want ...string) {
 	t.Helper()

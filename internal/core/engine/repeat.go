@@ -149,7 +149,8 @@ func (a attempt) isAmong(repeats []*wire.Incident, reply []byte) bool {
 
 func (a attempt) samePerformance(earlier, reply []byte) bool {
 	if one, other := a.systemsRef(earlier), a.systemsRef(reply); one != "" && other != "" {
-		hasOnlyID := a.idIsAnyRef && (one == a.id || other == a.id)
+		// A mapping gives the call's id as its ref where a response has no other.
+		hasOnlyID := one == a.id || other == a.id
 		return one == other || hasOnlyID
 	}
 	return a.reader.isPartial(earlier) || a.reader.isPartial(reply) || a.program.Agree(a.spec.index, earlier, reply)

@@ -15,7 +15,6 @@ func (e *Engine) reply(reply *wire.Reply) Refusal {
 	}
 	call := e.boundCall(reply.Call)
 	if !call.exists() {
-		e.gradeQuiz(reply)
 		return e.lateReply(reply)
 	}
 	if wentTo(call.madeTo(), reply.Instance) {
@@ -83,7 +82,7 @@ func (e *Engine) canHaveHeard(reply *wire.Reply, attempt heardBy, instance strin
 	if entitled(reply.Shim, len(reply.Body) == 0, attempt) {
 		return true
 	}
-	if !e.hasLibrary(2) || !mayAnswerAQuiz(reply) {
+	if !mayAnswerAQuiz(reply) {
 		return false
 	}
 	tenant, _, system := callid.Parse(reply.Call)

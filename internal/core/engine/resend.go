@@ -26,9 +26,6 @@ func (e *Engine) resend(admit *wire.Admit, key taskKey, running liveTask, at ond
 		return Receipt{}, false
 	}
 	refusal, newDoor := compareSendings(e.rules, task, first, admit.Door, func(earlier Program) Refusal {
-		if !e.hasLibrary(1) && earlier.Same(program) {
-			return Accepted
-		}
 		return checkResend(earlier, program, e.latestDateMS(task), e.ages.SkewMS())
 	})
 	switch {

@@ -26,7 +26,7 @@ func (e *Engine) isCancelledAsOfNow(task *wire.Task) bool {
 	switch {
 	case task.Cancellation == nil:
 		return false
-	case task.EndedMs == 0, !e.hasLibrary(1):
+	case task.EndedMs == 0:
 		return true
 	}
 	return ondisk.KeptFromMS(task) >= e.state.NowMs

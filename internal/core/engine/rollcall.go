@@ -32,7 +32,7 @@ func (e *Engine) callRoll(id uint64, witnesses []string) {
 		e.state.RollCall = &wire.RollCall{Id: id, Absent: witnesses}
 		e.prolongRollCall()
 		isFounded := e.state.Settings != nil // Blank disks go by their charter.
-		e.state.RollCall.AwaitsShim = e.hasLibrary(1) && isFounded && e.isHearingShims()
+		e.state.RollCall.AwaitsShim = isFounded && e.isHearingShims()
 	} else if e.state.RollCall.GetAwaitsShim() {
 		e.prolongRollCall()
 	}

@@ -37,15 +37,14 @@ func (t liveTask) placeAt(cell string, position uint64) {
 		e.state.LastPosition = max(e.state.LastPosition+1, position)
 		position = e.state.LastPosition
 	}
-	if t.Position = position; e.hasLibrary(2) {
-		e.followTo(t.tenantName(), t.keepSeat(logged))
-	}
+	t.Position = position
+	e.followTo(t.tenantName(), t.keepSeat(logged))
 	t.Moves = e.Moves(t.tenantName())
 }
 
 // vacate is for a task that is discarded. Its tenant may have come back since, and the task is then replayed.
 func (t liveTask) vacate() {
-	if e := t.engine; e.hasLibrary(2) && t.Position != 0 && t.HoldsClaims {
+	if e := t.engine; t.Position != 0 && t.HoldsClaims {
 		e.state.Vacated = append(e.state.Vacated, &wire.Task{Tenant: strings.Clone(t.tenantName()), Id: strings.Clone(t.id()), Position: t.Position})
 	}
 }

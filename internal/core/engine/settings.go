@@ -30,7 +30,7 @@ func (e *Engine) changeSettings(settings *wire.Settings) error {
 		e.state.ShortenedAtMs, e.state.FormerRetentionMs = e.state.NowMs, e.ages.RetentionMS()
 	}
 	e.state.WidestWindowMs = max(e.state.WidestWindowMs, e.state.Settings.GetWindowMs())
-	if settings.WindowMs != e.state.Settings.GetWindowMs() && e.hasLibrary(1) {
+	if settings.WindowMs != e.state.Settings.GetWindowMs() {
 		e.pinWindows()
 	}
 	e.ages.ChangeAgreed(settings)

@@ -25,11 +25,6 @@ func (e *Engine) MayBar(sender string) bool {
 
 func (e *Engine) judgeSender(sender string) Refusal {
 	switch {
-	case !e.hasLibrary(1):
-		if e.tokens.Ended(sender, e.state.NowMs) {
-			return Barred
-		}
-		return Accepted
 	case !e.MayBar(sender):
 		return Accepted
 	case e.Bars(sender):

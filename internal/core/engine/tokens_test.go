@@ -75,15 +75,13 @@ func TestATokensNameAndDigestAreNeverUsedAgain(t *testing.T) {
 
 func TestATokenThatEndsWithinAStepOfTheClocksIsNeitherServedNorRefused(t *testing.T) {
 	for _, test := range []struct {
-		library      uint32
 		step, endsIn time.Duration
 		want         engine.Refusal
 	}{
-		{1, -30 * minute, -minute, engine.TimeInDoubt}, {1, -30 * minute, minute, engine.Accepted},
-		{1, 30 * minute, minute, engine.TimeInDoubt}, {1, 30 * minute, -minute, engine.Barred},
-		{0, -30 * minute, -minute, engine.Accepted}, {0, 30 * minute, minute, engine.Barred},
+		{-30 * minute, -minute, engine.TimeInDoubt}, {-30 * minute, minute, engine.Accepted},
+		{30 * minute, minute, engine.TimeInDoubt}, {30 * minute, -minute, engine.Barred},
 	} {
-		c := enginetest.NewAt(t, test.library)
+		c := enginetest.New(t)
 		c.TickWith(0, rightClocks)
 		mergeTokens(c, "", &wire.Token{Name: "ward", Sha256: []byte{1}, ExpiresMs: c.Now.Add(test.endsIn).UnixMilli()})
 		c.TickWith(0, allOffBy(test.step))

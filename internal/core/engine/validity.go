@@ -14,12 +14,10 @@ import (
 // After a step of the wall clocks, either the machines were frozen or their time server
 // is wrong. The cell can't tell which, but the sender has a clock too. If that has reached
 // the later of the two times, the earlier one is ruled out. It never counts for more.
-// So it is, from library 2, while the time stands still for wall clocks that were set back a little.
+// So it is while the time stands still for wall clocks that were set back a little.
 func (e *Engine) checkValidity(v planning.Validity, sentNS int64) Receipt {
 	earliestMS, latestMS := e.ages.Clock().Range(e.state.NowMs)
-	if e.hasLibrary(2) {
-		earliestMS -= e.ages.Clock().Lead()
-	}
+	earliestMS -= e.ages.Clock().Lead()
 	earliestMS = min(max(earliestMS, sentNS/ondisk.NsPerMS), latestMS)
 	aheadMS := e.state.Settings.GetAheadMs()
 	switch refusal := checkAt(v, earliestMS, aheadMS); {

@@ -31,14 +31,13 @@ func TestADoseIsAdmittedOnlyWhileItIsDueButItsResendAtAnyTime(t *testing.T) {
 }
 
 func TestAnOrdersEndDoesNotComeEarlyWhileTheTimeWaitsForClocksThatWereSetBack(t *testing.T) {
-	for library, want := range map[uint32]engine.Refusal{1: engine.Expired, 2: engine.TimeInDoubt} {
-		c := et.NewAt(t, library)
-		c.TickWith(100*time.Millisecond, allOffBy(3*time.Second))
-		c.TickWith(100*time.Millisecond, rightClocks)
-		order := c.Order("o1", "ann", "aspirin")
-		order.Validity = pharmacy.Validity{NotAfterNS: c.Now.Add(time.Second).UnixNano()}
-		wantRefusal(t, c, order, want)
-		c.TickWith(2*time.Second, rightClocks)
-		wantRefusal(t, c, order, engine.Expired)
-	}
+	const want = engine.TimeInDoubt
+	c := et.New(t)
+	c.TickWith(100*time.Millisecond, allOffBy(3*time.Second))
+	c.TickWith(100*time.Millisecond, rightClocks)
+	order := c.Order("o1", "ann", "aspirin")
+	order.Validity = pharmacy.Validity{NotAfterNS: c.Now.Add(time.Second).UnixNano()}
+	wantRefusal(t, c, order, want)
+	c.TickWith(2*time.Second, rightClocks)
+	wantRefusal(t, c, order, engine.Expired)
 }

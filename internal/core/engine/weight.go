@@ -41,7 +41,7 @@ func (e *Engine) mostBytes() int64 {
 // placesAt is told what the tasks in flight count for.
 func (e *Engine) placesAt(weight int64) int {
 	most := int64(e.state.Settings.GetMaxInFlight())
-	if !e.hasLibrary(2) || e.InFlight() == 0 {
+	if e.InFlight() == 0 {
 		return int(most)
 	}
 	return int(min(most, e.mostBytes()*int64(e.InFlight())/weight))
@@ -77,7 +77,6 @@ func (c call) weighReply(reply []byte) {
 	e, h := c.task.engine, c.instance().Health
 	e.state.ExpectedReplyBytes -= min(e.state.ExpectedReplyBytes, uint64(h.ReplyBytes))
 	switch {
-	case !e.hasLibrary(2):
 	case h.ReplyBytes == 0:
 		h.ReplyBytes = uint32(len(reply))
 	default:
@@ -118,7 +117,7 @@ func (e *Engine) isServed(tenant *tenantLoad) bool {
 }
 
 func (e *Engine) countServed(tenant *tenantLoad, bytes int64) {
-	if e.hasLibrary(2) && e.isServed(tenant) {
+	if e.isServed(tenant) {
 		e.state.ServedBytes += uint64(bytes)
 	}
 }

@@ -15,8 +15,8 @@ import (
 var longLookup = `{"note":"` + strings.Repeat("n", 60_000) + `",` + et.Free[1:]
 
 // heavyCell has a cabinet that is away, and one for h2 that is not. It is not saved after each entry, which would take too long.
-func heavyCell(t *testing.T, library uint32) *backlog {
-	c := et.NewAt(t, library, func(s *wire.Settings) { s.MaxInFlight = 131072 })
+func heavyCell(t *testing.T) *backlog {
+	c := et.New(t, func(s *wire.Settings) { s.MaxInFlight = 131072 })
 	wantAssign(t, c, "", "cabinet *", "cabinet/west h2")
 	c.Open("cabinet/west", et.Ordered|et.Settle)
 	c.Close("cabinet")
@@ -60,7 +60,7 @@ func (b *backlog) fill(formularyAnswers bool) (admitted int) {
 
 func TestLongRepliesTakeOnlyTheirInstancesShareOfTheBytesInFlight(t *testing.T) {
 	for _, formularyAnswers := range []bool{true, false} {
-		b := heavyCell(t, wire.NewestLibrary)
+		b := heavyCell(t)
 		admitted := b.fill(formularyAnswers)
 		if saved, _ := b.Save(); admitted < 150 || len(saved) > 16<<20 {
 			t.Errorf("with the formulary answering: %t, %d orders were admitted, and take %d MiB", formularyAnswers, admitted, len(saved)>>20)
@@ -84,7 +84,7 @@ func (b *backlog) surprise(hospitals int) {
 
 func TestRepliesThatOutgrowAnAbsentInstancesShareGetOnlyItsHospitalsRefused(t *testing.T) {
 	for _, hospitals := range []int{1, 50} {
-		b := heavyCell(t, wire.NewestLibrary)
+		b := heavyCell(t)
 		b.surprise(hospitals)
 		for i := range 50 {
 			if !b.admits("h2") || b.admits("far0") {
@@ -97,7 +97,7 @@ func TestRepliesThatOutgrowAnAbsentInstancesShareGetOnlyItsHospitalsRefused(t *t
 }
 
 func TestOrdersWithLongRepliesGetNoOtherHospitalRefusedAsTheyFail(t *testing.T) {
-	b := heavyCell(t, wire.NewestLibrary)
+	b := heavyCell(t)
 	b.surprise(1)
 	for b.InFlightOf("far0") > 0 {
 		b.Begin(&wire.Entry{TickMs: 1, Clocks: et.Readings(b.NowMS() + 100)})
@@ -113,7 +113,7 @@ func (b *backlog) cancelLast(hospital string) {
 }
 
 func TestOtherHospitalsKeepToTheirHalfOfTheBytesBesideOneThatHasOutgrownIts(t *testing.T) {
-	b, admitted := heavyCell(t, wire.NewestLibrary), 0
+	b, admitted := heavyCell(t), 0
 	b.surprise(1)
 	for i := range 600 {
 		if b.admits("h2") {
@@ -131,7 +131,7 @@ func TestOtherHospitalsKeepToTheirHalfOfTheBytesBesideOneThatHasOutgrownIts(t *t
 
 // The orders that wait for the cabinet have all planned a call to the register that h2 uses too.
 func TestOrdersThatWaitForAnAbsentCabinetDoNotUseUpTheShareOfARegister(t *testing.T) {
-	c := et.NewAt(t, wire.NewestLibrary, func(s *wire.Settings) { s.MaxInFlight = 400 })
+	c := et.New(t, func(s *wire.Settings) { s.MaxInFlight = 400 })
 	wantAssign(t, c, "", "cabinet *", "cabinet/west h2", "register *", "register/north h3")
 	c.Open("cabinet/west", et.Ordered|et.Settle)
 	c.Close("cabinet")
@@ -143,11 +143,5 @@ func TestOrdersThatWaitForAnAbsentCabinetDoNotUseUpTheShareOfARegister(t *testin
 		if !b.admits("h2") {
 			t.Fatalf("the other cabinet's order %d was refused, with %d in flight", i, b.InFlight())
 		}
-	}
-}
-
-func TestLibrary1CountsNoBytesInFlight(t *testing.T) {
-	if admitted := heavyCell(t, 1).fill(true); admitted != 600 {
-		t.Errorf("it admitted %d orders", admitted)
 	}
 }

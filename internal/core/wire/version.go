@@ -5,8 +5,8 @@ import "fmt"
 // These are the versions of the library that this build has. A change to what the engine decides, or
 // to what a node sends or stores, raises the newest, and takes effect only in a cell that has reached it.
 const (
-	OldestLibrary = 0
-	NewestLibrary = 2
+	OldestLibrary = 3
+	NewestLibrary = 3
 )
 
 // Covers reports whether no part of the other version is newer. A nil version is the first.

@@ -5,7 +5,6 @@ import (
 	"math"
 	"net/http"
 
-	"larchfield.example/unidose/internal/core/app"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/front/httpdoor"
 	"larchfield.example/unidose/internal/setup/access"
@@ -38,9 +37,6 @@ func (a *api) override(w http.ResponseWriter, r *http.Request, grant access.Gran
 func (a *api) consentsIn(upTo json.RawMessage) (consents []*wire.Consent, _ error) {
 	if upTo == nil {
 		return nil, nil
-	}
-	if a.node.Status().Versions.Cell.GetLibrary() < 1 {
-		return nil, &app.FieldError{Field: "up_to", Problem: a.service.App.Say("can't be kept to until `{name} upgrade` has raised this cell")}
 	}
 	fields := map[string]any{}
 	for _, reason := range a.service.App.Overridable {

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"larchfield.example/unidose/internal/core/engine"
-	"larchfield.example/unidose/internal/core/replica"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/setup/access"
 )
@@ -34,15 +33,6 @@ func (s Service) storeForNamesakes(ctx context.Context, grant access.Grant, like
 		met = append(met, w)
 	}
 	return met, all
-}
-
-// RefuseRenamed does by a read what admission does from library 2 on. Two sendings that are on their way at once may both pass.
-func (s Service) RefuseRenamed(ctx context.Context, grant access.Grant, tenant, id string, request []byte) error {
-	var receipt engine.Receipt
-	if err := s.read(ctx, grant, tenant, DefaultWait, always(func(e *engine.Engine) { receipt = e.RefusalAsRenamed(tenant, id, request) })); err != nil {
-		return err
-	}
-	return s.refusal(replica.Answer{Refusal: receipt.Refusal, Why: receipt.Why})
 }
 
 // IsOvertaken reports whether a cancellation has waited under the id for that request since that time.

@@ -8,8 +8,6 @@ import (
 	"time"
 	"unicode/utf8"
 
-	"google.golang.org/protobuf/proto"
-
 	"larchfield.example/unidose/internal/core/app"
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/record"
@@ -55,7 +53,6 @@ func (s Service) Cancel(ctx context.Context, grant access.Grant, tenant, id, why
 type Withdrawal struct {
 	Tenant, ID, Why      string
 	Particulars, Aliases []string
-	Unstored             []string
 	Holds                bool
 }
 
@@ -78,9 +75,7 @@ func (s Service) Withdraw(ctx context.Context, grant access.Grant, w Withdrawal,
 	met, all := []withdrawn{own}, true
 	if len(w.Particulars) > 0 && (own.meansOthers || own.metNoTask()) {
 		var others []withdrawn
-		sought := proto.CloneOf(cancel)
-		sought.Particulars = append(sought.Particulars, w.Unstored...)
-		if others, all = s.storeForNamesakes(ctx, grant, sought, wait); len(others) > 0 && own.metNoTask() {
+		if others, all = s.storeForNamesakes(ctx, grant, cancel, wait); len(others) > 0 && own.metNoTask() {
 			met = nil
 		}
 		met = append(met, others...)

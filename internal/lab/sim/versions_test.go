@@ -1,7 +1,7 @@
 package sim
 
 import (
-	"slices"
+	"fmt"
 	"testing"
 	"time"
 
@@ -67,7 +67,7 @@ func TestCellsChangeTheirVersionAmidFaults(t *testing.T) {
 		}
 		return Run(twoVersions, seed, nil)
 	}
-	SweepWith(t.Context(), playIfUpgrading, fresh.Seed(t), max(seedsPerCore, *seeds/2), func(result Result) {
+	SweepWith(t.Context(), playIfUpgrading, fresh.Seed(t), max(seedsPerCore, *seeds*3/4), func(result Result) {
 		if reached.Add(result.Reached); result.Err != nil {
 			reportFailure(t, result)
 		}
@@ -76,40 +76,16 @@ func TestCellsChangeTheirVersionAmidFaults(t *testing.T) {
 		reached["cell raised"], reached["cell raised with older tasks under way"], reached["node stopped because it lacks the cell's version"])
 }
 
-// raiseLibrary plays a run that changes its rules, and has it begin at an older library too.
-func raiseLibrary(seed uint64) Result {
-	s := drawSetup(twoVersions, seed)
-	if s.upgradeFrom == nil {
-		return Result{}
-	}
-	s.upgradeFrom.Library = uint32(seed % wire.NewestLibrary)
-	if s.upgradeFrom.Library == 0 { // It believes a spare's voids.
-		s.faults = slices.DeleteFunc(s.faults, func(f fault) bool { return f.name == spareTakesOver.name })
-	}
-	return playWhole(newWorld(seed, s, nil), seed)
-}
-
-func TestCellsRaiseTheirLibraryAmidFaults(t *testing.T) {
-	t.Parallel()
-	SweepWith(t.Context(), raiseLibrary, fresh.Seed(t), max(seedsPerCore, *seeds/4), func(result Result) {
-		if result.Err != nil {
-			reportFailure(t, result)
-		}
-	})
-}
-
 func TestUpgradesThatOnceFailed(t *testing.T) {
 	t.Parallel()
 	for _, seed := range []uint64{225399476339200, 27952420591289, 212421851458755, 212421851458800, 212421851458873, 212421851458903, 10867687271556, 204954909446744, 75155414827381, 4738729254540,
-		92116116095473, 92116116095768, 92116116096145, 92116116096244, 92116116096567, 43041793711407, 104039611247211, 129028519903594} {
-		if err := Run(twoVersions, seed, nil).Err; err != nil {
-			t.Errorf("seed %d failed %v", seed, err)
-		}
-	}
-	for _, seed := range []uint64{184195380349768, 277037345631985} {
-		if err := raiseLibrary(seed).Err; err != nil {
-			t.Errorf("seed %d failed %v", seed, err)
-		}
+		92116116095473, 92116116095768, 92116116096145, 92116116096244, 92116116096567, 43041793711407, 104039611247211, 129028519903594, 184195380349768, 277037345631985} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			if err := Run(twoVersions, seed, nil).Err; err != nil {
+				t.Error(err)
+			}
+		})
 	}
 }
 

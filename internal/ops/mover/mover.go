@@ -235,7 +235,7 @@ func (m Mover) handOver(ctx context.Context, source *wire.Standing, to string) e
 		return m.giveUp(ctx, move, ErrTimesDiffer)
 	case move == nil:
 		move = &wire.Move{Tenant: m.Tenant, Version: source.Tenant.Home.Version + 1, From: source.Cell, To: to}
-		move.ShortensRetention = m.ShortenRetention && source.Version.GetLibrary() >= 1 // Before that, every move did.
+		move.ShortensRetention = m.ShortenRetention
 		if err := m.step(ctx, source.Cell, &wire.MoveStep{Kind: &wire.MoveStep_Offer{Offer: move}}); err != nil {
 			return err
 		}

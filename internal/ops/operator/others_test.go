@@ -2,7 +2,6 @@ package operator_test
 
 import (
 	"context"
-	"fmt"
 	"testing"
 	"time"
 
@@ -120,23 +119,6 @@ func TestAnIDThatWasUsedAgainUnderAShorterRetentionComesBackAsItsLastOrder(t *te
 	w.wantCounted("cy", 1, 0)
 	if receipt := w.Offer(again); receipt.Record == nil {
 		t.Errorf("its resend got %+v", receipt)
-	}
-}
-
-func TestACellThatIsRaisedWhileFencedKeepsTheNumbersOfItsExpiredSlots(t *testing.T) {
-	w := &ward{Cell: et.NewAt(t, 0), t: t, logs: map[string][]string{}}
-	w.Stamps = true
-	w.expireOne()
-	backup := w.Backup()
-	for i := range 3 {
-		w.dispense(fmt.Sprint("lost", i), "ann", et.Unlisted)
-	}
-	read := w.LastSlot()
-	w.restore(backup)
-	w.RaiseLibrary(2)
-	w.unfence()
-	if numbers := w.SlotNumbers(); numbers.Number(1) != 1 || numbers.Slot(read) > 2 {
-		t.Errorf("the leaps are %v", numbers)
 	}
 }
 

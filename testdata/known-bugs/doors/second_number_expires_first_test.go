@@ -11,7 +11,7 @@ import (
 
 // The control is the cancellation by its id.
 func TestASecondNumberIsKeptAsLongAsItsOrder(t *testing.T) {
-	c := newWaitingCell(t, 2, byEither)
+	c := newWaitingCell(t, byEither)
 	c.play(byEither, "NW P|F gets pending")
 	c.cell.Reply("formulary", "P", et.Free)
 	for range 2 {

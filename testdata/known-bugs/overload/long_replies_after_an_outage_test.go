@@ -9,7 +9,7 @@ import (
 )
 
 func TestOrdersWithLongRepliesGetNoOtherHospitalRefusedOnceTheirCabinetIsBack(t *testing.T) {
-	b := heavyCell(t, wire.NewestLibrary)
+	b := heavyCell(t)
 	b.surprise(1)
 	number := b.Epoch("cabinet").Number + 1
 	b.apply(&wire.Command{Kind: &wire.Command_OpenEpoch{OpenEpoch: &wire.OpenEpoch{System: "cabinet", Number: number, Nonce: number}}})

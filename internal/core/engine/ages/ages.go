@@ -71,10 +71,8 @@ type Ages struct {
 
 func New(state *wire.EngineState, h *homes.Homes) Ages { return Ages{state, h} }
 
-func (a *Ages) hasLibrary(version uint32) bool { return a.state.Version.GetLibrary() >= version }
-
 func (a *Ages) Clock() celltime.Clock {
-	return celltime.Clock{Timekeeping: a.state.Timekeeping, SumsSteps: !a.hasLibrary(1), TakesNearest: !a.hasLibrary(1)}
+	return celltime.Clock{Timekeeping: a.state.Timekeeping}
 }
 
 // maxSettingMS is a hundred years, which keeps every sum of times from overflowing.

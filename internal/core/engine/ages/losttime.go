@@ -44,7 +44,7 @@ func (a *Ages) LostUntilMS(tenant string) int64 {
 // takeLostTime lets a tenant that arrives go by its pages alone. What this cell lost before then was not the tenant's.
 func (a *Ages) TakeLostTime(tenant *wire.Tenancy, page *wire.Page) {
 	tenant.LostUntilMs = max(tenant.LostUntilMs, min(page.LostUntilMs, a.state.NowMs))
-	if arrives := page.Last && !page.Again; arrives && a.hasLibrary(2) {
+	if arrives := page.Last && !page.Again; arrives {
 		tenant.ArrivedAfterLostMs = a.state.LostUntilMs
 	}
 }

@@ -26,7 +26,7 @@ func (a *Ages) hasTimeLeft(retentionMS, writtenMS int64) bool {
 
 // retentionsFor returns what the destination of a move must keep to.
 func (a *Ages) RetentionsFor(move *wire.Move) []*wire.Retention {
-	if !a.hasLibrary(1) || move.ShortensRetention {
+	if move.ShortensRetention {
 		return nil
 	}
 	s := a.state
@@ -56,7 +56,7 @@ func (a *Ages) IsExpiring() bool {
 
 // lapsedMS is the latest that a copy can be kept from and count as gone, though its slot has yet to expire.
 func (a *Ages) LapsedMS() int64 {
-	if !a.hasLibrary(1) || !a.IsExpiring() {
+	if !a.IsExpiring() {
 		return math.MinInt64
 	}
 	return a.ExpiredMS()
@@ -102,7 +102,7 @@ func (a *Ages) ChangeAgreed(settings *wire.Settings) {
 // textsThatNamed returns all by which a tenant's records may have been named here, for the cell that it moves to.
 func (a *Ages) TextsThatNamed() []*wire.FormerlyAgreed {
 	agreed := a.state.Settings.GetAgreed()
-	if agreed == "" || !a.hasLibrary(2) {
+	if agreed == "" {
 		return nil
 	}
 	return append(slices.Clone(a.FormerlyAgreed()), &wire.FormerlyAgreed{Text: agreed, UntilMs: a.state.NowMs})

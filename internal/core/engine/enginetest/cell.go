@@ -112,17 +112,6 @@ func New(t testing.TB, edits ...func(*wire.Settings)) *Cell {
 // NewIn is New for the named cell of a deployment with that placement.
 func NewIn(t testing.TB, name string, founding *wire.Placement, edits ...func(*wire.Settings)) *Cell {
 	t.Helper()
-	return newCell(t, wire.NewestLibrary, name, founding, edits)
-}
-
-// NewAt is New for a cell at that version of the library.
-func NewAt(t testing.TB, library uint32, edits ...func(*wire.Settings)) *Cell {
-	t.Helper()
-	return newCell(t, library, "a", nil, edits)
-}
-
-func newCell(t testing.TB, library uint32, name string, founding *wire.Placement, edits []func(*wire.Settings)) *Cell {
-	t.Helper()
 	settings := &wire.Settings{
 		WindowMs: (24 * time.Hour).Milliseconds(), AheadMs: (5 * time.Minute).Milliseconds(),
 		DeadlineMs: Deadline.Milliseconds(), RetentionMs: Retention.Milliseconds(), MaxInFlight: 1000, CallTicks: CallTicks,
@@ -132,7 +121,7 @@ func newCell(t testing.TB, library uint32, name string, founding *wire.Placement
 	}
 	c := &Cell{t: t, name: name, Disk: Disk{}, Now: time.Date(2027, 1, 4, 8, 0, 0, 0, time.UTC)}
 	c.Engine = c.restore()
-	version := &wire.CellVersion{Library: library}
+	version := &wire.CellVersion{Library: wire.NewestLibrary}
 	c.commit(&wire.Entry{Settings: settings, FirstVersion: version, Placement: founding, TickMs: 1, Clocks: Readings(c.Now.UnixMilli())})
 	for _, system := range engine.Systems(pharmacytest.Rules) {
 		c.Open(system, Ordered|Settle)
