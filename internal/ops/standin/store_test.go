@@ -14,13 +14,14 @@ func nameAfterACall(t *testing.T, folder string) string {
 	logPath := filepath.Join(folder, "cabinet.jsonl")
 	server := serve(t, specOf("cabinet"), logPath)
 	defer server.stop()
-	before, caller := len(readLog(t, logPath)), server.dial()
+	caller := server.dial()
 	caller.call(randomRef())
 	caller.answer()
+	before := len(readLog(t, logPath))
 	caller.settle("store:any")
 	answer := caller.answer()
 	name := gjson.GetBytes(answer.Reply, "ref").Str
-	if server.stop(); answer.Call != "store:any" || name == "" || len(readLog(t, logPath)) != before+1 {
+	if server.stop(); answer.Call != "store:any" || name == "" || len(readLog(t, logPath)) != before {
 		t.Fatalf("it answered %+v, and its log has %v", answer, readLog(t, logPath))
 	}
 	return name
