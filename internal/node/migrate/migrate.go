@@ -19,7 +19,10 @@ import (
 
 // Format is that of the replicas' disks. Raise it, and add a step, whenever a build stores something
 // that the last release would misread, or would misread something that the last release stored.
-const Format = 12
+const Format = 13
+
+// HasArchive reports whether that format keeps its records as this build does. Backups began with the first such.
+func HasArchive(format int) bool { return format >= 12 }
 
 // OtherFormatAdvice ends the refusal of a format that is not known. A cell must not be started on empty disks instead.
 const OtherFormatAdvice = "keep that folder, and run the build that wrote it or a later one"
@@ -30,7 +33,7 @@ type step struct {
 	parts []func(*disk) error
 }
 
-var steps = []step{{7, from7}, {11, from11}}
+var steps = []step{{7, from7}, {11, from11}, {12, from12}}
 
 // Table is the engine's stored keys and records, and the archive that is made from them.
 type Table interface {
@@ -55,6 +58,8 @@ type disk struct {
 	// state is the EngineState of the checkpoint.
 	state *message
 	table Table
+	// isBackup says that the cell did not stop: calls may be out, and it will be fenced.
+	isBackup bool
 	// scanHistories visits every entry, in parts that are each an encoded History.
 	scanHistories func(table Table, visit func(key string, part []byte) error) error
 }
@@ -66,10 +71,21 @@ func stepFrom(format int) int {
 // Knows reports whether a disk of that format can be converted.
 func Knows(format int) bool { return stepFrom(format) >= 0 }
 
+// KnowsBackups reports whether a backup of that format can be converted.
+func KnowsBackups(format int) bool { return Knows(format) && HasArchive(format) }
+
 // Convert changes a table of a format that it Knows, and returns the engine's state that goes with it.
 // After an error the table is of no use.
 func Convert(format int, cell string, rules engine.Rules, state []byte, table Table) (converted []byte, err error) {
-	d := &disk{cell: cell, rules: rules, table: table, scanHistories: scanParts}
+	return convert(format, state, &disk{cell: cell, rules: rules, table: table, scanHistories: scanParts})
+}
+
+// ConvertBackup is Convert for the table and the state in a backup.
+func ConvertBackup(format int, cell string, rules engine.Rules, state []byte, table Table) (converted []byte, err error) {
+	return convert(format, state, &disk{cell: cell, rules: rules, table: table, isBackup: true})
+}
+
+func convert(format int, state []byte, d *disk) (converted []byte, err error) {
 	for _, step := range steps[stepFrom(format):] {
 		d.state = decode(state)
 		for _, part := range step.parts {

@@ -55,6 +55,7 @@ func TestARecoveryThatIsUnderWayIsRefusedByName(t *testing.T) {
 	}{
 		"a fence of format 7":  {7, fenced, nil, "cell a is fenced"},
 		"a fence of format 11": {11, fenced, nil, "cell a is fenced"},
+		"a fence of format 12": {12, fenced, nil, "cell a is fenced"},
 		"a stranded task":      {7, made(func(state *message) { state.addChild(stateTasks).setUint(50, 1) }), nil, "`doubts`"},
 		"a stranded queue":     {7, made(func(state *message) { state.addChild(stateParking).addChild(1).setUint(5, 3) }), nil, "`doubts`"},
 		"a parked stranded call": {7, nil, mapTable{

@@ -49,7 +49,7 @@ var restoredFiles = []string{stateFolder, transferFolder, labelFile, labelFile +
 // Restore fills some of a cell's empty folders from a dump, whose pieces give must pass on with each log's in order.
 // The cell is fenced in the result. After an error the folders are empty again.
 func Restore(disks []Options, rules engine.Rules, head dump.Head, give func(take func(dump.Piece) error) error) error {
-	if head.Format != migrate.Format {
+	if head.Format != migrate.Format && !migrate.KnowsBackups(head.Format) {
 		return fmt.Errorf("it is in format %d, which this build of format %d can't read: restore it with the build that made it", head.Format, migrate.Format)
 	}
 	var stores []*Store
@@ -165,6 +165,13 @@ func rebuild(options Options, rules engine.Rules, head dump.Head, give func(take
 		return errors.Join(err, unwritten)
 	}
 	s.publish(s.archive.Version())
+	if head.Format != migrate.Format {
+		if err := s.convertInPlace(checkpoint, func(table migrate.Table) ([]byte, error) {
+			return migrate.ConvertBackup(head.Format, head.Cell, rules, checkpoint.Engine, table)
+		}); err != nil {
+			return fmt.Errorf("converting it from format %d: %w", head.Format, err)
+		}
+	}
 	write, err := replica.Restored(head.Cell, rules, s, checkpoint)
 	if err != nil {
 		return err

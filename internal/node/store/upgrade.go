@@ -13,7 +13,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/klauspost/compress/s2"
 
 	"larchfield.example/unidose/internal/core/archive"
 	"larchfield.example/unidose/internal/core/engine"
@@ -28,7 +27,7 @@ import (
 // on, Open puts the new log and state in place, however often it is interrupted.
 const upgradeFolder = "upgrade"
 
-// draftFolder, within that, has the copy of the old state that the conversion changes.
+// draftFolder, within that, has the copy of a state with no archive, from which a new state is made.
 const draftFolder = "draft"
 
 // afterUpgradeStep is a variable so that a test can crash at each.
@@ -56,7 +55,13 @@ func Upgrade(options Options, cell string, rules engine.Rules, check func(engine
 			return err
 		}
 		slog.Info("converting the disk", "from_format", format, "to_format", migrate.Format, "entry", checkpoint.GetIndex())
-		if err := next.convertState(format, cell, rules, checkpoint); err != nil {
+		convert := next.convertInPlace
+		if !migrate.HasArchive(format) {
+			convert = next.convertToArchive
+		}
+		if err := convert(checkpoint, func(table migrate.Table) ([]byte, error) {
+			return migrate.Convert(format, cell, rules, checkpoint.Engine, table)
+		}); err != nil {
 			return err
 		}
 		if err := check(next, checkpoint); err != nil {
@@ -106,7 +111,7 @@ func upgrade(options Options, fill func(old, next *Store, format int) error) err
 	defer next.cache.Unref()
 	next.Dir = old.path(upgradeFolder)
 	if err = os.RemoveAll(next.Dir); err == nil {
-		err = errors.Join(os.MkdirAll(next.path(logFolder), 0o700), os.MkdirAll(next.path(stateFolder), 0o700))
+		err = errors.Join(os.MkdirAll(next.path(logFolder), 0o700), os.Mkdir(next.path(stateFolder), 0o700), os.Mkdir(next.path(transferFolder), 0o700))
 	}
 	if err == nil {
 		err = fill(old, next, format)
@@ -121,7 +126,7 @@ func upgrade(options Options, fill func(old, next *Store, format int) error) err
 	return old.writeLabel(labelFile)
 }
 
-// copyCheckpoint opens the draft as the state of next. The head is nil if the replica never wrote its log.
+// copyCheckpoint opens a copy of the state as that of next. The head is nil if the replica never wrote its log.
 func (s *Store) copyCheckpoint(next *Store, format int) (head *wire.LogHead, checkpoint *wire.Checkpoint, err error) {
 	var saved replica.Saved
 	err = unpanicked(func() error {
@@ -132,13 +137,14 @@ func (s *Store) copyCheckpoint(next *Store, format int) (head *wire.LogHead, che
 		if !s.exists(stateFolder) {
 			from = s.path(replacedFolder) // It crashed as it installed a snapshot.
 		}
-		if err := cloneState(from, next.path(draftFolder)); err != nil {
+		if err := cloneState(from, next.path(stateFolder)); err != nil {
 			return err
 		}
 		afterUpgradeStep("copied the state")
-		if next.state, err = next.openPebble(next.path(draftFolder), next.stateOptions()); err == nil {
-			checkpoint, err = readCheckpoint(next.state)
+		if err := next.mendFromMirrors(); err != nil {
+			return err
 		}
+		checkpoint, err = next.openState()
 		return err
 	})
 	if err != nil {
@@ -161,16 +167,13 @@ func (s *Store) copyCheckpoint(next *Store, format int) (head *wire.LogHead, che
 
 // cloneState links the files that opening a state never changes, so a large one takes little time or room.
 func cloneState(from, to string) error {
-	if err := os.Mkdir(to, 0o700); err != nil {
-		return err
-	}
 	files, err := os.ReadDir(from)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
 	for _, file := range files {
 		clone := vfs.Copy
-		if slices.Contains([]string{tableSuffix, oldSegmentSuffix}, filepath.Ext(file.Name())) {
+		if archive.IsFile(file.Name()) || slices.Contains([]string{tableSuffix, paritySuffix, oldSegmentSuffix}, filepath.Ext(file.Name())) {
 			clone = vfs.LinkOrCopy
 		}
 		if err := clone(vfs.Default, filepath.Join(from, file.Name()), filepath.Join(to, file.Name())); err != nil {
@@ -180,9 +183,32 @@ func cloneState(from, to string) error {
 	return err
 }
 
-// convertState replaces the draft, which is open, with a state of this format. It changes the checkpoint too.
-func (s *Store) convertState(format int, cell string, rules engine.Rules, checkpoint *wire.Checkpoint) (err error) {
-	draft := s.state
+// A conversion changes a table, and returns the engine's state that goes with it.
+type conversion func(migrate.Table) (state []byte, err error)
+
+// convertInPlace changes the open state and the checkpoint, and reads no record.
+func (s *Store) convertInPlace(checkpoint *wire.Checkpoint, convert conversion) (err error) {
+	if checkpoint == nil {
+		return nil
+	}
+	table := &upgradeTable{state: s.state, batch: s.state.NewBatch(), shownAt: time.Now()}
+	defer table.batch.Close()
+	if checkpoint.Engine, err = convert(table); err != nil {
+		return err
+	}
+	afterUpgradeStep("converted the table")
+	return errors.Join(table.setCheckpoint(checkpoint), table.commitInPlace())
+}
+
+// convertToArchive replaces the open state, which has no archive, with one that has. It changes the checkpoint too.
+func (s *Store) convertToArchive(checkpoint *wire.Checkpoint, convert conversion) (err error) {
+	if err := errors.Join(s.closeState(), os.Rename(s.path(stateFolder), s.path(draftFolder)), os.Mkdir(s.path(stateFolder), 0o700)); err != nil {
+		return err
+	}
+	draft, err := s.openPebble(s.path(draftFolder), s.stateOptions())
+	if err != nil {
+		return err
+	}
 	defer func() { err = errors.Join(err, draft.Close()) }()
 	if _, err := s.openState(); err != nil || checkpoint == nil {
 		return err
@@ -196,15 +222,14 @@ func (s *Store) convertState(format int, cell string, rules engine.Rules, checkp
 	defer table.batch.Close()
 	table.Drop(oldCatalogKey, oldBlockPrefix)
 
-	checkpoint.Engine, err = migrate.Convert(format, cell, rules, checkpoint.Engine, table)
+	checkpoint.Engine, err = convert(table)
 	manifest, writeErr := table.finish()
 	if err := cmp.Or(err, writeErr); err != nil {
 		return err
 	}
 	afterUpgradeStep("filled the archive")
 	s.publish(s.archive.Version())
-	return errors.Join(
-		table.Set(string(manifestKey), manifest), table.Set(string(checkpointKey), s2.Encode(nil, wire.Marshal(checkpoint))), table.copyTo(s.state))
+	return errors.Join(table.Set(string(manifestKey), manifest), table.setCheckpoint(checkpoint), table.copyTo(s.state))
 }
 
 // finishUpgrade is for a disk that has this build's label. It does nothing unless an upgrade has just given it that.

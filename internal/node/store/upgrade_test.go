@@ -78,8 +78,12 @@ func filesIn(t *testing.T, dir string) map[string]string {
 }
 
 func forEachFormat(t *testing.T, test func(t *testing.T, deployment string)) {
-	for _, format := range migratetest.Formats {
-		t.Run(fmt.Sprint(format), func(t *testing.T) { test(t, migratetest.Unpack(t, "../../..", format)) })
+	forEachOf(t, migratetest.Releases(), test)
+}
+
+func forEachOf(t *testing.T, releases []string, test func(t *testing.T, deployment string)) {
+	for _, release := range releases {
+		t.Run(release, func(t *testing.T) { test(t, migratetest.Unpack(t, "../../..", release)) })
 	}
 }
 
@@ -162,7 +166,7 @@ func TestRecordsKeepTheirSlotsIfEarlierOnesHadExpired(t *testing.T) {
 }
 
 func TestAFlippedBitInAnOldRecordSetsTheDiskAside(t *testing.T) {
-	forEachFormat(t, func(t *testing.T, deployment string) {
+	forEachOf(t, migratetest.WithoutArchive, func(t *testing.T, deployment string) {
 		d := oldDisk(t, deployment, "a1")
 		flipBit(t, filepath.Join(d.options.Dir, "state", "0000000000000000.records"), 100)
 		must(t, d.upgrade())

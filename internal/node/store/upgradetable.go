@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"larchfield.example/unidose/internal/core/wire"
 )
 
 const (
@@ -17,8 +19,9 @@ const (
 
 // An upgradeTable is a migrate.Table that shows its progress, and needs little memory however large it is.
 type upgradeTable struct {
-	state   *pebble.DB
-	batch   *pebble.Batch
+	state *pebble.DB
+	batch *pebble.Batch
+	// records and loader are only for a format that has no archive.
 	records *oldRecords
 	*loader
 	dropped []string
@@ -85,6 +88,19 @@ func (t *upgradeTable) ScanRecords(visit func(slot uint64, record []byte) error)
 }
 
 func (t *upgradeTable) Drop(prefixes ...string) { t.dropped = append(t.dropped, prefixes...) }
+
+func (t *upgradeTable) setCheckpoint(checkpoint *wire.Checkpoint) error {
+	encoded, err := encodeCheckpoint(checkpoint)
+	return errors.Join(err, t.Set(string(checkpointKey), encoded))
+}
+
+// commitInPlace ends a conversion that keeps its state.
+func (t *upgradeTable) commitInPlace() (err error) {
+	for _, prefix := range t.dropped {
+		err = errors.Join(err, t.batch.DeleteRange([]byte(prefix), endOf(prefix), nil))
+	}
+	return errors.Join(err, t.commit(pebble.Sync))
+}
 
 // copyTo leaves out the keys that were dropped. They are nearly all, so this is far quicker than to delete them.
 func (t *upgradeTable) copyTo(state *pebble.DB) error {

@@ -6,22 +6,18 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"testing"
 )
 
-// Formats has each format that was released before this build's.
-var Formats = []int{7, 11}
+// WithoutArchive names the deployments of the formats that had no archive, and no backups.
+var WithoutArchive = []string{"7", "11"}
 
-// WithBackups names the deployments of this build's format, which have backups too.
-var WithBackups = []string{"12", "12-library-1"}
+// WithBackups names the later ones.
+var WithBackups = []string{"12", "12-library-1", "12-library-2"}
 
 // Releases names every deployment.
-func Releases() (names []string) {
-	for _, format := range Formats {
-		names = append(names, fmt.Sprint(format))
-	}
-	return append(names, WithBackups...)
-}
+func Releases() []string { return slices.Concat(WithoutArchive, WithBackups) }
 
 // Unpack returns a new folder with the deployment of that format or name. root is the path of the repository.
 func Unpack[Name int | string](t *testing.T, root string, name Name) (dir string) {
