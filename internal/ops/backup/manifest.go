@@ -108,7 +108,7 @@ func (l listing) lacks(object Object) bool { return l[object.Name] != object.Byt
 // holds fails unless it has all of the backup's objects.
 func (l listing) holds(m *Manifest) error {
 	if i := slices.IndexFunc(m.Objects, l.lacks); i >= 0 {
-		return fmt.Errorf("%w: %s/%s is missing, or has another size", ErrPartial, m.Cell, m.Objects[i].Name)
+		return fmt.Errorf("%w: %s/%s is missing or archived, or has another size", ErrPartial, m.Cell, m.Objects[i].Name)
 	}
 	return nil
 }
@@ -124,9 +124,14 @@ func (l listing) finished() (names []string) {
 }
 
 func (l listing) nextName() string {
-	last, _, _ := strings.Cut(l.last(""), "-")
-	number, _ := strconv.Atoi(last) // An empty folder has none.
-	return fmt.Sprintf("%010d-%08x", number+1, rand.Uint32())
+	return fmt.Sprintf("%010d-%08x", numberOf(l.last(""))+1, rand.Uint32())
+}
+
+// numberOf counts the backups up to the one with that name.
+func numberOf(name string) int {
+	digits, _, _ := strings.Cut(name, "-")
+	number, _ := strconv.Atoi(digits) // An empty folder has none.
+	return number
 }
 
 // Cells returns the names of those that have a backup in the bucket.

@@ -16,6 +16,7 @@ import (
 
 	"larchfield.example/unidose/internal/node/dump"
 	"larchfield.example/unidose/internal/setup/layout"
+	"larchfield.example/unidose/internal/sys/bucket"
 )
 
 // These refuse a cell that must not replace the backup which is there.
@@ -51,7 +52,7 @@ type taking struct {
 	losses   []error
 	// earlier has the newest manifest that opens, and then its others. kept has those of them that are of other histories.
 	earlier, kept []*Manifest
-	// sound has those of the newest's objects that the bucket still has.
+	// sound has those of the newest's pieces that the bucket still gives.
 	sound []Object
 	// stored has the pieces that need not be written again, by their suffixes.
 	stored map[string]*Object
@@ -179,7 +180,7 @@ func (t *taking) takeStock(ctx context.Context) (dump.Request, error) {
 	}
 	t.finished = objects.last(manifestSuffix)
 	for name, bytes := range objects {
-		if writer := writerOf(name); writer > t.finished {
+		if writer := writerOf(name); writer > t.finished && bytes != bucket.Archived {
 			t.leftOver[strings.TrimPrefix(name, writer)] = &Object{Name: name, Bytes: bytes}
 		}
 	}
@@ -203,7 +204,9 @@ func (t *taking) takeStock(ctx context.Context) (dump.Request, error) {
 	for _, m := range t.earlier {
 		request.Points = append(request.Points, m.Point)
 	}
-	t.sound = slices.DeleteFunc(slices.Clone(t.earlier[0].Objects), objects.lacks)
+	if t.sound, err = t.reusable(ctx, objects); err != nil {
+		return request, err
+	}
 	for _, object := range t.sound {
 		if _, isLog := dump.Logs[object.Kind]; isLog {
 			request.Slots[object.Kind] = joined(request.Slots[object.Kind], object.Slots)

@@ -20,6 +20,12 @@ type Bucket interface {
 	List(ctx context.Context, folder string) (map[string]int64, error)
 }
 
+// Archived stands in a List for the size of an object that the store has put where no Get reaches it.
+const Archived = -1
+
+// ErrArchived is from a Get of such an object. Not every store's list shows them.
+var ErrArchived = errors.New("the store has archived it")
+
 var errURL = errors.New("the place must be file:///ABSOLUTE/PATH or s3://BUCKET[/PREFIX]")
 
 // Open reaches nothing yet.

@@ -5,6 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
+	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 
@@ -80,5 +83,33 @@ func TestAFileBesideTheFoldersIsNotListedAsOne(t *testing.T) {
 	}
 	if folders, err := place.List(t.Context(), ""); len(folders) != 1 {
 		t.Errorf("its folders are %v (%v)", folders, err)
+	}
+}
+
+func TestAnArchivedObjectIsListedAndRefusedAsSuch(t *testing.T) {
+	store := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if !r.URL.Query().Has("list-type") {
+			http.Error(w, "<Error><Code>InvalidObjectState</Code></Error>", http.StatusForbidden)
+			return
+		}
+		fmt.Fprint(w, "<ListBucketResult>")
+		for _, class := range []string{"STANDARD", "GLACIER_IR", "GLACIER", "DEEP_ARCHIVE"} {
+			fmt.Fprintf(w, "<Contents><Key>a/%s</Key><Size>4</Size><StorageClass>%[1]s</StorageClass></Contents>", class)
+		}
+		fmt.Fprint(w, "</ListBucketResult>")
+	}))
+	defer store.Close()
+	t.Setenv("AWS_ACCESS_KEY_ID", "id")
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "secret")
+	b, err := bucket.Open("s3://backups?region=r&endpoint=" + store.URL)
+	if err != nil {
+		t.Fatal(err)
+	}
+	want := map[string]int64{"STANDARD": 4, "GLACIER_IR": 4, "GLACIER": bucket.Archived, "DEEP_ARCHIVE": bucket.Archived}
+	if sizes, err := b.List(t.Context(), "a"); !maps.Equal(sizes, want) {
+		t.Errorf("it lists %v (%v)", sizes, err)
+	}
+	if _, err := b.Get(t.Context(), "a/GLACIER"); !errors.Is(err, bucket.ErrArchived) {
+		t.Errorf("it gave %v", err)
 	}
 }

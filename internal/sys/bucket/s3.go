@@ -63,8 +63,11 @@ func (s s3) ask(ctx context.Context, name string, request func(context.Context) 
 	if err == nil {
 		return nil
 	}
-	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
+	switch minio.ToErrorResponse(err).Code {
+	case minio.NoSuchKey:
 		err = fs.ErrNotExist
+	case minio.InvalidObjectState:
+		err = fmt.Errorf("%w, and must be asked to restore the objects under this prefix", ErrArchived)
 	}
 	return fmt.Errorf("s3://%s/%s: %w", s.bucket, s.key(name), err)
 }
@@ -105,6 +108,9 @@ func (s s3) List(ctx context.Context, folder string) (map[string]int64, error) {
 		for object := range s.client.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: strings.TrimPrefix(s.key(folder)+"/", "/")}) {
 			if object.Err != nil {
 				return object.Err
+			}
+			if object.StorageClass == "GLACIER" || object.StorageClass == "DEEP_ARCHIVE" {
+				object.Size = Archived
 			}
 			sizes[path.Base(object.Key)] = object.Size
 		}
