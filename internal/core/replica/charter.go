@@ -37,9 +37,6 @@ func (r *Replica) addFounding(entry *wire.Entry) bool {
 	entry.Settings, entry.Instances, entry.FirstWindows = r.Settings, r.Instances, r.FirstWindows
 	own := r.Rules.Versions()
 	entry.FirstVersion = cmp.Or(r.FirstVersion, own.GetNewest()).Meet(own.GetNewest()).Join(own.GetOldest())
-	if entry.FirstVersion.GetLibrary() < 1 {
-		entry.Settings = r.Settings.WithAgreed("")
-	}
 	entry.Unchartered = holding[true] < quorum
 	return max(holding[true], holding[false]) >= quorum
 }

@@ -61,13 +61,6 @@ func (r *Replica) commonVersion() *wire.CellVersion {
 	return common
 }
 
-// completeRaise adds the text that this replica's doors go by. The operator's command may be of a build that knows of none.
-func (r *Replica) completeRaise(raise *wire.Raise) {
-	if raise.GetTo().GetLibrary() >= 1 {
-		raise.Agreed = r.Settings.GetAgreed()
-	}
-}
-
 // lacksPendingVersion reports whether an entry that is yet to be applied may raise the cell beyond some replica's
 // build. That build must not take the entry over, since it could neither decide it nor give it back.
 func (r *Replica) lacksPendingVersion() bool {

@@ -98,6 +98,8 @@ type Entry struct {
 	FirstVersion *CellVersion `protobuf:"bytes,650,opt,name=first_version,json=firstVersion,proto3" json:"first_version,omitempty"`
 	// The newest version that every node has, if the leader is in touch with them all and the cell has yet to reach it.
 	CommonVersion *CellVersion `protobuf:"bytes,651,opt,name=common_version,json=commonVersion,proto3" json:"common_version,omitempty"`
+	// It becomes Settings.agreed, if the cell has none, as after the conversion of an old disk or backup.
+	FirstAgreed string `protobuf:"bytes,135,opt,name=first_agreed,json=firstAgreed,proto3" json:"first_agreed,omitempty"`
 	// Unless zero, a tick: the uptime of the leader's machine.
 	TickMs int64 `protobuf:"varint,3,opt,name=tick_ms,json=tickMs,proto3" json:"tick_ms,omitempty"`
 	// With a tick, the clocks of each replica's machine, in the order of their ids.
@@ -220,6 +222,13 @@ func (x *Entry) GetCommonVersion() *CellVersion {
 		return x.CommonVersion
 	}
 	return nil
+}
+
+func (x *Entry) GetFirstAgreed() string {
+	if x != nil {
+		return x.FirstAgreed
+	}
+	return ""
 }
 
 func (x *Entry) GetTickMs() int64 {
@@ -2732,7 +2741,7 @@ var File_log_proto protoreflect.FileDescriptor
 const file_log_proto_rawDesc = "" +
 	"\n" +
 	"\tlog.proto\x12\aunidose\x1a\x0eincident.proto\x1a\x0finstances.proto\x1a\n" +
-	"keys.proto\x1a\vclock.proto\x1a\x0fplacement.proto\x1a\freplay.proto\x1a\ftokens.proto\x1a\vtrail.proto\x1a\rversion.proto\x1a\rwitness.proto\"\xb9\x06\n" +
+	"keys.proto\x1a\vclock.proto\x1a\x0fplacement.proto\x1a\freplay.proto\x1a\ftokens.proto\x1a\vtrail.proto\x1a\rversion.proto\x1a\rwitness.proto\"\xdd\x06\n" +
 	"\x05Entry\x12\x19\n" +
 	"\bstamp_us\x18\x01 \x01(\x03R\astampUs\x12\x18\n" +
 	"\astretch\x182 \x01(\x06R\astretch\x12\x1b\n" +
@@ -2743,7 +2752,8 @@ const file_log_proto_rawDesc = "" +
 	"\tinstances\x18\xea\x03 \x01(\v2\x12.unidose.InstancesR\tinstances\x12!\n" +
 	"\vunchartered\x18\xac\x02 \x01(\bR\vunchartered\x12:\n" +
 	"\rfirst_version\x18\x8a\x05 \x01(\v2\x14.unidose.CellVersionR\ffirstVersion\x12<\n" +
-	"\x0ecommon_version\x18\x8b\x05 \x01(\v2\x14.unidose.CellVersionR\rcommonVersion\x12\x17\n" +
+	"\x0ecommon_version\x18\x8b\x05 \x01(\v2\x14.unidose.CellVersionR\rcommonVersion\x12\"\n" +
+	"\ffirst_agreed\x18\x87\x01 \x01(\tR\vfirstAgreed\x12\x17\n" +
 	"\atick_ms\x18\x03 \x01(\x03R\x06tickMs\x12-\n" +
 	"\x06clocks\x18+ \x03(\v2\x15.unidose.ClockReadingR\x06clocks\x12\x18\n" +
 	"\alagging\x18n \x01(\bR\alagging\x12/\n" +

@@ -105,6 +105,9 @@ func (this *Entry) EqualVT(that *Entry) bool {
 	if this.Checksum != that.Checksum {
 		return false
 	}
+	if this.FirstAgreed != that.FirstAgreed {
+		return false
+	}
 	if len(this.FirstWindows) != len(that.FirstWindows) {
 		return false
 	}
@@ -1633,6 +1636,15 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xfa
 		}
+	}
+	if len(m.FirstAgreed) > 0 {
+		i -= len(m.FirstAgreed)
+		copy(dAtA[i:], m.FirstAgreed)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FirstAgreed)))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xba
 	}
 	if m.Checksum != 0 {
 		i -= 4
@@ -4323,6 +4335,10 @@ func (m *Entry) SizeVT() (n int) {
 	if m.Checksum != 0 {
 		n += 6
 	}
+	l = len(m.FirstAgreed)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if len(m.FirstWindows) > 0 {
 		for _, e := range m.FirstWindows {
 			l = e.SizeVT()
@@ -5845,6 +5861,38 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Checksum = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
+		case 135:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstAgreed", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FirstAgreed = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		case 175:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FirstWindows", wireType)

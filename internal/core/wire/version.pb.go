@@ -138,9 +138,7 @@ type Raise struct {
 	// Only those of the systems that the cell has not called so far count.
 	Instances *Instances `protobuf:"bytes,2,opt,name=instances,proto3" json:"instances,omitempty"`
 	// Filled in by the engine.
-	From *CellVersion `protobuf:"bytes,3,opt,name=from,proto3" json:"from,omitempty"`
-	// It becomes Settings.agreed, if the cell has none.
-	Agreed        string `protobuf:"bytes,860,opt,name=agreed,proto3" json:"agreed,omitempty"`
+	From          *CellVersion `protobuf:"bytes,3,opt,name=from,proto3" json:"from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -196,13 +194,6 @@ func (x *Raise) GetFrom() *CellVersion {
 	return nil
 }
 
-func (x *Raise) GetAgreed() string {
-	if x != nil {
-		return x.Agreed
-	}
-	return ""
-}
-
 var File_version_proto protoreflect.FileDescriptor
 
 const file_version_proto_rawDesc = "" +
@@ -213,12 +204,11 @@ const file_version_proto_rawDesc = "" +
 	"\x05rules\x18\x02 \x01(\rR\x05rules\"f\n" +
 	"\bVersions\x12,\n" +
 	"\x06oldest\x18\x01 \x01(\v2\x14.unidose.CellVersionR\x06oldest\x12,\n" +
-	"\x06newest\x18\x02 \x01(\v2\x14.unidose.CellVersionR\x06newest\"\xa2\x01\n" +
+	"\x06newest\x18\x02 \x01(\v2\x14.unidose.CellVersionR\x06newest\"\x91\x01\n" +
 	"\x05Raise\x12$\n" +
 	"\x02to\x18\x01 \x01(\v2\x14.unidose.CellVersionR\x02to\x120\n" +
 	"\tinstances\x18\x02 \x01(\v2\x12.unidose.InstancesR\tinstances\x12(\n" +
-	"\x04from\x18\x03 \x01(\v2\x14.unidose.CellVersionR\x04from\x12\x17\n" +
-	"\x06agreed\x18\xdc\x06 \x01(\tR\x06agreedB/Z-larchfield.example/unidose/internal/core/wireb\x06proto3"
+	"\x04from\x18\x03 \x01(\v2\x14.unidose.CellVersionR\x04fromJ\x06\b\xdc\x06\x10\xdd\x06B/Z-larchfield.example/unidose/internal/core/wireb\x06proto3"
 
 var (
 	file_version_proto_rawDescOnce sync.Once

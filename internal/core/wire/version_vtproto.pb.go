@@ -63,9 +63,6 @@ func (this *Raise) EqualVT(that *Raise) bool {
 	if !this.From.EqualVT(that.From) {
 		return false
 	}
-	if this.Agreed != that.Agreed {
-		return false
-	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -195,15 +192,6 @@ func (m *Raise) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.Agreed) > 0 {
-		i -= len(m.Agreed)
-		copy(dAtA[i:], m.Agreed)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Agreed)))
-		i--
-		dAtA[i] = 0x35
-		i--
-		dAtA[i] = 0xe2
-	}
 	if m.From != nil {
 		size, err := m.From.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -288,10 +276,6 @@ func (m *Raise) SizeVT() (n int) {
 	if m.From != nil {
 		l = m.From.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	l = len(m.Agreed)
-	if l > 0 {
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -645,38 +629,6 @@ func (m *Raise) UnmarshalVT(dAtA []byte) error {
 			if err := m.From.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
-			iNdEx = postIndex
-		case 860:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Agreed", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Agreed = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -42,10 +42,10 @@ The deadline and the call's time are shown with the slack that a cell adds to th
 		printSettings(table, p.App.Say("{name}.toml"), wanted)
 		found := make([]*wire.Settings, len(deployment.Cells))
 		errs := inEachCell(deployment.Cells, func(i int, cell *config.Cell) (err error) {
-			if found[i], err = operator.Settings(ctx, replicas, cell); err != nil || !*apply || found[i].EqualVT(wanted.For(found[i])) {
+			if found[i], err = operator.Settings(ctx, replicas, cell); err != nil || !*apply || found[i].EqualVT(wanted) {
 				return err
 			}
-			if err = operator.Act(ctx, replicas, cell, &wire.Act{Why: *why, Kind: &wire.Act_ChangeSettings{ChangeSettings: wanted.For(found[i])}}); err == nil {
+			if err = operator.Act(ctx, replicas, cell, &wire.Act{Why: *why, Kind: &wire.Act_ChangeSettings{ChangeSettings: wanted}}); err == nil {
 				found[i], err = operator.Settings(ctx, replicas, cell) // A fenced cell may have kept its ordering.
 			}
 			return err
@@ -55,10 +55,10 @@ The deadline and the call's time are shown with the slack that a cell adds to th
 				continue
 			}
 			printSettings(table, "cell "+cell.Name, found[i])
-			switch own := wanted.For(found[i]); {
-			case found[i].Agreed != own.Agreed:
-				errs[i] = fmt.Errorf("cell %s does not go by the file's settings: its doors go by %s, where the file has %s", cell.Name, found[i].Agreed, own.Agreed)
-			case !found[i].EqualVT(own):
+			switch {
+			case found[i].Agreed != wanted.Agreed:
+				errs[i] = fmt.Errorf("cell %s does not go by the file's settings: its doors go by %s, where the file has %s", cell.Name, found[i].Agreed, wanted.Agreed)
+			case !found[i].EqualVT(wanted):
 				errs[i] = fmt.Errorf("cell %s does not go by the file's settings", cell.Name)
 			}
 		}

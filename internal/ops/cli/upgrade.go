@@ -117,12 +117,9 @@ func recordVersion(d *config.Deployment, version *wire.CellVersion) error {
 	return nil
 }
 
-// printVersions is for status. It says nothing of a deployment that has only ever had the first version.
+// printVersions is for status.
 func (p *Program) printVersions(w io.Writer, d *config.Deployment, reports []survey.Report) {
 	versions := survey.VersionsIn(d, reports)
-	if new(wire.CellVersion).Covers(versions.Newest) {
-		return
-	}
 	fmt.Fprintln(w)
 	for _, cell := range d.Cells {
 		at := versions.Cells[cell.Name]
