@@ -5,7 +5,6 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 
 	"larchfield.example/unidose/client"
@@ -28,9 +27,8 @@ func TestTheBackupsOfEveryReleaseAreRestoredWhole(t *testing.T) {
 				c.awaitStatus("Cell " + name + " is fenced")
 			}
 			for _, name := range c.deployment.CellNames() {
-				output, err := c.unfenceCell(name)
-				if err != nil || strings.Contains(output, "is raised") != (release == "12") {
-					t.Fatalf("only a cell at library 0 is to be raised, and unfence gave %v:\n%s", err, output)
+				if output, err := c.unfenceCell(name); err != nil {
+					t.Fatalf("unfence gave %v:\n%s", err, output)
 				}
 			}
 			c.awaitServing()
@@ -49,11 +47,12 @@ func TestTheBackupsOfEveryReleaseAreRestoredWhole(t *testing.T) {
 					t.Errorf("the order %s got %v", id, got)
 				}
 			}
-			c.says(dir, true, "cell b is", "upgrade", "--why", "restored")
+			c.wantNothingLeftToApply()
 			c.checkNewOrdersAfterUpgrade(old)
 			c.wantEachPerformedOnce()
 			c.wantCovered("the open incidents", []byte(c.mustRun("incidents", "--json")), old.Incidents)
 			c.says(dir, true, "backup 0000000002", "backup", "--to", place)
+			c.says(dir, true, "is whole", "backup", "--to", place, "--verify")
 		})
 	}
 }

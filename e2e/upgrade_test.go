@@ -193,10 +193,7 @@ func TestTheCellsOfEveryReleasedFormatOpenWhole(t *testing.T) {
 					t.Errorf("an old token got %v, want %d", got, status)
 				}
 			}
-			c.says(c.deployment.Dir, true, "cell b is raised", "upgrade", "--why", "it has opened")
-			for _, o := range old.Orders {
-				c.resendOld(o)
-			}
+			c.wantNothingLeftToApply()
 			c.checkNewOrdersAfterUpgrade(old)
 
 			// b1 missed the clean stop. It has caught up, and knows where its hospital went.
@@ -209,6 +206,13 @@ func TestTheCellsOfEveryReleasedFormatOpenWhole(t *testing.T) {
 			must(t, c.Crashed())
 		})
 	}
+}
+
+// wantNothingLeftToApply shows that the conversion has given the cells the newest library, and their doors' agreed text.
+func (c *cell) wantNothingLeftToApply() {
+	c.t.Helper()
+	c.says(c.deployment.Dir, true, "cell b is at rules 0, library 3, the newest", "upgrade", "--why", "it has opened")
+	c.mustRun("settings")
 }
 
 // The daily limit of d0005 is 4. Ann has had that in both hospitals, and only an incident shows that Ian has.

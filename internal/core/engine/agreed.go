@@ -6,7 +6,6 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"larchfield.example/unidose/internal/core/engine/planning"
-	"larchfield.example/unidose/internal/core/wire"
 )
 
 // A door's settings may decide which id a message has. Doors that differed in those would make two tasks of one
@@ -16,9 +15,10 @@ import (
 // AgreedMark stands for an agreed text in a request. It is never zero.
 func AgreedMark(agreed string) uint32 { return cmp.Or(uint32(xxhash.Sum64String(agreed)), 1) }
 
-func (e *Engine) takeFirstAgreed(raise *wire.Raise) {
-	if raise.Agreed != "" && e.state.Settings.GetAgreed() == "" {
-		e.state.Settings = e.state.Settings.WithAgreed(raise.Agreed)
+// takeFirstAgreed gives its leader's text to a cell that was founded or converted without one.
+func (e *Engine) takeFirstAgreed(text string) {
+	if text != "" && e.state.Settings != nil && e.state.Settings.Agreed == "" {
+		e.state.Settings = e.state.Settings.WithAgreed(text)
 	}
 }
 

@@ -88,7 +88,7 @@ func (a *Ages) FormerlyAgreed() []*wire.FormerlyAgreed {
 	return former
 }
 
-// changeAgreed is for settings that are about to be the cell's. Only founding or a raise gives a cell its first text.
+// changeAgreed is for settings that are about to be the cell's. They never give a cell its first text.
 func (a *Ages) ChangeAgreed(settings *wire.Settings) {
 	agreed := a.state.Settings.GetAgreed()
 	if agreed == "" || settings.Agreed == "" {
