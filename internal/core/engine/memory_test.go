@@ -26,7 +26,7 @@ func TestMemoryDoesNotGrowWithTheOrdersThatPassACallInDoubt(t *testing.T) {
 	const perTick, ticks, slackBytes = 20, 1000, 32 << 10
 	b, disk, now := &backlog{t: t}, et.Disk{}, backlogStart
 	b.Engine, _ = engine.Restore("a", pharmacytest.Rules, disk, nil)
-	b.Begin(&wire.Entry{TickMs: 1, Clocks: et.Readings(now.UnixMilli()), Settings: &wire.Settings{MaxInFlight: 1000, WindowMs: 300, DeadlineMs: 300, RetentionMs: 1000, CallTicks: 2}})
+	b.Begin(&wire.Entry{TickMs: 1, Clocks: et.Readings(now.UnixMilli()), Settings: &wire.Settings{MaxInFlight: 1000, WindowMs: 300, DeadlineMs: 300 + engine.LagMS, RetentionMs: 1000, CallTicks: 2}})
 	b.End()
 	open := func(system string, number uint64) {
 		b.apply(&wire.Command{Kind: &wire.Command_OpenEpoch{OpenEpoch: &wire.OpenEpoch{System: system, Number: number, Nonce: 1}}})

@@ -15,6 +15,9 @@ import (
 	"testing"
 )
 
+// drawVariable names what stands for the sources, if it is set. CI gives a hash of the committed ones.
+const drawVariable = "ONCE_DRAW"
+
 // Seed returns the first of a test's seeds, which is from 1 to 2^48. It follows from the test's
 // name, and from the Go sources of the module that the test runs in.
 func Seed(t testing.TB) uint64 {
@@ -28,6 +31,9 @@ func Seed(t testing.TB) uint64 {
 }
 
 var hashOfModule = sync.OnceValues(func() (string, error) {
+	if draw := os.Getenv(drawVariable); draw != "" {
+		return draw, nil
+	}
 	dir, err := os.Getwd()
 	if err != nil {
 		return "", err

@@ -32,12 +32,8 @@ func TestMain(m *testing.M) {
 
 func TestFreshSeeds(t *testing.T) {
 	t.Parallel()
-	first, reached := fresh.Seed(t), Counts{}
-	Sweep(t.Context(), pharmacysim.Workload, first, *seeds, func(result Result) {
-		reached.Add(result.Reached)
-		expectPass(t, result)
-	})
-	t.Logf("%d seeds from %d reached:\n%v", *seeds, first, reached)
+	reached := sweepFresh(t, "plain", *seeds, func(seed uint64) Result { return Run(pharmacysim.Workload, seed, nil) })
+	t.Logf("%d seeds reached:\n%v", *seeds, reached)
 }
 
 func TestASeedReplaysExactlyWithOrWithoutATrace(t *testing.T) {

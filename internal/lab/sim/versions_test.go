@@ -8,7 +8,6 @@ import (
 	"larchfield.example/unidose/internal/core/outside"
 	"larchfield.example/unidose/internal/core/replica"
 	"larchfield.example/unidose/internal/core/wire"
-	"larchfield.example/unidose/internal/lab/fresh"
 	"larchfield.example/unidose/internal/lab/pharmacysim"
 	"larchfield.example/unidose/internal/lab/serial"
 	"larchfield.example/unidose/internal/lab/workload"
@@ -60,18 +59,13 @@ var twoVersions = func() *workload.Workload {
 
 func TestCellsChangeTheirVersionAmidFaults(t *testing.T) {
 	t.Parallel()
-	reached := Counts{}
 	playIfUpgrading := func(seed uint64) Result {
 		if drawSetup(twoVersions, seed).upgradeFrom == nil {
 			return Result{}
 		}
 		return Run(twoVersions, seed, nil)
 	}
-	SweepWith(t.Context(), playIfUpgrading, fresh.Seed(t), max(seedsPerCore, *seeds*3/4), func(result Result) {
-		if reached.Add(result.Reached); result.Err != nil {
-			reportFailure(t, result)
-		}
-	})
+	reached := sweepFresh(t, "versions", max(seedsPerCore, *seeds*3/4), playIfUpgrading)
 	t.Logf("%d raises, %d with older tasks under way; %d nodes stopped for a late rollback",
 		reached["cell raised"], reached["cell raised with older tasks under way"], reached["node stopped because it lacks the cell's version"])
 }

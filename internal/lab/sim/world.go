@@ -113,11 +113,19 @@ func (w *world) after(delay time.Duration, happen func()) {
 	w.events.push(event{w.now + delay, w.planned, happen})
 }
 
+// maxEventsAtOnce ends a run that would otherwise hang.
+const maxEventsAtOnce = 1_000_000
+
 // run lets time pass, unless a check has failed.
 func (w *world) run(duration time.Duration) {
-	end := w.now + duration
+	end, atOnce := w.now+duration, 0
 	for w.err == nil && len(w.events) > 0 && w.events[0].at <= end {
 		next := w.events.pop()
+		if atOnce++; next.at > w.now {
+			atOnce = 0
+		} else if atOnce > maxEventsAtOnce {
+			w.fail("time stands still: %d events have led to each other", maxEventsAtOnce)
+		}
 		w.now = next.at
 		next.happen()
 	}
