@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"testing"
 	"time"
 
@@ -17,7 +18,7 @@ import (
 	"larchfield.example/unidose/internal/setup/config"
 )
 
-// playAtAVendor runs the pharmacy from the edited example alone, while leaders and shims are killed. It
+// playAtAVendor runs the pharmacy from the edited example, with each ability that it shows, while leaders and shims are killed. It
 // demands that every promise was kept, and waits for each order for that long.
 func playAtAVendor(t *testing.T, wait time.Duration, edit func(mapping, address, ca string) string) audit.Counts {
 	v := newVendor(t.TempDir())
@@ -25,7 +26,8 @@ func playAtAVendor(t *testing.T, wait time.Duration, edit func(mapping, address,
 	example, err := os.ReadFile("../deploy/mapping.toml")
 	must(t, err)
 	mapping, logs := filepath.Join(v.dir, "mapping.toml"), map[string]string{}
-	must(t, os.WriteFile(mapping, []byte(edit(string(example), address, trust.CA)), 0o600))
+	able := strings.NewReplacer("# idempotency =", "idempotency =", "# not_performed =", "not_performed =", "# lookup.", "lookup.")
+	must(t, os.WriteFile(mapping, []byte(edit(able.Replace(string(example)), address, trust.CA)), 0o600))
 	must(t, os.Mkdir(filepath.Join(v.dir, "secrets"), 0o700))
 	must(t, os.WriteFile(filepath.Join(v.dir, "secrets", "vendor"), []byte("Bearer "+vendorSecret+"\n"), 0o600))
 	must(t, os.WriteFile(filepath.Join(v.dir, "secrets", "client"), []byte(vendorSecret+"\n"), 0o600))

@@ -3,8 +3,12 @@
 package interop
 
 import (
+	"bytes"
+	"cmp"
 	"encoding/json"
 	"fmt"
+	"io"
+	"maps"
 	"math/rand/v2"
 	"net/http"
 	"os"
@@ -66,12 +70,15 @@ func (v *vendor) handler() http.Handler {
 	mux := http.NewServeMux()
 	route := func(pattern string, serve func(*http.Request) result) {
 		mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
+			reference := referenceOf(r)
 			answer := serve(r)
+			body := members{"reference": reference}
+			maps.Copy(body, answer.body)
 			if w.Header().Set("Content-Type", "application/json"); answer.status == http.StatusTooManyRequests {
 				w.Header().Set("Retry-After", "1")
 			}
 			w.WriteHeader(answer.status)
-			json.NewEncoder(w).Encode(answer.body)
+			json.NewEncoder(w).Encode(body)
 		})
 	}
 	route("POST /oauth2/token", v.issueToken)
@@ -81,6 +88,15 @@ func (v *vendor) handler() http.Handler {
 	route("POST /api/v2/patients/{mrn}/charges", v.flaky(v.keyed("billing")))
 	route("POST /api/v2/stations/{station}/ledger", v.flaky(v.keyed("register")))
 	return mux
+}
+
+// referenceOf leaves the request's body to be read again.
+func referenceOf(r *http.Request) string {
+	text, _ := io.ReadAll(r.Body)
+	r.Body = io.NopCloser(bytes.NewReader(text))
+	var body struct{ Reference string }
+	json.Unmarshal(text, &body)
+	return cmp.Or(body.Reference, r.URL.Query().Get("reference"))
 }
 
 func (v *vendor) issueToken(r *http.Request) result {

@@ -36,3 +36,5 @@ One connector, 512 sockets, 3,000 calls a second of 20 to 200 ms for 10 s, `tcp_
 | no ref, TLS, at 1,000 a second | all | 2.2 ms | about 700 |
 
 The last is the cost of this design. At 3,000 a second it needs more than the 6 threads that the run had, and half of the calls were handed back unsent. Those runs resumed TLS sessions, which [had to be taken out](bugs/N820-resumed-session-locks-the-shim-out.md).
+
+[A later design](a-response-names-its-call.md) replaced the marks and the refs. The part on ports stands.

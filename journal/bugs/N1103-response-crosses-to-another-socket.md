@@ -27,3 +27,5 @@ The connector now keeps the latest voided calls, and reports such a response as 
 **Still open, with no fix.** A copy of a bare 429 on another socket voids a call that was performed. `testdata/known-bugs/calls/crossed_response_with_no_mark_test.go` shows it.
 A vendor that refuses two calls alike sends the shim the very same bytes on the same sockets, and the second must then be voided. No header helps, since `Connection: close` ends only the hop to the gateway.
 To void nothing on a bare status would leave each rate limit of a gateway to a person.
+
+**Closed** by [a rule](../a-response-names-its-call.md): the mapping says where each response names its call, or attests that nothing is shared. The code above is gone. `TestNoDoubledResponseAnswersACallOnAnotherSocket` holds it.

@@ -14,6 +14,8 @@ from .vendor import TOKEN, Vendor
 DEADLINE_S = 8
 HOMES = {"h001": "boston", "h002": "boston", "h003": "west"}
 MOVABLE = "h002"
+# Boston's server is trusted to name each response's call. West's responses are taken as they come, each on a socket of its own.
+PAIRING = {"boston": 'echo = "header:X-Reference"', "west": "unshared = true"}
 # A line that ends in the name of an ability is left out without it.
 MAPPING = """\
 headers = {Authorization = {file = "secret"}}
@@ -41,11 +43,13 @@ class Chain:
     def __init__(self, binary: Path, folder: Path, abilities: list[str], draw_fate: Callable[[], str]) -> None:
         self.folder, self.homes = folder, dict(HOMES)
         self.vendors = {name: Vendor(name, "idempotency" in abilities, draw_fate) for name in ("boston", "west")}
-        mapping, (boston, west) = folder / "mapping.toml", (vendor.address for vendor in self.vendors.values())
-        mapping.write_text("\n".join(line for line in MAPPING.splitlines() if line.partition(" # ")[2] in ["", *abilities]))
+        boston, west = (vendor.address for vendor in self.vendors.values())
+        lines = [line for line in MAPPING.splitlines() if line.partition(" # ")[2] in ["", *abilities]]
+        for name, pairing in PAIRING.items():
+            (folder / f"{name}.toml").write_text("\n".join([pairing, *lines]))
         (folder / "secret").write_text(TOKEN + "\n")
-        outside = [f"cabinet/boston={boston},for=h001+h002,rest={mapping}", f"cabinet/west={west},rest={mapping}"]
-        outside += [f"formulary={west},repeatable,rest={mapping}"] * ("repeatable" in abilities)
+        outside = [f"cabinet/boston={boston},for=h001+h002,rest={folder}/boston.toml", f"cabinet/west={west},rest={folder}/west.toml"]
+        outside += [f"formulary={west},repeatable,rest={folder}/west.toml"] * ("repeatable" in abilities)
         subprocess.run([binary, "init", folder / "run", *(f"--outside={system}" for system in outside)], check=True, capture_output=True)
         self.edit(r'deadline = "30s"', f'deadline = "{DEADLINE_S}s"')
         self.edit(r"sockets = 64", "sockets = 16")

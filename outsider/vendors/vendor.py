@@ -83,7 +83,7 @@ class Handler(BaseHTTPRequestHandler):
     protocol_version = "HTTP/1.1"
     disable_nagle_algorithm = True
     server: Vendor
-    _repeat: Response = None  # A doubled response comes again at the worst time: just after the next request on its socket.
+    _repeat: tuple[str, Response] | None = None  # A doubled response comes again at the worst time: just after the next request on its socket.
 
     def handle(self) -> None:
         with self.server.lock:
@@ -93,27 +93,30 @@ class Handler(BaseHTTPRequestHandler):
 
     def do_POST(self) -> None:
         body = self.rfile.read(int(self.headers["Content-Length"])).decode()
+        call = json.loads(body)["reference"]
         if self.headers["Authorization"] != TOKEN:
-            return self._respond((401, {}))
+            return self._respond(call, (401, {}))
         if self._repeat:
-            self._respond(self._repeat)
+            self._respond(*self._repeat)
         fate = self.server.draw_fate()
         response = self.server.dispense(self.path.split("/")[4], body, self.headers["Idempotency-Key"], self.connection, fate)
-        self._repeat = response if fate == "doubled" else None
-        self._respond(response)
+        self._repeat = (call, response) if fate == "doubled" else None
+        self._respond(call, response)
 
     def do_GET(self) -> None:
         url = urlsplit(self.path)
+        call = parse_qs(url.query)["reference"][0]
         if url.path.startswith("/api/v2/catalog/"):
-            return self._respond(self.server.catalogue(url.path.split("/")[4]))
-        self._respond(self.server.look_up(parse_qs(url.query)["reference"][0]))
+            return self._respond(call, self.server.catalogue(url.path.split("/")[4]))
+        self._respond(call, self.server.look_up(call))
 
-    def _respond(self, response: Response) -> None:
+    def _respond(self, call: str, response: Response) -> None:
         if response is None:
             self.close_connection = True
             return
         body = json.dumps(response[1]).encode()
         self.send_response_only(response[0])
+        self.send_header("X-Reference", call)
         self.send_header("Content-Length", str(len(body)))
         self.end_headers()
         self.wfile.write(body)

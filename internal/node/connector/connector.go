@@ -10,6 +10,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"net/http"
 	"slices"
 	"time"
 
@@ -77,23 +78,12 @@ type Connector struct {
 	// HasStandby says that another shim can make the system's calls.
 	HasStandby bool
 	// Witness, if set, is shown each HTTP response.
-	Witness func(vote *batch.Vote, status int, body []byte)
+	Witness func(vote *batch.Vote, response *http.Response, body []byte)
 	// opener is set just if the protocol is go.
 	opener app.Opener
 	// readOnly says that one of the system's calls is.
 	readOnly bool
 
-	refs refWatch
-	// ownPlaces has those at which responses have named their own calls.
-	ownPlaces recent[struct{}]
-	// awaited is true for the latest calls that have been worded, until a response of their own has named them.
-	awaited recent[bool]
-	// mentioners has the latest calls whose responses named another, by those bodies.
-	mentioners recent[string]
-	// urls has those of the latest reads, by their calls.
-	urls recent[string]
-	// voided has the latest calls that got a status of not_performed.
-	voided  recent[*batch.Vote]
 	denials denials
 	pauses  pauses
 	// Servers have one timeout for a socket's first request, and another for the rest.

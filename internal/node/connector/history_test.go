@@ -16,7 +16,8 @@ import (
 	"larchfield.example/unidose/internal/setup/config"
 )
 
-const billing = `[call.billing]
+const billing = `unshared = true
+[call.billing]
 method = "POST"
 path = "/charges?reference={call}&patient={patient}&drug={drug}"
 not_performed = [429]
@@ -53,27 +54,36 @@ func TestNoCopyOfAVendorsResponseAnswersALaterCall(t *testing.T) {
 		status     int
 		body, want string
 	}
-	charged := answer{200, `{"id":"r#"}`, `CALL {"ref":"r#"}`}
+	charged := answer{200, `{"id":"r#","for":"CALL"}`, `CALL {"ref":"r#"}`}
+	unrefd := strings.ReplaceAll(billing, "/id", "{call}")
 	for name, c := range map[string]struct {
-		ref     string
+		mapping string
 		lookup  bool
 		doubled answer
 	}{
-		"a reply":                     {"/id", false, charged},
-		"a void":                      {"/id", false, answer{429, `{}`, "refused for 0 ms"}},
-		"a void that names its call":  {"/id", false, answer{429, `{"for":"CALL"}`, "refused for 0 ms"}},
-		"an error":                    {"/id", false, answer{503, ``, "no answer [CALL]"}},
-		"an error that is a reply":    {"/id", false, answer{409, `{"id":"E1"}`, `CALL {"ref":"E1"}`}},
-		"a reply with no ref":         {"{call}", false, answer{200, `{}`, `CALL {"ref":"CALL"}`}},
-		"a lookup that finds":         {"/id", true, answer{200, `{"state":"done","item":"r#"}`, `CALL {"ref":"r#"}`}},
-		"a lookup that finds nothing": {"{call}", true, answer{200, `{}`, "no answer [CALL]"}},
+		"a reply":                     {billing, false, answer{200, `{"id":"r#"}`, `CALL {"ref":"r#"}`}},
+		"a void":                      {billing, false, answer{429, `{}`, "refused for 0 ms"}},
+		"a void that names its call":  {billing, false, answer{429, `{"for":"CALL"}`, "refused for 0 ms"}},
+		"an error":                    {billing, false, answer{503, ``, "no answer [CALL]"}},
+		"an error that is a reply":    {billing, false, answer{409, `{"id":"E1"}`, `CALL {"ref":"E1"}`}},
+		"a reply with no ref":         {unrefd, false, answer{200, `{}`, `CALL {"ref":"CALL"}`}},
+		"a lookup that finds":         {billing, true, answer{200, `{"state":"done","item":"r#"}`, `CALL {"ref":"r#"}`}},
+		"a lookup that finds nothing": {unrefd, true, answer{200, `{}`, "no answer [CALL]"}},
+
+		"echo: a reply":                     {echoedBilling, false, charged},
+		"echo: a void":                      {echoedBilling, false, answer{429, `{"for":"CALL"}`, "refused for 0 ms"}},
+		"echo: a bare refusal":              {echoedBilling, false, answer{429, `{}`, "no answer [CALL]"}},
+		"echo: an error":                    {echoedBilling, false, answer{503, `{"for":"CALL"}`, "no answer [CALL]"}},
+		"echo: a lookup that finds":         {echoedBilling, true, answer{200, `{"state":"done","item":"r#","for":"CALL"}`, `CALL {"ref":"r#"}`}},
+		"echo: a lookup that finds nothing": {echoedBilling, true, answer{200, `{}`, "no answer [CALL]"}},
 	} {
 		for _, lag := range []int{1, 3} {
 			t.Run(fmt.Sprint(name, "/", lag), func(t *testing.T) {
 				synctest.Test(t, func(t *testing.T) {
-					const doubled = refsOnTrial + 2
+					const doubled = 10
+					isPassedOn := c.mapping == echoedBilling && lag == 1 && strings.HasPrefix(c.doubled.want, "CALL")
 					usual := charged
-					if c.ref == "{call}" {
+					if c.mapping == unrefd {
 						usual = answer{429, `{"for":"CALL"}`, "refused for 0 ms"}
 					}
 					answerTo := func(call string) answer {
@@ -96,11 +106,14 @@ func TestNoCopyOfAVendorsResponseAnswersALaterCall(t *testing.T) {
 							return text
 						}
 					}}
-					connection := dialPipes(t, mapped(t, "vendor:80", strings.ReplaceAll(billing, "/id", c.ref)), server)
+					connection := dialPipes(t, mapped(t, "vendor:80", c.mapping), server)
 					for n := range doubled + lag + 3 {
 						vote := nthBill(n)
 						vote.Lookup = c.lookup && n == doubled
 						connection.Send([]*batch.Vote{vote})
+						if isPassedOn && n == doubled+1 {
+							wantReceived(t, connection, fillIn(c.doubled.want, nthBill(doubled).Call))
+						}
 						wantReceived(t, connection, fillIn(answerTo(vote.Call).want, vote.Call))
 					}
 				})
@@ -120,28 +133,24 @@ func answering(body string, used *atomic.Int64) *pipeServer {
 	}}
 }
 
-func TestASocketIsUsedAgainJustIfItsResponsesCanBeToldApart(t *testing.T) {
-	const calls = maxMarks + 300
+func TestASocketIsUsedAgainJustIfItsResponsesNameTheirCalls(t *testing.T) {
+	const calls = keptCalls + 1000
 	for name, c := range map[string]struct {
-		ref, body, want string
-		readOnly        bool
-		sockets         int64
+		mapping, body, want string
+		sockets             int64
 	}{
-		"refs differ":          {"/id", `{"id":#}`, "#", false, refsOnTrial + 1},
-		"read-only refs":       {"/id", `{"id":#}`, "#", true, readOnlyRefsOnTrial + 1},
-		"the call is repeated": {"{call}", `{"reference":"CALL"}`, "CALL", false, 2},
-		"refs recur":           {"/id", `{"id":1}`, "1", false, calls},
-		"there is no ref":      {"{call}", ``, "CALL", false, calls},
+		"echo":                 {echoedBilling, `{"id":1,"for":"CALL"}`, `CALL {"ref":"1"}`, 1},
+		"echo, and none comes": {echoedBilling, `{"id":#}`, "no answer [CALL]", calls},
+		"unshared":             {billing, `{"id":#,"for":"CALL"}`, `CALL {"ref":"#"}`, calls},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				var used atomic.Int64
-				connector, server := mapped(t, "vendor:80", strings.ReplaceAll(billing, "/id", c.ref)), answering(c.body, &used)
-				connector.readOnly = c.readOnly
+				connector, server := mapped(t, "vendor:80", c.mapping), answering(c.body, &used)
 				connection := dialPipes(t, connector, server)
 				for n := 1; n <= calls; n++ {
 					connection.Send([]*batch.Vote{nthBill(n)})
-					wantReceived(t, connection, fillIn(`CALL {"ref":"`+c.want+`"}`, nthBill(n).Call))
+					wantReceived(t, connection, fillIn(c.want, nthBill(n).Call))
 				}
 				if used.Load() != c.sockets {
 					t.Errorf("the calls went on %d sockets", used.Load())
@@ -203,7 +212,7 @@ func TestASecondPerformanceThatNamesItsCallIsPassedOn(t *testing.T) {
 				return response(200, `{"id":1,"for":"`+bill+`"}`) + response(200, `{"id":2,"for":"`+bill+`"}`)
 			}
 		}}
-		connection := dialPipes(t, mapped(t, "vendor:80", billing), server)
+		connection := dialPipes(t, mapped(t, "vendor:80", echoedBilling), server)
 		connection.Send([]*batch.Vote{billVote("p1")})
 		wantReceived(t, connection, bill+` {"ref":"1"}`, bill+` {"ref":"2"}`)
 	})

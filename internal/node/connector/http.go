@@ -266,9 +266,6 @@ func (c *Connector) word(ctx context.Context, vote *batch.Vote) (*http.Request, 
 	if err != nil {
 		return nil, err
 	}
-	if c.API != nil {
-		c.awaited.swap(asMentioned(vote.Call), true)
-	}
 	if request.Host = c.System.Host(); request.UserAgent() == "" {
 		request.Header.Set("User-Agent", c.Application)
 	}

@@ -62,14 +62,13 @@ func (p *pool) readAnswer(socket *idleSocket, call *exchange) (staysOpen bool) {
 		return false
 	}
 	if p.Witness != nil {
-		p.Witness(vote, response.StatusCode, body)
+		p.Witness(vote, response, body)
 	}
-	reply, err := p.replyTo(vote, response, body)
-	if declined, is := errors.AsType[*Declined](err); is && declined.Why == errCrossed {
-		if proof := p.proofIn(response, body); proof != nil {
+	reply, err := p.dialect().reply(vote, response, body)
+	if err != nil && p.API != nil && !vote.Lookup { // A lookup may rightly tell of an earlier attempt.
+		if proof := p.API.proofIn(response, body); proof != nil {
 			p.deliver(received{reply: proof})
 		}
-		body = nil // It must not mark this call's response, which may still come.
 	}
 	p.noteAccess(response.StatusCode, err == nil)
 	if vote.FollowsUp() && err != nil {

@@ -22,7 +22,8 @@ type API struct {
 	*mapping.Mapping
 	credentials *credentials.Credentials
 	// ports is for all of its instances, which may share an address.
-	ports *portBudget
+	ports  *portBudget
+	voided voidedCalls
 }
 
 // APIs has those of one system by their files, so that its instances share a mapping and a token.
@@ -34,7 +35,7 @@ func (known APIs) Of(d *config.Deployment, system *config.System) (*API, error) 
 		return nil, nil
 	}
 	if shared := known[system.Mapping]; shared != nil && shared.Suits(d, system) == nil {
-		return &API{shared.Mapping, shared.credentials.Share(), shared.ports}, nil
+		return &API{Mapping: shared.Mapping, credentials: shared.credentials.Share(), ports: shared.ports}, nil
 	}
 	m, err := mapping.Load(d.App, system)
 	if err == nil {
@@ -46,7 +47,7 @@ func (known APIs) Of(d *config.Deployment, system *config.System) (*API, error) 
 	for _, warning := range m.Warnings {
 		slog.Warn(warning)
 	}
-	known[system.Mapping] = &API{m, credentials.New(m), newPortBudget()}
+	known[system.Mapping] = &API{Mapping: m, credentials: credentials.New(m), ports: newPortBudget()}
 	return known[system.Mapping], nil
 }
 
@@ -102,11 +103,12 @@ func (a *API) reply(vote *batch.Vote, response *http.Response, body []byte) (*wi
 	case response.StatusCode < http.StatusMultipleChoices:
 		a.credentials.Accepted()
 	}
-	reply, _, err := a.Reply(vote, response.StatusCode, body)
+	reply, _, err := a.Reply(vote, response.StatusCode, response.Header, body)
 	switch {
 	case err == nil:
 		return newReply(vote.Call, reply)
 	case errors.Is(err, mapping.ErrNotPerformed):
+		a.voided.add(vote)
 		return nil, refused(vote, err, retryAfter(response))
 	}
 	return nil, errorResponse(vote, err, response)

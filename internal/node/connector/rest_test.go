@@ -25,13 +25,14 @@ func billVote(patient string) *batch.Vote {
 	return &batch.Vote{Call: bill, Request: fmt.Appendf(nil, `{"hospital":"h1","patient":%q,"drug":"d1","amount_cents":5}`, patient)}
 }
 
-// exampleVendor returns a connector with the example's mapping, and the file in which that expects its secret.
+// exampleVendor returns a connector with the example's mapping and each ability that it shows, and the file in which that expects its secret.
 func exampleVendor(t *testing.T, handler http.HandlerFunc) (_ *Connector, secret string) {
 	server := httptest.NewServer(handler)
 	t.Cleanup(server.Close)
 	example, err := os.ReadFile("../../../deploy/mapping.toml")
 	must(t, err)
-	connector := mapped(t, server.Listener.Addr().String(), string(example))
+	able := strings.NewReplacer("# idempotency =", "idempotency =", "# not_performed =", "not_performed =", "# lookup.", "lookup.")
+	connector := mapped(t, server.Listener.Addr().String(), able.Replace(string(example)))
 	secrets := filepath.Join(filepath.Dir(connector.System.Mapping), "secrets")
 	must(t, os.Mkdir(secrets, 0o700))
 	return connector, filepath.Join(secrets, "vendor")
@@ -57,7 +58,7 @@ func TestAVendorGetsEachSendingOnceAndARedeliveryHasTheSameBytes(t *testing.T) {
 		}
 		w.Header().Set("Retry-After", "2")
 		w.WriteHeader(status)
-		fmt.Fprint(w, `{"id":7}`)
+		fmt.Fprint(w, `{"id":7,"reference":"`+bill+`"}`)
 	})
 	if _, err := connector.Dial(t.Context()); err == nil || !strings.Contains(err.Error(), secret) {
 		t.Fatalf("with no secret, Dial gave %v", err)
@@ -143,7 +144,7 @@ func TestCallsBeyondTheQueueAreHandedBack(t *testing.T) {
 }
 
 func TestNoRedeliveryLeavesLongAfterItsTimeByTheShimsOwnClock(t *testing.T) {
-	connector, secret := exampleVendor(t, func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, `{"id":7}`) })
+	connector, secret := exampleVendor(t, func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, `{"id":7,"reference":"`+bill+`"}`) })
 	must(t, os.WriteFile(secret, []byte("Bearer s3"), 0o600))
 	connection, err := connector.Dial(t.Context())
 	must(t, err)

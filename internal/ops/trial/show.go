@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"net/http"
 	"slices"
 	"strings"
 	"time"
@@ -59,14 +60,14 @@ func kindOf(vote *batch.Vote) string {
 	return "call"
 }
 
-func (t *Trial) showResponse(vote *batch.Vote, status int, body []byte) {
+func (t *Trial) showResponse(vote *batch.Vote, response *http.Response, body []byte) {
 	match := ""
 	if api := t.Connector.API; api != nil {
-		if _, line, err := api.Reply(vote, status, body); err == nil {
+		if _, line, err := api.Reply(vote, response.StatusCode, response.Header, body); err == nil {
 			match = fmt.Sprintf(", which line %d of the mapping matches", line)
 		}
 	}
-	t.say("  %s got %d %s%s", kindOf(vote), status, oneLine(body), match)
+	t.say("  %s got %d %s%s", kindOf(vote), response.StatusCode, oneLine(body), match)
 }
 
 func (t *Trial) showOutcome(vote *batch.Vote, o outcome) {

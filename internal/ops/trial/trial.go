@@ -9,6 +9,7 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidwall/gjson"
@@ -33,6 +34,8 @@ type Trial struct {
 	calls    int
 	began    time.Time
 	printing sync.Mutex
+	// unnamed counts the responses that lacked the echo, and lookalikes those of lookups that a call would take for its reply.
+	unnamed, lookalikes atomic.Int64
 }
 
 // A check makes at most that many calls that the system should perform.
@@ -57,6 +60,9 @@ func (t *Trial) checks() (checks []check) {
 			check{"a redelivery gets the first reply", 0, t.keepsKey},
 			check{"a redelivery does not repeat a call that is under way", 1, t.keepsKeyUnderWay})
 	}
+	if api := t.Connector.API; api != nil && api.Echoes() {
+		checks = append(checks, check{"each of those responses repeated its call's id", 0, t.echoed})
+	}
 	return checks
 }
 
@@ -74,7 +80,7 @@ func (t *Trial) Describe() error {
 
 // Run returns an error if the call or any check has failed.
 func (t *Trial) Run(ctx context.Context) error {
-	t.Connector.Witness = t.showResponse
+	t.Connector.Witness = t.witness
 	t.say("\nA call:")
 	first := t.exchange(ctx, t.newCall())
 	if first.reply == nil {
@@ -97,7 +103,7 @@ func (t *Trial) Run(ctx context.Context) error {
 	if failed > 0 {
 		return fmt.Errorf("%d check(s) failed: do not go live with that ability declared", failed)
 	}
-	t.say("\nNothing was found wrong. That is no proof, and ordered and not_performed are not tried.")
+	t.say("\nNothing was found wrong. That is no proof, and ordered, unshared and not_performed are not tried.")
 	return nil
 }
 

@@ -21,7 +21,8 @@ import (
 	"larchfield.example/unidose/pharmacy"
 )
 
-const billsMapping = `headers = {Authorization = "Bearer hunter2"}
+const billsMapping = `unshared = true
+headers = {Authorization = "Bearer hunter2"}
 idempotency = {header = "Key", kept = "1h"}
 [call.billing]
 method = "POST"
@@ -123,6 +124,33 @@ func TestATrialFindsEachFalseAbility(t *testing.T) {
 				t.Errorf("it performed %d, and said:\n%s", b.performed, out)
 			}
 		})
+	}
+}
+
+func TestATrialChecksEcho(t *testing.T) {
+	const found, charged = `{"found":FOUND,"ref":"1"}`, `{"call":"CALL","reply":{"ref":"1"}}`
+	for name, c := range map[string]struct{ first, again, lookup, want string }{
+		"it holds":          {charged, charged, found, "Nothing was found wrong"},
+		"a reply lacks it":  {`{"reply":{"ref":"1"}}`, charged, found, "does not repeat the call's id"},
+		"a repeat lacks it": {charged, `{"reply":{"ref":"1"}}`, found, "of them did not"},
+		"a miss is a reply": {charged, charged, `{"call":"CALL","found":FOUND,"ref":"1","reply":{"ref":"1"}}`, "give that reply a when"},
+	} {
+		var seen sync.Map
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			call, body := cmp.Or(r.Header.Get("Key"), r.FormValue("call")), c.first
+			_, known := seen.Load(call)
+			if r.Method == http.MethodGet {
+				body = strings.Replace(c.lookup, `"found":FOUND`, fmt.Sprintf(`"found":%v,"of":"CALL"`, known), 1)
+			} else if seen.Store(call, nil); known {
+				body = c.again
+			}
+			fmt.Fprint(w, strings.ReplaceAll(body, "CALL", call))
+		}))
+		echoed := strings.NewReplacer("unshared = true", `echo = "/call"`, `"/found" = true`, `"/found" = true, "/of" = "{call}"`).Replace(billsMapping)
+		out := try(t, server.Listener.Addr(), "rest", echoed, bill, "--perform")
+		if server.Close(); !strings.Contains(out, c.want) {
+			t.Errorf("%s: it said:\n%s", name, out)
+		}
 	}
 }
 

@@ -78,7 +78,7 @@ path = "` + path + `"
 reply = [{status = [200], fields = {ref = "/id"}}]
 lookup = {path = "` + lookup + `", reply = [{status = [200], when = {"/state" = "` + when + `"}, fields = {ref = "/id"}}]}
 `
-	return strings.ReplaceAll(table, "KIND", "debit") + strings.ReplaceAll(table, "KIND", "credit")
+	return "unshared = true\n" + strings.ReplaceAll(table, "KIND", "debit") + strings.ReplaceAll(table, "KIND", "credit")
 }
 
 func TestALookupMustNeitherFindItsTasksOtherCallNorPerformItsOwn(t *testing.T) {
@@ -130,7 +130,7 @@ func TestALookupMustNotFindTheCallOfAnotherMappingAtItsAddress(t *testing.T) {
 		}}
 		both := strings.ReplaceAll(ledgerMapping("POST", "/KIND/{call}", c.lookup, "done"), "ledger.", "")
 		for i, table := range strings.Split(both, "[call.")[1:][:c.filesAtHand] {
-			if err := os.WriteFile(d.Systems[i].Mapping, []byte("[call."+table), 0o600); err != nil {
+			if err := os.WriteFile(d.Systems[i].Mapping, []byte("unshared = true\n[call."+table), 0o600); err != nil {
 				t.Fatal(err)
 			}
 		}
@@ -144,7 +144,7 @@ func TestHeadersKeepTheLookupsOfTwoMappingsApart(t *testing.T) {
 	both := strings.ReplaceAll(ledgerMapping("POST", "/KIND/{call}", "/{tenant}/{task_id}", "done"), "ledger.", "")
 	for i, name := range []string{"debit", "credit"} {
 		file, table := filepath.Join(t.TempDir(), "mapping.toml"), strings.Split(both, "[call.")[i+1]
-		if err := os.WriteFile(file, []byte(`headers = {X-Book = "`+name+"\"}\n[call."+table), 0o600); err != nil {
+		if err := os.WriteFile(file, []byte(`headers = {X-Book = "`+name+"\"}\nunshared = true\n[call."+table), 0o600); err != nil {
 			t.Fatal(err)
 		}
 		d.Systems = append(d.Systems, config.System{Name: name, Address: "x", Mapping: file})

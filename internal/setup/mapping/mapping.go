@@ -36,8 +36,8 @@ type Mapping struct {
 	calls, lookups map[string]*exchange
 	// These have the file's calls to other systems too.
 	everyCall, everyLookup map[string]*exchange
-	// refs has each place where a reply finds its ref.
-	refs []pointer
+	// echo is nil if each call has a connection of its own.
+	echo *echo
 }
 
 // OAuth2 says how to get a token with the client credentials grant.

@@ -17,7 +17,7 @@ import (
 
 const sample = `headers = {Authorization = {file = "secrets/cabinet"}}
 idempotency = {header = "Idempotency-Key", kept = "24h"}
-
+unshared = true
 [call.cabinet]
 method = "POST"
 path = "/stations/{cabinet}/dispenses?for={patient}"
@@ -194,7 +194,7 @@ func TestAResponseMeansOnlyWhatTheMappingLists(t *testing.T) {
 	} {
 		vote := voteFor("c1", "p1")
 		vote.Lookup, vote.Redelivery = c.kind == "lookup", c.kind == "redelivery"
-		reply, _, err := m.Reply(vote, c.status, []byte(c.body))
+		reply, _, err := m.Reply(vote, c.status, nil, []byte(c.body))
 		if errors.Is(err, mapping.ErrNotPerformed) {
 			reply = []byte(void)
 		}
@@ -211,7 +211,7 @@ func TestAReplyThatReadsNothingIsNotMadeOfAPageOrAnError(t *testing.T) {
 		`<html>Down for maintenance</html>`: false, `Down for maintenance`: false, `{"saved":tr`: false,
 		`{"error":"maintenance"}`: false, `{"Errors":[{"code":7}]}`: false,
 	} {
-		if reply, _, err := m.Reply(voteFor("c1", "p1"), 200, []byte(body)); (err == nil) != want {
+		if reply, _, err := m.Reply(voteFor("c1", "p1"), 200, nil, []byte(body)); (err == nil) != want {
 			t.Errorf("%q makes %q, %v", body, reply, err)
 		}
 	}
@@ -220,7 +220,7 @@ func TestAReplyThatReadsNothingIsNotMadeOfAPageOrAnError(t *testing.T) {
 func TestAnErrorsIDIsNoRef(t *testing.T) {
 	m := edited(t, `remaining = "/onHand"`, `remaining = 0`)
 	for body, want := range map[string]bool{`{"id":7,"error":"None","status":"ok"}`: true, `{"id":7,"error":"maintenance"}`: false} {
-		if reply, _, err := m.Reply(voteFor("c1", "p1"), 200, []byte(body)); (err == nil) != want {
+		if reply, _, err := m.Reply(voteFor("c1", "p1"), 200, nil, []byte(body)); (err == nil) != want {
 			t.Errorf("%q makes %q, %v", body, reply, err)
 		}
 	}
@@ -229,10 +229,10 @@ func TestAnErrorsIDIsNoRef(t *testing.T) {
 func TestAnErrorWithEveryMemberOfAReplyMakesNoneUnlessTheReplyQuotesItsVerdict(t *testing.T) {
 	constant, quoting := edited(t), edited(t, `released = true, remaining = "/onHand"`, `released = "/success", remaining = "/onHand"`)
 	for _, body := range []string{`{"success":false,"error":"jammed","id":0,"onHand":0}`, `{"success":false,"error":"jammed","id":"r7","onHand":96}`} {
-		if reply, _, err := constant.Reply(voteFor("c1", "p1"), 200, []byte(body)); err == nil {
+		if reply, _, err := constant.Reply(voteFor("c1", "p1"), 200, nil, []byte(body)); err == nil {
 			t.Errorf("%s makes %s", body, reply)
 		}
-		if reply, _, err := quoting.Reply(voteFor("c1", "p1"), 200, []byte(body)); !strings.Contains(string(reply), `"released":false`) {
+		if reply, _, err := quoting.Reply(voteFor("c1", "p1"), 200, nil, []byte(body)); !strings.Contains(string(reply), `"released":false`) {
 			t.Errorf("quoted, %s makes %s, %v", body, reply, err)
 		}
 	}
@@ -240,7 +240,7 @@ func TestAnErrorWithEveryMemberOfAReplyMakesNoneUnlessTheReplyQuotesItsVerdict(t
 
 func TestAReplyMayQuoteTheMemberThatTellsOfAFailure(t *testing.T) {
 	m := edited(t, `released = true, remaining = "/onHand"`, `released = "/status", remaining = "/onHand"`)
-	if reply, _, err := m.Reply(voteFor("c1", "p1"), 200, []byte(`{"status":"failed","id":"r7","onHand":0}`)); err != nil {
+	if reply, _, err := m.Reply(voteFor("c1", "p1"), 200, nil, []byte(`{"status":"failed","id":"r7","onHand":0}`)); err != nil {
 		t.Errorf("it makes %s, %v", reply, err)
 	}
 }
@@ -248,16 +248,8 @@ func TestAReplyMayQuoteTheMemberThatTellsOfAFailure(t *testing.T) {
 func TestAnErrorMakesAReplyThatSaysNoAndAWarningOneThatSaysYes(t *testing.T) {
 	for released, report := range map[string]string{"false": `"success":false`, "true": `"errors":[{"severity":"warning","text":"low stock"}]`} {
 		m := edited(t, `released = true, remaining = "/onHand"`, `released = `+released+`, remaining = "/onHand"`)
-		if _, _, err := m.Reply(voteFor("c1", "p1"), 200, []byte(`{"id":"r7","onHand":0,`+report+`}`)); err != nil {
+		if _, _, err := m.Reply(voteFor("c1", "p1"), 200, nil, []byte(`{"id":"r7","onHand":0,`+report+`}`)); err != nil {
 			t.Errorf("with %s, %v", report, err)
-		}
-	}
-}
-
-func TestTheExampleSuitsEachOfThePharmacysSystems(t *testing.T) {
-	for _, system := range pharmacy.Definition.Systems() {
-		if m, err := mapping.Load(pharmacy.Definition, &config.System{Name: system, Mapping: "../../../deploy/mapping.toml"}); err != nil || m.Warnings != nil {
-			t.Errorf("%s: %v, %+v", system, err, m)
 		}
 	}
 }

@@ -35,7 +35,8 @@ func (r *reader) read(text []byte) (_ *Mapping, err error) {
 	if r.top, err = r.parse(text); err != nil {
 		return nil, err
 	}
-	r.top.only("headers", "oauth2", "idempotency", "call")
+	r.top.only("echo", "unshared", "headers", "oauth2", "idempotency", "call")
+	r.readEcho(r.top.get("echo"), r.top.get("unshared"))
 	taken := map[string]bool{"Authorization": r.top.get("oauth2").given()}
 	r.readOAuth2(r.top.get("oauth2"))
 	r.readIdempotency(r.top.get("idempotency"), taken)

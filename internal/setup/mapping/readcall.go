@@ -35,6 +35,7 @@ func (r *reader) readCall(table setting, index int) {
 	}
 	table.get("method").text()
 	call := c.readRequest(table)
+	sendsID := r.keyHeader != "" || slices.Contains(c.named, callField)
 	warnings := append(c.whatARestoreLacks(table), c.whatMayBeMissing(table, call)...)
 	c.readReplies(table, call)
 	c.readNotPerformed(table.get("not_performed"), call)
@@ -43,23 +44,13 @@ func (r *reader) readCall(table setting, index int) {
 	if callid.System(name) != r.system {
 		return
 	}
+	table.require(sendsID || r.echo == nil, "must send {call}, or no response can repeat it for echo")
 	for _, key := range []string{"method", "path", "body"} {
 		r.noteWording(table.get(key))
 	}
 	r.calls[name], r.Warnings = call, append(r.Warnings, warnings...)
-	r.noteRefs(call)
 	if lookup != nil {
 		r.lookups[name] = lookup
-		r.noteRefs(lookup)
-	}
-}
-
-func (r *reader) noteRefs(x *exchange) {
-	for _, row := range x.replies {
-		at, points := row.fields[ref.Name].(pointer)
-		if points && !slices.ContainsFunc(r.refs, func(known pointer) bool { return slices.Equal(known, at) }) {
-			r.refs = append(r.refs, at)
-		}
 	}
 }
 

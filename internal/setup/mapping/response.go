@@ -22,13 +22,17 @@ import (
 var ErrNotPerformed = errors.New("the mapping lists it as not performed")
 
 // Reply returns the reply that a response makes, and the line of the mapping that says so. An error says why it makes none.
-func (m *Mapping) Reply(vote *batch.Vote, status int, body []byte) (reply []byte, line int, err error) {
+func (m *Mapping) Reply(vote *batch.Vote, status int, header http.Header, body []byte) (reply []byte, line int, err error) {
 	x, err := m.exchangeOf(vote.Call, vote.Lookup)
 	if err != nil {
 		return nil, 0, err
 	}
+	replies, err := m.repliesFor(x, vote, header, body)
+	if err != nil {
+		return nil, 0, fmt.Errorf("its status is %d, and %w", status, err)
+	}
 	s := scope{call: vote.Call, request: gjson.ParseBytes(vote.Request), response: parseBody(body)}
-	for _, r := range x.replies {
+	for _, r := range replies {
 		// A bare error may be about the redelivery itself, as is the 409 for a key whose call is still under way.
 		if !slices.Contains(r.statuses, status) || vote.Redelivery && isFailure(status) && r.when == nil {
 			continue
@@ -54,17 +58,6 @@ func parseBody(body []byte) gjson.Result {
 		return gjson.ParseBytes(body)
 	}
 	return gjson.Result{}
-}
-
-// Refs returns what a body has wherever any reply of the mapping finds its ref. Zeros alone stand for none.
-func (m *Mapping) Refs(body []byte) (refs []string) {
-	response := parseBody(body)
-	for _, at := range m.refs {
-		if found, _ := at.find(response); strings.Trim(found.String(), "0-") != "" { // Of two members the first will do.
-			refs = append(refs, found.String())
-		}
-	}
-	return refs
 }
 
 // canDoWithout reports whether a reply needs no JSON, and the body is empty or only repeats the
