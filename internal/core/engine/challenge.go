@@ -5,40 +5,43 @@ import (
 	"larchfield.example/unidose/internal/core/wire/batch"
 )
 
-// A new connection may lead to another controller. So it gets no call until it has been asked about the last one
-// that was answered. If it can't repeat that reply, the calls that were answered before say nothing of it.
+// An epoch with settle gets no call until its connection has answered a challenge. Package recipient says why.
 
-// challenge is for an epoch that has just opened, or that has just come by its first answered call at second hand.
-func (e *Engine) challenge(in *instance) {
-	if w := in.Whereabouts; in.Open && in.Settle && e.hasLibrary(2) {
-		if w.Challenge, w.ChallengeTick = string(w.Answered), 0; in.Abilities.GetStore() {
-			w.Challenge = wire.StoreQuiz
-		}
-		e.putChallenge(in)
-	}
-}
-
-// putChallenge is also for each tick.
+// putChallenge follows whatever may call for one, and each tick.
 func (e *Engine) putChallenge(in *instance) {
-	w := in.Whereabouts
-	if w.GetChallenge() == "" || !in.Open || e.Halt() != "" || in.VotesKept() >= e.maxOut() {
+	controller := in.controller()
+	if _, put := controller.ChallengedAt(); put || !in.isChallenged() {
 		return
 	}
-	if w.ChallengeTick == 0 || e.timeAt(in).IsUp(w.ChallengeTick) {
-		w.ChallengeTick = max(e.state.Ticks, 1)
-		e.cast(in, batch.Vote{Quizzes: w.Challenge}.Named([]byte(w.Challenge)))
+	if e.Halt() == "" && in.VotesKept() < e.maxOut() {
+		e.cast(in, batch.Vote{Call: controller.PutChallenge(e.state.Ticks), Challenge: true})
 	}
 }
 
-func (e *Engine) gradeChallenge(in *instance, news *wire.Forwarded) {
-	w := in.Whereabouts
-	if w.GetChallenge() == "" || w.Challenge != news.Repeated && w.Challenge != news.NotRepeated {
+func (in *instance) isChallenged() bool { return in.Open && in.controller().IsChallenged() }
+
+// isChallengeOverdue shows that the instance is away, though it has no call out.
+func (e *Engine) isChallengeOverdue(in *instance) bool {
+	tick, put := in.controller().ChallengedAt()
+	return put && in.Open && e.timeAt(in).IsUp(tick)
+}
+
+// hasChallengeToWatch reports whether a tick may have to put one, or find it overdue.
+func (in *instance) hasChallengeToWatch() bool {
+	_, put := in.controller().ChallengedAt()
+	return in.isChallenged() && !(put && in.breaker.OnProbation())
+}
+
+func (e *Engine) gradeChallenge(in *instance, answer *wire.ChallengeAnswer) {
+	controller := in.controller()
+	if !controller.Awaits(answer) {
 		return
 	}
-	if w.Store = news.Store; news.NotRepeated != "" {
-		in.Forget(w.Challenge)
+	if controller.IsAnother(answer) {
+		e.interruptEarlierAttempts(in)
 	}
-	w.Challenge = ""
+	controller.Grade(answer)
+	e.putChallenge(in)
 	e.offerPlace(in)
 	e.stir(in)
 }

@@ -34,16 +34,14 @@ func (e *Engine) openEpoch(open *wire.OpenEpoch) {
 	e.shut(in, true)
 	e.noteRecipients(in, open.Restarted)
 	in.Begin(open)
+	in.controller().Connect(open)
 	e.offerPlace(in)
 	e.announceEpoch(in)
-	e.challenge(in)
+	e.putChallenge(in)
 	// No task need be woken in case the system has become ordered. Those behind a call that is out wait for its end.
-	var epochs []uint64
 	for _, call := range e.callsOut(in) {
-		epochs = append(epochs, call.Epoch)
 		e.trySettle(call)
 	}
-	in.KeepFormer(epochs)
 }
 
 func (e *Engine) closeEpoch(close *wire.CloseEpoch) {
@@ -64,10 +62,7 @@ func (e *Engine) closeEpoch(close *wire.CloseEpoch) {
 		}
 	}
 	if close.Nonce == in.Nonce {
-		e.takeNewsOfRecipient(in, close)
-	}
-	if close.Restarted && close.Nonce == in.Nonce {
-		e.noteRecipients(in, true)
+		e.takeLastNewsOfRecipient(in, close)
 	}
 	if close.Forwarded == nil {
 		return
@@ -100,7 +95,9 @@ func (e *Engine) skipTo(in *instance, number, nonce uint64) {
 	e.rouse(in)
 	e.announceEpoch(in)
 	e.shut(in, true)
+	e.noteRecipients(in, false)
 	in.SkipTo(number, nonce)
+	in.controller().Disconnect()
 }
 
 func (e *Engine) forwarded(forwarded *wire.Forwarded) {
@@ -108,21 +105,9 @@ func (e *Engine) forwarded(forwarded *wire.Forwarded) {
 	if in == nil || !in.Holds(forwarded.Nonce) || forwarded.Through >= in.NextNumber() {
 		return
 	}
-	if e.hasLibrary(2) {
-		e.takeNewsOfCalls(in, forwarded)
-	}
+	e.takeNewsOfRecipient(in, forwarded)
 	in.DropVotes(forwarded.Through)
 	in.Resize(forwarded.Window, forwarded.SureWindow)
-}
-
-func (e *Engine) takeNewsOfCalls(in *instance, news *wire.Forwarded) {
-	if news.Answered != "" {
-		in.KnowOnlyBy(news.Answered)
-	}
-	if news.JustAnswered != "" {
-		e.knowBy(in, []byte(news.JustAnswered))
-	}
-	e.gradeChallenge(in, news)
 }
 
 // unsent takes back an attempt on the word of the epoch that it was bound to, open or closed.

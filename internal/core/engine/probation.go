@@ -16,7 +16,7 @@ func (e *Engine) watch(in *instance) {
 	in.breaker.Tick(e.state.Ticks)
 	silent := in.breaker.IsSilent(e.timeAt(in), in.out.SentTicks)
 	closed := in.Phase() == outbound.Closed && e.state.Ticks >= in.breaker.LostTick()+breaker.QuietTicks
-	if silent || closed {
+	if silent || closed || e.isChallengeOverdue(in) {
 		e.putOnProbation(in)
 	}
 	e.putChallenge(in)
@@ -75,7 +75,7 @@ func (e *Engine) hearBadly(call call) {
 }
 
 func (e *Engine) takesCalls(in *instance) bool {
-	if !in.Open || e.isHeld(in.label) || in.Whereabouts.GetChallenge() != "" {
+	if !in.Open || e.isHeld(in.label) || in.controller().IsChallenged() {
 		return false
 	}
 	return !in.breaker.OnProbation() || in.Probing == 0 && e.probeIsDue(in)

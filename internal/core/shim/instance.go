@@ -113,6 +113,7 @@ func (in *instance) tend() (more bool) {
 	for _, st := range in.streams {
 		st.tendEpoch()
 		more = st.forward() || more
+		st.repeatChallengeIfDue()
 	}
 	in.spreadNews()
 	in.putQuizzes()

@@ -26,6 +26,8 @@ type outside struct {
 	hung     bool
 	wokeAt   time.Duration
 	blocking blocking
+	// answersLate says that a challenge was answered only after its connection was given up.
+	answersLate bool
 	// silentAt is when a connection last went silent, and repliedAt when any last had a reply.
 	silentAt, repliedAt time.Duration
 	// unasked counts the unasked replies that were reported, less one for each call since. It is bounded,
@@ -162,7 +164,7 @@ func (s *Shim) Flawed(number uint64, id string) {
 func (conn *connection) takeAnswer(call *sentCall, answer *wire.Reply) {
 	if call.askedAbout() {
 		conn.instance.grade(conn, answer)
-		conn.gradeChallenges(answer.Call, len(answer.Body) > 0, answer.Body)
+		conn.answerChallenges(call, answer.Body)
 	}
 	switch void := len(answer.Body) == 0; {
 	case call.isQuiz && !passes(answer):
@@ -180,7 +182,7 @@ func (conn *connection) takeAnswer(call *sentCall, answer *wire.Reply) {
 func (st *stream) report(reply *wire.Reply) {
 	named := &wire.Reply{
 		Call: reply.Call, Body: reply.Body, Unasked: reply.Unasked, Address: reply.Address, Instance: st.instance.ID,
-		Quizzed: reply.Quizzed, FailedQuiz: reply.FailedQuiz,
+		Quizzed: reply.Quizzed, Proven: reply.Proven, FailedQuiz: reply.FailedQuiz,
 	}
 	st.cell.outbox.add(&wire.Command{Kind: &wire.Command_Reply{Reply: named}})
 }
@@ -239,8 +241,10 @@ func (s *Shim) BadReply(number uint64, bad *wire.BadReply) {
 	if conn.unheard = 0; bad.Call == "" {
 		conn.garbledAt = s.now
 	}
+	if call != nil {
+		conn.answerChallenges(call, nil)
+	}
 	if call != nil && call.isQuiz {
-		conn.gradeChallenges(bad.Call, bad.Performed, nil)
 		call.stream.reportQuiz(bad.Call, bad.Abridged)
 		return
 	}

@@ -1,20 +1,17 @@
 package shim
 
 import (
-	"encoding/json"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-
+	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/core/wire/batch"
 )
 
 // A void counts only from the controller that had the call. Unless it comes on the very socket that took
-// the call, the shim holds it back and puts its question's quizzes: it asks to settle calls which
+// the call, the shim holds it back and puts its question's quizzes: it asks to settle ids which
 // that controller has answered. Only that one can repeat their replies.
 //
 // The quizzes follow the void, on its own socket if that takes more. Otherwise they go on sockets that are opened
@@ -30,9 +27,9 @@ type heldVoid struct {
 	// address is where it came from, and heardAt when.
 	address uint64
 	heardAt time.Duration
-	// lacks has the quizzes that are yet to be passed. quizzed says that any were needed.
-	lacks   []string
-	quizzed bool
+	// lacks has the quizzes that are yet to be passed. provable says that it is proven once there are none.
+	lacks    []string
+	provable bool
 	// on is the connection for those, or nil if they go apart. put says that they have gone, at putAt.
 	on    *connection
 	put   bool
@@ -40,7 +37,7 @@ type heldVoid struct {
 }
 
 func (st *stream) newVoid(call string, address uint64, quizzes string) *heldVoid {
-	return &heldVoid{stream: st, call: call, address: address, lacks: strings.Fields(quizzes), quizzed: quizzes != ""}
+	return &heldVoid{stream: st, call: call, address: address, lacks: strings.Fields(quizzes), provable: quizzes != ""}
 }
 
 // takeVoid is for one that the connection owed.
@@ -49,7 +46,7 @@ func (conn *connection) takeVoid(call *sentCall) {
 	switch {
 	case conn.instance.Sockets > 0:
 	case call.made():
-		void.lacks, void.quizzed = nil, true
+		void.lacks, void.provable = nil, true
 	default:
 		void.on, void.lacks = conn, slices.DeleteFunc(void.lacks, conn.passed.has)
 	}
@@ -66,41 +63,11 @@ func (in *instance) holdVoid(void *heldVoid) {
 }
 
 func (void *heldVoid) report() {
-	void.stream.report(&wire.Reply{Call: void.call, Address: void.address, Quizzed: void.quizzed, FailedQuiz: len(void.lacks) > 0})
+	failed := len(void.lacks) > 0
+	void.stream.report(&wire.Reply{Call: void.call, Address: void.address, Proven: void.provable && !failed, FailedQuiz: failed})
 }
 
-// storeIn returns the quiz for the database that a reply names, or "".
-func storeIn(reply []byte) string {
-	var named struct{ Ref string }
-	if json.Unmarshal(reply, &named) != nil || named.Ref == "" {
-		return ""
-	}
-	return wire.StoreQuiz + strconv.FormatUint(xxhash.Sum64String(named.Ref), 36)
-}
-
-func passes(answer *wire.Reply) bool {
-	if strings.HasPrefix(answer.Call, wire.StoreQuiz) {
-		return storeIn(answer.Body) == answer.Call
-	}
-	return len(answer.Body) > 0
-}
-
-// gradeChallenges tells each cell whose epoch began by asking about that call on this connection.
-func (conn *connection) gradeChallenges(call string, repeated bool, reply []byte) {
-	for _, st := range conn.instance.streams {
-		if e := st.epoch; e != nil && e.connection == conn && e.challenge == call {
-			news := &wire.Forwarded{NotRepeated: e.challenge}
-			if repeated {
-				news = &wire.Forwarded{Repeated: e.challenge}
-			}
-			if call == wire.StoreQuiz {
-				news.Store = storeIn(reply)
-			}
-			e.challenge = ""
-			st.tellProgress(news)
-		}
-	}
-}
+func passes(answer *wire.Reply) bool { return quizPassedBy(answer.Call, answer.Body) == answer.Call }
 
 // putQuizzes sends no more apart until the last are answered, since those left before the voids that have come meanwhile.
 func (in *instance) putQuizzes() {
@@ -184,7 +151,7 @@ func (in *instance) quizWithCalls(quiz string) {
 // reportQuiz passes on the reply to one of the stream's quizzes, which may be the only sign of a second performance.
 // The call may be another cell's.
 func (st *stream) reportQuiz(call string, reply []byte) {
-	if len(reply) == 0 || strings.HasPrefix(call, wire.StoreQuiz) {
+	if len(reply) == 0 || callid.IsStore(call) {
 		return
 	}
 	for _, to := range st.instance.streams {

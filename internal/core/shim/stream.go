@@ -38,8 +38,6 @@ type stream struct {
 
 // An epoch is the right to forward one numbered run of calls.
 type epoch struct {
-	// challenge is the answered call that its cell has asked about, until the connection answers.
-	challenge     string
 	number, nonce uint64
 	// secret is what the nonce is made from. Only the replicas are shown it.
 	secret uint64
@@ -56,6 +54,7 @@ type epoch struct {
 	covered      uint64
 	uncoveredFor int
 	news         toldNews
+	challenge    challenge
 }
 
 type progress struct {

@@ -81,8 +81,10 @@ type setup struct {
 }
 
 type systemSetup struct {
-	name                   string
-	ordered, settle        bool
+	name            string
+	ordered, settle bool
+	// store counts only with settle.
+	store                  bool
 	shims, sockets         int
 	minLatency, maxLatency time.Duration
 	vendor                 vendorSetup
@@ -107,7 +109,7 @@ func calmSetup(load *workload.Workload) setup {
 	}
 	for _, name := range load.App.Systems() {
 		s.systems = append(s.systems, systemSetup{
-			name: name, ordered: true, settle: true, shims: 1,
+			name: name, ordered: true, settle: true, store: true, shims: 1,
 			minLatency: standin.MinLatency.Duration, maxLatency: standin.MaxLatency.Duration,
 		})
 	}
@@ -145,6 +147,7 @@ func drawSetup(load *workload.Workload, seed uint64) setup {
 			system.shims++
 		}
 	}
+	s.drawStores(seed)
 	s.drawZones(seed)
 	s.drawDeferral(seed)
 	s.drawBadRepliesOnly(seed)

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"math/rand/v2"
-	"os"
 	"slices"
 
 	"larchfield.example/unidose/internal/core/outside"
@@ -12,8 +11,13 @@ import (
 // A spare takes the place of a controller that has crashed. It has the same address and the same goods, and
 // knows none of the earlier calls. The system's log goes on, so the audit sees what both have done.
 
-// hasStores gives each system with settle the ability store too. It stands in for a part of the setup.
-var hasStores = os.Getenv("SIM_STORE") != ""
+// drawStores has its own source of chance, so that it changes no other choice of a run.
+func (s *setup) drawStores(seed uint64) {
+	random := rand.New(rand.NewPCG(seed, 610105))
+	for i := range s.systems {
+		s.systems[i].store = random.IntN(2) == 0
+	}
+}
 
 // drawSpares has its own source of chance, so other runs are not changed by it. With this
 // source none of the seeds in testdata/failed-seeds.txt that are older than it is among its runs.

@@ -5,10 +5,9 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
-	"strings"
 	"time"
 
-	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/wire/batch"
 	"larchfield.example/unidose/internal/ops/standin"
 	"larchfield.example/unidose/internal/setup/config"
@@ -56,7 +55,7 @@ type system struct {
 
 func newSystem(w *world, described systemSetup) *system {
 	s := &system{spec: &config.System{
-		Name: described.name, Ordered: described.ordered, Settle: described.settle, Sockets: described.sockets,
+		Name: described.name, Ordered: described.ordered, Settle: described.settle, Store: new(described.settle && described.store), Sockets: described.sockets,
 		Standin: &config.Standin{
 			Seed:       w.random.Uint64(),
 			MinLatency: config.Duration{Duration: described.minLatency}, MaxLatency: config.Duration{Duration: described.maxLatency},
@@ -82,6 +81,9 @@ func (s *system) boot() {
 	}
 	if err != nil {
 		s.w.fail("%s can't start: %v", s, err)
+	}
+	if s.spec.HasStore() {
+		model.Store = fmt.Sprint(s.name, " ", s.spares)
 	}
 	s.model, s.settlers = model, map[string][]*connection{}
 }
@@ -183,10 +185,6 @@ func (s *system) serves(c *connection) bool {
 
 func (s *system) settle(from *connection, call string) {
 	w := s.w
-	if strings.HasPrefix(call, wire.StoreQuiz) {
-		from.reply(call, fmt.Appendf(nil, `{"ref":"database %d"}`, s.spares))
-		return
-	}
 	answer, underway, err := s.model.Settle(call)
 	w.logf("%s settles %s: void %v, under way %v", s, call, answer.Void, underway)
 	switch {
@@ -204,6 +202,8 @@ func (s *system) settle(from *connection, call string) {
 				c.readAll()
 			}
 		}
+	case callid.IsStore(call):
+		from.reply(call, answer.Reply)
 	default:
 		w.reached["settled as performed"]++
 		from.reply(call, answer.Reply)

@@ -231,7 +231,9 @@ func (p *pool) serve(first net.Conn) {
 func (p *pool) use(socket *idleSocket, call *exchange) *idleSocket {
 	// A call that hangs keeps its socket, in case the reply is merely late.
 	overdue := time.AfterFunc(p.CallTime, func() {
-		p.wear()
+		if !call.vote.Challenge { // Only the shim's core knows how long that may take.
+			p.wear()
+		}
 		call.dropSuccessor()
 	})
 	spare := context.AfterFunc(p.closed, func() { socket.Close() })
@@ -265,9 +267,6 @@ func (c *Connector) word(ctx context.Context, vote *batch.Vote) (*http.Request, 
 	request, err := c.dialect().request(ctx, vote)
 	if err != nil {
 		return nil, err
-	}
-	if c.API != nil {
-		c.awaited.swap(asMentioned(vote.Call), true)
 	}
 	if request.Host = c.System.Host(); request.UserAgent() == "" {
 		request.Header.Set("User-Agent", c.Application)

@@ -41,6 +41,26 @@ func (c *Cell) Open(system string, abilities Abilities) {
 	c.Commit(&wire.Command{Kind: &wire.Command_OpenEpoch{OpenEpoch: &wire.OpenEpoch{
 		System: last.System, Instance: wire.InstanceID(last.Instance), Number: number, Nonce: number, Ordered: abilities&Ordered != 0, Settle: abilities&Settle != 0,
 	}}})
+	c.PassChallenge(system)
+}
+
+// PassChallenge has the open epoch's connection repeat the reply that it was asked for, if any.
+func (c *Cell) PassChallenge(system string) {
+	c.t.Helper()
+	c.AnswerChallenge(system, c.Epoch(system).Whereabouts.Challenge)
+}
+
+// AnswerChallenge says which quiz the open epoch's connection would pass, or "" for none. It does nothing if no challenge is out.
+func (c *Cell) AnswerChallenge(system, quiz string) {
+	c.t.Helper()
+	epoch := c.Epoch(system)
+	if epoch.Whereabouts.ChallengeTick == 0 {
+		return
+	}
+	c.Commit(&wire.Command{Kind: &wire.Command_Forwarded{Forwarded: &wire.Forwarded{
+		System: epoch.System, Instance: wire.InstanceID(epoch.Instance), Nonce: epoch.Nonce, Through: max(epoch.Forwarded, 1), Window: epoch.Window, SureWindow: epoch.SureWindow,
+		Challenge: &wire.ChallengeAnswer{Call: epoch.Whereabouts.Challenge, Quiz: quiz},
+	}}})
 }
 
 // Close closes the system's epoch as a leader does, knowing nothing of its calls.
@@ -99,7 +119,7 @@ func (c *Cell) Reply(system, id, body string) {
 // ReplyTo answers a call, as the instance that serves its hospital.
 func (c *Cell) ReplyTo(call, body string) {
 	c.t.Helper()
-	reply := &wire.Reply{Call: call, Body: []byte(body)}
+	reply := &wire.Reply{Call: call, Body: []byte(body), Proven: body == Void}
 	hospital, _, system := callid.Parse(call)
 	for instance := range c.InstancesOf(hospital) {
 		if instance.Listing().System == system {
