@@ -26,7 +26,7 @@ func TestAStolenShimKeyCannotVoidALiveCall(t *testing.T) {
 		if releases = bytes.Count(log, []byte("\n")); releases > 1 {
 			t.Fatalf("the dose was released %d times", releases)
 		}
-		void := &wire.Reply{Call: fmt.Sprintf("a:1:h900:o1:cabinet:%d", max(1, releases))}
+		void := &wire.Reply{Call: fmt.Sprintf("a:1:h900:o1:cabinet:%d", max(1, releases)), Proven: true}
 		report := &wire.Report{Id: id, Sections: wire.SectionsOf(&wire.Command{Kind: &wire.Command_Reply{Reply: void}})}
 		conn := c.dialAs(c.deployment.Dir, "shim-cabinet", follower, transport.Messages)
 		_, _ = conn.Write(frame(wire.Marshal(&wire.FromShim{Reports: []*wire.Report{report}}))) // The real shim may have cut in.

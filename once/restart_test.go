@@ -166,6 +166,7 @@ func (c *cell[R]) drawNews(random *rand.Rand, ids []string) (news []*wire.Comman
 			news = append(news, &wire.Command{Kind: &wire.Command_CloseEpoch{CloseEpoch: &wire.CloseEpoch{System: system, Number: epoch.Number, Nonce: epoch.Nonce}}})
 		case draw < 6:
 			forwarded := &wire.Forwarded{System: system, Nonce: epoch.Nonce, Through: epoch.Forwarded + uint64(len(epoch.Stream()))}
+			forwarded.Challenge = &wire.ChallengeAnswer{Call: epoch.Whereabouts.Challenge, Quiz: epoch.Whereabouts.Challenge}
 			news = append(news, &wire.Command{Kind: &wire.Command_Forwarded{Forwarded: forwarded}})
 		}
 	}

@@ -46,10 +46,12 @@ func awayFrom(t *testing.T, orders int) *queuedBilling {
 
 func (q *queuedBilling) comeBack(settle bool) {
 	q.apply(&wire.Command{Kind: &wire.Command_OpenEpoch{OpenEpoch: &wire.OpenEpoch{System: "billing", Number: 2, Nonce: 2, Settle: settle}}})
+	repeated := &wire.ChallengeAnswer{Call: q.Epoch("billing").Whereabouts.Challenge, Quiz: q.Epoch("billing").Whereabouts.Challenge}
+	q.apply(&wire.Command{Kind: &wire.Command_Forwarded{Forwarded: &wire.Forwarded{System: "billing", Nonce: 2, Challenge: repeated}}})
 }
 
 func (q *queuedBilling) reply(call, body string) {
-	q.apply(&wire.Command{Kind: &wire.Command_Reply{Reply: &wire.Reply{Call: call, Body: []byte(body)}}})
+	q.apply(&wire.Command{Kind: &wire.Command_Reply{Reply: &wire.Reply{Call: call, Body: []byte(body), Proven: body == et.Void}}})
 }
 
 // work lets one tick pass, in which billing performs up to that many calls.
@@ -63,7 +65,7 @@ func (q *queuedBilling) work(calls int) {
 		}
 		if len(vote.Request) > 0 {
 			q.queue = append(q.queue, vote.Call)
-		} else if !q.performed[vote.Call] {
+		} else if !vote.Challenge && !q.performed[vote.Call] {
 			q.queue = slices.DeleteFunc(q.queue, func(call string) bool { return call == vote.Call })
 			q.reply(vote.Call, et.Void)
 		}

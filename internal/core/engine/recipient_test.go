@@ -173,7 +173,9 @@ func TestAConnectionGetsNoCallUntilItHasAnsweredItsChallenge(t *testing.T) {
 		c.Dispense(c.Order("done", "ann", "saline"))
 		openCabinet(c, &wire.OpenEpoch{Address: oldAddress})
 		c.Place(c.Order("next", "bob", "aspirin"), et.Free)
-		c.WantSent("cabinet", "settle done")
+		if votes := c.Epoch("cabinet").Stream(); len(votes) != 1 || !votes[0].Challenge || votes[0].Call != c.Call("cabinet", "done", 1) {
+			t.Fatalf("the votes are %v", votes)
+		}
 		c.TimeOut()
 		c.WantSent("cabinet")
 		if !c.Epoch("cabinet").Health.Probation {
@@ -197,7 +199,6 @@ func TestAReplyFromAnEarlierEpochIsAQuizOnlyOnceTheConnectionHasRepeatedIt(t *te
 			c.Close("cabinet")
 		}
 		c.Reply("cabinet", "old", et.Released)
-		c.PassChallenge("cabinet")
 		restartCabinetInPlace(c)
 		wantQuizzes(t, c, map[bool][]string{true: {"old"}}[repeats]...)
 	}
@@ -261,7 +262,6 @@ func TestAVoidThatWasNeverQuizzedDoesNotCountOnceItsRecipientIsKnown(t *testing.
 	restartCabinetInPlace(c)
 	c.WantSent("cabinet", "settle lost", "settle performed")
 	c.Reply("cabinet", "performed", et.Released)
-	c.PassChallenge("cabinet")
 	voidUnquizzed(c, "lost")
 	c.Tick(100 * time.Millisecond)
 	wantQuizzes(t, c, "performed")
@@ -274,7 +274,6 @@ func TestAReplyInALaterEpochRevealsNoRecipient(t *testing.T) {
 	restartCabinetInPlace(c)
 	c.WantSent("cabinet", "settle lost", "settle spares")
 	c.Reply("cabinet", "spares", et.Released)
-	c.PassChallenge("cabinet")
 	voidUnquizzed(c, "lost")
 	wantLeftToAPerson(t, c)
 }

@@ -20,7 +20,7 @@ func TestOnlyAShimThatCanKnowMayReportACall(t *testing.T) {
 	c := et.New(t)
 	report := func(shim, body string, want engine.Refusal) {
 		t.Helper()
-		reply := &wire.Reply{Call: c.Call("cabinet", "o1", 1), Body: []byte(body), Shim: shim}
+		reply := &wire.Reply{Call: c.Call("cabinet", "o1", 1), Body: []byte(body), Shim: shim, Proven: true}
 		if got := c.Commit(&wire.Command{Kind: &wire.Command_Reply{Reply: reply}}).Refusal; got != want {
 			t.Fatalf("%q from the %s shim met refusal %d, want %d", body, shim, got, want)
 		}

@@ -57,8 +57,12 @@ func (c *Cell) AnswerChallenge(system, quiz string) {
 	if epoch.Whereabouts.ChallengeTick == 0 {
 		return
 	}
+	through := epoch.Forwarded
+	if votes := epoch.Stream(); len(votes) > 0 && votes[0].Challenge {
+		through++
+	}
 	c.Commit(&wire.Command{Kind: &wire.Command_Forwarded{Forwarded: &wire.Forwarded{
-		System: epoch.System, Instance: wire.InstanceID(epoch.Instance), Nonce: epoch.Nonce, Through: max(epoch.Forwarded, 1), Window: epoch.Window, SureWindow: epoch.SureWindow,
+		System: epoch.System, Instance: wire.InstanceID(epoch.Instance), Nonce: epoch.Nonce, Through: through, Window: epoch.Window, SureWindow: epoch.SureWindow,
 		Challenge: &wire.ChallengeAnswer{Call: epoch.Whereabouts.Challenge, Quiz: quiz},
 	}}})
 }
@@ -73,7 +77,7 @@ func (c *Cell) Close(system string) {
 }
 
 // WantSent checks the votes for a system since the last check, and returns their
-// requests. Each is named by its order's id, after "settle", "lookup" or "redeliver" if it is no call.
+// requests. Each is named by its order's id, after "settle", "lookup" or "redeliver" if it is no call. A challenge is left out.
 func (c *Cell) WantSent(system string, want ...string) (requests []string) {
 	c.t.Helper()
 	epoch := c.Epoch(system)
@@ -81,6 +85,8 @@ func (c *Cell) WantSent(system string, want ...string) (requests []string) {
 	for _, vote := range epoch.Stream() {
 		_, id, _ := callid.Parse(vote.Call)
 		switch {
+		case vote.Challenge:
+			continue
 		case len(vote.Request) == 0:
 			id = "settle " + id
 		case vote.Lookup:
@@ -94,7 +100,7 @@ func (c *Cell) WantSent(system string, want ...string) (requests []string) {
 		c.t.Fatalf("%s was sent %q, want %q", system, got, want)
 	}
 	c.Commit(&wire.Command{Kind: &wire.Command_Forwarded{Forwarded: &wire.Forwarded{
-		System: epoch.System, Instance: wire.InstanceID(epoch.Instance), Nonce: epoch.Nonce, Through: epoch.Forwarded + uint64(len(got)), Window: epoch.Window,
+		System: epoch.System, Instance: wire.InstanceID(epoch.Instance), Nonce: epoch.Nonce, Through: epoch.Forwarded + uint64(len(epoch.Stream())), Window: epoch.Window,
 	}}})
 	return requests
 }
@@ -116,15 +122,19 @@ func (c *Cell) Reply(system, id, body string) {
 	c.ReplyTo(c.Call(system, id, 1), body)
 }
 
-// ReplyTo answers a call, as the instance that serves its hospital.
+// ReplyTo answers a call, as the instance that serves its hospital. That also passes any challenge.
 func (c *Cell) ReplyTo(call, body string) {
 	c.t.Helper()
 	reply := &wire.Reply{Call: call, Body: []byte(body), Proven: body == Void}
 	hospital, _, system := callid.Parse(call)
+	label := ""
 	for instance := range c.InstancesOf(hospital) {
 		if instance.Listing().System == system {
-			reply.Instance = instance.ID()
+			reply.Instance, label = instance.ID(), instance.Label()
 		}
 	}
 	c.Commit(&wire.Command{Kind: &wire.Command_Reply{Reply: reply}})
+	if label != "" {
+		c.PassChallenge(label)
+	}
 }
