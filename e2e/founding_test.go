@@ -6,7 +6,9 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
+	"larchfield.example/unidose/internal/setup/charter"
 	"larchfield.example/unidose/internal/setup/config"
 )
 
@@ -41,6 +43,35 @@ func moveData(d *config.Deployment) {
 	for i, replica := range d.Cells[0].Replicas {
 		d.Cells[0].Replicas[i].Data = filepath.Join(d.Dir, "elsewhere", replica.Name)
 	}
+}
+
+func TestAFolderThatIsInstalledAgainAfterItsHourFoundsNoCellBesideARealSystem(t *testing.T) {
+	image := t.TempDir()
+	c := startCell(t, func(d *config.Deployment) {
+		d.Systems[1].Real = true
+		must(t, os.CopyFS(image, os.DirFS(filepath.Join(d.Dir, "data", ".charters"))))
+	})
+	order := newOrder("lost", "bob", "d0003", 1)
+	c.caller.place("a1", order)
+
+	charters := filepath.Join(c.deployment.Dir, "data", ".charters")
+	must(t, os.RemoveAll(charters))
+	must(t, os.CopyFS(charters, os.DirFS(image)))
+	for _, replica := range replicas { // So it is as with a snapshot of the volume, which no file's date gives away.
+		must(t, charter.NoteOrigin(filepath.Join(charters, replica), time.Now().Add(-61*time.Minute)))
+	}
+	c.loseEveryDisk()
+	c.awaitStatus("if it has never served, run `unidose found`")
+	if got := c.caller.put("a1", order); got.status != http.StatusServiceUnavailable {
+		t.Fatalf("a resend got %v", got)
+	}
+	log, err := os.ReadFile(c.cabinetLog())
+	if must(t, err); strings.Count(string(log), ":lost:") != 1 {
+		t.Errorf("the cabinet's log is %s", log)
+	}
+
+	c.found() // It can't be told from a first start that is late.
+	c.awaitServing()
 }
 
 func TestACellIsFoundedOnceAndBlankDisksAreThenFenced(t *testing.T) {

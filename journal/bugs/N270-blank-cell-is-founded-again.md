@@ -35,3 +35,6 @@ A folder that is renamed keeps its charters. Those of an earlier build's `init` 
 
 **Still open, and no fix is possible:** a copy that is installed at another path for the second time, or a snapshot of the volume. With every witness lost, each is just what the first installation was, and that must serve.
 So is any copy on a file system that keeps no time of creation. `testdata/known-bugs/run N270` plays the first.
+
+**Closed** by [the lapse of the right to found](../real-systems.md#the-right-to-found-lapses). What is left has a proof, which was checked anew, and is a sentence of the fault model.
+The reproduction is now `TestAFolderThatIsInstalledAgainAfterItsHourFoundsNoCellBesideARealSystem`.

@@ -29,7 +29,8 @@ import (
 //
 //	p.Connect(cmd, func(ctx context.Context, replicas *onceclient.Client) error { ... })
 //
-// The method Submit then sends a [Submission], and prints its record.
+// The method Submit then sends a [Submission], and prints its record. The method RequireIfReal
+// demands flags whose defaults suit only stand-ins.
 type Program = cli.Program
 
 // Option adds to a program. To add flags to resolve, see [once.Recovery].

@@ -30,8 +30,11 @@ func newOrderCommand(p *oncecli.Program) *cobra.Command {
 		Use:     "order DIR",
 		Short:   "Place one order and print its final record",
 		Long: `Place one order and print its final record. The exit status is 0 if the order
-was acknowledged, whether it was dispensed or rejected.`,
-		Example: "  unidose order run --hospital h017 --patient p42 --cabinet c03 --drug d0013 --quantity 2",
+was acknowledged, whether it was dispensed or rejected.
+
+If the cabinet is a real one, --cabinet and --order-id are required. Otherwise a
+drawer that nobody named could open, and a repeat would be a second dose.`,
+		Example: "  unidose order run --hospital h017 --order-id o-1 --patient p42 --cabinet c03 --drug d0013 --quantity 2",
 		Args:    cobra.ExactArgs(1),
 	}
 	flags := cmd.Flags()
@@ -46,6 +49,9 @@ was acknowledged, whether it was dispensed or rejected.`,
 		cobra.CheckErr(cmd.MarkFlagRequired(name))
 	}
 	p.Connect(cmd, func(ctx context.Context, replicas *onceclient.Client) error {
+		if err := p.RequireIfReal(cmd, []string{"cabinet"}, "cabinet", "order-id"); err != nil {
+			return err
+		}
 		id = cmp.Or(id, "o-"+rand.Text())
 		if order.OrderedAt.IsZero() {
 			order.OrderedAt = time.Now().UTC().Truncate(time.Second)

@@ -30,6 +30,9 @@ type instance struct {
 
 func readDuty(deployment *config.Deployment, systemName, name string, apis connector.APIs) (d duty, err error) {
 	d.deployment = deployment
+	for _, warning := range deployment.Warnings {
+		slog.Warn(warning)
+	}
 	systems := slices.DeleteFunc(deployment.Fronted(name), func(system *config.System) bool { return system.Name != systemName })
 	for _, system := range systems {
 		timing := deployment.TimingOf(system)

@@ -16,13 +16,14 @@ import (
 func (p *Program) newFoundCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "found DIR",
-		Short: "Let new cells on other machines serve, once their replicas have first started",
+		Short: "Let new cells serve that could not found themselves, once their replicas have started",
 		Long: `A cell that starts on blank disks is fenced, since it may have lost all that it had.
 Only "init" and "grow" give the right to be a new cell, and it is used once. They leave
 it in DIR/data, and no bundle holds it.
 
-Replicas that run from that very DIR use it by themselves. If they run from bundles, or
-DIR was put back from a copy, start all five and then run this on that DIR.
+Replicas that run from that very DIR use it by themselves. They don't if they run from
+bundles, if DIR was put back from a copy, or if a system is real and they first start
+over an hour later. Then start all five, and run this on that DIR.
 It founds each cell whose right is still there. You attest that it has never served:
 a cell that has lost its disks needs "unfence" instead.`,
 		Example: "  {name} found run",

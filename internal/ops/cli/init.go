@@ -26,6 +26,10 @@ shim for each outside system, on 127.0.0.1. A system with no --outside gets a
 stand-in. One that is not on loopback needs ,tls after its address, or else
 ,insecure to say that its network is trusted.
 
+A system is real if it is not on loopback, or has ,real as one behind a tunnel
+must. Beside a real system, each stand-in must be asked for, as SYSTEM=standin.
+Add an ability, such as ,settle, only if the system's makers say that it has it.
+
 A system may have many instances, each with its own --outside. One serves the
 {tenant}s after its for=, or with no for= all that no other has.
 
@@ -34,7 +38,7 @@ bundle that holds only its own keys: see docs/operating/deploying.md. Once the n
 run, give "{name} found".`,
 		Example: `  {name} init run
   {name} init run --hosts hosts.toml --data /var/lib/{name}
-  {name} init run --base-port 9000 --outside {system}=10.0.0.7:4100,ordered,settle,tls
+  {name} init run --base-port 9000 --outside {system}=10.0.0.7:4100,tls
   {name} init run --outside {system}/east=10.0.0.7:4100,tls,for=a1+a2 --outside {system}/west=10.1.0.7:4100,tls
   {name} init run --outside {system}={system}.example:443,http,tls --standin-protocol mllp`,
 		Args: cobra.ExactArgs(1),
@@ -72,13 +76,16 @@ run, give "{name} found".`,
 						p.App.Name, system.Name, system.Standin.Name)
 				}
 			}
-			if err := checkMappings(cmd, d); err != nil {
+			if err := checkSystems(cmd, d); err != nil {
 				return err
 			}
 			if hosts != "" && !options.Standby {
 				fmt.Fprintln(cmd.ErrOrStderr(), p.App.Say("The shims have no standbys, so the loss of a shim's zone fails {task}s. They get them if hosts in two zones run shims."))
 			}
 			next := p.App.Name + " up " + args[0]
+			if d.RealSystems() != nil {
+				next += fmt.Sprintf("\nIf that is over an hour from now, then also: %s found %s", p.App.Name, args[0])
+			}
 			if hosts != "" {
 				next = fmt.Sprintf("copy %s to each host, and there: %s up BUNDLE --host HOST\nThen here, once: %[2]s found %s",
 					layout.BundleDir(args[0], "HOST"), p.App.Name, args[0])
@@ -97,7 +104,7 @@ run, give "{name} found".`,
 	// Total ordering is off by default. config.Deployment.Ordering says what it gains, why it is off
 	// and when to turn it on, from journal/ordering.md.
 	flags.StringVar(&options.Ordering, "ordering", config.OrderingLanes, "lanes or total")
-	flags.StringArrayVar(&outside, "outside", nil, "an existing system, as `"+layout.OutsideForm+"`; give it once for each")
+	flags.StringArrayVar(&outside, "outside", nil, "an existing system, as `"+layout.OutsideForm+"`, or SYSTEM=standin; give it once for each")
 	flags.StringVar(&options.Protocol, "standin-protocol", config.ProtocolLines, "what the stand-ins speak: lines, http or mllp")
 	// --standin-tls has the shims use TLS as they would with a real system. No gain was measured, and
 	// no journal entry covers it or says why it is off. Turn it on to rehearse that, or if stand-ins

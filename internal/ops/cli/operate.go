@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"strings"
 	"time"
 
@@ -38,6 +39,21 @@ func (p *Program) Connect(cmd *cobra.Command, work func(context.Context, *oncecl
 	p.operate(cmd, func(ctx context.Context, _ *config.Deployment, replicas *onceclient.Client) error {
 		return work(ctx, replicas)
 	})
+}
+
+// RequireIfReal returns an error if one of those systems is real and one of those flags was not given.
+// cmd's first argument names the deployment.
+func (p *Program) RequireIfReal(cmd *cobra.Command, systems []string, flags ...string) error {
+	deployment, err := config.Load(p.App, cmd.Flags().Arg(0))
+	if err != nil {
+		return err
+	}
+	real := slices.DeleteFunc(deployment.RealSystems(), func(system string) bool { return !slices.Contains(systems, system) })
+	missing := slices.DeleteFunc(slices.Clone(flags), cmd.Flags().Changed)
+	if len(real) == 0 || len(missing) == 0 {
+		return nil
+	}
+	return fmt.Errorf("nothing was sent: give --%s, since the system %s is real", strings.Join(missing, " and --"), real[0])
 }
 
 // operateAtLength is operate for work of any length, whose patience is for each request.

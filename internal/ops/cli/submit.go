@@ -27,9 +27,12 @@ rejected, and 1 if it failed or its fate is unknown.`,
 	}
 	flags := cmd.Flags()
 	tenant := flags.String(p.App.Words.Tenant, "", "the {tenant}'s `ID` (required)")
-	id := flags.String("id", "", "the {task}'s `ID` (default: a random one)")
+	id := flags.String("id", "", "the {task}'s `ID` (default: a random one, unless a system is real)")
 	cobra.CheckErr(cmd.MarkFlagRequired(p.App.Words.Tenant))
 	p.Connect(cmd, func(ctx context.Context, replicas *onceclient.Client) (err error) {
+		if err := p.RequireIfReal(cmd, p.App.Systems(), "id"); err != nil { // Run again, the command would make a second task.
+			return err
+		}
 		request := json.RawMessage(flags.Arg(1))
 		if flags.NArg() == 1 {
 			if request, err = textfile.ReadAll(cmd.InOrStdin()); err != nil {

@@ -29,7 +29,7 @@ others keep running. "{name} nodes DIR" shows the command that brings it back.`,
 			if err != nil {
 				return err
 			}
-			if err := checkMappings(cmd, d); err != nil {
+			if err := checkSystems(cmd, d); err != nil {
 				return err
 			}
 			only := func(node config.Node) bool {

@@ -3,6 +3,7 @@
 package charter
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -48,31 +49,42 @@ func Spend(folder string) error {
 	return durable.SyncFolder(folder)
 }
 
-// originFile says where a folder's charter was made, and which file it is.
+// originFile says which file a folder's charter is and when it was granted, and on its next line where.
 const originFile = "origin"
 
-func originOf(folder string) (created, place string, err error) {
+// An Origin is what was noted of a charter as it was granted.
+type Origin struct {
+	// GrantedAt is zero if that is not known.
+	GrantedAt time.Time
+	// IsPutBack says that a copy stands in the very place of that charter, which may so have been used.
+	// One in another place is how a new deployment is installed.
+	IsPutBack bool
+}
+
+func whichFile(folder string) (created, place string, err error) {
 	place, err = filepath.Abs(folder)
 	return durable.CreatedAt(filepath.Join(folder, File)).UTC().Format(time.RFC3339Nano), place, err
 }
 
-// MarkOriginal is for IsPutBack.
-func MarkOriginal(folder string) error {
-	created, place, err := originOf(folder)
+// NoteOrigin is for ReadOrigin.
+func NoteOrigin(folder string, grantedAt time.Time) error {
+	created, place, err := whichFile(folder)
 	if err != nil {
 		return err
 	}
-	return durable.Replace(filepath.Join(folder, originFile), strings.NewReader(created+"\n"+place))
+	note := fmt.Sprintf("%s %s\n%s", created, grantedAt.UTC().Format(time.RFC3339), place)
+	return durable.Replace(filepath.Join(folder, originFile), strings.NewReader(note))
 }
 
-// IsPutBack reports whether a copy stands in the very place of the marked charter, which may so have been used.
-// One in another place is how a new deployment is installed.
-func IsPutBack(folder string) (bool, error) {
-	marked, err := os.ReadFile(filepath.Join(folder, originFile))
+// ReadOrigin returns the zero Origin if none was noted.
+func ReadOrigin(folder string) (Origin, error) {
+	note, err := os.ReadFile(filepath.Join(folder, originFile))
 	if errors.Is(err, fs.ErrNotExist) {
-		return false, nil
+		return Origin{}, nil
 	}
-	created, place, unplaced := originOf(folder)
-	wasCreated, wasIn, _ := strings.Cut(string(marked), "\n")
-	return place == wasIn && created != wasCreated, errors.Join(err, unplaced)
+	created, place, unplaced := whichFile(folder)
+	dates, wasIn, _ := strings.Cut(string(note), "\n")
+	wasCreated, granted, _ := strings.Cut(dates, " ")
+	grantedAt, _ := time.Parse(time.RFC3339, cmp.Or(granted, wasCreated)) // An error leaves zero.
+	return Origin{grantedAt, place == wasIn && created != wasCreated}, errors.Join(err, unplaced)
 }

@@ -19,6 +19,8 @@ type Deployment struct {
 	App *app.Definition `toml:"-"`
 	// Dir is the absolute path of the folder that holds the file.
 	Dir string `toml:"-"`
+	// Warnings are about what the file says and Load did not take.
+	Warnings []string `toml:"-"`
 
 	// ID is random, and tells this deployment's disks from any other's.
 	ID string `toml:"id"`
@@ -112,6 +114,11 @@ type System struct {
 	Tenants []string `toml:"-"`
 	Retired bool     `toml:"-"`
 	Address string   `toml:"address"`
+	// Real marks a system that acts on the world though it is on loopback, as one behind a tunnel does. It is
+	// read through IsReal. It is off because a system on loopback is most often a mock. See journal/real-systems.md.
+	Real bool `toml:"real"`
+	// SimulatedAt, if set, says that the table's abilities are those of a stand-in at that host.
+	SimulatedAt string `toml:"simulated_at"`
 	// Timing is read through Deployment.TimingOf.
 	Timing SystemTiming `toml:"timing"`
 	// Ordered says that the system performs a connection's calls as they arrive, so a lane may have

@@ -45,6 +45,7 @@ func parse(a *app.Definition, dir string, text []byte) (*Deployment, error) {
 	for i := range d.Systems {
 		d.Systems[i].DefaultProtocol()
 	}
+	d.dropStandinsAbilities()
 	d.Dir = dir
 	d.resolvePaths()
 	if err := d.Validate(); err != nil {

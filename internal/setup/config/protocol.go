@@ -68,10 +68,7 @@ func (s *System) Host() string {
 }
 
 // OnLoopback reports whether calls to the system stay on the shim's machine.
-func (s *System) OnLoopback() bool {
-	host, _, _ := net.SplitHostPort(s.Address) // A bad address has no host, and is reported elsewhere.
-	return IsLoopback(host)
-}
+func (s *System) OnLoopback() bool { return IsLoopback(s.machine()) }
 
 // HasStore reports whether the system names its database. A stand-in with settle does, unless its table says otherwise.
 func (s *System) HasStore() bool {
@@ -96,8 +93,8 @@ func (v *validator) protocol(s System, cells []Cell) {
 	if v.app.Openers[s.Name] != nil {
 		known = append(known, ProtocolGo)
 	}
-	isReal := s.Protocol == ProtocolREST || s.Protocol == ProtocolGo
-	v.require(s.Standin == nil || !isReal, "%sprotocol: no stand-in speaks %s, so remove its system.standin table", at, s.Protocol)
+	isVendors := s.Protocol == ProtocolREST || s.Protocol == ProtocolGo
+	v.require(s.Standin == nil || !isVendors, "%sprotocol: no stand-in speaks %s, so remove its system.standin table", at, s.Protocol)
 	v.require(slices.Contains(known, s.Protocol), "%sprotocol: %q is not one of %v", at, s.Protocol, known)
 	// Calls carry private data, and the rules would act on a forged reply.
 	v.require(s.TLS != nil || s.Insecure || s.OnLoopback(),

@@ -3,6 +3,7 @@ package layout
 import (
 	"errors"
 	"path/filepath"
+	"time"
 
 	"larchfield.example/unidose/internal/setup/charter"
 	"larchfield.example/unidose/internal/setup/config"
@@ -22,7 +23,7 @@ func grantCharters(d *config.Deployment, cells ...config.Cell) error {
 			if err := charter.Grant(charterFolder(d, replica), d.ID, replica.Name); err != nil {
 				return err
 			}
-			if err := charter.MarkOriginal(charterFolder(d, replica)); err != nil {
+			if err := charter.NoteOrigin(charterFolder(d, replica), time.Now()); err != nil {
 				return err
 			}
 		}
@@ -30,8 +31,28 @@ func grantCharters(d *config.Deployment, cells ...config.Cell) error {
 	return nil
 }
 
-// errCopiedCharter leaves the founding to a person, who alone can know whether the original has been used.
-var errCopiedCharter = errors.New("its charter is a copy, so the cell may have been founded before")
+// charterLife is for how long a replica may take its charter by itself, if a system is real. A copy of
+// the deployment's folder that is installed again after a loss looks new in all but its age.
+const charterLife = time.Hour
+
+// These leave the founding to a person, who alone can know whether the cell has served.
+var (
+	errCopiedCharter = errors.New("its charter is a copy, so the cell may have been founded before")
+	errLapsedCharter = errors.New("a system is real and its charter is not from the last hour, so the cell may have been founded before")
+)
+
+func checkOrigin(d *config.Deployment, folder string) error {
+	origin, err := charter.ReadOrigin(folder)
+	switch {
+	case err != nil:
+		return err
+	case origin.IsPutBack:
+		return errCopiedCharter
+	case d.RealSystems() != nil && time.Since(origin.GrantedAt).Abs() > charterLife:
+		return errLapsedCharter
+	}
+	return nil
+}
 
 // TakeCharter moves a replica's charter, if one waits, to its disk. It comes before that disk is opened.
 // So a crash that leaves two is harmless: the next start comes here again before either is used.
@@ -40,10 +61,8 @@ func TakeCharter(d *config.Deployment, replica config.Replica) error {
 	if held, err := charter.Held(from, d.ID, replica.Name); !held {
 		return err
 	}
-	if putBack, err := charter.IsPutBack(from); err != nil {
+	if err := checkOrigin(d, from); err != nil {
 		return err
-	} else if putBack {
-		return errCopiedCharter
 	}
 	err := charter.Grant(replica.Data, d.ID, replica.Name)
 	if err == nil {

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"larchfield.example/unidose/internal/setup/charter"
 	"larchfield.example/unidose/internal/setup/config"
@@ -99,6 +100,55 @@ func TestADeploymentThatIsPutBackIsFoundedOnlyByAPerson(t *testing.T) {
 		}
 		if may, err := MayFound(d, &d.Cells[0]); may != (dir == made) {
 			t.Errorf("the right is left in %s: %v (%v)", dir, may, err)
+		}
+	}
+}
+
+func TestACharterLapsesAfterAnHourIfASystemIsReal(t *testing.T) {
+	aged := func(age time.Duration) func(string) error {
+		return func(folder string) error { return charter.NoteOrigin(folder, time.Now().Add(-age)) }
+	}
+	noted := func(age time.Duration) func(string) error { // as format 12 did, and in another place
+		return func(folder string) error {
+			return os.WriteFile(filepath.Join(folder, "origin"), []byte(time.Now().Add(-age).Format(time.RFC3339Nano)+"\n/elsewhere"), 0o600)
+		}
+	}
+	for name, c := range map[string]struct {
+		date   func(folder string) error
+		isReal bool
+		want   error
+	}{
+		"new":                       {func(string) error { return nil }, true, nil},
+		"59 minutes old":            {aged(59 * time.Minute), true, nil},
+		"61 minutes old":            {aged(61 * time.Minute), true, errLapsedCharter},
+		"from the future":           {aged(-2 * time.Hour), true, errLapsedCharter},
+		"old, with only stand-ins":  {aged(1000 * time.Hour), false, nil},
+		"new, from an older build":  {noted(time.Minute), true, nil},
+		"old, from an older build":  {noted(2 * time.Hour), true, errLapsedCharter},
+		"with no date, and no note": {func(folder string) error { return os.Remove(filepath.Join(folder, "origin")) }, true, errLapsedCharter},
+	} {
+		d, err := Init(pharmacy.Definition, t.TempDir(), Options{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		d.Systems[2].Real = c.isReal
+		for _, replica := range d.Cells[0].Replicas {
+			if err := c.date(charterFolder(d, replica)); err != nil {
+				t.Fatal(err)
+			}
+			if err := TakeCharter(d, replica); !errors.Is(err, c.want) {
+				t.Errorf("%s: %s got %v, want %v", name, replica.Name, err, c.want)
+			}
+		}
+		if may, err := MayFound(d, &d.Cells[0]); may != (c.want != nil) {
+			t.Errorf("%s: a person may found it: %v (%v)", name, may, err)
+		}
+		added, err := Grow(d, Growth{})
+		if err == nil {
+			err = TakeCharter(d, added.Replicas[0])
+		}
+		if err != nil {
+			t.Errorf("%s: a cell that is added later has no hour of its own: %v", name, err)
 		}
 	}
 }

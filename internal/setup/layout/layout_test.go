@@ -60,12 +60,16 @@ func TestManyCellsKeepToTheirPortsAndRunOnPastZ(t *testing.T) {
 	}
 }
 
+func amongStandins(cabinet Outside) []Outside {
+	return []Outside{cabinet, {System: "formulary", Standin: true}, {System: "billing", Standin: true}, {System: "register", Standin: true}}
+}
+
 func TestOutsideSystemHasOnlyTheAbilitiesNamed(t *testing.T) {
 	outside, err := ParseOutside("cabinet=10.0.0.7:4100,settle,insecure")
 	if err != nil {
 		t.Fatal(err)
 	}
-	d := mustInit(t, Options{Outside: []Outside{outside}})
+	d := mustInit(t, Options{Outside: amongStandins(outside)})
 	if s, _ := d.System("cabinet"); s.Address != "10.0.0.7:4100" || s.Ordered || !s.Settle || s.Standin != nil {
 		t.Errorf("the cabinet is %+v", s)
 	}
@@ -85,7 +89,7 @@ func TestASystemThatIsNotOnLoopbackNeedsTLSUnlessItIsCalledInsecure(t *testing.T
 			t.Fatal(err)
 		}
 		dir := t.TempDir()
-		if _, err = Init(pharmacy.Definition, dir, Options{Outside: []Outside{outside}}); err == nil {
+		if _, err = Init(pharmacy.Definition, dir, Options{Outside: amongStandins(outside)}); err == nil {
 			_, err = config.Load(pharmacy.Definition, dir)
 		}
 		if allowed != (err == nil) || !allowed && !strings.Contains(err.Error(), "insecure") {

@@ -25,13 +25,19 @@ type Outside struct {
 	Mapping string
 	// A system that is not on loopback needs one of these.
 	TLS, Insecure bool
+	Real          bool
+	// Standin asks for one, in place of an Address.
+	Standin bool
 }
+
+// standinWord takes the place of an address.
+const standinWord = "standin"
 
 // OutsideForm is what ParseOutside reads.
 //
-// The words ordered, settle, store, repeatable, tls and insecure each turn on the field of that name in config.System,
+// The words ordered, settle, store, repeatable, real, tls and insecure each turn on the field of that name in config.System,
 // which says what it gains, why it is off and when to turn it on, and names its journal entry.
-const OutsideForm = "SYSTEM[/INSTANCE]=HOST:PORT[,for=ID+ID...][,ordered][,settle][,store][,repeatable][,http|mllp|rest=FILE|go][,tls|insecure]"
+const OutsideForm = "SYSTEM[/INSTANCE]=HOST:PORT[,for=ID+ID...][,ordered][,settle][,store][,repeatable][,real][,http|mllp|rest=FILE|go][,tls|insecure]"
 
 // ParseOutside reads OutsideForm. Init checks the system and the address.
 func ParseOutside(text string) (Outside, error) {
@@ -41,11 +47,14 @@ func ParseOutside(text string) (Outside, error) {
 		return Outside{}, fmt.Errorf("%q is not %s", text, OutsideForm)
 	}
 	fields := strings.Split(rest, ",")
-	outside := Outside{System: system, Instance: instance, Address: fields[0]}
+	outside := Outside{System: system, Instance: instance, Address: fields[0], Standin: fields[0] == standinWord}
 	for _, word := range fields[1:] {
 		if tenants, isFor := strings.CutPrefix(word, "for="); isFor {
 			outside.Tenants = append(outside.Tenants, strings.Split(tenants, "+")...)
 			continue
+		}
+		if outside.Standin {
+			return Outside{}, fmt.Errorf("%q: a stand-in takes no word but for=ID+ID", text)
 		}
 		if file, isREST := strings.CutPrefix(word, config.ProtocolREST+"="); isREST && file != "" {
 			var err error
@@ -63,6 +72,8 @@ func ParseOutside(text string) (Outside, error) {
 			outside.Settle = true
 		case "store":
 			outside.Store = true
+		case "real":
+			outside.Real = true
 		case "tls":
 			outside.TLS = true
 		case "insecure":
@@ -73,7 +84,7 @@ func ParseOutside(text string) (Outside, error) {
 			}
 			outside.Protocol = word
 		default:
-			return Outside{}, fmt.Errorf("%q: %q is not for=ID+ID, ordered, settle, store, repeatable, http, mllp, rest=FILE, go, tls or insecure", text, word)
+			return Outside{}, fmt.Errorf("%q: %q is not for=ID+ID, ordered, settle, store, repeatable, real, http, mllp, rest=FILE, go, tls or insecure", text, word)
 		}
 	}
 	if outside.Protocol == config.ProtocolREST && outside.Mapping == "" {
@@ -86,7 +97,7 @@ func (o Outside) plan() config.System {
 	system := config.System{
 		Name: o.System, Instance: o.Instance, Tenants: o.Tenants,
 		Address: o.Address, Ordered: o.Ordered, Settle: o.Settle, Protocol: o.Protocol, Insecure: o.Insecure,
-		Repeatable: o.Repeatable, Mapping: o.Mapping,
+		Repeatable: o.Repeatable, Mapping: o.Mapping, Real: o.Real,
 	}
 	if o.Store {
 		system.Store = new(true)
