@@ -7,7 +7,9 @@ import (
 	"strings"
 	"testing"
 
+	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/internal/setup/layout"
 )
 
 // loseEveryDisk reboots every replica and shim with an empty data folder.
@@ -87,22 +89,16 @@ func TestACellIsFoundedOnceAndBlankDisksAreThenFenced(t *testing.T) {
 	}
 }
 
-func TestANewCellThatIsUnfencedForWantOfChartersStaysAtTheFirstLibrary(t *testing.T) {
+// An earlier build left no version.json, or one with its own library.
+func TestACellThatIsFoundedFromAnOldFolderBeginsAtThisBuildsLibrary(t *testing.T) {
 	c := startCell(t, func(d *config.Deployment) { must(t, os.Remove(filepath.Join(d.Dir, "version.json"))) })
-	unfenceBlank := func() (raised bool) {
-		c.loseEveryDisk()
-		c.awaitStatus("halted: fenced")
-		output, err := c.unfence()
-		if err != nil {
-			t.Fatal(output)
-		}
-		return strings.Contains(output, "is raised")
-	}
-	if unfenceBlank() {
-		t.Fatal("a cell that never had an order was raised")
-	}
+	c.awaitStatus("Cell a is at rules 0, library 3")
+	must(t, layout.WriteVersion(c.deployment.Dir, &wire.CellVersion{Library: 2}))
 	c.caller.place("a1", newOrder("lost", "bob", "d0003", 1))
-	if !unfenceBlank() {
-		t.Error("a cell that has lost an order was left at library 0")
+	c.loseEveryDisk()
+	c.awaitStatus("halted: fenced")
+	if output, err := c.unfence(); err != nil {
+		t.Fatal(output)
 	}
+	c.awaitStatus("Cell a is at rules 0, library 3")
 }

@@ -246,23 +246,73 @@ func (c *cell) wantEachPerformedOnce() {
 }
 
 func TestACellThatWasNotStoppedCleanlyIsRefusedWithTheWayOut(t *testing.T) {
-	c, _ := openOldCells(t, "11")
-	// b1 and b2 missed the last checkpoint. With such a disk b3 has too, as if the cell had been killed.
-	b3 := c.member("b3").Data
-	for _, folder := range []string{"log", "state"} {
-		must(t, os.RemoveAll(filepath.Join(b3, folder)))
-		must(t, os.CopyFS(filepath.Join(b3, folder), os.DirFS(filepath.Join(c.member("b2").Data, folder))))
+	for release, format := range map[string]string{"11": "format 11,", "12-library-2": "format 12,"} {
+		t.Run(release, func(t *testing.T) {
+			c, _ := openOldCells(t, release)
+			// b1 and b2 missed the last checkpoint. With such a disk b3 has too, as if the cell had been killed.
+			b3 := c.member("b3").Data
+			for _, folder := range []string{"log", "state"} {
+				must(t, os.RemoveAll(filepath.Join(b3, folder)))
+				must(t, os.CopyFS(filepath.Join(b3, folder), os.DirFS(filepath.Join(c.member("b2").Data, folder))))
+			}
+			c.restart("b1", "b2", "b3", "b4", "b5")
+			c.awaitRefusalToConvert(format, "b1", "b2", "b3")
+		})
 	}
-	c.restart("b1", "b2", "b3", "b4", "b5")
-	for _, name := range []string{"b1", "b2", "b3"} {
-		eventually(t, func() error {
+}
+
+func (c *cell) awaitRefusalToConvert(format string, names ...string) {
+	c.t.Helper()
+	for _, name := range names {
+		eventually(c.t, func() error {
 			if log := c.log(name); c.PID(name) != 0 || !strings.Contains(log, "can't be upgraded") || !strings.Contains(log, "on the previous build") {
 				return fmt.Errorf("%s has not refused: %s", name, log)
 			}
 			return nil
 		})
-		if label, _ := os.ReadFile(filepath.Join(c.member(name).Data, "label")); !strings.HasPrefix(string(label), "format 11,") {
-			t.Errorf("%s is now labelled %q", name, label)
+		if label, _ := os.ReadFile(filepath.Join(c.member(name).Data, "label")); !strings.HasPrefix(string(label), format) {
+			c.t.Errorf("%s is now labelled %q", name, label)
 		}
 	}
+}
+
+func TestADamagedOldDiskIsGivenUpOnlyIfItsCellCanDoWithoutIt(t *testing.T) {
+	c, old := openOldCells(t, "12-library-2")
+	// b1 and b2 missed the last checkpoint, so their cell needs b3.
+	for _, name := range []string{"a1", "b3"} {
+		must(t, os.Truncate(filepath.Join(c.member(name).Data, "state", "records-0000000000000001.items"), 10))
+	}
+	must(t, c.StartAll())
+	c.awaitRefusalToConvert("format 12,", "b3")
+	c.awaitOldOrder(old.Orders[0].ID, client.Dispensed)
+	if _, err := os.Stat(filepath.Join(c.member("a1").Data, "damaged", "state")); err != nil {
+		t.Errorf("the damaged disk was not kept: %v", err)
+	}
+}
+
+func TestTheCheckListsAllThatWouldBeRefusedAtOnce(t *testing.T) {
+	c, _ := openOldCells(t, "12-library-2")
+	dir := c.deployment.Dir
+	c.says(dir, true, "a1: its disk converts from format 12 to 13", "upgrade", "--check")
+
+	text, err := os.ReadFile(c.deployment.File())
+	must(t, err)
+	text = regexp.MustCompile(`(?m)^ordering = .*`).ReplaceAll(text, []byte(`ordering = "any"`))
+	for _, system := range []string{"billing", "register"} {
+		must(t, os.WriteFile(filepath.Join(dir, system+".toml"), []byte("no_such_key = 1\n"), 0o600))
+		text = regexp.MustCompile(`(?m)^name = "`+system+`"$`).ReplaceAll(text, []byte("$0\nmapping = \""+system+".toml\""))
+	}
+	must(t, os.WriteFile(c.deployment.File(), text, 0o600))
+	must(t, os.WriteFile(filepath.Join(c.member("b4").Data, "DAMAGED"), nil, 0o600))
+	for _, problem := range []string{`ordering: "any"`, "billing.toml", "register.toml", "b4/DAMAGED"} {
+		c.says(dir, false, problem, "upgrade", "--check")
+	}
+}
+
+func TestTheCheckAsksARunningCellWhetherItCanStopCleanly(t *testing.T) {
+	c := startCell(t)
+	c.says(c.deployment.Dir, true, "refuses nothing", "upgrade", "--check")
+	c.loseEveryDisk()
+	c.awaitStatus("halted: fenced")
+	c.says(c.deployment.Dir, false, "cell a is fenced", "upgrade", "--check")
 }

@@ -126,7 +126,7 @@ func TestARunningCellGoesToOtherRulesAndBackAndIsRaised(t *testing.T) {
 	raising := exec.CommandContext(c.context(), next, "upgrade", c.deployment.Dir, why)
 	raising.Stdout, raising.Stderr = &said, &said
 	must(t, raising.Start())
-	if c.restart(down); raising.Wait() != nil || !strings.Contains(said.String(), "cell a is raised from rules 0, library 2 to rules 1") {
+	if c.restart(down); raising.Wait() != nil || !strings.Contains(said.String(), "cell a is raised from rules 0, library 3 to rules 1") {
 		t.Fatalf("upgrade said %s", &said)
 	}
 	c.awaitServing()
@@ -214,7 +214,7 @@ func TestACellThatIsAddedBeginsAtTheDeploymentsVersion(t *testing.T) {
 			c.growOn(next)
 			eventually(t, func() error {
 				said, _ := exec.Command(next, "status", c.deployment.Dir).Output()
-				if !bytes.Contains(said, []byte("Cell b is at "+want+", library 2")) {
+				if !bytes.Contains(said, []byte("Cell b is at "+want+", library 3")) {
 					return errors.New(string(said))
 				}
 				return nil

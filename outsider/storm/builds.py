@@ -9,7 +9,7 @@ ROOT = Path(__file__).resolve().parents[2]
 RULES = ROOT / "pharmacy/rules.go"
 # What is added to the executable's name for each. A copy of the rigged build that is named CHANGED has other rules.
 NEXT_VERSION, RIGGED, CHANGED = "-next", "-rigged", "-changed"
-FORMAT_7, FORMAT_11 = EARLIER = "-4d6f7d2", "-15bb5326"  # Each is named for its commit.
+FORMAT_7, FORMAT_11, FIRST_OF_12, LAST_OF_12 = EARLIER = "-4d6f7d2", "-15bb5326", "-3db4aa1d", "-ecc3a521"  # Each is named for its commit.
 # The one patient whom the next version rejects, and the one whose daily total a rigged node can get wrong.
 ALLERGIC, DISPUTED = "allergic", "disputed"
 

@@ -25,6 +25,8 @@ import (
 //   - Three have converted theirs, and one has got as far as this disk. It is then emptied, and catches up.
 //   - Three of the five can't convert. Nothing but the previous build can help, so it stops.
 //   - Otherwise it goes on asking.
+//
+// A damaged disk waits likewise, since only the previous build can mend it. It is set aside, and not emptied.
 
 const (
 	upgradeQuorum      = 3
@@ -60,9 +62,13 @@ func Upgrade(ctx context.Context, deployment *config.Deployment, name string, id
 			return err
 		})
 		if unclean, ok := errors.AsType[*store.UncleanError](err); ok {
-			if err = awaitUpgradedPeers(ctx, cell, id, identity, unclean); err == nil {
+			if err = awaitUpgradedPeers(ctx, cell, id, identity, unclean, unclean.LastIndex); err == nil {
 				slog.Warn("the cell was upgraded without this replica, so it empties its disk and catches up from its peers")
 				err = store.Abandon(options)
+			}
+		} else if damage := err; errors.Is(damage, replica.ErrDamaged) {
+			if err = awaitUpgradedPeers(ctx, cell, id, identity, damage, 0); err == nil {
+				err = store.GiveUp(options, damage)
 			}
 		}
 		if err != nil {
@@ -76,8 +82,8 @@ func Upgrade(ctx context.Context, deployment *config.Deployment, name string, id
 	return nil
 }
 
-// awaitUpgradedPeers returns nil once the cell has no more need of the unclean disk.
-func awaitUpgradedPeers(ctx context.Context, cell *config.Cell, id uint64, identity *keys.Identity, unclean *store.UncleanError) error {
+// awaitUpgradedPeers returns nil once the cell has no more need of a disk that can't be converted.
+func awaitUpgradedPeers(ctx context.Context, cell *config.Cell, id uint64, identity *keys.Identity, obstacle error, lastIndex uint64) error {
 	listener, err := net.Listen("tcp", config.ListenAddress(cell.Replicas[id-1].Peer))
 	if err != nil {
 		return err
@@ -93,16 +99,16 @@ func awaitUpgradedPeers(ctx context.Context, cell *config.Cell, id uint64, ident
 
 	for saidAt := (time.Time{}); ctx.Err() == nil; sleep.For(ctx, upgradeQuestionGap) {
 		if time.Since(saidAt) > time.Minute {
-			slog.Warn(unclean.Error() + ", so this replica waits for three upgraded peers. " +
+			slog.Warn(obstacle.Error() + ", so this replica waits for three upgraded peers. " +
 				"There will be none if the cell was killed, or still runs the previous build. " + wayBack)
 			saidAt = time.Now()
 		}
-		switch covered, hopeless := judgeUpgrade(askUpgraded(ctx, cell, id, identity), unclean.LastIndex); {
+		switch covered, hopeless := judgeUpgrade(askUpgraded(ctx, cell, id, identity), lastIndex); {
 		case covered:
 			return nil
 		case hopeless:
 			sleep.For(ctx, upgradeLinger)
-			return fmt.Errorf("%w, and nor were those of two or more peers", unclean)
+			return fmt.Errorf("%v, and two or more peers can't convert theirs either", obstacle)
 		}
 	}
 	return ctx.Err()

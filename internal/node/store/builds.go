@@ -86,12 +86,15 @@ func (s *Store) copyExecutable(from, to string) error {
 		return err
 	}
 	defer source.Close()
-	var disk unix.Statfs_t
 	info, err := source.Stat()
-	if err := errors.Join(err, unix.Statfs(s.Dir, &disk)); err != nil {
+	if err != nil {
 		return err
 	}
-	if free := disk.Bavail * uint64(disk.Bsize); free/roomForCopies < uint64(info.Size()) {
+	free, err := freeBytes(s.Dir)
+	if err != nil {
+		return err
+	}
+	if free/roomForCopies < uint64(info.Size()) {
 		return fmt.Errorf("the disk has only %d MiB free", free>>20)
 	}
 	copied, err := os.OpenFile(to, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o700)

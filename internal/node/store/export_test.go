@@ -70,3 +70,10 @@ func OpenOn(t *testing.T, fs vfs.FS) {
 	t.Cleanup(func() { machineFS = vfs.Default })
 	machineFS = fs
 }
+
+// FillDisks leaves no disk any room.
+func FillDisks(t *testing.T) {
+	before := freeBytes
+	t.Cleanup(func() { freeBytes = before })
+	freeBytes = func(string) (uint64, error) { return 0, nil }
+}

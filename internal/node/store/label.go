@@ -78,7 +78,23 @@ func (s *Store) checkLabel() error {
 	case migrate.Knows(format):
 		return fmt.Errorf("%s is in format %d: start its replica, which converts it", s.Dir, format)
 	}
+	return s.refuseFormat(format)
+}
+
+func (s *Store) refuseFormat(format int) error {
 	return fmt.Errorf("%s is in format %d, which this build of format %d can't read: %s", s.Dir, format, migrate.Format, migrate.OtherFormatAdvice)
+}
+
+// readLabelOrMirror goes by the mirror if the label is damaged, and mends nothing.
+func (s *Store) readLabelOrMirror() (format int, err error) {
+	format, err = s.readLabel(labelFile)
+	lost := errors.Is(err, fs.ErrNotExist) && s.exists(logFolder)
+	if lost || errors.Is(err, replica.ErrDamaged) || isUnreadable(err) {
+		if mirrored, unread := s.readLabel(labelMirror); unread == nil {
+			return mirrored, nil
+		}
+	}
+	return format, err
 }
 
 // mendLabel returns the damage, unless the mirror says that this is the replica's own disk, in this build's format.
@@ -90,7 +106,7 @@ func (s *Store) mendLabel(damage error) error {
 		return err
 	}
 	s.noteMended(damage)
-	return nil
+	return s.finishUpgrade()
 }
 
 func (s *Store) hasLabelMirror() bool {

@@ -46,9 +46,12 @@ func (e *UncleanError) Error() string {
 }
 
 // Upgrade converts a disk of an earlier format, and leaves any other to Open. check is shown the
-// result before it takes effect.
+// result before it takes effect. After any error the disk is as it was, even if it is damaged: its own build may mend it.
 func Upgrade(options Options, cell string, rules engine.Rules, check func(engine.Disk, *wire.Checkpoint) error) error {
 	return upgrade(options, func(old, next *Store, format int) error {
+		if why, err := os.ReadFile(old.path(damagedFile)); err == nil {
+			return fmt.Errorf("%w, as found earlier: %s", replica.ErrDamaged, why)
+		}
 		began := time.Now()
 		head, checkpoint, err := old.copyCheckpoint(next, format)
 		if err != nil || head == nil {
@@ -83,7 +86,7 @@ func Upgrade(options Options, cell string, rules engine.Rules, check func(engine
 
 // NeedsUpgrade reports whether the disk is of an earlier format.
 func NeedsUpgrade(options Options) bool {
-	format, _ := (&Store{Options: options}).readLabel(labelFile) // Open says what is wrong with a label.
+	format, _ := (&Store{Options: options}).readLabelOrMirror() // Open says what is wrong with a label.
 	return migrate.Knows(format)
 }
 
@@ -92,10 +95,13 @@ func Abandon(options Options) error {
 	return upgrade(options, func(old, _ *Store, _ int) error { return os.RemoveAll(old.path(lastingFile)) })
 }
 
+// GiveUp has Open set aside a damaged disk of an earlier format. The caller must know that its cell serves without it.
+func GiveUp(options Options, damage error) error { return (&Store{Options: options}).Condemn(damage) }
+
 // upgrade has fill make the next log and state, which begin as empty folders.
 func upgrade(options Options, fill func(old, next *Store, format int) error) error {
 	old := &Store{Options: options}
-	if !NeedsUpgrade(options) || old.exists(damagedFile) || old.exists(divergedFile) {
+	if !NeedsUpgrade(options) || old.exists(divergedFile) || old.exists(restoringFile) {
 		return nil
 	}
 	lock, err := durable.Lock(options.Dir)
@@ -103,7 +109,7 @@ func upgrade(options Options, fill func(old, next *Store, format int) error) err
 		return err
 	}
 	defer lock.Close()
-	format, err := old.readLabel(labelFile)
+	format, err := old.readLabelOrMirror()
 	if err != nil || !migrate.Knows(format) {
 		return err // Another process has been quicker.
 	}
@@ -117,9 +123,6 @@ func upgrade(options Options, fill func(old, next *Store, format int) error) err
 		err = fill(old, next, format)
 	}
 	if err = errors.Join(err, next.closeFiles(), durable.SyncFolder(next.Dir), durable.SyncFolder(old.Dir)); err != nil {
-		if errors.Is(err, replica.ErrDamaged) {
-			err = old.Condemn(err) // Open then sets it aside.
-		}
 		return errors.Join(err, os.RemoveAll(next.Dir))
 	}
 	afterUpgradeStep("made the next disk")
@@ -173,7 +176,7 @@ func cloneState(from, to string) error {
 	}
 	for _, file := range files {
 		clone := vfs.Copy
-		if archive.IsFile(file.Name()) || slices.Contains([]string{tableSuffix, paritySuffix, oldSegmentSuffix}, filepath.Ext(file.Name())) {
+		if isLinked(file.Name()) {
 			clone = vfs.LinkOrCopy
 		}
 		if err := clone(vfs.Default, filepath.Join(from, file.Name()), filepath.Join(to, file.Name())); err != nil {
@@ -181,6 +184,10 @@ func cloneState(from, to string) error {
 		}
 	}
 	return err
+}
+
+func isLinked(name string) bool {
+	return archive.IsFile(name) || slices.Contains([]string{tableSuffix, paritySuffix, oldSegmentSuffix}, filepath.Ext(name))
 }
 
 // A conversion changes a table, and returns the engine's state that goes with it.
@@ -238,6 +245,9 @@ func (s *Store) finishUpgrade() error {
 		return nil
 	}
 	afterUpgradeStep("labelled the disk")
+	if err := s.mirrorLabel(); err != nil { // The old one must not outlast the old state.
+		return err
+	}
 	for _, name := range []string{stateFolder, logFolder} {
 		if !s.exists(upgradeFolder, name) {
 			continue

@@ -64,7 +64,7 @@ func (d *disk) upgraded() map[string]string {
 }
 
 // filesIn leaves out the folder of an upgrade that is under way.
-func filesIn(t *testing.T, dir string) map[string]string {
+func filesIn(t testing.TB, dir string) map[string]string {
 	files := map[string]string{}
 	must(t, fs.WalkDir(os.DirFS(dir), ".", func(path string, entry fs.DirEntry, err error) error {
 		if err != nil || entry.IsDir() || strings.HasPrefix(path, "upgrade/") {
@@ -169,11 +169,71 @@ func TestAFlippedBitInAnOldRecordSetsTheDiskAside(t *testing.T) {
 	forEachOf(t, migratetest.WithoutArchive, func(t *testing.T, deployment string) {
 		d := oldDisk(t, deployment, "a1")
 		flipBit(t, filepath.Join(d.options.Dir, "state", "0000000000000000.records"), 100)
-		must(t, d.upgrade())
-		if d.reopen(); d.saved.Loss() != replica.SetAside {
-			t.Errorf("it has the loss %q", d.saved.Loss())
-		}
+		d.wantKeptUntilGivenUp()
 	})
+}
+
+// wantKeptUntilGivenUp is for a damaged disk, which the build that wrote it might still mend.
+func (d *disk) wantKeptUntilGivenUp() {
+	d.t.Helper()
+	before := filesIn(d.t, d.options.Dir)
+	damage := d.upgrade()
+	if !errors.Is(damage, replica.ErrDamaged) || !maps.Equal(filesIn(d.t, d.options.Dir), before) {
+		d.t.Fatalf("its files have changed, or the upgrade gave %v", damage)
+	}
+	must(d.t, store.GiveUp(d.options, damage))
+	if d.reopen(); d.saved.Loss() != replica.SetAside {
+		d.t.Errorf("it has the loss %q", d.saved.Loss())
+	}
+}
+
+func TestADiskWithAnArchiveKeepsItsFilesOfRecords(t *testing.T) {
+	forEachOf(t, migratetest.WithBackups, func(t *testing.T, deployment string) {
+		d := oldDisk(t, deployment, "a1")
+		for _, name := range []string{"records-0000000000000001.items", "entries-0000000000000001.items"} {
+			path := filepath.Join(d.options.Dir, "state", name)
+			before, err := os.Stat(path)
+			must(t, err)
+			defer func() {
+				if after, err := os.Stat(path); err != nil || !os.SameFile(before, after) || !after.ModTime().Equal(before.ModTime()) {
+					t.Errorf("%s was written again (%v)", name, err)
+				}
+			}()
+		}
+		d.upgraded()
+	})
+}
+
+func TestDamageThatAMirrorMendsDoesNotStopAnUpgrade(t *testing.T) {
+	deployment := migratetest.Unpack(t, "../../..", "12-library-2")
+	want := oldDisk(t, deployment, "a1").upgraded()
+	for name, file := range map[string]string{"a2": "label", "a3": "state/000002.log", "a4": "state/MANIFEST-000001"} {
+		d := oldDisk(t, deployment, name)
+		flipBit(t, filepath.Join(d.options.Dir, file), 20)
+		if !maps.Equal(d.upgraded(), want) {
+			t.Errorf("damage to %s left another state", file)
+		}
+	}
+}
+
+func TestExamineFindsWhatWouldStopAnUpgradeAndChangesNothing(t *testing.T) {
+	deployment := migratetest.Unpack(t, "../../..", "12-library-2")
+	sound, foreign, damaged := oldDisk(t, deployment, "a1"), oldDisk(t, deployment, "a2"), oldDisk(t, deployment, "a3")
+	foreign.options.Deployment = "another"
+	must(t, store.GiveUp(damaged.options, replica.ErrDamaged))
+	before := filesIn(t, deployment)
+	if format, err := store.Examine(sound.options); format != 12 || err != nil {
+		t.Errorf("a sound disk gave format %d, and %v", format, err)
+	}
+	store.FillDisks(t)
+	for d, want := range map[*disk]string{sound: "are free", foreign: "is labelled", damaged: "DAMAGED"} {
+		if _, err := store.Examine(d.options); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%s gave %v, want %q", d.options.Name, err, want)
+		}
+	}
+	if !maps.Equal(filesIn(t, deployment), before) {
+		t.Error("the files have changed")
+	}
 }
 
 func TestAnAbandonedDiskIsBlank(t *testing.T) {
@@ -185,11 +245,10 @@ func TestAnAbandonedDiskIsBlank(t *testing.T) {
 }
 
 func TestADamagedOldDiskIsSetAside(t *testing.T) {
-	d := oldDisk(t, migratetest.Unpack(t, "../../..", 11), "a1")
-	must(t, os.Truncate(filepath.Join(d.options.Dir, "state", "0000000000000000.records"), 10))
-	must(t, d.upgrade())
-	if d.reopen(); d.saved.Loss() != replica.SetAside {
-		t.Errorf("it has the loss %q", d.saved.Loss())
+	for release, file := range map[string]string{"11": "0000000000000000.records", "12-library-2": "records-0000000000000001.items"} {
+		d := oldDisk(t, migratetest.Unpack(t, "../../..", release), "a1")
+		must(t, os.Truncate(filepath.Join(d.options.Dir, "state", file), 10))
+		d.wantKeptUntilGivenUp()
 	}
 }
 

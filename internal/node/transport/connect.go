@@ -34,6 +34,12 @@ var (
 	Upgrade = Protocol(fmt.Sprintf("unidose-upgrade/%d", wire.Version))
 )
 
+// ErrOtherFormat is why a node of another build refuses a connection.
+var ErrOtherFormat = fmt.Errorf("it runs a build of another format than %d, and all nodes must go to a new format together", wire.Version)
+
+// noSuchProtocol is how TLS tells of that. Package tls returns it in a type of its own.
+const noSuchProtocol = tls.AlertError(120)
+
 // idle is how long a read or write may get nowhere. TCP alone would take minutes
 // to give up on a cut cable, or to notice that it is mended.
 func (p Protocol) idle() time.Duration {
@@ -93,17 +99,24 @@ func attempt(ctx context.Context, identity *keys.Identity, name, address string,
 	if err != nil {
 		return nil, err
 	}
-	return handshake(ctx, tls.Client(&socket{Conn: raw}, config), identity)
+	conn, err := handshake(ctx, tls.Client(&socket{Conn: raw}, config), identity)
+	if remote, ok := errors.AsType[*net.OpError](err); ok && remote.Err.Error() == noSuchProtocol.Error() {
+		return nil, ErrOtherFormat
+	}
+	return conn, err
 }
 
 // Keep calls handle with one connection to a node after another, until ctx ends.
 func Keep(ctx context.Context, identity *keys.Identity, name, address string, handle func(*Conn)) {
+	var last error
 	for gap := minRedialGap; ctx.Err() == nil; gap = min(2*gap, maxRedialGap) {
 		conn, err := Dial(ctx, identity, name, address, Messages)
-		if err == nil {
+		hasLasted := gap < maxRedialGap && 2*gap >= maxRedialGap
+		isNews := err == ErrOtherFormat && last != err
+		if last = err; err == nil {
 			conn.use(ctx, handle)
 			gap = minRedialGap
-		} else if gap < maxRedialGap && 2*gap >= maxRedialGap {
+		} else if hasLasted || isNews {
 			slog.Warn("cannot connect, and will keep trying", "to", name, "error", err)
 		}
 		sleep.For(ctx, gap)

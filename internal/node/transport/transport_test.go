@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/binary"
+	"errors"
 	"io"
 	"net"
 	"testing"
@@ -79,8 +80,8 @@ func TestTheWrongNodeOrAnotherVersionIsNotConnectedTo(t *testing.T) {
 	if _, err := transport.Dial(t.Context(), p.a2, "a3", p.address, transport.Messages); err == nil {
 		t.Error("a1 passed for a3")
 	}
-	if _, err := transport.Dial(t.Context(), p.a2, "a1", p.address, "unidose/999"); err == nil {
-		t.Error("another version connected")
+	if _, err := transport.Dial(t.Context(), p.a2, "a1", p.address, "unidose/12"); !errors.Is(err, transport.ErrOtherFormat) {
+		t.Errorf("another version got %v", err)
 	}
 }
 

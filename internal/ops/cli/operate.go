@@ -64,10 +64,14 @@ func (p *Program) operateAtLength(cmd *cobra.Command, run func(context.Context, 
 
 // offerTokenFile gives cmd a --token-file flag, and returns what reads the token.
 func offerTokenFile(cmd *cobra.Command) func(*config.Deployment) (string, error) {
-	file := cmd.Flags().String("token-file", "", "act in the name of the token in this `FILE` (default: the deployment's)")
+	cmd.Flags().String("token-file", "", "act in the name of the token in this `FILE` (default: the deployment's)")
+	return tokenReaderOf(cmd)
+}
+
+func tokenReaderOf(cmd *cobra.Command) func(*config.Deployment) (string, error) {
 	return func(deployment *config.Deployment) (string, error) {
-		if *file != "" {
-			text, err := textfile.Read(*file)
+		if file := cmd.Flag("token-file").Value.String(); file != "" {
+			text, err := textfile.Read(file)
 			return strings.TrimSpace(string(text)), err
 		}
 		token, err := access.Token(deployment.Dir)

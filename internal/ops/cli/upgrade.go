@@ -29,7 +29,7 @@ type notYetError struct{ error }
 
 func (p *Program) newUpgradeCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "upgrade DIR --why TEXT",
+		Use:   "upgrade DIR (--why TEXT | --check)",
 		Short: "Raise the cells to the newest version that all of their nodes have",
 		Long: `A new build behaves as the old one until this is run, and can be rolled back until
 then. Run it once every replica and shim runs the new build. It can't be undone.
@@ -38,14 +38,20 @@ New {task}s then get the new rules, and those under way end by the rules that th
 began with. No node is restarted, and no {task} fails.
 
 It raises nothing while any node is out of touch, and says which. Running it again is
-safe. "{name} status" shows the versions, and "{name} acts" who raised them.`,
-		Example: `  {name} upgrade run --why "release 1.4 has run for a day"`,
-		Args:    cobra.ExactArgs(1),
+safe. "{name} status" shows the versions, and "{name} acts" who raised them.
+
+Before any node is given a new build, run that build with --check. It changes nothing,
+and lists all that it would refuse in the files, in the disks that are on this machine,
+and in the running cells. It exits with 1 if there is any.`,
+		Example: `  {name} upgrade run --check
+  {name} upgrade run --why "release 1.4 has run for a day"`,
+		Args: cobra.ExactArgs(1),
 	}
-	why := requireWhy(cmd)
+	why := cmd.Flags().String("why", "", "the reason, which each cell records with your token's name")
 	p.operate(cmd, func(ctx context.Context, deployment *config.Deployment, replicas *onceclient.Client) error {
 		return onceNodesAreBack(ctx, func() error { return upgrade(ctx, cmd.OutOrStdout(), deployment, replicas, *why) })
 	})
+	p.offerCheck(cmd)
 	return cmd
 }
 

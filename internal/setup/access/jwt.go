@@ -2,6 +2,7 @@ package access
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -56,6 +57,15 @@ func newJWTChecker(a *app.Definition, dir string, issuers []config.Issuer) (_ *j
 		}
 	}
 	return c, nil
+}
+
+// CheckIssuers reports each that a replica would refuse.
+func CheckIssuers(a *app.Definition, dir string, issuers []config.Issuer) (faults error) {
+	for _, issuer := range issuers {
+		_, err := newJWTChecker(a, dir, []config.Issuer{issuer})
+		faults = errors.Join(faults, err)
+	}
+	return faults
 }
 
 func newIssuer(a *app.Definition, dir string, settings config.Issuer) (i *issuer, err error) {

@@ -19,6 +19,15 @@ func (d *Deployment) File() string { return File(d.App, d.Dir) }
 // Load reads and validates the deployment in dir. Settings that the file omits
 // get their defaults, and every path in the result is absolute.
 func Load(a *app.Definition, dir string) (*Deployment, error) {
+	d, err := Examine(a, dir)
+	if err != nil {
+		return nil, err
+	}
+	return d, nil
+}
+
+// Examine is Load, but returns an invalid deployment too if its file can be decoded, for further checks.
+func Examine(a *app.Definition, dir string) (*Deployment, error) {
 	dir, err := filepath.Abs(dir)
 	if err != nil {
 		return nil, err
@@ -32,7 +41,7 @@ func Load(a *app.Definition, dir string) (*Deployment, error) {
 	}
 	d, err := parse(a, dir, text)
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w", File(a, dir), err)
+		return d, fmt.Errorf("%s: %w", File(a, dir), err)
 	}
 	return d, nil
 }
@@ -47,10 +56,7 @@ func parse(a *app.Definition, dir string, text []byte) (*Deployment, error) {
 	}
 	d.Dir = dir
 	d.resolvePaths()
-	if err := d.Validate(); err != nil {
-		return nil, err
-	}
-	return &d, nil
+	return &d, d.Validate()
 }
 
 func (d *Deployment) resolvePaths() {

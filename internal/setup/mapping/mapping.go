@@ -88,8 +88,8 @@ func Load(application *app.Definition, system *config.System) (*Mapping, error) 
 	return r.read(text)
 }
 
-// Check loads each mapping of a deployment. It only warns of one that is missing, since only its shims' machines need it.
-func Check(d *config.Deployment) (warnings []string, err error) {
+// Check loads each mapping of a deployment, and reports the faults of them all. It only warns of one that is missing, since only its shims' machines need it.
+func Check(d *config.Deployment) (warnings []string, faults error) {
 	loaded := map[[2]string]*Mapping{}
 	for i := range d.Systems {
 		system := &d.Systems[i]
@@ -97,20 +97,22 @@ func Check(d *config.Deployment) (warnings []string, err error) {
 			continue
 		}
 		use := [2]string{system.Name, system.Mapping}
-		if loaded[use] == nil {
-			loaded[use], err = Load(d.App, system)
-			if errors.Is(err, fs.ErrNotExist) {
-				loaded[use] = &Mapping{Warnings: []string{fmt.Sprintf("%v: its shim can't start without it", err)}}
-			} else if err != nil {
-				return nil, err
+		if _, tried := loaded[use]; !tried {
+			switch m, err := Load(d.App, system); {
+			case errors.Is(err, fs.ErrNotExist):
+				loaded[use] = &Mapping{}
+				warnings = append(warnings, fmt.Sprintf("%v: its shim can't start without it", err))
+			case err != nil:
+				loaded[use], faults = nil, errors.Join(faults, err)
+			default:
+				loaded[use], warnings = m, append(warnings, m.Warnings...)
 			}
-			warnings = append(warnings, loaded[use].Warnings...)
 		}
-		if err := loaded[use].Suits(d, system); err != nil {
-			return nil, err
+		if m := loaded[use]; m != nil {
+			faults = errors.Join(faults, m.Suits(d, system))
 		}
 	}
-	return warnings, nil
+	return warnings, faults
 }
 
 // Lookups returns the names of the calls that can be looked up.

@@ -1,0 +1,62 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+
+	"golang.org/x/sys/unix"
+
+	"larchfield.example/unidose/internal/node/migrate"
+)
+
+// Examine returns a disk's format, and fails if this build would not take the disk even after a clean stop.
+// It only reads, so the disk's replica may be running. It fails with fs.ErrNotExist if there is no disk.
+func Examine(options Options) (format int, err error) {
+	s := &Store{Options: options}
+	if format, err = s.readLabelOrMirror(); err != nil {
+		return 0, err
+	}
+	for _, note := range []string{damagedFile, divergedFile, restoringFile} {
+		if s.exists(note) {
+			return format, fmt.Errorf("%s is there, so the build that wrote this disk must see to it first", s.path(note))
+		}
+	}
+	switch {
+	case format == migrate.Format:
+		return format, nil
+	case migrate.Knows(format):
+		return format, s.checkRoomToConvert(format)
+	}
+	return format, s.refuseFormat(format)
+}
+
+func (s *Store) checkRoomToConvert(format int) error {
+	files, err := os.ReadDir(s.path(stateFolder))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	needed := int64(s.KeepLogBytes) * 3 / 2
+	for _, file := range files {
+		info, err := file.Info()
+		if err != nil {
+			continue // Its replica has just deleted it.
+		}
+		if !migrate.HasArchive(format) || !isLinked(file.Name()) {
+			needed += info.Size() * 3 / 2
+		}
+	}
+	free, err := freeBytes(s.Dir)
+	if err == nil && free < uint64(needed) {
+		return fmt.Errorf("to convert %s takes %d MiB, and only %d are free", s.Dir, needed>>20+1, free>>20)
+	}
+	return err
+}
+
+// freeBytes is a variable so that a test need not fill a disk.
+var freeBytes = func(dir string) (uint64, error) {
+	var disk unix.Statfs_t
+	err := unix.Statfs(dir, &disk)
+	return disk.Bavail * uint64(disk.Bsize), err
+}
