@@ -149,9 +149,9 @@ func (v *Vocabulary) addDrug(drug Drug, complain func(format string, args ...any
 	}
 	perItem := map[string]*big.Rat{}
 	for _, unit := range slices.Sorted(maps.Keys(drug.PerItem)) {
-		held, ok := new(big.Rat).SetString(drug.PerItem[unit])
-		if !ok || held.Sign() <= 0 {
-			complain("drug %s: per_item.%s: must be a number or a fraction above 0", drug.ID, unit)
+		held, err := amountPerItem(unit, drug.PerItem[unit])
+		if err != nil {
+			complain("drug %s: per_item.%s: %q %v", drug.ID, unit, drug.PerItem[unit], err)
 			continue
 		}
 		held, base := inBaseUnit(held, unit)

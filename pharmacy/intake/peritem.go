@@ -1,0 +1,32 @@
+package intake
+
+import (
+	"errors"
+	"math/big"
+	"regexp"
+)
+
+var (
+	shareOfAPack = regexp.MustCompile(`^1/[1-9]\d{0,5}$`)
+	// grouped is a thousand in some countries, and one in others.
+	grouped = regexp.MustCompile(`^[1-9]\d{0,2}\.000$`)
+)
+
+// amountPerItem reads how much of a unit one item is. It takes only what no label could mean otherwise:
+// a label writes two strengths as 8/2 or 1/20, and a concentration as 250/5.
+func amountPerItem(unit, text string) (*big.Rat, error) {
+	switch {
+	case grouped.MatchString(text):
+		return nil, errors.New("may or may not be thousands: write it with no point")
+	case decimal.MatchString(text):
+	case isMeasure(unit):
+		return nil, errors.New("must be one decimal number, such as 0.5: for a label with two strengths, give the one that orders use")
+	case !shareOfAPack.MatchString(text):
+		return nil, errors.New("must be a decimal number, or 1/N for a pack of N")
+	}
+	held, _ := new(big.Rat).SetString(text)
+	if held.Sign() == 0 {
+		return nil, errors.New("must be above 0")
+	}
+	return held, nil
+}
