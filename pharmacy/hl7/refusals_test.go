@@ -83,7 +83,7 @@ func TestAnOrderThatIsHeldStoppedOrDoneIsRefused(t *testing.T) {
 		{"ORC-5", "HD"}, {"ORC-5", "CA"}, {"ORC-5", "DC"}, {"ORC-5", "CM"}, {"ORC-5", "ER"}, {"ORC-5", "IP~DC"}, {"ORC-5", "^DC"},
 		{"ORC-1", "NW~CA"}, {"ORC-1", "RE"}, {"ORC-25", "X"},
 		{"RXE-20", "Y"}, {"RXO-16", "Y"}, {"RXO-31", "EVN"}, {"RXE-17", "1"}, {"RXE-18", "202701040700"},
-		{"PID-30", "Y"}, {"MSH-11", "P^R"},
+		{"PID-30", "Y"}, {"PV1-36", "20"}, {"PV1-36", "01^Home"}, {"PV1-37", "HOSPICE"}, {"MSH-11", "P^R"},
 	})
 }
 
@@ -150,6 +150,7 @@ func TestAnOrdinaryOrderForOneDoseNowPasses(t *testing.T) {
 		with("RXE-3", "1000", "RXE-5", "mg^milligrams^UCUM", "RXE-25", "500", "RXE-26", "mg", "RXE-7", "^Take two tablets by mouth now.~^With food~^Do not crush"),
 		with("TQ1-2", "1", "TQ1-3", "Once&once only&HL70335", "TQ1-4", "0830", "TQ1-7", "202701040830", "TQ1-8", "202701040830", "TQ1-9", "S^Stat", "TQ1-14", "1"),
 		with("ORC-5", "IP", "ORC-7", "1^ONCE^X1^20270104083000^^S", "RXE-1", "2&TAB^STAT", "ORC-12", "123^Ward^Ada", "RXE-19", `""`),
+		with("PV1-36", "30^Still patient", "PV1-44", "20270101", "PV1-45", "20270201"),
 		with("AL1-3", "penicillin", "DG1-3", "R52^Pain^I10", "OBX-5", "70", "ZRX-1", "anything", "MSH-18", "8859/1"),
 		edit(with("TQ1-3", "ONCE"), "RXE|", "TQ1|1||ONCE\rRXO|d9|4||TAB|||||||4\rRXR|PO\rRXE|", "name|", "name|2"),
 	} {
