@@ -7,6 +7,8 @@ import (
 
 	"larchfield.example/unidose/internal/core/app"
 	"larchfield.example/unidose/internal/core/callid"
+	"larchfield.example/unidose/internal/core/engine/ondisk"
+	"larchfield.example/unidose/internal/core/wire"
 )
 
 // Recovery helps people to settle calls in doubt, and to recover a cell that was restored from
@@ -18,6 +20,10 @@ type Recovery struct {
 	// this request at this time. It returns nil for a call that does not say enough. Like the
 	// rules it must be deterministic, and App.Same should overlook what a log can't give back.
 	Rebuild func(call string, request json.RawMessage, at time.Time) any
+	// Sent returns the members of a call's request, as far as they follow from the task's request, of the App's type,
+	// and from its replies, by the names of their calls. With it, reconcile finds a system that did other than it was
+	// asked. It must be deterministic, and may return nil.
+	Sent func(call string, request any, replies map[string]json.RawMessage) map[string]any
 	// Follows has, by a call's name, another whose reply the rules always have before they make
 	// it. Logs that have the first and lack the second are not whole.
 	Follows map[string]string
@@ -96,4 +102,22 @@ func (a *App[R]) recovery() app.Recovery {
 		panic("once: Details and ReplyByHand need each other")
 	}
 	return r
+}
+
+func (r *rules[R]) Sent(call int, task *wire.Task) string {
+	var request R
+	defer contain("Sent", nil)
+	if r.Recovery.Sent == nil || decodeWhole(task.Request, &request) != nil {
+		return ""
+	}
+	replies := map[string]json.RawMessage{}
+	for name, made := range ondisk.CallsOf(task) {
+		replies[name] = made.Reply
+	}
+	members := r.Recovery.Sent(r.specs[call].Name, request, replies)
+	if len(members) == 0 {
+		return ""
+	}
+	encoded, _ := json.Marshal(members)
+	return string(encoded)
 }

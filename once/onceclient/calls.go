@@ -30,6 +30,9 @@ type CallAttempt struct {
 	Epoch      uint64 `json:"epoch"`
 	SentUS     int64  `json:"sent_us"`
 	AnsweredUS int64  `json:"answered_us"`
+	// Request and Reply are JSON objects with what its line of an action log must say. A fenced cell leaves them out.
+	Request string `json:"request,omitempty"`
+	Reply   string `json:"reply,omitempty"`
 }
 
 // CallAttempts is one page of the attempts that a cell has made at one system's calls.

@@ -28,6 +28,9 @@ type Incident struct {
 	// gave. Each is empty if it is that the call never happened.
 	Believed json.RawMessage `json:"believed,omitempty"`
 	Truth    json.RawMessage `json:"truth,omitempty"`
+	// Sent and Logged are the call's request as the record shows it and as an action log does, if they differ.
+	Sent   json.RawMessage `json:"sent,omitempty"`
+	Logged json.RawMessage `json:"logged,omitempty"`
 	// Taken says that the proof came in time, and the task went by the true reply.
 	Taken bool `json:"taken"`
 	// Resolved is the person whose resolution was contradicted.

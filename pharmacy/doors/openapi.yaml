@@ -1046,7 +1046,7 @@ components:
       required: [id, kind, call, system, hospital, order_id, cell, at, extra_dose, taken]
       properties:
         id: {type: string}
-        kind: {type: string, enum: [voided_but_performed, performed_but_void, different_reply, performed_twice, unexplained, rules_fault]}
+        kind: {type: string, enum: [voided_but_performed, performed_but_void, different_reply, different_request, performed_twice, unexplained, rules_fault]}
         call: {type: string}
         instance: {type: string, description: "The one of its system that the call went to, unless that has no name."}
         system: {$ref: "#/components/schemas/System"}
@@ -1061,6 +1061,8 @@ components:
         at: {$ref: "#/components/schemas/Time"}
         believed: {description: The reply that the order went by. It is left out if the call was taken to be void.}
         truth: {description: The reply that the system gave. It is left out if the call was void.}
+        sent: {description: "The request as the order shows it, if the kind is different_request."}
+        logged: {description: "The request as the action log shows it, if the kind is different_request."}
         fault: {type: string, description: "What went wrong in the rules, if the kind is rules_fault."}
         extra_dose: {type: boolean, description: A dose was released that the record does not show. It counts toward the patient's limit.}
         taken: {type: boolean, description: "The proof came in time, and the order went by the true reply."}

@@ -19,7 +19,7 @@ func Amendments(rules Rules, incident *wire.Incident) (Program, []Change) {
 	switch {
 	case incident.Taken || len(incident.Truth) == 0:
 		return program, nil
-	case incident.Kind == incidents.PerformedTwice:
+	case incident.Kind == incidents.PerformedTwice, incident.Kind == incidents.DifferentRequest:
 		return program, program.Amend(call, nil, incident.Truth)
 	}
 	return program, program.Amend(call, incident.Believed, incident.Truth)

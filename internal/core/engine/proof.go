@@ -305,5 +305,20 @@ func (e *Engine) weighPerformances(a attempt, evidence *wire.Evidence) {
 	if a.spec.Harmless {
 		return
 	}
+	e.weighLoggedRequest(a, evidence)
 	e.weighLoggedRepeats(a, evidence, own)
+}
+
+// weighLoggedRequest takes a performance of another request for one that the record does not show, so both count.
+func (e *Engine) weighLoggedRequest(a attempt, evidence *wire.Evidence) {
+	sent := e.rules.Sent(a.spec.index, a.task)
+	if !incidents.Differ(sent, evidence.Request) {
+		return
+	}
+	incident := a.incident(incidents.DifferentRequest, evidence.Replies[0], informant{person: evidence.By})
+	incident.SentRequest, incident.LoggedRequest = []byte(sent), bytes.Clone(evidence.Request)
+	if performed := e.rules.Rebuild(a.spec.index, evidence.Request, a.task.AdmittedMs); performed != nil {
+		incident.Request = performed
+	}
+	e.raise(incident)
 }

@@ -24,6 +24,9 @@ type Attempt struct {
 	Epoch      uint64 `json:"epoch,omitempty"`
 	SentUS     int64  `json:"sent_us,omitempty"`
 	AnsweredUS int64  `json:"answered_us,omitempty"`
+	// Request and Reply are JSON objects with what its line of an action log must say. A fenced cell leaves them out.
+	Request string `json:"request,omitempty"`
+	Reply   string `json:"reply,omitempty"`
 }
 
 // Void is the stage of an attempt that is believed never to have happened.

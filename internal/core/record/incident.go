@@ -26,6 +26,9 @@ type Incident struct {
 	// gave. Each is left out if it is that the call never happened.
 	Believed json.RawMessage `json:"believed,omitempty"`
 	Truth    json.RawMessage `json:"truth,omitempty"`
+	// Sent and Logged are the call's request as the record shows it and as an action log does, if they differ.
+	Sent   json.RawMessage `json:"sent,omitempty"`
+	Logged json.RawMessage `json:"logged,omitempty"`
 	// Fault is what the rules did wrong, in an incident of that kind.
 	Fault string `json:"fault,omitempty"`
 	// Taken says that the proof came in time, and the task went by the true reply.
@@ -53,6 +56,7 @@ func ShowIncident(definition *app.Definition, cell string, kept *wire.Incident) 
 	shown, err := WithRequest(definition, Incident{
 		ID: kept.Id, Kind: kept.Kind, Call: kept.Call, System: system, Instance: kept.Instance, Cell: cell, At: time.UnixMilli(kept.AtMs).UTC(),
 		Believed: asJSON(kept.Believed), Truth: asJSON(kept.Truth), Fault: kept.Fault, Taken: kept.Taken,
+		Sent: asJSON(kept.SentRequest), Logged: asJSON(kept.LoggedRequest),
 		Resolved: SignatureOf(kept.Resolved), Shim: kept.Shim, Reporter: kept.Reporter, Closed: SignatureOf(kept.Closed),
 	}, tenant, id, kept.Request)
 	if err != nil {

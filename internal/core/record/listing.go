@@ -155,7 +155,11 @@ func (l *Listing) Fill(definition *app.Definition, view *engine.View, covers fun
 			}
 			continue
 		}
-		if l.Attempts = append(l.Attempts, task.Attempts(l.system)...); task.EndedMs == 0 {
+		attempts := task.Attempts(l.system)
+		if !l.fenced {
+			task.addContents(attempts)
+		}
+		if l.Attempts = append(l.Attempts, attempts...); task.EndedMs == 0 {
 			l.Unfinished = append(l.Unfinished, Unfinished{task.Tenant, task.Id, task.Position, task.Parked || task.Resumed != 0})
 			l.Running = len(l.Attempts)
 		}

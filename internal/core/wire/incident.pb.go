@@ -51,7 +51,10 @@ type Incident struct {
 	// For a fault in the rules, what they did wrong.
 	Fault string `protobuf:"bytes,15,opt,name=fault,proto3" json:"fault,omitempty"`
 	// The name of the instance that the call went to.
-	Instance      string `protobuf:"bytes,570,opt,name=instance,proto3" json:"instance,omitempty"`
+	Instance string `protobuf:"bytes,570,opt,name=instance,proto3" json:"instance,omitempty"`
+	// For a different request: what the record shows of the one that was sent, and the one that the log has.
+	SentRequest   []byte `protobuf:"bytes,16,opt,name=sent_request,json=sentRequest,proto3" json:"sent_request,omitempty"`
+	LoggedRequest []byte `protobuf:"bytes,17,opt,name=logged_request,json=loggedRequest,proto3" json:"logged_request,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -196,6 +199,20 @@ func (x *Incident) GetInstance() string {
 		return x.Instance
 	}
 	return ""
+}
+
+func (x *Incident) GetSentRequest() []byte {
+	if x != nil {
+		return x.SentRequest
+	}
+	return nil
+}
+
+func (x *Incident) GetLoggedRequest() []byte {
+	if x != nil {
+		return x.LoggedRequest
+	}
+	return nil
 }
 
 // Signature says who did something, why and when.
@@ -439,7 +456,7 @@ var File_incident_proto protoreflect.FileDescriptor
 
 const file_incident_proto_rawDesc = "" +
 	"\n" +
-	"\x0eincident.proto\x12\aunidose\"\xaf\x03\n" +
+	"\x0eincident.proto\x12\aunidose\"\xf9\x03\n" +
 	"\bIncident\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x12\n" +
@@ -458,7 +475,9 @@ const file_incident_proto_rawDesc = "" +
 	"\x05stray\x18\r \x01(\bR\x05stray\x12*\n" +
 	"\x06closed\x18\x0e \x01(\v2\x12.unidose.SignatureR\x06closed\x12\x14\n" +
 	"\x05fault\x18\x0f \x01(\tR\x05fault\x12\x1b\n" +
-	"\binstance\x18\xba\x04 \x01(\tR\binstance\"Y\n" +
+	"\binstance\x18\xba\x04 \x01(\tR\binstance\x12!\n" +
+	"\fsent_request\x18\x10 \x01(\fR\vsentRequest\x12%\n" +
+	"\x0elogged_request\x18\x11 \x01(\fR\rloggedRequest\"Y\n" +
 	"\tSignature\x12\x0e\n" +
 	"\x02by\x18\x01 \x01(\tR\x02by\x12\x10\n" +
 	"\x03why\x18\x02 \x01(\tR\x03why\x12\x13\n" +

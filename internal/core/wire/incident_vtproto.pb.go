@@ -70,6 +70,12 @@ func (this *Incident) EqualVT(that *Incident) bool {
 	if this.Fault != that.Fault {
 		return false
 	}
+	if string(this.SentRequest) != string(that.SentRequest) {
+		return false
+	}
+	if string(this.LoggedRequest) != string(that.LoggedRequest) {
+		return false
+	}
 	if this.Instance != that.Instance {
 		return false
 	}
@@ -192,6 +198,24 @@ func (m *Incident) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x23
 		i--
 		dAtA[i] = 0xd2
+	}
+	if len(m.LoggedRequest) > 0 {
+		i -= len(m.LoggedRequest)
+		copy(dAtA[i:], m.LoggedRequest)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.LoggedRequest)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x8a
+	}
+	if len(m.SentRequest) > 0 {
+		i -= len(m.SentRequest)
+		copy(dAtA[i:], m.SentRequest)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SentRequest)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x82
 	}
 	if len(m.Fault) > 0 {
 		i -= len(m.Fault)
@@ -578,6 +602,14 @@ func (m *Incident) SizeVT() (n int) {
 	l = len(m.Fault)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.SentRequest)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.LoggedRequest)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	l = len(m.Instance)
 	if l > 0 {
@@ -1146,6 +1178,74 @@ func (m *Incident) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Fault = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 16:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SentRequest", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SentRequest = append(m.SentRequest[:0], dAtA[iNdEx:postIndex]...)
+			if m.SentRequest == nil {
+				m.SentRequest = []byte{}
+			}
+			iNdEx = postIndex
+		case 17:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LoggedRequest", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LoggedRequest = append(m.LoggedRequest[:0], dAtA[iNdEx:postIndex]...)
+			if m.LoggedRequest == nil {
+				m.LoggedRequest = []byte{}
+			}
 			iNdEx = postIndex
 		case 570:
 			if wireType != 2 {

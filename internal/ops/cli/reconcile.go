@@ -100,6 +100,9 @@ No call is then voided for being absent, since the log can't be held against tha
 			if coverage = found; found.Warning() != "" {
 				fmt.Fprintln(cmd.ErrOrStderr(), "warning:", found.Warning())
 			}
+			if foreign := found.Foreign.Warning(); foreign != "" {
+				fmt.Fprintln(cmd.ErrOrStderr(), "warning:", foreign)
+			}
 		}
 		tally, unreached := reconciliation.Run(ctx, p.reportingVoids(replicas, cmd.ErrOrStderr()))
 		if _, partial := errors.AsType[*onceclient.UnreachedError](unreached); unreached != nil && !partial {

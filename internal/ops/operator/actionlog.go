@@ -267,16 +267,20 @@ func (x *logIndex) selfContradicting() map[uint64]bool {
 type reading struct {
 	*logIndex
 	// wanted has what the log says of the calls that were asked for.
-	wanted findings
-	torn   []byte
+	wanted   findings
+	torn     []byte
+	contents contents
+	foreign  Foreign
 }
 
 // readLog reads the whole log, and shows each line to watch too.
 func (r Reconciliation) readLog(wanted map[string]bool, watch func(*outside.Action)) (*reading, error) {
-	log, seen := &reading{logIndex: newLogIndex(), wanted: findings{}}, map[uint64]bool{}
+	log, seen := &reading{logIndex: newLogIndex(), wanted: findings{}, contents: contents{log: r.Log}}, map[uint64]bool{}
 	var err error
-	log.torn, err = readActions(r.App, r.System, r.Log, func(action *outside.Action, _ extent) error {
+	log.torn, err = readActions(r.App, r.System, r.Log, func(action *outside.Action, at extent) error {
 		log.add(action)
+		log.contents.add(action, at)
+		r.noteForeign(&log.foreign, action)
 		watch(action)
 		if !wanted[action.Call] {
 			return nil
@@ -284,5 +288,6 @@ func (r Reconciliation) readLog(wanted map[string]bool, watch func(*outside.Acti
 		return log.wanted.add(action, seen)
 	})
 	log.seal()
+	log.contents.seal()
 	return log, err
 }

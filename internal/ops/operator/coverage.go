@@ -21,7 +21,8 @@ type Coverage struct {
 	FirstLackingAt time.Time `json:"first_lacking_at,omitzero"`
 	// Unread counts the older records that were left unread, since every line had been matched. The log
 	// lacks their calls too, and Lacking does not count those.
-	Unread uint64 `json:"unread,omitempty"`
+	Unread  uint64  `json:"unread,omitempty"`
+	Foreign Foreign `json:"foreign,omitzero"`
 }
 
 func (c Coverage) String() string {
@@ -48,12 +49,12 @@ func (c Coverage) Warning() string {
 		count, c.FirstLacking, c.FirstLackingAt.Format(time.RFC3339Nano))
 }
 
-// Err fails for a log that checked none of the calls that there were to check.
+// Err fails for a log that checked none of the calls that there were to check, or that has acts of other callers.
 func (c Coverage) Err() error {
 	if c.Matched == 0 && c.Lacking > 0 {
 		return errors.New("the log has none of the calls that were answered, so none was checked: fetch it again, with its rotated files")
 	}
-	return nil
+	return c.Foreign.Err()
 }
 
 // coverage is for a survey that has run.

@@ -47,6 +47,12 @@ type Service interface {
 	CellsDeployed() []string
 }
 
+// A LogFile is read more than once.
+type LogFile interface {
+	io.ReadSeeker
+	io.ReaderAt
+}
+
 // Reconciliation holds one instance's action log against what the cells believe. It settles
 // the calls in doubt, and raises an incident for each belief that the log contradicts.
 type Reconciliation struct {
@@ -54,7 +60,7 @@ type Reconciliation struct {
 	System string
 	// Instance is empty for the unnamed one.
 	Instance string
-	Log      io.ReadSeeker
+	Log      LogFile
 	// VoidAbsent was listed before the system's last restart, and Log is read
 	// after it. So a call that is here and not in Log can no longer arrive.
 	// It is nil if nothing is attested, and empty if nothing was in doubt.
@@ -80,7 +86,7 @@ type Reconciliation struct {
 }
 
 // NewReconciliation returns one for that system of the deployment.
-func NewReconciliation(deployment *config.Deployment, system *config.System, log io.ReadSeeker, voidAbsent []onceclient.Doubt) Reconciliation {
+func NewReconciliation(deployment *config.Deployment, system *config.System, log LogFile, voidAbsent []onceclient.Doubt) Reconciliation {
 	r := Reconciliation{
 		App: deployment.App, System: system.Name, Instance: system.Instance, Log: log,
 		Total: deployment.Ordering == config.OrderingTotal, OneConnection: !system.HasSockets(), Settle: system.Settle,
@@ -173,7 +179,7 @@ func (r Reconciliation) settle(ctx context.Context, service Service, doubts []on
 	}
 	performed, void, absent := r.judge(doubts, log.wanted)
 	// The survey may read every record, so it holds up the performed calls only if it must.
-	surveyed := sync.OnceValues(func() (*survey, error) { return r.survey(ctx, service, log.logIndex, began) })
+	surveyed := sync.OnceValues(func() (*survey, error) { return r.survey(ctx, service, log, began) })
 	if len(absent) > 0 {
 		s, err := surveyed()
 		if err == nil {
@@ -191,7 +197,9 @@ func (r Reconciliation) settle(ctx context.Context, service Service, doubts []on
 		return tally, err
 	}
 	if r.Covered != nil {
-		r.Covered(s.coverage(len(log.torn) > 0))
+		coverage := s.coverage(len(log.torn) > 0)
+		coverage.Foreign = log.foreign
+		r.Covered(coverage)
 	}
 	submitting := r.newSubmitter(service)
 	if err = r.submitDisputed(ctx, submitting, s); err == nil {
@@ -211,14 +219,20 @@ func (r Reconciliation) settle(ctx context.Context, service Service, doubts []on
 	return tally, errors.Join(untaken, err)
 }
 
-func (r Reconciliation) survey(ctx context.Context, service Service, log *logIndex, began time.Time) (*survey, error) {
-	s := newSurvey(log, callsOf(r.VoidAbsent))
+func (r Reconciliation) survey(ctx context.Context, service Service, log *reading, began time.Time) (*survey, error) {
+	s := newSurvey(log.logIndex, callsOf(r.VoidAbsent))
 	s.beganUS, s.onlyLogged = began.UnixMicro(), r.VoidAbsent == nil
 	s.instance, s.maySpeakForAnother = &r.Instance, r.Settle
 	err := s.run(ctx, r.Cells, false, func(ctx context.Context, cell string, after uint64, parked string) (onceclient.CallAttempts, error) {
 		ctx, cancel := r.patiently(ctx)
 		defer cancel()
-		return listAttempts(ctx, service, cell, wire.Label(r.System, r.Instance), after, parked)
+		page, err := listAttempts(ctx, service, cell, wire.Label(r.System, r.Instance), after, parked)
+		if err != nil {
+			return page, err
+		}
+		contradicted, err := log.contents.contradicted(page.Attempts)
+		s.dispute(contradicted)
+		return page, err
 	})
 	if err == nil && s.stray.Call != "" && log.matched() == 0 {
 		err = fmt.Errorf("%s is a call to %s, so this is the wrong log", s.stray.Call, wire.Label(r.System, s.stray.Instance))

@@ -22,6 +22,8 @@ const (
 	PerformedButVoid = "performed_but_void"
 	// DifferentReply: the attempt was performed, but not with the reply that was believed.
 	DifferentReply = "different_reply"
+	// DifferentRequest: the action log shows the attempt performed with another request than was sent.
+	DifferentRequest = "different_request"
 	// PerformedTwice: the action log has the attempt more than once, or it got two replies.
 	PerformedTwice = "performed_twice"
 	// RulesFault: the rules went wrong after the attempt was made.

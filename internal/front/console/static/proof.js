@@ -16,6 +16,7 @@ const titles = {
   performed_but_void: 'never performed a call that was said to be done',
   different_reply: 'gave another reply than the one that was recorded',
   unexplained: 'performed a call that no record explains',
+  different_request: 'performed another request than the one that it was sent',
   performed_twice: 'performed one call more than once',
 };
 
