@@ -10,3 +10,8 @@
 The second needs values to be followed from every caller, which was not tried. No reading of source finds every such case.
 
 **Test.** `testdata/known-bugs/run N1502`.
+
+**Fixed** by turning the question round: the kit names each global that it can't show to be constant, and follows no value. A variable is constant if only its declaration sets it,
+no code takes its address, and each function that gets it by reference is either read and found not to change it, or is on a short list of the standard library's readers.
+That took out the second review of set-up code, and its guess at which assignments feed a call. It costs an honest `init` one comment.
+A write through a copied map or pointer still escapes, so the replicas' comparison of digests stays the last guard.

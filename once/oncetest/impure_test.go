@@ -102,10 +102,13 @@ func TestRulesThatAreNotDeterministicAreNamedFromTheirSource(t *testing.T) {
 		{"the environment", "does I/O", func(t *once.Task, r purchase) error {
 			return sellUnless(os.Getenv("CLOSED") != "", t, r)
 		}},
-		{"the environment, in init", "os.Getenv", func(t *once.Task, r purchase) error {
-			return sellUnless(holiday && byPrice[1] != "", t, r)
+		{"the environment, in init", "reads the global variable holiday", func(t *once.Task, r purchase) error {
+			return sellUnless(holiday, t, r)
 		}},
-		{"a flag", "flag.BoolVar", func(t *once.Task, r purchase) error {
+		{"a map's order, in init", "reads the global variable byPrice", func(t *once.Task, r purchase) error {
+			return sellUnless(byPrice[1] != "", t, r)
+		}},
+		{"a flag", "reads the global variable strike", func(t *once.Task, r purchase) error {
 			return sellUnless(strike, t, r)
 		}},
 		{"mail", "smtp.SendMail", func(t *once.Task, r purchase) error {

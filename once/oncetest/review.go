@@ -20,17 +20,6 @@ type review struct {
 	// coded has the types whose coding has been followed.
 	coded    typeutil.Map
 	findings []string
-	// setUp is the code that gives values to the global variables which have been met.
-	setUp []code
-	// inSetUp is set once that is reviewed. It may change what it likes, but not by what differs between machines.
-	inSetUp bool
-}
-
-func (r *review) visitSetUp() {
-	r.inSetUp = true
-	for i := 0; i < len(r.setUp); i++ { // A visit may add more.
-		r.visit(r.setUp[i])
-	}
 }
 
 func (r *review) visit(c code) {
@@ -58,11 +47,6 @@ func (r *review) follow(object types.Object) {
 		return
 	}
 	declaration := r.declarationOf(object)
-	for _, c := range r.setUpOf(declaration) {
-		if !slices.Contains(r.setUp, c) {
-			r.setUp = append(r.setUp, c)
-		}
-	}
 	if c, known := r.declared[declaration]; known && !r.visited[declaration.line] {
 		r.visited[declaration.line] = true
 		r.visit(c)
@@ -112,17 +96,15 @@ func (r *review) at(pos token.Pos) string {
 }
 
 const (
-	mapOrder = "ranges over a map, whose order is random. Use slices.Sorted(maps.Keys(m))."
-	useStart = "uses a goroutine or a channel. To make calls side by side, use Call.Start."
-	useCall  = " Make it a once.Call, or put the answer in the request."
-	useState = " Each replica has its own, and loses it when it restarts. Use a once.State."
+	mapOrder       = "ranges over a map, whose order is random. Use slices.Sorted(maps.Keys(m))."
+	useStart       = "uses a goroutine or a channel. To make calls side by side, use Call.Start."
+	useCall        = " Make it a once.Call, or put the answer in the request."
+	useState       = " Each replica has its own, and loses it when it restarts. Use a once.State."
+	useDeclaration = " Give it its value in its declaration and nowhere else, or use a once.State."
 )
 
 // problem returns a sentence about the node, which is part of c, or "".
 func (r *review) problem(c code, node ast.Node, stack []ast.Node) string {
-	if r.inSetUp {
-		return r.problemOfSetUp(c, node, stack)
-	}
 	for _, variable := range changes(c.info, node) {
 		if isGlobal(variable) {
 			return "changes the global variable " + variable.Name() + "." + useState
@@ -156,18 +138,10 @@ func (r *review) problem(c code, node ast.Node, stack []ast.Node) string {
 			if !c.contains(object) && r.leadsOutside(object) {
 				return "does I/O, or may, through " + object.Name() + "." + useCall
 			}
-			if pos, changed := r.changedAt[r.declarationOf(object)]; changed && r.lineOf(pos) != r.lineOf(node.Pos()) && !r.allowed[r.lineOf(pos)] {
-				return "reads the global variable " + object.Name() + ", which " + r.at(pos) + " changes." + useState
+			if pos, changed := r.changeOf(object); changed {
+				return "reads the global variable " + object.Name() + ", which " + r.at(pos) + " may change." + useDeclaration
 			}
 		}
-	}
-	return ""
-}
-
-func (r *review) problemOfSetUp(c code, node ast.Node, stack []ast.Node) string {
-	name, _ := node.(*ast.Ident)
-	if function, isFunction := c.info.Uses[name].(*types.Func); isFunction && !onlyReports(function) {
-		return r.problemOfCalling(function, stack)
 	}
 	return ""
 }
@@ -215,6 +189,8 @@ func changes(info *types.Info, node ast.Node) (variables []*types.Var) {
 	switch node := node.(type) {
 	case *ast.AssignStmt:
 		targets = node.Lhs
+	case *ast.RangeStmt:
+		targets = []ast.Expr{node.Key, node.Value}
 	case *ast.IncDecStmt:
 		targets = []ast.Expr{node.X}
 	case *ast.CallExpr:
@@ -261,6 +237,8 @@ func rootOf(info *types.Info, expression ast.Expr) *types.Var {
 		}
 		return rootOf(info, e.X)
 	case *ast.IndexExpr:
+		return rootOf(info, e.X)
+	case *ast.SliceExpr:
 		return rootOf(info, e.X)
 	case *ast.StarExpr:
 		return rootOf(info, e.X)

@@ -26,11 +26,8 @@ type source struct {
 	functions []code
 	// declared has each function, and each global variable's first value.
 	declared map[declaration]code
-	// changedAt has a place outside of init at which each global variable is changed.
-	changedAt map[declaration]token.Pos
-	// setUpBy has the init functions that change each global variable, and handedTo the calls that may.
-	setUpBy  map[declaration][]code
-	handedTo map[declaration][]handing
+	// mentions has the code that sets each global variable, or hands it on.
+	mentions map[declaration][]code
 	// allowed has the lines that end with the comment that allows them.
 	allowed map[line]bool
 	// judged has the paths of the standard packages and of ours, which are known and not read.
@@ -89,8 +86,8 @@ var loadSource = sync.OnceValues(func() (*source, error) {
 			others = append(others, p.PkgPath)
 		}
 	}
-	s := &source{files: token.NewFileSet(), declared: map[declaration]code{}, changedAt: map[declaration]token.Pos{},
-		setUpBy: map[declaration][]code{}, handedTo: map[declaration][]handing{}, allowed: map[line]bool{}, judged: judged}
+	s := &source{files: token.NewFileSet(), declared: map[declaration]code{}, mentions: map[declaration][]code{},
+		allowed: map[line]bool{}, judged: judged}
 	if err := s.load(true, "."); err != nil || len(others) == 0 {
 		return s, err
 	}
@@ -118,7 +115,7 @@ func (s *source) index(file *ast.File, info *types.Info) {
 			}
 		}
 	}
-	ast.PreorderStack(file, nil, func(node ast.Node, stack []ast.Node) bool {
+	for node := range ast.Preorder(file) {
 		switch node := node.(type) {
 		case *ast.FuncDecl:
 			s.functions = append(s.functions, code{node, info})
@@ -129,30 +126,9 @@ func (s *source) index(file *ast.File, info *types.Info) {
 			for _, name := range node.Names {
 				s.declared[declaration{s.lineOf(name.Pos()), name.Name}] = code{node, info}
 			}
-		case *ast.CallExpr:
-			s.indexHandings(node, stack[1], info)
 		}
-		for _, variable := range changes(info, node) {
-			switch function, inFunction := stack[1].(*ast.FuncDecl); {
-			case !isGlobal(variable) || !inFunction:
-			case function.Name.Name == "init" && !slices.ContainsFunc(stack, isGoStatement):
-				s.noteSetUp(variable, code{function, info})
-			default:
-				s.changedAt[s.declarationOf(variable)] = node.Pos()
-			}
-		}
-		return true
-	})
-}
-
-func isGoStatement(node ast.Node) bool {
-	_, is := node.(*ast.GoStmt)
-	return is
-}
-
-func (s *source) noteSetUp(variable *types.Var, by code) {
-	declaration := s.declarationOf(variable)
-	s.setUpBy[declaration] = append(s.setUpBy[declaration], by)
+		s.indexMentions(code{node, info})
+	}
 }
 
 // find returns the code of a function. It can't tell two apart that begin on one line.
@@ -210,7 +186,7 @@ func checkSource(functions ...any) error {
 			r.followRequest(f)
 		}
 	}
-	if r.visitSetUp(); len(r.findings) == 0 {
+	if len(r.findings) == 0 {
 		return nil
 	}
 	return errors.New("The rules are not deterministic, so replicas could disagree.\n" + strings.Join(r.findings, "\n") +
