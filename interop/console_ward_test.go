@@ -102,6 +102,17 @@ func TestAPharmacistConsentsToTheTotalThatAnOverrideMakesInChromium(t *testing.T
 	s.wantInBoston(t, 4)
 }
 
+func TestAPharmacistWhoLeavesAnOverrideSendsNothingInChromium(t *testing.T) {
+	t.Parallel()
+	s, _, bo := startWard(t, patience)
+	must(t, s.place(t, wardOrder("o-five", "p-ada", "d0035", 5)))
+	s.browse(t, scene{"ward.cjs", "retreat", map[string]func(){
+		"freeze a1": func() { must(t, s.Pause("a1")) },
+		"thaw a1":   func() { must(t, s.Resume("a1")) },
+	}}, bo)
+	s.wantInBoston(t, 1)
+}
+
 func TestPharmacistsCancelInTimeAndTooLateInChromium(t *testing.T) {
 	t.Parallel()
 	s, asha, bo := startWard(t, 2*patience)

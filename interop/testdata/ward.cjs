@@ -108,6 +108,26 @@ play({
     await told(page, /first done by operator, so your reason was not kept/);
   },
 
+  async retreat(page, bo) {
+    const dialog = page.getByRole('dialog');
+    await signIn(page, bo);
+    await find(page, 'Or order id', 'o-five');
+    await press(page, button(page, 'Override'));
+    await see(dialog, 'daily total to 5');
+    await fill(page, 'Why is it', 'sepsis');
+    await cue('freeze a1');
+    await page.keyboard.press('Enter');
+    await see(dialog, 'Asking the cell');
+    assert(await button(dialog, 'Go back').isDisabled());
+    await page.keyboard.press('Escape');
+    await dialog.waitFor({ state: 'detached' });
+    await cue('thaw a1');
+
+    // Had the first been sent, this reason would not be kept.
+    await act(page, 'Override', 'on second thoughts');
+    for (const text of ['Order o-five~o', 'Dispensed', 'on second thoughts']) await see(page, text);
+  },
+
   async cancellation(page, asha, bo) {
     await signIn(page, asha);
     await cue('hang the cabinets');

@@ -83,18 +83,17 @@ async function override(review, user) {
     question: `Override the rejection of ${names.task} ${record[names.id]}?`,
     about: [facts(app.facts(record, 'record')), h('p', { class: 'note warn' }, finding, ' ', app.overriding)],
     label: 'Why is it overridden?', hint: `This stays in the record, under the name ${user.name}.`, action: app.overrideAction,
-    async send(why) {
+    async send(why, hasLeft) {
       const { body } = await ask(reviewPath(record[names.tenant], record[names.id]));
       if (body.review?.override) return overridden(body.review.override.record, user, why);
       const now = await look();
+      if (hasLeft()) return undefined;
       if (now?.sure && now.words !== shown?.words) {
         finding.textContent = now.words;
         shown = now;
         return { words: [h('b', null, 'This has changed since you opened it. '), 'Nothing was overridden. Read it again before you confirm.'], tone: 'warn' };
       }
-      let answer = await put(review, 'override', { why, up_to: shown?.upTo }, 0);
-      // A cell that is yet to be upgraded can't keep to it, so there the reading must do.
-      if (answer.body.field === 'up_to' && now?.sure) answer = await put(review, 'override', { why }, 0);
+      const answer = await put(review, 'override', { why, up_to: shown?.upTo }, 0);
       const admitted = [200, 202, 424].includes(answer.status);
       return admitted ? overridden(answer.body[names.task] ?? answer.body, user, why) : refusal(answer, 'overridden');
     },

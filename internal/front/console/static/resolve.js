@@ -11,7 +11,7 @@ export function resolve(doubt, user) {
   const dialog = h('dialog', { 'aria-labelledby': 'question', onclose: () => dialog.remove() });
   const step = h('div');
   const form = findingForm(doubt, () => dialog.close(), (finding, answers) => {
-    step.replaceChildren(confirmation(doubt, user, finding, answers, back));
+    step.replaceChildren(confirmation(doubt, user, finding, answers, back, open));
     step.querySelector('button').focus(); // Enter, pressed twice, must not confirm.
   });
   function back() {
@@ -24,8 +24,12 @@ export function resolve(doubt, user) {
     h('p', { class: 'lead' }, 'In the log of ', h('b', null, label(doubt), doubt.address_changed && ' at its former address'), ', look for the call ', h('code', null, doubt.call)),
     doubt.redeliveries ? h('p', { class: 'note warn' }, 'It has been sent again under its key. Only a check that you make from now on can show that it was never performed.') : '',
     step);
-  document.querySelector('main').append(dialog);
-  dialog.showModal();
+  function open() {
+    if (dialog.open) return;
+    document.querySelector('main').append(dialog);
+    dialog.showModal();
+  }
+  open();
   back();
 }
 
@@ -58,7 +62,7 @@ function evidence({ amount, json, attestations }) {
       attestations.map((words) => h('label', { class: 'choice' }, h('input', { type: 'checkbox', required: true }), words))));
 }
 
-function confirmation(doubt, user, finding, answers, back) {
+function confirmation(doubt, user, finding, answers, back, reopen) {
   const { why } = answers;
   const trouble = h('div', { role: 'alert' });
   const [tenant, id] = [doubt[names.tenant], doubt[names.id]];
@@ -66,17 +70,20 @@ function confirmation(doubt, user, finding, answers, back) {
   const verdict = finding.reply ? `"reply":${finding.reply(answers, doubt)}` : `"void":true,"redeliveries":${doubt.redeliveries ?? 0}`;
   const resolution = `{"call":${JSON.stringify(doubt.call)},"instance":${JSON.stringify(doubt.instance ?? '')},"why":${JSON.stringify(why)},${verdict}}`;
   async function send({ target: button }) {
-    button.disabled = true;
+    button.disabled = leave.disabled = true; // What has been sent can't be taken back.
     const { status, body } = await ask(`${taskPath(doubt)}/resolutions`, { method: 'POST', body: resolution });
     if (status === 204) {
       location.hash = taskHash(tenant, id);
       return;
     }
+    reopen(); // Whoever left while it was on its way must still hear that it failed.
+    leave.disabled = false;
     button.disabled = status === 409;
     trouble.replaceChildren(h('p', { class: 'note bad' }, refusal(status, body), ' ', h('a', { href: taskHash(tenant, id) }, `See the ${names.task}`)));
   }
   const effect = h('p', { class: `note ${finding.reply ? '' : 'warn'}`, role: 'status' }, finding.effect);
   const confirm = h('button', { id: 'confirm', class: 'primary', onclick: send }, 'Record this finding');
+  const leave = h('button', { onclick: back }, 'Go back');
   if (!finding.reply) keepForecast(doubt, finding, effect, confirm);
   return h('div', null,
     h('h3', null, 'Confirm. This cannot be undone.'),
@@ -86,7 +93,7 @@ function confirmation(doubt, user, finding, answers, back) {
     facts({ 'How you know': why, 'Recorded under': user }),
     effect,
     trouble,
-    h('div', { class: 'actions' }, h('button', { onclick: back }, 'Go back'), confirm));
+    h('div', { class: 'actions' }, leave, confirm));
 }
 
 // The deadline may pass while a person fills in the dialog, or reads it. This asks until the words have left the page.

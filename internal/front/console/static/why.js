@@ -9,7 +9,8 @@ import { field, h, onSubmit } from './dom.js';
  * @property {string} label
  * @property {string} hint
  * @property {string} action The words on its button.
- * @property {(why: string) => Promise<Result | undefined>} send With no result, the dialog closes.
+ * @property {(why: string, hasLeft: () => boolean) => Promise<Result | undefined>} send With no result, the dialog closes. If it
+ * waits before it acts, it must first ask whether the person has left.
  */
 
 /** @param {Act} act */
@@ -18,13 +19,13 @@ export function askWhy({ question, about, label, hint, action, send }) {
   const [confirm, leave] = [h('button', { class: 'primary' }, action), h('button', { type: 'button', onclick: () => dialog.close() }, 'Go back')];
   const reason = field(label, h('input', { name: 'why', required: true, maxlength: 300, pattern: '.*\\S.*', autocomplete: 'off', autofocus: true }), hint);
   const submit = async (/** @type {{why: string}} */ { why }) => {
-    confirm.disabled = true;
+    confirm.disabled = leave.disabled = true; // What has been sent can't be taken back.
     told.replaceChildren(h('p', { class: 'note' }, 'Asking the cell…'));
-    const result = await send(why);
+    const result = await send(why, () => !dialog.open || !dialog.isConnected);
     if (!result) return dialog.close();
     if (!dialog.open) open(); // Whoever left while it was on its way must still hear how it went.
     told.replaceChildren(h('p', { class: `note ${result.tone ?? 'bad'}` }, result.words));
-    confirm.disabled = false;
+    confirm.disabled = leave.disabled = false;
     confirm.hidden = reason.hidden = Boolean(result.final);
     if (result.final) leave.textContent = 'Close';
     (result.tone === 'good' ? leave : told).focus(); // Enter, pressed twice, must neither dismiss a warning nor confirm past it.
