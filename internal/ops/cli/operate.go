@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"strings"
 	"time"
 
@@ -40,6 +41,21 @@ func (p *Program) Connect(cmd *cobra.Command, work func(context.Context, *oncecl
 	})
 }
 
+// RequireIfReal returns an error if one of those systems is real and one of those flags was not given.
+// cmd's first argument names the deployment.
+func (p *Program) RequireIfReal(cmd *cobra.Command, systems []string, flags ...string) error {
+	deployment, err := config.Load(p.App, cmd.Flags().Arg(0))
+	if err != nil {
+		return err
+	}
+	real := slices.DeleteFunc(deployment.RealSystems(), func(system string) bool { return !slices.Contains(systems, system) })
+	missing := slices.DeleteFunc(slices.Clone(flags), cmd.Flags().Changed)
+	if len(real) == 0 || len(missing) == 0 {
+		return nil
+	}
+	return fmt.Errorf("nothing was sent: give --%s, since the system %s is real", strings.Join(missing, " and --"), real[0])
+}
+
 // operateAtLength is operate for work of any length, whose patience is for each request.
 func (p *Program) operateAtLength(cmd *cobra.Command, run func(context.Context, *config.Deployment, *onceclient.Client, time.Duration) error) {
 	readToken := offerTokenFile(cmd)
@@ -64,10 +80,14 @@ func (p *Program) operateAtLength(cmd *cobra.Command, run func(context.Context, 
 
 // offerTokenFile gives cmd a --token-file flag, and returns what reads the token.
 func offerTokenFile(cmd *cobra.Command) func(*config.Deployment) (string, error) {
-	file := cmd.Flags().String("token-file", "", "act in the name of the token in this `FILE` (default: the deployment's)")
+	cmd.Flags().String("token-file", "", "act in the name of the token in this `FILE` (default: the deployment's)")
+	return tokenReaderOf(cmd)
+}
+
+func tokenReaderOf(cmd *cobra.Command) func(*config.Deployment) (string, error) {
 	return func(deployment *config.Deployment) (string, error) {
-		if *file != "" {
-			text, err := textfile.Read(*file)
+		if file := cmd.Flag("token-file").Value.String(); file != "" {
+			text, err := textfile.Read(file)
 			return strings.TrimSpace(string(text)), err
 		}
 		token, err := access.Token(deployment.Dir)
