@@ -97,7 +97,7 @@ func (c *cell[R]) record(id string) *wire.Task {
 
 func (c *cell[R]) reply(id string, call once.AnyCall, body string) {
 	c.t.Helper()
-	c.commit(&wire.Command{Kind: &wire.Command_Reply{Reply: &wire.Reply{Call: engine.AttemptID(c.record(id), call.Name(), 1), Body: []byte(body)}}})
+	c.commit(&wire.Command{Kind: &wire.Command_Reply{Reply: &wire.Reply{Call: engine.AttemptID(c.record(id), call.Name(), 1), Body: []byte(body), Proven: body == ""}}})
 }
 
 // want takes a task's state, such as "pending" or "rejected: declined".

@@ -5,6 +5,7 @@ package migrate
 var from12 = []func(*disk) error{
 	refuseFenced,
 	setLibrary,
+	demandProof,
 }
 
 // setLibrary comes with no raise, since a cell of any library of format 12 could be raised to the last in one entry.
