@@ -32,7 +32,7 @@ func (r *rig) wantTold(want ...string) {
 		if reply.Unasked && reply.Quizzed && len(reply.Body) > 0 {
 			continue
 		}
-		if got = append(got, reply.Call); reply.FailedQuiz {
+		if got = append(got, reply.Call); len(reply.Body) == 0 && !reply.Proven {
 			got[len(got)-1] += " unproven"
 		}
 	}

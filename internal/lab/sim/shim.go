@@ -153,7 +153,7 @@ func (s *shimNode) forward(vote *batch.Vote, on uint64) {
 	s.system.checkInstance(s.connections[on].instance, vote.Call)
 	if len(vote.Request) > 0 {
 		s.system.checkForward(vote)
-	} else if vote.Quizzes == "" {
+	} else if vote.Quizzes == "" && !vote.Challenge {
 		s.system.unquizzed[strings.Clone(vote.Call)] = true
 	}
 	if c := s.connections[on]; !c.handsBack(vote) {

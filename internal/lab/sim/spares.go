@@ -4,6 +4,8 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"larchfield.example/unidose/internal/core/callid"
+	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/outside"
 	"larchfield.example/unidose/internal/ops/standin"
 )
@@ -22,8 +24,8 @@ func (s *setup) drawStores(seed uint64) {
 // drawSpares has its own source of chance, so other runs are not changed by it. With this
 // source none of the seeds in testdata/failed-seeds.txt that are older than it is among its runs.
 func (s *setup) drawSpares(seed uint64) {
-	if s.readdressing || s.restore {
-		return // Its cells could be left with no answered call by which to tell a spare.
+	if s.restore {
+		return // A spare's log is joined to its predecessor's here, so it is no test of a replay.
 	}
 	if rand.New(rand.NewPCG(seed, 3013088)).IntN(5) == 0 {
 		s.faults = append(slices.Clone(s.faults), spareTakesOver)
@@ -33,7 +35,7 @@ func (s *setup) drawSpares(seed uint64) {
 var spareTakesOver = fault{name: "a system crashes, and a spare may take its place", strike: func(w *world) {
 	s := w.anySystem()
 	s.crash()
-	if s.spec.Settle && (s.spec.Name != "formulary" || !slices.ContainsFunc(w.cells, s.isUnknownTo)) {
+	if s.spec.Settle && !s.couldRepeatARead() {
 		s.replaceBySpare()
 	}
 	w.undo(s.start)
@@ -44,6 +46,13 @@ func (s *system) replaceBySpare() {
 	s.w.logf("a spare takes the place of %s", s)
 	s.w.reached["spare took a controller's place"]++
 	s.predecessorsLines, s.spares = len(s.log), s.spares+1
+}
+
+// couldRepeatARead reports whether a spare would rightly be believed about a first call, since that changes nothing.
+func (s *system) couldRepeatARead() bool {
+	isRead := func(call engine.CallSpec) bool { return call.Harmless && callid.System(call.Name) == s.name }
+	hasReads := slices.ContainsFunc(s.w.load.App.Rules.Calls(), isRead)
+	return hasReads && !s.spec.HasStore() && slices.ContainsFunc(s.w.cells, s.isUnknownTo)
 }
 
 // isUnknownTo reports whether some instance has yet to answer that cell.

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -16,9 +17,78 @@ func playOverEachProtocol(t *testing.T, script func(s scene, cabinet *system)) {
 		t.Run(fmt.Sprint(sockets, " sockets"), func(t *testing.T) {
 			setup := defaultSetup()
 			setup.system("cabinet").sockets, setup.system("cabinet").ordered = sockets, false
-			play(t, setup, func(s scene) {
+			playWithAndWithoutStore(t, setup, func(s scene) {
 				s.awaitDispensed(s.placedApart(0, freeDrug))
 				script(s, s.system("cabinet"))
+			})
+		})
+	}
+}
+
+func withoutStore(given setup) setup {
+	given.systems = slices.Clone(given.systems)
+	for i := range given.systems {
+		given.systems[i].store = false
+	}
+	return given
+}
+
+func playWithAndWithoutStore(t *testing.T, given setup, script func(s scene)) {
+	t.Run("store", func(t *testing.T) { play(t, given, script) })
+	t.Run("no store", func(t *testing.T) { play(t, withoutStore(given), script) })
+}
+
+// losesItsFirstCall has the cabinet restart in place before it has read that order's call.
+func (s scene) losesItsFirstCall() *order {
+	cabinet := s.system("cabinet")
+	s.wait(time.Second)
+	cabinet.pause()
+	o := s.placedApart(0, freeDrug)
+	s.wait(time.Second)
+	cabinet.crash()
+	cabinet.start()
+	s.wait(s.setup.deadline / 2)
+	return o
+}
+
+func TestAControllerWithStoreThatRestartsBeforeItsFirstReplyNeedsNobody(t *testing.T) {
+	play(t, defaultSetup(), func(s scene) {
+		o := s.losesItsFirstCall()
+		doubts := s.cell.leader().engine().Doubts()
+		s.expect(len(doubts) == 0 && s.reached["settled as void"] > 0, "the doubts are %+v", doubts)
+		s.awaitDispensed(o)
+	})
+}
+
+func TestAControllerWithoutStoreThatRestartsBeforeItsFirstReplyLeavesOneDoubt(t *testing.T) {
+	play(t, withoutStore(defaultSetup()), func(s scene) {
+		s.expectReleases(s.losesItsFirstCall(), 0)
+		doubts := s.cell.leader().engine().Doubts()
+		s.expect(len(doubts) == 1 && doubts[0].AddressChanged, "the doubts are %+v", doubts)
+		s.awaitDispensed(s.placedApart(0, freeDrug))
+	})
+}
+
+// The shim dies with the dose's controller, so it sees no connection end.
+func TestASpareRepeatsNoFirstCall(t *testing.T) {
+	for name, shimDies := range map[string]bool{"cabinet": true, "billing": false} {
+		t.Run(name, func(t *testing.T) {
+			playWithAndWithoutStore(t, defaultSetup(), func(s scene) {
+				first := s.system(name)
+				first.lostReplies = 1
+				o := s.placedApart(0, plainDrug)
+				s.await("its call is performed", func() bool { return s.performed(name, o) > 0 })
+				if shimDies {
+					first.shims[0].crash()
+				}
+				first.crash()
+				first.lostReplies = 0
+				first.replaceBySpare()
+				if first.start(); shimDies {
+					first.shims[0].start()
+				}
+				s.wait(s.setup.call)
+				s.expect(s.performed(name, o) == 1, "it was performed %d times", s.performed(name, o))
 			})
 		})
 	}
@@ -55,7 +125,7 @@ func TestAControllerThatRestartsInPlaceNeedsNobody(t *testing.T) {
 
 // The calls share a bin, whose newest is asked about first, and only the oldest was performed.
 func TestAControllerThatRestartsBeforeItsFirstReplyIsKnownByACallThatItPerformed(t *testing.T) {
-	play(t, defaultSetup(), func(s scene) {
+	playWithAndWithoutStore(t, defaultSetup(), func(s scene) {
 		cabinet := s.system("cabinet")
 		cabinet.lostReplies = 1
 		orders := []*order{s.placed(freeDrug)}
@@ -78,7 +148,7 @@ func TestAControllerThatRestartsBeforeItsFirstReplyIsKnownByACallThatItPerformed
 func playAtAQuietCell(t *testing.T, script func(s scene, cabinet *system, quiet int)) {
 	setup := defaultSetup()
 	setup.cells = 2
-	play(t, setup, func(s scene) {
+	playWithAndWithoutStore(t, setup, func(s scene) {
 		s.awaitDispensed(s.placedApart(0, freeDrug))
 		script(s, s.system("cabinet"), s.quietTenant())
 	})
@@ -139,7 +209,7 @@ func TestASecondDoseThatOnlyAQuizHearsOfIsAnIncident(t *testing.T) {
 			if test.standby {
 				setup.system("cabinet").shims = 2
 			}
-			play(t, setup, func(s scene) {
+			playWithAndWithoutStore(t, setup, func(s scene) {
 				cabinet, asking := s.system("cabinet"), 0
 				s.awaitDispensed(s.placedApart(0, freeDrug))
 				first := cabinet.log[0]
@@ -196,7 +266,7 @@ func TestACellThatAwaitsAReplyLearnsOfLaterCallsBeforeTheShimDies(t *testing.T) 
 	})
 }
 
-func TestEveryCellLearnsOfAStrangerBeforeTheShimDies(t *testing.T) {
+func TestEveryCellLearnsOfASpareBeforeTheShimDies(t *testing.T) {
 	playAtAQuietCell(t, func(s scene, cabinet *system, quiet int) {
 		cabinet.pause()
 		s.placedApart(0, freeDrug)
