@@ -28,7 +28,9 @@ class System:
         self._log = os.open(path, os.O_WRONLY | os.O_APPEND | os.O_CREAT)
         for line in map(json.loads, path.open()):
             self._remember(line)
+        self._store = str(path)
         if (unknown := path.with_name(UNKNOWN)).exists():
+            self._store += f" {unknown.stat().st_mtime_ns}"  # Each successor writes that file anew.
             for call in unknown.read_text().split():
                 self._replies.pop(call, None)
 
@@ -56,8 +58,11 @@ class System:
 
     def _settle(self, call):
         """Decides at once, so that a call which is behind the question on its connection is ignored."""
-        if "settle" not in self._abilities:
+        is_store = call.startswith("store:")
+        if ("store" if is_store else "settle") not in self._abilities:
             print(f"an ability that was not claimed was used for {call}", flush=True)
+        elif is_store:
+            self._replies[call] = {"ref": str(uuid.uuid5(uuid.NAMESPACE_URL, self._store))}
         elif call not in self._under_way and call not in self._replies and call not in self._voided:
             self._write({"call": call, "void": True})
         return self._answer(call, self._under_way.get(call), 0)

@@ -27,7 +27,7 @@ func (s *shimNode) noteVoid(void *wire.Reply) {
 	switch {
 	case !void.FailedQuiz:
 		s.w.hearings[void.Call] = append(s.w.hearings[void.Call], hearing{s, s.incarnation, nil})
-	case s.system.predecessorsLines == 0:
+	case s.system.spares == 0:
 		s.w.fail("%s was never replaced, and failed a quiz about %s", s.system, void.Call)
 	}
 }
@@ -39,4 +39,4 @@ func (w *world) mayGiveUnprovenVoid(call string) bool {
 	return s.couldBeAnother() || s.unquizzed[call]
 }
 
-func (s *system) couldBeAnother() bool { return s.w.setup.readdressing || s.predecessorsLines > 0 }
+func (s *system) couldBeAnother() bool { return s.w.setup.readdressing || s.spares > 0 }
