@@ -105,7 +105,7 @@ func (p *Program) restoreConfiguration(ctx context.Context, from *vaultFlags, re
 	}
 	d, err := config.Load(p.App, dir)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("this build refuses the backup's configuration. Mend it, and run this again with --configuration: %w", err)
 	}
 	_, err = layout.WriteBundles(d)
 	return d, err

@@ -81,6 +81,7 @@ func (f Files) write(a *app.Definition, dir string) error {
 type Recreated struct{ Authority, Token bool }
 
 // Recreate makes the folder of a deployment again, in dir, which is absolute. Every node gets a new key, and no cell a charter.
+// An earlier build's configuration comes back even if this one refuses it, or nobody could mend it.
 func Recreate(a *app.Definition, dir string, files Files) (Recreated, error) {
 	backedUpToken := files[access.TokenFile("")]
 	draft := filepath.Join(dir, ".restoring")
@@ -88,11 +89,12 @@ func Recreate(a *app.Definition, dir string, files Files) (Recreated, error) {
 	if err := errors.Join(discardDraft(a, dir, draft), files.read(dir, secretFiles(dir)), files.write(a, draft)); err != nil {
 		return Recreated{}, err
 	}
-	d, err := config.Load(a, draft)
-	if err != nil {
-		return Recreated{}, err
+	d, unread := config.Examine(a, draft)
+	if d == nil {
+		return Recreated{}, unread
 	}
 	made := Recreated{Authority: files[keys.CAKeyFile("")] == nil, Token: files[access.TokenFile("")] == nil}
+	var err error
 	if made.Authority {
 		err = replaceAuthority(d)
 	} else if _, unfit := keys.LoadAuthority(draft); unfit != nil {

@@ -1,6 +1,7 @@
 package layout
 
 import (
+	"bytes"
 	"os"
 	"path/filepath"
 	"testing"
@@ -38,6 +39,22 @@ func TestAFolderWhoseRecreationStoppedBeforeItsLastFileIsRecreatedAgain(t *testi
 	if made, err := Recreate(pharmacy.Definition, dir, files()); err != nil || !made.Authority || !made.Token {
 		t.Errorf("the second run made %+v, and gave %v", made, err)
 	}
+}
+
+func TestAConfigurationThatThisBuildRefusesComesBackToBeMended(t *testing.T) {
+	files, dir, name := backedUp(t)(), t.TempDir(), config.File(pharmacy.Definition, "")
+	sound := files[name]
+	files[name] = bytes.Replace(sound, []byte(`ordering = "lanes"`), []byte(`ordering = "once allowed"`), 1)
+	_, err := Recreate(pharmacy.Definition, dir, files)
+	succeed(t, err)
+	if _, err := config.Load(pharmacy.Definition, dir); err == nil || !IsRecreated(dir) {
+		t.Fatalf("the folder is not as it was backed up: %v", err)
+	}
+	succeed(t, os.WriteFile(filepath.Join(dir, name), sound, 0o600))
+	d, err := config.Load(pharmacy.Definition, dir)
+	succeed(t, err)
+	_, err = WriteBundles(d)
+	succeed(t, err)
 }
 
 func TestTheBundlesOfARecreatedFolderMayLackRevocationsToo(t *testing.T) {
