@@ -264,6 +264,13 @@ func (c *Cell) CallRoll(witnesses ...string) {
 	c.commit(&wire.Entry{Stretch: c.Lineage().Stretch + 1, RollCall: witnesses})
 }
 
+// Resume returns cell a as it starts from a saved state and its disk, at that time.
+func Resume(t testing.TB, now time.Time, saved []byte, disk Disk) *Cell {
+	c := &Cell{Disk: disk, Now: now, t: t, name: "a", saved: saved}
+	c.Engine = c.restore()
+	return c
+}
+
 // Backup returns a cell that starts from this one's disk as it is now.
 func (c *Cell) Backup() *Cell {
 	backup := *c
