@@ -1,5 +1,7 @@
 # Whose void is believed
 
+This is the rule of libraries 1 and 2. [Proof of a void](proof-of-a-void.md) has taken its place.
+
 ## The problem
 
 `settle` is true of the controller that answers it. A spare or a stale copy calls a released dose void in good faith, and the dose leaves again.

@@ -46,3 +46,5 @@ Each cell is now told of one call in each epoch: `TestARestartNeedsNobodyThoughO
 
 **A cut link counts as a restart.** An independent model cut the link for 8 s at an instance's first dose, with the controller untouched, and that dose waited for a person. A dial that times out is taken like one that is refused.
 It was left so, since a controller that loses its power and is replaced minutes later shows a shim just those timeouts. To believe its spare would double the dose.
+
+**Closed** in format 13 by [proof of a void](../proof-of-a-void.md): a controller with `store` needs nobody. Without it, its first lost call is left to a person, by the contract. `TestAControllerWithStoreThatRestartsBeforeItsFirstReplyNeedsNobody` and `TestAControllerWithoutStoreThatRestartsBeforeItsFirstReplyLeavesOneDoubt` took the place of the reproduction.

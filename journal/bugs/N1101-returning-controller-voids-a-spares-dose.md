@@ -26,3 +26,5 @@ The shim reads the same bytes in both, and the first must need nobody. `testdata
 
 **Not chosen.** A quiz at the start of each connection would find a spare that answers questions and loses only the dose's reply. But every instance would be sent a `settle` for each start of a shim,
 and an idle one that is slow to answer would go on probation with no call out. It was not built.
+
+**Closed** in format 13 by [proof of a void](../proof-of-a-void.md): a spare fails its challenge before it gets a call, so its calls have no quiz of its predecessor's. `TestTwoControllersAtOneAddressNeverBothReleaseADose` took the place of the reproduction.

@@ -17,3 +17,5 @@ A shim reads the same bytes in both: nothing, and then a void from a controller 
 **Not chosen.** To quiz a new address with the old one's calls. An honest successor fails that just as its spare does.
 
 **Test.** `testdata/known-bugs/calls/spare_at_a_first_dose_test.go` is expected to fail.
+
+**Closed** in format 13 by [proof of a void](../proof-of-a-void.md): a void with no proof is not believed. `TestASpareRepeatsNoFirstCall` took the place of the reproduction.

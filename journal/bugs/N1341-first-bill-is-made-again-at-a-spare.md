@@ -11,3 +11,5 @@ To leave such doubts to a person was tried first. A register that hung from its 
 For a dose the second performance is the worse harm, and for a bill or an entry the stop is.
 
 **Test.** `testdata/known-bugs/calls/spare_at_a_first_bill_test.go` is expected to fail.
+
+**Closed** in format 13 by [proof of a void](../proof-of-a-void.md): a bill's void needs the same proof as a dose's. `TestASpareRepeatsNoFirstCall` took the place of the reproduction.

@@ -67,7 +67,7 @@ func (p *Program) printDoubts(w io.Writer, doubts []onceclient.Doubt, members []
 			row += "\t" + p.ifVoid(d)
 		}
 		if d.AddressChanged {
-			row += " (address_changed: check the system at its former address)"
+			row += " (address_changed: check the system that had the call, which may have been replaced)"
 		}
 		if d.Redeliveries > 0 {
 			row += fmt.Sprintf(" (redeliveries: %d)", d.Redeliveries)

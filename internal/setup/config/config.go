@@ -136,7 +136,7 @@ type System struct {
 	// Store says that the system names its database when it is asked, and is read through HasStore. Even its
 	// first call then needs no person if it is lost, and a copy of the database voids nothing. It is off, except
 	// for stand-ins, because a copy that kept the name could void a call that was performed. Turn it on if the
-	// system truly has the ability. See journal/whose-void.md.
+	// system truly has the ability. See journal/proof-of-a-void.md.
 	Store *bool `toml:"store"`
 	// Repeatable lets a read-only call be made again after an error or a lost shim, where otherwise its
 	// task fails. It is off because the system then sees some calls twice, which it may count or bill.
