@@ -71,6 +71,14 @@ groups:
           summary: "{{ $labels.node }} found its disk damaged, and has not caught up yet"
           runbook: docs/operating/outages.md#a-diverged-or-damaged-replica
 
+      - alert: UnidoseDamagedDiskKept
+        expr: unidose_replica_damaged_disk_kept == 1 and unidose_replica_serving == 1
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.node }} still keeps a damaged disk, whose patients' data never expires: delete it"
+          runbook: docs/operating/outages.md#a-diverged-or-damaged-replica
+
       - alert: UnidoseDiskMended
         expr: unidose_replica_disk_mended == 1
         labels: {severity: ticket}

@@ -79,3 +79,7 @@ A token's vouch now [waits for two peers](N925-revoked-token-vouches.md), which 
 **A third look.** A file's time of creation tells a copy from its original, as it now does for [a charter](N270-blank-cell-is-founded-again.md). It was weighed for disks, and not built.
 A cloned machine is copied block by block, and keeps those times, so it would mend only the reproduction, which copies files. And it would refuse the contract's plain `vouch` for a folder that was moved to a larger volume.
 A clone differs from its original in nothing but its boot, and a reboot is the case that `vouch` must serve. So no fix is possible beyond the operator's word, which the command's help now asks for.
+
+**Checked anew, and closed as a limit.** I tried to break the proof at its two premises. (1) Could the clone differ? It differs in its boot id alone, and so does the honest case of a reboot, which `vouch` exists for.
+(2) Could a third party break the tie? Only one that every election waits for and that is never lost. The contract lets every shim lose its disk, so that is a keeper, which was not built.
+With neither, {1, 2, 3'} and {3, 4, 5} each see just what a case that must serve sees. The proof stands. It is one sentence of the fault model, and its reproduction is gone.

@@ -21,3 +21,7 @@ The first is [replacing the authority](../../docs/operating/keys.md), which does
 None of those was built.
 
 **Reproduction.** `testdata/known-bugs/run N926`.
+
+**Checked anew, and closed as a limit.** The verdict is a function of four inputs, and `revoke` can reach none. I looked for a fifth: the token. A client sends it only after the handshake, so binding it to a replica comes too late for the order in the same request.
+The proof stands, and is one sentence of the fault model. Certificates of a day for clients were weighed and not built. They need the authority to sign 45 ahead, peers to hand out each only to an unrevoked key,
+and the keys for them to be kept from the replica that will use them: a new protocol, and a new way for a replica that was away for a day to serve nobody. That is not cheap, and it only narrows the case.

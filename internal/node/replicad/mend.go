@@ -123,3 +123,6 @@ func (n *Node) lend(conn *transport.Conn) {
 
 // Mended reports whether the replica had to mend its disk as it started.
 func (n *Node) Mended() bool { return n.store.Mended() }
+
+// KeepsDamaged reports whether a disk that was set aside is still in the data folder.
+func (n *Node) KeepsDamaged() bool { return n.store.KeepsDamaged() }

@@ -76,6 +76,12 @@ func (s *Store) keepEarlierDamage() error {
 	}
 }
 
+// KeepsDamaged reports whether a disk that was set aside is still there. It may be called from any goroutine.
+func (s *Store) KeepsDamaged() bool {
+	kept, _ := fs.Glob(os.DirFS(s.Dir), damagedFolder+"*") // The pattern is sound.
+	return len(kept) > 0
+}
+
 func (s *Store) exists(name ...string) bool {
 	_, err := os.Stat(s.path(name...))
 	return err == nil

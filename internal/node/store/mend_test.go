@@ -183,7 +183,7 @@ func TestADiskThatLacksATableWhichItNeedsIsSetAside(t *testing.T) {
 	must(t, d.Condemn(fmt.Errorf("%w: reading %s", replica.ErrDamaged, d.newest("*.sst"))))
 	d.close()
 	must(t, os.Remove(d.newest("*.sst")))
-	if d.reopen(); !d.saved.SetAside {
+	if d.reopen(); !d.saved.SetAside || !d.KeepsDamaged() {
 		t.Error("it was kept")
 	}
 }

@@ -21,6 +21,8 @@ const (
 	maxSubjectBytes = 255
 	// leeway allows for an issuer whose clock differs from ours.
 	leeway = 30 * time.Second
+	// defaultMaxLife is short because no JWT can be revoked.
+	defaultMaxLife = 24 * time.Hour
 )
 
 // algorithms has no HMAC, with which a public key would serve as the secret.
@@ -38,6 +40,8 @@ type issuer struct {
 	config.Issuer
 	roles []Role // one for each name in Roles
 	keys  *keySource
+	// tenantsClaim is TenantsClaim, or else the application's word for its tenants.
+	tenantsClaim string
 }
 
 // A knownJWT holds until it expires, or until its issuer's keys change.
@@ -69,7 +73,7 @@ func CheckIssuers(a *app.Definition, dir string, issuers []config.Issuer) (fault
 }
 
 func newIssuer(a *app.Definition, dir string, settings config.Issuer) (i *issuer, err error) {
-	i = &issuer{Issuer: settings}
+	i = &issuer{Issuer: settings, tenantsClaim: cmp.Or(settings.TenantsClaim, a.Say("{tenant}s"))}
 	if i.roles, err = ParseRoles(a, settings.Roles); err != nil {
 		return nil, err
 	}
@@ -121,6 +125,9 @@ func (c *jwtChecker) verify(token string, now time.Time, log Log) (*knownJWT, er
 		}
 		return nil, ErrUnauthorized
 	}
+	if issuer.livesTooLong(standard, now) {
+		return nil, ErrUnauthorized
+	}
 	keys := issuer.keys.current.Load()
 	claims, signed := keys.claims(parsed)
 	if !signed {
@@ -145,6 +152,14 @@ func (c *jwtChecker) verify(token string, now time.Time, log Log) (*knownJWT, er
 	return &knownJWT{grant: grant, expires: grant.lease.ends, issuer: issuer, keys: keys}, nil
 }
 
+// livesTooLong counts from the token's own date, so that no clock of ours decides. Only one with no date goes by now.
+func (i *issuer) livesTooLong(claims jwt.Claims, now time.Time) bool {
+	if issued := cmp.Or(claims.IssuedAt, claims.NotBefore); issued != nil {
+		now = issued.Time()
+	}
+	return claims.Expiry.Time().Sub(now) > cmp.Or(i.MaxLife.Duration, defaultMaxLife)+leeway
+}
+
 // grant gives what the claims ask for, as far as the issuer may give it. A token
 // that names nobody in print gets nothing, since its acts could not be recorded.
 func (i *issuer) grant(claims map[string]any) (grant Grant, named bool) {
@@ -157,10 +172,10 @@ func (i *issuer) grant(claims map[string]any) (grant Grant, named bool) {
 			grant.roles = append(grant.roles, i.roles[at])
 		}
 	}
-	if i.TenantsClaim == "" {
-		return grant, named
+	if _, isClaimed := claims[i.tenantsClaim]; !isClaimed && i.TenantsClaim == "" {
+		return grant, named // Only a table that names the claim demands it.
 	}
-	if claimed := namesIn(claims, i.TenantsClaim); !slices.Contains(claimed, AllTenants) {
+	if claimed := namesIn(claims, i.tenantsClaim); !slices.Contains(claimed, AllTenants) {
 		var covered []string
 		for _, tenant := range claimed {
 			if grant.Covers(tenant) {

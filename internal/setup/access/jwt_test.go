@@ -98,12 +98,31 @@ func TestJWTGetsNoMoreThanItsIssuerMayGive(t *testing.T) {
 	}
 }
 
+func TestATableAtItsDefaultsHeedsAJWTsOwnHospitals(t *testing.T) {
+	dir, north, table := t.TempDir(), newProvider(), issuerOf("north", "h1", "h2")
+	table.TenantsClaim, table.MaxLife.Duration = "", 48*time.Hour
+	succeed(t, Init(hospitals, dir))
+	succeed(t, os.WriteFile(filepath.Join(dir, "north.json"), north.jwks(), 0o600))
+	keeper := must(Load(hospitals, dir, table))
+	for _, c := range []struct {
+		claimed any
+		h1, h2  bool
+	}{{nil, true, true}, {[]string{"h2"}, false, true}, {"h1", true, false}, {[]string{}, false, false}, {7, false, false}} {
+		grant, err := keeper.Check(north.sign(claims{"hospitals": c.claimed, "exp": time.Now().Add(48 * time.Hour).Unix()}))
+		if err != nil || grant.Covers("h1") != c.h1 || grant.Covers("h2") != c.h2 {
+			t.Errorf("a claim of %v gives %+v, %v", c.claimed, grant, err)
+		}
+	}
+}
+
 func TestBadJWTsAreRefused(t *testing.T) {
 	keeper, north, south := twoIssuers(t)
 	good, other := strings.Split(north.sign(nil), "."), strings.Split(north.sign(claims{"sub": "eve"}), ".")
 	for name, token := range map[string]string{
 		"expired":                     north.sign(claims{"exp": time.Now().Add(-time.Hour).Unix()}),
 		"never expires":               north.sign(claims{"exp": nil}),
+		"good for two days":           north.sign(claims{"exp": time.Now().Add(48 * time.Hour).Unix()}),
+		"in the last hour of a month": north.sign(claims{"iat": time.Now().AddDate(0, -1, 0).Unix()}),
 		"not yet valid":               north.sign(claims{"nbf": time.Now().Add(time.Hour).Unix()}),
 		"for another service":         north.sign(claims{"aud": "payroll"}),
 		"for no service":              north.sign(claims{"aud": nil}),
@@ -257,7 +276,7 @@ func TestOnlyAScopeIsSplitIntoWords(t *testing.T) {
 	for claim, split := range map[string]bool{"roles": false, "groups": false, "scope": true, "scp": true} {
 		settings := issuerOf("north", "h1")
 		settings.RolesClaim, settings.TenantsClaim = claim, claim
-		north := &issuer{Issuer: settings, roles: []Role{Submitting, Reading}}
+		north := &issuer{Issuer: settings, tenantsClaim: claim, roles: []Role{Submitting, Reading}}
 		for text, want := range map[string]bool{"reading": true, "trainee reading": split} {
 			if grant, _ := north.grant(claims{"sub": "asha", claim: text}); grant.Has(Reading) != want {
 				t.Errorf("%s %q gives the role: %t", claim, text, !want)

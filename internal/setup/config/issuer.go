@@ -21,6 +21,9 @@ type Issuer struct {
 	NameClaim    string `toml:"name_claim"`
 	RolesClaim   string `toml:"roles_claim"`
 	TenantsClaim string `toml:"-"`
+
+	// MaxLife is a day if it is zero.
+	MaxLife Duration `toml:"max_life,omitempty"`
 }
 
 func (v *validator) issuers(issuers []Issuer) {
@@ -35,6 +38,7 @@ func (v *validator) issuers(issuers []Issuer) {
 		address, err := url.Parse(i.JWKSURL)
 		v.require(i.JWKSURL == "" || err == nil && address.Scheme == "https", "%sjwks_url must start with https://", at)
 		v.require(len(i.Tenants) > 0, "%s%ss is empty", at, v.app.Words.Tenant)
+		v.require(i.MaxLife.Duration >= 0, "%smax_life is negative", at)
 		v.require(len(i.Roles) > 0, "%sroles is empty", at)
 	}
 }
