@@ -17,3 +17,5 @@ If the walls stepped, it must count for ten more. The log is the same in both, s
 | The rebooted machines' uptimes | They show only the time since each boot. The time for which they were off is what is in dispute, and any reboot has over 10 s of it. |
 | The shims' and the senders' wall clocks | They can show that the time is right now, but not that it was right before. The cell may have been behind, and then no time has passed. |
 | To serve every order that both histories decide alike | Each order's rules would run twice for a day, and reads of doses too. That is a new mode of the engine, for a halt that one command ends. |
+
+**Closed.** The contract now lets a dose count for longer by time that no counters have measured, so the cell serves and the gap ages nothing: see [unmeasured time](../unmeasured-time.md).

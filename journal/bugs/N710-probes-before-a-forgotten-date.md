@@ -37,3 +37,5 @@ An operator's word does tell the two apart, so `confirm-time` ends these refusal
 **Tried.** [An attempt](../N710-attempt.patch) keeps such a cancellation until no step can bring its date back. The reproduction passes, and a cancelled order that comes after a step back ends `cancelled`.
 But slots expire in order. Under a retention of one minute, with right clocks, one early cancellation kept the next order's record in the export for 61 minutes. Each HL7 order's second number is filed as such a cancellation is.
 That breaks the retention in plain use, to mend a refusal that takes three wrong clocks, so it was not kept.
+
+**Closed.** The cell no longer believes a gap across a reboot, so a step back that undoes one lowers the forgotten date: see [unmeasured time](../unmeasured-time.md). After a false `--passed` it still takes `confirm-time`.

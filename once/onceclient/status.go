@@ -29,6 +29,8 @@ type Status struct {
 	SyncMS int64 `json:"sync_ms"`
 	// BackupAgeMS is how far the cell's newest backup is behind it, or nil if it has none.
 	BackupAgeMS *int64 `json:"backup_age_ms,omitempty"`
+	// UnmeasuredMS is how much longer recent entries count, since no machine measured that much time.
+	UnmeasuredMS int64 `json:"unmeasured_ms,omitempty"`
 	// Slow is "disk" or "processor_or_network" while the replica asks clients to avoid it.
 	Slow string `json:"slow,omitempty"`
 	// Holdups has the worst causes for which tasks have been waiting for longer than a call may take.

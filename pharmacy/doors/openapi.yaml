@@ -1189,6 +1189,7 @@ components:
         in_doubt: {type: integer}
         incidents: {type: integer, description: The open ones.}
         backup_age_ms: {type: integer, format: int64, description: "How far the cell's newest backup is behind it. Absent if it has none."}
+        unmeasured_ms: {type: integer, format: int64, description: "How much longer recent doses count, since no machine measured that much time. Absent if none do."}
         versions:
           type: object
           description: Each version has the whole numbers `rules` and `library`, and each range an `oldest` and a `newest` version.

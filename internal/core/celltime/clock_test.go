@@ -49,7 +49,6 @@ func (w *world) play(m move) {
 
 func TestWhatTheCellMakesOfItsClocks(t *testing.T) {
 	const walls, uptimes = wire.Timekeeping_BY_WALLS, wire.Timekeeping_BY_UPTIMES
-	const disputed = wire.Timekeeping_DISPUTED_STEP
 	two, outage := []int{3, 4}, int64(20*minute)
 	stoodStill := [5]int64{-outage, -outage}
 	for name, test := range map[string]struct {
@@ -68,22 +67,22 @@ func TestWhatTheCellMakesOfItsClocks(t *testing.T) {
 		"they step by over an hour":                     {[]move{{after: minute, walls: all(61 * minute)}}, wire.Timekeeping_LONG_STEP, 0, 0},
 		"and that is mended":                            {[]move{{after: minute, walls: all(61 * minute)}, {after: day}}, walls, 0, 0},
 		"all counters jump":                             {[]move{{after: second, counters: all(8 * day)}, {after: day, counters: all(8 * day)}}, walls, 0, 0},
-		"two of the only three counters stand still":    {[]move{{after: outage, counters: stoodStill, down: two}}, disputed, -outage, -outage},
-		"and a fourth machine returns":                  {[]move{{after: outage, counters: stoodStill, down: two}, {counters: stoodStill, down: []int{4}}}, walls, 0, 0},
+		"two of the only three counters stand still":    {[]move{{after: outage, counters: stoodStill, down: two}}, walls, 0, -outage},
+		"and a fourth machine returns":                  {[]move{{after: outage, counters: stoodStill, down: two}, {counters: stoodStill, down: []int{4}}}, walls, 0, -outage},
 		"two of the only three counters lose by and by": {losing(3*second, 3, two), walls, 0, 0},
-		"and lose more":                                 {losing(3*second, 4, two), disputed, -3 * second, -3 * second},
-		"walls step as one of the only three reboots":   {[]move{{walls: all(outage), down: two, rebooted: []int{2}}}, disputed, 0, 0},
+		"and lose more":                                 {losing(3*second, 4, two), walls, 0, -12 * second},
+		"walls step as one of the only three reboots":   {[]move{{walls: all(outage), down: two, rebooted: []int{2}}}, walls, outage, 0},
 		"and a third counter denies it":                 {[]move{{walls: all(outage), down: two, rebooted: []int{2}}, {walls: all(outage)}}, walls, outage, 0},
-		"four reboot as the fifth counter stands still": {[]move{{after: outage, counters: [5]int64{-outage}, rebooted: []int{1, 2, 3, 4}}}, disputed, -outage, -outage},
-		"and the fifth is stopped":                      {[]move{{after: outage, counters: [5]int64{-outage}, rebooted: []int{1, 2, 3, 4}}, {down: []int{0}}}, walls, 0, 0},
+		"four reboot as the fifth counter stands still": {[]move{{after: outage, counters: [5]int64{-outage}, rebooted: []int{1, 2, 3, 4}}}, walls, 0, -outage},
+		"four reboot as the fifth counter runs on":      {[]move{{after: outage, rebooted: []int{1, 2, 3, 4}}}, walls, 0, 0},
 		"a stop of days":                                {[]move{{after: 3 * day}}, walls, 0, 0},
-		"an outage":                                     {[]move{{after: outage, reboot: true}}, walls, 0, 0},
+		"an outage":                                     {[]move{{after: outage, reboot: true}}, walls, 0, -outage},
 		"an outage of over an hour":                     {[]move{{after: 2 * hour, reboot: true}}, wire.Timekeeping_LONG_OUTAGE, -2 * hour, -2 * hour},
 		"an outage, and two of three fast":              {[]move{{after: outage, reboot: true, walls: [5]int64{hour, hour}, down: two}}, wire.Timekeeping_NO_AGREEMENT, -outage, -outage},
-		"and then the other two return":                 {[]move{{after: outage, reboot: true, walls: [5]int64{hour, hour}, down: two}, {walls: [5]int64{hour, hour}}}, walls, 0, 0},
-		"an outage, and all fast":                       {[]move{{after: outage, reboot: true, walls: all(30 * minute)}}, walls, 30 * minute, 30 * minute},
-		"an outage, and all fast till mended":           {[]move{{after: outage, reboot: true, walls: all(30 * minute)}, {}}, walls, 0, 0},
-		"an outage, and all as fast as before":          {[]move{{walls: all(30 * minute)}, {after: outage, reboot: true, walls: all(30 * minute)}}, walls, 30 * minute, 0},
+		"and then the other two return":                 {[]move{{after: outage, reboot: true, walls: [5]int64{hour, hour}, down: two}, {walls: [5]int64{hour, hour}}}, walls, 0, -outage},
+		"an outage, and all fast":                       {[]move{{after: outage, reboot: true, walls: all(30 * minute)}}, walls, 30 * minute, -outage},
+		"an outage, and all fast till mended":           {[]move{{after: outage, reboot: true, walls: all(30 * minute)}, {}}, walls, 0, -outage},
+		"an outage, and all as fast as before":          {[]move{{walls: all(30 * minute)}, {after: outage, reboot: true, walls: all(30 * minute)}}, walls, 30 * minute, -outage},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld()
@@ -110,22 +109,44 @@ func TestANewCellWaitsForThreeWallClocksThatAgree(t *testing.T) {
 	}
 }
 
-func TestAnOperatorSettlesADisputedStep(t *testing.T) {
-	for passed, wantEarlyMS := range map[bool]int64{true: 0, false: -minute} {
-		w := newWorld()
-		firstMS := w.nowMS
-		stop := move{after: minute, counters: [5]int64{-minute, -minute}, down: []int{3, 4}}
-		w.play(stop)
-		stepMS, err := w.Choose(w.nowMS, w.trueMS)
-		if !w.Halted() || err != nil {
-			t.Fatalf("it is %v, and says %v", w.State, err)
-		}
-		w.Confirm(w.nowMS, stepMS, passed)
-		w.nowMS += stepMS
-		w.play(stop)
-		if earlyMS := w.Before(w.nowMS, w.trueMS-firstMS) - firstMS; w.Halted() || w.nowMS != w.trueMS || earlyMS != wantEarlyMS {
-			t.Errorf("passed is %v: it is %v and %d ms ahead, and the first date looks %d ms older than it is", passed, w.State, w.nowMS-w.trueMS, earlyMS)
-		}
+func TestAnUnmeasuredGapAgesNothingUntilAnOperatorSaysThatItHasPassed(t *testing.T) {
+	for name, gap := range map[string]move{
+		"a reboot":                       {after: 20 * minute, reboot: true},
+		"a reboot that halts the cell":   {after: 3 * hour, reboot: true},
+		"a reboot with fast wall clocks": {after: 20 * minute, reboot: true, walls: all(4 * minute)},
+		"two counters that stood still":  {after: minute, counters: [5]int64{-minute, -minute}, down: []int{3, 4}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld()
+			firstMS := w.nowMS
+			w.play(gap)
+			for _, step := range []struct {
+				passed bool
+				lateMS int64
+			}{{false, gap.after}, {true, 0}, {true, 0}} {
+				stepMS, err := w.Choose(w.nowMS, w.trueMS)
+				if err != nil {
+					t.Fatal(err)
+				}
+				w.Confirm(w.nowMS, stepMS, &wire.ConfirmTime{TimeMs: w.trueMS, Passed: step.passed})
+				w.nowMS += stepMS
+				w.tick(100)
+				if lateMS := firstMS - w.Before(w.nowMS, w.trueMS-firstMS); w.Halted() || lateMS != step.lateMS {
+					t.Errorf("passed is %v: it is %v, and the first date looks %d ms younger than it is", step.passed, w.State, lateMS)
+				}
+			}
+		})
+	}
+}
+
+func TestAnUnmeasuredGapCastsNoDoubtOnTheWallClocks(t *testing.T) {
+	w := newWorld()
+	w.play(move{after: 20 * minute, reboot: true})
+	if earliestMS, latestMS := w.Range(w.nowMS); earliestMS != w.trueMS || latestMS != w.trueMS {
+		t.Errorf("the time may be from %d to %d ms off", earliestMS-w.trueMS, latestMS-w.trueMS)
+	}
+	if _, wrong := w.Offset(0); wrong {
+		t.Error("a right clock is named")
 	}
 }
 

@@ -55,6 +55,8 @@ func (c Clock) hear(heard []machine, readings []*wire.ClockReading) []machine {
 
 // A lead is how far the time has got ahead of the steady clocks that the cell hears and knows from before.
 type lead struct {
+	// unknown says that there is no such clock, as after a reboot of the whole cell.
+	unknown bool
 	// byMostMS is the lead over most of them.
 	byMostMS int64
 	// proven says that three are beyond the tolerance, which two wrong machines can't bring about.
@@ -72,7 +74,7 @@ func leadOver(heard []machine, span agreement, byWalls bool) lead {
 		}
 	}
 	if len(leads) == 0 {
-		return lead{}
+		return lead{unknown: true}
 	}
 	slices.Sort(leads)
 	found := lead{byMostMS: leads[(len(leads)-1)/2]}
@@ -87,22 +89,21 @@ func leadOver(heard []machine, span agreement, byWalls bool) lead {
 }
 
 // isStep needs no proof of a step back, since that is given no shelter.
-func (l lead) isStep() bool { return l.proven || l.byMostMS < -toleranceMS }
+func (l lead) isStep() bool { return l.proven || l.isDenied() || l.byMostMS < -toleranceMS }
 
-// isDisputed reports whether either the wall clocks have stepped or one or two counters have stood still.
-// To guess would end entries early in the one case, or late in the other.
-func (l lead) isDisputed() bool { return !l.proven && l.byMostMS > WrongMS }
+// isDenied reports whether most of the counters, however few, have not measured what the wall clocks have gained.
+// Either those have stepped, or the counters have stood still.
+func (l lead) isDenied() bool { return l.byMostMS > WrongMS }
 
-// setMachines follows a tick that has found the time. It returns by how much that has stepped against
-// the steady clocks, or zero if they still agree with it.
-func (c Clock) setMachines(heard []machine, span agreement, byWalls bool) (stepMS int64) {
+// setMachines follows a tick that has found the time. It returns the lead of that over the steady clocks as they were.
+func (c Clock) setMachines(heard []machine, span agreement, byWalls bool) lead {
 	lead := leadOver(heard, span, byWalls)
 	for _, m := range heard {
 		m.HoldoverBaseMs = m.nextHoldoverBaseMS(span, byWalls)
 	}
 	if !byWalls || !lead.isStep() {
 		mendSteady(heard, lead.byMostMS)
-		return 0
+		return lead
 	}
 	// The step may have been the uptimes' own, and so is not known to be true of the silent machines.
 	for _, clocks := range c.Machines {
@@ -111,7 +112,7 @@ func (c Clock) setMachines(heard []machine, span agreement, byWalls bool) (stepM
 	for _, m := range heard {
 		m.setSteady(0)
 	}
-	return lead.byMostMS
+	return lead
 }
 
 // nextHoldoverBaseMS prefers the machine's own wall clock, which was read at the same moment as its uptime.

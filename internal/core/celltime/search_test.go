@@ -4,11 +4,12 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"larchfield.example/unidose/internal/core/celltime"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
 // A search plays random histories, and holds each dose against the true time. In all of them any two
-// machines may be down, machines reboot, and the cell stops for minutes.
+// machines may be down, machines reboot, and the cell stops for minutes. A dose may be late by the gaps that no counters measured.
 type search struct {
 	// fault changes the clocks. It is given two machines that stay the same for a whole history.
 	fault func(r *rand.Rand, w *world, two []int)
@@ -16,8 +17,6 @@ type search struct {
 	lateMS int64
 	// twoFaulty keeps the machines that are down among those two.
 	twoFaulty bool
-	// steps says that most wall clocks step, so that they are never all lost to one reboot.
-	steps bool
 
 	mostEarlyMS, mostLateMS, mostOffMS int64
 	// mostExcusedMS is how much longer still a dose may count, if most wall clocks have stepped back by that much since.
@@ -79,9 +78,9 @@ func TestDosesCountForATrueWindowWhateverTheClocksDo(t *testing.T) {
 		"two faulty machines":            {fault: twoDoAnything, lateMS: 2000, twoFaulty: true, mostEarlyMS: 1000, mostLateMS: 45_000, mostOffMS: 5000},
 		"one wrong, and two others down": {fault: oneDoesAnything, lateMS: 900, mayHalt: true, mostEarlyMS: 1000, mostLateMS: 45_000, mostOffMS: 5000},
 		"two wrong, and two others down": {fault: twoDoAnything, lateMS: 900, mayHalt: true, mostEarlyMS: 1000, mostLateMS: 45_000, mostOffMS: 5000},
-		"a time server steps":            {fault: stepsOf(stepMS), lateMS: 900, steps: true, mayHalt: true, mostEarlyMS: 30_000, mostLateMS: 45_000, mostExcusedMS: 4 * stepMS, mostOffMS: 5000 + 2*stepMS},
-		"a time server gains by and by":  {fault: creep, lateMS: 900, steps: true, mayHalt: true, mostEarlyMS: 30_000, mostLateMS: 45_000, mostOffMS: 120_000},
-		"a time server steps by seconds": {fault: stepsOf(8000), lateMS: 900, steps: true, mayHalt: true, mostEarlyMS: 30_000, mostLateMS: 45_000, mostExcusedMS: 4 * 8000, mostOffMS: 5000 + 2*8000},
+		"a time server steps":            {fault: stepsOf(stepMS), lateMS: 900, mayHalt: true, mostEarlyMS: 30_000, mostLateMS: 45_000, mostExcusedMS: 4 * stepMS, mostOffMS: 5000 + 2*stepMS},
+		"a time server gains by and by":  {fault: creep, lateMS: 900, mayHalt: true, mostEarlyMS: 30_000, mostLateMS: 45_000, mostOffMS: 120_000},
+		"a time server steps by seconds": {fault: stepsOf(8000), lateMS: 900, mayHalt: true, mostEarlyMS: 30_000, mostLateMS: 45_000, mostExcusedMS: 4 * 8000, mostOffMS: 5000 + 2*8000},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -104,31 +103,65 @@ type result struct {
 }
 
 func (s search) play(r *rand.Rand) (got result) {
-	type dose struct{ trueMS, datedMS, backMS int64 }
+	type dose struct{ trueMS, datedMS, backMS, unmeasuredMS int64 }
 	var doses []dose
 	var wallsMS, backMS int64
 	w, two := newWorld(), r.Perm(5)[:2]
+	gaps := gapMeter{last: *w}
 	for range 1500 {
 		s.disturb(r, w, two)
 		if w.tick(100 + r.Int64N(2000)); w.Halted() {
 			got.halts++
 			continue
 		}
+		gaps.follow(w)
 		if w.State == wire.Timekeeping_BY_WALLS {
 			backMS, wallsMS = backMS+max(0, wallsMS-w.mostWallsMS()), w.mostWallsMS()
 		}
 		startMS, kept := w.Before(w.nowMS, searchWindowMS), doses[:0]
 		for _, d := range doses {
 			if overMS := w.trueMS - d.trueMS - searchWindowMS; d.datedMS > startMS {
-				got.lateMS, kept = max(got.lateMS, overMS-min(backMS-d.backMS, s.mostExcusedMS)), append(kept, d)
+				got.lateMS, kept = max(got.lateMS, overMS-(gaps.sumMS-d.unmeasuredMS)-min(backMS-d.backMS, s.mostExcusedMS)), append(kept, d)
 			} else {
 				got.earlyMS = max(got.earlyMS, -overMS)
 			}
 		}
-		doses, got.offMS = append(kept, dose{w.trueMS, w.nowMS, backMS}), max(got.offMS, w.nowMS-w.trueMS, w.trueMS-w.nowMS)
+		doses, got.offMS = append(kept, dose{w.trueMS, w.nowMS, backMS, gaps.sumMS}), max(got.offMS, w.nowMS-w.trueMS, w.trueMS-w.nowMS)
 		w.Forget(startMS, startMS)
 	}
 	return got
+}
+
+// A gapMeter adds up the gaps that the cell takes to be unmeasured, as far as the machines bear that out.
+type gapMeter struct {
+	// last is the world at the last tick that told the time.
+	last world
+	// wrong marks the counters that have ever jumped.
+	wrong [5]bool
+	sumMS int64
+}
+
+// follow takes a tick that has told the time. Its gap is measured if a right counter ran through it, and no wrong ones can outvote that.
+func (g *gapMeter) follow(w *world) {
+	right, wrong := 0, 0
+	for i, m := range w.machines {
+		g.wrong[i] = g.wrong[i] || m.counterMS != 0
+		switch was := g.last.machines[i]; {
+		case m.down:
+		case g.wrong[i]:
+			wrong++
+		case !was.down && m.boot == was.boot:
+			right++
+		}
+	}
+	var mostMS int64
+	if right < wrong {
+		mostMS = celltime.WrongMS // The wall clocks might have gained that much unseen before the gap.
+	}
+	if right < wrong || right == 0 {
+		mostMS += w.trueMS - g.last.trueMS
+	}
+	g.sumMS, g.last = g.sumMS+min(mostMS, w.UnmeasuredSince(g.last.nowMS)), *w
 }
 
 func (s search) disturb(r *rand.Rand, w *world, two []int) {
@@ -141,11 +174,11 @@ func (s search) disturb(r *rand.Rand, w *world, two []int) {
 		w.onlyDown(down[:r.IntN(3)]...)
 	case x < 16:
 		w.machines[r.IntN(5)].delayMS = r.Int64N(s.lateMS+1) * r.Int64N(2)
-	case x < 18 && (!s.steps || w.State == wire.Timekeeping_BY_WALLS):
+	case x < 18:
 		w.machines[r.IntN(5)].boot++
 	case x < 19:
 		w.trueMS += r.Int64N(200_000)
-		if !s.steps && r.IntN(2) == 0 {
+		if r.IntN(2) == 0 {
 			w.rebootAll()
 		}
 	case x < 40 && s.fault != nil:

@@ -74,13 +74,50 @@ func TestAFastClockThatIsMendedDuringAnOutageDoesNotMakeItSeemShorter(t *testing
 	wantLead(t, c, 0, "")
 }
 
-func TestAnOutageThatTheClocksBearOutCountsTowardADosesDay(t *testing.T) {
+func TestAnOutageCountsTowardADosesDayOnlyOnceItIsSaidToHavePassed(t *testing.T) {
+	for name, end := range map[string]func(*et.Cell){
+		"an operator says so":  func(c *et.Cell) { giveTime(t, c, 0, true, engine.Accepted) },
+		"as long again passes": func(c *et.Cell) { c.Tick(time.Millisecond) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := et.New(t)
+			c.Dispense(c.Order("o1", "ann", "aspirin"))
+			c.TickWith(day-10*minute, rightClocks)
+			c.Outage(20*minute, rightClocks)
+			giveTime(t, c, 0, false, engine.Accepted)
+			c.Tick(10*minute - time.Millisecond)
+			wantLead(t, c, 0, "")
+			c.Place(c.Order("o2", "ann", "warfarin"), et.Clashing)
+			c.WantSent("cabinet")
+			if doses := c.Doses("ann", c.LastPosition()).Doses; len(doses) != 1 || c.UnmeasuredMS() != (20*minute).Milliseconds() {
+				t.Errorf("%d doses count, and %d ms are unmeasured", len(doses), c.UnmeasuredMS())
+			}
+			end(c)
+			c.Place(c.Order("o3", "ann", "warfarin"), et.Clashing)
+			c.WantSent("cabinet", "o3")
+		})
+	}
+}
+
+func TestAnOutageLengthensNeitherTheCheckOfADateNorTheDayOfALaterDose(t *testing.T) {
 	c := et.New(t)
-	c.Dispense(c.Order("o1", "ann", "aspirin"))
+	old := c.Order("o1", "ann", "aspirin")
 	c.TickWith(day-10*minute, rightClocks)
 	c.Outage(20*minute, rightClocks)
+	wantRefusal(t, c, old, engine.TooOld)
+	c.Dispense(c.Order("o2", "ann", "aspirin"))
+	c.Tick(day)
+	c.Place(c.Order("o3", "ann", "warfarin"), et.Clashing)
+	c.WantSent("cabinet", "o3")
+}
+
+func TestADoseThatAnOutageKeepsCountingOutlivesItsRetention(t *testing.T) {
+	c := et.New(t, func(s *wire.Settings) { s.RetentionMs = s.WindowMs + s.AheadMs + s.DeadlineMs })
+	c.Dispense(c.Order("o1", "ann", "aspirin"))
+	c.Outage(50*minute, rightClocks)
+	sweep(c, day-minute)
 	c.Place(c.Order("o2", "ann", "warfarin"), et.Clashing)
-	c.WantSent("cabinet", "o2")
+	c.WantSent("cabinet")
 }
 
 func TestWhileTheMajorityIsUnderAnHourAwayNoDateThatEitherAllowsIsRefusedForGood(t *testing.T) {
@@ -331,6 +368,18 @@ func TestARightDateIsNotTooOldWhileTheTimeWaitsForClocksThatWereSetBack(t *testi
 			t.Errorf("an order that is %v old got %v, want %v", age, got, want)
 		}
 	}
+}
+
+func TestARightDateIsServedOnceClocksThatWereFastAcrossARebootAreMended(t *testing.T) {
+	c := et.New(t, func(s *wire.Settings) {
+		s.WindowMs, s.AheadMs, s.DeadlineMs, s.RetentionMs = 1000, 1000, 1000, minute.Milliseconds()
+	})
+	c.Outage(time.Second, allOffBy(30*minute))
+	cancelAs(c, "ward", "o1")
+	c.TickWith(2*minute, allOffBy(30*minute))
+	c.Tick(time.Second)
+	c.Tick(time.Second)
+	wantRefusal(t, c, c.Order("o2", "ann", "aspirin"), engine.Accepted)
 }
 
 func TestClocksThatStepBackLetInNoOrderWhoseCancellationHasExpired(t *testing.T) {

@@ -38,8 +38,6 @@ const (
 	Timekeeping_LONG_STEP Timekeeping_State = 4
 	// Halted: the wall clocks are over an hour from the time, and no three uptimes can say what has passed.
 	Timekeeping_LONG_OUTAGE Timekeeping_State = 5
-	// Halted: the wall clocks are ahead of most uptimes that the cell knows, but not of three.
-	Timekeeping_DISPUTED_STEP Timekeeping_State = 6
 )
 
 // Enum value maps for Timekeeping_State.
@@ -51,16 +49,14 @@ var (
 		3: "NO_AGREEMENT",
 		4: "LONG_STEP",
 		5: "LONG_OUTAGE",
-		6: "DISPUTED_STEP",
 	}
 	Timekeeping_State_value = map[string]int32{
-		"FOUNDING":      0,
-		"BY_WALLS":      1,
-		"BY_UPTIMES":    2,
-		"NO_AGREEMENT":  3,
-		"LONG_STEP":     4,
-		"LONG_OUTAGE":   5,
-		"DISPUTED_STEP": 6,
+		"FOUNDING":     0,
+		"BY_WALLS":     1,
+		"BY_UPTIMES":   2,
+		"NO_AGREEMENT": 3,
+		"LONG_STEP":    4,
+		"LONG_OUTAGE":  5,
 	}
 )
 
@@ -174,7 +170,7 @@ type Timekeeping struct {
 	// The sum of the recent steps that no operator has confirmed, and the time after the latest.
 	SteppedMs   int64 `protobuf:"zigzag64,14,opt,name=stepped_ms,json=steppedMs,proto3" json:"stepped_ms,omitempty"`
 	SteppedAtMs int64 `protobuf:"varint,15,opt,name=stepped_at_ms,json=steppedAtMs,proto3" json:"stepped_at_ms,omitempty"`
-	// The steps forward, oldest first.
+	// The steps forward and the unmeasured gaps, oldest first.
 	Corrections []*Shelter `protobuf:"bytes,16,rep,name=corrections,proto3" json:"corrections,omitempty"`
 	// For the dates that may have been behind the true time.
 	Margin *Shelter `protobuf:"bytes,17,opt,name=margin,proto3" json:"margin,omitempty"`
@@ -378,9 +374,11 @@ func (x *MachineClocks) GetOffsetMs() int64 {
 
 // A Shelter says that whatever truly happened before through_ms may be dated too early, by up to length_ms.
 type Shelter struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	LengthMs      int64                  `protobuf:"varint,1,opt,name=length_ms,json=lengthMs,proto3" json:"length_ms,omitempty"`
-	ThroughMs     int64                  `protobuf:"varint,2,opt,name=through_ms,json=throughMs,proto3" json:"through_ms,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	LengthMs  int64                  `protobuf:"varint,1,opt,name=length_ms,json=lengthMs,proto3" json:"length_ms,omitempty"`
+	ThroughMs int64                  `protobuf:"varint,2,opt,name=through_ms,json=throughMs,proto3" json:"through_ms,omitempty"`
+	// It is a correction for a gap that no counters have measured, which an operator may say has passed.
+	Unmeasured    bool `protobuf:"varint,130,opt,name=unmeasured,proto3" json:"unmeasured,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -429,6 +427,13 @@ func (x *Shelter) GetThroughMs() int64 {
 	return 0
 }
 
+func (x *Shelter) GetUnmeasured() bool {
+	if x != nil {
+		return x.Unmeasured
+	}
+	return false
+}
+
 // ConfirmTime is an operator's word for what the time is.
 type ConfirmTime struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -436,7 +441,9 @@ type ConfirmTime struct {
 	// The step to that time has really passed since the cell last admitted anything.
 	Passed bool `protobuf:"varint,2,opt,name=passed,proto3" json:"passed,omitempty"`
 	// From library 2, the cell records how far it moved its time.
-	StepMs        *int64 `protobuf:"zigzag64,3,opt,name=step_ms,json=stepMs,proto3,oneof" json:"step_ms,omitempty"`
+	StepMs *int64 `protobuf:"zigzag64,3,opt,name=step_ms,json=stepMs,proto3,oneof" json:"step_ms,omitempty"`
+	// The cell records how much older that made the entries of its histories, at most.
+	AgedMs        int64 `protobuf:"varint,130,opt,name=aged_ms,json=agedMs,proto3" json:"aged_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -492,6 +499,13 @@ func (x *ConfirmTime) GetStepMs() int64 {
 	return 0
 }
 
+func (x *ConfirmTime) GetAgedMs() int64 {
+	if x != nil {
+		return x.AgedMs
+	}
+	return 0
+}
+
 var File_clock_proto protoreflect.FileDescriptor
 
 const file_clock_proto_rawDesc = "" +
@@ -501,7 +515,7 @@ const file_clock_proto_rawDesc = "" +
 	"\awall_ms\x18\x01 \x01(\x03R\x06wallMs\x12\x12\n" +
 	"\x04boot\x18\x02 \x01(\x06R\x04boot\x12\x1b\n" +
 	"\tuptime_ms\x18\x03 \x01(\x03R\buptimeMs\x12\x19\n" +
-	"\bdoubt_ms\x18\x04 \x01(\x03R\adoubtMs\"\xf6\x04\n" +
+	"\bdoubt_ms\x18\x04 \x01(\x03R\adoubtMs\"\xe9\x04\n" +
 	"\vTimekeeping\x120\n" +
 	"\x05state\x18\n" +
 	" \x01(\x0e2\x1a.unidose.Timekeeping.StateR\x05state\x122\n" +
@@ -515,7 +529,7 @@ const file_clock_proto_rawDesc = "" +
 	"\x06margin\x18\x11 \x01(\v2\x10.unidose.ShelterR\x06margin\x12*\n" +
 	"\abrought\x18\x12 \x01(\v2\x10.unidose.ShelterR\abrought\x12\x17\n" +
 	"\await_ms\x18\x13 \x01(\x03R\x06waitMs\x12+\n" +
-	"\x11overdue_admission\x18\a \x01(\x04R\x10overdueAdmission\"x\n" +
+	"\x11overdue_admission\x18\a \x01(\x04R\x10overdueAdmission\"k\n" +
 	"\x05State\x12\f\n" +
 	"\bFOUNDING\x10\x00\x12\f\n" +
 	"\bBY_WALLS\x10\x01\x12\x0e\n" +
@@ -523,8 +537,7 @@ const file_clock_proto_rawDesc = "" +
 	"BY_UPTIMES\x10\x02\x12\x10\n" +
 	"\fNO_AGREEMENT\x10\x03\x12\r\n" +
 	"\tLONG_STEP\x10\x04\x12\x0f\n" +
-	"\vLONG_OUTAGE\x10\x05\x12\x11\n" +
-	"\rDISPUTED_STEP\x10\x06B\x12\n" +
+	"\vLONG_OUTAGE\x10\x05\"\x04\b\x06\x10\x06B\x12\n" +
 	"\x10_walls_offset_msJ\x04\b\x01\x10\aJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
 	"\"\xa2\x01\n" +
 	"\rMachineClocks\x12\x10\n" +
@@ -532,15 +545,19 @@ const file_clock_proto_rawDesc = "" +
 	"\x04boot\x18\x02 \x01(\x06R\x04boot\x12(\n" +
 	"\x10holdover_base_ms\x18\x03 \x01(\x12R\x0eholdoverBaseMs\x12$\n" +
 	"\x0esteady_base_ms\x18\x04 \x01(\x12R\fsteadyBaseMs\x12\x1b\n" +
-	"\toffset_ms\x18\x05 \x01(\x12R\boffsetMs\"E\n" +
+	"\toffset_ms\x18\x05 \x01(\x12R\boffsetMs\"f\n" +
 	"\aShelter\x12\x1b\n" +
 	"\tlength_ms\x18\x01 \x01(\x03R\blengthMs\x12\x1d\n" +
 	"\n" +
-	"through_ms\x18\x02 \x01(\x03R\tthroughMs\"h\n" +
+	"through_ms\x18\x02 \x01(\x03R\tthroughMs\x12\x1f\n" +
+	"\n" +
+	"unmeasured\x18\x82\x01 \x01(\bR\n" +
+	"unmeasured\"\x82\x01\n" +
 	"\vConfirmTime\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x16\n" +
 	"\x06passed\x18\x02 \x01(\bR\x06passed\x12\x1c\n" +
-	"\astep_ms\x18\x03 \x01(\x12H\x00R\x06stepMs\x88\x01\x01B\n" +
+	"\astep_ms\x18\x03 \x01(\x12H\x00R\x06stepMs\x88\x01\x01\x12\x18\n" +
+	"\aaged_ms\x18\x82\x01 \x01(\x03R\x06agedMsB\n" +
 	"\n" +
 	"\b_step_msB/Z-larchfield.example/unidose/internal/core/wireb\x06proto3"
 

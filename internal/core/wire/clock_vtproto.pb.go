@@ -146,6 +146,9 @@ func (this *Shelter) EqualVT(that *Shelter) bool {
 	if this.ThroughMs != that.ThroughMs {
 		return false
 	}
+	if this.Unmeasured != that.Unmeasured {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -162,6 +165,9 @@ func (this *ConfirmTime) EqualVT(that *ConfirmTime) bool {
 		return false
 	}
 	if p, q := this.StepMs, that.StepMs; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if this.AgedMs != that.AgedMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -435,6 +441,18 @@ func (m *Shelter) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Unmeasured {
+		i--
+		if m.Unmeasured {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.ThroughMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ThroughMs))
 		i--
@@ -477,6 +495,13 @@ func (m *ConfirmTime) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AgedMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AgedMs))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.StepMs != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint64(*m.StepMs)<<1)^uint64((*m.StepMs>>63))))
@@ -611,6 +636,9 @@ func (m *Shelter) SizeVT() (n int) {
 	if m.ThroughMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ThroughMs))
 	}
+	if m.Unmeasured {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -629,6 +657,9 @@ func (m *ConfirmTime) SizeVT() (n int) {
 	}
 	if m.StepMs != nil {
 		n += 1 + protohelpers.SizeOfZigzag(uint64(*m.StepMs))
+	}
+	if m.AgedMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AgedMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1294,6 +1325,26 @@ func (m *Shelter) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 130:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unmeasured", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Unmeasured = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1406,6 +1457,25 @@ func (m *ConfirmTime) UnmarshalVT(dAtA []byte) error {
 			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
 			v2 := int64(v)
 			m.StepMs = &v2
+		case 130:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AgedMs", wireType)
+			}
+			m.AgedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AgedMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -67,6 +67,7 @@ func (a *api) getStatus(w http.ResponseWriter, _ *http.Request, grant access.Gra
 		Incidents int            `json:"incidents"`
 		SyncMS    int64          `json:"sync_ms"`
 		BackupMS  *int64         `json:"backup_age_ms,omitempty"`
+		GapsMS    int64          `json:"unmeasured_ms,omitempty"`
 		Slow      string         `json:"slow,omitempty"`
 		Holdups   []holdup       `json:"holdups,omitempty"`
 		Failing   *failing       `json:"failing,omitempty"`
@@ -76,6 +77,6 @@ func (a *api) getStatus(w http.ResponseWriter, _ *http.Request, grant access.Gra
 	}{
 		a.member.Name, a.cell, a.member.Zone, status.Role, status.Serving, status.Halt, health.DescribeFence(status.Fence),
 		status.Trusted, status.DiskLoss, a.node.DiskAge().Milliseconds(), status.Term, status.Applied, status.InFlight, status.InDoubt, status.Incidents,
-		status.Sync.Milliseconds(), status.BackupAgeMS, status.Slow, holdups, failures, demand, showVersions(status), a.node.Stalls().Recent(),
+		status.Sync.Milliseconds(), status.BackupAgeMS, status.UnmeasuredMS, status.Slow, holdups, failures, demand, showVersions(status), a.node.Stalls().Recent(),
 	})
 }

@@ -30,7 +30,7 @@ func (r *run) auditFiles(t *testing.T, partBytes int64) audit.Report {
 	for _, system := range audit.Systems {
 		logs[system] = fileOf(t, r.Actions[system])
 	}
-	report, err := load.Audit(t.Context(), clustertest.Deploy(t), []string{fileOf(t, r.Attempts)}, logs, time.Minute, partBytes)
+	report, err := load.Audit(t.Context(), clustertest.Deploy(t), []string{fileOf(t, r.Attempts)}, logs, time.Minute, 0, partBytes)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -20,7 +20,7 @@ func (r *run) audit(ctx context.Context) (*audit.Report, error) {
 		return nil, nil
 	}
 	r.logf("auditing")
-	report, err := load.Audit(ctx, r.deployment, r.histories, nil, searchLimit, load.PartBytes)
+	report, err := load.Audit(ctx, r.deployment, r.histories, nil, searchLimit, 0, load.PartBytes)
 	if err == nil && !report.OK() {
 		err = fmt.Errorf("the audit is not clean:\n%v", report)
 	}

@@ -17,6 +17,7 @@ func newAuditCommand() *cobra.Command {
 		reassigned       []string
 		logs             map[string]string
 		searchLimit      time.Duration
+		unmeasured       time.Duration
 		asJSON           bool
 	)
 	command := &cobra.Command{
@@ -36,7 +37,7 @@ A call is a violation too at an instance that unidose.toml gives to other hospit
 			if err != nil {
 				return err
 			}
-			report, err := load.Audit(command.Context(), deployment, append(histories, args[1:]...), logs, searchLimit, load.PartBytes, reassigned...)
+			report, err := load.Audit(command.Context(), deployment, append(histories, args[1:]...), logs, searchLimit, unmeasured, load.PartBytes, reassigned...)
 			if err != nil {
 				return err
 			}
@@ -57,6 +58,7 @@ A call is a violation too at an instance that unidose.toml gives to other hospit
 	flags.StringSliceVar(&cells, "cells", nil, "read only the logs of these cells' systems, to audit one region")
 	flags.StringSliceVar(&reassigned, "reassigned", nil, "`HOSPITALS` that had other instances earlier in the run")
 	flags.DurationVar(&searchLimit, "search-limit", 30*time.Second, "how long Porcupine may search the reads, in each part of a large run")
+	flags.DurationVar(&unmeasured, "unmeasured", 0, "how much longer a dose may count, as status showed after the whole cell was rebooted")
 	flags.BoolVar(&asJSON, "json", false, "print the whole report as JSON")
 	cobra.CheckErr(command.MarkFlagRequired("history"))
 	return command

@@ -31,8 +31,8 @@ const (
 )
 
 // Audit rules on the evidence that ReadEvidence would load. Files of more than partBytes are
-// audited a few hospitals at a time, so that they need not fit in memory.
-func Audit(ctx context.Context, deployment *config.Deployment, histories []string, named map[string]string, searchLimit time.Duration, partBytes int64, reassigned ...string) (audit.Report, error) {
+// audited a few hospitals at a time, so that they need not fit in memory. A dose may count for longer by the unmeasured time.
+func Audit(ctx context.Context, deployment *config.Deployment, histories []string, named map[string]string, searchLimit, unmeasured time.Duration, partBytes int64, reassigned ...string) (audit.Report, error) {
 	settings, logs, err := findEvidence(deployment, named, reassigned)
 	if err != nil {
 		return audit.Report{}, err
@@ -41,7 +41,7 @@ func Audit(ctx context.Context, deployment *config.Deployment, histories []strin
 	if err != nil {
 		return audit.Report{}, err
 	}
-	settings.SearchLimit, settings.Longer = searchLimit, audit.PromisedLonger
+	settings.SearchLimit, settings.Longer = searchLimit, audit.PromisedLonger+unmeasured
 	if parts == 1 || settings.Total {
 		evidence, err := readWhole(settings, histories, logs)
 		if err != nil {

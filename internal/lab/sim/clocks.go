@@ -20,7 +20,7 @@ func (c *cell) drawUnsteadyClocks() {
 		count = min(count, 2)
 	}
 	replicas := shuffled(c.w.random, c.replicas)
-	c.time = timeWatch{byUnsteadiness: replicas, unsteady: replicas[:count], wrong: map[*replicaNode]bool{}, corrections: map[int64]int64{}}
+	c.time = timeWatch{byUnsteadiness: replicas, unsteady: replicas[:count], wrong: map[*replicaNode]bool{}, corrections: map[int64]*wire.Shelter{}, kept: &wire.Timekeeping{}}
 }
 
 var clocksJump = fault{name: "clocks jump", strike: func(w *world) { w.anyCell().jumpClocks() }}
@@ -112,7 +112,7 @@ func (c *cell) mayNeedItsOperator() bool { return c.w.longOff() && !c.uptimesAre
 // has lost it. Any other cell must recover by itself.
 func (w *world) attendToClocks() {
 	for _, c := range w.cells {
-		if c.time.lead.Abs() > clocksAgree && (c.mayNeedItsOperator() || c.mostWereWrong() || c.time.disputed) {
+		if c.time.lead.Abs() > clocksAgree && (c.mayNeedItsOperator() || c.mostWereWrong()) {
 			// The time has passed if the cell gave no date by wrong clocks. Not every operator says so.
 			w.confirmTime(c, w.clock(), !c.mostWereWrong() && w.chance(0.5), func(*replica.Answer) {})
 		}
@@ -129,6 +129,9 @@ func (w *world) confirmTime(c *cell, stated time.Time, passed bool, done func(*r
 		if answer != nil && !answer.Unavailable && answer.Refusal == engine.Accepted {
 			w.logf("the operator has confirmed the time of cell %s", c.name)
 			w.reached["time confirmed"]++
+			if passed {
+				c.checkPassed(stated)
+			}
 		}
 		done(answer)
 	})

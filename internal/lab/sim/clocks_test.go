@@ -184,6 +184,24 @@ func TestACellThatWasLeftBehindAdmitsOrdersDatedByTheTrueTimeAndCatchesUp(t *tes
 	})
 }
 
+func TestFastClocksAcrossARebootOfTheWholeCellEndNoDoseEarly(t *testing.T) {
+	setup := defaultSetup()
+	setup.window = time.Hour
+	play(t, setup, func(s scene) {
+		o := s.wholeDay()
+		s.expectAnswer(o, s.cell.leader(), http.StatusOK)
+		s.cell.stopFor(50 * time.Minute)
+		s.start()
+		s.expectTrueTime()
+		s.cell.switchOff(time.Minute)
+		setClocks(s.cell.replicas, 30*time.Minute)
+		s.start()
+		s.await("the cell has followed its clocks", func() bool { return s.cell.time.lead > 29*time.Minute })
+		s.await("it serves", func() bool { return s.cell.leader() != nil && s.cell.leader().status().Serving })
+		s.expect(s.cell.leader().engine().WindowStartMS("") < o.record.AdmittedMs, "the dose no longer counts")
+	})
+}
+
 func TestAnOutageThatOnlyOneClockSpeaksForAgesNoDose(t *testing.T) {
 	play(t, defaultSetup(), func(s scene) {
 		three := s.cell.leaderFirst()[:3]

@@ -16,6 +16,7 @@ type machine struct {
 	// gained that share of the time.
 	gained, gainedAt time.Duration
 	share            float64
+	hadWrongCounter  bool
 	// fastest and slowest are the most that its wall clock has been ahead and behind.
 	fastest, slowest time.Duration
 }
@@ -58,7 +59,7 @@ func (r *replicaNode) setRate(rate float64) {
 }
 
 func (r *replicaNode) noteWrongCounter() {
-	r.cell.time.anyWrongCounter = true
+	r.cell.time.anyWrongCounter, r.machine.hadWrongCounter = true, true
 	r.noteWrongClock()
 }
 

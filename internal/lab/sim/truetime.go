@@ -38,8 +38,11 @@ type timeWatch struct {
 	boots  [replica.Size]uint64
 	// told says that the operator has tried to set the time.
 	told bool
-	// halted says that the cell can't tell the time, and disputed that most of its uptimes deny a step, but not three.
-	halted, disputed bool
+	// halted says that the cell can't tell the time.
+	halted bool
+	// lastTold is the last tick that told the time, and unmeasured the sum of the gaps between such ticks that no counters have measured.
+	lastTold   *wire.Entry
+	unmeasured time.Duration
 
 	// applied is the furthest entry that was checked, and lead is how far the cell's time was ahead of the true one then.
 	applied uint64
@@ -52,8 +55,8 @@ type timeWatch struct {
 	worstError time.Duration
 	// sheltered is the most by which its shelters could have lengthened a window, and margin the most by which its margin could.
 	sheltered, margin time.Duration
-	// corrections has the length of each, by its end. They say all unless the time, last seen as nowMS, was ever set back.
-	corrections map[int64]int64
+	// corrections has each by its end. They say all unless the time, last seen as nowMS, was ever set back.
+	corrections map[int64]*wire.Shelter
 	nowMS       int64
 	setBack     bool
 	// Since most clocks were wrong: the latest that the time has been, and what it was while a cancellation was under way.
@@ -95,13 +98,16 @@ func (c *cell) checkTime(r *replicaNode) {
 		return
 	}
 	ticked := c.noteTicks(r.last.Applied)
+	if t.kept == nil {
+		c.takeUnseenGaps(e.Timekeeping())
+	}
 	t.kept = proto.CloneOf(e.Timekeeping())
 	t.applied, t.lead = r.last.Applied, time.UnixMilli(e.NowMS()).Sub(w.clock())
 	t.nowMS, t.setBack = e.NowMS(), t.setBack || e.NowMS() < t.nowMS
-	t.halted, t.disputed = e.Halt() == engine.HaltClock, e.Timekeeping().State == wire.Timekeeping_DISPUTED_STEP
+	t.halted = e.Halt() == engine.HaltClock
 	c.noteBoots(e.Timekeeping())
 	c.noteCancellingAt(e.NowMS())
-	c.checkShelters(e.Timekeeping())
+	c.checkShelters(t.kept)
 	if t.halted {
 		w.reached["entries applied while halted for the clock"]++
 		if ticked && c.faulty() <= 2 && !c.mayNeedItsOperator() {
@@ -134,12 +140,42 @@ func (c *cell) noteTicks(through uint64) bool {
 		return true
 	}
 	clock, nowMS := celltime.Clock{Timekeeping: t.kept}, t.nowMS
-	for _, tick := range slices.Backward(ticks[1:]) {
-		if nowMS, _ = clock.Tick(nowMS, tick.Clocks); !clock.Halted() {
+	for i, tick := range slices.Backward(ticks) {
+		lastMS := nowMS
+		if nowMS, _ = clock.Tick(nowMS, tick.Clocks); clock.Halted() {
+			continue
+		}
+		if lastMS != 0 {
+			c.noteGap(tick, time.Duration(max(0, nowMS-lastMS))*ms)
+		}
+		t.lastTold = tick
+		if i > 0 {
 			c.checkLead(time.UnixMilli(nowMS).Sub(c.w.clock()))
 		}
 	}
 	return true
+}
+
+// noteGap takes a tick that has moved the time on. It is measured if a counter ran through it, and no wrong ones can outvote that.
+func (c *cell) noteGap(tick *wire.Entry, gap time.Duration) {
+	t := &c.time
+	ranThrough := c.count(func(r *replicaNode) bool {
+		is := tick.Clocks[r.id-1]
+		return t.lastTold != nil && is.WallMs > 0 && is.Boot == t.lastTold.Clocks[r.id-1].Boot && !r.machine.hadWrongCounter
+	})
+	wrong := c.count(func(r *replicaNode) bool { return tick.Clocks[r.id-1].WallMs > 0 && r.machine.hadWrongCounter })
+	switch {
+	case wrong > ranThrough:
+		t.unmeasured += gap + celltime.WrongMS*ms
+	case ranThrough == 0:
+		t.unmeasured += gap
+	}
+}
+
+// takeUnseenGaps is for the first entries of a restored cell, which can't be played again.
+func (c *cell) takeUnseenGaps(k *wire.Timekeeping) {
+	t := &c.time
+	t.lastTold, t.unmeasured = nil, max(t.unmeasured, time.Duration(celltime.Clock{Timekeeping: k}.UnmeasuredSince(0))*ms)
 }
 
 // checkLead is told how far ahead of the true time a cell that is not halted has got.
@@ -194,7 +230,7 @@ func (c *cell) checkAges(e *engine.Engine) {
 	if c.mostWereWrong() {
 		allowed = mostEarlyAfterStep
 	}
-	if c.misled() {
+	if c.mostWereWrong() && c.time.anyWrongCounter {
 		allowed += c.byThree(func(m *machine) time.Duration { return m.fastest }) + c.byThree(func(m *machine) time.Duration { return m.slowest })
 	}
 	clock, worst := celltime.Clock{Timekeeping: e.Timekeeping()}, int64(0)
@@ -225,12 +261,26 @@ func (c *cell) checkShelters(k *wire.Timekeeping) {
 	for _, made := range k.Corrections {
 		c.w.reached["time corrected"]++
 		length := time.Duration(made.LengthMs) * ms
-		t.corrections[made.ThroughMs] = made.LengthMs
-		if corrected += length; !t.told && (swing == 0 || length > 2*swing+2*clocksAgree) {
+		t.corrections[made.ThroughMs], corrected = made, corrected+length
+		if !made.Unmeasured && !t.told && (swing == 0 || length > 2*swing+2*clocksAgree) {
 			c.w.fail("cell %s lets %v age nothing, though it could tell that they had passed", c.name, length)
 		}
 	}
+	if gaps := time.Duration(celltime.Clock{Timekeeping: k}.UnmeasuredSince(0)) * ms; !t.told && gaps > t.unmeasured {
+		c.w.fail("cell %s takes %v to be unmeasured, though counters have measured all but %v", c.name, gaps, t.unmeasured)
+	}
 	t.sheltered, t.margin = max(t.sheltered, margin+corrected), max(t.margin, margin)
+}
+
+// checkPassed follows an operator's word that the time has passed, and fails if an earlier gap still ages nothing.
+func (c *cell) checkPassed(stated time.Time) {
+	clock := celltime.Clock{Timekeeping: c.time.kept}
+	if c.time.kept == nil || c.mostWereWrong() || c.time.restoredAt.After(stated) || c.w.clock().Sub(stated) > clocksAgree {
+		return
+	}
+	if clock.UnmeasuredSince(0) > clock.UnmeasuredSince(stated.UnixMilli()) {
+		c.w.fail("cell %s lets a gap age nothing, though its operator has said that it passed", c.name)
+	}
 }
 
 // noteAdmission is told of every record that a client gets.
@@ -296,9 +346,13 @@ func (w *world) allowForWrongTime(evidence *workload.Evidence) {
 		evidence.Longer = t.margin
 		for _, throughMS := range slices.Sorted(maps.Keys(t.corrections)) {
 			// The walls may have gained this much of it before the step, while the cell gave dates.
-			gainedMS := min(t.corrections[throughMS], celltime.WrongMS)
+			made := t.corrections[throughMS]
+			gainedMS := min(made.LengthMs, celltime.WrongMS)
+			if made.Unmeasured && len(t.wrong) == 0 {
+				gainedMS = 0
+			}
 			evidence.Longer += time.Duration(gainedMS) * ms
-			evidence.Corrections = append(evidence.Corrections, correction.Span{FromUS: (throughMS - t.corrections[throughMS] + gainedMS) * 1000, ToUS: throughMS * 1000})
+			evidence.Corrections = append(evidence.Corrections, correction.Span{FromUS: (throughMS - made.LengthMs + gainedMS) * 1000, ToUS: throughMS * 1000})
 		}
 		return
 	}

@@ -19,7 +19,9 @@ type Status struct {
 	Failing engine.Failing
 	// BackupAgeMS is nil if the cell has never been backed up.
 	BackupAgeMS *int64
-	Versions    replica.Versions
+	// UnmeasuredMS is engine.Engine.UnmeasuredMS.
+	UnmeasuredMS int64
+	Versions     replica.Versions
 	// OldestInUse is the oldest version of the rules that a task still needs.
 	OldestInUse uint32
 }
@@ -27,7 +29,7 @@ type Status struct {
 // ReadStatus must be called on the core's loop.
 func ReadStatus(core *replica.Replica) Status {
 	e := core.Engine()
-	return Status{core.Status(), e.InFlight() + e.Parked(), e.InDoubt(), e.OpenIncidents(), core.SyncTime(), e.Holdups(), e.Failing(), backupAgeMS(e), core.Versions(), e.OldestInUse()}
+	return Status{core.Status(), e.InFlight() + e.Parked(), e.InDoubt(), e.OpenIncidents(), core.SyncTime(), e.Holdups(), e.Failing(), backupAgeMS(e), e.UnmeasuredMS(), core.Versions(), e.OldestInUse()}
 }
 
 func backupAgeMS(e *engine.Engine) *int64 {

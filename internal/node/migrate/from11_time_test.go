@@ -53,7 +53,8 @@ func TestAConvertedCellTakesNoDateForOlderThanItIs(t *testing.T) {
 			clock, trueMS := celltime.Clock{Timekeeping: state.Timekeeping}, stoppedMS+test.lagMS+stopMS
 			nowMS, _ := clock.Tick(state.NowMs, slices.Repeat([]*wire.ClockReading{{WallMs: trueMS, Boot: boot, UptimeMs: uptimeMS + stopMS}}, 5))
 			agoMS := trueMS - stoppedMS + 3*hour
-			if shelterMS := nowMS - agoMS - clock.Before(nowMS, agoMS-test.shelterMS); clock.Halted() || nowMS != trueMS || shelterMS != 0 {
+			unmeasuredMS := map[uint64]int64{8: stopMS}[boot]
+			if shelterMS := nowMS - agoMS - clock.Before(nowMS, agoMS-test.shelterMS-unmeasuredMS); clock.Halted() || nowMS != trueMS || shelterMS != 0 {
 				t.Errorf("%s, boot %d: the cell is %v and %d ms ahead, and its window is off by %d ms", name, boot, clock.State, nowMS-trueMS, shelterMS)
 			}
 		}

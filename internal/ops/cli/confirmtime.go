@@ -4,13 +4,16 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"larchfield.example/unidose/internal/core/replica"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/ops/operator"
+	"larchfield.example/unidose/internal/ops/survey"
 	"larchfield.example/unidose/internal/setup/config"
 	"larchfield.example/unidose/once/onceclient"
 )
@@ -28,9 +31,10 @@ The cell takes the nearer if it is within five minutes, and records who said so 
 If both are that near, state the time to the second. Wall clocks that are under five
 minutes ahead can't be overruled, so set those.
 
-A later time ages no history and no record, since the cell may have been behind when it last
-served. What is recent then counts for up to a whole window from now. If you know that the cell
-has done nothing outside since its time was last right, add --passed, and it ages as it should.
+Time that no machine has measured, as across a reboot of the whole cell, ages no history and
+no record, since the cell may have been behind when it last served. Nor does a later time that
+you state. What is recent then counts for that much longer. If you know that the cell did nothing
+outside while its time was behind, add --passed, and all such time ages them as it should.
 
 Any step fails the {task}s in flight that have changed nothing outside. An earlier time brings
 back nothing that has expired.`,
@@ -39,7 +43,7 @@ back nothing that has expired.`,
 	}
 	stated := cmd.Flags().Time("time", time.Time{}, []string{time.RFC3339}, "the time now, such as 2027-01-04T08:30:00Z (required)")
 	cobra.CheckErr(cmd.MarkFlagRequired("time"))
-	passed := cmd.Flags().Bool("passed", false, "attest that the cell has done nothing outside since its time was last right")
+	passed := cmd.Flags().Bool("passed", false, "attest that the cell did nothing outside while its time was behind")
 	only := cmd.Flags().String("cell", "", "tell only this cell")
 	why := requireWhy(cmd)
 	p.operate(cmd, func(ctx context.Context, deployment *config.Deployment, replicas *onceclient.Client) error {
@@ -76,7 +80,7 @@ back nothing that has expired.`,
 func describeStep(acts []*wire.Act, id uint64) string {
 	for _, act := range acts {
 		if confirm := act.GetConfirmTime(); act.Id == id && confirm != nil && confirm.StepMs != nil {
-			return sayStep(time.Duration(*confirm.StepMs) * time.Millisecond)
+			return sayStep(time.Duration(*confirm.StepMs)*time.Millisecond) + sayAged(time.Duration(confirm.AgedMs)*time.Millisecond)
 		}
 	}
 	return ""
@@ -90,6 +94,23 @@ func sayStep(step time.Duration) string {
 		return fmt.Sprintf(", and set its own back by %v", -step)
 	}
 	return ", which it had already"
+}
+
+func sayAged(by time.Duration) string {
+	if by == 0 {
+		return ""
+	}
+	return fmt.Sprintf("; its histories have aged by %v", by)
+}
+
+// printUnmeasured goes by the leaders.
+func (p *Program) printUnmeasured(w io.Writer, reports []survey.Report) {
+	for _, r := range reports {
+		if r.Status.Role == replica.Leader && r.Status.UnmeasuredMS > 0 {
+			fmt.Fprintf(w, p.App.Say("\nNo machine of cell %s measured %v, so what came before counts for that much longer. If it did pass, run `{name} confirm-time` with --passed.\n"),
+				r.Node.Cell, (time.Duration(r.Status.UnmeasuredMS) * time.Millisecond).Round(time.Second))
+		}
+	}
 }
 
 // restateAfter is how long one statement of the time is resent. It outlasts a slow commit.

@@ -51,7 +51,8 @@ func TestTheStepOfThisConfirmationIsShownIfTheCellRecordedIt(t *testing.T) {
 		return &wire.Act{Id: id, Kind: &wire.Act_ConfirmTime{ConfirmTime: &wire.ConfirmTime{StepMs: stepMS}}}
 	}
 	acts := []*wire.Act{confirmed(1, nil), confirmed(2, new(int64(0))), confirmed(3, new(int64(-50_000))), confirmed(4, new(int64(7_200_000)))}
-	for id, want := range map[uint64]string{1: "", 2: ", which it had already", 3: ", and set its own back by 50s", 4: ", and moved its own forward by 2h0m0s", 5: ""} {
+	acts[1].GetConfirmTime().AgedMs = 60_000
+	for id, want := range map[uint64]string{1: "", 2: ", which it had already; its histories have aged by 1m0s", 3: ", and set its own back by 50s", 4: ", and moved its own forward by 2h0m0s", 5: ""} {
 		if got := describeStep(acts, id); got != want {
 			t.Errorf("act %d is described as %q, want %q", id, got, want)
 		}

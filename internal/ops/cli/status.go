@@ -111,6 +111,7 @@ func (p *Program) printStatusTable(w io.Writer, reports []survey.Report) error {
 		}
 	}
 	p.printOpenIncidents(w, reports)
+	p.printUnmeasured(w, reports)
 	printBackupAges(w, reports)
 	return nil
 }

@@ -44,14 +44,18 @@ func TestOnlyTheActionLogsTellALagBeforeARebootFromALongerOutage(t *testing.T) {
 	}
 }
 
-// These are the runbook's steps for machines that were resumed with their memory.
-func TestADoseCountsForAWholeDayIfTheTimeIsConfirmedBeforeAResumedCellIsRebooted(t *testing.T) {
+// It counts for longer by the minute of the reboot, which no counter has measured.
+func TestADoseOfAResumedCellCountsForAWholeDayWhetherItsTimeIsConfirmedBeforeARebootOrAfter(t *testing.T) {
 	for _, lost := range []time.Duration{20 * time.Minute, 10 * time.Hour} {
-		w := newWard(t)
-		left := w.releaseAndReboot(lost, time.Minute, func() {
-			w.TickWith(time.Second, make(et.Clocks, 5))
-			w.confirm(w.Now, false)
-		})
-		w.wantCountsFor("bob", left.Add(24*time.Hour).Sub(w.Now))
+		for _, confirmedBefore := range []bool{true, false} {
+			w := newWard(t)
+			left := w.releaseAndReboot(lost, time.Minute, func() {
+				if confirmedBefore {
+					w.TickWith(time.Second, make(et.Clocks, 5))
+					w.confirm(w.Now, false)
+				}
+			})
+			w.wantCountsFor("bob", left.Add(24*time.Hour+time.Minute).Sub(w.Now))
+		}
 	}
 }

@@ -63,9 +63,11 @@ func (a *Ages) LapsedMS() int64 {
 }
 
 // keepCancellationsPast follows a step. Whatever date the cell gave those that it has forgotten, none came later than now.
-func (a *Ages) KeepCancellationsPast() {
+// The part of a step back that has undone an unmeasured gap is not in doubt.
+func (a *Ages) KeepCancellationsPast(undoneMS int64) {
 	_, latestMS := a.Clock().Range(a.state.NowMs)
-	a.state.ForgottenCancelledMs = min(a.state.ForgottenCancelledMs, latestMS)
+	forgottenMS := a.state.ForgottenCancelledMs
+	a.state.ForgottenCancelledMs = min(forgottenMS, latestMS, max(a.state.NowMs, forgottenMS-undoneMS))
 }
 
 // forgottenMS is the latest date of any request of the tenant whose record may be gone.
