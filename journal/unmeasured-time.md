@@ -53,5 +53,6 @@ a right one, and a step makes the cell forget the silent machines. The measure n
 | N710's reproduction | A false `--passed` stood for the reboot. | It reboots, and demands the same. |
 
 Seed 242123682999907 failed the new check of gaps, which had skipped a new cell's first ticks. It now plays those too.
+Seed 82608739288721 failed the audit, which placed a restored cell's gap over orders that the lost history had decided with none. In such a run a dose may now be late by up to the gaps.
 
 `audit` on real processes can't see a gap, so it is told with `--unmeasured`. The independent checker's reboots keep the machine's counters, so its 45 s stand.

@@ -342,7 +342,7 @@ func (w *world) allowForWrongTime(evidence *workload.Evidence) {
 			evidence.WrongBy = max(evidence.WrongBy, c.time.worstError)
 		}
 	}
-	if t := &w.cells[0].time; len(w.cells) == 1 && !t.told && !t.setBack && len(t.corrections) < celltime.MaxCorrections {
+	if t := &w.cells[0].time; len(w.cells) == 1 && t.correctionsSayAll() {
 		evidence.Longer = t.margin
 		for _, throughMS := range slices.Sorted(maps.Keys(t.corrections)) {
 			// The walls may have gained this much of it before the step, while the cell gave dates.
@@ -361,6 +361,15 @@ func (w *world) allowForWrongTime(evidence *workload.Evidence) {
 	for _, c := range w.cells {
 		evidence.Longer += c.time.sheltered
 	}
+}
+
+// correctionsSayAll is false of a restored cell with a gap, which may span orders that its lost history decided with none.
+func (t *timeWatch) correctionsSayAll() bool {
+	hasGap := slices.ContainsFunc(slices.Collect(maps.Values(t.corrections)), (*wire.Shelter).GetUnmeasured)
+	if t.told || t.setBack || hasGap && !t.restoredAt.IsZero() {
+		return false
+	}
+	return len(t.corrections) < celltime.MaxCorrections
 }
 
 // mayLag reports whether the cell is behind the other by about all that a move allows.

@@ -55,6 +55,7 @@ func TestADoseOfAResumedCellCountsForAWholeDayWhetherItsTimeIsConfirmedBeforeARe
 					w.confirm(w.Now, false)
 				}
 			})
+			w.Tick(100 * time.Millisecond) // The cell learns the counters of the new boot.
 			w.wantCountsFor("bob", left.Add(24*time.Hour+time.Minute).Sub(w.Now))
 		}
 	}
