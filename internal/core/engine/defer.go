@@ -34,7 +34,7 @@ func (e *Engine) defers(in *instance) bool {
 
 // probeIsDue needs no gap if no call is in doubt, as after a person has reconciled.
 func (e *Engine) probeIsDue(in *instance) bool {
-	if in.breaker.IsResting(e.state.Ticks) && e.restsWhole(in) {
+	if in.breaker.IsResting(e.state.Ticks) && e.mayDefer(in.system) {
 		return false
 	}
 	return in.InDoubt == 0 || in.breaker.GapIsOver(e.state.Ticks)

@@ -60,8 +60,8 @@ func (e *Engine) holdupOf(task liveTask, causes map[lanes.Lane]Holdup) Holdup {
 		return doubt.holdup()
 	}
 	if in := e.instances[task.waitsForSystem]; in != nil {
-		if probe := e.firstOwed(in); probe.exists() {
-			return probe.holdup()
+		if owed := e.anyOwed(in); owed.exists() {
+			return owed.holdup()
 		}
 		return Holdup{System: in.label, Slow: !e.outOfReach(in)}
 	}

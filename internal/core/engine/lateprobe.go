@@ -38,7 +38,7 @@ func (t liveTask) giveUpIfTooLateToProbe(call call) bool {
 
 // probeNeedsMS lapses once no task has met it for a whole deadline, since it may be more than any has left.
 func (e *Engine) probeNeedsMS(in *instance) int64 {
-	unmetMS := int64(e.state.Ticks-in.breaker.TurnTick()) * tickMS
+	unmetMS := int64(e.state.Ticks-in.breaker.StakeTick()) * tickMS
 	if unmetMS > e.timeToCallMS() {
 		return 0
 	}
@@ -57,6 +57,6 @@ func (e *Engine) hearDropped(a attempt, reply *wire.Reply) {
 	}
 	if in.breaker.OnProbation() && in.Open && in.Shim == reply.Shim {
 		e.rouse(in)
-		in.breaker.Recover(e.state.Ticks)
+		e.endProbation(in)
 	}
 }

@@ -17,7 +17,7 @@ func (c call) noteError() {
 	}
 	in.breaker.RestUntil(e.state.Ticks + restTicks)
 	if in.breaker.OnProbation() {
-		in.breaker.Refuse(c.task.tenantName(), e.state.Ticks, e.state.Ticks+restTicks)
+		in.breaker.Refuse(c.task.tenantName(), e.state.Ticks+restTicks)
 	}
 }
 
@@ -27,7 +27,7 @@ func (c call) takeRefusal(report *wire.Unsent) {
 	c.retryLater(report.RetryAfterMs)
 }
 
-// takeNoReply leaves the call awaited, so that it keeps its place in the window or its turn as a probe. An
+// takeNoReply leaves the call awaited, so that it keeps its place in the window. An
 // outage would otherwise put calls in doubt as fast as a proxy can answer. Only one that changes
 // nothing is given up sooner, and only while its system is otherwise well.
 func (c call) takeNoReply(report *wire.Unsent) {

@@ -32,28 +32,64 @@ func (e *Engine) countStranded() {
 
 // countBehindDoubts looks only at the tasks that are older than a call's time, and that are not counted as stranded.
 func (e *Engine) countBehindDoubts() {
+	if !e.anyPeerIsStuck() {
+		return
+	}
 	for task := range e.allTasks() {
 		if e.state.NowMs < task.AdmittedMs+tickMS*int64(e.state.Settings.GetCallTicks()) {
 			return
 		}
 		for i := range task.callCount() {
 			call := task.call(i)
-			if call.Stage == wire.Call_NEEDED && call.waitsOnDoubtElsewhere() && !e.isStranded(task.tenant(), call.instance()) {
+			if call.waitsOnDoubtElsewhere() && !e.isStranded(task.tenant(), call.instance()) {
 				call.instance().Health.NeededBehindDoubts++
 			}
 		}
 	}
 }
 
+// anyPeerIsStuck reports whether an instance that is not its system's only one has a call in doubt, or one that it has voided.
+// If none has, no task need be looked at.
+func (e *Engine) anyPeerIsStuck() bool {
+	for in := range e.awakeInstances() {
+		if in.hasPeersAndDoubts() {
+			return true
+		}
+		if in.system.serving == 1 {
+			continue
+		}
+		for attempt := range in.out.All() {
+			if e.callAt(attempt.Call).Voids > 0 {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func (in *instance) hasPeersAndDoubts() bool { return in.InDoubt > 0 && in.system.serving > 1 }
+
 func (c call) waitsOnDoubtElsewhere() bool {
+	if c.Stage != wire.Call_NEEDED {
+		return false
+	}
 	for i := range c.spec.index {
-		other := c.task.call(i)
-		isStuck := other.inDoubt() || other.Voids > 0 || other.claim != 0 && c.task.engine.lanes.Unsure(other.lane()) > 0
-		if other.unfinished() && isStuck && other.instance().system.serving > 1 {
+		if other := c.task.call(i); other.instance().system.serving > 1 && other.isStuck() {
 			return true
 		}
 	}
 	return false
+}
+
+// isStuck reports whether the call is in doubt, is behind a doubt, or has had to be made again.
+func (c call) isStuck() bool {
+	if !c.unfinished() {
+		return false
+	}
+	if c.inDoubt() || c.Voids > 0 {
+		return true
+	}
+	return c.claim != 0 && c.task.engine.lanes.Unsure(c.lane()) > 0
 }
 
 // strands reports whether the instance holds up tasks of its tenants, while other tenants have another.
@@ -86,7 +122,7 @@ func (e *Engine) queueFor(tenant *tenantLoad, in *instance) (needed, planned int
 		return in.Needed, in.Planned
 	}
 	apart := h.StrandedNeeded
-	if !slices.ContainsFunc(tenant.route, func(other *instance) bool { return other != in && other.InDoubt > 0 && other.system.serving > 1 }) {
+	if !slices.ContainsFunc(tenant.route, func(other *instance) bool { return other != in && other.hasPeersAndDoubts() }) {
 		apart += h.NeededBehindDoubts
 	}
 	return max(0, in.Needed-int(apart)), max(0, in.Planned-int(h.StrandedPlanned))

@@ -13,6 +13,7 @@ const tickMS = 100
 // watch looks, at each tick, for the signs that an instance is away.
 func (e *Engine) watch(in *instance) {
 	in.out.Trim()
+	in.debts.Trim()
 	in.breaker.Tick(e.state.Ticks)
 	silent := in.breaker.IsSilent(e.timeAt(in), in.out.SentTicks)
 	closed := in.Phase() == outbound.Closed && e.state.Ticks >= in.breaker.LostTick()+breaker.QuietTicks
@@ -46,12 +47,21 @@ func (e *Engine) hear(call call) {
 	in, b := call.instance(), &call.Binding
 	fresh := b.OnProbation || in.Holds(b.Nonce) || in.Open && call.rare().SettleEpoch == in.Number
 	if fresh || !in.breaker.OnProbation() {
-		in.breaker.Recover(e.state.Ticks)
-		if in.breaker.ReleaseRefused() {
-			e.reviewPauses()
-		}
-		e.stir(in)
+		e.endProbation(in)
 	}
+}
+
+// endProbation is for each reply that shows the instance to be at work.
+func (e *Engine) endProbation(in *instance) {
+	if in.breaker.OnProbation() {
+		in.debts.Clear()
+		in.heldBack.ReviewAll()
+	}
+	in.breaker.Recover(e.state.Ticks)
+	if in.breaker.EndOffer() {
+		e.reviewPauses()
+	}
+	e.stir(in)
 }
 
 // hearVoid takes a void as no sign of work: a system may settle calls and yet perform none.
@@ -81,10 +91,10 @@ func (e *Engine) takesCalls(in *instance) bool {
 	return !in.breaker.OnProbation() || in.Probing == 0 && e.probeIsDue(in)
 }
 
-// outOfReach reports whether the instance has no open epoch, has just failed a probe, or owes the answer to one.
+// outOfReach reports whether the instance has no open epoch, has just failed a probe, or has an open debt.
 // One that is on probation and has been asked nothing is within reach, since it may well
 // be back.
 func (e *Engine) outOfReach(in *instance) bool {
 	justFailed := in.breaker.OnProbation() && in.breaker.IsResting(e.state.Ticks)
-	return justFailed || !e.takesCalls(in) || e.firstOwed(in).exists()
+	return justFailed || !e.takesCalls(in) || e.anyOwed(in).exists()
 }

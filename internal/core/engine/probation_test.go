@@ -37,34 +37,11 @@ func registerHung(t *testing.T, abilities et.Abilities) *et.Cell {
 	return c
 }
 
-func TestOneDoseProbesAHungSystemThroughDoubtsAndNewEpochs(t *testing.T) {
-	c := registerHung(t, et.Ordered)
-	for range 3 {
-		c.TimeOut()
-		c.Open("register", et.Ordered)
-		c.WantSent("cabinet")
-	}
-	c.Want("probe", "in_doubt")
-	c.Dispense(c.Order("needs-no-register", "ann", "saline"))
-
-	c.Reply("register", "probe", et.Done)
-	c.WantSent("cabinet", "second", "third")
-}
-
 func TestAReplyFromBeforeTheProbationDoesNotEndIt(t *testing.T) {
 	c := registerHung(t, et.Ordered)
 	c.Reply("register", "lost", et.Done) // It was in the journal of a shim.
 	c.Want("lost", "dispensed")
 	c.WantSent("cabinet")
-}
-
-func TestASystemThatVoidsTheProbeMustStillAnswerIt(t *testing.T) {
-	c := registerHung(t, et.Ordered|et.Settle)
-	c.TimeOut()
-	c.Reply("register", "probe", et.Void)
-	c.WantSent("cabinet")
-	c.ReplyTo(c.Call("register", "probe", 2), et.Done)
-	c.WantSent("cabinet", "second", "third")
 }
 
 func TestAPersonWhoResolvesTheProbeLetsOneMoreDoseOut(t *testing.T) {
@@ -82,16 +59,6 @@ func TestABacklogIsNotReleasedToASystemThatHasOnlyReconnected(t *testing.T) {
 	controlled(c, "probe", "second", "third")
 	c.Open("billing", et.Ordered)
 	c.WantSent("cabinet", "probe")
-}
-
-func TestACabinetThatCannotSettleIsProbedAgainOnceItsProbeIsInDoubt(t *testing.T) {
-	c := et.New(t)
-	c.Close("cabinet")
-	c.Open("cabinet", et.Neither)
-	controlled(c, "probe", "second", "third")
-	c.WantSent("cabinet", "probe")
-	c.TimeOut()
-	c.WantSent("cabinet", "second")
 }
 
 func TestManyUnansweredCallsShowSoonerThanOneThatASystemIsAway(t *testing.T) {
@@ -169,15 +136,6 @@ func TestABacklogGoesOutOnlyAsFastAsItsSystemsAnswer(t *testing.T) {
 	apply(600, reply("billing", et.Done))
 }
 
-func TestABadReplyToTheProbeLetsOnlyOneMoreDoseOut(t *testing.T) {
-	c := registerHung(t, et.Ordered)
-	c.Reply("register", "probe", `{"error":"upstream timed out"}`)
-	c.WantSent("cabinet", "second")
-	c.Reply("cabinet", "second", et.Released)
-	c.Reply("register", "second", et.Done)
-	c.WantSent("cabinet", "third")
-}
-
 func TestACallThatWasDroppedAtItsDeadlineIsNoSignOfSilence(t *testing.T) {
 	c := et.New(t)
 	c.Offer(c.Order("late", "ann", "aspirin"))
@@ -201,4 +159,9 @@ func TestProbesThatSkippedTheirGapDoNotLengthenTheNext(t *testing.T) {
 	next := offerMany(c, "next", 1)
 	tick(c, 10)
 	c.WantSent("formulary", next...)
+}
+
+func releaseAndBill(c *et.Cell, id string) {
+	c.Reply("cabinet", id, et.Released)
+	c.Reply("billing", id, et.Done)
 }

@@ -1,23 +1,13 @@
 package engine
 
-import (
-	"slices"
-	"strings"
+import "larchfield.example/unidose/internal/core/wire"
 
-	"github.com/tidwall/btree"
+// A task stakes itself on each system that it will need, when it passes its point of no return. This file
+// tells package credit of that, and holds back the tasks that may not yet.
 
-	"larchfield.example/unidose/internal/core/wire"
-)
-
-// While an instance is away, each tenant has its own credit with it. A debt is a task that has passed its point
-// of no return meanwhile, and still lacks that instance's reply. A tenant with no debt may make one. One with k debts
-// may make another once the last is 2^k times a call's time old.
-//
-// Nothing else counts: not why a task is stuck, nor what another tenant does.
-
-// owedCall returns the task's call to the instance, or none if the debt is over.
-func (e *Engine) owedCall(in *instance, debt *wire.Debt) call {
-	task := e.numbered(debt.Task)
+// owedCall returns the call for which a task past its point of no return lacks the instance's reply, or none.
+func (e *Engine) owedCall(in *instance, number uint64) call {
+	task := e.numbered(number)
 	if !task.exists() || task.canFail() {
 		return noCall
 	}
@@ -29,12 +19,10 @@ func (e *Engine) owedCall(in *instance, debt *wire.Debt) call {
 	return noCall
 }
 
-// firstOwed returns the call of one of the instance's debts, or none.
-func (e *Engine) firstOwed(in *instance) call {
-	for _, debt := range in.Health.Debts {
-		if call := e.owedCall(in, debt); call.exists() {
-			return call
-		}
+// anyOwed returns the call of one of the instance's debts, or none.
+func (e *Engine) anyOwed(in *instance) call {
+	if number, found := in.debts.AnyOpen(); found {
+		return e.owedCall(in, number)
 	}
 	return noCall
 }
@@ -44,14 +32,20 @@ func (e *Engine) mayStake(in *instance, tenant string) bool {
 	if !in.breaker.OnProbation() {
 		return in.breaker.MayStake()
 	}
-	debts, last := 0, uint64(0)
-	for _, debt := range in.breaker.DebtsOf(tenant) {
-		if e.owedCall(in, debt).exists() {
-			debts, last = debts+1, max(last, debt.Tick)
-		}
+	now := e.timeAt(in)
+	return in.debts.DueTick(tenant, now.Call) <= now.Tick
+}
+
+// firstThatMayStake returns the earliest task that was held back, and for which mayStake now holds.
+func (e *Engine) firstThatMayStake(in *instance) (number uint64, found bool) {
+	if in.heldBack.Len() == 0 {
+		return 0, false
+	}
+	if !in.breaker.OnProbation() && !in.breaker.MayStake() {
+		return 0, false
 	}
 	now := e.timeAt(in)
-	return debts == 0 || now.Tick >= last+now.Call<<min(debts, 32)
+	return in.heldBack.First(in.debts, now.Tick, now.Call)
 }
 
 // isStakedBy reports whether a task that passes its point of no return with that call
@@ -62,40 +56,35 @@ func (c call) isStakedBy(by call) bool {
 
 // stake notes that the task passes its point of no return by making the call.
 func (t liveTask) stake(by call) {
-	e := t.engine
+	tick := t.engine.state.Ticks
 	for i := range t.callCount() {
 		call := t.call(i)
 		if !call.isStakedBy(by) {
 			continue
 		}
-		in := call.instance()
-		if in.breaker.Stake(e.state.Ticks); !in.breaker.OnProbation() || call == by && (!in.Settle || call.rare().SettledVoids > 0) {
-			continue // It performs nothing while it is away, and only a new call can show that it is back.
+		call.instance().breaker.Stake(tick)
+		call.instance().debts.Prune(t.tenantName()) // An earlier attempt's debt is over, and must not pass for this one's.
+		if call.becomesDebtBy(by) {
+			call.instance().debts.Lend(t.tenantName(), t.number, tick)
 		}
-		in.Health.Debts = slices.DeleteFunc(in.Health.Debts, func(debt *wire.Debt) bool { return !e.owedCall(in, debt).exists() })
-		in.breaker.Lend(&wire.Debt{Tenant: strings.Clone(t.tenantName()), Task: t.number, Tick: e.state.Ticks})
 	}
 }
 
-// holdBack has the task wait for its tenant's credit.
-func (t liveTask) holdBack(in *instance) {
-	if in.heldBack == nil {
-		in.heldBack = map[string]*btree.Set[uint64]{}
+func (c call) becomesDebtBy(by call) bool {
+	if !c.instance().breaker.OnProbation() {
+		return false
 	}
-	if in.heldBack[t.tenantName()] == nil {
-		in.heldBack[t.tenantName()] = new(btree.Set[uint64])
+	if c != by {
+		return true
 	}
-	t.listIn(in.heldBack[t.tenantName()])
+	// The point of no return is a call to the very system that is away. Only a new call can show that it is
+	// back, unless it can settle this one. And if it has voided this one, it may be well for all others.
+	return c.instance().Settle && c.rare().SettledVoids == 0
 }
 
-// firstWithCredit returns the earliest task that was held back and may now go on, and its queue.
-func (e *Engine) firstWithCredit(in *instance) (first uint64, from *btree.Set[uint64]) {
-	for tenant, queue := range in.heldBack {
-		if number, ok := queue.Min(); !ok {
-			delete(in.heldBack, tenant)
-		} else if (from == nil || number < first) && e.mayStake(in, tenant) {
-			first, from = number, queue
-		}
+// reviewCredit goes with any change that may end the task's debt to the instance.
+func (t liveTask) reviewCredit(in *instance) {
+	if in.heldBack.Len() > 0 && in.heldBack.Review(t.tenantName()) {
+		t.engine.stir(in)
 	}
-	return first, from
 }

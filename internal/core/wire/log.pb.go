@@ -2384,8 +2384,6 @@ type Forwarded struct {
 	Instance uint64                 `protobuf:"varint,9,opt,name=instance,proto3" json:"instance,omitempty"`
 	Nonce    uint64                 `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	Through  uint64                 `protobuf:"varint,3,opt,name=through,proto3" json:"through,omitempty"`
-	// The system has answered another cell's call, which was sent long after all of these.
-	PassedOver bool `protobuf:"varint,4,opt,name=passed_over,json=passedOver,proto3" json:"passed_over,omitempty"`
 	// As in OpenEpoch. They change with the demand and the number of the shim's other cells.
 	Window     uint32 `protobuf:"varint,130,opt,name=window,proto3" json:"window,omitempty"`
 	SureWindow uint32 `protobuf:"varint,131,opt,name=sure_window,json=sureWindow,proto3" json:"sure_window,omitempty"`
@@ -2393,10 +2391,8 @@ type Forwarded struct {
 	// Another cell's call, which was performed on the epoch's connection before any that this cell now awaits was sent.
 	Answered string `protobuf:"bytes,1100,opt,name=answered,proto3" json:"answered,omitempty"`
 	// The last call that was performed there, if it is another cell's. Calls that are out may be older.
-	JustAnswered string           `protobuf:"bytes,1340,opt,name=just_answered,json=justAnswered,proto3" json:"just_answered,omitempty"`
-	Challenge    *ChallengeAnswer `protobuf:"bytes,105,opt,name=challenge,proto3" json:"challenge,omitempty"`
-	// This call has had an error, such as HL7's AR, which its reply may still follow.
-	Denied        string `protobuf:"bytes,1101,opt,name=denied,proto3" json:"denied,omitempty"`
+	JustAnswered  string           `protobuf:"bytes,1340,opt,name=just_answered,json=justAnswered,proto3" json:"just_answered,omitempty"`
+	Challenge     *ChallengeAnswer `protobuf:"bytes,105,opt,name=challenge,proto3" json:"challenge,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2459,13 +2455,6 @@ func (x *Forwarded) GetThrough() uint64 {
 	return 0
 }
 
-func (x *Forwarded) GetPassedOver() bool {
-	if x != nil {
-		return x.PassedOver
-	}
-	return false
-}
-
 func (x *Forwarded) GetWindow() uint32 {
 	if x != nil {
 		return x.Window
@@ -2506,13 +2495,6 @@ func (x *Forwarded) GetChallenge() *ChallengeAnswer {
 		return x.Challenge
 	}
 	return nil
-}
-
-func (x *Forwarded) GetDenied() string {
-	if x != nil {
-		return x.Denied
-	}
-	return ""
 }
 
 // ChallengeAnswer is what an epoch's connection has said to its challenge. See engine/recipient.
@@ -3003,14 +2985,12 @@ const file_log_proto_rawDesc = "" +
 	"\banswered\x18\xcc\b \x01(\tR\banswered\x12\x16\n" +
 	"\x06secret\x18< \x01(\x06R\x06secretB\f\n" +
 	"\n" +
-	"_forwardedJ\x06\b\xcd\b\x10\xce\b\"\xff\x02\n" +
+	"_forwardedJ\x06\b\xcd\b\x10\xce\b\"\xd3\x02\n" +
 	"\tForwarded\x12\x16\n" +
 	"\x06system\x18\x01 \x01(\tR\x06system\x12\x1a\n" +
 	"\binstance\x18\t \x01(\x04R\binstance\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x18\n" +
-	"\athrough\x18\x03 \x01(\x04R\athrough\x12\x1f\n" +
-	"\vpassed_over\x18\x04 \x01(\bR\n" +
-	"passedOver\x12\x17\n" +
+	"\athrough\x18\x03 \x01(\x04R\athrough\x12\x17\n" +
 	"\x06window\x18\x82\x01 \x01(\rR\x06window\x12 \n" +
 	"\vsure_window\x18\x83\x01 \x01(\rR\n" +
 	"sureWindow\x12\x16\n" +
@@ -3018,8 +2998,7 @@ const file_log_proto_rawDesc = "" +
 	"\banswered\x18\xcc\b \x01(\tR\banswered\x12$\n" +
 	"\rjust_answered\x18\xbc\n" +
 	" \x01(\tR\fjustAnswered\x126\n" +
-	"\tchallenge\x18i \x01(\v2\x18.unidose.ChallengeAnswerR\tchallenge\x12\x17\n" +
-	"\x06denied\x18\xcd\b \x01(\tR\x06deniedJ\x06\b\xbd\n" +
+	"\tchallenge\x18i \x01(\v2\x18.unidose.ChallengeAnswerR\tchallengeJ\x04\b\x04\x10\x05J\x06\b\xcd\b\x10\xce\bJ\x06\b\xbd\n" +
 	"\x10\xbe\n" +
 	"\"9\n" +
 	"\x0fChallengeAnswer\x12\x12\n" +

@@ -1446,9 +1446,6 @@ func (this *Forwarded) EqualVT(that *Forwarded) bool {
 	if this.Through != that.Through {
 		return false
 	}
-	if this.PassedOver != that.PassedOver {
-		return false
-	}
 	if this.Instance != that.Instance {
 		return false
 	}
@@ -1465,9 +1462,6 @@ func (this *Forwarded) EqualVT(that *Forwarded) bool {
 		return false
 	}
 	if this.Answered != that.Answered {
-		return false
-	}
-	if this.Denied != that.Denied {
 		return false
 	}
 	if this.JustAnswered != that.JustAnswered {
@@ -3999,15 +3993,6 @@ func (m *Forwarded) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe2
 	}
-	if len(m.Denied) > 0 {
-		i -= len(m.Denied)
-		copy(dAtA[i:], m.Denied)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Denied)))
-		i--
-		dAtA[i] = 0x44
-		i--
-		dAtA[i] = 0xea
-	}
 	if len(m.Answered) > 0 {
 		i -= len(m.Answered)
 		copy(dAtA[i:], m.Answered)
@@ -4055,16 +4040,6 @@ func (m *Forwarded) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Instance))
 		i--
 		dAtA[i] = 0x48
-	}
-	if m.PassedOver {
-		i--
-		if m.PassedOver {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x20
 	}
 	if m.Through != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Through))
@@ -5424,9 +5399,6 @@ func (m *Forwarded) SizeVT() (n int) {
 	if m.Through != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Through))
 	}
-	if m.PassedOver {
-		n += 2
-	}
 	if m.Instance != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Instance))
 	}
@@ -5444,10 +5416,6 @@ func (m *Forwarded) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SureWindow))
 	}
 	l = len(m.Answered)
-	if l > 0 {
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	l = len(m.Denied)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -10842,26 +10810,6 @@ func (m *Forwarded) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PassedOver", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.PassedOver = bool(v != 0)
 		case 9:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Instance", wireType)
@@ -10996,38 +10944,6 @@ func (m *Forwarded) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Answered = string(dAtA[iNdEx:postIndex])
-			iNdEx = postIndex
-		case 1101:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Denied", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Denied = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		case 1340:
 			if wireType != 2 {

@@ -1569,10 +1569,10 @@ type SystemHealth struct {
 	Staked uint32 `protobuf:"varint,3,opt,name=staked,proto3" json:"staked,omitempty"`
 	// It was found to be away, and has not replied since.
 	Probation bool `protobuf:"varint,4,opt,name=probation,proto3" json:"probation,omitempty"`
-	// The tasks that were let past their points of no return on this probation. See engine/credit.go.
-	Debts []*Debt `protobuf:"bytes,1700,rep,name=debts,proto3" json:"debts,omitempty"`
+	// The tasks that were let past their points of no return on this probation. See engine/credit.
+	Debts []*Debt `protobuf:"bytes,100,rep,name=debts,proto3" json:"debts,omitempty"`
 	// At the last tick, its needed calls whose tasks waited on a doubt elsewhere. See engine/places.go.
-	NeededBehindDoubts uint32 `protobuf:"varint,1701,opt,name=needed_behind_doubts,json=neededBehindDoubts,proto3" json:"needed_behind_doubts,omitempty"`
+	NeededBehindDoubts uint32 `protobuf:"varint,101,opt,name=needed_behind_doubts,json=neededBehindDoubts,proto3" json:"needed_behind_doubts,omitempty"`
 	// The count of ticks when it last went out of reach.
 	LostTick uint64 `protobuf:"varint,6,opt,name=lost_tick,json=lostTick,proto3" json:"lost_tick,omitempty"`
 	// The calls that have had a bad reply since its last good one.
@@ -1604,12 +1604,12 @@ type SystemHealth struct {
 	// Unless zero, the ticks for which it is usual that no reply has come. See breaker/silence.go.
 	UsualTicks uint64 `protobuf:"varint,12,opt,name=usual_ticks,json=usualTicks,proto3" json:"usual_ticks,omitempty"`
 	// The count of ticks when a task last passed its point of no return on probation.
-	TurnTick uint64 `protobuf:"varint,13,opt,name=turn_tick,json=turnTick,proto3" json:"turn_tick,omitempty"`
+	StakeTick uint64 `protobuf:"varint,13,opt,name=stake_tick,json=stakeTick,proto3" json:"stake_tick,omitempty"`
 	// A task must have more than this left of its deadline to be the next probe. See engine/lateprobe.go.
 	ProbeNeedsMs int64 `protobuf:"varint,16,opt,name=probe_needs_ms,json=probeNeedsMs,proto3" json:"probe_needs_ms,omitempty"`
 	// On probation, it gets no probe before this count of ticks. See engine/noreply.go.
 	RestUntilTick uint64 `protobuf:"varint,520,opt,name=rest_until_tick,json=restUntilTick,proto3" json:"rest_until_tick,omitempty"`
-	// The tenants whose calls it has lately turned away, in order of name.
+	// The tenants, and groups of lanes, whose calls it has turned away on this probation, in order of name.
 	Refused []*RefusedTenant `protobuf:"bytes,841,rep,name=refused,proto3" json:"refused,omitempty"`
 	// On probation, the tenants that it has refused make no call before this count of ticks.
 	RefusedWaitTick uint64 `protobuf:"varint,1101,opt,name=refused_wait_tick,json=refusedWaitTick,proto3" json:"refused_wait_tick,omitempty"`
@@ -1813,9 +1813,9 @@ func (x *SystemHealth) GetUsualTicks() uint64 {
 	return 0
 }
 
-func (x *SystemHealth) GetTurnTick() uint64 {
+func (x *SystemHealth) GetStakeTick() uint64 {
 	if x != nil {
-		return x.TurnTick
+		return x.StakeTick
 	}
 	return 0
 }
@@ -1873,11 +1873,8 @@ func (x *SystemHealth) GetReplyBytes() uint32 {
 type RefusedTenant struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Tenant string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
-	// The counts of ticks at the latest refusal, and before which none of its calls is tried again.
-	Tick          uint64 `protobuf:"varint,2,opt,name=tick,proto3" json:"tick,omitempty"`
+	// The count of ticks before which none of its calls is tried again.
 	RestUntilTick uint64 `protobuf:"varint,3,opt,name=rest_until_tick,json=restUntilTick,proto3" json:"rest_until_tick,omitempty"`
-	// One of its calls has been answered since.
-	Served        bool `protobuf:"varint,4,opt,name=served,proto3" json:"served,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1919,25 +1916,11 @@ func (x *RefusedTenant) GetTenant() string {
 	return ""
 }
 
-func (x *RefusedTenant) GetTick() uint64 {
-	if x != nil {
-		return x.Tick
-	}
-	return 0
-}
-
 func (x *RefusedTenant) GetRestUntilTick() uint64 {
 	if x != nil {
 		return x.RestUntilTick
 	}
 	return 0
-}
-
-func (x *RefusedTenant) GetServed() bool {
-	if x != nil {
-		return x.Served
-	}
-	return false
 }
 
 // A Debt is a task that passed its point of no return at that count of ticks, though it needs a system that was away.
@@ -4135,14 +4118,14 @@ const file_state_proto_rawDesc = "" +
 	"\aquizzes\x18\x01 \x03(\tR\aquizzes\x12 \n" +
 	"\vinterrupted\x18\x02 \x01(\bR\vinterrupted\x12#\n" +
 	"\runproven_void\x18\x03 \x01(\bR\funprovenVoid\x12\x18\n" +
-	"\aaddress\x18i \x01(\x06R\aaddressJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\x9f\b\n" +
+	"\aaddress\x18i \x01(\x06R\aaddressJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\xc9\b\n" +
 	"\fSystemHealth\x12\x18\n" +
 	"\aunheard\x18\x01 \x01(\x04R\aunheard\x12!\n" +
 	"\funheard_tick\x18\x02 \x01(\x04R\vunheardTick\x12\x16\n" +
 	"\x06staked\x18\x03 \x01(\rR\x06staked\x12\x1c\n" +
-	"\tprobation\x18\x04 \x01(\bR\tprobation\x12$\n" +
-	"\x05debts\x18\xa4\r \x03(\v2\r.unidose.DebtR\x05debts\x121\n" +
-	"\x14needed_behind_doubts\x18\xa5\r \x01(\rR\x12neededBehindDoubts\x12\x1b\n" +
+	"\tprobation\x18\x04 \x01(\bR\tprobation\x12#\n" +
+	"\x05debts\x18d \x03(\v2\r.unidose.DebtR\x05debts\x120\n" +
+	"\x14needed_behind_doubts\x18e \x01(\rR\x12neededBehindDoubts\x12\x1b\n" +
 	"\tlost_tick\x18\x06 \x01(\x04R\blostTick\x12\x1f\n" +
 	"\fbad_in_a_row\x18\a \x01(\rR\tbadInARow\x12\x16\n" +
 	"\x06probes\x18\x1e \x01(\rR\x06probes\x12\x1d\n" +
@@ -4164,8 +4147,9 @@ const file_state_proto_rawDesc = "" +
 	"\bin_round\x18\x85\x01 \x01(\bR\ainRound\x12\x17\n" +
 	"\x06spared\x18\x86\x01 \x01(\rR\x06spared\x12\x1f\n" +
 	"\vusual_ticks\x18\f \x01(\x04R\n" +
-	"usualTicks\x12\x1b\n" +
-	"\tturn_tick\x18\r \x01(\x04R\bturnTick\x12$\n" +
+	"usualTicks\x12\x1d\n" +
+	"\n" +
+	"stake_tick\x18\r \x01(\x04R\tstakeTick\x12$\n" +
 	"\x0eprobe_needs_ms\x18\x10 \x01(\x03R\fprobeNeedsMs\x12'\n" +
 	"\x0frest_until_tick\x18\x88\x04 \x01(\x04R\rrestUntilTick\x121\n" +
 	"\arefused\x18\xc9\x06 \x03(\v2\x16.unidose.RefusedTenantR\arefused\x12+\n" +
@@ -4173,12 +4157,10 @@ const file_state_proto_rawDesc = "" +
 	"\x0fstranded_needed\x18\xcb\x06 \x01(\rR\x0estrandedNeeded\x12*\n" +
 	"\x10stranded_planned\x18\xcc\x06 \x01(\rR\x0fstrandedPlanned\x12 \n" +
 	"\vreply_bytes\x18\xb0\t \x01(\rR\n" +
-	"replyBytes\"{\n" +
+	"replyBytesJ\x04\b\x05\x10\x06J\x04\b\x0e\x10\x0fJ\x04\b\x0f\x10\x10J\x06\b\xc8\x06\x10\xc9\x06J\x06\b\xca\x06\x10\xcb\x06J\x06\b\xcc\b\x10\xcd\b\"[\n" +
 	"\rRefusedTenant\x12\x16\n" +
-	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x12\n" +
-	"\x04tick\x18\x02 \x01(\x04R\x04tick\x12&\n" +
-	"\x0frest_until_tick\x18\x03 \x01(\x04R\rrestUntilTick\x12\x16\n" +
-	"\x06served\x18\x04 \x01(\bR\x06served\"F\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12&\n" +
+	"\x0frest_until_tick\x18\x03 \x01(\x04R\rrestUntilTickJ\x04\b\x02\x10\x03J\x04\b\x04\x10\x05\"F\n" +
 	"\x04Debt\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x12\n" +
 	"\x04task\x18\x02 \x01(\x04R\x04task\x12\x12\n" +

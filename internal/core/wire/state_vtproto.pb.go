@@ -697,7 +697,7 @@ func (this *SystemHealth) EqualVT(that *SystemHealth) bool {
 	if this.UsualTicks != that.UsualTicks {
 		return false
 	}
-	if this.TurnTick != that.TurnTick {
+	if this.StakeTick != that.StakeTick {
 		return false
 	}
 	if this.ProbeNeedsMs != that.ProbeNeedsMs {
@@ -716,6 +716,26 @@ func (this *SystemHealth) EqualVT(that *SystemHealth) bool {
 		return false
 	}
 	if this.DrainCredit != that.DrainCredit {
+		return false
+	}
+	if len(this.Debts) != len(that.Debts) {
+		return false
+	}
+	for i, vx := range this.Debts {
+		vy := that.Debts[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Debt{}
+			}
+			if q == nil {
+				q = &Debt{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if this.NeededBehindDoubts != that.NeededBehindDoubts {
 		return false
 	}
 	if this.TurnUs != that.TurnUs {
@@ -765,26 +785,6 @@ func (this *SystemHealth) EqualVT(that *SystemHealth) bool {
 	if this.ReplyBytes != that.ReplyBytes {
 		return false
 	}
-	if len(this.Debts) != len(that.Debts) {
-		return false
-	}
-	for i, vx := range this.Debts {
-		vy := that.Debts[i]
-		if p, q := vx, vy; p != q {
-			if p == nil {
-				p = &Debt{}
-			}
-			if q == nil {
-				q = &Debt{}
-			}
-			if !p.EqualVT(q) {
-				return false
-			}
-		}
-	}
-	if this.NeededBehindDoubts != that.NeededBehindDoubts {
-		return false
-	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -797,13 +797,7 @@ func (this *RefusedTenant) EqualVT(that *RefusedTenant) bool {
 	if this.Tenant != that.Tenant {
 		return false
 	}
-	if this.Tick != that.Tick {
-		return false
-	}
 	if this.RestUntilTick != that.RestUntilTick {
-		return false
-	}
-	if this.Served != that.Served {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3016,27 +3010,6 @@ func (m *SystemHealth) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.NeededBehindDoubts != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NeededBehindDoubts))
-		i--
-		dAtA[i] = 0x6a
-		i--
-		dAtA[i] = 0xa8
-	}
-	if len(m.Debts) > 0 {
-		for iNdEx := len(m.Debts) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Debts[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			i--
-			dAtA[i] = 0x6a
-			i--
-			dAtA[i] = 0xa2
-		}
-	}
 	if m.ReplyBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReplyBytes))
 		i--
@@ -3126,6 +3099,27 @@ func (m *SystemHealth) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x90
 	}
+	if m.NeededBehindDoubts != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NeededBehindDoubts))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa8
+	}
+	if len(m.Debts) > 0 {
+		for iNdEx := len(m.Debts) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Debts[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x6
+			i--
+			dAtA[i] = 0xa2
+		}
+	}
 	if m.DrainCredit != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DrainCredit))
 		i--
@@ -3168,8 +3162,8 @@ func (m *SystemHealth) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x80
 	}
-	if m.TurnTick != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TurnTick))
+	if m.StakeTick != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StakeTick))
 		i--
 		dAtA[i] = 0x68
 	}
@@ -3266,25 +3260,10 @@ func (m *RefusedTenant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Served {
-		i--
-		if m.Served {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x20
-	}
 	if m.RestUntilTick != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RestUntilTick))
 		i--
 		dAtA[i] = 0x18
-	}
-	if m.Tick != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Tick))
-		i--
-		dAtA[i] = 0x10
 	}
 	if len(m.Tenant) > 0 {
 		i -= len(m.Tenant)
@@ -5769,8 +5748,8 @@ func (m *SystemHealth) SizeVT() (n int) {
 	if m.UsualTicks != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UsualTicks))
 	}
-	if m.TurnTick != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.TurnTick))
+	if m.StakeTick != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StakeTick))
 	}
 	if m.ProbeNeedsMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ProbeNeedsMs))
@@ -5789,6 +5768,15 @@ func (m *SystemHealth) SizeVT() (n int) {
 	}
 	if m.DrainCredit != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DrainCredit))
+	}
+	if len(m.Debts) > 0 {
+		for _, e := range m.Debts {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.NeededBehindDoubts != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.NeededBehindDoubts))
 	}
 	if m.TurnUs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.TurnUs))
@@ -5826,15 +5814,6 @@ func (m *SystemHealth) SizeVT() (n int) {
 	if m.ReplyBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReplyBytes))
 	}
-	if len(m.Debts) > 0 {
-		for _, e := range m.Debts {
-			l = e.SizeVT()
-			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
-	if m.NeededBehindDoubts != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.NeededBehindDoubts))
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5849,14 +5828,8 @@ func (m *RefusedTenant) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Tick != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Tick))
-	}
 	if m.RestUntilTick != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RestUntilTick))
-	}
-	if m.Served {
-		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10442,9 +10415,9 @@ func (m *SystemHealth) UnmarshalVT(dAtA []byte) error {
 			}
 		case 13:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field TurnTick", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field StakeTick", wireType)
 			}
-			m.TurnTick = 0
+			m.StakeTick = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -10454,7 +10427,7 @@ func (m *SystemHealth) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.TurnTick |= uint64(b&0x7F) << shift
+				m.StakeTick |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -10569,6 +10542,59 @@ func (m *SystemHealth) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DrainCredit |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 100:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Debts", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Debts = append(m.Debts, &Debt{})
+			if err := m.Debts[len(m.Debts)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 101:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeededBehindDoubts", wireType)
+			}
+			m.NeededBehindDoubts = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NeededBehindDoubts |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -10798,59 +10824,6 @@ func (m *SystemHealth) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 1700:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Debts", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Debts = append(m.Debts, &Debt{})
-			if err := m.Debts[len(m.Debts)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 1701:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field NeededBehindDoubts", wireType)
-			}
-			m.NeededBehindDoubts = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.NeededBehindDoubts |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10934,25 +10907,6 @@ func (m *RefusedTenant) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Tenant = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
-		case 2:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Tick", wireType)
-			}
-			m.Tick = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Tick |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 3:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RestUntilTick", wireType)
@@ -10972,26 +10926,6 @@ func (m *RefusedTenant) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Served", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Served = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -26,8 +26,6 @@ type BadReply struct {
 	// NoAnswer marks an error or a mere receipt, such as HTTP's 503 or HL7's AE. A
 	// proxy gives those for a system that is away, so they are no sign of life.
 	NoAnswer bool
-	// Denial says that it was such an error, and not a receipt.
-	Denial bool
 	// provenCall is the call that Body is of, if what was no answer still says that it was performed.
 	provenCall string
 	// Why quotes nothing that the system sent, so it may be logged.

@@ -86,8 +86,6 @@ func (h *hl7) Receive() (*wire.Reply, error) {
 	reply, err := h.match(ack)
 	if bad, isBad := errors.AsType[*BadReply](err); isBad && bad.NoAnswer {
 		bad.provenCall, bad.Body = zcall.ProofIn(ack)
-		code := zcall.Code(ack.All("MSA")[0], 1)
-		bad.Denial = len(bad.Calls) > 0 && code != er7.AA && code != er7.CA
 	}
 	return reply, err
 }

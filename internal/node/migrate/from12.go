@@ -6,6 +6,7 @@ var from12 = []func(*disk) error{
 	refuseFenced,
 	setLibrary,
 	demandProof,
+	lendToProbes,
 }
 
 // setLibrary comes with no raise, since a cell of any library of format 12 could be raised to the last in one entry.

@@ -5,10 +5,10 @@
 // cards are charged, say, with no entry in the ledger.
 //
 // So a system that is found to be away is put on probation. It then gets one call at
-// a time, and each tenant only a small credit. A fresh reply ends the probation.
+// a time, and package credit limits the tasks that count on it. A fresh reply ends the probation.
 //
 // All of it is replicated state, so it does not matter which shim holds the epoch, or what a shim
-// forgets when it restarts. Tasks are known by their numbers, and time is counted in ticks.
+// forgets when it restarts. Time is counted in ticks.
 package breaker
 
 import "larchfield.example/unidose/internal/core/wire"
@@ -39,10 +39,10 @@ const (
 // Breaker keeps all of its state in the message that it was given, which only it may change.
 type Breaker struct{ h *wire.SystemHealth }
 
-// Over returns the breaker whose state that is. An empty one is Healthy.
+// Over returns the breaker whose state that is. An empty one is of a healthy system.
 func Over(saved *wire.SystemHealth) Breaker { return Breaker{saved} }
 
-// OnProbation reports whether the system is Away or Probing.
+// OnProbation reports whether the system was found to be away, and has not replied since.
 func (b Breaker) OnProbation() bool { return b.h.Probation }
 
 // Sent notes that a call is being sent.
@@ -81,7 +81,7 @@ func (b Breaker) Recover(tick uint64) {
 	if h.Probation {
 		h.Probation, h.BackTick = false, tick
 	}
-	h.Debts, h.Refused, h.Probes, h.ProbeNeedsMs = nil, nil, 0, 0
+	h.Refused, h.Probes, h.ProbeNeedsMs = nil, 0, 0
 	h.Unheard, h.Staked, h.Spared = 0, 0, 0
 }
 
@@ -103,13 +103,13 @@ func (b Breaker) BadReply() bool {
 // IsBroken reports whether too many replies in a row were bad.
 func (b Breaker) IsBroken() bool { return b.h.BadInARow >= maxBadInARow }
 
-// MayStake reports whether one more task that needs a Healthy system may pass its point of no return.
+// MayStake reports whether one more task that needs a healthy system may pass its point of no return.
 func (b Breaker) MayStake() bool { return b.h.Staked < maxStaked }
 
 // Stake notes that one does.
 func (b Breaker) Stake(tick uint64) {
 	if b.h.Staked++; b.OnProbation() {
-		b.h.TurnTick = tick
+		b.h.StakeTick = tick
 	}
 }
 

@@ -18,22 +18,20 @@ type rig struct {
 	breaker.Breaker
 	now breaker.Time
 	// out has the ticks at which the calls that are out were sent.
-	out   []uint64
-	stuck bool
+	out []uint64
 }
 
-// step does that many of a thing, or does it to the task with that number.
+// step does that many of a thing, or does it with that number.
 func (r *rig) step(verb string, n uint64) bool {
 	once := map[string]func(){
-		"probe":  func() { r.StartProbe(n, r.now.Tick) },
-		"end":    func() { r.EndProbe(n) },
-		"stuck":  func() { r.stuck = true },
+		"refuse": func() { r.Refuse("h1", r.now.Tick+n) },
 		"demand": func() { r.DemandOfProbes(int64(n)) },
 	}
 	repeated := map[string]func(){
 		"tick":   r.tick,
 		"reply":  r.reply,
-		"stake":  r.Stake,
+		"stake":  func() { r.Stake(r.now.Tick) },
+		"offer":  func() { r.OfferPlace(r.now.Tick) },
 		"send":   func() { r.Sent(r.now.Tick); r.out = append(r.out, r.now.Tick) },
 		"forget": func() { r.Forget(r.out[0]); r.out = r.out[1:] },
 		"bad":    func() { r.BadReply() },
@@ -56,9 +54,6 @@ func (r *rig) tick() {
 		r.Lose(r.now.Tick)
 		r.Trip()
 	}
-	if r.stuck && r.State() == breaker.Probing {
-		r.PassTurn(r.now, false)
-	}
 }
 
 func (r *rig) reply() {
@@ -71,9 +66,10 @@ func (r *rig) reply() {
 
 func (r *rig) facts() map[string]any {
 	return map[string]any{
-		"state": [...]string{"healthy", "away", "probing"}[r.State()], "may-stake": r.MayStake(), "broken": r.IsBroken(),
+		"state": map[bool]string{false: "healthy", true: "away"}[r.OnProbation()], "may-stake": r.MayStake(), "broken": r.IsBroken(),
 		"patience": r.Patience(r.now), "gap-over": r.GapIsOver(r.now.Tick), "may-ask": r.MayAskEarly(r.now, 1),
 		"needs": r.ProbeNeedsMS(), "window": r.DrainWindow(),
+		"refused": r.Refuses("h1"), "rests": r.Rests("h1", r.now.Tick), "offering": r.IsOffering(r.now.Tick),
 	}
 }
 

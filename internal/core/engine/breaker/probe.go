@@ -1,11 +1,6 @@
 package breaker
 
-import (
-	"slices"
-	"sort"
-
-	"larchfield.example/unidose/internal/core/wire"
-)
+// A probe is the one call that a system on probation has at a time.
 
 // The wait after a deferred call that was lost as a probe starts at a second, and doubles up to about a minute.
 const (
@@ -13,23 +8,8 @@ const (
 	maxGapDoublings = 6
 )
 
-func (b Breaker) debtsEnd(tenant string) int {
-	return sort.Search(len(b.h.Debts), func(i int) bool { return b.h.Debts[i].Tenant > tenant })
-}
-
-// DebtsOf returns the tenant's, some of which may be over.
-func (b Breaker) DebtsOf(tenant string) []*wire.Debt {
-	upTo := b.h.Debts[:b.debtsEnd(tenant)]
-	return upTo[sort.Search(len(upTo), func(i int) bool { return upTo[i].Tenant >= tenant }):]
-}
-
-// Lend notes a debt.
-func (b Breaker) Lend(debt *wire.Debt) {
-	b.h.Debts = slices.Insert(b.h.Debts, b.debtsEnd(debt.Tenant), debt)
-}
-
-// TurnTick is when the last probe's turn began.
-func (b Breaker) TurnTick() uint64 { return b.h.TurnTick }
+// StakeTick is when a task last passed its point of no return on probation.
+func (b Breaker) StakeTick() uint64 { return b.h.StakeTick }
 
 // ProbeNeedsMS is how much of its deadline a task must have left to be the next probe.
 func (b Breaker) ProbeNeedsMS() int64 { return b.h.ProbeNeedsMs }

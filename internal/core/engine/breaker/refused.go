@@ -8,9 +8,13 @@ import (
 )
 
 // A system may turn away one tenant's calls, as when its quota is spent, and serve the others. So the breaker
-// keeps whom it has refused. On probation each of those rests by itself, and its retries take no other's turn.
+// keeps whom it has refused on this probation. Each of those rests by itself, and comes after the others.
 
-const maxRefused = 4096
+const (
+	maxRefused = 4096
+	// offerTicks is how long the one place of a probation is kept for the others.
+	offerTicks = 2
+)
 
 func (b Breaker) findRefused(tenant string) (at int, found bool) {
 	return slices.BinarySearchFunc(b.h.Refused, tenant, func(refused *wire.RefusedTenant, tenant string) int {
@@ -18,8 +22,8 @@ func (b Breaker) findRefused(tenant string) (at int, found bool) {
 	})
 }
 
-// Refuse notes that the system has turned away a call of the tenant, which on probation then rests until that tick.
-func (b Breaker) Refuse(tenant string, tick, restUntil uint64) {
+// Refuse notes that the system has turned away a call of the tenant, which then rests until that tick.
+func (b Breaker) Refuse(tenant string, restUntil uint64) {
 	at, found := b.findRefused(tenant)
 	if !found && len(b.h.Refused) == maxRefused {
 		return
@@ -27,10 +31,10 @@ func (b Breaker) Refuse(tenant string, tick, restUntil uint64) {
 	if !found {
 		b.h.Refused = slices.Insert(b.h.Refused, at, &wire.RefusedTenant{Tenant: strings.Clone(tenant)})
 	}
-	b.h.Refused[at].Tick, b.h.Refused[at].RestUntilTick = tick, restUntil
+	b.h.Refused[at].RestUntilTick = restUntil
 }
 
-// Refuses reports whether the system turned away the tenant's latest call.
+// Refuses reports whether the system has done so on this probation.
 func (b Breaker) Refuses(tenant string) bool {
 	_, found := b.findRefused(tenant)
 	return found
@@ -42,14 +46,14 @@ func (b Breaker) Rests(tenant string, tick uint64) bool {
 	return found && tick < b.h.Refused[at].RestUntilTick
 }
 
-// HoldRefused has all the tenants that are refused make no call before that tick.
-func (b Breaker) HoldRefused(untilTick uint64) { b.h.RefusedWaitTick = untilTick }
+// OfferPlace notes that the system's one place may have come free.
+func (b Breaker) OfferPlace(tick uint64) { b.h.RefusedWaitTick = tick + offerTicks }
 
-// HoldsRefused reports whether that tick is still to come.
-func (b Breaker) HoldsRefused(tick uint64) bool { return tick < b.h.RefusedWaitTick }
+// IsOffering reports whether that place is still kept for those who have not been refused.
+func (b Breaker) IsOffering(tick uint64) bool { return tick < b.h.RefusedWaitTick }
 
-// ReleaseRefused follows Recover, and reports whether any may have been held.
-func (b Breaker) ReleaseRefused() (held bool) {
+// EndOffer follows Recover, and reports whether any call may have been held for one.
+func (b Breaker) EndOffer() (held bool) {
 	held, b.h.RefusedWaitTick = b.h.RefusedWaitTick != 0, 0
 	return held
 }
