@@ -6,10 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
+	"math/bits"
 	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -129,14 +132,21 @@ func TestAReplyOf66000BytesHoldsUpOnlyItsOwnOrder(t *testing.T) {
 	c.auditAllAcknowledged()
 }
 
-func TestWithASystemHungOneDoseProbesItAndTheRestWait(t *testing.T) {
+// The systems lack settle, since one that has it and hangs never answers a new connection's challenge, and so gets no dose.
+func TestWithASystemHungEachHospitalReleasesOnlyItsCredit(t *testing.T) {
+	const call = 2 * time.Second
 	for _, system := range []string{"register", "billing"} {
 		t.Run(system, func(t *testing.T) {
-			c := startCell(t, func(d *config.Deployment) { d.Timing.Call.Duration, d.Tasks.Defer = 2*time.Second, nil })
+			c := startCell(t, func(d *config.Deployment) {
+				d.Timing.Call.Duration, d.Tasks.Defer = call, nil
+				for i := range d.Systems {
+					d.Systems[i].Settle = false
+				}
+			})
 			var orders [21]history.Request
 			for n := range orders {
 				orders[n] = newOrder(fmt.Sprint("o", n), fmt.Sprint("p", n), "d0003", 1)
-				orders[n].Cabinet = fmt.Sprint("c", n)
+				orders[n].Cabinet, orders[n].Hospital = fmt.Sprint("c", n), fmt.Sprint("h90", 1+n%2)
 			}
 			first, waiting := orders[0], orders[1:]
 			must(t, c.Pause("standin-"+system))
@@ -147,18 +157,11 @@ func TestWithASystemHungOneDoseProbesItAndTheRestWait(t *testing.T) {
 			for _, order := range waiting {
 				c.caller.put("a1", order, "Prefer", "wait=0")
 			}
+			allowed := time.Now()
 			c.restart("shim-" + system)
-			eventually(t, func() error {
-				for _, order := range waiting {
-					if c.caller.get("a1", order).record().State == client.InDoubt {
-						return nil
-					}
-				}
-				return errors.New("no probe is in doubt")
-			})
-			free := c.caller.place("a1", newOrder("free", "ann", "d0014", 1))
-			if released := len(c.evidence().Actions["cabinet"]); free.record().State != client.Dispensed || released != 3 {
-				t.Errorf("want the first dose, the probe and the free one; got %d, and the free one is %v", released, free)
+			eventually(t, func() error { return c.eachHasReleased(2, allowed, call, waiting) })
+			if free := c.caller.place("a1", newOrder("free", "ann", "d0014", 1)); free.record().State != client.Dispensed {
+				t.Errorf("the free order is %v", free)
 			}
 
 			must(t, c.Resume("standin-"+system))
@@ -168,6 +171,28 @@ func TestWithASystemHungOneDoseProbesItAndTheRestWait(t *testing.T) {
 			c.auditAllAcknowledged()
 		})
 	}
+}
+
+// eachHasReleased returns an error until each hospital has released so many of the orders. It fails the test if one has
+// released more than its credit since that time.
+func (c *cell) eachHasReleased(want int, since time.Time, call time.Duration, orders []history.Request) error {
+	released := map[string]int{}
+	for _, order := range orders {
+		doses := released[order.Hospital]
+		if c.caller.get("a1", order).record().Replies.Cabinet != nil {
+			doses++
+		}
+		released[order.Hospital] = doses
+	}
+	credit := bits.Len(uint(time.Since(since)/(2*call)) + 1)
+	doses := slices.Collect(maps.Values(released))
+	if slices.Max(doses) > credit {
+		c.t.Fatalf("the hospitals have released %v, and there was time for %d each", released, credit)
+	}
+	if slices.Min(doses) < want {
+		return fmt.Errorf("the hospitals have released only %v", released)
+	}
+	return nil
 }
 
 func TestReconcileTakesTheLoggedReplyThatTheCellHasHeard(t *testing.T) {

@@ -7,6 +7,8 @@ from .failures import HEALING_US, STALL_US
 
 # A system that has gone is found to be away within this time, and the doses that were on their way have left.
 NOTICE_US = 4 * 10**6
+# A hospital's second dose waits for twice `timing.call`.
+FIRST_WAIT_US = 6 * 10**6
 NEEDED_FOR = {"billing": "price_cents", "register": "controlled"}
 
 
@@ -28,16 +30,17 @@ def deferred(evidence):
 
 
 def held_back(evidence):
-    """Once any other system is found to be away, each cell releases at most one dose that needs it."""
+    """Once any other system is found to be away, each hospital releases one dose that needs it, and more at waits that double."""
     for span in _absences(evidence):
         if span["system"] not in evidence.setup["deferred"]:
             late = defaultdict(list)
             for at_us, order in _releases(evidence, span):
                 if at_us > span["start_us"] + NOTICE_US:
-                    late[order.record["cell"]].append(str(order))
-            for cell, names in late.items():
-                if len(names) > 1:
-                    yield f"cell {cell} released {len(names)} doses, such as {names[:3]}, in {span}"
+                    late[order.record["hospital"]].append(at_us)
+            for hospital, times in late.items():
+                for earlier, at_us in enumerate(sorted(times)):
+                    if at_us < span["start_us"] + FIRST_WAIT_US * (2**earlier - 1):
+                        yield f"{hospital} had released {earlier + 1} doses by {at_us}, in {span}"
 
 
 def _absences(evidence):

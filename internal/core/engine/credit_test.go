@@ -267,3 +267,27 @@ func TestAnAttemptAfterAVoidIsStillADebtToAnotherSystem(t *testing.T) {
 		t.Errorf("the cabinet was called at the ticks %v", left)
 	}
 }
+
+// N980
+func TestAnEmptyBinLendsNothingToAHospitalWhoseCabinetIsSilent(t *testing.T) {
+	o := newOutage(t, et.Neither, et.Neither)
+	o.systems["cabinet/east"], o.systems["cabinet/west"] = nil, replies(et.Empty)
+	o.order("h1", 6)
+	for range 40 {
+		o.order("h2", 1)
+		o.run(et.CallTicks)
+	}
+	o.wantCredit(t, "h1")
+}
+
+// N1662
+func TestACabinetThatDropsItsControlledDosesHoldsUpNoOtherHospital(t *testing.T) {
+	o := newOutage(t, et.Neither, et.Neither)
+	o.systems["cabinet/east"], o.systems["register"] = nil, replies(et.Done)
+	o.order("h1", 10)
+	o.run(3 * et.CallTicks)
+	o.order("h2", 3)
+	if o.run(0); len(o.left["h2"]) != 3 {
+		t.Errorf("doses left at the ticks %v", o.left)
+	}
+}

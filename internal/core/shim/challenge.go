@@ -17,7 +17,7 @@ import (
 // votes for that question once. It can perform nothing, so the shim repeats it until there is an answer.
 
 const (
-	// After an error, such as a gateway's 503, the question is repeated within this share of a call's time.
+	// A question that is lost, or gets an error such as a gateway's 503, is repeated within this share of a call's time.
 	challengeRetryShare = 4
 	// The wait before a repeat doubles so many times.
 	maxChallengeDoublings = 6
@@ -74,7 +74,7 @@ func (st *stream) repeatChallengeIfDue() {
 		if in.isQueued(owed.sentAt) {
 			return
 		}
-		dueAt = owed.sentAt + in.Silence<<doublings
+		dueAt = owed.sentAt + min(in.Silence<<doublings, st.epoch.connection.patience()/challengeRetryShare)
 	}
 	if in.shim.now >= dueAt {
 		c.repeats++

@@ -59,8 +59,8 @@ func TestAChallengeIsRepeatedUntilItIsAnswered(t *testing.T) {
 	if r.wait(heartbeat); len(r.forwarded) != 2 {
 		t.Fatalf("just after an error it has asked %d times", len(r.forwarded))
 	}
-	if r.wait(2 * silence); len(r.forwarded) != 3 {
-		t.Fatalf("after a silence it has asked %d times", len(r.forwarded))
+	if r.wait(callTime/4 + heartbeat); len(r.forwarded) != 3 {
+		t.Fatalf("after a quarter of a call's time it has asked %d times", len(r.forwarded))
 	}
 	r.answer("last", "{}")
 	r.wantChallengeAnswers("last")

@@ -11,7 +11,7 @@ import (
 	"larchfield.example/unidose/internal/core/wire"
 )
 
-// longHang outlasts the time for a call, so that the probe goes into doubt. Meanwhile
+// longHang outlasts the time for a call, so that a debt goes into doubt. Meanwhile
 // the system's shims die and return, and forget all that they had seen.
 var longHang = fault{name: "system hangs while its shims restart", strike: func(w *world) {
 	s, duration := w.anySystem(), w.between(w.setup.call, 2*w.setup.call)
@@ -117,7 +117,7 @@ func (c *cell) checkSilence(e *engine.Engine, s *system, in *instance, i int, ta
 		}
 	}
 	for _, tenant := range slices.Sorted(maps.Keys(debts)) {
-		if s.w.reached["ticks with a probe out"]++; debts[tenant] > most {
+		if s.w.reached["ticks with a debt open"]++; debts[tenant] > most {
 			s.w.fail("%d tasks of %s that need %s made their decisive call after it was found to be away, and there was time for %d", debts[tenant], tenant, s, most)
 		}
 	}

@@ -58,7 +58,7 @@ func TestAStandbyShimDoesNotEndAProbationAndTheSystemsReturnDoes(t *testing.T) {
 			s.wait(time.Second)
 		}
 		released := len(s.system("cabinet").log)
-		s.expect(released == 2, "%d doses were released, and not the first and the probe", released)
+		s.expect(released == 1, "%d doses were released, though no connection since the first has answered its challenge", released)
 
 		register.crash() // It loses all that it was sent.
 		register.start()

@@ -39,24 +39,27 @@ func TestOthersAreServedWhileASharedSystemRefusesOneHospital(t *testing.T) {
 	}
 }
 
-func TestARegisterThatRefusesEveryHospitalGetsFewDoses(t *testing.T) {
+func TestARegisterThatRefusesEveryHospitalGivesEachOnlyItsCredit(t *testing.T) {
 	play(t, refusingSetup("register"), func(s scene) {
 		s.system("register").refuses = []byte("hospital")
-		s.placedApart(0, controlledDrug)
-		s.placedApart(1, controlledDrug)
+		s.placedApart(20, controlledDrug)
+		s.placedApart(21, controlledDrug)
 		s.await("it is found to be away", func() bool { return s.cell.leader().engine().Epoch("register").Health.Probation })
-		for hospital := range 40 {
-			s.placedApart(hospital%20, controlledDrug)
-			s.wait(500 * ms)
+		began := s.now
+		for i := range 100 {
+			s.placedApart(i%20, controlledDrug)
 		}
-		// Turns begin at once, after 6 s and after 18 s. In each, a refused hospital's probe may yield to one other.
-		probes := len(s.system("cabinet").log) - 2
-		s.expect(probes <= 6, "%d doses left in three turns", probes)
+		for doses, before := range []time.Duration{6 * time.Second, 18 * time.Second, 25 * time.Second} {
+			s.wait(began + before - s.now)
+			for hospital := range 20 {
+				s.expect(s.dosesOf(hospital) == doses+1, "%d doses of hospital %d have left, and not %d", s.dosesOf(hospital), hospital, doses+1)
+			}
+		}
 	})
 }
 
 // The register is on probation before any hospital is refused.
-func TestTheHospitalThatWasServedLastNeedNotWaitWhileTheRegisterRefusesOthersInTurn(t *testing.T) {
+func TestAHospitalNeedNotWaitWhileTheRegisterRefusesOthersInTurn(t *testing.T) {
 	play(t, refusingSetup("register"), func(s scene) {
 		register := s.system("register")
 		s.awaitDispensed(s.placedApart(0, controlledDrug))
@@ -92,7 +95,7 @@ func TestOthersAreServedWhileASharedSystemGivesOneHospitalErrorsThatVoidNothing(
 	}
 }
 
-func TestAProbeWhoseRequestIsRejectedPassesItsTurn(t *testing.T) {
+func TestAHospitalGoesOnThoughTheRegisterRejectedItsFirstDebt(t *testing.T) {
 	setup := refusingSetup("register")
 	setup.system("register").vendor.notPerformed = false
 	play(t, setup, func(s scene) {
@@ -102,4 +105,32 @@ func TestAProbeWhoseRequestIsRejectedPassesItsTurn(t *testing.T) {
 		s.wait(time.Second)
 		s.expectOthersAreServed()
 	})
+}
+
+// The register's shim has been restarted, so it is on probation before any hospital is refused. The one that it served last is among those (B60).
+func TestOthersAreServedWhileTheRegisterRefusesSeveralHospitals(t *testing.T) {
+	for name, refused := range map[string]int{"one": 1, "five": 5} {
+		t.Run(name, func(t *testing.T) {
+			play(t, refusingSetup("register"), func(s scene) {
+				register := s.system("register")
+				s.awaitDispensed(s.placedApart(10, controlledDrug))
+				register.shims[0].restartCleanly()
+				s.wait(3 * time.Second)
+				register.refuses = []byte(`"hospital":"h1`) // h10, h11 and so on
+				var others []*order
+				for second := range 23 {
+					for i := range 3 {
+						s.placedApart(10+(3*second+i)%refused, controlledDrug)
+					}
+					if second >= 3 {
+						others = append(others, s.placedApart(0, controlledDrug))
+					}
+					s.wait(time.Second)
+				}
+				for _, o := range others {
+					s.awaitDispensed(o)
+				}
+			})
+		})
+	}
 }

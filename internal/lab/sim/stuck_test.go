@@ -58,7 +58,7 @@ func TestOthersAreServedWhileASystemDropsEveryCallAboutOneDrug(t *testing.T) {
 	}
 }
 
-func TestOthersAreServedWhileTheRegistersProbeIsStuckAtTheCabinet(t *testing.T) {
+func TestOthersAreServedWhileADebtToTheRegisterIsStuckAtTheCabinet(t *testing.T) {
 	t.Parallel()
 	for _, settle := range []bool{false, true} {
 		t.Run(fmt.Sprint("settle ", settle), func(t *testing.T) {
@@ -75,7 +75,7 @@ func TestOthersAreServedWhileTheRegistersProbeIsStuckAtTheCabinet(t *testing.T) 
 	}
 }
 
-func TestOthersAreServedOnceARegisterThatLostItsProbeHasRestarted(t *testing.T) {
+func TestOthersAreServedOnceARegisterThatLostItsDebtsHasRestarted(t *testing.T) {
 	setup := defaultSetup()
 	setup.system("register").settle = false
 	play(t, setup, func(s scene) {
@@ -88,15 +88,15 @@ func TestOthersAreServedOnceARegisterThatLostItsProbeHasRestarted(t *testing.T) 
 		s.putOnProbation("register") // Its shim's restart says nothing of the register.
 		s.wait(s.setup.call)
 		released := len(s.system("cabinet").log)
-		s.expect(released == 2, "%d doses were released, and not the first and the probe", released)
+		s.expect(released == 3, "%d doses were released, and not the first, one on credit, and one more after 6 s", released)
 		register.crash()
 		register.start()
 		s.expectOthersAreServed()
 	})
 }
 
-// The world's own count of probes is what judges this.
-func TestAProbeThatWaitsBehindAnEarlierOrderOfItsBinIsTheOnlyOne(t *testing.T) {
+// The world's own count of debts is what judges this.
+func TestADoseThatWaitsBehindAnEarlierOrderOfItsBinIsADebtToo(t *testing.T) {
 	setup := defaultSetup()
 	setup.system("register").ordered, setup.system("register").settle = false, false
 	play(t, setup, func(s scene) {
@@ -110,8 +110,10 @@ func TestAProbeThatWaitsBehindAnEarlierOrderOfItsBinIsTheOnlyOne(t *testing.T) {
 		s.wait(500 * ms)
 		cabinet.resume()
 		s.wait(500 * ms)
-		s.expect(len(cabinet.log) == 2, "%d doses were released, and not the first and the probe", len(cabinet.log))
-		s.placedApart(1, otherControlledDrug)
+		s.expect(len(cabinet.log) == 2, "%d doses were released, and not the first and one on credit", len(cabinet.log))
+		for range 3 {
+			s.placedApart(0, otherControlledDrug)
+		}
 		s.wait(4 * s.setup.call)
 		s.system("register").resume()
 	})
@@ -136,40 +138,103 @@ func TestOthersAreServedIfTheShimThatSawTheRegisterGoDownHasDiedSince(t *testing
 	})
 }
 
-func TestOthersAreServedOnceARegisterThatLostItsProbeHasAnsweredAnotherCell(t *testing.T) {
+// The cell can't tell this register from one that still hangs (A6).
+func TestOthersAreServedOnceARegisterHasRestartedWhileItsShimWasDown(t *testing.T) {
 	setup := defaultSetup()
-	setup.cells, setup.system("register").settle = 2, false
+	setup.system("register").settle = false
 	play(t, setup, func(s scene) {
-		hospitalOf := func(c *cell) (hospital int) {
-			for s.homeOf(s.tenant(hospital)) != c {
-				hospital++
-			}
-			return hospital
+		register := s.system("register")
+		register.pause()
+		for range 2 {
+			s.placedApart(0, controlledDrug)
+			s.wait(s.setup.call + time.Second)
 		}
-		here, elsewhere := hospitalOf(s.cells[0]), hospitalOf(s.cells[1])
+		register.shims[0].crash()
+		register.crash()
+		register.start()
+		s.wait(time.Second)
+		register.shims[0].start()
+		s.expectOthersAreServed()
+	})
+}
+
+func TestAHospitalWhoseEntrysReplyWasLostGoesOnAtTheFirstDoubling(t *testing.T) {
+	setup := defaultSetup()
+	setup.system("register").settle = false
+	play(t, setup, func(s scene) {
 		s.putOnProbation("register")
 		s.system("register").lostReplies = 1
-		s.placedApart(here, controlledDrug)
+		s.placedApart(0, controlledDrug)
 		s.wait(time.Second)
 		s.system("register").lostReplies = 0
-		held := s.placedApart(here, otherControlledDrug)
-		s.wait(3 * s.setup.call)
+		held := s.placedApart(0, otherControlledDrug)
+		s.wait(2*s.setup.call - time.Second)
 		s.expectReleases(held, 0)
-		s.awaitDispensed(s.placedApart(elsewhere, controlledDrug))
+		s.expect(s.until(s.setup.call, func() bool { return held.final }), "order %s is still held back", held.ID)
 		s.awaitDispensed(held)
 	})
 }
 
-func TestAHungRegisterGetsOneProbeHoweverLongItHangs(t *testing.T) {
+// dosesOf counts the cabinet's actions for the hospital.
+func (s scene) dosesOf(hospital int) (doses int) {
+	for _, o := range s.jobs {
+		if o.Tenant == s.tenant(hospital) {
+			doses += s.performed("cabinet", o)
+		}
+	}
+	return doses
+}
+
+// Each dose may be late by the one call that the register has at a time, so the counts are taken just before each doubling.
+func TestEachHospitalGetsOneMoreDoseAtEachDoublingWhileTheRegisterHangs(t *testing.T) {
 	setup := defaultSetup()
 	setup.system("register").settle, setup.call = false, time.Second
 	play(t, setup, func(s scene) {
 		s.putOnProbation("register")
 		s.system("register").pause()
-		s.placedApart(0, controlledDrug)
-		s.wait(80 * s.setup.call)
-		held := s.placedApart(1, controlledDrug)
-		s.wait(10 * s.setup.call)
-		s.expectReleases(held, 0)
+		began := s.now
+		for doses, calls := range []time.Duration{2, 6, 14, 30, 62, 126} {
+			for s.now-began < calls*s.setup.call {
+				s.placedApart(0, controlledDrug)
+				s.placedApart(1, controlledDrug)
+				s.wait(2 * s.setup.call)
+			}
+			s.expect(s.dosesOf(0) == doses+1 && s.dosesOf(1) == doses+1, "%d and %d doses have left, and not %d each", s.dosesOf(0), s.dosesOf(1), doses+1)
+		}
 	})
+}
+
+// N1660
+func TestOthersAreServedWhileARegisterWithSettleDropsOneHospitalsCalls(t *testing.T) {
+	play(t, defaultSetup(), func(s scene) {
+		s.awaitDispensed(s.placedApart(1, controlledDrug))
+		s.system("register").drops = fmt.Appendf(nil, `"hospital":%q`, s.tenant(0))
+		for range 2 {
+			s.placedApart(0, controlledDrug)
+			s.wait(5 * time.Second)
+		}
+		s.expectOthersAreServed()
+	})
+}
+
+// N1661
+func TestAWardIsServedWhileItsControllerIsSilentAboutAnother(t *testing.T) {
+	t.Parallel()
+	for _, settle := range []bool{false, true} {
+		t.Run(fmt.Sprint("settle ", settle), func(t *testing.T) {
+			setup := defaultSetup()
+			setup.system("cabinet").settle = settle
+			play(t, setup, func(s scene) {
+				s.awaitDispensed(s.placedApart(0, plainDrug))
+				s.system("cabinet").drops = []byte(`"cabinet":"dark"`)
+				for n := range 20 {
+					s.place(s.newOrder(0, fmt.Sprint("p", n), "dark", fmt.Sprintf("d%04d", 10*n+1)))
+					s.wait(time.Second)
+				}
+				o := s.placedApart(0, plainDrug)
+				s.expect(s.until(10*time.Second, func() bool { return o.final }), "order %s is held up by another ward", o.ID)
+				s.awaitDispensed(o)
+			})
+		})
+	}
 }
