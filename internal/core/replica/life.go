@@ -164,9 +164,7 @@ func (r *Replica) turnSuspect() {
 	r.node.Withdraw()
 	r.drainRaft()
 	r.cancelAll()
-	for i, answer := range r.effects.Answers {
-		r.effects.Answers[i] = Answer{Request: answer.Request, Index: answer.Index, Unavailable: true}
-	}
+	r.withholdAll()
 	r.trust = trust{round: 1, loss: r.trust.loss, unmarked: r.trust.unmarked, trustedOn: r.trustedOn()}
 	r.Incarnation, r.joined, r.learner.synced = r.random.Uint64(), false, [Size + 1]entryID{}
 

@@ -106,6 +106,7 @@ func (r *Replica) FromPeer(id uint64, message *wire.PeerMessage) {
 		return
 	}
 	peer.heardAt = r.now
+	r.hearDigests(id, message)
 	if message.Decided != nil {
 		peer.decided, peer.decidedAt = message.Decided, logPoint{message.Stretch, message.Index, message.Hash}
 	}
@@ -237,6 +238,7 @@ func (r *Replica) addressPeers() {
 			out.Incarnation, out.ForIncarnation, out.Lives = r.Incarnation, peer.incarnation, r.livesToTell()
 			lineage := &r.view.ancestry
 			out.Stretch, out.Index, out.Hash, out.Forked = lineage.Stretch, lineage.Index, lineage.Hash(), peer.fork != nil && peer.fork.proven
+			r.addDigests(id, out)
 			r.effects.Peers = append(r.effects.Peers, ToPeer{id, out})
 		}
 		peer.raft, peer.out = slices.Delete(peer.raft, 0, due), nil

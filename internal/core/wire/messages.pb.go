@@ -23,6 +23,56 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// A Wish says which digests a replica wants as soon as the receiver has them.
+type Wish int32
+
+const (
+	Wish_NO_HASTE          Wish = 0
+	Wish_OWN_DIGESTS       Wish = 1
+	Wish_CONFIRMED_DIGESTS Wish = 2
+)
+
+// Enum value maps for Wish.
+var (
+	Wish_name = map[int32]string{
+		0: "NO_HASTE",
+		1: "OWN_DIGESTS",
+		2: "CONFIRMED_DIGESTS",
+	}
+	Wish_value = map[string]int32{
+		"NO_HASTE":          0,
+		"OWN_DIGESTS":       1,
+		"CONFIRMED_DIGESTS": 2,
+	}
+)
+
+func (x Wish) Enum() *Wish {
+	p := new(Wish)
+	*p = x
+	return p
+}
+
+func (x Wish) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Wish) Descriptor() protoreflect.EnumDescriptor {
+	return file_messages_proto_enumTypes[0].Descriptor()
+}
+
+func (Wish) Type() protoreflect.EnumType {
+	return &file_messages_proto_enumTypes[0]
+}
+
+func (x Wish) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Wish.Descriptor instead.
+func (Wish) EnumDescriptor() ([]byte, []int) {
+	return file_messages_proto_rawDescGZIP(), []int{0}
+}
+
 // PeerMessage goes from one replica to another.
 type PeerMessage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -46,9 +96,16 @@ type PeerMessage struct {
 	// The latest life of each replica that the sender knows of, and its own, in the order of their ids.
 	Lives []uint64 `protobuf:"fixed64,15,rep,packed,name=lives,proto3" json:"lives,omitempty"`
 	// An encoded raftpb.Message, with entries for a suspect from a replica whose disk hangs.
-	Relayed       []byte `protobuf:"bytes,1150,opt,name=relayed,proto3" json:"relayed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Relayed []byte `protobuf:"bytes,1150,opt,name=relayed,proto3" json:"relayed,omitempty"`
+	// A trusted sender's digests after each of its latest entries, up to the index digests_end.
+	Digests    []uint64 `protobuf:"fixed64,125,rep,packed,name=digests,proto3" json:"digests,omitempty"`
+	DigestsEnd uint64   `protobuf:"varint,126,opt,name=digests_end,json=digestsEnd,proto3" json:"digests_end,omitempty"`
+	// The latest of them that it knows three replicas to have.
+	ConfirmedIndex  uint64 `protobuf:"varint,127,opt,name=confirmed_index,json=confirmedIndex,proto3" json:"confirmed_index,omitempty"`
+	ConfirmedDigest uint64 `protobuf:"fixed64,128,opt,name=confirmed_digest,json=confirmedDigest,proto3" json:"confirmed_digest,omitempty"`
+	Wish            Wish   `protobuf:"varint,129,opt,name=wish,proto3,enum=unidose.Wish" json:"wish,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *PeerMessage) Reset() {
@@ -170,6 +227,41 @@ func (x *PeerMessage) GetRelayed() []byte {
 		return x.Relayed
 	}
 	return nil
+}
+
+func (x *PeerMessage) GetDigests() []uint64 {
+	if x != nil {
+		return x.Digests
+	}
+	return nil
+}
+
+func (x *PeerMessage) GetDigestsEnd() uint64 {
+	if x != nil {
+		return x.DigestsEnd
+	}
+	return 0
+}
+
+func (x *PeerMessage) GetConfirmedIndex() uint64 {
+	if x != nil {
+		return x.ConfirmedIndex
+	}
+	return 0
+}
+
+func (x *PeerMessage) GetConfirmedDigest() uint64 {
+	if x != nil {
+		return x.ConfirmedDigest
+	}
+	return 0
+}
+
+func (x *PeerMessage) GetWish() Wish {
+	if x != nil {
+		return x.Wish
+	}
+	return Wish_NO_HASTE
 }
 
 // Synced tells a follower how much of that term's log the sender has on its disk.
@@ -1744,7 +1836,7 @@ var File_messages_proto protoreflect.FileDescriptor
 
 const file_messages_proto_rawDesc = "" +
 	"\n" +
-	"\x0emessages.proto\x12\aunidose\x1a\tlog.proto\x1a\rversion.proto\x1a\rwitness.proto\"\xb0\x03\n" +
+	"\x0emessages.proto\x12\aunidose\x1a\tlog.proto\x1a\rversion.proto\x1a\rwitness.proto\"\xe4\x04\n" +
 	"\vPeerMessage\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12'\n" +
 	"\x0ffor_incarnation\x18\x02 \x01(\x06R\x0eforIncarnation\x12\x12\n" +
@@ -1758,7 +1850,13 @@ const file_messages_proto_rawDesc = "" +
 	"\adecided\x18\r \x01(\v2\x0f.unidose.DigestR\adecided\x12'\n" +
 	"\x06synced\x18\x0e \x01(\v2\x0f.unidose.SyncedR\x06synced\x12\x14\n" +
 	"\x05lives\x18\x0f \x03(\x06R\x05lives\x12\x19\n" +
-	"\arelayed\x18\xfe\b \x01(\fR\arelayed\"M\n" +
+	"\arelayed\x18\xfe\b \x01(\fR\arelayed\x12\x18\n" +
+	"\adigests\x18} \x03(\x06R\adigests\x12\x1f\n" +
+	"\vdigests_end\x18~ \x01(\x04R\n" +
+	"digestsEnd\x12'\n" +
+	"\x0fconfirmed_index\x18\x7f \x01(\x04R\x0econfirmedIndex\x12*\n" +
+	"\x10confirmed_digest\x18\x80\x01 \x01(\x06R\x0fconfirmedDigest\x12\"\n" +
+	"\x04wish\x18\x81\x01 \x01(\x0e2\r.unidose.WishR\x04wish\"M\n" +
 	"\x06Synced\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x19\n" +
@@ -1901,7 +1999,11 @@ const file_messages_proto_rawDesc = "" +
 	"\x05cells\x18\x03 \x03(\v2\x15.unidose.Journal.CellR\x05cells\x1aH\n" +
 	"\x04Cell\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12,\n" +
-	"\bcommands\x18\x02 \x03(\v2\x10.unidose.CommandR\bcommandsB/Z-larchfield.example/unidose/internal/core/wireb\x06proto3"
+	"\bcommands\x18\x02 \x03(\v2\x10.unidose.CommandR\bcommands*<\n" +
+	"\x04Wish\x12\f\n" +
+	"\bNO_HASTE\x10\x00\x12\x0f\n" +
+	"\vOWN_DIGESTS\x10\x01\x12\x15\n" +
+	"\x11CONFIRMED_DIGESTS\x10\x02B/Z-larchfield.example/unidose/internal/core/wireb\x06proto3"
 
 var (
 	file_messages_proto_rawDescOnce sync.Once
@@ -1915,62 +2017,65 @@ func file_messages_proto_rawDescGZIP() []byte {
 	return file_messages_proto_rawDescData
 }
 
+var file_messages_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_messages_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_messages_proto_goTypes = []any{
-	(*PeerMessage)(nil),   // 0: unidose.PeerMessage
-	(*Synced)(nil),        // 1: unidose.Synced
-	(*Heartbeat)(nil),     // 2: unidose.Heartbeat
-	(*Majority)(nil),      // 3: unidose.Majority
-	(*Range)(nil),         // 4: unidose.Range
-	(*SnapshotOffer)(nil), // 5: unidose.SnapshotOffer
-	(*LoanRequest)(nil),   // 6: unidose.LoanRequest
-	(*Loan)(nil),          // 7: unidose.Loan
-	(*ToShim)(nil),        // 8: unidose.ToShim
-	(*Stream)(nil),        // 9: unidose.Stream
-	(*Relay)(nil),         // 10: unidose.Relay
-	(*FromShim)(nil),      // 11: unidose.FromShim
-	(*Hold)(nil),          // 12: unidose.Hold
-	(*Report)(nil),        // 13: unidose.Report
-	(*Unplaced)(nil),      // 14: unidose.Unplaced
-	(*Journal)(nil),       // 15: unidose.Journal
-	(*Journal_Cell)(nil),  // 16: unidose.Journal.Cell
-	(*Proposal)(nil),      // 17: unidose.Proposal
-	(*Digest)(nil),        // 18: unidose.Digest
-	(*Point)(nil),         // 19: unidose.Point
-	(*Versions)(nil),      // 20: unidose.Versions
-	(*CellVersion)(nil),   // 21: unidose.CellVersion
-	(*Reply)(nil),         // 22: unidose.Reply
-	(*Section)(nil),       // 23: unidose.Section
-	(*Command)(nil),       // 24: unidose.Command
+	(Wish)(0),             // 0: unidose.Wish
+	(*PeerMessage)(nil),   // 1: unidose.PeerMessage
+	(*Synced)(nil),        // 2: unidose.Synced
+	(*Heartbeat)(nil),     // 3: unidose.Heartbeat
+	(*Majority)(nil),      // 4: unidose.Majority
+	(*Range)(nil),         // 5: unidose.Range
+	(*SnapshotOffer)(nil), // 6: unidose.SnapshotOffer
+	(*LoanRequest)(nil),   // 7: unidose.LoanRequest
+	(*Loan)(nil),          // 8: unidose.Loan
+	(*ToShim)(nil),        // 9: unidose.ToShim
+	(*Stream)(nil),        // 10: unidose.Stream
+	(*Relay)(nil),         // 11: unidose.Relay
+	(*FromShim)(nil),      // 12: unidose.FromShim
+	(*Hold)(nil),          // 13: unidose.Hold
+	(*Report)(nil),        // 14: unidose.Report
+	(*Unplaced)(nil),      // 15: unidose.Unplaced
+	(*Journal)(nil),       // 16: unidose.Journal
+	(*Journal_Cell)(nil),  // 17: unidose.Journal.Cell
+	(*Proposal)(nil),      // 18: unidose.Proposal
+	(*Digest)(nil),        // 19: unidose.Digest
+	(*Point)(nil),         // 20: unidose.Point
+	(*Versions)(nil),      // 21: unidose.Versions
+	(*CellVersion)(nil),   // 22: unidose.CellVersion
+	(*Reply)(nil),         // 23: unidose.Reply
+	(*Section)(nil),       // 24: unidose.Section
+	(*Command)(nil),       // 25: unidose.Command
 }
 var file_messages_proto_depIdxs = []int32{
-	17, // 0: unidose.PeerMessage.proposals:type_name -> unidose.Proposal
-	2,  // 1: unidose.PeerMessage.heartbeat:type_name -> unidose.Heartbeat
-	18, // 2: unidose.PeerMessage.decided:type_name -> unidose.Digest
-	1,  // 3: unidose.PeerMessage.synced:type_name -> unidose.Synced
-	18, // 4: unidose.Heartbeat.digests:type_name -> unidose.Digest
-	4,  // 5: unidose.Heartbeat.syncs:type_name -> unidose.Range
-	4,  // 6: unidose.Heartbeat.cost:type_name -> unidose.Range
-	3,  // 7: unidose.Heartbeat.majority:type_name -> unidose.Majority
-	19, // 8: unidose.Heartbeat.point:type_name -> unidose.Point
-	20, // 9: unidose.Heartbeat.versions:type_name -> unidose.Versions
-	18, // 10: unidose.Heartbeat.acted:type_name -> unidose.Digest
-	9,  // 11: unidose.ToShim.streams:type_name -> unidose.Stream
-	14, // 12: unidose.ToShim.unplaced:type_name -> unidose.Unplaced
-	10, // 13: unidose.ToShim.relays:type_name -> unidose.Relay
-	21, // 14: unidose.ToShim.version:type_name -> unidose.CellVersion
-	22, // 15: unidose.Relay.reply:type_name -> unidose.Reply
-	12, // 16: unidose.FromShim.holds:type_name -> unidose.Hold
-	13, // 17: unidose.FromShim.reports:type_name -> unidose.Report
-	20, // 18: unidose.FromShim.versions:type_name -> unidose.Versions
-	23, // 19: unidose.Report.sections:type_name -> unidose.Section
-	16, // 20: unidose.Journal.cells:type_name -> unidose.Journal.Cell
-	24, // 21: unidose.Journal.Cell.commands:type_name -> unidose.Command
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	18, // 0: unidose.PeerMessage.proposals:type_name -> unidose.Proposal
+	3,  // 1: unidose.PeerMessage.heartbeat:type_name -> unidose.Heartbeat
+	19, // 2: unidose.PeerMessage.decided:type_name -> unidose.Digest
+	2,  // 3: unidose.PeerMessage.synced:type_name -> unidose.Synced
+	0,  // 4: unidose.PeerMessage.wish:type_name -> unidose.Wish
+	19, // 5: unidose.Heartbeat.digests:type_name -> unidose.Digest
+	5,  // 6: unidose.Heartbeat.syncs:type_name -> unidose.Range
+	5,  // 7: unidose.Heartbeat.cost:type_name -> unidose.Range
+	4,  // 8: unidose.Heartbeat.majority:type_name -> unidose.Majority
+	20, // 9: unidose.Heartbeat.point:type_name -> unidose.Point
+	21, // 10: unidose.Heartbeat.versions:type_name -> unidose.Versions
+	19, // 11: unidose.Heartbeat.acted:type_name -> unidose.Digest
+	10, // 12: unidose.ToShim.streams:type_name -> unidose.Stream
+	15, // 13: unidose.ToShim.unplaced:type_name -> unidose.Unplaced
+	11, // 14: unidose.ToShim.relays:type_name -> unidose.Relay
+	22, // 15: unidose.ToShim.version:type_name -> unidose.CellVersion
+	23, // 16: unidose.Relay.reply:type_name -> unidose.Reply
+	13, // 17: unidose.FromShim.holds:type_name -> unidose.Hold
+	14, // 18: unidose.FromShim.reports:type_name -> unidose.Report
+	21, // 19: unidose.FromShim.versions:type_name -> unidose.Versions
+	24, // 20: unidose.Report.sections:type_name -> unidose.Section
+	17, // 21: unidose.Journal.cells:type_name -> unidose.Journal.Cell
+	25, // 22: unidose.Journal.Cell.commands:type_name -> unidose.Command
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_messages_proto_init() }
@@ -1986,13 +2091,14 @@ func file_messages_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_messages_proto_rawDesc), len(file_messages_proto_rawDesc)),
-			NumEnums:      0,
+			NumEnums:      1,
 			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_messages_proto_goTypes,
 		DependencyIndexes: file_messages_proto_depIdxs,
+		EnumInfos:         file_messages_proto_enumTypes,
 		MessageInfos:      file_messages_proto_msgTypes,
 	}.Build()
 	File_messages_proto = out.File

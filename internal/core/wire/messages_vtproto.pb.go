@@ -88,6 +88,27 @@ func (this *PeerMessage) EqualVT(that *PeerMessage) bool {
 	if this.Forked != that.Forked {
 		return false
 	}
+	if len(this.Digests) != len(that.Digests) {
+		return false
+	}
+	for i, vx := range this.Digests {
+		vy := that.Digests[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if this.DigestsEnd != that.DigestsEnd {
+		return false
+	}
+	if this.ConfirmedIndex != that.ConfirmedIndex {
+		return false
+	}
+	if this.ConfirmedDigest != that.ConfirmedDigest {
+		return false
+	}
+	if this.Wish != that.Wish {
+		return false
+	}
 	if string(this.Relayed) != string(that.Relayed) {
 		return false
 	}
@@ -768,6 +789,46 @@ func (m *PeerMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x47
 		i--
 		dAtA[i] = 0xf2
+	}
+	if m.Wish != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Wish))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x88
+	}
+	if m.ConfirmedDigest != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ConfirmedDigest))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x81
+	}
+	if m.ConfirmedIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConfirmedIndex))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xf8
+	}
+	if m.DigestsEnd != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DigestsEnd))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xf0
+	}
+	if len(m.Digests) > 0 {
+		for iNdEx := len(m.Digests) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Digests[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Digests)*8))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xea
 	}
 	if m.Forked {
 		i--
@@ -2395,6 +2456,21 @@ func (m *PeerMessage) SizeVT() (n int) {
 	if m.Forked {
 		n += 3
 	}
+	if len(m.Digests) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.Digests)*8)) + len(m.Digests)*8
+	}
+	if m.DigestsEnd != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DigestsEnd))
+	}
+	if m.ConfirmedIndex != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ConfirmedIndex))
+	}
+	if m.ConfirmedDigest != 0 {
+		n += 10
+	}
+	if m.Wish != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Wish))
+	}
 	l = len(m.Relayed)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -3287,6 +3363,125 @@ func (m *PeerMessage) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Forked = bool(v != 0)
+		case 125:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.Digests = append(m.Digests, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.Digests) == 0 {
+					m.Digests = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.Digests = append(m.Digests, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field Digests", wireType)
+			}
+		case 126:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DigestsEnd", wireType)
+			}
+			m.DigestsEnd = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DigestsEnd |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 127:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfirmedIndex", wireType)
+			}
+			m.ConfirmedIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ConfirmedIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 128:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfirmedDigest", wireType)
+			}
+			m.ConfirmedDigest = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ConfirmedDigest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 129:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Wish", wireType)
+			}
+			m.Wish = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Wish |= Wish(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 1150:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Relayed", wireType)

@@ -21,8 +21,9 @@ type cell struct {
 	// replicas are in id order, from 1.
 	replicas []*replicaNode
 	// digests has the first digest that any replica computed at each index.
-	digests map[uint64]uint64
-	logged  logTree
+	digests   map[uint64]uint64
+	logged    logTree
+	decisions decisions
 	// leftBehind has each instance's last epoch at a former address whose calls no later one could settle.
 	leftBehind map[*instance]uint64
 	// files has the archive's under each digest.

@@ -28,6 +28,7 @@ func (r *replicaNode) runJob() {
 	finish := func() {
 		r.cell.logged.take(r.job)
 		r.job.Run()
+		r.cell.decisions.take(r.id, r.job)
 		r.runReadahead()
 		r.job = nil
 		r.core.JobDone()

@@ -96,6 +96,7 @@ func (r *replicaNode) boot() {
 		r.stop(err)
 		return
 	}
+	r.cell.decisions.shared[r.id] = 0
 	r.core, r.job, *rules.started, r.last = core, nil, true, core.Status()
 	if r.passedAsCurrent = r.last.Trusted && !r.replaced; r.passedAsCurrent {
 		w.reached["replica trusted by its marker"]++
@@ -156,6 +157,7 @@ func (r *replicaNode) flush() {
 		if answer.Record != nil {
 			r.checkMayAct()
 		}
+		r.checkConfirmed(answer)
 		answer.Request.AnswerTo.(func(replica.Answer))(answer)
 	}
 	if effects.Log != nil {

@@ -37,7 +37,7 @@ func TestFollowersInOtherZonesDoNotWaitForTheCommitNotice(t *testing.T) {
 	})
 }
 
-// An order makes 14 hops between nodes. The notices would add three.
+// An order makes 14 hops between nodes, and the digests that confirm its answer make one. The notices would add three.
 func TestFollowersDoNotWaitForTheCommitNoticeWhereAllLinksAreSlow(t *testing.T) {
 	const hop = 3 * ms
 	play(t, instantSetup(), func(s scene) {
@@ -47,7 +47,7 @@ func TestFollowersDoNotWaitForTheCommitNoticeWhereAllLinksAreSlow(t *testing.T) 
 			}
 		}
 		s.wait(5 * time.Second)
-		s.expectAddedWaitBelow(15*hop, s.cell.leader())
+		s.expectAddedWaitBelow(16*hop, s.cell.leader())
 	})
 }
 
