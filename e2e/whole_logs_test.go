@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"net/http"
 	"os"
 	"path/filepath"
 	"testing"
@@ -21,11 +22,22 @@ func (c *cell) copyLogs() string {
 	return folder
 }
 
+// loseSiteAndRestore destroys every replica and shim, and returns as soon as the restored cell says that it is fenced.
+func (c *cell) loseSiteAndRestore(place string) {
+	c.kill(c.named(false)...)
+	for _, name := range c.named(false) {
+		must(c.t, os.RemoveAll(filepath.Join(c.deployment.Dir, "data", name)))
+	}
+	c.says(c.deployment.Dir, true, "", "restore", "--from", place)
+	c.restart(c.named(false)...)
+	c.awaitStatus("Cell a is fenced")
+}
+
 func TestWithNoShimLeftUnfenceTakesWholeCopiesAndNeitherEarlyNorFailedOnes(t *testing.T) {
 	c := startCell(t, eastAndWest, func(d *config.Deployment) { d.Systems[len(d.Systems)-1].Settle = true })
 	unfence := func(succeeds bool, phrase, logs string) {
 		t.Helper()
-		c.says(c.deployment.Dir, succeeds, phrase, "unfence", "a", "--why", "lost", "--logs", logs)
+		c.says(c.deployment.Dir, succeeds, phrase, "unfence", "a", "--why", "lost", "--logs", logs, lostLongAgo)
 	}
 	for _, hospital := range []string{"h900", "h901"} {
 		rejected := newOrder("rejected", "ann", "d0007", 1000)
@@ -36,26 +48,50 @@ func TestWithNoShimLeftUnfenceTakesWholeCopiesAndNeitherEarlyNorFailedOnes(t *te
 	}
 	free := newOrder("free", "bob", "d0007", 1)
 	free.Hospital = "h001"
-	time.Sleep(time.Second / 2) // A file that is as old as its last line passes for the system's own.
 	place := "file://" + t.TempDir()
 	c.says(c.deployment.Dir, true, "", "backup", "--to", place)
 	early := c.copyLogs()
 	c.caller.place("a1", free)
-	c.kill(c.named(false)...)
-	for _, name := range c.named(false) {
-		must(t, os.RemoveAll(filepath.Join(c.deployment.Dir, "data", name)))
-	}
-	c.says(c.deployment.Dir, true, "", "restore", "--from", place)
-	c.restart(c.named(false)...)
-	c.awaitStatus("Cell a is fenced")
+	c.loseSiteAndRestore(place)
 
 	failed, whole := c.copyLogs(), c.copyLogs()
 	must(t, os.Truncate(filepath.Join(failed, config.LogName("cabinet")), 0))
-	unfence(false, "formulary:early", early)
-	unfence(false, "cabinet:empty", failed)
+	unfence(false, "formulary:unmarked", early)
+	unfence(false, "cabinet:unmarked", failed)
+	swapped := c.copyLogs()
+	must(t, os.Rename(filepath.Join(swapped, config.LogName("cabinet/east")), filepath.Join(swapped, config.LogName("cabinet/west"))))
+	must(t, os.Rename(filepath.Join(early, config.LogName("cabinet/east")), filepath.Join(swapped, config.LogName("cabinet/east"))))
+	unfence(false, "cabinet/west:unmarked", swapped)
 	unfence(true, "no longer fenced", whole)
 	if resent := c.caller.place("a2", free).record(); resent.State != "dispensed" {
 		t.Errorf("a resend got %+v", resent)
+	}
+}
+
+func TestNoDoseLeavesTwiceThoughTheLogsAreStaleAndNothingCanShowIt(t *testing.T) {
+	const ahead = 20 * time.Second
+	c := startCell(t, func(d *config.Deployment) {
+		d.Tasks.Ahead.Duration = ahead
+		for i := range d.Systems {
+			d.Systems[i].Settle = false
+		}
+	})
+	c.caller.place("a1", newOrder("kept", "ann", "d0003", 1))
+	place := "file://" + t.TempDir()
+	c.says(c.deployment.Dir, true, "", "backup", "--to", place)
+	stale, fast := c.copyLogs(), newOrder("fast", "bob", "d0003", 1)
+	fast.OrderedAt = time.Now().Add(ahead - time.Second).Format(time.RFC3339)
+	if record := c.caller.place("a1", fast).record(); record.State != "dispensed" {
+		t.Fatalf("the order ended as %+v", record)
+	}
+	c.loseSiteAndRestore(place)
+	c.says(c.deployment.Dir, true, "waiting", "unfence", "a", "--why", "lost", "--logs", stale)
+	c.awaitServing()
+	if resent := c.caller.place("a1", fast); resent.status != http.StatusUnprocessableEntity {
+		t.Errorf("the resend got %+v", resent)
+	}
+	if record := c.caller.place("a1", newOrder("new", "cy", "d0003", 1)).record(); record.State != "dispensed" {
+		t.Errorf("a new order ended as %+v", record)
 	}
 }
 

@@ -20,7 +20,7 @@ func TestATaskThatEndsJustAsItsCellHaltsLeavesNothingBehind(t *testing.T) {
 
 	c.apply(&wire.Entry{},
 		&wire.Command{Kind: &wire.Command_Replay{Replay: &wire.ReplayStep{After: &wire.Replay{Run: 1}}}},
-		&wire.Command{Kind: &wire.Command_Act{Act: &wire.Act{Id: 1, Kind: &wire.Act_Unfence{Unfence: &wire.Fence{Replay: &wire.Replay{Run: 1}}}}}},
+		&wire.Command{Kind: &wire.Command_Act{Act: &wire.Act{Id: 1, Kind: &wire.Act_Unfence{Unfence: &wire.Fence{LostAtMs: 1, Replay: &wire.Replay{Run: 1}}}}}},
 		&wire.Command{Kind: &wire.Command_Admit{Admit: &wire.Admit{Tenant: "t", Id: "3", Request: []byte(`{"From":"a","To":"b"}`)}}})
 	if c.record("3").Id != "3" {
 		t.Error("the new task was not admitted")

@@ -87,7 +87,7 @@ func copyAgainAndReplay(a, b *cell[transfer], traces ...*wire.Trace) {
 	b.step(firstPage(a))
 	b.step(&wire.MoveStep{Kind: &wire.MoveStep_Learn{Learn: home}})
 	b.commit(&wire.Command{Kind: &wire.Command_Replay{Replay: &wire.ReplayStep{After: run, Traces: traces}}})
-	b.commit(&wire.Command{Kind: &wire.Command_Act{Act: &wire.Act{Id: 2, Kind: &wire.Act_Unfence{Unfence: &wire.Fence{Replay: &wire.Replay{Run: 1, Pages: 1}}}}}})
+	b.commit(&wire.Command{Kind: &wire.Command_Act{Act: &wire.Act{Id: 2, Kind: &wire.Act_Unfence{Unfence: &wire.Fence{LostAtMs: 1, Replay: &wire.Replay{Run: 1, Pages: 1}}}}}})
 	open := &wire.OpenEpoch{System: "bank", Number: b.engine.Epoch("bank").Number + 1, Nonce: 2, Ordered: true}
 	b.commit(&wire.Command{Kind: &wire.Command_OpenEpoch{OpenEpoch: open}})
 }

@@ -24,7 +24,7 @@ func (c *cell[R]) replay(performed ...once.AnyCall) {
 		c.commit(&wire.Command{Kind: &wire.Command_Replay{Replay: &wire.ReplayStep{After: run, Traces: []*wire.Trace{trace}}}})
 		run.Pages++
 	}
-	c.commit(&wire.Command{Kind: &wire.Command_Act{Act: &wire.Act{Id: 2, Kind: &wire.Act_Unfence{Unfence: &wire.Fence{Replay: run}}}}})
+	c.commit(&wire.Command{Kind: &wire.Command_Act{Act: &wire.Act{Id: 2, Kind: &wire.Act_Unfence{Unfence: &wire.Fence{LostAtMs: 1, Replay: run}}}}})
 	for _, system := range engine.Systems(c.rules) {
 		open := &wire.OpenEpoch{System: system, Number: c.engine.Epoch(system).Number + 1, Nonce: 2, Ordered: true}
 		c.commit(&wire.Command{Kind: &wire.Command_OpenEpoch{OpenEpoch: open}})

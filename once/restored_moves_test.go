@@ -116,6 +116,7 @@ func (r *region) restore(name string, run uint64) {
 		c.commit(&wire.Command{Kind: &wire.Command_Replay{Replay: &wire.ReplayStep{After: fence.Replay, Traces: []*wire.Trace{proto.CloneOf(trace)}}}})
 		fence.Replay = &wire.Replay{Run: run, Pages: fence.Replay.Pages + 1}
 	}
+	fence.LostAtMs = 1
 	c.commit(&wire.Command{Kind: &wire.Command_Act{Act: &wire.Act{Id: run, Kind: &wire.Act_Unfence{Unfence: fence}}}})
 	c.commit(&wire.Command{Kind: &wire.Command_OpenEpoch{OpenEpoch: &wire.OpenEpoch{System: "bank", Number: c.engine.Epoch("bank").Number + 1, Nonce: run, Ordered: true}}})
 }

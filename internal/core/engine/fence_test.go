@@ -30,7 +30,7 @@ func beginReplay(c *et.Cell, run uint64) engine.Receipt {
 }
 
 func lift(c *et.Cell, after *wire.Replay) engine.Receipt {
-	return c.Commit(&wire.Command{Kind: &wire.Command_Act{Act: &wire.Act{Id: after.GetRun() + 1, Kind: &wire.Act_Unfence{Unfence: &wire.Fence{Replay: after}}}}})
+	return c.Commit(&wire.Command{Kind: &wire.Command_Act{Act: &wire.Act{Id: after.GetRun() + 1, Kind: &wire.Act_Unfence{Unfence: &wire.Fence{LostAtMs: 1, Replay: after}}}}})
 }
 
 // forgetAndGoOn fences the cell, lifts the fence, and has the shims open their epochs again.

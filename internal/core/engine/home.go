@@ -30,7 +30,7 @@ func (e *Engine) TenancyOf(tenant string) []byte {
 
 func (e *Engine) encodeTenancies(list ...*wire.Tenancy) []byte {
 	return wire.Marshal(&wire.Tenancies{
-		Cell: e.cell, List: list, Fenced: e.isFencedOrBlank(), HearingShims: e.isHearingShims(),
+		Cell: e.cell, List: list, Fenced: e.isFencedOrBlank(), HearingShims: e.isHearingShims(), Horizon: e.toldHorizon(),
 		Disputed: slices.ContainsFunc(e.state.Fence.GetTestimonies(), (*wire.Testimony).GetDisputed),
 	})
 }

@@ -98,7 +98,7 @@ func TestAReadThatAFenceIsLiftedBehindIsNotAnsweredAtItsOldPosition(t *testing.T
 		}}
 		for _, request := range slices.Insert([]*replica.Request{
 			{Command: &wire.Command{Kind: &wire.Command_Replay{Replay: &wire.ReplayStep{After: run}}}},
-			{Command: &wire.Command{Kind: &wire.Command_Act{Act: &wire.Act{Id: 8, Kind: &wire.Act_Unfence{Unfence: &wire.Fence{Replay: run}}}}}},
+			{Command: &wire.Command{Kind: &wire.Command_Act{Act: &wire.Act{Id: 8, Kind: &wire.Act_Unfence{Unfence: &wire.Fence{LostAtMs: 1, Replay: run}}}}}},
 		}, readAt, read) {
 			c.replicas[1].Submit(request)
 		}
@@ -141,7 +141,7 @@ func TestAnOrderThatWaitsThroughAReplayIsNotToldOfAnotherOrderUnderItsID(t *test
 	run := &wire.Replay{Run: 7}
 	commit(&wire.Command{Kind: &wire.Command_Replay{Replay: &wire.ReplayStep{After: run}}})
 	commit(&wire.Command{Kind: &wire.Command_Replay{Replay: &wire.ReplayStep{After: run, Traces: []*wire.Trace{annsDose}}}})
-	commit(&wire.Command{Kind: &wire.Command_Act{Act: &wire.Act{Id: 8, Kind: &wire.Act_Unfence{Unfence: &wire.Fence{Replay: &wire.Replay{Run: 7, Pages: 1}}}}}})
+	commit(&wire.Command{Kind: &wire.Command_Act{Act: &wire.Act{Id: 8, Kind: &wire.Act_Unfence{Unfence: &wire.Fence{LostAtMs: 1, Replay: &wire.Replay{Run: 7, Pages: 1}}}}}})
 	if record := r.Engine().Record("h", "o"); r.Engine().Halt() != "" || !bytes.Contains(record, []byte("ann")) {
 		t.Fatalf("the halt is %q, and the record %q", r.Engine().Halt(), record)
 	}

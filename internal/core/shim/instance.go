@@ -111,6 +111,7 @@ func (in *instance) tend() (more bool) {
 		in.retireCurrent(true)
 	}
 	for _, st := range in.streams {
+		st.putMark()
 		st.tendEpoch()
 		more = st.forward() || more
 	}

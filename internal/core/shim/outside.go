@@ -5,6 +5,7 @@ import (
 	"strings"
 	"time"
 
+	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/core/wire/batch"
 )
@@ -164,6 +165,10 @@ func (s *Shim) Flawed(number uint64, id string) {
 
 // takeAnswer is for one that the connection owed.
 func (conn *connection) takeAnswer(call *sentCall, answer *wire.Reply) {
+	if callid.IsMark(answer.Call) {
+		call.stream.takeMark(answer.Call)
+		return
+	}
 	if call.askedAbout() {
 		conn.instance.grade(conn, answer)
 	}
@@ -241,6 +246,9 @@ func (s *Shim) BadReply(number uint64, bad *wire.BadReply) {
 	conn.instance.watch()
 	if conn.unheard = 0; bad.Call == "" {
 		conn.garbledAt = s.now
+	}
+	if callid.IsMark(bad.Call) {
+		return
 	}
 	if call != nil && call.isQuiz {
 		call.stream.reportQuiz(bad.Call, bad.Abridged)

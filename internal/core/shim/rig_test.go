@@ -28,6 +28,7 @@ type rig struct {
 	// lineage is how far the cell's log has got.
 	lineage              wire.Lineage
 	fenced, takesReports bool
+	mark                 uint64
 
 	// What the shim has done so far.
 	incarnation uint64
@@ -104,7 +105,7 @@ func (r *rig) flush() {
 // news is what every replica says. Replica 1 leads.
 func (r *rig) news(id uint64) *wire.ToShim {
 	return &wire.ToShim{
-		Leading: id == 1, Term: 1, Fresh: true, Fenced: r.fenced, TakesReports: r.takesReports,
+		Leading: id == 1, Term: 1, Fresh: true, Fenced: r.fenced, Mark: r.mark, TakesReports: r.takesReports,
 		Stretch: r.lineage.Stretch, Index: r.lineage.Index, Parent: r.lineage.Parent, ParentEnd: r.lineage.ParentEnd, Hashes: r.lineage.Hashes,
 		Streams: []*wire.Stream{{Epoch: r.epoch.GetNumber(), Nonce: r.epoch.GetNonce(), Shim: r.epoch.GetShim(), Open: r.epoch != nil}},
 	}

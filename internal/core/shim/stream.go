@@ -34,6 +34,7 @@ type stream struct {
 	afterRestart uint64
 	// releasedMS is the latest end of a hold that it has heard of.
 	releasedMS int64
+	marking    marking
 }
 
 // An epoch is the right to forward one numbered run of calls.

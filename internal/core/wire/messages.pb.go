@@ -922,6 +922,8 @@ type ToShim struct {
 	TimeLeadMs     int64  `protobuf:"zigzag64,180,opt,name=time_lead_ms,json=timeLeadMs,proto3" json:"time_lead_ms,omitempty"`
 	ForIncarnation uint64 `protobuf:"fixed64,16,opt,name=for_incarnation,json=forIncarnation,proto3" json:"for_incarnation,omitempty"`
 	Fenced         bool   `protobuf:"varint,54,opt,name=fenced,proto3" json:"fenced,omitempty"`
+	// Unless zero, the nonce of the marks that a fenced cell wants in the action logs.
+	Mark uint64 `protobuf:"fixed64,120,opt,name=mark,proto3" json:"mark,omitempty"`
 	// Unless zero, the roll call that waits for this shim's testimony.
 	RollCall uint64   `protobuf:"fixed64,55,opt,name=roll_call,json=rollCall,proto3" json:"roll_call,omitempty"`
 	Relays   []*Relay `protobuf:"bytes,60,rep,name=relays,proto3" json:"relays,omitempty"`
@@ -1105,6 +1107,13 @@ func (x *ToShim) GetFenced() bool {
 		return x.Fenced
 	}
 	return false
+}
+
+func (x *ToShim) GetMark() uint64 {
+	if x != nil {
+		return x.Mark
+	}
+	return 0
 }
 
 func (x *ToShim) GetRollCall() uint64 {
@@ -1332,6 +1341,8 @@ type FromShim struct {
 	HearsYou bool `protobuf:"varint,4,opt,name=hears_you,json=hearsYou,proto3" json:"hears_you,omitempty"`
 	// It could take over the system's calls now.
 	Able bool `protobuf:"varint,20,opt,name=able,proto3" json:"able,omitempty"`
+	// Unless zero, each of its instances that can settle has the mark with this nonce.
+	Marked uint64 `protobuf:"fixed64,120,opt,name=marked,proto3" json:"marked,omitempty"`
 	// An echo of the receiver's stamp, if this is a heartbeat.
 	EchoUs int64 `protobuf:"varint,70,opt,name=echo_us,json=echoUs,proto3" json:"echo_us,omitempty"`
 	// Those that the shim has, if this is a heartbeat.
@@ -1426,6 +1437,13 @@ func (x *FromShim) GetAble() bool {
 		return x.Able
 	}
 	return false
+}
+
+func (x *FromShim) GetMarked() uint64 {
+	if x != nil {
+		return x.Marked
+	}
+	return 0
 }
 
 func (x *FromShim) GetEchoUs() int64 {
@@ -1823,7 +1841,7 @@ const file_messages_proto_rawDesc = "" +
 	"\x05bytes\x18\x03 \x01(\x04R\x05bytes\"<\n" +
 	"\x04Loan\x12\x1a\n" +
 	"\bcontents\x18\x01 \x01(\fR\bcontents\x12\x18\n" +
-	"\aserving\x18\x02 \x01(\bR\aserving\"\x9a\x06\n" +
+	"\aserving\x18\x02 \x01(\bR\aserving\"\xae\x06\n" +
 	"\x06ToShim\x12\x18\n" +
 	"\aleading\x18\x01 \x01(\bR\aleading\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12)\n" +
@@ -1848,7 +1866,8 @@ const file_messages_proto_rawDesc = "" +
 	"\ftime_lead_ms\x18\xb4\x01 \x01(\x12R\n" +
 	"timeLeadMs\x12'\n" +
 	"\x0ffor_incarnation\x18\x10 \x01(\x06R\x0eforIncarnation\x12\x16\n" +
-	"\x06fenced\x186 \x01(\bR\x06fenced\x12\x1b\n" +
+	"\x06fenced\x186 \x01(\bR\x06fenced\x12\x12\n" +
+	"\x04mark\x18x \x01(\x06R\x04mark\x12\x1b\n" +
 	"\troll_call\x187 \x01(\x06R\brollCall\x12&\n" +
 	"\x06relays\x18< \x03(\v2\x0e.unidose.RelayR\x06relays\x12#\n" +
 	"\rtakes_reports\x18= \x01(\bR\ftakesReports\x12\x19\n" +
@@ -1868,7 +1887,7 @@ const file_messages_proto_rawDesc = "" +
 	"releasedMs\"A\n" +
 	"\x05Relay\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12$\n" +
-	"\x05reply\x18\x02 \x01(\v2\x0e.unidose.ReplyR\x05reply\"\xe1\x02\n" +
+	"\x05reply\x18\x02 \x01(\v2\x0e.unidose.ReplyR\x05reply\"\xf9\x02\n" +
 	"\bFromShim\x12 \n" +
 	"\vincarnation\x18\x05 \x01(\x06R\vincarnation\x12#\n" +
 	"\x05holds\x18\x06 \x03(\v2\r.unidose.HoldR\x05holds\x12\x12\n" +
@@ -1877,7 +1896,8 @@ const file_messages_proto_rawDesc = "" +
 	"\twants_all\x18\t \x01(\bR\bwantsAll\x12)\n" +
 	"\areports\x18\x03 \x03(\v2\x0f.unidose.ReportR\areports\x12\x1b\n" +
 	"\thears_you\x18\x04 \x01(\bR\bhearsYou\x12\x12\n" +
-	"\x04able\x18\x14 \x01(\bR\x04able\x12\x17\n" +
+	"\x04able\x18\x14 \x01(\bR\x04able\x12\x16\n" +
+	"\x06marked\x18x \x01(\x06R\x06marked\x12\x17\n" +
 	"\aecho_us\x18F \x01(\x03R\x06echoUs\x12.\n" +
 	"\bversions\x18\x8a\x05 \x01(\v2\x11.unidose.VersionsR\bversions\x12\x1a\n" +
 	"\bclock_ms\x18\xb4\x01 \x01(\x03R\aclockMsJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"Y\n" +

@@ -471,6 +471,9 @@ func (this *ToShim) EqualVT(that *ToShim) bool {
 	if this.BeatUs != that.BeatUs {
 		return false
 	}
+	if this.Mark != that.Mark {
+		return false
+	}
 	if this.PatienceMs != that.PatienceMs {
 		return false
 	}
@@ -593,6 +596,9 @@ func (this *FromShim) EqualVT(that *FromShim) bool {
 		return false
 	}
 	if this.EchoUs != that.EchoUs {
+		return false
+	}
+	if this.Marked != that.Marked {
 		return false
 	}
 	if this.ClockMs != that.ClockMs {
@@ -1598,6 +1604,14 @@ func (m *ToShim) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
+	if m.Mark != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Mark))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc1
+	}
 	if m.BeatUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BeatUs))
 		i--
@@ -1998,6 +2012,14 @@ func (m *FromShim) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xb
 		i--
 		dAtA[i] = 0xa0
+	}
+	if m.Marked != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Marked))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc1
 	}
 	if m.EchoUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EchoUs))
@@ -2732,6 +2754,9 @@ func (m *ToShim) SizeVT() (n int) {
 	if m.BeatUs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.BeatUs))
 	}
+	if m.Mark != 0 {
+		n += 10
+	}
 	if m.PatienceMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.PatienceMs))
 	}
@@ -2841,6 +2866,9 @@ func (m *FromShim) SizeVT() (n int) {
 	}
 	if m.EchoUs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.EchoUs))
+	}
+	if m.Marked != 0 {
+		n += 10
 	}
 	if m.ClockMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ClockMs))
@@ -5479,6 +5507,16 @@ func (m *ToShim) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 120:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Mark", wireType)
+			}
+			m.Mark = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Mark = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 140:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field PatienceMs", wireType)
@@ -6164,6 +6202,16 @@ func (m *FromShim) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 120:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Marked", wireType)
+			}
+			m.Marked = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Marked = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 180:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ClockMs", wireType)
@@ -7314,6 +7362,16 @@ func (m *ToShim) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 120:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Mark", wireType)
+			}
+			m.Mark = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Mark = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 140:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field PatienceMs", wireType)

@@ -9,12 +9,11 @@
 package wire
 
 import (
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
-
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -136,7 +135,7 @@ func (x *Placement) GetHomes() []*Home {
 	return nil
 }
 
-// Home says that a cell owns a tenant. See homes.Compare for which of two is later.
+// Home says that a cell owns a tenant. See engine.CompareHomes for which of two is later.
 type Home struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Tenant string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
@@ -680,7 +679,9 @@ type Tenancies struct {
 	// The cell has just started, and a shim that it has not heard yet may fence it.
 	HearingShims bool `protobuf:"varint,4,opt,name=hearing_shims,json=hearingShims,proto3" json:"hearing_shims,omitempty"`
 	// It is fenced over a tenant's home, and so may have served that tenant until a moment ago.
-	Disputed      bool `protobuf:"varint,5,opt,name=disputed,proto3" json:"disputed,omitempty"`
+	Disputed bool `protobuf:"varint,5,opt,name=disputed,proto3" json:"disputed,omitempty"`
+	// Only if it is fenced.
+	Horizon       *Horizon `protobuf:"bytes,120,opt,name=horizon,proto3" json:"horizon,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -748,6 +749,13 @@ func (x *Tenancies) GetDisputed() bool {
 		return x.Disputed
 	}
 	return false
+}
+
+func (x *Tenancies) GetHorizon() *Horizon {
+	if x != nil {
+		return x.Horizon
+	}
+	return nil
 }
 
 // Page is a tenant's records from a run of the source's slots.
@@ -1547,7 +1555,7 @@ var File_placement_proto protoreflect.FileDescriptor
 
 const file_placement_proto_rawDesc = "" +
 	"\n" +
-	"\x0fplacement.proto\x12\aunidose\x1a\vclock.proto\x1a\x0eincident.proto\x1a\rversion.proto\x1a\n" +
+	"\x0fplacement.proto\x12\aunidose\x1a\vclock.proto\x1a\rhorizon.proto\x1a\x0eincident.proto\x1a\rversion.proto\x1a\n" +
 	"keys.proto\"F\n" +
 	"\tPlacement\x12\x14\n" +
 	"\x05cells\x18\x01 \x03(\tR\x05cells\x12#\n" +
@@ -1612,13 +1620,14 @@ const file_placement_proto_rawDesc = "" +
 	"replayedTo\"6\n" +
 	"\x04Seat\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x1a\n" +
-	"\bposition\x18\x02 \x01(\x04R\bposition\"\x9e\x01\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition\"\xca\x01\n" +
 	"\tTenancies\x12$\n" +
 	"\x04list\x18\x01 \x03(\v2\x10.unidose.TenancyR\x04list\x12\x16\n" +
 	"\x06fenced\x18\x02 \x01(\bR\x06fenced\x12\x12\n" +
 	"\x04cell\x18\x03 \x01(\tR\x04cell\x12#\n" +
 	"\rhearing_shims\x18\x04 \x01(\bR\fhearingShims\x12\x1a\n" +
-	"\bdisputed\x18\x05 \x01(\bR\bdisputed\"\x87\t\n" +
+	"\bdisputed\x18\x05 \x01(\bR\bdisputed\x12*\n" +
+	"\ahorizon\x18x \x01(\v2\x10.unidose.HorizonR\ahorizon\"\x87\t\n" +
 	"\x04Page\x12!\n" +
 	"\x04move\x18\x01 \x01(\v2\r.unidose.MoveR\x04move\x12/\n" +
 	"\aversion\x18\x8a\x05 \x01(\v2\x14.unidose.CellVersionR\aversion\x12\x14\n" +
@@ -1726,8 +1735,9 @@ var file_placement_proto_goTypes = []any{
 	(*FormerlyAgreed)(nil), // 13: unidose.FormerlyAgreed
 	(*Seal)(nil),           // 14: unidose.Seal
 	(*Shelter)(nil),        // 15: unidose.Shelter
-	(*CellVersion)(nil),    // 16: unidose.CellVersion
-	(*Incident)(nil),       // 17: unidose.Incident
+	(*Horizon)(nil),        // 16: unidose.Horizon
+	(*CellVersion)(nil),    // 17: unidose.CellVersion
+	(*Incident)(nil),       // 18: unidose.Incident
 }
 var file_placement_proto_depIdxs = []int32{
 	2,  // 0: unidose.Placement.homes:type_name -> unidose.Home
@@ -1741,27 +1751,28 @@ var file_placement_proto_depIdxs = []int32{
 	15, // 8: unidose.Tenancy.shelter:type_name -> unidose.Shelter
 	6,  // 9: unidose.Tenancy.replayed_to:type_name -> unidose.Seat
 	5,  // 10: unidose.Tenancies.list:type_name -> unidose.Tenancy
-	4,  // 11: unidose.Page.move:type_name -> unidose.Move
-	16, // 12: unidose.Page.version:type_name -> unidose.CellVersion
-	10, // 13: unidose.Page.values:type_name -> unidose.StoredValue
-	15, // 14: unidose.Page.shelter:type_name -> unidose.Shelter
-	9,  // 15: unidose.Page.retentions:type_name -> unidose.Retention
-	13, // 16: unidose.Page.named_by:type_name -> unidose.FormerlyAgreed
-	17, // 17: unidose.Page.incidents:type_name -> unidose.Incident
-	14, // 18: unidose.Page.seal:type_name -> unidose.Seal
-	4,  // 19: unidose.MoveStep.offer:type_name -> unidose.Move
-	4,  // 20: unidose.MoveStep.freeze:type_name -> unidose.Move
-	4,  // 21: unidose.MoveStep.undo:type_name -> unidose.Move
-	4,  // 22: unidose.MoveStep.hand_over:type_name -> unidose.Move
-	8,  // 23: unidose.MoveStep.copy:type_name -> unidose.Page
-	2,  // 24: unidose.MoveStep.learn:type_name -> unidose.Home
-	5,  // 25: unidose.Standing.tenant:type_name -> unidose.Tenancy
-	16, // 26: unidose.Standing.version:type_name -> unidose.CellVersion
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	16, // 11: unidose.Tenancies.horizon:type_name -> unidose.Horizon
+	4,  // 12: unidose.Page.move:type_name -> unidose.Move
+	17, // 13: unidose.Page.version:type_name -> unidose.CellVersion
+	10, // 14: unidose.Page.values:type_name -> unidose.StoredValue
+	15, // 15: unidose.Page.shelter:type_name -> unidose.Shelter
+	9,  // 16: unidose.Page.retentions:type_name -> unidose.Retention
+	13, // 17: unidose.Page.named_by:type_name -> unidose.FormerlyAgreed
+	18, // 18: unidose.Page.incidents:type_name -> unidose.Incident
+	14, // 19: unidose.Page.seal:type_name -> unidose.Seal
+	4,  // 20: unidose.MoveStep.offer:type_name -> unidose.Move
+	4,  // 21: unidose.MoveStep.freeze:type_name -> unidose.Move
+	4,  // 22: unidose.MoveStep.undo:type_name -> unidose.Move
+	4,  // 23: unidose.MoveStep.hand_over:type_name -> unidose.Move
+	8,  // 24: unidose.MoveStep.copy:type_name -> unidose.Page
+	2,  // 25: unidose.MoveStep.learn:type_name -> unidose.Home
+	5,  // 26: unidose.Standing.tenant:type_name -> unidose.Tenancy
+	17, // 27: unidose.Standing.version:type_name -> unidose.CellVersion
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_placement_proto_init() }
@@ -1770,6 +1781,7 @@ func file_placement_proto_init() {
 		return
 	}
 	file_clock_proto_init()
+	file_horizon_proto_init()
 	file_incident_proto_init()
 	file_version_proto_init()
 	file_keys_proto_init()

@@ -9,12 +9,11 @@
 package wire
 
 import (
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
-
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -254,8 +253,10 @@ type EngineState struct {
 	// When a fence was last lifted. See engine/losttime.go.
 	LostUntilMs int64 `protobuf:"varint,880,opt,name=lost_until_ms,json=lostUntilMs,proto3" json:"lost_until_ms,omitempty"`
 	// Unless zero, the start of the minute in which that was, if no request of the lost time can have that date.
-	SparedMinuteMs int64       `protobuf:"varint,1010,opt,name=spared_minute_ms,json=sparedMinuteMs,proto3" json:"spared_minute_ms,omitempty"`
-	SlotLeaps      []*SlotLeap `protobuf:"bytes,881,rep,name=slot_leaps,json=slotLeaps,proto3" json:"slot_leaps,omitempty"`
+	SparedMinuteMs int64 `protobuf:"varint,1010,opt,name=spared_minute_ms,json=sparedMinuteMs,proto3" json:"spared_minute_ms,omitempty"`
+	// Only while the cell is fenced.
+	Horizon   *Horizon    `protobuf:"bytes,124,opt,name=horizon,proto3" json:"horizon,omitempty"`
+	SlotLeaps []*SlotLeap `protobuf:"bytes,881,rep,name=slot_leaps,json=slotLeaps,proto3" json:"slot_leaps,omitempty"`
 	// The latest that a record can have ended and be gone, whatever the retention is now.
 	GoneMs int64 `protobuf:"varint,55,opt,name=gone_ms,json=goneMs,proto3" json:"gone_ms,omitempty"`
 	// Of all the slots that have expired.
@@ -456,6 +457,13 @@ func (x *EngineState) GetSparedMinuteMs() int64 {
 		return x.SparedMinuteMs
 	}
 	return 0
+}
+
+func (x *EngineState) GetHorizon() *Horizon {
+	if x != nil {
+		return x.Horizon
+	}
+	return nil
 }
 
 func (x *EngineState) GetSlotLeaps() []*SlotLeap {
@@ -4037,7 +4045,7 @@ var File_state_proto protoreflect.FileDescriptor
 
 const file_state_proto_rawDesc = "" +
 	"\n" +
-	"\vstate.proto\x12\aunidose\x1a\vclock.proto\x1a\fexpiry.proto\x1a\x0eincident.proto\x1a\tlog.proto\x1a\x0fplacement.proto\x1a\freplay.proto\x1a\vtrail.proto\x1a\rversion.proto\x1a\rwitness.proto\"\xb3\x01\n" +
+	"\vstate.proto\x12\aunidose\x1a\vclock.proto\x1a\fexpiry.proto\x1a\rhorizon.proto\x1a\x0eincident.proto\x1a\tlog.proto\x1a\x0fplacement.proto\x1a\freplay.proto\x1a\vtrail.proto\x1a\rversion.proto\x1a\rwitness.proto\"\xb3\x01\n" +
 	"\n" +
 	"Checkpoint\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
@@ -4046,7 +4054,7 @@ const file_state_proto_rawDesc = "" +
 	"\x04seqs\x18\x04 \x03(\x04R\x04seqs\x12\x16\n" +
 	"\x06engine\x18\x05 \x01(\fR\x06engine\x12\x14\n" +
 	"\x05build\x18\r \x01(\x06R\x05build\x12\x1b\n" +
-	"\tspan_open\x18\x0e \x01(\bR\bspanOpenJ\x04\b\x0f\x10\x10\"\x91\x10\n" +
+	"\tspan_open\x18\x0e \x01(\bR\bspanOpenJ\x04\b\x0f\x10\x10\"\xbd\x10\n" +
 	"\vEngineState\x12/\n" +
 	"\aversion\x18\x8a\x05 \x01(\v2\x14.unidose.CellVersionR\aversion\x12-\n" +
 	"\bsettings\x18\x01 \x01(\v2\x11.unidose.SettingsR\bsettings\x12\x15\n" +
@@ -4062,7 +4070,8 @@ const file_state_proto_rawDesc = "" +
 	"\x16forgotten_cancelled_ms\x18\xfe\b \x01(\x03R\x14forgottenCancelledMs\x12%\n" +
 	"\x0epassed_over_ms\x18\xcb\x01 \x01(\x03R\fpassedOverMs\x12#\n" +
 	"\rlost_until_ms\x18\xf0\x06 \x01(\x03R\vlostUntilMs\x12)\n" +
-	"\x10spared_minute_ms\x18\xf2\a \x01(\x03R\x0esparedMinuteMs\x121\n" +
+	"\x10spared_minute_ms\x18\xf2\a \x01(\x03R\x0esparedMinuteMs\x12*\n" +
+	"\ahorizon\x18| \x01(\v2\x10.unidose.HorizonR\ahorizon\x121\n" +
 	"\n" +
 	"slot_leaps\x18\xf1\x06 \x03(\v2\x11.unidose.SlotLeapR\tslotLeaps\x12\x17\n" +
 	"\agone_ms\x187 \x01(\x03R\x06goneMs\x124\n" +
@@ -4519,21 +4528,22 @@ var file_state_proto_goTypes = []any{
 	(*Timekeeping)(nil),    // 34: unidose.Timekeeping
 	(*Cohorts)(nil),        // 35: unidose.Cohorts
 	(*Eras)(nil),           // 36: unidose.Eras
-	(*Unexported)(nil),     // 37: unidose.Unexported
-	(*FormerlyAgreed)(nil), // 38: unidose.FormerlyAgreed
-	(*Tenancy)(nil),        // 39: unidose.Tenancy
-	(*TrailState)(nil),     // 40: unidose.TrailState
-	(*Lineage)(nil),        // 41: unidose.Lineage
-	(*RollCall)(nil),       // 42: unidose.RollCall
-	(*Fence)(nil),          // 43: unidose.Fence
-	(*Replay)(nil),         // 44: unidose.Replay
-	(*Incident)(nil),       // 45: unidose.Incident
-	(*HoldCalls)(nil),      // 46: unidose.HoldCalls
-	(*Abilities)(nil),      // 47: unidose.Abilities
-	(*Resolve)(nil),        // 48: unidose.Resolve
-	(*Signature)(nil),      // 49: unidose.Signature
-	(*Seat)(nil),           // 50: unidose.Seat
-	(*Consent)(nil),        // 51: unidose.Consent
+	(*Horizon)(nil),        // 37: unidose.Horizon
+	(*Unexported)(nil),     // 38: unidose.Unexported
+	(*FormerlyAgreed)(nil), // 39: unidose.FormerlyAgreed
+	(*Tenancy)(nil),        // 40: unidose.Tenancy
+	(*TrailState)(nil),     // 41: unidose.TrailState
+	(*Lineage)(nil),        // 42: unidose.Lineage
+	(*RollCall)(nil),       // 43: unidose.RollCall
+	(*Fence)(nil),          // 44: unidose.Fence
+	(*Replay)(nil),         // 45: unidose.Replay
+	(*Incident)(nil),       // 46: unidose.Incident
+	(*HoldCalls)(nil),      // 47: unidose.HoldCalls
+	(*Abilities)(nil),      // 48: unidose.Abilities
+	(*Resolve)(nil),        // 49: unidose.Resolve
+	(*Signature)(nil),      // 50: unidose.Signature
+	(*Seat)(nil),           // 51: unidose.Seat
+	(*Consent)(nil),        // 52: unidose.Consent
 }
 var file_state_proto_depIdxs = []int32{
 	32, // 0: unidose.EngineState.version:type_name -> unidose.CellVersion
@@ -4541,59 +4551,60 @@ var file_state_proto_depIdxs = []int32{
 	34, // 2: unidose.EngineState.timekeeping:type_name -> unidose.Timekeeping
 	35, // 3: unidose.EngineState.cohorts:type_name -> unidose.Cohorts
 	36, // 4: unidose.EngineState.eras:type_name -> unidose.Eras
-	4,  // 5: unidose.EngineState.slot_leaps:type_name -> unidose.SlotLeap
-	37, // 6: unidose.EngineState.unexported:type_name -> unidose.Unexported
-	38, // 7: unidose.EngineState.formerly_agreed:type_name -> unidose.FormerlyAgreed
-	9,  // 8: unidose.EngineState.epochs:type_name -> unidose.Epoch
-	5,  // 9: unidose.EngineState.switchover:type_name -> unidose.Switchover
-	16, // 10: unidose.EngineState.tasks:type_name -> unidose.Task
-	39, // 11: unidose.EngineState.tenants:type_name -> unidose.Tenancy
-	40, // 12: unidose.EngineState.trail:type_name -> unidose.TrailState
-	41, // 13: unidose.EngineState.lineage:type_name -> unidose.Lineage
-	42, // 14: unidose.EngineState.roll_call:type_name -> unidose.RollCall
-	43, // 15: unidose.EngineState.fence:type_name -> unidose.Fence
-	44, // 16: unidose.EngineState.replay:type_name -> unidose.Replay
-	16, // 17: unidose.EngineState.vacated:type_name -> unidose.Task
-	45, // 18: unidose.EngineState.incidents:type_name -> unidose.Incident
-	7,  // 19: unidose.EngineState.parking:type_name -> unidose.Parking
-	6,  // 20: unidose.EngineState.ends:type_name -> unidose.Ends
-	46, // 21: unidose.EngineState.holds:type_name -> unidose.HoldCalls
-	8,  // 22: unidose.Parking.queues:type_name -> unidose.ParkedQueue
-	47, // 23: unidose.Epoch.abilities:type_name -> unidose.Abilities
-	14, // 24: unidose.Epoch.health:type_name -> unidose.SystemHealth
-	10, // 25: unidose.Epoch.whereabouts:type_name -> unidose.Whereabouts
-	13, // 26: unidose.Whereabouts.former:type_name -> unidose.FormerAddress
-	11, // 27: unidose.Whereabouts.earlier:type_name -> unidose.AnsweredCall
-	15, // 28: unidose.SystemHealth.refused:type_name -> unidose.RefusedTenant
-	24, // 29: unidose.Task.calls:type_name -> unidose.Call
-	48, // 30: unidose.Task.resolutions:type_name -> unidose.Resolve
-	23, // 31: unidose.Task.settled:type_name -> unidose.Settled
-	30, // 32: unidose.Task.placed_round:type_name -> unidose.Round
-	30, // 33: unidose.Task.unplaced_round:type_name -> unidose.Round
-	20, // 34: unidose.Task.waits:type_name -> unidose.Wait
-	19, // 35: unidose.Task.resends:type_name -> unidose.Sending
-	49, // 36: unidose.Task.cancellation:type_name -> unidose.Signature
-	18, // 37: unidose.Task.overriding:type_name -> unidose.Overriding
-	17, // 38: unidose.Task.name_entry:type_name -> unidose.NameEntry
-	50, // 39: unidose.Task.ran_at:type_name -> unidose.Seat
-	19, // 40: unidose.NameEntry.rivals:type_name -> unidose.Sending
-	49, // 41: unidose.Overriding.signature:type_name -> unidose.Signature
-	51, // 42: unidose.Overriding.consents:type_name -> unidose.Consent
-	0,  // 43: unidose.Wait.cause:type_name -> unidose.Wait.Cause
-	22, // 44: unidose.History.entries:type_name -> unidose.HistoryEntry
-	1,  // 45: unidose.Call.stage:type_name -> unidose.Call.Stage
-	25, // 46: unidose.Call.binding:type_name -> unidose.Binding
-	26, // 47: unidose.Binding.follow_up:type_name -> unidose.FollowUp
-	12, // 48: unidose.Binding.recipient:type_name -> unidose.Recipient
-	29, // 49: unidose.LogHead.marker:type_name -> unidose.Marker
-	29, // 50: unidose.LogHead.inherited:type_name -> unidose.Marker
-	27, // 51: unidose.LogFrame.head:type_name -> unidose.LogHead
-	31, // 52: unidose.LogFrame.entries:type_name -> unidose.LogFrame.Entry
-	53, // [53:53] is the sub-list for method output_type
-	53, // [53:53] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	37, // 5: unidose.EngineState.horizon:type_name -> unidose.Horizon
+	4,  // 6: unidose.EngineState.slot_leaps:type_name -> unidose.SlotLeap
+	38, // 7: unidose.EngineState.unexported:type_name -> unidose.Unexported
+	39, // 8: unidose.EngineState.formerly_agreed:type_name -> unidose.FormerlyAgreed
+	9,  // 9: unidose.EngineState.epochs:type_name -> unidose.Epoch
+	5,  // 10: unidose.EngineState.switchover:type_name -> unidose.Switchover
+	16, // 11: unidose.EngineState.tasks:type_name -> unidose.Task
+	40, // 12: unidose.EngineState.tenants:type_name -> unidose.Tenancy
+	41, // 13: unidose.EngineState.trail:type_name -> unidose.TrailState
+	42, // 14: unidose.EngineState.lineage:type_name -> unidose.Lineage
+	43, // 15: unidose.EngineState.roll_call:type_name -> unidose.RollCall
+	44, // 16: unidose.EngineState.fence:type_name -> unidose.Fence
+	45, // 17: unidose.EngineState.replay:type_name -> unidose.Replay
+	16, // 18: unidose.EngineState.vacated:type_name -> unidose.Task
+	46, // 19: unidose.EngineState.incidents:type_name -> unidose.Incident
+	7,  // 20: unidose.EngineState.parking:type_name -> unidose.Parking
+	6,  // 21: unidose.EngineState.ends:type_name -> unidose.Ends
+	47, // 22: unidose.EngineState.holds:type_name -> unidose.HoldCalls
+	8,  // 23: unidose.Parking.queues:type_name -> unidose.ParkedQueue
+	48, // 24: unidose.Epoch.abilities:type_name -> unidose.Abilities
+	14, // 25: unidose.Epoch.health:type_name -> unidose.SystemHealth
+	10, // 26: unidose.Epoch.whereabouts:type_name -> unidose.Whereabouts
+	13, // 27: unidose.Whereabouts.former:type_name -> unidose.FormerAddress
+	11, // 28: unidose.Whereabouts.earlier:type_name -> unidose.AnsweredCall
+	15, // 29: unidose.SystemHealth.refused:type_name -> unidose.RefusedTenant
+	24, // 30: unidose.Task.calls:type_name -> unidose.Call
+	49, // 31: unidose.Task.resolutions:type_name -> unidose.Resolve
+	23, // 32: unidose.Task.settled:type_name -> unidose.Settled
+	30, // 33: unidose.Task.placed_round:type_name -> unidose.Round
+	30, // 34: unidose.Task.unplaced_round:type_name -> unidose.Round
+	20, // 35: unidose.Task.waits:type_name -> unidose.Wait
+	19, // 36: unidose.Task.resends:type_name -> unidose.Sending
+	50, // 37: unidose.Task.cancellation:type_name -> unidose.Signature
+	18, // 38: unidose.Task.overriding:type_name -> unidose.Overriding
+	17, // 39: unidose.Task.name_entry:type_name -> unidose.NameEntry
+	51, // 40: unidose.Task.ran_at:type_name -> unidose.Seat
+	19, // 41: unidose.NameEntry.rivals:type_name -> unidose.Sending
+	50, // 42: unidose.Overriding.signature:type_name -> unidose.Signature
+	52, // 43: unidose.Overriding.consents:type_name -> unidose.Consent
+	0,  // 44: unidose.Wait.cause:type_name -> unidose.Wait.Cause
+	22, // 45: unidose.History.entries:type_name -> unidose.HistoryEntry
+	1,  // 46: unidose.Call.stage:type_name -> unidose.Call.Stage
+	25, // 47: unidose.Call.binding:type_name -> unidose.Binding
+	26, // 48: unidose.Binding.follow_up:type_name -> unidose.FollowUp
+	12, // 49: unidose.Binding.recipient:type_name -> unidose.Recipient
+	29, // 50: unidose.LogHead.marker:type_name -> unidose.Marker
+	29, // 51: unidose.LogHead.inherited:type_name -> unidose.Marker
+	27, // 52: unidose.LogFrame.head:type_name -> unidose.LogHead
+	31, // 53: unidose.LogFrame.entries:type_name -> unidose.LogFrame.Entry
+	54, // [54:54] is the sub-list for method output_type
+	54, // [54:54] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_state_proto_init() }
@@ -4603,6 +4614,7 @@ func file_state_proto_init() {
 	}
 	file_clock_proto_init()
 	file_expiry_proto_init()
+	file_horizon_proto_init()
 	file_incident_proto_init()
 	file_log_proto_init()
 	file_placement_proto_init()

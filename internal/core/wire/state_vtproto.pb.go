@@ -205,6 +205,9 @@ func (this *EngineState) EqualVT(that *EngineState) bool {
 	if this.LastAdmission != that.LastAdmission {
 		return false
 	}
+	if !this.Horizon.EqualVT(that.Horizon) {
+		return false
+	}
 	if this.FoundRoundsPpm != that.FoundRoundsPpm {
 		return false
 	}
@@ -2030,6 +2033,18 @@ func (m *EngineState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x8
 		i--
 		dAtA[i] = 0xa8
+	}
+	if m.Horizon != nil {
+		size, err := m.Horizon.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xe2
 	}
 	if m.LastAdmission != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastAdmission))
@@ -5391,6 +5406,10 @@ func (m *EngineState) SizeVT() (n int) {
 	if m.LastAdmission != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastAdmission))
 	}
+	if m.Horizon != nil {
+		l = m.Horizon.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if m.FoundRoundsPpm != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FoundRoundsPpm))
 	}
@@ -7684,6 +7703,42 @@ func (m *EngineState) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 124:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Horizon", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Horizon == nil {
+				m.Horizon = &Horizon{}
+			}
+			if err := m.Horizon.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 133:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FoundRoundsPpm", wireType)

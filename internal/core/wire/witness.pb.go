@@ -472,8 +472,8 @@ type Fence struct {
 	Admission uint64 `protobuf:"varint,530,opt,name=admission,proto3" json:"admission,omitempty"`
 	// The last slot that it had filled.
 	Slot uint64 `protobuf:"varint,880,opt,name=slot,proto3" json:"slot,omitempty"`
-	// Unless zero, the ticks that it had counted, and one more.
-	NextTick      uint64 `protobuf:"varint,1010,opt,name=next_tick,json=nextTick,proto3" json:"next_tick,omitempty"`
+	// Only in the act, and unless zero: when the operator says that the forgotten history ended.
+	LostAtMs      int64 `protobuf:"varint,120,opt,name=lost_at_ms,json=lostAtMs,proto3" json:"lost_at_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -571,9 +571,9 @@ func (x *Fence) GetSlot() uint64 {
 	return 0
 }
 
-func (x *Fence) GetNextTick() uint64 {
+func (x *Fence) GetLostAtMs() int64 {
 	if x != nil {
-		return x.NextTick
+		return x.LostAtMs
 	}
 	return 0
 }
@@ -672,7 +672,7 @@ const file_witness_proto_rawDesc = "" +
 	"until_tick\x18\x03 \x01(\x04R\tuntilTick\x12&\n" +
 	"\x0funtil_all_ticks\x18\x04 \x01(\x04R\runtilAllTicks\x12\x1f\n" +
 	"\vawaits_shim\x18\x05 \x01(\bR\n" +
-	"awaitsShim\"\xd6\x02\n" +
+	"awaitsShim\"\xde\x02\n" +
 	"\x05Fence\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x124\n" +
 	"\vtestimonies\x18\x02 \x03(\v2\x12.unidose.TestimonyR\vtestimonies\x12#\n" +
@@ -683,7 +683,8 @@ const file_witness_proto_rawDesc = "" +
 	"\adespite\x18\a \x03(\tR\adespite\x12\x1d\n" +
 	"\tadmission\x18\x92\x04 \x01(\x04R\tadmission\x12\x13\n" +
 	"\x04slot\x18\xf0\x06 \x01(\x04R\x04slot\x12\x1c\n" +
-	"\tnext_tick\x18\xf2\a \x01(\x04R\bnextTick\"R\n" +
+	"\n" +
+	"lost_at_ms\x18x \x01(\x03R\blostAtMsJ\x06\b\xf2\a\x10\xf3\a\"R\n" +
 	"\x06Memory\x12\x1e\n" +
 	"\n" +
 	"deployment\x18\x01 \x01(\tR\n" +

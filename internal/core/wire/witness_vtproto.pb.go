@@ -235,13 +235,13 @@ func (this *Fence) EqualVT(that *Fence) bool {
 			return false
 		}
 	}
+	if this.LostAtMs != that.LostAtMs {
+		return false
+	}
 	if this.Admission != that.Admission {
 		return false
 	}
 	if this.Slot != that.Slot {
-		return false
-	}
-	if this.NextTick != that.NextTick {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -653,13 +653,6 @@ func (m *Fence) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.NextTick != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextTick))
-		i--
-		dAtA[i] = 0x3f
-		i--
-		dAtA[i] = 0x90
-	}
 	if m.Slot != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Slot))
 		i--
@@ -673,6 +666,13 @@ func (m *Fence) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x21
 		i--
 		dAtA[i] = 0x90
+	}
+	if m.LostAtMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LostAtMs))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc0
 	}
 	if len(m.Despite) > 0 {
 		for iNdEx := len(m.Despite) - 1; iNdEx >= 0; iNdEx-- {
@@ -976,14 +976,14 @@ func (m *Fence) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.LostAtMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LostAtMs))
+	}
 	if m.Admission != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Admission))
 	}
 	if m.Slot != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Slot))
-	}
-	if m.NextTick != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.NextTick))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2060,6 +2060,25 @@ func (m *Fence) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Despite = append(m.Despite, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostAtMs", wireType)
+			}
+			m.LostAtMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LostAtMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 530:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Admission", wireType)
@@ -2094,25 +2113,6 @@ func (m *Fence) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Slot |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 1010:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field NextTick", wireType)
-			}
-			m.NextTick = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.NextTick |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

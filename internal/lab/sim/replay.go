@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -14,6 +15,7 @@ import (
 
 	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/outside"
 	listing "larchfield.example/unidose/internal/core/record"
 	"larchfield.example/unidose/internal/core/replica"
 	"larchfield.example/unidose/internal/core/wire"
@@ -26,22 +28,46 @@ var errDeclined = errors.New("the cell declined")
 
 // demandUnfenced follows the runbook with the real command: it restarts the systems, copies their
 // logs and replays them. The command may die at any step, and is then run again.
-func (c *cell) demandUnfenced() {
+func (c *cell) demandUnfenced() { c.demandUnfencedWith(nil) }
+
+// demandUnfencedWith has only so many lines of each system's log, unless that is nil.
+// The operator then goes on despite every sign, and has nothing but the horizon.
+func (c *cell) demandUnfencedWith(lines map[*system]int) {
 	w := c.w
 	w.demandRaise()
-	logs, files := map[string][]io.ReaderAt{}, map[string]operator.FileHistory{}
-	var despite []string // A call may have been lost just where its log was rotated, and this operator knows that no file is missing.
+	w.demandNo(func() string {
+		if c.count(func(r *replicaNode) bool { return r.up && r.status().Marking }) > 0 {
+			return "the logs are not marked"
+		}
+		return ""
+	})
+	replay := operator.Replay{
+		App: w.load.App, Cell: c.name, Configured: w.directory, Logs: map[string][]io.ReaderAt{}, Settling: map[string]bool{},
+		Why: "restored", Say: w.logf, Random: w.random.Uint64, Serial: true,
+	}
 	for _, s := range w.systems {
 		s.crash()
 		s.start()
-		rotated := w.random.IntN(len(s.log) + 1)
+		log := s.log
+		if lines != nil {
+			log = log[:lines[s]]
+		}
+		rotated := w.random.IntN(len(log) + 1)
 		for _, in := range s.instances {
-			logs[in.label], despite = s.rotatedLog(in, rotated), append(despite, in.label+":2")
+			replay.Logs[in.label], replay.Settling[in.label] = s.rotatedLog(log, in, rotated), s.spec.Settle && w.isCalled(in)
+			// A call may have been lost just where its log was rotated, and this operator knows that no file is missing.
+			replay.Despite = append(replay.Despite, in.label+":2")
 		}
 	}
-	var wholeSince time.Time // The operator says how far back the logs go only when the command asks.
+	patience := w.recoveryLimit()
+	if lines != nil || w.setup.ahead < patience/4 {
+		patience += w.setup.ahead
+		w.reached["horizon waited out"]++
+	} else {
+		replay.LostAt = dawn // Whole logs need no horizon, which would be most of the run.
+	}
 	pending, running := "the fence is not lifted", false
-	w.demandNo(func() string {
+	lifted := w.until(patience, func() bool {
 		c.fencedUntil = w.clock().Add(max(0, c.time.lead))
 		if !running && pending != "" {
 			running = true
@@ -49,24 +75,9 @@ func (c *cell) demandUnfenced() {
 			if w.chance(0.3) {
 				w.after(w.spread(ms, 500*ms), func() { run.dead = true })
 			}
-			w.runMover(run, "", func(mover.Mover) error {
-				return operator.Replay{
-					App: w.load.App, Cells: run, Cell: c.name, Configured: w.directory, Logs: logs, Files: files, Settle: w.settleDirectly, Despite: despite, WholeSince: wholeSince,
-					Why: "restored", Say: w.logf, Random: w.random.Uint64, Serial: true,
-				}.Run(context.Background())
-			}, func(err error) {
-				if label := w.unprovablyIdle(err); label != "" && !files[label].Open {
-					files[label] = operator.FileHistory{Open: true}
-				} else if wholeSince.IsZero() && asksHowFarBack(err) {
-					// These logs have never been cut, however late their first lines are.
-					wholeSince = dawn
-					for _, s := range w.systems {
-						for _, in := range s.instances {
-							despite = append(despite, in.label)
-						}
-					}
-					w.reached["old task replayed on the operator's word"]++
-				} else if err != nil && !errors.Is(err, errMoverDied) && !errors.Is(err, errDeclined) && c.furthest().Fence() != nil {
+			replay.Cells = run
+			w.runMover(run, "", func(mover.Mover) error { return replay.Run(context.Background()) }, func(err error) {
+				if !w.answerRefusal(&replay, err, lines != nil) && c.furthest().Fence() != nil {
 					w.fail("the replay was refused: %v", err)
 				}
 				w.after(time.Second, func() { // A last step of one that died has taken effect by then, or never will.
@@ -76,33 +87,43 @@ func (c *cell) demandUnfenced() {
 				})
 			})
 		}
-		return pending
+		return pending == ""
 	})
+	if !lifted {
+		w.fail("no progress: %s", pending)
+	}
 	w.reached["action logs replayed"]++
 	c.restored = false // The same loss must not fence it again.
 }
 
-// settleDirectly is an operator.Settler.
-func (w *world) settleDirectly(_ context.Context, label, call string) (performed bool, err error) {
-	for _, s := range w.systems {
-		if s.spec.Settle && slices.ContainsFunc(s.instances, func(in *instance) bool { return in.label == label }) {
-			answer, _, err := s.model.Settle(call)
-			return !answer.Void && s.instanceCalled(call).label == label, err
-		}
-	}
-	return false, operator.ErrNoSettle
+// isCalled is false for an instance that is retired, or not yet in the configuration.
+func (w *world) isCalled(in *instance) bool {
+	return w.directory == nil || slices.ContainsFunc(w.directory.List, func(listed *wire.Instance) bool {
+		return listed.Label() == in.label && (listed.Rest || len(listed.Tenants) > 0)
+	})
 }
 
-// unprovablyIdle labels an instance that lacks settle, if the copy of its empty log was refused. Only its own file will do.
-func (w *world) unprovablyIdle(err error) string {
-	for _, s := range w.systems {
-		for _, in := range s.instances {
-			if !s.spec.Settle && strings.Contains(fmt.Sprint(err), "\n"+in.label+":empty") {
-				return in.label
+// answerRefusal gives the operator's word where the command may ask for it. It reports false for any other refusal.
+func (w *world) answerRefusal(replay *operator.Replay, err error, isReckless bool) bool {
+	if err == nil || errors.Is(err, errMoverDied) || errors.Is(err, errDeclined) {
+		return true
+	}
+	given := len(replay.Despite)
+	if errors.Is(err, operator.ErrNotWhole) {
+		for _, sign := range strings.Split(err.Error(), "\n")[1:] {
+			// Nothing but a person can show that an empty log's instance was idle.
+			if name, _, _ := strings.Cut(sign, ": "); isReckless || strings.HasSuffix(name, ":empty") {
+				replay.Despite = append(replay.Despite, name)
 			}
 		}
 	}
-	return ""
+	if replay.WholeSince.IsZero() && asksHowFarBack(err) {
+		// These logs have never been cut at their starts, however late their first lines are.
+		replay.WholeSince, replay.Despite = dawn, slices.AppendSeq(replay.Despite, maps.Keys(replay.Logs))
+		slices.Sort(replay.Despite)
+		w.reached["old task replayed on the operator's word"]++
+	}
+	return len(replay.Despite) > given
 }
 
 // asksHowFarBack reports whether a replay was refused for a task that is older than retention.
@@ -114,9 +135,9 @@ func asksHowFarBack(err error) bool {
 func isFenced(r *replicaNode) bool { return !r.up || r.status().Fence != nil }
 
 // rotatedLog returns an instance's action log, as two files.
-func (s *system) rotatedLog(in *instance, rotated int) []io.ReaderAt {
+func (s *system) rotatedLog(log []outside.Action, in *instance, rotated int) []io.ReaderAt {
 	var files [2]bytes.Buffer
-	for i, action := range s.log {
+	for i, action := range log {
 		if s.instanceCalled(action.Call) != in {
 			continue
 		}

@@ -17,10 +17,14 @@ import (
 // back on old or blank disks. Unless all five are blank, at least one shim keeps its memory. So the
 // cell must be fenced. Once the operator has replayed the action logs it must serve again, and have every task
 // that acted. All are then resent, and no call may ever have gone out twice.
+//
+// In some, the logs lack the whole lost time, and the operator goes on all the same. No task may then act twice.
 
 // drawRestore has its own source of chance, so other runs are not changed by it.
 func (s *setup) drawRestore(seed uint64) {
-	s.restore = rand.New(rand.NewPCG(seed, 50)).IntN(6) == 0 && s.cells == 1 && !s.minority
+	random := rand.New(rand.NewPCG(seed, 50))
+	s.restore = random.IntN(6) == 0 && s.cells == 1 && !s.minority
+	s.shortLogs = random.IntN(4) == 0
 }
 
 // A restoration is how a cell loses its past.
@@ -35,6 +39,8 @@ type restoration struct {
 	// late says that the shims come too late for the roll call. The cell can't tell, and
 	// may give wrong answers until they do. They must still forward nothing for it.
 	late bool
+	// lines has how much of each log the operator will give, or is nil for all.
+	lines map[*system]int
 }
 
 // restoreWhole takes the place of finish.
@@ -45,6 +51,9 @@ func (w *world) restoreWhole() {
 	w.healAll()
 	r := w.planRestoration()
 	w.demandRaise()
+	if w.setup.shortLogs && !w.load.Undated {
+		r.cutLogs()
+	}
 	r.makeHistoryToLose()
 	struckUS := w.clock().UnixMicro()
 	seen := r.strike()
@@ -59,6 +68,11 @@ func (w *world) restoreWhole() {
 	r.liftFence()
 	before := slices.Clone(w.jobs)
 	w.resendAll()
+	if r.lines != nil {
+		w.run(w.setup.deadline + 5*time.Second)
+		w.checkNoTaskActedTwice()
+		return
+	}
 	first := len(w.jobs)
 	w.demandService(w.unrest, nil)
 	w.demandAgreement()
@@ -108,6 +122,20 @@ func (w *world) planRestoration() *restoration {
 func (w *world) placeSome() {
 	for range 1 + w.random.IntN(10) {
 		w.after(w.between(0, 200*ms), func() { w.place(w.drawJob()) })
+	}
+}
+
+// cutLogs notes where the logs will end, and then places tasks that are dated nearly as far ahead as they may be.
+func (r *restoration) cutLogs() {
+	w := r.cell.w
+	r.lines = map[*system]int{}
+	for _, s := range w.systems {
+		r.lines[s] = len(s.log)
+	}
+	for range 5 {
+		fast := w.occasion()
+		fast.Now = fast.Now.Add(w.between(w.setup.ahead/2, w.setup.ahead))
+		w.place(w.newJob(w.load.Draw(fast)))
 	}
 }
 
@@ -274,7 +302,7 @@ func (r *restoration) liftFence() {
 	if len(w.forwarded) > forwards {
 		w.fail("%d calls went out for a fenced cell", len(w.forwarded)-forwards)
 	}
-	c.demandUnfenced()
+	c.demandUnfencedWith(r.lines)
 }
 
 // checkNothingTwice goes by the task, whatever id its calls had in either history.
@@ -295,6 +323,33 @@ func (w *world) checkNothingTwice(failuresHold bool) {
 			w.fail("a client was told that %s had failed, and it changed something outside", task)
 		}
 	}
+}
+
+// checkNoTaskActedTwice is for a replay of short logs. A call that follows an act may then be made again, but no act.
+func (w *world) checkNoTaskActedTwice() {
+	w.reached["resent after a replay of short logs"]++
+	performedAs := map[string]string{}
+	for _, s := range w.systems {
+		for _, action := range s.log {
+			if action.Reply == nil || !w.isFirstAct(action.Call) {
+				continue
+			}
+			call := logicalCall(action.Call)
+			if id := performedAs[call]; id != "" && id != action.Call { // A proxy may repeat one attempt.
+				w.fail("%s performed %s twice, since the logs lacked it", s, call)
+			}
+			performedAs[call] = action.Call
+		}
+	}
+}
+
+// isFirstAct reports whether the call changes something, and follows no other that does.
+func (w *world) isFirstAct(call string) bool {
+	spec := w.calls()[w.callOf(call)]
+	if spec.Harmless {
+		return false
+	}
+	return !slices.ContainsFunc(w.calls(), func(before engine.CallSpec) bool { return before.Name == spec.Follows && !before.Harmless })
 }
 
 func (w *world) wasToldFailed(tenant, id string) bool {

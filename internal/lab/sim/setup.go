@@ -68,6 +68,8 @@ type setup struct {
 	healThreeFirst bool
 	// restore ends the run with a cell that is restored whole.
 	restore bool
+	// shortLogs has that cell replay action logs that lack the lost time.
+	shortLogs bool
 	// outage keeps a deferrable system away for most of the storm, and before a restore.
 	outage bool
 	// reassigning has an admin deal the tenants to the instances again and again.

@@ -107,7 +107,7 @@ type Replica struct {
 }
 
 func read(core *replica.Replica, latest *config.Deployment, cell *config.Cell, systems []*config.System) *Report {
-	status, contacts, engine := core.Status(), core.Contacts(), core.Engine()
+	status, contacts, engine := core.Status().Shown(), core.Contacts(), core.Engine()
 	v := &Report{
 		Name: cell.Replicas[core.ID-1].Name, Cell: cell.Name,
 		Role: status.Role, Serving: status.Serving, Halt: status.Halt, Fence: DescribeFence(status.Fence), Crawling: status.Crawling, Stuck: status.Stuck,

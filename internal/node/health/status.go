@@ -27,7 +27,7 @@ type Status struct {
 // ReadStatus must be called on the core's loop.
 func ReadStatus(core *replica.Replica) Status {
 	e := core.Engine()
-	return Status{core.Status(), e.InFlight() + e.Parked(), e.InDoubt(), e.OpenIncidents(), core.SyncTime(), e.Holdups(), e.Failing(), backupAgeMS(e), core.Versions(), e.OldestInUse()}
+	return Status{core.Status().Shown(), e.InFlight() + e.Parked(), e.InDoubt(), e.OpenIncidents(), core.SyncTime(), e.Holdups(), e.Failing(), backupAgeMS(e), core.Versions(), e.OldestInUse()}
 }
 
 func backupAgeMS(e *engine.Engine) *int64 {

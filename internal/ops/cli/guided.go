@@ -62,7 +62,7 @@ func (g *guide) attest(ctx context.Context, logFile string, patience time.Durati
 	if err := g.await(ctx, restart, "restarted"); err != nil {
 		return nil, err
 	}
-	stale := stampOf(logFile)
+	stale := stateOf(logFile)
 	// Another redelivery would outdate the list.
 	if !slices.ContainsFunc(doubts, func(doubt onceclient.Doubt) bool { return doubt.Redeliveries > 0 }) {
 		g.release()
@@ -72,13 +72,13 @@ func (g *guide) attest(ctx context.Context, logFile string, patience time.Durati
 }
 
 // awaitCopy does not take the person's word for a copy that has left the file as it was at the restart.
-func (g *guide) awaitCopy(ctx context.Context, logFile string, stale fileStamp) error {
+func (g *guide) awaitCopy(ctx context.Context, logFile string, stale fileState) error {
 	step := fmt.Sprintf("\n2. NOW copy its whole action log to %s. An earlier copy does not count.", logFile)
 	for range maxCopies {
 		if err := g.await(ctx, step, "copied"); err != nil {
 			return err
 		}
-		if stampOf(logFile) != stale || g.isStandinsOwn(logFile) {
+		if !stateOf(logFile).isAsIt(stale) || g.isStandinsOwn(logFile) {
 			return nil
 		}
 		g.cmd.PrintErrln("\nThat file has not been written since the restart, so the copy may have failed.\nIf you have checked that it is the same as the system's own, touch it.")

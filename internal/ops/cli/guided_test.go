@@ -24,7 +24,11 @@ func TestAGuideTakesNoFileThatIsAsItWasAtTheRestart(t *testing.T) {
 		"the same bytes were copied": {func(path string) error {
 			return errors.Join(os.WriteFile(path+".new", []byte("line"), 0o600), os.Rename(path+".new", path))
 		}, true},
-		"more was copied over it": {func(path string) error { return os.WriteFile(path, []byte("two lines"), 0o600) }, true},
+		"more was copied over it":   {func(path string) error { return os.WriteFile(path, []byte("two lines"), 0o600) }, true},
+		"only its mode was changed": {func(path string) error { return os.Chmod(path, 0o640) }, false},
+		"it was renamed and put back": {func(path string) error {
+			return errors.Join(os.Rename(path, path+".old"), os.Rename(path+".old", path))
+		}, false},
 		"the copy has stalled": {func(path string) error {
 			file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
 			t.Cleanup(func() { file.Close() })
@@ -33,7 +37,7 @@ func TestAGuideTakesNoFileThatIsAsItWasAtTheRestart(t *testing.T) {
 	} {
 		path := filepath.Join(t.TempDir(), "cabinet.jsonl")
 		written := os.WriteFile(path, []byte("line"), 0o600)
-		stale := stampOf(path)
+		stale := stateOf(path)
 		if err := errors.Join(written, c.copy(path)); err != nil {
 			t.Fatal(err)
 		}

@@ -1,32 +1,22 @@
 package cli
 
-import (
-	"io/fs"
-	"time"
+import "os"
 
-	"golang.org/x/sys/unix"
+// A fileState tells whether a file has been written or replaced. A rename or a change of mode does neither.
+type fileState struct{ os.FileInfo }
 
-	"larchfield.example/unidose/internal/ops/operator"
-	"larchfield.example/unidose/internal/sys/durable"
-)
-
-// A fileStamp differs after any write to a file or replacement of it, even one that keeps its bytes and its date.
-type fileStamp struct {
-	inode   uint64
-	size    int64
-	changed unix.Timespec
+// stateOf returns the zero value for a file that is not there.
+func stateOf(path string) fileState {
+	info, _ := os.Stat(path)
+	return fileState{info}
 }
 
-// stampOf returns the zero value for a file that is not there.
-func stampOf(path string) fileStamp {
-	var stat unix.Stat_t
-	if unix.Stat(path, &stat) != nil {
-		return fileStamp{}
+func (s fileState) isAsIt(was fileState) bool {
+	if s.FileInfo == nil || was.FileInfo == nil {
+		return s == was
 	}
-	return fileStamp{stat.Ino, stat.Size, stat.Ctim}
-}
-
-func historyOf(path string, info fs.FileInfo) operator.FileHistory {
-	stamp := stampOf(path)
-	return operator.FileHistory{Open: isBeingWritten(path), Created: durable.CreatedAt(path), Written: info.ModTime(), Changed: time.Unix(stamp.changed.Unix())}
+	if !os.SameFile(s.FileInfo, was.FileInfo) {
+		return false
+	}
+	return s.Size() == was.Size() && s.ModTime().Equal(was.ModTime())
 }

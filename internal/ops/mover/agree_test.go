@@ -51,7 +51,7 @@ func (d *busyDeployment) serve(id string) {
 }
 
 func (d *busyDeployment) tryUnfence(name string, say func(string, ...any)) error {
-	r := operator.Replay{App: pharmacy.Definition, Cells: d, Cell: name, Logs: map[string][]io.ReaderAt{}, WholeSince: d.wholeSince, Say: say, Random: d.random.Uint64, Serial: true}
+	r := operator.Replay{App: pharmacy.Definition, Cells: d, Cell: name, Logs: map[string][]io.ReaderAt{}, Despite: d.idleSigns(), WholeSince: d.wholeSince, Say: say, LostAt: longAgo, Random: d.random.Uint64, Serial: true}
 	for system := range replies {
 		r.Logs[system] = []io.ReaderAt{strings.NewReader(d.logs[system])}
 	}

@@ -60,7 +60,7 @@ func resumeAfterAMove(t *testing.T, hospitals []string, systems ...string) lostM
 var everySystem = []string{"formulary", "cabinet", "register", "billing"}
 
 func (d lostMove) replay(cell string) error {
-	r := operator.Replay{App: pharmacy.Definition, Cells: d, Cell: cell, Logs: map[string][]io.ReaderAt{}, Say: d.t.Logf, Random: d.random.Uint64, Serial: true}
+	r := operator.Replay{App: pharmacy.Definition, Cells: d, Cell: cell, Logs: map[string][]io.ReaderAt{}, Despite: d.idleSigns(), Say: d.t.Logf, LostAt: longAgo, Random: d.random.Uint64, Serial: true}
 	for system := range replies {
 		r.Logs[system] = []io.ReaderAt{strings.NewReader(d.logs[system])}
 	}

@@ -95,6 +95,7 @@ func (d deployment) lift(cell string, fence *wire.Fence) {
 		d.begin(cell, fence)
 	}
 	c := d.byName[cell]
+	fence.LostAtMs = 1
 	act := &wire.Act{Id: c.ActCount() + 1, Kind: &wire.Act_Unfence{Unfence: fence}}
 	if receipt := c.Commit(&wire.Command{Kind: &wire.Command_Act{Act: act}}); receipt.Refusal != engine.Accepted {
 		d.t.Fatalf("the fence was not lifted: %+v", receipt)

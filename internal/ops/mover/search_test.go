@@ -8,7 +8,6 @@ import (
 	"io"
 	"math/rand/v2"
 	"slices"
-	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -156,10 +155,8 @@ func (d *busyDeployment) restoreAndReplay(names ...string) {
 	}
 	for tries := 1; len(names) > 0; tries++ {
 		name := names[0]
-		r := operator.Replay{App: pharmacy.Definition, Cells: d, Cell: name, Logs: map[string][]io.ReaderAt{}, Say: d.t.Logf, Random: d.random.Uint64, Serial: true}
-		r.Settle = func(_ context.Context, system, call string) (bool, error) {
-			return strings.Contains(d.logs[system], strconv.Quote(call)), nil
-		}
+		r := operator.Replay{App: pharmacy.Definition, Cells: d, Cell: name, Logs: map[string][]io.ReaderAt{}, Say: d.t.Logf, LostAt: longAgo, Random: d.random.Uint64, Serial: true}
+		r.Despite = d.idleSigns()
 		for system := range replies {
 			r.Logs[system] = []io.ReaderAt{strings.NewReader(d.logs[system])}
 		}
@@ -324,4 +321,17 @@ func TestOrdersInFlightOrParkedAreDispensedAndBilledOnceThroughMovesAndRestores(
 			})
 		}
 	}
+}
+
+// longAgo is a time of loss that leaves no horizon to wait for.
+var longAgo = time.Unix(1, 0)
+
+// idleSigns are the operator's word that each empty log is whole.
+func (d *busyDeployment) idleSigns() (signs []string) {
+	for system := range replies {
+		if d.logs[system] == "" {
+			signs = append(signs, system+":empty")
+		}
+	}
+	return signs
 }

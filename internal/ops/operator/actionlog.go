@@ -30,16 +30,19 @@ type extent struct {
 	length int32
 }
 
-// readActions calls visit with each line of a system's action log. Absence can lead to a second attempt, so a line
+// readActions calls visit with each line of a system's action log, but for the fences' marks. Absence can lead to a second attempt, so a line
 // that can't be read is an error, unless it is the last and may still be being written.
 // That one is returned as torn.
 func readActions(a *app.Definition, system string, log io.Reader, visit func(*outside.Action, extent) error) (torn []byte, err error) {
 	return studyActions(a, system, log, func(outside.Action) (nothing struct{}) { return }, func(action *outside.Action, at extent, _ *struct{}) error {
+		if callid.IsMark(action.Call) {
+			return nil
+		}
 		return visit(action, at)
 	})
 }
 
-// studyActions is readActions, but first shows each line to study, which runs for many at once.
+// studyActions is readActions with the marks. It first shows each line to study, which runs for many at once.
 func studyActions[T any](a *app.Definition, system string, log io.Reader, study func(outside.Action) T, visit func(*outside.Action, extent, *T) error) (torn []byte, err error) {
 	others := slices.DeleteFunc(a.Systems(), func(name string) bool { return name == system })
 	type line struct {

@@ -82,8 +82,6 @@ type cellSurvey struct {
 	firstInFlight uint64
 	// unplaced has those of them that have no position.
 	unplaced map[uint64]bool
-	// busy has their tenants.
-	busy map[string]bool
 	// brought has the hashes of the calls whose records came with a move, if it is fenced, and whether each is Complete.
 	brought map[uint64]bool
 }
@@ -174,14 +172,13 @@ func (s *survey) take(page onceclient.CallAttempts) {
 	if cell == nil {
 		cell = &cellSurvey{
 			takenUS: page.TakenUS, expiredUS: page.ExpiredUS, endedEpoch: page.EndedEpoch, fencedAt: page.FencedAt, fencedAdmission: page.FencedAdmission,
-			witnesses: page.Witnesses, windowUS: cmp.Or(page.WindowUS, page.TakenUS), brought: map[uint64]bool{}, busy: map[string]bool{},
+			witnesses: page.Witnesses, windowUS: cmp.Or(page.WindowUS, page.TakenUS), brought: map[uint64]bool{},
 			unfinished: map[uint64]bool{}, unplaced: map[uint64]bool{}, firstInFlight: math.MaxUint64, oldestSentUS: math.MaxInt64, newestAt: map[string]onceclient.CallAttempt{},
 		}
 		s.cells[page.Cell] = cell
 	}
 	cell.nowUS = max(cell.nowUS, page.NowUS)
 	for _, task := range page.Unfinished {
-		cell.busy[task.Tenant] = true
 		if cell.unfinished[hashOfTask(task.Tenant, task.ID)] = true; !task.Parked && task.Position != 0 {
 			cell.firstInFlight = min(cell.firstInFlight, task.Position)
 		}

@@ -11,10 +11,9 @@ import (
 	"larchfield.example/unidose/internal/core/engine"
 	et "larchfield.example/unidose/internal/core/engine/enginetest"
 	"larchfield.example/unidose/internal/core/wire"
-	"larchfield.example/unidose/internal/ops/operator"
 )
 
-func withoutTheCabinetsLines(r *operator.Replay) { r.Logs["cabinet"], r.Settle = file(), nil }
+var withoutTheCabinetsLines = all(giving("cabinet"), despite("cabinet:empty"))
 
 func TestReconcileFindsAReleaseThatAReplayWasNotShown(t *testing.T) {
 	w := newWard(t)

@@ -94,7 +94,6 @@ func (s *search) findLives() error {
 				s.checkReach(lines, act)
 			}
 			cell, position := callid.Origin(lines[acted].Call)
-			s.noteMayOwe(lines)
 			if last && !s.onWord[task] {
 				s.checkSeams(lines, lines[acted])
 				for _, name := range s.callsOwed(lines) {

@@ -61,7 +61,6 @@ func TestAReplayReadsTheLogOfAnInstanceThatOnlyAnotherCellCalls(t *testing.T) {
 	w.restore(backup)
 	r, boston := w.newReplay(), &wire.Instance{System: "cabinet", Name: "boston", Tenants: []string{et.Hospital}}
 	r.Cells, r.Neighbours, r.Logs["cabinet"] = besideB{replaying{ward: w}}, []*wire.Instance{boston}, file()
-	withoutSettle(&r)
 	wantRefusal := func(phrase string) {
 		if err := r.Run(t.Context()); !strings.Contains(fmt.Sprint(err), phrase) {
 			t.Fatalf("it ended with %v, and not with %q", err, phrase)
@@ -70,7 +69,7 @@ func TestAReplayReadsTheLogOfAnInstanceThatOnlyAnotherCellCalls(t *testing.T) {
 	wantRefusal("--log cabinet/boston=")
 	r.Logs["cabinet/boston"] = file(w.logs["cabinet"]...)
 	wantRefusal("does not call its instance cabinet/boston")
-	boston.Tenants = nil
+	boston.Tenants, r.Despite = nil, []string{"cabinet:empty"}
 	if err := r.Run(t.Context()); err != nil {
 		t.Fatal(err)
 	}

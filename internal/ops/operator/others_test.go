@@ -127,7 +127,7 @@ func TestAVoidWithAnEmptyReplyIsNoBill(t *testing.T) {
 	backup := w.Backup()
 	w.dispense("lost", "ann", et.Priced)
 	w.restore(backup)
-	w.unfence(func(r *operator.Replay) {
+	w.unfence(despite("billing:empty"), func(r *operator.Replay) {
 		r.Logs["billing"] = file(`{"call":"a:1:h1:lost:billing:1","void":true,"reply":{ }}` + "\n")
 	})
 	w.WantSent("billing", "lost")

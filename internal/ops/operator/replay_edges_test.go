@@ -68,7 +68,7 @@ func TestAForgottenOrderThatOnlyItsBillShowsIsAnIncidentAndKeepsItsID(t *testing
 	backup := w.Backup()
 	lost := w.dispense("lost", "ann", et.Priced)
 	w.restore(backup)
-	w.unfence(withoutTheCabinetsLines, func(r *operator.Replay) { r.Despite = []string{"a:1:h1:lost:billing:1"} })
+	w.unfence(withoutTheCabinetsLines, despite("a:1:h1:lost:billing:1"))
 	if receipt := w.Offer(lost); receipt.Refusal != engine.Taken || w.OpenIncidents() != 1 {
 		t.Errorf("a resend got %+v, and the incidents are %v", receipt, w.Incidents())
 	}

@@ -120,7 +120,7 @@ func TestCallsThatTheLogsLackAreMadeInTheirOrderUnderNewAttemptsAndOnlyOnceTheFe
 	}
 	w.restore(backup)
 	w.Open("register", et.Ordered|et.Settle) // A vote in a halted cell would stop it.
-	w.unfence()
+	w.unfence(despite("billing:empty"), despite("register:empty"))
 	for _, system := range []string{"billing", "register"} {
 		if stream := w.Epoch(system).Stream(); len(stream) != 2 || !strings.Contains(stream[0].Call, ":first:") || strings.HasSuffix(stream[0].Call, ":1") {
 			t.Errorf("%s is sent %v", system, stream)
@@ -155,7 +155,9 @@ func TestForgottenOrdersThatWereNotBilledWaitOnTheDisk(t *testing.T) {
 	w.takeBillingAway()
 	w.dispense("o", "ann", et.Priced)
 	w.restore(backup)
-	if err := w.newReplay().Run(t.Context()); err != nil || w.Parked() != 1 || w.InFlight() != 0 {
+	r := w.newReplay()
+	r.Despite = []string{"billing:empty"}
+	if err := r.Run(t.Context()); err != nil || w.Parked() != 1 || w.InFlight() != 0 {
 		t.Errorf("%d are parked and %d in flight (%v)", w.Parked(), w.InFlight(), err)
 	}
 }

@@ -7,12 +7,12 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
-	"strconv"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
+	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/engine"
 	et "larchfield.example/unidose/internal/core/engine/enginetest"
 	"larchfield.example/unidose/internal/core/record"
@@ -100,13 +100,22 @@ func (w *ward) restore(backup *et.Cell) {
 
 func (w *ward) newReplay() operator.Replay {
 	r := operator.Replay{App: pharmacy.Definition, Cells: replaying{ward: w}, Cell: "a", Logs: map[string][]io.ReaderAt{}, Why: "restored", Say: w.t.Logf, Random: rand.Uint64, Serial: true}
-	r.Settle = func(_ context.Context, system, call string) (bool, error) {
-		return strings.Contains(strings.Join(w.logs[system], ""), strconv.Quote(call)), nil
-	}
+	r.LostAt = longAgo
 	for system := range w.Systems() {
 		r.Logs[system] = file(w.logs[system]...)
+		if system == "formulary" && w.logs[system] == nil {
+			r.Despite = []string{"formulary:empty"}
+		}
 	}
 	return r
+}
+
+// longAgo is a time of loss that leaves no horizon to wait for.
+var longAgo = time.Unix(1, 0)
+
+// markLine is what the system logs when its shim asks it to settle the fence's mark.
+func (w *ward) markLine(system string) string {
+	return fmt.Sprintf(`{"call":%q,"void":true}`+"\n", callid.Mark("a", w.Mark(), system, 0))
 }
 
 func file(lines ...string) []io.ReaderAt {
@@ -174,6 +183,11 @@ type replaying struct {
 }
 
 func (replaying) Names() []string { return []string{"a"} }
+
+func (r replaying) Pause(_ context.Context, d time.Duration) error {
+	r.ward.Tick(d)
+	return nil
+}
 
 func (r replaying) Standing(_ context.Context, _, hospital string) (*wire.Standing, error) {
 	standing := &wire.Standing{}

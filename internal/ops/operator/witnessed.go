@@ -15,7 +15,7 @@ import (
 )
 
 // A log that was copied too early, or not at all, agrees with a cell that has forgotten the same calls.
-// Shims that outlived the cell know better, and what they saw is proof. Where none did, see unwitnessed.go.
+// Shims that outlived the cell know better, and what they saw is proof. Where none did, see marks.go.
 
 // checkSightings looks for the calls that the system's shims saw performed.
 func (s *search) checkSightings(system string, found surveyedLog) {
@@ -47,6 +47,35 @@ func (s *search) checkSighting(system, label, shim string, seen onceclient.Sight
 		s.suspectOnce(cmp.Or(label, system+"/unknown")+":witnessed", "%s saw a call performed at %s by %s, and no log has it",
 			shim, time.UnixMicro(seen.AtUS).UTC().Format(time.RFC3339), cmp.Or(label, "an instance that the configuration lacks"))
 	}
+}
+
+// unwitnessed leaves out the instances whose shims all watched the lost time, and know the last call that was performed.
+func (s *search) unwitnessed(instances []*wire.Instance) (left []*wire.Instance) {
+	watched := map[string]bool{}
+	for _, witness := range s.cell.witnesses {
+		watched[witness.Shim] = witness.Throughout
+	}
+	for _, in := range instances {
+		shims := s.Shims[in.Label()]
+		unwatched := len(shims) == 0 || slices.ContainsFunc(shims, func(shim string) bool { return !watched[shim] })
+		if unwatched || s.wasCalledInVain(in) {
+			left = append(left, in)
+		}
+	}
+	return left
+}
+
+// wasCalledInVain reports whether a shim has called the instance, and never seen it perform a call.
+func (s *search) wasCalledInVain(in *wire.Instance) bool {
+	id := wire.InstanceID(in.Name)
+	for _, witness := range s.cell.witnesses {
+		for _, seen := range witness.Sightings {
+			if seen.Instance == id && seen.Call == 0 {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // witnessesOfOthers is for the other cells of the region, but for those that could not be asked.

@@ -5,23 +5,18 @@ import (
 	"larchfield.example/unidose/internal/core/wire"
 )
 
-// endLostTime leaves out the second that has begun, since many senders' dates have no fraction.
-func (a *Ages) EndLostTime() {
-	earliestMS, _ := a.Clock().Range(a.state.NowMs)
-	a.state.LostUntilMs = max(a.state.LostUntilMs, (earliestMS-a.Clock().Lead())/1000*1000)
-	a.spareMinute()
-}
+const minuteMS = 60_000
 
-// leastTickMS is a little less than a leader leaves between two ticks.
-const leastTickMS, minuteMS = 90, 60_000
-
-// spareMinute is for dates that have no seconds. No request of the lost time, even by a fast clock, has a minute
-// that began when the fence had stood for longer than a date may be ahead.
-func (a *Ages) spareMinute() {
+// EndLostTime refuses the unknown requests that are dated before now, and in any case those before the horizon. It leaves
+// out the second that has begun, since many senders' dates have no fraction. For dates with no seconds it spares the minute
+// that has begun too, if that is beyond the horizon by the cell's own count, which is ownHorizonMS.
+func (a *Ages) EndLostTime(horizonMS, ownHorizonMS int64) {
 	s := a.state
+	earliestMS, _ := a.Clock().Range(s.NowMs)
+	s.LostUntilMs = max(s.LostUntilMs, horizonMS, (earliestMS-a.Clock().Lead())/1000*1000)
 	s.SparedMinuteMs = 0
-	if first := s.Fence.NextTick; first != 0 && s.LostUntilMs%minuteMS+a.AheadMS() < (int64(s.Ticks)-int64(first))*leastTickMS {
-		s.SparedMinuteMs = s.LostUntilMs / minuteMS * minuteMS
+	if startMS := s.LostUntilMs / minuteMS * minuteMS; startMS >= max(horizonMS, ownHorizonMS) {
+		s.SparedMinuteMs = startMS
 	}
 }
 

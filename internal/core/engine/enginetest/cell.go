@@ -129,6 +129,15 @@ func NewIn(t testing.TB, name string, founding *wire.Placement, edits ...func(*w
 	return c
 }
 
+// RestoreAsBackup fences the cell as the command restore does.
+func (c *Cell) RestoreAsBackup() {
+	c.FenceAsRestored()
+	saved, writes := c.Save()
+	c.saved = saved
+	c.Disk.Write(writes)
+	c.Saved()
+}
+
 func (c *Cell) restore() *engine.Engine {
 	restored, err := engine.Restore(c.name, pharmacytest.Rules, c.Disk, c.saved)
 	if err != nil {

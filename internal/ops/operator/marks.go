@@ -1,0 +1,115 @@
+package operator
+
+import (
+	"maps"
+	"slices"
+
+	"larchfield.example/unidose/internal/core/callid"
+	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/outside"
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+// A log is known to reach the loss only by a line in it: the last call that its shims saw performed, or the mark that
+// the fence has left there. An instance that lacks settle has no mark, so with no shim only the operator can say.
+//
+// A blank spare's log has the mark too, and a copy that failed is empty. So a log with no action in it needs
+// the operator's word if the other logs show a call that it should have.
+
+// An emptyLog has no action, and no shim can speak for it.
+type emptyLog struct {
+	marked bool
+	// caller is the id of a forgotten call that one to its instance followed, or may have.
+	caller string
+}
+
+// markOf returns "" if the instance's log need have none.
+func (s *search) markOf(in *wire.Instance) string {
+	if s.mark == 0 || !s.Settling[in.Label()] {
+		return ""
+	}
+	return callid.Mark(s.Cell, s.mark, in.System, wire.InstanceID(in.Name))
+}
+
+func (s *search) checkMarks(found surveyedLog) {
+	var onWord []string
+	for _, in := range s.unwitnessed(found.instances) {
+		label, mark := in.Label(), s.markOf(in)
+		marked, isEmpty := found.marked[label], !found.hasActions[label]
+		switch {
+		case marked:
+		case mark != "":
+			s.suspect(label+":unmarked", "it lacks the void of %s, so it is another's log, or was copied before the cell was fenced or before its shim had reached it", mark)
+		case isEmpty && s.getsFirstCalls(in):
+			s.suspect(label+":empty", "%s", s.App.Say("its log is empty, though each {task} begins there, and nothing shows that it was idle"))
+		default:
+			onWord = append(onWord, label)
+		}
+		if isEmpty {
+			s.empty[label] = &emptyLog{marked: marked}
+		}
+	}
+	if onWord != nil {
+		s.Say("%s: no mark and no shim shows where the log ends, so it is whole on your word alone", someOf(onWord))
+	}
+}
+
+func (s *search) getsFirstCalls(in *wire.Instance) bool {
+	if isRetired := len(in.Tenants) == 0 && !in.Rest; isRetired {
+		return false
+	}
+	return slices.ContainsFunc(s.App.Rules.Calls(), func(spec engine.CallSpec) bool { return spec.Follows == "" && callid.System(spec.Name) == in.System })
+}
+
+// noteCaller is told of a call that the logs lack, and that may have followed a forgotten line. An owed one was sure to.
+func (s *search) noteCaller(name string, after *outside.Action, owed bool) {
+	for _, label := range s.logsOf(callid.System(name), callid.Tenant(after.Call)) {
+		if log := s.empty[label]; log != nil && (owed || !log.marked) {
+			log.caller = after.Call
+		}
+	}
+}
+
+// findCallersAfterHarmless is for the tasks that no replay would reach, since all that they changed is in the log that is empty.
+func (s *search) findCallersAfterHarmless(found surveyedLog) error {
+	if len(s.empty) == 0 {
+		return nil
+	}
+	forgotten := func(line *outlined) bool { return line.marks == usual|harmless && !found.log.isAnswered(line.call) }
+	for _, in := range found.instances {
+		err := s.outlines[in.Label()].pick(func() func(*outlined) bool { return forgotten }, func(line *pickedLine) {
+			for _, name := range s.callsAfter(&line.Action) {
+				s.noteCaller(name, &line.Action, false)
+			}
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// callsAfter names the calls that may have followed a harmless one, and changed something.
+func (s *search) callsAfter(line *outside.Action) (names []string) {
+	if !s.owned[callid.Tenant(line.Call)] || !s.isCovered(line) {
+		return nil
+	}
+	then, name := s.App.At(callid.Version(line.Call)), callid.Name(line.Call)
+	if then.Recovery.Ends != nil && then.Recovery.Ends(name, usableReply(s.App, line.Call, line.Reply)) {
+		return nil
+	}
+	for _, spec := range then.Rules.Calls() {
+		if spec.Follows == name && !spec.Harmless {
+			names = append(names, spec.Name)
+		}
+	}
+	return names
+}
+
+func (s *search) checkEmptyLogs() {
+	for _, label := range slices.Sorted(maps.Keys(s.empty)) {
+		if caller := s.empty[label].caller; caller != "" {
+			s.suspect(label+":empty", "its log has no action, like a spare's or a copy that failed, though a call may have followed %.300s", caller)
+		}
+	}
+}
