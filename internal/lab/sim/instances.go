@@ -182,6 +182,9 @@ func (s *system) checkInstance(in *instance, call string) {
 		w.fail("%s goes to %s, and first went to %s", call, in.label, first.label)
 	}
 	s.calledAt[strings.Clone(call)] = in
+	if callid.IsMark(call) {
+		return // It is of no tenant.
+	}
 	s.checkEarlierAttempts(in, call)
 	if tenant, id, _ := callid.Parse(call); !w.mayServe(in, tenant, id) {
 		w.fail("%s goes to %s, which does not serve %s", call, in.label, tenant)

@@ -64,7 +64,7 @@ func (c *cell) demandUnfencedWith(lines map[*system]int) {
 		patience += w.setup.ahead
 		w.reached["horizon waited out"]++
 	} else {
-		replay.LostAt = dawn // Whole logs need no horizon, which would be most of the run.
+		replay.LostAt = dawn.AddDate(-1, 0, 0) // Whole logs need no horizon, which would be most of the run.
 	}
 	pending, running := "the fence is not lifted", false
 	lifted := w.until(patience, func() bool {

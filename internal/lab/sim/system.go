@@ -7,7 +7,6 @@ import (
 	"strconv"
 	"time"
 
-	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/wire/batch"
 	"larchfield.example/unidose/internal/ops/standin"
 	"larchfield.example/unidose/internal/setup/config"
@@ -180,9 +179,6 @@ func (s *system) serves(c *connection) bool {
 
 func (s *system) settle(from *connection, call string) {
 	w := s.w
-	if callid.IsMark(call) {
-		s.calledAt[call] = from.instance
-	}
 	answer, underway, err := s.model.Settle(call)
 	w.logf("%s settles %s: void %v, under way %v", s, call, answer.Void, underway)
 	switch {
