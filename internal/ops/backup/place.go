@@ -27,8 +27,10 @@ type Place struct {
 	used sync.Map
 }
 
+func notesDir(dir string) string { return filepath.Join(dir, "backed-up") }
+
 func (p *Place) noteOf(cell string) string {
-	return filepath.Join(p.Dir, "backed-up", fmt.Sprintf("%s-%016x", cell, xxhash.Sum64String(strings.TrimRight(p.URL, "/"))))
+	return filepath.Join(notesDir(p.Dir), fmt.Sprintf("%s-%016x", cell, xxhash.Sum64String(strings.TrimRight(p.URL, "/"))))
 }
 
 func (p *Place) hasHad(cell string) bool {

@@ -6,6 +6,8 @@
 //	NAME.ID.piece   each piece of the dump that the newest backup lacks
 //	NAME.manifest   the list of all its objects, last
 //
+// Beside those the folder has a note of each token that was revoked: see revoked.go.
+//
 // No object is ever changed. Each is compressed with zstd, and then encrypted with age.
 // prune.go says why backups need no lock, and journal/backup.md has the reasons.
 package backup

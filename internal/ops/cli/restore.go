@@ -92,6 +92,9 @@ func (p *Program) restoreConfiguration(ctx context.Context, from *vaultFlags, re
 	if err := keys.KeepBackupKey(dir, restore.Key); err != nil {
 		return nil, err
 	}
+	if err := setAsideIfRevoked(ctx, restore, cells, dir); err != nil {
+		return nil, err
+	}
 	made, err := layout.Recreate(p.App, dir, files)
 	if err != nil {
 		return nil, err

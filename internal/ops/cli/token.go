@@ -239,7 +239,12 @@ func (p *Program) newTokenRevokeCommand() *cobra.Command {
 		Args:    cobra.ExactArgs(2),
 	}
 	p.operateOnTokens(command, func(ctx context.Context, stores operator.TokenStores) error {
-		return p.mergeTokens(ctx, command.ErrOrStderr(), stores, access.Revocation(command.Flags().Arg(1)))
+		name := command.Flags().Arg(1)
+		err := p.mergeTokens(ctx, command.ErrOrStderr(), stores, access.Revocation(name))
+		if untold := tellBackups(ctx, stores.Deployment, name); untold != nil {
+			command.PrintErrln("The backups' place could not be told, so take a backup now. Until then a restore could bring the token back:", untold)
+		}
+		return err
 	})
 	return command
 }

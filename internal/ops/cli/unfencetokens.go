@@ -4,10 +4,13 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
+	"os"
 	"slices"
 
 	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/ops/backup"
 	"larchfield.example/unidose/internal/ops/mover"
 	"larchfield.example/unidose/internal/ops/operator"
 	"larchfield.example/unidose/internal/setup/access"
@@ -70,4 +73,41 @@ func revokeReplacedKeys(ctx context.Context, stores operator.TokenStores, cell *
 	}
 	say("revoked the earlier keys of %q, since some may have been revoked after the backup. Repeat any revocation for another node", nodes)
 	return nil
+}
+
+// tellBackups notes at their places that the token is revoked, if the deployment's folder now says so.
+func tellBackups(ctx context.Context, d *config.Deployment, name string) error {
+	tokens, err := access.List(d.App, d.Dir)
+	i := slices.IndexFunc(tokens.GetTokens(), func(token *wire.Token) bool { return token.Name == name && token.Revoked != nil })
+	if i < 0 {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, restartPatience)
+	defer cancel()
+	told := make(chan error, 1)
+	go func() { // A write to a volume that has hung may never return.
+		var failed error
+		for _, cell := range d.CellNames() {
+			failed = errors.Join(failed, backup.NoteRevoked(ctx, d.Dir, cell, tokens.Tokens[i].Sha256))
+		}
+		told <- failed
+	}()
+	select {
+	case err := <-told:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// setAsideIfRevoked keeps a copy of the folder's token from passing for the operator's own. The restore then makes another.
+func setAsideIfRevoked(ctx context.Context, restore backup.Restore, cells []string, dir string) error {
+	kept, _ := access.Token(dir) // With none, there is no note.
+	digest := sha256.Sum256([]byte(kept))
+	if revoked, err := backup.IsRevoked(ctx, restore.Bucket, cells, digest[:]); !revoked {
+		return err
+	}
+	path := access.TokenFile(dir)
+	restore.Say("The token in %s was revoked, so it is set aside.", path)
+	return os.Rename(path, path+".revoked")
 }

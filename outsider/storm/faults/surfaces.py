@@ -23,7 +23,7 @@ from .base import Family, comes_true
 # The contract's commands, each with its flags.
 COMMANDS = {"init": "base-port cells ordering outside cabinets", "nodes": "json", "up": "", "load": "trace history", "doubts": "system json",
             "reconcile": "system log void-absent", "vouch": "", "incidents": "json", "trail": "hospital patient json", "systems": "apply why",
-            "backup": "to every verify", "restore": "from", "unfence": "why log", "upgrade": "why", "audit": "", "standin": "", "demo": ""}
+            "backup": "to every verify", "restore": "from", "unfence": "why log lost-at", "upgrade": "why", "audit": "", "standin": "", "demo": ""}
 
 
 class Surfaces(Family):

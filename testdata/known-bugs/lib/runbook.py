@@ -58,9 +58,9 @@ def restore(cell: Cell) -> None:
 
 
 def unfence(cell: Cell, name: str = "a", logs: Path | None = None) -> CompletedProcess[str]:
-    """With no folder of copies, it is given the systems' own logs."""
+    """With no folder of copies, it is given the systems' own logs. It does not wait for the horizon."""
     folders = [logs] if logs else map(cell.data, named(cell, "standin"))
-    return cell.cli("unfence", name, "--why", "restored", *[f"--logs={folder}" for folder in folders])
+    return cell.cli("unfence", name, "--why", "restored", "--lost-at=2020-01-01T00:00:00Z", *[f"--logs={folder}" for folder in folders])
 
 
 def copy_logs(cell: Cell, name: str) -> Path:
