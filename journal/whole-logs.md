@@ -37,3 +37,5 @@ And the hourly calls missed a second instance's older file, so each instance's f
 ## Asking the instance, and the file
 
 The inference about empty logs refused honest restores, and [N883](bugs/N883-idle-cabinets-whole-log-is-refused.md) replaced it with a question to the instance. [N886](bugs/N886-stale-logs-pass-with-no-shim.md) found a sound way to go by the files' dates.
+
+Both have since given way to [the horizon and the mark](horizon.md).

@@ -1,6 +1,6 @@
 # N1621. Voids that proved nothing let an empty log pass
 
-**Fixed in part. Found** by an independent model's test of the operator's tools, on real processes. It came with the fix of [N883](N883-idle-cabinets-whole-log-is-refused.md), and 6b4191c7 does not have it.
+**Fixed. Found** by an independent model's test of the operator's tools, on real processes. It came with the fix of [N883](N883-idle-cabinets-whole-log-is-refused.md), and 6b4191c7 does not have it.
 
 **Showed.** Ten doses left before billing had ever answered. The site was restored, and their bills were made. It was lost again, with the shims' disks, and the copy of billing's log came out empty. `unfence` took it, and all ten were billed again.
 
@@ -16,4 +16,4 @@
 
 **Still open.** Billing's machine is lost too, and `unfence` is given the log of its blank spare. The backup, the logs and every answer are then those of the honest first restore above, which must pass. The same holds if the folder with the note is lost.
 
-**Reproduction.** `testdata/known-bugs/run N1621`.
+**Closed.** A log with no action now needs the operator's word if it was owed a call: see [the mark](../horizon.md#the-mark). `TestALogWithNoActionIsRefusedIfItMayLackACall` holds it.

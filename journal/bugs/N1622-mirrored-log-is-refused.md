@@ -1,6 +1,6 @@
 # N1622. `unfence` refused a mirror of whole logs
 
-**Fixed in part. Found** by an independent model's test of the operator's tools, on real processes. It came with the fix of [N886](N886-stale-logs-pass-with-no-shim.md).
+**Fixed. Found** by an independent model's test of the operator's tools, on real processes. It came with the fix of [N886](N886-stale-logs-pass-with-no-shim.md).
 
 **Showed.** The operator brought a mirror of the logs up to date after the loss, with `cp -pu`. The register had had no call since the backup, so its copy was left alone. With no shim left, `unfence` refused it as early, and to copy again changed nothing.
 
@@ -15,4 +15,4 @@ This lets an earlier call's log speak for a later one's. What [failed twice](N88
 
 **Still open.** If no order came in the lost time, the mirror has the bytes and dates of copies that were made with the backup, and those must be refused. So must an old copy of an instance that an order may have called.
 
-**Reproduction.** `testdata/known-bugs/run N1622`.
+**Closed.** No date is read any more. [The mark](../horizon.md#the-mark) changes each log, so a mirror fetches it again. Without `settle` an unchanged copy passes.

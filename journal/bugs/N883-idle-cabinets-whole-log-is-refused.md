@@ -1,6 +1,6 @@
 # N883. `unfence` refuses an idle cabinet's whole log
 
-**Fixed wherever anything can tell. Found** by an independent model's [test of the fixes of restores](../test-of-the-fixes-of-restores.md). It came with the fix of [B16](B16-empty-log-passes-unfence.md), and 3db4aa1d does not have it.
+**Fixed. Found** by an independent model's [test of the fixes of restores](../test-of-the-fixes-of-restores.md). It came with the fix of [B16](B16-empty-log-passes-unfence.md), and 3db4aa1d does not have it.
 
 **Shows.** A cabinet instance has never released a dose, and one of its hospital's orders is rejected for its dose in the lost time. The site is lost with the shims' disks.
 Given whole copies of the logs, `unfence` exits 1 and names `cabinet/c002:empty`. The cell stays fenced until a person passes over that sign with `--despite`.
@@ -32,8 +32,6 @@ The operator's word then stands for up to four such orders. Five, or a call that
 **Tests.** `TestAnIdleCabinetsEmptyLogPassesThoughOrdersWereRejectedForTheirDoses`, and `TestWithNoShimLeftUnfenceTakesWholeCopiesAndNeitherEarlyNorFailedOnes` on real processes. We did not run that one against 6b4191c7.
 The simulator's, the operator's and the mover's tests now give plain copies. Calling every log an original had also let two tests pass an emptied log unnoticed.
 
-**Reproduction** of what is left: `testdata/known-bugs/run N883`.
-
 ## Letting the other logs speak failed twice
 
 A dose that has a price or is controlled would have a bill or an entry, so we let an order with neither count as not released. An independent model broke each form of that on real processes. Each time the cabinet's failed copy passed, and five doses left twice.
@@ -45,3 +43,5 @@ A dose that has a price or is controlled would have a bill or an entry, so we le
 
 A third form would ask that billing's log goes on for a whole deadline. That would pass few more honest restores, and would still miss a cabinet whose own bills are all refused.
 A needless refusal is better than a second dose, so we took the change out.
+
+**Closed.** An idle instance's log passes by [its mark](../horizon.md#the-mark). Without `settle` it needs the operator's word. `TestAnIdleCabinetsLogPassesByItsMarkThoughOrdersWereRejectedForTheirDoses` holds it.

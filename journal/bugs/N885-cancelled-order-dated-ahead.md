@@ -1,6 +1,6 @@
 # N885. A cancelled order that is dated ahead is dispensed after a prompt restore
 
-**Open. Found** by an independent model's [test of the fixes of restores](../test-of-the-fixes-of-restores.md). It is what the fix of [B27](B27-restore-forgets-a-cancellation.md) leaves, and 3db4aa1d has it too.
+**Fixed. Found** by an independent model's [test of the fixes of restores](../test-of-the-fixes-of-restores.md). It is what the fix of [B27](B27-restore-forgets-a-cancellation.md) leaves, and 3db4aa1d has it too.
 
 **Shows.** A sender's clock is 2 minutes fast, where 5 are allowed. Its order is cancelled with 200 after the backup. The site is lost, and unfenced before the order's date has come.
 The order is delivered again and gets 200, and its dose leaves.
@@ -20,4 +20,4 @@ The backup, the action logs, the bytes and their time of arrival are the same in
 
 There is no such D once `ahead` has passed between the loss and the lifting, which it has in all but a scripted restore. So the promise to serve was kept.
 
-**Reproduction.** `testdata/known-bugs/run N885`.
+**Closed.** A fenced cell now waits out [the horizon](../horizon.md), which is the second way above. `TestNoOrderOfTheLostTimeLeavesAgainWhateverTheLogsLack` holds it.

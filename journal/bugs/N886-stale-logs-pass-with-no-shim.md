@@ -1,6 +1,6 @@
 # N886. Stale logs pass `unfence` if no shim kept its disk
 
-**Fixed in part. Found** as [B17](B17-old-logs-pass-unfence.md), by an independent model's test of the limits that the documents admit. This is the part that its fix leaves.
+**Fixed. Found** as [B17](B17-old-logs-pass-unfence.md), by an independent model's test of the limits that the documents admit. This is the part that its fix leaves.
 
 **Shows.** The site is lost with every shim's disk. `unfence` is given copies of the action logs that are not empty, but were made with the backup. It exits 0.
 On real processes, all ten orders that had been dispensed since then read 404. The five that were dated 2 minutes ahead left twice when they were resent.
@@ -36,4 +36,4 @@ That second restore has the reproduction's backup, logs and answers, and its fil
 
 **Tests.** `TestACopyFromBeforeTheLossIsRefusedThoughNoShimRemembers`, and `TestWithNoShimLeftUnfenceTakesWholeCopiesAndNeitherEarlyNorFailedOnes`.
 
-**Reproduction** of what is left: `testdata/known-bugs/run N886`.
+**Closed.** [The horizon and the mark](../horizon.md) replaced the files' dates. No resend leaves twice, and a stale log is refused wherever there is `settle`. `TestNoDoseLeavesTwiceThoughTheLogsAreStaleAndNothingCanShowIt` holds it.

@@ -1,6 +1,6 @@
 # N981. A revoked token is put back for a restore
 
-**Open. Found** by an independent model's test of the operator's tools, on real processes, beside [N1620](N1620-revoked-key-returns-with-a-restore.md).
+**Fixed. Found** by an independent model's test of the operator's tools, on real processes, beside [N1620](N1620-revoked-key-returns-with-a-restore.md).
 
 **Shows.** The first token is replaced and revoked after the last backup. Every disk and the folder are lost, and the operator puts back an old copy of `token`. `unfence` names no token, and the revoked one works.
 
@@ -8,4 +8,4 @@
 
 **Not tried.** `unfence` could name that token too. Every restore with a kept `token` would then need `--tokens-checked`, including those that pass today with no such step.
 
-**Test.** `testdata/known-bugs/run N981`.
+**Closed.** A revocation is now [noted at the backups' place](../horizon.md#a-kept-token-that-was-revoked). `TestAKeptCopyOfTheFoldersTokenIsPutBackOnlyIfItWasNotRevoked` holds it.

@@ -24,7 +24,9 @@ import (
 func (s *setup) drawRestore(seed uint64) {
 	random := rand.New(rand.NewPCG(seed, 50))
 	s.restore = random.IntN(6) == 0 && s.cells == 1 && !s.minority
-	s.shortLogs = random.IntN(4) == 0
+	if s.shortLogs = s.restore && random.IntN(4) == 0; s.shortLogs {
+		s.ahead = min(s.ahead, 40*time.Second) // It is waited out.
+	}
 }
 
 // A restoration is how a cell loses its past.

@@ -9,6 +9,9 @@ import time
 from driver.faults import FENCED_S, NOTICE_S, SYSTEMS
 from driver.record import now_us
 
+# Whole logs need no horizon, so the load is spared its five minutes.
+LONG_AGO = "2020-01-01T00:00:00Z"
+
 
 class Restores:
     def restore(self, damage, *company, lag_us=0, witnesses="kept", short_logs=False):

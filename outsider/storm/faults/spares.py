@@ -11,6 +11,7 @@ from driver.record import whole_lines
 from ..senders import ODD
 from ..ward import StrictDoors
 from ..watchers import new_order
+from .restores import LONG_AGO
 
 PATIENT = "wanderer"
 DRUG = "d0004"  # It is billed, and its daily limit is 20.

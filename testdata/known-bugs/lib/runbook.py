@@ -2,7 +2,6 @@
 import shutil
 import sys
 import time
-from pathlib import Path
 from subprocess import CompletedProcess
 
 from cell import SCRATCH, Cell, no_verdict
@@ -57,16 +56,7 @@ def restore(cell: Cell) -> None:
     no_verdict(f"a cell is not fenced: {status}")
 
 
-def unfence(cell: Cell, name: str = "a", logs: Path | None = None) -> CompletedProcess[str]:
-    """With no folder of copies, it is given the systems' own logs. It does not wait for the horizon."""
-    folders = [logs] if logs else map(cell.data, named(cell, "standin"))
+def unfence(cell: Cell, name: str = "a") -> CompletedProcess[str]:
+    """It is given the systems' own logs. It does not wait for the horizon."""
+    folders = map(cell.data, named(cell, "standin"))
     return cell.cli("unfence", name, "--why", "restored", "--lost-at=2020-01-01T00:00:00Z", *[f"--logs={folder}" for folder in folders])
-
-
-def copy_logs(cell: Cell, name: str) -> Path:
-    folder = SCRATCH / name
-    folder.mkdir()
-    for standin in named(cell, "standin"):
-        for log in cell.data(standin).glob("*.jsonl"):
-            shutil.copy(log, folder)
-    return folder
