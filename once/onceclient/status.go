@@ -80,6 +80,8 @@ type Fence struct {
 		Position uint64    `json:"position"`
 		At       time.Time `json:"at"`
 	} `json:"witnesses"`
+	// Unmarked names the shims that have yet to leave the fence's mark in their systems' action logs.
+	Unmarked []string `json:"unmarked,omitempty"`
 }
 
 // Status asks the replica at the given URL, once, for its own view.

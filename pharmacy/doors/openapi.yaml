@@ -1169,6 +1169,7 @@ components:
           required: [position, witnesses]
           properties:
             position: {type: integer, description: The newest position that the cell had when it was fenced.}
+            unmarked: {type: array, items: {type: string}, description: "The shims that have yet to leave the fence's mark in their systems' action logs."}
             witnesses:
               type: array
               items:

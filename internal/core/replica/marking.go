@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+	"strings"
 	"time"
 
 	"larchfield.example/unidose/internal/core/engine"
@@ -29,23 +31,22 @@ func (r *Replica) awaitMarks() {
 	}
 }
 
-func (r *Replica) isMarking() bool {
-	m := &r.marking
-	if r.now >= m.until {
-		return false
+// unmarked names the shims that have yet to make the fence's marks, with spaces between.
+func (r *Replica) unmarked() string {
+	if r.view.fence == nil {
+		return ""
 	}
-	if m.nonce == 0 {
-		return true
-	}
-	for _, name := range r.Witnesses {
-		if name != engine.OtherCells && !r.shim(name).hasMarked(m.nonce) {
-			return true
-		}
-	}
-	return false
+	return strings.Join(slices.DeleteFunc(slices.Clone(r.Witnesses), func(name string) bool {
+		return name == engine.OtherCells || r.shim(name).hasMarked(r.marking.nonce)
+	}), " ")
 }
 
-func (link *shimLink) hasMarked(nonce uint64) bool { return link != nil && link.marked == nonce }
+func (link *shimLink) hasMarked(nonce uint64) bool {
+	if link == nil || nonce == 0 {
+		return false
+	}
+	return link.marked == nonce
+}
 
 // Shown is the status as an operator is to see it. The wait for the marks shows as a part of the roll call.
 func (s Status) Shown() Status {
