@@ -17,8 +17,8 @@ var (
 	ErrUnsettled = onceclient.ErrUnsettled
 )
 
-// Cancel stops an order, even one that has yet to arrive. With no error, no dose was released under
-// that id, and none will be. While the order's cabinet call is out or in doubt, it waits until ctx ends.
+// Cancel stops an order, even one that has yet to arrive. With no error, no dose will be released under that id, and
+// unless the answer is Unknown none was. While the order's cabinet call is out or in doubt, it waits until ctx ends.
 // Compare its error with [ErrTooLate] and [ErrUnsettled]. It is safe to repeat.
 func (c *Client) Cancel(ctx context.Context, hospital, orderID, why string) (Cancellation, error) {
 	cancellation, err := c.generic.Cancel(ctx, hospital, orderID, why)

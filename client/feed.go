@@ -16,8 +16,9 @@ type Outcome struct {
 	// Record is JSON, which can be decoded into a [Record].
 	Record []byte
 	Err    error
-	// Incidents is as in a [Record].
-	Incidents int
+	// These are as in a [Record].
+	Incidents    int
+	OverriddenBy string
 }
 
 // A Receiver hears of a Feed's orders, under the rules of [onceclient.Receiver].
@@ -34,7 +35,7 @@ type Feed[T any] struct{ generic *onceclient.Feed[T] }
 // NewFeed returns a feed whose orders are given up on when ctx ends.
 func NewFeed[T any](ctx context.Context, c *Client, receiver Receiver[T]) *Feed[T] {
 	ended := func(tag T, o onceclient.Outcome) {
-		receiver.Ended(tag, Outcome{State(o.State), o.Record, translate(o.Err), o.Incidents})
+		receiver.Ended(tag, Outcome{State(o.State), o.Record, translate(o.Err), o.Incidents, o.OverriddenBy})
 	}
 	generic := onceclient.NewFeed(ctx, c.generic, onceclient.Receiver[T]{Attempted: receiver.Attempted, Ended: ended})
 	return &Feed[T]{generic}

@@ -74,10 +74,15 @@ type Record struct {
 	// Incidents counts the order's. Unless it is zero, a dose may have left that the record does not show: read
 	// [Client.IncidentsOf] before you order it again. It comes beside the record, and not in a list or an export.
 	Incidents int `json:"-"`
+	// OverriddenBy comes in the same way. It is the id of a rejected order's last override, whose dose may have left.
+	OverriddenBy string `json:"-"`
 }
 
 // SetIncidents is called by the client.
 func (r *Record) SetIncidents(count int) { r.Incidents = count }
+
+// SetOverriddenBy is called by the client.
+func (r *Record) SetOverriddenBy(id string) { r.OverriddenBy = id }
 
 // Doses is what a patient was given in the last 24 hours, by orders up to a
 // position of the cell.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/engine/identity"
 	"larchfield.example/unidose/internal/front/service"
 )
 
@@ -17,6 +18,8 @@ type Cancellation struct {
 	// Settled says that the task has changed nothing outside, and never will. Until then a call of
 	// it is out or in doubt. It makes no other, and is cancelled if that one proves void.
 	Settled bool
+	// Unknown says that the id has no task. A door must not then say that none ever took effect, since a record may have expired.
+	Unknown bool
 	// These are from the first cancellation of the id. By is the name in its sender's grant.
 	By, Why string
 	At      time.Time
@@ -39,22 +42,23 @@ func (s *Server[R]) Cancel(ctx context.Context, grant Grant, tenant, id, why str
 // A Withdrawal has the arguments of [Server.Cancel], and more.
 type Withdrawal struct {
 	Tenant, ID, Why string
-	// Aliases are to it what [App.Aliases] are to a request.
-	Particulars, Aliases []string
-	// Holds says that its sender may submit the request again under another id, which [App.CheckRenamed] then does
-	// not refuse. If there is no task, nothing is stored, and the answer is [ErrNotFound].
-	Holds bool
+	Particulars     []string
+	// With either of these, an id that has no task is left free, and the answer is [ErrNotFound]. Holds says that
+	// its sender may want the task later, and OnlyIfKnown that the task may have been submitted under another id.
+	Holds, OnlyIfKnown bool
+	// Dated may be zero. If it is past the retention, an id that has no task gets [ErrTooOld].
+	Dated time.Time
+	// ReadBy is as for [Plan.ReadBy].
+	ReadBy uint32
 }
 
-// Withdraw is [Server.Cancel]. If it has particulars, and its id has no task that they match, it also stops each task that
-// they match whose id is among its aliases, or whose aliases have its id. The answer then speaks for all of those.
-// If its id has such a task, it stops only those that took its place once it was held, or had ended with no effect and could not be overridden.
+// Withdraw is [Server.Cancel] for a door that knows more.
 func (s *Server[R]) Withdraw(ctx context.Context, grant Grant, w Withdrawal, wait time.Duration) (*Cancellation, error) {
 	stored, err := s.host.Service.Withdraw(ctx, grant, service.Withdrawal(w), wait)
 	if err != nil {
 		return nil, err
 	}
-	return &Cancellation{Settled: stored.Settled, By: stored.By, Why: stored.Why, At: stored.At}, nil
+	return &Cancellation{Settled: stored.Settled, Unknown: stored.Unknown, By: stored.By, Why: stored.Why, At: stored.At}, nil
 }
 
 // MayCancel is MaySubmit for Cancel.
@@ -73,7 +77,7 @@ func (p *program[R]) Particulars() []string {
 func (r *rules[R]) Contradict(some, others []string) bool {
 	defer contain("Contradict", nil)
 	if r.App.Contradict == nil {
-		return engine.Differ(some, others)
+		return identity.Differ(some, others)
 	}
 	return r.App.Contradict(slices.Clone(some), slices.Clone(others))
 }

@@ -21,11 +21,11 @@ var (
 	ErrNotFound = service.ErrNotFound
 	// ErrTaken says that a different request has the id.
 	ErrTaken = service.ErrTaken
-	// ErrRenamed is an ErrTaken that comes from [App.CheckRenamed].
+	// ErrRenamed is an ErrTaken for a request whose id was another's second number, before the conversion to format 13.
 	ErrRenamed = service.ErrRenamed
 	// ErrCannotTell says that the request may be a resend, or another under the same id. See [App.CheckResend].
 	ErrCannotTell = service.ErrCannotTell
-	// ErrTooOld and ErrTooNew refuse a new request for its [Plan.Dated].
+	// ErrTooOld and ErrTooNew refuse a new request for its [Plan.Dated]. See [Withdrawal] too.
 	ErrTooOld, ErrTooNew = service.ErrTooOld, service.ErrTooNew
 	// ErrNotDue and ErrExpired refuse a new request for its [Plan.Valid].
 	ErrNotDue, ErrExpired = service.ErrNotDue, service.ErrExpired

@@ -69,6 +69,8 @@ type Record[R any] struct {
 	// Incidents counts the task's, open and closed, in the answer to a read or a resend. Unless it
 	// is zero, the record may be wrong, and a door must not say that the task changed nothing.
 	Incidents int
+	// Override is set in the same answers, if the task has one. It is the last, if that was overridden in turn. A door must tell of it.
+	Override *Record[R]
 
 	kept *record.Record
 }
@@ -169,6 +171,11 @@ func (s *Server[R]) typed(kept *record.Record, err error) (*Record[R], error) {
 	}
 	if err := decodeWhole(kept.Request, &r.Request); err != nil {
 		return nil, err
+	}
+	if kept.Override != nil {
+		if r.Override, err = s.typed(kept.Override, nil); err != nil {
+			return nil, err
+		}
 	}
 	for _, sending := range kept.Resends {
 		if resend := new(R); decodeWhole(sending.Request, resend) == nil {

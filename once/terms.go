@@ -7,14 +7,14 @@ import "larchfield.example/unidose/internal/core/engine"
 // Former has those that it has replaced within the retention, the latest last. They must not be changed.
 type Terms = engine.Terms
 
-// Agreed is a Text from [Sections.Agreed], its Mark for [Plan.ReadBy], and the time Until which it held. It is zero
-// in a cell that has none yet, where a door must go by its own replica's file.
+// Agreed is a Text from [Sections.Agreed], its Mark for [Plan.ReadBy], and for a former one the time Until which it
+// held and the LatestDate of a request that it named. It has no Text while the cell has none, and a door then goes by its own replica's file.
 type Agreed = engine.Agreed
 
 // Terms returns the cell's, as far as this replica has applied its log.
 func (s *Server[R]) Terms() *Terms { return s.host.Service.Terms() }
 
-// MarkOf returns the Mark that a text has as an [Agreed].
+// MarkOf returns the Mark for a door that goes by its own file's text. The cell takes it only if it has always had that text.
 func MarkOf(text string) uint32 { return engine.AgreedMark(text) }
 
 // ReadBy gives the mark of the text by which a door read the request, or zero. If the cell

@@ -1,54 +1,49 @@
 package pharmacy
 
 import (
-	"slices"
-
 	"larchfield.example/unidose/once"
 	"larchfield.example/unidose/pharmacy/stored"
 )
 
-// A Name is a number of an order, or something that the number's assigner is known by.
+// A Name is the id of a course, or something that the assigner of an order's id is known by.
 type Name struct {
-	// Kind is where the message has it, or its type. Two names of one kind are of two things if they differ. It is empty if it is not known.
+	// Kind is only an assigner's. Two names of one kind are of two assigners if they differ.
 	Kind string
-	// Value and Namespace would be the order's id and namespace, if the message had no other number.
+	// Namespace is only a course's.
 	Value, Namespace string
 }
 
-// Names is all that a message calls its order and the assigner of its id, encoded. The JSON door, a restore and earlier builds leave it empty.
+// Names is what a message calls those around its order, encoded. The JSON door and a restore leave it empty.
 type Names string
 
-// MaxAliases bounds an order's numbers besides its id. A door must refuse a new order that has more.
-const MaxAliases = once.MaxAliases
+// MaxCourses bounds those that an order is a dose of. A door must refuse a new order that has more.
+const MaxCourses = once.MaxParents
 
-// NamesOf is given the id first. It leaves out each other number that no order could have as its id.
-func NamesOf(numbers, assigner []Name) Names {
-	var kept stored.Names
-	for _, number := range numbers {
-		couldBeID := once.CheckName("order_id", number.Value) == nil && len(number.Namespace) <= maxOriginLength
-		switch {
-		case len(kept.Numbers) == 0: // The origin has its namespace.
-			kept.Numbers = append(kept.Numbers, &stored.Name{Kind: number.Kind, Value: once.SendersID(number.Value)})
-		case couldBeID && len(kept.Numbers) <= MaxAliases:
-			kept.Numbers = append(kept.Numbers, &stored.Name{Kind: number.Kind, Value: number.Value, Namespace: number.Namespace})
-		}
+// WithAssigner adds the names of whoever assigned the id, the surest first.
+func (n Names) WithAssigner(names []Name) Names {
+	var more stored.Names
+	for _, name := range names {
+		more.Assigner = append(more.Assigner, &stored.Name{Kind: name.Kind, Value: name.Value})
 	}
-	for _, name := range assigner {
-		kept.Assigner = append(kept.Assigner, &stored.Name{Kind: name.Kind, Value: name.Value})
-	}
-	encoded, _ := kept.MarshalVT() // It has only texts.
-	return Names(encoded)
-}
-
-// WithText adds the digest of an order's text without its numbers. That shows a renumbered resend, whatever a site's tables make of it today.
-func (n Names) WithText(unnumbered string) Names {
-	encoded, _ := (&stored.Names{Unnumbered: unnumbered}).MarshalVT() // It has only a text.
-	return n + Names(encoded)
+	return n.with(&more)
 }
 
 // WithPatient adds the patient's aliases, which are digests of the numbers that other authorities gave.
-func (n Names) WithPatient(aliases []string) Names {
-	encoded, _ := (&stored.Names{Patient: aliases}).MarshalVT() // It has only texts.
+func (n Names) WithPatient(aliases []string) Names { return n.with(&stored.Names{Patient: aliases}) }
+
+// WithCourses adds the courses of the order with that id. It leaves out each that no cancellation could name.
+func (n Names) WithCourses(orderID string, courses []Name) Names {
+	var more stored.Names
+	for _, course := range courses {
+		if course.Value != orderID && once.CheckName("order_id", course.Value) == nil {
+			more.Courses = append(more.Courses, &stored.Name{Value: course.Value, Namespace: asParticular(course.Namespace)})
+		}
+	}
+	return n.with(&more)
+}
+
+func (n Names) with(more *stored.Names) Names {
+	encoded, _ := more.MarshalVT() // It has only texts.
 	return n + Names(encoded)
 }
 
@@ -58,16 +53,12 @@ func (n Names) decode() *stored.Names {
 	return names
 }
 
-// aliases returns the numbers that are not the id.
-func (n Names) aliases() (aliases []string) {
-	if n == "" {
+func (o order) courses() (ids []string) {
+	if o.names == "" {
 		return nil
 	}
-	numbers := n.decode().Numbers
-	for _, number := range numbers {
-		if number.Value != numbers[0].Value && !slices.Contains(aliases, number.Value) {
-			aliases = append(aliases, number.Value)
-		}
+	for _, course := range o.names.decode().Courses {
+		ids = append(ids, course.Value)
 	}
-	return aliases
+	return ids
 }

@@ -10,7 +10,6 @@ const (
 	// patientsParticular has a line for each number that may be the patient's.
 	patientsParticular = iota
 	namespaceParticular
-	// A cell at library 0 knows only those above, and compares them as they are spelt.
 	doorParticular
 	// senderParticular has a line for each name that is enough to know the sender by.
 	senderParticular
@@ -21,14 +20,18 @@ const (
 
 func particulars(patients string, origin Origin) []string {
 	all := []string{patients, origin.Namespace, origin.Door, origin.Sender + origin.Assigner}
-	for i, text := range all { // They must be short, and be text, which nothing from HL7 need be.
-		all[i] = strings.ToValidUTF8(text[:min(len(text), maxOriginLength+1)], "?")
+	for i, text := range all {
+		all[i] = asParticular(text)
 	}
 	return all
 }
 
-// areOfTwoOrders reports whether two sets of particulars contradict each other. From library 2 on it only
-// compares two cancellations that have no order: see matchCancellation.
+// asParticular makes it short, and valid text, which nothing from HL7 need be.
+func asParticular(text string) string {
+	return strings.ToValidUTF8(text[:min(len(text), maxOriginLength+1)], "?")
+}
+
+// areOfTwoOrders compares two cancellations of an id that has no order. See matchCancellation for one that has.
 func areOfTwoOrders(some, others []string) bool {
 	var a, b [particularCount]string
 	copy(a[:], some)

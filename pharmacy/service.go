@@ -21,6 +21,8 @@ type Record struct {
 	Grounds string
 	// Overrides is the id of the order that this one overrides, if it does.
 	Overrides string
+	// Override is this one's last, if it has any, in the answer to a read or a resend.
+	Override *Record
 	// Created is set in the answer to the one request that admitted the order.
 	Created bool
 	// Incidents counts the order's. Unless it is zero, the record may be wrong.
@@ -57,21 +59,33 @@ func recordOf(r *once.Record[order], err error) (*Record, error) {
 	for _, resend := range r.Resends {
 		origins = append(origins, resend.origin)
 	}
+	var override *Record
+	if r.Override != nil {
+		override, _ = recordOf(r.Override, nil)
+	}
 	return &Record{
 		Order: r.Request.Order(r.Tenant, r.ID), State: r.State, Reason: r.Reason, Grounds: explainRejection(r), Overrides: r.Overrides,
-		Created: r.Created, Incidents: r.Incidents, Origins: origins,
+		Created: r.Created, Incidents: r.Incidents, Origins: origins, Override: override,
 		AdmittedAt: r.AdmittedAt, EndedAt: r.EndedAt, ReleasedAt: r.MadeAt(cabinet), AnsweredAt: r.AnsweredAt(cabinet), released: saysReleased(r.Reply(cabinet)),
 	}, nil
 }
 
 // Place admits an order, unless it was admitted before, and waits for it to end. After
-// wait it returns the record as it stands.
+// wait it returns the record as it stands. That is its override's, if the dose has left by that, or may.
 func (s Service) Place(ctx context.Context, grant once.Grant, o Order, wait time.Duration) (*Record, error) {
 	request, err := o.Request()
 	if err != nil {
 		return nil, err
 	}
-	return recordOf(s.Submit(ctx, grant, o.Hospital, o.OrderID, request, wait))
+	record, err := recordOf(s.Submit(ctx, grant, o.Hospital, o.OrderID, request, wait))
+	if err == nil && record.Override != nil && !record.Override.releasedNothing() {
+		return record.Override, nil
+	}
+	return record, err
+}
+
+func (r *Record) releasedNothing() bool {
+	return r.Incidents == 0 && (r.State == Rejected || r.State == Failed)
 }
 
 // IsNoResend reports whether an error of Place says that an order which is ResendOnly is not

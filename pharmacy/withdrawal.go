@@ -22,19 +22,36 @@ type Withdrawal struct {
 	// Holds says that the sender may want the dose later. An order that was placed is cancelled all the
 	// same, since nothing is kept for later. But an id that has no order is left free for one.
 	Holds bool
+	// Dated is zero if the message has no date.
+	Dated time.Time
+	// OnlyIfKnown says that its order may have been placed under another id. Unless this one has an order, it gets once.ErrNotFound.
+	OnlyIfKnown bool
+	// Naming is as in an Order.
+	Naming uint32
 }
 
-// ErrNothingHeld answers a Withdrawal that Holds an id with no order.
-var ErrNothingHeld = errors.New("no order has that id, so nothing was stopped: a hold is not kept, and if the order is sent its dose will leave")
+var (
+	// ErrNothingHeld answers a Withdrawal that Holds an id with no order.
+	ErrNothingHeld = errors.New("no order has that id, so nothing was stopped: a hold is not kept, and if the order is sent its dose will leave")
+	// ErrForgotten answers one whose id has no order, and whose date is past the retention.
+	ErrForgotten = errors.New("no order has that id now, and one of that date is no longer kept, so its dose may have been released; nothing was cancelled")
+)
 
-// Cancel stops the order that w names, unless that is another patient's or another sender's.
+// NoOrder is what a door says of a cancellation that is Unknown.
+const NoOrder = "no order has that id now, and none will release a dose under it; one whose record has expired may have"
+
+// Cancel stops the order that w names, and the waiting doses of the course that it names. It spares another patient's or another sender's.
 func (s Service) Cancel(ctx context.Context, grant once.Grant, w Withdrawal, wait time.Duration) (*once.Cancellation, error) {
 	said := append(particulars(strings.Join(w.Patients, "\n"), w.Origin), strconv.QuoteToASCII(string(w.Names.WithPatient(w.PatientAliases))))
 	cancellation, err := s.Withdraw(ctx, grant, once.Withdrawal{
-		Tenant: w.Hospital, ID: w.OrderID, Why: w.Why, Holds: w.Holds, Aliases: w.Names.aliases(), Particulars: said,
+		Tenant: w.Hospital, ID: w.OrderID, Why: w.Why, Particulars: said,
+		Holds: w.Holds, Dated: w.Dated, OnlyIfKnown: w.OnlyIfKnown, ReadBy: w.Naming,
 	}, wait)
-	if errors.Is(err, once.ErrNotFound) {
+	switch {
+	case errors.Is(err, once.ErrNotFound) && w.Holds:
 		return nil, ErrNothingHeld
+	case errors.Is(err, once.ErrTooOld):
+		return nil, ErrForgotten
 	}
 	return cancellation, err
 }

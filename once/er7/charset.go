@@ -32,13 +32,6 @@ func (m Message) InUTF8() Message {
 	if set == nil {
 		return m
 	}
-	return m.in(set)
-}
-
-// AsSent undoes InUTF8.
-func (m Message) AsSent() Message { return m.in(nil) }
-
-func (m Message) in(set *charmap.Charmap) Message {
 	decoded := slices.Clone(m)
 	for i := range decoded {
 		decoded[i].set = set

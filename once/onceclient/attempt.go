@@ -34,6 +34,8 @@ type Attempt struct {
 	Err  error
 	// Incidents counts those of the task whose record the answer has.
 	Incidents int
+	// OverriddenBy is as in that Record.
+	OverriddenBy string
 
 	location, retryAfterSeconds, role, cell, cells string
 }
@@ -121,6 +123,9 @@ func (a *Attempt) decode(out any) error {
 		return fmt.Errorf("the answer of %s: %w", a.Replica, err)
 	}
 	setIncidents(out, a.Incidents)
+	if flagged, ok := out.(interface{ SetOverriddenBy(string) }); ok {
+		flagged.SetOverriddenBy(a.OverriddenBy)
+	}
 	return nil
 }
 

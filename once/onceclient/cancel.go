@@ -14,6 +14,8 @@ type Cancellation struct {
 	By  string    `json:"by"`
 	Why string    `json:"why"`
 	At  time.Time `json:"at"`
+	// Unknown says that the id has no task now. So nothing is known of the past: one whose record has expired may have taken effect.
+	Unknown bool `json:"unknown,omitempty"`
 }
 
 var (
@@ -25,7 +27,8 @@ var (
 )
 
 // Cancel stops the task with that id, even if it has yet to arrive. It returns no error only once
-// the task is sure to have changed nothing, and never to. While a call of the task is out or in doubt,
+// the task is sure to change nothing more, and unless it is Unknown to have changed nothing.
+// While a call of the task is out or in doubt,
 // it waits until ctx ends. Compare its error with [ErrTooLate] and [ErrUnsettled]. It is safe to repeat.
 func (c *Client) Cancel(ctx context.Context, tenant, id, why string) (Cancellation, error) {
 	sent, err := c.newRequest(http.MethodPut, c.taskPath(tenant, id)+"/cancellation", map[string]string{"why": why})

@@ -142,7 +142,7 @@ func (c *conn) roundTrip(ctx context.Context, m message) Attempt {
 	header := response.Header
 	incidents, _ := strconv.Atoi(header.Get("Unidose-Incidents")) // It is left out if there are none.
 	return Attempt{
-		HTTP: response.StatusCode, Body: body, Incidents: incidents,
+		HTTP: response.StatusCode, Body: body, Incidents: incidents, OverriddenBy: header.Get("Unidose-Overridden-By"),
 		location: header.Get("Location"), retryAfterSeconds: header.Get("Retry-After"), role: header.Get("Unidose-Role"),
 		cell: header.Get("Unidose-Cell"), cells: header.Get("Unidose-Cells"),
 	}

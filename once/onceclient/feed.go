@@ -27,8 +27,9 @@ type Outcome struct {
 	// Record is JSON.
 	Record []byte
 	Err    error
-	// Incidents is as in a [Record].
-	Incidents int
+	// These are as in a [Record].
+	Incidents    int
+	OverriddenBy string
 }
 
 // A Receiver hears of a Feed's tasks, on many goroutines but on one at a time for each task. Other answers

@@ -57,10 +57,15 @@ type Record struct {
 	// Incidents counts the task's. Unless it is zero the record may be wrong: see [Client.IncidentsOf].
 	// It comes beside the record, and not in a list or an export.
 	Incidents int `json:"-"`
+	// OverriddenBy comes in the same way. It is the id of a rejected task's last override, which may have taken effect.
+	OverriddenBy string `json:"-"`
 }
 
 // SetIncidents is called by the client. An application's own type for its records may have this method too.
 func (r *Record) SetIncidents(count int) { r.Incidents = count }
+
+// SetOverriddenBy is like SetIncidents.
+func (r *Record) SetOverriddenBy(id string) { r.OverriddenBy = id }
 
 // Task is an admitted request and what became of it.
 type Task[R any] struct {

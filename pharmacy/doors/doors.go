@@ -44,7 +44,7 @@ func open(server *once.Server[pharmacy.Request]) error {
 	if err != nil {
 		return err
 	}
-	server.OpenHTTP(fhir.New(service, tables.FHIR, vocabularies))
+	server.OpenHTTP(fhir.New(service, tables, vocabularies))
 	door, err := hl7.New(service, tables)
 	if err != nil {
 		return err

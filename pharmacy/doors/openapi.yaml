@@ -102,7 +102,7 @@ paths:
         Role: ordering or pharmacist. An order that is stopped ends failed, with the reason cancelled.
         The record of one that has ended stays as it is. Sending this again is safe, and gives the answer
         as it then stands. While the order's cabinet call is out, it waits to hear how that ends.
-        It covers the order's override too, and answers for both.
+        It covers the order's override too, and answers for both. It stops the waiting doses of a course with that id.
       parameters:
         - $ref: "#/components/parameters/Hospital"
         - $ref: "#/components/parameters/OrderID"
@@ -112,7 +112,7 @@ paths:
         content: {application/json: {schema: {$ref: "#/components/schemas/Why"}}}
       responses:
         "200":
-          description: No dose was released under that id, and none will be. Like a record, this speaks for the retention.
+          description: No dose will be released under that id, and unless the answer has unknown, none was. Like a record, this speaks for the retention.
           content: {application/json: {schema: {$ref: "#/components/schemas/Cancellation"}}}
         "202":
           description: >-
@@ -912,6 +912,7 @@ components:
         retry_after: {type: integer, description: Its header Retry-After.}
         location: {type: string, description: Its header Location.}
         incidents: {type: integer, description: Its header Unidose-Incidents.}
+        overridden_by: {type: string, description: "Its header Unidose-Overridden-By: the id of a rejected order's last override, whose dose may have left."}
         body: {anyOf: [{$ref: "#/components/schemas/Record"}, {$ref: "#/components/schemas/Problem"}]}
     Record:
       type: object
@@ -987,6 +988,8 @@ components:
         hospital: {$ref: "#/components/schemas/ID"}
         order_id: {$ref: "#/components/schemas/OrderID"}
         state: {type: string, enum: [cancelled, pending], description: It is pending in a 202.}
+        unknown: {type: boolean, description: No order has the id now. One whose record has expired may have released a dose.}
+        detail: {type: string, description: The same in words.}
         by: {type: string}
         why: {type: string}
         at: {$ref: "#/components/schemas/Time"}

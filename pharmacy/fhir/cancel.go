@@ -11,6 +11,7 @@ import (
 
 	"larchfield.example/unidose/once"
 	"larchfield.example/unidose/pharmacy"
+	"larchfield.example/unidose/pharmacy/resend"
 )
 
 var errOnlyCancels = unprocessable(r4.IssueTypeNotSupported, root+".status",
@@ -36,21 +37,38 @@ func (d *door) update(w http.ResponseWriter, r *http.Request, grant once.Grant, 
 
 // cancel answers with the resource that it was sent, since a token that may cancel need not be one that may read.
 func (d *door) cancel(w http.ResponseWriter, r *http.Request, grant once.Grant, body []byte, about *pharmacy.Order) error {
-	withdrawal, err := readWithdrawal(r, body, d.vocabularies)
+	keys, err := d.keysOf(r.PathValue("hospital"))
+	if err != nil {
+		return err
+	}
+	withdrawal, formers, err := readWithdrawal(r, body, keys, d.vocabularies.Of(keys.hospital))
 	if err != nil {
 		return err
 	}
 	about.OrderID = withdrawal.OrderID
+	lacksKey := withdrawal.OnlyIfKnown
+	if err := resend.HeedFormerKeys(r.Context(), d.service, grant, &withdrawal, formers); err != nil {
+		return err
+	}
 	cancellation, err := d.service.Cancel(r.Context(), grant, withdrawal, once.PreferredWait(r))
-	if errors.Is(err, pharmacy.ErrNothingHeld) {
+	switch {
+	case errors.Is(err, pharmacy.ErrNothingHeld):
 		return unprocessable(r4.IssueTypeNotSupported, root+".status", "is on-hold, and "+err.Error())
-	} else if err != nil {
+	case errors.Is(err, once.ErrNotFound) && lacksKey:
+		return keys.present.refuseCancellation()
+	case errors.Is(err, once.ErrNotFound):
+		return resend.ErrKeyChanged
+	case err != nil:
 		return err
 	}
 	status, resource := http.StatusOK, membersOf(bytes.ToValidUTF8(body, []byte("?")))
 	switch {
 	case !cancellation.Settled:
 		status, resource["status"] = http.StatusAccepted, json.RawMessage(`"active"`)
+	case cancellation.Unknown:
+		why := concept(reasonSystem, "no_order")
+		why.Text = new(pharmacy.NoOrder)
+		resource["statusReason"], _ = json.Marshal(why) // It holds only text.
 	case withdrawal.Holds:
 		resource["status"] = json.RawMessage(`"cancelled"`)
 	}

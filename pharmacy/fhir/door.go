@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"net/http"
 	"strings"
+	"sync"
 
 	"larchfield.example/unidose/once"
 	"larchfield.example/unidose/pharmacy"
@@ -22,13 +23,17 @@ const mediaType = "application/fhir+json"
 
 type door struct {
 	service      pharmacy.Service
-	settings     settings.FHIR
+	tables       *settings.Tables
 	vocabularies intake.Vocabularies
+	// ownKeys is the file's text. It counts only while this replica knows of none that the cell has.
+	ownKeys string
+	// keys has the *settings.Keys of each text that the cell has gone by.
+	keys sync.Map
 }
 
 // New returns the door, for once.Server.OpenHTTP.
-func New(service pharmacy.Service, fhir settings.FHIR, vocabularies intake.Vocabularies) once.HTTPDoor {
-	d := &door{service, fhir, vocabularies}
+func New(service pharmacy.Service, tables *settings.Tables, vocabularies intake.Vocabularies) once.HTTPDoor {
+	d := &door{service: service, tables: tables, vocabularies: vocabularies, ownKeys: tables.Namings()}
 	return once.HTTPDoor{
 		Name: doorName, Prefix: Path, Refuse: writeError, About: d.about,
 		// Clients read these to learn how to log in, so they need no token.

@@ -116,7 +116,7 @@ func (t *translation) readPeriod(period *r4.Period, where string, from, until fu
 			if guessed && mayEndInTime(last) {
 				t.UnknownZone(where, "has an end that "+noZone)
 			} else if guessed { // A cell may be set to admit older orders.
-				t.EndInAnyZone(where, last.Add(-furthestEast))
+				t.ValidUntil(where, last.Add(-furthestEast))
 				t.endsInNoZone[where] = true
 			}
 			until(where, last)

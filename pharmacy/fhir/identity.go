@@ -13,58 +13,17 @@ import (
 	"larchfield.example/unidose/pharmacy/intake"
 )
 
-const mustNameTheOrder = "must name the order by its placer's number, so that a resend is known: give one that is not of type FILL, or one of type PLAC among several"
-
 // filler matches the code FILL of HL7's table 0203, and its names.
 var filler = regexp.MustCompile(`(?i)^\s*fill(er\b.*)?\s*$`)
 
-func isPlacers(identifier r4.Identifier) bool { return hasCode(identifier.Type, "PLAC") }
+func isPlacers(identifier r4.Identifier) bool { return hasCode(identifier.Type, intake.Placer) }
 
 func isFillers(identifier r4.Identifier) bool {
 	return slices.ContainsFunc(wordings(identifier.Type), filler.MatchString)
 }
 
-// splitIdentifiers returns those that could be the order's id, and the rest. It never
-// chooses by place in the list, which a resend may shuffle.
-func splitIdentifiers(all []r4.Identifier) (own, others []r4.Identifier) {
-	isOwn := isPlacers
-	if !slices.ContainsFunc(all, isPlacers) {
-		isOwn = func(identifier r4.Identifier) bool { return !isFillers(identifier) }
-	}
-	for _, identifier := range all {
-		if isOwn(identifier) {
-			own = append(own, identifier)
-		} else {
-			others = append(others, identifier)
-		}
-	}
-	return own, others
-}
-
 func originOf(own r4.Identifier) pharmacy.Origin {
 	return pharmacy.Origin{Door: doorName, Namespace: text(own.System), Assigner: assignerOf(own.Assigner)}
-}
-
-// orderNames is given the identifier that is the id, and all that the resource has.
-func orderNames(own r4.Identifier, all []r4.Identifier) pharmacy.Names {
-	numbers := []pharmacy.Name{numberOf(own)}
-	for _, identifier := range all {
-		if number := numberOf(identifier); number.Value != text(own.Value) {
-			numbers = append(numbers, number)
-		}
-	}
-	return pharmacy.NamesOf(numbers, assignerNames(own.Assigner))
-}
-
-func numberOf(identifier r4.Identifier) pharmacy.Name {
-	number := pharmacy.Name{Value: text(identifier.Value), Namespace: text(identifier.System)}
-	switch {
-	case isPlacers(identifier):
-		number.Kind = "PLAC"
-	case isFillers(identifier):
-		number.Kind = "FILL"
-	}
-	return number
 }
 
 // organization matches a reference, with its server if it has one, and with or without a version.
@@ -102,8 +61,8 @@ func assignerNames(by *r4.Reference) (names []pharmacy.Name) {
 	return names
 }
 
-// assignerOf is what a cell below library 2 compares. It gives a line to all the assigner's names together. Its reference and its identifier
-// also have a line each, since either tells who it is, however its display is worded.
+// assignerOf is what two cancellations are compared by. It gives a line to all the assigner's names together. Its reference and its
+// identifier also have a line each, since either tells who it is, however its display is worded.
 func assignerOf(by *r4.Reference) string {
 	if by == nil {
 		return ""
@@ -126,26 +85,39 @@ func assignerOf(by *r4.Reference) string {
 
 // identity returns a new order's id, and all else that says which order it is.
 func (t *translation) identity() (id string, origin pharmacy.Origin, names pharmacy.Names) {
-	own, others := splitIdentifiers(t.Identifier)
-	switch {
-	case len(own) == 0 && len(others) == 1: // Earlier builds took a filler's number for the id.
-		own, others = others, nil
-		t.RefuseIfNew(identifierPath, mustNameTheOrder)
-	case len(own) != 1:
-		t.Malformed(identifierPath, mustNameTheOrder)
-		return "", origin, ""
-	case len(others) > 0 && !isPlacers(own[0]): // It is named all the same, so that its sender learns if the id has a record.
-		t.Malformed(identifierPath, mustNameTheOrder)
+	own, others, found := t.keys.present.split(t.Identifier)
+	if !found {
+		own, others, found = t.keys.splitAsBefore(t.Identifier)
+		t.RefuseIfNew(identifierPath, t.keys.present.requirement())
 	}
-	id, origin = text(own[0].Value), originOf(own[0])
+	if !found {
+		return "", origin, ""
+	}
+	id, origin = text(own.Value), originOf(own)
 	if t.name(id, identifierPath+".value") && resourceID(id) != plainID(id) {
 		t.Malformed(identifierPath+".value", `must not hold ".-", and must fit 64 characters with each _ counted twice`)
 	}
-	origin.Occurrence = t.Occurrence(t.otherNumbers(own[0], others))
-	if len(others) > pharmacy.MaxAliases {
-		t.RefuseIfNew(identifierPath, fmt.Sprintf("may have %d numbers besides the order's id", pharmacy.MaxAliases))
+	origin.Occurrence = t.Occurrence(t.otherNumbers(own, others))
+	return id, origin, names.WithAssigner(assignerNames(own.Assigner)).WithPatient(t.PatientAliases).WithCourses(id, t.courses())
+}
+
+// requestReference matches one that is relative or absolute, and with or without a version.
+var requestReference = regexp.MustCompile(`(?:^|/)MedicationRequest/([^/]+)`)
+
+// courses returns each id by which a cancellation could name what the request is based on.
+func (t *translation) courses() (courses []pharmacy.Name) {
+	for _, parent := range t.BasedOn {
+		if given := parent.Identifier; given != nil {
+			courses = append(courses, pharmacy.Name{Value: text(given.Value), Namespace: text(given.System)})
+		}
+		if found := requestReference.FindStringSubmatch(text(parent.Reference)); found != nil {
+			courses = append(courses, pharmacy.Name{Value: orderID(found[1])})
+		}
 	}
-	return id, origin, orderNames(own[0], t.Identifier)
+	if len(courses) > pharmacy.MaxCourses {
+		t.RefuseIfNew(root+".basedOn", fmt.Sprintf("may have %d references and identifiers", pharmacy.MaxCourses))
+	}
+	return courses
 }
 
 func (t *translation) otherNumbers(own r4.Identifier, others []r4.Identifier) (numbers []string) {

@@ -34,6 +34,7 @@ type translation struct {
 	*intake.Draft
 	*medicationRequest
 	settings settings.FHIR
+	keys     keys
 	// zone is the hospital's, or nil if it is not set.
 	zone *time.Location
 	// endsInNoZone has the periods whose end passed as a date in an unknown zone.
@@ -43,7 +44,6 @@ type translation struct {
 // A translated request is an order, and the elements that set its period.
 type translated struct {
 	pharmacy.Order
-	names        pharmacy.Names
 	period       intake.Period
 	reading      resend.Reading
 	endsInNoZone map[string]bool
@@ -52,14 +52,14 @@ type translated struct {
 }
 
 // translate reads no clock, so a resend means the same.
-func translate(hospital string, request *medicationRequest, settings settings.FHIR, vocabulary *intake.Vocabulary) (translated, error) {
-	t := &translation{vocabulary.NewDraft(), request, settings, vocabulary.Zone(), map[string]bool{}}
+func translate(keys keys, request *medicationRequest, settings settings.FHIR, vocabulary *intake.Vocabulary) (translated, error) {
+	t := &translation{vocabulary.NewDraft(), request, settings, keys, vocabulary.Zone(), map[string]bool{}}
 	if t.DispenseRequest == nil {
 		t.DispenseRequest = &r4.MedicationRequestDispenseRequest{}
 	}
 	t.refuseOtherMeanings()
 	order := pharmacy.Order{
-		Hospital: hospital, Patient: t.patient(hospital), Cabinet: t.cabinet(), Drug: t.drug(), Quantity: t.quantity(), OrderedAt: t.orderedAt(),
+		Hospital: keys.hospital, Patient: t.patient(keys.hospital), Cabinet: t.cabinet(), Drug: t.drug(), Quantity: t.quantity(), OrderedAt: t.orderedAt(),
 	}
 	t.readPeriod(t.DispenseRequest.ValidityPeriod, dispensePath+".validityPeriod", t.ValidFrom, t.ValidUntil, 0)
 	t.readStrength()
@@ -70,17 +70,16 @@ func translate(hospital string, request *medicationRequest, settings settings.FH
 	for i, reason := range t.ReasonCode {
 		t.Note(indexed(root+".reasonCode", i), wordings(&reason)...)
 	}
-	var names pharmacy.Names
-	order.OrderID, order.Origin, names = t.identity()
+	order.OrderID, order.Origin, order.Names = t.identity()
 	t.checkElements()
 	period := t.Period(order.Quantity, order.OrderedAt)
 	order.Validity = pharmacy.Validity{NotBeforeNS: period.NotBeforeNS, NotAfterNS: period.NotAfterNS}
 
-	reading := resend.Reading{Fields: order, Verdict: t.Verdict, In: func(past intake.Past) pharmacy.Order {
-		read, _ := translate(hospital, request, settings, vocabulary.In(past)) // Its problems are this reading's.
+	reading := resend.Reading{Fields: order, Verdict: t.Verdict, InNoZone: func() pharmacy.Order {
+		read, _ := translate(keys, request, settings, vocabulary.WithoutZone()) // Its problems are this reading's.
 		return read.Order
 	}}
-	return translated{Order: order, names: names, period: period, reading: reading, endsInNoZone: t.endsInNoZone}, t.refusal()
+	return translated{Order: order, period: period, reading: reading, endsInNoZone: t.endsInNoZone}, t.refusal()
 }
 
 func (t *translation) refusal() error {

@@ -8,6 +8,8 @@ import (
 	r4 "github.com/samply/golang-fhir-models/fhir-models/fhir"
 
 	"larchfield.example/unidose/once"
+	"larchfield.example/unidose/pharmacy"
+	"larchfield.example/unidose/pharmacy/resend"
 )
 
 // maxIssues keeps an answer from outgrowing its request.
@@ -71,15 +73,17 @@ var codes = map[error]struct {
 	status int
 	issue  r4.IssueType
 }{
-	once.ErrCutShort:   {http.StatusBadRequest, r4.IssueTypeStructure},
-	once.ErrTooLarge:   {http.StatusRequestEntityTooLarge, r4.IssueTypeTooLong},
-	once.ErrUnsure:     {http.StatusServiceUnavailable, r4.IssueTypeTransient},
-	once.ErrForbidden:  {http.StatusForbidden, r4.IssueTypeForbidden},
-	once.ErrNotFound:   {http.StatusNotFound, r4.IssueTypeNotFound},
-	once.ErrTooLate:    {http.StatusConflict, r4.IssueTypeConflict},
-	once.ErrOtherTask:  {http.StatusUnprocessableEntity, r4.IssueTypeBusinessRule},
-	once.ErrUnserved:   {http.StatusUnprocessableEntity, r4.IssueTypeBusinessRule},
-	once.ErrOverloaded: {http.StatusTooManyRequests, r4.IssueTypeThrottled},
+	once.ErrCutShort:      {http.StatusBadRequest, r4.IssueTypeStructure},
+	once.ErrTooLarge:      {http.StatusRequestEntityTooLarge, r4.IssueTypeTooLong},
+	once.ErrUnsure:        {http.StatusServiceUnavailable, r4.IssueTypeTransient},
+	once.ErrForbidden:     {http.StatusForbidden, r4.IssueTypeForbidden},
+	once.ErrNotFound:      {http.StatusNotFound, r4.IssueTypeNotFound},
+	once.ErrTooLate:       {http.StatusConflict, r4.IssueTypeConflict},
+	once.ErrOtherTask:     {http.StatusUnprocessableEntity, r4.IssueTypeBusinessRule},
+	pharmacy.ErrForgotten: {http.StatusUnprocessableEntity, r4.IssueTypeExpired},
+	resend.ErrKeyChanged:  {http.StatusUnprocessableEntity, r4.IssueTypeBusinessRule},
+	once.ErrUnserved:      {http.StatusUnprocessableEntity, r4.IssueTypeBusinessRule},
+	once.ErrOverloaded:    {http.StatusTooManyRequests, r4.IssueTypeThrottled},
 }
 
 func unprocessable(code r4.IssueType, path, problem string) *outcome {
@@ -93,7 +97,7 @@ func explain(err error) *outcome {
 		return o
 	}
 	if errors.Is(err, once.ErrRenamed) { // It is an ErrTaken too.
-		return unprocessable(r4.IssueTypeDuplicate, identifierPath, "shows that "+err.Error())
+		return unprocessable(r4.IssueTypeDuplicate, identifierPath, "is refused, since "+err.Error())
 	}
 	for known, o := range outcomes {
 		if errors.Is(err, known) {

@@ -116,6 +116,10 @@ func showDispense(record *pharmacy.Record, settings settings.FHIR, vocabulary *i
 		dispense.Location = cabinet(record)
 		dispense.AuthorizingPrescription = []r4.Reference{{Reference: new("MedicationRequest/" + id)}}
 	}
+	if first := once.SendersID(record.OrderID); first != record.OrderID && record.Extra == 0 { // Its sender knows the dose only by that.
+		dispense.Identifier = append(dispense.Identifier, r4.Identifier{System: dispense.Identifier[0].System, Value: &first})
+		dispense.AuthorizingPrescription = append(dispense.AuthorizingPrescription, r4.Reference{Reference: new("MedicationRequest/" + resourceID(first))})
+	}
 	if record.Released() {
 		dispense.Quantity = quantity(record)
 	}
@@ -142,6 +146,9 @@ func reason(record *pharmacy.Record) *r4.CodeableConcept {
 		why := concept(reasonSystem, record.Reason)
 		if record.Grounds != "" {
 			why.Text = &record.Grounds
+		}
+		if override := record.Override; override != nil {
+			why.Text = new(record.Why() + "; it was overridden by the order " + override.OrderID + ", which is " + override.State)
 		}
 		return why
 	}

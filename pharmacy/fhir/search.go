@@ -43,7 +43,7 @@ var (
 )
 
 func (d *door) show(v view, record *pharmacy.Record) any {
-	return v.show(record, d.settings, d.vocabularies.Of(record.Hospital))
+	return v.show(record, d.tables.FHIR, d.vocabularies.Of(record.Hospital))
 }
 
 func (d *door) read(v view) once.Handler {
@@ -188,6 +188,9 @@ func (d *door) findOrder(ctx context.Context, grant once.Grant, hospital string,
 	}
 	if system, _, found := strings.Cut(q.given.Get(byIdentifier.name), "|"); found && !mayBeUnder(system, record) {
 		return nil, nil // Shown another system's order, a client would believe that its own was filled.
+	}
+	if isBySendersID := q.kind == dispenses.kind && q.by.name != byID.name; isBySendersID && record.Override != nil {
+		return []*pharmacy.Record{record.Override, record}, nil
 	}
 	return []*pharmacy.Record{record}, nil
 }

@@ -20,6 +20,16 @@ var (
 // that has not dispensed. While any order is unsettled the code is "send it
 // again", because a sender that gave up then could drop a dose.
 func (x *exchange) acknowledge(codes codes) []byte {
+	ack := x.acknowledgeTroubled(codes)
+	for _, o := range x.orders {
+		if o.unknown && o.problem == nil {
+			ack = appendError(ack, &order{Order: o.Order, sequence: o.sequence, problem: noteNoOrder}, x.header.Field(12), false)
+		}
+	}
+	return ack
+}
+
+func (x *exchange) acknowledgeTroubled(codes codes) []byte {
 	troubled := x.troubled()
 	if len(troubled) == 0 {
 		return er7.Acknowledge(x.header, codes.success, "")
@@ -51,6 +61,8 @@ func appendError(ack []byte, o *order, version string, mixed bool) []byte {
 	}
 	if p.again {
 		severity = "W"
+	} else if p.condition == accepted {
+		severity = "I"
 	}
 	place := er7.Text("MSH", "1")
 	if o.sequence > 0 {

@@ -12,6 +12,7 @@ import (
 	"larchfield.example/unidose/once/er7"
 	"larchfield.example/unidose/pharmacy"
 	"larchfield.example/unidose/pharmacy/intake"
+	"larchfield.example/unidose/pharmacy/resend"
 )
 
 // A cancellation is read only as far as it says which order is meant. The rest describes a dose
@@ -32,6 +33,9 @@ var errUnsettled = &problem{
 	condition: otherError, reason: "pending", again: true, admitted: true,
 	text: "the cancellation is stored, but the cabinet may be releasing the dose; send the message again to find out",
 }
+
+// noteNoOrder goes with the AA of a cancellation whose id has no order.
+var noteNoOrder = &problem{condition: accepted, reason: "no_order", text: pharmacy.NoOrder}
 
 // withdrawnBy returns the field by which an ORC withdraws its order, and the code there.
 func withdrawnBy(orc er7.Segment) (where, code string, withdraws bool) {
@@ -77,7 +81,7 @@ func (s *site) readCancellation(o *order) *problem {
 	where, code, _ := withdrawnBy(orc)
 	patients, aliases := r.possiblePatients()
 	o.withdrawal = pharmacy.Withdrawal{
-		Hospital: o.Hospital, OrderID: o.OrderID, Patients: patients, PatientAliases: aliases, Origin: o.Origin, Names: pharmacy.NamesOf(o.numbers, nil),
+		Hospital: o.Hospital, OrderID: o.OrderID, Patients: patients, PatientAliases: aliases, Origin: o.Origin, Dated: r.possibleDate(), Naming: s.mark,
 		Why: intake.Why(where+" is "+code, strings.Join(wordings(valueOf(orc, 16)), " ")), Holds: holdsByControl[code],
 	}
 	switch {
@@ -104,6 +108,16 @@ func (r *reading) possiblePatients() (numbers, aliases []string) {
 	return r.PossiblePatients(identifiers...)
 }
 
+// possibleDate refuses nothing either. It returns zero for a date that can't be read.
+func (r *reading) possibleDate() time.Time {
+	f, _ := r.site.sources["ordered_at"].find(r.order.group)
+	date, _, err := er7.ParseSpan(f.text(), cmp.Or(r.zone, time.UTC))
+	if err != nil {
+		return time.Time{}
+	}
+	return date
+}
+
 // cancellationsFirst keeps a cancellation from waiting behind an order that the cell has no room for.
 func cancellationsFirst(orders []*order) []*order {
 	cancellations, others := partition(orders)
@@ -123,15 +137,19 @@ func partition(orders []*order) (cancellations, others []*order) {
 
 // cancel sets the order's problem, unless it returns an error.
 func (x *exchange) cancel(ctx context.Context, o *order, wait time.Duration) error {
+	if err := resend.HeedFormerKeys(ctx, x.service, x.grant, &o.withdrawal, o.formers); err != nil {
+		return err
+	}
 	cancellation, err := x.service.Cancel(ctx, x.grant, o.withdrawal, wait)
-	if cmp.Or(x.service.Terms().Agreed.Mark, x.mark) != x.mark { // Its order may have been placed under another name.
-		return once.ErrUnavailable
+	if errors.Is(err, once.ErrNotFound) {
+		return resend.ErrKeyChanged
 	}
 	if errors.Is(err, pharmacy.ErrNothingHeld) { // The order that it holds may be in this very message.
 		_, others := partition(x.orders)
 		placeNoneAnew(others)
 	}
 	if err == nil {
+		o.unknown = cancellation.Unknown
 		if o.problem = nil; !cancellation.Settled {
 			o.problem = errUnsettled
 		}

@@ -52,7 +52,6 @@ func exchangeBytes(frame []byte) int { return 8<<10 + 4*len(frame) }
 type Service interface {
 	resend.Desk
 	Terms() *once.Terms
-	IsOvertaken(ctx context.Context, grant once.Grant, hospital, orderID string, request pharmacy.Request, until time.Time) (bool, error)
 	MaySubmit(grant once.Grant, hospital string) error
 	Cancel(ctx context.Context, grant once.Grant, withdrawal pharmacy.Withdrawal, wait time.Duration) (*once.Cancellation, error)
 	NoteRefusedTask(grant once.Grant, about once.About, reason, detail string)
@@ -62,6 +61,7 @@ type Service interface {
 // Door is safe for concurrent use.
 type Door struct {
 	service Service
+	tables  *settings.Tables
 	sites   sites
 	// ownMark is that of the file's namings. They count only while this replica knows of none that the cell has.
 	ownMark uint32
@@ -75,7 +75,7 @@ func New(service Service, tables *settings.Tables) (*Door, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Door{service: service, sites: sites, ownMark: once.MarkOf(tables.Namings())}, nil
+	return &Door{service: service, tables: tables, sites: sites, ownMark: once.MarkOf(tables.Namings())}, nil
 }
 
 // TCP returns the door, for once.Server.OpenTCP.

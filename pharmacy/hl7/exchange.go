@@ -34,8 +34,6 @@ type exchange struct {
 	grant    once.Grant
 	// known says that the message had a valid token.
 	known bool
-	// mark is that of the naming by which the message was read.
-	mark uint32
 	// refusal is what is wrong with the message as a whole.
 	refusal *problem
 	orders  []*order
@@ -51,16 +49,16 @@ type order struct {
 	// group is its ORC and the segments after that. scope is what is read for it, of those and of the head.
 	group, scope er7.Message
 	period       intake.Period
-	// numbers are its id, and then the others that could have been.
-	numbers []pharmacy.Name
+	// formers has what each key that its site has had makes of it, unless that key is the same as today's.
+	formers []resend.Former
 	// subject is its patient, if that is known to be the hospital's own number.
 	subject string
 	reading resend.Reading
 	// cancels says that it asks for its order to be stopped, and withdrawal is how.
 	cancels    bool
 	withdrawal pharmacy.Withdrawal
-	// renamed says that it was read by a former naming, under which it has a record.
-	renamed bool
+	// unknown says that it has cancelled an id that has no order.
+	unknown bool
 	// problem is why it has not dispensed, or been stopped. It is also nil until it is placed.
 	problem *problem
 	// refusal, unless nil, becomes its problem if it turns out not to be a resend.

@@ -3,18 +3,16 @@ package hl7
 import (
 	"cmp"
 	"context"
-	"errors"
 	"maps"
 	"slices"
 
 	"larchfield.example/unidose/once"
 	"larchfield.example/unidose/once/er7"
-	"larchfield.example/unidose/pharmacy"
+	"larchfield.example/unidose/pharmacy/resend"
 	"larchfield.example/unidose/pharmacy/settings"
 )
 
-// An order's hospital and id are read where the cell says that they are, whatever this replica's
-// file says. After the cell has changed that, an order is first sought under the names that it had before.
+// An order's hospital and id are read where the cell says that they are, whatever this replica's file says.
 
 var errUnapplied = passing(cannotTell,
 	"this replica's hl7_site gives the facility another hospital than the cell goes by: send the message again, to another replica or after `unidose settings --apply`")
@@ -44,11 +42,11 @@ func (d *Door) namingsIn(text string) (sites, error) {
 	if known, ok := d.namings.Load(text); ok {
 		return known.(sites), nil
 	}
-	listed, err := settings.NamingSites(text)
+	keys, err := d.tables.KeysIn(text)
 	if err != nil {
 		return nil, err
 	}
-	namings, err := newSites(&settings.Tables{Sites: listed})
+	namings, err := newSites(&settings.Tables{Sites: keys.NamingSites()})
 	if err == nil {
 		d.namings.Store(text, namings)
 	}
@@ -61,140 +59,74 @@ func (s *site) hospitalIn(header er7.Segment) string {
 	return cmp.Or(s.hospital, f.text(), s.sources["hospital"].name)
 }
 
-func (s *site) namesLike(other *site, header er7.Segment) bool {
-	return s.hospitalIn(header) == other.hospitalIn(header) && slices.Equal(s.sources["order_id"].paths, other.sources["order_id"].paths)
-}
-
-// read fills in the exchange's orders, each under the name that it was first placed with.
+// read fills in the exchange's orders.
 func (d *Door) read(ctx context.Context, x *exchange, p content) error {
 	header, terms := p.message.Header(), d.service.Terms()
-	allow := func(hospital string) error { return d.service.MaySubmit(x.grant, hospital) }
 	current, err := d.siteFor(header, terms.Agreed)
 	if err != nil {
 		return err
 	}
-	x.mark = current.mark
-	x.orders, x.refusal = current.read(ctx, p, allow)
-	alike, unlike := []uint32{current.mark}, []formerSite(nil)
-	for _, agreed := range slices.Backward(terms.Former) {
-		former, err := d.siteFor(header, agreed)
+	x.orders, x.refusal = current.read(ctx, p, func(hospital string) error { return d.service.MaySubmit(x.grant, hospital) })
+	for _, agreed := range terms.Former {
+		namings, err := d.namingsIn(agreed.Text)
 		if err != nil {
 			return err
 		}
-		if former.unapplied = false; former.namesLike(current, header) {
-			alike = append(alike, agreed.Mark)
-		} else {
-			unlike = append(unlike, formerSite{former, agreed})
+		if former := namings.of(header); !former.namesLike(current, header) {
+			former.readAsFormer(agreed, p.message, x.orders)
 		}
 	}
-	for _, former := range unlike {
-		earlier, _ := former.read(ctx, p, allow)
-		for _, was := range earlier {
-			if err := x.renameIfPlaced(ctx, was, former.agreed, alike); err != nil {
-				return err
-			}
-			if err := x.heedFormerName(ctx, was, former.agreed); err != nil {
-				return err
-			}
+	return x.heedFormerKeys(ctx)
+}
+
+func (s *site) namesLike(other *site, header er7.Segment) bool {
+	return s.hospitalIn(header) == other.hospitalIn(header) && slices.Equal(s.sources["order_id"].paths, other.sources["order_id"].paths)
+}
+
+// readAsFormer notes what a site's former key makes of each order.
+func (s *site) readAsFormer(agreed once.Agreed, message er7.Message, orders []*order) {
+	head, _ := split(message)
+	head = named(s.namesOrder)(head)
+	for _, o := range orders {
+		scope := slices.Concat(head, named(s.namesOrder)(o.group))
+		// An order that was ambiguous had no id.
+		hospital, _ := s.sources["hospital"].find(scope)
+		id, _ := s.sources["order_id"].find(scope)
+		former := resend.Former{Agreed: agreed, ID: resend.ID{Hospital: cmp.Or(s.hospital, hospital.text()), OrderID: id.text()}}
+		for _, path := range s.sources["order_id"].paths[1:] {
+			other, _ := source{paths: []er7.Path{path}}.find(scope)
+			former.Others = append(former.Others, other.text())
 		}
+		o.formers = append(o.formers, former)
+	}
+}
+
+// heedFormerKeys leaves an order that may have another id to be placed only as a resend, and so all the others of its message.
+func (x *exchange) heedFormerKeys(ctx context.Context) error {
+	_, orders := partition(x.orders)
+	flawed := false
+	for _, o := range orders {
+		switch renamed, err := resend.MayHaveAnotherID(ctx, x.service, x.grant, o.Order, o.formers); {
+		case err != nil:
+			return err
+		case !renamed:
+		case o.problem != nil:
+			o.problem = withFormerID(o.problem)
+		case o.refusal != nil:
+			o.refusal = withFormerID(o.refusal)
+		default:
+			flawed = true
+			o.refuseUnlessResent(explainError(resend.ErrKeyChanged))
+		}
+	}
+	if flawed {
+		placeNoneAnew(orders)
 	}
 	return nil
 }
 
-type formerSite struct {
-	*site
-	agreed once.Agreed
-}
-
-// renameIfPlaced puts an order's former reading in its place, if only that one has a record which the message is about.
-// The marks are those of the namings that read the message as the present one does.
-func (x *exchange) renameIfPlaced(ctx context.Context, was *order, former once.Agreed, marks []uint32) error {
-	i := x.presentReadingOf(was)
-	if i < 0 || was.problem != nil {
-		return nil
-	}
-	sendings, err := x.service.Sendings(ctx, x.grant, was.Hospital, was.OrderID)
-	if _, elsewhere := errors.AsType[*once.ElsewhereError](err); elsewhere && isDatedBefore(was.Order, former) {
-		return err // Only that cell knows whether it has dispensed.
-	}
-	if !slices.ContainsFunc(sendings, func(held pharmacy.Request) bool { return was.means(held, former) }) {
-		return unlessAbsent(err)
-	}
-	now := x.orders[i]
-	sendings, err = x.service.Sendings(ctx, x.grant, now.Hospital, now.OrderID)
-	if !slices.ContainsFunc(sendings, func(held pharmacy.Request) bool { return now.meansNow(held, former, marks) }) {
-		x.orders[i], was.renamed = was, true
-	}
-	return unlessAbsent(err)
-}
-
-// presentReadingOf returns an index of the orders, or -1 if a former reading has taken its place.
-func (x *exchange) presentReadingOf(was *order) int {
-	return slices.IndexFunc(x.orders, func(o *order) bool { return o.sequence == was.sequence && !o.renamed })
-}
-
-// heedFormerName is for a former reading that has no record. A cancellation's former name tells its order from an older
-// one that has its present name. An order's may have a cancellation that overtook it before the change.
-func (x *exchange) heedFormerName(ctx context.Context, was *order, former once.Agreed) error {
-	i := x.presentReadingOf(was)
-	if i < 0 || was.problem != nil || x.orders[i].problem != nil {
-		return nil
-	}
-	now := x.orders[i]
-	if now.cancels {
-		now.numbers = append(now.numbers, was.numbers...)
-		now.withdrawal.Names = pharmacy.NamesOf(now.numbers, nil)
-		return nil
-	}
-	was.Names = pharmacy.NamesOf(slices.Concat(was.numbers, now.numbers), nil).WithPatient(was.reading.PatientAliases)
-	request, err := was.Request()
-	if err != nil || now.ResendOnly {
-		return nil
-	}
-	overtaken, err := x.service.IsOvertaken(ctx, x.grant, was.Hospital, was.OrderID, request, former.Until)
-	if overtaken { // Under that name it fails, and has a record for its resends to find.
-		was.Naming, was.renamed = x.mark, true
-		x.orders[i] = was
-	}
-	return unlessAbsent(err)
-}
-
-// unlessAbsent drops an error which says that this cell has no order that the sender could have placed under the name.
-func unlessAbsent(err error) error {
-	_, elsewhere := errors.AsType[*once.ElsewhereError](err)
-	_, noName := errors.AsType[*once.FieldError](err)
-	switch {
-	case elsewhere, noName, errors.Is(err, once.ErrNotFound), errors.Is(err, once.ErrForbidden):
-		return nil
-	}
-	return err
-}
-
-func isDatedBefore(o pharmacy.Order, former once.Agreed) bool {
-	date, dated := pharmacy.ParseDate(o.OrderedAt)
-	return dated && date.Before(former.Until)
-}
-
-// means reports whether an order that was read by a former naming is about the held one, which has that name.
-func (o *order) means(held pharmacy.Request, former once.Agreed) bool {
-	if o.cancels {
-		return held.Naming() == former.Mark || held.Naming() == 0
-	}
-	return o.resends(held)
-}
-
-// meansNow is means for the present reading. A former naming may have given its name to another order.
-func (o *order) meansNow(held pharmacy.Request, former once.Agreed, marks []uint32) bool {
-	switch {
-	case !o.cancels:
-		return o.resends(held)
-	case held.Naming() == 0: // An earlier build, another door or a restore made it.
-		return !isDatedBefore(held.Order(o.Hospital, o.OrderID), former)
-	}
-	return slices.Contains(marks, held.Naming())
-}
-
-func (o *order) resends(held pharmacy.Request) bool {
-	request, err := o.Request()
-	return err == nil && held.IsResentBy(request)
+func withFormerID(p *problem) *problem {
+	warned := *p
+	warned.text += "; and " + resend.ErrKeyChanged.Error()
+	return &warned
 }

@@ -10,7 +10,6 @@ import (
 
 	"larchfield.example/unidose/once"
 	"larchfield.example/unidose/once/er7"
-	"larchfield.example/unidose/pharmacy"
 	"larchfield.example/unidose/pharmacy/intake"
 )
 
@@ -71,13 +70,10 @@ func ordersIn(groups []er7.Message, onlyCancellations bool) (orders []*order) {
 
 // readOrders reads those that ask for a dose. flawed says that something else in their message is wrong.
 func (s *site) readOrders(head er7.Message, orders []*order, refusal *problem, flawed bool, allow func(hospital string) error) {
-	shared, numbers := s.digest(head), s.sources["order_id"].paths
+	shared := s.digest(head)
 	for i, o := range orders {
 		ownProblem := s.readOrder(o, o.scope)
 		o.problem = ownProblem
-		if o.Names = pharmacy.NamesOf(o.numbers, nil).WithPatient(o.reading.PatientAliases); len(numbers) > 1 {
-			o.Names = o.Names.WithText(s.digest(o.scope, numbers...))
-		}
 		o.Digest, o.Edition, o.Naming = intake.Digest(shared, s.digest(o.group)), intake.Edition, s.mark
 		if !slices.Contains(s.controls, valueOf(o.orc(), 1).String()) {
 			o.problem = final(unknownValue, "unsupported", "ORC-1 must be "+strings.Join(s.controls, " or ")+", or CA or DC to cancel: an order cannot be changed or resumed here, and no dose was stopped")

@@ -8,6 +8,7 @@ import (
 	"larchfield.example/unidose/once"
 	"larchfield.example/unidose/pharmacy"
 	"larchfield.example/unidose/pharmacy/intake"
+	"larchfield.example/unidose/pharmacy/resend"
 )
 
 // A problem is why an order has not dispensed, as an ERR segment tells it.
@@ -25,6 +26,7 @@ type problem struct {
 type condition struct{ code, name string }
 
 var (
+	accepted        = condition{"0", "Message accepted"}
 	segmentError    = condition{"100", "Segment sequence error"}
 	missingField    = condition{"101", "Required field missing"}
 	badField        = condition{"102", "Data type error"}
@@ -56,7 +58,7 @@ const earlierSending = "; an earlier sending may have dispensed, so send this ag
 // wrongCell is the reason of an order whose hospital is in another cell.
 const wrongCell = "wrong_cell"
 
-// cannotTell is the reason of a *resend.CannotTell.
+// cannotTell is the reason of a message that may be about an earlier order.
 const cannotTell = "cannot_tell"
 
 func final(c condition, reason, text string) *problem {
@@ -72,6 +74,8 @@ var serviceProblems = map[error]problem{
 	once.ErrForbidden:       {condition: otherError, reason: "forbidden"},
 	once.ErrTaken:           {condition: duplicateKey, reason: "taken"},
 	pharmacy.ErrNothingHeld: {condition: unknownValue, reason: "unsupported"},
+	pharmacy.ErrForgotten:   {condition: otherError, reason: "too_old"},
+	resend.ErrKeyChanged:    {condition: otherError, reason: cannotTell},
 	once.ErrTooOld:          {condition: otherError, reason: "too_old"},
 	once.ErrTooNew:          {condition: otherError, reason: "too_new"},
 	once.ErrUnserved:        {condition: otherError, reason: "unserved"},

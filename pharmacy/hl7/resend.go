@@ -16,17 +16,12 @@ import (
 
 // digest keeps a renewed field if the site reads a part of the order from it. Otherwise a
 // second dose that differed only there would get the first one's AA.
-func (s *site) digest(segments er7.Message, without ...er7.Path) string {
+func (s *site) digest(segments er7.Message) string {
 	texts := make([]string, len(segments))
 	for i, segment := range segments {
 		var fields []int
 		if segment.Name() == "MSH" {
 			fields = slices.DeleteFunc(slices.Clone(settings.RenewedFields), s.readsFromHeader)
-		}
-		for _, path := range without {
-			if path.Segment == segment.Name() {
-				fields = append(fields, path.Field)
-			}
 		}
 		texts[i] = segment.Without(fields...)
 	}
@@ -47,15 +42,10 @@ func (s *site) readsFrom(matches func(er7.Path) bool) bool {
 	return false
 }
 
-// readIn reads an order as it may have been read when its record was made.
-func (s *site) readIn(past intake.Past, scope er7.Message) pharmacy.Order {
+// readInNoZone reads an order as it was read before the site or its hospital had a time_zone.
+func (s *site) readInNoZone(scope er7.Message) pharmacy.Order {
 	earlier, o := *s, &order{}
-	if earlier.past = past; past.NoSiteZone {
-		earlier.zone = nil
-	}
-	if past.IsBefore(12) { // Those builds did not decode a message.
-		scope = scope.AsSent()
-	}
+	earlier.inNoZone = true
 	earlier.readOrder(o, scope)
 	return o.Order
 }
@@ -63,13 +53,13 @@ func (s *site) readIn(past intake.Past, scope er7.Message) pharmacy.Order {
 // weighRefusal adds to an order's verdict what the reading of its own fields, which ended in
 // ownProblem, has not judged. All of that depends on the site or the build, unless the order stops a dose.
 func (o *order) weighRefusal(orc er7.Segment, ownProblem *problem) {
-	if o.problem == errTooWordy || o.reading.In == nil {
+	if o.problem == errTooWordy || !o.reading.WasRead() {
 		o.reading = resend.Reading{Fields: pharmacy.Order{Origin: pharmacy.Origin{Door: doorName}}}
 	}
 	switch {
 	case !settings.MayAskForADose(valueOf(orc, 1).String(), valueOf(orc, 5).String()):
 		o.reading.Flawed = true
-	case o.reading.In == nil || o.problem != ownProblem && o.problem != errSkipsSite:
+	case !o.reading.WasRead() || o.problem != ownProblem && o.problem != errSkipsSite:
 		o.reading.AddGap(intake.GapWording, intake.Problem{Why: "is refused (" + o.problem.text + ")"})
 	}
 }

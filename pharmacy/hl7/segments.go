@@ -46,7 +46,7 @@ var segments = []segmentRules{
 		honoured(5, "order status", "Must be IP or SC, or among the site's `order_statuses`.", (*reading).status),
 		harmless(6, 6, "response flag"),
 		honoured(7, "quantity/timing", "See TQ below.", (*reading).timing).of(whole),
-		otherNumber(8, "parent order"),
+		honoured(8, "parent order", "The dose's course, whose cancellation stops it. "+tellsDosesApart+".", (*reading).number).of(whole).repeating(),
 		honoured(9, "time of transaction", "`ordered_at`. It or ORC-15 is required.", nil),
 		harmless(10, 14, "entered by, verified by, prescriber, enterer's location, telephone"),
 		honoured(15, "effective time", "Nothing is released before it. When the dose is due, for want of a start, and `ordered_at`, for want of ORC-9.", (*reading).effective),

@@ -29,8 +29,8 @@ type site struct {
 	// mark stands for the text that gave it its naming. unapplied says that the file has another hospital.
 	mark      uint32
 	unapplied bool
-	// past is set only in the copies that readIn makes.
-	past intake.Past
+	// inNoZone is set only in the copies that readInNoZone makes.
+	inNoZone bool
 }
 
 // A source is where one field of an order is.
@@ -38,6 +38,8 @@ type source struct {
 	paths []er7.Path
 	// name is how an ERR speaks of it.
 	name string
+	// remedy is for a sender whose messages lack it.
+	remedy string
 }
 
 func newSites(tables *settings.Tables) (sites, error) {
@@ -86,6 +88,9 @@ func newSite(setting settings.Site) (s *site, err error) {
 			}
 			from.paths = append(from.paths, path)
 		}
+		if field == "order_id" {
+			from.remedy = ", and no other number names an order: if this sender's is always elsewhere, set fields.order_id in its hl7_site"
+		}
 		s.sources[field] = from
 	}
 	return s, nil
@@ -97,7 +102,7 @@ func (s sites) of(header er7.Segment) *site {
 }
 
 func (from source) missing() *problem {
-	return final(missingField, "malformed", from.name+" is required")
+	return final(missingField, "malformed", from.name+" is required"+from.remedy)
 }
 
 // find looks only in the first of its segments that is there. An RDE carries the

@@ -31,7 +31,7 @@ func (r *reading) readDate() {
 	if err != nil {
 		r.Malformed(name, err.Error())
 	}
-	r.order.OrderedAt = r.showing(orderedAt, text).UTC().Format(time.RFC3339Nano)
+	r.order.OrderedAt = orderedAt
 }
 
 // sent returns MSH-7 as any other field is read.
@@ -78,15 +78,7 @@ func (r *reading) span(f field) (first, last time.Time) {
 	} else if r.zone == nil && !hasOffset(r.sent()+f.String()) {
 		r.UnknownZone(f.where, "has no offset, and nor has MSH-7: send one, or set time_zone in the hospital's vocabulary or the facility's hl7_site")
 	}
-	return r.showing(first, f.String()), r.showing(last, f.String())
-}
-
-// showing returns t, unless a build of format 7 read it. That left a time which the clocks show twice to package time.
-func (r *reading) showing(t time.Time, text string) time.Time {
-	if r.site.past.Format != 7 || hasOffset(text) {
-		return t
-	}
-	return time.Date(t.Year(), t.Month(), t.Day(), t.Hour(), t.Minute(), t.Second(), t.Nanosecond(), t.Location())
+	return first, last
 }
 
 // nearClockChange reports whether the clocks of the time's zone are changed within an hour of it.

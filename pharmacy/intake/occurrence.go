@@ -18,15 +18,20 @@ func (d *Draft) Occurrence(numbers []string) string {
 			numbers = append(numbers, fmt.Sprint("start ", start.UnixNano()))
 		}
 	}
+	d.Distinctions = slices.Compact(slices.Sorted(slices.Values(numbers)))
 	if len(numbers) == 0 {
 		return ""
 	}
-	numbers = slices.Compact(slices.Sorted(slices.Values(numbers)))
-	if d.vocabulary.past.Format == 7 {
-		sum := sha256.Sum256(fmt.Appendf(nil, "%q", numbers))
-		return hex.EncodeToString(sum[:12])
+	return Digest(d.Distinctions...)
+}
+
+// OccurrenceInFormat7 is the Occurrence as a record of that format spells it.
+func (v Verdict) OccurrenceInFormat7() string {
+	if len(v.Distinctions) == 0 {
+		return ""
 	}
-	return Digest(numbers...)
+	sum := sha256.Sum256(fmt.Appendf(nil, "%q", v.Distinctions))
+	return hex.EncodeToString(sum[:12])
 }
 
 // Digest returns a short text that stands for these texts, in this order.

@@ -88,13 +88,6 @@ func (d *Draft) PharmacistSpeaks() { d.schedule.prescribed, d.schedule.own = d.s
 // UnknownZone refuses a start or an end that could be any of a day's worth of moments.
 func (d *Draft) UnknownZone(where, why string) { d.lack(GapZone, where, why) }
 
-// EndInAnyZone notes the earliest moment that an end in an unknown zone could be. Earlier builds did not.
-func (d *Draft) EndInAnyZone(where string, at time.Time) {
-	if !d.vocabulary.past.IsBefore(12) {
-		d.ValidUntil(where, at)
-	}
-}
-
 // Frequency refuses a timing code unless each of its wordings means a single dose. ONCE
 // may be labelled "once as needed".
 func (d *Draft) Frequency(where string, wordings ...string) {
@@ -150,12 +143,12 @@ type Period struct {
 func (d *Draft) Period(quantity int64, orderedAt string) Period {
 	s := d.schedule
 	dose := s.own.over(s.prescribed)
-	if !dose.start.given() || d.vocabulary.past.IsBefore(12) { // Earlier builds counted lateness from the latest start.
+	if !dose.start.given() {
 		dose.start = s.start
 	}
 	written, _ := time.Parse(time.RFC3339, orderedAt) // The door has reported one that is malformed.
 	d.checkOneDose(dose, quantity, written)
-	if s.start.given() && s.end.given() && d.isOneMoment(s.start.at, s.end.at) && d.isGivenAtAMoment() {
+	if s.start.given() && s.end.given() && isOneMoment(s.start.at, s.end.at) && d.isGivenAtAMoment() {
 		s.end.at = s.start.at.Add(MinPeriod)
 	}
 	from, until := latest(s.start, s.validFrom), earliest(s.end, s.validUntil)
@@ -167,7 +160,7 @@ func (d *Draft) Period(quantity int64, orderedAt string) Period {
 		if from.at.After(lapses.at) || dose.start.at.Before(s.start.at) && written.After(lapses.at) {
 			d.RefuseIfNew(lapses.where, "says that the dose was due over a day before the order was written or took effect")
 		}
-		if !dose.isWithinADay() || d.vocabulary.past.Format != 0 {
+		if !dose.isWithinADay() {
 			until = earliest(until, lapses)
 		}
 	}
@@ -190,13 +183,13 @@ func (d *Draft) checkOneDose(dose timing, quantity int64, written time.Time) {
 }
 
 // isGivenAtAMoment is false if whoever ended the dose also gave it an earlier start. That period is
-// over at its end, though some other start falls there too. Earlier builds did not ask.
+// over at its end, though some other start falls there too.
 func (d *Draft) isGivenAtAMoment() bool {
 	s := d.schedule
 	for _, t := range []timing{s.own, s.prescribed, s.own.over(s.prescribed)} {
 		endsThen := t.end.given() && t.end.at.Equal(s.end.at)
-		if endsThen && t.start.given() && !d.isOneMoment(t.start.at, t.end.at) {
-			return d.vocabulary.past.Format != 0
+		if endsThen && t.start.given() && !isOneMoment(t.start.at, t.end.at) {
+			return false
 		}
 	}
 	return true
@@ -204,9 +197,6 @@ func (d *Draft) isGivenAtAMoment() bool {
 
 // isOneMoment reports whether a period ends when it starts. An end that is given to the minute
 // has been read as the last instant of that minute.
-func (d *Draft) isOneMoment(start, end time.Time) bool {
-	if d.vocabulary.past.Format == 7 {
-		return end.Sub(start) < MinPeriod
-	}
+func isOneMoment(start, end time.Time) bool {
 	return end.Equal(start) || end.Equal(start.Truncate(time.Minute).Add(time.Minute-time.Nanosecond))
 }

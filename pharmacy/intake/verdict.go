@@ -1,5 +1,8 @@
 package intake
 
+// Edition numbers today's way to read a text. A record keeps it, since one text may give other fields in another edition.
+const Edition = 1
+
 // A Gap is a set of the things in a message that only the site's settings could explain, and don't.
 // Earlier settings may have, so the message may be the resend of an order that has dispensed.
 type Gap uint8
@@ -36,6 +39,8 @@ type Verdict struct {
 	PatientNumbers []string
 	// PatientAliases stand for those of other authorities, by which a cancellation may name the patient.
 	PatientAliases []string
+	// Distinctions are what the Occurrence stands for.
+	Distinctions []string
 }
 
 // Comparable reports whether the message is a record's resend if their fields are equal.

@@ -15,10 +15,15 @@ import (
 // AnyHospital stands for the hospitals that have no vocabulary of their own.
 const AnyHospital = "*"
 
+// Placer and Filler are the types of an order's numbers, in HL7's table 0203.
+const Placer, Filler = "PLAC", "FILL"
+
 // Tables is one [[vocabulary]] of unidose.toml: what some hospitals call their
 // patients, wards, drugs and units, in HL7 and in FHIR alike.
 type Tables struct {
 	Hospitals []string `toml:"hospitals"`
+	// FHIROrderID chooses the identifier that is a FHIR request's id: Placer, Filler or a system. If it is empty, a request has only one.
+	FHIROrderID string `toml:"fhir_order_id,omitempty"`
 	// PatientIDType and PatientIDAuthorities choose among a patient's identifiers.
 	PatientIDType        string   `toml:"patient_id_type,omitempty"`
 	PatientIDAuthorities []string `toml:"patient_id_authorities,omitempty"`
@@ -66,11 +71,17 @@ type Vocabulary struct {
 	// phrases has the site's harmless texts, as words leaves them.
 	phrases []string
 	zone    *time.Location
-	past    Past
 }
 
 // Zone returns the hospital's time zone, or nil if it is not set.
 func (v *Vocabulary) Zone() *time.Location { return v.zone }
+
+// WithoutZone returns the vocabulary as it was before its time_zone was set.
+func (v *Vocabulary) WithoutZone() *Vocabulary {
+	earlier := *v
+	earlier.zone = nil
+	return &earlier
+}
 
 // LoadZone returns the zone that a setting names, or nil if that is empty.
 func LoadZone(name string) (*time.Location, error) {
@@ -115,6 +126,9 @@ func Compile(settings []Tables) (Vocabularies, error) {
 				complain("hospitals: %q is named twice", hospital)
 			}
 			all[hospital] = v
+		}
+		if key := tables.FHIROrderID; !slices.Contains([]string{"", Placer, Filler}, key) && !strings.Contains(key, ":") {
+			complain("fhir_order_id: %q is not PLAC, FILL or the URI of an identifier system", key)
 		}
 		var err error
 		if v.zone, err = LoadZone(tables.TimeZone); err != nil {

@@ -30,40 +30,30 @@ var errOtherZone = &CannotTell{intake.Problem{Why: "has a time with no offset, a
 
 var errRemapped = &CannotTell{intake.Problem{Why: "differs from a record that a restore rebuilt only in a cabinet, a drug, a quantity or a choice of the patient's number that the vocabulary gives"}}
 
-// pasts says how the text of a record may have been read, if not as today. It was read in a
-// likely way unless a time_zone has been changed since.
-type pasts struct {
-	likely, others []intake.Past
-}
-
-var (
-	// Only a site had a zone then.
-	withNoDigest = pasts{[]intake.Past{{Format: 7, NoHospitalZone: true}}, []intake.Past{{Format: 7, NoHospitalZone: true, NoSiteZone: true}, {Format: 7}}}
-	withDigest   = pasts{[]intake.Past{{Format: 12}, {Format: 11}}, []intake.Past{withNoZone(12), withNoZone(11)}}
-	withEdition  = pasts{nil, []intake.Past{withNoZone(0)}}
-)
-
-func withNoZone(format int) intake.Past {
-	return intake.Past{Format: format, NoHospitalZone: true, NoSiteZone: true}
-}
+var errEarlierBuild = &CannotTell{intake.Problem{Why: "differs only in its times or its other numbers from a record that an earlier build made, which may have read those otherwise"}}
 
 // A Desk is what a Reading needs of a Service.
 type Desk interface {
 	Place(ctx context.Context, grant once.Grant, order pharmacy.Order, wait time.Duration) (*pharmacy.Record, error)
 	Sendings(ctx context.Context, grant once.Grant, hospital, orderID string) ([]pharmacy.Request, error)
+	Holder(ctx context.Context, grant once.Grant, hospital, orderID string) (*once.Record[pharmacy.Request], error)
 }
 
 // A Reading is all that a door made of one order in a message, even if it refuses that.
 type Reading struct {
 	Fields pharmacy.Order
 	intake.Verdict
-	// In reads the same text in another way. It is nil if the text was not read at all, and Fields then has only the door.
-	In func(intake.Past) pharmacy.Order
+	// InNoZone reads the same text as it was read before a time_zone was set. It is nil if the text was not
+	// read at all, and Fields then has only the door.
+	InNoZone func() pharmacy.Order
 }
+
+// WasRead reports whether the door got as far as the order's fields.
+func (r Reading) WasRead() bool { return r.InNoZone != nil }
 
 // Refused returns what to place for an order that the door refuses unless it is a resend.
 func (r Reading) Refused(o pharmacy.Order) pharmacy.Order {
-	if r.In != nil && r.Comparable() {
+	if r.WasRead() && r.Comparable() {
 		return o.AsResend()
 	}
 	return o.Unread()
@@ -126,48 +116,48 @@ func (r Reading) differsFrom(held pharmacy.Request) bool {
 	if !held.IsRebuilt() { // It came through another door, and no setting would let this one take a message with no date.
 		gaps &^= intake.GapDate
 	}
-	return r.In != nil && !agree(held, r.Fields, gaps)
+	return r.WasRead() && !agree(held, r.Fields, gaps)
 }
 
 // compare holds the message against an earlier sending through its own door.
 func (r Reading) compare(held pharmacy.Request) (isResend bool, unsure *CannotTell) {
-	if held.HasDigest() { // It is of another text, so no name that was lost could make the two one message.
-		if r.In == nil || !r.Comparable() {
-			return false, nil
-		}
-		if held.HasEdition() {
-			return r.compareIn(withEdition, held, 0)
-		}
-		return r.compareIn(withDigest, held, 0)
-	}
-	if r.In == nil {
-		return false, &CannotTell{r.FirstGap}
-	}
-	if !r.Gaps.Has(intake.GapAmount | intake.GapWording) { // That build dated an order that had no date.
-		if isResend, unsure = r.compareIn(withNoDigest, held, r.Gaps&intake.GapDate); isResend || unsure != nil {
-			return isResend, unsure
-		}
-	}
-	if agrees, mayAgree := r.compareIn(withNoDigest, held, r.Gaps); agrees || mayAgree != nil {
-		return false, &CannotTell{r.FirstGap}
+	switch {
+	case !held.HasDigest():
+		return r.compareInFormat7(held)
+	case !r.WasRead(), !r.Comparable(): // It is of another text, so no name that was lost could make the two one message.
+		return false, nil
+	case !r.agreesInItsDose(held, 0):
+		return false, nil
+	case held.Edition() != intake.Edition:
+		return false, errEarlierBuild
+	case agree(held, r.InNoZone(), 0):
+		return false, errOtherZone
 	}
 	return false, nil
 }
 
-// compareIn reports whether the held order came of this text, but for what the gaps hide.
-func (r Reading) compareIn(ways pasts, held pharmacy.Request, gaps intake.Gap) (agrees bool, unsure *CannotTell) {
-	gave := func(past intake.Past) bool { return agree(held, r.In(past), gaps) }
+// compareInFormat7 is compare for a record that has no digest of its text.
+func (r Reading) compareInFormat7(held pharmacy.Request) (isResend bool, unsure *CannotTell) {
+	fields := r.Fields
+	fields.Occurrence = r.OccurrenceInFormat7()
+	switch {
+	case !r.WasRead():
+		return false, &CannotTell{r.FirstGap}
+	case !r.Gaps.Has(intake.GapAmount|intake.GapWording) && agree(held, fields, r.Gaps&intake.GapDate): // That build dated an order that had no date.
+		return true, nil
+	case !r.agreesInItsDose(held, r.Gaps):
+		return false, nil
+	case r.Gaps != 0:
+		return false, &CannotTell{r.FirstGap}
+	}
+	return false, errEarlierBuild
+}
+
+// agreesInItsDose compares only what every build and every zone read alike: the patient, the bin and the quantity.
+func (r Reading) agreesInItsDose(held pharmacy.Request, gaps intake.Gap) bool {
 	fields := r.Fields
 	fields.Origin = fieldsOf(held).Origin
-	switch {
-	case !agree(held, fields, gaps|intake.GapZone): // No other reading would change this, so spare them.
-		return false, nil
-	case slices.ContainsFunc(ways.likely, gave):
-		return true, nil
-	case slices.ContainsFunc(ways.others, gave):
-		return false, errOtherZone
-	}
-	return false, nil
+	return agree(held, fields, gaps|intake.GapZone)
 }
 
 func fieldsOf(held pharmacy.Request) pharmacy.Order { return held.Order("", "") }

@@ -4,15 +4,28 @@ import (
 	"encoding/json"
 	"maps"
 	"reflect"
+
+	"larchfield.example/unidose/pharmacy/intake"
 )
 
-// A Naming is the part of a Site that says which order a message means. A resend that was named otherwise
-// would be a second dose. So a cell keeps the namings in its log, and no replica goes by its own file's.
+// Keys are the settings that say which order a message means. A resend that was named otherwise would
+// be a second dose. So a cell keeps them in its log, and no replica goes by its own file's.
+type Keys struct {
+	// Sites has one for AnyFacility, and one for each facility that differs from that.
+	Sites map[string]Naming `json:"hl7_site"`
+	// FHIR is the same for hospitals.
+	FHIR map[string]string `json:"fhir_order_id"`
+}
+
+// A Naming is a Site's part of the Keys.
 type Naming struct {
 	Hospital      string   `json:"hospital,omitempty"`
 	HospitalPaths []string `json:"fields.hospital"`
 	OrderIDPaths  []string `json:"fields.order_id"`
 }
+
+// Unkeyed is the fhir_order_id of a cell from before that setting. It knew an order by all its identifiers.
+const Unkeyed = "any"
 
 func (s Site) naming() Naming {
 	fields := UsualFields()
@@ -20,25 +33,57 @@ func (s Site) naming() Naming {
 	return Naming{s.Hospital, fields["hospital"], fields["order_id"]}
 }
 
-// Namings is the text that a cell keeps. It leaves out a site that names its orders as all others do.
-func (t *Tables) Namings() string {
-	all := map[string]Naming{AnyFacility: Site{}.naming()}
+func (t *Tables) keys() *Keys {
+	keys := &Keys{map[string]Naming{AnyFacility: Site{}.naming()}, map[string]string{intake.AnyHospital: ""}}
 	for _, site := range t.Sites {
-		all[site.Name()] = site.naming()
+		keys.Sites[site.Name()] = site.naming()
 	}
-	maps.DeleteFunc(all, func(facility string, naming Naming) bool {
-		return facility != AnyFacility && reflect.DeepEqual(naming, all[AnyFacility])
-	})
-	text, _ := json.Marshal(all) // It holds only text, and its keys are sorted.
+	for _, vocabulary := range t.Vocabularies {
+		for _, hospital := range vocabulary.Hospitals {
+			keys.FHIR[hospital] = vocabulary.FHIROrderID
+		}
+	}
+	dropUsual(keys.Sites, AnyFacility)
+	dropUsual(keys.FHIR, intake.AnyHospital)
+	return keys
+}
+
+// dropUsual keeps a table that sets no key from changing the cell's text.
+func dropUsual[T any](all map[string]T, usual string) {
+	maps.DeleteFunc(all, func(name string, value T) bool { return name != usual && reflect.DeepEqual(value, all[usual]) })
+}
+
+// Namings is the text of the Keys that a cell keeps.
+func (t *Tables) Namings() string {
+	text, _ := json.Marshal(t.keys()) // It holds only text, and its keys are sorted.
 	return string(text)
 }
 
-// NamingSites returns sites that have only the namings in that text.
-func NamingSites(namings string) (sites []Site, err error) {
-	var all map[string]Naming
-	err = json.Unmarshal([]byte(namings), &all)
-	for facility, n := range all {
+// KeysIn undoes Namings. A text of format 12 has only the sites, or nothing if its cell went by the file's.
+func (t *Tables) KeysIn(text string) (*Keys, error) {
+	unkeyed := &Keys{FHIR: map[string]string{intake.AnyHospital: Unkeyed}}
+	if text == "" {
+		unkeyed.Sites = t.keys().Sites
+		return unkeyed, nil
+	}
+	if keys := new(Keys); json.Unmarshal([]byte(text), keys) == nil && keys.Sites != nil {
+		return keys, nil
+	}
+	return unkeyed, json.Unmarshal([]byte(text), &unkeyed.Sites)
+}
+
+// FHIROrderID returns that setting of a hospital.
+func (k *Keys) FHIROrderID(hospital string) string {
+	if key, listed := k.FHIR[hospital]; listed {
+		return key
+	}
+	return k.FHIR[intake.AnyHospital]
+}
+
+// NamingSites returns sites that have only these keys.
+func (k *Keys) NamingSites() (sites []Site) {
+	for facility, n := range k.Sites {
 		sites = append(sites, Site{Facility: facility, Hospital: n.Hospital, Fields: map[string][]string{"hospital": n.HospitalPaths, "order_id": n.OrderIDPaths}})
 	}
-	return sites, err
+	return sites
 }

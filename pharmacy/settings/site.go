@@ -86,6 +86,8 @@ func (s Site) check(v *problems) {
 	for field, paths := range s.Fields {
 		v.require(UsualFields()[field] != nil, "%sfields: an order has no %s", at, field)
 		v.require(len(paths) > 0 || field == "ordered_at" || field == "unit", "%sfields.%s: needs a path", at, field)
+		v.require(field != "order_id" || len(paths) < 2,
+			"%sfields.order_id: give one field, which every order and every cancellation has, since an order with two ids could leave twice", at)
 		for _, path := range paths {
 			parsed, err := er7.ParsePath(path)
 			v.require(err == nil, "%sfields.%s: %v", at, field, err)

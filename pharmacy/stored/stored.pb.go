@@ -229,17 +229,15 @@ func (x *Order) GetRebuilt() bool {
 	return false
 }
 
-// Names is all that a message calls its order. pharmacy.Name explains the parts of each.
+// Names is what a message calls those around its order, so that a cancellation can be held against it.
 type Names struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The id comes first.
-	Numbers []*Name `protobuf:"bytes,1,rep,name=numbers,proto3" json:"numbers,omitempty"`
 	// Those of whoever assigned the id, the surest first.
 	Assigner []*Name `protobuf:"bytes,2,rep,name=assigner,proto3" json:"assigner,omitempty"`
-	// A digest of the order's text without its numbers, if it could come again under another.
-	Unnumbered string `protobuf:"bytes,3,opt,name=unnumbered,proto3" json:"unnumbered,omitempty"`
 	// A digest of each number of the patient's that is not the hospital's own.
-	Patient       []string `protobuf:"bytes,4,rep,name=patient,proto3" json:"patient,omitempty"`
+	Patient []string `protobuf:"bytes,4,rep,name=patient,proto3" json:"patient,omitempty"`
+	// The ids of the courses that the order is a dose of.
+	Courses       []*Name `protobuf:"bytes,5,rep,name=courses,proto3" json:"courses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -274,25 +272,11 @@ func (*Names) Descriptor() ([]byte, []int) {
 	return file_stored_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *Names) GetNumbers() []*Name {
-	if x != nil {
-		return x.Numbers
-	}
-	return nil
-}
-
 func (x *Names) GetAssigner() []*Name {
 	if x != nil {
 		return x.Assigner
 	}
 	return nil
-}
-
-func (x *Names) GetUnnumbered() string {
-	if x != nil {
-		return x.Unnumbered
-	}
-	return ""
 }
 
 func (x *Names) GetPatient() []string {
@@ -302,6 +286,14 @@ func (x *Names) GetPatient() []string {
 	return nil
 }
 
+func (x *Names) GetCourses() []*Name {
+	if x != nil {
+		return x.Courses
+	}
+	return nil
+}
+
+// pharmacy.Name explains these.
 type Name struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Kind          string                 `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
@@ -446,14 +438,11 @@ const file_stored_proto_rawDesc = "" +
 	"\aedition\x18\b \x01(\rR\aedition\x12\x14\n" +
 	"\x05names\x18\t \x01(\fR\x05names\x12(\n" +
 	"\x10senders_clock_ns\x18n \x01(\x03R\x0esendersClockNs\x12\x18\n" +
-	"\arebuilt\x182 \x01(\bR\arebuiltJ\x04\b(\x10)\"\x97\x01\n" +
-	"\x05Names\x12(\n" +
-	"\anumbers\x18\x01 \x03(\v2\x0e.pharmacy.NameR\anumbers\x12*\n" +
-	"\bassigner\x18\x02 \x03(\v2\x0e.pharmacy.NameR\bassigner\x12\x1e\n" +
-	"\n" +
-	"unnumbered\x18\x03 \x01(\tR\n" +
-	"unnumbered\x12\x18\n" +
-	"\apatient\x18\x04 \x03(\tR\apatient\"N\n" +
+	"\arebuilt\x182 \x01(\bR\arebuiltJ\x04\b(\x10)\"\x83\x01\n" +
+	"\x05Names\x12*\n" +
+	"\bassigner\x18\x02 \x03(\v2\x0e.pharmacy.NameR\bassigner\x12\x18\n" +
+	"\apatient\x18\x04 \x03(\tR\apatient\x12(\n" +
+	"\acourses\x18\x05 \x03(\v2\x0e.pharmacy.NameR\acoursesJ\x04\b\x01\x10\x02J\x04\b\x03\x10\x04\"N\n" +
 	"\x04Name\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value\x12\x1c\n" +
@@ -483,8 +472,8 @@ var file_stored_proto_goTypes = []any{
 	(*Dose)(nil),  // 3: pharmacy.Dose
 }
 var file_stored_proto_depIdxs = []int32{
-	2, // 0: pharmacy.Names.numbers:type_name -> pharmacy.Name
-	2, // 1: pharmacy.Names.assigner:type_name -> pharmacy.Name
+	2, // 0: pharmacy.Names.assigner:type_name -> pharmacy.Name
+	2, // 1: pharmacy.Names.courses:type_name -> pharmacy.Name
 	2, // [2:2] is the sub-list for method output_type
 	2, // [2:2] is the sub-list for method input_type
 	2, // [2:2] is the sub-list for extension type_name

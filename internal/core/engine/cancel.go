@@ -17,7 +17,8 @@ import (
 //	took effect    Too late. Nothing is kept.
 //	ended without  Its record is filed again with the cancellation, which clients are not shown.
 //
-// So a cancellation is always a part of a wire.Task, and is saved, moved and expired with that.
+// It stops the children of its id too: see children.go. A cancellation is always a part of a wire.Task,
+// and is saved, moved and expired with that.
 
 // ReasonCancelled is the reason of a task that failed because it was cancelled.
 const ReasonCancelled = "cancelled"
@@ -33,33 +34,47 @@ func (e *Engine) cancel(cancel *wire.Cancel) Receipt {
 	if refusal := e.Serves(cancel.Tenant); refusal != Accepted {
 		return Receipt{Refusal: refusal, Owner: e.Owner(cancel.Tenant)}
 	}
-	task := e.cancellable(cancel.Tenant, cancel.Id)
-	if e.isOtherThan(task, cancel) {
-		return e.cancelOther(task, cancel)
+	if e.isMisread(cancel.ReadBy) {
+		return Receipt{Refusal: Misread}
 	}
+	task, entry := e.cancellable(cancel.Tenant, cancel.Id), e.nameEntry(cancel.Tenant, SendersID(cancel.Id))
+	if e.isOtherThan(task, cancel, entry) {
+		return Receipt{Refusal: OtherTask}
+	}
+	children := e.childrenOf(cancel, entry)
+	if task.Request == nil {
+		if refusal := e.checkOvertaking(cancel, task.Cancellation != nil, entry, children); refusal != Accepted {
+			return Receipt{Refusal: refusal}
+		}
+	}
+	task, stored := e.stop(task, cancel)
+	if !stored {
+		return Receipt{Refusal: Moving}
+	}
+	for _, id := range children.meant {
+		if child := e.named(taskKey{cancel.Tenant, id}); child.exists() {
+			e.stop(child.saved(), cancel)
+		}
+	}
+	return e.receiptForCancel(e.leastStopped(task, children.meant))
+}
+
+// stop returns the task as the cancellation leaves it. It reports false if a move would miss that.
+func (e *Engine) stop(task *wire.Task, cancel *wire.Cancel) (_ *wire.Task, stored bool) {
 	key := taskKey{task.Tenant, task.Id}
 	running := e.named(key)
 	if running.exists() { // One that was admitted with a cancellation may not have been run yet.
 		running.heedCancellation()
 		task = running.saved()
 	}
-	saysMore, endsHold := e.saysMore(cancel, task), task.Cancellation.GetHolds() && !cancel.Holds
-	if saysMore && len(task.Resends) == maxRewordings {
-		return Receipt{Refusal: OtherTask}
-	}
-	isRepeat := e.isCancelledAsOfNow(task) && !saysMore && !endsHold
+	endsHold := task.Cancellation.GetHolds() && !cancel.Holds
+	isRepeat := e.isCancelledAsOfNow(task) && !endsHold
 	if isRepeat || e.tookEffect(task) {
-		return e.receiptForCancel(task)
+		return task, true
 	}
 	// A frozen tenant's last page waits for its running tasks, so those can still be stopped.
 	if !running.exists() && e.moveWouldMiss(task) {
-		return Receipt{Refusal: Moving}
-	}
-	if task.Request == nil {
-		e.claimAliases(key, cancel.Aliases)
-	}
-	if saysMore {
-		task.Resends = append(task.Resends, &wire.Sending{Request: wire.Marshal(&wire.Cancel{Particulars: cancel.Particulars})})
+		return task, false
 	}
 	if first := task.Cancellation; first != nil {
 		task.Cancellation = &wire.Signature{By: first.By, Why: first.Why, AtMs: first.AtMs, Holds: first.Holds && cancel.Holds}
@@ -68,7 +83,7 @@ func (e *Engine) cancel(cancel *wire.Cancel) Receipt {
 		} else {
 			e.renewCancellation(key, task)
 		}
-		return e.receiptForCancel(task)
+		return task, true
 	}
 	task.Cancellation = &wire.Signature{By: e.tokens.KeepName(cancel.By), Why: cancel.Why, AtMs: e.state.NowMs, Holds: cancel.Holds}
 	event := e.changeOf("cancellation", cancel.By, task.Tenant, task.Id, task.Request)
@@ -88,7 +103,7 @@ func (e *Engine) cancel(cancel *wire.Cancel) Receipt {
 	default:
 		e.refile(key, task, programOf(e.rules, task))
 	}
-	return e.receiptForCancel(task)
+	return task, true
 }
 
 // cancellable returns the task that answers for the id. That is its last override, if it has any,
@@ -121,9 +136,6 @@ func (e *Engine) underID(tenant, id string) *wire.Task {
 	}
 	return &wire.Task{Tenant: tenant, Id: id}
 }
-
-// IsFree reports whether the id has neither a task nor a cancellation.
-func (e *Engine) IsFree(tenant, id string) bool { return e.cancellable(tenant, id).AdmittedMs == 0 }
 
 // tookEffect reports whether the task has succeeded, or is proven to have changed something.
 func (e *Engine) tookEffect(task *wire.Task) bool {
@@ -168,8 +180,9 @@ func (e *Engine) receiptForCancel(task *wire.Task) Receipt {
 
 // SettledCancel returns the receipt that a stored cancellation would get if it were sent again,
 // unless its task's call is still out. It changes nothing.
-func (e *Engine) SettledCancel(tenant, id string) (_ Receipt, settled bool) {
-	task := e.cancellable(tenant, id)
+func (e *Engine) SettledCancel(cancel *wire.Cancel) (_ Receipt, settled bool) {
+	children := e.childrenOf(cancel, e.nameEntry(cancel.Tenant, SendersID(cancel.Id)))
+	task := e.leastStopped(e.cancellable(cancel.Tenant, cancel.Id), children.meant)
 	if task.Result == "" && !e.tookEffect(task) {
 		return Receipt{}, false
 	}

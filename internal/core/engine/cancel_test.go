@@ -39,7 +39,7 @@ func wantCancel(t *testing.T, c *et.Cell, id, want string) {
 	if got != want {
 		t.Fatalf("the cancellation of %s is %s, want %s", id, got, want)
 	}
-	if waited, settled := c.SettledCancel(et.Hospital, id); settled == (want == unsettled) || waited.Refusal != receipt.Refusal {
+	if waited, settled := c.SettledCancel(&wire.Cancel{Tenant: et.Hospital, Id: id}); settled == (want == unsettled) || waited.Refusal != receipt.Refusal {
 		t.Fatalf("a client that waits for %s is told %+v, %v", id, waited, settled)
 	}
 }

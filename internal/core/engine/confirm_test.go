@@ -75,7 +75,7 @@ func TestANameThatExpiredDuringAStepBarsNoRightDateOnceThatIsMended(t *testing.T
 		s.WindowMs, s.AheadMs, s.DeadlineMs, s.RetentionMs = 1000, 1000, 1000, minute.Milliseconds()
 	})
 	c.TickWith(time.Second, allOffBy(30*minute))
-	c.Commit(&wire.Command{Kind: &wire.Command_Cancel{Cancel: &wire.Cancel{Tenant: et.Hospital, Id: "P1", Aliases: []string{"F1"}, By: "ward", Why: "discontinued"}}})
+	c.Commit(&wire.Command{Kind: &wire.Command_Cancel{Cancel: &wire.Cancel{Tenant: et.Hospital, Id: "P1", By: "ward", Why: "discontinued"}}})
 	c.TickWith(2*minute, allOffBy(30*minute))
 	c.Tick(time.Second)
 	c.Tick(time.Second)

@@ -37,7 +37,6 @@ func (e *Engine) resend(admit *wire.Admit, key taskKey, running liveTask, at ond
 	case !running.exists() && e.moveWouldMiss(task):
 		return Receipt{Refusal: Moving}, true
 	}
-	e.claimAliases(key, program.Aliases())
 	request := program.Date(task.AdmittedMs) // It will stand where a first sending does.
 	if len(request) == 0 {
 		request = slices.Clone(admit.Request)

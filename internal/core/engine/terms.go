@@ -19,23 +19,21 @@ type Terms struct {
 // Agreed is one text of the doors' settings. See agreed.go.
 type Agreed struct {
 	Text string
+	// Mark is only the present text's.
 	Mark uint32
-	// Until is when it was replaced, if it was.
-	Until time.Time
+	// Until is when it was replaced, if it was. No request that was read by it is dated after LatestDate.
+	Until, LatestDate time.Time
 }
 
 // Terms returns the cell's. That is known itself, if it is still true.
 func (e *Engine) Terms(known *Terms) *Terms {
-	library, agreed, former := int(e.state.Version.GetLibrary()), e.state.Settings.GetAgreed(), e.ages.FormerlyAgreed()
-	if known != nil && known.Library == library && known.Agreed.Text == agreed && slices.EqualFunc(known.Former, former, isFormer) {
+	library, agreed, former := int(e.state.Version.GetLibrary()), Agreed{Text: e.state.Settings.GetAgreed(), Mark: e.mark()}, e.ages.FormerlyAgreed()
+	if known != nil && known.Library == library && known.Agreed == agreed && slices.EqualFunc(known.Former, former, isFormer) {
 		return known
 	}
-	terms := &Terms{Library: library}
-	if agreed != "" {
-		terms.Agreed = Agreed{Text: agreed, Mark: AgreedMark(agreed)}
-	}
+	terms := &Terms{Library: library, Agreed: agreed}
 	for _, f := range former {
-		terms.Former = append(terms.Former, Agreed{f.Text, AgreedMark(f.Text), time.UnixMilli(f.UntilMs)})
+		terms.Former = append(terms.Former, Agreed{Text: f.Text, Until: time.UnixMilli(f.UntilMs), LatestDate: time.UnixMilli(f.LatestDateMs)})
 	}
 	return terms
 }

@@ -25,6 +25,8 @@ type Record struct {
 	// Incidents is no part of it either. It counts the task's, open and closed, in the answer to a read
 	// or a resend. Unless it is zero, the record may be wrong.
 	Incidents int
+	// Override is set in the same answers, if the task was rejected and has one. It is the last, if that has been overridden in turn.
+	Override *Record
 
 	app *app.Definition
 }

@@ -1521,10 +1521,13 @@ type Cancel struct {
 	Why  string `protobuf:"bytes,5,opt,name=why,proto3" json:"why,omitempty"`
 	// What else its sender says of the task. See engine.Program.
 	Particulars []string `protobuf:"bytes,6,rep,name=particulars,proto3" json:"particulars,omitempty"`
-	// The other ids that its task may have. See engine/alias.go.
-	Aliases []string `protobuf:"bytes,7,rep,name=aliases,proto3" json:"aliases,omitempty"`
-	// Its sender may place the request again, under another id.
-	Holds         bool `protobuf:"varint,8,opt,name=holds,proto3" json:"holds,omitempty"`
+	// Its sender may want the task later, so an id that has none is left free.
+	Holds bool `protobuf:"varint,8,opt,name=holds,proto3" json:"holds,omitempty"`
+	// Its task may have another id, so it is refused unless this one has a task.
+	OnlyIfKnown bool `protobuf:"varint,115,opt,name=only_if_known,json=onlyIfKnown,proto3" json:"only_if_known,omitempty"`
+	// Its date, or zero, and the mark of the agreed text by which a door read it, or zero.
+	DatedNs       int64  `protobuf:"varint,116,opt,name=dated_ns,json=datedNs,proto3" json:"dated_ns,omitempty"`
+	ReadBy        uint32 `protobuf:"fixed32,117,opt,name=read_by,json=readBy,proto3" json:"read_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1601,18 +1604,32 @@ func (x *Cancel) GetParticulars() []string {
 	return nil
 }
 
-func (x *Cancel) GetAliases() []string {
-	if x != nil {
-		return x.Aliases
-	}
-	return nil
-}
-
 func (x *Cancel) GetHolds() bool {
 	if x != nil {
 		return x.Holds
 	}
 	return false
+}
+
+func (x *Cancel) GetOnlyIfKnown() bool {
+	if x != nil {
+		return x.OnlyIfKnown
+	}
+	return false
+}
+
+func (x *Cancel) GetDatedNs() int64 {
+	if x != nil {
+		return x.DatedNs
+	}
+	return 0
+}
+
+func (x *Cancel) GetReadBy() uint32 {
+	if x != nil {
+		return x.ReadBy
+	}
+	return 0
 }
 
 // Override asks for the override of the rejected task with this id. See engine/override.go.
@@ -2854,16 +2871,18 @@ const file_log_proto_rawDesc = "" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x18\n" +
 	"\arequest\x18\x03 \x01(\fR\arequest\x12\x0e\n" +
 	"\x02by\x18\t \x01(\tR\x02by\x12\x12\n" +
-	"\x04door\x18[ \x01(\tR\x04door\"\xb8\x01\n" +
+	"\x04door\x18[ \x01(\tR\x04door\"\xfc\x01\n" +
 	"\x06Cancel\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x0e\n" +
 	"\x02by\x18\x03 \x01(\tR\x02by\x12\x12\n" +
 	"\x04door\x18\x04 \x01(\tR\x04door\x12\x10\n" +
 	"\x03why\x18\x05 \x01(\tR\x03why\x12 \n" +
-	"\vparticulars\x18\x06 \x03(\tR\vparticulars\x12\x18\n" +
-	"\aaliases\x18\a \x03(\tR\aaliases\x12\x14\n" +
-	"\x05holds\x18\b \x01(\bR\x05holds\"\x96\x01\n" +
+	"\vparticulars\x18\x06 \x03(\tR\vparticulars\x12\x14\n" +
+	"\x05holds\x18\b \x01(\bR\x05holds\x12\"\n" +
+	"\ronly_if_known\x18s \x01(\bR\vonlyIfKnown\x12\x19\n" +
+	"\bdated_ns\x18t \x01(\x03R\adatedNs\x12\x17\n" +
+	"\aread_by\x18u \x01(\aR\x06readByJ\x04\b\a\x10\b\"\x96\x01\n" +
 	"\bOverride\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x0e\n" +

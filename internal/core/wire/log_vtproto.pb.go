@@ -1162,16 +1162,16 @@ func (this *Cancel) EqualVT(that *Cancel) bool {
 			return false
 		}
 	}
-	if len(this.Aliases) != len(that.Aliases) {
+	if this.Holds != that.Holds {
 		return false
 	}
-	for i, vx := range this.Aliases {
-		vy := that.Aliases[i]
-		if vx != vy {
-			return false
-		}
+	if this.OnlyIfKnown != that.OnlyIfKnown {
+		return false
 	}
-	if this.Holds != that.Holds {
+	if this.DatedNs != that.DatedNs {
+		return false
+	}
+	if this.ReadBy != that.ReadBy {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3183,6 +3183,33 @@ func (m *Cancel) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReadBy != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.ReadBy))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xad
+	}
+	if m.DatedNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DatedNs))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xa0
+	}
+	if m.OnlyIfKnown {
+		i--
+		if m.OnlyIfKnown {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0x98
+	}
 	if m.Holds {
 		i--
 		if m.Holds {
@@ -3192,15 +3219,6 @@ func (m *Cancel) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i--
 		dAtA[i] = 0x40
-	}
-	if len(m.Aliases) > 0 {
-		for iNdEx := len(m.Aliases) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.Aliases[iNdEx])
-			copy(dAtA[i:], m.Aliases[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Aliases[iNdEx])))
-			i--
-			dAtA[i] = 0x3a
-		}
 	}
 	if len(m.Particulars) > 0 {
 		for iNdEx := len(m.Particulars) - 1; iNdEx >= 0; iNdEx-- {
@@ -5039,14 +5057,17 @@ func (m *Cancel) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if len(m.Aliases) > 0 {
-		for _, s := range m.Aliases {
-			l = len(s)
-			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
 	if m.Holds {
 		n += 2
+	}
+	if m.OnlyIfKnown {
+		n += 3
+	}
+	if m.DatedNs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DatedNs))
+	}
+	if m.ReadBy != 0 {
+		n += 6
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8871,38 +8892,6 @@ func (m *Cancel) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Particulars = append(m.Particulars, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
-		case 7:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Aliases", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Aliases = append(m.Aliases, string(dAtA[iNdEx:postIndex]))
-			iNdEx = postIndex
 		case 8:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Holds", wireType)
@@ -8923,6 +8912,55 @@ func (m *Cancel) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Holds = bool(v != 0)
+		case 115:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OnlyIfKnown", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OnlyIfKnown = bool(v != 0)
+		case 116:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DatedNs", wireType)
+			}
+			m.DatedNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DatedNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 117:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadBy", wireType)
+			}
+			m.ReadBy = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ReadBy = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -9,12 +9,11 @@
 package wire
 
 import (
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
-
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -136,7 +135,7 @@ func (x *Placement) GetHomes() []*Home {
 	return nil
 }
 
-// Home says that a cell owns a tenant. See homes.Compare for which of two is later.
+// Home says that a cell owns a tenant. See engine.CompareHomes for which of two is later.
 type Home struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Tenant string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
@@ -1492,9 +1491,11 @@ func (x *Standing) GetNowMs() int64 {
 
 // FormerlyAgreed is a Settings.agreed that has been replaced, and when that was.
 type FormerlyAgreed struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Text          string                 `protobuf:"bytes,1,opt,name=text,proto3" json:"text,omitempty"`
-	UntilMs       int64                  `protobuf:"varint,2,opt,name=until_ms,json=untilMs,proto3" json:"until_ms,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Text    string                 `protobuf:"bytes,1,opt,name=text,proto3" json:"text,omitempty"`
+	UntilMs int64                  `protobuf:"varint,2,opt,name=until_ms,json=untilMs,proto3" json:"until_ms,omitempty"`
+	// The latest date of any request that was read by it.
+	LatestDateMs  int64 `protobuf:"varint,115,opt,name=latest_date_ms,json=latestDateMs,proto3" json:"latest_date_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1539,6 +1540,13 @@ func (x *FormerlyAgreed) GetText() string {
 func (x *FormerlyAgreed) GetUntilMs() int64 {
 	if x != nil {
 		return x.UntilMs
+	}
+	return 0
+}
+
+func (x *FormerlyAgreed) GetLatestDateMs() int64 {
+	if x != nil {
+		return x.LatestDateMs
 	}
 	return 0
 }
@@ -1690,10 +1698,11 @@ const file_placement_proto_rawDesc = "" +
 	"\tinstances\x18\xea\x03 \x03(\tR\tinstances\x12/\n" +
 	"\aversion\x18\x8a\x05 \x01(\v2\x14.unidose.CellVersionR\aversion\x12 \n" +
 	"\vincarnation\x18\a \x01(\x06R\vincarnation\x12\x16\n" +
-	"\x06now_ms\x18\xa2\x02 \x01(\x03R\x05nowMsJ\x04\b(\x10)J\x04\b)\x10*\"?\n" +
+	"\x06now_ms\x18\xa2\x02 \x01(\x03R\x05nowMsJ\x04\b(\x10)J\x04\b)\x10*\"e\n" +
 	"\x0eFormerlyAgreed\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\x12\x19\n" +
-	"\buntil_ms\x18\x02 \x01(\x03R\auntilMsB/Z-larchfield.example/unidose/internal/core/wireb\x06proto3"
+	"\buntil_ms\x18\x02 \x01(\x03R\auntilMs\x12$\n" +
+	"\x0elatest_date_ms\x18s \x01(\x03R\flatestDateMsB/Z-larchfield.example/unidose/internal/core/wireb\x06proto3"
 
 var (
 	file_placement_proto_rawDescOnce sync.Once

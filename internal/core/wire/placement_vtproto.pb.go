@@ -722,6 +722,9 @@ func (this *FormerlyAgreed) EqualVT(that *FormerlyAgreed) bool {
 	if this.UntilMs != that.UntilMs {
 		return false
 	}
+	if this.LatestDateMs != that.LatestDateMs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2079,6 +2082,13 @@ func (m *FormerlyAgreed) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LatestDateMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LatestDateMs))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0x98
+	}
 	if m.UntilMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UntilMs))
 		i--
@@ -2675,6 +2685,9 @@ func (m *FormerlyAgreed) SizeVT() (n int) {
 	}
 	if m.UntilMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UntilMs))
+	}
+	if m.LatestDateMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LatestDateMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6107,6 +6120,25 @@ func (m *FormerlyAgreed) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UntilMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 115:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LatestDateMs", wireType)
+			}
+			m.LatestDateMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LatestDateMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -9,12 +9,11 @@
 package wire
 
 import (
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
-
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -2518,14 +2517,12 @@ func (x *Task) GetRanAt() *Seat {
 // A NameEntry has what a cell knows of a name, besides the task whose id it is. See engine/nameentry.go.
 type NameEntry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The ids that have the name as an alias.
+	// Only format 12 wrote these: the ids of the tasks that had the name as a second number.
 	Bearers []string `protobuf:"bytes,1,rep,name=bearers,proto3" json:"bearers,omitempty"`
 	// Other senders' requests, which were refused because the name was taken.
 	Rivals []*Sending `protobuf:"bytes,2,rep,name=rivals,proto3" json:"rivals,omitempty"`
-	// The ids of the namesakes that were admitted while the task of that name was held, or had ended with no effect.
-	Successors []string `protobuf:"bytes,3,rep,name=successors,proto3" json:"successors,omitempty"`
-	// An encoded Task: the cancellations that waited under the name until a task took it as its id.
-	Displaced     []byte `protobuf:"bytes,4,opt,name=displaced,proto3" json:"displaced,omitempty"`
+	// The tasks that have the name as a parent: the latest, and those that were in flight beside it.
+	Children      []string `protobuf:"bytes,115,rep,name=children,proto3" json:"children,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2574,16 +2571,9 @@ func (x *NameEntry) GetRivals() []*Sending {
 	return nil
 }
 
-func (x *NameEntry) GetSuccessors() []string {
+func (x *NameEntry) GetChildren() []string {
 	if x != nil {
-		return x.Successors
-	}
-	return nil
-}
-
-func (x *NameEntry) GetDisplaced() []byte {
-	if x != nil {
-		return x.Displaced
+		return x.Children
 	}
 	return nil
 }
@@ -4309,14 +4299,11 @@ const file_state_proto_rawDesc = "" +
 	"\twindow_ms\x18\x95\x04 \x01(\x03R\bwindowMs\x122\n" +
 	"\n" +
 	"name_entry\x18\xb1\x04 \x01(\v2\x12.unidose.NameEntryR\tnameEntry\x12%\n" +
-	"\x06ran_at\x18\xd4\f \x01(\v2\r.unidose.SeatR\x05ranAtJ\x04\b\x15\x10\x16J\x06\b\xb0\x04\x10\xb1\x04\"\x8d\x01\n" +
+	"\x06ran_at\x18\xd4\f \x01(\v2\r.unidose.SeatR\x05ranAtJ\x04\b\x15\x10\x16J\x06\b\xb0\x04\x10\xb1\x04\"w\n" +
 	"\tNameEntry\x12\x18\n" +
 	"\abearers\x18\x01 \x03(\tR\abearers\x12(\n" +
-	"\x06rivals\x18\x02 \x03(\v2\x10.unidose.SendingR\x06rivals\x12\x1e\n" +
-	"\n" +
-	"successors\x18\x03 \x03(\tR\n" +
-	"successors\x12\x1c\n" +
-	"\tdisplaced\x18\x04 \x01(\fR\tdisplaced\"\x9a\x01\n" +
+	"\x06rivals\x18\x02 \x03(\v2\x10.unidose.SendingR\x06rivals\x12\x1a\n" +
+	"\bchildren\x18s \x03(\tR\bchildrenJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"\x9a\x01\n" +
 	"\n" +
 	"Overriding\x120\n" +
 	"\tsignature\x18\x01 \x01(\v2\x12.unidose.SignatureR\tsignature\x12\x16\n" +

@@ -1124,17 +1124,14 @@ func (this *NameEntry) EqualVT(that *NameEntry) bool {
 			}
 		}
 	}
-	if len(this.Successors) != len(that.Successors) {
+	if len(this.Children) != len(that.Children) {
 		return false
 	}
-	for i, vx := range this.Successors {
-		vy := that.Successors[i]
+	for i, vx := range this.Children {
+		vy := that.Children[i]
 		if vx != vy {
 			return false
 		}
-	}
-	if string(this.Displaced) != string(that.Displaced) {
-		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -3925,20 +3922,15 @@ func (m *NameEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.Displaced) > 0 {
-		i -= len(m.Displaced)
-		copy(dAtA[i:], m.Displaced)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Displaced)))
-		i--
-		dAtA[i] = 0x22
-	}
-	if len(m.Successors) > 0 {
-		for iNdEx := len(m.Successors) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.Successors[iNdEx])
-			copy(dAtA[i:], m.Successors[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Successors[iNdEx])))
+	if len(m.Children) > 0 {
+		for iNdEx := len(m.Children) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Children[iNdEx])
+			copy(dAtA[i:], m.Children[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Children[iNdEx])))
 			i--
-			dAtA[i] = 0x1a
+			dAtA[i] = 0x7
+			i--
+			dAtA[i] = 0x9a
 		}
 	}
 	if len(m.Rivals) > 0 {
@@ -6178,15 +6170,11 @@ func (m *NameEntry) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if len(m.Successors) > 0 {
-		for _, s := range m.Successors {
+	if len(m.Children) > 0 {
+		for _, s := range m.Children {
 			l = len(s)
-			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
-	}
-	l = len(m.Displaced)
-	if l > 0 {
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12791,9 +12779,9 @@ func (m *NameEntry) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 3:
+		case 115:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Successors", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Children", wireType)
 			}
 			var stringLen uint64
 			for shift := uint(0); ; shift += 7 {
@@ -12821,41 +12809,7 @@ func (m *NameEntry) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Successors = append(m.Successors, string(dAtA[iNdEx:postIndex]))
-			iNdEx = postIndex
-		case 4:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Displaced", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Displaced = append(m.Displaced[:0], dAtA[iNdEx:postIndex]...)
-			if m.Displaced == nil {
-				m.Displaced = []byte{}
-			}
+			m.Children = append(m.Children, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -17878,9 +17832,9 @@ func (m *NameEntry) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 3:
+		case 115:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Successors", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Children", wireType)
 			}
 			var stringLen uint64
 			for shift := uint(0); ; shift += 7 {
@@ -17912,38 +17866,7 @@ func (m *NameEntry) UnmarshalVTUnsafe(dAtA []byte) error {
 			if intStringLen > 0 {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
-			m.Successors = append(m.Successors, stringValue)
-			iNdEx = postIndex
-		case 4:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Displaced", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Displaced = dAtA[iNdEx:postIndex]
+			m.Children = append(m.Children, stringValue)
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

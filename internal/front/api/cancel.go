@@ -13,6 +13,9 @@ import (
 type cancellation struct {
 	State string `json:"state"`
 	record.Signature
+	// Unknown says that the id has no task, and Detail what follows from that.
+	Unknown bool   `json:"unknown,omitempty"`
+	Detail  string `json:"detail,omitempty"`
 }
 
 func (a *api) cancel(w http.ResponseWriter, r *http.Request, grant access.Grant) error {
@@ -30,7 +33,10 @@ func (a *api) cancel(w http.ResponseWriter, r *http.Request, grant access.Grant)
 	if err != nil {
 		return err
 	}
-	status, shown := http.StatusAccepted, cancellation{record.Pending, stored.Signature}
+	status, shown := http.StatusAccepted, cancellation{State: record.Pending, Signature: stored.Signature, Unknown: stored.Unknown}
+	if stored.Unknown {
+		shown.Detail = a.service.App.Say("no {task} has that id now, and none will take effect under it; one whose record has expired may have")
+	}
 	if stored.Settled {
 		status, shown.State = http.StatusOK, engine.ReasonCancelled
 	}

@@ -40,7 +40,7 @@ func (a *api) submit(w http.ResponseWriter, r *http.Request, grant access.Grant)
 
 // writeOutcome answers the submission of a task that was admitted.
 func (a *api) writeOutcome(w http.ResponseWriter, task *record.Record) error {
-	flagIncidents(w, task)
+	flagSequel(w, task)
 	status, retryAfter, err := a.statusOf(task)
 	if err != nil {
 		return err
@@ -76,14 +76,17 @@ func (a *api) getTask(w http.ResponseWriter, r *http.Request, grant access.Grant
 	if err != nil {
 		return err
 	}
-	flagIncidents(w, task)
+	flagSequel(w, task)
 	return writeRecord(w, http.StatusOK, task)
 }
 
-// flagIncidents uses a header, because a final record never changes.
-func flagIncidents(w http.ResponseWriter, task *record.Record) {
+// flagSequel tells what has happened since a task ended. It uses headers, because a final record never changes.
+func flagSequel(w http.ResponseWriter, task *record.Record) {
 	if task.Incidents > 0 {
 		w.Header().Set("Unidose-Incidents", strconv.Itoa(task.Incidents))
+	}
+	if task.Override != nil {
+		w.Header().Set("Unidose-Overridden-By", task.Override.Id)
 	}
 }
 

@@ -24,8 +24,8 @@ type Cancellation struct {
 	record.Signature
 	// redelivered is the id of its task, if a call that is out has been sent again under its key.
 	redelivered string
-	// overtook says that its id has no task.
-	overtook bool
+	// Unknown says that the id has no task. One that has expired may have taken effect.
+	Unknown bool
 }
 
 // redeliveryWait is longer than a shim that has stopped keeps its epoch and may then hold a call, by default.
@@ -51,40 +51,34 @@ func (s Service) Cancel(ctx context.Context, grant access.Grant, tenant, id, why
 
 // A Withdrawal is all that a door can say of a cancellation.
 type Withdrawal struct {
-	Tenant, ID, Why      string
-	Particulars, Aliases []string
-	Holds                bool
+	Tenant, ID, Why    string
+	Particulars        []string
+	Holds, OnlyIfKnown bool
+	Dated              time.Time
+	ReadBy             uint32
 }
 
-// Withdraw is Cancel for a task that may have another of the withdrawal's names as its id, or the withdrawal's id as an alias.
+// Withdraw is Cancel for such a door.
 func (s Service) Withdraw(ctx context.Context, grant access.Grant, w Withdrawal, wait time.Duration) (*Cancellation, error) {
 	if err := cmp.Or(s.AllowCancel(grant, w.Tenant), app.CheckTaskID(s.idField, w.ID), s.checkWhy(w.Why), s.checkParticulars(w.Particulars)); err != nil {
 		return nil, err
 	}
-	cancel := &wire.Cancel{Tenant: w.Tenant, Id: w.ID, By: grant.Name, Door: grant.Door, Why: w.Why, Particulars: w.Particulars, Holds: w.Holds}
-	for _, alias := range w.Aliases[:min(len(w.Aliases), engine.MaxAliases)] {
-		if app.CheckName(s.idField, alias) == nil {
-			cancel.Aliases = append(cancel.Aliases, alias)
-		}
+	cancel := &wire.Cancel{
+		Tenant: w.Tenant, Id: w.ID, By: grant.Name, Door: grant.Door, Why: w.Why,
+		Particulars: w.Particulars, Holds: w.Holds, OnlyIfKnown: w.OnlyIfKnown, ReadBy: w.ReadBy,
+	}
+	if !w.Dated.IsZero() {
+		cancel.DatedNs = max(1, int64(w.Dated.Sub(time.Unix(0, 0)))) // Sub saturates where UnixNano would wrap round.
 	}
 	deadline := time.Now().Add(wait)
-	own := withdrawn{err: s.refuseIdleHold(ctx, grant, w)}
-	if own.err == nil {
-		own = s.store(ctx, grant, cancel, wait)
+	if err := s.giveNoticeIfStored(ctx, grant, w.Tenant, w.ID, wait); err != nil {
+		return nil, err
 	}
-	met, all := []withdrawn{own}, true
-	if len(w.Particulars) > 0 && (own.meansOthers || own.metNoTask()) {
-		var others []withdrawn
-		if others, all = s.storeForNamesakes(ctx, grant, cancel, wait); len(others) > 0 && own.metNoTask() {
-			met = nil
-		}
-		met = append(met, others...)
+	stored, err := s.cancellationIn(ctx, grant, s.commandAs(ctx, grant, w.Tenant, &wire.Command{Kind: &wire.Command_Cancel{Cancel: cancel}}, wait))
+	if err != nil || stored.Settled {
+		return stored, err
 	}
-	worst, err := s.awaitEach(ctx, grant, met, deadline) // Only now, so that none runs on while another is waited for.
-	if err == nil && !all {
-		return nil, &wordedError{ErrOtherTask, s.App.Say("so many {task}s have that name besides their id that only the latest were cancelled: cancel each by its own id")}
-	}
-	return worst, err
+	return s.awaitCall(ctx, grant, cancel, stored, deadline)
 }
 
 // unlessUnauthorized is for a token that ends once its cancellation may be stored. To refuse it would say that nothing was.
@@ -95,69 +89,9 @@ func unlessUnauthorized(err error) error {
 	return err
 }
 
-// withdrawn is the log's answer to a cancellation under one id.
-type withdrawn struct {
-	tenant, id  string
-	stored      *Cancellation
-	err         error
-	meansOthers bool
-}
-
-func (w withdrawn) metNoTask() bool {
-	if w.err != nil {
-		return errors.Is(w.err, ErrOtherTask) || errors.Is(w.err, ErrNotFound)
-	}
-	return w.stored.overtook
-}
-
-// refuseIdleHold leaves an id that has no task free for one.
-func (s Service) refuseIdleHold(ctx context.Context, grant access.Grant, w Withdrawal) error {
-	if !w.Holds {
-		return nil
-	}
-	var free bool
-	err := s.read(ctx, grant, w.Tenant, DefaultWait, always(func(e *engine.Engine) { free = e.IsFree(w.Tenant, w.ID) }))
-	if err == nil && free {
-		return s.Worded(ErrNotFound)
-	}
-	return err
-}
-
-// store goes by the id alone. It waits for the log, and not for the task.
-func (s Service) store(ctx context.Context, grant access.Grant, cancel *wire.Cancel, wait time.Duration) withdrawn {
-	if err := s.giveNoticeIfStored(ctx, grant, cancel.Tenant, cancel.Id, wait); err != nil {
-		return withdrawn{err: err}
-	}
-	answer := s.commandAs(ctx, grant, cancel.Tenant, &wire.Command{Kind: &wire.Command_Cancel{Cancel: cancel}}, wait)
-	stored, err := s.cancellationIn(ctx, grant, answer)
-	return withdrawn{cancel.Tenant, cancel.Id, stored, err, answer.Why == engine.MeansOthers}
-}
-
-// awaitEach returns the answer that promises least.
-func (s Service) awaitEach(ctx context.Context, grant access.Grant, met []withdrawn, deadline time.Time) (worst *Cancellation, tooLate error) {
-	for _, w := range met {
-		switch stored, err := s.awaitCall(ctx, grant, w, deadline); {
-		case errors.Is(err, ErrTooLate):
-			tooLate = err
-		case err != nil:
-			return nil, err
-		case worst == nil, !stored.Settled:
-			worst = stored
-		}
-	}
-	if tooLate != nil {
-		return nil, tooLate
-	}
-	return worst, nil
-}
-
 // awaitCall waits to hear how a call that is out ends.
-func (s Service) awaitCall(ctx context.Context, grant access.Grant, w withdrawn, deadline time.Time) (*Cancellation, error) {
-	tenant, id, stored := w.tenant, w.id, w.stored
-	if w.err != nil || stored.Settled {
-		return stored, w.err
-	}
-	if err := s.awaitRedelivery(ctx, grant, tenant, stored); err != nil {
+func (s Service) awaitCall(ctx context.Context, grant access.Grant, cancel *wire.Cancel, stored *Cancellation, deadline time.Time) (*Cancellation, error) {
+	if err := s.awaitRedelivery(ctx, grant, cancel.Tenant, stored); err != nil {
 		return nil, unlessUnauthorized(err)
 	}
 	wait := time.Until(deadline)
@@ -165,8 +99,8 @@ func (s Service) awaitCall(ctx context.Context, grant access.Grant, w withdrawn,
 		return stored, nil
 	}
 	var receipt engine.Receipt
-	if s.read(ctx, grant, tenant, wait, func(e *engine.Engine, _ uint64) (settled bool) {
-		receipt, settled = e.SettledCancel(tenant, id)
+	if s.read(ctx, grant, cancel.Tenant, wait, func(e *engine.Engine, _ uint64) (settled bool) {
+		receipt, settled = e.SettledCancel(cancel)
 		return settled
 	}) != nil {
 		return stored, nil // Whatever has ended the wait, the cancellation is stored.
@@ -185,7 +119,7 @@ func (s Service) awaitRedelivery(ctx context.Context, grant access.Grant, tenant
 }
 
 func cancellationOf(task *wire.Task) *Cancellation {
-	stored := &Cancellation{Settled: task.Result != "", Signature: *record.SignatureOf(task.Cancellation), overtook: task.Request == nil}
+	stored := &Cancellation{Settled: task.Result != "", Signature: *record.SignatureOf(task.Cancellation), Unknown: task.Request == nil}
 	for _, call := range task.Calls {
 		if call.GetBinding().GetFollowUp().GetRedeliveries() > 0 {
 			stored.redelivered = task.Id

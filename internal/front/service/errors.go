@@ -15,30 +15,29 @@ import (
 // words. It may also return an *app.FieldError, an *ElsewhereError, a *HaltedError, a
 // *DeclinedError, or access.ErrUnauthorized for a token that has just ended.
 var (
-	ErrForbidden      = errors.New("this token does not allow that")
-	ErrNotFound       = errors.New("there is no such {task}")
-	ErrTaken          = errors.New("{task}_id is taken by a different {task}")
-	ErrTooOld         = errors.New("its date is too long ago for a new {task}")
-	ErrTooNew         = errors.New("its date is too far ahead")
-	ErrUnserved       = errors.New("an outside system has no instance for this {tenant}")
-	ErrNotDue         = errors.New("the {task} is not due yet; send it when it is")
-	ErrExpired        = errors.New("the time for this {task} has passed")
-	ErrTooLate        = errors.New("it is too late to cancel: the {task} has taken effect")
-	ErrNotInDoubt     = errors.New("that call is not in doubt")
-	ErrReplied        = errors.New("that call was performed, and its reply says otherwise: the list of doubts shows it")
-	ErrRedelivered    = errors.New("that call was sent again under its key, more often than this resolution allows for: list it, check the system again, and give its redeliveries")
-	ErrOtherInstance  = errors.New("that call went to another instance than this resolution names: check the one that the list of doubts shows, and give it as instance")
-	ErrNoIncident     = errors.New("that call has no incident in this cell")
-	ErrAlreadyClosed  = errors.New("the incident is closed already, so this note was not kept")
-	ErrOutOfStep      = errors.New("the move is not at the stage for that")
-	ErrOverloaded     = errors.New("the cell, or this {tenant}'s or this lane's share of it, is full; send it again")
-	ErrUnavailable    = errors.New("this replica cannot answer for its cell just now; send it again, to any replica")
-	ErrOtherTask      = errors.New("the {task} with that id is not the one that the cancellation describes, so nothing was cancelled")
-	ErrNotOverridable = errors.New("the {task} was not rejected for a reason that can be overridden")
-	ErrWasCancelled   = errors.New("the {task} was cancelled, so it can't be overridden")
-	ErrCannotTell     = errors.New("it can't be told whether this is a resend of the {task} that has its id, or another: read that record, and give another {task} an id of its own")
-	// ErrRenamed is also an ErrTaken.
-	ErrRenamed error = &wordedError{ErrTaken, "the same {task} was sent before under another of its names"}
+	ErrForbidden            = errors.New("this token does not allow that")
+	ErrNotFound             = errors.New("there is no such {task}")
+	ErrTaken                = errors.New("{task}_id is taken by a different {task}")
+	ErrTooOld               = errors.New("its date is too long ago for a new {task}")
+	ErrTooNew               = errors.New("its date is too far ahead")
+	ErrUnserved             = errors.New("an outside system has no instance for this {tenant}")
+	ErrNotDue               = errors.New("the {task} is not due yet; send it when it is")
+	ErrExpired              = errors.New("the time for this {task} has passed")
+	ErrTooLate              = errors.New("it is too late to cancel: the {task} has taken effect")
+	ErrNotInDoubt           = errors.New("that call is not in doubt")
+	ErrReplied              = errors.New("that call was performed, and its reply says otherwise: the list of doubts shows it")
+	ErrRedelivered          = errors.New("that call was sent again under its key, more often than this resolution allows for: list it, check the system again, and give its redeliveries")
+	ErrOtherInstance        = errors.New("that call went to another instance than this resolution names: check the one that the list of doubts shows, and give it as instance")
+	ErrNoIncident           = errors.New("that call has no incident in this cell")
+	ErrAlreadyClosed        = errors.New("the incident is closed already, so this note was not kept")
+	ErrOutOfStep            = errors.New("the move is not at the stage for that")
+	ErrOverloaded           = errors.New("the cell, or this {tenant}'s or this lane's share of it, is full; send it again")
+	ErrUnavailable          = errors.New("this replica cannot answer for its cell just now; send it again, to any replica")
+	ErrOtherTask            = errors.New("the {task} with that id is not the one that the cancellation describes, so nothing was cancelled")
+	ErrNotOverridable       = errors.New("the {task} was not rejected for a reason that can be overridden")
+	ErrWasCancelled         = errors.New("the {task} was cancelled, so it can't be overridden")
+	ErrCannotTell           = errors.New("it can't be told whether this is a resend of the {task} that has its id, or another: read that record, and give another {task} an id of its own")
+	ErrRenamed        error = &wordedError{ErrTaken, "the same {task} may have been sent before under another id"}
 	// ErrFailed is only a phrase for doors. A task that has failed has a record like any other.
 	ErrFailed = errors.New("the {task} failed, and changed nothing")
 )
@@ -98,6 +97,7 @@ var refusals = map[engine.Refusal]error{
 	engine.Unserved:       ErrUnserved,
 	engine.Misread:        ErrUnavailable,
 	engine.CannotTell:     ErrCannotTell,
+	engine.Renamed:        ErrRenamed,
 	engine.NotDue:         ErrNotDue,
 	engine.Expired:        ErrExpired,
 	engine.TooLate:        ErrTooLate,
@@ -122,8 +122,6 @@ func (s Service) refusal(answer replica.Answer) error {
 		return nil
 	case answer.Refusal == engine.TooOld && answer.Why == engine.MayHaveEnded:
 		return &wordedError{ErrTooOld, s.App.Say("the {task} is dated before its cell was restored, and may have been cancelled or have failed in the time that was lost; if it is still wanted, place a new one. If it is new, check its date's clock and time zone")}
-	case answer.Refusal == engine.Taken && answer.Why == engine.Renamed:
-		return s.Worded(ErrRenamed)
 	case answer.Refusal == engine.Overloaded:
 		return OverloadedError(answer.Why)
 	case answer.Refusal == engine.Malformed:

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/engine/ondisk"
 	"larchfield.example/unidose/internal/core/record"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/setup/access"
@@ -49,4 +50,21 @@ func (s Service) Overridable(ctx context.Context, grant access.Grant, tenant, id
 
 func (s Service) isOverridable(task *record.Record) bool {
 	return task.Result == engine.Rejected && slices.Contains(s.App.Overridable, task.Reason)
+}
+
+// mayBeOverridden is false of the answer to a first sending, which nobody could have seen.
+func (s Service) mayBeOverridden(task *record.Record) bool {
+	return !task.Created && task.State() == engine.Rejected && slices.Contains(s.App.Overridable, task.Reason)
+}
+
+// findOverride sets a task's Override. Its own record never changes, and would by itself say that nothing was done.
+func (s Service) findOverride(ctx context.Context, grant access.Grant, task *record.Record) error {
+	for last := task; s.mayBeOverridden(last); last = task.Override {
+		override, err := s.lookUp(withoutTab(ctx), grant, last.Tenant, last.Id+ondisk.OverrideSuffix, resendGrace)
+		if override == nil {
+			return err
+		}
+		task.Override = override
+	}
+	return nil
 }

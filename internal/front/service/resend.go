@@ -48,7 +48,7 @@ func (s Service) answerResend(ctx context.Context, grant access.Grant, tenant, i
 	if !engine.IsPlainResend(s.App.Rules, &task.Task, senderOf(grant).Door, request) {
 		return nil, s.giveNotice(ctx, grant, tenant, id, took, wait)
 	}
-	if err := s.noteList(ctx, resendEvents(grant, task)); err != nil {
+	if err := s.completeResend(ctx, grant, task); err != nil {
 		return nil, err
 	}
 	s.stored.Observe(ctx, replica.Answer{Request: replica.TasksRequest(runOf(grant, tenant, id, request)), Record: wire.Marshal(&task.Task)}, began)

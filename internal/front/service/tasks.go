@@ -74,10 +74,18 @@ func (s Service) outcome(ctx context.Context, grant access.Grant, answer replica
 	if err != nil {
 		return nil, err
 	}
-	if err := s.noteList(ctx, resendEvents(grant, task)); err != nil {
+	if err := s.completeResend(ctx, grant, task); err != nil {
 		return nil, err
 	}
 	return task, nil
+}
+
+// completeResend must come before a record is shown to a sender.
+func (s Service) completeResend(ctx context.Context, grant access.Grant, task *record.Record) error {
+	if err := s.findOverride(ctx, grant, task); err != nil {
+		return err
+	}
+	return s.noteList(ctx, resendEvents(grant, task))
 }
 
 func (s Service) recordIn(records *record.Decoder, answer replica.Answer) (*record.Record, error) {
@@ -104,6 +112,9 @@ func (s Service) getAs(ctx context.Context, grant access.Grant, role access.Role
 	task, err := s.find(ctx, grant, role, tenant, id)
 	if task == nil {
 		return nil, cmp.Or(err, s.Worded(ErrNotFound))
+	}
+	if err := s.findOverride(ctx, grant, task); err != nil {
+		return nil, err
 	}
 	if err := s.noteRead(ctx, eventOf(grant, s.App.Words.Task, tenant, task.Subject(), id)); err != nil {
 		return nil, err

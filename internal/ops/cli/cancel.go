@@ -16,8 +16,8 @@ func (p *Program) newCancelCommand() *cobra.Command {
 		Use:   "cancel DIR --{tenant} ID --{task}-id ID --why TEXT",
 		Short: "Stop one {task}, unless it has taken effect",
 		Long: `Stop one {task}, even if it has yet to arrive. If a call of it is out or in doubt, wait
-to hear how that ends. The exit status is 0 only if the {task} has changed nothing,
-and never will. It is safe to run this again.`,
+to hear how that ends. The exit status is 0 only if the {task} never will change anything,
+and has not, as far as the records that are kept can show. It is safe to run this again.`,
 		Example: `  {name} cancel run --{tenant} {tenant-id} --{task}-id {task-id} --why "no longer wanted"`,
 		Args:    cobra.ExactArgs(1),
 	}
@@ -33,8 +33,11 @@ and never will. It is safe to run this again.`,
 		case err != nil:
 			return fmt.Errorf(p.App.Say("%w\nThe {task} may not have been stopped. Run this again"), err)
 		}
-		_, err = fmt.Fprintf(cmd.OutOrStdout(), p.App.Say("%s was cancelled by %q at %s: %q\nNo {task} under that id has changed anything, or will.\n"),
-			*id, first.By, first.At.Format(time.RFC3339), first.Why)
+		outcome := "No {task} under that id has changed anything, or will."
+		if first.Unknown {
+			outcome = "No {task} has that id now, and none will change anything under it. One whose record has expired may have."
+		}
+		_, err = fmt.Fprintf(cmd.OutOrStdout(), "%s was cancelled by %q at %s: %q\n%s\n", *id, first.By, first.At.Format(time.RFC3339), first.Why, p.App.Say(outcome))
 		return err
 	})
 	return cmd

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"larchfield.example/unidose/internal/core/engine/ondisk"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -95,7 +96,7 @@ func (a *Ages) ChangeAgreed(settings *wire.Settings) {
 		settings.Agreed = agreed
 	}
 	if settings.Agreed != agreed {
-		a.state.FormerlyAgreed = append(slices.Clone(a.FormerlyAgreed()), &wire.FormerlyAgreed{Text: agreed, UntilMs: a.state.NowMs})
+		a.state.FormerlyAgreed = append(slices.Clone(a.FormerlyAgreed()), a.replacedNow(agreed))
 	}
 }
 
@@ -105,7 +106,7 @@ func (a *Ages) TextsThatNamed() []*wire.FormerlyAgreed {
 	if agreed == "" {
 		return nil
 	}
-	return append(slices.Clone(a.FormerlyAgreed()), &wire.FormerlyAgreed{Text: agreed, UntilMs: a.state.NowMs})
+	return append(slices.Clone(a.FormerlyAgreed()), a.replacedNow(agreed))
 }
 
 // adoptFormerlyAgreed takes another cell's text as one that this cell has had, and replaced.
@@ -113,14 +114,31 @@ func (a *Ages) AdoptFormerlyAgreed(given *wire.FormerlyAgreed) {
 	if given.Text == a.state.Settings.GetAgreed() {
 		return
 	}
-	adopted, former := &wire.FormerlyAgreed{Text: strings.Clone(given.Text), UntilMs: min(given.UntilMs, a.state.NowMs)}, []*wire.FormerlyAgreed(nil)
+	adopted := &wire.FormerlyAgreed{Text: strings.Clone(given.Text), UntilMs: min(given.UntilMs, a.state.NowMs), LatestDateMs: given.LatestDateMs}
+	var former []*wire.FormerlyAgreed
 	for _, own := range a.FormerlyAgreed() {
 		if own.Text == adopted.Text {
 			adopted.UntilMs = max(adopted.UntilMs, own.UntilMs)
+			adopted.LatestDateMs = max(adopted.LatestDateMs, own.LatestDateMs)
 		} else {
 			former = append(former, own)
 		}
 	}
 	a.state.FormerlyAgreed = append(former, adopted)
 	slices.SortStableFunc(a.state.FormerlyAgreed, func(a, b *wire.FormerlyAgreed) int { return cmp.Compare(a.UntilMs, b.UntilMs) })
+}
+
+func (a *Ages) replacedNow(agreed string) *wire.FormerlyAgreed {
+	_, latestMS := a.Clock().Range(a.state.NowMs)
+	return &wire.FormerlyAgreed{Text: agreed, UntilMs: a.state.NowMs, LatestDateMs: latestMS + a.state.Settings.GetAheadMs()}
+}
+
+// IsFromBeforeAChange reports whether a request of that date may have been read by a text that has been replaced.
+func (a *Ages) IsFromBeforeAChange(datedNS int64) bool {
+	return slices.ContainsFunc(a.state.FormerlyAgreed, func(former *wire.FormerlyAgreed) bool { return datedNS/ondisk.NsPerMS <= former.LatestDateMs })
+}
+
+// MayBeForgotten reports whether a task of that date may have run, and have no record.
+func (a *Ages) MayBeForgotten(tenant string, datedNS int64) bool {
+	return datedNS/ondisk.NsPerMS <= max(a.ExpiredMS(), a.ForgottenMS(tenant), a.PassedOverMS(tenant))
 }

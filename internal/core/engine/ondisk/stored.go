@@ -19,7 +19,7 @@ const (
 	classRejected
 	classFailed
 	classUnexplained
-	// No client is shown these two. See overtaking.go, alias.go and leaveBehind.
+	// No client is shown these two. See overtaking.go, nameentry.go and leaveBehind.
 	ClassOvertaking
 	classLeftBehind
 

@@ -1,0 +1,43 @@
+package once
+
+import (
+	"slices"
+
+	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/engine/identity"
+)
+
+// MaxParents bounds [App.Parents]. Any more are overlooked.
+const MaxParents = engine.MaxParents
+
+// A Match is the answer of [App.Match].
+type Match = identity.Match
+
+// MayMatch says that nothing but the id ties a cancellation to a request, and that nothing contradicts it.
+// LikelyMatch says that more does, such as whom it is for, though their senders can't be compared.
+const (
+	NoMatch     = identity.NoMatch
+	MayMatch    = identity.MayMatch
+	LikelyMatch = identity.LikelyMatch
+	SureMatch   = identity.SureMatch
+)
+
+func (p *program[R]) Parents() []string {
+	if p.rules.App.Parents == nil || p.Plan().Unknown {
+		return nil
+	}
+	defer contain("Parents", nil)
+	parents := p.rules.App.Parents(p.lend())
+	return parents[:min(len(parents), MaxParents)]
+}
+
+func (p *program[R]) Match(id string, particulars []string) Match {
+	defer contain("Match", nil)
+	switch {
+	case p.rules.App.Match != nil && !p.Plan().Unknown:
+		return p.rules.App.Match(id, slices.Clone(particulars), p.lend())
+	case p.rules.Contradict(p.Particulars(), particulars):
+		return NoMatch
+	}
+	return MayMatch
+}
