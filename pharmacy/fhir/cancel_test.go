@@ -52,7 +52,7 @@ func TestNothingElseInItsResourceDefeatsACancellation(t *testing.T) {
 	}
 	for _, body := range bodies {
 		for path, method := range map[string]string{"": http.MethodPost, "/o.-1": http.MethodPut, "?identifier=o_1": http.MethodPut} {
-			c := &cell{Cell: et.New(t), t: t}
+			c := keyedCell(t, "urn:ehr")
 			c.Offer(goodOrder)
 			c.want(method, "/MedicationRequest"+path, body, http.StatusOK, `"id":"o.-1"`)
 			c.Want("o_1", "failed cancelled")

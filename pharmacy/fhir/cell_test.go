@@ -33,6 +33,8 @@ type cell struct {
 	t *testing.T
 	// tables are those of the hospital's vocabulary, as of the next request.
 	tables intake.Tables
+	// waits leaves each order to wait for the formulary instead.
+	waits bool
 	// conn, unless nil, is the context of the connection that the requests come on.
 	conn context.Context
 	// recorder, unless nil, takes the trail.
@@ -58,7 +60,7 @@ func (c *cell) Do(_ context.Context, request *replica.Request, _ time.Duration) 
 	}
 	asked := request.Tasks.At(0)
 	receipt, id := c.Commit(wire.CommandOf(asked)), asked.ID
-	if receipt.Created {
+	if receipt.Created && !c.waits && c.Lookup(id).State == pharmacy.Pending {
 		c.Reply("formulary", id, et.Free)
 		c.Reply("cabinet", id, et.Released)
 	}
@@ -77,13 +79,17 @@ func (c *cell) Trail() *trail.Recorder {
 func (c *cell) Deployment() *config.Deployment {
 	app := *pharmacy.App
 	app.Doors = func(server *once.Server[pharmacy.Request]) error {
-		c.tables.Hospitals = []string{et.Hospital}
-		vocabularies, err := intake.Compile([]intake.Tables{c.tables})
+		vocabularies, err := intake.Compile(c.file().Vocabularies)
 		c.service = pharmacy.Service{Server: server}
-		server.OpenHTTP(New(c.service, settings.FHIR{}, vocabularies))
+		server.OpenHTTP(New(c.service, c.file(), vocabularies))
 		return err
 	}
 	return &config.Deployment{App: app.Definition()}
+}
+
+func (c *cell) file() *settings.Tables {
+	c.tables.Hospitals = []string{et.Hospital}
+	return &settings.Tables{Vocabularies: []intake.Tables{c.tables}}
 }
 
 // want checks an answer's status, and that its body has the phrase.

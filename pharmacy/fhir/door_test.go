@@ -31,7 +31,7 @@ func (refuser) Trail() *trail.Recorder { return nil }
 func (refuser) Deployment() *config.Deployment {
 	app := *pharmacy.App
 	app.Doors = func(server *once.Server[pharmacy.Request]) error {
-		server.OpenHTTP(New(pharmacy.Service{Server: server}, settings.FHIR{}, nil))
+		server.OpenHTTP(New(pharmacy.Service{Server: server}, &settings.Tables{}, nil))
 		return nil
 	}
 	return &config.Deployment{App: app.Definition(), Cells: []config.Cell{{Name: "b", Replicas: []config.Replica{{API: "b1:7501"}}}}}

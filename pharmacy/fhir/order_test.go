@@ -34,7 +34,7 @@ var goodOrder = pharmacy.Order{
 // orderOf returns the order's own fields, without its origin and validity.
 func orderOf(body string, settings settings.FHIR, tables ...intake.Tables) (pharmacy.Order, error) {
 	order, err := wholeOrderOf(body, settings, tables...)
-	order.Origin, order.Validity = pharmacy.Origin{}, pharmacy.Validity{}
+	order.Origin, order.Validity, order.Names = pharmacy.Origin{}, pharmacy.Validity{}, ""
 	return order, err
 }
 
@@ -47,7 +47,11 @@ func wholeOrderOf(body string, settings settings.FHIR, tables ...intake.Tables) 
 	if err != nil {
 		return pharmacy.Order{}, err
 	}
-	order, err := translate("h1", request, settings, vocabularies.Of("h1"))
+	keys := keys{hospital: "h1"}
+	if len(tables) > 0 {
+		keys.present = key(tables[0].FHIROrderID)
+	}
+	order, err := translate(keys, request, settings, vocabularies.Of("h1"))
 	return order.Order, err
 }
 

@@ -155,8 +155,8 @@ func (*fakeDesk) Sendings(context.Context, once.Grant, string, string) ([]pharma
 	return nil, once.ErrNotFound
 }
 
-func (*fakeDesk) IsOvertaken(context.Context, once.Grant, string, string, pharmacy.Request, time.Time) (bool, error) {
-	return false, nil
+func (*fakeDesk) Holder(context.Context, once.Grant, string, string) (*once.Record[pharmacy.Request], error) {
+	return nil, once.ErrNotFound
 }
 
 func (*fakeDesk) NoteRefusal(err error, _ once.Grant, _ string, _ once.About) error { return err }

@@ -39,13 +39,13 @@ func TestACancellationMayNameItsPatientByAnyNumberThatItsOrderGave(t *testing.T)
 		"17^^^REGION^MR": false, "77^^^^MR^CLINIC1": true, "77^^^^MR^CLINIC2": false, "88^^^MRN&1.2.2&ISO^MR": false,
 	} {
 		stop := with("ORC-1", "DC", "PID-3", patient)
-		late, early := newWaitingCell(t, tables), newWaitingCell(t, tables)
-		late.send(tables, order)
-		if got := late.send(tables, stop); (got == "AA") != stops {
+		late, early := newWaitingCellBehind(t, newConfiguredFixture(t, tables), namedBy(tables)), newWaitingCellBehind(t, newConfiguredFixture(t, tables), namedBy(tables))
+		late.door.exchange(t, order)
+		if got := late.door.exchange(t, stop); (got == "AA") != stops {
 			t.Errorf("the cancellation for %s got %s", patient, got)
 		}
-		early.send(tables, stop)
-		if got := early.send(tables, order); (got == "AE o1:cancelled") != stops {
+		early.door.exchange(t, stop)
+		if got := early.door.exchange(t, order); (got == "AE o1:cancelled") != stops {
 			t.Errorf("after the cancellation for %s, the order got %s", patient, got)
 		}
 	}

@@ -41,9 +41,3 @@ func TestAHospitalsBareIDDoesNotSkipTheSiteThatSaysWhereItsOrdersIDsAre(t *testi
 	}
 }
 
-func TestAnOrderThatGainsItsFirstChoiceOfIDIsNotPlacedAgain(t *testing.T) {
-	d, tables := newCellDesk(t), &settings.Tables{Sites: []settings.Site{{Facility: "h1", Fields: map[string][]string{"order_id": {"ORC-2", "ORC-3"}}}}}
-	d.want(t, tables, with("ORC-2", "", "ORC-3", "f1"), "AA")
-	d.want(t, tables, with("ORC-2", "o1", "ORC-3", "f1"), "AE o1:taken")
-	d.want(t, tables, with("ORC-2", "o1", "ORC-3", "f2"), "AA")
-}

@@ -31,7 +31,7 @@ func (r *reading) readDate() {
 	if err != nil {
 		r.Malformed(name, err.Error())
 	}
-	r.order.OrderedAt = orderedAt
+	r.order.OrderedAt = orderedAt.UTC().Format(time.RFC3339Nano)
 }
 
 // sent returns MSH-7 as any other field is read.

@@ -30,7 +30,7 @@ var errOtherZone = &CannotTell{intake.Problem{Why: "has a time with no offset, a
 
 var errRemapped = &CannotTell{intake.Problem{Why: "differs from a record that a restore rebuilt only in a cabinet, a drug, a quantity or a choice of the patient's number that the vocabulary gives"}}
 
-var errEarlierBuild = &CannotTell{intake.Problem{Why: "differs only in its times or its other numbers from a record that an earlier build made, which may have read those otherwise"}}
+var errEarlierBuild = &CannotTell{intake.Problem{Why: "differs only in its period, its sender or its other numbers from a record that an earlier build made, which may have read those otherwise"}}
 
 // A Desk is what a Reading needs of a Service.
 type Desk interface {
@@ -153,11 +153,22 @@ func (r Reading) compareInFormat7(held pharmacy.Request) (isResend bool, unsure 
 	return false, errEarlierBuild
 }
 
-// agreesInItsDose compares only what every build and every zone read alike: the patient, the bin and the quantity.
+// agreesInItsDose compares only what every build read alike: the patient, the bin, the quantity and the date.
 func (r Reading) agreesInItsDose(held pharmacy.Request, gaps intake.Gap) bool {
 	fields := r.Fields
 	fields.Origin = fieldsOf(held).Origin
-	return agree(held, fields, gaps|intake.GapZone)
+	if !agree(held, fields, gaps|intake.GapZone) {
+		return false
+	}
+	kept := fieldsOf(held).OrderedAt
+	return gaps.Has(intake.GapZone|intake.GapDate) || mayBeOneDate(kept, fields.OrderedAt) || mayBeOneDate(kept, r.InNoZone().OrderedAt)
+}
+
+// mayBeOneDate allows for the hour that the clocks show twice.
+func mayBeOneDate(some, other string) bool {
+	a, _ := pharmacy.ParseDate(some)
+	b, _ := pharmacy.ParseDate(other)
+	return a.Equal(b) || a.Sub(b).Abs() == time.Hour
 }
 
 func fieldsOf(held pharmacy.Request) pharmacy.Order { return held.Order("", "") }

@@ -491,7 +491,7 @@ type Settings struct {
 	// The systems whose calls may be deferred, and the most tasks that may be parked for them.
 	Deferrable  []string `protobuf:"bytes,30,rep,name=deferrable,proto3" json:"deferrable,omitempty"`
 	MaxDeferred uint32   `protobuf:"varint,31,opt,name=max_deferred,json=maxDeferred,proto3" json:"max_deferred,omitempty"`
-	// The doors' settings, in the application's own words. It is empty before library 1. See engine/agreed.go.
+	// The doors' settings, in the application's own words. See engine/agreed.go.
 	Agreed        string `protobuf:"bytes,860,opt,name=agreed,proto3" json:"agreed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

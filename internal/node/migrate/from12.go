@@ -5,10 +5,10 @@ package migrate
 var from12 = []func(*disk) error{
 	refuseFenced,
 	setLibrary,
+	replaceAgreed,
 }
 
 // setLibrary comes with no raise, since a cell of any library of format 12 could be raised to the last in one entry.
-// One of library 0 has no agreed text, and takes its leader's with the first entry.
 func setLibrary(d *disk) error {
 	const stateSettings, stateVersion, versionLibrary = 1, 650, 1
 	if !d.state.has(stateSettings) {

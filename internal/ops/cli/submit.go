@@ -79,8 +79,11 @@ func (p *Program) showOutcome(out io.Writer, s Submission, record onceclient.Rec
 	return err
 }
 
-// checkFailure keeps a command from saying that a task changed nothing, if an incident says otherwise.
+// checkFailure keeps a command from saying that a task changed nothing, if an override or an incident says otherwise.
 func (p *Program) checkFailure(record onceclient.Record) error {
+	if record.OverriddenBy != "" {
+		return fmt.Errorf(p.App.Say("the {task} was rejected, and then overridden by %s, which may have taken effect: read that record"), record.OverriddenBy)
+	}
 	if record.Incidents == 0 || string(record.State) == p.App.Done {
 		return nil
 	}

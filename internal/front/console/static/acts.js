@@ -58,6 +58,7 @@ function cancel(review, user) {
     async send(why) {
       const answer = await put(review, 'cancellation', { why }, 2);
       const second = forestalled(answer.body, user, why);
+      if (answer.status === stopped && answer.body.unknown) return { words: h('b', null, `${capital(answer.body.detail)}.`), tone: 'warn', final: true };
       if (answer.status === stopped) return { words: [h('b', null, 'It is cancelled. '), app.unsuccessful({ state: 'failed' }), second], tone: second ? 'warn' : 'good', final: true };
       if (answer.status === stored) return { words: [h('b', null, 'It may be too late. '), cancellationWaits, second], tone: 'warn', final: true };
       return refusal(answer, 'cancelled');
