@@ -30,5 +30,6 @@ func TestAnyApplicationCanHaveOverrides(t *testing.T) {
 	c.ask("POST /v1/stores/t/favours/1", "", http.StatusOK, `"sale_id":"1~o"`, `"state":"pending"`)
 	c.ask("PUT /v1/stores/t/sales/1/override", `{"why":"again"}`, http.StatusAccepted, `"overrides":"1"`, `"why":"a friend"`)
 	c.ask("GET /v1/stores/t/sales/1~o", "", http.StatusOK, `"waives":["closed"]`)
+	c.ask("PUT /v1/stores/t/sales/2/cancellation", `{"why":"typo"}`, http.StatusOK, `"unknown":true`, "no sale has that id now")
 	c.ask("PUT /v1/stores/t/sales/1~o/override", `{"why":"more"}`, http.StatusConflict, "the sale was not rejected")
 }

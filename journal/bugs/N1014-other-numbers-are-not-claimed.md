@@ -27,3 +27,5 @@ So it mends one case in five, and no rebuilt order. For that, every early cancel
 DC `|F` is too late after the first. After the second it is an early cancellation, which is owed AA. A cell could only refuse both.
 
 **Reproduction.** `testdata/known-bugs/run N1014`.
+
+**Closed** in format 13, where [one key names an order](../one-key.md), and no second number finds one.

@@ -11,4 +11,4 @@ An independent model's test broke that twice. An order with no system lost its o
 
 **Not taken.** To call it no match. A sender may have moved its number to the other field, and its cancellation would then be refused.
 
-**Still open.** `testdata/known-bugs/run N1302` shows it.
+**Closed** in format 13, where [one key names an order](../one-key.md), and no second number finds one.

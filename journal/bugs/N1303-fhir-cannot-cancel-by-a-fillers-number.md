@@ -13,3 +13,5 @@ An independent model's test showed that the first stops an innocent order whose 
 A fix needs a cancellation that has no id at all.
 
 **Still open.** The lone FILL identifier gets 422. `testdata/known-bugs/run N1303` shows it.
+
+**Closed** in format 13, where [one key names an order](../one-key.md), and no second number finds one.

@@ -10,4 +10,4 @@ A put to a FILL identifier with the wrong patient also gets 200, where it should
 
 **Weighed.** To match by a shared filler's number alone. Two doses of a prescription share one, and to cancel either would stop both. Two milder widenings each stopped innocent orders: see [N1303](N1303-fhir-cannot-cancel-by-a-fillers-number.md).
 
-**Still open.** `testdata/known-bugs/run N1306` shows it.
+**Closed** in format 13, where [one key names an order](../one-key.md), and no second number finds one.

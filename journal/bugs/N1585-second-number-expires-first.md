@@ -10,3 +10,5 @@ The gap is as long as the order waited: usually under a second, but hours after 
 **Not tried.** To file the entry again as the order ends, and while it waits. That changes what the engine stores for every order with a second number, and wants more testing than there was time for.
 
 **Reproduction.** `testdata/known-bugs/run N1585`.
+
+**Closed** in format 13, where [one key names an order](../one-key.md), and no second number finds one.

@@ -22,3 +22,5 @@ So to pass it could double a dose. The refusal tells the sender to read that rec
 **Later.** The check moved into admission, and the cell now keeps whether a cancellation was a hold. So the cost above is gone: a cancelled order's renumbered resend is refused. An independent model's test of clients had shown it again. The test of the states is now `TestOnlyADoseThatMayLeaveUnderAnAliasBarsANewOrder`.
 
 **Built all the same.** [The attempt](../N864-attempt.patch) takes an order for the next dose if it starts after the rebuilt one's release. The reproduction then passes on real processes. But a first order that starts a minute ahead, and is resent with a placer's number after the restore, got 201 and a second dose. Without the attempt it gets 422.
+
+**Closed** in format 13, where [one key names an order](../one-key.md), and no second number finds one.

@@ -48,8 +48,8 @@ func wholeOrderOf(body string, settings settings.FHIR, tables ...intake.Tables) 
 		return pharmacy.Order{}, err
 	}
 	keys := keys{hospital: "h1"}
-	if len(tables) > 0 {
-		keys.present = key(tables[0].FHIROrderID)
+	for _, t := range tables {
+		keys.present = key(t.FHIROrderID)
 	}
 	order, err := translate(keys, request, settings, vocabularies.Of("h1"))
 	return order.Order, err
@@ -71,8 +71,7 @@ const placer = `{"type":{"coding":[{"code":"PLAC"}]},"value":"o_1"}`
 var equivalent = []edit{
 	{},
 	{two, `"value":2.00,"unit":"Tablets","code":"TAB"`},
-	{identifier, `"identifier":[{"value":"other"},` + placer + `]`},
-	{identifier, `"identifier":[` + placer + `,{"value":"other"}]`},
+	{identifier, `"identifier":[` + placer + `]`},
 	{subject, `"subject":{"identifier":{"value":"p1"},"display":"A. Patient"}`},
 	{performer, `"performer":{"identifier":{"value":"c1"}},"numberOfRepeatsAllowed":0`},
 	containing(`,"status":"active"`),

@@ -90,7 +90,8 @@ func TestAnOrderFromADiskOfFormat7GetsItsRecord(t *testing.T) {
 	for _, change := range []edit{{}, {authoredOn + ",", ""}, {defaultDrugSystem, "urn:drugs"}} {
 		changed := strings.Replace(resend, change.old, change.new, 1)
 		c.wantCreate(changed, http.StatusOK, "completed")
-		c.wantCreate(strings.Replace(changed, `"value":"1"`, `"value":"2"`, 1), http.StatusUnprocessableEntity, "")
+		c.wantCreate(strings.Replace(changed, `"value":"1"`, `"value":"2"`, 1), http.StatusServiceUnavailable, "may have dispensed")
+		c.wantCreate(strings.Replace(changed, two, `"value":3`, 1), http.StatusUnprocessableEntity, "")
 	}
 	if c.LastAdmission() != 1 {
 		t.Errorf("%d orders were admitted", c.LastAdmission())

@@ -44,7 +44,11 @@ func TestADayDoesNotBeginAtMidnightInUTCJustBecauseTheSenderWritesUTC(t *testing
 
 func TestWhatTellsANextDoseFromAResendIsKeptWithTheOrder(t *testing.T) {
 	originOf := func(e edit) pharmacy.Origin {
-		order, err := wholeOrderOf(e.body(), settings.FHIR{})
+		keyed := intake.Tables{Hospitals: []string{"h1"}}
+		if strings.Contains(e.new, placer) {
+			keyed.FHIROrderID = intake.Placer
+		}
+		order, err := wholeOrderOf(e.body(), settings.FHIR{}, keyed)
 		if err != nil || order.OrderID != "o_1" {
 			t.Fatalf("%s: got %+v, %v", e.new, order, err)
 		}

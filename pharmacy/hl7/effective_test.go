@@ -74,7 +74,7 @@ func TestAnOverdueDoseThatWasOnceAdmittedIsStillKnownByItsRecord(t *testing.T) {
 		Origin:   pharmacy.Origin{Door: doorName, Namespace: "cpoe", Sender: "cpoe", Occurrence: intake.Digest("start 1798792200000000000")},
 		Validity: validity("2027-01-04T08:30:00Z", "2027-01-05T08:30:00Z"), Digest: "another text",
 	})
-	d.want(t, &settings.Tables{}, overdue, "AA")
+	d.want(t, &settings.Tables{}, overdue, "AR o1:cannot_tell")
 	if d.want(t, &settings.Tables{}, edit(overdue, "o1", "o2"), "AE o2:unsupported"); d.released != 0 {
 		t.Errorf("%d more doses left", d.released)
 	}

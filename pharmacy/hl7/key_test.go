@@ -179,6 +179,15 @@ func TestTheConversionRefusesOnlyWhatMayHaveHadAnotherID(t *testing.T) {
 	})
 }
 
+func TestACellThatWentByItsFilesRefusesOnlyANumberThatHasAnOrder(t *testing.T) {
+	c := newWaitingCell(t, namedBy(byFiller))
+	c.cell.Offer(c.cell.Order("P", "p1", "d1"))
+	terms, now := *c.Terms(), time.UnixMilli(c.cell.NowMS())
+	terms.Former = []once.Agreed{{Until: now, LatestDate: now.Add(5 * time.Minute)}}
+	c.lagging, c.door.tables = &terms, byFiller
+	c.play("NW P|F gets cannot_tell; DC P|F gets cannot_tell; NW Q|G gets pending; DC R|H gets no_order")
+}
+
 func TestADoorThatKnowsOfNoFormerKeyPlacesAndCancelsNothing(t *testing.T) {
 	c := newWaitingCell(t, namedBy(byFiller))
 	c.play("NW P|F gets pending; by placer")

@@ -59,6 +59,8 @@ func TestAnOrderFromADiskOfFormat7GetsItsRecord(t *testing.T) {
 		tables *settings.Tables
 		period pharmacy.Validity
 		fields []string
+		// isUnsure says that its build read the period otherwise.
+		isUnsure bool
 	}{
 		{tables: plain},
 		{tables: plain, fields: []string{"ORC-9", ""}},
@@ -66,15 +68,15 @@ func TestAnOrderFromADiskOfFormat7GetsItsRecord(t *testing.T) {
 		{tables: plain, fields: []string{"NTE-3", "2 tablets now~2 tablets now"}},
 		{tables: plain, fields: []string{"PID-3", "p1^^^STMARY"}},
 		{tables: vocabulary(intake.Tables{DrugSystems: []string{"L"}}), fields: []string{"RXE-2", "d1^^L"}},
-		{plain, validity("2027-01-04T08:30:00Z", "2027-01-04T08:35:00Z"), []string{"TQ1-7", "202701040830", "TQ1-8", "202701040832"}},
-		{plain, validity("2027-01-04T08:30:00Z", "2027-01-05T08:30:00Z"), []string{"MSH-7", sentInNoZone, "TQ1-7", "202701040830"}},
-		{berlin, validity("2027-01-04T08:30:00Z", "2027-01-05T08:30:00Z"), []string{"MSH-7", sentInNoZone, "TQ1-7", "202701040830"}},
+		{plain, validity("2027-01-04T08:30:00Z", "2027-01-04T08:35:00Z"), []string{"TQ1-7", "202701040830", "TQ1-8", "202701040832"}, true},
+		{plain, validity("2027-01-04T08:30:00Z", "2027-01-05T08:30:00Z"), []string{"MSH-7", sentInNoZone, "TQ1-7", "202701040830"}, false},
+		{berlin, validity("2027-01-04T08:30:00Z", "2027-01-05T08:30:00Z"), []string{"MSH-7", sentInNoZone, "TQ1-7", "202701040830"}, true},
 	} {
 		d := ofFormat7(t, c.period)
 		and := func(more ...string) string {
 			return with(append(append([]string{"ORC-3", "77"}, c.fields...), more...)...)
 		}
-		d.want(t, c.tables, and(), "AA")
+		d.want(t, c.tables, and(), map[bool]string{false: "AA", true: "AR o1:cannot_tell"}[c.isUnsure])
 		for _, other := range [][]string{{"RXE-10", "3"}, {"ORC-1", "XO"}, {"PV1-3", "c2"}, {"ORC-3", "78"}, {"ORC-9", "202701040829+0000"}} {
 			f := newConfiguredFixture(t, c.tables)
 			if f.service = d; f.exchange(t, and(other...)) == "AA" {

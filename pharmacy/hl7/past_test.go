@@ -22,15 +22,16 @@ func TestANextDoseThatDiffersOnlyInItsEndIsNoResend(t *testing.T) {
 	}
 }
 
-func TestARewordedResendGetsTheRecordWhoseLatenessCountedFromItsLatestStart(t *testing.T) {
+func TestAnEarlierBuildsRecordIsAnotherOrdersOnlyIfItsDoseOrDateDiffers(t *testing.T) {
 	d, text := newCellDesk(t), with("TQ1-7", "202701040600", "ORC-15", "202701040800")
 	d.cell.Dispense(pharmacy.Order{
 		Hospital: "h1", OrderID: "o1", Patient: "p1", Cabinet: "c1", Drug: "d1", Quantity: 2, OrderedAt: "2027-01-04T08:30:00Z",
 		Validity: validity("2027-01-04T08:00:00Z", "2027-01-05T08:00:00Z"), Digest: "of another text",
 		Origin: pharmacy.Origin{Door: doorName, Namespace: "cpoe", Sender: "cpoe", Occurrence: intake.Digest("start 1799042400000000000")},
 	})
-	d.want(t, &settings.Tables{}, text, "AA")
-	d.want(t, &settings.Tables{}, with("TQ1-7", "202701040600", "ORC-15", "202701040800", "TQ1-8", "202701041200"), "AE o1:taken")
+	d.want(t, &settings.Tables{}, text, "AR o1:cannot_tell")
+	d.want(t, &settings.Tables{}, edit(text, "083000", "082900"), "AE o1:taken")
+	d.want(t, &settings.Tables{}, edit(text, "d1", "d2"), "AE o1:taken")
 }
 
 // The record is either this message's, from before the zone was set, or that of the dose an hour before.
@@ -120,18 +121,17 @@ func TestOnlyADoseThatEndsAtItsOwnStartGetsFiveMinutes(t *testing.T) {
 		Validity: validity("2027-01-04T08:28:00Z", "2027-01-04T08:33:00Z"), Digest: "of another text",
 		Origin: pharmacy.Origin{Door: doorName, Namespace: "cpoe", Sender: "cpoe", Occurrence: intake.Digest("start 1799047680000000000")},
 	})
-	d.want(t, &settings.Tables{}, ended, "AA")
+	d.want(t, &settings.Tables{}, ended, "AR o1:cannot_tell")
 }
 
-func TestAResendInLatin1GetsTheRecordOfABuildThatKeptItsBytes(t *testing.T) {
+func TestAResendInLatin1MayBeTheRecordOfABuildThatKeptItsBytes(t *testing.T) {
 	const sender = "P\xc4DIATRIE"
 	d := newCellDesk(t)
 	d.cell.Dispense(pharmacy.Order{
 		Hospital: "h1", OrderID: "o1", Patient: "p1", Cabinet: "c1", Drug: "d1", Quantity: 2, OrderedAt: "2027-01-04T08:30:00Z",
 		Origin: pharmacy.Origin{Door: doorName, Sender: sender},
 	})
-	d.want(t, &settings.Tables{}, with("MSH-3", sender, "MSH-18", "8859/1", "ORC-2", "o1"), "AA")
-	d.want(t, &settings.Tables{}, with("MSH-3", sender+"2", "MSH-18", "8859/1", "ORC-2", "o1"), "AE o1:taken")
+	d.want(t, &settings.Tables{}, with("MSH-3", sender, "MSH-18", "8859/1", "ORC-2", "o1"), "AR o1:cannot_tell")
 }
 
 func TestAWardThatHasAnotherCabinetNowCannotBeToldFromARebuiltOrders(t *testing.T) {
@@ -166,13 +166,13 @@ func TestAChangedStrengthOrChoiceOfPatientCannotBeToldFromARebuiltOrders(t *test
 	}
 }
 
-func TestAResendFromTheRepeatedHourGetsTheRecordOfABuildThatTookTheLaterOne(t *testing.T) {
+func TestAResendFromTheRepeatedHourMayBeTheRecordOfABuildThatTookTheLaterOne(t *testing.T) {
 	d := newCellDesk(t, func(s *wire.Settings) { s.WindowMs, s.RetentionMs = 100*s.WindowMs, 100*s.RetentionMs })
 	d.cell.Dispense(pharmacy.Order{
 		Hospital: "h1", OrderID: "o1", Patient: "p1", Cabinet: "c1", Drug: "d1", Quantity: 2, OrderedAt: "2026-10-25T01:30:00Z",
 		Origin: pharmacy.Origin{Door: doorName, Sender: "cpoe"},
 	})
-	d.want(t, siteOf(settings.Site{TimeZone: "Europe/Berlin"}), with("MSH-7", "202610250230", "ORC-9", "202610250230", "ORC-2", "o1"), "AA")
+	d.want(t, siteOf(settings.Site{TimeZone: "Europe/Berlin"}), with("MSH-7", "202610250230", "ORC-9", "202610250230", "ORC-2", "o1"), "AR o1:cannot_tell")
 }
 
 func TestAnEndThatIsADateAloneIsTheOneThatTheOtherDoorCutShort(t *testing.T) {

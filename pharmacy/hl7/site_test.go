@@ -40,4 +40,3 @@ func TestAHospitalsBareIDDoesNotSkipTheSiteThatSaysWhereItsOrdersIDsAre(t *testi
 		newFixture(t, sites...).orderOf(t, with("ORC-3", "filler"))
 	}
 }
-

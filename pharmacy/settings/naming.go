@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"maps"
 	"reflect"
+	"slices"
 
 	"larchfield.example/unidose/pharmacy/intake"
 )
@@ -59,11 +60,15 @@ func (t *Tables) Namings() string {
 	return string(text)
 }
 
-// KeysIn undoes Namings. A text of format 12 has only the sites, or nothing if its cell went by the file's.
+// KeysIn undoes Namings. A text of format 12 has only the sites, or nothing if its cell went by its files.
 func (t *Tables) KeysIn(text string) (*Keys, error) {
 	unkeyed := &Keys{FHIR: map[string]string{intake.AnyHospital: Unkeyed}}
 	if text == "" {
 		unkeyed.Sites = t.keys().Sites
+		for facility, naming := range unkeyed.Sites { // That file may have listed either number too.
+			naming.OrderIDPaths = slices.Concat(naming.OrderIDPaths, []string{"ORC-2", "ORC-3"})
+			unkeyed.Sites[facility] = naming
+		}
 		return unkeyed, nil
 	}
 	if keys := new(Keys); json.Unmarshal([]byte(text), keys) == nil && keys.Sites != nil {
