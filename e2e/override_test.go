@@ -49,6 +49,16 @@ func TestAPharmacistOverridesEachCheckInTurn(t *testing.T) {
 	if output := c.mustRun("override", "--hospital", "h900", "--order-id", "o1~o", "--why", "again"); !strings.Contains(output, "sepsis") {
 		t.Errorf("the command says %q", output)
 	}
+	order.OrderID = "o1"
+	for door, got := range map[string]answer{"put": c.caller.place("a2", order), "get": c.caller.get("a3", order), "stream": c.caller.stream("a4").ask(lineOf(order))} {
+		if by := got.header.Get("Unidose-Overridden-By"); by != "o1~o~o" || got.record().State != client.Rejected {
+			t.Errorf("a %s of the first order got %v, and names the override %q", door, got, by)
+		}
+	}
+	resend := []string{"--hospital", "h900", "--order-id", "o1", "--patient", "ann", "--drug", "d0011", "--quantity", "9", "--cabinet", order.Cabinet, "--ordered-at", order.OrderedAt}
+	if output, err := c.outputOf("order", resend...); err == nil || !strings.Contains(output, "overridden by o1~o~o") {
+		t.Errorf("the command's resend says %q (%v)", output, err)
+	}
 	d.ask("GET /v1/hospitals/{hospital}/patients/{patient}/doses", order, "", 200)
 	d.check(cancelRoute, 409, c.caller.cancel("a4", newOrder("o1", "ann", "d0011", 9)))
 	if entries := c.trail("--hospital", "h900", "--patient", "ann"); !slices.ContainsFunc(entries, func(e trailEntry) bool {

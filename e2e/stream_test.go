@@ -66,10 +66,12 @@ func (s *stream) next() (line int, _ answer) {
 		Line, Status int
 		RetryAfter   json.Number `json:"retry_after"`
 		Location     string
+		OverriddenBy string `json:"overridden_by"`
 		Body         json.RawMessage
 	}
 	must(s.t, json.Unmarshal(s.answers.Bytes(), &got))
-	return got.Line, answer{status: got.Status, body: got.Body, header: http.Header{"Retry-After": {string(got.RetryAfter)}, "Location": {got.Location}}}
+	header := http.Header{"Retry-After": {string(got.RetryAfter)}, "Location": {got.Location}, "Unidose-Overridden-By": {got.OverriddenBy}}
+	return got.Line, answer{status: got.Status, body: got.Body, header: header}
 }
 
 // ask sends a line, and demands that the next answer is to it.

@@ -64,6 +64,7 @@ func TestASecondNumberOfFormat12OnlyRefusesAndThenExpires(t *testing.T) {
 	a, b := et.NewIn(t, "a", founding, named), et.NewIn(t, "b", founding, named)
 	a.Dispense(a.Order("p", "ann", "aspirin"))
 	a.FileSecondNumber(et.Hospital, "f", "p")
+	a.Keep(a.Save())
 	a.Commit(&wire.Command{Kind: &wire.Command_Act{Act: &wire.Act{Id: 1, Kind: &wire.Act_ChangeSettings{ChangeSettings: a.Settings().WithAgreed("new")}}}})
 	resend := a.Order("f", "ann", "aspirin")
 	for _, way := range [][2]*et.Cell{{a, b}, {b, a}} {

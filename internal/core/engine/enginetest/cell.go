@@ -216,10 +216,15 @@ func (c *Cell) commit(entry *wire.Entry) engine.Receipt {
 	if !bytes.Equal(saved, otherSaved) || !slices.EqualFunc(writes, otherWrites, sameWrite) || !reflect.DeepEqual(receipt, otherReceipt) {
 		c.t.Fatalf("a restored engine went another way on the entry %v", entry)
 	}
+	c.Keep(saved, writes)
+	return receipt
+}
+
+// Keep is given what Save returns. A test calls it once it has changed the engine by other means than an entry.
+func (c *Cell) Keep(saved []byte, writes []engine.Write) {
 	c.saved = saved
 	c.Disk.Write(writes)
 	c.Saved()
-	return receipt
 }
 
 func sameWrite(a, b engine.Write) bool {
