@@ -92,6 +92,9 @@ func explainError(err error) *problem {
 	if errors.Is(err, once.ErrUnauthorized) {
 		return errNoToken
 	}
+	if errors.Is(err, once.ErrRenamed) { // It is an ErrTaken too, though the order may be this very one.
+		return final(otherError, cannotTell, err.Error())
+	}
 	for known, p := range serviceProblems {
 		if errors.Is(err, known) {
 			switch p.text = err.Error(); known {
