@@ -55,6 +55,7 @@ A dose that names its course by another number than the course's id is not stopp
 ## An id with no order (B113), and an override (B112)
 
 A cancellation now brings its date, and a free id is refused past the retention. Any other answer for a free id says that no order was found.
+In HL7 that was first an ERR of severity `I`. The independent checker read it as a failure, as a sender may, so it is in MSA-3.
 
 A rejected record never changes, so the override is sought by a read when such a record is shown again. A flag in the record was not taken: it would need the record filed again, and old records would lack it.
 

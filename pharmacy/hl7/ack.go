@@ -20,19 +20,9 @@ var (
 // that has not dispensed. While any order is unsettled the code is "send it
 // again", because a sender that gave up then could drop a dose.
 func (x *exchange) acknowledge(codes codes) []byte {
-	ack := x.acknowledgeTroubled(codes)
-	for _, o := range x.orders {
-		if o.unknown && o.problem == nil {
-			ack = appendError(ack, &order{Order: o.Order, sequence: o.sequence, problem: noteNoOrder}, x.header.Field(12), false)
-		}
-	}
-	return ack
-}
-
-func (x *exchange) acknowledgeTroubled(codes codes) []byte {
 	troubled := x.troubled()
 	if len(troubled) == 0 {
-		return er7.Acknowledge(x.header, codes.success, "")
+		return er7.Acknowledge(x.header, codes.success, x.remark())
 	}
 	code, foremost := codes.final, troubled[0].problem
 	for _, o := range troubled {
@@ -50,6 +40,14 @@ func (x *exchange) acknowledgeTroubled(codes codes) []byte {
 	return ack
 }
 
+// remark goes in MSA-3 of a success, since many senders take any ERR for a failure.
+func (x *exchange) remark() string {
+	if slices.ContainsFunc(x.orders, func(o *order) bool { return o.unknown }) {
+		return "no_order"
+	}
+	return ""
+}
+
 // appendError is told whether the message has orders of several hospitals.
 func appendError(ack []byte, o *order, version string, mixed bool) []byte {
 	p, severity := *o.problem, er7.Field("E")
@@ -61,8 +59,6 @@ func appendError(ack []byte, o *order, version string, mixed bool) []byte {
 	}
 	if p.again {
 		severity = "W"
-	} else if p.condition == accepted {
-		severity = "I"
 	}
 	place := er7.Text("MSH", "1")
 	if o.sequence > 0 {

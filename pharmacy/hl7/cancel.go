@@ -34,9 +34,6 @@ var errUnsettled = &problem{
 	text: "the cancellation is stored, but the cabinet may be releasing the dose; send the message again to find out",
 }
 
-// noteNoOrder goes with the AA of a cancellation whose id has no order.
-var noteNoOrder = &problem{condition: accepted, reason: "no_order", text: pharmacy.NoOrder}
-
 // withdrawnBy returns the field by which an ORC withdraws its order, and the code there.
 func withdrawnBy(orc er7.Segment) (where, code string, withdraws bool) {
 	code = strings.ToUpper(valueOf(orc, 1).String())

@@ -145,6 +145,9 @@ func summary(t *testing.T, ack []byte) string {
 	message, err := er7.Parse(ack)
 	must(t, err)
 	text := message.All("MSA")[0].Field(1)
+	if remark := message.All("MSA")[0].Field(3); text == er7.AA && remark != "" {
+		text += " :" + remark
+	}
 	for _, e := range message.All("ERR") {
 		text += " " + e.Field(6) + ":" + e.Field(5)
 	}

@@ -26,7 +26,6 @@ type problem struct {
 type condition struct{ code, name string }
 
 var (
-	accepted        = condition{"0", "Message accepted"}
 	segmentError    = condition{"100", "Segment sequence error"}
 	missingField    = condition{"101", "Required field missing"}
 	badField        = condition{"102", "Data type error"}
