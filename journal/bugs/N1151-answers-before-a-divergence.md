@@ -7,7 +7,7 @@ It takes rules that are not deterministic, or bad memory. No call goes out on on
 
 **Cause.** A call needs three votes, but one replica gives an answer alone. Digests are compared once a second.
 
-**Tried.** [A patch](../confirmed-answers.patch) holds each answer until two peers have sent the same digest, for its entry or a later one. The reproduction then passes.
+**Tried.** A patch held each answer until two peers have sent the same digest, for its entry or a later one. The reproduction then passes.
 
 | | Without | With |
 | --- | --- | --- |
