@@ -145,6 +145,9 @@ func summary(t *testing.T, ack []byte) string {
 	message, err := er7.Parse(ack)
 	must(t, err)
 	text := message.All("MSA")[0].Field(1)
+	if remark := message.All("MSA")[0].Field(3); text == er7.AA && remark != "" {
+		text += " :" + remark
+	}
 	for _, e := range message.All("ERR") {
 		text += " " + e.Field(6) + ":" + e.Field(5)
 	}
@@ -155,8 +158,8 @@ func (*fakeDesk) Sendings(context.Context, once.Grant, string, string) ([]pharma
 	return nil, once.ErrNotFound
 }
 
-func (*fakeDesk) IsOvertaken(context.Context, once.Grant, string, string, pharmacy.Request, time.Time) (bool, error) {
-	return false, nil
+func (*fakeDesk) Holder(context.Context, once.Grant, string, string) (*once.Record[pharmacy.Request], error) {
+	return nil, once.ErrNotFound
 }
 
 func (*fakeDesk) NoteRefusal(err error, _ once.Grant, _ string, _ once.About) error { return err }

@@ -75,7 +75,7 @@ func (a *api) getStatus(w http.ResponseWriter, _ *http.Request, grant access.Gra
 		Versions  versions       `json:"versions"`
 		Stalls    []stall.Stall  `json:"stalls,omitempty"`
 	}{
-		a.member.Name, a.cell, a.member.Zone, status.Role, status.Serving, status.Halt, health.DescribeFence(status.Fence),
+		a.member.Name, a.cell, a.member.Zone, status.Role, status.Serving, status.Halt, health.DescribeFence(status.Status),
 		status.Trusted, status.DiskLoss, a.node.DiskAge().Milliseconds(), status.Term, status.Applied, status.InFlight, status.InDoubt, status.Incidents,
 		status.Sync.Milliseconds(), status.BackupAgeMS, status.UnmeasuredMS, status.Slow, holdups, failures, demand, showVersions(status), a.node.Stalls().Recent(),
 	})

@@ -85,7 +85,7 @@ func TestADoubtAtAFormerAddressIsNotLeftToClearByItself(t *testing.T) {
 			"data/cell":  overview{Report: &health.Report{Serving: true, Systems: []health.System{{Name: "cabinet/boston", Open: true, Settle: true}}}},
 			"/v1/doubts": []map[string]any{{"system": "cabinet", "instance": "boston", "behind": []string{}, "address_changed": changed}},
 		})
-		if strings.Contains(page, "clear by itself") == changed || strings.Contains(page, "a former address of cabinet/boston") != changed {
+		if strings.Contains(page, "clear by itself") == changed || strings.Contains(page, "a predecessor of cabinet/boston") != changed {
 			t.Errorf("with address_changed %v, it says: %s", changed, page)
 		}
 	}
