@@ -58,6 +58,8 @@ A cancellation now brings its date, and a free id is refused past the retention.
 In HL7 that was first an ERR of severity `I`. The independent checker read it as a failure, as a sender may, so it is in MSA-3.
 
 A rejected record never changes, so the override is sought by a read when such a record is shown again. A flag in the record was not taken: it would need the record filed again, and old records would lack it.
+At first HL7 and FHIR answered such a resend with the override's AA or 200. The independent checker's `one-answer` rightly broke, six times in two runs: one order had two outcomes.
+The answer is now still the rejection, and its text names the override and its dose.
 
 ## Tests that were replaced
 

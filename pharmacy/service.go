@@ -48,8 +48,22 @@ const Caution = "it has an incident, so a dose may have been released; ask a pha
 // Released reports whether the cabinet has released the dose, even if the order has not ended.
 func (r *Record) Released() bool { return r.Extra > 0 || r.released }
 
-// MayBeOverridden reports whether a dose may leave, or have left, by an override of this rejection.
-func (r *Record) MayBeOverridden() bool { return slices.Contains(App.Overridable, r.Reason) }
+// Doses says what has left for an order that was rejected or has failed.
+func (r *Record) Doses() string {
+	switch override := r.Override; {
+	case override != nil && override.Released():
+		return "its dose was released by its override, the order " + override.OrderID + ", so do not order it anew"
+	case override != nil && override.EndedAt.IsZero():
+		return "its override, the order " + override.OrderID + ", is unfinished and may release its dose, so do not order it anew"
+	case r.Incidents > 0:
+		return Caution
+	case override != nil:
+		return "its override, the order " + override.OrderID + ", is " + override.State + " too: " + override.Doses()
+	case slices.Contains(App.Overridable, r.Reason):
+		return "no dose was or will be released, except by a pharmacist's override"
+	}
+	return "no dose was or will be released"
+}
 
 func recordOf(r *once.Record[order], err error) (*Record, error) {
 	if err != nil {
@@ -71,21 +85,13 @@ func recordOf(r *once.Record[order], err error) (*Record, error) {
 }
 
 // Place admits an order, unless it was admitted before, and waits for it to end. After
-// wait it returns the record as it stands. That is its override's, if the dose has left by that, or may.
+// wait it returns the record as it stands.
 func (s Service) Place(ctx context.Context, grant once.Grant, o Order, wait time.Duration) (*Record, error) {
 	request, err := o.Request()
 	if err != nil {
 		return nil, err
 	}
-	record, err := recordOf(s.Submit(ctx, grant, o.Hospital, o.OrderID, request, wait))
-	if err == nil && record.Override != nil && !record.Override.releasedNothing() {
-		return record.Override, nil
-	}
-	return record, err
-}
-
-func (r *Record) releasedNothing() bool {
-	return r.Incidents == 0 && (r.State == Rejected || r.State == Failed)
+	return recordOf(s.Submit(ctx, grant, o.Hospital, o.OrderID, request, wait))
 }
 
 // IsNoResend reports whether an error of Place says that an order which is ResendOnly is not

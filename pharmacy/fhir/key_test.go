@@ -184,14 +184,15 @@ func TestTheSenderOfAnOverriddenOrderIsShownItsDose(t *testing.T) {
 	c.wantCreate(tooMany, http.StatusAccepted, "")
 	c.Reply("formulary", "o_1", et.Free)
 	c.Commit(&wire.Command{Kind: &wire.Command_Override{Override: &wire.Override{Tenant: et.Hospital, Id: "o_1"}}})
-	c.wantCreate(tooMany, http.StatusAccepted, "priorPrescription")
+	c.wantCreate(tooMany, http.StatusUnprocessableEntity, "o_1~o, is unfinished and may release its dose")
 	c.Reply("formulary", "o_1~o", et.Free)
 	c.Reply("cabinet", "o_1~o", et.Released)
-	c.wantCreate(tooMany, http.StatusOK, "completed")
+	const released = "its dose was released by its override, the order o_1~o"
+	c.wantCreate(tooMany, http.StatusUnprocessableEntity, released)
 	for _, search := range []string{"prescription=MedicationRequest/o.-1", "identifier=urn:ehr|o_1", "identifier=o_1&status=completed"} {
 		c.want(http.MethodGet, "/MedicationDispense?"+search, "", http.StatusOK, `"quantity":{"value":5}`)
 	}
 	for _, kind := range []string{"Request", "Dispense"} {
-		c.want(http.MethodGet, "/Medication"+kind+"/o.-1", "", http.StatusOK, "overridden by the order o_1~o, which is dispensed")
+		c.want(http.MethodGet, "/Medication"+kind+"/o.-1", "", http.StatusOK, released)
 	}
 }

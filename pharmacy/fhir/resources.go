@@ -147,8 +147,8 @@ func reason(record *pharmacy.Record) *r4.CodeableConcept {
 		if record.Grounds != "" {
 			why.Text = &record.Grounds
 		}
-		if override := record.Override; override != nil {
-			why.Text = new(record.Why() + "; it was overridden by the order " + override.OrderID + ", which is " + override.State)
+		if record.Override != nil {
+			why.Text = new(record.Why() + "; " + record.Doses())
 		}
 		return why
 	}

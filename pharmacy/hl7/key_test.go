@@ -226,13 +226,20 @@ func TestACancellationIsNeverToldThatAForgottenDoseDidNotLeave(t *testing.T) {
 	})
 }
 
-func TestAResendIsAnsweredForItsOverride(t *testing.T) {
-	const order = "NW 1| RXE-10=9 gets "
-	const rejected = order + "pending; list 1; " + order + "dose_limit; override 1; "
-	playEach(t, namedBy(byPlacer), map[string]string{
-		"its dose leaves": rejected + order + "pending; list 1~o; release 1~o; " + order + "AA",
-		"it fails":        rejected + "wait 1m; " + order + "dose_limit",
-	})
+func TestAResendIsToldOfItsOverride(t *testing.T) {
+	for script, want := range map[string]string{
+		"wait 1s":                           "except by a pharmacist's override",
+		"override 1":                        `the order 1\R\o, is unfinished and may release its dose`,
+		"override 1; list 1~o; release 1~o": `its dose was released by its override, the order 1\R\o`,
+		"override 1; wait 1m":               "is failed too: no dose was or will be released",
+	} {
+		c := newWaitingCell(t, namedBy(byPlacer))
+		c.play("NW 1| RXE-10=9 gets pending; list 1; " + script)
+		resend := c.door.complete(with("ORC-2", "1", "RXE-10", "9"))
+		if ack := string(c.door.open(t.Context(), c.door.keeper.Check, resend, false).answer(t.Context())); !strings.Contains(ack, want) {
+			t.Errorf("after %s it gets %q", script, ack)
+		}
+	}
 }
 
 // A wantedDose is what a prescriber means. Its filler's number is the next one's placer's.

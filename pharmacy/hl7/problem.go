@@ -140,13 +140,7 @@ func explainRecord(record *pharmacy.Record) (p *problem) {
 	case pharmacy.Dispensed:
 		return nil
 	case pharmacy.Rejected, pharmacy.Failed:
-		doses := "no dose was or will be released"
-		if record.Incidents > 0 {
-			doses = pharmacy.Caution
-		} else if record.MayBeOverridden() {
-			doses += ", except by a pharmacist's override"
-		}
-		p = final(otherError, record.Reason, fmt.Sprintf("%s (%s): %s", record.State, record.Why(), doses))
+		p = final(otherError, record.Reason, fmt.Sprintf("%s (%s): %s", record.State, record.Why(), record.Doses()))
 	default:
 		p = passing(record.State, "admitted and not finished; send the message again, and do not order it anew")
 	}
