@@ -179,7 +179,7 @@ func (c *cell) eachHasReleased(want int, since time.Time, call time.Duration, or
 	released := map[string]int{}
 	for _, order := range orders {
 		doses := released[order.Hospital]
-		if c.caller.get("a1", order).record().Replies.Cabinet != nil {
+		if c.caller.get("a1", order).record().Replies["cabinet"] != nil {
 			doses++
 		}
 		released[order.Hospital] = doses

@@ -21,8 +21,9 @@ type cell struct {
 	// replicas are in id order, from 1.
 	replicas []*replicaNode
 	// digests has the first digest that any replica computed at each index.
-	digests map[uint64]uint64
-	logged  logTree
+	digests   map[uint64]uint64
+	logged    logTree
+	decisions decisions
 	// files has the archive's under each digest.
 	files map[uint64][]archive.FileStart
 	// applied is the furthest that any replica has got.

@@ -29,6 +29,7 @@ func TestAnOrderThatPassedAPaddedCodeAtLibrary0EndsAsItBegan(t *testing.T) {
 		t.Fatal(err)
 	}
 	c := et.Resume(t, old.Now, old.Saved, old.Disk)
+	c.Open("formulary", et.Ordered|et.Settle)
 	c.Reply("cabinet", "o2", et.Released)
 	c.Want("o2", "dispensed")
 	c.Place(c.Order("o3", "ann", "warfarin"), strings.Replace(et.Clashing, `"aspirin"`, `"aspirin "`, 1))
