@@ -52,3 +52,5 @@ We had also weighed freeing the probe when its shim is lost. A hung register wou
 An independent model then paused a register on real processes, and saw a controlled dose leave after each turn: about 19 an hour for each cell by default. The contract holds such doses back, and the simulator's check had had to be loosened for them.
 Orders still failed for the three minutes, so this bug stayed open all the same. We took the change out. `TestAHungRegisterGetsOneProbeHoweverLongItHangs` now holds the promise.
 If the customer would rather have those late entries than a stop, it is three lines in `reviewProbe`.
+
+**Closed** in format 13 by [each hospital's own credit](../credit.md). `TestOthersAreServedOnceARegisterHasRestartedWhileItsShimWasDown` took the place of the reproduction.

@@ -23,3 +23,5 @@ If the probation began first, each of them cost a turn, and three outlasted the 
 **Still open,** if that hospital is refused too, or has no controlled order. The untried hospitals then look alike, and only a dose can try one. With k of them refused, any order of trying needs k + 1 doses in the worst case,
 and until the last it has seen just what a register that refuses everybody would show. So to serve the others within one deadline for any k is to give such a register a dose from every hospital within one deadline.
 We keep the doubling turns. Two untried hospitals in each turn would reach k = 5, for twice the doses.
+
+**Closed** in format 13 by [each hospital's own credit](../credit.md). `TestOthersAreServedWhileTheRegisterRefusesSeveralHospitals` took the place of the reproduction.

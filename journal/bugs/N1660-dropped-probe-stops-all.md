@@ -24,3 +24,5 @@ Two mendings were proposed and not tried: give the turn back to the probe that y
 | Pass the turn after two voids, at the doubling waits | A register that drops everything would get doses at 6, 18, 42 and 90 s, where it gets none for 170 s. |
 
 B60's argument holds here too: only a dose can tell a hospital that is dropped from one that is not.
+
+**Closed** in format 13 by [each hospital's own credit](../credit.md). `TestOthersAreServedWhileARegisterWithSettleDropsOneHospitalsCalls` took the place of the reproduction.

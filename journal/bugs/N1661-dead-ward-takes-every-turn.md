@@ -21,3 +21,5 @@ None waits if that ward orders from the start. Another hospital's ward waits for
 A real fix has the rules name the part of an instance that a call is for, and keeps refusals by that name as well as by hospital. That changes the library's interface and the saved state.
 
 **Test.** `testdata/known-bugs/run N1661`, which is expected to fail.
+
+**Closed** in format 13 by [each hospital's own credit](../credit.md). `TestAWardIsServedWhileItsControllerIsSilentAboutAnother` took the place of the reproduction.

@@ -22,3 +22,5 @@ Twelve controlled doses left in 40 s, where three had before. [N1660](N1660-drop
 | Yield to any instance that has no doubt | One old doubt that waits for a person would bar a well cabinet. |
 | Count the probe's hospital among those that the register refuses | After one lost reply, that hospital could no longer take the turn from a hung cabinet, which would bring back [B59](B59-hung-cabinet-takes-every-probe.md). |
 | Yield after the register's call time, in doubt or not | A cabinet that is only slow would release several doses while the register is away. |
+
+**Closed** in format 13 by [each hospital's own credit](../credit.md). `TestACabinetThatDropsItsControlledDosesHoldsUpNoOtherHospital` took the place of the reproduction.

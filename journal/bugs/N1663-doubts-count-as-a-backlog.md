@@ -18,3 +18,5 @@
 A real fix keeps a second saved count, of orders that are in doubt or wait behind a doubt, and takes it off the queue only for hospitals of other instances.
 
 **Test.** `testdata/known-bugs/run N1663`, which is expected to fail.
+
+**Closed** in format 13 by [each hospital's own credit](../credit.md). `TestOrdersInDoubtAtOneCabinetAreNoOtherCabinetsBacklog` took the place of the reproduction.

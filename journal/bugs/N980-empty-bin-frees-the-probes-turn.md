@@ -10,3 +10,5 @@
 The same mending might make the two fixes that were undone safe. B60's yield after a refusal may have the same hole, but nobody has played that.
 
 **Test.** `testdata/known-bugs/run N980`.
+
+**Closed** in format 13 by [each hospital's own credit](../credit.md). `TestAnEmptyBinLendsNothingToAHospitalWhoseCabinetIsSilent` took the place of the reproduction.
