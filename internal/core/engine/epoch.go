@@ -49,6 +49,7 @@ func (e *Engine) closeEpoch(close *wire.CloseEpoch) {
 	if in == nil {
 		return
 	}
+	e.voidUnforwarded(in, close)
 	switch {
 	case close.Number == in.Number+1:
 		// It has overtaken its own OpenEpoch, which must now fail.
@@ -64,6 +65,10 @@ func (e *Engine) closeEpoch(close *wire.CloseEpoch) {
 	if close.Nonce == in.Nonce {
 		e.takeLastNewsOfRecipient(in, close)
 	}
+}
+
+// voidUnforwarded comes before the epoch is shut, so that no such call is taken for one that its system left unanswered.
+func (e *Engine) voidUnforwarded(in *instance, close *wire.CloseEpoch) {
 	if close.Forwarded == nil {
 		return
 	}
