@@ -75,3 +75,17 @@ func TestUnfenceWaitsOnlyForWhatIsLeftOfTheHorizonAndSaysHowLong(t *testing.T) {
 		})
 	}
 }
+
+func TestAnOverrideOfAnEarlierOrderDoesNotLeaveAgainThoughTheLogsLackIt(t *testing.T) {
+	w := newWard(t)
+	w.dispense("kept", "bob", et.Free)
+	w.reject(1, et.Free)
+	backup, stale := w.Backup(), w.newReplay().Logs
+	w.override("rejected0", et.Free)
+	w.Want("rejected0~o", "dispensed")
+	w.restore(backup)
+	w.unfence(waiting, func(r *operator.Replay) { r.Logs = stale })
+	if receipt := w.override("rejected0", et.Free); receipt.Why != engine.MayHaveEnded || len(w.logs["cabinet"]) != 2 {
+		t.Errorf("its resend got %+v, and the cabinet's log is %q", receipt, w.logs["cabinet"])
+	}
+}
