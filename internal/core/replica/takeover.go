@@ -9,9 +9,9 @@ import (
 // After a crash, the log ends in entries that only their own build may decide, because some replica
 // may have acted on its decision. But that build may be gone, or may never return from one of them.
 //
-// So a replica notes how far it has applied, and its digest there, before any effect leaves it. If all
-// five have a note and none runs that build, then nobody has acted on anything beyond the highest. A build
-// that reaches the same digest there may decide the rest. The leader says so in the log: a takeover.
+// So a replica notes how far it has applied, and its digest there, before any effect leaves it. A call or an answer
+// needs three replicas, so none has come from beyond the highest of any three notes. If none of the five runs that
+// build, one that reaches the same digest there may decide the rest. The leader says so in the log: a takeover.
 //
 // A note ends with its machine's boot. But the shell of a replica that is stuck copies it to the disk, and
 // removes the copy before it acts again. So a disk that an operator vouches for may bring its note with it.
@@ -54,27 +54,40 @@ func (r *Replica) noteActed() {
 	}
 }
 
-// noteToTell is nil while a job decides entries, on which the replica is about to act.
+// noteToTell is nil for a suspect, and while a job decides entries, on which the replica is about to act.
 func (r *Replica) noteToTell() *wire.Digest {
-	if r.applier.deciding {
+	if r.applier.deciding || !r.trust.trusted {
 		return nil
 	}
 	return r.notes.acted
 }
 
-// highestNote is nil unless all five replicas have one, in this term.
-func (r *Replica) highestNote() *wire.Digest {
-	highest := r.noteToTell()
-	for _, peer := range r.others() {
-		theirs := peer.heartbeat.GetActed()
-		if highest == nil || theirs == nil || !r.hears(peer) || !peer.knowsUs || !peer.heartbeat.Trusted || peer.heartbeat.Term != r.status.GetTerm() {
-			return nil
-		}
-		if theirs.Index > highest.Index {
-			highest = theirs
+// highestNote is nil unless all five replicas are heard in this term, and three have a note. It is nil too while
+// one of the others is beyond it, since a takeover would leave that one with decisions that the cell has undone.
+func (r *Replica) highestNote() (highest *wire.Digest) {
+	notes, unnotedIndex := 0, uint64(0)
+	count := func(note *wire.Digest, applied uint64) {
+		if note == nil {
+			unnotedIndex = max(unnotedIndex, applied)
+		} else if notes++; note.Index > highest.GetIndex() {
+			highest = note
 		}
 	}
+	count(r.noteToTell(), r.applier.index)
+	for _, peer := range r.others() {
+		if !r.hearsInThisTerm(peer) {
+			return nil
+		}
+		count(peer.heartbeat.Acted, peer.decided.GetIndex())
+	}
+	if notes < quorum || unnotedIndex > highest.GetIndex() {
+		return nil
+	}
 	return highest
+}
+
+func (r *Replica) hearsInThisTerm(p *peer) bool {
+	return r.hears(p) && p.knowsUs && p.heartbeat.Term == r.status.GetTerm()
 }
 
 // takeoverEntry returns the entry by which the next build takes over from an abandoned one, or nil if it

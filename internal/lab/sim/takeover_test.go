@@ -41,27 +41,67 @@ func (s scene) crashWithAnEntryThatNobodyApplied() {
 	}
 }
 
-func TestNoBuildTakesOverWhileOneReplicaCannotSayHowFarItActed(t *testing.T) {
+var waysToLoseANote = map[string]func(*replicaNode){
+	"by a power cut": (*replicaNode).losePower,
+	"with the machine": func(r *replicaNode) {
+		r.losePower()
+		r.swapDisk(blankDisk()) // A third disk is spared, or the log would be lost too.
+	},
+}
+
+// The simulator can't hang, so rules that never return are an old build that never runs again.
+func TestAMendedBuildTakesOverThoughTwoNotesWereLostAfterTheRulesHung(t *testing.T) {
 	t.Parallel()
-	for name, forget := range map[string]func(*replicaNode){
-		"it lost power":       (*replicaNode).losePower,
-		"its disk is blank":   func(r *replicaNode) { r.swapDisk(blankDisk()) },
-		"it is still cut off": func(r *replicaNode) { r.w.isolate(r.process) },
-	} {
-		t.Run(name, func(t *testing.T) {
-			play(t, defaultSetup(), func(s scene) {
-				s.awaitDispensed(s.placed(plainDrug))
-				s.crashWithAnEntryThatNobodyApplied()
-				forget(s.cell.replicas[0])
-				for range 2 { // By the second start it may have a marker again.
+	for name, forget := range waysToLoseANote {
+		for _, lost := range []int{1, 2} {
+			t.Run(fmt.Sprint(lost, " ", name), func(t *testing.T) {
+				play(t, defaultSetup(), func(s scene) {
+					finished := s.placed(plainDrug)
+					s.awaitDispensed(finished)
+					s.crashWithAnEntryThatNobodyApplied()
+					for _, r := range shuffled(s.random, s.cell.replicas)[:lost] {
+						forget(r)
+					}
 					s.startAllOn(s.newBuild(false))
-					s.cell.replicas[0].vouch() // That says nothing of how far it had acted.
-					s.wait(5 * time.Second)
-					s.expectNoService()
-					s.expect(s.waitingForABuild() >= 4, "%d replicas say that they wait for a build", s.waitingForABuild())
-				}
+					s.awaitDispensed(s.placed(plainDrug))
+					s.expectStillDispensed(finished)
+				})
 			})
+		}
+	}
+}
+
+// Those three could have answered a client by themselves.
+func TestNoBuildTakesOverWhileThreeReplicasCannotSayHowFarTheyActed(t *testing.T) {
+	t.Parallel()
+	for name, forget := range waysToLoseANote {
+		t.Run(name, func(t *testing.T) {
+			play(t, defaultSetup(), func(s scene) { s.expectNoTakeover(s.cell.replicas[:3], forget) })
 		})
+	}
+}
+
+// It may be running the old build.
+func TestNoBuildTakesOverWhileOneReplicaIsCutOff(t *testing.T) {
+	play(t, defaultSetup(), func(s scene) {
+		s.expectNoTakeover(s.cell.replicas[:1], func(r *replicaNode) { s.isolate(r.process) })
+	})
+}
+
+func (s scene) expectNoTakeover(struck []*replicaNode, strike func(*replicaNode)) {
+	s.awaitDispensed(s.placed(plainDrug))
+	s.crashWithAnEntryThatNobodyApplied()
+	for _, r := range struck {
+		strike(r)
+	}
+	for range 2 { // By the second start they may have markers again.
+		s.startAllOn(s.newBuild(false))
+		for _, r := range struck {
+			r.vouch() // That says nothing of how far it had acted.
+		}
+		s.wait(5 * time.Second)
+		s.expectNoService()
+		s.expect(s.waitingForABuild() >= replica.Size-len(struck), "%d replicas say that they wait for a build", s.waitingForABuild())
 	}
 }
 
@@ -115,7 +155,7 @@ func TestAReplicaThatMissedAnUpgradeWaitsForItsSnapshotAndNotForTheOldBuild(t *t
 func TestAMendedBuildTakesOverAfterARebootOnceTheDisksThatWereStuckAreVouchedFor(t *testing.T) {
 	t.Parallel()
 	for name, startVouched := range waysToVouch {
-		for _, rebooted := range []int{1, replica.Size} {
+		for _, rebooted := range []int{3, replica.Size} {
 			t.Run(fmt.Sprint(rebooted, " ", name), func(t *testing.T) {
 				play(t, defaultSetup(), func(s scene) {
 					finished := s.placed(plainDrug)
