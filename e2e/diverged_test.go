@@ -60,6 +60,11 @@ func TestAReplicaThatDecidesOtherwiseTellsNoClient(t *testing.T) {
 	c.awaitLogged("a5", "has diverged")
 	_ = c.Kill("a5") // It may have stopped by itself.
 	must(t, os.Remove(c.LogFile("a5")))
+	must(t, os.RemoveAll(c.member("a5").Data))
+	usual, _ := build()
+	must(t, c.Install("a5", usual))
+	c.restart("a5")
+	c.awaitServing()
 	c.auditAllAcknowledged()
 }
 

@@ -31,7 +31,7 @@ covers the order, so the test also accepts a 200, but only with the order still 
 `TestRestoredDisksThatAreVouchedForWinNoTermOfTheLostHistory` wiped the shims while messages of the lost history were on their way to them, so by chance the cell
 was rightly fenced. It now lets those arrive first.
 
-**Still open:** if a machine loses its disk after the rules have hung, or loses power before it has synced its note, nobody knows what that replica had acted on, and
+**What stayed open:** if a machine loses its disk after the rules have hung, or loses power before it has synced its note, nobody knows what that replica had acted on, and
 the cell stays halted. Four notes bound the calls that were made, but not the answers, which one replica gives alone. To bound those, each answer would have to wait
 until three replicas had applied its entry. That the other four are stuck at one entry does not prove that the fifth was,
 since the rules may only be slow. `reboot_after_a_hang_test.go` shows it.
@@ -47,3 +47,6 @@ answer, for the sake of a mistake in the rules that meets a second fault. It was
 **The round trip has now been tried,** for [N1151](N1151-answers-before-a-divergence.md). With it, whatever has left a cell was applied by three replicas, so any three notes would bound it, and this bug would go with that one.
 It broke three of the simulator's limits on waits, and would silence a follower that reaches only its leader, so it was not kept.
 Without it no fix is possible. The lost replica may have got through a rule that was only slow, and acknowledged a rejection. The other four disks are the same whether it did or not, and a mended build that dispensed that order would change a final record.
+
+**Closed** by [confirmed answers](../confirmed-answers.md): three notes now suffice. `TestAMendedBuildTakesOverFromRulesThatHangThoughTwoDisksAreLost` shows it on real processes.
+If three notes are lost, a slow rule can't be told from an endless one, and the cell stays halted.

@@ -1,6 +1,6 @@
 # N1151. A replica answers for some seconds after it has diverged
 
-**Open. Admitted** in the guarantees. An independent model's test of the core saw it once on real processes, after changing a waiting order in one replica's memory.
+**Fixed.** An independent model's test of the core saw it once on real processes, after changing a waiting order in one replica's memory.
 
 **Shows.** In the simulator three replicas run rules that read a clock. An order is acknowledged with a record that no two of them share, and the cell halts some seconds later.
 It takes rules that are not deterministic, or bad memory. No call goes out on one replica's word.
@@ -18,10 +18,8 @@ It takes rules that are not deterministic, or bad memory. No call goes out on on
 
 The other scenarios passed, under one seed each.
 
-**Why it is not in.** Those limits may not be loosened. And by reading, the patch trades a fault outside the model for one inside it: a follower that reaches only its leader serves today, and could then answer nobody.
+**Why that was not kept.** Those limits may not be loosened. And by reading, the patch trades a fault outside the model for one inside it: a follower that reaches only its leader serves today, and could then answer nobody.
 It is not whole either. Lists and histories are read from a later state than the one that was confirmed, and a digest covers what was decided, so not a waiting order that changes in memory.
 
-**Left to try.** Have the leader pass on the digest that three share, send one for each entry and not for each job, and make scans wait as well.
+**Closed** by [confirmed answers](../confirmed-answers.md). The tests are `TestNoOrderIsAcknowledgedWithWhatOnlyOneReplicaDecided` and, on real processes, `TestAReplicaThatDecidesOtherwiseTellsNoClient`.
 Nothing in a replica can cover memory that goes bad after the comparison. Only a client that asks three replicas could.
-
-**Reproduction.** `testdata/known-bugs/run N1151`.
