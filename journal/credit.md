@@ -14,7 +14,7 @@ A *debt* is a dose that left while an instance was away, and still lacks its rep
 once its last is `timing.call` × 2^k old. Any fresh reply clears them all. Debts are counted from the live orders, so an empty bin or a void gives its credit back.
 The bound depends on that hospital's open debts and nothing else. Package `engine/credit` has it.
 
-An instance that is away still takes one call at a time. A hospital whose call it has left unanswered comes one tick later, and that call's cabinet one tick later still (`nextcall.go`).
+An instance that is away still takes one call at a time. A call comes a tick later for each of its hospital's first two calls that were left unanswered, and for each of its cabinet's (`nextcall.go`).
 N1663 needed one more saved count, of the calls whose orders wait on a doubt elsewhere (`places.go`).
 
 ## Options
@@ -34,15 +34,18 @@ N1663 needed one more saved count, of the calls whose orders wait on a doubt els
 
 - The bound is looser: 10 doses for each hospital in the first hour. Their entries are late, and not lost.
 - A register without `settle` may lose every hospital's debts in a restart. Doses then wait for the next doubling, or for `reconcile`. The shim's news of a restart used to cut that wait short.
-- A well cabinet that was itself tried in the same outage ranks with a dead one.
+- A well cabinet that was itself left unanswered twice in the same outage ranks with a dead one.
 
 ## What failed
 
 - The first draft ranked only cabinets, and brought back N1106. Hospitals must be ranked too.
+- It asked only whether a hospital had been left unanswered, and not how often. One whose call was out as its shim closed the epoch then ranked with the hospital that caused that, and never got the place: 1 seed in 32 of `…ErrorsThatVoidNothing`.
 - It did not count a call to a cabinet with `settle` as a debt to that cabinet. Recovery from a short silence then took 3.25 s, and not 1.15 s.
 - The prototype looked at every held hospital each time that it chose a task, and at every debt for each new one. That is quadratic when 6,100 hospitals come due together.
   Now a hospital with no credit sleeps until its doubling, or until one of its own calls changes. A test holds that queue against a look at every task, and another counts the debts that a tick looks at: one.
 - It also walked every old order at each tick for N1663's count. It now does so only while one of several instances has a call in doubt or voided.
+- In the prototype a dose also waited for the register's one place to be free. With 140 hospitals' debts queued for that place, at 3 s each, only 158 doses left in the hang, and none after a hospital's second.
+  So others' orders did use up a hospital's allowance. A dose now needs only its own credit, and a connection.
 - A debt whose call was voided and made again in one entry came back to life. A hospital's closed debts are now dropped whenever it passes a point of no return.
 - A challenge that a mute cabinet lost was repeated after 1 s, and then 2 s. `TestOrdersWaitLittleLongerThanTheirSystemIsMute` took 2.1 s against its limit of 2 s. It is now repeated within a quarter of `timing.call`.
 
@@ -56,7 +59,7 @@ A probe that is out becomes its hospital's debt, dated from its turn. Probes tha
 
 | Test or rule | Old bound | New bound |
 | --- | --- | --- |
-| The engine's `probe_test.go` and `owntrouble_test.go`, and four tests of `probation_test.go` | One dose for the cell, and one for each turn or yield | `credit_test.go`: under 14 faults, exactly five doses for each hospital in 40 calls' time, none early. With one hospital, the very tick of each. |
+| The engine's `probe_test.go` and `owntrouble_test.go`, and four tests of `probation_test.go` | One dose for the cell, and one for each turn or yield | `credit_test.go`: under 14 faults, and beside 20 other hospitals, each dose at the very tick of its doubling |
 | `breaker/testdata/probes.txt`, on turns | Each turn lasts twice the last | `credit/credit_test.go`: the due tick for each set of debts |
 | The simulator's `checkProbation` | One for the cell, and an allowance for each exception | Credit, with no allowance |
 | `TestAHungRegisterGetsOneProbeHoweverLongItHangs` | 1 dose in 90 calls' time | `TestEachHospitalGetsOneMoreDoseAtEachDoubling…`: exactly 1 to 6 each, at each doubling in 126 |

@@ -37,7 +37,9 @@ type outage struct {
 }
 
 func newOutage(t *testing.T, register, east et.Abilities) *outage {
-	o := &outage{Cell: eastAndWest(t), left: map[string][]int{}}
+	o := &outage{Cell: et.New(t), left: map[string][]int{}}
+	wantAssign(t, o.Cell, "", "cabinet/east h1", "cabinet/west h2", "cabinet *")
+	o.Open("cabinet/west", et.Ordered|et.Settle)
 	o.systems = map[string]behaviour{
 		"formulary": replies(et.Controlled), "billing": replies(et.Done), "cabinet/east": replies(et.Released), "cabinet/west": replies(et.Released),
 	}
@@ -61,7 +63,7 @@ func (o *outage) order(hospital string, count int) {
 func (o *outage) serve() {
 	for busy := true; busy; {
 		busy = false
-		for _, label := range []string{"formulary", "cabinet/east", "cabinet/west", "billing", "register"} {
+		for _, label := range []string{"formulary", "cabinet", "cabinet/east", "cabinet/west", "billing", "register"} {
 			busy = o.serveAt(label) || busy
 		}
 	}
@@ -105,18 +107,11 @@ func (o *outage) reopen(label string, restarted bool) {
 	o.Commit(&wire.Command{Kind: &wire.Command_OpenEpoch{OpenEpoch: open}})
 }
 
-// wantCredit holds that the hospital's doses left after 0, 2, 6, 14 and 30 times a call's time. None may be early. Each may
-// be late by the one call that the register has at a time, and the two ticks for which that place is then kept for others.
+// wantCredit holds that the hospital's doses left after exactly 0, 2, 6, 14 and 30 times a call's time.
 func (o *outage) wantCredit(t *testing.T, hospital string) {
 	t.Helper()
-	left := o.left[hospital]
-	if len(left) != 5 || left[0] != 0 {
-		t.Fatalf("the doses of %s left at the ticks %v", hospital, left)
-	}
-	for k := 1; k < len(left); k++ {
-		if late := left[k] - left[k-1] - et.CallTicks<<k; late < 0 || late > et.CallTicks+2 {
-			t.Fatalf("the doses of %s left at the ticks %v, and number %d is %d late", hospital, left, k+1, late)
-		}
+	if want := []int{0, 6, 18, 42, 90}; !slices.Equal(o.left[hospital], want) {
+		t.Errorf("the doses of %s left at the ticks %v, want %v", hospital, o.left[hospital], want)
 	}
 }
 
@@ -163,13 +158,16 @@ func TestEachHospitalHasItsOwnCreditWhateverGoesWrong(t *testing.T) {
 	}
 }
 
-func TestCreditComesAtTheVeryTickOfEachDoubling(t *testing.T) {
+// The register has one call at a time, so most of these debts are still to be sent.
+func TestCreditComesAtTheVeryTickOfEachDoublingHoweverManyOthersOwe(t *testing.T) {
 	o := newOutage(t, et.Neither, et.Neither)
-	o.order("h1", 7)
-	o.run(70 * et.CallTicks)
-	if want := []int{0, 6, 18, 42, 90, 186}; !slices.Equal(o.left["h1"], want) {
-		t.Errorf("doses left at the ticks %v, want %v", o.left["h1"], want)
+	o.systems["cabinet"] = replies(et.Released)
+	for i := range 20 {
+		o.order(fmt.Sprint("far", i), 2)
 	}
+	o.order("h1", 6)
+	o.run(40 * et.CallTicks)
+	o.wantCredit(t, "h1")
 }
 
 func TestAnEmptyBinGivesItsCreditBackAndMovesNoClock(t *testing.T) {

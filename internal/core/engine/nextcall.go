@@ -6,8 +6,8 @@ import (
 	"larchfield.example/unidose/internal/core/engine/outbound"
 )
 
-// An instance that is away takes one call at a time, and the oldest task would always get that place. So a tenant
-// whose call it has refused or left unanswered comes a tick later, and that call's group of lanes a tick later still.
+// An instance that is away takes one call at a time, and the oldest task would always get that place. So a call comes
+// a tick later for each call of its tenant that the instance has refused or left unanswered, and for each of its group of lanes.
 
 // laneGroup names the call's tenant, and what its lane's name has before the first slash. No tenant has such a name.
 func (c call) laneGroup() string {
@@ -43,10 +43,7 @@ func (c call) awaitsOthersTurn() bool {
 	if !b.IsOffering(now) {
 		return false
 	}
-	if b.Refuses(c.laneGroup()) {
-		return true
-	}
-	return b.IsOffering(now+1) && b.Refuses(c.task.tenantName())
+	return b.KeepsPlaceFrom(b.Refusals(c.task.tenantName())+b.Refusals(c.laneGroup()), now)
 }
 
 // isTenantResting is for a call that its system has turned away.

@@ -25,10 +25,16 @@ func (e *Engine) watch(in *instance) {
 }
 
 func (e *Engine) putOnProbation(in *instance) {
+	if in.breaker.OnProbation() {
+		return
+	}
 	if in.Open {
 		in.breaker.Lose(e.state.Ticks)
 	}
 	in.breaker.Trip()
+	for _, number := range in.waiters.Keys() {
+		e.wake(e.numbered(number)) // Some now need credit, and no longer room.
+	}
 }
 
 // forget notes that the call is given up before its reply is late.
@@ -84,8 +90,13 @@ func (e *Engine) hearBadly(call call) {
 	}
 }
 
+// isConnected reports whether the instance has an epoch to which calls may be bound.
+func (e *Engine) isConnected(in *instance) bool {
+	return in.Open && !e.isHeld(in.label) && !in.controller().IsChallenged()
+}
+
 func (e *Engine) takesCalls(in *instance) bool {
-	if !in.Open || e.isHeld(in.label) || in.controller().IsChallenged() {
+	if !e.isConnected(in) {
 		return false
 	}
 	return !in.breaker.OnProbation() || in.Probing == 0 && e.probeIsDue(in)

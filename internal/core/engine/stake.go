@@ -29,19 +29,24 @@ func (e *Engine) anyOwed(in *instance) call {
 
 // mayStake reports whether one more of the tenant's tasks that need the instance may pass its point of no return.
 func (e *Engine) mayStake(in *instance, tenant string) bool {
-	if !in.breaker.OnProbation() {
-		return in.breaker.MayStake()
+	if !e.takesStakes(in) {
+		return false
 	}
 	now := e.timeAt(in)
 	return in.debts.DueTick(tenant, now.Call) <= now.Tick
 }
 
+// takesStakes is false if no tenant's task may, whatever its credit.
+func (e *Engine) takesStakes(in *instance) bool {
+	if in.breaker.OnProbation() {
+		return e.state.Fence == nil && e.isConnected(in)
+	}
+	return in.breaker.MayStake()
+}
+
 // firstThatMayStake returns the earliest task that was held back, and for which mayStake now holds.
 func (e *Engine) firstThatMayStake(in *instance) (number uint64, found bool) {
-	if in.heldBack.Len() == 0 {
-		return 0, false
-	}
-	if !in.breaker.OnProbation() && !in.breaker.MayStake() {
+	if in.heldBack.Len() == 0 || !e.takesStakes(in) {
 		return 0, false
 	}
 	now := e.timeAt(in)

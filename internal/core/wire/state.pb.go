@@ -1884,6 +1884,8 @@ type RefusedTenant struct {
 	Tenant string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	// The count of ticks before which none of its calls is tried again.
 	RestUntilTick uint64 `protobuf:"varint,3,opt,name=rest_until_tick,json=restUntilTick,proto3" json:"rest_until_tick,omitempty"`
+	// How often it has been turned away, up to a few.
+	Times         uint64 `protobuf:"varint,5,opt,name=times,proto3" json:"times,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1928,6 +1930,13 @@ func (x *RefusedTenant) GetTenant() string {
 func (x *RefusedTenant) GetRestUntilTick() uint64 {
 	if x != nil {
 		return x.RestUntilTick
+	}
+	return 0
+}
+
+func (x *RefusedTenant) GetTimes() uint64 {
+	if x != nil {
+		return x.Times
 	}
 	return 0
 }
@@ -4158,10 +4167,11 @@ const file_state_proto_rawDesc = "" +
 	"\x0fstranded_needed\x18\xcb\x06 \x01(\rR\x0estrandedNeeded\x12*\n" +
 	"\x10stranded_planned\x18\xcc\x06 \x01(\rR\x0fstrandedPlanned\x12 \n" +
 	"\vreply_bytes\x18\xb0\t \x01(\rR\n" +
-	"replyBytesJ\x04\b\x05\x10\x06J\x04\b\x0e\x10\x0fJ\x04\b\x0f\x10\x10J\x06\b\xc8\x06\x10\xc9\x06J\x06\b\xca\x06\x10\xcb\x06J\x06\b\xcc\b\x10\xcd\b\"[\n" +
+	"replyBytesJ\x04\b\x05\x10\x06J\x04\b\x0e\x10\x0fJ\x04\b\x0f\x10\x10J\x06\b\xc8\x06\x10\xc9\x06J\x06\b\xca\x06\x10\xcb\x06J\x06\b\xcc\b\x10\xcd\b\"q\n" +
 	"\rRefusedTenant\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12&\n" +
-	"\x0frest_until_tick\x18\x03 \x01(\x04R\rrestUntilTickJ\x04\b\x02\x10\x03J\x04\b\x04\x10\x05\"F\n" +
+	"\x0frest_until_tick\x18\x03 \x01(\x04R\rrestUntilTick\x12\x14\n" +
+	"\x05times\x18\x05 \x01(\x04R\x05timesJ\x04\b\x02\x10\x03J\x04\b\x04\x10\x05\"F\n" +
 	"\x04Debt\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x12\n" +
 	"\x04task\x18\x02 \x01(\x04R\x04task\x12\x12\n" +

@@ -803,6 +803,9 @@ func (this *RefusedTenant) EqualVT(that *RefusedTenant) bool {
 	if this.RestUntilTick != that.RestUntilTick {
 		return false
 	}
+	if this.Times != that.Times {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -3271,6 +3274,11 @@ func (m *RefusedTenant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Times != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Times))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.RestUntilTick != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RestUntilTick))
@@ -5841,6 +5849,9 @@ func (m *RefusedTenant) SizeVT() (n int) {
 	}
 	if m.RestUntilTick != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RestUntilTick))
+	}
+	if m.Times != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Times))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10965,6 +10976,25 @@ func (m *RefusedTenant) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RestUntilTick |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Times", wireType)
+			}
+			m.Times = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Times |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

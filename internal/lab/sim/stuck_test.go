@@ -185,7 +185,7 @@ func (s scene) dosesOf(hospital int) (doses int) {
 	return doses
 }
 
-// Each dose may be late by the one call that the register has at a time, so the counts are taken just before each doubling.
+// The counts are taken just before each doubling.
 func TestEachHospitalGetsOneMoreDoseAtEachDoublingWhileTheRegisterHangs(t *testing.T) {
 	setup := defaultSetup()
 	setup.system("register").settle, setup.call = false, time.Second

@@ -69,7 +69,7 @@ func (r *rig) facts() map[string]any {
 		"state": map[bool]string{false: "healthy", true: "away"}[r.OnProbation()], "may-stake": r.MayStake(), "broken": r.IsBroken(),
 		"patience": r.Patience(r.now), "gap-over": r.GapIsOver(r.now.Tick), "may-ask": r.MayAskEarly(r.now, 1),
 		"needs": r.ProbeNeedsMS(), "window": r.DrainWindow(),
-		"refused": r.Refuses("h1"), "rests": r.Rests("h1", r.now.Tick), "offering": r.IsOffering(r.now.Tick),
+		"refusals": r.Refusals("h1"), "rests": r.Rests("h1", r.now.Tick), "kept": r.KeepsPlaceFrom(r.Refusals("h1"), r.now.Tick),
 	}
 }
 

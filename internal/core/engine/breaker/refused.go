@@ -12,8 +12,10 @@ import (
 
 const (
 	maxRefused = 4096
-	// offerTicks is how long the one place of a probation is kept for the others.
-	offerTicks = 2
+	// maxTimes refusals are counted. So one that was unlucky still comes before those that are always refused.
+	maxTimes = 2
+	// offerTicks is the longest that the one place of a probation is kept for others: a tick for each refusal of a tenant, and of its group of lanes.
+	offerTicks = 2 * maxTimes
 )
 
 func (b Breaker) findRefused(tenant string) (at int, found bool) {
@@ -31,13 +33,16 @@ func (b Breaker) Refuse(tenant string, restUntil uint64) {
 	if !found {
 		b.h.Refused = slices.Insert(b.h.Refused, at, &wire.RefusedTenant{Tenant: strings.Clone(tenant)})
 	}
-	b.h.Refused[at].RestUntilTick = restUntil
+	refused := b.h.Refused[at]
+	refused.RestUntilTick, refused.Times = restUntil, min(refused.Times+1, maxTimes)
 }
 
-// Refuses reports whether the system has done so on this probation.
-func (b Breaker) Refuses(tenant string) bool {
-	_, found := b.findRefused(tenant)
-	return found
+// Refusals counts the times that the system has done so on this probation.
+func (b Breaker) Refusals(tenant string) uint64 {
+	if at, found := b.findRefused(tenant); found {
+		return b.h.Refused[at].Times
+	}
+	return 0
 }
 
 // Rests reports whether the tenant's calls that were turned away must still wait.
@@ -49,8 +54,13 @@ func (b Breaker) Rests(tenant string, tick uint64) bool {
 // OfferPlace notes that the system's one place may have come free.
 func (b Breaker) OfferPlace(tick uint64) { b.h.RefusedWaitTick = tick + offerTicks }
 
-// IsOffering reports whether that place is still kept for those who have not been refused.
+// IsOffering reports whether that place is still kept from anyone.
 func (b Breaker) IsOffering(tick uint64) bool { return tick < b.h.RefusedWaitTick }
+
+// KeepsPlaceFrom reports whether it is still kept from a call with that many refusals against it.
+func (b Breaker) KeepsPlaceFrom(refusals, tick uint64) bool {
+	return b.IsOffering(tick + offerTicks - refusals)
+}
 
 // EndOffer follows Recover, and reports whether any call may have been held for one.
 func (b Breaker) EndOffer() (held bool) {
