@@ -40,6 +40,7 @@ N1663 needed one more saved count, of the calls whose orders wait on a doubt els
 
 - The first draft ranked only cabinets, and brought back N1106. Hospitals must be ranked too.
 - It asked only whether a hospital had been left unanswered, and not how often. One whose call was out as its shim closed the epoch then ranked with the hospital that caused that, and never got the place: 1 seed in 32 of `…ErrorsThatVoidNothing`.
+- A call that its shim handed back unsent lost the place to the oldest order, a refused hospital's. The place is now offered then too.
 - It did not count a call to a cabinet with `settle` as a debt to that cabinet. Recovery from a short silence then took 3.25 s, and not 1.15 s.
 - The prototype looked at every held hospital each time that it chose a task, and at every debt for each new one. That is quadratic when 6,100 hospitals come due together.
   Now a hospital with no credit sleeps until its doubling, or until one of its own calls changes. A test holds that queue against a look at every task, and another counts the debts that a tick looks at: one.

@@ -206,7 +206,11 @@ func TestAnyNewEntryEndsTheLimitForAll(t *testing.T) {
 
 // A controller that is silent about one cabinet is found to be away. Its other cabinets must not wait for each of that one's orders.
 func TestTheOnePlaceGoesFirstToWhoeverWasNotLeftUnanswered(t *testing.T) {
-	for name, well := range map[string]struct{ hospital, cabinet string }{"ward": {"h1", "well"}, "hospital": {"h2", "c1"}} {
+	for name, well := range map[string]struct {
+		hospital, cabinet string
+		// refusals are those that then stand against the dark ward's next call.
+		refusals int
+	}{"ward": {"h1", "well", 3}, "hospital": {"h2", "c1", 2}} {
 		t.Run(name, func(t *testing.T) {
 			c := et.New(t)
 			c.Close("cabinet")
@@ -219,7 +223,9 @@ func TestTheOnePlaceGoesFirstToWhoeverWasNotLeftUnanswered(t *testing.T) {
 			c.WantSent("cabinet", "dark1")
 			tick(c, et.CallTicks+1)
 			c.WantSent("cabinet", "well")
-			tick(c, et.CallTicks+2)
+			tick(c, et.CallTicks+well.refusals-1)
+			c.WantSent("cabinet")
+			tick(c, 1)
 			c.WantSent("cabinet", "dark2")
 		})
 	}

@@ -130,6 +130,7 @@ func (e *Engine) unsent(unsent *wire.Unsent) {
 		case unsent.Late:
 			call.takeBackLate()
 		default:
+			e.offerPlace(call.instance())
 			call.void()
 		}
 	}
