@@ -62,6 +62,7 @@ func translate(keys keys, request *medicationRequest, settings settings.FHIR, vo
 		Hospital: keys.hospital, Patient: t.patient(keys.hospital), Cabinet: t.cabinet(), Drug: t.drug(), Quantity: t.quantity(), OrderedAt: t.orderedAt(),
 	}
 	t.readPeriod(t.DispenseRequest.ValidityPeriod, dispensePath+".validityPeriod", t.ValidFrom, t.ValidUntil, 0)
+	t.readEncounter()
 	t.readStrength()
 	t.readDosage()
 	for i, note := range t.MedicationRequest.Note {

@@ -1,0 +1,31 @@
+package fhir
+
+import (
+	"slices"
+
+	"github.com/tidwall/gjson"
+
+	r4 "github.com/samply/golang-fhir-models/fhir-models/fhir"
+)
+
+// endedStays has the statuses of an Encounter that is over, or never was.
+var endedStays = []string{"finished", "cancelled", "entered-in-error"}
+
+// readEncounter is for the order's own, if that is contained. Any other may be an earlier stay.
+func (t *translation) readEncounter() {
+	if t.Encounter == nil {
+		return
+	}
+	for i, resource := range gjson.ParseBytes(t.members["contained"]).Array() {
+		c, where := t.Contained[i], indexed(root+".contained", i)
+		if "#"+c.ID != text(t.Encounter.Reference) {
+			continue
+		}
+		if slices.Contains(endedStays, c.Status) {
+			t.Refuse(where+".status", "says that the patient has left")
+		}
+		if end := resource.Get("period.end"); end.Exists() {
+			t.readPeriod(&r4.Period{End: new(end.String())}, where+".period", t.ValidFrom, t.ValidUntil, 0)
+		}
+	}
+}
