@@ -143,7 +143,7 @@ func (e *Engine) unsent(unsent *wire.Unsent) {
 	}
 	if b := &call.Binding; b.Nonce == unsent.Nonce && b.Number == unsent.Number && !b.Performed && !call.contradicts(nil, true) {
 		switch {
-		case unsent.NoReply:
+		case unsent.NoReply, unsent.Refused && call.mayHaveMisheard(call.shim()):
 			call.takeNoReply(unsent)
 		case unsent.Refused:
 			call.takeRefusal(unsent)

@@ -55,6 +55,16 @@ func (c call) mayRedeliver() bool { return c.task.engine.state.NowMs < c.redeliv
 
 func (c call) redeliveries() uint32 { return c.rare().FollowUp.GetRedeliveries() }
 
+// mayHaveMisheard reports whether that shim may have taken a follow-up's response for the call's own.
+// One that has followed the call up itself knows of the danger.
+func (c call) mayHaveMisheard(shim string) bool {
+	r := c.rare()
+	if r.FollowUp.GetCount() == 0 {
+		return false
+	}
+	return c.instance().Abilities.GetEchoes() && !slices.Contains(r.Settlers, shim)
+}
+
 // lacksReply reports whether an attempt is out, and no reply to it is expected.
 func (c call) lacksReply() bool { return c.inDoubt() || c.Binding.NoReply }
 

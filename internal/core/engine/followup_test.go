@@ -278,3 +278,21 @@ func TestARefThatIsOnlyTheCallsIDProvesNoSecondPerformance(t *testing.T) {
 		}
 	}
 }
+
+// Responses that echo may cross, and the first shim can't know that its standby has sent a lookup under the same id.
+func TestAShimIsNotBelievedOnceItsStandbyHasFollowedTheCallUp(t *testing.T) {
+	for echoes, want := range map[bool]string{true: "in_doubt", false: "dispensed"} {
+		abilities := &wire.Abilities{Lookups: []string{"cabinet"}, Echoes: echoes}
+		v := callOut(t, "cabinet", abilities)
+		v.Commit(&wire.Command{Kind: &wire.Command_OpenEpoch{OpenEpoch: &wire.OpenEpoch{System: "cabinet", Number: v.Epoch("cabinet").Number + 1, Nonce: 9, Shim: "standby", Abilities: abilities}}})
+		v.sendsAfter(100*time.Millisecond, "lookup first")
+		if echoes {
+			v.end("first", &wire.Unsent{Refused: true})
+		}
+		v.Reply("cabinet", "first", et.Released)
+		v.votesOver(40, 100*time.Millisecond)
+		v.Want("first", want)
+		v.Commit(&wire.Command{Kind: &wire.Command_Reply{Reply: &wire.Reply{Call: v.Call("cabinet", "first", 1), Body: []byte(et.Released), Shim: "standby"}}})
+		v.Want("first", "dispensed")
+	}
+}

@@ -28,6 +28,7 @@ func (e *Engine) replyTo(call call, reply *wire.Reply) Refusal {
 	switch void := len(reply.Body) == 0; {
 	case !e.canHaveHeard(reply, call.heardBy(), call.madeTo()):
 		return Unentitled
+	case call.mayHaveMisheard(reply.Shim):
 	case reply.Unasked:
 		call.keepAsProof(reply.Body, reply.Shim)
 	case void && call.predatesQuiz(reply):

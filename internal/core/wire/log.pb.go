@@ -2203,7 +2203,9 @@ type Abilities struct {
 	// With that, a hash of where the shim sends calls and how it words them.
 	Wording uint64 `protobuf:"fixed64,4,opt,name=wording,proto3" json:"wording,omitempty"`
 	// It names its database, when it is asked to settle an id that begins with "store:".
-	Store         bool `protobuf:"varint,5,opt,name=store,proto3" json:"store,omitempty"`
+	Store bool `protobuf:"varint,5,opt,name=store,proto3" json:"store,omitempty"`
+	// Its responses name their calls, since they may cross. So one to a follow-up may come in place of the call's own.
+	Echoes        bool `protobuf:"varint,110,opt,name=echoes,proto3" json:"echoes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2269,6 +2271,13 @@ func (x *Abilities) GetWording() uint64 {
 func (x *Abilities) GetStore() bool {
 	if x != nil {
 		return x.Store
+	}
+	return false
+}
+
+func (x *Abilities) GetEchoes() bool {
+	if x != nil {
+		return x.Echoes
 	}
 	return false
 }
@@ -2948,7 +2957,7 @@ const file_log_proto_rawDesc = "" +
 	"sureWindow\x12\x16\n" +
 	"\x06secret\x18< \x01(\x06R\x06secret\x121\n" +
 	"\tabilities\x18\x88\x04 \x01(\v2\x12.unidose.AbilitiesR\tabilities\x12\x19\n" +
-	"\aaddress\x18\xba\x04 \x01(\x06R\aaddress\"\x95\x01\n" +
+	"\aaddress\x18\xba\x04 \x01(\x06R\aaddress\"\xad\x01\n" +
 	"\tAbilities\x12\x1e\n" +
 	"\n" +
 	"repeatable\x18\x01 \x01(\bR\n" +
@@ -2956,7 +2965,8 @@ const file_log_proto_rawDesc = "" +
 	"\alookups\x18\x02 \x03(\tR\alookups\x12\x1e\n" +
 	"\vkey_kept_ms\x18\x03 \x01(\x03R\tkeyKeptMs\x12\x18\n" +
 	"\awording\x18\x04 \x01(\x06R\awording\x12\x14\n" +
-	"\x05store\x18\x05 \x01(\bR\x05store\"\xab\x02\n" +
+	"\x05store\x18\x05 \x01(\bR\x05store\x12\x16\n" +
+	"\x06echoes\x18n \x01(\bR\x06echoes\"\xab\x02\n" +
 	"\n" +
 	"CloseEpoch\x12\x16\n" +
 	"\x06system\x18\x01 \x01(\tR\x06system\x12\x1a\n" +

@@ -1389,6 +1389,9 @@ func (this *Abilities) EqualVT(that *Abilities) bool {
 	if this.Store != that.Store {
 		return false
 	}
+	if this.Echoes != that.Echoes {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -3810,6 +3813,18 @@ func (m *Abilities) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Echoes {
+		i--
+		if m.Echoes {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.Store {
 		i--
 		if m.Store {
@@ -5320,6 +5335,9 @@ func (m *Abilities) SizeVT() (n int) {
 	}
 	if m.Store {
 		n += 2
+	}
+	if m.Echoes {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10434,6 +10452,26 @@ func (m *Abilities) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Store = bool(v != 0)
+		case 110:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Echoes", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Echoes = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -44,9 +44,23 @@ func (h *vendorHistory) isEarlier(_ string, response *http.Response, body []byte
 	return h.api.lateReply(h.previous, response, body), true
 }
 
+// read returns the reply that a response makes. Once a call has been followed up, the response on
+// its first socket may be a follow-up's. So it counts for no more than a redelivery's does.
+func (a *API) read(vote *batch.Vote, response *http.Response, body []byte) ([]byte, error) {
+	mayCross := !a.NeverCrosses && a.followedUp.has(vote.Call)
+	if mayCross && !vote.FollowsUp() {
+		vote = &batch.Vote{Call: vote.Call, Request: vote.Request, Redelivery: true}
+	}
+	reply, _, err := a.Reply(vote, response.StatusCode, response.Header, body)
+	if err == nil && mayCross {
+		err = a.CheckLookalike(vote, response.StatusCode, body, reply)
+	}
+	return reply, err
+}
+
 // lateReply returns nil unless the response makes a reply to that earlier vote.
 func (a *API) lateReply(vote *batch.Vote, response *http.Response, body []byte) *wire.Reply {
-	reply, _, err := a.Reply(vote, response.StatusCode, response.Header, body)
+	reply, err := a.read(vote, response, body)
 	if err != nil {
 		return nil
 	}

@@ -20,10 +20,13 @@ import (
 // API is the dialect of a vendor's own REST API.
 type API struct {
 	*mapping.Mapping
-	credentials *credentials.Credentials
-	// ports is for all of its instances, which may share an address.
-	ports  *portBudget
-	voided voidedCalls
+	// NeverCrosses is for a trial, which tests the vendor and not the way to it.
+	NeverCrosses bool
+	credentials  *credentials.Credentials
+	// These are for all of its instances, which may share an address.
+	ports      *portBudget
+	followedUp *followedUp
+	voided     voidedCalls
 }
 
 // APIs has those of one system by their files, so that its instances share a mapping and a token.
@@ -35,7 +38,7 @@ func (known APIs) Of(d *config.Deployment, system *config.System) (*API, error) 
 		return nil, nil
 	}
 	if shared := known[system.Mapping]; shared != nil && shared.Suits(d, system) == nil {
-		return &API{Mapping: shared.Mapping, credentials: shared.credentials.Share(), ports: shared.ports}, nil
+		return &API{Mapping: shared.Mapping, credentials: shared.credentials.Share(), ports: shared.ports, followedUp: shared.followedUp}, nil
 	}
 	m, err := mapping.Load(d.App, system)
 	if err == nil {
@@ -47,7 +50,7 @@ func (known APIs) Of(d *config.Deployment, system *config.System) (*API, error) 
 	for _, warning := range m.Warnings {
 		slog.Warn(warning)
 	}
-	known[system.Mapping] = &API{Mapping: m, credentials: credentials.New(m), ports: newPortBudget()}
+	known[system.Mapping] = &API{Mapping: m, credentials: credentials.New(m), ports: newPortBudget(), followedUp: &followedUp{}}
 	return known[system.Mapping], nil
 }
 
@@ -59,6 +62,7 @@ func (c *Connector) Abilities() *wire.Abilities {
 	abilities := &wire.Abilities{Repeatable: c.System.Repeatable, Store: c.System.HasStore()}
 	if c.API != nil {
 		abilities.Lookups, abilities.KeyKeptMs = c.API.Lookups(), c.API.KeyKept.Milliseconds()
+		abilities.Echoes = c.API.Echoes()
 		// A server at another address may never have seen the key.
 		abilities.Wording = xxhash.Sum64String(c.System.Address + " " + c.System.Host() + " " + c.API.Wording)
 	}
@@ -90,6 +94,9 @@ func (a *API) request(ctx context.Context, vote *batch.Vote) (*http.Request, err
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", errUnworded, err)
 	}
+	if vote.FollowsUp() && a.Echoes() {
+		a.followedUp.add(vote.Call)
+	}
 	if err = a.credentials.Add(ctx, request.Header); err != nil && !errors.Is(err, credentials.ErrNotYet) {
 		return nil, fmt.Errorf("%w: %w", errUnready, err)
 	}
@@ -103,7 +110,7 @@ func (a *API) reply(vote *batch.Vote, response *http.Response, body []byte) (*wi
 	case response.StatusCode < http.StatusMultipleChoices:
 		a.credentials.Accepted()
 	}
-	reply, _, err := a.Reply(vote, response.StatusCode, response.Header, body)
+	reply, err := a.read(vote, response, body)
 	switch {
 	case err == nil:
 		return newReply(vote.Call, reply)

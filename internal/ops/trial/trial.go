@@ -34,8 +34,8 @@ type Trial struct {
 	calls    int
 	began    time.Time
 	printing sync.Mutex
-	// unnamed counts the responses that lacked the echo, and lookalikes those of lookups that a call would take for its reply.
-	unnamed, lookalikes atomic.Int64
+	// unnamed counts the responses that lacked the echo.
+	unnamed atomic.Int64
 }
 
 // A check makes at most that many calls that the system should perform.
@@ -84,6 +84,9 @@ func (t *Trial) Describe() error {
 // Run returns an error if the call or any check has failed.
 func (t *Trial) Run(ctx context.Context) error {
 	t.Connector.Witness = t.witness
+	if api := t.Connector.API; api != nil {
+		api.NeverCrosses = true
+	}
 	t.say("\nA call:")
 	first := t.exchange(ctx, t.newCall())
 	if first.reply == nil {

@@ -142,7 +142,7 @@ func TestATrialChecksEcho(t *testing.T) {
 		"it holds":          {charged, charged, found, "Nothing was found wrong"},
 		"a reply lacks it":  {`{"reply":{"ref":"1"}}`, charged, found, "does not repeat the call's id"},
 		"a repeat lacks it": {charged, `{"reply":{"ref":"1"}}`, found, "of them did not"},
-		"a miss is a reply": {charged, charged, `{"call":"CALL","found":FOUND,"ref":"1","reply":{"ref":"1"}}`, "give that reply a when"},
+		"a miss is a reply": {charged, charged, `{"call":"CALL","found":FOUND,"ref":"1","reply":{"ref":"1"}}`, "Nothing was found wrong"},
 	} {
 		var seen sync.Map
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

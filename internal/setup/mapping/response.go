@@ -110,12 +110,7 @@ func (s scope) apply(r reply, status int) ([]byte, error) {
 		return nil, nil
 	}
 	for _, c := range r.when {
-		found, err := c.at.find(s.response)
-		if err != nil {
-			return nil, err
-		}
-		wanted, err := s.fill(c.equals)
-		if err != nil || wanted == nil || !equal(found, gjson.ParseBytes(encode(wanted))) {
+		if holds, err := s.holds(c); !holds {
 			return nil, err
 		}
 	}
@@ -128,6 +123,18 @@ func (s scope) apply(r reply, status int) ([]byte, error) {
 		fields[ref.Name] = string(id) // A ref is text, and many vendors' ids are numbers.
 	}
 	return encode(fields), nil
+}
+
+func (s scope) holds(c condition) (bool, error) {
+	found, err := c.at.find(s.response)
+	if err != nil {
+		return false, err
+	}
+	wanted, err := s.fill(c.equals)
+	if err != nil || wanted == nil {
+		return false, err
+	}
+	return equal(found, gjson.ParseBytes(encode(wanted))), nil
 }
 
 // equal takes 1.0 for 1, and tells apart two long ids that are one float64.
