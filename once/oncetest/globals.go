@@ -69,7 +69,10 @@ func handedOn(c code) []*types.Var {
 	switch node := c.node.(type) {
 	case *ast.SelectorExpr:
 		method, _ := c.info.Uses[node.Sel].(*types.Func)
-		if method != nil && method.Signature().Recv() != nil && isReference(method.Signature().Recv().Type()) {
+		if method == nil || method.Signature().Recv() == nil {
+			return nil
+		}
+		if receiver := method.Signature().Recv().Type(); isReference(receiver) || types.IsInterface(receiver) {
 			return []*types.Var{rootOf(c.info, node.X)}
 		}
 	case *ast.CallExpr:
@@ -88,11 +91,19 @@ func handedOn(c code) []*types.Var {
 }
 
 func isReference(kind types.Type) bool {
-	switch kind.Underlying().(type) {
+	switch kind := kind.Underlying().(type) {
 	case *types.Pointer, *types.Map, *types.Slice:
 		return true
+	case *types.Struct:
+		return slices.ContainsFunc(slices.Collect(kind.Fields()), isSharedByCopies)
 	}
 	return false
+}
+
+// isSharedByCopies leaves out what the standard library hides in its values, such as a time's zone.
+func isSharedByCopies(field *types.Var) bool {
+	isHidden := !field.Exported() && slices.Contains([]string{"time", "net/netip", "reflect"}, field.Pkg().Path())
+	return !isHidden && isReference(field.Type())
 }
 
 // calleeOf returns nil for a function that is only known when it runs.
@@ -108,11 +119,24 @@ func (s *source) mayChangeParameter(function *types.Func, place int, read map[de
 	if function == nil {
 		return true
 	}
-	body, known := s.declared[s.declarationOf(function)]
-	declared, isFunction := body.node.(*ast.FuncDecl)
-	if !known || !isFunction {
+	if receiver := function.Signature().Recv(); receiver != nil && types.IsInterface(receiver.Type()) {
+		return slices.ContainsFunc(s.functions, func(body code) bool {
+			return isMethodNamed(body, function.Name()) && s.mayChangeIn(body, place, read)
+		})
+	}
+	body := s.declared[s.declarationOf(function)]
+	if _, isFunction := body.node.(*ast.FuncDecl); !isFunction {
 		return !onlyReads(function)
 	}
+	return s.mayChangeIn(body, place, read)
+}
+
+func isMethodNamed(body code, name string) bool {
+	declared, isFunction := body.node.(*ast.FuncDecl)
+	return isFunction && declared.Recv != nil && declared.Name.Name == name
+}
+
+func (s *source) mayChangeIn(body code, place int, read map[declaration]bool) bool {
 	signature := body.signature().(*types.Signature)
 	parameter := signature.Recv()
 	if place > 0 {
@@ -122,7 +146,7 @@ func (s *source) mayChangeParameter(function *types.Func, place int, read map[de
 		return false
 	}
 	read[s.declarationOf(parameter)] = true
-	for node := range ast.Preorder(declared) {
+	for node := range ast.Preorder(body.node) {
 		if s.mayChange(code{node, body.info}, parameter, read) {
 			return true
 		}

@@ -20,6 +20,20 @@ func (l *limits) load()       { l.Most += len(os.Getenv("MOST")) }
 func (l *limits) reload()     { l.load() }
 func (l *limits) isLow() bool { return l.Most < 0 }
 
+type reloader interface {
+	reload()
+	isLow() bool
+}
+
+type stock struct{ levels map[string]int }
+
+func (s stock) count() { fill(s.levels) }
+
+var (
+	behindInterface reloader = &limits{}
+	inAStruct                = stock{map[string]int{}}
+)
+
 var (
 	fromFile, fromArgument, reloaded, ticking, byValue limits
 	throughPointer                                     = &limits{}
@@ -48,6 +62,8 @@ func SetUpTheShop() {
 	for picked = range filled {
 	}
 	written.Write(text)
+	go behindInterface.reload()
+	inAStruct.count()
 }
 
 type clock interface{ now() time.Time }
@@ -66,10 +82,10 @@ func TestAGlobalThatCannotBeShownToBeConstantIsNamed(t *testing.T) {
 	app := shop(func(t *once.Task, r purchase) error {
 		t.Note("sum", fromFile.Most+fromArgument.Most+reloaded.Most+ticking.Most+byValue.Most+throughPointer.Most)
 		t.Note("more", filled["tea"]+copied["tea"]+shuffled[0]+len(picked)+written.Len())
-		return sellUnless(onTheWall.now().IsZero(), t, r)
+		return sellUnless(onTheWall.now().IsZero() || behindInterface.isLow() || inAStruct.levels["tea"] < 0, t, r)
 	})
 	says := []string{"globals_test.go:", "time.Now"}
-	for _, name := range strings.Fields("fromFile fromArgument reloaded ticking byValue throughPointer filled copied shuffled picked written") {
+	for _, name := range strings.Fields("fromFile fromArgument reloaded ticking byValue throughPointer filled copied shuffled picked written behindInterface inAStruct") {
 		says = append(says, "reads the global variable "+name+",")
 	}
 	wantCaught(t, app, says...)
