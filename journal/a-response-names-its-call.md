@@ -16,7 +16,7 @@ and could not tell the copy of a bare 429 from a second 429 ([N1103](bugs/N1103-
 ## Details
 
 - **A lookup** often answers with a list, whose id is not where the call's is. So it may name its call by a `when` with `{call}`. A `when` with only a state, or with the order's id, needs the echo too.
-- **A lookup and a redelivery have one id,** so `echo` can't part their responses. A socket never takes the same call twice. Across a gateway it matters only if a reply of the call would match a lookup that found nothing, and `try` fails such a mapping.
+- **A lookup and a redelivery have one id,** so `echo` can't part their responses. A socket never takes the same call twice. Across a gateway that gave a wrong answer, until [N2000](bugs/N2000-lookup-answers-its-call.md).
   We tried remembering each lookup's body. That fails in the usual case: once a gateway is one behind, the lookup never sees its own response.
 - **A response that lacks the echo spends its socket,** since the call's own may be behind it. We don't wait for that one: after a gateway's bare 429 nothing comes, and the wait would wear the whole set.
 - **The example has `echo`,** since a false `echo` makes doubts and a false `unshared` makes doses. It also claimed three abilities, and one lost reply then gave two doses (B103). They are comments now.

@@ -8,8 +8,8 @@ import (
 
 var (
 	shareOfAPack = regexp.MustCompile(`^1/[1-9]\d{0,5}$`)
-	// grouped is a thousand in some countries, and one in others.
-	grouped = regexp.MustCompile(`^[1-9]\d{0,2}\.000$`)
+	// grouped is thousands in some countries, as 2.500 is. As a decimal it would need no last zero.
+	grouped = regexp.MustCompile(`^\+?[1-9]\d{0,2}\.\d\d0$`)
 )
 
 // amountPerItem reads how much of a unit one item is. It takes only what no label could mean otherwise:
@@ -17,7 +17,7 @@ var (
 func amountPerItem(unit, text string) (*big.Rat, error) {
 	switch {
 	case grouped.MatchString(text):
-		return nil, errors.New("may or may not be thousands: write it with no point")
+		return nil, errors.New("may or may not be thousands: write thousands with no point, and a decimal with no last zero")
 	case decimal.MatchString(text):
 	case isMeasure(unit):
 		return nil, errors.New("must be one decimal number, such as 0.5: for a label with two strengths, give the one that orders use")
