@@ -26,7 +26,6 @@ type problem struct {
 type condition struct{ code, name string }
 
 var (
-	accepted        = condition{"0", "Message accepted"}
 	segmentError    = condition{"100", "Segment sequence error"}
 	missingField    = condition{"101", "Required field missing"}
 	badField        = condition{"102", "Data type error"}
@@ -141,13 +140,7 @@ func explainRecord(record *pharmacy.Record) (p *problem) {
 	case pharmacy.Dispensed:
 		return nil
 	case pharmacy.Rejected, pharmacy.Failed:
-		doses := "no dose was or will be released"
-		if record.Incidents > 0 {
-			doses = pharmacy.Caution
-		} else if record.MayBeOverridden() {
-			doses += ", except by a pharmacist's override"
-		}
-		p = final(otherError, record.Reason, fmt.Sprintf("%s (%s): %s", record.State, record.Why(), doses))
+		p = final(otherError, record.Reason, fmt.Sprintf("%s (%s): %s", record.State, record.Why(), record.Doses()))
 	default:
 		p = passing(record.State, "admitted and not finished; send the message again, and do not order it anew")
 	}
