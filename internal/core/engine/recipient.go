@@ -1,26 +1,23 @@
 package engine
 
 import (
-	"cmp"
-	"slices"
-
+	"larchfield.example/unidose/internal/core/engine/recipient"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
-// Any controller calls an attempt void if it has never heard of it. So a void counts only from the attempt's
-// recipient, the controller that it went to. A spare or a stale copy may have taken that one's place.
-//
-// The recipient is known by its address, and by calls that it has answered. Those go with each question as
-// its quizzes, and the shim has the author of a void repeat their replies: see shim/quiz.go. Any other
-// void leaves the attempt to a person. A reply needs no such proof, since only the recipient can have it.
+// This file tells package recipient what an instance's calls show, and acts on its verdict on each void.
 
-const (
-	// An attempt's quizzes are from before it was sent, from when its reply was first missed, and the latest.
-	// A successor may have given the later ones, and a stale copy would know the earlier.
-	maxQuizzes = 3
-	// After an unproven void, an epoch waits this many times a call's time to ask again. The recipient may be back.
-	unprovenVoidCalls = 10
-)
+// After an unproven void, an epoch waits this many times a call's time to ask again. The recipient may be back.
+const unprovenVoidCalls = 10
+
+func (in *instance) controller() recipient.Controller { return recipient.Known(in.Whereabouts) }
+
+// sent is for a call that has an attempt out.
+func (c call) sent() recipient.Attempt {
+	return recipient.Attempt{
+		Recipient: c.rare().Recipient, IsLatest: c.Epoch == c.instance().Number, SentTick: c.Binding.Tick, Harmless: c.spec.Harmless,
+	}
+}
 
 // canBeSettled is false if only a person can say what became of the attempt that is out, should its reply be lost.
 func (c call) canBeSettled() bool {
@@ -29,149 +26,105 @@ func (c call) canBeSettled() bool {
 
 // keepForQuiz comes before an attempt is answered by its system's own reply.
 func (c call) keepForQuiz() {
-	switch in := c.instance(); {
-	case in.WentTo(c.Epoch, in.Whereabouts.GetAddress()):
-		later := c.laterAnswered()
-		c.task.engine.knowBy(in, c.scratchID())
-		in.NoteDisplaced(later)
+	e, in := c.task.engine, c.instance()
+	switch now := e.timeAt(in); {
+	case c.Epoch != in.Number:
+		in.controller().NoteHearsay(c.sent(), c.attemptID())
+		if in.Open && in.Settle {
+			in.controller().ChallengeHearsay()
+			e.putChallenge(in)
+		}
+	case c.rare().Recipient != nil:
+		in.controller().NoteDoubtAnswered(c.sent(), c.scratchID(), now.Tick, now.Call)
+	default:
+		in.controller().NoteAnswered(c.scratchID(), now.Tick, now.Call)
 	}
-}
-
-// laterAnswered returns a call that a doubt's recipient has answered since it was sent, or "". A stale copy may know the doubt and not that.
-func (c call) laterAnswered() string {
-	r, w := c.rare().Recipient, c.instance().Whereabouts
-	if r == nil || r.UnprovenVoid {
-		return ""
-	}
-	if w.GetAnsweredTick() < c.Binding.Tick {
-		return ""
-	}
-	// Only its quizzes are known to be its recipient's.
-	if later := cmp.Or(w.GetDisplaced(), string(w.GetAnswered())); slices.Contains(r.Quizzes, later) {
-		return later
-	}
-	return ""
-}
-
-// knowBy takes the id of a call that the instance has just answered.
-func (e *Engine) knowBy(in *instance, call []byte) {
-	now := e.timeAt(in)
-	in.NoteAnswered(call, now.Tick)
-	in.KeepAnswered(now.Call)
 }
 
 // noteRecipient is for an attempt whose reply is missed, or whose epoch is over.
-func (c call) noteRecipient() {
-	in, r := c.instance(), c.rare().Recipient
-	if r == nil {
-		r = &wire.Recipient{MayBeStranger: in.Whereabouts.GetStranger()}
-		c.ownRare().Recipient = r
-		addQuiz(r, in.AnsweredBefore(c.Epoch, c.Binding.Tick))
-		addQuiz(r, in.Whereabouts.GetDisplaced())
-	}
-	if !r.Interrupted && !r.UnprovenVoid {
-		addQuiz(r, in.LastAnswered(c.Epoch))
-	}
-}
-
-func addQuiz(r *wire.Recipient, call string) {
-	if call != "" && !slices.Contains(r.Quizzes, call) {
-		r.Quizzes = append(r.Quizzes[:min(len(r.Quizzes), maxQuizzes-1)], call)
-	}
-}
+func (c call) noteRecipient() { c.ownRare().Recipient = c.instance().controller().Describe(c.sent()) }
 
 // noteRecipients is for the end of an epoch. If its system has restarted, later replies may be another controller's.
 func (e *Engine) noteRecipients(in *instance, restarted bool) {
 	for _, call := range e.callsOut(in) {
-		call.noteRecipient()
-		if r := call.rare().Recipient; r != nil && restarted {
+		if call.noteRecipient(); restarted {
+			call.ownRare().Recipient.Interrupted = true
+		}
+	}
+}
+
+// interruptEarlierAttempts keeps a successor's replies out of their quizzes, since their recipient may yet return.
+func (e *Engine) interruptEarlierAttempts(in *instance) {
+	for _, call := range e.callsOut(in) {
+		if r := call.rare().Recipient; r != nil && call.Epoch != in.Number {
 			r.Interrupted = true
 		}
 	}
 }
 
-// takeNewsOfRecipient is for the end of an epoch. A cell that has been quiet knows little of the controller, and its shim has seen the other cells' calls too.
-func (e *Engine) takeNewsOfRecipient(in *instance, news *wire.CloseEpoch) {
-	switch {
-	case news.Stranger:
-		e.suspectStranger(in)
-	case news.Answered != "":
-		e.noteRecipients(in, false)
-		in.NoteAnswered([]byte(news.Answered), e.state.Ticks)
-		e.noteRecipients(in, false)
+// takeNewsOfRecipient is for the open epoch. A cell that has been quiet knows little of the controller, and its shim sees the other cells' calls too.
+func (e *Engine) takeNewsOfRecipient(in *instance, news *wire.Forwarded) {
+	if news.Answered != "" {
+		in.controller().KnowOnlyBy(news.Answered)
 	}
+	if now := e.timeAt(in); news.JustAnswered != "" {
+		in.controller().NoteAnswered([]byte(news.JustAnswered), now.Tick, now.Call)
+	}
+	e.gradeChallenge(in, news.Challenge)
 }
 
-// suspectStranger marks the calls that are out in the latest epoch.
-func (e *Engine) suspectStranger(in *instance) {
-	for _, call := range e.callsOut(in) {
-		if call.Epoch == in.Number {
-			call.noteRecipient()
-			call.ownRare().Recipient.MayBeStranger = true
-		}
+// takeLastNewsOfRecipient is for the end of the latest epoch.
+func (e *Engine) takeLastNewsOfRecipient(in *instance, news *wire.CloseEpoch) {
+	if now := e.timeAt(in); news.Answered != "" {
+		e.noteRecipients(in, false)
+		in.controller().NoteAnswered([]byte(news.Answered), now.Tick, now.Call)
 	}
-}
-
-// hasUnknownRecipient reports whether the attempt's controller was interrupted before it had answered anything.
-func (c call) hasUnknownRecipient() bool {
-	r := c.rare().Recipient
-	return r.GetInterrupted() && len(r.Quizzes) == 0
+	if news.Answered != "" || news.Restarted {
+		e.noteRecipients(in, news.Restarted)
+	}
 }
 
 // mayRevealRecipient reports whether the attempt is asked about out of its lane's turn, which an unproven void has stopped.
 // Its reply would be the quiz that the others lack. If a later call should pass it meanwhile, its task can fail.
 func (c call) mayRevealRecipient() bool {
-	if !c.hasUnknownRecipient() {
-		return false
-	}
-	return c.rare().Recipient.UnprovenVoid && c.Binding.Alone
+	return c.sent().LacksProof() && c.rare().Recipient.UnprovenVoid && c.Binding.Alone
 }
 
-// revealRecipient comes before an attempt is answered by its system's own reply. The other attempts of its epoch went to the same controller.
+// revealRecipient comes before an attempt is answered by its system's own reply.
 func (c call) revealRecipient() {
-	e := c.task.engine
-	if !c.hasUnknownRecipient() {
+	if c.rare().Recipient == nil || !c.sent().LacksProof() {
 		return
 	}
-	for _, other := range e.callsOut(c.instance()) {
-		if other.Epoch == c.Epoch && other.hasUnknownRecipient() {
-			other.ownRare().Recipient = &wire.Recipient{Quizzes: []string{c.attemptID()}, Interrupted: true, KnownLate: true}
+	for _, other := range c.task.engine.callsOut(c.instance()) {
+		if other.Epoch == c.Epoch && other.sent().LacksProof() {
+			other.sent().Reveal(c.attemptID())
 			other.ownRare().SettleEpoch = 0 // It is asked about again at once.
 		}
 	}
 }
 
-// predatesQuiz reports whether a void answers a question that was put before its recipient was revealed.
-func (c call) predatesQuiz(void *wire.Reply) bool {
-	return c.rare().Recipient.GetKnownLate() && !void.Quizzed
-}
-
-// isFromRecipient reports whether a void may be believed.
-func (c call) isFromRecipient(void *wire.Reply) bool {
-	switch r := c.rare().Recipient; {
-	case r == nil: // It was asked about before library 1.
-		return true
-	case void.FailedQuiz, !c.instance().WentTo(c.Epoch, void.Address):
-		return false
-	case r.MayBeStranger && void.Quizzed:
-		return false
-	case !c.hasUnknownRecipient():
-		return true
+func (c call) takeVoid(void *wire.Reply) {
+	switch e, verdict := c.task.engine, c.sent().Judge(void); {
+	case verdict == recipient.Premature:
+	case verdict == recipient.Unproven:
+		c.takeUnprovenVoid()
+	case c.Binding.Performed:
+		// The system contradicts itself, and a second attempt could perform the call twice.
+		c.takeBadReply(&wire.BadReply{})
+	default:
+		e.hearVoid(c)
+		c.ownRare().SettledVoids++
+		e.settle(c, nil, false)
+		c.passTurn()
 	}
-	// It had answered nothing, so nothing tells its restart from a spare. Then no task is staked on a guess.
-	return c.spec.Harmless || c.task.hasActed()
 }
 
 // takeUnprovenVoid leaves the attempt to a person, and with it the doubts that can only be settled after it.
-func (c call) takeUnprovenVoid(void *wire.Reply) {
-	if void.FailedQuiz {
-		c.instance().NoteFailed(c.rare().Recipient.Quizzes)
-	}
+func (c call) takeUnprovenVoid() {
 	for _, doubt := range append(c.doubtsAhead(), c) {
 		doubt.noteRecipient()
 		doubt.ownRare().Recipient.UnprovenVoid = true
 	}
-	c.task.engine.noteLostCalls(c.instance())
 }
 
 // restsAfterUnprovenVoid reports whether to ask about the attempt now would only bring another.
@@ -183,15 +136,12 @@ func (c call) restsAfterUnprovenVoid() bool {
 
 // mayGetUnprovenVoid is for an attempt that is about to end on somebody's word.
 func (c call) mayGetUnprovenVoid() bool {
-	if r := c.rare().Recipient; r.GetUnprovenVoid() || r.GetKnownLate() {
-		return true
-	}
-	return len(c.rare().Settlers) > 0 && !c.isFromRecipient(&wire.Reply{Address: c.instance().Whereabouts.GetAddress(), Quizzed: true})
+	return c.instance().controller().MayGetAnothersVoid(c.sent())
 }
 
 // isUnprovenVoid is for an answer that comes after its attempt was settled.
 func isUnprovenVoid(late *wire.Reply, settled *wire.Settled) bool {
-	return late.FailedQuiz || len(late.Body) == 0 && settled.UnprovenVoid
+	return len(late.Body) == 0 && (!late.Proven || settled.UnprovenVoid)
 }
 
 // couldBeVoid is false if the attempt has its system's own reply. A log that calls it void is then another controller's.

@@ -73,18 +73,20 @@ func reassigns(s setup) bool { return s.reassigning }
 
 // scenarios name the test that catches a bug which seeds find too seldom to be relied on.
 var scenarios = map[string]string{
+	"any digest confirms an answer":                           "TestAMinorityThatDecidesOtherwiseShowsAClientNothing",
+	"a build takes over on two notes":                         "TestNoBuildTakesOverWhileThreeReplicasCannotSayHowFarTheyActed",
 	"a build takes over a raise that it can't decide":         "TestACellThatCrashesAmidItsRaiseAndIsRolledBackCanStillGoForward",
 	"a raise overlooks a shim that is down":                   "TestNoCellIsRaisedWhileANodeIsDownOrRolledBack",
 	"a raise gives the tasks in flight the new rules":         "TestAnOrderInFlightAtTheRaiseEndsUnderItsOwnRules",
 	"a job that began while its replica was trusted may vote": "TestAJobThatComesBackToAReplicaThatHasTurnedSuspectCastsNoVote",
 	"another machine's disk can be vouched for":               "TestACopyOnAnotherMachineIsVouchedForOnlyOnceTheOldOneHasBeenOff",
 	"a spare's void is believed":                              "TestASpareAtTheSameAddressReleasesNoDoseAgain",
-	"a probe with trouble of its own never yields":            "TestOthersAreServedWhileASharedSystemRefusesOneHospital",
-	"every refused probe yields":                              "TestARegisterThatRefusesEveryHospitalGetsFewDoses",
+	"a debt's wait never doubles":                             "TestEachHospitalGetsOneMoreDoseAtEachDoublingWhileTheRegisterHangs",
+	"all tenants share one credit":                            "TestEachHospitalGetsOneMoreDoseAtEachDoublingWhileTheRegisterHangs",
+	"a debt that is in doubt is forgiven":                     "TestEachHospitalGetsOneMoreDoseAtEachDoublingWhileTheRegisterHangs",
 	"one charter founds a cell":                               "TestBlankDisksAreFencedThoughEveryWitnessIsLost",
 	"a key is taken to be kept for good":                      "TestNoCallIsRedeliveredOnceItsKeyMayHaveExpired",
 	"a leader that hears too few charters fences the cell":    "TestANewCellWaitsForItsThirdCharter",
-	"a probe that waits for the hung system itself makes way": "TestAProbeThatWaitsBehindAnEarlierOrderOfItsBinIsTheOnlyOne",
 	"a silent system is never found to be away":               "TestABusySystemThatHangsIsFoundAwayBeforeItsShimGivesUp",
 	"a replica that replays begins a new note":                "TestNoBuildTakesOverWhileOneReplicaCannotSayHowFarItActed",
 	"an outvoted replica goes on as if it were sound":         "TestALeaderThatDivergesWhileTwoAreDownIsNotCopiedToThem",

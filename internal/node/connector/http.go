@@ -231,7 +231,9 @@ func (p *pool) serve(first net.Conn) {
 func (p *pool) use(socket *idleSocket, call *exchange) *idleSocket {
 	// A call that hangs keeps its socket, in case the reply is merely late.
 	overdue := time.AfterFunc(p.CallTime, func() {
-		p.wear()
+		if !call.vote.Challenge { // Only the shim's core knows how long that may take.
+			p.wear()
+		}
 		call.dropSuccessor()
 	})
 	spare := context.AfterFunc(p.closed, func() { socket.Close() })
