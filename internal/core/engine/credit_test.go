@@ -208,9 +208,9 @@ func TestAnyNewEntryEndsTheLimitForAll(t *testing.T) {
 func TestTheOnePlaceGoesFirstToWhoeverWasNotLeftUnanswered(t *testing.T) {
 	for name, well := range map[string]struct {
 		hospital, cabinet string
-		// refusals are those that then stand against the dark ward's next call.
-		refusals int
-	}{"ward": {"h1", "well", 3}, "hospital": {"h2", "c1", 2}} {
+		// own are the refusals that stand against its call, and dark those against the dark ward's next.
+		own, dark int
+	}{"ward": {"h1", "well", 1, 3}, "hospital": {"h2", "c1", 0, 2}} {
 		t.Run(name, func(t *testing.T) {
 			c := et.New(t)
 			c.Close("cabinet")
@@ -221,9 +221,9 @@ func TestTheOnePlaceGoesFirstToWhoeverWasNotLeftUnanswered(t *testing.T) {
 			c.Offer(order)
 			answerOnlyVote(c, "formulary", "well", et.Free)
 			c.WantSent("cabinet", "dark1")
-			tick(c, et.CallTicks+1)
+			tick(c, et.CallTicks+well.own)
 			c.WantSent("cabinet", "well")
-			tick(c, et.CallTicks+well.refusals-1)
+			tick(c, et.CallTicks+well.dark-1)
 			c.WantSent("cabinet")
 			tick(c, 1)
 			c.WantSent("cabinet", "dark2")
