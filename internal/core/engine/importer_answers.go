@@ -5,7 +5,7 @@ import (
 
 	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/engine/ondisk"
-	"larchfield.example/unidose/internal/core/engine/outbound"
+	"larchfield.example/unidose/internal/core/engine/recipient"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -42,7 +42,7 @@ func hasOwnReply(task *wire.Task, name string, call *wire.Call) bool {
 }
 
 func (last lastAnswers) whereabouts(system string) *wire.Whereabouts {
-	w := &wire.Whereabouts{Address: outbound.UnknownAddress}
+	w := &wire.Whereabouts{Address: recipient.UnknownAddress}
 	if answer, found := last[system]; found {
 		w.Answered = []byte(AttemptID(answer.task, answer.name, callNamed(answer.task, answer.name).Voids+1))
 	}

@@ -30,17 +30,8 @@ func (e *Engine) replyTo(call call, reply *wire.Reply) Refusal {
 		return Unentitled
 	case reply.Unasked:
 		call.keepAsProof(reply.Body, reply.Shim)
-	case void && call.predatesQuiz(reply):
-	case void && !call.isFromRecipient(reply):
-		call.takeUnprovenVoid(reply)
-	case void && call.Binding.Performed:
-		// The system contradicts itself, and a second attempt could perform the call twice.
-		call.takeBadReply(&wire.BadReply{})
 	case void:
-		e.hearVoid(call)
-		call.ownRare().SettledVoids++
-		e.settle(call, nil, false)
-		call.passTurn()
+		call.takeVoid(reply)
 	case call.contradicts(reply.Body, true):
 		call.takeBadReply(&wire.BadReply{Performed: true, Abridged: reply.Body, Shim: reply.Shim})
 	case e.program.Take(int(call.task.slot), call.spec.index, reply.Body):

@@ -114,6 +114,7 @@ func (in *instance) tend() (more bool) {
 		st.putMark()
 		st.tendEpoch()
 		more = st.forward() || more
+		st.repeatChallengeIfDue()
 	}
 	in.spreadNews()
 	in.putQuizzes()

@@ -5,12 +5,13 @@ import (
 	"strings"
 	"time"
 
+	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/core/wire/batch"
 )
 
 // A void counts only from the controller that had the call. Unless it comes on the very socket that took
-// the call, the shim holds it back and puts its question's quizzes: it asks to settle calls which
+// the call, the shim holds it back and puts its question's quizzes: it asks to settle ids which
 // that controller has answered. Only that one can repeat their replies.
 //
 // The quizzes follow the void, on its own socket if that takes more. Otherwise they go on sockets that are opened
@@ -26,9 +27,9 @@ type heldVoid struct {
 	// address is where it came from, and heardAt when.
 	address uint64
 	heardAt time.Duration
-	// lacks has the quizzes that are yet to be passed. quizzed says that any were needed.
-	lacks   []string
-	quizzed bool
+	// lacks has the quizzes that are yet to be passed. provable says that it is proven once there are none.
+	lacks    []string
+	provable bool
 	// on is the connection for those, or nil if they go apart. put says that they have gone, at putAt.
 	on    *connection
 	put   bool
@@ -36,7 +37,7 @@ type heldVoid struct {
 }
 
 func (st *stream) newVoid(call string, address uint64, quizzes string) *heldVoid {
-	return &heldVoid{stream: st, call: call, address: address, lacks: strings.Fields(quizzes), quizzed: quizzes != ""}
+	return &heldVoid{stream: st, call: call, address: address, lacks: strings.Fields(quizzes), provable: quizzes != ""}
 }
 
 // takeVoid is for one that the connection owed.
@@ -45,7 +46,7 @@ func (conn *connection) takeVoid(call *sentCall) {
 	switch {
 	case conn.instance.Sockets > 0:
 	case call.made():
-		void.lacks, void.quizzed = nil, false
+		void.lacks, void.provable = nil, true
 	default:
 		void.on, void.lacks = conn, slices.DeleteFunc(void.lacks, conn.passed.has)
 	}
@@ -62,8 +63,11 @@ func (in *instance) holdVoid(void *heldVoid) {
 }
 
 func (void *heldVoid) report() {
-	void.stream.report(&wire.Reply{Call: void.call, Address: void.address, Quizzed: void.quizzed, FailedQuiz: len(void.lacks) > 0})
+	failed := len(void.lacks) > 0
+	void.stream.report(&wire.Reply{Call: void.call, Address: void.address, Proven: void.provable && !failed, FailedQuiz: failed})
 }
+
+func passes(answer *wire.Reply) bool { return quizPassedBy(answer.Call, answer.Body) == answer.Call }
 
 // putQuizzes sends no more apart until the last are answered, since those left before the voids that have come meanwhile.
 func (in *instance) putQuizzes() {
@@ -124,12 +128,9 @@ func (in *instance) grade(on *connection, answer *wire.Reply) {
 		if !void.awaits(on, answer.Call) {
 			return false
 		}
-		passed := len(answer.Body) > 0
+		passed := passes(answer)
 		if passed {
 			void.lacks = slices.DeleteFunc(void.lacks, func(quiz string) bool { return quiz == answer.Call })
-		} else if current := in.outside.current; current != nil {
-			current.failedQuiz = true
-			in.stir()
 		}
 		if decided = !passed || len(void.lacks) == 0; decided {
 			void.report()
@@ -150,7 +151,7 @@ func (in *instance) quizWithCalls(quiz string) {
 // reportQuiz passes on the reply to one of the stream's quizzes, which may be the only sign of a second performance.
 // The call may be another cell's.
 func (st *stream) reportQuiz(call string, reply []byte) {
-	if len(reply) == 0 {
+	if len(reply) == 0 || callid.IsStore(call) {
 		return
 	}
 	for _, to := range st.instance.streams {

@@ -55,6 +55,9 @@ func (s *Shim) Unsent(number uint64, vote *batch.Vote) { s.takeBack(number, vote
 func (s *Shim) Declined(number uint64, vote *batch.Vote, report *wire.Unsent) {
 	if conn, call := s.find(number, vote.Call); call != nil {
 		conn.unheard = 0
+		if report.Rejected { // To ask again would be no use.
+			conn.answerChallenges(call, nil)
+		}
 	}
 	s.takeBack(number, vote, report)
 }

@@ -1319,24 +1319,26 @@ func (x *Epoch) GetReleasedMs() int64 {
 	return 0
 }
 
-// Whereabouts has the addresses that an instance's calls went to. See engine/outbound/address.go.
+// Whereabouts is what a cell knows of whoever answers for an instance. See engine/recipient.
 type Whereabouts struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// That of the latest epoch.
 	Address uint64 `protobuf:"fixed64,1,opt,name=address,proto3" json:"address,omitempty"`
-	// The id of a call that was answered there, and the count of ticks then.
+	// The id of the last call that was answered, and the count of ticks then.
 	Answered     []byte `protobuf:"bytes,2,opt,name=answered,proto3" json:"answered,omitempty"`
 	AnsweredTick uint64 `protobuf:"varint,3,opt,name=answered_tick,json=answeredTick,proto3" json:"answered_tick,omitempty"`
-	// Those that may have calls out, the oldest first.
-	Former []*FormerAddress `protobuf:"bytes,4,rep,name=former,proto3" json:"former,omitempty"`
-	// The calls of the latest quizzes.
-	Quizzed []string `protobuf:"bytes,5,rep,name=quizzed,proto3" json:"quizzed,omitempty"`
-	// Earlier calls that were answered there, a call's time apart and the oldest first.
+	// The latest epoch's connection has given or repeated that call's reply.
+	AnsweredHere bool `protobuf:"varint,105,opt,name=answered_here,json=answeredHere,proto3" json:"answered_here,omitempty"`
+	// Earlier calls that it has answered, a call's time apart and the oldest first.
 	Earlier []*AnsweredCall `protobuf:"bytes,6,rep,name=earlier,proto3" json:"earlier,omitempty"`
-	// The controller there has failed a quiz, and has answered no call since the one that would have passed.
-	Stranger bool `protobuf:"varint,7,opt,name=stranger,proto3" json:"stranger,omitempty"`
-	// If the answered call is an old doubt, this is the one whose place it took. That may have been performed later.
-	Displaced     string `protobuf:"bytes,1340,opt,name=displaced,proto3" json:"displaced,omitempty"`
+	// One more answered call, which may have been performed later.
+	Displaced string `protobuf:"bytes,1340,opt,name=displaced,proto3" json:"displaced,omitempty"`
+	// The quiz that only the last database to name itself passes, and whether that was on the latest epoch's connection.
+	Store     string `protobuf:"bytes,106,opt,name=store,proto3" json:"store,omitempty"`
+	NamedHere bool   `protobuf:"varint,107,opt,name=named_here,json=namedHere,proto3" json:"named_here,omitempty"`
+	// The id that this connection has yet to settle, and the count of ticks when it was asked to, or zero.
+	Challenge     string `protobuf:"bytes,108,opt,name=challenge,proto3" json:"challenge,omitempty"`
+	ChallengeTick uint64 `protobuf:"varint,109,opt,name=challenge_tick,json=challengeTick,proto3" json:"challenge_tick,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1392,18 +1394,11 @@ func (x *Whereabouts) GetAnsweredTick() uint64 {
 	return 0
 }
 
-func (x *Whereabouts) GetFormer() []*FormerAddress {
+func (x *Whereabouts) GetAnsweredHere() bool {
 	if x != nil {
-		return x.Former
+		return x.AnsweredHere
 	}
-	return nil
-}
-
-func (x *Whereabouts) GetQuizzed() []string {
-	if x != nil {
-		return x.Quizzed
-	}
-	return nil
+	return false
 }
 
 func (x *Whereabouts) GetEarlier() []*AnsweredCall {
@@ -1413,18 +1408,39 @@ func (x *Whereabouts) GetEarlier() []*AnsweredCall {
 	return nil
 }
 
-func (x *Whereabouts) GetStranger() bool {
-	if x != nil {
-		return x.Stranger
-	}
-	return false
-}
-
 func (x *Whereabouts) GetDisplaced() string {
 	if x != nil {
 		return x.Displaced
 	}
 	return ""
+}
+
+func (x *Whereabouts) GetStore() string {
+	if x != nil {
+		return x.Store
+	}
+	return ""
+}
+
+func (x *Whereabouts) GetNamedHere() bool {
+	if x != nil {
+		return x.NamedHere
+	}
+	return false
+}
+
+func (x *Whereabouts) GetChallenge() string {
+	if x != nil {
+		return x.Challenge
+	}
+	return ""
+}
+
+func (x *Whereabouts) GetChallengeTick() uint64 {
+	if x != nil {
+		return x.ChallengeTick
+	}
+	return 0
 }
 
 type AnsweredCall struct {
@@ -1479,19 +1495,17 @@ func (x *AnsweredCall) GetTick() uint64 {
 	return 0
 }
 
-// Recipient is what a cell knows of the controller that an attempt went to. See engine/recipient.go.
+// Recipient is what a cell knows of the controller that an attempt went to. See engine/recipient.
 type Recipient struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The ids of calls that it has answered.
+	// The ids that it would settle with a reply. The attempt's own connection gave the first.
 	Quizzes []string `protobuf:"bytes,1,rep,name=quizzes,proto3" json:"quizzes,omitempty"`
 	// It has since ended or refused a connection, so another may have taken its place.
 	Interrupted bool `protobuf:"varint,2,opt,name=interrupted,proto3" json:"interrupted,omitempty"`
 	// The attempt was called void by a controller that could not show that it is this one.
 	UnprovenVoid bool `protobuf:"varint,3,opt,name=unproven_void,json=unprovenVoid,proto3" json:"unproven_void,omitempty"`
-	// Its first quiz was found only after the interruption, so a question may have gone out with none.
-	KnownLate bool `protobuf:"varint,4,opt,name=known_late,json=knownLate,proto3" json:"known_late,omitempty"`
-	// It may be a stranger, so its quizzes may be another controller's.
-	MayBeStranger bool `protobuf:"varint,5,opt,name=may_be_stranger,json=mayBeStranger,proto3" json:"may_be_stranger,omitempty"`
+	// That of the attempt's epoch.
+	Address       uint64 `protobuf:"fixed64,105,opt,name=address,proto3" json:"address,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1547,102 +1561,9 @@ func (x *Recipient) GetUnprovenVoid() bool {
 	return false
 }
 
-func (x *Recipient) GetKnownLate() bool {
-	if x != nil {
-		return x.KnownLate
-	}
-	return false
-}
-
-func (x *Recipient) GetMayBeStranger() bool {
-	if x != nil {
-		return x.MayBeStranger
-	}
-	return false
-}
-
-type FormerAddress struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// It becomes that of whichever passes the quiz.
-	Address   uint64 `protobuf:"fixed64,1,opt,name=address,proto3" json:"address,omitempty"`
-	LastEpoch uint64 `protobuf:"varint,2,opt,name=last_epoch,json=lastEpoch,proto3" json:"last_epoch,omitempty"`
-	// The id of a call that was answered there, if any was.
-	Quiz          string `protobuf:"bytes,3,opt,name=quiz,proto3" json:"quiz,omitempty"`
-	AskedEpoch    uint64 `protobuf:"varint,4,opt,name=asked_epoch,json=askedEpoch,proto3" json:"asked_epoch,omitempty"`
-	AskedTick     uint64 `protobuf:"varint,5,opt,name=asked_tick,json=askedTick,proto3" json:"asked_tick,omitempty"`
-	FailedEpoch   uint64 `protobuf:"varint,6,opt,name=failed_epoch,json=failedEpoch,proto3" json:"failed_epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *FormerAddress) Reset() {
-	*x = FormerAddress{}
-	mi := &file_state_proto_msgTypes[11]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *FormerAddress) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*FormerAddress) ProtoMessage() {}
-
-func (x *FormerAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[11]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use FormerAddress.ProtoReflect.Descriptor instead.
-func (*FormerAddress) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{11}
-}
-
-func (x *FormerAddress) GetAddress() uint64 {
+func (x *Recipient) GetAddress() uint64 {
 	if x != nil {
 		return x.Address
-	}
-	return 0
-}
-
-func (x *FormerAddress) GetLastEpoch() uint64 {
-	if x != nil {
-		return x.LastEpoch
-	}
-	return 0
-}
-
-func (x *FormerAddress) GetQuiz() string {
-	if x != nil {
-		return x.Quiz
-	}
-	return ""
-}
-
-func (x *FormerAddress) GetAskedEpoch() uint64 {
-	if x != nil {
-		return x.AskedEpoch
-	}
-	return 0
-}
-
-func (x *FormerAddress) GetAskedTick() uint64 {
-	if x != nil {
-		return x.AskedTick
-	}
-	return 0
-}
-
-func (x *FormerAddress) GetFailedEpoch() uint64 {
-	if x != nil {
-		return x.FailedEpoch
 	}
 	return 0
 }
@@ -1657,8 +1578,10 @@ type SystemHealth struct {
 	Staked uint32 `protobuf:"varint,3,opt,name=staked,proto3" json:"staked,omitempty"`
 	// It was found to be away, and has not replied since.
 	Probation bool `protobuf:"varint,4,opt,name=probation,proto3" json:"probation,omitempty"`
-	// The admission of the task that was let past its point of no return on probation.
-	Probe uint64 `protobuf:"varint,5,opt,name=probe,proto3" json:"probe,omitempty"`
+	// The tasks that were let past their points of no return on this probation. See engine/credit.
+	Debts []*Debt `protobuf:"bytes,100,rep,name=debts,proto3" json:"debts,omitempty"`
+	// At the last tick, its needed calls whose tasks waited on a doubt elsewhere. See engine/places.go.
+	NeededBehindDoubts uint32 `protobuf:"varint,101,opt,name=needed_behind_doubts,json=neededBehindDoubts,proto3" json:"needed_behind_doubts,omitempty"`
 	// The count of ticks when it last went out of reach.
 	LostTick uint64 `protobuf:"varint,6,opt,name=lost_tick,json=lostTick,proto3" json:"lost_tick,omitempty"`
 	// The calls that have had a bad reply since its last good one.
@@ -1689,24 +1612,14 @@ type SystemHealth struct {
 	Spared uint32 `protobuf:"varint,134,opt,name=spared,proto3" json:"spared,omitempty"`
 	// Unless zero, the ticks for which it is usual that no reply has come. See breaker/silence.go.
 	UsualTicks uint64 `protobuf:"varint,12,opt,name=usual_ticks,json=usualTicks,proto3" json:"usual_ticks,omitempty"`
-	// The count of ticks when the probe took its turn, and how many probes have given theirs
-	// up on this probation. See engine/probe.go.
-	TurnTick     uint64 `protobuf:"varint,13,opt,name=turn_tick,json=turnTick,proto3" json:"turn_tick,omitempty"`
-	TurnsGivenUp uint32 `protobuf:"varint,14,opt,name=turns_given_up,json=turnsGivenUp,proto3" json:"turns_given_up,omitempty"`
-	// The system has restarted since the probe called it, or has gone on to other calls, and can't settle that one.
-	ProbeLost bool `protobuf:"varint,15,opt,name=probe_lost,json=probeLost,proto3" json:"probe_lost,omitempty"`
+	// The count of ticks when a task last passed its point of no return on probation.
+	StakeTick uint64 `protobuf:"varint,13,opt,name=stake_tick,json=stakeTick,proto3" json:"stake_tick,omitempty"`
 	// A task must have more than this left of its deadline to be the next probe. See engine/lateprobe.go.
 	ProbeNeedsMs int64 `protobuf:"varint,16,opt,name=probe_needs_ms,json=probeNeedsMs,proto3" json:"probe_needs_ms,omitempty"`
 	// On probation, it gets no probe before this count of ticks. See engine/noreply.go.
 	RestUntilTick uint64 `protobuf:"varint,520,opt,name=rest_until_tick,json=restUntilTick,proto3" json:"rest_until_tick,omitempty"`
-	// At the last tick it had calls in doubt, and had been silent for a call's time. See engine/owntrouble.go.
-	Stalled bool `protobuf:"varint,840,opt,name=stalled,proto3" json:"stalled,omitempty"`
-	// The tenants whose calls it has lately turned away, in order of name.
+	// The tenants, and groups of lanes, whose calls it has turned away on this probation, in order of name.
 	Refused []*RefusedTenant `protobuf:"bytes,841,rep,name=refused,proto3" json:"refused,omitempty"`
-	// Its probe is in trouble of its own, and holds back only the tasks that are too.
-	ProbeYields bool `protobuf:"varint,842,opt,name=probe_yields,json=probeYields,proto3" json:"probe_yields,omitempty"`
-	// Its probe was refused, and does not hold back this tenant, which it served last.
-	ProbeYieldsTo string `protobuf:"bytes,1100,opt,name=probe_yields_to,json=probeYieldsTo,proto3" json:"probe_yields_to,omitempty"`
 	// On probation, the tenants that it has refused make no call before this count of ticks.
 	RefusedWaitTick uint64 `protobuf:"varint,1101,opt,name=refused_wait_tick,json=refusedWaitTick,proto3" json:"refused_wait_tick,omitempty"`
 	// At the last tick, its needed and planned calls whose tenants had another instance out of reach. See engine/places.go.
@@ -1720,7 +1633,7 @@ type SystemHealth struct {
 
 func (x *SystemHealth) Reset() {
 	*x = SystemHealth{}
-	mi := &file_state_proto_msgTypes[12]
+	mi := &file_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1732,7 +1645,7 @@ func (x *SystemHealth) String() string {
 func (*SystemHealth) ProtoMessage() {}
 
 func (x *SystemHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[12]
+	mi := &file_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1745,7 +1658,7 @@ func (x *SystemHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SystemHealth.ProtoReflect.Descriptor instead.
 func (*SystemHealth) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{12}
+	return file_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SystemHealth) GetUnheard() uint64 {
@@ -1776,9 +1689,16 @@ func (x *SystemHealth) GetProbation() bool {
 	return false
 }
 
-func (x *SystemHealth) GetProbe() uint64 {
+func (x *SystemHealth) GetDebts() []*Debt {
 	if x != nil {
-		return x.Probe
+		return x.Debts
+	}
+	return nil
+}
+
+func (x *SystemHealth) GetNeededBehindDoubts() uint32 {
+	if x != nil {
+		return x.NeededBehindDoubts
 	}
 	return 0
 }
@@ -1902,25 +1822,11 @@ func (x *SystemHealth) GetUsualTicks() uint64 {
 	return 0
 }
 
-func (x *SystemHealth) GetTurnTick() uint64 {
+func (x *SystemHealth) GetStakeTick() uint64 {
 	if x != nil {
-		return x.TurnTick
+		return x.StakeTick
 	}
 	return 0
-}
-
-func (x *SystemHealth) GetTurnsGivenUp() uint32 {
-	if x != nil {
-		return x.TurnsGivenUp
-	}
-	return 0
-}
-
-func (x *SystemHealth) GetProbeLost() bool {
-	if x != nil {
-		return x.ProbeLost
-	}
-	return false
 }
 
 func (x *SystemHealth) GetProbeNeedsMs() int64 {
@@ -1937,32 +1843,11 @@ func (x *SystemHealth) GetRestUntilTick() uint64 {
 	return 0
 }
 
-func (x *SystemHealth) GetStalled() bool {
-	if x != nil {
-		return x.Stalled
-	}
-	return false
-}
-
 func (x *SystemHealth) GetRefused() []*RefusedTenant {
 	if x != nil {
 		return x.Refused
 	}
 	return nil
-}
-
-func (x *SystemHealth) GetProbeYields() bool {
-	if x != nil {
-		return x.ProbeYields
-	}
-	return false
-}
-
-func (x *SystemHealth) GetProbeYieldsTo() string {
-	if x != nil {
-		return x.ProbeYieldsTo
-	}
-	return ""
 }
 
 func (x *SystemHealth) GetRefusedWaitTick() uint64 {
@@ -1997,18 +1882,15 @@ func (x *SystemHealth) GetReplyBytes() uint32 {
 type RefusedTenant struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Tenant string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
-	// The counts of ticks at the latest refusal, and before which none of its calls is tried again.
-	Tick          uint64 `protobuf:"varint,2,opt,name=tick,proto3" json:"tick,omitempty"`
+	// The count of ticks before which none of its calls is tried again.
 	RestUntilTick uint64 `protobuf:"varint,3,opt,name=rest_until_tick,json=restUntilTick,proto3" json:"rest_until_tick,omitempty"`
-	// One of its calls has been answered since.
-	Served        bool `protobuf:"varint,4,opt,name=served,proto3" json:"served,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RefusedTenant) Reset() {
 	*x = RefusedTenant{}
-	mi := &file_state_proto_msgTypes[13]
+	mi := &file_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2020,7 +1902,7 @@ func (x *RefusedTenant) String() string {
 func (*RefusedTenant) ProtoMessage() {}
 
 func (x *RefusedTenant) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[13]
+	mi := &file_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2033,7 +1915,7 @@ func (x *RefusedTenant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefusedTenant.ProtoReflect.Descriptor instead.
 func (*RefusedTenant) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{13}
+	return file_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RefusedTenant) GetTenant() string {
@@ -2043,13 +1925,6 @@ func (x *RefusedTenant) GetTenant() string {
 	return ""
 }
 
-func (x *RefusedTenant) GetTick() uint64 {
-	if x != nil {
-		return x.Tick
-	}
-	return 0
-}
-
 func (x *RefusedTenant) GetRestUntilTick() uint64 {
 	if x != nil {
 		return x.RestUntilTick
@@ -2057,11 +1932,65 @@ func (x *RefusedTenant) GetRestUntilTick() uint64 {
 	return 0
 }
 
-func (x *RefusedTenant) GetServed() bool {
+// A Debt is a task that passed its point of no return at that count of ticks, though it needs a system that was away.
+type Debt struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tenant        string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Task          uint64                 `protobuf:"varint,2,opt,name=task,proto3" json:"task,omitempty"`
+	Tick          uint64                 `protobuf:"varint,3,opt,name=tick,proto3" json:"tick,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Debt) Reset() {
+	*x = Debt{}
+	mi := &file_state_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Debt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Debt) ProtoMessage() {}
+
+func (x *Debt) ProtoReflect() protoreflect.Message {
+	mi := &file_state_proto_msgTypes[13]
 	if x != nil {
-		return x.Served
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
 	}
-	return false
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Debt.ProtoReflect.Descriptor instead.
+func (*Debt) Descriptor() ([]byte, []int) {
+	return file_state_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Debt) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *Debt) GetTask() uint64 {
+	if x != nil {
+		return x.Task
+	}
+	return 0
+}
+
+func (x *Debt) GetTick() uint64 {
+	if x != nil {
+		return x.Tick
+	}
+	return 0
 }
 
 // Task is a request in flight and, once ended_ms is set, its record.
@@ -4169,43 +4098,35 @@ const file_state_proto_rawDesc = "" +
 	"\vwhereabouts\x18\xba\x04 \x01(\v2\x14.unidose.WhereaboutsR\vwhereabouts\x12 \n" +
 	"\vreleased_ms\x18\xc8\x06 \x01(\x03R\n" +
 	"releasedMsJ\x04\b\t\x10\n" +
-	"\"\x9e\x02\n" +
+	"\"\xe9\x02\n" +
 	"\vWhereabouts\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\x06R\aaddress\x12\x1a\n" +
 	"\banswered\x18\x02 \x01(\fR\banswered\x12#\n" +
-	"\ranswered_tick\x18\x03 \x01(\x04R\fansweredTick\x12.\n" +
-	"\x06former\x18\x04 \x03(\v2\x16.unidose.FormerAddressR\x06former\x12\x18\n" +
-	"\aquizzed\x18\x05 \x03(\tR\aquizzed\x12/\n" +
-	"\aearlier\x18\x06 \x03(\v2\x15.unidose.AnsweredCallR\aearlier\x12\x1a\n" +
-	"\bstranger\x18\a \x01(\bR\bstranger\x12\x1d\n" +
+	"\ranswered_tick\x18\x03 \x01(\x04R\fansweredTick\x12#\n" +
+	"\ranswered_here\x18i \x01(\bR\fansweredHere\x12/\n" +
+	"\aearlier\x18\x06 \x03(\v2\x15.unidose.AnsweredCallR\aearlier\x12\x1d\n" +
 	"\tdisplaced\x18\xbc\n" +
-	" \x01(\tR\tdisplaced\"6\n" +
+	" \x01(\tR\tdisplaced\x12\x14\n" +
+	"\x05store\x18j \x01(\tR\x05store\x12\x1d\n" +
+	"\n" +
+	"named_here\x18k \x01(\bR\tnamedHere\x12\x1c\n" +
+	"\tchallenge\x18l \x01(\tR\tchallenge\x12%\n" +
+	"\x0echallenge_tick\x18m \x01(\x04R\rchallengeTickJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06J\x04\b\a\x10\b\"6\n" +
 	"\fAnsweredCall\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\tR\x04call\x12\x12\n" +
-	"\x04tick\x18\x02 \x01(\x04R\x04tick\"\xb3\x01\n" +
+	"\x04tick\x18\x02 \x01(\x04R\x04tick\"\x92\x01\n" +
 	"\tRecipient\x12\x18\n" +
 	"\aquizzes\x18\x01 \x03(\tR\aquizzes\x12 \n" +
 	"\vinterrupted\x18\x02 \x01(\bR\vinterrupted\x12#\n" +
-	"\runproven_void\x18\x03 \x01(\bR\funprovenVoid\x12\x1d\n" +
-	"\n" +
-	"known_late\x18\x04 \x01(\bR\tknownLate\x12&\n" +
-	"\x0fmay_be_stranger\x18\x05 \x01(\bR\rmayBeStranger\"\xbf\x01\n" +
-	"\rFormerAddress\x12\x18\n" +
-	"\aaddress\x18\x01 \x01(\x06R\aaddress\x12\x1d\n" +
-	"\n" +
-	"last_epoch\x18\x02 \x01(\x04R\tlastEpoch\x12\x12\n" +
-	"\x04quiz\x18\x03 \x01(\tR\x04quiz\x12\x1f\n" +
-	"\vasked_epoch\x18\x04 \x01(\x04R\n" +
-	"askedEpoch\x12\x1d\n" +
-	"\n" +
-	"asked_tick\x18\x05 \x01(\x04R\taskedTick\x12!\n" +
-	"\ffailed_epoch\x18\x06 \x01(\x04R\vfailedEpoch\"\x89\t\n" +
+	"\runproven_void\x18\x03 \x01(\bR\funprovenVoid\x12\x18\n" +
+	"\aaddress\x18i \x01(\x06R\aaddressJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\xc9\b\n" +
 	"\fSystemHealth\x12\x18\n" +
 	"\aunheard\x18\x01 \x01(\x04R\aunheard\x12!\n" +
 	"\funheard_tick\x18\x02 \x01(\x04R\vunheardTick\x12\x16\n" +
 	"\x06staked\x18\x03 \x01(\rR\x06staked\x12\x1c\n" +
-	"\tprobation\x18\x04 \x01(\bR\tprobation\x12\x14\n" +
-	"\x05probe\x18\x05 \x01(\x04R\x05probe\x12\x1b\n" +
+	"\tprobation\x18\x04 \x01(\bR\tprobation\x12#\n" +
+	"\x05debts\x18d \x03(\v2\r.unidose.DebtR\x05debts\x120\n" +
+	"\x14needed_behind_doubts\x18e \x01(\rR\x12neededBehindDoubts\x12\x1b\n" +
 	"\tlost_tick\x18\x06 \x01(\x04R\blostTick\x12\x1f\n" +
 	"\fbad_in_a_row\x18\a \x01(\rR\tbadInARow\x12\x16\n" +
 	"\x06probes\x18\x1e \x01(\rR\x06probes\x12\x1d\n" +
@@ -4227,27 +4148,24 @@ const file_state_proto_rawDesc = "" +
 	"\bin_round\x18\x85\x01 \x01(\bR\ainRound\x12\x17\n" +
 	"\x06spared\x18\x86\x01 \x01(\rR\x06spared\x12\x1f\n" +
 	"\vusual_ticks\x18\f \x01(\x04R\n" +
-	"usualTicks\x12\x1b\n" +
-	"\tturn_tick\x18\r \x01(\x04R\bturnTick\x12$\n" +
-	"\x0eturns_given_up\x18\x0e \x01(\rR\fturnsGivenUp\x12\x1d\n" +
+	"usualTicks\x12\x1d\n" +
 	"\n" +
-	"probe_lost\x18\x0f \x01(\bR\tprobeLost\x12$\n" +
+	"stake_tick\x18\r \x01(\x04R\tstakeTick\x12$\n" +
 	"\x0eprobe_needs_ms\x18\x10 \x01(\x03R\fprobeNeedsMs\x12'\n" +
-	"\x0frest_until_tick\x18\x88\x04 \x01(\x04R\rrestUntilTick\x12\x19\n" +
-	"\astalled\x18\xc8\x06 \x01(\bR\astalled\x121\n" +
-	"\arefused\x18\xc9\x06 \x03(\v2\x16.unidose.RefusedTenantR\arefused\x12\"\n" +
-	"\fprobe_yields\x18\xca\x06 \x01(\bR\vprobeYields\x12'\n" +
-	"\x0fprobe_yields_to\x18\xcc\b \x01(\tR\rprobeYieldsTo\x12+\n" +
+	"\x0frest_until_tick\x18\x88\x04 \x01(\x04R\rrestUntilTick\x121\n" +
+	"\arefused\x18\xc9\x06 \x03(\v2\x16.unidose.RefusedTenantR\arefused\x12+\n" +
 	"\x11refused_wait_tick\x18\xcd\b \x01(\x04R\x0frefusedWaitTick\x12(\n" +
 	"\x0fstranded_needed\x18\xcb\x06 \x01(\rR\x0estrandedNeeded\x12*\n" +
 	"\x10stranded_planned\x18\xcc\x06 \x01(\rR\x0fstrandedPlanned\x12 \n" +
 	"\vreply_bytes\x18\xb0\t \x01(\rR\n" +
-	"replyBytes\"{\n" +
+	"replyBytesJ\x04\b\x05\x10\x06J\x04\b\x0e\x10\x0fJ\x04\b\x0f\x10\x10J\x06\b\xc8\x06\x10\xc9\x06J\x06\b\xca\x06\x10\xcb\x06J\x06\b\xcc\b\x10\xcd\b\"[\n" +
 	"\rRefusedTenant\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12&\n" +
+	"\x0frest_until_tick\x18\x03 \x01(\x04R\rrestUntilTickJ\x04\b\x02\x10\x03J\x04\b\x04\x10\x05\"F\n" +
+	"\x04Debt\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x12\n" +
-	"\x04tick\x18\x02 \x01(\x04R\x04tick\x12&\n" +
-	"\x0frest_until_tick\x18\x03 \x01(\x04R\rrestUntilTick\x12\x16\n" +
-	"\x06served\x18\x04 \x01(\bR\x06served\"\xb3\f\n" +
+	"\x04task\x18\x02 \x01(\x04R\x04task\x12\x12\n" +
+	"\x04tick\x18\x03 \x01(\x04R\x04tick\"\xb3\f\n" +
 	"\x04Task\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x1c\n" +
 	"\tadmission\x18n \x01(\x04R\tadmission\x12\x1a\n" +
@@ -4492,9 +4410,9 @@ var file_state_proto_goTypes = []any{
 	(*Whereabouts)(nil),    // 10: unidose.Whereabouts
 	(*AnsweredCall)(nil),   // 11: unidose.AnsweredCall
 	(*Recipient)(nil),      // 12: unidose.Recipient
-	(*FormerAddress)(nil),  // 13: unidose.FormerAddress
-	(*SystemHealth)(nil),   // 14: unidose.SystemHealth
-	(*RefusedTenant)(nil),  // 15: unidose.RefusedTenant
+	(*SystemHealth)(nil),   // 13: unidose.SystemHealth
+	(*RefusedTenant)(nil),  // 14: unidose.RefusedTenant
+	(*Debt)(nil),           // 15: unidose.Debt
 	(*Task)(nil),           // 16: unidose.Task
 	(*NameEntry)(nil),      // 17: unidose.NameEntry
 	(*Overriding)(nil),     // 18: unidose.Overriding
@@ -4559,11 +4477,11 @@ var file_state_proto_depIdxs = []int32{
 	47, // 22: unidose.EngineState.holds:type_name -> unidose.HoldCalls
 	8,  // 23: unidose.Parking.queues:type_name -> unidose.ParkedQueue
 	48, // 24: unidose.Epoch.abilities:type_name -> unidose.Abilities
-	14, // 25: unidose.Epoch.health:type_name -> unidose.SystemHealth
+	13, // 25: unidose.Epoch.health:type_name -> unidose.SystemHealth
 	10, // 26: unidose.Epoch.whereabouts:type_name -> unidose.Whereabouts
-	13, // 27: unidose.Whereabouts.former:type_name -> unidose.FormerAddress
-	11, // 28: unidose.Whereabouts.earlier:type_name -> unidose.AnsweredCall
-	15, // 29: unidose.SystemHealth.refused:type_name -> unidose.RefusedTenant
+	11, // 27: unidose.Whereabouts.earlier:type_name -> unidose.AnsweredCall
+	15, // 28: unidose.SystemHealth.debts:type_name -> unidose.Debt
+	14, // 29: unidose.SystemHealth.refused:type_name -> unidose.RefusedTenant
 	24, // 30: unidose.Task.calls:type_name -> unidose.Call
 	49, // 31: unidose.Task.resolutions:type_name -> unidose.Resolve
 	23, // 32: unidose.Task.settled:type_name -> unidose.Settled

@@ -1,0 +1,90 @@
+package engine
+
+import "larchfield.example/unidose/internal/core/wire"
+
+// A task stakes itself on each system that it will need, when it passes its point of no return. This file
+// tells package credit of that, and holds back the tasks that may not yet.
+
+// owedCall returns the call for which a task past its point of no return lacks the instance's reply, or none.
+func (e *Engine) owedCall(in *instance, number uint64) call {
+	task := e.numbered(number)
+	if !task.exists() || task.canFail() {
+		return noCall
+	}
+	for i := range task.callCount() {
+		if call := task.call(i); call.instance() == in && call.unfinished() {
+			return call
+		}
+	}
+	return noCall
+}
+
+// anyOwed returns the call of one of the instance's debts, or none.
+func (e *Engine) anyOwed(in *instance) call {
+	if number, found := in.debts.AnyOpen(); found {
+		return e.owedCall(in, number)
+	}
+	return noCall
+}
+
+// mayStake reports whether one more of the tenant's tasks that need the instance may pass its point of no return.
+func (e *Engine) mayStake(in *instance, tenant string) bool {
+	if !in.breaker.OnProbation() {
+		return in.breaker.MayStake()
+	}
+	now := e.timeAt(in)
+	return in.debts.DueTick(tenant, now.Call) <= now.Tick
+}
+
+// firstThatMayStake returns the earliest task that was held back, and for which mayStake now holds.
+func (e *Engine) firstThatMayStake(in *instance) (number uint64, found bool) {
+	if in.heldBack.Len() == 0 {
+		return 0, false
+	}
+	if !in.breaker.OnProbation() && !in.breaker.MayStake() {
+		return 0, false
+	}
+	now := e.timeAt(in)
+	return in.heldBack.First(in.debts, now.Tick, now.Call)
+}
+
+// isStakedBy reports whether a task that passes its point of no return with that call
+// must be able to count on this one's system.
+func (c call) isStakedBy(by call) bool {
+	return c == by || c.Stage == wire.Call_NEEDED && !c.deferrable()
+}
+
+// stake notes that the task passes its point of no return by making the call.
+func (t liveTask) stake(by call) {
+	tick := t.engine.state.Ticks
+	for i := range t.callCount() {
+		call := t.call(i)
+		if !call.isStakedBy(by) {
+			continue
+		}
+		call.instance().breaker.Stake(tick)
+		call.instance().debts.Prune(t.tenantName()) // An earlier attempt's debt is over, and must not pass for this one's.
+		if call.becomesDebtBy(by) {
+			call.instance().debts.Lend(t.tenantName(), t.number, tick)
+		}
+	}
+}
+
+func (c call) becomesDebtBy(by call) bool {
+	if !c.instance().breaker.OnProbation() {
+		return false
+	}
+	if c != by {
+		return true
+	}
+	// The point of no return is a call to the very system that is away. Only a new call can show that it is
+	// back, unless it can settle this one. And if it has voided this one, it may be well for all others.
+	return c.instance().Settle && c.rare().SettledVoids == 0
+}
+
+// reviewCredit goes with any change that may end the task's debt to the instance.
+func (t liveTask) reviewCredit(in *instance) {
+	if in.heldBack.Len() > 0 && in.heldBack.Review(t.tenantName()) {
+		t.engine.stir(in)
+	}
+}
