@@ -88,7 +88,7 @@ var scenarios = map[string]string{
 	"a key is taken to be kept for good":                      "TestNoCallIsRedeliveredOnceItsKeyMayHaveExpired",
 	"a leader that hears too few charters fences the cell":    "TestANewCellWaitsForItsThirdCharter",
 	"a silent system is never found to be away":               "TestABusySystemThatHangsIsFoundAwayBeforeItsShimGivesUp",
-	"a replica that replays begins a new note":                "TestNoBuildTakesOverWhileOneReplicaCannotSayHowFarItActed",
+	"a replica that replays begins a new note":                "TestNoBuildTakesOverWhileThreeReplicasCannotSayHowFarTheyActed",
 	"an outvoted replica goes on as if it were sound":         "TestALeaderThatDivergesWhileTwoAreDownIsNotCopiedToThem",
 	"a badly placed leader holds on":                          "TestALeaderThatStrandsAShimsThirdVoterGivesWay",
 	"time that a slow machine held back ages doses":           "TestTimeThatASlowMachineHeldBackIsMadeUpAndAgesNoDose",
