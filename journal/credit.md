@@ -30,6 +30,8 @@ N1663 needed one more saved count, of the calls whose orders wait on a doubt els
 - **An eighth exception.** Each of the last ones had bred a bug.
 - **A fixed number of doses with no entry.** A well cell at the peak has some 60, so the number is large or caps throughput. And lost replies never end, so enough of them would stop a hospital until a person acted.
 
+With 6,100 hospitals in debt and 67,100 orders held back, one engine's median tick took 2 µs, as it did with 61 hospitals. The tick at which all 6,100 came due, and called their cabinets, took 0.7 s on a machine that was five times overloaded.
+
 ## What it costs
 
 - The bound is looser: 10 doses for each hospital in the first hour. Their entries are late, and not lost.

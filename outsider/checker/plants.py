@@ -4,6 +4,7 @@ A plant edits the record in place, through the evidence, whose lines are the rec
 """
 
 import pickle
+import statistics
 from collections import defaultdict
 
 from . import RULES
@@ -308,8 +309,13 @@ def called_released_and_then_rejected(record, evidence):
 
 
 @breaks("held-back")
-def controlled_doses_without_a_register(record, _):
-    _away(record, "register", record.logs["cabinet"][0]["at_us"], record.logs["cabinet"][-1]["at_us"])
+def controlled_doses_without_a_register(record, evidence):
+    """Two of one hospital's leave 5 s into an outage, when it has credit for one."""
+    controlled = [o for o in evidence.ended if o.record["state"] == "dispensed" and "register" in o.record["replies"]]
+    hospital = statistics.mode(o.record["hospital"] for o in controlled)
+    first, second, *_ = (o.actions["cabinet"][0] for o in controlled if o.record["hospital"] == hospital)
+    second["at_us"] = first["at_us"]
+    _away(record, "register", first["at_us"] - 5 * 10**6, first["at_us"] + 1)
 
 
 @breaks("one-answer")

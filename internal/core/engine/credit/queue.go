@@ -12,9 +12,9 @@ import (
 type Queue struct {
 	byTenant map[string]*line
 	byTask   map[uint64]*line
-	// awake has lines by their first tasks, and asleep by their due ticks.
+	// awake has lines by their first tasks, and asleep by their due ticks and then by those.
 	awake  btree.Map[uint64, *line]
-	asleep btree.Map[uint64, map[*line]bool]
+	asleep btree.Map[uint64, *btree.Map[uint64, *line]]
 	// callTicks is what those due ticks were worked out with.
 	callTicks uint64
 }
@@ -104,7 +104,7 @@ func (q *Queue) wakeThrough(tick uint64) {
 			return
 		}
 		q.asleep.Delete(dueTick)
-		for l := range lines {
+		for _, l := range lines.Values() {
 			q.listAwake(l)
 		}
 	}
@@ -118,10 +118,11 @@ func (q *Queue) listAwake(l *line) {
 func (q *Queue) listAsleep(l *line, dueTick uint64) {
 	lines, found := q.asleep.Get(dueTick)
 	if !found {
-		lines = map[*line]bool{}
+		lines = new(btree.Map[uint64, *line])
 		q.asleep.Set(dueTick, lines)
 	}
-	l.dueTick, lines[l] = dueTick, true
+	l.dueTick = dueTick
+	lines.Set(l.first(), l)
 }
 
 func (q *Queue) unlist(l *line) {
@@ -130,7 +131,7 @@ func (q *Queue) unlist(l *line) {
 		return
 	}
 	lines, _ := q.asleep.Get(l.dueTick)
-	delete(lines, l)
+	lines.Delete(l.first())
 }
 
 func (l *line) first() uint64 {
