@@ -11,3 +11,5 @@ The shim then gives up the rest and asks them again, which makes the next gap lo
 To wait longer for every question would slow the recovery from each lost answer. A `timing.call` of several times the system's `settle` should avoid it, and `reconcile` clears the doubts.
 
 **Test.** `testdata/known-bugs/calls/slower_settle_in_turn_test.go` is expected to fail.
+
+**In format 13** the reproduction's seed happened to pass with 12 lost calls, so it now loses 25. Of three seeds, doubts were left in one with 12 calls, and in all three with 25.

@@ -11,6 +11,6 @@ func TestDoubtsClearAtASystemThatTakesTwoSecondsForEachQuestion(t *testing.T) {
 	s := atRest(t, defaultSetup())
 	s.awaitDispensed(s.placedApart(0, plainDrug))
 	s.system("cabinet").settleTime = 2 * time.Second
-	s.loseCalls(12, 5*time.Second)
+	s.loseCalls(25, 5*time.Second)
 	s.expectAllOverWithin(2 * time.Minute)
 }
