@@ -27,3 +27,5 @@ It takes three faulty machines. The error is at most the deadline, since an orde
 | The leader admits an order only after two peers have answered a message that it sent since the order came. | This is the only sound way, since nothing on its own machine shows a freeze. It adds a round trip to every admission, and needs the clocks in every acknowledgment. It is left to try. |
 
 `testdata/known-bugs/run N292` shows it.
+
+**Closed.** A date is now final only once those who committed the order have shown that it is not old: see [dated by those who committed it](../dated-by-committers.md). The reproduction is `TestALeaderThatWasFrozenDatesNoOrderEarly`.

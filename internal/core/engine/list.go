@@ -48,7 +48,7 @@ func (e *Engine) BeginList(q view.ListQuery) *view.List {
 
 func wantsRunning(q view.ListQuery, task liveTask) bool {
 	switch {
-	case q.Subject != "" && task.subject() != q.Subject, task.listPlace().Compare(q.Below) >= 0:
+	case q.Subject != "" && task.subject() != q.Subject, task.listPlace().Compare(q.Below) >= 0, task.isUndated():
 		return false
 	case len(q.States) == 0:
 		return true

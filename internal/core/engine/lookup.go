@@ -15,13 +15,17 @@ type Lookup struct {
 	unfinished map[string][]byte
 	// NeedsView is false if the archive is sure to add nothing.
 	NeedsView bool
+	// AwaitsDate says that the task is in flight, and can't be shown yet.
+	AwaitsDate bool
 }
 
 // BeginLookup reads no record.
 func (e *Engine) BeginLookup(tenant, id string) Lookup {
 	l := Lookup{tenant: tenant, id: id, unfinished: map[string][]byte{}}
 	recordOrFirst(id, func(id string) []byte {
-		if e.IsRunning(tenant, id) || e.queues.IsParked(tenant, id) {
+		if e.IsUndated(tenant, id) {
+			l.unfinished[id], l.AwaitsDate = nil, true
+		} else if e.IsRunning(tenant, id) || e.queues.IsParked(tenant, id) {
 			l.unfinished[id] = e.ownRecord(tenant, id)
 		} else if e.table.Records.MayHave(tenant, id) {
 			l.NeedsView = true

@@ -38,6 +38,7 @@ type peer struct {
 	// uptime is nil until such a heartbeat has come. unnoted is one that has come since the last Flush.
 	uptime  *uptime
 	unnoted *wire.Heartbeat
+	dating  peerDating
 	// shunnedUntil follows an entry of its that could not be decoded.
 	shunnedUntil time.Duration
 	// fork is nil unless its history is not ours.
@@ -93,7 +94,7 @@ func (r *Replica) FromPeer(id uint64, message *wire.PeerMessage) {
 		}
 		r.withdrawVotes(id)
 		peer.incarnation, peer.heartbeat, peer.decided = message.Incarnation, nil, nil
-		peer.echo = latency.Echo{}
+		peer.echo, peer.dating = latency.Echo{}, peerDating{}
 	}
 	if r.hasForked(peer, message) {
 		return
@@ -105,7 +106,7 @@ func (r *Replica) FromPeer(id uint64, message *wire.PeerMessage) {
 	if earlier {
 		return
 	}
-	peer.heardAt = r.now
+	peer.heardAt, peer.dating.uptimeMS, peer.dating.timely = r.now, message.UptimeMs, message.Timely
 	if message.Decided != nil {
 		peer.decided, peer.decidedAt = message.Decided, logPoint{message.Stretch, message.Index, message.Hash}
 	}
@@ -237,6 +238,7 @@ func (r *Replica) addressPeers() {
 			out.Incarnation, out.ForIncarnation, out.Lives = r.Incarnation, peer.incarnation, r.livesToTell()
 			lineage := &r.view.ancestry
 			out.Stretch, out.Index, out.Hash, out.Forked = lineage.Stretch, lineage.Index, lineage.Hash(), peer.fork != nil && peer.fork.proven
+			out.UptimeMs, out.Timely = r.uptimeMS(r.now), r.dating.timely
 			r.effects.Peers = append(r.effects.Peers, ToPeer{id, out})
 		}
 		peer.raft, peer.out = slices.Delete(peer.raft, 0, due), nil

@@ -113,6 +113,7 @@ func (r *Replica) store(m *raftpb.Message) {
 	}
 	invariant.Assert(len(m.Entries) == 0 || m.Entries[0].GetIndex() > r.applier.index, "an entry that is applied is never replaced")
 	l.append(m.Entries)
+	r.noteStored(m.Entries)
 	for _, response := range m.Responses {
 		if r.trust.limitAck(response, r.status) {
 			l.held = append(l.held, response)

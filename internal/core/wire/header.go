@@ -4,6 +4,7 @@ import "google.golang.org/protobuf/encoding/protowire"
 
 const (
 	entryBuild     protowire.Number = 13
+	entryClocks    protowire.Number = 43
 	entryTakesOver protowire.Number = 130
 )
 
@@ -27,6 +28,16 @@ func BuildOf(entry []byte) (build uint64) {
 		}
 	}
 	return build
+}
+
+// ClocksOf is HeaderOf(entry).Clocks, and allocates nothing unless the entry is a tick.
+func ClocksOf(entry []byte) []*ClockReading {
+	for field, rest, err := CutField(entry); err == nil; field, rest, err = CutField(rest) {
+		if field.Number == entryClocks {
+			return HeaderOf(entry).Clocks
+		}
+	}
+	return nil
 }
 
 // TakesOver is HeaderOf(entry).TakesOver, and allocates nothing unless the field is there.

@@ -106,7 +106,11 @@ type Entry struct {
 	Clocks []*ClockReading `protobuf:"bytes,43,rep,name=clocks,proto3" json:"clocks,omitempty"`
 	// With a tick: the cell is slow, so this one moves the time on and counts toward no
 	// timeout. See replica/lag.go.
-	Lagging   bool        `protobuf:"varint,110,opt,name=lagging,proto3" json:"lagging,omitempty"`
+	Lagging bool `protobuf:"varint,110,opt,name=lagging,proto3" json:"lagging,omitempty"`
+	// The tasks of so many of the latest entries, this one among them, have no final date yet. See replica/dating.go.
+	Undated uint64 `protobuf:"varint,132,opt,name=undated,proto3" json:"undated,omitempty"`
+	// With a tick: the undated tasks may have a date from before a freeze or a stall, and take this one.
+	Thawed    bool        `protobuf:"varint,133,opt,name=thawed,proto3" json:"thawed,omitempty"`
 	Proposals []*Proposal `protobuf:"bytes,4,rep,name=proposals,proto3" json:"proposals,omitempty"`
 	// The one build that may decide this entry. See replica/build.go.
 	Build uint64 `protobuf:"fixed64,13,opt,name=build,proto3" json:"build,omitempty"`
@@ -248,6 +252,20 @@ func (x *Entry) GetClocks() []*ClockReading {
 func (x *Entry) GetLagging() bool {
 	if x != nil {
 		return x.Lagging
+	}
+	return false
+}
+
+func (x *Entry) GetUndated() uint64 {
+	if x != nil {
+		return x.Undated
+	}
+	return 0
+}
+
+func (x *Entry) GetThawed() bool {
+	if x != nil {
+		return x.Thawed
 	}
 	return false
 }
@@ -2750,7 +2768,7 @@ var File_log_proto protoreflect.FileDescriptor
 const file_log_proto_rawDesc = "" +
 	"\n" +
 	"\tlog.proto\x12\aunidose\x1a\x0eincident.proto\x1a\x0finstances.proto\x1a\n" +
-	"keys.proto\x1a\vclock.proto\x1a\x0fplacement.proto\x1a\freplay.proto\x1a\ftokens.proto\x1a\vtrail.proto\x1a\rversion.proto\x1a\rwitness.proto\"\xdd\x06\n" +
+	"keys.proto\x1a\vclock.proto\x1a\x0fplacement.proto\x1a\freplay.proto\x1a\ftokens.proto\x1a\vtrail.proto\x1a\rversion.proto\x1a\rwitness.proto\"\x91\a\n" +
 	"\x05Entry\x12\x19\n" +
 	"\bstamp_us\x18\x01 \x01(\x03R\astampUs\x12\x18\n" +
 	"\astretch\x182 \x01(\x06R\astretch\x12\x1b\n" +
@@ -2765,7 +2783,9 @@ const file_log_proto_rawDesc = "" +
 	"\ffirst_agreed\x18\x87\x01 \x01(\tR\vfirstAgreed\x12\x17\n" +
 	"\atick_ms\x18\x03 \x01(\x03R\x06tickMs\x12-\n" +
 	"\x06clocks\x18+ \x03(\v2\x15.unidose.ClockReadingR\x06clocks\x12\x18\n" +
-	"\alagging\x18n \x01(\bR\alagging\x12/\n" +
+	"\alagging\x18n \x01(\bR\alagging\x12\x19\n" +
+	"\aundated\x18\x84\x01 \x01(\x04R\aundated\x12\x17\n" +
+	"\x06thawed\x18\x85\x01 \x01(\bR\x06thawed\x12/\n" +
 	"\tproposals\x18\x04 \x03(\v2\x11.unidose.ProposalR\tproposals\x12\x14\n" +
 	"\x05build\x18\r \x01(\x06R\x05build\x12\x1f\n" +
 	"\vcloses_span\x18\x0e \x01(\bR\n" +

@@ -105,6 +105,12 @@ func (this *Entry) EqualVT(that *Entry) bool {
 	if this.Checksum != that.Checksum {
 		return false
 	}
+	if this.Undated != that.Undated {
+		return false
+	}
+	if this.Thawed != that.Thawed {
+		return false
+	}
 	if this.FirstAgreed != that.FirstAgreed {
 		return false
 	}
@@ -1648,6 +1654,25 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x8
 		i--
 		dAtA[i] = 0xba
+	}
+	if m.Thawed {
+		i--
+		if m.Thawed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.Undated != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Undated))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.Checksum != 0 {
 		i -= 4
@@ -4348,6 +4373,12 @@ func (m *Entry) SizeVT() (n int) {
 	if m.Checksum != 0 {
 		n += 6
 	}
+	if m.Undated != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Undated))
+	}
+	if m.Thawed {
+		n += 3
+	}
 	l = len(m.FirstAgreed)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -5877,6 +5908,45 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Checksum = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
+		case 132:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Undated", wireType)
+			}
+			m.Undated = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Undated |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 133:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Thawed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Thawed = bool(v != 0)
 		case 135:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FirstAgreed", wireType)

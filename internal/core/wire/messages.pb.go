@@ -46,7 +46,10 @@ type PeerMessage struct {
 	// The latest life of each replica that the sender knows of, and its own, in the order of their ids.
 	Lives []uint64 `protobuf:"fixed64,15,rep,packed,name=lives,proto3" json:"lives,omitempty"`
 	// An encoded raftpb.Message, with entries for a suspect from a replica whose disk hangs.
-	Relayed       []byte `protobuf:"bytes,1150,opt,name=relayed,proto3" json:"relayed,omitempty"`
+	Relayed []byte `protobuf:"bytes,1150,opt,name=relayed,proto3" json:"relayed,omitempty"`
+	// The uptime of the sender's machine, and the last entry that it got while that was new. See replica/dating.go.
+	UptimeMs      int64  `protobuf:"varint,132,opt,name=uptime_ms,json=uptimeMs,proto3" json:"uptime_ms,omitempty"`
+	Timely        uint64 `protobuf:"varint,133,opt,name=timely,proto3" json:"timely,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -170,6 +173,20 @@ func (x *PeerMessage) GetRelayed() []byte {
 		return x.Relayed
 	}
 	return nil
+}
+
+func (x *PeerMessage) GetUptimeMs() int64 {
+	if x != nil {
+		return x.UptimeMs
+	}
+	return 0
+}
+
+func (x *PeerMessage) GetTimely() uint64 {
+	if x != nil {
+		return x.Timely
+	}
+	return 0
 }
 
 // Synced tells a follower how much of that term's log the sender has on its disk.
@@ -1744,7 +1761,7 @@ var File_messages_proto protoreflect.FileDescriptor
 
 const file_messages_proto_rawDesc = "" +
 	"\n" +
-	"\x0emessages.proto\x12\aunidose\x1a\tlog.proto\x1a\rversion.proto\x1a\rwitness.proto\"\xb0\x03\n" +
+	"\x0emessages.proto\x12\aunidose\x1a\tlog.proto\x1a\rversion.proto\x1a\rwitness.proto\"\xe7\x03\n" +
 	"\vPeerMessage\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12'\n" +
 	"\x0ffor_incarnation\x18\x02 \x01(\x06R\x0eforIncarnation\x12\x12\n" +
@@ -1758,7 +1775,9 @@ const file_messages_proto_rawDesc = "" +
 	"\adecided\x18\r \x01(\v2\x0f.unidose.DigestR\adecided\x12'\n" +
 	"\x06synced\x18\x0e \x01(\v2\x0f.unidose.SyncedR\x06synced\x12\x14\n" +
 	"\x05lives\x18\x0f \x03(\x06R\x05lives\x12\x19\n" +
-	"\arelayed\x18\xfe\b \x01(\fR\arelayed\"M\n" +
+	"\arelayed\x18\xfe\b \x01(\fR\arelayed\x12\x1c\n" +
+	"\tuptime_ms\x18\x84\x01 \x01(\x03R\buptimeMs\x12\x17\n" +
+	"\x06timely\x18\x85\x01 \x01(\x04R\x06timely\"M\n" +
 	"\x06Synced\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x19\n" +

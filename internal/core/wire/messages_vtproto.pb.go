@@ -88,6 +88,12 @@ func (this *PeerMessage) EqualVT(that *PeerMessage) bool {
 	if this.Forked != that.Forked {
 		return false
 	}
+	if this.UptimeMs != that.UptimeMs {
+		return false
+	}
+	if this.Timely != that.Timely {
+		return false
+	}
 	if string(this.Relayed) != string(that.Relayed) {
 		return false
 	}
@@ -768,6 +774,20 @@ func (m *PeerMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x47
 		i--
 		dAtA[i] = 0xf2
+	}
+	if m.Timely != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Timely))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.UptimeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UptimeMs))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.Forked {
 		i--
@@ -2395,6 +2415,12 @@ func (m *PeerMessage) SizeVT() (n int) {
 	if m.Forked {
 		n += 3
 	}
+	if m.UptimeMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UptimeMs))
+	}
+	if m.Timely != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Timely))
+	}
 	l = len(m.Relayed)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -3287,6 +3313,44 @@ func (m *PeerMessage) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Forked = bool(v != 0)
+		case 132:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UptimeMs", wireType)
+			}
+			m.UptimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UptimeMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 133:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Timely", wireType)
+			}
+			m.Timely = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Timely |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 1150:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Relayed", wireType)

@@ -317,7 +317,11 @@ type EngineState struct {
 	Ends      *Ends        `protobuf:"bytes,280,opt,name=ends,proto3" json:"ends,omitempty"`
 	Holds     []*HoldCalls `protobuf:"bytes,520,rep,name=holds,proto3" json:"holds,omitempty"`
 	// The labels, in order, of the instances that have too many open incidents. See engine/incident.go.
-	Distrusted    []string `protobuf:"bytes,840,rep,name=distrusted,proto3" json:"distrusted,omitempty"`
+	Distrusted []string `protobuf:"bytes,840,rep,name=distrusted,proto3" json:"distrusted,omitempty"`
+	// For each of the latest entries whose tasks are undated, oldest first: the last admission before it. See engine/dating.go.
+	UndatedAfter []uint64 `protobuf:"varint,1310,rep,packed,name=undated_after,json=undatedAfter,proto3" json:"undated_after,omitempty"`
+	// Their dates are from before a freeze, and the cell has not told the time since.
+	Thawed        bool `protobuf:"varint,1311,opt,name=thawed,proto3" json:"thawed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -707,6 +711,20 @@ func (x *EngineState) GetDistrusted() []string {
 		return x.Distrusted
 	}
 	return nil
+}
+
+func (x *EngineState) GetUndatedAfter() []uint64 {
+	if x != nil {
+		return x.UndatedAfter
+	}
+	return nil
+}
+
+func (x *EngineState) GetThawed() bool {
+	if x != nil {
+		return x.Thawed
+	}
+	return false
 }
 
 // SlotLeap numbers the slots after one from that number on. See engine/slotnumbers.go.
@@ -4045,7 +4063,7 @@ const file_state_proto_rawDesc = "" +
 	"\x04seqs\x18\x04 \x03(\x04R\x04seqs\x12\x16\n" +
 	"\x06engine\x18\x05 \x01(\fR\x06engine\x12\x14\n" +
 	"\x05build\x18\r \x01(\x06R\x05build\x12\x1b\n" +
-	"\tspan_open\x18\x0e \x01(\bR\bspanOpenJ\x04\b\x0f\x10\x10\"\x91\x10\n" +
+	"\tspan_open\x18\x0e \x01(\bR\bspanOpenJ\x04\b\x0f\x10\x10\"\xd0\x10\n" +
 	"\vEngineState\x12/\n" +
 	"\aversion\x18\x8a\x05 \x01(\v2\x14.unidose.CellVersionR\aversion\x12-\n" +
 	"\bsettings\x18\x01 \x01(\v2\x11.unidose.SettingsR\bsettings\x12\x15\n" +
@@ -4108,7 +4126,11 @@ const file_state_proto_rawDesc = "" +
 	"\x05holds\x18\x88\x04 \x03(\v2\x12.unidose.HoldCallsR\x05holds\x12\x1f\n" +
 	"\n" +
 	"distrusted\x18\xc8\x06 \x03(\tR\n" +
-	"distrustedJ\x04\b\x05\x10\x06J\x04\b\x06\x10\aJ\x06\b\x82\x01\x10\x85\x01\"8\n" +
+	"distrusted\x12$\n" +
+	"\rundated_after\x18\x9e\n" +
+	" \x03(\x04R\fundatedAfter\x12\x17\n" +
+	"\x06thawed\x18\x9f\n" +
+	" \x01(\bR\x06thawedJ\x04\b\x05\x10\x06J\x04\b\x06\x10\aJ\x06\b\x82\x01\x10\x85\x01\"8\n" +
 	"\bSlotLeap\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\"?\n" +

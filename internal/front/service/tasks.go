@@ -141,7 +141,10 @@ func (s Service) lookUp(ctx context.Context, grant access.Grant, tenant, id stri
 		encoded = lookup.Record(view)
 		return len(encoded), nil
 	}
-	err := s.read(ctx, grant, tenant, wait, always(look))
+	err := s.read(ctx, grant, tenant, wait, func(e *engine.Engine, _ uint64) bool {
+		look(e)
+		return !lookup.AwaitsDate
+	})
 	if err == nil && lookup.NeedsView {
 		err = s.fetchRecord(ctx, grant, tenant, look, finish)
 	} else if err == nil {

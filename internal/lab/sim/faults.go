@@ -50,6 +50,7 @@ var replicaFaults = []fault{
 	linksTurnSlow,
 	clocksJump,
 	counterGoesWrong,
+	machineFreezes,
 }
 
 func (r *replicaNode) restartLater(over func()) { r.w.undo(func() { r.start(); over() }) }

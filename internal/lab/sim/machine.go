@@ -1,6 +1,9 @@
 package sim
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // A machine has one counter, from which both of its clocks are read. If that jumps, or runs
 // fast or slow, they go wrong together. Only the wall clock can be set right again.
@@ -87,6 +90,24 @@ var counterGoesWrong = fault{name: "a machine's counter goes wrong", strike: fun
 	if w.chance(0.5) {
 		w.undo(r.mendClocks)
 	}
+}}
+
+// machineFreezes stops both clocks of a machine with its replica, which is the leader if that one's may go wrong.
+var machineFreezes = fault{name: "a machine is frozen", strike: func(w *world) {
+	c := w.anyCell()
+	r := c.time.unsteady[0]
+	if leader := c.leader(); !w.setup.minority && slices.Contains(c.time.unsteady[:min(2, len(c.time.unsteady))], leader) {
+		r = leader
+	}
+	r.pause()
+	frozenAt, incarnation, flushedAt := w.now, r.incarnation, r.flushedAt
+	w.undo(func() {
+		if r.paused && r.incarnation == incarnation && r.flushedAt == flushedAt {
+			r.jumpCounter(frozenAt - w.now)
+		}
+		r.resume()
+		w.later(w.spread(ms, time.Second), r.mendClocks)
+	})
 }}
 
 func (r *replicaNode) mendClocks() {

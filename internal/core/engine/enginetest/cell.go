@@ -86,6 +86,9 @@ type Cell struct {
 	Machines [5]Machine
 	// Stamps has each entry carry Now as the leader's clock.
 	Stamps bool
+	// Uncommitted and Thawed go into each entry, as its Undated and Thawed.
+	Uncommitted uint64
+	Thawed      bool
 	// Leftovers are those of the last proposal.
 	Leftovers engine.Leftovers
 
@@ -209,6 +212,7 @@ func (c *Cell) commit(entry *wire.Entry) engine.Receipt {
 	if c.Stamps {
 		entry.StampUs = c.Now.UnixMicro()
 	}
+	entry.Undated, entry.Thawed = c.Uncommitted, c.Thawed
 	restarted := c.restore()
 	receipt, otherReceipt := c.apply(c.Engine, entry), c.apply(restarted, entry)
 	saved, writes := c.Save()

@@ -1,0 +1,52 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+// The order reaches the leader as it thaws, before any heartbeat does. No other leader can be elected meanwhile.
+func TestALeaderThatWasFrozenDatesNoOrderEarly(t *testing.T) {
+	for _, c := range []struct {
+		// downFor is how long two replicas have been down when the freeze begins, and wait how long the client waits.
+		frozen, downFor, wait time.Duration
+		// cut loses the heartbeats that would have queued.
+		cut bool
+	}{
+		{10 * time.Second, time.Second, time.Second, true},
+		{10 * time.Second, time.Second, 0, false},
+		{10 * time.Second, 0, time.Second, false},
+		{3 * time.Second, 0, 0, true},
+		{1500 * ms, time.Second, time.Second, false},
+	} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			play(t, defaultSetup(), func(s scene) {
+				replicas := s.cell.leaderFirst()
+				leader, mend := replicas[0], func() {}
+				replicas[3].pause()
+				replicas[4].pause()
+				s.wait(c.downFor)
+				if leader.pause(); c.cut {
+					mend = s.cut(processesOf(replicas[1:]...), processesOf(leader))
+				}
+				s.wait(c.frozen)
+				o, sentAt := s.order(plainDrug), s.clock()
+				s.put(o, leader, c.wait, func() { s.place(o) })
+				s.wait(10 * ms)
+				leader.jumpCounter(-c.frozen)
+				leader.resume()
+				s.wait(200 * ms)
+				leader.setClock(0)
+				mend()
+				replicas[3].resume()
+				replicas[4].resume()
+				s.awaitDispensed(o)
+				startMS := s.cell.furthest().WindowStartMS("")
+				lookback := time.Duration(s.cell.furthest().NowMS()-startMS)*ms - s.setup.window
+				early := sentAt.Sub(time.UnixMilli(o.record.AdmittedMs))
+				s.expect(early <= clocksAgree && early-lookback <= mostEarly, "it is dated %v before it was sent, and the window is %v longer", early, lookback)
+			})
+		})
+	}
+}
