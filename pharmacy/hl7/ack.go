@@ -22,7 +22,7 @@ var (
 func (x *exchange) acknowledge(codes codes) []byte {
 	troubled := x.troubled()
 	if len(troubled) == 0 {
-		return er7.Acknowledge(x.header, codes.success, "")
+		return er7.Acknowledge(x.header, codes.success, x.remark())
 	}
 	code, foremost := codes.final, troubled[0].problem
 	for _, o := range troubled {
@@ -38,6 +38,14 @@ func (x *exchange) acknowledge(codes codes) []byte {
 		ack = appendError(ack, o, x.header.Field(12), mixed)
 	}
 	return ack
+}
+
+// remark goes in MSA-3 of a success, since many senders take any ERR for a failure.
+func (x *exchange) remark() string {
+	if slices.ContainsFunc(x.orders, func(o *order) bool { return o.unknown }) {
+		return "no_order"
+	}
+	return ""
 }
 
 // appendError is told whether the message has orders of several hospitals.

@@ -107,10 +107,10 @@ type Replica struct {
 }
 
 func read(core *replica.Replica, latest *config.Deployment, cell *config.Cell, systems []*config.System) *Report {
-	status, contacts, engine := core.Status(), core.Contacts(), core.Engine()
+	status, contacts, engine := core.Status().Shown(), core.Contacts(), core.Engine()
 	v := &Report{
 		Name: cell.Replicas[core.ID-1].Name, Cell: cell.Name,
-		Role: status.Role, Serving: status.Serving, Halt: status.Halt, Fence: DescribeFence(status.Fence), Crawling: status.Crawling, Stuck: status.Stuck,
+		Role: status.Role, Serving: status.Serving, Halt: status.Halt, Fence: DescribeFence(status), Crawling: status.Crawling, Stuck: status.Stuck,
 		Slow: status.Slow, BestCostUS: core.Cost().Best.Microseconds(), WorstCostUS: core.Cost().Worst.Microseconds(),
 		Trusted: status.Trusted, DiskLoss: status.DiskLoss, Term: status.Term, Applied: status.Applied,
 		Position: engine.LastPosition(), InFlight: engine.InFlight(), InDoubt: engine.InDoubt(),

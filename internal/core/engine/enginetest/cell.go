@@ -132,6 +132,15 @@ func NewIn(t testing.TB, name string, founding *wire.Placement, edits ...func(*w
 	return c
 }
 
+// RestoreAsBackup fences the cell as the command restore does.
+func (c *Cell) RestoreAsBackup() {
+	c.FenceAsRestored()
+	saved, writes := c.Save()
+	c.saved = saved
+	c.Disk.Write(writes)
+	c.Saved()
+}
+
 func (c *Cell) restore() *engine.Engine {
 	restored, err := engine.Restore(c.name, pharmacytest.Rules, c.Disk, c.saved)
 	if err != nil {
@@ -220,10 +229,15 @@ func (c *Cell) commit(entry *wire.Entry) engine.Receipt {
 	if !bytes.Equal(saved, otherSaved) || !slices.EqualFunc(writes, otherWrites, sameWrite) || !reflect.DeepEqual(receipt, otherReceipt) {
 		c.t.Fatalf("a restored engine went another way on the entry %v", entry)
 	}
+	c.Keep(saved, writes)
+	return receipt
+}
+
+// Keep is given what Save returns. A test calls it once it has changed the engine by other means than an entry.
+func (c *Cell) Keep(saved []byte, writes []engine.Write) {
 	c.saved = saved
 	c.Disk.Write(writes)
 	c.Saved()
-	return receipt
 }
 
 func sameWrite(a, b engine.Write) bool {
