@@ -107,6 +107,7 @@ func (r *Replica) FromPeer(id uint64, message *wire.PeerMessage) {
 		return
 	}
 	peer.heardAt, peer.dating.uptimeMS, peer.dating.timely = r.now, message.UptimeMs, message.Timely
+	r.hearDigests(id, message)
 	if message.Decided != nil {
 		peer.decided, peer.decidedAt = message.Decided, logPoint{message.Stretch, message.Index, message.Hash}
 	}
@@ -239,6 +240,7 @@ func (r *Replica) addressPeers() {
 			lineage := &r.view.ancestry
 			out.Stretch, out.Index, out.Hash, out.Forked = lineage.Stretch, lineage.Index, lineage.Hash(), peer.fork != nil && peer.fork.proven
 			out.UptimeMs, out.Timely = r.uptimeMS(r.now), r.dating.timely
+			r.addDigests(id, out)
 			r.effects.Peers = append(r.effects.Peers, ToPeer{id, out})
 		}
 		peer.raft, peer.out = slices.Delete(peer.raft, 0, due), nil
