@@ -5,6 +5,7 @@ import (
 	"time"
 
 	et "larchfield.example/unidose/internal/core/engine/enginetest"
+	"larchfield.example/unidose/internal/core/wire"
 )
 
 const manyEntries = 100
@@ -32,6 +33,19 @@ func TestAnUndatedOrderAsksTheFormularyAndIsNeitherJudgedNorShown(t *testing.T) 
 		c.Want("o1", state)
 		if wantDated(t, c, "o1", admitted); state == "pending" {
 			c.WantSent("cabinet", "o1")
+		}
+	}
+}
+
+func TestAnOverrideIsShownOnlyOnceItIsDated(t *testing.T) {
+	c := et.New(t)
+	c.Dispense(c.Order("o1", "ann", "aspirin"))
+	c.Place(c.Order("o2", "ann", "warfarin"), et.Clashing)
+	override := &wire.Command{Kind: &wire.Command_Override{Override: &wire.Override{Tenant: et.Hospital, Id: "o2", By: "pharmacist", Why: "checked"}}}
+	for _, uncommitted := range []uint64{manyEntries, 1} {
+		c.Uncommitted = uncommitted
+		if got, undated := c.Commit(override), uncommitted > 1; got.Undated != undated || (got.Record == nil) != undated {
+			t.Errorf("with %d entries uncommitted it got %+v", uncommitted, got)
 		}
 	}
 }

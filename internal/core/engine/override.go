@@ -50,7 +50,7 @@ func (t *Task) WaivesUpTo(reason string, found int64) bool {
 	return t.Waives(reason) && !slices.ContainsFunc(t.Overriding.GetConsents(), exceeded)
 }
 
-// override gives the override's record as it stands, even if that is in flight.
+// override gives the override's record as it stands, even if that is in flight, once it is dated.
 func (e *Engine) override(override *wire.Override) Receipt {
 	tenant, id := override.Tenant, override.Id+ondisk.OverrideSuffix
 	if refusal := e.Serves(tenant); refusal != Accepted {
@@ -70,6 +70,9 @@ func (e *Engine) override(override *wire.Override) Receipt {
 		}
 	} else if !e.repeats(earlier, first) {
 		return Receipt{Refusal: Taken}
+	}
+	if e.IsUndated(tenant, id) {
+		return Receipt{Undated: true}
 	}
 	return Receipt{Record: e.Record(tenant, id), Incidents: len(e.IncidentsOf(tenant, id))}
 }

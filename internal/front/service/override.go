@@ -24,8 +24,13 @@ func (s Service) Override(ctx context.Context, grant access.Grant, tenant, id, w
 		return nil, err
 	}
 	command := &wire.Command{Kind: &wire.Command_Override{Override: &wire.Override{Tenant: tenant, Id: id, By: grant.Name, Door: grant.Door, Why: why, Consents: consents}}}
+	isDated := func(e *engine.Engine, _ uint64) bool { return !e.IsUndated(tenant, id+ondisk.OverrideSuffix) }
 	send := func() (*record.Record, error) {
-		return s.outcome(ctx, grant, s.commandAs(ctx, grant, tenant, command, max(0, time.Until(deadline))))
+		answer := s.commandAs(ctx, grant, tenant, command, max(0, time.Until(deadline)))
+		if answer.Undated && s.read(ctx, grant, tenant, resendGrace, isDated) == nil {
+			answer = s.commandAs(ctx, grant, tenant, command, max(0, time.Until(deadline)))
+		}
+		return s.outcome(ctx, grant, answer)
 	}
 	task, err := send()
 	if err != nil || task.EndedMs != 0 || task.Parked || time.Until(deadline) <= 0 {

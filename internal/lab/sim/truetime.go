@@ -363,7 +363,7 @@ func (w *world) allowForWrongTime(evidence *workload.Evidence) {
 	}
 }
 
-// correctionsSayAll is false of a restored cell with a gap, which may span orders that its lost history decided with none.
+// correctionsSayAll is false of a restored cell with a gap, which may span tasks that its lost history decided with none.
 func (t *timeWatch) correctionsSayAll() bool {
 	hasGap := slices.ContainsFunc(slices.Collect(maps.Values(t.corrections)), (*wire.Shelter).GetUnmeasured)
 	if t.told || t.setBack || hasGap && !t.restoredAt.IsZero() {
