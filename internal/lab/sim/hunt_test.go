@@ -79,6 +79,8 @@ var scenarios = map[string]string{
 	"a thawed cell dates its orders while it can't tell the time": "TestALeaderThatWasFrozenDatesNoOrderEarly",
 	"a confirmed outage ages no dose":                             "TestAfterDaysOffACellWaitsForItsOperatorAndReleasesNothingThatWasInFlight",
 	"the wall clocks' word for a reboot ages doses":               "TestFastClocksAcrossARebootOfTheWholeCellEndNoDoseEarly",
+	"any digest confirms an answer":                               "TestAMinorityThatDecidesOtherwiseShowsAClientNothing",
+	"a build takes over on two notes":                             "TestNoBuildTakesOverWhileThreeReplicasCannotSayHowFarTheyActed",
 	"a build takes over a raise that it can't decide":             "TestACellThatCrashesAmidItsRaiseAndIsRolledBackCanStillGoForward",
 	"a raise overlooks a shim that is down":                       "TestNoCellIsRaisedWhileANodeIsDownOrRolledBack",
 	"a raise gives the tasks in flight the new rules":             "TestAnOrderInFlightAtTheRaiseEndsUnderItsOwnRules",
