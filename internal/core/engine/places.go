@@ -1,6 +1,10 @@
 package engine
 
-import "slices"
+import (
+	"slices"
+
+	"larchfield.example/unidose/internal/core/wire"
+)
 
 // Tasks that wait for an instance keep their places in the cell. Each tenant has only its share of those, but an
 // instance may have thousands of tenants, and a shim thousands of instances. So instances have shares too,
@@ -10,11 +14,12 @@ import "slices"
 func (e *Engine) countStranded() {
 	e.state.Stranded, e.state.ServedBytes = 0, 0
 	for in := range e.awakeInstances() {
-		in.Health.StrandedNeeded, in.Health.StrandedPlanned = 0, 0
+		in.Health.StrandedNeeded, in.Health.StrandedPlanned, in.Health.NeededBehindDoubts = 0, 0, 0
 		if e.strands(in) {
 			e.state.Stranded += uint64(in.Unfinished)
 		}
 	}
+	e.countBehindDoubts()
 	if e.state.Stranded == 0 {
 		return
 	}
@@ -23,6 +28,68 @@ func (e *Engine) countStranded() {
 		e.countStrandedOf(tenant)
 		e.countServed(tenant, tenant.likelyWeight())
 	}
+}
+
+// countBehindDoubts looks only at the tasks that are older than a call's time, and that are not counted as stranded.
+func (e *Engine) countBehindDoubts() {
+	if !e.anyPeerIsStuck() {
+		return
+	}
+	for task := range e.allTasks() {
+		if e.state.NowMs < task.AdmittedMs+tickMS*int64(e.state.Settings.GetCallTicks()) {
+			return
+		}
+		for i := range task.callCount() {
+			call := task.call(i)
+			if call.waitsOnDoubtElsewhere() && !e.isStranded(task.tenant(), call.instance()) {
+				call.instance().Health.NeededBehindDoubts++
+			}
+		}
+	}
+}
+
+// anyPeerIsStuck reports whether an instance that is not its system's only one has a call in doubt, or one that it has voided.
+// If none has, no task need be looked at.
+func (e *Engine) anyPeerIsStuck() bool {
+	for in := range e.awakeInstances() {
+		if in.hasPeersAndDoubts() {
+			return true
+		}
+		if in.system.serving == 1 {
+			continue
+		}
+		for attempt := range in.out.All() {
+			if e.callAt(attempt.Call).Voids > 0 {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func (in *instance) hasPeersAndDoubts() bool { return in.InDoubt > 0 && in.system.serving > 1 }
+
+func (c call) waitsOnDoubtElsewhere() bool {
+	if c.Stage != wire.Call_NEEDED {
+		return false
+	}
+	for i := range c.spec.index {
+		if other := c.task.call(i); other.instance().system.serving > 1 && other.isStuck() {
+			return true
+		}
+	}
+	return false
+}
+
+// isStuck reports whether the call is in doubt, is behind a doubt, or has had to be made again.
+func (c call) isStuck() bool {
+	if !c.unfinished() {
+		return false
+	}
+	if c.inDoubt() || c.Voids > 0 {
+		return true
+	}
+	return c.claim != 0 && c.task.engine.lanes.Unsure(c.lane()) > 0
 }
 
 // strands reports whether the instance holds up tasks of its tenants, while other tenants have another.
@@ -51,10 +118,14 @@ func (e *Engine) countStrandedOf(tenant *tenantLoad) {
 // stranded tenants are in nobody's way but each other's, since they all come at once when their outage ends.
 func (e *Engine) queueFor(tenant *tenantLoad, in *instance) (needed, planned int) {
 	h := in.Health
-	if h.StrandedNeeded+h.StrandedPlanned == 0 || e.isStranded(tenant, in) {
+	if h.StrandedNeeded+h.StrandedPlanned+h.NeededBehindDoubts == 0 || e.isStranded(tenant, in) {
 		return in.Needed, in.Planned
 	}
-	return max(0, in.Needed-int(h.StrandedNeeded)), max(0, in.Planned-int(h.StrandedPlanned))
+	apart := h.StrandedNeeded
+	if !slices.ContainsFunc(tenant.route, func(other *instance) bool { return other != in && other.hasPeersAndDoubts() }) {
+		apart += h.NeededBehindDoubts
+	}
+	return max(0, in.Needed-int(apart)), max(0, in.Planned-int(h.StrandedPlanned))
 }
 
 // hasItsShare is false for a system's only instance, which has nobody to leave room for.

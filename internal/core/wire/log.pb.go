@@ -1871,8 +1871,9 @@ type Reply struct {
 	Address uint64 `protobuf:"fixed64,570,opt,name=address,proto3" json:"address,omitempty"`
 	// It is a void, from a controller that has failed one of its question's quizzes.
 	FailedQuiz bool `protobuf:"varint,840,opt,name=failed_quiz,json=failedQuiz,proto3" json:"failed_quiz,omitempty"`
-	// It is a void that needed a quiz: its question had some, and it did not come on the socket that took the call.
-	// With a body and unasked, it is the reply to a quiz.
+	// It is a void that came on the socket that took the call, or whose author has passed one quiz or more, and all.
+	Proven bool `protobuf:"varint,105,opt,name=proven,proto3" json:"proven,omitempty"`
+	// It is the unasked reply to a quiz.
 	Quizzed       bool `protobuf:"varint,1100,opt,name=quizzed,proto3" json:"quizzed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1960,6 +1961,13 @@ func (x *Reply) GetAddress() uint64 {
 func (x *Reply) GetFailedQuiz() bool {
 	if x != nil {
 		return x.FailedQuiz
+	}
+	return false
+}
+
+func (x *Reply) GetProven() bool {
+	if x != nil {
+		return x.Proven
 	}
 	return false
 }
@@ -2305,9 +2313,7 @@ type CloseEpoch struct {
 	// As in OpenEpoch, which this shim may not live to send.
 	Restarted bool `protobuf:"varint,6,opt,name=restarted,proto3" json:"restarted,omitempty"`
 	// The last call of any cell that was performed on the epoch's connection while the epoch lasted.
-	Answered string `protobuf:"bytes,1100,opt,name=answered,proto3" json:"answered,omitempty"`
-	// The controller has failed a quiz since that connection was made, and has answered no call on it.
-	Stranger      bool   `protobuf:"varint,1101,opt,name=stranger,proto3" json:"stranger,omitempty"`
+	Answered      string `protobuf:"bytes,1100,opt,name=answered,proto3" json:"answered,omitempty"`
 	Secret        uint64 `protobuf:"fixed64,60,opt,name=secret,proto3" json:"secret,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2399,13 +2405,6 @@ func (x *CloseEpoch) GetAnswered() string {
 	return ""
 }
 
-func (x *CloseEpoch) GetStranger() bool {
-	if x != nil {
-		return x.Stranger
-	}
-	return false
-}
-
 func (x *CloseEpoch) GetSecret() uint64 {
 	if x != nil {
 		return x.Secret
@@ -2420,8 +2419,6 @@ type Forwarded struct {
 	Instance uint64                 `protobuf:"varint,9,opt,name=instance,proto3" json:"instance,omitempty"`
 	Nonce    uint64                 `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	Through  uint64                 `protobuf:"varint,3,opt,name=through,proto3" json:"through,omitempty"`
-	// The system has answered another cell's call, which was sent long after all of these.
-	PassedOver bool `protobuf:"varint,4,opt,name=passed_over,json=passedOver,proto3" json:"passed_over,omitempty"`
 	// As in OpenEpoch. They change with the demand and the number of the shim's other cells.
 	Window     uint32 `protobuf:"varint,130,opt,name=window,proto3" json:"window,omitempty"`
 	SureWindow uint32 `protobuf:"varint,131,opt,name=sure_window,json=sureWindow,proto3" json:"sure_window,omitempty"`
@@ -2429,11 +2426,8 @@ type Forwarded struct {
 	// Another cell's call, which was performed on the epoch's connection before any that this cell now awaits was sent.
 	Answered string `protobuf:"bytes,1100,opt,name=answered,proto3" json:"answered,omitempty"`
 	// The last call that was performed there, if it is another cell's. Calls that are out may be older.
-	JustAnswered string `protobuf:"bytes,1340,opt,name=just_answered,json=justAnswered,proto3" json:"just_answered,omitempty"`
-	// As in CloseEpoch.
-	Stranger bool `protobuf:"varint,1341,opt,name=stranger,proto3" json:"stranger,omitempty"`
-	// This call has had an error, such as HL7's AR, which its reply may still follow.
-	Denied        string `protobuf:"bytes,1101,opt,name=denied,proto3" json:"denied,omitempty"`
+	JustAnswered  string           `protobuf:"bytes,1340,opt,name=just_answered,json=justAnswered,proto3" json:"just_answered,omitempty"`
+	Challenge     *ChallengeAnswer `protobuf:"bytes,105,opt,name=challenge,proto3" json:"challenge,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2496,13 +2490,6 @@ func (x *Forwarded) GetThrough() uint64 {
 	return 0
 }
 
-func (x *Forwarded) GetPassedOver() bool {
-	if x != nil {
-		return x.PassedOver
-	}
-	return false
-}
-
 func (x *Forwarded) GetWindow() uint32 {
 	if x != nil {
 		return x.Window
@@ -2538,16 +2525,63 @@ func (x *Forwarded) GetJustAnswered() string {
 	return ""
 }
 
-func (x *Forwarded) GetStranger() bool {
+func (x *Forwarded) GetChallenge() *ChallengeAnswer {
 	if x != nil {
-		return x.Stranger
+		return x.Challenge
 	}
-	return false
+	return nil
 }
 
-func (x *Forwarded) GetDenied() string {
+// ChallengeAnswer is what an epoch's connection has said to its challenge. See engine/recipient.
+type ChallengeAnswer struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Call  string                 `protobuf:"bytes,1,opt,name=call,proto3" json:"call,omitempty"`
+	// The quiz that it would now pass. It is empty after a void or a bad reply.
+	Quiz          string `protobuf:"bytes,2,opt,name=quiz,proto3" json:"quiz,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChallengeAnswer) Reset() {
+	*x = ChallengeAnswer{}
+	mi := &file_log_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChallengeAnswer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChallengeAnswer) ProtoMessage() {}
+
+func (x *ChallengeAnswer) ProtoReflect() protoreflect.Message {
+	mi := &file_log_proto_msgTypes[21]
 	if x != nil {
-		return x.Denied
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChallengeAnswer.ProtoReflect.Descriptor instead.
+func (*ChallengeAnswer) Descriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *ChallengeAnswer) GetCall() string {
+	if x != nil {
+		return x.Call
+	}
+	return ""
+}
+
+func (x *ChallengeAnswer) GetQuiz() string {
+	if x != nil {
+		return x.Quiz
 	}
 	return ""
 }
@@ -2578,7 +2612,7 @@ type Unsent struct {
 
 func (x *Unsent) Reset() {
 	*x = Unsent{}
-	mi := &file_log_proto_msgTypes[21]
+	mi := &file_log_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2590,7 +2624,7 @@ func (x *Unsent) String() string {
 func (*Unsent) ProtoMessage() {}
 
 func (x *Unsent) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[21]
+	mi := &file_log_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2603,7 +2637,7 @@ func (x *Unsent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unsent.ProtoReflect.Descriptor instead.
 func (*Unsent) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{21}
+	return file_log_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Unsent) GetSystem() string {
@@ -2703,7 +2737,7 @@ type Resolve struct {
 
 func (x *Resolve) Reset() {
 	*x = Resolve{}
-	mi := &file_log_proto_msgTypes[22]
+	mi := &file_log_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2715,7 +2749,7 @@ func (x *Resolve) String() string {
 func (*Resolve) ProtoMessage() {}
 
 func (x *Resolve) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[22]
+	mi := &file_log_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2728,7 +2762,7 @@ func (x *Resolve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolve.ProtoReflect.Descriptor instead.
 func (*Resolve) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{22}
+	return file_log_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Resolve) GetReply() *Reply {
@@ -2934,7 +2968,7 @@ const file_log_proto_rawDesc = "" +
 	"\x05up_to\x18\x02 \x01(\x03R\x04upTo\"0\n" +
 	"\x06Notice\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\tR\x02id\"\xf0\x01\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\"\x88\x02\n" +
 	"\x05Reply\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\tR\x04call\x12\x12\n" +
 	"\x04body\x18\x02 \x01(\fR\x04body\x12\x18\n" +
@@ -2945,7 +2979,8 @@ const file_log_proto_rawDesc = "" +
 	"\binstance\x18\t \x01(\x04R\binstance\x12\x19\n" +
 	"\aaddress\x18\xba\x04 \x01(\x06R\aaddress\x12 \n" +
 	"\vfailed_quiz\x18\xc8\x06 \x01(\bR\n" +
-	"failedQuiz\x12\x19\n" +
+	"failedQuiz\x12\x16\n" +
+	"\x06proven\x18i \x01(\bR\x06proven\x12\x19\n" +
 	"\aquizzed\x18\xcc\b \x01(\bR\aquizzed\"\xb2\x01\n" +
 	"\bBadReply\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\tR\x04call\x12\x1c\n" +
@@ -2976,7 +3011,7 @@ const file_log_proto_rawDesc = "" +
 	"\alookups\x18\x02 \x03(\tR\alookups\x12\x1e\n" +
 	"\vkey_kept_ms\x18\x03 \x01(\x03R\tkeyKeptMs\x12\x18\n" +
 	"\awording\x18\x04 \x01(\x06R\awording\x12\x14\n" +
-	"\x05store\x18\x05 \x01(\bR\x05store\"\xab\x02\n" +
+	"\x05store\x18\x05 \x01(\bR\x05store\"\x96\x02\n" +
 	"\n" +
 	"CloseEpoch\x12\x16\n" +
 	"\x06system\x18\x01 \x01(\tR\x06system\x12\x1a\n" +
@@ -2986,28 +3021,28 @@ const file_log_proto_rawDesc = "" +
 	"\tforwarded\x18\x04 \x01(\x04H\x00R\tforwarded\x88\x01\x01\x12\x1a\n" +
 	"\bdraining\x18\x05 \x01(\bR\bdraining\x12\x1c\n" +
 	"\trestarted\x18\x06 \x01(\bR\trestarted\x12\x1b\n" +
-	"\banswered\x18\xcc\b \x01(\tR\banswered\x12\x1b\n" +
-	"\bstranger\x18\xcd\b \x01(\bR\bstranger\x12\x16\n" +
+	"\banswered\x18\xcc\b \x01(\tR\banswered\x12\x16\n" +
 	"\x06secret\x18< \x01(\x06R\x06secretB\f\n" +
 	"\n" +
-	"_forwarded\"\xdc\x02\n" +
+	"_forwardedJ\x06\b\xcd\b\x10\xce\b\"\xd3\x02\n" +
 	"\tForwarded\x12\x16\n" +
 	"\x06system\x18\x01 \x01(\tR\x06system\x12\x1a\n" +
 	"\binstance\x18\t \x01(\x04R\binstance\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x18\n" +
-	"\athrough\x18\x03 \x01(\x04R\athrough\x12\x1f\n" +
-	"\vpassed_over\x18\x04 \x01(\bR\n" +
-	"passedOver\x12\x17\n" +
+	"\athrough\x18\x03 \x01(\x04R\athrough\x12\x17\n" +
 	"\x06window\x18\x82\x01 \x01(\rR\x06window\x12 \n" +
 	"\vsure_window\x18\x83\x01 \x01(\rR\n" +
 	"sureWindow\x12\x16\n" +
 	"\x06secret\x18< \x01(\x06R\x06secret\x12\x1b\n" +
 	"\banswered\x18\xcc\b \x01(\tR\banswered\x12$\n" +
 	"\rjust_answered\x18\xbc\n" +
-	" \x01(\tR\fjustAnswered\x12\x1b\n" +
-	"\bstranger\x18\xbd\n" +
-	" \x01(\bR\bstranger\x12\x17\n" +
-	"\x06denied\x18\xcd\b \x01(\tR\x06denied\"\xa5\x02\n" +
+	" \x01(\tR\fjustAnswered\x126\n" +
+	"\tchallenge\x18i \x01(\v2\x18.unidose.ChallengeAnswerR\tchallengeJ\x04\b\x04\x10\x05J\x06\b\xcd\b\x10\xce\bJ\x06\b\xbd\n" +
+	"\x10\xbe\n" +
+	"\"9\n" +
+	"\x0fChallengeAnswer\x12\x12\n" +
+	"\x04call\x18\x01 \x01(\tR\x04call\x12\x12\n" +
+	"\x04quiz\x18\x02 \x01(\tR\x04quiz\"\xa5\x02\n" +
 	"\x06Unsent\x12\x16\n" +
 	"\x06system\x18\x01 \x01(\tR\x06system\x12\x1a\n" +
 	"\binstance\x18\t \x01(\x04R\binstance\x12\x14\n" +
@@ -3042,56 +3077,57 @@ func file_log_proto_rawDescGZIP() []byte {
 }
 
 var file_log_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_log_proto_goTypes = []any{
-	(Section_Kind)(0),    // 0: unidose.Section.Kind
-	(*Entry)(nil),        // 1: unidose.Entry
-	(*FirstWindow)(nil),  // 2: unidose.FirstWindow
-	(*Comparison)(nil),   // 3: unidose.Comparison
-	(*Digest)(nil),       // 4: unidose.Digest
-	(*Settings)(nil),     // 5: unidose.Settings
-	(*Proposal)(nil),     // 6: unidose.Proposal
-	(*Section)(nil),      // 7: unidose.Section
-	(*Command)(nil),      // 8: unidose.Command
-	(*Act)(nil),          // 9: unidose.Act
-	(*HoldCalls)(nil),    // 10: unidose.HoldCalls
-	(*Admit)(nil),        // 11: unidose.Admit
-	(*Cancel)(nil),       // 12: unidose.Cancel
-	(*Override)(nil),     // 13: unidose.Override
-	(*Consent)(nil),      // 14: unidose.Consent
-	(*Notice)(nil),       // 15: unidose.Notice
-	(*Reply)(nil),        // 16: unidose.Reply
-	(*BadReply)(nil),     // 17: unidose.BadReply
-	(*OpenEpoch)(nil),    // 18: unidose.OpenEpoch
-	(*Abilities)(nil),    // 19: unidose.Abilities
-	(*CloseEpoch)(nil),   // 20: unidose.CloseEpoch
-	(*Forwarded)(nil),    // 21: unidose.Forwarded
-	(*Unsent)(nil),       // 22: unidose.Unsent
-	(*Resolve)(nil),      // 23: unidose.Resolve
-	(*Placement)(nil),    // 24: unidose.Placement
-	(*Instances)(nil),    // 25: unidose.Instances
-	(*CellVersion)(nil),  // 26: unidose.CellVersion
-	(*ClockReading)(nil), // 27: unidose.ClockReading
-	(*MoveStep)(nil),     // 28: unidose.MoveStep
-	(*Events)(nil),       // 29: unidose.Events
-	(*Testimony)(nil),    // 30: unidose.Testimony
-	(*ReplayStep)(nil),   // 31: unidose.ReplayStep
-	(*Evidence)(nil),     // 32: unidose.Evidence
-	(*Closure)(nil),      // 33: unidose.Closure
-	(*ConfirmTime)(nil),  // 34: unidose.ConfirmTime
-	(*Fence)(nil),        // 35: unidose.Fence
-	(*Revocations)(nil),  // 36: unidose.Revocations
-	(*Tokens)(nil),       // 37: unidose.Tokens
-	(*Raise)(nil),        // 38: unidose.Raise
+	(Section_Kind)(0),       // 0: unidose.Section.Kind
+	(*Entry)(nil),           // 1: unidose.Entry
+	(*FirstWindow)(nil),     // 2: unidose.FirstWindow
+	(*Comparison)(nil),      // 3: unidose.Comparison
+	(*Digest)(nil),          // 4: unidose.Digest
+	(*Settings)(nil),        // 5: unidose.Settings
+	(*Proposal)(nil),        // 6: unidose.Proposal
+	(*Section)(nil),         // 7: unidose.Section
+	(*Command)(nil),         // 8: unidose.Command
+	(*Act)(nil),             // 9: unidose.Act
+	(*HoldCalls)(nil),       // 10: unidose.HoldCalls
+	(*Admit)(nil),           // 11: unidose.Admit
+	(*Cancel)(nil),          // 12: unidose.Cancel
+	(*Override)(nil),        // 13: unidose.Override
+	(*Consent)(nil),         // 14: unidose.Consent
+	(*Notice)(nil),          // 15: unidose.Notice
+	(*Reply)(nil),           // 16: unidose.Reply
+	(*BadReply)(nil),        // 17: unidose.BadReply
+	(*OpenEpoch)(nil),       // 18: unidose.OpenEpoch
+	(*Abilities)(nil),       // 19: unidose.Abilities
+	(*CloseEpoch)(nil),      // 20: unidose.CloseEpoch
+	(*Forwarded)(nil),       // 21: unidose.Forwarded
+	(*ChallengeAnswer)(nil), // 22: unidose.ChallengeAnswer
+	(*Unsent)(nil),          // 23: unidose.Unsent
+	(*Resolve)(nil),         // 24: unidose.Resolve
+	(*Placement)(nil),       // 25: unidose.Placement
+	(*Instances)(nil),       // 26: unidose.Instances
+	(*CellVersion)(nil),     // 27: unidose.CellVersion
+	(*ClockReading)(nil),    // 28: unidose.ClockReading
+	(*MoveStep)(nil),        // 29: unidose.MoveStep
+	(*Events)(nil),          // 30: unidose.Events
+	(*Testimony)(nil),       // 31: unidose.Testimony
+	(*ReplayStep)(nil),      // 32: unidose.ReplayStep
+	(*Evidence)(nil),        // 33: unidose.Evidence
+	(*Closure)(nil),         // 34: unidose.Closure
+	(*ConfirmTime)(nil),     // 35: unidose.ConfirmTime
+	(*Fence)(nil),           // 36: unidose.Fence
+	(*Revocations)(nil),     // 37: unidose.Revocations
+	(*Tokens)(nil),          // 38: unidose.Tokens
+	(*Raise)(nil),           // 39: unidose.Raise
 }
 var file_log_proto_depIdxs = []int32{
 	5,  // 0: unidose.Entry.settings:type_name -> unidose.Settings
-	24, // 1: unidose.Entry.placement:type_name -> unidose.Placement
+	25, // 1: unidose.Entry.placement:type_name -> unidose.Placement
 	2,  // 2: unidose.Entry.first_windows:type_name -> unidose.FirstWindow
-	25, // 3: unidose.Entry.instances:type_name -> unidose.Instances
-	26, // 4: unidose.Entry.first_version:type_name -> unidose.CellVersion
-	26, // 5: unidose.Entry.common_version:type_name -> unidose.CellVersion
-	27, // 6: unidose.Entry.clocks:type_name -> unidose.ClockReading
+	26, // 3: unidose.Entry.instances:type_name -> unidose.Instances
+	27, // 4: unidose.Entry.first_version:type_name -> unidose.CellVersion
+	27, // 5: unidose.Entry.common_version:type_name -> unidose.CellVersion
+	28, // 6: unidose.Entry.clocks:type_name -> unidose.ClockReading
 	6,  // 7: unidose.Entry.proposals:type_name -> unidose.Proposal
 	4,  // 8: unidose.Entry.decided:type_name -> unidose.Digest
 	3,  // 9: unidose.Entry.comparison:type_name -> unidose.Comparison
@@ -3103,36 +3139,37 @@ var file_log_proto_depIdxs = []int32{
 	18, // 15: unidose.Command.open_epoch:type_name -> unidose.OpenEpoch
 	20, // 16: unidose.Command.close_epoch:type_name -> unidose.CloseEpoch
 	21, // 17: unidose.Command.forwarded:type_name -> unidose.Forwarded
-	22, // 18: unidose.Command.unsent:type_name -> unidose.Unsent
-	23, // 19: unidose.Command.resolve:type_name -> unidose.Resolve
+	23, // 18: unidose.Command.unsent:type_name -> unidose.Unsent
+	24, // 19: unidose.Command.resolve:type_name -> unidose.Resolve
 	9,  // 20: unidose.Command.act:type_name -> unidose.Act
-	28, // 21: unidose.Command.move:type_name -> unidose.MoveStep
-	29, // 22: unidose.Command.events:type_name -> unidose.Events
-	30, // 23: unidose.Command.testimony:type_name -> unidose.Testimony
-	31, // 24: unidose.Command.replay:type_name -> unidose.ReplayStep
-	32, // 25: unidose.Command.evidence:type_name -> unidose.Evidence
-	33, // 26: unidose.Command.closure:type_name -> unidose.Closure
+	29, // 21: unidose.Command.move:type_name -> unidose.MoveStep
+	30, // 22: unidose.Command.events:type_name -> unidose.Events
+	31, // 23: unidose.Command.testimony:type_name -> unidose.Testimony
+	32, // 24: unidose.Command.replay:type_name -> unidose.ReplayStep
+	33, // 25: unidose.Command.evidence:type_name -> unidose.Evidence
+	34, // 26: unidose.Command.closure:type_name -> unidose.Closure
 	12, // 27: unidose.Command.cancel:type_name -> unidose.Cancel
 	13, // 28: unidose.Command.override:type_name -> unidose.Override
 	15, // 29: unidose.Command.notice:type_name -> unidose.Notice
 	5,  // 30: unidose.Act.change_settings:type_name -> unidose.Settings
-	25, // 31: unidose.Act.assign:type_name -> unidose.Instances
-	34, // 32: unidose.Act.confirm_time:type_name -> unidose.ConfirmTime
-	35, // 33: unidose.Act.unfence:type_name -> unidose.Fence
-	36, // 34: unidose.Act.revoke_keys:type_name -> unidose.Revocations
-	37, // 35: unidose.Act.merge_tokens:type_name -> unidose.Tokens
+	26, // 31: unidose.Act.assign:type_name -> unidose.Instances
+	35, // 32: unidose.Act.confirm_time:type_name -> unidose.ConfirmTime
+	36, // 33: unidose.Act.unfence:type_name -> unidose.Fence
+	37, // 34: unidose.Act.revoke_keys:type_name -> unidose.Revocations
+	38, // 35: unidose.Act.merge_tokens:type_name -> unidose.Tokens
 	10, // 36: unidose.Act.hold_calls:type_name -> unidose.HoldCalls
-	38, // 37: unidose.Act.raise:type_name -> unidose.Raise
-	28, // 38: unidose.Act.move:type_name -> unidose.MoveStep
-	31, // 39: unidose.Act.replay:type_name -> unidose.ReplayStep
+	39, // 37: unidose.Act.raise:type_name -> unidose.Raise
+	29, // 38: unidose.Act.move:type_name -> unidose.MoveStep
+	32, // 39: unidose.Act.replay:type_name -> unidose.ReplayStep
 	14, // 40: unidose.Override.consents:type_name -> unidose.Consent
 	19, // 41: unidose.OpenEpoch.abilities:type_name -> unidose.Abilities
-	16, // 42: unidose.Resolve.reply:type_name -> unidose.Reply
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	22, // 42: unidose.Forwarded.challenge:type_name -> unidose.ChallengeAnswer
+	16, // 43: unidose.Resolve.reply:type_name -> unidose.Reply
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -3192,7 +3229,7 @@ func file_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_log_proto_rawDesc), len(file_log_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

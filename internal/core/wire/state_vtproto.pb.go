@@ -593,32 +593,6 @@ func (this *Whereabouts) EqualVT(that *Whereabouts) bool {
 	if this.AnsweredTick != that.AnsweredTick {
 		return false
 	}
-	if len(this.Former) != len(that.Former) {
-		return false
-	}
-	for i, vx := range this.Former {
-		vy := that.Former[i]
-		if p, q := vx, vy; p != q {
-			if p == nil {
-				p = &FormerAddress{}
-			}
-			if q == nil {
-				q = &FormerAddress{}
-			}
-			if !p.EqualVT(q) {
-				return false
-			}
-		}
-	}
-	if len(this.Quizzed) != len(that.Quizzed) {
-		return false
-	}
-	for i, vx := range this.Quizzed {
-		vy := that.Quizzed[i]
-		if vx != vy {
-			return false
-		}
-	}
 	if len(this.Earlier) != len(that.Earlier) {
 		return false
 	}
@@ -636,7 +610,19 @@ func (this *Whereabouts) EqualVT(that *Whereabouts) bool {
 			}
 		}
 	}
-	if this.Stranger != that.Stranger {
+	if this.AnsweredHere != that.AnsweredHere {
+		return false
+	}
+	if this.Store != that.Store {
+		return false
+	}
+	if this.NamedHere != that.NamedHere {
+		return false
+	}
+	if this.Challenge != that.Challenge {
+		return false
+	}
+	if this.ChallengeTick != that.ChallengeTick {
 		return false
 	}
 	if this.Displaced != that.Displaced {
@@ -681,37 +667,7 @@ func (this *Recipient) EqualVT(that *Recipient) bool {
 	if this.UnprovenVoid != that.UnprovenVoid {
 		return false
 	}
-	if this.KnownLate != that.KnownLate {
-		return false
-	}
-	if this.MayBeStranger != that.MayBeStranger {
-		return false
-	}
-	return string(this.unknownFields) == string(that.unknownFields)
-}
-
-func (this *FormerAddress) EqualVT(that *FormerAddress) bool {
-	if this == that {
-		return true
-	} else if this == nil || that == nil {
-		return false
-	}
 	if this.Address != that.Address {
-		return false
-	}
-	if this.LastEpoch != that.LastEpoch {
-		return false
-	}
-	if this.Quiz != that.Quiz {
-		return false
-	}
-	if this.AskedEpoch != that.AskedEpoch {
-		return false
-	}
-	if this.AskedTick != that.AskedTick {
-		return false
-	}
-	if this.FailedEpoch != that.FailedEpoch {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -735,9 +691,6 @@ func (this *SystemHealth) EqualVT(that *SystemHealth) bool {
 	if this.Probation != that.Probation {
 		return false
 	}
-	if this.Probe != that.Probe {
-		return false
-	}
 	if this.LostTick != that.LostTick {
 		return false
 	}
@@ -759,13 +712,7 @@ func (this *SystemHealth) EqualVT(that *SystemHealth) bool {
 	if this.UsualTicks != that.UsualTicks {
 		return false
 	}
-	if this.TurnTick != that.TurnTick {
-		return false
-	}
-	if this.TurnsGivenUp != that.TurnsGivenUp {
-		return false
-	}
-	if this.ProbeLost != that.ProbeLost {
+	if this.StakeTick != that.StakeTick {
 		return false
 	}
 	if this.ProbeNeedsMs != that.ProbeNeedsMs {
@@ -786,6 +733,26 @@ func (this *SystemHealth) EqualVT(that *SystemHealth) bool {
 	if this.DrainCredit != that.DrainCredit {
 		return false
 	}
+	if len(this.Debts) != len(that.Debts) {
+		return false
+	}
+	for i, vx := range this.Debts {
+		vy := that.Debts[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Debt{}
+			}
+			if q == nil {
+				q = &Debt{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if this.NeededBehindDoubts != that.NeededBehindDoubts {
+		return false
+	}
 	if this.TurnUs != that.TurnUs {
 		return false
 	}
@@ -802,9 +769,6 @@ func (this *SystemHealth) EqualVT(that *SystemHealth) bool {
 		return false
 	}
 	if this.RestUntilTick != that.RestUntilTick {
-		return false
-	}
-	if this.Stalled != that.Stalled {
 		return false
 	}
 	if len(this.Refused) != len(that.Refused) {
@@ -824,16 +788,10 @@ func (this *SystemHealth) EqualVT(that *SystemHealth) bool {
 			}
 		}
 	}
-	if this.ProbeYields != that.ProbeYields {
-		return false
-	}
 	if this.StrandedNeeded != that.StrandedNeeded {
 		return false
 	}
 	if this.StrandedPlanned != that.StrandedPlanned {
-		return false
-	}
-	if this.ProbeYieldsTo != that.ProbeYieldsTo {
 		return false
 	}
 	if this.RefusedWaitTick != that.RefusedWaitTick {
@@ -854,13 +812,25 @@ func (this *RefusedTenant) EqualVT(that *RefusedTenant) bool {
 	if this.Tenant != that.Tenant {
 		return false
 	}
-	if this.Tick != that.Tick {
-		return false
-	}
 	if this.RestUntilTick != that.RestUntilTick {
 		return false
 	}
-	if this.Served != that.Served {
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *Debt) EqualVT(that *Debt) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Tenant != that.Tenant {
+		return false
+	}
+	if this.Task != that.Task {
+		return false
+	}
+	if this.Tick != that.Tick {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2871,15 +2841,54 @@ func (m *Whereabouts) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe2
 	}
-	if m.Stranger {
+	if m.ChallengeTick != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ChallengeTick))
 		i--
-		if m.Stranger {
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xe8
+	}
+	if len(m.Challenge) > 0 {
+		i -= len(m.Challenge)
+		copy(dAtA[i:], m.Challenge)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Challenge)))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xe2
+	}
+	if m.NamedHere {
+		i--
+		if m.NamedHere {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
 		}
 		i--
-		dAtA[i] = 0x38
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xd8
+	}
+	if len(m.Store) > 0 {
+		i -= len(m.Store)
+		copy(dAtA[i:], m.Store)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Store)))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xd2
+	}
+	if m.AnsweredHere {
+		i--
+		if m.AnsweredHere {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xc8
 	}
 	if len(m.Earlier) > 0 {
 		for iNdEx := len(m.Earlier) - 1; iNdEx >= 0; iNdEx-- {
@@ -2891,27 +2900,6 @@ func (m *Whereabouts) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 			i--
 			dAtA[i] = 0x32
-		}
-	}
-	if len(m.Quizzed) > 0 {
-		for iNdEx := len(m.Quizzed) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.Quizzed[iNdEx])
-			copy(dAtA[i:], m.Quizzed[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Quizzed[iNdEx])))
-			i--
-			dAtA[i] = 0x2a
-		}
-	}
-	if len(m.Former) > 0 {
-		for iNdEx := len(m.Former) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Former[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			i--
-			dAtA[i] = 0x22
 		}
 	}
 	if m.AnsweredTick != 0 {
@@ -3010,25 +2998,13 @@ func (m *Recipient) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.MayBeStranger {
+	if m.Address != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Address))
 		i--
-		if m.MayBeStranger {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
+		dAtA[i] = 0x6
 		i--
-		dAtA[i] = 0x28
-	}
-	if m.KnownLate {
-		i--
-		if m.KnownLate {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x20
+		dAtA[i] = 0xc9
 	}
 	if m.UnprovenVoid {
 		i--
@@ -3058,72 +3034,6 @@ func (m *Recipient) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xa
 		}
-	}
-	return len(dAtA) - i, nil
-}
-
-func (m *FormerAddress) MarshalVT() (dAtA []byte, err error) {
-	if m == nil {
-		return nil, nil
-	}
-	size := m.SizeVT()
-	dAtA = make([]byte, size)
-	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
-	if err != nil {
-		return nil, err
-	}
-	return dAtA[:n], nil
-}
-
-func (m *FormerAddress) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *FormerAddress) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	if m == nil {
-		return 0, nil
-	}
-	i := len(dAtA)
-	_ = i
-	var l int
-	_ = l
-	if m.unknownFields != nil {
-		i -= len(m.unknownFields)
-		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.FailedEpoch != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FailedEpoch))
-		i--
-		dAtA[i] = 0x30
-	}
-	if m.AskedTick != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AskedTick))
-		i--
-		dAtA[i] = 0x28
-	}
-	if m.AskedEpoch != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AskedEpoch))
-		i--
-		dAtA[i] = 0x20
-	}
-	if len(m.Quiz) > 0 {
-		i -= len(m.Quiz)
-		copy(dAtA[i:], m.Quiz)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Quiz)))
-		i--
-		dAtA[i] = 0x1a
-	}
-	if m.LastEpoch != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastEpoch))
-		i--
-		dAtA[i] = 0x10
-	}
-	if m.Address != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Address))
-		i--
-		dAtA[i] = 0x9
 	}
 	return len(dAtA) - i, nil
 }
@@ -3172,15 +3082,6 @@ func (m *SystemHealth) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe8
 	}
-	if len(m.ProbeYieldsTo) > 0 {
-		i -= len(m.ProbeYieldsTo)
-		copy(dAtA[i:], m.ProbeYieldsTo)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ProbeYieldsTo)))
-		i--
-		dAtA[i] = 0x44
-		i--
-		dAtA[i] = 0xe2
-	}
 	if m.StrandedPlanned != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StrandedPlanned))
 		i--
@@ -3195,18 +3096,6 @@ func (m *SystemHealth) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd8
 	}
-	if m.ProbeYields {
-		i--
-		if m.ProbeYields {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x34
-		i--
-		dAtA[i] = 0xd0
-	}
 	if len(m.Refused) > 0 {
 		for iNdEx := len(m.Refused) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Refused[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -3220,18 +3109,6 @@ func (m *SystemHealth) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xca
 		}
-	}
-	if m.Stalled {
-		i--
-		if m.Stalled {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x34
-		i--
-		dAtA[i] = 0xc0
 	}
 	if m.RestUntilTick != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RestUntilTick))
@@ -3280,6 +3157,27 @@ func (m *SystemHealth) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x90
 	}
+	if m.NeededBehindDoubts != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NeededBehindDoubts))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa8
+	}
+	if len(m.Debts) > 0 {
+		for iNdEx := len(m.Debts) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Debts[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x6
+			i--
+			dAtA[i] = 0xa2
+		}
+	}
 	if m.DrainCredit != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DrainCredit))
 		i--
@@ -3322,23 +3220,8 @@ func (m *SystemHealth) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x80
 	}
-	if m.ProbeLost {
-		i--
-		if m.ProbeLost {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x78
-	}
-	if m.TurnsGivenUp != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TurnsGivenUp))
-		i--
-		dAtA[i] = 0x70
-	}
-	if m.TurnTick != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TurnTick))
+	if m.StakeTick != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StakeTick))
 		i--
 		dAtA[i] = 0x68
 	}
@@ -3376,11 +3259,6 @@ func (m *SystemHealth) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LostTick))
 		i--
 		dAtA[i] = 0x30
-	}
-	if m.Probe != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Probe))
-		i--
-		dAtA[i] = 0x28
 	}
 	if m.Probation {
 		i--
@@ -3440,23 +3318,58 @@ func (m *RefusedTenant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Served {
-		i--
-		if m.Served {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x20
-	}
 	if m.RestUntilTick != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RestUntilTick))
 		i--
 		dAtA[i] = 0x18
 	}
+	if len(m.Tenant) > 0 {
+		i -= len(m.Tenant)
+		copy(dAtA[i:], m.Tenant)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Tenant)))
+		i--
+		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *Debt) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *Debt) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Debt) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
 	if m.Tick != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Tick))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.Task != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Task))
 		i--
 		dAtA[i] = 0x10
 	}
@@ -5790,26 +5703,28 @@ func (m *Whereabouts) SizeVT() (n int) {
 	if m.AnsweredTick != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AnsweredTick))
 	}
-	if len(m.Former) > 0 {
-		for _, e := range m.Former {
-			l = e.SizeVT()
-			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
-	if len(m.Quizzed) > 0 {
-		for _, s := range m.Quizzed {
-			l = len(s)
-			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
 	if len(m.Earlier) > 0 {
 		for _, e := range m.Earlier {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.Stranger {
-		n += 2
+	if m.AnsweredHere {
+		n += 3
+	}
+	l = len(m.Store)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.NamedHere {
+		n += 3
+	}
+	l = len(m.Challenge)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ChallengeTick != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ChallengeTick))
 	}
 	l = len(m.Displaced)
 	if l > 0 {
@@ -5854,40 +5769,8 @@ func (m *Recipient) SizeVT() (n int) {
 	if m.UnprovenVoid {
 		n += 2
 	}
-	if m.KnownLate {
-		n += 2
-	}
-	if m.MayBeStranger {
-		n += 2
-	}
-	n += len(m.unknownFields)
-	return n
-}
-
-func (m *FormerAddress) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
 	if m.Address != 0 {
-		n += 9
-	}
-	if m.LastEpoch != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastEpoch))
-	}
-	l = len(m.Quiz)
-	if l > 0 {
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.AskedEpoch != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.AskedEpoch))
-	}
-	if m.AskedTick != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.AskedTick))
-	}
-	if m.FailedEpoch != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.FailedEpoch))
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5911,9 +5794,6 @@ func (m *SystemHealth) SizeVT() (n int) {
 	if m.Probation {
 		n += 2
 	}
-	if m.Probe != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Probe))
-	}
 	if m.LostTick != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LostTick))
 	}
@@ -5935,14 +5815,8 @@ func (m *SystemHealth) SizeVT() (n int) {
 	if m.UsualTicks != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UsualTicks))
 	}
-	if m.TurnTick != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.TurnTick))
-	}
-	if m.TurnsGivenUp != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.TurnsGivenUp))
-	}
-	if m.ProbeLost {
-		n += 2
+	if m.StakeTick != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StakeTick))
 	}
 	if m.ProbeNeedsMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ProbeNeedsMs))
@@ -5962,6 +5836,15 @@ func (m *SystemHealth) SizeVT() (n int) {
 	if m.DrainCredit != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DrainCredit))
 	}
+	if len(m.Debts) > 0 {
+		for _, e := range m.Debts {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.NeededBehindDoubts != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.NeededBehindDoubts))
+	}
 	if m.TurnUs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.TurnUs))
 	}
@@ -5980,27 +5863,17 @@ func (m *SystemHealth) SizeVT() (n int) {
 	if m.RestUntilTick != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RestUntilTick))
 	}
-	if m.Stalled {
-		n += 3
-	}
 	if len(m.Refused) > 0 {
 		for _, e := range m.Refused {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.ProbeYields {
-		n += 3
-	}
 	if m.StrandedNeeded != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.StrandedNeeded))
 	}
 	if m.StrandedPlanned != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.StrandedPlanned))
-	}
-	l = len(m.ProbeYieldsTo)
-	if l > 0 {
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.RefusedWaitTick != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RefusedWaitTick))
@@ -6022,14 +5895,28 @@ func (m *RefusedTenant) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Tick != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Tick))
-	}
 	if m.RestUntilTick != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RestUntilTick))
 	}
-	if m.Served {
-		n += 2
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *Debt) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	l = len(m.Tenant)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Task != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Task))
+	}
+	if m.Tick != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Tick))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10036,72 +9923,6 @@ func (m *Whereabouts) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 4:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Former", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Former = append(m.Former, &FormerAddress{})
-			if err := m.Former[len(m.Former)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 5:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Quizzed", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Quizzed = append(m.Quizzed, string(dAtA[iNdEx:postIndex]))
-			iNdEx = postIndex
 		case 6:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Earlier", wireType)
@@ -10136,9 +9957,9 @@ func (m *Whereabouts) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 7:
+		case 105:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Stranger", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field AnsweredHere", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -10155,7 +9976,110 @@ func (m *Whereabouts) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.Stranger = bool(v != 0)
+			m.AnsweredHere = bool(v != 0)
+		case 106:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Store", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Store = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 107:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NamedHere", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NamedHere = bool(v != 0)
+		case 108:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Challenge", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Challenge = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 109:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChallengeTick", wireType)
+			}
+			m.ChallengeTick = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ChallengeTick |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 1340:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Displaced", wireType)
@@ -10413,98 +10337,7 @@ func (m *Recipient) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.UnprovenVoid = bool(v != 0)
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field KnownLate", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.KnownLate = bool(v != 0)
-		case 5:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MayBeStranger", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.MayBeStranger = bool(v != 0)
-		default:
-			iNdEx = preIndex
-			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
-			if err != nil {
-				return err
-			}
-			if (skippy < 0) || (iNdEx+skippy) < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if (iNdEx + skippy) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
-			iNdEx += skippy
-		}
-	}
-
-	if iNdEx > l {
-		return io.ErrUnexpectedEOF
-	}
-	return nil
-}
-func (m *FormerAddress) UnmarshalVT(dAtA []byte) error {
-	l := len(dAtA)
-	iNdEx := 0
-	for iNdEx < l {
-		preIndex := iNdEx
-		var wire uint64
-		for shift := uint(0); ; shift += 7 {
-			if shift >= 64 {
-				return protohelpers.ErrIntOverflow
-			}
-			if iNdEx >= l {
-				return io.ErrUnexpectedEOF
-			}
-			b := dAtA[iNdEx]
-			iNdEx++
-			wire |= uint64(b&0x7F) << shift
-			if b < 0x80 {
-				break
-			}
-		}
-		fieldNum := int32(wire >> 3)
-		wireType := int(wire & 0x7)
-		if wireType == 4 {
-			return fmt.Errorf("proto: FormerAddress: wiretype end group for non-group")
-		}
-		if fieldNum <= 0 {
-			return fmt.Errorf("proto: FormerAddress: illegal tag %d (wire type %d)", fieldNum, wire)
-		}
-		switch fieldNum {
-		case 1:
+		case 105:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Address", wireType)
 			}
@@ -10514,114 +10347,6 @@ func (m *FormerAddress) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Address = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
-		case 2:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LastEpoch", wireType)
-			}
-			m.LastEpoch = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.LastEpoch |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 3:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Quiz", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Quiz = string(dAtA[iNdEx:postIndex])
-			iNdEx = postIndex
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AskedEpoch", wireType)
-			}
-			m.AskedEpoch = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.AskedEpoch |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 5:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AskedTick", wireType)
-			}
-			m.AskedTick = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.AskedTick |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 6:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FailedEpoch", wireType)
-			}
-			m.FailedEpoch = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.FailedEpoch |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10750,25 +10475,6 @@ func (m *SystemHealth) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Probation = bool(v != 0)
-		case 5:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Probe", wireType)
-			}
-			m.Probe = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Probe |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 6:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LostTick", wireType)
@@ -10904,9 +10610,9 @@ func (m *SystemHealth) UnmarshalVT(dAtA []byte) error {
 			}
 		case 13:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field TurnTick", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field StakeTick", wireType)
 			}
-			m.TurnTick = 0
+			m.StakeTick = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -10916,50 +10622,11 @@ func (m *SystemHealth) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.TurnTick |= uint64(b&0x7F) << shift
+				m.StakeTick |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-		case 14:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field TurnsGivenUp", wireType)
-			}
-			m.TurnsGivenUp = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.TurnsGivenUp |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 15:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ProbeLost", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.ProbeLost = bool(v != 0)
 		case 16:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ProbeNeedsMs", wireType)
@@ -11070,6 +10737,59 @@ func (m *SystemHealth) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DrainCredit |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 100:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Debts", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Debts = append(m.Debts, &Debt{})
+			if err := m.Debts[len(m.Debts)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 101:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeededBehindDoubts", wireType)
+			}
+			m.NeededBehindDoubts = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NeededBehindDoubts |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -11189,26 +10909,6 @@ func (m *SystemHealth) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 840:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Stalled", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Stalled = bool(v != 0)
 		case 841:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Refused", wireType)
@@ -11243,26 +10943,6 @@ func (m *SystemHealth) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 842:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ProbeYields", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.ProbeYields = bool(v != 0)
 		case 843:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field StrandedNeeded", wireType)
@@ -11301,38 +10981,6 @@ func (m *SystemHealth) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 1100:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ProbeYieldsTo", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.ProbeYieldsTo = string(dAtA[iNdEx:postIndex])
-			iNdEx = postIndex
 		case 1101:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RefusedWaitTick", wireType)
@@ -11454,25 +11102,6 @@ func (m *RefusedTenant) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Tenant = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
-		case 2:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Tick", wireType)
-			}
-			m.Tick = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Tick |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 3:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RestUntilTick", wireType)
@@ -11492,11 +11121,62 @@ func (m *RefusedTenant) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Served", wireType)
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
 			}
-			var v int
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *Debt) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: Debt: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: Debt: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Tenant", wireType)
+			}
+			var stringLen uint64
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -11506,12 +11186,62 @@ func (m *RefusedTenant) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				stringLen |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.Served = bool(v != 0)
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Tenant = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Task", wireType)
+			}
+			m.Task = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Task |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Tick", wireType)
+			}
+			m.Tick = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Tick |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16487,46 +16217,16 @@ func (m *Recipient) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.UnprovenVoid = bool(v != 0)
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field KnownLate", wireType)
+		case 105:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Address", wireType)
 			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
+			m.Address = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
 			}
-			m.KnownLate = bool(v != 0)
-		case 5:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MayBeStranger", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.MayBeStranger = bool(v != 0)
+			m.Address = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

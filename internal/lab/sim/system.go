@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"time"
 
+	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/wire/batch"
 	"larchfield.example/unidose/internal/ops/standin"
 	"larchfield.example/unidose/internal/setup/config"
@@ -42,6 +43,8 @@ type system struct {
 	unquizzed map[string]bool
 	// hasHungUp says that it has ended or refused a connection.
 	hasHungUp bool
+	// spares counts those that have taken its place.
+	spares int
 	// predecessorsLines counts the first lines of the log, which the controllers before the present one wrote.
 	predecessorsLines int
 	// Unless nil, drops is what a request must contain to be lost on its way, and refuses to be turned away by a vendor.
@@ -52,7 +55,7 @@ type system struct {
 
 func newSystem(w *world, described systemSetup) *system {
 	s := &system{spec: &config.System{
-		Name: described.name, Ordered: described.ordered, Settle: described.settle, Sockets: described.sockets,
+		Name: described.name, Ordered: described.ordered, Settle: described.settle, Store: new(described.settle && described.store), Sockets: described.sockets,
 		Standin: &config.Standin{
 			Seed:       w.random.Uint64(),
 			MinLatency: config.Duration{Duration: described.minLatency}, MaxLatency: config.Duration{Duration: described.maxLatency},
@@ -78,6 +81,9 @@ func (s *system) boot() {
 	}
 	if err != nil {
 		s.w.fail("%s can't start: %v", s, err)
+	}
+	if s.spec.HasStore() {
+		model.Store = fmt.Sprint(s.name, " ", s.spares)
 	}
 	s.model, s.settlers = model, map[string][]*connection{}
 }
@@ -196,6 +202,8 @@ func (s *system) settle(from *connection, call string) {
 				c.readAll()
 			}
 		}
+	case callid.IsStore(call):
+		from.reply(call, answer.Reply)
 	default:
 		w.reached["settled as performed"]++
 		from.reply(call, answer.Reply)
