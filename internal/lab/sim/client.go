@@ -234,7 +234,7 @@ func (w *world) get(j *job, r *replicaNode) {
 	var record []byte
 	request := &replica.Request{Read: func(e *engine.Engine, _ uint64) bool {
 		record = e.Record(j.Tenant, j.ID)
-		return true
+		return !e.IsUndated(j.Tenant, j.ID) // The service waits for that too.
 	}}
 	w.attempt(j, r, workload.Get, request, w.patience(), func(_ *replica.Answer, line *workload.Attempt) {
 		if line.HTTP, line.Record = http.StatusOK, record; record == nil {
