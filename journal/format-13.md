@@ -34,6 +34,7 @@ The large disks were real ones, padded through the archive's own writer to 14 mi
 | 3,000 | 1,000 | At once | 3.4 | 0.5 to 0.7 | 1.3 | 4.7 | 0 |
 | 14 million | 1,000 | At once | 3.3 | 1.0 to 1.2 | 3.6 | 7.0 | 0 |
 | 14 million | 3,000 | At once | 3.4 | 1.7 to 1.9 | 4.2 | 7.6 | 0 |
+| 14 million | 3,000 | At once, with the steps for keys, voids and credit | 3.4 | 1.1 to 2.0 | 4.7 | 8.1 | 0 |
 | 3,000 | 1,000 | At once, and 10 s more | 3.4 | | 0.8 | 14.2 | 0 |
 | 14 million | 1,000 | One by one | 10.2 | 1.4 to 1.7 | 81.7 | 91.9 | 0 |
 
@@ -47,6 +48,7 @@ to see that the rules take the orders in flight as before. That reads each segme
 
 A refusal that is found after the stop costs the 15 s. `upgrade --check` uses the nodes' own loaders, so it can't fall behind them, and it goes on past an invalid setting to the mappings, the disks and the cells.
 
+- Its first guess at the room for a new log was 768 MiB, where 36 are taken. A machine whose disk was nearly full showed that false refusal.
 - It does not convert a copy for trial. A running replica's files can't be copied at one instant, and its orders in flight are not those of the stop.
 - It does not open the application's doors, since their code may listen or write.
 - It can't see what senders send. The changelog lists the answers that change.

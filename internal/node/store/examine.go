@@ -37,7 +37,7 @@ func (s *Store) checkRoomToConvert(format int) error {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	needed := int64(s.KeepLogBytes) * 3 / 2
+	needed := int64(reservedSegments(s.KeepLogBytes)) * segmentBytes
 	for _, file := range files {
 		info, err := file.Info()
 		if err != nil {

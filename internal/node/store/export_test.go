@@ -71,9 +71,9 @@ func OpenOn(t *testing.T, fs vfs.FS) {
 	machineFS = fs
 }
 
-// FillDisks leaves no disk any room.
-func FillDisks(t *testing.T) {
+// FillDisks leaves each disk only so much room.
+func FillDisks(t *testing.T, free uint64) {
 	before := freeBytes
 	t.Cleanup(func() { freeBytes = before })
-	freeBytes = func(string) (uint64, error) { return 0, nil }
+	freeBytes = func(string) (uint64, error) { return free, nil }
 }

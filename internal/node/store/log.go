@@ -106,7 +106,7 @@ func (l *log) note(frame *wire.LogFrame) {
 // overwrites. It makes room for half as much again as the log keeps.
 func (l *log) reserve(keepBytes int) error {
 	page := make([]byte, os.Getpagesize())
-	for range min(keepBytes*3/2/segmentBytes, 1+spareSegments) {
+	for range reservedSegments(keepBytes) {
 		if err := l.addSegment(l.nextSegment()); err != nil {
 			return err
 		}
@@ -123,6 +123,8 @@ func (l *log) reserve(keepBytes int) error {
 	}
 	return nil
 }
+
+func reservedSegments(keepBytes int) int { return min(keepBytes*3/2/segmentBytes, 1+spareSegments) }
 
 // startSegment uses the oldest file again, if the log has no need of it.
 func (l *log) startSegment() error {

@@ -222,10 +222,12 @@ func TestExamineFindsWhatWouldStopAnUpgradeAndChangesNothing(t *testing.T) {
 	foreign.options.Deployment = "another"
 	must(t, store.GiveUp(damaged.options, replica.ErrDamaged))
 	before := filesIn(t, deployment)
+	sound.options.KeepLogBytes = 1 << 30 // A new log takes far less.
+	store.FillDisks(t, 64<<20)
 	if format, err := store.Examine(sound.options); format != 12 || err != nil {
 		t.Errorf("a sound disk gave format %d, and %v", format, err)
 	}
-	store.FillDisks(t)
+	store.FillDisks(t, 1<<20)
 	for d, want := range map[*disk]string{sound: "are free", foreign: "is labelled", damaged: "DAMAGED"} {
 		if _, err := store.Examine(d.options); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%s gave %v, want %q", d.options.Name, err, want)
