@@ -107,6 +107,7 @@ func (c call) takeVoid(void *wire.Reply) {
 	switch e, verdict := c.task.engine, c.sent().Judge(void); {
 	case verdict == recipient.Premature:
 	case verdict == recipient.Unproven:
+		c.renewName(void)
 		c.takeUnprovenVoid()
 	case c.Binding.Performed:
 		// The system contradicts itself, and a second attempt could perform the call twice.
@@ -116,6 +117,15 @@ func (c call) takeVoid(void *wire.Reply) {
 		c.ownRare().SettledVoids++
 		e.settle(c, nil, false)
 		c.passTurn()
+	}
+}
+
+// renewName keeps later calls from being quizzed for a database that has gone.
+func (c call) renewName(void *wire.Reply) {
+	if e, in := c.task.engine, c.instance(); in.Open && in.controller().DoubtsName(c.sent(), void) {
+		e.noteRecipients(in, true)
+		in.controller().AskNameAgain()
+		e.putChallenge(in)
 	}
 }
 

@@ -163,6 +163,22 @@ func TestWithStoreEvenAFirstCallHasAQuiz(t *testing.T) {
 	c.WantSent("cabinet", "lost")
 }
 
+func TestAConnectionThatOutlivesItsDatabaseIsAskedForItsNameAgain(t *testing.T) {
+	c := et.New(t)
+	reachStore(c, "first")
+	c.Place(c.Order("old", "ann", "insulin"), et.Free)
+	c.TimeOut()
+	c.WantSent("cabinet", "old", "settle old")
+	voidOrder(c, "old", oldAddress, true)
+	c.AnswerChallenge("cabinet", callid.StorePrefix+"second")
+	c.Place(c.Order("lost", "bob", "aspirin"), et.Free)
+	c.Tick(100 * time.Millisecond)
+	c.Tick(100 * time.Millisecond)
+	c.WantSent("cabinet", "lost")
+	c.TimeOut()
+	wantQuizzes(t, c, "store:second")
+}
+
 func TestAConnectionGetsNoCallUntilItHasAnsweredItsChallenge(t *testing.T) {
 	for _, answer := range []func(*et.Cell){
 		func(c *et.Cell) { c.PassChallenge("cabinet") },

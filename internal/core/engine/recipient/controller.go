@@ -41,6 +41,19 @@ func (c Controller) Disconnect() {
 	w.Challenge, w.ChallengeTick = "", 0
 }
 
+// DoubtsName reports whether an attempt's first failed quiz suggests that the name which its connection gave is out of date.
+// A gateway, or an application's own code, may keep a connection open while its database is replaced.
+func (c Controller) DoubtsName(a Attempt, void *wire.Reply) bool {
+	isNews := void.FailedQuiz && a.IsLatest && !a.GetUnprovenVoid()
+	return isNews && c.w.NamedHere && slices.Contains(a.GetQuizzes(), c.w.Store)
+}
+
+// AskNameAgain takes the connection for a new one.
+func (c Controller) AskNameAgain() {
+	c.Disconnect()
+	c.w.Challenge = callid.AskStore
+}
+
 // isIdentified reports whether the latest epoch's connection has given a reply that could be a quiz.
 func (c Controller) isIdentified() bool { return c.w.AnsweredHere || c.w.NamedHere }
 
