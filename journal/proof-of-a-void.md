@@ -38,6 +38,7 @@ An attempt's first quiz is the proof. The others stay, since they can only refus
 - We took a silent challenge for harmless. But a system that is slower than `timing.call` lost each connection before it could answer, and would never have had a call. After one late answer it now gets four times as long.
   And a gateway that says 503 is not silent, so its register was never found away. A challenge that is overdue now starts a probation.
 - A stand-in can't learn that it was copied from a file's contents. Its name is made from the inode and the time of change of a seed's file, which no copy keeps. A log that is overwritten in place keeps both, so its greatest length is noted too.
+- A name was asked for once in an epoch. But a system in Go keeps its connection through a failover, so each later doubt would have failed its quiz. A failed quiz now has the name asked for again.
 - Once each attempt kept its own address, the list of former addresses was of no use, and went.
 
 ## The conversion
