@@ -22,12 +22,14 @@ Such a mapping behind a gateway that shares its connections is unprotected, as t
 ## What held
 
 - **Real systems.** `init` refused each unasked mixture, and `load` and `order` sent nothing. A cell whose charter was aged served only after `found`, also after `grow`, and with three of five late. One late replica stopped nothing.
-  A folder of ecc3a521 with a real cabinet founded itself when prompt. A stand-in's address was edited under a running shim, in a folder of each build: no `settle` was sent, and a lost reply stayed in doubt. Bundles were only read.
+  A folder of ecc3a521 with a real cabinet founded itself when prompt. A stand-in's address was edited under a running shim, in a folder of each build: no `settle` was sent, and a lost reply stayed in doubt.
+  Bundles served only after `found`, and a stand-in on another host was not taken for real.
 - **`reconcile`** raised no incident for honest logs over MLLP and HTTP, with overrides, calls resolved by hand either way, and a hospital that had moved three times. Nor did it with members reordered, dropped, added or written as floats.
   Nor for a REST vendor's log after crossed responses, nor for 210,000 orders that ecc3a521 had stored. It caught another drug, cabinet, quantity or verdict, and a release with no order.
   It does not compare a request's `hospital`, which the call's id has, and for which an export may have the vendor's own code.
 - **PV1,** in 13 forms. A cancellation after a discharge is still taken, at both doors.
 - **JWTs,** in 16 forms at three doors. A `hospitals` claim that is null, empty or an object gives no hospital.
+- **The outsider's `controllers all`** held after N2000's fix. A first run gave no verdict, since the machine's disk filled up.
 - **The console's "Go back"** was only read.
 
 ## What `reconcile` costs
