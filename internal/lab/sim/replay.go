@@ -61,7 +61,8 @@ func (c *cell) demandUnfencedWith(lines map[*system]int) {
 	}
 	patience := w.recoveryLimit()
 	if lines != nil || w.setup.ahead < patience/4 {
-		patience += w.setup.ahead
+		steppedBack := time.Duration(max(0, -c.furthest().Timekeeping().GetSteppedMs())) * ms // The horizon allows for that too.
+		patience += w.setup.ahead + steppedBack
 		w.reached["horizon waited out"]++
 	} else {
 		replay.LostAt = dawn.AddDate(-1, 0, 0) // Whole logs need no horizon, which would be most of the run.

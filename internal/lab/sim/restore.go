@@ -9,6 +9,7 @@ import (
 
 	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/outside"
 	"larchfield.example/unidose/internal/core/replica"
 	"larchfield.example/unidose/internal/lab/workload"
 )
@@ -72,7 +73,7 @@ func (w *world) restoreWhole() {
 	w.resendAll()
 	if r.lines != nil {
 		w.run(w.setup.deadline + 5*time.Second)
-		w.checkNoTaskActedTwice()
+		w.checkNoTaskActedTwice(r.lines)
 		return
 	}
 	first := len(w.jobs)
@@ -327,31 +328,33 @@ func (w *world) checkNothingTwice(failuresHold bool) {
 	}
 }
 
-// checkNoTaskActedTwice is for a replay of short logs. A call that follows an act may then be made again, but no act.
-func (w *world) checkNoTaskActedTwice() {
+// checkNoTaskActedTwice is for a replay of short logs. Only a task that they show to have acted may then repeat a call, and only one that they lack.
+func (w *world) checkNoTaskActedTwice(lines map[*system]int) {
 	w.reached["resent after a replay of short logs"]++
+	isAct := func(action outside.Action) bool {
+		return action.Reply != nil && !w.calls()[w.callOf(action.Call)].Harmless
+	}
+	shown := map[string]bool{}
+	for _, s := range w.systems {
+		for _, action := range s.log[:lines[s]] {
+			if call := logicalCall(action.Call); isAct(action) {
+				shown[call], shown[path.Dir(call)] = true, true
+			}
+		}
+	}
 	performedAs := map[string]string{}
 	for _, s := range w.systems {
 		for _, action := range s.log {
-			if action.Reply == nil || !w.isFirstAct(action.Call) {
+			call := logicalCall(action.Call)
+			if isOwed := shown[path.Dir(call)] && !shown[call]; isOwed || !isAct(action) {
 				continue
 			}
-			call := logicalCall(action.Call)
 			if id := performedAs[call]; id != "" && id != action.Call { // A proxy may repeat one attempt.
 				w.fail("%s performed %s twice, since the logs lacked it", s, call)
 			}
 			performedAs[call] = action.Call
 		}
 	}
-}
-
-// isFirstAct reports whether the call changes something, and follows no other that does.
-func (w *world) isFirstAct(call string) bool {
-	spec := w.calls()[w.callOf(call)]
-	if spec.Harmless {
-		return false
-	}
-	return !slices.ContainsFunc(w.calls(), func(before engine.CallSpec) bool { return before.Name == spec.Follows && !before.Harmless })
 }
 
 func (w *world) wasToldFailed(tenant, id string) bool {
