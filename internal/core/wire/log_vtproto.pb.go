@@ -1275,6 +1275,9 @@ func (this *Reply) EqualVT(that *Reply) bool {
 	if this.RelayedBy != that.RelayedBy {
 		return false
 	}
+	if this.Proven != that.Proven {
+		return false
+	}
 	if this.Address != that.Address {
 		return false
 	}
@@ -1425,9 +1428,6 @@ func (this *CloseEpoch) EqualVT(that *CloseEpoch) bool {
 	if this.Answered != that.Answered {
 		return false
 	}
-	if this.Stranger != that.Stranger {
-		return false
-	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1446,13 +1446,13 @@ func (this *Forwarded) EqualVT(that *Forwarded) bool {
 	if this.Through != that.Through {
 		return false
 	}
-	if this.PassedOver != that.PassedOver {
-		return false
-	}
 	if this.Instance != that.Instance {
 		return false
 	}
 	if this.Secret != that.Secret {
+		return false
+	}
+	if !this.Challenge.EqualVT(that.Challenge) {
 		return false
 	}
 	if this.Window != that.Window {
@@ -1464,13 +1464,22 @@ func (this *Forwarded) EqualVT(that *Forwarded) bool {
 	if this.Answered != that.Answered {
 		return false
 	}
-	if this.Denied != that.Denied {
-		return false
-	}
 	if this.JustAnswered != that.JustAnswered {
 		return false
 	}
-	if this.Stranger != that.Stranger {
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *ChallengeAnswer) EqualVT(that *ChallengeAnswer) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Call != that.Call {
+		return false
+	}
+	if this.Quiz != that.Quiz {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3516,6 +3525,18 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd1
 	}
+	if m.Proven {
+		i--
+		if m.Proven {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xc8
+	}
 	if len(m.RelayedBy) > 0 {
 		i -= len(m.RelayedBy)
 		copy(dAtA[i:], m.RelayedBy)
@@ -3883,18 +3904,6 @@ func (m *CloseEpoch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Stranger {
-		i--
-		if m.Stranger {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x44
-		i--
-		dAtA[i] = 0xe8
-	}
 	if len(m.Answered) > 0 {
 		i -= len(m.Answered)
 		copy(dAtA[i:], m.Answered)
@@ -3993,18 +4002,6 @@ func (m *Forwarded) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Stranger {
-		i--
-		if m.Stranger {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x53
-		i--
-		dAtA[i] = 0xe8
-	}
 	if len(m.JustAnswered) > 0 {
 		i -= len(m.JustAnswered)
 		copy(dAtA[i:], m.JustAnswered)
@@ -4013,15 +4010,6 @@ func (m *Forwarded) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x53
 		i--
 		dAtA[i] = 0xe2
-	}
-	if len(m.Denied) > 0 {
-		i -= len(m.Denied)
-		copy(dAtA[i:], m.Denied)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Denied)))
-		i--
-		dAtA[i] = 0x44
-		i--
-		dAtA[i] = 0xea
 	}
 	if len(m.Answered) > 0 {
 		i -= len(m.Answered)
@@ -4046,6 +4034,18 @@ func (m *Forwarded) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x90
 	}
+	if m.Challenge != nil {
+		size, err := m.Challenge.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xca
+	}
 	if m.Secret != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Secret))
@@ -4058,16 +4058,6 @@ func (m *Forwarded) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Instance))
 		i--
 		dAtA[i] = 0x48
-	}
-	if m.PassedOver {
-		i--
-		if m.PassedOver {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x20
 	}
 	if m.Through != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Through))
@@ -4084,6 +4074,53 @@ func (m *Forwarded) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.System)
 		copy(dAtA[i:], m.System)
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.System)))
+		i--
+		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *ChallengeAnswer) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *ChallengeAnswer) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *ChallengeAnswer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Quiz) > 0 {
+		i -= len(m.Quiz)
+		copy(dAtA[i:], m.Quiz)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Quiz)))
+		i--
+		dAtA[i] = 0x12
+	}
+	if len(m.Call) > 0 {
+		i -= len(m.Call)
+		copy(dAtA[i:], m.Call)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Call)))
 		i--
 		dAtA[i] = 0xa
 	}
@@ -5201,6 +5238,9 @@ func (m *Reply) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Proven {
+		n += 3
+	}
 	if m.Address != 0 {
 		n += 10
 	}
@@ -5360,9 +5400,6 @@ func (m *CloseEpoch) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Stranger {
-		n += 3
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5383,14 +5420,15 @@ func (m *Forwarded) SizeVT() (n int) {
 	if m.Through != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Through))
 	}
-	if m.PassedOver {
-		n += 2
-	}
 	if m.Instance != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Instance))
 	}
 	if m.Secret != 0 {
 		n += 10
+	}
+	if m.Challenge != nil {
+		l = m.Challenge.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Window != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Window))
@@ -5402,16 +5440,27 @@ func (m *Forwarded) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	l = len(m.Denied)
-	if l > 0 {
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
 	l = len(m.JustAnswered)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Stranger {
-		n += 3
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *ChallengeAnswer) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	l = len(m.Call)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.Quiz)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9707,6 +9756,26 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 			}
 			m.RelayedBy = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 105:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Proven", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Proven = bool(v != 0)
 		case 570:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Address", wireType)
@@ -10667,26 +10736,6 @@ func (m *CloseEpoch) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Answered = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
-		case 1101:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Stranger", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Stranger = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10799,26 +10848,6 @@ func (m *Forwarded) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PassedOver", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.PassedOver = bool(v != 0)
 		case 9:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Instance", wireType)
@@ -10848,6 +10877,42 @@ func (m *Forwarded) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Secret = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 105:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Challenge", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Challenge == nil {
+				m.Challenge = &ChallengeAnswer{}
+			}
+			if err := m.Challenge.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 130:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Window", wireType)
@@ -10918,38 +10983,6 @@ func (m *Forwarded) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Answered = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
-		case 1101:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Denied", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Denied = string(dAtA[iNdEx:postIndex])
-			iNdEx = postIndex
 		case 1340:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field JustAnswered", wireType)
@@ -10982,11 +11015,62 @@ func (m *Forwarded) UnmarshalVT(dAtA []byte) error {
 			}
 			m.JustAnswered = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
-		case 1341:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Stranger", wireType)
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
 			}
-			var v int
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *ChallengeAnswer) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: ChallengeAnswer: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: ChallengeAnswer: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Call", wireType)
+			}
+			var stringLen uint64
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -10996,12 +11080,56 @@ func (m *Forwarded) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				stringLen |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.Stranger = bool(v != 0)
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Call = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Quiz", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Quiz = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12026,6 +12154,26 @@ func (m *Reply) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.RelayedBy = stringValue
 			iNdEx = postIndex
+		case 105:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Proven", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Proven = bool(v != 0)
 		case 570:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Address", wireType)

@@ -5,6 +5,8 @@ package migrate
 var from12 = []func(*disk) error{
 	refuseFenced,
 	setLibrary,
+	demandProof,
+	lendToProbes,
 	replaceAgreed,
 }
 

@@ -61,7 +61,7 @@ function card(doubt, settled, now) {
     !doubt.reply && !doubt.needs_nobody && doubt.if_void === 'fails'
       && h('p', { class: 'behind' }, h('b', null, `It is too late to send this call again, or its ${names.task} was cancelled. `), `If it was never performed, its ${names.task} fails.`),
     h('p', { class: 'behind' }, doubt.needs_nobody ? app.needsNobody : behind(doubt, now.total)),
-    doubt.address_changed && h('p', { class: 'behind' }, h('b', null, `This call went to a former address of ${label(doubt)}. `), 'Settle it from the log of the system that was there.'),
+    doubt.address_changed && h('p', { class: 'behind' }, h('b', null, `This call may have gone to a predecessor of ${label(doubt)}. `), 'Settle it from the log of the system that had it.'),
     !doubt.needs_nobody && !doubt.reply && !doubt.address_changed && now.systems.find((s) => s.name === label(doubt))?.settle
       && h('p', { class: 'behind' }, `${sentence(doubt.system)} can be asked what happened, so this should clear by itself once it is in reach.`));
 }
