@@ -57,6 +57,6 @@ Instead `token revoke` leaves an empty object at each place that its folder has 
 | `TestWithNoShimLeftUnfenceTakesWholeCopies…` | The signs `early` and `empty`. | The sign `unmarked`, and for another instance's log too. |
 | Tests of a replay whose billing, register or cabinet had no line | Passed by asking the instance. | They give `--despite`, and check the same afterwards. |
 | The simulator's operator | Gave an idle instance's own file. | Copies marked logs, and gives the word only for `empty`. In a quarter of its restores the logs lack the whole lost time, and no task may act twice. |
-| The first form of that check | No call that declares no act before it is made twice. It failed the payments example under seed 33859327900049, whose debit follows a charge and does not declare so. | No call is made twice, unless the short logs show that its task had acted, and lack that call. |
+| The first form of that check | No call that declares no act before it is made twice. It failed the payments example under seed 33859327900049, whose debit follows a charge and does not declare so. | No call is made twice, unless the short logs lack it, and its task had acted or was past failing before their end. Such a call is owed, as a bill is. |
 | The simulator's wait for a lifted fence | A minute. | That, plus `ahead` and any unconfirmed step back, if it waits out the horizon. Seeds 42148094295144 and 171570087413952 showed the step. |
 | Other tests, the benchmark and the outsider | Unfenced at once. | They give an early `--lost-at`, so that their timing is as it was. The simulator waits if `ahead` is short or the logs are. |

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"maps"
 	"math/rand/v2"
 	"net/http"
 	"path"
@@ -44,6 +45,8 @@ type restoration struct {
 	late bool
 	// lines has how much of each log the operator will give, or is nil for all.
 	lines map[*system]int
+	// committed has the tasks that were past failing by then, as tenant/id.
+	committed map[string]bool
 }
 
 // restoreWhole takes the place of finish.
@@ -73,7 +76,7 @@ func (w *world) restoreWhole() {
 	w.resendAll()
 	if r.lines != nil {
 		w.run(w.setup.deadline + 5*time.Second)
-		w.checkNoTaskActedTwice(r.lines)
+		r.checkNoTaskActedTwice()
 		return
 	}
 	first := len(w.jobs)
@@ -134,6 +137,13 @@ func (r *restoration) cutLogs() {
 	r.lines = map[*system]int{}
 	for _, s := range w.systems {
 		r.lines[s] = len(s.log)
+	}
+	r.committed = map[string]bool{}
+	for _, j := range w.jobs {
+		if encoded := r.cell.furthest().Record(j.Tenant, j.ID); encoded != nil {
+			task := w.decodeRecord(encoded)
+			r.committed[j.Tenant+"/"+j.ID] = task.Committed || task.Parked
+		}
 	}
 	for range 5 {
 		fast := w.occasion()
@@ -328,15 +338,17 @@ func (w *world) checkNothingTwice(failuresHold bool) {
 	}
 }
 
-// checkNoTaskActedTwice is for a replay of short logs. Only a task that they show to have acted may then repeat a call, and only one that they lack.
-func (w *world) checkNoTaskActedTwice(lines map[*system]int) {
+// checkNoTaskActedTwice is for a replay of short logs. Only a task that had acted or committed
+// before their end may then repeat a call, and only one that they lack.
+func (r *restoration) checkNoTaskActedTwice() {
+	w := r.cell.w
 	w.reached["resent after a replay of short logs"]++
 	isAct := func(action outside.Action) bool {
 		return action.Reply != nil && !w.calls()[w.callOf(action.Call)].Harmless
 	}
-	shown := map[string]bool{}
+	shown := maps.Clone(r.committed)
 	for _, s := range w.systems {
-		for _, action := range s.log[:lines[s]] {
+		for _, action := range s.log[:r.lines[s]] {
 			if call := logicalCall(action.Call); isAct(action) {
 				shown[call], shown[path.Dir(call)] = true, true
 			}
