@@ -208,7 +208,7 @@ func (in *instance) takeAnswerApart(asker *asker, answer *wire.Reply) {
 		in.grade(nil, answer)
 		asker.stream.reportQuiz(answer.Call, answer.Body)
 	case len(answer.Body) == 0:
-		in.holdVoid(asker.stream.newVoid(strings.Clone(answer.Call), asker.address, asker.quizzes))
+		in.takeVoidApart(asker, strings.Clone(answer.Call))
 	default:
 		asker.stream.report(answer)
 	}

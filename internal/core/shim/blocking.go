@@ -85,15 +85,21 @@ func (in *instance) askOldConnection() {
 		return
 	}
 	b.asks, b.askAt = b.asks+1, s.now+in.Call<<min(b.asks, maxOldDoublings)
-	call, owed := b.old.unanswered.add(id, &s.spareCalls)
+	b.old.quizRetired(b.old.senders[0].stream, id)
+}
+
+// quizRetired puts a question on a connection that gets no more calls. It must be part of a Flush.
+func (conn *connection) quizRetired(st *stream, id string) {
+	s := conn.instance.shim
+	call, owed := conn.unanswered.add(id, &s.spareCalls)
 	if owed {
-		b.old.askedTwice++
+		conn.askedTwice++
 	} else {
-		call.stream, call.isQuiz = b.old.senders[0].stream, true
+		call.stream, call.isQuiz = st, true
 	}
 	call.sentAt = s.now
 	call.noteQuestion(s.now)
-	s.effects.Forward = append(s.effects.Forward, Batch{b.old.number, []*batch.Vote{{Call: id}}})
+	s.effects.Forward = append(s.effects.Forward, Batch{conn.number, []*batch.Vote{{Call: id}}})
 }
 
 // topic returns a call that a question can't harm, or "": one that has been answered, or else one that a cell has asked about.

@@ -14,8 +14,12 @@ import (
 // the call, the shim holds it back and puts its question's quizzes: it asks to settle ids which
 // that controller has answered. Only that one can repeat their replies.
 //
-// The quizzes follow the void, on its own socket if that takes more. Otherwise they go on sockets that are opened
-// after it, since an older one may still lead to a controller that has been replaced.
+// Where calls share a socket, the quizzes follow the void on its own, since another may lead to another controller.
+// So a void that came apart is asked for again, with the calls.
+//
+// Where each has its own, the server may close it after one answer. So the quizzes go on sockets that are opened after
+// the void, and the void must then be repeated on one that is opened after their answers. Otherwise a spare could give
+// the void, and the controller that had the call could return in time to pass its quizzes.
 
 // A void is held for this many times a call's time, and then for as long as its quizzes are queued. If it is dropped then, its cell asks again.
 const heldVoidCalls = 4
@@ -30,6 +34,8 @@ type heldVoid struct {
 	// lacks has the quizzes that are yet to be passed. provable says that it is proven once there are none.
 	lacks    []string
 	provable bool
+	// owesRepeat says that the call itself is to be asked about again after those. It is then all that it lacks.
+	owesRepeat bool
 	// on is the connection for those, or nil if they go apart. put says that they have gone, at putAt.
 	on    *connection
 	put   bool
@@ -37,7 +43,10 @@ type heldVoid struct {
 }
 
 func (st *stream) newVoid(call string, address uint64, quizzes string) *heldVoid {
-	return &heldVoid{stream: st, call: call, address: address, lacks: strings.Fields(quizzes), provable: quizzes != ""}
+	return &heldVoid{
+		stream: st, call: call, address: address,
+		lacks: strings.Fields(quizzes), provable: quizzes != "", owesRepeat: st.instance.Sockets > 0,
+	}
 }
 
 // takeVoid is for one that the connection owed.
@@ -51,6 +60,17 @@ func (conn *connection) takeVoid(call *sentCall) {
 		void.on, void.lacks = conn, slices.DeleteFunc(void.lacks, conn.passed.has)
 	}
 	conn.instance.holdVoid(void)
+}
+
+// takeVoidApart is for one whose connection has been closed.
+func (in *instance) takeVoidApart(asker *asker, call string) {
+	switch q := &in.questions; {
+	case in.Sockets > 0, asker.quizzes == "":
+		in.holdVoid(asker.stream.newVoid(call, asker.address, asker.quizzes))
+	case asker.address == in.Address:
+		asker.try = try{}
+		q.askers[call], q.returning = asker, append(q.returning, call)
+	}
 }
 
 func (in *instance) holdVoid(void *heldVoid) {
@@ -77,7 +97,7 @@ func (in *instance) putQuizzes() {
 		if void.put {
 			continue
 		}
-		if void.on != in.outside.current {
+		if in.Sockets > 0 && void.on != in.outside.current {
 			void.on = nil
 		}
 		if void.on == nil && busyApart {
@@ -95,17 +115,26 @@ func (in *instance) putQuiz(void *heldVoid, quiz string) {
 		in.quizApart(void.stream, quiz)
 		return
 	}
-	if owed := void.on.unanswered.find(quiz); owed == nil || in.shim.now-owed.sentAt > in.Silence && !in.isQueued(owed.sentAt) {
+	switch owed := void.on.unanswered.find(quiz); {
+	case owed != nil && (in.shim.now-owed.sentAt <= in.Silence || in.isQueued(owed.sentAt)):
+	case void.on == in.outside.current:
 		in.write(void.stream, &batch.Vote{Call: quiz}, ticket{}).isQuiz = true
+	default:
+		void.on.quizRetired(void.stream, quiz)
 	}
 }
 
-// dropVoids forgets those that have waited too long, and those whose address can no longer be quizzed.
+// dropVoids forgets those that have waited too long, and those whose author can no longer be quizzed.
 func (in *instance) dropVoids() {
 	in.voids = slices.DeleteFunc(in.voids, func(void *heldVoid) bool {
-		beyondReach := in.dropped || void.address != in.Address
+		beyondReach := in.dropped || void.address != in.Address || void.hasLostItsSocket()
 		return beyondReach || in.shim.now-void.heardAt > heldVoidCalls*in.Call && !void.isQueued()
 	})
+}
+
+func (void *heldVoid) hasLostItsSocket() bool {
+	in := void.stream.instance
+	return in.Sockets == 0 && in.shim.sockets.open[void.on.number] == nil
 }
 
 // isQueued reports whether its quizzes seem only to wait for their turn.
@@ -124,19 +153,30 @@ func (void *heldVoid) awaits(on *connection, quiz string) bool {
 
 // grade takes any answer that came on that connection, or with none apart.
 func (in *instance) grade(on *connection, answer *wire.Reply) {
-	in.voids = slices.DeleteFunc(in.voids, func(void *heldVoid) (decided bool) {
-		if !void.awaits(on, answer.Call) {
-			return false
-		}
-		passed := passes(answer)
-		if passed {
-			void.lacks = slices.DeleteFunc(void.lacks, func(quiz string) bool { return quiz == answer.Call })
-		}
-		if decided = !passed || len(void.lacks) == 0; decided {
-			void.report()
-		}
-		return decided
-	})
+	in.voids = slices.DeleteFunc(in.voids, func(void *heldVoid) bool { return void.awaits(on, answer.Call) && void.take(answer) })
+}
+
+// take is for an answer that the void awaits.
+func (void *heldVoid) take(answer *wire.Reply) (decided bool) {
+	isRepeat := answer.Call == void.call
+	switch {
+	case isRepeat && len(answer.Body) > 0: // The cell hears of that as of any quiz's reply, and asks again.
+		return true
+	case !isRepeat && !passes(answer):
+		void.report()
+		return true
+	}
+	if void.lacks = slices.DeleteFunc(void.lacks, func(quiz string) bool { return quiz == answer.Call }); len(void.lacks) > 0 {
+		return false
+	}
+	if !void.owesRepeat {
+		void.report()
+		return true
+	}
+	void.lacks, void.owesRepeat, void.put = []string{void.call}, false, false
+	void.heardAt = void.stream.instance.shim.now
+	void.stream.instance.stir()
+	return false
 }
 
 // quizWithCalls follows a quiz that went apart and got no answer. The system may take no more connections.

@@ -66,14 +66,51 @@ func TestAVoidFromTheSocketThatTookTheCallNeedsNoQuiz(t *testing.T) {
 	r.wantTold("dose")
 }
 
-func TestAVoidThatCameApartIsQuizzedApart(t *testing.T) {
-	r := newRig(t)
-	r.askInVain("dose")
-	r.ask(2, &batch.Vote{Call: "dose", Quizzes: "last", Apart: true})
-	r.answerApart("dose", "")
+func TestAVoidThatCameApartIsAskedForAgainWithTheCalls(t *testing.T) {
+	for lastReply, want := range map[string]string{"{}": "dose", "": "dose unproven"} {
+		r := newRig(t)
+		r.askInVain("dose")
+		r.ask(2, &batch.Vote{Call: "dose", Quizzes: "last", Apart: true})
+		if r.answerApart("dose", ""); len(r.asked) > 0 {
+			t.Fatalf("whoever answers next was asked about %q", r.asked)
+		}
+		r.answer("dose", "")
+		r.wantTold()
+		r.answer("last", lastReply)
+		r.wantTold(want)
+	}
+}
+
+func TestAVoidIsQuizzedOnlyOnItsOwnConnection(t *testing.T) {
+	for _, ends := range []bool{false, true} {
+		r := newRig(t)
+		r.ask(1, &batch.Vote{Call: "dose", Quizzes: "last"})
+		own := r.connection
+		r.Worn(own)
+		if r.FromOutside(own, &wire.Reply{Call: "dose"}); ends {
+			r.Disconnected(own)
+		}
+		if r.flush(); len(r.asked) > 0 {
+			t.Fatalf("whoever answers next was asked about %q", r.asked)
+		}
+		r.FromOutside(own, &wire.Reply{Call: "last", Body: []byte("{}")})
+		if r.flush(); ends {
+			r.wantTold()
+		} else {
+			r.wantTold("dose")
+		}
+	}
+}
+
+// A spare gives the void, and the controller that performed the call is back for the quiz.
+func TestAVoidOverHTTPMustBeRepeatedAfterItsQuizzes(t *testing.T) {
+	r := newRigWithSockets(t, 4)
+	r.ask(1, &batch.Vote{Call: "dose", Quizzes: "last"})
+	r.answer("dose", "")
+	r.answerApart("last", "{}")
 	r.wantTold()
-	r.answerApart("last", "")
-	r.wantTold("dose unproven")
+	r.answerApart("dose", "{}")
+	r.wantTold()
 }
 
 func TestAQuizCountsOnlyForTheVoidsThatCameBeforeItsSocketWasOpened(t *testing.T) {
@@ -84,6 +121,7 @@ func TestAQuizCountsOnlyForTheVoidsThatCameBeforeItsSocketWasOpened(t *testing.T
 	r.answer("first", "")
 	r.answer("dose", "")
 	r.answerApart("last", "{}")
+	r.answerApart("first", "")
 	r.wantTold("first")
 	r.answerApart("last", "")
 	r.wantTold("dose unproven")
@@ -100,6 +138,7 @@ func TestASystemThatTakesNoMoreSocketsIsQuizzedWithTheCalls(t *testing.T) {
 		}
 		r.flush()
 		r.answer("last", "{}")
+		r.answer("dose", "")
 		r.wantTold("dose")
 	}
 }

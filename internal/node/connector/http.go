@@ -192,7 +192,7 @@ func (p *pool) take(call queued, socket *idleSocket) *exchange {
 		p.decline(call.vote, err)
 		return nil
 	}
-	taken := &exchange{call.vote, request, p.openSuccessor(socket, latest)}
+	taken := &exchange{call.vote, request, p.openSuccessor(call.vote, socket, latest)}
 	if !socket.isOpen() || time.Now().After(latest) {
 		taken.dropSuccessor()
 		p.deliver(received{err: &Unsent{call.vote}})
@@ -237,13 +237,18 @@ func (p *pool) use(socket *idleSocket, call *exchange) *idleSocket {
 		call.dropSuccessor()
 	})
 	spare := context.AfterFunc(p.closed, func() { socket.Close() })
-	staysOpen := p.closed.Err() == nil && call.request.Write(socket) == nil
-	if staysOpen {
+	var response *http.Response
+	if p.closed.Err() == nil && call.request.Write(socket) == nil {
 		<-socket.stirred
-		staysOpen = p.readAnswer(socket, call)
+		response = p.readAnswer(socket, call)
 	}
 	overdue.Stop()
-	if !spare() || !staysOpen {
+	answered := spare() && response != nil
+	if answered && call.vote.Challenge && p.isUsable(call.successor) {
+		socket.Close()
+		return call.successor
+	}
+	if !answered || response.Close {
 		socket.Close()
 		call.dropSuccessor()
 		return nil

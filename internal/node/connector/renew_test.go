@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"net"
 	"net/http"
 	"os"
@@ -77,4 +78,17 @@ func TestAServerThatIsSlowToCloseASpentSocketCostsOneSet(t *testing.T) {
 			time.Sleep(2 * maxKeepAlive) // for the canaries to end
 		}
 	})
+}
+
+func TestAServerThatClosesEachSocketGetsACallAfterItsChallenge(t *testing.T) {
+	t.Parallel()
+	system := startWebSystem(t, func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Connection", "close")
+		fmt.Fprint(w, `{"call":"last","reply":{}}`)
+	})
+	connection := system.connect(t, 1, time.Minute)
+	connection.Send([]*batch.Vote{{Call: "last", Challenge: true}})
+	wantReceived(t, connection, "last {}")
+	connection.Send([]*batch.Vote{{Call: "good", Request: []byte("{}")}})
+	wantReceived(t, connection, "good {}")
 }

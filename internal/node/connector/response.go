@@ -49,17 +49,17 @@ func gunzip(body []byte) []byte {
 }
 
 // readAnswer reads on after each response to an earlier call, which came twice or late. The first
-// other one is this call's, however bad it is: a socket has one call out.
-func (p *pool) readAnswer(socket *idleSocket, call *exchange) (staysOpen bool) {
+// other one is this call's, however bad it is: a socket has one call out. It returns that one, or nil if none came whole.
+func (p *pool) readAnswer(socket *idleSocket, call *exchange) *http.Response {
 	vote := call.vote
 	response, body, err := p.readPastEarlier(socket, vote.Call, call.request)
 	switch {
 	case socket.limited.N <= 0:
 		p.deliver(received{err: &BadReply{Calls: []string{vote.Call}, Endless: true, Why: errEndless}})
-		return false
+		return nil
 	case err != nil:
 		p.deliver(received{err: noReply(vote, errors.New("no whole HTTP response came"), 0)})
-		return false
+		return nil
 	}
 	if p.Witness != nil {
 		p.Witness(vote, response, body)
@@ -76,7 +76,7 @@ func (p *pool) readAnswer(socket *idleSocket, call *exchange) (staysOpen bool) {
 	}
 	socket.history.note(vote, response, body, err == nil)
 	p.deliver(received{reply, err})
-	return !response.Close
+	return response
 }
 
 // readPastEarlier returns the first response that is to no earlier call than the one that is out. It delivers the late replies on its way.

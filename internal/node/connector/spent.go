@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"larchfield.example/unidose/internal/core/wire/batch"
 	"larchfield.example/unidose/internal/sys/sleep"
 )
 
@@ -58,8 +59,10 @@ func (b *portBudget) allowsRenewal() bool {
 }
 
 // openSuccessor returns nil if none is wanted or can be had. It leaves the call time to be written by latest.
-func (p *pool) openSuccessor(socket *idleSocket, latest time.Time) *idleSocket {
-	if p.ports.allowsRenewal() {
+//
+// A challenge always wants one. A server may close each socket after one response, and that would wear every set before its first call.
+func (p *pool) openSuccessor(vote *batch.Vote, socket *idleSocket, latest time.Time) *idleSocket {
+	if !vote.Challenge && p.ports.allowsRenewal() {
 		return nil
 	}
 	patience := min(time.Until(latest)/2, p.idleLeft(socket))
@@ -73,6 +76,10 @@ func (p *pool) openSuccessor(socket *idleSocket, latest time.Time) *idleSocket {
 	return p.watchNew(opened)
 }
 
+func (p *pool) isUsable(successor *idleSocket) bool {
+	return successor != nil && successor.isOpen() && p.idleLeft(successor) > 0
+}
+
 // replace disposes of a spent socket, and returns the one that takes its place, if any. successor may be nil.
 func (p *pool) replace(spent, successor *idleSocket) *idleSocket {
 	switch {
@@ -81,7 +88,7 @@ func (p *pool) replace(spent, successor *idleSocket) *idleSocket {
 		sleep.For(p.worn, crowdedTime) // The empty place then wears the set, and the next one is whole.
 		return nil
 	case successor == nil:
-	case successor.isOpen() && p.idleLeft(successor) > 0:
+	case p.isUsable(successor):
 		reset(spent.Conn)
 		return successor
 	default: // The call was slow.
