@@ -164,11 +164,36 @@ func TestWithASystemHungEachHospitalReleasesOnlyItsCredit(t *testing.T) {
 			}
 
 			must(t, c.Resume("standin-"+system))
+			c.reconcileAfterARestart(system)
+			eventually(t, func() error {
+				states := map[client.State]int{}
+				for _, order := range orders {
+					states[c.caller.get("a1", order).record().State]++
+				}
+				if states[client.Dispensed] == len(orders) {
+					return nil
+				}
+				if states[client.Pending] == 0 {
+					c.reconcileAfterARestart(system) // The last restart may have lost calls too.
+				}
+				return fmt.Errorf("the orders are %v", states)
+			})
 			for _, order := range orders {
 				c.caller.place("a1", order)
 			}
 			c.auditAllAcknowledged()
 		})
+	}
+}
+
+// reconcileAfterARestart settles the system's calls in doubt, as the runbook says.
+func (c *cell) reconcileAfterARestart(name string) {
+	list := c.tempFile([]byte(c.mustRun("doubts", "--system", name, "--json")))
+	c.kill("standin-" + name)
+	c.restart("standin-" + name)
+	system := c.deployment.Systems[slices.IndexFunc(c.deployment.Systems, func(s config.System) bool { return s.Name == name })]
+	if output, err := c.outputOf("reconcile", "--system", name, "--log", system.ActionLog(), "--void-absent", list); err != nil {
+		c.t.Logf("reconcile left doubts: %s", output)
 	}
 }
 

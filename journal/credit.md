@@ -71,6 +71,6 @@ A probe that is out becomes its hospital's debt, dated from its turn. Probes tha
 | `…LostItsProbeHasRestarted` | Exactly 2 doses in 21 s | `…LostItsDebtsHasRestarted`: exactly 3 |
 | `…LostItsProbeHasAnsweredAnotherCell` | None until another cell is answered | `TestAHospitalWhoseEntrysReplyWasLost…`: none for 6 s, and served by 9 s |
 | `TestAProbeThatWaitsBehindAnEarlierOrderOfItsBin…` | Another hospital releases none | `TestADoseThatWaitsBehind…`: the same hospital keeps to its credit |
-| `TestWithASystemHungOneDoseProbesItAndTheRestWait`, on real processes | 1 dose, with `settle` | `…EachHospitalReleasesOnlyItsCredit`: without `settle`, two hospitals each reach 2, and neither passes its credit |
+| `TestWithASystemHungOneDoseProbesItAndTheRestWait`, on real processes | 1 dose, with `settle` | `…EachHospitalReleasesOnlyItsCredit`: without `settle`, two hospitals each reach 2, and neither passes its credit. `reconcile` then ends every order. |
 | The outsider's `held-back` | 1 dose for each cell, from 4 s into an outage | Credit for each hospital, counted from the outage's start |
 | Five planted bugs in turns and yields | | Four in debts, doubling and whose credit is counted |
