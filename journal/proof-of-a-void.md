@@ -58,3 +58,4 @@ A doubt that was already in N1101's state, at a spare that had said nothing, can
 | The simulator's spares | They came only once each instance had answered each cell, and never with changes of address. | At any time, but to a read-only system without `store`. Half of the systems with `settle` have `store`. |
 | The simulator's test of whether a system was ever replaced | Its log had a line by then. | A spare has come. Seed 208002818798207 replaced a cabinet whose log was empty, and no operator helped. |
 | `TestEveryCellLearnsOfAStrangerBeforeTheShimDies` | The quiet cell has a mark. | It has forgotten the old controller's call. |
+| The simulator's list of voids that must raise an incident against a wrong guess | Each that failed no quiz. | Each that is proven, and any other must have failed a quiz or had none. Seed 224022790224750 demanded an incident of a void with no proof. |

@@ -22,12 +22,14 @@ func (s *shimNode) noteReportedVoids(messages []shim.ToReplica) {
 	}
 }
 
-// noteVoid counts one as heard only if it has passed its quizzes, as all must but a spare's.
+// noteVoid counts one as heard only if it is proven, as all must be but a spare's, and one whose question had no quiz.
 func (s *shimNode) noteVoid(void *wire.Reply) {
 	switch {
-	case !void.FailedQuiz:
+	case void.Proven:
 		s.w.hearings[void.Call] = append(s.w.hearings[void.Call], hearing{s, s.incarnation, nil})
-	case s.system.spares == 0:
+	case !void.FailedQuiz && !s.system.unquizzed[void.Call]:
+		s.w.fail("the void of %s failed none of its quizzes, and yet is not proven", void.Call)
+	case void.FailedQuiz && s.system.spares == 0:
 		s.w.fail("%s was never replaced, and failed a quiz about %s", s.system, void.Call)
 	}
 }
