@@ -40,4 +40,4 @@ A 202 for `Prefer: wait=0`, and a task that begins with its state or a call that
 
 Seed 42148094295158 found that an override's answer showed it undated, and then with another date. It now waits too. Seed 224022790224661 found that the simulator's own read did not wait, as the service's does.
 
-No test was replaced. The reproduction is now a scenario with five cases, and the simulator has a new fault, a frozen machine. Four planted bugs are caught by that scenario.
+No test was replaced. The reproduction is now a scenario with six cases, and the simulator has a new fault, a frozen machine. Four planted bugs are caught by that scenario.

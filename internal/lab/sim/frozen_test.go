@@ -11,14 +11,17 @@ func TestALeaderThatWasFrozenDatesNoOrderEarly(t *testing.T) {
 	for _, c := range []struct {
 		// downFor is how long two replicas have been down when the freeze begins, and wait how long the client waits.
 		frozen, downFor, wait time.Duration
-		// cut loses the heartbeats that would have queued.
-		cut bool
+		// cut, unless zero, keeps the peers' messages from the leader until so long after its thaw. It keeps the lead if that is short.
+		cut time.Duration
+		// behind is how long its wall clock stays wrong after that.
+		behind time.Duration
 	}{
-		{10 * time.Second, time.Second, time.Second, true},
-		{10 * time.Second, time.Second, 0, false},
-		{10 * time.Second, 0, time.Second, false},
-		{3 * time.Second, 0, 0, true},
-		{1500 * ms, time.Second, time.Second, false},
+		{10 * time.Second, time.Second, time.Second, 200 * ms, 0},
+		{10 * time.Second, time.Second, 0, 0, 200 * ms},
+		{10 * time.Second, 0, time.Second, 0, 200 * ms},
+		{3 * time.Second, 0, 0, 200 * ms, 0},
+		{10 * time.Second, time.Second, time.Second, ms, time.Second},
+		{1500 * ms, time.Second, time.Second, 0, 200 * ms},
 	} {
 		t.Run(fmt.Sprint(c), func(t *testing.T) {
 			play(t, defaultSetup(), func(s scene) {
@@ -27,7 +30,7 @@ func TestALeaderThatWasFrozenDatesNoOrderEarly(t *testing.T) {
 				replicas[3].pause()
 				replicas[4].pause()
 				s.wait(c.downFor)
-				if leader.pause(); c.cut {
+				if leader.pause(); c.cut != 0 {
 					mend = s.cut(processesOf(replicas[1:]...), processesOf(leader))
 				}
 				s.wait(c.frozen)
@@ -36,9 +39,10 @@ func TestALeaderThatWasFrozenDatesNoOrderEarly(t *testing.T) {
 				s.wait(10 * ms)
 				leader.jumpCounter(-c.frozen)
 				leader.resume()
-				s.wait(200 * ms)
-				leader.setClock(0)
+				s.wait(c.cut)
 				mend()
+				s.wait(c.behind)
+				leader.setClock(0)
 				replicas[3].resume()
 				replicas[4].resume()
 				s.awaitDispensed(o)
