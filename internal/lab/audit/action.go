@@ -7,6 +7,7 @@ import (
 	"reflect"
 	"strings"
 
+	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/lab/history"
 )
 
@@ -71,7 +72,7 @@ func parseLogs(lines map[string][]history.Action, found *findings) (logs [system
 		log := lines[s.String()]
 		actions := make([]action, len(log))
 		flaws := make([]error, len(log))
-		performed := func(i int) bool { return !log[i].Void && !log[i].Ignored }
+		performed := func(i int) bool { return !log[i].Void && !log[i].Ignored && !callid.IsStore(log[i].Call) }
 		inParallel(len(log), len(log), func(i int) {
 			if a := &actions[i]; performed(i) {
 				a.call, a.atUS, a.reply.text = log[i].Call, log[i].AtUS, log[i].Reply

@@ -9,6 +9,7 @@ import (
 
 	"larchfield.example/unidose/internal/lab/audit"
 	"larchfield.example/unidose/internal/lab/clustertest"
+	"larchfield.example/unidose/internal/lab/history"
 	"larchfield.example/unidose/internal/lab/load"
 )
 
@@ -59,6 +60,17 @@ func TestALineThatTwoJoinedLogsShareCountsOnce(t *testing.T) {
 		}
 		if r.Actions["cabinet"][2].AtUS++; r.auditFiles(t, partBytes).OK() {
 			t.Error("a call that was performed again a moment later was missed")
+		}
+	}
+}
+
+func TestAQuestionForADatabasesNameIsNoCall(t *testing.T) {
+	for _, partBytes := range []int64{load.PartBytes, 4 << 10} {
+		r := cleanRun()
+		voided, answered := history.Action{Call: "store:name", Void: true}, history.Action{Call: "store:name", Reply: []byte(`{"ref":"n"}`)}
+		r.Actions["cabinet"] = append(r.Actions["cabinet"], voided, answered)
+		if report := r.auditFiles(t, partBytes); !report.OK() {
+			t.Error(report)
 		}
 	}
 }

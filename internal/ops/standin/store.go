@@ -19,12 +19,12 @@ import (
 // A store names a stand-in's database, which is its action log. The name outlasts a restart, but no copy or restore.
 //
 // It is made from a random seed, and from the inode and the time of change of the seed's file, which no copy can keep.
-// If only the log is replaced by an older one, that is shorter than it has been, and the seed is drawn again.
-type store struct{ seedPath, lengthPath string }
+// The log's inode is part of it too. If the log is overwritten by an older one, that is shorter than it has been, and the seed is drawn again.
+type store struct{ logPath, seedPath, lengthPath string }
 
 func storeOf(logPath string) store {
 	hidden := filepath.Join(filepath.Dir(logPath), "."+filepath.Base(logPath))
-	return store{hidden + ".seed", hidden + ".length"}
+	return store{logPath, hidden + ".seed", hidden + ".length"}
 }
 
 // open returns the name, given the log's present length.
@@ -37,11 +37,11 @@ func (s store) open(length int64) (name string, err error) {
 		return "", err
 	}
 	seed, err := os.ReadFile(s.seedPath)
-	var file unix.Stat_t
-	if err := errors.Join(err, unix.Stat(s.seedPath, &file), s.noteLength(length)); err != nil {
+	var file, log unix.Stat_t
+	if err := errors.Join(err, unix.Stat(s.seedPath, &file), unix.Stat(s.logPath, &log), s.noteLength(length)); err != nil {
 		return "", err
 	}
-	sum := sha256.Sum256(fmt.Append(seed, file.Ino, file.Ctim))
+	sum := sha256.Sum256(fmt.Append(seed, file.Ino, file.Ctim, log.Ino))
 	return hex.EncodeToString(sum[:16]), nil
 }
 

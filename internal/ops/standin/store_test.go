@@ -35,6 +35,7 @@ func TestAStoreKeepsItsNameOnlyThroughARestart(t *testing.T) {
 		"rm -r data":                             false,
 		"rm data/cabinet.jsonl":                  false,
 		"cp -a data copy && rm -r data && mv copy data": false,
+		"cp data/*.jsonl x && mv x data/cabinet.jsonl":  false,
 		"rm -r data && cp -a older data":                false,
 		"cp -a older/. data":                            false,
 		"cat older/cabinet.jsonl > data/cabinet.jsonl":  false,

@@ -1,0 +1,15 @@
+# N2041. A renewed HTTP socket may lead to a spare
+
+**Found** by an independent model's [test](../test-of-voids.md). It is open, and older than format 13.
+
+**Showed.** The address moved to a spare, while the first controller kept its sockets. The shim renewed them, within its epoch. The spare released a dose and lost its reply, and the address moved back.
+The first controller's void passed every quiz, and the dose left twice, in 10 of 10 runs, with `store` or without. `lines` and `mllp` have one socket, and held.
+
+**Cause.** A set of sockets is challenged once. A renewal proves that the old server still runs, but not that the new socket leads to it.
+
+| Option | Why not |
+| --- | --- |
+| Challenge each renewed socket | A server that closes a socket after one answer would get no call. One that settles slowly, and in turn, would do little else. |
+| A new epoch for each renewal | A slow cell would never make a call. That is why sockets are renewed. |
+| Ask once after each round of renewals, and wear the set if another database answers | It narrows the fault to a round trip, and is the next thing to try. It is no proof. |
+| Believe no void of a socket's first call | Most calls of a quiet system are that, so a restart would need a person. |
