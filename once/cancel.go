@@ -50,6 +50,8 @@ type Withdrawal struct {
 	Dated time.Time
 	// ReadBy is as for [Plan.ReadBy].
 	ReadBy uint32
+	// KnownAs has up to [MaxParents] other names that [App.Parents] may give the ID. They count only if that has no task.
+	KnownAs []string
 }
 
 // Withdraw is [Server.Cancel] for a door that knows more.

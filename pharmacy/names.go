@@ -1,7 +1,10 @@
 package pharmacy
 
 import (
+	"strings"
+
 	"larchfield.example/unidose/once"
+	"larchfield.example/unidose/pharmacy/intake"
 	"larchfield.example/unidose/pharmacy/stored"
 )
 
@@ -16,8 +19,16 @@ type Name struct {
 // Names is what a message calls those around its order, encoded. The JSON door and a restore leave it empty.
 type Names string
 
-// MaxCourses bounds those that an order is a dose of. A door must refuse a new order that has more.
+// MaxCourses bounds the names of those that an order is a dose of. A door must refuse a new order that has more.
 const MaxCourses = once.MaxParents
+
+// otherNamePrefix has a character that no order's id has.
+const otherNamePrefix = "~"
+
+// OtherName stands for a number of a course that is not its id. It is no order's id, and equals no other kind's.
+func OtherName(kind, number string) string {
+	return otherNamePrefix + intake.Digest(kind, number)
+}
 
 // WithAssigner adds the names of whoever assigned the id, the surest first.
 func (n Names) WithAssigner(names []Name) Names {
@@ -35,11 +46,15 @@ func (n Names) WithPatient(aliases []string) Names { return n.with(&stored.Names
 func (n Names) WithCourses(orderID string, courses []Name) Names {
 	var more stored.Names
 	for _, course := range courses {
-		if course.Value != orderID && once.CheckName("order_id", course.Value) == nil {
+		if course.Value != orderID && namesACourse(course.Value) {
 			more.Courses = append(more.Courses, &stored.Name{Value: course.Value, Namespace: asParticular(course.Namespace)})
 		}
 	}
 	return n.with(&more)
+}
+
+func namesACourse(name string) bool {
+	return once.CheckName("order_id", strings.TrimPrefix(name, otherNamePrefix)) == nil
 }
 
 func (n Names) with(more *stored.Names) Names {

@@ -18,7 +18,9 @@ type Withdrawal struct {
 	Patients, PatientAliases []string
 	Origin
 	Names Names
-	Why   string
+	// KnownAs has an OtherName for each of its other numbers, by which a dose may name its course.
+	KnownAs []string
+	Why     string
 	// Holds says that the sender may want the dose later. An order that was placed is cancelled all the
 	// same, since nothing is kept for later. But an id that has no order is left free for one.
 	Holds bool
@@ -45,7 +47,7 @@ func (s Service) Cancel(ctx context.Context, grant once.Grant, w Withdrawal, wai
 	said := append(particulars(strings.Join(w.Patients, "\n"), w.Origin), strconv.QuoteToASCII(string(w.Names.WithPatient(w.PatientAliases))))
 	cancellation, err := s.Withdraw(ctx, grant, once.Withdrawal{
 		Tenant: w.Hospital, ID: w.OrderID, Why: w.Why, Particulars: said,
-		Holds: w.Holds, Dated: w.Dated, OnlyIfKnown: w.OnlyIfKnown, ReadBy: w.Naming,
+		Holds: w.Holds, Dated: w.Dated, OnlyIfKnown: w.OnlyIfKnown, ReadBy: w.Naming, KnownAs: w.KnownAs,
 	}, wait)
 	switch {
 	case errors.Is(err, once.ErrNotFound) && w.Holds:

@@ -104,21 +104,30 @@ func (t *translation) identity() (id string, origin pharmacy.Origin, names pharm
 // requestReference matches one that is relative or absolute, and with or without a version.
 var requestReference = regexp.MustCompile(`(?:^|/)MedicationRequest/([^/]+)`)
 
-// courses returns each id by which a cancellation could name what the request is based on.
+// courses returns each name that a cancellation could give to what the request is based on. A reference may be to the sender's own server.
 func (t *translation) courses() (courses []pharmacy.Name) {
 	for _, parent := range t.BasedOn {
 		if given := parent.Identifier; given != nil {
 			courses = append(courses, pharmacy.Name{Value: text(given.Value), Namespace: text(given.System)})
+			if !t.keys.present.fits(*given, []r4.Identifier{*given}) {
+				courses = append(courses, pharmacy.Name{Value: otherIdentifier(*given)})
+			}
 		}
 		if found := requestReference.FindStringSubmatch(text(parent.Reference)); found != nil {
-			courses = append(courses, pharmacy.Name{Value: orderID(found[1])})
+			courses = append(courses, pharmacy.Name{Value: orderID(found[1])}, pharmacy.Name{Value: otherResource(found[1])})
 		}
 	}
 	if len(courses) > pharmacy.MaxCourses {
-		t.RefuseIfNew(root+".basedOn", fmt.Sprintf("may have %d references and identifiers", pharmacy.MaxCourses))
+		t.RefuseIfNew(root+".basedOn", fmt.Sprintf("may have %d references and identifiers", pharmacy.MaxCourses/2))
 	}
 	return courses
 }
+
+func otherIdentifier(identifier r4.Identifier) string {
+	return pharmacy.OtherName("identifier", text(identifier.System)+"|"+text(identifier.Value))
+}
+
+func otherResource(id string) string { return pharmacy.OtherName("resource", id) }
 
 func (t *translation) otherNumbers(own r4.Identifier, others []r4.Identifier) (numbers []string) {
 	for _, other := range others {

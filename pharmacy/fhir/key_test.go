@@ -167,6 +167,24 @@ func TestACancellationOfACourseStopsTheDoseThatIsBasedOnIt(t *testing.T) {
 	}
 }
 
+func TestADoseMayBeBasedOnAnyNameOfItsCourse(t *testing.T) {
+	stop := strings.Replace(stopping("urn:ehr|rx urn:other|F"), `"resourceType"`, `"id":"server-7","resourceType"`, 1)
+	for parent, want := range map[string]int{
+		`"reference":"https://ehr.example/MedicationRequest/server-7"`: http.StatusFailedDependency,
+		`"identifier":{"system":"urn:other","value":"F"}`:              http.StatusFailedDependency,
+		`"identifier":{"system":"urn:ehr","value":"server-7"}`:         http.StatusAccepted,
+		`"identifier":{"system":"urn:third","value":"F"}`:              http.StatusAccepted,
+		`"reference":"MedicationRequest/F"`:                            http.StatusAccepted,
+	} {
+		c, dose := keyedCell(t, "urn:ehr"), adding(active, `"basedOn":[{`+parent+`}]`).body()
+		c.waits = true
+		c.wantCreate(dose, http.StatusAccepted, "")
+		c.wantCreate(stop, http.StatusOK, "no_order")
+		c.wantCreate(dose, want, "")
+		c.wantCreate(strings.Replace(dose, "o_1", "o2", 1), want, "")
+	}
+}
+
 func TestACancellationPastTheRetentionIsRefused(t *testing.T) {
 	c := keyedCell(t, "")
 	c.wantCreate(good, http.StatusCreated, "completed")

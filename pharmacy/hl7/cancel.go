@@ -80,6 +80,7 @@ func (s *site) readCancellation(o *order) *problem {
 	o.withdrawal = pharmacy.Withdrawal{
 		Hospital: o.Hospital, OrderID: o.OrderID, Patients: patients, PatientAliases: aliases, Origin: o.Origin, Dated: r.possibleDate(), Naming: s.mark,
 		Why: intake.Why(where+" is "+code, strings.Join(wordings(valueOf(orc, 16)), " ")), Holds: holdsByControl[code],
+		KnownAs: r.otherNames(valueOf(orc, 2), valueOf(orc, 3)),
 	}
 	switch {
 	case isReplay(valueOf(scope.Header(), 11)):

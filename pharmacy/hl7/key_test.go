@@ -197,24 +197,30 @@ func TestADoorThatKnowsOfNoFormerKeyPlacesAndCancelsNothing(t *testing.T) {
 
 func TestACancellationOfACourseStopsItsDoses(t *testing.T) {
 	playEach(t, namedBy(byPlacer), map[string]string{
-		"they wait":             "NW 1| ORC-8=rx gets pending; NW 2| ORC-8=rx&cpoe^f gets pending; NW 3| ORC-8=ry gets pending; DC rx| gets no_order; 1 is failed cancelled; 2 is failed cancelled; 3 is pending",
-		"one comes later":       "DC rx| gets no_order; NW 1| ORC-8=rx gets cancelled",
-		"by the JSON door":      "NW 1| ORC-8=rx gets pending; cancel rx; 1 is failed cancelled; NW 2| ORC-8=rx gets cancelled",
-		"another sender has it": "NW 1| ORC-8=rx MSH-3=pharmacy gets pending; DC rx| gets no_order; 1 is failed cancelled",
-		"one has left":          "NW 1| ORC-8=rx gets pending; list 1; release 1; DC rx| gets no_order; 1 is dispensed",
-		"one is leaving":        "NW 1| ORC-8=rx gets pending; list 1; DC rx| gets pending; DC rx| gets pending; release 1; DC rx| gets too_late",
-		"its bin is empty":      "NW 1| ORC-8=rx gets pending; list 1; DC rx| gets pending; empty 1; DC rx| gets no_order",
-		"one is overridden":     "NW 1| ORC-8=rx RXE-10=9 gets pending; list 1; override 1; DC rx| gets no_order; 1~o is failed cancelled",
-		"or is later":           "NW 1| ORC-8=rx RXE-10=9 gets pending; list 1; DC rx| gets no_order; override 1; 1~o is failed cancelled",
-		"the first has its id":  "NW rx| gets pending; list rx; release rx; NW 2| ORC-8=rx gets pending; DC rx| gets too_late; 2 is failed cancelled",
-		"it is an old course":   "NW 1| ORC-8=rx gets pending; DC rx| ORC-9=20260101 gets no_order; 1 is failed cancelled",
-		"another patient's":     "NW 1| ORC-8=rx gets pending; DC rx| PID-3=p9 gets other_order; 1 is pending; DC ry| PID-3=p9 gets no_order; NW 2| ORC-8=ry gets pending",
-		"another namespace's":   "NW 1| ORC-8=rx&cpoe gets pending; DC rx^lab| gets other_order; 1 is pending",
-		"a hold is not kept":    "NW 1| gets pending; HD 1| gets AA; NW 2| ORC-8=1 gets pending; HD rx| gets unsupported",
-		"a dose is no course":   "NW 1| ORC-8=rx gets pending; NW 2| ORC-8=rx gets pending; DC 1| ORC-8=rx gets AA; 2 is pending",
+		"they wait":              "NW 1| ORC-8=rx gets pending; NW 2| ORC-8=rx&cpoe^f gets pending; NW 3| ORC-8=ry gets pending; DC rx| gets no_order; 1 is failed cancelled; 2 is failed cancelled; 3 is pending",
+		"one comes later":        "DC rx| gets no_order; NW 1| ORC-8=rx gets cancelled",
+		"by the JSON door":       "NW 1| ORC-8=rx gets pending; cancel rx; 1 is failed cancelled; NW 2| ORC-8=rx gets cancelled",
+		"another sender has it":  "NW 1| ORC-8=rx MSH-3=pharmacy gets pending; DC rx| gets no_order; 1 is failed cancelled",
+		"one has left":           "NW 1| ORC-8=rx gets pending; list 1; release 1; DC rx| gets no_order; 1 is dispensed",
+		"one is leaving":         "NW 1| ORC-8=rx gets pending; list 1; DC rx| gets pending; DC rx| gets pending; release 1; DC rx| gets too_late",
+		"its bin is empty":       "NW 1| ORC-8=rx gets pending; list 1; DC rx| gets pending; empty 1; DC rx| gets no_order",
+		"one is overridden":      "NW 1| ORC-8=rx RXE-10=9 gets pending; list 1; override 1; DC rx| gets no_order; 1~o is failed cancelled",
+		"or is later":            "NW 1| ORC-8=rx RXE-10=9 gets pending; list 1; DC rx| gets no_order; override 1; 1~o is failed cancelled",
+		"the first has its id":   "NW rx| gets pending; list rx; release rx; NW 2| ORC-8=rx gets pending; DC rx| gets too_late; 2 is failed cancelled",
+		"it is an old course":    "NW 1| ORC-8=rx gets pending; DC rx| ORC-9=20260101 gets no_order; 1 is failed cancelled",
+		"another patient's":      "NW 1| ORC-8=rx gets pending; DC rx| PID-3=p9 gets other_order; 1 is pending; DC ry| PID-3=p9 gets no_order; NW 2| ORC-8=ry gets pending",
+		"another namespace's":    "NW 1| ORC-8=rx&cpoe gets pending; DC rx^lab| gets other_order; 1 is pending",
+		"a hold is not kept":     "NW 1| gets pending; HD 1| gets AA; NW 2| ORC-8=1 gets pending; HD rx| gets unsupported",
+		"by its filler's number": "NW 1| ORC-8=^F gets pending; NW 2| ORC-8=F gets pending; DC rx|F gets no_order; 1 is failed cancelled; 2 is pending; NW 3| ORC-8=^F gets cancelled; NW F| gets pending",
+		"and it is leaving":      "NW 1| ORC-8=^F gets pending; list 1; DC rx|F gets pending; release 1; DC rx|F gets too_late",
+		"which a dose shares":    "NW 1|F ORC-8=^F gets pending; NW 2|F ORC-8=^F gets pending; DC 1|F gets AA; 2 is pending; NW 3|F ORC-8=^F gets pending",
+		"which two courses have": "DC rx|F gets no_order; DC ry|F PID-3=p9 gets no_order; NW 1| ORC-8=^F gets cancelled; NW 2| ORC-8=^F PID-3=p9 gets cancelled; NW 3| ORC-8=^F PID-3=p8 gets pending",
+		"which is another's id":  "NW 1| ORC-8=^F gets pending; DC F| gets no_order; 1 is pending",
+		"a dose is no course":    "NW 1| ORC-8=rx gets pending; NW 2| ORC-8=rx gets pending; DC 1| ORC-8=rx gets AA; 2 is pending",
 	})
 	playEach(t, namedBy(byFiller), map[string]string{
 		"by its filler's number": "NW |1 ORC-8=P^F gets pending; DC |P gets no_order; 1 is pending; DC P|F gets no_order; 1 is failed cancelled",
+		"by its placer's number": "NW |1 ORC-8=P gets pending; DC P|F gets no_order; 1 is failed cancelled; NW |2 ORC-8=P gets cancelled",
 	})
 }
 

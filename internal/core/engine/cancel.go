@@ -41,14 +41,14 @@ func (e *Engine) cancel(cancel *wire.Cancel) Receipt {
 	if e.isOtherThan(task, cancel, entry) {
 		return Receipt{Refusal: OtherTask}
 	}
-	children := e.childrenOf(cancel, entry)
+	children := e.childrenOf(cancel, task)
 	if task.Request == nil {
 		if refusal := e.checkOvertaking(cancel, task.Cancellation != nil, entry, children); refusal != Accepted {
 			return Receipt{Refusal: refusal}
 		}
 	}
 	task, stored := e.stop(task, cancel)
-	if !stored {
+	if !stored || !e.keepOtherNames(cancel, task) {
 		return Receipt{Refusal: Moving}
 	}
 	for _, id := range children.meant {
@@ -181,8 +181,8 @@ func (e *Engine) receiptForCancel(task *wire.Task) Receipt {
 // SettledCancel returns the receipt that a stored cancellation would get if it were sent again,
 // unless its task's call is still out. It changes nothing.
 func (e *Engine) SettledCancel(cancel *wire.Cancel) (_ Receipt, settled bool) {
-	children := e.childrenOf(cancel, e.nameEntry(cancel.Tenant, SendersID(cancel.Id)))
-	task := e.leastStopped(e.cancellable(cancel.Tenant, cancel.Id), children.meant)
+	own := e.cancellable(cancel.Tenant, cancel.Id)
+	task := e.leastStopped(own, e.childrenOf(cancel, own).meant)
 	if task.Result == "" && !e.tookEffect(task) {
 		return Receipt{}, false
 	}

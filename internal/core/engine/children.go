@@ -10,26 +10,55 @@ import (
 
 // A request may name parents, such as the standing order that it is one payment of. A parent need not be a task.
 // A cancellation of a parent's id stops its children too, whichever comes first. So its name's entry lists them.
+// A parent that is no task may have other names, which its cancellation brings. They find only its children.
 
 // MaxParents bounds those of a request, and maxChildren those that one parent has in flight.
-const MaxParents, maxChildren = 16, 256
+const MaxParents, maxChildren = 32, 256
 
 // cancellationOfParents returns nil unless one of a new request's parents has been cancelled for good.
 func (e *Engine) cancellationOfParents(tenant string, program Program) *wire.Signature {
-	for _, id := range program.Parents() {
-		parent := e.cancellable(tenant, id)
-		if parent.Cancellation == nil || parent.Cancellation.Holds {
-			continue
-		}
-		said := parent.Particulars
-		if parent.Request != nil {
-			said = programOf(e.rules, parent).Particulars()
-		}
-		if program.Match(id, said) != identity.NoMatch {
-			return parent.Cancellation
+	for _, name := range program.Parents() {
+		for _, id := range append(e.nameEntry(tenant, name).StandsFor, name) {
+			if parent := e.cancellable(tenant, id); e.stopsChild(parent, name, program) {
+				return parent.Cancellation
+			}
 		}
 	}
 	return nil
+}
+
+// stopsChild is given the name by which the child calls the parent.
+func (e *Engine) stopsChild(parent *wire.Task, name string, child Program) bool {
+	if parent.Cancellation == nil || parent.Cancellation.Holds {
+		return false
+	}
+	said := parent.Particulars
+	if parent.Request != nil {
+		said = programOf(e.rules, parent).Particulars()
+	}
+	return child.Match(name, said) != identity.NoMatch
+}
+
+// otherNames has none for a task, which may share such a name with its own parent.
+func otherNames(cancel *wire.Cancel, task *wire.Task) []string {
+	if task.Request != nil {
+		return nil
+	}
+	return cancel.KnownAs[:min(len(cancel.KnownAs), MaxParents)]
+}
+
+// keepOtherNames lets later children find the cancellation. It reports false if a move would miss that.
+func (e *Engine) keepOtherNames(cancel *wire.Cancel, task *wire.Task) bool {
+	for _, name := range otherNames(cancel, task) {
+		if e.moveWouldMiss(task) {
+			return false
+		}
+		entry := e.nameEntry(cancel.Tenant, name)
+		others := slices.DeleteFunc(entry.StandsFor, func(id string) bool { return id == cancel.Id })
+		entry.StandsFor = append(others[max(0, len(others)-MaxParents):], cancel.Id)
+		e.fileNameEntry(cancel.Tenant, name, entry)
+	}
+	return true
 }
 
 // joinParents is the last step that may refuse a new task. It reports false if a parent has no room for it.
@@ -57,14 +86,17 @@ type family struct {
 	othersRun bool
 }
 
-func (e *Engine) childrenOf(cancel *wire.Cancel, entry *wire.NameEntry) (found family) {
-	for _, id := range entry.Children {
-		switch child := e.underID(cancel.Tenant, id); {
-		case child.Request == nil:
-		case e.contestFor(SendersID(cancel.Id), &wire.Task{Request: child.Request}, nil).IsMeantBy(cancel.Particulars):
-			found.meant = append(found.meant, strings.Clone(id))
-		case e.IsRunning(cancel.Tenant, id):
-			found.othersRun = true
+// childrenOf is given what the cell has under the cancellation's id.
+func (e *Engine) childrenOf(cancel *wire.Cancel, task *wire.Task) (found family) {
+	for _, name := range append([]string{SendersID(cancel.Id)}, otherNames(cancel, task)...) {
+		for _, id := range e.nameEntry(cancel.Tenant, name).Children {
+			switch child := e.underID(cancel.Tenant, id); {
+			case child.Request == nil:
+			case e.contestFor(name, &wire.Task{Request: child.Request}, nil).IsMeantBy(cancel.Particulars):
+				found.meant = append(found.meant, strings.Clone(id))
+			case e.IsRunning(cancel.Tenant, id):
+				found.othersRun = true
+			}
 		}
 	}
 	return found

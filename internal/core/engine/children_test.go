@@ -40,10 +40,12 @@ func TestAChildWhoseCallIsOutKeepsItsParentsCancellationUnsettled(t *testing.T) 
 func TestACancelledParentMovesWithItsHospital(t *testing.T) {
 	a, b := twoCells(t)
 	a.Dispense(doseOf(a, "rx", "o1", "ann"))
-	withdraw(a, &wire.Cancel{Id: "rx"})
+	withdraw(a, &wire.Cancel{Id: "rx", KnownAs: []string{pharmacy.OtherName("filler", "f")}})
 	move(t, a, b)
 	b.Offer(doseOf(b, "rx", "o2", "ann"))
 	b.Want("o2", "failed cancelled")
+	b.Offer(doseOf(b, pharmacy.OtherName("filler", "f"), "o3", "ann"))
+	b.Want("o3", "failed cancelled")
 }
 
 func TestAParentHasOnlySoManyChildrenInFlight(t *testing.T) {

@@ -1535,8 +1535,10 @@ type Cancel struct {
 	// Its task may have another id, so it is refused unless this one has a task.
 	OnlyIfKnown bool `protobuf:"varint,115,opt,name=only_if_known,json=onlyIfKnown,proto3" json:"only_if_known,omitempty"`
 	// Its date, or zero, and the mark of the agreed text by which a door read it, or zero.
-	DatedNs       int64  `protobuf:"varint,116,opt,name=dated_ns,json=datedNs,proto3" json:"dated_ns,omitempty"`
-	ReadBy        uint32 `protobuf:"fixed32,117,opt,name=read_by,json=readBy,proto3" json:"read_by,omitempty"`
+	DatedNs int64  `protobuf:"varint,116,opt,name=dated_ns,json=datedNs,proto3" json:"dated_ns,omitempty"`
+	ReadBy  uint32 `protobuf:"fixed32,117,opt,name=read_by,json=readBy,proto3" json:"read_by,omitempty"`
+	// Other names by which the children of its id may call that. None finds a task.
+	KnownAs       []string `protobuf:"bytes,118,rep,name=known_as,json=knownAs,proto3" json:"known_as,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1639,6 +1641,13 @@ func (x *Cancel) GetReadBy() uint32 {
 		return x.ReadBy
 	}
 	return 0
+}
+
+func (x *Cancel) GetKnownAs() []string {
+	if x != nil {
+		return x.KnownAs
+	}
+	return nil
 }
 
 // Override asks for the override of the rejected task with this id. See engine/override.go.
@@ -2890,7 +2899,7 @@ const file_log_proto_rawDesc = "" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x18\n" +
 	"\arequest\x18\x03 \x01(\fR\arequest\x12\x0e\n" +
 	"\x02by\x18\t \x01(\tR\x02by\x12\x12\n" +
-	"\x04door\x18[ \x01(\tR\x04door\"\xfc\x01\n" +
+	"\x04door\x18[ \x01(\tR\x04door\"\x97\x02\n" +
 	"\x06Cancel\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x0e\n" +
@@ -2901,7 +2910,8 @@ const file_log_proto_rawDesc = "" +
 	"\x05holds\x18\b \x01(\bR\x05holds\x12\"\n" +
 	"\ronly_if_known\x18s \x01(\bR\vonlyIfKnown\x12\x19\n" +
 	"\bdated_ns\x18t \x01(\x03R\adatedNs\x12\x17\n" +
-	"\aread_by\x18u \x01(\aR\x06readByJ\x04\b\a\x10\b\"\x96\x01\n" +
+	"\aread_by\x18u \x01(\aR\x06readBy\x12\x19\n" +
+	"\bknown_as\x18v \x03(\tR\aknownAsJ\x04\b\a\x10\b\"\x96\x01\n" +
 	"\bOverride\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x0e\n" +

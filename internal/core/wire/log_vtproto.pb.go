@@ -1177,6 +1177,15 @@ func (this *Cancel) EqualVT(that *Cancel) bool {
 	if this.ReadBy != that.ReadBy {
 		return false
 	}
+	if len(this.KnownAs) != len(that.KnownAs) {
+		return false
+	}
+	for i, vx := range this.KnownAs {
+		vy := that.KnownAs[i]
+		if vx != vy {
+			return false
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -3198,6 +3207,17 @@ func (m *Cancel) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.KnownAs) > 0 {
+		for iNdEx := len(m.KnownAs) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.KnownAs[iNdEx])
+			copy(dAtA[i:], m.KnownAs[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.KnownAs[iNdEx])))
+			i--
+			dAtA[i] = 0x7
+			i--
+			dAtA[i] = 0xb2
+		}
+	}
 	if m.ReadBy != 0 {
 		i -= 4
 		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.ReadBy))
@@ -5097,6 +5117,12 @@ func (m *Cancel) SizeVT() (n int) {
 	}
 	if m.ReadBy != 0 {
 		n += 6
+	}
+	if len(m.KnownAs) > 0 {
+		for _, s := range m.KnownAs {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9025,6 +9051,38 @@ func (m *Cancel) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ReadBy = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
+		case 118:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KnownAs", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.KnownAs = append(m.KnownAs, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

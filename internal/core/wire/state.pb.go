@@ -2531,7 +2531,9 @@ type NameEntry struct {
 	// Other senders' requests, which were refused because the name was taken.
 	Rivals []*Sending `protobuf:"bytes,2,rep,name=rivals,proto3" json:"rivals,omitempty"`
 	// The tasks that have the name as a parent: the latest, and those that were in flight beside it.
-	Children      []string `protobuf:"bytes,115,rep,name=children,proto3" json:"children,omitempty"`
+	Children []string `protobuf:"bytes,115,rep,name=children,proto3" json:"children,omitempty"`
+	// The latest cancelled ids that were known by the name too.
+	StandsFor     []string `protobuf:"bytes,116,rep,name=stands_for,json=standsFor,proto3" json:"stands_for,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2583,6 +2585,13 @@ func (x *NameEntry) GetRivals() []*Sending {
 func (x *NameEntry) GetChildren() []string {
 	if x != nil {
 		return x.Children
+	}
+	return nil
+}
+
+func (x *NameEntry) GetStandsFor() []string {
+	if x != nil {
+		return x.StandsFor
 	}
 	return nil
 }
@@ -4309,11 +4318,13 @@ const file_state_proto_rawDesc = "" +
 	"\twindow_ms\x18\x95\x04 \x01(\x03R\bwindowMs\x122\n" +
 	"\n" +
 	"name_entry\x18\xb1\x04 \x01(\v2\x12.unidose.NameEntryR\tnameEntry\x12%\n" +
-	"\x06ran_at\x18\xd4\f \x01(\v2\r.unidose.SeatR\x05ranAtJ\x04\b\x15\x10\x16J\x06\b\xb0\x04\x10\xb1\x04\"w\n" +
+	"\x06ran_at\x18\xd4\f \x01(\v2\r.unidose.SeatR\x05ranAtJ\x04\b\x15\x10\x16J\x06\b\xb0\x04\x10\xb1\x04\"\x96\x01\n" +
 	"\tNameEntry\x12\x18\n" +
 	"\abearers\x18\x01 \x03(\tR\abearers\x12(\n" +
 	"\x06rivals\x18\x02 \x03(\v2\x10.unidose.SendingR\x06rivals\x12\x1a\n" +
-	"\bchildren\x18s \x03(\tR\bchildrenJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"\x9a\x01\n" +
+	"\bchildren\x18s \x03(\tR\bchildren\x12\x1d\n" +
+	"\n" +
+	"stands_for\x18t \x03(\tR\tstandsForJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"\x9a\x01\n" +
 	"\n" +
 	"Overriding\x120\n" +
 	"\tsignature\x18\x01 \x01(\v2\x12.unidose.SignatureR\tsignature\x12\x16\n" +

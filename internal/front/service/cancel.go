@@ -56,6 +56,7 @@ type Withdrawal struct {
 	Holds, OnlyIfKnown bool
 	Dated              time.Time
 	ReadBy             uint32
+	KnownAs            []string
 }
 
 // Withdraw is Cancel for such a door.
@@ -65,7 +66,7 @@ func (s Service) Withdraw(ctx context.Context, grant access.Grant, w Withdrawal,
 	}
 	cancel := &wire.Cancel{
 		Tenant: w.Tenant, Id: w.ID, By: grant.Name, Door: grant.Door, Why: w.Why,
-		Particulars: w.Particulars, Holds: w.Holds, OnlyIfKnown: w.OnlyIfKnown, ReadBy: w.ReadBy,
+		Particulars: w.Particulars, Holds: w.Holds, OnlyIfKnown: w.OnlyIfKnown, ReadBy: w.ReadBy, KnownAs: w.KnownAs,
 	}
 	if !w.Dated.IsZero() {
 		cancel.DatedNs = max(1, int64(w.Dated.Sub(time.Unix(0, 0)))) // Sub saturates where UnixNano would wrap round.
