@@ -50,7 +50,7 @@ A dose names its course in ORC-8 or `basedOn`. The course's cancellation was kep
 | List the children in the parent's entry | Chosen. It costs a dose that names a course two lookups and a slot, and other orders nothing. |
 
 The list keeps those in flight, and at 256 a new one gets 429. ORC-4 and `groupIdentifier` are no parents: a group often has its first order's number, and that order's cancellation must not stop the rest.
-A dose that names its course by another number than the course's id is not stopped. That would be an alias again.
+A dose that named its course by another number than the course's id was at first not stopped: see [N2020](bugs/N2020-course-by-another-name.md).
 
 ## An id with no order (B113), and an override (B112)
 

@@ -3,6 +3,7 @@ package fhir
 import (
 	"cmp"
 	"fmt"
+	"net/url"
 	"regexp"
 	"slices"
 	"strings"
@@ -107,7 +108,7 @@ var requestReference = regexp.MustCompile(`(?:^|/)MedicationRequest/([^/]+)`)
 // courses returns each name that a cancellation could give to what the request is based on. A reference may be to the sender's own server.
 func (t *translation) courses() (courses []pharmacy.Name) {
 	for _, parent := range t.BasedOn {
-		if given := parent.Identifier; given != nil {
+		if given := identifierOf(parent); given != nil {
 			courses = append(courses, pharmacy.Name{Value: text(given.Value), Namespace: text(given.System)})
 			if !t.keys.present.fits(*given, []r4.Identifier{*given}) {
 				courses = append(courses, pharmacy.Name{Value: otherIdentifier(*given)})
@@ -121,6 +122,17 @@ func (t *translation) courses() (courses []pharmacy.Name) {
 		t.RefuseIfNew(root+".basedOn", fmt.Sprintf("may have %d references and identifiers", pharmacy.MaxCourses/2))
 	}
 	return courses
+}
+
+// conditionalReference matches one that a transaction has left unresolved.
+var conditionalReference = regexp.MustCompile(`MedicationRequest\?identifier=(?:(.*)(?:\||%7[Cc]))?(.+)`)
+
+func identifierOf(parent r4.Reference) *r4.Identifier {
+	if found := conditionalReference.FindStringSubmatch(text(parent.Reference)); found != nil {
+		system, _ := url.PathUnescape(found[1]) // One that is garbled is left out.
+		return &r4.Identifier{System: &system, Value: &found[2]}
+	}
+	return parent.Identifier
 }
 
 func otherIdentifier(identifier r4.Identifier) string {

@@ -157,6 +157,7 @@ func TestTheConversionRefusesOnlyWhatMayHaveHadAnotherID(t *testing.T) {
 func TestACancellationOfACourseStopsTheDoseThatIsBasedOnIt(t *testing.T) {
 	for _, parent := range []string{
 		`"reference":"MedicationRequest/rx"`, `"reference":"https://ehr.example/MedicationRequest/rx/_history/2"`, `"identifier":{"system":"urn:rx","value":"rx"}`,
+		`"reference":"MedicationRequest?identifier=urn:rx|rx"`, `"reference":"MedicationRequest?identifier=urn%3Arx%7Crx"`,
 	} {
 		c, dose := keyedCell(t, ""), adding(active, `"basedOn":[{`+parent+`}]`).body()
 		c.waits = true
