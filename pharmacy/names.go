@@ -1,10 +1,12 @@
 package pharmacy
 
 import (
+	"strconv"
 	"strings"
 
+	"github.com/cespare/xxhash/v2"
+
 	"larchfield.example/unidose/once"
-	"larchfield.example/unidose/pharmacy/intake"
 	"larchfield.example/unidose/pharmacy/stored"
 )
 
@@ -27,7 +29,7 @@ const otherNamePrefix = "~"
 
 // OtherName stands for a number of a course that is not its id. It is no order's id, and equals no other kind's.
 func OtherName(kind, number string) string {
-	return otherNamePrefix + intake.Digest(kind, number)
+	return otherNamePrefix + strconv.FormatUint(xxhash.Sum64String(kind+" "+number), 36)
 }
 
 // WithAssigner adds the names of whoever assigned the id, the surest first.

@@ -96,6 +96,13 @@ var scenarios = map[string]string{
 	"one clock's word for an outage ages doses":               "TestAnOutageThatOnlyOneClockSpeaksForAgesNoDose",
 	"a lane is settled oldest first":                          "TestCallsThatADeadShimLeftInItsConnectionKeepTheirOrder",
 	"a new machine goes on with the old one's life":           "TestAReplacedMachineThatComesBackCountsForNothingUntilItHasRejoined",
+
+	"a new leader keeps a date that most got late":                "TestALeaderThatWasFrozenDatesNoOrderEarly",
+	"a frozen leader's date stands":                               "TestALeaderThatWasFrozenDatesNoOrderEarly",
+	"a date is final before its entry is committed":               "TestALeaderThatWasFrozenDatesNoOrderEarly",
+	"a thawed cell dates its orders while it can't tell the time": "TestALeaderThatWasFrozenDatesNoOrderEarly",
+	"a confirmed outage ages no dose":                             "TestAfterDaysOffACellWaitsForItsOperatorAndReleasesNothingThatWasInFlight",
+	"the wall clocks' word for a reboot ages doses":               "TestFastClocksAcrossARebootOfTheWholeCellEndNoDoseEarly",
 }
 
 // dwellsOn reports whether the fault is one of only a few that the run draws from.
