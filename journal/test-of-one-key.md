@@ -6,7 +6,7 @@ It tried [the rule](one-key.md) on real processes, and held each answer against 
 
 - **Under faults.** Eight senders placed 1,474 orders in JSON, on streams, in HL7 and in FHIR, with resends and racing cancellations, and stopped 201 courses. Meanwhile two cells were converted from ecc3a521,
   both leaders were killed twice while the cabinet hung, its shim was killed, three hospitals moved out and back, and one changed both its keys during a move.
-  No dose left twice or after a success of its cancellation, and nobody was refused but for the change of key.
+  No dose left twice or after a success of its cancellation, and nobody was refused but for the change of key. A second run after N2020, with courses named by other numbers, held too.
 - **A backup of format 12 with second numbers,** restored by this build. Unchanged resends got their records. Those that had gained or lost a number were refused, and so were their cancellations.
 - The earlier cases of the doors and of cancellations, with B106, B112 and B113.
 
