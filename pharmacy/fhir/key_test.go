@@ -157,6 +157,7 @@ func TestTheConversionRefusesOnlyWhatMayHaveHadAnotherID(t *testing.T) {
 func TestACancellationOfACourseStopsTheDoseThatIsBasedOnIt(t *testing.T) {
 	for _, parent := range []string{
 		`"reference":"MedicationRequest/rx"`, `"reference":"https://ehr.example/MedicationRequest/rx/_history/2"`, `"identifier":{"system":"urn:rx","value":"rx"}`,
+		`"reference":"MedicationRequest?identifier=urn:rx|rx"`, `"reference":"MedicationRequest?identifier=urn%3Arx%7Crx"`,
 	} {
 		c, dose := keyedCell(t, ""), adding(active, `"basedOn":[{`+parent+`}]`).body()
 		c.waits = true
@@ -164,6 +165,24 @@ func TestACancellationOfACourseStopsTheDoseThatIsBasedOnIt(t *testing.T) {
 		c.wantCreate(stopping("urn:rx|rx"), http.StatusOK, "stopped")
 		c.Want("o_1", "failed cancelled")
 		c.wantCreate(strings.Replace(dose, "o_1", "o2", 1), http.StatusFailedDependency, "cancelled")
+	}
+}
+
+func TestADoseMayBeBasedOnAnyNameOfItsCourse(t *testing.T) {
+	stop := strings.Replace(stopping("urn:ehr|rx urn:other|F"), `"resourceType"`, `"id":"server-7","resourceType"`, 1)
+	for parent, want := range map[string]int{
+		`"reference":"https://ehr.example/MedicationRequest/server-7"`: http.StatusFailedDependency,
+		`"identifier":{"system":"urn:other","value":"F"}`:              http.StatusFailedDependency,
+		`"identifier":{"system":"urn:ehr","value":"server-7"}`:         http.StatusAccepted,
+		`"identifier":{"system":"urn:third","value":"F"}`:              http.StatusAccepted,
+		`"reference":"MedicationRequest/F"`:                            http.StatusAccepted,
+	} {
+		c, dose := keyedCell(t, "urn:ehr"), adding(active, `"basedOn":[{`+parent+`}]`).body()
+		c.waits = true
+		c.wantCreate(dose, http.StatusAccepted, "")
+		c.wantCreate(stop, http.StatusOK, "no_order")
+		c.wantCreate(dose, want, "")
+		c.wantCreate(strings.Replace(dose, "o_1", "o2", 1), want, "")
 	}
 }
 
