@@ -8,15 +8,17 @@ The bar: no call is performed twice, in any log. And with `store`, or after a fi
 | Run | What it did | Result |
 | --- | --- | --- |
 | 236 stories at once, each at its own instance | No ability, `settle` or `store`, `ordered` or not; `lines`, `mllp`, `http`, one connection, or 2 s to settle. A first or later call is lost before or after it is performed. Then a restart, a spare, a copy or a return, at the challenge or after the void. | Doses left twice: [N2040](bugs/N2040-returning-controller-passes-a-spares-quiz.md). None since the fix. |
-| The same, with the shim killed, paused, or replaced by its standby | The first was run before the fix, and the others after it. | N2040 again, and nothing else. |
+| The same, with the shim killed, paused, or replaced by its standby | All three were run after the fixes. | None was doubled. |
 | An address that moves while the first controller keeps its sockets | 40 stories. | [N2041](bugs/N2041-renewed-socket-leads-to-a-spare.md), which is open. |
 | A server that ends each connection after one or two answers | Against ecc3a521 too. | [N2042](bugs/N2042-challenge-spends-the-only-exchange.md). |
 | 96 stories through the stop from ecc3a521, with 92 calls in doubt | Half of the systems gained `store` in the stop. | Nothing was doubled after it. Each restart after an answered call cleared. |
 | Two cells, a standby and 50 orders a second for a minute | Shims and replicas were killed and paused, 8% of calls or replies were lost, and databases were restarted, swapped and copied. | Of 3,097 orders none was doubled, and each final record agreed with the logs. |
+| The same, with restarts only | Systems with `settle` or `store`. | All 3,285 orders were dispensed once, with nobody's help. |
+| A restore with 32 calls in doubt and no shim's disk | Half of the controllers were swapped, and a quarter close each socket. | Each log got its mark, and no dose left again. |
 | A stand-in's name | 14 ways to restart, restore, copy or empty it, and `try`. | [N2043](bugs/N2043-standin-keeps-its-name-with-another-log.md). |
 | `store:` lines in the logs | `reconcile` and `audit`. | `audit` called one with a reply malformed. It now skips it. |
 
-A fence's mark was not tried. Nor was `rest`, which can have no `settle`.
+`rest` was not tried, since it can have no `settle`.
 
 ## Seen, and left
 
