@@ -229,16 +229,6 @@ func (c call) provesPerformed() func(*wire.Incident) bool {
 	}
 }
 
-// doubtUnsent puts a call straight into doubt. It takes the place of bind, and casts no vote.
-func (c call) doubtUnsent() {
-	ticks := c.task.engine.state.Ticks
-	c.change(func() {
-		c.Stage, c.Binding = wire.Call_BOUND, binding{Tick: ticks, InDoubt: true}
-		c.ownRare().DoubtTick = ticks
-	})
-	c.task.engine.wake(c.task) // It can no longer fail, so a call that it has started beside this one need not wait.
-}
-
 // takeEvidence weighs what a person found in an action log.
 func (e *Engine) takeEvidence(evidence *wire.Evidence) Receipt {
 	tenant, _, _ := callid.Parse(evidence.Call)

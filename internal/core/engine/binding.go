@@ -1,0 +1,51 @@
+package engine
+
+import (
+	"larchfield.example/unidose/internal/core/engine/outbound"
+	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/core/wire/batch"
+)
+
+// A call has a binding while an attempt at it is out. Every change of one is in this file, but for its loading.
+
+func (c call) bind(request []byte) {
+	e := c.task.engine
+	e.assert(c.Stage == wire.Call_PLANNED || c.Stage == wire.Call_NEEDED, "a call is made only if no attempt is out or answered")
+	e.assert(!c.task.Suspended && !c.task.isDecided(), "a call is made only for a task that may go on")
+	c.Early = c.Early || c.task.Position == 0
+	id, in := c.scratchID(), c.instance()
+	c.change(func() {
+		c.Stage, c.Epoch, c.BoundAfterUs = wire.Call_BOUND, in.Number, e.stampUS-c.task.StampUs
+		c.madeToName, c.shimName = in.name, e.names.refAfter(&in.shimName, in.Shim)
+		c.Binding = binding{
+			Nonce: in.Nonce, Number: in.NextNumber(), Tick: e.state.Ticks, OnProbation: in.breaker.OnProbation(),
+			DueTick: e.state.Ticks + c.patience(), BoundMs: e.state.NowMs, RequestBytes: uint32(len(request)), check: batch.CheckOf(id),
+		}
+	})
+	c.keepForFollowUp(request)
+	in.NoteCall(e.state.NowMs)
+	in.breaker.Sent(e.state.Ticks)
+	if c.counted.State == outbound.Probing && e.mayDefer(c.spec.system) {
+		in.breaker.SentDeferredProbe(e.state.Ticks)
+	}
+	e.cast(in, batch.Vote{Request: request, StaleMs: c.staleMS()}.Named(id))
+	c.wakeBehind()
+}
+
+// unbind is an edit for change, which forgets the attempt that is out, if one is.
+func (c call) unbind(stage wire.Call_Stage) {
+	c.Stage, c.Binding, c.shimName = stage, binding{}, 0
+	if c.task.hasRare {
+		c.ownRare().Settlers, c.ownRare().rareBinding = nil, rareBinding{}
+	}
+}
+
+// doubtUnsent puts a call straight into doubt. It takes the place of bind, and casts no vote.
+func (c call) doubtUnsent() {
+	ticks := c.task.engine.state.Ticks
+	c.change(func() {
+		c.Stage, c.Binding = wire.Call_BOUND, binding{Tick: ticks, InDoubt: true}
+		c.ownRare().DoubtTick = ticks
+	})
+	c.task.engine.wake(c.task) // It can no longer fail, so a call that it has started beside this one need not wait.
+}
