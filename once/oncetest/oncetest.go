@@ -128,7 +128,7 @@ func Run[R any](t testing.TB, app *once.App[R], generate func(Draw) R, with ...O
 	}
 
 	if err := checkSource(app.Run, app.Plan, app.Check, app.Same, app.CheckResend, app.Contradict, app.Particulars,
-		app.Match, app.Parents, app.Stamp, app.Amend, app.Earlier, app.Recovery.Rebuild); err != nil {
+		app.Match, app.Parents, app.Stamp, app.Amend, app.Earlier, app.Recovery.Rebuild, app.Recovery.Sent); err != nil {
 		t.Fatal(err)
 	}
 	subject, err := newSubject(app, generate)

@@ -30,7 +30,7 @@ func (e *Engine) badReply(bad *wire.BadReply) Refusal {
 }
 
 func (c call) takeBadReply(bad *wire.BadReply) {
-	e, b := c.task.engine, &c.Binding
+	e := c.task.engine
 	switch {
 	case c.rare().BadReplies > 0:
 	case len(bad.Abridged) > 0 && c.reader().understands(bad.Abridged):
@@ -45,15 +45,12 @@ func (c call) takeBadReply(bad *wire.BadReply) {
 		return
 	}
 	c.change(func() {
-		if !b.InDoubt {
-			b.InDoubt, c.ownRare().DoubtTick = true, e.state.Ticks
-		}
-		c.ownRare().BadReplies++
-		b.Performed, b.Endless = b.Performed || bad.Performed, b.Endless || bad.Endless
+		c.becomeInDoubt()
+		c.noteBadReply(bad)
 		c.LeftLane = c.LeftLane || c.mayLeaveLane()
 	})
 	c.keepAsProof(bad.Abridged, bad.Shim)
-	if b.Performed {
+	if c.Binding.Performed {
 		c.overtake()
 	}
 	if c.LeftLane {

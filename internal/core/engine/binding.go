@@ -49,3 +49,34 @@ func (c call) doubtUnsent() {
 	})
 	c.task.engine.wake(c.task) // It can no longer fail, so a call that it has started beside this one need not wait.
 }
+
+// becomeInDoubt is an edit for change. A call that is in doubt already keeps the time when that began.
+func (c call) becomeInDoubt() {
+	if !c.inDoubt() {
+		c.Binding.InDoubt, c.ownRare().DoubtTick = true, c.task.engine.state.Ticks
+	}
+}
+
+// loseEpoch is an edit for change, for a call that was awaited when its epoch ended.
+func (c call) loseEpoch(inDoubt bool) {
+	c.Binding.InDoubt, c.ownRare().DoubtTick = inDoubt, c.task.engine.state.Ticks
+}
+
+// noteNoReply is an edit for change, for an exchange that ended with none.
+func (c call) noteNoReply() { c.Binding.NoReply = true }
+
+// noteBadReply is an edit for change.
+func (c call) noteBadReply(bad *wire.BadReply) {
+	c.ownRare().BadReplies++
+	c.Binding.Performed = c.Binding.Performed || bad.Performed
+	c.Binding.Endless = c.Binding.Endless || bad.Endless
+}
+
+// notePerformed keeps a reply which proves that the attempt was performed, though it can't answer the call.
+func (c call) notePerformed(heard []byte) { c.ownRare().Heard, c.Binding.Performed = heard, true }
+
+// noteAlone says that nothing but this attempt keeps its task from failing.
+func (c call) noteAlone() { c.Binding.Alone = true }
+
+// stopAsking leaves the attempt to a person.
+func (c call) stopAsking() { c.Binding.Stopped = true }

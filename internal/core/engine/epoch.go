@@ -91,7 +91,7 @@ func (e *Engine) shut(in *instance, doubt bool) {
 	for _, call := range e.callsOut(in) {
 		if call.counted.IsAwaited() {
 			call.leavePlaceToOthers()
-			call.change(func() { call.Binding.InDoubt, call.ownRare().DoubtTick = doubt, e.state.Ticks })
+			call.change(func() { call.loseEpoch(doubt) })
 		}
 	}
 }

@@ -31,8 +31,8 @@ func (c call) takeRefusal(report *wire.Unsent) {
 // outage would otherwise put calls in doubt as fast as a proxy can answer. Only one that changes
 // nothing is given up sooner, and only while its system is otherwise well.
 func (c call) takeNoReply(report *wire.Unsent) {
-	e, b, retryAfterMS := c.task.engine, &c.Binding, report.RetryAfterMs
-	if !b.NoReply {
+	retryAfterMS := report.RetryAfterMs
+	if !c.Binding.NoReply {
 		c.noteError()
 	}
 	if c.isRepeatable() {
@@ -43,9 +43,9 @@ func (c call) takeNoReply(report *wire.Unsent) {
 		c.pause(int64(retryAfterMS))
 	}
 	c.change(func() {
-		b.NoReply = true
-		if !b.InDoubt && c.isGivenUp() {
-			b.InDoubt, c.ownRare().DoubtTick = true, e.state.Ticks
+		c.noteNoReply()
+		if c.isGivenUp() {
+			c.becomeInDoubt()
 		}
 	})
 }

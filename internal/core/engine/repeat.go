@@ -20,12 +20,12 @@ import (
 // keepAsProof takes a reply that can't answer its call, because it is partial, abridged or unasked.
 // If it proves nothing, a person may still say that nothing was done.
 func (c call) keepAsProof(reply []byte, shim string) {
-	e, b, reader := c.task.engine, &c.Binding, c.reader()
+	e, reader := c.task.engine, c.reader()
 	if c.spec.Harmless || !reader.proves(reply) {
 		return
 	}
 	if len(c.rare().Heard) == 0 || c.yields(reply) && !reader.isPartial(reply) {
-		c.ownRare().Heard, b.Performed = bytes.Clone(reply), true
+		c.notePerformed(bytes.Clone(reply))
 	} else if a, made := e.findAttempt(c.attemptID()); made {
 		e.weighRepeat(a, c.rare().Heard, reply, informant{shim: shim})
 	}

@@ -45,9 +45,9 @@ func (e *Engine) tick(nowMS int64, lagging bool) {
 	for _, task := range tasks {
 		for i := range task.callCount() {
 			call := task.call(i)
-			if b := &call.Binding; call.isOut() && !b.InDoubt && call.isUnanswered() {
+			if call.isOut() && !call.inDoubt() && call.isUnanswered() {
 				call.leavePlaceToOthers()
-				call.change(func() { b.InDoubt, call.ownRare().DoubtTick = true, e.state.Ticks })
+				call.change(call.becomeInDoubt)
 				if task.Resumed != 0 {
 					call.instance().breaker.RestartDrain()
 				}

@@ -145,7 +145,7 @@ func (t liveTask) doubtCallBefore(attempt *wire.Evidence) {
 	forgotten.Cell, forgotten.Position = callid.Origin(attempt.Call)
 	before := &wire.Evidence{Call: AttemptID(forgotten, call.spec.Name, 1), Replies: [][]byte{[]byte(Unreadable)}, AtUs: attempt.AtUs}
 	if t.takeLogged(before) && call.inDoubt() {
-		call.Binding.Stopped = true // The task would go on to calls whose logs may be still to come.
+		call.stopAsking() // The task would go on to calls whose logs may be still to come.
 		t.takePosition()
 		t.doubtCallBefore(before)
 	}
