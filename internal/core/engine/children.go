@@ -79,6 +79,16 @@ func (e *Engine) joinParents(key taskKey, parents []string) bool {
 	return true
 }
 
+// adopt gives a task in flight the parents that its resend names, and that its first sending may not have. It reports false as joinParents does.
+func (e *Engine) adopt(task liveTask, key taskKey, resend Program) bool {
+	if cancelled := e.cancellationOfParents(key.tenant, resend); cancelled != nil {
+		e.stop(task.saved(), &wire.Cancel{By: cancelled.By, Why: cancelled.Why})
+		return true
+	}
+	isListed := func(parent string) bool { return slices.Contains(e.nameEntry(key.tenant, parent).Children, key.id) }
+	return e.joinParents(key, slices.DeleteFunc(slices.Clone(resend.Parents()), isListed))
+}
+
 // A family is what a cancellation finds among the listed children of its id.
 type family struct {
 	meant []string

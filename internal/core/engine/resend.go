@@ -32,6 +32,11 @@ func (e *Engine) resend(admit *wire.Admit, key taskKey, running liveTask, at ond
 	case refusal != Accepted:
 		e.keepRival(admit, program, task)
 		return Receipt{Refusal: refusal}, true
+	case running.exists() && !e.adopt(running, key, program):
+		return Receipt{Refusal: Overloaded, Why: CauseLane}, true
+	case running.exists() && !e.IsRunning(key.tenant, key.id): // A parent's cancellation has just ended it.
+		running, at = e.locate(key)
+		return e.resend(admit, key, running, at, program)
 	case !newDoor:
 		return receipt, true
 	case !running.exists() && e.moveWouldMiss(task):
