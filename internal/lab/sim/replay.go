@@ -112,8 +112,8 @@ func (w *world) answerRefusal(replay *operator.Replay, err error, isReckless boo
 	given := len(replay.Despite)
 	if errors.Is(err, operator.ErrNotWhole) {
 		for _, sign := range strings.Split(err.Error(), "\n")[1:] {
-			// Nothing but a person can show that an empty log's instance was idle.
-			if name, _, _ := strings.Cut(sign, ": "); isReckless || strings.HasSuffix(name, ":empty") {
+			// Nothing but a person can show that an empty log's instance was idle, or that a log with no mark rightly lacks a pending call.
+			if name, _, _ := strings.Cut(sign, ": "); isReckless || strings.HasSuffix(name, ":empty") || strings.HasSuffix(name, ":pending") {
 				replay.Despite = append(replay.Despite, name)
 			}
 		}

@@ -326,9 +326,10 @@ func TestOrdersInFlightOrParkedAreDispensedAndBilledOnceThroughMovesAndRestores(
 // longAgo is a time of loss that leaves no horizon to wait for.
 var longAgo = time.Unix(1, 0)
 
-// idleSigns are the operator's word that each empty log is whole.
+// idleSigns are the operator's word that each empty log is whole, and each that lacks a pending call.
 func (d *busyDeployment) idleSigns() (signs []string) {
 	for system := range replies {
+		signs = append(signs, system+":pending") // No system has settle.
 		if d.logs[system] == "" {
 			signs = append(signs, system+":empty")
 		}

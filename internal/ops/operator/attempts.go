@@ -82,6 +82,8 @@ type cellSurvey struct {
 	firstInFlight uint64
 	// unplaced has those of them that have no position.
 	unplaced map[uint64]bool
+	// pending has those that no replay has placed.
+	pending map[uint64]onceclient.Unfinished
 	// brought has the hashes of the calls whose records came with a move, if it is fenced, and whether each is Complete.
 	brought map[uint64]bool
 }
@@ -172,7 +174,7 @@ func (s *survey) take(page onceclient.CallAttempts) {
 	if cell == nil {
 		cell = &cellSurvey{
 			takenUS: page.TakenUS, expiredUS: page.ExpiredUS, endedEpoch: page.EndedEpoch, fencedAt: page.FencedAt, fencedAdmission: page.FencedAdmission,
-			witnesses: page.Witnesses, windowUS: cmp.Or(page.WindowUS, page.TakenUS), brought: map[uint64]bool{},
+			witnesses: page.Witnesses, windowUS: cmp.Or(page.WindowUS, page.TakenUS), brought: map[uint64]bool{}, pending: map[uint64]onceclient.Unfinished{},
 			unfinished: map[uint64]bool{}, unplaced: map[uint64]bool{}, firstInFlight: math.MaxUint64, oldestSentUS: math.MaxInt64, newestAt: map[string]onceclient.CallAttempt{},
 		}
 		s.cells[page.Cell] = cell
@@ -181,6 +183,9 @@ func (s *survey) take(page onceclient.CallAttempts) {
 	for _, task := range page.Unfinished {
 		if cell.unfinished[hashOfTask(task.Tenant, task.ID)] = true; !task.Parked && task.Position != 0 {
 			cell.firstInFlight = min(cell.firstInFlight, task.Position)
+		}
+		if task.Position <= cell.fencedAt {
+			cell.pending[hashOfTask(task.Tenant, task.ID)] = task
 		}
 		if task.Position == 0 {
 			cell.unplaced[hashOfTask(task.Tenant, task.ID)] = true

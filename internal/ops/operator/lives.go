@@ -3,6 +3,7 @@ package operator
 import (
 	"bytes"
 	"cmp"
+	"iter"
 	"maps"
 	"math"
 	"slices"
@@ -47,19 +48,19 @@ type lifeAt struct {
 }
 
 func (s *search) findLives() error {
-	if len(s.wanted)+len(s.old) == 0 {
+	if len(s.wanted)+len(s.old)+len(s.pendingTasks()) == 0 {
 		return nil
 	}
-	needed := map[uint32]bool{}
-	for _, tasks := range []map[uint64]bool{s.wanted, s.old, s.overridden} {
+	needed, read := map[uint32]bool{}, map[uint64]bool{}
+	for _, tasks := range []iter.Seq[uint64]{maps.Keys(s.wanted), maps.Keys(s.old), maps.Keys(s.overridden), maps.Keys(s.pendingTasks())} {
 		for task := range tasks {
-			needed[uint32(task)] = true
+			needed[uint32(task)], read[task] = true, true
 		}
 	}
 	mayBeNeeded := func(line *outlined) bool { return needed[line.task] }
 	for _, in := range s.Instances() {
 		err := s.outlines[in.Label()].pick(func() func(*outlined) bool { return mayBeNeeded }, func(line *pickedLine) {
-			if task := taskOf(line.Call); (s.wanted[task] || s.old[task] || s.overridden[task]) && performed(&line.Action) && engine.IsCallID(s.App.Rules, line.Call) {
+			if task := taskOf(line.Call); read[task] && performed(&line.Action) && engine.IsCallID(s.App.Rules, line.Call) {
 				if file := (logFile{line.file, in.Name}); len(s.files) == 0 || s.files[len(s.files)-1] != file {
 					s.files = append(s.files, file)
 				}

@@ -45,6 +45,9 @@ func (s *search) checkMarks(found surveyedLog) {
 		default:
 			onWord = append(onWord, label)
 		}
+		if (isEmpty || mark == "") && !s.hasWordFor(label) {
+			s.unproven[label] = found.reached[label]
+		}
 		if isEmpty {
 			s.empty[label] = &emptyLog{marked: marked}
 		}
@@ -52,6 +55,11 @@ func (s *search) checkMarks(found surveyedLog) {
 	if onWord != nil {
 		s.Say("%s: no mark and no shim shows where the log ends, so it is whole on your word alone", someOf(onWord))
 	}
+}
+
+// hasWordFor reports whether the operator has said that the log is whole, in answer to another sign.
+func (s *search) hasWordFor(label string) bool {
+	return slices.Contains(s.Despite, label+":unmarked") || slices.Contains(s.Despite, label+":empty")
 }
 
 func (s *search) getsFirstCalls(in *wire.Instance) bool {
@@ -95,7 +103,7 @@ func (s *search) callsAfter(line *outside.Action) (names []string) {
 		return nil
 	}
 	then, name := s.App.At(callid.Version(line.Call)), callid.Name(line.Call)
-	if then.Recovery.Ends != nil && then.Recovery.Ends(name, usableReply(s.App, line.Call, line.Reply)) {
+	if s.endsItsTask(*line) {
 		return nil
 	}
 	for _, spec := range then.Rules.Calls() {

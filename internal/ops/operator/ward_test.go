@@ -103,8 +103,9 @@ func (w *ward) newReplay() operator.Replay {
 	r.LostAt = longAgo
 	for system := range w.Systems() {
 		r.Logs[system] = file(w.logs[system]...)
+		r.Despite = append(r.Despite, system+":pending") // No system has settle.
 		if system == "formulary" && w.logs[system] == nil {
-			r.Despite = []string{"formulary:empty"}
+			r.Despite = append(r.Despite, "formulary:empty")
 		}
 	}
 	return r
