@@ -31,8 +31,8 @@ var errDeclined = errors.New("the cell declined")
 func (c *cell) demandUnfenced() { c.demandUnfencedWith(nil) }
 
 // demandUnfencedWith has only so many lines of each system's log, unless that is nil.
-// The operator then goes on despite every sign, and has nothing but the horizon.
-func (c *cell) demandUnfencedWith(lines map[*system]int) {
+// The operator then goes on despite every sign, and has nothing but the horizon. It returns those signs.
+func (c *cell) demandUnfencedWith(lines map[*system]int) (despite []string) {
 	w := c.w
 	w.demandRaise()
 	w.demandNo(func() string {
@@ -95,6 +95,7 @@ func (c *cell) demandUnfencedWith(lines map[*system]int) {
 	}
 	w.reached["action logs replayed"]++
 	c.restored = false // The same loss must not fence it again.
+	return replay.Despite
 }
 
 // isCalled is false for an instance that is retired, or not yet in the configuration.

@@ -47,6 +47,9 @@ type restoration struct {
 	lines map[*system]int
 	// committed has the tasks that were past failing by then, as tenant/id.
 	committed map[string]bool
+	// pending has those that the restored disks have unfinished, and despite the signs that the operator passed over.
+	pending map[string]bool
+	despite []string
 }
 
 // restoreWhole takes the place of finish.
@@ -315,7 +318,13 @@ func (r *restoration) liftFence() {
 	if len(w.forwarded) > forwards {
 		w.fail("%d calls went out for a fenced cell", len(w.forwarded)-forwards)
 	}
-	c.demandUnfencedWith(r.lines)
+	r.pending = map[string]bool{}
+	for _, j := range w.jobs {
+		if encoded := c.furthest().Record(j.Tenant, j.ID); encoded != nil {
+			r.pending[j.Tenant+"/"+j.ID] = w.decodeRecord(encoded).EndedMs == 0
+		}
+	}
+	r.despite = c.demandUnfencedWith(r.lines)
 }
 
 // checkNothingTwice goes by the task, whatever id its calls had in either history.
@@ -339,7 +348,7 @@ func (w *world) checkNothingTwice(failuresHold bool) {
 }
 
 // checkNoTaskActedTwice is for a replay of short logs. Only a task that had acted or committed
-// before their end may then repeat a call, and only one that they lack.
+// before their end may then repeat a call, and only one that they lack. One that was pending also needs the operator's word.
 func (r *restoration) checkNoTaskActedTwice() {
 	w := r.cell.w
 	w.reached["resent after a replay of short logs"]++
@@ -358,7 +367,9 @@ func (r *restoration) checkNoTaskActedTwice() {
 	for _, s := range w.systems {
 		for _, action := range s.log {
 			call := logicalCall(action.Call)
-			if isOwed := shown[path.Dir(call)] && !shown[call]; isOwed || !isAct(action) {
+			task := path.Dir(call)
+			mayRepeat := shown[task] && !shown[call] && (!r.pending[task] || r.hasWordFor(s))
+			if mayRepeat || !isAct(action) {
 				continue
 			}
 			if id := performedAs[call]; id != "" && id != action.Call { // A proxy may repeat one attempt.
@@ -367,6 +378,15 @@ func (r *restoration) checkNoTaskActedTwice() {
 			performedAs[call] = action.Call
 		}
 	}
+}
+
+// hasWordFor reports whether the operator had to say that a log of the system is whole.
+func (r *restoration) hasWordFor(s *system) bool {
+	return slices.ContainsFunc(s.instances, func(in *instance) bool {
+		return slices.ContainsFunc(r.despite, func(sign string) bool {
+			return sign == in.label+":pending" || sign == in.label+":unmarked" || sign == in.label+":empty"
+		})
+	})
 }
 
 func (w *world) wasToldFailed(tenant, id string) bool {

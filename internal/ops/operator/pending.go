@@ -38,12 +38,14 @@ func (s *search) checkPending() error {
 }
 
 func (s *search) checkPendingTask(task onceclient.Unfinished, lines []outside.Action) {
+	isAct := func(line outside.Action) bool { return !isHarmless(s.App, line.Call) }
+	mayBeRejected := task.Position == 0 && !slices.ContainsFunc(lines, isAct)
 	for _, spec := range s.App.Rules.Calls() {
 		if !s.mayComeNext(lines, spec) {
 			continue
 		}
 		for _, label := range s.logsOf(callid.System(spec.Name), task.Tenant) {
-			if s.needsWord(label, task, spec) {
+			if s.needsWord(label, spec, mayBeRejected) {
 				s.suspectOnce(label+":pending", "%s/%s was unfinished, and may have made a call that this log lacks, since nothing shows it to be whole", task.Tenant, task.ID)
 			}
 		}
@@ -51,7 +53,7 @@ func (s *search) checkPendingTask(task onceclient.Unfinished, lines []outside.Ac
 }
 
 // needsWord reports whether only the operator can say that the log rightly lacks the task's call.
-func (s *search) needsWord(label string, task onceclient.Unfinished, spec engine.CallSpec) bool {
+func (s *search) needsWord(label string, spec engine.CallSpec, mayBeRejected bool) bool {
 	reached, isUnproven := s.unproven[label]
 	switch {
 	case !isUnproven:
@@ -60,7 +62,7 @@ func (s *search) needsWord(label string, task onceclient.Unfinished, spec engine
 		return s.empty[label] == nil || !s.empty[label].marked // A system may have been away since the cell began.
 	}
 	// Under load some task is always about to be rejected. The acts of those that came after it stand for it.
-	return task.Position != 0 || reached <= s.cell.fencedAdmission
+	return !mayBeRejected || reached <= s.cell.fencedAdmission
 }
 
 // mayComeNext reports whether the call changes something, and may be the next such after a life's lines.
