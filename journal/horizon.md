@@ -38,7 +38,7 @@ A blank spare's log has a mark too. So a log with no action needs the operator's
 
 **Without `settle`** there is no mark. To demand `--despite` for each such log would stop every documented restore of such a site, and teach operators to type it. So a log with actions passes on the word that the command asks for, and the command says so. An empty one needs `--despite` if any order may have called it.
 
-**What is left,** with every shim's disk lost. A stale log of a system without `settle` can leave a dose uncounted, fail an order of the backup that had been released, or repeat a bill. So can a blank spare's log, if its doses had no bill or entry. Only [keepers](keepers.md) would end that.
+**What is left,** with every shim's disk lost. A stale log of a system without `settle` can leave a dose uncounted, fail an order of the backup that had been released, or repeat a bill. So can a blank spare's log, if its doses had no bill or entry. Only [keepers](keepers.md) would end that. [N2080](bugs/N2080-stale-log-fails-a-released-order.md) has since narrowed it for the backup's orders.
 
 `reconcile --guided` took a change of the inode for a new copy. It now wants a write or another file, and then goes by the word that is typed.
 

@@ -49,4 +49,6 @@ An independent model's test of the fix, on real processes, found two more remain
 
 **A backup at library 1** is not raised by `unfence`, so the fix needs `upgrade` first. To raise it unasked would end the rollback to 6b4191c7 at every restore.
 
+An independent model [checked the proof anew](../test-of-the-horizon.md#what-was-left-open). It stands only for the `moves` of a rebuilt record.
+
 **Reproduction.** `testdata/known-bugs/run N530`.
