@@ -24,7 +24,7 @@ No call was made twice in any. Two cells amid a move, and steps of the clocks un
 
 **The simulator's check of short logs had been weakened, and the product was at fault too.** The first form was wrong to take a debit for a payment's first act.
 But in seed 141515742955404, at 6990d6a7, a ledger without `settle` was debited twice, and the operator was asked nothing about its log. The corrected check excused every such repeat.
-It now excuses one of a task that the restored disks have unfinished only if the operator had to vouch for that system's log. Later changes have shifted both seeds.
+It now excuses one of a task that the restored disks have unfinished only if the operator had to vouch for that system's log. Later changes have shifted both seeds. With short logs in every run and the fix taken out, it fails the payments example at seed 1001.
 
 `TestAnIdleCabinetsEmptyLog…`, `TestAnEmptyLogIsRefused…` and the tests of a copy's dates have successors in `marks_test.go` that check the new bounds.
 
