@@ -1098,6 +1098,8 @@ components:
               epoch: {type: integer}
               sent_us: {type: integer}
               answered_us: {type: integer}
+              request: {type: string, description: "A JSON object with what its line of an action log must have as its request."}
+              reply: {type: string, description: "The same for its reply."}
               instance: {type: string}
         through: {type: integer}
         last: {type: integer}
