@@ -54,7 +54,9 @@ func TestAReplicaThatDecidesOtherwiseTellsNoClient(t *testing.T) {
 		t.Fatalf("a1 answered %v", got)
 	}
 	asking.Go(func() { wantNothing(c.caller.get("a5", disputed)) })
-	asking.Go(func() { wantNothing(c.read("a5", "/v1/hospitals/"+disputed.Hospital+"/orders")) })
+	asking.Go(func() {
+		wantNothing(c.caller.send("a5", http.MethodGet, "/v1/hospitals/"+disputed.Hospital+"/orders", nil))
+	})
 	asking.Wait()
 
 	c.awaitLogged("a5", "has diverged")
