@@ -38,7 +38,7 @@ A blank spare's log has a mark too. So a log with no action needs the operator's
 
 **Without `settle`** there is no mark. To demand `--despite` for each such log would stop every documented restore of such a site, and teach operators to type it. So a log with actions passes on the word that the command asks for, and the command says so. An empty one needs `--despite` if any order may have called it.
 
-**What is left,** with every shim's disk lost. A stale log of a system without `settle` can leave a dose uncounted, fail an order of the backup that had been released, or repeat a bill. So can a blank spare's log, if its doses had no bill or entry. Only [keepers](keepers.md) would end that.
+**What is left,** with every shim's disk lost. A stale log of a system without `settle` can leave a dose uncounted, fail an order of the backup that had been released, or repeat a bill. So can a blank spare's log, if its doses had no bill or entry. Only [keepers](keepers.md) would end that. [N2080](bugs/N2080-stale-log-fails-a-released-order.md) has since narrowed it for the backup's orders.
 
 `reconcile --guided` took a change of the inode for a new copy. It now wants a write or another file, and then goes by the word that is typed.
 
@@ -57,4 +57,6 @@ Instead `token revoke` leaves an empty object at each place that its folder has 
 | `TestWithNoShimLeftUnfenceTakesWholeCopies…` | The signs `early` and `empty`. | The sign `unmarked`, and for another instance's log too. |
 | Tests of a replay whose billing, register or cabinet had no line | Passed by asking the instance. | They give `--despite`, and check the same afterwards. |
 | The simulator's operator | Gave an idle instance's own file. | Copies marked logs, and gives the word only for `empty`. In a quarter of its restores the logs lack the whole lost time, and no task may act twice. |
+| The first form of that check | No call that declares no act before it is made twice. It failed the payments example under seed 33859327900049, whose debit follows a charge and does not declare so. | No call is made twice, unless the short logs lack it, and its task had acted or was past failing before their end. Such a call is owed, as a bill is. |
+| The simulator's wait for a lifted fence | A minute. | That, plus `ahead` and any unconfirmed step back, if it waits out the horizon. Seeds 42148094295144 and 171570087413952 showed the step. |
 | Other tests, the benchmark and the outsider | Unfenced at once. | They give an early `--lost-at`, so that their timing is as it was. The simulator waits if `ahead` is short or the logs are. |

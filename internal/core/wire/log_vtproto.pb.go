@@ -105,6 +105,12 @@ func (this *Entry) EqualVT(that *Entry) bool {
 	if this.Checksum != that.Checksum {
 		return false
 	}
+	if this.Undated != that.Undated {
+		return false
+	}
+	if this.Thawed != that.Thawed {
+		return false
+	}
 	if this.FirstAgreed != that.FirstAgreed {
 		return false
 	}
@@ -1177,6 +1183,15 @@ func (this *Cancel) EqualVT(that *Cancel) bool {
 	if this.ReadBy != that.ReadBy {
 		return false
 	}
+	if len(this.KnownAs) != len(that.KnownAs) {
+		return false
+	}
+	for i, vx := range this.KnownAs {
+		vy := that.KnownAs[i]
+		if vx != vy {
+			return false
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1660,6 +1675,25 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x8
 		i--
 		dAtA[i] = 0xba
+	}
+	if m.Thawed {
+		i--
+		if m.Thawed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.Undated != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Undated))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.Checksum != 0 {
 		i -= 4
@@ -3210,6 +3244,17 @@ func (m *Cancel) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.KnownAs) > 0 {
+		for iNdEx := len(m.KnownAs) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.KnownAs[iNdEx])
+			copy(dAtA[i:], m.KnownAs[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.KnownAs[iNdEx])))
+			i--
+			dAtA[i] = 0x7
+			i--
+			dAtA[i] = 0xb2
+		}
+	}
 	if m.ReadBy != 0 {
 		i -= 4
 		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.ReadBy))
@@ -4418,6 +4463,12 @@ func (m *Entry) SizeVT() (n int) {
 	if m.Checksum != 0 {
 		n += 6
 	}
+	if m.Undated != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Undated))
+	}
+	if m.Thawed {
+		n += 3
+	}
 	l = len(m.FirstAgreed)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -5149,6 +5200,12 @@ func (m *Cancel) SizeVT() (n int) {
 	}
 	if m.ReadBy != 0 {
 		n += 6
+	}
+	if len(m.KnownAs) > 0 {
+		for _, s := range m.KnownAs {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5965,6 +6022,45 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Checksum = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
+		case 132:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Undated", wireType)
+			}
+			m.Undated = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Undated |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 133:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Thawed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Thawed = bool(v != 0)
 		case 135:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FirstAgreed", wireType)
@@ -9092,6 +9188,38 @@ func (m *Cancel) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ReadBy = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
+		case 118:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KnownAs", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.KnownAs = append(m.KnownAs, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -109,6 +109,12 @@ func (this *PeerMessage) EqualVT(that *PeerMessage) bool {
 	if this.Wish != that.Wish {
 		return false
 	}
+	if this.UptimeMs != that.UptimeMs {
+		return false
+	}
+	if this.Timely != that.Timely {
+		return false
+	}
 	if string(this.Relayed) != string(that.Relayed) {
 		return false
 	}
@@ -795,6 +801,20 @@ func (m *PeerMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x47
 		i--
 		dAtA[i] = 0xf2
+	}
+	if m.Timely != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Timely))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.UptimeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UptimeMs))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.Wish != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Wish))
@@ -2493,6 +2513,12 @@ func (m *PeerMessage) SizeVT() (n int) {
 	if m.Wish != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Wish))
 	}
+	if m.UptimeMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UptimeMs))
+	}
+	if m.Timely != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Timely))
+	}
 	l = len(m.Relayed)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -3506,6 +3532,44 @@ func (m *PeerMessage) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Wish |= Wish(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 132:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UptimeMs", wireType)
+			}
+			m.UptimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UptimeMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 133:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Timely", wireType)
+			}
+			m.Timely = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Timely |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

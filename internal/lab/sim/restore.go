@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"maps"
 	"math/rand/v2"
 	"net/http"
 	"path"
@@ -9,6 +10,7 @@ import (
 
 	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/outside"
 	"larchfield.example/unidose/internal/core/replica"
 	"larchfield.example/unidose/internal/lab/workload"
 )
@@ -43,6 +45,11 @@ type restoration struct {
 	late bool
 	// lines has how much of each log the operator will give, or is nil for all.
 	lines map[*system]int
+	// committed has the tasks that were past failing by then, as tenant/id.
+	committed map[string]bool
+	// pending has those that the restored disks have unfinished, and despite the signs that the operator passed over.
+	pending map[string]bool
+	despite []string
 }
 
 // restoreWhole takes the place of finish.
@@ -72,7 +79,7 @@ func (w *world) restoreWhole() {
 	w.resendAll()
 	if r.lines != nil {
 		w.run(w.setup.deadline + 5*time.Second)
-		w.checkNoTaskActedTwice()
+		r.checkNoTaskActedTwice()
 		return
 	}
 	first := len(w.jobs)
@@ -133,6 +140,13 @@ func (r *restoration) cutLogs() {
 	r.lines = map[*system]int{}
 	for _, s := range w.systems {
 		r.lines[s] = len(s.log)
+	}
+	r.committed = map[string]bool{}
+	for _, j := range w.jobs {
+		if encoded := r.cell.furthest().Record(j.Tenant, j.ID); encoded != nil {
+			task := w.decodeRecord(encoded)
+			r.committed[j.Tenant+"/"+j.ID] = task.Committed || task.Parked
+		}
 	}
 	for range 5 {
 		fast := w.occasion()
@@ -304,7 +318,13 @@ func (r *restoration) liftFence() {
 	if len(w.forwarded) > forwards {
 		w.fail("%d calls went out for a fenced cell", len(w.forwarded)-forwards)
 	}
-	c.demandUnfencedWith(r.lines)
+	r.pending = map[string]bool{}
+	for _, j := range w.jobs {
+		if encoded := c.furthest().Record(j.Tenant, j.ID); encoded != nil {
+			r.pending[j.Tenant+"/"+j.ID] = w.decodeRecord(encoded).EndedMs == 0
+		}
+	}
+	r.despite = c.demandUnfencedWith(r.lines)
 }
 
 // checkNothingTwice goes by the task, whatever id its calls had in either history.
@@ -327,16 +347,31 @@ func (w *world) checkNothingTwice(failuresHold bool) {
 	}
 }
 
-// checkNoTaskActedTwice is for a replay of short logs. A call that follows an act may then be made again, but no act.
-func (w *world) checkNoTaskActedTwice() {
+// checkNoTaskActedTwice is for a replay of short logs. Only a task that had acted or committed
+// before their end may then repeat a call, and only one that they lack. One that was pending also needs the operator's word.
+func (r *restoration) checkNoTaskActedTwice() {
+	w := r.cell.w
 	w.reached["resent after a replay of short logs"]++
+	isAct := func(action outside.Action) bool {
+		return action.Reply != nil && !w.calls()[w.callOf(action.Call)].Harmless
+	}
+	shown := maps.Clone(r.committed)
+	for _, s := range w.systems {
+		for _, action := range s.log[:r.lines[s]] {
+			if call := logicalCall(action.Call); isAct(action) {
+				shown[call], shown[path.Dir(call)] = true, true
+			}
+		}
+	}
 	performedAs := map[string]string{}
 	for _, s := range w.systems {
 		for _, action := range s.log {
-			if action.Reply == nil || !w.isFirstAct(action.Call) {
+			call := logicalCall(action.Call)
+			task := path.Dir(call)
+			mayRepeat := shown[task] && !shown[call] && (!r.pending[task] || r.hasWordFor(s))
+			if mayRepeat || !isAct(action) {
 				continue
 			}
-			call := logicalCall(action.Call)
 			if id := performedAs[call]; id != "" && id != action.Call { // A proxy may repeat one attempt.
 				w.fail("%s performed %s twice, since the logs lacked it", s, call)
 			}
@@ -345,13 +380,13 @@ func (w *world) checkNoTaskActedTwice() {
 	}
 }
 
-// isFirstAct reports whether the call changes something, and follows no other that does.
-func (w *world) isFirstAct(call string) bool {
-	spec := w.calls()[w.callOf(call)]
-	if spec.Harmless {
-		return false
-	}
-	return !slices.ContainsFunc(w.calls(), func(before engine.CallSpec) bool { return before.Name == spec.Follows && !before.Harmless })
+// hasWordFor reports whether the operator had to say that a log of the system is whole.
+func (r *restoration) hasWordFor(s *system) bool {
+	return slices.ContainsFunc(s.instances, func(in *instance) bool {
+		return slices.ContainsFunc(r.despite, func(sign string) bool {
+			return sign == in.label+":pending" || sign == in.label+":unmarked" || sign == in.label+":empty"
+		})
+	})
 }
 
 func (w *world) wasToldFailed(tenant, id string) bool {
