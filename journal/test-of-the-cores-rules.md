@@ -5,7 +5,8 @@ An independent model's test, at 482c73e9, on a machine with a load of 340 on 32 
 | On real processes | Result |
 | --- | --- |
 | `outsider/run crashes mayhem restarts moves --seed 1` | All four held, with 75,248 orders. |
-| A window of 20 minutes, a full day's dose, and a new boot for all five with clocks 30 minutes fast | The next dose was rejected, and dated by the wall clocks. It was after a move too. `status` named the gap, and after `--passed` the dose left. |
+| `outvoted`, `override-crashes`, `majorities` and `cuts`, seed 1 | All four held, with 22,792 orders. |
+| A window of 20 minutes, a full day's dose, and a new boot for all five with clocks 30 minutes fast | The next dose was rejected, and dated by the wall clocks. It was rejected after a move too, and after a restore with `ahead` at 20 s. `status` named the gap, and after `--passed` the dose left. |
 | The leader, three and five were paused for 7 s, and then killed for 6 s. Twelve clients sent `wait=0` and overrides. | Of 833 records none changed its date. None was over 0.1 s outside the time from its first sending to its first showing. No dose left twice. |
 | The leader and a follower rejected an order that three dispensed. Both were polled for it, for lists and for doses. | Neither showed the rejection, and both stopped. The other three served orders and reads. |
 
