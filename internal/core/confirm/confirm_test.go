@@ -76,3 +76,18 @@ func TestAReplicaThatIsAlwaysFarBehindIsConfirmedInBoundedMemory(t *testing.T) {
 		t.Errorf("it keeps %d digests of its own, and %d of a peer's", len(tally.own), len(tally.peers[2].ahead))
 	}
 }
+
+func TestAPeerConfirmsNoEntryThatItOnlyCopied(t *testing.T) {
+	var tally Tally
+	tally.Restart(10)
+	tally.Decide([]uint64{101, 102, 103})
+	tally.Hear(2, 12, []uint64{102})
+	tally.HearStart(3, 12)
+	tally.Hear(3, 13, []uint64{103})
+	if confirmed := tally.Confirmed(); confirmed.Index != 0 {
+		t.Errorf("it confirms %v, which only one peer has decided", confirmed)
+	}
+	if tally.Hear(2, 13, []uint64{103}); tally.Confirmed().Index != 13 {
+		t.Errorf("it confirms %v, though three have decided entry 13", tally.Confirmed())
+	}
+}

@@ -38,6 +38,7 @@ func (p *progress) digestOfAll(decisions uint64) uint64 { return decisions ^ p.m
 func (r *Replica) hearDigests(id uint64, message *wire.PeerMessage) {
 	c := &r.confirmation
 	c.with[id].wish = message.Wish
+	c.HearStart(id, message.DecidedAfter)
 	c.Hear(id, message.DigestsEnd, message.Digests)
 	c.HearConfirmed(confirm.Digest{Index: message.ConfirmedIndex, Value: message.ConfirmedDigest})
 }
@@ -111,6 +112,7 @@ func (r *Replica) addDigests(id uint64, out *wire.PeerMessage) {
 	untold, confirmed := r.applier.index-e.toldIndex, c.Confirmed()
 	// The last is told again, in case it was lost.
 	out.Digests, out.DigestsEnd = c.Latest(min(max(untold, 1), maxDigestsTold)), r.applier.index
+	out.DecidedAfter = c.Start()
 	out.ConfirmedIndex, out.ConfirmedDigest = confirmed.Index, confirmed.Value
 	e.toldIndex, e.toldConfirmed = r.applier.index, confirmed.Index
 }

@@ -103,6 +103,8 @@ type PeerMessage struct {
 	// A trusted sender's digests after each of its latest entries, up to the index digests_end.
 	Digests    []uint64 `protobuf:"fixed64,125,rep,packed,name=digests,proto3" json:"digests,omitempty"`
 	DigestsEnd uint64   `protobuf:"varint,126,opt,name=digests_end,json=digestsEnd,proto3" json:"digests_end,omitempty"`
+	// It has decided the entries after this one itself.
+	DecidedAfter uint64 `protobuf:"varint,134,opt,name=decided_after,json=decidedAfter,proto3" json:"decided_after,omitempty"`
 	// The latest of them that it knows three replicas to have.
 	ConfirmedIndex  uint64 `protobuf:"varint,127,opt,name=confirmed_index,json=confirmedIndex,proto3" json:"confirmed_index,omitempty"`
 	ConfirmedDigest uint64 `protobuf:"fixed64,128,opt,name=confirmed_digest,json=confirmedDigest,proto3" json:"confirmed_digest,omitempty"`
@@ -256,6 +258,13 @@ func (x *PeerMessage) GetDigests() []uint64 {
 func (x *PeerMessage) GetDigestsEnd() uint64 {
 	if x != nil {
 		return x.DigestsEnd
+	}
+	return 0
+}
+
+func (x *PeerMessage) GetDecidedAfter() uint64 {
+	if x != nil {
+		return x.DecidedAfter
 	}
 	return 0
 }
@@ -1871,7 +1880,7 @@ var File_messages_proto protoreflect.FileDescriptor
 
 const file_messages_proto_rawDesc = "" +
 	"\n" +
-	"\x0emessages.proto\x12\aunidose\x1a\tlog.proto\x1a\rversion.proto\x1a\rwitness.proto\"\x9b\x05\n" +
+	"\x0emessages.proto\x12\aunidose\x1a\tlog.proto\x1a\rversion.proto\x1a\rwitness.proto\"\xc1\x05\n" +
 	"\vPeerMessage\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12'\n" +
 	"\x0ffor_incarnation\x18\x02 \x01(\x06R\x0eforIncarnation\x12\x12\n" +
@@ -1890,7 +1899,8 @@ const file_messages_proto_rawDesc = "" +
 	"\x06timely\x18\x85\x01 \x01(\x04R\x06timely\x12\x18\n" +
 	"\adigests\x18} \x03(\x06R\adigests\x12\x1f\n" +
 	"\vdigests_end\x18~ \x01(\x04R\n" +
-	"digestsEnd\x12'\n" +
+	"digestsEnd\x12$\n" +
+	"\rdecided_after\x18\x86\x01 \x01(\x04R\fdecidedAfter\x12'\n" +
 	"\x0fconfirmed_index\x18\x7f \x01(\x04R\x0econfirmedIndex\x12*\n" +
 	"\x10confirmed_digest\x18\x80\x01 \x01(\x06R\x0fconfirmedDigest\x12\"\n" +
 	"\x04wish\x18\x81\x01 \x01(\x0e2\r.unidose.WishR\x04wish\"M\n" +

@@ -115,6 +115,9 @@ func (this *PeerMessage) EqualVT(that *PeerMessage) bool {
 	if this.Timely != that.Timely {
 		return false
 	}
+	if this.DecidedAfter != that.DecidedAfter {
+		return false
+	}
 	if string(this.Relayed) != string(that.Relayed) {
 		return false
 	}
@@ -801,6 +804,13 @@ func (m *PeerMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x47
 		i--
 		dAtA[i] = 0xf2
+	}
+	if m.DecidedAfter != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DecidedAfter))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.Timely != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Timely))
@@ -2519,6 +2529,9 @@ func (m *PeerMessage) SizeVT() (n int) {
 	if m.Timely != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Timely))
 	}
+	if m.DecidedAfter != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DecidedAfter))
+	}
 	l = len(m.Relayed)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -3570,6 +3583,25 @@ func (m *PeerMessage) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Timely |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 134:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DecidedAfter", wireType)
+			}
+			m.DecidedAfter = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DecidedAfter |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
