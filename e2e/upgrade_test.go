@@ -309,6 +309,15 @@ func TestTheCheckListsAllThatWouldBeRefusedAtOnce(t *testing.T) {
 	}
 }
 
+func TestTheCheckNamesASystemThatWouldLoseItsAbilities(t *testing.T) {
+	c, _ := openOldCells(t, "12-library-2")
+	text, err := os.ReadFile(c.deployment.File())
+	must(t, err)
+	text = regexp.MustCompile(`(?m)^name = "billing"$`).ReplaceAll(text, []byte("$0\nreal = true"))
+	must(t, os.WriteFile(c.deployment.File(), text, 0o600))
+	c.says(c.deployment.Dir, false, "system billing is real, so its stand-in's abilities are not used", "upgrade", "--check")
+}
+
 func TestTheCheckAsksARunningCellWhetherItCanStopCleanly(t *testing.T) {
 	c := startCell(t)
 	c.says(c.deployment.Dir, true, "refuses nothing", "upgrade", "--check")

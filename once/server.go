@@ -153,6 +153,12 @@ func (s *Server[R]) Holder(ctx context.Context, grant Grant, tenant, id string) 
 	return s.typed(s.host.Service.Holder(ctx, grant, tenant, id))
 }
 
+// IsOvertaken reports whether a cancellation has waited under the id, for a task that has not come, since that time.
+// It is for a door whose settings gave a message that id until then.
+func (s *Server[R]) IsOvertaken(ctx context.Context, grant Grant, tenant, id string, since time.Time) (bool, error) {
+	return s.host.Service.IsOvertaken(ctx, grant, tenant, id, since)
+}
+
 func (s *Server[R]) typed(kept *record.Record, err error) (*Record[R], error) {
 	if err != nil {
 		return nil, err

@@ -154,6 +154,14 @@ func TestTheConversionRefusesOnlyWhatMayHaveHadAnotherID(t *testing.T) {
 	c.wantCreate(placing("PLAC:Q Y"), http.StatusCreated, "completed")
 }
 
+func TestACancellationFromBeforeTheConversionStillKeepsItsDoseIn(t *testing.T) {
+	c := cellOfFormat12(t)
+	c.Commit(&wire.Command{Kind: &wire.Command_Cancel{Cancel: &wire.Cancel{Tenant: et.Hospital, Id: "X"}}})
+	c.changeKey(intake.Placer)
+	c.wantCreate(placing("PLAC:P X"), http.StatusUnprocessableEntity, "former id")
+	c.wantCreate(placing("PLAC:Q Y"), http.StatusCreated, "completed")
+}
+
 func TestACancellationOfACourseStopsTheDoseThatIsBasedOnIt(t *testing.T) {
 	for _, parent := range []string{
 		`"reference":"MedicationRequest/rx"`, `"reference":"https://ehr.example/MedicationRequest/rx/_history/2"`, `"identifier":{"system":"urn:rx","value":"rx"}`,

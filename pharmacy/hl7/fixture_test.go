@@ -162,6 +162,10 @@ func (*fakeDesk) Holder(context.Context, once.Grant, string, string) (*once.Reco
 	return nil, once.ErrNotFound
 }
 
+func (*fakeDesk) IsOvertaken(context.Context, once.Grant, string, string, time.Time) (bool, error) {
+	return false, nil
+}
+
 func (*fakeDesk) NoteRefusal(err error, _ once.Grant, _ string, _ once.About) error { return err }
 
 func (*fakeDesk) MaySubmit(grant once.Grant, hospital string) error {

@@ -174,8 +174,11 @@ func TestTheConversionRefusesOnlyWhatMayHaveHadAnotherID(t *testing.T) {
 		c.play(change + "; NW P|F gets cannot_tell; DC P|F gets cannot_tell")
 	}
 	playEach(t, convertedFrom(`"ORC-2","ORC-3"`), map[string]string{
-		"the first of two": "by placer; NW P|F gets pending",
-		"the last of two":  "by filler; NW P|F gets cannot_tell; NW |G gets pending",
+		"the first of two":                     "by placer; NW P|F gets pending",
+		"the last of two":                      "by filler; NW P|F gets cannot_tell; NW |G gets pending",
+		"a cancellation waits under the other": "cancel F; by placer; NW P|F gets cannot_tell; NW Q|G gets pending",
+		"it is sent again":                     "cancel F; by placer; DC P|F gets no_order; NW P|F gets cannot_tell",
+		"a later one is another order's":       "by placer; cancel F; NW P|F gets pending",
 	})
 }
 

@@ -39,8 +39,10 @@ func MayHaveAnotherID(ctx context.Context, desk Desk, grant once.Grant, o pharma
 		if former.ID != (ID{o.Hospital, o.OrderID}) {
 			return true, nil
 		}
-		if found, err := former.findsAnother(ctx, desk, grant, former.ID); found || err != nil {
-			return found, err
+		for _, other := range former.besides(former.ID) {
+			if found, err := former.namedOrCancelled(ctx, desk, grant, other); found || err != nil {
+				return found, err
+			}
 		}
 	}
 	return false, nil
@@ -73,11 +75,7 @@ func HeedFormerKeys(ctx context.Context, desk Desk, grant once.Grant, w *pharmac
 
 // findsAnother reports whether the former key could have found an order by the message, other than the one with that id.
 func (f Former) findsAnother(ctx context.Context, desk Desk, grant once.Grant, id ID) (bool, error) {
-	for _, number := range append([]string{f.ID.OrderID}, f.Others[:min(len(f.Others), maxOthers)]...) {
-		other := ID{f.ID.Hospital, number}
-		if other == id {
-			continue
-		}
+	for _, other := range f.besides(id) {
 		if found, err := f.named(ctx, desk, grant, other); found || err != nil {
 			return found, err
 		}
@@ -85,16 +83,42 @@ func (f Former) findsAnother(ctx context.Context, desk Desk, grant once.Grant, i
 	return false, nil
 }
 
+// besides returns all that the former key knew the message by, other than that id.
+func (f Former) besides(id ID) (others []ID) {
+	for _, number := range append([]string{f.ID.OrderID}, f.Others[:min(len(f.Others), maxOthers)]...) {
+		if other := (ID{f.ID.Hospital, number}); other != id {
+			others = append(others, other)
+		}
+	}
+	return others
+}
+
+// namedOrCancelled is named, but also counts a cancellation from before the change that waits for its order.
+func (f Former) namedOrCancelled(ctx context.Context, desk Desk, grant once.Grant, id ID) (bool, error) {
+	if found, err := f.named(ctx, desk, grant, id); found || err != nil {
+		return found, err
+	}
+	overtaken, err := desk.IsOvertaken(ctx, grant, id.Hospital, id.OrderID, f.Until)
+	if isNotHere(err) {
+		return false, nil
+	}
+	return overtaken, err
+}
+
 // named reports whether this cell has an order with the id from before the change, which the sender could have placed.
 func (f Former) named(ctx context.Context, desk Desk, grant once.Grant, id ID) (bool, error) {
 	record, err := desk.Holder(ctx, grant, id.Hospital, id.OrderID)
-	_, elsewhere := errors.AsType[*once.ElsewhereError](err)
-	_, noName := errors.AsType[*once.FieldError](err)
 	switch {
-	case elsewhere, noName, errors.Is(err, once.ErrNotFound), errors.Is(err, once.ErrForbidden):
+	case isNotHere(err):
 		return false, nil
 	case err != nil:
 		return false, err
 	}
 	return !record.AdmittedAt.After(f.Until), nil
+}
+
+func isNotHere(err error) bool {
+	_, elsewhere := errors.AsType[*once.ElsewhereError](err)
+	_, noName := errors.AsType[*once.FieldError](err)
+	return elsewhere || noName || errors.Is(err, once.ErrNotFound) || errors.Is(err, once.ErrForbidden)
 }

@@ -37,6 +37,7 @@ type Desk interface {
 	Place(ctx context.Context, grant once.Grant, order pharmacy.Order, wait time.Duration) (*pharmacy.Record, error)
 	Sendings(ctx context.Context, grant once.Grant, hospital, orderID string) ([]pharmacy.Request, error)
 	Holder(ctx context.Context, grant once.Grant, hospital, orderID string) (*once.Record[pharmacy.Request], error)
+	IsOvertaken(ctx context.Context, grant once.Grant, hospital, orderID string, since time.Time) (bool, error)
 }
 
 // A Reading is all that a door made of one order in a message, even if it refuses that.

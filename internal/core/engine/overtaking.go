@@ -22,6 +22,12 @@ func (e *Engine) overtakingAt(at ondisk.Stored) *wire.Task {
 	return overtaking
 }
 
+// IsOvertaken reports whether such a cancellation has waited under the id since that time. It changes nothing.
+func (e *Engine) IsOvertaken(tenant, id string, sinceMS int64) bool {
+	held := e.underID(tenant, id)
+	return ondisk.IsOvertaking(held) && held.Cancellation.AtMs <= sinceMS
+}
+
 // fileTaskless is given such a cancellation, or a name's entry.
 func (e *Engine) fileTaskless(task *wire.Task) {
 	task.Cell, task.Result, task.Reason = e.cell, planning.Failed, ReasonCancelled

@@ -131,6 +131,19 @@ func (s Service) Holder(ctx context.Context, grant access.Grant, tenant, id stri
 	return task, nil
 }
 
+// IsOvertaken reports whether a cancellation has waited under the id, for a task that has not come, since that time.
+func (s Service) IsOvertaken(ctx context.Context, grant access.Grant, tenant, id string, since time.Time) (bool, error) {
+	if err := s.allowTask(grant, cancellingRole(grant), tenant, id); err != nil {
+		return false, err
+	}
+	var overtaken bool
+	look := func(e *engine.Engine) { overtaken = e.IsOvertaken(tenant, id, since.UnixMilli()) }
+	if err := s.read(ctx, grant, tenant, DefaultWait, always(look)); err != nil {
+		return false, err
+	}
+	return overtaken, nil
+}
+
 func (s Service) allowTask(grant access.Grant, role access.Role, tenant, id string) error {
 	return cmp.Or(s.Allow(grant, role, tenant), app.CheckTaskID(s.idField, id))
 }

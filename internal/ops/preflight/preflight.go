@@ -22,7 +22,7 @@ const quorum = config.CellSize/2 + 1
 
 // Findings are all that one check has to say.
 type Findings struct {
-	// Problems would each keep a node from starting, or a cell from serving.
+	// Problems would each keep a node from starting, a cell from serving, or a system from using its abilities.
 	Problems []error
 	// Notes say what was found in order, and what can't be seen from here.
 	Notes []string
@@ -34,6 +34,9 @@ func Check(ctx context.Context, a *app.Definition, dir string, readToken func(*c
 	if f.add(err); d == nil {
 		f.note("Nothing else was checked, since the file can't be read.")
 		return f
+	}
+	for _, loss := range d.Warnings {
+		f.add(errors.New(loss))
 	}
 	warnings, err := mapping.Check(d)
 	f.add(err)
