@@ -62,6 +62,7 @@ func readDuty(deployment *config.Deployment, systemName, name string, apis conne
 
 // asReached leaves out what has no bearing on how a system is called.
 func asReached(system config.System) *config.System {
+	system.Store = new(system.HasStore()) // A stand-in has it by its table.
 	system.Tenants, system.Retired, system.Shims, system.Standin = nil, false, nil, nil
 	return &system
 }

@@ -30,3 +30,19 @@ func TestAllThatChoosesAControllerIsPartOfItsAddress(t *testing.T) {
 		seen[d.instances[0].Address] = name
 	}
 }
+
+func TestAStandinIsAskedForItsStoreUnlessItsTableSaysOtherwise(t *testing.T) {
+	for want, store := range map[bool]*bool{true: nil, false: new(false)} {
+		system := config.System{
+			Name: "cabinet", Address: "127.0.0.1:4100", Protocol: config.ProtocolLines, Shims: []config.Shim{{Name: "shim"}},
+			Settle: true, Store: store, Standin: &config.Standin{},
+		}
+		d, err := readDuty(&config.Deployment{App: pharmacy.Definition, Systems: []config.System{system}}, "cabinet", "shim", nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if got := d.instances[0].Abilities.GetStore(); got != want {
+			t.Errorf("its epochs have store %t, want %t", got, want)
+		}
+	}
+}
