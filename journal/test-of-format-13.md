@@ -1,6 +1,7 @@
 # A test of the way to format 13
 
-An independent model's test, as an operator who has only the manual. Each deployment was made by the earlier build itself, on real processes, at a load average of 100 to 350 on 32 cores. Each row is one run of each kind.
+An independent model's test, as an operator who has only the manual. Each deployment was made by the earlier build itself, on real processes, at a load average of 100 to 350 on 32 cores. Each row is one run of each kind, from before N2062's fix. Three were repeated with it, and were clean.
+In one of those the cabinet was away for longer than the deadline, and 34 orders failed.
 
 ## What held
 
@@ -28,6 +29,9 @@ The checker's `format-12-first` and `format-12-last` held, and so did the reprod
 - The changelog lacked which HL7 field to keep, what `PLAC` asks of a cancellation, and four names that left the library.
 
 A FHIR order of 3db4aa1d that is sent again with only its second identifier is a second dose. That build kept no second numbers, and the manual of ecc3a521 says so too.
+
+**Not explained.** With N2062's fix, the checker's `crashes`, `mayhem` and `restarts` held at seed 1, and `moves` broke, with the processors 99% busy. A replica and a shim that were paused
+together were found dead, with no word in their logs, and 196 orders never ended. The shell that had started the run ended in that same second, which may be the cause. It was played once more, in the foreground, and held.
 
 ## The tests that were replaced
 
