@@ -213,7 +213,8 @@ func (c call) takeProof() {
 	}
 	// There is no reply to go by, so a person must say how the call ended.
 	c.doubtUnsent()
-	c.Binding.Stopped, c.madeToName = true, c.instance().name
+	c.stopAsking()
+	c.madeToName = c.instance().name
 	if partial != nil {
 		// They can't deny what it left to count, so the task's own record will show that.
 		partial.Taken, c.ownRare().Heard = true, partial.Truth
@@ -227,16 +228,6 @@ func (c call) provesPerformed() func(*wire.Incident) bool {
 	return func(incident *wire.Incident) bool {
 		return incident.Kind == incidents.VoidedButPerformed && (strings.HasPrefix(incident.Call, own) || c.repeatsForgotten(incident))
 	}
-}
-
-// doubtUnsent puts a call straight into doubt. It takes the place of bind, and casts no vote.
-func (c call) doubtUnsent() {
-	ticks := c.task.engine.state.Ticks
-	c.change(func() {
-		c.Stage, c.Binding = wire.Call_BOUND, binding{Tick: ticks, InDoubt: true}
-		c.ownRare().DoubtTick = ticks
-	})
-	c.task.engine.wake(c.task) // It can no longer fail, so a call that it has started beside this one need not wait.
 }
 
 // takeEvidence weighs what a person found in an action log.

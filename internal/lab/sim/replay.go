@@ -31,8 +31,8 @@ var errDeclined = errors.New("the cell declined")
 func (c *cell) demandUnfenced() { c.demandUnfencedWith(nil) }
 
 // demandUnfencedWith has only so many lines of each system's log, unless that is nil.
-// The operator then goes on despite every sign, and has nothing but the horizon.
-func (c *cell) demandUnfencedWith(lines map[*system]int) {
+// The operator then goes on despite every sign, and has nothing but the horizon. It returns those signs.
+func (c *cell) demandUnfencedWith(lines map[*system]int) (despite []string) {
 	w := c.w
 	w.demandRaise()
 	w.demandNo(func() string {
@@ -95,6 +95,7 @@ func (c *cell) demandUnfencedWith(lines map[*system]int) {
 	}
 	w.reached["action logs replayed"]++
 	c.restored = false // The same loss must not fence it again.
+	return replay.Despite
 }
 
 // isCalled is false for an instance that is retired, or not yet in the configuration.
@@ -112,8 +113,8 @@ func (w *world) answerRefusal(replay *operator.Replay, err error, isReckless boo
 	given := len(replay.Despite)
 	if errors.Is(err, operator.ErrNotWhole) {
 		for _, sign := range strings.Split(err.Error(), "\n")[1:] {
-			// Nothing but a person can show that an empty log's instance was idle.
-			if name, _, _ := strings.Cut(sign, ": "); isReckless || strings.HasSuffix(name, ":empty") {
+			// Nothing but a person can show that an empty log's instance was idle, or that a log with no mark rightly lacks a pending call.
+			if name, _, _ := strings.Cut(sign, ": "); isReckless || strings.HasSuffix(name, ":empty") || strings.HasSuffix(name, ":pending") {
 				replay.Despite = append(replay.Despite, name)
 			}
 		}
