@@ -11,9 +11,6 @@ import (
 // decisions is what each replica of a cell has decided, whatever its peers have heard of that.
 type decisions struct {
 	holders map[confirm.Digest][]uint64
-	// before has the digest that each follows, and last that of each replica's latest entry.
-	before map[confirm.Digest]confirm.Digest
-	last   [replica.Size + 1]confirm.Digest
 	// shared has, by id, the last entry up to which two others have decided as that replica has since its start.
 	shared [replica.Size + 1]uint64
 }
@@ -21,41 +18,18 @@ type decisions struct {
 // take follows a job's Run.
 func (d *decisions) take(id uint64, job *replica.Job) {
 	if d.holders == nil {
-		d.holders, d.before = map[confirm.Digest][]uint64{}, map[confirm.Digest]confirm.Digest{}
+		d.holders = map[confirm.Digest][]uint64{}
 	}
 	for i, value := range job.Digests() {
 		digest := confirm.Digest{Index: job.Entries()[i].GetIndex(), Value: value}
-		if last := d.last[id]; last.Index != 0 && last.Index+1 == digest.Index {
-			d.before[digest] = last
+		if !slices.Contains(d.holders[digest], id) {
+			d.holders[digest] = append(d.holders[digest], id)
 		}
-		d.last[id] = digest
-		d.hold(id, digest)
-		for _, holder := range d.holders[digest] {
-			d.inherit(holder, digest)
+		if holders := d.holders[digest]; len(holders) > replica.Size/2 {
+			for _, holder := range holders {
+				d.shared[holder] = max(d.shared[holder], digest.Index)
+			}
 		}
-	}
-}
-
-func (d *decisions) hold(id uint64, digest confirm.Digest) {
-	if !slices.Contains(d.holders[digest], id) {
-		d.holders[digest] = append(d.holders[digest], id)
-	}
-	if holders := d.holders[digest]; len(holders) > replica.Size/2 {
-		for _, holder := range holders {
-			d.shared[holder] = max(d.shared[holder], digest.Index)
-		}
-	}
-}
-
-// inherit is for a replica that went on from a snapshot, and so holds the decisions that led to it.
-func (d *decisions) inherit(id uint64, digest confirm.Digest) {
-	for {
-		earlier, known := d.before[digest]
-		if !known || slices.Contains(d.holders[earlier], id) {
-			return
-		}
-		d.hold(id, earlier)
-		digest = earlier
 	}
 }
 
