@@ -11,6 +11,7 @@ The register was a mock written from the contract, or the stand-in where the row
 | No `settle`, a hang of 27 s, 12 hospitals, four with empty bins too. Two shims and the leader are killed. | Exactly 3 each, at 5.3, 11.7 and 24.6 s. Nothing was doubled. The last 12 orders got 429, and 9 were left in doubt. |
 | The same with `settle` | None after it was found away. All 132 orders were dispensed within 4 s of its return. |
 | `store`, a hang of 13 s | None after it was found away, and no order failed. |
+| No `settle`, a hang of 13 s | Exactly 2 each, and no order failed. The 3 whose calls it lost were left in doubt. |
 | An upgrade from ecc3a521 with a probe out | The probe counted as its hospital's first debt. The others had one at once, and one 6 s later. No order failed. |
 | A move in the hang | It was declined for a call in doubt, and gave no credit. |
 | No `settle`, two hospitals, a restart after 63 s | Doses at 5, 12, 25 and 50 s. A debtor's order still waited 26 s after the restart. A third hospital's was dispensed at once. |
@@ -21,7 +22,7 @@ The register was a mock written from the contract, or the stand-in where the row
 Two costs follow from the rule's words. Orders can fail after a register without `settle` is back, while every hospital that orders waits for a distant doubling.
 And since any new entry ends the limit, a register that refuses only some hospitals holds back few of their doses: 52 of their 72 orders ended in doubt.
 
-Not tried: a dead cabinet beyond N1661's reproduction, and a short outage with no `settle`.
+Not tried: a dead cabinet beyond N1661's reproduction.
 
 ## The tick at which all come due
 
