@@ -1,0 +1,39 @@
+# The rules of format 13, together
+
+ecc3a521 had 51 open bugs, about 20 of them wrong answers. Most came from mechanisms that guess. Each was replaced by a rule, which has its own file. This one has what they cost together, and what we got wrong.
+
+## What they cost
+
+ecc3a521 and 61e171b0 ran in turn, three times each, on a 32-core machine that ran nothing else. TLS and fsync were on, each run had a fresh seed, and every audit was clean.
+The command is `unidose-lab bench ROW --brief --skew 1`. CPU is that row's `CPU-s/1000`.
+
+| Row | Figure | ecc3a521 | 61e171b0 |
+| --- | --- | --- | --- |
+| `capacity --rate 3000 --duration 15s` | added p99, ms | 22.5, 17.1, 17.8 | 17.6, 17.8, 17.4 |
+| | CPU for an order, µs | 1,360, 1,370, 1,420 | 1,370, 1,390, 1,370 |
+| `kill-zone --cabinets 140 --duration 60s` | added p99.9, ms | 44, 54, 135 | 54, 51, 52 |
+| `capacity --rate 20000 --duration 10s` | added p99, ms | 68, 40, 39 | 40, 65, 39 |
+| | CPU for an order, µs | 340, 330, 340 | 340, 350, 340 |
+
+No difference is outside the old build's range, but for about 1% of CPU at 20,000. We had expected the confirmation's crossing to show. The rules were not timed one by one on a quiet machine, and nothing was run above 20,000.
+`reconcile` takes 2.6 times the CPU that it did, since it now [reads each line again](what-a-line-says.md).
+
+## Wrong guesses
+
+- **That the product would shrink.** The plans counted about 1,500 lines out for the mechanisms that went, and those did go. But the gate, the dating, the horizon, the marks, `store`, the check before an upgrade, courses and the guards are all new code.
+  The product grew by about 3,000 lines, 650 of them from the engine's split. The operator's search of logs was to shrink by 1,400 lines, and was left.
+- **That a rule which is true by construction needs little testing.** The independent tests found wrong answers in five of the eight parts, among them doubled doses (N2040, N2041) and a `store` that no shim ever asked a stand-in for (N2062).
+  The rules were sound. Each fault was at a seam: a renewed socket, a lookup that shares its call's id, a converted cancellation.
+- **That a failing check was the check's fault.** Twice a check was loosened after a seed failed, and both times the product was wrong (N2080, [N2140](bugs/N2140-snapshot-confirms-what-it-copied.md)). A review put both checks back.
+- **That tests of old libraries were all marked.** One test of memory ran at library 0 only because its entry named no version, and had a deadline that later libraries refuse.
+
+## CI
+
+- Its draw is a hash of the committed Go files, passed in `ONCE_DRAW`. The test kit keeps hashing the files on disk, since its users need no git.
+- A package's timeout can't catch a hang early, as the simulator's tests rightly take a quarter of an hour. So `.ci/watchdog` waits for signs of life, and the sweeps log every 100 seeds.
+- Fifteen checkouts that share one Go build cache filled 59 GB in half an hour, and tests then failed for want of room. With eight test runs at once, the load was 200 to 350 and the whole simulator could not finish.
+
+## The engine's split
+
+Twelve packages were lifted out, and `credit`, `recipient`, `identity` and `horizon` came with their rules. Three files now change a call's binding, and a test holds that.
+Instances, proof and admission's forecasts are still in the engine's own package, `ages` and `transfer` still hold the whole saved state, and restores have no package among the operator's tools.
