@@ -27,10 +27,19 @@ No difference is outside the old build's range, but for about 1% of CPU at 20,00
 - **That a failing check was the check's fault.** Twice a check was loosened after a seed failed, and both times the product was wrong (N2080, [N2140](bugs/N2140-snapshot-confirms-what-it-copied.md)). A review put both checks back.
 - **That tests of old libraries were all marked.** One test of memory ran at library 0 only because its entry named no version, and had a deadline that later libraries refuse.
 
+## What is still wrong
+
+- [N2041](bugs/N2041-renewed-socket-leads-to-a-spare.md) can double a dose over `http`. A fix waits for its test.
+- After the loss of every disk, a stale log of a system without `settle` can leave a dose uncounted, repeat a bill or fail a released order ([N2080](bugs/N2080-stale-log-fails-a-released-order.md)). So can a false `--lost-at`, which can also double a dose.
+- [N530](bugs/N530-kept-order-takes-a-free-position.md)'s proof covers only a rebuilt record's `moves`. Its other two parts have fixes that were not built.
+- `outsider/run other-rules`, which CI does not play, broke twice at a load of 200 to 300, and was not traced to its end. The disk that it keeps stopped as diverged, after the lead had moved to a miscounting replica.
+
 ## CI
 
 - Its draw is a hash of the committed Go files, passed in `ONCE_DRAW`. The test kit keeps hashing the files on disk, since its users need no git.
 - A package's timeout can't catch a hang early, as the simulator's tests rightly take a quarter of an hour. So `.ci/watchdog` waits for signs of life, and the sweeps log every 100 seeds.
+- Confirmed answers hide the planted bug "a suspect's acknowledgments count" from most runs. Its hunt now takes over 2,800 CPU-seconds, and may one day miss. A scenario catches it in a second: [`suspects-scenario.patch`](suspects-scenario.patch), which is not yet applied.
+  "A copy resumes from a slot of a lost history" is caught only at seed 7,844 of 10,000, and needs a scenario too.
 - Fifteen checkouts that share one Go build cache filled 59 GB in half an hour, and tests then failed for want of room. With eight test runs at once, the load was 200 to 350 and the whole simulator could not finish.
 
 ## The engine's split

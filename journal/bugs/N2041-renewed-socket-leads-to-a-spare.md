@@ -13,3 +13,8 @@ The first controller's void passed every quiz, and the dose left twice, in 10 of
 | A new epoch for each renewal | A slow cell would never make a call. That is why sockets are renewed. |
 | Ask once after each round of renewals, and wear the set if another database answers | It narrows the fault to a round trip, and is the next thing to try. It is no proof. |
 | Believe no void of a socket's first call | Most calls of a quiet system are that, so a restart would need a person. |
+
+**A fix is written, and not merged:** [`N2041-attempt.patch`](../N2041-attempt.patch), against 61e171b0. A socket takes calls only once it has repeated its set's first reply, and sockets are asked only as calls need them.
+Its reproduction passes, and so do the connector's tests under the race detector. The patch has its figures, and a proof that a server which closes each socket has no fix.
+It is 315 lines of concurrent code that no independent test has seen, and `e2e`, interop and the 40 stories were not run on it. It also costs: with a `settle` of 2 s a burst gains one socket every 2 s, and a quiet set gets no calls if `settle` breaks. Test it first.
+It found one more fault, which is not mended: after lost calls, the core's repeats of a challenge swamp a system that takes 2 s to settle in turn, as in [N1545](N1545-given-up-questions-swamp-a-slower-settle.md).
