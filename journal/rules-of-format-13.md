@@ -40,6 +40,8 @@ No difference is outside the old build's range, but for about 1% of CPU at 20,00
 - A package's timeout can't catch a hang early, as the simulator's tests rightly take a quarter of an hour. So `.ci/watchdog` waits for signs of life, and the sweeps log every 100 seeds.
 - Confirmed answers hide the planted bug "a suspect's acknowledgments count" from most runs. Its hunt now takes over 2,800 CPU-seconds, and may one day miss. A scenario catches it in a second: [`suspects-scenario.patch`](suspects-scenario.patch), which is not yet applied.
   "A copy resumes from a slot of a lost history" is caught only at seed 7,844 of 10,000, and needs a scenario too.
+- The browser's test of an order behind a doubt failed on the new rules, and rightly: a hung cabinet now passes no challenge, so the order's first wait is for the cabinet. The test checks that cause, and that the doubt lists the order.
+  No browser test now sees the words "behind order X, which had a call in doubt". That needs a cabinet which loses one reply.
 - Fifteen checkouts that share one Go build cache filled 59 GB in half an hour, and tests then failed for want of room. With eight test runs at once, the load was 200 to 350 and the whole simulator could not finish.
 
 ## The engine's split

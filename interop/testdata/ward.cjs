@@ -134,10 +134,12 @@ play({
     await see(page.getByRole('row', { name: /Cabinet\/denver/ }), '1 call');
     await go(page, 'Calls in doubt 2'); // The third is another hospital's.
     await see(page.getByRole('article'), 'cabinet/boston');
+    await see(page.getByRole('article'), /1 order waiting behind it: o-behind/);
     await look(page, 'doubts');
     await press(page, link(page, 'o-behind'));
-    await see(page, /waited behind order o-void.*which had a call in doubt/);
-    await see(page, 'It has had to wait behind order o-void');
+    // A hung cabinet passes no challenge, so that is what first held it up.
+    await see(page, /it waited for the cabinet system, which was away/);
+    await see(page, 'It has had to wait for the cabinet system');
     await look(page, 'held-up');
     await act(page, 'Cancel the order', hostile);
     await told(page, 'No dose was released for this order, and none will be');
