@@ -16,5 +16,6 @@ The first controller's void passed every quiz, and the dose left twice, in 10 of
 
 **A fix is written, and not merged:** [`N2041-attempt.patch`](../N2041-attempt.patch), against 61e171b0. A socket takes calls only once it has repeated its set's first reply, and sockets are asked only as calls need them.
 Its reproduction passes, and so do the connector's tests under the race detector. The patch has its figures, and a proof that a server which closes each socket has no fix.
-It is 315 lines of concurrent code that no independent test has seen, and `e2e`, interop and the 40 stories were not run on it. It also costs: with a `settle` of 2 s a burst gains one socket every 2 s, and a quiet set gets no calls if `settle` breaks. Test it first.
+An independent model's test, whose record is in the patch, advises merging it: 0 of 32 stories doubled a dose, against 20 without it. The whole CI has not run on it.
+It costs: at 200 ms a call, a burst's median rose from 0.5 s to about 1 s. Without `store`, a cold burst's first call goes alone, and needs a person if it is lost. And with a `settle` of 2 s a burst gains one socket every 2 s, and a quiet set gets no calls if `settle` breaks.
 It found one more fault, which is not mended: after lost calls, the core's repeats of a challenge swamp a system that takes 2 s to settle in turn, as in [N1545](N1545-given-up-questions-swamp-a-slower-settle.md).
