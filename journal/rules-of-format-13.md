@@ -38,7 +38,7 @@ No difference is outside the old build's range, but for about 1% of CPU at 20,00
 
 - Its draw is a hash of the committed Go files, passed in `ONCE_DRAW`. The test kit keeps hashing the files on disk, since its users need no git.
 - A package's timeout can't catch a hang early, as the simulator's tests rightly take a quarter of an hour. So `.ci/watchdog` waits for signs of life, and the sweeps log every 100 seeds.
-- Confirmed answers hide the planted bug "a suspect's acknowledgments count" from most runs. Its hunt now takes over 2,800 CPU-seconds, and may one day miss. A scenario catches it in a second: [`suspects-scenario.patch`](suspects-scenario.patch), which is not yet applied.
+- Confirmed answers hide the planted bug "a suspect's acknowledgments count" from most runs. Its hunt took over 2,800 CPU-seconds, so a scenario now catches it, in a second.
   "A copy resumes from a slot of a lost history" is caught only at seed 7,844 of 10,000, and needs a scenario too.
 - The browser's test of an order behind a doubt failed on the new rules, and rightly: a hung cabinet now passes no challenge, so the order's first wait is for the cabinet. The test checks that cause, and that the doubt lists the order.
   No browser test now sees the words "behind order X, which had a call in doubt". That needs a cabinet which loses one reply.

@@ -49,7 +49,7 @@ func collectShim(s scrape, reading *Shim) {
 	s.gauge("shim_instances", "Instances of its system that the shim should call.", float64(reading.Instances))
 	s.gauge("shim_connected_instances", "Instances to which the shim has a connection.", float64(reading.Connected))
 	s.gauge("shim_unanswered_calls", "Calls whose replies the shim would still take.", float64(reading.Unanswered))
-	s.counter("shim_forwarded_total", "Calls, and requests to settle, sent to the outside system.", reading.Forwarded)
+	s.counter("shim_forwarded_total", "Calls, and requests to settle them, sent to the outside system.", reading.Forwarded)
 	s.counter("shim_bad_replies_total", "Replies that were too long or malformed, and errors in place of replies.", reading.BadReplies)
 	for _, cell := range reading.Cells {
 		s.flag("shim_hears_quorum", "Whether the shim hears three of the cell's replicas.", cell.HearsQuorum, "cell", cell.Name)

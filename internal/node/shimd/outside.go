@@ -17,7 +17,11 @@ const maxOddities = 64
 func (n *node) callOutside(effects *shim.Effects) {
 	for _, calls := range effects.Forward {
 		n.connections[calls.On].Send(calls.Votes)
-		n.forwarded += uint64(len(calls.Votes))
+		for _, vote := range calls.Votes {
+			if !vote.Challenge {
+				n.forwarded++
+			}
+		}
 	}
 	for _, number := range effects.Retire {
 		if connection := n.connections[number]; connection != nil {
