@@ -73,6 +73,7 @@ func reassigns(s setup) bool { return s.reassigning }
 
 // scenarios name the test that catches a bug which seeds find too seldom to be relied on.
 var scenarios = map[string]string{
+	"a suspect's acknowledgments count":                       "TestACopyOnAnotherMachineIsVouchedForOnlyOnceTheOldOneHasBeenOff",
 	"any digest confirms an answer":                           "TestAMinorityThatDecidesOtherwiseShowsAClientNothing",
 	"a build takes over on two notes":                         "TestNoBuildTakesOverWhileThreeReplicasCannotSayHowFarTheyActed",
 	"a build takes over a raise that it can't decide":         "TestACellThatCrashesAmidItsRaiseAndIsRolledBackCanStillGoForward",
