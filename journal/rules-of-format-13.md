@@ -41,7 +41,7 @@ No difference is outside the old build's range, but for about 1% of CPU at 20,00
 - Confirmed answers hide the planted bug "a suspect's acknowledgments count" from most runs. Its hunt took over 2,800 CPU-seconds, so a scenario now catches it, in a second.
   "A copy resumes from a slot of a lost history" is caught only at seed 7,844 of 10,000, and needs a scenario too.
 - The browser's test of an order behind a doubt failed on the new rules, and rightly: a hung cabinet now passes no challenge, so the order's first wait is for the cabinet. The test checks that cause, and that the doubt lists the order.
-  No browser test now sees the words "behind order X, which had a call in doubt". That needs a cabinet which loses one reply.
+  No browser test now sees the words "behind order X, which had a call in doubt". An independent review found the test weaker for that. To restore both assertions needs a cabinet which loses one reply. It found the scenario above as strict.
 - Fifteen checkouts that share one Go build cache filled 59 GB in half an hour, and tests then failed for want of room. With eight test runs at once, the load was 200 to 350 and the whole simulator could not finish.
 
 ## The engine's split
