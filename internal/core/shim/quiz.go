@@ -34,8 +34,9 @@ type heldVoid struct {
 	// lacks has the quizzes that are yet to be passed. provable says that it is proven once there are none.
 	lacks    []string
 	provable bool
-	// owesRepeat says that the call itself is to be asked about again after those. It is then all that it lacks.
-	owesRepeat bool
+	// owesRepeat says that the call itself is to be asked about again after those. It is then all that it lacks, and
+	// repeating is set. A quiz may have that id too, if the shim saw the call answered, and a void fails that one.
+	owesRepeat, repeating bool
 	// on is the connection for those, or nil if they go apart. put says that they have gone, at putAt.
 	on    *connection
 	put   bool
@@ -158,11 +159,10 @@ func (in *instance) grade(on *connection, answer *wire.Reply) {
 
 // take is for an answer that the void awaits.
 func (void *heldVoid) take(answer *wire.Reply) (decided bool) {
-	isRepeat := answer.Call == void.call
 	switch {
-	case isRepeat && len(answer.Body) > 0: // The cell hears of that as of any quiz's reply, and asks again.
+	case answer.Call == void.call && len(answer.Body) > 0: // The cell hears of that as of any quiz's reply, and asks again.
 		return true
-	case !isRepeat && !passes(answer):
+	case !void.repeating && !passes(answer):
 		void.report()
 		return true
 	}
@@ -173,7 +173,8 @@ func (void *heldVoid) take(answer *wire.Reply) (decided bool) {
 		void.report()
 		return true
 	}
-	void.lacks, void.owesRepeat, void.put = []string{void.call}, false, false
+	void.lacks, void.put = []string{void.call}, false
+	void.owesRepeat, void.repeating = false, true
 	void.heardAt = void.stream.instance.shim.now
 	void.stream.instance.stir()
 	return false

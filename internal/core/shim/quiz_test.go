@@ -167,3 +167,12 @@ func TestAnErrorWithARefBecomesNoQuiz(t *testing.T) {
 		t.Errorf("its epoch was closed with %v", closes)
 	}
 }
+
+// A call is its own quiz if a shim saw it answered, and the cell has yet to hear that reply.
+func TestASpareThatVoidsACallTwiceHasPassedNoQuiz(t *testing.T) {
+	r := newRig(t)
+	r.ask(1, &batch.Vote{Call: "dose", Quizzes: "dose"})
+	r.answer("dose", "")
+	r.answer("dose", "")
+	r.wantTold("dose unproven")
+}
