@@ -43,9 +43,10 @@ type pool struct {
 	// sparing is held by the one socket that may ask on proofWanted. See proveSparingACanary.
 	sparing     sync.Mutex
 	proofWanted chan chan<- bool
-	// queue is closed when the pool is retired, and so is retired.
-	queue   chan queued
-	retired chan struct{}
+	identity    *identity
+	// queue is closed when the pool is retired, and so are questions and retired. At a system with settle, questions has what any socket may take.
+	queue, questions chan queued
+	retired          chan struct{}
 	// spilled has the calls for which the queue had no room.
 	spilled  chan *batch.Vote
 	spilling sync.WaitGroup
@@ -64,6 +65,7 @@ type queued struct {
 type exchange struct {
 	vote    *batch.Vote
 	request *http.Request
+	takenAt time.Time
 	// successor, unless nil, was opened before the request was written.
 	successor *idleSocket
 }
@@ -85,6 +87,7 @@ func (c *Connector) dialHTTP(ctx context.Context, dial dialer) (Connection, erro
 		renewing: make(chan struct{}, maxDialing), proofWanted: make(chan chan<- bool), spilled: make(chan *batch.Vote),
 		queue: make(chan queued, minQueued+queuedPerSocket*c.System.Sockets), retired: make(chan struct{}), received: make(chan received, c.System.Sockets),
 	}
+	p.identity, p.questions = newIdentity(c.System.Sockets), make(chan queued, cap(p.queue))
 	p.closed, p.close = context.WithCancel(context.Background())
 	p.worn, p.wear = context.WithCancel(p.closed)
 
@@ -122,11 +125,12 @@ func (p *pool) Send(votes []*batch.Vote) {
 	var spilled []*batch.Vote
 	for _, vote := range votes {
 		select {
-		case p.queue <- queued{vote, now}:
+		case p.queueFor(vote) <- queued{vote, now}:
 		default:
 			spilled = append(spilled, vote)
 		}
 	}
+	p.tally(0)
 	if spilled != nil {
 		p.spilling.Add(1)
 		go p.handBackSpilled(spilled)
@@ -157,6 +161,7 @@ func (p *pool) Receive() (*wire.Reply, error) {
 
 func (p *pool) Retire() {
 	close(p.queue)
+	close(p.questions)
 	close(p.retired)
 }
 
@@ -174,8 +179,10 @@ func (p *pool) handBackQueue() {
 	select {
 	case <-p.retired:
 		defer p.spilling.Wait()
-		for call := range p.queue {
-			p.deliver(received{err: &Unsent{call.vote}})
+		for _, queue := range []chan queued{p.queue, p.questions} {
+			for call := range queue {
+				p.deliver(received{err: &Unsent{call.vote}})
+			}
 		}
 	case <-p.closed.Done():
 	}
@@ -192,8 +199,8 @@ func (p *pool) take(call queued, socket *idleSocket) *exchange {
 		p.decline(call.vote, err)
 		return nil
 	}
-	taken := &exchange{call.vote, request, p.openSuccessor(call.vote, socket, latest)}
-	if !socket.isOpen() || time.Now().After(latest) {
+	taken := &exchange{call.vote, request, time.Now(), p.openSuccessor(call.vote, socket, latest)}
+	if !socket.isOpen() || time.Now().After(latest) || !p.admits(socket, call.vote) {
 		taken.dropSuccessor()
 		p.deliver(received{err: &Unsent{call.vote}})
 		return nil
@@ -217,7 +224,8 @@ func (p *pool) decline(vote *batch.Vote, why error) {
 
 // serve fills one place in the set, with a socket and then with each that renews it.
 func (p *pool) serve(first net.Conn) {
-	for socket := p.watchNew(first); socket != nil; {
+	socket := p.watchNew(first)
+	for socket.isFirst = true; socket != nil; {
 		var call *exchange
 		if call, socket = p.next(socket); call != nil {
 			socket = p.use(socket, call)
@@ -244,7 +252,10 @@ func (p *pool) use(socket *idleSocket, call *exchange) *idleSocket {
 	}
 	overdue.Stop()
 	answered := spare() && response != nil
-	if answered && call.vote.Challenge && p.isUsable(call.successor) {
+	if answered && call.vote.Challenge && p.hasShown(socket) {
+		return p.afterShowing(socket, call, response)
+	}
+	if answered && call.vote.Challenge && !socket.shown && p.isUsable(call.successor) {
 		socket.Close()
 		return call.successor
 	}

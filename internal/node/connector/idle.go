@@ -24,6 +24,8 @@ type idleSocket struct {
 	err     error
 	// shut says that it has been shut for writing.
 	shut bool
+	// isFirst says that it was opened with its set, and shown that it leads to the set's database.
+	isFirst, shown bool
 }
 
 // watchNew takes a socket that has just been opened, or nil.
@@ -40,7 +42,7 @@ func (p *pool) watchNew(opened net.Conn) *idleSocket {
 func (s *idleSocket) watch(keepAlive *keepAlive, read func(*bufio.Reader) error) *idleSocket {
 	s.limited.N = maxResponseBytes
 	idle := &idleSocket{
-		Conn: s.Conn, responses: s.responses, limited: s.limited, history: s.history,
+		Conn: s.Conn, responses: s.responses, limited: s.limited, history: s.history, isFirst: s.isFirst, shown: s.shown,
 		keepAlive: keepAlive, since: time.Now(), stirred: make(chan struct{}),
 	}
 	go func() {
@@ -63,24 +65,31 @@ func (p *pool) isNearItsEnd(socket *idleSocket) bool {
 }
 
 // next waits for a call, and returns it with the socket to write it on. If this socket will get
-// none, it disposes of the socket, and returns the one that has renewed it, if any.
+// none, it disposes of the socket, and returns the one that has renewed it, if any. It also returns as what the socket may take changes.
 //
 // A socket that has been idle for too long and can't be renewed wears the pool. Unless it is shut, it
 // stays until the pool is retired, for the calls that were given to the pool before its owner heard.
 func (p *pool) next(socket *idleSocket) (*exchange, *idleSocket) {
 	stale := time.NewTimer(p.idleLeft(socket))
 	defer stale.Stop()
+	if p.identity.isShown(socket) {
+		p.tally(1)
+		defer p.tally(-1)
+	}
 	var renewed net.Conn
 	for waiting := true; waiting && renewed == nil && !socket.shut; {
+		var call queued
+		awaited := p.awaitedBy(socket)
 		select {
-		case call, open := <-p.queue:
-			if !open {
-				waiting = false
-			} else if p.isNearItsEnd(socket) || !socket.history.takes(call.vote.Call) {
-				return p.takeOnRenewed(call, socket)
-			} else if taken := p.take(call, socket); taken != nil {
-				return taken, socket
-			}
+		case call, waiting = <-awaited.queue:
+		case call, waiting = <-awaited.questions:
+		case <-awaited.offered:
+			p.identity.claim(socket)
+			return nil, socket
+		case <-awaited.trusted:
+			return nil, socket
+		case <-awaited.wanted:
+			return nil, p.show(socket)
 		case <-p.closed.Done():
 			waiting = false
 		case <-stale.C:
@@ -96,6 +105,15 @@ func (p *pool) next(socket *idleSocket) (*exchange, *idleSocket) {
 			p.noteEnd(socket)
 			p.hangUp(socket)
 			return nil, nil
+		}
+		if call.vote == nil {
+			continue
+		}
+		if p.isNearItsEnd(socket) || !socket.history.takes(call.vote.Call) {
+			return p.takeOnRenewed(call, socket)
+		}
+		if taken := p.take(call, socket); taken != nil {
+			return taken, socket
 		}
 	}
 	p.giveUp(socket)

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -23,6 +24,8 @@ type pipeServer struct {
 	latency, keepAlive time.Duration
 	// responder returns what makes the responses of one socket.
 	responder func() func(*http.Request) string
+	// closesEach says that it closes a socket after one response, and announcesClose that the response says so.
+	closesEach, announcesClose bool
 	// These count the sockets that were opened, and that were shut for writing.
 	dialed, shut atomic.Int64
 	// boots counts the resets of its machine.
@@ -116,7 +119,14 @@ func (s *pipeServer) serve(socket net.Conn, boot int64) {
 		s.mu.Unlock()
 		_, _ = io.Copy(io.Discard, request.Body)
 		time.Sleep(s.latency)
-		fmt.Fprint(socket, respond(request))
+		answer := respond(request)
+		if s.announcesClose {
+			answer = strings.Replace(answer, "\r\n", "\r\nConnection: close\r\n", 1)
+		}
+		fmt.Fprint(socket, answer)
+		if s.closesEach {
+			return
+		}
 	}
 }
 

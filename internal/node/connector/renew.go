@@ -28,6 +28,7 @@ func (p *pool) renew(old *idleSocket, due time.Time, prove func(context.Context,
 			p.wear()
 		}
 	}()
+	p.noteLeaving(old)
 	overdue := due.Add(p.CallTime / queueShare)
 	ctx, cancel := context.WithDeadline(p.worn, overdue)
 	defer cancel()

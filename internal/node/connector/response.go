@@ -70,6 +70,9 @@ func (p *pool) readAnswer(socket *idleSocket, call *exchange) *http.Response {
 			p.deliver(received{reply: proof})
 		}
 	}
+	if err == nil && !p.noteAnswer(socket, call, reply) {
+		reply, err = nil, noReply(vote, errUnshown, 0)
+	}
 	p.noteAccess(response.StatusCode, err == nil)
 	if vote.FollowsUp() && err != nil {
 		p.pauses.add(vote.Call, retryAfter(response))

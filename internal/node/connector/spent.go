@@ -82,6 +82,7 @@ func (p *pool) isUsable(successor *idleSocket) bool {
 
 // replace disposes of a spent socket, and returns the one that takes its place, if any. successor may be nil.
 func (p *pool) replace(spent, successor *idleSocket) *idleSocket {
+	p.noteLeaving(spent)
 	switch {
 	case successor == nil && p.shouldMakeRoom():
 		reset(spent.Conn)
