@@ -81,8 +81,8 @@ type Connector struct {
 	Witness func(vote *batch.Vote, response *http.Response, body []byte)
 	// opener is set just if the protocol is go.
 	opener app.Opener
-	// readOnly says that one of the system's calls is.
-	readOnly bool
+	// readOnly says that one of the system's calls is, and changesNothing that all are.
+	readOnly, changesNothing bool
 
 	denials denials
 	pauses  pauses
@@ -95,6 +95,9 @@ func (known APIs) Connector(d *config.Deployment, system *config.System) (c *Con
 	c = &Connector{Application: d.App.Name, System: system, CallTime: d.TimingOf(system).Call.Duration}
 	c.readOnly = slices.ContainsFunc(d.App.Rules.Calls(), func(call engine.CallSpec) bool {
 		return call.Harmless && callid.System(call.Name) == system.Name
+	})
+	c.changesNothing = !slices.ContainsFunc(d.App.Rules.Calls(), func(call engine.CallSpec) bool {
+		return !call.Harmless && callid.System(call.Name) == system.Name
 	})
 	if system.Protocol == config.ProtocolGo {
 		c.opener = d.App.Openers[system.Name]

@@ -33,11 +33,14 @@ const (
 
 var errUnshown = errors.New("the answer came on a socket that may lead to another database")
 
+// showsSockets is false where no void is asked for, or where any may be believed.
+func (c *Connector) showsSockets() bool { return c.System.Settle && !c.changesNothing }
+
 // An identity says whom a set's calls go to. It is safe for concurrent use.
 type identity struct {
-	// claimed is closed once the set belongs to a socket, and known once that has given the reply of call and ref.
+	// claimed is closed once the set belongs to a socket, and known once that has given the reply to call. name is its database's, if that was asked.
 	claimed, known chan struct{}
-	call, ref      string
+	call, name     string
 	// offered gets one token, for the socket that is to claim the set. wanted has one for each that is to be asked.
 	offered, wanted chan struct{}
 	offer           func()
@@ -77,15 +80,20 @@ func (id *identity) isShown(socket *idleSocket) bool {
 }
 
 func (id *identity) isRepeatedBy(reply *wire.Reply) bool {
-	return reply.Call == id.call && len(reply.Body) > 0 && refOf(reply) == id.ref
+	return reply.Call == id.call && identifies(reply) && nameIn(reply) == id.name
 }
 
-func refOf(reply *wire.Reply) string { return gjson.GetBytes(reply.Body, "ref").String() }
+func nameIn(answer *wire.Reply) string {
+	if !callid.IsStore(answer.Call) {
+		return ""
+	}
+	return gjson.GetBytes(answer.Body, "ref").String()
+}
 
 // identifies reports whether only its author could repeat that answer.
 func identifies(answer *wire.Reply) bool {
 	if callid.IsStore(answer.Call) {
-		return refOf(answer) != ""
+		return nameIn(answer) != ""
 	}
 	return len(answer.Body) > 0
 }
@@ -93,7 +101,7 @@ func identifies(answer *wire.Reply) bool {
 // queueFor returns where the vote is to wait. A set's first call is offered to one socket.
 func (p *pool) queueFor(vote *batch.Vote) chan queued {
 	switch {
-	case !p.System.Settle:
+	case !p.showsSockets():
 	case isForAnySocket(vote):
 		return p.questions
 	case isClosed(p.identity.claimed):
@@ -113,7 +121,7 @@ type awaited struct {
 
 func (p *pool) awaitedBy(socket *idleSocket) awaited {
 	switch id := p.identity; {
-	case !p.System.Settle:
+	case !p.showsSockets():
 		return awaited{queue: p.queue}
 	case id.isShown(socket):
 		return awaited{queue: p.queue, questions: p.questions}
@@ -126,12 +134,12 @@ func (p *pool) awaitedBy(socket *idleSocket) awaited {
 
 // admits reports whether the socket may carry the vote.
 func (p *pool) admits(socket *idleSocket, vote *batch.Vote) bool {
-	return !p.System.Settle || vote.IsQuestion() || p.identity.isShown(socket)
+	return !p.showsSockets() || vote.IsQuestion() || p.identity.isShown(socket)
 }
 
 // noteAnswer takes any that a vote got. It reports whether the cell may hear it, and take it for the word of the whole set.
 func (p *pool) noteAnswer(socket *idleSocket, call *exchange, answer *wire.Reply) bool {
-	if !p.System.Settle || isForAnySocket(call.vote) || !identifies(answer) {
+	if !p.showsSockets() || isForAnySocket(call.vote) || !identifies(answer) {
 		return true
 	}
 	id := p.identity
@@ -139,7 +147,7 @@ func (p *pool) noteAnswer(socket *idleSocket, call *exchange, answer *wire.Reply
 	id.mu.Lock()
 	defer id.mu.Unlock()
 	if socket.shown && !isClosed(id.known) {
-		id.call, id.ref, id.took = answer.Call, refOf(answer), time.Since(call.takenAt)
+		id.call, id.name, id.took = answer.Call, nameIn(answer), time.Since(call.takenAt)
 		close(id.known)
 	}
 	socket.shown = socket.shown || id.isRepeatedBy(answer)
@@ -163,7 +171,7 @@ func (p *pool) noteLeaving(socket *idleSocket) {
 // tally counts ready sockets, and has more sockets asked if they are needed. No more are asked
 // at once than a system that settles in turn would answer while a call may wait.
 func (p *pool) tally(ready int) {
-	if !p.System.Settle {
+	if !p.showsSockets() {
 		return
 	}
 	id := p.identity
