@@ -22,7 +22,7 @@ A set that passed no challenge makes its first call alone. A busy set goes on if
 
 **What has no fix.** A server that closes each socket after one answer can't both say who it is and take a call on one. Take two runs in which a call's socket is silent, and all the others lead to the first database.
 In one, that socket led there too and the call was lost. In the other it led to a spare, which performed it. The shim sees the same bytes in both, so either a restart needs a person or the second run doubles a dose.
-There the shim trusts the socket that it opened just before the question, and a set's first sockets if one of those answered.
+There the shim trusts a socket that it opened together with the one that answered. Our first form trusted the successor of any socket that answered, which one move of the address fools.
 
 **What is left.** A void, its quizzes and its repeat still have a socket each ([N2040](N2040-returning-controller-passes-a-spares-quiz.md)), even at a server that keeps them open.
 So an address that alternates from one socket to the next can still pass a spare's void. The guarantees name both.

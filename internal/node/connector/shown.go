@@ -196,7 +196,10 @@ func (p *pool) show(socket *idleSocket) *idleSocket {
 		return nil
 	}
 	asked := &exchange{vote: question, request: request, takenAt: time.Now()}
-	if !p.identity.keepsOpen.Load() {
+	if !p.identity.keepsOpen.Load() { // Its successor may have to be trusted, so the two are opened together.
+		if socket = p.renewSpent(socket); socket == nil {
+			return nil
+		}
 		asked.successor = p.openSuccessor(question, socket, time.Now().Add(p.CallTime/queueShare))
 	}
 	response, body := p.ask(socket, asked)
@@ -209,6 +212,9 @@ func (p *pool) show(socket *idleSocket) *idleSocket {
 	case p.identity.isRepeatedIn(question, response, body):
 		socket.shown = true
 		socket.history.note(question, response, body, true)
+		if asked.successor != nil {
+			asked.successor.shown = !p.identity.keepsOpen.Load()
+		}
 		defer p.identity.noteAsked(asked.takenAt)
 		return p.afterShowing(socket, asked, response)
 	}
@@ -257,7 +263,6 @@ func (p *pool) afterError(socket *idleSocket, asked *exchange) *idleSocket {
 }
 
 // afterShowing returns the socket that has just answered, or its successor if the server closes it.
-// That is taken on trust only from a server that has kept none open.
 func (p *pool) afterShowing(socket *idleSocket, asked *exchange, response *http.Response) *idleSocket {
 	idle := socket.watch(&p.betweenCalls, awaitResponse)
 	if !response.Close && p.staysOpen(idle) {
@@ -269,8 +274,7 @@ func (p *pool) afterShowing(socket *idleSocket, asked *exchange, response *http.
 		asked.dropSuccessor()
 		return nil
 	}
-	asked.successor.shown = !p.identity.keepsOpen.Load()
-	if socket.isFirst && asked.successor.shown {
+	if socket.isFirst && !p.identity.keepsOpen.Load() {
 		p.identity.trust()
 	}
 	return asked.successor

@@ -208,3 +208,20 @@ func TestEachFirstSocketOfAServerThatClosesThemTakesACall(t *testing.T) {
 		})
 	}
 }
+
+func TestAServerThatClosesEachSocketIsNotKnownByAnOldOne(t *testing.T) {
+	for _, moves := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			var moved atomic.Bool
+			server := &twoDatabases{pipeServer: pipeServer{closesEach: true, announcesClose: true}, leadsToSpare: moved.Load}
+			connection := server.connect(t, 1)
+			synctest.Wait()
+			moved.Store(moves)
+			askName(t, connection)
+			server.wantOneDatabase(t, connection)
+			if server.atSpare.Load() > 0 || !moves && server.atFirst.Load() == 0 {
+				t.Errorf("%d calls went to the first database, and %d to the spare", server.atFirst.Load(), server.atSpare.Load())
+			}
+		})
+	}
+}
