@@ -20,6 +20,10 @@ A set that passed no challenge makes its first call alone. A busy set goes on if
 | 100 ms | 18 | 2,000 | 0 |
 | 2 s | 11 | 360 | 1,640 |
 
+On real processes, a cabinet lost each 25th call at 10 orders a second. One that keeps its sockets, one of HTTP/1.0 and one that closes them unannounced needed nobody, and no dose left twice.
+One that takes 2 s to settle, in turn, had performed 48 calls after 27 s, with this fix or without, and the other orders waited. The core's repeats of a challenge swamp it, which is not mended.
+With the fix its second 24 came later. Our first form timed a `settle` by the first call's reply, and put nine questions to it at once.
+
 **What has no fix.** A server that closes each socket after one answer can't both say who it is and take a call on one. Take two runs in which a call's socket is silent, and all the others lead to the first database.
 In one, that socket led there too and the call was lost. In the other it led to a spare, which performed it. The shim sees the same bytes in both, so either a restart needs a person or the second run doubles a dose.
 There the shim trusts a socket that it opened together with the one that answered. Our first form trusted the successor of any socket that answered, which one move of the address fools.

@@ -124,6 +124,9 @@ func (p *pool) Send(votes []*batch.Vote) {
 	now := time.Now()
 	var spilled []*batch.Vote
 	for _, vote := range votes {
+		if p.handOver(queued{vote, now}) {
+			continue
+		}
 		select {
 		case p.queueFor(vote) <- queued{vote, now}:
 		default:

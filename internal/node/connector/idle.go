@@ -83,6 +83,7 @@ func (p *pool) next(socket *idleSocket) (*exchange, *idleSocket) {
 		select {
 		case call, waiting = <-awaited.queue:
 		case call, waiting = <-awaited.questions:
+		case call = <-awaited.handed:
 		case <-awaited.offered:
 			p.identity.claim(socket)
 			return nil, socket

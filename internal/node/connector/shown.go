@@ -44,6 +44,8 @@ type identity struct {
 	// offered gets one token, for the socket that is to claim the set. wanted has one for each that is to be asked.
 	offered, wanted chan struct{}
 	offer           func()
+	// handed passes a question to an idle socket that is not shown.
+	handed chan queued
 	// keepsOpen says that a socket has outlasted its answer. trust follows one of the first sockets that did not.
 	keepsOpen atomic.Bool
 	trusted   chan struct{}
@@ -57,7 +59,7 @@ type identity struct {
 }
 
 func newIdentity(sockets int) *identity {
-	id := &identity{claimed: make(chan struct{}), known: make(chan struct{}), trusted: make(chan struct{})}
+	id := &identity{claimed: make(chan struct{}), known: make(chan struct{}), trusted: make(chan struct{}), handed: make(chan queued)}
 	id.offered, id.wanted = make(chan struct{}, 1), make(chan struct{}, sockets)
 	id.offer = sync.OnceFunc(func() { id.offered <- struct{}{} })
 	id.trust = sync.OnceFunc(func() { close(id.trusted) })
@@ -98,6 +100,19 @@ func identifies(answer *wire.Reply) bool {
 	return len(answer.Body) > 0
 }
 
+// handOver keeps a question, which may be slow, off the sockets that can take calls. It reports false if no other is idle.
+func (p *pool) handOver(call queued) bool {
+	if !isForAnySocket(call.vote) {
+		return false
+	}
+	select {
+	case p.identity.handed <- call:
+		return true
+	default:
+		return false
+	}
+}
+
 // queueFor returns where the vote is to wait. A set's first call is offered to one socket.
 func (p *pool) queueFor(vote *batch.Vote) chan queued {
 	switch {
@@ -115,7 +130,7 @@ func (p *pool) queueFor(vote *batch.Vote) chan queued {
 
 // awaited is what an idle socket may take, and the signs that this changes. Any may be nil.
 type awaited struct {
-	queue, questions         <-chan queued
+	queue, questions, handed <-chan queued
 	offered, trusted, wanted <-chan struct{}
 }
 
@@ -126,9 +141,9 @@ func (p *pool) awaitedBy(socket *idleSocket) awaited {
 	case id.isShown(socket):
 		return awaited{queue: p.queue, questions: p.questions}
 	case socket.isFirst:
-		return awaited{questions: p.questions, offered: id.offered, wanted: id.wanted, trusted: id.trusted}
+		return awaited{questions: p.questions, handed: id.handed, offered: id.offered, wanted: id.wanted, trusted: id.trusted}
 	default:
-		return awaited{questions: p.questions, offered: id.offered, wanted: id.wanted}
+		return awaited{questions: p.questions, handed: id.handed, offered: id.offered, wanted: id.wanted}
 	}
 }
 
@@ -147,7 +162,10 @@ func (p *pool) noteAnswer(socket *idleSocket, call *exchange, answer *wire.Reply
 	id.mu.Lock()
 	defer id.mu.Unlock()
 	if socket.shown && !isClosed(id.known) {
-		id.call, id.name, id.took = answer.Call, nameIn(answer), time.Since(call.takenAt)
+		id.call, id.name, id.took = answer.Call, nameIn(answer), p.CallTime
+		if call.vote.Challenge { // A call's reply says nothing of how long a settle takes.
+			id.took = time.Since(call.takenAt)
+		}
 		close(id.known)
 	}
 	socket.shown = socket.shown || id.isRepeatedBy(answer)
