@@ -17,8 +17,8 @@ A set that passed no challenge makes its first call alone. A busy set goes on if
 | A `settle`, in turn, takes | Asked in an idle minute | Calls answered | Handed back unsent |
 | --- | --- | --- | --- |
 | 1 ms | 18 | 2,000 | 0 |
-| 100 ms | 18 | 2,000 | 0 |
-| 2 s | 11 | 360 | 1,640 |
+| 100 ms | 17 | 2,000 | 0 |
+| 2 s | 12 | 312 | 1,688 |
 
 On real processes, a cabinet lost each 25th call at 10 orders a second. One that keeps its sockets, one of HTTP/1.0 and one that closes them unannounced needed nobody, and no dose left twice.
 One that takes 2 s to settle, in turn, had performed 48 calls after 27 s, with this fix or without, and the other orders waited. The core's repeats of a challenge swamp it, which is not mended.
