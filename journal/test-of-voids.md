@@ -9,7 +9,7 @@ The bar: no call is performed twice, in any log. And with `store`, or after a fi
 | --- | --- | --- |
 | 236 stories at once, each at its own instance | No ability, `settle` or `store`, `ordered` or not; `lines`, `mllp`, `http`, one connection, or 2 s to settle. A first or later call is lost before or after it is performed. Then a restart, a spare, a copy or a return, at the challenge or after the void. | Doses left twice: [N2040](bugs/N2040-returning-controller-passes-a-spares-quiz.md). None since the fix. |
 | The same, with the shim killed, paused, or replaced by its standby | All three were run after the fixes. | None was doubled. |
-| An address that moves while the first controller keeps its sockets | 40 stories. | [N2041](bugs/N2041-renewed-socket-leads-to-a-spare.md). The stories were not run again after its fix. |
+| An address that moves while the first controller keeps its sockets | 40 stories. | [N2041](bugs/N2041-renewed-socket-leads-to-a-spare.md). They were [run again](test-of-shown-sockets.md) after its fix. |
 | A server that ends each connection after one or two answers | Against ecc3a521 too. | [N2042](bugs/N2042-challenge-spends-the-only-exchange.md). |
 | 96 stories through the stop from ecc3a521, with 92 calls in doubt | Half of the systems gained `store` in the stop. | Nothing was doubled after it. Each restart after an answered call cleared. |
 | Two cells, a standby and 50 orders a second for a minute | Shims and replicas were killed and paused, 8% of calls or replies were lost, and databases were restarted, swapped and copied. | Of 3,097 orders none was doubled, and each final record agreed with the logs. |

@@ -21,6 +21,8 @@ type twoDatabases struct {
 	fails        func(n int64) bool
 	// A settle takes settleTime, in turn.
 	settleTime time.Duration
+	// firstAnswer, if set, is the first call's.
+	firstAnswer string
 	// These count what the server was sent, and what the connection gave back.
 	settles, atFirst, atSpare, replies, unsent, worn atomic.Int64
 }
@@ -66,6 +68,9 @@ func (s *twoDatabases) perform(isSpare bool) string {
 		s.atFirst.Add(1)
 	}
 	time.Sleep(100 * time.Millisecond)
+	if s.firstAnswer != "" && s.atFirst.Load() == 1 {
+		return s.firstAnswer
+	}
 	return answerTo("c")
 }
 
@@ -221,6 +226,22 @@ func TestAServerThatClosesEachSocketIsNotKnownByAnOldOne(t *testing.T) {
 			server.wantOneDatabase(t, connection)
 			if server.atSpare.Load() > 0 || !moves && server.atFirst.Load() == 0 {
 				t.Errorf("%d calls went to the first database, and %d to the spare", server.atFirst.Load(), server.atSpare.Load())
+			}
+		})
+	}
+}
+
+// The set's own socket is renewed in the lull, and leaves no reply that another could repeat.
+func TestASetWhoseFirstCallGotNoReplyEndsInALull(t *testing.T) {
+	for _, first := range []string{response(503, ""), response(200, `{"call":"c","void":true}`)} {
+		synctest.Test(t, func(t *testing.T) {
+			server := &twoDatabases{firstAnswer: first}
+			connection := server.connect(t, 8)
+			connection.Send([]*batch.Vote{{Call: "c", Request: []byte(`{"drug":"d0001"}`)}})
+			_, _ = connection.Receive() // It is the first answer.
+			server.offer(connection, 0)
+			if server.worn.Load() == 0 {
+				t.Errorf("after %q, the set goes on with no socket that could take a call", first)
 			}
 		})
 	}
