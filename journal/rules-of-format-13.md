@@ -29,7 +29,7 @@ No difference is outside the old build's range, but for about 1% of CPU at 20,00
 
 ## What is still wrong
 
-- [N2041](bugs/N2041-renewed-socket-leads-to-a-spare.md) can double a dose over `http`. A tested fix is kept as a patch, since no whole run of CI has had it.
+- Over `http`, an address that alternates between two databases from one socket to the next can still double a dose ([N2041](bugs/N2041-renewed-socket-leads-to-a-spare.md)).
 - After the loss of every disk, a stale log of a system without `settle` can leave a dose uncounted, repeat a bill or fail a released order ([N2080](bugs/N2080-stale-log-fails-a-released-order.md)). So can a false `--lost-at`, which can also double a dose.
 - [N530](bugs/N530-kept-order-takes-a-free-position.md)'s proof covers only a rebuilt record's `moves`. Its other two parts have fixes that were not built.
 - `outsider/run other-rules`, which CI does not play, broke twice at a load of 200 to 300, and was not traced to its end. The disk that it keeps stopped as diverged, after the lead had moved to a miscounting replica.
