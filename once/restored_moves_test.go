@@ -10,6 +10,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/ops/mover"
@@ -109,12 +110,13 @@ func (r *region) restore(name string, run uint64) {
 		r.t.Fatal(err)
 	}
 	for _, trace := range r.traces {
-		if cell, position := engine.ParseOrigin(trace.Attempts[0].Call); cell == name {
+		if cell, position := callid.Origin(trace.Attempts[0].Call); cell == name {
 			fence.LoggedPosition = max(fence.LoggedPosition, position)
 		}
 		c.commit(&wire.Command{Kind: &wire.Command_Replay{Replay: &wire.ReplayStep{After: fence.Replay, Traces: []*wire.Trace{proto.CloneOf(trace)}}}})
 		fence.Replay = &wire.Replay{Run: run, Pages: fence.Replay.Pages + 1}
 	}
+	fence.LostAtMs = 1
 	c.commit(&wire.Command{Kind: &wire.Command_Act{Act: &wire.Act{Id: run, Kind: &wire.Act_Unfence{Unfence: fence}}}})
 	c.commit(&wire.Command{Kind: &wire.Command_OpenEpoch{OpenEpoch: &wire.OpenEpoch{System: "bank", Number: c.engine.Epoch("bank").Number + 1, Nonce: run, Ordered: true}}})
 }

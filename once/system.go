@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	"larchfield.example/unidose/internal/core/app"
-	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/exactjson"
 )
 
@@ -29,6 +29,15 @@ type Settler interface {
 	// Settle returns the reply of an attempt that was performed. Otherwise it must first make sure that the attempt
 	// never will be, and then return [ErrNotPerformed]. Perform may be running, or yet to run, in another process.
 	Settle(ctx context.Context, attempt Attempt) (reply any, err error)
+}
+
+// Storer is a [Settler] that names its database, so that even its first call needs no person if the
+// reply is lost. The configuration must say store = true.
+type Storer interface {
+	Settler
+	// Store returns a name that is kept through restarts, and that no other database has. It must
+	// change whenever the database is created, restored or copied.
+	Store(ctx context.Context) (name string, err error)
 }
 
 // ErrNotPerformed says that an attempt has changed nothing, and never will. The call is then made again.
@@ -54,7 +63,7 @@ type Opener func(ctx context.Context, at Endpoint) (System, error)
 func (a *App[R]) openers() map[string]app.Opener {
 	openers := map[string]app.Opener{}
 	for name, open := range a.Systems {
-		if !slices.ContainsFunc(a.Calls, func(c AnyCall) bool { return engine.SystemOf(c.Name()) == name }) {
+		if !slices.ContainsFunc(a.Calls, func(c AnyCall) bool { return callid.System(c.Name()) == name }) {
 			panic("once: App.Systems has " + name + ", which is no system in App.Calls")
 		}
 		openers[name] = open.contained
@@ -71,7 +80,7 @@ func (open Opener) contained(ctx context.Context, instance, address string, secu
 	system := &app.System{
 		Perform: func(ctx context.Context, call string, request []byte) (_ []byte, err error) {
 			defer contain("Perform", &err)
-			return encodeReply(own.Perform(ctx, Attempt{call, engine.CallName(call)}, slices.Clone(request)))
+			return encodeReply(own.Perform(ctx, Attempt{call, callid.Name(call)}, slices.Clone(request)))
 		},
 		Close: func() {
 			defer contain("Close", nil)
@@ -81,7 +90,13 @@ func (open Opener) contained(ctx context.Context, instance, address string, secu
 	if settler, settles := own.(Settler); settles {
 		system.Settle = func(ctx context.Context, call string) (_ []byte, err error) {
 			defer contain("Settle", &err)
-			return encodeReply(settler.Settle(ctx, Attempt{call, engine.CallName(call)}))
+			return encodeReply(settler.Settle(ctx, Attempt{call, callid.Name(call)}))
+		}
+	}
+	if storer, names := own.(Storer); names {
+		system.Store = func(ctx context.Context) (_ string, err error) {
+			defer contain("Store", &err)
+			return storer.Store(ctx)
 		}
 	}
 	return system, nil

@@ -21,6 +21,8 @@ type Record struct {
 	Grounds string
 	// Overrides is the id of the order that this one overrides, if it does.
 	Overrides string
+	// Override is this one's last, if it has any, in the answer to a read or a resend.
+	Override *Record
 	// Created is set in the answer to the one request that admitted the order.
 	Created bool
 	// Incidents counts the order's. Unless it is zero, the record may be wrong.
@@ -46,8 +48,22 @@ const Caution = "it has an incident, so a dose may have been released; ask a pha
 // Released reports whether the cabinet has released the dose, even if the order has not ended.
 func (r *Record) Released() bool { return r.Extra > 0 || r.released }
 
-// MayBeOverridden reports whether a dose may leave, or have left, by an override of this rejection.
-func (r *Record) MayBeOverridden() bool { return slices.Contains(App.Overridable, r.Reason) }
+// Doses says what has left for an order that was rejected or has failed.
+func (r *Record) Doses() string {
+	switch override := r.Override; {
+	case override != nil && override.Released():
+		return "its dose was released by its override, the order " + override.OrderID + ", so do not order it anew"
+	case override != nil && override.EndedAt.IsZero():
+		return "its override, the order " + override.OrderID + ", is unfinished and may release its dose, so do not order it anew"
+	case r.Incidents > 0:
+		return Caution
+	case override != nil:
+		return "its override, the order " + override.OrderID + ", is " + override.State + " too: " + override.Doses()
+	case slices.Contains(App.Overridable, r.Reason):
+		return "no dose was or will be released, except by a pharmacist's override"
+	}
+	return "no dose was or will be released"
+}
 
 func recordOf(r *once.Record[order], err error) (*Record, error) {
 	if err != nil {
@@ -57,9 +73,13 @@ func recordOf(r *once.Record[order], err error) (*Record, error) {
 	for _, resend := range r.Resends {
 		origins = append(origins, resend.origin)
 	}
+	var override *Record
+	if r.Override != nil {
+		override, _ = recordOf(r.Override, nil)
+	}
 	return &Record{
 		Order: r.Request.Order(r.Tenant, r.ID), State: r.State, Reason: r.Reason, Grounds: explainRejection(r), Overrides: r.Overrides,
-		Created: r.Created, Incidents: r.Incidents, Origins: origins,
+		Created: r.Created, Incidents: r.Incidents, Origins: origins, Override: override,
 		AdmittedAt: r.AdmittedAt, EndedAt: r.EndedAt, ReleasedAt: r.MadeAt(cabinet), AnsweredAt: r.AnsweredAt(cabinet), released: saysReleased(r.Reply(cabinet)),
 	}, nil
 }

@@ -108,16 +108,38 @@ play({
     await told(page, /first done by operator, so your reason was not kept/);
   },
 
+  async retreat(page, bo) {
+    const dialog = page.getByRole('dialog');
+    await signIn(page, bo);
+    await find(page, 'Or order id', 'o-five');
+    await press(page, button(page, 'Override'));
+    await see(dialog, 'daily total to 5');
+    await fill(page, 'Why is it', 'sepsis');
+    await cue('freeze a1');
+    await page.keyboard.press('Enter');
+    await see(dialog, 'Asking the cell');
+    assert(await button(dialog, 'Go back').isDisabled());
+    await page.keyboard.press('Escape');
+    await dialog.waitFor({ state: 'detached' });
+    await cue('thaw a1');
+
+    // Had the first been sent, this reason would not be kept.
+    await act(page, 'Override', 'on second thoughts');
+    for (const text of ['Order o-five~o', 'Dispensed', 'on second thoughts']) await see(page, text);
+  },
+
   async cancellation(page, asha, bo) {
     await signIn(page, asha);
     await cue('hang the cabinets');
     await see(page.getByRole('row', { name: /Cabinet\/denver/ }), '1 call');
     await go(page, 'Calls in doubt 2'); // The third is another hospital's.
     await see(page.getByRole('article'), 'cabinet/boston');
+    await see(page.getByRole('article'), /1 order waiting behind it: o-behind/);
     await look(page, 'doubts');
     await press(page, link(page, 'o-behind'));
-    await see(page, /waited behind order o-void.*which had a call in doubt/);
-    await see(page, 'It has had to wait behind order o-void');
+    // A hung cabinet passes no challenge, so that is what first held it up.
+    await see(page, /it waited for the cabinet system, which was away/);
+    await see(page, 'It has had to wait for the cabinet system');
     await look(page, 'held-up');
     await act(page, 'Cancel the order', hostile);
     await told(page, 'No dose was released for this order, and none will be');

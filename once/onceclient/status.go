@@ -29,6 +29,8 @@ type Status struct {
 	SyncMS int64 `json:"sync_ms"`
 	// BackupAgeMS is how far the cell's newest backup is behind it, or nil if it has none.
 	BackupAgeMS *int64 `json:"backup_age_ms,omitempty"`
+	// UnmeasuredMS is how much longer recent entries count, since no machine measured that much time.
+	UnmeasuredMS int64 `json:"unmeasured_ms,omitempty"`
 	// Slow is "disk" or "processor_or_network" while the replica asks clients to avoid it.
 	Slow string `json:"slow,omitempty"`
 	// Holdups has the worst causes for which tasks have been waiting for longer than a call may take.
@@ -80,6 +82,8 @@ type Fence struct {
 		Position uint64    `json:"position"`
 		At       time.Time `json:"at"`
 	} `json:"witnesses"`
+	// Unmarked names the shims that have yet to leave the fence's mark in their systems' action logs.
+	Unmarked []string `json:"unmarked,omitempty"`
 }
 
 // Status asks the replica at the given URL, once, for its own view.

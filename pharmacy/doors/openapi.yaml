@@ -102,7 +102,7 @@ paths:
         Role: ordering or pharmacist. An order that is stopped ends failed, with the reason cancelled.
         The record of one that has ended stays as it is. Sending this again is safe, and gives the answer
         as it then stands. While the order's cabinet call is out, it waits to hear how that ends.
-        It covers the order's override too, and answers for both.
+        It covers the order's override too, and answers for both. It stops the waiting doses of a course with that id.
       parameters:
         - $ref: "#/components/parameters/Hospital"
         - $ref: "#/components/parameters/OrderID"
@@ -112,7 +112,7 @@ paths:
         content: {application/json: {schema: {$ref: "#/components/schemas/Why"}}}
       responses:
         "200":
-          description: No dose was released under that id, and none will be. Like a record, this speaks for the retention.
+          description: No dose will be released under that id, and unless the answer has unknown, none was. Like a record, this speaks for the retention.
           content: {application/json: {schema: {$ref: "#/components/schemas/Cancellation"}}}
         "202":
           description: >-
@@ -912,6 +912,7 @@ components:
         retry_after: {type: integer, description: Its header Retry-After.}
         location: {type: string, description: Its header Location.}
         incidents: {type: integer, description: Its header Unidose-Incidents.}
+        overridden_by: {type: string, description: "Its header Unidose-Overridden-By: the id of a rejected order's last override, whose dose may have left."}
         body: {anyOf: [{$ref: "#/components/schemas/Record"}, {$ref: "#/components/schemas/Problem"}]}
     Record:
       type: object
@@ -987,6 +988,8 @@ components:
         hospital: {$ref: "#/components/schemas/ID"}
         order_id: {$ref: "#/components/schemas/OrderID"}
         state: {type: string, enum: [cancelled, pending], description: It is pending in a 202.}
+        unknown: {type: boolean, description: No order has the id now. One whose record has expired may have released a dose.}
+        detail: {type: string, description: The same in words.}
         by: {type: string}
         why: {type: string}
         at: {$ref: "#/components/schemas/Time"}
@@ -1046,7 +1049,7 @@ components:
       required: [id, kind, call, system, hospital, order_id, cell, at, extra_dose, taken]
       properties:
         id: {type: string}
-        kind: {type: string, enum: [voided_but_performed, performed_but_void, different_reply, performed_twice, unexplained, rules_fault]}
+        kind: {type: string, enum: [voided_but_performed, performed_but_void, different_reply, different_request, performed_twice, unexplained, rules_fault]}
         call: {type: string}
         instance: {type: string, description: "The one of its system that the call went to, unless that has no name."}
         system: {$ref: "#/components/schemas/System"}
@@ -1061,6 +1064,8 @@ components:
         at: {$ref: "#/components/schemas/Time"}
         believed: {description: The reply that the order went by. It is left out if the call was taken to be void.}
         truth: {description: The reply that the system gave. It is left out if the call was void.}
+        sent: {description: "The request as the order shows it, if the kind is different_request."}
+        logged: {description: "The request as the action log shows it, if the kind is different_request."}
         fault: {type: string, description: "What went wrong in the rules, if the kind is rules_fault."}
         extra_dose: {type: boolean, description: A dose was released that the record does not show. It counts toward the patient's limit.}
         taken: {type: boolean, description: "The proof came in time, and the order went by the true reply."}
@@ -1093,6 +1098,8 @@ components:
               epoch: {type: integer}
               sent_us: {type: integer}
               answered_us: {type: integer}
+              request: {type: string, description: "A JSON object with what its line of an action log must have as its request."}
+              reply: {type: string, description: "The same for its reply."}
               instance: {type: string}
         through: {type: integer}
         last: {type: integer}
@@ -1167,6 +1174,7 @@ components:
           required: [position, witnesses]
           properties:
             position: {type: integer, description: The newest position that the cell had when it was fenced.}
+            unmarked: {type: array, items: {type: string}, description: "The shims that have yet to leave the fence's mark in their systems' action logs."}
             witnesses:
               type: array
               items:
@@ -1189,6 +1197,7 @@ components:
         in_doubt: {type: integer}
         incidents: {type: integer, description: The open ones.}
         backup_age_ms: {type: integer, format: int64, description: "How far the cell's newest backup is behind it. Absent if it has none."}
+        unmeasured_ms: {type: integer, format: int64, description: "How much longer recent doses count, since no machine measured that much time. Absent if none do."}
         versions:
           type: object
           description: Each version has the whole numbers `rules` and `library`, and each range an `oldest` and a `newest` version.

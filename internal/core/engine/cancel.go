@@ -3,6 +3,9 @@ package engine
 import (
 	"slices"
 
+	"larchfield.example/unidose/internal/core/callid"
+	"larchfield.example/unidose/internal/core/engine/ondisk"
+	"larchfield.example/unidose/internal/core/engine/planning"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -14,49 +17,64 @@ import (
 //	took effect    Too late. Nothing is kept.
 //	ended without  Its record is filed again with the cancellation, which clients are not shown.
 //
-// So a cancellation is always a part of a wire.Task, and is saved, moved and expired with that.
+// It stops the children of its id too: see children.go. A cancellation is always a part of a wire.Task,
+// and is saved, moved and expired with that.
 
 // ReasonCancelled is the reason of a task that failed because it was cancelled.
 const ReasonCancelled = "cancelled"
 
-var cancelled = Outcome{Failed, ReasonCancelled}
+var cancelled = Outcome{planning.Failed, ReasonCancelled}
 
 // EndedByCancellation reports whether that is why the task failed. Rules may reject for any reason.
 func EndedByCancellation(task *wire.Task) bool {
-	return task.Result == Failed && task.Reason == ReasonCancelled
+	return task.Result == planning.Failed && task.Reason == ReasonCancelled
 }
 
 func (e *Engine) cancel(cancel *wire.Cancel) Receipt {
 	if refusal := e.Serves(cancel.Tenant); refusal != Accepted {
 		return Receipt{Refusal: refusal, Owner: e.Owner(cancel.Tenant)}
 	}
-	task := e.cancellable(cancel.Tenant, cancel.Id)
-	if e.isOtherThan(task, cancel) {
-		return e.cancelOther(task, cancel)
+	if e.isMisread(cancel.ReadBy) {
+		return Receipt{Refusal: Misread}
 	}
+	task, entry := e.cancellable(cancel.Tenant, cancel.Id), e.nameEntry(cancel.Tenant, SendersID(cancel.Id))
+	if e.isOtherThan(task, cancel, entry) {
+		return Receipt{Refusal: OtherTask}
+	}
+	children := e.childrenOf(cancel, task)
+	if task.Request == nil {
+		if refusal := e.checkOvertaking(cancel, task.Cancellation != nil, entry, children); refusal != Accepted {
+			return Receipt{Refusal: refusal}
+		}
+	}
+	task, stored := e.stop(task, cancel)
+	if !stored || !e.keepOtherNames(cancel, task) {
+		return Receipt{Refusal: Moving}
+	}
+	for _, id := range children.meant {
+		if child := e.named(taskKey{cancel.Tenant, id}); child.exists() {
+			e.stop(child.saved(), cancel)
+		}
+	}
+	return e.receiptForCancel(e.leastStopped(task, children.meant))
+}
+
+// stop returns the task as the cancellation leaves it. It reports false if a move would miss that.
+func (e *Engine) stop(task *wire.Task, cancel *wire.Cancel) (_ *wire.Task, stored bool) {
 	key := taskKey{task.Tenant, task.Id}
 	running := e.named(key)
 	if running.exists() { // One that was admitted with a cancellation may not have been run yet.
 		running.heedCancellation()
 		task = running.saved()
 	}
-	saysMore, endsHold := e.saysMore(cancel, task), task.Cancellation.GetHolds() && !cancel.Holds
-	if saysMore && len(task.Resends) == maxRewordings {
-		return Receipt{Refusal: OtherTask}
-	}
-	isRepeat := e.isCancelledAsOfNow(task) && !saysMore && !endsHold
+	endsHold := task.Cancellation.GetHolds() && !cancel.Holds
+	isRepeat := e.isCancelledAsOfNow(task) && !endsHold
 	if isRepeat || e.tookEffect(task) {
-		return e.receiptForCancel(task)
+		return task, true
 	}
 	// A frozen tenant's last page waits for its running tasks, so those can still be stopped.
 	if !running.exists() && e.moveWouldMiss(task) {
-		return Receipt{Refusal: Moving}
-	}
-	if task.Request == nil {
-		e.claimAliases(key, cancel.Aliases)
-	}
-	if saysMore {
-		task.Resends = append(task.Resends, &wire.Sending{Request: wire.Marshal(&wire.Cancel{Particulars: cancel.Particulars})})
+		return task, false
 	}
 	if first := task.Cancellation; first != nil {
 		task.Cancellation = &wire.Signature{By: first.By, Why: first.Why, AtMs: first.AtMs, Holds: first.Holds && cancel.Holds}
@@ -65,12 +83,12 @@ func (e *Engine) cancel(cancel *wire.Cancel) Receipt {
 		} else {
 			e.renewCancellation(key, task)
 		}
-		return e.receiptForCancel(task)
+		return task, true
 	}
-	task.Cancellation = &wire.Signature{By: e.keepName(cancel.By), Why: cancel.Why, AtMs: e.state.NowMs, Holds: cancel.Holds && e.hasLibrary(2)}
+	task.Cancellation = &wire.Signature{By: e.tokens.KeepName(cancel.By), Why: cancel.Why, AtMs: e.state.NowMs, Holds: cancel.Holds}
 	event := e.changeOf("cancellation", cancel.By, task.Tenant, task.Id, task.Request)
 	event.Door, event.Why = cancel.Door, cancel.Why
-	e.fileEvent(event)
+	e.trail.File(event, e.trailTime())
 	switch {
 	case running.exists():
 		running.ownRare().Cancellation = task.Cancellation
@@ -79,21 +97,21 @@ func (e *Engine) cancel(cancel *wire.Cancel) Receipt {
 		}
 		running.heedCancellation()
 		task = running.saved()
-	case isOvertaking(task):
+	case ondisk.IsOvertaking(task):
 		task.Particulars = cancel.Particulars
 		e.fileTaskless(task)
 	default:
 		e.refile(key, task, programOf(e.rules, task))
 	}
-	return e.receiptForCancel(task)
+	return task, true
 }
 
 // cancellable returns the task that answers for the id. That is its last override, if it has any,
 // since those before it were rejected and can't be overridden again.
 func (e *Engine) cancellable(tenant, id string) *wire.Task {
 	task := e.underID(tenant, id)
-	for i := 0; i < MaxOverrides && !e.IsRunning(tenant, task.Id) && !e.tookEffect(task); i++ {
-		id += OverrideSuffix
+	for i := 0; i < ondisk.MaxOverrides && !e.IsRunning(tenant, task.Id) && !e.tookEffect(task); i++ {
+		id += ondisk.OverrideSuffix
 		if override := e.underID(tenant, id); override.Overriding != nil || e.tookEffect(override) {
 			task = override
 		}
@@ -119,21 +137,18 @@ func (e *Engine) underID(tenant, id string) *wire.Task {
 	return &wire.Task{Tenant: tenant, Id: id}
 }
 
-// IsFree reports whether the id has neither a task nor a cancellation.
-func (e *Engine) IsFree(tenant, id string) bool { return e.cancellable(tenant, id).AdmittedMs == 0 }
-
 // tookEffect reports whether the task has succeeded, or is proven to have changed something.
 func (e *Engine) tookEffect(task *wire.Task) bool {
-	if task.Committed || !slices.Contains([]string{"", Failed, Rejected}, task.Result) {
+	if task.Committed || !slices.Contains([]string{"", planning.Failed, planning.Rejected}, task.Result) {
 		return true
 	}
-	for name, call := range CallsOf(task) {
+	for name, call := range ondisk.CallsOf(task) {
 		if e.showsEffect(task, name, call.Reply) {
 			return true
 		}
 	}
 	return slices.ContainsFunc(e.IncidentsOf(task.Tenant, task.Id), func(incident *wire.Incident) bool {
-		return e.showsEffect(task, CallName(incident.Call), incident.Truth)
+		return e.showsEffect(task, callid.Name(incident.Call), incident.Truth)
 	})
 }
 
@@ -165,8 +180,9 @@ func (e *Engine) receiptForCancel(task *wire.Task) Receipt {
 
 // SettledCancel returns the receipt that a stored cancellation would get if it were sent again,
 // unless its task's call is still out. It changes nothing.
-func (e *Engine) SettledCancel(tenant, id string) (_ Receipt, settled bool) {
-	task := e.cancellable(tenant, id)
+func (e *Engine) SettledCancel(cancel *wire.Cancel) (_ Receipt, settled bool) {
+	own := e.cancellable(cancel.Tenant, cancel.Id)
+	task := e.leastStopped(own, e.childrenOf(cancel, own).meant)
 	if task.Result == "" && !e.tookEffect(task) {
 		return Receipt{}, false
 	}
@@ -176,7 +192,7 @@ func (e *Engine) SettledCancel(tenant, id string) (_ Receipt, settled bool) {
 // isCancelledAfterRefusals reports whether the task is cancelled, and its systems have turned down all that they
 // performed for it. Its rules then go on, and may end. It fails if they come to another call.
 func (t liveTask) isCancelledAfterRefusals() bool {
-	if t.rare().Cancellation == nil || !t.engine.hasLibrary(2) {
+	if t.rare().Cancellation == nil {
 		return false
 	}
 	return t.hasActed() && !t.engine.tookEffect(t.saved())

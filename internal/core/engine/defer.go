@@ -3,6 +3,7 @@ package engine
 import (
 	"slices"
 
+	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -20,7 +21,7 @@ func (e *Engine) mayDefer(s *system) bool {
 
 // deferrable is false for a call in a lane, which could not keep its place from the disk, and for one that has no instance to be owed to.
 func (c call) deferrable() bool {
-	if c.instance().Instance == nobody && c.task.engine.hasLibrary(1) {
+	if c.instance().Instance == nobody {
 		return false
 	}
 	return c.task.engine.mayDefer(c.spec.system) && !c.hasLane
@@ -33,7 +34,7 @@ func (e *Engine) defers(in *instance) bool {
 
 // probeIsDue needs no gap if no call is in doubt, as after a person has reconciled.
 func (e *Engine) probeIsDue(in *instance) bool {
-	if in.breaker.IsResting(e.state.Ticks) && e.restsWhole(in) {
+	if in.breaker.IsResting(e.state.Ticks) && e.mayDefer(in.system) {
 		return false
 	}
 	return in.InDoubt == 0 || in.breaker.GapIsOver(e.state.Ticks)
@@ -105,5 +106,5 @@ func (c call) passTurn() {
 // wasSettled reports whether an attempt was sent and then found void. The word for that may
 // prove false, so the call waits in memory, and in its cell, where the proof will come. But see passTurn.
 func (c call) wasSettled() bool {
-	return slices.ContainsFunc(c.task.rare().Settled, func(in *wire.Settled) bool { return CallName(in.Call) == c.spec.Name })
+	return slices.ContainsFunc(c.task.rare().Settled, func(in *wire.Settled) bool { return callid.Name(in.Call) == c.spec.Name })
 }

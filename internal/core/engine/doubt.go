@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/engine/breaker"
 	"larchfield.example/unidose/internal/core/engine/lanes"
 	"larchfield.example/unidose/internal/core/wire"
@@ -29,7 +30,7 @@ func (e *Engine) askIfDue(call call, inBatch bool) {
 	if binding.Stopped || !in.Settle || !call.mayBeAskedAbout() {
 		return
 	}
-	if e.quizAddress(call) || call.restsAfterUnprovenVoid() {
+	if call.restsAfterUnprovenVoid() {
 		return
 	}
 	early := call.mayAskEarly()
@@ -154,9 +155,9 @@ func (c call) mayJoinBatch() bool {
 	return mayFail && needsAsking && followsNext
 }
 
-// isInBatch reports whether the call has been asked about in one, and in the open epoch. Below library 2 that changes nothing.
+// isInBatch reports whether the call has been asked about in one, and in the open epoch.
 func (c call) isInBatch() bool {
-	return c.task.engine.hasLibrary(2) && c.rare().Batches > 0 && c.rare().SettleEpoch == c.instance().Number
+	return c.rare().Batches > 0 && c.rare().SettleEpoch == c.instance().Number
 }
 
 // lostItsBatch reports whether none of its answers has come for a call's time. To repeat one that is only slow would slow it further.
@@ -172,7 +173,7 @@ func (c call) awaitBatch() {
 }
 
 func (e *Engine) resolve(resolve *wire.Resolve) Receipt {
-	tenant, _, _ := ParseCall(resolve.GetReply().GetCall())
+	tenant, _, _ := callid.Parse(resolve.GetReply().GetCall())
 	if refusal := e.Serves(tenant); refusal == Elsewhere || refusal == Halted {
 		return Receipt{Refusal: refusal, Owner: e.Owner(tenant)}
 	}
@@ -222,7 +223,7 @@ func (e *Engine) settle(call call, body []byte, logged bool) {
 // A call may be void without end, and its task must not grow.
 func (t liveTask) foldVoid(void *wire.Settled) {
 	for i, last := range slices.Backward(t.rare().Settled) {
-		if CallName(last.Call) != CallName(void.Call) {
+		if callid.Name(last.Call) != callid.Name(void.Call) {
 			continue
 		}
 		sameWitnesses := last.Instance == nil && last.Shim == void.Shim && slices.Equal(last.Settlers, void.Settlers)

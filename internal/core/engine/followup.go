@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"larchfield.example/unidose/internal/core/engine/table"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/core/wire/batch"
 )
@@ -27,9 +28,9 @@ func (c call) keepForFollowUp(request []byte) {
 // server. A cell that was restored may have forgotten a later attempt. And once the time has stepped, the key's age is unknown.
 func (c call) terms() uint64 {
 	state := c.task.engine.state
-	var terms digest
+	var terms table.Digest
 	for _, term := range [...]uint64{c.instance().Abilities.GetWording(), state.Incarnation, uint64(c.task.SteppedMs), state.Timekeeping.OverdueAdmission} {
-		terms.addNumber(term)
+		terms.AddNumber(term)
 	}
 	return uint64(terms)
 }
@@ -53,6 +54,16 @@ func (c call) redeliverUntilMS() int64 {
 func (c call) mayRedeliver() bool { return c.task.engine.state.NowMs < c.redeliverUntilMS() }
 
 func (c call) redeliveries() uint32 { return c.rare().FollowUp.GetRedeliveries() }
+
+// mayHaveMisheard reports whether that shim may have taken a follow-up's response for the call's own.
+// One that has followed the call up itself knows of the danger.
+func (c call) mayHaveMisheard(shim string) bool {
+	r := c.rare()
+	if r.FollowUp.GetCount() == 0 {
+		return false
+	}
+	return c.instance().Abilities.GetEchoes() && !slices.Contains(r.Settlers, shim)
+}
 
 // lacksReply reports whether an attempt is out, and no reply to it is expected.
 func (c call) lacksReply() bool { return c.inDoubt() || c.Binding.NoReply }
@@ -83,9 +94,8 @@ func (e *Engine) followUp(c call, made followUps) {
 	// They take turns, and the lookup goes first because it performs nothing.
 	switch lookupsTurn := canLookUp && f.Count%2 == 0; {
 	case c.mayRedeliver() && !lookupsTurn:
-		if f.Redeliveries++; e.hasLibrary(2) {
-			f.UnsentNonce, f.UnsentNumber = c.instance().Nonce, c.instance().NextNumber()
-		}
+		f.Redeliveries++
+		f.UnsentNonce, f.UnsentNumber = c.instance().Nonce, c.instance().NextNumber()
 		e.ask(c, batch.Vote{Request: f.Request, Redelivery: true, DeadlineMs: c.redeliverUntilMS()})
 	case canLookUp:
 		e.ask(c, batch.Vote{Request: f.Request, Lookup: true})

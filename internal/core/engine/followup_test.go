@@ -8,6 +8,7 @@ import (
 
 	"larchfield.example/unidose/internal/core/engine"
 	et "larchfield.example/unidose/internal/core/engine/enginetest"
+	"larchfield.example/unidose/internal/core/engine/ondisk"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/core/wire/batch"
 )
@@ -50,7 +51,7 @@ func (v vendor) end(id string, report *wire.Unsent) {
 	if err := task.UnmarshalVT(v.Record(et.Hospital, id)); err != nil {
 		v.t.Fatal(err)
 	}
-	for name, call := range engine.CallsOf(&task) {
+	for name, call := range ondisk.CallsOf(&task) {
 		if name == v.system {
 			report.System, report.Nonce, report.Number, report.Call = name, call.Binding.Nonce, call.Binding.Number, v.Call(name, id, int(call.Voids)+1)
 		}
@@ -275,5 +276,23 @@ func TestARefThatIsOnlyTheCallsIDProvesNoSecondPerformance(t *testing.T) {
 		if v.Want("first", "dispensed"); v.OpenIncidents() != 0 {
 			t.Errorf("the refs %q raised %v", refs, v.Incidents())
 		}
+	}
+}
+
+// Responses that echo may cross, and the first shim can't know that its standby has sent a lookup under the same id.
+func TestAShimIsNotBelievedOnceItsStandbyHasFollowedTheCallUp(t *testing.T) {
+	for echoes, want := range map[bool]string{true: "in_doubt", false: "dispensed"} {
+		abilities := &wire.Abilities{Lookups: []string{"cabinet"}, Echoes: echoes}
+		v := callOut(t, "cabinet", abilities)
+		v.Commit(&wire.Command{Kind: &wire.Command_OpenEpoch{OpenEpoch: &wire.OpenEpoch{System: "cabinet", Number: v.Epoch("cabinet").Number + 1, Nonce: 9, Shim: "standby", Abilities: abilities}}})
+		v.sendsAfter(100*time.Millisecond, "lookup first")
+		if echoes {
+			v.end("first", &wire.Unsent{Refused: true})
+		}
+		v.Reply("cabinet", "first", et.Released)
+		v.votesOver(40, 100*time.Millisecond)
+		v.Want("first", want)
+		v.Commit(&wire.Command{Kind: &wire.Command_Reply{Reply: &wire.Reply{Call: v.Call("cabinet", "first", 1), Body: []byte(et.Released), Shim: "standby"}}})
+		v.Want("first", "dispensed")
 	}
 }

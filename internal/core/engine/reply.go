@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -14,7 +15,6 @@ func (e *Engine) reply(reply *wire.Reply) Refusal {
 	}
 	call := e.boundCall(reply.Call)
 	if !call.exists() {
-		e.gradeQuiz(reply)
 		return e.lateReply(reply)
 	}
 	if wentTo(call.madeTo(), reply.Instance) {
@@ -28,19 +28,11 @@ func (e *Engine) replyTo(call call, reply *wire.Reply) Refusal {
 	switch void := len(reply.Body) == 0; {
 	case !e.canHaveHeard(reply, call.heardBy(), call.madeTo()):
 		return Unentitled
+	case call.mayHaveMisheard(reply.Shim):
 	case reply.Unasked:
 		call.keepAsProof(reply.Body, reply.Shim)
-	case void && call.predatesQuiz(reply):
-	case void && !call.isFromRecipient(reply):
-		call.takeUnprovenVoid(reply)
-	case void && call.Binding.Performed:
-		// The system contradicts itself, and a second attempt could perform the call twice.
-		call.takeBadReply(&wire.BadReply{})
 	case void:
-		e.hearVoid(call)
-		call.ownRare().SettledVoids++
-		e.settle(call, nil, false)
-		call.passTurn()
+		call.takeVoid(reply)
 	case call.contradicts(reply.Body, true):
 		call.takeBadReply(&wire.BadReply{Performed: true, Abridged: reply.Body, Shim: reply.Shim})
 	case e.program.Take(int(call.task.slot), call.spec.index, reply.Body):
@@ -82,12 +74,12 @@ func (e *Engine) canHaveHeard(reply *wire.Reply, attempt heardBy, instance strin
 	if entitled(reply.Shim, len(reply.Body) == 0, attempt) {
 		return true
 	}
-	if !e.hasLibrary(2) || !mayAnswerAQuiz(reply) {
+	if !mayAnswerAQuiz(reply) {
 		return false
 	}
-	tenant, _, system := ParseCall(reply.Call)
+	tenant, _, system := callid.Parse(reply.Call)
 	in := e.directory.find(system, wire.InstanceID(instance))
-	return in != nil && in.listing.MayFront(reply.Shim) && e.roomForEvidence(tenant) == nil
+	return in != nil && in.listing.MayFront(reply.Shim) && e.incidents.RoomForEvidence(tenant) == nil
 }
 
 // mayAnswerAQuiz is true of a relay, since the incident that it is made from keeps no such mark.

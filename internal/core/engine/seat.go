@@ -37,15 +37,14 @@ func (t liveTask) placeAt(cell string, position uint64) {
 		e.state.LastPosition = max(e.state.LastPosition+1, position)
 		position = e.state.LastPosition
 	}
-	if t.Position = position; e.hasLibrary(2) {
-		e.followTo(t.tenantName(), t.keepSeat(logged))
-	}
+	t.Position = position
+	e.followTo(t.tenantName(), t.keepSeat(logged))
 	t.Moves = e.Moves(t.tenantName())
 }
 
 // vacate is for a task that is discarded. Its tenant may have come back since, and the task is then replayed.
 func (t liveTask) vacate() {
-	if e := t.engine; e.hasLibrary(2) && t.Position != 0 && t.HoldsClaims {
+	if e := t.engine; t.Position != 0 && t.HoldsClaims {
 		e.state.Vacated = append(e.state.Vacated, &wire.Task{Tenant: strings.Clone(t.tenantName()), Id: strings.Clone(t.id()), Position: t.Position})
 	}
 }
@@ -53,7 +52,7 @@ func (t liveTask) vacate() {
 // hasVacated reports whether the task had that position on the restored disks, and may go back to it.
 func (t liveTask) hasVacated(position uint64) bool {
 	e := t.engine
-	if position > e.state.Fence.Position || e.tenancy(t.tenantName()).GetReplayedTo() != nil {
+	if position > e.state.Fence.Position || e.homes.Tenancy(t.tenantName()).GetReplayedTo() != nil {
 		return false
 	}
 	return slices.ContainsFunc(e.state.Vacated, func(was *wire.Task) bool {
@@ -67,7 +66,7 @@ func (t liveTask) keepSeat(logged *wire.Seat) *wire.Seat {
 	if logged.Cell == e.cell && logged.Position == t.Position {
 		return logged
 	}
-	hasReturned := e.tenancy(t.tenantName()).GetReplayedTo() != nil
+	hasReturned := e.homes.Tenancy(t.tenantName()).GetReplayedTo() != nil
 	mayBeTaken := logged.Position <= max(e.state.Fence.Position, e.state.PushedTo)
 	if logged.Cell == e.cell && (mayBeTaken || !hasReturned) {
 		e.state.PushedTo = t.Position
@@ -80,21 +79,21 @@ func (t liveTask) keepSeat(logged *wire.Seat) *wire.Seat {
 // followTo counts a move of the tenant, unless its next task's seat comes after the last one's as it is.
 // The move has no other effect, like one that was undone.
 func (e *Engine) followTo(name string, seat *wire.Seat) {
-	last := e.tenancy(name).GetReplayedTo()
+	last := e.homes.Tenancy(name).GetReplayedTo()
 	if seat.Cell != cmp.Or(last.GetCell(), e.cell) || seat.Position < last.GetPosition() {
-		tenant := e.tenancyOrFounding(name)
+		tenant := e.homes.TenancyOrFounding(name)
 		home := proto.CloneOf(tenant.Home)
 		home.Version++
-		e.takeHome(tenant, home)
+		e.homes.Take(tenant, home)
 	} else if last == nil {
 		return
 	}
-	e.tenancy(name).ReplayedTo = seat
+	e.homes.Tenancy(name).ReplayedTo = seat
 }
 
 // endReplayedStays puts whatever this cell does next after all that it has replayed.
 func (e *Engine) endReplayedStays() {
-	for _, tenant := range e.state.Tenants {
+	for _, tenant := range e.homes.All() {
 		if tenant.ReplayedTo != nil && tenant.Home.Cell == e.cell {
 			e.followTo(tenant.Home.Tenant, &wire.Seat{Cell: e.cell, Position: e.state.LastPosition})
 		}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"larchfield.example/unidose/internal/core/engine/outbound"
+	"larchfield.example/unidose/internal/core/engine/planning"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -44,9 +45,9 @@ func (e *Engine) tick(nowMS int64, lagging bool) {
 	for _, task := range tasks {
 		for i := range task.callCount() {
 			call := task.call(i)
-			if b := &call.Binding; call.isOut() && !b.InDoubt && call.isUnanswered() {
+			if call.isOut() && !call.inDoubt() && call.isUnanswered() {
 				call.leavePlaceToOthers()
-				call.change(func() { b.InDoubt, call.ownRare().DoubtTick = true, e.state.Ticks })
+				call.change(call.becomeInDoubt)
 				if task.Resumed != 0 {
 					call.instance().breaker.RestartDrain()
 				}
@@ -61,7 +62,6 @@ func (e *Engine) tick(nowMS int64, lagging bool) {
 			task.endIfDue()
 		}
 	}
-	e.reviewStalls()
 	e.reviewPauses()
 	e.reviewHolds()
 	e.countStranded()
@@ -69,10 +69,10 @@ func (e *Engine) tick(nowMS int64, lagging bool) {
 	e.forgetCrossings()
 	e.lullInstances()
 	e.reviewSwitchover()
-	e.thaw()
+	e.homes.Thaw(e.state.Ticks)
 	e.reviewParked()
 	e.expireIncidents()
-	e.expireEvents(expiriesPerTick)
+	e.trail.Expire(expiriesPerTick, e.trailTime())
 }
 
 // due lists, in order of admission, the tasks that the next tick can affect: those
@@ -140,7 +140,7 @@ func (e *Engine) overdue(task liveTask, nowMS int64, blocked blockedLanes) Outco
 	case awaited != nil && e.toBlame(awaited):
 		return awaited.unavailable()
 	case blocked.has(e, e.lanes.LaneOf(task.waitsInLane)):
-		return Outcome{Failed, "blocked"}
+		return Outcome{planning.Failed, "blocked"}
 	}
 	for i := range task.callCount() {
 		// The oldest task that waits is the next to probe, so its call is often too young to be in doubt.
@@ -148,5 +148,5 @@ func (e *Engine) overdue(task liveTask, nowMS int64, blocked blockedLanes) Outco
 			return call.instance().unavailable()
 		}
 	}
-	return Outcome{Failed, "deadline"}
+	return Outcome{planning.Failed, "deadline"}
 }

@@ -1,6 +1,10 @@
 package engine
 
-import "slices"
+import (
+	"slices"
+
+	"larchfield.example/unidose/internal/core/engine/planning"
+)
 
 // Every replica has the tasks in flight in memory, and copies them several times for each checkpoint. So a cell has
 // fewer places for heavy tasks than for light ones. Tenants and instances share the places that there are.
@@ -37,7 +41,7 @@ func (e *Engine) mostBytes() int64 {
 // placesAt is told what the tasks in flight count for.
 func (e *Engine) placesAt(weight int64) int {
 	most := int64(e.state.Settings.GetMaxInFlight())
-	if !e.hasLibrary(2) || e.InFlight() == 0 {
+	if e.InFlight() == 0 {
 		return int(most)
 	}
 	return int(min(most, e.mostBytes()*int64(e.InFlight())/weight))
@@ -45,7 +49,7 @@ func (e *Engine) placesAt(weight int64) int {
 
 // weigh counts the parts of a task that may be long. They are all saved, so a restored task weighs the same.
 func (t liveTask) weigh() int64 {
-	if t.result() == Failed && !t.engine.state.Settings.GetTotal() {
+	if t.result() == planning.Failed && !t.engine.state.Settings.GetTotal() {
 		return 1 // It waits for no instance now, and ends within LagMS.
 	}
 	bytes := len(t.id()) + len(t.request()) + len(t.notes()) + len(t.bytes(t.readsText)) + len(t.bytes(t.placedByText))
@@ -73,7 +77,6 @@ func (c call) weighReply(reply []byte) {
 	e, h := c.task.engine, c.instance().Health
 	e.state.ExpectedReplyBytes -= min(e.state.ExpectedReplyBytes, uint64(h.ReplyBytes))
 	switch {
-	case !e.hasLibrary(2):
 	case h.ReplyBytes == 0:
 		h.ReplyBytes = uint32(len(reply))
 	default:
@@ -114,7 +117,7 @@ func (e *Engine) isServed(tenant *tenantLoad) bool {
 }
 
 func (e *Engine) countServed(tenant *tenantLoad, bytes int64) {
-	if e.hasLibrary(2) && e.isServed(tenant) {
+	if e.isServed(tenant) {
 		e.state.ServedBytes += uint64(bytes)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/segmentio/encoding/json"
 
 	"larchfield.example/unidose/internal/core/app"
+	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/wire"
 )
@@ -25,6 +26,9 @@ type Incident struct {
 	// gave. Each is left out if it is that the call never happened.
 	Believed json.RawMessage `json:"believed,omitempty"`
 	Truth    json.RawMessage `json:"truth,omitempty"`
+	// Sent and Logged are the call's request as the record shows it and as an action log does, if they differ.
+	Sent   json.RawMessage `json:"sent,omitempty"`
+	Logged json.RawMessage `json:"logged,omitempty"`
 	// Fault is what the rules did wrong, in an incident of that kind.
 	Fault string `json:"fault,omitempty"`
 	// Taken says that the proof came in time, and the task went by the true reply.
@@ -48,10 +52,11 @@ type Signature struct {
 // request. The member Words.Amended says whether it added to a history what the task's
 // record does not show.
 func ShowIncident(definition *app.Definition, cell string, kept *wire.Incident) (json.RawMessage, error) {
-	tenant, id, system := engine.ParseCall(kept.Call)
+	tenant, id, system := callid.Parse(kept.Call)
 	shown, err := WithRequest(definition, Incident{
 		ID: kept.Id, Kind: kept.Kind, Call: kept.Call, System: system, Instance: kept.Instance, Cell: cell, At: time.UnixMilli(kept.AtMs).UTC(),
 		Believed: asJSON(kept.Believed), Truth: asJSON(kept.Truth), Fault: kept.Fault, Taken: kept.Taken,
+		Sent: asJSON(kept.SentRequest), Logged: asJSON(kept.LoggedRequest),
 		Resolved: SignatureOf(kept.Resolved), Shim: kept.Shim, Reporter: kept.Reporter, Closed: SignatureOf(kept.Closed),
 	}, tenant, id, kept.Request)
 	if err != nil {

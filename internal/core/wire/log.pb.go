@@ -98,13 +98,19 @@ type Entry struct {
 	FirstVersion *CellVersion `protobuf:"bytes,650,opt,name=first_version,json=firstVersion,proto3" json:"first_version,omitempty"`
 	// The newest version that every node has, if the leader is in touch with them all and the cell has yet to reach it.
 	CommonVersion *CellVersion `protobuf:"bytes,651,opt,name=common_version,json=commonVersion,proto3" json:"common_version,omitempty"`
+	// It becomes Settings.agreed, if the cell has none, as after the conversion of an old disk or backup.
+	FirstAgreed string `protobuf:"bytes,135,opt,name=first_agreed,json=firstAgreed,proto3" json:"first_agreed,omitempty"`
 	// Unless zero, a tick: the uptime of the leader's machine.
 	TickMs int64 `protobuf:"varint,3,opt,name=tick_ms,json=tickMs,proto3" json:"tick_ms,omitempty"`
 	// With a tick, the clocks of each replica's machine, in the order of their ids.
 	Clocks []*ClockReading `protobuf:"bytes,43,rep,name=clocks,proto3" json:"clocks,omitempty"`
 	// With a tick: the cell is slow, so this one moves the time on and counts toward no
 	// timeout. See replica/lag.go.
-	Lagging   bool        `protobuf:"varint,110,opt,name=lagging,proto3" json:"lagging,omitempty"`
+	Lagging bool `protobuf:"varint,110,opt,name=lagging,proto3" json:"lagging,omitempty"`
+	// The tasks of so many of the latest entries, this one among them, have no final date yet. See replica/dating.go.
+	Undated uint64 `protobuf:"varint,132,opt,name=undated,proto3" json:"undated,omitempty"`
+	// With a tick: the undated tasks may have a date from before a freeze or a stall, and take this one.
+	Thawed    bool        `protobuf:"varint,133,opt,name=thawed,proto3" json:"thawed,omitempty"`
 	Proposals []*Proposal `protobuf:"bytes,4,rep,name=proposals,proto3" json:"proposals,omitempty"`
 	// The one build that may decide this entry. See replica/build.go.
 	Build uint64 `protobuf:"fixed64,13,opt,name=build,proto3" json:"build,omitempty"`
@@ -222,6 +228,13 @@ func (x *Entry) GetCommonVersion() *CellVersion {
 	return nil
 }
 
+func (x *Entry) GetFirstAgreed() string {
+	if x != nil {
+		return x.FirstAgreed
+	}
+	return ""
+}
+
 func (x *Entry) GetTickMs() int64 {
 	if x != nil {
 		return x.TickMs
@@ -239,6 +252,20 @@ func (x *Entry) GetClocks() []*ClockReading {
 func (x *Entry) GetLagging() bool {
 	if x != nil {
 		return x.Lagging
+	}
+	return false
+}
+
+func (x *Entry) GetUndated() uint64 {
+	if x != nil {
+		return x.Undated
+	}
+	return 0
+}
+
+func (x *Entry) GetThawed() bool {
+	if x != nil {
+		return x.Thawed
 	}
 	return false
 }
@@ -482,7 +509,7 @@ type Settings struct {
 	// The systems whose calls may be deferred, and the most tasks that may be parked for them.
 	Deferrable  []string `protobuf:"bytes,30,rep,name=deferrable,proto3" json:"deferrable,omitempty"`
 	MaxDeferred uint32   `protobuf:"varint,31,opt,name=max_deferred,json=maxDeferred,proto3" json:"max_deferred,omitempty"`
-	// The doors' settings, in the application's own words. It is empty before library 1. See engine/agreed.go.
+	// The doors' settings, in the application's own words. See engine/agreed.go.
 	Agreed        string `protobuf:"bytes,860,opt,name=agreed,proto3" json:"agreed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1521,10 +1548,15 @@ type Cancel struct {
 	Why  string `protobuf:"bytes,5,opt,name=why,proto3" json:"why,omitempty"`
 	// What else its sender says of the task. See engine.Program.
 	Particulars []string `protobuf:"bytes,6,rep,name=particulars,proto3" json:"particulars,omitempty"`
-	// The other ids that its task may have. See engine/alias.go.
-	Aliases []string `protobuf:"bytes,7,rep,name=aliases,proto3" json:"aliases,omitempty"`
-	// Its sender may place the request again, under another id.
-	Holds         bool `protobuf:"varint,8,opt,name=holds,proto3" json:"holds,omitempty"`
+	// Its sender may want the task later, so an id that has none is left free.
+	Holds bool `protobuf:"varint,8,opt,name=holds,proto3" json:"holds,omitempty"`
+	// Its task may have another id, so it is refused unless this one has a task.
+	OnlyIfKnown bool `protobuf:"varint,115,opt,name=only_if_known,json=onlyIfKnown,proto3" json:"only_if_known,omitempty"`
+	// Its date, or zero, and the mark of the agreed text by which a door read it, or zero.
+	DatedNs int64  `protobuf:"varint,116,opt,name=dated_ns,json=datedNs,proto3" json:"dated_ns,omitempty"`
+	ReadBy  uint32 `protobuf:"fixed32,117,opt,name=read_by,json=readBy,proto3" json:"read_by,omitempty"`
+	// Other names by which the children of its id may call that. None finds a task.
+	KnownAs       []string `protobuf:"bytes,118,rep,name=known_as,json=knownAs,proto3" json:"known_as,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1601,18 +1633,39 @@ func (x *Cancel) GetParticulars() []string {
 	return nil
 }
 
-func (x *Cancel) GetAliases() []string {
-	if x != nil {
-		return x.Aliases
-	}
-	return nil
-}
-
 func (x *Cancel) GetHolds() bool {
 	if x != nil {
 		return x.Holds
 	}
 	return false
+}
+
+func (x *Cancel) GetOnlyIfKnown() bool {
+	if x != nil {
+		return x.OnlyIfKnown
+	}
+	return false
+}
+
+func (x *Cancel) GetDatedNs() int64 {
+	if x != nil {
+		return x.DatedNs
+	}
+	return 0
+}
+
+func (x *Cancel) GetReadBy() uint32 {
+	if x != nil {
+		return x.ReadBy
+	}
+	return 0
+}
+
+func (x *Cancel) GetKnownAs() []string {
+	if x != nil {
+		return x.KnownAs
+	}
+	return nil
 }
 
 // Override asks for the override of the rejected task with this id. See engine/override.go.
@@ -1827,8 +1880,9 @@ type Reply struct {
 	Address uint64 `protobuf:"fixed64,570,opt,name=address,proto3" json:"address,omitempty"`
 	// It is a void, from a controller that has failed one of its question's quizzes.
 	FailedQuiz bool `protobuf:"varint,840,opt,name=failed_quiz,json=failedQuiz,proto3" json:"failed_quiz,omitempty"`
-	// It is a void that needed a quiz: its question had some, and it did not come on the socket that took the call.
-	// With a body and unasked, it is the reply to a quiz.
+	// It is a void that came on the socket that took the call, or whose author has passed one quiz or more, and all.
+	Proven bool `protobuf:"varint,105,opt,name=proven,proto3" json:"proven,omitempty"`
+	// It is the unasked reply to a quiz.
 	Quizzed       bool `protobuf:"varint,1100,opt,name=quizzed,proto3" json:"quizzed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1916,6 +1970,13 @@ func (x *Reply) GetAddress() uint64 {
 func (x *Reply) GetFailedQuiz() bool {
 	if x != nil {
 		return x.FailedQuiz
+	}
+	return false
+}
+
+func (x *Reply) GetProven() bool {
+	if x != nil {
+		return x.Proven
 	}
 	return false
 }
@@ -2175,7 +2236,11 @@ type Abilities struct {
 	// Unless zero, for how long the system performs a call only once, however often it gets it.
 	KeyKeptMs int64 `protobuf:"varint,3,opt,name=key_kept_ms,json=keyKeptMs,proto3" json:"key_kept_ms,omitempty"`
 	// With that, a hash of where the shim sends calls and how it words them.
-	Wording       uint64 `protobuf:"fixed64,4,opt,name=wording,proto3" json:"wording,omitempty"`
+	Wording uint64 `protobuf:"fixed64,4,opt,name=wording,proto3" json:"wording,omitempty"`
+	// It names its database, when it is asked to settle an id that begins with "store:".
+	Store bool `protobuf:"varint,5,opt,name=store,proto3" json:"store,omitempty"`
+	// Its responses name their calls, since they may cross. So one to a follow-up may come in place of the call's own.
+	Echoes        bool `protobuf:"varint,110,opt,name=echoes,proto3" json:"echoes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2238,6 +2303,20 @@ func (x *Abilities) GetWording() uint64 {
 	return 0
 }
 
+func (x *Abilities) GetStore() bool {
+	if x != nil {
+		return x.Store
+	}
+	return false
+}
+
+func (x *Abilities) GetEchoes() bool {
+	if x != nil {
+		return x.Echoes
+	}
+	return false
+}
+
 type CloseEpoch struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	System   string                 `protobuf:"bytes,1,opt,name=system,proto3" json:"system,omitempty"`
@@ -2252,9 +2331,7 @@ type CloseEpoch struct {
 	// As in OpenEpoch, which this shim may not live to send.
 	Restarted bool `protobuf:"varint,6,opt,name=restarted,proto3" json:"restarted,omitempty"`
 	// The last call of any cell that was performed on the epoch's connection while the epoch lasted.
-	Answered string `protobuf:"bytes,1100,opt,name=answered,proto3" json:"answered,omitempty"`
-	// The controller has failed a quiz since that connection was made, and has answered no call on it.
-	Stranger      bool   `protobuf:"varint,1101,opt,name=stranger,proto3" json:"stranger,omitempty"`
+	Answered      string `protobuf:"bytes,1100,opt,name=answered,proto3" json:"answered,omitempty"`
 	Secret        uint64 `protobuf:"fixed64,60,opt,name=secret,proto3" json:"secret,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2346,13 +2423,6 @@ func (x *CloseEpoch) GetAnswered() string {
 	return ""
 }
 
-func (x *CloseEpoch) GetStranger() bool {
-	if x != nil {
-		return x.Stranger
-	}
-	return false
-}
-
 func (x *CloseEpoch) GetSecret() uint64 {
 	if x != nil {
 		return x.Secret
@@ -2367,8 +2437,6 @@ type Forwarded struct {
 	Instance uint64                 `protobuf:"varint,9,opt,name=instance,proto3" json:"instance,omitempty"`
 	Nonce    uint64                 `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	Through  uint64                 `protobuf:"varint,3,opt,name=through,proto3" json:"through,omitempty"`
-	// The system has answered another cell's call, which was sent long after all of these.
-	PassedOver bool `protobuf:"varint,4,opt,name=passed_over,json=passedOver,proto3" json:"passed_over,omitempty"`
 	// As in OpenEpoch. They change with the demand and the number of the shim's other cells.
 	Window     uint32 `protobuf:"varint,130,opt,name=window,proto3" json:"window,omitempty"`
 	SureWindow uint32 `protobuf:"varint,131,opt,name=sure_window,json=sureWindow,proto3" json:"sure_window,omitempty"`
@@ -2376,11 +2444,8 @@ type Forwarded struct {
 	// Another cell's call, which was performed on the epoch's connection before any that this cell now awaits was sent.
 	Answered string `protobuf:"bytes,1100,opt,name=answered,proto3" json:"answered,omitempty"`
 	// The last call that was performed there, if it is another cell's. Calls that are out may be older.
-	JustAnswered string `protobuf:"bytes,1340,opt,name=just_answered,json=justAnswered,proto3" json:"just_answered,omitempty"`
-	// As in CloseEpoch.
-	Stranger bool `protobuf:"varint,1341,opt,name=stranger,proto3" json:"stranger,omitempty"`
-	// This call has had an error, such as HL7's AR, which its reply may still follow.
-	Denied        string `protobuf:"bytes,1101,opt,name=denied,proto3" json:"denied,omitempty"`
+	JustAnswered  string           `protobuf:"bytes,1340,opt,name=just_answered,json=justAnswered,proto3" json:"just_answered,omitempty"`
+	Challenge     *ChallengeAnswer `protobuf:"bytes,105,opt,name=challenge,proto3" json:"challenge,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2443,13 +2508,6 @@ func (x *Forwarded) GetThrough() uint64 {
 	return 0
 }
 
-func (x *Forwarded) GetPassedOver() bool {
-	if x != nil {
-		return x.PassedOver
-	}
-	return false
-}
-
 func (x *Forwarded) GetWindow() uint32 {
 	if x != nil {
 		return x.Window
@@ -2485,16 +2543,63 @@ func (x *Forwarded) GetJustAnswered() string {
 	return ""
 }
 
-func (x *Forwarded) GetStranger() bool {
+func (x *Forwarded) GetChallenge() *ChallengeAnswer {
 	if x != nil {
-		return x.Stranger
+		return x.Challenge
 	}
-	return false
+	return nil
 }
 
-func (x *Forwarded) GetDenied() string {
+// ChallengeAnswer is what an epoch's connection has said to its challenge. See engine/recipient.
+type ChallengeAnswer struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Call  string                 `protobuf:"bytes,1,opt,name=call,proto3" json:"call,omitempty"`
+	// The quiz that it would now pass. It is empty after a void or a bad reply.
+	Quiz          string `protobuf:"bytes,2,opt,name=quiz,proto3" json:"quiz,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChallengeAnswer) Reset() {
+	*x = ChallengeAnswer{}
+	mi := &file_log_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChallengeAnswer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChallengeAnswer) ProtoMessage() {}
+
+func (x *ChallengeAnswer) ProtoReflect() protoreflect.Message {
+	mi := &file_log_proto_msgTypes[21]
 	if x != nil {
-		return x.Denied
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChallengeAnswer.ProtoReflect.Descriptor instead.
+func (*ChallengeAnswer) Descriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *ChallengeAnswer) GetCall() string {
+	if x != nil {
+		return x.Call
+	}
+	return ""
+}
+
+func (x *ChallengeAnswer) GetQuiz() string {
+	if x != nil {
+		return x.Quiz
 	}
 	return ""
 }
@@ -2525,7 +2630,7 @@ type Unsent struct {
 
 func (x *Unsent) Reset() {
 	*x = Unsent{}
-	mi := &file_log_proto_msgTypes[21]
+	mi := &file_log_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2537,7 +2642,7 @@ func (x *Unsent) String() string {
 func (*Unsent) ProtoMessage() {}
 
 func (x *Unsent) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[21]
+	mi := &file_log_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2550,7 +2655,7 @@ func (x *Unsent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unsent.ProtoReflect.Descriptor instead.
 func (*Unsent) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{21}
+	return file_log_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Unsent) GetSystem() string {
@@ -2650,7 +2755,7 @@ type Resolve struct {
 
 func (x *Resolve) Reset() {
 	*x = Resolve{}
-	mi := &file_log_proto_msgTypes[22]
+	mi := &file_log_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2662,7 +2767,7 @@ func (x *Resolve) String() string {
 func (*Resolve) ProtoMessage() {}
 
 func (x *Resolve) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[22]
+	mi := &file_log_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2675,7 +2780,7 @@ func (x *Resolve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolve.ProtoReflect.Descriptor instead.
 func (*Resolve) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{22}
+	return file_log_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Resolve) GetReply() *Reply {
@@ -2732,7 +2837,7 @@ var File_log_proto protoreflect.FileDescriptor
 const file_log_proto_rawDesc = "" +
 	"\n" +
 	"\tlog.proto\x12\aunidose\x1a\x0eincident.proto\x1a\x0finstances.proto\x1a\n" +
-	"keys.proto\x1a\vclock.proto\x1a\x0fplacement.proto\x1a\freplay.proto\x1a\ftokens.proto\x1a\vtrail.proto\x1a\rversion.proto\x1a\rwitness.proto\"\xb9\x06\n" +
+	"keys.proto\x1a\vclock.proto\x1a\x0fplacement.proto\x1a\freplay.proto\x1a\ftokens.proto\x1a\vtrail.proto\x1a\rversion.proto\x1a\rwitness.proto\"\x91\a\n" +
 	"\x05Entry\x12\x19\n" +
 	"\bstamp_us\x18\x01 \x01(\x03R\astampUs\x12\x18\n" +
 	"\astretch\x182 \x01(\x06R\astretch\x12\x1b\n" +
@@ -2743,10 +2848,13 @@ const file_log_proto_rawDesc = "" +
 	"\tinstances\x18\xea\x03 \x01(\v2\x12.unidose.InstancesR\tinstances\x12!\n" +
 	"\vunchartered\x18\xac\x02 \x01(\bR\vunchartered\x12:\n" +
 	"\rfirst_version\x18\x8a\x05 \x01(\v2\x14.unidose.CellVersionR\ffirstVersion\x12<\n" +
-	"\x0ecommon_version\x18\x8b\x05 \x01(\v2\x14.unidose.CellVersionR\rcommonVersion\x12\x17\n" +
+	"\x0ecommon_version\x18\x8b\x05 \x01(\v2\x14.unidose.CellVersionR\rcommonVersion\x12\"\n" +
+	"\ffirst_agreed\x18\x87\x01 \x01(\tR\vfirstAgreed\x12\x17\n" +
 	"\atick_ms\x18\x03 \x01(\x03R\x06tickMs\x12-\n" +
 	"\x06clocks\x18+ \x03(\v2\x15.unidose.ClockReadingR\x06clocks\x12\x18\n" +
-	"\alagging\x18n \x01(\bR\alagging\x12/\n" +
+	"\alagging\x18n \x01(\bR\alagging\x12\x19\n" +
+	"\aundated\x18\x84\x01 \x01(\x04R\aundated\x12\x17\n" +
+	"\x06thawed\x18\x85\x01 \x01(\bR\x06thawed\x12/\n" +
 	"\tproposals\x18\x04 \x03(\v2\x11.unidose.ProposalR\tproposals\x12\x14\n" +
 	"\x05build\x18\r \x01(\x06R\x05build\x12\x1f\n" +
 	"\vcloses_span\x18\x0e \x01(\bR\n" +
@@ -2854,16 +2962,19 @@ const file_log_proto_rawDesc = "" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x18\n" +
 	"\arequest\x18\x03 \x01(\fR\arequest\x12\x0e\n" +
 	"\x02by\x18\t \x01(\tR\x02by\x12\x12\n" +
-	"\x04door\x18[ \x01(\tR\x04door\"\xb8\x01\n" +
+	"\x04door\x18[ \x01(\tR\x04door\"\x97\x02\n" +
 	"\x06Cancel\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x0e\n" +
 	"\x02by\x18\x03 \x01(\tR\x02by\x12\x12\n" +
 	"\x04door\x18\x04 \x01(\tR\x04door\x12\x10\n" +
 	"\x03why\x18\x05 \x01(\tR\x03why\x12 \n" +
-	"\vparticulars\x18\x06 \x03(\tR\vparticulars\x12\x18\n" +
-	"\aaliases\x18\a \x03(\tR\aaliases\x12\x14\n" +
-	"\x05holds\x18\b \x01(\bR\x05holds\"\x96\x01\n" +
+	"\vparticulars\x18\x06 \x03(\tR\vparticulars\x12\x14\n" +
+	"\x05holds\x18\b \x01(\bR\x05holds\x12\"\n" +
+	"\ronly_if_known\x18s \x01(\bR\vonlyIfKnown\x12\x19\n" +
+	"\bdated_ns\x18t \x01(\x03R\adatedNs\x12\x17\n" +
+	"\aread_by\x18u \x01(\aR\x06readBy\x12\x19\n" +
+	"\bknown_as\x18v \x03(\tR\aknownAsJ\x04\b\a\x10\b\"\x96\x01\n" +
 	"\bOverride\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x0e\n" +
@@ -2876,7 +2987,7 @@ const file_log_proto_rawDesc = "" +
 	"\x05up_to\x18\x02 \x01(\x03R\x04upTo\"0\n" +
 	"\x06Notice\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\tR\x02id\"\xf0\x01\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\"\x88\x02\n" +
 	"\x05Reply\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\tR\x04call\x12\x12\n" +
 	"\x04body\x18\x02 \x01(\fR\x04body\x12\x18\n" +
@@ -2887,7 +2998,8 @@ const file_log_proto_rawDesc = "" +
 	"\binstance\x18\t \x01(\x04R\binstance\x12\x19\n" +
 	"\aaddress\x18\xba\x04 \x01(\x06R\aaddress\x12 \n" +
 	"\vfailed_quiz\x18\xc8\x06 \x01(\bR\n" +
-	"failedQuiz\x12\x19\n" +
+	"failedQuiz\x12\x16\n" +
+	"\x06proven\x18i \x01(\bR\x06proven\x12\x19\n" +
 	"\aquizzed\x18\xcc\b \x01(\bR\aquizzed\"\xb2\x01\n" +
 	"\bBadReply\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\tR\x04call\x12\x1c\n" +
@@ -2910,14 +3022,16 @@ const file_log_proto_rawDesc = "" +
 	"sureWindow\x12\x16\n" +
 	"\x06secret\x18< \x01(\x06R\x06secret\x121\n" +
 	"\tabilities\x18\x88\x04 \x01(\v2\x12.unidose.AbilitiesR\tabilities\x12\x19\n" +
-	"\aaddress\x18\xba\x04 \x01(\x06R\aaddress\"\x7f\n" +
+	"\aaddress\x18\xba\x04 \x01(\x06R\aaddress\"\xad\x01\n" +
 	"\tAbilities\x12\x1e\n" +
 	"\n" +
 	"repeatable\x18\x01 \x01(\bR\n" +
 	"repeatable\x12\x18\n" +
 	"\alookups\x18\x02 \x03(\tR\alookups\x12\x1e\n" +
 	"\vkey_kept_ms\x18\x03 \x01(\x03R\tkeyKeptMs\x12\x18\n" +
-	"\awording\x18\x04 \x01(\x06R\awording\"\xab\x02\n" +
+	"\awording\x18\x04 \x01(\x06R\awording\x12\x14\n" +
+	"\x05store\x18\x05 \x01(\bR\x05store\x12\x16\n" +
+	"\x06echoes\x18n \x01(\bR\x06echoes\"\x96\x02\n" +
 	"\n" +
 	"CloseEpoch\x12\x16\n" +
 	"\x06system\x18\x01 \x01(\tR\x06system\x12\x1a\n" +
@@ -2927,28 +3041,28 @@ const file_log_proto_rawDesc = "" +
 	"\tforwarded\x18\x04 \x01(\x04H\x00R\tforwarded\x88\x01\x01\x12\x1a\n" +
 	"\bdraining\x18\x05 \x01(\bR\bdraining\x12\x1c\n" +
 	"\trestarted\x18\x06 \x01(\bR\trestarted\x12\x1b\n" +
-	"\banswered\x18\xcc\b \x01(\tR\banswered\x12\x1b\n" +
-	"\bstranger\x18\xcd\b \x01(\bR\bstranger\x12\x16\n" +
+	"\banswered\x18\xcc\b \x01(\tR\banswered\x12\x16\n" +
 	"\x06secret\x18< \x01(\x06R\x06secretB\f\n" +
 	"\n" +
-	"_forwarded\"\xdc\x02\n" +
+	"_forwardedJ\x06\b\xcd\b\x10\xce\b\"\xd3\x02\n" +
 	"\tForwarded\x12\x16\n" +
 	"\x06system\x18\x01 \x01(\tR\x06system\x12\x1a\n" +
 	"\binstance\x18\t \x01(\x04R\binstance\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x18\n" +
-	"\athrough\x18\x03 \x01(\x04R\athrough\x12\x1f\n" +
-	"\vpassed_over\x18\x04 \x01(\bR\n" +
-	"passedOver\x12\x17\n" +
+	"\athrough\x18\x03 \x01(\x04R\athrough\x12\x17\n" +
 	"\x06window\x18\x82\x01 \x01(\rR\x06window\x12 \n" +
 	"\vsure_window\x18\x83\x01 \x01(\rR\n" +
 	"sureWindow\x12\x16\n" +
 	"\x06secret\x18< \x01(\x06R\x06secret\x12\x1b\n" +
 	"\banswered\x18\xcc\b \x01(\tR\banswered\x12$\n" +
 	"\rjust_answered\x18\xbc\n" +
-	" \x01(\tR\fjustAnswered\x12\x1b\n" +
-	"\bstranger\x18\xbd\n" +
-	" \x01(\bR\bstranger\x12\x17\n" +
-	"\x06denied\x18\xcd\b \x01(\tR\x06denied\"\xa5\x02\n" +
+	" \x01(\tR\fjustAnswered\x126\n" +
+	"\tchallenge\x18i \x01(\v2\x18.unidose.ChallengeAnswerR\tchallengeJ\x04\b\x04\x10\x05J\x06\b\xcd\b\x10\xce\bJ\x06\b\xbd\n" +
+	"\x10\xbe\n" +
+	"\"9\n" +
+	"\x0fChallengeAnswer\x12\x12\n" +
+	"\x04call\x18\x01 \x01(\tR\x04call\x12\x12\n" +
+	"\x04quiz\x18\x02 \x01(\tR\x04quiz\"\xa5\x02\n" +
 	"\x06Unsent\x12\x16\n" +
 	"\x06system\x18\x01 \x01(\tR\x06system\x12\x1a\n" +
 	"\binstance\x18\t \x01(\x04R\binstance\x12\x14\n" +
@@ -2983,56 +3097,57 @@ func file_log_proto_rawDescGZIP() []byte {
 }
 
 var file_log_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_log_proto_goTypes = []any{
-	(Section_Kind)(0),    // 0: unidose.Section.Kind
-	(*Entry)(nil),        // 1: unidose.Entry
-	(*FirstWindow)(nil),  // 2: unidose.FirstWindow
-	(*Comparison)(nil),   // 3: unidose.Comparison
-	(*Digest)(nil),       // 4: unidose.Digest
-	(*Settings)(nil),     // 5: unidose.Settings
-	(*Proposal)(nil),     // 6: unidose.Proposal
-	(*Section)(nil),      // 7: unidose.Section
-	(*Command)(nil),      // 8: unidose.Command
-	(*Act)(nil),          // 9: unidose.Act
-	(*HoldCalls)(nil),    // 10: unidose.HoldCalls
-	(*Admit)(nil),        // 11: unidose.Admit
-	(*Cancel)(nil),       // 12: unidose.Cancel
-	(*Override)(nil),     // 13: unidose.Override
-	(*Consent)(nil),      // 14: unidose.Consent
-	(*Notice)(nil),       // 15: unidose.Notice
-	(*Reply)(nil),        // 16: unidose.Reply
-	(*BadReply)(nil),     // 17: unidose.BadReply
-	(*OpenEpoch)(nil),    // 18: unidose.OpenEpoch
-	(*Abilities)(nil),    // 19: unidose.Abilities
-	(*CloseEpoch)(nil),   // 20: unidose.CloseEpoch
-	(*Forwarded)(nil),    // 21: unidose.Forwarded
-	(*Unsent)(nil),       // 22: unidose.Unsent
-	(*Resolve)(nil),      // 23: unidose.Resolve
-	(*Placement)(nil),    // 24: unidose.Placement
-	(*Instances)(nil),    // 25: unidose.Instances
-	(*CellVersion)(nil),  // 26: unidose.CellVersion
-	(*ClockReading)(nil), // 27: unidose.ClockReading
-	(*MoveStep)(nil),     // 28: unidose.MoveStep
-	(*Events)(nil),       // 29: unidose.Events
-	(*Testimony)(nil),    // 30: unidose.Testimony
-	(*ReplayStep)(nil),   // 31: unidose.ReplayStep
-	(*Evidence)(nil),     // 32: unidose.Evidence
-	(*Closure)(nil),      // 33: unidose.Closure
-	(*ConfirmTime)(nil),  // 34: unidose.ConfirmTime
-	(*Fence)(nil),        // 35: unidose.Fence
-	(*Revocations)(nil),  // 36: unidose.Revocations
-	(*Tokens)(nil),       // 37: unidose.Tokens
-	(*Raise)(nil),        // 38: unidose.Raise
+	(Section_Kind)(0),       // 0: unidose.Section.Kind
+	(*Entry)(nil),           // 1: unidose.Entry
+	(*FirstWindow)(nil),     // 2: unidose.FirstWindow
+	(*Comparison)(nil),      // 3: unidose.Comparison
+	(*Digest)(nil),          // 4: unidose.Digest
+	(*Settings)(nil),        // 5: unidose.Settings
+	(*Proposal)(nil),        // 6: unidose.Proposal
+	(*Section)(nil),         // 7: unidose.Section
+	(*Command)(nil),         // 8: unidose.Command
+	(*Act)(nil),             // 9: unidose.Act
+	(*HoldCalls)(nil),       // 10: unidose.HoldCalls
+	(*Admit)(nil),           // 11: unidose.Admit
+	(*Cancel)(nil),          // 12: unidose.Cancel
+	(*Override)(nil),        // 13: unidose.Override
+	(*Consent)(nil),         // 14: unidose.Consent
+	(*Notice)(nil),          // 15: unidose.Notice
+	(*Reply)(nil),           // 16: unidose.Reply
+	(*BadReply)(nil),        // 17: unidose.BadReply
+	(*OpenEpoch)(nil),       // 18: unidose.OpenEpoch
+	(*Abilities)(nil),       // 19: unidose.Abilities
+	(*CloseEpoch)(nil),      // 20: unidose.CloseEpoch
+	(*Forwarded)(nil),       // 21: unidose.Forwarded
+	(*ChallengeAnswer)(nil), // 22: unidose.ChallengeAnswer
+	(*Unsent)(nil),          // 23: unidose.Unsent
+	(*Resolve)(nil),         // 24: unidose.Resolve
+	(*Placement)(nil),       // 25: unidose.Placement
+	(*Instances)(nil),       // 26: unidose.Instances
+	(*CellVersion)(nil),     // 27: unidose.CellVersion
+	(*ClockReading)(nil),    // 28: unidose.ClockReading
+	(*MoveStep)(nil),        // 29: unidose.MoveStep
+	(*Events)(nil),          // 30: unidose.Events
+	(*Testimony)(nil),       // 31: unidose.Testimony
+	(*ReplayStep)(nil),      // 32: unidose.ReplayStep
+	(*Evidence)(nil),        // 33: unidose.Evidence
+	(*Closure)(nil),         // 34: unidose.Closure
+	(*ConfirmTime)(nil),     // 35: unidose.ConfirmTime
+	(*Fence)(nil),           // 36: unidose.Fence
+	(*Revocations)(nil),     // 37: unidose.Revocations
+	(*Tokens)(nil),          // 38: unidose.Tokens
+	(*Raise)(nil),           // 39: unidose.Raise
 }
 var file_log_proto_depIdxs = []int32{
 	5,  // 0: unidose.Entry.settings:type_name -> unidose.Settings
-	24, // 1: unidose.Entry.placement:type_name -> unidose.Placement
+	25, // 1: unidose.Entry.placement:type_name -> unidose.Placement
 	2,  // 2: unidose.Entry.first_windows:type_name -> unidose.FirstWindow
-	25, // 3: unidose.Entry.instances:type_name -> unidose.Instances
-	26, // 4: unidose.Entry.first_version:type_name -> unidose.CellVersion
-	26, // 5: unidose.Entry.common_version:type_name -> unidose.CellVersion
-	27, // 6: unidose.Entry.clocks:type_name -> unidose.ClockReading
+	26, // 3: unidose.Entry.instances:type_name -> unidose.Instances
+	27, // 4: unidose.Entry.first_version:type_name -> unidose.CellVersion
+	27, // 5: unidose.Entry.common_version:type_name -> unidose.CellVersion
+	28, // 6: unidose.Entry.clocks:type_name -> unidose.ClockReading
 	6,  // 7: unidose.Entry.proposals:type_name -> unidose.Proposal
 	4,  // 8: unidose.Entry.decided:type_name -> unidose.Digest
 	3,  // 9: unidose.Entry.comparison:type_name -> unidose.Comparison
@@ -3044,36 +3159,37 @@ var file_log_proto_depIdxs = []int32{
 	18, // 15: unidose.Command.open_epoch:type_name -> unidose.OpenEpoch
 	20, // 16: unidose.Command.close_epoch:type_name -> unidose.CloseEpoch
 	21, // 17: unidose.Command.forwarded:type_name -> unidose.Forwarded
-	22, // 18: unidose.Command.unsent:type_name -> unidose.Unsent
-	23, // 19: unidose.Command.resolve:type_name -> unidose.Resolve
+	23, // 18: unidose.Command.unsent:type_name -> unidose.Unsent
+	24, // 19: unidose.Command.resolve:type_name -> unidose.Resolve
 	9,  // 20: unidose.Command.act:type_name -> unidose.Act
-	28, // 21: unidose.Command.move:type_name -> unidose.MoveStep
-	29, // 22: unidose.Command.events:type_name -> unidose.Events
-	30, // 23: unidose.Command.testimony:type_name -> unidose.Testimony
-	31, // 24: unidose.Command.replay:type_name -> unidose.ReplayStep
-	32, // 25: unidose.Command.evidence:type_name -> unidose.Evidence
-	33, // 26: unidose.Command.closure:type_name -> unidose.Closure
+	29, // 21: unidose.Command.move:type_name -> unidose.MoveStep
+	30, // 22: unidose.Command.events:type_name -> unidose.Events
+	31, // 23: unidose.Command.testimony:type_name -> unidose.Testimony
+	32, // 24: unidose.Command.replay:type_name -> unidose.ReplayStep
+	33, // 25: unidose.Command.evidence:type_name -> unidose.Evidence
+	34, // 26: unidose.Command.closure:type_name -> unidose.Closure
 	12, // 27: unidose.Command.cancel:type_name -> unidose.Cancel
 	13, // 28: unidose.Command.override:type_name -> unidose.Override
 	15, // 29: unidose.Command.notice:type_name -> unidose.Notice
 	5,  // 30: unidose.Act.change_settings:type_name -> unidose.Settings
-	25, // 31: unidose.Act.assign:type_name -> unidose.Instances
-	34, // 32: unidose.Act.confirm_time:type_name -> unidose.ConfirmTime
-	35, // 33: unidose.Act.unfence:type_name -> unidose.Fence
-	36, // 34: unidose.Act.revoke_keys:type_name -> unidose.Revocations
-	37, // 35: unidose.Act.merge_tokens:type_name -> unidose.Tokens
+	26, // 31: unidose.Act.assign:type_name -> unidose.Instances
+	35, // 32: unidose.Act.confirm_time:type_name -> unidose.ConfirmTime
+	36, // 33: unidose.Act.unfence:type_name -> unidose.Fence
+	37, // 34: unidose.Act.revoke_keys:type_name -> unidose.Revocations
+	38, // 35: unidose.Act.merge_tokens:type_name -> unidose.Tokens
 	10, // 36: unidose.Act.hold_calls:type_name -> unidose.HoldCalls
-	38, // 37: unidose.Act.raise:type_name -> unidose.Raise
-	28, // 38: unidose.Act.move:type_name -> unidose.MoveStep
-	31, // 39: unidose.Act.replay:type_name -> unidose.ReplayStep
+	39, // 37: unidose.Act.raise:type_name -> unidose.Raise
+	29, // 38: unidose.Act.move:type_name -> unidose.MoveStep
+	32, // 39: unidose.Act.replay:type_name -> unidose.ReplayStep
 	14, // 40: unidose.Override.consents:type_name -> unidose.Consent
 	19, // 41: unidose.OpenEpoch.abilities:type_name -> unidose.Abilities
-	16, // 42: unidose.Resolve.reply:type_name -> unidose.Reply
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	22, // 42: unidose.Forwarded.challenge:type_name -> unidose.ChallengeAnswer
+	16, // 43: unidose.Resolve.reply:type_name -> unidose.Reply
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -3133,7 +3249,7 @@ func file_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_log_proto_rawDesc), len(file_log_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -3,7 +3,7 @@ package api
 import (
 	"net/http"
 
-	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/front/service"
 	"larchfield.example/unidose/internal/node/health"
 	"larchfield.example/unidose/internal/node/stall"
@@ -35,7 +35,7 @@ func (a *api) getStatus(w http.ResponseWriter, _ *http.Request, grant access.Gra
 		shown := holdup{System: found.System, Tasks: found.Tasks, OneCall: found.Call != "", Slow: found.Slow}
 		// A call's id names a task, and any token may ask for the status. A call that holds up
 		// only its own task is left to the list of doubts, whose readers are in the trail.
-		tenant, _, _ := engine.ParseCall(found.Call)
+		tenant, _, _ := callid.Parse(found.Call)
 		if found.Tasks > 1 && (grant.Operates() || grant.Has(access.Resolving) && grant.Covers(tenant)) {
 			shown.Call = found.Call
 		}
@@ -67,6 +67,7 @@ func (a *api) getStatus(w http.ResponseWriter, _ *http.Request, grant access.Gra
 		Incidents int            `json:"incidents"`
 		SyncMS    int64          `json:"sync_ms"`
 		BackupMS  *int64         `json:"backup_age_ms,omitempty"`
+		GapsMS    int64          `json:"unmeasured_ms,omitempty"`
 		Slow      string         `json:"slow,omitempty"`
 		Holdups   []holdup       `json:"holdups,omitempty"`
 		Failing   *failing       `json:"failing,omitempty"`
@@ -74,8 +75,8 @@ func (a *api) getStatus(w http.ResponseWriter, _ *http.Request, grant access.Gra
 		Versions  versions       `json:"versions"`
 		Stalls    []stall.Stall  `json:"stalls,omitempty"`
 	}{
-		a.member.Name, a.cell, a.member.Zone, status.Role, status.Serving, status.Halt, health.DescribeFence(status.Fence),
+		a.member.Name, a.cell, a.member.Zone, status.Role, status.Serving, status.Halt, health.DescribeFence(status.Status),
 		status.Trusted, status.DiskLoss, a.node.DiskAge().Milliseconds(), status.Term, status.Applied, status.InFlight, status.InDoubt, status.Incidents,
-		status.Sync.Milliseconds(), status.BackupAgeMS, status.Slow, holdups, failures, demand, showVersions(status), a.node.Stalls().Recent(),
+		status.Sync.Milliseconds(), status.BackupAgeMS, status.UnmeasuredMS, status.Slow, holdups, failures, demand, showVersions(status), a.node.Stalls().Recent(),
 	})
 }

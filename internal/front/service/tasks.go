@@ -74,10 +74,18 @@ func (s Service) outcome(ctx context.Context, grant access.Grant, answer replica
 	if err != nil {
 		return nil, err
 	}
-	if err := s.noteList(ctx, resendEvents(grant, task)); err != nil {
+	if err := s.completeResend(ctx, grant, task); err != nil {
 		return nil, err
 	}
 	return task, nil
+}
+
+// completeResend must come before a record is shown to a sender.
+func (s Service) completeResend(ctx context.Context, grant access.Grant, task *record.Record) error {
+	if err := s.findOverride(ctx, grant, task); err != nil {
+		return err
+	}
+	return s.noteList(ctx, resendEvents(grant, task))
 }
 
 func (s Service) recordIn(records *record.Decoder, answer replica.Answer) (*record.Record, error) {
@@ -105,6 +113,9 @@ func (s Service) getAs(ctx context.Context, grant access.Grant, role access.Role
 	if task == nil {
 		return nil, cmp.Or(err, s.Worded(ErrNotFound))
 	}
+	if err := s.findOverride(ctx, grant, task); err != nil {
+		return nil, err
+	}
 	if err := s.noteRead(ctx, eventOf(grant, s.App.Words.Task, tenant, task.Subject(), id)); err != nil {
 		return nil, err
 	}
@@ -118,6 +129,19 @@ func (s Service) Holder(ctx context.Context, grant access.Grant, tenant, id stri
 		return nil, cmp.Or(err, s.Worded(ErrNotFound))
 	}
 	return task, nil
+}
+
+// IsOvertaken reports whether a cancellation has waited under the id, for a task that has not come, since that time.
+func (s Service) IsOvertaken(ctx context.Context, grant access.Grant, tenant, id string, since time.Time) (bool, error) {
+	if err := s.allowTask(grant, cancellingRole(grant), tenant, id); err != nil {
+		return false, err
+	}
+	var overtaken bool
+	look := func(e *engine.Engine) { overtaken = e.IsOvertaken(tenant, id, since.UnixMilli()) }
+	if err := s.read(ctx, grant, tenant, DefaultWait, always(look)); err != nil {
+		return false, err
+	}
+	return overtaken, nil
 }
 
 func (s Service) allowTask(grant access.Grant, role access.Role, tenant, id string) error {
@@ -141,7 +165,10 @@ func (s Service) lookUp(ctx context.Context, grant access.Grant, tenant, id stri
 		encoded = lookup.Record(view)
 		return len(encoded), nil
 	}
-	err := s.read(ctx, grant, tenant, wait, always(look))
+	err := s.read(ctx, grant, tenant, wait, func(e *engine.Engine, _ uint64) bool {
+		look(e)
+		return !lookup.AwaitsDate
+	})
 	if err == nil && lookup.NeedsView {
 		err = s.fetchRecord(ctx, grant, tenant, look, finish)
 	} else if err == nil {

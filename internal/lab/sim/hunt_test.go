@@ -73,20 +73,23 @@ func reassigns(s setup) bool { return s.reassigning }
 
 // scenarios name the test that catches a bug which seeds find too seldom to be relied on.
 var scenarios = map[string]string{
+	"a suspect's acknowledgments count":                       "TestACopyOnAnotherMachineIsVouchedForOnlyOnceTheOldOneHasBeenOff",
+	"any digest confirms an answer":                           "TestAMinorityThatDecidesOtherwiseShowsAClientNothing",
+	"a build takes over on two notes":                         "TestNoBuildTakesOverWhileThreeReplicasCannotSayHowFarTheyActed",
 	"a build takes over a raise that it can't decide":         "TestACellThatCrashesAmidItsRaiseAndIsRolledBackCanStillGoForward",
 	"a raise overlooks a shim that is down":                   "TestNoCellIsRaisedWhileANodeIsDownOrRolledBack",
 	"a raise gives the tasks in flight the new rules":         "TestAnOrderInFlightAtTheRaiseEndsUnderItsOwnRules",
 	"a job that began while its replica was trusted may vote": "TestAJobThatComesBackToAReplicaThatHasTurnedSuspectCastsNoVote",
 	"another machine's disk can be vouched for":               "TestACopyOnAnotherMachineIsVouchedForOnlyOnceTheOldOneHasBeenOff",
 	"a spare's void is believed":                              "TestASpareAtTheSameAddressReleasesNoDoseAgain",
-	"a probe with trouble of its own never yields":            "TestOthersAreServedWhileASharedSystemRefusesOneHospital",
-	"every refused probe yields":                              "TestARegisterThatRefusesEveryHospitalGetsFewDoses",
+	"a debt's wait never doubles":                             "TestEachHospitalGetsOneMoreDoseAtEachDoublingWhileTheRegisterHangs",
+	"all tenants share one credit":                            "TestEachHospitalGetsOneMoreDoseAtEachDoublingWhileTheRegisterHangs",
+	"a debt that is in doubt is forgiven":                     "TestEachHospitalGetsOneMoreDoseAtEachDoublingWhileTheRegisterHangs",
 	"one charter founds a cell":                               "TestBlankDisksAreFencedThoughEveryWitnessIsLost",
 	"a key is taken to be kept for good":                      "TestNoCallIsRedeliveredOnceItsKeyMayHaveExpired",
 	"a leader that hears too few charters fences the cell":    "TestANewCellWaitsForItsThirdCharter",
-	"a probe that waits for the hung system itself makes way": "TestAProbeThatWaitsBehindAnEarlierOrderOfItsBinIsTheOnlyOne",
 	"a silent system is never found to be away":               "TestABusySystemThatHangsIsFoundAwayBeforeItsShimGivesUp",
-	"a replica that replays begins a new note":                "TestNoBuildTakesOverWhileOneReplicaCannotSayHowFarItActed",
+	"a replica that replays begins a new note":                "TestNoBuildTakesOverWhileThreeReplicasCannotSayHowFarTheyActed",
 	"an outvoted replica goes on as if it were sound":         "TestALeaderThatDivergesWhileTwoAreDownIsNotCopiedToThem",
 	"a badly placed leader holds on":                          "TestALeaderThatStrandsAShimsThirdVoterGivesWay",
 	"time that a slow machine held back ages doses":           "TestTimeThatASlowMachineHeldBackIsMadeUpAndAgesNoDose",
@@ -94,6 +97,13 @@ var scenarios = map[string]string{
 	"one clock's word for an outage ages doses":               "TestAnOutageThatOnlyOneClockSpeaksForAgesNoDose",
 	"a lane is settled oldest first":                          "TestCallsThatADeadShimLeftInItsConnectionKeepTheirOrder",
 	"a new machine goes on with the old one's life":           "TestAReplacedMachineThatComesBackCountsForNothingUntilItHasRejoined",
+
+	"a new leader keeps a date that most got late":                "TestALeaderThatWasFrozenDatesNoOrderEarly",
+	"a frozen leader's date stands":                               "TestALeaderThatWasFrozenDatesNoOrderEarly",
+	"a date is final before its entry is committed":               "TestALeaderThatWasFrozenDatesNoOrderEarly",
+	"a thawed cell dates its orders while it can't tell the time": "TestALeaderThatWasFrozenDatesNoOrderEarly",
+	"a confirmed outage ages no dose":                             "TestAfterDaysOffACellWaitsForItsOperatorAndReleasesNothingThatWasInFlight",
+	"the wall clocks' word for a reboot ages doses":               "TestFastClocksAcrossARebootOfTheWholeCellEndNoDoseEarly",
 }
 
 // dwellsOn reports whether the fault is one of only a few that the run draws from.

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/replica"
 	"larchfield.example/unidose/internal/core/wire"
@@ -25,7 +26,7 @@ func (s *setup) drawInstances(seed uint64) {
 		return
 	}
 	for i := range s.systems {
-		if s.systems[i].name == engine.SystemOf(s.load.Decisive) || random.IntN(2) == 0 {
+		if s.systems[i].name == callid.System(s.load.Decisive) || random.IntN(2) == 0 {
 			s.systems[i].instances = []string{"east", "west"}
 		}
 	}
@@ -173,7 +174,7 @@ func (w *world) reassign(all *wire.Instances, tries int) {
 // checkInstance fails if a call or a question goes to an instance that does not serve its tenant, or
 // to another than its attempt first did.
 func (s *system) checkInstance(in *instance, call string) {
-	if len(s.instances) == 1 {
+	if len(s.instances) == 1 || callid.IsStore(call) {
 		return
 	}
 	w := s.w
@@ -181,8 +182,11 @@ func (s *system) checkInstance(in *instance, call string) {
 		w.fail("%s goes to %s, and first went to %s", call, in.label, first.label)
 	}
 	s.calledAt[strings.Clone(call)] = in
+	if callid.IsMark(call) {
+		return // It is of no tenant.
+	}
 	s.checkEarlierAttempts(in, call)
-	if tenant, id, _ := engine.ParseCall(call); !w.mayServe(in, tenant, id) {
+	if tenant, id, _ := callid.Parse(call); !w.mayServe(in, tenant, id) {
 		w.fail("%s goes to %s, which does not serve %s", call, in.label, tenant)
 	}
 }

@@ -1,13 +1,16 @@
 package sim
 
 import (
+	"maps"
 	"math/rand/v2"
 	"net/http"
 	"path"
 	"slices"
 	"time"
 
+	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/outside"
 	"larchfield.example/unidose/internal/core/replica"
 	"larchfield.example/unidose/internal/lab/workload"
 )
@@ -16,10 +19,16 @@ import (
 // back on old or blank disks. Unless all five are blank, at least one shim keeps its memory. So the
 // cell must be fenced. Once the operator has replayed the action logs it must serve again, and have every task
 // that acted. All are then resent, and no call may ever have gone out twice.
+//
+// In some, the logs lack the whole lost time, and the operator goes on all the same. No task may then act twice.
 
 // drawRestore has its own source of chance, so other runs are not changed by it.
 func (s *setup) drawRestore(seed uint64) {
-	s.restore = rand.New(rand.NewPCG(seed, 50)).IntN(6) == 0 && s.cells == 1 && !s.minority
+	random := rand.New(rand.NewPCG(seed, 50))
+	s.restore = random.IntN(6) == 0 && s.cells == 1 && !s.minority
+	if s.shortLogs = s.restore && random.IntN(4) == 0; s.shortLogs {
+		s.ahead = min(s.ahead, 40*time.Second) // It is waited out.
+	}
 }
 
 // A restoration is how a cell loses its past.
@@ -34,6 +43,13 @@ type restoration struct {
 	// late says that the shims come too late for the roll call. The cell can't tell, and
 	// may give wrong answers until they do. They must still forward nothing for it.
 	late bool
+	// lines has how much of each log the operator will give, or is nil for all.
+	lines map[*system]int
+	// committed has the tasks that were past failing by then, as tenant/id.
+	committed map[string]bool
+	// pending has those that the restored disks have unfinished, and despite the signs that the operator passed over.
+	pending map[string]bool
+	despite []string
 }
 
 // restoreWhole takes the place of finish.
@@ -44,6 +60,9 @@ func (w *world) restoreWhole() {
 	w.healAll()
 	r := w.planRestoration()
 	w.demandRaise()
+	if w.setup.shortLogs && !w.load.Undated {
+		r.cutLogs()
+	}
 	r.makeHistoryToLose()
 	struckUS := w.clock().UnixMicro()
 	seen := r.strike()
@@ -58,6 +77,11 @@ func (w *world) restoreWhole() {
 	r.liftFence()
 	before := slices.Clone(w.jobs)
 	w.resendAll()
+	if r.lines != nil {
+		w.run(w.setup.deadline + 5*time.Second)
+		r.checkNoTaskActedTwice()
+		return
+	}
 	first := len(w.jobs)
 	w.demandService(w.unrest, nil)
 	w.demandAgreement()
@@ -107,6 +131,27 @@ func (w *world) planRestoration() *restoration {
 func (w *world) placeSome() {
 	for range 1 + w.random.IntN(10) {
 		w.after(w.between(0, 200*ms), func() { w.place(w.drawJob()) })
+	}
+}
+
+// cutLogs notes where the logs will end, and then places tasks that are dated nearly as far ahead as they may be.
+func (r *restoration) cutLogs() {
+	w := r.cell.w
+	r.lines = map[*system]int{}
+	for _, s := range w.systems {
+		r.lines[s] = len(s.log)
+	}
+	r.committed = map[string]bool{}
+	for _, j := range w.jobs {
+		if encoded := r.cell.furthest().Record(j.Tenant, j.ID); encoded != nil {
+			task := w.decodeRecord(encoded)
+			r.committed[j.Tenant+"/"+j.ID] = task.Committed || task.Parked
+		}
+	}
+	for range 5 {
+		fast := w.occasion()
+		fast.Now = fast.Now.Add(w.between(w.setup.ahead/2, w.setup.ahead))
+		w.place(w.newJob(w.load.Draw(fast)))
 	}
 }
 
@@ -273,7 +318,13 @@ func (r *restoration) liftFence() {
 	if len(w.forwarded) > forwards {
 		w.fail("%d calls went out for a fenced cell", len(w.forwarded)-forwards)
 	}
-	c.demandUnfenced()
+	r.pending = map[string]bool{}
+	for _, j := range w.jobs {
+		if encoded := c.furthest().Record(j.Tenant, j.ID); encoded != nil {
+			r.pending[j.Tenant+"/"+j.ID] = w.decodeRecord(encoded).EndedMs == 0
+		}
+	}
+	r.despite = c.demandUnfencedWith(r.lines)
 }
 
 // checkNothingTwice goes by the task, whatever id its calls had in either history.
@@ -296,6 +347,48 @@ func (w *world) checkNothingTwice(failuresHold bool) {
 	}
 }
 
+// checkNoTaskActedTwice is for a replay of short logs. Only a task that had acted or committed
+// before their end may then repeat a call, and only one that they lack. One that was pending also needs the operator's word.
+func (r *restoration) checkNoTaskActedTwice() {
+	w := r.cell.w
+	w.reached["resent after a replay of short logs"]++
+	isAct := func(action outside.Action) bool {
+		return action.Reply != nil && !w.calls()[w.callOf(action.Call)].Harmless
+	}
+	shown := maps.Clone(r.committed)
+	for _, s := range w.systems {
+		for _, action := range s.log[:r.lines[s]] {
+			if call := logicalCall(action.Call); isAct(action) {
+				shown[call], shown[path.Dir(call)] = true, true
+			}
+		}
+	}
+	performedAs := map[string]string{}
+	for _, s := range w.systems {
+		for _, action := range s.log {
+			call := logicalCall(action.Call)
+			task := path.Dir(call)
+			mayRepeat := shown[task] && !shown[call] && (!r.pending[task] || r.hasWordFor(s))
+			if mayRepeat || !isAct(action) {
+				continue
+			}
+			if id := performedAs[call]; id != "" && id != action.Call { // A proxy may repeat one attempt.
+				w.fail("%s performed %s twice, since the logs lacked it", s, call)
+			}
+			performedAs[call] = action.Call
+		}
+	}
+}
+
+// hasWordFor reports whether the operator had to say that a log of the system is whole.
+func (r *restoration) hasWordFor(s *system) bool {
+	return slices.ContainsFunc(s.instances, func(in *instance) bool {
+		return slices.ContainsFunc(r.despite, func(sign string) bool {
+			return sign == in.label+":pending" || sign == in.label+":unmarked" || sign == in.label+":empty"
+		})
+	})
+}
+
 func (w *world) wasToldFailed(tenant, id string) bool {
 	return slices.ContainsFunc(w.attempts, func(a workload.Attempt) bool {
 		return a.HTTP == http.StatusFailedDependency && a.Request.Tenant == tenant && a.Request.ID == id
@@ -304,6 +397,6 @@ func (w *world) wasToldFailed(tenant, id string) bool {
 
 // logicalCall is the same for every attempt at a call, in any history: tenant/id/name.
 func logicalCall(attempt string) string {
-	tenant, id, _ := engine.ParseCall(attempt)
-	return tenant + "/" + id + "/" + engine.CallName(attempt)
+	tenant, id, _ := callid.Parse(attempt)
+	return tenant + "/" + id + "/" + callid.Name(attempt)
 }

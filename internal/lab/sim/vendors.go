@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/core/wire/batch"
@@ -63,12 +64,15 @@ func newVendor(described vendorSetup) *vendor {
 }
 
 func (s *system) abilities() *wire.Abilities {
+	if s.vendor == nil && s.spec.HasStore() {
+		return &wire.Abilities{Store: true}
+	}
 	if s.vendor == nil {
 		return nil
 	}
 	abilities := &wire.Abilities{Repeatable: s.vendor.repeatable, KeyKeptMs: s.vendor.keyKept.Milliseconds()}
 	for _, call := range s.w.calls() {
-		if s.vendor.lookup && engine.SystemOf(call.Name) == s.spec.Name {
+		if s.vendor.lookup && callid.System(call.Name) == s.spec.Name {
 			abilities.Lookups = append(abilities.Lookups, call.Name)
 		}
 	}

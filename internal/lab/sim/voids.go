@@ -1,7 +1,7 @@
 package sim
 
 import (
-	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/shim"
 	"larchfield.example/unidose/internal/core/wire"
 )
@@ -22,21 +22,23 @@ func (s *shimNode) noteReportedVoids(messages []shim.ToReplica) {
 	}
 }
 
-// noteVoid counts one as heard only if it has passed its quizzes, as all must but a spare's.
+// noteVoid counts one as heard only if it is proven, as all must be but a spare's, and one whose question had no quiz.
 func (s *shimNode) noteVoid(void *wire.Reply) {
 	switch {
-	case !void.FailedQuiz:
+	case void.Proven:
 		s.w.hearings[void.Call] = append(s.w.hearings[void.Call], hearing{s, s.incarnation, nil})
-	case s.system.predecessorsLines == 0:
+	case !void.FailedQuiz && !s.system.unquizzed[void.Call]:
+		s.w.fail("the void of %s failed none of its quizzes, and yet is not proven", void.Call)
+	case void.FailedQuiz && s.system.spares == 0:
 		s.w.fail("%s was never replaced, and failed a quiz about %s", s.system, void.Call)
 	}
 }
 
 // mayGiveUnprovenVoid goes by what truly happened, so that no cell can excuse itself by marking every void as unproven.
 func (w *world) mayGiveUnprovenVoid(call string) bool {
-	_, _, name := engine.ParseCall(call)
+	_, _, name := callid.Parse(call)
 	s := w.system(name)
 	return s.couldBeAnother() || s.unquizzed[call]
 }
 
-func (s *system) couldBeAnother() bool { return s.w.setup.readdressing || s.predecessorsLines > 0 }
+func (s *system) couldBeAnother() bool { return s.w.setup.readdressing || s.spares > 0 }

@@ -43,9 +43,10 @@ type pool struct {
 	// sparing is held by the one socket that may ask on proofWanted. See proveSparingACanary.
 	sparing     sync.Mutex
 	proofWanted chan chan<- bool
-	// queue is closed when the pool is retired, and so is retired.
-	queue   chan queued
-	retired chan struct{}
+	identity    *identity
+	// queue is closed when the pool is retired, and so are questions and retired. At a system with settle, questions has what any socket may take.
+	queue, questions chan queued
+	retired          chan struct{}
 	// spilled has the calls for which the queue had no room.
 	spilled  chan *batch.Vote
 	spilling sync.WaitGroup
@@ -64,6 +65,7 @@ type queued struct {
 type exchange struct {
 	vote    *batch.Vote
 	request *http.Request
+	takenAt time.Time
 	// successor, unless nil, was opened before the request was written.
 	successor *idleSocket
 }
@@ -85,6 +87,7 @@ func (c *Connector) dialHTTP(ctx context.Context, dial dialer) (Connection, erro
 		renewing: make(chan struct{}, maxDialing), proofWanted: make(chan chan<- bool), spilled: make(chan *batch.Vote),
 		queue: make(chan queued, minQueued+queuedPerSocket*c.System.Sockets), retired: make(chan struct{}), received: make(chan received, c.System.Sockets),
 	}
+	p.identity, p.questions = newIdentity(c.System.Sockets), make(chan queued, cap(p.queue))
 	p.closed, p.close = context.WithCancel(context.Background())
 	p.worn, p.wear = context.WithCancel(p.closed)
 
@@ -121,12 +124,16 @@ func (p *pool) Send(votes []*batch.Vote) {
 	now := time.Now()
 	var spilled []*batch.Vote
 	for _, vote := range votes {
+		if p.handOver(queued{vote, now}) {
+			continue
+		}
 		select {
-		case p.queue <- queued{vote, now}:
+		case p.queueFor(vote) <- queued{vote, now}:
 		default:
 			spilled = append(spilled, vote)
 		}
 	}
+	p.tally(0)
 	if spilled != nil {
 		p.spilling.Add(1)
 		go p.handBackSpilled(spilled)
@@ -157,6 +164,7 @@ func (p *pool) Receive() (*wire.Reply, error) {
 
 func (p *pool) Retire() {
 	close(p.queue)
+	close(p.questions)
 	close(p.retired)
 }
 
@@ -174,8 +182,10 @@ func (p *pool) handBackQueue() {
 	select {
 	case <-p.retired:
 		defer p.spilling.Wait()
-		for call := range p.queue {
-			p.deliver(received{err: &Unsent{call.vote}})
+		for _, queue := range []chan queued{p.queue, p.questions} {
+			for call := range queue {
+				p.deliver(received{err: &Unsent{call.vote}})
+			}
 		}
 	case <-p.closed.Done():
 	}
@@ -192,8 +202,8 @@ func (p *pool) take(call queued, socket *idleSocket) *exchange {
 		p.decline(call.vote, err)
 		return nil
 	}
-	taken := &exchange{call.vote, request, p.openSuccessor(socket, latest)}
-	if !socket.isOpen() || time.Now().After(latest) {
+	taken := &exchange{call.vote, request, time.Now(), p.openSuccessor(call.vote, socket, latest)}
+	if !socket.isOpen() || time.Now().After(latest) || !p.admits(socket, call.vote) {
 		taken.dropSuccessor()
 		p.deliver(received{err: &Unsent{call.vote}})
 		return nil
@@ -217,7 +227,8 @@ func (p *pool) decline(vote *batch.Vote, why error) {
 
 // serve fills one place in the set, with a socket and then with each that renews it.
 func (p *pool) serve(first net.Conn) {
-	for socket := p.watchNew(first); socket != nil; {
+	socket := p.watchNew(first)
+	for socket.isFirst = true; socket != nil; {
 		var call *exchange
 		if call, socket = p.next(socket); call != nil {
 			socket = p.use(socket, call)
@@ -231,17 +242,27 @@ func (p *pool) serve(first net.Conn) {
 func (p *pool) use(socket *idleSocket, call *exchange) *idleSocket {
 	// A call that hangs keeps its socket, in case the reply is merely late.
 	overdue := time.AfterFunc(p.CallTime, func() {
-		p.wear()
+		if !call.vote.Challenge { // Only the shim's core knows how long that may take.
+			p.wear()
+		}
 		call.dropSuccessor()
 	})
 	spare := context.AfterFunc(p.closed, func() { socket.Close() })
-	staysOpen := p.closed.Err() == nil && call.request.Write(socket) == nil
-	if staysOpen {
+	var response *http.Response
+	if p.closed.Err() == nil && call.request.Write(socket) == nil {
 		<-socket.stirred
-		staysOpen = p.readAnswer(socket, call)
+		response = p.readAnswer(socket, call)
 	}
 	overdue.Stop()
-	if !spare() || !staysOpen {
+	answered := spare() && response != nil
+	if answered && call.vote.Challenge && p.hasShown(socket) {
+		return p.afterShowing(socket, call, response)
+	}
+	if answered && call.vote.Challenge && !socket.shown && p.isUsable(call.successor) {
+		socket.Close()
+		return call.successor
+	}
+	if !answered || response.Close {
 		socket.Close()
 		call.dropSuccessor()
 		return nil
@@ -265,9 +286,6 @@ func (c *Connector) word(ctx context.Context, vote *batch.Vote) (*http.Request, 
 	request, err := c.dialect().request(ctx, vote)
 	if err != nil {
 		return nil, err
-	}
-	if c.API != nil {
-		c.awaited.swap(asMentioned(vote.Call), true)
 	}
 	if request.Host = c.System.Host(); request.UserAgent() == "" {
 		request.Header.Set("User-Agent", c.Application)

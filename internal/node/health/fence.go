@@ -1,9 +1,10 @@
 package health
 
 import (
+	"strings"
 	"time"
 
-	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/core/replica"
 )
 
 // Fence is the evidence that a cell has forgotten something.
@@ -11,6 +12,8 @@ type Fence struct {
 	// Position is that of the newest task that the cell had when it was fenced.
 	Position  uint64    `json:"position"`
 	Witnesses []Witness `json:"witnesses"`
+	// Unmarked names the shims that have yet to leave its mark in their systems' action logs.
+	Unmarked []string `json:"unmarked,omitempty"`
 }
 
 // Witness is the last that somebody saw of the history which the cell lacks.
@@ -22,11 +25,12 @@ type Witness struct {
 }
 
 // DescribeFence returns nil for a cell that is not fenced.
-func DescribeFence(fence *wire.Fence) *Fence {
+func DescribeFence(status replica.Status) *Fence {
+	fence := status.Fence
 	if fence == nil {
 		return nil
 	}
-	described := &Fence{Position: fence.Position}
+	described := &Fence{Position: fence.Position, Unmarked: strings.Fields(status.Unmarked)}
 	for _, testimony := range fence.Testimonies {
 		point := testimony.Point
 		described.Witnesses = append(described.Witnesses, Witness{testimony.Witness, point.Index, point.Position, time.UnixMilli(point.AtMs).UTC()})

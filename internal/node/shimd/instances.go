@@ -30,6 +30,9 @@ type instance struct {
 
 func readDuty(deployment *config.Deployment, systemName, name string, apis connector.APIs) (d duty, err error) {
 	d.deployment = deployment
+	for _, warning := range deployment.Warnings {
+		slog.Warn(warning)
+	}
 	systems := slices.DeleteFunc(deployment.Fronted(name), func(system *config.System) bool { return system.Name != systemName })
 	for _, system := range systems {
 		timing := deployment.TimingOf(system)
@@ -59,6 +62,7 @@ func readDuty(deployment *config.Deployment, systemName, name string, apis conne
 
 // asReached leaves out what has no bearing on how a system is called.
 func asReached(system config.System) *config.System {
+	system.Store = new(system.HasStore()) // A stand-in has it by its table.
 	system.Tenants, system.Retired, system.Shims, system.Standin = nil, false, nil, nil
 	return &system
 }

@@ -8,15 +8,16 @@ import (
 	"io"
 	"math/rand/v2"
 	"slices"
-	"strconv"
 	"strings"
 	"testing"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/engine"
 	et "larchfield.example/unidose/internal/core/engine/enginetest"
+	"larchfield.example/unidose/internal/core/engine/homes"
 	"larchfield.example/unidose/internal/core/record"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/ops/mover"
@@ -94,7 +95,7 @@ func (d *busyDeployment) answer(c *et.Cell, system string) {
 		System: system, Nonce: epoch.Nonce, Through: epoch.Forwarded + uint64(len(epoch.Stream())), Window: epoch.Window,
 	}}})
 	for _, vote := range epoch.Stream() {
-		_, id, _ := engine.ParseCall(vote.Call)
+		_, id, _ := callid.Parse(vote.Call)
 		d.t.Logf("  %s sends %s with %d bytes", c.Cell(), vote.Call, len(vote.Request))
 		if len(vote.Request) == 0 {
 			c.ReplyTo(vote.Call, et.Void) // Each call that was performed has had its reply.
@@ -154,10 +155,8 @@ func (d *busyDeployment) restoreAndReplay(names ...string) {
 	}
 	for tries := 1; len(names) > 0; tries++ {
 		name := names[0]
-		r := operator.Replay{App: pharmacy.Definition, Cells: d, Cell: name, Logs: map[string][]io.ReaderAt{}, Say: d.t.Logf, Random: d.random.Uint64, Serial: true}
-		r.Settle = func(_ context.Context, system, call string) (bool, error) {
-			return strings.Contains(d.logs[system], strconv.Quote(call)), nil
-		}
+		r := operator.Replay{App: pharmacy.Definition, Cells: d, Cell: name, Logs: map[string][]io.ReaderAt{}, Say: d.t.Logf, LostAt: longAgo, Random: d.random.Uint64, Serial: true}
+		r.Despite = d.idleSigns()
 		for system := range replies {
 			r.Logs[system] = []io.ReaderAt{strings.NewReader(d.logs[system])}
 		}
@@ -235,7 +234,7 @@ func (d deployment) wantNoDispute() {
 		for _, witness := range d.Names() {
 			theirs, _ := d.Tenancies(d.t.Context(), witness)
 			own, _ := d.Tenancies(d.t.Context(), cell)
-			if home := engine.Forgotten(own, theirs); cell != witness && home != nil {
+			if home := homes.Forgotten(own, theirs); cell != witness && home != nil {
 				d.t.Fatalf("cell %s knows of %v, and cell %s has %v", witness, home, cell, own.List)
 			}
 		}
@@ -322,4 +321,18 @@ func TestOrdersInFlightOrParkedAreDispensedAndBilledOnceThroughMovesAndRestores(
 			})
 		}
 	}
+}
+
+// longAgo is a time of loss that leaves no horizon to wait for.
+var longAgo = time.Unix(1, 0)
+
+// idleSigns are the operator's word that each empty log is whole, and each that lacks a pending call.
+func (d *busyDeployment) idleSigns() (signs []string) {
+	for system := range replies {
+		signs = append(signs, system+":pending") // No system has settle.
+		if d.logs[system] == "" {
+			signs = append(signs, system+":empty")
+		}
+	}
+	return signs
 }

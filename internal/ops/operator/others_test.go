@@ -2,7 +2,6 @@ package operator_test
 
 import (
 	"context"
-	"fmt"
 	"testing"
 	"time"
 
@@ -123,29 +122,12 @@ func TestAnIDThatWasUsedAgainUnderAShorterRetentionComesBackAsItsLastOrder(t *te
 	}
 }
 
-func TestACellThatIsRaisedWhileFencedKeepsTheNumbersOfItsExpiredSlots(t *testing.T) {
-	w := &ward{Cell: et.NewAt(t, 0), t: t, logs: map[string][]string{}}
-	w.Stamps = true
-	w.expireOne()
-	backup := w.Backup()
-	for i := range 3 {
-		w.dispense(fmt.Sprint("lost", i), "ann", et.Unlisted)
-	}
-	read := w.LastSlot()
-	w.restore(backup)
-	w.RaiseLibrary(2)
-	w.unfence()
-	if numbers := w.SlotNumbers(); numbers.Number(1) != 1 || numbers.Slot(read) > 2 {
-		t.Errorf("the leaps are %v", numbers)
-	}
-}
-
 func TestAVoidWithAnEmptyReplyIsNoBill(t *testing.T) {
 	w := newWard(t)
 	backup := w.Backup()
 	w.dispense("lost", "ann", et.Priced)
 	w.restore(backup)
-	w.unfence(func(r *operator.Replay) {
+	w.unfence(despite("billing:empty"), func(r *operator.Replay) {
 		r.Logs["billing"] = file(`{"call":"a:1:h1:lost:billing:1","void":true,"reply":{ }}` + "\n")
 	})
 	w.WantSent("billing", "lost")

@@ -21,7 +21,8 @@ import (
 	"larchfield.example/unidose/pharmacy"
 )
 
-const billsMapping = `headers = {Authorization = "Bearer hunter2"}
+const billsMapping = `unshared = true
+headers = {Authorization = "Bearer hunter2"}
 idempotency = {header = "Key", kept = "1h"}
 [call.billing]
 method = "POST"
@@ -54,6 +55,11 @@ func (b *biller) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case r.Method == http.MethodGet:
 		fmt.Fprintf(w, `{"found":%v,"ref":"%d"}`, known || b.flaw == "finds any call", ref)
 		return
+	case strings.HasPrefix(asked.Settle, "store:") && b.flaw == "repeats the id":
+		fmt.Fprintf(w, `{"call":%q,"reply":{"ref":%[1]q}}`, call)
+		return
+	case strings.HasPrefix(asked.Settle, "store:") && b.flaw != "has no store":
+		ref = -1
 	case asked.Settle != "" && ref == 0:
 		b.refs[call] = 0
 		fmt.Fprintf(w, `{"call":%q,"void":true}`, call)
@@ -111,6 +117,10 @@ func TestATrialFindsEachFalseAbility(t *testing.T) {
 		{"rest", "overlooks calls under way", bill, "--perform", "FAILED: the two replies have different refs", 3},
 		{"rest", "finds any call", bill, "--perform", "FAILED: it found a call that was never sent", 2},
 		{"http,settle", "", bill, "--perform", "Nothing was found wrong", 4},
+		{"http,settle,store", "", bill, "--perform", "Nothing was found wrong", 4},
+		{"http,settle,store", "has no store", bill, "--perform", "FAILED: it gave no name", 4},
+		{"http,settle,store", "repeats the id", bill, "--perform", "FAILED: it gave two different names", 4},
+		{"http,store", "", bill, "--perform", "store: it needs settle", 0},
 		{"http,settle", "forgets voids", bill, "--perform", "FAILED: the call was declared void, and yet performed", 5},
 		{"http,settle", "overlooks calls under way", bill, "--perform", "FAILED: the call was declared void, and yet performed", 4},
 	} {
@@ -123,6 +133,33 @@ func TestATrialFindsEachFalseAbility(t *testing.T) {
 				t.Errorf("it performed %d, and said:\n%s", b.performed, out)
 			}
 		})
+	}
+}
+
+func TestATrialChecksEcho(t *testing.T) {
+	const found, charged = `{"found":FOUND,"ref":"1"}`, `{"call":"CALL","reply":{"ref":"1"}}`
+	for name, c := range map[string]struct{ first, again, lookup, want string }{
+		"it holds":          {charged, charged, found, "Nothing was found wrong"},
+		"a reply lacks it":  {`{"reply":{"ref":"1"}}`, charged, found, "does not repeat the call's id"},
+		"a repeat lacks it": {charged, `{"reply":{"ref":"1"}}`, found, "of them did not"},
+		"a miss is a reply": {charged, charged, `{"call":"CALL","found":FOUND,"ref":"1","reply":{"ref":"1"}}`, "Nothing was found wrong"},
+	} {
+		var seen sync.Map
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			call, body := cmp.Or(r.Header.Get("Key"), r.FormValue("call")), c.first
+			_, known := seen.Load(call)
+			if r.Method == http.MethodGet {
+				body = strings.Replace(c.lookup, `"found":FOUND`, fmt.Sprintf(`"found":%v,"of":"CALL"`, known), 1)
+			} else if seen.Store(call, nil); known {
+				body = c.again
+			}
+			fmt.Fprint(w, strings.ReplaceAll(body, "CALL", call))
+		}))
+		echoed := strings.NewReplacer("unshared = true", `echo = "/call"`, `"/found" = true`, `"/found" = true, "/of" = "{call}"`).Replace(billsMapping)
+		out := try(t, server.Listener.Addr(), "rest", echoed, bill, "--perform")
+		if server.Close(); !strings.Contains(out, c.want) {
+			t.Errorf("%s: it said:\n%s", name, out)
+		}
 	}
 }
 

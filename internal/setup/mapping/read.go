@@ -12,7 +12,7 @@ import (
 	"golang.org/x/net/http/httpguts"
 
 	"larchfield.example/unidose/internal/core/app"
-	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/setup/config"
 )
 
@@ -35,7 +35,8 @@ func (r *reader) read(text []byte) (_ *Mapping, err error) {
 	if r.top, err = r.parse(text); err != nil {
 		return nil, err
 	}
-	r.top.only("headers", "oauth2", "idempotency", "call")
+	r.top.only("echo", "unshared", "headers", "oauth2", "idempotency", "call")
+	r.readEcho(r.top.get("echo"), r.top.get("unshared"))
 	taken := map[string]bool{"Authorization": r.top.get("oauth2").given()}
 	r.readOAuth2(r.top.get("oauth2"))
 	r.readIdempotency(r.top.get("idempotency"), taken)
@@ -46,7 +47,7 @@ func (r *reader) read(text []byte) (_ *Mapping, err error) {
 	var names []string
 	for _, spec := range r.app.Rules.Calls() {
 		names = append(names, spec.Name)
-		if table := r.top.get("call").get(spec.Name); engine.SystemOf(spec.Name) == r.system {
+		if table := r.top.get("call").get(spec.Name); callid.System(spec.Name) == r.system {
 			table.require(table.given(), "is missing: add the table [call.%q]", spec.Name)
 		}
 	}

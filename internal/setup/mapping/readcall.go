@@ -8,7 +8,7 @@ import (
 	"strings"
 
 	"larchfield.example/unidose/internal/core/app"
-	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/callid"
 )
 
 var (
@@ -35,31 +35,22 @@ func (r *reader) readCall(table setting, index int) {
 	}
 	table.get("method").text()
 	call := c.readRequest(table)
+	sendsID := r.keyHeader != "" || slices.Contains(c.named, callField)
 	warnings := append(c.whatARestoreLacks(table), c.whatMayBeMissing(table, call)...)
 	c.readReplies(table, call)
 	c.readNotPerformed(table.get("not_performed"), call)
 	lookup := c.readLookup(table.get("lookup"), call)
 	r.everyCall[name], r.everyLookup[name] = call, lookup
-	if engine.SystemOf(name) != r.system {
+	if callid.System(name) != r.system {
 		return
 	}
+	table.require(sendsID || r.echo == nil, "must send {call}, or no response can repeat it for echo")
 	for _, key := range []string{"method", "path", "body"} {
 		r.noteWording(table.get(key))
 	}
 	r.calls[name], r.Warnings = call, append(r.Warnings, warnings...)
-	r.noteRefs(call)
 	if lookup != nil {
 		r.lookups[name] = lookup
-		r.noteRefs(lookup)
-	}
-}
-
-func (r *reader) noteRefs(x *exchange) {
-	for _, row := range x.replies {
-		at, points := row.fields[ref.Name].(pointer)
-		if points && !slices.ContainsFunc(r.refs, func(known pointer) bool { return slices.Equal(known, at) }) {
-			r.refs = append(r.refs, at)
-		}
 	}
 }
 

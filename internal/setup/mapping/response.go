@@ -22,13 +22,17 @@ import (
 var ErrNotPerformed = errors.New("the mapping lists it as not performed")
 
 // Reply returns the reply that a response makes, and the line of the mapping that says so. An error says why it makes none.
-func (m *Mapping) Reply(vote *batch.Vote, status int, body []byte) (reply []byte, line int, err error) {
+func (m *Mapping) Reply(vote *batch.Vote, status int, header http.Header, body []byte) (reply []byte, line int, err error) {
 	x, err := m.exchangeOf(vote.Call, vote.Lookup)
 	if err != nil {
 		return nil, 0, err
 	}
+	replies, err := m.repliesFor(x, vote, header, body)
+	if err != nil {
+		return nil, 0, fmt.Errorf("its status is %d, and %w", status, err)
+	}
 	s := scope{call: vote.Call, request: gjson.ParseBytes(vote.Request), response: parseBody(body)}
-	for _, r := range x.replies {
+	for _, r := range replies {
 		// A bare error may be about the redelivery itself, as is the 409 for a key whose call is still under way.
 		if !slices.Contains(r.statuses, status) || vote.Redelivery && isFailure(status) && r.when == nil {
 			continue
@@ -54,17 +58,6 @@ func parseBody(body []byte) gjson.Result {
 		return gjson.ParseBytes(body)
 	}
 	return gjson.Result{}
-}
-
-// Refs returns what a body has wherever any reply of the mapping finds its ref. Zeros alone stand for none.
-func (m *Mapping) Refs(body []byte) (refs []string) {
-	response := parseBody(body)
-	for _, at := range m.refs {
-		if found, _ := at.find(response); strings.Trim(found.String(), "0-") != "" { // Of two members the first will do.
-			refs = append(refs, found.String())
-		}
-	}
-	return refs
 }
 
 // canDoWithout reports whether a reply needs no JSON, and the body is empty or only repeats the
@@ -117,12 +110,7 @@ func (s scope) apply(r reply, status int) ([]byte, error) {
 		return nil, nil
 	}
 	for _, c := range r.when {
-		found, err := c.at.find(s.response)
-		if err != nil {
-			return nil, err
-		}
-		wanted, err := s.fill(c.equals)
-		if err != nil || wanted == nil || !equal(found, gjson.ParseBytes(encode(wanted))) {
+		if holds, err := s.holds(c); !holds {
 			return nil, err
 		}
 	}
@@ -135,6 +123,18 @@ func (s scope) apply(r reply, status int) ([]byte, error) {
 		fields[ref.Name] = string(id) // A ref is text, and many vendors' ids are numbers.
 	}
 	return encode(fields), nil
+}
+
+func (s scope) holds(c condition) (bool, error) {
+	found, err := c.at.find(s.response)
+	if err != nil {
+		return false, err
+	}
+	wanted, err := s.fill(c.equals)
+	if err != nil || wanted == nil {
+		return false, err
+	}
+	return equal(found, gjson.ParseBytes(encode(wanted))), nil
 }
 
 // equal takes 1.0 for 1, and tells apart two long ids that are one float64.

@@ -11,6 +11,7 @@ from driver.record import whole_lines
 from ..senders import ODD
 from ..ward import StrictDoors
 from ..watchers import new_order
+from .restores import LONG_AGO
 
 PATIENT = "wanderer"
 DRUG = "d0004"  # It is billed, and its daily limit is 20.
@@ -142,7 +143,7 @@ class Spares:
         time.sleep(2 * NOTICE_S + 1)
 
     def _unfence(self, cell, logs, *flags):
-        return self._try("unfence", cell, "--why", "restored", *logs, *flags)
+        return self._try("unfence", cell, "--why", "restored", "--lost-at", LONG_AGO, *logs, *flags)
 
     def _lift(self, *cells):
         """A cell that needs another's replay first is refused, and is tried again after it."""
