@@ -1,10 +1,15 @@
 package e2e
 
 import (
+	"bytes"
 	"net/http"
 	"os"
+	"regexp"
 	"sync"
 	"testing"
+	"time"
+
+	"larchfield.example/unidose/once/mllp"
 )
 
 // buildMistaken makes a binary whose rules reject one patient's orders at a5 only, and never return for another's.
@@ -41,22 +46,42 @@ func TestAReplicaThatDecidesOtherwiseTellsNoClient(t *testing.T) {
 		t.Fatalf("before it differs, a5 answers %v", got)
 	}
 
-	disputed := newOrder("o2", "disputed", "d0003", 1)
-	wantNothing := func(got answer) {
-		t.Helper()
-		if got.status != 0 && got.status != http.StatusServiceUnavailable {
-			t.Errorf("a5 answered %v", got)
-		}
-	}
+	// It is found out at its next checkpoint, so all the doors are tried at once.
+	disputed, token, hl7 := newOrder("o2", "disputed", "d0003", 1), c.caller.token, c.dialHL7("a5")
+	message := hl7Order(token, disputed)
+	orderedAt, err := time.Parse(time.RFC3339, disputed.OrderedAt)
+	must(t, err)
+	message = regexp.MustCompile(`\d{14}\+0000`).ReplaceAllString(message, orderedAt.Format("20060102150405-0700"))
 	var asking sync.WaitGroup
-	asking.Go(func() { wantNothing(c.caller.put("a5", disputed)) })
+	wantNothing := func(door string, ask func() answer) {
+		asking.Go(func() {
+			if got := ask(); got.status != 0 && got.status != http.StatusServiceUnavailable {
+				t.Errorf("%s: a5 answered %v", door, got)
+			}
+		})
+	}
+	wantNothing("JSON's order", func() answer { return c.caller.put("a5", disputed) })
+	wantNothing("FHIR's order", func() answer {
+		return c.caller.send("a5", http.MethodPost, fhirBase+"MedicationRequest", medicationRequestOf(disputed))
+	})
+	asking.Go(func() {
+		_, _ = hl7.conn.Write(mllp.Append(nil, []byte(message))) // If it fails, so does the read.
+		if ack, err := hl7.acks.Next(); err == nil && !bytes.Contains(ack, []byte("MSA|AR")) {
+			t.Errorf("HL7: a5 answered %q", ack)
+		}
+	})
 	if got := c.caller.place("a1", disputed); got.record().State != "dispensed" {
 		t.Fatalf("a1 answered %v", got)
 	}
-	asking.Go(func() { wantNothing(c.caller.get("a5", disputed)) })
-	asking.Go(func() {
-		wantNothing(c.caller.send("a5", http.MethodGet, "/v1/hospitals/"+disputed.Hospital+"/orders", nil))
-	})
+	wantNothing("JSON's record", func() answer { return c.caller.get("a5", disputed) })
+	for _, path := range []string{
+		"/v1/hospitals/h900/orders", "/v1/hospitals/h900/patients/disputed/doses", "/v1/export",
+		fhirBase + "MedicationRequest/o2", fhirBase + "MedicationDispense/o2", fhirBase + "MedicationDispense?patient=disputed",
+	} {
+		wantNothing(path, func() answer { return c.caller.send("a5", http.MethodGet, path, nil) })
+	}
+	// It would say that no dose was released.
+	wantNothing("a cancellation", func() answer { return c.caller.cancelOnce("a5", disputed) })
 	asking.Wait()
 
 	c.awaitLogged("a5", "has diverged")

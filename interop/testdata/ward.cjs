@@ -167,6 +167,15 @@ play({
     await see(page, /Cancelled by bo.*No dose was released/);
   },
 
+  async behind(page, token) {
+    await signIn(page, token);
+    await go(page, 'Calls in doubt 1');
+    await see(page.getByRole('article'), /1 order waiting behind it: o-behind/);
+    await press(page, link(page, 'o-behind'));
+    await see(page, /waited behind order o-void.*which had a call in doubt/);
+    await see(page, 'It has had to wait behind order o-void');
+  },
+
   async outage(page, asha) {
     const banner = page.locator('#banner');
     await signIn(page, asha);

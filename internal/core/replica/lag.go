@@ -13,7 +13,7 @@ const (
 	// Beyond maxSync a disk counts as stuck. If most are, the status says so, but a request
 	// still waits for as long as its client means to.
 	maxSync = 5 * time.Second
-	// maxReplyGrace bounds the grace that outside systems get after a slow commit.
+	// maxReplyGrace bounds the grace that outside systems get after a slow commit, beyond the time on the links.
 	maxReplyGrace = time.Second
 )
 
@@ -37,7 +37,7 @@ func (l *lag) lagging(now time.Duration) bool { return l.awaited != 0 || now < l
 
 func (r *Replica) measureLag() {
 	if l := &r.leader.lag; l.awaited != 0 && r.applier.index >= l.awaited && r.votersKeepUp() {
-		l.awaited, l.graceUntil = 0, r.now+min(r.now-l.since, maxReplyGrace)
+		l.awaited, l.graceUntil = 0, r.now+min(r.now-l.since, maxReplyGrace+r.farTime())
 	}
 }
 

@@ -83,8 +83,32 @@ func (r *Replica) followFeeds(needsAfter []uint64) {
 	}
 }
 
+// mayBeCopied reports whether a peer may take this replica's disk for its own. That peer will count as one of three, so an
+// unconfirmed checkpoint needs the word of a second replica. It goes without only if no three can ever decide it, and none objects.
+func (r *Replica) mayBeCopied() bool {
+	a := &r.applier
+	if r.outvoted() || a.unconfirmed == 0 {
+		return !r.outvoted()
+	}
+	contradicted := false
+	for _, own := range a.digests {
+		p := r.pollDigests(own)
+		if own.Index >= a.unconfirmed && p.commonest == own.Value && p.holders.count() > 1 {
+			return true
+		}
+		contradicted = contradicted || p.known != p.holders
+	}
+	heard, beyondLog, base := 0, 0, r.log.base()
+	for _, peer := range r.heard() {
+		if heard++; peer.heartbeat.LastIndex < base.index || peer.heartbeat.LastTerm < base.term {
+			beyondLog++
+		}
+	}
+	return heard == Size-1 && beyondLog >= quorum && !contradicted
+}
+
 func (r *Replica) sendSnapshot(to uint64) {
-	if r.outvoted() {
+	if !r.mayBeCopied() {
 		r.node.ReportSnapshot(to, raft.SnapshotFailure)
 		return
 	}
@@ -113,7 +137,7 @@ func (r *Replica) SnapshotPostponed(send SnapshotSend) {
 // is chosen at the end of the copy, and the peers may have contradicted it since the start.
 func (r *Replica) StandsBySnapshot() bool {
 	r.compareDigests()
-	return !r.outvoted() && r.Err() == nil
+	return r.mayBeCopied() && r.Err() == nil
 }
 
 // SnapshotSent ends a SnapshotSend. Delivered says that the peer has dealt with it.

@@ -43,7 +43,7 @@ func (r *Replica) Stopped() bool {
 	case staying >= quorum:
 		return r.log.saved.index >= r.election.stopIndex || !r.fresh()
 	case a.span.closed:
-		return len(a.unwritten.writes) == 0
+		return len(a.unwritten.taken) == 0
 	}
 	// Without a majority, or without the span's build, nothing will close it.
 	return staying+stopping < quorum && a.index == r.status.GetCommit() || r.awaitedBuild() != 0

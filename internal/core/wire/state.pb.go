@@ -144,8 +144,10 @@ type Checkpoint struct {
 	// An encoded EngineState.
 	Engine []byte `protobuf:"bytes,5,opt,name=engine,proto3" json:"engine,omitempty"`
 	// The build that the latest entry named, and whether that build's span goes on.
-	Build         uint64 `protobuf:"fixed64,13,opt,name=build,proto3" json:"build,omitempty"`
-	SpanOpen      bool   `protobuf:"varint,14,opt,name=span_open,json=spanOpen,proto3" json:"span_open,omitempty"`
+	Build    uint64 `protobuf:"fixed64,13,opt,name=build,proto3" json:"build,omitempty"`
+	SpanOpen bool   `protobuf:"varint,14,opt,name=span_open,json=spanOpen,proto3" json:"span_open,omitempty"`
+	// It had to be written before three replicas were known to have decided it alike. See replica/checkpoint.go.
+	Unconfirmed   bool `protobuf:"varint,240,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -225,6 +227,13 @@ func (x *Checkpoint) GetBuild() uint64 {
 func (x *Checkpoint) GetSpanOpen() bool {
 	if x != nil {
 		return x.SpanOpen
+	}
+	return false
+}
+
+func (x *Checkpoint) GetUnconfirmed() bool {
+	if x != nil {
+		return x.Unconfirmed
 	}
 	return false
 }
@@ -4001,7 +4010,7 @@ var File_state_proto protoreflect.FileDescriptor
 
 const file_state_proto_rawDesc = "" +
 	"\n" +
-	"\vstate.proto\x12\aunidose\x1a\vclock.proto\x1a\fexpiry.proto\x1a\rhorizon.proto\x1a\x0eincident.proto\x1a\tlog.proto\x1a\x0fplacement.proto\x1a\freplay.proto\x1a\vtrail.proto\x1a\rversion.proto\x1a\rwitness.proto\"\xb3\x01\n" +
+	"\vstate.proto\x12\aunidose\x1a\vclock.proto\x1a\fexpiry.proto\x1a\rhorizon.proto\x1a\x0eincident.proto\x1a\tlog.proto\x1a\x0fplacement.proto\x1a\freplay.proto\x1a\vtrail.proto\x1a\rversion.proto\x1a\rwitness.proto\"\xd6\x01\n" +
 	"\n" +
 	"Checkpoint\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
@@ -4010,7 +4019,8 @@ const file_state_proto_rawDesc = "" +
 	"\x04seqs\x18\x04 \x03(\x04R\x04seqs\x12\x16\n" +
 	"\x06engine\x18\x05 \x01(\fR\x06engine\x12\x14\n" +
 	"\x05build\x18\r \x01(\x06R\x05build\x12\x1b\n" +
-	"\tspan_open\x18\x0e \x01(\bR\bspanOpenJ\x04\b\x0f\x10\x10\"\xfc\x10\n" +
+	"\tspan_open\x18\x0e \x01(\bR\bspanOpen\x12!\n" +
+	"\vunconfirmed\x18\xf0\x01 \x01(\bR\vunconfirmedJ\x04\b\x0f\x10\x10\"\xfc\x10\n" +
 	"\vEngineState\x12/\n" +
 	"\aversion\x18\x8a\x05 \x01(\v2\x14.unidose.CellVersionR\aversion\x12-\n" +
 	"\bsettings\x18\x01 \x01(\v2\x11.unidose.SettingsR\bsettings\x12\x15\n" +

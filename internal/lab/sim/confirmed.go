@@ -6,6 +6,7 @@ import (
 	"larchfield.example/unidose/internal/core/confirm"
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/replica"
+	"larchfield.example/unidose/internal/core/wire"
 )
 
 // decisions is what each replica of a cell has decided, whatever its peers have heard of that.
@@ -41,5 +42,12 @@ func (r *replicaNode) checkConfirmed(answer replica.Answer) {
 	}
 	if shared := r.cell.decisions.shared[r.id]; answer.AsOf > shared {
 		r.w.fail("%s answered as of entry %d, though three replicas have decided alike only up to %d", r, answer.AsOf, shared)
+	}
+}
+
+// checkCheckpoint fails if one that peers may copy freely is more than three replicas have decided alike.
+func (r *replicaNode) checkCheckpoint(checkpoint *wire.Checkpoint) {
+	if shared := r.cell.decisions.shared[r.id]; !checkpoint.Unconfirmed && checkpoint.Index > shared {
+		r.w.fail("%s wrote entry %d as confirmed, though three replicas have decided alike only up to %d", r, checkpoint.Index, shared)
 	}
 }

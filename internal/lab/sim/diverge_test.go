@@ -187,12 +187,13 @@ func TestAnOutvotedReplicaSendsNoSnapshotWhileThoseWhoOutvotedItAreSilent(t *tes
 				bad, away, sound := s.spoilLeader()
 				s.await("it stops serving", func() bool { return !bad.status().Serving })
 				s.wait(3 * time.Second)
+				if restarts {
+					s.stopAll() // Only this puts its wrong state on its disk.
+					bad.start()
+					s.expect(bad.engine().Settings().WindowMs != s.setup.settings().WindowMs, "its disk is sound, which shows nothing")
+				}
 				for _, r := range sound {
 					r.crash()
-				}
-				if restarts {
-					bad.crash()
-					bad.start()
 				}
 				for _, r := range away {
 					r.start()
@@ -257,8 +258,8 @@ func TestTwoOutvotedReplicasDoNotPassTheLeadBetweenThem(t *testing.T) {
 	})
 }
 
-// The checkpoint that is contradicted may be on its disk already, and the next is a second away.
-func TestAnOutvotedReplicaThatRestartsBeforeItsNextCheckpointIsStillOutvoted(t *testing.T) {
+// The checkpoint that is contradicted never reaches its disk.
+func TestAnOutvotedReplicaThatCrashesComesBackWithoutItsMistake(t *testing.T) {
 	play(t, shortLogSetup(), func(s scene) {
 		bad, away, sound := s.spoilLeader()
 		s.await("it stops serving", func() bool { return !bad.status().Serving })
@@ -268,15 +269,17 @@ func TestAnOutvotedReplicaThatRestartsBeforeItsNextCheckpointIsStillOutvoted(t *
 		}
 		bad.crash()
 		bad.start()
-		s.expect(bad.engine().Settings().WindowMs != s.setup.settings().WindowMs, "its disk is sound, which shows nothing")
-		for _, r := range away {
-			r.start()
-		}
+		startEach(away...)
 		s.wait(10 * time.Second)
-		for _, r := range sound {
-			r.start()
+		startEach(sound...)
+		s.await("all serve", func() bool {
+			return s.cell.count(func(r *replicaNode) bool { return r.status().Serving }) == replica.Size
+		})
+		for _, r := range s.cell.replicas {
+			s.expect(r.engine().Settings().WindowMs == s.setup.settings().WindowMs, "%s has the wrong window", r)
+			r.tampered = false
 		}
-		s.expectOnlyItStops(bad)
+		s.awaitDispensed(s.placed(plainDrug))
 	})
 }
 

@@ -24,7 +24,6 @@ const (
 // hunt skips the other seeds, which saves time and gives the simulator no more chances.
 var habitats = map[string]func(setup) bool{
 	"a lifted fence takes no homes from the other cells":                     setup.restoresAmidMoves,
-	"a copy resumes from a slot of a lost history":                           setup.restoresAmidMoves,
 	"a restored cell keeps the orders in flight of a hospital that has left": setup.restoresAmidMoves,
 	"parked orders that are copied again are billed again":                   func(s setup) bool { return s.restoresAmidMoves() && s.outage },
 	"a hospital's old cell still bills its parked orders":                    parksAndMoves,
@@ -90,7 +89,7 @@ var scenarios = map[string]string{
 	"a leader that hears too few charters fences the cell":    "TestANewCellWaitsForItsThirdCharter",
 	"a silent system is never found to be away":               "TestABusySystemThatHangsIsFoundAwayBeforeItsShimGivesUp",
 	"a replica that replays begins a new note":                "TestNoBuildTakesOverWhileThreeReplicasCannotSayHowFarTheyActed",
-	"an outvoted replica goes on as if it were sound":         "TestALeaderThatDivergesWhileTwoAreDownIsNotCopiedToThem",
+	"an outvoted replica goes on as if it were sound":         "TestTwoOutvotedReplicasDoNotPassTheLeadBetweenThem",
 	"a badly placed leader holds on":                          "TestALeaderThatStrandsAShimsThirdVoterGivesWay",
 	"time that a slow machine held back ages doses":           "TestTimeThatASlowMachineHeldBackIsMadeUpAndAgesNoDose",
 	"a restart is taken for a reboot":                         "TestACellThatWasStoppedForDaysGoesOnByItselfIfThreeMachinesRanOn",
@@ -98,6 +97,9 @@ var scenarios = map[string]string{
 	"a lane is settled oldest first":                          "TestCallsThatADeadShimLeftInItsConnectionKeepTheirOrder",
 	"a new machine goes on with the old one's life":           "TestAReplacedMachineThatComesBackCountsForNothingUntilItHasRejoined",
 
+	"a copy resumes from a slot of a lost history":                "TestAMoveFromARestoredCellCopiesTheSlotsThatALostMoveHadCovered",
+	"a checkpoint is written before it is confirmed":              "TestOneReplicaFeedsTwoThatAreFarBehindWhileTheOtherTwoAreDown",
+	"an unconfirmed checkpoint is copied on one replica's word":   "TestOneWrongReplicaDoesNotBecomeThreeThoughNobodyHasOutvotedIt",
 	"a new leader keeps a date that most got late":                "TestALeaderThatWasFrozenDatesNoOrderEarly",
 	"a frozen leader's date stands":                               "TestALeaderThatWasFrozenDatesNoOrderEarly",
 	"a date is final before its entry is committed":               "TestALeaderThatWasFrozenDatesNoOrderEarly",

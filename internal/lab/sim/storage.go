@@ -40,6 +40,7 @@ func (r *replicaNode) writeCheckpoint(write *replica.CheckpointWrite) {
 		r.w.fail("%s began a checkpoint during another", r)
 	}
 	r.cell.checkDigest(r, write.Checkpoint.Index, write.Checkpoint.Digest)
+	r.checkCheckpoint(write.Checkpoint)
 	if slices.ContainsFunc(write.Writes, func(write engine.Write) bool { return write.Value == nil && write.Batch == nil }) {
 		r.w.reached["checkpoint with expiries"]++
 	}

@@ -35,16 +35,16 @@ class Dissent(Family):
         wrong = replicas[:len(miscounts)]
         with self._outage(wrong):
             self._dispute(dict(zip(wrong, map(int, miscounts))), replicas[-1])
-            stopped = comes_true(lambda: self._machine.ended(wrong) == wrong, FOUND_WITHIN_S)
-        self._trial("diverged", f"{wrong} differ from three peers, and stop", True, stopped)
-        self._machine.kill(*wrong, may_have_ended=True)
-        self._start_afresh(wrong, wrong)
+            stopped = self._all_end(wrong)
+        self._replace_diverged(wrong, stopped)
 
-    def no_three(self) -> None:
+    def no_three(self, leaders_miscount: str = "0") -> None:
         """No three replicas ask for the same cabinet call. The cell must halt, and is brought back on its leader's disk as the runbook says."""
         replicas = self._replicas()
         self._line["excuses"] = ["majority"]
-        dispute = self._dispute(dict(zip(replicas, (0, 0, 1, 1, 2))), replicas[0])
+        pair = int(leaders_miscount)
+        miscounts = dict(zip(replicas, (pair, pair, 1 - pair, 1 - pair, 2)))
+        dispute = self._dispute(miscounts, replicas[0])
         halted = comes_true(lambda: any("diverged" in json.dumps(self._status(name)) for name in replicas), FOUND_WITHIN_S)
         self._trial("diverged", "a cell in which no three agree halts", True, halted)
         time.sleep(2)
@@ -54,6 +54,9 @@ class Dissent(Family):
         self._machine.stop(*replicas)
         dispute["end_us"] = now_us()
         self._start_afresh(replicas, replicas[1:])
+        # The build is the same and the log is whole, so the four decide it all again, and rightly.
+        if miscounts[replicas[0]]:
+            self._replace_diverged(replicas[:1], self._all_end(replicas[:1]))
 
     def changed_request(self) -> None:
         """A call is out when the cell is stopped, and started on a build that would have made another. Then it goes back."""
@@ -89,6 +92,14 @@ class Dissent(Family):
         if not comes_true(lambda: doors.send(replica, self._deployment.token, "json", "order", order, 0)[0] in (200, 202), FOUND_WITHIN_S):
             raise RuntimeError(f"{at} admitted no order")
         return dispute
+
+    def _all_end(self, names: list[str]) -> bool:
+        return comes_true(lambda: self._machine.ended(names) == names, FOUND_WITHIN_S)
+
+    def _replace_diverged(self, wrong: list[str], stopped: bool) -> None:
+        self._trial("diverged", f"{wrong} differ from three peers, and stop", True, stopped)
+        self._machine.kill(*wrong, may_have_ended=True)
+        self._start_afresh(wrong, wrong)
 
     def _start_afresh(self, names: list[str], emptied: list[str]) -> None:
         for name in names:
