@@ -32,16 +32,16 @@ No difference is outside the old build's range, but for about 1% of CPU at 20,00
 - Over `http`, an address that alternates between two databases from one socket to the next can still double a dose ([N2041](bugs/N2041-renewed-socket-leads-to-a-spare.md)).
 - After the loss of every disk, a stale log of a system without `settle` can leave a dose uncounted, repeat a bill or fail a released order ([N2080](bugs/N2080-stale-log-fails-a-released-order.md)). So can a false `--lost-at`, which can also double a dose.
 - [N530](bugs/N530-kept-order-takes-a-free-position.md)'s proof covers only a rebuilt record's `moves`. Its other two parts have fixes that were not built.
-- `outsider/run other-rules`, which CI does not play, broke twice at a load of 200 to 300, and was not traced to its end. The disk that it keeps stopped as diverged, after the lead had moved to a miscounting replica.
+- `outsider/run other-rules`, which CI does not play, broke twice at a load of 200 to 300, and was not traced to its end. The disk that it keeps stopped as diverged, after the lead had moved to a miscounting replica. That was later found to be right ([N2280](bugs/N2280-kept-disk-is-outvoted.md)).
 
 ## CI
 
 - Its draw is a hash of the committed Go files, passed in `ONCE_DRAW`. The test kit keeps hashing the files on disk, since its users need no git.
 - A package's timeout can't catch a hang early, as the simulator's tests rightly take a quarter of an hour. So `.ci/watchdog` waits for signs of life, and the sweeps log every 100 seeds.
 - Confirmed answers hide the planted bug "a suspect's acknowledgments count" from most runs. Its hunt took over 2,800 CPU-seconds, so a scenario now catches it, in a second.
-  "A copy resumes from a slot of a lost history" is caught only at seed 7,844 of 10,000, and needs a scenario too.
+  "A copy resumes from a slot of a lost history" is caught only at seed 7,844 of 10,000, and [now has a scenario too](bugs/N2282-killed-mover-goes-on.md).
 - The browser's test of an order behind a doubt failed on the new rules, and rightly: a hung cabinet now passes no challenge, so the order's first wait is for the cabinet. The test checks that cause, and that the doubt lists the order.
-  No browser test now sees the words "behind order X, which had a call in doubt". An independent review found the test weaker for that. To restore both assertions needs a cabinet which loses one reply. It found the scenario above as strict.
+  No browser test now sees the words "behind order X, which had a call in doubt". An independent review found the test weaker for that. `TestAPharmacistSeesWhichDoubtHoldsUpAnOrderInChromium` has since restored both assertions, with a cabinet which loses one reply. It found the scenario above as strict.
 - Fifteen checkouts that share one Go build cache filled 59 GB in half an hour, and tests then failed for want of room. With eight test runs at once, the load was 200 to 350 and the whole simulator could not finish.
 
 ## The engine's split

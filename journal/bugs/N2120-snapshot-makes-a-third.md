@@ -10,3 +10,5 @@ But if the two were wrong alike, and nobody had outvoted them yet, the copy make
 **The check** objected only until the leader had decided one more entry, and then passed the same answer. It now counts a replica for the entries that led to a digest which it has.
 
 **Reviewed, and undone.** The check was right to object: the product could meet it, and [now does](N2140-snapshot-confirms-what-it-copied.md). So the stricter check is back. The limit above stands.
+
+**Closed** by [confirmed checkpoints](../confirmed-checkpoints.md). The proof above overlooked that a disk need hold nothing unconfirmed. That file has the narrow limit that is left.

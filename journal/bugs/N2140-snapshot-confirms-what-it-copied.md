@@ -9,3 +9,5 @@
 **Fix.** A peer says after which entry it has decided for itself. An entry is confirmed only if two peers decided that very one. The check was right, and is unchanged.
 
 **What it can't give.** Once three have decided a later entry alike, the older state passes with it, though one of them copied that. To send only confirmed snapshots would end this. But a cell that starts with two disks and a blank one has confirmed nothing, and could then never serve.
+
+**Broken** by an independent model's `TestOneWrongReplicaDoesNotBecomeThreeThoughNobodyHasOutvotedIt`, in just that way, and then closed by [confirmed checkpoints](../confirmed-checkpoints.md).

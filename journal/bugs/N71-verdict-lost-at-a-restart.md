@@ -7,7 +7,7 @@ were down. It fed the two that were behind, and no replica stopped for it afterw
 
 **Fix.** The verdict is kept in the log's head, which is synced as soon as the verdict changes. A checkpoint no longer has it.
 
-**Test.** `TestAnOutvotedReplicaThatRestartsBeforeItsNextCheckpointIsStillOutvoted`.
+**Test.** `TestAnOutvotedReplicaThatCrashesComesBackWithoutItsMistake`, since [such a checkpoint is no longer written](../confirmed-checkpoints.md).
 
 **Cost.** The log's head has one more field. A replica whose disk was sound, and only its memory wrong, now
 stays outvoted after a restart until a poll clears it.

@@ -89,7 +89,7 @@ var scenarios = map[string]string{
 	"a leader that hears too few charters fences the cell":    "TestANewCellWaitsForItsThirdCharter",
 	"a silent system is never found to be away":               "TestABusySystemThatHangsIsFoundAwayBeforeItsShimGivesUp",
 	"a replica that replays begins a new note":                "TestNoBuildTakesOverWhileThreeReplicasCannotSayHowFarTheyActed",
-	"an outvoted replica goes on as if it were sound":         "TestTwoOutvotedReplicasDoNotPassTheLeadBetweenThem",
+	"an outvoted replica goes on as if it were sound":         "TestAnOutvotedReplicaStaysSoWhenOneOfThoseWhoOutvotedItLosesItsDisk",
 	"a badly placed leader holds on":                          "TestALeaderThatStrandsAShimsThirdVoterGivesWay",
 	"time that a slow machine held back ages doses":           "TestTimeThatASlowMachineHeldBackIsMadeUpAndAgesNoDose",
 	"a restart is taken for a reboot":                         "TestACellThatWasStoppedForDaysGoesOnByItselfIfThreeMachinesRanOn",
@@ -97,7 +97,7 @@ var scenarios = map[string]string{
 	"a lane is settled oldest first":                          "TestCallsThatADeadShimLeftInItsConnectionKeepTheirOrder",
 	"a new machine goes on with the old one's life":           "TestAReplacedMachineThatComesBackCountsForNothingUntilItHasRejoined",
 
-	"a copy resumes from a slot of a lost history":                "TestAMoveFromARestoredCellCopiesTheSlotsThatALostMoveHadCovered",
+	"a copy resumes from a slot of a lost history":                "TestAMoveFromARestoredCellGoesOnFromNoCopyOfTheLostHistory",
 	"a checkpoint is written before it is confirmed":              "TestOneReplicaFeedsTwoThatAreFarBehindWhileTheOtherTwoAreDown",
 	"an unconfirmed checkpoint is copied on one replica's word":   "TestOneWrongReplicaDoesNotBecomeThreeThoughNobodyHasOutvotedIt",
 	"a new leader keeps a date that most got late":                "TestALeaderThatWasFrozenDatesNoOrderEarly",

@@ -54,7 +54,7 @@ func (w *world) runMover(run *moverRun, tenant string, command func(mover.Mover)
 func (m *moverRun) await(begin func(resume func())) error {
 	if !m.dead {
 		begin(m.resume)
-		m.dead = !m.suspend(struct{}{})
+		m.dead = !m.suspend(struct{}{}) || m.dead // It may have been killed meanwhile.
 	}
 	if m.dead {
 		return errMoverDied
