@@ -190,6 +190,40 @@ func TestAnOrderThatMovedInTheLostTimeIsStillInTheTrailAndTheExport(t *testing.T
 	must(t, b.Crashed())
 }
 
+func TestANewOrderSortsAfterAnAnswerFromIdleStaysThatBothCellsHaveForgotten(t *testing.T) {
+	c := startCell(t)
+	b := c.grow()
+	for _, cell := range []string{"b", "a"} {
+		eventually(t, func() error { _, err := c.command("move", "h900", cell); return err })
+	}
+	seen := c.caller.place("a1", newOrder("lost", "ann", "d0005", 1)).record()
+	others := []string{"b1", "b2", "b3", "b4", "b5"}
+	c.kill(replicas...)
+	for _, name := range others {
+		must(t, b.Kill(name))
+	}
+	for _, name := range append(others, replicas...) {
+		must(t, os.RemoveAll(filepath.Join(filepath.Dir(c.member("a1").Data), name)))
+	}
+	c.restart(replicas...)
+	for _, name := range others {
+		must(t, b.Start(name))
+	}
+	for _, cell := range []string{"a", "b"} {
+		c.awaitStatus("Cell " + cell + " is fenced")
+	}
+	for _, cell := range []string{"a", "b"} {
+		eventually(t, func() error { _, err := c.unfenceCell(cell); return err })
+	}
+	since := c.caller.place("a1", newOrder("since", "bob", "d0005", 1)).record()
+	eventually(t, func() error { _, err := c.command("move", "h900", "b"); return err })
+	moved := c.caller.place("a1", newOrder("moved", "cyd", "d0005", 1)).record()
+	if seen.Moves != 2 || since.Moves <= seen.Moves || moved.Moves <= since.Moves || moved.Cell != "b" {
+		t.Errorf("the answers were %+v, then %+v, and after a move %+v", seen, since, moved)
+	}
+	must(t, b.Crashed())
+}
+
 // awaitReady asks only that cluster's nodes, so it does not wait for another cell.
 func awaitReady(c *cell, grown *cluster.Cluster) {
 	c.t.Helper()

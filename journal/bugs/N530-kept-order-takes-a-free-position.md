@@ -38,17 +38,37 @@ The mover's random search now holds each record against the cabinet's log. Of 40
 The raised count also orders two histories that used to tie. Disks that remember a forgotten move now give way to the next move, where `unfence` refused them. Either way the cell let go of the hospital in the end.
 The test of that refusal now makes its tie with three moves, and another plays its old steps.
 
-## Still open
+## A stay with no dose
 
-**A second restore.** Both seeds restore a cell while the hospital is away, back it up, and later have it replay that hospital's old orders after all. Their positions are then below its fence's, as are those that a cell gave out twice before it was fenced, so each takes the next.
-To tell the two apart, a cell would have to keep for a retention which positions its replays passed over. That was not built.
+**Showed** in an independent model's test on real processes. Such a stay leaves no line, so the count ended below the one that clients saw, and new orders sorted before their answers.
+A hospital that went away and back looks like one that never moved, so every hospital's count has to jump.
 
-An independent model's test of the fix, on real processes, found two more remainders. Neither is new.
+| Option | Verdict |
+| --- | --- |
+| Jump by a million, as positions do | Wrong if one backup is restored twice. Positions have the shims and the logs for witnesses, and the count has none. |
+| Jump only if another cell was restored too | A move that was undone raises the count, and its source alone may know of it. |
+| A shown count beside the home's version | Each record and entry would need both, since copies and exports compare a record's count with versions. |
+| **Jump to the cell's time in milliseconds** | Taken. A move takes longer than one, and the horizon's wait covers the clocks' error, so no lost history can be ahead. |
 
-**A stay with no dose** leaves no line, so the count ends below the one that clients saw, and new orders sort before their answers. The count could jump as the fence is lifted, as positions do. But a hospital that went away and back with no dose there looks like one that never moved, so every hospital's would have to, at every restore. That was not built.
+**Fix.** `homes.SkipMoves`, as the fence is lifted. One saved pair of numbers stands for all the hospitals with no home entry. The jump comes after the replay's unfinished orders have their positions, so they keep the count that they showed.
+To other cells it is a move that was undone, and homes are compared by their arrival first, so a hand-over that someone remembers still wins. A move after the jump outranks every move that was forgotten, where the two could tie before.
+A cell whose configuration has no other, and that knows of no move, does not jump.
 
-**A backup at library 1** is not raised by `unfence`, so the fix needs `upgrade` first. To raise it unasked would end the rollback to 6b4191c7 at every restore.
+**Cost.** `moves` has 13 digits after a restore. If a later restore goes back to before that jump, the records that it rebuilds show the count from before it, even for a hospital that never moved.
 
-An independent model [checked the proof anew](../test-of-the-horizon.md#what-was-left-open). It stands only for the `moves` of a rebuilt record.
+**Tests.** `TestANewOrderSortsAfterEachAnswerFromBeforeARestore`, and `TestANewOrderSortsAfterAnAnswerFromIdleStaysThatBothCellsHaveForgotten` on real processes. The random search now fails if an owner's count ever falls.
+The test of rival moves could no longer make its tie with a lifted fence. It now rolls the cells back with no witness, and its old steps are a case of the test in which disks give way.
 
-**Reproduction.** `testdata/known-bugs/run N530`.
+## A second restore
+
+**Showed** at 2 of the search's 900 seeds. A cell is restored while the hospital is away, is backed up, and later has to replay that hospital's old orders after all. Their positions are then below its fence's, so each took the next, and pushed other hospitals' orders on.
+
+**Fix.** Package `seats` keeps *vacancies* for a retention: the runs of positions that a replay gave to nobody but the order that the logs have there, and the position of each order that it discarded.
+Such an order shows its logged position. The engine still gives it the next, so an order that is pushed on by that shows its logged one too. Only a position that was truly given out twice changes.
+An overridden order has no logged position. It takes the last that the earlier replay skipped, which no log can have.
+
+**Tests.** `TestOrdersKeepTheirPositionsThoughTheirCellIsRestoredTwice` and `TestAnOverriddenOrderThatAReplayPassedOverTakesNoOthersPosition`. WIDE
+
+## What remains
+
+A rebuilt record's `moves` is in no log. An independent model [checked that proof](../test-of-the-horizon.md#what-was-left-open), and it is in the fault model.

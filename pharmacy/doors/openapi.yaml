@@ -931,7 +931,7 @@ components:
         cell: {type: string}
         admission: {type: integer, description: Its number among the orders that the cell has admitted.}
         position: {type: integer, description: "Its place in the serial order of the cell. It is absent while the order awaits the formulary, is there once the order calls the cabinet or ends, and never changes."}
-        moves: {type: integer, description: "Counts the moves of its hospital between cells, and is absent if 0. A hospital's serial order is by this, and then by position."}
+        moves: {type: integer, format: int64, description: "Rises with each move of its hospital between cells, jumps after a restore, and is absent if 0. A hospital's serial order is by this, and then by position."}
         state: {type: string, enum: [pending, in_doubt, dispensed, rejected, failed, unexplained]}
         reason:
           type: string
@@ -999,7 +999,7 @@ components:
       properties:
         cell: {type: string}
         position: {type: integer}
-        moves: {type: integer, description: As in a record.}
+        moves: {type: integer, format: int64, description: As in a record.}
         doses:
           type: array
           items:

@@ -46,7 +46,7 @@ func (e *Engine) Arrivals() (moves []*wire.Move) {
 }
 
 // Moves counts the moves of the tenant that this cell knows of, undone ones among them.
-func (e *Engine) Moves(tenant string) uint64 { return e.homes.Tenancy(tenant).GetHome().GetVersion() }
+func (e *Engine) Moves(tenant string) uint64 { return e.homes.Moves(tenant) }
 
 // Serves returns Accepted if this cell may answer for the tenant, and otherwise
 // Halted, Elsewhere or Moving.
@@ -65,7 +65,7 @@ func (e *Engine) Serves(tenant string) Refusal {
 // ReadPosition returns the position that a read of the tenant is as of, given the
 // one at which it entered the log. Its count of moves may have risen since.
 func (e *Engine) ReadPosition(tenant string, position uint64) uint64 {
-	return max(position, e.homes.Tenancy(tenant).GetSincePosition())
+	return max(position, e.homes.SincePosition(tenant))
 }
 
 // Owner returns the cell that owns the tenant, as far as this one knows.

@@ -38,7 +38,11 @@ func (e *Engine) takeOverridden(trace *wire.Trace, acted *wire.Evidence) error {
 	if !task.exists() {
 		return err
 	}
-	task.placeAt(e.cell, overridden.Position)
+	position := overridden.Position
+	if cell, before := callid.Origin(acted.Call); position == 0 && cell == e.cell && e.chart().WasPassedOver(before) {
+		position = e.chart().Spare(strings.Clone(tenant), overridden.Id)
+	}
+	task.placeAt(e.cell, position)
 	e.enter(task, program)
 	task.joinLanes()
 	for _, attempt := range overridden.Attempts {

@@ -2,11 +2,11 @@ package engine
 
 import (
 	"cmp"
-	"slices"
 	"strings"
 
 	"google.golang.org/protobuf/proto"
 
+	"larchfield.example/unidose/internal/core/engine/seats"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -33,44 +33,41 @@ func (t liveTask) placeAt(cell string, position uint64) {
 	if cell != e.cell {
 		position = 0
 	}
-	if !t.hasVacated(position) {
+	last := e.homes.Tenancy(t.tenantName()).GetReplayedTo()
+	if last != nil || !e.chart().IsKeptFor(t.tenantName(), t.id(), position) {
 		e.state.LastPosition = max(e.state.LastPosition+1, position)
 		position = e.state.LastPosition
 	}
 	t.Position = position
-	e.followTo(t.tenantName(), t.keepSeat(logged))
+	e.followTo(t.tenantName(), t.keepSeat(logged, last != nil))
 	t.Moves = e.Moves(t.tenantName())
+}
+
+func (e *Engine) chart() seats.Chart {
+	if e.state.Seating == nil {
+		e.state.Seating = &wire.Seating{}
+	}
+	return seats.Chart{Seating: e.state.Seating, Fenced: e.state.Fence.Position, NowMS: e.state.NowMs}
 }
 
 // vacate is for a task that is discarded. Its tenant may have come back since, and the task is then replayed.
 func (t liveTask) vacate() {
-	if e := t.engine; t.Position != 0 && t.HoldsClaims {
-		e.state.Vacated = append(e.state.Vacated, &wire.Task{Tenant: strings.Clone(t.tenantName()), Id: strings.Clone(t.id()), Position: t.Position})
+	if t.Position != 0 && t.HoldsClaims {
+		t.engine.chart().Vacate(strings.Clone(t.tenantName()), strings.Clone(t.id()), t.Position)
 	}
-}
-
-// hasVacated reports whether the task had that position on the restored disks, and may go back to it.
-func (t liveTask) hasVacated(position uint64) bool {
-	e := t.engine
-	if position > e.state.Fence.Position || e.homes.Tenancy(t.tenantName()).GetReplayedTo() != nil {
-		return false
-	}
-	return slices.ContainsFunc(e.state.Vacated, func(was *wire.Task) bool {
-		return was.Position == position && was.Id == t.id() && was.Tenant == t.tenantName()
-	})
 }
 
 // keepSeat returns the one that the task is to show, which is the logged one unless another task may show that.
-func (t liveTask) keepSeat(logged *wire.Seat) *wire.Seat {
-	e := t.engine
-	if logged.Cell == e.cell && logged.Position == t.Position {
-		return logged
-	}
-	hasReturned := e.homes.Tenancy(t.tenantName()).GetReplayedTo() != nil
-	mayBeTaken := logged.Position <= max(e.state.Fence.Position, e.state.PushedTo)
-	if logged.Cell == e.cell && (mayBeTaken || !hasReturned) {
-		e.state.PushedTo = t.Position
-		return &wire.Seat{Cell: e.cell, Position: t.Position}
+func (t liveTask) keepSeat(logged *wire.Seat, hasReturned bool) *wire.Seat {
+	e, chart := t.engine, t.engine.chart()
+	if logged.Cell == e.cell {
+		if logged.Position != t.Position && !chart.IsFree(t.tenantName(), t.id(), logged.Position, hasReturned) {
+			chart.Push(t.Position)
+			return &wire.Seat{Cell: e.cell, Position: t.Position}
+		}
+		if chart.Show(logged.Position); logged.Position == t.Position {
+			return logged
+		}
 	}
 	t.ownRare().RanAt = logged
 	return logged
@@ -80,7 +77,7 @@ func (t liveTask) keepSeat(logged *wire.Seat) *wire.Seat {
 // The move has no other effect, like one that was undone.
 func (e *Engine) followTo(name string, seat *wire.Seat) {
 	last := e.homes.Tenancy(name).GetReplayedTo()
-	if seat.Cell != cmp.Or(last.GetCell(), e.cell) || seat.Position < last.GetPosition() {
+	if seat.Cell != cmp.Or(last.GetCell(), e.cell) || seat.Position < last.GetPosition() || last == nil && e.chart().WasPassedOver(seat.Position) {
 		tenant := e.homes.TenancyOrFounding(name)
 		home := proto.CloneOf(tenant.Home)
 		home.Version++
@@ -99,5 +96,5 @@ func (e *Engine) endReplayedStays() {
 		}
 		tenant.ReplayedTo = nil
 	}
-	e.state.PushedTo, e.state.Vacated = 0, nil
+	e.chart().End(e.state.LastPosition)
 }

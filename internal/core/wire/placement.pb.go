@@ -140,7 +140,7 @@ type Home struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Tenant string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	Cell   string                 `protobuf:"bytes,2,opt,name=cell,proto3" json:"cell,omitempty"`
-	// Counts the tenant's moves, those that were undone among them.
+	// Counts the tenant's moves, those that were undone among them. It jumps after a restore: see homes.SkipMoves.
 	Version uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
 	// The move that brought the tenant to that cell: its source and its version. Both
 	// are empty where the tenant began.
@@ -669,6 +669,200 @@ func (x *Seat) GetPosition() uint64 {
 	return 0
 }
 
+// Seating says which of a cell's positions a replayed task may show. See package seats.
+type Seating struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The last position that this replay gave a task in place of the logged one, and the highest logged one that it gave.
+	PushedTo uint64 `protobuf:"varint,1,opt,name=pushed_to,json=pushedTo,proto3" json:"pushed_to,omitempty"`
+	ShownTo  uint64 `protobuf:"varint,2,opt,name=shown_to,json=shownTo,proto3" json:"shown_to,omitempty"`
+	// The oldest first.
+	Vacancies     []*Vacancy `protobuf:"bytes,3,rep,name=vacancies,proto3" json:"vacancies,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Seating) Reset() {
+	*x = Seating{}
+	mi := &file_placement_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Seating) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Seating) ProtoMessage() {}
+
+func (x *Seating) ProtoReflect() protoreflect.Message {
+	mi := &file_placement_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Seating.ProtoReflect.Descriptor instead.
+func (*Seating) Descriptor() ([]byte, []int) {
+	return file_placement_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Seating) GetPushedTo() uint64 {
+	if x != nil {
+		return x.PushedTo
+	}
+	return 0
+}
+
+func (x *Seating) GetShownTo() uint64 {
+	if x != nil {
+		return x.ShownTo
+	}
+	return 0
+}
+
+func (x *Seating) GetVacancies() []*Vacancy {
+	if x != nil {
+		return x.Vacancies
+	}
+	return nil
+}
+
+// A Vacancy is a run of positions that a replay has passed over.
+type Vacancy struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	After   uint64                 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`
+	Through uint64                 `protobuf:"varint,2,opt,name=through,proto3" json:"through,omitempty"`
+	SinceMs int64                  `protobuf:"varint,3,opt,name=since_ms,json=sinceMs,proto3" json:"since_ms,omitempty"`
+	// Unless empty, the only task that may have it.
+	Tenant        string `protobuf:"bytes,4,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Id            string `protobuf:"bytes,5,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Vacancy) Reset() {
+	*x = Vacancy{}
+	mi := &file_placement_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Vacancy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Vacancy) ProtoMessage() {}
+
+func (x *Vacancy) ProtoReflect() protoreflect.Message {
+	mi := &file_placement_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Vacancy.ProtoReflect.Descriptor instead.
+func (*Vacancy) Descriptor() ([]byte, []int) {
+	return file_placement_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Vacancy) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *Vacancy) GetThrough() uint64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
+func (x *Vacancy) GetSinceMs() int64 {
+	if x != nil {
+		return x.SinceMs
+	}
+	return 0
+}
+
+func (x *Vacancy) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *Vacancy) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+// Unmoved has a Home's version and a Tenancy's since_position.
+type Unmoved struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	SincePosition uint64                 `protobuf:"varint,2,opt,name=since_position,json=sincePosition,proto3" json:"since_position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Unmoved) Reset() {
+	*x = Unmoved{}
+	mi := &file_placement_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Unmoved) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Unmoved) ProtoMessage() {}
+
+func (x *Unmoved) ProtoReflect() protoreflect.Message {
+	mi := &file_placement_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Unmoved.ProtoReflect.Descriptor instead.
+func (*Unmoved) Descriptor() ([]byte, []int) {
+	return file_placement_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Unmoved) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Unmoved) GetSincePosition() uint64 {
+	if x != nil {
+		return x.SincePosition
+	}
+	return 0
+}
+
 // Tenancies is what a cell knows of every tenant that has been part of a move.
 type Tenancies struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -688,7 +882,7 @@ type Tenancies struct {
 
 func (x *Tenancies) Reset() {
 	*x = Tenancies{}
-	mi := &file_placement_proto_msgTypes[6]
+	mi := &file_placement_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -700,7 +894,7 @@ func (x *Tenancies) String() string {
 func (*Tenancies) ProtoMessage() {}
 
 func (x *Tenancies) ProtoReflect() protoreflect.Message {
-	mi := &file_placement_proto_msgTypes[6]
+	mi := &file_placement_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -713,7 +907,7 @@ func (x *Tenancies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tenancies.ProtoReflect.Descriptor instead.
 func (*Tenancies) Descriptor() ([]byte, []int) {
-	return file_placement_proto_rawDescGZIP(), []int{6}
+	return file_placement_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Tenancies) GetList() []*Tenancy {
@@ -827,7 +1021,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_placement_proto_msgTypes[7]
+	mi := &file_placement_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -839,7 +1033,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_placement_proto_msgTypes[7]
+	mi := &file_placement_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -852,7 +1046,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_placement_proto_rawDescGZIP(), []int{7}
+	return file_placement_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Page) GetMove() *Move {
@@ -1104,7 +1298,7 @@ type Retention struct {
 
 func (x *Retention) Reset() {
 	*x = Retention{}
-	mi := &file_placement_proto_msgTypes[8]
+	mi := &file_placement_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1116,7 +1310,7 @@ func (x *Retention) String() string {
 func (*Retention) ProtoMessage() {}
 
 func (x *Retention) ProtoReflect() protoreflect.Message {
-	mi := &file_placement_proto_msgTypes[8]
+	mi := &file_placement_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1129,7 +1323,7 @@ func (x *Retention) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retention.ProtoReflect.Descriptor instead.
 func (*Retention) Descriptor() ([]byte, []int) {
-	return file_placement_proto_rawDescGZIP(), []int{8}
+	return file_placement_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Retention) GetLengthMs() int64 {
@@ -1159,7 +1353,7 @@ type StoredValue struct {
 
 func (x *StoredValue) Reset() {
 	*x = StoredValue{}
-	mi := &file_placement_proto_msgTypes[9]
+	mi := &file_placement_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1171,7 +1365,7 @@ func (x *StoredValue) String() string {
 func (*StoredValue) ProtoMessage() {}
 
 func (x *StoredValue) ProtoReflect() protoreflect.Message {
-	mi := &file_placement_proto_msgTypes[9]
+	mi := &file_placement_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1184,7 +1378,7 @@ func (x *StoredValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredValue.ProtoReflect.Descriptor instead.
 func (*StoredValue) Descriptor() ([]byte, []int) {
-	return file_placement_proto_rawDescGZIP(), []int{9}
+	return file_placement_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StoredValue) GetState() string {
@@ -1235,7 +1429,7 @@ type MoveStep struct {
 
 func (x *MoveStep) Reset() {
 	*x = MoveStep{}
-	mi := &file_placement_proto_msgTypes[10]
+	mi := &file_placement_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1247,7 +1441,7 @@ func (x *MoveStep) String() string {
 func (*MoveStep) ProtoMessage() {}
 
 func (x *MoveStep) ProtoReflect() protoreflect.Message {
-	mi := &file_placement_proto_msgTypes[10]
+	mi := &file_placement_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1260,7 +1454,7 @@ func (x *MoveStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveStep.ProtoReflect.Descriptor instead.
 func (*MoveStep) Descriptor() ([]byte, []int) {
-	return file_placement_proto_rawDescGZIP(), []int{10}
+	return file_placement_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *MoveStep) GetKind() isMoveStep_Kind {
@@ -1400,7 +1594,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_placement_proto_msgTypes[11]
+	mi := &file_placement_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1412,7 +1606,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_placement_proto_msgTypes[11]
+	mi := &file_placement_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1425,7 +1619,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_placement_proto_rawDescGZIP(), []int{11}
+	return file_placement_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Standing) GetCell() string {
@@ -1511,7 +1705,7 @@ type FormerlyAgreed struct {
 
 func (x *FormerlyAgreed) Reset() {
 	*x = FormerlyAgreed{}
-	mi := &file_placement_proto_msgTypes[12]
+	mi := &file_placement_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1523,7 +1717,7 @@ func (x *FormerlyAgreed) String() string {
 func (*FormerlyAgreed) ProtoMessage() {}
 
 func (x *FormerlyAgreed) ProtoReflect() protoreflect.Message {
-	mi := &file_placement_proto_msgTypes[12]
+	mi := &file_placement_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1536,7 +1730,7 @@ func (x *FormerlyAgreed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerlyAgreed.ProtoReflect.Descriptor instead.
 func (*FormerlyAgreed) Descriptor() ([]byte, []int) {
-	return file_placement_proto_rawDescGZIP(), []int{12}
+	return file_placement_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *FormerlyAgreed) GetText() string {
@@ -1629,7 +1823,20 @@ const file_placement_proto_rawDesc = "" +
 	"replayedTo\"6\n" +
 	"\x04Seat\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x1a\n" +
-	"\bposition\x18\x02 \x01(\x04R\bposition\"\xca\x01\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition\"q\n" +
+	"\aSeating\x12\x1b\n" +
+	"\tpushed_to\x18\x01 \x01(\x04R\bpushedTo\x12\x19\n" +
+	"\bshown_to\x18\x02 \x01(\x04R\ashownTo\x12.\n" +
+	"\tvacancies\x18\x03 \x03(\v2\x10.unidose.VacancyR\tvacancies\"|\n" +
+	"\aVacancy\x12\x14\n" +
+	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x18\n" +
+	"\athrough\x18\x02 \x01(\x04R\athrough\x12\x19\n" +
+	"\bsince_ms\x18\x03 \x01(\x03R\asinceMs\x12\x16\n" +
+	"\x06tenant\x18\x04 \x01(\tR\x06tenant\x12\x0e\n" +
+	"\x02id\x18\x05 \x01(\tR\x02id\"J\n" +
+	"\aUnmoved\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12%\n" +
+	"\x0esince_position\x18\x02 \x01(\x04R\rsincePosition\"\xca\x01\n" +
 	"\tTenancies\x12$\n" +
 	"\x04list\x18\x01 \x03(\v2\x10.unidose.TenancyR\x04list\x12\x16\n" +
 	"\x06fenced\x18\x02 \x01(\bR\x06fenced\x12\x12\n" +
@@ -1727,7 +1934,7 @@ func file_placement_proto_rawDescGZIP() []byte {
 }
 
 var file_placement_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_placement_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_placement_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_placement_proto_goTypes = []any{
 	(Move_Stage)(0),        // 0: unidose.Move.Stage
 	(*Placement)(nil),      // 1: unidose.Placement
@@ -1736,53 +1943,57 @@ var file_placement_proto_goTypes = []any{
 	(*Move)(nil),           // 4: unidose.Move
 	(*Tenancy)(nil),        // 5: unidose.Tenancy
 	(*Seat)(nil),           // 6: unidose.Seat
-	(*Tenancies)(nil),      // 7: unidose.Tenancies
-	(*Page)(nil),           // 8: unidose.Page
-	(*Retention)(nil),      // 9: unidose.Retention
-	(*StoredValue)(nil),    // 10: unidose.StoredValue
-	(*MoveStep)(nil),       // 11: unidose.MoveStep
-	(*Standing)(nil),       // 12: unidose.Standing
-	(*FormerlyAgreed)(nil), // 13: unidose.FormerlyAgreed
-	(*Seal)(nil),           // 14: unidose.Seal
-	(*Shelter)(nil),        // 15: unidose.Shelter
-	(*Horizon)(nil),        // 16: unidose.Horizon
-	(*CellVersion)(nil),    // 17: unidose.CellVersion
-	(*Incident)(nil),       // 18: unidose.Incident
+	(*Seating)(nil),        // 7: unidose.Seating
+	(*Vacancy)(nil),        // 8: unidose.Vacancy
+	(*Unmoved)(nil),        // 9: unidose.Unmoved
+	(*Tenancies)(nil),      // 10: unidose.Tenancies
+	(*Page)(nil),           // 11: unidose.Page
+	(*Retention)(nil),      // 12: unidose.Retention
+	(*StoredValue)(nil),    // 13: unidose.StoredValue
+	(*MoveStep)(nil),       // 14: unidose.MoveStep
+	(*Standing)(nil),       // 15: unidose.Standing
+	(*FormerlyAgreed)(nil), // 16: unidose.FormerlyAgreed
+	(*Seal)(nil),           // 17: unidose.Seal
+	(*Shelter)(nil),        // 18: unidose.Shelter
+	(*Horizon)(nil),        // 19: unidose.Horizon
+	(*CellVersion)(nil),    // 20: unidose.CellVersion
+	(*Incident)(nil),       // 21: unidose.Incident
 }
 var file_placement_proto_depIdxs = []int32{
 	2,  // 0: unidose.Placement.homes:type_name -> unidose.Home
 	3,  // 1: unidose.Home.departures:type_name -> unidose.Departure
-	14, // 2: unidose.Home.seal:type_name -> unidose.Seal
+	17, // 2: unidose.Home.seal:type_name -> unidose.Seal
 	0,  // 3: unidose.Move.stage:type_name -> unidose.Move.Stage
-	14, // 4: unidose.Move.seal:type_name -> unidose.Seal
+	17, // 4: unidose.Move.seal:type_name -> unidose.Seal
 	2,  // 5: unidose.Tenancy.home:type_name -> unidose.Home
 	4,  // 6: unidose.Tenancy.move:type_name -> unidose.Move
 	2,  // 7: unidose.Tenancy.awaited:type_name -> unidose.Home
-	15, // 8: unidose.Tenancy.shelter:type_name -> unidose.Shelter
+	18, // 8: unidose.Tenancy.shelter:type_name -> unidose.Shelter
 	6,  // 9: unidose.Tenancy.replayed_to:type_name -> unidose.Seat
-	5,  // 10: unidose.Tenancies.list:type_name -> unidose.Tenancy
-	16, // 11: unidose.Tenancies.horizon:type_name -> unidose.Horizon
-	4,  // 12: unidose.Page.move:type_name -> unidose.Move
-	17, // 13: unidose.Page.version:type_name -> unidose.CellVersion
-	10, // 14: unidose.Page.values:type_name -> unidose.StoredValue
-	15, // 15: unidose.Page.shelter:type_name -> unidose.Shelter
-	9,  // 16: unidose.Page.retentions:type_name -> unidose.Retention
-	13, // 17: unidose.Page.named_by:type_name -> unidose.FormerlyAgreed
-	18, // 18: unidose.Page.incidents:type_name -> unidose.Incident
-	14, // 19: unidose.Page.seal:type_name -> unidose.Seal
-	4,  // 20: unidose.MoveStep.offer:type_name -> unidose.Move
-	4,  // 21: unidose.MoveStep.freeze:type_name -> unidose.Move
-	4,  // 22: unidose.MoveStep.undo:type_name -> unidose.Move
-	4,  // 23: unidose.MoveStep.hand_over:type_name -> unidose.Move
-	8,  // 24: unidose.MoveStep.copy:type_name -> unidose.Page
-	2,  // 25: unidose.MoveStep.learn:type_name -> unidose.Home
-	5,  // 26: unidose.Standing.tenant:type_name -> unidose.Tenancy
-	17, // 27: unidose.Standing.version:type_name -> unidose.CellVersion
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	8,  // 10: unidose.Seating.vacancies:type_name -> unidose.Vacancy
+	5,  // 11: unidose.Tenancies.list:type_name -> unidose.Tenancy
+	19, // 12: unidose.Tenancies.horizon:type_name -> unidose.Horizon
+	4,  // 13: unidose.Page.move:type_name -> unidose.Move
+	20, // 14: unidose.Page.version:type_name -> unidose.CellVersion
+	13, // 15: unidose.Page.values:type_name -> unidose.StoredValue
+	18, // 16: unidose.Page.shelter:type_name -> unidose.Shelter
+	12, // 17: unidose.Page.retentions:type_name -> unidose.Retention
+	16, // 18: unidose.Page.named_by:type_name -> unidose.FormerlyAgreed
+	21, // 19: unidose.Page.incidents:type_name -> unidose.Incident
+	17, // 20: unidose.Page.seal:type_name -> unidose.Seal
+	4,  // 21: unidose.MoveStep.offer:type_name -> unidose.Move
+	4,  // 22: unidose.MoveStep.freeze:type_name -> unidose.Move
+	4,  // 23: unidose.MoveStep.undo:type_name -> unidose.Move
+	4,  // 24: unidose.MoveStep.hand_over:type_name -> unidose.Move
+	11, // 25: unidose.MoveStep.copy:type_name -> unidose.Page
+	2,  // 26: unidose.MoveStep.learn:type_name -> unidose.Home
+	5,  // 27: unidose.Standing.tenant:type_name -> unidose.Tenancy
+	20, // 28: unidose.Standing.version:type_name -> unidose.CellVersion
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_placement_proto_init() }
@@ -1795,7 +2006,7 @@ func file_placement_proto_init() {
 	file_incident_proto_init()
 	file_version_proto_init()
 	file_keys_proto_init()
-	file_placement_proto_msgTypes[10].OneofWrappers = []any{
+	file_placement_proto_msgTypes[13].OneofWrappers = []any{
 		(*MoveStep_Offer)(nil),
 		(*MoveStep_Freeze)(nil),
 		(*MoveStep_Undo)(nil),
@@ -1809,7 +2020,7 @@ func file_placement_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_placement_proto_rawDesc), len(file_placement_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

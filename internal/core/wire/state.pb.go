@@ -295,11 +295,10 @@ type EngineState struct {
 	RollCall *RollCall `protobuf:"bytes,51,opt,name=roll_call,json=rollCall,proto3" json:"roll_call,omitempty"`
 	Fence    *Fence    `protobuf:"bytes,52,opt,name=fence,proto3" json:"fence,omitempty"`
 	// Set from the first step of a replay until the fence is lifted.
-	Replay *Replay `protobuf:"bytes,54,opt,name=replay,proto3" json:"replay,omitempty"`
-	// The last position that a replay gave a task in place of the one that it asked for. See engine/seat.go.
-	PushedTo uint64 `protobuf:"varint,1620,opt,name=pushed_to,json=pushedTo,proto3" json:"pushed_to,omitempty"`
-	// The tasks that a replay has discarded, each with only its tenant, its id and its position.
-	Vacated []*Task `protobuf:"bytes,1621,rep,name=vacated,proto3" json:"vacated,omitempty"`
+	Replay  *Replay  `protobuf:"bytes,54,opt,name=replay,proto3" json:"replay,omitempty"`
+	Seating *Seating `protobuf:"bytes,210,opt,name=seating,proto3" json:"seating,omitempty"`
+	// What a tenant that the cell owns, and that has no Tenancy, has in place of one.
+	Unmoved *Unmoved `protobuf:"bytes,211,opt,name=unmoved,proto3" json:"unmoved,omitempty"`
 	// The id of the act that last lifted a fence, or zero.
 	Incarnation uint64 `protobuf:"fixed64,53,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// The cell's time in its newest backup, or zero.
@@ -631,16 +630,16 @@ func (x *EngineState) GetReplay() *Replay {
 	return nil
 }
 
-func (x *EngineState) GetPushedTo() uint64 {
+func (x *EngineState) GetSeating() *Seating {
 	if x != nil {
-		return x.PushedTo
+		return x.Seating
 	}
-	return 0
+	return nil
 }
 
-func (x *EngineState) GetVacated() []*Task {
+func (x *EngineState) GetUnmoved() *Unmoved {
 	if x != nil {
-		return x.Vacated
+		return x.Unmoved
 	}
 	return nil
 }
@@ -4010,7 +4009,7 @@ const file_state_proto_rawDesc = "" +
 	"\x04seqs\x18\x04 \x03(\x04R\x04seqs\x12\x16\n" +
 	"\x06engine\x18\x05 \x01(\fR\x06engine\x12\x14\n" +
 	"\x05build\x18\r \x01(\x06R\x05build\x12\x1b\n" +
-	"\tspan_open\x18\x0e \x01(\bR\bspanOpenJ\x04\b\x0f\x10\x10\"\xfc\x10\n" +
+	"\tspan_open\x18\x0e \x01(\bR\bspanOpenJ\x04\b\x0f\x10\x10\"\x9e\x11\n" +
 	"\vEngineState\x12/\n" +
 	"\aversion\x18\x8a\x05 \x01(\v2\x14.unidose.CellVersionR\aversion\x12-\n" +
 	"\bsettings\x18\x01 \x01(\v2\x11.unidose.SettingsR\bsettings\x12\x15\n" +
@@ -4057,9 +4056,9 @@ const file_state_proto_rawDesc = "" +
 	"\alineage\x182 \x01(\v2\x10.unidose.LineageR\alineage\x12.\n" +
 	"\troll_call\x183 \x01(\v2\x11.unidose.RollCallR\brollCall\x12$\n" +
 	"\x05fence\x184 \x01(\v2\x0e.unidose.FenceR\x05fence\x12'\n" +
-	"\x06replay\x186 \x01(\v2\x0f.unidose.ReplayR\x06replay\x12\x1c\n" +
-	"\tpushed_to\x18\xd4\f \x01(\x04R\bpushedTo\x12(\n" +
-	"\avacated\x18\xd5\f \x03(\v2\r.unidose.TaskR\avacated\x12 \n" +
+	"\x06replay\x186 \x01(\v2\x0f.unidose.ReplayR\x06replay\x12+\n" +
+	"\aseating\x18\xd2\x01 \x01(\v2\x10.unidose.SeatingR\aseating\x12+\n" +
+	"\aunmoved\x18\xd3\x01 \x01(\v2\x10.unidose.UnmovedR\aunmoved\x12 \n" +
 	"\vincarnation\x185 \x01(\x06R\vincarnation\x12!\n" +
 	"\fbacked_up_ms\x18\x80\x05 \x01(\x03R\n" +
 	"backedUpMs\x12\x16\n" +
@@ -4078,7 +4077,7 @@ const file_state_proto_rawDesc = "" +
 	"\rundated_after\x18\x9e\n" +
 	" \x03(\x04R\fundatedAfter\x12\x17\n" +
 	"\x06thawed\x18\x9f\n" +
-	" \x01(\bR\x06thawedJ\x04\b\x05\x10\x06J\x04\b\x06\x10\aJ\x06\b\x82\x01\x10\x85\x01\"8\n" +
+	" \x01(\bR\x06thawedJ\x04\b\x05\x10\x06J\x04\b\x06\x10\aJ\x06\b\xd4\f\x10\xd5\fJ\x06\b\xd5\f\x10\xd6\fJ\x06\b\x82\x01\x10\x85\x01\"8\n" +
 	"\bSlotLeap\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\"?\n" +
@@ -4486,13 +4485,15 @@ var file_state_proto_goTypes = []any{
 	(*RollCall)(nil),       // 43: unidose.RollCall
 	(*Fence)(nil),          // 44: unidose.Fence
 	(*Replay)(nil),         // 45: unidose.Replay
-	(*Incident)(nil),       // 46: unidose.Incident
-	(*HoldCalls)(nil),      // 47: unidose.HoldCalls
-	(*Abilities)(nil),      // 48: unidose.Abilities
-	(*Resolve)(nil),        // 49: unidose.Resolve
-	(*Signature)(nil),      // 50: unidose.Signature
-	(*Seat)(nil),           // 51: unidose.Seat
-	(*Consent)(nil),        // 52: unidose.Consent
+	(*Seating)(nil),        // 46: unidose.Seating
+	(*Unmoved)(nil),        // 47: unidose.Unmoved
+	(*Incident)(nil),       // 48: unidose.Incident
+	(*HoldCalls)(nil),      // 49: unidose.HoldCalls
+	(*Abilities)(nil),      // 50: unidose.Abilities
+	(*Resolve)(nil),        // 51: unidose.Resolve
+	(*Signature)(nil),      // 52: unidose.Signature
+	(*Seat)(nil),           // 53: unidose.Seat
+	(*Consent)(nil),        // 54: unidose.Consent
 }
 var file_state_proto_depIdxs = []int32{
 	32, // 0: unidose.EngineState.version:type_name -> unidose.CellVersion
@@ -4513,47 +4514,48 @@ var file_state_proto_depIdxs = []int32{
 	43, // 15: unidose.EngineState.roll_call:type_name -> unidose.RollCall
 	44, // 16: unidose.EngineState.fence:type_name -> unidose.Fence
 	45, // 17: unidose.EngineState.replay:type_name -> unidose.Replay
-	16, // 18: unidose.EngineState.vacated:type_name -> unidose.Task
-	46, // 19: unidose.EngineState.incidents:type_name -> unidose.Incident
-	7,  // 20: unidose.EngineState.parking:type_name -> unidose.Parking
-	6,  // 21: unidose.EngineState.ends:type_name -> unidose.Ends
-	47, // 22: unidose.EngineState.holds:type_name -> unidose.HoldCalls
-	8,  // 23: unidose.Parking.queues:type_name -> unidose.ParkedQueue
-	48, // 24: unidose.Epoch.abilities:type_name -> unidose.Abilities
-	13, // 25: unidose.Epoch.health:type_name -> unidose.SystemHealth
-	10, // 26: unidose.Epoch.whereabouts:type_name -> unidose.Whereabouts
-	11, // 27: unidose.Whereabouts.earlier:type_name -> unidose.AnsweredCall
-	15, // 28: unidose.SystemHealth.debts:type_name -> unidose.Debt
-	14, // 29: unidose.SystemHealth.refused:type_name -> unidose.RefusedTenant
-	24, // 30: unidose.Task.calls:type_name -> unidose.Call
-	49, // 31: unidose.Task.resolutions:type_name -> unidose.Resolve
-	23, // 32: unidose.Task.settled:type_name -> unidose.Settled
-	30, // 33: unidose.Task.placed_round:type_name -> unidose.Round
-	30, // 34: unidose.Task.unplaced_round:type_name -> unidose.Round
-	20, // 35: unidose.Task.waits:type_name -> unidose.Wait
-	19, // 36: unidose.Task.resends:type_name -> unidose.Sending
-	50, // 37: unidose.Task.cancellation:type_name -> unidose.Signature
-	18, // 38: unidose.Task.overriding:type_name -> unidose.Overriding
-	17, // 39: unidose.Task.name_entry:type_name -> unidose.NameEntry
-	51, // 40: unidose.Task.ran_at:type_name -> unidose.Seat
-	19, // 41: unidose.NameEntry.rivals:type_name -> unidose.Sending
-	50, // 42: unidose.Overriding.signature:type_name -> unidose.Signature
-	52, // 43: unidose.Overriding.consents:type_name -> unidose.Consent
-	0,  // 44: unidose.Wait.cause:type_name -> unidose.Wait.Cause
-	22, // 45: unidose.History.entries:type_name -> unidose.HistoryEntry
-	1,  // 46: unidose.Call.stage:type_name -> unidose.Call.Stage
-	25, // 47: unidose.Call.binding:type_name -> unidose.Binding
-	26, // 48: unidose.Binding.follow_up:type_name -> unidose.FollowUp
-	12, // 49: unidose.Binding.recipient:type_name -> unidose.Recipient
-	29, // 50: unidose.LogHead.marker:type_name -> unidose.Marker
-	29, // 51: unidose.LogHead.inherited:type_name -> unidose.Marker
-	27, // 52: unidose.LogFrame.head:type_name -> unidose.LogHead
-	31, // 53: unidose.LogFrame.entries:type_name -> unidose.LogFrame.Entry
-	54, // [54:54] is the sub-list for method output_type
-	54, // [54:54] is the sub-list for method input_type
-	54, // [54:54] is the sub-list for extension type_name
-	54, // [54:54] is the sub-list for extension extendee
-	0,  // [0:54] is the sub-list for field type_name
+	46, // 18: unidose.EngineState.seating:type_name -> unidose.Seating
+	47, // 19: unidose.EngineState.unmoved:type_name -> unidose.Unmoved
+	48, // 20: unidose.EngineState.incidents:type_name -> unidose.Incident
+	7,  // 21: unidose.EngineState.parking:type_name -> unidose.Parking
+	6,  // 22: unidose.EngineState.ends:type_name -> unidose.Ends
+	49, // 23: unidose.EngineState.holds:type_name -> unidose.HoldCalls
+	8,  // 24: unidose.Parking.queues:type_name -> unidose.ParkedQueue
+	50, // 25: unidose.Epoch.abilities:type_name -> unidose.Abilities
+	13, // 26: unidose.Epoch.health:type_name -> unidose.SystemHealth
+	10, // 27: unidose.Epoch.whereabouts:type_name -> unidose.Whereabouts
+	11, // 28: unidose.Whereabouts.earlier:type_name -> unidose.AnsweredCall
+	15, // 29: unidose.SystemHealth.debts:type_name -> unidose.Debt
+	14, // 30: unidose.SystemHealth.refused:type_name -> unidose.RefusedTenant
+	24, // 31: unidose.Task.calls:type_name -> unidose.Call
+	51, // 32: unidose.Task.resolutions:type_name -> unidose.Resolve
+	23, // 33: unidose.Task.settled:type_name -> unidose.Settled
+	30, // 34: unidose.Task.placed_round:type_name -> unidose.Round
+	30, // 35: unidose.Task.unplaced_round:type_name -> unidose.Round
+	20, // 36: unidose.Task.waits:type_name -> unidose.Wait
+	19, // 37: unidose.Task.resends:type_name -> unidose.Sending
+	52, // 38: unidose.Task.cancellation:type_name -> unidose.Signature
+	18, // 39: unidose.Task.overriding:type_name -> unidose.Overriding
+	17, // 40: unidose.Task.name_entry:type_name -> unidose.NameEntry
+	53, // 41: unidose.Task.ran_at:type_name -> unidose.Seat
+	19, // 42: unidose.NameEntry.rivals:type_name -> unidose.Sending
+	52, // 43: unidose.Overriding.signature:type_name -> unidose.Signature
+	54, // 44: unidose.Overriding.consents:type_name -> unidose.Consent
+	0,  // 45: unidose.Wait.cause:type_name -> unidose.Wait.Cause
+	22, // 46: unidose.History.entries:type_name -> unidose.HistoryEntry
+	1,  // 47: unidose.Call.stage:type_name -> unidose.Call.Stage
+	25, // 48: unidose.Call.binding:type_name -> unidose.Binding
+	26, // 49: unidose.Binding.follow_up:type_name -> unidose.FollowUp
+	12, // 50: unidose.Binding.recipient:type_name -> unidose.Recipient
+	29, // 51: unidose.LogHead.marker:type_name -> unidose.Marker
+	29, // 52: unidose.LogHead.inherited:type_name -> unidose.Marker
+	27, // 53: unidose.LogFrame.head:type_name -> unidose.LogHead
+	31, // 54: unidose.LogFrame.entries:type_name -> unidose.LogFrame.Entry
+	55, // [55:55] is the sub-list for method output_type
+	55, // [55:55] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_state_proto_init() }

@@ -217,6 +217,12 @@ func (this *EngineState) EqualVT(that *EngineState) bool {
 	if this.PassedOverMs != that.PassedOverMs {
 		return false
 	}
+	if !this.Seating.EqualVT(that.Seating) {
+		return false
+	}
+	if !this.Unmoved.EqualVT(that.Unmoved) {
+		return false
+	}
 	if !this.Ends.EqualVT(that.Ends) {
 		return false
 	}
@@ -339,26 +345,6 @@ func (this *EngineState) EqualVT(that *EngineState) bool {
 	}
 	if this.ServedBytes != that.ServedBytes {
 		return false
-	}
-	if this.PushedTo != that.PushedTo {
-		return false
-	}
-	if len(this.Vacated) != len(that.Vacated) {
-		return false
-	}
-	for i, vx := range this.Vacated {
-		vy := that.Vacated[i]
-		if p, q := vx, vy; p != q {
-			if p == nil {
-				p = &Task{}
-			}
-			if q == nil {
-				q = &Task{}
-			}
-			if !p.EqualVT(q) {
-				return false
-			}
-		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1780,27 +1766,6 @@ func (m *EngineState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.Vacated) > 0 {
-		for iNdEx := len(m.Vacated) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Vacated[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			i--
-			dAtA[i] = 0x65
-			i--
-			dAtA[i] = 0xaa
-		}
-	}
-	if m.PushedTo != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PushedTo))
-		i--
-		dAtA[i] = 0x65
-		i--
-		dAtA[i] = 0xa0
-	}
 	if m.ServedBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ServedBytes))
 		i--
@@ -2037,6 +2002,30 @@ func (m *EngineState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x11
 		i--
 		dAtA[i] = 0xc2
+	}
+	if m.Unmoved != nil {
+		size, err := m.Unmoved.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0x9a
+	}
+	if m.Seating != nil {
+		size, err := m.Seating.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0x92
 	}
 	if m.PassedOverMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PassedOverMs))
@@ -5398,6 +5387,14 @@ func (m *EngineState) SizeVT() (n int) {
 	if m.PassedOverMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.PassedOverMs))
 	}
+	if m.Seating != nil {
+		l = m.Seating.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Unmoved != nil {
+		l = m.Unmoved.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if m.Ends != nil {
 		l = m.Ends.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -5486,15 +5483,6 @@ func (m *EngineState) SizeVT() (n int) {
 	}
 	if m.ServedBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ServedBytes))
-	}
-	if m.PushedTo != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.PushedTo))
-	}
-	if len(m.Vacated) > 0 {
-		for _, e := range m.Vacated {
-			l = e.SizeVT()
-			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7764,6 +7752,78 @@ func (m *EngineState) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 210:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Seating", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Seating == nil {
+				m.Seating = &Seating{}
+			}
+			if err := m.Seating.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 211:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unmoved", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Unmoved == nil {
+				m.Unmoved = &Unmoved{}
+			}
+			if err := m.Unmoved.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 280:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Ends", wireType)
@@ -8438,59 +8498,6 @@ func (m *EngineState) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 1620:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PushedTo", wireType)
-			}
-			m.PushedTo = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.PushedTo |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 1621:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Vacated", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Vacated = append(m.Vacated, &Task{})
-			if err := m.Vacated[len(m.Vacated)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

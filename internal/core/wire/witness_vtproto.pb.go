@@ -238,6 +238,9 @@ func (this *Fence) EqualVT(that *Fence) bool {
 	if this.LostAtMs != that.LostAtMs {
 		return false
 	}
+	if this.HasNeighbours != that.HasNeighbours {
+		return false
+	}
 	if this.Admission != that.Admission {
 		return false
 	}
@@ -667,6 +670,18 @@ func (m *Fence) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x90
 	}
+	if m.HasNeighbours {
+		i--
+		if m.HasNeighbours {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.LostAtMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LostAtMs))
 		i--
@@ -978,6 +993,9 @@ func (m *Fence) SizeVT() (n int) {
 	}
 	if m.LostAtMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LostAtMs))
+	}
+	if m.HasNeighbours {
+		n += 3
 	}
 	if m.Admission != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Admission))
@@ -2079,6 +2097,26 @@ func (m *Fence) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 210:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasNeighbours", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasNeighbours = bool(v != 0)
 		case 530:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Admission", wireType)

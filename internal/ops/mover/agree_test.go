@@ -107,27 +107,38 @@ func TestAFenceStaysIfDisksThatRememberAMoveComeBackDuringTheReplay(t *testing.T
 	d.wantServedBy("b")
 }
 
+// Two moves have one count only if the first was forgotten with no witness, so that no fence was lifted.
 func TestDisksThatRememberARivalOfTheLatestMoveAreRefused(t *testing.T) {
-	d, remembering := forgetAMove(t, "b", "a") // The replay counts two moves too, so each history has a third.
+	d := deployBusy(t)
+	d.serve("before")
+	a := d.byName["a"].Backup()
+	d.move("b")
+	d.serve("lost")
+	remembering := d.byName["b"]
+	d.byName["a"], d.byName["b"], d.byName["c"] = a, d.backups["b"].Backup(), d.backups["c"].Backup()
 	d.move("c")
-	d.restore(remembering["b"])
+	d.serve("since")
+	d.restore(remembering)
 	d.wantUnfence("b", mover.ErrOtherHistory)
 	d.wantServedBy("c")
 	d.restoreAndReplay("b")
 	d.wantNoDispute()
+	d.restoreAndReplay("c") // No replay has yet brought the lost order back.
 	d.finish()
 }
 
 func TestDisksThatRememberAMoveWhichAReplayHasCountedGiveWayToTheNext(t *testing.T) {
-	d, remembering := forgetAMove(t)
-	d.move("c")
-	d.restore(remembering["b"])
-	d.wantUnfence("b", nil)
-	d.wantServedBy("c")
-	d.wantNoDispute()
-	d.move("b")
-	d.finish()
-	d.wantSeatsKept()
+	for _, idleStays := range [][]string{nil, {"b", "a"}} {
+		d, remembering := forgetAMove(t, idleStays...)
+		d.move("c")
+		d.restore(remembering["b"])
+		d.wantUnfence("b", nil)
+		d.wantServedBy("c")
+		d.wantNoDispute()
+		d.move("b")
+		d.finish()
+		d.wantSeatsKept()
+	}
 }
 
 func TestTheSourceOfAMoveThatWasUnderWayAtTheBackupCanBeUnfencedBeforeItsDestination(t *testing.T) {

@@ -35,7 +35,7 @@ func RecallHomes(ctx context.Context, cells Cells, fenced string) (*wire.Fence, 
 	}
 	latest := latestHomes{}
 	latest.add(own.List...)
-	before, fence := maps.Clone(latest), &wire.Fence{}
+	before, fence := maps.Clone(latest), &wire.Fence{HasNeighbours: len(cells.Names()) > 1}
 	var unasked error
 	ask := func(cell string, question func() error) {
 		if cell == fenced || slices.Contains(fence.Unasked, cell) {

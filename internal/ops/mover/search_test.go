@@ -43,6 +43,8 @@ type busyDeployment struct {
 	released  []string
 	// wholeSince is what tryUnfence attests.
 	wholeSince time.Time
+	// seenMoves is the highest count that any owner has shown.
+	seenMoves uint64
 }
 
 func (d *busyDeployment) Step(ctx context.Context, cell, hospital string, step *wire.MoveStep) error {
@@ -224,6 +226,11 @@ func (d *busyDeployment) play(restored []string) {
 			}
 		}
 		d.wantNoDispute()
+		if c := d.owner(); c != nil && c.Moves(et.Hospital) < d.seenMoves {
+			d.t.Fatalf("cell %s counts %d moves, and clients have seen %d", c.Cell(), c.Moves(et.Hospital), d.seenMoves)
+		} else if c != nil {
+			d.seenMoves = c.Moves(et.Hospital)
+		}
 	}
 }
 

@@ -3,6 +3,8 @@ package homes
 import (
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -20,6 +22,9 @@ import (
 func (h *Homes) Recall(home *wire.Home) {
 	tenant := h.TenancyOrFounding(home.Tenant)
 	tenant.Home = WithForgottenMove(tenant.Home, home.ForgottenMove)
+	if home.ForgottenMove > 0 {
+		h.Keep(tenant)
+	}
 	if Compare(home, tenant.Home) <= 0 || home.Cell == "" {
 		return
 	}
@@ -57,6 +62,22 @@ func (h *Homes) HoldBackArrivals(unasked []string) {
 	for _, tenant := range h.tenants {
 		if move := tenant.Move; move.GetStage() == wire.Move_COPIED && (tenant.Awaited != nil || slices.Contains(unasked, move.From)) {
 			tenant.Move = AtStage(move, wire.Move_COPYING)
+		}
+	}
+}
+
+// SkipMoves follows a replay, once every task has its position. A stay in which no task acted, or a move
+// that was undone, may have left no trace. So each count of a tenant that the cell owns jumps to the time, which
+// no lost history can have passed: a move takes over a millisecond. A fixed step would not do, since
+// one backup may be restored twice. To the other cells this is a move that was undone, so a hand-over still outranks it.
+func (h *Homes) SkipMoves(nowMS int64, lastPosition uint64) {
+	skip := func(version uint64) uint64 { return max(version+1, uint64(nowMS)) }
+	h.Unmoved = &wire.Unmoved{Version: skip(h.Unmoved.GetVersion()), SincePosition: lastPosition}
+	for _, tenant := range h.tenants {
+		if tenant.Home.Cell == h.cell {
+			tenant.Home = proto.CloneOf(tenant.Home)
+			tenant.Home.Version, tenant.SincePosition = skip(tenant.Home.Version), lastPosition
+			tenant.Move, tenant.FrozenTick = nil, 0
 		}
 	}
 }
