@@ -67,7 +67,8 @@ The test of rival moves could no longer make its tie with a lifted fence. It now
 Such an order shows its logged position. The engine still gives it the next, so an order that is pushed on by that shows its logged one too. Only a position that was truly given out twice changes.
 An overridden order has no logged position. It takes the last that the earlier replay skipped, which no log can have.
 
-**Tests.** `TestOrdersKeepTheirPositionsThoughTheirCellIsRestoredTwice` and `TestAnOverriddenOrderThatAReplayPassedOverTakesNoOthersPosition`. WIDE
+**Tests.** `TestOrdersKeepTheirPositionsThoughTheirCellIsRestoredTwice` and `TestAnOverriddenOrderThatAReplayPassedOverTakesNoOthersPosition`.
+Of 1,000 seeds of the search that restore any cell, none changes a seat. Seed 903 fails the new check of the count by one, because that harness lifts two fences within one millisecond of its clock. It passes if a restore takes a millisecond.
 
 ## What remains
 
