@@ -30,8 +30,20 @@ The HL7 door used to read a message by each former key, and go on under whicheve
   reads the other numbers. For the second the engine reads the old entry of X. Both only refuse, and only orders from before the change plus `orders.ahead`. No new aliases are written.
 - A cell from before library 1 kept no text. Its former key is taken to be the file's, with ORC-2 and ORC-3 as other numbers.
 
-**Not taken:** to refuse FHIR orders until `fhir_order_id` is set, where the HL7 key is not ORC-2. A sender with one plain identifier could then not be served at all, and the contract promises it service.
-The cost is that a hospital which sends one order through both doors must choose keys that agree.
+## Two doors, two keys
+
+At first a hospital had to choose keys that agree, and nothing checked it. With ORC-3 at one door and `PLAC` at the other, one order left twice ([N2260](bugs/N2260-two-keys-two-doses.md)).
+
+| Option | Why not |
+| --- | --- |
+| Refuse the file | A hospital that uses one door would have to set the other's key. So would an HL7 hospital under a vocabulary for `*`. |
+| Let an unset key follow the other | The id would move with no word to its senders, and a lone identifier does not say which number it is. |
+| Reject a patient's second dose of a drug that comes through the other door | It refuses the least. But a cancellation through the other door still misses, and a restore forgets the door. |
+| Read the other number before placing | Two feeds of one order race, and a message may have only one number. |
+| The door that still goes by the placer's number refuses | Chosen. It needs no state, and covers cancellations. Nobody has the filler's number by default, so that key shows which door is in use. |
+
+A sender with one plain identifier was the reason not to refuse. `ONLY` now serves it. A system or `ONLY` does not say which number it is, so there the door can only check the identifiers' types against a site.
+Where there is no site, a system is served as it is: to refuse HL7 for it would stop the usual case, in which the system is the placer's.
 
 ## Older readings
 

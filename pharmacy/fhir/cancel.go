@@ -41,23 +41,20 @@ func (d *door) cancel(w http.ResponseWriter, r *http.Request, grant once.Grant, 
 	if err != nil {
 		return err
 	}
-	withdrawal, formers, err := readWithdrawal(r, body, keys, d.vocabularies.Of(keys.hospital))
+	withdrawal, err := readWithdrawal(r, body, keys, d.vocabularies.Of(keys.hospital))
 	if err != nil {
 		return err
 	}
 	about.OrderID = withdrawal.OrderID
-	lacksKey := withdrawal.OnlyIfKnown
-	if err := resend.HeedFormerKeys(r.Context(), d.service, grant, &withdrawal, formers); err != nil {
+	if err := resend.HeedFormerKeys(r.Context(), d.service, grant, &withdrawal.Withdrawal, withdrawal.formers); err != nil {
 		return err
 	}
-	cancellation, err := d.service.Cancel(r.Context(), grant, withdrawal, once.PreferredWait(r))
+	cancellation, err := d.service.Cancel(r.Context(), grant, withdrawal.Withdrawal, once.PreferredWait(r))
 	switch {
 	case errors.Is(err, pharmacy.ErrNothingHeld):
 		return unprocessable(r4.IssueTypeNotSupported, root+".status", "is on-hold, and "+err.Error())
-	case errors.Is(err, once.ErrNotFound) && lacksKey:
-		return keys.present.refuseCancellation()
 	case errors.Is(err, once.ErrNotFound):
-		return resend.ErrKeyChanged
+		return withdrawal.ifUnknown
 	case err != nil:
 		return err
 	}

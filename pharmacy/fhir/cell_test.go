@@ -33,6 +33,7 @@ type cell struct {
 	t *testing.T
 	// tables are those of the hospital's vocabulary, as of the next request.
 	tables intake.Tables
+	sites  []settings.Site
 	// waits leaves each order to wait for the formulary instead.
 	waits bool
 	// conn, unless nil, is the context of the connection that the requests come on.
@@ -89,7 +90,7 @@ func (c *cell) Deployment() *config.Deployment {
 
 func (c *cell) file() *settings.Tables {
 	c.tables.Hospitals = []string{et.Hospital}
-	return &settings.Tables{Vocabularies: []intake.Tables{c.tables}}
+	return &settings.Tables{Sites: c.sites, Vocabularies: []intake.Tables{c.tables}}
 }
 
 // want checks an answer's status, and that its body has the phrase.

@@ -90,6 +90,8 @@ func (t *translation) identity() (id string, origin pharmacy.Origin, names pharm
 	if !found {
 		own, others, found = t.keys.splitAsBefore(t.Identifier)
 		t.RefuseIfNew(identifierPath, t.keys.present.requirement())
+	} else if t.keys.present.differsFromHL7(t.Identifier) {
+		t.RefuseIfNew(identifierPath, unlikeHL7)
 	}
 	if !found {
 		return "", origin, ""

@@ -19,6 +19,8 @@ func (k key) fits(identifier r4.Identifier, all []r4.Identifier) bool {
 	switch k {
 	case "":
 		return len(all) == 1 && !isFillers(identifier)
+	case intake.Only:
+		return len(all) == 1
 	case intake.Placer:
 		return isPlacers(identifier)
 	case intake.Filler:
@@ -49,6 +51,8 @@ func (k key) requirement() string {
 	switch k {
 	case "":
 		return "must be exactly one, which is not of type FILL, unless the vocabulary's fhir_order_id chooses the order's id: set that to PLAC, FILL or a system"
+	case intake.Only:
+		return "must be exactly one, as the vocabulary's fhir_order_id says"
 	case intake.Placer, intake.Filler:
 		which = "of type " + string(k) + ", as the vocabulary's fhir_order_id says"
 	}
@@ -59,17 +63,50 @@ func (k key) refuseCancellation() error {
 	return unprocessable(r4.IssueTypeValue, identifierPath, k.requirement()+"; nothing was cancelled")
 }
 
+// A keying is a hospital's key, beside those of its HL7 sites.
+type keying struct {
+	key
+	// inHL7 is settings.Keys.HL7Numbers.
+	inHL7 []string
+}
+
+const unlikeHL7 = "gives the order another number as its id than the hospital's hl7_site does, so it could leave once through each door. " +
+	"Set the vocabulary's fhir_order_id to choose that same number: FILL, PLAC, its system, or ONLY if a request has no other"
+
+// differsFromHL7 reports whether the key, or else the identifiers' types, show that the order has another id in HL7.
+func (n keying) differsFromHL7(all []r4.Identifier) bool {
+	own, others, _ := n.split(all)
+	return slices.ContainsFunc(n.inHL7, func(number string) bool {
+		switch n.key {
+		case "":
+			return number != intake.Placer
+		case intake.Placer:
+			return number == intake.Filler
+		case intake.Filler: // The HL7 door gives way.
+			return false
+		}
+		isIt := func(identifier r4.Identifier) bool { return key(number).fits(identifier, all) }
+		if number == "" || isIt(own) {
+			return false
+		}
+		if i := slices.IndexFunc(others, isIt); i >= 0 {
+			return text(others[i].Value) != text(own.Value)
+		}
+		return isPlacers(own) || isFillers(own)
+	})
+}
+
 // keys are those that the cell goes by for one hospital, whatever this replica's file says.
 type keys struct {
 	hospital string
-	present  key
+	present  keying
 	mark     uint32
 	// former has those that the cell has replaced by another, the latest last.
 	former []formerKey
 }
 
 type formerKey struct {
-	key
+	keying
 	once.Agreed
 }
 
@@ -88,23 +125,24 @@ func (d *door) keysOf(hospital string) (keys, error) {
 		if err != nil {
 			return keys{}, err
 		}
-		if former != present {
+		if former.key != present.key || !slices.Equal(former.inHL7, present.inHL7) {
 			all.former = append(all.former, formerKey{former, agreed})
 		}
 	}
 	return all, nil
 }
 
-func (d *door) keyIn(agreed, hospital string) (key, error) {
+func (d *door) keyIn(agreed, hospital string) (keying, error) {
 	known, ok := d.keys.Load(agreed)
 	if !ok {
 		read, err := d.tables.KeysIn(agreed)
 		if err != nil {
-			return "", err
+			return keying{}, err
 		}
 		known, _ = d.keys.LoadOrStore(agreed, read)
 	}
-	return key(known.(*settings.Keys).FHIROrderID(hospital)), nil
+	all := known.(*settings.Keys)
+	return keying{key(all.FHIROrderID(hospital)), all.HL7Numbers(hospital)}, nil
 }
 
 // splitAsBefore lets a request that lacks today's key get the record that it was placed under.
@@ -122,6 +160,9 @@ func (k keys) formers(all []r4.Identifier) (formers []resend.Former) {
 	for _, former := range k.former {
 		own, others, _ := former.split(all)
 		read := resend.Former{Agreed: former.Agreed, ID: resend.ID{Hospital: k.hospital, OrderID: text(own.Value)}}
+		if former.key == k.present.key && former.differsFromHL7(all) && !k.present.differsFromHL7(all) {
+			read.ID.OrderID = "" // HL7's key has changed, and may have placed the order under another id.
+		}
 		if former.key == settings.Unkeyed {
 			for _, other := range others {
 				read.Others = append(read.Others, text(other.Value))

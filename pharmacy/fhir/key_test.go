@@ -9,10 +9,11 @@ import (
 	et "larchfield.example/unidose/internal/core/engine/enginetest"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/pharmacy/intake"
+	"larchfield.example/unidose/pharmacy/settings"
 )
 
-func keyedCell(t *testing.T, key string) *cell {
-	c := &cell{t: t, tables: intake.Tables{FHIROrderID: key}}
+func keyedCell(t *testing.T, key string, sites ...settings.Site) *cell {
+	c := &cell{t: t, sites: sites, tables: intake.Tables{FHIROrderID: key}}
 	c.Cell = et.New(t, func(s *wire.Settings) { s.Agreed = c.file().Namings() })
 	return c
 }
@@ -24,7 +25,7 @@ func cellOfFormat12(t *testing.T) *cell {
 
 func (c *cell) changeKey(key string) {
 	c.tables.FHIROrderID = key
-	c.Commit(&wire.Command{Kind: &wire.Command_Act{Act: &wire.Act{Id: 1, Kind: &wire.Act_ChangeSettings{ChangeSettings: c.Settings().WithAgreed(c.file().Namings())}}}})
+	c.Commit(&wire.Command{Kind: &wire.Command_Act{Act: &wire.Act{Id: uint64(c.NowMS()), Kind: &wire.Act_ChangeSettings{ChangeSettings: c.Settings().WithAgreed(c.file().Namings())}}}})
 	c.Tick(time.Second)
 }
 
@@ -222,4 +223,54 @@ func TestTheSenderOfAnOverriddenOrderIsShownItsDose(t *testing.T) {
 	for _, kind := range []string{"Request", "Dispense"} {
 		c.want(http.MethodGet, "/Medication"+kind+"/o.-1", "", http.StatusOK, released)
 	}
+}
+
+func TestARequestWhoseIDIsAnotherNumberThanHL7sPlacesAndCancelsNothing(t *testing.T) {
+	keyedBy := func(field string, site settings.Site) []settings.Site {
+		site.Fields = map[string][]string{"order_id": {field}}
+		return []settings.Site{site}
+	}
+	stMary := settings.Site{Facility: "ST MARY", Hospital: et.Hospital}
+	byFiller, anyByFiller := keyedBy("ORC-3", stMary), keyedBy("ORC-3", settings.Site{Facility: settings.AnyFacility})
+	for _, c := range []struct {
+		sites     []settings.Site
+		key, form string
+		served    bool
+	}{
+		{byFiller, "", "P", false},
+		{byFiller, "PLAC", "PLAC:P FILL:F", false},
+		{byFiller, "ONLY", "PLAC:P", false},
+		{byFiller, "urn:rx", "urn:rx|P FILL:F", false},
+		{anyByFiller, "", "P", false},
+		{keyedBy("ORC-3", settings.Site{Facility: et.Hospital}), "PLAC", "PLAC:P", false},
+		{keyedBy("RXE-15", stMary), "", "P", false},
+		{[]settings.Site{stMary}, "urn:rx", "PLAC:P urn:rx|F", false},
+		{byFiller, "FILL", "PLAC:P FILL:F", true},
+		{byFiller, "ONLY", "F", true},
+		{byFiller, "urn:rx", "PLAC:P urn:rx|F", true},
+		{[]settings.Site{stMary}, "", "P", true},
+		{[]settings.Site{stMary}, "FILL", "PLAC:P FILL:F", true}, // The HL7 door refuses.
+		{append(anyByFiller, settings.Site{Facility: et.Hospital}), "", "P", true},
+		{keyedBy("ORC-3", settings.Site{Facility: "ST MARY", Hospital: "h2"}), "", "P", true},
+	} {
+		cell := keyedCell(t, c.key, c.sites...)
+		if c.served {
+			cell.wantCreate(placing(c.form), http.StatusCreated, "completed")
+			continue
+		}
+		cell.wantCreate(placing(c.form), http.StatusUnprocessableEntity, "hl7_site")
+		if cell.wantCreate(stopping(c.form), http.StatusUnprocessableEntity, "hl7_site"); cell.LastSlot() > 0 {
+			t.Errorf("%+v changed something", c)
+		}
+	}
+
+	c := keyedCell(t, "")
+	c.wantCreate(placing("P"), http.StatusCreated, "completed")
+	c.sites = byFiller
+	c.changeKey("")
+	c.wantCreate(placing("P"), http.StatusOK, "completed")
+	c.wantCreate(stopping("P"), http.StatusConflict, "too late")
+	c.sites = nil // HL7 may have placed Q under its filler's number.
+	c.changeKey("")
+	c.wantCreate(placing("Q"), http.StatusUnprocessableEntity, "may have dispensed")
 }

@@ -49,7 +49,7 @@ func wholeOrderOf(body string, settings settings.FHIR, tables ...intake.Tables) 
 	}
 	keys := keys{hospital: "h1"}
 	for _, t := range tables {
-		keys.present = key(t.FHIROrderID)
+		keys.present.key = key(t.FHIROrderID)
 	}
 	order, err := translate(keys, request, settings, vocabularies.Of("h1"))
 	return order.Order, err

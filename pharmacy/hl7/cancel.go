@@ -82,6 +82,9 @@ func (s *site) readCancellation(o *order) *problem {
 		Why: intake.Why(where+" is "+code, strings.Join(wordings(valueOf(orc, 16)), " ")), Holds: holdsByControl[code],
 		KnownAs: r.otherNames(valueOf(orc, 2), valueOf(orc, 3)),
 	}
+	if s.differsFromFHIR(o.Hospital) {
+		o.withdrawal.OnlyIfKnown, o.refusal = true, errUnlikeFHIR
+	}
 	switch {
 	case isReplay(valueOf(scope.Header(), 11)):
 		return final(unknownValue, "unsupported", "MSH-11 "+noReplay)
@@ -139,7 +142,11 @@ func (x *exchange) cancel(ctx context.Context, o *order, wait time.Duration) err
 		return err
 	}
 	cancellation, err := x.service.Cancel(ctx, x.grant, o.withdrawal, wait)
-	if errors.Is(err, once.ErrNotFound) {
+	switch unknown := errors.Is(err, once.ErrNotFound); {
+	case unknown && o.refusal != nil:
+		o.problem = o.refusal
+		return nil
+	case unknown:
 		return resend.ErrKeyChanged
 	}
 	if errors.Is(err, pharmacy.ErrNothingHeld) { // The order that it holds may be in this very message.

@@ -63,7 +63,8 @@ type Door struct {
 	service Service
 	tables  *settings.Tables
 	sites   sites
-	// ownMark is that of the file's namings. They count only while this replica knows of none that the cell has.
+	// ownKeys is the file's text, and ownMark its mark. They count only while this replica knows of none that the cell has.
+	ownKeys string
 	ownMark uint32
 	// namings has the sites of each text that the cell has gone by.
 	namings sync.Map
@@ -75,7 +76,8 @@ func New(service Service, tables *settings.Tables) (*Door, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Door{service: service, tables: tables, sites: sites, ownMark: once.MarkOf(tables.Namings())}, nil
+	own := tables.Namings()
+	return &Door{service: service, tables: tables, sites: sites, ownKeys: own, ownMark: once.MarkOf(own)}, nil
 }
 
 // TCP returns the door, for once.Server.OpenTCP.

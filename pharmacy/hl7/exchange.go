@@ -61,7 +61,7 @@ type order struct {
 	unknown bool
 	// problem is why it has not dispensed, or been stopped. It is also nil until it is placed.
 	problem *problem
-	// refusal, unless nil, becomes its problem if it turns out not to be a resend.
+	// refusal, unless nil, becomes its problem if it turns out not to be a resend, or to cancel an id that has no order.
 	refusal *problem
 	// idInUse says that it was refused though its id has a record, whose text may have been lost.
 	idInUse bool

@@ -17,6 +17,7 @@ import (
 	"larchfield.example/unidose/internal/setup/config"
 	"larchfield.example/unidose/once"
 	"larchfield.example/unidose/pharmacy"
+	"larchfield.example/unidose/pharmacy/intake"
 	"larchfield.example/unidose/pharmacy/settings"
 )
 
@@ -302,4 +303,19 @@ func TestAWithdrawalStopsItsDoseAndNoOtherInAnyInterleaving(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestThePlacersNumberNamesNothingNewWhereFHIRGoesByTheFillers(t *testing.T) {
+	inFHIR := []intake.Tables{{Hospitals: []string{et.Hospital}, FHIROrderID: intake.Filler}}
+	playEach(t, namedBy(&settings.Tables{Vocabularies: inFHIR}), map[string]string{
+		"an order":              "NW P|F gets unsupported; NW P| gets unsupported",
+		"a cancellation":        "DC P|F gets unsupported",
+		"FHIR's key is changed": "by placer; NW P|F gets cannot_tell; DC P|F gets cannot_tell; wait 9m; NW P|F " + later + " gets pending",
+	})
+	playEach(t, namedBy(&settings.Tables{Vocabularies: inFHIR, Sites: byFiller.Sites}), map[string]string{"the keys agree": "NW P|F gets pending; DC P|F gets AA"})
+
+	c := newWaitingCell(t, namedBy(byPlacer))
+	c.play("NW P|F gets pending")
+	c.apply(t, &settings.Tables{Vocabularies: inFHIR})
+	c.play("NW P|F gets pending; NW Q|G gets unsupported; DC P|F gets AA; P is failed cancelled")
 }

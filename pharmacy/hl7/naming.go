@@ -17,18 +17,19 @@ import (
 var errUnapplied = passing(cannotTell,
 	"this replica's hl7_site gives the facility another hospital than the cell goes by: send the message again, to another replica or after `unidose settings --apply`")
 
+var errUnlikeFHIR = final(unknownValue, "unsupported", "ORC-2 is the placer's number, and this hospital's fhir_order_id is the filler's, so an order could leave once through each door. "+
+	"This placed and stopped nothing: set fields.order_id to ORC-3 in this sender's hl7_site, or fhir_order_id to PLAC")
+
 // siteFor returns the file's site for a message, with the cell's naming.
 func (d *Door) siteFor(header er7.Segment, agreed once.Agreed) (*site, error) {
 	own := d.sites.of(header)
 	s := *own
-	if s.mark = cmp.Or(agreed.Mark, d.ownMark); agreed.Text == "" {
-		return &s, nil
-	}
-	namings, err := d.namingsIn(agreed.Text)
+	namings, err := d.namingsIn(cmp.Or(agreed.Text, d.ownKeys))
 	if err != nil {
 		return nil, err
 	}
 	naming := namings.of(header)
+	s.mark, s.keys = cmp.Or(agreed.Mark, d.ownMark), naming.keys
 	s.hospital, s.sources = naming.hospital, maps.Clone(own.sources)
 	s.sources["hospital"], s.sources["order_id"] = naming.sources["hospital"], naming.sources["order_id"]
 	if own == d.sites[settings.AnyFacility] {
@@ -47,10 +48,19 @@ func (d *Door) namingsIn(text string) (sites, error) {
 		return nil, err
 	}
 	namings, err := newSites(&settings.Tables{Sites: keys.NamingSites()})
-	if err == nil {
-		d.namings.Store(text, namings)
+	if err != nil {
+		return nil, err
 	}
-	return namings, err
+	for _, naming := range namings {
+		naming.keys = keys
+	}
+	d.namings.Store(text, namings)
+	return namings, nil
+}
+
+// differsFromFHIR reports whether a hospital's orders have another id at the FHIR door.
+func (s *site) differsFromFHIR(hospital string) bool {
+	return s.keys.BarsHL7(hospital, s.sources["order_id"].paths[0])
 }
 
 // hospitalIn returns the hospital of a message's orders, or else where each of them gives it.
@@ -74,6 +84,8 @@ func (d *Door) read(ctx context.Context, x *exchange, p content) error {
 		}
 		if former := namings.of(header); !former.namesLike(current, header) {
 			former.readAsFormer(agreed, p.message, x.orders)
+		} else {
+			former.readAsBarred(agreed, current, x.orders)
 		}
 	}
 	return x.heedFormerKeys(ctx)
@@ -98,6 +110,15 @@ func (s *site) readAsFormer(agreed once.Agreed, message er7.Message, orders []*o
 			former.Others = append(former.Others, other.text())
 		}
 		o.formers = append(o.formers, former)
+	}
+}
+
+// readAsBarred notes each order that FHIR's former key may have placed under another id.
+func (s *site) readAsBarred(agreed once.Agreed, current *site, orders []*order) {
+	for _, o := range orders {
+		if s.differsFromFHIR(o.Hospital) && !current.differsFromFHIR(o.Hospital) {
+			o.formers = append(o.formers, resend.Former{Agreed: agreed, ID: resend.ID{Hospital: o.Hospital}})
+		}
 	}
 }
 

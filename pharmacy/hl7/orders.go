@@ -187,6 +187,9 @@ func (s *site) check(o *order, earlier []*order, allow func(hospital string) err
 	if slices.Contains(s.idsElsewhere, o.Hospital) { // Sent again under that site's facility, it would be a second dose.
 		return errSkipsSite
 	}
+	if s.differsFromFHIR(o.Hospital) {
+		return errUnlikeFHIR
+	}
 	if o.repeats(earlier) {
 		return errTwice
 	}

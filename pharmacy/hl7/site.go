@@ -26,6 +26,8 @@ type site struct {
 	vocabularies       intake.Vocabularies
 	// idsElsewhere has, in the default site, the hospitals whose own sites take an order's id from another field.
 	idsElsewhere []string
+	// keys are all those of the text that gave it its naming.
+	keys *settings.Keys
 	// mark stands for the text that gave it its naming. unapplied says that the file has another hospital.
 	mark      uint32
 	unapplied bool

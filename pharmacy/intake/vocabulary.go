@@ -18,11 +18,14 @@ const AnyHospital = "*"
 // Placer and Filler are the types of an order's numbers, in HL7's table 0203.
 const Placer, Filler = "PLAC", "FILL"
 
+// Only is the fhir_order_id of a hospital whose requests have one identifier, which is its HL7 sites' id whatever field that is in.
+const Only = "ONLY"
+
 // Tables is one [[vocabulary]] of unidose.toml: what some hospitals call their
 // patients, wards, drugs and units, in HL7 and in FHIR alike.
 type Tables struct {
 	Hospitals []string `toml:"hospitals"`
-	// FHIROrderID chooses the identifier that is a FHIR request's id: Placer, Filler or a system. If it is empty, a request has only one.
+	// FHIROrderID chooses the identifier that is a FHIR request's id: Placer, Filler, Only or a system. If it is empty, a request has only one.
 	FHIROrderID string `toml:"fhir_order_id,omitempty"`
 	// PatientIDType and PatientIDAuthorities choose among a patient's identifiers.
 	PatientIDType        string   `toml:"patient_id_type,omitempty"`
@@ -127,8 +130,8 @@ func Compile(settings []Tables) (Vocabularies, error) {
 			}
 			all[hospital] = v
 		}
-		if key := tables.FHIROrderID; !slices.Contains([]string{"", Placer, Filler}, key) && !strings.Contains(key, ":") {
-			complain("fhir_order_id: %q is not PLAC, FILL or the URI of an identifier system", key)
+		if key := tables.FHIROrderID; !slices.Contains([]string{"", Placer, Filler, Only}, key) && !strings.Contains(key, ":") {
+			complain("fhir_order_id: %q is not PLAC, FILL, ONLY or the URI of an identifier system", key)
 		}
 		var err error
 		if v.zone, err = LoadZone(tables.TimeZone); err != nil {
