@@ -52,7 +52,7 @@ A hospital that went away and back looks like one that never moved, so every hos
 
 **Fix.** `homes.SkipMoves`, as the fence is lifted. One saved pair of numbers stands for all the hospitals with no home entry. The jump comes after the replay's unfinished orders have their positions, so they keep the count that they showed.
 To other cells it is a move that was undone, and homes are compared by their arrival first, so a hand-over that someone remembers still wins. A move after the jump outranks every move that was forgotten, where the two could tie before.
-A cell whose configuration has no other, and that knows of no move, does not jump.
+A cell whose configuration has no other, and that knows of no move, does not jump. Otherwise every record of a lone cell would show a count. So a second cell that was added in the lost time, released no dose, and is missing from the restored configuration too, is not allowed for.
 
 **Cost.** `moves` has 13 digits after a restore. If a later restore goes back to before that jump, the records that it rebuilds show the count from before it, even for a hospital that never moved.
 
