@@ -85,6 +85,7 @@ func TestNoDoseLeavesTwiceThoughTheLogsAreStaleAndNothingCanShowIt(t *testing.T)
 		t.Fatalf("the order ended as %+v", record)
 	}
 	c.loseSiteAndRestore(place)
+	c.says(c.deployment.Dir, false, "is too early", "unfence", "a", "--why", "lost", "--logs", stale, lostLongAgo)
 	c.says(c.deployment.Dir, true, "waiting", "unfence", "a", "--why", "lost", "--logs", stale)
 	c.awaitServing()
 	if resent := c.caller.place("a1", fast); resent.status != http.StatusUnprocessableEntity {

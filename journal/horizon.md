@@ -16,7 +16,7 @@ A cell admits nothing that is dated over `orders.ahead` after its time. So a cel
 | What error is allowed? | 10 s: each cell's time may be 5 s wrong. An unconfirmed step back is added. | |
 | What if `ahead` is shortened under the fence? | The longest counts. | |
 | What if a witness saw the old cell after the fence? | The wait and the mark begin afresh. | |
-| Is `--lost-at` held against the backup's time? | No. It is the operator's word, and the act records it. | A refusal would catch a wrong time zone, but leave a drill with whole logs no way to skip the wait. A time that has not come yet is refused. |
+| Is `--lost-at` held against the backup's time? | No. It is the operator's word, and the act records it. | A refusal would catch a wrong time zone, but leave a drill with whole logs no way to skip the wait. A time that has not come yet is refused. [Since then](logs-on-a-word.md) one that the logs contradict may be too. |
 
 **Cost.** A restore that is unfenced at once serves 5 min 10 s later. An order pays nothing.
 The minute that is spared for dates with no seconds now follows from the horizon, and never from `--lost-at`.

@@ -21,4 +21,6 @@
 - A bill or an entry that a marked log with no action lacks. That is also the log of a system that has been away since the cell began.
 - A forgotten order's bill or entry. A cell that is lost under load always owes some.
 
+[Logs on a word](../logs-on-a-word.md) has since ended the second, narrowed the first, and proved the rest.
+
 **Tests.** `operator/pending_test.go`, and the simulator's check of short logs.

@@ -473,7 +473,9 @@ type Fence struct {
 	// The last slot that it had filled.
 	Slot uint64 `protobuf:"varint,880,opt,name=slot,proto3" json:"slot,omitempty"`
 	// Only in the act, and unless zero: when the operator says that the forgotten history ended.
-	LostAtMs      int64 `protobuf:"varint,120,opt,name=lost_at_ms,json=lostAtMs,proto3" json:"lost_at_ms,omitempty"`
+	LostAtMs int64 `protobuf:"varint,120,opt,name=lost_at_ms,json=lostAtMs,proto3" json:"lost_at_ms,omitempty"`
+	// Only in the act: the logs that nothing but the operator showed to be whole.
+	OnWord        []string `protobuf:"bytes,220,rep,name=on_word,json=onWord,proto3" json:"on_word,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -578,6 +580,13 @@ func (x *Fence) GetLostAtMs() int64 {
 	return 0
 }
 
+func (x *Fence) GetOnWord() []string {
+	if x != nil {
+		return x.OnWord
+	}
+	return nil
+}
+
 // Memory is a shim's file of what it would testify to each cell.
 type Memory struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -672,7 +681,7 @@ const file_witness_proto_rawDesc = "" +
 	"until_tick\x18\x03 \x01(\x04R\tuntilTick\x12&\n" +
 	"\x0funtil_all_ticks\x18\x04 \x01(\x04R\runtilAllTicks\x12\x1f\n" +
 	"\vawaits_shim\x18\x05 \x01(\bR\n" +
-	"awaitsShim\"\xde\x02\n" +
+	"awaitsShim\"\xf8\x02\n" +
 	"\x05Fence\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x124\n" +
 	"\vtestimonies\x18\x02 \x03(\v2\x12.unidose.TestimonyR\vtestimonies\x12#\n" +
@@ -684,7 +693,8 @@ const file_witness_proto_rawDesc = "" +
 	"\tadmission\x18\x92\x04 \x01(\x04R\tadmission\x12\x13\n" +
 	"\x04slot\x18\xf0\x06 \x01(\x04R\x04slot\x12\x1c\n" +
 	"\n" +
-	"lost_at_ms\x18x \x01(\x03R\blostAtMsJ\x06\b\xf2\a\x10\xf3\a\"R\n" +
+	"lost_at_ms\x18x \x01(\x03R\blostAtMs\x12\x18\n" +
+	"\aon_word\x18\xdc\x01 \x03(\tR\x06onWordJ\x06\b\xf2\a\x10\xf3\a\"R\n" +
 	"\x06Memory\x12\x1e\n" +
 	"\n" +
 	"deployment\x18\x01 \x01(\tR\n" +

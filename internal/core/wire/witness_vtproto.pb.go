@@ -238,6 +238,15 @@ func (this *Fence) EqualVT(that *Fence) bool {
 	if this.LostAtMs != that.LostAtMs {
 		return false
 	}
+	if len(this.OnWord) != len(that.OnWord) {
+		return false
+	}
+	for i, vx := range this.OnWord {
+		vy := that.OnWord[i]
+		if vx != vy {
+			return false
+		}
+	}
 	if this.Admission != that.Admission {
 		return false
 	}
@@ -667,6 +676,17 @@ func (m *Fence) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x90
 	}
+	if len(m.OnWord) > 0 {
+		for iNdEx := len(m.OnWord) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.OnWord[iNdEx])
+			copy(dAtA[i:], m.OnWord[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.OnWord[iNdEx])))
+			i--
+			dAtA[i] = 0xd
+			i--
+			dAtA[i] = 0xe2
+		}
+	}
 	if m.LostAtMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LostAtMs))
 		i--
@@ -978,6 +998,12 @@ func (m *Fence) SizeVT() (n int) {
 	}
 	if m.LostAtMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LostAtMs))
+	}
+	if len(m.OnWord) > 0 {
+		for _, s := range m.OnWord {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	if m.Admission != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Admission))
@@ -2079,6 +2105,38 @@ func (m *Fence) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 220:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OnWord", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OnWord = append(m.OnWord, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		case 530:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Admission", wireType)

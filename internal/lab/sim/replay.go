@@ -66,6 +66,7 @@ func (c *cell) demandUnfencedWith(lines map[*system]int) (despite []string) {
 		w.reached["horizon waited out"]++
 	} else {
 		replay.LostAt = dawn.AddDate(-1, 0, 0) // Whole logs need no horizon, which would be most of the run.
+		replay.Despite = append(replay.Despite, operator.DespiteLostAt)
 	}
 	pending, running := "the fence is not lifted", false
 	lifted := w.until(patience, func() bool {

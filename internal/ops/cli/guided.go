@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -96,26 +95,9 @@ func (g *guide) isStandinsOwn(logFile string) bool {
 	return os.SameFile(given, own)
 }
 
-// await takes nothing but the word, so that neither a stray Enter nor an empty input attests to anything.
 func (g *guide) await(ctx context.Context, step, word string) error {
-	g.cmd.PrintErrf("%s\n   Then type %q: ", step, word)
-	typed := make(chan bool, 1)
-	go func() {
-		for g.answers.Scan() {
-			if strings.EqualFold(strings.Trim(g.answers.Text(), ` ."`), word) {
-				typed <- true
-				return
-			}
-			g.cmd.PrintErrf("   Type %q, or press Ctrl-C: ", word)
-		}
-		close(typed)
-	}()
-	select {
-	case <-ctx.Done():
-	case attested := <-typed:
-		if attested {
-			return nil
-		}
+	if !awaitWord(ctx, g.cmd, g.answers, step, word) {
+		return fmt.Errorf("nothing was settled, since %q was not typed", word)
 	}
-	return fmt.Errorf("nothing was settled, since %q was not typed", word)
+	return nil
 }

@@ -328,6 +328,7 @@ var longAgo = time.Unix(1, 0)
 
 // idleSigns are the operator's word that each empty log is whole, and each that lacks a pending call.
 func (d *busyDeployment) idleSigns() (signs []string) {
+	signs = []string{operator.DespiteLostAt}
 	for system := range replies {
 		signs = append(signs, system+":pending") // No system has settle.
 		if d.logs[system] == "" {

@@ -89,3 +89,25 @@ func TestAnOverrideOfAnEarlierOrderDoesNotLeaveAgainThoughTheLogsLackIt(t *testi
 		t.Errorf("its resend got %+v, and the cabinet's log is %q", receipt, w.logs["cabinet"])
 	}
 }
+
+func TestATimeOfLossThatTheLogsContradictIsRefusedIfADoseCouldLeaveTwice(t *testing.T) {
+	for _, hasMarks := range []bool{false, true} {
+		w := newWard(t)
+		backup := w.Backup()
+		w.Tick(time.Hour)
+		w.dispense("lost", "ann", et.Free)
+		loss := w.Now
+		w.restore(backup)
+		inEarnest := func(r *operator.Replay) { r.Despite = nil }
+		if hasMarks {
+			w.unfence(inEarnest, w.settling, lostAt(loss.Add(-time.Hour)))
+			continue
+		}
+		r := w.newReplay()
+		r.Despite, r.LostAt = []string{"billing:empty", "register:empty"}, loss.Add(-6*time.Second)
+		if err := r.Run(t.Context()); err == nil || !strings.Contains(err.Error(), "too early") || w.Halt() != engine.Fenced {
+			t.Fatalf("the replay ended with %v, and the halt is %q", err, w.Halt())
+		}
+		w.unfence(inEarnest, lostAt(loss))
+	}
+}

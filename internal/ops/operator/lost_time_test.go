@@ -14,7 +14,7 @@ import (
 func (w *ward) lacking(system string, line int, call string) func(*operator.Replay) {
 	return func(r *operator.Replay) {
 		lines := w.logs[system]
-		r.Logs[system], r.Despite = file(append(lines[:line:line], lines[line+1:]...)...), []string{call}
+		r.Logs[system], r.Despite = file(append(lines[:line:line], lines[line+1:]...)...), []string{operator.DespiteLostAt, call}
 	}
 }
 

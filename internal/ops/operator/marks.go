@@ -3,6 +3,7 @@ package operator
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/engine"
@@ -32,7 +33,6 @@ func (s *search) markOf(in *wire.Instance) string {
 }
 
 func (s *search) checkMarks(found surveyedLog) {
-	var onWord []string
 	for _, in := range s.unwitnessed(found.instances) {
 		label, mark := in.Label(), s.markOf(in)
 		marked, isEmpty := found.marked[label], !found.hasActions[label]
@@ -42,9 +42,8 @@ func (s *search) checkMarks(found surveyedLog) {
 			s.suspect(label+":unmarked", "it lacks the void of %s, so it is another's log, or was copied before the cell was fenced or before its shim had reached it", mark)
 		case isEmpty && s.getsFirstCalls(in):
 			s.suspect(label+":empty", "%s", s.App.Say("its log is empty, though each {task} begins there, and nothing shows that it was idle"))
-		default:
-			onWord = append(onWord, label)
 		}
+		s.restsOnHorizon = s.restsOnHorizon || !marked && s.getsFirstActs(in)
 		if (isEmpty || mark == "") && !s.hasWordFor(label) {
 			s.unproven[label] = found.reached[label]
 		}
@@ -52,9 +51,37 @@ func (s *search) checkMarks(found surveyedLog) {
 			s.empty[label] = &emptyLog{marked: marked}
 		}
 	}
-	if onWord != nil {
-		s.Say("%s: no mark and no shim shows where the log ends, so it is whole on your word alone", someOf(onWord))
+}
+
+// takeWord is for the logs that show no fault, and that nothing shows to be whole. It returns their labels.
+// A stale one and the whole one of a cell that was lost earlier can be the same in every byte: see journal/logs-on-a-word.md.
+func (s *search) takeWord() (labels []string, err error) {
+	labels = slices.Sorted(maps.Keys(s.unproven))
+	for _, label := range labels {
+		end := "it has no dated call of this cell"
+		if us := s.lastCallUS(label); us != 0 {
+			end = "this cell's last call in it is of " + time.UnixMicro(us).UTC().Format(time.RFC3339)
+		}
+		s.Say("%s: only your word shows that this log is whole; %s", label, end)
 	}
+	if len(labels) > 0 && s.Confirm != nil {
+		err = s.Confirm()
+	}
+	return labels, err
+}
+
+// lastCallUS goes by the log's own clock.
+func (s *search) lastCallUS(label string) (us int64) {
+	for _, file := range s.Logs[label] {
+		us = max(us, s.spans[file].lastUS)
+	}
+	return us
+}
+
+func (s *search) getsFirstActs(in *wire.Instance) bool {
+	return slices.ContainsFunc(s.App.Rules.Calls(), func(spec engine.CallSpec) bool {
+		return !spec.Harmless && s.isFirstAct(spec) && callid.System(spec.Name) == in.System
+	})
 }
 
 // hasWordFor reports whether the operator has said that the log is whole, in answer to another sign.

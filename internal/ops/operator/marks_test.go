@@ -1,12 +1,17 @@
 package operator_test
 
 import (
+	"errors"
+	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"testing"
 
 	"larchfield.example/unidose/internal/core/callid"
+	"larchfield.example/unidose/internal/core/engine"
 	et "larchfield.example/unidose/internal/core/engine/enginetest"
+	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/ops/operator"
 )
 
@@ -98,5 +103,25 @@ func TestReconcileTakesAMarkForNoCall(t *testing.T) {
 	r := operator.Reconciliation{App: w.newReplay().App, System: "cabinet", Log: strings.NewReader(log), Cells: []string{"a"}, Covered: func(c operator.Coverage) { coverage = c }}
 	if _, err := r.Run(t.Context(), reconciling{ward: w}); err != nil || coverage.Lines != coverage.Matched || w.submitted != 0 {
 		t.Errorf("it ended with %v after %v, and %d pieces of evidence", err, coverage, w.submitted)
+	}
+}
+
+func TestAPersonIsAskedForEachLogThatNothingShowsWholeAndTheActRecordsIt(t *testing.T) {
+	w := newWard(t)
+	w.dispense("kept", "ann", et.Priced)
+	backup, stale := w.Backup(), w.newReplay().Logs
+	w.dispense("lost", "bob", et.Priced)
+	w.restore(backup)
+	r, said := w.newReplay(), ""
+	r.Logs, r.Confirm = stale, func() error { return errors.New("no") }
+	r.Say = func(format string, args ...any) { said += fmt.Sprintf(format, args...) }
+	if err := r.Run(t.Context()); err == nil || w.Halt() == "" || !strings.Contains(said, "cabinet: only your word shows that this log is whole; this cell's last call in it is of 20") {
+		t.Fatalf("the replay ended with %v, the halt is %q, and it said %q", err, w.Halt(), said)
+	}
+	w.unfence(func(r *operator.Replay) { r.Confirm = func() error { return nil } })
+	w.wantCounted("bob", 1, 0)
+	acts, _, err := engine.DecodeActs(w.ActsAfter(0), math.MaxInt)
+	if err != nil || !slices.ContainsFunc(acts, func(act *wire.Act) bool { return slices.Contains(act.GetUnfence().GetOnWord(), "cabinet") }) {
+		t.Errorf("the acts are %v (%v)", acts, err)
 	}
 }

@@ -69,7 +69,7 @@ func TestAReplayReadsTheLogOfAnInstanceThatOnlyAnotherCellCalls(t *testing.T) {
 	wantRefusal("--log cabinet/boston=")
 	r.Logs["cabinet/boston"] = file(w.logs["cabinet"]...)
 	wantRefusal("does not call its instance cabinet/boston")
-	boston.Tenants, r.Despite = nil, []string{"cabinet:empty"}
+	boston.Tenants, r.Despite = nil, []string{operator.DespiteLostAt, "cabinet:empty"}
 	if err := r.Run(t.Context()); err != nil {
 		t.Fatal(err)
 	}

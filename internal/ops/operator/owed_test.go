@@ -70,7 +70,7 @@ func TestAnOwedBillThatIsOlderThanRetentionIsNotDroppedInSilence(t *testing.T) {
 		billed []string
 	}{
 		"it is made on the operator's word": {func(r *operator.Replay, start time.Time) { r.WholeSince = start }, []string{"owed"}},
-		"it is given up on purpose":         {func(r *operator.Replay, _ time.Time) { r.Despite = []string{"billing:old"} }, nil},
+		"it is given up on purpose":         {func(r *operator.Replay, _ time.Time) { r.Despite = []string{operator.DespiteLostAt, "billing:old"} }, nil},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWard(t, deferBilling)

@@ -39,13 +39,13 @@ func (s *search) checkPending() error {
 
 func (s *search) checkPendingTask(task onceclient.Unfinished, lines []outside.Action) {
 	isAct := func(line outside.Action) bool { return !isHarmless(s.App, line.Call) }
-	mayBeRejected := task.Position == 0 && !slices.ContainsFunc(lines, isAct)
+	mayBeRejected := task.Position == 0 && len(lines) > 0 && !slices.ContainsFunc(lines, isAct)
 	for _, spec := range s.App.Rules.Calls() {
 		if !s.mayComeNext(lines, spec) {
 			continue
 		}
 		for _, label := range s.logsOf(callid.System(spec.Name), task.Tenant) {
-			if s.needsWord(label, spec, mayBeRejected) {
+			if s.needsWord(label, mayBeRejected) {
 				s.suspectOnce(label+":pending", "%s/%s was unfinished, and may have made a call that this log lacks, since nothing shows it to be whole", task.Tenant, task.ID)
 			}
 		}
@@ -53,16 +53,10 @@ func (s *search) checkPendingTask(task onceclient.Unfinished, lines []outside.Ac
 }
 
 // needsWord reports whether only the operator can say that the log rightly lacks the task's call.
-func (s *search) needsWord(label string, spec engine.CallSpec, mayBeRejected bool) bool {
+func (s *search) needsWord(label string, mayBeRejected bool) bool {
 	reached, isUnproven := s.unproven[label]
-	switch {
-	case !isUnproven:
-		return false
-	case !s.isFirstAct(spec):
-		return s.empty[label] == nil || !s.empty[label].marked // A system may have been away since the cell began.
-	}
-	// Under load some task is always about to be rejected. The acts of those that came after it stand for it.
-	return !mayBeRejected || reached <= s.cell.fencedAdmission
+	// Under load some task is always about to be rejected. Where later ones have acted, it rests on takeWord.
+	return isUnproven && (!mayBeRejected || reached <= s.cell.fencedAdmission)
 }
 
 // mayComeNext reports whether the call changes something, and may be the next such after a life's lines.

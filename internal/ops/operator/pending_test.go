@@ -76,7 +76,36 @@ func TestAnOrderThatWasAboutToBeRejectedStopsNoRestoreUnderLoad(t *testing.T) {
 	w.Want("large", "failed fenced")
 }
 
-func TestABillThatHasWaitedSinceTheCellBeganIsMadeOnTheMarksWord(t *testing.T) {
+func TestAPendingOrderThatWasOvertakenAtTheFormularyIsNotFailedByAStaleLog(t *testing.T) {
+	w := newWard(t)
+	w.dispense("kept", "ann", et.Free)
+	w.Offer(w.Order("slow", "bob", "saline"))
+	backup := w.Backup()
+	slow := w.perform("formulary", et.Free)[0]
+	w.logs["formulary"] = w.logs["formulary"][:1] // It is performed only after the copy.
+	w.dispense("later", "cy", et.Free)
+	stale := w.newReplay().Logs
+	w.ReplyTo(slow[0], slow[1])
+	w.finish()
+	w.Want("slow", "dispensed")
+	w.restore(backup)
+	w.wantSign("cabinet:pending", all(unvouched, func(r *operator.Replay) { r.Logs = stale }))
+}
+
+func TestAPendingBillIsNotRepeatedByABlankSparesLog(t *testing.T) {
+	w := newWard(t)
+	w.Offer(w.Order("owing", "bob", "saline"))
+	w.answer("formulary", et.Priced)
+	w.answer("cabinet", et.Released)
+	backup := w.Backup()
+	w.finish()
+	w.restore(backup)
+	w.wantSign("billing:pending", all(unvouched, w.settling, giving("billing", w.markLine("billing"))))
+	w.unfence(unvouched, w.settling)
+	w.Want("owing", "dispensed")
+}
+
+func TestABillThatHasWaitedSinceTheCellBeganIsMadeOnTheOperatorsWord(t *testing.T) {
 	w := newWard(t, deferBilling)
 	w.takeBillingAway()
 	w.Offer(w.Order("owing", "bob", "saline"))
@@ -84,5 +113,6 @@ func TestABillThatHasWaitedSinceTheCellBeganIsMadeOnTheMarksWord(t *testing.T) {
 	w.answer("cabinet", et.Released)
 	w.restore(w.Backup())
 	w.wantSign("billing:pending", unvouched)
-	w.unfence(unvouched, w.settling)
+	w.wantSign("billing:pending", all(unvouched, w.settling))
+	w.unfence(unvouched, w.settling, despite("billing:pending"))
 }

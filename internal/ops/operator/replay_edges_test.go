@@ -215,7 +215,7 @@ func TestABilledDoseThatLeftWhileTheCellsTimeWasBehindCountsForAWholeDayThoughTh
 	w.Tick(10 * time.Hour)
 	w.resume(snapshot)
 	w.finish()
-	w.confirmAndUnfence(withoutTheCabinetsLines, func(r *operator.Replay) { r.Despite = []string{"a:1:h1:waiting:cabinet:1"} })
+	w.confirmAndUnfence(withoutTheCabinetsLines, func(r *operator.Replay) { r.Despite = []string{operator.DespiteLostAt, "a:1:h1:waiting:cabinet:1"} })
 	w.Tick(23*time.Hour + 30*time.Minute - time.Second)
 	w.wantCounted("bob", 1, 0)
 }

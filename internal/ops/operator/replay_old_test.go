@@ -117,7 +117,7 @@ func TestAnOldOrderIsNotReleasedAgainBecauseItsReleaseWasRotatedAway(t *testing.
 	w.answer("billing", billed)
 	w.restore(backup)
 	w.wantSign("the log of cabinet lacks the call that came before it", withoutTheCabinetsLines)
-	w.unfence(withoutTheCabinetsLines, func(r *operator.Replay) { r.Despite = []string{"a:1:h1:old:billing:1"} })
+	w.unfence(withoutTheCabinetsLines, func(r *operator.Replay) { r.Despite = []string{operator.DespiteLostAt, "a:1:h1:old:billing:1"} })
 	w.Tick(100 * time.Millisecond)
 	w.WantSent("cabinet")
 }

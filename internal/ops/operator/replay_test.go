@@ -156,7 +156,7 @@ func TestForgottenOrdersThatWereNotBilledWaitOnTheDisk(t *testing.T) {
 	w.dispense("o", "ann", et.Priced)
 	w.restore(backup)
 	r := w.newReplay()
-	r.Despite = []string{"billing:empty"}
+	r.Despite = []string{operator.DespiteLostAt, "billing:empty"}
 	if err := r.Run(t.Context()); err != nil || w.Parked() != 1 || w.InFlight() != 0 {
 		t.Errorf("%d are parked and %d in flight (%v)", w.Parked(), w.InFlight(), err)
 	}
@@ -230,7 +230,7 @@ func TestALogThatIsNotWholeIsRefusedUnlessTheOperatorNamesEachSign(t *testing.T)
 			if !errors.Is(err, operator.ErrNotWhole) || !strings.Contains(err.Error(), c.sign) || w.Record(et.Hospital, "lost") != nil {
 				t.Fatalf("it ended with %v", err)
 			}
-			w.unfence(func(r *operator.Replay) { r.Despite = []string{c.sign} })
+			w.unfence(func(r *operator.Replay) { r.Despite = []string{operator.DespiteLostAt, c.sign} })
 			w.Want("lost", "dispensed")
 			w.WantSent("cabinet")
 		})
@@ -254,7 +254,7 @@ func TestALineWithNoTimeOrOneStillToComeIsDatedNow(t *testing.T) {
 			w.lead = lead
 			w.dispense("lost", "ann", et.Free)
 			w.restore(backup)
-			w.unfence(func(r *operator.Replay) { r.Despite = []string{"cabinet:untimed"} })
+			w.unfence(func(r *operator.Replay) { r.Despite = []string{operator.DespiteLostAt, "cabinet:untimed"} })
 			w.wantCounted("ann", 1, 0)
 			w.Tick(et.Retention + time.Hour)
 			w.dispense("later", "ann", et.Free)

@@ -27,7 +27,7 @@ func TestOneInstancesLogIsNotTakenForAnothersToo(t *testing.T) {
 	}
 
 	// One vendor's export may really have both instances' calls.
-	r.Logs["cabinet"], r.Logs["cabinet/west"], r.Despite = file(log...), file(log...), []string{"a:1:" + et.Hospital + ":ann:cabinet:1"}
+	r.Logs["cabinet"], r.Logs["cabinet/west"], r.Despite = file(log...), file(log...), []string{operator.DespiteLostAt, "a:1:" + et.Hospital + ":ann:cabinet:1"}
 	w.unfence(func(whole *operator.Replay) { *whole = r })
 	w.wantCounted("ann", 1, 0)
 }

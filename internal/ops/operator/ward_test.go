@@ -100,7 +100,7 @@ func (w *ward) restore(backup *et.Cell) {
 
 func (w *ward) newReplay() operator.Replay {
 	r := operator.Replay{App: pharmacy.Definition, Cells: replaying{ward: w}, Cell: "a", Logs: map[string][]io.ReaderAt{}, Why: "restored", Say: w.t.Logf, Random: rand.Uint64, Serial: true}
-	r.LostAt = longAgo
+	r.LostAt, r.Despite = longAgo, []string{operator.DespiteLostAt}
 	for system := range w.Systems() {
 		r.Logs[system] = file(w.logs[system]...)
 		r.Despite = append(r.Despite, system+":pending") // No system has settle.

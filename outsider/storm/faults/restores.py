@@ -33,7 +33,7 @@ class Restores:
             self._line["lost"] = lost | {"end_us": (start_us := now_us())}
             self._machine.start(*replicas)
             time.sleep(FENCED_S)
-            flags = ["--why", "restored", "--lost-at", LONG_AGO, *self._fetch_logs(lag_us)]
+            flags = ["--why", "restored", "--lost-at", LONG_AGO, "--despite=lost-at", *self._fetch_logs(lag_us)]
             self._line["fenced"] = {"start_us": start_us, "end_us": now_us(), "statuses": [self._status(name) for name in replicas]}
         if short_logs:
             self._offer_short_logs(self._deployment.nodes[replicas[0]]["cell"], flags, lost["backed_up_us"] + 3 * 10**6)

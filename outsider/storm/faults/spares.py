@@ -143,7 +143,7 @@ class Spares:
         time.sleep(2 * NOTICE_S + 1)
 
     def _unfence(self, cell, logs, *flags):
-        return self._try("unfence", cell, "--why", "restored", "--lost-at", LONG_AGO, *logs, *flags)
+        return self._try("unfence", cell, "--why", "restored", "--lost-at", LONG_AGO, "--despite=lost-at", *logs, *flags)
 
     def _lift(self, *cells):
         """A cell that needs another's replay first is refused, and is tried again after it."""

@@ -59,4 +59,4 @@ def restore(cell: Cell) -> None:
 def unfence(cell: Cell, name: str = "a") -> CompletedProcess[str]:
     """It is given the systems' own logs. It does not wait for the horizon."""
     folders = map(cell.data, named(cell, "standin"))
-    return cell.cli("unfence", name, "--why", "restored", "--lost-at=2020-01-01T00:00:00Z", *[f"--logs={folder}" for folder in folders])
+    return cell.cli("unfence", name, "--why", "restored", "--lost-at=2020-01-01T00:00:00Z", "--despite=lost-at", *[f"--logs={folder}" for folder in folders])
