@@ -37,7 +37,7 @@ func TestWithNoShimLeftUnfenceTakesWholeCopiesAndNeitherEarlyNorFailedOnes(t *te
 	c := startCell(t, eastAndWest, func(d *config.Deployment) { d.Systems[len(d.Systems)-1].Settle = true })
 	unfence := func(succeeds bool, phrase, logs string) {
 		t.Helper()
-		c.says(c.deployment.Dir, succeeds, phrase, "unfence", "a", "--why", "lost", "--logs", logs, lostLongAgo)
+		c.says(c.deployment.Dir, succeeds, phrase, "unfence", "a", "--why", "lost", "--logs", logs, lostLongAgo, "--despite=lost-at")
 	}
 	for _, hospital := range []string{"h900", "h901"} {
 		rejected := newOrder("rejected", "ann", "d0007", 1000)

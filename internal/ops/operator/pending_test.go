@@ -84,6 +84,7 @@ func TestAPendingOrderThatWasOvertakenAtTheFormularyIsNotFailedByAStaleLog(t *te
 	slow := w.perform("formulary", et.Free)[0]
 	w.logs["formulary"] = w.logs["formulary"][:1] // It is performed only after the copy.
 	w.dispense("later", "cy", et.Free)
+	w.dispense("latest", "di", et.Free)
 	stale := w.newReplay().Logs
 	w.ReplyTo(slow[0], slow[1])
 	w.finish()
