@@ -238,6 +238,9 @@ func (this *Fence) EqualVT(that *Fence) bool {
 	if this.LostAtMs != that.LostAtMs {
 		return false
 	}
+	if this.HasNeighbours != that.HasNeighbours {
+		return false
+	}
 	if len(this.OnWord) != len(that.OnWord) {
 		return false
 	}
@@ -687,6 +690,18 @@ func (m *Fence) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xe2
 		}
 	}
+	if m.HasNeighbours {
+		i--
+		if m.HasNeighbours {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.LostAtMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LostAtMs))
 		i--
@@ -998,6 +1013,9 @@ func (m *Fence) SizeVT() (n int) {
 	}
 	if m.LostAtMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LostAtMs))
+	}
+	if m.HasNeighbours {
+		n += 3
 	}
 	if len(m.OnWord) > 0 {
 		for _, s := range m.OnWord {
@@ -2105,6 +2123,26 @@ func (m *Fence) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 210:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasNeighbours", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasNeighbours = bool(v != 0)
 		case 220:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field OnWord", wireType)
