@@ -69,6 +69,8 @@ type Record[R any] struct {
 	// Incidents counts the task's, open and closed, in the answer to a read or a resend. Unless it
 	// is zero, the record may be wrong, and a door must not say that the task changed nothing.
 	Incidents int
+	// Override is set in the same answers, if the task has one. It is the last, if that was overridden in turn. A door must tell of it.
+	Override *Record[R]
 
 	kept *record.Record
 }
@@ -127,9 +129,6 @@ func (s *Server[R]) Submit(ctx context.Context, grant Grant, tenant, id string, 
 	if err := s.host.Service.UnlessResent(ctx, grant, tenant, id, stored, refusal); err != nil {
 		return nil, err
 	}
-	if err := s.refuseRenamed(ctx, grant, tenant, id, request, stored); err != nil {
-		return nil, err
-	}
 	return s.typed(s.host.Service.Submit(ctx, grant, tenant, id, stored, wait))
 }
 
@@ -154,6 +153,12 @@ func (s *Server[R]) Holder(ctx context.Context, grant Grant, tenant, id string) 
 	return s.typed(s.host.Service.Holder(ctx, grant, tenant, id))
 }
 
+// IsOvertaken reports whether a cancellation has waited under the id, for a task that has not come, since that time.
+// It is for a door whose settings gave a message that id until then.
+func (s *Server[R]) IsOvertaken(ctx context.Context, grant Grant, tenant, id string, since time.Time) (bool, error) {
+	return s.host.Service.IsOvertaken(ctx, grant, tenant, id, since)
+}
+
 func (s *Server[R]) typed(kept *record.Record, err error) (*Record[R], error) {
 	if err != nil {
 		return nil, err
@@ -172,6 +177,11 @@ func (s *Server[R]) typed(kept *record.Record, err error) (*Record[R], error) {
 	}
 	if err := decodeWhole(kept.Request, &r.Request); err != nil {
 		return nil, err
+	}
+	if kept.Override != nil {
+		if r.Override, err = s.typed(kept.Override, nil); err != nil {
+			return nil, err
+		}
 	}
 	for _, sending := range kept.Resends {
 		if resend := new(R); decodeWhole(sending.Request, resend) == nil {

@@ -15,10 +15,18 @@ import (
 // AnyHospital stands for the hospitals that have no vocabulary of their own.
 const AnyHospital = "*"
 
+// Placer and Filler are the types of an order's numbers, in HL7's table 0203.
+const Placer, Filler = "PLAC", "FILL"
+
+// Only is the fhir_order_id of a hospital whose requests have one identifier, which is its HL7 sites' id whatever field that is in.
+const Only = "ONLY"
+
 // Tables is one [[vocabulary]] of unidose.toml: what some hospitals call their
 // patients, wards, drugs and units, in HL7 and in FHIR alike.
 type Tables struct {
 	Hospitals []string `toml:"hospitals"`
+	// FHIROrderID chooses the identifier that is a FHIR request's id: Placer, Filler, Only or a system. If it is empty, a request has only one.
+	FHIROrderID string `toml:"fhir_order_id,omitempty"`
 	// PatientIDType and PatientIDAuthorities choose among a patient's identifiers.
 	PatientIDType        string   `toml:"patient_id_type,omitempty"`
 	PatientIDAuthorities []string `toml:"patient_id_authorities,omitempty"`
@@ -66,11 +74,17 @@ type Vocabulary struct {
 	// phrases has the site's harmless texts, as words leaves them.
 	phrases []string
 	zone    *time.Location
-	past    Past
 }
 
 // Zone returns the hospital's time zone, or nil if it is not set.
 func (v *Vocabulary) Zone() *time.Location { return v.zone }
+
+// WithoutZone returns the vocabulary as it was before its time_zone was set.
+func (v *Vocabulary) WithoutZone() *Vocabulary {
+	earlier := *v
+	earlier.zone = nil
+	return &earlier
+}
 
 // LoadZone returns the zone that a setting names, or nil if that is empty.
 func LoadZone(name string) (*time.Location, error) {
@@ -116,6 +130,9 @@ func Compile(settings []Tables) (Vocabularies, error) {
 			}
 			all[hospital] = v
 		}
+		if key := tables.FHIROrderID; !slices.Contains([]string{"", Placer, Filler, Only}, key) && !strings.Contains(key, ":") {
+			complain("fhir_order_id: %q is not PLAC, FILL, ONLY or the URI of an identifier system", key)
+		}
 		var err error
 		if v.zone, err = LoadZone(tables.TimeZone); err != nil {
 			complain("%v", err)
@@ -149,9 +166,9 @@ func (v *Vocabulary) addDrug(drug Drug, complain func(format string, args ...any
 	}
 	perItem := map[string]*big.Rat{}
 	for _, unit := range slices.Sorted(maps.Keys(drug.PerItem)) {
-		held, ok := new(big.Rat).SetString(drug.PerItem[unit])
-		if !ok || held.Sign() <= 0 {
-			complain("drug %s: per_item.%s: must be a number or a fraction above 0", drug.ID, unit)
+		held, err := amountPerItem(unit, drug.PerItem[unit])
+		if err != nil {
+			complain("drug %s: per_item.%s: %q %v", drug.ID, unit, drug.PerItem[unit], err)
 			continue
 		}
 		held, base := inBaseUnit(held, unit)

@@ -21,7 +21,7 @@ func (e *Engine) mayDefer(s *system) bool {
 
 // deferrable is false for a call in a lane, which could not keep its place from the disk, and for one that has no instance to be owed to.
 func (c call) deferrable() bool {
-	if c.instance().Instance == nobody && c.task.engine.hasLibrary(1) {
+	if c.instance().Instance == nobody {
 		return false
 	}
 	return c.task.engine.mayDefer(c.spec.system) && !c.hasLane
@@ -34,7 +34,7 @@ func (e *Engine) defers(in *instance) bool {
 
 // probeIsDue needs no gap if no call is in doubt, as after a person has reconciled.
 func (e *Engine) probeIsDue(in *instance) bool {
-	if in.breaker.IsResting(e.state.Ticks) && e.restsWhole(in) {
+	if in.breaker.IsResting(e.state.Ticks) && e.mayDefer(in.system) {
 		return false
 	}
 	return in.InDoubt == 0 || in.breaker.GapIsOver(e.state.Ticks)

@@ -33,19 +33,15 @@ func (e *Engine) openEpoch(open *wire.OpenEpoch) {
 	}
 	e.shut(in, true)
 	e.noteRecipients(in, open.Restarted)
-	moved := in.Whereabouts != nil && in.Whereabouts.Address != open.Address
 	in.Begin(open)
+	in.controller().Connect(open)
+	e.offerPlace(in)
 	e.announceEpoch(in)
-	if open.Restarted || moved {
-		e.noteLostCalls(in)
-	}
+	e.putChallenge(in)
 	// No task need be woken in case the system has become ordered. Those behind a call that is out wait for its end.
-	var epochs []uint64
 	for _, call := range e.callsOut(in) {
-		epochs = append(epochs, call.Epoch)
 		e.trySettle(call)
 	}
-	in.KeepFormer(epochs)
 }
 
 func (e *Engine) closeEpoch(close *wire.CloseEpoch) {
@@ -53,6 +49,7 @@ func (e *Engine) closeEpoch(close *wire.CloseEpoch) {
 	if in == nil {
 		return
 	}
+	e.voidUnforwarded(in, close)
 	switch {
 	case close.Number == in.Number+1:
 		// It has overtaken its own OpenEpoch, which must now fail.
@@ -66,12 +63,12 @@ func (e *Engine) closeEpoch(close *wire.CloseEpoch) {
 		}
 	}
 	if close.Nonce == in.Nonce {
-		e.takeNewsOfRecipient(in, close)
+		e.takeLastNewsOfRecipient(in, close)
 	}
-	if close.Restarted && close.Nonce == in.Nonce {
-		e.noteRecipients(in, true)
-		e.noteLostCalls(in)
-	}
+}
+
+// voidUnforwarded comes before the epoch is shut, so that no such call is taken for one that its system left unanswered.
+func (e *Engine) voidUnforwarded(in *instance, close *wire.CloseEpoch) {
 	if close.Forwarded == nil {
 		return
 	}
@@ -94,7 +91,7 @@ func (e *Engine) shut(in *instance, doubt bool) {
 	for _, call := range e.callsOut(in) {
 		if call.counted.IsAwaited() {
 			call.leavePlaceToOthers()
-			call.change(func() { call.Binding.InDoubt, call.ownRare().DoubtTick = doubt, e.state.Ticks })
+			call.change(func() { call.loseEpoch(doubt) })
 		}
 	}
 }
@@ -103,7 +100,9 @@ func (e *Engine) skipTo(in *instance, number, nonce uint64) {
 	e.rouse(in)
 	e.announceEpoch(in)
 	e.shut(in, true)
+	e.noteRecipients(in, false)
 	in.SkipTo(number, nonce)
+	in.controller().Disconnect()
 }
 
 func (e *Engine) forwarded(forwarded *wire.Forwarded) {
@@ -111,30 +110,9 @@ func (e *Engine) forwarded(forwarded *wire.Forwarded) {
 	if in == nil || !in.Holds(forwarded.Nonce) || forwarded.Through >= in.NextNumber() {
 		return
 	}
-	if forwarded.PassedOver && forwarded.Through == in.NextNumber()-1 {
-		e.noteLostCalls(in)
-	}
-	if e.hasLibrary(2) {
-		e.takeNewsOfCalls(in, forwarded)
-	}
+	e.takeNewsOfRecipient(in, forwarded)
 	in.DropVotes(forwarded.Through)
 	in.Resize(forwarded.Window, forwarded.SureWindow)
-}
-
-func (e *Engine) takeNewsOfCalls(in *instance, news *wire.Forwarded) {
-	if news.Answered != "" {
-		in.KnowOnlyBy(news.Answered)
-	}
-	if news.JustAnswered != "" {
-		e.knowBy(in, []byte(news.JustAnswered))
-	}
-	if news.Stranger {
-		in.NoteStranger()
-		e.suspectStranger(in)
-	}
-	if denied := e.boundCall(news.Denied); denied.exists() && denied.instance() == in {
-		denied.takeDenial()
-	}
 }
 
 // unsent takes back an attempt on the word of the epoch that it was bound to, open or closed.
@@ -145,13 +123,14 @@ func (e *Engine) unsent(unsent *wire.Unsent) {
 	}
 	if b := &call.Binding; b.Nonce == unsent.Nonce && b.Number == unsent.Number && !b.Performed && !call.contradicts(nil, true) {
 		switch {
-		case unsent.NoReply:
+		case unsent.NoReply, unsent.Refused && call.mayHaveMisheard(call.shim()):
 			call.takeNoReply(unsent)
 		case unsent.Refused:
 			call.takeRefusal(unsent)
 		case unsent.Late:
 			call.takeBackLate()
 		default:
+			e.offerPlace(call.instance())
 			call.void()
 		}
 	}

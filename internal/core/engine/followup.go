@@ -55,6 +55,16 @@ func (c call) mayRedeliver() bool { return c.task.engine.state.NowMs < c.redeliv
 
 func (c call) redeliveries() uint32 { return c.rare().FollowUp.GetRedeliveries() }
 
+// mayHaveMisheard reports whether that shim may have taken a follow-up's response for the call's own.
+// One that has followed the call up itself knows of the danger.
+func (c call) mayHaveMisheard(shim string) bool {
+	r := c.rare()
+	if r.FollowUp.GetCount() == 0 {
+		return false
+	}
+	return c.instance().Abilities.GetEchoes() && !slices.Contains(r.Settlers, shim)
+}
+
 // lacksReply reports whether an attempt is out, and no reply to it is expected.
 func (c call) lacksReply() bool { return c.inDoubt() || c.Binding.NoReply }
 
@@ -84,9 +94,8 @@ func (e *Engine) followUp(c call, made followUps) {
 	// They take turns, and the lookup goes first because it performs nothing.
 	switch lookupsTurn := canLookUp && f.Count%2 == 0; {
 	case c.mayRedeliver() && !lookupsTurn:
-		if f.Redeliveries++; e.hasLibrary(2) {
-			f.UnsentNonce, f.UnsentNumber = c.instance().Nonce, c.instance().NextNumber()
-		}
+		f.Redeliveries++
+		f.UnsentNonce, f.UnsentNumber = c.instance().Nonce, c.instance().NextNumber()
 		e.ask(c, batch.Vote{Request: f.Request, Redelivery: true, DeadlineMs: c.redeliverUntilMS()})
 	case canLookUp:
 		e.ask(c, batch.Vote{Request: f.Request, Lookup: true})

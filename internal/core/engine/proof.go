@@ -29,8 +29,6 @@ type attempt struct {
 	live call
 	// heard is the system's first reply, if a late one is being weighed against somebody's word.
 	heard []byte
-	// idIsAnyRef is set from library 2. A mapping gives the call's id as its ref where a response has no other.
-	idIsAnyRef bool
 }
 
 // An informant brings proof of what became of an attempt. It is either a shim or a person.
@@ -52,7 +50,7 @@ func (e *Engine) findAttempt(id string) (found attempt, made bool) {
 	if attemptNumber(id) == 0 || !known {
 		return attempt{}, false
 	}
-	a := attempt{id: strings.Clone(id), number: attemptNumber(id), spec: &e.calls[index], idIsAnyRef: e.hasLibrary(2)}
+	a := attempt{id: strings.Clone(id), number: attemptNumber(id), spec: &e.calls[index]}
 	if task := e.named(taskKey{tenant, name}); task.exists() {
 		a.task, a.program = task.saved(), e.program
 		if call := task.call(index); call.unfinished() {
@@ -215,7 +213,8 @@ func (c call) takeProof() {
 	}
 	// There is no reply to go by, so a person must say how the call ended.
 	c.doubtUnsent()
-	c.Binding.Stopped, c.madeToName = true, c.instance().name
+	c.stopAsking()
+	c.madeToName = c.instance().name
 	if partial != nil {
 		// They can't deny what it left to count, so the task's own record will show that.
 		partial.Taken, c.ownRare().Heard = true, partial.Truth
@@ -229,16 +228,6 @@ func (c call) provesPerformed() func(*wire.Incident) bool {
 	return func(incident *wire.Incident) bool {
 		return incident.Kind == incidents.VoidedButPerformed && (strings.HasPrefix(incident.Call, own) || c.repeatsForgotten(incident))
 	}
-}
-
-// doubtUnsent puts a call straight into doubt. It takes the place of bind, and casts no vote.
-func (c call) doubtUnsent() {
-	ticks := c.task.engine.state.Ticks
-	c.change(func() {
-		c.Stage, c.Binding = wire.Call_BOUND, binding{Tick: ticks, InDoubt: true}
-		c.ownRare().DoubtTick = ticks
-	})
-	c.task.engine.wake(c.task) // It can no longer fail, so a call that it has started beside this one need not wait.
 }
 
 // takeEvidence weighs what a person found in an action log.
@@ -287,9 +276,6 @@ func (e *Engine) provesVoid(a attempt, evidence *wire.Evidence) bool {
 	if evidence.Instance != a.instance() {
 		return false
 	}
-	if !e.hasLibrary(1) {
-		return !e.wasQuizzed(evidence)
-	}
 	return a.couldBeVoid()
 }
 
@@ -310,16 +296,20 @@ func (e *Engine) weighPerformances(a attempt, evidence *wire.Evidence) {
 	if a.spec.Harmless {
 		return
 	}
-	if e.blamesLoggedVoid(evidence) {
-		broken := a.incident(incidents.VoidedButPerformed, evidence.Replies[own], from)
-		broken.Believed, broken.Taken = nil, true
-		e.raise(broken)
-	}
+	e.weighLoggedRequest(a, evidence)
 	e.weighLoggedRepeats(a, evidence, own)
 }
 
-// blamesLoggedVoid is for cells below library 2, which raise an incident even for a void that they never believed.
-// But a log may be two controllers', and each calls the other's calls void.
-func (e *Engine) blamesLoggedVoid(evidence *wire.Evidence) bool {
-	return !e.hasLibrary(2) && evidence.Void && !e.wasQuizzed(evidence)
+// weighLoggedRequest takes a performance of another request for one that the record does not show, so both count.
+func (e *Engine) weighLoggedRequest(a attempt, evidence *wire.Evidence) {
+	sent := e.rules.Sent(a.spec.index, a.task)
+	if !incidents.Differ(sent, evidence.Request) {
+		return
+	}
+	incident := a.incident(incidents.DifferentRequest, evidence.Replies[0], informant{person: evidence.By})
+	incident.SentRequest, incident.LoggedRequest = []byte(sent), bytes.Clone(evidence.Request)
+	if performed := e.rules.Rebuild(a.spec.index, evidence.Request, a.task.AdmittedMs); performed != nil {
+		incident.Request = performed
+	}
+	e.raise(incident)
 }

@@ -1,6 +1,7 @@
 package engine_test
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"testing"
@@ -13,6 +14,20 @@ import (
 	"larchfield.example/unidose/pharmacy/pharmacytest"
 )
 
+const oldAddress, newAddress, thirdAddress = 1, 2, 3
+
+// openCabinet leaves the challenge unanswered.
+func openCabinet(c *et.Cell, open *wire.OpenEpoch) {
+	open.System, open.Settle, open.Number = "cabinet", true, c.Epoch("cabinet").Number+1
+	open.Nonce = open.Number
+	c.Commit(&wire.Command{Kind: &wire.Command_OpenEpoch{OpenEpoch: open}})
+}
+
+func reachCabinetAt(c *et.Cell, address uint64) {
+	openCabinet(c, &wire.OpenEpoch{Address: address})
+	c.PassChallenge("cabinet")
+}
+
 // wantQuizzes checks that the cabinet is asked about "lost" alone, with the calls of those orders as its quizzes.
 func wantQuizzes(t *testing.T, c *et.Cell, want ...string) {
 	t.Helper()
@@ -20,7 +35,7 @@ func wantQuizzes(t *testing.T, c *et.Cell, want ...string) {
 	for _, vote := range c.Epoch("cabinet").Stream() {
 		for quiz := range strings.FieldsSeq(vote.Quizzes) {
 			_, id, _ := callid.Parse(quiz)
-			got = append(got, id)
+			got = append(got, cmp.Or(id, quiz))
 		}
 	}
 	if !slices.Equal(got, want) {
@@ -30,13 +45,31 @@ func wantQuizzes(t *testing.T, c *et.Cell, want ...string) {
 }
 
 func restartCabinetInPlace(c *et.Cell) {
-	number := c.Epoch("cabinet").Number + 1
-	open := &wire.OpenEpoch{System: "cabinet", Number: number, Nonce: number, Settle: true, Address: oldAddress, Restarted: true}
-	c.Commit(&wire.Command{Kind: &wire.Command_OpenEpoch{OpenEpoch: open}})
+	openCabinet(c, &wire.OpenEpoch{Address: oldAddress, Restarted: true})
+	c.PassChallenge("cabinet")
 }
 
-func voidLost(c *et.Cell, address uint64, failedQuiz bool) {
-	c.Commit(&wire.Command{Kind: &wire.Command_Reply{Reply: &wire.Reply{Call: c.Call("cabinet", "lost", 1), Address: address, FailedQuiz: failedQuiz}}})
+func replaceCabinetBySpare(c *et.Cell) {
+	openCabinet(c, &wire.OpenEpoch{Address: oldAddress, Restarted: true})
+	c.AnswerChallenge("cabinet", "")
+}
+
+// reachStore opens an epoch whose connection gives that name.
+func reachStore(c *et.Cell, name string) {
+	openCabinet(c, &wire.OpenEpoch{Address: oldAddress, Abilities: &wire.Abilities{Store: true}})
+	c.AnswerChallenge("cabinet", callid.StorePrefix+name)
+}
+
+// voidLost is what a shim reports once the call's quizzes are passed or failed.
+func voidLost(c *et.Cell, address uint64, failedQuiz bool) { voidOrder(c, "lost", address, failedQuiz) }
+
+func voidOrder(c *et.Cell, id string, address uint64, failedQuiz bool) {
+	report(c, &wire.Reply{Call: c.Call("cabinet", id, 1), Address: address, Proven: !failedQuiz, FailedQuiz: failedQuiz})
+}
+
+// voidUnquizzed answers a question that had no quiz, on another socket than the call's.
+func voidUnquizzed(c *et.Cell, id string) {
+	report(c, &wire.Reply{Call: c.Call("cabinet", id, 1), Address: oldAddress})
 }
 
 func wantLeftToAPerson(t *testing.T, c *et.Cell) {
@@ -71,7 +104,7 @@ func TestAControllerThatKnowsTheLastAnsweredCallIsBelieved(t *testing.T) {
 
 func TestASparesOwnRepliesNeverVouchForIt(t *testing.T) {
 	c := lostAfter(t, "done")
-	restartCabinetInPlace(c)
+	replaceCabinetBySpare(c)
 	wantQuizzes(t, c, "done")
 	voidLost(c, oldAddress, true)
 	wantLeftToAPerson(t, c)
@@ -103,18 +136,88 @@ func TestANewAddressCanReplyToAnEarlierCallButNotVoidIt(t *testing.T) {
 	c.Want("lost", "dispensed")
 }
 
-func TestAControllerThatHasAnsweredNothingVoidsNoDoseOnceItHasRestarted(t *testing.T) {
-	c := lostAfter(t)
-	restartCabinetInPlace(c)
-	wantQuizzes(t, c)
-	voidLost(c, oldAddress, false)
-	wantLeftToAPerson(t, c)
+func TestWithoutStoreAFirstCallIsVoidedOnlyOnItsOwnSocket(t *testing.T) {
+	for _, restarted := range []bool{true, false} {
+		c := lostAfter(t)
+		openCabinet(c, &wire.OpenEpoch{Address: oldAddress, Restarted: restarted})
+		wantQuizzes(t, c)
+		voidUnquizzed(c, "lost")
+		wantLeftToAPerson(t, c)
+	}
 
-	c = lostAfter(t)
-	reachCabinetAt(c, oldAddress) // Only its shim has.
+	c := lostAfter(t)
+	c.TimeOut()
 	wantQuizzes(t, c)
 	voidLost(c, oldAddress, false)
 	c.WantSent("cabinet", "lost")
+}
+
+func TestWithStoreEvenAFirstCallHasAQuiz(t *testing.T) {
+	c := et.New(t)
+	reachStore(c, "first")
+	c.Place(c.Order("lost", "bob", "aspirin"), et.Free)
+	c.WantSent("cabinet", "lost")
+	reachStore(c, "first")
+	wantQuizzes(t, c, "store:first")
+	voidLost(c, oldAddress, false)
+	c.WantSent("cabinet", "lost")
+}
+
+func TestAConnectionThatOutlivesItsDatabaseIsAskedForItsNameAgain(t *testing.T) {
+	c := et.New(t)
+	reachStore(c, "first")
+	c.Place(c.Order("old", "ann", "insulin"), et.Free)
+	c.TimeOut()
+	c.WantSent("cabinet", "old", "settle old")
+	voidOrder(c, "old", oldAddress, true)
+	c.AnswerChallenge("cabinet", callid.StorePrefix+"second")
+	c.Place(c.Order("lost", "bob", "aspirin"), et.Free)
+	c.Tick(100 * time.Millisecond)
+	c.Tick(100 * time.Millisecond)
+	c.WantSent("cabinet", "lost")
+	c.TimeOut()
+	wantQuizzes(t, c, "store:second")
+}
+
+func TestAConnectionGetsNoCallUntilItHasAnsweredItsChallenge(t *testing.T) {
+	for _, answer := range []func(*et.Cell){
+		func(c *et.Cell) { c.PassChallenge("cabinet") },
+		func(c *et.Cell) { c.AnswerChallenge("cabinet", "") },
+	} {
+		c := et.New(t)
+		reachCabinetAt(c, oldAddress)
+		c.Dispense(c.Order("done", "ann", "saline"))
+		openCabinet(c, &wire.OpenEpoch{Address: oldAddress})
+		c.Place(c.Order("next", "bob", "aspirin"), et.Free)
+		if votes := c.Epoch("cabinet").Stream(); len(votes) != 1 || !votes[0].Challenge || votes[0].Call != c.Call("cabinet", "done", 1) {
+			t.Fatalf("the votes are %v", votes)
+		}
+		c.TimeOut()
+		c.WantSent("cabinet")
+		if !c.Epoch("cabinet").Health.Probation {
+			t.Error("a system that has not answered in a call's time is not away")
+		}
+		answer(c)
+		c.Tick(100 * time.Millisecond)
+		c.WantSent("cabinet", "next")
+	}
+}
+
+func TestAReplyFromAnEarlierEpochIsAQuizOnlyOnceTheConnectionHasRepeatedIt(t *testing.T) {
+	for _, repeats := range []bool{true, false} {
+		c := et.New(t)
+		reachCabinetAt(c, oldAddress)
+		c.Place(c.Order("old", "ann", "insulin"), et.Free)
+		restartCabinetInPlace(c)
+		c.Place(c.Order("lost", "bob", "aspirin"), et.Free)
+		c.WantSent("cabinet", "settle old", "lost")
+		if !repeats {
+			c.Close("cabinet")
+		}
+		c.Reply("cabinet", "old", et.Released)
+		restartCabinetInPlace(c)
+		wantQuizzes(t, c, map[bool][]string{true: {"old"}}[repeats]...)
+	}
 }
 
 func TestASparesLogRaisesNoIncident(t *testing.T) {
@@ -175,7 +278,7 @@ func TestAVoidThatWasNeverQuizzedDoesNotCountOnceItsRecipientIsKnown(t *testing.
 	restartCabinetInPlace(c)
 	c.WantSent("cabinet", "settle lost", "settle performed")
 	c.Reply("cabinet", "performed", et.Released)
-	voidLost(c, oldAddress, false)
+	voidUnquizzed(c, "lost")
 	c.Tick(100 * time.Millisecond)
 	wantQuizzes(t, c, "performed")
 }
@@ -187,7 +290,7 @@ func TestAReplyInALaterEpochRevealsNoRecipient(t *testing.T) {
 	restartCabinetInPlace(c)
 	c.WantSent("cabinet", "settle lost", "settle spares")
 	c.Reply("cabinet", "spares", et.Released)
-	voidLost(c, oldAddress, false)
+	voidUnquizzed(c, "lost")
 	wantLeftToAPerson(t, c)
 }
 
@@ -202,27 +305,16 @@ func TestAQuietCellQuizzesWithTheLastCallOfAnyCell(t *testing.T) {
 
 func TestAControllerThatIsBroughtBackVoidsNoCallOfItsSpare(t *testing.T) {
 	c := lostAfter(t, "done")
-	restartCabinetInPlace(c)
-	voidLost(c, oldAddress, true)
+	replaceCabinetBySpare(c)
 	c.Place(c.Order("spares", "dee", "insulin"), et.Free)
 	restartCabinetInPlace(c)
-	c.WantSent("cabinet", "settle lost", "settle spares")
-	for _, id := range []string{"lost", "spares"} {
-		c.Commit(&wire.Command{Kind: &wire.Command_Reply{Reply: &wire.Reply{Call: c.Call("cabinet", id, 1), Address: oldAddress, Quizzed: true}}})
+	if asked := c.Epoch("cabinet").Stream(); asked[1].Quizzes != "" {
+		t.Errorf("the spare's call has the quizzes %q", asked[1].Quizzes)
 	}
+	c.WantSent("cabinet", "settle lost", "settle spares")
+	voidLost(c, oldAddress, false)
+	voidUnquizzed(c, "spares")
 	c.WantSent("cabinet", "lost")
-}
-
-func TestASpareThatAnotherCellFoundOutHasItsCallsVoidedByNoOtherController(t *testing.T) {
-	c := lostAfter(t, "done")
-	epoch := c.Epoch("cabinet")
-	closing := &wire.CloseEpoch{System: "cabinet", Number: epoch.Number, Nonce: epoch.Nonce, Stranger: true}
-	c.Close("cabinet") // The leader's may come first.
-	c.Commit(&wire.Command{Kind: &wire.Command_CloseEpoch{CloseEpoch: closing}})
-	restartCabinetInPlace(c)
-	wantQuizzes(t, c, "done")
-	c.Commit(&wire.Command{Kind: &wire.Command_Reply{Reply: &wire.Reply{Call: c.Call("cabinet", "lost", 1), Address: oldAddress, Quizzed: true}}})
-	wantLeftToAPerson(t, c)
 }
 
 func TestAQuietCellDoesNotQuizWithARetiredControllersCall(t *testing.T) {
@@ -236,18 +328,6 @@ func TestAQuietCellDoesNotQuizWithARetiredControllersCall(t *testing.T) {
 func tellOfCabinet(c *et.Cell, news *wire.Forwarded) {
 	news.System, news.Nonce = "cabinet", c.Epoch("cabinet").Nonce
 	c.Commit(&wire.Command{Kind: &wire.Command_Forwarded{Forwarded: news}})
-}
-
-func TestNewsOfAStrangerCoversTheCallsBeforeAndAfterIt(t *testing.T) {
-	c := lostAfter(t, "done")
-	tellOfCabinet(c, &wire.Forwarded{Stranger: true})
-	c.Place(c.Order("later", "dee", "insulin"), et.Free)
-	restartCabinetInPlace(c)
-	c.WantSent("cabinet", "settle lost", "settle later")
-	for _, id := range []string{"lost", "later"} {
-		report(c, &wire.Reply{Call: c.Call("cabinet", id, 1), Address: oldAddress, Quizzed: true})
-	}
-	c.WantSent("cabinet")
 }
 
 func TestAnotherCellsLaterCallIsAQuizBesideTheEarlierOne(t *testing.T) {

@@ -26,21 +26,22 @@ func (e *Engine) resend(admit *wire.Admit, key taskKey, running liveTask, at ond
 		return Receipt{}, false
 	}
 	refusal, newDoor := compareSendings(e.rules, task, first, admit.Door, func(earlier Program) Refusal {
-		if !e.hasLibrary(1) && earlier.Same(program) {
-			return Accepted
-		}
 		return checkResend(earlier, program, e.latestDateMS(task), e.ages.SkewMS())
 	})
 	switch {
 	case refusal != Accepted:
 		e.keepRival(admit, program, task)
 		return Receipt{Refusal: refusal}, true
+	case running.exists() && !e.adopt(running, key, program):
+		return Receipt{Refusal: Overloaded, Why: CauseLane}, true
+	case running.exists() && !e.IsRunning(key.tenant, key.id): // A parent's cancellation has just ended it.
+		running, at = e.locate(key)
+		return e.resend(admit, key, running, at, program)
 	case !newDoor:
 		return receipt, true
 	case !running.exists() && e.moveWouldMiss(task):
 		return Receipt{Refusal: Moving}, true
 	}
-	e.claimAliases(key, program.Aliases())
 	request := program.Date(task.AdmittedMs) // It will stand where a first sending does.
 	if len(request) == 0 {
 		request = slices.Clone(admit.Request)

@@ -111,8 +111,10 @@ func (in *instance) tend() (more bool) {
 		in.retireCurrent(true)
 	}
 	for _, st := range in.streams {
+		st.putMark()
 		st.tendEpoch()
 		more = st.forward() || more
+		st.repeatChallengeIfDue()
 	}
 	in.spreadNews()
 	in.putQuizzes()

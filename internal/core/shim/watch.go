@@ -35,7 +35,7 @@ func (s *Shim) watchOutside() {
 		in.askOldConnection()
 		in.stopBlocking()
 		in.letGo()
-		if in.outside.current == nil || len(in.questions.waiting) > 0 {
+		if in.outside.current == nil || len(in.questions.waiting) > 0 || in.isChallenged() {
 			in.stir()
 		}
 	}
@@ -44,7 +44,7 @@ func (s *Shim) watchOutside() {
 // outsideAtRest reports whether time alone can change nothing about the connections.
 func (in *instance) outsideAtRest() bool {
 	current := in.outside.current
-	if len(in.kept()) > 0 {
+	if len(in.kept()) > 0 || in.isChallenged() {
 		return false
 	}
 	if current == nil {
@@ -75,7 +75,7 @@ func (in *instance) hasGoneSilent(conn *connection) bool {
 		return false
 	}
 	quiet := in.shim.now - conn.unheardSince
-	return quiet > in.Call || quiet > in.Silence && conn.unheard >= busyCalls
+	return quiet > conn.patience() || quiet > in.Silence && conn.unheard >= busyCalls
 }
 
 // wake ends a silence, if there is one.

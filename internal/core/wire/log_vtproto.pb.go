@@ -105,6 +105,15 @@ func (this *Entry) EqualVT(that *Entry) bool {
 	if this.Checksum != that.Checksum {
 		return false
 	}
+	if this.Undated != that.Undated {
+		return false
+	}
+	if this.Thawed != that.Thawed {
+		return false
+	}
+	if this.FirstAgreed != that.FirstAgreed {
+		return false
+	}
 	if len(this.FirstWindows) != len(that.FirstWindows) {
 		return false
 	}
@@ -1162,17 +1171,26 @@ func (this *Cancel) EqualVT(that *Cancel) bool {
 			return false
 		}
 	}
-	if len(this.Aliases) != len(that.Aliases) {
+	if this.Holds != that.Holds {
 		return false
 	}
-	for i, vx := range this.Aliases {
-		vy := that.Aliases[i]
+	if this.OnlyIfKnown != that.OnlyIfKnown {
+		return false
+	}
+	if this.DatedNs != that.DatedNs {
+		return false
+	}
+	if this.ReadBy != that.ReadBy {
+		return false
+	}
+	if len(this.KnownAs) != len(that.KnownAs) {
+		return false
+	}
+	for i, vx := range this.KnownAs {
+		vy := that.KnownAs[i]
 		if vx != vy {
 			return false
 		}
-	}
-	if this.Holds != that.Holds {
-		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1270,6 +1288,9 @@ func (this *Reply) EqualVT(that *Reply) bool {
 		return false
 	}
 	if this.RelayedBy != that.RelayedBy {
+		return false
+	}
+	if this.Proven != that.Proven {
 		return false
 	}
 	if this.Address != that.Address {
@@ -1383,6 +1404,12 @@ func (this *Abilities) EqualVT(that *Abilities) bool {
 	if this.Wording != that.Wording {
 		return false
 	}
+	if this.Store != that.Store {
+		return false
+	}
+	if this.Echoes != that.Echoes {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1419,9 +1446,6 @@ func (this *CloseEpoch) EqualVT(that *CloseEpoch) bool {
 	if this.Answered != that.Answered {
 		return false
 	}
-	if this.Stranger != that.Stranger {
-		return false
-	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1440,13 +1464,13 @@ func (this *Forwarded) EqualVT(that *Forwarded) bool {
 	if this.Through != that.Through {
 		return false
 	}
-	if this.PassedOver != that.PassedOver {
-		return false
-	}
 	if this.Instance != that.Instance {
 		return false
 	}
 	if this.Secret != that.Secret {
+		return false
+	}
+	if !this.Challenge.EqualVT(that.Challenge) {
 		return false
 	}
 	if this.Window != that.Window {
@@ -1458,13 +1482,22 @@ func (this *Forwarded) EqualVT(that *Forwarded) bool {
 	if this.Answered != that.Answered {
 		return false
 	}
-	if this.Denied != that.Denied {
-		return false
-	}
 	if this.JustAnswered != that.JustAnswered {
 		return false
 	}
-	if this.Stranger != that.Stranger {
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *ChallengeAnswer) EqualVT(that *ChallengeAnswer) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Call != that.Call {
+		return false
+	}
+	if this.Quiz != that.Quiz {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1633,6 +1666,34 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xfa
 		}
+	}
+	if len(m.FirstAgreed) > 0 {
+		i -= len(m.FirstAgreed)
+		copy(dAtA[i:], m.FirstAgreed)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FirstAgreed)))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xba
+	}
+	if m.Thawed {
+		i--
+		if m.Thawed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.Undated != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Undated))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.Checksum != 0 {
 		i -= 4
@@ -3183,6 +3244,44 @@ func (m *Cancel) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.KnownAs) > 0 {
+		for iNdEx := len(m.KnownAs) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.KnownAs[iNdEx])
+			copy(dAtA[i:], m.KnownAs[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.KnownAs[iNdEx])))
+			i--
+			dAtA[i] = 0x7
+			i--
+			dAtA[i] = 0xb2
+		}
+	}
+	if m.ReadBy != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.ReadBy))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xad
+	}
+	if m.DatedNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DatedNs))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xa0
+	}
+	if m.OnlyIfKnown {
+		i--
+		if m.OnlyIfKnown {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0x98
+	}
 	if m.Holds {
 		i--
 		if m.Holds {
@@ -3192,15 +3291,6 @@ func (m *Cancel) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i--
 		dAtA[i] = 0x40
-	}
-	if len(m.Aliases) > 0 {
-		for iNdEx := len(m.Aliases) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.Aliases[iNdEx])
-			copy(dAtA[i:], m.Aliases[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Aliases[iNdEx])))
-			i--
-			dAtA[i] = 0x3a
-		}
 	}
 	if len(m.Particulars) > 0 {
 		for iNdEx := len(m.Particulars) - 1; iNdEx >= 0; iNdEx-- {
@@ -3482,6 +3572,18 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x23
 		i--
 		dAtA[i] = 0xd1
+	}
+	if m.Proven {
+		i--
+		if m.Proven {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xc8
 	}
 	if len(m.RelayedBy) > 0 {
 		i -= len(m.RelayedBy)
@@ -3777,6 +3879,28 @@ func (m *Abilities) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Echoes {
+		i--
+		if m.Echoes {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf0
+	}
+	if m.Store {
+		i--
+		if m.Store {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.Wording != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Wording))
@@ -3839,18 +3963,6 @@ func (m *CloseEpoch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.Stranger {
-		i--
-		if m.Stranger {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x44
-		i--
-		dAtA[i] = 0xe8
 	}
 	if len(m.Answered) > 0 {
 		i -= len(m.Answered)
@@ -3950,18 +4062,6 @@ func (m *Forwarded) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Stranger {
-		i--
-		if m.Stranger {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x53
-		i--
-		dAtA[i] = 0xe8
-	}
 	if len(m.JustAnswered) > 0 {
 		i -= len(m.JustAnswered)
 		copy(dAtA[i:], m.JustAnswered)
@@ -3970,15 +4070,6 @@ func (m *Forwarded) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x53
 		i--
 		dAtA[i] = 0xe2
-	}
-	if len(m.Denied) > 0 {
-		i -= len(m.Denied)
-		copy(dAtA[i:], m.Denied)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Denied)))
-		i--
-		dAtA[i] = 0x44
-		i--
-		dAtA[i] = 0xea
 	}
 	if len(m.Answered) > 0 {
 		i -= len(m.Answered)
@@ -4003,6 +4094,18 @@ func (m *Forwarded) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x90
 	}
+	if m.Challenge != nil {
+		size, err := m.Challenge.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xca
+	}
 	if m.Secret != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Secret))
@@ -4015,16 +4118,6 @@ func (m *Forwarded) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Instance))
 		i--
 		dAtA[i] = 0x48
-	}
-	if m.PassedOver {
-		i--
-		if m.PassedOver {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x20
 	}
 	if m.Through != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Through))
@@ -4041,6 +4134,53 @@ func (m *Forwarded) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.System)
 		copy(dAtA[i:], m.System)
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.System)))
+		i--
+		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *ChallengeAnswer) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *ChallengeAnswer) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *ChallengeAnswer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Quiz) > 0 {
+		i -= len(m.Quiz)
+		copy(dAtA[i:], m.Quiz)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Quiz)))
+		i--
+		dAtA[i] = 0x12
+	}
+	if len(m.Call) > 0 {
+		i -= len(m.Call)
+		copy(dAtA[i:], m.Call)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Call)))
 		i--
 		dAtA[i] = 0xa
 	}
@@ -4322,6 +4462,16 @@ func (m *Entry) SizeVT() (n int) {
 	}
 	if m.Checksum != 0 {
 		n += 6
+	}
+	if m.Undated != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Undated))
+	}
+	if m.Thawed {
+		n += 3
+	}
+	l = len(m.FirstAgreed)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if len(m.FirstWindows) > 0 {
 		for _, e := range m.FirstWindows {
@@ -5039,14 +5189,23 @@ func (m *Cancel) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if len(m.Aliases) > 0 {
-		for _, s := range m.Aliases {
-			l = len(s)
-			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
 	if m.Holds {
 		n += 2
+	}
+	if m.OnlyIfKnown {
+		n += 3
+	}
+	if m.DatedNs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DatedNs))
+	}
+	if m.ReadBy != 0 {
+		n += 6
+	}
+	if len(m.KnownAs) > 0 {
+		for _, s := range m.KnownAs {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5150,6 +5309,9 @@ func (m *Reply) SizeVT() (n int) {
 	l = len(m.RelayedBy)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Proven {
+		n += 3
 	}
 	if m.Address != 0 {
 		n += 10
@@ -5268,6 +5430,12 @@ func (m *Abilities) SizeVT() (n int) {
 	if m.Wording != 0 {
 		n += 9
 	}
+	if m.Store {
+		n += 2
+	}
+	if m.Echoes {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5307,9 +5475,6 @@ func (m *CloseEpoch) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Stranger {
-		n += 3
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5330,14 +5495,15 @@ func (m *Forwarded) SizeVT() (n int) {
 	if m.Through != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Through))
 	}
-	if m.PassedOver {
-		n += 2
-	}
 	if m.Instance != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Instance))
 	}
 	if m.Secret != 0 {
 		n += 10
+	}
+	if m.Challenge != nil {
+		l = m.Challenge.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Window != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Window))
@@ -5349,16 +5515,27 @@ func (m *Forwarded) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	l = len(m.Denied)
-	if l > 0 {
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
 	l = len(m.JustAnswered)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Stranger {
-		n += 3
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *ChallengeAnswer) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	l = len(m.Call)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.Quiz)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5845,6 +6022,77 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Checksum = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
+		case 132:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Undated", wireType)
+			}
+			m.Undated = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Undated |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 133:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Thawed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Thawed = bool(v != 0)
+		case 135:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstAgreed", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FirstAgreed = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		case 175:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FirstWindows", wireType)
@@ -8871,9 +9119,78 @@ func (m *Cancel) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Particulars = append(m.Particulars, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
-		case 7:
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Holds", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Holds = bool(v != 0)
+		case 115:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OnlyIfKnown", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OnlyIfKnown = bool(v != 0)
+		case 116:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DatedNs", wireType)
+			}
+			m.DatedNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DatedNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 117:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadBy", wireType)
+			}
+			m.ReadBy = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ReadBy = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+		case 118:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Aliases", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field KnownAs", wireType)
 			}
 			var stringLen uint64
 			for shift := uint(0); ; shift += 7 {
@@ -8901,28 +9218,8 @@ func (m *Cancel) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Aliases = append(m.Aliases, string(dAtA[iNdEx:postIndex]))
+			m.KnownAs = append(m.KnownAs, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
-		case 8:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Holds", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Holds = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9605,6 +9902,26 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 			}
 			m.RelayedBy = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 105:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Proven", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Proven = bool(v != 0)
 		case 570:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Address", wireType)
@@ -10312,6 +10629,46 @@ func (m *Abilities) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Wording = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Store", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Store = bool(v != 0)
+		case 110:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Echoes", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Echoes = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10545,26 +10902,6 @@ func (m *CloseEpoch) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Answered = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
-		case 1101:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Stranger", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Stranger = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10677,26 +11014,6 @@ func (m *Forwarded) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PassedOver", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.PassedOver = bool(v != 0)
 		case 9:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Instance", wireType)
@@ -10726,6 +11043,42 @@ func (m *Forwarded) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Secret = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 105:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Challenge", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Challenge == nil {
+				m.Challenge = &ChallengeAnswer{}
+			}
+			if err := m.Challenge.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 130:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Window", wireType)
@@ -10796,38 +11149,6 @@ func (m *Forwarded) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Answered = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
-		case 1101:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Denied", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Denied = string(dAtA[iNdEx:postIndex])
-			iNdEx = postIndex
 		case 1340:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field JustAnswered", wireType)
@@ -10860,11 +11181,62 @@ func (m *Forwarded) UnmarshalVT(dAtA []byte) error {
 			}
 			m.JustAnswered = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
-		case 1341:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Stranger", wireType)
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
 			}
-			var v int
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *ChallengeAnswer) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: ChallengeAnswer: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: ChallengeAnswer: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Call", wireType)
+			}
+			var stringLen uint64
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -10874,12 +11246,56 @@ func (m *Forwarded) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				stringLen |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.Stranger = bool(v != 0)
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Call = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Quiz", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Quiz = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11904,6 +12320,26 @@ func (m *Reply) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.RelayedBy = stringValue
 			iNdEx = postIndex
+		case 105:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Proven", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Proven = bool(v != 0)
 		case 570:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Address", wireType)

@@ -53,6 +53,9 @@ func (this *Checkpoint) EqualVT(that *Checkpoint) bool {
 	if this.SpanOpen != that.SpanOpen {
 		return false
 	}
+	if this.Unconfirmed != that.Unconfirmed {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -205,6 +208,9 @@ func (this *EngineState) EqualVT(that *EngineState) bool {
 	if this.LastAdmission != that.LastAdmission {
 		return false
 	}
+	if !this.Horizon.EqualVT(that.Horizon) {
+		return false
+	}
 	if this.FoundRoundsPpm != that.FoundRoundsPpm {
 		return false
 	}
@@ -212,6 +218,12 @@ func (this *EngineState) EqualVT(that *EngineState) bool {
 		return false
 	}
 	if this.PassedOverMs != that.PassedOverMs {
+		return false
+	}
+	if !this.Seating.EqualVT(that.Seating) {
+		return false
+	}
+	if !this.Unmoved.EqualVT(that.Unmoved) {
 		return false
 	}
 	if !this.Ends.EqualVT(that.Ends) {
@@ -322,28 +334,20 @@ func (this *EngineState) EqualVT(that *EngineState) bool {
 			return false
 		}
 	}
+	if len(this.UndatedAfter) != len(that.UndatedAfter) {
+		return false
+	}
+	for i, vx := range this.UndatedAfter {
+		vy := that.UndatedAfter[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if this.Thawed != that.Thawed {
+		return false
+	}
 	if this.ServedBytes != that.ServedBytes {
 		return false
-	}
-	if this.PushedTo != that.PushedTo {
-		return false
-	}
-	if len(this.Vacated) != len(that.Vacated) {
-		return false
-	}
-	for i, vx := range this.Vacated {
-		vy := that.Vacated[i]
-		if p, q := vx, vy; p != q {
-			if p == nil {
-				p = &Task{}
-			}
-			if q == nil {
-				q = &Task{}
-			}
-			if !p.EqualVT(q) {
-				return false
-			}
-		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -578,32 +582,6 @@ func (this *Whereabouts) EqualVT(that *Whereabouts) bool {
 	if this.AnsweredTick != that.AnsweredTick {
 		return false
 	}
-	if len(this.Former) != len(that.Former) {
-		return false
-	}
-	for i, vx := range this.Former {
-		vy := that.Former[i]
-		if p, q := vx, vy; p != q {
-			if p == nil {
-				p = &FormerAddress{}
-			}
-			if q == nil {
-				q = &FormerAddress{}
-			}
-			if !p.EqualVT(q) {
-				return false
-			}
-		}
-	}
-	if len(this.Quizzed) != len(that.Quizzed) {
-		return false
-	}
-	for i, vx := range this.Quizzed {
-		vy := that.Quizzed[i]
-		if vx != vy {
-			return false
-		}
-	}
 	if len(this.Earlier) != len(that.Earlier) {
 		return false
 	}
@@ -621,7 +599,19 @@ func (this *Whereabouts) EqualVT(that *Whereabouts) bool {
 			}
 		}
 	}
-	if this.Stranger != that.Stranger {
+	if this.AnsweredHere != that.AnsweredHere {
+		return false
+	}
+	if this.Store != that.Store {
+		return false
+	}
+	if this.NamedHere != that.NamedHere {
+		return false
+	}
+	if this.Challenge != that.Challenge {
+		return false
+	}
+	if this.ChallengeTick != that.ChallengeTick {
 		return false
 	}
 	if this.Displaced != that.Displaced {
@@ -666,37 +656,7 @@ func (this *Recipient) EqualVT(that *Recipient) bool {
 	if this.UnprovenVoid != that.UnprovenVoid {
 		return false
 	}
-	if this.KnownLate != that.KnownLate {
-		return false
-	}
-	if this.MayBeStranger != that.MayBeStranger {
-		return false
-	}
-	return string(this.unknownFields) == string(that.unknownFields)
-}
-
-func (this *FormerAddress) EqualVT(that *FormerAddress) bool {
-	if this == that {
-		return true
-	} else if this == nil || that == nil {
-		return false
-	}
 	if this.Address != that.Address {
-		return false
-	}
-	if this.LastEpoch != that.LastEpoch {
-		return false
-	}
-	if this.Quiz != that.Quiz {
-		return false
-	}
-	if this.AskedEpoch != that.AskedEpoch {
-		return false
-	}
-	if this.AskedTick != that.AskedTick {
-		return false
-	}
-	if this.FailedEpoch != that.FailedEpoch {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -720,9 +680,6 @@ func (this *SystemHealth) EqualVT(that *SystemHealth) bool {
 	if this.Probation != that.Probation {
 		return false
 	}
-	if this.Probe != that.Probe {
-		return false
-	}
 	if this.LostTick != that.LostTick {
 		return false
 	}
@@ -744,13 +701,7 @@ func (this *SystemHealth) EqualVT(that *SystemHealth) bool {
 	if this.UsualTicks != that.UsualTicks {
 		return false
 	}
-	if this.TurnTick != that.TurnTick {
-		return false
-	}
-	if this.TurnsGivenUp != that.TurnsGivenUp {
-		return false
-	}
-	if this.ProbeLost != that.ProbeLost {
+	if this.StakeTick != that.StakeTick {
 		return false
 	}
 	if this.ProbeNeedsMs != that.ProbeNeedsMs {
@@ -771,6 +722,26 @@ func (this *SystemHealth) EqualVT(that *SystemHealth) bool {
 	if this.DrainCredit != that.DrainCredit {
 		return false
 	}
+	if len(this.Debts) != len(that.Debts) {
+		return false
+	}
+	for i, vx := range this.Debts {
+		vy := that.Debts[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Debt{}
+			}
+			if q == nil {
+				q = &Debt{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if this.NeededBehindDoubts != that.NeededBehindDoubts {
+		return false
+	}
 	if this.TurnUs != that.TurnUs {
 		return false
 	}
@@ -787,9 +758,6 @@ func (this *SystemHealth) EqualVT(that *SystemHealth) bool {
 		return false
 	}
 	if this.RestUntilTick != that.RestUntilTick {
-		return false
-	}
-	if this.Stalled != that.Stalled {
 		return false
 	}
 	if len(this.Refused) != len(that.Refused) {
@@ -809,16 +777,10 @@ func (this *SystemHealth) EqualVT(that *SystemHealth) bool {
 			}
 		}
 	}
-	if this.ProbeYields != that.ProbeYields {
-		return false
-	}
 	if this.StrandedNeeded != that.StrandedNeeded {
 		return false
 	}
 	if this.StrandedPlanned != that.StrandedPlanned {
-		return false
-	}
-	if this.ProbeYieldsTo != that.ProbeYieldsTo {
 		return false
 	}
 	if this.RefusedWaitTick != that.RefusedWaitTick {
@@ -839,13 +801,28 @@ func (this *RefusedTenant) EqualVT(that *RefusedTenant) bool {
 	if this.Tenant != that.Tenant {
 		return false
 	}
-	if this.Tick != that.Tick {
-		return false
-	}
 	if this.RestUntilTick != that.RestUntilTick {
 		return false
 	}
-	if this.Served != that.Served {
+	if this.Times != that.Times {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *Debt) EqualVT(that *Debt) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Tenant != that.Tenant {
+		return false
+	}
+	if this.Task != that.Task {
+		return false
+	}
+	if this.Tick != that.Tick {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1124,17 +1101,23 @@ func (this *NameEntry) EqualVT(that *NameEntry) bool {
 			}
 		}
 	}
-	if len(this.Successors) != len(that.Successors) {
+	if len(this.Children) != len(that.Children) {
 		return false
 	}
-	for i, vx := range this.Successors {
-		vy := that.Successors[i]
+	for i, vx := range this.Children {
+		vy := that.Children[i]
 		if vx != vy {
 			return false
 		}
 	}
-	if string(this.Displaced) != string(that.Displaced) {
+	if len(this.StandsFor) != len(that.StandsFor) {
 		return false
+	}
+	for i, vx := range this.StandsFor {
+		vy := that.StandsFor[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1694,6 +1677,18 @@ func (m *Checkpoint) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Unconfirmed {
+		i--
+		if m.Unconfirmed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.SpanOpen {
 		i--
 		if m.SpanOpen {
@@ -1786,27 +1781,6 @@ func (m *EngineState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.Vacated) > 0 {
-		for iNdEx := len(m.Vacated) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Vacated[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			i--
-			dAtA[i] = 0x65
-			i--
-			dAtA[i] = 0xaa
-		}
-	}
-	if m.PushedTo != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PushedTo))
-		i--
-		dAtA[i] = 0x65
-		i--
-		dAtA[i] = 0xa0
-	}
 	if m.ServedBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ServedBytes))
 		i--
@@ -1814,14 +1788,26 @@ func (m *EngineState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
-	if len(m.CrossedChains) > 0 {
+	if m.Thawed {
+		i--
+		if m.Thawed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x51
+		i--
+		dAtA[i] = 0xf8
+	}
+	if len(m.UndatedAfter) > 0 {
 		var pksize2 int
-		for _, num := range m.CrossedChains {
+		for _, num := range m.UndatedAfter {
 			pksize2 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize2
 		j1 := i
-		for _, num := range m.CrossedChains {
+		for _, num := range m.UndatedAfter {
 			for num >= 1<<7 {
 				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
@@ -1831,6 +1817,28 @@ func (m *EngineState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			j1++
 		}
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x51
+		i--
+		dAtA[i] = 0xf2
+	}
+	if len(m.CrossedChains) > 0 {
+		var pksize4 int
+		for _, num := range m.CrossedChains {
+			pksize4 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize4
+		j3 := i
+		for _, num := range m.CrossedChains {
+			for num >= 1<<7 {
+				dAtA[j3] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j3++
+			}
+			dAtA[j3] = uint8(num)
+			j3++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize4))
 		i--
 		dAtA[i] = 0x4b
 		i--
@@ -2010,6 +2018,30 @@ func (m *EngineState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc2
 	}
+	if m.Unmoved != nil {
+		size, err := m.Unmoved.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0x9a
+	}
+	if m.Seating != nil {
+		size, err := m.Seating.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0x92
+	}
 	if m.PassedOverMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PassedOverMs))
 		i--
@@ -2030,6 +2062,18 @@ func (m *EngineState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x8
 		i--
 		dAtA[i] = 0xa8
+	}
+	if m.Horizon != nil {
+		size, err := m.Horizon.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xe2
 	}
 	if m.LastAdmission != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastAdmission))
@@ -2813,15 +2857,54 @@ func (m *Whereabouts) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe2
 	}
-	if m.Stranger {
+	if m.ChallengeTick != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ChallengeTick))
 		i--
-		if m.Stranger {
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xe8
+	}
+	if len(m.Challenge) > 0 {
+		i -= len(m.Challenge)
+		copy(dAtA[i:], m.Challenge)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Challenge)))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xe2
+	}
+	if m.NamedHere {
+		i--
+		if m.NamedHere {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
 		}
 		i--
-		dAtA[i] = 0x38
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xd8
+	}
+	if len(m.Store) > 0 {
+		i -= len(m.Store)
+		copy(dAtA[i:], m.Store)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Store)))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xd2
+	}
+	if m.AnsweredHere {
+		i--
+		if m.AnsweredHere {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xc8
 	}
 	if len(m.Earlier) > 0 {
 		for iNdEx := len(m.Earlier) - 1; iNdEx >= 0; iNdEx-- {
@@ -2833,27 +2916,6 @@ func (m *Whereabouts) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 			i--
 			dAtA[i] = 0x32
-		}
-	}
-	if len(m.Quizzed) > 0 {
-		for iNdEx := len(m.Quizzed) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.Quizzed[iNdEx])
-			copy(dAtA[i:], m.Quizzed[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Quizzed[iNdEx])))
-			i--
-			dAtA[i] = 0x2a
-		}
-	}
-	if len(m.Former) > 0 {
-		for iNdEx := len(m.Former) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Former[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			i--
-			dAtA[i] = 0x22
 		}
 	}
 	if m.AnsweredTick != 0 {
@@ -2952,25 +3014,13 @@ func (m *Recipient) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.MayBeStranger {
+	if m.Address != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Address))
 		i--
-		if m.MayBeStranger {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
+		dAtA[i] = 0x6
 		i--
-		dAtA[i] = 0x28
-	}
-	if m.KnownLate {
-		i--
-		if m.KnownLate {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x20
+		dAtA[i] = 0xc9
 	}
 	if m.UnprovenVoid {
 		i--
@@ -3000,72 +3050,6 @@ func (m *Recipient) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xa
 		}
-	}
-	return len(dAtA) - i, nil
-}
-
-func (m *FormerAddress) MarshalVT() (dAtA []byte, err error) {
-	if m == nil {
-		return nil, nil
-	}
-	size := m.SizeVT()
-	dAtA = make([]byte, size)
-	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
-	if err != nil {
-		return nil, err
-	}
-	return dAtA[:n], nil
-}
-
-func (m *FormerAddress) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *FormerAddress) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	if m == nil {
-		return 0, nil
-	}
-	i := len(dAtA)
-	_ = i
-	var l int
-	_ = l
-	if m.unknownFields != nil {
-		i -= len(m.unknownFields)
-		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.FailedEpoch != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FailedEpoch))
-		i--
-		dAtA[i] = 0x30
-	}
-	if m.AskedTick != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AskedTick))
-		i--
-		dAtA[i] = 0x28
-	}
-	if m.AskedEpoch != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AskedEpoch))
-		i--
-		dAtA[i] = 0x20
-	}
-	if len(m.Quiz) > 0 {
-		i -= len(m.Quiz)
-		copy(dAtA[i:], m.Quiz)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Quiz)))
-		i--
-		dAtA[i] = 0x1a
-	}
-	if m.LastEpoch != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastEpoch))
-		i--
-		dAtA[i] = 0x10
-	}
-	if m.Address != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Address))
-		i--
-		dAtA[i] = 0x9
 	}
 	return len(dAtA) - i, nil
 }
@@ -3114,15 +3098,6 @@ func (m *SystemHealth) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe8
 	}
-	if len(m.ProbeYieldsTo) > 0 {
-		i -= len(m.ProbeYieldsTo)
-		copy(dAtA[i:], m.ProbeYieldsTo)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ProbeYieldsTo)))
-		i--
-		dAtA[i] = 0x44
-		i--
-		dAtA[i] = 0xe2
-	}
 	if m.StrandedPlanned != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StrandedPlanned))
 		i--
@@ -3137,18 +3112,6 @@ func (m *SystemHealth) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd8
 	}
-	if m.ProbeYields {
-		i--
-		if m.ProbeYields {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x34
-		i--
-		dAtA[i] = 0xd0
-	}
 	if len(m.Refused) > 0 {
 		for iNdEx := len(m.Refused) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Refused[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -3162,18 +3125,6 @@ func (m *SystemHealth) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xca
 		}
-	}
-	if m.Stalled {
-		i--
-		if m.Stalled {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x34
-		i--
-		dAtA[i] = 0xc0
 	}
 	if m.RestUntilTick != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RestUntilTick))
@@ -3222,6 +3173,27 @@ func (m *SystemHealth) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x90
 	}
+	if m.NeededBehindDoubts != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NeededBehindDoubts))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa8
+	}
+	if len(m.Debts) > 0 {
+		for iNdEx := len(m.Debts) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Debts[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x6
+			i--
+			dAtA[i] = 0xa2
+		}
+	}
 	if m.DrainCredit != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DrainCredit))
 		i--
@@ -3264,23 +3236,8 @@ func (m *SystemHealth) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x80
 	}
-	if m.ProbeLost {
-		i--
-		if m.ProbeLost {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x78
-	}
-	if m.TurnsGivenUp != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TurnsGivenUp))
-		i--
-		dAtA[i] = 0x70
-	}
-	if m.TurnTick != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TurnTick))
+	if m.StakeTick != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StakeTick))
 		i--
 		dAtA[i] = 0x68
 	}
@@ -3318,11 +3275,6 @@ func (m *SystemHealth) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LostTick))
 		i--
 		dAtA[i] = 0x30
-	}
-	if m.Probe != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Probe))
-		i--
-		dAtA[i] = 0x28
 	}
 	if m.Probation {
 		i--
@@ -3382,23 +3334,63 @@ func (m *RefusedTenant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Served {
+	if m.Times != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Times))
 		i--
-		if m.Served {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x20
+		dAtA[i] = 0x28
 	}
 	if m.RestUntilTick != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RestUntilTick))
 		i--
 		dAtA[i] = 0x18
 	}
+	if len(m.Tenant) > 0 {
+		i -= len(m.Tenant)
+		copy(dAtA[i:], m.Tenant)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Tenant)))
+		i--
+		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *Debt) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *Debt) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Debt) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
 	if m.Tick != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Tick))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.Task != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Task))
 		i--
 		dAtA[i] = 0x10
 	}
@@ -3925,20 +3917,26 @@ func (m *NameEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.Displaced) > 0 {
-		i -= len(m.Displaced)
-		copy(dAtA[i:], m.Displaced)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Displaced)))
-		i--
-		dAtA[i] = 0x22
-	}
-	if len(m.Successors) > 0 {
-		for iNdEx := len(m.Successors) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.Successors[iNdEx])
-			copy(dAtA[i:], m.Successors[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Successors[iNdEx])))
+	if len(m.StandsFor) > 0 {
+		for iNdEx := len(m.StandsFor) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.StandsFor[iNdEx])
+			copy(dAtA[i:], m.StandsFor[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.StandsFor[iNdEx])))
 			i--
-			dAtA[i] = 0x1a
+			dAtA[i] = 0x7
+			i--
+			dAtA[i] = 0xa2
+		}
+	}
+	if len(m.Children) > 0 {
+		for iNdEx := len(m.Children) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Children[iNdEx])
+			copy(dAtA[i:], m.Children[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Children[iNdEx])))
+			i--
+			dAtA[i] = 0x7
+			i--
+			dAtA[i] = 0x9a
 		}
 	}
 	if len(m.Rivals) > 0 {
@@ -5277,6 +5275,9 @@ func (m *Checkpoint) SizeVT() (n int) {
 	if m.SpanOpen {
 		n += 2
 	}
+	if m.Unconfirmed {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5391,6 +5392,10 @@ func (m *EngineState) SizeVT() (n int) {
 	if m.LastAdmission != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastAdmission))
 	}
+	if m.Horizon != nil {
+		l = m.Horizon.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if m.FoundRoundsPpm != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FoundRoundsPpm))
 	}
@@ -5399,6 +5404,14 @@ func (m *EngineState) SizeVT() (n int) {
 	}
 	if m.PassedOverMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.PassedOverMs))
+	}
+	if m.Seating != nil {
+		l = m.Seating.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Unmoved != nil {
+		l = m.Unmoved.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Ends != nil {
 		l = m.Ends.SizeVT()
@@ -5476,17 +5489,18 @@ func (m *EngineState) SizeVT() (n int) {
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
+	if len(m.UndatedAfter) > 0 {
+		l = 0
+		for _, e := range m.UndatedAfter {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.Thawed {
+		n += 3
+	}
 	if m.ServedBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ServedBytes))
-	}
-	if m.PushedTo != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.PushedTo))
-	}
-	if len(m.Vacated) > 0 {
-		for _, e := range m.Vacated {
-			l = e.SizeVT()
-			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5723,26 +5737,28 @@ func (m *Whereabouts) SizeVT() (n int) {
 	if m.AnsweredTick != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AnsweredTick))
 	}
-	if len(m.Former) > 0 {
-		for _, e := range m.Former {
-			l = e.SizeVT()
-			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
-	if len(m.Quizzed) > 0 {
-		for _, s := range m.Quizzed {
-			l = len(s)
-			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
 	if len(m.Earlier) > 0 {
 		for _, e := range m.Earlier {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.Stranger {
-		n += 2
+	if m.AnsweredHere {
+		n += 3
+	}
+	l = len(m.Store)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.NamedHere {
+		n += 3
+	}
+	l = len(m.Challenge)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ChallengeTick != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ChallengeTick))
 	}
 	l = len(m.Displaced)
 	if l > 0 {
@@ -5787,40 +5803,8 @@ func (m *Recipient) SizeVT() (n int) {
 	if m.UnprovenVoid {
 		n += 2
 	}
-	if m.KnownLate {
-		n += 2
-	}
-	if m.MayBeStranger {
-		n += 2
-	}
-	n += len(m.unknownFields)
-	return n
-}
-
-func (m *FormerAddress) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
 	if m.Address != 0 {
-		n += 9
-	}
-	if m.LastEpoch != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastEpoch))
-	}
-	l = len(m.Quiz)
-	if l > 0 {
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.AskedEpoch != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.AskedEpoch))
-	}
-	if m.AskedTick != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.AskedTick))
-	}
-	if m.FailedEpoch != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.FailedEpoch))
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5844,9 +5828,6 @@ func (m *SystemHealth) SizeVT() (n int) {
 	if m.Probation {
 		n += 2
 	}
-	if m.Probe != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Probe))
-	}
 	if m.LostTick != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LostTick))
 	}
@@ -5868,14 +5849,8 @@ func (m *SystemHealth) SizeVT() (n int) {
 	if m.UsualTicks != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UsualTicks))
 	}
-	if m.TurnTick != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.TurnTick))
-	}
-	if m.TurnsGivenUp != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.TurnsGivenUp))
-	}
-	if m.ProbeLost {
-		n += 2
+	if m.StakeTick != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StakeTick))
 	}
 	if m.ProbeNeedsMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ProbeNeedsMs))
@@ -5895,6 +5870,15 @@ func (m *SystemHealth) SizeVT() (n int) {
 	if m.DrainCredit != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DrainCredit))
 	}
+	if len(m.Debts) > 0 {
+		for _, e := range m.Debts {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.NeededBehindDoubts != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.NeededBehindDoubts))
+	}
 	if m.TurnUs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.TurnUs))
 	}
@@ -5913,27 +5897,17 @@ func (m *SystemHealth) SizeVT() (n int) {
 	if m.RestUntilTick != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RestUntilTick))
 	}
-	if m.Stalled {
-		n += 3
-	}
 	if len(m.Refused) > 0 {
 		for _, e := range m.Refused {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.ProbeYields {
-		n += 3
-	}
 	if m.StrandedNeeded != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.StrandedNeeded))
 	}
 	if m.StrandedPlanned != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.StrandedPlanned))
-	}
-	l = len(m.ProbeYieldsTo)
-	if l > 0 {
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.RefusedWaitTick != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RefusedWaitTick))
@@ -5955,14 +5929,31 @@ func (m *RefusedTenant) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Tick != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Tick))
-	}
 	if m.RestUntilTick != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RestUntilTick))
 	}
-	if m.Served {
-		n += 2
+	if m.Times != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Times))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *Debt) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	l = len(m.Tenant)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Task != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Task))
+	}
+	if m.Tick != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Tick))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6178,15 +6169,17 @@ func (m *NameEntry) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if len(m.Successors) > 0 {
-		for _, s := range m.Successors {
+	if len(m.Children) > 0 {
+		for _, s := range m.Children {
 			l = len(s)
-			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	l = len(m.Displaced)
-	if l > 0 {
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	if len(m.StandsFor) > 0 {
+		for _, s := range m.StandsFor {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6929,6 +6922,26 @@ func (m *Checkpoint) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.SpanOpen = bool(v != 0)
+		case 240:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unconfirmed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Unconfirmed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7684,6 +7697,42 @@ func (m *EngineState) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 124:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Horizon", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Horizon == nil {
+				m.Horizon = &Horizon{}
+			}
+			if err := m.Horizon.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 133:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FoundRoundsPpm", wireType)
@@ -7741,6 +7790,78 @@ func (m *EngineState) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 210:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Seating", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Seating == nil {
+				m.Seating = &Seating{}
+			}
+			if err := m.Seating.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 211:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unmoved", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Unmoved == nil {
+				m.Unmoved = &Unmoved{}
+			}
+			if err := m.Unmoved.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 280:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Ends", wireType)
@@ -8300,6 +8421,102 @@ func (m *EngineState) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field CrossedChains", wireType)
 			}
+		case 1310:
+			if wireType == 0 {
+				var v uint64
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint64(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.UndatedAfter = append(m.UndatedAfter, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.UndatedAfter) == 0 {
+					m.UndatedAfter = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.UndatedAfter = append(m.UndatedAfter, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field UndatedAfter", wireType)
+			}
+		case 1311:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Thawed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Thawed = bool(v != 0)
 		case 1420:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ServedBytes", wireType)
@@ -8319,59 +8536,6 @@ func (m *EngineState) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 1620:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PushedTo", wireType)
-			}
-			m.PushedTo = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.PushedTo |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 1621:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Vacated", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Vacated = append(m.Vacated, &Task{})
-			if err := m.Vacated[len(m.Vacated)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9841,72 +10005,6 @@ func (m *Whereabouts) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 4:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Former", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Former = append(m.Former, &FormerAddress{})
-			if err := m.Former[len(m.Former)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 5:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Quizzed", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Quizzed = append(m.Quizzed, string(dAtA[iNdEx:postIndex]))
-			iNdEx = postIndex
 		case 6:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Earlier", wireType)
@@ -9941,9 +10039,9 @@ func (m *Whereabouts) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 7:
+		case 105:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Stranger", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field AnsweredHere", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -9960,7 +10058,110 @@ func (m *Whereabouts) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.Stranger = bool(v != 0)
+			m.AnsweredHere = bool(v != 0)
+		case 106:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Store", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Store = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 107:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NamedHere", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NamedHere = bool(v != 0)
+		case 108:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Challenge", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Challenge = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 109:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChallengeTick", wireType)
+			}
+			m.ChallengeTick = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ChallengeTick |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 1340:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Displaced", wireType)
@@ -10218,98 +10419,7 @@ func (m *Recipient) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.UnprovenVoid = bool(v != 0)
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field KnownLate", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.KnownLate = bool(v != 0)
-		case 5:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MayBeStranger", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.MayBeStranger = bool(v != 0)
-		default:
-			iNdEx = preIndex
-			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
-			if err != nil {
-				return err
-			}
-			if (skippy < 0) || (iNdEx+skippy) < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if (iNdEx + skippy) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
-			iNdEx += skippy
-		}
-	}
-
-	if iNdEx > l {
-		return io.ErrUnexpectedEOF
-	}
-	return nil
-}
-func (m *FormerAddress) UnmarshalVT(dAtA []byte) error {
-	l := len(dAtA)
-	iNdEx := 0
-	for iNdEx < l {
-		preIndex := iNdEx
-		var wire uint64
-		for shift := uint(0); ; shift += 7 {
-			if shift >= 64 {
-				return protohelpers.ErrIntOverflow
-			}
-			if iNdEx >= l {
-				return io.ErrUnexpectedEOF
-			}
-			b := dAtA[iNdEx]
-			iNdEx++
-			wire |= uint64(b&0x7F) << shift
-			if b < 0x80 {
-				break
-			}
-		}
-		fieldNum := int32(wire >> 3)
-		wireType := int(wire & 0x7)
-		if wireType == 4 {
-			return fmt.Errorf("proto: FormerAddress: wiretype end group for non-group")
-		}
-		if fieldNum <= 0 {
-			return fmt.Errorf("proto: FormerAddress: illegal tag %d (wire type %d)", fieldNum, wire)
-		}
-		switch fieldNum {
-		case 1:
+		case 105:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Address", wireType)
 			}
@@ -10319,114 +10429,6 @@ func (m *FormerAddress) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Address = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
-		case 2:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LastEpoch", wireType)
-			}
-			m.LastEpoch = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.LastEpoch |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 3:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Quiz", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Quiz = string(dAtA[iNdEx:postIndex])
-			iNdEx = postIndex
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AskedEpoch", wireType)
-			}
-			m.AskedEpoch = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.AskedEpoch |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 5:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AskedTick", wireType)
-			}
-			m.AskedTick = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.AskedTick |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 6:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FailedEpoch", wireType)
-			}
-			m.FailedEpoch = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.FailedEpoch |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10555,25 +10557,6 @@ func (m *SystemHealth) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Probation = bool(v != 0)
-		case 5:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Probe", wireType)
-			}
-			m.Probe = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Probe |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 6:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LostTick", wireType)
@@ -10709,9 +10692,9 @@ func (m *SystemHealth) UnmarshalVT(dAtA []byte) error {
 			}
 		case 13:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field TurnTick", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field StakeTick", wireType)
 			}
-			m.TurnTick = 0
+			m.StakeTick = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -10721,50 +10704,11 @@ func (m *SystemHealth) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.TurnTick |= uint64(b&0x7F) << shift
+				m.StakeTick |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-		case 14:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field TurnsGivenUp", wireType)
-			}
-			m.TurnsGivenUp = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.TurnsGivenUp |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 15:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ProbeLost", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.ProbeLost = bool(v != 0)
 		case 16:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ProbeNeedsMs", wireType)
@@ -10875,6 +10819,59 @@ func (m *SystemHealth) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DrainCredit |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 100:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Debts", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Debts = append(m.Debts, &Debt{})
+			if err := m.Debts[len(m.Debts)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 101:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeededBehindDoubts", wireType)
+			}
+			m.NeededBehindDoubts = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NeededBehindDoubts |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -10994,26 +10991,6 @@ func (m *SystemHealth) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 840:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Stalled", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Stalled = bool(v != 0)
 		case 841:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Refused", wireType)
@@ -11048,26 +11025,6 @@ func (m *SystemHealth) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 842:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ProbeYields", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.ProbeYields = bool(v != 0)
 		case 843:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field StrandedNeeded", wireType)
@@ -11106,38 +11063,6 @@ func (m *SystemHealth) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 1100:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ProbeYieldsTo", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.ProbeYieldsTo = string(dAtA[iNdEx:postIndex])
-			iNdEx = postIndex
 		case 1101:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RefusedWaitTick", wireType)
@@ -11259,25 +11184,6 @@ func (m *RefusedTenant) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Tenant = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
-		case 2:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Tick", wireType)
-			}
-			m.Tick = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Tick |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 3:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RestUntilTick", wireType)
@@ -11297,11 +11203,11 @@ func (m *RefusedTenant) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 4:
+		case 5:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Served", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Times", wireType)
 			}
-			var v int
+			m.Times = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -11311,12 +11217,132 @@ func (m *RefusedTenant) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.Times |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.Served = bool(v != 0)
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *Debt) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: Debt: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: Debt: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Tenant", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Tenant = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Task", wireType)
+			}
+			m.Task = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Task |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Tick", wireType)
+			}
+			m.Tick = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Tick |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12791,9 +12817,9 @@ func (m *NameEntry) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 3:
+		case 115:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Successors", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Children", wireType)
 			}
 			var stringLen uint64
 			for shift := uint(0); ; shift += 7 {
@@ -12821,13 +12847,13 @@ func (m *NameEntry) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Successors = append(m.Successors, string(dAtA[iNdEx:postIndex]))
+			m.Children = append(m.Children, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
-		case 4:
+		case 116:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Displaced", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field StandsFor", wireType)
 			}
-			var byteLen int
+			var stringLen uint64
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -12837,25 +12863,23 @@ func (m *NameEntry) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				byteLen |= int(b&0x7F) << shift
+				stringLen |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			if byteLen < 0 {
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
 				return protohelpers.ErrInvalidLength
 			}
-			postIndex := iNdEx + byteLen
+			postIndex := iNdEx + intStringLen
 			if postIndex < 0 {
 				return protohelpers.ErrInvalidLength
 			}
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Displaced = append(m.Displaced[:0], dAtA[iNdEx:postIndex]...)
-			if m.Displaced == nil {
-				m.Displaced = []byte{}
-			}
+			m.StandsFor = append(m.StandsFor, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -16326,46 +16350,16 @@ func (m *Recipient) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.UnprovenVoid = bool(v != 0)
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field KnownLate", wireType)
+		case 105:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Address", wireType)
 			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
+			m.Address = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
 			}
-			m.KnownLate = bool(v != 0)
-		case 5:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MayBeStranger", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.MayBeStranger = bool(v != 0)
+			m.Address = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17878,9 +17872,9 @@ func (m *NameEntry) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 3:
+		case 115:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Successors", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Children", wireType)
 			}
 			var stringLen uint64
 			for shift := uint(0); ; shift += 7 {
@@ -17912,13 +17906,13 @@ func (m *NameEntry) UnmarshalVTUnsafe(dAtA []byte) error {
 			if intStringLen > 0 {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
-			m.Successors = append(m.Successors, stringValue)
+			m.Children = append(m.Children, stringValue)
 			iNdEx = postIndex
-		case 4:
+		case 116:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Displaced", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field StandsFor", wireType)
 			}
-			var byteLen int
+			var stringLen uint64
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -17928,22 +17922,27 @@ func (m *NameEntry) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				byteLen |= int(b&0x7F) << shift
+				stringLen |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			if byteLen < 0 {
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
 				return protohelpers.ErrInvalidLength
 			}
-			postIndex := iNdEx + byteLen
+			postIndex := iNdEx + intStringLen
 			if postIndex < 0 {
 				return protohelpers.ErrInvalidLength
 			}
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Displaced = dAtA[iNdEx:postIndex]
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.StandsFor = append(m.StandsFor, stringValue)
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -472,8 +472,12 @@ type Fence struct {
 	Admission uint64 `protobuf:"varint,530,opt,name=admission,proto3" json:"admission,omitempty"`
 	// The last slot that it had filled.
 	Slot uint64 `protobuf:"varint,880,opt,name=slot,proto3" json:"slot,omitempty"`
-	// Unless zero, the ticks that it had counted, and one more.
-	NextTick      uint64 `protobuf:"varint,1010,opt,name=next_tick,json=nextTick,proto3" json:"next_tick,omitempty"`
+	// Only in the act, and unless zero: when the operator says that the forgotten history ended.
+	LostAtMs int64 `protobuf:"varint,120,opt,name=lost_at_ms,json=lostAtMs,proto3" json:"lost_at_ms,omitempty"`
+	// Only in the act: the logs that nothing but the operator showed to be whole.
+	OnWord []string `protobuf:"bytes,220,rep,name=on_word,json=onWord,proto3" json:"on_word,omitempty"`
+	// Only in the act: the deployment has other cells.
+	HasNeighbours bool `protobuf:"varint,210,opt,name=has_neighbours,json=hasNeighbours,proto3" json:"has_neighbours,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -571,11 +575,25 @@ func (x *Fence) GetSlot() uint64 {
 	return 0
 }
 
-func (x *Fence) GetNextTick() uint64 {
+func (x *Fence) GetLostAtMs() int64 {
 	if x != nil {
-		return x.NextTick
+		return x.LostAtMs
 	}
 	return 0
+}
+
+func (x *Fence) GetOnWord() []string {
+	if x != nil {
+		return x.OnWord
+	}
+	return nil
+}
+
+func (x *Fence) GetHasNeighbours() bool {
+	if x != nil {
+		return x.HasNeighbours
+	}
+	return false
 }
 
 // Memory is a shim's file of what it would testify to each cell.
@@ -672,7 +690,7 @@ const file_witness_proto_rawDesc = "" +
 	"until_tick\x18\x03 \x01(\x04R\tuntilTick\x12&\n" +
 	"\x0funtil_all_ticks\x18\x04 \x01(\x04R\runtilAllTicks\x12\x1f\n" +
 	"\vawaits_shim\x18\x05 \x01(\bR\n" +
-	"awaitsShim\"\xd6\x02\n" +
+	"awaitsShim\"\xa0\x03\n" +
 	"\x05Fence\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x124\n" +
 	"\vtestimonies\x18\x02 \x03(\v2\x12.unidose.TestimonyR\vtestimonies\x12#\n" +
@@ -683,7 +701,10 @@ const file_witness_proto_rawDesc = "" +
 	"\adespite\x18\a \x03(\tR\adespite\x12\x1d\n" +
 	"\tadmission\x18\x92\x04 \x01(\x04R\tadmission\x12\x13\n" +
 	"\x04slot\x18\xf0\x06 \x01(\x04R\x04slot\x12\x1c\n" +
-	"\tnext_tick\x18\xf2\a \x01(\x04R\bnextTick\"R\n" +
+	"\n" +
+	"lost_at_ms\x18x \x01(\x03R\blostAtMs\x12\x18\n" +
+	"\aon_word\x18\xdc\x01 \x03(\tR\x06onWord\x12&\n" +
+	"\x0ehas_neighbours\x18\xd2\x01 \x01(\bR\rhasNeighboursJ\x06\b\xf2\a\x10\xf3\a\"R\n" +
 	"\x06Memory\x12\x1e\n" +
 	"\n" +
 	"deployment\x18\x01 \x01(\tR\n" +

@@ -235,13 +235,25 @@ func (this *Fence) EqualVT(that *Fence) bool {
 			return false
 		}
 	}
+	if this.LostAtMs != that.LostAtMs {
+		return false
+	}
+	if this.HasNeighbours != that.HasNeighbours {
+		return false
+	}
+	if len(this.OnWord) != len(that.OnWord) {
+		return false
+	}
+	for i, vx := range this.OnWord {
+		vy := that.OnWord[i]
+		if vx != vy {
+			return false
+		}
+	}
 	if this.Admission != that.Admission {
 		return false
 	}
 	if this.Slot != that.Slot {
-		return false
-	}
-	if this.NextTick != that.NextTick {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -653,13 +665,6 @@ func (m *Fence) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.NextTick != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextTick))
-		i--
-		dAtA[i] = 0x3f
-		i--
-		dAtA[i] = 0x90
-	}
 	if m.Slot != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Slot))
 		i--
@@ -673,6 +678,36 @@ func (m *Fence) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x21
 		i--
 		dAtA[i] = 0x90
+	}
+	if len(m.OnWord) > 0 {
+		for iNdEx := len(m.OnWord) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.OnWord[iNdEx])
+			copy(dAtA[i:], m.OnWord[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.OnWord[iNdEx])))
+			i--
+			dAtA[i] = 0xd
+			i--
+			dAtA[i] = 0xe2
+		}
+	}
+	if m.HasNeighbours {
+		i--
+		if m.HasNeighbours {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0x90
+	}
+	if m.LostAtMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LostAtMs))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc0
 	}
 	if len(m.Despite) > 0 {
 		for iNdEx := len(m.Despite) - 1; iNdEx >= 0; iNdEx-- {
@@ -976,14 +1011,23 @@ func (m *Fence) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.LostAtMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LostAtMs))
+	}
+	if m.HasNeighbours {
+		n += 3
+	}
+	if len(m.OnWord) > 0 {
+		for _, s := range m.OnWord {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	if m.Admission != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Admission))
 	}
 	if m.Slot != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Slot))
-	}
-	if m.NextTick != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.NextTick))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2060,6 +2104,77 @@ func (m *Fence) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Despite = append(m.Despite, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostAtMs", wireType)
+			}
+			m.LostAtMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LostAtMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 210:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasNeighbours", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasNeighbours = bool(v != 0)
+		case 220:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OnWord", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OnWord = append(m.OnWord, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		case 530:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Admission", wireType)
@@ -2094,25 +2209,6 @@ func (m *Fence) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Slot |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 1010:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field NextTick", wireType)
-			}
-			m.NextTick = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.NextTick |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

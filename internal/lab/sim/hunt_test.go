@@ -24,7 +24,6 @@ const (
 // hunt skips the other seeds, which saves time and gives the simulator no more chances.
 var habitats = map[string]func(setup) bool{
 	"a lifted fence takes no homes from the other cells":                     setup.restoresAmidMoves,
-	"a copy resumes from a slot of a lost history":                           setup.restoresAmidMoves,
 	"a restored cell keeps the orders in flight of a hospital that has left": setup.restoresAmidMoves,
 	"parked orders that are copied again are billed again":                   func(s setup) bool { return s.restoresAmidMoves() && s.outage },
 	"a hospital's old cell still bills its parked orders":                    parksAndMoves,
@@ -73,27 +72,40 @@ func reassigns(s setup) bool { return s.reassigning }
 
 // scenarios name the test that catches a bug which seeds find too seldom to be relied on.
 var scenarios = map[string]string{
+	"a suspect's acknowledgments count":                       "TestACopyOnAnotherMachineIsVouchedForOnlyOnceTheOldOneHasBeenOff",
+	"any digest confirms an answer":                           "TestAMinorityThatDecidesOtherwiseShowsAClientNothing",
+	"a build takes over on two notes":                         "TestNoBuildTakesOverWhileThreeReplicasCannotSayHowFarTheyActed",
 	"a build takes over a raise that it can't decide":         "TestACellThatCrashesAmidItsRaiseAndIsRolledBackCanStillGoForward",
 	"a raise overlooks a shim that is down":                   "TestNoCellIsRaisedWhileANodeIsDownOrRolledBack",
 	"a raise gives the tasks in flight the new rules":         "TestAnOrderInFlightAtTheRaiseEndsUnderItsOwnRules",
 	"a job that began while its replica was trusted may vote": "TestAJobThatComesBackToAReplicaThatHasTurnedSuspectCastsNoVote",
 	"another machine's disk can be vouched for":               "TestACopyOnAnotherMachineIsVouchedForOnlyOnceTheOldOneHasBeenOff",
 	"a spare's void is believed":                              "TestASpareAtTheSameAddressReleasesNoDoseAgain",
-	"a probe with trouble of its own never yields":            "TestOthersAreServedWhileASharedSystemRefusesOneHospital",
-	"every refused probe yields":                              "TestARegisterThatRefusesEveryHospitalGetsFewDoses",
+	"a debt's wait never doubles":                             "TestEachHospitalGetsOneMoreDoseAtEachDoublingWhileTheRegisterHangs",
+	"all tenants share one credit":                            "TestEachHospitalGetsOneMoreDoseAtEachDoublingWhileTheRegisterHangs",
+	"a debt that is in doubt is forgiven":                     "TestEachHospitalGetsOneMoreDoseAtEachDoublingWhileTheRegisterHangs",
 	"one charter founds a cell":                               "TestBlankDisksAreFencedThoughEveryWitnessIsLost",
 	"a key is taken to be kept for good":                      "TestNoCallIsRedeliveredOnceItsKeyMayHaveExpired",
 	"a leader that hears too few charters fences the cell":    "TestANewCellWaitsForItsThirdCharter",
-	"a probe that waits for the hung system itself makes way": "TestAProbeThatWaitsBehindAnEarlierOrderOfItsBinIsTheOnlyOne",
 	"a silent system is never found to be away":               "TestABusySystemThatHangsIsFoundAwayBeforeItsShimGivesUp",
-	"a replica that replays begins a new note":                "TestNoBuildTakesOverWhileOneReplicaCannotSayHowFarItActed",
-	"an outvoted replica goes on as if it were sound":         "TestALeaderThatDivergesWhileTwoAreDownIsNotCopiedToThem",
+	"a replica that replays begins a new note":                "TestNoBuildTakesOverWhileThreeReplicasCannotSayHowFarTheyActed",
+	"an outvoted replica goes on as if it were sound":         "TestAnOutvotedReplicaStaysSoWhenOneOfThoseWhoOutvotedItLosesItsDisk",
 	"a badly placed leader holds on":                          "TestALeaderThatStrandsAShimsThirdVoterGivesWay",
 	"time that a slow machine held back ages doses":           "TestTimeThatASlowMachineHeldBackIsMadeUpAndAgesNoDose",
 	"a restart is taken for a reboot":                         "TestACellThatWasStoppedForDaysGoesOnByItselfIfThreeMachinesRanOn",
 	"one clock's word for an outage ages doses":               "TestAnOutageThatOnlyOneClockSpeaksForAgesNoDose",
 	"a lane is settled oldest first":                          "TestCallsThatADeadShimLeftInItsConnectionKeepTheirOrder",
 	"a new machine goes on with the old one's life":           "TestAReplacedMachineThatComesBackCountsForNothingUntilItHasRejoined",
+
+	"a copy resumes from a slot of a lost history":                "TestAMoveFromARestoredCellGoesOnFromNoCopyOfTheLostHistory",
+	"a checkpoint is written before it is confirmed":              "TestOneReplicaFeedsTwoThatAreFarBehindWhileTheOtherTwoAreDown",
+	"an unconfirmed checkpoint is copied on one replica's word":   "TestOneWrongReplicaDoesNotBecomeThreeThoughNobodyHasOutvotedIt",
+	"a new leader keeps a date that most got late":                "TestALeaderThatWasFrozenDatesNoOrderEarly",
+	"a frozen leader's date stands":                               "TestALeaderThatWasFrozenDatesNoOrderEarly",
+	"a date is final before its entry is committed":               "TestALeaderThatWasFrozenDatesNoOrderEarly",
+	"a thawed cell dates its orders while it can't tell the time": "TestALeaderThatWasFrozenDatesNoOrderEarly",
+	"a confirmed outage ages no dose":                             "TestAfterDaysOffACellWaitsForItsOperatorAndReleasesNothingThatWasInFlight",
+	"the wall clocks' word for a reboot ages doses":               "TestFastClocksAcrossARebootOfTheWholeCellEndNoDoseEarly",
 }
 
 // dwellsOn reports whether the fault is one of only a few that the run draws from.

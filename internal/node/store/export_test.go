@@ -70,3 +70,10 @@ func OpenOn(t *testing.T, fs vfs.FS) {
 	t.Cleanup(func() { machineFS = vfs.Default })
 	machineFS = fs
 }
+
+// FillDisks leaves each disk only so much room.
+func FillDisks(t *testing.T, free uint64) {
+	before := freeBytes
+	t.Cleanup(func() { freeBytes = before })
+	freeBytes = func(string) (uint64, error) { return free, nil }
+}

@@ -92,6 +92,9 @@ func (p *Program) restoreConfiguration(ctx context.Context, from *vaultFlags, re
 	if err := keys.KeepBackupKey(dir, restore.Key); err != nil {
 		return nil, err
 	}
+	if err := setAsideIfRevoked(ctx, restore, cells, dir); err != nil {
+		return nil, err
+	}
 	made, err := layout.Recreate(p.App, dir, files)
 	if err != nil {
 		return nil, err
@@ -105,7 +108,7 @@ func (p *Program) restoreConfiguration(ctx context.Context, from *vaultFlags, re
 	}
 	d, err := config.Load(p.App, dir)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("this build refuses the backup's configuration. Mend it, and run this again with --configuration: %w", err)
 	}
 	_, err = layout.WriteBundles(d)
 	return d, err

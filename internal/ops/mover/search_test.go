@@ -8,7 +8,6 @@ import (
 	"io"
 	"math/rand/v2"
 	"slices"
-	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -44,6 +43,8 @@ type busyDeployment struct {
 	released  []string
 	// wholeSince is what tryUnfence attests.
 	wholeSince time.Time
+	// seenMoves is the highest count that any owner has shown.
+	seenMoves uint64
 }
 
 func (d *busyDeployment) Step(ctx context.Context, cell, hospital string, step *wire.MoveStep) error {
@@ -156,10 +157,8 @@ func (d *busyDeployment) restoreAndReplay(names ...string) {
 	}
 	for tries := 1; len(names) > 0; tries++ {
 		name := names[0]
-		r := operator.Replay{App: pharmacy.Definition, Cells: d, Cell: name, Logs: map[string][]io.ReaderAt{}, Say: d.t.Logf, Random: d.random.Uint64, Serial: true}
-		r.Settle = func(_ context.Context, system, call string) (bool, error) {
-			return strings.Contains(d.logs[system], strconv.Quote(call)), nil
-		}
+		r := operator.Replay{App: pharmacy.Definition, Cells: d, Cell: name, Logs: map[string][]io.ReaderAt{}, Say: d.t.Logf, LostAt: longAgo, Random: d.random.Uint64, Serial: true}
+		r.Despite = d.idleSigns()
 		for system := range replies {
 			r.Logs[system] = []io.ReaderAt{strings.NewReader(d.logs[system])}
 		}
@@ -227,6 +226,11 @@ func (d *busyDeployment) play(restored []string) {
 			}
 		}
 		d.wantNoDispute()
+		if c := d.owner(); c != nil && c.Moves(et.Hospital) < d.seenMoves {
+			d.t.Fatalf("cell %s counts %d moves, and clients have seen %d", c.Cell(), c.Moves(et.Hospital), d.seenMoves)
+		} else if c != nil {
+			d.seenMoves = c.Moves(et.Hospital)
+		}
 	}
 }
 
@@ -324,4 +328,19 @@ func TestOrdersInFlightOrParkedAreDispensedAndBilledOnceThroughMovesAndRestores(
 			})
 		}
 	}
+}
+
+// longAgo is a time of loss that leaves no horizon to wait for.
+var longAgo = time.Unix(1, 0)
+
+// idleSigns are the operator's word that each empty log is whole, and each that lacks a pending call.
+func (d *busyDeployment) idleSigns() (signs []string) {
+	signs = []string{operator.DespiteLostAt}
+	for system := range replies {
+		signs = append(signs, system+":pending") // No system has settle.
+		if d.logs[system] == "" {
+			signs = append(signs, system+":empty")
+		}
+	}
+	return signs
 }

@@ -30,16 +30,19 @@ type extent struct {
 	length int32
 }
 
-// readActions calls visit with each line of a system's action log. Absence can lead to a second attempt, so a line
+// readActions calls visit with each line of a system's action log, but for the fences' marks. Absence can lead to a second attempt, so a line
 // that can't be read is an error, unless it is the last and may still be being written.
 // That one is returned as torn.
 func readActions(a *app.Definition, system string, log io.Reader, visit func(*outside.Action, extent) error) (torn []byte, err error) {
 	return studyActions(a, system, log, func(outside.Action) (nothing struct{}) { return }, func(action *outside.Action, at extent, _ *struct{}) error {
+		if callid.IsMark(action.Call) {
+			return nil
+		}
 		return visit(action, at)
 	})
 }
 
-// studyActions is readActions, but first shows each line to study, which runs for many at once.
+// studyActions is readActions with the marks. It first shows each line to study, which runs for many at once.
 func studyActions[T any](a *app.Definition, system string, log io.Reader, study func(outside.Action) T, visit func(*outside.Action, extent, *T) error) (torn []byte, err error) {
 	others := slices.DeleteFunc(a.Systems(), func(name string) bool { return name == system })
 	type line struct {
@@ -51,7 +54,12 @@ func studyActions[T any](a *app.Definition, system string, log io.Reader, study 
 		action, err := parseLine(text, others)
 		return line{action, extent{offset, int32(len(text))}, study(action)}, err
 	}
-	torn, err = textfile.ParseJSONLines(log, parse, func(l *line) error { return visit(&l.action, l.at, &l.studied) })
+	torn, err = textfile.ParseJSONLines(log, parse, func(l *line) error {
+		if callid.IsStore(l.action.Call) { // A system that lacks the ability logs that question as a void.
+			return nil
+		}
+		return visit(&l.action, l.at, &l.studied)
+	})
 	if err != nil {
 		return nil, fmt.Errorf("the action log: %w", err)
 	}
@@ -267,16 +275,20 @@ func (x *logIndex) selfContradicting() map[uint64]bool {
 type reading struct {
 	*logIndex
 	// wanted has what the log says of the calls that were asked for.
-	wanted findings
-	torn   []byte
+	wanted   findings
+	torn     []byte
+	contents contents
+	foreign  Foreign
 }
 
 // readLog reads the whole log, and shows each line to watch too.
 func (r Reconciliation) readLog(wanted map[string]bool, watch func(*outside.Action)) (*reading, error) {
-	log, seen := &reading{logIndex: newLogIndex(), wanted: findings{}}, map[uint64]bool{}
+	log, seen := &reading{logIndex: newLogIndex(), wanted: findings{}, contents: contents{log: r.Log}}, map[uint64]bool{}
 	var err error
-	log.torn, err = readActions(r.App, r.System, r.Log, func(action *outside.Action, _ extent) error {
+	log.torn, err = readActions(r.App, r.System, r.Log, func(action *outside.Action, at extent) error {
 		log.add(action)
+		log.contents.add(action, at)
+		r.noteForeign(&log.foreign, action)
 		watch(action)
 		if !wanted[action.Call] {
 			return nil
@@ -284,5 +296,6 @@ func (r Reconciliation) readLog(wanted map[string]bool, watch func(*outside.Acti
 		return log.wanted.add(action, seen)
 	})
 	log.seal()
+	log.contents.seal()
 	return log, err
 }

@@ -120,7 +120,7 @@ func TestCallsThatTheLogsLackAreMadeInTheirOrderUnderNewAttemptsAndOnlyOnceTheFe
 	}
 	w.restore(backup)
 	w.Open("register", et.Ordered|et.Settle) // A vote in a halted cell would stop it.
-	w.unfence()
+	w.unfence(despite("billing:empty"), despite("register:empty"))
 	for _, system := range []string{"billing", "register"} {
 		if stream := w.Epoch(system).Stream(); len(stream) != 2 || !strings.Contains(stream[0].Call, ":first:") || strings.HasSuffix(stream[0].Call, ":1") {
 			t.Errorf("%s is sent %v", system, stream)
@@ -155,7 +155,9 @@ func TestForgottenOrdersThatWereNotBilledWaitOnTheDisk(t *testing.T) {
 	w.takeBillingAway()
 	w.dispense("o", "ann", et.Priced)
 	w.restore(backup)
-	if err := w.newReplay().Run(t.Context()); err != nil || w.Parked() != 1 || w.InFlight() != 0 {
+	r := w.newReplay()
+	r.Despite = []string{operator.DespiteLostAt, "billing:empty"}
+	if err := r.Run(t.Context()); err != nil || w.Parked() != 1 || w.InFlight() != 0 {
 		t.Errorf("%d are parked and %d in flight (%v)", w.Parked(), w.InFlight(), err)
 	}
 }
@@ -228,7 +230,7 @@ func TestALogThatIsNotWholeIsRefusedUnlessTheOperatorNamesEachSign(t *testing.T)
 			if !errors.Is(err, operator.ErrNotWhole) || !strings.Contains(err.Error(), c.sign) || w.Record(et.Hospital, "lost") != nil {
 				t.Fatalf("it ended with %v", err)
 			}
-			w.unfence(func(r *operator.Replay) { r.Despite = []string{c.sign} })
+			w.unfence(func(r *operator.Replay) { r.Despite = []string{operator.DespiteLostAt, c.sign} })
 			w.Want("lost", "dispensed")
 			w.WantSent("cabinet")
 		})
@@ -252,7 +254,7 @@ func TestALineWithNoTimeOrOneStillToComeIsDatedNow(t *testing.T) {
 			w.lead = lead
 			w.dispense("lost", "ann", et.Free)
 			w.restore(backup)
-			w.unfence(func(r *operator.Replay) { r.Despite = []string{"cabinet:untimed"} })
+			w.unfence(func(r *operator.Replay) { r.Despite = []string{operator.DespiteLostAt, "cabinet:untimed"} })
 			w.wantCounted("ann", 1, 0)
 			w.Tick(et.Retention + time.Hour)
 			w.dispense("later", "ann", et.Free)

@@ -19,6 +19,8 @@ type Deployment struct {
 	App *app.Definition `toml:"-"`
 	// Dir is the absolute path of the folder that holds the file.
 	Dir string `toml:"-"`
+	// Warnings are about what the file says and Load did not take.
+	Warnings []string `toml:"-"`
 
 	// ID is random, and tells this deployment's disks from any other's.
 	ID string `toml:"id"`
@@ -112,6 +114,11 @@ type System struct {
 	Tenants []string `toml:"-"`
 	Retired bool     `toml:"-"`
 	Address string   `toml:"address"`
+	// Real marks a system that acts on the world though it is on loopback, as one behind a tunnel does. It is
+	// read through IsReal. It is off because a system on loopback is most often a mock. See journal/real-systems.md.
+	Real bool `toml:"real"`
+	// SimulatedAt, if set, says that the table's abilities are those of a stand-in at that host.
+	SimulatedAt string `toml:"simulated_at"`
 	// Timing is read through Deployment.TimingOf.
 	Timing SystemTiming `toml:"timing"`
 	// Ordered says that the system performs a connection's calls as they arrive, so a lane may have
@@ -126,6 +133,11 @@ type System struct {
 	// writes, because a system that says void and then performs the call would perform it twice. Turn
 	// it on if the system truly has the ability. See journal/patience.md.
 	Settle bool `toml:"settle"`
+	// Store says that the system names its database when it is asked, and is read through HasStore. Even its
+	// first call then needs no person if it is lost, and a copy of the database voids nothing. It is off, except
+	// for stand-ins, because a copy that kept the name could void a call that was performed. Turn it on if the
+	// system truly has the ability. See journal/proof-of-a-void.md.
+	Store *bool `toml:"store"`
 	// Repeatable lets a read-only call be made again after an error or a lost shim, where otherwise its
 	// task fails. It is off because the system then sees some calls twice, which it may count or bill.
 	// Turn it on if that does no harm. See journal/rest.md.

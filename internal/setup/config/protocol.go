@@ -68,9 +68,14 @@ func (s *System) Host() string {
 }
 
 // OnLoopback reports whether calls to the system stay on the shim's machine.
-func (s *System) OnLoopback() bool {
-	host, _, _ := net.SplitHostPort(s.Address) // A bad address has no host, and is reported elsewhere.
-	return IsLoopback(host)
+func (s *System) OnLoopback() bool { return IsLoopback(s.machine()) }
+
+// HasStore reports whether the system names its database. A stand-in with settle does, unless its table says otherwise.
+func (s *System) HasStore() bool {
+	if s.Store != nil {
+		return *s.Store
+	}
+	return s.Settle && s.Standin != nil
 }
 
 func (v *validator) systemAddress(protocol, setting, address string) {
@@ -81,15 +86,15 @@ func (v *validator) systemAddress(protocol, setting, address string) {
 	}
 }
 
-func (v *validator) protocol(s System) {
+func (v *validator) protocol(s System, cells []Cell) {
 	s.DefaultProtocol()
 	at := "system " + s.Label() + ": "
 	known := append(Protocols(), ProtocolREST)
 	if v.app.Openers[s.Name] != nil {
 		known = append(known, ProtocolGo)
 	}
-	isReal := s.Protocol == ProtocolREST || s.Protocol == ProtocolGo
-	v.require(s.Standin == nil || !isReal, "%sprotocol: no stand-in speaks %s, so remove its system.standin table", at, s.Protocol)
+	isVendors := s.Protocol == ProtocolREST || s.Protocol == ProtocolGo
+	v.require(s.Standin == nil || !isVendors, "%sprotocol: no stand-in speaks %s, so remove its system.standin table", at, s.Protocol)
 	v.require(slices.Contains(known, s.Protocol), "%sprotocol: %q is not one of %v", at, s.Protocol, known)
 	// Calls carry private data, and the rules would act on a forged reply.
 	v.require(s.TLS != nil || s.Insecure || s.OnLoopback(),
@@ -99,6 +104,11 @@ func (v *validator) protocol(s System) {
 	v.require(!s.Repeatable || slices.ContainsFunc(v.app.Rules.Calls(), isReadOnly), "%srepeatable: its calls change something, so none may be made twice", at)
 	v.require((s.Mapping != "") == (s.Protocol == ProtocolREST), `%smapping and protocol = "rest" need each other`, at)
 	v.require(!s.Settle || s.Protocol != ProtocolREST, "%ssettle: a REST API can't be asked that; its mapping may have lookup and idempotency", at)
+	v.require(s.Settle || !s.HasStore(), "%sstore: it needs settle", at)
+	if s.HasStore() && s.Standin == nil {
+		isTaken := func(cell Cell) bool { return cell.Name+":" == callid.StorePrefix }
+		v.require(!slices.ContainsFunc(cells, isTaken), "%sstore: it would take each call of the cell named store for that question", at)
+	}
 	if !s.HasSockets() {
 		v.require(s.Path == "" && s.Sockets == 0, "%spath and sockets are not for the protocol %s", at, s.Protocol)
 		return

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"larchfield.example/unidose/internal/core/engine/ondisk"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -26,7 +27,7 @@ func (a *Ages) hasTimeLeft(retentionMS, writtenMS int64) bool {
 
 // retentionsFor returns what the destination of a move must keep to.
 func (a *Ages) RetentionsFor(move *wire.Move) []*wire.Retention {
-	if !a.hasLibrary(1) || move.ShortensRetention {
+	if move.ShortensRetention {
 		return nil
 	}
 	s := a.state
@@ -56,16 +57,18 @@ func (a *Ages) IsExpiring() bool {
 
 // lapsedMS is the latest that a copy can be kept from and count as gone, though its slot has yet to expire.
 func (a *Ages) LapsedMS() int64 {
-	if !a.hasLibrary(1) || !a.IsExpiring() {
+	if !a.IsExpiring() {
 		return math.MinInt64
 	}
 	return a.ExpiredMS()
 }
 
 // keepCancellationsPast follows a step. Whatever date the cell gave those that it has forgotten, none came later than now.
-func (a *Ages) KeepCancellationsPast() {
+// The part of a step back that has undone an unmeasured gap is not in doubt.
+func (a *Ages) KeepCancellationsPast(undoneMS int64) {
 	_, latestMS := a.Clock().Range(a.state.NowMs)
-	a.state.ForgottenCancelledMs = min(a.state.ForgottenCancelledMs, latestMS)
+	forgottenMS := a.state.ForgottenCancelledMs
+	a.state.ForgottenCancelledMs = min(forgottenMS, latestMS, max(a.state.NowMs, forgottenMS-undoneMS))
 }
 
 // forgottenMS is the latest date of any request of the tenant whose record may be gone.
@@ -88,24 +91,24 @@ func (a *Ages) FormerlyAgreed() []*wire.FormerlyAgreed {
 	return former
 }
 
-// changeAgreed is for settings that are about to be the cell's. Only founding or a raise gives a cell its first text.
+// changeAgreed is for settings that are about to be the cell's. They never give a cell its first text.
 func (a *Ages) ChangeAgreed(settings *wire.Settings) {
 	agreed := a.state.Settings.GetAgreed()
 	if agreed == "" || settings.Agreed == "" {
 		settings.Agreed = agreed
 	}
 	if settings.Agreed != agreed {
-		a.state.FormerlyAgreed = append(slices.Clone(a.FormerlyAgreed()), &wire.FormerlyAgreed{Text: agreed, UntilMs: a.state.NowMs})
+		a.state.FormerlyAgreed = append(slices.Clone(a.FormerlyAgreed()), a.replacedNow(agreed))
 	}
 }
 
 // textsThatNamed returns all by which a tenant's records may have been named here, for the cell that it moves to.
 func (a *Ages) TextsThatNamed() []*wire.FormerlyAgreed {
 	agreed := a.state.Settings.GetAgreed()
-	if agreed == "" || !a.hasLibrary(2) {
+	if agreed == "" {
 		return nil
 	}
-	return append(slices.Clone(a.FormerlyAgreed()), &wire.FormerlyAgreed{Text: agreed, UntilMs: a.state.NowMs})
+	return append(slices.Clone(a.FormerlyAgreed()), a.replacedNow(agreed))
 }
 
 // adoptFormerlyAgreed takes another cell's text as one that this cell has had, and replaced.
@@ -113,14 +116,31 @@ func (a *Ages) AdoptFormerlyAgreed(given *wire.FormerlyAgreed) {
 	if given.Text == a.state.Settings.GetAgreed() {
 		return
 	}
-	adopted, former := &wire.FormerlyAgreed{Text: strings.Clone(given.Text), UntilMs: min(given.UntilMs, a.state.NowMs)}, []*wire.FormerlyAgreed(nil)
+	adopted := &wire.FormerlyAgreed{Text: strings.Clone(given.Text), UntilMs: min(given.UntilMs, a.state.NowMs), LatestDateMs: given.LatestDateMs}
+	var former []*wire.FormerlyAgreed
 	for _, own := range a.FormerlyAgreed() {
 		if own.Text == adopted.Text {
 			adopted.UntilMs = max(adopted.UntilMs, own.UntilMs)
+			adopted.LatestDateMs = max(adopted.LatestDateMs, own.LatestDateMs)
 		} else {
 			former = append(former, own)
 		}
 	}
 	a.state.FormerlyAgreed = append(former, adopted)
 	slices.SortStableFunc(a.state.FormerlyAgreed, func(a, b *wire.FormerlyAgreed) int { return cmp.Compare(a.UntilMs, b.UntilMs) })
+}
+
+func (a *Ages) replacedNow(agreed string) *wire.FormerlyAgreed {
+	_, latestMS := a.Clock().Range(a.state.NowMs)
+	return &wire.FormerlyAgreed{Text: agreed, UntilMs: a.state.NowMs, LatestDateMs: latestMS + a.state.Settings.GetAheadMs()}
+}
+
+// IsFromBeforeAChange reports whether a request of that date may have been read by a text that has been replaced.
+func (a *Ages) IsFromBeforeAChange(datedNS int64) bool {
+	return slices.ContainsFunc(a.state.FormerlyAgreed, func(former *wire.FormerlyAgreed) bool { return datedNS/ondisk.NsPerMS <= former.LatestDateMs })
+}
+
+// MayBeForgotten reports whether a task of that date may have run, and have no record.
+func (a *Ages) MayBeForgotten(tenant string, datedNS int64) bool {
+	return datedNS/ondisk.NsPerMS <= max(a.ExpiredMS(), a.ForgottenMS(tenant), a.PassedOverMS(tenant))
 }

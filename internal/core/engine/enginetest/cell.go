@@ -86,6 +86,9 @@ type Cell struct {
 	Machines [5]Machine
 	// Stamps has each entry carry Now as the leader's clock.
 	Stamps bool
+	// Uncommitted and Thawed go into each entry, as its Undated and Thawed.
+	Uncommitted uint64
+	Thawed      bool
 	// Leftovers are those of the last proposal.
 	Leftovers engine.Leftovers
 
@@ -112,17 +115,6 @@ func New(t testing.TB, edits ...func(*wire.Settings)) *Cell {
 // NewIn is New for the named cell of a deployment with that placement.
 func NewIn(t testing.TB, name string, founding *wire.Placement, edits ...func(*wire.Settings)) *Cell {
 	t.Helper()
-	return newCell(t, wire.NewestLibrary, name, founding, edits)
-}
-
-// NewAt is New for a cell at that version of the library.
-func NewAt(t testing.TB, library uint32, edits ...func(*wire.Settings)) *Cell {
-	t.Helper()
-	return newCell(t, library, "a", nil, edits)
-}
-
-func newCell(t testing.TB, library uint32, name string, founding *wire.Placement, edits []func(*wire.Settings)) *Cell {
-	t.Helper()
 	settings := &wire.Settings{
 		WindowMs: (24 * time.Hour).Milliseconds(), AheadMs: (5 * time.Minute).Milliseconds(),
 		DeadlineMs: Deadline.Milliseconds(), RetentionMs: Retention.Milliseconds(), MaxInFlight: 1000, CallTicks: CallTicks,
@@ -132,12 +124,21 @@ func newCell(t testing.TB, library uint32, name string, founding *wire.Placement
 	}
 	c := &Cell{t: t, name: name, Disk: Disk{}, Now: time.Date(2027, 1, 4, 8, 0, 0, 0, time.UTC)}
 	c.Engine = c.restore()
-	version := &wire.CellVersion{Library: library}
+	version := &wire.CellVersion{Library: wire.NewestLibrary}
 	c.commit(&wire.Entry{Settings: settings, FirstVersion: version, Placement: founding, TickMs: 1, Clocks: Readings(c.Now.UnixMilli())})
 	for _, system := range engine.Systems(pharmacytest.Rules) {
 		c.Open(system, Ordered|Settle)
 	}
 	return c
+}
+
+// RestoreAsBackup fences the cell as the command restore does.
+func (c *Cell) RestoreAsBackup() {
+	c.FenceAsRestored()
+	saved, writes := c.Save()
+	c.saved = saved
+	c.Disk.Write(writes)
+	c.Saved()
 }
 
 func (c *Cell) restore() *engine.Engine {
@@ -220,6 +221,7 @@ func (c *Cell) commit(entry *wire.Entry) engine.Receipt {
 	if c.Stamps {
 		entry.StampUs = c.Now.UnixMicro()
 	}
+	entry.Undated, entry.Thawed = c.Uncommitted, c.Thawed
 	restarted := c.restore()
 	receipt, otherReceipt := c.apply(c.Engine, entry), c.apply(restarted, entry)
 	saved, writes := c.Save()
@@ -227,10 +229,15 @@ func (c *Cell) commit(entry *wire.Entry) engine.Receipt {
 	if !bytes.Equal(saved, otherSaved) || !slices.EqualFunc(writes, otherWrites, sameWrite) || !reflect.DeepEqual(receipt, otherReceipt) {
 		c.t.Fatalf("a restored engine went another way on the entry %v", entry)
 	}
+	c.Keep(saved, writes)
+	return receipt
+}
+
+// Keep is given what Save returns. A test calls it once it has changed the engine by other means than an entry.
+func (c *Cell) Keep(saved []byte, writes []engine.Write) {
 	c.saved = saved
 	c.Disk.Write(writes)
 	c.Saved()
-	return receipt
 }
 
 func sameWrite(a, b engine.Write) bool {
@@ -273,6 +280,13 @@ func (c *Cell) Export(after uint64) engine.Export { return c.View(c.Disk).Export
 func (c *Cell) CallRoll(witnesses ...string) {
 	c.t.Helper()
 	c.commit(&wire.Entry{Stretch: c.Lineage().Stretch + 1, RollCall: witnesses})
+}
+
+// Resume returns cell a as it starts from a saved state and its disk, at that time.
+func Resume(t testing.TB, now time.Time, saved []byte, disk Disk) *Cell {
+	c := &Cell{Disk: disk, Now: now, t: t, name: "a", saved: saved}
+	c.Engine = c.restore()
+	return c
 }
 
 // Backup returns a cell that starts from this one's disk as it is now.

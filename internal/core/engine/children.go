@@ -1,0 +1,127 @@
+package engine
+
+import (
+	"slices"
+	"strings"
+
+	"larchfield.example/unidose/internal/core/engine/identity"
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+// A request may name parents, such as the standing order that it is one payment of. A parent need not be a task.
+// A cancellation of a parent's id stops its children too, whichever comes first. So its name's entry lists them.
+// A parent that is no task may have other names, which its cancellation brings. They find only its children.
+
+// MaxParents bounds those of a request, and maxChildren those that one parent has in flight.
+const MaxParents, maxChildren = 32, 256
+
+// cancellationOfParents returns nil unless one of a new request's parents has been cancelled for good.
+func (e *Engine) cancellationOfParents(tenant string, program Program) *wire.Signature {
+	for _, name := range program.Parents() {
+		for _, id := range append(e.nameEntry(tenant, name).StandsFor, name) {
+			if parent := e.cancellable(tenant, id); e.stopsChild(parent, name, program) {
+				return parent.Cancellation
+			}
+		}
+	}
+	return nil
+}
+
+// stopsChild is given the name by which the child calls the parent.
+func (e *Engine) stopsChild(parent *wire.Task, name string, child Program) bool {
+	if parent.Cancellation == nil || parent.Cancellation.Holds {
+		return false
+	}
+	said := parent.Particulars
+	if parent.Request != nil {
+		said = programOf(e.rules, parent).Particulars()
+	}
+	return child.Match(name, said) != identity.NoMatch
+}
+
+// otherNames has none for a task, which may share such a name with its own parent.
+func otherNames(cancel *wire.Cancel, task *wire.Task) []string {
+	if task.Request != nil {
+		return nil
+	}
+	return cancel.KnownAs[:min(len(cancel.KnownAs), MaxParents)]
+}
+
+// keepOtherNames lets later children find the cancellation. It reports false if a move would miss that.
+func (e *Engine) keepOtherNames(cancel *wire.Cancel, task *wire.Task) bool {
+	for _, name := range otherNames(cancel, task) {
+		if e.moveWouldMiss(task) {
+			return false
+		}
+		entry := e.nameEntry(cancel.Tenant, name)
+		others := slices.DeleteFunc(entry.StandsFor, func(id string) bool { return id == cancel.Id })
+		entry.StandsFor = append(others[max(0, len(others)-MaxParents):], cancel.Id)
+		e.fileNameEntry(cancel.Tenant, name, entry)
+	}
+	return true
+}
+
+// joinParents is the last step that may refuse a new task. It reports false if a parent has no room for it.
+func (e *Engine) joinParents(key taskKey, parents []string) bool {
+	entries := make([]*wire.NameEntry, len(parents))
+	for i, parent := range parents {
+		entry := e.nameEntry(key.tenant, parent)
+		entry.Children = slices.DeleteFunc(entry.Children, func(id string) bool { return !e.IsRunning(key.tenant, id) })
+		if len(entry.Children) == maxChildren {
+			return false
+		}
+		entry.Children = append(entry.Children, key.id)
+		entries[i] = entry
+	}
+	for i, parent := range parents {
+		e.fileNameEntry(key.tenant, parent, entries[i])
+	}
+	return true
+}
+
+// adopt gives a task in flight the parents that its resend names, and that its first sending may not have. It reports false as joinParents does.
+func (e *Engine) adopt(task liveTask, key taskKey, resend Program) bool {
+	if cancelled := e.cancellationOfParents(key.tenant, resend); cancelled != nil {
+		e.stop(task.saved(), &wire.Cancel{By: cancelled.By, Why: cancelled.Why})
+		return true
+	}
+	isListed := func(parent string) bool { return slices.Contains(e.nameEntry(key.tenant, parent).Children, key.id) }
+	return e.joinParents(key, slices.DeleteFunc(slices.Clone(resend.Parents()), isListed))
+}
+
+// A family is what a cancellation finds among the listed children of its id.
+type family struct {
+	meant []string
+	// othersRun says that some are in flight, and contradict it.
+	othersRun bool
+}
+
+// childrenOf is given what the cell has under the cancellation's id.
+func (e *Engine) childrenOf(cancel *wire.Cancel, task *wire.Task) (found family) {
+	for _, name := range append([]string{SendersID(cancel.Id)}, otherNames(cancel, task)...) {
+		for _, id := range e.nameEntry(cancel.Tenant, name).Children {
+			switch child := e.underID(cancel.Tenant, id); {
+			case child.Request == nil:
+			case e.contestFor(name, &wire.Task{Request: child.Request}, nil).IsMeantBy(cancel.Particulars):
+				found.meant = append(found.meant, strings.Clone(id))
+			case e.IsRunning(cancel.Tenant, id):
+				found.othersRun = true
+			}
+		}
+	}
+	return found
+}
+
+// leastStopped returns the task that a cancellation answers for. That is its own, unless it has reached a child too late, or may have.
+func (e *Engine) leastStopped(own *wire.Task, children []string) *wire.Task {
+	least := own
+	for _, id := range children {
+		child := e.underID(own.Tenant, id)
+		switch {
+		case child.Cancellation == nil, e.tookEffect(least):
+		case child.Result == "", e.tookEffect(child):
+			least = child
+		}
+	}
+	return least
+}
