@@ -5,6 +5,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"larchfield.example/unidose/internal/core/engine/recipient"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -18,7 +19,7 @@ func withDoubt(epoch uint64, place *wire.Whereabouts, known *wire.Recipient) *me
 	}))
 }
 
-func TestAConvertedDoubtKeepsOnlyQuizzesThatAreKnownToBeItsRecipients(t *testing.T) {
+func TestNoVoidOfAConvertedDoubtCanBeProven(t *testing.T) {
 	at := func(tick uint64) *wire.Whereabouts {
 		return &wire.Whereabouts{Answered: []byte("last"), AnsweredTick: tick}
 	}
@@ -26,13 +27,12 @@ func TestAConvertedDoubtKeepsOnlyQuizzesThatAreKnownToBeItsRecipients(t *testing
 	for name, test := range map[string]struct {
 		state   *message
 		edit    func(state *message)
-		quizzes []string
 		address uint64
 	}{
-		"with quizzes":                 {state: withDoubt(4, at(60), &wire.Recipient{Quizzes: []string{"own"}}), quizzes: []string{"own"}, address: 9},
+		"with quizzes":                 {state: withDoubt(4, at(60), &wire.Recipient{Quizzes: []string{"own"}}), address: 9},
 		"with none":                    {state: withDoubt(4, at(40), &wire.Recipient{}), address: 9},
-		"after an answer":              {state: withDoubt(4, at(40), nil), quizzes: []string{"last"}, address: 9},
-		"before its epoch's answer":    {state: withDoubt(5, at(60), nil), quizzes: []string{"last"}, address: 9},
+		"after an answer":              {state: withDoubt(4, at(40), nil), address: 9},
+		"before its epoch's answer":    {state: withDoubt(5, at(60), nil), address: 9},
 		"before a later epoch's":       {state: withDoubt(4, at(60), nil), address: 9},
 		"at a system that has no word": {state: withDoubt(5, &wire.Whereabouts{}, nil), address: 9},
 		"marked as a stranger's": {state: withDoubt(5, at(40), &wire.Recipient{Quizzes: []string{"old"}}), address: 9, edit: func(state *message) {
@@ -41,11 +41,11 @@ func TestAConvertedDoubtKeepsOnlyQuizzesThatAreKnownToBeItsRecipients(t *testing
 		"sent to a stranger": {state: withDoubt(5, at(40), nil), address: 9, edit: func(state *message) {
 			placeOf(state).setUint(placeStranger, 1)
 		}},
-		"at a former address": {state: withDoubt(4, at(40), nil), quizzes: []string{"former"}, address: 7, edit: func(state *message) {
+		"at a former address": {state: withDoubt(4, at(40), nil), address: 7, edit: func(state *message) {
 			former := placeOf(state).addChild(placeFormer)
 			former.set(&field{number: formerAddress, kind: protowire.Fixed64Type, scalar: 7})
 			former.setUint(formerLastEpoch, 4)
-			former.setBytes(formerQuiz, []byte("former"))
+			former.setBytes(3, []byte("former"))
 		}},
 	} {
 		if test.edit != nil {
@@ -58,8 +58,15 @@ func TestAConvertedDoubtKeepsOnlyQuizzesThatAreKnownToBeItsRecipients(t *testing
 		if encoded, err := test.state.encode(); err != nil || state.UnmarshalVT(encoded) != nil {
 			t.Fatalf("%s: %v", name, err)
 		}
-		if got := state.Tasks[0].Calls[1].Binding.Recipient; !got.EqualVT(&wire.Recipient{Quizzes: test.quizzes, Address: test.address}) {
+		if got := state.Tasks[0].Calls[1].Binding.Recipient; !got.EqualVT(&wire.Recipient{Interrupted: true, Converted: true, Address: test.address}) {
 			t.Errorf("a doubt %s has the recipient %v", name, got)
+		}
+		attempt := recipient.Attempt{Recipient: state.Tasks[0].Calls[1].Binding.Recipient, IsLatest: true}
+		controller := recipient.Known(&wire.Whereabouts{Address: test.address})
+		controller.NoteAnswered([]byte("later"), 70, 0)
+		controller.Describe(attempt)
+		if attempt.Reveal("another"); len(attempt.Quizzes) > 0 {
+			t.Errorf("a doubt %s has gained the quizzes %q", name, attempt.Quizzes)
 		}
 		if place := state.Epochs[0].Whereabouts; place.Challenge != string(place.Answered) || place.AnsweredHere {
 			t.Errorf("the epoch of a doubt %s has %v", name, place)

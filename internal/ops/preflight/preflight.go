@@ -106,6 +106,19 @@ func (f *Findings) checkCells(ctx context.Context, d *config.Deployment, readTok
 			continue
 		}
 		f.add(checkRunning(d.App, cell, answered[cell]))
+		f.noteDoubts(cell, answered[cell])
+	}
+}
+
+// noteDoubts is no refusal: they convert whole, and an upgrade may be what an outage needs.
+func (f *Findings) noteDoubts(cell string, reports []survey.Report) {
+	doubts := 0
+	for _, r := range reports {
+		doubts = max(doubts, r.Status.InDoubt)
+	}
+	if doubts > 0 {
+		f.note("Cell %s has %d in doubt. After a conversion no void of an earlier call is believed, so each that was never performed "+
+			"would wait for `reconcile` or a person. Let them clear first, if you can.", cell, doubts)
 	}
 }
 

@@ -69,9 +69,12 @@ func (a Attempt) LacksProof() bool {
 	return a.Interrupted || !a.IsLatest
 }
 
-// Reveal takes another call of the attempt's epoch that has been answered. That was performed by the same controller.
+// Reveal takes another call of the attempt's epoch that has been answered. That was performed by the same controller,
+// except in an earlier format, whose epochs could have sockets to several.
 func (a Attempt) Reveal(call string) {
-	a.Quizzes, a.Interrupted, a.UnprovenVoid = []string{call}, true, false
+	if !a.Converted {
+		a.Quizzes, a.Interrupted, a.UnprovenVoid = []string{call}, true, false
+	}
 }
 
 func (a Attempt) wentTo(address uint64) bool {
