@@ -104,9 +104,9 @@ func (in *instance) askApart(st *stream, question *batch.Vote) {
 	in.questions.suspects.set(question.Call, in.shim.now)
 }
 
-func (in *instance) quizApart(st *stream, quiz string) {
-	if asker := in.queueApart(quiz); asker.stream == nil {
-		asker.stream, asker.isQuiz = st, true
+func (in *instance) quizApart(st *stream, quiz *batch.Vote) {
+	if asker := in.queueApart(quiz.Call); asker.stream == nil {
+		asker.stream, asker.isQuiz, asker.quizzes = st, true, quiz.Quizzes
 		in.questions.quizzes++
 	}
 }
@@ -139,6 +139,22 @@ func (in *instance) ask() {
 		s.effects.Ask, q.waiting = append(s.effects.Ask, Question{in.ID, q.waiting[0]}), q.waiting[1:]
 		s.sockets.asking++
 	}
+}
+
+// Wording returns what an Ask is to send.
+func (s *Shim) Wording(asked Question) *batch.Vote {
+	if asker := s.roster.byID[asked.Instance].questions.askers[asked.Call]; asker.isQuiz && asker.quizzes != "" {
+		return &batch.Vote{Call: asked.Call, Quizzes: asker.quizzes, Repeat: true}
+	}
+	return &batch.Vote{Call: asked.Call}
+}
+
+// Repeated takes the news that an Ask has had its void, and has put its quiz. That gets a try's whole time.
+func (s *Shim) Repeated(asked Question) {
+	in := s.roster.byID[asked.Instance]
+	t := &in.questions.askers[asked.Call].try
+	in.noteAnswer(t.beganAt, t.beganAt)
+	t.beganAt = s.now
 }
 
 func (s *Shim) endAsk(asked Question) (*instance, *asker) {

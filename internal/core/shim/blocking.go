@@ -64,7 +64,7 @@ func (conn *connection) noteServed(call *sentCall) {
 		return
 	}
 	if b.answeredAt == 0 && in.mayBeBlocked() {
-		in.quizApart(call.stream, b.call)
+		in.quizApart(call.stream, &batch.Vote{Call: b.call})
 		in.stir()
 	}
 	b.answeredAt = in.shim.now

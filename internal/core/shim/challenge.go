@@ -1,12 +1,8 @@
 package shim
 
 import (
-	"strconv"
 	"strings"
 	"time"
-
-	"github.com/cespare/xxhash/v2"
-	"github.com/tidwall/gjson"
 
 	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/wire"
@@ -96,10 +92,12 @@ func (conn *connection) answerChallenges(call *sentCall, reply []byte) {
 	if call.flawed {
 		reply = nil
 	}
+	quiz := callid.QuizPassedBy(id, reply)
+	in.rival.noteChallenge(id, quiz, in.shim.now)
 	for _, st := range in.streams {
 		if e := st.epoch; e != nil && e.connection == conn && e.challenge.id == id {
 			e.challenge = challenge{}
-			st.tellProgress(&wire.Forwarded{Challenge: &wire.ChallengeAnswer{Call: id, Quiz: quizPassedBy(id, reply)}})
+			st.tellProgress(&wire.Forwarded{Challenge: &wire.ChallengeAnswer{Call: id, Quiz: quiz}})
 		}
 	}
 }
@@ -110,19 +108,4 @@ func (conn *connection) patience() time.Duration {
 		return slowChallengeCalls * in.Call
 	}
 	return conn.instance.Call
-}
-
-// quizPassedBy returns the quiz that the author of that answer to a settle would pass, or "". A database's quiz has a hash of its name.
-func quizPassedBy(id string, reply []byte) string {
-	if len(reply) == 0 {
-		return ""
-	}
-	if !callid.IsStore(id) {
-		return id
-	}
-	name := gjson.GetBytes(reply, "ref").String()
-	if name == "" {
-		return ""
-	}
-	return callid.StorePrefix + strconv.FormatUint(xxhash.Sum64String(name), 16)
 }

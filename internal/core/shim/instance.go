@@ -32,6 +32,7 @@ type instance struct {
 	outside   outside
 	questions questions
 	voids     []*heldVoid
+	rival     rival
 	// dropped says that the configuration no longer has it.
 	dropped bool
 	// These say whether it is on the roster's lists.

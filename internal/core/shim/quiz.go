@@ -17,9 +17,7 @@ import (
 // Where calls share a socket, the quizzes follow the void on its own, since another may lead to another controller.
 // So a void that came apart is asked for again, with the calls.
 //
-// Where each has its own, the server may close it after one answer. So the quizzes go on sockets that are opened after
-// the void, and the void must then be repeated on one that is opened after their answers. Otherwise a spare could give
-// the void, and the controller that had the call could return in time to pass its quizzes.
+// Where each has its own, the quizzes go on new sockets, and a drill follows them: see drill.go.
 
 // A void is held for this many times a call's time, and then for as long as its quizzes are queued. If it is dropped then, its cell asks again.
 const heldVoidCalls = 4
@@ -31,12 +29,10 @@ type heldVoid struct {
 	// address is where it came from, and heardAt when.
 	address uint64
 	heardAt time.Duration
-	// lacks has the quizzes that are yet to be passed. provable says that it is proven once there are none.
+	// lacks has the questions that are yet to be answered. provable says that it is proven once there are none.
 	lacks    []string
 	provable bool
-	// owesRepeat says that the call itself is to be asked about again after those. It is then all that it lacks, and
-	// repeating is set. A quiz may have that id too, if the shim saw the call answered, and a void fails that one.
-	owesRepeat, repeating bool
+	drill    drill
 	// on is the connection for those, or nil if they go apart. put says that they have gone, at putAt.
 	on    *connection
 	put   bool
@@ -44,10 +40,12 @@ type heldVoid struct {
 }
 
 func (st *stream) newVoid(call string, address uint64, quizzes string) *heldVoid {
-	return &heldVoid{
-		stream: st, call: call, address: address,
-		lacks: strings.Fields(quizzes), provable: quizzes != "", owesRepeat: st.instance.Sockets > 0,
+	void := &heldVoid{stream: st, call: call, address: address, lacks: strings.Fields(quizzes), provable: quizzes != ""}
+	if st.instance.Sockets > 0 {
+		void.drill.proof, _, _ = strings.Cut(quizzes, " ")
+		void.drill.endsAt = st.instance.shim.now + st.instance.Call/drillShare
 	}
+	return void
 }
 
 // takeVoid is for one that the connection owed.
@@ -88,11 +86,14 @@ func (void *heldVoid) report() {
 	void.stream.report(&wire.Reply{Call: void.call, Address: void.address, Proven: void.provable && !failed, FailedQuiz: failed})
 }
 
-func passes(answer *wire.Reply) bool { return quizPassedBy(answer.Call, answer.Body) == answer.Call }
+func passes(answer *wire.Reply) bool {
+	return callid.QuizPassedBy(answer.Call, answer.Body) == answer.Call
+}
 
 // putQuizzes sends no more apart until the last are answered, since those left before the voids that have come meanwhile.
 func (in *instance) putQuizzes() {
 	in.dropVoids()
+	in.voids = slices.DeleteFunc(in.voids, (*heldVoid).endDrillIfDue)
 	busyApart := in.questions.quizzes > 0
 	for _, void := range in.voids {
 		if void.put {
@@ -112,14 +113,18 @@ func (in *instance) putQuizzes() {
 }
 
 func (in *instance) putQuiz(void *heldVoid, quiz string) {
+	question := &batch.Vote{Call: quiz}
+	if void.drill.repeating {
+		question.Repeat, question.Quizzes = true, void.drill.proof
+	}
 	if void.on == nil {
-		in.quizApart(void.stream, quiz)
+		in.quizApart(void.stream, question)
 		return
 	}
 	switch owed := void.on.unanswered.find(quiz); {
 	case owed != nil && (in.shim.now-owed.sentAt <= in.Silence || in.isQueued(owed.sentAt)):
 	case void.on == in.outside.current:
-		in.write(void.stream, &batch.Vote{Call: quiz}, ticket{}).isQuiz = true
+		in.write(void.stream, question, ticket{}).isQuiz = true
 	default:
 		void.on.quizRetired(void.stream, quiz)
 	}
@@ -159,25 +164,32 @@ func (in *instance) grade(on *connection, answer *wire.Reply) {
 
 // take is for an answer that the void awaits.
 func (void *heldVoid) take(answer *wire.Reply) (decided bool) {
-	switch {
+	switch in := void.stream.instance; {
 	case answer.Call == void.call && len(answer.Body) > 0: // The cell hears of that as of any quiz's reply, and asks again.
+		in.rival.note(in.shim.now)
 		return true
-	case !void.repeating && !passes(answer):
+	case answer.FailedQuiz, !void.drill.repeating && !passes(answer):
+		in.rival.note(in.shim.now)
 		void.report()
 		return true
+	case answer.Bare: // It answers a cell's question about that call.
+		void.askAgain()
+		return false
 	}
 	if void.lacks = slices.DeleteFunc(void.lacks, func(quiz string) bool { return quiz == answer.Call }); len(void.lacks) > 0 {
 		return false
 	}
-	if !void.owesRepeat {
-		void.report()
-		return true
+	if void.goOnWithDrill() {
+		return false
 	}
-	void.lacks, void.put = []string{void.call}, false
-	void.owesRepeat, void.repeating = false, true
-	void.heardAt = void.stream.instance.shim.now
-	void.stream.instance.stir()
-	return false
+	void.report()
+	return true
+}
+
+func (void *heldVoid) askAgain() {
+	in := void.stream.instance
+	void.put, void.heardAt = false, in.shim.now
+	in.stir()
 }
 
 // quizWithCalls follows a quiz that went apart and got no answer. The system may take no more connections.

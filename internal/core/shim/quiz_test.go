@@ -122,9 +122,10 @@ func TestAQuizCountsOnlyForTheVoidsThatCameBeforeItsSocketWasOpened(t *testing.T
 	r.answer("dose", "")
 	r.answerApart("last", "{}")
 	r.answerApart("first", "")
-	r.wantTold("first")
 	r.answerApart("last", "")
 	r.wantTold("dose unproven")
+	r.drill(func(question string) string { return replyToAllBut("first", question) })
+	r.wantTold("first")
 }
 
 func TestASystemThatTakesNoMoreSocketsIsQuizzedWithTheCalls(t *testing.T) {
@@ -139,6 +140,7 @@ func TestASystemThatTakesNoMoreSocketsIsQuizzedWithTheCalls(t *testing.T) {
 		r.flush()
 		r.answer("last", "{}")
 		r.answer("dose", "")
+		r.wait(callTime / 2)
 		r.wantTold("dose")
 	}
 }

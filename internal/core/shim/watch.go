@@ -35,7 +35,7 @@ func (s *Shim) watchOutside() {
 		in.askOldConnection()
 		in.stopBlocking()
 		in.letGo()
-		if in.outside.current == nil || len(in.questions.waiting) > 0 || in.isChallenged() {
+		if in.outside.current == nil || len(in.questions.waiting) > 0 || in.isChallenged() || in.isDrilling() {
 			in.stir()
 		}
 	}
@@ -44,7 +44,7 @@ func (s *Shim) watchOutside() {
 // outsideAtRest reports whether time alone can change nothing about the connections.
 func (in *instance) outsideAtRest() bool {
 	current := in.outside.current
-	if len(in.kept()) > 0 || in.isChallenged() {
+	if len(in.kept()) > 0 || in.isChallenged() || in.isDrilling() {
 		return false
 	}
 	if current == nil {

@@ -20,16 +20,16 @@ import (
 func (c *Connector) Ask(ctx context.Context, call string, proved func(*BadReply)) (reply *wire.Reply, bad *BadReply, heard bool) {
 	ctx, cancel := context.WithTimeout(ctx, c.CallTime)
 	defer cancel()
-	return c.AskUntilDone(ctx, call, proved)
+	return c.AskUntilDone(ctx, &batch.Vote{Call: call}, proved, nil)
 }
 
-// AskUntilDone is Ask with no limit but the context's, which its caller must end.
-func (c *Connector) AskUntilDone(ctx context.Context, call string, proved func(*BadReply)) (reply *wire.Reply, bad *BadReply, heard bool) {
+// AskUntilDone is Ask with no limit but the context's, which its caller must end. repeated, if set, is called as a Repeat's quiz is put.
+func (c *Connector) AskUntilDone(ctx context.Context, question *batch.Vote, proved func(*BadReply), repeated func()) (reply *wire.Reply, bad *BadReply, heard bool) {
 	dial := newDialer(c.System)
 	var anyByte atomic.Bool
 	system := *c.System
 	system.Sockets = 1
-	single := &Connector{Application: c.Application, System: &system, CallTime: c.CallTime, opener: c.opener}
+	single := &Connector{Application: c.Application, System: &system, CallTime: c.CallTime, opener: c.opener, repeated: repeated}
 	connection, err := single.dialWith(ctx, func(ctx context.Context) (net.Conn, error) {
 		socket, err := dial(ctx)
 		return listening{socket, &anyByte}, err
@@ -38,8 +38,8 @@ func (c *Connector) AskUntilDone(ctx context.Context, call string, proved func(*
 		return nil, nil, false
 	}
 	context.AfterFunc(ctx, connection.Close)
-	connection.Send([]*batch.Vote{{Call: call}})
-	reply, bad = awaitAnswer(connection, call, proved)
+	connection.Send([]*batch.Vote{question})
+	reply, bad = awaitAnswer(connection, question.Call, proved)
 	return reply, bad, reply != nil || bad != nil || anyByte.Load()
 }
 

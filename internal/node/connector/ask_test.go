@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"larchfield.example/unidose/internal/core/wire/batch"
 	"larchfield.example/unidose/internal/setup/config"
 	"larchfield.example/unidose/once/er7"
 	"larchfield.example/unidose/once/mllp"
@@ -86,7 +87,7 @@ func TestAQuestionAskedApartOverHTTPMayOutlastACallsTime(t *testing.T) {
 	})
 	connector := &Connector{System: &config.System{Protocol: config.ProtocolHTTP, Address: system.Listener.Addr().String(), Sockets: 64}, CallTime: callTime}
 	for !arrived.Load() { // A starved machine may hand the question back.
-		if reply, bad, _ := connector.AskUntilDone(t.Context(), "c", nil); arrived.Load() && reply.GetCall() != "c" {
+		if reply, bad, _ := connector.AskUntilDone(t.Context(), &batch.Vote{Call: "c"}, nil, nil); arrived.Load() && reply.GetCall() != "c" {
 			t.Errorf("it got %v and %v", reply, bad)
 		}
 	}

@@ -79,6 +79,8 @@ type Connector struct {
 	HasStandby bool
 	// Witness, if set, is shown each HTTP response.
 	Witness func(vote *batch.Vote, response *http.Response, body []byte)
+	// repeated is as in AskUntilDone.
+	repeated func()
 	// opener is set just if the protocol is go.
 	opener app.Opener
 	// readOnly says that one of the system's calls is, and changesNothing that all are.

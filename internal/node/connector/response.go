@@ -78,6 +78,9 @@ func (p *pool) readAnswer(socket *idleSocket, call *exchange) *http.Response {
 		p.pauses.add(vote.Call, retryAfter(response))
 	}
 	socket.history.note(vote, response, body, err == nil)
+	if err == nil && len(reply.Body) == 0 {
+		return p.deliverVoid(socket, vote, reply, response)
+	}
 	p.deliver(received{reply, err})
 	return response
 }

@@ -37,7 +37,7 @@ func (n *node) callOutside(effects *shim.Effects) {
 	for _, question := range effects.Ask {
 		ctx, recall := context.WithCancel(n.ctx)
 		n.recalls[question] = recall
-		go n.ask(ctx, n.instances[question.Instance].connector, question)
+		go n.ask(ctx, n.instances[question.Instance].connector, question, n.core.Wording(question))
 	}
 	for _, dial := range effects.Dial {
 		go n.connect(n.instances[dial.Instance], dial.Connection)
