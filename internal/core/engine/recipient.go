@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/engine/recipient"
 	"larchfield.example/unidose/internal/core/wire"
 )
@@ -42,7 +43,22 @@ func (c call) keepForQuiz() {
 }
 
 // noteRecipient is for an attempt whose reply is missed, or whose epoch is over.
-func (c call) noteRecipient() { c.ownRare().Recipient = c.instance().controller().Describe(c.sent()) }
+func (c call) noteRecipient() {
+	c.sent().CheckHearsay(c.sharesEpochWith)
+	c.ownRare().Recipient = c.instance().controller().Describe(c.sent())
+}
+
+// sharesEpochWith reports whether that attempt went in the epoch of this one. A record keeps only the epoch of a call's last.
+func (c call) sharesEpochWith(id string) bool {
+	e := c.task.engine
+	other, made := e.findAttempt(id)
+	if origin, _ := callid.Origin(id); !made || origin != e.cell {
+		return false
+	}
+	its := other.call()
+	isAtInstance := callid.System(other.spec.Name) == c.instance().System && its.Instance == c.instance().Instance
+	return isAtInstance && other.number == its.Voids+1 && its.Epoch == c.Epoch
+}
 
 // noteRecipients is for the end of an epoch. If its system has restarted, later replies may be another controller's.
 func (e *Engine) noteRecipients(in *instance, restarted bool) {

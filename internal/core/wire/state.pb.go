@@ -1524,8 +1524,9 @@ type Recipient struct {
 	UnprovenVoid bool `protobuf:"varint,3,opt,name=unproven_void,json=unprovenVoid,proto3" json:"unproven_void,omitempty"`
 	// That of the attempt's epoch.
 	Address uint64 `protobuf:"fixed64,105,opt,name=address,proto3" json:"address,omitempty"`
-	// The attempt is from an earlier format, which did not keep who gave a reply. It can have no quiz.
-	Converted     bool `protobuf:"varint,200,opt,name=converted,proto3" json:"converted,omitempty"`
+	// The attempt is from an earlier format, which did not keep who gave a reply. Its quizzes were that hearsay.
+	Converted     bool     `protobuf:"varint,200,opt,name=converted,proto3" json:"converted,omitempty"`
+	Hearsay       []string `protobuf:"bytes,201,rep,name=hearsay,proto3" json:"hearsay,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1593,6 +1594,13 @@ func (x *Recipient) GetConverted() bool {
 		return x.Converted
 	}
 	return false
+}
+
+func (x *Recipient) GetHearsay() []string {
+	if x != nil {
+		return x.Hearsay
+	}
+	return nil
 }
 
 // SystemHealth is what a cell knows of whether an outside system is answering.
@@ -4163,13 +4171,14 @@ const file_state_proto_rawDesc = "" +
 	"\x0echallenge_tick\x18m \x01(\x04R\rchallengeTickJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06J\x04\b\a\x10\b\"6\n" +
 	"\fAnsweredCall\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\tR\x04call\x12\x12\n" +
-	"\x04tick\x18\x02 \x01(\x04R\x04tick\"\xb1\x01\n" +
+	"\x04tick\x18\x02 \x01(\x04R\x04tick\"\xcc\x01\n" +
 	"\tRecipient\x12\x18\n" +
 	"\aquizzes\x18\x01 \x03(\tR\aquizzes\x12 \n" +
 	"\vinterrupted\x18\x02 \x01(\bR\vinterrupted\x12#\n" +
 	"\runproven_void\x18\x03 \x01(\bR\funprovenVoid\x12\x18\n" +
 	"\aaddress\x18i \x01(\x06R\aaddress\x12\x1d\n" +
-	"\tconverted\x18\xc8\x01 \x01(\bR\tconvertedJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\xc9\b\n" +
+	"\tconverted\x18\xc8\x01 \x01(\bR\tconverted\x12\x19\n" +
+	"\ahearsay\x18\xc9\x01 \x03(\tR\ahearsayJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\xc9\b\n" +
 	"\fSystemHealth\x12\x18\n" +
 	"\aunheard\x18\x01 \x01(\x04R\aunheard\x12!\n" +
 	"\funheard_tick\x18\x02 \x01(\x04R\vunheardTick\x12\x16\n" +

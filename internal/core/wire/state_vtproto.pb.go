@@ -673,6 +673,15 @@ func (this *Recipient) EqualVT(that *Recipient) bool {
 	if this.Converted != that.Converted {
 		return false
 	}
+	if len(this.Hearsay) != len(that.Hearsay) {
+		return false
+	}
+	for i, vx := range this.Hearsay {
+		vy := that.Hearsay[i]
+		if vx != vy {
+			return false
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -3012,6 +3021,17 @@ func (m *Recipient) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Hearsay) > 0 {
+		for iNdEx := len(m.Hearsay) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Hearsay[iNdEx])
+			copy(dAtA[i:], m.Hearsay[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Hearsay[iNdEx])))
+			i--
+			dAtA[i] = 0xc
+			i--
+			dAtA[i] = 0xca
+		}
 	}
 	if m.Converted {
 		i--
@@ -5817,6 +5837,12 @@ func (m *Recipient) SizeVT() (n int) {
 	}
 	if m.Converted {
 		n += 3
+	}
+	if len(m.Hearsay) > 0 {
+		for _, s := range m.Hearsay {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10422,6 +10448,38 @@ func (m *Recipient) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Converted = bool(v != 0)
+		case 201:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Hearsay", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Hearsay = append(m.Hearsay, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16373,6 +16431,42 @@ func (m *Recipient) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Converted = bool(v != 0)
+		case 201:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Hearsay", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.Hearsay = append(m.Hearsay, stringValue)
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -5,7 +5,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 
-	"larchfield.example/unidose/internal/core/engine/recipient"
+	et "larchfield.example/unidose/internal/core/engine/enginetest"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -19,7 +19,7 @@ func withDoubt(epoch uint64, place *wire.Whereabouts, known *wire.Recipient) *me
 	}))
 }
 
-func TestNoVoidOfAConvertedDoubtCanBeProven(t *testing.T) {
+func TestAConvertedDoubtKeepsItsQuizzesOnlyAsHearsay(t *testing.T) {
 	at := func(tick uint64) *wire.Whereabouts {
 		return &wire.Whereabouts{Answered: []byte("last"), AnsweredTick: tick}
 	}
@@ -27,19 +27,20 @@ func TestNoVoidOfAConvertedDoubtCanBeProven(t *testing.T) {
 	for name, test := range map[string]struct {
 		state   *message
 		edit    func(state *message)
+		quizzes []string
 		address uint64
 	}{
-		"with quizzes":                 {state: withDoubt(4, at(60), &wire.Recipient{Quizzes: []string{"own"}}), address: 9},
+		"with quizzes":                 {state: withDoubt(4, at(60), &wire.Recipient{Quizzes: []string{"own"}}), quizzes: []string{"own"}, address: 9},
 		"with none":                    {state: withDoubt(4, at(40), &wire.Recipient{}), address: 9},
-		"after an answer":              {state: withDoubt(4, at(40), nil), address: 9},
-		"before its epoch's answer":    {state: withDoubt(5, at(60), nil), address: 9},
+		"after an answer":              {state: withDoubt(4, at(40), nil), quizzes: []string{"last"}, address: 9},
+		"before its epoch's answer":    {state: withDoubt(5, at(60), nil), quizzes: []string{"last"}, address: 9},
 		"before a later epoch's":       {state: withDoubt(4, at(60), nil), address: 9},
 		"at a system that has no word": {state: withDoubt(5, &wire.Whereabouts{}, nil), address: 9},
-		"marked as a stranger's": {state: withDoubt(5, at(40), &wire.Recipient{Quizzes: []string{"old"}}), address: 9, edit: func(state *message) {
+		"marked as a stranger's": {state: withDoubt(5, at(40), &wire.Recipient{Quizzes: []string{"old"}}), quizzes: []string{"old"}, address: 9, edit: func(state *message) {
 			state.child(9).child(11).child(6).child(840).setUint(recipientStranger, 1)
 		}},
-		"sent to a stranger": {state: withDoubt(5, at(40), nil), address: 9, edit: func(state *message) {
-			placeOf(state).setUint(placeStranger, 1)
+		"on one of many sockets": {state: withDoubt(5, at(40), nil), address: 9, edit: func(state *message) {
+			state.child(8).setUint(130, 64)
 		}},
 		"at a former address": {state: withDoubt(4, at(40), nil), address: 7, edit: func(state *message) {
 			former := placeOf(state).addChild(placeFormer)
@@ -58,18 +59,40 @@ func TestNoVoidOfAConvertedDoubtCanBeProven(t *testing.T) {
 		if encoded, err := test.state.encode(); err != nil || state.UnmarshalVT(encoded) != nil {
 			t.Fatalf("%s: %v", name, err)
 		}
-		if got := state.Tasks[0].Calls[1].Binding.Recipient; !got.EqualVT(&wire.Recipient{Interrupted: true, Converted: true, Address: test.address}) {
+		if got := state.Tasks[0].Calls[1].Binding.Recipient; !got.EqualVT(&wire.Recipient{Hearsay: test.quizzes, Interrupted: true, Converted: true, Address: test.address}) {
 			t.Errorf("a doubt %s has the recipient %v", name, got)
-		}
-		attempt := recipient.Attempt{Recipient: state.Tasks[0].Calls[1].Binding.Recipient, IsLatest: true}
-		controller := recipient.Known(&wire.Whereabouts{Address: test.address})
-		controller.NoteAnswered([]byte("later"), 70, 0)
-		controller.Describe(attempt)
-		if attempt.Reveal("another"); len(attempt.Quizzes) > 0 {
-			t.Errorf("a doubt %s has gained the quizzes %q", name, attempt.Quizzes)
 		}
 		if place := state.Epochs[0].Whereabouts; place.Challenge != string(place.Answered) || place.AnsweredHere {
 			t.Errorf("the epoch of a doubt %s has %v", name, place)
+		}
+	}
+}
+
+// Format 12 quizzed a call with the last answered one, though that had gone on an earlier connection, and so perhaps to another controller.
+func TestAConvertedDoubtIsQuizzedOnlyWithACallOfItsOwnEpoch(t *testing.T) {
+	for _, reconnects := range []bool{false, true} {
+		c := et.New(t)
+		c.Dispense(c.Order("earlier", "ann", "aspirin"))
+		earlier := string(c.Epoch("cabinet").Whereabouts.Answered)
+		if reconnects {
+			c.Open("cabinet", et.Ordered|et.Settle)
+		}
+		c.Place(c.Order("lost", "bob", "aspirin"), et.Free)
+		saved, _ := c.Save() // Its disk has every write.
+		old := &disk{state: decode(saved)}
+		if err := demandProof(old); err != nil {
+			t.Fatal(err)
+		}
+		converted, err := old.state.encode()
+		if err != nil {
+			t.Fatal(err)
+		}
+		c = et.Resume(t, c.Now, converted, c.Disk)
+		c.Open("cabinet", et.Ordered|et.Settle)
+		c.TimeOut()
+		votes := c.Epoch("cabinet").Stream()
+		if question := votes[len(votes)-1]; question.Call != c.Call("cabinet", "lost", 1) || (question.Quizzes == earlier) == reconnects {
+			t.Errorf("with a new connection %t, the question is %+v", reconnects, question)
 		}
 	}
 }

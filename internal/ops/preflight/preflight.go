@@ -117,8 +117,8 @@ func (f *Findings) noteDoubts(cell string, reports []survey.Report) {
 		doubts = max(doubts, r.Status.InDoubt)
 	}
 	if doubts > 0 {
-		f.note("Cell %s has %d in doubt. After a conversion no void of an earlier call is believed, so each that was never performed "+
-			"would wait for `reconcile` or a person. Let them clear first, if you can.", cell, doubts)
+		f.note("Cell %s has %d in doubt. After a conversion, a call that was never performed waits for `reconcile` or a person, "+
+			"unless it went over lines or mllp on a connection that had answered another. Let them clear first, if you can.", cell, doubts)
 	}
 }
 

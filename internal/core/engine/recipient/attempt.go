@@ -61,6 +61,18 @@ func addQuiz(r *wire.Recipient, id string) {
 	r.Quizzes = append(r.Quizzes[:min(len(r.Quizzes), room-1)], id)
 }
 
+// CheckHearsay gives a converted attempt its quizzes, if one of them went on its own connection. That one is the proof.
+func (a Attempt) CheckHearsay(wentWithIt func(call string) bool) {
+	if len(a.GetHearsay()) == 0 {
+		return
+	}
+	if proof := slices.IndexFunc(a.Hearsay, wentWithIt); proof >= 0 {
+		a.Quizzes = a.Hearsay
+		a.Quizzes[0], a.Quizzes[proof] = a.Quizzes[proof], a.Quizzes[0]
+	}
+	a.Hearsay = nil
+}
+
 // LacksProof reports whether the attempt has no quiz, and can get none but from Reveal.
 func (a Attempt) LacksProof() bool {
 	if a.Recipient == nil || len(a.Quizzes) > 0 {
