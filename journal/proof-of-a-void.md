@@ -43,8 +43,7 @@ An attempt's first quiz is the proof. The others stay, since they can only refus
 
 ## The conversion
 
-A doubt of format 12 keeps its quizzes, unless it was marked as a stranger's. One from library 0, or from format 7 or 11, gets the last call that was answered before it was sent, or in its own epoch. Any other waits for a person.
-A doubt that was already in N1101's state, at a spare that had said nothing, can't be told from a sound one.
+A doubt of format 12 at first kept its quizzes, since we thought that one in N1101's state could not be told from a sound one. The records can tell: see [N2201](bugs/N2201-converted-doubt-keeps-anothers-quiz.md).
 
 ## Tests that were replaced
 

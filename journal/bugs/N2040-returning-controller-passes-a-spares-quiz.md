@@ -9,6 +9,6 @@
 **Fix.** Over `lines` and `mllp` a void is quizzed only on its own connection, even a retired one. One that came apart is asked for again with the calls.
 An HTTP server may close each socket after one answer, so there the void must be repeated after its quizzes.
 
-**What is left.** Over `http`, an address that goes from the spare to the first controller and back between three consecutive questions still passes.
+**What is left.** Over `http`, an address that goes from the spare to the first controller and back between three consecutive questions still passed, until [N2200](N2200-alternating-address-passes-a-void.md).
 
 **Tests.** `shim/quiz_test.go`.

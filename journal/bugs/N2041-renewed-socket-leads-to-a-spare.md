@@ -29,7 +29,7 @@ In one, that socket led there too and the call was lost. In the other it led to 
 There the shim trusts a socket that it opened together with the one that answered. Our first form trusted the successor of any socket that answered, which one move of the address fools.
 
 **What is left.** A void, its quizzes and its repeat still have a socket each ([N2040](N2040-returning-controller-passes-a-spares-quiz.md)), even at a server that keeps them open.
-So an address that alternates from one socket to the next can still pass a spare's void. The guarantees name both.
+So an address that alternates from one socket to the next could still pass a spare's void, until [N2200](N2200-alternating-address-passes-a-void.md).
 
 **Tests.** `TestASetThatOneDatabaseHasNamedTakesNoCallToAnother` was the reproduction. `TestASetWhoseSocketsAlternateCallsOneDatabase` and the rest of `shown_test.go` are new.
 
