@@ -155,6 +155,11 @@ func (s *Shim) Repeated(asked Question) {
 	t := &in.questions.askers[asked.Call].try
 	in.noteAnswer(t.beganAt, t.beganAt)
 	t.beganAt = s.now
+	for _, void := range in.voids {
+		if void.awaits(nil, asked.Call) {
+			void.heardAt, void.putAt = s.now, s.now
+		}
+	}
 }
 
 func (s *Shim) endAsk(asked Question) (*instance, *asker) {
