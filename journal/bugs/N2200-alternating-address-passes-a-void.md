@@ -13,18 +13,20 @@ So whatever picks a database without reading the question survives each with a c
 A slow system would lose its order's deadline to them. So they end once the void has been held for half of `timing.call`, and only the repeat is never left out.
 After a sign of two databases none is left out, for 100 times `timing.call`. A sign is a failed quiz or challenge, another name, or a reply that follows a void.
 
-**Cost.** One more `settle` for each void, and about 30 more at a quick system. On real processes, on a busy machine, a cabinet lost calls and answered `settle` in turn. Each figure is one run, and is the time until all were dispensed.
+**Cost.** One more `settle` for each void, and about 30 more at a quick system. On real processes, on a busy machine, a cabinet lost calls and answered `settle` in turn. A figure is one run unless it says so, and is the time until all were dispensed.
 
 | A `settle` takes | Lost calls | Sockets | Before | After |
 | --- | --: | --- | --- | --- |
 | No time | 12 | Kept | 12.9 s, 109 questions | 12.9 s, 469 questions |
 | No time | 1 | Closed | 5.1 s | 5.0 s |
 | 0.3 s | 6 | Closed | 11.6 s | 11.8 s |
-| 0.3 s | 12 | Kept | 24.4 s and 22.4 s | 25.6 s |
+| 0.3 s | 12 | Kept | 22 to 24 s in 3 runs | 26 and 27 s |
+| 1 s | 1 | Kept | 7 to 11 s in all of 9 runs | 8 to 11 s in 4 runs of 5. The fifth had not cleared in 29 s. |
 | 2 s | 1 | Kept | 13 s, and once not in 35 s | Not in 35 s |
 
 Our first form did not clear half of the twelve in 45 s: a repeat's quiz did not renew its void's hold, so the cell's repeats went through.
-In the last row the challenges of new sets swamp the system before the first question is answered, as in N2041. That is not mended.
+At 1 s, our second form failed in 3 runs of 4: a repeat that went with the calls met copies of the cell's own question. Those now join the repeat.
+In the runs that still fail, copies of questions and the challenges of new sets swamp the system, as in N2041. That is not mended, and the one further question makes it likelier.
 
 **What can't be known.** Where no socket speaks twice for one database:
 

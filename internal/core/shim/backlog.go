@@ -76,6 +76,9 @@ func (void *heldVoid) answers(st *stream, call string) bool {
 		return false
 	}
 	in := st.instance
+	if void.drill.repeating && in.shim.now-void.heardAt < 2*in.Call { // A copy's answer would come in place of the repeat's.
+		return true
+	}
 	return void.isQueued() || void.on == nil && in.shim.now-void.heardAt < in.Call
 }
 
