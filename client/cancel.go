@@ -12,7 +12,7 @@ type Cancellation = onceclient.Cancellation
 var (
 	// ErrTooLate says that an order could not be cancelled, because its dose was released.
 	ErrTooLate = onceclient.ErrTooLate
-	// ErrUnsettled says that a cancellation is stored, and that the order's cabinet call was still out or in
+	// ErrUnsettled says that a cancellation, a hold or a stop is stored, and that an order's cabinet call was still out or in
 	// doubt when the wait ended. No further attempt is made, but that one may have released the dose.
 	ErrUnsettled = onceclient.ErrUnsettled
 )

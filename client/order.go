@@ -20,6 +20,9 @@ type Order struct {
 	Drug      string    `json:"drug"`
 	Quantity  int       `json:"quantity"`
 	OrderedAt time.Time `json:"ordered_at"`
+	// Prescription, unless empty, is the id of the one that it is taken against. By may say who took it.
+	Prescription string `json:"prescription,omitempty"`
+	By           string `json:"by,omitempty"`
 }
 
 // State is how far an order has come.
@@ -66,7 +69,7 @@ type Record struct {
 	Resolutions []Resolved `json:"resolutions,omitempty"`
 	// Cancellation is there if the order has failed with the reason "cancelled".
 	Cancellation *Cancellation `json:"cancellation,omitempty"`
-	// Rejection is there if the order was rejected for "dose_limit" or "interaction".
+	// Rejection is there if the order was rejected by a check of the chart or of its prescription.
 	Rejection *Rejection `json:"rejection,omitempty"`
 	// Overrides and Override are there in an override. The first is the id of the rejected order.
 	Overrides string    `json:"overrides,omitempty"`
@@ -118,10 +121,13 @@ type orderBody struct {
 	Drug      string    `json:"drug"`
 	Quantity  int       `json:"quantity"`
 	OrderedAt time.Time `json:"ordered_at"`
+
+	Prescription string `json:"prescription,omitempty"`
+	By           string `json:"by,omitempty"`
 }
 
 func bodyOf(o Order) orderBody {
-	return orderBody{o.Patient, o.Cabinet, o.Drug, o.Quantity, o.OrderedAt}
+	return orderBody{o.Patient, o.Cabinet, o.Drug, o.Quantity, o.OrderedAt, o.Prescription, o.By}
 }
 
 func stateOf(record *Record) onceclient.State { return onceclient.State(record.State) }

@@ -67,6 +67,11 @@ var rules = map[string]rule{
 	"GET " + orderRoute + "/incidents": {thatHospital, access.Reading, true},
 	"POST /v1/incidents/closures":      {thatHospital, access.Resolving, false},
 
+	"PUT " + prescriptionRoute:             {thatHospital, access.Submitting, true},
+	"PUT " + prescriptionRoute + "/status": {thatHospital, cancelling, true},
+	"GET " + prescriptionRoute:             {thatHospital, access.Reading, true},
+	"GET " + prescriptionRoute + "/status": {thatHospital, access.Reading, true},
+
 	"POST /v1/stream":                  {anyHospital, access.Submitting, true},
 	"GET /v1/incidents":                {anyHospital, access.Resolving, true},
 	"GET /v1/refusals":                 {anyHospital, access.Resolving, true},
@@ -186,12 +191,16 @@ func issueEveryKindOfToken(t *testing.T, d *config.Deployment) []holder {
 // requestAbout fills in a route so that it concerns the order.
 func requestAbout(route string, order history.Request) (method, path string, body []byte) {
 	method, path, _ = strings.Cut(route, " ")
-	path = strings.NewReplacer("{hospital}", order.Hospital, "{order_id}", order.OrderID, "{id}", order.OrderID, "{patient}", order.Patient).Replace(path)
+	path = strings.NewReplacer("{hospital}", order.Hospital, "{order_id}", order.OrderID, "{id}", order.OrderID, "{patient}", order.Patient, "{prescription}", "rx-"+order.Patient).Replace(path)
 	switch route {
 	case "PUT " + orderRoute:
 		body = bodyOf(order)
 	case cancelRoute, overrideRoute:
 		body = []byte(`{"why":"a test"}`)
+	case "PUT " + prescriptionRoute:
+		body = fmt.Appendf(nil, `{"patient":%q,"drug":%q,"quantity":2,"start":%q,"end":%[3]q,"as_of":%[3]q}`, order.Patient, order.Drug, order.OrderedAt)
+	case "PUT " + prescriptionRoute + "/status":
+		body = fmt.Appendf(nil, `{"status":"active","as_of":%q,"why":"a test"}`, order.OrderedAt)
 	case fhirCancelRoute:
 		body = []byte(`{"resourceType":"MedicationRequest","status":"cancelled"}`)
 	case "POST /v1/backup":
@@ -238,6 +247,7 @@ func TestEachTokenIsRefusedWhereverItDoesNotBelong(t *testing.T) {
 	c.caller.place("a1", dispensed)
 	method, path, billedTwice := requestAbout("POST "+orderRoute+"/evidence", dispensed)
 	insist(func() answer { return c.caller.send("a1", method, path, billedTwice) })
+	c.description().ask("PUT "+prescriptionRoute, dispensed, "", 200)
 	c.leaveInDoubt(inDoubt)
 
 	for route, rule := range rules {

@@ -110,8 +110,12 @@ func pathOf(order history.Request) string {
 }
 
 func bodyOf(order history.Request) []byte {
-	return fmt.Appendf(nil, `{"patient":%q,"cabinet":%q,"drug":%q,"quantity":%d,"ordered_at":%q}`,
-		order.Patient, order.Cabinet, order.Drug, order.Quantity, order.OrderedAt)
+	taking := ""
+	if order.Prescription != "" {
+		taking = fmt.Sprintf(`,"prescription":%q,"by":%q`, order.Prescription, order.By)
+	}
+	return fmt.Appendf(nil, `{"patient":%q,"cabinet":%q,"drug":%q,"quantity":%d,"ordered_at":%q%s}`,
+		order.Patient, order.Cabinet, order.Drug, order.Quantity, order.OrderedAt, taking)
 }
 
 // put and get each make one attempt, and keep it for the audit.

@@ -15,7 +15,7 @@ import (
 
 // Route adds a route to the JSON door. The pattern is a method and a path, as for
 // [http.ServeMux]. The library checks the token first. It then sends what answer returns as
-// JSON, with status 200, or its error as the JSON door's own routes would. An answer that JSON
+// JSON, with status 200 unless it is [Accepted], or its error as the JSON door's own routes would. An answer that JSON
 // would change is not sent: the client gets 503, and the replica logs an error.
 //
 // Name the query's parameters that answer reads. A request with any other, or with one of them

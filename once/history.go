@@ -43,7 +43,7 @@ func (h *History[E]) Claim(plan *Plan, key, tag string) { plan.claim(h.claimOf(k
 // Recent returns the key's entries from the window before this task's admission, in the
 // order of their tasks. It returns [ErrNotYet] while an earlier task may still add one.
 func (h *History[E]) Recent(t *Task, key string) ([]Entry[E], error) {
-	return h.recent(t, key, nil, nil)
+	return h.recent(t, key, nil, nil, 0)
 }
 
 // RecentWith is Recent for only the entries with one of the tags.
@@ -57,15 +57,20 @@ func (h *History[E]) RecentLike(t *Task, key string, tags, aliases []string) ([]
 	if len(tags) == 0 {
 		return nil, nil
 	}
-	return h.recent(t, key, tags, aliases)
+	return h.recent(t, key, tags, aliases, 0)
 }
 
-func (h *History[E]) recent(t *Task, key string, tags, aliases []string) ([]Entry[E], error) {
+// RecentLess is RecentWith for one tag, in a window that is shorter by so much.
+func (h *History[E]) RecentLess(t *Task, key, tag string, less time.Duration) ([]Entry[E], error) {
+	return h.recent(t, key, []string{tag}, nil, max(0, less))
+}
+
+func (h *History[E]) recent(t *Task, key string, tags, aliases []string, less time.Duration) ([]Entry[E], error) {
 	index, ok := t.claimed(h.claimOf(key, ""), true)
 	if !ok {
 		return nil, ErrNotYet
 	}
-	encoded, ready := t.task.Recent(index, tags, aliases)
+	encoded, ready := t.task.Recent(index, tags, aliases, less.Milliseconds())
 	if !ready {
 		return nil, ErrNotYet
 	}

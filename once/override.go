@@ -2,6 +2,7 @@ package once
 
 import (
 	"context"
+	"encoding/json"
 	"time"
 
 	"larchfield.example/unidose/internal/core/engine"
@@ -14,6 +15,11 @@ func (t *Task) Waives(reason string) bool { return t.task.Waives(reason) }
 // WaivesUpTo is Waives for a check that measures something, which may have grown since the person who overrode it
 // last looked. It is false if they gave an up_to for that reason, and found is more.
 func (t *Task) WaivesUpTo(reason string, found int64) bool { return t.task.WaivesUpTo(reason, found) }
+
+// WaivedNote returns a note of the task whose rejection for that reason this one overrides, or nil. That is what the person was shown.
+func (t *Task) WaivedNote(reason, name string) json.RawMessage {
+	return noteIn(t.task.WaivedNotes(reason), name)
+}
 
 func (p *program[R]) Overridable() []string { return p.rules.App.Overridable }
 

@@ -22,6 +22,8 @@ type Query struct {
 	// SoFar reads what tasks have committed so far, and does not wait for those ahead. The
 	// Reading may then lack what an unfinished task up to its Position has yet to do.
 	SoFar bool
+	// Less shortens the window of a History.
+	Less time.Duration
 }
 
 // Reading is a stored value as a client may see it. It respects real time: it shows what

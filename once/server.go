@@ -108,9 +108,14 @@ func (r *Record[R]) timeOf(call AnyCall, afterUS func(*wire.Call) int64) time.Ti
 }
 
 // Note returns what the rules gave to [Task.Note] under that name, or nil.
-func (r *Record[R]) Note(name string) json.RawMessage {
+func (r *Record[R]) Note(name string) json.RawMessage { return noteIn(r.kept.Notes, name) }
+
+func noteIn(members []byte, name string) json.RawMessage {
+	if len(members) == 0 {
+		return nil
+	}
 	var notes map[string]json.RawMessage
-	_ = json.Unmarshal([]byte("{"+string(r.kept.Notes)+"}"), &notes) // Damaged notes are none.
+	_ = json.Unmarshal([]byte("{"+string(members)+"}"), &notes) // Damaged notes are none.
 	return notes[name]
 }
 

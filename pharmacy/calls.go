@@ -14,7 +14,7 @@ var (
 )
 
 // The requests. They write their own JSON, which is several times quicker than
-// reflection. once.CheckName has seen to it that no value needs escaping.
+// reflection. once.CheckName has seen to it that no other value than by needs escaping.
 type (
 	orderName struct{ hospital, orderID string }
 	item      struct {
@@ -30,6 +30,9 @@ type (
 	withdrawal struct {
 		item
 		dailyTotal int64
+		// The tags tell a vendor's mapping that these may be left out.
+		Prescription string `json:"prescription,omitempty"`
+		By           string `json:"by,omitempty"`
 	}
 	charge struct {
 		orderName
@@ -51,7 +54,7 @@ func (o order) item(t *once.Task) item {
 func (r *lookup) AppendJSON(to []byte) []byte { return r.begin(to).text("drug", r.drug).end() }
 
 func (r *withdrawal) AppendJSON(to []byte) []byte {
-	return r.begin(to).number("daily_total", r.dailyTotal).end()
+	return r.begin(to).number("daily_total", r.dailyTotal).unlessEmpty("prescription", r.Prescription).unlessEmpty("by", r.By).end()
 }
 
 func (r *charge) AppendJSON(to []byte) []byte {

@@ -10,6 +10,9 @@ import (
 func chartExtraDose(incident *once.Incident, o order) {
 	if incident.Call == cabinet && saysReleased(incident.Truth) && !saysReleased(incident.Believed) {
 		chart.Amend(incident, o.patient, o.chartedDrug(), o.dose())
+		if o.prescription != "" {
+			prescriptions.Amend(incident, o.prescription)
+		}
 	}
 }
 

@@ -29,17 +29,32 @@ func (s Service) Outlook(ctx context.Context, grant once.Grant, hospital, orderI
 		return nil, err
 	}
 	o := rejected.Request
-	recent, err := s.Doses(ctx, reader, hospital, o.patient, wait)
+	var c course
+	if o.prescription != "" {
+		reading, err := prescriptions.Read(ctx, s.Server, reader, once.Query{Tenant: hospital, Key: o.prescription, What: "prescription"})
+		if err != nil {
+			return nil, err
+		}
+		c = course{reading.Filed, reading.Tallied}
+	}
+	query := once.Query{Tenant: hospital, Key: o.patient, What: "doses", Wait: wait}
+	recent, err := s.doses(ctx, reader, query)
+	counted := recent
+	if query.Less = c.early(); err == nil && query.Less > 0 {
+		counted, err = s.doses(ctx, reader, query)
+	}
 	if err != nil {
 		return nil, err
 	}
 	outlook := &Outlook{DailyTotal: o.quantity, MaxDaily: drug.MaxDaily, Interacting: []Dose{}}
 	interacts := slices.Concat(drug.Interacts, drug.aliases()) // As in the rules' RecentLike.
-	for _, dose := range recent.Doses {
+	for _, dose := range counted.Doses {
 		if dose.Drug == o.chartedDrug() {
 			outlook.DailyTotal += dose.Quantity
 		}
-		if slices.Contains(interacts, dose.Drug) {
+	}
+	for _, dose := range recent.Doses {
+		if slices.Contains(interacts, dose.Drug) && !c.accepts(dose.Drug) {
 			outlook.Interacting = append(outlook.Interacting, dose)
 		}
 	}

@@ -19,17 +19,18 @@ const (
 // App is the pharmacy, but for what package doors adds. A hospital is a tenant, and an
 // order a task.
 var App = &once.App[order]{
-	Name:  "unidose",
-	Words: once.Words{Tenant: "hospital", Task: "order", Subject: "patient", Submitter: "ordering", Resolver: "pharmacist", Amended: "extra_dose"},
-	Calls: []once.AnyCall{formulary, cabinet, billing, register},
-	Plan:  plan,
-	Run:   dispense,
-	Done:  Dispensed,
-	Check: order.check,
-	Same:  order.IsResentBy,
-	Amend: chartExtraDose,
-	Parse: parse,
-	Show:  show,
+	Name:    "unidose",
+	Words:   once.Words{Tenant: "hospital", Task: "order", Subject: "patient", Submitter: "ordering", Resolver: "pharmacist", Amended: "extra_dose"},
+	Calls:   []once.AnyCall{formulary, cabinet, billing, register},
+	Dockets: []once.AnyDocket{prescriptions},
+	Plan:    plan,
+	Run:     dispense,
+	Done:    Dispensed,
+	Check:   order.check,
+	Same:    order.IsResentBy,
+	Amend:   chartExtraDose,
+	Parse:   parse,
+	Show:    show,
 	Phrases: map[error]string{
 		once.ErrTooOld:     "ordered_at is too long ago for a new order",
 		once.ErrTooNew:     "ordered_at is too far ahead",
@@ -42,10 +43,10 @@ var App = &once.App[order]{
 		once.ErrOtherTask:      "the order with that id has another patient or namespace, or is another sender's, so nothing was cancelled",
 		once.ErrCannotTell:     "its id is that of an order which a restore rebuilt, and which may have dispensed; this one is dated later, so it may be the next dose: read that record, and give a next dose an id of its own",
 		once.ErrRenamed:        "its id was another number of an order from before the upgrade, which may have dispensed: read that record before ordering anew",
-		once.ErrNotOverridable: "only an order that was rejected for dose_limit or interaction, and released nothing, can be overridden",
+		once.ErrNotOverridable: "only an order that was rejected for dose_limit, interaction or too_soon, and released nothing, can be overridden",
 	},
 
-	Overridable: []string{doseLimit, interaction},
+	Overridable: []string{doseLimit, interaction, tooSoon},
 	CheckResend: refuseNextDose,
 	Match:       matchCancellation,
 	Parents:     order.courses,
@@ -61,13 +62,16 @@ var App = &once.App[order]{
 // Definition plugs App into the library.
 var Definition = App.Definition()
 
-// plan queues the order with its patient, and with its bin at the cabinet and at the
+// plan queues the order with its patient, with its prescription, and with its bin at the cabinet and at the
 // register. Its other calls commute with everyone's.
 func plan(p *once.Plan, o order) {
 	p.About(o.patient)
 	p.ReadBy(o.naming)
 	o.planDates(p)
 	chart.Claim(p, o.patient, o.chartedDrug())
+	if o.prescription != "" {
+		prescriptions.Claim(p, o.prescription)
+	}
 	bin := binLane(o.cabinet, o.drug)
 	cabinet.InOrder(p, bin)
 	register.InOrder(p, bin)
@@ -93,18 +97,25 @@ func dispense(t *once.Task, o order) error {
 	billing.Expect(t, drug.PriceCents > 0)
 	register.Expect(t, drug.Controlled)
 
+	// If it names a prescription, does that allow it now?
+	course, err := o.checkPrescription(t, passed)
+	if err != nil {
+		return err
+	}
+
 	// 2. Does it interact with a recent dose? Reading the chart waits for this patient's
 	// earlier orders of those drugs. Orders for unrelated drugs run side by side.
 	interacting, err := chart.RecentLike(t, o.patient, drug.Interacts, drug.aliases())
 	if err != nil {
 		return err
 	}
+	interacting = course.unaccepted(interacting)
 	if len(interacting) > 0 && !passed && !t.WaivesUpTo(interaction, int64(len(interacting))) {
 		return rejectBeside(t, interacting[len(interacting)-1])
 	}
 
 	// 3. Is it within the daily limit?
-	recent, err := chart.RecentWith(t, o.patient, o.chartedDrug())
+	recent, err := chart.RecentLess(t, o.patient, o.chartedDrug(), course.early())
 	if err != nil {
 		return err
 	}
@@ -120,7 +131,7 @@ func dispense(t *once.Task, o order) error {
 	t.Note("daily_total", dailyTotal)
 
 	// 4. Release the dose. From here on the order can wait, but never fail.
-	bin, err := cabinet.Do(t, withdrawal{o.item(t), dailyTotal})
+	bin, err := cabinet.Do(t, withdrawal{o.item(t), dailyTotal, o.prescription, o.by})
 	if err != nil {
 		return err
 	}
@@ -128,6 +139,7 @@ func dispense(t *once.Task, o order) error {
 		return once.Reject("out_of_stock")
 	}
 	chart.Add(t, o.patient, o.chartedDrug(), o.dose())
+	course.count(t, o)
 	t.Commit()
 
 	// 5. Bill it and register it, side by side.

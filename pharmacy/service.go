@@ -134,7 +134,7 @@ func (s Service) List(ctx context.Context, grant once.Grant, q once.ListQuery) (
 
 // detach copies the texts that point into the stored record.
 func (r *Record) detach() {
-	texts := []*string{&r.Hospital, &r.OrderID, &r.Patient, &r.Cabinet, &r.Drug, &r.OrderedAt, &r.State, &r.Reason, &r.Overrides}
+	texts := []*string{&r.Hospital, &r.OrderID, &r.Patient, &r.Cabinet, &r.Drug, &r.OrderedAt, &r.Prescription, &r.By, &r.State, &r.Reason, &r.Overrides}
 	for i := range r.Origins {
 		o := &r.Origins[i]
 		texts = append(texts, &o.Door, &o.Namespace, &o.Sender, &o.Assigner, &o.Occurrence)
@@ -151,6 +151,10 @@ func (s Service) Doses(ctx context.Context, grant once.Grant, hospital, patient 
 	if err != nil {
 		return nil, err
 	}
+	return s.doses(ctx, grant, query)
+}
+
+func (s Service) doses(ctx context.Context, grant once.Grant, query once.Query) (*Doses, error) {
 	reading, err := chart.Read(ctx, s.Server, grant, query)
 	if err != nil {
 		return nil, err

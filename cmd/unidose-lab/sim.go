@@ -17,10 +17,10 @@ import (
 
 func newSimCommand() *cobra.Command {
 	var (
-		first              uint64
-		seeds, maxFailures int
-		trace, crowd       bool
-		oraclePath         string
+		first                     uint64
+		seeds, maxFailures        int
+		trace, crowd, prescribing bool
+		oraclePath                string
 	)
 	command := &cobra.Command{
 		Use:   "sim",
@@ -48,8 +48,12 @@ older commit. Both builds replay each seed's logs, and must say the same after e
 			if crowd {
 				run = sim.RunCrowd
 			}
+			load := pharmacysim.Workload
+			if prescribing {
+				load = pharmacysim.Prescribing
+			}
 			play := func(seed uint64) sim.Result {
-				result := run(pharmacysim.Workload, seed, story)
+				result := run(load, seed, story)
 				if oraclePath != "" {
 					oracle.Hold(&result, oracle.Local(pharmacysim.Workload.App.Rules), oracle.Command(oraclePath, replayCommand))
 				}
@@ -68,6 +72,7 @@ older commit. Both builds replay each seed's logs, and must say the same after e
 	flags.IntVar(&maxFailures, "max-failures", 10, "stop once this many seeds have failed")
 	flags.BoolVar(&trace, "trace", false, "run one seed, and print all that happens in it")
 	flags.BoolVar(&crowd, "crowd", false, "place four times the orders, in bursts of up to 300")
+	flags.BoolVar(&prescribing, "prescribing", false, "put most orders under prescriptions, which change meanwhile")
 	flags.StringVar(&oraclePath, "oracle", "", "another build's unidose-lab, whose engine must agree with this one's")
 	command.MarkFlagsMutuallyExclusive("seeds", "trace")
 	return command

@@ -21,9 +21,9 @@ type Cancellation struct {
 var (
 	// ErrTooLate says that a task could not be cancelled, because it has taken effect.
 	ErrTooLate = errors.New("it is too late to cancel")
-	// ErrUnsettled says that a cancellation is stored, and that a call of its task was still out or in doubt
+	// ErrUnsettled says that a cancellation, or a change that stops tasks, is stored, and that a call was still out or in doubt
 	// when the wait ended. The task makes no other call, and is cancelled if that one proves void.
-	ErrUnsettled = errors.New("the cancellation is stored, but a call is still out or in doubt")
+	ErrUnsettled = errors.New("it is stored, but a call is still out or in doubt")
 )
 
 // Cancel stops the task with that id, even if it has yet to arrive. It returns no error only once
@@ -31,32 +31,40 @@ var (
 // While a call of the task is out or in doubt,
 // it waits until ctx ends. Compare its error with [ErrTooLate] and [ErrUnsettled]. It is safe to repeat.
 func (c *Client) Cancel(ctx context.Context, tenant, id, why string) (Cancellation, error) {
-	sent, err := c.newRequest(http.MethodPut, c.taskPath(tenant, id)+"/cancellation", map[string]string{"why": why})
+	type answer struct {
+		Cancellation
+		State State `json:"state"`
+	}
+	got, err := PutUntil(ctx, c, c.taskPath(tenant, id)+"/cancellation", map[string]string{"why": why}, func(a *answer) bool { return a.State != Pending })
+	if problem, refused := errors.AsType[*Problem](err); refused && problem.Status == http.StatusConflict {
+		return Cancellation{}, tooLateError{problem}
+	}
+	return got.Cancellation, err
+}
+
+// PutUntil is [Client.Do] for a PUT that is stored at once, and may take a while to settle. It sends that again until
+// an answer is settled. After an answer that was not, any error is also an [ErrUnsettled].
+func PutUntil[A any](ctx context.Context, c *Client, path string, in any, isSettled func(*A) bool) (none A, _ error) {
+	sent, err := c.newRequest(http.MethodPut, path, in)
 	if err != nil {
-		return Cancellation{}, err
+		return none, err
 	}
 	for stored := false; ; stored = true {
-		var answer struct {
-			Cancellation
-			State State `json:"state"`
-		}
+		var answer A
 		began := time.Now()
 		sent.atOnce = !stored // Or ctx could end during the replica's wait, with no word that it is stored.
 		err := c.resend(ctx, request{message: sent, repeatable: true}, &answer)
-		if problem, refused := errors.AsType[*Problem](err); refused && problem.Status == http.StatusConflict {
-			return Cancellation{}, tooLateError{problem}
-		}
-		if err == nil && answer.State != Pending {
-			return answer.Cancellation, nil
+		if err == nil && isSettled(&answer) {
+			return answer, nil
 		}
 		if err == nil { // A replica that is shutting down answers without waiting.
 			stored, err = true, c.pause(ctx, minBackoff-time.Since(began))
 		}
 		if err != nil && stored {
-			return Cancellation{}, fmt.Errorf("%w: %w", ErrUnsettled, err)
+			return none, fmt.Errorf("%w: %w", ErrUnsettled, err)
 		}
 		if err != nil {
-			return Cancellation{}, err
+			return none, err
 		}
 	}
 }

@@ -38,6 +38,7 @@ func open(server *once.Server[pharmacy.Request]) error {
 	server.Route("GET /v1/hospitals/{hospital}/orders/{order_id}/override", func(r *http.Request, grant once.Grant) (any, error) {
 		return service.Outlook(r.Context(), grant, r.PathValue("hospital"), r.PathValue("order_id"), once.PreferredWait(r))
 	})
+	routePrescriptions(service)
 
 	tables := settings.Sections.Of(server)
 	vocabularies, err := intake.Compile(tables.Vocabularies)

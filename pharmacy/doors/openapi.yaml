@@ -156,7 +156,7 @@ paths:
           description: There is no such order.
           content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
         "409":
-          description: The order was not rejected for dose_limit or interaction.
+          description: The order was not rejected for dose_limit, interaction or too_soon.
           content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
         "307": {$ref: "#/components/responses/Elsewhere"}
         "400": {$ref: "#/components/responses/Bad"}
@@ -191,6 +191,7 @@ paths:
                   properties:
                     dose_limit: {type: integer, description: The patient's daily total.}
                     interaction: {type: integer, description: The number of recent doses that it interacts with.}
+                    too_soon: {type: integer, description: The number of doses that it is too near to.}
       responses:
         "200":
           description: The override is dispensed, or was rejected for another reason.
@@ -202,7 +203,7 @@ paths:
           description: There is no such order.
           content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
         "409":
-          description: The order was cancelled, or was not rejected for dose_limit or interaction.
+          description: The order was cancelled, or was not rejected for dose_limit, interaction or too_soon.
           content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
         "422":
           description: The order is past its end, or 24 hours old.
@@ -218,6 +219,95 @@ paths:
         "403": {$ref: "#/components/responses/Forbidden"}
         "413": {$ref: "#/components/responses/TooLarge"}
         "415": {$ref: "#/components/responses/NotJSON"}
+        "429": {$ref: "#/components/responses/Again"}
+        "503": {$ref: "#/components/responses/Again"}
+
+  /v1/hospitals/{hospital}/prescriptions/{prescription}:
+    parameters:
+      - $ref: "#/components/parameters/Hospital"
+      - $ref: "#/components/parameters/Prescription"
+      - $ref: "#/components/parameters/Prefer"
+    put:
+      operationId: prescribe
+      summary: Set a prescription's terms
+      description: |
+        Role: ordering. The terms with the latest as_of hold, so this is safe to send again, and in any order.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Terms"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Prescription"}
+        "202": {$ref: "#/components/responses/Unsettled"}
+        "422":
+          description: It has another patient or drug, or other terms at that as_of, or as_of is over 5 minutes ahead. Nothing changed.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        "307": {$ref: "#/components/responses/Elsewhere"}
+        "400": {$ref: "#/components/responses/Bad"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "415": {$ref: "#/components/responses/NotJSON"}
+        "429": {$ref: "#/components/responses/Again"}
+        "503": {$ref: "#/components/responses/Again"}
+    get:
+      operationId: getPrescription
+      summary: Read a prescription
+      description: "Role: reading."
+      responses:
+        "200": {$ref: "#/components/responses/Prescription"}
+        "202": {$ref: "#/components/responses/Unsettled"}
+        "404":
+          description: There is no such prescription, or it is past retention.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        "307": {$ref: "#/components/responses/Elsewhere"}
+        "400": {$ref: "#/components/responses/Bad"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "429": {$ref: "#/components/responses/Again"}
+        "503": {$ref: "#/components/responses/Again"}
+
+  /v1/hospitals/{hospital}/prescriptions/{prescription}/status:
+    parameters:
+      - $ref: "#/components/parameters/Hospital"
+      - $ref: "#/components/parameters/Prescription"
+      - $ref: "#/components/parameters/Prefer"
+    put:
+      operationId: setPrescriptionStatus
+      summary: Hold, resume or stop a prescription, even one that has yet to arrive
+      description: |
+        Role: ordering or pharmacist. The status with the latest as_of holds, and at the same as_of held beats active.
+        A stop is final. A hold or a stop cancels the prescription's waiting orders.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/PrescriptionStatus"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Prescription"}
+        "202": {$ref: "#/components/responses/Unsettled"}
+        "422":
+          description: as_of is over 5 minutes ahead. Nothing changed.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        "307": {$ref: "#/components/responses/Elsewhere"}
+        "400": {$ref: "#/components/responses/Bad"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "415": {$ref: "#/components/responses/NotJSON"}
+        "429": {$ref: "#/components/responses/Again"}
+        "503": {$ref: "#/components/responses/Again"}
+    get:
+      operationId: getPrescriptionStatus
+      summary: Read a prescription
+      description: "Role: reading."
+      responses:
+        "200": {$ref: "#/components/responses/Prescription"}
+        "202": {$ref: "#/components/responses/Unsettled"}
+        "404":
+          description: There is no such prescription, or it is past retention.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        "307": {$ref: "#/components/responses/Elsewhere"}
+        "400": {$ref: "#/components/responses/Bad"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
         "429": {$ref: "#/components/responses/Again"}
         "503": {$ref: "#/components/responses/Again"}
 
@@ -830,6 +920,7 @@ components:
   parameters:
     Hospital: {name: hospital, in: path, required: true, schema: {$ref: "#/components/schemas/ID"}}
     OrderID: {name: order_id, in: path, required: true, schema: {$ref: "#/components/schemas/OrderID"}}
+    Prescription: {name: prescription, in: path, required: true, schema: {$ref: "#/components/schemas/ID"}}
     After: {name: after, in: query, description: The slot to go on after., schema: {type: integer, minimum: 0, default: 0}}
     Prefer:
       name: Prefer
@@ -852,6 +943,12 @@ components:
     Forbidden:
       description: The token lacks the role or the hospital.
       content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+    Prescription:
+      description: The prescription. If it is held or stopped, no dose leaves under it.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Prescription"}}}
+    Unsettled:
+      description: It is held or stopped, but a cabinet call is out or in doubt, so one dose may yet leave. Send it again to keep waiting.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Prescription"}}}
     OutOfStep:
       description: The move is not at the stage for that.
       content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
@@ -895,6 +992,59 @@ components:
         drug: {$ref: "#/components/schemas/ID"}
         quantity: {$ref: "#/components/schemas/Quantity"}
         ordered_at: {$ref: "#/components/schemas/Time"}
+        prescription: {$ref: "#/components/schemas/ID"}
+        by: {$ref: "#/components/schemas/By"}
+    By: {type: string, minLength: 1, maxLength: 64, description: Who took the dose. At most 64 bytes of printable text.}
+    Terms:
+      type: object
+      description: quantity is the most for one dose. end is from start to 366 days after it.
+      required: [patient, drug, quantity, start, end, as_of]
+      additionalProperties: false
+      properties:
+        hospital: {$ref: "#/components/schemas/ID"}
+        prescription: {$ref: "#/components/schemas/ID"}
+        patient: {$ref: "#/components/schemas/ID"}
+        drug: {$ref: "#/components/schemas/ID"}
+        quantity: {$ref: "#/components/schemas/Quantity"}
+        start: {$ref: "#/components/schemas/Time"}
+        end: {$ref: "#/components/schemas/Time"}
+        as_of: {$ref: "#/components/schemas/Time"}
+        every_s: {type: integer, minimum: 1, maximum: 31622400, description: "Doses must be this many seconds apart, less early_s."}
+        early_s: {type: integer, minimum: 0, maximum: 7200, description: "Less than every_s. The daily limit looks back 24 hours less this."}
+        max_doses: {type: integer, minimum: 1}
+    PrescriptionStatus:
+      type: object
+      required: [status, as_of, why]
+      additionalProperties: false
+      properties:
+        status: {type: string, enum: [active, held, stopped]}
+        as_of: {$ref: "#/components/schemas/Time"}
+        why: {type: string, minLength: 1, maxLength: 1000, description: At most 1000 bytes.}
+    Prescription:
+      type: object
+      description: It has the members of Terms once some have come.
+      required: [hospital, prescription, status, doses, revision, position]
+      properties:
+        hospital: {$ref: "#/components/schemas/ID"}
+        prescription: {$ref: "#/components/schemas/ID"}
+        patient: {$ref: "#/components/schemas/ID"}
+        drug: {$ref: "#/components/schemas/ID"}
+        quantity: {$ref: "#/components/schemas/Quantity"}
+        start: {$ref: "#/components/schemas/Time"}
+        end: {$ref: "#/components/schemas/Time"}
+        as_of: {$ref: "#/components/schemas/Time"}
+        every_s: {type: integer}
+        early_s: {type: integer}
+        max_doses: {type: integer}
+        status: {type: string, enum: [active, held, stopped]}
+        status_as_of: {$ref: "#/components/schemas/Time"}
+        why: {type: string, description: That of the status which holds.}
+        held_since_restore: {type: string, format: date-time, description: Only a restore holds it. Terms or a status as of this time or later end that.}
+        doses: {type: integer, description: How many have been released under it.}
+        unsettled: {type: boolean, description: It is there in a 202.}
+        revision: {type: integer, description: Counts its changes.}
+        position: {type: integer, description: In the serial order its last change comes after the order with these moves and this position.}
+        moves: {type: integer}
     OrderLine:
       type: object
       required: [hospital, order_id, body]
@@ -926,6 +1076,8 @@ components:
         drug: {$ref: "#/components/schemas/ID"}
         quantity: {$ref: "#/components/schemas/Quantity"}
         ordered_at: {$ref: "#/components/schemas/Time"}
+        prescription: {$ref: "#/components/schemas/ID"}
+        by: {$ref: "#/components/schemas/By"}
         namespace: {type: string, description: "Who assigned order_id, if an HL7 or FHIR message said so."}
         admitted_at: {type: string, format: date-time, description: "The cell's time when it admitted the order. Its dose counts toward the patient's limits for 24 hours from then."}
         cell: {type: string}
@@ -936,7 +1088,7 @@ components:
         reason:
           type: string
           description: |
-            If rejected: not_on_formulary, interaction, dose_limit or out_of_stock.
+            If rejected: not_on_formulary, not_prescribed, course_complete, too_soon, interaction, dose_limit or out_of_stock.
             If failed: SYSTEM_unavailable, blocked, deadline, cancelled, fault, or fenced (it was in flight on disks that were restored, and had released nothing).
         fault: {type: string, description: "What went wrong in the rules, as when a new build can't read a stored value."}
         placed_by: {type: string, description: "The name of the token that first sent the order, or ISSUER:SUBJECT for a JWT."}
@@ -963,12 +1115,15 @@ components:
         cancellation: {$ref: "#/components/schemas/Signature"}
         rejection:
           type: object
-          description: With the reason dose_limit it has the first two members, and with interaction the others.
+          description: With the reason dose_limit it has the first two members, and with interaction the next two.
           properties:
             total: {type: integer, description: What the order would have brought the patient's day to.}
             max_daily: {type: integer}
             order_id: {$ref: "#/components/schemas/OrderID"}
             drug: {type: string, description: "That of the latest dose that it interacts with, which order_id released."}
+            prescription_is: {type: string, description: "With not_prescribed: unknown, for another patient, for another drug, held, stopped, for a smaller quantity, not started or ended."}
+            max_doses: {type: integer, description: With course_complete.}
+            not_before: {type: string, format: date-time, description: "With too_soon: when the next dose is due."}
         overrides: {$ref: "#/components/schemas/OrderID"}
         override:
           type: object
@@ -1024,6 +1179,8 @@ components:
         drug: {$ref: "#/components/schemas/ID"}
         quantity: {$ref: "#/components/schemas/Quantity"}
         ordered_at: {$ref: "#/components/schemas/Time"}
+        prescription: {$ref: "#/components/schemas/ID"}
+        by: {$ref: "#/components/schemas/By"}
         cell: {type: string}
         position: {type: integer, description: Its place in the serial order of the cell.}
         lane: {type: string, description: "The calls to this system with the same lane and hospital keep their order. It is left out for a call that may pass any other."}
@@ -1060,6 +1217,8 @@ components:
         drug: {$ref: "#/components/schemas/ID"}
         quantity: {$ref: "#/components/schemas/Quantity"}
         ordered_at: {$ref: "#/components/schemas/Time"}
+        prescription: {$ref: "#/components/schemas/ID"}
+        by: {$ref: "#/components/schemas/By"}
         cell: {type: string}
         at: {$ref: "#/components/schemas/Time"}
         believed: {description: The reply that the order went by. It is left out if the call was taken to be void.}

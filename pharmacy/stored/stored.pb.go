@@ -54,7 +54,9 @@ type Order struct {
 	// The sender's clock when it sent an order that has a start, or zero.
 	SendersClockNs int64 `protobuf:"varint,110,opt,name=senders_clock_ns,json=sendersClockNs,proto3" json:"senders_clock_ns,omitempty"`
 	// The order was forgotten, and made again from the cabinet's log, whose time is its date.
-	Rebuilt       bool `protobuf:"varint,50,opt,name=rebuilt,proto3" json:"rebuilt,omitempty"`
+	Rebuilt       bool   `protobuf:"varint,50,opt,name=rebuilt,proto3" json:"rebuilt,omitempty"`
+	Prescription  string `protobuf:"bytes,250,opt,name=prescription,proto3" json:"prescription,omitempty"`
+	By            string `protobuf:"bytes,251,opt,name=by,proto3" json:"by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -227,6 +229,20 @@ func (x *Order) GetRebuilt() bool {
 		return x.Rebuilt
 	}
 	return false
+}
+
+func (x *Order) GetPrescription() string {
+	if x != nil {
+		return x.Prescription
+	}
+	return ""
+}
+
+func (x *Order) GetBy() string {
+	if x != nil {
+		return x.By
+	}
+	return ""
 }
 
 // Names is what a message calls those around its order, so that a cancellation can be held against it.
@@ -411,7 +427,7 @@ var File_stored_proto protoreflect.FileDescriptor
 
 const file_stored_proto_rawDesc = "" +
 	"\n" +
-	"\fstored.proto\x12\bpharmacy\"\xc5\x04\n" +
+	"\fstored.proto\x12\bpharmacy\"\xfb\x04\n" +
 	"\x05Order\x12\x18\n" +
 	"\apatient\x18\x01 \x01(\tR\apatient\x12\x18\n" +
 	"\acabinet\x18\x02 \x01(\tR\acabinet\x12\x12\n" +
@@ -438,7 +454,9 @@ const file_stored_proto_rawDesc = "" +
 	"\aedition\x18\b \x01(\rR\aedition\x12\x14\n" +
 	"\x05names\x18\t \x01(\fR\x05names\x12(\n" +
 	"\x10senders_clock_ns\x18n \x01(\x03R\x0esendersClockNs\x12\x18\n" +
-	"\arebuilt\x182 \x01(\bR\arebuiltJ\x04\b(\x10)\"\x83\x01\n" +
+	"\arebuilt\x182 \x01(\bR\arebuilt\x12#\n" +
+	"\fprescription\x18\xfa\x01 \x01(\tR\fprescription\x12\x0f\n" +
+	"\x02by\x18\xfb\x01 \x01(\tR\x02byJ\x04\b(\x10)\"\x83\x01\n" +
 	"\x05Names\x12*\n" +
 	"\bassigner\x18\x02 \x03(\v2\x0e.pharmacy.NameR\bassigner\x12\x18\n" +
 	"\apatient\x18\x04 \x03(\tR\apatient\x12(\n" +

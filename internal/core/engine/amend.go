@@ -2,6 +2,7 @@ package engine
 
 import (
 	"larchfield.example/unidose/internal/core/callid"
+	"larchfield.example/unidose/internal/core/engine/docket"
 	"larchfield.example/unidose/internal/core/engine/incidents"
 	"larchfield.example/unidose/internal/core/engine/ondisk"
 	"larchfield.example/unidose/internal/core/shelf"
@@ -38,13 +39,19 @@ func (e *Engine) amend(incident *wire.Incident) {
 		if claim.History {
 			whole := shelf.Selection{Key: ondisk.HistoryKey(tenant, claim), SinceMS: ondisk.AnyTime}
 			e.histories.Retract(whole, func(entry ondisk.Entry) bool { return entry.Incident == incident.Id })
+		} else if docket.IsTable(claim.State) {
+			e.dockets.Retract(e.stateKey(tenant, claim), incident.Id)
 		}
 	}
 	for _, change := range changes {
 		claim := claims[change.Claim]
 		entry := ondisk.Entry{ID: id, AdmittedMS: incident.AdmittedMs, Tag: claim.Tag, Value: change.Value, Incident: incident.Id}
 		entry.Rank = uint64(e.state.NowMs) // After those that a move has brought.
-		e.addEntry(tenant, claim, entry)
+		if claim.History {
+			e.addEntry(tenant, claim, entry)
+		} else {
+			e.dockets.Amend(e.stateKey(tenant, claim), incident)
+		}
 		for c := range e.lanes.Queue(e.claimLane(tenant, claim)) {
 			reader := e.claimant(c)
 			reader.StaleReads = true

@@ -50,6 +50,17 @@ func (t *Task) WaivesUpTo(reason string, found int64) bool {
 	return t.Waives(reason) && !slices.ContainsFunc(t.Overriding.GetConsents(), exceeded)
 }
 
+// WaivedNotes returns those of the task whose rejection for that reason this one overrides, or nil if there is none.
+func (t *Task) WaivedNotes(reason string) []byte {
+	for overriding := t.Overriding; len(overriding.GetFirst()) > 0; {
+		first, _ := t.engine.decodeRecord(overriding.First)
+		if overriding = first.Overriding; first.Reason == reason {
+			return first.Notes
+		}
+	}
+	return nil
+}
+
 // override gives the override's record as it stands, even if that is in flight, once it is dated.
 func (e *Engine) override(override *wire.Override) Receipt {
 	tenant, id := override.Tenant, override.Id+ondisk.OverrideSuffix

@@ -72,6 +72,7 @@ func (e *Engine) tick(nowMS int64, lagging bool) {
 	e.homes.Thaw(e.state.Ticks)
 	e.reviewParked()
 	e.expireIncidents()
+	e.dockets.Expire()
 	e.trail.Expire(expiriesPerTick, e.trailTime())
 }
 

@@ -39,5 +39,5 @@ func senderOf(command *wire.Command) string {
 	}
 	return cmp.Or(command.GetAdmit().GetBy(), command.GetResolve().GetBy(), command.GetAct().GetBy(),
 		command.GetMove().GetBy(), command.GetEvidence().GetBy(), command.GetClosure().GetBy(), command.GetReplay().GetBy(),
-		command.GetCancel().GetBy(), command.GetOverride().GetBy())
+		command.GetCancel().GetBy(), command.GetOverride().GetBy(), command.GetRevise().GetBy())
 }

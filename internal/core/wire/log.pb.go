@@ -779,6 +779,7 @@ type Command struct {
 	//	*Command_Cancel
 	//	*Command_Override
 	//	*Command_Notice
+	//	*Command_Revise
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -983,6 +984,15 @@ func (x *Command) GetNotice() *Notice {
 	return nil
 }
 
+func (x *Command) GetRevise() *Revise {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Revise); ok {
+			return x.Revise
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -1059,6 +1069,10 @@ type Command_Notice struct {
 	Notice *Notice `protobuf:"bytes,610,opt,name=notice,proto3,oneof"`
 }
 
+type Command_Revise struct {
+	Revise *Revise `protobuf:"bytes,250,opt,name=revise,proto3,oneof"`
+}
+
 func (*Command_Admit) isCommand_Kind() {}
 
 func (*Command_Reply) isCommand_Kind() {}
@@ -1094,6 +1108,8 @@ func (*Command_Cancel) isCommand_Kind() {}
 func (*Command_Override) isCommand_Kind() {}
 
 func (*Command_Notice) isCommand_Kind() {}
+
+func (*Command_Revise) isCommand_Kind() {}
 
 // Act is a command that a person gives to a cell. The cell keeps it for good, with
 // who gave it, why and when.
@@ -2836,7 +2852,7 @@ var File_log_proto protoreflect.FileDescriptor
 
 const file_log_proto_rawDesc = "" +
 	"\n" +
-	"\tlog.proto\x12\aunidose\x1a\x0eincident.proto\x1a\x0finstances.proto\x1a\n" +
+	"\tlog.proto\x12\aunidose\x1a\fdocket.proto\x1a\x0eincident.proto\x1a\x0finstances.proto\x1a\n" +
 	"keys.proto\x1a\vclock.proto\x1a\x0fplacement.proto\x1a\freplay.proto\x1a\ftokens.proto\x1a\vtrail.proto\x1a\rversion.proto\x1a\rwitness.proto\"\x91\a\n" +
 	"\x05Entry\x12\x19\n" +
 	"\bstamp_us\x18\x01 \x01(\x03R\astampUs\x12\x18\n" +
@@ -2907,7 +2923,7 @@ const file_log_proto_rawDesc = "" +
 	"\bCOMMANDS\x10\x00\x12\x0e\n" +
 	"\n" +
 	"ADMISSIONS\x10\x01\x12\v\n" +
-	"\aREPLIES\x10\x02\"\xd0\x06\n" +
+	"\aREPLIES\x10\x02\"\xfc\x06\n" +
 	"\aCommand\x12&\n" +
 	"\x05admit\x18\x01 \x01(\v2\x0e.unidose.AdmitH\x00R\x05admit\x12&\n" +
 	"\x05reply\x18\x02 \x01(\v2\x0e.unidose.ReplyH\x00R\x05reply\x120\n" +
@@ -2928,7 +2944,8 @@ const file_log_proto_rawDesc = "" +
 	"\aclosure\x18= \x01(\v2\x10.unidose.ClosureH\x00R\aclosure\x12*\n" +
 	"\x06cancel\x18\xfc\x02 \x01(\v2\x0f.unidose.CancelH\x00R\x06cancel\x120\n" +
 	"\boverride\x18\x92\x04 \x01(\v2\x11.unidose.OverrideH\x00R\boverride\x12*\n" +
-	"\x06notice\x18\xe2\x04 \x01(\v2\x0f.unidose.NoticeH\x00R\x06noticeB\x06\n" +
+	"\x06notice\x18\xe2\x04 \x01(\v2\x0f.unidose.NoticeH\x00R\x06notice\x12*\n" +
+	"\x06revise\x18\xfa\x01 \x01(\v2\x0f.unidose.ReviseH\x00R\x06reviseB\x06\n" +
 	"\x04kind\"\xa4\x05\n" +
 	"\x03Act\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x0e\n" +
@@ -3134,11 +3151,12 @@ var file_log_proto_goTypes = []any{
 	(*ReplayStep)(nil),      // 32: unidose.ReplayStep
 	(*Evidence)(nil),        // 33: unidose.Evidence
 	(*Closure)(nil),         // 34: unidose.Closure
-	(*ConfirmTime)(nil),     // 35: unidose.ConfirmTime
-	(*Fence)(nil),           // 36: unidose.Fence
-	(*Revocations)(nil),     // 37: unidose.Revocations
-	(*Tokens)(nil),          // 38: unidose.Tokens
-	(*Raise)(nil),           // 39: unidose.Raise
+	(*Revise)(nil),          // 35: unidose.Revise
+	(*ConfirmTime)(nil),     // 36: unidose.ConfirmTime
+	(*Fence)(nil),           // 37: unidose.Fence
+	(*Revocations)(nil),     // 38: unidose.Revocations
+	(*Tokens)(nil),          // 39: unidose.Tokens
+	(*Raise)(nil),           // 40: unidose.Raise
 }
 var file_log_proto_depIdxs = []int32{
 	5,  // 0: unidose.Entry.settings:type_name -> unidose.Settings
@@ -3171,25 +3189,26 @@ var file_log_proto_depIdxs = []int32{
 	12, // 27: unidose.Command.cancel:type_name -> unidose.Cancel
 	13, // 28: unidose.Command.override:type_name -> unidose.Override
 	15, // 29: unidose.Command.notice:type_name -> unidose.Notice
-	5,  // 30: unidose.Act.change_settings:type_name -> unidose.Settings
-	26, // 31: unidose.Act.assign:type_name -> unidose.Instances
-	35, // 32: unidose.Act.confirm_time:type_name -> unidose.ConfirmTime
-	36, // 33: unidose.Act.unfence:type_name -> unidose.Fence
-	37, // 34: unidose.Act.revoke_keys:type_name -> unidose.Revocations
-	38, // 35: unidose.Act.merge_tokens:type_name -> unidose.Tokens
-	10, // 36: unidose.Act.hold_calls:type_name -> unidose.HoldCalls
-	39, // 37: unidose.Act.raise:type_name -> unidose.Raise
-	29, // 38: unidose.Act.move:type_name -> unidose.MoveStep
-	32, // 39: unidose.Act.replay:type_name -> unidose.ReplayStep
-	14, // 40: unidose.Override.consents:type_name -> unidose.Consent
-	19, // 41: unidose.OpenEpoch.abilities:type_name -> unidose.Abilities
-	22, // 42: unidose.Forwarded.challenge:type_name -> unidose.ChallengeAnswer
-	16, // 43: unidose.Resolve.reply:type_name -> unidose.Reply
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	35, // 30: unidose.Command.revise:type_name -> unidose.Revise
+	5,  // 31: unidose.Act.change_settings:type_name -> unidose.Settings
+	26, // 32: unidose.Act.assign:type_name -> unidose.Instances
+	36, // 33: unidose.Act.confirm_time:type_name -> unidose.ConfirmTime
+	37, // 34: unidose.Act.unfence:type_name -> unidose.Fence
+	38, // 35: unidose.Act.revoke_keys:type_name -> unidose.Revocations
+	39, // 36: unidose.Act.merge_tokens:type_name -> unidose.Tokens
+	10, // 37: unidose.Act.hold_calls:type_name -> unidose.HoldCalls
+	40, // 38: unidose.Act.raise:type_name -> unidose.Raise
+	29, // 39: unidose.Act.move:type_name -> unidose.MoveStep
+	32, // 40: unidose.Act.replay:type_name -> unidose.ReplayStep
+	14, // 41: unidose.Override.consents:type_name -> unidose.Consent
+	19, // 42: unidose.OpenEpoch.abilities:type_name -> unidose.Abilities
+	22, // 43: unidose.Forwarded.challenge:type_name -> unidose.ChallengeAnswer
+	16, // 44: unidose.Resolve.reply:type_name -> unidose.Reply
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -3197,6 +3216,7 @@ func file_log_proto_init() {
 	if File_log_proto != nil {
 		return
 	}
+	file_docket_proto_init()
 	file_incident_proto_init()
 	file_instances_proto_init()
 	file_keys_proto_init()
@@ -3226,6 +3246,7 @@ func file_log_proto_init() {
 		(*Command_Cancel)(nil),
 		(*Command_Override)(nil),
 		(*Command_Notice)(nil),
+		(*Command_Revise)(nil),
 	}
 	file_log_proto_msgTypes[8].OneofWrappers = []any{
 		(*Act_ChangeSettings)(nil),

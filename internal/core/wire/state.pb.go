@@ -244,6 +244,8 @@ type EngineState struct {
 	// The newest cohorts of records, and all the eras of the histories' entries.
 	Cohorts *Cohorts `protobuf:"bytes,510,opt,name=cohorts,proto3" json:"cohorts,omitempty"`
 	Eras    *Eras    `protobuf:"bytes,511,opt,name=eras,proto3" json:"eras,omitempty"`
+	// Unless zero, no docket is kept from earlier than this. See engine/docket/expiry.go.
+	FirstDocketMs int64 `protobuf:"varint,250,opt,name=first_docket_ms,json=firstDocketMs,proto3" json:"first_docket_ms,omitempty"`
 	// The latest date of any request whose record has expired.
 	ForgottenMs int64 `protobuf:"varint,7,opt,name=forgotten_ms,json=forgottenMs,proto3" json:"forgotten_ms,omitempty"`
 	// From library 2, the latest date that a request can have whose cancellation came without it, and has expired.
@@ -426,6 +428,13 @@ func (x *EngineState) GetEras() *Eras {
 		return x.Eras
 	}
 	return nil
+}
+
+func (x *EngineState) GetFirstDocketMs() int64 {
+	if x != nil {
+		return x.FirstDocketMs
+	}
+	return 0
 }
 
 func (x *EngineState) GetForgottenMs() int64 {
@@ -2489,7 +2498,9 @@ type NameEntry struct {
 	// The tasks that have the name as a parent: the latest, and those that were in flight beside it.
 	Children []string `protobuf:"bytes,115,rep,name=children,proto3" json:"children,omitempty"`
 	// The latest cancelled ids that were known by the name too.
-	StandsFor     []string `protobuf:"bytes,116,rep,name=stands_for,json=standsFor,proto3" json:"stands_for,omitempty"`
+	StandsFor []string `protobuf:"bytes,116,rep,name=stands_for,json=standsFor,proto3" json:"stands_for,omitempty"`
+	// Only in an entry that tells a move of a revision. See engine/revise.go.
+	Revised       *DocketName `protobuf:"bytes,250,opt,name=revised,proto3" json:"revised,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2548,6 +2559,13 @@ func (x *NameEntry) GetChildren() []string {
 func (x *NameEntry) GetStandsFor() []string {
 	if x != nil {
 		return x.StandsFor
+	}
+	return nil
+}
+
+func (x *NameEntry) GetRevised() *DocketName {
+	if x != nil {
+		return x.Revised
 	}
 	return nil
 }
@@ -4001,7 +4019,7 @@ var File_state_proto protoreflect.FileDescriptor
 
 const file_state_proto_rawDesc = "" +
 	"\n" +
-	"\vstate.proto\x12\aunidose\x1a\vclock.proto\x1a\fexpiry.proto\x1a\rhorizon.proto\x1a\x0eincident.proto\x1a\tlog.proto\x1a\x0fplacement.proto\x1a\freplay.proto\x1a\vtrail.proto\x1a\rversion.proto\x1a\rwitness.proto\"\xb3\x01\n" +
+	"\vstate.proto\x12\aunidose\x1a\vclock.proto\x1a\fdocket.proto\x1a\fexpiry.proto\x1a\rhorizon.proto\x1a\x0eincident.proto\x1a\tlog.proto\x1a\x0fplacement.proto\x1a\freplay.proto\x1a\vtrail.proto\x1a\rversion.proto\x1a\rwitness.proto\"\xb3\x01\n" +
 	"\n" +
 	"Checkpoint\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
@@ -4010,7 +4028,7 @@ const file_state_proto_rawDesc = "" +
 	"\x04seqs\x18\x04 \x03(\x04R\x04seqs\x12\x16\n" +
 	"\x06engine\x18\x05 \x01(\fR\x06engine\x12\x14\n" +
 	"\x05build\x18\r \x01(\x06R\x05build\x12\x1b\n" +
-	"\tspan_open\x18\x0e \x01(\bR\bspanOpenJ\x04\b\x0f\x10\x10\"\xfc\x10\n" +
+	"\tspan_open\x18\x0e \x01(\bR\bspanOpenJ\x04\b\x0f\x10\x10\"\xa5\x11\n" +
 	"\vEngineState\x12/\n" +
 	"\aversion\x18\x8a\x05 \x01(\v2\x14.unidose.CellVersionR\aversion\x12-\n" +
 	"\bsettings\x18\x01 \x01(\v2\x11.unidose.SettingsR\bsettings\x12\x15\n" +
@@ -4021,7 +4039,8 @@ const file_state_proto_rawDesc = "" +
 	"\rlast_position\x18\x04 \x01(\x04R\flastPosition\x12%\n" +
 	"\x0elast_admission\x18x \x01(\x04R\rlastAdmission\x12+\n" +
 	"\acohorts\x18\xfe\x03 \x01(\v2\x10.unidose.CohortsR\acohorts\x12\"\n" +
-	"\x04eras\x18\xff\x03 \x01(\v2\r.unidose.ErasR\x04eras\x12!\n" +
+	"\x04eras\x18\xff\x03 \x01(\v2\r.unidose.ErasR\x04eras\x12'\n" +
+	"\x0ffirst_docket_ms\x18\xfa\x01 \x01(\x03R\rfirstDocketMs\x12!\n" +
 	"\fforgotten_ms\x18\a \x01(\x03R\vforgottenMs\x125\n" +
 	"\x16forgotten_cancelled_ms\x18\xfe\b \x01(\x03R\x14forgottenCancelledMs\x12%\n" +
 	"\x0epassed_over_ms\x18\xcb\x01 \x01(\x03R\fpassedOverMs\x12#\n" +
@@ -4268,13 +4287,14 @@ const file_state_proto_rawDesc = "" +
 	"\twindow_ms\x18\x95\x04 \x01(\x03R\bwindowMs\x122\n" +
 	"\n" +
 	"name_entry\x18\xb1\x04 \x01(\v2\x12.unidose.NameEntryR\tnameEntry\x12%\n" +
-	"\x06ran_at\x18\xd4\f \x01(\v2\r.unidose.SeatR\x05ranAtJ\x04\b\x15\x10\x16J\x06\b\xb0\x04\x10\xb1\x04\"\x96\x01\n" +
+	"\x06ran_at\x18\xd4\f \x01(\v2\r.unidose.SeatR\x05ranAtJ\x04\b\x15\x10\x16J\x06\b\xb0\x04\x10\xb1\x04\"\xc6\x01\n" +
 	"\tNameEntry\x12\x18\n" +
 	"\abearers\x18\x01 \x03(\tR\abearers\x12(\n" +
 	"\x06rivals\x18\x02 \x03(\v2\x10.unidose.SendingR\x06rivals\x12\x1a\n" +
 	"\bchildren\x18s \x03(\tR\bchildren\x12\x1d\n" +
 	"\n" +
-	"stands_for\x18t \x03(\tR\tstandsForJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"\x9a\x01\n" +
+	"stands_for\x18t \x03(\tR\tstandsFor\x12.\n" +
+	"\arevised\x18\xfa\x01 \x01(\v2\x13.unidose.DocketNameR\arevisedJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"\x9a\x01\n" +
 	"\n" +
 	"Overriding\x120\n" +
 	"\tsignature\x18\x01 \x01(\v2\x12.unidose.SignatureR\tsignature\x12\x16\n" +
@@ -4492,7 +4512,8 @@ var file_state_proto_goTypes = []any{
 	(*Resolve)(nil),        // 49: unidose.Resolve
 	(*Signature)(nil),      // 50: unidose.Signature
 	(*Seat)(nil),           // 51: unidose.Seat
-	(*Consent)(nil),        // 52: unidose.Consent
+	(*DocketName)(nil),     // 52: unidose.DocketName
+	(*Consent)(nil),        // 53: unidose.Consent
 }
 var file_state_proto_depIdxs = []int32{
 	32, // 0: unidose.EngineState.version:type_name -> unidose.CellVersion
@@ -4537,23 +4558,24 @@ var file_state_proto_depIdxs = []int32{
 	17, // 39: unidose.Task.name_entry:type_name -> unidose.NameEntry
 	51, // 40: unidose.Task.ran_at:type_name -> unidose.Seat
 	19, // 41: unidose.NameEntry.rivals:type_name -> unidose.Sending
-	50, // 42: unidose.Overriding.signature:type_name -> unidose.Signature
-	52, // 43: unidose.Overriding.consents:type_name -> unidose.Consent
-	0,  // 44: unidose.Wait.cause:type_name -> unidose.Wait.Cause
-	22, // 45: unidose.History.entries:type_name -> unidose.HistoryEntry
-	1,  // 46: unidose.Call.stage:type_name -> unidose.Call.Stage
-	25, // 47: unidose.Call.binding:type_name -> unidose.Binding
-	26, // 48: unidose.Binding.follow_up:type_name -> unidose.FollowUp
-	12, // 49: unidose.Binding.recipient:type_name -> unidose.Recipient
-	29, // 50: unidose.LogHead.marker:type_name -> unidose.Marker
-	29, // 51: unidose.LogHead.inherited:type_name -> unidose.Marker
-	27, // 52: unidose.LogFrame.head:type_name -> unidose.LogHead
-	31, // 53: unidose.LogFrame.entries:type_name -> unidose.LogFrame.Entry
-	54, // [54:54] is the sub-list for method output_type
-	54, // [54:54] is the sub-list for method input_type
-	54, // [54:54] is the sub-list for extension type_name
-	54, // [54:54] is the sub-list for extension extendee
-	0,  // [0:54] is the sub-list for field type_name
+	52, // 42: unidose.NameEntry.revised:type_name -> unidose.DocketName
+	50, // 43: unidose.Overriding.signature:type_name -> unidose.Signature
+	53, // 44: unidose.Overriding.consents:type_name -> unidose.Consent
+	0,  // 45: unidose.Wait.cause:type_name -> unidose.Wait.Cause
+	22, // 46: unidose.History.entries:type_name -> unidose.HistoryEntry
+	1,  // 47: unidose.Call.stage:type_name -> unidose.Call.Stage
+	25, // 48: unidose.Call.binding:type_name -> unidose.Binding
+	26, // 49: unidose.Binding.follow_up:type_name -> unidose.FollowUp
+	12, // 50: unidose.Binding.recipient:type_name -> unidose.Recipient
+	29, // 51: unidose.LogHead.marker:type_name -> unidose.Marker
+	29, // 52: unidose.LogHead.inherited:type_name -> unidose.Marker
+	27, // 53: unidose.LogFrame.head:type_name -> unidose.LogHead
+	31, // 54: unidose.LogFrame.entries:type_name -> unidose.LogFrame.Entry
+	55, // [55:55] is the sub-list for method output_type
+	55, // [55:55] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_state_proto_init() }
@@ -4562,6 +4584,7 @@ func file_state_proto_init() {
 		return
 	}
 	file_clock_proto_init()
+	file_docket_proto_init()
 	file_expiry_proto_init()
 	file_horizon_proto_init()
 	file_incident_proto_init()

@@ -217,6 +217,9 @@ func (this *EngineState) EqualVT(that *EngineState) bool {
 	if this.PassedOverMs != that.PassedOverMs {
 		return false
 	}
+	if this.FirstDocketMs != that.FirstDocketMs {
+		return false
+	}
 	if !this.Ends.EqualVT(that.Ends) {
 		return false
 	}
@@ -1130,6 +1133,9 @@ func (this *NameEntry) EqualVT(that *NameEntry) bool {
 			return false
 		}
 	}
+	if !this.Revised.EqualVT(that.Revised) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2037,6 +2043,13 @@ func (m *EngineState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x11
 		i--
 		dAtA[i] = 0xc2
+	}
+	if m.FirstDocketMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstDocketMs))
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.PassedOverMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PassedOverMs))
@@ -3913,6 +3926,18 @@ func (m *NameEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Revised != nil {
+		size, err := m.Revised.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0xd2
+	}
 	if len(m.StandsFor) > 0 {
 		for iNdEx := len(m.StandsFor) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.StandsFor[iNdEx])
@@ -5398,6 +5423,9 @@ func (m *EngineState) SizeVT() (n int) {
 	if m.PassedOverMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.PassedOverMs))
 	}
+	if m.FirstDocketMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FirstDocketMs))
+	}
 	if m.Ends != nil {
 		l = m.Ends.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -6174,6 +6202,10 @@ func (m *NameEntry) SizeVT() (n int) {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Revised != nil {
+		l = m.Revised.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7760,6 +7792,25 @@ func (m *EngineState) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.PassedOverMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 250:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstDocketMs", wireType)
+			}
+			m.FirstDocketMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstDocketMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -12836,6 +12887,42 @@ func (m *NameEntry) UnmarshalVT(dAtA []byte) error {
 			}
 			m.StandsFor = append(m.StandsFor, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 250:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Revised", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Revised == nil {
+				m.Revised = &DocketName{}
+			}
+			if err := m.Revised.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17898,6 +17985,42 @@ func (m *NameEntry) UnmarshalVTUnsafe(dAtA []byte) error {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
 			m.StandsFor = append(m.StandsFor, stringValue)
+			iNdEx = postIndex
+		case 250:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Revised", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Revised == nil {
+				m.Revised = &DocketName{}
+			}
+			if err := m.Revised.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

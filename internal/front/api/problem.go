@@ -10,6 +10,7 @@ import (
 
 	"larchfield.example/unidose/internal/core/app"
 	"larchfield.example/unidose/internal/core/record"
+	"larchfield.example/unidose/internal/front/host"
 	"larchfield.example/unidose/internal/front/httpdoor"
 	"larchfield.example/unidose/internal/front/service"
 	"larchfield.example/unidose/internal/setup/access"
@@ -87,6 +88,12 @@ func (a *api) explain(err error) problem {
 	}
 	if declined, ok := errors.AsType[*service.DeclinedError](err); ok {
 		return problem{Status: http.StatusConflict, Detail: declined.Error()}
+	}
+	if conflict, ok := errors.AsType[*service.ConflictError](err); ok {
+		return problem{Status: http.StatusUnprocessableEntity, Detail: conflict.Why}
+	}
+	if missing, ok := errors.AsType[host.NotFoundError](err); ok {
+		return problem{Status: http.StatusNotFound, Detail: missing.Error()}
 	}
 	if errors.Is(err, service.ErrAlreadyClosed) {
 		return problem{Status: http.StatusConflict, Detail: err.Error(), Cause: "already_closed"}

@@ -30,7 +30,17 @@ type Route struct {
 	// Parameters names those of the query that Answer reads. Any other is refused.
 	Parameters []string
 	Answer     func(r *http.Request, grant access.Grant) (any, error)
+	// Receive, if set, stands in for Answer. It may read the request's JSON.
+	Receive func(r *http.Request, grant access.Grant, body func() ([]byte, error)) (any, error)
 }
+
+// Accepted is a Route's answer that is sent with status 202.
+type Accepted struct{ Answer any }
+
+// NotFoundError is a Route's 404.
+type NotFoundError string
+
+func (e NotFoundError) Error() string { return string(e) }
 
 // HTTPDoor takes every request whose path begins with Prefix.
 type HTTPDoor struct {

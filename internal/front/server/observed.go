@@ -73,7 +73,7 @@ func (n observedNode) observe(ctx context.Context, answer replica.Answer, starte
 // pile up, and an operator must be able to act even with a token that has too many.
 func waitsLong(request *replica.Request) bool {
 	switch request.Command.GetKind().(type) {
-	case *wire.Command_Cancel, *wire.Command_Override, *wire.Command_Notice:
+	case *wire.Command_Cancel, *wire.Command_Override, *wire.Command_Notice, *wire.Command_Revise:
 		return true
 	}
 	return request.HasTasks() || request.OwnedOnly

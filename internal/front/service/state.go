@@ -25,6 +25,7 @@ type Query struct {
 	What        string
 	Wait        time.Duration
 	SoFar       bool
+	Less        time.Duration
 }
 
 // Read returns a stored value. The trail shows it as a read whose subject is the key.
@@ -44,6 +45,7 @@ func (s Service) Read(ctx context.Context, grant access.Grant, claim engine.Clai
 		return ready
 	})
 	if found.Value = reading.Plain(); err == nil && claim.History {
+		reading.Entries.SinceMS += max(0, q.Less.Milliseconds())
 		found.Value, err = s.fetchHistory(ctx, grant, tenant, reading, found.Moves)
 	}
 	if err == nil {

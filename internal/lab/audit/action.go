@@ -47,6 +47,9 @@ type request struct {
 	DailyTotal  int    `json:"daily_total"`
 	AmountCents int    `json:"amount_cents"`
 	Remaining   int    `json:"remaining"`
+
+	Prescription string `json:"prescription"`
+	By           string `json:"by"`
 }
 
 // reply has the fields of all four systems' replies.

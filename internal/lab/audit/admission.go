@@ -42,11 +42,13 @@ func (h *hospital) dateAdmission(o *order) {
 }
 
 // recent says whether a dose was admitted within the window before some moment of a period.
-func (h *hospital) recent(dose *order, at period) certainty {
+func (h *hospital) recent(dose *order, at period) certainty { return h.within(h.Window, dose, at) }
+
+func (h *hospital) within(window time.Duration, dose *order, at period) certainty {
 	switch {
-	case h.Corrections.Age(dose.admitted.fromUS, at.toUS) < h.Window-h.Shorter:
+	case h.Corrections.Age(dose.admitted.fromUS, at.toUS) < window-h.Shorter:
 		return yes
-	case h.Corrections.Age(dose.admitted.toUS, at.fromUS) >= h.Window+h.Longer:
+	case h.Corrections.Age(dose.admitted.toUS, at.fromUS) >= window+h.Longer:
 		return no
 	}
 	return maybe

@@ -20,6 +20,8 @@ const (
 	opGet      = "get"
 	opDoses    = "doses"
 
+	opPrescription = "prescription"
+
 	pending   = "pending"
 	inDoubt   = "in_doubt"
 	dispensed = "dispensed"
@@ -105,8 +107,8 @@ func parseAnswers(attempts []history.Attempt) []answer {
 }
 
 func parseBody(a *history.Attempt) (*record, error) {
-	if a.Op == opCancel {
-		return nil, nil // Its status says all.
+	if a.Op == opCancel || a.Op == opPrescription {
+		return nil, nil // The first has only its status, and prescriptions.go reads the second.
 	}
 	if a.Op != opOrder && a.Op != opGet && a.Op != opDoses {
 		return nil, fmt.Errorf("unknown op %q", a.Op)

@@ -81,6 +81,7 @@ func (o *order) request(s system) request {
 	switch {
 	case s == cabinet:
 		want.DailyTotal = o.actions[cabinet].request.DailyTotal // the replay judges it
+		want.Prescription, want.By = o.fields.Prescription, o.fields.By
 	case s == billing && o.agreed[formulary] != nil:
 		want.AmountCents = o.agreed[formulary].PriceCents * o.fields.Quantity
 	case s == register && o.agreed[cabinet] != nil:

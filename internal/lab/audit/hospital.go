@@ -25,6 +25,8 @@ type hospital struct {
 	byCell map[string][]*order // the same, for each cell
 	moved  bool                // the records count its moves
 
+	prescriptions map[string]*prescription
+
 	found                findings
 	searched, unsearched int
 }
@@ -98,7 +100,7 @@ func splitByHospital(evidence *Evidence, answers []answer, logs [systems][]*acti
 
 func (h *hospital) check() {
 	h.byID = make(map[string]*order, len(h.answers))
-	h.doses = map[string][]*order{}
+	h.doses, h.prescriptions = map[string][]*order{}, map[string]*prescription{}
 	h.fileAnswers()
 	h.fileActions()
 	for _, o := range h.orders {
@@ -112,6 +114,9 @@ func (h *hospital) check() {
 		if o.released() {
 			h.doses[o.fields.Patient] = append(h.doses[o.fields.Patient], o)
 		}
+		if o.fields.Prescription != "" {
+			h.prescription(o.fields.Prescription).add(o)
+		}
 	}
 	h.arrange()
 	for _, o := range h.orders {
@@ -122,6 +127,7 @@ func (h *hospital) check() {
 		}
 	}
 	h.replayBins()
+	h.checkPrescriptions()
 	for _, read := range h.reads {
 		h.checkDoses(read)
 	}
@@ -140,6 +146,10 @@ func (h *hospital) order(id string) *order {
 
 func (h *hospital) fileAnswers() {
 	for _, a := range h.answers {
+		if a.Op == opPrescription {
+			h.filePrescription(a)
+			continue
+		}
 		var o *order
 		if a.Op != opDoses {
 			o = h.order(a.Request.OrderID)

@@ -35,7 +35,7 @@ func (o *order) repeatFirst() {
 }
 
 func (o *order) overridable() bool {
-	return o.state() == rejected && (o.record.Reason == doseLimit || o.record.Reason == interaction)
+	return o.state() == rejected && slices.Contains([]string{doseLimit, interaction, tooSoon}, o.record.Reason)
 }
 
 // waives says whether the order overrides one that was rejected for that reason.
@@ -57,7 +57,7 @@ func (h *hospital) checkOverride(o *order) {
 	switch {
 	case !admitted:
 	case first.sentUS == never, first.endedUS != never && !first.overridable():
-		h.found.add(Serial, "override_of_nothing", "it overrides an order that was not rejected for dose_limit or interaction", o, first)
+		h.found.add(Serial, "override_of_nothing", "it overrides an order that was not rejected for dose_limit, interaction or too_soon", o, first)
 	case o.record != nil && o.record.Overrides != first.id:
 		h.found.add(NoGuess, "malformed_answer", fmt.Sprintf("its record says that it overrides %q", o.record.Overrides), o)
 	case o.ranked() && first.ranked() && o.rank < first.rank:

@@ -20,10 +20,11 @@ type past struct {
 	orders      []*order // whose doses count, or may
 	// These say which checks the order passes over.
 	waivesInteraction, waivesLimit certainty
+	gate
 }
 
-func (h *hospital) pastOf(o *order, drug *reply) past {
-	p := past{least: o.fields.Quantity, most: o.fields.Quantity, waivesInteraction: o.waives(interaction), waivesLimit: o.waives(doseLimit)}
+func (h *hospital) pastOf(o *order, drug *reply, g gate) past {
+	p := past{gate: g, least: o.fields.Quantity, most: o.fields.Quantity, waivesInteraction: o.waives(interaction), waivesLimit: o.waives(doseLimit)}
 	for _, dose := range h.doses[o.fields.Patient] {
 		same, clashes := sameDrug(dose.fields.Drug, o.fields.Drug), drug.interactsWith(dose.fields.Drug)
 		if dose == o || !same && !clashes {
@@ -35,9 +36,9 @@ func (h *hospital) pastOf(o *order, drug *reply) past {
 		}
 		p.orders = append(p.orders, dose)
 		if clashes {
-			p.interacts = max(p.interacts, counts)
+			p.interacts = max(p.interacts, min(counts, yes-h.accepts(o, dose.fields.Drug)))
 		}
-		if same {
+		if counts = min(counts, h.within(h.Window-g.early, dose, o.admitted)); same && counts != no {
 			p.most += dose.fields.Quantity
 		}
 		if same && counts == yes {
@@ -55,15 +56,19 @@ func (h *hospital) replay(o *order) {
 	if drug == nil || o.sentUS == never {
 		return // checkCalls has reported anything that it did
 	}
-	p := h.pastOf(o, drug)
+	var pasts []past
+	for _, g := range h.gatesOf(o) {
+		pasts = append(pasts, h.pastOf(o, drug, g))
+	}
 	wrong := func(rule, did string) {
+		p := pasts[0]
 		h.found.add(Serial, rule, did+", but in serial order "+p.describe(drug), append([]*order{o}, p.orders...)...)
 	}
-	if a := o.actions[cabinet]; a != nil && !p.passes(drug, a.request.DailyTotal) {
+	if a := o.actions[cabinet]; a != nil && !slices.ContainsFunc(pasts, func(p past) bool { return p.passes(drug, a.request.DailyTotal) }) {
 		wrong("unsafe_call", fmt.Sprintf("called the cabinet with daily_total %d", a.request.DailyTotal))
 	}
 	for _, a := range o.answers {
-		if a.record != nil && !p.allows(o, drug, a.record) {
+		if a.record != nil && !slices.ContainsFunc(pasts, func(p past) bool { return p.allows(o, drug, a.record) }) {
 			wrong("wrong_result", a.record.outcome())
 			return
 		}
@@ -77,7 +82,7 @@ func (p past) passes(drug *reply, total int) bool {
 
 // reachesLimit reports whether steps 1 and 2 can pass.
 func (p past) reachesLimit(drug *reply) bool {
-	return drug.Listed && (p.interacts != yes || p.waivesInteraction != no)
+	return drug.Listed && p.opens() && (p.interacts != yes || p.waivesInteraction != no)
 }
 
 // bearsOut reports whether the facts that a rejection gives can be true. An earlier build's has none.
@@ -110,17 +115,19 @@ func (p past) allows(o *order, drug *reply, r *record) bool {
 	case r.Reason == notOnFormulary:
 		return !drug.Listed
 	case r.Reason == interaction:
-		return drug.Listed && p.interacts != no && p.waivesInteraction != yes && p.bearsOut(drug, r)
+		return drug.Listed && p.opens() && p.interacts != no && p.waivesInteraction != yes && p.bearsOut(drug, r)
 	case r.Reason == doseLimit:
 		return p.reachesLimit(drug) && p.most > drug.MaxDaily && p.waivesLimit != yes && p.bearsOut(drug, r)
 	}
-	return false
+	return drug.Listed && p.mayReject(r.Reason)
 }
 
 func (p past) describe(drug *reply) string {
 	switch {
 	case !drug.Listed:
 		return "the drug is not listed"
+	case !p.opens():
+		return "its prescription " + p.gate.describe()
 	case !p.reachesLimit(drug):
 		return "a recent dose interacts"
 	case p.least == p.most:

@@ -5,14 +5,17 @@ package history
 
 import (
 	"encoding/json"
+	"net/url"
 
 	"larchfield.example/unidose/internal/core/outside"
 )
 
 // Attempt is one line of a history: one HTTP exchange.
 type Attempt struct {
-	Op      string  `json:"op"` // "order", "cancel", "override", "get" or "doses"
+	Op      string  `json:"op"` // "order", "cancel", "override", "get", "doses" or "prescription"
 	Request Request `json:"request"`
+	// Change is the body of a PUT of a prescription or of its status. A read of one has none.
+	Change  *Change `json:"change,omitempty"`
 	DueUS   int64   `json:"due_us"`
 	StartUS int64   `json:"start_us"`
 	EndUS   int64   `json:"end_us"`
@@ -30,6 +33,33 @@ type Request struct {
 	Drug      string `json:"drug,omitempty"`
 	Quantity  int    `json:"quantity,omitempty"`
 	OrderedAt string `json:"ordered_at,omitempty"`
+
+	Prescription string `json:"prescription,omitempty"`
+	By           string `json:"by,omitempty"`
+}
+
+// Change has a prescription's terms, or else its status.
+type Change struct {
+	Patient  string `json:"patient,omitempty"`
+	Drug     string `json:"drug,omitempty"`
+	Quantity int    `json:"quantity,omitempty"`
+	Start    string `json:"start,omitempty"`
+	End      string `json:"end,omitempty"`
+	EveryS   int    `json:"every_s,omitempty"`
+	EarlyS   int    `json:"early_s,omitempty"`
+	MaxDoses int    `json:"max_doses,omitempty"`
+	AsOf     string `json:"as_of"`
+	Status   string `json:"status,omitempty"`
+	Why      string `json:"why,omitempty"`
+}
+
+// Path returns where the change is sent. A nil one is a read.
+func (c *Change) Path(of Request) string {
+	path := "/v1/hospitals/" + url.PathEscape(of.Hospital) + "/prescriptions/" + url.PathEscape(of.Prescription)
+	if c != nil && c.Status != "" {
+		path += "/status"
+	}
+	return path
 }
 
 // Action is one line of an outside system's action log.

@@ -13,14 +13,15 @@ import (
 
 	"github.com/segmentio/encoding/json"
 
+	"larchfield.example/unidose/internal/lab/history"
 	"larchfield.example/unidose/internal/sys/textfile"
 )
 
 // maxAtMS is a year, far from overflowing a time.Duration.
 const maxAtMS = 365 * 24 * 3600 * 1000
 
-// Event is one line of a trace: an order, or a read if ReadPatient or ReadOrder
-// is set.
+// Event is one line of a trace: an order, a read if ReadPatient or ReadOrder
+// is set, or a Change of its Prescription.
 type Event struct {
 	AtMS     float64 `json:"at_ms"`
 	Hospital string  `json:"hospital"`
@@ -34,11 +35,15 @@ type Event struct {
 	// first line, so that a resend is the very same order.
 	OrderedMS float64 `json:"-"`
 
+	Prescription string          `json:"prescription,omitempty"`
+	By           string          `json:"by,omitempty"`
+	Change       *history.Change `json:"change,omitempty"`
+
 	ReadPatient string `json:"read_patient,omitempty"`
 	ReadOrder   string `json:"read_order,omitempty"`
 }
 
-func (e Event) isOrder() bool { return e.ReadPatient == "" && e.ReadOrder == "" }
+func (e Event) isOrder() bool { return e.ReadPatient == "" && e.ReadOrder == "" && e.Change == nil }
 
 func byTime(a, b Event) int { return cmp.Compare(a.AtMS, b.AtMS) }
 

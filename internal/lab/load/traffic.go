@@ -52,14 +52,15 @@ type Traffic struct {
 	// HotRate is orders a second for one bin, each for a different patient.
 	HotRate float64
 	// Bursts puts a quarter of each second's events in its first 50 ms. A tenth of the orders are then resent, and a tenth read.
-	Bursts bool
+	Bursts      bool
+	Prescribing Prescribing
 }
 
 // FreshTraffic is a minute of Larchfield's peak, with a random seed and prefix.
 func FreshTraffic() Traffic {
 	return Traffic{
 		Seed: uint64(rand.Uint32()), IDPrefix: fmt.Sprintf("%010x", rand.Uint64N(1<<40)),
-		Rate: 3000, Duration: time.Minute, Skew: 0.5, FirstHospital: 1, Hospitals: 140,
+		Rate: 3000, Duration: time.Minute, Skew: 0.5, FirstHospital: 1, Hospitals: 140, Prescribing: Prescribing{Rate: 3000},
 	}
 }
 
@@ -71,6 +72,8 @@ func (t Traffic) Validate() error {
 	switch {
 	case !within(t.Rate, 1e7) || !within(t.HotRate, 1e7) || t.Rate+t.HotRate == 0:
 		return errors.New("the rates must be from 0 to 10,000,000, and not both 0")
+	case !within(t.Prescribing.Share, 1) || !within(t.Prescribing.Rate, 1e7) || !within(float64(t.Prescribing.Count), 1e9):
+		return errors.New("the share under prescriptions must be from 0 to 1, their rate at most 10,000,000, and their count at most 1,000,000,000")
 	case t.Duration <= 0:
 		return errors.New("the duration must be above 0")
 	case !within(t.Skew, 10):
@@ -88,6 +91,13 @@ func (t Traffic) Validate() error {
 // Events yields the traffic in time order, the same every time. It holds only a
 // moment's worth in memory.
 func (t Traffic) Events() iter.Seq[Event] {
+	if t.Prescribing.Share > 0 && t.Prescribing.Rate > 0 {
+		return t.afterPrescriptions(t.ordersAndFollowUps())
+	}
+	return t.ordersAndFollowUps()
+}
+
+func (t Traffic) ordersAndFollowUps() iter.Seq[Event] {
 	if !t.Bursts {
 		return t.evenEvents()
 	}
@@ -147,6 +157,9 @@ type generator struct {
 	orders, hotOrders int
 	inRound           [mostDrugsPerPatient]Event
 	ready             []*Event // follow-ups, in time order
+
+	prescribingRandom *rand.Rand
+	lastPrescription  uint64
 }
 
 func newGenerator(t Traffic) *generator {
@@ -157,6 +170,8 @@ func newGenerator(t Traffic) *generator {
 		cabinets: numbered("c%02d", 1, cabinetsPerHospital), drugs: numbered("d%04d", 0, drugs),
 		patients: numbered("-p%04d", 0, patientsPerCabinet),
 	}
+	g.prescribingRandom = rand.New(rand.NewPCG(t.Seed, 3))
+	g.lastPrescription = g.prescribingRandom.Uint64N(uint64(max(1, t.prescriptionCount())))
 	ranks := t.kept()
 	g.hospital = zipfOf(ranks, t.Skew)
 	for _, rank := range ranks {
@@ -225,8 +240,8 @@ func (g *generator) round() []Event {
 		g.orders++
 		order.OrderID = g.IDPrefix + "-" + string(strconv.AppendInt(make([]byte, 0, 20), int64(g.orders), 10))
 		order.Quantity = g.quantity()
-		orders = append(orders, order)
-		g.followUp(order)
+		orders = append(orders, g.perhapsPrescribed(order))
+		g.followUp(orders[len(orders)-1])
 	}
 	return orders
 }
@@ -256,6 +271,10 @@ func (g *generator) followUp(order Event) {
 		return
 	}
 	event.AtMS = toMicrosecond(order.AtMS + 1 + g.random.Float64()*(followUpMS-1))
+	g.schedule(event)
+}
+
+func (g *generator) schedule(event Event) {
 	at, _ := slices.BinarySearchFunc(g.ready, event, func(a *Event, b Event) int { return byTime(*a, b) })
 	g.ready = slices.Insert(g.ready, at, new(event))
 }

@@ -39,7 +39,7 @@ func runAudit(run workload.Evidence) (map[string]int, error) {
 
 // lineOf writes an attempt as a client of the HTTP API would have.
 func lineOf(attempt workload.Attempt) (line history.Attempt, err error) {
-	o := orderOf(attempt.Request)
+	o, _ := attempt.Request.Own.(history.Request)
 	line = history.Attempt{Op: "order", Request: o, DueUS: attempt.StartUS, StartUS: attempt.StartUS, EndUS: attempt.EndUS, HTTP: attempt.HTTP}
 	switch attempt.Op {
 	case workload.Submit:
@@ -48,6 +48,11 @@ func lineOf(attempt workload.Attempt) (line history.Attempt, err error) {
 		}
 	case workload.Get, workload.Cancel:
 		line.Op, line.Request = string(attempt.Op), history.Request{Hospital: o.Hospital, OrderID: attempt.Request.ID}
+	case workload.Revise, workload.ReadDocket:
+		c := attempt.Request.Own.(change)
+		if line.Op, line.Request = "prescription", c.of; attempt.Op == workload.Revise {
+			line.Change = &c.Change
+		}
 	case workload.Read:
 		line.Op, line.Request = "doses", history.Request{Hospital: o.Hospital, Patient: o.Patient}
 	}

@@ -30,7 +30,7 @@ var drugs = []string{
 func Order(o history.Request) workload.Request {
 	admit, err := pharmacytest.Admit(pharmacy.Order{
 		Hospital: o.Hospital, OrderID: o.OrderID, Patient: o.Patient, Cabinet: o.Cabinet,
-		Drug: o.Drug, Quantity: int64(o.Quantity), OrderedAt: o.OrderedAt,
+		Drug: o.Drug, Quantity: int64(o.Quantity), OrderedAt: o.OrderedAt, Prescription: o.Prescription, By: o.By,
 	})
 	if err != nil {
 		panic(err)

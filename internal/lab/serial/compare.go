@@ -11,6 +11,7 @@ import (
 	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/outside"
+	"larchfield.example/unidose/internal/core/wire"
 )
 
 // The likely causes of a difference, for whoever wrote the rules.
@@ -90,11 +91,14 @@ func (s *serialRun) judge(t *task, knownThrough map[string]uint64) bool {
 	if !s.claim(program.Plan(), t.final.AdmittedAt) {
 		return false
 	}
-	if err := s.checkWaivers(t); err != nil {
+	certain, err := s.setTerms(t, program.Plan())
+	if err = errors.Join(err, s.checkWaivers(t)); err != nil {
 		s.violated(t, "%v", err)
+	}
+	if err != nil || !certain {
 		return false
 	}
-	submission := Submission{t.name.tenant, t.name.id, request, t.final.AdmittedAt, t.final.Override.Waives, stamped}
+	submission := Submission{t.name.tenant, t.name.id, request, t.final.AdmittedAt, t.final.Override.Waives, s.firstOf(t), stamped}
 	serial, err := s.machine.run(submission, func(call string, request []byte) ([]byte, error) { return s.perform(t, call, request) })
 	if err == nil {
 		err = s.compare(t, serial, request)
@@ -119,6 +123,17 @@ func (s *serialRun) checkWaivers(t *task) error {
 		return fmt.Errorf("waives %q, where it may waive %q", t.final.Override.Waives, due)
 	}
 	return nil
+}
+
+// firstOf returns as much of the task that an override repeats as the rules may read.
+func (s *serialRun) firstOf(t *task) []byte {
+	id, isOverride := engine.FirstOf(t.name.id)
+	first := s.byName[name{t.name.tenant, id}]
+	if !isOverride || first == nil || first.final == nil {
+		return nil
+	}
+	notes, _ := json.Marshal(first.final.Notes) // They were read from JSON.
+	return wire.Marshal(&wire.Task{Reason: first.final.Reason, Notes: notes[1 : len(notes)-1], Overriding: &wire.Overriding{First: s.firstOf(first)}})
 }
 
 // claim notes a task's claims. It reports false if nobody can know what the task read.

@@ -9,6 +9,7 @@ import (
 
 	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/engine/docket"
 	"larchfield.example/unidose/internal/core/outside"
 )
 
@@ -22,6 +23,8 @@ func (s *serialRun) checkStored(last *task) {
 		serial, serialErr := s.machine.stored(tenant, claim, s.End)
 		if claim.History {
 			actual, serial = s.surelyRecent(actual), s.surelyRecent(serial)
+		} else if docket.IsTable(claim.State) {
+			actual, serial = tallyIn(actual), tallyIn(serial)
 		}
 		if err := cmp.Or(err, serialErr); err != nil {
 			s.violated(last, "is its tenant's last, and after it the key %q of %s can't be read: %v", claim.Key, claim.State, err)

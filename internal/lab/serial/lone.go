@@ -36,7 +36,9 @@ type Submission struct {
 	Request    []byte
 	At         time.Time
 	// Waives has, for an override, the reasons for which it is not rejected.
-	Waives  []string
+	Waives []string
+	// first is the encoded wire.Task that it overrides, if that is known.
+	first   []byte
 	stamped bool
 }
 
@@ -77,7 +79,7 @@ func (l *lone) start(rules engine.Rules, now time.Time) (*engine.Engine, error) 
 
 // run takes a task to its end. perform is given each call, and returns its reply.
 func (l *lone) run(s Submission, perform func(call string, request []byte) ([]byte, error)) (*Record, error) {
-	e, err := l.start(admitted{l.app.Rules, s.stamped, l.forgetful, s.Waives}, s.At)
+	e, err := l.start(admitted{l.app.Rules, s.stamped, l.forgetful, s.Waives, s.first}, s.At)
 	if err != nil {
 		return nil, err
 	}
@@ -98,11 +100,19 @@ func (l *lone) run(s Submission, perform func(call string, request []byte) ([]by
 		answered[vote.Call] = true
 		e.Apply(&wire.Command{Kind: &wire.Command_Reply{Reply: &wire.Reply{Call: vote.Call, Body: reply}}})
 	}
+	if err := l.finish(e); err != nil {
+		return nil, err
+	}
+	return DecodeRecord(l.app, e.Record(s.Tenant, s.ID))
+}
+
+// finish keeps what the engine has stored.
+func (l *lone) finish(e *engine.Engine) error {
 	e.End()
 	saved, writes := e.Save()
 	state := &wire.EngineState{}
 	if err := state.UnmarshalVT(saved); err != nil {
-		return nil, err
+		return err
 	}
 	l.lastPosition, l.eras = state.LastPosition, state.Eras
 	writes, batches := table.SplitWrites(writes)
@@ -110,7 +120,7 @@ func (l *lone) run(s Submission, perform func(call string, request []byte) ([]by
 	for _, write := range writes {
 		l.disk.values[write.Key] = write.Value
 	}
-	return DecodeRecord(l.app, e.Record(s.Tenant, s.ID))
+	return nil
 }
 
 func (l *lone) nextCall(e *engine.Engine, answered map[string]bool) *batch.Vote {
@@ -140,6 +150,7 @@ type admitted struct {
 	engine.Rules
 	stamped, forgetful bool
 	waives             []string
+	first              []byte
 }
 
 // Start implements engine.Rules.
@@ -172,6 +183,6 @@ func (p admittedProgram) Run(task *engine.Task) engine.Outcome {
 			p.Take(task.Slot(), i, reply)
 		}
 	}
-	task.Overriding = &wire.Overriding{Waived: p.rules.waives}
+	task.Overriding = &wire.Overriding{Waived: p.rules.waives, First: p.rules.first}
 	return p.Program.Run(task)
 }

@@ -31,6 +31,8 @@ type Evidence struct {
 	Model func(system string) outside.Model
 	// Records are final records from any other source than an attempt, such as an export.
 	Records []*Record
+	// Dockets has every answer that showed one.
+	Dockets []Docket
 	// Settled says that every task has ended, and that its final record is in the evidence.
 	// Otherwise the serial run stops, in each cell, at the first task without one, and for
 	// each tenant at its first move.

@@ -13,6 +13,12 @@ func Audit(load *workload.Workload, run workload.Evidence) (counts map[string]in
 		Window: run.Window, Retention: run.Retention, WrongBy: run.WrongBy, Longer: run.Longer, Shorter: run.Shorter, Corrections: run.Corrections,
 	}
 	for _, a := range run.Attempts {
+		if a.Docket != nil {
+			evidence.Dockets = append(evidence.Dockets, Docket{a.Request.Tenant, a.Claim, a.StartUS, a.Docket})
+		}
+		if a.Op == workload.Revise || a.Op == workload.ReadDocket {
+			continue
+		}
 		attempt := Attempt{Tenant: a.Request.Tenant, ID: a.Request.ID, StartUS: a.StartUS, EndUS: a.EndUS, HTTP: a.HTTP}
 		if a.Op == workload.Submit {
 			attempt.Request = a.Request.Stored

@@ -44,7 +44,9 @@ func playKept(seed uint64, words []string) Result {
 	case slices.Contains(words, "versions"):
 		return Run(twoVersions, seed, nil)
 	case slices.Contains(words, "serial"):
-		return Run(auditedTwice(), seed, nil)
+		return Run(auditedTwice(pharmacysim.Workload), seed, nil)
+	case slices.Contains(words, "prescribing"):
+		return Run(auditedTwice(pharmacysim.Prescribing), seed, nil)
 	}
 	return Run(pharmacysim.Workload, seed, nil)
 }

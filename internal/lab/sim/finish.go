@@ -48,6 +48,9 @@ func (w *world) finish() {
 	for _, j := range w.jobs {
 		w.get(j, oneOf(w.random, j.cell.replicas...))
 	}
+	for _, r := range w.revisers {
+		w.readDocket(r)
+	}
 	w.demandRest()
 	w.demandAgreement()
 	if w.err == nil {
@@ -92,6 +95,11 @@ func (w *world) unfinishedWithout(broken []*replicaNode) string {
 	for _, c := range w.cancellers {
 		if c.sending > 0 {
 			return "the cancellation of " + c.job.ID + " is not settled"
+		}
+	}
+	for _, r := range w.revisers {
+		if !r.job.final {
+			return "a revision of " + r.job.ID + " is not settled"
 		}
 	}
 	if len(w.movers)+w.interruptedMoves > 0 {
@@ -268,7 +276,7 @@ func (w *world) checkOutcomes() {
 		}
 		w.reached[strings.TrimSpace("task "+j.record.State+" "+j.record.Reason)]++
 		if engine.EndedByCancellation(j.record.Task) {
-			if !w.isCancelled(j.Tenant, j.ID) {
+			if !w.isCancelled(j.Tenant, j.ID) && !w.mayBeStopped(j) {
 				w.fail("task %s ended as cancelled, and nobody cancelled it", j.ID)
 			}
 			continue

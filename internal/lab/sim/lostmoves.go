@@ -70,6 +70,7 @@ func (w *world) restoreAmidMoves() {
 	w.demandMoves()
 	w.checkRemembered(before)
 	w.checkNothingTwice(true)
+	w.checkDocketsAfterReplay(false)
 	if !s.retrying {
 		w.checkCancellations(nil) // They were all settled before the backup.
 	}
@@ -96,6 +97,7 @@ func (w *world) dropEverything() {
 	for _, j := range w.jobs {
 		j.final, j.dropped = true, true
 	}
+	w.dropRevisions()
 	for _, run := range w.movers {
 		run.dead = true
 	}

@@ -92,6 +92,7 @@ func (w *world) restoreWhole() {
 	}
 	if !r.late {
 		w.checkRemembered(before)
+		w.checkDocketsAfterReplay(true)
 	}
 	w.checkNothingTwice(!r.late)
 }
@@ -129,6 +130,9 @@ func (w *world) planRestoration() *restoration {
 }
 
 func (w *world) placeSome() {
+	if w.load.Revise != nil {
+		w.after(w.between(0, 200*ms), w.playRevision)
+	}
 	for range 1 + w.random.IntN(10) {
 		w.after(w.between(0, 200*ms), func() { w.place(w.drawJob()) })
 	}
@@ -307,6 +311,7 @@ func (r *restoration) liftFence() {
 	for _, j := range w.jobs {
 		j.final, j.dropped = true, true
 	}
+	w.dropRevisions()
 	for _, node := range c.replicas {
 		if node.outlived, node.restoredAhead = false, false; !node.up {
 			node.disk, node.diskLost, node.passedAsCurrent = blankDisk(), true, false

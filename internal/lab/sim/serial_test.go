@@ -9,8 +9,8 @@ import (
 )
 
 // auditedTwice adds the serial check to the pharmacy's own audit.
-func auditedTwice() *workload.Workload {
-	load := *pharmacysim.Workload
+func auditedTwice(of *workload.Workload) *workload.Workload {
+	load := *of
 	load.Audit = func(run workload.Evidence) (map[string]int, error) {
 		if _, err := pharmacysim.Workload.Audit(run); err != nil {
 			return nil, err
@@ -24,7 +24,14 @@ func auditedTwice() *workload.Workload {
 // that other applications rely on must be too.
 func TestTheSerialCheckAgreesWithThePharmacysAudit(t *testing.T) {
 	t.Parallel()
-	load := auditedTwice()
+	load := auditedTwice(pharmacysim.Workload)
 	reached := sweepFresh(t, "serial", max(seedsPerCore, *seeds/4), func(seed uint64) Result { return Run(load, seed, nil) })
 	t.Logf("%d tasks were held against the serial run", reached[serial.CountCompared])
+}
+
+func TestFreshSeedsWithPrescriptions(t *testing.T) {
+	t.Parallel()
+	load := auditedTwice(pharmacysim.Prescribing)
+	reached := sweepFresh(t, "prescribing", max(seedsPerCore, *seeds/8), func(seed uint64) Result { return Run(load, seed, nil) })
+	t.Logf("they reached:\n%v", reached)
 }

@@ -67,6 +67,7 @@ func playWhole(w *world, seed uint64) (result Result) {
 	w.logf("%+v", w.setup)
 	w.start()
 	w.playTraffic()
+	w.playRevisions()
 	w.playMoves()
 	w.strikeAtRandom()
 	w.guessAtDoubts()

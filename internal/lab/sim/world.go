@@ -46,6 +46,7 @@ type world struct {
 	directory, proposed *wire.Instances
 
 	jobs       []*job
+	revisers   []*reviser
 	cancellers []*canceller
 	attempts   []workload.Attempt
 	// forwarded has the id of every call that a shim has sent.

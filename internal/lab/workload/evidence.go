@@ -5,6 +5,7 @@ import (
 
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/outside"
+	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/lab/correction"
 )
 
@@ -18,6 +19,9 @@ const (
 	Cancel Op = "cancel"
 	Get    Op = "get"
 	Read   Op = "read"
+	// Revise sends a change from Workload.Revise, and ReadDocket asks for its docket.
+	Revise     Op = "revise"
+	ReadDocket Op = "read docket"
 )
 
 // Attempt is one exchange between a client and a replica.
@@ -30,6 +34,9 @@ type Attempt struct {
 	// Record is the encoded wire.Task in the answer, and Answer the result of a Read.
 	Record []byte
 	Answer any
+	// Docket is the reading of the Claim that the Answer shows, if it shows one.
+	Claim  engine.Claim
+	Docket *wire.DocketReading
 }
 
 // Evidence is what one run leaves behind.

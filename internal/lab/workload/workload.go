@@ -10,6 +10,7 @@ import (
 	"larchfield.example/unidose/internal/core/app"
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/outside"
+	"larchfield.example/unidose/internal/core/wire"
 )
 
 // Workload is shared by runs on many cores, so its functions must keep no state.
@@ -39,6 +40,12 @@ type Workload struct {
 	// Read is a client's read of the state that the request uses. It reports false if
 	// it must wait for tasks up to the position.
 	Read func(e *engine.Engine, of Request, position uint64) (answer any, ready bool, err error)
+	// Revise makes the next change of a docket. Its request's ID is the docket's key. It needs the next two.
+	Revise func(Occasion) (Request, *wire.Revise)
+	// ShowDocket returns what a client is told of a reading.
+	ShowDocket func(of Request, reading *wire.DocketReading) (answer any, unsettled bool, err error)
+	// AfterReplay holds a docket against the attempts and the systems' whole logs. It is told if its cell is sure to have been restored, with no revision since.
+	AfterReplay func(of Request, reading *wire.DocketReading, run Evidence, restored bool) error
 	// AuditsRepeats says that Audit heeds Evidence.Repeatable.
 	AuditsRepeats bool
 	// Favoured names the systems that faults strike twice as often.

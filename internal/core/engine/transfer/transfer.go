@@ -8,6 +8,7 @@ import (
 
 	"larchfield.example/unidose/internal/core/celltime"
 	"larchfield.example/unidose/internal/core/engine/ages"
+	"larchfield.example/unidose/internal/core/engine/docket"
 	"larchfield.example/unidose/internal/core/engine/homes"
 	"larchfield.example/unidose/internal/core/engine/incidents"
 	"larchfield.example/unidose/internal/core/engine/ondisk"
@@ -207,6 +208,7 @@ type Copier struct {
 	State     *wire.EngineState
 	Table     *table.Table
 	Histories *shelf.Shelf
+	Dockets   docket.Store
 	Homes     *homes.Homes
 	Incidents *incidents.Ledger
 	Ages      *ages.Ages

@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"larchfield.example/unidose/internal/core/engine/docket"
 	"larchfield.example/unidose/internal/core/engine/homes"
 	"larchfield.example/unidose/internal/core/engine/ondisk"
 	"larchfield.example/unidose/internal/core/engine/planning"
@@ -41,6 +42,8 @@ func (cp *Copier) adoptValues(page *wire.Page, secondSet bool) (sound bool) {
 			if histories[i], sound = withoutPositions(page, stored.Value); !sound {
 				return false
 			}
+		} else if docket.IsTable(stored.State) && !docket.IsSound(stored.Value) {
+			return false
 		}
 	}
 	// The tenant may have been here before, with values that it has since deleted.
@@ -53,6 +56,8 @@ func (cp *Copier) adoptValues(page *wire.Page, secondSet bool) (sound bool) {
 		if claim := (planning.Claim{State: stored.State, Key: string(stored.Key), History: stored.History}); claim.History {
 			key := ondisk.HistoryKey(page.Move.Tenant, claim)
 			cp.Histories.Replace(key, entriesSinceMS(page), cp.withOwnEntries(page, key, histories[i]), ondisk.EraMS(cp.State.Settings))
+		} else if docket.IsTable(claim.State) {
+			cp.Dockets.Adopt(ondisk.AppendStateKey(nil, page.Move.Tenant, claim, secondSet), stored.Value)
 		} else {
 			ondisk.SetValue(cp.Table, ondisk.AppendStateKey(nil, page.Move.Tenant, claim, secondSet), stored.Value)
 		}

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"larchfield.example/unidose/internal/core/archive"
+	"larchfield.example/unidose/internal/core/engine/docket"
 	"larchfield.example/unidose/internal/core/engine/ondisk"
 	"larchfield.example/unidose/internal/core/engine/planning"
 	"larchfield.example/unidose/internal/core/shelf"
@@ -103,7 +104,7 @@ func (f filler) addValues(task *wire.Task, slot uint64) (bytes int) {
 
 func (f filler) planOf(task *wire.Task) *planning.Plan {
 	if ondisk.IsTaskless(task) {
-		return &planning.Plan{}
+		return &planning.Plan{Claims: docket.ClaimsOf(task.NameEntry)}
 	}
 	return f.Planner(task)
 }

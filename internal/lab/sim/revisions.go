@@ -1,0 +1,133 @@
+package sim
+
+import (
+	"net/http"
+	"slices"
+	"time"
+
+	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/outside"
+	"larchfield.example/unidose/internal/core/replica"
+	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/lab/workload"
+)
+
+// A reviser is a client that changes a docket. Its job only says where to ask.
+type reviser struct {
+	job     *job
+	command *wire.Revise
+}
+
+// playRevisions draws nothing for a workload that has no dockets, so those runs are not changed by it.
+// A few come ahead of the tasks, and the rest among them.
+func (w *world) playRevisions() {
+	if w.load.Revise == nil {
+		return
+	}
+	for i := range 10 + w.setup.traffic.jobs/2 {
+		at := w.between(0, w.setup.storm)
+		if i < 10 {
+			at = 0
+		}
+		w.after(at, w.playRevision)
+	}
+}
+
+func (w *world) playRevision() {
+	request, command := w.load.Revise(w.occasion())
+	r := &reviser{&job{Request: request, cell: w.firstHome(request.Tenant)}, command}
+	w.revisers = append(w.revisers, r)
+	w.revise(r)
+	for _, again := range []func(*reviser){w.revise, w.readDocket} {
+		if w.chance(0.3) {
+			w.later(w.spread(ms, w.setup.storm), func() { again(r) })
+		}
+	}
+}
+
+// revise resends the change, to any replica, until it is settled or refused.
+func (w *world) revise(r *reviser) {
+	if r.job.dropped {
+		return
+	}
+	request := &replica.Request{Command: &wire.Command{Kind: &wire.Command_Revise{Revise: r.command}}}
+	w.attempt(r.job, oneOf(w.random, r.job.cell.replicas...), workload.Revise, request, w.patience(), func(answer *replica.Answer, line *workload.Attempt) {
+		reading := &wire.DocketReading{}
+		switch {
+		case answer.Refusal == engine.Conflicts, answer.Refusal == engine.TooNew:
+			w.reached["revision refused"]++
+			line.HTTP = http.StatusUnprocessableEntity
+		case answer.Refusal != engine.Accepted || reading.UnmarshalVT(answer.Record) != nil:
+			w.fail("the revision of %s met refusal %d", r.job.ID, answer.Refusal)
+		default:
+			w.showDocket(r, reading, line)
+		}
+	}, func(status int) {
+		if status == http.StatusOK || status == http.StatusUnprocessableEntity {
+			r.job.final = true
+			return
+		}
+		w.after(w.between(20*ms, 600*ms), func() { w.revise(r) })
+	})
+}
+
+func (r *reviser) claim() engine.Claim {
+	return engine.Claim{State: r.command.State, Key: r.command.Key}
+}
+
+func (w *world) readDocket(r *reviser) {
+	var reading *wire.DocketReading
+	request := &replica.Request{Read: func(e *engine.Engine, _ uint64) bool {
+		reading = e.ReadDocket(r.job.Tenant, r.claim())
+		return true
+	}}
+	respond := func(_ *replica.Answer, line *workload.Attempt) { w.showDocket(r, reading, line) }
+	w.attempt(r.job, oneOf(w.random, r.job.cell.replicas...), workload.ReadDocket, request, w.patience(), respond, func(status int) {
+		if status == http.StatusTemporaryRedirect {
+			w.readDocket(r)
+		}
+	})
+}
+
+func (w *world) showDocket(r *reviser, reading *wire.DocketReading, line *workload.Attempt) {
+	shown, unsettled, err := w.load.ShowDocket(r.job.Request, reading)
+	if err != nil {
+		w.fail("%v", err)
+	}
+	if line.HTTP, line.Answer, line.Claim, line.Docket = http.StatusOK, shown, r.claim(), reading; unsettled {
+		w.reached["revision found a call out"]++
+		line.HTTP = http.StatusAccepted
+	}
+}
+
+// mayBeStopped leaves it to the audit to say whether a revision could cancel the job.
+func (w *world) mayBeStopped(j *job) bool {
+	return slices.ContainsFunc(w.revisers, func(r *reviser) bool {
+		return r.job.Tenant == j.Tenant && j.program.Plan().Find(r.claim(), false) >= 0
+	})
+}
+
+// dropRevisions comes before a restore. Their senders are told to wait, as those of tasks are.
+func (w *world) dropRevisions() {
+	for _, r := range w.revisers {
+		r.job.final, r.job.dropped = true, true
+	}
+}
+
+// checkDocketsAfterReplay follows one of whole logs, once the cells have come to rest.
+func (w *world) checkDocketsAfterReplay(allRestored bool) {
+	if w.setup.guessing || w.setup.retrying || w.setup.retention < time.Hour {
+		return // The logs then have acts that no record has, or that a replay passes over.
+	}
+	run := workload.Evidence{Attempts: w.attempts, Actions: map[string][]outside.Action{}}
+	for _, s := range w.systems {
+		run.Actions[s.name] = s.log
+	}
+	for _, r := range w.revisers {
+		tenant := r.job.Tenant
+		if err := w.load.AfterReplay(r.job.Request, w.homeOf(tenant).furthest().ReadDocket(tenant, r.claim()), run, allRestored); err != nil {
+			w.fail("after the replay %v", err)
+		}
+		w.reached["docket held against the logs after a replay"]++
+	}
+}

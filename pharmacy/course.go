@@ -1,0 +1,128 @@
+package pharmacy
+
+import (
+	"slices"
+	"time"
+
+	"larchfield.example/unidose/once"
+	"larchfield.example/unidose/pharmacy/drugcode"
+	"larchfield.example/unidose/pharmacy/stored"
+)
+
+// A course is an order's prescription, with what has been released under it. It is zero if the order names none.
+type course struct {
+	once.Filed[stored.Prescription]
+	once.Tallied[stored.Course]
+}
+
+// checkPrescription comes between steps 1 and 2 of dispense. It rejects no order that has passed.
+func (o order) checkPrescription(t *once.Task, passed bool) (c course, err error) {
+	if o.prescription == "" {
+		return c, nil
+	}
+
+	// a. Is this dose prescribed?
+	if c.Filed, err = prescriptions.Terms(t, o.prescription); err != nil {
+		return c, err
+	}
+	if lack := c.lackFor(o, t.AdmittedAt()); lack != "" && !passed {
+		return c, rejectUnprescribed(t, lack)
+	}
+
+	// b. Is any of the course left? Reading that waits for the prescription's earlier orders.
+	if c.Tallied, err = prescriptions.Tally(t, o.prescription); err != nil {
+		return c, err
+	}
+	terms := c.Terms.Terms
+	if most := terms.GetMaxDoses(); most > 0 && dosesIn(c.Tallied) >= most && !passed {
+		return c, rejectComplete(t, most)
+	}
+
+	// c. Is it far enough from the other doses?
+	gap := seconds(terms.GetEveryS() - terms.GetEarlyS())
+	if near := c.dosesNear(t.AdmittedAt(), gap); len(near) > 0 && !passed && !t.WaivesUpTo(tooSoon, int64(len(near))) {
+		return c, rejectUntil(t, slices.MaxFunc(near, time.Time.Compare).Add(gap))
+	}
+	return c, nil
+}
+
+// lackFor returns why the prescription does not cover the order, or "". It tells nothing of another patient's.
+func (c course) lackFor(o order, admittedAt time.Time) string {
+	terms := c.Terms.Terms
+	switch status := statusOf(c.Terms, c.RestoredAt); {
+	case terms == nil:
+		return "unknown"
+	case terms.Patient != o.patient:
+		return "for another patient"
+	case drugcode.Canonical(terms.Drug) != o.chartedDrug():
+		return "for another drug"
+	case status != stored.Status_ACTIVE:
+		return statusNames[status]
+	case terms.Quantity < o.quantity:
+		return "for a smaller quantity"
+	case admittedAt.Before(time.Unix(0, terms.Start.Ns)):
+		return "not started"
+	case admittedAt.After(time.Unix(0, terms.End.Ns)):
+		return "ended"
+	}
+	return ""
+}
+
+// dosesIn counts those too that only an incident shows.
+func dosesIn(course once.Tallied[stored.Course]) int64 {
+	return course.Tally.Doses + int64(len(course.Amended))
+}
+
+// A course keeps the times of its latest few doses, and within a bound of all that may have overtaken an order.
+const fewDoses, mostDoses, overtakingMS = 4, 256, 120_000
+
+// withDose returns those times.
+func withDose(latestMS []int64, admittedMS int64) []int64 {
+	place, _ := slices.BinarySearch(latestMS, admittedMS)
+	latestMS = slices.Insert(latestMS, place, admittedMS)
+	for len(latestMS) > mostDoses || len(latestMS) > fewDoses && latestMS[1] < admittedMS-overtakingMS {
+		latestMS = latestMS[1:]
+	}
+	return latestMS
+}
+
+// dosesNear returns the admissions that are less than the gap from that one. An order may have been overtaken, so those can be later.
+func (c course) dosesNear(at time.Time, gap time.Duration) []time.Time {
+	admissions := slices.Clone(c.Amended)
+	for i, ms := range c.Tally.LatestMs {
+		if mayHideOthers := i == 0 && c.Tally.Doses > int64(len(c.Tally.LatestMs)); mayHideOthers {
+			ms = min(ms, at.UnixMilli())
+		}
+		admissions = append(admissions, time.UnixMilli(ms))
+	}
+	return slices.DeleteFunc(admissions, func(other time.Time) bool { return at.Sub(other).Abs() >= gap })
+}
+
+// early is how much less far back step 3 looks. Doses that are each a little early or late then don't add up to one too many.
+func (c course) early() time.Duration { return seconds(c.Terms.GetTerms().GetEarlyS()) }
+
+// unaccepted leaves out the doses of the drugs whose interaction has been overridden for this prescription.
+func (c course) unaccepted(interacting []once.Entry[dose]) []once.Entry[dose] {
+	return slices.DeleteFunc(interacting, func(other once.Entry[dose]) bool { return c.accepts(other.Tag) })
+}
+
+func (c course) accepts(drug string) bool { return slices.Contains(c.Tally.GetAccepted(), drug) }
+
+// maxAccepted bounds a course. Any further drug needs an override for each dose.
+const maxAccepted = 32
+
+// count adds the order's dose to its course. If it overrides an interaction, that lasts for the drug that the pharmacist was told of.
+func (c course) count(t *once.Task, o order) {
+	if o.prescription == "" {
+		return
+	}
+	tally := c.Tally
+	tally.Doses++
+	tally.LatestMs = withDose(tally.LatestMs, t.AdmittedAt().UnixMilli())
+	if other := overriddenClash(t).Drug; other != "" && !c.accepts(other) && len(tally.Accepted) < maxAccepted {
+		tally.Accepted = append(tally.Accepted, other)
+	}
+	prescriptions.SetTally(t, o.prescription, c.Filed, tally)
+}
+
+func seconds(n int64) time.Duration { return time.Duration(n) * time.Second }

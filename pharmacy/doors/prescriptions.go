@@ -1,0 +1,43 @@
+package doors
+
+import (
+	"net/http"
+
+	"larchfield.example/unidose/once"
+	"larchfield.example/unidose/pharmacy"
+)
+
+// routePrescriptions adds them to the JSON door.
+func routePrescriptions(service pharmacy.Service) {
+	get := func(r *http.Request, grant once.Grant) (any, error) {
+		return answerWith(service.Prescription(r.Context(), grant, r.PathValue("hospital"), r.PathValue("prescription"), once.PreferredWait(r)))
+	}
+	// put reads the body into the part of the change that it has.
+	put := func(r *http.Request, grant once.Grant, read func(any) error, change pharmacy.Change, part any) (any, error) {
+		change.Hospital, change.ID = r.PathValue("hospital"), r.PathValue("prescription")
+		if err := service.MayChange(grant, change); err != nil {
+			return nil, err
+		}
+		if err := read(part); err != nil {
+			return nil, err
+		}
+		return answerWith(service.Change(r.Context(), grant, change, once.PreferredWait(r)))
+	}
+	service.Route("GET /v1/hospitals/{hospital}/prescriptions/{prescription}", get)
+	service.Route("GET /v1/hospitals/{hospital}/prescriptions/{prescription}/status", get)
+	service.Receive("PUT /v1/hospitals/{hospital}/prescriptions/{prescription}", func(r *http.Request, grant once.Grant, read func(any) error) (any, error) {
+		terms := &pharmacy.Terms{}
+		return put(r, grant, read, pharmacy.Change{Terms: terms}, terms)
+	})
+	service.Receive("PUT /v1/hospitals/{hospital}/prescriptions/{prescription}/status", func(r *http.Request, grant once.Grant, read func(any) error) (any, error) {
+		status := &pharmacy.Status{}
+		return put(r, grant, read, pharmacy.Change{Status: status}, status)
+	})
+}
+
+func answerWith(p *pharmacy.Prescription, err error) (any, error) {
+	if err == nil && p.Unsettled {
+		return once.Accepted{Answer: p}, nil
+	}
+	return p, err
+}
