@@ -75,6 +75,9 @@ function rejection({ reason, drug, cabinet, rejection: facts }, link) {
     out_of_stock: `Cabinet ${cabinet} has too little of ${drug} in stock.`,
     dose_limit: facts ? `At the time, it would have brought the patient's daily total to ${facts.total}, and the limit is ${facts.max_daily}.` : 'It would take the patient past the daily limit.',
     interaction: facts?.order_id ? [`It interacts with ${facts.drug}, which order `, link(facts.order_id), ' released for this patient.'] : 'It interacts with a recent dose of this patient.',
+    not_prescribed: `Its prescription is ${facts?.prescription_is}.`,
+    course_complete: `All ${facts?.max_doses} doses of its prescription have been released.`,
+    too_soon: `Its prescription allowed no further dose before ${facts?.not_before}.`,
   }[reason];
 }
 
@@ -90,15 +93,16 @@ async function outlook(order, reasons) {
   const { status, body: now } = await ask(`${taskPath(order)}/override`, { waitS: 2 });
   if (status !== 200) {
     const total = order.rejection?.total ?? order.quantity;
-    const bounds = { dose_limit: `the daily total would pass ${total}`, interaction: 'it interacts with more than one dose' };
+    const bounds = { dose_limit: `the daily total would pass ${total}`, interaction: 'it interacts with more than one dose', too_soon: 'it is too soon after more than one dose' };
     return {
       words: `The patient's doses cannot be read just now, so the override is rejected too if ${reasons.map((reason) => bounds[reason]).join(', or ')}.`,
-      upTo: { dose_limit: total, interaction: 1 }, sure: false,
+      upTo: { dose_limit: total, interaction: 1, too_soon: 1 }, sure: false,
     };
   }
   const findings = {
     dose_limit: `It would bring the patient's daily total to ${now.daily_total}, and the limit is ${now.max_daily}.`,
     interaction: clashes(now.interacting),
+    too_soon: 'It may still come sooner after another dose than its prescription allows.',
   };
   return { words: reasons.map((reason) => findings[reason]).join(' '), upTo: { dose_limit: now.daily_total, interaction: now.interacting.length }, sure: true };
 }
