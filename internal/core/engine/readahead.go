@@ -6,6 +6,7 @@ import (
 	"larchfield.example/unidose/internal/core/archive"
 	"larchfield.example/unidose/internal/core/engine/ondisk"
 	"larchfield.example/unidose/internal/core/engine/planning"
+	"larchfield.example/unidose/internal/core/engine/table"
 	"larchfield.example/unidose/internal/core/shelf"
 	"larchfield.example/unidose/internal/core/wire"
 )
@@ -16,6 +17,7 @@ import (
 // A Readahead is the reading that an engine has asked for.
 type Readahead struct {
 	records, entries *archive.Readahead
+	values           *table.Readahead
 	spareReads       int
 }
 
@@ -29,7 +31,7 @@ func (e *Engine) TakeReadahead() (readahead Readahead, needed bool) {
 	// The rules may read other tags than they claim, but don't say which. To read a thousand entries a second
 	// costs little, and covers whole histories in a cell so quiet that its pages could be cold.
 	const usPerSpareRead, maxSpareReads = 1000, 2000
-	readahead = Readahead{records: e.table.Records.TakeReadahead(), entries: e.table.Entries.TakeReadahead()}
+	readahead = Readahead{records: e.table.Records.TakeReadahead(), entries: e.table.Entries.TakeReadahead(), values: e.table.TakeReadahead()}
 	if readahead.entries != nil {
 		readahead.spareReads, e.readaheadUS = int(min((e.stampUS-e.readaheadUS)/usPerSpareRead, maxSpareReads)), e.stampUS
 	}
@@ -39,6 +41,7 @@ func (e *Engine) TakeReadahead() (readahead Readahead, needed bool) {
 // Run may be called once, on any goroutine, and at any time or never.
 func (readahead Readahead) Run() {
 	readahead.entries.Run(readahead.spareReads)
+	readahead.values.Run()
 	readahead.records.Run(0)
 }
 
@@ -52,6 +55,7 @@ func (e *Engine) expectRecords(notice *wire.Notice) {
 // expectRead is for a claim of a task that was just admitted. The ticket is for read and prefetchRead.
 func (e *Engine) expectRead(tenant string, claim planning.Claim, sinceMS int64) archive.Ticket {
 	if !claim.History {
+		e.table.Expect(e.stateKey(tenant, claim))
 		return 0
 	}
 	return e.histories.Expect(shelf.Selection{Key: e.scratchHistoryKey(tenant, claim), SinceMS: sinceMS}, claim.Tag)

@@ -16,6 +16,9 @@ func TestALineIsWhatTheTagsSay(t *testing.T) {
 			for _, field := range value.Fields() {
 				fill(field)
 			}
+		case reflect.Pointer:
+			value.Set(reflect.New(value.Type().Elem()))
+			fill(value.Elem())
 		case reflect.String:
 			value.SetString("a \"b\"\né")
 		case reflect.Slice:

@@ -21,7 +21,7 @@ unshared = true
 [call.cabinet]
 method = "POST"
 path = "/stations/{cabinet}/dispenses?for={patient}"
-body = {reference = "{call}", who = ["MRN {patient}"], ndc = "{drug}", amount = "{quantity}"}
+body = {reference = "{call}", who = ["MRN {patient}"], ndc = "{drug}", amount = "{quantity}", rx = "{prescription}", takenBy = "{by}"}
 not_performed = [401, 429]
 reply = [
   {status = [200, 201], fields = {released = true, remaining = "/onHand", ref = "/id"}},

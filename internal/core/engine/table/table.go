@@ -46,6 +46,8 @@ type Table struct {
 	// recent has what the rules have read from under the open layer.
 	// Tasks of one subject come together, and each reads it twice.
 	recent map[string][]byte
+	// expected has the keys for the next Readahead.
+	expected []string
 	// Records and Entries keep their own writes until the disk has them.
 	Records, Entries *archive.Log
 	// Digest is here because every write goes into it.
