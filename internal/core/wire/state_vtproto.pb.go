@@ -226,6 +226,9 @@ func (this *EngineState) EqualVT(that *EngineState) bool {
 	if !this.Unmoved.EqualVT(that.Unmoved) {
 		return false
 	}
+	if this.FirstDocketMs != that.FirstDocketMs {
+		return false
+	}
 	if !this.Ends.EqualVT(that.Ends) {
 		return false
 	}
@@ -1131,6 +1134,9 @@ func (this *NameEntry) EqualVT(that *NameEntry) bool {
 			return false
 		}
 	}
+	if !this.Revised.EqualVT(that.Revised) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2029,6 +2035,13 @@ func (m *EngineState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x11
 		i--
 		dAtA[i] = 0xc2
+	}
+	if m.FirstDocketMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstDocketMs))
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.Unmoved != nil {
 		size, err := m.Unmoved.MarshalToSizedBufferVT(dAtA[:i])
@@ -3952,6 +3965,18 @@ func (m *NameEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Revised != nil {
+		size, err := m.Revised.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0xd2
+	}
 	if len(m.StandsFor) > 0 {
 		for iNdEx := len(m.StandsFor) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.StandsFor[iNdEx])
@@ -5448,6 +5473,9 @@ func (m *EngineState) SizeVT() (n int) {
 		l = m.Unmoved.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.FirstDocketMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FirstDocketMs))
+	}
 	if m.Ends != nil {
 		l = m.Ends.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -6224,6 +6252,10 @@ func (m *NameEntry) SizeVT() (n int) {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Revised != nil {
+		l = m.Revised.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7906,6 +7938,25 @@ func (m *EngineState) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 250:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstDocketMs", wireType)
+			}
+			m.FirstDocketMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstDocketMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 280:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Ends", wireType)
@@ -12976,6 +13027,42 @@ func (m *NameEntry) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.StandsFor = append(m.StandsFor, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 250:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Revised", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Revised == nil {
+				m.Revised = &DocketName{}
+			}
+			if err := m.Revised.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -18095,6 +18182,42 @@ func (m *NameEntry) UnmarshalVTUnsafe(dAtA []byte) error {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
 			m.StandsFor = append(m.StandsFor, stringValue)
+			iNdEx = postIndex
+		case 250:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Revised", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Revised == nil {
+				m.Revised = &DocketName{}
+			}
+			if err := m.Revised.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
