@@ -20,673 +20,6 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-func (this *PeerMessage) EqualVT(that *PeerMessage) bool {
-	if this == that {
-		return true
-	} else if this == nil || that == nil {
-		return false
-	}
-	if this.Incarnation != that.Incarnation {
-		return false
-	}
-	if this.ForIncarnation != that.ForIncarnation {
-		return false
-	}
-	if len(this.Raft) != len(that.Raft) {
-		return false
-	}
-	for i, vx := range this.Raft {
-		vy := that.Raft[i]
-		if string(vx) != string(vy) {
-			return false
-		}
-	}
-	if len(this.Proposals) != len(that.Proposals) {
-		return false
-	}
-	for i, vx := range this.Proposals {
-		vy := that.Proposals[i]
-		if p, q := vx, vy; p != q {
-			if p == nil {
-				p = &Proposal{}
-			}
-			if q == nil {
-				q = &Proposal{}
-			}
-			if !p.EqualVT(q) {
-				return false
-			}
-		}
-	}
-	if !this.Heartbeat.EqualVT(that.Heartbeat) {
-		return false
-	}
-	if this.Stretch != that.Stretch {
-		return false
-	}
-	if this.Index != that.Index {
-		return false
-	}
-	if this.Hash != that.Hash {
-		return false
-	}
-	if !this.Decided.EqualVT(that.Decided) {
-		return false
-	}
-	if !this.Synced.EqualVT(that.Synced) {
-		return false
-	}
-	if len(this.Lives) != len(that.Lives) {
-		return false
-	}
-	for i, vx := range this.Lives {
-		vy := that.Lives[i]
-		if vx != vy {
-			return false
-		}
-	}
-	if this.Forked != that.Forked {
-		return false
-	}
-	if len(this.Digests) != len(that.Digests) {
-		return false
-	}
-	for i, vx := range this.Digests {
-		vy := that.Digests[i]
-		if vx != vy {
-			return false
-		}
-	}
-	if this.DigestsEnd != that.DigestsEnd {
-		return false
-	}
-	if this.ConfirmedIndex != that.ConfirmedIndex {
-		return false
-	}
-	if this.ConfirmedDigest != that.ConfirmedDigest {
-		return false
-	}
-	if this.Wish != that.Wish {
-		return false
-	}
-	if this.UptimeMs != that.UptimeMs {
-		return false
-	}
-	if this.Timely != that.Timely {
-		return false
-	}
-	if this.DecidedAfter != that.DecidedAfter {
-		return false
-	}
-	if string(this.Relayed) != string(that.Relayed) {
-		return false
-	}
-	return string(this.unknownFields) == string(that.unknownFields)
-}
-
-func (this *Synced) EqualVT(that *Synced) bool {
-	if this == that {
-		return true
-	} else if this == nil || that == nil {
-		return false
-	}
-	if this.Term != that.Term {
-		return false
-	}
-	if this.Index != that.Index {
-		return false
-	}
-	if this.HeardUs != that.HeardUs {
-		return false
-	}
-	return string(this.unknownFields) == string(that.unknownFields)
-}
-
-func (this *Heartbeat) EqualVT(that *Heartbeat) bool {
-	if this == that {
-		return true
-	} else if this == nil || that == nil {
-		return false
-	}
-	if this.ClockMs != that.ClockMs {
-		return false
-	}
-	if this.Trusted != that.Trusted {
-		return false
-	}
-	if this.Leading != that.Leading {
-		return false
-	}
-	if this.Term != that.Term {
-		return false
-	}
-	if this.LastTerm != that.LastTerm {
-		return false
-	}
-	if this.LastIndex != that.LastIndex {
-		return false
-	}
-	if this.Probe != that.Probe {
-		return false
-	}
-	if this.AnswersProbe != that.AnswersProbe {
-		return false
-	}
-	if len(this.SilentEpochs) != len(that.SilentEpochs) {
-		return false
-	}
-	for i, vx := range this.SilentEpochs {
-		vy := that.SilentEpochs[i]
-		if vx != vy {
-			return false
-		}
-	}
-	if len(this.Digests) != len(that.Digests) {
-		return false
-	}
-	for i, vx := range this.Digests {
-		vy := that.Digests[i]
-		if p, q := vx, vy; p != q {
-			if p == nil {
-				p = &Digest{}
-			}
-			if q == nil {
-				q = &Digest{}
-			}
-			if !p.EqualVT(q) {
-				return false
-			}
-		}
-	}
-	if this.Leaving != that.Leaving {
-		return false
-	}
-	if this.Ticks != that.Ticks {
-		return false
-	}
-	if this.HearsYou != that.HearsYou {
-		return false
-	}
-	if this.Shims != that.Shims {
-		return false
-	}
-	if this.Reach != that.Reach {
-		return false
-	}
-	if this.Ready != that.Ready {
-		return false
-	}
-	if this.Build != that.Build {
-		return false
-	}
-	if this.Stopping != that.Stopping {
-		return false
-	}
-	if this.Boot != that.Boot {
-		return false
-	}
-	if this.UptimeMs != that.UptimeMs {
-		return false
-	}
-	if this.Joined != that.Joined {
-		return false
-	}
-	if !this.Point.EqualVT(that.Point) {
-		return false
-	}
-	if this.StampUs != that.StampUs {
-		return false
-	}
-	if this.EchoUs != that.EchoUs {
-		return false
-	}
-	if !this.Syncs.EqualVT(that.Syncs) {
-		return false
-	}
-	if !this.Cost.EqualVT(that.Cost) {
-		return false
-	}
-	if this.Flooded != that.Flooded {
-		return false
-	}
-	if len(this.BarredTokens) != len(that.BarredTokens) {
-		return false
-	}
-	for i, vx := range this.BarredTokens {
-		vy := that.BarredTokens[i]
-		if vx != vy {
-			return false
-		}
-	}
-	if this.SyncMs != that.SyncMs {
-		return false
-	}
-	if !this.Acted.EqualVT(that.Acted) {
-		return false
-	}
-	if this.AfterTakeover != that.AfterTakeover {
-		return false
-	}
-	if this.Outvoted != that.Outvoted {
-		return false
-	}
-	if this.RepeatsLife != that.RepeatsLife {
-		return false
-	}
-	if !this.Majority.EqualVT(that.Majority) {
-		return false
-	}
-	if this.AfterStampUs != that.AfterStampUs {
-		return false
-	}
-	if this.HeardLife != that.HeardLife {
-		return false
-	}
-	if this.SavedIndex != that.SavedIndex {
-		return false
-	}
-	if len(this.NeedsAfter) != len(that.NeedsAfter) {
-		return false
-	}
-	for i, vx := range this.NeedsAfter {
-		vy := that.NeedsAfter[i]
-		if vx != vy {
-			return false
-		}
-	}
-	if this.Chartered != that.Chartered {
-		return false
-	}
-	if !this.Versions.EqualVT(that.Versions) {
-		return false
-	}
-	return string(this.unknownFields) == string(that.unknownFields)
-}
-
-func (this *Majority) EqualVT(that *Majority) bool {
-	if this == that {
-		return true
-	} else if this == nil || that == nil {
-		return false
-	}
-	if this.LapseUs != that.LapseUs {
-		return false
-	}
-	if this.TripUs != that.TripUs {
-		return false
-	}
-	return string(this.unknownFields) == string(that.unknownFields)
-}
-
-func (this *Range) EqualVT(that *Range) bool {
-	if this == that {
-		return true
-	} else if this == nil || that == nil {
-		return false
-	}
-	if this.BestUs != that.BestUs {
-		return false
-	}
-	if this.WorstUs != that.WorstUs {
-		return false
-	}
-	return string(this.unknownFields) == string(that.unknownFields)
-}
-
-func (this *SnapshotOffer) EqualVT(that *SnapshotOffer) bool {
-	if this == that {
-		return true
-	} else if this == nil || that == nil {
-		return false
-	}
-	if this.Term != that.Term {
-		return false
-	}
-	return string(this.unknownFields) == string(that.unknownFields)
-}
-
-func (this *LoanRequest) EqualVT(that *LoanRequest) bool {
-	if this == that {
-		return true
-	} else if this == nil || that == nil {
-		return false
-	}
-	if this.File != that.File {
-		return false
-	}
-	if this.At != that.At {
-		return false
-	}
-	if this.Bytes != that.Bytes {
-		return false
-	}
-	return string(this.unknownFields) == string(that.unknownFields)
-}
-
-func (this *Loan) EqualVT(that *Loan) bool {
-	if this == that {
-		return true
-	} else if this == nil || that == nil {
-		return false
-	}
-	if string(this.Contents) != string(that.Contents) {
-		return false
-	}
-	if this.Serving != that.Serving {
-		return false
-	}
-	return string(this.unknownFields) == string(that.unknownFields)
-}
-
-func (this *ToShim) EqualVT(that *ToShim) bool {
-	if this == that {
-		return true
-	} else if this == nil || that == nil {
-		return false
-	}
-	if this.Leading != that.Leading {
-		return false
-	}
-	if this.Term != that.Term {
-		return false
-	}
-	if len(this.Committed) != len(that.Committed) {
-		return false
-	}
-	for i, vx := range this.Committed {
-		vy := that.Committed[i]
-		if vx != vy {
-			return false
-		}
-	}
-	if this.Stretch != that.Stretch {
-		return false
-	}
-	if this.Index != that.Index {
-		return false
-	}
-	if this.Position != that.Position {
-		return false
-	}
-	if string(this.Hashes) != string(that.Hashes) {
-		return false
-	}
-	if len(this.Unplaced) != len(that.Unplaced) {
-		return false
-	}
-	for i, vx := range this.Unplaced {
-		vy := that.Unplaced[i]
-		if p, q := vx, vy; p != q {
-			if p == nil {
-				p = &Unplaced{}
-			}
-			if q == nil {
-				q = &Unplaced{}
-			}
-			if !p.EqualVT(q) {
-				return false
-			}
-		}
-	}
-	if len(this.Streams) != len(that.Streams) {
-		return false
-	}
-	for i, vx := range this.Streams {
-		vy := that.Streams[i]
-		if p, q := vx, vy; p != q {
-			if p == nil {
-				p = &Stream{}
-			}
-			if q == nil {
-				q = &Stream{}
-			}
-			if !p.EqualVT(q) {
-				return false
-			}
-		}
-	}
-	if this.ForIncarnation != that.ForIncarnation {
-		return false
-	}
-	if this.News != that.News {
-		return false
-	}
-	if this.All != that.All {
-		return false
-	}
-	if this.WantsAll != that.WantsAll {
-		return false
-	}
-	if this.AtMs != that.AtMs {
-		return false
-	}
-	if this.Parent != that.Parent {
-		return false
-	}
-	if this.ParentEnd != that.ParentEnd {
-		return false
-	}
-	if this.Fresh != that.Fresh {
-		return false
-	}
-	if this.Fenced != that.Fenced {
-		return false
-	}
-	if this.RollCall != that.RollCall {
-		return false
-	}
-	if len(this.Relays) != len(that.Relays) {
-		return false
-	}
-	for i, vx := range this.Relays {
-		vy := that.Relays[i]
-		if p, q := vx, vy; p != q {
-			if p == nil {
-				p = &Relay{}
-			}
-			if q == nil {
-				q = &Relay{}
-			}
-			if !p.EqualVT(q) {
-				return false
-			}
-		}
-	}
-	if this.TakesReports != that.TakesReports {
-		return false
-	}
-	if this.StampUs != that.StampUs {
-		return false
-	}
-	if this.BeatUs != that.BeatUs {
-		return false
-	}
-	if this.Mark != that.Mark {
-		return false
-	}
-	if this.PatienceMs != that.PatienceMs {
-		return false
-	}
-	if this.TimeLeadMs != that.TimeLeadMs {
-		return false
-	}
-	if !this.Version.EqualVT(that.Version) {
-		return false
-	}
-	return string(this.unknownFields) == string(that.unknownFields)
-}
-
-func (this *Stream) EqualVT(that *Stream) bool {
-	if this == that {
-		return true
-	} else if this == nil || that == nil {
-		return false
-	}
-	if this.Instance != that.Instance {
-		return false
-	}
-	if this.Epoch != that.Epoch {
-		return false
-	}
-	if this.Nonce != that.Nonce {
-		return false
-	}
-	if this.Shim != that.Shim {
-		return false
-	}
-	if this.Open != that.Open {
-		return false
-	}
-	if this.First != that.First {
-		return false
-	}
-	if string(this.Votes) != string(that.Votes) {
-		return false
-	}
-	if this.Withdrawn != that.Withdrawn {
-		return false
-	}
-	if this.ReleasedMs != that.ReleasedMs {
-		return false
-	}
-	return string(this.unknownFields) == string(that.unknownFields)
-}
-
-func (this *Relay) EqualVT(that *Relay) bool {
-	if this == that {
-		return true
-	} else if this == nil || that == nil {
-		return false
-	}
-	if this.Cell != that.Cell {
-		return false
-	}
-	if !this.Reply.EqualVT(that.Reply) {
-		return false
-	}
-	return string(this.unknownFields) == string(that.unknownFields)
-}
-
-func (this *FromShim) EqualVT(that *FromShim) bool {
-	if this == that {
-		return true
-	} else if this == nil || that == nil {
-		return false
-	}
-	if len(this.Reports) != len(that.Reports) {
-		return false
-	}
-	for i, vx := range this.Reports {
-		vy := that.Reports[i]
-		if p, q := vx, vy; p != q {
-			if p == nil {
-				p = &Report{}
-			}
-			if q == nil {
-				q = &Report{}
-			}
-			if !p.EqualVT(q) {
-				return false
-			}
-		}
-	}
-	if this.HearsYou != that.HearsYou {
-		return false
-	}
-	if this.Incarnation != that.Incarnation {
-		return false
-	}
-	if len(this.Holds) != len(that.Holds) {
-		return false
-	}
-	for i, vx := range this.Holds {
-		vy := that.Holds[i]
-		if p, q := vx, vy; p != q {
-			if p == nil {
-				p = &Hold{}
-			}
-			if q == nil {
-				q = &Hold{}
-			}
-			if !p.EqualVT(q) {
-				return false
-			}
-		}
-	}
-	if this.News != that.News {
-		return false
-	}
-	if this.All != that.All {
-		return false
-	}
-	if this.WantsAll != that.WantsAll {
-		return false
-	}
-	if this.Able != that.Able {
-		return false
-	}
-	if this.EchoUs != that.EchoUs {
-		return false
-	}
-	if this.Marked != that.Marked {
-		return false
-	}
-	if this.ClockMs != that.ClockMs {
-		return false
-	}
-	if !this.Versions.EqualVT(that.Versions) {
-		return false
-	}
-	return string(this.unknownFields) == string(that.unknownFields)
-}
-
-func (this *Hold) EqualVT(that *Hold) bool {
-	if this == that {
-		return true
-	} else if this == nil || that == nil {
-		return false
-	}
-	if this.Instance != that.Instance {
-		return false
-	}
-	if this.Nonce != that.Nonce {
-		return false
-	}
-	if this.RevoteFrom != that.RevoteFrom {
-		return false
-	}
-	return string(this.unknownFields) == string(that.unknownFields)
-}
-
-func (this *Report) EqualVT(that *Report) bool {
-	if this == that {
-		return true
-	} else if this == nil || that == nil {
-		return false
-	}
-	if this.Id != that.Id {
-		return false
-	}
-	if len(this.Sections) != len(that.Sections) {
-		return false
-	}
-	for i, vx := range this.Sections {
-		vy := that.Sections[i]
-		if p, q := vx, vy; p != q {
-			if p == nil {
-				p = &Section{}
-			}
-			if q == nil {
-				q = &Section{}
-			}
-			if !p.EqualVT(q) {
-				return false
-			}
-		}
-	}
-	return string(this.unknownFields) == string(that.unknownFields)
-}
-
 func (this *Unplaced) EqualVT(that *Unplaced) bool {
 	if this == that {
 		return true
@@ -734,38 +67,6 @@ func (this *Journal_Cell) EqualVT(that *Journal_Cell) bool {
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *Journal) EqualVT(that *Journal) bool {
-	if this == that {
-		return true
-	} else if this == nil || that == nil {
-		return false
-	}
-	if this.Version != that.Version {
-		return false
-	}
-	if this.Deployment != that.Deployment {
-		return false
-	}
-	if len(this.Cells) != len(that.Cells) {
-		return false
-	}
-	for i, vx := range this.Cells {
-		vy := that.Cells[i]
-		if p, q := vx, vy; p != q {
-			if p == nil {
-				p = &Journal_Cell{}
-			}
-			if q == nil {
-				q = &Journal_Cell{}
-			}
-			if !p.EqualVT(q) {
-				return false
-			}
-		}
-	}
-	return string(this.unknownFields) == string(that.unknownFields)
-}
-
 func (m *PeerMessage) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -777,11 +78,6 @@ func (m *PeerMessage) MarshalVT() (dAtA []byte, err error) {
 		return nil, err
 	}
 	return dAtA[:n], nil
-}
-
-func (m *PeerMessage) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
 func (m *PeerMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
@@ -983,11 +279,6 @@ func (m *Synced) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Synced) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
 func (m *Synced) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
@@ -1029,11 +320,6 @@ func (m *Heartbeat) MarshalVT() (dAtA []byte, err error) {
 		return nil, err
 	}
 	return dAtA[:n], nil
-}
-
-func (m *Heartbeat) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
 func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
@@ -1428,11 +714,6 @@ func (m *Majority) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Majority) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
 func (m *Majority) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
@@ -1469,11 +750,6 @@ func (m *Range) MarshalVT() (dAtA []byte, err error) {
 		return nil, err
 	}
 	return dAtA[:n], nil
-}
-
-func (m *Range) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
 func (m *Range) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
@@ -1514,11 +790,6 @@ func (m *SnapshotOffer) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *SnapshotOffer) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
 func (m *SnapshotOffer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
@@ -1550,11 +821,6 @@ func (m *LoanRequest) MarshalVT() (dAtA []byte, err error) {
 		return nil, err
 	}
 	return dAtA[:n], nil
-}
-
-func (m *LoanRequest) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
 func (m *LoanRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
@@ -1602,11 +868,6 @@ func (m *Loan) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Loan) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
 func (m *Loan) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
@@ -1650,11 +911,6 @@ func (m *ToShim) MarshalVT() (dAtA []byte, err error) {
 		return nil, err
 	}
 	return dAtA[:n], nil
-}
-
-func (m *ToShim) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
 func (m *ToShim) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
@@ -1923,11 +1179,6 @@ func (m *Stream) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Stream) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
 func (m *Stream) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
@@ -2018,11 +1269,6 @@ func (m *Relay) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Relay) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
 func (m *Relay) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
@@ -2066,11 +1312,6 @@ func (m *FromShim) MarshalVT() (dAtA []byte, err error) {
 		return nil, err
 	}
 	return dAtA[:n], nil
-}
-
-func (m *FromShim) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
 func (m *FromShim) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
@@ -2212,11 +1453,6 @@ func (m *Hold) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Hold) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
 func (m *Hold) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
@@ -2259,11 +1495,6 @@ func (m *Report) MarshalVT() (dAtA []byte, err error) {
 		return nil, err
 	}
 	return dAtA[:n], nil
-}
-
-func (m *Report) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
 func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
@@ -2312,11 +1543,6 @@ func (m *Unplaced) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Unplaced) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
 func (m *Unplaced) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
@@ -2359,11 +1585,6 @@ func (m *Journal_Cell) MarshalVT() (dAtA []byte, err error) {
 		return nil, err
 	}
 	return dAtA[:n], nil
-}
-
-func (m *Journal_Cell) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
 func (m *Journal_Cell) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
@@ -2411,11 +1632,6 @@ func (m *Journal) MarshalVT() (dAtA []byte, err error) {
 		return nil, err
 	}
 	return dAtA[:n], nil
-}
-
-func (m *Journal) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
 func (m *Journal) MarshalToSizedBufferVT(dAtA []byte) (int, error) {

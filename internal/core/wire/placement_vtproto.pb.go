@@ -147,205 +147,6 @@ func (this *Move) EqualVT(that *Move) bool {
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *Tenancy) EqualVT(that *Tenancy) bool {
-	if this == that {
-		return true
-	} else if this == nil || that == nil {
-		return false
-	}
-	if !this.Home.EqualVT(that.Home) {
-		return false
-	}
-	if !this.Move.EqualVT(that.Move) {
-		return false
-	}
-	if this.FrozenTick != that.FrozenTick {
-		return false
-	}
-	if this.CopiedFrom != that.CopiedFrom {
-		return false
-	}
-	if this.CopiedThrough != that.CopiedThrough {
-		return false
-	}
-	if this.SincePosition != that.SincePosition {
-		return false
-	}
-	if this.ForgottenMs != that.ForgottenMs {
-		return false
-	}
-	if this.CopiedAsOf != that.CopiedAsOf {
-		return false
-	}
-	if string(this.SweptThrough) != string(that.SweptThrough) {
-		return false
-	}
-	if this.CopiedIncarnation != that.CopiedIncarnation {
-		return false
-	}
-	if !this.Awaited.EqualVT(that.Awaited) {
-		return false
-	}
-	if this.SecondSet != that.SecondSet {
-		return false
-	}
-	if this.CopiesToSecondSet != that.CopiesToSecondSet {
-		return false
-	}
-	if this.Stay != that.Stay {
-		return false
-	}
-	if this.Received != that.Received {
-		return false
-	}
-	if this.PassedOverMs != that.PassedOverMs {
-		return false
-	}
-	if !this.Shelter.EqualVT(that.Shelter) {
-		return false
-	}
-	if this.ShelteredAtMs != that.ShelteredAtMs {
-		return false
-	}
-	if this.LostUntilMs != that.LostUntilMs {
-		return false
-	}
-	if this.ArrivedAfterLostMs != that.ArrivedAfterLostMs {
-		return false
-	}
-	if !this.ReplayedTo.EqualVT(that.ReplayedTo) {
-		return false
-	}
-	return string(this.unknownFields) == string(that.unknownFields)
-}
-
-func (this *Seat) EqualVT(that *Seat) bool {
-	if this == that {
-		return true
-	} else if this == nil || that == nil {
-		return false
-	}
-	if this.Cell != that.Cell {
-		return false
-	}
-	if this.Position != that.Position {
-		return false
-	}
-	return string(this.unknownFields) == string(that.unknownFields)
-}
-
-func (this *Seating) EqualVT(that *Seating) bool {
-	if this == that {
-		return true
-	} else if this == nil || that == nil {
-		return false
-	}
-	if this.PushedTo != that.PushedTo {
-		return false
-	}
-	if this.ShownTo != that.ShownTo {
-		return false
-	}
-	if len(this.Vacancies) != len(that.Vacancies) {
-		return false
-	}
-	for i, vx := range this.Vacancies {
-		vy := that.Vacancies[i]
-		if p, q := vx, vy; p != q {
-			if p == nil {
-				p = &Vacancy{}
-			}
-			if q == nil {
-				q = &Vacancy{}
-			}
-			if !p.EqualVT(q) {
-				return false
-			}
-		}
-	}
-	return string(this.unknownFields) == string(that.unknownFields)
-}
-
-func (this *Vacancy) EqualVT(that *Vacancy) bool {
-	if this == that {
-		return true
-	} else if this == nil || that == nil {
-		return false
-	}
-	if this.After != that.After {
-		return false
-	}
-	if this.Through != that.Through {
-		return false
-	}
-	if this.SinceMs != that.SinceMs {
-		return false
-	}
-	if this.Tenant != that.Tenant {
-		return false
-	}
-	if this.Id != that.Id {
-		return false
-	}
-	return string(this.unknownFields) == string(that.unknownFields)
-}
-
-func (this *Unmoved) EqualVT(that *Unmoved) bool {
-	if this == that {
-		return true
-	} else if this == nil || that == nil {
-		return false
-	}
-	if this.Version != that.Version {
-		return false
-	}
-	if this.SincePosition != that.SincePosition {
-		return false
-	}
-	return string(this.unknownFields) == string(that.unknownFields)
-}
-
-func (this *Tenancies) EqualVT(that *Tenancies) bool {
-	if this == that {
-		return true
-	} else if this == nil || that == nil {
-		return false
-	}
-	if len(this.List) != len(that.List) {
-		return false
-	}
-	for i, vx := range this.List {
-		vy := that.List[i]
-		if p, q := vx, vy; p != q {
-			if p == nil {
-				p = &Tenancy{}
-			}
-			if q == nil {
-				q = &Tenancy{}
-			}
-			if !p.EqualVT(q) {
-				return false
-			}
-		}
-	}
-	if this.Fenced != that.Fenced {
-		return false
-	}
-	if this.Cell != that.Cell {
-		return false
-	}
-	if this.HearingShims != that.HearingShims {
-		return false
-	}
-	if this.Disputed != that.Disputed {
-		return false
-	}
-	if !this.Horizon.EqualVT(that.Horizon) {
-		return false
-	}
-	return string(this.unknownFields) == string(that.unknownFields)
-}
-
 func (this *Page) EqualVT(that *Page) bool {
 	if this == that {
 		return true
@@ -733,57 +534,6 @@ func (this *MoveStep_Learn) EqualVT(thatIface isMoveStep_Kind) bool {
 	return true
 }
 
-func (this *Standing) EqualVT(that *Standing) bool {
-	if this == that {
-		return true
-	} else if this == nil || that == nil {
-		return false
-	}
-	if this.Cell != that.Cell {
-		return false
-	}
-	if !this.Tenant.EqualVT(that.Tenant) {
-		return false
-	}
-	if this.InFlight != that.InFlight {
-		return false
-	}
-	if this.InDoubt != that.InDoubt {
-		return false
-	}
-	if this.LastSlot != that.LastSlot {
-		return false
-	}
-	if len(this.ClosedSystems) != len(that.ClosedSystems) {
-		return false
-	}
-	for i, vx := range this.ClosedSystems {
-		vy := that.ClosedSystems[i]
-		if vx != vy {
-			return false
-		}
-	}
-	if this.Incarnation != that.Incarnation {
-		return false
-	}
-	if this.NowMs != that.NowMs {
-		return false
-	}
-	if len(this.Instances) != len(that.Instances) {
-		return false
-	}
-	for i, vx := range this.Instances {
-		vy := that.Instances[i]
-		if vx != vy {
-			return false
-		}
-	}
-	if !this.Version.EqualVT(that.Version) {
-		return false
-	}
-	return string(this.unknownFields) == string(that.unknownFields)
-}
-
 func (this *FormerlyAgreed) EqualVT(that *FormerlyAgreed) bool {
 	if this == that {
 		return true
@@ -813,11 +563,6 @@ func (m *Placement) MarshalVT() (dAtA []byte, err error) {
 		return nil, err
 	}
 	return dAtA[:n], nil
-}
-
-func (m *Placement) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
 func (m *Placement) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
@@ -867,11 +612,6 @@ func (m *Home) MarshalVT() (dAtA []byte, err error) {
 		return nil, err
 	}
 	return dAtA[:n], nil
-}
-
-func (m *Home) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
 func (m *Home) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
@@ -962,11 +702,6 @@ func (m *Departure) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Departure) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
 func (m *Departure) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
@@ -1005,11 +740,6 @@ func (m *Move) MarshalVT() (dAtA []byte, err error) {
 		return nil, err
 	}
 	return dAtA[:n], nil
-}
-
-func (m *Move) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
 func (m *Move) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
@@ -1089,11 +819,6 @@ func (m *Tenancy) MarshalVT() (dAtA []byte, err error) {
 		return nil, err
 	}
 	return dAtA[:n], nil
-}
-
-func (m *Tenancy) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
 func (m *Tenancy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
@@ -1281,11 +1006,6 @@ func (m *Seat) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Seat) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
 func (m *Seat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
@@ -1324,11 +1044,6 @@ func (m *Seating) MarshalVT() (dAtA []byte, err error) {
 		return nil, err
 	}
 	return dAtA[:n], nil
-}
-
-func (m *Seating) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
 func (m *Seating) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
@@ -1379,11 +1094,6 @@ func (m *Vacancy) MarshalVT() (dAtA []byte, err error) {
 		return nil, err
 	}
 	return dAtA[:n], nil
-}
-
-func (m *Vacancy) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
 func (m *Vacancy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
@@ -1443,11 +1153,6 @@ func (m *Unmoved) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Unmoved) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
 func (m *Unmoved) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
@@ -1484,11 +1189,6 @@ func (m *Tenancies) MarshalVT() (dAtA []byte, err error) {
 		return nil, err
 	}
 	return dAtA[:n], nil
-}
-
-func (m *Tenancies) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
 func (m *Tenancies) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
@@ -1578,11 +1278,6 @@ func (m *Page) MarshalVT() (dAtA []byte, err error) {
 		return nil, err
 	}
 	return dAtA[:n], nil
-}
-
-func (m *Page) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
 func (m *Page) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
@@ -1905,11 +1600,6 @@ func (m *Retention) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Retention) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
 func (m *Retention) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
@@ -1946,11 +1636,6 @@ func (m *StoredValue) MarshalVT() (dAtA []byte, err error) {
 		return nil, err
 	}
 	return dAtA[:n], nil
-}
-
-func (m *StoredValue) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
 func (m *StoredValue) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
@@ -2012,11 +1697,6 @@ func (m *MoveStep) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *MoveStep) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
 func (m *MoveStep) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
@@ -2050,11 +1730,6 @@ func (m *MoveStep) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *MoveStep_Offer) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
 func (m *MoveStep_Offer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
 	if m.Offer != nil {
@@ -2072,10 +1747,6 @@ func (m *MoveStep_Offer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xa
 	}
 	return len(dAtA) - i, nil
-}
-func (m *MoveStep_Freeze) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
 func (m *MoveStep_Freeze) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
@@ -2096,10 +1767,6 @@ func (m *MoveStep_Freeze) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
-func (m *MoveStep_Undo) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
 
 func (m *MoveStep_Undo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
@@ -2118,10 +1785,6 @@ func (m *MoveStep_Undo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1a
 	}
 	return len(dAtA) - i, nil
-}
-func (m *MoveStep_HandOver) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
 func (m *MoveStep_HandOver) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
@@ -2142,10 +1805,6 @@ func (m *MoveStep_HandOver) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
-func (m *MoveStep_Copy) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
 
 func (m *MoveStep_Copy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
@@ -2164,10 +1823,6 @@ func (m *MoveStep_Copy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2a
 	}
 	return len(dAtA) - i, nil
-}
-func (m *MoveStep_Learn) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
 func (m *MoveStep_Learn) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
@@ -2199,11 +1854,6 @@ func (m *Standing) MarshalVT() (dAtA []byte, err error) {
 		return nil, err
 	}
 	return dAtA[:n], nil
-}
-
-func (m *Standing) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
 func (m *Standing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
@@ -2309,11 +1959,6 @@ func (m *FormerlyAgreed) MarshalVT() (dAtA []byte, err error) {
 		return nil, err
 	}
 	return dAtA[:n], nil
-}
-
-func (m *FormerlyAgreed) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
 func (m *FormerlyAgreed) MarshalToSizedBufferVT(dAtA []byte) (int, error) {

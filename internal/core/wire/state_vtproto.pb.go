@@ -59,335 +59,6 @@ func (this *Checkpoint) EqualVT(that *Checkpoint) bool {
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *EngineState) EqualVT(that *EngineState) bool {
-	if this == that {
-		return true
-	} else if this == nil || that == nil {
-		return false
-	}
-	if !this.Settings.EqualVT(that.Settings) {
-		return false
-	}
-	if this.NowMs != that.NowMs {
-		return false
-	}
-	if this.Ticks != that.Ticks {
-		return false
-	}
-	if this.LastPosition != that.LastPosition {
-		return false
-	}
-	if this.ForgottenMs != that.ForgottenMs {
-		return false
-	}
-	if len(this.Epochs) != len(that.Epochs) {
-		return false
-	}
-	for i, vx := range this.Epochs {
-		vy := that.Epochs[i]
-		if p, q := vx, vy; p != q {
-			if p == nil {
-				p = &Epoch{}
-			}
-			if q == nil {
-				q = &Epoch{}
-			}
-			if !p.EqualVT(q) {
-				return false
-			}
-		}
-	}
-	if len(this.Tasks) != len(that.Tasks) {
-		return false
-	}
-	for i, vx := range this.Tasks {
-		vy := that.Tasks[i]
-		if p, q := vx, vy; p != q {
-			if p == nil {
-				p = &Task{}
-			}
-			if q == nil {
-				q = &Task{}
-			}
-			if !p.EqualVT(q) {
-				return false
-			}
-		}
-	}
-	if this.Acts != that.Acts {
-		return false
-	}
-	if len(this.Halts) != len(that.Halts) {
-		return false
-	}
-	for i, vx := range this.Halts {
-		vy := that.Halts[i]
-		if vx != vy {
-			return false
-		}
-	}
-	if len(this.Tenants) != len(that.Tenants) {
-		return false
-	}
-	for i, vx := range this.Tenants {
-		vy := that.Tenants[i]
-		if p, q := vx, vy; p != q {
-			if p == nil {
-				p = &Tenancy{}
-			}
-			if q == nil {
-				q = &Tenancy{}
-			}
-			if !p.EqualVT(q) {
-				return false
-			}
-		}
-	}
-	if this.Digest != that.Digest {
-		return false
-	}
-	if this.ComparedIndex != that.ComparedIndex {
-		return false
-	}
-	if !this.Parking.EqualVT(that.Parking) {
-		return false
-	}
-	if !this.Timekeeping.EqualVT(that.Timekeeping) {
-		return false
-	}
-	if this.WidestWindowMs != that.WidestWindowMs {
-		return false
-	}
-	if !this.Lineage.EqualVT(that.Lineage) {
-		return false
-	}
-	if !this.RollCall.EqualVT(that.RollCall) {
-		return false
-	}
-	if !this.Fence.EqualVT(that.Fence) {
-		return false
-	}
-	if this.Incarnation != that.Incarnation {
-		return false
-	}
-	if !this.Replay.EqualVT(that.Replay) {
-		return false
-	}
-	if this.GoneMs != that.GoneMs {
-		return false
-	}
-	if len(this.Incidents) != len(that.Incidents) {
-		return false
-	}
-	for i, vx := range this.Incidents {
-		vy := that.Incidents[i]
-		if p, q := vx, vy; p != q {
-			if p == nil {
-				p = &Incident{}
-			}
-			if q == nil {
-				q = &Incident{}
-			}
-			if !p.EqualVT(q) {
-				return false
-			}
-		}
-	}
-	if !this.Trail.EqualVT(that.Trail) {
-		return false
-	}
-	if this.ShortenedAtMs != that.ShortenedAtMs {
-		return false
-	}
-	if this.FormerRetentionMs != that.FormerRetentionMs {
-		return false
-	}
-	if this.LaggingTicks != that.LaggingTicks {
-		return false
-	}
-	if this.LastAdmission != that.LastAdmission {
-		return false
-	}
-	if !this.Horizon.EqualVT(that.Horizon) {
-		return false
-	}
-	if this.FoundRoundsPpm != that.FoundRoundsPpm {
-		return false
-	}
-	if this.LastChain != that.LastChain {
-		return false
-	}
-	if this.PassedOverMs != that.PassedOverMs {
-		return false
-	}
-	if !this.Seating.EqualVT(that.Seating) {
-		return false
-	}
-	if !this.Unmoved.EqualVT(that.Unmoved) {
-		return false
-	}
-	if !this.Ends.EqualVT(that.Ends) {
-		return false
-	}
-	if this.EpochFloor != that.EpochFloor {
-		return false
-	}
-	if !this.Switchover.EqualVT(that.Switchover) {
-		return false
-	}
-	if this.Stranded != that.Stranded {
-		return false
-	}
-	if !this.Cohorts.EqualVT(that.Cohorts) {
-		return false
-	}
-	if !this.Eras.EqualVT(that.Eras) {
-		return false
-	}
-	if len(this.Holds) != len(that.Holds) {
-		return false
-	}
-	for i, vx := range this.Holds {
-		vy := that.Holds[i]
-		if p, q := vx, vy; p != q {
-			if p == nil {
-				p = &HoldCalls{}
-			}
-			if q == nil {
-				q = &HoldCalls{}
-			}
-			if !p.EqualVT(q) {
-				return false
-			}
-		}
-	}
-	if this.BackedUpMs != that.BackedUpMs {
-		return false
-	}
-	if !this.Version.EqualVT(that.Version) {
-		return false
-	}
-	if len(this.Distrusted) != len(that.Distrusted) {
-		return false
-	}
-	for i, vx := range this.Distrusted {
-		vy := that.Distrusted[i]
-		if vx != vy {
-			return false
-		}
-	}
-	if len(this.FormerlyAgreed) != len(that.FormerlyAgreed) {
-		return false
-	}
-	for i, vx := range this.FormerlyAgreed {
-		vy := that.FormerlyAgreed[i]
-		if p, q := vx, vy; p != q {
-			if p == nil {
-				p = &FormerlyAgreed{}
-			}
-			if q == nil {
-				q = &FormerlyAgreed{}
-			}
-			if !p.EqualVT(q) {
-				return false
-			}
-		}
-	}
-	if this.LostUntilMs != that.LostUntilMs {
-		return false
-	}
-	if len(this.SlotLeaps) != len(that.SlotLeaps) {
-		return false
-	}
-	for i, vx := range this.SlotLeaps {
-		vy := that.SlotLeaps[i]
-		if p, q := vx, vy; p != q {
-			if p == nil {
-				p = &SlotLeap{}
-			}
-			if q == nil {
-				q = &SlotLeap{}
-			}
-			if !p.EqualVT(q) {
-				return false
-			}
-		}
-	}
-	if !this.Unexported.EqualVT(that.Unexported) {
-		return false
-	}
-	if this.SparedMinuteMs != that.SparedMinuteMs {
-		return false
-	}
-	if this.ForgottenCancelledMs != that.ForgottenCancelledMs {
-		return false
-	}
-	if this.ExpectedReplyBytes != that.ExpectedReplyBytes {
-		return false
-	}
-	if len(this.CrossedChains) != len(that.CrossedChains) {
-		return false
-	}
-	for i, vx := range this.CrossedChains {
-		vy := that.CrossedChains[i]
-		if vx != vy {
-			return false
-		}
-	}
-	if len(this.UndatedAfter) != len(that.UndatedAfter) {
-		return false
-	}
-	for i, vx := range this.UndatedAfter {
-		vy := that.UndatedAfter[i]
-		if vx != vy {
-			return false
-		}
-	}
-	if this.Thawed != that.Thawed {
-		return false
-	}
-	if this.ServedBytes != that.ServedBytes {
-		return false
-	}
-	return string(this.unknownFields) == string(that.unknownFields)
-}
-
-func (this *SlotLeap) EqualVT(that *SlotLeap) bool {
-	if this == that {
-		return true
-	} else if this == nil || that == nil {
-		return false
-	}
-	if this.After != that.After {
-		return false
-	}
-	if this.Number != that.Number {
-		return false
-	}
-	return string(this.unknownFields) == string(that.unknownFields)
-}
-
-func (this *Switchover) EqualVT(that *Switchover) bool {
-	if this == that {
-		return true
-	} else if this == nil || that == nil {
-		return false
-	}
-	if len(this.Keys) != len(that.Keys) {
-		return false
-	}
-	for i, vx := range this.Keys {
-		vy := that.Keys[i]
-		if vx != vy {
-			return false
-		}
-	}
-	if this.UntilTick != that.UntilTick {
-		return false
-	}
-	return string(this.unknownFields) == string(that.unknownFields)
-}
-
 func (this *Ends) EqualVT(that *Ends) bool {
 	if this == that {
 		return true
@@ -410,98 +81,6 @@ func (this *Ends) EqualVT(that *Ends) bool {
 		return false
 	}
 	if this.Cancelled != that.Cancelled {
-		return false
-	}
-	return string(this.unknownFields) == string(that.unknownFields)
-}
-
-func (this *Parking) EqualVT(that *Parking) bool {
-	if this == that {
-		return true
-	} else if this == nil || that == nil {
-		return false
-	}
-	if len(this.Queues) != len(that.Queues) {
-		return false
-	}
-	for i, vx := range this.Queues {
-		vy := that.Queues[i]
-		if p, q := vx, vy; p != q {
-			if p == nil {
-				p = &ParkedQueue{}
-			}
-			if q == nil {
-				q = &ParkedQueue{}
-			}
-			if !p.EqualVT(q) {
-				return false
-			}
-		}
-	}
-	if this.Next != that.Next {
-		return false
-	}
-	if this.Pushed != that.Pushed {
-		return false
-	}
-	if this.Resumed != that.Resumed {
-		return false
-	}
-	if this.Total != that.Total {
-		return false
-	}
-	if this.StepsLeft != that.StepsLeft {
-		return false
-	}
-	return string(this.unknownFields) == string(that.unknownFields)
-}
-
-func (this *ParkedQueue) EqualVT(that *ParkedQueue) bool {
-	if this == that {
-		return true
-	} else if this == nil || that == nil {
-		return false
-	}
-	if this.Tenant != that.Tenant {
-		return false
-	}
-	if this.Head != that.Head {
-		return false
-	}
-	if this.Tail != that.Tail {
-		return false
-	}
-	if this.Live != that.Live {
-		return false
-	}
-	if this.BeforeFence != that.BeforeFence {
-		return false
-	}
-	if len(this.Systems) != len(that.Systems) {
-		return false
-	}
-	for i, vx := range this.Systems {
-		vy := that.Systems[i]
-		if vx != vy {
-			return false
-		}
-	}
-	if this.CallNames != that.CallNames {
-		return false
-	}
-	if this.Arriving != that.Arriving {
-		return false
-	}
-	if this.Copied != that.Copied {
-		return false
-	}
-	if this.LeftMs != that.LeftMs {
-		return false
-	}
-	if string(this.Stubs) != string(that.Stubs) {
-		return false
-	}
-	if this.OldestVersion != that.OldestVersion {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -630,33 +209,6 @@ func (this *AnsweredCall) EqualVT(that *AnsweredCall) bool {
 		return false
 	}
 	if this.Tick != that.Tick {
-		return false
-	}
-	return string(this.unknownFields) == string(that.unknownFields)
-}
-
-func (this *Recipient) EqualVT(that *Recipient) bool {
-	if this == that {
-		return true
-	} else if this == nil || that == nil {
-		return false
-	}
-	if len(this.Quizzes) != len(that.Quizzes) {
-		return false
-	}
-	for i, vx := range this.Quizzes {
-		vy := that.Quizzes[i]
-		if vx != vy {
-			return false
-		}
-	}
-	if this.Interrupted != that.Interrupted {
-		return false
-	}
-	if this.UnprovenVoid != that.UnprovenVoid {
-		return false
-	}
-	if this.Address != that.Address {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -828,688 +380,6 @@ func (this *Debt) EqualVT(that *Debt) bool {
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *Task) EqualVT(that *Task) bool {
-	if this == that {
-		return true
-	} else if this == nil || that == nil {
-		return false
-	}
-	if this.Cell != that.Cell {
-		return false
-	}
-	if this.Position != that.Position {
-		return false
-	}
-	if this.Tenant != that.Tenant {
-		return false
-	}
-	if this.Id != that.Id {
-		return false
-	}
-	if string(this.Request) != string(that.Request) {
-		return false
-	}
-	if this.AdmittedMs != that.AdmittedMs {
-		return false
-	}
-	if this.EndedMs != that.EndedMs {
-		return false
-	}
-	if this.StampUs != that.StampUs {
-		return false
-	}
-	if this.HoldsClaims != that.HoldsClaims {
-		return false
-	}
-	if string(this.Notes) != string(that.Notes) {
-		return false
-	}
-	if len(this.Calls) != len(that.Calls) {
-		return false
-	}
-	for i, vx := range this.Calls {
-		vy := that.Calls[i]
-		if p, q := vx, vy; p != q {
-			if p == nil {
-				p = &Call{}
-			}
-			if q == nil {
-				q = &Call{}
-			}
-			if !p.EqualVT(q) {
-				return false
-			}
-		}
-	}
-	if this.Result != that.Result {
-		return false
-	}
-	if this.Reason != that.Reason {
-		return false
-	}
-	if len(this.Resolutions) != len(that.Resolutions) {
-		return false
-	}
-	for i, vx := range this.Resolutions {
-		vy := that.Resolutions[i]
-		if p, q := vx, vy; p != q {
-			if p == nil {
-				p = &Resolve{}
-			}
-			if q == nil {
-				q = &Resolve{}
-			}
-			if !p.EqualVT(q) {
-				return false
-			}
-		}
-	}
-	if len(this.Reads) != len(that.Reads) {
-		return false
-	}
-	for i, vx := range this.Reads {
-		vy := that.Reads[i]
-		if string(vx) != string(vy) {
-			return false
-		}
-	}
-	if this.Fault != that.Fault {
-		return false
-	}
-	if this.CallNames != that.CallNames {
-		return false
-	}
-	if len(this.ReadMarks) != len(that.ReadMarks) {
-		return false
-	}
-	for i, vx := range this.ReadMarks {
-		vy := that.ReadMarks[i]
-		if vx != vy {
-			return false
-		}
-	}
-	if this.Copied != that.Copied {
-		return false
-	}
-	if this.Moves != that.Moves {
-		return false
-	}
-	if this.Parked != that.Parked {
-		return false
-	}
-	if this.Resumed != that.Resumed {
-		return false
-	}
-	if this.Inherited != that.Inherited {
-		return false
-	}
-	if this.LeftMs != that.LeftMs {
-		return false
-	}
-	if this.Suspended != that.Suspended {
-		return false
-	}
-	if len(this.Settled) != len(that.Settled) {
-		return false
-	}
-	for i, vx := range this.Settled {
-		vy := that.Settled[i]
-		if p, q := vx, vy; p != q {
-			if p == nil {
-				p = &Settled{}
-			}
-			if q == nil {
-				q = &Settled{}
-			}
-			if !p.EqualVT(q) {
-				return false
-			}
-		}
-	}
-	if this.StaleReads != that.StaleReads {
-		return false
-	}
-	if this.PlacedBy != that.PlacedBy {
-		return false
-	}
-	if this.Door != that.Door {
-		return false
-	}
-	if this.Admission != that.Admission {
-		return false
-	}
-	if len(this.Waits) != len(that.Waits) {
-		return false
-	}
-	for i, vx := range this.Waits {
-		vy := that.Waits[i]
-		if p, q := vx, vy; p != q {
-			if p == nil {
-				p = &Wait{}
-			}
-			if q == nil {
-				q = &Wait{}
-			}
-			if !p.EqualVT(q) {
-				return false
-			}
-		}
-	}
-	if this.Committed != that.Committed {
-		return false
-	}
-	if this.OpensRound != that.OpensRound {
-		return false
-	}
-	if this.WaitedAcrossTags != that.WaitedAcrossTags {
-		return false
-	}
-	if !this.PlacedRound.EqualVT(that.PlacedRound) {
-		return false
-	}
-	if !this.UnplacedRound.EqualVT(that.UnplacedRound) {
-		return false
-	}
-	if len(this.Resends) != len(that.Resends) {
-		return false
-	}
-	for i, vx := range this.Resends {
-		vy := that.Resends[i]
-		if p, q := vx, vy; p != q {
-			if p == nil {
-				p = &Sending{}
-			}
-			if q == nil {
-				q = &Sending{}
-			}
-			if !p.EqualVT(q) {
-				return false
-			}
-		}
-	}
-	if this.BroughtBy != that.BroughtBy {
-		return false
-	}
-	if this.LookbackMs != that.LookbackMs {
-		return false
-	}
-	if this.SteppedMs != that.SteppedMs {
-		return false
-	}
-	if !this.Cancellation.EqualVT(that.Cancellation) {
-		return false
-	}
-	if len(this.Particulars) != len(that.Particulars) {
-		return false
-	}
-	for i, vx := range this.Particulars {
-		vy := that.Particulars[i]
-		if vx != vy {
-			return false
-		}
-	}
-	if !this.Overriding.EqualVT(that.Overriding) {
-		return false
-	}
-	if this.KeptFromMs != that.KeptFromMs {
-		return false
-	}
-	if this.WindowMs != that.WindowMs {
-		return false
-	}
-	if !this.NameEntry.EqualVT(that.NameEntry) {
-		return false
-	}
-	if this.Version != that.Version {
-		return false
-	}
-	if !this.RanAt.EqualVT(that.RanAt) {
-		return false
-	}
-	return string(this.unknownFields) == string(that.unknownFields)
-}
-
-func (this *NameEntry) EqualVT(that *NameEntry) bool {
-	if this == that {
-		return true
-	} else if this == nil || that == nil {
-		return false
-	}
-	if len(this.Bearers) != len(that.Bearers) {
-		return false
-	}
-	for i, vx := range this.Bearers {
-		vy := that.Bearers[i]
-		if vx != vy {
-			return false
-		}
-	}
-	if len(this.Rivals) != len(that.Rivals) {
-		return false
-	}
-	for i, vx := range this.Rivals {
-		vy := that.Rivals[i]
-		if p, q := vx, vy; p != q {
-			if p == nil {
-				p = &Sending{}
-			}
-			if q == nil {
-				q = &Sending{}
-			}
-			if !p.EqualVT(q) {
-				return false
-			}
-		}
-	}
-	if len(this.Children) != len(that.Children) {
-		return false
-	}
-	for i, vx := range this.Children {
-		vy := that.Children[i]
-		if vx != vy {
-			return false
-		}
-	}
-	if len(this.StandsFor) != len(that.StandsFor) {
-		return false
-	}
-	for i, vx := range this.StandsFor {
-		vy := that.StandsFor[i]
-		if vx != vy {
-			return false
-		}
-	}
-	return string(this.unknownFields) == string(that.unknownFields)
-}
-
-func (this *Overriding) EqualVT(that *Overriding) bool {
-	if this == that {
-		return true
-	} else if this == nil || that == nil {
-		return false
-	}
-	if !this.Signature.EqualVT(that.Signature) {
-		return false
-	}
-	if len(this.Waived) != len(that.Waived) {
-		return false
-	}
-	for i, vx := range this.Waived {
-		vy := that.Waived[i]
-		if vx != vy {
-			return false
-		}
-	}
-	if string(this.First) != string(that.First) {
-		return false
-	}
-	if len(this.Consents) != len(that.Consents) {
-		return false
-	}
-	for i, vx := range this.Consents {
-		vy := that.Consents[i]
-		if p, q := vx, vy; p != q {
-			if p == nil {
-				p = &Consent{}
-			}
-			if q == nil {
-				q = &Consent{}
-			}
-			if !p.EqualVT(q) {
-				return false
-			}
-		}
-	}
-	return string(this.unknownFields) == string(that.unknownFields)
-}
-
-func (this *Sending) EqualVT(that *Sending) bool {
-	if this == that {
-		return true
-	} else if this == nil || that == nil {
-		return false
-	}
-	if this.Door != that.Door {
-		return false
-	}
-	if string(this.Request) != string(that.Request) {
-		return false
-	}
-	return string(this.unknownFields) == string(that.unknownFields)
-}
-
-func (this *Wait) EqualVT(that *Wait) bool {
-	if this == that {
-		return true
-	} else if this == nil || that == nil {
-		return false
-	}
-	if this.Call != that.Call {
-		return false
-	}
-	if this.Cause != that.Cause {
-		return false
-	}
-	if this.AfterUs != that.AfterUs {
-		return false
-	}
-	if this.Position != that.Position {
-		return false
-	}
-	if this.Id != that.Id {
-		return false
-	}
-	if this.System != that.System {
-		return false
-	}
-	return string(this.unknownFields) == string(that.unknownFields)
-}
-
-func (this *History) EqualVT(that *History) bool {
-	if this == that {
-		return true
-	} else if this == nil || that == nil {
-		return false
-	}
-	if len(this.Entries) != len(that.Entries) {
-		return false
-	}
-	for i, vx := range this.Entries {
-		vy := that.Entries[i]
-		if p, q := vx, vy; p != q {
-			if p == nil {
-				p = &HistoryEntry{}
-			}
-			if q == nil {
-				q = &HistoryEntry{}
-			}
-			if !p.EqualVT(q) {
-				return false
-			}
-		}
-	}
-	return string(this.unknownFields) == string(that.unknownFields)
-}
-
-func (this *HistoryEntry) EqualVT(that *HistoryEntry) bool {
-	if this == that {
-		return true
-	} else if this == nil || that == nil {
-		return false
-	}
-	if this.Position != that.Position {
-		return false
-	}
-	if this.Id != that.Id {
-		return false
-	}
-	if this.AdmittedMs != that.AdmittedMs {
-		return false
-	}
-	if this.Tag != that.Tag {
-		return false
-	}
-	if string(this.Value) != string(that.Value) {
-		return false
-	}
-	if this.Incident != that.Incident {
-		return false
-	}
-	if this.Rank != that.Rank {
-		return false
-	}
-	if this.Moves != that.Moves {
-		return false
-	}
-	return string(this.unknownFields) == string(that.unknownFields)
-}
-
-func (this *Settled) EqualVT(that *Settled) bool {
-	if this == that {
-		return true
-	} else if this == nil || that == nil {
-		return false
-	}
-	if this.Call != that.Call {
-		return false
-	}
-	if string(this.Reply) != string(that.Reply) {
-		return false
-	}
-	if this.Shim != that.Shim {
-		return false
-	}
-	if len(this.Settlers) != len(that.Settlers) {
-		return false
-	}
-	for i, vx := range this.Settlers {
-		vy := that.Settlers[i]
-		if vx != vy {
-			return false
-		}
-	}
-	if string(this.Heard) != string(that.Heard) {
-		return false
-	}
-	if this.VoidFrom != that.VoidFrom {
-		return false
-	}
-	if this.Logged != that.Logged {
-		return false
-	}
-	if this.UnprovenVoid != that.UnprovenVoid {
-		return false
-	}
-	if p, q := this.Instance, that.Instance; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
-		return false
-	}
-	return string(this.unknownFields) == string(that.unknownFields)
-}
-
-func (this *Call) EqualVT(that *Call) bool {
-	if this == that {
-		return true
-	} else if this == nil || that == nil {
-		return false
-	}
-	if this.Stage != that.Stage {
-		return false
-	}
-	if this.Voids != that.Voids {
-		return false
-	}
-	if string(this.Reply) != string(that.Reply) {
-		return false
-	}
-	if this.BoundAfterUs != that.BoundAfterUs {
-		return false
-	}
-	if this.AnsweredAfterUs != that.AnsweredAfterUs {
-		return false
-	}
-	if !this.Binding.EqualVT(that.Binding) {
-		return false
-	}
-	if this.Overtaken != that.Overtaken {
-		return false
-	}
-	if this.Epoch != that.Epoch {
-		return false
-	}
-	if this.RequestMark != that.RequestMark {
-		return false
-	}
-	if this.Instance != that.Instance {
-		return false
-	}
-	if this.Shim != that.Shim {
-		return false
-	}
-	if len(this.Settlers) != len(that.Settlers) {
-		return false
-	}
-	for i, vx := range this.Settlers {
-		vy := that.Settlers[i]
-		if vx != vy {
-			return false
-		}
-	}
-	if this.LoggedCell != that.LoggedCell {
-		return false
-	}
-	if this.LoggedNumber != that.LoggedNumber {
-		return false
-	}
-	if string(this.LoggedRequest) != string(that.LoggedRequest) {
-		return false
-	}
-	if this.LoggedAttempt != that.LoggedAttempt {
-		return false
-	}
-	if this.SettledVoids != that.SettledVoids {
-		return false
-	}
-	if this.Taken != that.Taken {
-		return false
-	}
-	if this.LeftLane != that.LeftLane {
-		return false
-	}
-	if this.Early != that.Early {
-		return false
-	}
-	if this.HandedBack != that.HandedBack {
-		return false
-	}
-	if this.PausedUntilMs != that.PausedUntilMs {
-		return false
-	}
-	if this.LoggedVersion != that.LoggedVersion {
-		return false
-	}
-	return string(this.unknownFields) == string(that.unknownFields)
-}
-
-func (this *Binding) EqualVT(that *Binding) bool {
-	if this == that {
-		return true
-	} else if this == nil || that == nil {
-		return false
-	}
-	if this.Nonce != that.Nonce {
-		return false
-	}
-	if this.Number != that.Number {
-		return false
-	}
-	if this.Tick != that.Tick {
-		return false
-	}
-	if this.InDoubt != that.InDoubt {
-		return false
-	}
-	if this.DoubtTick != that.DoubtTick {
-		return false
-	}
-	if this.SettleEpoch != that.SettleEpoch {
-		return false
-	}
-	if this.SettleTick != that.SettleTick {
-		return false
-	}
-	if this.DueTick != that.DueTick {
-		return false
-	}
-	if this.Shim != that.Shim {
-		return false
-	}
-	if string(this.Heard) != string(that.Heard) {
-		return false
-	}
-	if this.SettleMs != that.SettleMs {
-		return false
-	}
-	if this.Alone != that.Alone {
-		return false
-	}
-	if this.Batches != that.Batches {
-		return false
-	}
-	if len(this.Settlers) != len(that.Settlers) {
-		return false
-	}
-	for i, vx := range this.Settlers {
-		vy := that.Settlers[i]
-		if vx != vy {
-			return false
-		}
-	}
-	if this.Stopped != that.Stopped {
-		return false
-	}
-	if this.OnProbation != that.OnProbation {
-		return false
-	}
-	if this.BadReplies != that.BadReplies {
-		return false
-	}
-	if this.Performed != that.Performed {
-		return false
-	}
-	if this.Endless != that.Endless {
-		return false
-	}
-	if this.BoundMs != that.BoundMs {
-		return false
-	}
-	if this.RequestBytes != that.RequestBytes {
-		return false
-	}
-	if this.NoReply != that.NoReply {
-		return false
-	}
-	if !this.FollowUp.EqualVT(that.FollowUp) {
-		return false
-	}
-	if !this.Recipient.EqualVT(that.Recipient) {
-		return false
-	}
-	return string(this.unknownFields) == string(that.unknownFields)
-}
-
-func (this *FollowUp) EqualVT(that *FollowUp) bool {
-	if this == that {
-		return true
-	} else if this == nil || that == nil {
-		return false
-	}
-	if string(this.Request) != string(that.Request) {
-		return false
-	}
-	if this.KeyKeptMs != that.KeyKeptMs {
-		return false
-	}
-	if this.Terms != that.Terms {
-		return false
-	}
-	if this.Count != that.Count {
-		return false
-	}
-	if this.Redeliveries != that.Redeliveries {
-		return false
-	}
-	if this.UnsentNonce != that.UnsentNonce {
-		return false
-	}
-	if this.UnsentNumber != that.UnsentNumber {
-		return false
-	}
-	if this.ForwardedMs != that.ForwardedMs {
-		return false
-	}
-	return string(this.unknownFields) == string(that.unknownFields)
-}
-
 func (this *LogHead) EqualVT(that *LogHead) bool {
 	if this == that {
 		return true
@@ -1564,56 +434,6 @@ func (this *LogHead) EqualVT(that *LogHead) bool {
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *LogFrame_Entry) EqualVT(that *LogFrame_Entry) bool {
-	if this == that {
-		return true
-	} else if this == nil || that == nil {
-		return false
-	}
-	if this.Index != that.Index {
-		return false
-	}
-	if this.Term != that.Term {
-		return false
-	}
-	if string(this.Data) != string(that.Data) {
-		return false
-	}
-	return string(this.unknownFields) == string(that.unknownFields)
-}
-
-func (this *LogFrame) EqualVT(that *LogFrame) bool {
-	if this == that {
-		return true
-	} else if this == nil || that == nil {
-		return false
-	}
-	if this.Serial != that.Serial {
-		return false
-	}
-	if !this.Head.EqualVT(that.Head) {
-		return false
-	}
-	if len(this.Entries) != len(that.Entries) {
-		return false
-	}
-	for i, vx := range this.Entries {
-		vy := that.Entries[i]
-		if p, q := vx, vy; p != q {
-			if p == nil {
-				p = &LogFrame_Entry{}
-			}
-			if q == nil {
-				q = &LogFrame_Entry{}
-			}
-			if !p.EqualVT(q) {
-				return false
-			}
-		}
-	}
-	return string(this.unknownFields) == string(that.unknownFields)
-}
-
 func (this *Marker) EqualVT(that *Marker) bool {
 	if this == that {
 		return true
@@ -1632,21 +452,6 @@ func (this *Marker) EqualVT(that *Marker) bool {
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *Round) EqualVT(that *Round) bool {
-	if this == that {
-		return true
-	} else if this == nil || that == nil {
-		return false
-	}
-	if this.Chain != that.Chain {
-		return false
-	}
-	if this.Number != that.Number {
-		return false
-	}
-	return string(this.unknownFields) == string(that.unknownFields)
-}
-
 func (m *Checkpoint) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -1658,11 +463,6 @@ func (m *Checkpoint) MarshalVT() (dAtA []byte, err error) {
 		return nil, err
 	}
 	return dAtA[:n], nil
-}
-
-func (m *Checkpoint) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
 func (m *Checkpoint) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
@@ -1762,11 +562,6 @@ func (m *EngineState) MarshalVT() (dAtA []byte, err error) {
 		return nil, err
 	}
 	return dAtA[:n], nil
-}
-
-func (m *EngineState) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
 func (m *EngineState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
@@ -2017,6 +812,13 @@ func (m *EngineState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x11
 		i--
 		dAtA[i] = 0xc2
+	}
+	if m.FirstDocketMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstDocketMs))
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.Unmoved != nil {
 		size, err := m.Unmoved.MarshalToSizedBufferVT(dAtA[:i])
@@ -2330,11 +1132,6 @@ func (m *SlotLeap) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *SlotLeap) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
 func (m *SlotLeap) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
@@ -2371,11 +1168,6 @@ func (m *Switchover) MarshalVT() (dAtA []byte, err error) {
 		return nil, err
 	}
 	return dAtA[:n], nil
-}
-
-func (m *Switchover) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
 func (m *Switchover) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
@@ -2418,11 +1210,6 @@ func (m *Ends) MarshalVT() (dAtA []byte, err error) {
 		return nil, err
 	}
 	return dAtA[:n], nil
-}
-
-func (m *Ends) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
 func (m *Ends) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
@@ -2483,11 +1270,6 @@ func (m *Parking) MarshalVT() (dAtA []byte, err error) {
 		return nil, err
 	}
 	return dAtA[:n], nil
-}
-
-func (m *Parking) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
 func (m *Parking) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
@@ -2553,11 +1335,6 @@ func (m *ParkedQueue) MarshalVT() (dAtA []byte, err error) {
 		return nil, err
 	}
 	return dAtA[:n], nil
-}
-
-func (m *ParkedQueue) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
 func (m *ParkedQueue) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
@@ -2660,11 +1437,6 @@ func (m *Epoch) MarshalVT() (dAtA []byte, err error) {
 		return nil, err
 	}
 	return dAtA[:n], nil
-}
-
-func (m *Epoch) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
 func (m *Epoch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
@@ -2831,11 +1603,6 @@ func (m *Whereabouts) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Whereabouts) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
 func (m *Whereabouts) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
@@ -2952,11 +1719,6 @@ func (m *AnsweredCall) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *AnsweredCall) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
 func (m *AnsweredCall) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
@@ -2997,11 +1759,6 @@ func (m *Recipient) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Recipient) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
 func (m *Recipient) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
@@ -3013,6 +1770,29 @@ func (m *Recipient) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Hearsay) > 0 {
+		for iNdEx := len(m.Hearsay) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Hearsay[iNdEx])
+			copy(dAtA[i:], m.Hearsay[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Hearsay[iNdEx])))
+			i--
+			dAtA[i] = 0xc
+			i--
+			dAtA[i] = 0xca
+		}
+	}
+	if m.Converted {
+		i--
+		if m.Converted {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.Address != 0 {
 		i -= 8
@@ -3065,11 +1845,6 @@ func (m *SystemHealth) MarshalVT() (dAtA []byte, err error) {
 		return nil, err
 	}
 	return dAtA[:n], nil
-}
-
-func (m *SystemHealth) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
 func (m *SystemHealth) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
@@ -3317,11 +2092,6 @@ func (m *RefusedTenant) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *RefusedTenant) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
 func (m *RefusedTenant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
@@ -3367,11 +2137,6 @@ func (m *Debt) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Debt) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
 func (m *Debt) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
@@ -3415,11 +2180,6 @@ func (m *Task) MarshalVT() (dAtA []byte, err error) {
 		return nil, err
 	}
 	return dAtA[:n], nil
-}
-
-func (m *Task) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
 func (m *Task) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
@@ -3900,11 +2660,6 @@ func (m *NameEntry) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *NameEntry) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
 func (m *NameEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
@@ -3916,6 +2671,18 @@ func (m *NameEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Revised != nil {
+		size, err := m.Revised.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0xd2
 	}
 	if len(m.StandsFor) > 0 {
 		for iNdEx := len(m.StandsFor) - 1; iNdEx >= 0; iNdEx-- {
@@ -3974,11 +2741,6 @@ func (m *Overriding) MarshalVT() (dAtA []byte, err error) {
 		return nil, err
 	}
 	return dAtA[:n], nil
-}
-
-func (m *Overriding) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
 func (m *Overriding) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
@@ -4047,11 +2809,6 @@ func (m *Sending) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Sending) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
 func (m *Sending) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
@@ -4092,11 +2849,6 @@ func (m *Wait) MarshalVT() (dAtA []byte, err error) {
 		return nil, err
 	}
 	return dAtA[:n], nil
-}
-
-func (m *Wait) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
 func (m *Wait) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
@@ -4163,11 +2915,6 @@ func (m *History) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *History) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
 func (m *History) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
@@ -4206,11 +2953,6 @@ func (m *HistoryEntry) MarshalVT() (dAtA []byte, err error) {
 		return nil, err
 	}
 	return dAtA[:n], nil
-}
-
-func (m *HistoryEntry) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
 func (m *HistoryEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
@@ -4287,11 +3029,6 @@ func (m *Settled) MarshalVT() (dAtA []byte, err error) {
 		return nil, err
 	}
 	return dAtA[:n], nil
-}
-
-func (m *Settled) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
 func (m *Settled) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
@@ -4393,11 +3130,6 @@ func (m *Call) MarshalVT() (dAtA []byte, err error) {
 		return nil, err
 	}
 	return dAtA[:n], nil
-}
-
-func (m *Call) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
 func (m *Call) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
@@ -4605,11 +3337,6 @@ func (m *Binding) MarshalVT() (dAtA []byte, err error) {
 		return nil, err
 	}
 	return dAtA[:n], nil
-}
-
-func (m *Binding) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
 func (m *Binding) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
@@ -4838,11 +3565,6 @@ func (m *FollowUp) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *FollowUp) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
 func (m *FollowUp) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
@@ -4919,11 +3641,6 @@ func (m *LogHead) MarshalVT() (dAtA []byte, err error) {
 		return nil, err
 	}
 	return dAtA[:n], nil
-}
-
-func (m *LogHead) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
 func (m *LogHead) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
@@ -5049,11 +3766,6 @@ func (m *LogFrame_Entry) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *LogFrame_Entry) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
 func (m *LogFrame_Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
@@ -5097,11 +3809,6 @@ func (m *LogFrame) MarshalVT() (dAtA []byte, err error) {
 		return nil, err
 	}
 	return dAtA[:n], nil
-}
-
-func (m *LogFrame) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
 func (m *LogFrame) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
@@ -5159,11 +3866,6 @@ func (m *Marker) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Marker) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
 func (m *Marker) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
@@ -5211,11 +3913,6 @@ func (m *Round) MarshalVT() (dAtA []byte, err error) {
 		return nil, err
 	}
 	return dAtA[:n], nil
-}
-
-func (m *Round) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
 func (m *Round) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
@@ -5412,6 +4109,9 @@ func (m *EngineState) SizeVT() (n int) {
 	if m.Unmoved != nil {
 		l = m.Unmoved.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.FirstDocketMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FirstDocketMs))
 	}
 	if m.Ends != nil {
 		l = m.Ends.SizeVT()
@@ -5806,6 +4506,15 @@ func (m *Recipient) SizeVT() (n int) {
 	if m.Address != 0 {
 		n += 10
 	}
+	if m.Converted {
+		n += 3
+	}
+	if len(m.Hearsay) > 0 {
+		for _, s := range m.Hearsay {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6180,6 +4889,10 @@ func (m *NameEntry) SizeVT() (n int) {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Revised != nil {
+		l = m.Revised.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7862,6 +6575,25 @@ func (m *EngineState) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 250:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstDocketMs", wireType)
+			}
+			m.FirstDocketMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstDocketMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 280:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Ends", wireType)
@@ -10429,6 +9161,58 @@ func (m *Recipient) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Address = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 200:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Converted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Converted = bool(v != 0)
+		case 201:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Hearsay", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Hearsay = append(m.Hearsay, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12880,6 +11664,42 @@ func (m *NameEntry) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.StandsFor = append(m.StandsFor, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 250:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Revised", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Revised == nil {
+				m.Revised = &DocketName{}
+			}
+			if err := m.Revised.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -16360,6 +15180,62 @@ func (m *Recipient) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Address = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 200:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Converted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Converted = bool(v != 0)
+		case 201:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Hearsay", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.Hearsay = append(m.Hearsay, stringValue)
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17943,6 +16819,42 @@ func (m *NameEntry) UnmarshalVTUnsafe(dAtA []byte) error {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
 			m.StandsFor = append(m.StandsFor, stringValue)
+			iNdEx = postIndex
+		case 250:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Revised", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Revised == nil {
+				m.Revised = &DocketName{}
+			}
+			if err := m.Revised.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -111,63 +111,6 @@ func (this *Sighting) EqualVT(that *Sighting) bool {
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *Lineage) EqualVT(that *Lineage) bool {
-	if this == that {
-		return true
-	} else if this == nil || that == nil {
-		return false
-	}
-	if this.Stretch != that.Stretch {
-		return false
-	}
-	if this.Index != that.Index {
-		return false
-	}
-	if this.Parent != that.Parent {
-		return false
-	}
-	if this.ParentEnd != that.ParentEnd {
-		return false
-	}
-	if this.Chain != that.Chain {
-		return false
-	}
-	if string(this.Hashes) != string(that.Hashes) {
-		return false
-	}
-	return string(this.unknownFields) == string(that.unknownFields)
-}
-
-func (this *RollCall) EqualVT(that *RollCall) bool {
-	if this == that {
-		return true
-	} else if this == nil || that == nil {
-		return false
-	}
-	if this.Id != that.Id {
-		return false
-	}
-	if len(this.Absent) != len(that.Absent) {
-		return false
-	}
-	for i, vx := range this.Absent {
-		vy := that.Absent[i]
-		if vx != vy {
-			return false
-		}
-	}
-	if this.UntilTick != that.UntilTick {
-		return false
-	}
-	if this.UntilAllTicks != that.UntilAllTicks {
-		return false
-	}
-	if this.AwaitsShim != that.AwaitsShim {
-		return false
-	}
-	return string(this.unknownFields) == string(that.unknownFields)
-}
-
 func (this *Fence) EqualVT(that *Fence) bool {
 	if this == that {
 		return true
@@ -259,35 +202,6 @@ func (this *Fence) EqualVT(that *Fence) bool {
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *Memory) EqualVT(that *Memory) bool {
-	if this == that {
-		return true
-	} else if this == nil || that == nil {
-		return false
-	}
-	if this.Deployment != that.Deployment {
-		return false
-	}
-	if len(this.Cells) != len(that.Cells) {
-		return false
-	}
-	for i, vx := range this.Cells {
-		vy := that.Cells[i]
-		if p, q := vx, vy; p != q {
-			if p == nil {
-				p = &Testimony{}
-			}
-			if q == nil {
-				q = &Testimony{}
-			}
-			if !p.EqualVT(q) {
-				return false
-			}
-		}
-	}
-	return string(this.unknownFields) == string(that.unknownFields)
-}
-
 func (m *Point) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -299,11 +213,6 @@ func (m *Point) MarshalVT() (dAtA []byte, err error) {
 		return nil, err
 	}
 	return dAtA[:n], nil
-}
-
-func (m *Point) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
 func (m *Point) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
@@ -366,11 +275,6 @@ func (m *Testimony) MarshalVT() (dAtA []byte, err error) {
 		return nil, err
 	}
 	return dAtA[:n], nil
-}
-
-func (m *Testimony) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
 func (m *Testimony) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
@@ -463,11 +367,6 @@ func (m *Sighting) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Sighting) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
 func (m *Sighting) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
@@ -510,11 +409,6 @@ func (m *Lineage) MarshalVT() (dAtA []byte, err error) {
 		return nil, err
 	}
 	return dAtA[:n], nil
-}
-
-func (m *Lineage) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
 func (m *Lineage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
@@ -580,11 +474,6 @@ func (m *RollCall) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *RollCall) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
 func (m *RollCall) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
@@ -646,11 +535,6 @@ func (m *Fence) MarshalVT() (dAtA []byte, err error) {
 		return nil, err
 	}
 	return dAtA[:n], nil
-}
-
-func (m *Fence) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
 func (m *Fence) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
@@ -785,11 +669,6 @@ func (m *Memory) MarshalVT() (dAtA []byte, err error) {
 		return nil, err
 	}
 	return dAtA[:n], nil
-}
-
-func (m *Memory) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
 func (m *Memory) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
