@@ -40,6 +40,100 @@ func (this *ClockReading) EqualVT(that *ClockReading) bool {
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
+func (this *Timekeeping) EqualVT(that *Timekeeping) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.OverdueAdmission != that.OverdueAdmission {
+		return false
+	}
+	if this.State != that.State {
+		return false
+	}
+	if len(this.Machines) != len(that.Machines) {
+		return false
+	}
+	for i, vx := range this.Machines {
+		vy := that.Machines[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &MachineClocks{}
+			}
+			if q == nil {
+				q = &MachineClocks{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if p, q := this.WallsOffsetMs, that.WallsOffsetMs; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if this.OverruledMs != that.OverruledMs {
+		return false
+	}
+	if this.SteppedMs != that.SteppedMs {
+		return false
+	}
+	if this.SteppedAtMs != that.SteppedAtMs {
+		return false
+	}
+	if len(this.Corrections) != len(that.Corrections) {
+		return false
+	}
+	for i, vx := range this.Corrections {
+		vy := that.Corrections[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Shelter{}
+			}
+			if q == nil {
+				q = &Shelter{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if !this.Margin.EqualVT(that.Margin) {
+		return false
+	}
+	if !this.Brought.EqualVT(that.Brought) {
+		return false
+	}
+	if this.WaitMs != that.WaitMs {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *MachineClocks) EqualVT(that *MachineClocks) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Set != that.Set {
+		return false
+	}
+	if this.Boot != that.Boot {
+		return false
+	}
+	if this.HoldoverBaseMs != that.HoldoverBaseMs {
+		return false
+	}
+	if this.SteadyBaseMs != that.SteadyBaseMs {
+		return false
+	}
+	if this.OffsetMs != that.OffsetMs {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
 func (this *Shelter) EqualVT(that *Shelter) bool {
 	if this == that {
 		return true

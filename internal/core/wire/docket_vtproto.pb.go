@@ -55,6 +55,21 @@ func (this *Revise) EqualVT(that *Revise) bool {
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
+func (this *DocketName) EqualVT(that *DocketName) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.State != that.State {
+		return false
+	}
+	if this.Key != that.Key {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
 func (m *Revise) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil

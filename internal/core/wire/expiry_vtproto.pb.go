@@ -18,6 +18,165 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+func (this *Cohort) EqualVT(that *Cohort) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.LastSlot != that.LastSlot {
+		return false
+	}
+	if this.KeptFromMs != that.KeptFromMs {
+		return false
+	}
+	if this.EndedMs != that.EndedMs {
+		return false
+	}
+	if this.DateMs != that.DateMs {
+		return false
+	}
+	if len(this.Foreign) != len(that.Foreign) {
+		return false
+	}
+	for i, vx := range this.Foreign {
+		vy := that.Foreign[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &TenantDate{}
+			}
+			if q == nil {
+				q = &TenantDate{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if len(this.Keys) != len(that.Keys) {
+		return false
+	}
+	for i, vx := range this.Keys {
+		vy := that.Keys[i]
+		if string(vx) != string(vy) {
+			return false
+		}
+	}
+	if !this.Unexported.EqualVT(that.Unexported) {
+		return false
+	}
+	if this.CancelledDateMs != that.CancelledDateMs {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *Unexported) EqualVT(that *Unexported) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.WithoutOwn != that.WithoutOwn {
+		return false
+	}
+	if this.WithoutAny != that.WithoutAny {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *TenantDate) EqualVT(that *TenantDate) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Tenant != that.Tenant {
+		return false
+	}
+	if this.DateMs != that.DateMs {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *Cohorts) EqualVT(that *Cohorts) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if len(this.List) != len(that.List) {
+		return false
+	}
+	for i, vx := range this.List {
+		vy := that.List[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Cohort{}
+			}
+			if q == nil {
+				q = &Cohort{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if this.StoredBlocks != that.StoredBlocks {
+		return false
+	}
+	if this.ExpiredBlocks != that.ExpiredBlocks {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *Era) EqualVT(that *Era) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.AfterSlot != that.AfterSlot {
+		return false
+	}
+	if this.UntilMs != that.UntilMs {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *Eras) EqualVT(that *Eras) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if len(this.List) != len(that.List) {
+		return false
+	}
+	for i, vx := range this.List {
+		vy := that.List[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Era{}
+			}
+			if q == nil {
+				q = &Era{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if this.OpenUntilMs != that.OpenUntilMs {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
 func (m *Cohort) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil

@@ -19,6 +19,30 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+func (this *Horizon) EqualVT(that *Horizon) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Mark != that.Mark {
+		return false
+	}
+	if this.AheadMs != that.AheadMs {
+		return false
+	}
+	if p, q := this.StoodMs, that.StoodMs; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if this.NowMs != that.NowMs {
+		return false
+	}
+	if this.FencedAtMs != that.FencedAtMs {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
 func (m *Horizon) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil

@@ -147,6 +147,164 @@ func (this *Move) EqualVT(that *Move) bool {
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
+func (this *Tenancy) EqualVT(that *Tenancy) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if !this.Home.EqualVT(that.Home) {
+		return false
+	}
+	if !this.Move.EqualVT(that.Move) {
+		return false
+	}
+	if this.FrozenTick != that.FrozenTick {
+		return false
+	}
+	if this.CopiedFrom != that.CopiedFrom {
+		return false
+	}
+	if this.CopiedThrough != that.CopiedThrough {
+		return false
+	}
+	if this.SincePosition != that.SincePosition {
+		return false
+	}
+	if this.ForgottenMs != that.ForgottenMs {
+		return false
+	}
+	if this.CopiedAsOf != that.CopiedAsOf {
+		return false
+	}
+	if string(this.SweptThrough) != string(that.SweptThrough) {
+		return false
+	}
+	if this.CopiedIncarnation != that.CopiedIncarnation {
+		return false
+	}
+	if !this.Awaited.EqualVT(that.Awaited) {
+		return false
+	}
+	if this.SecondSet != that.SecondSet {
+		return false
+	}
+	if this.CopiesToSecondSet != that.CopiesToSecondSet {
+		return false
+	}
+	if this.Stay != that.Stay {
+		return false
+	}
+	if this.Received != that.Received {
+		return false
+	}
+	if this.PassedOverMs != that.PassedOverMs {
+		return false
+	}
+	if !this.Shelter.EqualVT(that.Shelter) {
+		return false
+	}
+	if this.ShelteredAtMs != that.ShelteredAtMs {
+		return false
+	}
+	if this.LostUntilMs != that.LostUntilMs {
+		return false
+	}
+	if this.ArrivedAfterLostMs != that.ArrivedAfterLostMs {
+		return false
+	}
+	if !this.ReplayedTo.EqualVT(that.ReplayedTo) {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *Seat) EqualVT(that *Seat) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Cell != that.Cell {
+		return false
+	}
+	if this.Position != that.Position {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *Seating) EqualVT(that *Seating) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.PushedTo != that.PushedTo {
+		return false
+	}
+	if this.ShownTo != that.ShownTo {
+		return false
+	}
+	if len(this.Vacancies) != len(that.Vacancies) {
+		return false
+	}
+	for i, vx := range this.Vacancies {
+		vy := that.Vacancies[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Vacancy{}
+			}
+			if q == nil {
+				q = &Vacancy{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *Vacancy) EqualVT(that *Vacancy) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.After != that.After {
+		return false
+	}
+	if this.Through != that.Through {
+		return false
+	}
+	if this.SinceMs != that.SinceMs {
+		return false
+	}
+	if this.Tenant != that.Tenant {
+		return false
+	}
+	if this.Id != that.Id {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *Unmoved) EqualVT(that *Unmoved) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Version != that.Version {
+		return false
+	}
+	if this.SincePosition != that.SincePosition {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
 func (this *Page) EqualVT(that *Page) bool {
 	if this == that {
 		return true

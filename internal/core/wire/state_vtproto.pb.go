@@ -59,6 +59,338 @@ func (this *Checkpoint) EqualVT(that *Checkpoint) bool {
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
+func (this *EngineState) EqualVT(that *EngineState) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if !this.Settings.EqualVT(that.Settings) {
+		return false
+	}
+	if this.NowMs != that.NowMs {
+		return false
+	}
+	if this.Ticks != that.Ticks {
+		return false
+	}
+	if this.LastPosition != that.LastPosition {
+		return false
+	}
+	if this.ForgottenMs != that.ForgottenMs {
+		return false
+	}
+	if len(this.Epochs) != len(that.Epochs) {
+		return false
+	}
+	for i, vx := range this.Epochs {
+		vy := that.Epochs[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Epoch{}
+			}
+			if q == nil {
+				q = &Epoch{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if len(this.Tasks) != len(that.Tasks) {
+		return false
+	}
+	for i, vx := range this.Tasks {
+		vy := that.Tasks[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Task{}
+			}
+			if q == nil {
+				q = &Task{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if this.Acts != that.Acts {
+		return false
+	}
+	if len(this.Halts) != len(that.Halts) {
+		return false
+	}
+	for i, vx := range this.Halts {
+		vy := that.Halts[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.Tenants) != len(that.Tenants) {
+		return false
+	}
+	for i, vx := range this.Tenants {
+		vy := that.Tenants[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Tenancy{}
+			}
+			if q == nil {
+				q = &Tenancy{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if this.Digest != that.Digest {
+		return false
+	}
+	if this.ComparedIndex != that.ComparedIndex {
+		return false
+	}
+	if !this.Parking.EqualVT(that.Parking) {
+		return false
+	}
+	if !this.Timekeeping.EqualVT(that.Timekeeping) {
+		return false
+	}
+	if this.WidestWindowMs != that.WidestWindowMs {
+		return false
+	}
+	if !this.Lineage.EqualVT(that.Lineage) {
+		return false
+	}
+	if !this.RollCall.EqualVT(that.RollCall) {
+		return false
+	}
+	if !this.Fence.EqualVT(that.Fence) {
+		return false
+	}
+	if this.Incarnation != that.Incarnation {
+		return false
+	}
+	if !this.Replay.EqualVT(that.Replay) {
+		return false
+	}
+	if this.GoneMs != that.GoneMs {
+		return false
+	}
+	if len(this.Incidents) != len(that.Incidents) {
+		return false
+	}
+	for i, vx := range this.Incidents {
+		vy := that.Incidents[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Incident{}
+			}
+			if q == nil {
+				q = &Incident{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if !this.Trail.EqualVT(that.Trail) {
+		return false
+	}
+	if this.ShortenedAtMs != that.ShortenedAtMs {
+		return false
+	}
+	if this.FormerRetentionMs != that.FormerRetentionMs {
+		return false
+	}
+	if this.LaggingTicks != that.LaggingTicks {
+		return false
+	}
+	if this.LastAdmission != that.LastAdmission {
+		return false
+	}
+	if !this.Horizon.EqualVT(that.Horizon) {
+		return false
+	}
+	if this.FoundRoundsPpm != that.FoundRoundsPpm {
+		return false
+	}
+	if this.LastChain != that.LastChain {
+		return false
+	}
+	if this.PassedOverMs != that.PassedOverMs {
+		return false
+	}
+	if !this.Seating.EqualVT(that.Seating) {
+		return false
+	}
+	if !this.Unmoved.EqualVT(that.Unmoved) {
+		return false
+	}
+	if this.FirstDocketMs != that.FirstDocketMs {
+		return false
+	}
+	if !this.Ends.EqualVT(that.Ends) {
+		return false
+	}
+	if this.EpochFloor != that.EpochFloor {
+		return false
+	}
+	if !this.Switchover.EqualVT(that.Switchover) {
+		return false
+	}
+	if this.Stranded != that.Stranded {
+		return false
+	}
+	if !this.Cohorts.EqualVT(that.Cohorts) {
+		return false
+	}
+	if !this.Eras.EqualVT(that.Eras) {
+		return false
+	}
+	if len(this.Holds) != len(that.Holds) {
+		return false
+	}
+	for i, vx := range this.Holds {
+		vy := that.Holds[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &HoldCalls{}
+			}
+			if q == nil {
+				q = &HoldCalls{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if this.BackedUpMs != that.BackedUpMs {
+		return false
+	}
+	if !this.Version.EqualVT(that.Version) {
+		return false
+	}
+	if len(this.Distrusted) != len(that.Distrusted) {
+		return false
+	}
+	for i, vx := range this.Distrusted {
+		vy := that.Distrusted[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.FormerlyAgreed) != len(that.FormerlyAgreed) {
+		return false
+	}
+	for i, vx := range this.FormerlyAgreed {
+		vy := that.FormerlyAgreed[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &FormerlyAgreed{}
+			}
+			if q == nil {
+				q = &FormerlyAgreed{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if this.LostUntilMs != that.LostUntilMs {
+		return false
+	}
+	if len(this.SlotLeaps) != len(that.SlotLeaps) {
+		return false
+	}
+	for i, vx := range this.SlotLeaps {
+		vy := that.SlotLeaps[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &SlotLeap{}
+			}
+			if q == nil {
+				q = &SlotLeap{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if !this.Unexported.EqualVT(that.Unexported) {
+		return false
+	}
+	if this.SparedMinuteMs != that.SparedMinuteMs {
+		return false
+	}
+	if this.ForgottenCancelledMs != that.ForgottenCancelledMs {
+		return false
+	}
+	if this.ExpectedReplyBytes != that.ExpectedReplyBytes {
+		return false
+	}
+	if len(this.CrossedChains) != len(that.CrossedChains) {
+		return false
+	}
+	for i, vx := range this.CrossedChains {
+		vy := that.CrossedChains[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.UndatedAfter) != len(that.UndatedAfter) {
+		return false
+	}
+	for i, vx := range this.UndatedAfter {
+		vy := that.UndatedAfter[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if this.Thawed != that.Thawed {
+		return false
+	}
+	if this.ServedBytes != that.ServedBytes {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *SlotLeap) EqualVT(that *SlotLeap) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.After != that.After {
+		return false
+	}
+	if this.Number != that.Number {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *Switchover) EqualVT(that *Switchover) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if len(this.Keys) != len(that.Keys) {
+		return false
+	}
+	for i, vx := range this.Keys {
+		vy := that.Keys[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if this.UntilTick != that.UntilTick {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
 func (this *Ends) EqualVT(that *Ends) bool {
 	if this == that {
 		return true
@@ -81,6 +413,98 @@ func (this *Ends) EqualVT(that *Ends) bool {
 		return false
 	}
 	if this.Cancelled != that.Cancelled {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *Parking) EqualVT(that *Parking) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if len(this.Queues) != len(that.Queues) {
+		return false
+	}
+	for i, vx := range this.Queues {
+		vy := that.Queues[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &ParkedQueue{}
+			}
+			if q == nil {
+				q = &ParkedQueue{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if this.Next != that.Next {
+		return false
+	}
+	if this.Pushed != that.Pushed {
+		return false
+	}
+	if this.Resumed != that.Resumed {
+		return false
+	}
+	if this.Total != that.Total {
+		return false
+	}
+	if this.StepsLeft != that.StepsLeft {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *ParkedQueue) EqualVT(that *ParkedQueue) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Tenant != that.Tenant {
+		return false
+	}
+	if this.Head != that.Head {
+		return false
+	}
+	if this.Tail != that.Tail {
+		return false
+	}
+	if this.Live != that.Live {
+		return false
+	}
+	if this.BeforeFence != that.BeforeFence {
+		return false
+	}
+	if len(this.Systems) != len(that.Systems) {
+		return false
+	}
+	for i, vx := range this.Systems {
+		vy := that.Systems[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if this.CallNames != that.CallNames {
+		return false
+	}
+	if this.Arriving != that.Arriving {
+		return false
+	}
+	if this.Copied != that.Copied {
+		return false
+	}
+	if this.LeftMs != that.LeftMs {
+		return false
+	}
+	if string(this.Stubs) != string(that.Stubs) {
+		return false
+	}
+	if this.OldestVersion != that.OldestVersion {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -210,6 +634,45 @@ func (this *AnsweredCall) EqualVT(that *AnsweredCall) bool {
 	}
 	if this.Tick != that.Tick {
 		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *Recipient) EqualVT(that *Recipient) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if len(this.Quizzes) != len(that.Quizzes) {
+		return false
+	}
+	for i, vx := range this.Quizzes {
+		vy := that.Quizzes[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if this.Interrupted != that.Interrupted {
+		return false
+	}
+	if this.UnprovenVoid != that.UnprovenVoid {
+		return false
+	}
+	if this.Address != that.Address {
+		return false
+	}
+	if this.Converted != that.Converted {
+		return false
+	}
+	if len(this.Hearsay) != len(that.Hearsay) {
+		return false
+	}
+	for i, vx := range this.Hearsay {
+		vy := that.Hearsay[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -380,6 +843,632 @@ func (this *Debt) EqualVT(that *Debt) bool {
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
+func (this *Task) EqualVT(that *Task) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Cell != that.Cell {
+		return false
+	}
+	if this.Position != that.Position {
+		return false
+	}
+	if this.Tenant != that.Tenant {
+		return false
+	}
+	if this.Id != that.Id {
+		return false
+	}
+	if string(this.Request) != string(that.Request) {
+		return false
+	}
+	if this.AdmittedMs != that.AdmittedMs {
+		return false
+	}
+	if this.EndedMs != that.EndedMs {
+		return false
+	}
+	if this.StampUs != that.StampUs {
+		return false
+	}
+	if this.HoldsClaims != that.HoldsClaims {
+		return false
+	}
+	if string(this.Notes) != string(that.Notes) {
+		return false
+	}
+	if len(this.Calls) != len(that.Calls) {
+		return false
+	}
+	for i, vx := range this.Calls {
+		vy := that.Calls[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Call{}
+			}
+			if q == nil {
+				q = &Call{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if this.Result != that.Result {
+		return false
+	}
+	if this.Reason != that.Reason {
+		return false
+	}
+	if len(this.Resolutions) != len(that.Resolutions) {
+		return false
+	}
+	for i, vx := range this.Resolutions {
+		vy := that.Resolutions[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Resolve{}
+			}
+			if q == nil {
+				q = &Resolve{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if len(this.Reads) != len(that.Reads) {
+		return false
+	}
+	for i, vx := range this.Reads {
+		vy := that.Reads[i]
+		if string(vx) != string(vy) {
+			return false
+		}
+	}
+	if this.Fault != that.Fault {
+		return false
+	}
+	if this.CallNames != that.CallNames {
+		return false
+	}
+	if len(this.ReadMarks) != len(that.ReadMarks) {
+		return false
+	}
+	for i, vx := range this.ReadMarks {
+		vy := that.ReadMarks[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if this.Copied != that.Copied {
+		return false
+	}
+	if this.Moves != that.Moves {
+		return false
+	}
+	if this.Parked != that.Parked {
+		return false
+	}
+	if this.Resumed != that.Resumed {
+		return false
+	}
+	if this.Inherited != that.Inherited {
+		return false
+	}
+	if this.LeftMs != that.LeftMs {
+		return false
+	}
+	if this.Suspended != that.Suspended {
+		return false
+	}
+	if len(this.Settled) != len(that.Settled) {
+		return false
+	}
+	for i, vx := range this.Settled {
+		vy := that.Settled[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Settled{}
+			}
+			if q == nil {
+				q = &Settled{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if this.StaleReads != that.StaleReads {
+		return false
+	}
+	if this.PlacedBy != that.PlacedBy {
+		return false
+	}
+	if this.Door != that.Door {
+		return false
+	}
+	if this.Admission != that.Admission {
+		return false
+	}
+	if len(this.Waits) != len(that.Waits) {
+		return false
+	}
+	for i, vx := range this.Waits {
+		vy := that.Waits[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Wait{}
+			}
+			if q == nil {
+				q = &Wait{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if this.Committed != that.Committed {
+		return false
+	}
+	if this.OpensRound != that.OpensRound {
+		return false
+	}
+	if this.WaitedAcrossTags != that.WaitedAcrossTags {
+		return false
+	}
+	if !this.PlacedRound.EqualVT(that.PlacedRound) {
+		return false
+	}
+	if !this.UnplacedRound.EqualVT(that.UnplacedRound) {
+		return false
+	}
+	if len(this.Resends) != len(that.Resends) {
+		return false
+	}
+	for i, vx := range this.Resends {
+		vy := that.Resends[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Sending{}
+			}
+			if q == nil {
+				q = &Sending{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if this.BroughtBy != that.BroughtBy {
+		return false
+	}
+	if this.LookbackMs != that.LookbackMs {
+		return false
+	}
+	if this.SteppedMs != that.SteppedMs {
+		return false
+	}
+	if !this.Cancellation.EqualVT(that.Cancellation) {
+		return false
+	}
+	if len(this.Particulars) != len(that.Particulars) {
+		return false
+	}
+	for i, vx := range this.Particulars {
+		vy := that.Particulars[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if !this.Overriding.EqualVT(that.Overriding) {
+		return false
+	}
+	if this.KeptFromMs != that.KeptFromMs {
+		return false
+	}
+	if this.WindowMs != that.WindowMs {
+		return false
+	}
+	if !this.NameEntry.EqualVT(that.NameEntry) {
+		return false
+	}
+	if this.Version != that.Version {
+		return false
+	}
+	if !this.RanAt.EqualVT(that.RanAt) {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *NameEntry) EqualVT(that *NameEntry) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if len(this.Bearers) != len(that.Bearers) {
+		return false
+	}
+	for i, vx := range this.Bearers {
+		vy := that.Bearers[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.Rivals) != len(that.Rivals) {
+		return false
+	}
+	for i, vx := range this.Rivals {
+		vy := that.Rivals[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Sending{}
+			}
+			if q == nil {
+				q = &Sending{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if len(this.Children) != len(that.Children) {
+		return false
+	}
+	for i, vx := range this.Children {
+		vy := that.Children[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.StandsFor) != len(that.StandsFor) {
+		return false
+	}
+	for i, vx := range this.StandsFor {
+		vy := that.StandsFor[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if !this.Revised.EqualVT(that.Revised) {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *Overriding) EqualVT(that *Overriding) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if !this.Signature.EqualVT(that.Signature) {
+		return false
+	}
+	if len(this.Waived) != len(that.Waived) {
+		return false
+	}
+	for i, vx := range this.Waived {
+		vy := that.Waived[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if string(this.First) != string(that.First) {
+		return false
+	}
+	if len(this.Consents) != len(that.Consents) {
+		return false
+	}
+	for i, vx := range this.Consents {
+		vy := that.Consents[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Consent{}
+			}
+			if q == nil {
+				q = &Consent{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *Sending) EqualVT(that *Sending) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Door != that.Door {
+		return false
+	}
+	if string(this.Request) != string(that.Request) {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *Wait) EqualVT(that *Wait) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Call != that.Call {
+		return false
+	}
+	if this.Cause != that.Cause {
+		return false
+	}
+	if this.AfterUs != that.AfterUs {
+		return false
+	}
+	if this.Position != that.Position {
+		return false
+	}
+	if this.Id != that.Id {
+		return false
+	}
+	if this.System != that.System {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *Settled) EqualVT(that *Settled) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Call != that.Call {
+		return false
+	}
+	if string(this.Reply) != string(that.Reply) {
+		return false
+	}
+	if this.Shim != that.Shim {
+		return false
+	}
+	if len(this.Settlers) != len(that.Settlers) {
+		return false
+	}
+	for i, vx := range this.Settlers {
+		vy := that.Settlers[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if string(this.Heard) != string(that.Heard) {
+		return false
+	}
+	if this.VoidFrom != that.VoidFrom {
+		return false
+	}
+	if this.Logged != that.Logged {
+		return false
+	}
+	if this.UnprovenVoid != that.UnprovenVoid {
+		return false
+	}
+	if p, q := this.Instance, that.Instance; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *Call) EqualVT(that *Call) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Stage != that.Stage {
+		return false
+	}
+	if this.Voids != that.Voids {
+		return false
+	}
+	if string(this.Reply) != string(that.Reply) {
+		return false
+	}
+	if this.BoundAfterUs != that.BoundAfterUs {
+		return false
+	}
+	if this.AnsweredAfterUs != that.AnsweredAfterUs {
+		return false
+	}
+	if !this.Binding.EqualVT(that.Binding) {
+		return false
+	}
+	if this.Overtaken != that.Overtaken {
+		return false
+	}
+	if this.Epoch != that.Epoch {
+		return false
+	}
+	if this.RequestMark != that.RequestMark {
+		return false
+	}
+	if this.Instance != that.Instance {
+		return false
+	}
+	if this.Shim != that.Shim {
+		return false
+	}
+	if len(this.Settlers) != len(that.Settlers) {
+		return false
+	}
+	for i, vx := range this.Settlers {
+		vy := that.Settlers[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if this.LoggedCell != that.LoggedCell {
+		return false
+	}
+	if this.LoggedNumber != that.LoggedNumber {
+		return false
+	}
+	if string(this.LoggedRequest) != string(that.LoggedRequest) {
+		return false
+	}
+	if this.LoggedAttempt != that.LoggedAttempt {
+		return false
+	}
+	if this.SettledVoids != that.SettledVoids {
+		return false
+	}
+	if this.Taken != that.Taken {
+		return false
+	}
+	if this.LeftLane != that.LeftLane {
+		return false
+	}
+	if this.Early != that.Early {
+		return false
+	}
+	if this.HandedBack != that.HandedBack {
+		return false
+	}
+	if this.PausedUntilMs != that.PausedUntilMs {
+		return false
+	}
+	if this.LoggedVersion != that.LoggedVersion {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *Binding) EqualVT(that *Binding) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Nonce != that.Nonce {
+		return false
+	}
+	if this.Number != that.Number {
+		return false
+	}
+	if this.Tick != that.Tick {
+		return false
+	}
+	if this.InDoubt != that.InDoubt {
+		return false
+	}
+	if this.DoubtTick != that.DoubtTick {
+		return false
+	}
+	if this.SettleEpoch != that.SettleEpoch {
+		return false
+	}
+	if this.SettleTick != that.SettleTick {
+		return false
+	}
+	if this.DueTick != that.DueTick {
+		return false
+	}
+	if this.Shim != that.Shim {
+		return false
+	}
+	if string(this.Heard) != string(that.Heard) {
+		return false
+	}
+	if this.SettleMs != that.SettleMs {
+		return false
+	}
+	if this.Alone != that.Alone {
+		return false
+	}
+	if this.Batches != that.Batches {
+		return false
+	}
+	if len(this.Settlers) != len(that.Settlers) {
+		return false
+	}
+	for i, vx := range this.Settlers {
+		vy := that.Settlers[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if this.Stopped != that.Stopped {
+		return false
+	}
+	if this.OnProbation != that.OnProbation {
+		return false
+	}
+	if this.BadReplies != that.BadReplies {
+		return false
+	}
+	if this.Performed != that.Performed {
+		return false
+	}
+	if this.Endless != that.Endless {
+		return false
+	}
+	if this.BoundMs != that.BoundMs {
+		return false
+	}
+	if this.RequestBytes != that.RequestBytes {
+		return false
+	}
+	if this.NoReply != that.NoReply {
+		return false
+	}
+	if !this.FollowUp.EqualVT(that.FollowUp) {
+		return false
+	}
+	if !this.Recipient.EqualVT(that.Recipient) {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *FollowUp) EqualVT(that *FollowUp) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if string(this.Request) != string(that.Request) {
+		return false
+	}
+	if this.KeyKeptMs != that.KeyKeptMs {
+		return false
+	}
+	if this.Terms != that.Terms {
+		return false
+	}
+	if this.Count != that.Count {
+		return false
+	}
+	if this.Redeliveries != that.Redeliveries {
+		return false
+	}
+	if this.UnsentNonce != that.UnsentNonce {
+		return false
+	}
+	if this.UnsentNumber != that.UnsentNumber {
+		return false
+	}
+	if this.ForwardedMs != that.ForwardedMs {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
 func (this *LogHead) EqualVT(that *LogHead) bool {
 	if this == that {
 		return true
@@ -447,6 +1536,21 @@ func (this *Marker) EqualVT(that *Marker) bool {
 		return false
 	}
 	if this.Vouched != that.Vouched {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *Round) EqualVT(that *Round) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Chain != that.Chain {
+		return false
+	}
+	if this.Number != that.Number {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)

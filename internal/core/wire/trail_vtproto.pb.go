@@ -123,6 +123,24 @@ func (this *Events) EqualVT(that *Events) bool {
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
+func (this *TrailState) EqualVT(that *TrailState) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.LastEvent != that.LastEvent {
+		return false
+	}
+	if this.ExpiredEvent != that.ExpiredEvent {
+		return false
+	}
+	if string(this.EventMarks) != string(that.EventMarks) {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
 func (m *Event) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil

@@ -111,6 +111,63 @@ func (this *Sighting) EqualVT(that *Sighting) bool {
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
+func (this *Lineage) EqualVT(that *Lineage) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Stretch != that.Stretch {
+		return false
+	}
+	if this.Index != that.Index {
+		return false
+	}
+	if this.Parent != that.Parent {
+		return false
+	}
+	if this.ParentEnd != that.ParentEnd {
+		return false
+	}
+	if this.Chain != that.Chain {
+		return false
+	}
+	if string(this.Hashes) != string(that.Hashes) {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *RollCall) EqualVT(that *RollCall) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Id != that.Id {
+		return false
+	}
+	if len(this.Absent) != len(that.Absent) {
+		return false
+	}
+	for i, vx := range this.Absent {
+		vy := that.Absent[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if this.UntilTick != that.UntilTick {
+		return false
+	}
+	if this.UntilAllTicks != that.UntilAllTicks {
+		return false
+	}
+	if this.AwaitsShim != that.AwaitsShim {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
 func (this *Fence) EqualVT(that *Fence) bool {
 	if this == that {
 		return true
