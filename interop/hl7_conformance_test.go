@@ -38,7 +38,7 @@ func (s *cell) ackOf(t *testing.T, message, want string) (ack string) {
 		sender := &hl7Sender{cell: s, trust: trust}
 		ack = string(sender.exchange(message))
 		sender.hangUp()
-		if again := ack == "" || strings.Contains(ack, "MSA|AR") || strings.Contains(ack, "MSA|CR"); !again || strings.Contains(ack, "MSA|"+want) {
+		if again := ack == "" || strings.Contains(ack, "MSA|AR"); !again || strings.Contains(ack, "MSA|"+want) {
 			break
 		}
 	}
@@ -82,12 +82,13 @@ func TestHAPIParsesEveryKindOfHL7ACKInEveryVersion(t *testing.T) {
 		kind{"token", "AR", []string{s.token, "guess"}},
 		kind{"too-long", "AE", []string{"|2\r", "|2\rNTE|" + strings.Repeat("x", 256<<10)}},
 		kind{"stored", "CA", []string{usual, enhanced}},
+		kind{"enhanced-type", "CR", []string{usual, enhanced, "RDE^O11", "ADT^A01"}},
 		kind{"not-stored", "CE", []string{usual, enhanced, "|NW|", "|HD|"}},
 	)
 	for _, replica := range s.replicas()[config.CellSize/2:] {
 		must(t, s.Kill(replica.Name))
 	}
-	collect(kind{"no-majority", "AR", nil}, kind{"enhanced-no-majority", "CR", []string{usual, enhanced}})
+	collect(kind{"no-majority", "AR", nil}, kind{"enhanced-no-majority", "AR", []string{usual, enhanced}})
 
 	// A parser that took this, the MSA-3 that we once filled in, would prove nothing.
 	planted := filepath.Join(dir, "planted")

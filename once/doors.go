@@ -10,6 +10,7 @@ import (
 
 	"larchfield.example/unidose/internal/front/host"
 	"larchfield.example/unidose/internal/front/httpdoor"
+	"larchfield.example/unidose/internal/front/service"
 	"larchfield.example/unidose/internal/node/gate"
 )
 
@@ -86,8 +87,8 @@ func (s *Server[R]) OpenHTTP(door HTTPDoor) {
 	s.host.HTTP = append(s.host.HTTP, host.HTTPDoor{Name: door.Name, Prefix: door.Prefix, Handler: httpdoor.CleanPaths(mux, noRoute)})
 }
 
-// ReadBody returns a request's body, of at most 64 KiB, and counts its memory against the
-// client. Its errors are [ErrTooLarge], [ErrCutShort], [ErrOverloaded] and [ErrUnavailable].
+// ReadBody returns a request's body, unzipped and of at most 64 KiB, and counts its memory against the
+// client. Its errors are [ErrTooLarge], [ErrCutShort], [ErrEncoding], [ErrOverloaded] and [ErrUnavailable].
 func (s *Server[R]) ReadBody(w http.ResponseWriter, r *http.Request) ([]byte, error) {
 	body, err := httpdoor.ReadBody(w, r, httpdoor.MaxBodyBytes)
 	return body, s.host.Service.Worded(err)
@@ -109,6 +110,10 @@ func Prepay(ctx context.Context, work time.Duration, keptBytes int) error {
 	}
 	return nil
 }
+
+// Impatient is for a door whose sender can send nothing else while it waits. Under the context that it returns, [Server.Submit]
+// stops waiting once its task can't fail and needs a system that is away, and whose calls may be deferred.
+func Impatient(ctx context.Context) context.Context { return service.Impatient(ctx) }
 
 // PreferredWait returns the wait that the header Prefer asks for, or [DefaultWait].
 func PreferredWait(r *http.Request) time.Duration { return httpdoor.PreferredWait(r) }

@@ -48,8 +48,8 @@ var (
 
 	// ErrNoRoute says that an [HTTPDoor] has no route for the request.
 	ErrNoRoute = httpdoor.ErrNoRoute
-	// ErrTooLarge and ErrCutShort come from [Server.ReadBody].
-	ErrTooLarge, ErrCutShort = httpdoor.ErrTooLarge, httpdoor.ErrCutShort
+	// ErrTooLarge, ErrCutShort and ErrEncoding come from [Server.ReadBody].
+	ErrTooLarge, ErrCutShort, ErrEncoding = httpdoor.ErrTooLarge, httpdoor.ErrCutShort, httpdoor.ErrEncoding
 )
 
 // ElsewhereError says that the tenant belongs to the cell in its field Cell, and that

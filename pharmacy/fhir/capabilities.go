@@ -7,12 +7,15 @@ import (
 )
 
 // revised is when what this door can do last changed.
-const revised = "2027-01-09"
+const revised = "2027-01-10"
 
 func serveCapabilities(w http.ResponseWriter, _ *http.Request) {
 	creatable := capabilityOf(requests)
 	creatable.Interaction = append(creatable.Interaction, r4.CapabilityStatementRestResourceInteraction{Code: r4.TypeRestfulInteractionCreate},
 		r4.CapabilityStatementRestResourceInteraction{Code: r4.TypeRestfulInteractionUpdate, Documentation: new("Only to the status " + withdrawingStatuses + ", which cancels the order.")})
+	creatable.SearchParam = append(creatable.SearchParam, r4.CapabilityStatementRestResourceSearchParam{
+		Name: "intent", Type: r4.SearchParamTypeToken, Documentation: new("One or more. Every request's is order."),
+	})
 	creatable.ConditionalCreate, creatable.ConditionalUpdate = new(true), new(true)
 	creatable.Documentation = new("One request is one release of doses, from the cabinet in dispenseRequest.performer. " +
 		"Its identifier names the order, so every create is conditional on it.")

@@ -3,6 +3,7 @@ package fhir
 import (
 	"cmp"
 	"context"
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"runtime"
@@ -36,6 +37,8 @@ type cell struct {
 	sites  []settings.Site
 	// waits leaves each order to wait for the formulary instead.
 	waits bool
+	// header has what each request adds to the usual ones.
+	header http.Header
 	// conn, unless nil, is the context of the connection that the requests come on.
 	conn context.Context
 	// recorder, unless nil, takes the trail.
@@ -115,6 +118,7 @@ func (c *cell) ask(method, path, body string) *httptest.ResponseRecorder {
 	}
 	request, got := httptest.NewRequestWithContext(cmp.Or(c.conn, c.t.Context()), method, Path+et.Hospital+path, strings.NewReader(body)), httptest.NewRecorder()
 	request.Header = http.Header{"Authorization": {"Bearer " + token}, "Content-Type": {mediaType}}
+	maps.Copy(request.Header, c.header)
 	h.HTTP[0].ServeHTTP(got, request)
 	return got
 }

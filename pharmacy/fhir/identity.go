@@ -111,7 +111,7 @@ var requestReference = regexp.MustCompile(`(?:^|/)MedicationRequest/([^/]+)`)
 func (t *translation) courses() (courses []pharmacy.Name) {
 	for _, parent := range t.BasedOn {
 		if given := identifierOf(parent); given != nil {
-			courses = append(courses, pharmacy.Name{Value: text(given.Value), Namespace: text(given.System)})
+			courses = append(courses, pharmacy.Name{Value: idIn(text(given.Value)), Namespace: text(given.System)})
 			if !t.keys.present.fits(*given, []r4.Identifier{*given}) {
 				courses = append(courses, pharmacy.Name{Value: otherIdentifier(*given)})
 			}

@@ -35,7 +35,7 @@ func (k key) fits(identifier r4.Identifier, all []r4.Identifier) bool {
 func (k key) split(all []r4.Identifier) (own r4.Identifier, others []r4.Identifier, found bool) {
 	for _, identifier := range all {
 		if k.fits(identifier, all) {
-			own = identifier
+			own = withID(identifier)
 		} else {
 			others = append(others, identifier)
 		}
@@ -90,7 +90,7 @@ func (n keying) differsFromHL7(all []r4.Identifier) bool {
 			return false
 		}
 		if i := slices.IndexFunc(others, isIt); i >= 0 {
-			return text(others[i].Value) != text(own.Value)
+			return idIn(text(others[i].Value)) != text(own.Value)
 		}
 		return isPlacers(own) || isFillers(own)
 	})

@@ -154,7 +154,7 @@ func (t *translation) target(reference *r4.Reference, kind, path string) (id str
 		t.Malformed(path, fmt.Sprintf("is required: a reference %s/ID, or an identifier whose value is the id", kind))
 		return "", false
 	}
-	id, relative := strings.CutPrefix(text(reference.Reference), kind+"/")
+	id, relative := strings.CutPrefix(unversioned(text(reference.Reference)), kind+"/")
 	if reference.Reference != nil && !relative || reference.Type != nil && *reference.Type != kind {
 		t.Refuse(path, fmt.Sprintf("must refer to %s/ID", kind))
 		return "", false

@@ -205,7 +205,7 @@ func FuzzQuery(f *testing.F) {
 		if names(query, r4.Identifier{Value: new("o1")}) && !strings.ContainsAny(query, "o%") {
 			t.Error("a condition that lacks the identifier was taken to name it")
 		}
-		if q, err := dispenses.parseSearch(query); err == nil && strings.Contains(q.value, ",") {
+		if q, err := dispenses.parseSearch("h1", query); err == nil && strings.Contains(q.value, ",") {
 			t.Error("a list was taken for one id")
 		}
 	})

@@ -74,6 +74,7 @@ var codes = map[error]struct {
 	issue  r4.IssueType
 }{
 	once.ErrCutShort:      {http.StatusBadRequest, r4.IssueTypeStructure},
+	once.ErrEncoding:      {http.StatusUnsupportedMediaType, r4.IssueTypeNotSupported},
 	once.ErrTooLarge:      {http.StatusRequestEntityTooLarge, r4.IssueTypeTooLong},
 	once.ErrUnsure:        {http.StatusServiceUnavailable, r4.IssueTypeTransient},
 	once.ErrForbidden:     {http.StatusForbidden, r4.IssueTypeForbidden},

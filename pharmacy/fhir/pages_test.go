@@ -120,7 +120,7 @@ func TestAPatientsDispensesAreFoundForAsLongAsTheyAreKept(t *testing.T) {
 
 func TestASortedOrCountedSearchKeepsOnlyAPage(t *testing.T) {
 	for _, search := range []string{"_sort=-_id", "_total=accurate"} {
-		q, err := requests.parseSearch(search)
+		q, err := requests.parseSearch("h1", search)
 		if err != nil {
 			t.Fatal(err)
 		}

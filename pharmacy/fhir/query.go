@@ -26,6 +26,8 @@ type query struct {
 	value string
 	// statuses is empty for any.
 	statuses []string
+	// asksForNoOrders says that its intents lack the one which every request has.
+	asksForNoOrders bool
 	// count is negative if the client gave none.
 	count int
 	// sort is one of the view's sortBy, or empty.
@@ -37,7 +39,7 @@ type query struct {
 
 // parseSearch refuses a parameter that it does not know. FHIR would let it pass,
 // but a client that asked for one drug would then count the doses of another.
-func (v view) parseSearch(rawQuery string) (*query, error) {
+func (v view) parseSearch(hospital, rawQuery string) (*query, error) {
 	given, err := parseQuery(rawQuery)
 	if err != nil {
 		return nil, badSearch("the query is malformed")
@@ -51,6 +53,9 @@ func (v view) parseSearch(rawQuery string) (*query, error) {
 			return nil, badSearch(problem)
 		}
 	}
+	if q.by.kind == r4.SearchParamTypeReference {
+		q.value = relativeTo(hospital, q.value)
+	}
 	return q, nil
 }
 
@@ -62,6 +67,8 @@ func (q *query) set(name, value string) (problem string) {
 	switch name {
 	case "status":
 		return q.setStatuses(value)
+	case "intent":
+		return q.setIntents(value)
 	case "_count":
 		count, err := strconv.ParseUint(value, 10, 64)
 		if q.count = int(min(count, once.MaxListed)); err != nil {
@@ -93,10 +100,23 @@ func (q *query) setStatuses(list string) (problem string) {
 	return ""
 }
 
+// intents are R4's for a MedicationRequest.
+var intents = strings.Fields("proposal plan order original-order reflex-order filler-order instance-order option")
+
+func (q *query) setIntents(list string) (problem string) {
+	asked := strings.Split(list, ",")
+	if q.kind != requests.kind || slices.ContainsFunc(asked, func(intent string) bool { return !slices.Contains(intents, intent) }) {
+		return "only a search for requests has intent, which takes any of: " + strings.Join(intents, ", ")
+	}
+	q.asksForNoOrders = !slices.Contains(asked, "order")
+	return ""
+}
+
 func (q *query) setBy(name, value string) (problem string) {
 	var known []string
 	for _, p := range q.searchBy {
-		if isOne := p.name == name && !strings.Contains(value, ","); isOne && q.by.name == "" {
+		isNamed := p.name == name || p.ofPatient && p.name+":Patient" == name
+		if isOne := isNamed && !strings.Contains(value, ","); isOne && q.by.name == "" {
 			q.by, q.value = p, value
 			return ""
 		}

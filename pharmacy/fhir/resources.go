@@ -117,7 +117,7 @@ func showDispense(record *pharmacy.Record, settings settings.FHIR, vocabulary *i
 		dispense.AuthorizingPrescription = []r4.Reference{{Reference: new("MedicationRequest/" + id)}}
 	}
 	if first := once.SendersID(record.OrderID); first != record.OrderID && record.Extra == 0 { // Its sender knows the dose only by that.
-		dispense.Identifier = append(dispense.Identifier, r4.Identifier{System: dispense.Identifier[0].System, Value: &first})
+		dispense.Identifier = append(dispense.Identifier, r4.Identifier{System: dispense.Identifier[0].System, Value: new(valueUnder(record.Namespace, first))})
 		dispense.AuthorizingPrescription = append(dispense.AuthorizingPrescription, r4.Reference{Reference: new("MedicationRequest/" + resourceID(first))})
 	}
 	if record.Released() {
@@ -131,7 +131,7 @@ func showDispense(record *pharmacy.Record, settings settings.FHIR, vocabulary *i
 
 // identifiers shows a namespace only if it came as a system. HL7's are not URIs.
 func identifiers(record *pharmacy.Record) []r4.Identifier {
-	identifier := r4.Identifier{Value: &record.OrderID}
+	identifier := r4.Identifier{Value: new(valueUnder(record.Namespace, record.OrderID))}
 	if record.Door == doorName && record.Namespace != "" {
 		identifier.System = &record.Namespace
 	}

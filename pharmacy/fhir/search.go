@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"mime"
 	"net/http"
 	"net/url"
 	"slices"
@@ -29,7 +30,7 @@ var (
 
 	byIdentifier = parameter{
 		name: "identifier", kind: r4.SearchParamTypeToken, doc: "The order's id. A hospital has one set of them. An order that was placed under another system does not match.",
-		id: func(token string) string { return token[strings.LastIndex(token, "|")+1:] },
+		id: func(token string) string { return idIn(token[strings.LastIndex(token, "|")+1:]) },
 	}
 	byPrescription = parameter{
 		name: "prescription", kind: r4.SearchParamTypeReference, doc: "The MedicationRequest.",
@@ -65,7 +66,11 @@ func (d *door) search(v view) once.Handler {
 		if err := d.service.MayRead(grant, hospital); err != nil {
 			return err
 		}
-		q, err := v.parseSearch(r.URL.RawQuery)
+		parameters, err := d.searchParameters(w, r)
+		if err != nil {
+			return err
+		}
+		q, err := v.parseSearch(hospital, parameters)
 		if err != nil {
 			return err
 		}
@@ -81,7 +86,26 @@ func (d *door) search(v view) once.Handler {
 	}
 }
 
+var errNoForm = refuse(http.StatusUnsupportedMediaType, r4.IssueTypeNotSupported, "Content-Type must be "+formType)
+
+const formType = "application/x-www-form-urlencoded"
+
+// searchParameters returns those of the URL and, in a post, of the body too.
+func (d *door) searchParameters(w http.ResponseWriter, r *http.Request) (string, error) {
+	if r.Method != http.MethodPost {
+		return r.URL.RawQuery, nil
+	}
+	form, err := d.service.ReadBody(w, r)
+	if given, _, _ := mime.ParseMediaType(r.Header.Get("Content-Type")); len(form) > 0 && given != formType {
+		return "", errNoForm
+	}
+	return r.URL.RawQuery + "&" + string(form), err
+}
+
 func (d *door) find(ctx context.Context, grant once.Grant, hospital string, q *query) (page, error) {
+	if q.asksForNoOrders {
+		return (&ranking{query: q}).page(), nil
+	}
 	if q.by.name != "" && !q.by.ofPatient {
 		records, err := d.findOrder(ctx, grant, hospital, q)
 		alone := &ranking{query: q}

@@ -9,10 +9,12 @@ import (
 )
 
 // codes are the values of MSA-1 for one kind of ACK.
-type codes struct{ success, final, again string }
+type codes struct{ success, final, wrongHeader string }
 
+// HL7 keeps CR for a wrong type, version or processing id, and gives CE for all else. So neither tells every sender to
+// send a message again, and in both kinds AR does: see journal/bugs/B131-commit-codes-are-swapped.md.
 var (
-	outcomeCodes = codes{er7.AA, er7.AE, er7.AR}
+	outcomeCodes = codes{er7.AA, er7.AE, er7.AE}
 	acceptCodes  = codes{er7.CA, er7.CE, er7.CR}
 )
 
@@ -27,10 +29,13 @@ func (x *exchange) acknowledge(codes codes) []byte {
 	code, foremost := codes.final, troubled[0].problem
 	for _, o := range troubled {
 		if o.problem.again && (code == codes.final || foremost.admitted) {
-			code, foremost = codes.again, o.problem
+			code, foremost = er7.AR, o.problem
 		} else if foremost == errBeside {
 			foremost = o.problem
 		}
+	}
+	if code == codes.final && slices.Contains([]condition{unknownType, wrongProcessing, unknownVersion}, foremost.condition) {
+		code = codes.wrongHeader
 	}
 	ack := er7.Acknowledge(x.header, code, foremost.reason)
 	mixed := slices.ContainsFunc(x.orders, func(o *order) bool { return o.Hospital != x.orders[0].Hospital })

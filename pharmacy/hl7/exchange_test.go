@@ -106,7 +106,7 @@ func TestTheCodeSaysWhetherToSendAgain(t *testing.T) {
 		{original, "elsewhere", "AR o1:wrong_cell"},
 		{"AL|AL", "d1 d2", "CA / AA"},
 		{"AL|AL", "d1 rejected", "CA / AE o2:why_rejected"},
-		{"AL|AL", "d1 unavailable", "CR o1:pending o2:unavailable"},
+		{"AL|AL", "d1 unavailable", "AR o1:pending o2:unavailable"},
 		{"AL|AL", "taken", "CE o1:taken"},
 		{"AL|NE", "rejected", "CA"},
 		{"AL|", "d1", "CA"},
@@ -117,6 +117,14 @@ func TestTheCodeSaysWhetherToSendAgain(t *testing.T) {
 	} {
 		if got := newFixture(t, settings.Site{Facility: "h1", ReadsOutcomes: true}).exchange(t, edit(message(strings.Fields(c.drugs)...), "MODE", c.mode)); got != c.want {
 			t.Errorf("%s in mode %s: got %s, want %s", c.drugs, c.mode, got, c.want)
+		}
+	}
+}
+
+func TestOnlyAWrongTypeVersionOrProcessingIDGetsCR(t *testing.T) {
+	for right, wrong := range map[string]string{"RDE^O11": "ADT^A01", "|2.5.1|": "|2.1|", "|P|": "|T|"} {
+		if got := newFixture(t).exchange(t, edit(message("d1"), "MODE", "AL|AL", right, wrong)); got != "CR :unsupported" {
+			t.Errorf("%s got %s", wrong, got)
 		}
 	}
 }

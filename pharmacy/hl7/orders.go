@@ -78,8 +78,8 @@ func (s *site) readOrders(head er7.Message, orders []*order, refusal *problem, f
 		if !slices.Contains(s.controls, valueOf(o.orc(), 1).String()) {
 			o.problem = final(unknownValue, "unsupported", "ORC-1 must be "+strings.Join(s.controls, " or ")+", or CA or DC to cancel: an order cannot be changed or resumed here, and no dose was stopped")
 		}
-		if o.problem = cmp.Or(refusal, o.problem); o.problem == nil {
-			o.problem = s.check(o, orders[:i], allow)
+		if o.problem = cmp.Or(refusal, s.checkHospital(o.Hospital, allow), o.problem); o.problem == nil {
+			o.problem = s.check(o, orders[:i])
 		}
 		if flawed = flawed || o.problem != nil; o.problem != nil && o.IsNamed() && allow(o.Hospital) == nil && !o.repeats(orders[:i]) {
 			o.weighRefusal(o.orc(), ownProblem)
@@ -175,14 +175,25 @@ func split(message er7.Message) (head er7.Message, groups []er7.Message) {
 	return head, groups
 }
 
+// checkHospital comes before an order's other problems, since a hospital that is misnamed has no vocabulary.
+func (s *site) checkHospital(hospital string, allow func(hospital string) error) *problem {
+	if hospital == "" { // The reading stopped before it, and has said why.
+		return nil
+	}
+	if p := s.explainField(once.CheckName("hospital", hospital)); p != nil {
+		return p
+	}
+	if err := allow(hospital); err != nil {
+		return explainError(err)
+	}
+	return nil
+}
+
 // check foresees each refusal that doesn't depend on the cell's state.
-func (s *site) check(o *order, earlier []*order, allow func(hospital string) error) *problem {
+func (s *site) check(o *order, earlier []*order) *problem {
 	_, err := o.Request()
 	if p := s.explainField(err); p != nil {
 		return p
-	}
-	if err := allow(o.Hospital); err != nil {
-		return explainError(err)
 	}
 	if slices.Contains(s.idsElsewhere, o.Hospital) { // Sent again under that site's facility, it would be a second dose.
 		return errSkipsSite
@@ -199,7 +210,11 @@ func (s *site) check(o *order, earlier []*order, allow func(hospital string) err
 // explainField returns nil unless err is a *once.FieldError, of one of an order's own fields.
 func (s *site) explainField(err error) *problem {
 	if bad, ok := errors.AsType[*once.FieldError](err); ok {
-		return final(badField, "malformed", s.sources[bad.Field].name+" "+bad.Problem)
+		text := s.sources[bad.Field].name + " " + bad.Problem
+		if bad.Field == "hospital" {
+			text += ", unless MSH-4 is the facility of an hl7_site that gives the hospital"
+		}
+		return final(badField, "malformed", text)
 	}
 	return nil
 }

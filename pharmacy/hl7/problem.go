@@ -143,6 +143,9 @@ func explainRecord(record *pharmacy.Record) (p *problem) {
 		p = final(otherError, record.Reason, fmt.Sprintf("%s (%s): %s", record.State, record.Why(), record.Doses()))
 	default:
 		p = passing(record.State, "admitted and not finished; send the message again, and do not order it anew")
+		if record.Released() {
+			p.text = "its dose has been released, and the order waits for billing or the register; send the message again later, and do not order it anew"
+		}
 	}
 	p.admitted = true
 	return p

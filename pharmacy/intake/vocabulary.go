@@ -124,6 +124,7 @@ func Compile(settings []Tables) (Vocabularies, error) {
 		if len(tables.Hospitals) == 0 {
 			complain("hospitals: is missing; %q stands for any", AnyHospital)
 		}
+		tables.checkNames(complain)
 		for _, hospital := range tables.Hospitals {
 			if all[hospital] != nil {
 				complain("hospitals: %q is named twice", hospital)
@@ -153,14 +154,14 @@ func Compile(settings []Tables) (Vocabularies, error) {
 }
 
 func (v *Vocabulary) addDrug(drug Drug, complain func(format string, args ...any)) {
-	if _, twice := v.perItem[drug.ID]; twice || drug.ID == "" {
-		complain("drug.id: %q is missing or given twice", drug.ID)
+	if _, twice := v.perItem[drug.ID]; twice {
+		complain("drug.id: %q is given twice", drug.ID)
 	}
 	for _, text := range append([]string{"|" + drug.ID}, drug.Codes...) {
-		system, value, found := strings.Cut(text, "|")
+		system, value, _ := strings.Cut(text, "|")
 		code := Code{system, value}.canonical()
-		if other := v.drugs[code]; !found || other != "" && other != drug.ID {
-			complain("drug %s: codes: %q is not SYSTEM|CODE, or is another drug's too", drug.ID, text)
+		if other := v.drugs[code]; other != "" && other != drug.ID {
+			complain("drug %s: codes: %q is another drug's too", drug.ID, text)
 		}
 		v.drugs[code] = drug.ID
 	}

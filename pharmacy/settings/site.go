@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 
+	"larchfield.example/unidose/once"
 	"larchfield.example/unidose/once/er7"
 	"larchfield.example/unidose/pharmacy/intake"
 )
@@ -74,6 +75,13 @@ func MayAskForADose(control, status string) bool {
 func (s Site) check(v *problems) {
 	at := "hl7_site " + s.Facility + ": "
 	v.require(s.Name() != "", "hl7_site.facility: is missing; %q stands for any", AnyFacility)
+	v.require(!strings.Contains(s.Facility, "^"), "%sfacility: is matched with the first component of MSH-4 alone, so leave out the ^ and what follows", at)
+	if s.Hospital != "" {
+		err := once.CheckName("hospital", s.Hospital)
+		v.require(err == nil, "%s%v", at, err)
+	} else if s.Name() != AnyFacility && slices.Equal(s.naming().HospitalPaths, UsualFields()["hospital"]) {
+		v.require(once.CheckName("", s.Name()) == nil, "%shospital: is required, since the facility can't be a hospital's id", at)
+	}
 	_, err := intake.LoadZone(s.TimeZone)
 	v.require(err == nil, "%s%v", at, err)
 	v.require(slices.Contains([]string{"", "P", "T", "D"}, s.ProcessingID), "%sprocessing_id: %q is not P, T or D", at, s.ProcessingID)

@@ -84,6 +84,23 @@ func (t liveTask) parkIfDeferred() {
 	t.park()
 }
 
+// IsStranded reports whether a task in flight can't fail, and can't end before a system that is away has taken a deferrable call.
+// It would be parked, but that it probes that system, or has its call in doubt there.
+func (e *Engine) IsStranded(admission uint64) bool {
+	t := e.numbered(admission)
+	if !t.exists() || !t.hasEnding || t.canFail() {
+		return false
+	}
+	for i := range t.callCount() {
+		if call := t.call(i); call.unfinished() && call.deferrable() {
+			if b := call.instance().breaker; b.OnProbation() && e.state.Ticks >= b.LostTick()+reconnectTicks {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // passTurn follows a void from settle. If the call was a parked task's probe, the task goes to the back
 // of its queue. Such a probe leaves no doubt and keeps no memory, so the next need not wait for it.
 //

@@ -38,6 +38,7 @@ var (
 
 var statuses = map[error]int{
 	httpdoor.ErrCutShort:     http.StatusBadRequest,
+	httpdoor.ErrEncoding:     http.StatusUnsupportedMediaType,
 	httpdoor.ErrTooLarge:     http.StatusRequestEntityTooLarge,
 	access.ErrUnsure:         http.StatusServiceUnavailable,
 	service.ErrForbidden:     http.StatusForbidden,

@@ -3,6 +3,8 @@
 package httpdoor
 
 import (
+	"bytes"
+	"compress/gzip"
 	"context"
 	"errors"
 	"io"
@@ -11,6 +13,7 @@ import (
 	"os"
 	"path"
 	"strconv"
+	"strings"
 
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/front/service"
@@ -29,6 +32,7 @@ var ErrNoRoute = errors.New("there is no such route")
 var (
 	ErrTooLarge = errors.New("the body is over 64 KiB")
 	ErrCutShort = errors.New("the body was cut short")
+	ErrEncoding = errors.New("the header Content-Encoding must be gzip or absent, and true of the body")
 )
 
 // Node is the replica behind a door.
@@ -67,11 +71,13 @@ func Hold(ctx context.Context, bytes int) (release func(), err error) {
 	return func() { conn.Release(bytes) }, nil
 }
 
-// ReadBody returns the whole body, or ErrTooLarge, ErrCutShort, service.ErrOverloaded or
+// ReadBody returns the whole body, or ErrTooLarge, ErrCutShort, ErrEncoding, service.ErrOverloaded or
 // service.ErrUnavailable.
 func ReadBody(w http.ResponseWriter, r *http.Request, limitBytes int64) ([]byte, error) {
 	conn, expected := gate.From(r.Context()), limitBytes
-	if r.ContentLength >= 0 {
+	coding := strings.ToLower(strings.Join(r.Header.Values("Content-Encoding"), ","))
+	plain := coding == "" || coding == "identity"
+	if r.ContentLength >= 0 && plain {
 		expected = min(r.ContentLength, limitBytes)
 	}
 	// A client can stop just short of the end, and leave us holding the rest.
@@ -92,7 +98,26 @@ func ReadBody(w http.ResponseWriter, r *http.Request, limitBytes int64) ([]byte,
 	if err != nil {
 		return nil, ErrCutShort
 	}
-	return body, nil
+	if plain {
+		return body, nil
+	}
+	return unzip(coding, body, limitBytes)
+}
+
+// unzip holds a body to its limit again.
+func unzip(coding string, zipped []byte, limitBytes int64) ([]byte, error) {
+	reader, err := gzip.NewReader(bytes.NewReader(zipped))
+	if err != nil || coding != "gzip" && coding != "x-gzip" {
+		return nil, ErrEncoding
+	}
+	switch body, err := io.ReadAll(io.LimitReader(reader, limitBytes+1)); {
+	case int64(len(body)) > limitBytes:
+		return nil, ErrTooLarge
+	case err != nil:
+		return nil, ErrEncoding
+	default:
+		return body, nil
+	}
 }
 
 // AnyReplica returns the URL of a replica of the named cell, or "" if the node's

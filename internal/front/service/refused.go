@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"larchfield.example/unidose/internal/core/app"
 	"larchfield.example/unidose/internal/node/trail"
 	"larchfield.example/unidose/internal/setup/access"
 )
@@ -25,6 +26,9 @@ func (s Service) ReasonOf(err error) string {
 // NoteRefusedTask counts and lists a submission or a cancellation that a resend would not mend. The reason must be
 // one of a few words. The names may be anything, and detail is what the sender is told.
 func (s Service) NoteRefusedTask(grant access.Grant, tenant, subject, id, reason, detail string) {
+	if own := grant.Tenants(); app.CheckName("", tenant) != nil && len(own) == 1 && own[0] != access.AllTenants {
+		tenant, subject = own[0], "" // Only its token says whose it is.
+	}
 	event := eventOf(grant, s.App.Words.Task, tenant, subject, id)
 	event.Why = detail
 	s.Replica.Trail().AddRefusedTask(event, reason, !grant.Covers(tenant))

@@ -12,13 +12,15 @@ import (
 // reads. So each replica counts those that it refused, and keeps the latest in memory, where they can
 // be listed at once and without a majority. The trail has them for longer.
 const (
-	// A token may name any tenant. Beyond maxKinds counts, the rest go to the tenant "". Tenants that
+	// A token may name any tenant. Beyond maxKinds counts, the rest go to someTenant. Tenants that
 	// their senders' tokens lack may use only the first maxForeignKinds.
 	maxKinds, maxForeignKinds = 2048, 512
 	maxDetailBytes            = 400
+	// someTenant is no tenant's name. It has the refusals of valid tokens that can't be counted under one, so that an alert still sees them.
+	someTenant = "?"
 )
 
-// RefusedKind is what refused tasks are counted by. Its tenant is empty unless a valid token named one.
+// RefusedKind is what refused tasks are counted by. Its tenant is empty if the sender had no valid token.
 type RefusedKind struct{ Tenant, Door, Reason string }
 
 // RefusedTask is one that was never admitted. app.Words.Marshal names its fields.
@@ -56,8 +58,10 @@ func (r *Recorder) AddRefusedTask(event *wire.Event, reason string, foreign bool
 	if foreign {
 		most = maxForeignKinds
 	}
-	if task.By == "" || all.counts[kind] == 0 && len(all.counts) >= most {
+	if task.By == "" {
 		kind.Tenant = ""
+	} else if kind.Tenant == "" || all.counts[kind] == 0 && len(all.counts) >= most {
+		kind.Tenant = someTenant
 	}
 	all.counts[kind]++
 	all.recent.add(task, foreign)
