@@ -111,9 +111,9 @@ func Prepay(ctx context.Context, work time.Duration, keptBytes int) error {
 	return nil
 }
 
-// Impatient is for a door whose sender can send nothing else while it waits. Under the context that it returns, [Server.Submit]
+// Hasty is for a door whose sender can send nothing else while it waits. Under the context that it returns, [Server.Submit]
 // stops waiting once its task can't fail and needs a system that is away, and whose calls may be deferred.
-func Impatient(ctx context.Context) context.Context { return service.Impatient(ctx) }
+func Hasty(ctx context.Context) context.Context { return service.Hasty(ctx) }
 
 // PreferredWait returns the wait that the header Prefer asks for, or [DefaultWait].
 func PreferredWait(r *http.Request) time.Duration { return httpdoor.PreferredWait(r) }

@@ -30,16 +30,16 @@ func (s Service) Submit(ctx context.Context, grant access.Grant, tenant, id stri
 	run := runOf(grant, tenant, id, request)
 	return s.outcome(ctx, grant, hold(ctx, wait, func(wait time.Duration) replica.Answer {
 		request := replica.TasksRequest(run)
-		request.Impatient = ctx.Value(impatience{}) != nil
+		request.Hasty = ctx.Value(haste{}) != nil
 		return s.Replica.Do(ctx, request, wait)
 	}))
 }
 
-type impatience struct{}
+type haste struct{}
 
-// Impatient returns a context under which Submit makes its request Impatient.
-func Impatient(ctx context.Context) context.Context {
-	return context.WithValue(ctx, impatience{}, true)
+// Hasty returns a context under which Submit makes its request Hasty.
+func Hasty(ctx context.Context) context.Context {
+	return context.WithValue(ctx, haste{}, true)
 }
 
 // UnlessResent is given both results of App.Parse. It returns nil if the request may be submitted.
