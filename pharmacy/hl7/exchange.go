@@ -111,8 +111,8 @@ func (x *exchange) answer(ctx context.Context) []byte {
 	if onAccept != "" || onOutcome != "" {
 		return x.accept(ctx, cmp.Or(onAccept, never), cmp.Or(onOutcome, never))
 	}
-	ctx = once.Hasty(ctx) // Until it has this ACK, the sender holds back every later dose.
-	if len(x.orders) == 1 {   // With none behind it, it needs one trip through the log.
+	ctx = once.Hasty(ctx)   // Until it has this ACK, the sender holds back every later dose.
+	if len(x.orders) == 1 { // With none behind it, it needs one trip through the log.
 		x.admit(ctx, once.DefaultWait)
 	} else {
 		x.admit(ctx, 0)
