@@ -13,13 +13,17 @@ const (
 	placeAddress, placeAnswered, placeAnsweredTick = 1, 2, 3
 	placeFormer, placeQuizzed, placeEarlier        = 4, 5, 6
 	placeStranger, placeChallenge                  = 7, 108
-	formerAddress, formerLastEpoch, formerQuiz     = 1, 2, 3
+	formerAddress, formerLastEpoch                 = 1, 2
 	recipientQuizzes, recipientLate                = 1, 4
 	recipientStranger, recipientAddress            = 5, 105
+	recipientInterrupted, recipientConverted       = 2, 200
+	recipientHearsay                               = 201
 )
 
-// demandProof gives each attempt that is out its own address and quizzes, and challenges each open epoch with settle.
-// An attempt that is left with no quiz waits for a person, unless its reply turns up.
+// demandProof gives each attempt that is out its own address, and challenges each open epoch with settle.
+//
+// Its quizzes may be another controller's, so they become hearsay, which the engine checks against the records. That shows
+// only that two calls had one epoch. If its sockets were many, they may have led to two databases, so nothing is kept.
 func demandProof(d *disk) error {
 	const stateEpochs, stateTasks, taskCalls, taskCallNames, callInstance = 8, 9, 11, 17, 14
 	const epochOpen, epochSettle, epochSystem, epochInstance = 4, 6, 10, 12
@@ -48,34 +52,36 @@ func demandProof(d *disk) error {
 }
 
 func describeRecipient(call, epoch *message) {
-	const callBinding, callEpoch, bindingTick, bindingRecipient, epochNumber = 6, 12, 3, 840, 1
+	const callBinding, callEpoch, bindingTick, bindingRecipient, epochNumber, epochWindow = 6, 12, 3, 840, 1, 130
 	if !call.has(callBinding) {
 		return
 	}
 	binding, place, number := call.child(callBinding), epoch.child(epochWhereabouts), call.uint(callEpoch)
 	address, quizzes := place.uint(placeAddress), quizzesAt(place, binding.uint(bindingTick), number == epoch.uint(epochNumber))
+	mayBeProven := epoch.uint(epochWindow) == 0
 	for _, former := range slices.Backward(place.children(placeFormer)) {
 		if number <= former.uint(formerLastEpoch) {
-			address, quizzes = former.uint(formerAddress), []string{former.text(formerQuiz)}
+			address, mayBeProven = former.uint(formerAddress), false // Its protocol is not known.
 		}
 	}
 	if !binding.has(bindingRecipient) {
 		binding.addChild(bindingRecipient).addTexts(recipientQuizzes, quizzes)
 	}
 	recipient := binding.child(bindingRecipient)
-	if recipient.uint(recipientStranger) != 0 {
-		recipient.remove(recipientQuizzes)
+	for _, quiz := range recipient.fields {
+		if mayBeProven && quiz.number == recipientQuizzes {
+			quiz.number = recipientHearsay
+		}
 	}
-	recipient.remove(recipientLate, recipientStranger)
+	recipient.remove(recipientQuizzes, recipientLate, recipientStranger)
+	recipient.setUint(recipientInterrupted, 1)
+	recipient.setUint(recipientConverted, 1)
 	recipient.set(&field{number: recipientAddress, kind: protowire.Fixed64Type, scalar: address})
 }
 
-// quizzesAt returns none if every call that is known there may have been answered by a successor, or by the predecessor of a stranger.
+// quizzesAt returns none if every call that is known there may have been answered by a successor.
 func quizzesAt(place *message, sentTick uint64, inLatestEpoch bool) (quizzes []string) {
 	const earlierCall, earlierTick = 1, 2
-	if place.uint(placeStranger) != 0 {
-		return nil
-	}
 	for _, earlier := range place.children(placeEarlier) {
 		if earlier.uint(earlierTick) < sentTick {
 			quizzes = []string{earlier.text(earlierCall)}
