@@ -15,6 +15,9 @@ type election struct {
 	turns         turns
 	// leaderless counts the terms that have begun since there was a leader.
 	leaderless int
+	// In the term yieldsIn, it counts no pre-vote before yieldsUntil.
+	yieldsIn    uint64
+	yieldsUntil time.Duration
 	// lastLeader is the latest that it knew of. The more often the lead has changed of late,
 	// the further off is unsettledUntil.
 	lastLeader     uint64

@@ -38,6 +38,10 @@ func (r *Replica) stepPeer(m *raftpb.Message, forThisIncarnation bool) {
 		if !r.trust.trusted {
 			return
 		}
+	case raftpb.MsgPreVoteResp:
+		if r.yieldsElection() && !m.GetReject() {
+			return
+		}
 	case raftpb.MsgVoteResp:
 		// An earlier incarnation may have stood in the same term, and we have forgotten it.
 		if !forThisIncarnation {

@@ -32,6 +32,17 @@ func (r *Replica) campaignDue() time.Duration {
 	return due
 }
 
+// noteCandidate gives way to one with a lower id, once an election has failed. On slow links two may stand before
+// either hears the other, time after time. It does so once in a term, since that one may be unable to win.
 func (r *Replica) noteCandidate(m *raftpb.Message) {
-	r.election.turns.trailing[m.GetFrom()] = entryID{m.GetLogTerm(), m.GetIndex()}.before(r.log.last())
+	e, trails := &r.election, entryID{m.GetLogTerm(), m.GetIndex()}.before(r.log.last())
+	e.turns.trailing[m.GetFrom()] = trails
+	mayWin := m.GetTerm() > r.status.GetTerm() && !trails && r.peers[m.GetFrom()].heartbeat.GetHearsYou()
+	if mayWin && m.GetFrom() < r.ID && e.leaderless > 0 && e.yieldsIn != r.status.GetTerm() {
+		e.yieldsIn, e.yieldsUntil = r.status.GetTerm(), r.now+r.campaignTime()
+	}
+}
+
+func (r *Replica) yieldsElection() bool {
+	return r.election.yieldsIn == r.status.GetTerm() && r.now < r.election.yieldsUntil
 }
