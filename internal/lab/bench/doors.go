@@ -17,15 +17,15 @@ const (
 // hl7Connections to each replica let 40,000 orders a second wait 25 ms each for their first ACK.
 const hl7Connections = 200
 
-func (o Options) usesGoClient() bool { return !o.Plain && o.Door == JSON }
+func (o Options) usesGoClient() bool { return !o.Plain && !o.HTTP1 && o.Door == JSON }
 
 func (r *run) openDoor(ctx context.Context) (load.Door, error) {
 	switch r.Door {
 	case JSON:
-		return load.NewBalancer(r.deployment)
+		return load.NewBalancer(r.deployment, r.HTTP1)
 	case FHIR:
-		balancer, err := load.NewBalancer(r.deployment)
-		return load.FHIR{Balancer: balancer}, err
+		balancer, err := load.NewBalancer(r.deployment, r.HTTP1)
+		return load.FHIR{Balancer: balancer, Real: r.Real}, err
 	case HL7:
 		return load.NewHL7(ctx, r.deployment, hl7Connections)
 	}

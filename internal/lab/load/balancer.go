@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"io"
+	"math"
 	"net/http"
 	"strconv"
 	"sync"
@@ -44,12 +45,16 @@ type backend struct {
 }
 
 // NewBalancer returns one for the deployment's first cell. The caller must Close it.
-func NewBalancer(deployment *config.Deployment) (*Balancer, error) {
+// Over HTTP/1.1 it keeps a connection for each request that it has had under way at once.
+func NewBalancer(deployment *config.Deployment, http1 bool) (*Balancer, error) {
 	token, trust, err := credentials(deployment)
 	if err != nil {
 		return nil, err
 	}
 	transport := &http.Transport{TLSClientConfig: trust, ForceAttemptHTTP2: true, MaxConnsPerHost: maxConnections}
+	if http1 {
+		transport = &http.Transport{TLSClientConfig: trust, MaxIdleConnsPerHost: math.MaxInt}
+	}
 	return newBalancer(&http.Client{Transport: transport, Timeout: requestTimeout}, token, deployment.Cells[0].URLs()), nil
 }
 
