@@ -1,11 +1,11 @@
 package fhir
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/json"
 	"errors"
 	"net/http"
+	"strings"
 
 	r4 "github.com/samply/golang-fhir-models/fhir-models/fhir"
 
@@ -22,26 +22,26 @@ func (d *door) update(w http.ResponseWriter, r *http.Request, grant once.Grant, 
 		return err
 	}
 	about.OrderID = orderID(r.PathValue("id"))
-	body, err := d.readBody(w, r)
+	sent, err := d.readResource(w, r)
 	if err != nil {
 		return err
 	}
-	if withdraws(body) {
-		return d.cancel(w, r, grant, body, about)
+	if withdraws(sent) {
+		return d.cancel(w, r, grant, sent, about)
 	}
-	if _, err := decode(body); err != nil {
+	if _, err := decode(sent); err != nil {
 		return err
 	}
 	return errOnlyCancels
 }
 
 // cancel answers with the resource that it was sent, since a token that may cancel need not be one that may read.
-func (d *door) cancel(w http.ResponseWriter, r *http.Request, grant once.Grant, body []byte, about *pharmacy.Order) error {
+func (d *door) cancel(w http.ResponseWriter, r *http.Request, grant once.Grant, sent node, about *pharmacy.Order) error {
 	keys, err := d.keysOf(r.PathValue("hospital"))
 	if err != nil {
 		return err
 	}
-	withdrawal, err := readWithdrawal(r, body, keys, d.vocabularies.Of(keys.hospital))
+	withdrawal, err := readWithdrawal(r, sent, keys, d.vocabularies.Of(keys.hospital))
 	if err != nil {
 		return err
 	}
@@ -58,7 +58,10 @@ func (d *door) cancel(w http.ResponseWriter, r *http.Request, grant once.Grant, 
 	case err != nil:
 		return err
 	}
-	status, resource := http.StatusOK, membersOf(bytes.ToValidUTF8(body, []byte("?")))
+	status, resource := http.StatusOK, map[string]json.RawMessage{}
+	for _, member := range sent.members() {
+		resource[strings.ToValidUTF8(member.name, "?")] = json.RawMessage(strings.ToValidUTF8(member.raw, "?"))
+	}
 	switch {
 	case !cancellation.Settled:
 		status, resource["status"] = http.StatusAccepted, json.RawMessage(`"active"`)

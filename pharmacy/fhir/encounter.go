@@ -3,8 +3,6 @@ package fhir
 import (
 	"slices"
 
-	"github.com/tidwall/gjson"
-
 	r4 "github.com/samply/golang-fhir-models/fhir-models/fhir"
 )
 
@@ -16,7 +14,7 @@ func (t *translation) readEncounter() {
 	if t.Encounter == nil {
 		return
 	}
-	for i, resource := range gjson.ParseBytes(t.members["contained"]).Array() {
+	for i, resource := range t.sent.get("contained").items() {
 		c, where := t.Contained[i], indexed(root+".contained", i)
 		if "#"+c.ID != text(t.Encounter.Reference) {
 			continue
@@ -24,8 +22,8 @@ func (t *translation) readEncounter() {
 		if slices.Contains(endedStays, c.Status) {
 			t.Refuse(where+".status", "says that the patient has left")
 		}
-		if end := resource.Get("period.end"); end.Exists() {
-			t.readPeriod(&r4.Period{End: new(end.String())}, where+".period", t.ValidFrom, t.ValidUntil, 0)
+		if end := resource.get("period").get("end"); end.exists() {
+			t.readPeriod(&r4.Period{End: new(end.text())}, where+".period", t.ValidFrom, t.ValidUntil, 0)
 		}
 	}
 }

@@ -76,8 +76,10 @@ func translate(keys keys, request *medicationRequest, settings settings.FHIR, vo
 	period := t.Period(order.Quantity, order.OrderedAt)
 	order.Validity = pharmacy.Validity{NotBeforeNS: period.NotBeforeNS, NotAfterNS: period.NotAfterNS}
 
+	body := request.sent.raw // An order that waits keeps only this, which is the smallest form.
 	reading := resend.Reading{Fields: order, Verdict: t.Verdict, InNoZone: func() pharmacy.Order {
-		read, _ := translate(keys, request, settings, vocabulary.WithoutZone()) // Its problems are this reading's.
+		again, _ := decode(cut(body))                                         // It has been decoded before.
+		read, _ := translate(keys, again, settings, vocabulary.WithoutZone()) // Its problems are this reading's.
 		return read.Order
 	}}
 	return translated{Order: order, period: period, reading: reading, endsInNoZone: t.endsInNoZone}, t.refusal()
@@ -218,9 +220,9 @@ func (t *translation) cabinet() string {
 
 func (t *translation) drug() string {
 	concept := t.MedicationCodeableConcept
-	if t.members["medicationReference"] != nil {
+	if t.sent.get("medicationReference").exists() {
 		medication := t.containedMedication()
-		if medication == nil || t.members["medicationCodeableConcept"] != nil {
+		if medication == nil || t.sent.get("medicationCodeableConcept").exists() {
 			t.Refuse(medicationPath, "must be a CodeableConcept, or else refer to one contained Medication that is active and has a code")
 			return ""
 		}

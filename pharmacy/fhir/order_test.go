@@ -43,7 +43,7 @@ func wholeOrderOf(body string, settings settings.FHIR, tables ...intake.Tables) 
 	if err != nil {
 		return pharmacy.Order{}, err
 	}
-	request, err := decode([]byte(body))
+	request, err := decode(cut(body))
 	if err != nil {
 		return pharmacy.Order{}, err
 	}
