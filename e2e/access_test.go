@@ -106,6 +106,9 @@ var rules = map[string]rule{
 	"GET /fhir/{hospital}/MedicationDispense":      {thatHospital, access.Reading, true},
 	"GET /fhir/{hospital}/MedicationDispense/{id}": {thatHospital, access.Reading, true},
 
+	"POST /fhir/{hospital}/MedicationRequest/_search":  {thatHospital, access.Reading, true},
+	"POST /fhir/{hospital}/MedicationDispense/_search": {thatHospital, access.Reading, true},
+
 	"PATCH /fhir/{hospital}/MedicationRequest/{id}":  {scope: anyToken},
 	"DELETE /fhir/{hospital}/MedicationRequest/{id}": {scope: anyToken},
 
@@ -217,7 +220,8 @@ func requestAbout(route string, order history.Request) (method, path string, bod
 		path += "?system=cabinet"
 	case "POST /fhir/{hospital}/MedicationRequest":
 		body = medicationRequestOf(order)
-	case "GET /fhir/{hospital}/MedicationRequest", "GET /fhir/{hospital}/MedicationDispense":
+	case "GET /fhir/{hospital}/MedicationRequest", "GET /fhir/{hospital}/MedicationDispense",
+		"POST /fhir/{hospital}/MedicationRequest/_search", "POST /fhir/{hospital}/MedicationDispense/_search":
 		path += "?identifier=" + order.OrderID
 	case "GET /v1/trail":
 		path += "?hospital=" + order.Hospital + "&patient=" + order.Patient
