@@ -122,7 +122,7 @@ func TestSpoiledResourcesGetTheVerdictsThatTheyAlwaysHave(t *testing.T) {
 		counts[kind]++
 		fmt.Fprintln(all, kind, details)
 	}
-	if got, want := fmt.Sprintf("%v %.8x", counts, all.Sum(nil)), "WANT"; got != want {
+	if got, want := fmt.Sprintf("%v %.8x", counts, all.Sum(nil)), "map[400:3166 422:489 order:272 withdrawal:1073] 66bfb9f1fe8526a4"; got != want {
 		t.Errorf("got %s, want %s", got, want)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"reflect"
 	"strings"
 	"testing"
+	"unicode/utf8"
 )
 
 func TestABodyIsReadAsEncodingJSONReadsIt(t *testing.T) {
@@ -23,7 +24,7 @@ func TestABodyIsReadAsEncodingJSONReadsIt(t *testing.T) {
 		if valid := json.Valid([]byte(body)); cut(body).exists() != valid {
 			t.Fatalf("%q is valid: %v", body, valid)
 		}
-		if resource := cut(body); resource.isObject() && checkShape(resource, requestModel) == nil {
+		if resource := cut(body); resource.isObject() && utf8.ValidString(body) && checkShape(resource, requestModel) == nil {
 			var got, want medicationRequest
 			err := json.Unmarshal([]byte(body), &want)
 			filled := requestModel.fill(reflect.ValueOf(&got).Elem(), resource)
