@@ -45,6 +45,9 @@ At first a hospital had to choose keys that agree, and nothing checked it. With 
 A sender with one plain identifier was the reason not to refuse. `ONLY` now serves it. A system or `ONLY` does not say which number it is, so there the door can only check the identifiers' types against a site.
 Where there is no site, a system is served as it is: to refuse HL7 for it would stop the usual case, in which the system is the placer's.
 
+Two HL7 sites of one hospital had the same hole ([N2420](bugs/N2420-two-sites-two-doses.md)), and have the same rule. It took in an older one, by which a facility with no site yielded to the hospital's own.
+A site that reads the hospital from the message may take any hospital's orders, so it yields in that way too. Otherwise one hub with ORC-3 would stop every hospital that has a site.
+
 ## Older readings
 
 Each door could read a text as formats 7, 11 and 12 did, in eight branches. Now a record with no edition that agrees in patient, bin, quantity and date, and differs otherwise, gets `cannot_tell`.

@@ -82,16 +82,13 @@ func (s *site) readCancellation(o *order) *problem {
 		Why: intake.Why(where+" is "+code, strings.Join(wordings(valueOf(orc, 16)), " ")), Holds: holdsByControl[code],
 		KnownAs: r.otherNames(valueOf(orc, 2), valueOf(orc, 3)),
 	}
-	if s.differsFromFHIR(o.Hospital) {
-		o.withdrawal.OnlyIfKnown, o.refusal = true, errUnlikeFHIR
-	}
+	o.refusal = s.bar(o.Hospital)
+	o.withdrawal.OnlyIfKnown = o.refusal != nil
 	switch {
 	case isReplay(valueOf(scope.Header(), 11)):
 		return final(unknownValue, "unsupported", "MSH-11 "+noReplay)
 	case r.found["order_id"].isBroken(), r.found["hospital"].isBroken():
 		return errBrokenName
-	case slices.Contains(s.idsElsewhere, o.Hospital):
-		return errSkipsSite
 	}
 	return s.explainField(cmp.Or(once.CheckName("hospital", o.Hospital), once.CheckName("order_id", once.SendersID(o.OrderID))))
 }

@@ -319,3 +319,35 @@ func TestThePlacersNumberNamesNothingNewWhereFHIRGoesByTheFillers(t *testing.T) 
 	c.apply(t, &settings.Tables{Vocabularies: inFHIR})
 	c.play("NW P|F gets pending; NW Q|G gets unsupported; DC P|F gets AA; P is failed cancelled")
 }
+
+func TestOneOrderThroughTwoSitesOfAHospitalLeavesOnce(t *testing.T) {
+	site := func(facility, hospital, key string) settings.Site {
+		return settings.Site{Facility: facility, Hospital: hospital, Fields: map[string][]string{"order_id": {key}}}
+	}
+	hub := func(key string) settings.Site {
+		s := site("B", "", key)
+		s.Fields["hospital"] = []string{"ORC-21"}
+		return s
+	}
+	const refused, placed = " gets unsupported", " gets pending"
+	for name, c := range map[string]struct {
+		sites  []settings.Site
+		script string
+	}{
+		"the placer's yields": {[]settings.Site{site("A", "h1", "ORC-2"), site("B", "h1", "ORC-3")},
+			"NW P|F MSH-4=A" + refused + "; NW P|F MSH-4=B" + placed + "; DC P|F MSH-4=A" + refused + "; F is pending"},
+		"a site with no key yields": {[]settings.Site{{Facility: "h1"}, site("B", "h1", "ORC-3")}, "NW P|F" + refused + "; NW P|F MSH-4=B" + placed},
+		"neither is the placer's": {[]settings.Site{site("A", "h1", "ORC-4"), site("B", "h1", "ORC-3")},
+			"NW P|F ORC-4=G MSH-4=A" + refused + "; NW P|F ORC-4=G MSH-4=B" + refused},
+		"a hub yields to the hospital's own": {[]settings.Site{site("A", "h1", "ORC-2"), hub("ORC-3")}, "NW P|F MSH-4=B" + refused + "; NW P|F MSH-4=A" + placed},
+		"no site yields to a hub":            {[]settings.Site{hub("ORC-3")}, "NW P|F" + refused + "; NW P|F MSH-4=B" + placed},
+		"the keys agree":                     {[]settings.Site{site("A", "h1", "ORC-3"), hub("ORC-3")}, "NW P|F MSH-4=A" + placed + "; NW P|G MSH-4=B" + placed},
+		"two hospitals":                      {[]settings.Site{site("A", "h1", "ORC-2"), site("B", "h2", "ORC-3")}, "NW P|F MSH-4=A" + placed},
+		"the other's key is changed": {[]settings.Site{{Facility: "h1"}, site("B", "h1", "ORC-3")},
+			"NW P|F MSH-4=B" + placed + "; by placer; NW P|F gets cannot_tell; wait 9m; NW Q|G " + later + placed},
+	} {
+		t.Run(name, func(t *testing.T) {
+			newWaitingCellBehind(t, newFixture(t, c.sites...), namedBy(&settings.Tables{Sites: c.sites})).play(strings.ReplaceAll(c.script, "MSH-4=B", "MSH-4=B ORC-21=h1"))
+		})
+	}
+}

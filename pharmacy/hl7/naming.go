@@ -20,6 +20,9 @@ var errUnapplied = passing(cannotTell,
 var errUnlikeFHIR = final(unknownValue, "unsupported", "ORC-2 is the placer's number, and this hospital's fhir_order_id is the filler's, so an order could leave once through each door. "+
 	"This placed and stopped nothing: set fields.order_id to ORC-3 in this sender's hl7_site, or fhir_order_id to PLAC")
 
+var errUnlikeSite = final(unknownValue, "unsupported", "MSH-4 names a sender whose order_id is not that of an hl7_site which takes this hospital's orders, so an order could leave once through each. "+
+	"This placed and stopped nothing: send that site's facility, or give all of the hospital's sites the same fields.order_id")
+
 // siteFor returns the file's site for a message, with the cell's naming.
 func (d *Door) siteFor(header er7.Segment, agreed once.Agreed) (*site, error) {
 	own := d.sites.of(header)
@@ -29,12 +32,9 @@ func (d *Door) siteFor(header er7.Segment, agreed once.Agreed) (*site, error) {
 		return nil, err
 	}
 	naming := namings.of(header)
-	s.mark, s.keys = cmp.Or(agreed.Mark, d.ownMark), naming.keys
+	s.mark, s.keys, s.facility = cmp.Or(agreed.Mark, d.ownMark), naming.keys, naming.facility
 	s.hospital, s.sources = naming.hospital, maps.Clone(own.sources)
 	s.sources["hospital"], s.sources["order_id"] = naming.sources["hospital"], naming.sources["order_id"]
-	if own == d.sites[settings.AnyFacility] {
-		s.idsElsewhere = naming.idsElsewhere
-	}
 	s.unapplied = s.hospitalIn(header) != own.hospitalIn(header)
 	return &s, nil
 }
@@ -51,16 +51,22 @@ func (d *Door) namingsIn(text string) (sites, error) {
 	if err != nil {
 		return nil, err
 	}
-	for _, naming := range namings {
-		naming.keys = keys
+	for facility, naming := range namings {
+		naming.keys, naming.facility = keys, facility
 	}
 	d.namings.Store(text, namings)
 	return namings, nil
 }
 
-// differsFromFHIR reports whether a hospital's orders have another id at the FHIR door.
-func (s *site) differsFromFHIR(hospital string) bool {
-	return s.keys.BarsHL7(hospital, s.sources["order_id"].paths[0])
+// bar returns nil unless a hospital's orders have another id at a site or a door to which this site yields.
+func (s *site) bar(hospital string) *problem {
+	switch key := s.sources["order_id"].paths[0]; {
+	case s.keys.BarsSite(hospital, s.facility, key):
+		return errUnlikeSite
+	case s.keys.BarsHL7(hospital, key):
+		return errUnlikeFHIR
+	}
+	return nil
 }
 
 // hospitalIn returns the hospital of a message's orders, or else where each of them gives it.
@@ -113,10 +119,10 @@ func (s *site) readAsFormer(agreed once.Agreed, message er7.Message, orders []*o
 	}
 }
 
-// readAsBarred notes each order that FHIR's former key may have placed under another id.
+// readAsBarred notes each order that the former key of another site, or FHIR's, may have placed under another id.
 func (s *site) readAsBarred(agreed once.Agreed, current *site, orders []*order) {
 	for _, o := range orders {
-		if s.differsFromFHIR(o.Hospital) && !current.differsFromFHIR(o.Hospital) {
+		if s.bar(o.Hospital) != nil && current.bar(o.Hospital) == nil {
 			o.formers = append(o.formers, resend.Former{Agreed: agreed, ID: resend.ID{Hospital: o.Hospital}})
 		}
 	}

@@ -19,9 +19,6 @@ var (
 	versionPattern = regexp.MustCompile(`^2\.[3-8](\.\d)?$`)
 )
 
-var errSkipsSite = final(unknownValue, "unsupported",
-	"MSH-4 has no hl7_site, and this hospital has one that takes the order's id from another field: send that site's facility, or give this facility a site of its own")
-
 // read returns a message's orders, and what is wrong with it as a whole. If any order is
 // malformed or forbidden, then none is new, so that the sender can correct the message as a whole.
 // Its sound cancellations still count, whatever else is wrong.
@@ -195,11 +192,8 @@ func (s *site) check(o *order, earlier []*order) *problem {
 	if p := s.explainField(err); p != nil {
 		return p
 	}
-	if slices.Contains(s.idsElsewhere, o.Hospital) { // Sent again under that site's facility, it would be a second dose.
-		return errSkipsSite
-	}
-	if s.differsFromFHIR(o.Hospital) {
-		return errUnlikeFHIR
+	if p := s.bar(o.Hospital); p != nil {
+		return p
 	}
 	if o.repeats(earlier) {
 		return errTwice

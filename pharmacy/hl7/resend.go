@@ -59,7 +59,7 @@ func (o *order) weighRefusal(orc er7.Segment, ownProblem *problem) {
 	switch {
 	case !settings.MayAskForADose(valueOf(orc, 1).String(), valueOf(orc, 5).String()):
 		o.reading.Flawed = true
-	case !o.reading.WasRead() || o.problem != ownProblem && o.problem != errSkipsSite && o.problem != errUnlikeFHIR:
+	case !o.reading.WasRead() || o.problem != ownProblem && o.problem != errUnlikeSite && o.problem != errUnlikeFHIR:
 		o.reading.AddGap(intake.GapWording, intake.Problem{Why: "is refused (" + o.problem.text + ")"})
 	}
 }

@@ -3,7 +3,6 @@ package hl7
 import (
 	"cmp"
 	"maps"
-	"slices"
 	"strings"
 	"time"
 
@@ -24,10 +23,9 @@ type site struct {
 	controls, statuses []string
 	readsOutcomes      bool
 	vocabularies       intake.Vocabularies
-	// idsElsewhere has, in the default site, the hospitals whose own sites take an order's id from another field.
-	idsElsewhere []string
-	// keys are all those of the text that gave it its naming.
-	keys *settings.Keys
+	// keys are all those of the text that gave it its naming, and facility is its name there.
+	keys     *settings.Keys
+	facility string
 	// mark stands for the text that gave it its naming. unapplied says that the file has another hospital.
 	mark      uint32
 	unapplied bool
@@ -57,12 +55,6 @@ func newSites(tables *settings.Tables) (sites, error) {
 		}
 		s.vocabularies = vocabularies
 		all[setting.Name()] = s
-	}
-	usual := all[settings.AnyFacility]
-	for facility, s := range all {
-		if !slices.Equal(s.sources["order_id"].paths, usual.sources["order_id"].paths) {
-			usual.idsElsewhere = append(usual.idsElsewhere, cmp.Or(s.hospital, facility))
-		}
 	}
 	return all, nil
 }

@@ -33,7 +33,7 @@ func TestAHospitalsBareIDDoesNotSkipTheSiteThatSaysWhereItsOrdersIDsAre(t *testi
 	newFixture(t, stMary, settings.Site{Facility: settings.AnyFacility, Hospital: "h1"}).wantRefusal(t, with("MSH-4", "St Mary", "ORC-3", "filler"), "MSH-4")
 
 	for _, sites := range [][]settings.Site{
-		{stMary, {Facility: "h1"}},
+		{stMary, {Facility: "h1", Fields: byFiller}},
 		{stMary, {Facility: settings.AnyFacility, Fields: byFiller}},
 		{{Facility: "ST MARY", Hospital: "h2", Fields: byFiller}},
 	} {

@@ -16,6 +16,10 @@ type Keys struct {
 	Sites map[string]Naming `json:"hl7_site"`
 	// FHIR is the same for hospitals.
 	FHIR map[string]string `json:"fhir_order_id"`
+
+	// feeds has the sites that name each hospital. feedsOfAll read the hospital in the message, and feedOfRest in a facility that has no site.
+	feeds                  map[string][]feed
+	feedsOfAll, feedOfRest []feed
 }
 
 // A Naming is a Site's part of the Keys.
@@ -35,7 +39,7 @@ func (s Site) naming() Naming {
 }
 
 func (t *Tables) keys() *Keys {
-	keys := &Keys{map[string]Naming{AnyFacility: Site{}.naming()}, map[string]string{intake.AnyHospital: ""}}
+	keys := &Keys{Sites: map[string]Naming{AnyFacility: Site{}.naming()}, FHIR: map[string]string{intake.AnyHospital: ""}}
 	for _, site := range t.Sites {
 		keys.Sites[site.Name()] = site.naming()
 	}
@@ -69,12 +73,15 @@ func (t *Tables) KeysIn(text string) (*Keys, error) {
 			naming.OrderIDPaths = slices.Concat(naming.OrderIDPaths, []string{"ORC-2", "ORC-3"})
 			unkeyed.Sites[facility] = naming
 		}
-		return unkeyed, nil
+		return unkeyed.indexed(), nil
 	}
 	if keys := new(Keys); json.Unmarshal([]byte(text), keys) == nil && keys.Sites != nil {
-		return keys, nil
+		return keys.indexed(), nil
 	}
-	return unkeyed, json.Unmarshal([]byte(text), &unkeyed.Sites)
+	if err := json.Unmarshal([]byte(text), &unkeyed.Sites); err != nil {
+		return nil, err
+	}
+	return unkeyed.indexed(), nil
 }
 
 // FHIROrderID returns that setting of a hospital.
