@@ -30,6 +30,7 @@ var App = &once.App[order]{
 	Amend: chartExtraDose,
 	Parse: parse,
 	Show:  show,
+	Event: eventOf,
 	Phrases: map[error]string{
 		once.ErrTooOld:     "ordered_at is too long ago for a new order",
 		once.ErrTooNew:     "ordered_at is too far ahead",

@@ -47,6 +47,9 @@ type Definition struct {
 	// Subject returns whom or what a stored request is about, or "".
 	Subject func(request []byte) string
 
+	// Event returns the kind of the event of a task in that state, or "" to show none. It is nil if the application has no events.
+	Event func(request []byte, state string) string
+
 	// Doors adds the application's own routes and doors to a *host.Host. That type is in a
 	// layer above this one.
 	Doors func(host any) error

@@ -21,6 +21,7 @@ const haltIncidents = "incidents"
 func (e *Engine) raise(incident *wire.Incident) {
 	if e.incidents.Open(incident, e.state.NowMs) {
 		e.table.Digest.Add(incident.Id, incident.Truth)
+		e.events.TellIncident(incident)
 		e.amend(incident)
 		e.incidentsChanged(incidents.TenantOf(incident))
 	}

@@ -19,6 +19,7 @@ func (e *Engine) end(task liveTask) {
 	e.recentEnds.add(outcome, e.state.NowMs)
 	e.countEnd(outcome)
 	e.noteFailure(task.tenantName(), outcome)
+	task.tell()
 	e.ended = append(e.ended, Ended{task.number, task.file()})
 	e.remove(task)
 }

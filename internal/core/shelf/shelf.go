@@ -16,6 +16,7 @@ import (
 	"maps"
 	"slices"
 	"sort"
+	"unsafe"
 
 	"larchfield.example/unidose/internal/core/archive"
 	"larchfield.example/unidose/internal/core/wire"
@@ -27,6 +28,8 @@ const (
 	classEntry = iota
 	// A retraction's value is the slot of an entry with the same key and tag.
 	classRetraction
+	// A lodger is no part of any history.
+	classLodger
 )
 
 // A Reader is for one goroutine at a time.
@@ -177,6 +180,12 @@ func (s *Shelf) Add(key string, entry Entry, eraMS int64) {
 	s.reach(entry.AdmittedMS, eraMS)
 	s.scratch = Append(s.scratch[:0], entry)
 	s.writer.Append(itemOf(key, entry.Tag, s.scratch))
+}
+
+// Lodge appends a value that expires as an entry of that time would. The group must be no history's key.
+func (s *Shelf) Lodge(group, value []byte, atMS, eraMS int64) (slot uint64) {
+	s.reach(atMS, eraMS)
+	return s.writer.Append(archive.Item{Group: unsafe.String(unsafe.SliceData(group), len(group)), Class: classLodger, Value: value})
 }
 
 // reach makes the last era one that an entry of that admission can join.

@@ -433,6 +433,9 @@ type Tenancy struct {
 	// What the latest pages brought for the tenant's dates, and this cell's time then.
 	Shelter       *Shelter `protobuf:"bytes,290,opt,name=shelter,proto3" json:"shelter,omitempty"`
 	ShelteredAtMs int64    `protobuf:"varint,291,opt,name=sheltered_at_ms,json=shelteredAtMs,proto3" json:"sheltered_at_ms,omitempty"`
+	// These are for the cursors of its events. The first is mixed with this cell's incarnation. See engine/events.
+	History uint64 `protobuf:"fixed64,300,opt,name=history,proto3" json:"history,omitempty"`
+	GoneMs  int64  `protobuf:"varint,301,opt,name=gone_ms,json=goneMs,proto3" json:"gone_ms,omitempty"`
 	// That of the tenant's last task, once a replay has met a move which no cell remembers. See engine/seat.go.
 	ReplayedTo    *Seat `protobuf:"bytes,1620,opt,name=replayed_to,json=replayedTo,proto3" json:"replayed_to,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -605,6 +608,20 @@ func (x *Tenancy) GetShelter() *Shelter {
 func (x *Tenancy) GetShelteredAtMs() int64 {
 	if x != nil {
 		return x.ShelteredAtMs
+	}
+	return 0
+}
+
+func (x *Tenancy) GetHistory() uint64 {
+	if x != nil {
+		return x.History
+	}
+	return 0
+}
+
+func (x *Tenancy) GetGoneMs() int64 {
+	if x != nil {
+		return x.GoneMs
 	}
 	return 0
 }
@@ -788,6 +805,9 @@ type Page struct {
 	// The source's time when the page was read, and how much older than they are the tenant's dates may look.
 	NowMs   int64    `protobuf:"varint,290,opt,name=now_ms,json=nowMs,proto3" json:"now_ms,omitempty"`
 	Shelter *Shelter `protobuf:"bytes,291,opt,name=shelter,proto3" json:"shelter,omitempty"`
+	// As in the tenant's events.Standing.
+	History uint64 `protobuf:"fixed64,300,opt,name=history,proto3" json:"history,omitempty"`
+	GoneMs  int64  `protobuf:"varint,301,opt,name=gone_ms,json=goneMs,proto3" json:"gone_ms,omitempty"`
 	// How long the source keeps a history's entries, in case a wider window is put back.
 	KeptWindowMs int64 `protobuf:"varint,141,opt,name=kept_window_ms,json=keptWindowMs,proto3" json:"kept_window_ms,omitempty"`
 	// The latest admission whose entries can no longer count for the tenant. Only a page that is given again has those.
@@ -972,6 +992,20 @@ func (x *Page) GetShelter() *Shelter {
 		return x.Shelter
 	}
 	return nil
+}
+
+func (x *Page) GetHistory() uint64 {
+	if x != nil {
+		return x.History
+	}
+	return 0
+}
+
+func (x *Page) GetGoneMs() int64 {
+	if x != nil {
+		return x.GoneMs
+	}
+	return 0
 }
 
 func (x *Page) GetKeptWindowMs() int64 {
@@ -1598,7 +1632,7 @@ const file_placement_proto_rawDesc = "" +
 	"\x06FROZEN\x10\x02\x12\v\n" +
 	"\aCOPYING\x10\x03\x12\n" +
 	"\n" +
-	"\x06COPIED\x10\x04\"\xa8\x06\n" +
+	"\x06COPIED\x10\x04\"\xdd\x06\n" +
 	"\aTenancy\x12!\n" +
 	"\x04home\x18\x01 \x01(\v2\r.unidose.HomeR\x04home\x12!\n" +
 	"\x04move\x18\x02 \x01(\v2\r.unidose.MoveR\x04move\x12\x1f\n" +
@@ -1624,7 +1658,9 @@ const file_placement_proto_rawDesc = "" +
 	"\x04stay\x18\x0e \x01(\x04R\x04stay\x12\x1a\n" +
 	"\breceived\x18\x0f \x01(\x04R\breceived\x12+\n" +
 	"\ashelter\x18\xa2\x02 \x01(\v2\x10.unidose.ShelterR\ashelter\x12'\n" +
-	"\x0fsheltered_at_ms\x18\xa3\x02 \x01(\x03R\rshelteredAtMs\x12/\n" +
+	"\x0fsheltered_at_ms\x18\xa3\x02 \x01(\x03R\rshelteredAtMs\x12\x19\n" +
+	"\ahistory\x18\xac\x02 \x01(\x06R\ahistory\x12\x18\n" +
+	"\agone_ms\x18\xad\x02 \x01(\x03R\x06goneMs\x12/\n" +
 	"\vreplayed_to\x18\xd4\f \x01(\v2\r.unidose.SeatR\n" +
 	"replayedTo\"6\n" +
 	"\x04Seat\x12\x12\n" +
@@ -1636,7 +1672,7 @@ const file_placement_proto_rawDesc = "" +
 	"\x04cell\x18\x03 \x01(\tR\x04cell\x12#\n" +
 	"\rhearing_shims\x18\x04 \x01(\bR\fhearingShims\x12\x1a\n" +
 	"\bdisputed\x18\x05 \x01(\bR\bdisputed\x12*\n" +
-	"\ahorizon\x18x \x01(\v2\x10.unidose.HorizonR\ahorizon\"\x87\t\n" +
+	"\ahorizon\x18x \x01(\v2\x10.unidose.HorizonR\ahorizon\"\xbc\t\n" +
 	"\x04Page\x12!\n" +
 	"\x04move\x18\x01 \x01(\v2\r.unidose.MoveR\x04move\x12/\n" +
 	"\aversion\x18\x8a\x05 \x01(\v2\x14.unidose.CellVersionR\aversion\x12\x14\n" +
@@ -1656,7 +1692,9 @@ const file_placement_proto_rawDesc = "" +
 	"\x0epassed_over_ms\x18\xcb\x01 \x01(\x03R\fpassedOverMs\x12#\n" +
 	"\rlost_until_ms\x18\xf0\x06 \x01(\x03R\vlostUntilMs\x12\x16\n" +
 	"\x06now_ms\x18\xa2\x02 \x01(\x03R\x05nowMs\x12+\n" +
-	"\ashelter\x18\xa3\x02 \x01(\v2\x10.unidose.ShelterR\ashelter\x12%\n" +
+	"\ashelter\x18\xa3\x02 \x01(\v2\x10.unidose.ShelterR\ashelter\x12\x19\n" +
+	"\ahistory\x18\xac\x02 \x01(\x06R\ahistory\x12\x18\n" +
+	"\agone_ms\x18\xad\x02 \x01(\x03R\x06goneMs\x12%\n" +
 	"\x0ekept_window_ms\x18\x8d\x01 \x01(\x03R\fkeptWindowMs\x12 \n" +
 	"\voutlived_ms\x18\xfe\x03 \x01(\x03R\n" +
 	"outlivedMs\x123\n" +

@@ -207,6 +207,12 @@ func (this *Tenancy) EqualVT(that *Tenancy) bool {
 	if this.ShelteredAtMs != that.ShelteredAtMs {
 		return false
 	}
+	if this.History != that.History {
+		return false
+	}
+	if this.GoneMs != that.GoneMs {
+		return false
+	}
 	if this.LostUntilMs != that.LostUntilMs {
 		return false
 	}
@@ -406,6 +412,12 @@ func (this *Page) EqualVT(that *Page) bool {
 		return false
 	}
 	if !this.Shelter.EqualVT(that.Shelter) {
+		return false
+	}
+	if this.History != that.History {
+		return false
+	}
+	if this.GoneMs != that.GoneMs {
 		return false
 	}
 	if this.OutlivedMs != that.OutlivedMs {
@@ -1063,6 +1075,21 @@ func (m *Tenancy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x80
 	}
+	if m.GoneMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GoneMs))
+		i--
+		dAtA[i] = 0x12
+		i--
+		dAtA[i] = 0xe8
+	}
+	if m.History != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.History))
+		i--
+		dAtA[i] = 0x12
+		i--
+		dAtA[i] = 0xe1
+	}
 	if m.ShelteredAtMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShelteredAtMs))
 		i--
@@ -1419,6 +1446,21 @@ func (m *Page) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1f
 		i--
 		dAtA[i] = 0xf0
+	}
+	if m.GoneMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GoneMs))
+		i--
+		dAtA[i] = 0x12
+		i--
+		dAtA[i] = 0xe8
+	}
+	if m.History != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.History))
+		i--
+		dAtA[i] = 0x12
+		i--
+		dAtA[i] = 0xe1
 	}
 	if m.Shelter != nil {
 		size, err := m.Shelter.MarshalToSizedBufferVT(dAtA[:i])
@@ -2300,6 +2342,12 @@ func (m *Tenancy) SizeVT() (n int) {
 	if m.ShelteredAtMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ShelteredAtMs))
 	}
+	if m.History != 0 {
+		n += 10
+	}
+	if m.GoneMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.GoneMs))
+	}
 	if m.LostUntilMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LostUntilMs))
 	}
@@ -2474,6 +2522,12 @@ func (m *Page) SizeVT() (n int) {
 	if m.Shelter != nil {
 		l = m.Shelter.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.History != 0 {
+		n += 10
+	}
+	if m.GoneMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.GoneMs))
 	}
 	if m.OutlivedMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.OutlivedMs))
@@ -3906,6 +3960,35 @@ func (m *Tenancy) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 300:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field History", wireType)
+			}
+			m.History = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.History = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 301:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GoneMs", wireType)
+			}
+			m.GoneMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GoneMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 880:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LostUntilMs", wireType)
@@ -5041,6 +5124,35 @@ func (m *Page) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 300:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field History", wireType)
+			}
+			m.History = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.History = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 301:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GoneMs", wireType)
+			}
+			m.GoneMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GoneMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 510:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field OutlivedMs", wireType)

@@ -2095,6 +2095,10 @@ type Task struct {
 	LookbackMs int64 `protobuf:"varint,290,opt,name=lookback_ms,json=lookbackMs,proto3" json:"lookback_ms,omitempty"`
 	// How far the cell's time has stepped by itself since then. That brings its deadline no nearer.
 	SteppedMs int64 `protobuf:"zigzag64,291,opt,name=stepped_ms,json=steppedMs,proto3" json:"stepped_ms,omitempty"`
+	// Where and when its event was first told, once it has a slot. See engine/events.
+	EventStay uint64 `protobuf:"varint,300,opt,name=event_stay,json=eventStay,proto3" json:"event_stay,omitempty"`
+	EventSlot uint64 `protobuf:"varint,301,opt,name=event_slot,json=eventSlot,proto3" json:"event_slot,omitempty"`
+	EventMs   int64  `protobuf:"varint,302,opt,name=event_ms,json=eventMs,proto3" json:"event_ms,omitempty"`
 	// The first that did not come too late. See engine/cancel.go.
 	Cancellation *Signature `protobuf:"bytes,380,opt,name=cancellation,proto3" json:"cancellation,omitempty"`
 	// Only in a cancellation that has overtaken its task: those that it named.
@@ -2426,6 +2430,27 @@ func (x *Task) GetLookbackMs() int64 {
 func (x *Task) GetSteppedMs() int64 {
 	if x != nil {
 		return x.SteppedMs
+	}
+	return 0
+}
+
+func (x *Task) GetEventStay() uint64 {
+	if x != nil {
+		return x.EventStay
+	}
+	return 0
+}
+
+func (x *Task) GetEventSlot() uint64 {
+	if x != nil {
+		return x.EventSlot
+	}
+	return 0
+}
+
+func (x *Task) GetEventMs() int64 {
+	if x != nil {
+		return x.EventMs
 	}
 	return 0
 }
@@ -4206,7 +4231,7 @@ const file_state_proto_rawDesc = "" +
 	"\x04Debt\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x12\n" +
 	"\x04task\x18\x02 \x01(\x04R\x04task\x12\x12\n" +
-	"\x04tick\x18\x03 \x01(\x04R\x04tick\"\xb3\f\n" +
+	"\x04tick\x18\x03 \x01(\x04R\x04tick\"\x8f\r\n" +
 	"\x04Task\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x1c\n" +
 	"\tadmission\x18n \x01(\x04R\tadmission\x12\x1a\n" +
@@ -4257,7 +4282,12 @@ const file_state_proto_rawDesc = "" +
 	"\vlookback_ms\x18\xa2\x02 \x01(\x03R\n" +
 	"lookbackMs\x12\x1e\n" +
 	"\n" +
-	"stepped_ms\x18\xa3\x02 \x01(\x12R\tsteppedMs\x127\n" +
+	"stepped_ms\x18\xa3\x02 \x01(\x12R\tsteppedMs\x12\x1e\n" +
+	"\n" +
+	"event_stay\x18\xac\x02 \x01(\x04R\teventStay\x12\x1e\n" +
+	"\n" +
+	"event_slot\x18\xad\x02 \x01(\x04R\teventSlot\x12\x1a\n" +
+	"\bevent_ms\x18\xae\x02 \x01(\x03R\aeventMs\x127\n" +
 	"\fcancellation\x18\xfc\x02 \x01(\v2\x12.unidose.SignatureR\fcancellation\x12!\n" +
 	"\vparticulars\x18\x92\x04 \x03(\tR\vparticulars\x124\n" +
 	"\n" +

@@ -1047,6 +1047,15 @@ func (this *Task) EqualVT(that *Task) bool {
 	if this.SteppedMs != that.SteppedMs {
 		return false
 	}
+	if this.EventStay != that.EventStay {
+		return false
+	}
+	if this.EventSlot != that.EventSlot {
+		return false
+	}
+	if this.EventMs != that.EventMs {
+		return false
+	}
 	if !this.Cancellation.EqualVT(that.Cancellation) {
 		return false
 	}
@@ -3509,6 +3518,27 @@ func (m *Task) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x17
 		i--
 		dAtA[i] = 0xe2
+	}
+	if m.EventMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EventMs))
+		i--
+		dAtA[i] = 0x12
+		i--
+		dAtA[i] = 0xf0
+	}
+	if m.EventSlot != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EventSlot))
+		i--
+		dAtA[i] = 0x12
+		i--
+		dAtA[i] = 0xe8
+	}
+	if m.EventStay != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EventStay))
+		i--
+		dAtA[i] = 0x12
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.SteppedMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint64(m.SteppedMs)<<1)^uint64((m.SteppedMs>>63))))
@@ -6109,6 +6139,15 @@ func (m *Task) SizeVT() (n int) {
 	}
 	if m.SteppedMs != 0 {
 		n += 2 + protohelpers.SizeOfZigzag(uint64(m.SteppedMs))
+	}
+	if m.EventStay != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.EventStay))
+	}
+	if m.EventSlot != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.EventSlot))
+	}
+	if m.EventMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.EventMs))
 	}
 	if m.Cancellation != nil {
 		l = m.Cancellation.SizeVT()
@@ -12422,6 +12461,63 @@ func (m *Task) UnmarshalVT(dAtA []byte) error {
 			}
 			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
 			m.SteppedMs = int64(v)
+		case 300:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EventStay", wireType)
+			}
+			m.EventStay = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EventStay |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 301:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EventSlot", wireType)
+			}
+			m.EventSlot = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EventSlot |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 302:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EventMs", wireType)
+			}
+			m.EventMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EventMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 380:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Cancellation", wireType)
@@ -17469,6 +17565,63 @@ func (m *Task) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
 			m.SteppedMs = int64(v)
+		case 300:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EventStay", wireType)
+			}
+			m.EventStay = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EventStay |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 301:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EventSlot", wireType)
+			}
+			m.EventSlot = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EventSlot |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 302:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EventMs", wireType)
+			}
+			m.EventMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EventMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 380:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Cancellation", wireType)

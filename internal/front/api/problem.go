@@ -85,6 +85,9 @@ func (a *api) explain(err error) problem {
 	if halted, ok := errors.AsType[*service.HaltedError](err); ok {
 		return problem{Status: http.StatusServiceUnavailable, Detail: halted.Error()}
 	}
+	if gone, ok := errors.AsType[*service.GoneError](err); ok {
+		return problem{Status: http.StatusGone, Detail: gone.Error()}
+	}
 	if declined, ok := errors.AsType[*service.DeclinedError](err); ok {
 		return problem{Status: http.StatusConflict, Detail: declined.Error()}
 	}

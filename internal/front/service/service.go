@@ -32,14 +32,16 @@ type Service struct {
 	idField string
 	worded  map[error]error
 	// stored is nil for a replica that has no disk.
-	stored Stored
-	budget *budget
+	stored  Stored
+	budget  *budget
+	lookout *lookout
 }
 
 // New returns the service of a replica that runs the application.
 func New(definition *app.Definition, replica Replica) Service {
 	stored, _ := replica.(Stored)
-	return Service{definition, replica, definition.Say("{task}_id"), wordErrors(definition), stored, &budget{accounts: map[string]*account{}}}
+	watch := &lookout{replica: replica, watchers: map[string]map[chan struct{}]bool{}}
+	return Service{definition, replica, definition.Say("{task}_id"), wordErrors(definition), stored, &budget{accounts: map[string]*account{}}, watch}
 }
 
 // PathOf returns the tenant and the task's id in a request whose route names them in the

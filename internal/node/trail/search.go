@@ -89,12 +89,23 @@ func Search(definition *app.Definition, cell string, view *engine.View, running 
 	for _, id := range q.IDs {
 		ids[id] = true
 	}
+	told := map[string][]task{}
+	for _, o := range slices.CompactFunc(slices.Clone(tasks), sameTask) {
+		if minute := MinuteOfEvents(o.EventMs); o.EventSlot != 0 {
+			ids[minute], told[minute] = true, append(told[minute], o)
+		}
+	}
 	looked := 0
 	for number, event := range view.EventsAbout(q.Tenant, q.Subject, slices.Collect(maps.Keys(ids)), q.After) {
 		entry, byIDAlone := entryOf(cell, event), event.Subject == "" && ids[event.Id]
 		switch {
 		case !q.coversTenantOf(event):
 		case len(q.IDs) > 0 && !byIDAlone:
+		case told[event.Id] != nil:
+			for _, o := range told[event.Id] {
+				entry.Subject, entry.ID = q.Subject, o.Id
+				page.Entries = append(page.Entries, entry)
+			}
 		case q.Subject == "", event.Subject == q.Subject, byIDAlone:
 			entry.Tenant, entry.Subject = cmp.Or(entry.Tenant, q.Tenant), cmp.Or(entry.Subject, q.Subject)
 			page.Entries = append(page.Entries, entry)
@@ -178,5 +189,5 @@ func entryOf(cell string, event *wire.Event) Entry {
 	case wire.Event_REFUSED:
 		entry.Action, entry.Status = "refused", http.StatusUnprocessableEntity
 	}
-	return entry
+	return entry.withMinute()
 }

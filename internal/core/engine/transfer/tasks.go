@@ -47,6 +47,7 @@ func (cp *Copier) adoptParked(tenant *wire.Tenancy, page *wire.Page, tasks []*wi
 			plan := cp.Host.PlanOf(task)
 			cp.markBrought(page, task, plan)
 			cp.Queues.Push(queue, task, plan)
+			cp.Events.Repeat(task)
 		}
 	}
 	if page.Again {

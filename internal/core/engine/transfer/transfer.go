@@ -8,6 +8,7 @@ import (
 
 	"larchfield.example/unidose/internal/core/celltime"
 	"larchfield.example/unidose/internal/core/engine/ages"
+	"larchfield.example/unidose/internal/core/engine/events"
 	"larchfield.example/unidose/internal/core/engine/homes"
 	"larchfield.example/unidose/internal/core/engine/incidents"
 	"larchfield.example/unidose/internal/core/engine/ondisk"
@@ -39,6 +40,8 @@ func (cp *Copier) BlankPage(name string, after uint64, sweptAfter []byte, parked
 		ForgottenMs: cp.Ages.ForgottenMS(name), PassedOverMs: cp.Ages.PassedOverMS(name), LostUntilMs: cp.Ages.LostUntilMS(name), NowMs: cp.State.NowMs, Shelter: cp.Ages.ShelterOf(name),
 		KeptWindowMs: cp.Ages.KeptWindowMS(), OutlivedMs: cp.Ages.OutlivedMS(name), SecondSet: tenant.SecondSet, Retentions: cp.Ages.RetentionsFor(move),
 	}
+	standing := cp.Events.Standing(name, max(cp.State.GoneMs, cp.Ages.ExpiredMS()))
+	page.History, page.GoneMs = standing.History, standing.GoneMS
 	if page.Again = again; again {
 		page.Arrived, page.Stay, page.Received = tenant.Home.Arrived, tenant.Stay, tenant.Received
 	} else {
@@ -135,6 +138,7 @@ func (cp *Copier) CopyPage(page *wire.Page) Verdict {
 	cp.adoptParked(tenant, page, parked, resumed)
 	for _, incident := range page.Incidents {
 		if cp.Incidents.Adopt(incident) {
+			cp.Events.TellIncident(incident)
 			cp.Host.Amend(incident)
 		}
 	}
@@ -145,6 +149,7 @@ func (cp *Copier) CopyPage(page *wire.Page) Verdict {
 	tenant.ForgottenMs = max(tenant.ForgottenMs, page.ForgottenMs)
 	tenant.PassedOverMs = max(tenant.PassedOverMs, page.PassedOverMs)
 	cp.Ages.TakeLostTime(tenant, page)
+	cp.Events.Inherit(tenant, page)
 	if page.Last {
 		tenant.Move = homes.AtStage(move, wire.Move_COPIED)
 	} else if !resumed || !homes.SameMove(tenant.Move, move) {
@@ -182,6 +187,7 @@ func (cp *Copier) adopt(tenant *wire.Tenancy, page *wire.Page, record *wire.Task
 		}
 		record.Copied = true
 		cp.Host.File(record, plan)
+		cp.Events.Repeat(record)
 	}
 }
 
@@ -211,6 +217,7 @@ type Copier struct {
 	Incidents *incidents.Ledger
 	Ages      *ages.Ages
 	Queues    *parking.Queues
+	Events    *events.Log
 	Host      Host
 }
 

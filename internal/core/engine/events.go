@@ -1,0 +1,18 @@
+package engine
+
+import "larchfield.example/unidose/internal/core/engine/events"
+
+// tell gives a task its one event, once it has committed or else as it ends.
+func (t liveTask) tell() {
+	if t.event.Slot == 0 {
+		t.event = t.engine.events.Tell(&events.Task{
+			Tenant: t.tenantName(), ID: t.id(), Request: t.request(), AdmittedMS: t.AdmittedMs,
+			Committed: t.Committed, Result: t.result(), Reason: t.text(t.outcome.reason),
+		})
+	}
+}
+
+// EventStanding goes with the Entries of a view of this same moment.
+func (e *Engine) EventStanding(tenant string) events.Standing {
+	return e.events.Standing(tenant, e.GoneMS())
+}

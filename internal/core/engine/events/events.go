@@ -1,0 +1,117 @@
+// Package events keeps what each tenant's readers are told: one event for each task, and one for each incident.
+//
+// Events lie among the histories' entries, in a group for each tenant. So to add one reads nothing, and they
+// are saved, backed up and expired as entries are. A move's pages have none. A task remembers its own Origin,
+// and the cell that takes it in tells of it again. The reasons are in journal/events.md.
+package events
+
+import (
+	"strings"
+
+	"larchfield.example/unidose/internal/core/archive"
+	"larchfield.example/unidose/internal/core/engine/homes"
+	"larchfield.example/unidose/internal/core/engine/incidents"
+	"larchfield.example/unidose/internal/core/engine/ondisk"
+	"larchfield.example/unidose/internal/core/engine/planning"
+	"larchfield.example/unidose/internal/core/shelf"
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+// groupPrefix begins no history's key, since it begins no tenant's name.
+const groupPrefix = "#"
+
+// An Origin is where and when an event was first told. A stay is a tenant's time in one cell, and is numbered by the move that began it.
+type Origin struct {
+	Stay, Slot uint64
+	AtMS       int64
+}
+
+// OriginOf has no Slot unless the task has had its event.
+func OriginOf(task *wire.Task) Origin { return Origin{task.EventStay, task.EventSlot, task.EventMs} }
+
+// A Task is what an event shows of one.
+type Task struct {
+	Tenant, ID     string
+	Request        []byte
+	Committed      bool
+	Result, Reason string
+	AdmittedMS     int64
+}
+
+// A Log is a cell's events.
+type Log struct {
+	state *wire.EngineState
+	shelf *shelf.Shelf
+	homes *homes.Homes
+	// group and value are memory, so that an event allocates none.
+	group, value []byte
+}
+
+// New keeps nothing of its own to save.
+func New(state *wire.EngineState, s *shelf.Shelf, h *homes.Homes) Log {
+	return Log{state: state, shelf: s, homes: h}
+}
+
+// Tell adds the event of a task that has committed or ended.
+func (l *Log) Tell(task *Task) Origin {
+	origin := Origin{Stay: l.stayOf(task.Tenant), AtMS: l.state.NowMs}
+	if l.state.Replay != nil { // It happened in the lost time, and this is the nearest date that is known.
+		origin.AtMS = task.AdmittedMS
+	}
+	origin.Slot = l.add(task.Tenant, task.appendTo(l.value[:0], origin))
+	return origin
+}
+
+// Repeat adds the event of a task that a move has brought.
+func (l *Log) Repeat(saved *wire.Task) {
+	if origin := OriginOf(saved); origin.Slot != 0 {
+		task := Task{ID: saved.Id, Request: saved.Request, Committed: saved.Committed, Result: saved.Result, Reason: saved.Reason}
+		l.add(saved.Tenant, task.appendTo(l.value[:0], origin))
+	}
+}
+
+// TellIncident adds the event of one that is new to this cell.
+func (l *Log) TellIncident(incident *wire.Incident) {
+	l.add(incidents.TenantOf(incident), wire.Marshal(&wire.TenantEvent{AtMs: incident.AtMs, Incident: incident}))
+}
+
+// appendTo encodes a wire.TenantEvent.
+func (t *Task) appendTo(m wire.Message, origin Origin) wire.Message {
+	m = m.Text(1, t.ID).Bytes(2, t.Request)
+	if !t.Committed && (t.Result == planning.Rejected || t.Result == planning.Failed || t.Result == planning.Unexplained) {
+		m = m.Text(3, t.Result).Text(4, t.Reason)
+	}
+	return m.Int(5, origin.AtMS).Uint(6, origin.Stay).Uint(7, origin.Slot)
+}
+
+func (l *Log) add(tenant string, value []byte) (slot uint64) {
+	l.group, l.value = append(append(l.group[:0], groupPrefix...), tenant...), value
+	return l.shelf.Lodge(l.group, value, l.state.NowMs, ondisk.EraMS(l.state.Settings))
+}
+
+func (l *Log) stayOf(tenant string) uint64 { return l.homes.Tenancy(tenant).GetHome().GetArrived() }
+
+// Standing is what a cursor is held against.
+type Standing struct {
+	Tenant string
+	// History changes whenever a cell is restored while it has the tenant, and with no move.
+	History, Stay uint64
+	// GoneMS is the latest that one of its tasks can have ended and be gone.
+	NowMS, GoneMS int64
+}
+
+// Standing is told the cell's own GoneMS.
+func (l *Log) Standing(tenant string, goneMS int64) Standing {
+	known := l.homes.Tenancy(tenant)
+	return Standing{tenant, known.GetHistory() ^ l.state.Incarnation, l.stayOf(tenant), l.state.NowMs, max(goneMS, known.GetGoneMs())}
+}
+
+// Inherit takes a tenant's standing from a page of its move.
+func (l *Log) Inherit(tenant *wire.Tenancy, page *wire.Page) {
+	tenant.History, tenant.GoneMs = page.History^l.state.Incarnation, max(tenant.GoneMs, page.GoneMs)
+}
+
+// TenantOf returns whose event an item of the log is, if it is one.
+func TenantOf(item *archive.Item) (tenant string, isEvent bool) {
+	return strings.CutPrefix(item.Group, groupPrefix)
+}
