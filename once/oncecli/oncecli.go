@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"larchfield.example/unidose/internal/ops/cli"
+	"larchfield.example/unidose/internal/ops/follow"
 	"larchfield.example/unidose/once"
 )
 
@@ -30,7 +31,8 @@ import (
 //	p.Connect(cmd, func(ctx context.Context, replicas *onceclient.Client) error { ... })
 //
 // The method Submit then sends a [Submission], and prints its record. The method RequireIfReal
-// demands flags whose defaults suit only stand-ins.
+// demands flags whose defaults suit only stand-ins. In place of Connect, the method Follow has a command
+// deliver a tenant's events until it is stopped: see [Following].
 type Program = cli.Program
 
 // Option adds to a program. To add flags to resolve, see [once.Recovery].
@@ -42,6 +44,13 @@ type Help = cli.Help
 // Submission is the Tenant, ID and Request of a task. Its Repeat has the flags with which the
 // command would send it again.
 type Submission = cli.Submission
+
+// Following has a Tenant whose events are each given to Deliver, at least once, and the Folder that keeps how far
+// that has come. An event that Deliver fails is given to it again. So a receiver's outage holds up the later ones.
+type Following = cli.Following
+
+// ErrRefused, wrapped in Deliver's error, says that the fault may be that one event's. It is soon set aside, and given again later.
+var ErrRefused = follow.ErrRefused
 
 // The groups in which the help lists commands.
 const (

@@ -55,6 +55,7 @@ func (w *world) finish() {
 		w.audit(w.stored, excused)
 		w.checkCancellations(excused)
 		w.checkOutcomes()
+		w.checkEvents()
 	}
 }
 

@@ -70,6 +70,7 @@ func (w *world) restoreAmidMoves() {
 	w.demandMoves()
 	w.checkRemembered(before)
 	w.checkNothingTwice(true)
+	w.checkEvents()
 	if !s.retrying {
 		w.checkCancellations(nil) // They were all settled before the backup.
 	}

@@ -201,6 +201,7 @@ func (r *replicaNode) observe(status replica.Status) {
 	if status.Applied > was.Applied && !r.outlived {
 		r.cell.checkDurable(status.Applied)
 		r.cell.collectRecords(r)
+		w.followEvents(r)
 		r.cell.checkTime(r)
 		r.checkProofStopsAttempts()
 		r.cell.checkProbation(r.engine())

@@ -94,6 +94,7 @@ func (w *world) restoreWhole() {
 		w.checkRemembered(before)
 	}
 	w.checkNothingTwice(!r.late)
+	w.checkEvents()
 }
 
 func (w *world) planRestoration() *restoration {

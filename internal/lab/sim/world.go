@@ -47,6 +47,7 @@ type world struct {
 
 	jobs       []*job
 	cancellers []*canceller
+	followers  []*follower
 	attempts   []workload.Attempt
 	// forwarded has the id of every call that a shim has sent.
 	forwarded map[string]bool

@@ -1,0 +1,36 @@
+package client
+
+import (
+	"context"
+	"time"
+
+	"larchfield.example/unidose/once/onceclient"
+)
+
+// An Event tells of an order, or of an incident. An order has one.
+type Event struct {
+	// ID is the same whenever the event is repeated.
+	ID string `json:"id"`
+	// Kind is "released", "rejected", "failed" or "incident". Pass over any other.
+	Kind string    `json:"kind"`
+	At   time.Time `json:"at"`
+	// Order has its sender's own id. If the event is of an override, Override has the id of that.
+	Order
+	Override string    `json:"override,omitempty"`
+	Reason   string    `json:"reason,omitempty"`
+	Incident *Incident `json:"incident,omitempty"`
+}
+
+type (
+	// An EventQuery asks for one page of a hospital's events.
+	EventQuery = onceclient.EventQuery
+	// An EventPage is oldest first.
+	EventPage = onceclient.EventPage[Event]
+)
+
+// Events returns a hospital's next events. None is skipped, but a move or a restore may repeat one. A cursor
+// that can't be continued gets a *Problem with status 410: begin again with none.
+func (c *Client) Events(ctx context.Context, hospital string, q EventQuery) (EventPage, error) {
+	page, err := onceclient.EventsAs[Event](ctx, c.generic, hospital, q)
+	return page, translate(err)
+}

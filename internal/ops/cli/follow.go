@@ -1,0 +1,39 @@
+package cli
+
+import (
+	"context"
+	"encoding/json"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"larchfield.example/unidose/internal/ops/follow"
+	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/once/onceclient"
+)
+
+// Following says whose events a command follows, and what becomes of each.
+type Following struct {
+	Tenant string
+	// Folder is its own, and keeps how far it has come.
+	Folder string
+	// Deliver returns nil only once the event has been taken.
+	Deliver func(ctx context.Context, event json.RawMessage) error
+}
+
+// Follow is Connect for a command that delivers events until it is stopped. open is given the application's own settings.
+func (p *Program) Follow(cmd *cobra.Command, open func(sections any) (Following, error)) {
+	p.operateAtLength(cmd, func(ctx context.Context, deployment *config.Deployment, replicas *onceclient.Client, patience time.Duration) error {
+		following, err := open(deployment.Sections)
+		if err != nil {
+			return err
+		}
+		read := func(ctx context.Context, q onceclient.EventQuery) (onceclient.EventPage[json.RawMessage], error) {
+			ctx, cancel := context.WithTimeout(ctx, max(patience, 2*minStraggling))
+			defer cancel()
+			return onceclient.EventsAs[json.RawMessage](ctx, replicas, following.Tenant, q)
+		}
+		return (&follow.Follower{Folder: following.Folder, Read: read, Deliver: following.Deliver}).Run(ctx)
+	})
+	cmd.Flag("patience").Usage = "how long a cell may be silent before that is logged"
+}

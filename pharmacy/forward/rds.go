@@ -1,0 +1,66 @@
+package forward
+
+import (
+	"bytes"
+	"cmp"
+	"strconv"
+	"strings"
+
+	"larchfield.example/unidose/once/er7"
+	"larchfield.example/unidose/pharmacy"
+	"larchfield.example/unidose/pharmacy/intake"
+	"larchfield.example/unidose/pharmacy/settings"
+)
+
+// controls has ORC-1 and ORC-5 for each kind of event. Any other is a change of status that a person should look at.
+var controls = map[string][2]string{
+	pharmacy.Released: {"RE", "CM"},
+	pharmacy.Rejected: {"UA", "CA"},
+	pharmacy.Failed:   {"OC", "CA"},
+}
+
+// facilityOf returns the name by which the hospital's own messages go.
+func facilityOf(hospital string, sites []settings.Site) string {
+	for _, site := range sites {
+		if site.Hospital == hospital && site.Name() != settings.AnyFacility {
+			return site.Name()
+		}
+	}
+	return hospital
+}
+
+// rdsOf returns an RDS^O13 of version 2.5.1. Its amount is 0 unless the event tells of a dose that left.
+func rdsOf(event *pharmacy.Event, facility, token string, vocabulary *intake.Vocabulary) []byte {
+	at, amount, control := er7.Text(event.At.UTC().Format("20060102150405.000-0700")), int64(0), controls[event.Kind]
+	if event.TellsOfADose() {
+		amount, control = event.Quantity, controls[pharmacy.Released]
+	}
+	idType, authorities := vocabulary.PatientIDKind()
+	var authority string
+	for _, name := range authorities {
+		if !strings.Contains(name, ":") { // Those are FHIR's.
+			authority = cmp.Or(authority, name)
+		}
+	}
+	message := er7.Header{
+		Application: "unidose", Facility: er7.Text(event.Hospital), ToFacility: er7.Text(facility), Security: er7.Text(token),
+		Type: "RDS^O13^RDS_O13", ControlID: event.ID,
+	}.Start()
+	add := func(name string, fields map[int]er7.Field) {
+		all := make([]er7.Field, 20)
+		for number, field := range fields {
+			all[number-1] = er7.Field(strings.TrimRight(string(field), "^"))
+		}
+		message = append(bytes.TrimRight(er7.Append(message, name, all...), "|\r"), '\r')
+	}
+	if event.Patient != "" { // An incident may be all that is known of an order.
+		add("PID", map[int]er7.Field{1: "1", 3: er7.Text(event.Patient, "", "", authority, idType), 5: "^^^^^^U"})
+	}
+	add("ORC", map[int]er7.Field{
+		1: er7.Text(cmp.Or(control[0], "SC")), 2: er7.Text(event.OrderID), 3: er7.Text(event.Override), 5: er7.Text(control[1]),
+		9: at, 16: er7.Text(event.Why()), 18: er7.Text(event.Cabinet),
+	})
+	add("RXD", map[int]er7.Field{1: "1", 2: er7.Text(cmp.Or(event.Drug, "UNK")), 3: at, 4: er7.Text(strconv.FormatInt(amount, 10)), 7: er7.Text(event.OrderID)})
+	add("RXR", map[int]er7.Field{1: "UNK^unknown^NULLFL"}) // The message needs a route, and an order has none.
+	return message
+}
