@@ -15,8 +15,8 @@ func TestAnOrderAppendsOnlyItsOwnDoseToALongChart(t *testing.T) {
 		c.Dispense(c.Order(fmt.Sprint("earlier-", n), "ann", fmt.Sprint("drug", n)))
 	}
 	c.Dispense(c.Order("next", "ann", "drug7"))
-	if written := c.Disk.Archive().Reader(archive.Entries).Last(); written != 21 {
-		t.Errorf("21 orders wrote %d doses", written)
+	if written := c.Disk.Archive().Reader(archive.Entries).Last(); written != 21+21 {
+		t.Errorf("21 orders wrote %d entries, and not a dose and an event each", written)
 	}
 }
 

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"larchfield.example/unidose/internal/core/engine"
-	"larchfield.example/unidose/internal/core/engine/events"
+	feed "larchfield.example/unidose/internal/core/engine/events"
 	"larchfield.example/unidose/internal/core/engine/incidents"
 	"larchfield.example/unidose/internal/core/engine/ondisk"
 	"larchfield.example/unidose/internal/core/wire"
@@ -22,7 +22,7 @@ type follower struct {
 	// results is by a task's or an incident's id, and has all that it was told since it last began.
 	results map[string][]string
 	// began is its tenant's standing then, and caughtUpMS the cell's time when it last lacked nothing.
-	began      events.Standing
+	began      feed.Standing
 	caughtUpMS int64
 }
 
@@ -46,9 +46,9 @@ func (f *follower) read(w *world, e *engine.Engine) (caughtUp bool) {
 	if f.cursor == "" {
 		f.results, f.began = map[string][]string{}, standing
 	}
-	page, err := events.Read(e.ViewOfArchive().Entries, standing, events.ParseCursor(f.tenant, f.cursor), f.limit, func(*wire.TenantEvent) bool { return true })
+	page, err := feed.Read(e.ViewOfArchive().Entries, standing, feed.ParseCursor(f.tenant, f.cursor), f.limit, func(*wire.TenantEvent) bool { return true })
 	if err != nil {
-		if errors.Is(err, events.ErrRestored) && undisturbed || errors.Is(err, events.ErrExpired) && standing.GoneMS < f.caughtUpMS {
+		if errors.Is(err, feed.ErrRestored) && undisturbed || errors.Is(err, feed.ErrExpired) && standing.GoneMS < f.caughtUpMS {
 			w.fail("a follower of %s was wrongly told that %v", f.tenant, err)
 		}
 		w.reached["follower told: "+err.Error()]++
