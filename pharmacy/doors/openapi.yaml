@@ -248,6 +248,32 @@ paths:
         "429": {$ref: "#/components/responses/Again"}
         "503": {$ref: "#/components/responses/Again"}
 
+  /v1/hospitals/{hospital}/events:
+    get:
+      operationId: listEvents
+      summary: Read a hospital's next events, oldest first
+      description: |
+        Role: reading. An order has one event, and so has an incident. None is skipped. A move or a restore
+        may repeat one, under the same id. Any replica continues a cursor, across a move too.
+      parameters:
+        - $ref: "#/components/parameters/Hospital"
+        - {name: after, in: query, description: "The next of the page before. Without it, the page begins with the oldest event that is kept.", schema: {type: string}}
+        - {name: limit, in: query, description: The most events on the page., schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
+        - {name: Prefer, in: header, description: "wait=SECONDS, up to 120, for an event if there is none yet. The default is 0.", schema: {type: string, example: wait=30}}
+      responses:
+        "200":
+          description: One page. It is empty only if the reader has caught up.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Events"}}}
+        "307": {$ref: "#/components/responses/Elsewhere"}
+        "400": {$ref: "#/components/responses/Bad"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "410":
+          description: The cursor is from before a restore, or is past the retention. Begin again with none.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        "429": {$ref: "#/components/responses/Again"}
+        "503": {$ref: "#/components/responses/Again"}
+
   /v1/hospitals/{hospital}/patients/{patient}/doses:
     get:
       operationId: getDoses
@@ -1141,6 +1167,31 @@ components:
       properties:
         orders: {type: array, items: {$ref: "#/components/schemas/Record"}}
         next: {type: string, description: "Give it as after for the next page. The last page has none."}
+    Events:
+      type: object
+      required: [events, next]
+      properties:
+        events: {type: array, items: {$ref: "#/components/schemas/Event"}}
+        next: {type: string}
+    Event:
+      type: object
+      description: It has the order's own fields, unless it is of an incident that lacks them.
+      required: [id, kind, at, hospital, order_id]
+      properties:
+        id: {type: string, description: The same whenever the event is repeated.}
+        kind: {type: string, description: "released, rejected, failed or incident. Pass over any other."}
+        at: {$ref: "#/components/schemas/Time"}
+        hospital: {$ref: "#/components/schemas/ID"}
+        order_id: {$ref: "#/components/schemas/ID"}
+        override: {$ref: "#/components/schemas/OrderID"}
+        patient: {$ref: "#/components/schemas/ID"}
+        cabinet: {$ref: "#/components/schemas/ID"}
+        drug: {$ref: "#/components/schemas/ID"}
+        quantity: {$ref: "#/components/schemas/Quantity"}
+        ordered_at: {$ref: "#/components/schemas/Time"}
+        namespace: {type: string}
+        reason: {type: string, description: As in the record of an order that was rejected or failed.}
+        incident: {$ref: "#/components/schemas/Incident"}
     Export:
       type: object
       required: [cell, orders, through, last, expired]

@@ -264,6 +264,7 @@ func (s *Shelf) Expire(throughMS int64, needs []Need, eraMS int64) {
 		}
 	}
 	s.writer.Expire(last)
+	s.eras.ExpiredMs = max(s.eras.ExpiredMs, throughMS)
 	if s.eras.List = s.eras.List[s.erasUntil(throughMS):]; len(spared) > 0 {
 		s.reach(throughMS+1+eraMS, 0) // Or an idle cell would file them again at every turn.
 	}

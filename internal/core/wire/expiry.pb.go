@@ -358,7 +358,9 @@ type Eras struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	List  []*Era                 `protobuf:"bytes,1,rep,name=list,proto3" json:"list,omitempty"`
 	// The entry of a later admission begins a new era.
-	OpenUntilMs   int64 `protobuf:"varint,2,opt,name=open_until_ms,json=openUntilMs,proto3" json:"open_until_ms,omitempty"`
+	OpenUntilMs int64 `protobuf:"varint,2,opt,name=open_until_ms,json=openUntilMs,proto3" json:"open_until_ms,omitempty"`
+	// The latest time up to which any have expired, whatever the retention is now.
+	ExpiredMs     int64 `protobuf:"varint,300,opt,name=expired_ms,json=expiredMs,proto3" json:"expired_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -407,6 +409,13 @@ func (x *Eras) GetOpenUntilMs() int64 {
 	return 0
 }
 
+func (x *Eras) GetExpiredMs() int64 {
+	if x != nil {
+		return x.ExpiredMs
+	}
+	return 0
+}
+
 var File_expiry_proto protoreflect.FileDescriptor
 
 const file_expiry_proto_rawDesc = "" +
@@ -441,10 +450,12 @@ const file_expiry_proto_rawDesc = "" +
 	"\x03Era\x12\x1d\n" +
 	"\n" +
 	"after_slot\x18\x01 \x01(\x04R\tafterSlot\x12\x19\n" +
-	"\buntil_ms\x18\x02 \x01(\x03R\auntilMs\"L\n" +
+	"\buntil_ms\x18\x02 \x01(\x03R\auntilMs\"l\n" +
 	"\x04Eras\x12 \n" +
 	"\x04list\x18\x01 \x03(\v2\f.unidose.EraR\x04list\x12\"\n" +
-	"\ropen_until_ms\x18\x02 \x01(\x03R\vopenUntilMsB/Z-larchfield.example/unidose/internal/core/wireb\x06proto3"
+	"\ropen_until_ms\x18\x02 \x01(\x03R\vopenUntilMs\x12\x1e\n" +
+	"\n" +
+	"expired_ms\x18\xac\x02 \x01(\x03R\texpiredMsB/Z-larchfield.example/unidose/internal/core/wireb\x06proto3"
 
 var (
 	file_expiry_proto_rawDescOnce sync.Once

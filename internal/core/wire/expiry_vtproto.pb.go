@@ -174,6 +174,9 @@ func (this *Eras) EqualVT(that *Eras) bool {
 	if this.OpenUntilMs != that.OpenUntilMs {
 		return false
 	}
+	if this.ExpiredMs != that.ExpiredMs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -486,6 +489,13 @@ func (m *Eras) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ExpiredMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpiredMs))
+		i--
+		dAtA[i] = 0x12
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.OpenUntilMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OpenUntilMs))
 		i--
@@ -632,6 +642,9 @@ func (m *Eras) SizeVT() (n int) {
 	}
 	if m.OpenUntilMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.OpenUntilMs))
+	}
+	if m.ExpiredMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ExpiredMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1366,6 +1379,25 @@ func (m *Eras) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.OpenUntilMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 300:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpiredMs", wireType)
+			}
+			m.ExpiredMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExpiredMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

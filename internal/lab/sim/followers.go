@@ -35,7 +35,8 @@ func (w *world) followEvents(r *replicaNode) {
 		return
 	}
 	for _, f := range w.followers {
-		if f.chances++; f.chances%f.period == 0 && r.engine().Serves(f.tenant) == engine.Accepted {
+		isPlaced := w.setup.moving.moves > 0 || w.firstHome(f.tenant) == r.cell // With no placement, every cell would serve it.
+		if f.chances++; f.chances%f.period == 0 && isPlaced && r.engine().Serves(f.tenant) == engine.Accepted {
 			f.read(w, r.engine())
 		}
 	}
@@ -49,7 +50,7 @@ func (f *follower) read(w *world, e *engine.Engine) (caughtUp bool) {
 	page, err := feed.Read(e.ViewOfArchive().Entries, standing, feed.ParseCursor(f.tenant, f.cursor), f.limit, func(*wire.TenantEvent) bool { return true })
 	if err != nil {
 		if errors.Is(err, feed.ErrRestored) && undisturbed || errors.Is(err, feed.ErrExpired) && standing.GoneMS < f.caughtUpMS {
-			w.fail("a follower of %s was wrongly told that %v", f.tenant, err)
+			w.fail("a follower of %s that had caught up at %d was wrongly told that %v: %+v, %+v", f.tenant, f.caughtUpMS, err, standing, feed.ParseCursor(f.tenant, f.cursor))
 		}
 		w.reached["follower told: "+err.Error()]++
 		f.cursor = ""

@@ -96,14 +96,14 @@ type Standing struct {
 	Tenant string
 	// History changes whenever a cell is restored while it has the tenant, and with no move.
 	History, Stay uint64
-	// GoneMS is the latest that one of its tasks can have ended and be gone.
+	// GoneMS is the latest that one of its tasks can have ended, or had its event, and be gone.
 	NowMS, GoneMS int64
 }
 
 // Standing is told the cell's own GoneMS.
 func (l *Log) Standing(tenant string, goneMS int64) Standing {
 	known := l.homes.Tenancy(tenant)
-	return Standing{tenant, known.GetHistory() ^ l.state.Incarnation, l.stayOf(tenant), l.state.NowMs, max(goneMS, known.GetGoneMs())}
+	return Standing{tenant, known.GetHistory() ^ l.state.Incarnation, l.stayOf(tenant), l.state.NowMs, max(goneMS, known.GetGoneMs(), l.state.Eras.ExpiredMs)}
 }
 
 // Inherit takes a tenant's standing from a page of its move.

@@ -58,7 +58,7 @@ func (s Standing) resume(log *archive.Reader, after *Cursor) (Cursor, error) {
 		return oldest, nil
 	case after.history != s.History, after.stay > s.Stay, after.stay == s.Stay && after.slot > log.Last():
 		return oldest, ErrRestored
-	case after.stay == s.Stay && after.slot < log.Expired(), after.stay < s.Stay && after.seen.AtMS <= s.GoneMS:
+	case after.seen.AtMS <= s.GoneMS && (after.stay < s.Stay || after.slot < log.Expired()):
 		return oldest, ErrExpired
 	case after.stay == s.Stay:
 		return *after, nil
