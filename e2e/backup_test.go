@@ -88,6 +88,7 @@ func TestACellComesBackElsewhereFromItsBackupAndItsKeyAlone(t *testing.T) {
 	c.caller.place("a1", overridden)
 	c.caller.override("a1", overridden)
 	c.caller.cancel("a1", cancelledLater)
+	told := c.events("a1", "")
 	traffic.finish()
 	c.kill(c.named(false)...)
 	c.kill(c.named(true)...)
@@ -124,6 +125,15 @@ func TestACellComesBackElsewhereFromItsBackupAndItsKeyAlone(t *testing.T) {
 		}
 	}
 	next.wantDoses("bob", 2)
+	if got := next.read("a1", "/v1/hospitals/h900/events?after="+told.Next); got.status != http.StatusGone {
+		t.Errorf("a cursor from before the restore got %v", got)
+	}
+	toldAgain := next.events("a2", "").Events
+	for _, was := range told.Events {
+		if was.Kind != "failed" && !slices.ContainsFunc(toldAgain, func(now client.Event) bool { return now.ID == was.ID }) {
+			t.Errorf("%+v is not among %+v", was, toldAgain)
+		}
+	}
 	for _, attempt := range c.evidence().Attempts {
 		if was := (answer{body: attempt.Body}).record(); attempt.Op == "order" && was.State == client.Dispensed {
 			if now := next.caller.place("a4", attempt.Request).record(); now.State != was.State || now.Position != was.Position {

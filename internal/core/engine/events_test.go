@@ -1,0 +1,111 @@
+package engine_test
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	et "larchfield.example/unidose/internal/core/engine/enginetest"
+	"larchfield.example/unidose/internal/core/engine/events"
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+// An eventReader keeps its cursor as a client does.
+type eventReader struct{ cursor string }
+
+func (r *eventReader) read(c *et.Cell, limit int) (told []string, _ error) {
+	all := func(*wire.TenantEvent) bool { return true }
+	page, err := events.Read(c.ViewOfArchive().Entries, c.EventStanding(et.Hospital), events.ParseCursor(et.Hospital, r.cursor), limit, all)
+	if err != nil {
+		return nil, err
+	}
+	for _, event := range page.Events {
+		told = append(told, event.Id+" "+cmp.Or(event.Incident.GetKind(), event.Result, "effect"))
+	}
+	r.cursor = page.Next.Text(et.Hospital)
+	return told, nil
+}
+
+func (r *eventReader) want(t *testing.T, c *et.Cell, limit int, want ...string) {
+	t.Helper()
+	if got, err := r.read(c, limit); err != nil || !slices.Equal(got, want) {
+		t.Fatalf("cell %s told of %q (%v), want %q", c.Cell(), got, err, want)
+	}
+}
+
+func TestAReleaseIsToldOnceAndDoesNotWaitForBilling(t *testing.T) {
+	c, r := et.New(t), &eventReader{}
+	c.Place(c.Order("billed", "ann", "saline"), et.Priced)
+	c.WantSent("cabinet", "billed")
+	r.want(t, c, 9)
+	c.Reply("cabinet", "billed", et.Released)
+	c.Want("billed", "pending")
+	r.want(t, c, 9, "billed effect")
+	c.WantSent("billing", "billed")
+	c.Reply("billing", "billed", et.Done)
+	c.Place(c.Order("unlisted", "ann", "snakeoil"), et.Unlisted)
+	c.Offer(c.Order("billed", "ann", "saline"))
+	r.want(t, c, 9, "unlisted rejected")
+}
+
+func TestACursorGoesOnThereAndBackAgainWithNoRepeat(t *testing.T) {
+	a, b := twoCells(t)
+	eager, slow := &eventReader{}, &eventReader{}
+	a.Dispense(a.Order("o1", "ann", "saline"))
+	eager.want(t, a, 9, "o1 effect")
+	a.Dispense(a.Order("o2", "bob", "saline"))
+	slow.want(t, a, 1, "o1 effect")
+	move(t, a, b)
+	b.Dispense(b.Order("o3", "cy", "saline"))
+	eager.want(t, b, 1, "o2 effect")
+	eager.want(t, b, 9, "o3 effect")
+	b.Dispense(b.Order("o4", "di", "saline"))
+	move(t, b, a)
+	eager.want(t, a, 9, "o4 effect")
+	slow.want(t, a, 9, "o2 effect", "o3 effect", "o4 effect")
+	new(eventReader).want(t, a, 9, "o1 effect", "o2 effect", "o3 effect", "o4 effect")
+}
+
+func TestAnIncidentIsToldAndMovesWithItsTenant(t *testing.T) {
+	a, b := twoCells(t)
+	r := &eventReader{}
+	a.Dispense(a.Order("o1", "ann", "saline"))
+	r.want(t, a, 9, "o1 effect")
+	showLog(a, a.Call("cabinet", "o1", 1), false, et.Released, `{"released":true,"remaining":95}`)
+	new(*r).want(t, a, 9, " performed_twice")
+	move(t, a, b)
+	r.want(t, b, 9, " performed_twice")
+}
+
+func TestACursorIsRefusedOnceEventsAfterItHaveExpired(t *testing.T) {
+	a, b := twoCells(t)
+	away, present := &eventReader{}, &eventReader{}
+	away.want(t, a, 9)
+	a.Dispense(a.Order("o1", "ann", "saline"))
+	present.want(t, a, 9, "o1 effect")
+	for range et.Retention/time.Hour + 24 {
+		a.Tick(time.Hour)
+		b.Tick(time.Hour)
+		present.want(t, a, 9)
+	}
+	if told, err := away.read(a, 9); !errors.Is(err, events.ErrExpired) {
+		t.Errorf("its own cell told of %q (%v)", told, err)
+	}
+	move(t, a, b)
+	if told, err := away.read(b, 9); !errors.Is(err, events.ErrExpired) {
+		t.Errorf("the next cell told of %q (%v)", told, err)
+	}
+	present.want(t, b, 9)
+}
+
+func TestACursorIsOnlyItsOwnTenantsAndOnlyWhole(t *testing.T) {
+	c, r := et.New(t), &eventReader{}
+	r.want(t, c, 1)
+	for tenant, text := range map[string]string{"h2": r.cursor, et.Hospital: r.cursor[1:], "h3": "", "h4": "////////////////"} {
+		if cursor := events.ParseCursor(tenant, text); cursor != nil {
+			t.Errorf("%q is %+v for %s", text, cursor, tenant)
+		}
+	}
+}
