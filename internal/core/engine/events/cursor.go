@@ -10,8 +10,14 @@ import (
 type Cursor struct {
 	// It has passed that slot of the log, as that was in this history and stay.
 	history, stay, slot uint64
-	// Its reader has had every task's event up to this origin. That is all that another cell can go by.
-	seen Origin
+	// Its reader has had every task's event up to here. That is all that another cell can go by.
+	seen mark
+}
+
+// A mark is an Origin in its cursor's history.
+type mark struct {
+	Stay, Slot uint64
+	AtMS       int64
 }
 
 // Text is for that tenant alone.
@@ -32,7 +38,7 @@ func ParseCursor(tenant, text string) *Cursor {
 		packed = packed[max(size, 0):]
 		return number
 	}
-	if c := (Cursor{next(), next(), next(), Origin{next(), next(), int64(next())}}); c.Text(tenant) == text {
+	if c := (Cursor{next(), next(), next(), mark{next(), next(), int64(next())}}); c.Text(tenant) == text {
 		return &c
 	}
 	return nil

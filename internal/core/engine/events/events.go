@@ -20,14 +20,17 @@ import (
 // groupPrefix begins no history's key, since it begins no tenant's name.
 const groupPrefix = "#"
 
-// An Origin is where and when an event was first told. A stay is a tenant's time in one cell, and is numbered by the move that began it.
+// An Origin is where and when an event was first told. A stay is a tenant's time in one cell, and is numbered by the
+// move that began it. A restored cell fills the same slots again, so they can be compared only within one History.
 type Origin struct {
-	Stay, Slot uint64
-	AtMS       int64
+	History, Stay, Slot uint64
+	AtMS                int64
 }
 
 // OriginOf has no Slot unless the task has had its event.
-func OriginOf(task *wire.Task) Origin { return Origin{task.EventStay, task.EventSlot, task.EventMs} }
+func OriginOf(task *wire.Task) Origin {
+	return Origin{task.EventHistory, task.EventStay, task.EventSlot, task.EventMs}
+}
 
 // A Task is what an event shows of one.
 type Task struct {
@@ -54,7 +57,8 @@ func New(state *wire.EngineState, s *shelf.Shelf, h *homes.Homes) Log {
 
 // Tell adds the event of a task that has committed or ended.
 func (l *Log) Tell(task *Task) Origin {
-	origin := Origin{Stay: l.stayOf(task.Tenant), AtMS: l.state.NowMs}
+	now := l.Standing(task.Tenant, 0)
+	origin := Origin{History: now.History, Stay: now.Stay, AtMS: now.NowMS}
 	if l.state.Replay != nil { // It happened in the lost time, and this is the nearest date that is known.
 		origin.AtMS = task.AdmittedMS
 	}
@@ -81,15 +85,13 @@ func (t *Task) appendTo(m wire.Message, origin Origin) wire.Message {
 	if !t.Committed && (t.Result == planning.Rejected || t.Result == planning.Failed || t.Result == planning.Unexplained) {
 		m = m.Text(3, t.Result).Text(4, t.Reason)
 	}
-	return m.Int(5, origin.AtMS).Uint(6, origin.Stay).Uint(7, origin.Slot)
+	return m.Int(5, origin.AtMS).Uint(6, origin.Stay).Uint(7, origin.Slot).Fixed64(9, origin.History)
 }
 
 func (l *Log) add(tenant string, value []byte) (slot uint64) {
 	l.group, l.value = append(append(l.group[:0], groupPrefix...), tenant...), value
 	return l.shelf.Lodge(l.group, value, l.state.NowMs, ondisk.EraMS(l.state.Settings))
 }
-
-func (l *Log) stayOf(tenant string) uint64 { return l.homes.Tenancy(tenant).GetHome().GetArrived() }
 
 // Standing is what a cursor is held against.
 type Standing struct {
@@ -103,7 +105,7 @@ type Standing struct {
 // Standing is told the cell's own GoneMS.
 func (l *Log) Standing(tenant string, goneMS int64) Standing {
 	known := l.homes.Tenancy(tenant)
-	return Standing{tenant, known.GetHistory() ^ l.state.Incarnation, l.stayOf(tenant), l.state.NowMs, max(goneMS, known.GetGoneMs(), l.state.Eras.ExpiredMs)}
+	return Standing{tenant, known.GetHistory() ^ l.state.Incarnation, known.GetHome().GetArrived(), l.state.NowMs, max(goneMS, known.GetGoneMs(), l.state.Eras.ExpiredMs)}
 }
 
 // Inherit takes a tenant's standing from a page of its move.

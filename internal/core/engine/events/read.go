@@ -46,7 +46,7 @@ func Read(log *archive.Reader, s Standing, after *Cursor, limit int, wanted func
 			page.Events, bytes = append(page.Events, event), bytes+len(item.Value)
 		}
 	}
-	c.slot, c.seen, page.CaughtUp = log.Last(), Origin{s.Stay, log.Last(), s.NowMS}, true
+	c.slot, c.seen, page.CaughtUp = log.Last(), mark{s.Stay, log.Last(), s.NowMS}, true
 	return page, nil
 }
 
@@ -70,12 +70,12 @@ func (s Standing) resume(log *archive.Reader, after *Cursor) (Cursor, error) {
 // pass takes the cursor past an event. It reports false only if its reader had that event in an earlier stay.
 func (c *Cursor) pass(slot uint64, event *wire.TenantEvent) (isNew bool) {
 	c.slot, c.seen.AtMS = slot, cmp.Or(c.seen.AtMS, event.AtMs)
-	origin := Origin{event.Stay, cmp.Or(event.Slot, slot), event.AtMs}
+	origin := mark{event.Stay, cmp.Or(event.Slot, slot), event.AtMs}
 	switch {
 	case event.Incident != nil:
 	case event.Slot == 0 && event.Stay == c.stay: // All that came with the tenant is before this one.
 		c.seen = origin
-	case c.seen.Stay < c.stay:
+	case c.seen.Stay < c.stay && event.History == c.history:
 		return cmp.Or(cmp.Compare(origin.Stay, c.seen.Stay), cmp.Compare(origin.Slot, c.seen.Slot)) > 0
 	}
 	return true
