@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"larchfield.example/unidose/internal/core/engine"
 	et "larchfield.example/unidose/internal/core/engine/enginetest"
 	"larchfield.example/unidose/internal/core/engine/events"
 	"larchfield.example/unidose/internal/core/wire"
@@ -107,5 +108,29 @@ func TestACursorIsOnlyItsOwnTenantsAndOnlyWhole(t *testing.T) {
 		if cursor := events.ParseCursor(tenant, text); cursor != nil {
 			t.Errorf("%q is %+v for %s", text, cursor, tenant)
 		}
+	}
+}
+
+func TestAnEventThatALostHistoryHadCopiedIsNotSkipped(t *testing.T) {
+	a, b := twoCells(t)
+	restored, r := a.Backup(), &eventReader{}
+	a.Place(a.Order("forgotten", "ann", "snakeoil"), et.Unlisted)
+	r.want(t, a, 9, "forgotten rejected")
+	begin(t, a, b)
+	step(t, b, copyOf(a.Page(et.Hospital, 0)), engine.Accepted)
+
+	forgetAndGoOn(t, restored)
+	if told, err := r.read(restored, 9); !errors.Is(err, events.ErrRestored) {
+		t.Fatalf("the restored cell told of %q (%v)", told, err)
+	}
+	restored.Tick(10 * time.Minute)
+	b.Tick(10 * time.Minute)
+	restored.Dispense(restored.Order("new", "bob", "saline"))
+	fresh := &eventReader{}
+	fresh.want(t, restored, 9, "new effect")
+	move(t, restored, b)
+	fresh.want(t, b, 9, "forgotten rejected")
+	if told, err := r.read(b, 9); !errors.Is(err, events.ErrRestored) {
+		t.Fatalf("the next cell told of %q (%v)", told, err)
 	}
 }

@@ -32,7 +32,8 @@ type TenantEvent struct {
 	Result string `protobuf:"bytes,3,opt,name=result,proto3" json:"result,omitempty"`
 	Reason string `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
 	AtMs   int64  `protobuf:"varint,5,opt,name=at_ms,json=atMs,proto3" json:"at_ms,omitempty"`
-	// The stay in which it was first told and, if this is a copy, its slot there. An incident has neither.
+	// The history and the stay in which it was first told and, if this is a copy, its slot there. An incident has none.
+	History       uint64    `protobuf:"fixed64,9,opt,name=history,proto3" json:"history,omitempty"`
 	Stay          uint64    `protobuf:"varint,6,opt,name=stay,proto3" json:"stay,omitempty"`
 	Slot          uint64    `protobuf:"varint,7,opt,name=slot,proto3" json:"slot,omitempty"`
 	Incident      *Incident `protobuf:"bytes,8,opt,name=incident,proto3" json:"incident,omitempty"`
@@ -105,6 +106,13 @@ func (x *TenantEvent) GetAtMs() int64 {
 	return 0
 }
 
+func (x *TenantEvent) GetHistory() uint64 {
+	if x != nil {
+		return x.History
+	}
+	return 0
+}
+
 func (x *TenantEvent) GetStay() uint64 {
 	if x != nil {
 		return x.Stay
@@ -130,13 +138,14 @@ var File_events_proto protoreflect.FileDescriptor
 
 const file_events_proto_rawDesc = "" +
 	"\n" +
-	"\fevents.proto\x12\aunidose\x1a\x0eincident.proto\"\xd3\x01\n" +
+	"\fevents.proto\x12\aunidose\x1a\x0eincident.proto\"\xed\x01\n" +
 	"\vTenantEvent\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\arequest\x18\x02 \x01(\fR\arequest\x12\x16\n" +
 	"\x06result\x18\x03 \x01(\tR\x06result\x12\x16\n" +
 	"\x06reason\x18\x04 \x01(\tR\x06reason\x12\x13\n" +
-	"\x05at_ms\x18\x05 \x01(\x03R\x04atMs\x12\x12\n" +
+	"\x05at_ms\x18\x05 \x01(\x03R\x04atMs\x12\x18\n" +
+	"\ahistory\x18\t \x01(\x06R\ahistory\x12\x12\n" +
 	"\x04stay\x18\x06 \x01(\x04R\x04stay\x12\x12\n" +
 	"\x04slot\x18\a \x01(\x04R\x04slot\x12-\n" +
 	"\bincident\x18\b \x01(\v2\x11.unidose.IncidentR\bincidentB/Z-larchfield.example/unidose/internal/core/wireb\x06proto3"
