@@ -16,3 +16,6 @@ func (t liveTask) tell() {
 func (e *Engine) EventStanding(tenant string) events.Standing {
 	return e.events.Standing(tenant, e.GoneMS())
 }
+
+// NewsMark rises with every event and every act, and with some other changes.
+func (e *Engine) NewsMark() uint64 { return e.table.Entries.Last() + e.state.Acts }

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"larchfield.example/unidose/internal/core/archive"
 	"larchfield.example/unidose/internal/core/engine"
 	et "larchfield.example/unidose/internal/core/engine/enginetest"
 	"larchfield.example/unidose/internal/core/engine/events"
@@ -132,5 +133,28 @@ func TestAnEventThatALostHistoryHadCopiedIsNotSkipped(t *testing.T) {
 	fresh.want(t, b, 9, "forgotten rejected")
 	if told, err := r.read(b, 9); !errors.Is(err, events.ErrRestored) {
 		t.Fatalf("the next cell told of %q (%v)", told, err)
+	}
+}
+
+func TestAnOverriddenRejectionMovesWithItsEvent(t *testing.T) {
+	a, b := twoCells(t)
+	excess := a.Order("o1", "ann", "saline")
+	excess.Quantity = 5
+	a.Place(excess, et.Free)
+	a.Tick(time.Second)
+	override(t, a, "o1", et.Free)
+	a.WantSent("cabinet", "o1~o")
+	a.Reply("cabinet", "o1~o", et.Released)
+	move(t, a, b)
+	new(eventReader).want(t, b, 9, "o1 rejected", "o1~o effect")
+}
+
+func TestACursorOutlivesEntriesThatAreOlderThanItself(t *testing.T) {
+	c, r := et.New(t), &eventReader{}
+	r.want(t, c, 9)
+	standing, log := c.EventStanding(et.Hospital), archive.NewLog(&archive.Version{}, archive.Entries, func(uint64) {})
+	log.Expire(log.Append(archive.Item{Group: "a history that a move has brought"}))
+	if _, err := events.Read(&log.Reader, standing, events.ParseCursor(et.Hospital, r.cursor), 1, nil); err != nil {
+		t.Error(err)
 	}
 }

@@ -11,13 +11,19 @@ import (
 )
 
 const (
-	// lookGap is the pause between two looks.
-	lookGap = 5 * time.Millisecond
+	// Looks are at least minLookGap apart. One comes after maxLookGap even with no news, to find a replica that is cut off.
+	minLookGap, maxLookGap = 2 * time.Millisecond, 250 * time.Millisecond
 	// idleLooks outlast the moment between a reader's answer and its next request.
-	idleLooks = 200
+	idleLooks = 100
 	// Beyond maxLookSlots, it is cheaper for each reader to look for itself.
 	maxLookSlots = 1 << 16
 )
+
+// A Herald is a Replica that says when to look for events.
+type Herald interface {
+	// News gets a value whenever the engine's NewsMark has changed.
+	News() <-chan struct{}
+}
 
 // A lookout reads the end of the log of events for all of a replica's waiting readers, and stirs those who have
 // something to look at. So a reader costs nothing while it waits, and the engine knows of none.
@@ -59,8 +65,16 @@ type sight struct {
 
 func (l *lookout) run() {
 	var seen sight
-	for idle := 0; l.goesOn(&idle); time.Sleep(lookGap) {
+	var news <-chan struct{}
+	if herald, ok := l.replica.(Herald); ok {
+		news = herald.News()
+	}
+	for idle := 0; l.goesOn(&idle); time.Sleep(minLookGap) {
 		seen = l.look(seen)
+		select {
+		case <-news:
+		case <-time.After(maxLookGap):
+		}
 	}
 }
 
@@ -74,38 +88,38 @@ func (l *lookout) goesOn(idle *int) bool {
 	return l.running
 }
 
-// look stirs everyone unless it can tell whom the changes concern.
+// look stirs everyone unless it can tell whom the changes concern. It need not wait to be confirmed, since each reader's own look is.
 func (l *lookout) look(before sight) (now sight) {
-	var tenants map[string]bool
 	answer := l.replica.Do(context.Background(), &replica.Request{
 		Fetch: true,
 		Read:  always(func(e *engine.Engine) { now.acts = e.ActCount() }),
 		Scan: func(view *engine.View) {
 			if now.last = view.Entries.Last(); !before.clear || now.acts != before.acts || now.last-before.last > maxLookSlots {
+				l.stirAll()
 				return
 			}
-			tenants = map[string]bool{}
 			for slot := before.last + 1; slot <= now.last; slot++ {
 				item, _ := view.Entries.At(slot)
 				if tenant, isEvent := events.TenantOf(&item); isEvent {
-					tenants[tenant] = true
+					l.mu.Lock()
+					l.stir(tenant)
+					l.mu.Unlock()
 				}
 			}
 		},
 	}, time.Second)
-	now.clear = !answer.Unavailable && answer.Refusal == engine.Accepted
-
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if !now.clear || tenants == nil {
-		for tenant := range l.watchers {
-			l.stir(tenant)
-		}
-	}
-	for tenant := range tenants {
-		l.stir(tenant)
+	if now.clear = !answer.Unavailable && answer.Refusal == engine.Accepted; !now.clear {
+		l.stirAll()
 	}
 	return now
+}
+
+func (l *lookout) stirAll() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for tenant := range l.watchers {
+		l.stir(tenant)
+	}
 }
 
 func (l *lookout) stir(tenant string) {

@@ -31,7 +31,7 @@ func (w *world) followEvents(r *replicaNode) {
 	for i := len(w.followers) / 2; i < w.setup.traffic.tenants; i++ {
 		w.followers = append(w.followers, &follower{tenant: w.tenant(i), period: 7, limit: 100}, &follower{tenant: w.tenant(i), period: 101, limit: 2})
 	}
-	if r.tampered || r.status().Applied < r.cell.applied { // A true read would wait for the log.
+	if r.tampered || r.engine().NowMS() == 0 || r.status().Applied < r.cell.applied { // A true read would wait for the log.
 		return
 	}
 	for _, f := range w.followers {

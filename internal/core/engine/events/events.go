@@ -66,9 +66,12 @@ func (l *Log) Tell(task *Task) Origin {
 	return origin
 }
 
-// Repeat adds the event of a task that a move has brought.
-func (l *Log) Repeat(saved *wire.Task) {
-	if origin := OriginOf(saved); origin.Slot != 0 {
+// Repeat goes with the storing of any task that is not in flight, and is told what had its id before. It
+// adds the task's event unless the cell had that already. So whatever brings a task brings its event.
+func (l *Log) Repeat(saved *wire.Task, before ondisk.Stored) {
+	held := &wire.Task{}
+	_ = held.UnmarshalVTUnsafe(before.Encoded) // Damage is left for whoever reads it.
+	if origin := OriginOf(saved); origin.Slot != 0 && origin != OriginOf(held) {
 		task := Task{ID: saved.Id, Request: saved.Request, Committed: saved.Committed, Result: saved.Result, Reason: saved.Reason}
 		l.add(saved.Tenant, task.appendTo(l.value[:0], origin))
 	}

@@ -187,7 +187,6 @@ func (cp *Copier) adopt(tenant *wire.Tenancy, page *wire.Page, record *wire.Task
 		}
 		record.Copied = true
 		cp.Host.File(record, plan)
-		cp.Events.Repeat(record)
 	}
 }
 
