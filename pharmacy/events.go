@@ -33,7 +33,9 @@ type Event struct {
 	Drug     string `json:"drug"`
 	Quantity int64  `json:"quantity"`
 	Reason   string `json:"reason"`
-	Incident struct {
+	// Prescription is empty unless the order was taken against one.
+	Prescription string `json:"prescription"`
+	Incident     struct {
 		Kind      string `json:"kind"`
 		ExtraDose bool   `json:"extra_dose"`
 	} `json:"incident"`

@@ -22,6 +22,10 @@ func DispenseOf(event *pharmacy.Event, settings settings.FHIR, vocabulary *intak
 		MedicationCodeableConcept: drug(record, settings),
 		AuthorizingPrescription:   []r4.Reference{{Type: new("MedicationRequest"), Identifier: &r4.Identifier{Value: &event.OrderID}}},
 	}
+	if event.Prescription != "" {
+		course := r4.Reference{Type: new("MedicationRequest"), Identifier: &r4.Identifier{Value: &event.Prescription}}
+		dispense.AuthorizingPrescription = append(dispense.AuthorizingPrescription, course)
+	}
 	if event.Override != "" {
 		dispense.Identifier = append(dispense.Identifier, r4.Identifier{Value: &event.Override})
 	}

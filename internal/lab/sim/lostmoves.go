@@ -71,6 +71,7 @@ func (w *world) restoreAmidMoves() {
 	w.checkRemembered(before)
 	w.checkNothingTwice(true)
 	w.checkEvents()
+	w.checkDocketsAfterReplay(false)
 	if !s.retrying {
 		w.checkCancellations(nil) // They were all settled before the backup.
 	}
@@ -97,6 +98,7 @@ func (w *world) dropEverything() {
 	for _, j := range w.jobs {
 		j.final, j.dropped = true, true
 	}
+	w.dropRevisions()
 	for _, run := range w.movers {
 		run.dead = true
 	}

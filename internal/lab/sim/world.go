@@ -46,6 +46,7 @@ type world struct {
 	directory, proposed *wire.Instances
 
 	jobs       []*job
+	revisers   []*reviser
 	cancellers []*canceller
 	followers  []*follower
 	attempts   []workload.Attempt

@@ -8,6 +8,7 @@ import (
 
 	"larchfield.example/unidose/internal/core/celltime"
 	"larchfield.example/unidose/internal/core/engine/ages"
+	"larchfield.example/unidose/internal/core/engine/docket"
 	"larchfield.example/unidose/internal/core/engine/events"
 	"larchfield.example/unidose/internal/core/engine/homes"
 	"larchfield.example/unidose/internal/core/engine/incidents"
@@ -212,6 +213,7 @@ type Copier struct {
 	State     *wire.EngineState
 	Table     *table.Table
 	Histories *shelf.Shelf
+	Dockets   docket.Store
 	Homes     *homes.Homes
 	Incidents *incidents.Ledger
 	Ages      *ages.Ages
