@@ -16,7 +16,6 @@ import (
 	"maps"
 	"slices"
 	"sort"
-	"unsafe"
 
 	"larchfield.example/unidose/internal/core/archive"
 	"larchfield.example/unidose/internal/core/wire"
@@ -183,9 +182,9 @@ func (s *Shelf) Add(key string, entry Entry, eraMS int64) {
 }
 
 // Lodge appends a value that expires as an entry of that time would. The group must be no history's key.
-func (s *Shelf) Lodge(group, value []byte, atMS, eraMS int64) (slot uint64) {
+func (s *Shelf) Lodge(group string, value []byte, atMS, eraMS int64) (slot uint64) {
 	s.reach(atMS, eraMS)
-	return s.writer.Append(archive.Item{Group: unsafe.String(unsafe.SliceData(group), len(group)), Class: classLodger, Value: value})
+	return s.writer.Append(archive.Item{Group: group, Class: classLodger, Value: value})
 }
 
 // reach makes the last era one that an entry of that admission can join.

@@ -17,9 +17,6 @@ import (
 	"larchfield.example/unidose/internal/core/wire"
 )
 
-// groupPrefix begins no history's key, since it begins no tenant's name.
-const groupPrefix = "#"
-
 // An Origin is where and when an event was first told. A stay is a tenant's time in one cell, and is numbered by the
 // move that began it. A restored cell fills the same slots again, so they can be compared only within one History.
 type Origin struct {
@@ -46,8 +43,8 @@ type Log struct {
 	state *wire.EngineState
 	shelf *shelf.Shelf
 	homes *homes.Homes
-	// group and value are memory, so that an event allocates none.
-	group, value []byte
+	// value is memory, so that an event allocates none.
+	value []byte
 }
 
 // New keeps nothing of its own to save.
@@ -92,8 +89,8 @@ func (t *Task) appendTo(m wire.Message, origin Origin) wire.Message {
 }
 
 func (l *Log) add(tenant string, value []byte) (slot uint64) {
-	l.group, l.value = append(append(l.group[:0], groupPrefix...), tenant...), value
-	return l.shelf.Lodge(l.group, value, l.state.NowMs, ondisk.EraMS(l.state.Settings))
+	l.value = value
+	return l.shelf.Lodge(tenant, value, l.state.NowMs, ondisk.EraMS(l.state.Settings))
 }
 
 // Standing is what a cursor is held against.
@@ -116,7 +113,7 @@ func (l *Log) Inherit(tenant *wire.Tenancy, page *wire.Page) {
 	tenant.History, tenant.GoneMs = page.History^l.state.Incarnation, max(tenant.GoneMs, page.GoneMs)
 }
 
-// TenantOf returns whose event an item of the log is, if it is one.
+// TenantOf returns whose event an item of the log is, if it is one. A history's key has a slash, and no tenant's name does.
 func TenantOf(item *archive.Item) (tenant string, isEvent bool) {
-	return strings.CutPrefix(item.Group, groupPrefix)
+	return item.Group, !strings.Contains(item.Group, "/")
 }

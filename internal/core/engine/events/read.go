@@ -34,7 +34,7 @@ func Read(log *archive.Reader, s Standing, after *Cursor, limit int, wanted func
 		return page, err
 	}
 	c, items, bytes := &page.Next, 0, 0
-	for item := range log.InGroup(groupPrefix+s.Tenant, c.slot) {
+	for item := range log.InGroup(s.Tenant, c.slot) {
 		if items++; len(page.Events) == limit || items > maxPageItems || bytes >= maxPageBytes {
 			return page, nil
 		}

@@ -1,0 +1,56 @@
+# Events
+
+**Problem.** An EHR learnt that a dose had left only from its ACK, or by polling a whole cell's export. Both wait for billing. Events had to be per hospital,
+prompt, never skipped through moves and restores, and nearly free for the engine, which is the bottleneck.
+
+## Where they are kept
+
+| Option | Why not, or why |
+| --- | --- |
+| Read them from the records | Free, but a record is filed only after billing, which takes 20 to 200 ms and may hang for hours. |
+| Small items among the records | Every reader of slots (export, `reconcile`, moves, expiry) would have had to learn to pass over half of them. |
+| A third log in the archive | The cleanest, but a new kind of file for manifests, snapshots, backups, mending and conversion. |
+| **A group for each tenant among the histories' entries** | Chosen. One append that reads nothing. Checkpoints, backups, mending and expiry needed no change. |
+
+Only the last was built. An event has its request, so a page reads no record. A task has exactly one: when it commits changes, or else when it ends.
+So the rules gained no step, and `App.Event` only names the kind as it is read. A movement will be one more name there.
+
+The price is that the entries' log has twice the items, so a chart's lookup has twice as many segments' filters to pass.
+
+@COST@
+
+## Cursors
+
+Numbering each tenant's events, and carrying them in a move's pages, would give exact cursors. It needs a counter for each tenant in every checkpoint,
+and a fourth cursor in the pages, in the mover and in each way that a restored cell is given a tenant again. A cursor by time guesses at two cells' clocks.
+
+Instead a task remembers its event's *origin*: history, stay, slot and time. A cell tells again of any task that it is brought. A cursor has a slot, which only its own stay uses,
+and the origin up to which its reader has had everything. The next cell reads from its own beginning, and passes over only what that proves. Anything else is repeated, such as every incident.
+The first page after a move therefore reads all of the tenant's kept events once.
+
+A tenant's *history* is its cells' incarnations, mixed so that a move keeps it and any restore changes it. A cursor of another history gets 410, in whichever cell.
+
+The simulator gives each tenant two followers, one of them far behind, and demands an event for every record and incident at the end. Its first 600 seeds found:
+
+- two skips, [N2320](bugs/N2320-copy-from-a-lost-history-is-skipped.md) and [N2321](bugs/N2321-overridden-order-moves-without-its-event.md). I had argued that both were impossible;
+- a needless 410 (7710017), when old entries that a move had brought expired just after a fresh cursor. A 410 now also needs the cursor's time to be past the retention;
+- two faults of its own (7710002 and others like it, 7720192, 7720234). It asked cells that had no placement, and so served every tenant.
+
+## Waiting
+
+The export polls through the log every 50 ms, which thousands of readers could not. A reader now passes through the log once. One *lookout* for each replica reads the end of the entries,
+and stirs only the readers whose tenants it sees. Each then makes its own confirmed read. The engine knows of no reader.
+
+@WAIT@
+
+A reader that is always busy still costs a request for each page. At the national peak that is the limit, and it was not measured.
+
+## The trail
+
+An entry for each event read would have been a write to the table for each order. An entry for each page is nearly the same, since a reader that keeps up gets one event a page.
+So an entry stands for all of a tenant's events that are dated in one minute. It may name an order of that minute which the reader did not get, and never omits one that it did.
+
+## Forward
+
+To drop a refused event loses a dose's news, and to retry it for ever blocks every later one. `forward` sets it aside, in the file with its cursor, and goes on.
+A redirect is a refusal, since a client that follows one may turn its PUT into a GET, and take that 200 for success.
