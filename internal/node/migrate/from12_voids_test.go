@@ -5,6 +5,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 
+	et "larchfield.example/unidose/internal/core/engine/enginetest"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -18,7 +19,7 @@ func withDoubt(epoch uint64, place *wire.Whereabouts, known *wire.Recipient) *me
 	}))
 }
 
-func TestAConvertedDoubtKeepsOnlyQuizzesThatAreKnownToBeItsRecipients(t *testing.T) {
+func TestAConvertedDoubtKeepsItsQuizzesOnlyAsHearsay(t *testing.T) {
 	at := func(tick uint64) *wire.Whereabouts {
 		return &wire.Whereabouts{Answered: []byte("last"), AnsweredTick: tick}
 	}
@@ -35,17 +36,17 @@ func TestAConvertedDoubtKeepsOnlyQuizzesThatAreKnownToBeItsRecipients(t *testing
 		"before its epoch's answer":    {state: withDoubt(5, at(60), nil), quizzes: []string{"last"}, address: 9},
 		"before a later epoch's":       {state: withDoubt(4, at(60), nil), address: 9},
 		"at a system that has no word": {state: withDoubt(5, &wire.Whereabouts{}, nil), address: 9},
-		"marked as a stranger's": {state: withDoubt(5, at(40), &wire.Recipient{Quizzes: []string{"old"}}), address: 9, edit: func(state *message) {
+		"marked as a stranger's": {state: withDoubt(5, at(40), &wire.Recipient{Quizzes: []string{"old"}}), quizzes: []string{"old"}, address: 9, edit: func(state *message) {
 			state.child(9).child(11).child(6).child(840).setUint(recipientStranger, 1)
 		}},
-		"sent to a stranger": {state: withDoubt(5, at(40), nil), address: 9, edit: func(state *message) {
-			placeOf(state).setUint(placeStranger, 1)
+		"on one of many sockets": {state: withDoubt(5, at(40), nil), address: 9, edit: func(state *message) {
+			state.child(8).setUint(130, 64)
 		}},
-		"at a former address": {state: withDoubt(4, at(40), nil), quizzes: []string{"former"}, address: 7, edit: func(state *message) {
+		"at a former address": {state: withDoubt(4, at(40), nil), address: 7, edit: func(state *message) {
 			former := placeOf(state).addChild(placeFormer)
 			former.set(&field{number: formerAddress, kind: protowire.Fixed64Type, scalar: 7})
 			former.setUint(formerLastEpoch, 4)
-			former.setBytes(formerQuiz, []byte("former"))
+			former.setBytes(3, []byte("former"))
 		}},
 	} {
 		if test.edit != nil {
@@ -58,11 +59,40 @@ func TestAConvertedDoubtKeepsOnlyQuizzesThatAreKnownToBeItsRecipients(t *testing
 		if encoded, err := test.state.encode(); err != nil || state.UnmarshalVT(encoded) != nil {
 			t.Fatalf("%s: %v", name, err)
 		}
-		if got := state.Tasks[0].Calls[1].Binding.Recipient; !got.EqualVT(&wire.Recipient{Quizzes: test.quizzes, Address: test.address}) {
+		if got := state.Tasks[0].Calls[1].Binding.Recipient; !got.EqualVT(&wire.Recipient{Hearsay: test.quizzes, Interrupted: true, Converted: true, Address: test.address}) {
 			t.Errorf("a doubt %s has the recipient %v", name, got)
 		}
 		if place := state.Epochs[0].Whereabouts; place.Challenge != string(place.Answered) || place.AnsweredHere {
 			t.Errorf("the epoch of a doubt %s has %v", name, place)
+		}
+	}
+}
+
+// Format 12 quizzed a call with the last answered one, though that had gone on an earlier connection, and so perhaps to another controller.
+func TestAConvertedDoubtIsQuizzedOnlyWithACallOfItsOwnEpoch(t *testing.T) {
+	for _, reconnects := range []bool{false, true} {
+		c := et.New(t)
+		c.Dispense(c.Order("earlier", "ann", "aspirin"))
+		earlier := string(c.Epoch("cabinet").Whereabouts.Answered)
+		if reconnects {
+			c.Open("cabinet", et.Ordered|et.Settle)
+		}
+		c.Place(c.Order("lost", "bob", "aspirin"), et.Free)
+		saved, _ := c.Save() // Its disk has every write.
+		old := &disk{state: decode(saved)}
+		if err := demandProof(old); err != nil {
+			t.Fatal(err)
+		}
+		converted, err := old.state.encode()
+		if err != nil {
+			t.Fatal(err)
+		}
+		c = et.Resume(t, c.Now, converted, c.Disk)
+		c.Open("cabinet", et.Ordered|et.Settle)
+		c.TimeOut()
+		votes := c.Epoch("cabinet").Stream()
+		if question := votes[len(votes)-1]; question.Call != c.Call("cabinet", "lost", 1) || (question.Quizzes == earlier) == reconnects {
+			t.Errorf("with a new connection %t, the question is %+v", reconnects, question)
 		}
 	}
 }
