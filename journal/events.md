@@ -17,7 +17,16 @@ So the rules gained no step, and `App.Event` only names the kind as it is read. 
 
 The price is that the entries' log has twice the items, so a chart's lookup has twice as many segments' filters to pass.
 
-@COST@
+`unidose-lab engine steady --in-flight 10000 --stored 250000 --orders 200000`, one run each, side by side on a machine with over twice as many busy threads as cores:
+
+| For each order | Without | With |
+| --- | --- | --- |
+| The engine's loop | 38.5 µs | 39.1 µs |
+| Allocations | 1.59 | 1.59 |
+| Bytes written | 413 | 531 |
+
+Those times are three times a quiet machine's, so the profile says more: the event is 0.09 s of the 7.8 s that the engine spent on entries, or 1.2%.
+The disk is the real cost, at 28% more, since entries are not compressed. A third log could compress them.
 
 ## Cursors
 
@@ -41,7 +50,16 @@ The simulator gives each tenant two followers, one of them far behind, and deman
 The export polls through the log every 50 ms, which thousands of readers could not. A reader now passes through the log once. One *lookout* for each replica reads the end of the entries,
 and stirs only the readers whose tenants it sees. Each then makes its own confirmed read. The engine knows of no reader.
 
-@WAIT@
+The first lookout looked every 5 ms, and stirred only once its look was confirmed. Now it looks when the engine has news, and stirs at once.
+These are single runs of 20 s on that same machine. The delay is from an order's ACK to its event, for a drug that needs no billing.
+
+| | Five replicas' CPU | Delay: median, p90, worst |
+| --- | --- | --- |
+| Idle | 9.5 s | |
+| 3,000 readers connect and wait, first lookout (its idle run took 11.5 s) | 24.6 s | 8, 20, 189 ms |
+| The same, now | 14.9 s | 9, 22, 31 ms |
+| 3,000 orders a second for 15 s | 68 s | |
+| The same, with 3,000 readers, of whom 140 are busy: 35,000 pages | 106 s | 6, 26, 264 ms |
 
 A reader that is always busy still costs a request for each page. At the national peak that is the limit, and it was not measured.
 
