@@ -10,7 +10,6 @@ import (
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/engine/events"
 	"larchfield.example/unidose/internal/core/record"
-	"larchfield.example/unidose/internal/core/replica"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/node/trail"
 	"larchfield.example/unidose/internal/setup/access"
@@ -88,8 +87,7 @@ func (r *eventReader) next(ctx context.Context) (*Events, error) {
 			}
 			return len(page.Events) * itemBytes, err
 		}
-		fetch := r.scanning(ctx, r.grant, replica.Request{Tenant: r.tenant, Fetch: true}, look, scan)
-		if err := r.Build(ctx, r.grant, r.limit*itemBytes*inflation, fetch); err != nil || gone != nil {
+		if err := r.fetchRecord(ctx, r.grant, r.tenant, look, scan); err != nil || gone != nil {
 			return nil, cmp.Or(err, gone)
 		}
 		for _, kept := range page.Events {

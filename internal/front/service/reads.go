@@ -52,7 +52,7 @@ func (s Service) scanAs(ctx context.Context, grant access.Grant, request replica
 	return s.Build(ctx, grant, PageBytes, s.scanning(ctx, grant, request, look, scan))
 }
 
-// fetchRecord is fetch for no more than one record.
+// fetchRecord is fetch for no more than one record, or a page of events.
 func (s Service) fetchRecord(ctx context.Context, grant access.Grant, tenant string, look func(*engine.Engine), scan scanner) error {
 	return s.Build(ctx, grant, recordBytes, s.scanning(ctx, grant, replica.Request{Tenant: tenant, Fetch: true}, look, scan))
 }
