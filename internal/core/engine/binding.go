@@ -1,6 +1,10 @@
 package engine
 
 import (
+	"unsafe"
+
+	"github.com/cespare/xxhash/v2"
+
 	"larchfield.example/unidose/internal/core/engine/outbound"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/core/wire/batch"
@@ -8,19 +12,20 @@ import (
 
 // A call has a binding while an attempt at it is out. Every change of one is in this file, but for its loading.
 
-func (c call) bind(request []byte) {
+func (c call) bind(request []byte, requestSum uint64) {
 	e := c.task.engine
 	e.assert(c.Stage == wire.Call_PLANNED || c.Stage == wire.Call_NEEDED, "a call is made only if no attempt is out or answered")
 	e.assert(!c.task.Suspended && !c.task.isDecided(), "a call is made only for a task that may go on")
 	c.Early = c.Early || c.task.Position == 0
 	id, in := c.scratchID(), c.instance()
+	idSum := xxhash.Sum64(id)
 	c.change(func() {
 		c.Stage, c.Epoch, c.BoundAfterUs = wire.Call_BOUND, in.Number, e.stampUS-c.task.StampUs
 		c.madeToName, c.shimName = in.name, e.names.refAfter(&in.shimName, in.Shim)
-		c.Binding = binding{
-			Nonce: in.Nonce, Number: in.NextNumber(), Tick: e.state.Ticks, OnProbation: in.breaker.OnProbation(),
-			DueTick: e.state.Ticks + c.patience(), BoundMs: e.state.NowMs, RequestBytes: uint32(len(request)), check: batch.CheckOf(id),
-		}
+		b := &c.Binding
+		*b = binding{}
+		b.Nonce, b.Number, b.Tick, b.OnProbation = in.Nonce, in.NextNumber(), e.state.Ticks, in.breaker.OnProbation()
+		b.DueTick, b.BoundMs, b.RequestBytes, b.check = e.state.Ticks+c.patience(), e.state.NowMs, uint32(len(request)), batch.CheckOfSum(idSum)
 	})
 	c.keepForFollowUp(request)
 	in.NoteCall(e.state.NowMs)
@@ -28,7 +33,8 @@ func (c call) bind(request []byte) {
 	if c.counted.State == outbound.Probing && e.mayDefer(c.spec.system) {
 		in.breaker.SentDeferredProbe(e.state.Ticks)
 	}
-	e.cast(in, batch.Vote{Request: request, StaleMs: c.staleMS()}.Named(id))
+	vote := batch.Vote{Call: unsafe.String(&id[0], len(id)), Request: request, StaleMs: c.staleMS()}
+	e.castSummed(in, &vote, idSum, requestSum)
 	c.wakeBehind()
 }
 

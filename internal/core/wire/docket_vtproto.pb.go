@@ -55,145 +55,6 @@ func (this *Revise) EqualVT(that *Revise) bool {
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *Docket) EqualVT(that *Docket) bool {
-	if this == that {
-		return true
-	} else if this == nil || that == nil {
-		return false
-	}
-	if string(this.Terms) != string(that.Terms) {
-		return false
-	}
-	if string(this.Tally) != string(that.Tally) {
-		return false
-	}
-	if this.KeptFromMs != that.KeptFromMs {
-		return false
-	}
-	if len(this.Former) != len(that.Former) {
-		return false
-	}
-	for i, vx := range this.Former {
-		vy := that.Former[i]
-		if p, q := vx, vy; p != q {
-			if p == nil {
-				p = &FormerTerms{}
-			}
-			if q == nil {
-				q = &FormerTerms{}
-			}
-			if !p.EqualVT(q) {
-				return false
-			}
-		}
-	}
-	if len(this.Amendments) != len(that.Amendments) {
-		return false
-	}
-	for i, vx := range this.Amendments {
-		vy := that.Amendments[i]
-		if p, q := vx, vy; p != q {
-			if p == nil {
-				p = &Amendment{}
-			}
-			if q == nil {
-				q = &Amendment{}
-			}
-			if !p.EqualVT(q) {
-				return false
-			}
-		}
-	}
-	if !this.Revision.EqualVT(that.Revision) {
-		return false
-	}
-	return string(this.unknownFields) == string(that.unknownFields)
-}
-
-func (this *FormerTerms) EqualVT(that *FormerTerms) bool {
-	if this == that {
-		return true
-	} else if this == nil || that == nil {
-		return false
-	}
-	if this.Through != that.Through {
-		return false
-	}
-	if string(this.Terms) != string(that.Terms) {
-		return false
-	}
-	return string(this.unknownFields) == string(that.unknownFields)
-}
-
-func (this *Amendment) EqualVT(that *Amendment) bool {
-	if this == that {
-		return true
-	} else if this == nil || that == nil {
-		return false
-	}
-	if this.Incident != that.Incident {
-		return false
-	}
-	if this.AdmittedMs != that.AdmittedMs {
-		return false
-	}
-	return string(this.unknownFields) == string(that.unknownFields)
-}
-
-func (this *Revision) EqualVT(that *Revision) bool {
-	if this == that {
-		return true
-	} else if this == nil || that == nil {
-		return false
-	}
-	if this.Number != that.Number {
-		return false
-	}
-	if this.Moves != that.Moves {
-		return false
-	}
-	if this.Position != that.Position {
-		return false
-	}
-	return string(this.unknownFields) == string(that.unknownFields)
-}
-
-func (this *DocketReading) EqualVT(that *DocketReading) bool {
-	if this == that {
-		return true
-	} else if this == nil || that == nil {
-		return false
-	}
-	if string(this.Terms) != string(that.Terms) {
-		return false
-	}
-	if this.RestoredMs != that.RestoredMs {
-		return false
-	}
-	if string(this.Tally) != string(that.Tally) {
-		return false
-	}
-	if len(this.AmendedMs) != len(that.AmendedMs) {
-		return false
-	}
-	for i, vx := range this.AmendedMs {
-		vy := that.AmendedMs[i]
-		if vx != vy {
-			return false
-		}
-	}
-	if !this.Revision.EqualVT(that.Revision) {
-		return false
-	}
-	if this.Busy != that.Busy {
-		return false
-	}
-	if this.Revised != that.Revised {
-		return false
-	}
-	return string(this.unknownFields) == string(that.unknownFields)
-}
-
 func (this *DocketName) EqualVT(that *DocketName) bool {
 	if this == that {
 		return true
@@ -220,11 +81,6 @@ func (m *Revise) MarshalVT() (dAtA []byte, err error) {
 		return nil, err
 	}
 	return dAtA[:n], nil
-}
-
-func (m *Revise) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
 func (m *Revise) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
@@ -316,11 +172,6 @@ func (m *Docket) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Docket) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
 func (m *Docket) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
@@ -402,11 +253,6 @@ func (m *FormerTerms) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *FormerTerms) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
 func (m *FormerTerms) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
@@ -447,11 +293,6 @@ func (m *Amendment) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Amendment) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
 func (m *Amendment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
@@ -490,11 +331,6 @@ func (m *Revision) MarshalVT() (dAtA []byte, err error) {
 		return nil, err
 	}
 	return dAtA[:n], nil
-}
-
-func (m *Revision) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
 func (m *Revision) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
@@ -538,11 +374,6 @@ func (m *DocketReading) MarshalVT() (dAtA []byte, err error) {
 		return nil, err
 	}
 	return dAtA[:n], nil
-}
-
-func (m *DocketReading) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
 func (m *DocketReading) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
@@ -641,11 +472,6 @@ func (m *DocketName) MarshalVT() (dAtA []byte, err error) {
 		return nil, err
 	}
 	return dAtA[:n], nil
-}
-
-func (m *DocketName) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
 func (m *DocketName) MarshalToSizedBufferVT(dAtA []byte) (int, error) {

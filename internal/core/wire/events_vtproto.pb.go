@@ -19,42 +19,6 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-func (this *TenantEvent) EqualVT(that *TenantEvent) bool {
-	if this == that {
-		return true
-	} else if this == nil || that == nil {
-		return false
-	}
-	if this.Id != that.Id {
-		return false
-	}
-	if string(this.Request) != string(that.Request) {
-		return false
-	}
-	if this.Result != that.Result {
-		return false
-	}
-	if this.Reason != that.Reason {
-		return false
-	}
-	if this.AtMs != that.AtMs {
-		return false
-	}
-	if this.Stay != that.Stay {
-		return false
-	}
-	if this.Slot != that.Slot {
-		return false
-	}
-	if !this.Incident.EqualVT(that.Incident) {
-		return false
-	}
-	if this.History != that.History {
-		return false
-	}
-	return string(this.unknownFields) == string(that.unknownFields)
-}
-
 func (m *TenantEvent) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -66,11 +30,6 @@ func (m *TenantEvent) MarshalVT() (dAtA []byte, err error) {
 		return nil, err
 	}
 	return dAtA[:n], nil
-}
-
-func (m *TenantEvent) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
 func (m *TenantEvent) MarshalToSizedBufferVT(dAtA []byte) (int, error) {

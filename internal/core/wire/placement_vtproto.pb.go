@@ -311,47 +311,6 @@ func (this *Unmoved) EqualVT(that *Unmoved) bool {
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *Tenancies) EqualVT(that *Tenancies) bool {
-	if this == that {
-		return true
-	} else if this == nil || that == nil {
-		return false
-	}
-	if len(this.List) != len(that.List) {
-		return false
-	}
-	for i, vx := range this.List {
-		vy := that.List[i]
-		if p, q := vx, vy; p != q {
-			if p == nil {
-				p = &Tenancy{}
-			}
-			if q == nil {
-				q = &Tenancy{}
-			}
-			if !p.EqualVT(q) {
-				return false
-			}
-		}
-	}
-	if this.Fenced != that.Fenced {
-		return false
-	}
-	if this.Cell != that.Cell {
-		return false
-	}
-	if this.HearingShims != that.HearingShims {
-		return false
-	}
-	if this.Disputed != that.Disputed {
-		return false
-	}
-	if !this.Horizon.EqualVT(that.Horizon) {
-		return false
-	}
-	return string(this.unknownFields) == string(that.unknownFields)
-}
-
 func (this *Page) EqualVT(that *Page) bool {
 	if this == that {
 		return true
@@ -745,57 +704,6 @@ func (this *MoveStep_Learn) EqualVT(thatIface isMoveStep_Kind) bool {
 	return true
 }
 
-func (this *Standing) EqualVT(that *Standing) bool {
-	if this == that {
-		return true
-	} else if this == nil || that == nil {
-		return false
-	}
-	if this.Cell != that.Cell {
-		return false
-	}
-	if !this.Tenant.EqualVT(that.Tenant) {
-		return false
-	}
-	if this.InFlight != that.InFlight {
-		return false
-	}
-	if this.InDoubt != that.InDoubt {
-		return false
-	}
-	if this.LastSlot != that.LastSlot {
-		return false
-	}
-	if len(this.ClosedSystems) != len(that.ClosedSystems) {
-		return false
-	}
-	for i, vx := range this.ClosedSystems {
-		vy := that.ClosedSystems[i]
-		if vx != vy {
-			return false
-		}
-	}
-	if this.Incarnation != that.Incarnation {
-		return false
-	}
-	if this.NowMs != that.NowMs {
-		return false
-	}
-	if len(this.Instances) != len(that.Instances) {
-		return false
-	}
-	for i, vx := range this.Instances {
-		vy := that.Instances[i]
-		if vx != vy {
-			return false
-		}
-	}
-	if !this.Version.EqualVT(that.Version) {
-		return false
-	}
-	return string(this.unknownFields) == string(that.unknownFields)
-}
-
 func (this *FormerlyAgreed) EqualVT(that *FormerlyAgreed) bool {
 	if this == that {
 		return true
@@ -825,11 +733,6 @@ func (m *Placement) MarshalVT() (dAtA []byte, err error) {
 		return nil, err
 	}
 	return dAtA[:n], nil
-}
-
-func (m *Placement) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
 func (m *Placement) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
@@ -879,11 +782,6 @@ func (m *Home) MarshalVT() (dAtA []byte, err error) {
 		return nil, err
 	}
 	return dAtA[:n], nil
-}
-
-func (m *Home) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
 func (m *Home) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
@@ -974,11 +872,6 @@ func (m *Departure) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Departure) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
 func (m *Departure) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
@@ -1017,11 +910,6 @@ func (m *Move) MarshalVT() (dAtA []byte, err error) {
 		return nil, err
 	}
 	return dAtA[:n], nil
-}
-
-func (m *Move) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
 func (m *Move) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
@@ -1101,11 +989,6 @@ func (m *Tenancy) MarshalVT() (dAtA []byte, err error) {
 		return nil, err
 	}
 	return dAtA[:n], nil
-}
-
-func (m *Tenancy) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
 func (m *Tenancy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
@@ -1308,11 +1191,6 @@ func (m *Seat) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Seat) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
 func (m *Seat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
@@ -1351,11 +1229,6 @@ func (m *Seating) MarshalVT() (dAtA []byte, err error) {
 		return nil, err
 	}
 	return dAtA[:n], nil
-}
-
-func (m *Seating) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
 func (m *Seating) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
@@ -1406,11 +1279,6 @@ func (m *Vacancy) MarshalVT() (dAtA []byte, err error) {
 		return nil, err
 	}
 	return dAtA[:n], nil
-}
-
-func (m *Vacancy) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
 func (m *Vacancy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
@@ -1470,11 +1338,6 @@ func (m *Unmoved) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Unmoved) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
 func (m *Unmoved) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
@@ -1511,11 +1374,6 @@ func (m *Tenancies) MarshalVT() (dAtA []byte, err error) {
 		return nil, err
 	}
 	return dAtA[:n], nil
-}
-
-func (m *Tenancies) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
 func (m *Tenancies) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
@@ -1605,11 +1463,6 @@ func (m *Page) MarshalVT() (dAtA []byte, err error) {
 		return nil, err
 	}
 	return dAtA[:n], nil
-}
-
-func (m *Page) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
 func (m *Page) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
@@ -1947,11 +1800,6 @@ func (m *Retention) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Retention) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
 func (m *Retention) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
@@ -1988,11 +1836,6 @@ func (m *StoredValue) MarshalVT() (dAtA []byte, err error) {
 		return nil, err
 	}
 	return dAtA[:n], nil
-}
-
-func (m *StoredValue) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
 func (m *StoredValue) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
@@ -2054,11 +1897,6 @@ func (m *MoveStep) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *MoveStep) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
 func (m *MoveStep) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
@@ -2092,11 +1930,6 @@ func (m *MoveStep) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *MoveStep_Offer) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
 func (m *MoveStep_Offer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
 	if m.Offer != nil {
@@ -2114,10 +1947,6 @@ func (m *MoveStep_Offer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xa
 	}
 	return len(dAtA) - i, nil
-}
-func (m *MoveStep_Freeze) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
 func (m *MoveStep_Freeze) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
@@ -2138,10 +1967,6 @@ func (m *MoveStep_Freeze) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
-func (m *MoveStep_Undo) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
 
 func (m *MoveStep_Undo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
@@ -2160,10 +1985,6 @@ func (m *MoveStep_Undo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1a
 	}
 	return len(dAtA) - i, nil
-}
-func (m *MoveStep_HandOver) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
 func (m *MoveStep_HandOver) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
@@ -2184,10 +2005,6 @@ func (m *MoveStep_HandOver) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
-func (m *MoveStep_Copy) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
 
 func (m *MoveStep_Copy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
@@ -2206,10 +2023,6 @@ func (m *MoveStep_Copy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2a
 	}
 	return len(dAtA) - i, nil
-}
-func (m *MoveStep_Learn) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
 func (m *MoveStep_Learn) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
@@ -2241,11 +2054,6 @@ func (m *Standing) MarshalVT() (dAtA []byte, err error) {
 		return nil, err
 	}
 	return dAtA[:n], nil
-}
-
-func (m *Standing) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
 func (m *Standing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
@@ -2351,11 +2159,6 @@ func (m *FormerlyAgreed) MarshalVT() (dAtA []byte, err error) {
 		return nil, err
 	}
 	return dAtA[:n], nil
-}
-
-func (m *FormerlyAgreed) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
 func (m *FormerlyAgreed) MarshalToSizedBufferVT(dAtA []byte) (int, error) {

@@ -18,21 +18,6 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-func (this *Upgraded) EqualVT(that *Upgraded) bool {
-	if this == that {
-		return true
-	} else if this == nil || that == nil {
-		return false
-	}
-	if this.Applied != that.Applied {
-		return false
-	}
-	if this.Unclean != that.Unclean {
-		return false
-	}
-	return string(this.unknownFields) == string(that.unknownFields)
-}
-
 func (m *Upgraded) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -44,11 +29,6 @@ func (m *Upgraded) MarshalVT() (dAtA []byte, err error) {
 		return nil, err
 	}
 	return dAtA[:n], nil
-}
-
-func (m *Upgraded) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
 func (m *Upgraded) MarshalToSizedBufferVT(dAtA []byte) (int, error) {

@@ -99,7 +99,7 @@ func (l *lookout) look(before sight) (now sight) {
 				return
 			}
 			for slot := before.last + 1; slot <= now.last; slot++ {
-				item, _ := view.Entries.At(slot)
+				item, _ := view.Entries.Peek(slot)
 				if tenant, isEvent := events.TenantOf(&item); isEvent {
 					l.mu.Lock()
 					l.stir(tenant)
