@@ -95,6 +95,7 @@ func (w *world) restoreWhole() {
 		w.checkDocketsAfterReplay(true)
 	}
 	w.checkNothingTwice(!r.late)
+	w.checkEvents()
 }
 
 func (w *world) planRestoration() *restoration {
