@@ -23,7 +23,7 @@ type Prescribing struct {
 const (
 	// Of the orders under prescriptions, these shares repeat the last one's too soon, and are followed by a hold or by new terms.
 	repeatShare, holdShare, changeShare = 0.02, 0.005, 0.005
-	// settlingMS lets the last prescription be stored before the first order.
+	// settlingMS lets the last prescription be stored before the first order, and an order end before its hold. One that is cancelled counts as infinitely slow.
 	settlingMS = 1000
 	// stride is a prime, so that the orders jump about among the prescriptions and meet each once.
 	stride = 1_000_000_007
@@ -76,7 +76,7 @@ func (g *generator) perhapsPrescribed(order Event) Event {
 	}
 	p := g.prescription(int(g.lastPrescription))
 	p.AtMS, p.OrderedMS, p.OrderID, p.Quantity = order.AtMS, order.OrderedMS, order.OrderID, order.Quantity
-	soonMS := toMicrosecond(p.AtMS + 1 + g.prescribingRandom.Float64()*followUpMS/2)
+	soonMS := toMicrosecond(p.AtMS + settlingMS*(1+g.prescribingRandom.Float64()))
 	switch draw := g.prescribingRandom.Float64(); {
 	case draw < holdShare:
 		for i, status := range []string{"held", "active"} {
