@@ -25,15 +25,3 @@ func (r *Readaheads) Run(e *engine.Engine) {
 		readahead.Run()
 	}()
 }
-
-// Warm implements table.Warmer. The engine meets any error when it reads the key itself.
-func (s *Store) Warm(key string) {
-	s.swap.RLock()
-	defer s.swap.RUnlock()
-	if s.state != nil {
-		_ = unpanicked(func() error {
-			_, err := s.Get(key)
-			return err
-		})
-	}
-}

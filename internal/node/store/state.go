@@ -33,6 +33,7 @@ func (s *Store) openState() (checkpoint *wire.Checkpoint, err error) {
 
 func (s *Store) closeState() (err error) {
 	s.frozen.closeAll()
+	s.warmed.forget()
 	if s.archive != nil {
 		err, s.archive = s.archive.Close(), nil
 	}
@@ -46,6 +47,9 @@ func (s *Store) closeState() (err error) {
 func (s *Store) Get(key string) ([]byte, error) {
 	if s.absence.certain(key) {
 		return nil, nil
+	}
+	if value, found := s.warmed.get(key); found {
+		return value, nil
 	}
 	return get(s.state, []byte(key))
 }
@@ -100,6 +104,7 @@ func (s *Store) WriteCheckpoint(generation uint64, write replica.CheckpointWrite
 	if err := batch.Commit(pebble.Sync); err != nil {
 		return err
 	}
+	s.warmed.outdate(writes)
 	s.linked = write.Checkpoint.Index
 	s.publish(s.archive.Version())
 	return errors.Join(s.archive.Tidy(s.frozen.versions()...), blame(s.absence.renew(s.state)))

@@ -68,6 +68,7 @@ type Store struct {
 	state   *pebble.DB
 	cache   *pebble.Cache
 	absence absence
+	warmed  warmed
 	frozen  frozenSet
 	// writing is held, within swap, to use archive. That then agrees with state.
 	writing sync.Mutex

@@ -1,6 +1,6 @@
 package table
 
-// A Warmer is a Disk that can bring a key's value into its cache, on any goroutine and at any time.
+// A Warmer is a Disk that can read a key ahead of its Get, on any goroutine and at any time.
 type Warmer interface{ Warm(key string) }
 
 // maxExpected bounds the keys that wait for a Readahead which nobody takes.
