@@ -65,94 +65,6 @@ func (this *Revocations) EqualVT(that *Revocations) bool {
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *Holding) EqualVT(that *Holding) bool {
-	if this == that {
-		return true
-	} else if this == nil || that == nil {
-		return false
-	}
-	if this.Node != that.Node {
-		return false
-	}
-	if this.Generation != that.Generation {
-		return false
-	}
-	if this.Authority != that.Authority {
-		return false
-	}
-	if len(this.Trusts) != len(that.Trusts) {
-		return false
-	}
-	for i, vx := range this.Trusts {
-		vy := that.Trusts[i]
-		if vx != vy {
-			return false
-		}
-	}
-	if this.Recovering != that.Recovering {
-		return false
-	}
-	if this.OldPlacement != that.OldPlacement {
-		return false
-	}
-	return string(this.unknownFields) == string(that.unknownFields)
-}
-
-func (this *Holdings) EqualVT(that *Holdings) bool {
-	if this == that {
-		return true
-	} else if this == nil || that == nil {
-		return false
-	}
-	if len(this.List) != len(that.List) {
-		return false
-	}
-	for i, vx := range this.List {
-		vy := that.List[i]
-		if p, q := vx, vy; p != q {
-			if p == nil {
-				p = &Holding{}
-			}
-			if q == nil {
-				q = &Holding{}
-			}
-			if !p.EqualVT(q) {
-				return false
-			}
-		}
-	}
-	return string(this.unknownFields) == string(that.unknownFields)
-}
-
-func (this *KeyNews) EqualVT(that *KeyNews) bool {
-	if this == that {
-		return true
-	} else if this == nil || that == nil {
-		return false
-	}
-	if !this.Holding.EqualVT(that.Holding) {
-		return false
-	}
-	if len(this.Revocations) != len(that.Revocations) {
-		return false
-	}
-	for i, vx := range this.Revocations {
-		vy := that.Revocations[i]
-		if p, q := vx, vy; p != q {
-			if p == nil {
-				p = &Revocation{}
-			}
-			if q == nil {
-				q = &Revocation{}
-			}
-			if !p.EqualVT(q) {
-				return false
-			}
-		}
-	}
-	return string(this.unknownFields) == string(that.unknownFields)
-}
-
 func (this *Seal) EqualVT(that *Seal) bool {
 	if this == that {
 		return true
@@ -179,11 +91,6 @@ func (m *Revocation) MarshalVT() (dAtA []byte, err error) {
 		return nil, err
 	}
 	return dAtA[:n], nil
-}
-
-func (m *Revocation) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
 func (m *Revocation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
@@ -240,11 +147,6 @@ func (m *Revocations) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Revocations) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
 func (m *Revocations) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
@@ -283,11 +185,6 @@ func (m *Holding) MarshalVT() (dAtA []byte, err error) {
 		return nil, err
 	}
 	return dAtA[:n], nil
-}
-
-func (m *Holding) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
 func (m *Holding) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
@@ -368,11 +265,6 @@ func (m *Holdings) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Holdings) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
 func (m *Holdings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
@@ -411,11 +303,6 @@ func (m *KeyNews) MarshalVT() (dAtA []byte, err error) {
 		return nil, err
 	}
 	return dAtA[:n], nil
-}
-
-func (m *KeyNews) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
 func (m *KeyNews) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
@@ -466,11 +353,6 @@ func (m *Seal) MarshalVT() (dAtA []byte, err error) {
 		return nil, err
 	}
 	return dAtA[:n], nil
-}
-
-func (m *Seal) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
 func (m *Seal) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
