@@ -40,6 +40,43 @@ A move's sweep may pass a docket that is then revised. A task's change goes agai
 After a restore nothing is rewritten. The rules are told the end of the lost time, which already moves with a hospital, and take any prescription whose last word is older for held.
 That covers those that the backup lacks, and 2 million cost no more than one.
 
+## What it costs
+
+One cell on a quiet 32-core machine, 12 s a run, three runs, before the speed work and before the change below. The mix is `load --prescribed 0.6 --prescriptions 2000000`.
+
+| Added wait at p99, ms | 3,000 a second | 20,000 a second |
+| --- | --- | --- |
+| Plain, before prescriptions (39064ba5) | 18.1 to 18.4 | 41 to 49 |
+| Plain, after | 17.2 to 20.5 | 37 to 49 |
+| The mix | 17.7 to 18.8 | 185, 5,245 and 8,594 |
+
+That run has a flaw. Storing at 20,000 a second overloaded the cell, so only 887,303 prescriptions were stored, and 26% to 59% of the mix's orders were rejected, which is cheaper.
+Even so the mix did not hold 20,000 a second. **The goal of 85% of the plain capacity was missed.**
+
+A profile of one engine and its store, with a million prescriptions, showed why. The figures are CPU time on a busy machine, for each order of the mix.
+
+| | On the engine's loop, µs | In the process, µs |
+| --- | --- | --- |
+| Plain orders | 29 to 31 | 36 to 44 |
+| The mix, with each key read ahead into Pebble's cache | 54 to 56 | 82 to 83 |
+| The mix, with the value handed over (`store/warm.go`) | 41 to 44 | 74 to 75 |
+
+The wrong guess was that a cached key is cheap. The engine's own `Get` cost as much as the cold one before it, about 30 µs, in the search of the memtables and of each level.
+The cell has not been measured since. Left to try: decode the terms once and not in each pass, and keep dockets in the archive, whose index is a hash.
+A `Revise` takes 15 µs of the loop.
+
+## Do the checkers bite?
+
+Each fault was planted by hand, and played on 60 fresh seeds.
+
+| Fault | Seeds that failed |
+| --- | --- |
+| A hold cancels no waiting order | 2 |
+| A task goes by the newest terms, and not those at its position | 5 |
+| 200 while a call is out | 6 |
+| Not held after a restore | 3 |
+| An override of `interaction` does not last | 4 |
+
 ## Smaller choices
 
 - `too_soon` needs more than the last dose's time, since an order that is slow at the formulary can be overtaken. A course keeps its last 4, and all within 2 minutes, up to 256. Before the oldest that it keeps, it rejects.

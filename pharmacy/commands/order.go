@@ -20,6 +20,9 @@ type placed struct {
 	Drug      string    `json:"drug"`
 	Quantity  int       `json:"quantity"`
 	OrderedAt time.Time `json:"ordered_at"`
+
+	Prescription string `json:"prescription,omitempty"`
+	By           string `json:"by,omitempty"`
 }
 
 func newOrderCommand(p *oncecli.Program) *cobra.Command {
@@ -43,6 +46,8 @@ drawer that nobody named could open, and a repeat would be a second dose.`,
 	flags.StringVar(&order.Cabinet, "cabinet", "c01", "the cabinet that releases the dose")
 	flags.StringVar(&order.Drug, "drug", "", "the drug (required)")
 	flags.IntVar(&order.Quantity, "quantity", 1, "units to release")
+	flags.StringVar(&order.Prescription, "prescription", "", "the prescription that it is taken against")
+	flags.StringVar(&order.By, "by", "", "who takes it")
 	flags.StringVar(&id, "order-id", "", "the order's id (default: a random one)")
 	flags.TimeVar(&order.OrderedAt, "ordered-at", time.Time{}, []string{time.RFC3339}, "when it was ordered, in RFC 3339 (default: now)")
 	for _, name := range []string{"hospital", "patient", "drug"} {
