@@ -67,7 +67,7 @@ A `Revise` takes 15 µs of the loop.
 
 ## Do the checkers bite?
 
-Each fault was planted by hand, and played on 60 fresh seeds.
+Each fault was planted in turn, and played on 60 fresh seeds.
 
 | Fault | Seeds that failed |
 | --- | --- |
