@@ -19,6 +19,7 @@ func (e *Engine) end(task liveTask) {
 	e.recentEnds.add(outcome, e.state.NowMs)
 	e.countEnd(outcome)
 	e.noteFailure(task.tenantName(), outcome)
+	task.tell()
 	e.ended = append(e.ended, Ended{task.number, task.file()})
 	e.remove(task)
 }
@@ -31,6 +32,10 @@ func (e *Engine) remove(task liveTask) {
 
 // file puts a record in the next slot, where it takes its id from whatever had that. It returns the record encoded.
 func (e *Engine) file(record *wire.Task, plan *planning.Plan) []byte {
+	if record.EventSlot != 0 && !record.Parked { // One that is left behind has been here.
+		_, before := e.locate(taskKey{record.Tenant, record.Id})
+		defer e.events.Repeat(record, before) // An override files its first too, whose event is the earlier.
+	}
 	e.scratch = wire.Append(e.scratch[:0], record, record.SizeVT())
 	return e.fileEncoded(record, plan, e.scratch)
 }
