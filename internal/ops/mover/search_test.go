@@ -149,6 +149,9 @@ func (d *busyDeployment) command(cell string, command *wire.Command) error {
 // restoreAndReplay restores all of those cells, and then runs unfence for each until it has worked.
 func (d *busyDeployment) restoreAndReplay(names ...string) {
 	d.t.Logf("%v restored", names)
+	for _, name := range d.Names() {
+		d.byName[name].Tick(time.Millisecond) // No restore is quicker, and homes.SkipMoves relies on that.
+	}
 	for _, name := range names {
 		c, now := d.backups[name].Backup(), d.byName[name].Now
 		d.byName[name] = c
@@ -308,8 +311,8 @@ func (d *busyDeployment) wantExported(onlyOnce bool) {
 func TestOrdersInFlightOrParkedAreDispensedAndBilledOnceThroughMovesAndRestores(t *testing.T) {
 	for name, restored := range map[string][]string{"none": nil, "a": {"a"}, "b": {"b"}, "any": {"a", "b", "c"}} {
 		// From 35 on, they need the copies that an unfinished move made, or that a replay must not take for its own.
-		// In the last two, an order is in flight at a backup, and its hospital then leaves and comes back.
-		for _, seed := range []uint64{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 35, 50, 79, 82, 114, 164, 236, 243, 289} {
+		// In 243 and 289, an order is in flight at a backup, and its hospital then leaves and comes back. The last two have restores back to back.
+		for _, seed := range []uint64{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 35, 50, 79, 82, 114, 164, 236, 243, 289, 903, 1515} {
 			t.Run(fmt.Sprint(name, " restored, seed ", seed), func(t *testing.T) {
 				ordering := deferBilling
 				if seed%4 == 0 {
