@@ -1223,65 +1223,6 @@ func (this *Wait) EqualVT(that *Wait) bool {
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *History) EqualVT(that *History) bool {
-	if this == that {
-		return true
-	} else if this == nil || that == nil {
-		return false
-	}
-	if len(this.Entries) != len(that.Entries) {
-		return false
-	}
-	for i, vx := range this.Entries {
-		vy := that.Entries[i]
-		if p, q := vx, vy; p != q {
-			if p == nil {
-				p = &HistoryEntry{}
-			}
-			if q == nil {
-				q = &HistoryEntry{}
-			}
-			if !p.EqualVT(q) {
-				return false
-			}
-		}
-	}
-	return string(this.unknownFields) == string(that.unknownFields)
-}
-
-func (this *HistoryEntry) EqualVT(that *HistoryEntry) bool {
-	if this == that {
-		return true
-	} else if this == nil || that == nil {
-		return false
-	}
-	if this.Position != that.Position {
-		return false
-	}
-	if this.Id != that.Id {
-		return false
-	}
-	if this.AdmittedMs != that.AdmittedMs {
-		return false
-	}
-	if this.Tag != that.Tag {
-		return false
-	}
-	if string(this.Value) != string(that.Value) {
-		return false
-	}
-	if this.Incident != that.Incident {
-		return false
-	}
-	if this.Rank != that.Rank {
-		return false
-	}
-	if this.Moves != that.Moves {
-		return false
-	}
-	return string(this.unknownFields) == string(that.unknownFields)
-}
-
 func (this *Settled) EqualVT(that *Settled) bool {
 	if this == that {
 		return true
@@ -1582,56 +1523,6 @@ func (this *LogHead) EqualVT(that *LogHead) bool {
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *LogFrame_Entry) EqualVT(that *LogFrame_Entry) bool {
-	if this == that {
-		return true
-	} else if this == nil || that == nil {
-		return false
-	}
-	if this.Index != that.Index {
-		return false
-	}
-	if this.Term != that.Term {
-		return false
-	}
-	if string(this.Data) != string(that.Data) {
-		return false
-	}
-	return string(this.unknownFields) == string(that.unknownFields)
-}
-
-func (this *LogFrame) EqualVT(that *LogFrame) bool {
-	if this == that {
-		return true
-	} else if this == nil || that == nil {
-		return false
-	}
-	if this.Serial != that.Serial {
-		return false
-	}
-	if !this.Head.EqualVT(that.Head) {
-		return false
-	}
-	if len(this.Entries) != len(that.Entries) {
-		return false
-	}
-	for i, vx := range this.Entries {
-		vy := that.Entries[i]
-		if p, q := vx, vy; p != q {
-			if p == nil {
-				p = &LogFrame_Entry{}
-			}
-			if q == nil {
-				q = &LogFrame_Entry{}
-			}
-			if !p.EqualVT(q) {
-				return false
-			}
-		}
-	}
-	return string(this.unknownFields) == string(that.unknownFields)
-}
-
 func (this *Marker) EqualVT(that *Marker) bool {
 	if this == that {
 		return true
@@ -1676,11 +1567,6 @@ func (m *Checkpoint) MarshalVT() (dAtA []byte, err error) {
 		return nil, err
 	}
 	return dAtA[:n], nil
-}
-
-func (m *Checkpoint) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
 func (m *Checkpoint) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
@@ -1780,11 +1666,6 @@ func (m *EngineState) MarshalVT() (dAtA []byte, err error) {
 		return nil, err
 	}
 	return dAtA[:n], nil
-}
-
-func (m *EngineState) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
 func (m *EngineState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
@@ -2355,11 +2236,6 @@ func (m *SlotLeap) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *SlotLeap) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
 func (m *SlotLeap) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
@@ -2396,11 +2272,6 @@ func (m *Switchover) MarshalVT() (dAtA []byte, err error) {
 		return nil, err
 	}
 	return dAtA[:n], nil
-}
-
-func (m *Switchover) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
 func (m *Switchover) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
@@ -2443,11 +2314,6 @@ func (m *Ends) MarshalVT() (dAtA []byte, err error) {
 		return nil, err
 	}
 	return dAtA[:n], nil
-}
-
-func (m *Ends) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
 func (m *Ends) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
@@ -2508,11 +2374,6 @@ func (m *Parking) MarshalVT() (dAtA []byte, err error) {
 		return nil, err
 	}
 	return dAtA[:n], nil
-}
-
-func (m *Parking) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
 func (m *Parking) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
@@ -2578,11 +2439,6 @@ func (m *ParkedQueue) MarshalVT() (dAtA []byte, err error) {
 		return nil, err
 	}
 	return dAtA[:n], nil
-}
-
-func (m *ParkedQueue) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
 func (m *ParkedQueue) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
@@ -2685,11 +2541,6 @@ func (m *Epoch) MarshalVT() (dAtA []byte, err error) {
 		return nil, err
 	}
 	return dAtA[:n], nil
-}
-
-func (m *Epoch) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
 func (m *Epoch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
@@ -2856,11 +2707,6 @@ func (m *Whereabouts) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Whereabouts) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
 func (m *Whereabouts) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
@@ -2977,11 +2823,6 @@ func (m *AnsweredCall) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *AnsweredCall) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
 func (m *AnsweredCall) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
@@ -3020,11 +2861,6 @@ func (m *Recipient) MarshalVT() (dAtA []byte, err error) {
 		return nil, err
 	}
 	return dAtA[:n], nil
-}
-
-func (m *Recipient) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
 func (m *Recipient) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
@@ -3113,11 +2949,6 @@ func (m *SystemHealth) MarshalVT() (dAtA []byte, err error) {
 		return nil, err
 	}
 	return dAtA[:n], nil
-}
-
-func (m *SystemHealth) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
 func (m *SystemHealth) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
@@ -3365,11 +3196,6 @@ func (m *RefusedTenant) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *RefusedTenant) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
 func (m *RefusedTenant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
@@ -3415,11 +3241,6 @@ func (m *Debt) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Debt) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
 func (m *Debt) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
@@ -3463,11 +3284,6 @@ func (m *Task) MarshalVT() (dAtA []byte, err error) {
 		return nil, err
 	}
 	return dAtA[:n], nil
-}
-
-func (m *Task) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
 func (m *Task) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
@@ -3948,11 +3764,6 @@ func (m *NameEntry) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *NameEntry) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
 func (m *NameEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
@@ -4036,11 +3847,6 @@ func (m *Overriding) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Overriding) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
 func (m *Overriding) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
@@ -4107,11 +3913,6 @@ func (m *Sending) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Sending) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
 func (m *Sending) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
@@ -4152,11 +3953,6 @@ func (m *Wait) MarshalVT() (dAtA []byte, err error) {
 		return nil, err
 	}
 	return dAtA[:n], nil
-}
-
-func (m *Wait) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
 func (m *Wait) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
@@ -4223,11 +4019,6 @@ func (m *History) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *History) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
 func (m *History) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
@@ -4266,11 +4057,6 @@ func (m *HistoryEntry) MarshalVT() (dAtA []byte, err error) {
 		return nil, err
 	}
 	return dAtA[:n], nil
-}
-
-func (m *HistoryEntry) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
 func (m *HistoryEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
@@ -4347,11 +4133,6 @@ func (m *Settled) MarshalVT() (dAtA []byte, err error) {
 		return nil, err
 	}
 	return dAtA[:n], nil
-}
-
-func (m *Settled) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
 func (m *Settled) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
@@ -4453,11 +4234,6 @@ func (m *Call) MarshalVT() (dAtA []byte, err error) {
 		return nil, err
 	}
 	return dAtA[:n], nil
-}
-
-func (m *Call) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
 func (m *Call) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
@@ -4665,11 +4441,6 @@ func (m *Binding) MarshalVT() (dAtA []byte, err error) {
 		return nil, err
 	}
 	return dAtA[:n], nil
-}
-
-func (m *Binding) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
 func (m *Binding) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
@@ -4898,11 +4669,6 @@ func (m *FollowUp) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *FollowUp) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
 func (m *FollowUp) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
@@ -4979,11 +4745,6 @@ func (m *LogHead) MarshalVT() (dAtA []byte, err error) {
 		return nil, err
 	}
 	return dAtA[:n], nil
-}
-
-func (m *LogHead) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
 func (m *LogHead) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
@@ -5109,11 +4870,6 @@ func (m *LogFrame_Entry) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *LogFrame_Entry) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
 func (m *LogFrame_Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
@@ -5157,11 +4913,6 @@ func (m *LogFrame) MarshalVT() (dAtA []byte, err error) {
 		return nil, err
 	}
 	return dAtA[:n], nil
-}
-
-func (m *LogFrame) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
 func (m *LogFrame) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
@@ -5219,11 +4970,6 @@ func (m *Marker) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Marker) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
 func (m *Marker) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
@@ -5271,11 +5017,6 @@ func (m *Round) MarshalVT() (dAtA []byte, err error) {
 		return nil, err
 	}
 	return dAtA[:n], nil
-}
-
-func (m *Round) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
 func (m *Round) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
