@@ -1,6 +1,6 @@
 # N1545. Repeats still swamp a system that takes 2 s for each `settle`, in turn
 
-**Found by** the simulator, as the remainder of [N1540](N1540-repeats-swamp-a-slow-settle.md). It has not been played on real processes.
+**Found by** the simulator, as the remainder of [N1540](N1540-repeats-swamp-a-slow-settle.md).
 
 **Shows.** A cabinet loses 12 or 30 calls, and then takes 2 s for each question, one at a time. In 4 of 12 such cases doubts were left after two minutes. At 1 s or less, all 24 cases cleared.
 
@@ -10,6 +10,6 @@ The shim then gives up the rest and asks them again, which makes the next gap lo
 **Not fixed.** To put unheard questions one at a time mended none of the four, and held up a question that would have been answered: see N1540.
 To wait longer for every question would slow the recovery from each lost answer. A `timing.call` of several times the system's `settle` should avoid it, and `reconcile` clears the doubts.
 
-**Test.** `testdata/known-bugs/calls/slower_settle_in_turn_test.go` is expected to fail.
+**Test.** `testdata/known-bugs/calls/slower_settle_in_turn_test.go` is expected to fail. So is `slow-settle-over-http.py` beside it, which loses a single call on real processes.
 
 **In format 13** the reproduction's seed happened to pass with 12 lost calls, so it now loses 25. Of three seeds, doubts were left in one with 12 calls, and in all three with 25.

@@ -68,7 +68,7 @@ Such an order shows its logged position. The engine still gives it the next, so 
 An overridden order has no logged position. It takes the last that the earlier replay skipped, which no log can have.
 
 **Tests.** `TestOrdersKeepTheirPositionsThoughTheirCellIsRestoredTwice` and `TestAnOverriddenOrderThatAReplayPassedOverTakesNoOthersPosition`.
-Of 1,000 seeds of the search that restore any cell, none changes a seat. Seed 903 fails the new check of the count by one, because that harness lifts two fences within one millisecond of its clock. It passes if a restore takes a millisecond.
+Of 1,000 seeds of the search that restore any cell, none changes a seat. Seed 903 failed the new check of the count by one, because that harness lifted two fences within one millisecond of its clock. A restore there now takes one.
 
 ## What remains
 
