@@ -136,6 +136,23 @@ func TestAnEventThatALostHistoryHadCopiedIsNotSkipped(t *testing.T) {
 	}
 }
 
+func TestATaskThatEndsOtherwiseAfterARestoreMovesWithItsNewEvent(t *testing.T) {
+	a, b := twoCells(t)
+	a.Offer(a.Order("o1", "ann", "snakeoil"))
+	a.WantSent("formulary", "o1")
+	restored := a.Backup()
+	a.Reply("formulary", "o1", et.Unlisted)
+	begin(t, a, b)
+	step(t, b, copyOf(a.Page(et.Hospital, 0)), engine.Accepted)
+
+	restored.Tick(time.Second)
+	forgetAndGoOn(t, restored)
+	restored.Tick(10 * time.Minute)
+	b.Tick(10 * time.Minute)
+	move(t, restored, b)
+	new(eventReader).want(t, b, 9, "o1 rejected", "o1 failed")
+}
+
 func TestAnOverriddenRejectionMovesWithItsEvent(t *testing.T) {
 	a, b := twoCells(t)
 	excess := a.Order("o1", "ann", "saline")

@@ -6,6 +6,7 @@
 package events
 
 import (
+	"bytes"
 	"strings"
 
 	"larchfield.example/unidose/internal/core/archive"
@@ -68,10 +69,15 @@ func (l *Log) Tell(task *Task) Origin {
 func (l *Log) Repeat(saved *wire.Task, before ondisk.Stored) {
 	held := &wire.Task{}
 	_ = held.UnmarshalVTUnsafe(before.Encoded) // Damage is left for whoever reads it.
-	if origin := OriginOf(saved); origin.Slot != 0 && origin != OriginOf(held) {
-		task := Task{ID: saved.Id, Request: saved.Request, Committed: saved.Committed, Result: saved.Result, Reason: saved.Reason}
-		l.add(saved.Tenant, task.appendTo(l.value[:0], origin))
+	// An Origin alone would not do: a replay fills the lost history's slots again, and can end a task otherwise.
+	if l.value = appendEventOf(l.value[:0], saved); saved.EventSlot != 0 && !bytes.Equal(l.value, appendEventOf(nil, held)) {
+		l.add(saved.Tenant, l.value)
 	}
+}
+
+func appendEventOf(m wire.Message, saved *wire.Task) wire.Message {
+	task := Task{ID: saved.Id, Request: saved.Request, Committed: saved.Committed, Result: saved.Result, Reason: saved.Reason}
+	return task.appendTo(m, OriginOf(saved))
 }
 
 // TellIncident adds the event of one that is new to this cell.
