@@ -18,7 +18,10 @@ func (st *stream) count(id uint64, said *wire.Stream) {
 		return
 	}
 	e, number := st.epoch, said.First
-	var fresh run
+	// fresh begins with the vote for first, and the last tooFar bytes are left out of it.
+	var fresh []byte
+	var first uint64
+	tooFar := 0
 	for rest := said.Votes; len(rest) > 0; number++ {
 		vote, after := batch.CutItem(rest)
 		switch {
@@ -27,37 +30,35 @@ func (st *stream) count(id uint64, said *wire.Stream) {
 				st.dissent(1<<id, number)
 			}
 		case number-e.next >= maxAhead:
-		case fresh.first == 0:
-			fresh = run{number, number, rest}
+		case fresh == nil:
+			fresh, first, tooFar = rest, number, len(after)
 		default:
-			fresh.last = number
+			tooFar = len(after)
 		}
 		rest = after
 	}
-	if e.voted[id] = number - 1; fresh.first != 0 {
-		e.cast(id, fresh, st.instance.shim.now)
+	if e.voted[id] = number - 1; fresh != nil {
+		e.cast(id, first, fresh[:len(fresh)-tooFar], st.instance.shim.now)
 	}
 }
 
 // forward sends on, in number order, each call that has its quorum. It reports whether it has left some for another turn.
 func (st *stream) forward() (more bool) {
 	in, e, s := st.instance, st.epoch, st.instance.shim
-	if e == nil || len(e.sightings) == 0 {
+	if e == nil {
 		return false
 	}
-	var b ballot
-	timeMS := st.cell.timeMS()
-	isPast := func(limitMS int64) bool { return limitMS != 0 && timeMS >= limitMS }
-	for turn := 0; ; turn++ {
-		e.read(&b)
+	isPast := func(limitMS int64) bool { return limitMS != 0 && st.cell.nowMS >= limitMS }
+	for turn := 0; e.front() != nil; turn++ {
+		b := e.front()
 		winner, others := b.winner()
 		if winner == nil {
-			return false
+			break
 		}
 		// Sockets are renewed, and the end of an old one may be slow to arrive. So a call that is old enough
 		// to be in doubt could reach its system after the restart that an operator relies on.
-		tooOld := in.Sockets > 0 && s.now-e.sightings[0].at > in.Call
-		call, sound := batch.ReadVote(winner)
+		tooOld := in.Sockets > 0 && s.now-b.at > in.Call
+		call, sound := batch.ReadVote(winner.vote)
 		if tooOld || !sound || isPast(call.StaleMs) {
 			st.closeEpoch(true)
 			return false
@@ -67,10 +68,11 @@ func (st *stream) forward() (more bool) {
 		}
 		number := e.next
 		st.dissent(others, number)
-		st.cell.forwarded.add(e.nonce, number, winner)
-		e.pass(&b)
+		st.cell.forwarded.add(e.nonce, number, winner.vote)
+		e.pass()
 		st.send(number, &call, isPast(call.DeadlineMs))
 	}
+	return false
 }
 
 func (st *stream) send(number uint64, vote *batch.Vote, late bool) {
@@ -96,18 +98,36 @@ func (st *stream) send(number uint64, vote *batch.Vote, late bool) {
 	}
 }
 
-// endBatch hands the shell what the instance has been given in this Flush. The votes point into their runs.
+// endBatch hands the shell what the instance has been given in this Flush.
 func (in *instance) endBatch() {
-	s := in.shim
-	if len(s.agreed) == 0 {
-		return
+	if s := in.shim; len(s.agreed.batch) > 0 {
+		s.effects.Forward = append(s.effects.Forward, Batch{in.outside.current.number, s.agreed.take()})
 	}
-	votes, pointers := slices.Clone(s.agreed), make([]*batch.Vote, len(s.agreed))
-	for i := range votes {
-		pointers[i] = &votes[i]
+}
+
+// agreed makes the votes of Batches, many to an allocation. The shell may keep them.
+type agreed struct {
+	// batch is the one that is being made. Later ones use the room after it.
+	batch []*batch.Vote
+	spare []batch.Vote
+}
+
+const votesAtOnce = 32
+
+func (a *agreed) add(vote *batch.Vote) {
+	if len(a.spare) == 0 {
+		a.spare = make([]batch.Vote, votesAtOnce)
 	}
-	clear(s.agreed)
-	s.agreed, s.effects.Forward = s.agreed[:0], append(s.effects.Forward, Batch{in.outside.current.number, pointers})
+	if len(a.batch) == cap(a.batch) {
+		a.batch = slices.Grow(a.batch, votesAtOnce)
+	}
+	a.spare[0] = *vote
+	a.batch, a.spare = append(a.batch, &a.spare[0]), a.spare[1:]
+}
+
+func (a *agreed) take() (votes []*batch.Vote) {
+	votes, a.batch = slices.Clip(a.batch), a.batch[len(a.batch):]
+	return votes
 }
 
 func (st *stream) dissent(voters replicaSet, number uint64) {

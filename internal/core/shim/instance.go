@@ -1,9 +1,12 @@
 package shim
 
 import (
+	"iter"
 	"slices"
 	"time"
+	"unsafe"
 
+	"larchfield.example/unidose/internal/core/prefetch"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -53,7 +56,7 @@ type roster struct {
 func (s *Shim) Front(described Instance) {
 	in := s.roster.byID[described.ID]
 	if in == nil {
-		in = &instance{shim: s}
+		in = &instance{Instance: Instance{ID: described.ID}, shim: s}
 		s.roster.all, s.roster.byID[described.ID] = append(s.roster.all, in), in
 		for _, c := range s.cells {
 			in.addStream(c)
@@ -72,7 +75,8 @@ func (s *Shim) Drop(id uint64) {
 }
 
 func (in *instance) addStream(c *cell) {
-	in.streams = append(in.streams, &stream{instance: in, cell: c})
+	c.streams[in.ID] = &stream{instance: in, cell: c}
+	in.streams = append(in.streams, c.streams[in.ID])
 	in.stir()
 	for id := range c.links {
 		c.links[id].listener.Forget() // What the replica has said of this instance was not kept.
@@ -97,12 +101,56 @@ func (in *instance) watch() {
 func (s *Shim) tendInstances() {
 	r := &s.roster
 	unfinished := r.stirred[:0]
-	for _, in := range r.stirred {
+	for in := range s.fetching(r.stirred) {
 		if in.stirred = in.tend(); in.stirred {
 			unfinished, s.effects.More = append(unfinished, in), true
 		}
 	}
 	r.stirred = unfinished
+}
+
+// fetching yields the instances, and fetches the memory of several at a time ahead of them.
+func (s *Shim) fetching(instances []*instance) iter.Seq[*instance] {
+	const atOnce = 16
+	return func(yield func(*instance) bool) {
+		for some := range slices.Chunk(instances, atOnce) {
+			for _, fetch := range fetches {
+				for _, in := range some {
+					fetch(&s.burst, in)
+				}
+				s.burst.Flush()
+			}
+			for _, in := range some {
+				if !yield(in) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// Each of fetches needs what the one before has brought.
+var fetches = [...]func(*prefetch.Burst, *instance){
+	prefetch.AddWhole[instance],
+	func(b *prefetch.Burst, in *instance) {
+		prefetch.Add(b, unsafe.SliceData(in.streams))
+		prefetch.Add(b, unsafe.SliceData(in.outside.connections))
+		prefetch.AddWhole(b, in.outside.current)
+	},
+	func(b *prefetch.Burst, in *instance) {
+		for _, st := range in.streams {
+			prefetch.AddWhole(b, st)
+		}
+		if conn := in.outside.current; conn != nil {
+			prefetch.Add(b, unsafe.SliceData(conn.unanswered.chains))
+			prefetch.Add(b, unsafe.SliceData(conn.senders))
+		}
+	},
+	func(b *prefetch.Burst, in *instance) {
+		for _, st := range in.streams {
+			prefetch.AddWhole(b, st.epoch)
+		}
+	},
 }
 
 func (in *instance) tend() (more bool) {
@@ -131,7 +179,8 @@ func (in *instance) wanted() bool {
 
 // watchStreams is a heartbeat's look at the epochs, and ends the watch on the instances that are at rest.
 func (s *Shim) watchStreams() {
-	s.roster.watched = slices.DeleteFunc(s.roster.watched, func(in *instance) bool {
+	still := s.roster.watched[:0]
+	for in := range s.fetching(s.roster.watched) {
 		in.watched = in.spreadNews() || in.stirred || !in.outsideAtRest() || !in.questions.atRest()
 		for _, st := range in.streams {
 			if st.epoch != nil {
@@ -140,6 +189,9 @@ func (s *Shim) watchStreams() {
 				in.watched = in.watched || !st.epoch.atRest()
 			}
 		}
-		return !in.watched
-	})
+		if in.watched {
+			still = append(still, in)
+		}
+	}
+	s.roster.watched = still
 }

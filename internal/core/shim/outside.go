@@ -106,7 +106,7 @@ func (in *instance) write(st *stream, vote *batch.Vote, t ticket) *sentCall {
 		call.followUps++
 	default:
 		call.ticket, owed = t, false
-		st.cell.memory.sightings.noteCalled(in.ID)
+		st.cell.memory.sightings.noteCalled(in.ID, &st.sighting)
 	}
 	if owed {
 		conn.askedTwice++
@@ -119,7 +119,7 @@ func (in *instance) write(st *stream, vote *batch.Vote, t ticket) *sentCall {
 	if conn.unheard++; conn.unheard == 1 {
 		conn.unheardSince = s.now
 	}
-	s.agreed = append(s.agreed, *vote)
+	s.agreed.add(vote)
 	return call
 }
 

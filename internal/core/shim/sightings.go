@@ -42,7 +42,7 @@ func (conn *connection) sight(call *sentCall, reply []byte) {
 	}
 	if m := &call.stream.cell.memory; gjson.GetBytes(reply, "ref").String() != "" {
 		conn.notePerformed(call)
-		m.sightings.add(seenCall{call.hash, call.stream.instance.ID, m.seen.atMS})
+		m.sightings.add(seenCall{call.hash, call.stream.instance.ID, m.seen.atMS}, &call.stream.sighting)
 	}
 }
 
@@ -56,16 +56,19 @@ func (s *sightings) hasCalled(instance uint64) bool {
 }
 
 // noteCalled returns the instance's latest, which names no call until one has been seen performed.
-func (s *sightings) noteCalled(instance uint64) *seenCall {
-	i, found := s.find(instance)
-	if !found {
-		s.latest, s.unsaved = slices.Insert(s.latest, i, seenCall{instance: instance}), true
+// It looks first at that index, and corrects it.
+func (s *sightings) noteCalled(instance uint64, index *int) *seenCall {
+	if *index >= len(s.latest) || s.latest[*index].instance != instance {
+		var found bool
+		if *index, found = s.find(instance); !found {
+			s.latest, s.unsaved = slices.Insert(s.latest, *index, seenCall{instance: instance}), true
+		}
 	}
-	return &s.latest[i]
+	return &s.latest[*index]
 }
 
-func (s *sightings) add(seen seenCall) {
-	latest := s.noteCalled(seen.instance)
+func (s *sightings) add(seen seenCall, index *int) {
+	latest := s.noteCalled(seen.instance, index)
 	if seen.call == 0 {
 		return
 	}
@@ -77,8 +80,14 @@ func (s *sightings) add(seen seenCall) {
 
 // list has the samples first, so that sightingsOf gets them back.
 func (s *sightings) list() (list []*wire.Sighting) {
-	for _, seen := range slices.Concat(s.samples, s.latest) {
-		list = append(list, &wire.Sighting{Call: seen.call, Instance: seen.instance, AtMs: seen.atMS})
+	room := make([]wire.Sighting, len(s.samples)+len(s.latest))
+	list = slices.Grow(list, len(room))
+	for _, some := range [][]seenCall{s.samples, s.latest} {
+		for _, seen := range some {
+			next := &room[len(list)]
+			next.Call, next.Instance, next.AtMs = seen.call, seen.instance, seen.atMS
+			list = append(list, next)
+		}
 	}
 	return list
 }
@@ -86,7 +95,7 @@ func (s *sightings) list() (list []*wire.Sighting) {
 func sightingsOf(saved *wire.Testimony) sightings {
 	s := sightings{from: saved.NotingFrom}
 	for _, seen := range saved.Sightings {
-		s.add(seenCall{seen.Call, seen.Instance, seen.AtMs})
+		s.add(seenCall{seen.Call, seen.Instance, seen.AtMs}, new(int))
 	}
 	s.unsaved = false
 	return s

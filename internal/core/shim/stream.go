@@ -35,6 +35,8 @@ type stream struct {
 	// releasedMS is the latest end of a hold that it has heard of.
 	releasedMS int64
 	marking    marking
+	// sighting is where its instance was last found among the cell's latest sightings.
+	sighting int
 }
 
 // An epoch is the right to forward one numbered run of calls.

@@ -16,124 +16,130 @@ const (
 	maxAhead = 1 << 16
 	// remembered is about how many of a cell's forwarded calls a late vote can be checked against.
 	remembered = 1 << 12
+	// maxSpareBallots is the most room that a tally keeps while nothing waits.
+	maxSpareBallots = 1 << 10
 )
 
 // A tally finds the votes that three replicas have cast. They stay as they were packed.
 type tally struct {
 	// next is the lowest number not yet forwarded.
 	next uint64
-	// runs has each replica's votes from that number on, in order. There may be gaps between runs.
-	runs [cellSize + 1][]run
 	// voted has the highest number that each replica says it has voted for.
 	voted [cellSize + 1]uint64
-	// sightings has when the numbers from next on were first known of.
-	sightings []sighting
+	// ballots[passed:] has one for each number from next on that has a vote, in order. There may be gaps.
+	ballots []ballot
+	passed  int
+	// room saves a quiet instance a wait for memory.
+	room [2]ballot
 	// dissented keeps one wrong replica from flooding the log with reports.
 	dissented replicaSet
 }
 
-// A run is packed votes, for the numbers from first to last.
-type run struct {
-	first, last uint64
-	votes       []byte
+// A ballot has the votes for one number.
+type ballot struct {
+	number uint64
+	// at is when this number, or a higher, was first known of.
+	at time.Duration
+	choice
 }
 
-type sighting struct {
-	through uint64
-	at      time.Duration
+// A choice is a vote, and those whose latest word it is. Only a wrong replica gives it a rival.
+type choice struct {
+	vote  []byte
+	by    replicaSet
+	rival *choice
 }
 
-// cast takes a run that is not empty, and begins at next or later. It replaces the replica's earlier word.
-func (t *tally) cast(id uint64, fresh run, now time.Duration) {
-	if n := len(t.sightings); n == 0 || t.sightings[n-1].through < fresh.last {
-		t.sightings = append(t.sightings, sighting{fresh.last, now})
-	}
-	fresh.votes = t.keep(fresh)
-	runs := t.runs[id]
-	after := len(runs)
-	for after > 0 && runs[after-1].first > fresh.last {
-		after--
-	}
-	before := after
-	for before > 0 && runs[before-1].first >= fresh.first {
-		before--
-	}
-	if before > 0 {
-		runs[before-1].last = min(runs[before-1].last, fresh.first-1)
-	}
-	t.runs[id] = slices.Replace(runs, before, after, fresh)
-}
-
-// keep returns a lasting copy of the run's votes. Mostly another replica's run is one already.
-func (t *tally) keep(fresh run) []byte {
-	for _, runs := range t.runs {
-		i, found := slices.BinarySearchFunc(runs, fresh.first, func(r run, first uint64) int { return cmp.Compare(r.first, first) })
-		if found && bytes.HasPrefix(runs[i].votes, fresh.votes) {
-			return runs[i].votes[:len(fresh.votes)]
-		}
-	}
-	return bytes.Clone(fresh.votes)
-}
-
-// A ballot has each replica's vote for one number, or nil, and the rest of its run.
-type ballot struct{ votes, rests [cellSize + 1][]byte }
-
-// read fills in the ballot for the next number.
-func (t *tally) read(b *ballot) {
-	for id := range t.runs {
-		if runs := t.runs[id]; len(runs) > 0 && runs[0].first == t.next {
-			b.votes[id], b.rests[id] = batch.CutItem(runs[0].votes)
-		} else {
-			b.votes[id] = nil
-		}
-	}
-}
-
-// pass goes on from the ballot that was read last.
-func (t *tally) pass(b *ballot) {
-	for id := range t.runs {
-		switch runs := t.runs[id]; {
-		case len(runs) == 0 || runs[0].first != t.next:
-		case runs[0].last == t.next:
-			t.runs[id] = dropFirst(runs)
-		default:
-			runs[0].first, runs[0].votes = t.next+1, b.rests[id]
-		}
-	}
-	if t.sightings[0].through == t.next {
-		t.sightings = dropFirst(t.sightings)
-	}
-	t.next++
-}
-
-// dropFirst keeps the room of a queue's last element, so that one which is mostly empty needs no more.
-func dropFirst[T any](queue []T) []T {
-	if clear(queue[:1]); len(queue) == 1 {
-		return queue[:0]
-	}
-	return queue[1:]
-}
-
-func same(a, b []byte) bool { return a != nil && b != nil && bytes.Equal(a, b) }
-
-// winner returns the vote that three replicas have cast, or nil, and those who cast another.
-func (b *ballot) winner() (vote []byte, others replicaSet) {
-	for first := 1; first <= cellSize; first++ {
-		if vote = b.votes[first]; vote == nil {
+// cast takes packed votes whose numbers begin at next or later. They replace the replica's earlier word.
+func (t *tally) cast(id, number uint64, votes []byte, now time.Duration) {
+	i, _ := slices.BinarySearchFunc(t.ballots[t.passed:], number, func(b ballot, number uint64) int { return cmp.Compare(b.number, number) })
+	for i += t.passed; len(votes) > 0; {
+		if i < len(t.ballots) && t.ballots[i].number == number {
+			var vote []byte
+			vote, votes = batch.CutItem(votes)
+			t.ballots[i].cast(id, vote)
+			i, number = i+1, number+1
 			continue
 		}
-		matching := 0
-		for id := 1; id <= cellSize; id++ {
-			agrees := id == first || same(vote, b.votes[id])
-			if others.set(uint64(id), !agrees && b.votes[id] != nil); agrees {
-				matching++
-			}
-		}
-		if matching >= quorum {
-			return vote, others
+		opened, length := t.open(i, id, number, votes, now)
+		i, number, votes = i+opened, number+uint64(opened), votes[length:]
+	}
+}
+
+// open begins a ballot for each of the first votes, up to the number of the one at that index. It
+// returns how many those were, and their length.
+func (t *tally) open(i int, id, number uint64, votes []byte, now time.Duration) (opened, length int) {
+	most := uint64(maxAhead)
+	if i < len(t.ballots) {
+		most, now = t.ballots[i].number-number, t.ballots[i].at
+	}
+	rest := votes
+	for ; len(rest) > 0 && uint64(opened) < most; opened++ {
+		_, rest = batch.CutItem(rest)
+	}
+	length = len(votes) - len(rest)
+	if t.ballots == nil {
+		t.ballots = t.room[:0]
+	}
+	t.ballots = slices.Grow(t.ballots, opened)[:len(t.ballots)+opened]
+	copy(t.ballots[i+opened:], t.ballots[i:])
+	kept := bytes.Clone(votes[:length])
+	for k := range opened {
+		b := &t.ballots[i+k]
+		*b = ballot{number: number + uint64(k), at: now, choice: choice{by: 1 << id}}
+		b.vote, kept = batch.CutItem(kept)
+	}
+	return opened, length
+}
+
+func (b *ballot) cast(id uint64, vote []byte) {
+	var chosen, unused *choice
+	for c := &b.choice; c != nil; c = c.rival {
+		if c.by.set(id, false); bytes.Equal(c.vote, vote) {
+			chosen = c
+		} else if c.by == 0 {
+			unused = c
 		}
 	}
-	return nil, 0
+	if chosen == nil {
+		if chosen = unused; chosen == nil {
+			chosen = &choice{rival: b.rival}
+			b.rival = chosen
+		}
+		chosen.vote = bytes.Clone(vote)
+	}
+	chosen.by.set(id, true)
+}
+
+// front returns the ballot for the next number, or nil.
+func (t *tally) front() *ballot {
+	if t.passed == len(t.ballots) || t.ballots[t.passed].number != t.next {
+		return nil
+	}
+	return &t.ballots[t.passed]
+}
+
+// pass goes on from the front ballot.
+func (t *tally) pass() {
+	if t.next, t.passed = t.next+1, t.passed+1; 2*t.passed < len(t.ballots) {
+		return
+	}
+	t.ballots, t.passed = slices.Delete(t.ballots, 0, t.passed), 0
+	if len(t.ballots) == 0 && cap(t.ballots) > maxSpareBallots {
+		t.ballots = nil
+	}
+}
+
+// winner returns the choice of three replicas, or nil, and those who made another.
+func (b *ballot) winner() (won *choice, others replicaSet) {
+	for c := &b.choice; c != nil; c = c.rival {
+		if c.by.isQuorum() {
+			won = c
+		} else {
+			others |= c.by
+		}
+	}
+	return won, others
 }
 
 // lostVote returns the number that is holding things up, if the replica has voted
@@ -143,13 +149,22 @@ func (t *tally) lostVote(id uint64) uint64 {
 	if t.voted[id] < t.next {
 		return 0
 	}
-	var b ballot
-	t.read(&b)
-	differs := func(other []byte) bool { return other != nil && !same(other, b.votes[id]) }
-	if b.votes[id] == nil || slices.ContainsFunc(b.votes[:], differs) {
-		return t.next
+	if b := t.front(); b != nil && b.isUnopposed(id) {
+		return 0
 	}
-	return 0
+	return t.next
+}
+
+// isUnopposed reports whether the replica has a vote here, and no other replica a different one.
+func (b *ballot) isUnopposed(id uint64) (voted bool) {
+	for c := &b.choice; c != nil; c = c.rival {
+		if c.by&(1<<id) != 0 {
+			voted = true
+		} else if c.by != 0 {
+			return false
+		}
+	}
+	return voted
 }
 
 // recentVotes has the hashes of the votes that won lately, in any of a cell's epochs.

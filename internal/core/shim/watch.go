@@ -28,7 +28,7 @@ func (s *Shim) watchOutside() {
 			s.sockets.troubled++
 		}
 	}
-	for _, in := range s.roster.watched {
+	for in := range s.fetching(s.roster.watched) {
 		in.noteSilence()
 		in.putDeferred()
 		in.recallQuestions()
