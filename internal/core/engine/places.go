@@ -10,14 +10,21 @@ import (
 // instance may have thousands of tenants, and a shim thousands of instances. So instances have shares too,
 // by the same rule: none may hold more than is still free. All that are out of reach count as one.
 
-// countStranded is for each tick.
+// countStranded is for each tick. While their number is large and steady, it finds only once in a rota whom they hold up.
 func (e *Engine) countStranded() {
-	e.state.Stranded, e.state.ServedBytes = 0, 0
+	before := e.state.Stranded
+	e.state.Stranded = 0
 	for in := range e.awakeInstances() {
-		in.Health.StrandedNeeded, in.Health.StrandedPlanned, in.Health.NeededBehindDoubts = 0, 0, 0
 		if e.strands(in) {
 			e.state.Stranded += uint64(in.Unfinished)
 		}
+	}
+	if isSteady := max(before, e.state.Stranded) <= min(before, e.state.Stranded)*9/8; isSteady && !e.rota().hasTurn(0) {
+		return
+	}
+	e.state.ServedBytes = 0
+	for in := range e.awakeInstances() {
+		in.Health.StrandedNeeded, in.Health.StrandedPlanned, in.Health.NeededBehindDoubts = 0, 0, 0
 	}
 	e.countBehindDoubts()
 	if e.state.Stranded == 0 {
