@@ -1,12 +1,9 @@
 package shim
 
 import (
-	"iter"
 	"slices"
 	"time"
-	"unsafe"
 
-	"larchfield.example/unidose/internal/core/prefetch"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -107,50 +104,6 @@ func (s *Shim) tendInstances() {
 		}
 	}
 	r.stirred = unfinished
-}
-
-// fetching yields the instances, and fetches the memory of several at a time ahead of them.
-func (s *Shim) fetching(instances []*instance) iter.Seq[*instance] {
-	const atOnce = 16
-	return func(yield func(*instance) bool) {
-		for some := range slices.Chunk(instances, atOnce) {
-			for _, fetch := range fetches {
-				for _, in := range some {
-					fetch(&s.burst, in)
-				}
-				s.burst.Flush()
-			}
-			for _, in := range some {
-				if !yield(in) {
-					return
-				}
-			}
-		}
-	}
-}
-
-// Each of fetches needs what the one before has brought.
-var fetches = [...]func(*prefetch.Burst, *instance){
-	prefetch.AddWhole[instance],
-	func(b *prefetch.Burst, in *instance) {
-		prefetch.Add(b, unsafe.SliceData(in.streams))
-		prefetch.Add(b, unsafe.SliceData(in.outside.connections))
-		prefetch.AddWhole(b, in.outside.current)
-	},
-	func(b *prefetch.Burst, in *instance) {
-		for _, st := range in.streams {
-			prefetch.AddWhole(b, st)
-		}
-		if conn := in.outside.current; conn != nil {
-			prefetch.Add(b, unsafe.SliceData(conn.unanswered.chains))
-			prefetch.Add(b, unsafe.SliceData(conn.senders))
-		}
-	},
-	func(b *prefetch.Burst, in *instance) {
-		for _, st := range in.streams {
-			prefetch.AddWhole(b, st.epoch)
-		}
-	},
 }
 
 func (in *instance) tend() (more bool) {

@@ -5,7 +5,6 @@ import (
 	"net"
 	"regexp"
 	"sync"
-	"unsafe"
 
 	"github.com/segmentio/encoding/json"
 
@@ -23,8 +22,6 @@ type lines struct {
 	// spool writes until it is polled, which it never is after a write.
 	spool  func() *spool.Spool
 	polled *loop.Socket
-	// reply is used again and again once it is polled.
-	reply wire.Reply
 }
 
 func newLines(socket net.Conn) *lines {
@@ -85,19 +82,18 @@ func appendLine(buffer []byte, vote *batch.Vote) []byte {
 
 func appendID(buffer []byte, id string) []byte { return json.AppendEscape(buffer, id, 0) }
 
-func (l *lines) Receive() (*wire.Reply, error) {
+func (l *lines) Receive() (*wire.Reply, error) { return l.ReceiveInto(&Replies{}) }
+
+func (l *lines) ReceiveInto(room *Replies) (*wire.Reply, error) {
 	line, err := l.reader.next()
 	for err == nil && len(bytes.TrimSpace(line)) == 0 { // Some systems send blank lines to keep a connection alive.
 		line, err = l.reader.next()
 	}
-	if l.reply.Call, l.reply.Body = "", nil; err != nil {
+	if err != nil {
 		return nil, err
 	}
-	if l.polled != nil {
-		if call, body, plain := cutPlainReply(line); plain {
-			l.reply.Call, l.reply.Body = unsafe.String(&call[0], len(call)), body
-			return &l.reply, nil
-		}
+	if call, body, plain := cutPlainReply(line); plain {
+		return room.add(call, body), nil
 	}
 	return DecodeLine(line)
 }

@@ -2,7 +2,10 @@ package connector
 
 import (
 	"net"
+	"slices"
+	"unsafe"
 
+	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/node/loop"
 )
 
@@ -10,9 +13,33 @@ import (
 type Pollable interface {
 	Connection
 	// Poll gives it to a loop before its first use, and it may then be used only in turns. The loop
-	// calls read when there may be something to receive. Receive returns loop.ErrDrained in place of
-	// waiting, and what it returns is overwritten by the next.
+	// calls read when there may be something to receive. Receive returns loop.ErrDrained in place of waiting.
 	Poll(group *loop.Group, read func()) (*loop.Socket, error)
+	// ReceiveInto is Receive, but may put the reply in that room.
+	ReceiveInto(room *Replies) (*wire.Reply, error)
+}
+
+// Replies is room for replies, which last until Reset. The zero value is empty.
+type Replies struct {
+	replies []wire.Reply
+	// text has their ids and bodies.
+	text []byte
+}
+
+func (r *Replies) add(call, body []byte) *wire.Reply {
+	start := len(r.text)
+	r.text = append(append(r.text, call...), body...)
+	kept := slices.Clip(r.text[start:])
+	r.replies = append(r.replies, wire.Reply{Call: unsafe.String(&kept[0], len(call)), Body: kept[len(call):]})
+	return &r.replies[len(r.replies)-1]
+}
+
+// Reset empties it, and gives back what a burst has left.
+func (r *Replies) Reset() {
+	const maxSpareBytes = 1 << 20
+	if r.replies, r.text = r.replies[:0], r.text[:0]; cap(r.text) > maxSpareBytes {
+		*r = Replies{}
+	}
 }
 
 // A socket lies beneath any TLS, so that a loop can take it over after the handshake.

@@ -2,6 +2,7 @@ package loop
 
 import (
 	"net"
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -12,12 +13,13 @@ const maxGroupTurnBytes = 256 << 10
 
 // Group is a loop's sockets of which there may be thousands, most of them idle. Where the
 // kernel allows, a turn spends no time on those that are not ready. None is closed for being idle.
-// Like its sockets, it may be used only in turns.
+// Like its sockets, it may be used only in turns. But in the parts of a Spread, different sockets may be read and written at once.
 type Group struct {
 	poller *poller
 	set    socketSet
 	// again has the sockets that are attended in the next turn, ready or not.
-	again []*Socket
+	again   []*Socket
+	listing sync.Mutex
 	// restUntil is zero unless the group is resting.
 	restUntil time.Time
 }
@@ -53,7 +55,9 @@ func (g *Group) appendPolled(polled []unix.PollFd) []unix.PollFd {
 
 // Again has the loop call a group's socket's read in its next turn too, for a reader that has left some work.
 func (s *Socket) Again() {
+	s.group.listing.Lock()
 	s.group.again = append(s.group.again, s)
+	s.group.listing.Unlock()
 	s.poller.wake()
 }
 

@@ -6,17 +6,12 @@ import (
 
 	"larchfield.example/unidose/internal/core/shim"
 	"larchfield.example/unidose/internal/node/connector"
-	"larchfield.example/unidose/internal/node/loop"
 )
-
-// maxOddities is how many things other than expected replies a connection may bring in one turn.
-// Each costs far more than a reply, and one system's garbage must not hold up the others.
-const maxOddities = 64
 
 // callOutside carries out the effects on the outside systems.
 func (n *node) callOutside(effects *shim.Effects) {
+	forward(effects.Forward, n.connections)
 	for _, calls := range effects.Forward {
-		n.connections[calls.On].Send(calls.Votes)
 		for _, vote := range calls.Votes {
 			if !vote.Challenge {
 				n.forwarded++
@@ -80,51 +75,14 @@ func (n *node) receive(number uint64, connection connector.Connection) error {
 	for {
 		reply, err := connection.Receive()
 		if err == nil {
-			n.loop.Do(func() { n.takeReply(number, reply) })
+			heard := n.hear(number, reply)
+			n.loop.Do(func() { n.take(heard) })
 		} else if take := n.readOddity(number, err); take != nil {
 			n.loop.Call(take) // To wait for the loop keeps a stream of garbage from filling its queue.
 		} else {
 			return err
 		}
 	}
-}
-
-// poll has the loop read a connection.
-func (n *node) poll(in *instance, number uint64, connection connector.Pollable) {
-	var socket *loop.Socket
-	socket, err := connection.Poll(n.loop.Group(), func() {
-		switch err := n.drain(number, connection); err {
-		case nil:
-			socket.Again()
-		case loop.ErrDrained:
-		default:
-			n.disconnected(in, number, err)
-		}
-	})
-	if err != nil {
-		n.disconnected(in, number, err)
-		return
-	}
-	n.connected(in, number, connection)
-}
-
-// drain is receive for one turn. It returns nil if it has left some for the next.
-func (n *node) drain(number uint64, connection connector.Connection) error {
-	for oddities := 0; oddities < maxOddities; oddities++ {
-		reply, err := connection.Receive()
-		for err == nil && n.takeReply(number, reply) {
-			reply, err = connection.Receive()
-		}
-		if err == nil {
-			continue
-		}
-		take := n.readOddity(number, err)
-		if take == nil {
-			return err
-		}
-		take()
-	}
-	return nil
 }
 
 func (n *node) connected(in *instance, number uint64, connection connector.Connection) {

@@ -38,12 +38,16 @@ type node struct {
 
 	loop        *loop.Loop
 	core        *shim.Shim
+	started     time.Time
 	cells       []config.Cell // in the core's order
 	dialer      *transport.Dialer
 	links       transport.Links
 	briefing    transport.Briefing
 	connections map[uint64]connector.Connection
 	instances   map[uint64]*instance
+	// readable has the connections to read in this turn.
+	readable []*polled
+	harvests []*harvest
 	// recalls has what ends each question that is out on a socket of its own.
 	recalls map[shim.Question]context.CancelFunc
 	// leaveBy is zero until the shim is told to stop.
@@ -95,8 +99,8 @@ func Run(ctx context.Context, deployment *config.Deployment, name string) error 
 	}
 	n.core = shim.New(n.coreConfig(first.cells), saved)
 	n.core.Remember(remembered)
-	started := time.Now()
-	n.loop = loop.New(func() { n.core.Advance(time.Since(started)) }, n.flush)
+	n.started = time.Now()
+	n.loop = loop.New(func() { n.core.Advance(time.Since(n.started)) }, n.flush)
 	n.loop.Stalls.QuietGap = deployment.Timing.QuietGap()
 	defer identity.Remember(filepath.Join(member.Data, "revoked.json"))()
 	go identity.Watch(running)
@@ -143,6 +147,7 @@ func (n *node) hasLeft() bool {
 
 // flush carries out the core's effects, and waits for none of them.
 func (n *node) flush() (more bool, err error) {
+	n.readPolled()
 	effects := n.core.Flush()
 	n.callOutside(&effects)
 	for _, out := range effects.Replicas {

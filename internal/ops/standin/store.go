@@ -38,21 +38,31 @@ func (s store) open(length int64) (name string, err error) {
 	}
 	seed, err := os.ReadFile(s.seedPath)
 	var file, log unix.Stat_t
-	if err := errors.Join(err, unix.Stat(s.seedPath, &file), unix.Stat(s.logPath, &log), s.noteLength(length)); err != nil {
+	if err := errors.Join(err, unix.Stat(s.seedPath, &file), unix.Stat(s.logPath, &log)); err != nil {
 		return "", err
 	}
 	sum := sha256.Sum256(fmt.Append(seed, file.Ino, file.Ctim, log.Ino))
 	return hex.EncodeToString(sum[:16]), nil
 }
 
-// noteLength follows each sync of the log. It needs none itself, since too low a length only hides a restore.
-func (s store) noteLength(length int64) error {
-	file, err := os.OpenFile(s.lengthPath, os.O_WRONLY|os.O_CREATE, 0o644)
+// A lengthNote is the length file, mapped into memory. To write it after each sync of thousands of logs would cost
+// more than those do, and to keep it open would take too many files.
+type lengthNote []byte
+
+func (s store) mapLength() (lengthNote, error) {
+	file, err := os.OpenFile(s.lengthPath, os.O_RDWR|os.O_CREATE, 0o644)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	return errors.Join(binary.Write(file, binary.BigEndian, length), file.Close())
+	defer file.Close()
+	if err := binary.Write(file, binary.BigEndian, s.notedLength()); err != nil { // So the disk has room for it.
+		return nil, err
+	}
+	return unix.Mmap(int(file.Fd()), 0, 8, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 }
+
+// set follows each sync of the log. It needs none itself, since too low a length only hides a restore.
+func (n lengthNote) set(length int64) { binary.BigEndian.PutUint64(n, uint64(length)) }
 
 func (s store) notedLength() int64 {
 	noted, err := os.ReadFile(s.lengthPath)

@@ -1,4 +1,4 @@
-package store
+package loop
 
 import (
 	"sync"
@@ -8,7 +8,7 @@ import (
 // maxHelpers and their caller are about as many as memory can keep up with.
 const maxHelpers = 5
 
-// Spread is an engine.Spread. Each part goes to whoever is free, so a helper that
+// Spread does each part once, and returns when all are done. Each part goes to whoever is free, so a helper that
 // has yet to get a processor holds nobody up.
 func Spread(parts int, do func(part int)) {
 	var taken atomic.Int64
