@@ -11,7 +11,7 @@ import (
 // by the same rule: none may hold more than is still free. All that are out of reach count as one.
 
 // countStranded is for each tick. While their number is large and steady, it finds only once in a rota whom they hold up.
-func (e *Engine) countStranded() {
+func (e *Engine) countStranded(rota rota) {
 	before := e.state.Stranded
 	e.state.Stranded = 0
 	for in := range e.awakeInstances() {
@@ -19,7 +19,7 @@ func (e *Engine) countStranded() {
 			e.state.Stranded += uint64(in.Unfinished)
 		}
 	}
-	if isSteady := max(before, e.state.Stranded) <= min(before, e.state.Stranded)*9/8; isSteady && !e.rota().hasTurn(0) {
+	if isSteady := max(before, e.state.Stranded) <= min(before, e.state.Stranded)*9/8; isSteady && !rota.hasTurn(0) {
 		return
 	}
 	e.state.ServedBytes = 0

@@ -19,8 +19,9 @@ func (e *Engine) tick(nowMS int64, lagging bool) {
 	// task could go on past its deadline, and read a store that has been pruned.
 	var failures []failure
 	var tasks []liveTask
+	rota := e.rota(lagging)
 	if e.Halt() == "" {
-		tasks = e.due(nowMS)
+		tasks = e.due(nowMS, rota)
 	}
 	blocked := blockedLanes{}
 	for _, task := range tasks {
@@ -64,10 +65,11 @@ func (e *Engine) tick(nowMS int64, lagging bool) {
 	}
 	e.reviewPauses()
 	e.reviewHolds()
-	e.countStranded()
-	e.countExpectedReplies()
-	e.forgetCrossings()
-	e.lullInstances()
+	if e.forgetCrossings(); !rota.onlyDeadlines {
+		e.countStranded(rota)
+		e.countExpectedReplies()
+		e.lullInstances()
+	}
 	e.reviewSwitchover()
 	e.homes.Thaw(e.state.Ticks)
 	e.reviewParked()
@@ -76,24 +78,11 @@ func (e *Engine) tick(nowMS int64, lagging bool) {
 	e.trail.Expire(expiriesPerTick, e.trailTime())
 }
 
-// A rota spreads over several ticks the work that an outage of many instances leaves, and which can hardly
-// advance until that ends. A cell whose ticks each took longer than the gap between two would never get to hear of the end.
-type rota struct{ tick, length uint64 }
-
-// A rota is one tick longer for each strandedPerTick calls that wait for instances out of reach.
-const strandedPerTick, maxRota = 512, 10
-
-func (e *Engine) rota() rota {
-	return rota{e.AllTicks(), min(1+e.state.Stranded/strandedPerTick, maxRota)}
-}
-
-func (r rota) hasTurn(number uint64) bool { return r.length == 1 || number%r.length == r.tick%r.length }
-
 // due lists, in order of admission, the tasks that the next tick can affect: those
 // past their deadline, and those with a call that is or is about to be in doubt.
 // Looking at them all would slow a cell most just when it has a backlog to clear.
-func (e *Engine) due(nowMS int64) (tasks []liveTask) {
-	tasks, rota := e.pastTheirEnds(nowMS), e.rota()
+func (e *Engine) due(nowMS int64, rota rota) (tasks []liveTask) {
+	tasks = e.pastTheirEnds(nowMS)
 	for task := range e.allTasks() {
 		if !e.late(task, nowMS) || task.Resumed != 0 {
 			break // Those behind it were admitted no earlier, or can't fail.
@@ -103,7 +92,10 @@ func (e *Engine) due(nowMS int64) (tasks []liveTask) {
 		}
 	}
 	for in := range e.awakeInstances() {
-		passedOver := !rota.hasTurn(in.id) && e.strands(in)
+		if rota.onlyDeadlines {
+			break
+		}
+		passedOver := in.out.Len() > 0 && !rota.hasTurn(in.id) && e.strands(in)
 		for attempt := range in.out.All() {
 			if e.state.Ticks+1 >= attempt.DueTick && (attempt.DueTick != 0 || !passedOver) {
 				tasks = append(tasks, e.taskOf(attempt.Call))
