@@ -9,3 +9,6 @@ func (e *Engine) TasksWithRareParts() (tasks int) {
 	}
 	return tasks
 }
+
+// DueTasks counts those that the next tick would look at.
+func (e *Engine) DueTasks(lagging bool) int { return len(e.due(e.state.NowMs, e.rota(lagging))) }
