@@ -75,6 +75,7 @@ Rows on zones need Linux, nsenter and root. Those with slow syncs need Linux.
 	flags.StringVar(&f.Door, "door", bench.JSON, "send the orders through json, fhir or hl7; the last two leave out the reads")
 	// These two gain nothing: they choose what is measured. See journal/http-doors.md.
 	flags.BoolVar(&f.HTTP1, "http1", false, "send FHIR, or plain requests, over HTTP/1.1: a connection for each order under way")
+	flags.BoolVar(&f.OriginalMode, "original-mode", false, "send HL7 in original mode: a connection for each order under way")
 	flags.BoolVar(&f.Real, "real", false, "write the door's messages as real senders do, with much that is ignored")
 	flags.StringVar(&f.Binary, "binary", "", "run the replicas, shims and init from the build at `PATH`")
 	// --profile shows where each node's processor time goes. Neither that gain nor its cost was

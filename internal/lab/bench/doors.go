@@ -27,7 +27,11 @@ func (r *run) openDoor(ctx context.Context) (load.Door, error) {
 		balancer, err := load.NewBalancer(r.deployment, r.HTTP1)
 		return load.FHIR{Balancer: balancer, Real: r.Real}, err
 	case HL7:
-		return load.NewHL7(ctx, r.deployment, hl7Connections)
+		connections := hl7Connections
+		if r.OriginalMode { // Five replicas' then let each order take half a second.
+			connections = max(connections, int(r.Rate)/10)
+		}
+		return load.NewHL7(ctx, r.deployment, load.HL7Sender{Real: r.Real, OriginalMode: r.OriginalMode}, connections)
 	}
 	return nil, fmt.Errorf("the door must be %s, %s or %s", JSON, FHIR, HL7)
 }
