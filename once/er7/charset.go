@@ -17,7 +17,7 @@ var (
 // CharacterSet returns the one that MSH-18 names, which is nil for ASCII and UTF-8. It reports false for an
 // unknown one, and for one with letters of several bytes, since any of those may pass for a delimiter.
 func CharacterSet(name string) (set *charmap.Charmap, readable bool) {
-	if asItIs.MatchString(name) {
+	if name == "" || asItIs.MatchString(name) {
 		return nil, true
 	}
 	named, _ := htmlindex.Get(iso8859.ReplaceAllString(name, "iso-8859-")) // An unknown one is no Charmap.
@@ -32,9 +32,10 @@ func (m Message) InUTF8() Message {
 	if set == nil {
 		return m
 	}
-	decoded := slices.Clone(m)
+	decoded, d := slices.Clone(m), *m.Header().delimiters
+	d.set = set
 	for i := range decoded {
-		decoded[i].set = set
+		decoded[i].delimiters = &d
 	}
 	return decoded
 }

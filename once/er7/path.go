@@ -6,10 +6,7 @@ import (
 	"strconv"
 )
 
-var (
-	segmentName = regexp.MustCompile(`^[A-Z][A-Z0-9]{2}$`)
-	pathPattern = regexp.MustCompile(`^([A-Z][A-Z0-9]{2})-([1-9]\d?)(?:\(([1-9]\d?)\))?(?:\.([1-9]\d?))?(?:\.([1-9]\d?))?$`)
-)
+var pathPattern = regexp.MustCompile(`^([A-Z][A-Z0-9]{2})-([1-9]\d?)(?:\(([1-9]\d?)\))?(?:\.([1-9]\d?))?(?:\.([1-9]\d?))?$`)
 
 // Path names one value in a message. Each number counts from 1.
 type Path struct {

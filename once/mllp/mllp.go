@@ -4,8 +4,10 @@ package mllp
 
 import (
 	"bufio"
+	"bytes"
 	"errors"
 	"io"
+	"slices"
 )
 
 const (
@@ -19,7 +21,7 @@ var ErrTooLong = errors.New("the message is too long")
 
 // Append adds a framed message to buffer.
 func Append(buffer, message []byte) []byte {
-	return append(append(append(buffer, start), message...), end, '\r')
+	return append(append(append(slices.Grow(buffer, len(message)+3), start), message...), end, '\r')
 }
 
 // HeadBytes is how much of a message [Reader.Long] is shown. It has room for a header with a long token.
@@ -48,13 +50,12 @@ func NewReader(stream io.Reader, maxBytes int) *Reader {
 func (r *Reader) Next() ([]byte, error) {
 	var message []byte
 	var inside, ending, tooLong bool
-	keep := func(b byte) {
-		if len(message) == HeadBytes && r.Long != nil {
-			r.Long(message)
+	keep := func(text ...byte) {
+		fitting := text[:min(len(text), r.maxBytes-len(message))]
+		message, tooLong = append(message, fitting...), len(fitting) < len(text)
+		if hasMore := len(message) > HeadBytes || tooLong && len(message) == HeadBytes; hasMore && r.Long != nil {
+			r.Long(message[:HeadBytes])
 			r.Long = nil
-		}
-		if tooLong = len(message) == r.maxBytes; !tooLong {
-			message = append(message, b)
 		}
 	}
 	for {
@@ -74,11 +75,24 @@ func (r *Reader) Next() ([]byte, error) {
 				keep(end)
 			}
 			if ending = b == end; !ending {
-				keep(b)
+				_ = r.stream.UnreadByte() // It has just been read.
+				keep(r.text()...)
 			}
 		case b > ' ' && r.Unframed != nil:
 			r.Unframed()
 			r.Unframed = nil
 		}
 	}
+}
+
+// text takes all that has arrived before the next byte of a frame's own. It lasts until the next read.
+func (r *Reader) text() []byte {
+	text, _ := r.stream.Peek(r.stream.Buffered())
+	for _, mark := range []byte{end, start} {
+		if i := bytes.IndexByte(text, mark); i >= 0 {
+			text = text[:i]
+		}
+	}
+	_, _ = r.stream.Discard(len(text)) // That much is there.
+	return text
 }
