@@ -48,7 +48,7 @@ func withdrawnBy(orc er7.Segment) (where, code string, withdraws bool) {
 // onlyNames keeps the fields that say which order is meant, whose it is, and whether the message is real.
 func (s *site) onlyNames(all er7.Message) (kept er7.Message) {
 	fields := map[string][]int{"MSH": {2, 3, 11}}
-	for _, name := range []string{"hospital", "order_id", "patient"} {
+	for _, name := range []own{ownHospital, ownID, ownPatient} {
 		for _, path := range s.sources[name].paths {
 			fields[path.Segment] = append(fields[path.Segment], path.Field)
 		}
@@ -87,7 +87,7 @@ func (s *site) readCancellation(o *order) *problem {
 	switch {
 	case isReplay(valueOf(scope.Header(), 11)):
 		return final(unknownValue, "unsupported", "MSH-11 "+noReplay)
-	case r.found["order_id"].isBroken(), r.found["hospital"].isBroken():
+	case r.found[ownID].isBroken(), r.found[ownHospital].isBroken():
 		return errBrokenName
 	}
 	return s.explainField(cmp.Or(once.CheckName("hospital", o.Hospital), once.CheckName("order_id", once.SendersID(o.OrderID))))
@@ -97,7 +97,7 @@ func (s *site) readCancellation(o *order) *problem {
 func (r *reading) possiblePatients() (numbers, aliases []string) {
 	var identifiers []intake.Identifier
 	for _, segment := range r.scope {
-		f, _ := r.site.sources["patient"].find(er7.Message{segment}) // One segment is not ambiguous.
+		f, _ := r.site.sources[ownPatient].find(er7.Message{segment}) // One segment is not ambiguous.
 		identifiers = append(identifiers, f.identifiers()...)
 	}
 	if patient := r.Patient("", r.order.Hospital, identifiers...); len(r.Problems) == 0 {
@@ -108,7 +108,7 @@ func (r *reading) possiblePatients() (numbers, aliases []string) {
 
 // possibleDate refuses nothing either. It returns zero for a date that can't be read.
 func (r *reading) possibleDate() time.Time {
-	f, _ := r.site.sources["ordered_at"].find(r.order.group)
+	f, _ := r.site.sources[ownDate].find(r.order.group)
 	date, _, err := er7.ParseSpan(f.text(), cmp.Or(r.zone, time.UTC))
 	if err != nil {
 		return time.Time{}
@@ -123,6 +123,9 @@ func cancellationsFirst(orders []*order) []*order {
 }
 
 func partition(orders []*order) (cancellations, others []*order) {
+	if !slices.ContainsFunc(orders, func(o *order) bool { return o.cancels }) {
+		return nil, orders
+	}
 	for _, o := range orders {
 		if o.cancels {
 			cancellations = append(cancellations, o)

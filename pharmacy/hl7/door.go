@@ -11,6 +11,7 @@ import (
 	"errors"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -66,8 +67,7 @@ type Door struct {
 	// ownKeys is the file's text, and ownMark its mark. They count only while this replica knows of none that the cell has.
 	ownKeys string
 	ownMark uint32
-	// namings has the sites of each text that the cell has gone by.
-	namings sync.Map
+	keyings atomic.Pointer[[]*keying]
 }
 
 // New returns a door that reads messages as the configuration's sites and vocabularies say.
@@ -76,8 +76,10 @@ func New(service Service, tables *settings.Tables) (*Door, error) {
 	if err != nil {
 		return nil, err
 	}
-	own := tables.Namings()
-	return &Door{service: service, tables: tables, sites: sites, ownKeys: own, ownMark: once.MarkOf(own)}, nil
+	keys := tables.Namings()
+	d := &Door{service: service, tables: tables, sites: sites, ownKeys: keys, ownMark: once.MarkOf(keys)}
+	d.keyings.Store(new([]*keying))
+	return d, nil
 }
 
 // TCP returns the door, for once.Server.OpenTCP.

@@ -11,12 +11,12 @@ import (
 // findFields finds the order's own fields, and reads the hospital, on which the
 // meaning of the others depends.
 func (r *reading) findFields() *problem {
-	required, optional := []string{"order_id", "hospital", "patient", "cabinet", "drug", "quantity"}, []string{"unit", "ordered_at"}
+	sought := ownCount
 	if r.order.cancels {
-		required, optional = []string{"order_id", "hospital"}, nil
+		sought = ownHospital + 1
 	}
-	for i, name := range slices.Concat(required, optional) {
-		if name == "hospital" && r.site.hospital != "" {
+	for name := range sought {
+		if name == ownHospital && r.site.hospital != "" {
 			continue
 		}
 		from := r.site.sources[name]
@@ -24,28 +24,28 @@ func (r *reading) findFields() *problem {
 		switch {
 		case p != nil:
 			return p
-		case f.where == "" && i < len(required):
+		case f.where == "" && name < ownUnit:
 			return from.missing()
-		case f.repeated && name != "patient":
+		case f.repeated && name != ownPatient:
 			return final(badField, "malformed", from.name+" must not be repeated")
 		case f.path.Subcomponent == 1 && !f.Part(f.path.Component).Simple():
 			return final(badField, "malformed", from.name+` must not have subcomponents: an & in a name is written \T\`)
 		}
-		r.found[name] = f
-		// These name the order in an ERR and to the cell, whatever else is wrong.
-		r.order.OrderID, r.order.Hospital = r.text("order_id"), cmp.Or(r.site.hospital, r.text("hospital"))
+		if r.found[name] = f; name <= ownHospital { // These name the order in an ERR and to the cell, whatever else is wrong.
+			r.order.OrderID, r.order.Hospital = r.text(ownID), cmp.Or(r.site.hospital, r.text(ownHospital))
+		}
 	}
 	return nil
 }
 
 // text returns one of the order's own fields as the message spells it.
-func (r *reading) text(name string) string { return r.found[name].text() }
+func (r *reading) text(name own) string { return r.found[name].text() }
 
 func (f field) text() string { return f.Part(f.path.Component).Part(f.path.Subcomponent).String() }
 
 // readPatient reads a list of identifiers, of the type CX, unless the site points at one value.
 func (r *reading) readPatient() {
-	f := r.found["patient"]
+	f := r.found[ownPatient]
 	if f.where == "" {
 		return // A cancellation's is read by possiblePatients.
 	}
@@ -56,7 +56,7 @@ func (r *reading) readPatient() {
 		if f.path.Component == 1 && f.path.Subcomponent == 1 {
 			r.CheckAuthority(f.where, r.order.Hospital, identifierOf(f.Value))
 		}
-		r.order.Patient = r.text("patient")
+		r.order.Patient = r.text(ownPatient)
 		return
 	}
 	for _, id := range f.segment.Values(f.number) {
@@ -75,8 +75,10 @@ func (f field) identifiers() (identifiers []intake.Identifier) {
 	if !f.isList() {
 		return []intake.Identifier{{Value: f.text()}}
 	}
-	for _, id := range f.segment.Values(f.number) {
-		identifiers = append(identifiers, identifierOf(id))
+	values := f.segment.Values(f.number)
+	identifiers = make([]intake.Identifier, len(values))
+	for i, id := range values {
+		identifiers[i] = identifierOf(id)
 	}
 	return identifiers
 }
@@ -99,14 +101,16 @@ var codeComponents = []int{1, 4, 10}
 // codes returns the code at the site's path and any other of its system, where all declared ones are one.
 // With a table of drugs it returns those of other systems too.
 func (r *reading) codes(f field) (codes []intake.Code) {
-	path := r.found["drug"].path
+	path := r.found[ownDrug].path
 	if !slices.Contains(codeComponents, path.Component) || path.Subcomponent > 1 {
 		return []intake.Code{{Value: f.Part(path.Component).Part(path.Subcomponent).String()}}
 	}
 	for _, at := range codeComponents {
+		if f.Part(at).Empty() {
+			continue
+		}
 		code, own := intake.Code{System: f.Part(at + 2).String(), Value: f.Part(at).String()}, intake.Code{System: f.Part(path.Component + 2).String()}
-		isAlike := code.System == own.System || r.IsDeclared(code) && r.IsDeclared(own)
-		if !f.Part(at).Empty() && (isAlike || r.HasDrugTable()) {
+		if r.HasDrugTable() || code.System == own.System || r.IsDeclared(code) && r.IsDeclared(own) {
 			codes = append(codes, code)
 		}
 	}
@@ -118,17 +122,17 @@ func (r *reading) codes(f field) (codes []intake.Code) {
 var unitFields = map[string]int{"RXE-3": 5, "RXE-10": 11, "RXO-2": 4, "RXO-11": 12}
 
 func (r *reading) readQuantity() {
-	f := r.found["quantity"]
+	f := r.found[ownQuantity]
 	if unit, standard := unitFields[f.where]; standard {
 		r.order.Quantity = r.Quantity(amount(f, f.sibling(unit)))
 	} else {
-		unit, units := r.found["unit"], []string{r.text("unit")}
+		unit, units := r.found[ownUnit], []string{r.text(ownUnit)}
 		if unit.where != f.where { // Otherwise one field holds both, in parts that only the site knows.
 			if units = append(units, wordings(unit.Value)...); len(f.Texts()) > 1 {
 				r.Malformed(f.where, "must be one number and nothing else")
 			}
 		}
-		r.order.Quantity = r.Quantity(intake.Amount{Value: r.text("quantity"), Units: units, Where: f.where, UnitWhere: r.site.sources["unit"].name})
+		r.order.Quantity = r.Quantity(intake.Amount{Value: r.text(ownQuantity), Units: units, Where: f.where, UnitWhere: r.site.sources[ownUnit].name})
 	}
 	r.readStrength()
 }
@@ -142,7 +146,7 @@ var strengthFields = []struct {
 
 // readStrength takes the pharmacist's strength, or else the prescriber's if it is of the same drug.
 func (r *reading) readStrength() {
-	drug := r.found["drug"]
+	drug := r.found[ownDrug]
 	code := drug.String()
 	for _, at := range strengthFields {
 		for _, segment := range r.scope.All(at.segment) {
@@ -162,7 +166,7 @@ func (r *reading) readStrength() {
 // namesTheProduct is for a field that has the same first component as the drug to release. That may be
 // empty, or one local code for several products, so its other codes must not name another.
 func (r *reading) namesTheProduct(f field) bool {
-	codes, released := r.codes(f), r.codes(r.found["drug"])
+	codes, released := r.codes(f), r.codes(r.found[ownDrug])
 	return r.IsDrug(r.order.Drug, codes...) || f.String() != "" && !slices.ContainsFunc(codes, func(code intake.Code) bool {
 		return code.Value != "" && !slices.Contains(released, code)
 	})

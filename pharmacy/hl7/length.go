@@ -64,7 +64,8 @@ func lengthOf(message er7.Message) (bytes int) {
 
 // named picks whole segments.
 func named(wanted func(name string) bool) func(er7.Message) er7.Message {
-	return func(all er7.Message) (picked er7.Message) {
+	return func(all er7.Message) er7.Message {
+		picked := make(er7.Message, 0, min(len(all), usualSegments))
 		for _, segment := range all {
 			if wanted(segment.Name()) {
 				picked = append(picked, segment)
@@ -76,15 +77,18 @@ func named(wanted func(name string) bool) func(er7.Message) er7.Message {
 
 // reads leaves out the Z segments and the harmless ones, unless the site reads a field from them.
 func (s *site) reads(name string) bool {
-	isHarmless := func(rules segmentRules) bool { return rules.name == name && rules.treatment == intake.Harmless }
-	return name[0] != 'Z' && !slices.ContainsFunc(segments, isHarmless) || s.readsFrom(func(path er7.Path) bool { return path.Segment == name })
+	return !isHarmless(name) || slices.Contains(s.readsHarmless, name)
+}
+
+func isHarmless(name string) bool {
+	return name[0] == 'Z' || kindOf(name).treatment == intake.Harmless
 }
 
 // namesOrder reports whether a segment may have an order's hospital or id. Those are read even
 // of a message that is too long, which the site may have taken when it read fewer segments.
 func (s *site) namesOrder(name string) bool {
 	isIn := func(path er7.Path) bool { return path.Segment == name }
-	return name == "MSH" || slices.ContainsFunc(s.sources["hospital"].paths, isIn) || slices.ContainsFunc(s.sources["order_id"].paths, isIn)
+	return name == "MSH" || slices.ContainsFunc(s.sources[ownHospital].paths, isIn) || slices.ContainsFunc(s.sources[ownID].paths, isIn)
 }
 
 // extraWork counts each segment of the message, and the parts of those that are read, for each order.
@@ -104,7 +108,7 @@ func extraWork(message er7.Message, orders []*order) time.Duration {
 // segmentBytes is about what a segment takes, beside its text, in each list that has it.
 const segmentBytes = 128
 
-// keptBytes counts a message's segments twice, since split copies them, and those of its scopes.
+// keptBytes counts a message's segments twice, for the room in which their list grew, and those of its scopes.
 func keptBytes(message er7.Message, orders []*order) int {
 	count := 2 * len(message)
 	for _, o := range orders {

@@ -3,8 +3,8 @@ package hl7
 import (
 	"cmp"
 	"context"
-	"maps"
 	"slices"
+	"sync"
 
 	"larchfield.example/unidose/once"
 	"larchfield.example/unidose/once/er7"
@@ -23,44 +23,63 @@ var errUnlikeFHIR = final(unknownValue, "unsupported", "ORC-2 is the placer's nu
 var errUnlikeSite = final(unknownValue, "unsupported", "MSH-4 names a sender whose order_id is not that of an hl7_site which takes this hospital's orders, so an order could leave once through each. "+
 	"This placed and stopped nothing: send that site's facility, or give all of the hospital's sites the same fields.order_id")
 
+// A keying is one text of the keys that the cell has gone by.
+type keying struct {
+	text  string
+	sites sites
+	// files has each site of the file, as it reads with one of those, by a [2]*site.
+	files sync.Map
+}
+
 // siteFor returns the file's site for a message, with the cell's naming.
 func (d *Door) siteFor(header er7.Segment, agreed once.Agreed) (*site, error) {
-	own := d.sites.of(header)
-	s := *own
-	namings, err := d.namingsIn(cmp.Or(agreed.Text, d.ownKeys))
+	n, err := d.keyingOf(cmp.Or(agreed.Text, d.ownKeys))
 	if err != nil {
 		return nil, err
 	}
-	naming := namings.of(header)
-	s.mark, s.keys, s.facility = cmp.Or(agreed.Mark, d.ownMark), naming.keys, naming.facility
-	s.hospital, s.sources = naming.hospital, maps.Clone(own.sources)
-	s.sources["hospital"], s.sources["order_id"] = naming.sources["hospital"], naming.sources["order_id"]
-	s.unapplied = s.hospitalIn(header) != own.hospitalIn(header)
+	file, cell := d.sites.of(header), n.sites.of(header)
+	named, known := n.files.Load([2]*site{file, cell})
+	if !known {
+		named, _ = n.files.LoadOrStore([2]*site{file, cell}, file.namedAs(cell))
+	}
+	s := *named.(*site)
+	s.mark, s.unapplied = cmp.Or(agreed.Mark, d.ownMark), s.hospitalIn(header) != file.hospitalIn(header)
 	return &s, nil
 }
 
-func (d *Door) namingsIn(text string) (sites, error) {
-	if known, ok := d.namings.Load(text); ok {
-		return known.(sites), nil
+func (s site) namedAs(cell *site) *site {
+	s.keys, s.facility, s.hospital = cell.keys, cell.facility, cell.hospital
+	s.sources[ownHospital], s.sources[ownID] = cell.sources[ownHospital], cell.sources[ownID]
+	s.noteSources()
+	return &s
+}
+
+// keyingOf hashes no text, since one may name thousands of sites. It is quick to compare one with itself.
+func (d *Door) keyingOf(text string) (*keying, error) {
+	known := d.keyings.Load()
+	for _, n := range slices.Backward(*known) {
+		if n.text == text {
+			return n, nil
+		}
 	}
 	keys, err := d.tables.KeysIn(text)
 	if err != nil {
 		return nil, err
 	}
-	namings, err := newSites(&settings.Tables{Sites: keys.NamingSites()})
-	if err != nil {
+	n := &keying{text: text}
+	if n.sites, err = newSites(&settings.Tables{Sites: keys.NamingSites()}); err != nil {
 		return nil, err
 	}
-	for facility, naming := range namings {
-		naming.keys, naming.facility = keys, facility
+	for facility, s := range n.sites {
+		s.keys, s.facility = keys, facility
 	}
-	d.namings.Store(text, namings)
-	return namings, nil
+	d.keyings.CompareAndSwap(known, new(append(slices.Clip(*known), n))) // If another came first, this is made again.
+	return n, nil
 }
 
 // bar returns nil unless a hospital's orders have another id at a site or a door to which this site yields.
 func (s *site) bar(hospital string) *problem {
-	switch key := s.sources["order_id"].paths[0]; {
+	switch key := s.sources[ownID].paths[0]; {
 	case s.keys.BarsSite(hospital, s.facility, key):
 		return errUnlikeSite
 	case s.keys.BarsHL7(hospital, key):
@@ -71,8 +90,8 @@ func (s *site) bar(hospital string) *problem {
 
 // hospitalIn returns the hospital of a message's orders, or else where each of them gives it.
 func (s *site) hospitalIn(header er7.Segment) string {
-	f, _ := s.sources["hospital"].find(er7.Message{header}) // One segment is not ambiguous.
-	return cmp.Or(s.hospital, f.text(), s.sources["hospital"].name)
+	f, _ := s.sources[ownHospital].find(er7.Message{header}) // One segment is not ambiguous.
+	return cmp.Or(s.hospital, f.text(), s.sources[ownHospital].name)
 }
 
 // read fills in the exchange's orders.
@@ -84,11 +103,11 @@ func (d *Door) read(ctx context.Context, x *exchange, p content) error {
 	}
 	x.orders, x.refusal = current.read(ctx, p, func(hospital string) error { return d.service.MaySubmit(x.grant, hospital) })
 	for _, agreed := range terms.Former {
-		namings, err := d.namingsIn(agreed.Text)
+		n, err := d.keyingOf(agreed.Text)
 		if err != nil {
 			return err
 		}
-		if former := namings.of(header); !former.namesLike(current, header) {
+		if former := n.sites.of(header); !former.namesLike(current, header) {
 			former.readAsFormer(agreed, p.message, x.orders)
 		} else {
 			former.readAsBarred(agreed, current, x.orders)
@@ -98,7 +117,7 @@ func (d *Door) read(ctx context.Context, x *exchange, p content) error {
 }
 
 func (s *site) namesLike(other *site, header er7.Segment) bool {
-	return s.hospitalIn(header) == other.hospitalIn(header) && slices.Equal(s.sources["order_id"].paths, other.sources["order_id"].paths)
+	return s.hospitalIn(header) == other.hospitalIn(header) && slices.Equal(s.sources[ownID].paths, other.sources[ownID].paths)
 }
 
 // readAsFormer notes what a site's former key makes of each order.
@@ -108,11 +127,11 @@ func (s *site) readAsFormer(agreed once.Agreed, message er7.Message, orders []*o
 	for _, o := range orders {
 		scope := slices.Concat(head, named(s.namesOrder)(o.group))
 		// An order that was ambiguous had no id.
-		hospital, _ := s.sources["hospital"].find(scope)
-		id, _ := s.sources["order_id"].find(scope)
+		hospital, _ := s.sources[ownHospital].find(scope)
+		id, _ := s.sources[ownID].find(scope)
 		former := resend.Former{Agreed: agreed, ID: resend.ID{Hospital: cmp.Or(s.hospital, hospital.text()), OrderID: id.text()}}
-		for _, path := range s.sources["order_id"].paths[1:] {
-			other, _ := source{paths: []er7.Path{path}}.find(scope)
+		for _, path := range s.sources[ownID].paths[1:] {
+			other, _ := (&source{paths: []er7.Path{path}}).find(scope)
 			former.Others = append(former.Others, other.text())
 		}
 		o.formers = append(o.formers, former)

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"regexp"
 	"slices"
 	"strings"
 
@@ -13,11 +12,17 @@ import (
 	"larchfield.example/unidose/pharmacy/intake"
 )
 
-var (
-	// Version 2.3 gives an RDE the event O01.
-	messageTypes   = []string{"RDE^O11", "RDE^O01", "OMP^O09"}
-	versionPattern = regexp.MustCompile(`^2\.[3-8](\.\d)?$`)
-)
+// isVersion reports whether MSH-12 is 2.3 to 2.8, with any one digit more, as in 2.5.1.
+func isVersion(text string) bool {
+	if len(text) == len("2.5.1") && text[3] == '.' && isDigits(text[4:]) {
+		text = text[:3]
+	}
+	return len(text) == 3 && "2.3" <= text && text <= "2.8"
+}
+
+func isDigits(text string) bool {
+	return !strings.ContainsFunc(text, func(r rune) bool { return r < '0' || r > '9' })
+}
 
 // read returns a message's orders, and what is wrong with it as a whole. If any order is
 // malformed or forbidden, then none is new, so that the sender can correct the message as a whole.
@@ -103,10 +108,13 @@ var ofAllOrders = []string{"PID", "PV1", "MRG", "DSC", "ADD"}
 
 // checkAfter refuses a message's new orders if something that bears on them follows a cancellation's ORC, where nothing is read.
 func (s *site) checkAfter(cancellations []*order, head er7.Message) *problem {
+	if len(cancellations) == 0 {
+		return nil
+	}
 	names := slices.Clone(ofAllOrders)
 	for _, from := range s.sources {
 		for _, path := range from.paths {
-			if len(cancellations) > 0 && len(head.All(path.Segment)) > 0 {
+			if len(head.All(path.Segment)) > 0 {
 				names = append(names, path.Segment)
 			}
 		}
@@ -122,13 +130,20 @@ func (s *site) checkAfter(cancellations []*order, head er7.Message) *problem {
 }
 
 func isOrderType(header er7.Segment) bool {
-	return slices.Contains(messageTypes, valueOf(header, 9).String()+"^"+valueOf(header, 9).Part(2).String())
+	kind := valueOf(header, 9)
+	switch code, event := kind.String(), kind.Part(2).String(); code {
+	case "RDE":
+		return event == "O11" || event == "O01" // Version 2.3 has the second.
+	case "OMP":
+		return event == "O09"
+	}
+	return false
 }
 
 // checkForm refuses what no site could ever have taken.
 func checkForm(head er7.Message, groups []er7.Message) *problem {
 	switch header := head.Header(); {
-	case !versionPattern.MatchString(valueOf(header, 12).String()):
+	case !isVersion(valueOf(header, 12).String()):
 		return errVersion
 	case len(groups) < 1 || len(groups) > maxOrders:
 		return errCount
@@ -161,15 +176,14 @@ func (s *site) checkProcessingID(header er7.Segment) *problem {
 
 // split returns the segments that all the orders share, and each ORC with those after it.
 func split(message er7.Message) (head er7.Message, groups []er7.Message) {
-	current := &head
-	for _, segment := range message {
+	end := len(message)
+	for i, segment := range slices.Backward(message) {
 		if segment.Name() == "ORC" {
-			groups = append(groups, nil)
-			current = &groups[len(groups)-1]
+			groups, end = append(groups, message[i:end:end]), i
 		}
-		*current = append(*current, segment)
 	}
-	return head, groups
+	slices.Reverse(groups)
+	return message[:end:end], groups
 }
 
 // checkHospital comes before an order's other problems, since a hospital that is misnamed has no vocabulary.
@@ -204,11 +218,18 @@ func (s *site) check(o *order, earlier []*order) *problem {
 // explainField returns nil unless err is a *once.FieldError, of one of an order's own fields.
 func (s *site) explainField(err error) *problem {
 	if bad, ok := errors.AsType[*once.FieldError](err); ok {
-		text := s.sources[bad.Field].name + " " + bad.Problem
+		text := s.nameOfSource(bad.Field) + " " + bad.Problem
 		if bad.Field == "hospital" {
 			text += ", unless MSH-4 is the facility of an hl7_site that gives the hospital"
 		}
 		return final(badField, "malformed", text)
 	}
 	return nil
+}
+
+func (s *site) nameOfSource(field string) string {
+	if which := slices.Index(ownNames[:], field); which >= 0 {
+		return s.sources[which].name
+	}
+	return ""
 }

@@ -17,30 +17,20 @@ import (
 // digest keeps a renewed field if the site reads a part of the order from it. Otherwise a
 // second dose that differed only there would get the first one's AA.
 func (s *site) digest(segments er7.Message) string {
-	texts := make([]string, len(segments))
-	for i, segment := range segments {
-		var fields []int
+	var room [usualSegments]string
+	texts := room[:0]
+	for _, segment := range segments {
 		if segment.Name() == "MSH" {
-			fields = slices.DeleteFunc(slices.Clone(settings.RenewedFields), s.readsFromHeader)
+			texts = append(texts, segment.Without(s.renewed...))
+		} else {
+			texts = append(texts, segment.Without())
 		}
-		texts[i] = segment.Without(fields...)
 	}
 	return intake.Digest(texts...)
 }
 
-func (s *site) readsFromHeader(field int) bool {
-	return s.readsFrom(func(path er7.Path) bool { return path.Segment == "MSH" && path.Field == field })
-}
-
-// readsFrom reports whether any of an order's own fields may be at such a path.
-func (s *site) readsFrom(matches func(er7.Path) bool) bool {
-	for _, from := range s.sources {
-		if slices.ContainsFunc(from.paths, matches) {
-			return true
-		}
-	}
-	return false
-}
+// usualSegments is as many as a message's head, or one of its orders, mostly has at most.
+const usualSegments = 16
 
 // readInNoZone reads an order as it was read before the site or its hospital had a time_zone.
 func (s *site) readInNoZone(scope er7.Message) pharmacy.Order {

@@ -1,7 +1,6 @@
 package hl7
 
 import (
-	"slices"
 	"strings"
 
 	"larchfield.example/unidose/pharmacy/intake"
@@ -45,11 +44,11 @@ type rule struct {
 	// read honours each repetition. It is nil for a field that is read elsewhere.
 	read reader
 	// shape lists the parts that an honoured field may have, and repeats lets it be repeated.
-	shape   intake.Shape
+	shape   *shape
 	repeats bool
 }
 
-func (x rule) of(shape intake.Shape) rule {
+func (x rule) of(shape *shape) rule {
 	x.shape = shape
 	return x
 }
@@ -63,20 +62,28 @@ type reader func(*reading, field)
 
 type rules []rule
 
+var notListed = rule{treatment: intake.Refused, explanation: intake.NotListed}
+
+func (all rules) of(number int) *rule {
+	for i := range all {
+		if all[i].first <= number && number <= all[i].last {
+			return &all[i]
+		}
+	}
+	return &notListed
+}
+
 // apply judges one field.
-func (all rules) apply(r *reading, f field) {
-	i := slices.IndexFunc(all, func(x rule) bool { return x.first <= f.number && f.number <= x.last })
+func (x *rule) apply(r *reading, f field) {
 	switch {
-	case i < 0:
-		r.Refuse(f.where, intake.NotListed)
-	case all[i].treatment == intake.Refused:
-		r.Refuse(f.where, all[i].explanation)
-	case all[i].treatment == intake.Harmless:
-	case f.repeated && !all[i].repeats:
+	case x.treatment == intake.Refused:
+		r.Refuse(f.where, x.explanation)
+	case x.treatment == intake.Harmless:
+	case f.repeated && !x.repeats:
 		r.Malformed(f.where, "must not be repeated")
 	default:
-		if r.checkParts(f, all[i].shape); all[i].read != nil {
-			all[i].read(r, f)
+		if r.checkParts(f, x.shape); x.read != nil {
+			x.read(r, f)
 		}
 	}
 }

@@ -3,6 +3,7 @@ package hl7
 import (
 	"cmp"
 	"maps"
+	"slices"
 	"strings"
 	"time"
 
@@ -18,7 +19,10 @@ type sites map[string]*site
 type site struct {
 	hospital, processingID string
 	zone                   *time.Location // nil unless set
-	sources                map[string]source
+	sources                [ownCount]*source
+	// readsHarmless has the harmless and Z segments that a source is in, and renewed the fields of MSH that none is in.
+	readsHarmless []string
+	renewed       []int
 	// controls and statuses are the values of ORC-1 and ORC-5 that release a dose.
 	controls, statuses []string
 	readsOutcomes      bool
@@ -32,6 +36,24 @@ type site struct {
 	// inNoZone is set only in the copies that readInNoZone makes.
 	inNoZone bool
 }
+
+// An own is one of an order's own fields. They are found in this order, and those before ownUnit are required.
+type own int
+
+const (
+	ownID own = iota
+	ownHospital
+	ownPatient
+	ownCabinet
+	ownDrug
+	ownQuantity
+	ownUnit
+	ownDate
+	ownCount
+)
+
+// ownNames has the key of each in a site's fields.
+var ownNames = [ownCount]string{"order_id", "hospital", "patient", "cabinet", "drug", "quantity", "unit", "ordered_at"}
 
 // A source is where one field of an order is.
 type source struct {
@@ -61,7 +83,7 @@ func newSites(tables *settings.Tables) (sites, error) {
 
 func newSite(setting settings.Site) (s *site, err error) {
 	s = &site{
-		hospital: setting.Hospital, processingID: cmp.Or(setting.ProcessingID, "P"), sources: map[string]source{},
+		hospital: setting.Hospital, processingID: cmp.Or(setting.ProcessingID, "P"),
 		controls: setting.OrderControls, statuses: append([]string{"IP", "SC"}, setting.OrderStatuses...),
 		readsOutcomes: setting.ReadsOutcomes,
 	}
@@ -73,8 +95,9 @@ func newSite(setting settings.Site) (s *site, err error) {
 	}
 	fields := settings.UsualFields()
 	maps.Copy(fields, setting.Fields)
-	for field, texts := range fields {
-		from := source{name: field + " (" + cmp.Or(strings.Join(texts, " or "), "the site's fields give it no place") + ")"}
+	for which, field := range ownNames {
+		texts := fields[field]
+		from := &source{name: field + " (" + cmp.Or(strings.Join(texts, " or "), "the site's fields give it no place") + ")"}
 		for _, text := range texts {
 			path, err := er7.ParsePath(text)
 			if err != nil {
@@ -85,9 +108,23 @@ func newSite(setting settings.Site) (s *site, err error) {
 		if field == "order_id" {
 			from.remedy = ", and no other number names an order: if this sender's is always elsewhere, set fields.order_id in its hl7_site"
 		}
-		s.sources[field] = from
+		s.sources[which] = from
 	}
+	s.noteSources()
 	return s, nil
+}
+
+// noteSources follows each change of them.
+func (s *site) noteSources() {
+	s.readsHarmless, s.renewed = nil, slices.Clone(settings.RenewedFields)
+	for _, from := range s.sources {
+		for _, path := range from.paths {
+			if isHarmless(path.Segment) {
+				s.readsHarmless = append(s.readsHarmless, path.Segment)
+			}
+			s.renewed = slices.DeleteFunc(s.renewed, func(field int) bool { return path.Segment == "MSH" && path.Field == field })
+		}
+	}
 }
 
 // of reads MSH-4 as the hospital is read, or a spelling could name a hospital and skip its site.
@@ -95,7 +132,7 @@ func (s sites) of(header er7.Segment) *site {
 	return cmp.Or(s[valueOf(header, 4).String()], s[settings.AnyFacility])
 }
 
-func (from source) missing() *problem {
+func (from *source) missing() *problem {
 	return final(missingField, "malformed", from.name+" is required"+from.remedy)
 }
 
@@ -103,19 +140,19 @@ func (from source) missing() *problem {
 // prescriber's RXO beside the pharmacist's RXE, and a quantity that is missing
 // from one must not be filled in from the other. It returns the zero field if
 // there is no value.
-func (from source) find(scope er7.Message) (field, *problem) {
+func (from *source) find(scope er7.Message) (field, *problem) {
 	chosen := ""
 	for _, path := range from.paths {
-		segments := scope.All(path.Segment)
-		if len(segments) == 0 || chosen != "" && chosen != path.Segment {
+		segment, count := scope.Find(path.Segment)
+		if count == 0 || chosen != "" && chosen != path.Segment {
 			continue
 		}
-		if len(segments) > 1 {
+		if count > 1 {
 			return field{}, final(segmentError, "malformed", from.name+" is ambiguous: the order has more than one "+path.Segment)
 		}
-		f := field{segment: segments[0]}.sibling(path.Field)
+		f := fieldOf(segment, path.Field)
 		if f.path = path; path.Repetition > 1 {
-			f.Value, f.repeated = segments[0].Repetition(path), false
+			f.Value, f.repeated = segment.Repetition(path), false
 		}
 		if f.repeated || f.Part(path.Component).Part(path.Subcomponent).String() != "" {
 			return f, nil

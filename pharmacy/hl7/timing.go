@@ -17,12 +17,12 @@ const sameMoment = 5 * time.Minute
 
 // readDate never dates an order by MSH-7, which an interface engine renews with each resend.
 func (r *reading) readDate() {
-	sent := r.sent()
+	r.sent = valueOf(r.scope.Header(), 7).String()
 	var err error
-	if r.sentAt, _, err = er7.ParseSpan(sent, time.UTC); err != nil && sent != "" {
+	if r.sentAt, _, err = er7.ParseSpan(r.sent, time.UTC); err != nil && r.sent != "" {
 		r.Malformed("MSH-7", err.Error())
 	}
-	text, name := r.text("ordered_at"), r.site.sources["ordered_at"].name
+	text, name := r.text(ownDate), r.site.sources[ownDate].name
 	if text == "" {
 		r.Undated(name)
 		return
@@ -34,12 +34,9 @@ func (r *reading) readDate() {
 	r.order.OrderedAt = orderedAt.UTC().Format(time.RFC3339Nano)
 }
 
-// sent returns MSH-7 as any other field is read.
-func (r *reading) sent() string { return valueOf(r.scope.Header(), 7).String() }
-
 // sendersClockNS returns MSH-7, or zero if the message has none.
 func (r *reading) sendersClockNS() int64 {
-	sent, _, err := er7.ParseSpan(r.sent(), cmp.Or(r.zone, time.UTC))
+	sent, _, err := er7.ParseSpan(r.sent, cmp.Or(r.zone, time.UTC))
 	if err != nil {
 		return 0
 	}
@@ -54,7 +51,7 @@ func hasOffset(text string) bool { return strings.ContainsAny(text, "+-") }
 // different moments, we can't tell which is meant, since an interface engine may have written
 // MSH-7. With neither, it is UTC.
 func (r *reading) zoneOf(where, text string) *time.Location {
-	if !hasOffset(r.sent()) {
+	if !hasOffset(r.sent) {
 		return cmp.Or(r.zone, time.UTC)
 	}
 	_, offset := r.sentAt.Zone() // Its Location could be this machine's own.
@@ -75,7 +72,7 @@ func (r *reading) span(f field) (first, last time.Time) {
 	first, last, err := er7.ParseSpan(f.String(), r.zoneOf(f.where, f.String()))
 	if err != nil {
 		r.Malformed(f.where, err.Error())
-	} else if r.zone == nil && !hasOffset(r.sent()+f.String()) {
+	} else if r.zone == nil && !hasOffset(r.sent) && !hasOffset(f.String()) {
 		r.UnknownZone(f.where, "has no offset, and nor has MSH-7: send one, or set time_zone in the hospital's vocabulary or the facility's hl7_site")
 	}
 	return first, last
@@ -115,7 +112,7 @@ func (r *reading) end(f field) {
 // timing reads a field of the type TQ.
 func (r *reading) timing(f field) {
 	for number, part := range f.Parts() {
-		timingComponents.apply(r, field{Value: part, number: number, where: f.where + "." + strconv.Itoa(number)})
+		timingComponents.of(number).apply(r, field{Value: part, number: number, where: f.where + "." + strconv.Itoa(number)})
 	}
 }
 

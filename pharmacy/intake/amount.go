@@ -1,10 +1,6 @@
 package intake
 
-import (
-	"cmp"
-	"math/big"
-	"regexp"
-)
+import "cmp"
 
 // An Amount is a number and its unit, as a message gives them.
 type Amount struct {
@@ -18,50 +14,46 @@ type Amount struct {
 // maxItems is the most that one order may release.
 const maxItems = 1000
 
-var decimal = regexp.MustCompile(`^\+?(\d{1,12}(\.\d{0,24})?|\.\d{1,24})$`)
-
-// number is exact, so that 2.0000000000000000001 is not 2. It is nil after a problem.
-func (d *Draft) number(a Amount) *big.Rat {
+// number is exact, so that 2.0000000000000000001 is not 2. It is not known after a problem.
+func (d *Draft) number(a Amount) ratio {
 	if !d.Unit(a.UnitWhere, a.Units...) {
-		return nil
+		return ratio{}
 	}
-	if decimal.MatchString(a.Value) {
-		if value, ok := new(big.Rat).SetString(a.Value); ok && value.Sign() > 0 {
-			return value
-		}
+	if value := decimalOf(a.Value); value.isPositive() {
+		return value
 	}
 	d.Malformed(a.Where, "must be a number above 0")
-	return nil
+	return ratio{}
 }
 
-// items returns how many of the bin's items an amount is, or nil if that is not known.
-func (d *Draft) items(value *big.Rat, unit string, perItem map[string]*big.Rat) *big.Rat {
-	if converted, base := inBaseUnit(value, unit); perItem[base] != nil {
-		return converted.Quo(converted, perItem[base])
+// items returns how many of the bin's items an amount is, if that is known.
+func (d *Draft) items(value ratio, unit string, perItem map[string]ratio) ratio {
+	if m := unitOf(unit); perItem[m.base].known() {
+		return m.inBase(value).per(perItem[m.base])
 	}
 	if d.counts(unit) {
 		return value
 	}
-	return nil
+	return ratio{}
 }
 
 // Quantity returns the number of items to release, or 0 after a problem. Only the site's
 // table can turn a measure into items: a message's strength may not be the bin's.
 func (d *Draft) Quantity(a Amount) int64 {
 	value := d.number(a)
-	if value == nil {
+	if !value.known() {
 		return 0
 	}
-	if d.perItem[unitOf(a.unit()).base] != nil {
+	if d.perItem[unitOf(a.unit()).base].known() {
 		d.Translated |= GapAmount
 	}
 	switch items := d.items(value, a.unit(), d.perItem); {
-	case items == nil:
+	case !items.known():
 		d.lack(GapAmount, a.UnitWhere, "must count what the bin holds, as TAB, CAP or EA do, or be a unit that the site's vocabulary gives for this drug")
-	case !items.IsInt() || items.Cmp(big.NewRat(maxItems, 1)) > 0:
+	case items.under != 1 || items.over > maxItems:
 		d.Malformed(a.Where, "must come to a whole number of items from 1 to 1000")
 	default:
-		d.quantity, d.stated = items.Num().Int64(), a
+		d.quantity, d.stated = items.over, a
 	}
 	return d.quantity
 }
@@ -73,16 +65,11 @@ func (d *Draft) Beside(a Amount) {
 	if d.stated.unit() != "" || d.quantity == 0 {
 		return
 	}
-	quantity := big.NewRat(d.quantity, 1)
-	if a.Value != "" {
-		if !decimal.MatchString(a.Value) {
-			return
-		}
-		if value, ok := new(big.Rat).SetString(a.Value); !ok || value.Cmp(quantity) != 0 {
-			return
-		}
+	quantity := whole(d.quantity)
+	if a.Value != "" && !decimalOf(a.Value).equals(quantity) {
+		return
 	}
-	if items := d.itemsOfDose(quantity, a); items == nil || items.Cmp(quantity) != 0 {
+	if !d.itemsOfDose(quantity, a).equals(quantity) {
 		d.RefuseIfNew(d.stated.UnitWhere, "is required, since the amount to release could be in the unit of "+a.UnitWhere)
 	}
 }
@@ -93,19 +80,20 @@ func (d *Draft) Beside(a Amount) {
 func (d *Draft) Strength(a, per Amount) {
 	per.Value = cmp.Or(per.Value, "1")
 	value, size := d.number(a), d.number(per)
-	if value == nil || size == nil || d.counts(a.unit()) || per.unit() == "" && per.Value != "1" {
+	if !value.known() || !size.known() || d.counts(a.unit()) || per.unit() == "" && per.Value != "1" {
 		return
 	}
 	items := d.items(size, per.unit(), d.perItem)
-	if items == nil {
+	if !items.known() {
 		return
 	}
-	held, base := inBaseUnit(value.Quo(value, items), a.unit())
-	if listed := d.perItem[base]; listed != nil && listed.Cmp(held) != 0 {
+	unit := unitOf(a.unit())
+	held, base := unit.inBase(value.per(items)), unit.base
+	if listed := d.perItem[base]; listed.known() && !listed.equals(held) {
 		d.Refuse(a.Where, "is not the strength that the site's vocabulary gives for this drug")
 	}
 	if !d.counts(per.unit()) || !d.isPack() { // Otherwise it may be of the pack, or of one tablet in it.
-		d.strength = map[string]*big.Rat{base: held}
+		d.strength = map[string]ratio{base: held}
 	}
 }
 
@@ -121,7 +109,7 @@ func (d *Draft) OthersStrength(a, per Amount) {
 // isPack reports whether the site says that an item is not one tablet or one capsule.
 func (d *Draft) isPack() bool {
 	for item := range items {
-		if held := d.perItem[item]; held != nil && held.Cmp(big.NewRat(1, 1)) != 0 {
+		if held := d.perItem[item]; held.known() && held != whole(1) {
 			return true
 		}
 	}
@@ -129,37 +117,37 @@ func (d *Draft) isPack() bool {
 }
 
 // itemsOfDose is items by the site's table, or else by the message's strength.
-func (d *Draft) itemsOfDose(value *big.Rat, a Amount) *big.Rat {
-	if items := d.items(value, a.unit(), d.perItem); items != nil {
+func (d *Draft) itemsOfDose(value ratio, a Amount) ratio {
+	if items := d.items(value, a.unit(), d.perItem); items.known() {
 		return items
 	}
 	items := d.items(value, a.unit(), d.strength)
-	if items != nil && d.strengthIsOthers {
+	if items.known() && d.strengthIsOthers {
 		d.RefuseIfNew(a.UnitWhere, "needs a strength, and the message's is not that of the drug to release: the message or the site's vocabulary must say how much one item holds")
 	}
 	return items
 }
 
 // leastPart is the least of a tablet or a capsule that can be a dose.
-var leastPart = big.NewRat(1, 20)
+var leastPart = ratioOf(1, 20)
 
 // Dose checks what the patient is to be given at one time against the quantity. One
 // tablet at a time out of 21 is a course, even if the message has no timing. Part of an
 // item needs a whole one. A dose in mg needs a strength, or it is refused.
 func (d *Draft) Dose(a Amount) {
 	value := d.number(a)
-	if value == nil || d.quantity == 0 {
+	if !value.known() || d.quantity == 0 {
 		return
 	}
 	items := d.itemsOfDose(value, a)
-	switch quantity := big.NewRat(d.quantity, 1); {
-	case items == nil:
+	switch quantity := whole(d.quantity); {
+	case !items.known():
 		d.lack(GapAmount, a.UnitWhere, "gives a dose that cannot be turned into a number of items: the message or the site's vocabulary must say how much one item holds")
-	case items.Cmp(quantity) > 0 || items.Cmp(big.NewRat(d.quantity-1, 1)) <= 0:
+	case items.compare(quantity) > 0 || items.compare(whole(d.quantity-1)) <= 0:
 		d.Refuse(a.Where, "is one dose, and "+d.stated.Where+" is not the number of items that it needs")
-	case items.Cmp(quantity) != 0:
+	case items.compare(quantity) != 0:
 		d.particulars = append(d.particulars, "dose "+items.String())
-		if base := unitOf(d.stated.unit()).base; items.Cmp(leastPart) < 0 && (base == "tablet" || base == "capsule") {
+		if items.compare(leastPart) < 0 && unitOf(d.stated.unit()).isForm() {
 			d.RefuseIfNew(a.Where, "is less than a twentieth of the tablet or capsule, so its unit or the strength may be wrong")
 		}
 	}

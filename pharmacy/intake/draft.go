@@ -7,8 +7,6 @@
 // that is sent again means the same.
 package intake
 
-import "math/big"
-
 // Treatment is what a door does with one field of a message.
 type Treatment string
 
@@ -46,9 +44,9 @@ type Draft struct {
 	// drugSystems are the formulary's own at this door, besides the vocabulary's.
 	drugSystems []string
 	// perItem is how much one item of the drug holds, by unit, as the site's table says.
-	perItem map[string]*big.Rat
+	perItem map[string]ratio
 	// strength is the same, as the message says, though perhaps of another product.
-	strength         map[string]*big.Rat
+	strength         map[string]ratio
 	strengthIsOthers bool
 	// quantity is the number of items to release, or 0, and stated is how it was given.
 	quantity int64

@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"slices"
+	"strconv"
 )
 
 // Occurrence returns a short digest of what tells this dose from the next under the same
@@ -18,7 +19,8 @@ func (d *Draft) Occurrence(numbers []string) string {
 			numbers = append(numbers, fmt.Sprint("start ", start.UnixNano()))
 		}
 	}
-	d.Distinctions = slices.Compact(slices.Sorted(slices.Values(numbers)))
+	slices.Sort(numbers)
+	d.Distinctions = slices.Compact(numbers)
 	if len(numbers) == 0 {
 		return ""
 	}
@@ -36,9 +38,11 @@ func (v Verdict) OccurrenceInFormat7() string {
 
 // Digest returns a short text that stands for these texts, in this order.
 func Digest(texts ...string) string {
-	hash := sha256.New()
+	var room [1 << 10]byte
+	all := room[:0]
 	for _, text := range texts {
-		fmt.Fprintf(hash, "%d:%s", len(text), text)
+		all = append(append(strconv.AppendInt(all, int64(len(text)), 10), ':'), text...)
 	}
-	return hex.EncodeToString(hash.Sum(nil)[:12])
+	sum := sha256.Sum256(all)
+	return string(hex.AppendEncode(all[:0], sum[:12]))
 }

@@ -2,7 +2,6 @@ package intake
 
 import (
 	"cmp"
-	"maps"
 	"regexp"
 	"slices"
 	"strings"
@@ -173,7 +172,7 @@ func (d *Draft) Cabinet(where, ward string) string {
 		d.Translated |= GapCabinet
 		return cabinet
 	}
-	if len(wards) > 0 && !slices.Contains(slices.Collect(maps.Values(wards)), ward) {
+	if len(wards) > 0 && !d.vocabulary.cabinets[ward] {
 		d.lack(GapCabinet, where, "is not in the site's table of wards")
 		if once.CheckName("", ward) != nil { // A ward's name may be any text, so that is no second problem.
 			return ""

@@ -2,7 +2,6 @@ package intake
 
 import (
 	"errors"
-	"math/big"
 	"regexp"
 )
 
@@ -14,19 +13,21 @@ var (
 
 // amountPerItem reads how much of a unit one item is. It takes only what no label could mean otherwise:
 // a label writes two strengths as 8/2 or 1/20, and a concentration as 250/5.
-func amountPerItem(unit, text string) (*big.Rat, error) {
+func amountPerItem(unit, text string) (ratio, error) {
+	held := decimalOf(text)
 	switch {
 	case grouped.MatchString(text):
-		return nil, errors.New("may or may not be thousands: write thousands with no point, and a decimal with no last zero")
-	case decimal.MatchString(text):
+		return ratio{}, errors.New("may or may not be thousands: write thousands with no point, and a decimal with no last zero")
+	case held.known():
 	case isMeasure(unit):
-		return nil, errors.New("must be one decimal number, such as 0.5: for a label with two strengths, give the one that orders use")
+		return ratio{}, errors.New("must be one decimal number, such as 0.5: for a label with two strengths, give the one that orders use")
 	case !shareOfAPack.MatchString(text):
-		return nil, errors.New("must be a decimal number, or 1/N for a pack of N")
+		return ratio{}, errors.New("must be a decimal number, or 1/N for a pack of N")
+	default:
+		held = whole(1).per(decimalOf(text[len("1/"):]))
 	}
-	held, _ := new(big.Rat).SetString(text)
-	if held.Sign() == 0 {
-		return nil, errors.New("must be above 0")
+	if !held.isPositive() {
+		return ratio{}, errors.New("must be above 0")
 	}
 	return held, nil
 }

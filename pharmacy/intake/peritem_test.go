@@ -11,7 +11,7 @@ func TestAnAmountPerItemHasOneReading(t *testing.T) {
 	} {
 		got := ""
 		if held, err := amountPerItem(c.unit, c.text); err == nil {
-			got = held.RatString()
+			got = held.big().RatString()
 		}
 		if got != c.want {
 			t.Errorf("%s = %q is read as %q, want %q", c.unit, c.text, got, c.want)

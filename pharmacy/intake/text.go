@@ -5,6 +5,8 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"unicode"
+	"unicode/utf8"
 )
 
 // harmlessTexts say how to give one dose now, and nothing else. Each is a whole text, as
@@ -22,13 +24,39 @@ var harmlessTexts = strings.Split("once,now,stat,asap,immediately,once only,once
 	"take AMOUNT,take AMOUNT now,take AMOUNT once,take AMOUNT by mouth now,take AMOUNT by mouth once,"+
 	"take AMOUNT ( AMOUNT ) by mouth once,take AMOUNT ( AMOUNT total ) by mouth once for 1 dose", ",")
 
-// A word is a number, letters and any digits after them, or any sign but those that only part words.
-// A comma or a point before a digit stays with its number, since ",5" and ". 5" may be a half.
-var word = regexp.MustCompile(`\d*(?:[.,]\s*)?\d+|\pL+\d*|[^\s.,;:-]`)
-
 var numerals = map[string]string{"half": "0.5", "one": "1", "two": "2", "three": "3", "four": "4"}
 
-func words(text string) []string { return word.FindAllString(singular(text), -1) }
+// A word is a number, letters and any digits after them, or any sign but those that only part words.
+// A comma or a point before a digit stays with its number, since ",5" and ". 5" may be a half.
+func words(text string) []string {
+	found := make([]string, 0, usualWords)
+	for text = singular(text); text != ""; {
+		first, size := utf8.DecodeRuneInString(text)
+		rest := strings.TrimLeftFunc(text, isDigit)
+		if strings.HasPrefix(rest, ".") || strings.HasPrefix(rest, ",") {
+			if fraction := strings.TrimLeft(rest[1:], spaces); fraction != "" && isDigit(rune(fraction[0])) {
+				rest = strings.TrimLeftFunc(fraction, isDigit)
+			}
+		}
+		switch {
+		case len(rest) < len(text):
+		case unicode.IsLetter(first):
+			rest = strings.TrimLeftFunc(strings.TrimLeftFunc(text, unicode.IsLetter), isDigit)
+		case strings.ContainsRune(spaces+".,;:-", first):
+			text = text[size:]
+			continue
+		default:
+			rest = text[size:]
+		}
+		found, text = append(found, text[:len(text)-len(rest)]), rest
+	}
+	return found
+}
+
+const (
+	spaces     = " \t\n\f\r"
+	usualWords = 8
+)
 
 // Instruction checks free text that says how to dispense or to give the drug.
 func (d *Draft) Instruction(where string, texts ...string) {
@@ -51,10 +79,10 @@ func (d *Draft) screen(where string, texts []string) {
 	tellsOfDose := false
 	d.lookUp(GapWording, where, "has free text that might change the dose or its time, and that is not listed as harmless in the vocabulary's harmless_phrases", func(text string) bool {
 		said := words(text)
-		var pattern []string
+		pattern := make([]string, 0, usualWords)
 		var amounts []Amount
 		for i := 0; i < len(said); i++ {
-			if number := cmp.Or(numerals[said[i]], said[i]); decimal.MatchString(number) && i+1 < len(said) && said[i+1] != "1" && d.knowsUnit(said[i+1]) {
+			if number := cmp.Or(numerals[said[i]], said[i]); decimalOf(number).known() && i+1 < len(said) && said[i+1] != "1" && d.knowsUnit(said[i+1]) {
 				i++
 				pattern, amounts = append(pattern, "AMOUNT"), append(amounts, Amount{number, said[i : i+1], where, where})
 			} else {

@@ -2,7 +2,7 @@ package intake
 
 import (
 	"cmp"
-	"math/big"
+	"maps"
 	"slices"
 	"strings"
 )
@@ -38,26 +38,43 @@ type measure struct {
 	factor int64
 }
 
+// spelt has the unit of each of our own spellings, in small letters and in capitals.
+var spelt = func() map[string]measure {
+	all := maps.Clone(measures)
+	for item, spellings := range items {
+		for _, spelling := range spellings {
+			all[spelling] = measure{item, 1}
+		}
+	}
+	for spelling, m := range maps.Clone(all) {
+		if capitals := strings.ToUpper(spelling); fold(capitals) == spelling {
+			all[capitals] = m
+		}
+	}
+	return all
+}()
+
 // unitOf gives a unit its one spelling. One that is not ours stands for itself.
 func unitOf(wording string) measure {
+	if m, known := spelt[wording]; known {
+		return m
+	}
 	wording = singular(wording)
-	if m, measured := measures[wording]; measured {
+	if m, known := spelt[wording]; known {
 		return m
 	}
 	rest := strings.FieldsFunc(wording, func(r rune) bool { return strings.ContainsRune(" ,()-", r) })
 	rest = slices.DeleteFunc(rest, func(word string) bool { return slices.Contains(descriptions, word) })
-	for item, spellings := range items {
-		if slices.Contains(spellings, wording) || len(rest) == 1 && item != anyItem && slices.Contains(spellings, rest[0]) {
-			return measure{item, 1}
-		}
+	if len(rest) == 1 && spelt[rest[0]].isForm() {
+		return spelt[rest[0]]
 	}
 	return measure{wording, 1}
 }
 
-func inBaseUnit(value *big.Rat, unit string) (converted *big.Rat, base string) {
-	m := unitOf(unit)
-	return new(big.Rat).Mul(value, big.NewRat(m.factor, 1)), m.base
-}
+// isForm reports whether the unit is a tablet or a capsule.
+func (m measure) isForm() bool { return m.base != anyItem && items[m.base] != nil }
+
+func (m measure) inBase(value ratio) ratio { return value.times(whole(m.factor)) }
 
 // singular folds a text, and reads "tablet(s)" as "tablet".
 func singular(text string) string { return strings.ReplaceAll(fold(text), "(s)", "") }
@@ -70,28 +87,29 @@ func (a Amount) unit() string { return cmp.Or(a.Units...) }
 // counts reports whether a unit is one item of the bin.
 func (d *Draft) counts(unit string) bool {
 	base := unitOf(unit).base
-	return base == anyItem || len(d.perItem) == 0 && (items[base] != nil || among(d.vocabulary.tables.Units, singular(unit)))
+	return base == anyItem || len(d.perItem) == 0 && (items[base] != nil || d.vocabulary.listsUnit(unit))
 }
+
+func (v *Vocabulary) listsUnit(unit string) bool { return among(v.tables.Units, singular(unit)) }
 
 func (d *Draft) knowsUnit(unit string) bool {
 	base := unitOf(unit).base
-	return isMeasure(unit) || items[base] != nil || d.perItem[base] != nil || among(d.vocabulary.tables.Units, singular(unit))
+	return items[base] != nil || isMeasure(unit) || d.perItem[base].known() || d.vocabulary.listsUnit(unit)
 }
 
 // Unit reports whether all the wordings of a unit are known to mean the same. The name is
 // what the prescriber saw, so "EA" labelled "box of 10 tablets" casts doubt on the code.
 // Two units that count, such as EA and tablet, are the same if they are as many items.
 func (d *Draft) Unit(where string, wordings ...string) bool {
-	size := func(unit string) *big.Rat {
+	size := func(unit string) ratio {
 		if isMeasure(unit) {
-			return nil
+			return ratio{}
 		}
-		return d.items(big.NewRat(1, 1), unit, d.perItem)
+		return d.items(whole(1), unit, d.perItem)
 	}
 	first := cmp.Or(wordings...)
-	meant, a := unitOf(first), size(first)
+	meant := unitOf(first)
 	return d.lookUp(GapAmount, where, "must be a known unit, and each of its names and codes must be known to mean the same: see the vocabulary's units and per_item", func(unit string) bool {
-		b := size(unit)
-		return d.knowsUnit(unit) && unitOf(unit) == meant || a != nil && b != nil && a.Cmp(b) == 0
+		return d.knowsUnit(unit) && unitOf(unit) == meant || size(first).equals(size(unit))
 	}, wordings...)
 }

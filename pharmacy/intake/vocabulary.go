@@ -5,11 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math/big"
 	"slices"
 	"strings"
 	"time"
 	_ "time/tzdata" // A zone must load on a machine that has no zone files.
+	"unicode"
+	"unicode/utf8"
 )
 
 // AnyHospital stands for the hospitals that have no vocabulary of their own.
@@ -70,10 +71,12 @@ type Drug struct {
 type Vocabulary struct {
 	tables  Tables
 	drugs   map[Code]string
-	perItem map[string]map[string]*big.Rat
+	perItem map[string]map[string]ratio
 	// phrases has the site's harmless texts, as words leaves them.
 	phrases []string
-	zone    *time.Location
+	// cabinets has those that some ward is served by.
+	cabinets map[string]bool
+	zone     *time.Location
 }
 
 // Zone returns the hospital's time zone, or nil if it is not set.
@@ -119,7 +122,7 @@ func Compile(settings []Tables) (Vocabularies, error) {
 	for _, tables := range settings {
 		v := &Vocabulary{
 			tables: tables,
-			drugs:  map[Code]string{}, perItem: map[string]map[string]*big.Rat{},
+			drugs:  map[Code]string{}, perItem: map[string]map[string]ratio{}, cabinets: map[string]bool{},
 		}
 		if len(tables.Hospitals) == 0 {
 			complain("hospitals: is missing; %q stands for any", AnyHospital)
@@ -146,6 +149,9 @@ func Compile(settings []Tables) (Vocabularies, error) {
 		for _, text := range tables.HarmlessPhrases {
 			v.phrases = append(v.phrases, strings.Join(words(text), " "))
 		}
+		for _, cabinet := range tables.Wards {
+			v.cabinets[cabinet] = true
+		}
 		for _, drug := range tables.Drugs {
 			v.addDrug(drug, complain)
 		}
@@ -165,15 +171,15 @@ func (v *Vocabulary) addDrug(drug Drug, complain func(format string, args ...any
 		}
 		v.drugs[code] = drug.ID
 	}
-	perItem := map[string]*big.Rat{}
+	perItem := map[string]ratio{}
 	for _, unit := range slices.Sorted(maps.Keys(drug.PerItem)) {
 		held, err := amountPerItem(unit, drug.PerItem[unit])
 		if err != nil {
 			complain("drug %s: per_item.%s: %q %v", drug.ID, unit, drug.PerItem[unit], err)
 			continue
 		}
-		held, base := inBaseUnit(held, unit)
-		if other := perItem[base]; other != nil && other.Cmp(held) != 0 {
+		held, base := unitOf(unit).inBase(held), unitOf(unit).base
+		if other := perItem[base]; other.known() && !other.equals(held) {
 			complain("drug %s: per_item.%s: contradicts another unit of its kind", drug.ID, unit)
 		}
 		perItem[base] = held
@@ -185,5 +191,19 @@ func fold(text string) string { return strings.ToLower(strings.TrimSpace(text)) 
 
 // among ignores case, which senders choose freely for units and timing codes.
 func among(list []string, text string) bool {
-	return slices.ContainsFunc(list, func(listed string) bool { return fold(listed) == fold(text) })
+	text = strings.TrimSpace(text)
+	return slices.ContainsFunc(list, func(listed string) bool { return foldAlike(strings.TrimSpace(listed), text) })
+}
+
+// foldAlike compares as strings.ToLower would leave them. strings.EqualFold differs for a few letters, such as a long s.
+func foldAlike(a, b string) bool {
+	for a != "" && b != "" {
+		x, inA := utf8.DecodeRuneInString(a)
+		y, inB := utf8.DecodeRuneInString(b)
+		if x != y && unicode.ToLower(x) != unicode.ToLower(y) {
+			return false
+		}
+		a, b = a[inA:], b[inB:]
+	}
+	return a == b
 }
