@@ -119,7 +119,7 @@ func TestAChainIsAsLongAfterARestartAndHasRoomAgainOnceItsFirstRoundIsOver(t *te
 	order := func(n int) pharmacy.Order { return c.Order(fmt.Sprint("o", n), fmt.Sprint("p", n/2), "d") }
 	// Half of the chain has positions, and the other half awaits the formulary.
 	for n := range 64 {
-		c.Place(order(n), et.Free)
+		placeAtOnce(c, order(n), et.Free)
 	}
 	for n := 64; n < 129; n++ {
 		if receipt := c.Offer(order(n)); !receipt.Created {

@@ -12,7 +12,7 @@ func (e *Engine) layOut(saved *wire.Task) liveTask {
 	t.cell, t.Admission, t.Position, t.Moves, t.Resumed = e.names.refOf(saved.Cell), saved.Admission, saved.Position, saved.Moves, saved.Resumed
 	t.AdmittedMs, t.EndedMs, t.StampUs, t.SteppedMs, t.LookbackMs = saved.AdmittedMs, saved.EndedMs, saved.StampUs, saved.SteppedMs, saved.LookbackMs
 	t.HoldsClaims, t.Suspended, t.StaleReads, t.Committed = saved.HoldsClaims, saved.Suspended, saved.StaleReads, saved.Committed
-	t.OpensRound, t.WaitedAcrossTags, t.Version = saved.OpensRound, saved.WaitedAcrossTags, saved.Version
+	t.OpensRound, t.WaitedAcrossTags, t.Version, t.AsideUntilTick = saved.OpensRound, saved.WaitedAcrossTags, saved.Version, saved.AsideUntilTick
 	t.placedRound, t.unplacedRound = roundOf(saved.PlacedRound), roundOf(saved.UnplacedRound)
 	t.keep(&t.requestText, saved.Request)
 	t.keep(&t.notesText, saved.Notes)

@@ -154,7 +154,7 @@ func TestAnOrderIsJudgedByOneWindow(t *testing.T) {
 	setWindow(t, c, minute)
 	c.Tick(hour)
 	c.Place(c.Order("ahead", "ann", "warfarin"), et.Free)
-	c.Place(c.Order("new", "ann", "warfarin"), et.Clashing) // It has passed the first check, and waits for the second.
+	placeAtOnce(c, c.Order("new", "ann", "warfarin"), et.Clashing) // It has passed the first check, and waits for the second.
 	setWindow(t, c, day)
 	c.Reply("cabinet", "ahead", et.Released)
 	c.Reply("cabinet", "new", et.Released)
@@ -168,7 +168,7 @@ func TestAMarginThatComesBetweenAnOrdersReadsDoesNotWidenItsWindow(t *testing.T)
 	c.Dispense(c.Order("clash", "ann", "aspirin"))
 	c.Tick(day + time.Second)
 	c.Place(c.Order("ahead", "ann", "warfarin"), et.Free)
-	c.Place(c.Order("new", "ann", "warfarin"), et.Clashing)
+	placeAtOnce(c, c.Order("new", "ann", "warfarin"), et.Clashing)
 	c.TickWith(2*time.Second, et.Clocks{0, 0, 2 * time.Second})
 	c.Reply("cabinet", "ahead", et.Released)
 	c.Reply("cabinet", "new", et.Released)

@@ -8,6 +8,7 @@ import (
 // A task's position is its place in the serial order, and so in every lane. It takes one
 // as late as it can: at its first use of the stored state, its first call that does not
 // commute, or its decision. Until then it holds nobody up, however slow its lookups are.
+// Nor does a short wait for a stored value: see aside.go.
 // That moment still lies between the request and its answer, so real time is respected.
 //
 // Total ordering puts every call in order, so there a task takes its position at admission.

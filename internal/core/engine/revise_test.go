@@ -73,7 +73,7 @@ func prescribed(c *et.Cell, id string, quantity int64) pharmacy.Order {
 
 func wantRejected(t *testing.T, c *et.Cell, order pharmacy.Order, reason string, shown ...string) {
 	t.Helper()
-	c.Place(order, et.Free)
+	placeAtOnce(c, order, et.Free)
 	c.Want(order.OrderID, "rejected "+reason)
 	wantShown(t, c, order.OrderID, shown...)
 }

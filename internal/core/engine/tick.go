@@ -62,6 +62,7 @@ func (e *Engine) tick(nowMS int64, lagging bool) {
 			task.endIfDue()
 		}
 	}
+	e.wakeAside()
 	e.reviewPauses()
 	e.reviewHolds()
 	e.countStranded()

@@ -47,12 +47,8 @@ func (t liveTask) noteWaitFor(call string, in *instance) {
 }
 
 func (t liveTask) noteWaitBehind(call string, ahead liveTask) {
-	if t.hasWaited(call) {
-		return
-	}
-	t.blame(call, ahead)
-	if call == storedState {
-		t.findRound(ahead)
+	if !t.hasWaited(call) {
+		t.blame(call, ahead)
 	}
 }
 

@@ -28,7 +28,7 @@ func TestATimelineSaysWhereAnOrderWaitedAndBehindWhat(t *testing.T) {
 	c := et.New(t)
 	c.Open("cabinet", et.Neither)
 	c.Place(c.Order("first", "ann", "aspirin"), et.Free)
-	c.Place(c.Order("same-patient", "ann", "aspirin"), et.Free)
+	placeAtOnce(c, c.Order("same-patient", "ann", "aspirin"), et.Free)
 	c.Place(c.Order("same-bin", "bob", "aspirin"), et.Free)
 	for _, id := range []string{"first", "same-patient", "same-bin"} {
 		c.Reply("cabinet", id, et.Released)

@@ -2129,6 +2129,8 @@ type Task struct {
 	LookbackMs int64 `protobuf:"varint,290,opt,name=lookback_ms,json=lookbackMs,proto3" json:"lookback_ms,omitempty"`
 	// How far the cell's time has stepped by itself since then. That brings its deadline no nearer.
 	SteppedMs int64 `protobuf:"zigzag64,291,opt,name=stepped_ms,json=steppedMs,proto3" json:"stepped_ms,omitempty"`
+	// Unless zero, it has waited for a stored value with no position, which it may do until this tick. See engine/aside.go.
+	AsideUntilTick uint64 `protobuf:"varint,310,opt,name=aside_until_tick,json=asideUntilTick,proto3" json:"aside_until_tick,omitempty"`
 	// The first that did not come too late. See engine/cancel.go.
 	Cancellation *Signature `protobuf:"bytes,380,opt,name=cancellation,proto3" json:"cancellation,omitempty"`
 	// Only in a cancellation that has overtaken its task: those that it named.
@@ -2460,6 +2462,13 @@ func (x *Task) GetLookbackMs() int64 {
 func (x *Task) GetSteppedMs() int64 {
 	if x != nil {
 		return x.SteppedMs
+	}
+	return 0
+}
+
+func (x *Task) GetAsideUntilTick() uint64 {
+	if x != nil {
+		return x.AsideUntilTick
 	}
 	return 0
 }
@@ -4253,7 +4262,7 @@ const file_state_proto_rawDesc = "" +
 	"\x04Debt\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x12\n" +
 	"\x04task\x18\x02 \x01(\x04R\x04task\x12\x12\n" +
-	"\x04tick\x18\x03 \x01(\x04R\x04tick\"\xb3\f\n" +
+	"\x04tick\x18\x03 \x01(\x04R\x04tick\"\xde\f\n" +
 	"\x04Task\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x1c\n" +
 	"\tadmission\x18n \x01(\x04R\tadmission\x12\x1a\n" +
@@ -4304,7 +4313,8 @@ const file_state_proto_rawDesc = "" +
 	"\vlookback_ms\x18\xa2\x02 \x01(\x03R\n" +
 	"lookbackMs\x12\x1e\n" +
 	"\n" +
-	"stepped_ms\x18\xa3\x02 \x01(\x12R\tsteppedMs\x127\n" +
+	"stepped_ms\x18\xa3\x02 \x01(\x12R\tsteppedMs\x12)\n" +
+	"\x10aside_until_tick\x18\xb6\x02 \x01(\x04R\x0easideUntilTick\x127\n" +
 	"\fcancellation\x18\xfc\x02 \x01(\v2\x12.unidose.SignatureR\fcancellation\x12!\n" +
 	"\vparticulars\x18\x92\x04 \x03(\tR\vparticulars\x124\n" +
 	"\n" +

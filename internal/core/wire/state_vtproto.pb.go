@@ -1051,6 +1051,9 @@ func (this *Task) EqualVT(that *Task) bool {
 	if this.SteppedMs != that.SteppedMs {
 		return false
 	}
+	if this.AsideUntilTick != that.AsideUntilTick {
+		return false
+	}
 	if !this.Cancellation.EqualVT(that.Cancellation) {
 		return false
 	}
@@ -3561,6 +3564,13 @@ func (m *Task) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x17
 		i--
 		dAtA[i] = 0xe2
+	}
+	if m.AsideUntilTick != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AsideUntilTick))
+		i--
+		dAtA[i] = 0x13
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.SteppedMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint64(m.SteppedMs)<<1)^uint64((m.SteppedMs>>63))))
@@ -6187,6 +6197,9 @@ func (m *Task) SizeVT() (n int) {
 	}
 	if m.SteppedMs != 0 {
 		n += 2 + protohelpers.SizeOfZigzag(uint64(m.SteppedMs))
+	}
+	if m.AsideUntilTick != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AsideUntilTick))
 	}
 	if m.Cancellation != nil {
 		l = m.Cancellation.SizeVT()
@@ -12614,6 +12627,25 @@ func (m *Task) UnmarshalVT(dAtA []byte) error {
 			}
 			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
 			m.SteppedMs = int64(v)
+		case 310:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AsideUntilTick", wireType)
+			}
+			m.AsideUntilTick = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AsideUntilTick |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 380:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Cancellation", wireType)
@@ -17753,6 +17785,25 @@ func (m *Task) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
 			m.SteppedMs = int64(v)
+		case 310:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AsideUntilTick", wireType)
+			}
+			m.AsideUntilTick = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AsideUntilTick |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 380:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Cancellation", wireType)

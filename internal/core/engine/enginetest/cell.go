@@ -185,6 +185,10 @@ type Clocks []time.Duration
 // TickWith is Tick with wall clocks that may be wrong.
 func (c *Cell) TickWith(by time.Duration, clocks Clocks) {
 	c.t.Helper()
+	c.commit(c.tickBy(by, clocks))
+}
+
+func (c *Cell) tickBy(by time.Duration, clocks Clocks) *wire.Entry {
 	c.Now = c.Now.Add(by)
 	entry := &wire.Entry{TickMs: 1}
 	for i, ahead := range clocks {
@@ -196,7 +200,17 @@ func (c *Cell) TickWith(by time.Duration, clocks Clocks) {
 		}
 		entry.Clocks = append(entry.Clocks, reading)
 	}
-	c.commit(entry)
+	return entry
+}
+
+// Lag makes so many ticks that take no time, and bring no timeout nearer.
+func (c *Cell) Lag(ticks int) {
+	c.t.Helper()
+	for range ticks {
+		entry := c.tickBy(0, make(Clocks, 5))
+		entry.Lagging = true
+		c.commit(entry)
+	}
 }
 
 // Outage lets time pass in which every machine reboots, and then ticks.
