@@ -22,6 +22,7 @@ var enginePresets = map[string]string{
 	"long-ids":    "--long-ids=true",
 	"long-charts": "--chart=1000",
 	"cold":        "--cold=true",
+	"national":    "--cabinets=true --hospitals=2033 --in-flight=15000 --stored=900000 --orders=500000",
 	"no-expiry":   "--no-expiry=true",
 	"huge":        "--stored=50000000",
 	"small":       "--stored=2000000 --orders=300000",
@@ -85,6 +86,7 @@ A preset is some flags. Where two set the same one, the first counts:
 	flags.BoolVar(&options.NoExpiry, "no-expiry", false, "keep every record")
 	flags.IntVar(&shape.Hospitals, "hospitals", 6100, "how many hospitals there are")
 	flags.Float64Var(&shape.Skew, "skew", 1, "the Zipf exponent of hospitals and of cabinets")
+	flags.BoolVar(&shape.Cabinets, "cabinets", false, "give each hospital its own instance of the cabinet")
 	flags.BoolVar(&shape.LongIDs, "long-ids", false, "give each order an id of 64 random characters")
 	flags.IntVar(&shape.Chart, "chart", 0, "give every patient a chart of about so many doses")
 	flags.Float64Var(&options.OldShare, "old-share", 0.01, "the share of orders that are resent or read later, at any age")

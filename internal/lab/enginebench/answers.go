@@ -17,8 +17,9 @@ func (w *world) take(f frame, asked questions) error {
 	if err := w.takeReceipts(&f, asked.requests); err != nil {
 		return err
 	}
-	for i := range w.outside.all {
-		if err := w.outside.forward(i, cutVotes(&f), w.past.NowMS, w.live); err != nil {
+	votes := cutVotes(&f)
+	for _, system := range w.outside.all {
+		if err := w.outside.forward(system, votes[system.name], w.past.NowMS, w.live); err != nil {
 			return err
 		}
 	}

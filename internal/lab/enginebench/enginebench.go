@@ -31,6 +31,8 @@ type Subject struct {
 	// Shape describes the traffic. A kept folder takes only the shape that filled it.
 	Shape   string
 	Tenants []string
+	// Apart, unless empty, is a system of which each tenant has an instance.
+	Apart string
 	// Life is about how long a task is in flight, if a call takes 20 to 200 ms. It sets the rate.
 	Life time.Duration
 	// LeastWindow is the shortest that the histories' window may be.

@@ -21,8 +21,8 @@ type past struct {
 	NowMS     int64
 	Stretches uint64
 	Position  uint64
-	// Voted has the number of each system's last vote.
-	Voted map[string]uint64
+	// Voted has the number of each instance's last vote.
+	Voted map[streamName]uint64
 	// Visits are by their times.
 	Visits map[int64][]visit
 }
@@ -36,7 +36,7 @@ type visit struct {
 
 func openFolder(o Options, subject Subject) (*past, error) {
 	shape := fmt.Sprintf("%+v %s", o.Size, subject.Shape)
-	p := &past{Visits: map[int64][]visit{}}
+	p := &past{Voted: map[streamName]uint64{}, Visits: map[int64][]visit{}}
 	path := filepath.Join(o.Dir, pastFile)
 	file, err := os.Open(path)
 	if errors.Is(err, fs.ErrNotExist) {

@@ -14,7 +14,7 @@ import (
 
 // This file has all that the package knows of how entries, votes and replies are encoded.
 
-// Each system has one epoch for good.
+// Each instance has one epoch for good.
 const epochSecret = 1
 
 func shimOf(system string) string  { return "shim-" + system }
@@ -24,25 +24,26 @@ func tokenOf(tenant string) string { return "client-" + tenant }
 type entry struct {
 	stampMS int64
 	tick    bool
-	// settings and founding are only in the first.
-	settings *wire.Settings
-	founding []*wire.Command
-	reports  []report
-	requests []workload.Request
+	// settings, instances and founding are only in the first.
+	settings  *wire.Settings
+	instances *wire.Instances
+	founding  []*wire.Command
+	reports   []report
+	requests  []workload.Request
 }
 
 // A report is what one system's shim has for an entry.
 type report struct {
 	system  string
 	replies []reply
-	// forwarded, unless zero, is the number of the last vote that it has sent on.
+	// forwarded, unless zero, is the number of the last vote that it has sent on to the system's unnamed instance.
 	forwarded uint64
 }
 
 type vote struct {
-	number  uint64
-	call    string
-	request []byte
+	instance, number uint64
+	call             string
+	request          []byte
 }
 
 type reply struct {
@@ -56,9 +57,20 @@ func foundingEntry(nowMS int64, settings *wire.Settings, subject Subject) entry 
 		tokens.Tokens = append(tokens.Tokens, &wire.Token{Name: tokenOf(tenant), Sha256: []byte(tenant)})
 	}
 	first.founding = []*wire.Command{{Kind: &wire.Command_Act{Act: &wire.Act{Kind: &wire.Act_MergeTokens{MergeTokens: tokens}}}}}
+	first.instances = &wire.Instances{}
 	for _, system := range subject.Workload.App.Systems() {
+		if system != subject.Apart {
+			first.instances.List = append(first.instances.List, &wire.Instance{System: system, Rest: true})
+			continue
+		}
+		for _, tenant := range subject.Tenants {
+			first.instances.List = append(first.instances.List, &wire.Instance{System: system, Name: tenant, Tenants: []string{tenant}})
+		}
+	}
+	for _, in := range first.instances.List {
 		first.founding = append(first.founding, &wire.Command{Kind: &wire.Command_OpenEpoch{OpenEpoch: &wire.OpenEpoch{
-			System: system, Shim: shimOf(system), Number: 1, Nonce: wire.NonceOf(epochSecret), Secret: epochSecret, Ordered: true, Settle: true,
+			System: in.System, Instance: wire.InstanceID(in.Name), Shim: shimOf(in.System),
+			Number: 1, Nonce: wire.NonceOf(epochSecret), Secret: epochSecret, Ordered: true, Settle: true,
 		}}})
 	}
 	return first
@@ -66,7 +78,7 @@ func foundingEntry(nowMS int64, settings *wire.Settings, subject Subject) entry 
 
 // encode gives each shim, and the clients, a proposal of their own.
 func (e entry) encode() []byte {
-	whole, nonce := &wire.Entry{StampUs: e.stampMS * 1000, Settings: e.settings}, wire.NonceOf(epochSecret)
+	whole, nonce := &wire.Entry{StampUs: e.stampMS * 1000, Settings: e.settings, Instances: e.instances}, wire.NonceOf(epochSecret)
 	if e.tick {
 		whole.TickMs, whole.Clocks = e.stampMS, slices.Repeat([]*wire.ClockReading{{WallMs: e.stampMS, UptimeMs: e.stampMS}}, 5)
 	}
@@ -79,7 +91,7 @@ func (e entry) encode() []byte {
 	}
 	for _, r := range e.reports {
 		for _, reply := range r.replies {
-			b.AddReply(batch.Reply{Call: batch.NameCall(0, nonce, reply.to.number, reply.to.call), Body: reply.body})
+			b.AddReply(batch.Reply{Call: batch.NameCall(reply.to.instance, nonce, reply.to.number, reply.to.call), Body: reply.body})
 		}
 		if r.forwarded != 0 {
 			b.Add(&wire.Command{Kind: &wire.Command_Forwarded{Forwarded: &wire.Forwarded{System: r.system, Nonce: nonce, Secret: epochSecret, Through: r.forwarded}}})
@@ -113,26 +125,32 @@ func apply(e *engine.Engine, data []byte, answer func(engine.Receipt)) ([]engine
 	return ended, e.Err()
 }
 
-// appendVotes adds the system's votes that come after a number, and returns the number of the last.
-// It must allocate nothing, since it runs in the engine's process.
-func appendVotes(to frame, e *engine.Engine, system string, after uint64) (frame, uint64) {
-	epoch := e.Epoch(system)
-	after = max(after, epoch.Forwarded)
-	fresh, last := epoch.Votes, epoch.Forwarded
-	for rest := fresh; len(rest) > 0; {
-		_, rest = batch.CutItem(rest)
-		if last++; last <= after {
-			fresh = rest
-		}
-	}
-	return to.number(after).bytes(fresh), last
+// A streamName is that of an instance's votes.
+type streamName struct {
+	System   string
+	Instance uint64
 }
 
-// cutVotes reads what appendVotes wrote.
-func cutVotes(from *frame) (votes []vote) {
-	after := from.cutNumber()
-	for i, v := range batch.UnpackVotes(from.cutBytes()) {
-		votes = append(votes, vote{after + 1 + uint64(i), v.Call, v.Request})
+// appendVotes adds those that are new, given the last that was sent of each stream.
+// It must allocate next to nothing, since it runs in the engine's process.
+func appendVotes(to frame, e *engine.Engine, voted map[streamName]uint64) frame {
+	for in := range e.TakeNews {
+		name := streamName{in.Listing().System, in.ID()}
+		after := max(voted[name], in.Epoch().Forwarded)
+		fresh, last := in.VotesAfter(after)
+		to, voted[name] = to.flag(true).text(name.System).number(name.Instance).number(after).bytes(fresh), last
+	}
+	return to.flag(false)
+}
+
+// cutVotes reads what appendVotes wrote, and returns the votes by their systems.
+func cutVotes(from *frame) map[string][]vote {
+	votes := map[string][]vote{}
+	for from.cutFlag() {
+		system, instance, after := string(from.cutBytes()), from.cutNumber(), from.cutNumber()
+		for i, v := range batch.UnpackVotes(from.cutBytes()) {
+			votes[system] = append(votes[system], vote{instance, after + 1 + uint64(i), v.Call, v.Request})
+		}
 	}
 	return votes
 }

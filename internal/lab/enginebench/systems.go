@@ -22,6 +22,8 @@ const (
 type systems struct {
 	rules engine.Rules
 	all   []*system
+	// forwarded has the number of each instance's last vote.
+	forwarded map[streamName]uint64
 	// hash covers each call's id and request, in the order performed.
 	hash *xxhash.Digest
 }
@@ -29,8 +31,8 @@ type systems struct {
 type system struct {
 	name  string
 	model outside.Model
-	// These are numbers of votes. The cell has been told of those up to reported.
-	forwarded, reported uint64
+	// The cell has been told of the unnamed instance's votes up to reported. Any other's are so few that their replies tell it.
+	reported uint64
 	// due has the replies, by the time of the entry that will carry them.
 	due map[int64][]reply
 }
@@ -42,32 +44,24 @@ type performed struct {
 	reply, sent []byte
 }
 
-func newSystems(load *workload.Workload, voted map[string]uint64) *systems {
-	s := &systems{rules: load.App.Rules, hash: xxhash.New()}
+func newSystems(load *workload.Workload, voted map[streamName]uint64) *systems {
+	s := &systems{rules: load.App.Rules, forwarded: voted, hash: xxhash.New()}
 	for _, name := range load.App.Systems() {
-		s.all = append(s.all, &system{name, load.Model(name, supply), voted[name], voted[name], map[int64][]reply{}})
+		s.all = append(s.all, &system{name, load.Model(name, supply), voted[streamName{System: name}], map[int64][]reply{}})
 	}
 	return s
 }
 
-func (s *systems) voted() map[string]uint64 {
-	voted := map[string]uint64{}
-	for _, system := range s.all {
-		voted[system.name] = system.forwarded
-	}
-	return voted
-}
-
-func (s *systems) forward(index int, votes []vote, nowMS int64, live map[name]*task) error {
-	system := s.all[index]
+func (s *systems) forward(system *system, votes []vote, nowMS int64, live map[name]*task) error {
 	for _, v := range votes {
-		if v.number <= system.forwarded {
+		stream := streamName{system.name, v.instance}
+		if v.number <= s.forwarded[stream] {
 			continue // An engine that restarts votes again for all that it has not seen forwarded.
 		}
 		tenant, id, _ := callid.Parse(v.call)
 		call, known := engine.FindCall(s.rules, callid.Name(v.call))
 		t := live[name{tenant, id}]
-		if t == nil || !known || t.calls[call].request != nil || v.number != system.forwarded+1 {
+		if t == nil || !known || t.calls[call].request != nil || v.number != s.forwarded[stream]+1 {
 			return fmt.Errorf("the call %s is a second one, is out of turn, or is of no task in flight", v.call)
 		}
 		answer, err := ask(system.model, v.request)
@@ -76,7 +70,7 @@ func (s *systems) forward(index int, votes []vote, nowMS int64, live map[name]*t
 		}
 		drawn := xxhash.Sum64String(v.call)
 		sent := outside.WithRef(answer, fmt.Sprintf("%016x", drawn))
-		t.calls[call], system.forwarded = performed{v.request, answer, sent}, v.number
+		t.calls[call], s.forwarded[stream] = performed{v.request, answer, sent}, v.number
 		atMS := nowMS + int64(leastLatencyMS+drawn%(mostLatencyMS-leastLatencyMS+1))/entryMS*entryMS
 		system.due[atMS] = append(system.due[atMS], reply{v, sent})
 		_, _ = s.hash.WriteString(v.call)
@@ -97,8 +91,8 @@ func (s *systems) reports(nowMS int64) (reports []report) {
 	for _, system := range s.all {
 		r := report{system: system.name, replies: system.due[nowMS]}
 		delete(system.due, nowMS)
-		if system.reported < system.forwarded {
-			r.forwarded, system.reported = system.forwarded, system.forwarded
+		if forwarded := s.forwarded[streamName{System: system.name}]; system.reported < forwarded {
+			r.forwarded, system.reported = forwarded, forwarded
 		}
 		reports = append(reports, r)
 	}

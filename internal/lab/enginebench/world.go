@@ -141,7 +141,6 @@ func (w *world) drain() error {
 			return err
 		}
 	}
-	w.past.Voted = w.outside.voted()
 	return cmp.Or(w.engine.tell(frame(nil).number(closeFrame)), w.engine.wait())
 }
 

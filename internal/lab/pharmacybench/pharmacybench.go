@@ -24,6 +24,8 @@ import (
 type Shape struct {
 	Hospitals int
 	Skew      float64
+	// Cabinets gives each hospital its own instance of the cabinet.
+	Cabinets bool
 	// LongIDs gives each order an id of 64 random characters.
 	LongIDs bool
 	// Chart, unless zero, gives all orders to so few patients that each has about that many doses in the window.
@@ -50,8 +52,12 @@ func (s Shape) Subject() (enginebench.Subject, error) {
 	if s.Chart < 0 || s.Chart > maxChart {
 		return enginebench.Subject{}, fmt.Errorf("a chart may have 0 to %d doses", maxChart)
 	}
+	var apart string
+	if s.Cabinets {
+		apart = "cabinet"
+	}
 	return enginebench.Subject{
-		Workload: pharmacysim.Workload, Shape: fmt.Sprintf("%+v", s), Tenants: slices.Sorted(maps.Keys(traffic.Weights())),
+		Workload: pharmacysim.Workload, Apart: apart, Shape: fmt.Sprintf("%+v", s), Tenants: slices.Sorted(maps.Keys(traffic.Weights())),
 		Life: orderLife, LeastWindow: time.Duration(s.Chart) * leastDoseGap,
 		Traffic: s.traffic, Serial: &serial{Charts: map[string][]dose{}},
 	}, nil
