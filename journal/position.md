@@ -35,6 +35,40 @@ A reply now finds its task by name and not by number, since the number in its id
 - A move that is undone raises the hospital's count of moves while orders are in flight. We missed that, and the simulator
   found it. Those orders now take their positions first.
 
+## And for the patient
+
+At 130,000 orders a second the hottest bin gets 560. About 13 of those a second find a dose of their patient's still at the cabinet, and each held the whole bin for the rest of that call.
+Those behind it then met more of their patients' doses, so the waits chained. There are three kinds of wait, and only this one is not the contract's:
+
+| An order waits | Needed? |
+| --- | --- |
+| For its patient's order of the same drug, or of one that interacts | Yes. Its `daily_total`, or its rejection, depends on that reply. |
+| At its bin, behind such an order | **No.** It could as well come first. |
+| At the register, for an earlier order of its bin whose cabinet reply is slower | Yes. The register's log is in position order, and the earlier entry needs that reply's `remaining`. |
+
+An order that is not controlled leaves the register's lane before it has a position, so its claim there holds up nobody.
+
+So a task that would wait at its first read now *stands aside*, with no position (`internal/core/engine/aside.go`).
+
+| Option | Verdict |
+| --- | --- |
+| Keep its turn for the stored value, and take only the position later | No. A later task that doesn't read its tag can pass it and add an entry, which it has already read past. |
+| Read with no position, and forget the reads if a later one must wait | No. It is exact, but each step after such a read would need an undoing. And a restarted replica reads again, so any change in any of the lanes would have to wake it. |
+| **At the first read, look for the tags that it reads and those that it claims** | Chosen. A task that never reads what it claims may wait for nothing, and so may an order that its prescription rejects. |
+| Stand aside for as long as it takes | No. Two streams of tasks that don't conflict with each other could starve one that conflicts with both. |
+| Stand aside only behind a task that is not waiting itself | No. In a hot bin every task inherits the round of the one ahead. |
+| **For four ticks,** or a twentieth of a short deadline | Chosen. To admission it is a slower lookup. Behind a doubt, all is as before once those have passed. |
+
+These are the waits in lanes alone, from `unidose-lab engine national --hospitals 6100 --in-flight 42000` with a probe, over 1.55 million orders in simulated time. Each step took 8 ms.
+
+| Position given | % that wait at all | % over 20 ms | % over 50 ms | p99.9, ms | Longest, ms |
+| --- | --: | --: | --: | --: | --: |
+| after the formulary | 1.09 | 0.91 | 0.66 | 372 | 800 |
+| after the patient too | 0.60 | 0.46 | 0.29 | 102 | 230 |
+
+Before, more than 1% waited, so no path could have kept them out of the p99. Now the path needs its p99.5.
+**A wrong guess** was that admission needed no change. It took a task with no position for one that might read any tag, and refused one patient's 199th order of 26 drugs. One that stands aside now counts by its tag.
+
 ## After a restore
 
 An order takes the position that its cabinet call's id has in the action log. See [R1](bugs/R1-replay.md) and [R3](bugs/R3-released-order-rejected.md).
