@@ -62,8 +62,9 @@ func (t liveTask) foreseeWait(claim int, tags, aliases []string) lanes.Claim {
 }
 
 func (t liveTask) hasCallInLane() bool {
-	for i := range t.callCount() {
-		if t.call(i).claim != 0 {
+	calls := t.calls()
+	for i := range calls {
+		if calls[i].claim != 0 {
 			return true
 		}
 	}

@@ -59,7 +59,7 @@ func (r *Replica) hastenDigests() {
 func (r *Replica) awaitDigests() { r.confirmation.awaitsUntil = r.now + wishMemory }
 
 func (r *Replica) hasWaitingClients() bool {
-	return len(r.held.queue)+len(r.clients.watching)+len(r.clients.reading) > 0
+	return len(r.held.queue)+r.clients.watching.Len()+len(r.clients.reading) > 0
 }
 
 func (r *Replica) relaysDigests() bool {

@@ -1051,7 +1051,7 @@ type ToShim struct {
 	StampUs int64 `protobuf:"varint,70,opt,name=stamp_us,json=stampUs,proto3" json:"stamp_us,omitempty"`
 	// The cell's, if this is a heartbeat or has all the streams.
 	Version *CellVersion `protobuf:"bytes,650,opt,name=version,proto3" json:"version,omitempty"`
-	// From a leader whose beat is stretched: how long that is. See replica/strain.go.
+	// From a leader: how long its beat is. See pace/beat.go.
 	BeatUs        uint32 `protobuf:"varint,71,opt,name=beat_us,json=beatUs,proto3" json:"beat_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

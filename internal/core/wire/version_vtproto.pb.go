@@ -33,21 +33,6 @@ func (this *CellVersion) EqualVT(that *CellVersion) bool {
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *Versions) EqualVT(that *Versions) bool {
-	if this == that {
-		return true
-	} else if this == nil || that == nil {
-		return false
-	}
-	if !this.Oldest.EqualVT(that.Oldest) {
-		return false
-	}
-	if !this.Newest.EqualVT(that.Newest) {
-		return false
-	}
-	return string(this.unknownFields) == string(that.unknownFields)
-}
-
 func (this *Raise) EqualVT(that *Raise) bool {
 	if this == that {
 		return true
@@ -77,11 +62,6 @@ func (m *CellVersion) MarshalVT() (dAtA []byte, err error) {
 		return nil, err
 	}
 	return dAtA[:n], nil
-}
-
-func (m *CellVersion) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
 func (m *CellVersion) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
@@ -120,11 +100,6 @@ func (m *Versions) MarshalVT() (dAtA []byte, err error) {
 		return nil, err
 	}
 	return dAtA[:n], nil
-}
-
-func (m *Versions) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
 func (m *Versions) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
@@ -173,11 +148,6 @@ func (m *Raise) MarshalVT() (dAtA []byte, err error) {
 		return nil, err
 	}
 	return dAtA[:n], nil
-}
-
-func (m *Raise) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
 func (m *Raise) MarshalToSizedBufferVT(dAtA []byte) (int, error) {

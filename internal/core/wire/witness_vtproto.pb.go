@@ -259,35 +259,6 @@ func (this *Fence) EqualVT(that *Fence) bool {
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *Memory) EqualVT(that *Memory) bool {
-	if this == that {
-		return true
-	} else if this == nil || that == nil {
-		return false
-	}
-	if this.Deployment != that.Deployment {
-		return false
-	}
-	if len(this.Cells) != len(that.Cells) {
-		return false
-	}
-	for i, vx := range this.Cells {
-		vy := that.Cells[i]
-		if p, q := vx, vy; p != q {
-			if p == nil {
-				p = &Testimony{}
-			}
-			if q == nil {
-				q = &Testimony{}
-			}
-			if !p.EqualVT(q) {
-				return false
-			}
-		}
-	}
-	return string(this.unknownFields) == string(that.unknownFields)
-}
-
 func (m *Point) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -299,11 +270,6 @@ func (m *Point) MarshalVT() (dAtA []byte, err error) {
 		return nil, err
 	}
 	return dAtA[:n], nil
-}
-
-func (m *Point) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
 func (m *Point) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
@@ -366,11 +332,6 @@ func (m *Testimony) MarshalVT() (dAtA []byte, err error) {
 		return nil, err
 	}
 	return dAtA[:n], nil
-}
-
-func (m *Testimony) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
 func (m *Testimony) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
@@ -463,11 +424,6 @@ func (m *Sighting) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Sighting) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
 func (m *Sighting) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
@@ -510,11 +466,6 @@ func (m *Lineage) MarshalVT() (dAtA []byte, err error) {
 		return nil, err
 	}
 	return dAtA[:n], nil
-}
-
-func (m *Lineage) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
 func (m *Lineage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
@@ -580,11 +531,6 @@ func (m *RollCall) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *RollCall) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
 func (m *RollCall) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
@@ -646,11 +592,6 @@ func (m *Fence) MarshalVT() (dAtA []byte, err error) {
 		return nil, err
 	}
 	return dAtA[:n], nil
-}
-
-func (m *Fence) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
 func (m *Fence) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
@@ -785,11 +726,6 @@ func (m *Memory) MarshalVT() (dAtA []byte, err error) {
 		return nil, err
 	}
 	return dAtA[:n], nil
-}
-
-func (m *Memory) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
 func (m *Memory) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
