@@ -27,6 +27,8 @@ const (
 	classEntry = iota
 	// A retraction's value is the slot of an entry with the same key and tag.
 	classRetraction
+	// A lodger is no part of any history.
+	classLodger
 )
 
 // A Reader is for one goroutine at a time.
@@ -179,6 +181,12 @@ func (s *Shelf) Add(key string, entry Entry, eraMS int64) {
 	s.writer.Append(itemOf(key, entry.Tag, s.scratch))
 }
 
+// Lodge appends a value that expires as an entry of that time would. The group must be no history's key.
+func (s *Shelf) Lodge(group string, value []byte, atMS, eraMS int64) (slot uint64) {
+	s.reach(atMS, eraMS)
+	return s.writer.Append(archive.Item{Group: group, Class: classLodger, Value: value})
+}
+
 // reach makes the last era one that an entry of that admission can join.
 func (s *Shelf) reach(admittedMS, eraMS int64) {
 	eras := s.eras
@@ -255,6 +263,7 @@ func (s *Shelf) Expire(throughMS int64, needs []Need, eraMS int64) {
 		}
 	}
 	s.writer.Expire(last)
+	s.eras.ExpiredMs = max(s.eras.ExpiredMs, throughMS)
 	if s.eras.List = s.eras.List[s.erasUntil(throughMS):]; len(spared) > 0 {
 		s.reach(throughMS+1+eraMS, 0) // Or an idle cell would file them again at every turn.
 	}
