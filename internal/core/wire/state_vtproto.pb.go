@@ -1063,6 +1063,9 @@ func (this *Task) EqualVT(that *Task) bool {
 	if this.EventHistory != that.EventHistory {
 		return false
 	}
+	if this.AsideUntilTick != that.AsideUntilTick {
+		return false
+	}
 	if !this.Cancellation.EqualVT(that.Cancellation) {
 		return false
 	}
@@ -3389,6 +3392,13 @@ func (m *Task) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x17
 		i--
 		dAtA[i] = 0xe2
+	}
+	if m.AsideUntilTick != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AsideUntilTick))
+		i--
+		dAtA[i] = 0x13
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.EventHistory != 0 {
 		i -= 8
@@ -5981,6 +5991,9 @@ func (m *Task) SizeVT() (n int) {
 	}
 	if m.EventHistory != 0 {
 		n += 10
+	}
+	if m.AsideUntilTick != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AsideUntilTick))
 	}
 	if m.Cancellation != nil {
 		l = m.Cancellation.SizeVT()
@@ -12475,6 +12488,25 @@ func (m *Task) UnmarshalVT(dAtA []byte) error {
 			}
 			m.EventHistory = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 310:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AsideUntilTick", wireType)
+			}
+			m.AsideUntilTick = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AsideUntilTick |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 380:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Cancellation", wireType)
@@ -17681,6 +17713,25 @@ func (m *Task) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.EventHistory = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 310:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AsideUntilTick", wireType)
+			}
+			m.AsideUntilTick = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AsideUntilTick |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 380:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Cancellation", wireType)
