@@ -19,18 +19,18 @@ const (
 // App is the pharmacy, but for what package doors adds. A hospital is a tenant, and an
 // order a task.
 var App = &once.App[order]{
-	Name:    "unidose",
-	Words:   once.Words{Tenant: "hospital", Task: "order", Subject: "patient", Submitter: "ordering", Resolver: "pharmacist", Amended: "extra_dose"},
-	Calls:   []once.AnyCall{formulary, cabinet, billing, register},
-	Dockets: []once.AnyDocket{prescriptions},
-	Plan:    plan,
-	Run:     dispense,
-	Done:    Dispensed,
-	Check:   order.check,
-	Same:    order.IsResentBy,
-	Amend:   chartExtraDose,
-	Parse:   parse,
-	Show:    show,
+	Name:  "unidose",
+	Words: once.Words{Tenant: "hospital", Task: "order", Subject: "patient", Submitter: "ordering", Resolver: "pharmacist", Amended: "extra_dose"},
+	Calls: []once.AnyCall{formulary, cabinet, billing, register},
+	Plan:  plan,
+	Run:   dispense,
+	Done:  Dispensed,
+	Check: order.check,
+	Same:  order.IsResentBy,
+	Amend: chartExtraDose,
+	Parse: parse,
+	Show:  show,
+	Event: eventOf,
 	Phrases: map[error]string{
 		once.ErrTooOld:     "ordered_at is too long ago for a new order",
 		once.ErrTooNew:     "ordered_at is too far ahead",
@@ -46,6 +46,7 @@ var App = &once.App[order]{
 		once.ErrNotOverridable: "only an order that was rejected for dose_limit, interaction or too_soon, and released nothing, can be overridden",
 	},
 
+	Dockets:     []once.AnyDocket{prescriptions},
 	Overridable: []string{doseLimit, interaction, tooSoon},
 	CheckResend: refuseNextDose,
 	Match:       matchCancellation,

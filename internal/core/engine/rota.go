@@ -9,7 +9,7 @@ type rota struct {
 }
 
 // A rota is one tick longer for each strandedPerTick calls that wait for instances out of reach.
-const strandedPerTick, maxRota = 512, 10
+const strandedPerTick, maxRota = 128, 10
 
 func (e *Engine) rota(lagging bool) rota {
 	length := min(1+e.state.Stranded/strandedPerTick, maxRota)

@@ -63,6 +63,7 @@ func (e *Engine) tick(nowMS int64, lagging bool) {
 			task.endIfDue()
 		}
 	}
+	e.wakeAside()
 	e.reviewPauses()
 	e.reviewHolds()
 	if e.forgetCrossings(); !rota.onlyDeadlines {

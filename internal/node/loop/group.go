@@ -65,17 +65,20 @@ func (s *Socket) Again() {
 func (g *Group) appendReady(due []*Socket, polled []unix.PollFd) []*Socket {
 	first := len(due)
 	note := func(s *Socket, readable, writable bool) {
-		if s.due || s.closed {
+		if s.closed {
 			return
 		}
-		if s.due, s.writable, s.allowance, due = true, writable, 0, append(due, s); readable {
+		if !s.due {
+			s.due, s.writable, s.allowance, due = true, writable, 0, append(due, s)
+		}
+		if readable {
 			s.allowance = maxGroupTurnBytes
 		}
 	}
 	g.set.eachReady(polled, !g.restUntil.IsZero() && time.Now().After(g.restUntil), note)
 	g.restUntil = time.Time{}
 	for _, s := range g.again {
-		note(s, false, false)
+		note(s, true, false)
 	}
 	clear(g.again)
 	g.again = g.again[:0]
