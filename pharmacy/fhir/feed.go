@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"net/http"
 	"slices"
+	"strings"
 
 	r4 "github.com/samply/golang-fhir-models/fhir-models/fhir"
 
@@ -35,7 +36,7 @@ func (d *door) notingRefusals(send sender) once.Handler {
 			return nil
 		}
 		if o := explain(err); o.reason() != "" {
-			about := once.About{Tenant: r.PathValue("hospital"), Subject: order.Patient, ID: order.OrderID}
+			about := once.About{Tenant: r.PathValue("hospital"), Subject: strings.Clone(order.Patient), ID: strings.Clone(order.OrderID)} // They are parts of the body.
 			d.service.NoteRefusedTask(grant, about, cmp.Or(d.service.ReasonOf(err), o.reason()), o.Error())
 		}
 		return err

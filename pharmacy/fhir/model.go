@@ -32,6 +32,8 @@ type model struct {
 	// fields is nil but for a struct, and item but for a slice. folded has the fields by their names in lower case.
 	fields, folded map[string]field
 	item           *model
+	// isCode says that the type is one of the library's lists of codes.
+	isCode bool
 }
 
 type field struct {
@@ -51,7 +53,7 @@ func modelOf(t reflect.Type, known map[reflect.Type]*model) *model {
 	if known[t] != nil {
 		return known[t]
 	}
-	m := &model{Type: t}
+	m := &model{Type: t, isCode: reflect.PointerTo(t).Implements(reflect.TypeFor[json.Unmarshaler]())}
 	switch known[t] = m; t.Kind() {
 	case reflect.Slice:
 		m.item = modelOf(t.Elem(), known)
@@ -67,8 +69,8 @@ func modelOf(t reflect.Type, known map[reflect.Type]*model) *model {
 	return m
 }
 
-// fill is json.Unmarshal for a node whose shape has been checked. It does only the walking and the
-// strings by itself. What a number, a code, a null or a misfit means is still up to encoding/json.
+// fill is json.Unmarshal for a node whose shape has been checked. It sets only a value of the very type
+// that is wanted. What an integer, a null or a misfit means is still up to encoding/json.
 func (m *model) fill(value reflect.Value, n node) bool {
 	switch {
 	case m.Type == textType && n.isText():
@@ -88,6 +90,12 @@ func (m *model) fill(value reflect.Value, n node) bool {
 				return false
 			}
 		}
+	case m.Type == numberType && n.isNumber():
+		pointee(value).SetString(n.raw)
+	case m.Kind() == reflect.Bool && (n.raw == "true" || n.raw == "false"):
+		pointee(value).SetBool(n.raw == "true")
+	case m.isCode && n.isText():
+		return pointee(value).Addr().Interface().(json.Unmarshaler).UnmarshalJSON([]byte(n.raw)) == nil
 	default:
 		return json.Unmarshal([]byte(n.raw), value.Addr().Interface()) == nil
 	}

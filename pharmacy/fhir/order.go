@@ -52,7 +52,7 @@ type translated struct {
 }
 
 // translate reads no clock, so a resend means the same.
-func translate(keys keys, request *medicationRequest, settings settings.FHIR, vocabulary *intake.Vocabulary) (translated, error) {
+func translate(keys keys, request *medicationRequest, settings settings.FHIR, vocabulary *intake.Vocabulary) (*translated, error) {
 	t := &translation{vocabulary.NewDraft(), request, settings, keys, vocabulary.Zone(), map[string]bool{}}
 	if t.DispenseRequest == nil {
 		t.DispenseRequest = &r4.MedicationRequestDispenseRequest{}
@@ -82,7 +82,7 @@ func translate(keys keys, request *medicationRequest, settings settings.FHIR, vo
 		read, _ := translate(keys, again, settings, vocabulary.WithoutZone()) // Its problems are this reading's.
 		return read.Order
 	}}
-	return translated{Order: order, period: period, reading: reading, endsInNoZone: t.endsInNoZone}, t.refusal()
+	return &translated{Order: order, period: period, reading: reading, endsInNoZone: t.endsInNoZone}, t.refusal()
 }
 
 func (t *translation) refusal() error {

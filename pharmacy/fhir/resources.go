@@ -166,7 +166,7 @@ func concept(system, code string) *r4.CodeableConcept {
 // patient gives a reference only where a create would read it as this patient. Elsewhere the
 // Patient of that id is somebody else.
 func patient(record *pharmacy.Record, vocabulary *intake.Vocabulary) r4.Reference {
-	if validID.MatchString(record.Patient) && vocabulary.OwnsPatientIDs() {
+	if isValidID(record.Patient) && vocabulary.OwnsPatientIDs() {
 		return r4.Reference{Reference: new("Patient/" + record.Patient)}
 	}
 	identifier := &r4.Identifier{Value: &record.Patient}
@@ -191,15 +191,18 @@ func quantity(record *pharmacy.Record) *r4.Quantity {
 	return &r4.Quantity{Value: new(json.Number(strconv.FormatInt(record.Quantity, 10)))}
 }
 
-var validID = regexp.MustCompile(`^[A-Za-z0-9.-]{1,64}$`)
+func isValidID(id string) bool {
+	return 1 <= len(id) && len(id) <= 64 && strings.Trim(id, "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789.-") == ""
+}
 
 // resourceID writes each _ of an order's id, which FHIR forbids, as ".-". An id that could not then be read back, as
 // an override's or one from another door, is escaped. One that is too long for that gets a digest.
 func resourceID(order string) string {
-	for _, id := range []string{plainID(order), escapedPrefix + escape.Replace(order)} {
-		if validID.MatchString(id) && orderID(id) == order {
-			return id
-		}
+	standsFor := func(id string) bool { return isValidID(id) && orderID(id) == order }
+	if id := plainID(order); standsFor(id) {
+		return id
+	} else if id = escapedPrefix + escape.Replace(order); standsFor(id) {
+		return id
 	}
 	sum := sha256.Sum256([]byte(order))
 	return "digest." + hex.EncodeToString(sum[:28])

@@ -26,7 +26,7 @@ func TestAnOrderWithALongIDIsReadByItsDigest(t *testing.T) {
 	c.Offer(c.Order(ids[2], "cy", "saline"))
 	for _, id := range ids {
 		shown := resourceID(id)
-		if !validID.MatchString(shown) {
+		if !isValidID(shown) {
 			t.Errorf("%s is no FHIR id", shown)
 		}
 		c.want(http.MethodGet, "/MedicationDispense?identifier="+id, "", http.StatusOK, `"id":"`+shown+`"`)

@@ -12,10 +12,7 @@ import (
 // A UUID is an identifier of uriSystem, whose value begins with uuidPrefix. An order's id has no colon.
 const uriSystem, uuidPrefix = "urn:ietf:rfc:3986", "urn:uuid:"
 
-var (
-	uuid    = regexp.MustCompile(`^[[:xdigit:]]{8}(-[[:xdigit:]]{4}){3}-[[:xdigit:]]{12}$`)
-	version = regexp.MustCompile(`/_history/[^/]+$`)
-)
+var uuid = regexp.MustCompile(`^[[:xdigit:]]{8}(-[[:xdigit:]]{4}){3}-[[:xdigit:]]{12}$`)
 
 // idIn returns the order's id that an identifier's value stands for.
 func idIn(value string) string {
@@ -42,7 +39,13 @@ func valueUnder(system, id string) string {
 }
 
 // unversioned returns a reference to every version of a resource.
-func unversioned(reference string) string { return version.ReplaceAllLiteralString(reference, "") }
+func unversioned(reference string) string {
+	const history = "/_history/"
+	if i := strings.LastIndex(reference[:max(0, len(reference)-1)], history); i >= 0 && !strings.Contains(reference[i+len(history):], "/") {
+		return reference[:i]
+	}
+	return reference
+}
 
 // relativeTo shortens a reference that is under a hospital's base. Any replica may have given it, so its host is not compared.
 func relativeTo(hospital, reference string) string {

@@ -23,7 +23,10 @@ func (n node) exists() bool   { return n.raw != "" }
 func (n node) isObject() bool { return strings.HasPrefix(n.raw, "{") }
 func (n node) isList() bool   { return strings.HasPrefix(n.raw, "[") }
 func (n node) isText() bool   { return strings.HasPrefix(n.raw, `"`) }
-func (n node) isNull() bool   { return n.raw == "null" }
+func (n node) isNumber() bool {
+	return n.exists() && (n.raw[0] == '-' || '0' <= n.raw[0] && n.raw[0] <= '9')
+}
+func (n node) isNull() bool { return n.raw == "null" }
 
 // text is "" for anything but a string.
 func (n node) text() string {
