@@ -87,7 +87,7 @@ func ReadBody(w http.ResponseWriter, r *http.Request, limitBytes int64) ([]byte,
 	}
 	defer release()
 	defer conn.Digested()
-	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, limitBytes))
+	body, err := readAll(http.MaxBytesReader(w, r.Body, limitBytes), min(r.ContentLength, MaxBodyBytes))
 	if _, tooLarge := errors.AsType[*http.MaxBytesError](err); tooLarge {
 		return nil, ErrTooLarge
 	}
@@ -102,6 +102,13 @@ func ReadBody(w http.ResponseWriter, r *http.Request, limitBytes int64) ([]byte,
 		return body, nil
 	}
 	return unzip(coding, body, limitBytes)
+}
+
+// readAll allocates once for a body that has its stated length, which is negative if there is none.
+func readAll(body io.Reader, stated int64) ([]byte, error) {
+	buffer := bytes.NewBuffer(make([]byte, 0, max(stated, 0)+bytes.MinRead))
+	_, err := buffer.ReadFrom(body)
+	return buffer.Bytes(), err
 }
 
 // unzip holds a body to its limit again.

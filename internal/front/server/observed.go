@@ -31,7 +31,11 @@ func (n observedNode) Leaving() <-chan struct{} { return n.leaving }
 func (n observedNode) Do(ctx context.Context, request *replica.Request, wait time.Duration) replica.Answer {
 	started := time.Now()
 	answer := crowdedOut(request, 0)
-	if !waitsLong(request) || !gate.From(ctx).Crowded() {
+	if conn := gate.From(ctx); !waitsLong(request) || !conn.Crowded() {
+		if request.HasTasks() {
+			conn.BeginWait()
+			defer conn.EndWait()
+		}
 		answer = n.Node.Do(ctx, request, wait)
 	}
 	n.observe(ctx, answer, started, gate.RequestCost)

@@ -78,9 +78,9 @@ func Run(ctx context.Context, deployment *config.Deployment, name string) error 
 	https := newHTTPS(routes(deployment, cell, node, doors), identity.Serving())
 	defer https.Close()
 	served := make(chan error, 1)
-	go func() {
-		served <- https.ServeTLS(hangUpListener{guard(running, listener, httpsLimits, keeper)}, "", "")
-	}()
+	gated := guard(running, listener, httpsLimits, keeper)
+	gated.LendToWaiters()
+	go func() { served <- https.ServeTLS(hangUpListener{gated}, "", "") }()
 	slog.Info("replica listening", "name", name, "api", member.URL(), "peer", member.Peer)
 
 	select {
@@ -100,7 +100,7 @@ func Run(ctx context.Context, deployment *config.Deployment, name string) error 
 }
 
 // guard puts a gate before a door. A token that ends loses its connections there.
-func guard(ctx context.Context, listener net.Listener, limits gate.Limits, keeper *access.Keeper) net.Listener {
+func guard(ctx context.Context, listener net.Listener, limits gate.Limits, keeper *access.Keeper) *gate.Listener {
 	gated := gate.Guard(listener, limits)
 	go gated.Expel(ctx, keeper.Ended)
 	return gated

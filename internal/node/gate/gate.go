@@ -72,6 +72,8 @@ type Listener struct {
 	strangerWarnings, memberWarnings rate.Sometimes
 	// writes counts the HTTP requests under way that are not reads.
 	writes atomic.Int32
+	// waiters counts the tasks that members wait for, and those up to maxWaiters each enlarge their budget.
+	waiters, maxWaiters atomic.Int32
 
 	mu sync.Mutex
 	// strangers has a list of *Conn for each stage, in order of reaching it.
@@ -164,7 +166,7 @@ func (l *Listener) strangerCount() (count int) {
 // connections during one election, and should not be turned away to keep empty places
 // for a flood. If one comes, the port as a whole holds no more than it would have.
 func (l *Listener) memberRoom() int {
-	return l.limits.MemberBytes + (l.limits.Strangers-l.strangerCount())*connBytes - l.memberBytes
+	return l.memberBudget() + (l.limits.Strangers-l.strangerCount())*connBytes - l.memberBytes
 }
 
 // shed evicts until both budgets of bytes are kept.
@@ -196,7 +198,7 @@ func (l *Listener) costliestStranger() (costliest *Conn) {
 	return costliest
 }
 
-// memberToEvict takes a spare connection, unless one holder has far more than the half at which it is Crowded.
+// memberToEvict takes from the holder with most to spare, unless one has far more than the half at which it is Crowded.
 func (l *Listener) memberToEvict() *Conn {
 	var heaviest, idlest *holder
 	for _, h := range l.holders {
@@ -207,11 +209,12 @@ func (l *Listener) memberToEvict() *Conn {
 			idlest = h
 		}
 	}
-	if idlest.spareBytes == 0 || heaviest.bytes > l.limits.MemberBytes*3/4 {
-		return heaviest.conns.Front().Value.(*Conn)
+	loser := idlest
+	if idlest.spareBytes == 0 || heaviest.bytes > l.memberBudget()*3/4 {
+		loser = heaviest
 	}
-	place := idlest.conns.Front()
-	for place.Value.(*Conn).spare == 0 {
+	place := loser.conns.Front()
+	for loser.spareBytes > 0 && place.Value.(*Conn).spare == 0 {
 		place = place.Next()
 	}
 	return place.Value.(*Conn)

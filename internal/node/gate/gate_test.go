@@ -8,6 +8,8 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"runtime"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -293,4 +295,32 @@ func TestOthersIdleConnectionsGiveWayToATokensWork(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestTasksThatAreWaitedForBringRoomWhichEndsWithThem(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	withPort(t, func(t *testing.T, p *port) {
+		p.gate.LendToWaiters()
+		const request = 5 << 10
+		var waiting []*visitor
+		for v := p.member("ehr"); len(waiting) < 2000; v = p.member("ehr") {
+			if v.Hold(request); v.Crowded() {
+				v.Close()
+				break
+			}
+			v.BeginWait()
+			waiting = append(waiting, v)
+		}
+		if len(waiting) < 1300 || len(waiting) > 1400 {
+			t.Fatalf("%d could wait, want the budget's 330 and a core's 1,024", len(waiting))
+		}
+		slow := waiting[0]
+		for _, v := range waiting[1:] {
+			v.EndWait()
+			v.Release(request)
+		}
+		if open := len(slices.DeleteFunc(waiting, (*visitor).gone)); slow.gone() || open > 420 {
+			t.Errorf("%d connections are left, and the one that still waits is gone: %t", open, slow.gone())
+		}
+	})
 }
