@@ -2,7 +2,6 @@ package fhir
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"mime"
 	"net/http"
@@ -78,11 +77,7 @@ func (d *door) search(v view) once.Handler {
 		if err != nil {
 			return err
 		}
-		bundle, err := d.bundle(q, found, baseURL(r)+"/"+v.kind.Code())
-		if err != nil {
-			return err
-		}
-		return write(w, http.StatusOK, bundle)
+		return write(w, http.StatusOK, d.bundle(q, found, baseURL(r)+"/"+v.kind.Code()))
 	}
 }
 
@@ -219,23 +214,35 @@ func (d *door) findOrder(ctx context.Context, grant once.Grant, hospital string,
 	return []*pharmacy.Record{record}, nil
 }
 
-func (d *door) bundle(q *query, found page, typeURL string) (r4.Bundle, error) {
-	bundle := r4.Bundle{
-		Type: r4.BundleTypeSearchset, Total: found.total,
+// The library's Bundle takes each resource as JSON, and then parses that twice to write it.
+type (
+	searchSet struct {
+		ResourceType string          `json:"resourceType"`
+		Type         string          `json:"type"`
+		Total        *int            `json:"total,omitempty"`
+		Link         []r4.BundleLink `json:"link"`
+		Entry        []match         `json:"entry,omitempty"`
+	}
+	match struct {
+		FullURL  string `json:"fullUrl"`
+		Resource any    `json:"resource"`
+		Search   struct {
+			Mode string `json:"mode"`
+		} `json:"search"`
+	}
+)
+
+func (d *door) bundle(q *query, found page, typeURL string) searchSet {
+	bundle := searchSet{
+		ResourceType: "Bundle", Type: "searchset", Total: found.total, Entry: make([]match, len(found.records)),
 		Link: []r4.BundleLink{{Relation: "self", Url: typeURL + "?" + q.given.Encode()}},
 	}
 	if q.given.Set(afterParameter, found.next); found.next != "" {
 		bundle.Link = append(bundle.Link, r4.BundleLink{Relation: "next", Url: typeURL + "?" + q.given.Encode()})
 	}
-	for _, record := range found.records {
-		resource, err := json.Marshal(d.show(q.view, record))
-		if err != nil {
-			return bundle, err
-		}
-		bundle.Entry = append(bundle.Entry, r4.BundleEntry{
-			FullUrl: new(typeURL + "/" + shownID(record)), Resource: resource,
-			Search: &r4.BundleEntrySearch{Mode: new(r4.SearchEntryModeMatch)},
-		})
+	for i, record := range found.records {
+		entry := &bundle.Entry[i]
+		entry.FullURL, entry.Resource, entry.Search.Mode = typeURL+"/"+shownID(record), d.show(q.view, record), "match"
 	}
-	return bundle, nil
+	return bundle
 }
