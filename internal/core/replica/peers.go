@@ -182,6 +182,7 @@ func (r *Replica) heartbeat() {
 	r.watchEpochs()
 	r.measureCost()
 	r.watchCost()
+	r.readyWindow()
 	r.watchPreference()
 	if r.leading() {
 		r.tickRaft()

@@ -65,3 +65,21 @@ func TestJitterDoesNotKeepAnOverloadedCellIdle(t *testing.T) {
 	t.Logf("it served %d/s", served)
 	m.expect(served >= 7000, "it served %d/s", served)
 }
+
+func TestANewLeaderTakesTheCellsWholeRateAtOnce(t *testing.T) {
+	const rate = 20_000
+	m := newMarket(t, 0)
+	for _, r := range m.cell.replicas {
+		r.drag.late = 15 * ms
+	}
+	m.offerLeader(rate, 1500*ms)
+	former := m.cell.leader()
+	former.crash()
+	for m.cell.leader() == nil || !m.cell.leader().status().Serving {
+		m.wait(2 * ms)
+	}
+	m.offerLeader(rate, 300*ms)
+	queued := m.cell.leader().queued.Total()
+	t.Logf("%d wait for their entry", queued)
+	m.expect(queued < rate/10 && m.refused == 0, "%d wait for their entry, and %d were refused", queued, m.refused)
+}
