@@ -120,3 +120,19 @@ On real processes, with priority over a machine's other work, each of these ran 
 | `overload-10 --rate 36000` | 131 | 38, 93, 44 | 1 |
 
 The first run had seconds at 154 and 815 ms before its overload, so its 129 may be the machine's. The second served only 25,000 in the overload's first second, and 58,000 from then on.
+
+## A window that is ready for the lead
+
+Each replica has its own window, and a follower's stayed at 256. So a new leader let in 256 orders for each commit, and an eighth more for each of the next. With commits of 35 ms that is 7,300 a second.
+In two traced changes of leader at 22,000 a second, the backlog took 0.6 and 1.0 s to clear.
+
+Every replica now keeps its window at what the whole cell gets through in a commit and 40 ms more (`replica/flow.go`). It reads that rate from its own engine, so no message carries it, and it serves whichever replica the clients turn to.
+A window that has orders waiting, or was cut in the last 2 s, is left to the controller.
+
+| Option | Result |
+| --- | --- |
+| None | In the simulator, at 20,000 a second with commits of 30 ms, 2,292 orders were short of their entry 300 ms after a new leader began. 600 are on their way at any time. |
+| A fixed floor of 4,096 | The longest wait grew by half as much on real processes. But nothing then guards a small cell. |
+| The leader's window, told in its heartbeat | Not built. It grows only on demand, so it has no room for what gathers during an election. |
+| By the rate of admissions | 640 orders. **But ten times the capacity was then served at 251 a second, and not 3,000.** An admission is cheap, so five doors raised each other's windows. |
+| **By the rate at which orders end** | 665 orders, and ten times the capacity is served in full. |

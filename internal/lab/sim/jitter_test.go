@@ -81,5 +81,5 @@ func TestANewLeaderTakesTheCellsWholeRateAtOnce(t *testing.T) {
 	m.offerLeader(rate, 300*ms)
 	queued := m.cell.leader().queued.Total()
 	t.Logf("%d wait for their entry", queued)
-	m.expect(queued < rate/10 && m.refused == 0, "%d wait for their entry, and %d were refused", queued, m.refused)
+	m.expect(queued < rate/20 && m.refused == 0, "%d wait for their entry, and %d were refused", queued, m.refused)
 }
