@@ -2134,6 +2134,8 @@ type Task struct {
 	EventSlot    uint64 `protobuf:"varint,301,opt,name=event_slot,json=eventSlot,proto3" json:"event_slot,omitempty"`
 	EventMs      int64  `protobuf:"varint,302,opt,name=event_ms,json=eventMs,proto3" json:"event_ms,omitempty"`
 	EventHistory uint64 `protobuf:"fixed64,303,opt,name=event_history,json=eventHistory,proto3" json:"event_history,omitempty"`
+	// Unless zero, it has waited for a stored value with no position, which it may do until this tick. See engine/aside.go.
+	AsideUntilTick uint64 `protobuf:"varint,310,opt,name=aside_until_tick,json=asideUntilTick,proto3" json:"aside_until_tick,omitempty"`
 	// The first that did not come too late. See engine/cancel.go.
 	Cancellation *Signature `protobuf:"bytes,380,opt,name=cancellation,proto3" json:"cancellation,omitempty"`
 	// Only in a cancellation that has overtaken its task: those that it named.
@@ -2493,6 +2495,13 @@ func (x *Task) GetEventMs() int64 {
 func (x *Task) GetEventHistory() uint64 {
 	if x != nil {
 		return x.EventHistory
+	}
+	return 0
+}
+
+func (x *Task) GetAsideUntilTick() uint64 {
+	if x != nil {
+		return x.AsideUntilTick
 	}
 	return 0
 }
@@ -4286,7 +4295,7 @@ const file_state_proto_rawDesc = "" +
 	"\x04Debt\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x12\n" +
 	"\x04task\x18\x02 \x01(\x04R\x04task\x12\x12\n" +
-	"\x04tick\x18\x03 \x01(\x04R\x04tick\"\xb5\r\n" +
+	"\x04tick\x18\x03 \x01(\x04R\x04tick\"\xe0\r\n" +
 	"\x04Task\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x1c\n" +
 	"\tadmission\x18n \x01(\x04R\tadmission\x12\x1a\n" +
@@ -4343,7 +4352,8 @@ const file_state_proto_rawDesc = "" +
 	"\n" +
 	"event_slot\x18\xad\x02 \x01(\x04R\teventSlot\x12\x1a\n" +
 	"\bevent_ms\x18\xae\x02 \x01(\x03R\aeventMs\x12$\n" +
-	"\revent_history\x18\xaf\x02 \x01(\x06R\feventHistory\x127\n" +
+	"\revent_history\x18\xaf\x02 \x01(\x06R\feventHistory\x12)\n" +
+	"\x10aside_until_tick\x18\xb6\x02 \x01(\x04R\x0easideUntilTick\x127\n" +
 	"\fcancellation\x18\xfc\x02 \x01(\v2\x12.unidose.SignatureR\fcancellation\x12!\n" +
 	"\vparticulars\x18\x92\x04 \x03(\tR\vparticulars\x124\n" +
 	"\n" +
