@@ -18,10 +18,14 @@ import (
 	"larchfield.example/unidose/internal/setup/access"
 	"larchfield.example/unidose/internal/setup/config"
 	"larchfield.example/unidose/internal/setup/keys"
+	"larchfield.example/unidose/internal/sys/openfiles"
 )
 
 // maxDrain is how long a replica that is told to stop waits for its tasks.
 const maxDrain = 3 * time.Second
+
+// otherFiles is for the strangers at every port, the members at the other ports, and the store.
+const otherFiles = 10_000
 
 // Run runs the named replica until ctx ends or the replica fails. After an error
 // the process must end.
@@ -79,7 +83,7 @@ func Run(ctx context.Context, deployment *config.Deployment, name string) error 
 	defer https.Close()
 	served := make(chan error, 1)
 	gated := guard(running, listener, httpsLimits, keeper)
-	gated.LendToWaiters()
+	gated.LendToWaiters(openfiles.Limit() - otherFiles)
 	go func() { served <- https.ServeTLS(hangUpListener{gated}, "", "") }()
 	slog.Info("replica listening", "name", name, "api", member.URL(), "peer", member.Peer)
 

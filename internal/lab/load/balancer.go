@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"io"
-	"math"
 	"net/http"
 	"strconv"
 	"sync"
@@ -15,6 +14,7 @@ import (
 
 	"larchfield.example/unidose/client"
 	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/internal/sys/openfiles"
 	"larchfield.example/unidose/internal/sys/sleep"
 )
 
@@ -23,6 +23,8 @@ const (
 	checkInterval = 500 * time.Millisecond
 	// maxConnections keeps net/http from dialling once for each request that finds its connection full.
 	maxConnections = 16
+	// otherFiles are left to the rest of the driver, over HTTP/1.1.
+	otherFiles = 500
 	// requestTimeout outlasts the 10 s for which a replica holds a request.
 	requestTimeout = 15 * time.Second
 )
@@ -53,7 +55,8 @@ func NewBalancer(deployment *config.Deployment, http1 bool) (*Balancer, error) {
 	}
 	transport := &http.Transport{TLSClientConfig: trust, ForceAttemptHTTP2: true, MaxConnsPerHost: maxConnections}
 	if http1 {
-		transport = &http.Transport{TLSClientConfig: trust, MaxIdleConnsPerHost: math.MaxInt}
+		most := (openfiles.Limit() - otherFiles) / config.CellSize
+		transport = &http.Transport{TLSClientConfig: trust, MaxIdleConnsPerHost: most, MaxConnsPerHost: most}
 	}
 	return newBalancer(&http.Client{Transport: transport, Timeout: requestTimeout}, token, deployment.Cells[0].URLs()), nil
 }

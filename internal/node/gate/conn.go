@@ -148,6 +148,7 @@ func (l *Listener) remove(c *Conn) {
 	case gone:
 	case member:
 		close(c.closed)
+		l.members--
 		l.charge(c, -c.bytes()-connBytes)
 		c.holder.idleBytes -= c.idleBytes()
 		if c.holder.conns.Remove(c.place); c.holder.conns.Len() == 0 {
@@ -210,6 +211,7 @@ func (c *Conn) Admit(name string) {
 			l.holders[name] = &holder{name: name, chores: l.choresOf(name), paying: make(chan struct{}, 1)}
 		}
 		c.holder = l.holders[name]
+		l.members++
 		c.place = c.holder.conns.PushBack(c)
 		c.owed.Store(max(c.owed.Load(), 0))
 		c.stage.Store(int32(member))

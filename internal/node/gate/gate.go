@@ -73,7 +73,7 @@ type Listener struct {
 	// writes counts the HTTP requests under way that are not reads.
 	writes atomic.Int32
 	// waiters counts the tasks that members wait for, and those up to maxWaiters each enlarge their budget.
-	waiters, maxWaiters atomic.Int32
+	waiters atomic.Int32
 
 	mu sync.Mutex
 	// strangers has a list of *Conn for each stage, in order of reaching it.
@@ -81,6 +81,8 @@ type Listener struct {
 	strangerBytes int
 	holders       map[string]*holder
 	memberBytes   int
+	// members counts their connections. The waiters' room never takes that past maxMembers.
+	members, maxMembers, maxWaiters int
 	// spareBytes is the part of that which is held by connections that have no work at all.
 	spareBytes int
 	// chores has each name's turnstile. It outlives the holders, so that a client can't get a
@@ -166,7 +168,8 @@ func (l *Listener) strangerCount() (count int) {
 // connections during one election, and should not be turned away to keep empty places
 // for a flood. If one comes, the port as a whole holds no more than it would have.
 func (l *Listener) memberRoom() int {
-	return l.memberBudget() + (l.limits.Strangers-l.strangerCount())*connBytes - l.memberBytes
+	own := l.limits.MemberBytes + (l.limits.Strangers-l.strangerCount())*connBytes - l.memberBytes
+	return max(own, min(own+l.lent(), (l.maxMembers-l.members)*placeBytes))
 }
 
 // shed evicts until both budgets of bytes are kept.
@@ -210,7 +213,7 @@ func (l *Listener) memberToEvict() *Conn {
 		}
 	}
 	loser := idlest
-	if idlest.spareBytes == 0 || heaviest.bytes > l.memberBudget()*3/4 {
+	if idlest.spareBytes == 0 || heaviest.bytes > (l.limits.MemberBytes+l.lent())*3/4 {
 		loser = heaviest
 	}
 	place := loser.conns.Front()

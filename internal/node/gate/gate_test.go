@@ -300,7 +300,7 @@ func TestOthersIdleConnectionsGiveWayToATokensWork(t *testing.T) {
 func TestTasksThatAreWaitedForBringRoomWhichEndsWithThem(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	withPort(t, func(t *testing.T, p *port) {
-		p.gate.LendToWaiters()
+		p.gate.LendToWaiters(2000)
 		const request = 5 << 10
 		var waiting []*visitor
 		for v := p.member("ehr"); len(waiting) < 2000; v = p.member("ehr") {
@@ -321,6 +321,20 @@ func TestTasksThatAreWaitedForBringRoomWhichEndsWithThem(t *testing.T) {
 		}
 		if open := len(slices.DeleteFunc(waiting, (*visitor).gone)); slow.gone() || open > 420 {
 			t.Errorf("%d connections are left, and the one that still waits is gone: %t", open, slow.gone())
+		}
+	})
+}
+
+func TestWaitersBringNoMoreConnectionsThanThereAreFilesFor(t *testing.T) {
+	withPort(t, func(t *testing.T, p *port) {
+		p.gate.LendToWaiters(600)
+		var all []*visitor
+		for range 700 {
+			all = append(all, p.member("ehr"))
+			all[len(all)-1].BeginWait()
+		}
+		if open := len(slices.DeleteFunc(all, (*visitor).gone)); open != 600 {
+			t.Errorf("%d are open", open)
 		}
 	})
 }

@@ -2,7 +2,6 @@ package shimd
 
 import (
 	"fmt"
-	"syscall"
 
 	"larchfield.example/unidose/internal/core/shim"
 	"larchfield.example/unidose/internal/setup/config"
@@ -23,11 +22,4 @@ func (d duty) checkFileLimit(name string, limit uint64) error {
 		return fmt.Errorf("%s needs up to %d open files, and may have %d: raise the hard limit, with LimitNOFILE or ulimit -Hn", name, need, limit)
 	}
 	return nil
-}
-
-// fileLimit returns the soft limit, which Go has raised as far as it may.
-func fileLimit() (uint64, error) {
-	var limit syscall.Rlimit
-	err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit)
-	return limit.Cur, err
 }

@@ -11,6 +11,7 @@ import (
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/node/connector"
 	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/internal/sys/openfiles"
 )
 
 // A duty is what one version of the configuration asks of a shim.
@@ -53,11 +54,7 @@ func readDuty(deployment *config.Deployment, systemName, name string, apis conne
 			d.cells = append(d.cells, cell)
 		}
 	}
-	limit, err := fileLimit()
-	if err == nil {
-		err = d.checkFileLimit(name, limit)
-	}
-	return d, err
+	return d, d.checkFileLimit(name, uint64(openfiles.Limit()))
 }
 
 // asReached leaves out what has no bearing on how a system is called.
