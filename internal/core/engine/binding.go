@@ -21,7 +21,7 @@ func (c call) bind(request []byte, requestSum uint64) {
 	idSum := xxhash.Sum64(id)
 	c.change(func() {
 		c.Stage, c.Epoch, c.BoundAfterUs = wire.Call_BOUND, in.Number, e.stampUS-c.task.StampUs
-		c.madeToName, c.shimName = in.name, e.names.refAfter(&in.shimName, in.Shim)
+		c.madeToName, c.shimName = in.name, in.shimName
 		b := &c.Binding
 		*b = binding{}
 		b.Nonce, b.Number, b.Tick, b.OnProbation = in.Nonce, in.NextNumber(), e.state.Ticks, in.breaker.OnProbation()

@@ -21,7 +21,7 @@ func (e *Engine) mayDefer(s *system) bool {
 
 // deferrable is false for a call in a lane, which could not keep its place from the disk, and for one that has no instance to be owed to.
 func (c call) deferrable() bool {
-	if c.instance().Instance == nobody {
+	if c.instance().id == nobodysID {
 		return false
 	}
 	return c.task.engine.mayDefer(c.spec.system) && !c.hasLane
@@ -69,7 +69,7 @@ func (t liveTask) parkIfDeferred() {
 	due := false
 	for i := range t.callCount() {
 		if in := t.call(i).instance(); remains(i) {
-			t.listIn(&in.parkable)
+			t.listIn(in, &in.parkable)
 			due = due || t.engine.defers(in)
 		}
 	}

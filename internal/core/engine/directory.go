@@ -19,23 +19,21 @@ const directoryKey = "O"
 // an epoch. No such tenant's task is admitted, but a replay may bring one back, and that must wait somewhere.
 const nobody = "-"
 
+var nobodysID = wire.InstanceID(nobody)
+
 // A route has a tenant's instance of each system.
 type route []*instance
 
 func (r route) isWhole() bool {
-	return !slices.ContainsFunc(r, func(in *instance) bool { return in.Instance == nobody })
-}
-
-type instanceKey struct {
-	system string
-	id     uint64
+	return !slices.ContainsFunc(r, func(in *instance) bool { return in.id == nobodysID })
 }
 
 type directory struct {
 	// instances are in the order of their systems, and then of their names. listings has that of each.
 	instances []*instance
 	listings  []*wire.Instance
-	byID      map[instanceKey]*instance
+	// byID has a map for each system.
+	byID map[string]map[uint64]*instance
 	// listed has the route of each tenant that any instance lists, and usual that of all others.
 	listed map[string]route
 	usual  route
@@ -49,7 +47,7 @@ func (d *directory) routeOf(tenant string) route {
 }
 
 // find returns nil if there is no such instance.
-func (d *directory) find(system string, id uint64) *instance { return d.byID[instanceKey{system, id}] }
+func (d *directory) find(system string, id uint64) *instance { return d.byID[system][id] }
 
 func (d *directory) labelled(label string) *instance {
 	system, name, _ := strings.Cut(label, "/")
@@ -73,15 +71,17 @@ func listingsOf(s *system, all *wire.Instances) (listings []*wire.Instance) {
 // draftDirectory changes nothing. It keeps the instances that the engine has, and takes the epochs of others
 // from those that are given by label, or else from the table.
 func (e *Engine) draftDirectory(all *wire.Instances, saved map[string]*wire.Epoch) (*directory, error) {
-	d := &directory{byID: map[instanceKey]*instance{}, listed: map[string]route{}, usual: make(route, len(e.systems))}
+	d := &directory{byID: map[string]map[uint64]*instance{}, listed: map[string]route{}, usual: make(route, len(e.systems))}
 	for _, s := range e.systems {
+		byID := map[uint64]*instance{}
+		d.byID[s.name] = byID
 		for _, listing := range listingsOf(s, all) {
-			key := instanceKey{s.name, wire.InstanceID(listing.Name)}
-			in := e.directory.byID[key]
+			key := wire.InstanceID(listing.Name)
+			in := e.directory.find(s.name, key)
 			if in == nil {
 				in = e.newInstance(s, listing.Name, saved[listing.Label()])
 			}
-			if d.byID[key] != nil || in.Instance != listing.Name {
+			if byID[key] != nil || in.Instance != listing.Name {
 				return nil, fmt.Errorf("%s has the name of another instance, or the same hash of it", listing.Label())
 			}
 			if listing.Rest && d.usual[s.index] != nil {
@@ -90,7 +90,7 @@ func (e *Engine) draftDirectory(all *wire.Instances, saved map[string]*wire.Epoc
 			if listing.Rest || listing.Name == nobody && d.usual[s.index] == nil {
 				d.usual[s.index] = in
 			}
-			d.byID[key], d.instances, d.listings = in, append(d.instances, in), append(d.listings, listing)
+			byID[key], d.instances, d.listings = in, append(d.instances, in), append(d.listings, listing)
 		}
 	}
 	return d, d.listTenants()
@@ -127,7 +127,7 @@ func (e *Engine) useDirectory(d *directory) {
 		if in.ref == 0 {
 			in.ref, in.name, e.instances = instanceRef(len(e.instances)), e.names.refOf(in.Instance), append(e.instances, in)
 		}
-		if in.listing, in.index = d.listings[i], i; in.awake {
+		if in.listing, in.index, in.callTicks = d.listings[i], i, d.listings[i].CallTicks; in.awake {
 			e.awake.Set(i, in)
 		}
 	}

@@ -34,6 +34,7 @@ func (e *Engine) openEpoch(open *wire.OpenEpoch) {
 	e.shut(in, true)
 	e.noteRecipients(in, open.Restarted)
 	in.Begin(open)
+	in.shimName = e.names.refOf(open.Shim)
 	in.controller().Connect(open)
 	e.offerPlace(in)
 	e.announceEpoch(in)

@@ -21,11 +21,3 @@ func (n *names) refOf(name string) nameRef {
 	}
 	return ref
 }
-
-// refAfter is refOf for a name that is mostly the last one, whose ref it keeps.
-func (n *names) refAfter(last *nameRef, name string) nameRef {
-	if n.list[*last] != name {
-		*last = n.refOf(name)
-	}
-	return *last
-}

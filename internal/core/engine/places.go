@@ -52,16 +52,8 @@ func (e *Engine) countBehindDoubts() {
 // If none has, no task need be looked at.
 func (e *Engine) anyPeerIsStuck() bool {
 	for in := range e.awakeInstances() {
-		if in.hasPeersAndDoubts() {
+		if in.InDoubt+in.repeated > 0 && in.system.serving > 1 {
 			return true
-		}
-		if in.system.serving == 1 {
-			continue
-		}
-		for attempt := range in.out.All() {
-			if e.callAt(attempt.Call).Voids > 0 {
-				return true
-			}
 		}
 	}
 	return false

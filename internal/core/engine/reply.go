@@ -26,7 +26,7 @@ func (e *Engine) reply(reply *wire.Reply) Refusal {
 // replyTo takes a reply to an attempt that is out. It does not look at the reply's Call.
 func (e *Engine) replyTo(call call, reply *wire.Reply) Refusal {
 	switch void := len(reply.Body) == 0; {
-	case !e.canHaveHeard(reply, call.heardBy(), call.madeTo()):
+	case !entitled(reply.Shim, void, call.heardBy()) && !e.mayHaveQuizzed(reply, call.madeTo()):
 		return Unentitled
 	case call.mayHaveMisheard(reply.Shim):
 	case reply.Unasked:
@@ -71,9 +71,10 @@ func entitled(shim string, void bool, attempt heardBy) bool {
 // shims may have been given the attempt as a quiz, by any cell, so none can check that. Such a reply therefore
 // answers no call, and is proof only within its tenant's share of the incidents.
 func (e *Engine) canHaveHeard(reply *wire.Reply, attempt heardBy, instance string) bool {
-	if entitled(reply.Shim, len(reply.Body) == 0, attempt) {
-		return true
-	}
+	return entitled(reply.Shim, len(reply.Body) == 0, attempt) || e.mayHaveQuizzed(reply, instance)
+}
+
+func (e *Engine) mayHaveQuizzed(reply *wire.Reply, instance string) bool {
 	if !mayAnswerAQuiz(reply) {
 		return false
 	}

@@ -89,7 +89,13 @@ func (c call) becomesDebtBy(by call) bool {
 
 // reviewCredit goes with any change that may end the task's debt to the instance.
 func (t liveTask) reviewCredit(in *instance) {
-	if in.heldBack.Len() > 0 && in.heldBack.Review(t.tenantName()) {
+	if in.isQueuedFor {
+		t.reviewHeldBack(in)
+	}
+}
+
+func (t liveTask) reviewHeldBack(in *instance) {
+	if in.heldBack.Review(t.tenantName()) {
 		t.engine.stir(in)
 	}
 }

@@ -11,8 +11,10 @@ package recipient
 
 import (
 	"slices"
+	"unsafe"
 
 	"larchfield.example/unidose/internal/core/callid"
+	"larchfield.example/unidose/internal/core/prefetch"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -116,6 +118,18 @@ func (c Controller) NoteAnswered(call []byte, tick, lookBack uint64) {
 	latest := w.Earlier[max(len(w.Earlier)-1, 0):]
 	if len(latest) == 0 || tick > latest[0].Tick+lookBack {
 		w.Earlier = append(latest, &wire.AnsweredCall{Call: string(call), Tick: tick})
+	}
+}
+
+// Prefetch readies NoteAnswered, in two stages.
+func (c Controller) Prefetch(burst *prefetch.Burst, second bool) {
+	switch last := len(c.w.Earlier) - 1; {
+	case last < 0:
+	case second:
+		prefetch.Add(burst, &c.w.Earlier[last].Tick)
+	default:
+		prefetch.Add(burst, &c.w.Earlier[last])
+		prefetch.AddFront(burst, unsafe.SliceData(c.w.Answered), uintptr(len(c.w.Answered)))
 	}
 }
 

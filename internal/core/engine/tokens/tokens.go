@@ -3,6 +3,7 @@ package tokens
 
 import (
 	"fmt"
+	"math"
 	"strings"
 
 	"larchfield.example/unidose/internal/core/engine/table"
@@ -18,16 +19,19 @@ const maxTokens, maxBytes = 20_000, 8 << 20
 
 // A List is empty until it is loaded or merged into.
 type List struct {
-	all    *wire.Tokens
-	byName map[string]*wire.Token
+	all *wire.Tokens
+	// byName has them all, and ending those that are revoked or will expire.
+	byName, ending map[string]*wire.Token
 }
 
 func index(all *wire.Tokens) List {
-	byName := map[string]*wire.Token{}
+	byName, ending := map[string]*wire.Token{}, map[string]*wire.Token{}
 	for _, token := range all.Tokens {
-		byName[token.Name] = token
+		if byName[token.Name] = token; token.Ended(math.MaxInt64) {
+			ending[token.Name] = token
+		}
 	}
-	return List{all, byName}
+	return List{all, byName, ending}
 }
 
 // Load reads the list from the table.
@@ -69,7 +73,7 @@ func (l *List) Merge(t *table.Table, news *wire.Tokens) error {
 func (l *List) All() *wire.Tokens { return l.all }
 
 // Ended reports whether the named token is revoked, or has expired at that time.
-func (l *List) Ended(name string, atMS int64) bool { return l.byName[name].Ended(atMS) }
+func (l *List) Ended(name string, atMS int64) bool { return l.ending[name].Ended(atMS) }
 
 // KeepName returns a copy of a sender's name, which costs nothing for one of the list's tokens.
 func (l *List) KeepName(sender string) string {
