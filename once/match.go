@@ -23,11 +23,12 @@ const (
 )
 
 func (p *program[R]) Parents() []string {
-	if p.rules.App.Parents == nil || p.Plan().Unknown {
+	if p.rules.App.Parents == nil || p.Plan().Unknown || p.isOrphan {
 		return nil
 	}
 	defer contain("Parents", nil)
 	parents := p.rules.App.Parents(p.lend())
+	p.isOrphan = len(parents) == 0
 	return parents[:min(len(parents), MaxParents)]
 }
 

@@ -39,12 +39,15 @@ func shapeOfStruct(kind reflect.Type) (shape replyShape) {
 	return shape
 }
 
+// A selfChecker is a json.Unmarshaler that refuses all that strictjson.Check does.
+type selfChecker interface{ ChecksItsJSON() }
+
 // decode takes no missing or odd field for false or zero: that would be a guess. Its
 // errors quote nothing from the reply, so they may be logged.
 // A reply that this same build has understood before is not searched for such faults again.
 func (s *replyShape) decode(encoded []byte, reply any, understood bool) (err error) {
 	if own, ok := reply.(json.Unmarshaler); ok {
-		if !understood {
+		if _, checks := own.(selfChecker); !understood && !checks {
 			err = strictjson.Check(encoded)
 		}
 		if err != nil {

@@ -3,42 +3,42 @@ package once
 import (
 	"reflect"
 	"time"
+	"unsafe"
 )
 
 // A decoded request or reply serves several calls of the application's code, but a replica
 // that has restarted decodes it afresh. If the application changed a slice or a map in one, the
 // two replicas would go on to differ. So it is never given such a value twice: that is decoded again.
 
-// references has the path to each field of a type by which a copy of a value could change
-// the original.
-type references [][]int
+// references has the offset of each word of a type by which a copy of a value could change
+// the original. Each is nil unless it does so.
+type references []uintptr
 
-func referencesIn(kind reflect.Type) (paths references) {
+func referencesIn(kind reflect.Type) (offsets references) {
+	addAt := func(start uintptr, inner references) {
+		for _, offset := range inner {
+			offsets = append(offsets, start+offset)
+		}
+	}
 	switch kind.Kind() {
 	case reflect.Pointer, reflect.Slice, reflect.Map, reflect.Interface, reflect.Func, reflect.Chan:
-		return references{nil}
+		return references{0}
 	case reflect.Array:
-		if referencesIn(kind.Elem()) != nil {
-			return references{nil}
+		for i, inner := 0, referencesIn(kind.Elem()); i < kind.Len() && inner != nil; i++ {
+			addAt(uintptr(i)*kind.Elem().Size(), inner)
 		}
 	case reflect.Struct:
 		for i := 0; i < kind.NumField() && kind != reflect.TypeFor[time.Time](); i++ {
-			for _, path := range referencesIn(kind.Field(i).Type) {
-				paths = append(paths, append([]int{i}, path...))
-			}
+			addAt(kind.Field(i).Offset, referencesIn(kind.Field(i).Type))
 		}
 	}
-	return paths
+	return offsets
 }
 
-// anySet takes a pointer to a value. Most leave such fields nil, and need no second decoding.
-func (paths references) anySet(pointer any) bool {
-	for _, path := range paths {
-		field := reflect.ValueOf(pointer).Elem()
-		for _, i := range path {
-			field = field.Field(i)
-		}
-		if !field.IsZero() {
+// anySet takes the references of a T. Most values leave them nil, and need no second decoding.
+func anySet[T any](offsets references, value *T) bool {
+	for _, offset := range offsets {
+		if *(*unsafe.Pointer)(unsafe.Add(unsafe.Pointer(value), offset)) != nil {
 			return true
 		}
 	}
@@ -53,6 +53,6 @@ func (p *program[R]) lend() R {
 			panic("once: a request that was decoded before can't be decoded again")
 		}
 	}
-	p.lent = p.rules.references.anySet(&p.request)
+	p.lent = anySet(p.rules.references, &p.request)
 	return p.request
 }

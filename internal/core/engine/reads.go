@@ -37,6 +37,7 @@ func (t liveTask) keepRead(r read) {
 	binary.LittleEndian.PutUint32(head[4:], uint32(len(r.value)))
 	t.extend(&t.readsText, head[:])
 	t.extend(&t.readsText, r.value)
+	t.gain(r.size())
 }
 
 func (t liveTask) dropReads() { t.keep(&t.readsText, nil) }

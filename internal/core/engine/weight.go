@@ -59,7 +59,16 @@ func (t liveTask) weigh() int64 {
 	return int64(max(bytes, 1))
 }
 
-// reweigh follows each change to those. A task that is not in flight has no weight.
+// gain follows each change to those, by so many bytes.
+func (t liveTask) gain(bytes int) {
+	if weight := t.weight + int64(bytes); t.weight > 1 && weight > 1 {
+		t.setWeight(weight)
+	} else {
+		t.reweigh()
+	}
+}
+
+// reweigh does nothing for a task that is not in flight, which has no weight.
 func (t liveTask) reweigh() {
 	if t.weight != 0 {
 		t.setWeight(t.weigh())
