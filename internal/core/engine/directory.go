@@ -126,6 +126,7 @@ func (e *Engine) useDirectory(d *directory) {
 		}
 		if in.ref == 0 {
 			in.ref, in.name, e.instances = instanceRef(len(e.instances)), e.names.refOf(in.Instance), append(e.instances, in)
+			in.shimName = e.names.refOf(in.Shim)
 		}
 		if in.listing, in.index, in.callTicks = d.listings[i], i, d.listings[i].CallTicks; in.awake {
 			e.awake.Set(i, in)
