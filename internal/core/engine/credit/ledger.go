@@ -83,6 +83,9 @@ func (l Ledger) isOver(debt *wire.Debt) bool { return !l.owes(debt.Task) }
 // span says where the tenant's debts are.
 func (l Ledger) span(tenant string) (from, to int) {
 	debts := *l.debts
+	if len(debts) == 0 {
+		return 0, 0
+	}
 	to = sort.Search(len(debts), func(i int) bool { return debts[i].Tenant > tenant })
 	from = sort.Search(to, func(i int) bool { return debts[i].Tenant >= tenant })
 	return from, to
