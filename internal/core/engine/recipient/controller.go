@@ -11,7 +11,6 @@ package recipient
 
 import (
 	"slices"
-	"unsafe"
 
 	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/prefetch"
@@ -129,7 +128,7 @@ func (c Controller) Prefetch(burst *prefetch.Burst, second bool) {
 		prefetch.Add(burst, &c.w.Earlier[last].Tick)
 	default:
 		prefetch.Add(burst, &c.w.Earlier[last])
-		prefetch.AddFront(burst, unsafe.SliceData(c.w.Answered), uintptr(len(c.w.Answered)))
+		prefetch.AddStart(burst, c.w.Answered, 64)
 	}
 }
 
