@@ -127,6 +127,36 @@ func TestAWardPrescribesHoldsAndStops(t *testing.T) {
 	c.awaitIncidents()
 }
 
+func TestAPatientsTrailHasWhatNamedOnlyHerPrescription(t *testing.T) {
+	c := startCell(t)
+	c.caller.revise("a1", "ann", statusNow("held"))
+	c.caller.revise("a1", "bob", statusNow("stopped"))
+	terms := termsFor("ann", 0, 1)
+	c.caller.revise("a1", "ann", terms)
+	rival := *terms
+	rival.MaxDoses++
+	wantAnswer(t, c.caller.revise("a1", "ann", &rival), 422)
+	wantAnswer(t, insist(func() answer {
+		return c.as("unknown").send("a1", http.MethodGet, "/v1/hospitals/h900/prescriptions/rx-ann/status", nil)
+	}), 401)
+	want := []string{"changed prescription", "changed prescription held", "refused 401", "refused 422"}
+	eventually(t, func() error {
+		var got []string
+		for _, e := range c.trail("--hospital", "h900", "--patient", "ann") {
+			if e.Status != 0 {
+				e.What = fmt.Sprint(e.Status)
+			}
+			if e.Action != "read" {
+				got = append(got, e.Action+" "+e.What)
+			}
+		}
+		if slices.Sort(got); !slices.Equal(got, want) {
+			return fmt.Errorf("her trail has %q, want %q", got, want)
+		}
+		return nil
+	})
+}
+
 func TestTheGoClientSaysThatAStopIsUnsettled(t *testing.T) {
 	c := startCell(t)
 	ward, err := load.Connect(c.deployment, 1)

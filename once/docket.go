@@ -79,6 +79,13 @@ func NewDocket[T, U any](name string, rules DocketRules[T]) *Docket[T, U] {
 
 func (d *Docket[T, U]) table() string { return d.state }
 
+func (a *App[R]) docketNames() (names []string) {
+	for _, d := range a.Dockets {
+		names = append(names, d.table()[len(docket.Mark):])
+	}
+	return names
+}
+
 func (d *Docket[T, U]) claimOf(key string) engine.Claim {
 	return engine.Claim{State: d.state, Key: key}
 }

@@ -23,7 +23,8 @@ import (
 // twice or empty, gets 400.
 //
 // Name the path's wildcards with the application's [Words], such as {tenant}, {subject}
-// and {task_id}, and the trail will say what a refused request was about.
+// and {task_id}, and the trail will say what a refused request was about. A [Docket]'s
+// key is the wildcard that follows its name, as in /mandates/{mandate}.
 //
 // Route, OpenHTTP and OpenTCP may be called only from [App.Doors].
 func (s *Server[R]) Route(pattern string, answer func(r *http.Request, grant Grant) (any, error), parameters ...string) {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -190,6 +191,8 @@ func (t *Terms) stored() (*stored.Terms, error) {
 	switch {
 	case end.Ns < start.Ns || end.Ns-start.Ns > int64(maxCourse):
 		return nil, &once.FieldError{Field: "end", Problem: "must be from start to 366 days after it"}
+	case end.Ns == math.MaxInt64:
+		return nil, &once.FieldError{Field: "end", Problem: "is too far off"}
 	case everyS < 0 || everyS > maxEveryS:
 		return nil, &once.FieldError{Field: "every_s", Problem: fmt.Sprintf("must be from 1 to %d, or left out", maxEveryS)}
 	case t.EarlyS < 0 || t.EarlyS > maxEarlyS || t.EarlyS > 0 && t.EarlyS >= everyS:

@@ -74,6 +74,7 @@ func TestBadTermsAreRefusedByName(t *testing.T) {
 		{"end", func(p *Terms) { p.End = minute(-1) }},
 		{"end", func(p *Terms) { p.End = minute(366*24*60 + 1) }},
 		{"end", func(p *Terms) { p.End = "9999-12-31T00:00:00Z" }},
+		{"end", func(p *Terms) { p.Start, p.End = "9999-12-31T00:00:00Z", "9000-01-01T00:00:00Z" }},
 		{"as_of", func(p *Terms) { p.AsOf = "today" }},
 		{"every_s", func(p *Terms) { p.EveryS = 1 << 62 }},
 		{"early_s", func(p *Terms) { p.EarlyS = 1 }},

@@ -50,6 +50,9 @@ type Definition struct {
 	// Event returns the kind of the event of a task in that state, or "" to show none. It is nil if the application has no events.
 	Event func(request []byte, state string) string
 
+	// Dockets has the names of the tables that clients revise.
+	Dockets []string
+
 	// Doors adds the application's own routes and doors to a *host.Host. That type is in a
 	// layer above this one.
 	Doors func(host any) error

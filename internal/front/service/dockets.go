@@ -3,7 +3,9 @@ package service
 import (
 	"cmp"
 	"context"
+	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"larchfield.example/unidose/internal/core/app"
@@ -36,6 +38,18 @@ func (q DocketQuery) isUnsettled(reading *wire.DocketReading) bool {
 	}
 	stops, _ := q.Judge(reading)
 	return stops
+}
+
+// NamedBy is PathOf for the trail, which is also told of a docket: its key follows its table's name in the route.
+func (s Service) NamedBy(r *http.Request) (tenant, id string) {
+	tenant, id = s.PathOf(r)
+	for _, table := range s.App.Dockets {
+		if _, rest, found := strings.Cut(r.Pattern, "/"+table+"/{"); found {
+			wildcard, _, _ := strings.Cut(rest, "}")
+			id = docket.TrailID(engine.Claim{State: docket.Mark + table, Key: r.PathValue(wildcard)})
+		}
+	}
+	return tenant, id
 }
 
 // AllowAny is Allow for a request that any of the roles may make.

@@ -73,7 +73,7 @@ func (r *Recorder) AddRefusal(event *wire.Event) bool {
 		return true
 	}
 	r.refusals.detailed[own]++
-	event.Tenant, event.Subject, event.Id = nameOrNothing(event.Tenant), nameOrNothing(event.Subject), nameOrNothing(event.Id)
+	event.Tenant, event.Subject, event.Id = nameOrNothing(event.Tenant), nameOrNothing(event.Subject), idOrNothing(event.Id)
 	r.add(refused, event)
 	return true
 }
@@ -91,6 +91,14 @@ func nameOrNothing(text string) string {
 		return ""
 	}
 	return strings.Clone(text)
+}
+
+// idOrNothing also takes a docket's id, which is two names and a slash.
+func idOrNothing(text string) string {
+	if table, key, isDocket := strings.Cut(text, "/"); isDocket && nameOrNothing(table) != "" && nameOrNothing(key) != "" {
+		return strings.Clone(text)
+	}
+	return nameOrNothing(text)
 }
 
 // addCounts makes an event of each count.

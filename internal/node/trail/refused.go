@@ -45,7 +45,7 @@ type refusedTasks struct {
 // foreign says that the sender's token is not for that tenant.
 func (r *Recorder) AddRefusedTask(event *wire.Event, reason string, foreign bool) {
 	event.Action, event.Why = wire.Event_REFUSED, strings.Clone(strings.ToValidUTF8(event.Why[:min(len(event.Why), maxDetailBytes)], "?"))
-	task := RefusedTask{time.Now().UTC(), nameOrNothing(event.Tenant), nameOrNothing(event.Id), reason, event.Why, event.By, event.Door, event.Address, r.name}
+	task := RefusedTask{time.Now().UTC(), nameOrNothing(event.Tenant), idOrNothing(event.Id), reason, event.Why, event.By, event.Door, event.Address, r.name}
 	r.AddRefusal(event)
 
 	r.mu.Lock()

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"larchfield.example/unidose/internal/core/app"
@@ -28,7 +29,7 @@ type Query struct {
 	// Copies also says who placed the tasks that came with a move. Their own cell says the same, unless
 	// a restore has made it forget them.
 	Copies bool
-	// IDs, if there are any, asks only for the events that name one of these tasks and no subject. A cell
+	// IDs, if there are any, asks only for the events that name one of these tasks or dockets, and no subject. A cell
 	// that lacks a task can't tell whose those are, but the task's own cell can.
 	IDs []string
 }
@@ -61,6 +62,9 @@ type Entry struct {
 	// Count is set if the entry stands for that many refusals.
 	Count uint64 `json:"count,omitempty"`
 }
+
+// IsOfADocket reports whether its ID names one, and not a task.
+func (e Entry) IsOfADocket() bool { return strings.Contains(e.ID, "/") }
 
 // A task is one of the subject's.
 type task struct {

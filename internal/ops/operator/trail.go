@@ -32,7 +32,14 @@ func Trail(ctx context.Context, deployment *config.Deployment, replicas *oncecli
 	}
 	asking.Wait()
 	// An event may name only a task, as an early cancellation does. A cell that lacks the task has left it out.
-	ids := placedIDs(slices.Concat(byCell...))
+	// So has every cell one that names only a docket, which has no record there to say whose it is.
+	all := slices.Concat(byCell...)
+	ids := placedIDs(all)
+	for _, entry := range all {
+		if subject != "" && entry.IsOfADocket() {
+			ids[entry.ID] = true
+		}
+	}
 	for i, cell := range deployment.Cells {
 		asking.Go(func() {
 			lacked := maps.Clone(ids)
