@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -205,6 +206,17 @@ func TestDosesThatRaceHoldsAndChangesThroughACrashKeepToTheirPrescriptions(t *te
 	clients.Wait()
 	if counts := c.audit(); counts.Dispensed == 0 || counts.Rejected == 0 {
 		t.Errorf("the orders are %+v", counts)
+	}
+}
+
+func TestTheHistoryOfALoadWithPrescriptionsPassesTheAudit(t *testing.T) {
+	c := startCell(t)
+	file := filepath.Join(t.TempDir(), "history.jsonl")
+	c.mustRun("load", "--rate", "50", "--duration", "1s", "--prescribed", "0.6", "--history", file)
+	c.mustRun("audit", "--history", file)
+	attempts, err := history.Read[history.Attempt](file)
+	if err != nil || !slices.ContainsFunc(attempts, func(a history.Attempt) bool { return a.Change != nil }) {
+		t.Errorf("the history has no change of a prescription (%v)", err)
 	}
 }
 
