@@ -26,7 +26,7 @@ func (a *api) notingRefusals(m methods) httpdoor.Handler {
 	return func(w http.ResponseWriter, r *http.Request, grant access.Grant) error {
 		err := m.serve(w, r, grant)
 		if err != nil && m[r.Method].sends {
-			tenant, id := a.service.NamedBy(r)
+			tenant, id := a.service.NamedBy(r.Pattern, r)
 			a.noteIfRefused(err, grant, tenant, id)
 		}
 		return err

@@ -110,6 +110,6 @@ func (g Guard) noteRefusal(err error, r *http.Request, grant access.Grant) error
 
 func (g Guard) namedInURL(r *http.Request) (tenant, subject, id string) {
 	query, words := r.URL.Query(), g.Service.App.Words
-	tenant, id = g.Service.NamedBy(r)
+	tenant, id = g.Service.NamedBy(r.Pattern, r)
 	return cmp.Or(tenant, query.Get(words.Tenant)), cmp.Or(r.PathValue(words.Subject), r.PathValue("key"), query.Get(words.Subject)), id
 }

@@ -3,7 +3,6 @@ package service
 import (
 	"cmp"
 	"context"
-	"net/http"
 	"slices"
 	"strings"
 	"time"
@@ -41,10 +40,10 @@ func (q DocketQuery) isUnsettled(reading *wire.DocketReading) bool {
 }
 
 // NamedBy is PathOf for the trail, which is also told of a docket: its key follows its table's name in the route.
-func (s Service) NamedBy(r *http.Request) (tenant, id string) {
+func (s Service) NamedBy(route string, r interface{ PathValue(string) string }) (tenant, id string) {
 	tenant, id = s.PathOf(r)
 	for _, table := range s.App.Dockets {
-		if _, rest, found := strings.Cut(r.Pattern, "/"+table+"/{"); found {
+		if _, rest, found := strings.Cut(route, "/"+table+"/{"); found {
 			wildcard, _, _ := strings.Cut(rest, "}")
 			id = docket.TrailID(engine.Claim{State: docket.Mark + table, Key: r.PathValue(wildcard)})
 		}
