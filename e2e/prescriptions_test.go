@@ -106,7 +106,7 @@ func TestAWardPrescribesHoldsAndStops(t *testing.T) {
 	c.caller.put("a1", waiting, "Prefer", "wait=0")
 	hold := statusNow("held")
 	d.check(put+"/status", 202, c.caller.reviseOnce("a4", "ann", hold, "Prefer", "wait=0"))
-	d.check(get, 202, c.caller.reviseOnce("a4", "ann", nil, "Prefer", "wait=0"))
+	wantAnswer(t, d.check(get, 200, c.caller.revise("a4", "ann", nil)), 200, `"status":"held"`, `"unsettled":true`)
 	wantAnswer(t, c.caller.place("a1", waiting), 424, "cancelled")
 	place("held", "not_prescribed")
 	must(t, c.Resume("standin-cabinet"))

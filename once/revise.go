@@ -68,7 +68,7 @@ func (d *Docket[T, U]) Revise(ctx context.Context, server AnyServer, grant Grant
 	return d.typed(s.Revise(ctx, grant, d.query(r.Query), change, r.Dated, r.Why))
 }
 
-// Read returns a docket. It waits only while that is Unsettled, so the tally lacks what a call that is out will add.
+// Read returns a docket. It waits for no task, so the tally lacks what a call that is out will add.
 func (d *Docket[T, U]) Read(ctx context.Context, server AnyServer, grant Grant, q Query) (*DocketReading[T, U], error) {
 	if err := CheckName("key", q.Key); err != nil {
 		return nil, err

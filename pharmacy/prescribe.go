@@ -144,12 +144,12 @@ func (c Change) Revision() (r once.Revision[stored.Prescription], err error) {
 // ErrNoPrescription is the answer to a read of one that has had no message and no dose, or is past its retention.
 var ErrNoPrescription = once.NotFound("there is no such prescription")
 
-// Prescription reads one, and waits as Change does.
-func (s Service) Prescription(ctx context.Context, grant once.Grant, hospital, id string, wait time.Duration) (*Prescription, error) {
+// Prescription reads one at once, even if it is Unsettled.
+func (s Service) Prescription(ctx context.Context, grant once.Grant, hospital, id string) (*Prescription, error) {
 	if err := cmp.Or(s.MayRead(grant, hospital), once.CheckName("prescription", id)); err != nil {
 		return nil, err
 	}
-	reading, err := prescriptions.Read(ctx, s.Server, grant, once.Query{Tenant: hospital, Key: id, What: "prescription", Wait: wait})
+	reading, err := prescriptions.Read(ctx, s.Server, grant, once.Query{Tenant: hospital, Key: id, What: "prescription"})
 	if err != nil {
 		return nil, err
 	}

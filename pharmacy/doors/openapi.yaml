@@ -226,8 +226,8 @@ paths:
     parameters:
       - $ref: "#/components/parameters/Hospital"
       - $ref: "#/components/parameters/Prescription"
-      - $ref: "#/components/parameters/Prefer"
     put:
+      parameters: [{$ref: "#/components/parameters/Prefer"}]
       operationId: prescribe
       summary: Set a prescription's terms
       description: |
@@ -255,7 +255,6 @@ paths:
       description: "Role: reading."
       responses:
         "200": {$ref: "#/components/responses/Prescription"}
-        "202": {$ref: "#/components/responses/Unsettled"}
         "404":
           description: There is no such prescription, or it is past retention.
           content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
@@ -270,8 +269,8 @@ paths:
     parameters:
       - $ref: "#/components/parameters/Hospital"
       - $ref: "#/components/parameters/Prescription"
-      - $ref: "#/components/parameters/Prefer"
     put:
+      parameters: [{$ref: "#/components/parameters/Prefer"}]
       operationId: setPrescriptionStatus
       summary: Hold, resume or stop a prescription, even one that has yet to arrive
       description: |
@@ -300,7 +299,6 @@ paths:
       description: "Role: reading."
       responses:
         "200": {$ref: "#/components/responses/Prescription"}
-        "202": {$ref: "#/components/responses/Unsettled"}
         "404":
           description: There is no such prescription, or it is past retention.
           content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
@@ -970,7 +968,7 @@ components:
       description: The token lacks the role or the hospital.
       content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
     Prescription:
-      description: The prescription. If it is held or stopped, no dose leaves under it.
+      description: The prescription. If it is held or stopped, and not unsettled, no dose leaves under it.
       content: {application/json: {schema: {$ref: "#/components/schemas/Prescription"}}}
     Unsettled:
       description: It is held or stopped, but a cabinet call is out or in doubt, so one dose may yet leave. Send it again to keep waiting.
@@ -1067,7 +1065,7 @@ components:
         why: {type: string, description: That of the status which holds.}
         held_since_restore: {type: string, format: date-time, description: Only a restore holds it. Terms or a status as of this time or later end that.}
         doses: {type: integer, description: How many have been released under it.}
-        unsettled: {type: boolean, description: It is there in a 202.}
+        unsettled: {type: boolean, description: "It is held or stopped, but one dose may yet leave. A PUT then gets 202."}
         revision: {type: integer, description: Counts its changes.}
         position: {type: integer, description: In the serial order its last change comes after the order with these moves and this position.}
         moves: {type: integer}

@@ -10,7 +10,7 @@ import (
 // routePrescriptions adds them to the JSON door.
 func routePrescriptions(service pharmacy.Service) {
 	get := func(r *http.Request, grant once.Grant) (any, error) {
-		return answerWith(service.Prescription(r.Context(), grant, r.PathValue("hospital"), r.PathValue("prescription"), once.PreferredWait(r)))
+		return service.Prescription(r.Context(), grant, r.PathValue("hospital"), r.PathValue("prescription"))
 	}
 	// put reads the body into the part of the change that it has.
 	put := func(r *http.Request, grant once.Grant, read func(any) error, change pharmacy.Change, part any) (any, error) {

@@ -19,7 +19,7 @@ type ConflictError struct{ Why string }
 
 func (e *ConflictError) Error() string { return e.Why }
 
-// A DocketQuery names a docket, and says what a client may wait for.
+// A DocketQuery names a docket, and says how long a revision may wait for the calls that are out.
 type DocketQuery struct {
 	Tenant string
 	Claim  engine.Claim
@@ -92,14 +92,13 @@ func (s Service) ReadDocket(ctx context.Context, grant access.Grant, q DocketQue
 	if err := s.Allow(grant, access.Reading, q.Tenant); err != nil {
 		return nil, err
 	}
-	deadline := time.Now().Add(q.Wait)
 	if err := s.read(ctx, grant, q.Tenant, DefaultWait, always(func(e *engine.Engine) { reading = e.ReadDocket(q.Tenant, q.Claim) })); err != nil {
 		return nil, err
 	}
 	if err := s.noteDocket(ctx, grant, q, reading); err != nil {
 		return nil, err
 	}
-	return s.awaitStop(ctx, grant, q, reading, deadline), nil
+	return reading, nil
 }
 
 func (s Service) noteDocket(ctx context.Context, grant access.Grant, q DocketQuery, reading *wire.DocketReading) error {

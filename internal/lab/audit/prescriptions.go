@@ -41,10 +41,16 @@ type view struct {
 	history.Change
 	StatusAsOf string `json:"status_as_of"`
 	Doses      int    `json:"doses"`
+	Unsettled  bool   `json:"unsettled"`
 	// Revision is zero in the answers of a build that doesn't place its changes.
 	Revision int64 `json:"revision"`
 	Moves    int64 `json:"moves"`
 	Position int64 `json:"position"`
+}
+
+// allowsADose reports whether it says that one may yet leave. Only a read can say so with 200.
+func (v *view) allowsADose() bool {
+	return v.HTTP == http.StatusAccepted || v.Unsettled && v.answer.Change == nil
 }
 
 // A standing is what a prescription is at one moment. Its terms are nil until some have come.
@@ -185,9 +191,9 @@ func (h *hospital) flawIn(p *prescription, v *view) (promise Promise, rule, what
 		return Serial, "wrong_prescription", fmt.Sprintf("and no order of its changes gives %+v", v.Change)
 	case v.Doses < least || v.Doses > most:
 		return Serial, "wrong_count", fmt.Sprintf("with %d doses, where %d to %d had been released", v.Doses, least, most)
-	case v.HTTP == http.StatusAccepted && (v.Status == active || count(p.orders, wasSent) == 0):
+	case v.allowsADose() && (v.Status == active || count(p.orders, wasSent) == 0):
 		return NoGuess, "unsettled_for_nothing", "though it is active or has had no order"
-	case v.HTTP == http.StatusOK && v.Status != active && v.Doses < count(p.doses, func(o *order) bool { return resumedUS == never || h.placedByUS(o) < resumedUS }):
+	case !v.allowsADose() && v.Status != active && v.Doses < count(p.doses, func(o *order) bool { return resumedUS == never || h.placedByUS(o) < resumedUS }):
 		return NoGuess, "released_after_stop", fmt.Sprintf("as %s with %d doses, and another left afterwards", v.Status, v.Doses)
 	}
 	return promise, "", ""

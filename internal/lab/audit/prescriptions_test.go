@@ -50,6 +50,17 @@ func (w *ward) take(id string, quantity int) {
 	w.shown["doses"] = w.shown["doses"].(int) + 1
 }
 
+// stopBehindACall answers a stop, and then a read, while the call of a second dose is out.
+func (w *ward) stopBehindACall(status int, stopIsUnsettled, readIsUnsettled bool) {
+	w.wait(time.Minute)
+	w.take("o2", 1)
+	w.shown["doses"], w.shown["unsettled"] = 1, stopIsUnsettled
+	w.set("stopped")
+	w.Attempts[len(w.Attempts)-1].HTTP, w.shown["unsettled"] = status, readIsUnsettled
+	w.answer(nil)
+	w.first("o2").EndUS = w.nowUS
+}
+
 func TestABrokenPrescriptionIsCaught(t *testing.T) {
 	for name, c := range map[string]struct {
 		rule string
@@ -69,13 +80,11 @@ func TestABrokenPrescriptionIsCaught(t *testing.T) {
 				w.take(id, 1)
 			}
 		}},
-		"a 200 while a call was out": {"released_after_stop", func(w *ward) {
-			w.wait(time.Minute)
-			w.take("o2", 1)
-			w.shown["doses"] = 1
-			w.set("stopped")
-			w.first("o2").EndUS = w.nowUS
-		}},
+		"a 200 while a call was out":      {"released_after_stop", func(w *ward) { w.stopBehindACall(200, false, true) }},
+		"a 200 that says so":              {"released_after_stop", func(w *ward) { w.stopBehindACall(200, true, true) }},
+		"a read that hides the call":      {"released_after_stop", func(w *ward) { w.stopBehindACall(202, true, false) }},
+		"a read that shows the call":      {"", func(w *ward) { w.stopBehindACall(202, true, true) }},
+		"an active one that is unsettled": {"unsettled_for_nothing", func(w *ward) { w.shown["unsettled"] = true; w.answer(nil) }},
 	} {
 		w := prescribing(60, 2)
 		w.take("o1", 1)
