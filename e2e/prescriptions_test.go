@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -105,7 +106,7 @@ func TestAWardPrescribesHoldsAndStops(t *testing.T) {
 	c.caller.put("a1", waiting, "Prefer", "wait=0")
 	hold := statusNow("held")
 	d.check(put+"/status", 202, c.caller.reviseOnce("a4", "ann", hold, "Prefer", "wait=0"))
-	d.check(get, 202, c.caller.reviseOnce("a4", "ann", nil, "Prefer", "wait=0"))
+	wantAnswer(t, d.check(get, 200, c.caller.revise("a4", "ann", nil)), 200, `"status":"held"`, `"unsettled":true`)
 	wantAnswer(t, c.caller.place("a1", waiting), 424, "cancelled")
 	place("held", "not_prescribed")
 	must(t, c.Resume("standin-cabinet"))
@@ -125,6 +126,36 @@ func TestAWardPrescribesHoldsAndStops(t *testing.T) {
 	c.audit()
 	c.mustRun("reconcile", "--system", "cabinet", "--log", c.cabinetLog())
 	c.awaitIncidents()
+}
+
+func TestAPatientsTrailHasWhatNamedOnlyHerPrescription(t *testing.T) {
+	c := startCell(t)
+	c.caller.revise("a1", "ann", statusNow("held"))
+	c.caller.revise("a1", "bob", statusNow("stopped"))
+	terms := termsFor("ann", 0, 1)
+	c.caller.revise("a1", "ann", terms)
+	rival := *terms
+	rival.MaxDoses++
+	wantAnswer(t, c.caller.revise("a1", "ann", &rival), 422)
+	wantAnswer(t, insist(func() answer {
+		return c.as("unknown").send("a1", http.MethodGet, "/v1/hospitals/h900/prescriptions/rx-ann/status", nil)
+	}), 401)
+	want := []string{"changed prescription", "changed prescription held", "refused 401", "refused 422"}
+	eventually(t, func() error {
+		var got []string
+		for _, e := range c.trail("--hospital", "h900", "--patient", "ann") {
+			if e.Status != 0 {
+				e.What = fmt.Sprint(e.Status)
+			}
+			if e.Action != "read" {
+				got = append(got, e.Action+" "+e.What)
+			}
+		}
+		if slices.Sort(got); !slices.Equal(got, want) {
+			return fmt.Errorf("her trail has %q, want %q", got, want)
+		}
+		return nil
+	})
 }
 
 func TestTheGoClientSaysThatAStopIsUnsettled(t *testing.T) {
@@ -175,6 +206,17 @@ func TestDosesThatRaceHoldsAndChangesThroughACrashKeepToTheirPrescriptions(t *te
 	clients.Wait()
 	if counts := c.audit(); counts.Dispensed == 0 || counts.Rejected == 0 {
 		t.Errorf("the orders are %+v", counts)
+	}
+}
+
+func TestTheHistoryOfALoadWithPrescriptionsPassesTheAudit(t *testing.T) {
+	c := startCell(t)
+	file := filepath.Join(t.TempDir(), "history.jsonl")
+	c.mustRun("load", "--rate", "50", "--duration", "1s", "--prescribed", "0.6", "--history", file)
+	c.mustRun("audit", "--history", file)
+	attempts, err := history.Read[history.Attempt](file)
+	if err != nil || !slices.ContainsFunc(attempts, func(a history.Attempt) bool { return a.Change != nil }) {
+		t.Errorf("the history has no change of a prescription (%v)", err)
 	}
 }
 
