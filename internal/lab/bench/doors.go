@@ -19,12 +19,20 @@ const hl7Connections = 200
 
 func (o Options) usesGoClient() bool { return !o.Plain && !o.HTTP1 && o.Door == JSON }
 
+// pool is how many HTTP/1.1 connections the orders need, if each takes up to half a second.
+func (r *run) pool() int {
+	if !r.HTTP1 {
+		return 0
+	}
+	return int(r.Rate/2) + 1
+}
+
 func (r *run) openDoor(ctx context.Context) (load.Door, error) {
 	switch r.Door {
 	case JSON:
-		return load.NewBalancer(r.deployment, r.HTTP1)
+		return load.NewBalancer(ctx, r.deployment, r.pool())
 	case FHIR:
-		balancer, err := load.NewBalancer(r.deployment, r.HTTP1)
+		balancer, err := load.NewBalancer(ctx, r.deployment, r.pool())
 		return load.FHIR{Balancer: balancer, Real: r.Real}, err
 	case HL7:
 		connections := hl7Connections

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/segmentio/encoding/json"
+	"golang.org/x/sync/errgroup"
 
 	"larchfield.example/unidose/client"
 	"larchfield.example/unidose/internal/setup/config"
@@ -24,7 +25,8 @@ const (
 	// maxConnections keeps net/http from dialling once for each request that finds its connection full.
 	maxConnections = 16
 	// otherFiles are left to the rest of the driver, over HTTP/1.1.
-	otherFiles = 500
+	otherFiles  = 500
+	dialsAtOnce = 32
 	// requestTimeout outlasts the 10 s for which a replica holds a request.
 	requestTimeout = 15 * time.Second
 )
@@ -47,18 +49,55 @@ type backend struct {
 }
 
 // NewBalancer returns one for the deployment's first cell. The caller must Close it.
-// Over HTTP/1.1 it keeps a connection for each request that it has had under way at once.
-func NewBalancer(deployment *config.Deployment, http1 bool) (*Balancer, error) {
+// Unless pool is 0 it speaks HTTP/1.1, and begins with that many connections, as one that has been running would.
+func NewBalancer(ctx context.Context, deployment *config.Deployment, pool int) (*Balancer, error) {
 	token, trust, err := credentials(deployment)
 	if err != nil {
 		return nil, err
 	}
 	transport := &http.Transport{TLSClientConfig: trust, ForceAttemptHTTP2: true, MaxConnsPerHost: maxConnections}
-	if http1 {
-		most := (openfiles.Limit() - otherFiles) / config.CellSize
+	most := (openfiles.Limit() - otherFiles) / config.CellSize
+	if pool > 0 {
 		transport = &http.Transport{TLSClientConfig: trust, MaxIdleConnsPerHost: most, MaxConnsPerHost: most}
 	}
-	return newBalancer(&http.Client{Transport: transport, Timeout: requestTimeout}, token, deployment.Cells[0].URLs()), nil
+	b := newBalancer(&http.Client{Transport: transport, Timeout: requestTimeout}, token, deployment.Cells[0].URLs())
+	if err := b.open(ctx, min(pool/config.CellSize, most-1)); err != nil {
+		b.Close()
+		return nil, err
+	}
+	return b, nil
+}
+
+// open makes that many connections to each replica, and shows the token on each. One is busy until its answer has been read.
+func (b *Balancer) open(ctx context.Context, each int) error {
+	var dialling errgroup.Group
+	dialling.SetLimit(dialsAtOnce)
+	answers, patient := make([]*http.Response, each*len(b.backends)), http.Client{Transport: b.web.Transport}
+	for i := range answers {
+		dialling.Go(func() error {
+			request, err := b.newRequest(ctx, http.MethodGet, b.backends[i%len(b.backends)].url+"/v1/status", nil)
+			if err == nil {
+				answers[i], err = patient.Do(request)
+			}
+			return err
+		})
+	}
+	err := dialling.Wait()
+	for _, answer := range answers {
+		if answer != nil {
+			_, _ = io.Copy(io.Discard, answer.Body) // A connection that has failed is dialled again.
+			answer.Body.Close()
+		}
+	}
+	return err
+}
+
+func (b *Balancer) newRequest(ctx context.Context, method, url string, body []byte) (*http.Request, error) {
+	request, err := http.NewRequestWithContext(ctx, method, url, bytes.NewReader(body))
+	if err == nil {
+		request.Header = http.Header{"Authorization": {"Bearer " + b.token}, "Content-Type": {"application/json"}}
+	}
+	return request, err
 }
 
 func newBalancer(web *http.Client, token string, urls []string) *Balancer {
@@ -117,11 +156,10 @@ func (b *Balancer) Send(ctx context.Context, o client.Order) (client.Attempt, ti
 func (b *Balancer) send(ctx context.Context, method, url string, body []byte) (attempt client.Attempt, pause time.Duration) {
 	attempt.Start, pause = time.Now(), rivalPause
 	defer func() { attempt.End = time.Now() }()
-	request, err := http.NewRequestWithContext(ctx, method, url, bytes.NewReader(body))
+	request, err := b.newRequest(ctx, method, url, body)
 	if err != nil {
 		return attempt, pause
 	}
-	request.Header = http.Header{"Authorization": {"Bearer " + b.token}, "Content-Type": {"application/json"}}
 	response, err := b.web.Do(request)
 	if err != nil {
 		return attempt, pause
