@@ -53,7 +53,7 @@ type roster struct {
 func (s *Shim) Front(described Instance) {
 	in := s.roster.byID[described.ID]
 	if in == nil {
-		in = &instance{shim: s}
+		in = &instance{Instance: Instance{ID: described.ID}, shim: s}
 		s.roster.all, s.roster.byID[described.ID] = append(s.roster.all, in), in
 		for _, c := range s.cells {
 			in.addStream(c)
@@ -72,7 +72,8 @@ func (s *Shim) Drop(id uint64) {
 }
 
 func (in *instance) addStream(c *cell) {
-	in.streams = append(in.streams, &stream{instance: in, cell: c})
+	c.streams[in.ID] = &stream{instance: in, cell: c}
+	in.streams = append(in.streams, c.streams[in.ID])
 	in.stir()
 	for id := range c.links {
 		c.links[id].listener.Forget() // What the replica has said of this instance was not kept.
@@ -97,7 +98,7 @@ func (in *instance) watch() {
 func (s *Shim) tendInstances() {
 	r := &s.roster
 	unfinished := r.stirred[:0]
-	for _, in := range r.stirred {
+	for in := range s.fetching(r.stirred) {
 		if in.stirred = in.tend(); in.stirred {
 			unfinished, s.effects.More = append(unfinished, in), true
 		}
@@ -131,7 +132,8 @@ func (in *instance) wanted() bool {
 
 // watchStreams is a heartbeat's look at the epochs, and ends the watch on the instances that are at rest.
 func (s *Shim) watchStreams() {
-	s.roster.watched = slices.DeleteFunc(s.roster.watched, func(in *instance) bool {
+	still := s.roster.watched[:0]
+	for in := range s.fetching(s.roster.watched) {
 		in.watched = in.spreadNews() || in.stirred || !in.outsideAtRest() || !in.questions.atRest()
 		for _, st := range in.streams {
 			if st.epoch != nil {
@@ -140,6 +142,9 @@ func (s *Shim) watchStreams() {
 				in.watched = in.watched || !st.epoch.atRest()
 			}
 		}
-		return !in.watched
-	})
+		if in.watched {
+			still = append(still, in)
+		}
+	}
+	s.roster.watched = still
 }
