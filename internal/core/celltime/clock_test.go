@@ -3,6 +3,8 @@ package celltime_test
 import (
 	"testing"
 
+	"google.golang.org/protobuf/proto"
+
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -147,6 +149,26 @@ func TestAnUnmeasuredGapCastsNoDoubtOnTheWallClocks(t *testing.T) {
 	}
 	if _, wrong := w.Offset(0); wrong {
 		t.Error("a right clock is named")
+	}
+}
+
+func TestAStepThatOnlyTwoCountersDenyIsTakenForAGap(t *testing.T) {
+	const byMS = 54 * second
+	// The two histories give the same readings. A rebooted machine's counter may start anywhere.
+	three, stepped, stoodStill := []int{2, 3, 4}, newWorld(), newWorld()
+	firstMS := stepped.nowMS
+	stepped.play(move{after: second, walls: all(byMS), rebooted: three})
+	stoodStill.play(move{after: second + byMS, counters: all(-byMS), rebooted: three})
+	if !proto.Equal(stepped.Timekeeping, stoodStill.Timekeeping) || stepped.UnmeasuredSince(0) != byMS {
+		t.Errorf("it makes %v of a step, and %v of counters that stood still", stepped.Timekeeping, stoodStill.Timekeeping)
+	}
+	if earlyMS := stepped.Before(stepped.nowMS, second) - firstMS; earlyMS != 0 {
+		t.Errorf("after the step the first date looks %d ms older than it is", earlyMS)
+	}
+
+	proven := newWorld()
+	if proven.play(move{after: second, walls: all(byMS), rebooted: []int{3, 4}}); proven.UnmeasuredSince(0) != 0 || proven.SteppedMs != byMS {
+		t.Errorf("it makes %v of a step that three counters deny", proven.Timekeeping)
 	}
 }
 

@@ -141,12 +141,12 @@ func (c *cell) noteTicks(through uint64) bool {
 	}
 	clock, nowMS := celltime.Clock{Timekeeping: t.kept}, t.nowMS
 	for i, tick := range slices.Backward(ticks) {
-		lastMS := nowMS
+		lastMS, markedMS := nowMS, clock.UnmeasuredSince(0)
 		if nowMS, _ = clock.Tick(nowMS, tick.Clocks); clock.Halted() {
 			continue
 		}
 		if lastMS != 0 {
-			c.noteGap(tick, time.Duration(max(0, nowMS-lastMS))*ms)
+			c.noteGap(tick, time.Duration(max(0, nowMS-lastMS))*ms, time.Duration(clock.UnmeasuredSince(0)-markedMS)*ms)
 		}
 		t.lastTold = tick
 		if i > 0 {
@@ -157,19 +157,34 @@ func (c *cell) noteTicks(through uint64) bool {
 }
 
 // noteGap takes a tick that has moved the time on. It is measured if a counter ran through it, and no wrong ones can outvote that.
-func (c *cell) noteGap(tick *wire.Entry, gap time.Duration) {
-	t := &c.time
-	ranThrough := c.count(func(r *replicaNode) bool {
-		is := tick.Clocks[r.id-1]
-		return t.lastTold != nil && is.WallMs > 0 && is.Boot == t.lastTold.Clocks[r.id-1].Boot && !r.machine.hadWrongCounter
-	})
+// But a step that fewer than three counters deny reads just as if those had stood still, so the cell may have marked it as a gap.
+func (c *cell) noteGap(tick *wire.Entry, gap, marked time.Duration) {
+	t, ranThrough, measured := &c.time, 0, gap
+	for _, r := range c.replicas {
+		if is := tick.Clocks[r.id-1]; t.lastTold != nil && is.WallMs > 0 && !r.machine.hadWrongCounter {
+			if was := t.lastTold.Clocks[r.id-1]; is.Boot == was.Boot {
+				ranThrough, measured = ranThrough+1, min(measured, time.Duration(is.UptimeMs-was.UptimeMs)*ms)
+			}
+		}
+	}
 	wrong := c.count(func(r *replicaNode) bool { return tick.Clocks[r.id-1].WallMs > 0 && r.machine.hadWrongCounter })
 	switch {
 	case wrong > ranThrough:
 		t.unmeasured += gap + celltime.WrongMS*ms
 	case ranThrough == 0:
 		t.unmeasured += gap
+	case ranThrough < 3 && marked > celltime.WrongMS*ms && c.mayHaveStepped(marked):
+		t.unmeasured += min(marked, gap-measured+celltime.WrongMS*ms)
 	}
+}
+
+// mayHaveStepped reports whether three wall clocks have swung enough for a correction of that length.
+func (c *cell) mayHaveStepped(length time.Duration) bool {
+	swing := c.byThree(func(m *machine) time.Duration { return m.fastest + m.slowest })
+	if c.time.anyWrongCounter && c.mostWereWrong() {
+		swing += c.w.now // Two slow counters can lengthen a step that a third clock bears out.
+	}
+	return swing != 0 && length <= 2*swing+2*clocksAgree
 }
 
 // takeUnseenGaps is for the first entries of a restored cell, which can't be played again.
@@ -254,15 +269,11 @@ func (c *cell) checkShelters(k *wire.Timekeeping) {
 	if margin > mostLate {
 		c.w.fail("cell %s widens its window by %v", c.name, margin)
 	}
-	swing := c.byThree(func(m *machine) time.Duration { return m.fastest + m.slowest })
-	if t.anyWrongCounter && c.mostWereWrong() {
-		swing += c.w.now // Two slow counters can lengthen a step that a third clock bears out.
-	}
 	for _, made := range k.Corrections {
 		c.w.reached["time corrected"]++
 		length := time.Duration(made.LengthMs) * ms
 		t.corrections[made.ThroughMs], corrected = made, corrected+length
-		if !made.Unmeasured && !t.told && (swing == 0 || length > 2*swing+2*clocksAgree) {
+		if !made.Unmeasured && !t.told && !c.mayHaveStepped(length) {
 			c.w.fail("cell %s lets %v age nothing, though it could tell that they had passed", c.name, length)
 		}
 	}
