@@ -28,6 +28,9 @@ A tick that one or two right counters ran through is allowed what the cell marke
 - Three wall clocks have truly swung enough, by the bound that an unmarked step is held to. With right wall clocks nothing is allowed.
 - It is at most what those counters did not measure, plus the 10 s that the walls may have gained unseen before.
 
+Two faults were planted, and seeds 1400 to about 1645 played. A cell that ignores one or two counters fails 7 seeds under the old check and 6 under the new.
+One that marks proven steps fails 4 and 3. Each time the odd seed is 1610, where the first fault's extra 1.3 s is within those 10 s.
+
 ## What it costs
 
 A gap casts no doubt and lifts none. So the earlier step back stays in doubt for its day, or until `confirm-time`, though the clocks are mended.
