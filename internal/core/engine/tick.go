@@ -19,8 +19,9 @@ func (e *Engine) tick(nowMS int64, lagging bool) {
 	// task could go on past its deadline, and read a store that has been pruned.
 	var failures []failure
 	var tasks []liveTask
+	rota := e.rota(lagging)
 	if e.Halt() == "" {
-		tasks = e.due(nowMS)
+		tasks = e.due(nowMS, rota)
 	}
 	blocked := blockedLanes{}
 	for _, task := range tasks {
@@ -62,12 +63,14 @@ func (e *Engine) tick(nowMS int64, lagging bool) {
 			task.endIfDue()
 		}
 	}
+	e.wakeAside()
 	e.reviewPauses()
 	e.reviewHolds()
-	e.countStranded()
-	e.countExpectedReplies()
-	e.forgetCrossings()
-	e.lullInstances()
+	if e.forgetCrossings(); !rota.onlyDeadlines {
+		e.countStranded(rota)
+		e.countExpectedReplies()
+		e.lullInstances()
+	}
 	e.reviewSwitchover()
 	e.homes.Thaw(e.state.Ticks)
 	e.reviewParked()
@@ -79,17 +82,23 @@ func (e *Engine) tick(nowMS int64, lagging bool) {
 // due lists, in order of admission, the tasks that the next tick can affect: those
 // past their deadline, and those with a call that is or is about to be in doubt.
 // Looking at them all would slow a cell most just when it has a backlog to clear.
-func (e *Engine) due(nowMS int64) (tasks []liveTask) {
+func (e *Engine) due(nowMS int64, rota rota) (tasks []liveTask) {
 	tasks = e.pastTheirEnds(nowMS)
 	for task := range e.allTasks() {
 		if !e.late(task, nowMS) || task.Resumed != 0 {
 			break // Those behind it were admitted no earlier, or can't fail.
 		}
-		tasks = append(tasks, task)
+		if rota.hasTurn(task.Admission) || task.isDecided() || task.canFail() {
+			tasks = append(tasks, task)
+		}
 	}
 	for in := range e.awakeInstances() {
+		if rota.onlyDeadlines {
+			break
+		}
+		passedOver := in.out.Len() > 0 && !rota.hasTurn(in.id) && e.strands(in)
 		for attempt := range in.out.All() {
-			if e.state.Ticks+1 >= attempt.DueTick {
+			if e.state.Ticks+1 >= attempt.DueTick && (attempt.DueTick != 0 || !passedOver) {
 				tasks = append(tasks, e.taskOf(attempt.Call))
 			}
 		}

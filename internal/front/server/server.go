@@ -18,10 +18,14 @@ import (
 	"larchfield.example/unidose/internal/setup/access"
 	"larchfield.example/unidose/internal/setup/config"
 	"larchfield.example/unidose/internal/setup/keys"
+	"larchfield.example/unidose/internal/sys/openfiles"
 )
 
 // maxDrain is how long a replica that is told to stop waits for its tasks.
 const maxDrain = 3 * time.Second
+
+// otherFiles is for the strangers at every port, the members at the other ports, and the store.
+const otherFiles = 10_000
 
 // Run runs the named replica until ctx ends or the replica fails. After an error
 // the process must end.
@@ -78,9 +82,9 @@ func Run(ctx context.Context, deployment *config.Deployment, name string) error 
 	https := newHTTPS(routes(deployment, cell, node, doors), identity.Serving())
 	defer https.Close()
 	served := make(chan error, 1)
-	go func() {
-		served <- https.ServeTLS(hangUpListener{guard(running, listener, httpsLimits, keeper)}, "", "")
-	}()
+	gated := guard(running, listener, httpsLimits, keeper)
+	gated.LendToWaiters(openfiles.Limit() - otherFiles)
+	go func() { served <- https.ServeTLS(hangUpListener{gated}, "", "") }()
 	slog.Info("replica listening", "name", name, "api", member.URL(), "peer", member.Peer)
 
 	select {
@@ -100,7 +104,7 @@ func Run(ctx context.Context, deployment *config.Deployment, name string) error 
 }
 
 // guard puts a gate before a door. A token that ends loses its connections there.
-func guard(ctx context.Context, listener net.Listener, limits gate.Limits, keeper *access.Keeper) net.Listener {
+func guard(ctx context.Context, listener net.Listener, limits gate.Limits, keeper *access.Keeper) *gate.Listener {
 	gated := gate.Guard(listener, limits)
 	go gated.Expel(ctx, keeper.Ended)
 	return gated
