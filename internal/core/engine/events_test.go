@@ -11,6 +11,8 @@ import (
 	"larchfield.example/unidose/internal/core/engine"
 	et "larchfield.example/unidose/internal/core/engine/enginetest"
 	"larchfield.example/unidose/internal/core/engine/events"
+	"larchfield.example/unidose/internal/core/engine/ondisk"
+	"larchfield.example/unidose/internal/core/shelf"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -173,5 +175,14 @@ func TestACursorOutlivesEntriesThatAreOlderThanItself(t *testing.T) {
 	log.Expire(log.Append(archive.Item{Group: "a history that a move has brought"}))
 	if _, err := events.Read(&log.Reader, standing, events.ParseCursor(et.Hospital, r.cursor), 1, nil); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestAnEventIsKeptForARetentionFromItsOwnDate(t *testing.T) {
+	state, eras := &wire.EngineState{NowMs: 1000}, &wire.Eras{}
+	log := events.New(state, shelf.New(archive.NewLog(&archive.Version{}, archive.Entries, func(uint64) {}), eras, nil), nil)
+	log.Repeat(&wire.Task{Tenant: et.Hospital, Id: "dated before the time was set back", EventSlot: 1, EventMs: 80_000}, ondisk.Stored{})
+	if untilMS := eras.List[0].UntilMs; untilMS != 80_000 {
+		t.Errorf("its retention runs from %d", untilMS)
 	}
 }

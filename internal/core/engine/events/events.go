@@ -60,7 +60,7 @@ func (l *Log) Tell(task *Task) Origin {
 	if l.state.Replay != nil { // It happened in the lost time, and this is the nearest date that is known.
 		origin.AtMS = task.AdmittedMS
 	}
-	origin.Slot = l.add(task.Tenant, task.appendTo(l.value[:0], origin))
+	origin.Slot = l.add(task.Tenant, task.appendTo(l.value[:0], origin), origin.AtMS)
 	return origin
 }
 
@@ -71,7 +71,7 @@ func (l *Log) Repeat(saved *wire.Task, before ondisk.Stored) {
 	_ = held.UnmarshalVTUnsafe(before.Encoded) // Damage is left for whoever reads it.
 	// An Origin alone would not do: a replay fills the lost history's slots again, and can end a task otherwise.
 	if l.value = appendEventOf(l.value[:0], saved); saved.EventSlot != 0 && !bytes.Equal(l.value, appendEventOf(nil, held)) {
-		l.add(saved.Tenant, l.value)
+		l.add(saved.Tenant, l.value, saved.EventMs)
 	}
 }
 
@@ -82,7 +82,7 @@ func appendEventOf(m wire.Message, saved *wire.Task) wire.Message {
 
 // TellIncident adds the event of one that is new to this cell.
 func (l *Log) TellIncident(incident *wire.Incident) {
-	l.add(incidents.TenantOf(incident), wire.Marshal(&wire.TenantEvent{AtMs: incident.AtMs, Incident: incident}))
+	l.add(incidents.TenantOf(incident), wire.Marshal(&wire.TenantEvent{AtMs: incident.AtMs, Incident: incident}), incident.AtMs)
 }
 
 // appendTo encodes a wire.TenantEvent.
@@ -94,9 +94,10 @@ func (t *Task) appendTo(m wire.Message, origin Origin) wire.Message {
 	return m.Int(5, origin.AtMS).Uint(6, origin.Stay).Uint(7, origin.Slot).Fixed64(9, origin.History)
 }
 
-func (l *Log) add(tenant string, value []byte) (slot uint64) {
+// add keeps an event for a retention from its own date at least, which cursors go by. That is later than now if the time was set back.
+func (l *Log) add(tenant string, value []byte, atMS int64) (slot uint64) {
 	l.value = value
-	return l.shelf.Lodge(tenant, value, l.state.NowMs, ondisk.EraMS(l.state.Settings))
+	return l.shelf.Lodge(tenant, value, max(l.state.NowMs, atMS), ondisk.EraMS(l.state.Settings))
 }
 
 // Standing is what a cursor is held against.
