@@ -65,3 +65,20 @@ func TestRelayedRepliesCannotHaltACell(t *testing.T) {
 		t.Errorf("%d incidents are open, and the halt is %q", b.OpenIncidents(), b.Halt())
 	}
 }
+
+func TestAVoidThatComesAfterAMoveIsProofInTheNewCellOnlyIfItIsProven(t *testing.T) {
+	for proven, kinds := range map[bool][]string{true: {incidents.PerformedButVoid}, false: nil} {
+		a, b := twoCells(t)
+		call := doubtFour(a)
+		a.Open("cabinet", et.Ordered|et.Settle)
+		a.WantSent("cabinet", "settle o1")
+		resolveAs(t, a, call, et.Released)
+		move(t, a, b)
+		report(a, &wire.Reply{Call: call, Proven: proven})
+		for _, relay := range a.Relays("") {
+			relay.Reply.RelayedBy = "a"
+			report(b, relay.Reply)
+		}
+		wantIncidents(t, b, 4, kinds...)
+	}
+}

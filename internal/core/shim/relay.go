@@ -29,7 +29,7 @@ func (c *cell) relay(id uint64, relays []*wire.Relay) {
 		if i < 0 || reply == nil || s.cells[i].outbox.sentBytes >= maxRelayedBytes || systemOf(reply.Call) != s.System {
 			continue
 		}
-		marked := &wire.Reply{Call: reply.Call, Body: reply.Body, Unasked: reply.Unasked, Instance: reply.Instance, RelayedBy: s.Cells[c.index]}
+		marked := &wire.Reply{Call: reply.Call, Body: reply.Body, Unasked: reply.Unasked, Proven: reply.Proven, Instance: reply.Instance, RelayedBy: s.Cells[c.index]}
 		if size := marked.SizeVT(); size <= room && len(reply.Body) <= wire.MaxReplyBytes {
 			room -= size
 			s.cells[i].outbox.add(&wire.Command{Kind: &wire.Command_Reply{Reply: marked}})

@@ -29,3 +29,15 @@ func TestARelayIsMarkedWithTheCellThatAskedAndCannotFillAnOutbox(t *testing.T) {
 		}
 	}
 }
+
+func TestARelayedVoidIsAsProvenAsItWas(t *testing.T) {
+	for _, proven := range []bool{true, false} {
+		r := newRig(t)
+		r.AddCell("b")
+		r.FromReplica(1, 5, &wire.ToShim{Relays: []*wire.Relay{{Cell: "a", Reply: &wire.Reply{Call: "a:1:h1:o1:cabinet:1", Proven: proven}}}})
+		r.flush()
+		if replies := reported(r, (*wire.Command).GetReply); len(replies) != 1 || replies[0].Proven != proven {
+			t.Errorf("a void with proven %t was relayed as %v", proven, replies)
+		}
+	}
+}

@@ -48,6 +48,7 @@ func (l *Ledger) Relays(shim string, windowStartMS func(tenant string) int64) (r
 			continue
 		}
 		reply := &wire.Reply{Call: incident.Call, Body: incident.Truth, Unasked: incident.Kind == PerformedTwice}
+		reply.Proven = incident.Kind == PerformedButVoid // A void that is not proven raises none.
 		relays = append(relays, &wire.Relay{Cell: l.homes.Owner(tenant), Reply: reply})
 	}
 	return relays
