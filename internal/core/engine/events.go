@@ -12,6 +12,12 @@ func (t liveTask) tell() {
 	}
 }
 
+// markEnded is the only way for a task to get an end, so none has one without its event.
+func (t liveTask) markEnded() {
+	t.EndedMs = t.engine.state.NowMs
+	t.tell()
+}
+
 // EventStanding goes with the Entries of a view of this same moment.
 func (e *Engine) EventStanding(tenant string) events.Standing {
 	return e.events.Standing(tenant, e.GoneMS())

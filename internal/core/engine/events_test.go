@@ -155,6 +155,29 @@ func TestATaskThatEndsOtherwiseAfterARestoreMovesWithItsNewEvent(t *testing.T) {
 	new(eventReader).want(t, b, 9, "o1 rejected", "o1 failed")
 }
 
+func TestATaskThatARestoredSourceLetsGoOfHasItsEventWhenItsTenantReturns(t *testing.T) {
+	founding := &wire.Placement{Cells: []string{"a"}}
+	total := func(s *wire.Settings) { s.Total = true }
+	a, b, r := et.NewIn(t, "a", founding, total), et.NewIn(t, "b", founding, total), &eventReader{}
+	a.Offer(a.Order("ahead", "ann", "snakeoil"))
+	a.Offer(a.Order("decided", "bob", "snakeoil"))
+	a.WantSent("formulary", "ahead", "decided")
+	cancelAs(a, "ward", "decided")
+	a.Want("decided", "pending")
+	restored := a.Backup()
+	a.Reply("formulary", "ahead", et.Unlisted)
+	r.want(t, a, 1, "ahead rejected") // It has the slot that the restored cell will fill first.
+	move(t, a, b)
+
+	testify(restored, lostHistory)
+	restored.Tick(time.Second)
+	restored.Commit(&wire.Command{Kind: &wire.Command_Replay{Replay: &wire.ReplayStep{After: &wire.Replay{Run: 1}, Homes: b.Moved()}}})
+	lift(restored, &wire.Replay{Run: 1})
+	b.Tick(time.Second)
+	move(t, b, restored)
+	r.want(t, restored, 9, "decided failed")
+}
+
 func TestAnOverriddenRejectionMovesWithItsEvent(t *testing.T) {
 	a, b := twoCells(t)
 	excess := a.Order("o1", "ann", "saline")

@@ -43,10 +43,11 @@ func (t liveTask) leaveCopyBehind() {
 	if t.HoldsClaims || t.Suspended {
 		return
 	}
-	left := t.saved()
-	if left.Resumed, left.Parked = 0, left.Result == ""; !left.Parked {
-		left.EndedMs = t.engine.state.NowMs
+	if t.result() != "" {
+		t.markEnded()
 	}
+	left := t.saved()
+	left.Resumed, left.Parked = 0, left.Result == ""
 	for _, call := range left.Calls {
 		if call.Stage == wire.Call_BOUND {
 			call.Stage, call.Binding = wire.Call_NEEDED, nil

@@ -11,7 +11,8 @@ import (
 // end turns a decided task into a record.
 func (e *Engine) end(task liveTask) {
 	e.assert(task.isDecided() && !task.HoldsClaims, "a task ends only once it is decided and holds nothing")
-	task.EndedMs, task.Resumed = e.state.NowMs, 0
+	task.Resumed = 0
+	task.markEnded()
 	outcome := task.outcomeIn(task.outcome)
 	if outcome.Result == planning.Failed {
 		outcome.Reason = strings.Clone(outcome.Reason) // Both counts keep the latest.
@@ -19,7 +20,6 @@ func (e *Engine) end(task liveTask) {
 	e.recentEnds.add(outcome, e.state.NowMs)
 	e.countEnd(outcome)
 	e.noteFailure(task.tenantName(), outcome)
-	task.tell()
 	e.ended = append(e.ended, Ended{task.number, task.file()})
 	e.remove(task)
 }
@@ -32,10 +32,15 @@ func (e *Engine) remove(task liveTask) {
 
 // file puts a record in the next slot, where it takes its id from whatever had that. It returns the record encoded.
 func (e *Engine) file(record *wire.Task, plan *planning.Plan) []byte {
-	if record.EventSlot != 0 && !record.Parked { // One that is left behind has been here.
+	if record.EventSlot != 0 {
 		_, before := e.locate(taskKey{record.Tenant, record.Id})
 		defer e.events.Repeat(record, before) // An override files its first too, whose event is the earlier.
 	}
+	return e.fileTold(record, plan)
+}
+
+// fileTold is file for a task that has been in flight or parked here, so that this cell has any event that it has had.
+func (e *Engine) fileTold(record *wire.Task, plan *planning.Plan) []byte {
 	e.scratch = wire.Append(e.scratch[:0], record, record.SizeVT())
 	return e.fileEncoded(record, plan, e.scratch)
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -73,6 +74,7 @@ func (f *follower) read(w *world, e *engine.Engine) (caughtUp bool) {
 
 // checkEvents wants each follower to have been told of every task and incident that its tenant's cell has.
 func (w *world) checkEvents() {
+	w.checkOrigins()
 	for _, f := range w.followers {
 		if w.err != nil {
 			return
@@ -98,6 +100,34 @@ func (w *world) checkEvents() {
 		for _, incident := range e.Incidents() {
 			if incidents.TenantOf(incident) == f.tenant {
 				demand(incident.Id, "", incident.AtMs)
+			}
+		}
+	}
+}
+
+// checkOrigins holds every cell to what makes any cursor safe, wherever a follower happened to be: no two events share an origin.
+func (w *world) checkOrigins() {
+	type name struct {
+		tenant              string
+		history, stay, slot uint64
+	}
+	told := map[name]string{}
+	for _, c := range w.cells {
+		view := c.furthest().ViewOfArchive()
+		for i := range w.setup.traffic.tenants {
+			for item := range view.Entries.InGroup(w.tenant(i), 0) {
+				event := &wire.TenantEvent{}
+				if err := event.UnmarshalVT(item.Value); err != nil {
+					w.fail("cell %s has a damaged event: %v", c.name, err)
+				}
+				if event.Incident != nil || event.History == feed.NoHistory {
+					continue
+				}
+				origin, what := name{item.Group, event.History, event.Stay, cmp.Or(event.Slot, item.Slot)}, event.Id+" "+event.Result
+				if other, known := told[origin]; known && other != what {
+					w.fail("the events %q and %q have the same origin, %+v", other, what, origin)
+				}
+				told[origin] = what
 			}
 		}
 	}

@@ -7,6 +7,7 @@ package events
 
 import (
 	"bytes"
+	"math"
 	"strings"
 
 	"larchfield.example/unidose/internal/core/archive"
@@ -24,6 +25,10 @@ type Origin struct {
 	History, Stay, Slot uint64
 	AtMS                int64
 }
+
+// NoHistory is that of an event told behind a fence, where the cell fills a lost history's slots again.
+// No cursor has it, so none passes over such an event.
+const NoHistory = math.MaxUint64
 
 // OriginOf has no Slot unless the task has had its event.
 func OriginOf(task *wire.Task) Origin {
@@ -57,6 +62,9 @@ func New(state *wire.EngineState, s *shelf.Shelf, h *homes.Homes) Log {
 func (l *Log) Tell(task *Task) Origin {
 	now := l.Standing(task.Tenant, 0)
 	origin := Origin{History: now.History, Stay: now.Stay, AtMS: now.NowMS}
+	if l.state.Fence != nil {
+		origin.History = NoHistory
+	}
 	if l.state.Replay != nil { // It happened in the lost time, and this is the nearest date that is known.
 		origin.AtMS = task.AdmittedMS
 	}
@@ -69,7 +77,7 @@ func (l *Log) Tell(task *Task) Origin {
 func (l *Log) Repeat(saved *wire.Task, before ondisk.Stored) {
 	held := &wire.Task{}
 	_ = held.UnmarshalVTUnsafe(before.Encoded) // Damage is left for whoever reads it.
-	// An Origin alone would not do: a replay fills the lost history's slots again, and can end a task otherwise.
+	// An Origin alone would not do: two restores of one backup fill the same slots, and can end a task otherwise.
 	if l.value = appendEventOf(l.value[:0], saved); saved.EventSlot != 0 && !bytes.Equal(l.value, appendEventOf(nil, held)) {
 		l.add(saved.Tenant, l.value, saved.EventMs)
 	}
