@@ -56,7 +56,7 @@ In the worse runs the driver sent its slowest 1% of orders 85 to 135 ms late, wi
 **The wrong guess was that lone orders lacked the stream's batching.** They already share a section of an entry, and wake no loop that waits for its beat.
 To gather them into runs would save only those 10 µs, and an order could no longer leave the queue with its client. So that was not built.
 
-What is left is `net/http`'s design. To come within 80 µs needs an HTTP/2 server of our own, which submits from the goroutine that reads. [The streams](streams.md) replaced such code. A sender that needs the rate should use the stream.
+What is left is `net/http`'s design. To come within 80 µs needs an HTTP/2 server of our own, which submits from the goroutine that reads. That was not built: it would face every stranger. A sender that needs the rate should use the stream.
 
 **HTTP/1.1 does not survive a start from nothing at 25,000 a second.** A handshake costs a replica 400 µs, Go's client dials for each request that finds no connection, and so each delay adds handshakes.
 The p99 was 5 to 7 s. So the driver opens its pool before it plays.
