@@ -18,6 +18,8 @@ them at the same time. Their digests were equal. Such pairs differ by up to 5% b
 
 The first also took a tick's entry from 5.0 ms to 3.8, where any other entry takes 2.2.
 
+**A checkpoint encoded 2,000 epochs on the loop alone,** before it spread the tasks over its helpers. They are now parts like those. The loop's share of a checkpoint fell from 6.4 ms to 4.6, in one pair of runs.
+
 ## Where the rest goes
 
 An order takes about 75,000 instructions, and no function has more than 4% of them. On a shared core they run at about four a nanosecond.
