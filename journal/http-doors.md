@@ -36,9 +36,26 @@ By reading, they differ in two corners. A cancellation now unescapes half a surr
 A larger budget would have gone to a flood of unfinished requests too, under which a replica must stay within 1 GiB. So only a task that the replica is working on brings room (`internal/node/gate/waiters.go`).
 That room ends with the waits, and idle connections are then closed first. It stops short of the limit on open files, which the store shares.
 
+## The figures
+
+All are from a quiet 32-core machine, by `bench capacity --skew 1` for 4 s, with no PGO.
+
+| 15,000 a second | The nodes' µs | Added p99, ms |
+| --- | --- | --- |
+| The stream, before and after | 387; 372 | 27; 26 |
+| `--door fhir --real`, before | no figures within 50 s; 1,293; 1,295 | 61; 63 |
+| The same, after, in turn with those | 946; 895; 931 | 49; 73; 36 |
+| `--door fhir` | 765 | 74 |
+| `--one-by-one` | 600 | 60 |
+| `--http1` | 616 | 34 |
+| `--http1`, at 25,000 | 523 | 116 |
+
+So a real resource now costs 550 µs over the stream, and had cost 910. That gain includes `intake`'s. A `PUT` costs about 230.
+At 50,000 the stream itself served only 42,600. `--one-by-one` served 23,400 with the driver far behind, and FHIR gave no figures within 50 s. At that rate the driver alone would need 8 to 12 cores.
+
 ## Where the rest goes
 
-These are single runs of `bench capacity --skew 1 --rate 25000 --duration 5s` on a quiet 32-core machine, with no PGO and with profiles on. There one cell's engines were full at about 35,000.
+These are earlier, single runs of `bench capacity --skew 1 --rate 25000 --duration 5s`, with profiles on.
 
 | | The nodes' µs | Added p99, ms |
 | --- | --- | --- |
@@ -56,10 +73,29 @@ In the worse runs the driver sent its slowest 1% of orders 85 to 135 ms late, wi
 **The wrong guess was that lone orders lacked the stream's batching.** They already share a section of an entry, and wake no loop that waits for its beat.
 To gather them into runs would save only those 10 µs, and an order could no longer leave the queue with its client. So that was not built.
 
+**Reading a busy HTTP/2 connection once a millisecond** was to let requests share their wake-ups. It is in `read-beat.patch`, and was left out.
+With PGO, FHIR at 15,000 took 880, 841 and 833 µs, against 951, 908 and 852. `--plain` at 25,000 took 523, 504 and 492, against 536, 522 and 509. But the stand-ins' time fell alike, so most of that was the host. The driver sends on a beat already.
+
 What is left is `net/http`'s design. To come within 80 µs needs an HTTP/2 server of our own, which submits from the goroutine that reads. That was not built: it would face every stranger. A sender that needs the rate should use the stream.
 
 **HTTP/1.1 does not survive a start from nothing at 25,000 a second.** A handshake costs a replica 400 µs, Go's client dials for each request that finds no connection, and so each delay adds handshakes.
 The p99 was 5 to 7 s. So the driver opens its pool before it plays.
+
+## Reads, lists and cancellations
+
+These are medians of up to 15 in a row on a busy machine, with 20,000 orders stored.
+
+| ms | JSON | FHIR |
+| --- | --: | --: |
+| One order | 3.3 | 3.6 |
+| A patient's orders, or dispenses | 3.4 | 7.7 |
+| A page of 10; of 1,000 | 4.0; 37 | 4.1; 40 |
+| 10 of the busiest hospital's, sorted | | 144 |
+| A cancellation of an unknown id | 2.4 | 2.1 |
+| A cancellation of a stored order | 15 | |
+| A page of the export, of 1.1 MB | 14 | |
+
+A sorted search is the slowest. It lists all that match, and each scan is followed by a rest of three times its length, which is deliberate. Nothing was changed.
 
 ## The two meters of HTTP/2
 
