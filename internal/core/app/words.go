@@ -6,6 +6,9 @@ import "strings"
 // {subject}, {submitter} and {resolver}. {Tenant} gives the word a capital, {TENANT} is all
 // in capitals, and the article of "a {task}" is made to fit.
 func (d *Definition) Say(text string) string {
+	if !strings.Contains(text, "{") { // A door says the reason of each refusal, and a replacer is dear.
+		return text
+	}
 	var pairs []string
 	for _, w := range [][2]string{
 		{"name", d.Name}, {"tenant", d.Words.Tenant}, {"task", d.Words.Task}, {"subject", d.Words.Subject},

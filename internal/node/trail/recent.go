@@ -2,8 +2,10 @@ package trail
 
 import (
 	"cmp"
-	"maps"
 	"slices"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+	"github.com/tidwall/btree"
 )
 
 const (
@@ -20,10 +22,24 @@ type audience struct {
 }
 
 // recentRefusals keeps each sender's apart, so that one who names very many tenants loses only its own.
+// A cell that is behind may refuse every task, so no step of add goes through all the lists.
 type recentRefusals struct {
-	// Each of these lists is oldest first.
-	bySender map[string]map[audience][]RefusedTask
-	lists    int
+	bySender map[string]*sender
+	// ranked has the sender with most lists last.
+	ranked *btree.BTreeG[*sender]
+	lists  int
+}
+
+type sender struct {
+	name string
+	// Each of these is oldest first.
+	lists *simplelru.LRU[audience, []RefusedTask]
+}
+
+func newRecentRefusals() recentRefusals {
+	return recentRefusals{bySender: map[string]*sender{}, ranked: btree.NewBTreeG(func(a, b *sender) bool {
+		return cmp.Or(cmp.Compare(a.lists.Len(), b.lists.Len()), cmp.Compare(a.name, b.name)) < 0
+	})}
 }
 
 func (r *recentRefusals) add(task RefusedTask, foreign bool) {
@@ -31,35 +47,37 @@ func (r *recentRefusals) add(task RefusedTask, foreign bool) {
 	if task.By == "" {
 		to.tenant = ""
 	}
-	if r.bySender[task.By] == nil {
-		r.bySender[task.By] = map[audience][]RefusedTask{}
+	from := r.bySender[task.By]
+	if from == nil {
+		from = &sender{name: task.By}
+		from.lists, _ = simplelru.NewLRU[audience, []RefusedTask](maxLists+1, nil) // It fails only for a size of none.
 	}
-	list := r.bySender[task.By][to]
-	r.bySender[task.By][to] = append(slices.Delete(list, 0, len(list)/maxRecent), task)
-	if len(list) == 0 {
-		r.lists++
-	}
+	list, _ := from.lists.Peek(to)
+	r.change(from, func() { from.lists.Add(to, append(slices.Delete(list, 0, len(list)/maxRecent), task)) })
 	if r.lists > maxLists {
-		r.forgetOne()
+		most, _ := r.ranked.Max()
+		r.change(most, func() { most.lists.RemoveOldest() })
 	}
 }
 
-// forgetOne drops the stalest list of the sender who has most.
-func (r *recentRefusals) forgetOne() {
-	sender := slices.MaxFunc(slices.Collect(maps.Keys(r.bySender)), func(a, b string) int { return cmp.Compare(len(r.bySender[a]), len(r.bySender[b])) })
-	lists := r.bySender[sender]
-	latest := func(to audience) RefusedTask { return lists[to][len(lists[to])-1] }
-	delete(lists, slices.MaxFunc(slices.Collect(maps.Keys(lists)), func(a, b audience) int { return LatestFirst(latest(a), latest(b)) }))
-	if r.lists--; len(lists) == 0 {
-		delete(r.bySender, sender)
+// change keeps the ranks and the count in step with a sender's lists.
+func (r *recentRefusals) change(s *sender, edit func()) {
+	r.ranked.Delete(s)
+	r.lists -= s.lists.Len()
+	edit()
+	if r.lists += s.lists.Len(); s.lists.Len() == 0 {
+		delete(r.bySender, s.name)
+		return
 	}
+	r.bySender[s.name] = s
+	r.ranked.Set(s)
 }
 
 func (r *recentRefusals) list(wanted func(tenant string) bool) []RefusedTask {
 	merged := map[audience][]RefusedTask{}
-	for _, lists := range r.bySender {
-		for to, list := range lists {
-			if wanted(to.tenant) {
+	for _, from := range r.bySender {
+		for _, to := range from.lists.Keys() {
+			if list, _ := from.lists.Peek(to); wanted(to.tenant) {
 				merged[to] = append(merged[to], list...)
 			}
 		}

@@ -52,7 +52,7 @@ func (r *Recorder) AddRefusedTask(event *wire.Event, reason string, foreign bool
 	defer r.mu.Unlock()
 	all, kind := &r.refusedTasks, RefusedKind{task.Tenant, task.Door, reason}
 	if all.counts == nil {
-		all.counts, all.recent.bySender = map[RefusedKind]uint64{}, map[string]map[audience][]RefusedTask{}
+		all.counts, all.recent = map[RefusedKind]uint64{}, newRecentRefusals()
 	}
 	most := maxKinds
 	if foreign {
