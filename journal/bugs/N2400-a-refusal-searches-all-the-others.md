@@ -7,5 +7,3 @@ Each also built a replacer of 18 words, to say a reason that had no blank in it.
 
 **Mended.** Each token's lists are kept in order of use, and the tokens in order of size. On a busy machine `BenchmarkARefusalAmongAllHospitals` took 3.4 µs where it had taken 779, and with a token for each hospital 5.6 for 273.
 `TestTheStalestRefusalsAreForgottenFirst` passes on both, and shows that the same ones are kept.
-
-The [runs on five machines](../five-machines.md) had such refusals whenever they were behind. So this may be part of why they stayed behind, but we have not shown that.
