@@ -136,3 +136,26 @@ A window that has orders waiting, or was cut in the last 2 s, is left to the con
 | The leader's window, told in its heartbeat | Not built. It grows only on demand, so it has no room for what gathers during an election. |
 | By the rate of admissions | 640 orders. **But ten times the capacity was then served at 251 a second, and not 3,000.** An admission is cheap, so five doors raised each other's windows. |
 | **By the rate at which orders end** | 665 orders, and ten times the capacity is served in full. |
+
+These are real processes with 6,100 hospitals and `--skew 1`, once each. **The window's gain on real processes, and a leader's death at 100,000 a second, were not measured:** the engines could not then carry that rate.
+
+| Row | Machine | Result |
+| --- | --- | --- |
+| `overload --rate 28000 --duration 4s`, before this change | Quiet | It served 117% of that rate, and was normal 1 s after. |
+| `overload-10 --rate 25000 --duration 3s`, with [errands](errands.md) too | Quiet | 129%, and normal 1 s after. |
+| `national-leader --cells 1 --rate 8000` | Six shared cores | No 429, and the longest wait did not grow. |
+| The same at 19,000 | The same | No 429. The longest wait grew by 174 ms. Its calm p99 was already 140 ms, so it was never normal. |
+| The same at 34,000, which is beyond those cores | The same | It served 16,000 a second, and in a second run 3,000. That run found [N2400](bugs/N2400-a-refusal-searches-all-the-others.md). |
+| `national-leader --rate 66000`, with errands too | The host stole 7 cores | It was overloaded before the fault, and served 51,000. |
+
+### Why a busy leader's lead moves
+
+This is from reading. A leader's cost is timed on its own loop, so its long turns count as slow syncs and round trips. Only a leader that was *handed* the lead can learn how much of that is the burden of leading, by watching its predecessor.
+So the first leader, and one that follows a death, may each lose the lead once for being busy, and the burden is forgotten when the load falls.
+In the four runs on six cores we logged every hand-over, and there was none. The run with 7 cores stolen had more terms than its one death explains, and had no such log.
+A leader could tell its burden in its heartbeat, for a successor to begin its trial with. That was not built, since we had no run to show its gain.
+
+### What still keeps a cell behind
+
+- An order that has outlived the window gets a 422, which the stream's door counts as a mistake. Those are answered one at a time, at 3,000 a second at most, while they hold their places in the stream. Only a window of seconds, as in the benchmarks, lets a backlog grow that old.
+- The client gives each refused order a goroutine and a turn in one queue. The driver then took 105 µs for each order that was served, and not 22.
