@@ -45,6 +45,31 @@ The simulator gives each tenant two followers, one of them far behind, and deman
 - a needless 410 (7710017), when old entries that a move had brought expired just after a fresh cursor. A 410 now also needs the cursor's time to be past the retention;
 - two faults of its own (7710002 and others like it, 7720192, 7720234). It asked cells that had no placement, and so served every tenant.
 
+Later seeds found three more skips, N2322 to N2324. So the design rests on three claims, and each skip broke one:
+
+| Claim | Broken by | What holds it now |
+| --- | --- | --- |
+| A cell has the event of every record that it has | N2321, N2322, N2324 | One function ends a task, and it tells. One files a record that was brought, and it tells again. |
+| No two events share an origin | N2320, N2322, and the first fix of N2324 | An origin names its history, and an event told behind a fence has none. The simulator looks in every cell's log, so no follower has to be at the right place. |
+| An event after a cursor is dated after it | N2323, [N2325](bugs/N2325-cursor-dated-by-faster-clocks.md) | Only the clocks. |
+
+## Numbering, the design that is not built
+
+This would end N2325 and [N2463](bugs/N2463-events-out-of-order-after-a-move.md). Nothing in it has been measured.
+
+- A tenant's *feed* is a list, numbered from 1, with a random name. A cursor is a name and a number, and perhaps a slot as a hint of where to seek.
+- A reader gets 410 if the name differs, or if the next event kept is not the next number. With none kept, the feed's count says whether any is gone. No date or origin is compared.
+- The count is one increment for each order, in the tenant's memory that the task already points to, and is saved with each checkpoint. An idle tenant's must outlive that memory and all of its events.
+- A move's pages carry the events in order, by a fourth cursor, and the last page waits for it. The destination takes only the next number of the same feed, so an undone move or an earlier stay leaves a prefix that the next move goes on from.
+  Under another name, or past a gap that has expired, it notes the slot and begins again. Readers never look before that slot.
+- A parked task needs only a mark that it has been told of. `Origin`, `pass`, `GoneMS` and three of a task's four fields go.
+- To lift a fence renames the feed of each tenant that the cell owns, and keeps its numbers. A restored cell's feed of any other tenant is void, and is copied anew.
+
+**What it does not mend.** Records are merged and a feed is replaced, so a cell can have a record that its feed lacks: one that an unfinished move brought from a history since lost (N2320), or one that a restored cell ended itself
+and that outlasts the true one (N2324). A restored destination may also know more than the cell that gives it the tenant again. So numbering alone would have prevented neither skip.
+On a receipt the cell must append the event of each record that it holds and that no page of this feed brought. That needs a mark on each such record, and a bounded scan. It is the hard part, and should be designed first.
+Events that a replay rebuilds would still come in the order of their positions, since the logs have no better one.
+
 ## Waiting
 
 The export polls through the log every 50 ms, which thousands of readers could not. A reader now passes through the log once. One *lookout* for each replica reads the end of the entries,

@@ -6,4 +6,4 @@
 A restore replays orders by position, and dates each event by its order's admission.
 
 **Not done.** To sort each page would make the order depend on `limit`, and still be wrong between pages. To raise each `at` to the one before would give a false time of release.
-The fix for a move is to carry the events in its pages, in their own order. [The design](../events.md#cursors) says what that takes.
+The fix for a move is to carry the events in its pages, in their own order. [The design](../events.md#numbering-the-design-that-is-not-built) says what that takes.
