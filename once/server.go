@@ -127,14 +127,20 @@ func (r *Record[R]) MarshalJSON() ([]byte, error) { return r.kept.MarshalJSON() 
 // how to go on waiting. After [ErrOverloaded] or [ErrUnavailable] the request may or may
 // not have been admitted. After any other error, this call admitted nothing.
 func (s *Server[R]) Submit(ctx context.Context, grant Grant, tenant, id string, request R, wait time.Duration) (*Record[R], error) {
+	stored, err := s.toSubmit(ctx, grant, tenant, id, request)
+	if err != nil {
+		return nil, err
+	}
+	return s.typed(s.host.Service.Submit(ctx, grant, tenant, id, stored, wait))
+}
+
+// toSubmit returns a request's stored form, unless that is refused.
+func (s *Server[R]) toSubmit(ctx context.Context, grant Grant, tenant, id string, request R) ([]byte, error) {
 	if err := s.MaySubmit(grant, tenant); err != nil {
 		return nil, err
 	}
 	stored, refusal := s.rules.at(s.host.Service.Version()).store(&request)
-	if err := s.host.Service.UnlessResent(ctx, grant, tenant, id, stored, refusal); err != nil {
-		return nil, err
-	}
-	return s.typed(s.host.Service.Submit(ctx, grant, tenant, id, stored, wait))
+	return stored, s.host.Service.UnlessResent(ctx, grant, tenant, id, stored, refusal)
 }
 
 // Get returns a task's record, in any state, or [ErrNotFound]. It is never stale.

@@ -94,6 +94,32 @@ func (s Service) Place(ctx context.Context, grant once.Grant, o Order, wait time
 	return recordOf(s.Submit(ctx, grant, o.Hospital, o.OrderID, request, wait))
 }
 
+// A Running order is stored on a majority. Its methods are those of a [once.Running].
+type Running interface {
+	Outcome(ctx context.Context) (*Record, error)
+	Then(f func())
+}
+
+type running struct{ *once.Running[order] }
+
+func (r running) Outcome(ctx context.Context) (*Record, error) {
+	return recordOf(r.Running.Outcome(ctx))
+}
+
+// Begin is Place with no wait. For a new order it may return a Running in place of the record, which waits that long.
+func (s Service) Begin(ctx context.Context, grant once.Grant, o Order, wait time.Duration) (*Record, Running, error) {
+	request, err := o.Request()
+	if err != nil {
+		return nil, nil, err
+	}
+	held, task, err := s.Admit(ctx, grant, o.Hospital, o.OrderID, request, wait)
+	if task != nil {
+		return nil, running{task}, nil
+	}
+	record, err := recordOf(held, err)
+	return record, nil, err
+}
+
 // IsNoResend reports whether an error of Place says that an order which is ResendOnly is not
 // the resend of one that the cell has. The door's own refusal then stands.
 func IsNoResend(err error) bool {

@@ -10,7 +10,6 @@ import (
 	"context"
 	"errors"
 	"net"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -52,6 +51,7 @@ func exchangeBytes(frame []byte) int { return 8<<10 + 4*len(frame) }
 // Service is what the door needs of pharmacy.Service.
 type Service interface {
 	resend.Desk
+	Begin(ctx context.Context, grant once.Grant, order pharmacy.Order, wait time.Duration) (*pharmacy.Record, pharmacy.Running, error)
 	Terms() *once.Terms
 	MaySubmit(grant once.Grant, hospital string) error
 	Cancel(ctx context.Context, grant once.Grant, withdrawal pharmacy.Withdrawal, wait time.Duration) (*once.Cancellation, error)
@@ -90,9 +90,8 @@ func (d *Door) TCP() once.TCPDoor {
 // attend takes a connection's messages one at a time, so that their orders are
 // admitted in the order sent.
 func (d *Door) attend(ctx context.Context, socket once.Conn) {
-	var owed sync.WaitGroup
-	defer owed.Wait()
 	room := semaphore.NewWeighted(maxOwedBytes)
+	defer func() { _ = room.Acquire(ctx, maxOwedBytes) }() // A sender that has closed only its own side still gets each outcome.
 
 	reader := mllp.NewReader(socket, maxMessageBytes)
 	reader.Unframed = func() { warnOfFrame(socket, "it was sent outside a frame") }
@@ -116,12 +115,8 @@ func (d *Door) attend(ctx context.Context, socket once.Conn) {
 		socket.Digested()
 		held := exchangeBytes(frame)
 		socket.Hold(held)
-		if send(socket, x.answer(ctx)); x.owesOutcome && room.Acquire(ctx, int64(held)) == nil {
-			owed.Go(func() {
-				defer room.Release(int64(held))
-				defer socket.Release(held)
-				send(socket, x.outcome(ctx))
-			})
+		if send(socket, x.answer(ctx)); x.owesOutcome {
+			x.owe(ctx, socket, room, held)
 		} else {
 			socket.Release(held)
 		}
@@ -129,6 +124,23 @@ func (d *Door) attend(ctx context.Context, socket once.Conn) {
 			return
 		}
 	}
+}
+
+// owe sends the second ACK when it is due, and then releases what is held for the message.
+func (x *exchange) owe(ctx context.Context, socket once.Conn, room *semaphore.Weighted, held int) {
+	if kept, forgot := x.forgetText(); forgot && kept < held {
+		socket.Release(held - kept)
+		held = kept
+	}
+	if room.Acquire(ctx, int64(held)) != nil {
+		socket.Release(held)
+		return
+	}
+	x.afterRunning(0, func() {
+		defer room.Release(int64(held))
+		defer socket.Release(held)
+		send(socket, x.outcome(ctx))
+	})
 }
 
 // send writes an ACK, if there is one, in one piece: some senders read only once.

@@ -57,6 +57,8 @@ type order struct {
 	// cancels says that it asks for its order to be stopped, and withdrawal is how.
 	cancels    bool
 	withdrawal pharmacy.Withdrawal
+	// running, unless nil, will give its outcome.
+	running pharmacy.Running
 	// unknown says that it has cancelled an id that has no order.
 	unknown bool
 	// problem is why it has not dispensed, or been stopped. It is also nil until it is placed.
@@ -112,10 +114,10 @@ func (x *exchange) answer(ctx context.Context) []byte {
 		return x.accept(ctx, cmp.Or(onAccept, never), cmp.Or(onOutcome, never))
 	}
 	ctx = once.Hasty(ctx)   // Until it has this ACK, the sender holds back every later dose.
-	if len(x.orders) == 1 { // With none behind it, it needs one trip through the log.
-		x.admit(ctx, once.DefaultWait)
+	if len(x.orders) == 1 { // None waits behind it.
+		x.admit(ctx, waits{now: once.DefaultWait})
 	} else {
-		x.admit(ctx, 0)
+		x.admit(ctx, waits{later: once.DefaultWait})
 		x.await(ctx, once.DefaultWait)
 	}
 	return x.acknowledge(outcomeCodes)
@@ -124,7 +126,11 @@ func (x *exchange) answer(ctx context.Context) []byte {
 // accept is enhanced mode's first step. A sender whose order is not stored is told
 // even if it asked for silence, which it would take for success.
 func (x *exchange) accept(ctx context.Context, onAccept, onOutcome string) []byte {
-	x.admit(ctx, 0)
+	if onOutcome == never {
+		x.admit(ctx, waits{})
+	} else {
+		x.admit(ctx, waits{later: outcomeWait})
+	}
 	switch admitted := x.admitted() || wants(onOutcome, false) && x.onlyCancellationsRefused(); {
 	case !admitted && onAccept == never:
 		return x.acknowledge(outcomeCodes)
@@ -164,9 +170,12 @@ func wants(condition string, success bool) bool {
 	return true
 }
 
+// waits say how long an order is waited for: now, as it is placed, or else later by await.
+type waits struct{ now, later time.Duration }
+
 // admit places the orders one after another, and stops at one that may not have been admitted.
 // Another cell's order holds back only its own hospital's, since no cell would ever get past it.
-func (x *exchange) admit(ctx context.Context, wait time.Duration) {
+func (x *exchange) admit(ctx context.Context, wait waits) {
 	stalled := false
 	var elsewhere []string
 	for _, o := range cancellationsFirst(x.orders) {
@@ -184,34 +193,59 @@ func (x *exchange) admit(ctx context.Context, wait time.Duration) {
 	}
 }
 
-// await asks again after each admitted order that has not ended.
+// await hears the end of each admitted order that has not ended. One that an earlier message admitted is placed again for that.
 func (x *exchange) await(ctx context.Context, wait time.Duration) {
 	deadline := time.Now().Add(wait)
 	for _, o := range x.troubled() {
-		if o.problem.again && o.problem.admitted {
-			x.place(ctx, o, max(0, time.Until(deadline)))
+		if o.running != nil {
+			x.conclude(o, o.hear(o.running.Outcome(ctx)))
+		} else if o.isUnfinished() {
+			x.place(ctx, o, waits{now: max(0, time.Until(deadline))})
 		}
 	}
 }
 
+func (o *order) isUnfinished() bool { return o.problem != nil && o.problem.again && o.problem.admitted }
+
 // send sets the order's problem, unless it returns an error.
-func (x *exchange) send(ctx context.Context, o *order, wait time.Duration) error {
-	if o.cancels {
-		return x.cancel(ctx, o, wait)
+func (x *exchange) send(ctx context.Context, o *order, wait waits) error {
+	switch {
+	case o.cancels:
+		return x.cancel(ctx, o, wait.now)
+	case wait.later == 0:
+		return o.hear(o.reading.Place(ctx, x.service, x.grant, o.Order, wait.now))
 	}
-	record, err := o.reading.Place(ctx, x.service, x.grant, o.Order, wait)
+	record, running, err := x.service.Begin(ctx, x.grant, o.Order, wait.later)
+	switch {
+	case running != nil:
+		o.running, o.problem = running, errRunning
+		return nil
+	case err != nil:
+		record, err = o.reading.Reconsider(ctx, x.service, x.grant, o.Order, 0, err)
+	}
+	return o.hear(record, err)
+}
+
+var errRunning = explainRecord(&pharmacy.Record{State: pharmacy.Pending})
+
+func (o *order) hear(record *pharmacy.Record, err error) error {
 	if err == nil {
 		o.problem = explainRecord(record)
 	}
 	return err
 }
 
-func (x *exchange) place(ctx context.Context, o *order, wait time.Duration) {
+func (x *exchange) place(ctx context.Context, o *order, wait waits) {
 	began := time.Now()
 	err := x.send(ctx, o, wait)
-	if ranOutOfTime := wait == 0 && time.Since(began) > slowCommit; ranOutOfTime && errors.Is(err, once.ErrUnavailable) {
-		err = x.send(ctx, o, once.DefaultWait)
+	if ranOutOfTime := wait.now == 0 && time.Since(began) > slowCommit; ranOutOfTime && errors.Is(err, once.ErrUnavailable) {
+		err = x.send(ctx, o, waits{now: once.DefaultWait})
 	}
+	x.conclude(o, err)
+}
+
+// conclude turns an error of the order's placing into its problem.
+func (x *exchange) conclude(o *order, err error) {
 	switch unsure, isUnsure := errors.AsType[*resend.CannotTell](err); {
 	case err == nil:
 	case isUnsure:

@@ -13,6 +13,7 @@ import (
 	"larchfield.example/unidose/once"
 	"larchfield.example/unidose/once/er7"
 	"larchfield.example/unidose/pharmacy"
+	"larchfield.example/unidose/pharmacy/resend"
 	"larchfield.example/unidose/pharmacy/settings"
 )
 
@@ -173,3 +174,26 @@ func (*fakeDesk) MaySubmit(grant once.Grant, hospital string) error {
 }
 
 func (*fakeDesk) Terms() *once.Terms { return &once.Terms{} }
+
+// Begin leaves each order that it takes running.
+func (d *fakeDesk) Begin(ctx context.Context, grant once.Grant, order pharmacy.Order, wait time.Duration) (*pharmacy.Record, pharmacy.Running, error) {
+	return beginAt(ctx, d, grant, order, wait)
+}
+
+func beginAt(ctx context.Context, desk resend.Desk, grant once.Grant, order pharmacy.Order, wait time.Duration) (*pharmacy.Record, pharmacy.Running, error) {
+	if _, err := desk.Place(ctx, grant, order, 0); err != nil {
+		return nil, nil, err
+	}
+	return nil, fakeRunning(sync.OnceValues(func() (*pharmacy.Record, error) { return desk.Place(ctx, grant, order, wait) })), nil
+}
+
+type fakeRunning func() (*pharmacy.Record, error)
+
+func (r fakeRunning) Outcome(context.Context) (*pharmacy.Record, error) { return r() }
+
+func (r fakeRunning) Then(f func()) {
+	go func() {
+		_, _ = r()
+		f()
+	}()
+}

@@ -19,6 +19,16 @@ import (
 type heldDesk struct {
 	*fakeDesk
 	released chan struct{}
+	// resent has it take each order for one that an earlier message admitted.
+	resent bool
+}
+
+func (d heldDesk) Begin(ctx context.Context, grant once.Grant, order pharmacy.Order, wait time.Duration) (*pharmacy.Record, pharmacy.Running, error) {
+	if d.resent {
+		record, err := d.Place(ctx, grant, order, 0)
+		return record, nil, err
+	}
+	return beginAt(ctx, d, grant, order, wait)
 }
 
 func (d heldDesk) Place(ctx context.Context, grant once.Grant, order pharmacy.Order, wait time.Duration) (*pharmacy.Record, error) {
@@ -41,14 +51,19 @@ func (c *meteredConn) Hold(bytes int)                                { c.held.Ad
 func (c *meteredConn) Release(bytes int)                             { c.held.Add(-int64(bytes)) }
 
 func TestOrdersThatAreHeldBackStopAConnectionOnlyAtItsShareOfMemory(t *testing.T) {
-	for name, c := range map[string]struct{ padding, atLeast, sent int }{
-		"short messages": {0, 3000, 4000},
-		"long messages":  {250 << 10, 32, 40},
+	for name, c := range map[string]struct {
+		padding, atLeast, sent int
+		resent                 bool
+	}{
+		"short resends":  {0, 3000, 4000, true},
+		"long resends":   {250 << 10, 32, 40, true},
+		"short messages": {0, 7000, 8500, false},
+		"long messages":  {250 << 10, 40, 40, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
 			synctest.Test(t, func(t *testing.T) {
-				desk := heldDesk{f.fakeDesk, make(chan struct{})}
+				desk := heldDesk{f.fakeDesk, make(chan struct{}), c.resent}
 				f.service = desk
 				ours, theirs := net.Pipe()
 				defer ours.Close()

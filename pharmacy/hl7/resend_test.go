@@ -48,6 +48,11 @@ func (d *cellDesk) Place(_ context.Context, _ once.Grant, order pharmacy.Order, 
 	return &pharmacy.Record{State: d.cell.Lookup(order.OrderID).State}, nil
 }
 
+func (d *cellDesk) Begin(ctx context.Context, grant once.Grant, order pharmacy.Order, _ time.Duration) (*pharmacy.Record, pharmacy.Running, error) {
+	record, err := d.Place(ctx, grant, order, 0)
+	return record, nil, err
+}
+
 func (d *cellDesk) Sendings(_ context.Context, _ once.Grant, hospital, id string) ([]pharmacy.Request, error) {
 	task, record := &wire.Task{}, d.cell.Record(hospital, id)
 	if record == nil {

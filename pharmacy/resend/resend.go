@@ -63,8 +63,16 @@ func (r Reading) Refused(o pharmacy.Order) pharmacy.Order {
 // Place is Service.Place for the order that came of this reading. It may also return a *CannotTell.
 func (r Reading) Place(ctx context.Context, desk Desk, grant once.Grant, o pharmacy.Order, wait time.Duration) (*pharmacy.Record, error) {
 	record, err := desk.Place(ctx, grant, o, wait)
+	if err != nil {
+		return r.Reconsider(ctx, desk, grant, o, wait, err)
+	}
+	return record, nil
+}
+
+// Reconsider is the rest of Place, for an order that the cell has answered with err.
+func (r Reading) Reconsider(ctx context.Context, desk Desk, grant once.Grant, o pharmacy.Order, wait time.Duration, err error) (*pharmacy.Record, error) {
 	if !errors.Is(err, once.ErrTaken) || r.Flawed {
-		return record, err
+		return nil, err
 	}
 	sendings, readErr := desk.Sendings(ctx, grant, o.Hospital, o.OrderID)
 	if errors.Is(readErr, once.ErrNotFound) { // The id is held with no record, or that has just expired.

@@ -78,7 +78,7 @@ func (r *Replica) withhold(chosen func(*Request) bool) {
 
 // inPlaceOf names a halt only if that is no lie: to a Command, it would say that nothing was done.
 func (r *Replica) inPlaceOf(withheld Answer) Answer {
-	answer := Answer{Request: withheld.Request, Index: withheld.Index}
+	answer := Answer{Request: withheld.Request, Index: withheld.Index, Interim: withheld.Interim}
 	if r.view.halt == engine.HaltDiverged && answer.Request.Command == nil {
 		answer.Refusal, answer.Why = engine.Halted, r.view.halt
 	} else {

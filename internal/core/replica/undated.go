@@ -6,11 +6,27 @@ import "slices"
 
 // hurryTask answers a task that is in the log with its record so far, as soon as that may be shown.
 func (r *Replica) hurryTask(t *task) {
-	if r.view.undated.Has(t.admission) && r.view.halt == "" {
+	switch {
+	case r.view.undated.Has(t.admission) && r.view.halt == "":
 		r.clients.undated = append(r.clients.undated, t)
-	} else {
+	case t.request.Sequel != nil && t.created && !t.announced && r.mayShow(t):
+		r.announce(t)
+	default:
 		r.cancelTask(t)
 	}
+}
+
+// mayShow is false if a replay may have discarded the task, or put another under its id.
+func (r *Replica) mayShow(t *task) bool {
+	return !r.engineIsOut() && r.trust.trusted && r.view.halt == "" && t.incarnation == r.engine.Incarnation()
+}
+
+// announce gives a task its Interim answer, and leaves it to wait for its end.
+func (r *Replica) announce(t *task) {
+	if t.announced = true; t.request.Hasty {
+		r.clients.hasty = append(r.clients.hasty, t)
+	}
+	r.give(Answer{Request: t.request, Index: int(t.index), Created: true, Interim: true})
 }
 
 // answerDated follows a job.

@@ -62,7 +62,9 @@ func (n observedNode) observe(ctx context.Context, answer replica.Answer, starte
 	}
 	if answer.Request.HasTasks() {
 		if !answer.Unavailable && answer.Refusal == engine.Accepted {
-			gate.From(ctx).Refund()
+			if gate.From(ctx).Refund(); answer.Interim {
+				return // Its own answer is counted.
+			}
 		}
 		n.answers.Count(answer, time.Since(started))
 		n.tracer.Task(ctx, answer, started)

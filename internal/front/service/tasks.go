@@ -19,20 +19,29 @@ import (
 // Submit admits a request, in its stored form, unless it was admitted before, and waits
 // for its task to end. After wait it returns the record as it stands.
 func (s Service) Submit(ctx context.Context, grant access.Grant, tenant, id string, request []byte, wait time.Duration) (*record.Record, error) {
+	task, answer, err := s.submit(ctx, grant, tenant, id, request, wait, nil)
+	if task != nil || err != nil {
+		return task, err
+	}
+	return s.outcome(ctx, grant, answer)
+}
+
+// submit returns the log's answer, unless it has no need to ask.
+func (s Service) submit(ctx context.Context, grant access.Grant, tenant, id string, request []byte, wait time.Duration, sequel *replica.Sequel) (*record.Record, replica.Answer, error) {
 	if err := s.allowSubmission(grant, tenant, id); err != nil {
-		return nil, err
+		return nil, replica.Answer{}, err
 	}
 	if s.mayBeStored(tenant, id) {
 		if task, err := s.answerResend(ctx, grant, tenant, id, request, wait); task != nil || err != nil {
-			return task, err
+			return task, replica.Answer{}, err
 		}
 	}
 	run := runOf(grant, tenant, id, request)
-	return s.outcome(ctx, grant, hold(ctx, wait, func(wait time.Duration) replica.Answer {
+	return nil, hold(ctx, wait, func(wait time.Duration) replica.Answer {
 		request := replica.TasksRequest(run)
-		request.Hasty = ctx.Value(haste{}) != nil
+		request.Hasty, request.Sequel = ctx.Value(haste{}) != nil, sequel
 		return s.Replica.Do(ctx, request, wait)
-	}))
+	}), nil
 }
 
 type haste struct{}

@@ -1,6 +1,7 @@
 package replicad
 
 import (
+	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/prefetch"
 	"larchfield.example/unidose/internal/core/replica"
 )
@@ -61,7 +62,10 @@ func (n *Node) deliver(dequeued []replica.Part, answers []replica.Answer) {
 	burst.Flush()
 	for _, answer := range answers {
 		e := answer.Request.AnswerTo.(*errand)
-		e.answered(n.blameHalt(answer))
-		e.countDown()
+		if e.answered(n.blameHalt(answer)); answer.Interim {
+			e.followed.Store(!answer.Unavailable && answer.Refusal == engine.Accepted)
+		} else {
+			e.countDown()
+		}
 	}
 }
