@@ -37,3 +37,23 @@ func TestAMisnamedFacilitysRefusalsAreCountedUnderItsTokensHospital(t *testing.T
 		t.Errorf("the hospital's list is %q", listed)
 	}
 }
+
+func TestAnOrderInEnhancedModeIsAnsweredTwiceThoughItIsAskedOfTheCellOnce(t *testing.T) {
+	c := startCell(t)
+	sender, token := c.dialHL7("a1"), c.issue(c.deployment.Dir, "cpoe", "ordering")
+	c.dialHL7("a2").want("MSA|AA", token, newOrder("o0", "p0", "d0001", 1))
+	must(t, c.Pause("standin-cabinet"))
+	enhanced := strings.Replace(hl7Order(token, newOrder("o1", "p1", "d0001", 1)), "|2.5.1", "|2.5.1|||AL|AL", 1)
+	sender.wantFor("MSA|CA", enhanced)
+	resender := c.dialHL7("a3")
+	resender.wantFor("MSA|CA", enhanced)
+	time.Sleep(3 * time.Second) // That outlasts a request with no wait.
+	must(t, c.Resume("standin-cabinet"))
+	for _, s := range []hl7Sender{sender, resender} {
+		if ack, err := s.acks.Next(); err != nil || !strings.Contains(string(ack), "MSA|AA") {
+			t.Errorf("the second ACK is %q, %v", ack, err)
+		}
+	}
+	c.awaitProbe("a1", "/metrics", 200, `outcome="dispensed",zone="z1"} 1`)
+	c.awaitProbe("a1", "/metrics", 200, `outcome="unfinished",zone="z1"} 0`)
+}

@@ -187,3 +187,33 @@ func TestEachTaskOfABatchIsAnsweredAndDequeuedOnce(t *testing.T) {
 		t.Errorf("%d were dequeued, and %d are in flight", c.dequeued, r.Engine().InFlight())
 	}
 }
+
+func TestOnlyTheRequestThatAdmitsATaskIsToldSoAndThenOfItsEnd(t *testing.T) {
+	c := newCell(t)
+	r, orderedAt := c.replicas[1], time.Unix(1_800_000_000, 0).Add(c.now/2).Format(time.RFC3339Nano)
+	admit, err := pharmacytest.Admit(pharmacy.Order{Hospital: "h1", OrderID: "o1", Patient: "p", Cabinet: "c", Drug: "d", Quantity: 1, OrderedAt: orderedAt})
+	if err != nil {
+		t.Fatal(err)
+	}
+	first, resend := replica.TaskRequest(admit), replica.TaskRequest(admit)
+	want := func(request *replica.Request, interim bool) {
+		t.Helper()
+		r.Hurry(request)
+		var answers []replica.Answer
+		for range 100 {
+			c.now += time.Millisecond
+			for id := uint64(1); id <= replica.Size; id++ {
+				answers = append(answers, c.step(id)...)
+			}
+		}
+		if len(answers) != 1 || answers[0].Request != request || answers[0].Interim != interim || answers[0].Unavailable || (answers[0].Record == nil) != interim {
+			t.Fatalf("it answered %+v", answers)
+		}
+	}
+	first.Sequel, resend.Sequel = &replica.Sequel{}, &replica.Sequel{}
+	r.Submit(first)
+	want(first, true)
+	r.Submit(resend)
+	want(resend, false)
+	want(first, false)
+}
