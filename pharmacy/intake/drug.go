@@ -35,7 +35,7 @@ func (c Code) canonical() Code {
 
 // HasDrugTable reports whether the site lists its drugs. If it does, a door should give
 // Drug every code that the message has, and otherwise only those that may be the formulary's.
-func (d *Draft) HasDrugTable() bool { return len(d.vocabulary.drugs) > 0 }
+func (d *Draft) HasDrugTable() bool { return d.vocabulary.drugs.size > 0 }
 
 // DeclareDrugSystem adds a coding system whose codes are the formulary's own.
 func (d *Draft) DeclareDrugSystem(system string) { d.drugSystems = append(d.drugSystems, system) }
@@ -55,7 +55,7 @@ func (d *Draft) UndeclaredDrugSystem(where string) {
 // Drug returns the formulary's code for the drug to release, or "" if it can't be told.
 func (d *Draft) Drug(where string, codes ...Code) string {
 	drug := d.LookUpDrug(where, codes...)
-	d.perItem = d.vocabulary.perItem[drug]
+	d.perItem = d.vocabulary.drugs.perItem(drug)
 	return drug
 }
 
@@ -81,12 +81,12 @@ func (d *Draft) listedDrug(where string, codes []Code) string {
 	listedIn := map[string]bool{}
 	for _, code := range codes {
 		code = code.canonical()
-		drug, listed := d.vocabulary.drugs[code]
-		if !listed && d.IsDeclared(code) {
-			drug, listed = d.vocabulary.drugs[Code{Value: code.Value}]
+		listed := d.vocabulary.drugs.find(code)
+		if listed == nil && d.IsDeclared(code) {
+			listed = d.vocabulary.drugs.find(Code{Value: code.Value})
 		}
-		if listed {
-			drugs, listedIn[code.System] = append(drugs, drug), true
+		if listed != nil {
+			drugs, listedIn[code.System] = append(drugs, listed.ID), true
 		} else {
 			unlistedIn = append(unlistedIn, code.System)
 		}

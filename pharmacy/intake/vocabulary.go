@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -69,9 +68,8 @@ type Drug struct {
 
 // Vocabulary is Tables, made quick to look things up in.
 type Vocabulary struct {
-	tables  Tables
-	drugs   map[Code]string
-	perItem map[string]map[string]ratio
+	tables Tables
+	drugs  drugTable
 	// phrases has the site's harmless texts, as words leaves them.
 	phrases []string
 	// cabinets has those that some ward is served by.
@@ -112,79 +110,90 @@ func (all Vocabularies) Of(hospital string) *Vocabulary {
 	return cmp.Or(all[hospital], all[AnyHospital], plain)
 }
 
-// Compile reports every entry of the tables that is malformed or ambiguous.
+// A complaint notes one mistake in the tables.
+type complaint func(format string, args ...any)
+
+// Compile reports every entry of the tables that is malformed or ambiguous. A hospital has all the tables that name it.
 func Compile(settings []Tables) (Vocabularies, error) {
 	var problems []error
+	said := map[string]bool{}
 	complain := func(format string, args ...any) {
-		problems = append(problems, fmt.Errorf("vocabulary."+format, args...))
+		if problem := fmt.Errorf("vocabulary."+format, args...); !said[problem.Error()] { // Many hospitals may have one mistake.
+			problems, said[problem.Error()] = append(problems, problem), true
+		}
 	}
-	all := Vocabularies{}
+	all, drugs := Vocabularies{}, newCatalog()
 	for _, tables := range settings {
-		v := &Vocabulary{
-			tables: tables,
-			drugs:  map[Code]string{}, perItem: map[string]map[string]ratio{}, cabinets: map[string]bool{},
-		}
-		if len(tables.Hospitals) == 0 {
-			complain("hospitals: is missing; %q stands for any", AnyHospital)
-		}
-		tables.checkNames(complain)
+		v := compile(tables, drugs, complain)
+		joined, named := map[*Vocabulary]*Vocabulary{nil: v}, map[string]bool{}
 		for _, hospital := range tables.Hospitals {
-			if all[hospital] != nil {
+			if named[hospital] {
 				complain("hospitals: %q is named twice", hospital)
+				continue
 			}
-			all[hospital] = v
-		}
-		if key := tables.FHIROrderID; !slices.Contains([]string{"", Placer, Filler, Only}, key) && !strings.Contains(key, ":") {
-			complain("fhir_order_id: %q is not PLAC, FILL, ONLY or the URI of an identifier system", key)
-		}
-		var err error
-		if v.zone, err = LoadZone(tables.TimeZone); err != nil {
-			complain("%v", err)
-		}
-		for _, unit := range tables.Units {
-			if isMeasure(unit) {
-				complain("units: %q measures and does not count; give it in a drug's per_item", unit)
+			earlier := all[hospital]
+			if joined[earlier] == nil {
+				joined[earlier] = earlier.with(v, func(format string, args ...any) {
+					complain("hospitals: %q is named twice, and its tables disagree: %s", hospital, fmt.Sprintf(format, args...))
+				})
 			}
-		}
-		for _, text := range tables.HarmlessPhrases {
-			v.phrases = append(v.phrases, strings.Join(words(text), " "))
-		}
-		for _, cabinet := range tables.Wards {
-			v.cabinets[cabinet] = true
-		}
-		for _, drug := range tables.Drugs {
-			v.addDrug(drug, complain)
+			all[hospital], named[hospital] = joined[earlier], true
 		}
 	}
 	return all, errors.Join(problems...)
 }
 
-func (v *Vocabulary) addDrug(drug Drug, complain func(format string, args ...any)) {
-	if _, twice := v.perItem[drug.ID]; twice {
-		complain("drug.id: %q is given twice", drug.ID)
+func compile(tables Tables, drugs *catalog, complain complaint) *Vocabulary {
+	v := &Vocabulary{tables: tables, drugs: drugs.tableOf(tables.Drugs, complain), cabinets: map[string]bool{}}
+	if len(tables.Hospitals) == 0 {
+		complain("hospitals: is missing; %q stands for any", AnyHospital)
 	}
-	for _, text := range append([]string{"|" + drug.ID}, drug.Codes...) {
-		system, value, _ := strings.Cut(text, "|")
-		code := Code{system, value}.canonical()
-		if other := v.drugs[code]; other != "" && other != drug.ID {
-			complain("drug %s: codes: %q is another drug's too", drug.ID, text)
-		}
-		v.drugs[code] = drug.ID
+	tables.checkNames(complain)
+	if key := tables.FHIROrderID; !slices.Contains([]string{"", Placer, Filler, Only}, key) && !strings.Contains(key, ":") {
+		complain("fhir_order_id: %q is not PLAC, FILL, ONLY or the URI of an identifier system", key)
 	}
-	perItem := map[string]ratio{}
-	for _, unit := range slices.Sorted(maps.Keys(drug.PerItem)) {
-		held, err := amountPerItem(unit, drug.PerItem[unit])
-		if err != nil {
-			complain("drug %s: per_item.%s: %q %v", drug.ID, unit, drug.PerItem[unit], err)
-			continue
-		}
-		held, base := unitOf(unit).inBase(held), unitOf(unit).base
-		if other := perItem[base]; other.known() && !other.equals(held) {
-			complain("drug %s: per_item.%s: contradicts another unit of its kind", drug.ID, unit)
-		}
-		perItem[base] = held
+	var err error
+	if v.zone, err = LoadZone(tables.TimeZone); err != nil {
+		complain("%v", err)
 	}
-	v.perItem[drug.ID] = perItem
+	for _, unit := range tables.Units {
+		if isMeasure(unit) {
+			complain("units: %q measures and does not count; give it in a drug's per_item", unit)
+		}
+	}
+	for _, text := range tables.HarmlessPhrases {
+		v.phrases = append(v.phrases, strings.Join(words(text), " "))
+	}
+	for _, cabinet := range tables.Wards {
+		v.cabinets[cabinet] = true
+	}
+	return v
+}
+
+// with returns a vocabulary that has all that either has. Neither overrules the other.
+func (v *Vocabulary) with(other *Vocabulary, complain complaint) *Vocabulary {
+	one := func(key, a, b string) string {
+		if a != "" && b != "" && a != b {
+			complain("%s is %q and %q", key, a, b)
+		}
+		return cmp.Or(a, b)
+	}
+	a, b := v.tables, other.tables
+	both := &Vocabulary{
+		tables: Tables{
+			FHIROrderID: one("fhir_order_id", a.FHIROrderID, b.FHIROrderID), TimeZone: one("time_zone", a.TimeZone, b.TimeZone),
+			PatientIDType: one("patient_id_type", a.PatientIDType, b.PatientIDType), PatientIDAuthorities: slices.Concat(a.PatientIDAuthorities, b.PatientIDAuthorities),
+			DrugSystems: slices.Concat(a.DrugSystems, b.DrugSystems), Units: slices.Concat(a.Units, b.Units), Once: slices.Concat(a.Once, b.Once),
+			IgnoreInstructions: a.IgnoreInstructions || b.IgnoreInstructions, IgnoreNotes: a.IgnoreNotes || b.IgnoreNotes, Wards: map[string]string{},
+		},
+		drugs: v.drugs.with(other.drugs, complain), phrases: slices.Concat(v.phrases, other.phrases), zone: cmp.Or(v.zone, other.zone), cabinets: map[string]bool{},
+	}
+	for _, wards := range []map[string]string{a.Wards, b.Wards} {
+		for ward, cabinet := range wards {
+			both.tables.Wards[ward], both.cabinets[cabinet] = one("wards."+ward, both.tables.Wards[ward], cabinet), true
+		}
+	}
+	return both
 }
 
 func fold(text string) string { return strings.ToLower(strings.TrimSpace(text)) }

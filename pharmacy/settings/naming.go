@@ -1,6 +1,7 @@
 package settings
 
 import (
+	"cmp"
 	"encoding/json"
 	"maps"
 	"reflect"
@@ -45,7 +46,7 @@ func (t *Tables) keys() *Keys {
 	}
 	for _, vocabulary := range t.Vocabularies {
 		for _, hospital := range vocabulary.Hospitals {
-			keys.FHIR[hospital] = vocabulary.FHIROrderID
+			keys.FHIR[hospital] = cmp.Or(vocabulary.FHIROrderID, keys.FHIR[hospital])
 		}
 	}
 	dropUsual(keys.Sites, AnyFacility)

@@ -13,9 +13,16 @@ import (
 	"github.com/pelletier/go-toml/v2"
 )
 
-// decode reads the file over the defaults in d. Some keys depend on the application, so no
-// one struct has them all, and the text is read once into each struct that has some.
-func (d *Deployment) decode(text []byte) error {
+// decode reads the file over the defaults in d.
+func (d *Deployment) decode(whole []byte) error {
+	return readAbridged(whole, func() any {
+		*d = Defaults(d.App)
+		return d.Sections
+	}, d.decodeParts)
+}
+
+// Some keys depend on the application, so no one struct has them all, and the text is read once into each struct that has some.
+func (d *Deployment) decodeParts(text []byte) error {
 	tasks := reflect.New(reflect.StructOf([]reflect.StructField{
 		{Name: "Tasks", Type: reflect.TypeFor[*Tasks](), Tag: reflect.StructTag(d.App.Say(`toml:"{task}s"`))},
 	}))

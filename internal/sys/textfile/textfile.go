@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"unicode/utf8"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -16,12 +17,11 @@ import (
 
 // Read returns a whole file as ReadAll does.
 func Read(path string) ([]byte, error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return nil, err
+	text, err := os.ReadFile(path)
+	if err != nil || len(text) > 0 && text[0] < utf8.RuneSelf { // It has no mark, and needs no copy.
+		return text, err
 	}
-	defer file.Close()
-	return ReadAll(file)
+	return ReadAll(bytes.NewReader(text))
 }
 
 // ReadAll returns UTF-8 with no byte order mark. It reads UTF-16 too, if that has its mark.
