@@ -46,8 +46,9 @@ One token may hold about 28 MB of the port, and a real message was charged 14 KB
 | 40,000/s, the stream | 177, 175, 180 | 146, 185, 145 |
 | `--door hl7 --real`, which served 30,000 | 465, 479, 462 | 1,435, 1,586, 1,305 |
 
-So a real message costs about 340 µs over the stream, and cost 640. The stream itself misses 50 ms at 40,000, where one cell's engines are full.
+A real message costs about 340 µs over the stream, and cost 640. The stream itself misses 50 ms at 40,000, where one cell's engines are full.
 A connection sends nothing until its CA, so as commits slow down, the driver's 1,000 connections bound the rate.
+Neither original mode nor 50,000 a second was measured there.
 
 Of the last row, reading has about 105 µs, the two writes 48, the scheduler 47, submitting and the first ACK 35, the read 23, and the second ACK 28.
 **The wrong guess was that instructions would predict the time.** Reading takes about twice as long there as in a loop, probably since each message starts on a core that has just woken.

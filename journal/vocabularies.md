@@ -23,3 +23,10 @@ The text was decoded five times, once into maps, and its drugs were compiled thr
 The library's own hook for raw tables was not used: it keeps a copy of each row until the end, and searches those at each new one.
 
 Hospitals whose drugs all differ gain only the second and third.
+
+| One run each, on a busy machine with 4 shared cores | Until a replica listens | Its peak memory |
+| --- | --- | --- |
+| 140 copies, in 35 MB | 1.2 s | 113 MB |
+| One shared table | 0.7 s | 69 MB |
+
+`nodes` takes 0.75 s on the first file, and took 7. The earlier figures are of another file of that size. A file whose drugs all differ was not measured, nor was each change by itself.
