@@ -2,11 +2,13 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"larchfield.example/unidose/internal/lab/history"
 	"larchfield.example/unidose/internal/lab/load"
 	"larchfield.example/unidose/internal/lab/proxy"
+	"larchfield.example/unidose/internal/lab/waits"
 	"larchfield.example/unidose/internal/setup/config"
 )
 
@@ -77,6 +79,27 @@ func (r *run) sicken(ctx context.Context, _ []config.Node) error {
 	return r.readdress(addresses)
 }
 
+// dieAndReturn ends with each cabinet at the address that it had, since no void from another is believed.
+func (r *run) dieAndReturn(ctx context.Context, _ []config.Node) (err error) {
+	for _, sick := range r.sick {
+		sick.ailment(sick.proxy)
+	}
+	<-ctx.Done()
+	again := proxy.New()
+	r.closers = append(r.closers, again.Close)
+	for _, sick := range r.sick {
+		_, failure := again.OpenAt(sick.address, toSystem, sick.system.Address, nil)
+		err = errors.Join(err, failure)
+	}
+	return err
+}
+
+// judgeAllFinish counts the sick cabinets' own orders too.
+func judgeAllFinish(_ *run, result *Result) error {
+	result.add(atMost("orders unfinished", result.Waits.States[waits.Unfinished], 0))
+	return nil
+}
+
 // judgeOthers compares the hospitals whose cabinets are well with their own calm.
 func judgeOthers(timesCalm float64) judge {
 	return func(r *run, result *Result) error {
@@ -106,4 +129,7 @@ func judgeOthers(timesCalm float64) judge {
 	}
 }
 
-var sickness = fault{aim: named("standin-cabinet"), inflict: (*run).sicken, calm: 15 * time.Second, after: 5 * time.Second}
+var (
+	sickness = fault{aim: named("standin-cabinet"), inflict: (*run).sicken, calm: 15 * time.Second, after: 5 * time.Second}
+	outage   = fault{aim: sickness.aim, inflict: (*run).dieAndReturn, calm: sickness.calm, after: sickness.after}
+)

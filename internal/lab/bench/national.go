@@ -38,7 +38,7 @@ func expiringAfter(retention time.Duration) []setting {
 }
 
 func judgeNational(_ *run, result *Result) error {
-	result.add(atMost("added p99 ms", result.Waits.Added.P99, 50), atMost("nodes' µs an order", result.Cost.NodesUS, 130))
+	result.add(atMost("added p99 ms", result.Waits.Added.P99, 50), atMost("nodes' µs an order", result.Cost.NodesUS, 110))
 	return nil
 }
 
@@ -59,7 +59,7 @@ func judgeFailover(r *run, result *Result) error {
 	since, err := r.dueBetween(result, "from 1 s before the fault", from, s.ended, nil)
 	if err == nil {
 		result.add(
-			figure("calm p99 ms", calm.Added.P99), atMost("max ms more", since.Added.Max-calm.Added.Max, 500),
+			figure("calm p99 ms", calm.Added.P99), atMost("max ms more", since.Added.Max-calm.Added.Max, 300),
 			atMost("normal after s", normalAfter(since.Series, orderTime.Seconds()), graceTime.Seconds()))
 	}
 	return err

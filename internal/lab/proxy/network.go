@@ -109,7 +109,12 @@ func (n *Network) Reset(to string) {
 // Open returns an address that leads along the route to target. With a framing,
 // some of its replies can be lost whole.
 func (n *Network) Open(along Route, target string, next Framing) (address string, err error) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	return n.OpenAt("127.0.0.1:0", along, target, next)
+}
+
+// OpenAt is Open on that address.
+func (n *Network) OpenAt(at string, along Route, target string, next Framing) (address string, err error) {
+	listener, err := net.Listen("tcp", at)
 	if err != nil {
 		return "", err
 	}
