@@ -22,16 +22,37 @@ type crowd struct {
 	heard  bool // in this turn
 }
 
-func newCrowd() *crowd {
+// newCrowd's loop also keeps the schedule's time, so that calls and replies share their wake-ups.
+func newCrowd(s *schedule) *crowd {
 	c := &crowd{}
-	c.loop = loop.New(func() {}, func() (more bool, err error) {
-		if c.heard {
-			c.loop.RestGroup(readGap)
-		}
-		c.heard = false
+	c.loop = loop.New(func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.looping = true
+	}, func() (more bool, err error) {
+		c.keepTime(s)
 		return false, nil
 	})
+	s.loop = c.loop
 	return c
+}
+
+// keepTime ends each of the loop's turns.
+func (c *crowd) keepTime(s *schedule) {
+	s.begin()
+	if s.now.Sub(s.origin) >= s.ringsAt {
+		s.ring()
+	}
+	s.ringsAt, s.looping = min(s.ringsAt, s.nextRing()), false
+	ringsAt, isBusy := s.ringsAt, s.window() >= readGap
+	s.end()
+	wait := min(ringsAt, time.Since(s.origin)+time.Second) - time.Since(s.origin)
+	if c.loop.WakeIn(wait); isBusy {
+		c.loop.RestGroup(min(wait, maxWindow))
+	} else if c.heard {
+		c.loop.RestGroup(readGap)
+	}
+	c.heard = false
 }
 
 // readLines is the server's own, but has the loop do the reading.
