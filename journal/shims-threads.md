@@ -37,7 +37,31 @@ Parts do the system calls, TLS, parsing and the check of a reply.
 
 These were measured together: counting votes fell from 22% of the profile to 13%. The machine was too busy to time them apart.
 
+**On a quiet machine the shim's CPU did not fall.** At 55,000 orders a second on three cells, each cabinets' shim took 0.53 of a core before and after, which is 29 µs a call.
+There the kernel is two fifths of it, and a turn's fixed cost is shared by few calls. The scripted cell had made the votes look dearer than they are.
+What the threads gain is unmeasured too: one cell's engine is full at 37,600 a second, where its shim takes 0.82 of a core.
+
 ## The stand-in
 
 Format 13 notes a log's length after each sync, by an open, a write and a close. That was a tenth of the stand-in. The note is now mapped into memory.
 To note it only once a second would have hidden a restore. At 55,000 orders a second the cabinets' stand-in went from 2.50 cores to 2.23, in one run each.
+
+Each of its four stages woke one thread for calls and another for replies. A crowd's loop now keeps the time too, and a busy one takes a turn every 0.75 ms.
+At 67,000 a second that took it from 2.09 cores to 1.83, in one run each. A call may be read up to 0.35 ms later than before.
+
+## The rows
+
+Each ran once or twice on 32 quiet cores, with 6,100 instances, no PGO, a retention of 10 s and a clean audit. A measure lasted 4 to 8 s. None reached its target's rate.
+
+| Row | Result | The limit |
+| --- | --- | --- |
+| `national`, three cells, 80,000 offered | 68,400 and 66,900 served, at 295 and 307 µs | The engines, at about 25 µs an order each |
+| One cell, 50,000 offered | 37,600 served | Its engine's thread |
+| `national-cabinets` at 60,000 | The others' p99 was 160 ms, and 209 when calm. Every order finished. | Met at that rate |
+| `national-shim` at 55,000 and 50,000 | No 429. The longest wait grew by 819 and 588 ms. The second was normal in 3 s, and the first never. | Missed |
+
+By reading, a standby's takeover is five commits in a row: close, open, challenge, settle and probe. A commit took about 15 ms here, and the probe takes a cabinet's own time.
+The leader's close puts each instance on probation, though only its shim died. To end that at the challenge would save the probe, but a controller may settle calls and perform none. It was left.
+
+`national-cabinets` used to bring its cabinets back at other addresses. No void from there is believed, so 8 orders were left to a person, and each node read its file again.
+They now return where they were, and the row also demands that every order finishes. Its rate is now the target's 100,000.

@@ -19,6 +19,9 @@ The first alone took ticks from 43% of the profile to 18%. What was left was the
 | --- | --- | --- | --- |
 | Before | 32 | 6,775 | 10 |
 | With a rota from 512 calls | 2, 4, 7 | 20, 68, 680 | 2, 3, 5 |
+| From 128, and with [a quicker engine](../engine-among-instances.md) | 1, 1, 2, 3 | 0 | 1, 2, 2, 3 |
+
+On a busy machine, where a replica got a sixth of a core, the first half of the fix alone still stalled for 111 s. The whole was not tried there.
 
 **Not built.** Fewer ticks: a replica that has applied none lately stops serving, and nothing may be admitted by a stale time.
 
