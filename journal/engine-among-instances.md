@@ -5,8 +5,8 @@ The engine's own benchmark had only one instance of each system, so nothing had 
 
 ## How we measured
 
-The machine's 32 cores had a load of about 190, so every core was shared with its sibling. That is also how the national row leaves them. We kept the benchmark's entries, and two builds replayed
-them at the same time. Their digests were equal. Such pairs differ by up to 5% by chance, so small changes were judged by cachegrind's counts.
+The machine's 32 cores had a load of about 190. We kept the benchmark's entries, and two builds replayed
+them at the same time. Their digests were equal. Such pairs differ by up to 5% by chance, so the 3% below is as much by cachegrind's counts as by the clock. Pairs that share one core agree far better.
 
 ## What each change gained
 
@@ -20,17 +20,33 @@ The first also took a tick's entry from 5.0 ms to 3.8, where any other entry tak
 
 **A checkpoint encoded 2,000 epochs on the loop alone,** before it spread the tasks over its helpers. They are now parts like those. The loop's share of a checkpoint fell from 6.4 ms to 4.6, in one pair of runs.
 
+## On a quiet machine
+
+These compare 9ab31402 with f6982a69, which has the first two changes. Neither had the compiler's profile, and the host stole 0.3 cores.
+
+| | Before | After |
+| --- | --- | --- |
+| `engine national --stored 400000`, one run each: µs on the loop; off it | 23.2; 4.5 | 21.1; 4.5 |
+| A real cell at 38,000 a second with 2,033 cabinets, three runs in turn: the nodes' µs | 254, 208, 225 | 248, 259, 200 |
+| Its added p99, ms | infinite in all three | infinite, infinite, 200 |
+
+**So a real cell showed no gain beyond its noise, and its engines are still full near 40,000 a second.** In a profiled run the engine had 70% of a replica's time, and writing checkpoints 7%, of which half was compression.
+
 ## Where the rest goes
 
-An order takes about 75,000 instructions, and no function has more than 4% of them. On a shared core they run at about four a nanosecond.
+An order takes about 75,000 instructions, and no function has more than 4% of them. They run at about four a nanosecond, on a quiet machine too. SipHash, in the same profile, runs at twelve.
 
 | Wrong guess | What showed it |
 | --- | --- |
-| That the loop waits for its own code. An order misses a 32 KB instruction cache 4,000 times, since no pass of the rules fits it. | Taking a reply does fit, and runs at 4.3 instructions a nanosecond. The passes run at 3.9. So to split passes into stages would gain little. |
+| That the program's code needs huge pages. | Collapsing most of it into them changed nothing: 24.8 and 24.9 µs. |
 | That the processor drops prefetches, since a third of the prefetched reads still show in the profile. | `PREFETCHT1`, `PREFETCHW` and plain reads were all within the noise of `PREFETCHT0`. With none at all, the loop took 16% longer. |
 | That the register's lane is a cause of waits. | An order that is not controlled leaves it before it has a position. It costs about 900 instructions, and admission needs it for a full bin. |
 
-So time follows instructions, at about a quarter of a microsecond for each thousand. **The target of 7 µs is missed.** It would take 28,000, of which the replies' JSON, the three calls and the three items in the archive take 24,000 by themselves.
+**The loop may be waiting for its own code.** By cachegrind an order misses a 32 KB instruction cache 4,000 times, since no pass of the rules fits it. The evidence is mixed. Taking a reply does fit, and runs at 4.3
+instructions a nanosecond, where the passes run at 3.9. But when a run's ended tasks were encoded in one loop, filed in a second and removed in a third, the whole loop took 2.5% less, and 1.9% less in a tidier form. That is a fifth or more of that step.
+It was not kept, since it leaves tasks half ended for so little. To do the same for votes, for the dose and its event, and for admission is the next thing to try.
+
+Until then, time follows instructions, at about a quarter of a microsecond for each thousand. **The target of 7 µs is missed.** It would take 28,000, of which the replies' JSON, the three calls and the three items in the archive take 24,000 by themselves.
 
 | Part | Thousands of instructions |
 | --- | --: |
