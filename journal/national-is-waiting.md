@@ -41,7 +41,7 @@ ecc3a521 and 1580e406 ran in turn, three times each, on a 32-core machine that r
 | | CPU | 993, 969, 987 | 773, 788, 788 |
 
 - FHIR's p99 is twice what it was, though its median and CPU fell. That is not traced.
-- The national row takes 295 µs, against a target of 110. The same speed work took 172 to 183 with 6,100 cabinets on [other hosts](national-cabinets.md), at 100,000 a second and before two rounds of fixes.
+- The national row takes 295 µs, against a target of 110. The same speed work took 172 to 183 with 6,100 cabinets on other hosts, at 100,000 a second and before two rounds of fixes.
   We don't know how much of the difference is the host. Run that build in turn with this one first.
 - An engine takes about 21 µs an order there, and its profile is flat. Small changes gave 9%. The target needs another design.
 
@@ -53,8 +53,11 @@ ecc3a521 and 1580e406 ran in turn, three times each, on a 32-core machine that r
 | da3710a4 | Lint, models, the other simulations and the fresh seeds | Seeds 794 and 1610, which the hunts for planted bugs met | N2322, N2490 |
 | 5e60821f, stopped | Lint and models. `race` passed by itself, two commits later. | Three planted bugs no longer applied. Fresh seeds 130763398703048, 157043745014321 and 204653719751838. | N2323, N2491 |
 | c07ca71c, stopped | Models | Fresh seed 172978328262307 | N2324 |
+| c2ea0921, the simulator alone, stopped | | **Fresh seed 10906383384549, of the kind `serial`** | **Not traced** |
 
-All six seeds are kept, and pass. Four of them were events that a move skipped. Each fix was of its case, so expect more: `events.md` has a numbered design, and what it still lacks.
+That last seed fails with "the void of a:1:h0:o0:cabinet:1 failed none of its quizzes, and yet is not proven", as N2491's did. Add `10906383384549 new untraced serial` to `failed-seeds.txt`, and trace it before any other edit.
+
+The six earlier seeds are kept, and pass. Four of them were events that a move skipped. Each fix was of its case, so expect more: `events.md` has a numbered design, and what it still lacks.
 
 ## Changed tests that no independent model has read
 
