@@ -1,14 +1,6 @@
-# The speed work, prescriptions and events have yet to pass the whole CI
+# Landing the speed work, prescriptions and events
 
-The whole of `.ci/run` passed on 39064ba5, which is format 13. The branch `national` (c2ea0921) is built on that, and no whole run has passed on it.
-
-```sh
-git fetch journal/national.bundle national:national   # if the branch is gone
-git merge national
-git rm journal/national.bundle journal/national.patch journal/speed-work.patch --ignore-unmatch
-```
-
-`national.patch` is the same change with no history, for `git apply`. Once it is merged, keep this page's figures and lessons under another name.
+The whole of `.ci/run` had passed on 39064ba5, which is format 13. This work (c2ea0921) was built on that, and waited on a branch through five red runs.
 
 ## What it has
 
