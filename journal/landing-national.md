@@ -45,12 +45,9 @@ ecc3a521 and 1580e406 ran in turn, three times each, on a 32-core machine that r
 | da3710a4 | Lint, models, the other simulations and the fresh seeds | Seeds 794 and 1610, which the hunts for planted bugs met | N2322, N2490 |
 | 5e60821f, stopped | Lint and models. `race` passed by itself, two commits later. | Three planted bugs no longer applied. Fresh seeds 130763398703048, 157043745014321 and 204653719751838. | N2323, N2491 |
 | c07ca71c, stopped | Models | Fresh seed 172978328262307 | N2324 |
-| c2ea0921, the simulator alone, stopped | | **Fresh seeds 43213561908880 (`plain`) and 10906383384549 (`serial`)** | **Not traced** |
+| c2ea0921, the simulator alone, stopped | | **Fresh seeds 43213561908880 (`plain`) and 10906383384549 (`serial`)** | N2493, N2494 |
 
-Trace those two on c2ea0921, before any other edit. That run was stopped after eight minutes, so its draw may have more.
-
-- **43213561908880 is a wrong answer.** The formulary performed both attempts of one call. It has `settle` and no `store`, it crashes 24 times, and spares take its place. We don't know whether format 13 has this fault too, or whether a call that changes something could meet it.
-- **10906383384549** says that a void "failed none of its quizzes, and yet is not proven". The cabinet had performed that call, and its reply was too long. So the shim may be right and the check wrong.
+Those two were [N2493](bugs/N2493-spare-repeats-a-first-read.md), which format 13 had too, and [N2494](bugs/N2494-unquizzed-question-went-apart.md), a fault of the check. Each took five minutes to trace.
 
 The six earlier seeds are kept, and pass. Four of them were events that a move skipped. Each fix was of its case, so expect more: `events.md` has a numbered design, and what it still lacks.
 

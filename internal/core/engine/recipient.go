@@ -15,9 +15,7 @@ func (in *instance) controller() recipient.Controller { return recipient.Known(i
 
 // sent is for a call that has an attempt out.
 func (c call) sent() recipient.Attempt {
-	return recipient.Attempt{
-		Recipient: c.rare().Recipient, IsLatest: c.Epoch == c.instance().Number, SentTick: c.Binding.Tick, Harmless: c.spec.Harmless,
-	}
+	return recipient.Attempt{Recipient: c.rare().Recipient, IsLatest: c.Epoch == c.instance().Number, SentTick: c.Binding.Tick}
 }
 
 // canBeSettled is false if only a person can say what became of the attempt that is out, should its reply be lost.

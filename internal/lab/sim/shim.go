@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"strings"
 	"time"
 
 	"larchfield.example/unidose/internal/core/engine"
@@ -84,6 +83,7 @@ func (s *shimNode) advance() { s.core.Advance(s.w.now - s.startedAt) }
 
 // hear spoils the votes afterwards, as the next read of a real link does.
 func (s *shimNode) hear(from *replicaNode, message *wire.ToShim) {
+	s.noteUnquizzed(message)
 	s.core.FromReplica(from.cell.index, from.id, message)
 	for _, stream := range message.Streams {
 		clear(stream.Votes)
@@ -153,8 +153,6 @@ func (s *shimNode) forward(vote *batch.Vote, on uint64) {
 	s.system.checkInstance(s.connections[on].instance, vote.Call)
 	if len(vote.Request) > 0 {
 		s.system.checkForward(vote)
-	} else if vote.Quizzes == "" && !vote.Challenge {
-		s.system.unquizzed[strings.Clone(vote.Call)] = true
 	}
 	if c := s.connections[on]; !c.handsBack(vote) {
 		c.write(vote)

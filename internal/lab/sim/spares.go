@@ -4,8 +4,6 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"larchfield.example/unidose/internal/core/callid"
-	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/outside"
 	"larchfield.example/unidose/internal/ops/standin"
 )
@@ -35,7 +33,7 @@ func (s *setup) drawSpares(seed uint64) {
 var spareTakesOver = fault{name: "a system crashes, and a spare may take its place", strike: func(w *world) {
 	s := w.anySystem()
 	s.crash()
-	if s.spec.Settle && !s.couldRepeatARead() {
+	if s.spec.Settle {
 		s.replaceBySpare()
 	}
 	w.undo(s.start)
@@ -46,22 +44,6 @@ func (s *system) replaceBySpare() {
 	s.w.logf("a spare takes the place of %s", s)
 	s.w.reached["spare took a controller's place"]++
 	s.predecessorsLines, s.spares = len(s.log), s.spares+1
-}
-
-// couldRepeatARead reports whether a spare would rightly be believed about a first call, since that changes nothing.
-func (s *system) couldRepeatARead() bool {
-	isRead := func(call engine.CallSpec) bool { return call.Harmless && callid.System(call.Name) == s.name }
-	hasReads := slices.ContainsFunc(s.w.load.App.Rules.Calls(), isRead)
-	return hasReads && !s.spec.HasStore() && slices.ContainsFunc(s.w.cells, s.isUnknownTo)
-}
-
-// isUnknownTo reports whether some instance has yet to answer that cell.
-func (s *system) isUnknownTo(c *cell) bool {
-	leader := c.leader()
-	return leader == nil || slices.ContainsFunc(s.instances, func(in *instance) bool {
-		_, founded := leader.engine().Instance(s.name, in.id())
-		return !founded || len(leader.engine().Epoch(in.label).Whereabouts.GetAnswered()) == 0
-	})
 }
 
 // recall gives a model that is starting one line of the log. Of a predecessor's it gets only the effect on the goods.

@@ -71,7 +71,7 @@ func TestAControllerWithoutStoreThatRestartsBeforeItsFirstReplyLeavesOneDoubt(t 
 
 // The shim dies with the dose's controller, so it sees no connection end.
 func TestASpareRepeatsNoFirstCall(t *testing.T) {
-	for name, shimDies := range map[string]bool{"cabinet": true, "billing": false} {
+	for name, shimDies := range map[string]bool{"cabinet": true, "billing": false, "formulary": false} {
 		t.Run(name, func(t *testing.T) {
 			playWithAndWithoutStore(t, defaultSetup(), func(s scene) {
 				first := s.system(name)

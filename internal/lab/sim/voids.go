@@ -1,10 +1,24 @@
 package sim
 
 import (
+	"strings"
+
 	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/shim"
 	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/core/wire/batch"
 )
+
+// noteUnquizzed goes by the cell's own questions, since a shim may ask them with the calls or apart.
+func (s *shimNode) noteUnquizzed(message *wire.ToShim) {
+	for _, stream := range message.Streams {
+		for _, vote := range batch.UnpackVotes(stream.Votes) {
+			if len(vote.Request) == 0 && vote.Quizzes == "" && !vote.Challenge {
+				s.system.unquizzed[strings.Clone(vote.Call)] = true
+			}
+		}
+	}
+}
 
 // noteReportedVoids passes over the other runs, where a quiz that wrongly fails leaves a doubt that nobody helps with.
 func (s *shimNode) noteReportedVoids(messages []shim.ToReplica) {

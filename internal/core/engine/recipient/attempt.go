@@ -20,8 +20,6 @@ type Attempt struct {
 	// IsLatest says that it went in its instance's latest epoch.
 	IsLatest bool
 	SentTick uint64
-	// Harmless says that the call changes nothing.
-	Harmless bool
 }
 
 // Describe returns what is now known of the attempt's recipient.
@@ -110,7 +108,7 @@ func (a Attempt) Judge(void *wire.Reply) Verdict {
 	switch {
 	case void.FailedQuiz, !a.wentTo(void.Address):
 		return Unproven
-	case void.Proven, a.Harmless:
+	case void.Proven:
 		return Believed
 	case len(a.GetQuizzes()) > 0:
 		return Premature

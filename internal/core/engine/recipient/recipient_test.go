@@ -145,13 +145,12 @@ func TestAVoidIsJudgedByItsProofAndItsAddress(t *testing.T) {
 		void    *wire.Reply
 		want    recipient.Verdict
 	}{
-		"proven":                        {recipient.Attempt{Recipient: quizzed}, &wire.Reply{Address: 1, Proven: true}, recipient.Believed},
-		"with no quiz":                  {recipient.Attempt{Recipient: bare}, &wire.Reply{Address: 1}, recipient.Unproven},
-		"from before its quiz":          {recipient.Attempt{Recipient: quizzed}, &wire.Reply{Address: 1}, recipient.Premature},
-		"from another address":          {recipient.Attempt{Recipient: quizzed}, &wire.Reply{Address: 2, Proven: true}, recipient.Unproven},
-		"from an address never kept":    {recipient.Attempt{Recipient: &wire.Recipient{}}, &wire.Reply{Address: 2, Proven: true}, recipient.Believed},
-		"of a read, with no quiz":       {recipient.Attempt{Recipient: bare, Harmless: true}, &wire.Reply{Address: 1}, recipient.Believed},
-		"of a read, with a failed quiz": {recipient.Attempt{Recipient: quizzed, Harmless: true}, &wire.Reply{Address: 1, FailedQuiz: true}, recipient.Unproven},
+		"proven":                     {recipient.Attempt{Recipient: quizzed}, &wire.Reply{Address: 1, Proven: true}, recipient.Believed},
+		"with no quiz":               {recipient.Attempt{Recipient: bare}, &wire.Reply{Address: 1}, recipient.Unproven},
+		"from before its quiz":       {recipient.Attempt{Recipient: quizzed}, &wire.Reply{Address: 1}, recipient.Premature},
+		"from another address":       {recipient.Attempt{Recipient: quizzed}, &wire.Reply{Address: 2, Proven: true}, recipient.Unproven},
+		"from an address never kept": {recipient.Attempt{Recipient: &wire.Recipient{}}, &wire.Reply{Address: 2, Proven: true}, recipient.Believed},
+		"with a failed quiz":         {recipient.Attempt{Recipient: quizzed}, &wire.Reply{Address: 1, FailedQuiz: true}, recipient.Unproven},
 	} {
 		if got := test.attempt.Judge(test.void); got != test.want {
 			t.Errorf("a void %s got the verdict %d, want %d", name, got, test.want)
