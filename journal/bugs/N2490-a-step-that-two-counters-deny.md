@@ -35,3 +35,8 @@ One that marks proven steps fails 4 and 3. Each time the odd seed is 1610, where
 
 A gap casts no doubt and lifts none. So the earlier step back stays in doubt for its day, or until `confirm-time`, though the clocks are mended.
 And `--passed` covers this gap like any other, so an operator who says it here ends the doses of the slow spell early by the step.
+
+## A planted bug that this seed had seemed to catch
+
+The hunt for "the middle one of three clocks measures an outage" had stopped at seed 1610, which failed without that bug too. With the check mended, no seed of the 10,000 caught it.
+It needs two clocks that are fast by 0.5 to 4 s, while only three are heard. A scenario now builds that, and the simulator's unchanged check of the cell's lead catches the bug in it.

@@ -87,6 +87,19 @@ func TestTwoClocksEightDaysFastChangeNothingWhileTwoOtherReplicasArePaused(t *te
 	})
 }
 
+// Two seconds are within the clocks' tolerance, so all three that are heard agree.
+func TestTwoClocksALittleFastDoNotSetTheTimeWhileTwoOtherReplicasAreDown(t *testing.T) {
+	play(t, defaultSetup(), func(s scene) {
+		three := s.cell.leaderFirst()[:3]
+		s.cell.switchOff(10 * time.Minute)
+		setClocks(three[:2], 2*time.Second)
+		for _, r := range three {
+			r.start()
+		}
+		s.expectTrueTime()
+	})
+}
+
 func TestThreeClocksTenHoursOffHaltTheCellUntilTheyAreMended(t *testing.T) {
 	play(t, defaultSetup(), func(s scene) {
 		o := s.wholeDay()

@@ -36,7 +36,6 @@ var habitats = map[string]func(setup) bool{
 	"a second reply is not relayed as one":                                   func(s setup) bool { return s.retrying && s.moving.moves > 0 },
 	"a moved hospital's incidents are left behind":                           provesAndMoves,
 	"proof that comes after a move is not relayed":                           provesAndMoves,
-	"the middle one of three clocks measures an outage":                      hidesJumps,
 	"a replica that remembers a lost history is heeded":                      func(s setup) bool { return s.restore },
 	"a cancellation stays behind when its hospital moves":                    func(s setup) bool { return s.cancelling && s.moving.moves > 0 },
 	"a cancellation does not cover the override":                             overridesAndCancels,
@@ -93,6 +92,7 @@ var scenarios = map[string]string{
 	"a badly placed leader holds on":                          "TestALeaderThatStrandsAShimsThirdVoterGivesWay",
 	"time that a slow machine held back ages doses":           "TestTimeThatASlowMachineHeldBackIsMadeUpAndAgesNoDose",
 	"a restart is taken for a reboot":                         "TestACellThatWasStoppedForDaysGoesOnByItselfIfThreeMachinesRanOn",
+	"the middle one of three clocks measures an outage":       "TestTwoClocksALittleFastDoNotSetTheTimeWhileTwoOtherReplicasAreDown",
 	"one clock's word for an outage ages doses":               "TestAnOutageThatOnlyOneClockSpeaksForAgesNoDose",
 	"a lane is settled oldest first":                          "TestCallsThatADeadShimLeftInItsConnectionKeepTheirOrder",
 	"a new machine goes on with the old one's life":           "TestAReplacedMachineThatComesBackCountsForNothingUntilItHasRejoined",
@@ -116,8 +116,6 @@ func (s setup) dwellsOn(name string) bool {
 func callsVendors(s setup) bool {
 	return slices.ContainsFunc(s.systems, func(system systemSetup) bool { return system.vendor.errors > 0 })
 }
-
-func hidesJumps(s setup) bool { return s.dwellsOn(clocksJumpUnseen.name) }
 
 func changesBuilds(s setup) bool { return s.dwellsOn("replicas change their build") }
 
