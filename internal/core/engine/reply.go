@@ -83,11 +83,8 @@ func (e *Engine) mayHaveQuizzed(reply *wire.Reply, instance string) bool {
 	return in != nil && in.listing.MayFront(reply.Shim) && e.incidents.RoomForEvidence(tenant) == nil
 }
 
-// mayAnswerAQuiz is true of a relay, since the incident that it is made from keeps no such mark.
-func mayAnswerAQuiz(reply *wire.Reply) bool {
-	isProof := reply.Unasked && len(reply.Body) > 0
-	return isProof && (reply.Quizzed || reply.RelayedBy != "")
-}
+// mayAnswerAQuiz is true of any unasked reply, since a quiz that was put twice is answered again once nothing is owed.
+func mayAnswerAQuiz(reply *wire.Reply) bool { return reply.Unasked && len(reply.Body) > 0 }
 
 // lateReply takes a reply to an attempt that is over. Nearly all are copies.
 func (e *Engine) lateReply(reply *wire.Reply) Refusal {

@@ -45,6 +45,17 @@ func TestOnlyAShimThatCanKnowMayReportACall(t *testing.T) {
 	wantIncidents(t, c, 1, incidents.VoidedButPerformed)
 }
 
+func TestAStandbyMayPassOnTheSecondAnswerToItsQuiz(t *testing.T) {
+	c := et.New(t)
+	openAs(c, "first")
+	c.Place(c.Order("o1", "ann", "aspirin"), et.Free)
+	again := &wire.Reply{Call: c.Call("cabinet", "o1", 1), Body: []byte(et.Released), Shim: "standby", Unasked: true}
+	if refusal := c.Commit(&wire.Command{Kind: &wire.Command_Reply{Reply: again}}).Refusal; refusal != engine.Accepted {
+		t.Errorf("it met refusal %d", refusal)
+	}
+	c.Want("o1", "pending")
+}
+
 func TestAForgedReplyIsFoundOutByTheTrueOne(t *testing.T) {
 	c := et.New(t)
 	c.Place(c.Order("o1", "ann", "aspirin"), et.Free)

@@ -187,7 +187,7 @@ func (conn *connection) takeAnswer(call *sentCall, answer *wire.Reply) {
 func (st *stream) report(reply *wire.Reply) {
 	named := &wire.Reply{
 		Call: reply.Call, Body: reply.Body, Unasked: reply.Unasked, Address: reply.Address, Instance: st.instance.ID,
-		Quizzed: reply.Quizzed, Proven: reply.Proven, FailedQuiz: reply.FailedQuiz,
+		Proven: reply.Proven, FailedQuiz: reply.FailedQuiz,
 	}
 	st.cell.outbox.add(&wire.Command{Kind: &wire.Command_Reply{Reply: named}})
 }

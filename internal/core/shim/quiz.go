@@ -209,7 +209,7 @@ func (st *stream) reportQuiz(call string, reply []byte) {
 	}
 	for _, to := range st.instance.streams {
 		if to == st || st.instance.shim.Cells[to.cell.index] == originOf(call) {
-			to.report(&wire.Reply{Call: call, Body: reply, Unasked: true, Quizzed: true})
+			to.report(&wire.Reply{Call: call, Body: reply, Unasked: true})
 		}
 	}
 }

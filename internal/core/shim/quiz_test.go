@@ -29,7 +29,7 @@ func (r *rig) wantTold(want ...string) {
 	r.t.Helper()
 	var got []string
 	for _, reply := range reported(r, (*wire.Command).GetReply) {
-		if reply.Unasked && reply.Quizzed && len(reply.Body) > 0 {
+		if reply.Unasked && len(reply.Body) > 0 {
 			continue
 		}
 		if got = append(got, reply.Call); len(reply.Body) == 0 && !reply.Proven {

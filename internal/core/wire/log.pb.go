@@ -1898,8 +1898,6 @@ type Reply struct {
 	FailedQuiz bool `protobuf:"varint,840,opt,name=failed_quiz,json=failedQuiz,proto3" json:"failed_quiz,omitempty"`
 	// It is a void that came on the socket that took the call, or whose author has passed one quiz or more, and all.
 	Proven bool `protobuf:"varint,105,opt,name=proven,proto3" json:"proven,omitempty"`
-	// It is the unasked reply to a quiz.
-	Quizzed bool `protobuf:"varint,1100,opt,name=quizzed,proto3" json:"quizzed,omitempty"`
 	// It is a void from one of a set of sockets, which was not asked for its proof. It never leaves the shim.
 	Bare          bool `protobuf:"varint,200,opt,name=bare,proto3" json:"bare,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1995,13 +1993,6 @@ func (x *Reply) GetFailedQuiz() bool {
 func (x *Reply) GetProven() bool {
 	if x != nil {
 		return x.Proven
-	}
-	return false
-}
-
-func (x *Reply) GetQuizzed() bool {
-	if x != nil {
-		return x.Quizzed
 	}
 	return false
 }
@@ -3013,7 +3004,7 @@ const file_log_proto_rawDesc = "" +
 	"\x05up_to\x18\x02 \x01(\x03R\x04upTo\"0\n" +
 	"\x06Notice\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\tR\x02id\"\x9d\x02\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\"\x82\x02\n" +
 	"\x05Reply\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\tR\x04call\x12\x12\n" +
 	"\x04body\x18\x02 \x01(\fR\x04body\x12\x18\n" +
@@ -3025,8 +3016,7 @@ const file_log_proto_rawDesc = "" +
 	"\aaddress\x18\xba\x04 \x01(\x06R\aaddress\x12 \n" +
 	"\vfailed_quiz\x18\xc8\x06 \x01(\bR\n" +
 	"failedQuiz\x12\x16\n" +
-	"\x06proven\x18i \x01(\bR\x06proven\x12\x19\n" +
-	"\aquizzed\x18\xcc\b \x01(\bR\aquizzed\x12\x13\n" +
+	"\x06proven\x18i \x01(\bR\x06proven\x12\x13\n" +
 	"\x04bare\x18\xc8\x01 \x01(\bR\x04bare\"\xb2\x01\n" +
 	"\bBadReply\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\tR\x04call\x12\x1c\n" +

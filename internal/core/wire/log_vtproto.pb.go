@@ -1327,9 +1327,6 @@ func (this *Reply) EqualVT(that *Reply) bool {
 	if this.FailedQuiz != that.FailedQuiz {
 		return false
 	}
-	if this.Quizzed != that.Quizzed {
-		return false
-	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -3386,18 +3383,6 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Quizzed {
-		i--
-		if m.Quizzed {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x44
-		i--
-		dAtA[i] = 0xe0
-	}
 	if m.FailedQuiz {
 		i--
 		if m.FailedQuiz {
@@ -5151,9 +5136,6 @@ func (m *Reply) SizeVT() (n int) {
 		n += 10
 	}
 	if m.FailedQuiz {
-		n += 3
-	}
-	if m.Quizzed {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -9847,26 +9829,6 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.FailedQuiz = bool(v != 0)
-		case 1100:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Quizzed", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Quizzed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12285,26 +12247,6 @@ func (m *Reply) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.FailedQuiz = bool(v != 0)
-		case 1100:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Quizzed", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Quizzed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
