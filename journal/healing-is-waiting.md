@@ -23,7 +23,7 @@ git rm journal/healing.bundle journal/healing.patch
 | Admission by the third engine, and a client with no goroutine for a refused order | A shim's death at 55,000 a second may have got worse: see [falling behind](falling-behind.md) |
 | The engine's split | 11,359 lines and 400 methods before `--without`, against bars of 9,500 and 330. Lower `engine_shape_test.go` to what it logs. |
 
-N2720 also holds for 1fd82ff7: an HL7 or FHIR stop does not reach a prescription that was made through JSON. So does N2721: a gap in the clocks can get a punctual dose rejected.
+1fd82ff7 very likely has N2720 and N2721 too, though its known issues lack them and neither was run there. An HL7 or FHIR stop is acknowledged, and does not reach a prescription that was made through JSON. A gap in the clocks can get a punctual dose rejected.
 
 ## Mend these first
 
@@ -33,7 +33,7 @@ N2720 also holds for 1fd82ff7: an HL7 or FHIR stop does not reach a prescription
 - **`TestAReplicaThatDecidesOtherwiseTellsNoClient`,** not traced. The diverged a5 was wiped and given the usual build. After a snapshot at entry 277 it stopped, since a5's old build had "decided entries 278 to 279".
   Our guess is that a5 had led, and its digest is in the log. If so 1fd82ff7 may share this.
 
-The browser, outsider, controllers, portable and release steps passed there. Interop's last line was `== interop ended with status 0 after 264 s`.
+The interop, browser, outsider, controllers, portable and release steps passed there, with no compiler's profile.
 The first phase last ran at d31690ad, which lacks the split, patients and `--without`. There lint, the models and every planted bug passed, and two fresh seeds failed: N2498 and N2790, both mended. The last commit has had no sweep.
 
 ## Left open on the branch
@@ -67,7 +67,7 @@ ecc3a521 and 1fd82ff7 ran in turn, three times each, on 32 cores that ran nothin
 
 ## What we learned
 
-- Six draws, two of them cut short, had six failing seeds, and half were faults of the simulator. So a draw passed about one time in six.
+- Four draws, one of them cut short, had five failing seeds, of which three were faults of the simulator. Only one draw had none.
   What got a green run was to keep the draw: list a seed that is the simulator's own fault in `open-seeds.txt`, which is no Go file, and mend it on the next branch. 1fd82ff7 lists N2497 so.
 - After a red first phase, run the later steps by themselves before the next whole run.
 - The cores were the limit all along. With CI running, eight pieces of work shared twelve cores at a load of 300, and none finished its sweep. One shared sweep is better than one for each.
