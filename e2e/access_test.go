@@ -82,6 +82,7 @@ var rules = map[string]rule{
 	"GET /v1/placement":                {scope: anyToken},
 	"GET /v1/status":                   {scope: anyToken},
 	"GET /v1/settings":                 {everyHospital, access.Admin, false},
+	"GET /v1/traffic":                  {everyHospital, access.Admin, false},
 	"GET /v1/acts":                     {everyHospital, access.Admin, false},
 	"GET /v1/keys":                     {everyHospital, access.Admin, false},
 	"GET /v1/instances":                {everyHospital, access.Admin, false},

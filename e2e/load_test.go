@@ -30,11 +30,13 @@ func (c *cell) play() *play {
 
 func (c *cell) playAt(rate float64) *play {
 	c.t.Helper()
+	return c.playTraffic(load.Traffic{Rate: rate, Skew: 1, Hospitals: max(10, int(rate)/20)})
+}
+
+func (c *cell) playTraffic(traffic load.Traffic) *play {
+	c.t.Helper()
 	number := len(c.histories) + 1
-	traffic := load.Traffic{
-		Seed: uint64(number), IDPrefix: fmt.Sprint("load", number),
-		Rate: rate, Duration: time.Hour, Skew: 1, FirstHospital: 1, Hospitals: max(10, int(rate)/20),
-	}
+	traffic.Seed, traffic.IDPrefix, traffic.Duration, traffic.FirstHospital = uint64(number), fmt.Sprint("load", number), time.Hour, 1
 	connection, err := load.Connect(c.deployment, 1)
 	must(c.t, err)
 	p := &play{cell: c, done: make(chan struct{})}

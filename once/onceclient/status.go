@@ -47,8 +47,22 @@ type Demand struct {
 	Rate int `json:"rate"`
 	// Busiest has the rates of the few tenants that sent most.
 	Busiest map[string]int `json:"busiest,omitempty"`
+	// Refused has the few that got most 429s.
+	Refused []Refused `json:"refused,omitempty"`
 	// Overloaded says that the replica has just had more than its cell could take.
 	Overloaded bool `json:"overloaded,omitempty"`
+}
+
+// Refused counts one tenant's 429s of one cause, in the last five seconds.
+type Refused struct {
+	Tenant string `json:"name"`
+	Cause  string `json:"cause"`
+	Count  int    `json:"count"`
+}
+
+// IsForRoom reports whether an emptier cell might have taken those tasks.
+func (r Refused) IsForRoom() bool {
+	return r.Cause == "cell_full" || r.Cause == "overload" || r.Cause == "queue_full"
 }
 
 // Failing counts the tasks that have ended lately, with the reason of the latest that failed.

@@ -632,6 +632,27 @@ paths:
         "401": {$ref: "#/components/responses/Unauthorized"}
         "503": {$ref: "#/components/responses/Again"}
 
+  /v1/traffic:
+    get:
+      operationId: getTraffic
+      summary: Read how many of each hospital's orders this replica has just answered, for `unidose balance`
+      description: "Role: admin, of every hospital. Resends count. Over a few hundred a second, the counts are estimates."
+      responses:
+        "200":
+          description: The counts.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [seconds, taken, refused]
+                properties:
+                  seconds: {type: integer, description: How long they are for.}
+                  taken: {type: object, additionalProperties: {type: integer}, description: "The answers that were no 429, by hospital."}
+                  refused: {$ref: "#/components/schemas/Refused"}
+        "400": {$ref: "#/components/responses/Bad"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+
   /v1/acts:
     get:
       operationId: listActs
@@ -1451,6 +1472,7 @@ components:
           properties:
             rate: {type: integer}
             busiest: {type: object, additionalProperties: {type: integer}, description: The rates of the five hospitals that sent most.}
+            refused: {$ref: "#/components/schemas/Refused"}
             overloaded: {type: boolean, description: The replica has just had more than its cell could take.}
         stalls:
           type: array
@@ -1463,6 +1485,16 @@ components:
               peer: {type: string, description: The other end of a link.}
               began: {type: string, format: date-time}
               ms: {type: integer}
+    Refused:
+      type: array
+      description: The 429s of the last five seconds, by hospital and cause, the most first. A status has only five.
+      items:
+        type: object
+        required: [name, cause, count]
+        properties:
+          name: {type: string}
+          cause: {type: string}
+          count: {type: integer}
     Problem:
       type: object
       description: RFC 9457.

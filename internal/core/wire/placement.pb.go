@@ -151,6 +151,8 @@ type Home struct {
 	// A restored cell may have forgotten tasks from before the move of this version. It only rises, and has
 	// no bearing on which of two homes is the later. See engine/export.go.
 	ForgottenMove uint64 `protobuf:"varint,330,opt,name=forgotten_move,json=forgottenMove,proto3" json:"forgotten_move,omitempty"`
+	// That of the move which brought the tenant to that cell.
+	PlanUs int64 `protobuf:"varint,510,opt,name=plan_us,json=planUs,proto3" json:"plan_us,omitempty"`
 	// That of the replica which gave this out. It never enters a log.
 	Seal          *Seal `protobuf:"bytes,7,opt,name=seal,proto3" json:"seal,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -236,6 +238,13 @@ func (x *Home) GetForgottenMove() uint64 {
 	return 0
 }
 
+func (x *Home) GetPlanUs() int64 {
+	if x != nil {
+		return x.PlanUs
+	}
+	return 0
+}
+
 func (x *Home) GetSeal() *Seal {
 	if x != nil {
 		return x.Seal
@@ -310,8 +319,12 @@ type Move struct {
 	Seal *Seal `protobuf:"bytes,6,opt,name=seal,proto3" json:"seal,omitempty"`
 	// The operator's word that the destination need keep the tenant's records only for its own retention.
 	ShortensRetention bool `protobuf:"varint,7,opt,name=shortens_retention,json=shortensRetention,proto3" json:"shortens_retention,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The source's time when a balancer planned it, which names that plan. It is zero if a person began it.
+	PlanUs int64 `protobuf:"varint,510,opt,name=plan_us,json=planUs,proto3" json:"plan_us,omitempty"`
+	// In an offer: the source's latest plan that this one knew of.
+	AfterPlanUs   int64 `protobuf:"varint,511,opt,name=after_plan_us,json=afterPlanUs,proto3" json:"after_plan_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Move) Reset() {
@@ -391,6 +404,20 @@ func (x *Move) GetShortensRetention() bool {
 		return x.ShortensRetention
 	}
 	return false
+}
+
+func (x *Move) GetPlanUs() int64 {
+	if x != nil {
+		return x.PlanUs
+	}
+	return 0
+}
+
+func (x *Move) GetAfterPlanUs() int64 {
+	if x != nil {
+		return x.AfterPlanUs
+	}
+	return 0
 }
 
 // Tenancy is what a cell knows of a tenant that has been part of a move.
@@ -892,7 +919,10 @@ type Tenancies struct {
 	// It is fenced over a tenant's home, and so may have served that tenant until a moment ago.
 	Disputed bool `protobuf:"varint,5,opt,name=disputed,proto3" json:"disputed,omitempty"`
 	// Only if it is fenced.
-	Horizon       *Horizon `protobuf:"bytes,120,opt,name=horizon,proto3" json:"horizon,omitempty"`
+	Horizon *Horizon `protobuf:"bytes,120,opt,name=horizon,proto3" json:"horizon,omitempty"`
+	// The cell's time.
+	NowMs         int64 `protobuf:"varint,510,opt,name=now_ms,json=nowMs,proto3" json:"now_ms,omitempty"`
+	Halted        bool  `protobuf:"varint,511,opt,name=halted,proto3" json:"halted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -967,6 +997,20 @@ func (x *Tenancies) GetHorizon() *Horizon {
 		return x.Horizon
 	}
 	return nil
+}
+
+func (x *Tenancies) GetNowMs() int64 {
+	if x != nil {
+		return x.NowMs
+	}
+	return 0
+}
+
+func (x *Tenancies) GetHalted() bool {
+	if x != nil {
+		return x.Halted
+	}
+	return false
 }
 
 // Page is a tenant's records from a run of the source's slots.
@@ -1796,7 +1840,7 @@ const file_placement_proto_rawDesc = "" +
 	"keys.proto\"F\n" +
 	"\tPlacement\x12\x14\n" +
 	"\x05cells\x18\x01 \x03(\tR\x05cells\x12#\n" +
-	"\x05homes\x18\x02 \x03(\v2\r.unidose.HomeR\x05homes\"\xf9\x01\n" +
+	"\x05homes\x18\x02 \x03(\v2\r.unidose.HomeR\x05homes\"\x93\x02\n" +
 	"\x04Home\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\tR\x04cell\x12\x18\n" +
@@ -1806,11 +1850,12 @@ const file_placement_proto_rawDesc = "" +
 	"\n" +
 	"departures\x18\x06 \x03(\v2\x12.unidose.DepartureR\n" +
 	"departures\x12&\n" +
-	"\x0eforgotten_move\x18\xca\x02 \x01(\x04R\rforgottenMove\x12!\n" +
+	"\x0eforgotten_move\x18\xca\x02 \x01(\x04R\rforgottenMove\x12\x18\n" +
+	"\aplan_us\x18\xfe\x03 \x01(\x03R\x06planUs\x12!\n" +
 	"\x04seal\x18\a \x01(\v2\r.unidose.SealR\x04seal\"9\n" +
 	"\tDeparture\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"\x9e\x02\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\xdd\x02\n" +
 	"\x04Move\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
@@ -1818,7 +1863,9 @@ const file_placement_proto_rawDesc = "" +
 	"\x02to\x18\x04 \x01(\tR\x02to\x12)\n" +
 	"\x05stage\x18\x05 \x01(\x0e2\x13.unidose.Move.StageR\x05stage\x12!\n" +
 	"\x04seal\x18\x06 \x01(\v2\r.unidose.SealR\x04seal\x12-\n" +
-	"\x12shortens_retention\x18\a \x01(\bR\x11shortensRetention\"C\n" +
+	"\x12shortens_retention\x18\a \x01(\bR\x11shortensRetention\x12\x18\n" +
+	"\aplan_us\x18\xfe\x03 \x01(\x03R\x06planUs\x12#\n" +
+	"\rafter_plan_us\x18\xff\x03 \x01(\x03R\vafterPlanUs\"C\n" +
 	"\x05Stage\x12\b\n" +
 	"\x04NONE\x10\x00\x12\v\n" +
 	"\aOFFERED\x10\x01\x12\n" +
@@ -1872,14 +1919,16 @@ const file_placement_proto_rawDesc = "" +
 	"\x02id\x18\x05 \x01(\tR\x02id\"J\n" +
 	"\aUnmoved\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12%\n" +
-	"\x0esince_position\x18\x02 \x01(\x04R\rsincePosition\"\xca\x01\n" +
+	"\x0esince_position\x18\x02 \x01(\x04R\rsincePosition\"\xfb\x01\n" +
 	"\tTenancies\x12$\n" +
 	"\x04list\x18\x01 \x03(\v2\x10.unidose.TenancyR\x04list\x12\x16\n" +
 	"\x06fenced\x18\x02 \x01(\bR\x06fenced\x12\x12\n" +
 	"\x04cell\x18\x03 \x01(\tR\x04cell\x12#\n" +
 	"\rhearing_shims\x18\x04 \x01(\bR\fhearingShims\x12\x1a\n" +
 	"\bdisputed\x18\x05 \x01(\bR\bdisputed\x12*\n" +
-	"\ahorizon\x18x \x01(\v2\x10.unidose.HorizonR\ahorizon\"\xbc\t\n" +
+	"\ahorizon\x18x \x01(\v2\x10.unidose.HorizonR\ahorizon\x12\x16\n" +
+	"\x06now_ms\x18\xfe\x03 \x01(\x03R\x05nowMs\x12\x17\n" +
+	"\x06halted\x18\xff\x03 \x01(\bR\x06halted\"\xbc\t\n" +
 	"\x04Page\x12!\n" +
 	"\x04move\x18\x01 \x01(\v2\r.unidose.MoveR\x04move\x12/\n" +
 	"\aversion\x18\x8a\x05 \x01(\v2\x14.unidose.CellVersionR\aversion\x12\x14\n" +

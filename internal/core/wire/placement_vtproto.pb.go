@@ -99,6 +99,9 @@ func (this *Home) EqualVT(that *Home) bool {
 	if this.ForgottenMove != that.ForgottenMove {
 		return false
 	}
+	if this.PlanUs != that.PlanUs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -142,6 +145,12 @@ func (this *Move) EqualVT(that *Move) bool {
 		return false
 	}
 	if this.ShortensRetention != that.ShortensRetention {
+		return false
+	}
+	if this.PlanUs != that.PlanUs {
+		return false
+	}
+	if this.AfterPlanUs != that.AfterPlanUs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -796,6 +805,13 @@ func (m *Home) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PlanUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PlanUs))
+		i--
+		dAtA[i] = 0x1f
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.ForgottenMove != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ForgottenMove))
 		i--
@@ -923,6 +939,20 @@ func (m *Move) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AfterPlanUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AfterPlanUs))
+		i--
+		dAtA[i] = 0x1f
+		i--
+		dAtA[i] = 0xf8
+	}
+	if m.PlanUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PlanUs))
+		i--
+		dAtA[i] = 0x1f
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.ShortensRetention {
 		i--
@@ -1387,6 +1417,25 @@ func (m *Tenancies) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Halted {
+		i--
+		if m.Halted {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1f
+		i--
+		dAtA[i] = 0xf8
+	}
+	if m.NowMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NowMs))
+		i--
+		dAtA[i] = 0x1f
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.Horizon != nil {
 		size, err := m.Horizon.MarshalToSizedBufferVT(dAtA[:i])
@@ -2254,6 +2303,9 @@ func (m *Home) SizeVT() (n int) {
 	if m.ForgottenMove != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ForgottenMove))
 	}
+	if m.PlanUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PlanUs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2305,6 +2357,12 @@ func (m *Move) SizeVT() (n int) {
 	}
 	if m.ShortensRetention {
 		n += 2
+	}
+	if m.PlanUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PlanUs))
+	}
+	if m.AfterPlanUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AfterPlanUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2506,6 +2564,12 @@ func (m *Tenancies) SizeVT() (n int) {
 	if m.Horizon != nil {
 		l = m.Horizon.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.NowMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.NowMs))
+	}
+	if m.Halted {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3234,6 +3298,25 @@ func (m *Home) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 510:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PlanUs", wireType)
+			}
+			m.PlanUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PlanUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3577,6 +3660,44 @@ func (m *Move) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ShortensRetention = bool(v != 0)
+		case 510:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PlanUs", wireType)
+			}
+			m.PlanUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PlanUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 511:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AfterPlanUs", wireType)
+			}
+			m.AfterPlanUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AfterPlanUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4861,6 +4982,45 @@ func (m *Tenancies) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 510:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NowMs", wireType)
+			}
+			m.NowMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NowMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 511:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Halted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Halted = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -2,6 +2,7 @@ package api
 
 import (
 	"net/http"
+	"time"
 
 	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/front/service"
@@ -79,4 +80,11 @@ func (a *api) getStatus(w http.ResponseWriter, _ *http.Request, grant access.Gra
 		status.Trusted, status.DiskLoss, a.node.DiskAge().Milliseconds(), status.Term, status.Applied, status.InFlight, status.InDoubt, status.Incidents,
 		status.Sync.Milliseconds(), status.BackupAgeMS, status.UnmeasuredMS, status.Slow, holdups, failures, demand, showVersions(status), a.node.Stalls().Recent(),
 	})
+}
+
+func (a *api) getTraffic(w http.ResponseWriter, _ *http.Request, grant access.Grant) error {
+	if !grant.Operates() { // It names tenants.
+		return service.ErrForbidden
+	}
+	return writeJSON(w, http.StatusOK, a.node.Traffic().Read(time.Now()))
 }

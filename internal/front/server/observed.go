@@ -70,6 +70,7 @@ func (n observedNode) observe(ctx context.Context, answer replica.Answer, starte
 				return // Its own answer is counted.
 			}
 		}
+		n.Traffic().Note(&answer, time.Now)
 		n.answers.Count(answer, time.Since(started))
 		n.tracer.Task(ctx, answer, started)
 	}

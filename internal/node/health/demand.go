@@ -7,75 +7,135 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/replica"
 )
 
 const (
-	// About one task in sampleGap is counted, so that the rest cost nothing.
-	sampleGap = 32
-	// The rates are those of the last demandSeconds whole seconds.
+	// The first exactAnswers of a second are all counted. After that ever fewer are, so that the rest cost nothing.
+	exactAnswers = 256
+	// demandSeconds is how many whole seconds are counted.
 	demandSeconds = 5
 	namedTenants  = 5
 )
 
-// Demand has the tasks a second that a replica has been sent lately, with resends and those that it refused.
+// Traffic counts a replica's latest answers to the tasks of its cell's tenants, resends included.
+type Traffic struct {
+	Seconds int `json:"seconds"`
+	// Taken has the answers that were no 429, by tenant.
+	Taken map[string]int `json:"taken"`
+	// Refused has the others, the most first.
+	Refused []Refused `json:"refused"`
+}
+
+// Refused counts one tenant's 429s of one cause.
+type Refused struct {
+	Tenant string `json:"name"`
+	Cause  string `json:"cause"`
+	Count  int    `json:"count"`
+}
+
+// Demand is the gist of a Traffic, with rates in tasks a second.
 type Demand struct {
 	Rate int `json:"rate"`
-	// Busiest has the rates of the few tenants that sent most.
+	// Busiest has the rates of the few tenants that sent most, and Refused the few that were refused most.
 	Busiest map[string]int `json:"busiest,omitempty"`
+	Refused []Refused      `json:"refused,omitempty"`
 	// Overloaded says that the replica has just had more than its cell could take.
 	Overloaded bool `json:"overloaded,omitempty"`
 }
 
-// A DemandMeter estimates a Demand. It is safe for concurrent use, and its zero value is ready.
-type DemandMeter struct {
-	mutex sync.Mutex
-	// skip is how many tasks pass before the next sample.
-	skip    int
-	seconds [demandSeconds + 1]struct {
-		unix    int64
-		samples map[string]int
+// Demand leaves Overloaded to its caller.
+func (t Traffic) Demand() Demand {
+	all, sent := 0, maps.Clone(t.Taken)
+	for _, refused := range t.Refused {
+		sent[refused.Tenant] += refused.Count
 	}
-}
-
-// Note counts a request's tasks, if it has any.
-func (m *DemandMeter) Note(request *replica.Request, now func() time.Time) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	for ; m.skip < request.Tasks.Len(); m.skip += 1 + rand.IntN(2*sampleGap-1) {
-		unix := now().Unix()
-		second := &m.seconds[uint64(unix)%uint64(len(m.seconds))]
-		if second.unix != unix || second.samples == nil {
-			second.unix, second.samples = unix, map[string]int{}
-		}
-		second.samples[strings.Clone(request.Tasks.At(m.skip).Tenant)]++
+	for _, count := range sent {
+		all += count
 	}
-	m.skip -= request.Tasks.Len()
-}
-
-// Read leaves Overloaded to its caller.
-func (m *DemandMeter) Read(now time.Time) Demand {
-	m.mutex.Lock()
-	var recent []map[string]int
-	for _, second := range m.seconds {
-		if age := now.Unix() - second.unix; 1 <= age && age <= demandSeconds {
-			recent = append(recent, maps.Clone(second.samples))
-		}
-	}
-	m.mutex.Unlock()
-
-	all, samples := 0, map[string]int{}
-	for _, second := range recent {
-		for tenant, count := range second {
-			all, samples[tenant] = all+count, samples[tenant]+count
-		}
-	}
-	demand := Demand{Rate: all * sampleGap / demandSeconds, Busiest: map[string]int{}}
-	tenants := slices.SortedFunc(maps.Keys(samples), func(a, b string) int { return cmp.Compare(samples[b], samples[a]) })
+	demand := Demand{Rate: all / t.Seconds, Busiest: map[string]int{}, Refused: t.Refused[:min(len(t.Refused), namedTenants)]}
+	tenants := slices.SortedFunc(maps.Keys(sent), func(a, b string) int { return cmp.Compare(sent[b], sent[a]) })
 	for _, tenant := range tenants[:min(len(tenants), namedTenants)] {
-		demand.Busiest[tenant] = samples[tenant] * sampleGap / demandSeconds
+		demand.Busiest[tenant] = sent[tenant] / t.Seconds
 	}
 	return demand
+}
+
+// A TrafficMeter estimates a Traffic. It is safe for concurrent use, and its zero value is ready.
+// Refusals are sampled apart, so that a few of them show among many answers.
+type TrafficMeter struct{ taken, refused sampler }
+
+// Note counts the answer to a task.
+func (m *TrafficMeter) Note(answer *replica.Answer, now func() time.Time) {
+	from, cause := &m.taken, ""
+	switch answer.Refusal {
+	case engine.Elsewhere, engine.Moving:
+		return // It is counted when it is sent again.
+	case engine.Overloaded:
+		from, cause = &m.refused, answer.Why
+	}
+	if from.skip.Add(-1) < 0 {
+		from.take(sampled{strings.Clone(answer.Request.Tasks.At(answer.Index).Tenant), cause}, now().Unix())
+	}
+}
+
+// Read returns the whole seconds just before now.
+func (m *TrafficMeter) Read(now time.Time) Traffic {
+	traffic := Traffic{Seconds: demandSeconds, Taken: map[string]int{}, Refused: []Refused{}}
+	for of, count := range m.taken.read(now.Unix()) {
+		traffic.Taken[of.tenant] = count
+	}
+	for of, count := range m.refused.read(now.Unix()) {
+		traffic.Refused = append(traffic.Refused, Refused{of.tenant, of.cause, count})
+	}
+	slices.SortFunc(traffic.Refused, func(a, b Refused) int {
+		return cmp.Or(cmp.Compare(b.Count, a.Count), cmp.Compare(a.Tenant, b.Tenant), cmp.Compare(a.Cause, b.Cause))
+	})
+	return traffic
+}
+
+type sampled struct{ tenant, cause string }
+
+type sampler struct {
+	// skip is how many answers pass before the next sample, which stands for them too.
+	skip    atomic.Int64
+	mutex   sync.Mutex
+	skipped int
+	seconds [demandSeconds + 1]struct {
+		unix   int64
+		all    int
+		counts map[sampled]int
+	}
+}
+
+func (s *sampler) take(of sampled, unix int64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	second := &s.seconds[uint64(unix)%uint64(len(s.seconds))]
+	if second.unix != unix || second.counts == nil {
+		second.unix, second.all, second.counts = unix, 0, map[sampled]int{}
+	}
+	second.counts[of] += 1 + s.skipped
+	second.all += 1 + s.skipped
+	s.skipped = rand.IntN(1 + 2*(second.all/exactAnswers))
+	s.skip.Add(int64(1 + s.skipped))
+}
+
+func (s *sampler) read(unix int64) map[sampled]int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	counts := map[sampled]int{}
+	for _, second := range s.seconds {
+		if age := unix - second.unix; age < 1 || age > demandSeconds {
+			continue
+		}
+		for of, count := range second.counts {
+			counts[of] += count
+		}
+	}
+	return counts
 }

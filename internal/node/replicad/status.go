@@ -61,9 +61,12 @@ func (n *Node) Standing() (replica.Status, error) {
 	return replica.Status{}, health.ErrStuck
 }
 
+// Traffic is what the doors count their answers with.
+func (n *Node) Traffic() *health.TrafficMeter { return &n.traffic }
+
 // Demand says how many tasks the replica is sent, and by whom.
 func (n *Node) Demand() health.Demand {
-	demand := n.demand.Read(time.Now())
+	demand := n.traffic.Read(time.Now()).Demand()
 	demand.Overloaded = n.overloaded.Load()
 	return demand
 }

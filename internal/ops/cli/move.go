@@ -33,34 +33,43 @@ If a move is interrupted, run it again to finish it, or with --undo to leave the
 	p.operateAtLength(cmd, func(ctx context.Context, deployment *config.Deployment, replicas *onceclient.Client, patience time.Duration) error {
 		out := log.New(cmd.OutOrStdout(), "", log.Ltime|log.Lmicroseconds)
 		everySecond := rate.Sometimes{Interval: time.Second}
-		m := mover.Mover{
-			App:    p.App,
-			Cells:  mover.ReadingAhead(mover.Remote{Deployment: deployment, Client: replicas, Patience: patience}),
-			Tenant: cmd.Flags().Arg(1), ShortenRetention: *shorten, Say: out.Printf,
-			Untold: func(cell string, why error) {
-				out.Printf("cell %s was not told: run this again once it is back (%v)", cell, why)
-			},
-			Copied: func(p mover.Progress) {
-				everySecond.Do(func() { out.Printf("  %d records copied, at slot %d of %d", p.Records, p.Slot, p.LastSlot) })
-			},
+		cells := mover.Remote{Deployment: deployment, Client: replicas, Patience: patience}
+		m := p.quietMover(cells, cmd.Flags().Arg(1), out)
+		m.ShortenRetention, m.Say = *shorten, out.Printf
+		m.Copied = func(p mover.Progress) {
+			everySecond.Do(func() { out.Printf("  %d records copied, at slot %d of %d", p.Records, p.Slot, p.LastSlot) })
 		}
 		if *undo {
 			return m.Undo(ctx, cmd.Flags().Arg(2))
 		}
-		// The tenant's senders must find their tokens in the new cell, and its revocations.
-		stores := operator.TokenStores{Deployment: deployment, Replicas: replicas, Patience: tokenPatience}
-		tokens, err := stores.Merge(ctx)
-		if err := errors.Join(err, tokens.Disputed); err != nil {
-			return err
-		}
-		if err := m.Move(ctx, cmd.Flags().Arg(2)); err != nil || tokens.Missed == nil {
-			return err
-		}
-		// The move may have waited for a cell that was missed.
-		if tokens, err = stores.Merge(ctx); tokens.Missed != nil {
-			out.Printf(p.App.Say("run `{name} token sync` once every cell is back (%v)"), tokens.Missed)
-		}
-		return err
+		return p.withTokensMerged(ctx, cells, out, func() error { return m.Move(ctx, cmd.Flags().Arg(2)) })
 	})
 	return cmd
+}
+
+// quietMover tells only of what goes wrong.
+func (p *Program) quietMover(cells mover.Remote, tenant string, out *log.Logger) mover.Mover {
+	return mover.Mover{
+		App: p.App, Cells: mover.ReadingAhead(cells), Tenant: tenant, Say: func(string, ...any) {}, Copied: func(mover.Progress) {},
+		Untold: func(cell string, why error) {
+			out.Printf("cell %s was not told where %s is: repeat that move once it is back (%v)", cell, tenant, why)
+		},
+	}
+}
+
+// withTokensMerged is for moves. A tenant's senders must find their tokens in its new cell, and its revocations.
+func (p *Program) withTokensMerged(ctx context.Context, cells mover.Remote, out *log.Logger, move func() error) error {
+	stores := operator.TokenStores{Deployment: cells.Deployment, Replicas: cells.Client, Patience: tokenPatience}
+	tokens, err := stores.Merge(ctx)
+	if err := errors.Join(err, tokens.Disputed); err != nil {
+		return err
+	}
+	if err := move(); err != nil || tokens.Missed == nil {
+		return err
+	}
+	// The move may have waited for a cell that was missed.
+	if tokens, err = stores.Merge(ctx); tokens.Missed != nil {
+		out.Printf(p.App.Say("run `{name} token sync` once every cell is back (%v)"), tokens.Missed)
+	}
+	return err
 }

@@ -28,8 +28,8 @@ func (p *Program) newStatusCommand() *cobra.Command {
 		Long: `Status asks every replica for its own view. It exits with 1, and says why,
 whenever {task}s are not getting through: a cell is halted or has no leader, it has
 to wait for slow disks, some {task}s have been waiting for longer than a call may
-take, or most of those that ended in the last seconds have failed.
-If a cell is sent too much, it says which {tenant} to move.
+take, most of those that ended in the last seconds have failed, or some got 429.
+If a cell is sent too much, it names its busiest {tenant}.
 With --json it also shows each replica's recent stalls.`,
 		Example: `  {name} status run
   {name} status run --json | jq -r '.[] | select(.role == "leader").name'
@@ -67,7 +67,7 @@ With --json it also shows each replica's recent stalls.`,
 			if isNew, _ := layout.MayFound(d, &cell); isNew && isFenced(reports, cell.Name) {
 				trouble = fmt.Errorf(p.App.Say("cell %s is fenced, and has not been founded from this folder: if it has never served, run `{name} found`"), cell.Name)
 			}
-			errs = append(errs, trouble)
+			errs = append(errs, trouble, survey.Refusals(reports, cell.Name))
 		}
 		return errors.Join(errs...)
 	}

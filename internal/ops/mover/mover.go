@@ -36,6 +36,9 @@ var ErrUnplanned = errors.New("this build's rules can't plan it, and what it did
 // ErrHandedOver is why a move can no longer be undone.
 var ErrHandedOver = errors.New("it has been handed over; to take it back, move it again")
 
+// ErrOvertaken is why a tenant is not where this move was to take it.
+var ErrOvertaken = errors.New("another command's move came first")
+
 // ErrTimesDiffer is why a tenant may not go to a cell that would age its histories.
 var ErrTimesDiffer = errors.New("the destination's time is ahead of the source's, so what is recent would stop counting early")
 
@@ -57,11 +60,20 @@ type Mover struct {
 	Tenant string
 	// ShortenRetention lets the destination drop the records that are past its own retention.
 	ShortenRetention bool
+	// Plan is nil for a person's move.
+	Plan *Plan
 	// Say is told of each stage, and Copied of each page.
 	Say    func(format string, args ...any)
 	Copied func(Progress)
 	// Untold is given each cell that could not be told where the tenant is now.
 	Untold func(cell string, why error)
+}
+
+// A Plan is what a balancer knew. Its move fails with ErrOvertaken if that is out of date.
+type Plan struct {
+	From *wire.Home
+	// US and AfterUS are as in a wire.Move.
+	US, AfterUS int64
 }
 
 // announceTimeout keeps a cell that is down from holding up the end of a move.
@@ -93,7 +105,7 @@ func (m Mover) Move(ctx context.Context, to string) error {
 		m.Say("cell %s serves %s", to, m.Tenant)
 		why = nil
 	} else if why == nil {
-		why = errors.New("another command has moved it on")
+		why = ErrOvertaken
 	}
 	if why = errors.Join(why, m.announce(ctx, owner)); why != nil {
 		return fmt.Errorf("%s is in cell %s: %w", m.Tenant, owner.Cell, why)
@@ -221,6 +233,8 @@ func (m Mover) handOver(ctx context.Context, source *wire.Standing, to string) e
 		source.NowMs = later.NowMs
 	}
 	switch {
+	case m.Plan != nil && (m.Plan.From.Cell != source.Cell || m.Plan.From.Arrived != source.Tenant.Home.Arrived):
+		return ErrOvertaken
 	case move != nil && move.To != to:
 		return fmt.Errorf("a move to cell %s is under way: finish or undo that first", move.To)
 	case source.InDoubt > 0:
@@ -234,9 +248,7 @@ func (m Mover) handOver(ctx context.Context, source *wire.Standing, to string) e
 	case transfer.TooFarAhead(destination.NowMs, source.NowMs):
 		return m.giveUp(ctx, move, ErrTimesDiffer)
 	case move == nil:
-		move = &wire.Move{Tenant: m.Tenant, Version: source.Tenant.Home.Version + 1, From: source.Cell, To: to}
-		move.ShortensRetention = m.ShortenRetention
-		if err := m.step(ctx, source.Cell, &wire.MoveStep{Kind: &wire.MoveStep_Offer{Offer: move}}); err != nil {
+		if move, err = m.offer(ctx, source, to); err != nil {
 			return err
 		}
 	}
@@ -263,6 +275,18 @@ func (m Mover) handOver(ctx context.Context, source *wire.Standing, to string) e
 	}
 	m.Say("handing over")
 	return m.step(ctx, move.From, &wire.MoveStep{Kind: &wire.MoveStep_HandOver{HandOver: destination.Tenant.Move}})
+}
+
+func (m Mover) offer(ctx context.Context, source *wire.Standing, to string) (*wire.Move, error) {
+	move := &wire.Move{Tenant: m.Tenant, Version: source.Tenant.Home.Version + 1, From: source.Cell, To: to, ShortensRetention: m.ShortenRetention}
+	if m.Plan != nil {
+		move.PlanUs, move.AfterPlanUs = m.Plan.US, m.Plan.AfterUS
+	}
+	err := m.step(ctx, source.Cell, &wire.MoveStep{Kind: &wire.MoveStep_Offer{Offer: move}})
+	if m.Plan != nil && errors.Is(err, ErrOutOfStep) {
+		err = ErrOvertaken
+	}
+	return move, err
 }
 
 func (m Mover) errInDoubt(source *wire.Standing) error {

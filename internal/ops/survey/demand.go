@@ -2,6 +2,7 @@ package survey
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -20,36 +21,41 @@ func demandOn(reports []Report, cell string) onceclient.Demand {
 			for tenant, rate := range demand.Busiest {
 				sum.Busiest[tenant] += rate
 			}
+			sum.Refused = append(sum.Refused, demand.Refused...)
 		}
 	}
 	return sum
 }
 
-// AdviseMove says which tenant should leave the cell, and where to. It is empty unless the cell is overloaded, or past its planned rate.
+// Refusals names the tenants that the cell has just answered with 429, or returns nil.
+func Refusals(reports []Report, cell string) error {
+	counts := map[onceclient.Refused]int{}
+	for _, refused := range demandOn(reports, cell).Refused {
+		counts[onceclient.Refused{Tenant: refused.Tenant, Cause: refused.Cause}] += refused.Count
+	}
+	var refusals []error
+	for _, of := range slices.SortedFunc(maps.Keys(counts), func(a, b onceclient.Refused) int {
+		return cmp.Or(cmp.Compare(counts[b], counts[a]), cmp.Compare(a.Tenant, b.Tenant), cmp.Compare(a.Cause, b.Cause))
+	}) {
+		refusals = append(refusals, fmt.Errorf("cell %s has just refused %s %d times with 429, as %s", cell, of.Tenant, counts[of], of.Cause))
+	}
+	return errors.Join(refusals...)
+}
+
+// AdviseMove names the busiest tenant of a cell that lacks room or is past its planned rate, and the remedy. It is otherwise empty.
 func AdviseMove(d *config.Deployment, reports []Report, cell string) string {
 	demand := demandOn(reports, cell)
-	if fits := !demand.Overloaded && demand.Rate <= layout.CellRate; fits || len(demand.Busiest) == 0 {
+	lacksRoom := demand.Overloaded || slices.ContainsFunc(demand.Refused, onceclient.Refused.IsForRoom)
+	if fits := !lacksRoom && demand.Rate <= layout.CellRate; fits || len(demand.Busiest) == 0 {
 		return ""
 	}
 	tenant := slices.MaxFunc(slices.Sorted(maps.Keys(demand.Busiest)), func(a, b string) int { return cmp.Compare(demand.Busiest[a], demand.Busiest[b]) })
-	rate := demand.Busiest[tenant]
-	advice := fmt.Sprintf(d.App.Say("Cell %s is sent too much: about %d {task}s a second, and %d of them by the {tenant} %s. "), cell, demand.Rate, rate, tenant)
-	if len(demand.Busiest) == 1 {
+	advice := fmt.Sprintf(d.App.Say("Cell %s is sent too much: about %d {task}s a second, and %d of them by the {tenant} %s. "), cell, demand.Rate, demand.Busiest[tenant], tenant)
+	switch {
+	case len(demand.Busiest) == 1:
 		return advice + "No other is busy there, so a move would not help."
+	case len(d.Cells) == 1:
+		return advice + fmt.Sprintf(d.App.Say("Add a cell with `{name} grow`, and then run `{name} balance %s --apply`."), d.Dir)
 	}
-	// A move must leave the destination within its plan and less busy than this cell is, unless it is idle.
-	destination, least := "", max(min(layout.CellRate, demand.Rate)-rate, 1)
-	for _, other := range d.CellNames() {
-		_, leaderless := Leader(reports, other)
-		if leaderless != nil || !d.ShareInstances(cell, other, tenant) {
-			continue
-		}
-		if there := demandOn(reports, other); !there.Overloaded && there.Rate < least {
-			destination, least = other, there.Rate
-		}
-	}
-	if destination == "" {
-		return advice + d.App.Say("No cell has room for it: add one with `{name} grow`, and move it there.")
-	}
-	return advice + fmt.Sprintf("Move it: %s move %s %s %s", d.App.Name, d.Dir, tenant, destination)
+	return advice + fmt.Sprintf(d.App.Say("Run `{name} balance %s --apply`."), d.Dir)
 }

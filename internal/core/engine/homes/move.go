@@ -39,7 +39,7 @@ func SameMove(a, b *wire.Move) bool {
 
 // AtStage returns a copy of the move.
 func AtStage(move *wire.Move, stage wire.Move_Stage) *wire.Move {
-	return &wire.Move{Tenant: move.Tenant, Version: move.Version, From: move.From, To: move.To, ShortensRetention: move.ShortensRetention, Stage: stage}
+	return &wire.Move{Tenant: move.Tenant, Version: move.Version, From: move.From, To: move.To, ShortensRetention: move.ShortensRetention, PlanUs: move.PlanUs, Stage: stage}
 }
 
 // outgoing returns the move's tenant if this cell is its source, and it is neither
@@ -61,9 +61,25 @@ func (h *Homes) Offer(move *wire.Move) bool {
 		move.From != h.cell || move.To == h.cell || move.To == "" {
 		return false
 	}
+	if last := LastPlanUS(h.cell, h.tenants); move.PlanUs != 0 && move.PlanUs != last && move.AfterPlanUs < last {
+		return false // Two balancers that each moved half of the load would move it all.
+	}
 	tenant.Move = AtStage(move, wire.Move_OFFERED)
 	h.Keep(tenant)
 	return true
+}
+
+// LastPlanUS names the latest plan of a balancer that is moving, or has moved, one of those tenants out of the cell.
+func LastPlanUS(cell string, tenants []*wire.Tenancy) (us int64) {
+	for _, tenant := range tenants {
+		if tenant.Move.GetFrom() == cell {
+			us = max(us, tenant.Move.PlanUs)
+		}
+		if tenant.Home.From == cell {
+			us = max(us, tenant.Home.PlanUs)
+		}
+	}
+	return us
 }
 
 // Freeze stops the tenant's admissions.
