@@ -18,6 +18,7 @@ import (
 	"larchfield.example/unidose/internal/core/engine/enginetest"
 	"larchfield.example/unidose/internal/core/replica"
 	"larchfield.example/unidose/internal/front/host"
+	"larchfield.example/unidose/internal/node/health"
 	"larchfield.example/unidose/internal/node/trail"
 	"larchfield.example/unidose/internal/node/trail/trailtest"
 	"larchfield.example/unidose/internal/setup/access"
@@ -44,6 +45,8 @@ func (l *library) Deployment() *config.Deployment {
 }
 
 func (l *library) DoorTerms() *once.Terms { return l.cell.Terms(nil) }
+
+func (l *library) Traffic() *health.TrafficMeter { return &health.TrafficMeter{} }
 
 func (l *library) Trail() *trail.Recorder { return l.recorder }
 

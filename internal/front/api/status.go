@@ -82,9 +82,17 @@ func (a *api) getStatus(w http.ResponseWriter, _ *http.Request, grant access.Gra
 	})
 }
 
-func (a *api) getTraffic(w http.ResponseWriter, _ *http.Request, grant access.Grant) error {
+func (a *api) getTraffic(w http.ResponseWriter, r *http.Request, grant access.Grant) error {
 	if !grant.Operates() { // It names tenants.
 		return service.ErrForbidden
 	}
-	return writeJSON(w, http.StatusOK, a.node.Traffic().Read(time.Now()))
+	const tenantBytes, usualTenants = 24, 256
+	var traffic health.Traffic
+	if err := a.service.Build(r.Context(), grant, usualTenants*tenantBytes, func() (int, error) {
+		traffic = a.node.Traffic().Read(time.Now())
+		return (len(traffic.Taken) + len(traffic.Refused)) * tenantBytes, nil
+	}); err != nil {
+		return err
+	}
+	return writeJSON(w, http.StatusOK, traffic)
 }

@@ -17,13 +17,14 @@ import (
 	"larchfield.example/unidose/internal/front/host"
 	"larchfield.example/unidose/internal/node/gate"
 	"larchfield.example/unidose/internal/node/metrics"
+	"larchfield.example/unidose/internal/node/replicad"
 	"larchfield.example/unidose/pharmacy"
 )
 
 // attendLines is a door whose messages are lines. The replica accepts one that begins with "good", and refuses "taken".
 func attendLines(ctx context.Context, conn *host.Conn) {
 	gate.From(ctx).Admit("somebody")
-	node := observedNode{answers: metrics.NewAnswers(pharmacy.Definition)}
+	node := observedNode{Node: &replicad.Node{}, answers: metrics.NewAnswers(pharmacy.Definition)}
 	request := replica.TaskRequest(&wire.Admit{})
 	for lines := bufio.NewScanner(conn); lines.Scan(); {
 		conn.Digested()
