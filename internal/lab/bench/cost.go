@@ -88,14 +88,21 @@ func split(ctx context.Context, row row, options Options, result *Result) (err e
 	if err != nil {
 		return fmt.Errorf("in the profiled run: %w", err)
 	}
+	return result.splitAs(profiled, options.ProfileDir)
+}
+
+// splitAs divides the nodes' time as the profiles of a run do, which may be this one.
+func (r *Result) splitAs(profiled *Result, profileDir string) error {
 	var paths []string
 	for _, use := range profiled.Usage.Nodes {
 		if use.Service {
-			paths = append(paths, profilePath(options.ProfileDir, row.name, use.Name))
+			paths = append(paths, profilePath(profileDir, r.Row, use.Name))
 		}
 	}
-	shares, err := usage.SplitProfiles(result.Cost.NodesUS, profiled.lifeCPUSeconds, paths)
-	result.Cost.Split = &shares
+	shares, err := usage.SplitProfiles(r.Cost.NodesUS, profiled.lifeCPUSeconds, paths)
+	if err == nil {
+		r.Cost.Split = &shares
+	}
 	return err
 }
 

@@ -153,6 +153,9 @@ func (r *run) chooseSubjects() {
 				continue
 			}
 			subject.Service, subject.Data = true, node.Data
+			if r.network == nil {
+				subject.Metrics = func() ([]byte, error) { return r.metricsOf(node) }
+			}
 		}
 		r.subjects = append(r.subjects, subject)
 	}

@@ -23,12 +23,10 @@ func (r *Result) String() string {
 	for _, group := range append([]Group{{r.Headline, r.Waits}}, r.Groups...) {
 		fmt.Fprintf(&text, "-- %s\n%v", group.Name, group.Waits)
 	}
-	fmt.Fprintf(&text, "-- where the added wait goes, ms (%s)\n", r.Headline)
-	for _, stage := range r.Stages {
-		fmt.Fprintf(&text, "%-40s mean %6s  %v\n", stage.Name, stage.Mean, stage.Wait)
-	}
 	r.writeUsage(&text)
 	r.writeTrends(&text)
+	r.writeStages(&text)
+	r.writeActivity(&text)
 	if len(r.Figures) > 0 {
 		text.WriteString("-- figures\n")
 	}

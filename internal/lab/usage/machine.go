@@ -6,6 +6,10 @@ import "github.com/prometheus/procfs"
 type Machine struct {
 	// StolenSeconds is the time for which the host ran something else on a processor that had work.
 	StolenSeconds float64 `json:"stolen_s"`
+	// IdleSeconds includes the waits for a disk, and KernelSeconds the interrupts.
+	IdleSeconds    float64 `json:"idle_s"`
+	KernelSeconds  float64 `json:"kernel_s"`
+	ProgramSeconds float64 `json:"program_s"`
 	// Packets were sent by any process in the meter's network namespace.
 	Packets uint64 `json:"packets"`
 }
@@ -17,7 +21,8 @@ func readMachine() (m Machine) {
 		return m
 	}
 	if stat, err := proc.Stat(); err == nil {
-		m.StolenSeconds = stat.CPUTotal.Steal
+		t := stat.CPUTotal
+		m.StolenSeconds, m.IdleSeconds, m.KernelSeconds, m.ProgramSeconds = t.Steal, t.Idle+t.Iowait, t.System+t.IRQ+t.SoftIRQ, t.User+t.Nice
 	}
 	if devices, err := proc.NetDev(); err == nil {
 		m.Packets = devices.Total().TxPackets
@@ -27,5 +32,8 @@ func readMachine() (m Machine) {
 
 // since allows for a device that has gone, and its count with it.
 func (m Machine) since(before Machine) Machine {
-	return Machine{m.StolenSeconds - before.StolenSeconds, m.Packets - min(before.Packets, m.Packets)}
+	return Machine{
+		m.StolenSeconds - before.StolenSeconds, m.IdleSeconds - before.IdleSeconds, m.KernelSeconds - before.KernelSeconds,
+		m.ProgramSeconds - before.ProgramSeconds, m.Packets - min(before.Packets, m.Packets),
+	}
 }

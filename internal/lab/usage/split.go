@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -18,6 +19,42 @@ type Split struct {
 	Engine float64 `json:"engine"`
 	// Store is the rest of the stores' work, such as checkpoints and compactions.
 	Store float64 `json:"store"`
+	// OfPath divides Path, in the order of pathParts.
+	OfPath [len(pathParts) + 1]Share `json:"of_path"`
+}
+
+// A Share is one part of the path.
+type Share struct {
+	Name string  `json:"name"`
+	US   float64 `json:"us"`
+}
+
+// pathParts go by the innermost function of a sample that any of them has. What none has is "other", as is what no profile saw.
+var pathParts = [...]struct {
+	name      string
+	functions []string
+}{
+	{"send", []string{"/node/loop.(*Socket).send", "net.(*conn).Write"}},
+	{"receive", []string{"/node/loop.(*Socket).Read", "net.(*conn).Read"}},
+	{"sleep+wake", []string{"/node/loop.(*poller).", "/node/loop.(*Worker", "runtime.mcall", "runtime.wakep"}},
+	{"log", []string{"/node/store."}},
+	{"tls", []string{"crypto/tls."}},
+	{"door", []string{"/front/", "net/http", "/node/replicad.(*Node).deliver"}},
+	{"shim", []string{"/core/shim.", "/node/shimd.", "/node/connector."}},
+	{"replica", []string{"/core/replica.", "/node/replicad."}},
+}
+
+func pathPartOf(sample *profile.Sample) int {
+	for _, location := range sample.Location {
+		for _, line := range location.Line {
+			for i, part := range pathParts {
+				if slices.ContainsFunc(part.functions, func(function string) bool { return is(line, function) }) {
+					return i
+				}
+			}
+		}
+	}
+	return len(pathParts)
 }
 
 type part int
@@ -40,7 +77,7 @@ var rules = []struct {
 	functions []string
 }{
 	{collector, []string{"runtime.gcBgMarkWorker", "runtime.bgsweep", "runtime.bgscavenge"}},
-	{starting, []string{"/node/store.HashBuild", "/node/store.(*Store).KeepBuild"}},
+	{starting, []string{"/node/store.HashBuild", "/node/store.(*Store).KeepBuild", "/setup/config.Load"}},
 	{engine, []string{"/core/engine.(*Engine).", "/core/engine.liveTask."}},
 	{path, []string{"/node/store.(*Store).WriteLog", "/node/store.(*Store).NoteActed", "/node/store.(*Store).SyncActed", "/node/store.(*log)."}},
 	{store, []string{"/node/store.", "/node/store/", "github.com/cockroachdb/pebble"}},
@@ -50,6 +87,7 @@ var rules = []struct {
 // spent. A profile misses Go's monitor thread, which system calls wake, so what it lacks is the path's.
 func SplitProfiles(total, cpuSeconds float64, paths []string) (Split, error) {
 	var spent [parts]float64
+	var ofPath [len(pathParts) + 1]float64
 	for _, name := range paths {
 		text, err := os.ReadFile(name)
 		if err != nil {
@@ -62,10 +100,22 @@ func SplitProfiles(total, cpuSeconds float64, paths []string) (Split, error) {
 		for part, count := range countSamples(samples) {
 			spent[part] += count * time.Duration(samples.Period).Seconds()
 		}
+		for _, sample := range samples.Sample {
+			if partOf(sample) == path {
+				ofPath[pathPartOf(sample)] += float64(sample.Value[0]) * time.Duration(samples.Period).Seconds()
+			}
+		}
 	}
 	spent[path] = max(spent[path], cpuSeconds-spent[engine]-spent[store]-spent[starting])
 	scale := total / cmp.Or(spent[path]+spent[engine]+spent[store], 1)
-	return Split{scale * spent[path], scale * spent[engine], scale * spent[store]}, nil
+	split := Split{Path: scale * spent[path], Engine: scale * spent[engine], Store: scale * spent[store]}
+	other := split.Path
+	for i, part := range pathParts {
+		split.OfPath[i] = Share{part.name, scale * ofPath[i]}
+		other -= split.OfPath[i].US
+	}
+	split.OfPath[len(pathParts)] = Share{"other", other}
+	return split, nil
 }
 
 // countSamples adds the collector's samples to the parts that it worked for.
@@ -101,11 +151,16 @@ func partOf(sample *profile.Sample) part {
 func calls(sample *profile.Sample, function string) bool {
 	for _, location := range sample.Location {
 		for _, line := range location.Line {
-			// A generic function's name may have other packages' types in brackets.
-			if name, _, _ := strings.Cut(line.Function.Name, "["); strings.Contains(name, function) {
+			if is(line, function) {
 				return true
 			}
 		}
 	}
 	return false
+}
+
+func is(line profile.Line, function string) bool {
+	// A generic function's name may have other packages' types in brackets.
+	name, _, _ := strings.Cut(line.Function.Name, "[")
+	return strings.Contains(name, function)
 }

@@ -40,8 +40,10 @@ func TestSamplesAreSplitByWhatIsOnTheirStacks(t *testing.T) {
 		sampled - 9:   {Path: 50, Engine: 110, Store: 40},
 		sampled + 100: {Path: 125, Engine: 55, Store: 20},
 	} {
-		if got, err := SplitProfiles(200, spent, []string{file.Name()}); got != want {
+		if got, err := SplitProfiles(200, spent, []string{file.Name()}); got.Path != want.Path || got.Engine != want.Engine || got.Store != want.Store {
 			t.Errorf("of %v s, got %+v, %v", spent, got, err)
+		} else if log, door := got.OfPath[3], got.OfPath[5]; log.Name != "log" || door.Name != "door" || log.US <= 0 || door.US != 2*log.US {
+			t.Errorf("the path has %v", got.OfPath)
 		}
 	}
 }

@@ -27,6 +27,8 @@ type Subject struct {
 	PID func() int
 	// Data is its disk, if that is to be measured.
 	Data string
+	// Metrics, if set, returns its page of metrics.
+	Metrics func() ([]byte, error)
 }
 
 // Report covers the time from Start to Stop.
@@ -48,6 +50,8 @@ type Use struct {
 	CPUPerThousand float64 `json:"cpu_s_per_1000_tasks"`
 	// PeakMiB is the most resident memory that was seen.
 	PeakMiB float64 `json:"peak_mib"`
+	// Activity is set for a subject that ran all through.
+	Activity *Activity `json:"activity,omitempty"`
 	// Points are kept for a subject with Data.
 	Points []Point `json:"points,omitempty"`
 }
@@ -74,6 +78,7 @@ type Meter struct {
 	last          []reading
 	report        Report
 	atStart       Machine
+	activities    chan []Activity
 	nextPoint     time.Duration
 	stop, stopped chan struct{}
 }
@@ -92,6 +97,8 @@ func Start(subjects []Subject) *Meter {
 		m.last = append(m.last, read(s.PID()))
 		m.report.Nodes = append(m.report.Nodes, Use{Name: s.Name, Service: s.Service})
 	}
+	m.activities = make(chan []Activity, 1)
+	go func() { m.activities <- readActivities(subjects) }()
 	go func() {
 		defer close(m.stopped)
 		for {
@@ -112,6 +119,10 @@ func (m *Meter) Stop() *Report {
 	<-m.stopped
 	m.sample()
 	m.report.Machine = readMachine().since(m.atStart)
+	before := <-m.activities
+	for i, now := range readActivities(m.subjects) {
+		m.report.Nodes[i].Activity = now.since(before[i])
+	}
 	return &m.report
 }
 

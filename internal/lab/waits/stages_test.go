@@ -23,3 +23,17 @@ func TestStagesAddUpToTheAddedWait(t *testing.T) {
 		t.Errorf("stages %v, added wait %v", means, report.Added)
 	}
 }
+
+func TestTheSlowestAreToldApartByTheirCompany(t *testing.T) {
+	ways := make([][len(stageNames)]passage, 1000)
+	for n := range ways {
+		ways[n][1] = passage{beganUS: int64(n) * 100, took: 1, made: true}
+	}
+	for _, n := range []int{100, 101, 102, 103, 104, 105, 106, 107, 108, 500, 700} {
+		ways[n][1].took = 80
+	}
+	all := make([]Stage, len(stageNames))
+	if blameSlowest(ways, all); all[1].SlowWithOthers != 9 || all[1].SlowAlone != 2 {
+		t.Errorf("got %+v", all)
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -53,6 +54,9 @@ type Log struct {
 	// QuietGap is the longest silence of an idle link that is well. Set it before any link is watched.
 	QuietGap time.Duration
 
+	// work has the kinds that are a thread's work, and is never changed.
+	work map[string]*work
+
 	mu     sync.Mutex
 	recent []Stall
 	totals map[string]time.Duration
@@ -62,13 +66,28 @@ type Log struct {
 }
 
 // NewLog returns an empty log.
-func NewLog() *Log { return &Log{totals: map[string]time.Duration{}, lines: rate.NewLimiter(2, 20)} }
+func NewLog() *Log {
+	return &Log{work: map[string]*work{Loop: {}, Engine: {}, Sync: {}}, totals: map[string]time.Duration{}, lines: rate.NewLimiter(2, 20)}
+}
+
+type work struct{ count, nanoseconds atomic.Int64 }
+
+// EachWork tells how many turns, jobs and writes there have been, however short, and how long they took together.
+func (l *Log) EachWork(visit func(kind string, count uint64, took time.Duration)) {
+	for kind, w := range l.work {
+		visit(kind, uint64(w.count.Load()), time.Duration(w.nanoseconds.Load()))
+	}
+}
 
 // Note takes a delay, and keeps it if it was long enough to be a stall.
 func (l *Log) Note(kind string, began, ended time.Time) { l.note(kind, "", began, ended) }
 
 func (l *Log) note(kind, peer string, began, ended time.Time) {
 	took := ended.Sub(began)
+	if w := l.work[kind]; w != nil {
+		w.count.Add(1)
+		w.nanoseconds.Add(int64(took))
+	}
 	if took < Least {
 		return
 	}
