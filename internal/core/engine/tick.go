@@ -96,9 +96,8 @@ func (e *Engine) due(nowMS int64, rota rota) (tasks []liveTask) {
 		if rota.onlyDeadlines {
 			break
 		}
-		passedOver := in.out.Len() > 0 && !rota.hasTurn(in.id) && e.strands(in)
-		for attempt := range in.out.All() {
-			if e.state.Ticks+1 >= attempt.DueTick && (attempt.DueTick != 0 || !passedOver) {
+		for attempt := range in.out.Due(e.state.Ticks + 1) {
+			if attempt.DueTick != 0 || rota.hasTurn(in.id) || !e.strands(in) {
 				tasks = append(tasks, e.taskOf(attempt.Call))
 			}
 		}

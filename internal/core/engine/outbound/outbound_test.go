@@ -126,3 +126,26 @@ func BenchmarkACall(b *testing.B) {
 		}
 	}
 }
+
+func TestARingYieldsJustTheAttemptsThatAreDue(t *testing.T) {
+	random := rand.New(rand.NewPCG(3, 4))
+	var ring Ring
+	out := map[Ref]Attempt{}
+	for tick := uint64(1); tick < 5000; tick++ {
+		call := RefTo(random.Uint32N(8), 0)
+		if a, isOut := out[call]; isOut {
+			ring.Remove(a.Name, call)
+			delete(out, call)
+		} else {
+			out[call] = Attempt{Name: Name{Nonce: 1, Number: tick}, Call: call, DueTick: (tick + random.Uint64N(30)) * min(1, random.Uint64N(20))}
+			ring.Add(out[call])
+		}
+		got, want := map[Ref]Attempt{}, maps.Clone(out)
+		for a := range ring.Due(tick) {
+			got[a.Call] = a
+		}
+		if maps.DeleteFunc(want, func(_ Ref, a Attempt) bool { return a.DueTick > tick }); !maps.Equal(got, want) {
+			t.Fatalf("at tick %d it yields %v, and not %v", tick, got, want)
+		}
+	}
+}
