@@ -47,7 +47,7 @@ type (
 
 func about(t *once.Task) orderName { return orderName{t.Tenant(), t.ID()} }
 
-func (o order) item(t *once.Task) item {
+func (o *order) item(t *once.Task) item {
 	return item{about(t), o.cabinet, o.drug, o.patient, o.quantity}
 }
 

@@ -18,9 +18,9 @@ type dose struct {
 }
 
 // chartedDrug is the tag of the order's dose. A drug has one, however it was spelled.
-func (o order) chartedDrug() string { return drugcode.Canonical(o.drug) }
+func (o *order) chartedDrug() string { return drugcode.Canonical(o.drug) }
 
-func (o order) dose() dose { return dose{o.quantity, o.orderedAt} }
+func (o *order) dose() dose { return dose{o.quantity, o.orderedAt} }
 
 func (d *dose) AppendBinary(to []byte) ([]byte, error) {
 	kept := stored.Dose{Quantity: d.quantity, OrderedAt: d.orderedAt}

@@ -16,7 +16,7 @@ type course struct {
 }
 
 // checkPrescription comes between steps 1 and 2 of dispense. It rejects no order that has passed.
-func (o order) checkPrescription(t *once.Task, passed bool) (c course, err error) {
+func (o *order) checkPrescription(t *once.Task, passed bool) (c course, err error) {
 	if o.prescription == "" {
 		return c, nil
 	}
@@ -25,7 +25,7 @@ func (o order) checkPrescription(t *once.Task, passed bool) (c course, err error
 	if c.Filed, err = prescriptions.Terms(t, o.prescription); err != nil {
 		return c, err
 	}
-	if lack := c.lackFor(o, t.AdmittedAt()); lack != "" && !passed {
+	if lack := c.lackFor(*o, t.AdmittedAt()); lack != "" && !passed {
 		return c, rejectUnprescribed(t, lack)
 	}
 
@@ -99,20 +99,20 @@ func (c course) dosesNear(at time.Time, gap time.Duration) []time.Time {
 }
 
 // early is how much less far back step 3 looks. Doses that are each a little early or late then don't add up to one too many.
-func (c course) early() time.Duration { return seconds(c.Terms.GetTerms().GetEarlyS()) }
+func (c *course) early() time.Duration { return seconds(c.Terms.GetTerms().GetEarlyS()) }
 
 // unaccepted leaves out the doses of the drugs whose interaction has been overridden for this prescription.
-func (c course) unaccepted(interacting []once.Entry[dose]) []once.Entry[dose] {
+func (c *course) unaccepted(interacting []once.Entry[dose]) []once.Entry[dose] {
 	return slices.DeleteFunc(interacting, func(other once.Entry[dose]) bool { return c.accepts(other.Tag) })
 }
 
-func (c course) accepts(drug string) bool { return slices.Contains(c.Tally.GetAccepted(), drug) }
+func (c *course) accepts(drug string) bool { return slices.Contains(c.Tally.GetAccepted(), drug) }
 
 // maxAccepted bounds a course. Any further drug needs an override for each dose.
 const maxAccepted = 32
 
 // count adds the order's dose to its course. If it overrides an interaction, that lasts for the drug that the pharmacist was told of.
-func (c course) count(t *once.Task, o order) {
+func (c *course) count(t *once.Task, o *order) {
 	if o.prescription == "" {
 		return
 	}

@@ -34,7 +34,7 @@ func (o Order) encodeDate(request *order) error {
 	return nil
 }
 
-func (o order) planDates(p *once.Plan) {
+func (o *order) planDates(p *once.Plan) {
 	p.Dated(time.Unix(0, o.orderedAtNS))
 	p.Ends(bound(o.validity.NotAfterNS))
 	p.Sent(bound(o.sendersClockNS))

@@ -140,7 +140,7 @@ func dispense(t *once.Task, o order) error {
 		return once.Reject("out_of_stock")
 	}
 	chart.Add(t, o.patient, o.chartedDrug(), o.dose())
-	course.count(t, o)
+	course.count(t, &o)
 	t.Commit()
 
 	// 5. Bill it and register it, side by side.

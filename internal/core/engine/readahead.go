@@ -52,18 +52,11 @@ func (e *Engine) expectRecords(notice *wire.Notice) {
 	}
 }
 
-// expectRead is for a claim of a task that was just admitted. The ticket is for read and prefetchRead.
+// expectRead is for a claim of a task that was just admitted. The ticket is for read and prefetchPasses.
 func (e *Engine) expectRead(tenant string, claim planning.Claim, sinceMS int64) archive.Ticket {
 	if !claim.History {
 		e.table.Expect(e.stateKey(tenant, claim))
 		return 0
 	}
 	return e.histories.Expect(shelf.Selection{Key: e.scratchHistoryKey(tenant, claim), SinceMS: sinceMS}, claim.Tag)
-}
-
-// prefetchRead is for a task that is about to run, and has yet to read that claim.
-func (e *Engine) prefetchRead(ticket archive.Ticket) {
-	if ticket != 0 {
-		e.table.Entries.PrefetchExpected(&e.burst, ticket)
-	}
 }

@@ -58,7 +58,7 @@ func (t liveTask) noteWaitInUnsure(call string, lane lanes.Lane) {
 		return
 	}
 	holder := t.engine.claimingCall(t.engine.lanes.First(lane))
-	for !holder.counted.unsure {
+	for !holder.counted.is(unsureCall) {
 		holder = holder.behind()
 	}
 	t.blame(call, holder.task)

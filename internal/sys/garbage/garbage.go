@@ -24,6 +24,8 @@ const (
 	minGCPercent, maxGCPercent = 25, 400
 	// It is as much as the live heap, or leastRoomBytes if that is less, however little garbage is made.
 	leastRoomBytes = 64 << 20
+	// Each sample for the heap's profile walks a stack. At Go's own rate that took 0.6% of an engine.
+	heapSampleBytes = 4 << 20
 )
 
 // CollectLazily spends memory, up to a limit, to collect garbage less often, since every
@@ -33,6 +35,7 @@ const (
 // the log that it keeps for its peers, however few tasks come. So the room follows the
 // rate at which garbage is made instead.
 func CollectLazily(limitBytes int64) {
+	runtime.MemProfileRate = heapSampleBytes
 	if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetGCPercent(maxGCPercent)
 		followLiveHeap(limit{least: limitBytes})
