@@ -139,6 +139,45 @@ func TestPharmacistsCancelInTimeAndTooLateInChromium(t *testing.T) {
 	s.wantInBoston(t, 2)
 }
 
+func TestAPharmacistHoldsResumesAndStopsAPrescriptionInChromium(t *testing.T) {
+	t.Parallel()
+	s, asha, bo := startWard(t, 2*patience)
+	earlier := time.Now().Add(-time.Minute)
+	for id, drug := range map[string]string{"rx-1": "d0004", "rx-2": "d0005"} {
+		_, err := s.client.Prescribe(patient(t), "h017", id, client.Terms{
+			Patient: "p-ada", Drug: drug, Quantity: 1, Start: earlier, End: earlier.AddDate(0, 0, 1), AsOf: earlier, EveryS: 21600, EarlyS: 5400, MaxDoses: 4,
+		})
+		must(t, err)
+	}
+	dose := func(id, prescription, drug string) client.Order {
+		order := wardOrder(id, "p-ada", drug, 1)
+		order.Prescription, order.By = prescription, "N. Okafor"
+		return order
+	}
+	must(t, s.place(t, dose("o-first", "rx-1", "d0004")))
+	s.browse(t, scene{"ward.cjs", "prescription", map[string]func(){
+		"ask for a dose in vain": func() { must(t, s.place(t, dose("o-held", "rx-1", "d0004"))) },
+		"hold it again": func() {
+			_, err := s.client.SetStatus(patient(t), "h017", "rx-1", client.Held, time.Now(), "a low count")
+			must(t, err)
+		},
+		"take a dose too soon": func() { must(t, s.place(t, dose("o-soon", "rx-1", "d0004"))) },
+		"hang a dose of another": func() {
+			must(t, s.Pause("standin-cabinet"))
+			go s.client.Place(t.Context(), dose("o-hung", "rx-2", "d0005"))
+			s.awaitState(t, "o-hung", client.InDoubt)
+		},
+		"let the cabinet answer": func() { must(t, s.Resume("standin-cabinet")) },
+	}}, asha, bo)
+	record, err := s.client.Get(patient(t), "h017", "o-hung")
+	must(t, err)
+	if record.Reason == "cancelled" { // The cabinet was asked to settle the call before it had performed it.
+		s.wantInBoston(t, 2)
+	} else {
+		s.wantInBoston(t, 3)
+	}
+}
+
 func TestAPharmacistFollowsAnOutageToAnotherReplicaInChromium(t *testing.T) {
 	t.Parallel()
 	s, asha, _ := startWard(t, 10*time.Second)

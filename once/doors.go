@@ -88,6 +88,9 @@ func (s *Server[R]) OpenHTTP(door HTTPDoor) {
 	s.host.HTTP = append(s.host.HTTP, host.HTTPDoor{Name: door.Name, Prefix: door.Prefix, Handler: httpdoor.CleanPaths(mux, noRoute)})
 }
 
+// MaxBodyBytes is the most that [Server.ReadBody] takes.
+const MaxBodyBytes = httpdoor.MaxBodyBytes
+
 // ReadBody returns a request's body, unzipped and of at most 64 KiB, and counts its memory against the
 // client. Its errors are [ErrTooLarge], [ErrCutShort], [ErrEncoding], [ErrOverloaded] and [ErrUnavailable].
 func (s *Server[R]) ReadBody(w http.ResponseWriter, r *http.Request) ([]byte, error) {

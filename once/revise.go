@@ -47,6 +47,8 @@ type DocketReading[T, U any] struct {
 	// Revision counts the changes that have altered the terms. The last came after the task with
 	// that count of Moves and that Position, and before the next.
 	Revision, Moves, Position uint64
+	// Revised says that the request which this answers made that last change.
+	Revised bool
 }
 
 // MayRevise returns the error that Revise would give that grant, for a door that has yet to read the change.
@@ -104,6 +106,6 @@ func (d *Docket[T, U]) typed(reading *wire.DocketReading, err error) (*DocketRea
 	revision := reading.Revision
 	return &DocketReading[T, U]{
 		Filed: filed, Tallied: tallied, Found: len(reading.Terms)+len(reading.Tally)+len(reading.AmendedMs) > 0, Unsettled: stops && reading.Busy,
-		Revision: revision.GetNumber(), Moves: revision.GetMoves(), Position: revision.GetPosition(),
+		Revision: revision.GetNumber(), Moves: revision.GetMoves(), Position: revision.GetPosition(), Revised: reading.Revised,
 	}, nil
 }

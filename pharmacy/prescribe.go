@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"larchfield.example/unidose/once"
+	"larchfield.example/unidose/pharmacy/settings"
 	"larchfield.example/unidose/pharmacy/stored"
 )
 
@@ -82,6 +83,8 @@ type Prescription struct {
 	Revision uint64 `json:"revision"`
 	Moves    uint64 `json:"moves,omitempty"`
 	Position uint64 `json:"position"`
+	// Created is set in the answer to its first message.
+	Created bool `json:"-"`
 }
 
 // A Change is one message about a prescription: its Terms, its Status, or both, which then take effect together.
@@ -89,6 +92,8 @@ type Change struct {
 	Hospital, ID string
 	Terms        *Terms
 	Status       *Status
+	// Patients has each number that the message may know its patient by. Unless it is empty, the prescription's must be among them.
+	Patients []string
 }
 
 // MayChange returns the error that Change would give that grant. A pharmacist may set a status, and no terms.
@@ -127,6 +132,9 @@ func (s Service) Change(ctx context.Context, grant once.Grant, c Change, wait ti
 // Revision returns the change as a cell takes it, or a *once.FieldError.
 func (c Change) Revision() (r once.Revision[stored.Prescription], err error) {
 	r = once.Revision[stored.Prescription]{Query: once.Query{Tenant: c.Hospital, Key: c.ID, What: "prescription"}, Change: &stored.Prescription{}, Roles: c.roles()}
+	for _, patient := range c.Patients {
+		r.Change.Patients = append(r.Change.Patients, asParticular(patient))
+	}
 	if err = once.CheckName("prescription", c.ID); err == nil && c.Terms == nil && c.Status == nil {
 		err = &once.FieldError{Field: "body", Problem: "has neither terms nor a status"}
 	}
@@ -165,6 +173,7 @@ func ShowPrescription(hospital, id string, r *once.DocketReading[stored.Prescrip
 	shown := &Prescription{
 		Hospital: hospital, ID: id, Status: statusNames[status], StatusAsOf: said.GetAsOf().GetText(), Why: said.GetWhy(),
 		Doses: dosesIn(r.Tallied), Unsettled: r.Unsettled, Revision: r.Revision, Moves: r.Moves, Position: r.Position,
+		Created: r.Revised && r.Revision == 1,
 	}
 	if status != said.GetKind() {
 		shown.HeldSinceRestore = r.RestoredAt
@@ -176,7 +185,7 @@ func ShowPrescription(hospital, id string, r *once.DocketReading[stored.Prescrip
 }
 
 const (
-	maxEarlyS = 7200
+	maxEarlyS = int64(settings.MaxEarly / time.Second)
 	maxEveryS = int64(maxCourse / time.Second)
 )
 

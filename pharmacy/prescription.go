@@ -3,11 +3,13 @@ package pharmacy
 import (
 	"cmp"
 	"errors"
+	"slices"
 	"strings"
 	"time"
 
 	"larchfield.example/unidose/once"
 	"larchfield.example/unidose/pharmacy/drugcode"
+	"larchfield.example/unidose/pharmacy/settings"
 	"larchfield.example/unidose/pharmacy/stored"
 )
 
@@ -17,10 +19,13 @@ import (
 var prescriptions = once.NewDocket[stored.Prescription, stored.Course]("prescriptions", once.DocketRules[stored.Prescription]{Merge: merge, Judge: standingOf})
 
 // maxCourse bounds the time from a start to an end. A prescription that has no terms is kept for so long.
-const maxCourse = 366 * 24 * time.Hour
+const maxCourse = settings.MaxCourse
 
 // merge gives the same prescription for the same messages, in whatever order and however often they come.
 func merge(p, change *stored.Prescription) error {
+	if p.Terms != nil && len(change.Patients) > 0 && !slices.Contains(change.Patients, p.Terms.Patient) {
+		return errors.New("that prescription is for another patient, and was not changed")
+	}
 	if status := change.Status; status != nil && (p.Status == nil || outranks(status, p.Status)) {
 		p.Status = status
 	}

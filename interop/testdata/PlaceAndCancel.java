@@ -14,7 +14,7 @@ import org.hl7.fhir.r4.model.MedicationRequest;
 
 /**
  * Takes the authority's file, a token, a FHIR base and an MLLP address. It then sends each further argument with one of
- * HAPI's clients, and prints how that went. An argument is an HL7 message, a resource to create, or the id of one to cancel.
+ * HAPI's clients, and prints how that went. An argument is an HL7 message, a resource to create or update, or the id of one to cancel.
  */
 class PlaceAndCancel {
   public static void main(String[] args) throws Exception {
@@ -31,7 +31,9 @@ class PlaceAndCancel {
         if (text.startsWith("MSH")) {
           System.out.println(new Terser(hl7.sendAndReceive(v2.getPipeParser().parse(text))).get("MSA-1"));
         } else if (text.startsWith("{")) {
-          System.out.println(fhir.create().resource(context.newJsonParser().parseResource(text)).execute().getResponseStatusCode());
+          var resource = context.newJsonParser().parseResource(text);
+          var outcome = resource.getIdElement().hasIdPart() ? fhir.update().resource(resource).execute() : fhir.create().resource(resource).execute();
+          System.out.println(outcome.getResponseStatusCode());
         } else {
           var request = fhir.read().resource(MedicationRequest.class).withId(text).execute();
           request.setStatus(MedicationRequest.MedicationRequestStatus.CANCELLED);

@@ -167,6 +167,62 @@ play({
     await see(page, /Cancelled by bo.*No dose was released/);
   },
 
+  async prescription(page, asha, bo) {
+    const state = page.locator('#state');
+    await signIn(page, asha);
+    await find(page, 'Or order id', 'o-first');
+    await see(page, /Taken by\s*N\. Okafor/);
+    await press(page, link(page, 'rx-1'));
+    for (const text of ['Prescription rx-1', 'Every 6 hours, or up to 90 minutes sooner', '1 of 4']) await see(page, text);
+    await see(state, 'Active');
+    await look(page, 'prescription');
+
+    await act(page, 'Hold', hostile);
+    await told(page, 'No dose leaves until it is resumed');
+    await see(state, 'Held');
+    await see(page, hostile);
+    await cue('ask for a dose in vain');
+    await press(page, button(page, 'Resume'));
+    await cue('hold it again');
+    await fill(page, 'Why is it', 'eating again');
+    await page.keyboard.press('Enter');
+    await told(page, 'It was not resumed');
+    await see(page, 'a low count');
+    await act(page, 'Resume', 'the count is normal');
+    await told(page, 'It is resumed');
+    await see(state, 'Active');
+
+    await press(page, link(page, 'The patient\'s orders'));
+    await see(row(page, 'o-held'), 'Its prescription is held');
+    await cue('take a dose too soon');
+    await find(page, 'Or order id', 'o-soon');
+    await act(page, 'Override', 'the first was vomited');
+    for (const text of ['Order o-soon~o', 'Dispensed']) await see(page, text);
+
+    const seek = async (id) => {
+      await go(page, 'Prescriptions');
+      await fill(page, 'Prescription id', id);
+      await page.keyboard.press('Enter');
+    };
+    await seek('rx-none');
+    await see(page, 'There is no such prescription');
+    await seek(' rx-1 ');
+    await see(page, '2 of 4');
+    await cue('hang a dose of another');
+    await seek('rx-2');
+    await act(page, 'Stop', 'a rash');
+    await told(page, 'one dose may yet leave');
+    await see(state, 'Stopped, with a call out');
+    await look(page, 'prescription-unsettled');
+    await cue('let the cabinet answer');
+    await see(state, /^Stopped$/);
+    await lacks(page, 'Resume…');
+
+    await press(page, button(page, 'Sign out'));
+    await signIn(page, bo);
+    await see(page, 'takes a token with the reading role');
+  },
+
   async behind(page, token) {
     await signIn(page, token);
     await go(page, 'Calls in doubt 1');

@@ -32,7 +32,8 @@ import (
 //
 // The method Submit then sends a [Submission], and prints its record. The method RequireIfReal
 // demands flags whose defaults suit only stand-ins. In place of Connect, the method Follow has a command
-// deliver a tenant's events until it is stopped: see [Following].
+// deliver a tenant's events until it is stopped: see [Following]. The method Settings reads the application's own
+// sections of the file, for a command that needs no node.
 type Program = cli.Program
 
 // Option adds to a program. To add flags to resolve, see [once.Recovery].

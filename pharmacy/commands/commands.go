@@ -8,7 +8,7 @@ import "larchfield.example/unidose/once/oncecli"
 func Add(p *oncecli.Program) {
 	p.Summary = "Replicated pharmacy ordering that never releases a dose twice"
 	p.Own = append(p.Own, newOrderCommand(p))
-	p.Own = append(p.Own, newForwardCommand(p))
+	p.Own = append(p.Own, newForwardCommand(p), newCheckCommand(p))
 	p.Help = map[string]oncecli.Help{
 		"resolve": {
 			Example: `  unidose resolve run --call a:812:h017:o-123:cabinet:1 --performed --remaining 96 --why "counted the bin"

@@ -11,6 +11,7 @@ import (
 
 	"larchfield.example/unidose/once"
 	"larchfield.example/unidose/pharmacy"
+	"larchfield.example/unidose/pharmacy/intake"
 	"larchfield.example/unidose/pharmacy/resend"
 )
 
@@ -26,11 +27,15 @@ func (d *door) update(w http.ResponseWriter, r *http.Request, grant once.Grant, 
 	if err != nil {
 		return err
 	}
-	if withdraws(sent) {
+	if d.withdraws(r.PathValue("hospital"), sent) {
 		return d.cancel(w, r, grant, sent, about)
 	}
-	if _, err := decode(sent); err != nil {
+	request, err := decode(sent)
+	if err != nil {
 		return err
+	}
+	if kindAt(d.vocabularies.Of(r.PathValue("hospital")), request.Intent) == intake.Prescription {
+		return d.amend(w, r, grant, request, about)
 	}
 	return errOnlyCancels
 }
@@ -41,7 +46,7 @@ func (d *door) cancel(w http.ResponseWriter, r *http.Request, grant once.Grant, 
 	if err != nil {
 		return err
 	}
-	withdrawal, err := readWithdrawal(r, sent, keys, d.vocabularies.Of(keys.hospital))
+	withdrawal, err := d.readWithdrawal(r, sent, keys)
 	if err != nil {
 		return err
 	}
@@ -49,7 +54,7 @@ func (d *door) cancel(w http.ResponseWriter, r *http.Request, grant once.Grant, 
 	if err := resend.HeedFormerKeys(r.Context(), d.service, grant, &withdrawal.Withdrawal, withdrawal.formers); err != nil {
 		return err
 	}
-	cancellation, err := d.service.Cancel(r.Context(), grant, withdrawal.Withdrawal, once.PreferredWait(r))
+	cancellation, err := d.withdraw(r, grant, withdrawal)
 	switch {
 	case errors.Is(err, pharmacy.ErrNothingHeld):
 		return unprocessable(r4.IssueTypeNotSupported, root+".status", "is on-hold, and "+err.Error())
@@ -57,6 +62,8 @@ func (d *door) cancel(w http.ResponseWriter, r *http.Request, grant once.Grant, 
 		return withdrawal.ifUnknown
 	case err != nil:
 		return err
+	case cancellation.Prescription != nil:
+		return d.answerWith(w, cancellation.Prescription)
 	}
 	status, resource := http.StatusOK, map[string]json.RawMessage{}
 	for _, member := range sent.members() {

@@ -12,13 +12,13 @@ const revised = "2027-01-10"
 func serveCapabilities(w http.ResponseWriter, _ *http.Request) {
 	creatable := capabilityOf(requests)
 	creatable.Interaction = append(creatable.Interaction, r4.CapabilityStatementRestResourceInteraction{Code: r4.TypeRestfulInteractionCreate},
-		r4.CapabilityStatementRestResourceInteraction{Code: r4.TypeRestfulInteractionUpdate, Documentation: new("Only to the status " + withdrawingStatuses + ", which cancels the order.")})
+		r4.CapabilityStatementRestResourceInteraction{Code: r4.TypeRestfulInteractionUpdate, Documentation: new("Only to the status " + withdrawingStatuses + ", which cancels the order, unless it is a prescription.")})
 	creatable.SearchParam = append(creatable.SearchParam, r4.CapabilityStatementRestResourceSearchParam{
-		Name: "intent", Type: r4.SearchParamTypeToken, Documentation: new("One or more. Every request's is order."),
+		Name: "intent", Type: r4.SearchParamTypeToken, Documentation: new("One or more. A dose under a prescription is an instance-order."),
 	})
 	creatable.ConditionalCreate, creatable.ConditionalUpdate = new(true), new(true)
 	creatable.Documentation = new("One request is one release of doses, from the cabinet in dispenseRequest.performer. " +
-		"Its identifier names the order, so every create is conditional on it.")
+		"Its identifier names the order, so every create is conditional on it. Where the hospital has a profile, an order is a prescription, and each dose an instance-order.")
 
 	_ = write(w, http.StatusOK, r4.CapabilityStatement{ // It is constant, and encodes.
 		Name: new("Unidose"), Status: r4.PublicationStatusActive, Date: revised,

@@ -58,15 +58,16 @@ func (c *cell) Do(_ context.Context, request *replica.Request, _ time.Duration) 
 		}
 		return replica.Answer{}
 	}
-	if request.Command.GetCancel() != nil {
+	if request.Command != nil {
 		receipt := c.Commit(request.Command)
 		return replica.Answer{Refusal: receipt.Refusal, Why: receipt.Why, Record: receipt.Record}
 	}
 	asked := request.Tasks.At(0)
 	receipt, id := c.Commit(wire.CommandOf(asked)), asked.ID
 	if receipt.Created && !c.waits && c.Lookup(id).State == pharmacy.Pending {
-		c.Reply("formulary", id, et.Free)
-		c.Reply("cabinet", id, et.Released)
+		if c.Reply("formulary", id, et.Free); c.Lookup(id).State == pharmacy.Pending {
+			c.Reply("cabinet", id, et.Released)
+		}
 	}
 	return replica.Answer{Refusal: receipt.Refusal, Why: receipt.Why, Created: receipt.Created, Record: c.Record(et.Hospital, id)}
 }

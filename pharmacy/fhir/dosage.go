@@ -39,12 +39,17 @@ func (t *translation) readDosage() {
 	for i, instruction := range dosage.AdditionalInstruction {
 		t.Instruction(indexed(where+".additionalInstruction", i), wordings(&instruction)...)
 	}
-	if isTrue(dosage.AsNeededBoolean) {
+	if isNeeded := isTrue(dosage.AsNeededBoolean) || dosage.AsNeededCodeableConcept != nil; isNeeded && t.Kind() != intake.PlainDose {
+		t.AsNeeded()
+	} else if isTrue(dosage.AsNeededBoolean) {
 		t.Refuse(where+".asNeededBoolean", asNeeded)
 	}
 	for i, dose := range dosage.DoseAndRate {
 		if dose.DoseQuantity != nil {
 			t.Dose(t.amount(*dose.DoseQuantity, indexed(where+".doseAndRate", i)+".doseQuantity"))
+		}
+		if dose.DoseRange != nil && t.isPrescription() {
+			t.readRange(*dose.DoseRange, indexed(where+".doseAndRate", i)+".doseRange")
 		}
 	}
 	if dosage.Timing != nil {
@@ -56,7 +61,9 @@ func (t *translation) readTiming(timing r4.Timing, where string) {
 	switch len(timing.Event) {
 	case 0:
 	case 1:
-		t.Once()
+		if t.Once(); t.isPrescription() {
+			t.Frequency(where+".event", "once")
+		}
 		t.readPeriod(&r4.Period{Start: &timing.Event[0]}, where+".event", t.Start, t.End, intake.MaxLateness)
 	default:
 		t.Refuse(where+".event", aCourse)
@@ -64,7 +71,9 @@ func (t *translation) readTiming(timing r4.Timing, where string) {
 	if timing.Code != nil {
 		t.Frequency(where+".code", wordings(timing.Code)...)
 	}
-	if timing.Repeat != nil {
+	if timing.Repeat != nil && t.isPrescription() {
+		t.readRecurrence(*timing.Repeat, where+".repeat")
+	} else if timing.Repeat != nil {
 		t.readRepeat(*timing.Repeat, where+".repeat")
 	}
 }
@@ -102,7 +111,9 @@ func (t *translation) readPeriod(period *r4.Period, where string, from, until fu
 		return
 	}
 	authored, _ := time.Parse(time.RFC3339, text(t.AuthoredOn)) // orderedAt has reported one that is malformed.
-	mayEndInTime := func(end time.Time) bool { return end.Add(-furthestEast).Before(authored.Add(maxAge)) }
+	mayEndInTime := func(end time.Time) bool {
+		return t.isPrescription() || end.Add(-furthestEast).Before(authored.Add(maxAge))
+	}
 	if period.Start != nil {
 		if first, _, guessed, ok := t.span(*period.Start, where); ok {
 			if guessed && (first.Add(furthestWest).After(authored) || lasts != 0 && mayEndInTime(first.Add(lasts))) {

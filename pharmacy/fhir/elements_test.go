@@ -42,5 +42,7 @@ func TestTheDocumentsListEveryElement(t *testing.T) {
 	}
 	table("MedicationRequest", elements)
 	table("The contained Medication", medicationElements)
+	table("Where there is a profile: a prescription, and a dose under one", takenElements)
+	table("Where there is a profile: a prescription", courseElements)
 	intaketest.CheckPage(t, "../../docs/integration/fhir-elements.md", page.String())
 }

@@ -25,6 +25,7 @@ func (d *door) refuseBatch(_ http.ResponseWriter, r *http.Request, grant once.Gr
 var reasons = map[r4.IssueType]string{
 	r4.IssueTypeStructure: "malformed", r4.IssueTypeValue: "malformed", r4.IssueTypeInvalid: "malformed", r4.IssueTypeDuplicate: "taken",
 	r4.IssueTypeTooLong: "too_long", r4.IssueTypeTooCostly: "too_long", r4.IssueTypeBusinessRule: "not_due", r4.IssueTypeExpired: "expired",
+	r4.IssueTypeInvariant: "conflict",
 }
 
 // notingRefusals tells the operator of a feed that is failing, since nobody may be reading its answers.

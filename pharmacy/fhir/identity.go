@@ -101,7 +101,10 @@ func (t *translation) identity() (id string, origin pharmacy.Origin, names pharm
 		t.Malformed(identifierPath+".value", `must not hold ".-", and must fit 64 characters with each _ counted twice`)
 	}
 	origin.Occurrence = t.Occurrence(t.otherNumbers(own, others))
-	return id, origin, names.WithAssigner(assignerNames(own.Assigner)).WithPatient(t.PatientAliases).WithCourses(id, t.courses())
+	if names = names.WithAssigner(assignerNames(own.Assigner)).WithPatient(t.PatientAliases); t.Kind() != intake.PlainDose {
+		return id, origin, names // Its prescription's status stops it.
+	}
+	return id, origin, names.WithCourses(id, t.courses())
 }
 
 // requestReference matches one that is relative or absolute, and with or without a version.

@@ -47,6 +47,9 @@ type translated struct {
 	period       intake.Period
 	reading      resend.Reading
 	endsInNoZone map[string]bool
+	// change is nil but for a prescription.
+	change   *pharmacy.Change
+	problems []intake.Problem
 	// refusal, unless nil, is the answer if the order turns out not to be a resend.
 	refusal error
 }
@@ -57,6 +60,7 @@ func translate(keys keys, request *medicationRequest, settings settings.FHIR, vo
 	if t.DispenseRequest == nil {
 		t.DispenseRequest = &r4.MedicationRequestDispenseRequest{}
 	}
+	t.Reads(kindAt(vocabulary, t.Intent))
 	t.refuseOtherMeanings()
 	order := pharmacy.Order{
 		Hospital: keys.hospital, Patient: t.patient(keys.hospital), Cabinet: t.cabinet(), Drug: t.drug(), Quantity: t.quantity(), OrderedAt: t.orderedAt(),
@@ -73,6 +77,13 @@ func translate(keys keys, request *medicationRequest, settings settings.FHIR, vo
 	}
 	order.OrderID, order.Origin, order.Names = t.identity()
 	t.checkElements()
+	switch t.Kind() {
+	case intake.Prescription:
+		change := t.readTerms(order)
+		return &translated{Order: order, change: change, problems: t.Problems, reading: resend.Reading{Verdict: intake.Verdict{Flawed: true, Gaps: t.Gaps}}}, t.refusal()
+	case intake.PrescribedDose:
+		t.readTaking(&order)
+	}
 	period := t.Period(order.Quantity, order.OrderedAt)
 	order.Validity = pharmacy.Validity{NotBeforeNS: period.NotBeforeNS, NotAfterNS: period.NotAfterNS}
 
@@ -82,7 +93,7 @@ func translate(keys keys, request *medicationRequest, settings settings.FHIR, vo
 		read, _ := translate(keys, again, settings, vocabulary.WithoutZone()) // Its problems are this reading's.
 		return read.Order
 	}}
-	return &translated{Order: order, period: period, reading: reading, endsInNoZone: t.endsInNoZone}, t.refusal()
+	return &translated{Order: order, period: period, reading: reading, endsInNoZone: t.endsInNoZone, problems: t.Problems}, t.refusal()
 }
 
 func (t *translation) refusal() error {
@@ -103,13 +114,17 @@ func (t *translation) refuseOtherMeanings() {
 		t.Refuse(root+".status", "must be active to place an order, or "+withdrawingStatuses+" to stop one: this did neither")
 	}
 	t.refuseWhatIsNoOrder()
-	if repeats := t.DispenseRequest.NumberOfRepeatsAllowed; repeats != nil && *repeats != 0 {
+	if repeats := t.DispenseRequest.NumberOfRepeatsAllowed; repeats != nil && *repeats != 0 && !t.isPrescription() {
 		t.Refuse(dispensePath+".numberOfRepeatsAllowed", "must be 0: one order is one release")
 	}
 	for _, category := range t.Category {
 		t.OneOf(root+".category", []string{"inpatient", "outpatient"}, wordings(&category)...)
 	}
-	t.OneOf(root+".courseOfTherapyType", []string{"acute", "short course (acute) therapy"}, wordings(t.CourseOfTherapyType)...)
+	therapies := []string{"acute", "short course (acute) therapy", "continuous", "continuous long term therapy"}
+	if !t.isPrescription() {
+		therapies = therapies[:2]
+	}
+	t.OneOf(root+".courseOfTherapyType", therapies, wordings(t.CourseOfTherapyType)...)
 }
 
 // These labels mark test data, and a part of a resource.
@@ -133,7 +148,7 @@ func (t *translation) refuseWhatIsNoOrder() {
 		broken        bool
 		path, problem string
 	}{
-		{t.Intent != "order", root + ".intent", "must be order"},
+		{t.Intent != "order" && t.Kind() != intake.PrescribedDose, root + ".intent", "must be order, or instance-order for a dose at a hospital that has a profile"},
 		{isTrue(t.DoNotPerform), root + ".doNotPerform", "is true, and this service can only release doses"},
 		{isTrue(t.ReportedBoolean), root + ".reported", aReport},
 	} {
@@ -198,6 +213,9 @@ func namesOf(organization *r4.Reference) []string {
 }
 
 func (t *translation) cabinet() string {
+	if t.isPrescription() {
+		return ""
+	}
 	const path = dispensePath + ".performer"
 	performer := t.DispenseRequest.Performer
 	ward, ok := t.target(performer, "Organization", path)
@@ -254,6 +272,9 @@ func (t *translation) containedMedication() *r4.CodeableConcept {
 
 func (t *translation) quantity() int64 {
 	q := t.DispenseRequest.Quantity
+	if q == nil && t.isPrescription() {
+		return t.mostGiven()
+	}
 	if q == nil || q.Value == nil {
 		t.Malformed(quantityPath, "is required: it is never worked out from the dosage")
 		return 0
@@ -273,6 +294,10 @@ func (t *translation) amount(q r4.Quantity, path string) intake.Amount {
 }
 
 func (t *translation) orderedAt() string {
+	if t.AuthoredOn == nil && t.isPrescription() {
+		t.AuthoredOn = new(asOfIn(t.sent)) // Its periods are read beside that.
+		return *t.AuthoredOn
+	}
 	if t.AuthoredOn == nil {
 		t.Undated(authoredOnPath)
 		return ""

@@ -66,6 +66,7 @@ var outcomes = map[error]*outcome{
 	once.ErrTooOld:       unprocessable(r4.IssueTypeBusinessRule, authoredOnPath, "is too long ago for a new order, or is before a restore that may have lost its cancellation"),
 	once.ErrTooNew:       unprocessable(r4.IssueTypeBusinessRule, authoredOnPath, "is too far ahead"),
 	once.ErrUnavailable:  errUnavailable,
+	resend.ErrIsAnOrder:  errIsAnOrder,
 }
 
 // codes has the errors whose own text will do.
@@ -83,6 +84,7 @@ var codes = map[error]struct {
 	once.ErrOtherTask:     {http.StatusUnprocessableEntity, r4.IssueTypeBusinessRule},
 	pharmacy.ErrForgotten: {http.StatusUnprocessableEntity, r4.IssueTypeExpired},
 	resend.ErrKeyChanged:  {http.StatusUnprocessableEntity, r4.IssueTypeBusinessRule},
+	resend.ErrStillHeld:   {http.StatusUnprocessableEntity, r4.IssueTypeInvariant},
 	once.ErrUnserved:      {http.StatusUnprocessableEntity, r4.IssueTypeBusinessRule},
 	once.ErrOverloaded:    {http.StatusTooManyRequests, r4.IssueTypeThrottled},
 }
@@ -114,6 +116,9 @@ func explain(err error) *outcome {
 		return refuse(http.StatusTemporaryRedirect, r4.IssueTypeTransient, elsewhere.Error())
 	} else if ok {
 		return refuse(http.StatusServiceUnavailable, r4.IssueTypeTransient, elsewhere.Error()+", which this replica's configuration lacks")
+	}
+	if conflict, ok := errors.AsType[*once.ConflictError](err); ok {
+		return refuse(http.StatusUnprocessableEntity, r4.IssueTypeInvariant, conflict.Error())
 	}
 	if bad, ok := errors.AsType[*once.FieldError](err); ok {
 		return refuse(http.StatusBadRequest, r4.IssueTypeValue, bad.Error())

@@ -29,6 +29,8 @@ func (q *query) listQuery(hospital string) once.ListQuery {
 	asked := once.ListQuery{Tenant: hospital, States: q.states(), Limit: once.MaxListed}
 	if q.by.ofPatient {
 		asked.Subject = q.by.id(q.value)
+	} else if q.under != nil {
+		asked.Subject = q.under.Patient
 	}
 	return asked
 }
@@ -86,7 +88,7 @@ func (q *query) pageSize() int {
 	switch {
 	case q.count >= 0:
 		return q.count
-	case q.asksForDoses(): // A client that adds them up may not follow a link.
+	case q.asksForDoses(), q.under != nil: // A client that adds them up may not follow a link.
 		return once.MaxListed
 	}
 	return once.DefaultListed

@@ -24,10 +24,10 @@ type query struct {
 	// by has no name in a search of all the hospital's orders.
 	by    parameter
 	value string
-	// statuses is empty for any.
-	statuses []string
-	// asksForNoOrders says that its intents lack the one which every request has.
-	asksForNoOrders bool
+	// statuses and intents are empty for any.
+	statuses, intents []string
+	// under, unless nil, is the prescription whose doses it asks for.
+	under *pharmacy.Prescription
 	// count is negative if the client gave none.
 	count int
 	// sort is one of the view's sortBy, or empty.
@@ -108,7 +108,7 @@ func (q *query) setIntents(list string) (problem string) {
 	if q.kind != requests.kind || slices.ContainsFunc(asked, func(intent string) bool { return !slices.Contains(intents, intent) }) {
 		return "only a search for requests has intent, which takes any of: " + strings.Join(intents, ", ")
 	}
-	q.asksForNoOrders = !slices.Contains(asked, "order")
+	q.intents = asked
 	return ""
 }
 
@@ -126,13 +126,22 @@ func (q *query) setBy(name, value string) (problem string) {
 }
 
 func (q *query) excludes(record *pharmacy.Record) bool {
-	return len(q.statuses) > 0 && !slices.Contains(q.statuses, q.status(record))
+	isAnothers := q.under != nil && record.Prescription != q.under.ID
+	return isAnothers || !q.takesStatusOf(record) || !isAsked(q.intents, intentOf(record))
+}
+
+func (q *query) takesStatusOf(record *pharmacy.Record) bool {
+	return isAsked(q.statuses, q.status(record))
+}
+
+func isAsked(asked []string, code string) bool {
+	return len(asked) == 0 || slices.Contains(asked, code)
 }
 
 // states returns those in which an order may match.
 func (q *query) states() (states []string) {
 	for _, state := range slices.Sorted(maps.Keys(statuses)) {
-		if !q.excludes(&pharmacy.Record{State: state}) || !q.excludes(&pharmacy.Record{State: state, Reason: once.Cancelled}) {
+		if q.takesStatusOf(&pharmacy.Record{State: state}) || q.takesStatusOf(&pharmacy.Record{State: state, Reason: once.Cancelled}) {
 			states = append(states, state)
 		}
 	}

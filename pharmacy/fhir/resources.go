@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
-	"encoding/json"
 	"regexp"
 	"slices"
 	"strconv"
@@ -87,13 +86,27 @@ func showRequest(record *pharmacy.Record, settings settings.FHIR, vocabulary *in
 	orderedAt, _ := time.Parse(time.RFC3339, record.OrderedAt) // checked at admission
 	return shownRequest{ResourceType: "MedicationRequest", OtherMedicationRequest: r4.OtherMedicationRequest{
 		Id: new(resourceID(record.OrderID)), Identifier: identifiers(record),
-		Status: requestStatus(record), StatusReason: reason(record), Intent: "order",
+		Status: requestStatus(record), StatusReason: reason(record), Intent: intentOf(record), BasedOn: prescribed(record),
 		MedicationCodeableConcept: drug(record, settings),
 		Subject:                   patient(record, vocabulary),
 		AuthoredOn:                new(orderedAt.Format(time.RFC3339Nano)),
 		DispenseRequest:           &r4.MedicationRequestDispenseRequest{Quantity: quantity(record), Performer: cabinet(record)},
 		PriorPrescription:         overridden(record),
 	}}
+}
+
+func intentOf(record *pharmacy.Record) string {
+	if record.Prescription != "" {
+		return doseIntent
+	}
+	return "order"
+}
+
+func prescribed(record *pharmacy.Record) []r4.Reference {
+	if record.Prescription == "" {
+		return nil
+	}
+	return []r4.Reference{{Reference: new("MedicationRequest/" + resourceID(record.Prescription))}}
 }
 
 func overridden(record *pharmacy.Record) *r4.Reference {
@@ -120,6 +133,7 @@ func showDispense(record *pharmacy.Record, settings settings.FHIR, vocabulary *i
 		dispense.Identifier = append(dispense.Identifier, r4.Identifier{System: dispense.Identifier[0].System, Value: new(valueUnder(record.Namespace, first))})
 		dispense.AuthorizingPrescription = append(dispense.AuthorizingPrescription, r4.Reference{Reference: new("MedicationRequest/" + resourceID(first))})
 	}
+	dispense.AuthorizingPrescription = append(dispense.AuthorizingPrescription, prescribed(record)...)
 	if record.Released() {
 		dispense.Quantity = quantity(record)
 	}
@@ -188,7 +202,7 @@ func cabinet(record *pharmacy.Record) *r4.Reference {
 }
 
 func quantity(record *pharmacy.Record) *r4.Quantity {
-	return &r4.Quantity{Value: new(json.Number(strconv.FormatInt(record.Quantity, 10)))}
+	return &r4.Quantity{Value: number(record.Quantity)}
 }
 
 func isValidID(id string) bool {

@@ -32,7 +32,7 @@ var (
 		id: func(token string) string { return idIn(token[strings.LastIndex(token, "|")+1:]) },
 	}
 	byPrescription = parameter{
-		name: "prescription", kind: r4.SearchParamTypeReference, doc: "The MedicationRequest.",
+		name: "prescription", kind: r4.SearchParamTypeReference, doc: "The MedicationRequest: a dose's own, or its prescription.",
 		id: func(reference string) string { return orderID(strings.TrimPrefix(reference, "MedicationRequest/")) },
 	}
 	byPatient = parameter{
@@ -51,7 +51,15 @@ func (d *door) read(v view) once.Handler {
 		if err := refuseQuery(r); err != nil {
 			return err
 		}
-		record, err := d.get(r.Context(), grant, r.PathValue("hospital"), orderID(r.PathValue("id")))
+		hospital, id := r.PathValue("hospital"), orderID(r.PathValue("id"))
+		if v.kind == requests.kind {
+			if p, err := d.prescriptionOf(r.Context(), grant, hospital, id); err != nil {
+				return err
+			} else if p != nil {
+				return d.writePrescription(w, http.StatusOK, p)
+			}
+		}
+		record, err := d.get(r.Context(), grant, hospital, id)
 		if err != nil {
 			return err
 		}
@@ -72,6 +80,11 @@ func (d *door) search(v view) once.Handler {
 		q, err := v.parseSearch(hospital, parameters)
 		if err != nil {
 			return err
+		}
+		if p, err := d.prescriptionSought(r.Context(), grant, hospital, q); err != nil {
+			return err
+		} else if p != nil {
+			return d.writeFound(w, q, p, baseURL(r)+"/"+root)
 		}
 		found, err := d.find(r.Context(), grant, hospital, q)
 		if err != nil {
@@ -98,10 +111,10 @@ func (d *door) searchParameters(w http.ResponseWriter, r *http.Request) (string,
 }
 
 func (d *door) find(ctx context.Context, grant once.Grant, hospital string, q *query) (page, error) {
-	if q.asksForNoOrders {
+	if !isAsked(q.intents, "order") && !isAsked(q.intents, doseIntent) {
 		return (&ranking{query: q}).page(), nil
 	}
-	if q.by.name != "" && !q.by.ofPatient {
+	if q.by.name != "" && !q.by.ofPatient && q.under == nil {
 		records, err := d.findOrder(ctx, grant, hospital, q)
 		alone := &ranking{query: q}
 		alone.add(records)
@@ -132,7 +145,7 @@ func (d *door) checkPatient(hospital string, q *query) error {
 
 // asksForDoses reports whether what a patient has been given matches the search.
 func (q *query) asksForDoses() bool {
-	return q.kind == dispenses.kind && q.by.ofPatient && !q.excludes(&pharmacy.Record{State: pharmacy.Dispensed})
+	return q.kind == dispenses.kind && q.by.ofPatient && q.takesStatusOf(&pharmacy.Record{State: pharmacy.Dispensed})
 }
 
 // extraDoses returns the matches that only the chart has.

@@ -97,9 +97,9 @@ func (s spoiler) next() string {
 // verdictOn says what the door makes of a body, in none of a refusal's own words.
 func verdictOn(body string, vocabulary *intake.Vocabulary) (kind, details string) {
 	var err error
-	if resource := cut(body); withdraws(resource) {
+	if resource := cut(body); new(door).withdraws("h1", resource) {
 		var w withdrawal
-		if w, err = readWithdrawal(httptest.NewRequest(http.MethodPost, "/", nil), resource, keys{hospital: "h1"}, vocabulary); err == nil {
+		if w, err = (&door{vocabularies: intake.Vocabularies{"h1": vocabulary}}).readWithdrawal(httptest.NewRequest(http.MethodPost, "/", nil), resource, keys{hospital: "h1"}); err == nil {
 			return "withdrawal", fmt.Sprint(w.OrderID, w.Namespace, w.Holds, w.Dated.Unix(), w.Patients, w.KnownAs)
 		}
 	} else if request, flaw := decode(resource); flaw != nil {

@@ -47,8 +47,10 @@ func (x *exchange) acknowledge(codes codes) []byte {
 
 // remark goes in MSA-3 of a success, since many senders take any ERR for a failure.
 func (x *exchange) remark() string {
-	if slices.ContainsFunc(x.orders, func(o *order) bool { return o.unknown }) {
-		return "no_order"
+	for _, o := range x.orders {
+		if o.remark != "" {
+			return o.remark
+		}
 	}
 	return ""
 }

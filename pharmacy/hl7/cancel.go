@@ -31,7 +31,7 @@ var changeControls, stoppedStatuses = []string{"SC", "XO", "XX"}, []string{"CA",
 
 var errUnsettled = &problem{
 	condition: otherError, reason: "pending", again: true, admitted: true,
-	text: "the cancellation is stored, but the cabinet may be releasing the dose; send the message again to find out",
+	text: "the cancellation, hold or stop is stored, but the cabinet may be releasing the dose; send the message again to find out",
 }
 
 // withdrawnBy returns the field by which an ORC withdraws its order, and the code there.
@@ -48,7 +48,11 @@ func withdrawnBy(orc er7.Segment) (where, code string, withdraws bool) {
 // onlyNames keeps the fields that say which order is meant, whose it is, and whether the message is real.
 func (s *site) onlyNames(all er7.Message) (kept er7.Message) {
 	fields := map[string][]int{"MSH": {2, 3, 11}}
-	for _, name := range []own{ownHospital, ownID, ownPatient} {
+	names := []own{ownHospital, ownID, ownPatient}
+	if s.hasProfiles { // A prescription's hold needs its time.
+		fields["MSH"], names = append(fields["MSH"], 7), append(names, ownAsOf)
+	}
+	for _, name := range names {
 		for _, path := range s.sources[name].paths {
 			fields[path.Segment] = append(fields[path.Segment], path.Field)
 		}
@@ -79,7 +83,7 @@ func (s *site) readCancellation(o *order) *problem {
 	patients, aliases := r.possiblePatients()
 	o.withdrawal = pharmacy.Withdrawal{
 		Hospital: o.Hospital, OrderID: o.OrderID, Patients: patients, PatientAliases: aliases, Origin: o.Origin, Dated: r.possibleDate(), Naming: s.mark,
-		Why: intake.Why(where+" is "+code, strings.Join(wordings(valueOf(orc, 16)), " ")), Holds: holdsByControl[code],
+		Why: whyOf(orc, where, code), Holds: holdsByControl[code],
 		KnownAs: r.otherNames(valueOf(orc, 2), valueOf(orc, 3)),
 	}
 	o.refusal = s.bar(o.Hospital)
@@ -90,7 +94,15 @@ func (s *site) readCancellation(o *order) *problem {
 	case r.found[ownID].isBroken(), r.found[ownHospital].isBroken():
 		return errBrokenName
 	}
-	return s.explainField(cmp.Or(once.CheckName("hospital", o.Hospital), once.CheckName("order_id", once.SendersID(o.OrderID))))
+	p = s.explainField(cmp.Or(once.CheckName("hospital", o.Hospital), once.CheckName("order_id", once.SendersID(o.OrderID))))
+	if p == nil && r.Kind() != intake.PlainDose {
+		return r.readStop()
+	}
+	return p
+}
+
+func whyOf(orc er7.Segment, where, code string) string {
+	return intake.Why(where+" is "+code, strings.Join(wordings(valueOf(orc, 16)), " "))
 }
 
 // possiblePatients refuses nothing, since a cancellation's patient is only compared with its order's.
@@ -141,7 +153,7 @@ func (x *exchange) cancel(ctx context.Context, o *order, wait time.Duration) err
 	if err := resend.HeedFormerKeys(ctx, x.service, x.grant, &o.withdrawal, o.formers); err != nil {
 		return err
 	}
-	cancellation, err := x.service.Cancel(ctx, x.grant, o.withdrawal, wait)
+	withdrawn, err := resend.Withdraw(ctx, x.service, x.grant, o.withdrawal, o.change, wait)
 	switch unknown := errors.Is(err, once.ErrNotFound); {
 	case unknown && o.refusal != nil:
 		o.problem = o.refusal
@@ -154,10 +166,7 @@ func (x *exchange) cancel(ctx context.Context, o *order, wait time.Duration) err
 		placeNoneAnew(others)
 	}
 	if err == nil {
-		o.unknown = cancellation.Unknown
-		if o.problem = nil; !cancellation.Settled {
-			o.problem = errUnsettled
-		}
+		o.hearOf(withdrawn)
 	}
 	return err
 }

@@ -50,11 +50,10 @@ func exchangeBytes(frame []byte) int { return 8<<10 + 4*len(frame) }
 
 // Service is what the door needs of pharmacy.Service.
 type Service interface {
-	resend.Desk
+	resend.Prescriber
 	Begin(ctx context.Context, grant once.Grant, order pharmacy.Order, wait time.Duration) (*pharmacy.Record, pharmacy.Running, error)
 	Terms() *once.Terms
 	MaySubmit(grant once.Grant, hospital string) error
-	Cancel(ctx context.Context, grant once.Grant, withdrawal pharmacy.Withdrawal, wait time.Duration) (*once.Cancellation, error)
 	NoteRefusedTask(grant once.Grant, about once.About, reason, detail string)
 	NoteRefusal(err error, grant once.Grant, what string, about once.About) error
 }

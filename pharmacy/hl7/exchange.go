@@ -59,8 +59,13 @@ type order struct {
 	withdrawal pharmacy.Withdrawal
 	// running, unless nil, will give its outcome.
 	running pharmacy.Running
-	// unknown says that it has cancelled an id that has no order.
-	unknown bool
+	// change, unless nil, is what it does to the prescription that has its id. resumes says that it only ends a hold.
+	change  *pharmacy.Change
+	resumes bool
+	// remark is what an AA should add, such as that it has cancelled an id which has no order.
+	remark string
+	// problems has all that a thorough reading has found.
+	problems []*problem
 	// problem is why it has not dispensed, or been stopped. It is also nil until it is placed.
 	problem *problem
 	// refusal, unless nil, becomes its problem if it turns out not to be a resend, or to cancel an id that has no order.
@@ -212,6 +217,8 @@ func (x *exchange) send(ctx context.Context, o *order, wait waits) error {
 	switch {
 	case o.cancels:
 		return x.cancel(ctx, o, wait.now)
+	case o.change != nil:
+		return x.prescribe(ctx, o, wait)
 	case wait.later == 0:
 		return o.hear(o.reading.Place(ctx, x.service, x.grant, o.Order, wait.now))
 	}

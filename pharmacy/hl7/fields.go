@@ -8,34 +8,41 @@ import (
 	"larchfield.example/unidose/pharmacy/intake"
 )
 
-// findFields finds the order's own fields, and reads the hospital, on which the
-// meaning of the others depends.
-func (r *reading) findFields() *problem {
-	sought := ownCount
-	if r.order.cancels {
-		sought = ownHospital + 1
-	}
-	for name := range sought {
-		if name == ownHospital && r.site.hospital != "" {
+// findFields finds some of the order's own fields. The meaning of those after the hospital depends on it.
+func (r *reading) findFields(first, last own) *problem {
+	for name := first; name <= last; name++ {
+		if name == ownHospital && r.site.hospital != "" || name == ownCabinet && r.Kind() == intake.Prescription {
 			continue
 		}
-		from := r.site.sources[name]
-		f, p := from.find(r.scope)
-		switch {
-		case p != nil:
+		switch f, p := r.findField(name); {
+		case p == nil:
+			r.found[name] = f
+		case !r.site.thorough:
 			return p
-		case f.where == "" && name < ownUnit:
-			return from.missing()
-		case f.repeated && name != ownPatient:
-			return final(badField, "malformed", from.name+" must not be repeated")
-		case f.path.Subcomponent == 1 && !f.Part(f.path.Component).Simple():
-			return final(badField, "malformed", from.name+` must not have subcomponents: an & in a name is written \T\`)
+		default:
+			r.order.problems = append(r.order.problems, p)
 		}
-		if r.found[name] = f; name <= ownHospital { // These name the order in an ERR and to the cell, whatever else is wrong.
+		if name <= ownHospital { // These name the order in an ERR and to the cell, whatever else is wrong.
 			r.order.OrderID, r.order.Hospital = r.text(ownID), cmp.Or(r.site.hospital, r.text(ownHospital))
 		}
 	}
 	return nil
+}
+
+func (r *reading) findField(name own) (field, *problem) {
+	from := r.site.sources[name]
+	f, p := from.find(r.scope)
+	switch {
+	case p != nil:
+	case f.where == "" && name == ownQuantity && r.Kind() == intake.Prescription:
+	case f.where == "" && name < ownUnit:
+		p = from.missing()
+	case f.repeated && name != ownPatient:
+		p = final(badField, "malformed", from.name+" must not be repeated")
+	case f.path.Subcomponent == 1 && !f.Part(f.path.Component).Simple():
+		p = final(badField, "malformed", from.name+` must not have subcomponents: an & in a name is written \T\`)
+	}
+	return f, p
 }
 
 // text returns one of the order's own fields as the message spells it.
@@ -123,7 +130,11 @@ var unitFields = map[string]int{"RXE-3": 5, "RXE-10": 11, "RXO-2": 4, "RXO-11": 
 
 func (r *reading) readQuantity() {
 	f := r.found[ownQuantity]
-	if unit, standard := unitFields[f.where]; standard {
+	if f.where == "" {
+		if r.Kind() == intake.Prescription {
+			r.readMostGiven()
+		}
+	} else if unit, standard := unitFields[f.where]; standard {
 		r.order.Quantity = r.Quantity(amount(f, f.sibling(unit)))
 	} else {
 		unit, units := r.found[ownUnit], []string{r.text(ownUnit)}
@@ -147,6 +158,9 @@ var strengthFields = []struct {
 // readStrength takes the pharmacist's strength, or else the prescriber's if it is of the same drug.
 func (r *reading) readStrength() {
 	drug := r.found[ownDrug]
+	if drug.where == "" {
+		return
+	}
 	code := drug.String()
 	for _, at := range strengthFields {
 		for _, segment := range r.scope.All(at.segment) {

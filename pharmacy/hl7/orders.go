@@ -33,11 +33,11 @@ func (s *site) read(ctx context.Context, p content, allow func(hospital string) 
 		return nil, cmp.Or(p.damage, errType)
 	}
 	refusal = cmp.Or(p.damage, checkForm(head, groups))
-	orders = ordersIn(groups, refusal != nil)
+	orders = s.ordersIn(head, groups, refusal != nil && !s.thorough)
 	cancellations, others := partition(orders)
 	scopeWithin(maxNamesRead, head, cancellations, s.onlyNames)
 	if len(others) > 0 {
-		refusal = cmp.Or(s.checkHeader(head.Header()), s.checkAfter(cancellations, head))
+		refusal = cmp.Or(refusal, s.checkHeader(head.Header()), s.checkAfter(cancellations, head))
 	}
 	if !giveScopes(head, others, named(s.reads)) {
 		if refusal = errTooWordy; !giveScopes(head, others, named(s.namesOrder)) {
@@ -59,12 +59,16 @@ func (s *site) read(ctx context.Context, p content, allow func(hospital string) 
 	return orders, refusal
 }
 
-// ordersIn returns an order for each group, up to maxCancellations.
-func ordersIn(groups []er7.Message, onlyCancellations bool) (orders []*order) {
+// ordersIn returns an order for each group, up to maxCancellations. One that both holds and changes a prescription is
+// two, so that the hold is made whatever is wrong with the terms.
+func (s *site) ordersIn(head er7.Message, groups []er7.Message, onlyCancellations bool) (orders []*order) {
 	for i, group := range groups {
 		_, _, cancels := withdrawnBy(group[0])
 		if wanted := cancels || !onlyCancellations; wanted && len(orders) < maxCancellations {
 			orders = append(orders, &order{sequence: i + 1, group: group, cancels: cancels})
+		}
+		if cancels && !onlyCancellations && s.amendsAndHolds(head, group) {
+			orders = append(orders, &order{sequence: i + 1, group: group})
 		}
 	}
 	return orders
@@ -77,10 +81,7 @@ func (s *site) readOrders(head er7.Message, orders []*order, refusal *problem, f
 		ownProblem := s.readOrder(o, o.scope)
 		o.problem = ownProblem
 		o.Digest, o.Edition, o.Naming = intake.Digest(shared, s.digest(o.group)), intake.Edition, s.mark
-		if !slices.Contains(s.controls, valueOf(o.orc(), 1).String()) {
-			o.problem = final(unknownValue, "unsupported", "ORC-1 must be "+strings.Join(s.controls, " or ")+", or CA or DC to cancel: an order cannot be changed or resumed here, and no dose was stopped")
-		}
-		if o.problem = cmp.Or(refusal, s.checkHospital(o.Hospital, allow), o.problem); o.problem == nil {
+		if o.problem = cmp.Or(refusal, s.checkHospital(o.Hospital, allow), s.checkControl(o), o.problem); o.problem == nil {
 			o.problem = s.check(o, orders[:i])
 		}
 		if flawed = flawed || o.problem != nil; o.problem != nil && o.IsNamed() && allow(o.Hospital) == nil && !o.repeats(orders[:i]) {
@@ -166,10 +167,15 @@ func (s *site) checkHeader(header er7.Segment) *problem {
 	return nil
 }
 
+const production = "P"
+
 // checkProcessingID keeps a training message from opening a drawer, or shutting one.
 func (s *site) checkProcessingID(header er7.Segment) *problem {
-	if valueOf(header, 11).String() != s.processingID {
-		return final(wrongProcessing, "unsupported", "MSH-11 must be "+s.processingID)
+	switch {
+	case s.processingID != production:
+		return errTestSite
+	case valueOf(header, 11).String() != production && !s.thorough:
+		return errTestMessage
 	}
 	return nil
 }
@@ -202,8 +208,7 @@ func (s *site) checkHospital(hospital string, allow func(hospital string) error)
 
 // check foresees each refusal that doesn't depend on the cell's state.
 func (s *site) check(o *order, earlier []*order) *problem {
-	_, err := o.Request()
-	if p := s.explainField(err); p != nil {
+	if p := s.explainField(o.validate()); p != nil {
 		return p
 	}
 	if p := s.bar(o.Hospital); p != nil {
@@ -213,6 +218,15 @@ func (s *site) check(o *order, earlier []*order) *problem {
 		return errTwice
 	}
 	return nil
+}
+
+func (o *order) validate() (err error) {
+	if o.change != nil {
+		_, err = o.change.Revision()
+	} else {
+		_, err = o.Request()
+	}
+	return err
 }
 
 // explainField returns nil unless err is a *once.FieldError, of one of an order's own fields.
@@ -231,5 +245,5 @@ func (s *site) nameOfSource(field string) string {
 	if which := slices.Index(ownNames[:], field); which >= 0 {
 		return s.sources[which].name
 	}
-	return ""
+	return cmp.Or(map[string]string{"prescription": s.sources[ownID].name, "by": "by (ORC-10)"}[field], field)
 }

@@ -23,7 +23,7 @@ func (x *exchange) forgetText() (keptBytes int, forgot bool) {
 	for _, o := range x.orders {
 		*o = order{
 			Order:    pharmacy.Order{Hospital: strings.Clone(o.Hospital), OrderID: strings.Clone(o.OrderID)},
-			sequence: o.sequence, subject: strings.Clone(o.subject), unknown: o.unknown, running: o.running, problem: o.problem,
+			sequence: o.sequence, subject: strings.Clone(o.subject), remark: o.remark, running: o.running, problem: o.problem,
 		}
 	}
 	return len(x.header.Without()) + len(x.orders)*runningBytes, true

@@ -38,17 +38,19 @@ var (
 )
 
 var (
-	errTooLong    = final(otherError, "too_long", fmt.Sprintf("a message may be %d KiB long", maxMessageBytes>>10))
-	errNoToken    = passing("unauthorized", "MSH-8 must be a valid token, or be empty on a connection with a valid client certificate"+earlierSending)
-	errType       = final(unknownType, "unsupported", "MSH-9 must be RDE with O11 or O01, or OMP with O09")
-	errVersion    = final(unknownVersion, "unsupported", "MSH-12 must be 2.3 to 2.8")
-	errUnheard    = final(unknownValue, "unsupported", "MSH-16 must be AL or ER, or nobody would learn that an order was rejected, unless the site sets reads_outcomes")
-	errCount      = final(segmentError, "malformed", fmt.Sprintf("a message must have 1 to %d ORC segments", maxOrders))
-	errStray      = final(segmentError, "malformed", "an RXE or RXO must follow its ORC")
-	errBrokenName = final(segmentError, "malformed", "the order's id or its hospital is broken off, so nothing was cancelled")
-	errTwice      = final(duplicateKey, "malformed", "order_id is that of another order in this message")
-	errBeside     = final(otherError, "not_placed", "this message placed nothing, because of another of its orders")
-	errBehind     = passing("not_placed", "waits for an order before it; send the message again")
+	errTooLong     = final(otherError, "too_long", fmt.Sprintf("a message may be %d KiB long", maxMessageBytes>>10))
+	errNoToken     = passing("unauthorized", "MSH-8 must be a valid token, or be empty on a connection with a valid client certificate"+earlierSending)
+	errType        = final(unknownType, "unsupported", "MSH-9 must be RDE with O11 or O01, or OMP with O09")
+	errVersion     = final(unknownVersion, "unsupported", "MSH-12 must be 2.3 to 2.8")
+	errTestMessage = final(wrongProcessing, "unsupported", "MSH-11 must be P: a test message never releases or stops a dose, so try it with `unidose check`")
+	errTestSite    = final(wrongProcessing, "unsupported", "MSH-11 and the site's processing_id must be P: a test feed never releases or stops a dose, so try it with `unidose check`")
+	errUnheard     = final(unknownValue, "unsupported", "MSH-16 must be AL or ER, or nobody would learn that an order was rejected, unless the site sets reads_outcomes")
+	errCount       = final(segmentError, "malformed", fmt.Sprintf("a message must have 1 to %d ORC segments", maxOrders))
+	errStray       = final(segmentError, "malformed", "an RXE or RXO must follow its ORC")
+	errBrokenName  = final(segmentError, "malformed", "the order's id or its hospital is broken off, so nothing was cancelled")
+	errTwice       = final(duplicateKey, "malformed", "order_id is that of another order in this message")
+	errBeside      = final(otherError, "not_placed", "this message placed nothing, because of another of its orders")
+	errBehind      = passing("not_placed", "waits for an order before it; send the message again")
 )
 
 // earlierSending is added to each refusal of a sender, who can't be told whether the order has a record.
@@ -75,6 +77,7 @@ var serviceProblems = map[error]problem{
 	pharmacy.ErrNothingHeld: {condition: unknownValue, reason: "unsupported"},
 	pharmacy.ErrForgotten:   {condition: otherError, reason: "too_old"},
 	resend.ErrKeyChanged:    {condition: otherError, reason: cannotTell},
+	resend.ErrStillHeld:     {condition: otherError, reason: "conflict"},
 	once.ErrTooOld:          {condition: otherError, reason: "too_old"},
 	once.ErrTooNew:          {condition: otherError, reason: "too_new"},
 	once.ErrUnserved:        {condition: otherError, reason: "unserved"},
@@ -107,6 +110,9 @@ func explainError(err error) *problem {
 	}
 	if bad, ok := errors.AsType[*once.FieldError](err); ok {
 		return final(badField, "malformed", bad.Error())
+	}
+	if conflict, ok := errors.AsType[*once.ConflictError](err); ok {
+		return final(otherError, "conflict", conflict.Error())
 	}
 	if elsewhere, ok := errors.AsType[*once.ElsewhereError](err); ok {
 		return passing(wrongCell, elsewhere.Error()+"; send it to one of that cell's replicas")

@@ -56,6 +56,9 @@ func (o *order) weighRefusal(orc er7.Segment, ownProblem *problem) {
 
 // refuseUnlessResent leaves the order to be placed, but only as a resend.
 func (o *order) refuseUnlessResent(refusal *problem) {
+	if o.change != nil { // The same text may have placed an order, before its hospital had a profile.
+		o.Order, o.change, o.reading.Flawed = o.Unread(), nil, true
+	}
 	o.ResendOnly, o.refusal, o.problem = true, refusal, nil
 }
 
@@ -63,6 +66,6 @@ func (o *order) refuseUnlessResent(refusal *problem) {
 // pass for its resend, and its dose be dropped.
 func (o *order) repeats(earlier []*order) bool {
 	return slices.ContainsFunc(earlier, func(other *order) bool {
-		return other.Hospital == o.Hospital && other.OrderID == o.OrderID
+		return other.Hospital == o.Hospital && other.OrderID == o.OrderID && (o.change == nil || other.change == nil)
 	})
 }

@@ -13,7 +13,7 @@ var segments = []segmentRules{
 		honoured(8, "security", "The token.", nil),
 		honoured(9, "message type", "Must be RDE^O11, RDE^O01 or OMP^O09.", nil).of(messageType),
 		harmless(10, 10, "control id"),
-		honoured(11, "processing id", "Must be the site's, and not an archive, a restore or an initial load.", (*reading).processingMode).of(processing),
+		honoured(11, "processing id", "Must be P, and not an archive, a restore or an initial load.", (*reading).processingMode).of(processing),
 		honoured(12, "version", "Must be 2.3 to 2.8.", nil).of(version),
 		harmless(13, 13, "sequence number"),
 		refused(14, 14, "continuation pointer", partOfAMessage),

@@ -55,5 +55,11 @@ func TestTheDocumentsListEveryField(t *testing.T) {
 		}
 	}
 	table("TQ: the components of ORC-7 and RXE-1", "TQ.", timingComponents)
+	page.WriteString("\n## Where there is a profile\n\nThese take the place of the rules above, in [a prescription](prescriptions.md#hl7-and-fhir). No field of it names a cabinet.\n\n" +
+		"| Field | Name | Treatment | How | In a dose too |\n| --- | --- | --- | --- | --- |\n")
+	for _, x := range courseRules {
+		name := strings.Replace(nameOf(x.segment, x.first), "TQ-", "TQ.", 1)
+		fmt.Fprintf(&page, "| %s | %s | %s | %s | %s |\n", name, x.name, x.treatment, x.explanation, map[bool]string{true: "yes"}[x.ofDoses])
+	}
 	intaketest.CheckPage(t, "../../docs/integration/hl7-fields.md", page.String()+others)
 }

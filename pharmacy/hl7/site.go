@@ -27,12 +27,16 @@ type site struct {
 	controls, statuses []string
 	readsOutcomes      bool
 	vocabularies       intake.Vocabularies
+	// hasProfiles says that some hospital has one.
+	hasProfiles bool
 	// keys are all those of the text that gave it its naming, and facility is its name there.
 	keys     *settings.Keys
 	facility string
 	// mark stands for the text that gave it its naming. unapplied says that the file has another hospital.
 	mark      uint32
 	unapplied bool
+	// thorough has a reading go on to find every problem. Only the copies that preview makes have it.
+	thorough bool
 	// inNoZone is set only in the copies that readInNoZone makes.
 	inNoZone bool
 }
@@ -49,11 +53,12 @@ const (
 	ownQuantity
 	ownUnit
 	ownDate
+	ownAsOf
 	ownCount
 )
 
 // ownNames has the key of each in a site's fields.
-var ownNames = [ownCount]string{"order_id", "hospital", "patient", "cabinet", "drug", "quantity", "unit", "ordered_at"}
+var ownNames = [ownCount]string{"order_id", "hospital", "patient", "cabinet", "drug", "quantity", "unit", "ordered_at", "as_of"}
 
 // A source is where one field of an order is.
 type source struct {
@@ -69,13 +74,13 @@ func newSites(tables *settings.Tables) (sites, error) {
 	if err != nil {
 		return nil, err
 	}
-	all := sites{}
+	all, hasProfiles := sites{}, vocabularies.HaveProfile()
 	for _, setting := range append([]settings.Site{{Facility: settings.AnyFacility}}, tables.Sites...) {
 		s, err := newSite(setting)
 		if err != nil {
 			return nil, err
 		}
-		s.vocabularies = vocabularies
+		s.vocabularies, s.hasProfiles = vocabularies, hasProfiles
 		all[setting.Name()] = s
 	}
 	return all, nil
@@ -83,7 +88,7 @@ func newSites(tables *settings.Tables) (sites, error) {
 
 func newSite(setting settings.Site) (s *site, err error) {
 	s = &site{
-		hospital: setting.Hospital, processingID: cmp.Or(setting.ProcessingID, "P"),
+		hospital: setting.Hospital, processingID: cmp.Or(setting.ProcessingID, production),
 		controls: setting.OrderControls, statuses: append([]string{"IP", "SC"}, setting.OrderStatuses...),
 		readsOutcomes: setting.ReadsOutcomes,
 	}
@@ -117,12 +122,12 @@ func newSite(setting settings.Site) (s *site, err error) {
 // noteSources follows each change of them.
 func (s *site) noteSources() {
 	s.readsHarmless, s.renewed = nil, slices.Clone(settings.RenewedFields)
-	for _, from := range s.sources {
+	for which, from := range s.sources {
 		for _, path := range from.paths {
 			if isHarmless(path.Segment) {
 				s.readsHarmless = append(s.readsHarmless, path.Segment)
 			}
-			s.renewed = slices.DeleteFunc(s.renewed, func(field int) bool { return path.Segment == "MSH" && path.Field == field })
+			s.renewed = slices.DeleteFunc(s.renewed, func(field int) bool { return own(which) != ownAsOf && path.Segment == "MSH" && path.Field == field })
 		}
 	}
 }

@@ -15,23 +15,31 @@ import (
 // sameMoment is how far after MSH-7 a start time is still "now" in any time zone.
 const sameMoment = 5 * time.Minute
 
-// readDate never dates an order by MSH-7, which an interface engine renews with each resend.
-func (r *reading) readDate() {
+func (r *reading) readSent() {
 	r.sent = valueOf(r.scope.Header(), 7).String()
 	var err error
 	if r.sentAt, _, err = er7.ParseSpan(r.sent, time.UTC); err != nil && r.sent != "" {
 		r.Malformed("MSH-7", err.Error())
 	}
-	text, name := r.text(ownDate), r.site.sources[ownDate].name
-	if text == "" {
+}
+
+// readDate never dates an order by MSH-7, which an interface engine renews with each resend.
+func (r *reading) readDate() {
+	r.readSent()
+	if text, name := r.text(ownDate), r.site.sources[ownDate].name; text != "" {
+		r.order.OrderedAt = r.moment(name, text)
+	} else if r.Kind() != intake.Prescription { // Its as_of will do.
 		r.Undated(name)
-		return
 	}
-	orderedAt, err := er7.ParseTime(text, r.zoneOf(name, text))
+}
+
+// moment reads a time that dates a message.
+func (r *reading) moment(name, text string) string {
+	at, err := er7.ParseTime(text, r.zoneOf(name, text))
 	if err != nil {
 		r.Malformed(name, err.Error())
 	}
-	r.order.OrderedAt = orderedAt.UTC().Format(time.RFC3339Nano)
+	return at.UTC().Format(time.RFC3339Nano)
 }
 
 // sendersClockNS returns MSH-7, or zero if the message has none.
@@ -112,7 +120,7 @@ func (r *reading) end(f field) {
 // timing reads a field of the type TQ.
 func (r *reading) timing(f field) {
 	for number, part := range f.Parts() {
-		timingComponents.of(number).apply(r, field{Value: part, number: number, where: f.where + "." + strconv.Itoa(number)})
+		r.ruleFor("TQ", number, timingComponents.of(number)).apply(r, field{Value: part, number: number, where: f.where + "." + strconv.Itoa(number)})
 	}
 }
 

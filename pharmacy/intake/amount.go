@@ -40,6 +40,13 @@ func (d *Draft) items(value ratio, unit string, perItem map[string]ratio) ratio 
 // Quantity returns the number of items to release, or 0 after a problem. Only the site's
 // table can turn a measure into items: a message's strength may not be the bin's.
 func (d *Draft) Quantity(a Amount) int64 {
+	return d.quantityOf(a, func(items ratio) ratio { return items })
+}
+
+// QuantityFor is Quantity for a prescription that gives only its dose. Part of an item needs a whole one.
+func (d *Draft) QuantityFor(dose Amount) int64 { return d.quantityOf(dose, ratio.roundedUp) }
+
+func (d *Draft) quantityOf(a Amount, round func(items ratio) ratio) int64 {
 	value := d.number(a)
 	if !value.known() {
 		return 0
@@ -47,7 +54,7 @@ func (d *Draft) Quantity(a Amount) int64 {
 	if d.perItem[unitOf(a.unit()).base].known() {
 		d.Translated |= GapAmount
 	}
-	switch items := d.items(value, a.unit(), d.perItem); {
+	switch items := round(d.items(value, a.unit(), d.perItem)); {
 	case !items.known():
 		d.lack(GapAmount, a.UnitWhere, "must count what the bin holds, as TAB, CAP or EA do, or be a unit that the site's vocabulary gives for this drug")
 	case items.under != 1 || items.over > maxItems:
@@ -134,7 +141,12 @@ var leastPart = ratioOf(1, 20)
 // Dose checks what the patient is to be given at one time against the quantity. One
 // tablet at a time out of 21 is a course, even if the message has no timing. Part of an
 // item needs a whole one. A dose in mg needs a strength, or it is refused.
-func (d *Draft) Dose(a Amount) {
+func (d *Draft) Dose(a Amount) { d.checkDose(a, d.quantity) }
+
+// LeastDose is Dose for the low end of a prescription's range, which may need fewer items.
+func (d *Draft) LeastDose(a Amount) { d.checkDose(a, 1) }
+
+func (d *Draft) checkDose(a Amount, fewestItems int64) {
 	value := d.number(a)
 	if !value.known() || d.quantity == 0 {
 		return
@@ -143,7 +155,7 @@ func (d *Draft) Dose(a Amount) {
 	switch quantity := whole(d.quantity); {
 	case !items.known():
 		d.lack(GapAmount, a.UnitWhere, "gives a dose that cannot be turned into a number of items: the message or the site's vocabulary must say how much one item holds")
-	case items.compare(quantity) > 0 || items.compare(whole(d.quantity-1)) <= 0:
+	case items.compare(quantity) > 0 || items.compare(whole(fewestItems-1)) <= 0:
 		d.Refuse(a.Where, "is one dose, and "+d.stated.Where+" is not the number of items that it needs")
 	case items.compare(quantity) != 0:
 		d.particulars = append(d.particulars, "dose "+items.String())

@@ -52,6 +52,9 @@ type Draft struct {
 	quantity int64
 	stated   Amount
 	schedule schedule
+	kind     Kind
+	// course is nil for a plain dose.
+	course *course
 	// particulars are what the message says of the dose that the order does not keep.
 	particulars []string
 }

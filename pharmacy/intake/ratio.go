@@ -83,6 +83,15 @@ func (r ratio) per(other ratio) ratio {
 	return r.times(ratio{over: other.under, under: other.over})
 }
 
+// roundedUp is for one that is above 0, or is not known.
+func (r ratio) roundedUp() ratio {
+	if !r.known() || r.big().IsInt() {
+		return r
+	}
+	below := new(big.Int).Quo(r.big().Num(), r.big().Denom())
+	return fromBig(new(big.Rat).SetInt(below.Add(below, big.NewInt(1))))
+}
+
 func (r ratio) compare(other ratio) int {
 	if r.large != nil || other.large != nil {
 		return r.big().Cmp(other.big())

@@ -83,18 +83,25 @@ type schedule struct {
 }
 
 // PharmacistSpeaks notes that any timing from here on is the pharmacist's, which overrules the prescriber's.
-func (d *Draft) PharmacistSpeaks() { d.schedule.prescribed, d.schedule.own = d.schedule.own, timing{} }
+func (d *Draft) PharmacistSpeaks() {
+	d.schedule.prescribed, d.schedule.own = d.schedule.own, timing{}
+	if c := d.course; c != nil {
+		c.prescribed, c.own = c.own, frequency{}
+	}
+}
 
 // UnknownZone refuses a start or an end that could be any of a day's worth of moments.
 func (d *Draft) UnknownZone(where, why string) { d.lack(GapZone, where, why) }
 
 // Frequency refuses a timing code unless each of its wordings means a single dose. ONCE
-// may be labelled "once as needed".
+// may be labelled "once as needed". Where there is a profile, it may also be a listed schedule.
 func (d *Draft) Frequency(where string, wordings ...string) {
 	const why = "must mean a single dose, as ONCE or STAT do: each dose of a course, or as needed, is an order of its own"
-	if cmp.Or(wordings...) == "" {
+	if d.course != nil {
+		d.courseFrequency(where, wordings)
+	} else if cmp.Or(wordings...) == "" {
 		d.Refuse(where, why)
-	} else if d.lookUp(GapWording, where, why, func(text string) bool { return among(onceCodes, text) || among(d.vocabulary.tables.Once, text) }, wordings...) {
+	} else if d.lookUp(GapWording, where, why, d.vocabulary.meansOnce, wordings...) {
 		d.Once()
 	}
 }

@@ -95,12 +95,19 @@ func (d *Draft) screen(where string, texts []string) {
 		for _, amount := range amounts {
 			d.Dose(amount)
 		}
+		if d.course != nil && slices.ContainsFunc(pattern, isWordOfOnce) {
+			d.course.saysOnce = where
+		}
 		tellsOfDose = tellsOfDose || len(amounts) > 0 || slices.Contains(pattern, "dose")
 		return true
 	}, texts...)
 	if tellsOfDose {
 		d.limitToOneDose(where)
 	}
+}
+
+func isWordOfOnce(word string) bool {
+	return word == "once" || word == "x1" || word == "time" || word == "dose"
 }
 
 // index matches what tells the repetitions of one FHIR element apart, as in note[0] and note[1].

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -38,6 +39,10 @@ type Tables struct {
 	Units []string `toml:"units,omitempty"`
 	// Once has further timing codes, and their names, that mean a single dose.
 	Once []string `toml:"once,omitempty"`
+	// Profile says that the hospital's orders are prescriptions, which release nothing. Each dose then names one.
+	Profile bool `toml:"profile,omitempty"`
+	// Schedules has the timing codes, and their names, that a prescription may have.
+	Schedules map[string]Schedule `toml:"schedules,omitempty"`
 	// HarmlessPhrases are further texts, each of which may be the whole of an instruction or a note.
 	HarmlessPhrases []string `toml:"harmless_phrases,omitempty"`
 	// IgnoreInstructions and IgnoreNotes are the site's word that its senders never put
@@ -74,6 +79,7 @@ type Vocabulary struct {
 	phrases []string
 	// cabinets has those that some ward is served by.
 	cabinets map[string]bool
+	spacings map[string]spacing
 	zone     *time.Location
 }
 
@@ -144,7 +150,7 @@ func Compile(settings []Tables) (Vocabularies, error) {
 }
 
 func compile(tables Tables, drugs *catalog, complain complaint) *Vocabulary {
-	v := &Vocabulary{tables: tables, drugs: drugs.tableOf(tables.Drugs, complain), cabinets: map[string]bool{}}
+	v := &Vocabulary{tables: tables, drugs: drugs.tableOf(tables.Drugs, complain), cabinets: map[string]bool{}, spacings: spacingsOf(tables, complain)}
 	if len(tables.Hospitals) == 0 {
 		complain("hospitals: is missing; %q stands for any", AnyHospital)
 	}
@@ -185,8 +191,13 @@ func (v *Vocabulary) with(other *Vocabulary, complain complaint) *Vocabulary {
 			PatientIDType: one("patient_id_type", a.PatientIDType, b.PatientIDType), PatientIDAuthorities: slices.Concat(a.PatientIDAuthorities, b.PatientIDAuthorities),
 			DrugSystems: slices.Concat(a.DrugSystems, b.DrugSystems), Units: slices.Concat(a.Units, b.Units), Once: slices.Concat(a.Once, b.Once),
 			IgnoreInstructions: a.IgnoreInstructions || b.IgnoreInstructions, IgnoreNotes: a.IgnoreNotes || b.IgnoreNotes, Wards: map[string]string{},
+			Profile: a.Profile || b.Profile,
 		},
 		drugs: v.drugs.with(other.drugs, complain), phrases: slices.Concat(v.phrases, other.phrases), zone: cmp.Or(v.zone, other.zone), cabinets: map[string]bool{},
+		spacings: maps.Clone(v.spacings),
+	}
+	for name, s := range other.spacings {
+		addSpacing(both.spacings, name, s, complain)
 	}
 	for _, wards := range []map[string]string{a.Wards, b.Wards} {
 		for ward, cabinet := range wards {

@@ -20,6 +20,8 @@ const (
 	MaxLateness = intake.MaxLateness
 	// MinPeriod is how long a dose that ends when it starts stays due. No file changes it.
 	MinPeriod = intake.MinPeriod
+	// MaxCourse and MaxEarly bound a prescription's terms. No file changes them.
+	MaxCourse, MaxEarly = intake.MaxCourse, intake.MaxEarly
 )
 
 //go:embed settings.toml.tmpl

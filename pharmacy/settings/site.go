@@ -20,7 +20,7 @@ type Site struct {
 	Hospital string `toml:"hospital"`
 	// TimeZone is that of a time with no offset, such as "Europe/London".
 	TimeZone string `toml:"time_zone"`
-	// ProcessingID is the only MSH-11 that is accepted: P unless set.
+	// ProcessingID is P unless set. A site with any other is a test feed, whose messages are all refused.
 	ProcessingID string `toml:"processing_id"`
 	// OrderControls are the values of ORC-1 that ask for a dose: NW unless set.
 	OrderControls []string `toml:"order_controls"`
@@ -53,6 +53,7 @@ func UsualFields() map[string][]string {
 		"quantity":   {"RXE-10", "RXO-11"},
 		"unit":       {}, // The standard amounts have theirs. This is for a quantity that is elsewhere.
 		"ordered_at": {"ORC-9", "ORC-15"},
+		"as_of":      {"ORC-9"},
 	}
 }
 

@@ -44,6 +44,17 @@ func (m *Prescription) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Patients) > 0 {
+		for iNdEx := len(m.Patients) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Patients[iNdEx])
+			copy(dAtA[i:], m.Patients[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Patients[iNdEx])))
+			i--
+			dAtA[i] = 0x22
+			i--
+			dAtA[i] = 0xb2
+		}
+	}
 	if m.LastEndNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastEndNs))
 		i--
@@ -334,6 +345,12 @@ func (m *Prescription) SizeVT() (n int) {
 	if m.LastEndNs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastEndNs))
 	}
+	if len(m.Patients) > 0 {
+		for _, s := range m.Patients {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -564,6 +581,42 @@ func (m *Prescription) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 550:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Patients", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.Patients = append(m.Patients, stringValue)
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -4,7 +4,7 @@
 // The page uses the client API like anyone else, and a few routes of its own under
 // /console/data/, which may change from one version to the next. What it knows of the
 // application is in two scripts: names.js, which is made from the definition, and parts.js,
-// which the application may replace.
+// which the application may replace, and which may import more of its own.
 package console
 
 import (
@@ -64,7 +64,8 @@ func New(cell string, guard httpdoor.Guard, watch *health.Watch[health.Report], 
 		"names.js": serveText("text/javascript", namesScript(definition)),
 	}
 	if definition.Console != nil {
-		for _, name := range []string{"parts.js", "icon.svg"} {
+		scripts, _ := fs.Glob(definition.Console, "*.js") // The pattern is a valid one.
+		for _, name := range append(scripts, "icon.svg") {
 			if _, err := fs.Stat(definition.Console, name); err == nil {
 				own[name] = http.StripPrefix(Path, http.FileServerFS(definition.Console))
 			}

@@ -46,12 +46,14 @@ func pageFor(t *testing.T, hash, part string, answers map[string]any) string {
 	}
 	dir := t.TempDir()
 	static, _ := fs.Sub(embedded, "static")
-	parts, err := os.ReadFile("../../../pharmacy/doors/console/parts.js")
-	if err := errors.Join(err, os.CopyFS(dir, static)); err != nil {
+	if err := errors.Join(
+		os.CopyFS(dir, static), os.Remove(filepath.Join(dir, "parts.js")), os.Remove(filepath.Join(dir, "icon.svg")),
+		os.CopyFS(dir, os.DirFS("../../../pharmacy/doors/console")),
+	); err != nil {
 		t.Fatal(err)
 	}
 	for name, text := range map[string]string{
-		"names.js": namesScript(pharmacy.Definition), "parts.js": string(parts), "package.json": `{"type": "module"}`, "browser.js": browser,
+		"names.js": namesScript(pharmacy.Definition), "package.json": `{"type": "module"}`, "browser.js": browser,
 	} {
 		if err := os.WriteFile(filepath.Join(dir, name), []byte(text), 0o600); err != nil {
 			t.Fatal(err)

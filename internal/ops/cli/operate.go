@@ -41,6 +41,15 @@ func (p *Program) Connect(cmd *cobra.Command, work func(context.Context, *oncecl
 	})
 }
 
+// Settings returns the application's own sections of a deployment's file. It reaches no node.
+func (p *Program) Settings(dir string) (sections any, err error) {
+	deployment, err := config.Load(p.App, dir)
+	if err != nil {
+		return nil, err
+	}
+	return deployment.Sections, nil
+}
+
 // RequireIfReal returns an error if one of those systems is real and one of those flags was not given.
 // cmd's first argument names the deployment.
 func (p *Program) RequireIfReal(cmd *cobra.Command, systems []string, flags ...string) error {

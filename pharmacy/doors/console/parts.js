@@ -1,5 +1,6 @@
 // What the console says about orders. The library's app.js explains each part.
 import { never } from './findings.js';
+import { prescriptionLink, prescriptionPage } from './prescription.js';
 import { ask, taskPath } from './session.js';
 import { moment, plural } from './words.js';
 
@@ -112,7 +113,12 @@ export default {
   unsuccessful: ({ state }) => `No dose was released for this order${state === 'failed' ? ', and none will be' : ''}.`,
   rejection,
   outlook,
-  notes: (order) => (order.replies.cabinet?.released && order.daily_total ? { 'Daily total': order.daily_total } : {}),
+  notes: (order) => ({
+    ...(order.prescription && { Prescription: prescriptionLink(order.hospital, order.prescription) }),
+    ...(order.by && { 'Taken by': order.by }),
+    ...(order.replies.cabinet?.released && order.daily_total && { 'Daily total': order.daily_total }),
+  }),
+  pages: { prescription: { label: 'Prescriptions', show: prescriptionPage } },
   partlyDone: (order) => (order.replies.cabinet?.released ? 'The dose was released.' : ''),
   overriding: 'An override passes over that check alone. Unless another stops it, the dose is released, and counts like any other. This cannot be undone.',
   overrideAction: 'Override, and release the dose',

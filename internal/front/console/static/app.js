@@ -33,6 +33,8 @@ export const app = {
   outlook: async (/** @type {object} */ _record, /** @type {string[]} */ _reasons) => /** @type {import('./acts.js').Outlook | undefined} */ (undefined),
   // Labelled facts that only a task's own page shows.
   notes: (/** @type {object} */ _record) => ({}),
+  // The application's own pages, by their names in a link. Each has a label, and a show that is called as tasksPage is.
+  pages: {},
   // What a person must do about a task that a door refused.
   afterRefusal: 'Mend the cause, and have it sent again.',
   // Whether a person gave a call's reply.

@@ -18,6 +18,10 @@ const pages = {
   cell: cellPage, doubts: doubtsPage, incidents: incidentsPage, refusals: refusalsPage,
   [names.task]: (page) => (page.path.length === 2 ? taskPage(page) : tasksPage(page)),
 };
+for (const [name, { label, show }] of Object.entries(app.pages)) {
+  pages[name] = show;
+  $('nav').insertBefore(h('a', { href: `#${name}` }, label), $('nav [href="#doubts"]'));
+}
 const keptReadings = 120;
 
 // What the replica last said of its cell, newest last. It fires 'change'.

@@ -1,0 +1,153 @@
+//go:build interop
+
+package interop
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"larchfield.example/unidose/client"
+	"larchfield.example/unidose/internal/lab/history"
+	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/pharmacy/intake"
+	"larchfield.example/unidose/pharmacy/settings"
+)
+
+// A deed is one message of a ward's day, in no door's words.
+type deed struct {
+	// what is prescribe, change, hold, resume, stop or take.
+	what, prescription string
+	// dose is the id of one that is taken, and reason why it must be rejected.
+	dose, reason string
+	quantity     int
+}
+
+// The course is every six hours, and the other as needed, four hours apart.
+var wardsDay = []deed{
+	{what: "prescribe", prescription: "course", quantity: 1},
+	{what: "prescribe", prescription: "prn", quantity: 2},
+	{what: "take", prescription: "prn", dose: "needed", quantity: 1},
+	{what: "take", prescription: "prn", dose: "again", quantity: 1, reason: "too_soon"},
+	{what: "hold", prescription: "course", quantity: 1},
+	{what: "take", prescription: "course", dose: "held", quantity: 1, reason: "not_prescribed"},
+	{what: "resume", prescription: "course", quantity: 1},
+	{what: "take", prescription: "course", dose: "large", quantity: 2, reason: "not_prescribed"},
+	{what: "change", prescription: "course", quantity: 2},
+	{what: "take", prescription: "course", dose: "due", quantity: 2},
+	{what: "stop", prescription: "prn", quantity: 2},
+	{what: "take", prescription: "prn", dose: "stopped", quantity: 1, reason: "not_prescribed"},
+}
+
+func (d deed) drug() string {
+	return map[string]string{"course": "d0004", "prn": "d0003"}[d.prescription]
+}
+
+// Each door has a patient of its own, whose name begins the ids.
+
+func (d deed) inHL7(token string, at time.Time) (message, answer string) {
+	message = fmt.Sprintf("MSH|^~\\&|cpoe|%s|unidose||%s|%s|RDE^O11^RDE_O11|1|P|2.5.1\rPID|1||hl7\rPV1|1|I|c1\r", fhirHospital, hl7Time(at), token)
+	if d.what == "take" {
+		message += fmt.Sprintf("ORC|CH|hl7-%s||||||hl7-%s|%s|n17\rRXE||%s||||||||%d\r", d.dose, d.prescription, hl7Time(at), d.drug(), d.quantity)
+		return message, map[bool]string{true: "AA", false: "AE"}[d.reason == ""]
+	}
+	control := map[string]string{"prescribe": "NW", "change": "XO", "hold": "HD", "resume": "RL", "stop": "DC"}[d.what]
+	timing := map[string]string{"course": "Q6H||||||R", "prn": "Q4H||||||PRN"}[d.prescription]
+	return message + fmt.Sprintf("ORC|%s|hl7-%s|||||||%s\rRXE||%s|%d||TAB\rTQ1|1||%s\rRXR|PO\r", control, d.prescription, hl7Time(at), d.drug(), d.quantity, timing), "AA"
+}
+
+func (d deed) inFHIR(_ string, at time.Time) (message, answer string) {
+	resource := medicationRequest(history.Request{
+		OrderID: "fhir-" + cmp.Or(d.dose, d.prescription), Patient: "fhir", Cabinet: "c1", Drug: d.drug(), Quantity: 2, OrderedAt: at.Format(time.RFC3339),
+	})
+	resource["dispenseRequest"].(object)["quantity"] = object{"value": d.quantity}
+	if answer = "201"; d.what == "take" {
+		resource["intent"], resource["basedOn"] = "instance-order", []object{{"reference": "MedicationRequest/fhir-" + d.prescription}}
+		resource["performer"] = object{"reference": "Practitioner/n17"}
+		if d.reason != "" {
+			answer = "422"
+		}
+	} else {
+		resource["meta"] = object{"lastUpdated": at.Format(time.RFC3339)}
+		resource["status"] = cmp.Or(map[string]string{"hold": "on-hold", "stop": "stopped"}[d.what], "active")
+		resource["dosageInstruction"] = []object{{"timing": object{"repeat": object{"frequency": 1, "period": 6, "periodUnit": "h"}}}}
+		if d.prescription == "prn" {
+			resource["dosageInstruction"] = []object{{"asNeededBoolean": true}}
+			resource["dispenseRequest"].(object)["dispenseInterval"] = object{"value": 4, "system": "http://unitsofmeasure.org", "code": "h"}
+		}
+		if d.what != "prescribe" {
+			resource["id"], answer = "fhir-"+d.prescription, "200"
+		}
+	}
+	text, _ := json.Marshal(resource)
+	return string(text), answer
+}
+
+func TestAWardsDayRunsThroughHAPIsClients(t *testing.T) {
+	s := startCell(t, slackTiming, func(d *config.Deployment) {
+		d.Sections.(*settings.Tables).Vocabularies = []intake.Tables{{
+			Hospitals: []string{fhirHospital}, Profile: true,
+			Schedules: map[string]intake.Schedule{"Q6H": {Every: "6h", Early: "2h"}, "Q4H": {Every: "4h", Early: "1h"}},
+		}}
+	})
+	leader, morning := s.leader(t), time.Now().Add(-time.Hour)
+	args := []string{"--class-path", tools + "/jars/*", "testdata/PlaceAndCancel.java", s.caFile, s.token, fhirBase(leader), leader.Ports[settings.MLLP]}
+	doors := map[string]func(deed, string, time.Time) (string, string){"hl7": deed.inHL7, "fhir": deed.inFHIR}
+	var want []string
+	for _, word := range doors {
+		for round := range 2 { // The second is a queue that is replayed, and changes nothing.
+			for i, deed := range wardsDay {
+				message, answer := word(deed, s.token, morning.Add(time.Duration(i)*time.Minute))
+				if round > 0 && answer == "201" {
+					answer = "200"
+				}
+				args, want = append(args, message), append(want, answer)
+			}
+		}
+	}
+	if got := strings.Fields(run(t, "java", args...)); fmt.Sprint(got) != fmt.Sprint(want) {
+		t.Errorf("HAPI got %s, want %s", got, want)
+	}
+
+	events, err := s.client.Events(patient(t), fhirHospital, client.EventQuery{})
+	must(t, err)
+	told := map[string]string{}
+	for _, event := range events.Events {
+		told[event.OrderID] += string(event.Kind)
+	}
+	shown := map[string][]byte{}
+	for door := range doors {
+		for _, deed := range wardsDay {
+			if id := door + "-" + deed.dose; deed.what == "take" {
+				record, err := s.client.Get(patient(t), fhirHospital, id)
+				event := map[bool]string{true: "released", false: "rejected"}[deed.reason == ""]
+				if record.Reason != deed.reason || record.Prescription != door+"-"+deed.prescription || record.By != "n17" || told[id] != event {
+					t.Errorf("%s is %+v (%v), and the EHR was told %q", id, record, err, told[id])
+				}
+			}
+		}
+		for id, want := range map[string]string{"course": "active 2 21600 7200 1", "prn": "stopped 2 14400 0 1"} {
+			p, err := s.client.Prescription(patient(t), fhirHospital, door+"-"+id)
+			if got := fmt.Sprint(p.Status, " ", p.Quantity, p.EveryS, p.EarlyS, p.Doses); got != want {
+				t.Errorf("%s-%s is %s (%v), want %s", door, id, got, err, want)
+			}
+		}
+		for _, path := range []string{"MedicationRequest/%s-course", "MedicationRequest/%s-prn", "MedicationRequest/%s-due", "MedicationDispense/%s-due"} {
+			shown[fmt.Sprint(len(shown))] = s.curl("GET", fhirBase(leader)+"/"+fmt.Sprintf(path, door), nil).Body
+		}
+	}
+	findings := validateWithHAPI(t, shown)
+	for name, resource := range shown {
+		if found := findings[name]; strings.Contains(found, "ERROR ") || !strings.HasSuffix(found, "CHECKED\n") || strings.Contains(string(resource), "OperationOutcome") {
+			t.Errorf("%s\n%s", resource, found)
+		}
+	}
+	cabinet, err := s.deployment.System("cabinet")
+	must(t, err)
+	if lines, err := history.Read[history.Action](cabinet.ActionLog()); len(lines) != 2*len(doors) {
+		t.Errorf("the cabinet's log has %+v (%v)", lines, err)
+	}
+}

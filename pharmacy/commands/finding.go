@@ -1,0 +1,106 @@
+package commands
+
+import (
+	"encoding/json"
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
+	"larchfield.example/unidose/pharmacy"
+)
+
+// A finding is what check prints of one order or prescription.
+type finding struct {
+	File     string           `json:"file"`
+	Message  int              `json:"message"`
+	Hospital string           `json:"hospital,omitempty"`
+	ID       string           `json:"id,omitempty"`
+	Order    *pharmacy.Order  `json:"order,omitempty"`
+	Terms    *pharmacy.Terms  `json:"terms,omitempty"`
+	Status   *pharmacy.Status `json:"status,omitempty"`
+	Cancels  bool             `json:"cancels,omitempty"`
+	Problems []string         `json:"problems,omitempty"`
+	IsTest   bool             `json:"test,omitempty"`
+}
+
+func findingOf(file string, message int, p pharmacy.Preview) finding {
+	f := finding{File: file, Message: message, Hospital: p.Hospital, ID: p.ID, Problems: p.Problems, IsTest: p.IsTest}
+	if len(p.Problems) > 0 {
+		return f
+	}
+	if f.Order, f.Cancels = p.Order, p.Withdrawal != nil; p.Change != nil {
+		f.Terms, f.Status = p.Change.Terms, p.Change.Status
+	}
+	return f
+}
+
+func (f finding) text(asJSON bool) string {
+	if asJSON {
+		line, _ := json.Marshal(f) // It holds only text and numbers.
+		return string(line)
+	}
+	text := fmt.Sprintf("%s, message %d", f.File, f.Message)
+	if f.ID != "" { // One that is refused may hold anything.
+		text += fmt.Sprintf(", %q at %q", f.ID, f.Hospital)
+	}
+	if len(f.Problems) > 0 {
+		return text + ": refused\n  - " + strings.Join(f.Problems, "\n  - ")
+	}
+	if text += ": "; f.IsTest {
+		text += "a test, which the door refuses; with P in MSH-11 it "
+	}
+	return text + "would " + strings.Join(f.deeds(), ", and ")
+}
+
+var statusDeeds = map[string]string{pharmacy.Active: "make the prescription active", pharmacy.Held: "hold the prescription", pharmacy.Stopped: "stop the prescription"}
+
+func (f finding) deeds() (deeds []string) {
+	if f.Order != nil {
+		deeds = append(deeds, orderDeed(f.Order))
+	}
+	if f.Terms != nil {
+		deeds = append(deeds, termsDeed(f.Terms))
+	}
+	if f.Status != nil {
+		deeds = append(deeds, statusDeeds[f.Status.Status]+" as of "+f.Status.AsOf)
+	}
+	if f.Cancels && f.Status != nil {
+		deeds = append(deeds, "cancel the order if no prescription has that id")
+	} else if f.Cancels {
+		deeds = append(deeds, "cancel the order")
+	}
+	return deeds
+}
+
+func orderDeed(o *pharmacy.Order) string {
+	moment := func(ns int64) string { return time.Unix(0, ns).UTC().Format(time.RFC3339) }
+	deed := fmt.Sprintf("order %d of %s for patient %s from cabinet %s, dated %s", o.Quantity, o.Drug, o.Patient, o.Cabinet, o.OrderedAt)
+	if o.Prescription != "" {
+		deed += ", under prescription " + o.Prescription
+	}
+	if o.By != "" {
+		deed += ", taken by " + strconv.Quote(o.By)
+	}
+	if o.Validity.NotBeforeNS != 0 {
+		deed += ", not before " + moment(o.Validity.NotBeforeNS)
+	}
+	if o.Validity.NotAfterNS != 0 {
+		deed += ", not after " + moment(o.Validity.NotAfterNS)
+	}
+	return deed
+}
+
+func termsDeed(t *pharmacy.Terms) string {
+	deed := fmt.Sprintf("prescribe up to %d of %s a dose for patient %s, from %s to %s", t.Quantity, t.Drug, t.Patient, t.Start, t.End)
+	if t.EveryS > 0 {
+		deed += fmt.Sprint(", every ", time.Duration(t.EveryS)*time.Second)
+	}
+	if t.EarlyS > 0 {
+		deed += fmt.Sprint(" or up to ", time.Duration(t.EarlyS)*time.Second, " sooner")
+	}
+	if t.MaxDoses > 0 {
+		deed += fmt.Sprint(", ", t.MaxDoses, " in all")
+	}
+	return deed + ", as of " + t.AsOf
+}

@@ -1,0 +1,134 @@
+// Finding a prescription, and holding, resuming or stopping it.
+import { absence } from './absence.js';
+import { badge, facts, field, h, heading, onSubmit, redraw } from './dom.js';
+import { ask, poll } from './session.js';
+import { askWhy } from './why.js';
+import { capital, moment, plural } from './words.js';
+
+/**
+ * @typedef {{hospital: string, prescription: string, status: Status, status_as_of?: string, why?: string, held_since_restore?: string, unsettled?: boolean,
+ *   doses: number, patient?: string, drug: string, quantity: number, start: string, end: string, as_of: string, every_s?: number, early_s?: number, max_doses?: number}} Prescription
+ * @typedef {'active' | 'held' | 'stopped'} Status
+ * @typedef {{at_ms: number, user: {name: string, tenants: string[], may_cancel: boolean}}} Reading
+ * @typedef {{readings: Reading[]}} Cell
+ */
+
+/** @type {(hospital: string, id: string) => string} */
+const hashOf = (hospital, id) => `#prescription?${new URLSearchParams({ hospital, id })}`;
+
+/** @type {(hospital: string, id: string) => string} */
+const pathOf = (hospital, id) => `/v1/hospitals/${encodeURIComponent(hospital)}/prescriptions/${encodeURIComponent(id)}`;
+
+/** @type {(hospital: string, id: string) => HTMLElement} */
+export const prescriptionLink = (hospital, id) => h('a', { id: 'prescription', href: hashOf(hospital, id) }, id);
+
+/** @type {(cell: Cell) => Reading} */
+const latest = ({ readings }) => readings[readings.length - 1];
+
+/** @param {{signal: AbortSignal, cell: Cell, query: URLSearchParams}} page */
+export function prescriptionPage({ signal, cell, query }) {
+  const own = latest(cell).user.tenants.filter((tenant) => tenant !== '*');
+  const [hospital, id] = [query.get('hospital') ?? own[0] ?? '', query.get('id')];
+  if (!id) return h('div', null, h('div', { class: 'title' }, heading('Prescriptions')), form(hospital));
+
+  const [state, buttons, body] = [h('span', { id: 'state', role: 'status' }), h('div', { class: 'actions' }), h('div')];
+  /** @type {Prescription} */
+  let shown;
+  poll(signal, async () => {
+    const answer = await ask(pathOf(hospital, id));
+    if (signal.aborted) return;
+    const found = answer.status === 200;
+    if (found) shown = answer.body;
+    redraw(state, found && standing(shown, latest(cell).at_ms));
+    redraw(buttons, found && latest(cell).user.may_cancel && offers(shown).map((status) =>
+      h('button', { id: `set-${status}`, onclick: () => confirm(shown, status, cell) }, `${acts[status].verb}…`)));
+    redraw(body, found ? details(shown) : lack(answer));
+  });
+  return h('div', null, h('div', { class: 'title start' }, heading(`Prescription ${id}`), state, buttons), body);
+}
+
+/** @param {{status: number}} answer */
+const lack = (answer) => (answer.status === 403 ? h('p', { class: 'note warn' }, 'Seeing a prescription takes a token with the reading role at that hospital.') : absence(answer));
+
+/** @param {string} hospital */
+function form(hospital) {
+  const find = (/** @type {Record<string, string>} */ typed) => { location.hash = hashOf(typed.hospital.trim(), typed.id.trim()); };
+  const name = { required: true, pattern: '.*[^\\s.].*', autocomplete: 'off', autocapitalize: 'none' };
+  return h('form', { class: 'card search', role: 'search', onsubmit: onSubmit(find) },
+    field('Hospital', h('input', { ...name, name: 'hospital', value: hospital })),
+    field('Prescription id', h('input', { ...name, name: 'id' })),
+    h('button', { class: 'primary' }, 'Find'));
+}
+
+/** @type {(p: Prescription, nowMS: number) => HTMLElement} */
+function standing(p, nowMS) {
+  if (p.unsettled) return badge('warn', `${capital(p.status)}, with a call out`);
+  if (p.status !== 'active') return badge(p.status === 'held' ? 'warn' : 'bad', capital(p.status));
+  if (!p.patient) return badge('busy', 'No terms yet');
+  if (nowMS > Date.parse(p.end)) return badge('busy', 'Ended');
+  if (p.max_doses && p.doses >= p.max_doses) return badge('busy', 'Complete');
+  return nowMS < Date.parse(p.start) ? badge('busy', 'Not started') : badge('good', 'Active');
+}
+
+/** @param {number} seconds */
+function length(seconds) {
+  const [unit, size] = Object.entries({ hour: 3600, minute: 60 }).find(([, each]) => seconds % each === 0) ?? ['second', 1];
+  return plural(seconds / size, unit);
+}
+
+/** @param {Prescription} p */
+function termsOf(p) {
+  if (!p.patient) return { Hospital: p.hospital };
+  return {
+    Patient: p.patient, Drug: p.drug, 'Most for one dose': p.quantity,
+    Spacing: p.every_s ? `Every ${length(p.every_s)}${p.early_s ? `, or up to ${length(p.early_s)} sooner` : ''}` : 'Any',
+    Hospital: p.hospital,
+  };
+}
+
+const mayYetLeave = 'A cabinet call is out or in doubt, so one dose may yet leave. No other will.';
+
+/** @param {Prescription} p */
+function details(p) {
+  const released = { 'Doses released': p.max_doses ? `${p.doses} of ${p.max_doses}` : p.doses };
+  return [
+    p.unsettled && h('p', { class: 'note warn' }, h('b', null, mayYetLeave), ' ', h('a', { id: 'review', href: '#doubts' }, 'Review the calls in doubt')),
+    p.held_since_restore && h('p', { class: 'note warn' }, h('b', null, `It is held since a restore on ${moment(p.held_since_restore)}, `),
+      'which may have lost a stop or a change. Check the patient\'s chart before you resume it.'),
+    p.why && p.status !== 'active' && !p.held_since_restore && h('p', { class: 'note' }, h('b', null, `${capital(p.status)}: `), h('q', null, p.why)),
+    h('div', { class: 'card' }, facts({ ...termsOf(p), ...released, ...(p.patient && { Start: moment(p.start), End: moment(p.end), Written: moment(p.as_of) }) })),
+    p.patient && h('p', null, h('a', { id: 'orders', href: `#order?${new URLSearchParams({ tenant: p.hospital, subject: p.patient })}` }, 'The patient\'s orders')),
+  ];
+}
+
+const acts = {
+  held: { verb: 'Hold', done: 'held', effect: 'No dose leaves until it is resumed, and its waiting orders are cancelled.', told: 'No dose leaves until it is resumed.' },
+  active: { verb: 'Resume', done: 'resumed', effect: 'Nurses can take its doses again.', told: 'Nurses can take its doses again.' },
+  stopped: { verb: 'Stop', done: 'stopped', effect: 'Its waiting orders are cancelled. This cannot be undone.', told: 'No dose leaves under it again.' },
+};
+
+/** @type {(p: Prescription) => Status[]} */
+const offers = ({ status }) => (status === 'stopped' ? [] : [status === 'held' ? 'active' : 'held', 'stopped']);
+
+/**
+ * A resumption is dated when its dialog opens, so that it can't undo a hold which the person has not seen. The browser's clock may be wrong.
+ * @type {(p: Prescription, status: Status, cell: Cell) => void}
+ */
+function confirm(p, status, cell) {
+  const { verb, done, effect, told } = acts[status];
+  const { user, at_ms: openedMS } = latest(cell);
+  const seen = [p.status_as_of, p.held_since_restore].map((time) => (time ? Date.parse(time) + 1 : 0));
+  askWhy({
+    question: `${verb} prescription ${p.prescription}?`,
+    about: [facts(termsOf(p)), h('p', { class: 'lead' }, effect)],
+    label: `Why is it ${done}?`, hint: `This is kept under the name ${user.name}.`, action: `${verb} the prescription`,
+    async send(/** @type {string} */ why) {
+      const asOf = new Date(Math.max(status === 'active' ? openedMS : latest(cell).at_ms, ...seen));
+      const { status: http, body } = await ask(`${pathOf(p.hospital, p.prescription)}/status`, { method: 'PUT', body: JSON.stringify({ status, as_of: asOf, why }), waitS: 2 });
+      if (http === 0 || http === 429 || http >= 500) return { words: `The cell did not answer, so it may or may not have been ${done}. Trying again is safe.` };
+      if (http >= 300) return { words: h('b', null, `${capital(body.detail)}.`), final: http !== 400 };
+      if (body.status !== status) return { words: [h('b', null, `It was not ${done}. `), `Another message has overruled yours, and it is ${body.status}.`], final: true };
+      return { words: [h('b', null, `It is ${done}. `), body.unsettled ? mayYetLeave : told], tone: body.unsettled ? 'warn' : 'good', final: true };
+    },
+  });
+}

@@ -1,0 +1,123 @@
+package resend
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"time"
+
+	"larchfield.example/unidose/once"
+	"larchfield.example/unidose/pharmacy"
+	"larchfield.example/unidose/pharmacy/intake"
+)
+
+// At a hospital that has a profile, a message's id may be a prescription's or an order's. This file is what both doors do about that.
+
+// A Prescriber is what that needs of a Service.
+type Prescriber interface {
+	Desk
+	Change(ctx context.Context, grant once.Grant, change pharmacy.Change, wait time.Duration) (*pharmacy.Prescription, error)
+	Cancel(ctx context.Context, grant once.Grant, withdrawal pharmacy.Withdrawal, wait time.Duration) (*once.Cancellation, error)
+}
+
+var (
+	// ErrIsAnOrder refuses a resumption or a prescription for one dose, unless its message is the resend of that order.
+	ErrIsAnOrder = errors.New("its id is that of an order, which can be neither resumed nor prescribed anew")
+	// ErrStillHeld answers a resumption that can never take effect.
+	ErrStillHeld = errors.New("the prescription is still held, since its hold has the same time as this message: date each change later than the last")
+)
+
+// TermsOf returns those of a prescription that a door has read as an order.
+func TermsOf(o pharmacy.Order, course intake.Course, asOf string) *pharmacy.Terms {
+	return &pharmacy.Terms{
+		Patient: o.Patient, Drug: o.Drug, Quantity: o.Quantity, AsOf: asOf,
+		Start: course.Start.UTC().Format(time.RFC3339Nano), End: course.End.UTC().Format(time.RFC3339Nano),
+		EveryS: pharmacy.Limit(course.Every / time.Second), EarlyS: int64(course.Early / time.Second), MaxDoses: pharmacy.Limit(course.MaxDoses),
+	}
+}
+
+// Prescribe is Service.Change. It may also return ErrIsAnOrder or ErrStillHeld.
+func Prescribe(ctx context.Context, desk Prescriber, grant once.Grant, c pharmacy.Change, wait time.Duration) (*pharmacy.Prescription, error) {
+	if c.Terms != nil && c.Terms.MaxDoses == 1 { // Before its hospital had a profile, the same message released its dose.
+		if err := refuseOrders(ctx, desk, grant, c); err != nil {
+			return nil, err
+		}
+	}
+	p, err := desk.Change(ctx, grant, c, wait)
+	switch {
+	case err != nil:
+		return nil, err
+	case p.Terms == nil: // The hold may have been of a dose, which that cancelled for good.
+		return p, refuseOrders(ctx, desk, grant, c)
+	case tiesWithHold(c.Status, p):
+		return nil, ErrStillHeld
+	}
+	return p, nil
+}
+
+func refuseOrders(ctx context.Context, desk Desk, grant once.Grant, c pharmacy.Change) error {
+	_, err := desk.Holder(ctx, grant, c.Hospital, c.ID)
+	if errors.Is(err, once.ErrNotFound) {
+		return nil
+	}
+	return cmp.Or(err, ErrIsAnOrder)
+}
+
+func tiesWithHold(said *pharmacy.Status, p *pharmacy.Prescription) bool {
+	if said == nil || said.Status != pharmacy.Active || p.Status != pharmacy.Held || !p.HeldSinceRestore.IsZero() {
+		return false
+	}
+	held, _ := pharmacy.ParseDate(p.StatusAsOf)
+	resumed, _ := pharmacy.ParseDate(said.AsOf)
+	return resumed.Equal(held)
+}
+
+// undated is the as_of of a stop that has none. A stop is final whatever its date, and to refuse it would let doses leave.
+const undated = "1970-01-01T00:00:00Z"
+
+// StatusOf returns what a withdrawal does to the prescription that has its id. Only a stop may have an empty asOf.
+func StatusOf(w pharmacy.Withdrawal, asOf string) *pharmacy.Change {
+	status := &pharmacy.Status{Status: pharmacy.Stopped, AsOf: asOf, Why: w.Why}
+	if w.Holds {
+		status.Status = pharmacy.Held
+	} else if asOf == "" {
+		status.AsOf = undated
+	}
+	change := &pharmacy.Change{Hospital: w.Hospital, ID: w.OrderID, Status: status}
+	if len(w.PatientAliases) == 0 { // A prescription keeps only the hospital's own number.
+		change.Patients = w.Patients
+	}
+	return change
+}
+
+// A Withdrawn is what has come of a withdrawal.
+type Withdrawn struct {
+	// Prescription is nil unless one with terms has the id.
+	Prescription *pharmacy.Prescription
+	// Settled says that no dose can leave under the id, and Unknown that nothing has it yet.
+	Settled, Unknown bool
+}
+
+// Withdraw cancels an order. Given a status, it holds or stops the prescription that has the id instead. If
+// neither has come yet it does both, since either may follow.
+func Withdraw(ctx context.Context, desk Prescriber, grant once.Grant, w pharmacy.Withdrawal, status *pharmacy.Change, wait time.Duration) (Withdrawn, error) {
+	if status != nil {
+		switch p, err := desk.Change(ctx, grant, *status, wait); {
+		case err != nil:
+			return Withdrawn{}, err
+		case p.Terms != nil:
+			return Withdrawn{Prescription: p, Settled: !p.Unsettled}, nil
+		case p.Unsettled: // A restore has lost its terms.
+			return Withdrawn{}, nil
+		}
+	}
+	cancellation, err := desk.Cancel(ctx, grant, w, wait)
+	hasNoOrder := errors.Is(err, pharmacy.ErrNothingHeld) || errors.Is(err, pharmacy.ErrForgotten)
+	switch {
+	case hasNoOrder && status != nil && !w.OnlyIfKnown:
+		return Withdrawn{Settled: true, Unknown: true}, nil
+	case err != nil:
+		return Withdrawn{}, err
+	}
+	return Withdrawn{Settled: cancellation.Settled, Unknown: cancellation.Unknown}, nil
+}
