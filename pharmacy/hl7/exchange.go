@@ -105,8 +105,8 @@ func (d *Door) open(ctx context.Context, authenticate func(token string) (once.G
 }
 
 func (x *exchange) allows(o *order) error {
-	if o.cancels || o.sequence == 0 {
-		return nil // A cancellation's refusal is noted when it is sent.
+	if o.cancels || o.resumes || o.sequence == 0 {
+		return nil // A pharmacist may send these too, and their refusal is noted when they are sent.
 	}
 	return x.service.MaySubmit(x.grant, o.Hospital)
 }

@@ -81,7 +81,7 @@ func (s *site) readOrders(head er7.Message, orders []*order, refusal *problem, f
 		ownProblem := s.readOrder(o, o.scope)
 		o.problem = ownProblem
 		o.Digest, o.Edition, o.Naming = intake.Digest(shared, s.digest(o.group)), intake.Edition, s.mark
-		if o.problem = cmp.Or(refusal, s.checkHospital(o.Hospital, allow), s.checkControl(o), o.problem); o.problem == nil {
+		if o.problem = cmp.Or(refusal, s.checkHospital(o, allow), s.checkControl(o), o.problem); o.problem == nil {
 			o.problem = s.check(o, orders[:i])
 		}
 		if flawed = flawed || o.problem != nil; o.problem != nil && o.IsNamed() && allow(o.Hospital) == nil && !o.repeats(orders[:i]) {
@@ -193,14 +193,15 @@ func split(message er7.Message) (head er7.Message, groups []er7.Message) {
 }
 
 // checkHospital comes before an order's other problems, since a hospital that is misnamed has no vocabulary.
-func (s *site) checkHospital(hospital string, allow func(hospital string) error) *problem {
+func (s *site) checkHospital(o *order, allow func(hospital string) error) *problem {
+	hospital := o.Hospital
 	if hospital == "" { // The reading stopped before it, and has said why.
 		return nil
 	}
 	if p := s.explainField(once.CheckName("hospital", hospital)); p != nil {
 		return p
 	}
-	if err := allow(hospital); err != nil {
+	if err := allow(hospital); err != nil && !o.resumes { // The service judges that, since a pharmacist may resume.
 		return explainError(err)
 	}
 	return nil

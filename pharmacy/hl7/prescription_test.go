@@ -39,7 +39,11 @@ func profile() *settings.Tables {
 
 func newWard(t *testing.T) *ward { return &ward{cellDesk: newCellDesk(t), t: t, tables: profile()} }
 
-func (w *ward) Change(_ context.Context, _ once.Grant, c pharmacy.Change, _ time.Duration) (*pharmacy.Prescription, error) {
+func (w *ward) Change(_ context.Context, grant once.Grant, c pharmacy.Change, _ time.Duration) (*pharmacy.Prescription, error) {
+	revision, _ := c.Revision()
+	if err := library.AllowAny(grant, revision.Roles, c.Hospital); err != nil {
+		return nil, err
+	}
 	revise, err := pharmacytest.Revise(c)
 	must(w.t, err)
 	receipt, reading := w.cell.Commit(&wire.Command{Kind: &wire.Command_Revise{Revise: revise}}), &wire.DocketReading{}
@@ -180,6 +184,19 @@ func TestAPrescriptionIsHeldResumedChangedAndStopped(t *testing.T) {
 	w.send(status("RL", "34"), "AA :stopped", "stopped 1")
 	if dose := w.cell.Lookup("d2"); w.released != 1 || dose.Prescription != "o1" || dose.By != "n17" || len(w.cancelled) > 0 {
 		t.Errorf("%d doses left, one was %+v, and %q were cancelled", w.released, dose, w.cancelled)
+	}
+}
+
+func TestAPharmacistMayHoldAndResumeButNotPrescribe(t *testing.T) {
+	w := newWard(t)
+	door := w.door()
+	for _, step := range [][3]string{
+		{"pharmacist", course(), "AE o1:forbidden"}, {"ordering", course(), "AA"}, {"pharmacist", status("HD", "31"), "AA"},
+		{"h2", status("RL", "32"), "AE o1:forbidden"}, {"reading", status("RL", "32"), "AE o1:forbidden"}, {"pharmacist", status("RL", "32"), "AA"},
+	} {
+		if got := door.exchange(t, edit(step[1], "TOKEN", door.tokens[step[0]])); got != step[2] {
+			t.Errorf("%q got %s", step, got)
+		}
 	}
 }
 

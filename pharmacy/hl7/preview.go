@@ -47,7 +47,7 @@ func (d *Door) preview(message []byte) (previews []pharmacy.Preview) {
 func (s *site) previewOf(o *order, ofAll []*problem) pharmacy.Preview {
 	found := o.problems
 	if !o.cancels {
-		found = append(found, s.checkControl(o), s.checkHospital(o.Hospital, func(string) error { return nil }), s.bar(o.Hospital))
+		found = append(found, s.checkControl(o), s.checkHospital(o, func(string) error { return nil }), s.bar(o.Hospital))
 	}
 	if first := cmp.Or(o.problem, o.refusal); slices.Contains(ofAll, first) && first != nil {
 		found = append(found, errBeside)
