@@ -48,7 +48,7 @@ func (s *cell) wantInBoston(t *testing.T, want int) {
 	lines, err := history.Read[history.Action](boston.ActionLog())
 	must(t, err)
 	for _, line := range lines {
-		if !line.Void {
+		if !line.Void && !line.Ignored {
 			want--
 		}
 	}
