@@ -176,7 +176,12 @@ func (t *translation) readRecurrence(repeat r4.TimingRepeat, where string) {
 	}
 	times := *cmp.Or(repeat.Frequency, new(1))
 	if repeat.Period != nil || repeat.PeriodUnit != nil || times != 1 {
-		t.Recurs(times, t.length(r4.Duration{Value: repeat.Period, Code: repeat.PeriodUnit}, where+".period"))
+		period := t.length(r4.Duration{Value: repeat.Period, Code: repeat.PeriodUnit}, where+".periodUnit")
+		period.Where = where + ".period"
+		t.Recurs(times, period)
+		if repeat.Frequency == nil && len(repeat.TimeOfDay)+len(repeat.When) > 1 {
+			t.Refuse(where+".frequency", "is required beside several times of day")
+		}
 	}
 	t.readPeriod(repeat.BoundsPeriod, where+".boundsPeriod", t.Effective, t.End, intake.MaxLateness)
 }

@@ -86,6 +86,7 @@ func TestWhatAPrescriptionCannotSayIsRefusedByName(t *testing.T) {
 		"another frequency": prescription(`"timing":{"code":{"text":"Q6H"},"repeat":{"period":12,"periodUnit":"h"}}`, ""),
 		"timing.event":      prescription(`"timing":{"code":{"text":"Q6H"},"event":["2027-01-06T08:00:00Z"]}`, ""),
 		"dayOfWeek":         prescription(`"timing":{"code":{"text":"Q6H"},"repeat":{"dayOfWeek":["mon"]}}`, ""),
+		"times of day":      prescription(`"timing":{"repeat":{"period":1,"periodUnit":"d","when":["MORN","EVE"]}},"asNeededBoolean":true`, ""),
 		"s, min, h":         prescription("", `"dispenseInterval":{"value":1,"code":"mo"},`),
 		"maxDosePerPeriod":  prescription(q6h+`,"maxDosePerPeriod":{"numerator":{"value":4}}`, ""),
 		"doseQuantity":      prescription(q6h+`,"doseAndRate":[{"doseQuantity":{"value":1}}]`, ""),

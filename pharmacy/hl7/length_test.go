@@ -53,7 +53,9 @@ func TestALongTokenDoesNotMakeAMessageTooLong(t *testing.T) {
 
 func TestAddingUpAMessageDoesNotReadTheRepetitionsOfItsToken(t *testing.T) {
 	head, groups := split(parsed(t, edit(message("d1"), "TOKEN", strings.Repeat("x~", 5000))))
-	if count := testing.AllocsPerRun(1, func() { giveScopes(head, new(site).ordersIn(nil, groups, false), named(func(string) bool { return true })) }); count > 1000 {
+	if count := testing.AllocsPerRun(1, func() {
+		giveScopes(head, new(site).ordersIn(nil, groups, false), named(func(string) bool { return true }))
+	}); count > 1000 {
 		t.Errorf("it allocated %v times", count)
 	}
 }
