@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"larchfield.example/unidose/internal/core/callid"
+	"larchfield.example/unidose/internal/core/engine/ondisk"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -91,6 +92,15 @@ func mayAnswerAQuiz(reply *wire.Reply) bool {
 
 // lateReply takes a reply to an attempt that is over. Nearly all are copies.
 func (e *Engine) lateReply(reply *wire.Reply) Refusal {
+	tenant, id, _ := callid.Parse(reply.Call)
+	running, stored := e.locate(taskKey{tenant, id})
+	if running.exists() {
+		e.scratch = running.appendTo(e.scratch[:0])
+		stored.Encoded = e.scratch
+	}
+	if ondisk.IsAnsweredBy(stored.Encoded, callid.Name(reply.Call), reply.Body) {
+		return Accepted // A change of leader brings thousands of these, just when the cell is behind.
+	}
 	attempt, made := e.findAttempt(reply.Call)
 	if !made {
 		e.hearDropped(attempt, reply)
