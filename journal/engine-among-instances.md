@@ -39,7 +39,7 @@ An order takes about 75,000 instructions, and no function has more than 4% of th
 | Wrong guess | What showed it |
 | --- | --- |
 | That the program's code needs huge pages. | Collapsing most of it into them changed nothing: 24.8 and 24.9 µs. |
-| That the processor drops prefetches, since a third of the prefetched reads still show in the profile. | `PREFETCHT1`, `PREFETCHW` and plain reads were all within the noise of `PREFETCHT0`. With none at all, the loop took 16% longer. |
+| That the processor drops prefetches, since a third of the prefetched reads still show in the profile. | `PREFETCHT1`, `PREFETCHW` and plain reads were all within the noise of `PREFETCHT0`. With none at all, the loop took 16% longer. [The guess was right](dropped-prefetches.md), and noise hid it. |
 | That the register's lane is a cause of waits. | An order that is not controlled leaves it before it has a position. It costs about 900 instructions, and admission needs it for a full bin. |
 
 **The loop may be waiting for its own code.** By cachegrind an order misses a 32 KB instruction cache 4,000 times, since no pass of the rules fits it. The evidence is mixed. Taking a reply does fit, and runs at 4.3

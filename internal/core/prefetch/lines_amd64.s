@@ -1,8 +1,5 @@
 #include "textflag.h"
 
-// These fetch into the second cache. An AMD processor has room for about 20 misses of its first, and drops
-// the prefetches that come on top: two thirds of a burst. See journal/dropped-prefetches.md.
-
 // func lines(addresses []uintptr)
 TEXT ·lines(SB), NOSPLIT, $0-24
 	MOVQ addresses_base+0(FP), AX
@@ -12,7 +9,7 @@ TEXT ·lines(SB), NOSPLIT, $0-24
 
 next:
 	MOVQ (AX), CX
-	PREFETCHT2 (CX)
+	PREFETCHT0 (CX)
 	ADDQ $8, AX
 
 check:
@@ -28,7 +25,7 @@ TEXT ·stretch(SB), NOSPLIT, $0-16
 	ANDQ $-64, AX
 
 next:
-	PREFETCHT2 (AX)
+	PREFETCHT0 (AX)
 	ADDQ $64, AX
 	CMPQ AX, BX
 	JCS  next
