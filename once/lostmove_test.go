@@ -62,7 +62,7 @@ func pay(c *cell[transfer], id string, r transfer, calls ...once.AnyCall) *wire.
 }
 
 func firstPage(from *cell[transfer]) *wire.MoveStep {
-	return copyOf(from.engine.View(from.disk).Fill(from.engine.BlankPage("t", 0, nil, 0)))
+	return copyOf(from.engine.View(from.disk).Fill(from.engine.BlankPage("t", 0, nil, 0, nil)))
 }
 
 // loseAmidAMoveBack copies a page from b to a. It returns b on empty disks, with the tenant copied again and the traces replayed.

@@ -45,7 +45,7 @@ func move[R any](from, to *cell[R], meanwhile func()) {
 	from.step(&wire.MoveStep{Kind: &wire.MoveStep_Offer{Offer: attempt}})
 	var first *wire.Page
 	for page := (&wire.Page{}); !page.Last; {
-		page = from.engine.View(from.disk).Fill(from.engine.BlankPage("t", page.Through, page.SweptThrough, page.ParkedThrough))
+		page = from.engine.View(from.disk).Fill(from.engine.BlankPage("t", page.Through, page.SweptThrough, page.ParkedThrough, page.Events.End()))
 		if refusal := to.step(copyOf(page)); refusal != engine.Accepted {
 			t.Fatalf("a page was refused: %v", refusal)
 		}

@@ -39,9 +39,9 @@ func (r *region) Tenancies(_ context.Context, cell string) (*wire.Tenancies, err
 	return tenancies, tenancies.UnmarshalVT(r.cells[cell].engine.Tenancies())
 }
 
-func (r *region) Page(_ context.Context, cell, tenant string, after uint64, sweptAfter []byte, parkedAfter uint64) (*wire.Page, error) {
+func (r *region) Page(_ context.Context, cell, tenant string, after uint64, sweptAfter []byte, parkedAfter uint64, eventsAfter *wire.LogSlot) (*wire.Page, error) {
 	c := r.cells[cell]
-	if page := c.engine.View(c.disk).Fill(c.engine.BlankPage(tenant, after, sweptAfter, parkedAfter)); page != nil {
+	if page := c.engine.View(c.disk).Fill(c.engine.BlankPage(tenant, after, sweptAfter, parkedAfter, eventsAfter)); page != nil {
 		return page, nil
 	}
 	return nil, mover.ErrOutOfStep

@@ -47,7 +47,7 @@ func TestSuchARecordMovesOnlyOnceItCanNoLongerCount(t *testing.T) {
 	a.reply("1", debit, yes)
 	a.upgrade(app)
 	a.step(&wire.MoveStep{Kind: &wire.MoveStep_Offer{Offer: &wire.Move{Tenant: "t", Version: 1, From: "a", To: "b"}}})
-	page := a.engine.View(a.disk).Fill(a.engine.BlankPage("t", 0, nil, 0))
+	page := a.engine.View(a.disk).Fill(a.engine.BlankPage("t", 0, nil, 0, nil))
 	if refusal := b.step(copyOf(page)); page.Unplanned != "1" || refusal == engine.Accepted {
 		t.Errorf("the page %v met the refusal %v", page, refusal)
 	}

@@ -226,7 +226,7 @@ func TestATenantMovesOnlyToACellThatIsAsNew(t *testing.T) {
 
 	back := &wire.Move{Tenant: "t", Version: b.engine.Moves("t") + 1, From: "b", To: "a"}
 	b.step(&wire.MoveStep{Kind: &wire.MoveStep_Offer{Offer: back}})
-	page := b.engine.View(b.disk).Fill(b.engine.BlankPage("t", 0, nil, 0))
+	page := b.engine.View(b.disk).Fill(b.engine.BlankPage("t", 0, nil, 0, nil))
 	if refusal := a.step(copyOf(page)); refusal != engine.Malformed {
 		t.Fatalf("the older cell gave %v", refusal)
 	}

@@ -923,6 +923,8 @@ paths:
         - $ref: "#/components/parameters/After"
         - {name: swept_after, in: query, schema: {type: string}, description: The last key of stored state that earlier pages have covered.}
         - {name: parked_after, in: query, schema: {type: integer}, description: How far earlier pages have come in the hospital's queue of deferred orders.}
+        - {name: event_log, in: query, schema: {type: integer}, description: The name of the log that earlier pages' events came from.}
+        - {name: events_after, in: query, schema: {type: integer}, description: How far they have come in that.}
       responses:
         "200":
           description: The protobuf JSON of a Page, of internal/core/wire.

@@ -3,7 +3,6 @@ package engine
 import (
 	"reflect"
 
-	"larchfield.example/unidose/internal/core/engine/events"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -15,7 +14,7 @@ func (e *Engine) layOut(saved *wire.Task) liveTask {
 	t.HoldsClaims, t.Suspended, t.StaleReads, t.Committed = saved.HoldsClaims, saved.Suspended, saved.StaleReads, saved.Committed
 	t.OpensRound, t.WaitedAcrossTags, t.Version, t.AsideUntilTick = saved.OpensRound, saved.WaitedAcrossTags, saved.Version, saved.AsideUntilTick
 	t.placedRound, t.unplacedRound = roundOf(saved.PlacedRound), roundOf(saved.UnplacedRound)
-	t.event = events.OriginOf(saved)
+	t.EventMs = saved.EventMs
 	t.keep(&t.requestText, saved.Request)
 	t.keep(&t.notesText, saved.Notes)
 	t.keepText(&t.placedByText, saved.PlacedBy)

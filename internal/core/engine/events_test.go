@@ -3,16 +3,14 @@ package engine_test
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
-	"larchfield.example/unidose/internal/core/archive"
 	"larchfield.example/unidose/internal/core/engine"
 	et "larchfield.example/unidose/internal/core/engine/enginetest"
 	"larchfield.example/unidose/internal/core/engine/events"
-	"larchfield.example/unidose/internal/core/engine/ondisk"
-	"larchfield.example/unidose/internal/core/shelf"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -133,9 +131,7 @@ func TestAnEventThatALostHistoryHadCopiedIsNotSkipped(t *testing.T) {
 	fresh.want(t, restored, 9, "new effect")
 	move(t, restored, b)
 	fresh.want(t, b, 9, "forgotten rejected")
-	if told, err := r.read(b, 9); !errors.Is(err, events.ErrRestored) {
-		t.Fatalf("the next cell told of %q (%v)", told, err)
-	}
+	r.want(t, b, 9, "new effect") // That cell has both histories' events, so it can go on.
 }
 
 func TestATaskThatEndsOtherwiseAfterARestoreMovesWithItsNewEvent(t *testing.T) {
@@ -175,7 +171,7 @@ func TestATaskThatARestoredSourceLetsGoOfHasItsEventWhenItsTenantReturns(t *test
 	lift(restored, &wire.Replay{Run: 1})
 	b.Tick(time.Second)
 	move(t, b, restored)
-	r.want(t, restored, 9, "decided failed")
+	r.want(t, restored, 9, "decided failed", "decided failed") // Each history has told of it.
 }
 
 func TestAnOverriddenRejectionMovesWithItsEvent(t *testing.T) {
@@ -191,21 +187,89 @@ func TestAnOverriddenRejectionMovesWithItsEvent(t *testing.T) {
 	new(eventReader).want(t, b, 9, "o1 rejected", "o1~o effect")
 }
 
-func TestACursorOutlivesEntriesThatAreOlderThanItself(t *testing.T) {
-	c, r := et.New(t), &eventReader{}
-	r.want(t, c, 9)
-	standing, log := c.EventStanding(et.Hospital), archive.NewLog(&archive.Version{}, archive.Entries, func(uint64) {})
-	log.Expire(log.Append(archive.Item{Group: "a history that a move has brought"}))
-	if _, err := events.Read(&log.Reader, standing, events.ParseCursor(et.Hospital, r.cursor), 1, nil); err != nil {
-		t.Error(err)
+func TestACursorDatedByFasterClocksIsRefusedOnceAnEventAfterItHasExpired(t *testing.T) {
+	a, b := twoCells(t)
+	r := &eventReader{}
+	for range 48 {
+		a.Tick(time.Hour)
+	}
+	r.want(t, a, 9)
+	move(t, a, b)
+	b.Dispense(b.Order("o1", "ann", "saline"))
+	for range et.Retention/time.Hour + 24 {
+		b.Tick(time.Hour)
+	}
+	if told, err := r.read(b, 9); len(told) == 0 && !errors.Is(err, events.ErrExpired) {
+		t.Errorf("the reader was told neither of o1 nor that it is gone (%v)", err)
 	}
 }
 
-func TestAnEventIsKeptForARetentionFromItsOwnDate(t *testing.T) {
-	state, eras := &wire.EngineState{NowMs: 1000}, &wire.Eras{}
-	log := events.New(state, shelf.New(archive.NewLog(&archive.Version{}, archive.Entries, func(uint64) {}), eras, nil), nil)
-	log.Repeat(&wire.Task{Tenant: et.Hospital, Id: "dated before the time was set back", EventSlot: 1, EventMs: 80_000}, ondisk.Stored{})
-	if untilMS := eras.List[0].UntilMs; untilMS != 80_000 {
-		t.Errorf("its retention runs from %d", untilMS)
+func TestEventsKeepTheirOrderThroughAMove(t *testing.T) {
+	a, b := twoCells(t)
+	a.Place(a.Order("billed", "ann", "saline"), et.Priced)
+	a.WantSent("cabinet", "billed")
+	a.Reply("cabinet", "billed", et.Released)
+	a.Place(a.Order("unlisted", "bob", "snakeoil"), et.Unlisted)
+	a.WantSent("billing", "billed")
+	a.Reply("billing", "billed", et.Done)
+	move(t, a, b)
+	new(eventReader).want(t, b, 9, "billed effect", "unlisted rejected")
+}
+
+func TestACursorOutlivesWhatExpiredInACellWhileItsTenantWasAway(t *testing.T) {
+	a, b := twoCells(t)
+	r := &eventReader{}
+	a.Dispense(a.Order("o1", "ann", "saline"))
+	move(t, a, b)
+	r.want(t, b, 9, "o1 effect")
+	neighbours := a.Order("n1", "bob", "saline")
+	neighbours.Hospital = "h2"
+	a.Offer(neighbours)
+	for range et.Retention/time.Hour + 24 {
+		a.Tick(time.Hour)
+		b.Tick(time.Hour)
+		r.want(t, b, 9)
 	}
+	move(t, b, a)
+	a.Dispense(a.Order("o2", "ann", "saline"))
+	r.want(t, a, 9, "o2 effect")
+}
+
+func TestACursorIsRefusedOnceACopyThatItLacksHasExpired(t *testing.T) {
+	a, b := twoCells(t)
+	behind, level := &eventReader{}, &eventReader{}
+	a.Dispense(a.Order("o1", "ann", "saline"))
+	behind.want(t, a, 9, "o1 effect")
+	a.Dispense(a.Order("o2", "bob", "saline"))
+	level.want(t, a, 9, "o1 effect", "o2 effect")
+	move(t, a, b)
+	for range et.Retention/time.Hour + 24 {
+		b.Tick(time.Hour)
+	}
+	if told, err := behind.read(b, 9); !errors.Is(err, events.ErrExpired) {
+		t.Errorf("it was told of %q (%v)", told, err)
+	}
+	level.want(t, b, 9)
+}
+
+func TestAPageHasNoRecordAheadOfItsEvent(t *testing.T) {
+	a, b := twoCells(t)
+	const orders = 5000
+	for i := range orders {
+		a.Place(a.Order(fmt.Sprint("o", i), "ann", "snakeoil"), et.Unlisted)
+	}
+	m := begin(t, a, b)
+	page := a.Page(et.Hospital, 0)
+	if !page.Events.More || len(page.Records) > 0 {
+		t.Fatalf("a page has %d events and %d records", len(page.Events.List), len(page.Records))
+	}
+	step(t, b, copyOf(a.View(a.Disk).Fill(a.BlankPage(et.Hospital, 0, nil, 0, page.Events.End()))), engine.OutOfStep)
+	copyAll(t, m, a, b)
+	step(t, a, handOver(b), engine.Accepted)
+	step(t, b, learnFrom(a), engine.Accepted)
+	r := &eventReader{}
+	for i := range orders {
+		r.want(t, b, 1, fmt.Sprint("o", i, " rejected"))
+	}
+	r.want(t, b, 1)
 }

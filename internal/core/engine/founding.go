@@ -15,6 +15,7 @@ const BlankDisks = "all that it had before its disks were blank"
 
 // demandCharter is for the entry that founds the cell.
 func (e *Engine) demandCharter(entry *wire.Entry) {
+	e.state.FoundingNonce = e.state.Lineage.Stretch
 	if entry.Unchartered {
 		e.raiseFence(&wire.Testimony{Witness: BlankDisks, Point: &wire.Point{Cell: e.cell}})
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 
+	"larchfield.example/unidose/internal/core/engine/events"
 	"larchfield.example/unidose/internal/core/engine/ondisk"
 	"larchfield.example/unidose/internal/core/engine/planning"
 	"larchfield.example/unidose/internal/core/engine/transfer"
@@ -76,8 +77,8 @@ func acceptedIf(inStep bool) Refusal {
 }
 
 // BlankPage begins the next page of a move, which a view of this same moment must Fill.
-func (e *Engine) BlankPage(tenant string, after uint64, sweptAfter []byte, parkedAfter uint64) *wire.Page {
-	return e.copier.BlankPage(tenant, after, sweptAfter, parkedAfter)
+func (e *Engine) BlankPage(tenant string, after uint64, sweptAfter []byte, parkedAfter uint64, eventsAfter *wire.LogSlot) *wire.Page {
+	return e.copier.BlankPage(tenant, after, sweptAfter, parkedAfter, eventsAfter)
 }
 
 // work is a homes.Work and a transfer.Host.
@@ -103,6 +104,8 @@ func (w work) Place(tenant string) uint64 {
 	w.e.placeTasksOf(tenant)
 	return w.e.state.LastPosition
 }
+
+func (w work) Listed(native *wire.Tenancy) { events.BeginRuns(native, w.e.table.Entries.Last()) }
 
 func (w work) Left(tenant string) {
 	w.e.incidents.HandOver(tenant)

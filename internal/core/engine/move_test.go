@@ -58,7 +58,7 @@ func copyAll(t *testing.T, m *wire.Move, from, to *et.Cell) {
 	t.Helper()
 	step(t, from, freeze(m), engine.Accepted)
 	for page := (&wire.Page{}); !page.Last; {
-		page = from.Page(et.Hospital, page.Through)
+		page = from.View(from.Disk).Fill(from.BlankPage(et.Hospital, page.Through, page.SweptThrough, page.ParkedThrough, page.Events.End()))
 		step(t, to, copyOf(page), engine.Accepted)
 	}
 }

@@ -33,5 +33,5 @@ func (e *Engine) dateParked(tenant string) {
 // case that other cell loses it.
 func (e *Engine) leaveBehind(task *wire.Task, program Program) {
 	task.Copied = true
-	e.fileTold(task, program.Plan())
+	e.file(task, program.Plan())
 }

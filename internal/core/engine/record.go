@@ -32,15 +32,6 @@ func (e *Engine) remove(task liveTask) {
 
 // file puts a record in the next slot, where it takes its id from whatever had that. It returns the record encoded.
 func (e *Engine) file(record *wire.Task, plan *planning.Plan) []byte {
-	if record.EventSlot != 0 {
-		_, before := e.locate(taskKey{record.Tenant, record.Id})
-		defer e.events.Repeat(record, before) // An override files its first too, whose event is the earlier.
-	}
-	return e.fileTold(record, plan)
-}
-
-// fileTold is file for a task that has been in flight or parked here, so that this cell has any event that it has had.
-func (e *Engine) fileTold(record *wire.Task, plan *planning.Plan) []byte {
 	e.scratch = wire.Append(e.scratch[:0], record, record.SizeVT())
 	return e.fileEncoded(record, plan, e.scratch)
 }

@@ -287,7 +287,7 @@ func TestAStopDuringAMoveGoesWithItsHospital(t *testing.T) {
 	if refusal := change(t, a, termsAsOfNow(a), nil); refusal != engine.Moving {
 		t.Errorf("a change that the move would miss met refusal %d", refusal)
 	}
-	step(t, b, copyOf(a.View(a.Disk).Fill(a.BlankPage(et.Hospital, swept.Through, swept.SweptThrough, 0))), engine.Accepted)
+	step(t, b, copyOf(a.View(a.Disk).Fill(a.BlankPage(et.Hospital, swept.Through, swept.SweptThrough, 0, nil))), engine.Accepted)
 	step(t, a, handOver(b), engine.Accepted)
 	step(t, b, learnFrom(a), engine.Accepted)
 	wantPrescription(t, b, "stopped 1")

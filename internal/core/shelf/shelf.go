@@ -184,8 +184,15 @@ func (s *Shelf) Add(key string, entry Entry, eraMS int64) {
 // Lodge appends a value that expires as an entry of that time would. The group must be no history's key.
 func (s *Shelf) Lodge(group string, value []byte, atMS, eraMS int64) (slot uint64) {
 	s.reach(atMS, eraMS)
-	return s.writer.Append(archive.Item{Group: group, Class: classLodger, Value: value})
+	slot = s.writer.Append(archive.Item{Group: group, Class: classLodger, Value: value})
+	s.openEra().LastLodger = slot
+	return slot
 }
+
+func (s *Shelf) openEra() *wire.Era { return s.eras.List[len(s.eras.List)-1] }
+
+// IsInOpenEra reports whether a slot will expire with the one that was just filled.
+func (s *Shelf) IsInOpenEra(slot uint64) bool { return slot > s.openEra().AfterSlot }
 
 // reach makes the last era one that an entry of that admission can join.
 func (s *Shelf) reach(admittedMS, eraMS int64) {
@@ -193,7 +200,7 @@ func (s *Shelf) reach(admittedMS, eraMS int64) {
 	if len(eras.List) == 0 || admittedMS > eras.OpenUntilMs {
 		eras.List, eras.OpenUntilMs = append(eras.List, &wire.Era{AfterSlot: s.log.Last()}), admittedMS+eraMS
 	}
-	open := eras.List[len(eras.List)-1]
+	open := s.openEra()
 	open.UntilMs = max(open.UntilMs, admittedMS)
 }
 
@@ -263,7 +270,9 @@ func (s *Shelf) Expire(throughMS int64, needs []Need, eraMS int64) {
 		}
 	}
 	s.writer.Expire(last)
-	s.eras.ExpiredMs = max(s.eras.ExpiredMs, throughMS)
+	for _, era := range s.eras.List[:s.erasUntil(throughMS)] {
+		s.eras.ExpiredLodger = max(s.eras.ExpiredLodger, era.LastLodger)
+	}
 	if s.eras.List = s.eras.List[s.erasUntil(throughMS):]; len(spared) > 0 {
 		s.reach(throughMS+1+eraMS, 0) // Or an idle cell would file them again at every turn.
 	}

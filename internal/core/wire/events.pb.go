@@ -29,14 +29,12 @@ type TenantEvent struct {
 	Id      string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Request []byte                 `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
 	// Empty if the task has taken effect.
-	Result string `protobuf:"bytes,3,opt,name=result,proto3" json:"result,omitempty"`
-	Reason string `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
-	AtMs   int64  `protobuf:"varint,5,opt,name=at_ms,json=atMs,proto3" json:"at_ms,omitempty"`
-	// The history and the stay in which it was first told and, if this is a copy, its slot there. An incident has none.
-	History       uint64    `protobuf:"fixed64,9,opt,name=history,proto3" json:"history,omitempty"`
-	Stay          uint64    `protobuf:"varint,6,opt,name=stay,proto3" json:"stay,omitempty"`
-	Slot          uint64    `protobuf:"varint,7,opt,name=slot,proto3" json:"slot,omitempty"`
-	Incident      *Incident `protobuf:"bytes,8,opt,name=incident,proto3" json:"incident,omitempty"`
+	Result   string    `protobuf:"bytes,3,opt,name=result,proto3" json:"result,omitempty"`
+	Reason   string    `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
+	AtMs     int64     `protobuf:"varint,5,opt,name=at_ms,json=atMs,proto3" json:"at_ms,omitempty"`
+	Incident *Incident `protobuf:"bytes,8,opt,name=incident,proto3" json:"incident,omitempty"`
+	// Where it was first told, if this is a copy.
+	Origin        *LogSlot `protobuf:"bytes,10,opt,name=origin,proto3" json:"origin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -106,30 +104,286 @@ func (x *TenantEvent) GetAtMs() int64 {
 	return 0
 }
 
-func (x *TenantEvent) GetHistory() uint64 {
+func (x *TenantEvent) GetIncident() *Incident {
 	if x != nil {
-		return x.History
+		return x.Incident
+	}
+	return nil
+}
+
+func (x *TenantEvent) GetOrigin() *LogSlot {
+	if x != nil {
+		return x.Origin
+	}
+	return nil
+}
+
+// A LogSlot is a slot of one cell's log of entries, under the name that the log has between two restores.
+type LogSlot struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Log           uint64                 `protobuf:"fixed64,1,opt,name=log,proto3" json:"log,omitempty"`
+	Slot          uint64                 `protobuf:"varint,2,opt,name=slot,proto3" json:"slot,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogSlot) Reset() {
+	*x = LogSlot{}
+	mi := &file_events_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogSlot) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogSlot) ProtoMessage() {}
+
+func (x *LogSlot) ProtoReflect() protoreflect.Message {
+	mi := &file_events_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogSlot.ProtoReflect.Descriptor instead.
+func (*LogSlot) Descriptor() ([]byte, []int) {
+	return file_events_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *LogSlot) GetLog() uint64 {
+	if x != nil {
+		return x.Log
 	}
 	return 0
 }
 
-func (x *TenantEvent) GetStay() uint64 {
-	if x != nil {
-		return x.Stay
-	}
-	return 0
-}
-
-func (x *TenantEvent) GetSlot() uint64 {
+func (x *LogSlot) GetSlot() uint64 {
 	if x != nil {
 		return x.Slot
 	}
 	return 0
 }
 
-func (x *TenantEvent) GetIncident() *Incident {
+// A Feed is what a cell knows of the events of a tenant that has been part of a move.
+type Feed struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Each log's are in the order of its slots.
+	Runs []*EventRun `protobuf:"bytes,1,rep,name=runs,proto3" json:"runs,omitempty"`
+	// The pages of moves have brought all of the tenant's events that lie in that log, up to that slot.
+	Copied        *LogSlot `protobuf:"bytes,2,opt,name=copied,proto3" json:"copied,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Feed) Reset() {
+	*x = Feed{}
+	mi := &file_events_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Feed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Feed) ProtoMessage() {}
+
+func (x *Feed) ProtoReflect() protoreflect.Message {
+	mi := &file_events_proto_msgTypes[2]
 	if x != nil {
-		return x.Incident
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Feed.ProtoReflect.Descriptor instead.
+func (*Feed) Descriptor() ([]byte, []int) {
+	return file_events_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Feed) GetRuns() []*EventRun {
+	if x != nil {
+		return x.Runs
+	}
+	return nil
+}
+
+func (x *Feed) GetCopied() *LogSlot {
+	if x != nil {
+		return x.Copied
+	}
+	return nil
+}
+
+// An EventRun is some events of one tenant that were first told in one log.
+type EventRun struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Zero for this cell's own, whatever its name.
+	Log uint64 `protobuf:"fixed64,1,opt,name=log,proto3" json:"log,omitempty"`
+	// The last one's slot there.
+	Through uint64 `protobuf:"varint,2,opt,name=through,proto3" json:"through,omitempty"`
+	// The first one's slot here, or zero if they were gone before they could be brought.
+	First uint64 `protobuf:"varint,3,opt,name=first,proto3" json:"first,omitempty"`
+	// A cell's own have a run for each stay, which is named by the move that began it.
+	Stay          uint64 `protobuf:"varint,4,opt,name=stay,proto3" json:"stay,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EventRun) Reset() {
+	*x = EventRun{}
+	mi := &file_events_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EventRun) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EventRun) ProtoMessage() {}
+
+func (x *EventRun) ProtoReflect() protoreflect.Message {
+	mi := &file_events_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EventRun.ProtoReflect.Descriptor instead.
+func (*EventRun) Descriptor() ([]byte, []int) {
+	return file_events_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *EventRun) GetLog() uint64 {
+	if x != nil {
+		return x.Log
+	}
+	return 0
+}
+
+func (x *EventRun) GetThrough() uint64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
+func (x *EventRun) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *EventRun) GetStay() uint64 {
+	if x != nil {
+		return x.Stay
+	}
+	return 0
+}
+
+// EventPage is the part of a move's page that has events.
+type EventPage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The source's log, and the slots of it that the page covers.
+	Log     uint64 `protobuf:"fixed64,1,opt,name=log,proto3" json:"log,omitempty"`
+	After   uint64 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
+	Through uint64 `protobuf:"varint,3,opt,name=through,proto3" json:"through,omitempty"`
+	// Each has its origin.
+	List []*TenantEvent `protobuf:"bytes,4,rep,name=list,proto3" json:"list,omitempty"`
+	// The log has more, and so the page has no tasks.
+	More bool `protobuf:"varint,5,opt,name=more,proto3" json:"more,omitempty"`
+	// For each log that the source knows of, the slot up to which the tenant's events may be gone.
+	Gone          []*LogSlot `protobuf:"bytes,6,rep,name=gone,proto3" json:"gone,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EventPage) Reset() {
+	*x = EventPage{}
+	mi := &file_events_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EventPage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EventPage) ProtoMessage() {}
+
+func (x *EventPage) ProtoReflect() protoreflect.Message {
+	mi := &file_events_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EventPage.ProtoReflect.Descriptor instead.
+func (*EventPage) Descriptor() ([]byte, []int) {
+	return file_events_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *EventPage) GetLog() uint64 {
+	if x != nil {
+		return x.Log
+	}
+	return 0
+}
+
+func (x *EventPage) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *EventPage) GetThrough() uint64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
+func (x *EventPage) GetList() []*TenantEvent {
+	if x != nil {
+		return x.List
+	}
+	return nil
+}
+
+func (x *EventPage) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
+}
+
+func (x *EventPage) GetGone() []*LogSlot {
+	if x != nil {
+		return x.Gone
 	}
 	return nil
 }
@@ -138,17 +392,35 @@ var File_events_proto protoreflect.FileDescriptor
 
 const file_events_proto_rawDesc = "" +
 	"\n" +
-	"\fevents.proto\x12\aunidose\x1a\x0eincident.proto\"\xed\x01\n" +
+	"\fevents.proto\x12\aunidose\x1a\x0eincident.proto\"\xe7\x01\n" +
 	"\vTenantEvent\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\arequest\x18\x02 \x01(\fR\arequest\x12\x16\n" +
 	"\x06result\x18\x03 \x01(\tR\x06result\x12\x16\n" +
 	"\x06reason\x18\x04 \x01(\tR\x06reason\x12\x13\n" +
-	"\x05at_ms\x18\x05 \x01(\x03R\x04atMs\x12\x18\n" +
-	"\ahistory\x18\t \x01(\x06R\ahistory\x12\x12\n" +
-	"\x04stay\x18\x06 \x01(\x04R\x04stay\x12\x12\n" +
-	"\x04slot\x18\a \x01(\x04R\x04slot\x12-\n" +
-	"\bincident\x18\b \x01(\v2\x11.unidose.IncidentR\bincidentB/Z-larchfield.example/unidose/internal/core/wireb\x06proto3"
+	"\x05at_ms\x18\x05 \x01(\x03R\x04atMs\x12-\n" +
+	"\bincident\x18\b \x01(\v2\x11.unidose.IncidentR\bincident\x12(\n" +
+	"\x06origin\x18\n" +
+	" \x01(\v2\x10.unidose.LogSlotR\x06originJ\x04\b\x06\x10\aJ\x04\b\a\x10\bJ\x04\b\t\x10\n" +
+	"\"/\n" +
+	"\aLogSlot\x12\x10\n" +
+	"\x03log\x18\x01 \x01(\x06R\x03log\x12\x12\n" +
+	"\x04slot\x18\x02 \x01(\x04R\x04slot\"W\n" +
+	"\x04Feed\x12%\n" +
+	"\x04runs\x18\x01 \x03(\v2\x11.unidose.EventRunR\x04runs\x12(\n" +
+	"\x06copied\x18\x02 \x01(\v2\x10.unidose.LogSlotR\x06copied\"`\n" +
+	"\bEventRun\x12\x10\n" +
+	"\x03log\x18\x01 \x01(\x06R\x03log\x12\x18\n" +
+	"\athrough\x18\x02 \x01(\x04R\athrough\x12\x14\n" +
+	"\x05first\x18\x03 \x01(\x04R\x05first\x12\x12\n" +
+	"\x04stay\x18\x04 \x01(\x04R\x04stay\"\xb1\x01\n" +
+	"\tEventPage\x12\x10\n" +
+	"\x03log\x18\x01 \x01(\x06R\x03log\x12\x14\n" +
+	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x18\n" +
+	"\athrough\x18\x03 \x01(\x04R\athrough\x12(\n" +
+	"\x04list\x18\x04 \x03(\v2\x14.unidose.TenantEventR\x04list\x12\x12\n" +
+	"\x04more\x18\x05 \x01(\bR\x04more\x12$\n" +
+	"\x04gone\x18\x06 \x03(\v2\x10.unidose.LogSlotR\x04goneB/Z-larchfield.example/unidose/internal/core/wireb\x06proto3"
 
 var (
 	file_events_proto_rawDescOnce sync.Once
@@ -162,18 +434,27 @@ func file_events_proto_rawDescGZIP() []byte {
 	return file_events_proto_rawDescData
 }
 
-var file_events_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
+var file_events_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_events_proto_goTypes = []any{
 	(*TenantEvent)(nil), // 0: unidose.TenantEvent
-	(*Incident)(nil),    // 1: unidose.Incident
+	(*LogSlot)(nil),     // 1: unidose.LogSlot
+	(*Feed)(nil),        // 2: unidose.Feed
+	(*EventRun)(nil),    // 3: unidose.EventRun
+	(*EventPage)(nil),   // 4: unidose.EventPage
+	(*Incident)(nil),    // 5: unidose.Incident
 }
 var file_events_proto_depIdxs = []int32{
-	1, // 0: unidose.TenantEvent.incident:type_name -> unidose.Incident
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	5, // 0: unidose.TenantEvent.incident:type_name -> unidose.Incident
+	1, // 1: unidose.TenantEvent.origin:type_name -> unidose.LogSlot
+	3, // 2: unidose.Feed.runs:type_name -> unidose.EventRun
+	1, // 3: unidose.Feed.copied:type_name -> unidose.LogSlot
+	0, // 4: unidose.EventPage.list:type_name -> unidose.TenantEvent
+	1, // 5: unidose.EventPage.gone:type_name -> unidose.LogSlot
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_events_proto_init() }
@@ -188,7 +469,7 @@ func file_events_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_events_proto_rawDesc), len(file_events_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   1,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -305,7 +305,9 @@ type Era struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	AfterSlot uint64                 `protobuf:"varint,1,opt,name=after_slot,json=afterSlot,proto3" json:"after_slot,omitempty"`
 	// The latest admission among their tasks, and those of earlier eras.
-	UntilMs       int64 `protobuf:"varint,2,opt,name=until_ms,json=untilMs,proto3" json:"until_ms,omitempty"`
+	UntilMs int64 `protobuf:"varint,2,opt,name=until_ms,json=untilMs,proto3" json:"until_ms,omitempty"`
+	// The slot of its last lodger, if it has any.
+	LastLodger    uint64 `protobuf:"varint,530,opt,name=last_lodger,json=lastLodger,proto3" json:"last_lodger,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -354,13 +356,20 @@ func (x *Era) GetUntilMs() int64 {
 	return 0
 }
 
+func (x *Era) GetLastLodger() uint64 {
+	if x != nil {
+		return x.LastLodger
+	}
+	return 0
+}
+
 type Eras struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	List  []*Era                 `protobuf:"bytes,1,rep,name=list,proto3" json:"list,omitempty"`
 	// The entry of a later admission begins a new era.
 	OpenUntilMs int64 `protobuf:"varint,2,opt,name=open_until_ms,json=openUntilMs,proto3" json:"open_until_ms,omitempty"`
-	// The latest time up to which any have expired, whatever the retention is now.
-	ExpiredMs     int64 `protobuf:"varint,300,opt,name=expired_ms,json=expiredMs,proto3" json:"expired_ms,omitempty"`
+	// The slot of the last lodger that has expired.
+	ExpiredLodger uint64 `protobuf:"varint,530,opt,name=expired_lodger,json=expiredLodger,proto3" json:"expired_lodger,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -409,9 +418,9 @@ func (x *Eras) GetOpenUntilMs() int64 {
 	return 0
 }
 
-func (x *Eras) GetExpiredMs() int64 {
+func (x *Eras) GetExpiredLodger() uint64 {
 	if x != nil {
-		return x.ExpiredMs
+		return x.ExpiredLodger
 	}
 	return 0
 }
@@ -446,16 +455,17 @@ const file_expiry_proto_rawDesc = "" +
 	"\aCohorts\x12#\n" +
 	"\x04list\x18\x01 \x03(\v2\x0f.unidose.CohortR\x04list\x12#\n" +
 	"\rstored_blocks\x18\x02 \x01(\x04R\fstoredBlocks\x12%\n" +
-	"\x0eexpired_blocks\x18\x03 \x01(\x04R\rexpiredBlocks\"?\n" +
+	"\x0eexpired_blocks\x18\x03 \x01(\x04R\rexpiredBlocks\"a\n" +
 	"\x03Era\x12\x1d\n" +
 	"\n" +
 	"after_slot\x18\x01 \x01(\x04R\tafterSlot\x12\x19\n" +
-	"\buntil_ms\x18\x02 \x01(\x03R\auntilMs\"l\n" +
+	"\buntil_ms\x18\x02 \x01(\x03R\auntilMs\x12 \n" +
+	"\vlast_lodger\x18\x92\x04 \x01(\x04R\n" +
+	"lastLodger\"|\n" +
 	"\x04Eras\x12 \n" +
 	"\x04list\x18\x01 \x03(\v2\f.unidose.EraR\x04list\x12\"\n" +
-	"\ropen_until_ms\x18\x02 \x01(\x03R\vopenUntilMs\x12\x1e\n" +
-	"\n" +
-	"expired_ms\x18\xac\x02 \x01(\x03R\texpiredMsB/Z-larchfield.example/unidose/internal/core/wireb\x06proto3"
+	"\ropen_until_ms\x18\x02 \x01(\x03R\vopenUntilMs\x12&\n" +
+	"\x0eexpired_lodger\x18\x92\x04 \x01(\x04R\rexpiredLodgerJ\x06\b\xac\x02\x10\xad\x02B/Z-larchfield.example/unidose/internal/core/wireb\x06proto3"
 
 var (
 	file_expiry_proto_rawDescOnce sync.Once

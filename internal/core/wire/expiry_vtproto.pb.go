@@ -145,6 +145,9 @@ func (this *Era) EqualVT(that *Era) bool {
 	if this.UntilMs != that.UntilMs {
 		return false
 	}
+	if this.LastLodger != that.LastLodger {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -174,7 +177,7 @@ func (this *Eras) EqualVT(that *Eras) bool {
 	if this.OpenUntilMs != that.OpenUntilMs {
 		return false
 	}
-	if this.ExpiredMs != that.ExpiredMs {
+	if this.ExpiredLodger != that.ExpiredLodger {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -421,6 +424,13 @@ func (m *Era) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LastLodger != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastLodger))
+		i--
+		dAtA[i] = 0x21
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.UntilMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UntilMs))
 		i--
@@ -459,12 +469,12 @@ func (m *Eras) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.ExpiredMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpiredMs))
+	if m.ExpiredLodger != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpiredLodger))
 		i--
-		dAtA[i] = 0x12
+		dAtA[i] = 0x21
 		i--
-		dAtA[i] = 0xe0
+		dAtA[i] = 0x90
 	}
 	if m.OpenUntilMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OpenUntilMs))
@@ -594,6 +604,9 @@ func (m *Era) SizeVT() (n int) {
 	if m.UntilMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UntilMs))
 	}
+	if m.LastLodger != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastLodger))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -613,8 +626,8 @@ func (m *Eras) SizeVT() (n int) {
 	if m.OpenUntilMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.OpenUntilMs))
 	}
-	if m.ExpiredMs != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.ExpiredMs))
+	if m.ExpiredLodger != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ExpiredLodger))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1249,6 +1262,25 @@ func (m *Era) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 530:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastLodger", wireType)
+			}
+			m.LastLodger = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastLodger |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1353,11 +1385,11 @@ func (m *Eras) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 300:
+		case 530:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ExpiredMs", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpiredLodger", wireType)
 			}
-			m.ExpiredMs = 0
+			m.ExpiredLodger = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1367,7 +1399,7 @@ func (m *Eras) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.ExpiredMs |= int64(b&0x7F) << shift
+				m.ExpiredLodger |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

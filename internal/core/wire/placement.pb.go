@@ -433,9 +433,7 @@ type Tenancy struct {
 	// What the latest pages brought for the tenant's dates, and this cell's time then.
 	Shelter       *Shelter `protobuf:"bytes,290,opt,name=shelter,proto3" json:"shelter,omitempty"`
 	ShelteredAtMs int64    `protobuf:"varint,291,opt,name=sheltered_at_ms,json=shelteredAtMs,proto3" json:"sheltered_at_ms,omitempty"`
-	// These are for the cursors of its events. The first is mixed with this cell's incarnation. See engine/events.
-	History uint64 `protobuf:"fixed64,300,opt,name=history,proto3" json:"history,omitempty"`
-	GoneMs  int64  `protobuf:"varint,301,opt,name=gone_ms,json=goneMs,proto3" json:"gone_ms,omitempty"`
+	Feed          *Feed    `protobuf:"bytes,530,opt,name=feed,proto3" json:"feed,omitempty"`
 	// That of the tenant's last task, once a replay has met a move which no cell remembers. See engine/seat.go.
 	ReplayedTo    *Seat `protobuf:"bytes,1620,opt,name=replayed_to,json=replayedTo,proto3" json:"replayed_to,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -612,18 +610,11 @@ func (x *Tenancy) GetShelteredAtMs() int64 {
 	return 0
 }
 
-func (x *Tenancy) GetHistory() uint64 {
+func (x *Tenancy) GetFeed() *Feed {
 	if x != nil {
-		return x.History
+		return x.Feed
 	}
-	return 0
-}
-
-func (x *Tenancy) GetGoneMs() int64 {
-	if x != nil {
-		return x.GoneMs
-	}
-	return 0
+	return nil
 }
 
 func (x *Tenancy) GetReplayedTo() *Seat {
@@ -997,11 +988,9 @@ type Page struct {
 	// When a fence was last lifted in a cell that the tenant has been in.
 	LostUntilMs int64 `protobuf:"varint,880,opt,name=lost_until_ms,json=lostUntilMs,proto3" json:"lost_until_ms,omitempty"`
 	// The source's time when the page was read, and how much older than they are the tenant's dates may look.
-	NowMs   int64    `protobuf:"varint,290,opt,name=now_ms,json=nowMs,proto3" json:"now_ms,omitempty"`
-	Shelter *Shelter `protobuf:"bytes,291,opt,name=shelter,proto3" json:"shelter,omitempty"`
-	// As in the tenant's events.Standing.
-	History uint64 `protobuf:"fixed64,300,opt,name=history,proto3" json:"history,omitempty"`
-	GoneMs  int64  `protobuf:"varint,301,opt,name=gone_ms,json=goneMs,proto3" json:"gone_ms,omitempty"`
+	NowMs   int64      `protobuf:"varint,290,opt,name=now_ms,json=nowMs,proto3" json:"now_ms,omitempty"`
+	Shelter *Shelter   `protobuf:"bytes,291,opt,name=shelter,proto3" json:"shelter,omitempty"`
+	Events  *EventPage `protobuf:"bytes,530,opt,name=events,proto3" json:"events,omitempty"`
 	// How long the source keeps a history's entries, in case a wider window is put back.
 	KeptWindowMs int64 `protobuf:"varint,141,opt,name=kept_window_ms,json=keptWindowMs,proto3" json:"kept_window_ms,omitempty"`
 	// The latest admission whose entries can no longer count for the tenant. Only a page that is given again has those.
@@ -1188,18 +1177,11 @@ func (x *Page) GetShelter() *Shelter {
 	return nil
 }
 
-func (x *Page) GetHistory() uint64 {
+func (x *Page) GetEvents() *EventPage {
 	if x != nil {
-		return x.History
+		return x.Events
 	}
-	return 0
-}
-
-func (x *Page) GetGoneMs() int64 {
-	if x != nil {
-		return x.GoneMs
-	}
-	return 0
+	return nil
 }
 
 func (x *Page) GetKeptWindowMs() int64 {
@@ -1792,7 +1774,7 @@ var File_placement_proto protoreflect.FileDescriptor
 
 const file_placement_proto_rawDesc = "" +
 	"\n" +
-	"\x0fplacement.proto\x12\aunidose\x1a\vclock.proto\x1a\rhorizon.proto\x1a\x0eincident.proto\x1a\rversion.proto\x1a\n" +
+	"\x0fplacement.proto\x12\aunidose\x1a\vclock.proto\x1a\fevents.proto\x1a\rhorizon.proto\x1a\x0eincident.proto\x1a\rversion.proto\x1a\n" +
 	"keys.proto\"F\n" +
 	"\tPlacement\x12\x14\n" +
 	"\x05cells\x18\x01 \x03(\tR\x05cells\x12#\n" +
@@ -1826,7 +1808,7 @@ const file_placement_proto_rawDesc = "" +
 	"\x06FROZEN\x10\x02\x12\v\n" +
 	"\aCOPYING\x10\x03\x12\n" +
 	"\n" +
-	"\x06COPIED\x10\x04\"\xdd\x06\n" +
+	"\x06COPIED\x10\x04\"\xdc\x06\n" +
 	"\aTenancy\x12!\n" +
 	"\x04home\x18\x01 \x01(\v2\r.unidose.HomeR\x04home\x12!\n" +
 	"\x04move\x18\x02 \x01(\v2\r.unidose.MoveR\x04move\x12\x1f\n" +
@@ -1852,11 +1834,10 @@ const file_placement_proto_rawDesc = "" +
 	"\x04stay\x18\x0e \x01(\x04R\x04stay\x12\x1a\n" +
 	"\breceived\x18\x0f \x01(\x04R\breceived\x12+\n" +
 	"\ashelter\x18\xa2\x02 \x01(\v2\x10.unidose.ShelterR\ashelter\x12'\n" +
-	"\x0fsheltered_at_ms\x18\xa3\x02 \x01(\x03R\rshelteredAtMs\x12\x19\n" +
-	"\ahistory\x18\xac\x02 \x01(\x06R\ahistory\x12\x18\n" +
-	"\agone_ms\x18\xad\x02 \x01(\x03R\x06goneMs\x12/\n" +
+	"\x0fsheltered_at_ms\x18\xa3\x02 \x01(\x03R\rshelteredAtMs\x12\"\n" +
+	"\x04feed\x18\x92\x04 \x01(\v2\r.unidose.FeedR\x04feed\x12/\n" +
 	"\vreplayed_to\x18\xd4\f \x01(\v2\r.unidose.SeatR\n" +
-	"replayedTo\"6\n" +
+	"replayedToJ\x06\b\xac\x02\x10\xad\x02J\x06\b\xad\x02\x10\xae\x02\"6\n" +
 	"\x04Seat\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\"q\n" +
@@ -1879,7 +1860,7 @@ const file_placement_proto_rawDesc = "" +
 	"\x04cell\x18\x03 \x01(\tR\x04cell\x12#\n" +
 	"\rhearing_shims\x18\x04 \x01(\bR\fhearingShims\x12\x1a\n" +
 	"\bdisputed\x18\x05 \x01(\bR\bdisputed\x12*\n" +
-	"\ahorizon\x18x \x01(\v2\x10.unidose.HorizonR\ahorizon\"\xbc\t\n" +
+	"\ahorizon\x18x \x01(\v2\x10.unidose.HorizonR\ahorizon\"\xc4\t\n" +
 	"\x04Page\x12!\n" +
 	"\x04move\x18\x01 \x01(\v2\r.unidose.MoveR\x04move\x12/\n" +
 	"\aversion\x18\x8a\x05 \x01(\v2\x14.unidose.CellVersionR\aversion\x12\x14\n" +
@@ -1899,9 +1880,8 @@ const file_placement_proto_rawDesc = "" +
 	"\x0epassed_over_ms\x18\xcb\x01 \x01(\x03R\fpassedOverMs\x12#\n" +
 	"\rlost_until_ms\x18\xf0\x06 \x01(\x03R\vlostUntilMs\x12\x16\n" +
 	"\x06now_ms\x18\xa2\x02 \x01(\x03R\x05nowMs\x12+\n" +
-	"\ashelter\x18\xa3\x02 \x01(\v2\x10.unidose.ShelterR\ashelter\x12\x19\n" +
-	"\ahistory\x18\xac\x02 \x01(\x06R\ahistory\x12\x18\n" +
-	"\agone_ms\x18\xad\x02 \x01(\x03R\x06goneMs\x12%\n" +
+	"\ashelter\x18\xa3\x02 \x01(\v2\x10.unidose.ShelterR\ashelter\x12+\n" +
+	"\x06events\x18\x92\x04 \x01(\v2\x12.unidose.EventPageR\x06events\x12%\n" +
 	"\x0ekept_window_ms\x18\x8d\x01 \x01(\x03R\fkeptWindowMs\x12 \n" +
 	"\voutlived_ms\x18\xfe\x03 \x01(\x03R\n" +
 	"outlivedMs\x123\n" +
@@ -1924,7 +1904,7 @@ const file_placement_proto_rawDesc = "" +
 	"\x04stay\x18& \x01(\x04R\x04stay\x12\x1a\n" +
 	"\breceived\x18' \x01(\x04R\breceived\x12\x1c\n" +
 	"\tunplanned\x18G \x01(\tR\tunplanned\x12!\n" +
-	"\x04seal\x18F \x01(\v2\r.unidose.SealR\x04sealJ\x04\b(\x10)J\x06\b\x8e\x01\x10\x8f\x01\"G\n" +
+	"\x04seal\x18F \x01(\v2\r.unidose.SealR\x04sealJ\x06\b\xac\x02\x10\xad\x02J\x06\b\xad\x02\x10\xae\x02J\x04\b(\x10)J\x06\b\x8e\x01\x10\x8f\x01\"G\n" +
 	"\tRetention\x12\x1b\n" +
 	"\tlength_ms\x18\x01 \x01(\x03R\blengthMs\x12\x1d\n" +
 	"\n" +
@@ -1993,9 +1973,11 @@ var file_placement_proto_goTypes = []any{
 	(*FormerlyAgreed)(nil), // 16: unidose.FormerlyAgreed
 	(*Seal)(nil),           // 17: unidose.Seal
 	(*Shelter)(nil),        // 18: unidose.Shelter
-	(*Horizon)(nil),        // 19: unidose.Horizon
-	(*CellVersion)(nil),    // 20: unidose.CellVersion
-	(*Incident)(nil),       // 21: unidose.Incident
+	(*Feed)(nil),           // 19: unidose.Feed
+	(*Horizon)(nil),        // 20: unidose.Horizon
+	(*CellVersion)(nil),    // 21: unidose.CellVersion
+	(*EventPage)(nil),      // 22: unidose.EventPage
+	(*Incident)(nil),       // 23: unidose.Incident
 }
 var file_placement_proto_depIdxs = []int32{
 	2,  // 0: unidose.Placement.homes:type_name -> unidose.Home
@@ -2007,31 +1989,33 @@ var file_placement_proto_depIdxs = []int32{
 	4,  // 6: unidose.Tenancy.move:type_name -> unidose.Move
 	2,  // 7: unidose.Tenancy.awaited:type_name -> unidose.Home
 	18, // 8: unidose.Tenancy.shelter:type_name -> unidose.Shelter
-	6,  // 9: unidose.Tenancy.replayed_to:type_name -> unidose.Seat
-	8,  // 10: unidose.Seating.vacancies:type_name -> unidose.Vacancy
-	5,  // 11: unidose.Tenancies.list:type_name -> unidose.Tenancy
-	19, // 12: unidose.Tenancies.horizon:type_name -> unidose.Horizon
-	4,  // 13: unidose.Page.move:type_name -> unidose.Move
-	20, // 14: unidose.Page.version:type_name -> unidose.CellVersion
-	13, // 15: unidose.Page.values:type_name -> unidose.StoredValue
-	18, // 16: unidose.Page.shelter:type_name -> unidose.Shelter
-	12, // 17: unidose.Page.retentions:type_name -> unidose.Retention
-	16, // 18: unidose.Page.named_by:type_name -> unidose.FormerlyAgreed
-	21, // 19: unidose.Page.incidents:type_name -> unidose.Incident
-	17, // 20: unidose.Page.seal:type_name -> unidose.Seal
-	4,  // 21: unidose.MoveStep.offer:type_name -> unidose.Move
-	4,  // 22: unidose.MoveStep.freeze:type_name -> unidose.Move
-	4,  // 23: unidose.MoveStep.undo:type_name -> unidose.Move
-	4,  // 24: unidose.MoveStep.hand_over:type_name -> unidose.Move
-	11, // 25: unidose.MoveStep.copy:type_name -> unidose.Page
-	2,  // 26: unidose.MoveStep.learn:type_name -> unidose.Home
-	5,  // 27: unidose.Standing.tenant:type_name -> unidose.Tenancy
-	20, // 28: unidose.Standing.version:type_name -> unidose.CellVersion
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	19, // 9: unidose.Tenancy.feed:type_name -> unidose.Feed
+	6,  // 10: unidose.Tenancy.replayed_to:type_name -> unidose.Seat
+	8,  // 11: unidose.Seating.vacancies:type_name -> unidose.Vacancy
+	5,  // 12: unidose.Tenancies.list:type_name -> unidose.Tenancy
+	20, // 13: unidose.Tenancies.horizon:type_name -> unidose.Horizon
+	4,  // 14: unidose.Page.move:type_name -> unidose.Move
+	21, // 15: unidose.Page.version:type_name -> unidose.CellVersion
+	13, // 16: unidose.Page.values:type_name -> unidose.StoredValue
+	18, // 17: unidose.Page.shelter:type_name -> unidose.Shelter
+	22, // 18: unidose.Page.events:type_name -> unidose.EventPage
+	12, // 19: unidose.Page.retentions:type_name -> unidose.Retention
+	16, // 20: unidose.Page.named_by:type_name -> unidose.FormerlyAgreed
+	23, // 21: unidose.Page.incidents:type_name -> unidose.Incident
+	17, // 22: unidose.Page.seal:type_name -> unidose.Seal
+	4,  // 23: unidose.MoveStep.offer:type_name -> unidose.Move
+	4,  // 24: unidose.MoveStep.freeze:type_name -> unidose.Move
+	4,  // 25: unidose.MoveStep.undo:type_name -> unidose.Move
+	4,  // 26: unidose.MoveStep.hand_over:type_name -> unidose.Move
+	11, // 27: unidose.MoveStep.copy:type_name -> unidose.Page
+	2,  // 28: unidose.MoveStep.learn:type_name -> unidose.Home
+	5,  // 29: unidose.Standing.tenant:type_name -> unidose.Tenancy
+	21, // 30: unidose.Standing.version:type_name -> unidose.CellVersion
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_placement_proto_init() }
@@ -2040,6 +2024,7 @@ func file_placement_proto_init() {
 		return
 	}
 	file_clock_proto_init()
+	file_events_proto_init()
 	file_horizon_proto_init()
 	file_incident_proto_init()
 	file_version_proto_init()

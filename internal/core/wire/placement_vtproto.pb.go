@@ -207,10 +207,7 @@ func (this *Tenancy) EqualVT(that *Tenancy) bool {
 	if this.ShelteredAtMs != that.ShelteredAtMs {
 		return false
 	}
-	if this.History != that.History {
-		return false
-	}
-	if this.GoneMs != that.GoneMs {
+	if !this.Feed.EqualVT(that.Feed) {
 		return false
 	}
 	if this.LostUntilMs != that.LostUntilMs {
@@ -444,12 +441,6 @@ func (this *Page) EqualVT(that *Page) bool {
 	if !this.Shelter.EqualVT(that.Shelter) {
 		return false
 	}
-	if this.History != that.History {
-		return false
-	}
-	if this.GoneMs != that.GoneMs {
-		return false
-	}
 	if this.OutlivedMs != that.OutlivedMs {
 		return false
 	}
@@ -469,6 +460,9 @@ func (this *Page) EqualVT(that *Page) bool {
 				return false
 			}
 		}
+	}
+	if !this.Events.EqualVT(that.Events) {
+		return false
 	}
 	if len(this.NamedBy) != len(that.NamedBy) {
 		return false
@@ -1029,20 +1023,17 @@ func (m *Tenancy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x80
 	}
-	if m.GoneMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GoneMs))
+	if m.Feed != nil {
+		size, err := m.Feed.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
-		dAtA[i] = 0x12
+		dAtA[i] = 0x21
 		i--
-		dAtA[i] = 0xe8
-	}
-	if m.History != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.History))
-		i--
-		dAtA[i] = 0x12
-		i--
-		dAtA[i] = 0xe1
+		dAtA[i] = 0x92
 	}
 	if m.ShelteredAtMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShelteredAtMs))
@@ -1510,6 +1501,18 @@ func (m *Page) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x82
 		}
 	}
+	if m.Events != nil {
+		size, err := m.Events.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x21
+		i--
+		dAtA[i] = 0x92
+	}
 	if len(m.Retentions) > 0 {
 		for iNdEx := len(m.Retentions) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Retentions[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1530,21 +1533,6 @@ func (m *Page) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1f
 		i--
 		dAtA[i] = 0xf0
-	}
-	if m.GoneMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GoneMs))
-		i--
-		dAtA[i] = 0x12
-		i--
-		dAtA[i] = 0xe8
-	}
-	if m.History != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.History))
-		i--
-		dAtA[i] = 0x12
-		i--
-		dAtA[i] = 0xe1
 	}
 	if m.Shelter != nil {
 		size, err := m.Shelter.MarshalToSizedBufferVT(dAtA[:i])
@@ -2376,11 +2364,9 @@ func (m *Tenancy) SizeVT() (n int) {
 	if m.ShelteredAtMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ShelteredAtMs))
 	}
-	if m.History != 0 {
-		n += 10
-	}
-	if m.GoneMs != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.GoneMs))
+	if m.Feed != nil {
+		l = m.Feed.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.LostUntilMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LostUntilMs))
@@ -2622,12 +2608,6 @@ func (m *Page) SizeVT() (n int) {
 		l = m.Shelter.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.History != 0 {
-		n += 10
-	}
-	if m.GoneMs != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.GoneMs))
-	}
 	if m.OutlivedMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.OutlivedMs))
 	}
@@ -2636,6 +2616,10 @@ func (m *Page) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Events != nil {
+		l = m.Events.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if len(m.NamedBy) > 0 {
 		for _, e := range m.NamedBy {
@@ -4059,21 +4043,11 @@ func (m *Tenancy) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 300:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field History", wireType)
+		case 530:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Feed", wireType)
 			}
-			m.History = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.History = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-		case 301:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field GoneMs", wireType)
-			}
-			m.GoneMs = 0
+			var msglen int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -4083,11 +4057,28 @@ func (m *Tenancy) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.GoneMs |= int64(b&0x7F) << shift
+				msglen |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Feed == nil {
+				m.Feed = &Feed{}
+			}
+			if err := m.Feed.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 880:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LostUntilMs", wireType)
@@ -5607,35 +5598,6 @@ func (m *Page) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 300:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field History", wireType)
-			}
-			m.History = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.History = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-		case 301:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field GoneMs", wireType)
-			}
-			m.GoneMs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.GoneMs |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 510:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field OutlivedMs", wireType)
@@ -5686,6 +5648,42 @@ func (m *Page) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Retentions = append(m.Retentions, &Retention{})
 			if err := m.Retentions[len(m.Retentions)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 530:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Events", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Events == nil {
+				m.Events = &EventPage{}
+			}
+			if err := m.Events.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -312,6 +312,8 @@ type EngineState struct {
 	Unmoved *Unmoved `protobuf:"bytes,211,opt,name=unmoved,proto3" json:"unmoved,omitempty"`
 	// The id of the act that last lifted a fence, or zero.
 	Incarnation uint64 `protobuf:"fixed64,53,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// That of the stretch in which the cell was founded. It tells it from an earlier cell of the same name.
+	FoundingNonce uint64 `protobuf:"fixed64,530,opt,name=founding_nonce,json=foundingNonce,proto3" json:"founding_nonce,omitempty"`
 	// The cell's time in its newest backup, or zero.
 	BackedUpMs int64 `protobuf:"varint,640,opt,name=backed_up_ms,json=backedUpMs,proto3" json:"backed_up_ms,omitempty"`
 	// Covers all that has been decided so far.
@@ -665,6 +667,13 @@ func (x *EngineState) GetUnmoved() *Unmoved {
 func (x *EngineState) GetIncarnation() uint64 {
 	if x != nil {
 		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *EngineState) GetFoundingNonce() uint64 {
+	if x != nil {
+		return x.FoundingNonce
 	}
 	return 0
 }
@@ -2129,11 +2138,8 @@ type Task struct {
 	LookbackMs int64 `protobuf:"varint,290,opt,name=lookback_ms,json=lookbackMs,proto3" json:"lookback_ms,omitempty"`
 	// How far the cell's time has stepped by itself since then. That brings its deadline no nearer.
 	SteppedMs int64 `protobuf:"zigzag64,291,opt,name=stepped_ms,json=steppedMs,proto3" json:"stepped_ms,omitempty"`
-	// Where and when its event was first told, once it has a slot. See engine/events.
-	EventStay    uint64 `protobuf:"varint,300,opt,name=event_stay,json=eventStay,proto3" json:"event_stay,omitempty"`
-	EventSlot    uint64 `protobuf:"varint,301,opt,name=event_slot,json=eventSlot,proto3" json:"event_slot,omitempty"`
-	EventMs      int64  `protobuf:"varint,302,opt,name=event_ms,json=eventMs,proto3" json:"event_ms,omitempty"`
-	EventHistory uint64 `protobuf:"fixed64,303,opt,name=event_history,json=eventHistory,proto3" json:"event_history,omitempty"`
+	// The date of its event, once it has had that. See engine/events.
+	EventMs int64 `protobuf:"varint,302,opt,name=event_ms,json=eventMs,proto3" json:"event_ms,omitempty"`
 	// Unless zero, it has waited for a stored value with no position, which it may do until this tick. See engine/aside.go.
 	AsideUntilTick uint64 `protobuf:"varint,310,opt,name=aside_until_tick,json=asideUntilTick,proto3" json:"aside_until_tick,omitempty"`
 	// The first that did not come too late. See engine/cancel.go.
@@ -2471,30 +2477,9 @@ func (x *Task) GetSteppedMs() int64 {
 	return 0
 }
 
-func (x *Task) GetEventStay() uint64 {
-	if x != nil {
-		return x.EventStay
-	}
-	return 0
-}
-
-func (x *Task) GetEventSlot() uint64 {
-	if x != nil {
-		return x.EventSlot
-	}
-	return 0
-}
-
 func (x *Task) GetEventMs() int64 {
 	if x != nil {
 		return x.EventMs
-	}
-	return 0
-}
-
-func (x *Task) GetEventHistory() uint64 {
-	if x != nil {
-		return x.EventHistory
 	}
 	return 0
 }
@@ -4096,7 +4081,7 @@ const file_state_proto_rawDesc = "" +
 	"\x06engine\x18\x05 \x01(\fR\x06engine\x12\x14\n" +
 	"\x05build\x18\r \x01(\x06R\x05build\x12\x1b\n" +
 	"\tspan_open\x18\x0e \x01(\bR\bspanOpen\x12!\n" +
-	"\vunconfirmed\x18\xf0\x01 \x01(\bR\vunconfirmedJ\x04\b\x0f\x10\x10\"\xc7\x11\n" +
+	"\vunconfirmed\x18\xf0\x01 \x01(\bR\vunconfirmedJ\x04\b\x0f\x10\x10\"\xef\x11\n" +
 	"\vEngineState\x12/\n" +
 	"\aversion\x18\x8a\x05 \x01(\v2\x14.unidose.CellVersionR\aversion\x12-\n" +
 	"\bsettings\x18\x01 \x01(\v2\x11.unidose.SettingsR\bsettings\x12\x15\n" +
@@ -4147,7 +4132,8 @@ const file_state_proto_rawDesc = "" +
 	"\x06replay\x186 \x01(\v2\x0f.unidose.ReplayR\x06replay\x12+\n" +
 	"\aseating\x18\xd2\x01 \x01(\v2\x10.unidose.SeatingR\aseating\x12+\n" +
 	"\aunmoved\x18\xd3\x01 \x01(\v2\x10.unidose.UnmovedR\aunmoved\x12 \n" +
-	"\vincarnation\x185 \x01(\x06R\vincarnation\x12!\n" +
+	"\vincarnation\x185 \x01(\x06R\vincarnation\x12&\n" +
+	"\x0efounding_nonce\x18\x92\x04 \x01(\x06R\rfoundingNonce\x12!\n" +
 	"\fbacked_up_ms\x18\x80\x05 \x01(\x03R\n" +
 	"backedUpMs\x12\x16\n" +
 	"\x06digest\x18\r \x01(\x06R\x06digest\x12%\n" +
@@ -4295,7 +4281,7 @@ const file_state_proto_rawDesc = "" +
 	"\x04Debt\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x12\n" +
 	"\x04task\x18\x02 \x01(\x04R\x04task\x12\x12\n" +
-	"\x04tick\x18\x03 \x01(\x04R\x04tick\"\xe0\r\n" +
+	"\x04tick\x18\x03 \x01(\x04R\x04tick\"\x92\r\n" +
 	"\x04Task\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x1c\n" +
 	"\tadmission\x18n \x01(\x04R\tadmission\x12\x1a\n" +
@@ -4346,13 +4332,8 @@ const file_state_proto_rawDesc = "" +
 	"\vlookback_ms\x18\xa2\x02 \x01(\x03R\n" +
 	"lookbackMs\x12\x1e\n" +
 	"\n" +
-	"stepped_ms\x18\xa3\x02 \x01(\x12R\tsteppedMs\x12\x1e\n" +
-	"\n" +
-	"event_stay\x18\xac\x02 \x01(\x04R\teventStay\x12\x1e\n" +
-	"\n" +
-	"event_slot\x18\xad\x02 \x01(\x04R\teventSlot\x12\x1a\n" +
-	"\bevent_ms\x18\xae\x02 \x01(\x03R\aeventMs\x12$\n" +
-	"\revent_history\x18\xaf\x02 \x01(\x06R\feventHistory\x12)\n" +
+	"stepped_ms\x18\xa3\x02 \x01(\x12R\tsteppedMs\x12\x1a\n" +
+	"\bevent_ms\x18\xae\x02 \x01(\x03R\aeventMs\x12)\n" +
 	"\x10aside_until_tick\x18\xb6\x02 \x01(\x04R\x0easideUntilTick\x127\n" +
 	"\fcancellation\x18\xfc\x02 \x01(\v2\x12.unidose.SignatureR\fcancellation\x12!\n" +
 	"\vparticulars\x18\x92\x04 \x03(\tR\vparticulars\x124\n" +
@@ -4364,7 +4345,7 @@ const file_state_proto_rawDesc = "" +
 	"\twindow_ms\x18\x95\x04 \x01(\x03R\bwindowMs\x122\n" +
 	"\n" +
 	"name_entry\x18\xb1\x04 \x01(\v2\x12.unidose.NameEntryR\tnameEntry\x12%\n" +
-	"\x06ran_at\x18\xd4\f \x01(\v2\r.unidose.SeatR\x05ranAtJ\x04\b\x15\x10\x16J\x06\b\xb0\x04\x10\xb1\x04\"\xc6\x01\n" +
+	"\x06ran_at\x18\xd4\f \x01(\v2\r.unidose.SeatR\x05ranAtJ\x04\b\x15\x10\x16J\x06\b\xac\x02\x10\xad\x02J\x06\b\xad\x02\x10\xae\x02J\x06\b\xaf\x02\x10\xb0\x02J\x06\b\xb0\x04\x10\xb1\x04\"\xc6\x01\n" +
 	"\tNameEntry\x12\x18\n" +
 	"\abearers\x18\x01 \x03(\tR\abearers\x12(\n" +
 	"\x06rivals\x18\x02 \x03(\v2\x10.unidose.SendingR\x06rivals\x12\x1a\n" +

@@ -264,6 +264,9 @@ func (this *EngineState) EqualVT(that *EngineState) bool {
 			}
 		}
 	}
+	if this.FoundingNonce != that.FoundingNonce {
+		return false
+	}
 	if this.BackedUpMs != that.BackedUpMs {
 		return false
 	}
@@ -1051,16 +1054,7 @@ func (this *Task) EqualVT(that *Task) bool {
 	if this.SteppedMs != that.SteppedMs {
 		return false
 	}
-	if this.EventStay != that.EventStay {
-		return false
-	}
-	if this.EventSlot != that.EventSlot {
-		return false
-	}
 	if this.EventMs != that.EventMs {
-		return false
-	}
-	if this.EventHistory != that.EventHistory {
 		return false
 	}
 	if this.AsideUntilTick != that.AsideUntilTick {
@@ -1855,6 +1849,14 @@ func (m *EngineState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x28
 		i--
 		dAtA[i] = 0x80
+	}
+	if m.FoundingNonce != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.FoundingNonce))
+		i--
+		dAtA[i] = 0x21
+		i--
+		dAtA[i] = 0x91
 	}
 	if len(m.Holds) > 0 {
 		for iNdEx := len(m.Holds) - 1; iNdEx >= 0; iNdEx-- {
@@ -3400,34 +3402,12 @@ func (m *Task) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb0
 	}
-	if m.EventHistory != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.EventHistory))
-		i--
-		dAtA[i] = 0x12
-		i--
-		dAtA[i] = 0xf9
-	}
 	if m.EventMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EventMs))
 		i--
 		dAtA[i] = 0x12
 		i--
 		dAtA[i] = 0xf0
-	}
-	if m.EventSlot != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EventSlot))
-		i--
-		dAtA[i] = 0x12
-		i--
-		dAtA[i] = 0xe8
-	}
-	if m.EventStay != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EventStay))
-		i--
-		dAtA[i] = 0x12
-		i--
-		dAtA[i] = 0xe0
 	}
 	if m.SteppedMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint64(m.SteppedMs)<<1)^uint64((m.SteppedMs>>63))))
@@ -5296,6 +5276,9 @@ func (m *EngineState) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.FoundingNonce != 0 {
+		n += 10
+	}
 	if m.BackedUpMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.BackedUpMs))
 	}
@@ -5980,17 +5963,8 @@ func (m *Task) SizeVT() (n int) {
 	if m.SteppedMs != 0 {
 		n += 2 + protohelpers.SizeOfZigzag(uint64(m.SteppedMs))
 	}
-	if m.EventStay != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.EventStay))
-	}
-	if m.EventSlot != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.EventSlot))
-	}
 	if m.EventMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.EventMs))
-	}
-	if m.EventHistory != 0 {
-		n += 10
 	}
 	if m.AsideUntilTick != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.AsideUntilTick))
@@ -7980,6 +7954,16 @@ func (m *EngineState) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 530:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FoundingNonce", wireType)
+			}
+			m.FoundingNonce = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FoundingNonce = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 640:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field BackedUpMs", wireType)
@@ -12421,44 +12405,6 @@ func (m *Task) UnmarshalVT(dAtA []byte) error {
 			}
 			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
 			m.SteppedMs = int64(v)
-		case 300:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field EventStay", wireType)
-			}
-			m.EventStay = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.EventStay |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 301:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field EventSlot", wireType)
-			}
-			m.EventSlot = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.EventSlot |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 302:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field EventMs", wireType)
@@ -12478,16 +12424,6 @@ func (m *Task) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 303:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field EventHistory", wireType)
-			}
-			m.EventHistory = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.EventHistory = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		case 310:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AsideUntilTick", wireType)
@@ -17646,44 +17582,6 @@ func (m *Task) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
 			m.SteppedMs = int64(v)
-		case 300:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field EventStay", wireType)
-			}
-			m.EventStay = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.EventStay |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 301:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field EventSlot", wireType)
-			}
-			m.EventSlot = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.EventSlot |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 302:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field EventMs", wireType)
@@ -17703,16 +17601,6 @@ func (m *Task) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 303:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field EventHistory", wireType)
-			}
-			m.EventHistory = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.EventHistory = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		case 310:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AsideUntilTick", wireType)

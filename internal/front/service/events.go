@@ -99,22 +99,22 @@ func (r *eventReader) next(ctx context.Context) (*Events, error) {
 		}
 		if r.after = &page.Next; page.CaughtUp || len(page.Events) > 0 {
 			shown.Next = page.Next.Text(r.tenant)
-			return shown, r.noteList(ctx, r.reads(page.Events))
+			return shown, r.noteList(ctx, r.readsOfEvents(r.grant, r.tenant, page.Events))
 		}
 	}
 }
 
-// reads returns what the trail keeps of a page.
-func (r *eventReader) reads(shown []*wire.TenantEvent) (reads []*wire.Event) {
+// readsOfEvents returns what the trail keeps of a page.
+func (s Service) readsOfEvents(grant access.Grant, tenant string, shown []*wire.TenantEvent) (reads []*wire.Event) {
 	for _, kept := range shown {
 		subject, id := "", trail.MinuteOfEvents(kept.AtMs)
 		if kept.Incident != nil {
 			var request []byte
 			id, request = record.TaskOfEvent(kept)
-			subject = r.App.Subject(request)
+			subject = s.App.Subject(request)
 		}
 		if len(reads) == 0 || reads[len(reads)-1].Id != id {
-			reads = append(reads, eventOf(r.grant, "events", r.tenant, subject, id))
+			reads = append(reads, eventOf(grant, "events", tenant, subject, id))
 		}
 	}
 	return reads

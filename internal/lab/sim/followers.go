@@ -22,9 +22,14 @@ type follower struct {
 	cursor                 string
 	// results is by a task's or an incident's id, and has all that it was told since it last began.
 	results map[string][]string
-	// began is its tenant's standing then, and caughtUpMS the cell's time when it last lacked nothing.
-	began      feed.Standing
-	caughtUpMS int64
+	// goneMS is how far events could have expired by then, and caughtUpMS the cell's time when it last lacked nothing.
+	goneMS, caughtUpMS int64
+	caughtUpMoves      uint64
+	// had has those same events by their names, and lastOf the number of each teller's last.
+	had    map[string]bool
+	lastOf map[teller]int
+	// next is the number of the event that it must get next, or zero if it has not found where the kept ones begin.
+	next int
 }
 
 // followEvents is for a replica that has just applied something.
@@ -35,6 +40,7 @@ func (w *world) followEvents(r *replicaNode) {
 	if r.tampered || r.engine().NowMS() == 0 || r.status().Applied < r.cell.applied { // A true read would wait for the log.
 		return
 	}
+	w.watchEvents(r.engine())
 	for _, f := range w.followers {
 		isPlaced := w.setup.moving.moves > 0 || w.firstHome(f.tenant) == r.cell // With no placement, every cell would serve it.
 		if f.chances++; f.chances%f.period == 0 && isPlaced && r.engine().Serves(f.tenant) == engine.Accepted {
@@ -44,13 +50,16 @@ func (w *world) followEvents(r *replicaNode) {
 }
 
 func (f *follower) read(w *world, e *engine.Engine) (caughtUp bool) {
-	standing, undisturbed := e.EventStanding(f.tenant), !slices.ContainsFunc(w.cells, func(c *cell) bool { return c.forgetful })
+	standing, goneMS := e.EventStanding(f.tenant), w.told.gone(e, f.tenant)
+	undisturbed := !slices.ContainsFunc(w.cells, func(c *cell) bool { return c.forgetful })
 	if f.cursor == "" {
-		f.results, f.began = map[string][]string{}, standing
+		f.results, f.had, f.lastOf, f.next, f.goneMS = map[string][]string{}, map[string]bool{}, map[teller]int{}, 0, goneMS
 	}
 	page, err := feed.Read(e.ViewOfArchive().Entries, standing, feed.ParseCursor(f.tenant, f.cursor), f.limit, func(*wire.TenantEvent) bool { return true })
 	if err != nil {
-		if errors.Is(err, feed.ErrRestored) && undisturbed || errors.Is(err, feed.ErrExpired) && standing.GoneMS < f.caughtUpMS {
+		// After a restore, a move may bring the tenant to old events that the follower could not have had.
+		metOldOnes := !undisturbed && e.Moves(f.tenant) != f.caughtUpMoves
+		if errors.Is(err, feed.ErrRestored) && undisturbed || errors.Is(err, feed.ErrExpired) && goneMS < f.caughtUpMS && !metOldOnes {
 			w.fail("a follower of %s that had caught up at %d was wrongly told that %v: %+v, %+v", f.tenant, f.caughtUpMS, err, standing, feed.ParseCursor(f.tenant, f.cursor))
 		}
 		w.reached["follower told: "+err.Error()]++
@@ -59,17 +68,38 @@ func (f *follower) read(w *world, e *engine.Engine) (caughtUp bool) {
 	}
 	for _, event := range page.Events {
 		id := event.Id + event.Incident.GetId()
-		if f.results[id] = append(f.results[id], event.Result); event.Slot != 0 {
-			w.reached["follower had an event that came with a move"]++
-		}
-		if len(f.results[id]) > 1 && undisturbed && standing.Stay == 0 && standing.GoneMS < dawn.UnixMilli() {
-			w.fail("a follower of %s had the event of %s twice, with no move or restore", f.tenant, id)
-		}
+		f.results[id] = append(f.results[id], event.Result)
+		f.checkOrder(w, e, nameOfEvent(f.tenant, event), undisturbed)
 	}
 	if f.cursor = page.Next.Text(f.tenant); page.CaughtUp {
-		f.caughtUpMS = standing.NowMS
+		if f.caughtUpMS, f.caughtUpMoves = e.NowMS(), e.Moves(f.tenant); undisturbed {
+			f.checkNext(w, w.told.count[f.tenant]+1, "the end")
+		}
 	}
 	return page.CaughtUp
+}
+
+// checkOrder wants each event once, in the order of their telling, and with no gap. A restore may bring
+// repeats and the events of a lost history, so then only those of one teller are compared.
+func (f *follower) checkOrder(w *world, e *engine.Engine, name string, undisturbed bool) {
+	first := w.told.first[name]
+	if first.by.cell != e.Cell() {
+		w.reached["follower had an event that came with a move"]++
+	}
+	if undisturbed {
+		f.checkNext(w, first.number, name)
+		f.next++
+	}
+	if !f.had[name] && first.number < f.lastOf[first.by] {
+		w.fail("a follower had the event %s after a later one of cell %s", name, first.by.cell)
+	}
+	f.had[name], f.lastOf[first.by] = true, max(f.lastOf[first.by], first.number)
+}
+
+func (f *follower) checkNext(w *world, number int, name string) {
+	if f.next = cmp.Or(f.next, number); number != f.next {
+		w.fail("a follower of %s was to get event number %d, and got number %d, %s", f.tenant, f.next, number, name)
+	}
 }
 
 // checkEvents wants each follower to have been told of every task and incident that its tenant's cell has.
@@ -80,10 +110,11 @@ func (w *world) checkEvents() {
 			return
 		}
 		e := w.homeOf(f.tenant).furthest()
+		w.watchEvents(e)
 		for w.err == nil && !f.read(w, e) {
 		}
 		demand := func(id, result string, atMS int64) {
-			if w.reached["event demanded"]++; !slices.Contains(f.results[id], result) && (atMS == 0 || atMS > f.began.GoneMS) {
+			if w.reached["event demanded"]++; !slices.Contains(f.results[id], result) && (atMS == 0 || atMS > f.goneMS) {
 				w.fail("a follower of %s skipped the event of %s: it had %q, and not %q", f.tenant, id, f.results[id], result)
 			}
 		}
@@ -107,27 +138,25 @@ func (w *world) checkEvents() {
 
 // checkOrigins holds every cell to what makes any cursor safe, wherever a follower happened to be: no two events share an origin.
 func (w *world) checkOrigins() {
-	type name struct {
-		tenant              string
-		history, stay, slot uint64
-	}
-	told := map[name]string{}
+	type origin struct{ log, slot uint64 }
+	told := map[origin]string{}
 	for _, c := range w.cells {
-		view := c.furthest().ViewOfArchive()
+		e := c.furthest()
 		for i := range w.setup.traffic.tenants {
-			for item := range view.Entries.InGroup(w.tenant(i), 0) {
-				event := &wire.TenantEvent{}
-				if err := event.UnmarshalVT(item.Value); err != nil {
+			tenant := w.tenant(i)
+			for page := (&wire.EventPage{More: true}); page.More; {
+				page = &wire.EventPage{Log: e.EventStanding(tenant).Log, After: page.Through}
+				if err := feed.Fill(e.ViewOfArchive().Entries, tenant, page); err != nil {
 					w.fail("cell %s has a damaged event: %v", c.name, err)
+					return
 				}
-				if event.Incident != nil || event.History == feed.NoHistory {
-					continue
+				for _, event := range page.List {
+					at, name := origin{event.Origin.Log, event.Origin.Slot}, nameOfEvent(tenant, event)
+					if other, known := told[at]; known && other != name {
+						w.fail("the events %q and %q have the same origin, %+v", other, name, at)
+					}
+					told[at] = name
 				}
-				origin, what := name{item.Group, event.History, event.Stay, cmp.Or(event.Slot, item.Slot)}, event.Id+" "+event.Result
-				if other, known := told[origin]; known && other != what {
-					w.fail("the events %q and %q have the same origin, %+v", other, what, origin)
-				}
-				told[origin] = what
 			}
 		}
 	}

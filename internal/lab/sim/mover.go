@@ -140,10 +140,12 @@ func (m *moverRun) Tenancies(ctx context.Context, cell string) (*wire.Tenancies,
 }
 
 // Page implements mover.Cells.
-func (m *moverRun) Page(ctx context.Context, cell, tenant string, after uint64, sweptAfter []byte, parkedAfter uint64) (*wire.Page, error) {
+func (m *moverRun) Page(ctx context.Context, cell, tenant string, after uint64, sweptAfter []byte, parkedAfter uint64, eventsAfter *wire.LogSlot) (*wire.Page, error) {
 	page := &wire.Page{}
 	err := m.read(ctx, cell, page, func(e *engine.Engine) []byte {
-		return wire.Marshal(m.view(cell, e).Fill(e.BlankPage(tenant, after, sweptAfter, parkedAfter)))
+		blank := e.BlankPage(tenant, after, sweptAfter, parkedAfter, eventsAfter)
+		m.w.told.notePage(e, blank)
+		return wire.Marshal(m.view(cell, e).Fill(blank))
 	})
 	if err == nil && page.Move == nil {
 		err = mover.ErrOutOfStep

@@ -49,6 +49,7 @@ type world struct {
 	revisers   []*reviser
 	cancellers []*canceller
 	followers  []*follower
+	told       *told
 	attempts   []workload.Attempt
 	// forwarded has the id of every call that a shim has sent.
 	forwarded map[string]bool
@@ -79,7 +80,7 @@ func newWorld(seed uint64, setup setup, trace io.Writer) *world {
 	w := &world{
 		setup: setup, load: setup.load, random: rand.New(rand.NewPCG(seed, 1)),
 		forwarded: map[string]bool{}, hearings: map[string][]hearing{}, counted: map[string]bool{},
-		reached: Counts{}, provenWhileParked: map[string]bool{}, fingerprint: xxhash.New(), trace: trace,
+		reached: Counts{}, provenWhileParked: map[string]bool{}, fingerprint: xxhash.New(), trace: trace, told: newTold(),
 	}
 	w.newBuild(false)
 	for i := range setup.cells {

@@ -95,7 +95,7 @@ func Search(definition *app.Definition, cell string, view *engine.View, running 
 	}
 	told := map[string][]task{}
 	for _, o := range slices.CompactFunc(slices.Clone(tasks), sameTask) {
-		if minute := MinuteOfEvents(o.EventMs); o.EventSlot != 0 {
+		if minute := MinuteOfEvents(o.EventMs); o.EventMs != 0 {
 			ids[minute], told[minute] = true, append(told[minute], o)
 		}
 	}

@@ -20,6 +20,7 @@ type readingAhead struct {
 type pageName struct {
 	cell, tenant, sweptAfter string
 	after, parkedAfter       uint64
+	eventLog, eventsAfter    uint64
 }
 
 type readPage struct {
@@ -27,13 +28,13 @@ type readPage struct {
 	err error
 }
 
-func (r *readingAhead) Page(ctx context.Context, cell, tenant string, after uint64, sweptAfter []byte, parkedAfter uint64) (*wire.Page, error) {
-	if wanted := (pageName{cell, tenant, string(sweptAfter), after, parkedAfter}); r.early == nil || r.next != wanted {
+func (r *readingAhead) Page(ctx context.Context, cell, tenant string, after uint64, sweptAfter []byte, parkedAfter uint64, eventsAfter *wire.LogSlot) (*wire.Page, error) {
+	if wanted := (pageName{cell, tenant, string(sweptAfter), after, parkedAfter, eventsAfter.GetLog(), eventsAfter.GetSlot()}); r.early == nil || r.next != wanted {
 		r.begin(ctx, wanted)
 	}
 	read := <-r.early
-	if r.early = nil; read.err == nil && len(read.GetRecords()) > 0 && !read.Last {
-		r.begin(ctx, pageName{cell, tenant, string(read.SweptThrough), read.Through, read.ParkedThrough})
+	if r.early = nil; read.err == nil && len(read.GetRecords())+len(read.GetEvents().GetList()) > 0 && !read.Last {
+		r.begin(ctx, pageName{cell, tenant, string(read.SweptThrough), read.Through, read.ParkedThrough, read.Events.GetLog(), read.Events.GetThrough()})
 	}
 	return read.Page, read.err
 }
@@ -42,7 +43,7 @@ func (r *readingAhead) begin(ctx context.Context, name pageName) {
 	early := make(chan readPage, 1)
 	r.next, r.early = name, early
 	go func() {
-		page, err := r.Cells.Page(ctx, name.cell, name.tenant, name.after, []byte(name.sweptAfter), name.parkedAfter)
+		page, err := r.Cells.Page(ctx, name.cell, name.tenant, name.after, []byte(name.sweptAfter), name.parkedAfter, &wire.LogSlot{Log: name.eventLog, Slot: name.eventsAfter})
 		early <- readPage{page, err}
 	}()
 }

@@ -16,7 +16,7 @@ type pagedCells struct {
 	asked []uint64
 }
 
-func (c *pagedCells) Page(_ context.Context, _, _ string, after uint64, _ []byte, _ uint64) (*wire.Page, error) {
+func (c *pagedCells) Page(_ context.Context, _, _ string, after uint64, _ []byte, _ uint64, _ *wire.LogSlot) (*wire.Page, error) {
 	c.asked = append(c.asked, after)
 	through := min(after+1, 2)
 	return &wire.Page{After: after, Through: through, Records: make([][]byte, through-after)}, nil
@@ -27,7 +27,7 @@ func TestAPageIsReadAheadOnceAndARefusedOrEmptyOneAfresh(t *testing.T) {
 		source := &pagedCells{}
 		cells := mover.ReadingAhead(source)
 		for _, after := range []uint64{0, 1, 1, 2, 2} {
-			if page, err := cells.Page(t.Context(), "a", "h1", after, nil, 0); err != nil || page.After != after {
+			if page, err := cells.Page(t.Context(), "a", "h1", after, nil, 0, nil); err != nil || page.After != after {
 				t.Fatalf("the page after %d is %v: %v", after, page, err)
 			}
 			synctest.Wait()

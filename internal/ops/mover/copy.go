@@ -39,6 +39,9 @@ type copier struct {
 	swept []byte
 	// parked is how far they have come in the queue of parked tasks, which ends at parkedTail.
 	parked, parkedTail uint64
+	// events is how far they have come in the log of those.
+	events     *wire.LogSlot
+	moreEvents bool
 }
 
 func (m Mover) beginCopy(move *wire.Move) *copier {
@@ -48,14 +51,15 @@ func (m Mover) beginCopy(move *wire.Move) *copier {
 
 // skipCopied goes on from where an earlier copy left off, if there was one.
 func (c *copier) skipCopied(source, destination *wire.Standing) {
+	c.events = destination.Tenant.Feed.GetCopied()
 	if transfer.CopiedFrom(destination.Tenant, source.Cell, source.Incarnation) {
 		c.progress.Slot = destination.Tenant.CopiedThrough
 	}
 }
 
-// caughtUp reports whether the pages have reached the end of the records, the state and the parked tasks.
+// caughtUp reports whether the pages have reached the end of the events, the records, the state and the parked tasks.
 func (c *copier) caughtUp() bool {
-	return c.progress.Slot >= c.progress.LastSlot && string(c.swept) == engine.SweepEnd && c.parked >= c.parkedTail
+	return !c.moreEvents && c.progress.Slot >= c.progress.LastSlot && string(c.swept) == engine.SweepEnd && c.parked >= c.parkedTail
 }
 
 // copyAll returns nil once the tenant is frozen and every record is copied.
@@ -133,7 +137,7 @@ func (c *copier) copyPage(ctx context.Context) (last bool, err error) {
 }
 
 func (c *copier) carryPage(ctx context.Context) (last bool, err error) {
-	page, err := c.Cells.Page(ctx, c.move.From, c.Tenant, c.progress.Slot, c.swept, c.parked)
+	page, err := c.Cells.Page(ctx, c.move.From, c.Tenant, c.progress.Slot, c.swept, c.parked, c.events)
 	if err != nil {
 		return false, err
 	}
@@ -150,6 +154,7 @@ func (c *copier) carryPage(ctx context.Context) (last bool, err error) {
 		return false, err
 	}
 	c.swept, c.parked, c.parkedTail = page.SweptThrough, page.ParkedThrough, page.ParkedTail
+	c.events, c.moreEvents = page.Events.End(), page.Events.GetMore()
 	p := &c.progress
 	p.Records, p.Slot, p.LastSlot = p.Records+len(page.Records)+len(page.Parked), page.Through, max(p.LastSlot, page.Through)
 	c.Copied(*p)

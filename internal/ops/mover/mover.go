@@ -44,7 +44,7 @@ type Cells interface {
 	Names() []string
 	Standing(ctx context.Context, cell, tenant string) (*wire.Standing, error)
 	Tenancies(ctx context.Context, cell string) (*wire.Tenancies, error)
-	Page(ctx context.Context, cell, tenant string, after uint64, sweptAfter []byte, parkedAfter uint64) (*wire.Page, error)
+	Page(ctx context.Context, cell, tenant string, after uint64, sweptAfter []byte, parkedAfter uint64, eventsAfter *wire.LogSlot) (*wire.Page, error)
 	Step(ctx context.Context, cell, tenant string, step *wire.MoveStep) error
 	Pause(ctx context.Context, d time.Duration) error
 }

@@ -49,7 +49,7 @@ func (c cells) Tenancies(_ context.Context, cell string) (*wire.Tenancies, error
 	return tenancies, tenancies.UnmarshalVT(c.byName[cell].Tenancies())
 }
 
-func (c cells) Page(_ context.Context, cell, hospital string, after uint64, sweptAfter []byte, _ uint64) (*wire.Page, error) {
+func (c cells) Page(_ context.Context, cell, hospital string, after uint64, sweptAfter []byte, _ uint64, _ *wire.LogSlot) (*wire.Page, error) {
 	return c.byName[cell].Page(hospital, after), nil
 }
 

@@ -42,9 +42,10 @@ func (r Remote) Tenancies(ctx context.Context, cell string) (*wire.Tenancies, er
 }
 
 // Page implements Cells.
-func (r Remote) Page(ctx context.Context, cell, tenant string, after uint64, sweptAfter []byte, parkedAfter uint64) (*wire.Page, error) {
+func (r Remote) Page(ctx context.Context, cell, tenant string, after uint64, sweptAfter []byte, parkedAfter uint64, eventsAfter *wire.LogSlot) (*wire.Page, error) {
 	page := &wire.Page{}
-	query := fmt.Sprintf("after=%d&swept_after=%s&parked_after=%d", after, url.QueryEscape(string(sweptAfter)), parkedAfter)
+	query := fmt.Sprintf("after=%d&swept_after=%s&parked_after=%d&event_log=%d&events_after=%d",
+		after, url.QueryEscape(string(sweptAfter)), parkedAfter, eventsAfter.GetLog(), eventsAfter.GetSlot())
 	return page, r.get(ctx, cell, movePath(tenant)+"/records?"+query, page)
 }
 

@@ -54,9 +54,9 @@ func (d *busyDeployment) Step(ctx context.Context, cell, hospital string, step *
 	return d.deployment.Step(ctx, cell, hospital, step)
 }
 
-func (d *busyDeployment) Page(_ context.Context, cell, hospital string, after uint64, sweptAfter []byte, parkedAfter uint64) (*wire.Page, error) {
+func (d *busyDeployment) Page(_ context.Context, cell, hospital string, after uint64, sweptAfter []byte, parkedAfter uint64, eventsAfter *wire.LogSlot) (*wire.Page, error) {
 	c := d.byName[cell]
-	if page := c.View(c.Disk).Fill(c.BlankPage(hospital, after, sweptAfter, parkedAfter)); page != nil {
+	if page := c.View(c.Disk).Fill(c.BlankPage(hospital, after, sweptAfter, parkedAfter, eventsAfter)); page != nil {
 		return page, nil
 	}
 	return nil, mover.ErrOutOfStep

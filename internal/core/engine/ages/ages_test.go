@@ -24,7 +24,7 @@ type cell struct {
 
 func newCell() *cell {
 	settings := &wire.Settings{WindowMs: day, RetentionMs: 7 * day, AheadMs: 5 * minute, DeadlineMs: minute / 2}
-	c := &cell{state: &wire.EngineState{NowMs: startMS, Settings: settings, Timekeeping: &wire.Timekeeping{}}, homes: homes.New("a", nil, nil)}
+	c := &cell{state: &wire.EngineState{NowMs: startMS, Settings: settings, Timekeeping: &wire.Timekeeping{}}, homes: homes.New("a", noEvents{}, nil)}
 	c.Ages = ages.New(c.state, &c.homes)
 	return c
 }
@@ -85,3 +85,7 @@ func TestAStepBackLowersTheForgottenDateOnlyByWhatItUndoes(t *testing.T) {
 		want(t, "the forgotten date", c.ForgottenMS(tenant), startMS+leadMS)
 	}
 }
+
+type noEvents struct{ homes.Work }
+
+func (noEvents) Listed(*wire.Tenancy) {}

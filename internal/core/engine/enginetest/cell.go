@@ -284,7 +284,7 @@ func (c *Cell) apply(e *engine.Engine, original *wire.Entry) (receipt engine.Rec
 
 // Page returns the next page of a move, as of now.
 func (c *Cell) Page(tenant string, after uint64) *wire.Page {
-	return c.View(c.Disk).Fill(c.BlankPage(tenant, after, nil, 0))
+	return c.View(c.Disk).Fill(c.BlankPage(tenant, after, nil, 0, nil))
 }
 
 // Export returns the records after that slot, as of now.

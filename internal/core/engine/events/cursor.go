@@ -4,27 +4,37 @@ import (
 	"encoding/base64"
 	"encoding/binary"
 	"hash/crc32"
+	"maps"
+	"slices"
+
+	"larchfield.example/unidose/internal/core/wire"
 )
 
-// A Cursor says how far a reader has come. Any replica can continue it.
-type Cursor struct {
-	// It has passed that slot of the log, as that was in this history and stay.
-	history, stay, slot uint64
-	// Its reader has had every task's event up to here. That is all that another cell can go by.
-	seen mark
+// slots has one for each of some logs, by name.
+type slots map[uint64]uint64
+
+func (s slots) raise(log, slot uint64) { s[log] = max(s[log], slot) }
+
+func (s slots) sorted() (list []*wire.LogSlot) {
+	for _, log := range slices.Sorted(maps.Keys(s)) {
+		list = append(list, &wire.LogSlot{Log: log, Slot: s[log]})
+	}
+	return list
 }
 
-// A mark is an Origin in its cursor's history.
-type mark struct {
-	Stay, Slot uint64
-	AtMS       int64
+// A Cursor says how far a reader has come. Any replica can continue it, in any cell.
+type Cursor struct {
+	// Its reader has had the events that were first told in each log up to that slot.
+	had slots
+	// It has passed that slot of the log which it read last. That only saves reading.
+	log, passed uint64
 }
 
 // Text is for that tenant alone.
 func (c Cursor) Text(tenant string) string {
 	var packed []byte
-	for _, number := range []uint64{c.history, c.stay, c.slot, c.seen.Stay, c.seen.Slot, uint64(c.seen.AtMS)} {
-		packed = binary.AppendUvarint(packed, number)
+	for _, at := range append([]*wire.LogSlot{{Log: c.log, Slot: c.passed}}, c.had.sorted()...) {
+		packed = binary.AppendUvarint(binary.AppendUvarint(packed, at.Log), at.Slot)
 	}
 	check := crc32.Update(crc32.ChecksumIEEE([]byte(tenant)), crc32.IEEETable, packed)
 	return base64.RawURLEncoding.EncodeToString(binary.BigEndian.AppendUint32(packed, check))
@@ -35,11 +45,15 @@ func ParseCursor(tenant, text string) *Cursor {
 	packed, _ := base64.RawURLEncoding.DecodeString(text) // Whatever is wrong, the text will differ.
 	next := func() uint64 {
 		number, size := binary.Uvarint(packed)
-		packed = packed[max(size, 0):]
+		packed = packed[min(max(size, 1), len(packed)):]
 		return number
 	}
-	if c := (Cursor{next(), next(), next(), mark{next(), next(), int64(next())}}); c.Text(tenant) == text {
-		return &c
+	c := Cursor{slots{}, next(), next()}
+	for len(packed) > crc32.Size {
+		c.had.raise(next(), next())
 	}
-	return nil
+	if c.Text(tenant) != text {
+		return nil
+	}
+	return &c
 }

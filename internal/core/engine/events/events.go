@@ -1,14 +1,19 @@
 // Package events keeps what each tenant's readers are told: one event for each task, and one for each incident.
 //
 // Events lie among the histories' entries, in a group for each tenant. So to add one reads nothing, and they
-// are saved, backed up and expired as entries are. A move's pages have none. A task remembers its own Origin,
-// and the cell that takes it in tells of it again. The reasons are in journal/events.md.
+// are saved, backed up and expired as entries are.
+//
+// An event is known everywhere by the log and the slot in which it was first told. A move appends, in the source's order,
+// those that the destination has not had. So every cell has each log's events in the order of their slots, with
+// none missing but the oldest, and one slot for each log says what a reader has had, or what is gone.
+// No date decides either. The reasons are in journal/events.md.
 package events
 
 import (
-	"bytes"
-	"math"
+	"slices"
 	"strings"
+
+	"github.com/cespare/xxhash/v2"
 
 	"larchfield.example/unidose/internal/core/archive"
 	"larchfield.example/unidose/internal/core/engine/homes"
@@ -18,22 +23,6 @@ import (
 	"larchfield.example/unidose/internal/core/shelf"
 	"larchfield.example/unidose/internal/core/wire"
 )
-
-// An Origin is where and when an event was first told. A stay is a tenant's time in one cell, and is numbered by the
-// move that began it. A restored cell fills the same slots again, so they can be compared only within one History.
-type Origin struct {
-	History, Stay, Slot uint64
-	AtMS                int64
-}
-
-// NoHistory is that of an event told behind a fence, where the cell fills a lost history's slots again.
-// No cursor has it, so none passes over such an event.
-const NoHistory = math.MaxUint64
-
-// OriginOf has no Slot unless the task has had its event.
-func OriginOf(task *wire.Task) Origin {
-	return Origin{task.EventHistory, task.EventStay, task.EventSlot, task.EventMs}
-}
 
 // A Task is what an event shows of one.
 type Task struct {
@@ -46,6 +35,7 @@ type Task struct {
 
 // A Log is a cell's events.
 type Log struct {
+	cell  string
 	state *wire.EngineState
 	shelf *shelf.Shelf
 	homes *homes.Homes
@@ -54,78 +44,113 @@ type Log struct {
 }
 
 // New keeps nothing of its own to save.
-func New(state *wire.EngineState, s *shelf.Shelf, h *homes.Homes) Log {
-	return Log{state: state, shelf: s, homes: h}
+func New(cell string, state *wire.EngineState, s *shelf.Shelf, h *homes.Homes) Log {
+	return Log{cell: cell, state: state, shelf: s, homes: h}
 }
 
-// Tell adds the event of a task that has committed or ended.
-func (l *Log) Tell(task *Task) Origin {
-	now := l.Standing(task.Tenant, 0)
-	origin := Origin{History: now.History, Stay: now.Stay, AtMS: now.NowMS}
+// own stands for the log's name in what the cell stores. So a new name is that of all its events, and it
+// need not know which slots a lost history has shared with it.
+const own = 0
+
+// name is one under which no slot has ever held another event. A restored cell fills the same slots again, so it
+// takes a new one as its fence is lifted. Until then it has only its leader's nonce to tell it from another restore.
+func (l *Log) name() uint64 {
+	name := xxhash.Sum64String(l.cell) ^ l.state.FoundingNonce ^ l.state.Incarnation
 	if l.state.Fence != nil {
-		origin.History = NoHistory
+		name += l.state.Lineage.Stretch + 1
 	}
+	return max(name, own+1)
+}
+
+// Tell adds the event of a task that has committed or ended. It returns its date, which is never zero.
+func (l *Log) Tell(task *Task) (atMS int64) {
+	atMS = l.state.NowMs
 	if l.state.Replay != nil { // It happened in the lost time, and this is the nearest date that is known.
-		origin.AtMS = task.AdmittedMS
+		atMS = task.AdmittedMS
 	}
-	origin.Slot = l.add(task.Tenant, task.appendTo(l.value[:0], origin), origin.AtMS)
-	return origin
-}
-
-// Repeat goes with the storing of any task that is not in flight, and is told what had its id before. It
-// adds the task's event unless the cell had that already. So whatever brings a task brings its event.
-func (l *Log) Repeat(saved *wire.Task, before ondisk.Stored) {
-	held := &wire.Task{}
-	_ = held.UnmarshalVTUnsafe(before.Encoded) // Damage is left for whoever reads it.
-	// An Origin alone would not do: two restores of one backup fill the same slots, and can end a task otherwise.
-	if l.value = appendEventOf(l.value[:0], saved); saved.EventSlot != 0 && !bytes.Equal(l.value, appendEventOf(nil, held)) {
-		l.add(saved.Tenant, l.value, saved.EventMs)
+	m := wire.Message(l.value[:0]).Text(1, task.ID).Bytes(2, task.Request)
+	if !task.Committed && (task.Result == planning.Rejected || task.Result == planning.Failed || task.Result == planning.Unexplained) {
+		m = m.Text(3, task.Result).Text(4, task.Reason)
 	}
+	l.value = m.Int(5, atMS)
+	l.tell(task.Tenant, l.value, atMS)
+	return max(atMS, 1)
 }
 
-func appendEventOf(m wire.Message, saved *wire.Task) wire.Message {
-	task := Task{ID: saved.Id, Request: saved.Request, Committed: saved.Committed, Result: saved.Result, Reason: saved.Reason}
-	return task.appendTo(m, OriginOf(saved))
-}
-
-// TellIncident adds the event of one that is new to this cell.
+// TellIncident adds the event of one that no other cell has told of.
 func (l *Log) TellIncident(incident *wire.Incident) {
-	l.add(incidents.TenantOf(incident), wire.Marshal(&wire.TenantEvent{AtMs: incident.AtMs, Incident: incident}), incident.AtMs)
+	l.tell(incidents.TenantOf(incident), wire.Marshal(&wire.TenantEvent{AtMs: incident.AtMs, Incident: incident}), incident.AtMs)
 }
 
-// appendTo encodes a wire.TenantEvent.
-func (t *Task) appendTo(m wire.Message, origin Origin) wire.Message {
-	m = m.Text(1, t.ID).Bytes(2, t.Request)
-	if !t.Committed && (t.Result == planning.Rejected || t.Result == planning.Failed || t.Result == planning.Unexplained) {
-		m = m.Text(3, t.Result).Text(4, t.Reason)
+func (l *Log) tell(tenant string, value []byte, atMS int64) {
+	slot := l.lodge(tenant, value, atMS)
+	known := l.homes.Tenancy(tenant)
+	if known == nil {
+		return
 	}
-	return m.Int(5, origin.AtMS).Uint(6, origin.Stay).Uint(7, origin.Slot).Fixed64(9, origin.History)
+	feed := feedOf(known)
+	if run := lastRun(feed, own); run != nil && run.Stay == known.Home.Arrived {
+		run.Through = slot
+	} else {
+		feed.Runs = append(feed.Runs, &wire.EventRun{Through: slot, First: slot, Stay: known.Home.Arrived})
+	}
 }
 
-// add keeps an event for a retention from its own date at least, which cursors go by. That is later than now if the time was set back.
-func (l *Log) add(tenant string, value []byte, atMS int64) (slot uint64) {
-	l.value = value
+// lodge keeps an event for a retention from its own date at least. That is later than now if the time was set back.
+func (l *Log) lodge(tenant string, value []byte, atMS int64) (slot uint64) {
 	return l.shelf.Lodge(tenant, value, max(l.state.NowMs, atMS), ondisk.EraMS(l.state.Settings))
+}
+
+// BeginRuns is for a tenant that gets its Tenancy in the cell where it began. Any slot so far may have an event of it.
+func BeginRuns(tenant *wire.Tenancy, lastSlot uint64) {
+	feed := feedOf(tenant)
+	feed.Runs = append(feed.Runs, &wire.EventRun{Through: lastSlot})
+}
+
+func feedOf(tenant *wire.Tenancy) *wire.Feed {
+	if tenant.Feed == nil {
+		tenant.Feed = &wire.Feed{}
+	}
+	return tenant.Feed
+}
+
+func lastRun(feed *wire.Feed, log uint64) *wire.EventRun {
+	for _, run := range slices.Backward(feed.Runs) {
+		if run.Log == log {
+			return run
+		}
+	}
+	return nil
 }
 
 // Standing is what a cursor is held against.
 type Standing struct {
 	Tenant string
-	// History changes whenever a cell is restored while it has the tenant, and with no move.
-	History, Stay uint64
-	// GoneMS is the latest that one of its tasks can have ended, or had its event, and be gone.
-	NowMS, GoneMS int64
+	// Log is the name of the cell's own.
+	Log uint64
+	// gone has every log that the tenant's events are known to have been told in, and how far they may be gone.
+	gone slots
 }
 
-// Standing is told the cell's own GoneMS.
-func (l *Log) Standing(tenant string, goneMS int64) Standing {
+// Standing shares nothing with the engine.
+func (l *Log) Standing(tenant string) Standing {
+	s, expired := Standing{Tenant: tenant, Log: l.name()}, l.state.Eras.ExpiredLodger
 	known := l.homes.Tenancy(tenant)
-	return Standing{tenant, known.GetHistory() ^ l.state.Incarnation, known.GetHome().GetArrived(), l.state.NowMs, max(goneMS, known.GetGoneMs(), l.state.Eras.ExpiredMs)}
-}
-
-// Inherit takes a tenant's standing from a page of its move.
-func (l *Log) Inherit(tenant *wire.Tenancy, page *wire.Page) {
-	tenant.History, tenant.GoneMs = page.History^l.state.Incarnation, max(tenant.GoneMs, page.GoneMs)
+	if s.gone = (slots{s.Log: 0}); known == nil {
+		s.gone.raise(s.Log, expired)
+	}
+	for _, run := range known.GetFeed().GetRuns() {
+		switch {
+		case run.Log == own && run.First <= expired:
+			s.gone.raise(s.Log, min(run.Through, expired))
+		case run.Log == own:
+		case run.First <= expired: // A run of copies lies in one era, which expires whole.
+			s.gone.raise(run.Log, run.Through)
+		default:
+			s.gone.raise(run.Log, 0)
+		}
+	}
+	return s
 }
 
 // TenantOf returns whose event an item of the log is, if it is one. A history's key has a slash, and no tenant's name does.

@@ -1,9 +1,9 @@
 package events
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 
 	"larchfield.example/unidose/internal/core/archive"
 	"larchfield.example/unidose/internal/core/wire"
@@ -33,50 +33,59 @@ func Read(log *archive.Reader, s Standing, after *Cursor, limit int, wanted func
 	if page.Next, err = s.resume(log, after); err != nil {
 		return page, err
 	}
-	c, items, bytes := &page.Next, 0, 0
-	for item := range log.InGroup(s.Tenant, c.slot) {
-		if items++; len(page.Events) == limit || items > maxPageItems || bytes >= maxPageBytes {
-			return page, nil
+	c := &page.Next
+	c.passed, page.CaughtUp, err = walk(log, s.Tenant, s.Log, c.passed, func(event *wire.TenantEvent) bool {
+		if len(page.Events) == limit {
+			return false
 		}
+		if event.Origin.Slot > c.had[event.Origin.Log] && wanted(event) {
+			page.Events = append(page.Events, event)
+		}
+		c.had.raise(event.Origin.Log, event.Origin.Slot)
+		return true
+	})
+	c.had.raise(s.Log, c.passed)
+	return page, err
+}
+
+// resume returns the cursor as one of this cell's log.
+func (s Standing) resume(log *archive.Reader, after *Cursor) (Cursor, error) {
+	if after == nil {
+		return Cursor{had: maps.Clone(s.gone), log: s.Log}, nil
+	}
+	for name, slot := range after.had {
+		if _, known := s.gone[name]; !known || name == s.Log && slot > log.Last() {
+			return Cursor{}, ErrRestored
+		}
+	}
+	for name, slot := range s.gone {
+		if after.had[name] < slot {
+			return Cursor{}, ErrExpired
+		}
+	}
+	c := Cursor{had: maps.Clone(after.had), log: s.Log}
+	if after.log == s.Log {
+		c.passed = after.passed
+	}
+	return c, nil
+}
+
+// walk offers a page's worth of the tenant's events after a slot of the log with that name, each with its origin,
+// until one is not taken. It returns the last slot that it has passed.
+func walk(log *archive.Reader, tenant string, name, after uint64, take func(*wire.TenantEvent) bool) (passed uint64, atEnd bool, _ error) {
+	items, bytes := 0, 0
+	for item := range log.InGroup(tenant, after) {
 		event := &wire.TenantEvent{}
 		if err := event.UnmarshalVT(item.Value); err != nil {
-			return page, fmt.Errorf("decoding an event: %w", err)
+			return after, false, fmt.Errorf("decoding an event: %w", err)
 		}
-		if c.pass(item.Slot, event) && wanted(event) {
-			page.Events, bytes = append(page.Events, event), bytes+len(item.Value)
+		if event.Origin == nil {
+			event.Origin = &wire.LogSlot{Log: name, Slot: item.Slot}
 		}
+		if items == maxPageItems || bytes >= maxPageBytes || !take(event) {
+			return item.Slot - 1, false, nil
+		}
+		items, bytes = items+1, bytes+len(item.Value)
 	}
-	c.slot, c.seen, page.CaughtUp = log.Last(), mark{s.Stay, log.Last(), s.NowMS}, true
-	return page, nil
-}
-
-// resume returns the cursor as one of the present stay.
-func (s Standing) resume(log *archive.Reader, after *Cursor) (Cursor, error) {
-	oldest := Cursor{history: s.History, stay: s.Stay, slot: log.Expired()}
-	switch {
-	case after == nil:
-		return oldest, nil
-	case after.history != s.History, after.stay > s.Stay, after.stay == s.Stay && after.slot > log.Last():
-		return oldest, ErrRestored
-	case after.seen.AtMS <= s.GoneMS && (after.stay < s.Stay || after.slot < log.Expired()):
-		return oldest, ErrExpired
-	case after.stay == s.Stay:
-		return *after, nil
-	}
-	oldest.seen = after.seen
-	return oldest, nil
-}
-
-// pass takes the cursor past an event. It reports false only if its reader had that event in an earlier stay.
-func (c *Cursor) pass(slot uint64, event *wire.TenantEvent) (isNew bool) {
-	c.slot, c.seen.AtMS = slot, cmp.Or(c.seen.AtMS, event.AtMs)
-	origin := mark{event.Stay, cmp.Or(event.Slot, slot), event.AtMs}
-	switch {
-	case event.Incident != nil:
-	case event.Slot == 0 && event.Stay == c.stay: // All that came with the tenant is before this one.
-		c.seen = origin
-	case c.seen.Stay < c.stay && event.History == c.history:
-		return cmp.Or(cmp.Compare(origin.Stay, c.seen.Stay), cmp.Compare(origin.Slot, c.seen.Slot)) > 0
-	}
-	return true
+	return log.Last(), true, nil
 }

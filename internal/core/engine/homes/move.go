@@ -20,6 +20,8 @@ type Work interface {
 	InDoubt(tenant string) uint64
 	// Place gives each of them a position, and returns the cell's last.
 	Place(tenant string) (lastPosition uint64)
+	// Listed follows the first Keep of a tenant that began in this cell.
+	Listed(native *wire.Tenancy)
 	// Left and Arrived follow a hand-over and a receipt.
 	Left(tenant string)
 	Arrived(home *wire.Home)

@@ -46,7 +46,6 @@ func (cp *Copier) adoptParked(tenant *wire.Tenancy, page *wire.Page, tasks []*wi
 			task.Inherited, task.Copied = true, false
 			plan := cp.Host.PlanOf(task)
 			cp.markBrought(page, task, plan)
-			cp.Events.Repeat(task, cp.Host.Stored(task.Tenant, task.Id))
 			cp.Queues.Push(queue, task, plan)
 		}
 	}

@@ -23,7 +23,7 @@ import (
 // BlankPage begins the next page of a tenant's records for its destination, which a
 // view of this same moment must Fill. It returns nil unless this cell is the source of
 // a move of that tenant, or has had it before its present cell, which may have lost them.
-func (cp *Copier) BlankPage(name string, after uint64, sweptAfter []byte, parkedAfter uint64) *wire.Page {
+func (cp *Copier) BlankPage(name string, after uint64, sweptAfter []byte, parkedAfter uint64, eventsAfter *wire.LogSlot) *wire.Page {
 	tenant := cp.Homes.TenancyOrFounding(name)
 	move, last := proto.CloneOf(tenant.Move), cp.Homes.Drained(name)
 	queue, again := cp.Queues.OrEmpty(name), tenant.Home.From == cp.Cell || tenant.Stay > 0 && tenant.Home.Cell != cp.Cell
@@ -40,9 +40,8 @@ func (cp *Copier) BlankPage(name string, after uint64, sweptAfter []byte, parked
 		Move: move, Version: cp.State.Version, After: after, SweptAfter: sweptAfter, Last: last, AsOf: cp.State.Lineage.Index, Incarnation: cp.State.Incarnation,
 		ForgottenMs: cp.Ages.ForgottenMS(name), PassedOverMs: cp.Ages.PassedOverMS(name), LostUntilMs: cp.Ages.LostUntilMS(name), NowMs: cp.State.NowMs, Shelter: cp.Ages.ShelterOf(name),
 		KeptWindowMs: cp.Ages.KeptWindowMS(), OutlivedMs: cp.Ages.OutlivedMS(name), SecondSet: tenant.SecondSet, Retentions: cp.Ages.RetentionsFor(move),
+		Events: cp.Events.BlankPage(name, eventsAfter),
 	}
-	standing := cp.Events.Standing(name, max(cp.State.GoneMs, cp.Ages.ExpiredMS()))
-	page.History, page.GoneMs = standing.History, standing.GoneMS
 	if page.Again = again; again {
 		page.Arrived, page.Stay, page.Received = tenant.Home.Arrived, tenant.Stay, tenant.Received
 	} else {
@@ -98,8 +97,9 @@ func (cp *Copier) CopyPage(page *wire.Page) Verdict {
 		return MalformedPage
 	}
 	swept := sweptBefore(tenant, page, copied)
-	parkedThrough := cp.parkedCopied(move, resumed)
-	if string(page.SweptAfter) > string(swept) || page.ParkedAfter > parkedThrough || page.Again != (move.Version <= tenant.Awaited.GetVersion()) {
+	parkedThrough, eventsThrough := cp.parkedCopied(move, resumed), events.Copied(tenant, page.Events)
+	if string(page.SweptAfter) > string(swept) || page.ParkedAfter > parkedThrough || page.Events.GetAfter() > eventsThrough ||
+		page.Again != (move.Version <= tenant.Awaited.GetVersion()) {
 		return OutOfStepPage
 	}
 	if page.Again && !cp.Host.Replaying() {
@@ -109,7 +109,7 @@ func (cp *Copier) CopyPage(page *wire.Page) Verdict {
 	if page.AsOf < asOf {
 		// It was delayed, and its values may be older than those that this cell has.
 		if page.Through > copied || string(page.SweptThrough) > string(swept) || page.ParkedThrough > parkedThrough ||
-			page.Last && tenant.Move.GetStage() != wire.Move_COPIED {
+			page.Events.GetThrough() > eventsThrough || page.Last && tenant.Move.GetStage() != wire.Move_COPIED {
 			return OutOfStepPage
 		}
 		return TakenPage
@@ -123,8 +123,8 @@ func (cp *Copier) CopyPage(page *wire.Page) Verdict {
 	}
 	records, plans, ok := cp.decodePage(page)
 	parked, resumable := cp.decodeParked(page)
-	if !ok || !resumable || page.Unplanned != "" || !incidents.AreSound(page) || cp.wouldForgetEarly(records) || cp.wouldForgetEarly(parked) ||
-		!outdated && !cp.adoptValues(page, secondSet) {
+	if !ok || !resumable || page.Unplanned != "" || !incidents.AreSound(page) || !events.AreSound(page) ||
+		cp.wouldForgetEarly(records) || cp.wouldForgetEarly(parked) || !outdated && !cp.adoptValues(page, secondSet) {
 		return MalformedPage
 	}
 	for _, promised := range page.Retentions {
@@ -133,13 +133,16 @@ func (cp *Copier) CopyPage(page *wire.Page) Verdict {
 	for _, text := range page.NamedBy {
 		cp.Ages.AdoptFormerlyAgreed(text)
 	}
+	cp.Events.Adopt(tenant, page.Events, cp.Ages.ExpiredMS())
 	for i, record := range records {
 		cp.adopt(tenant, page, record, plans[i])
 	}
 	cp.adoptParked(tenant, page, parked, resumed)
 	for _, incident := range page.Incidents {
-		if cp.Incidents.Adopt(incident) {
+		if page.Again && incident.Stray { // It came to the source after the tenant had left.
 			cp.Events.TellIncident(incident)
+		}
+		if cp.Incidents.Adopt(incident) {
 			cp.Host.Amend(incident)
 		}
 	}
@@ -150,7 +153,6 @@ func (cp *Copier) CopyPage(page *wire.Page) Verdict {
 	tenant.ForgottenMs = max(tenant.ForgottenMs, page.ForgottenMs)
 	tenant.PassedOverMs = max(tenant.PassedOverMs, page.PassedOverMs)
 	cp.Ages.TakeLostTime(tenant, page)
-	cp.Events.Inherit(tenant, page)
 	if page.Last {
 		tenant.Move = homes.AtStage(move, wire.Move_COPIED)
 	} else if !resumed || !homes.SameMove(tenant.Move, move) {

@@ -7,6 +7,7 @@ import (
 
 	"larchfield.example/unidose/internal/core/archive"
 	"larchfield.example/unidose/internal/core/engine/docket"
+	"larchfield.example/unidose/internal/core/engine/events"
 	"larchfield.example/unidose/internal/core/engine/ondisk"
 	"larchfield.example/unidose/internal/core/engine/planning"
 	"larchfield.example/unidose/internal/core/shelf"
@@ -32,15 +33,21 @@ const (
 	maxPageBytes   = 256 << 10
 )
 
-// Fill adds the records to a BlankPage and returns it. A nil page stays nil.
+// Fill adds the events and the records to a BlankPage and returns it. A nil page stays nil.
 func (v *View) Fill(page *wire.Page) *wire.Page {
 	if page == nil {
 		return nil
 	}
-	v.addRecords(page)
+	if err := events.Fill(v.Entries, page.Move.Tenant, page.Events); err != nil {
+		v.Table.Fail(err)
+	}
+	page.Through, page.ParkedThrough = page.After, max(page.ParkedAfter, page.ParkedLive)
+	if !page.Events.More {
+		v.addRecords(page)
+		v.addParked(page)
+	}
 	v.sweep(page, maxPageBytes)
-	v.addParked(page)
-	if page.Last = page.Last && page.Through == v.Records.Last() && string(page.SweptThrough) == SweepEnd && page.ParkedThrough >= page.ParkedTail; !page.Last {
+	if page.Last = page.Last && !page.Events.More && page.Through == v.Records.Last() && string(page.SweptThrough) == SweepEnd && page.ParkedThrough >= page.ParkedTail; !page.Last {
 		page.Incidents = nil
 	}
 	return page
@@ -201,7 +208,6 @@ func (v *View) historySince(page *wire.Page, claim planning.Claim, sinceMS int64
 
 // addParked adds to a page the tasks after its ParkedAfter, for as long as it has room.
 func (v *View) addParked(page *wire.Page) {
-	page.ParkedThrough = max(page.ParkedAfter, page.ParkedLive)
 	for bytes := 0; page.ParkedThrough < page.ParkedTail && len(page.Parked) < maxPageRecords && bytes < maxPageBytes; page.ParkedThrough++ {
 		encoded := v.Table.Get(ondisk.ParkedKey(page.Move.Tenant, page.ParkedThrough))
 		task := v.decode(encoded)

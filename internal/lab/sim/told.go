@@ -1,0 +1,77 @@
+package sim
+
+import (
+	"fmt"
+
+	"larchfield.example/unidose/internal/core/engine"
+	feed "larchfield.example/unidose/internal/core/engine/events"
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+// told is what the followers are held against: every event, as it first appeared in any cell. It goes by no origin.
+type told struct {
+	first map[string]telling
+	// count is by tenant, and watched by cell.
+	count   map[string]int
+	watched map[string]uint64
+	// goneMS is the latest date whose events a cell, or one that has sent it a tenant's page, may have let expire.
+	goneMS map[cellAndTenant]int64
+}
+
+type cellAndTenant struct{ cell, tenant string }
+
+// A telling has a number, which counts its tenant's from 1.
+type telling struct {
+	number int
+	by     teller
+}
+
+type teller struct {
+	cell        string
+	incarnation uint64
+}
+
+func newTold() *told {
+	return &told{map[string]telling{}, map[string]int{}, map[string]uint64{}, map[cellAndTenant]int64{}}
+}
+
+func nameOfEvent(tenant string, event *wire.TenantEvent) string {
+	return fmt.Sprint(tenant, " ", event.Id, event.Incident.GetId(), " ", event.Result, " at ", event.AtMs)
+}
+
+// watchEvents is for an engine that is as far as any of its cell.
+func (w *world) watchEvents(e *engine.Engine) {
+	t, cell, log := w.told, e.Cell(), e.ViewOfArchive().Entries
+	t.goneMS[cellAndTenant{cell: cell}] = t.gone(e, "")
+	for slot := t.watched[cell] + 1; slot <= log.Last(); slot++ {
+		item, found := log.At(slot)
+		if tenant, isEvent := feed.TenantOf(&item); found && isEvent {
+			name := nameOfEvent(tenant, w.decodeEvent(item.Value))
+			if _, known := t.first[name]; !known {
+				t.count[tenant]++
+				t.first[name] = telling{t.count[tenant], teller{cell, e.Incarnation()}}
+			}
+		}
+	}
+	t.watched[cell] = log.Last()
+}
+
+func (w *world) decodeEvent(encoded []byte) *wire.TenantEvent {
+	event := &wire.TenantEvent{}
+	if err := event.UnmarshalVT(encoded); err != nil {
+		w.fail("an event is damaged: %v", err)
+	}
+	return event
+}
+
+func (t *told) gone(e *engine.Engine, tenant string) int64 {
+	return max(e.GoneMS(), t.goneMS[cellAndTenant{cell: e.Cell()}], t.goneMS[cellAndTenant{e.Cell(), tenant}])
+}
+
+// notePage takes one that the engine gives, or nil.
+func (t *told) notePage(e *engine.Engine, page *wire.Page) {
+	if page != nil {
+		to := cellAndTenant{page.Move.To, page.Move.Tenant}
+		t.goneMS[to] = max(t.goneMS[to], t.gone(e, to.tenant))
+	}
+}
