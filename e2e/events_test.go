@@ -8,8 +8,10 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"larchfield.example/unidose/client"
+	"larchfield.example/unidose/internal/lab/history"
 	"larchfield.example/unidose/internal/lab/load"
 )
 
@@ -59,28 +61,13 @@ func TestNoEventIsSkippedUnderLoadAsALeaderDiesAndAHospitalMoves(t *testing.T) {
 	ehr, err := load.Connect(c.deployment, 1)
 	must(t, err)
 	defer ehr.Close()
-	var told sync.Map
 	ctx, stop := context.WithCancel(t.Context())
 	var reading sync.WaitGroup
 	defer reading.Wait()
 	defer stop()
-	for _, hospital := range []string{"h001", "h002"} {
-		reading.Go(func() {
-			for q := (client.EventQuery{Limit: 7, Wait: true}); ; {
-				page, err := ehr.Events(ctx, hospital, q)
-				if q.After = page.Next; err != nil {
-					if ctx.Err() == nil {
-						t.Errorf("the events of %s: %v", hospital, err)
-					}
-					return
-				}
-				for _, event := range page.Events {
-					if id, again := told.Swap(hospital+event.OrderID+event.Kind, event.ID); again && (id != event.ID || hospital == "h002") {
-						t.Errorf("%+v came before, as %s", event, id)
-					}
-				}
-			}
-		})
+	followers := []*follower{{hospital: "h001", told: map[string]bool{}}, {hospital: "h002", told: map[string]bool{}}}
+	for _, f := range followers {
+		reading.Go(func() { f.follow(ctx, t, ehr, true) })
 	}
 	traffic := c.play()
 	traffic.awaitAcknowledged()
@@ -90,21 +77,49 @@ func TestNoEventIsSkippedUnderLoadAsALeaderDiesAndAHospitalMoves(t *testing.T) {
 	eventually(t, func() error { _, err := c.command("move", "h001", "b"); return err })
 	traffic.awaitAcknowledged()
 	traffic.finish()
+	stop()
+	reading.Wait()
 
-	kinds, demanded := map[client.State]string{client.Dispensed: "released", client.Rejected: "rejected"}, 0
-	for _, attempt := range c.evidence().Attempts {
-		record := answer{body: attempt.Body}.record()
-		if kind := kinds[record.State]; kind != "" && (record.Hospital == "h001" || record.Hospital == "h002") {
-			demanded++
-			eventually(t, func() error {
-				if _, found := told.Load(record.Hospital + record.OrderID + kind); !found {
-					return fmt.Errorf("no event tells of %+v", record)
-				}
-				return nil
-			})
+	for _, f := range followers {
+		if f.follow(t.Context(), t, ehr, false); len(f.told) == 0 {
+			t.Errorf("%s had no event", f.hospital)
 		}
+		c.attempts = append(c.attempts, f.pages...)
 	}
-	if demanded == 0 {
-		t.Error("those hospitals had no order")
+	c.audit()
+}
+
+// A follower keeps its pages for the audit.
+type follower struct {
+	hospital, after string
+	told            map[string]bool
+	pages           []history.Attempt
+}
+
+// follow goes on until the context ends if it waits, and else until it has caught up.
+func (f *follower) follow(ctx context.Context, t *testing.T, ehr *client.Client, wait bool) {
+	for {
+		line := history.Attempt{Op: "events", Request: history.Request{Hospital: f.hospital, After: f.after}, StartUS: time.Now().UnixMicro(), HTTP: http.StatusOK}
+		page, err := ehr.Events(ctx, f.hospital, client.EventQuery{After: f.after, Limit: 7, Wait: wait})
+		if err == nil {
+			line.Body, err = json.Marshal(page)
+		}
+		if err != nil {
+			if ctx.Err() == nil {
+				t.Errorf("the events of %s: %v", f.hospital, err)
+			}
+			return
+		}
+		line.EndUS = time.Now().UnixMicro()
+		f.after, f.pages = page.Next, append(f.pages, line)
+		for _, event := range page.Events {
+			if f.told[event.ID] {
+				t.Errorf("%+v came before", event)
+			}
+			f.told[event.ID] = true
+		}
+		if !wait && len(page.Events) == 0 {
+			return
+		}
 	}
 }

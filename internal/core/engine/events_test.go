@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -225,6 +226,7 @@ func TestACursorOutlivesWhatExpiredInACellWhileItsTenantWasAway(t *testing.T) {
 	neighbours := a.Order("n1", "bob", "saline")
 	neighbours.Hospital = "h2"
 	a.Offer(neighbours)
+	a.WantSent("formulary", "n1")
 	for range et.Retention/time.Hour + 24 {
 		a.Tick(time.Hour)
 		b.Tick(time.Hour)
@@ -254,9 +256,12 @@ func TestACursorIsRefusedOnceACopyThatItLacksHasExpired(t *testing.T) {
 
 func TestAPageHasNoRecordAheadOfItsEvent(t *testing.T) {
 	a, b := twoCells(t)
-	const orders = 5000
-	for i := range orders {
-		a.Place(a.Order(fmt.Sprint("o", i), "ann", "snakeoil"), et.Unlisted)
+	long := strings.Repeat("x", 60)
+	var want []string
+	for i := range 900 {
+		order := a.Order(fmt.Sprint(long, i), long, long)
+		order.Cabinet, want = long, append(want, order.OrderID+" rejected")
+		a.Place(order, et.Unlisted)
 	}
 	m := begin(t, a, b)
 	page := a.Page(et.Hospital, 0)
@@ -268,8 +273,8 @@ func TestAPageHasNoRecordAheadOfItsEvent(t *testing.T) {
 	step(t, a, handOver(b), engine.Accepted)
 	step(t, b, learnFrom(a), engine.Accepted)
 	r := &eventReader{}
-	for i := range orders {
-		r.want(t, b, 1, fmt.Sprint("o", i, " rejected"))
+	for some := range slices.Chunk(want, 100) {
+		r.want(t, b, 100, some...)
 	}
 	r.want(t, b, 1)
 }

@@ -21,6 +21,7 @@ const (
 	opDoses    = "doses"
 
 	opPrescription = "prescription"
+	opEvents       = "events"
 
 	pending   = "pending"
 	inDoubt   = "in_doubt"
@@ -107,8 +108,8 @@ func parseAnswers(attempts []history.Attempt) []answer {
 }
 
 func parseBody(a *history.Attempt) (*record, error) {
-	if a.Op == opCancel || a.Op == opPrescription {
-		return nil, nil // The first has only its status, and prescriptions.go reads the second.
+	if a.Op == opCancel || a.Op == opPrescription || a.Op == opEvents {
+		return nil, nil // The first has only its status, and the others have files of their own.
 	}
 	if a.Op != opOrder && a.Op != opGet && a.Op != opDoses {
 		return nil, fmt.Errorf("unknown op %q", a.Op)

@@ -26,6 +26,7 @@ type hospital struct {
 	moved  bool                // the records count its moves
 
 	prescriptions map[string]*prescription
+	pages         []*answer // of events
 
 	found                findings
 	searched, unsearched int
@@ -128,6 +129,7 @@ func (h *hospital) check() {
 	}
 	h.replayBins()
 	h.checkPrescriptions()
+	h.checkEvents()
 	for _, read := range h.reads {
 		h.checkDoses(read)
 	}
@@ -148,6 +150,10 @@ func (h *hospital) fileAnswers() {
 	for _, a := range h.answers {
 		if a.Op == opPrescription {
 			h.filePrescription(a)
+			continue
+		}
+		if a.Op == opEvents {
+			h.pages = append(h.pages, a)
 			continue
 		}
 		var o *order

@@ -12,7 +12,7 @@ import (
 
 // Attempt is one line of a history: one HTTP exchange.
 type Attempt struct {
-	Op      string  `json:"op"` // "order", "cancel", "override", "get", "doses" or "prescription"
+	Op      string  `json:"op"` // "order", "cancel", "override", "get", "doses", "prescription" or "events"
 	Request Request `json:"request"`
 	// Change is the body of a PUT of a prescription or of its status. A read of one has none.
 	Change  *Change `json:"change,omitempty"`
@@ -36,6 +36,8 @@ type Request struct {
 
 	Prescription string `json:"prescription,omitempty"`
 	By           string `json:"by,omitempty"`
+	// After is the cursor of a read of events.
+	After string `json:"after,omitempty"`
 }
 
 // Change has a prescription's terms, or else its status.

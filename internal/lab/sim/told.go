@@ -26,9 +26,18 @@ type telling struct {
 	by     teller
 }
 
+// A teller is one history of a cell. Behind a fence it is no longer the lost one, and has no incarnation of its own yet.
 type teller struct {
-	cell        string
-	incarnation uint64
+	cell                       string
+	incarnation, fencedStretch uint64
+}
+
+func tellerOf(e *engine.Engine) teller {
+	t := teller{cell: e.Cell(), incarnation: e.Incarnation()}
+	if e.Fence() != nil {
+		t.fencedStretch = e.Lineage().Stretch
+	}
+	return t
 }
 
 func newTold() *told {
@@ -49,7 +58,7 @@ func (w *world) watchEvents(e *engine.Engine) {
 			name := nameOfEvent(tenant, w.decodeEvent(item.Value))
 			if _, known := t.first[name]; !known {
 				t.count[tenant]++
-				t.first[name] = telling{t.count[tenant], teller{cell, e.Incarnation()}}
+				t.first[name] = telling{t.count[tenant], tellerOf(e)}
 			}
 		}
 	}
