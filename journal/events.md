@@ -28,16 +28,15 @@ The price is that the entries' log has twice the items, so a chart's lookup has 
 Those times are three times a quiet machine's, so the profile says more: the event is 0.09 s of the 7.8 s that the engine spent on entries, or 1.2%.
 The disk is the real cost, at 28% more, since entries are not compressed. A third log could compress them.
 
-## Cursors
+## Cursors by dates, the first design
 
 Numbering each tenant's events, and carrying them in a move's pages, would give exact cursors. It needs a counter for each tenant in every checkpoint,
 and a fourth cursor in the pages, in the mover and in each way that a restored cell is given a tenant again. A cursor by time guesses at two cells' clocks.
 
-Instead a task remembers its event's *origin*: history, stay, slot and time. A cell tells again of any task that it is brought. A cursor has a slot, which only its own stay uses,
-and the origin up to which its reader has had everything. The next cell reads from its own beginning, and passes over only what that proves. Anything else is repeated, such as every incident.
-The first page after a move therefore reads all of the tenant's kept events once.
+Instead a task remembered its event's *origin*: history, stay, slot and time. A cell told again of any task that it was brought. A cursor had a slot, which only its own stay used,
+and the origin up to which its reader had had everything. The next cell read from its own beginning, and passed over only what that proved. Anything else was repeated, such as every incident.
 
-A tenant's *history* is its cells' incarnations, mixed so that a move keeps it and any restore changes it. A cursor of another history gets 410, in whichever cell.
+A tenant's *history* was its cells' incarnations, mixed so that a move kept it and any restore changed it. A cursor of another history got 410, and so did one dated before the retention.
 
 The simulator gives each tenant two followers, one of them far behind, and demands an event for every record and incident at the end. Its first 600 seeds found:
 
@@ -45,30 +44,48 @@ The simulator gives each tenant two followers, one of them far behind, and deman
 - a needless 410 (7710017), when old entries that a move had brought expired just after a fresh cursor. A 410 now also needs the cursor's time to be past the retention;
 - two faults of its own (7710002 and others like it, 7720192, 7720234). It asked cells that had no placement, and so served every tenant.
 
-Later seeds found three more skips, N2322 to N2324. So the design rests on three claims, and each skip broke one:
+Later seeds found three more skips, N2322 to N2324. So the design rested on three claims, and each skip broke one:
 
-| Claim | Broken by | What holds it now |
+| Claim | Broken by | What was to hold it |
 | --- | --- | --- |
 | A cell has the event of every record that it has | N2321, N2322, N2324 | One function ends a task, and it tells. One files a record that was brought, and it tells again. |
 | No two events share an origin | N2320, N2322, and the first fix of N2324 | An origin names its history, and an event told behind a fence has none. The simulator looks in every cell's log, so no follower has to be at the right place. |
 | An event after a cursor is dated after it | N2323, [N2325](bugs/N2325-cursor-dated-by-faster-clocks.md) | Only the clocks. |
 
-## Numbering, the design that is not built
+## One slot for each log, the design that is built
 
-This would end N2325 and [N2463](bugs/N2463-events-out-of-order-after-a-move.md). Nothing in it has been measured.
+The last claim was false, and [N2463](bugs/N2463-events-out-of-order-after-a-move.md) showed that a cell which tells again from records loses the order. So pages had to carry the events themselves.
+The hard part is that records are *merged*. A cell keeps those that an unfinished move brought from a history since lost (N2320), and those that it ended itself after a restore (N2324).
 
-- A tenant's *feed* is a list, numbered from 1, with a random name. A cursor is a name and a number, and perhaps a slot as a hint of where to seek.
-- A reader gets 410 if the name differs, or if the next event kept is not the next number. With none kept, the feed's count says whether any is gone. No date or origin is compared.
-- The count is one increment for each order, in the tenant's memory that the task already points to, and is saved with each checkpoint. An idle tenant's must outlive that memory and all of its events.
-- A move's pages carry the events in order, by a fourth cursor, and the last page waits for it. The destination takes only the next number of the same feed, so an undone move or an earlier stay leaves a prefix that the next move goes on from.
-  Under another name, or past a gap that has expired, it notes the slot and begins again. Readers never look before that slot.
-- A parked task needs only a mark that it has been told of. `Origin`, `pass`, `GoneMS` and three of a task's four fields go.
-- To lift a fence renames the feed of each tenant that the cell owns, and keeps its numbers. A restored cell's feed of any other tenant is void, and is copied anew.
+| Option | Why not, or why |
+| --- | --- |
+| Number each tenant's feed from 1, and have a move replace it | A replaced feed lacks the events of those merged records. The receipt would need a mark on each and a scan with no bound. And each tenant's count is in every checkpoint. |
+| The same, but append a feed that does not continue the cell's own, and rename the result | The next cell does not know the new name either. Each move then gives 410, and doubles the feed. To know what a name covers takes one number for each ancestor, which is the last option. |
+| Start every cursor again after a move | Right, and trivial. An EHR would get a week of repeats at each move that `balance` makes. |
+| An order's record is its event | A `released` is due before billing, and so before the record, for every order that has a price. Only the others would gain, and a reader would merge two logs that expire apart. |
+| **Merge events as records are merged** | Chosen. It is a version vector. |
 
-**What it does not mend.** Records are merged and a feed is replaced, so a cell can have a record that its feed lacks: one that an unfinished move brought from a history since lost (N2320), or one that a restored cell ended itself
-and that outlasts the true one (N2324). A restored destination may also know more than the cell that gives it the tenant again. So numbering alone would have prevented neither skip.
-On a receipt the cell must append the event of each record that it holds and that no page of this feed brought. That needs a mark on each such record, and a bounded scan. It is the hard part, and should be designed first.
-Events that a replay rebuilds would still come in the order of their positions, since the logs have no better one.
+- An event is known by the *log* and the slot in which it was first told. A log is a cell's entries between two restores. A cell stores neither with its own events, so a restore renames them all at once, and it need not know where the lost history forked.
+- A page has the source's events in its order, and has tasks only once those have reached the end. The destination appends the ones beyond the highest slot that it has had of their log, and never takes one back. So it has had the event of each of its records, whatever became of any move.
+- A cursor is the highest slot that its reader has had of each log. What is *gone* has the same form. A reader gets 410 if it is below that in any log, or names a log that the cell has not heard of.
+- Dates decide only what expires. What has expired is then known by its slots. An era notes its last event, and a tenant that has moved notes a *run* for each stay, and for each era's copies. Other tenants have no state at all.
+
+Nothing is told again, so a task keeps only its event's date, for the trail. Each reader's first page after a move still reads the tenant's kept events once.
+
+Three thoughts were wrong, and were dropped before they were built:
+
+- *A cursor's slot in a cell's log can say where to seek there.* A reader who began elsewhere takes what is gone there as had, and would have jumped over older copies that this cell still keeps. The place to seek is kept apart, and only its own log uses it.
+- *A cursor that is ahead of the cell proves a restore.* A frozen source still serves readers after its last page. To be ahead is harmless, since later events have later slots.
+- *A stay's events end where the tenant left.* That is after the last page too, so every returning reader would have had 410. A run ends at its last event.
+
+**What a restore costs.** The restored cell's events have a new name. So the next move between it and a cell that has them under the old one repeats them. If some have expired by then, a reader gets one 410, even if the hospital was elsewhere during the restore.
+A cursor grows by about 17 characters for each log. Events that a replay rebuilds come in the order of their positions, since the action logs have no better one.
+
+COSTS
+
+**The simulator** now lists each event as it first appears in any cell. With no restore, each follower must get exactly that list, with no gap, repeat or change of order, through any moves and expiry. After a restore it must get each history's events in their order.
+That second check was wrong twice, and the product was not. It took a fenced cell for its lost history (5300063 and six more of 600), and a replay can tell the very same event in another place (5310048).
+It excuses one thing more than before: that 410 after a restore and a move.
 
 ## Waiting
 

@@ -10,4 +10,4 @@
 
 **What is left.** After the time was set back, a cursor from before that gets its 410 late by the step. So a reader who stays away for a whole retention can miss that much unwarned. That is [N2325](N2325-cursor-dated-by-faster-clocks.md).
 
-**Test.** `TestAnEventIsKeptForARetentionFromItsOwnDate`, and the seed is kept.
+**Test.** The seed is kept. Since N2325 was fixed, no cursor goes by a date.

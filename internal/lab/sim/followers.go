@@ -90,6 +90,9 @@ func (f *follower) checkOrder(w *world, e *engine.Engine, name string, undisturb
 		f.checkNext(w, first.number, name)
 		f.next++
 	}
+	if first.again {
+		return
+	}
 	if !f.had[name] && first.number < f.lastOf[first.by] {
 		w.fail("a follower had the event %s after a later one of cell %s", name, first.by.cell)
 	}

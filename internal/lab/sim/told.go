@@ -8,7 +8,7 @@ import (
 	"larchfield.example/unidose/internal/core/wire"
 )
 
-// told is what the followers are held against: every event, as it first appeared in any cell. It goes by no origin.
+// told is what the followers are held against: every event, as it first appeared in any cell. It compares no origins.
 type told struct {
 	first map[string]telling
 	// count is by tenant, and watched by cell.
@@ -24,6 +24,8 @@ type cellAndTenant struct{ cell, tenant string }
 type telling struct {
 	number int
 	by     teller
+	// again says that a replay has told the very same, so that it has two places.
+	again bool
 }
 
 // A teller is one history of a cell. Behind a fence it is no longer the lost one, and has no incarnation of its own yet.
@@ -55,11 +57,15 @@ func (w *world) watchEvents(e *engine.Engine) {
 	for slot := t.watched[cell] + 1; slot <= log.Last(); slot++ {
 		item, found := log.At(slot)
 		if tenant, isEvent := feed.TenantOf(&item); found && isEvent {
-			name := nameOfEvent(tenant, w.decodeEvent(item.Value))
-			if _, known := t.first[name]; !known {
+			event := w.decodeEvent(item.Value)
+			name := nameOfEvent(tenant, event)
+			first, known := t.first[name]
+			if !known {
 				t.count[tenant]++
-				t.first[name] = telling{t.count[tenant], tellerOf(e)}
+				first = telling{number: t.count[tenant], by: tellerOf(e)}
 			}
+			first.again = first.again || known && event.Origin == nil
+			t.first[name] = first
 		}
 	}
 	t.watched[cell] = log.Last()
