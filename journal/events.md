@@ -81,7 +81,8 @@ Three thoughts were wrong, and were dropped before they were built:
 **What a restore costs.** The restored cell's events have a new name. So the next move between it and a cell that has them under the old one repeats them. If some have expired by then, a reader gets one 410, even if the hospital was elsewhere during the restore.
 A cursor grows by about 17 characters for each log. Events that a replay rebuilds come in the order of their positions, since the action logs have no better one.
 
-COSTS
+An order costs a little less: 475 bytes written against 480, in `unidose-lab engine steady --in-flight 10000 --stored 250000 --orders 100000`. The loop took 28.9 µs against 31.0, in one run each on a busy machine, which shows only that it is no slower.
+The event is still an item of its own, of about 115 bytes, and most of that is its request. A move's pages now carry those bytes too.
 
 **The simulator** now lists each event as it first appears in any cell. With no restore, each follower must get exactly that list, with no gap, repeat or change of order, through any moves and expiry. After a restore it must get each history's events in their order.
 That second check was wrong twice, and the product was not. It took a fenced cell for its lost history (5300063 and six more of 600), and a replay can tell the very same event in another place (5310048).
