@@ -53,13 +53,13 @@ func (s Standing) resume(log *archive.Reader, after *Cursor) (Cursor, error) {
 	if after == nil {
 		return Cursor{had: maps.Clone(s.gone), log: s.Log}, nil
 	}
-	for name, slot := range after.had {
-		if _, known := s.gone[name]; !known || name == s.Log && slot > log.Last() {
+	for _, had := range after.had.sorted() {
+		if _, known := s.gone[had.Log]; !known || had.Log == s.Log && had.Slot > log.Last() {
 			return Cursor{}, ErrRestored
 		}
 	}
-	for name, slot := range s.gone {
-		if after.had[name] < slot {
+	for _, gone := range s.gone.sorted() {
+		if after.had[gone.Log] < gone.Slot {
 			return Cursor{}, ErrExpired
 		}
 	}
