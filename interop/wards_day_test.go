@@ -26,7 +26,7 @@ type deed struct {
 	quantity     int
 }
 
-// The course is every six hours, and the other as needed, four hours apart.
+// The course is every six hours, prn is as needed and four hours apart, and once is a single dose.
 var wardsDay = []deed{
 	{what: "prescribe", prescription: "course", quantity: 1},
 	{what: "prescribe", prescription: "prn", quantity: 2},
@@ -38,12 +38,15 @@ var wardsDay = []deed{
 	{what: "take", prescription: "course", dose: "large", quantity: 2, reason: "not_prescribed"},
 	{what: "change", prescription: "course", quantity: 2},
 	{what: "take", prescription: "course", dose: "due", quantity: 2},
+	{what: "prescribe", prescription: "once", quantity: 1},
+	{what: "take", prescription: "once", dose: "only", quantity: 1},
+	{what: "take", prescription: "once", dose: "second", quantity: 1, reason: "course_complete"},
 	{what: "stop", prescription: "prn", quantity: 2},
 	{what: "take", prescription: "prn", dose: "stopped", quantity: 1, reason: "not_prescribed"},
 }
 
 func (d deed) drug() string {
-	return map[string]string{"course": "d0004", "prn": "d0003"}[d.prescription]
+	return map[string]string{"course": "d0004", "prn": "d0003", "once": "d0005"}[d.prescription]
 }
 
 // Each door has a patient of its own, whose name begins the ids.
@@ -55,7 +58,7 @@ func (d deed) inHL7(token string, at time.Time) (message, answer string) {
 		return message, map[bool]string{true: "AA", false: "AE"}[d.reason == ""]
 	}
 	control := map[string]string{"prescribe": "NW", "change": "XO", "hold": "HD", "resume": "RL", "stop": "DC"}[d.what]
-	timing := map[string]string{"course": "Q6H||||||R", "prn": "Q4H||||||PRN"}[d.prescription]
+	timing := map[string]string{"course": "Q6H||||||R", "prn": "Q4H||||||PRN", "once": "ONCE"}[d.prescription]
 	return message + fmt.Sprintf("ORC|%s|hl7-%s|||||||%s\rRXE||%s|%d||TAB\rTQ1|1||%s\rRXR|PO\r", control, d.prescription, hl7Time(at), d.drug(), d.quantity, timing), "AA"
 }
 
@@ -77,6 +80,9 @@ func (d deed) inFHIR(_ string, at time.Time) (message, answer string) {
 		if d.prescription == "prn" {
 			resource["dosageInstruction"] = []object{{"asNeededBoolean": true}}
 			resource["dispenseRequest"].(object)["dispenseInterval"] = object{"value": 4, "system": "http://unitsofmeasure.org", "code": "h"}
+		}
+		if d.prescription == "once" {
+			resource["dosageInstruction"] = []object{{"timing": object{"repeat": object{"count": 1}}}}
 		}
 		if d.what != "prescribe" {
 			resource["id"], answer = "fhir-"+d.prescription, "200"
@@ -147,7 +153,7 @@ func TestAWardsDayRunsThroughHAPIsClients(t *testing.T) {
 	}
 	cabinet, err := s.deployment.System("cabinet")
 	must(t, err)
-	if lines, err := history.Read[history.Action](cabinet.ActionLog()); len(lines) != 2*len(doors) {
+	if lines, err := history.Read[history.Action](cabinet.ActionLog()); len(lines) != 3*len(doors) {
 		t.Errorf("the cabinet's log has %+v (%v)", lines, err)
 	}
 }

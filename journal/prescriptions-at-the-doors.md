@@ -3,7 +3,7 @@
 ## The problem
 
 Prescriptions existed only at the JSON door, and hospitals send HL7 or FHIR. There one kind of message, an RDE with NW or a request with the intent `order`, already meant "release this now".
-None of the options below was measured but the cost at the end, so they have reasons and no numbers.
+None of the options below was measured, so they have reasons and no numbers. A plain order is read with as many allocations as before: 44 or 78 in HL7, and 34 or 152 in FHIR.
 
 ## What a new order means
 
@@ -14,7 +14,8 @@ None of the options below was measured but the cost at the end, so they have rea
 | **A hospital sets `profile`, and every new order of its is then a prescription** | Chosen. One with no timing is refused, so a feed that has not been changed fails aloud. |
 
 That leaves one message with two meanings: a single dose, sent before `profile` was set and again after. So a prescription for one dose first asks whether an order has its id, and is then only that order's resend.
-The other way round is open: a replica that has not yet been restarted with `profile` releases such a dose. To keep `profile` among the cell's keys would close that, at the price of a `settings --apply`. It was not built.
+The first build left the other way round open: a replica whose file lacked `profile` released the dose that another had prescribed. To keep `profile` among the cell's keys would close that, at the price of a `settings --apply`.
+Instead such a prescription cancels the order with its id before there is one. The log then decides which came first.
 
 ## One reading
 

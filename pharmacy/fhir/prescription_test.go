@@ -147,6 +147,16 @@ func TestAStopIsNotAcknowledgedWhileADoseMayLeave(t *testing.T) {
 	c.wantCreate(revision("stopped", "32"), http.StatusOK, `"status":"stopped"`)
 }
 
+func TestAReplicaThatLacksTheProfileDoesNotReleaseWhatAnotherHasPrescribed(t *testing.T) {
+	c, body := newWard(t), prescription(`"timing":{"repeat":{"count":1}}`, performer+",")
+	c.wantCreate(body, http.StatusCreated, "active")
+	c.wantCreate(body, http.StatusOK, "active")
+	c.tables.Profile = false
+	c.wantCreate(body, http.StatusFailedDependency, "cancelled")
+	c.tables.Profile = true
+	c.wantCreate(takenUnder("d1", byReference), http.StatusCreated, "completed")
+}
+
 func TestADoseFromBeforeTheProfileIsNotPrescribedAgain(t *testing.T) {
 	c, body := newWard(t), prescription(`"timing":{"repeat":{"count":1}}`, performer+",")
 	c.tables.Profile = false

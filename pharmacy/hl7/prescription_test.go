@@ -81,6 +81,14 @@ func (w *ward) Holder(_ context.Context, _ once.Grant, hospital, id string) (*on
 	return &once.Record[pharmacy.Request]{}, nil
 }
 
+func (w *ward) Cancel(ctx context.Context, grant once.Grant, withdrawal pharmacy.Withdrawal, wait time.Duration) (*once.Cancellation, error) {
+	cancellation, err := w.fakeDesk.Cancel(ctx, grant, withdrawal, wait)
+	if err == nil {
+		cancellation.Unknown = w.cell.Record(withdrawal.Hospital, withdrawal.OrderID) == nil
+	}
+	return cancellation, err
+}
+
 func (w *ward) door() *fixture {
 	f := newConfiguredFixture(w.t, w.tables)
 	f.service = w
@@ -217,10 +225,10 @@ func TestAMessageWithAFlawResumesAndPrescribesNothing(t *testing.T) {
 func TestAWithdrawalThatComesFirstStopsWhicheverFollows(t *testing.T) {
 	w := newWard(t)
 	w.send(status("HD", "31"), "AA :no_order", "held")
-	w.send(status("DC", "31"), "AA", "stopped")
+	w.send(status("DC", "31"), "AA :no_order", "stopped")
 	w.send(course(), "AA :stopped", "stopped 2")
 	w.last = nil
-	w.send(status("CA", "31", "ORC-2", "d1", "ORC-8", "o1"), "AA", "")
+	w.send(status("CA", "31", "ORC-2", "d1", "ORC-8", "o1"), "AA :no_order", "")
 	if want := []string{"h1 o1 p1 cpoe ORC-1 is DC", "h1 d1 p1  ORC-1 is CA"}; !slices.Equal(w.cancelled, want) {
 		t.Errorf("%q were cancelled, want %q", w.cancelled, want)
 	}

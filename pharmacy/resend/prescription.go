@@ -38,8 +38,8 @@ func TermsOf(o pharmacy.Order, course intake.Course, asOf string) *pharmacy.Term
 
 // Prescribe is Service.Change. It may also return ErrIsAnOrder or ErrStillHeld.
 func Prescribe(ctx context.Context, desk Prescriber, grant once.Grant, c pharmacy.Change, wait time.Duration) (*pharmacy.Prescription, error) {
-	if c.Terms != nil && c.Terms.MaxDoses == 1 { // Before its hospital had a profile, the same message released its dose.
-		if err := refuseOrders(ctx, desk, grant, c); err != nil {
+	if c.Terms != nil && c.Terms.MaxDoses == 1 {
+		if err := reserveID(ctx, desk, grant, c); err != nil {
 			return nil, err
 		}
 	}
@@ -53,6 +53,19 @@ func Prescribe(ctx context.Context, desk Prescriber, grant once.Grant, c pharmac
 		return nil, ErrStillHeld
 	}
 	return p, nil
+}
+
+// reserveID is for a prescription of one dose, whose message releases that dose wherever its hospital has no profile:
+// before the key was set, or at a replica whose file lacks it. So its id must have no order, now or later.
+func reserveID(ctx context.Context, desk Prescriber, grant once.Grant, c pharmacy.Change) error {
+	if err := refuseOrders(ctx, desk, grant, c); err != nil { // One that waits is not to be cancelled.
+		return err
+	}
+	barred, err := desk.Cancel(ctx, grant, pharmacy.Withdrawal{Hospital: c.Hospital, OrderID: c.ID, Why: "the id is a prescription's, so no order may have it"}, 0)
+	if errors.Is(err, once.ErrTooLate) || err == nil && !barred.Unknown {
+		return ErrIsAnOrder
+	}
+	return err
 }
 
 func refuseOrders(ctx context.Context, desk Desk, grant once.Grant, c pharmacy.Change) error {
