@@ -61,7 +61,7 @@ func Start[R any](ctx context.Context, app *once.App[R], options Options) (*Depl
 		}
 	}
 	// Each such node would start a deployment of its own, without end.
-	if len(os.Args) > 1 && slices.Contains([]config.Role{config.RoleReplica, config.RoleShim, config.RoleStandin}, config.Role(os.Args[1])) {
+	if len(os.Args) > 1 && slices.Contains([]config.Role{config.RoleReplica, config.RoleSpare, config.RoleShim, config.RoleStandin}, config.Role(os.Args[1])) {
 		return nil, errors.New("this process was started as a node, so it must call oncecli.Main")
 	}
 	basePort, release, err := cluster.ReservePorts(1)

@@ -88,6 +88,7 @@ func (r *Replica) heard() iter.Seq2[uint64, *peer] {
 // message is the replica's to keep, but for its Raft.
 func (r *Replica) FromPeer(id uint64, message *wire.PeerMessage) {
 	peer, earlier := &r.peers[id], r.isEarlierLife(id, message.Lives)
+	r.vigil.Hear(id)
 	if peer.incarnation != message.Incarnation {
 		if earlier && r.hears(peer) && !r.showsFork(message) {
 			return // It runs beside its replacement, and must not disturb that one.
@@ -196,6 +197,7 @@ func (r *Replica) heartbeat() {
 	r.watchForks()
 	r.askToRejoin()
 	r.relayEntries()
+	silences, caughtUp := r.keepVigil()
 
 	last, silent, shims, reach := r.log.last(), r.epochs.silent, r.linkedShims(), r.reach()
 	digests, point, needsAfter := slices.Clone(r.applier.digests), r.point(), r.feedsToTell()
@@ -214,6 +216,7 @@ func (r *Replica) heartbeat() {
 			Probe: r.trust.round, AnswersProbe: peer.heartbeat.GetProbe(), RepeatsLife: r.lives.synced[id], HeardLife: r.heardLife(id), BarredTokens: barred,
 			SilentEpochs: silent, Digests: digests, HearsYou: r.hears(peer), Shims: shims, Reach: reach,
 			Ready: ready, StampUs: latency.Stamp(r.now), EchoUs: peer.echo.Take(r.now), Syncs: syncs, Cost: cost, Majority: majority, Flooded: r.flooded(),
+			SilencesMs: silences, CaughtUp: caughtUp,
 		}
 	}
 }

@@ -111,6 +111,16 @@ func (b *ballot) cast(id uint64, vote []byte) {
 	chosen.by.set(id, true)
 }
 
+// withdraw forgets the replica's votes that wait for a quorum.
+func (t *tally) withdraw(id uint64) {
+	t.voted[id] = 0
+	for i := t.passed; i < len(t.ballots); i++ {
+		for c := &t.ballots[i].choice; c != nil; c = c.rival {
+			c.by.set(id, false)
+		}
+	}
+}
+
 // front returns the ballot for the next number, or nil.
 func (t *tally) front() *ballot {
 	if t.passed == len(t.ballots) || t.ballots[t.passed].number != t.next {

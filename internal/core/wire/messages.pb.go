@@ -109,8 +109,10 @@ type PeerMessage struct {
 	ConfirmedIndex  uint64 `protobuf:"varint,127,opt,name=confirmed_index,json=confirmedIndex,proto3" json:"confirmed_index,omitempty"`
 	ConfirmedDigest uint64 `protobuf:"fixed64,128,opt,name=confirmed_digest,json=confirmedDigest,proto3" json:"confirmed_digest,omitempty"`
 	Wish            Wish   `protobuf:"varint,129,opt,name=wish,proto3,enum=unidose.Wish" json:"wish,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The id of the name that the sender runs under, unless that is its machine's own. See succession.Seating.
+	Alias         uint64 `protobuf:"varint,460,opt,name=alias,proto3" json:"alias,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PeerMessage) Reset() {
@@ -290,6 +292,13 @@ func (x *PeerMessage) GetWish() Wish {
 	return Wish_NO_HASTE
 }
 
+func (x *PeerMessage) GetAlias() uint64 {
+	if x != nil {
+		return x.Alias
+	}
+	return 0
+}
+
 // Synced tells a follower how much of that term's log the sender has on its disk.
 type Synced struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -423,7 +432,11 @@ type Heartbeat struct {
 	SavedIndex uint64 `protobuf:"varint,144,opt,name=saved_index,json=savedIndex,proto3" json:"saved_index,omitempty"`
 	// From a leader that keeps entries for a peer's snapshot: by id, the index after which each
 	// replica needs them, or zero. See replica/snapshot.go.
-	NeedsAfter    []uint64 `protobuf:"varint,145,rep,packed,name=needs_after,json=needsAfter,proto3" json:"needs_after,omitempty"`
+	NeedsAfter []uint64 `protobuf:"varint,145,rep,packed,name=needs_after,json=needsAfter,proto3" json:"needs_after,omitempty"`
+	// In a cell with spares, from a replica that serves: for how long each name has been silent, in the order of their ids.
+	SilencesMs []uint64 `protobuf:"varint,460,rep,packed,name=silences_ms,json=silencesMs,proto3" json:"silences_ms,omitempty"`
+	// In such a cell: the sender has caught up, and has synced its log since.
+	CaughtUp      bool `protobuf:"varint,461,opt,name=caught_up,json=caughtUp,proto3" json:"caught_up,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -736,6 +749,20 @@ func (x *Heartbeat) GetNeedsAfter() []uint64 {
 		return x.NeedsAfter
 	}
 	return nil
+}
+
+func (x *Heartbeat) GetSilencesMs() []uint64 {
+	if x != nil {
+		return x.SilencesMs
+	}
+	return nil
+}
+
+func (x *Heartbeat) GetCaughtUp() bool {
+	if x != nil {
+		return x.CaughtUp
+	}
+	return false
 }
 
 // Majority is how slow the quickest two peers of a replica are, as it finds them.
@@ -1052,7 +1079,9 @@ type ToShim struct {
 	// The cell's, if this is a heartbeat or has all the streams.
 	Version *CellVersion `protobuf:"bytes,650,opt,name=version,proto3" json:"version,omitempty"`
 	// From a leader: how long its beat is. See pace/beat.go.
-	BeatUs        uint32 `protobuf:"varint,71,opt,name=beat_us,json=beatUs,proto3" json:"beat_us,omitempty"`
+	BeatUs uint32 `protobuf:"varint,71,opt,name=beat_us,json=beatUs,proto3" json:"beat_us,omitempty"`
+	// As in a PeerMessage.
+	Alias         uint64 `protobuf:"varint,460,opt,name=alias,proto3" json:"alias,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1272,6 +1301,13 @@ func (x *ToShim) GetVersion() *CellVersion {
 func (x *ToShim) GetBeatUs() uint32 {
 	if x != nil {
 		return x.BeatUs
+	}
+	return 0
+}
+
+func (x *ToShim) GetAlias() uint64 {
+	if x != nil {
+		return x.Alias
 	}
 	return 0
 }
@@ -1880,7 +1916,7 @@ var File_messages_proto protoreflect.FileDescriptor
 
 const file_messages_proto_rawDesc = "" +
 	"\n" +
-	"\x0emessages.proto\x12\aunidose\x1a\tlog.proto\x1a\rversion.proto\x1a\rwitness.proto\"\xc1\x05\n" +
+	"\x0emessages.proto\x12\aunidose\x1a\tlog.proto\x1a\rversion.proto\x1a\rwitness.proto\"\xd8\x05\n" +
 	"\vPeerMessage\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12'\n" +
 	"\x0ffor_incarnation\x18\x02 \x01(\x06R\x0eforIncarnation\x12\x12\n" +
@@ -1903,11 +1939,13 @@ const file_messages_proto_rawDesc = "" +
 	"\rdecided_after\x18\x86\x01 \x01(\x04R\fdecidedAfter\x12'\n" +
 	"\x0fconfirmed_index\x18\x7f \x01(\x04R\x0econfirmedIndex\x12*\n" +
 	"\x10confirmed_digest\x18\x80\x01 \x01(\x06R\x0fconfirmedDigest\x12\"\n" +
-	"\x04wish\x18\x81\x01 \x01(\x0e2\r.unidose.WishR\x04wish\"M\n" +
+	"\x04wish\x18\x81\x01 \x01(\x0e2\r.unidose.WishR\x04wish\x12\x15\n" +
+	"\x05alias\x18\xcc\x03 \x01(\x04R\x05alias\"M\n" +
 	"\x06Synced\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x19\n" +
-	"\bheard_us\x18\x03 \x01(\x03R\aheardUs\"\xd6\t\n" +
+	"\bheard_us\x18\x03 \x01(\x03R\aheardUs\"\x96\n" +
+	"\n" +
 	"\tHeartbeat\x12\x19\n" +
 	"\bclock_ms\x18\x01 \x01(\x03R\aclockMs\x12\x12\n" +
 	"\x04boot\x18( \x01(\x06R\x04boot\x12\x1b\n" +
@@ -1953,7 +1991,10 @@ const file_messages_proto_rawDesc = "" +
 	"\vsaved_index\x18\x90\x01 \x01(\x04R\n" +
 	"savedIndex\x12 \n" +
 	"\vneeds_after\x18\x91\x01 \x03(\x04R\n" +
-	"needsAfter\">\n" +
+	"needsAfter\x12 \n" +
+	"\vsilences_ms\x18\xcc\x03 \x03(\x04R\n" +
+	"silencesMs\x12\x1c\n" +
+	"\tcaught_up\x18\xcd\x03 \x01(\bR\bcaughtUp\">\n" +
 	"\bMajority\x12\x19\n" +
 	"\blapse_us\x18\x01 \x01(\rR\alapseUs\x12\x17\n" +
 	"\atrip_us\x18\x02 \x01(\rR\x06tripUs\";\n" +
@@ -1968,7 +2009,7 @@ const file_messages_proto_rawDesc = "" +
 	"\x05bytes\x18\x03 \x01(\x04R\x05bytes\"<\n" +
 	"\x04Loan\x12\x1a\n" +
 	"\bcontents\x18\x01 \x01(\fR\bcontents\x12\x18\n" +
-	"\aserving\x18\x02 \x01(\bR\aserving\"\xae\x06\n" +
+	"\aserving\x18\x02 \x01(\bR\aserving\"\xc5\x06\n" +
 	"\x06ToShim\x12\x18\n" +
 	"\aleading\x18\x01 \x01(\bR\aleading\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12)\n" +
@@ -2000,7 +2041,8 @@ const file_messages_proto_rawDesc = "" +
 	"\rtakes_reports\x18= \x01(\bR\ftakesReports\x12\x19\n" +
 	"\bstamp_us\x18F \x01(\x03R\astampUs\x12/\n" +
 	"\aversion\x18\x8a\x05 \x01(\v2\x14.unidose.CellVersionR\aversion\x12\x17\n" +
-	"\abeat_us\x18G \x01(\rR\x06beatUsJ\x04\b\x03\x10\tJ\x06\b\x8f\x01\x10\x90\x01\"\xe4\x01\n" +
+	"\abeat_us\x18G \x01(\rR\x06beatUs\x12\x15\n" +
+	"\x05alias\x18\xcc\x03 \x01(\x04R\x05aliasJ\x04\b\x03\x10\tJ\x06\b\x8f\x01\x10\x90\x01\"\xe4\x01\n" +
 	"\x06Stream\x12\x1a\n" +
 	"\binstance\x18\x01 \x01(\x04R\binstance\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +

@@ -147,7 +147,9 @@ type Checkpoint struct {
 	Build    uint64 `protobuf:"fixed64,13,opt,name=build,proto3" json:"build,omitempty"`
 	SpanOpen bool   `protobuf:"varint,14,opt,name=span_open,json=spanOpen,proto3" json:"span_open,omitempty"`
 	// It had to be written before three replicas were known to have decided it alike. See replica/checkpoint.go.
-	Unconfirmed   bool `protobuf:"varint,240,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
+	Unconfirmed bool `protobuf:"varint,240,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
+	// As the last entry that changed them has them.
+	Holders       *Holders `protobuf:"bytes,460,opt,name=holders,proto3" json:"holders,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -236,6 +238,13 @@ func (x *Checkpoint) GetUnconfirmed() bool {
 		return x.Unconfirmed
 	}
 	return false
+}
+
+func (x *Checkpoint) GetHolders() *Holders {
+	if x != nil {
+		return x.Holders
+	}
+	return nil
 }
 
 type EngineState struct {
@@ -4086,7 +4095,7 @@ var File_state_proto protoreflect.FileDescriptor
 
 const file_state_proto_rawDesc = "" +
 	"\n" +
-	"\vstate.proto\x12\aunidose\x1a\vclock.proto\x1a\fdocket.proto\x1a\fexpiry.proto\x1a\rhorizon.proto\x1a\x0eincident.proto\x1a\tlog.proto\x1a\x0fplacement.proto\x1a\freplay.proto\x1a\vtrail.proto\x1a\rversion.proto\x1a\rwitness.proto\"\xd6\x01\n" +
+	"\vstate.proto\x12\aunidose\x1a\x10succession.proto\x1a\vclock.proto\x1a\fdocket.proto\x1a\fexpiry.proto\x1a\rhorizon.proto\x1a\x0eincident.proto\x1a\tlog.proto\x1a\x0fplacement.proto\x1a\freplay.proto\x1a\vtrail.proto\x1a\rversion.proto\x1a\rwitness.proto\"\x83\x02\n" +
 	"\n" +
 	"Checkpoint\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
@@ -4096,7 +4105,8 @@ const file_state_proto_rawDesc = "" +
 	"\x06engine\x18\x05 \x01(\fR\x06engine\x12\x14\n" +
 	"\x05build\x18\r \x01(\x06R\x05build\x12\x1b\n" +
 	"\tspan_open\x18\x0e \x01(\bR\bspanOpen\x12!\n" +
-	"\vunconfirmed\x18\xf0\x01 \x01(\bR\vunconfirmedJ\x04\b\x0f\x10\x10\"\xc7\x11\n" +
+	"\vunconfirmed\x18\xf0\x01 \x01(\bR\vunconfirmed\x12+\n" +
+	"\aholders\x18\xcc\x03 \x01(\v2\x10.unidose.HoldersR\aholdersJ\x04\b\x0f\x10\x10\"\xc7\x11\n" +
 	"\vEngineState\x12/\n" +
 	"\aversion\x18\x8a\x05 \x01(\v2\x14.unidose.CellVersionR\aversion\x12-\n" +
 	"\bsettings\x18\x01 \x01(\v2\x11.unidose.SettingsR\bsettings\x12\x15\n" +
@@ -4569,93 +4579,95 @@ var file_state_proto_goTypes = []any{
 	(*Marker)(nil),         // 29: unidose.Marker
 	(*Round)(nil),          // 30: unidose.Round
 	(*LogFrame_Entry)(nil), // 31: unidose.LogFrame.Entry
-	(*CellVersion)(nil),    // 32: unidose.CellVersion
-	(*Settings)(nil),       // 33: unidose.Settings
-	(*Timekeeping)(nil),    // 34: unidose.Timekeeping
-	(*Cohorts)(nil),        // 35: unidose.Cohorts
-	(*Eras)(nil),           // 36: unidose.Eras
-	(*Horizon)(nil),        // 37: unidose.Horizon
-	(*Unexported)(nil),     // 38: unidose.Unexported
-	(*FormerlyAgreed)(nil), // 39: unidose.FormerlyAgreed
-	(*Tenancy)(nil),        // 40: unidose.Tenancy
-	(*TrailState)(nil),     // 41: unidose.TrailState
-	(*Lineage)(nil),        // 42: unidose.Lineage
-	(*RollCall)(nil),       // 43: unidose.RollCall
-	(*Fence)(nil),          // 44: unidose.Fence
-	(*Replay)(nil),         // 45: unidose.Replay
-	(*Seating)(nil),        // 46: unidose.Seating
-	(*Unmoved)(nil),        // 47: unidose.Unmoved
-	(*Incident)(nil),       // 48: unidose.Incident
-	(*HoldCalls)(nil),      // 49: unidose.HoldCalls
-	(*Abilities)(nil),      // 50: unidose.Abilities
-	(*Resolve)(nil),        // 51: unidose.Resolve
-	(*Signature)(nil),      // 52: unidose.Signature
-	(*Seat)(nil),           // 53: unidose.Seat
-	(*DocketName)(nil),     // 54: unidose.DocketName
-	(*Consent)(nil),        // 55: unidose.Consent
+	(*Holders)(nil),        // 32: unidose.Holders
+	(*CellVersion)(nil),    // 33: unidose.CellVersion
+	(*Settings)(nil),       // 34: unidose.Settings
+	(*Timekeeping)(nil),    // 35: unidose.Timekeeping
+	(*Cohorts)(nil),        // 36: unidose.Cohorts
+	(*Eras)(nil),           // 37: unidose.Eras
+	(*Horizon)(nil),        // 38: unidose.Horizon
+	(*Unexported)(nil),     // 39: unidose.Unexported
+	(*FormerlyAgreed)(nil), // 40: unidose.FormerlyAgreed
+	(*Tenancy)(nil),        // 41: unidose.Tenancy
+	(*TrailState)(nil),     // 42: unidose.TrailState
+	(*Lineage)(nil),        // 43: unidose.Lineage
+	(*RollCall)(nil),       // 44: unidose.RollCall
+	(*Fence)(nil),          // 45: unidose.Fence
+	(*Replay)(nil),         // 46: unidose.Replay
+	(*Seating)(nil),        // 47: unidose.Seating
+	(*Unmoved)(nil),        // 48: unidose.Unmoved
+	(*Incident)(nil),       // 49: unidose.Incident
+	(*HoldCalls)(nil),      // 50: unidose.HoldCalls
+	(*Abilities)(nil),      // 51: unidose.Abilities
+	(*Resolve)(nil),        // 52: unidose.Resolve
+	(*Signature)(nil),      // 53: unidose.Signature
+	(*Seat)(nil),           // 54: unidose.Seat
+	(*DocketName)(nil),     // 55: unidose.DocketName
+	(*Consent)(nil),        // 56: unidose.Consent
 }
 var file_state_proto_depIdxs = []int32{
-	32, // 0: unidose.EngineState.version:type_name -> unidose.CellVersion
-	33, // 1: unidose.EngineState.settings:type_name -> unidose.Settings
-	34, // 2: unidose.EngineState.timekeeping:type_name -> unidose.Timekeeping
-	35, // 3: unidose.EngineState.cohorts:type_name -> unidose.Cohorts
-	36, // 4: unidose.EngineState.eras:type_name -> unidose.Eras
-	37, // 5: unidose.EngineState.horizon:type_name -> unidose.Horizon
-	4,  // 6: unidose.EngineState.slot_leaps:type_name -> unidose.SlotLeap
-	38, // 7: unidose.EngineState.unexported:type_name -> unidose.Unexported
-	39, // 8: unidose.EngineState.formerly_agreed:type_name -> unidose.FormerlyAgreed
-	9,  // 9: unidose.EngineState.epochs:type_name -> unidose.Epoch
-	5,  // 10: unidose.EngineState.switchover:type_name -> unidose.Switchover
-	16, // 11: unidose.EngineState.tasks:type_name -> unidose.Task
-	40, // 12: unidose.EngineState.tenants:type_name -> unidose.Tenancy
-	41, // 13: unidose.EngineState.trail:type_name -> unidose.TrailState
-	42, // 14: unidose.EngineState.lineage:type_name -> unidose.Lineage
-	43, // 15: unidose.EngineState.roll_call:type_name -> unidose.RollCall
-	44, // 16: unidose.EngineState.fence:type_name -> unidose.Fence
-	45, // 17: unidose.EngineState.replay:type_name -> unidose.Replay
-	46, // 18: unidose.EngineState.seating:type_name -> unidose.Seating
-	47, // 19: unidose.EngineState.unmoved:type_name -> unidose.Unmoved
-	48, // 20: unidose.EngineState.incidents:type_name -> unidose.Incident
-	7,  // 21: unidose.EngineState.parking:type_name -> unidose.Parking
-	6,  // 22: unidose.EngineState.ends:type_name -> unidose.Ends
-	49, // 23: unidose.EngineState.holds:type_name -> unidose.HoldCalls
-	8,  // 24: unidose.Parking.queues:type_name -> unidose.ParkedQueue
-	50, // 25: unidose.Epoch.abilities:type_name -> unidose.Abilities
-	13, // 26: unidose.Epoch.health:type_name -> unidose.SystemHealth
-	10, // 27: unidose.Epoch.whereabouts:type_name -> unidose.Whereabouts
-	11, // 28: unidose.Whereabouts.earlier:type_name -> unidose.AnsweredCall
-	15, // 29: unidose.SystemHealth.debts:type_name -> unidose.Debt
-	14, // 30: unidose.SystemHealth.refused:type_name -> unidose.RefusedTenant
-	24, // 31: unidose.Task.calls:type_name -> unidose.Call
-	51, // 32: unidose.Task.resolutions:type_name -> unidose.Resolve
-	23, // 33: unidose.Task.settled:type_name -> unidose.Settled
-	30, // 34: unidose.Task.placed_round:type_name -> unidose.Round
-	30, // 35: unidose.Task.unplaced_round:type_name -> unidose.Round
-	20, // 36: unidose.Task.waits:type_name -> unidose.Wait
-	19, // 37: unidose.Task.resends:type_name -> unidose.Sending
-	52, // 38: unidose.Task.cancellation:type_name -> unidose.Signature
-	18, // 39: unidose.Task.overriding:type_name -> unidose.Overriding
-	17, // 40: unidose.Task.name_entry:type_name -> unidose.NameEntry
-	53, // 41: unidose.Task.ran_at:type_name -> unidose.Seat
-	19, // 42: unidose.NameEntry.rivals:type_name -> unidose.Sending
-	54, // 43: unidose.NameEntry.revised:type_name -> unidose.DocketName
-	52, // 44: unidose.Overriding.signature:type_name -> unidose.Signature
-	55, // 45: unidose.Overriding.consents:type_name -> unidose.Consent
-	0,  // 46: unidose.Wait.cause:type_name -> unidose.Wait.Cause
-	22, // 47: unidose.History.entries:type_name -> unidose.HistoryEntry
-	1,  // 48: unidose.Call.stage:type_name -> unidose.Call.Stage
-	25, // 49: unidose.Call.binding:type_name -> unidose.Binding
-	26, // 50: unidose.Binding.follow_up:type_name -> unidose.FollowUp
-	12, // 51: unidose.Binding.recipient:type_name -> unidose.Recipient
-	29, // 52: unidose.LogHead.marker:type_name -> unidose.Marker
-	29, // 53: unidose.LogHead.inherited:type_name -> unidose.Marker
-	27, // 54: unidose.LogFrame.head:type_name -> unidose.LogHead
-	31, // 55: unidose.LogFrame.entries:type_name -> unidose.LogFrame.Entry
-	56, // [56:56] is the sub-list for method output_type
-	56, // [56:56] is the sub-list for method input_type
-	56, // [56:56] is the sub-list for extension type_name
-	56, // [56:56] is the sub-list for extension extendee
-	0,  // [0:56] is the sub-list for field type_name
+	32, // 0: unidose.Checkpoint.holders:type_name -> unidose.Holders
+	33, // 1: unidose.EngineState.version:type_name -> unidose.CellVersion
+	34, // 2: unidose.EngineState.settings:type_name -> unidose.Settings
+	35, // 3: unidose.EngineState.timekeeping:type_name -> unidose.Timekeeping
+	36, // 4: unidose.EngineState.cohorts:type_name -> unidose.Cohorts
+	37, // 5: unidose.EngineState.eras:type_name -> unidose.Eras
+	38, // 6: unidose.EngineState.horizon:type_name -> unidose.Horizon
+	4,  // 7: unidose.EngineState.slot_leaps:type_name -> unidose.SlotLeap
+	39, // 8: unidose.EngineState.unexported:type_name -> unidose.Unexported
+	40, // 9: unidose.EngineState.formerly_agreed:type_name -> unidose.FormerlyAgreed
+	9,  // 10: unidose.EngineState.epochs:type_name -> unidose.Epoch
+	5,  // 11: unidose.EngineState.switchover:type_name -> unidose.Switchover
+	16, // 12: unidose.EngineState.tasks:type_name -> unidose.Task
+	41, // 13: unidose.EngineState.tenants:type_name -> unidose.Tenancy
+	42, // 14: unidose.EngineState.trail:type_name -> unidose.TrailState
+	43, // 15: unidose.EngineState.lineage:type_name -> unidose.Lineage
+	44, // 16: unidose.EngineState.roll_call:type_name -> unidose.RollCall
+	45, // 17: unidose.EngineState.fence:type_name -> unidose.Fence
+	46, // 18: unidose.EngineState.replay:type_name -> unidose.Replay
+	47, // 19: unidose.EngineState.seating:type_name -> unidose.Seating
+	48, // 20: unidose.EngineState.unmoved:type_name -> unidose.Unmoved
+	49, // 21: unidose.EngineState.incidents:type_name -> unidose.Incident
+	7,  // 22: unidose.EngineState.parking:type_name -> unidose.Parking
+	6,  // 23: unidose.EngineState.ends:type_name -> unidose.Ends
+	50, // 24: unidose.EngineState.holds:type_name -> unidose.HoldCalls
+	8,  // 25: unidose.Parking.queues:type_name -> unidose.ParkedQueue
+	51, // 26: unidose.Epoch.abilities:type_name -> unidose.Abilities
+	13, // 27: unidose.Epoch.health:type_name -> unidose.SystemHealth
+	10, // 28: unidose.Epoch.whereabouts:type_name -> unidose.Whereabouts
+	11, // 29: unidose.Whereabouts.earlier:type_name -> unidose.AnsweredCall
+	15, // 30: unidose.SystemHealth.debts:type_name -> unidose.Debt
+	14, // 31: unidose.SystemHealth.refused:type_name -> unidose.RefusedTenant
+	24, // 32: unidose.Task.calls:type_name -> unidose.Call
+	52, // 33: unidose.Task.resolutions:type_name -> unidose.Resolve
+	23, // 34: unidose.Task.settled:type_name -> unidose.Settled
+	30, // 35: unidose.Task.placed_round:type_name -> unidose.Round
+	30, // 36: unidose.Task.unplaced_round:type_name -> unidose.Round
+	20, // 37: unidose.Task.waits:type_name -> unidose.Wait
+	19, // 38: unidose.Task.resends:type_name -> unidose.Sending
+	53, // 39: unidose.Task.cancellation:type_name -> unidose.Signature
+	18, // 40: unidose.Task.overriding:type_name -> unidose.Overriding
+	17, // 41: unidose.Task.name_entry:type_name -> unidose.NameEntry
+	54, // 42: unidose.Task.ran_at:type_name -> unidose.Seat
+	19, // 43: unidose.NameEntry.rivals:type_name -> unidose.Sending
+	55, // 44: unidose.NameEntry.revised:type_name -> unidose.DocketName
+	53, // 45: unidose.Overriding.signature:type_name -> unidose.Signature
+	56, // 46: unidose.Overriding.consents:type_name -> unidose.Consent
+	0,  // 47: unidose.Wait.cause:type_name -> unidose.Wait.Cause
+	22, // 48: unidose.History.entries:type_name -> unidose.HistoryEntry
+	1,  // 49: unidose.Call.stage:type_name -> unidose.Call.Stage
+	25, // 50: unidose.Call.binding:type_name -> unidose.Binding
+	26, // 51: unidose.Binding.follow_up:type_name -> unidose.FollowUp
+	12, // 52: unidose.Binding.recipient:type_name -> unidose.Recipient
+	29, // 53: unidose.LogHead.marker:type_name -> unidose.Marker
+	29, // 54: unidose.LogHead.inherited:type_name -> unidose.Marker
+	27, // 55: unidose.LogFrame.head:type_name -> unidose.LogHead
+	31, // 56: unidose.LogFrame.entries:type_name -> unidose.LogFrame.Entry
+	57, // [57:57] is the sub-list for method output_type
+	57, // [57:57] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_state_proto_init() }
@@ -4663,6 +4675,7 @@ func file_state_proto_init() {
 	if File_state_proto != nil {
 		return
 	}
+	file_succession_proto_init()
 	file_clock_proto_init()
 	file_docket_proto_init()
 	file_expiry_proto_init()

@@ -115,7 +115,7 @@ func (a *api) sealingCell(statement []byte, seal *wire.Seal) (string, error) {
 	if err != nil {
 		return "", badSeal(err.Error())
 	}
-	cell, _, err := a.node.Deployment().Replica(name)
+	cell, _, err := a.node.Deployment().Machine(name)
 	if err != nil {
 		return "", badSeal(name + " is no replica in this replica's configuration")
 	}

@@ -50,10 +50,11 @@ func (a *api) getStatus(w http.ResponseWriter, _ *http.Request, grant access.Gra
 		demand = new(a.node.Demand())
 	}
 	return writeJSON(w, http.StatusOK, struct {
-		Name      string         `json:"name"`
-		Cell      string         `json:"cell"`
-		Zone      string         `json:"zone"`
-		Role      string         `json:"role"`
+		Name string `json:"name"`
+		Cell string `json:"cell"`
+		Zone string `json:"zone"`
+		Role string `json:"role"`
+		*health.Spares
 		Serving   bool           `json:"serving"`
 		Halt      string         `json:"halt,omitempty"`
 		Fence     *health.Fence  `json:"fence,omitempty"`
@@ -75,7 +76,7 @@ func (a *api) getStatus(w http.ResponseWriter, _ *http.Request, grant access.Gra
 		Versions  versions       `json:"versions"`
 		Stalls    []stall.Stall  `json:"stalls,omitempty"`
 	}{
-		a.member.Name, a.cell, a.member.Zone, status.Role, status.Serving, status.Halt, health.DescribeFence(status.Status),
+		a.member.Name, a.cell, a.member.Zone, status.Role, status.Spares, status.Serving, status.Halt, health.DescribeFence(status.Status),
 		status.Trusted, status.DiskLoss, a.node.DiskAge().Milliseconds(), status.Term, status.Applied, status.InFlight, status.InDoubt, status.Incidents,
 		status.Sync.Milliseconds(), status.BackupAgeMS, status.UnmeasuredMS, status.Slow, holdups, failures, demand, showVersions(status), a.node.Stalls().Recent(),
 	})

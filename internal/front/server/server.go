@@ -13,11 +13,11 @@ import (
 	"larchfield.example/unidose/internal/node/gate"
 	"larchfield.example/unidose/internal/node/metrics"
 	"larchfield.example/unidose/internal/node/replicad"
+	"larchfield.example/unidose/internal/node/spared"
 	"larchfield.example/unidose/internal/node/tracing"
 	"larchfield.example/unidose/internal/node/trail"
 	"larchfield.example/unidose/internal/setup/access"
 	"larchfield.example/unidose/internal/setup/config"
-	"larchfield.example/unidose/internal/setup/keys"
 	"larchfield.example/unidose/internal/sys/openfiles"
 )
 
@@ -27,18 +27,30 @@ const maxDrain = 3 * time.Second
 // otherFiles is for the strangers at every port, the members at the other ports, and the store.
 const otherFiles = 10_000
 
-// Run runs the named replica until ctx ends or the replica fails. After an error
-// the process must end.
-func Run(ctx context.Context, deployment *config.Deployment, name string) error {
+// Run runs the named machine, as a replica if it holds a name and otherwise as a spare, until ctx ends or it
+// fails. After an error the process must end. After spared.ErrNewPost it must start again.
+func Run(ctx context.Context, deployment *config.Deployment, machine string) error {
+	post, err := spared.Open(deployment, machine)
+	if err != nil {
+		return err
+	}
+	defer post.Close()
+	if post.Name == "" {
+		return runSpare(ctx, post)
+	}
+	return runReplica(ctx, post)
+}
+
+func runReplica(ctx context.Context, post *spared.Post) error {
+	deployment, name, identity := post.Began, post.Name, post.Identity
 	cell, id, err := deployment.Replica(name)
 	if err != nil {
 		return err
 	}
 	member := cell.Replicas[id-1]
-	identity, err := keys.Load(deployment.Dir, name)
-	if err != nil {
-		return err
-	}
+	starting, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	defer context.AfterFunc(post.Term, func() { cancel(spared.ErrNewPost) })()
 	keeper, err := access.Load(deployment.App, deployment.Dir, deployment.Issuers...)
 	if err != nil {
 		return err
@@ -48,12 +60,12 @@ func Run(ctx context.Context, deployment *config.Deployment, name string) error 
 		return err
 	}
 	defer tracer.Close()
-	if err := replicad.Upgrade(ctx, deployment, name, identity); ctx.Err() != nil {
+	if err := replicad.Upgrade(starting, deployment, name, identity); ctx.Err() != nil {
 		return nil
 	} else if err != nil {
 		return err
 	}
-	started, err := replicad.Start(ctx, deployment, name, identity)
+	started, err := replicad.Start(starting, post)
 	if err != nil && errors.Is(err, context.Cause(ctx)) {
 		return nil
 	} else if err != nil {
@@ -90,6 +102,8 @@ func Run(ctx context.Context, deployment *config.Deployment, name string) error 
 	select {
 	case err = <-served:
 	case <-node.Failed():
+	case <-post.Term.Done():
+		err = spared.ErrNewPost
 	case <-ctx.Done():
 		flushing, cancel := context.WithTimeout(running, time.Second)
 		defer cancel()

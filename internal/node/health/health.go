@@ -51,6 +51,8 @@ type Report struct {
 	InDoubt     int       `json:"in_doubt"`
 	Replicas    []Replica `json:"replicas"`
 	Systems     []System  `json:"systems"`
+	// Spares is nil in a cell that has none.
+	Spares *Spares `json:"spares,omitempty"`
 	// Deferred counts the tasks that wait on disk to make their last calls. They are not InFlight.
 	Deferred    int `json:"deferred"`
 	MaxDeferred int `json:"max_deferred"`
@@ -109,7 +111,7 @@ type Replica struct {
 func read(core *replica.Replica, latest *config.Deployment, cell *config.Cell, systems []*config.System) *Report {
 	status, contacts, engine := core.Status().Shown(), core.Contacts(), core.Engine()
 	v := &Report{
-		Name: cell.Replicas[core.ID-1].Name, Cell: cell.Name,
+		Name: cell.Replicas[core.ID-1].Name, Cell: cell.Name, Spares: readSpares(core),
 		Role: status.Role, Serving: status.Serving, Halt: status.Halt, Fence: DescribeFence(status), Crawling: status.Crawling, Stuck: status.Stuck,
 		Slow: status.Slow, BestCostUS: core.Cost().Best.Microseconds(), WorstCostUS: core.Cost().Worst.Microseconds(),
 		Trusted: status.Trusted, DiskLoss: status.DiskLoss, Term: status.Term, Applied: status.Applied,

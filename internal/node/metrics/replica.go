@@ -85,6 +85,13 @@ func collectReplica(s scrape, v *health.Report) {
 			s.flag("replica_hears_peer", "Whether the replica has heard from that peer lately.", peer.Role != health.Silent, "peer", peer.Name)
 		}
 	}
+	if v.Spares != nil {
+		s.gauge("spares_ready", "The spares that could take a name now.", float64(len(v.Spares.Ready)))
+		for _, peer := range v.Replicas {
+			s.flag("replica_irreplaceable", "Whether that replica is silent, and no spare can take its name.", v.Spares.Obstacles[peer.Name] != "", "replica", peer.Name)
+			s.gauge("name_holder", "Which machine holds that replica's name.", 1, "replica", peer.Name, "machine", v.Spares.Holders.Machines[peer.Name])
+		}
+	}
 	s.gauge("last_position", "The position of the cell's newest {task}.", float64(v.Position))
 	ends := map[string]uint64{engine.Rejected: v.Ends.Rejected, engine.Failed: v.Ends.Failed, engine.ReasonCancelled: v.Ends.Cancelled}
 	ends[s.app.Done] += v.Ends.Done

@@ -70,7 +70,7 @@ func (n *Node) askCell(ctx context.Context, name, tenant string) *wire.Tenancies
 }
 
 func (n *Node) askReplica(ctx context.Context, peer config.Replica, tenant string) *wire.Tenancies {
-	conn, err := transport.Dial(ctx, n.identity, peer.Name, peer.Peer, transport.Homes)
+	conn, err := transport.Dial(ctx, n.identity, peer.Machine(), peer.Peer, transport.Homes)
 	if err != nil {
 		return nil
 	}
@@ -84,7 +84,7 @@ func (n *Node) askReplica(ctx context.Context, peer config.Replica, tenant strin
 
 // tellHome answers a replica of any cell, one question at a time.
 func (n *Node) tellHome(conn *transport.Conn) {
-	if _, _, err := n.Deployment().Replica(conn.Name); err != nil {
+	if _, id := n.Deployment().HeldBy(conn.Name); id == 0 {
 		return
 	}
 	if _, busy := n.askingForHomes.LoadOrStore(conn.Name, true); busy {

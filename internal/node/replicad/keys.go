@@ -38,7 +38,7 @@ func (n *Node) Holdings() *wire.Holdings {
 	view := n.identity.View()
 	holdings := &wire.Holdings{List: []*wire.Holding{view.Holding()}}
 	holdings.List[0].OldPlacement = layout.HasOldPlacement(n.deployment, view)
-	shims := n.latest.Load().ShimsOf(n.cell.Name)
+	shims := n.Deployment().ShimsOf(n.cell.Name)
 	n.loop.Call(func() {
 		holdings.List[0].Recovering = n.core.Status().Role == replica.Recovering
 		for _, shim := range shims {

@@ -66,11 +66,12 @@ func (n *Node) dialLenders(ctx context.Context, file string) []*lender {
 	lenders := make([]*lender, len(n.cell.Replicas))
 	var dialing sync.WaitGroup
 	for i, peer := range n.cell.Replicas {
+		peer = n.Deployment().Latest(peer)
 		if uint64(i+1) == n.id {
 			continue
 		}
 		dialing.Go(func() {
-			if conn, err := transport.Dial(ctx, n.identity, peer.Name, peer.Peer, transport.Loan); err == nil {
+			if conn, err := transport.Dial(ctx, n.identity, peer.Machine(), peer.Peer, transport.Loan); err == nil {
 				lenders[i] = &lender{conn: conn, file: file}
 			}
 		})

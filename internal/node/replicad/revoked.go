@@ -75,7 +75,7 @@ func (n *Node) learnRevoked(other config.Replica) (agreed bool) {
 func (n *Node) askRevoked(other config.Replica, question *wire.Tokens) *wire.Tokens {
 	ctx, cancel := context.WithTimeout(n.ctx, revokedPatience)
 	defer cancel()
-	conn, err := transport.Dial(ctx, n.identity, other.Name, other.Peer, transport.Tokens)
+	conn, err := transport.Dial(ctx, n.identity, other.Machine(), other.Peer, transport.Tokens)
 	if err != nil {
 		return nil
 	}
@@ -89,7 +89,7 @@ func (n *Node) askRevoked(other config.Replica, question *wire.Tokens) *wire.Tok
 
 // tellRevoked answers a replica of any cell, one question at a time, with those of its digests that are revoked here.
 func (n *Node) tellRevoked(conn *transport.Conn) {
-	if _, _, err := n.Deployment().Replica(conn.Name); err != nil {
+	if _, id := n.Deployment().HeldBy(conn.Name); id == 0 {
 		return
 	}
 	if _, busy := n.askingForRevoked.LoadOrStore(conn.Name, true); busy {

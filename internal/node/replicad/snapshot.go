@@ -27,7 +27,7 @@ const (
 
 func (n *Node) sendSnapshot(send replica.SnapshotSend) {
 	peer, started := n.Deployment().Latest(n.member(send.To)), time.Now()
-	conn, err := transport.Dial(n.ctx, n.identity, peer.Name, peer.Peer, transport.Snapshot)
+	conn, err := transport.Dial(n.ctx, n.identity, peer.Machine(), peer.Peer, transport.Snapshot)
 	if err == nil {
 		err = n.streamSnapshot(conn, send)
 		conn.Close()

@@ -135,7 +135,7 @@ func askUpgraded(ctx context.Context, cell *config.Cell, id uint64, identity *ke
 		go func() {
 			answer := &wire.Upgraded{}
 			if uint64(i+1) != id {
-				if conn, err := transport.Dial(ctx, identity, peer.Name, peer.Peer, transport.Upgrade); err == nil {
+				if conn, err := transport.Dial(ctx, identity, peer.Machine(), peer.Peer, transport.Upgrade); err == nil {
 					_ = conn.Receive(answer) // Silence counts for nothing.
 					conn.Close()
 				}

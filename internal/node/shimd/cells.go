@@ -18,11 +18,30 @@ func (n *node) takeUpCells(d duty) {
 			n.cells = append(n.cells, cell)
 		}
 	}
-	for index, cell := range n.cells {
-		for i, member := range cell.Replicas {
-			n.dial(index, uint64(i+1), d.deployment.Latest(member))
+	n.tracker.Configure(d.deployment, n.core.Cells)
+	n.seatCells()
+}
+
+// seatCells dials the machine that holds each name. What an earlier holder has said counts no longer.
+func (n *node) seatCells() {
+	var dialled []string
+	for index, was := range n.cells {
+		if latest, err := n.tracker.Deployment().Cell(was.Name); err == nil {
+			n.cells[index] = *latest
+		}
+		for i, member := range n.cells[index].Replicas {
+			if member.Machine() != was.Replicas[i].Machine() {
+				n.core.ReplicaReplaced(index, uint64(i+1))
+			}
+			n.dial(index, member)
+			dialled = append(dialled, member.Machine())
 		}
 	}
+	n.seatings = nil
+	for _, cell := range n.cells {
+		n.seatings = append(n.seatings, cell.Seating())
+	}
+	n.dialer.KeepOnly(dialled...)
 }
 
 // borrowed is a message that points into its link's buffer.
@@ -30,16 +49,20 @@ type borrowed struct{ wire.ToShim }
 
 func (b *borrowed) UnmarshalVT(frame []byte) error { return b.UnmarshalVTUnsafe(frame) }
 
-// dial counts a vote for the name that was dialled, which the replica's certificate has to prove.
-func (n *node) dial(index int, id uint64, member config.Replica) {
-	n.dialer.Keep(member.Name, member.Peer, func(conn *transport.Conn) {
+// dial counts a vote for the name that the machine holds, which its certificate has to prove.
+func (n *node) dial(index int, member config.Replica) {
+	n.dialer.Keep(member.Machine(), member.Peer, func(conn *transport.Conn) {
 		transport.Attend(n.loop, n.links, conn,
 			func(message *borrowed) {
-				if n.briefing.Hear(conn) {
+				if id := n.seatings[index].Admit(conn.Name, message.Alias); n.briefing.Hear(conn) && id != 0 {
 					n.core.FromReplica(index, id, &message.ToShim)
 				}
 			},
-			func() { n.core.ReplicaLost(index, id) })
+			func() {
+				if id := n.seatings[index].NameOf(conn.Name); id != 0 {
+					n.core.ReplicaLost(index, id)
+				}
+			})
 	})
 }
 

@@ -15,8 +15,10 @@ import (
 
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/shim"
+	"larchfield.example/unidose/internal/core/succession"
 	"larchfield.example/unidose/internal/node/connector"
 	"larchfield.example/unidose/internal/node/loop"
+	"larchfield.example/unidose/internal/node/spared"
 	"larchfield.example/unidose/internal/node/transport"
 	"larchfield.example/unidose/internal/setup/config"
 	"larchfield.example/unidose/internal/setup/keys"
@@ -39,7 +41,9 @@ type node struct {
 	loop        *loop.Loop
 	core        *shim.Shim
 	started     time.Time
-	cells       []config.Cell // in the core's order
+	cells       []config.Cell        // in the core's order
+	seatings    []succession.Seating // of those
+	tracker     *spared.Tracker
 	dialer      *transport.Dialer
 	links       transport.Links
 	briefing    transport.Briefing
@@ -105,7 +109,9 @@ func Run(ctx context.Context, deployment *config.Deployment, name string) error 
 	defer identity.Remember(filepath.Join(member.Data, "revoked.json"))()
 	go identity.Watch(running)
 	n.cells, n.dialer = slices.Clone(first.cells), transport.NewDialer(running, identity)
+	n.tracker = spared.NewTracker(running, identity)
 	n.takeUp(first)
+	go n.tracker.Watch(running, func(*config.Deployment) { n.loop.Post(n.seatCells) })
 	go n.follow(apis)
 	n.serveMonitor(member, identity)
 	defer context.AfterFunc(ctx, func() { n.loop.Post(n.leave) })()
@@ -151,7 +157,7 @@ func (n *node) flush() (more bool, err error) {
 	effects := n.core.Flush()
 	n.callOutside(&effects)
 	for _, out := range effects.Replicas {
-		n.links.Send(n.replicaName(out.Cell, out.To), out.Message)
+		n.links.Send(n.seatings[out.Cell].Holder(out.To), out.Message)
 	}
 	if effects.Journal != nil {
 		n.journal.replace(effects.Journal)

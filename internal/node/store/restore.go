@@ -32,7 +32,7 @@ func Occupied(disks []Options) (folders []string, err error) {
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return nil, err
 		}
-		allowed := []string{"lost+found"} // A new volume has it.
+		allowed := slices.Clone(besideDisk)
 		if interrupted {
 			allowed = append(allowed, restoredFiles...)
 		}

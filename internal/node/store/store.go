@@ -5,6 +5,7 @@
 //	state/  the latest checkpoint, with the records and stored values under it
 //	acted   how far the replica had acted, if it was stuck there
 //	charter the right to found the cell, until the first write of the log
+//	holders which machine holds each name of the cell, once one has been handed over
 //	builds/ copies of the last few executables that have run on it
 //	upgrade/ the next log and state, while a disk of an earlier format is converted
 //
@@ -36,6 +37,8 @@ import (
 type Options struct {
 	Dir, MarkerDir   string
 	Deployment, Name string
+	// Machine is the node that holds the name, if that is another.
+	Machine string
 	// KeepLogBytes says how much room to make for a new log.
 	KeepLogBytes int
 	// Fail is told of an error in the background. The process must then end,
@@ -103,7 +106,7 @@ func Open(options Options) (*Store, replica.Saved, error) {
 		return nil, replica.Saved{}, err
 	}
 	s := &Store{Options: options, lock: lock, fs: machineFS, cache: pebble.NewCache(cacheBytes)}
-	s.marker = newMarker(options.MarkerDir, options.Deployment+"-"+options.Name)
+	s.marker = newMarker(options.MarkerDir, options.markerName())
 	s.acted.path = s.marker.path + actedSuffix
 	saved, err := s.loadMending()
 	if errors.Is(err, replica.ErrDamaged) && blamesBadBlock(err) {

@@ -30,6 +30,8 @@ var (
 	Homes = Protocol(fmt.Sprintf("unidose-homes/%d", wire.Version))
 	// Tokens connections are between cells, and carry one question about which tokens are revoked.
 	Tokens = Protocol(fmt.Sprintf("unidose-tokens/%d", wire.Version))
+	// Words connections last, and carry what a machine of a cell with spares says of itself.
+	Words = Protocol(fmt.Sprintf("unidose-words/%d", wire.Version))
 	// Upgrade connections are between peers, and carry one wire.Upgraded.
 	Upgrade = Protocol(fmt.Sprintf("unidose-upgrade/%d", wire.Version))
 )
@@ -128,7 +130,7 @@ func Keep(ctx context.Context, identity *keys.Identity, name, address string, ha
 func Serve(ctx context.Context, listener net.Listener, identity *keys.Identity, handle func(*Conn)) {
 	context.AfterFunc(ctx, func() { listener.Close() })
 	config := identity.Accepting()
-	config.NextProtos, config.DynamicRecordSizingDisabled = []string{string(Messages), string(Snapshot), string(Loan), string(Homes), string(Tokens), string(Upgrade)}, true
+	config.NextProtos, config.DynamicRecordSizingDisabled = []string{string(Messages), string(Snapshot), string(Loan), string(Homes), string(Tokens), string(Upgrade), string(Words)}, true
 	port := gate.Guard(listener, limits)
 	for {
 		raw, err := port.Accept()

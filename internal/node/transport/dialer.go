@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"log/slog"
+	"slices"
 
 	"larchfield.example/unidose/internal/setup/keys"
 )
@@ -38,10 +39,12 @@ func (d *Dialer) Keep(name, address string, handle func(*Conn)) {
 	go Keep(ctx, d.identity, name, address, handle)
 }
 
-// Stop dials nobody until Keep is called again. The links stay.
-func (d *Dialer) Stop() {
-	for _, was := range d.dialled {
-		was.stop()
+// KeepOnly stops dialing all nodes but those. The links stay.
+func (d *Dialer) KeepOnly(names ...string) {
+	for name, was := range d.dialled {
+		if !slices.Contains(names, name) {
+			was.stop()
+			delete(d.dialled, name)
+		}
 	}
-	clear(d.dialled)
 }

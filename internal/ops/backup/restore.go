@@ -11,6 +11,7 @@ import (
 	"larchfield.example/unidose/internal/core/celltime"
 	"larchfield.example/unidose/internal/node/dump"
 	"larchfield.example/unidose/internal/node/replicad"
+	"larchfield.example/unidose/internal/node/spared"
 	"larchfield.example/unidose/internal/node/store"
 	"larchfield.example/unidose/internal/setup/config"
 	"larchfield.example/unidose/internal/setup/keys"
@@ -74,16 +75,11 @@ func (r Restore) lostCells(ctx context.Context, fail func(error)) (lost []lostCe
 	refusal := fmt.Errorf("%s has the key of no replica to restore", d.Dir)
 	var leftAlone []string
 	for _, cell := range d.Cells {
-		var disks []store.Options
-		for _, member := range cell.Replicas {
-			if _, err := os.Stat(keys.NodeFile(d.Dir, member.Name)); err == nil || member.Host == "" {
-				disks = append(disks, replicad.StoreOptions(d, member, fail))
-			}
-		}
+		disks := r.disksHere(cell.Replicas, fail)
 		if disks == nil || r.Cell != "" && r.Cell != cell.Name {
 			continue
 		}
-		occupied, err := store.Occupied(disks)
+		occupied, err := store.Occupied(r.disksHere(cell.Machines(), fail))
 		if err != nil {
 			return nil, err
 		}
@@ -119,6 +115,15 @@ func (r Restore) lostCells(ctx context.Context, fail func(error)) (lost []lostCe
 		r.Say("%s", said)
 	}
 	return lost, nil
+}
+
+func (r Restore) disksHere(machines []config.Replica, fail func(error)) (disks []store.Options) {
+	for _, machine := range machines {
+		if _, err := os.Stat(keys.NodeFile(r.Deployment.Dir, machine.Name)); err == nil || machine.Host == "" {
+			disks = append(disks, replicad.StoreOptions(r.Deployment, machine, fail))
+		}
+	}
+	return disks
 }
 
 func (r Restore) withManifest(ctx context.Context, cell string, use func(*Manifest) error) (err error) {
@@ -164,7 +169,13 @@ func (r Restore) fill(ctx context.Context, cell lostCell, m *Manifest) error {
 	}); err != nil {
 		return err
 	}
+	holders := spared.Restored(*cell.Cell)
 	for _, disk := range cell.disks {
+		if cell.HasSpares() {
+			if err := store.WriteHolders(disk.Dir, holders); err != nil {
+				return err
+			}
+		}
 		r.Say("cell %s: filled %s", cell.Name, disk.Dir)
 	}
 	if time.Now().UnixMilli()-m.AtMS > celltime.MaxStepMS {

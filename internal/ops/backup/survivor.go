@@ -34,10 +34,10 @@ func survivorOf(ctx context.Context, d *config.Deployment, cell *config.Cell) (s
 		return "", 0, err
 	}
 	client := &http.Client{Transport: &http.Transport{TLSClientConfig: trust, DisableKeepAlives: true}, Timeout: silence}
-	survivors := make([]string, len(cell.Replicas))
+	survivors := make([]string, len(cell.Machines()))
 	var silent atomic.Int32
 	var asking sync.WaitGroup
-	for i, member := range cell.Replicas {
+	for i, member := range cell.Machines() {
 		asking.Go(func() {
 			metrics, err := metricsOf(ctx, client, member)
 			if isSilence(err) {

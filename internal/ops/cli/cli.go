@@ -66,7 +66,7 @@ func (p *Program) Root() *cobra.Command {
 	group(GroupSetUp, "Set up or change a deployment:",
 		p.newInitCommand(), p.newTryCommand(), p.newBundleCommand(), p.newFoundCommand(), p.newSettingsCommand(), p.newSystemsCommand(), p.newReaddressCommand(), p.newUpgradeCommand(), p.newGrowCommand(), p.newMoveCommand())
 	group(GroupRun, "Run it:",
-		p.newUpCommand(), p.newNodesCommand(), p.newReplicaCommand(), p.newShimCommand(), p.newStatusCommand())
+		p.newUpCommand(), p.newNodesCommand(), p.newReplicaCommand(), p.newSpareCommand(), p.newShimCommand(), p.newStatusCommand())
 	sending := []*cobra.Command{p.newSubmitCommand(), p.newCancelCommand()}
 	if len(p.App.Overridable) > 0 {
 		sending = append(sending, p.newOverrideCommand())

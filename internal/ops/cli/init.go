@@ -97,6 +97,8 @@ run, give "{name} found".`,
 	flags := cmd.Flags()
 	flags.IntVar(&options.BasePort, "base-port", layout.DefaultBasePort, "first port; each cell takes 100")
 	flags.IntVar(&options.Cells, "cells", 1, "number of cells of five replicas")
+	// No spare is the default because each needs a machine. See journal/spares.md.
+	flags.IntVar(&options.Spares, "spares", 0, "number of spares for each cell, which take the names of lost replicas (default with --hosts: one on each host that runs them)")
 	flags.IntVar(&rate, "rate", 0, fmt.Sprintf(p.App.Say("the {task}s a second at the peak, in place of --cells: one cell for each %d"), layout.CellRate))
 	if p.InitFlags != nil {
 		addOwn = p.InitFlags(flags)

@@ -16,6 +16,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"larchfield.example/unidose/internal/node/trail"
+	"larchfield.example/unidose/internal/ops/survey"
 	"larchfield.example/unidose/internal/setup/config"
 	"larchfield.example/unidose/once/onceclient"
 )
@@ -45,14 +46,17 @@ If a replica does not answer, it prints what the others hold and exits with 1.`,
 }
 
 func (p *Program) gatherRefusals(ctx context.Context, deployment *config.Deployment, replicas *onceclient.Client) ([]trail.RefusedTask, error) {
-	nodes := slices.DeleteFunc(deployment.Nodes(""), func(node config.Node) bool { return node.Role != config.RoleReplica })
+	var nodes []config.Replica
+	for _, cell := range survey.Seated(ctx, deployment, replicas).Cells {
+		nodes = append(nodes, cell.Replicas...)
+	}
 	lists, failures := make([][]trail.RefusedTask, len(nodes)), make([]error, len(nodes))
 	replicas.Warm(ctx)
 	var asking sync.WaitGroup
 	for i, node := range nodes {
 		asking.Go(func() {
 			var body json.RawMessage
-			if err := replicas.DoAt(ctx, node.URL, http.MethodGet, "/v1/refusals", nil, &body); err != nil {
+			if err := replicas.DoAt(ctx, node.URL(), http.MethodGet, "/v1/refusals", nil, &body); err != nil {
 				failures[i] = fmt.Errorf("%s: %w", node.Name, err)
 			} else {
 				failures[i] = p.App.Unmarshal(body, &lists[i])

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -13,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"larchfield.example/unidose/internal/core/replica"
+	"larchfield.example/unidose/internal/node/health"
 	"larchfield.example/unidose/internal/ops/survey"
 	"larchfield.example/unidose/internal/setup/config"
 	"larchfield.example/unidose/internal/setup/layout"
@@ -47,16 +49,18 @@ With --json it also shows each replica's recent stalls.`,
 		if err != nil {
 			return err
 		}
-		reports, err := survey.AskAs(cmd.Context(), d.Dir, token, d.Nodes(""))
+		machines, err := survey.AskMachines(cmd.Context(), d.Dir, token, d.Nodes(""))
 		if err != nil {
 			return err
 		}
+		reports := survey.Holders(machines)
 		show := p.printStatusTable
 		if *asJSON {
 			show = printStatusJSON
 		}
-		errs := []error{show(cmd.OutOrStdout(), reports)}
+		errs := []error{show(cmd.OutOrStdout(), machines)}
 		if !*asJSON {
+			p.printSpares(cmd.OutOrStdout(), d, machines)
 			p.printVersions(cmd.OutOrStdout(), d, reports)
 		}
 		for _, cell := range d.Cells {
@@ -83,17 +87,18 @@ func printStatusJSON(w io.Writer, reports []survey.Report) error {
 	for i, r := range reports {
 		answers[i] = r.Body
 		if r.Err != nil {
-			answers[i] = map[string]string{"name": r.Node.Name, "cell": r.Node.Cell, "role": unreachable, "error": r.Err.Error()}
+			answers[i] = map[string]string{"name": cmp.Or(r.Holds, health.SpareName(r.Node)), "cell": r.Node.Cell, "role": unreachable, "error": r.Err.Error()}
 		}
 	}
 	return printIndented(w, answers)
 }
 
-func (p *Program) printStatusTable(w io.Writer, reports []survey.Report) error {
+func (p *Program) printStatusTable(w io.Writer, machines []survey.Report) error {
+	reports := survey.Holders(machines)
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "NAME\tCELL\tZONE\tROLE\tIN FLIGHT\tIN DOUBT")
 	for _, r := range reports {
-		fmt.Fprintf(table, "%s\t%s\t%s\t", r.Node.Name, r.Node.Cell, r.Node.Zone)
+		fmt.Fprintf(table, "%s\t%s\t%s\t", r.Holds, r.Node.Cell, r.Node.Zone)
 		if r.Err != nil {
 			fmt.Fprintf(table, "%s\t-\t-  (%v)\n", unreachable, r.Err)
 		} else {

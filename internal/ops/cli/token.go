@@ -94,7 +94,7 @@ func (p *Program) mergeTokens(ctx context.Context, notes io.Writer, stores opera
 
 func onOneMachine(deployment *config.Deployment) bool {
 	for _, cell := range deployment.Cells {
-		for _, replica := range cell.Replicas {
+		for _, replica := range cell.Machines() {
 			if host, _, _ := net.SplitHostPort(replica.API); !config.IsLoopback(host) {
 				return false
 			}

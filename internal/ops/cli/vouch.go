@@ -10,6 +10,7 @@ import (
 
 	"larchfield.example/unidose/internal/core/replica"
 	"larchfield.example/unidose/internal/ops/operator"
+	"larchfield.example/unidose/internal/ops/survey"
 	"larchfield.example/unidose/internal/setup/config"
 	"larchfield.example/unidose/once/onceclient"
 )
@@ -46,6 +47,7 @@ machine, as the user that owns its data folder.`,
 				return err
 			}
 		}
+		deployment = survey.Seated(ctx, deployment, replicas)
 		running, errs := make([]bool, len(names)), make([]error, len(names))
 		var vouching sync.WaitGroup
 		for i, name := range names {

@@ -24,7 +24,7 @@ func ConnectWith(deployment *config.Deployment, options onceclient.Options) (_ *
 	}
 	options.Words = onceclient.Words{Tenant: deployment.App.Words.Tenant, Task: deployment.App.Words.Task, Subject: deployment.App.Words.Subject}
 	for _, cell := range deployment.Cells {
-		options.Cells = append(options.Cells, cell.URLs())
+		options.Cells = append(options.Cells, cell.MachineURLs())
 	}
 	return onceclient.New(options)
 }

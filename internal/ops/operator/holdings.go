@@ -35,7 +35,7 @@ func askHoldings(ctx context.Context, deployment *config.Deployment, replicas *o
 	var mutex sync.Mutex
 	var asking sync.WaitGroup
 	for _, cell := range deployment.Cells {
-		for _, member := range cell.Replicas {
+		for _, member := range cell.Machines() {
 			asking.Go(func() {
 				var body json.RawMessage
 				var answer wire.Holdings

@@ -134,7 +134,7 @@ func checkSurvival(deployment *config.Deployment, held holdings, revocations []*
 	}
 	for _, cell := range deployment.Cells {
 		var names []string
-		for _, replica := range cell.Replicas {
+		for _, replica := range cell.Machines() {
 			names = append(names, replica.Name)
 		}
 		need("cell "+cell.Name, names, config.CellSize/2+1)

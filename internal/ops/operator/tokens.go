@@ -150,14 +150,14 @@ func (s TokenStores) read(ctx context.Context, cell *config.Cell) (*wire.Tokens,
 func (s TokenStores) stopped(ctx context.Context, cell *config.Cell) bool {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	refusals := make(chan bool, len(cell.Replicas))
-	for _, url := range cell.URLs() {
+	refusals := make(chan bool, len(cell.Machines()))
+	for _, url := range cell.MachineURLs() {
 		go func() {
 			_, err := s.Replicas.Status(ctx, url)
 			refusals <- errors.Is(err, syscall.ECONNREFUSED)
 		}()
 	}
-	for range cell.Replicas {
+	for range cell.Machines() {
 		if !<-refusals {
 			return false
 		}

@@ -10,6 +10,7 @@ import (
 	"larchfield.example/unidose/internal/core/app"
 	"larchfield.example/unidose/internal/node/migrate"
 	"larchfield.example/unidose/internal/node/replicad"
+	"larchfield.example/unidose/internal/node/spared"
 	"larchfield.example/unidose/internal/node/store"
 	"larchfield.example/unidose/internal/ops/survey"
 	"larchfield.example/unidose/internal/setup/access"
@@ -62,7 +63,7 @@ func (f *Findings) note(format string, args ...any) {
 func (f *Findings) checkDisks(d *config.Deployment) (seen bool) {
 	for _, cell := range d.Cells {
 		var unseen []string
-		for _, member := range cell.Replicas {
+		for _, member := range spared.SeatedOnDisk(cell).Replicas {
 			switch format, err := store.Examine(replicad.StoreOptions(d, member, nil)); {
 			case errors.Is(err, os.ErrNotExist):
 				unseen = append(unseen, member.Name)

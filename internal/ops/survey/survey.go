@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"larchfield.example/unidose/internal/node/health"
 	"larchfield.example/unidose/internal/setup/access"
 	"larchfield.example/unidose/internal/setup/config"
 	"larchfield.example/unidose/internal/setup/keys"
@@ -26,9 +27,13 @@ type Report struct {
 	// Body is the answer as it came, with any fields that Status lacks.
 	Body json.RawMessage
 	Err  error
+	// Holds is the name that the machine holds, by the latest that any of its cell said. It is empty for a spare.
+	Holds string
+	// Spares is nil unless it answered, and its cell has spares.
+	Spares *health.Spares
 }
 
-// Ask asks the replicas among nodes for their status, once and side by side, and
+// Ask asks those of the nodes that hold a name for their status, once and side by side, and
 // returns their reports in the same order. dir holds the deployment's authority
 // and token.
 func Ask(ctx context.Context, dir string, nodes []config.Node) ([]Report, error) {
@@ -41,6 +46,12 @@ func Ask(ctx context.Context, dir string, nodes []config.Node) ([]Report, error)
 
 // AskAs is Ask with another token.
 func AskAs(ctx context.Context, dir, token string, nodes []config.Node) ([]Report, error) {
+	reports, err := AskMachines(ctx, dir, token, nodes)
+	return Holders(reports), err
+}
+
+// AskMachines is AskAs, with the spares' reports too.
+func AskMachines(ctx context.Context, dir, token string, nodes []config.Node) ([]Report, error) {
 	trust, err := keys.Trusting(dir)
 	if err != nil {
 		return nil, err
@@ -51,14 +62,14 @@ func AskAs(ctx context.Context, dir, token string, nodes []config.Node) ([]Repor
 
 // AskThrough is Ask with a client that the caller has.
 func AskThrough(ctx context.Context, c *onceclient.Client, nodes []config.Node) []Report {
-	return askEach(ctx, nodes, func(ctx context.Context, r *Report) error { return r.fillThrough(ctx, c) })
+	return Holders(askEach(ctx, nodes, func(ctx context.Context, r *Report) error { return r.fillThrough(ctx, c) }))
 }
 
 func askEach(ctx context.Context, nodes []config.Node, fill func(context.Context, *Report) error) (reports []Report) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	for _, node := range nodes {
-		if node.Role == config.RoleReplica {
+		if node.Role == config.RoleReplica || node.Role == config.RoleSpare {
 			reports = append(reports, Report{Node: node})
 		}
 	}
@@ -67,6 +78,7 @@ func askEach(ctx context.Context, nodes []config.Node, fill func(context.Context
 		asking.Go(func() { reports[i].Err = fill(ctx, &reports[i]) })
 	}
 	asking.Wait()
+	findNames(reports)
 	return reports
 }
 
@@ -86,10 +98,14 @@ func (r *Report) fillThrough(ctx context.Context, c *onceclient.Client) error {
 	if err := c.DoAt(ctx, r.Node.URL, http.MethodGet, "/v1/status", nil, &r.Body); err != nil {
 		return err
 	}
+	var spares health.Spares
+	if json.Unmarshal(r.Body, &spares) == nil && spares.Machine != "" {
+		r.Spares = &spares
+	}
 	return json.Unmarshal(r.Body, &r.Status)
 }
 
-// Leader returns the name of the one replica that claims to lead the cell. Two
+// Leader returns the node of the one replica that claims to lead the cell. Two
 // claims are an error too: one is stale, and a status does not say which.
 func Leader(reports []Report, cell string) (string, error) {
 	var claims []string

@@ -42,7 +42,7 @@ func VersionsIn(d *config.Deployment, reports []Report) *Versions {
 	for _, node := range d.Nodes("") {
 		if v.nodes[node.Name] != nil {
 			v.names = append(v.names, node.Name)
-		} else if node.Role != config.RoleStandin {
+		} else if node.Role == config.RoleShim || slices.ContainsFunc(reports, func(r Report) bool { return r.Node.Name == node.Name }) {
 			v.silent = append(v.silent, node.Name)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 
 	"larchfield.example/unidose/internal/core/app"
 	"larchfield.example/unidose/internal/core/outside"
+	"larchfield.example/unidose/internal/core/wire"
 )
 
 // CellSize is the number of replicas in every cell. It is fixed so that the
@@ -76,6 +77,8 @@ type Timing struct {
 	Silence Duration `toml:"silence"`
 	// Call is how long a call may go unanswered before it is in doubt.
 	Call Duration `toml:"call"`
+	// ReplaceAfter is how long a replica may be silent before a spare takes its name.
+	ReplaceAfter Duration `toml:"replace_after"`
 }
 
 // QuietGap is the longest silence of an idle link that is well. Replicas send 16 heartbeats
@@ -87,6 +90,11 @@ type Cell struct {
 	Name string `toml:"name"`
 	// Replicas are in Raft id order: the first is 1.
 	Replicas []Replica `toml:"replica"`
+	// Spares are machines that wait to take the name of a replica that has fallen silent.
+	Spares []Replica `toml:"spare"`
+	// Holders, and the machines as the file has them, are set only by Seated.
+	Holders  *wire.Holders `toml:"-"`
+	machines []Replica
 }
 
 // Replica is one member of a cell.
@@ -102,6 +110,8 @@ type Replica struct {
 	Data  string            `toml:"data"`
 	// Host, if set, names the machine that runs it.
 	Host string `toml:"host"`
+	// heldBy is set only by Seated.
+	heldBy string
 }
 
 // System is one instance of an outside system, and the shims in front of it.

@@ -87,7 +87,7 @@ func TestSaveKeepsEverySettingIncludingZeroes(t *testing.T) {
 	d.Ordering = OrderingTotal
 	d.MarkerDir = "/run/a \"quoted\\\" näme"
 	d.Tasks = Tasks{Duration{90 * time.Minute}, Duration{}, Duration{10 * time.Second}, Duration{10*time.Hour + time.Second}, 7, []string{}, 9}
-	d.Timing = Timing{Duration{150 * time.Millisecond}, Duration{10 * time.Minute}, Duration{1500 * time.Millisecond}}
+	d.Timing = Timing{Duration{150 * time.Millisecond}, Duration{10 * time.Minute}, Duration{1500 * time.Millisecond}, Duration{90 * time.Second}}
 	d.Systems[0].Ordered, d.Systems[2].Settle = true, true
 	standin := d.Systems[1].Standin
 	*standin = Standin{Name: standin.Name, Data: standin.Data, SlowShare: 1e-7, LostReplyShare: 1, Settings: map[string]int{"stock": 0}}

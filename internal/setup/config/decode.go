@@ -64,7 +64,7 @@ func explain(err error, text []byte) error {
 func (d *Deployment) innerKeys() []string {
 	keys := []string{d.App.Say("issuer.{tenant}s"), d.App.Say("issuer.{tenant}s_claim"), d.App.Say("system.{tenant}s")}
 	for _, port := range d.App.Config.Ports {
-		keys = append(keys, "cell.replica."+port.Key)
+		keys = append(keys, "cell.replica."+port.Key, "cell.spare."+port.Key)
 	}
 	for _, setting := range d.App.Config.Standin {
 		keys = append(keys, "system.standin."+setting.Key)
@@ -78,7 +78,7 @@ type table = map[string]any
 func (d *Deployment) decodeInnerKeys(text []byte) error {
 	var file struct {
 		Issuer []table
-		Cell   []struct{ Replica []table }
+		Cell   []struct{ Replica, Spare []table }
 		System []table
 	}
 	if err := toml.Unmarshal(text, &file); err != nil {
@@ -92,6 +92,9 @@ func (d *Deployment) decodeInnerKeys(text []byte) error {
 	for i, cell := range file.Cell {
 		for j, written := range cell.Replica {
 			errs = append(errs, d.takePorts(written, &d.Cells[i].Replicas[j]))
+		}
+		for j, written := range cell.Spare {
+			errs = append(errs, d.takePorts(written, &d.Cells[i].Spares[j]))
 		}
 	}
 	earlier := newFirsts()

@@ -32,9 +32,10 @@ func Defaults(a *app.Definition) Deployment {
 			MaxDeferred: 5_000_000,
 		},
 		Timing: Timing{
-			Election: Duration{400 * time.Millisecond},
-			Silence:  Duration{time.Second},
-			Call:     Duration{3 * time.Second},
+			Election:     Duration{400 * time.Millisecond},
+			Silence:      Duration{time.Second},
+			Call:         Duration{3 * time.Second},
+			ReplaceAfter: Duration{5 * time.Minute},
 		},
 	}
 }

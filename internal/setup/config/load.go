@@ -63,8 +63,8 @@ func parse(a *app.Definition, dir string, text []byte) (*Deployment, error) {
 func (d *Deployment) resolvePaths() {
 	d.MarkerDir = d.absolute(d.MarkerDir)
 	for _, cell := range d.Cells {
-		for i := range cell.Replicas {
-			cell.Replicas[i].Data = d.absolute(cell.Replicas[i].Data)
+		for machine := range cell.EachMachine {
+			machine.Data = d.absolute(machine.Data)
 		}
 	}
 	for i, system := range d.Systems {

@@ -11,6 +11,7 @@ type Role string
 // The roles.
 const (
 	RoleReplica Role = "replica"
+	RoleSpare   Role = "spare"
 	RoleShim    Role = "shim"
 	RoleStandin Role = "standin"
 )
@@ -26,7 +27,7 @@ type Node struct {
 	// Command is the argv that runs the node in the foreground.
 	Command []string `json:"command"`
 
-	// Cell, Zone, URL and Ports are set for a replica, and System for the others.
+	// Cell, Zone, URL and Ports are set for a replica or a spare, and System for the others.
 	Cell   string            `json:"cell,omitempty"`
 	Zone   string            `json:"zone,omitempty"`
 	URL    string            `json:"url,omitempty"`
@@ -48,7 +49,7 @@ func (n Node) MarshalJSON() ([]byte, error) {
 	return slices.Concat(object[:len(object)-1], []byte(","), ports[1:]), nil
 }
 
-// Nodes lists every process of the deployment, replicas first, with commands
+// Nodes lists every process of the deployment, replicas and spares first, with commands
 // that run the given binary.
 func (d *Deployment) Nodes(binary string) []Node {
 	var nodes []Node
@@ -62,8 +63,12 @@ func (d *Deployment) Nodes(binary string) []Node {
 		nodes = append(nodes, n)
 	}
 	for _, cell := range d.Cells {
-		for _, r := range cell.Replicas {
-			add(Node{Name: r.Name, Role: RoleReplica, Data: r.Data, Host: r.Host, Cell: cell.Name, Zone: r.Zone, URL: r.URL(), Ports: r.Ports})
+		for i, r := range cell.Machines() {
+			role := RoleReplica
+			if i >= len(cell.Replicas) {
+				role = RoleSpare
+			}
+			add(Node{Name: r.Name, Role: role, Data: r.Data, Host: r.Host, Cell: cell.Name, Zone: r.Zone, URL: r.URL(), Ports: r.Ports})
 		}
 	}
 	for _, system := range d.Systems {

@@ -131,6 +131,7 @@ func (v *validator) timing(t Timing) {
 	v.between("timing.election", t.Election, 50*time.Millisecond, time.Minute)
 	v.timeout("timing.silence", t.Silence)
 	v.timeout("timing.call", t.Call)
+	v.between("timing.replace_after", t.ReplaceAfter, time.Second, year)
 }
 
 func (v *validator) timeout(setting string, d Duration) {
@@ -145,18 +146,26 @@ func (v *validator) cell(cell Cell) {
 	const majority = CellSize/2 + 1
 	inZone := map[string]int{}
 	for _, r := range cell.Replicas {
-		v.node(RoleReplica, r.Name)
-		v.name("replica "+r.Name+": zone", r.Zone)
-		v.address("replica "+r.Name+": api", r.API)
-		v.address("replica "+r.Name+": peer", r.Peer)
-		for _, port := range v.app.Config.Ports {
-			if address := r.Ports[port.Key]; address != "" {
-				v.address("replica "+r.Name+": "+port.Key, address)
-			}
-		}
+		v.machine(RoleReplica, r)
 		inZone[r.Zone]++
 		v.require(inZone[r.Zone] != majority,
 			"cell %s: zone %q holds a majority of the replicas, so losing it would stop the cell", cell.Name, r.Zone)
+	}
+	for _, spare := range cell.Spares {
+		v.machine(RoleSpare, spare)
+	}
+}
+
+func (v *validator) machine(role Role, r Replica) {
+	at := fmt.Sprintf("%s %s: ", role, r.Name)
+	v.node(role, r.Name)
+	v.name(at+"zone", r.Zone)
+	v.address(at+"api", r.API)
+	v.address(at+"peer", r.Peer)
+	for _, port := range v.app.Config.Ports {
+		if address := r.Ports[port.Key]; address != "" {
+			v.address(at+port.Key, address)
+		}
 	}
 }
 

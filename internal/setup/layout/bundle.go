@@ -43,7 +43,7 @@ func WriteBundles(d *config.Deployment) (int, error) {
 		if node.Role == config.RoleShim {
 			files[node.Host] = append(files[node.Host], mappingsOf(d, node.Name)...)
 		}
-		if node.Role == config.RoleReplica {
+		if node.Cell != "" {
 			files[node.Host] = append(files[node.Host], access.DigestsFile(d.Dir))
 		}
 	}

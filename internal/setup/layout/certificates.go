@@ -11,7 +11,7 @@ import (
 	"larchfield.example/unidose/internal/setup/keys"
 )
 
-// KeyHolders returns the names of the nodes that have a key: every replica and shim,
+// KeyHolders returns the names of the nodes that have a key: every replica, spare and shim,
 // and each stand-in that speaks TLS.
 func KeyHolders(d *config.Deployment) (names []string) {
 	for _, node := range d.Nodes("") {
@@ -47,8 +47,8 @@ func IssueKeys(d *config.Deployment, names ...string) error {
 	}
 	for _, name := range names {
 		var reachedAt []string
-		if cell, id, err := d.Replica(name); err == nil {
-			reachedAt = hosts(cell.Replicas[id-1])
+		if _, machine, err := d.Machine(name); err == nil {
+			reachedAt = hosts(machine)
 		}
 		if err := authority.Issue(name, reachedAt...); err != nil {
 			return err

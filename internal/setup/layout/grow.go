@@ -41,7 +41,7 @@ func Grow(d *config.Deployment, g Growth) (*config.Cell, error) {
 		return nil, err
 	}
 	var names []string
-	for _, replica := range cell.Replicas {
+	for _, replica := range cell.Machines() {
 		names = append(names, replica.Name)
 	}
 	if err := IssueKeys(d, names...); err != nil {
@@ -76,9 +76,12 @@ func planGrowth(d *config.Deployment, g Growth) (config.Cell, error) {
 	if err != nil {
 		return config.Cell{}, err
 	}
-	cell := planCell(d.App, d.Dir, name, cmp.Or(g.BasePort, port-apiOffset+PortsPerCell))
-	for i := range cell.Replicas {
-		replica := &cell.Replicas[i]
+	spares := min(len(last.Spares), maxSpares)
+	if len(g.Hosts) > 0 {
+		spares = sparesOn(g.Hosts)
+	}
+	cell := planCell(d.App, d.Dir, name, cmp.Or(g.BasePort, port-apiOffset+PortsPerCell), spares)
+	for replica := range cell.EachMachine {
 		replica.Data = filepath.Join(filepath.Dir(last.Replicas[0].Data), replica.Name)
 		if left, _ := os.ReadDir(replica.Data); len(left) > 0 {
 			return cell, fmt.Errorf("%s already holds data", replica.Data)
@@ -91,5 +94,7 @@ func planGrowth(d *config.Deployment, g Growth) (config.Cell, error) {
 	for _, node := range d.Nodes("") {
 		seats[node.Host]++
 	}
-	return cell, seats.seatCell(&cell, g.Hosts)
+	err = seats.seatCell(&cell, g.Hosts)
+	seats.seatSpares(&cell, g.Hosts)
+	return cell, err
 }

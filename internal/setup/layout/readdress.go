@@ -19,9 +19,9 @@ func Readdress(d *config.Deployment, addresses map[string]string) (rekeyed []str
 		return nil, err
 	}
 	for _, cell := range d.Cells {
-		for i, replica := range cell.Replicas {
-			if host, moves := hostOf[replica.Name]; moves {
-				host.seatReplica(&cell.Replicas[i])
+		for machine := range cell.EachMachine {
+			if host, moves := hostOf[machine.Name]; moves {
+				host.seatReplica(machine)
 			}
 		}
 	}

@@ -1,0 +1,42 @@
+package succession
+
+import "larchfield.example/unidose/internal/core/wire"
+
+// Hearsay has the Holders that each of a cell's machines last spoke of, while it is in touch.
+type Hearsay map[string]*wire.Holders
+
+// Attested returns the latest that three machines agree on, or else those that were known. It is for a node that
+// is outside the cell, and must outvote two wrong replicas. It goes back too, if the cell has gone back to old disks.
+func (h Hearsay) Attested(known *wire.Holders) *wire.Holders {
+	found := false
+	for _, said := range h {
+		agreeing := 0
+		for _, other := range h {
+			if Compare(said, other) == 0 {
+				agreeing++
+			}
+		}
+		if order := Compare(said, known); agreeing >= quorum {
+			if order > 0 || order < 0 && !found {
+				known = said
+			}
+			found = true
+		}
+	}
+	return known
+}
+
+// Believed returns the latest that a machine of the cell may go by. It takes a replica's word, as Raft does, but no spare's
+// alone. Three machines are enough for one that has been away while all the replicas that it knew were replaced.
+func (h Hearsay) Believed(s Seating) *wire.Holders {
+	latest := s.Holders
+	for machine, said := range h {
+		if s.NameOf(machine) != 0 && Compare(said, latest) > 0 {
+			latest = said
+		}
+	}
+	if attested := h.Attested(latest); Compare(attested, latest) > 0 {
+		return attested
+	}
+	return latest
+}

@@ -1,0 +1,169 @@
+package succession
+
+import (
+	"slices"
+	"time"
+
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+const (
+	// WordGap is how often a machine repeats its word.
+	WordGap = 250 * time.Millisecond
+	// offerLife is how long a spare's last word stands.
+	offerLife = 4 * WordGap
+	// maxStep is the most that one Pass counts for. A replica that was paused heard nobody, through nobody's fault.
+	maxStep = 250 * time.Millisecond
+)
+
+// A Vigil is one replica's watch over its peers and the spares. The zero value is ready.
+type Vigil struct {
+	holders *wire.Holders
+	now     time.Duration
+	// These count only time in which the replica's cell ran, so the end of an outage replaces nobody.
+	silences       [size]time.Duration
+	sinceHandover time.Duration
+	words          map[string]heardWord
+}
+
+type heardWord struct {
+	*wire.Word
+	at time.Duration
+}
+
+// Holders returns the latest that it has learnt. They must not be changed.
+func (v *Vigil) Holders() *wire.Holders { return v.holders }
+
+// Learn takes Holders that are committed, and returns the names that have changed hands.
+func (v *Vigil) Learn(holders *wire.Holders) (handed []uint64) {
+	if Compare(holders, v.holders) <= 0 {
+		return nil
+	}
+	was, is := Seating{Holders: v.holders}, Seating{Holders: holders}
+	for id := uint64(1); id <= size; id++ {
+		if was.holder(id).GetMachine() != is.holder(id).GetMachine() {
+			handed, v.silences[id-1], v.sinceHandover = append(handed, id), 0, 0
+		}
+	}
+	v.holders = holders
+	return handed
+}
+
+// Hear is told of every message from a name's holder, however late. One that is only slow is not silent.
+func (v *Vigil) Hear(id uint64) { v.silences[id-1] = 0 }
+
+// HearWord takes what one of the cell's machines says of itself.
+func (v *Vigil) HearWord(machine string, word *wire.Word, now time.Duration) {
+	if v.words == nil {
+		v.words = map[string]heardWord{}
+	}
+	v.words[machine] = heardWord{word, now}
+}
+
+// Pass gives the time. If the replica's cell is running, it returns each name's silence in milliseconds.
+func (v *Vigil) Pass(own uint64, now time.Duration, running bool) (silencesMS []uint64) {
+	step := min(now-v.now, maxStep)
+	if v.now = now; !running {
+		return nil
+	}
+	v.sinceHandover += step
+	for i := range v.silences {
+		if uint64(i+1) != own {
+			v.silences[i] += step
+		}
+		silencesMS = append(silencesMS, uint64(v.silences[i].Milliseconds()))
+	}
+	return silencesMS
+}
+
+// A Report is what one name's holder last said, if it is heard.
+type Report struct {
+	SilencesMS []uint64
+	CaughtUp   bool
+}
+
+// Next returns what a leader should commit, or nil. It must have learnt all that is committed already.
+// The reports are in the order of the ids, and its own is among them.
+func (v *Vigil) Next(machines []Machine, reports [size]Report, replaceAfter time.Duration) *wire.Holders {
+	s, busy := Seating{machines, v.holders}, false
+	for id := uint64(1); id <= size; id++ {
+		if s.CatchingUp(id) && reports[id-1].CaughtUp {
+			return s.with(id, &wire.Holder{Machine: s.Holder(id), CaughtUp: true})
+		}
+		busy = busy || s.CatchingUp(id)
+	}
+	// A handover gives up a disk that may yet come back, so they go one at a time, unless one drags on.
+	if busy && v.sinceHandover < replaceAfter {
+		return nil
+	}
+	for id := uint64(1); id <= size; id++ {
+		if !isGone(id, reports, replaceAfter) {
+			continue
+		}
+		if successor := v.successor(s, id); successor != "" {
+			return s.with(id, &wire.Holder{Machine: successor})
+		}
+	}
+	return nil
+}
+
+// isGone needs three that have long missed the name, and none that has heard it lately.
+func isGone(id uint64, reports [size]Report, replaceAfter time.Duration) bool {
+	missing := 0
+	for _, report := range reports {
+		if len(report.SilencesMS) != size {
+			continue
+		}
+		if silenceMS := report.SilencesMS[id-1]; silenceMS >= uint64(replaceAfter.Milliseconds()) {
+			missing++
+		} else if silenceMS < uint64(replaceAfter.Milliseconds()/10) {
+			return false
+		}
+	}
+	return missing >= quorum
+}
+
+// successor prefers a machine that still has the name's disk, and then the emptiest zone.
+func (v *Vigil) successor(s Seating, id uint64) (best string) {
+	fewest := size
+	for _, spare := range v.Spares(s.Machines) {
+		only := v.words[spare.Name].Only
+		switch neighbours := s.neighbours(id, spare.Zone); {
+		case !s.Fits(id, spare.Zone):
+		case only == id:
+			return spare.Name
+		case only == 0 && neighbours < fewest:
+			best, fewest = spare.Name, neighbours
+		}
+	}
+	return best
+}
+
+// These are why a name can't be handed over.
+const (
+	NoSpare = "no_spare"
+	// FullZones: each spare is in a zone that has two other names.
+	FullZones = "full_zones"
+)
+
+// Obstacle returns one of those, or "" if a spare could take the name.
+func (v *Vigil) Obstacle(machines []Machine, id uint64) string {
+	switch {
+	case v.successor(Seating{machines, v.holders}, id) != "":
+		return ""
+	case slices.ContainsFunc(v.Spares(machines), func(spare Machine) bool { return v.words[spare.Name].Only == 0 }):
+		return FullZones
+	}
+	return NoSpare
+}
+
+// Spares returns the machines that are in touch, and offer to take a name.
+func (v *Vigil) Spares(machines []Machine) (spares []Machine) {
+	for _, machine := range machines {
+		// An offer that was made under other Holders may have been taken up since.
+		if word := v.words[machine.Name]; word.GetOffers() && v.now-word.at <= offerLife && Compare(word.Holders, v.holders) == 0 {
+			spares = append(spares, machine)
+		}
+	}
+	return spares
+}
