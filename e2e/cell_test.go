@@ -44,8 +44,13 @@ func startCell(t *testing.T, edits ...func(*config.Deployment)) *cell {
 // startShippedCell leaves the timeouts as `init` writes them.
 func startShippedCell(t *testing.T, edits ...func(*config.Deployment)) *cell {
 	t.Helper()
+	return startCellWithSpares(t, 0, edits...)
+}
+
+func startCellWithSpares(t *testing.T, spares int, edits ...func(*config.Deployment)) *cell {
+	t.Helper()
 	binary := takeTurn(t)
-	d := clustertest.Deploy(t, edits...)
+	d := clustertest.DeployWithSpares(t, spares, edits...)
 	c := &cell{t: t, deployment: d}
 	c.Cluster = cluster.New(d, cluster.Options{Binary: binary, DirOf: c.folderOf})
 	_, err := layout.WriteBundles(d)
@@ -101,9 +106,9 @@ func (c *cell) awaitLogged(name, phrase string) {
 }
 
 func (c *cell) member(name string) config.Replica {
-	cell, id, err := c.deployment.Replica(name)
+	_, machine, err := c.deployment.Machine(name)
 	must(c.t, err)
-	return cell.Replicas[id-1]
+	return machine
 }
 
 func (c *cell) context() context.Context {

@@ -16,12 +16,18 @@ import (
 // configuration before it is saved.
 func Deploy(t *testing.T, edits ...func(*config.Deployment)) *config.Deployment {
 	t.Helper()
+	return DeployWithSpares(t, 0, edits...)
+}
+
+// DeployWithSpares is Deploy for a cell that has that many.
+func DeployWithSpares(t *testing.T, spares int, edits ...func(*config.Deployment)) *config.Deployment {
+	t.Helper()
 	basePort, release, err := cluster.ReservePorts(1)
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(release)
-	d, err := layout.Init(pharmacy.Definition, t.TempDir(), layout.Options{BasePort: basePort})
+	d, err := layout.Init(pharmacy.Definition, t.TempDir(), layout.Options{BasePort: basePort, Spares: spares})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -20,6 +20,7 @@ type cell struct {
 	index int
 	// replicas are in id order, from 1.
 	replicas []*replicaNode
+	handovers
 	// digests has the first digest that any replica computed at each index.
 	digests   map[uint64]uint64
 	logged    logTree
@@ -57,6 +58,9 @@ func newCell(w *world, index int) *cell {
 		r := &replicaNode{cell: c, id: id, disk: newCellsDisk(), build: w.firstBuild()}
 		r.process = w.newProcess(fmt.Sprint(c.name, id), r)
 		c.replicas = append(c.replicas, r)
+	}
+	if w.setup.spareZones != nil {
+		c.addHosts(w.setup.spareZones)
 	}
 	c.liars = shuffled(w.random, c.replicas)[:2]
 	c.drawUnsteadyClocks()

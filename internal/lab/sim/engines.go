@@ -27,6 +27,9 @@ func (r *replicaNode) engine() *engine.Engine {
 func (r *replicaNode) runJob() {
 	finish := func() {
 		r.cell.logged.take(r.job)
+		if r.host != nil {
+			r.cell.noteHolders(r.job)
+		}
 		r.job.Run()
 		r.cell.decisions.take(r.id, r.job)
 		r.runReadahead()

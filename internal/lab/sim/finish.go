@@ -79,6 +79,9 @@ func (w *world) unrest() string {
 				return r.name + unrest
 			}
 		}
+		if unrest := c.unrestOfSpares(); unrest != "" {
+			return unrest
+		}
 	}
 	return w.unfinished()
 }

@@ -8,6 +8,9 @@ import (
 
 // healAll undoes every fault.
 func (w *world) healAll() {
+	for _, c := range w.cells {
+		c.recallHosts()
+	}
 	w.heal(w.processes)
 	for _, c := range w.cells {
 		for _, r := range c.replicas {

@@ -25,6 +25,8 @@ type process struct {
 
 	// leaving says that it has been told to prepare for a planned stop.
 	up, paused, leaving bool
+	// barred says that it can't be started: its machine is lost, or runs something else.
+	barred bool
 	// incarnation changes at every kill, which cancels all that the process had planned.
 	incarnation int
 	startedAt   time.Duration
@@ -45,7 +47,7 @@ func (w *world) newProcess(name string, program program) *process {
 func (p *process) String() string { return p.name }
 
 func (p *process) start() {
-	if p.up {
+	if p.up || p.barred {
 		return
 	}
 	p.w.logf("%s starts", p)

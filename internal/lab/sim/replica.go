@@ -18,7 +18,10 @@ type replicaNode struct {
 	*process
 	cell *cell
 	id   uint64
-	core *replica.Replica
+	// host is nil in a cell with no spares. oustedAt is when its name was last handed to another.
+	host     *host
+	oustedAt time.Duration
+	core     *replica.Replica
 	// job has the core's engine while it is lent out, and slowEngine is added to the time that each takes.
 	job        *replica.Job
 	slowEngine time.Duration
@@ -87,6 +90,7 @@ func (r *replicaNode) boot() {
 		ID: r.id, Cell: r.cell.name, Rules: rules, Build: r.build.id, Settings: w.setup.settings(), Placement: w.placement(), Incarnation: w.random.Uint64(),
 		Machine: r.machine.name + 1, Boot: r.bootName(), Uptime: r.counter() - r.machine.bootedAt, Witnesses: w.shimNames(),
 		Preferred: func([replica.Size + 1]bool) uint64 { return w.setup.preferred },
+		Machines:  r.cell.machines, ReplaceAfter: w.setup.replaceAfter,
 		Instances: w.directory, Election: w.setup.election, Silence: w.setup.silence, KeepLogBytes: w.setup.keepLogBytes, Logger: newRaftLogger(r.process),
 	}, replica.Saved{
 		Head: r.disk.head, Entries: slices.Clone(r.disk.entries), Checkpoint: r.disk.checkpoint, Disk: r.disk, Marker: r.marker, Acted: r.acted, Lasting: r.disk.lasting,
@@ -96,8 +100,13 @@ func (r *replicaNode) boot() {
 		r.stop(err)
 		return
 	}
-	r.cell.decisions.shared[r.id] = 0
+	if !slices.ContainsFunc(r.cell.hosts, func(h *host) bool { return h != r.host && h.replicas[r.id] != nil && h.replicas[r.id].up }) {
+		r.cell.decisions.shared[r.id] = 0
+	}
 	r.core, r.job, *rules.started, r.last = core, nil, true, core.Status()
+	if r.host != nil {
+		r.host.boot()
+	}
 	if r.passedAsCurrent = r.last.Trusted && !r.replaced; r.passedAsCurrent {
 		w.reached["replica trusted by its marker"]++
 		r.cell.checkDurable(r.cell.applied)
@@ -129,9 +138,17 @@ func (r *replicaNode) flush() {
 	}
 	r.sometimes(r.core.Verify)
 	r.observe(r.core.Status())
+	if r.host != nil {
+		r.host.learn(r.holders())
+	}
 	for _, out := range effects.Peers {
-		peer := r.cell.replicas[out.To-1]
-		send(r.process, peer.process, out.Message, func(m *wire.PeerMessage) { peer.core.FromPeer(r.id, m) })
+		if peer := r.cell.replicaAt(r.holders(), out.To); peer != nil {
+			send(r.process, peer.process, out.Message, func(m *wire.PeerMessage) {
+				if id := r.countsAs(peer.holders()); id != 0 && id != peer.id {
+					peer.core.FromPeer(id, m)
+				}
+			})
+		}
 	}
 	for _, out := range effects.Shims {
 		r.checkMayAct()
@@ -283,7 +300,7 @@ func (r *replicaNode) halt() {
 func hintLost(told, lost *process) {
 	switch told := told.program.(type) {
 	case *replicaNode:
-		if peer, ok := lost.program.(*replicaNode); ok && peer != told && peer.cell == told.cell {
+		if peer, ok := lost.program.(*replicaNode); ok && peer.id != told.id && peer.cell == told.cell {
 			told.core.PeerLost(peer.id)
 		} else if _, ok := lost.program.(*shimNode); ok {
 			told.core.ShimLost(lost.name)

@@ -78,6 +78,9 @@ type setup struct {
 	readdressing bool
 	// noticing has replicas read records ahead.
 	noticing bool
+	// spareZones has the zone of each spare machine of a cell, which takes a name that has been silent for replaceAfter.
+	spareZones   []string
+	replaceAfter time.Duration
 	// upgradeFrom, unless nil, is the version that the cells begin at.
 	upgradeFrom *wire.CellVersion
 }
@@ -163,6 +166,7 @@ func drawSetup(load *workload.Workload, seed uint64) setup {
 	}
 	if s.drawDistances(seed); s.minority {
 		s.drawInstances(seed)
+		s.drawHandovers(seed)
 		return s
 	}
 
@@ -185,6 +189,7 @@ func drawSetup(load *workload.Workload, seed uint64) setup {
 	s.drawSpares(seed)
 	s.drawNotices(seed)
 	s.drawUpgrade(seed)
+	s.drawHandovers(seed)
 	return s
 }
 

@@ -18,6 +18,9 @@ type shimNode struct {
 	connections map[uint64]*connection
 	// asking has the connection of each question that is out apart, or nil while that is being made.
 	asking map[string]*connection
+	// followings are by cell, and voters by call. They are used only with spares.
+	followings []following
+	voters     map[string]voters
 	// wakeAt is the last time for which its core has asked to be woken.
 	wakeAt time.Duration
 	// journals has every one that it has written, encoded. The last is its disk.
@@ -70,6 +73,7 @@ func (s *shimNode) boot() {
 	}
 	s.core, s.connections = shim.New(config, journal.Cells), map[uint64]*connection{}
 	s.asking = map[string]*connection{}
+	s.followings, s.voters = make([]following, len(w.cells)), map[string]voters{}
 	s.core.Remember(s.memory)
 	spec := s.system.spec
 	for _, in := range s.system.instances {
@@ -83,8 +87,15 @@ func (s *shimNode) advance() { s.core.Advance(s.w.now - s.startedAt) }
 
 // hear spoils the votes afterwards, as the next read of a real link does.
 func (s *shimNode) hear(from *replicaNode, message *wire.ToShim) {
+	id := from.countsAs(s.followings[from.cell.index].holders)
+	if id == 0 {
+		return
+	}
+	if from.host != nil {
+		s.noteVoters(from, message)
+	}
 	s.noteUnquizzed(message)
-	s.core.FromReplica(from.cell.index, from.id, message)
+	s.core.FromReplica(from.cell.index, id, message)
 	for _, stream := range message.Streams {
 		clear(stream.Votes)
 	}
@@ -111,7 +122,10 @@ func (s *shimNode) flush() {
 		s.connections[number].hangUp()
 	}
 	for _, out := range effects.Replicas {
-		r := w.cells[out.Cell].replicas[out.To-1]
+		r := w.cells[out.Cell].replicaAt(s.followings[out.Cell].holders, out.To)
+		if r == nil {
+			continue
+		}
 		for _, report := range out.Message.Reports {
 			if w.trace != nil {
 				w.logf("%s reports %d to %s %v", s, report.Id, r, wire.CommandsOf(report.Sections))
@@ -150,6 +164,7 @@ func (s *shimNode) forward(vote *batch.Vote, on uint64) {
 	if w.trace != nil {
 		w.logf("%s forwards %s %s on connection %d", s, vote.Call, vote.Request, on)
 	}
+	s.checkVoters(vote)
 	s.system.checkInstance(s.connections[on].instance, vote.Call)
 	if len(vote.Request) > 0 {
 		s.system.checkForward(vote)

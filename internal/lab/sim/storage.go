@@ -30,6 +30,9 @@ func (r *replicaNode) writeLog(write *replica.LogWrite) {
 			if write.Marker != nil && !r.replaced {
 				r.diskLost = false
 			}
+			if write.Marker != nil && r.cell.replicas[r.id-1] == r {
+				r.cell.caughtUpAt[r.id] = r.w.now
+			}
 			r.core.LogWritten()
 		})
 	})
@@ -63,7 +66,7 @@ func (r *replicaNode) writeCheckpoint(write *replica.CheckpointWrite) {
 
 // sendSnapshot can fail on the way there, and its receipt on the way back.
 func (r *replicaNode) sendSnapshot(send replica.SnapshotSend) {
-	w, peer, copied := r.w, r.cell.replicas[send.To-1], r.disk.clone()
+	w, peer, copied := r.w, r.cell.replicaAt(r.holders(), send.To), r.disk.clone()
 	passes := func(from, to *replicaNode) bool {
 		return to.up && w.network.link(from.process, to.process).cuts == 0 && !w.chance(w.network.weather.lost)
 	}
@@ -76,7 +79,7 @@ func (r *replicaNode) sendSnapshot(send replica.SnapshotSend) {
 	}
 	w.after(time.Second, func() { end(false) })
 	arrive := func() {
-		if !passes(r, peer) || copied.checkpoint == nil {
+		if peer == nil || !passes(r, peer) || copied.checkpoint == nil || r.countsAs(peer.holders()) == 0 || peer.id == r.id {
 			end(false)
 			return
 		}
@@ -128,6 +131,9 @@ func (r *replicaNode) swapDisk(other *disk) {
 	if r.mayLoseDisk() {
 		r.w.logf("%s gets a disk with head {%v}", r, other.head)
 		r.disk, r.diskLost, r.passedAsCurrent = other.clone(), true, false
+		if r.host != nil && r.host.replica() == r {
+			r.host.takeDisk(other)
+		}
 	}
 }
 
