@@ -48,6 +48,22 @@ groups:
           summary: "Cell {{ $labels.cell }} is down to {{ $value }} serving replicas: one more loss stops it"
           runbook: docs/operating/outages.md#a-lost-zone
 
+      - alert: UnidoseCellCannotHeal
+        expr: min by (cell, replica) (unidose_replica_irreplaceable and on (cell, node) unidose_replica_serving == 1) == 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.replica }} is silent, and no spare of cell {{ $labels.cell }} can take its name"
+          runbook: docs/operating/spares.md#when-a-cell-cant-heal
+
+      - alert: UnidoseNoSpareReady
+        expr: max by (cell) (unidose_spares_ready and on (cell, node) unidose_replica_serving == 1) == 0
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: "Cell {{ $labels.cell }} has no spare left for the next machine that is lost"
+          runbook: docs/operating/spares.md#getting-a-spare-back
+
       - alert: UnidoseNodeDown
         expr: up{job=~"unidose-.*"} == 0 or unidose_responsive == 0
         for: 2m

@@ -17,6 +17,26 @@ tests:
             exp_annotations: {summary: "2 cabinet calls of cell a are in doubt, and need a pharmacist", runbook: docs/operating/doubts.md#a-call-in-doubt}
       - {alertname: UnidoseCallInDoubt, eval_time: 2m, exp_alerts: []}
 
+  - name: a cell that can't heal is told of, but not on the word of a replica that is cut off
+    interval: 1m
+    input_series:
+      - {series: 'unidose_replica_serving{cell="a", node="a3"}', values: 1x70}
+      - {series: 'unidose_replica_serving{cell="a", node="a4"}', values: 0x70}
+      - {series: 'unidose_replica_irreplaceable{cell="a", node="a3", replica="a2"}', values: 1x70}
+      - {series: 'unidose_replica_irreplaceable{cell="a", node="a4", replica="a1"}', values: 1x70}
+      - {series: 'unidose_spares_ready{cell="a", node="a3"}', values: 0x70}
+    alert_rule_test:
+      - alertname: UnidoseCellCannotHeal
+        eval_time: 11m
+        exp_alerts:
+          - exp_labels: {cell: a, replica: a2, severity: ticket}
+            exp_annotations: {summary: "a2 is silent, and no spare of cell a can take its name", runbook: docs/operating/spares.md#when-a-cell-cant-heal}
+      - alertname: UnidoseNoSpareReady
+        eval_time: 61m
+        exp_alerts:
+          - exp_labels: {cell: a, severity: ticket}
+            exp_annotations: {summary: Cell a has no spare left for the next machine that is lost, runbook: docs/operating/spares.md#getting-a-spare-back}
+
   - name: owed calls page before they reach their limit
     interval: 15s
     input_series:

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"larchfield.example/unidose/internal/ops/cluster"
 	"larchfield.example/unidose/internal/setup/config"
 )
 
@@ -86,7 +87,11 @@ func (c *cell) awaitSpares(want ...string) {
 
 func TestSparesHealALostZoneAndThenMachinesOneByOne(t *testing.T) {
 	c := startSparedCell(t, 5)
+	// The client is told only of the five machines that are all going to be lost.
+	spares := c.deployment.Cells[0].Spares
+	c.deployment.Cells[0].Spares = nil
 	traffic := c.play()
+	c.deployment.Cells[0].Spares = spares
 	c.awaitSpares("a-spare1", "a-spare2", "a-spare3", "a-spare4", "a-spare5")
 	if got := c.caller.put("a-spare1", newOrder("early", "ann", "d0005", 1)); got.status != http.StatusServiceUnavailable {
 		t.Errorf("a spare answered %v", got)
@@ -160,6 +165,30 @@ func TestAMachineThatReturnsBecomesASpareAndOneThatIsSlowStays(t *testing.T) {
 	c.vouch("a1", "a2", "a5")
 	c.restart("a-spare1")
 	c.awaitHolders(3)
+	traffic.finish()
+	c.auditAllAcknowledged()
+}
+
+func TestASpareIsAddedToARunningCellOnHostsOfTheirOwn(t *testing.T) {
+	c := startSparedCell(t, 0, onHosts)
+	traffic := c.play()
+	port, release, err := cluster.ReservePorts(1)
+	must(t, err)
+	t.Cleanup(release)
+	c.deployment.Cells[0].Spares = []config.Replica{{
+		Name: "extra", Host: "extra", Zone: "z4", Data: t.TempDir(), API: fmt.Sprint("127.0.0.1:", port+1), Peer: fmt.Sprint("127.0.0.1:", port+2),
+	}}
+	must(t, c.deployment.Save())
+	c.unidose("keys", c.deployment.Dir, "extra")
+	c.deliver(c.hosted()...)
+	added := cluster.New(c.deployment, cluster.Options{Binary: c.binary(), DirOf: c.folderOf, Only: func(node config.Node) bool { return node.Role == config.RoleSpare }})
+	t.Cleanup(func() { must(t, added.Close()) })
+	must(t, added.StartAll())
+
+	c.kill("a1")
+	eventually(t, func() error { return c.caller.serving("extra") })
+	c.kill("a3", "a4")
+	traffic.awaitAcknowledged()
 	traffic.finish()
 	c.auditAllAcknowledged()
 }

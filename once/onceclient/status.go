@@ -10,7 +10,7 @@ import (
 type Status struct {
 	Name     string `json:"name"`
 	Cell     string `json:"cell"`
-	Role     string `json:"role"` // "leader", "follower" or "recovering"
+	Role     string `json:"role"` // "leader", "follower", "recovering" or "spare"
 	InFlight int    `json:"in_flight"`
 	InDoubt  int    `json:"in_doubt"`
 	// Incidents counts the cell's open ones.

@@ -623,7 +623,7 @@ paths:
     get:
       operationId: getStatus
       summary: Read this replica's own view
-      description: Any token.
+      description: Any token. A spare asks for none.
       responses:
         "200":
           description: The view.
@@ -1374,7 +1374,18 @@ components:
         name: {type: string}
         cell: {type: string}
         zone: {type: string}
-        role: {type: string, enum: [leader, follower, recovering]}
+        role: {type: string, enum: [leader, follower, recovering, spare]}
+        machine: {type: string, description: "In a cell with spares, the node that answers. Its name is the replica's that it holds, if any."}
+        holders:
+          type: object
+          description: In such a cell. Of two, the later has the higher restored_ms, or else the higher version.
+          properties:
+            restored_ms: {type: integer, format: int64}
+            version: {type: integer}
+            machines: {type: object, additionalProperties: {type: string}, description: The machine that holds each replica's name.}
+        spares_ready: {type: array, items: {type: string}}
+        irreplaceable: {type: object, additionalProperties: {type: string, enum: [no_spare, full_zones]}, description: Why no spare can take each silent name.}
+        keeps_disk_of: {type: string, description: The name whose disk a spare has yet to erase.}
         serving: {type: boolean}
         halt: {type: string, description: "Why the cell serves nobody. The runbook has an entry for each reason."}
         trusted: {type: boolean}

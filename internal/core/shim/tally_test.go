@@ -53,3 +53,18 @@ func passWinner(t *testing.T, tally *tally, words *[cellSize + 1]byte) bool {
 	}
 	return won != nil
 }
+
+func TestAMachineThatHoldsTwoNamesInTurnHasOneVote(t *testing.T) {
+	tally, vote := &tally{next: 1}, append(batch.BeginItem(nil, 1), 'a')
+	tally.cast(1, 1, vote, 0)
+	tally.withdraw(1)
+	tally.cast(2, 1, vote, 0)
+	tally.cast(3, 1, vote, 0)
+	if won, _ := tally.front().winner(); won != nil {
+		t.Fatal("a vote that was withdrawn made the third")
+	}
+	tally.cast(1, 1, vote, 0)
+	if won, _ := tally.front().winner(); won == nil {
+		t.Fatal("the name's next holder has no vote")
+	}
+}

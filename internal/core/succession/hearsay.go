@@ -31,6 +31,9 @@ func (h Hearsay) Attested(known *wire.Holders) *wire.Holders {
 func (h Hearsay) Believed(s Seating) *wire.Holders {
 	latest := s.Holders
 	for machine, said := range h {
+		if Compare(said, s.Holders) < 0 && h.isUnanimous(Seating{s.Machines, said}) {
+			return said // The cell has gone back to old or blank disks, and this machine's holders are of a lost history.
+		}
 		if s.NameOf(machine) != 0 && Compare(said, latest) > 0 {
 			latest = said
 		}
@@ -39,4 +42,14 @@ func (h Hearsay) Believed(s Seating) *wire.Holders {
 		return attested
 	}
 	return latest
+}
+
+// isUnanimous reports whether all five holders speak of just that seating.
+func (h Hearsay) isUnanimous(s Seating) bool {
+	for id := uint64(1); id <= size; id++ {
+		if said, heard := h[s.Holder(id)]; !heard || Compare(said, s.Holders) != 0 {
+			return false
+		}
+	}
+	return true
 }

@@ -21,9 +21,9 @@ type Vigil struct {
 	holders *wire.Holders
 	now     time.Duration
 	// These count only time in which the replica's cell ran, so the end of an outage replaces nobody.
-	silences       [size]time.Duration
+	silences      [size]time.Duration
 	sinceHandover time.Duration
-	words          map[string]heardWord
+	words         map[string]heardWord
 }
 
 type heardWord struct {

@@ -20,13 +20,15 @@ func ForSpare(node config.Node, describe func() *health.Spares, holdings func() 
 		switch r.Method + " " + r.URL.Path {
 		case "GET /v1/status":
 			_ = writeJSON(w, http.StatusOK, struct {
-				Name    string      `json:"name"`
-				Cell    string      `json:"cell"`
-				Zone    string      `json:"zone"`
-				Role    config.Role `json:"role"`
-				Serving bool        `json:"serving"`
+				Name     string      `json:"name"`
+				Cell     string      `json:"cell"`
+				Zone     string      `json:"zone"`
+				Role     config.Role `json:"role"`
+				Serving  bool        `json:"serving"`
+				InFlight int         `json:"in_flight"`
+				InDoubt  int         `json:"in_doubt"`
 				*health.Spares
-			}{health.SpareName(node), node.Cell, node.Zone, config.RoleSpare, false, describe()})
+			}{health.SpareName(node), node.Cell, node.Zone, config.RoleSpare, false, 0, 0, describe()})
 		case "GET /v1/keys":
 			_ = writeJSON(w, http.StatusOK, json.RawMessage(protojson.Format(holdings())))
 		default:

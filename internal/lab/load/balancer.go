@@ -60,7 +60,7 @@ func NewBalancer(ctx context.Context, deployment *config.Deployment, pool int) (
 	if pool > 0 {
 		transport = &http.Transport{TLSClientConfig: trust, MaxIdleConnsPerHost: most, MaxConnsPerHost: most}
 	}
-	b := newBalancer(&http.Client{Transport: transport, Timeout: requestTimeout}, token, deployment.Cells[0].URLs())
+	b := newBalancer(&http.Client{Transport: transport, Timeout: requestTimeout}, token, deployment.Cells[0].MachineURLs())
 	if err := b.open(ctx, min(pool/config.CellSize, most-1)); err != nil {
 		b.Close()
 		return nil, err

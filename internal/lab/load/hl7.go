@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"larchfield.example/unidose/client"
+	"larchfield.example/unidose/internal/node/spared"
 	"larchfield.example/unidose/internal/setup/config"
 	"larchfield.example/unidose/once/mllp"
 	"larchfield.example/unidose/pharmacy/settings"
@@ -86,7 +87,7 @@ func NewHL7(ctx context.Context, deployment *config.Deployment, sender HL7Sender
 	if err != nil {
 		return nil, err
 	}
-	replicas := deployment.Cells[0].Replicas
+	replicas := spared.SeatedOnDisk(deployment.Cells[0]).Replicas
 	conns := make([]net.Conn, connections*len(replicas))
 	var dialling errgroup.Group
 	dialling.SetLimit(len(replicas))

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"testing"
+	"time"
 
 	"larchfield.example/unidose/internal/lab/pharmacysim"
 )
@@ -17,4 +18,91 @@ func TestFreshSeedsWithSpares(t *testing.T) {
 		return Run(pharmacysim.Workload, seed, nil)
 	})
 	t.Logf("they reached:\n%v", reached)
+}
+
+func sparedSetup(zones ...string) setup {
+	s := defaultSetup()
+	s.spareZones, s.replaceAfter = zones, 2*time.Second
+	return s
+}
+
+func (s scene) awaitHandover(of *replicaNode) *replicaNode {
+	s.t.Helper()
+	s.await(of.name+" has a successor that has caught up", func() bool {
+		return s.cell.replicas[of.id-1] != of && !s.cell.seating(s.cell.holders).CatchingUp(of.id)
+	})
+	return s.cell.replicas[of.id-1]
+}
+
+func (s scene) expectNoHandover() {
+	s.t.Helper()
+	s.expect(s.cell.holders == nil, "a name was handed over: %v", s.cell.holders)
+}
+
+func TestAMachineThatIsOnlySlowKeepsItsName(t *testing.T) {
+	play(t, sparedSetup("z4"), func(s scene) {
+		r := oneOf(s.random, s.cell.replicas...)
+		r.slowDisk, r.slowEngine = 5*time.Second, 5*time.Second
+		for range 6 {
+			s.placed(plainDrug)
+			r.pause()
+			s.wait(s.setup.replaceAfter * 3 / 4)
+			r.resume()
+			s.wait(50 * ms)
+		}
+		s.expectNoHandover()
+	})
+}
+
+func TestTheEndOfAnOutageReplacesNobody(t *testing.T) {
+	play(t, sparedSetup("z4", "z5"), func(s scene) {
+		var mends []func()
+		for _, r := range shuffled(s.random, s.cell.replicas) {
+			mends = append(mends, s.isolate(r.process))
+		}
+		s.wait(5 * s.setup.replaceAfter)
+		for _, mend := range mends {
+			mend()
+			s.wait(s.setup.replaceAfter / 5)
+		}
+		s.awaitDispensed(s.placed(plainDrug))
+		s.expectNoHandover()
+	})
+}
+
+// Three machines that reach each other are only two names.
+func TestAMachineAndItsSuccessorAreOneVote(t *testing.T) {
+	play(t, sparedSetup("z4"), func(s scene) {
+		replicas := shuffled(s.random, s.cell.replicas)
+		old := replicas[0]
+		old.pause()
+		successor := s.awaitHandover(old)
+		s.awaitDispensed(s.placed(plainDrug))
+		replicas[1].crash()
+		replicas[2].crash()
+		s.isolate(old.process, replicas[3].process, successor.process)
+		old.resume()
+		o := s.order(plainDrug)
+		for _, r := range []*replicaNode{old, successor} {
+			s.put(o, r, time.Second, func() {})
+		}
+		s.wait(3 * time.Second)
+		s.expectReleases(o, 0)
+		s.expect(!successor.status().Serving && !replicas[3].status().Serving, "two names serve")
+		s.place(o)
+	})
+}
+
+func TestAMachineTakesItsNameBackIfItsSuccessorIsLostFirst(t *testing.T) {
+	play(t, sparedSetup("z4"), func(s scene) {
+		old := oneOf(s.random, s.cell.replicas...)
+		disk := old.disk
+		old.crash()
+		s.await("its name is handed over", func() bool { return s.cell.holders != nil })
+		s.cell.hosts[len(s.cell.hosts)-1].running.kill()
+		old.start()
+		s.await("it serves again", func() bool { return s.cell.replicas[old.id-1] == old && old.status().Serving })
+		s.expect(old.disk == disk, "it erased its disk")
+		s.awaitDispensed(s.placed(plainDrug))
+	})
 }

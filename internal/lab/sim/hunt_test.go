@@ -23,6 +23,10 @@ const (
 // habitats say, of the bugs that only a rare kind of run can reach, which kind that is. The
 // hunt skips the other seeds, which saves time and gives the simulator no more chances.
 var habitats = map[string]func(setup) bool{
+	"a machine that has lost its name counts beside its successor":           hasSpares,
+	"a name is handed over as it is proposed":                                hasSpares,
+	"a disk is erased before its successor has caught up":                    hasSpares,
+	"a zone gets a third name":                                               hasSpares,
 	"a lifted fence takes no homes from the other cells":                     setup.restoresAmidMoves,
 	"a restored cell keeps the orders in flight of a hospital that has left": setup.restoresAmidMoves,
 	"parked orders that are copied again are billed again":                   func(s setup) bool { return s.restoresAmidMoves() && s.outage },
@@ -72,6 +76,8 @@ func reassigns(s setup) bool { return s.reassigning }
 
 // scenarios name the test that catches a bug which seeds find too seldom to be relied on.
 var scenarios = map[string]string{
+	"a replica that is heard is replaced":                     "TestAMachineThatIsOnlySlowKeepsItsName",
+	"an outage of the whole cell counts as silence":           "TestTheEndOfAnOutageReplacesNobody",
 	"a suspect's acknowledgments count":                       "TestACopyOnAnotherMachineIsVouchedForOnlyOnceTheOldOneHasBeenOff",
 	"any digest confirms an answer":                           "TestAMinorityThatDecidesOtherwiseShowsAClientNothing",
 	"a build takes over on two notes":                         "TestNoBuildTakesOverWhileThreeReplicasCannotSayHowFarTheyActed",

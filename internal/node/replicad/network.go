@@ -19,7 +19,7 @@ func (n *Node) connect() {
 		}
 		witnesses, seating := n.witnesses(latest), cell.Seating()
 		n.loop.Post(func() {
-			n.core.Witnesses, n.core.Machines = witnesses, seating.Machines
+			n.core.Witnesses, n.core.Machines, n.core.ReplaceAfter = witnesses, seating.Machines, latest.Timing.ReplaceAfter.Duration
 			n.core.LearnHolders(seating.Holders)
 		})
 		n.dialPeers(dialer, cell)

@@ -7,14 +7,14 @@ import (
 	"sync/atomic"
 	"time"
 
-	"larchfield.example/unidose/internal/setup/layout"
-	"larchfield.example/unidose/internal/node/health"
 	"larchfield.example/unidose/internal/core/succession"
 	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/node/health"
 	"larchfield.example/unidose/internal/node/store"
 	"larchfield.example/unidose/internal/node/transport"
 	"larchfield.example/unidose/internal/setup/config"
 	"larchfield.example/unidose/internal/setup/keys"
+	"larchfield.example/unidose/internal/setup/layout"
 	"larchfield.example/unidose/internal/sys/sleep"
 )
 
@@ -28,10 +28,10 @@ const retryGap = time.Second
 type Post struct {
 	*Tracker
 	Identity *keys.Identity
-	// Began is the Deployment as the process started, and Machine the file's table for this one.
-	Began   *config.Deployment
-	Machine config.Replica
-	Cell    string
+	// File is the configuration as the process started, and Began the Deployment then. Machine is the file's table for this one.
+	File, Began *config.Deployment
+	Machine     config.Replica
+	Cell        string
 	// Name is the one that it holds, or empty in a spare.
 	Name string
 	// Term ends when its disk says that it has another post.
@@ -50,7 +50,7 @@ func Open(file *config.Deployment, machine string) (*Post, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := &Post{Machine: own, Cell: cell.Name}
+	p := &Post{File: file, Machine: own, Cell: cell.Name}
 	if p.Identity, err = keys.Load(file.Dir, machine); err != nil {
 		return nil, err
 	}

@@ -131,7 +131,7 @@ func (v *validator) timing(t Timing) {
 	v.between("timing.election", t.Election, 50*time.Millisecond, time.Minute)
 	v.timeout("timing.silence", t.Silence)
 	v.timeout("timing.call", t.Call)
-	v.between("timing.replace_after", t.ReplaceAfter, time.Second, year)
+	v.between("timing.replace_after", t.ReplaceAfter, 100*time.Millisecond, year)
 }
 
 func (v *validator) timeout(setting string, d Duration) {
