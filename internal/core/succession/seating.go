@@ -123,7 +123,7 @@ func (s Seating) with(id uint64, changed *wire.Holder) *wire.Holders {
 	return next
 }
 
-// Compare orders Holders as the log does. Their bytes differ at one version only if a cell has forgotten its history.
+// Compare ranks Holders as the log does. Their bytes differ at one version only if a cell has forgotten its history.
 func Compare(a, b *wire.Holders) int {
 	if a == b {
 		return 0
