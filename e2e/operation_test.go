@@ -51,7 +51,7 @@ func (c *cell) awaitProbe(name, path string, status int, text string) {
 }
 
 func TestTheRulesAndTheDashboardNameOnlyWhatExists(t *testing.T) {
-	c := startCell(t)
+	c := startCellWithSpares(t, 1, slackTiming)
 	c.caller.place("a1", newOrder("o-1", "p1", "d0003", 1))
 	c.awaitProbe("a1", "/metrics", 200, `unidose_order_answers_total{cell="a",node="a1",outcome="dispensed",zone="z1"} 1`)
 	c.awaitProbe("a5", "/metrics", 200, `unidose_recent_call_seconds{cell="a",node="a5",percentile="50",system="register"`)

@@ -41,10 +41,10 @@ func Read(ctx context.Context, cells mover.Remote) ([]Reading, error) {
 }
 
 func readCell(ctx context.Context, cells mover.Remote, cell *config.Cell) (Reading, error) {
-	traffic := make([]health.Traffic, len(cell.Replicas))
+	traffic := make([]health.Traffic, len(cell.Machines()))
 	var asking sync.WaitGroup
-	for i, replica := range cell.Replicas {
-		// A replica that is silent here has had no clients either.
+	for i, replica := range cell.Machines() {
+		// A spare, or a replica that is silent here, has had no clients either.
 		asking.Go(func() { _ = cells.Client.DoAt(ctx, replica.URL(), http.MethodGet, "/v1/traffic", nil, &traffic[i]) })
 	}
 	tenancies, err := cells.Tenancies(ctx, cell.Name)
