@@ -192,6 +192,8 @@ func (r *replicaNode) countsAs(holders *wire.Holders) uint64 {
 	id := r.cell.seating(holders).Admit(r.host.Name, alias)
 	if id == 0 {
 		r.w.reached["message of another machine under the name was ignored"]++
+	} else if id != r.id {
+		r.w.fail("%s is counted under name %d, which is a second vote", r, id)
 	}
 	return id
 }
