@@ -1,6 +1,11 @@
 package succession
 
-import "larchfield.example/unidose/internal/core/wire"
+import (
+	"maps"
+	"slices"
+
+	"larchfield.example/unidose/internal/core/wire"
+)
 
 // Hearsay has the Holders that each of a cell's machines last spoke of, while it is in touch.
 type Hearsay map[string]*wire.Holders
@@ -8,19 +13,14 @@ type Hearsay map[string]*wire.Holders
 // Attested returns the latest that three machines agree on, or else those that were known. It is for a node that
 // is outside the cell, and must outvote two wrong replicas. It goes back too, if the cell has gone back to old disks.
 func (h Hearsay) Attested(known *wire.Holders) *wire.Holders {
-	found := false
-	for _, said := range h {
-		agreeing := 0
-		for _, other := range h {
-			if Compare(said, other) == 0 {
-				agreeing++
-			}
-		}
-		if order := Compare(said, known); agreeing >= quorum {
-			if order > 0 || order < 0 && !found {
-				known = said
-			}
-			found = true
+	var said []*wire.Holders
+	for _, machine := range slices.Sorted(maps.Keys(h)) {
+		said = append(said, h[machine])
+	}
+	slices.SortFunc(said, Compare)
+	for last := len(said) - 1; last >= quorum-1; last-- {
+		if Compare(said[last], said[last-quorum+1]) == 0 {
+			return said[last]
 		}
 	}
 	return known
@@ -30,7 +30,8 @@ func (h Hearsay) Attested(known *wire.Holders) *wire.Holders {
 // alone. Three machines are enough for one that has been away while all the replicas that it knew were replaced.
 func (h Hearsay) Believed(s Seating) *wire.Holders {
 	latest := s.Holders
-	for machine, said := range h {
+	for _, machine := range slices.Sorted(maps.Keys(h)) {
+		said := h[machine]
 		if Compare(said, s.Holders) < 0 && h.isUnanimous(Seating{s.Machines, said}) {
 			return said // The cell has gone back to old or blank disks, and this machine's holders are of a lost history.
 		}
