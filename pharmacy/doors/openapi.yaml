@@ -623,7 +623,7 @@ paths:
     get:
       operationId: getStatus
       summary: Read this replica's own view
-      description: Any token.
+      description: Any token. A spare asks for none.
       responses:
         "200":
           description: The view.
@@ -631,6 +631,28 @@ paths:
         "400": {$ref: "#/components/responses/Bad"}
         "401": {$ref: "#/components/responses/Unauthorized"}
         "503": {$ref: "#/components/responses/Again"}
+
+  /v1/traffic:
+    get:
+      operationId: getTraffic
+      summary: Read how many of each hospital's orders this replica has just answered, for `unidose balance`
+      description: "Role: admin, of every hospital. Resends count. Over a few hundred a second, the counts are estimates."
+      responses:
+        "200":
+          description: The counts.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [seconds, taken, refused]
+                properties:
+                  seconds: {type: integer, description: How long they are for.}
+                  taken: {type: object, additionalProperties: {type: integer}, description: "The answers that were no 429, by hospital."}
+                  refused: {$ref: "#/components/schemas/Refused"}
+        "400": {$ref: "#/components/responses/Bad"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "429": {$ref: "#/components/responses/Again"}
 
   /v1/acts:
     get:
@@ -923,6 +945,8 @@ paths:
         - $ref: "#/components/parameters/After"
         - {name: swept_after, in: query, schema: {type: string}, description: The last key of stored state that earlier pages have covered.}
         - {name: parked_after, in: query, schema: {type: integer}, description: How far earlier pages have come in the hospital's queue of deferred orders.}
+        - {name: event_log, in: query, schema: {type: integer}, description: The name of the log that earlier pages' events came from.}
+        - {name: events_after, in: query, schema: {type: integer}, description: How far they have come in that.}
       responses:
         "200":
           description: The protobuf JSON of a Page, of internal/core/wire.
@@ -1374,7 +1398,18 @@ components:
         name: {type: string}
         cell: {type: string}
         zone: {type: string}
-        role: {type: string, enum: [leader, follower, recovering]}
+        role: {type: string, enum: [leader, follower, recovering, spare]}
+        machine: {type: string, description: "In a cell with spares, the node that answers. Its name is the replica's that it holds, if any."}
+        holders:
+          type: object
+          description: In such a cell. Of two, the later has the higher restored_ms, or else the higher version.
+          properties:
+            restored_ms: {type: integer, format: int64}
+            version: {type: integer}
+            machines: {type: object, additionalProperties: {type: string}, description: The machine that holds each replica's name.}
+        spares_ready: {type: array, items: {type: string}}
+        irreplaceable: {type: object, additionalProperties: {type: string, enum: [no_spare, full_zones]}, description: Why no spare can take each silent name.}
+        keeps_disk_of: {type: string, description: The name whose disk a spare has yet to erase.}
         serving: {type: boolean}
         halt: {type: string, description: "Why the cell serves nobody. The runbook has an entry for each reason."}
         trusted: {type: boolean}
@@ -1451,6 +1486,7 @@ components:
           properties:
             rate: {type: integer}
             busiest: {type: object, additionalProperties: {type: integer}, description: The rates of the five hospitals that sent most.}
+            refused: {$ref: "#/components/schemas/Refused"}
             overloaded: {type: boolean, description: The replica has just had more than its cell could take.}
         stalls:
           type: array
@@ -1463,6 +1499,16 @@ components:
               peer: {type: string, description: The other end of a link.}
               began: {type: string, format: date-time}
               ms: {type: integer}
+    Refused:
+      type: array
+      description: The 429s of the last five seconds, by hospital and cause, the most first. A status has only five.
+      items:
+        type: object
+        required: [name, cause, count]
+        properties:
+          name: {type: string}
+          cause: {type: string}
+          count: {type: integer}
     Problem:
       type: object
       description: RFC 9457.

@@ -99,6 +99,9 @@ func (this *Home) EqualVT(that *Home) bool {
 	if this.ForgottenMove != that.ForgottenMove {
 		return false
 	}
+	if this.PlanUs != that.PlanUs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -142,6 +145,12 @@ func (this *Move) EqualVT(that *Move) bool {
 		return false
 	}
 	if this.ShortensRetention != that.ShortensRetention {
+		return false
+	}
+	if this.PlanUs != that.PlanUs {
+		return false
+	}
+	if this.AfterPlanUs != that.AfterPlanUs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -207,10 +216,7 @@ func (this *Tenancy) EqualVT(that *Tenancy) bool {
 	if this.ShelteredAtMs != that.ShelteredAtMs {
 		return false
 	}
-	if this.History != that.History {
-		return false
-	}
-	if this.GoneMs != that.GoneMs {
+	if !this.Feed.EqualVT(that.Feed) {
 		return false
 	}
 	if this.LostUntilMs != that.LostUntilMs {
@@ -444,12 +450,6 @@ func (this *Page) EqualVT(that *Page) bool {
 	if !this.Shelter.EqualVT(that.Shelter) {
 		return false
 	}
-	if this.History != that.History {
-		return false
-	}
-	if this.GoneMs != that.GoneMs {
-		return false
-	}
 	if this.OutlivedMs != that.OutlivedMs {
 		return false
 	}
@@ -469,6 +469,9 @@ func (this *Page) EqualVT(that *Page) bool {
 				return false
 			}
 		}
+	}
+	if !this.Events.EqualVT(that.Events) {
+		return false
 	}
 	if len(this.NamedBy) != len(that.NamedBy) {
 		return false
@@ -796,6 +799,13 @@ func (m *Home) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PlanUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PlanUs))
+		i--
+		dAtA[i] = 0x1f
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.ForgottenMove != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ForgottenMove))
 		i--
@@ -924,6 +934,20 @@ func (m *Move) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AfterPlanUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AfterPlanUs))
+		i--
+		dAtA[i] = 0x1f
+		i--
+		dAtA[i] = 0xf8
+	}
+	if m.PlanUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PlanUs))
+		i--
+		dAtA[i] = 0x1f
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.ShortensRetention {
 		i--
 		if m.ShortensRetention {
@@ -1029,20 +1053,17 @@ func (m *Tenancy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x80
 	}
-	if m.GoneMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GoneMs))
+	if m.Feed != nil {
+		size, err := m.Feed.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
-		dAtA[i] = 0x12
+		dAtA[i] = 0x21
 		i--
-		dAtA[i] = 0xe8
-	}
-	if m.History != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.History))
-		i--
-		dAtA[i] = 0x12
-		i--
-		dAtA[i] = 0xe1
+		dAtA[i] = 0x92
 	}
 	if m.ShelteredAtMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShelteredAtMs))
@@ -1388,6 +1409,25 @@ func (m *Tenancies) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Halted {
+		i--
+		if m.Halted {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1f
+		i--
+		dAtA[i] = 0xf8
+	}
+	if m.NowMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NowMs))
+		i--
+		dAtA[i] = 0x1f
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.Horizon != nil {
 		size, err := m.Horizon.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1510,6 +1550,18 @@ func (m *Page) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x82
 		}
 	}
+	if m.Events != nil {
+		size, err := m.Events.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x21
+		i--
+		dAtA[i] = 0x92
+	}
 	if len(m.Retentions) > 0 {
 		for iNdEx := len(m.Retentions) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Retentions[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1530,21 +1582,6 @@ func (m *Page) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1f
 		i--
 		dAtA[i] = 0xf0
-	}
-	if m.GoneMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GoneMs))
-		i--
-		dAtA[i] = 0x12
-		i--
-		dAtA[i] = 0xe8
-	}
-	if m.History != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.History))
-		i--
-		dAtA[i] = 0x12
-		i--
-		dAtA[i] = 0xe1
 	}
 	if m.Shelter != nil {
 		size, err := m.Shelter.MarshalToSizedBufferVT(dAtA[:i])
@@ -2254,6 +2291,9 @@ func (m *Home) SizeVT() (n int) {
 	if m.ForgottenMove != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ForgottenMove))
 	}
+	if m.PlanUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PlanUs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2305,6 +2345,12 @@ func (m *Move) SizeVT() (n int) {
 	}
 	if m.ShortensRetention {
 		n += 2
+	}
+	if m.PlanUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PlanUs))
+	}
+	if m.AfterPlanUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AfterPlanUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2376,11 +2422,9 @@ func (m *Tenancy) SizeVT() (n int) {
 	if m.ShelteredAtMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ShelteredAtMs))
 	}
-	if m.History != 0 {
-		n += 10
-	}
-	if m.GoneMs != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.GoneMs))
+	if m.Feed != nil {
+		l = m.Feed.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.LostUntilMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LostUntilMs))
@@ -2507,6 +2551,12 @@ func (m *Tenancies) SizeVT() (n int) {
 		l = m.Horizon.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.NowMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.NowMs))
+	}
+	if m.Halted {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2622,12 +2672,6 @@ func (m *Page) SizeVT() (n int) {
 		l = m.Shelter.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.History != 0 {
-		n += 10
-	}
-	if m.GoneMs != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.GoneMs))
-	}
 	if m.OutlivedMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.OutlivedMs))
 	}
@@ -2636,6 +2680,10 @@ func (m *Page) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Events != nil {
+		l = m.Events.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if len(m.NamedBy) > 0 {
 		for _, e := range m.NamedBy {
@@ -3234,6 +3282,25 @@ func (m *Home) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 510:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PlanUs", wireType)
+			}
+			m.PlanUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PlanUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3577,6 +3644,44 @@ func (m *Move) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ShortensRetention = bool(v != 0)
+		case 510:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PlanUs", wireType)
+			}
+			m.PlanUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PlanUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 511:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AfterPlanUs", wireType)
+			}
+			m.AfterPlanUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AfterPlanUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4059,21 +4164,11 @@ func (m *Tenancy) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 300:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field History", wireType)
+		case 530:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Feed", wireType)
 			}
-			m.History = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.History = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-		case 301:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field GoneMs", wireType)
-			}
-			m.GoneMs = 0
+			var msglen int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -4083,11 +4178,28 @@ func (m *Tenancy) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.GoneMs |= int64(b&0x7F) << shift
+				msglen |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Feed == nil {
+				m.Feed = &Feed{}
+			}
+			if err := m.Feed.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 880:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LostUntilMs", wireType)
@@ -4861,6 +4973,45 @@ func (m *Tenancies) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 510:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NowMs", wireType)
+			}
+			m.NowMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NowMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 511:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Halted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Halted = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5607,35 +5758,6 @@ func (m *Page) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 300:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field History", wireType)
-			}
-			m.History = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.History = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-		case 301:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field GoneMs", wireType)
-			}
-			m.GoneMs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.GoneMs |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 510:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field OutlivedMs", wireType)
@@ -5686,6 +5808,42 @@ func (m *Page) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Retentions = append(m.Retentions, &Retention{})
 			if err := m.Retentions[len(m.Retentions)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 530:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Events", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Events == nil {
+				m.Events = &EventPage{}
+			}
+			if err := m.Events.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -56,6 +56,9 @@ func (this *Checkpoint) EqualVT(that *Checkpoint) bool {
 	if this.Unconfirmed != that.Unconfirmed {
 		return false
 	}
+	if !this.Holders.EqualVT(that.Holders) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -263,6 +266,9 @@ func (this *EngineState) EqualVT(that *EngineState) bool {
 				return false
 			}
 		}
+	}
+	if this.FoundingNonce != that.FoundingNonce {
+		return false
 	}
 	if this.BackedUpMs != that.BackedUpMs {
 		return false
@@ -1051,16 +1057,7 @@ func (this *Task) EqualVT(that *Task) bool {
 	if this.SteppedMs != that.SteppedMs {
 		return false
 	}
-	if this.EventStay != that.EventStay {
-		return false
-	}
-	if this.EventSlot != that.EventSlot {
-		return false
-	}
 	if this.EventMs != that.EventMs {
-		return false
-	}
-	if this.EventHistory != that.EventHistory {
 		return false
 	}
 	if this.AsideUntilTick != that.AsideUntilTick {
@@ -1596,6 +1593,18 @@ func (m *Checkpoint) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Holders != nil {
+		size, err := m.Holders.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1c
+		i--
+		dAtA[i] = 0xe2
+	}
 	if m.Unconfirmed {
 		i--
 		if m.Unconfirmed {
@@ -1855,6 +1864,14 @@ func (m *EngineState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x28
 		i--
 		dAtA[i] = 0x80
+	}
+	if m.FoundingNonce != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.FoundingNonce))
+		i--
+		dAtA[i] = 0x21
+		i--
+		dAtA[i] = 0x91
 	}
 	if len(m.Holds) > 0 {
 		for iNdEx := len(m.Holds) - 1; iNdEx >= 0; iNdEx-- {
@@ -3400,34 +3417,12 @@ func (m *Task) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb0
 	}
-	if m.EventHistory != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.EventHistory))
-		i--
-		dAtA[i] = 0x12
-		i--
-		dAtA[i] = 0xf9
-	}
 	if m.EventMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EventMs))
 		i--
 		dAtA[i] = 0x12
 		i--
 		dAtA[i] = 0xf0
-	}
-	if m.EventSlot != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EventSlot))
-		i--
-		dAtA[i] = 0x12
-		i--
-		dAtA[i] = 0xe8
-	}
-	if m.EventStay != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EventStay))
-		i--
-		dAtA[i] = 0x12
-		i--
-		dAtA[i] = 0xe0
 	}
 	if m.SteppedMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint64(m.SteppedMs)<<1)^uint64((m.SteppedMs>>63))))
@@ -5130,6 +5125,10 @@ func (m *Checkpoint) SizeVT() (n int) {
 	if m.Unconfirmed {
 		n += 3
 	}
+	if m.Holders != nil {
+		l = m.Holders.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5295,6 +5294,9 @@ func (m *EngineState) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.FoundingNonce != 0 {
+		n += 10
 	}
 	if m.BackedUpMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.BackedUpMs))
@@ -5980,17 +5982,8 @@ func (m *Task) SizeVT() (n int) {
 	if m.SteppedMs != 0 {
 		n += 2 + protohelpers.SizeOfZigzag(uint64(m.SteppedMs))
 	}
-	if m.EventStay != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.EventStay))
-	}
-	if m.EventSlot != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.EventSlot))
-	}
 	if m.EventMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.EventMs))
-	}
-	if m.EventHistory != 0 {
-		n += 10
 	}
 	if m.AsideUntilTick != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.AsideUntilTick))
@@ -6825,6 +6818,42 @@ func (m *Checkpoint) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Unconfirmed = bool(v != 0)
+		case 460:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Holders", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Holders == nil {
+				m.Holders = &Holders{}
+			}
+			if err := m.Holders.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7980,6 +8009,16 @@ func (m *EngineState) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 530:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FoundingNonce", wireType)
+			}
+			m.FoundingNonce = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FoundingNonce = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 640:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field BackedUpMs", wireType)
@@ -12421,44 +12460,6 @@ func (m *Task) UnmarshalVT(dAtA []byte) error {
 			}
 			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
 			m.SteppedMs = int64(v)
-		case 300:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field EventStay", wireType)
-			}
-			m.EventStay = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.EventStay |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 301:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field EventSlot", wireType)
-			}
-			m.EventSlot = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.EventSlot |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 302:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field EventMs", wireType)
@@ -12478,16 +12479,6 @@ func (m *Task) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 303:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field EventHistory", wireType)
-			}
-			m.EventHistory = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.EventHistory = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		case 310:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AsideUntilTick", wireType)
@@ -17646,44 +17637,6 @@ func (m *Task) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
 			m.SteppedMs = int64(v)
-		case 300:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field EventStay", wireType)
-			}
-			m.EventStay = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.EventStay |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 301:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field EventSlot", wireType)
-			}
-			m.EventSlot = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.EventSlot |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 302:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field EventMs", wireType)
@@ -17703,16 +17656,6 @@ func (m *Task) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 303:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field EventHistory", wireType)
-			}
-			m.EventHistory = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.EventHistory = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		case 310:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AsideUntilTick", wireType)

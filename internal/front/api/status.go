@@ -2,6 +2,7 @@ package api
 
 import (
 	"net/http"
+	"time"
 
 	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/front/service"
@@ -50,10 +51,11 @@ func (a *api) getStatus(w http.ResponseWriter, _ *http.Request, grant access.Gra
 		demand = new(a.node.Demand())
 	}
 	return writeJSON(w, http.StatusOK, struct {
-		Name      string         `json:"name"`
-		Cell      string         `json:"cell"`
-		Zone      string         `json:"zone"`
-		Role      string         `json:"role"`
+		Name string `json:"name"`
+		Cell string `json:"cell"`
+		Zone string `json:"zone"`
+		Role string `json:"role"`
+		*health.Spares
 		Serving   bool           `json:"serving"`
 		Halt      string         `json:"halt,omitempty"`
 		Fence     *health.Fence  `json:"fence,omitempty"`
@@ -75,8 +77,23 @@ func (a *api) getStatus(w http.ResponseWriter, _ *http.Request, grant access.Gra
 		Versions  versions       `json:"versions"`
 		Stalls    []stall.Stall  `json:"stalls,omitempty"`
 	}{
-		a.member.Name, a.cell, a.member.Zone, status.Role, status.Serving, status.Halt, health.DescribeFence(status.Status),
+		a.member.Name, a.cell, a.member.Zone, status.Role, status.Spares, status.Serving, status.Halt, health.DescribeFence(status.Status),
 		status.Trusted, status.DiskLoss, a.node.DiskAge().Milliseconds(), status.Term, status.Applied, status.InFlight, status.InDoubt, status.Incidents,
 		status.Sync.Milliseconds(), status.BackupAgeMS, status.UnmeasuredMS, status.Slow, holdups, failures, demand, showVersions(status), a.node.Stalls().Recent(),
 	})
+}
+
+func (a *api) getTraffic(w http.ResponseWriter, r *http.Request, grant access.Grant) error {
+	if !grant.Operates() { // It names tenants.
+		return service.ErrForbidden
+	}
+	const tenantBytes, usualTenants = 24, 256
+	var traffic health.Traffic
+	if err := a.service.Build(r.Context(), grant, usualTenants*tenantBytes, func() (int, error) {
+		traffic = a.node.Traffic().Read(time.Now())
+		return (len(traffic.Taken) + len(traffic.Refused)) * tenantBytes, nil
+	}); err != nil {
+		return err
+	}
+	return writeJSON(w, http.StatusOK, traffic)
 }
