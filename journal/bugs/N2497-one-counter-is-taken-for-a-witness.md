@@ -4,3 +4,5 @@
 
 **Cause.** The [guarantees](../../docs/guarantees.md#if-clocks-are-wrong) do not cover wrong wall clocks after a stop with reboots. The check excuses that only if three machines have rebooted.
 But what counts is how many counters ran through the stop and were heard, which here was one. The same readings would come from right wall clocks and one faulty counter.
+
+**Fix.** The check also excuses a cell most of whose wall clocks are wrong, once a tick has heard a rebooted machine and under three counters that ran through. The product is unchanged.

@@ -33,7 +33,7 @@ type timeWatch struct {
 	anyWrongCounter, anyReboot bool
 	// misfounded says that three clocks were wrong before every replica had the time.
 	misfounded bool
-	// hadGap says that a tick may have heard no machine whose uptime the cell knew. boots are those that it last knew.
+	// hadGap says that a tick may have heard, after reboots, under three machines whose uptime the cell knew. boots are those that it last knew.
 	hadGap bool
 	boots  [replica.Size]uint64
 	// told says that the operator has tried to set the time.
@@ -159,14 +159,17 @@ func (c *cell) noteTicks(through uint64) bool {
 // noteGap takes a tick that has moved the time on. It is measured if a counter ran through it, and no wrong ones can outvote that.
 // But a step that fewer than three counters deny reads just as if those had stood still, so the cell may have marked it as a gap.
 func (c *cell) noteGap(tick *wire.Entry, gap, marked time.Duration) {
-	t, ranThrough, measured := &c.time, 0, gap
+	t, ranThrough, rebooted, measured := &c.time, 0, 0, gap
 	for _, r := range c.replicas {
 		if is := tick.Clocks[r.id-1]; t.lastTold != nil && is.WallMs > 0 && !r.machine.hadWrongCounter {
 			if was := t.lastTold.Clocks[r.id-1]; is.Boot == was.Boot {
 				ranThrough, measured = ranThrough+1, min(measured, time.Duration(is.UptimeMs-was.UptimeMs)*ms)
+			} else if was.WallMs > 0 {
+				rebooted++
 			}
 		}
 	}
+	t.hadGap = t.hadGap || rebooted > 0 && ranThrough < 3
 	wrong := c.count(func(r *replicaNode) bool { return tick.Clocks[r.id-1].WallMs > 0 && r.machine.hadWrongCounter })
 	switch {
 	case wrong > ranThrough:
