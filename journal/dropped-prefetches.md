@@ -37,8 +37,16 @@ The C program showed why. On the busy machine the processor mostly ignored prefe
 | --- | --- | --- | --- |
 | 55, 57, 64 | 178, 171, 69 | 71, 73, 45 | **21, 24, 22** |
 
-We take that for a throttle when memory is busy, which is when speed matters. So the code has `PREFETCHT0` again.
-**Plain reads are the thing to try next.** They are never dropped, but a burst may now name addresses that would fault. Other processors were not measured.
+We take that for a throttle when memory is busy. So the code has `PREFETCHT0` again.
+
+**In real cells none of the three differs.** A 32-core machine that ran nothing else played `unidose-lab bench national --cabinets 6100 --skew 1 --rate 65000 --retention 4s --warm-up 1s --duration 5s --profile DIR` with each in turn, at e9c23e4f.
+
+| | `PREFETCHT0` | `PREFETCHT2` | Plain reads in bursts |
+| --- | --- | --- | --- |
+| All engines' CPU in a run, s | 85.6, 78.9, 79.9 | 78.6, 81.0, 80.8 | 78.8, 82.9, 81.4 |
+| The nodes' µs an order | 304, 303, 299 | 299, 307, 302 | 299, 288, 303 |
+
+Replies took 59% of those engines, with the passes that they woke, admissions 26%, other commands 4% and ticks 3%. Checkpoints' writing added a tenth. Other processors were not measured.
 
 ## What each change gained
 
