@@ -32,6 +32,7 @@ None was measured against another. In a cell with no spares no byte on the wire 
 - **"A shim counts by name, so two machines are one vote."** That is true, and not enough. One machine can vote under one name, lose it, take another and vote for the same call again. So a shim withdraws a name's votes when its holder changes, and each message says which name its sender runs under.
   `spec/spares.pml` breaks without either rule.
 - **"Holders only move forward."** If all five disks are emptied, an idle spare would keep a later version for good, and never be chosen. It now gives way when all five holders say otherwise.
+- **A struct embedded by pointer in `/v1/status`.** The door's JSON encoder judges `omitempty` there by the wrong memory, so a spare that was still erasing said that it kept no disk. A test on real processes saw it once, on a starved machine. It is embedded by value.
 - The marker was named for the replica. On one machine a successor would have shared it with the machine that it replaced.
 - The preferred leader goes by the file, and not by the holders. Two replicas that started under different holders would each have preferred the other.
 

@@ -27,8 +27,8 @@ func ForSpare(node config.Node, describe func() *health.Spares, holdings func() 
 				Serving  bool        `json:"serving"`
 				InFlight int         `json:"in_flight"`
 				InDoubt  int         `json:"in_doubt"`
-				*health.Spares
-			}{health.SpareName(node), node.Cell, node.Zone, config.RoleSpare, false, 0, 0, describe()})
+				health.Spares
+			}{health.SpareName(node), node.Cell, node.Zone, config.RoleSpare, false, 0, 0, *describe()})
 		case "GET /v1/keys":
 			_ = writeJSON(w, http.StatusOK, json.RawMessage(protojson.Format(holdings())))
 		default:

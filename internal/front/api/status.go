@@ -42,6 +42,10 @@ func (a *api) getStatus(w http.ResponseWriter, _ *http.Request, grant access.Gra
 		}
 		holdups = append(holdups, shown)
 	}
+	var spares health.Spares // The encoder misjudges omitempty behind an embedded pointer.
+	if status.Spares != nil {
+		spares = *status.Spares
+	}
 	var failures *failing
 	if status.Failing.Failed > 0 {
 		failures = new(failing(status.Failing))
@@ -55,7 +59,7 @@ func (a *api) getStatus(w http.ResponseWriter, _ *http.Request, grant access.Gra
 		Cell string `json:"cell"`
 		Zone string `json:"zone"`
 		Role string `json:"role"`
-		*health.Spares
+		health.Spares
 		Serving   bool           `json:"serving"`
 		Halt      string         `json:"halt,omitempty"`
 		Fence     *health.Fence  `json:"fence,omitempty"`
@@ -77,7 +81,7 @@ func (a *api) getStatus(w http.ResponseWriter, _ *http.Request, grant access.Gra
 		Versions  versions       `json:"versions"`
 		Stalls    []stall.Stall  `json:"stalls,omitempty"`
 	}{
-		a.member.Name, a.cell, a.member.Zone, status.Role, status.Spares, status.Serving, status.Halt, health.DescribeFence(status.Status),
+		a.member.Name, a.cell, a.member.Zone, status.Role, spares, status.Serving, status.Halt, health.DescribeFence(status.Status),
 		status.Trusted, status.DiskLoss, a.node.DiskAge().Milliseconds(), status.Term, status.Applied, status.InFlight, status.InDoubt, status.Incidents,
 		status.Sync.Milliseconds(), status.BackupAgeMS, status.UnmeasuredMS, status.Slow, holdups, failures, demand, showVersions(status), a.node.Stalls().Recent(),
 	})

@@ -9,8 +9,8 @@ import (
 // Spares is what a machine knows of its cell's names and spares.
 type Spares struct {
 	// Machine is its own name in the configuration.
-	Machine string  `json:"machine"`
-	Holders Holders `json:"holders"`
+	Machine string   `json:"machine,omitempty"`
+	Holders *Holders `json:"holders,omitempty"`
 	// Ready has the spares that a replica hears offering to take a name.
 	Ready []string `json:"spares_ready,omitempty"`
 	// Obstacles says, for each silent name that no spare can take, why not.
@@ -27,8 +27,8 @@ type Holders struct {
 }
 
 // DescribeHolders returns the seating in names.
-func DescribeHolders(s succession.Seating) Holders {
-	holders := Holders{s.Holders.GetRestoredMs(), s.Holders.GetVersion(), map[string]string{}}
+func DescribeHolders(s succession.Seating) *Holders {
+	holders := &Holders{s.Holders.GetRestoredMs(), s.Holders.GetVersion(), map[string]string{}}
 	for i, machine := range s.Machines[:replica.Size] {
 		holders.Machines[machine.Name] = s.Holder(uint64(i + 1))
 	}

@@ -19,7 +19,7 @@ func latestHolders(reports []Report, cell string) (latest *health.Holders) {
 		if r.Node.Cell != cell || r.Spares == nil {
 			continue
 		}
-		if said := &r.Spares.Holders; latest == nil || cmp.Or(cmp.Compare(said.RestoredMS, latest.RestoredMS), cmp.Compare(said.Version, latest.Version)) > 0 {
+		if said := r.Spares.Holders; latest == nil || cmp.Or(cmp.Compare(said.RestoredMS, latest.RestoredMS), cmp.Compare(said.Version, latest.Version)) > 0 {
 			latest = said
 		}
 	}

@@ -99,7 +99,7 @@ func (r *Report) fillThrough(ctx context.Context, c *onceclient.Client) error {
 		return err
 	}
 	var spares health.Spares
-	if json.Unmarshal(r.Body, &spares) == nil && spares.Machine != "" {
+	if json.Unmarshal(r.Body, &spares) == nil && spares.Holders != nil {
 		r.Spares = &spares
 	}
 	return json.Unmarshal(r.Body, &r.Status)
