@@ -94,6 +94,8 @@ type Change struct {
 	Status       *Status
 	// Patients has each number that the message may know its patient by. Unless it is empty, the prescription's must be among them.
 	Patients []string
+	// OnlyIfPrescribed says that it changes nothing unless the prescription has terms.
+	OnlyIfPrescribed bool
 }
 
 // MayChange returns the error that Change would give that grant. A pharmacist may set a status, and no terms.
@@ -131,7 +133,8 @@ func (s Service) Change(ctx context.Context, grant once.Grant, c Change, wait ti
 
 // Revision returns the change as a cell takes it, or a *once.FieldError.
 func (c Change) Revision() (r once.Revision[stored.Prescription], err error) {
-	r = once.Revision[stored.Prescription]{Query: once.Query{Tenant: c.Hospital, Key: c.ID, What: "prescription"}, Change: &stored.Prescription{}, Roles: c.roles()}
+	r = once.Revision[stored.Prescription]{Query: once.Query{Tenant: c.Hospital, Key: c.ID, What: "prescription"}, Roles: c.roles()}
+	r.Change = &stored.Prescription{OnlyIfPrescribed: c.OnlyIfPrescribed}
 	for _, patient := range c.Patients {
 		r.Change.Patients = append(r.Change.Patients, asParticular(patient))
 	}

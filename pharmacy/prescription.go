@@ -23,6 +23,9 @@ const maxCourse = settings.MaxCourse
 
 // merge gives the same prescription for the same messages, in whatever order and however often they come.
 func merge(p, change *stored.Prescription) error {
+	if p.Terms == nil && change.OnlyIfPrescribed {
+		return nil
+	}
 	if p.Terms != nil && len(change.Patients) > 0 && !slices.Contains(change.Patients, p.Terms.Patient) {
 		return errors.New("that prescription is for another patient, and was not changed")
 	}

@@ -29,7 +29,7 @@ func findingOf(file string, message int, p pharmacy.Preview) finding {
 	if len(p.Problems) > 0 {
 		return f
 	}
-	if f.Order, f.Cancels = p.Order, p.Withdrawal != nil; p.Change != nil {
+	if f.Order, f.Cancels = p.Order, p.Withdrawal != nil; p.Change != nil && !p.Change.OnlyIfPrescribed {
 		f.Terms, f.Status = p.Change.Terms, p.Change.Status
 	}
 	return f

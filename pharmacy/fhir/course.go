@@ -174,6 +174,9 @@ func (t *translation) readRecurrence(repeat r4.TimingRepeat, where string) {
 	if repeat.BoundsDuration != nil {
 		t.Lasts(t.length(*repeat.BoundsDuration, where+".boundsDuration"))
 	}
+	if len(repeat.TimeOfDay)+len(repeat.When) > 0 {
+		t.AtTimesOfDay(where)
+	}
 	times := *cmp.Or(repeat.Frequency, new(1))
 	if repeat.Period != nil || repeat.PeriodUnit != nil || times != 1 {
 		period := t.length(r4.Duration{Value: repeat.Period, Code: repeat.PeriodUnit}, where+".periodUnit")

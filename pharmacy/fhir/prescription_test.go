@@ -87,6 +87,7 @@ func TestWhatAPrescriptionCannotSayIsRefusedByName(t *testing.T) {
 		"timing.event":      prescription(`"timing":{"code":{"text":"Q6H"},"event":["2027-01-06T08:00:00Z"]}`, ""),
 		"dayOfWeek":         prescription(`"timing":{"code":{"text":"Q6H"},"repeat":{"dayOfWeek":["mon"]}}`, ""),
 		"times of day":      prescription(`"timing":{"repeat":{"period":1,"periodUnit":"d","when":["MORN","EVE"]}},"asNeededBoolean":true`, ""),
+		"needs a frequency": prescription(`"timing":{"repeat":{"count":6,"when":["HS"]}}`, ""),
 		"s, min, h":         prescription("", `"dispenseInterval":{"value":1,"code":"mo"},`),
 		"maxDosePerPeriod":  prescription(q6h+`,"maxDosePerPeriod":{"numerator":{"value":4}}`, ""),
 		"doseQuantity":      prescription(q6h+`,"doseAndRate":[{"doseQuantity":{"value":1}}]`, ""),
@@ -165,4 +166,15 @@ func TestADoseFromBeforeTheProfileIsNotPrescribedAgain(t *testing.T) {
 	c.wantCreate(body, http.StatusOK, "completed")
 	c.wantCreate(strings.Replace(body, two, `"value":1`, 1), http.StatusUnprocessableEntity, "prescribed anew")
 	c.wantCreate(strings.Replace(body, "active", "on-hold", 1), http.StatusConflict, "")
+}
+
+func TestAStopWithADosesIntentStillStopsThePrescriptionWithItsID(t *testing.T) {
+	c := newWard(t)
+	c.wantCreate(revision("active", "31"), http.StatusCreated, "")
+	c.wantCreate(revision("stopped", "32", `"order"`, `"instance-order"`), http.StatusOK, `"stopped"`)
+	c.wantCreate(takenUnder("d1", byReference), http.StatusUnprocessableEntity, "not_prescribed")
+	c.wantCreate(strings.Replace(takenUnder("d2", byReference), "active", "cancelled", 1), http.StatusOK, "no_order")
+	if p, err := c.service.Prescription(t.Context(), c.grant, et.Hospital, "d2"); err == nil {
+		t.Errorf("a dose's cancellation left %+v", p)
+	}
 }

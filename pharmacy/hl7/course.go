@@ -17,11 +17,12 @@ type courseRule struct {
 }
 
 const (
-	isASchedule = "Must mean a single dose, or be in the vocabulary's `schedules`."
-	isPRN       = "PRN lets no dose come early. Any other is as usual."
-	isTheNeed   = "Makes it PRN. Must be a harmless text, unless the site ignores notes."
-	isMaxDoses  = "`max_doses`."
-	isTheMost   = "The most for one dose."
+	isASchedule     = "Must mean a single dose, or be in the vocabulary's `schedules`."
+	isPRN           = "PRN lets no dose come early. Any other is as usual."
+	isTheNeed       = "Makes it PRN. Must be a harmless text, unless the site ignores notes."
+	needsAFrequency = "Needs a frequency, unless there is one dose."
+	isMaxDoses      = "`max_doses`."
+	isTheMost       = "The most for one dose."
 )
 
 // courseRules are declared by init, as kinds are. docs/integration/hl7-fields.md is generated from them too.
@@ -31,7 +32,7 @@ func init() {
 	courseRules = []courseRule{
 		{"ORC", honoured(5, "order status", "HD holds the prescription. Any other is as usual.", (*reading).statusOfCourse), false},
 		{"TQ1", honoured(3, "repeat pattern", isASchedule, (*reading).repeatPattern).of(pattern), true},
-		{"TQ1", harmless(4, 4, "explicit time"), false},
+		{"TQ1", honoured(4, "explicit time", needsAFrequency, (*reading).timesOfDay).of(whole).repeating(), false},
 		{"TQ1", honoured(6, "service duration", "Ends it so long after its start, in s, min, h, d or wk.", (*reading).serviceDuration).of(quantity), false},
 		{"TQ1", honoured(9, "priority", isPRN, (*reading).priorityOfCourse).of(whole).repeating(), true},
 		{"TQ1", honoured(10, "condition", isTheNeed, (*reading).need).of(whole), true},
@@ -40,7 +41,7 @@ func init() {
 		{"RXO", honoured(3, "maximum give amount", isTheMost+" RXE-3 overrules it.", unlessEncoded(3, dose(4))), false},
 		{"RXE", honoured(3, "give amount", "The dose, or the least of a range.", leastDose(5)), false},
 		{"RXE", honoured(4, "maximum give amount", isTheMost, dose(5)), false},
-		{"TQ", honoured(2, "interval", isASchedule+" Its explicit times are harmless.", (*reading).interval).of(shapeOf("1", "2")), true},
+		{"TQ", honoured(2, "interval", isASchedule+" Its explicit times are as TQ1-4.", (*reading).intervalOfCourse).of(shapeOf("1", "2")), true},
 		{"TQ", honoured(3, "duration", "Xn is `max_doses`. Sn, Mn, Hn, Dn and Wn end it so long after its start. INDEF says nothing.", (*reading).durationOfCourse), false},
 		{"TQ", honoured(6, "priority", isPRN, (*reading).priorityOfCourse).of(whole), true},
 		{"TQ", honoured(7, "condition", isTheNeed, (*reading).need).of(whole), true},
@@ -81,6 +82,15 @@ func (r *reading) priorityOfCourse(f field) {
 func (r *reading) need(f field) {
 	r.AsNeeded()
 	r.Note(f.where, wordings(f.Value)...)
+}
+
+func (r *reading) timesOfDay(f field) { r.AtTimesOfDay(f.where) }
+
+func (r *reading) intervalOfCourse(f field) {
+	if !f.Part(2).Empty() {
+		r.timesOfDay(f)
+	}
+	r.interval(f)
 }
 
 func (r *reading) maxDoses(f field) { r.MaxDoses(f.where, f.String()) }

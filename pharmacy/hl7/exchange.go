@@ -62,6 +62,8 @@ type order struct {
 	// change, unless nil, is what it does to the prescription that has its id. resumes says that it only ends a hold.
 	change  *pharmacy.Change
 	resumes bool
+	// dated is how exactly its as_of is known.
+	dated roughDate
 	// remark is what an AA should add, such as that it has cancelled an id which has no order.
 	remark string
 	// problems has all that a thorough reading has found.

@@ -227,8 +227,9 @@ func TestAWithdrawalThatComesFirstStopsWhicheverFollows(t *testing.T) {
 	w.send(status("HD", "31"), "AA :no_order", "held")
 	w.send(status("DC", "31"), "AA :no_order", "stopped")
 	w.send(course(), "AA :stopped", "stopped 2")
-	w.last = nil
-	w.send(status("CA", "31", "ORC-2", "d1", "ORC-8", "o1"), "AA :no_order", "")
+	if w.send(status("CA", "31", "ORC-2", "d1", "ORC-8", "o1"), "AA :no_order", "active"); w.last.Revision > 0 {
+		t.Errorf("a dose's cancellation left %+v", w.last)
+	}
 	if want := []string{"h1 o1 p1 cpoe ORC-1 is DC", "h1 d1 p1  ORC-1 is CA"}; !slices.Equal(w.cancelled, want) {
 		t.Errorf("%q were cancelled, want %q", w.cancelled, want)
 	}
@@ -256,4 +257,50 @@ func TestATestMessageReleasesNothingWhateverItsSite(t *testing.T) {
 	for _, id := range []string{"T", "D"} {
 		newFixture(t, settings.Site{Facility: "h1", ProcessingID: id}).wantRefusal(t, with("MSH-11", id), "unidose check")
 	}
+}
+
+func TestAStopThatNamesAParentStillStopsThePrescriptionWithItsID(t *testing.T) {
+	for _, parent := range []string{"set1", "^f1"} {
+		w := newWard(t)
+		w.send(course(), "AA", "active 2")
+		if ack := w.door().exchange(t, status("DC", "31", "ORC-8", parent, "PID-3", "p2")); ack != "AA :no_order" { // It is another patient's dose.
+			t.Errorf("got %s", ack)
+		}
+		w.send(course(), "AA", "active 2")
+		w.send(status("DC", "31", "ORC-8", parent), "AA", "stopped 2")
+		w.send(taken("d1"), "AE d1:not_prescribed", "stopped 2")
+	}
+}
+
+func TestAHoldThatLosesOnlyByARoughTimeIsRefused(t *testing.T) {
+	w := newWard(t)
+	w.send(course(), "AA", "active 2")
+	revise, err := pharmacytest.Revise(pharmacy.Change{
+		Hospital: "h1", ID: "o1", Status: &pharmacy.Status{Status: pharmacy.Active, AsOf: "2027-01-04T08:31:20Z", Why: "at another door"},
+	})
+	must(t, err)
+	w.cell.Commit(&wire.Command{Kind: &wire.Command_Revise{Revise: revise}})
+	w.send(status("HD", "31+0000"), "AE o1:conflict", "active 2")
+	zoneless := func(text string) string { return edit(text, "+0000", "") }
+	w.send(zoneless(status("HD", "", "ORC-9", "20270104023200")), "AE o1:conflict", "active 2") // It may be Chicago's time.
+	w.send(status("HD", "30+0000"), "AA :active", "active 2")
+	w.send(status("HD", "3120+0000"), "AA", "held 2")
+	w.send(zoneless(status("RL", "33")), "AA", "active 2")
+	w.send(zoneless(status("HD", "32")), "AA :active", "active 2")
+}
+
+func TestAResumptionForLaterIsNotMadeNow(t *testing.T) {
+	w := newWard(t)
+	w.send(course("ORC-5", "HD"), "AA", "held 2")
+	w.door().wantRefusal(t, status("RL", "31", "ORC-15", "202701050800"), "ORC-15")
+	w.send(taken("d1"), "AE d1:not_prescribed", "held 2")
+	w.send(status("RL", "31", "ORC-15", "202701040800"), "AA", "active 2")
+}
+
+func TestNoLimitOfATimingIsPassedOver(t *testing.T) {
+	w := newWard(t)
+	w.door().wantRefusal(t, course("ORC-7", "^ONCE"), "ORC-7")
+	w.door().wantRefusal(t, with("TQ1-4", "0800~2000", "TQ1-14", "6"), "TQ1-4")
+	w.door().wantRefusal(t, with("RXE-1", "^&0800,2000^X6"), "RXE-1")
+	w.send(with("TQ1-4", "0800", "TQ1-14", "1"), "AA", "active 2")
 }

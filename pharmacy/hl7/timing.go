@@ -53,6 +53,10 @@ func (r *reading) sendersClockNS() int64 {
 
 func hasOffset(text string) bool { return strings.ContainsAny(text, "+-") }
 
+func (r *reading) lacksZone(text string) bool {
+	return r.zone == nil && !hasOffset(r.sent) && !hasOffset(text)
+}
+
 // zoneOf returns the zone in which to read a time that may have no offset. HL7 makes MSH-7's
 // offset the message's. If that is the site's own at the moment of sending, the site's zone
 // also fits a time on the other side of a change of the clocks. If it is not, and the two give
@@ -80,7 +84,7 @@ func (r *reading) span(f field) (first, last time.Time) {
 	first, last, err := er7.ParseSpan(f.String(), r.zoneOf(f.where, f.String()))
 	if err != nil {
 		r.Malformed(f.where, err.Error())
-	} else if r.zone == nil && !hasOffset(r.sent) && !hasOffset(f.String()) {
+	} else if r.lacksZone(f.String()) {
 		r.UnknownZone(f.where, "has no offset, and nor has MSH-7: send one, or set time_zone in the hospital's vocabulary or the facility's hl7_site")
 	}
 	return first, last

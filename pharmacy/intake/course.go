@@ -18,6 +18,8 @@ type course struct {
 	asNeeded bool
 	// saysOnce is a field whose free text speaks of a single dose.
 	saysOnce string
+	// timesOfDay is a field that gives some.
+	timesOfDay string
 }
 
 // A frequency is a spacing, and where the message gives it. The zero frequency is none.
@@ -53,6 +55,9 @@ func (d *Draft) courseFrequency(where string, wordings []string) {
 
 // AsNeeded notes that a dose is taken only if the nurse finds a need. Such a dose may never come early.
 func (d *Draft) AsNeeded() { d.course.asNeeded = true }
+
+// AtTimesOfDay notes that a field gives some. Only a frequency keeps doses apart, so it needs one.
+func (d *Draft) AtTimesOfDay(where string) { d.course.timesOfDay = where }
 
 // MaxDoses notes how many doses a prescription has at most.
 func (d *Draft) MaxDoses(where, count string) {
@@ -125,8 +130,12 @@ func (d *Draft) Course(where string, written time.Time) Course {
 	if spaced.single {
 		course.MaxDoses = 1
 	}
-	if course.MaxDoses != 1 && d.course.saysOnce != "" {
-		d.Refuse(d.course.saysOnce, "speaks of a single dose, and the timing is of several")
+	saysOnce := d.course.saysOnce
+	if prescribed := d.course.prescribed; prescribed.single { // That is a limit, which no other frequency overrules.
+		saysOnce = prescribed.where
+	}
+	if course.MaxDoses != 1 && saysOnce != "" {
+		d.Refuse(saysOnce, "speaks of a single dose, and the timing is of several")
 	}
 	course.Start, course.End = d.span(written, spaced.single)
 	return course
@@ -155,8 +164,12 @@ func (d *Draft) spacing(where string) spacing {
 	if c.asNeeded {
 		said.early = 0
 	}
-	if cmp.Or(said.where, c.recurs.where, c.interval.where) == "" && c.maxDoses == 0 {
+	switch {
+	case cmp.Or(said.where, c.recurs.where, c.interval.where) != "":
+	case c.maxDoses == 0:
 		d.Refuse(where, "must give a frequency or a number of doses: at this hospital it is a prescription, and releases no dose")
+	case c.maxDoses > 1 && c.timesOfDay != "":
+		d.Refuse(c.timesOfDay, "gives times of day, and needs a frequency: without one, every dose could be taken at once")
 	}
 	return said.spacing
 }

@@ -103,6 +103,17 @@ func StatusOf(w pharmacy.Withdrawal, asOf string) *pharmacy.Change {
 	return change
 }
 
+// StatusOfDose is StatusOf for a withdrawal that says that it is a dose's, and may be wrong. It returns
+// nil for a hold, which is refused unless an order has its id.
+func StatusOfDose(w pharmacy.Withdrawal) *pharmacy.Change {
+	if w.Holds {
+		return nil
+	}
+	change := StatusOf(w, "")
+	change.OnlyIfPrescribed = true
+	return change
+}
+
 // A Withdrawn is what has come of a withdrawal.
 type Withdrawn struct {
 	// Prescription is nil unless one with terms has the id.
@@ -114,6 +125,9 @@ type Withdrawn struct {
 // Withdraw cancels an order. Given a status, it holds or stops the prescription that has the id instead. If
 // neither has come yet it does both, since either may follow.
 func Withdraw(ctx context.Context, desk Prescriber, grant once.Grant, w pharmacy.Withdrawal, status *pharmacy.Change, wait time.Duration) (Withdrawn, error) {
+	if status != nil && status.OnlyIfPrescribed {
+		return withdrawDose(ctx, desk, grant, w, *status, wait)
+	}
 	if status != nil {
 		switch p, err := desk.Change(ctx, grant, *status, wait); {
 		case err != nil:
@@ -133,4 +147,20 @@ func Withdraw(ctx context.Context, desk Prescriber, grant once.Grant, w pharmacy
 		return Withdrawn{}, err
 	}
 	return Withdrawn{Settled: cancellation.Settled, Unknown: cancellation.Unknown}, nil
+}
+
+// withdrawDose cancels an order. If the id has none, it stops this patient's prescription that has it.
+func withdrawDose(ctx context.Context, desk Prescriber, grant once.Grant, w pharmacy.Withdrawal, stop pharmacy.Change, wait time.Duration) (Withdrawn, error) {
+	dose, err := Withdraw(ctx, desk, grant, w, nil, wait)
+	if err != nil || !dose.Unknown {
+		return dose, err
+	}
+	p, err := desk.Change(ctx, grant, stop, wait)
+	switch _, isAnothers := errors.AsType[*once.ConflictError](err); {
+	case isAnothers, err == nil && p.Terms == nil:
+		return dose, nil
+	case err != nil:
+		return Withdrawn{}, err
+	}
+	return Withdrawn{Prescription: p, Settled: dose.Settled && !p.Unsettled}, nil
 }

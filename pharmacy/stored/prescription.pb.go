@@ -81,9 +81,10 @@ type Prescription struct {
 	// The latest end that any of its terms has had, in Unix nanoseconds.
 	LastEndNs int64 `protobuf:"varint,3,opt,name=last_end_ns,json=lastEndNs,proto3" json:"last_end_ns,omitempty"`
 	// Only a change has these: see pharmacy.Change.
-	Patients      []string `protobuf:"bytes,550,rep,name=patients,proto3" json:"patients,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Patients         []string `protobuf:"bytes,550,rep,name=patients,proto3" json:"patients,omitempty"`
+	OnlyIfPrescribed bool     `protobuf:"varint,551,opt,name=only_if_prescribed,json=onlyIfPrescribed,proto3" json:"only_if_prescribed,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Prescription) Reset() {
@@ -142,6 +143,13 @@ func (x *Prescription) GetPatients() []string {
 		return x.Patients
 	}
 	return nil
+}
+
+func (x *Prescription) GetOnlyIfPrescribed() bool {
+	if x != nil {
+		return x.OnlyIfPrescribed
+	}
+	return false
 }
 
 // pharmacy.Terms explains these.
@@ -433,12 +441,13 @@ var File_prescription_proto protoreflect.FileDescriptor
 
 const file_prescription_proto_rawDesc = "" +
 	"\n" +
-	"\x12prescription.proto\x12\bpharmacy\"\x9c\x01\n" +
+	"\x12prescription.proto\x12\bpharmacy\"\xcb\x01\n" +
 	"\fPrescription\x12%\n" +
 	"\x05terms\x18\x01 \x01(\v2\x0f.pharmacy.TermsR\x05terms\x12(\n" +
 	"\x06status\x18\x02 \x01(\v2\x10.pharmacy.StatusR\x06status\x12\x1e\n" +
 	"\vlast_end_ns\x18\x03 \x01(\x03R\tlastEndNs\x12\x1b\n" +
-	"\bpatients\x18\xa6\x04 \x03(\tR\bpatients\"\x93\x02\n" +
+	"\bpatients\x18\xa6\x04 \x03(\tR\bpatients\x12-\n" +
+	"\x12only_if_prescribed\x18\xa7\x04 \x01(\bR\x10onlyIfPrescribed\"\x93\x02\n" +
 	"\x05Terms\x12\x18\n" +
 	"\apatient\x18\x01 \x01(\tR\apatient\x12\x12\n" +
 	"\x04drug\x18\x02 \x01(\tR\x04drug\x12\x1a\n" +

@@ -44,6 +44,18 @@ func (m *Prescription) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OnlyIfPrescribed {
+		i--
+		if m.OnlyIfPrescribed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x22
+		i--
+		dAtA[i] = 0xb8
+	}
 	if len(m.Patients) > 0 {
 		for iNdEx := len(m.Patients) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Patients[iNdEx])
@@ -351,6 +363,9 @@ func (m *Prescription) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.OnlyIfPrescribed {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -617,6 +632,26 @@ func (m *Prescription) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Patients = append(m.Patients, stringValue)
 			iNdEx = postIndex
+		case 551:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OnlyIfPrescribed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OnlyIfPrescribed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
