@@ -35,7 +35,7 @@ Not tried: `forward`, the console, enhanced mode, units of strength, a cabinet c
 
 ## Review of changed tests
 
-None needed mending.
+One is less strict than it was, and is not mended: N2496.
 
 | Change | Verdict |
 | --- | --- |
@@ -44,5 +44,8 @@ None needed mending.
 | An event is expected twice after a restore and a move. | As strict. A restore may repeat one. The test has the exact list, though not the ids, which the runs above compared. |
 | Two tests left the engine's package. | Both are in `engine/events`, under their names. |
 | The check of voids reads the cell's questions, and not what the shim sent on. | Stricter where a shim drops quizzes, or a call has served as one. It newly excuses a question that truly had no quiz and went apart or was never sent, whose void can't be proven. Spares now strike in more runs. |
+| The console's tests count no `ignored` line as a release. | As strict. Such a line is a voided call that was not performed, and the count is still exact. |
+| N2497 excuses refused dates after reboots with under three counters. | As strict as the contract: it needs three wrong wall clocks, and no check of a dose's age uses it. It is wider than the guarantees, which speak of a stop and of clocks that are wrong then. One reboot in a cell of three now excuses a later step too. |
+| N2496 caps a cell's stops in runs with prescriptions. | **Less strict.** The audit was wrong, but the workload was changed, so its two seeds pass by playing a shorter stop. No run now shows that a 300-day prescription, its stop and its count outlast a retention. Only `TestAPrescriptionOutlivesItsDosesAndIsThenForgotten` does, with no faults. The mend is for both audits to let a prescription go a retention after its last change and end, and then to lift the cap. |
 
 Two gaps are older than those changes. After any cell's restore the simulator takes every "restored" 410, however new the cursor. And it takes the cell's word that a question has no quiz.
