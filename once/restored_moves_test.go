@@ -100,7 +100,7 @@ func (r *region) restore(name string, run uint64) {
 	c.commit(&wire.Command{Kind: &wire.Command_Testimony{Testimony: &wire.Testimony{Witness: "shim", Point: &wire.Point{Cell: name, Stretch: run, Index: 1}}}})
 	c.wait(lostMS)
 	m := r.mover(1000)
-	fence, err := mover.RecallHomes(r.t.Context(), r, name)
+	fence, err := mover.RecallHomes(r.t.Context(), r, name, nil)
 	if err != nil {
 		r.t.Fatal(err)
 	}

@@ -26,7 +26,7 @@ func (e *Engine) fenceForLostMove(home *wire.Home) {
 // they had all ended or been parked, so their true records went with it, and they must not end again here.
 func (e *Engine) discardTasks(tenant string) {
 	for _, task := range slices.Collect(e.allTasks()) {
-		if task.tenantName() == tenant {
+		if e.homes.IsOrFollows(task.tenantName(), tenant) {
 			task.leaveCopyBehind()
 			task.vacate()
 			task.abandonCalls()

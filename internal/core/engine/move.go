@@ -3,6 +3,7 @@ package engine
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"larchfield.example/unidose/internal/core/engine/ondisk"
 	"larchfield.example/unidose/internal/core/engine/planning"
@@ -94,6 +95,13 @@ func (w work) IsPastFailing(task *wire.Task) bool          { return w.e.isPastFa
 func (w work) Amend(incident *wire.Incident)               { w.e.amend(incident) }
 func (w work) Replaying() bool                             { return w.e.Replaying() }
 
+func (w work) Busy() (tenants []string) {
+	for task := range w.e.allTasks() {
+		tenants = append(tenants, task.tenantName())
+	}
+	return tenants
+}
+
 func (w work) Stored(tenant, id string) ondisk.Stored {
 	_, at := w.e.locate(taskKey{tenant, id})
 	return at
@@ -117,7 +125,11 @@ func (w work) Arrived(home *wire.Home) {
 
 func (w work) Discard(tenant string) {
 	w.e.discardTasks(tenant)
-	w.e.queues.Leave(tenant)
+	for _, queue := range slices.Clone(w.e.state.Parking.Queues) {
+		if w.e.homes.IsOrFollows(queue.Tenant, tenant) {
+			w.e.queues.Leave(queue.Tenant)
+		}
+	}
 }
 
 // TenantOf returns the tenant that a step is about.
@@ -146,6 +158,7 @@ func (e *Engine) Standing(tenant string) []byte {
 	standing := &wire.Standing{
 		Cell: e.cell, Version: e.state.Version, Tenant: e.homes.TenancyOrFounding(tenant), LastSlot: e.LastSlot(),
 		InFlight: uint64(e.heldBy(tenant)), InDoubt: e.inDoubtOf(tenant), Incarnation: e.state.Incarnation, NowMs: e.state.NowMs,
+		TurnsAway: e.homes.TurnsAway(tenant),
 	}
 	for instance := range e.InstancesOf(tenant) {
 		standing.Instances = append(standing.Instances, instance.Label())

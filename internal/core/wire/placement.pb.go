@@ -153,6 +153,10 @@ type Home struct {
 	ForgottenMove uint64 `protobuf:"varint,330,opt,name=forgotten_move,json=forgottenMove,proto3" json:"forgotten_move,omitempty"`
 	// That of the move which brought the tenant to that cell.
 	PlanUs int64 `protobuf:"varint,510,opt,name=plan_us,json=planUs,proto3" json:"plan_us,omitempty"`
+	// That move was of a rest, which the tenant followed. See homes.RestOf.
+	Inherited bool `protobuf:"varint,511,opt,name=inherited,proto3" json:"inherited,omitempty"`
+	// Unless empty, the rest from whose home this one was made up. No cell stores such a home.
+	Follows string `protobuf:"bytes,512,opt,name=follows,proto3" json:"follows,omitempty"`
 	// That of the replica which gave this out. It never enters a log.
 	Seal          *Seal `protobuf:"bytes,7,opt,name=seal,proto3" json:"seal,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -243,6 +247,20 @@ func (x *Home) GetPlanUs() int64 {
 		return x.PlanUs
 	}
 	return 0
+}
+
+func (x *Home) GetInherited() bool {
+	if x != nil {
+		return x.Inherited
+	}
+	return false
+}
+
+func (x *Home) GetFollows() string {
+	if x != nil {
+		return x.Follows
+	}
+	return ""
 }
 
 func (x *Home) GetSeal() *Seal {
@@ -1077,6 +1095,9 @@ type Page struct {
 	// Unless empty, the id of a task whose entries may still count, and which the source's rules can't
 	// plan. Only its plan names its histories, so the page lacks them and must not be taken.
 	Unplanned string `protobuf:"bytes,71,opt,name=unplanned,proto3" json:"unplanned,omitempty"`
+	// These two are for a rest: see homes.RestOf. A page with residents must not be taken.
+	Residents []string `protobuf:"bytes,512,rep,name=residents,proto3" json:"residents,omitempty"`
+	Strays    []*Home  `protobuf:"bytes,513,rep,name=strays,proto3" json:"strays,omitempty"`
 	// That of the replica which gave this out. It never enters a log.
 	Seal          *Seal `protobuf:"bytes,70,opt,name=seal,proto3" json:"seal,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1356,6 +1377,20 @@ func (x *Page) GetUnplanned() string {
 		return x.Unplanned
 	}
 	return ""
+}
+
+func (x *Page) GetResidents() []string {
+	if x != nil {
+		return x.Residents
+	}
+	return nil
+}
+
+func (x *Page) GetStrays() []*Home {
+	if x != nil {
+		return x.Strays
+	}
+	return nil
 }
 
 func (x *Page) GetSeal() *Seal {
@@ -1664,6 +1699,8 @@ type Standing struct {
 	Instances   []string     `protobuf:"bytes,490,rep,name=instances,proto3" json:"instances,omitempty"`
 	Version     *CellVersion `protobuf:"bytes,650,opt,name=version,proto3" json:"version,omitempty"`
 	Incarnation uint64       `protobuf:"fixed64,7,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// The cell is retired, and takes no move of the tenant.
+	TurnsAway bool `protobuf:"varint,510,opt,name=turns_away,json=turnsAway,proto3" json:"turns_away,omitempty"`
 	// The cell's time.
 	NowMs         int64 `protobuf:"varint,290,opt,name=now_ms,json=nowMs,proto3" json:"now_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1763,6 +1800,13 @@ func (x *Standing) GetIncarnation() uint64 {
 	return 0
 }
 
+func (x *Standing) GetTurnsAway() bool {
+	if x != nil {
+		return x.TurnsAway
+	}
+	return false
+}
+
 func (x *Standing) GetNowMs() int64 {
 	if x != nil {
 		return x.NowMs
@@ -1840,7 +1884,7 @@ const file_placement_proto_rawDesc = "" +
 	"keys.proto\"F\n" +
 	"\tPlacement\x12\x14\n" +
 	"\x05cells\x18\x01 \x03(\tR\x05cells\x12#\n" +
-	"\x05homes\x18\x02 \x03(\v2\r.unidose.HomeR\x05homes\"\x93\x02\n" +
+	"\x05homes\x18\x02 \x03(\v2\r.unidose.HomeR\x05homes\"\xcd\x02\n" +
 	"\x04Home\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\tR\x04cell\x12\x18\n" +
@@ -1851,7 +1895,9 @@ const file_placement_proto_rawDesc = "" +
 	"departures\x18\x06 \x03(\v2\x12.unidose.DepartureR\n" +
 	"departures\x12&\n" +
 	"\x0eforgotten_move\x18\xca\x02 \x01(\x04R\rforgottenMove\x12\x18\n" +
-	"\aplan_us\x18\xfe\x03 \x01(\x03R\x06planUs\x12!\n" +
+	"\aplan_us\x18\xfe\x03 \x01(\x03R\x06planUs\x12\x1d\n" +
+	"\tinherited\x18\xff\x03 \x01(\bR\tinherited\x12\x19\n" +
+	"\afollows\x18\x80\x04 \x01(\tR\afollows\x12!\n" +
 	"\x04seal\x18\a \x01(\v2\r.unidose.SealR\x04seal\"9\n" +
 	"\tDeparture\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x18\n" +
@@ -1928,7 +1974,8 @@ const file_placement_proto_rawDesc = "" +
 	"\bdisputed\x18\x05 \x01(\bR\bdisputed\x12*\n" +
 	"\ahorizon\x18x \x01(\v2\x10.unidose.HorizonR\ahorizon\x12\x16\n" +
 	"\x06now_ms\x18\xfe\x03 \x01(\x03R\x05nowMs\x12\x17\n" +
-	"\x06halted\x18\xff\x03 \x01(\bR\x06halted\"\xbc\t\n" +
+	"\x06halted\x18\xff\x03 \x01(\bR\x06halted\"\x83\n" +
+	"\n" +
 	"\x04Page\x12!\n" +
 	"\x04move\x18\x01 \x01(\v2\r.unidose.MoveR\x04move\x12/\n" +
 	"\aversion\x18\x8a\x05 \x01(\v2\x14.unidose.CellVersionR\aversion\x12\x14\n" +
@@ -1972,7 +2019,9 @@ const file_placement_proto_rawDesc = "" +
 	"second_set\x18% \x01(\bR\tsecondSet\x12\x12\n" +
 	"\x04stay\x18& \x01(\x04R\x04stay\x12\x1a\n" +
 	"\breceived\x18' \x01(\x04R\breceived\x12\x1c\n" +
-	"\tunplanned\x18G \x01(\tR\tunplanned\x12!\n" +
+	"\tunplanned\x18G \x01(\tR\tunplanned\x12\x1d\n" +
+	"\tresidents\x18\x80\x04 \x03(\tR\tresidents\x12&\n" +
+	"\x06strays\x18\x81\x04 \x03(\v2\r.unidose.HomeR\x06strays\x12!\n" +
 	"\x04seal\x18F \x01(\v2\r.unidose.SealR\x04sealJ\x04\b(\x10)J\x06\b\x8e\x01\x10\x8f\x01\"G\n" +
 	"\tRetention\x12\x1b\n" +
 	"\tlength_ms\x18\x01 \x01(\x03R\blengthMs\x12\x1d\n" +
@@ -1991,7 +2040,7 @@ const file_placement_proto_rawDesc = "" +
 	"\x04copy\x18\x05 \x01(\v2\r.unidose.PageH\x00R\x04copy\x12%\n" +
 	"\x05learn\x18\x06 \x01(\v2\r.unidose.HomeH\x00R\x05learn\x12\x0e\n" +
 	"\x02by\x18Z \x01(\tR\x02byB\x06\n" +
-	"\x04kind\"\xda\x02\n" +
+	"\x04kind\"\xfa\x02\n" +
 	"\bStanding\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12(\n" +
 	"\x06tenant\x18\x02 \x01(\v2\x10.unidose.TenancyR\x06tenant\x12\x1b\n" +
@@ -2001,7 +2050,9 @@ const file_placement_proto_rawDesc = "" +
 	"\x0eclosed_systems\x18\x06 \x03(\tR\rclosedSystems\x12\x1d\n" +
 	"\tinstances\x18\xea\x03 \x03(\tR\tinstances\x12/\n" +
 	"\aversion\x18\x8a\x05 \x01(\v2\x14.unidose.CellVersionR\aversion\x12 \n" +
-	"\vincarnation\x18\a \x01(\x06R\vincarnation\x12\x16\n" +
+	"\vincarnation\x18\a \x01(\x06R\vincarnation\x12\x1e\n" +
+	"\n" +
+	"turns_away\x18\xfe\x03 \x01(\bR\tturnsAway\x12\x16\n" +
 	"\x06now_ms\x18\xa2\x02 \x01(\x03R\x05nowMsJ\x04\b(\x10)J\x04\b)\x10*\"e\n" +
 	"\x0eFormerlyAgreed\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\x12\x19\n" +
@@ -2067,20 +2118,21 @@ var file_placement_proto_depIdxs = []int32{
 	12, // 17: unidose.Page.retentions:type_name -> unidose.Retention
 	16, // 18: unidose.Page.named_by:type_name -> unidose.FormerlyAgreed
 	21, // 19: unidose.Page.incidents:type_name -> unidose.Incident
-	17, // 20: unidose.Page.seal:type_name -> unidose.Seal
-	4,  // 21: unidose.MoveStep.offer:type_name -> unidose.Move
-	4,  // 22: unidose.MoveStep.freeze:type_name -> unidose.Move
-	4,  // 23: unidose.MoveStep.undo:type_name -> unidose.Move
-	4,  // 24: unidose.MoveStep.hand_over:type_name -> unidose.Move
-	11, // 25: unidose.MoveStep.copy:type_name -> unidose.Page
-	2,  // 26: unidose.MoveStep.learn:type_name -> unidose.Home
-	5,  // 27: unidose.Standing.tenant:type_name -> unidose.Tenancy
-	20, // 28: unidose.Standing.version:type_name -> unidose.CellVersion
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	2,  // 20: unidose.Page.strays:type_name -> unidose.Home
+	17, // 21: unidose.Page.seal:type_name -> unidose.Seal
+	4,  // 22: unidose.MoveStep.offer:type_name -> unidose.Move
+	4,  // 23: unidose.MoveStep.freeze:type_name -> unidose.Move
+	4,  // 24: unidose.MoveStep.undo:type_name -> unidose.Move
+	4,  // 25: unidose.MoveStep.hand_over:type_name -> unidose.Move
+	11, // 26: unidose.MoveStep.copy:type_name -> unidose.Page
+	2,  // 27: unidose.MoveStep.learn:type_name -> unidose.Home
+	5,  // 28: unidose.Standing.tenant:type_name -> unidose.Tenancy
+	20, // 29: unidose.Standing.version:type_name -> unidose.CellVersion
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_placement_proto_init() }

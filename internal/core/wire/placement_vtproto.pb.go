@@ -102,6 +102,12 @@ func (this *Home) EqualVT(that *Home) bool {
 	if this.PlanUs != that.PlanUs {
 		return false
 	}
+	if this.Inherited != that.Inherited {
+		return false
+	}
+	if this.Follows != that.Follows {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -479,6 +485,32 @@ func (this *Page) EqualVT(that *Page) bool {
 			}
 		}
 	}
+	if len(this.Residents) != len(that.Residents) {
+		return false
+	}
+	for i, vx := range this.Residents {
+		vy := that.Residents[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.Strays) != len(that.Strays) {
+		return false
+	}
+	for i, vx := range this.Strays {
+		vy := that.Strays[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Home{}
+			}
+			if q == nil {
+				q = &Home{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	if len(this.NamedBy) != len(that.NamedBy) {
 		return false
 	}
@@ -804,6 +836,27 @@ func (m *Home) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Follows) > 0 {
+		i -= len(m.Follows)
+		copy(dAtA[i:], m.Follows)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Follows)))
+		i--
+		dAtA[i] = 0x20
+		i--
+		dAtA[i] = 0x82
+	}
+	if m.Inherited {
+		i--
+		if m.Inherited {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1f
+		i--
+		dAtA[i] = 0xf8
 	}
 	if m.PlanUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PlanUs))
@@ -1559,6 +1612,31 @@ func (m *Page) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x82
 		}
 	}
+	if len(m.Strays) > 0 {
+		for iNdEx := len(m.Strays) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Strays[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x20
+			i--
+			dAtA[i] = 0x8a
+		}
+	}
+	if len(m.Residents) > 0 {
+		for iNdEx := len(m.Residents) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Residents[iNdEx])
+			copy(dAtA[i:], m.Residents[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Residents[iNdEx])))
+			i--
+			dAtA[i] = 0x20
+			i--
+			dAtA[i] = 0x82
+		}
+	}
 	if len(m.Retentions) > 0 {
 		for iNdEx := len(m.Retentions) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Retentions[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2129,6 +2207,18 @@ func (m *Standing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd2
 	}
+	if m.TurnsAway {
+		i--
+		if m.TurnsAway {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1f
+		i--
+		dAtA[i] = 0xf0
+	}
 	if len(m.Instances) > 0 {
 		for iNdEx := len(m.Instances) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Instances[iNdEx])
@@ -2305,6 +2395,13 @@ func (m *Home) SizeVT() (n int) {
 	}
 	if m.PlanUs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.PlanUs))
+	}
+	if m.Inherited {
+		n += 3
+	}
+	l = len(m.Follows)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2701,6 +2798,18 @@ func (m *Page) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if len(m.Residents) > 0 {
+		for _, s := range m.Residents {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.Strays) > 0 {
+		for _, e := range m.Strays {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	if len(m.NamedBy) > 0 {
 		for _, e := range m.NamedBy {
 			l = e.SizeVT()
@@ -2900,6 +3009,9 @@ func (m *Standing) SizeVT() (n int) {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.TurnsAway {
+		n += 3
 	}
 	if m.Version != nil {
 		l = m.Version.SizeVT()
@@ -3317,6 +3429,58 @@ func (m *Home) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 511:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Inherited", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Inherited = bool(v != 0)
+		case 512:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Follows", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Follows = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5849,6 +6013,72 @@ func (m *Page) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 512:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Residents", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Residents = append(m.Residents, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 513:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Strays", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Strays = append(m.Strays, &Home{})
+			if err := m.Strays[len(m.Strays)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 560:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field NamedBy", wireType)
@@ -6796,6 +7026,26 @@ func (m *Standing) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Instances = append(m.Instances, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 510:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TurnsAway", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TurnsAway = bool(v != 0)
 		case 650:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Version", wireType)

@@ -85,6 +85,8 @@ type ReplayStep struct {
 	After *Replay `protobuf:"bytes,1,opt,name=after,proto3" json:"after,omitempty"`
 	// Only in the first step: the homes that other cells know and this one does not.
 	Homes []*Home `protobuf:"bytes,2,rep,name=homes,proto3" json:"homes,omitempty"`
+	// Only in the first step: the cells that have been retired, and so can give no page again.
+	Retired []string `protobuf:"bytes,510,rep,name=retired,proto3" json:"retired,omitempty"`
 	// Only in the others.
 	Traces []*Trace `protobuf:"bytes,3,rep,name=traces,proto3" json:"traces,omitempty"`
 	// The name of the sender's token.
@@ -133,6 +135,13 @@ func (x *ReplayStep) GetAfter() *Replay {
 func (x *ReplayStep) GetHomes() []*Home {
 	if x != nil {
 		return x.Homes
+	}
+	return nil
+}
+
+func (x *ReplayStep) GetRetired() []string {
+	if x != nil {
+		return x.Retired
 	}
 	return nil
 }
@@ -286,11 +295,12 @@ const file_replay_proto_rawDesc = "" +
 	"\freplay.proto\x12\aunidose\x1a\x0eincident.proto\x1a\x0fplacement.proto\"0\n" +
 	"\x06Replay\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x14\n" +
-	"\x05pages\x18\x02 \x01(\x04R\x05pages\"\x96\x01\n" +
+	"\x05pages\x18\x02 \x01(\x04R\x05pages\"\xb1\x01\n" +
 	"\n" +
 	"ReplayStep\x12%\n" +
 	"\x05after\x18\x01 \x01(\v2\x0f.unidose.ReplayR\x05after\x12#\n" +
-	"\x05homes\x18\x02 \x03(\v2\r.unidose.HomeR\x05homes\x12&\n" +
+	"\x05homes\x18\x02 \x03(\v2\r.unidose.HomeR\x05homes\x12\x19\n" +
+	"\aretired\x18\xfe\x03 \x03(\tR\aretired\x12&\n" +
 	"\x06traces\x18\x03 \x03(\v2\x0e.unidose.TraceR\x06traces\x12\x0e\n" +
 	"\x02by\x18\x04 \x01(\tR\x02byJ\x04\b\x05\x10\x06\"\x8b\x01\n" +
 	"\x05Trace\x12-\n" +

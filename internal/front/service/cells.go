@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/engine/homes"
 	"larchfield.example/unidose/internal/core/placement"
 	"larchfield.example/unidose/internal/core/replica"
 	"larchfield.example/unidose/internal/setup/access"
@@ -62,7 +63,7 @@ func holds(answer replica.Answer, waited, wait time.Duration) bool {
 // Placement is the founding placement with the moves since laid over it. It may be out of
 // date, which costs a client a redirect.
 type Placement struct {
-	// Founding has the first cells, and Tenants the cell of each tenant that is not left to the hash.
+	// Founding has the first cells or their heirs, and Tenants the cell of each tenant that is not left to the hash.
 	Founding []string
 	Tenants  map[string]string
 }
@@ -83,11 +84,13 @@ const homeBytes = 24
 
 func (s Service) readPlacement(ctx context.Context, grant access.Grant) (*Placement, error) {
 	var founding *placement.Founding
-	where := &Placement{Tenants: map[string]string{}}
+	where, heirs := &Placement{Tenants: map[string]string{}}, map[string]string{}
 	err := s.read(ctx, grant, "", DefaultWait, func(e *engine.Engine, _ uint64) bool {
 		founding, where.Founding = e.Founding(), []string{e.Cell()}
 		for _, home := range e.Moved() {
-			if grant.Covers(home.Tenant) {
+			if cell, isRest := homes.CutRest(home.Tenant); isRest {
+				heirs[cell] = home.Cell
+			} else if grant.Covers(home.Tenant) {
 				where.Tenants[home.Tenant] = home.Cell
 			}
 		}
@@ -96,10 +99,13 @@ func (s Service) readPlacement(ctx context.Context, grant access.Grant) (*Placem
 	if err != nil || founding == nil {
 		return where, err
 	}
-	where.Founding = founding.Cells
+	where.Founding = nil
+	for _, cell := range founding.Cells {
+		where.Founding = append(where.Founding, cmp.Or(heirs[cell], cell))
+	}
 	for _, home := range founding.Homes {
 		if _, moved := where.Tenants[home.Tenant]; !moved && grant.Covers(home.Tenant) {
-			where.Tenants[home.Tenant] = home.Cell
+			where.Tenants[home.Tenant] = cmp.Or(heirs[home.Cell], home.Cell)
 		}
 	}
 	return where, nil

@@ -54,10 +54,7 @@ type Move struct {
 func Plan(measured []Cell, reaches func(tenant, from, to string) bool) (moves []Move) {
 	cells := make([]scale, len(measured))
 	for i, cell := range measured {
-		cells[i] = scale{Cell: Cell{Name: cell.Name, Refusing: cell.Refusing}}
-		for _, tenant := range slices.SortedFunc(slices.Values(cell.Tenants), busiestFirst) {
-			cells[i].add(tenant)
-		}
+		cells[i] = scaleOf(cell)
 	}
 	slices.SortFunc(cells, func(a, b scale) int {
 		return cmp.Or(cmp.Compare(b.fullness(), a.fullness()), cmp.Compare(a.Name, b.Name))
@@ -111,6 +108,14 @@ func relieve(cells []scale, from *scale, reaches func(tenant, from, to string) b
 type scale struct {
 	Cell
 	total int
+}
+
+func scaleOf(cell Cell) scale {
+	s := scale{Cell: Cell{Name: cell.Name, Refusing: cell.Refusing}}
+	for _, tenant := range slices.SortedFunc(slices.Values(cell.Tenants), busiestFirst) {
+		s.add(tenant)
+	}
+	return s
 }
 
 func busiestFirst(a, b Tenant) int {

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"larchfield.example/unidose/internal/core/engine/homes"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/node/health"
 	"larchfield.example/unidose/internal/ops/mover"
@@ -40,6 +41,16 @@ func Read(ctx context.Context, cells mover.Remote) ([]Reading, error) {
 	return slices.DeleteFunc(readings, func(r Reading) bool { return r.Tenancies == nil }), errors.Join(errs...)
 }
 
+// ReadAll is Read for one who needs every cell, and waits for them.
+func ReadAll(ctx context.Context, cells mover.Remote) ([]Reading, error) {
+	for began := time.Now(); ; {
+		readings, err := Read(ctx, cells)
+		if err == nil || time.Since(began) > cells.Patience || cells.Pause(ctx, time.Second) != nil {
+			return readings, err
+		}
+	}
+}
+
 func readCell(ctx context.Context, cells mover.Remote, cell *config.Cell) (Reading, error) {
 	traffic := make([]health.Traffic, len(cell.Replicas))
 	var asking sync.WaitGroup
@@ -63,6 +74,7 @@ func readCell(ctx context.Context, cells mover.Remote, cell *config.Cell) (Readi
 
 // A picture is the readings put together.
 type picture struct {
+	// cells leaves out those that are being retired.
 	cells map[string]*wire.Tenancies
 	// owned has the tenancy of each tenant that has been in a move, as its owner told it.
 	owned map[string]*wire.Tenancy
@@ -77,7 +89,9 @@ func pictureOf(readings []Reading) *picture {
 	p := &picture{cells: map[string]*wire.Tenancies{}, owned: map[string]*wire.Tenancy{}, seenIn: map[string]string{}, load: map[string]int{}, refusing: map[string]bool{}}
 	for _, r := range readings {
 		cell := r.Tenancies.Cell
-		p.cells[cell] = r.Tenancies
+		if !homes.IsRetiring(cell, r.Tenancies.List) {
+			p.cells[cell] = r.Tenancies
+		}
 		for _, tenant := range r.Tenancies.List {
 			if tenant.Home.Cell == cell {
 				p.owned[tenant.Home.Tenant] = tenant
@@ -117,7 +131,7 @@ func (p *picture) homeOf(tenant string) *wire.Home {
 // unfinished returns a balancer's moves that are under way to a cell which serves.
 func (p *picture) unfinished() (moves []Move) {
 	for _, name := range slices.Sorted(maps.Keys(p.owned)) {
-		if move := p.owned[name].Move; move.GetPlanUs() != 0 && p.cells[move.To] != nil {
+		if move := p.owned[name].Move; move.GetPlanUs() != 0 && p.cells[move.From] != nil && p.cells[move.To] != nil {
 			moves = append(moves, Move{name, move.From, move.To})
 		}
 	}

@@ -64,7 +64,7 @@ func (p *Program) Root() *cobra.Command {
 		root.AddCommand(InGroup(id, commands...)...)
 	}
 	group(GroupSetUp, "Set up or change a deployment:",
-		p.newInitCommand(), p.newTryCommand(), p.newBundleCommand(), p.newFoundCommand(), p.newSettingsCommand(), p.newSystemsCommand(), p.newReaddressCommand(), p.newUpgradeCommand(), p.newGrowCommand(), p.newMoveCommand(), p.newBalanceCommand())
+		p.newInitCommand(), p.newTryCommand(), p.newBundleCommand(), p.newFoundCommand(), p.newSettingsCommand(), p.newSystemsCommand(), p.newReaddressCommand(), p.newUpgradeCommand(), p.newGrowCommand(), p.newMoveCommand(), p.newBalanceCommand(), p.newRetireCommand())
 	group(GroupRun, "Run it:",
 		p.newUpCommand(), p.newNodesCommand(), p.newReplicaCommand(), p.newShimCommand(), p.newStatusCommand())
 	sending := []*cobra.Command{p.newSubmitCommand(), p.newCancelCommand()}

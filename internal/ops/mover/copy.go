@@ -143,6 +143,12 @@ func (c *copier) carryPage(ctx context.Context) (last bool, err error) {
 	if err := c.checkVersion(ctx, page.Version); err != nil {
 		return false, err
 	}
+	if len(page.Residents) > 0 {
+		if c.Residents == nil {
+			return false, c.giveUp(ctx, c.move, ErrHasResidents)
+		}
+		return false, c.Residents(ctx, page.Residents) // The same page is then read again.
+	}
 	if page.Unplanned != "" {
 		return false, c.giveUp(ctx, c.move, fmt.Errorf("%s %s: %w", c.App.Words.Task, page.Unplanned, ErrUnplanned))
 	}

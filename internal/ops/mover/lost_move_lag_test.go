@@ -166,7 +166,7 @@ func TestTwoCellsThatSwappedHospitalsInTheLostTimeCanBothBeginTheirReplays(t *te
 		resumed.Commit(&wire.Command{Kind: &wire.Command_Act{Act: &wire.Act{Id: 77, Kind: confirm}}})
 	}
 	begin := func(cell, awaited string) error {
-		fence, err := mover.RecallHomes(t.Context(), d, cell)
+		fence, err := mover.RecallHomes(t.Context(), d, cell, nil)
 		if err != nil {
 			t.Fatal(err)
 		}

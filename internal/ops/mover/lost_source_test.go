@@ -45,7 +45,7 @@ func TestACopyNamesARemovedCellThatHadALaterStay(t *testing.T) {
 	d.unfence("b")
 	d.restore(c)
 	delete(d.byName, "a")
-	fence, err := mover.RecallHomes(t.Context(), d, "c")
+	fence, err := mover.RecallHomes(t.Context(), d, "c", nil)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -60,6 +60,10 @@ type Mover struct {
 	Tenant string
 	// ShortenRetention lets the destination drop the records that are past its own retention.
 	ShortenRetention bool
+	// Residents, if set, moves those tenants away, for whom a rest can't move.
+	Residents func(ctx context.Context, tenants []string) error
+	// Retired names the cells that are gone for good.
+	Retired []string
 	// Plan is nil for a person's move.
 	Plan *Plan
 	// Say is told of each stage, and Copied of each page.
@@ -111,6 +115,16 @@ func (m Mover) Move(ctx context.Context, to string) error {
 		return fmt.Errorf("%s is in cell %s: %w", m.Tenant, owner.Cell, why)
 	}
 	return nil
+}
+
+// FinishOrMove is Move for one who would as soon have the tenant in the cell that it is already going to. It returns that cell.
+func (m Mover) FinishOrMove(ctx context.Context, to string) (string, error) {
+	owner, err := m.locate(ctx, to)
+	if err != nil {
+		return "", err
+	}
+	to = cmp.Or(owner.Tenant.Move.GetTo(), to)
+	return to, m.Move(ctx, to)
 }
 
 // undoIfItShortens keeps a run that is to drop no record from taking up a move that would. It returns the owner afterwards.
@@ -211,6 +225,14 @@ func (m Mover) follow(ctx context.Context, cell string) (*wire.Standing, error) 
 			}
 		case home.GetCell() == cell:
 			return standing, nil
+		case home.GetFollows() != "":
+			rest := m
+			rest.Tenant = home.Follows
+			owner, err := rest.follow(ctx, cell)
+			if err != nil {
+				return nil, err
+			}
+			cell, told = owner.Cell, nil
 		default:
 			cell, told = home.GetCell(), home
 		}
@@ -237,6 +259,8 @@ func (m Mover) handOver(ctx context.Context, source *wire.Standing, to string) e
 		return ErrOvertaken
 	case move != nil && move.To != to:
 		return fmt.Errorf("a move to cell %s is under way: finish or undo that first", move.To)
+	case destination.TurnsAway:
+		return m.giveUp(ctx, move, fmt.Errorf("cell %s is being retired", to))
 	case source.InDoubt > 0:
 		return m.giveUp(ctx, move, m.errInDoubt(source))
 	case !destination.Version.Covers(source.Version):

@@ -24,8 +24,8 @@ var ErrUnasked = errors.New("not every other cell could be asked what has moved"
 
 // RecallHomes returns what a fenced cell's replay must begin with: the homes that the
 // other cells know, and it has forgotten. If some can't be asked, it returns what the
-// rest have said, and ErrUnasked.
-func RecallHomes(ctx context.Context, cells Cells, fenced string) (*wire.Fence, error) {
+// rest have said, and ErrUnasked. heirs has that of each retired cell.
+func RecallHomes(ctx context.Context, cells Cells, fenced string, heirs map[string]string) (*wire.Fence, error) {
 	own, err := cells.Tenancies(ctx, fenced)
 	if err != nil {
 		return nil, err
@@ -35,7 +35,7 @@ func RecallHomes(ctx context.Context, cells Cells, fenced string) (*wire.Fence, 
 	}
 	latest := latestHomes{}
 	latest.add(own.List...)
-	before, fence := maps.Clone(latest), &wire.Fence{HasNeighbours: len(cells.Names()) > 1}
+	before, fence := maps.Clone(latest), &wire.Fence{HasNeighbours: len(cells.Names())+len(heirs) > 1}
 	var unasked error
 	ask := func(cell string, question func() error) {
 		if cell == fenced || slices.Contains(fence.Unasked, cell) {
@@ -76,6 +76,7 @@ func RecallHomes(ctx context.Context, cells Cells, fenced string) (*wire.Fence, 
 			latest[move.Tenant] = laterOf(home, homes.After(home, move, fenced))
 		}
 	}
+	latest.bequeath(heirs)
 	for _, tenant := range slices.Sorted(maps.Keys(latest)) {
 		if laterOf(before[tenant], latest[tenant]) != before[tenant] {
 			fence.Homes = append(fence.Homes, latest[tenant])
@@ -176,7 +177,7 @@ func (m Mover) copyAgain(ctx context.Context, destination *wire.Standing) error 
 
 // bestSource returns the cell whose state is from the tenant's latest stay. That is the one it came
 // from, unless that was restored too. Only then is a cell asked that the tenant left earlier.
-func (m Mover) bestSource(ctx context.Context, destination *wire.Standing) (*wire.Standing, error) {
+func (m Mover) bestSource(ctx context.Context, destination *wire.Standing) (best *wire.Standing, err error) {
 	home := destination.Tenant.Awaited
 	ask := func(cell string) (*wire.Standing, error) {
 		// A cell gives pages only for the home that it knows, and may not have heard of a later move.
@@ -185,12 +186,13 @@ func (m Mover) bestSource(ctx context.Context, destination *wire.Standing) (*wir
 		}
 		return m.Cells.Standing(ctx, cell, m.Tenant)
 	}
-	best, err := ask(home.From)
-	if err != nil {
-		return nil, err
+	if !slices.Contains(m.Retired, home.From) {
+		if best, err = ask(home.From); err != nil {
+			return nil, err
+		}
 	}
 	for _, left := range slices.Backward(home.Departures) {
-		if left.Cell == home.From || left.Cell == home.Cell || left.Version <= max(best.Tenant.Stay, destination.Tenant.Stay) {
+		if left.Cell == home.From || left.Cell == home.Cell || best != nil && left.Version <= max(best.Tenant.Stay, destination.Tenant.Stay) {
 			continue
 		}
 		if !slices.Contains(m.Cells.Names(), left.Cell) {
@@ -201,9 +203,12 @@ func (m Mover) bestSource(ctx context.Context, destination *wire.Standing) (*wir
 		if err != nil {
 			return nil, err
 		}
-		if other.Tenant.Stay > best.Tenant.Stay {
+		if best == nil || other.Tenant.Stay > best.Tenant.Stay {
 			best = other
 		}
+	}
+	if best == nil {
+		return nil, fmt.Errorf("cell %s has been retired, and no other that had it is left", home.From)
 	}
 	return best, nil
 }

@@ -68,7 +68,7 @@ func (d deployment) restore(backup *et.Cell) {
 // unfence takes the steps of the command, with logs that have those traces.
 func (d deployment) unfence(cell string, traces ...*wire.Trace) {
 	d.t.Helper()
-	fence, err := mover.RecallHomes(d.t.Context(), d, cell)
+	fence, err := mover.RecallHomes(d.t.Context(), d, cell, nil)
 	if err != nil {
 		d.t.Fatal(err)
 	}
@@ -268,7 +268,7 @@ func TestACellThatCannotBeAskedIsNamed(t *testing.T) {
 	d.move("b")
 	d.restore(backup)
 	d.byName["b"] = nil
-	fence, err := mover.RecallHomes(t.Context(), d, "a")
+	fence, err := mover.RecallHomes(t.Context(), d, "a", nil)
 	if !errors.Is(err, mover.ErrUnasked) || !slices.Equal(fence.Unasked, []string{"b"}) || len(fence.Homes) != 1 {
 		t.Errorf("it found %v (%v), though cell c knows of the move", fence, err)
 	}

@@ -17,6 +17,22 @@ const watchInterval = 250 * time.Millisecond
 // retryInterval is how soon it reads again a configuration that it could not take up.
 const retryInterval = time.Second
 
+// Retired is a cell that is gone for good.
+type Retired struct {
+	Name string `toml:"name"`
+	// Heir serves the tenants that began there, and have never moved by themselves.
+	Heir string `toml:"heir"`
+}
+
+// Heirs has that of each retired cell.
+func (d *Deployment) Heirs() map[string]string {
+	heirs := map[string]string{}
+	for _, retired := range d.Retired {
+		heirs[retired.Name] = retired.Heir
+	}
+	return heirs
+}
+
 // CellNames lists the cells in the order of the file.
 func (d *Deployment) CellNames() (names []string) {
 	for _, cell := range d.Cells {

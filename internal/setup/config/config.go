@@ -29,11 +29,12 @@ type Deployment struct {
 	// quietest of four runs at 3,000 tasks a second, the median added wait was 324 ms against 11 with
 	// lanes, and 4,888 against 18 when one call in 1,000 took 2 s. Turn it on only if you need the
 	// logs in that order. See journal/ordering.md.
-	Ordering string   `toml:"ordering"` // "lanes" or "total"
-	Tasks    Tasks    `toml:"-"`        // The table is named in the application's words.
-	Timing   Timing   `toml:"timing"`
-	Cells    []Cell   `toml:"cell"`
-	Systems  []System `toml:"system"`
+	Ordering string    `toml:"ordering"` // "lanes" or "total"
+	Tasks    Tasks     `toml:"-"`        // The table is named in the application's words.
+	Timing   Timing    `toml:"timing"`
+	Cells    []Cell    `toml:"cell"`
+	Retired  []Retired `toml:"retired"`
+	Systems  []System  `toml:"system"`
 	// Issuers let clients in with an identity provider's JWTs, so that they need no token of ours.
 	// That gain was not measured. There is none by default, since the provider and its keys are the
 	// site's own. Add one if your clients already sign in with a provider. journal/access.md has the

@@ -42,6 +42,11 @@ func (d *Deployment) Validate() error {
 	for _, cell := range d.Cells {
 		v.cell(cell)
 	}
+	for _, retired := range d.Retired {
+		v.name("retired: name", retired.Name)
+		v.require(!slices.Contains(d.CellNames(), retired.Name), "retired %s: it is also a cell", retired.Name)
+		v.require(slices.Contains(d.CellNames(), retired.Heir), "retired %s: heir: there is no cell %q", retired.Name, retired.Heir)
+	}
 	v.systems(d.Systems, d.Cells)
 	v.service(d)
 	for _, node := range d.Nodes("") {

@@ -3,6 +3,7 @@ package layout
 import (
 	"errors"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -23,7 +24,7 @@ func usedNames(d *config.Deployment) ([]string, error) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	names := slices.Concat(strings.Fields(string(listed)), d.CellNames())
+	names := slices.Concat(strings.Fields(string(listed)), d.CellNames(), slices.Collect(maps.Keys(d.Heirs())))
 	slices.Sort(names)
 	return slices.Compact(names), nil
 }

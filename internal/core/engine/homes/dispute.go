@@ -33,7 +33,7 @@ func Forgotten(cell, witness *wire.Tenancies) *wire.Home {
 		hasLeft := func(left *wire.Departure) bool { return left.Cell == cell.Cell && left.Version > own.GetArrived() }
 		switch {
 		case slices.ContainsFunc(home.GetDepartures(), hasLeft):
-		case home.GetCell() == cell.Cell && home.GetArrived() > own.GetArrived() &&
+		case home.GetCell() == cell.Cell && ownArrival(home) > own.GetArrived() &&
 			(tenant.GetMove().GetStage() != wire.Move_COPIED || tenant.Move.Version != home.Arrived):
 		case home.GetCell() == witness.Cell && own.GetCell() == cell.Cell && home.GetArrived() >= own.GetArrived():
 			// Each of them got the tenant in a history of its own.

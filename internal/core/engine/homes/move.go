@@ -45,7 +45,7 @@ func AtStage(move *wire.Move, stage wire.Move_Stage) *wire.Move {
 // outgoing returns the move's tenant if this cell is its source, and it is neither
 // done nor undone.
 func (h *Homes) outgoing(move *wire.Move) *wire.Tenancy {
-	if tenant := h.Tenancy(move.GetTenant()); SameMove(tenant.GetMove(), move) && move.From == h.cell {
+	if tenant := h.own(move.GetTenant()); SameMove(tenant.GetMove(), move) && move.From == h.cell {
 		return tenant
 	}
 	return nil
@@ -116,7 +116,7 @@ func (h *Homes) HandOver(move *wire.Move) bool {
 // Undo may come to the destination too, if the source has been restored and has forgotten the move.
 // Should the move prove to have been handed over after all, its records are copied again.
 func (h *Homes) Undo(move *wire.Move) bool {
-	tenant := h.Tenancy(move.GetTenant())
+	tenant := h.own(move.GetTenant())
 	if !SameMove(tenant.GetMove(), move) || tenant.Awaited != nil {
 		return false
 	}
@@ -155,6 +155,9 @@ func (h *Homes) rehome(tenant *wire.Tenancy, home *wire.Home) {
 
 // Learn takes the news of how a move has ended.
 func (h *Homes) Learn(home *wire.Home) bool {
+	if home.GetFollows() != "" {
+		return true // If it were kept, it would stay behind when its rest moved.
+	}
 	tenant := h.TenancyOrFounding(home.GetTenant())
 	tenant.Home = WithForgottenMove(tenant.Home, home.GetForgottenMove())
 	switch order := Compare(home, tenant.Home); {

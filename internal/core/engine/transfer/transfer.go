@@ -16,6 +16,7 @@ import (
 	"larchfield.example/unidose/internal/core/engine/parking"
 	"larchfield.example/unidose/internal/core/engine/planning"
 	"larchfield.example/unidose/internal/core/engine/table"
+	"larchfield.example/unidose/internal/core/engine/view"
 	"larchfield.example/unidose/internal/core/shelf"
 	"larchfield.example/unidose/internal/core/wire"
 )
@@ -52,7 +53,43 @@ func (cp *Copier) BlankPage(name string, after uint64, sweptAfter []byte, parked
 		page.Incidents = cp.Incidents.Copy(func(incident *wire.Incident) bool { return incidents.TenantOf(incident) == name })
 		page.NamedBy = cp.Ages.TextsThatNamed()
 	}
+	if homes.IsRest(name) {
+		cp.beginRest(page)
+	}
 	return page
+}
+
+// beginRest adds the tenants that have something which no view shows. The view keeps those that follow the rest.
+func (cp *Copier) beginRest(page *wire.Page) {
+	page.Residents = cp.Host.Busy()
+	for _, queue := range cp.State.Parking.Queues {
+		page.Residents = append(page.Residents, queue.Tenant)
+	}
+	for _, incident := range cp.Incidents.All() {
+		page.Residents = append(page.Residents, incidents.TenantOf(incident))
+	}
+	if page.Last {
+		for _, home := range cp.Homes.Strays(page.Move.Tenant) {
+			page.Strays = append(page.Strays, proto.CloneOf(home))
+		}
+	}
+}
+
+// TakeOrphans is for the start of a replay. It takes each tenant that the cell awaits, and that only
+// retired cells could give again, as it would from a cell that had lost everything.
+func (cp *Copier) TakeOrphans(retired []string) {
+	isThere := func(left *wire.Departure) bool { return left.Cell != cp.Cell && !slices.Contains(retired, left.Cell) }
+	for _, tenant := range slices.Clone(cp.Homes.All()) {
+		home := tenant.Awaited
+		if home == nil || !slices.Contains(retired, home.From) || slices.ContainsFunc(home.Departures, isThere) {
+			continue
+		}
+		tenant.CopiedFrom = ""
+		blank := &wire.Page{Move: homes.MoveInto(home, home.From), Version: cp.State.Version, NowMs: cp.State.NowMs, SweptThrough: []byte(view.SweepEnd), Again: true, Last: true}
+		if cp.CopyPage(blank) == TakenPage {
+			cp.Homes.Learn(home)
+		}
+	}
 }
 
 // maxLeadMS is how far a move's destination may be ahead of its source.
@@ -94,7 +131,10 @@ func (cp *Copier) CopyPage(page *wire.Page) Verdict {
 		TooFarAhead(cp.State.NowMs, page.NowMs) {
 		return OutOfStepPage
 	}
-	if !cp.State.Version.Covers(page.Version) {
+	if !page.Again && cp.Homes.TurnsAway(move.Tenant) {
+		return OutOfStepPage
+	}
+	if !cp.State.Version.Covers(page.Version) || len(page.Residents) > 0 {
 		return MalformedPage
 	}
 	swept := sweptBefore(tenant, page, copied)
@@ -113,6 +153,9 @@ func (cp *Copier) CopyPage(page *wire.Page) Verdict {
 			return OutOfStepPage
 		}
 		return TakenPage
+	}
+	if !cp.Homes.TakeStrays(page.Strays) {
+		return OutOfStepPage
 	}
 	cp.State.WidestWindowMs = max(cp.State.WidestWindowMs, page.KeptWindowMs)
 	cp.Ages.TakeShelter(tenant, page.Shelter)
@@ -231,6 +274,8 @@ type Host interface {
 	CanResume(parked *wire.Task) bool
 	IsPastFailing(parked *wire.Task) bool
 	Amend(*wire.Incident)
+	// Busy has the tenant of each task in flight.
+	Busy() []string
 	Replaying() bool
 	Fence(*wire.Home)
 }

@@ -7,6 +7,7 @@ import (
 
 	"larchfield.example/unidose/internal/core/archive"
 	"larchfield.example/unidose/internal/core/engine/docket"
+	"larchfield.example/unidose/internal/core/engine/homes"
 	"larchfield.example/unidose/internal/core/engine/ondisk"
 	"larchfield.example/unidose/internal/core/engine/planning"
 	"larchfield.example/unidose/internal/core/shelf"
@@ -36,6 +37,10 @@ const (
 func (v *View) Fill(page *wire.Page) *wire.Page {
 	if page == nil {
 		return nil
+	}
+	if homes.IsRest(page.Move.Tenant) {
+		v.fillRest(page)
+		return page
 	}
 	v.addRecords(page)
 	v.sweep(page, maxPageBytes)

@@ -36,6 +36,8 @@ type View struct {
 	Parked map[string]parking.Places
 	// forgottenMoves has each tenant's ForgottenMove.
 	ForgottenMoves map[string]uint64
+	// Follows is homes.Followers.
+	Follows func(tenant, rest string) bool
 	// unexported is of the expired slots. The engine replaces it, and never changes it.
 	Unexported *wire.Unexported
 }
