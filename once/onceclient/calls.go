@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"strings"
 )
 
 // The stages of a CallAttempt.
@@ -46,6 +47,8 @@ type CallAttempts struct {
 	// These are slots, as in an Export.
 	Through uint64 `json:"through"`
 	Last    uint64 `json:"last"`
+	// Narrowed says that some tenants are left out: see NarrowAttempts.
+	Narrowed bool `json:"narrowed"`
 	// EndedEpoch is the latest epoch that is over, of the instance that was asked for as SYSTEM/INSTANCE, or else of the unnamed one.
 	EndedEpoch uint64 `json:"ended_epoch"`
 	// NowUS is the leader's clock.
@@ -107,6 +110,12 @@ func (c *Client) CallAttempts(ctx context.Context, replicaURL, system string, af
 // these after the first page, and then the slots up to the Last of the last of them.
 func (c *Client) ParkedAttempts(ctx context.Context, replicaURL, system, parked string) (CallAttempts, error) {
 	return c.listAttempts(ctx, replicaURL, url.Values{"system": {system}, "parked": {parked}})
+}
+
+// NarrowAttempts is CallAttempts, or ParkedAttempts unless parked is empty, for one instance's log. The cell may
+// leave out the tenants that have never had that instance, but for those others.
+func (c *Client) NarrowAttempts(ctx context.Context, replicaURL, label string, after uint64, parked string, others []string) (CallAttempts, error) {
+	return c.listAttempts(ctx, replicaURL, url.Values{"system": {label}, "after": {fmt.Sprint(after)}, "parked": {parked}, "narrow": {strings.Join(others, " ")}})
 }
 
 func (c *Client) listAttempts(ctx context.Context, replicaURL string, query url.Values) (page CallAttempts, err error) {

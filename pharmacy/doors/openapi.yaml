@@ -574,6 +574,7 @@ paths:
       description: "Role: pharmacist. It goes by slots, as an export does. The page after slot 0 also covers the orders in flight. Read the pages of deferred orders next, and then the slots up to the last of the last of those."
       parameters:
         - {name: system, in: query, required: true, description: "A system. SYSTEM/INSTANCE lists the same attempts, with the ended_epoch of that instance.", schema: {type: string}}
+        - {name: narrow, in: query, description: "Hospitals, with spaces between them, or none. The page may then leave out all others but those that have ever had the instance.", schema: {type: string}}
         - {name: parked, in: query, description: "An earlier page's parked, to read the next deferred orders in place of slots.", schema: {type: string}}
         - $ref: "#/components/parameters/After"
       responses:
@@ -1338,6 +1339,7 @@ components:
                 type: array
                 description: Calls that it saw performed, by hashes of their ids and of their instances' names.
                 items: {type: object, properties: {call: {type: string}, instance: {type: integer}, at_us: {type: integer}}}
+        narrowed: {type: boolean, description: Some hospitals are left out.}
         ended_epoch: {type: integer, description: The latest of the system's epochs that is over.}
         now_us: {type: integer, description: "The leader's clock, which the other times are by, in Unix microseconds."}
     Orders:

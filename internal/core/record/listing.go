@@ -1,6 +1,7 @@
 package record
 
 import (
+	"slices"
 	"strings"
 
 	"larchfield.example/unidose/internal/core/app"
@@ -10,6 +11,9 @@ import (
 
 // maxParkedListed keeps a page's turn short. A cell may have millions of parked tasks.
 const maxParkedListed = 1024
+
+// maxNarrowed bounds the tenants whose records are merged for a page. An instance with more has a good part of any cell's.
+const maxNarrowed = 512
 
 // Listing is one page of the attempts that a cell has made at one system's calls.
 //
@@ -44,6 +48,9 @@ type Listing struct {
 	// Brought has the attempts in the records that came with a move. Only a fenced cell lists them.
 	Brought []BroughtAttempt `json:"brought,omitempty"`
 
+	// Narrowed says that the page has only some tenants, so its slots may leap.
+	Narrowed bool `json:"narrowed,omitempty"`
+
 	// Running counts the attempts of the unfinished tasks, which come first.
 	Running int `json:"-"`
 
@@ -51,6 +58,8 @@ type Listing struct {
 	after        uint64
 	tasks        [][]byte
 	fenced       bool
+	// tenants is sorted, and counts only if Narrowed.
+	tenants []string
 }
 
 // BroughtAttempt is one that another cell made.
@@ -91,8 +100,26 @@ type Unfinished struct {
 // The label picks only the epoch. A page has the attempts at all of the system's instances, so one
 // reading serves for all their logs, and shows if a log is another's.
 func BeginListing(e *engine.Engine, label string, after uint64, parked string) *Listing {
+	return new(Listing).begin(e, label, after, parked)
+}
+
+// BeginNarrowListing is BeginListing for one instance's log. It may leave out the tenants that have never had that instance, but for those others.
+func BeginNarrowListing(e *engine.Engine, label string, after uint64, parked string, others []string) *Listing {
+	tenants, listed := engine.CallersOf(e, label)
+	tenants = slices.Compact(slices.Sorted(slices.Values(slices.Concat(tenants, others))))
+	l := &Listing{Narrowed: listed && len(tenants) <= maxNarrowed && e.Fence() == nil, tenants: tenants}
+	return l.begin(e, label, after, parked)
+}
+
+func (l *Listing) leavesOut(tenant string) bool {
+	_, listed := slices.BinarySearch(l.tenants, tenant)
+	return l.Narrowed && !listed
+}
+
+func (l *Listing) begin(e *engine.Engine, label string, after uint64, parked string) *Listing {
 	system, _, _ := strings.Cut(label, "/")
-	l := &Listing{Cell: e.Cell(), Attempts: []Attempt{}, NowUS: e.StampUS(), Last: e.LastSlot(), system: system, from: parked, after: after}
+	l.Cell, l.Attempts, l.NowUS, l.Last = e.Cell(), []Attempt{}, e.StampUS(), e.LastSlot()
+	l.system, l.from, l.after = system, parked, after
 	epoch := e.Epoch(label)
 	if l.EndedEpoch = epoch.GetNumber(); epoch.GetOpen() {
 		l.EndedEpoch--
@@ -105,7 +132,12 @@ func BeginListing(e *engine.Engine, label string, after uint64, parked string) *
 		l.tasks = e.ResumedTasks()
 	} else if after == 0 {
 		l.Witnesses = witnessesOf(e.Fence(), system)
-		if l.tasks = e.Tasks(); e.Parked() > 0 {
+		if l.Narrowed {
+			l.tasks = engine.TasksOf(e, l.tenants)
+		} else {
+			l.tasks = e.Tasks()
+		}
+		if e.Parked() > 0 {
 			l.Parked = engine.FirstParked
 		}
 	}
@@ -130,7 +162,10 @@ func witnessesOf(fence *wire.Fence, system string) (witnesses []ShimWitness) {
 func (l *Listing) Fill(definition *app.Definition, view *engine.View, covers func(tenant string) bool) error {
 	var stored [][]byte
 	if l.from != "" {
-		stored, l.Parked = view.ParkedFrom(l.from, maxParkedListed)
+		stored, l.Parked = view.ParkedFrom(l.from, maxParkedListed, l.leavesOut)
+	} else if l.Narrowed {
+		ended := view.EndedOf(l.tenants, l.after)
+		stored, l.Through = ended.Records, ended.Through
 	} else {
 		export := view.Ended
 		if l.fenced {
@@ -145,7 +180,7 @@ func (l *Listing) Fill(definition *app.Definition, view *engine.View, covers fun
 		if err != nil {
 			return err
 		}
-		if !covers(task.Tenant) {
+		if !covers(task.Tenant) || l.leavesOut(task.Tenant) {
 			continue
 		}
 		if isFinalCopy := task.Copied && task.EndedMs != 0; isFinalCopy {

@@ -2,6 +2,7 @@ package api
 
 import (
 	"net/http"
+	"strings"
 
 	"larchfield.example/unidose/internal/front/service"
 	"larchfield.example/unidose/internal/setup/access"
@@ -42,7 +43,11 @@ func (a *api) submitEvidence(w http.ResponseWriter, r *http.Request, grant acces
 
 func (a *api) listAttempts(w http.ResponseWriter, r *http.Request, grant access.Grant) error {
 	after := slotAfter(r)
-	page, err := a.service.Attempts(r.Context(), grant, r.URL.Query().Get("system"), after, r.URL.Query().Get("parked"))
+	var others []string
+	if query := r.URL.Query(); query.Has("narrow") {
+		others = append([]string{}, strings.Fields(query.Get("narrow"))...)
+	}
+	page, err := a.service.Attempts(r.Context(), grant, r.URL.Query().Get("system"), after, r.URL.Query().Get("parked"), others)
 	if err != nil {
 		return err
 	}

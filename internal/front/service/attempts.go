@@ -2,6 +2,7 @@ package service
 
 import (
 	"context"
+	"slices"
 
 	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/engine"
@@ -12,7 +13,8 @@ import (
 )
 
 // Attempts returns a page of those of the grant's tenants' tasks: see record.BeginListing.
-func (s Service) Attempts(ctx context.Context, grant access.Grant, system string, after uint64, parked string) (*record.Listing, error) {
+// Unless others is nil, it is record.BeginNarrowListing's.
+func (s Service) Attempts(ctx context.Context, grant access.Grant, system string, after uint64, parked string, others []string) (*record.Listing, error) {
 	if !grant.Has(access.Resolving) {
 		return nil, ErrForbidden
 	}
@@ -21,12 +23,21 @@ func (s Service) Attempts(ctx context.Context, grant access.Grant, system string
 	}
 	var page *record.Listing
 	look := func(e *engine.Engine) { page = record.BeginListing(e, system, after, parked) }
+	if others != nil {
+		look = func(e *engine.Engine) { page = record.BeginNarrowListing(e, system, after, parked, others) }
+	}
 	err := s.scanAs(ctx, grant, replica.Request{InReplay: true, EvenFenced: true}, look, func(view *engine.View) (int, error) {
 		err := page.Fill(s.App, view, grant.Covers)
 		return (len(page.Attempts) + len(page.Unfinished)) * itemBytes, err
 	})
 	if err == nil {
-		err = s.noteAttempts(ctx, grant, page.Attempts[:page.Running], page.Attempts[page.Running:], &wire.Slots{After: after, Through: page.Through})
+		slots := &wire.Slots{After: after, Through: page.Through}
+		for _, attempt := range page.Attempts[page.Running:] {
+			if tenant := callid.Tenant(attempt.Call); page.Narrowed && !slices.Contains(slots.Tenants, tenant) {
+				slots.Tenants = append(slots.Tenants, tenant) // The other tenants' records in those slots were not read.
+			}
+		}
+		err = s.noteAttempts(ctx, grant, page.Attempts[:page.Running], page.Attempts[page.Running:], slots)
 	}
 	if err != nil {
 		return nil, err

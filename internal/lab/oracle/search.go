@@ -29,7 +29,7 @@ func (w *witness) searchTasks(view *engine.View) {
 	for i, task := range w.engine.Tasks() {
 		w.note(fmt.Sprint("task in flight ", i), w.record(task))
 	}
-	parked, _ := view.ParkedFrom("", -1)
+	parked, _ := view.ParkedFrom("", -1, func(string) bool { return false })
 	for i, task := range parked {
 		w.note(fmt.Sprint("parked task ", i), w.record(task))
 	}

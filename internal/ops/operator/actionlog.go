@@ -279,16 +279,24 @@ type reading struct {
 	torn     []byte
 	contents contents
 	foreign  Foreign
+	// tenants has those with a line, but for the instance's own. It ends once it has too many.
+	tenants map[string]bool
 }
 
 // readLog reads the whole log, and shows each line to watch too.
 func (r Reconciliation) readLog(wanted map[string]bool, watch func(*outside.Action)) (*reading, error) {
-	log, seen := &reading{logIndex: newLogIndex(), wanted: findings{}, contents: contents{log: r.Log}}, map[uint64]bool{}
+	log, seen := &reading{logIndex: newLogIndex(), wanted: findings{}, contents: contents{log: r.Log}, tenants: map[string]bool{}}, map[uint64]bool{}
+	listed := slices.Sorted(slices.Values(r.Tenants))
 	var err error
 	log.torn, err = readActions(r.App, r.System, r.Log, func(action *outside.Action, at extent) error {
 		log.add(action)
 		log.contents.add(action, at)
 		r.noteForeign(&log.foreign, action)
+		if tenant := callid.Tenant(action.Call); len(log.tenants) <= maxLoggedTenants && !log.tenants[tenant] {
+			if _, own := slices.BinarySearch(listed, tenant); !own && app.CheckName("tenant", tenant) == nil {
+				log.tenants[strings.Clone(tenant)] = true
+			}
+		}
 		watch(action)
 		if !wanted[action.Call] {
 			return nil

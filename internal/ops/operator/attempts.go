@@ -3,6 +3,7 @@ package operator
 import (
 	"cmp"
 	"context"
+	"maps"
 	"math"
 	"slices"
 	"sync"
@@ -20,6 +21,8 @@ const (
 	surveyors   = 8
 	// maxLacking is how many of the calls that a log lacks are kept by name.
 	maxLacking = 1000
+	// maxLoggedTenants keeps a query short. A log with more that its instance does not list is held against every record.
+	maxLoggedTenants = 64
 )
 
 // A survey holds a log against every attempt that the cells remember.
@@ -91,6 +94,14 @@ type cellSurvey struct {
 // A lister reads one page of a cell's attempts.
 type lister func(ctx context.Context, cell string, after uint64, parked string) (onceclient.CallAttempts, error)
 
+// listNarrowly names the tenants that the log has, since it may be another instance's.
+func listNarrowly(ctx context.Context, service Service, replicaURL, label string, after uint64, parked string, logged map[string]bool) (onceclient.CallAttempts, error) {
+	if len(logged) > maxLoggedTenants {
+		return listAttempts(ctx, service, replicaURL, label, after, parked)
+	}
+	return service.NarrowAttempts(ctx, replicaURL, label, after, parked, slices.Sorted(maps.Keys(logged)))
+}
+
 func listAttempts(ctx context.Context, service Service, replicaURL, system string, after uint64, parked string) (onceclient.CallAttempts, error) {
 	if parked != "" {
 		return service.ParkedAttempts(ctx, replicaURL, system, parked)
@@ -131,7 +142,8 @@ func (s *survey) run(outer context.Context, cells []string, serial bool, list li
 		for err == nil && latest.Parked != "" {
 			latest, err = readPage(cell, 0, latest.Parked)
 		}
-		if err == nil && serial {
+		inOneRun := serial || first.Narrowed // A few tenants may have a page in a million slots.
+		if err == nil && inOneRun {
 			err = readSlots(cell, first.Through, latest.Last)
 		}
 		if err != nil {
@@ -139,7 +151,7 @@ func (s *survey) run(outer context.Context, cells []string, serial bool, list li
 			break
 		}
 		s.urls[first.Cell] = cell
-		for start := first.Through; !serial && start < latest.Last; start += surveySlots {
+		for start := first.Through; !inOneRun && start < latest.Last; start += surveySlots {
 			runs = append(runs, slotRun{cell, start, min(start+surveySlots, latest.Last), (latest.Last - start - 1) / surveySlots})
 		}
 	}

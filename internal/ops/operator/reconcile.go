@@ -41,6 +41,7 @@ type Service interface {
 	Record(ctx context.Context, tenant, id string) (onceclient.Record, error)
 	CallAttempts(ctx context.Context, replicaURL, system string, after uint64) (onceclient.CallAttempts, error)
 	ParkedAttempts(ctx context.Context, replicaURL, system, parked string) (onceclient.CallAttempts, error)
+	NarrowAttempts(ctx context.Context, replicaURL, label string, after uint64, parked string, others []string) (onceclient.CallAttempts, error)
 	SubmitEvidence(ctx context.Context, tenant, id string, evidence onceclient.Evidence) error
 	Incidents(ctx context.Context, closedToo bool) ([]onceclient.Incident, error)
 	Homes(ctx context.Context, replicaURL string) (func(tenant string) (cell string), error)
@@ -60,7 +61,9 @@ type Reconciliation struct {
 	System string
 	// Instance is empty for the unnamed one.
 	Instance string
-	Log      LogFile
+	// Tenants are those that the configuration lists for it.
+	Tenants []string
+	Log     LogFile
 	// VoidAbsent was listed before the system's last restart, and Log is read
 	// after it. So a call that is here and not in Log can no longer arrive.
 	// It is nil if nothing is attested, and empty if nothing was in doubt.
@@ -88,7 +91,7 @@ type Reconciliation struct {
 // NewReconciliation returns one for that system of the deployment.
 func NewReconciliation(deployment *config.Deployment, system *config.System, log LogFile, voidAbsent []onceclient.Doubt) Reconciliation {
 	r := Reconciliation{
-		App: deployment.App, System: system.Name, Instance: system.Instance, Log: log,
+		App: deployment.App, System: system.Name, Instance: system.Instance, Tenants: system.Tenants, Log: log,
 		Total: deployment.Ordering == config.OrderingTotal, OneConnection: !system.HasSockets(), Settle: system.Settle,
 	}
 	for _, cell := range deployment.Cells {
@@ -226,7 +229,7 @@ func (r Reconciliation) survey(ctx context.Context, service Service, log *readin
 	err := s.run(ctx, r.Cells, false, func(ctx context.Context, cell string, after uint64, parked string) (onceclient.CallAttempts, error) {
 		ctx, cancel := r.patiently(ctx)
 		defer cancel()
-		page, err := listAttempts(ctx, service, cell, wire.Label(r.System, r.Instance), after, parked)
+		page, err := listNarrowly(ctx, service, cell, wire.Label(r.System, r.Instance), after, parked, log.tenants)
 		if err != nil {
 			return page, err
 		}

@@ -79,6 +79,10 @@ func (s *fakeService) CallAttempts(_ context.Context, _, _ string, after uint64)
 	return onceclient.CallAttempts{Cell: "a", Attempts: s.attempts[after:through], Through: through, Last: last, NowUS: 1e9, EndedEpoch: s.endedEpoch}, nil
 }
 
+func (s *fakeService) NarrowAttempts(ctx context.Context, url, label string, after uint64, _ string, _ []string) (onceclient.CallAttempts, error) {
+	return s.CallAttempts(ctx, url, label, after)
+}
+
 func (s *fakeService) ParkedAttempts(context.Context, string, string, string) (onceclient.CallAttempts, error) {
 	return onceclient.CallAttempts{}, errors.New("no order is parked")
 }

@@ -157,12 +157,16 @@ func (w *ward) wantCounted(patient string, doses, incidents int) {
 }
 
 func (w *ward) list(system string, after uint64, parked string) (page onceclient.CallAttempts, err error) {
+	return w.listBy(func() *record.Listing { return record.BeginListing(w.Engine, system, after, parked) })
+}
+
+func (w *ward) listBy(begin func() *record.Listing) (page onceclient.CallAttempts, err error) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if w.beforePage != nil {
 		w.beforePage()
 	}
-	listing := record.BeginListing(w.Engine, system, after, parked)
+	listing := begin()
 	err = listing.Fill(pharmacy.Definition, w.View(w.Disk), func(string) bool { return true })
 	encoded, _ := json.Marshal(listing) // An error shows below.
 	return page, errors.Join(err, json.Unmarshal(encoded, &page))
@@ -238,6 +242,10 @@ func (reconciling) Incidents(context.Context, bool) ([]onceclient.Incident, erro
 
 func (r reconciling) CallAttempts(_ context.Context, _, system string, after uint64) (onceclient.CallAttempts, error) {
 	return r.ward.list(system, after, "")
+}
+
+func (r reconciling) NarrowAttempts(_ context.Context, _, label string, after uint64, parked string, others []string) (onceclient.CallAttempts, error) {
+	return r.ward.listBy(func() *record.Listing { return record.BeginNarrowListing(r.ward.Engine, label, after, parked, others) })
 }
 
 func (r reconciling) ParkedAttempts(_ context.Context, _, system, parked string) (onceclient.CallAttempts, error) {

@@ -1,6 +1,10 @@
 package view
 
 import (
+	"iter"
+	"slices"
+
+	"larchfield.example/unidose/internal/core/archive"
 	"larchfield.example/unidose/internal/core/engine/ondisk"
 	"larchfield.example/unidose/internal/core/wire"
 )
@@ -27,6 +31,44 @@ type Export struct {
 // Ended has no copies.
 func (v *View) Ended(after uint64) Export {
 	return v.export(after, nil)
+}
+
+// EndedOf is Ended for some tenants, and reads no other's records.
+func (v *View) EndedOf(tenants []string, after uint64) Export {
+	export := Export{Through: max(after, v.Records.Expired()), Last: v.Records.Last()}
+	type head struct {
+		archive.Item
+		next func() (archive.Item, bool)
+	}
+	var heads []head
+	for _, tenant := range tenants {
+		next, stop := iter.Pull(v.Records.InGroup(tenant, export.Through))
+		defer stop()
+		if item, found := next(); found {
+			heads = append(heads, head{item, next})
+		}
+	}
+	for read, bytes := 0, 0; len(heads) > 0; read++ {
+		if read == maxScanSlots || bytes >= maxScanBytes {
+			return export
+		}
+		first := 0
+		for i := range heads {
+			if heads[i].Slot < heads[first].Slot {
+				first = i
+			}
+		}
+		item, more := heads[first].Item, false
+		if heads[first].Item, more = heads[first].next(); !more {
+			heads = slices.Delete(heads, first, first+1)
+		}
+		export.Through, bytes = item.Slot, bytes+len(item.Value)
+		if item.Class&ondisk.ClassCopied == 0 && !ondisk.HoldsNoTask(item.Class) {
+			export.Slots, export.Records, export.Tenants = append(export.Slots, item.Slot), append(export.Records, item.Value), append(export.Tenants, item.Group)
+		}
+	}
+	export.Through = max(export.Through, export.Last)
+	return export
 }
 
 // Export adds the copies of tasks that their own cell may have forgotten.

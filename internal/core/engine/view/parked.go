@@ -30,11 +30,11 @@ const FirstParked = "/0"
 
 // ParkedFrom returns up to limit of the parked tasks that the cell owes, each an encoded
 // wire.Task, and where to go on from. That is empty after the last.
-func (v *View) ParkedFrom(from string, limit int) (tasks [][]byte, next string) {
+func (v *View) ParkedFrom(from string, limit int, leavesOut func(tenant string) bool) (tasks [][]byte, next string) {
 	first, digits, _ := strings.Cut(from, "/")
 	for _, tenant := range slices.Sorted(maps.Keys(v.Parked)) {
 		queue := v.Parked[tenant]
-		if tenant < first || queue.Arriving {
+		if tenant < first || queue.Arriving || leavesOut(tenant) {
 			continue
 		}
 		place := queue.Live
