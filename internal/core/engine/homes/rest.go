@@ -105,6 +105,7 @@ func (h *Homes) follower(name string, rest *wire.Tenancy) *wire.Tenancy {
 	return &wire.Tenancy{
 		Home: home, SincePosition: rest.SincePosition, SecondSet: rest.SecondSet, Stay: rest.Stay, Received: rest.Received,
 		ForgottenMs: rest.ForgottenMs, PassedOverMs: rest.PassedOverMs, LostUntilMs: rest.LostUntilMs, ArrivedAfterLostMs: rest.ArrivedAfterLostMs,
-		Shelter: proto.CloneOf(rest.Shelter), ShelteredAtMs: rest.ShelteredAtMs, History: rest.History, GoneMs: rest.GoneMs,
+		Shelter: proto.CloneOf(rest.Shelter), ShelteredAtMs: rest.ShelteredAtMs,
+		Feed: &wire.Feed{Runs: proto.CloneOf(rest.Feed).GetRuns()},
 	}
 }

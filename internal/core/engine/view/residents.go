@@ -13,7 +13,7 @@ import (
 const maxResidentSlots = 8192
 
 // fillRest is Fill for a rest's page. It names the followers that have a record in its slots, and at the end those with a plain value.
-// A history or an event is kept no longer than some record.
+// A history or an event is promised for no longer than some record.
 func (v *View) fillRest(page *wire.Page) {
 	found := map[string]bool{}
 	for _, tenant := range page.Residents {
