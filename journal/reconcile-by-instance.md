@@ -17,3 +17,6 @@ Such a hospital's calls are missed only if the log has none of them.
 An instance that has served all the rest, or over 512 hospitals, is held against every record as before.
 
 Each run also reads the configuration, which takes 0.3 s of CPU with 6,100 instances: half an hour for them all. So `--logs` takes every instance in one process.
+
+The five lines now cost the replicas 0.4 MB, in an empty cell and after 99,632 orders of others. With 15,273 orders stored, `--logs` took 147 s for 6,100 instances, on a machine with a load average over 200.
+It has not been timed with 14 million.

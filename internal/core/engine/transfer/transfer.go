@@ -58,9 +58,10 @@ func (cp *Copier) BlankPage(name string, after uint64, sweptAfter []byte, parked
 	return page
 }
 
-// beginRest adds the tenants that have something which no view shows. The view keeps those that follow the rest.
+// beginRest adds the tenants that have something which no view shows, and the rest itself, by which
+// the view knows such a page. The view keeps those that follow the rest.
 func (cp *Copier) beginRest(page *wire.Page) {
-	page.Residents = cp.Host.Busy()
+	page.Residents = append(cp.Host.Busy(), page.Move.Tenant)
 	for _, queue := range cp.State.Parking.Queues {
 		page.Residents = append(page.Residents, queue.Tenant)
 	}

@@ -8,7 +8,6 @@ import (
 	"larchfield.example/unidose/internal/core/archive"
 	"larchfield.example/unidose/internal/core/engine/docket"
 	"larchfield.example/unidose/internal/core/engine/events"
-	"larchfield.example/unidose/internal/core/engine/homes"
 	"larchfield.example/unidose/internal/core/engine/ondisk"
 	"larchfield.example/unidose/internal/core/engine/planning"
 	"larchfield.example/unidose/internal/core/shelf"
@@ -42,7 +41,7 @@ func (v *View) Fill(page *wire.Page) *wire.Page {
 	if err := events.Fill(v.Entries, page.Move.Tenant, page.Events); err != nil {
 		v.Table.Fail(err)
 	}
-	if homes.IsRest(page.Move.Tenant) {
+	if isOfARest := len(page.Residents) > 0; isOfARest {
 		v.fillRest(page)
 		return page
 	}
