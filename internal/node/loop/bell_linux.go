@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"larchfield.example/unidose/internal/sys/sleep"
 )
 
 // openBell returns an eventfd as both of its ends, which is cheaper to ring than a pipe.
@@ -17,6 +19,16 @@ func openBell() (heard, rung *os.File, err error) {
 	}
 	bell := os.NewFile(uintptr(fd), "bell")
 	return bell, bell, nil
+}
+
+func awaitRing(heard *os.File) error {
+	for {
+		if errno := sleep.UntilCounted(heard.Fd()); errno == 0 {
+			return nil
+		} else if errno != unix.EINTR {
+			return os.NewSyscallError("read", errno)
+		}
+	}
 }
 
 func poll(polled []unix.PollFd, patience time.Duration) error {

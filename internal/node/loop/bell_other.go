@@ -18,6 +18,12 @@ import (
 // most once each time that it sleeps, and reads one ring each time that it finds any.
 func openBell() (heard, rung *os.File, err error) { return os.Pipe() }
 
+func awaitRing(heard *os.File) error {
+	var rings [8]byte
+	_, err := heard.Read(rings[:])
+	return err
+}
+
 // poll waits for whole milliseconds.
 func poll(polled []unix.PollFd, patience time.Duration) error {
 	_, err := unix.Poll(polled, int((patience + time.Millisecond - 1).Milliseconds()))
