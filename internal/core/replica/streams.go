@@ -2,8 +2,10 @@ package replica
 
 import (
 	"iter"
+	"slices"
 
 	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/prefetch"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -31,10 +33,16 @@ type epochNews struct {
 // streams are those of one incarnation of a shim.
 type streams struct {
 	byInstance map[uint64]*stream
-	// due has those that may have news.
+	// due has those that the shim has spoken of. stirred has the instances with news, and is empty whenever the engine is out.
 	due      []*stream
+	stirred  []stirred
 	teller   wire.Teller
 	listener wire.Listener
+}
+
+type stirred struct {
+	engine.Instance
+	stream *stream
 }
 
 func (s *streams) of(instance uint64) *stream {
@@ -106,11 +114,31 @@ func (r *Replica) spreadNews() {
 			link.teller.Asked()
 		}
 	}
-	for instance := range r.engine.TakeNews {
+	// With thousands of instances most have left the cache, so each step fetches what the next one reads.
+	news, burst := slices.AppendSeq(r.news[:0], r.engine.TakeNews), &r.burst
+	for _, instance := range news {
+		prefetch.AddWhole(burst, instance.Listing())
+		prefetch.AddWhole(burst, instance.Epoch())
+	}
+	burst.Flush()
+	for _, instance := range news {
+		prefetch.AddStart(burst, instance.Listing().Shims, 1)
+	}
+	burst.Flush()
+	for _, instance := range news {
 		for link := range r.fronting(instance) {
-			link.markDue(link.of(instance.ID()))
+			link.stirred = append(link.stirred, stirred{Instance: instance})
 		}
 	}
+	for _, link := range r.shims {
+		for i := range link.stirred {
+			s := &link.stirred[i]
+			s.stream = link.of(s.ID())
+			prefetch.AddWhole(burst, s.stream)
+		}
+	}
+	burst.Flush()
+	r.news = emptied(news)
 }
 
 // fronting yields the links of the shims that may hold the instance's epochs.
@@ -130,40 +158,46 @@ func (l *shimLink) fronts(instance engine.Instance) bool {
 
 // streamsFor returns the streams that have news for the shim, or all if it is owed them, and counts their votes as sent.
 func (r *Replica) streamsFor(link *shimLink) (told []*wire.Stream) {
+	room := make([]wire.Stream, 0, len(link.stirred))
+	tell := func(instance engine.Instance, st *stream, evenIfOld bool) {
+		epoch := instance.Epoch()
+		var votes []byte
+		var last uint64
+		if epoch.Open && link.holds(st, epoch) && !r.engine.InRollCall() {
+			st.voted = max(st.voted, epoch.Forwarded)
+			votes, last = instance.VotesAfter(st.voted)
+		}
+		news := epochNews{epoch.Number, epoch.Open}
+		if len(votes) == 0 && news == st.told && !evenIfOld {
+			return
+		}
+		room = append(room, wire.Stream{
+			Instance: st.instance, Epoch: epoch.Number, Nonce: epoch.Nonce, Shim: epoch.Shim, Open: epoch.Open, First: st.voted + 1, Votes: votes,
+			ReleasedMs: epoch.ReleasedMs,
+		})
+		st.voted, st.told = max(st.voted, last), news
+	}
 	if link.teller.OwesAll() {
 		for instance := range r.engine.Instances() {
 			if link.fronts(instance) {
-				told = r.appendStream(told, link, instance, true)
+				tell(instance, link.of(instance.ID()), true)
 			}
 		}
 	}
 	for _, st := range link.due {
 		st.due = false
 		if instance, known := r.engine.Instance(link.system, st.instance); known && link.fronts(instance) {
-			told = r.appendStream(told, link, instance, false)
+			tell(instance, link.of(st.instance), false)
 		}
 	}
-	link.due = link.due[:0]
-	return told
-}
-
-func (r *Replica) appendStream(told []*wire.Stream, link *shimLink, instance engine.Instance, evenIfOld bool) []*wire.Stream {
-	st, epoch := link.of(instance.ID()), instance.Epoch()
-	var votes []byte
-	var last uint64
-	if epoch.Open && link.holds(st, epoch) && !r.engine.InRollCall() {
-		st.voted = max(st.voted, epoch.Forwarded)
-		votes, last = instance.VotesAfter(st.voted)
+	for _, s := range link.stirred {
+		tell(s.Instance, s.stream, false)
 	}
-	news := epochNews{epoch.Number, epoch.Open}
-	if len(votes) == 0 && news == st.told && !evenIfOld {
-		return told
+	link.due, link.stirred = link.due[:0], emptied(link.stirred)
+	told = slices.Grow(told, len(room))
+	for i := range room {
+		told = append(told, &room[i])
 	}
-	told = append(told, &wire.Stream{
-		Instance: st.instance, Epoch: epoch.Number, Nonce: epoch.Nonce, Shim: epoch.Shim, Open: epoch.Open, First: st.voted + 1, Votes: votes,
-		ReleasedMs: epoch.ReleasedMs,
-	})
-	st.voted, st.told = max(st.voted, last), news
 	return told
 }
 

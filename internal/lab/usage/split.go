@@ -36,12 +36,16 @@ var pathParts = [...]struct {
 }{
 	{"send", []string{"/node/loop.(*Socket).send", "net.(*conn).Write"}},
 	{"receive", []string{"/node/loop.(*Socket).Read", "net.(*conn).Read"}},
-	{"sleep+wake", []string{"/node/loop.(*poller).", "/node/loop.(*Worker", "runtime.mcall", "runtime.wakep"}},
+	{"poll+ring", []string{"/node/loop.(*poller).", "/node/loop.(*Worker", "/node/loop.awaitRing"}},
 	{"log", []string{"/node/store."}},
 	{"tls", []string{"crypto/tls."}},
-	{"door", []string{"/front/", "net/http", "/node/replicad.(*Node).deliver"}},
+	{"door", []string{"/front/api.", "/front/service.", "/node/replicad.(*Node).deliver"}},
+	{"http", []string{"net/http"}},
+	{"scheduler", []string{"runtime.mcall", "runtime.wakep"}},
+	{"codec", []string{"/node/transport."}},
 	{"shim", []string{"/core/shim.", "/node/shimd.", "/node/connector."}},
-	{"replica", []string{"/core/replica.", "/node/replicad."}},
+	{"votes", []string{"/core/replica.(*Replica).vote"}},
+	{"replica", []string{"/core/replica.(*Replica).Flush", "/core/replica.(*Replica).From", "/core/replica.(*Replica).JobDone", "/node/replicad."}},
 }
 
 func pathPartOf(sample *profile.Sample) int {
