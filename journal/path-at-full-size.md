@@ -36,6 +36,11 @@ Each line has the added p50 and p99 in ms, and the nodes' µs. A star marks a ru
 
 The first sitting has no undisturbed run without a switch. Later ones at 70,000 had medians of 87 to 114 ms, and took 287 to 293 µs.
 
+To leave the votes to the loop's thread was also tried where the engines are the limit: two cells that are offered 85,000 a second. They served 70,500 and 70,900 with it, and 69,100 and 61,800 without, the last with more time in the kernel.
+That is about 2%, for a turn that is split between two threads. It is in the history, as "Leave the sending to the loop when the engine has its next job".
+
+Each node also reads its configuration a second time, just after its start. With 6,100 instances that is 0.4 s of CPU. It was left.
+
 ## Wrong guesses
 
 - **That Go's monitor was the missing cost.** On a starved machine it made 39% of all context switches. On a quiet one it makes 10%. A starved machine misleads about counts too.
@@ -44,6 +49,6 @@ The first sitting has no undisturbed run without a switch. Later ones at 70,000 
 
 ## The idle cores
 
-In every run with three or four cells, 5.4 to 7.1 cores were idle while 15 to 35 threads were ready and waited for one. Each core was idle for about a fifth of the time.
+In every run with three or four cells, 4.8 to 7.1 cores were idle while 15 to 35 threads were ready and waited for one. Each core was idle for about a fifth of the time.
 That held in overload, with threads held to cores, and whether there were 80,000 context switches a second or 115,000.
 We did not find why. These machines' kernel is started with `sched_vcpu_pack=15`, which is not in the mainline, so it may pack threads on purpose. We left it as it is.
