@@ -17,6 +17,10 @@ const slice = 200 * time.Microsecond
 // On a busy machine Linux often wakes a thread behind one that is running, though another core is idle. It
 // then waits out that one's slice of some 3 ms, and a task is woken for fifty times. See journal/cost-of-an-entry.md.
 func WakePromptly() {
+	slice := slice
+	if d, err := time.ParseDuration(os.Getenv("XSLICE")); err == nil {
+ slice = d
+}
 	threads, _ := os.ReadDir("/proc/self/task") // Any refusal here costs only time.
 	for _, thread := range threads {
 		id, _ := strconv.Atoi(thread.Name())
