@@ -2,6 +2,7 @@ package api
 
 import (
 	"net/http"
+	"time"
 
 	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/front/service"
@@ -79,4 +80,19 @@ func (a *api) getStatus(w http.ResponseWriter, _ *http.Request, grant access.Gra
 		status.Trusted, status.DiskLoss, a.node.DiskAge().Milliseconds(), status.Term, status.Applied, status.InFlight, status.InDoubt, status.Incidents,
 		status.Sync.Milliseconds(), status.BackupAgeMS, status.UnmeasuredMS, status.Slow, holdups, failures, demand, showVersions(status), a.node.Stalls().Recent(),
 	})
+}
+
+func (a *api) getTraffic(w http.ResponseWriter, r *http.Request, grant access.Grant) error {
+	if !grant.Operates() { // It names tenants.
+		return service.ErrForbidden
+	}
+	const tenantBytes, usualTenants = 24, 256
+	var traffic health.Traffic
+	if err := a.service.Build(r.Context(), grant, usualTenants*tenantBytes, func() (int, error) {
+		traffic = a.node.Traffic().Read(time.Now())
+		return (len(traffic.Taken) + len(traffic.Refused)) * tenantBytes, nil
+	}); err != nil {
+		return err
+	}
+	return writeJSON(w, http.StatusOK, traffic)
 }
