@@ -21,7 +21,9 @@ func openBell() (heard, rung *os.File, err error) {
 	return bell, bell, nil
 }
 
+var hold = os.Getenv("XHOLD") != ""
 func awaitRing(heard *os.File) error {
+if hold { var r [8]byte; _, err := heard.Read(r[:]); return err }
 	for {
 		if errno := sleep.UntilCounted(heard.Fd()); errno == 0 {
 			return nil
