@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
+"golang.org/x/sys/unix"
 
 	"larchfield.example/unidose/internal/core/replica"
 	"larchfield.example/unidose/internal/core/wire"
@@ -36,8 +37,10 @@ type log struct {
 	offset   int64
 	// serial and baseIndex are those of the last write.
 	serial, baseIndex uint64
-	frame             []byte
+	frame, pages []byte
+directOf *os.File
 }
+var direct = os.Getenv("XDIRECT") != ""
 
 // WriteLog syncs a write, and then puts its marker in place.
 func (s *Store) WriteLog(write *replica.LogWrite) error {
@@ -63,7 +66,17 @@ func (l *log) write(write *replica.LogWrite) error {
 	if len(frame) <= maxKeptFrameBytes {
 		l.frame = frame
 	}
-	if _, err := l.file.WriteAt(frame, l.offset); err != nil {
+	if direct {
+		if l.pages == nil { l.pages = make([]byte, 64<<20) }
+		if l.directOf != l.file { l.directOf = l.file
+			if _, err := unix.FcntlInt(l.file.Fd(), unix.F_SETFL, unix.O_DIRECT); err != nil { return err } }
+		kept := int(l.offset % 4096)
+		end := kept + copy(l.pages[kept:], frame)
+		whole := (end + 4095) &^ 4095
+		clear(l.pages[end:whole])
+		if _, err := l.file.WriteAt(l.pages[:whole], l.offset-int64(kept)); err != nil { return err }
+		copy(l.pages, l.pages[end&^4095:end])
+	} else if _, err := l.file.WriteAt(frame, l.offset); err != nil {
 		return err
 	}
 	l.offset += int64(len(frame))
