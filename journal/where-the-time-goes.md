@@ -46,7 +46,7 @@ Calls to different cabinets can't share a write, which makes 7 µs in the shim a
 
 ## At 9a85c130
 
-This build has a mended prefetch, and [two small changes to the path](path-at-full-size.md). It did not run in turn with the one above, and its host stole under 0.2 cores. **So most of the difference may be the host's.**
+This build has another kind of prefetch, which was later taken out, and [two small changes to the path](path-at-full-size.md). It did not run in turn with the one above, and its host stole under 0.2 cores. **So most of the difference may be the host's.**
 
 | | Full size, three cells | 70,000/s, three cells | 70,000/s, two cells | 30,000/s, two cells |
 | --- | --: | --: | --: | --: |
