@@ -41,6 +41,10 @@ func (v *View) Fill(page *wire.Page) *wire.Page {
 	if err := events.Fill(v.Entries, page.Move.Tenant, page.Events); err != nil {
 		v.Table.Fail(err)
 	}
+	if isOfARest := len(page.Residents) > 0; isOfARest {
+		v.fillRest(page)
+		return page
+	}
 	page.Through, page.ParkedThrough = page.After, max(page.ParkedAfter, page.ParkedLive)
 	if !page.Events.More {
 		v.addRecords(page)
