@@ -21,6 +21,7 @@ import (
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/ops/mover"
 	"larchfield.example/unidose/internal/ops/operator"
+	"larchfield.example/unidose/internal/ops/recovery"
 	"larchfield.example/unidose/once/onceclient"
 )
 
@@ -41,7 +42,7 @@ func (c *cell) demandUnfencedWith(lines map[*system]int) (despite []string) {
 		}
 		return ""
 	})
-	replay := operator.Replay{
+	replay := recovery.Replay{
 		App: w.load.App, Cell: c.name, Configured: w.directory, Logs: map[string][]io.ReaderAt{}, Settling: map[string]bool{},
 		Why: "restored", Say: w.logf, Random: w.random.Uint64, Serial: true,
 	}
@@ -66,7 +67,7 @@ func (c *cell) demandUnfencedWith(lines map[*system]int) (despite []string) {
 		w.reached["horizon waited out"]++
 	} else {
 		replay.LostAt = dawn.AddDate(-1, 0, 0) // Whole logs need no horizon, which would be most of the run.
-		replay.Despite = append(replay.Despite, operator.DespiteLostAt)
+		replay.Despite = append(replay.Despite, recovery.DespiteLostAt)
 	}
 	pending, running := "the fence is not lifted", false
 	lifted := w.until(patience, func() bool {
@@ -107,7 +108,7 @@ func (w *world) isCalled(in *instance) bool {
 }
 
 // answerRefusal gives the operator's word where the command may ask for it. It reports false for any other refusal.
-func (w *world) answerRefusal(replay *operator.Replay, err error, isReckless bool) bool {
+func (w *world) answerRefusal(replay *recovery.Replay, err error, isReckless bool) bool {
 	if err == nil || errors.Is(err, errMoverDied) || errors.Is(err, errDeclined) {
 		return true
 	}
@@ -153,7 +154,7 @@ func (s *system) rotatedLog(log []outside.Action, in *instance, rotated int) []i
 	return []io.ReaderAt{bytes.NewReader(files[0].Bytes()), bytes.NewReader(files[1].Bytes())}
 }
 
-// Attempts implements operator.ReplayCells.
+// Attempts implements recovery.ReplayCells.
 func (m *moverRun) Attempts(ctx context.Context, cell, system string, after uint64, parked string) (page onceclient.CallAttempts, err error) {
 	var encoded []byte
 	err = m.ask(ctx, cell, replica.Request{InReplay: true, EvenFenced: true, Read: func(e *engine.Engine, _ uint64) bool {
@@ -170,18 +171,18 @@ func (m *moverRun) Attempts(ctx context.Context, cell, system string, after uint
 	return page, err
 }
 
-// Replay implements operator.ReplayCells.
+// Replay implements recovery.ReplayCells.
 func (m *moverRun) Replay(ctx context.Context, cell string, step *wire.ReplayStep) error {
 	m.w.reached["task replayed"] += len(step.Traces)
 	return m.ask(ctx, cell, replica.Request{Command: &wire.Command{Kind: &wire.Command_Replay{Replay: step}}})
 }
 
-// Act implements operator.ReplayCells.
+// Act implements recovery.ReplayCells.
 func (m *moverRun) Act(ctx context.Context, cell string, act *wire.Act) error {
 	return m.ask(ctx, cell, replica.Request{Command: &wire.Command{Kind: &wire.Command_Act{Act: act}}})
 }
 
-// Acts implements operator.ReplayCells.
+// Acts implements recovery.ReplayCells.
 func (m *moverRun) Acts(ctx context.Context, cell string) ([]*wire.Act, error) {
 	var encoded [][]byte
 	err := m.ask(ctx, cell, replica.Request{EvenHalted: true, Read: func(e *engine.Engine, _ uint64) bool {

@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
+	"larchfield.example/unidose/internal/ops/actionlog"
 	"larchfield.example/unidose/internal/ops/operator"
 	"larchfield.example/unidose/internal/setup/config"
 	"larchfield.example/unidose/internal/sys/textfile"
@@ -159,8 +160,8 @@ func (r *reconciler) run(ctx context.Context, logged *config.System, file string
 	reconciliation.Unconfirmed = func(call string) {
 		fmt.Fprintf(r.cmd.ErrOrStderr(), "%s was resolved as performed, and the log does not show that: see --void-absent\n", call)
 	}
-	var coverage operator.Coverage
-	reconciliation.Covered = func(found operator.Coverage) {
+	var coverage actionlog.Coverage
+	reconciliation.Covered = func(found actionlog.Coverage) {
 		if coverage = found; found.Warning() != "" {
 			fmt.Fprintln(r.cmd.ErrOrStderr(), "warning:", found.Warning())
 		}
@@ -178,7 +179,7 @@ func (r *reconciler) run(ctx context.Context, logged *config.System, file string
 		return errors.Join(unreached, coverage.Err(), json.NewEncoder(r.cmd.OutOrStdout()).Encode(struct {
 			System string `json:"system"`
 			operator.Tally
-			operator.Coverage
+			actionlog.Coverage
 		}{logged.Label(), tally, coverage}))
 	}
 	_, err = fmt.Fprintf(r.cmd.OutOrStdout(), "%s: %v\n%[1]s: %[3]v\n", logged.Label(), tally, coverage)

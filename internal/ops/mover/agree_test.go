@@ -10,7 +10,7 @@ import (
 	et "larchfield.example/unidose/internal/core/engine/enginetest"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/ops/mover"
-	"larchfield.example/unidose/internal/ops/operator"
+	"larchfield.example/unidose/internal/ops/recovery"
 	"larchfield.example/unidose/pharmacy"
 )
 
@@ -51,7 +51,7 @@ func (d *busyDeployment) serve(id string) {
 }
 
 func (d *busyDeployment) tryUnfence(name string, say func(string, ...any)) error {
-	r := operator.Replay{App: pharmacy.Definition, Cells: d, Cell: name, Logs: map[string][]io.ReaderAt{}, Despite: d.idleSigns(), WholeSince: d.wholeSince, Say: say, LostAt: longAgo, Random: d.random.Uint64, Serial: true}
+	r := recovery.Replay{App: pharmacy.Definition, Cells: d, Cell: name, Logs: map[string][]io.ReaderAt{}, Despite: d.idleSigns(), WholeSince: d.wholeSince, Say: say, LostAt: longAgo, Random: d.random.Uint64, Serial: true}
 	for system := range replies {
 		r.Logs[system] = []io.ReaderAt{strings.NewReader(d.logs[system])}
 	}

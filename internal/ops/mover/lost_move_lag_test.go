@@ -13,7 +13,7 @@ import (
 	et "larchfield.example/unidose/internal/core/engine/enginetest"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/ops/mover"
-	"larchfield.example/unidose/internal/ops/operator"
+	"larchfield.example/unidose/internal/ops/recovery"
 	"larchfield.example/unidose/pharmacy"
 	"larchfield.example/unidose/pharmacy/pharmacytest"
 )
@@ -60,7 +60,7 @@ func resumeAfterAMove(t *testing.T, hospitals []string, systems ...string) lostM
 var everySystem = []string{"formulary", "cabinet", "register", "billing"}
 
 func (d lostMove) replay(cell string) error {
-	r := operator.Replay{App: pharmacy.Definition, Cells: d, Cell: cell, Logs: map[string][]io.ReaderAt{}, Despite: d.idleSigns(), Say: d.t.Logf, LostAt: longAgo, Random: d.random.Uint64, Serial: true}
+	r := recovery.Replay{App: pharmacy.Definition, Cells: d, Cell: cell, Logs: map[string][]io.ReaderAt{}, Despite: d.idleSigns(), Say: d.t.Logf, LostAt: longAgo, Random: d.random.Uint64, Serial: true}
 	for system := range replies {
 		r.Logs[system] = []io.ReaderAt{strings.NewReader(d.logs[system])}
 	}

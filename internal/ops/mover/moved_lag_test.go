@@ -9,7 +9,7 @@ import (
 
 	et "larchfield.example/unidose/internal/core/engine/enginetest"
 	"larchfield.example/unidose/internal/core/wire"
-	"larchfield.example/unidose/internal/ops/operator"
+	"larchfield.example/unidose/internal/ops/recovery"
 	"larchfield.example/unidose/pharmacy"
 	"larchfield.example/unidose/pharmacy/pharmacytest"
 )
@@ -58,7 +58,7 @@ func TestAMovedDoseThatLeftWhileBothCellsWereBehindCountsForAWholeDayAfterARepla
 			b.Tick(11 * time.Hour)
 			d.restore(b)
 			confirmTime(b, true)
-			r := operator.Replay{App: pharmacy.Definition, Cells: d, Cell: "b", Logs: map[string][]io.ReaderAt{}, Say: t.Logf, LostAt: longAgo, Random: d.random.Uint64, Serial: true}
+			r := recovery.Replay{App: pharmacy.Definition, Cells: d, Cell: "b", Logs: map[string][]io.ReaderAt{}, Say: t.Logf, LostAt: longAgo, Random: d.random.Uint64, Serial: true}
 			for system := range replies {
 				r.Logs[system] = []io.ReaderAt{strings.NewReader(d.logs[system])}
 			}
@@ -88,7 +88,7 @@ func TestTheLostTimeAgesAMovedDoseInACellThatHasMadeNoCall(t *testing.T) {
 	stand(b, 10*time.Hour)
 	d.restore(b)
 	confirmTime(b, true)
-	r := operator.Replay{App: pharmacy.Definition, Cells: d, Cell: "b", Logs: map[string][]io.ReaderAt{}, Say: t.Logf, LostAt: longAgo, Random: d.random.Uint64, Serial: true}
+	r := recovery.Replay{App: pharmacy.Definition, Cells: d, Cell: "b", Logs: map[string][]io.ReaderAt{}, Say: t.Logf, LostAt: longAgo, Random: d.random.Uint64, Serial: true}
 	for system := range replies {
 		r.Logs[system] = []io.ReaderAt{strings.NewReader(d.logs[system])}
 	}

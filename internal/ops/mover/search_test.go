@@ -21,7 +21,7 @@ import (
 	"larchfield.example/unidose/internal/core/record"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/ops/mover"
-	"larchfield.example/unidose/internal/ops/operator"
+	"larchfield.example/unidose/internal/ops/recovery"
 	"larchfield.example/unidose/once/onceclient"
 	"larchfield.example/unidose/pharmacy"
 )
@@ -160,7 +160,7 @@ func (d *busyDeployment) restoreAndReplay(names ...string) {
 	}
 	for tries := 1; len(names) > 0; tries++ {
 		name := names[0]
-		r := operator.Replay{App: pharmacy.Definition, Cells: d, Cell: name, Logs: map[string][]io.ReaderAt{}, Say: d.t.Logf, LostAt: longAgo, Random: d.random.Uint64, Serial: true}
+		r := recovery.Replay{App: pharmacy.Definition, Cells: d, Cell: name, Logs: map[string][]io.ReaderAt{}, Say: d.t.Logf, LostAt: longAgo, Random: d.random.Uint64, Serial: true}
 		r.Despite = d.idleSigns()
 		for system := range replies {
 			r.Logs[system] = []io.ReaderAt{strings.NewReader(d.logs[system])}
@@ -338,7 +338,7 @@ var longAgo = time.Unix(1, 0)
 
 // idleSigns are the operator's word that each empty log is whole, and each that lacks a pending call.
 func (d *busyDeployment) idleSigns() (signs []string) {
-	signs = []string{operator.DespiteLostAt}
+	signs = []string{recovery.DespiteLostAt}
 	for system := range replies {
 		signs = append(signs, system+":pending") // No system has settle.
 		if d.logs[system] == "" {

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"larchfield.example/unidose/internal/core/outside"
+	"larchfield.example/unidose/internal/ops/actionlog"
 )
 
 func TestALoggedReplyIsAbridgedOnlyIfItMustBeAndNeverGuessedAt(t *testing.T) {
@@ -27,7 +28,7 @@ func TestALoggedReplyIsAbridgedOnlyIfItMustBeAndNeverGuessedAt(t *testing.T) {
 		if err != nil {
 			t.Fatalf("%.80q: %v", logged, err)
 		}
-		if got := usableReply(Pharmacy, call, log.wanted[call].Replies[0]); string(got) != want {
+		if got := actionlog.UsableReply(Pharmacy, call, log.wanted[call].Replies[0]); string(got) != want {
 			t.Errorf("%.80q gave %.80q, want %q", logged, got, want)
 		}
 	}

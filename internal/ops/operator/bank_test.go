@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"larchfield.example/unidose/internal/core/callid"
+	"larchfield.example/unidose/internal/ops/actionlog"
 	"larchfield.example/unidose/once/onceclient"
 )
 
@@ -62,22 +63,22 @@ func TestACountThatSkipsWithinATaskTellsOnlyAgainstItsEarlierCalls(t *testing.T)
 }
 
 func TestAnAbridgedReplyKeepsEveryFieldThatItsCallDeclaresOrIsNotUsed(t *testing.T) {
-	long := `"` + strings.Repeat("x", maxResolvedBytes) + `"`
+	long := `"` + strings.Repeat("x", actionlog.MaxResolvedBytes) + `"`
 	for logged, want := range map[string]string{
 		`{"line":1,"memo":"m","balance":5,"note":` + long + `}`: `{"line":1,"memo":"m"}`,
 		`{"line":1,"memo":` + long + `}`:                        "",
 	} {
-		if got := usableReply(Bank, firstDebit, []byte(logged)); string(got) != want {
+		if got := actionlog.UsableReply(Bank, firstDebit, []byte(logged)); string(got) != want {
 			t.Errorf("%.60q gave %.60q, want %q", logged, got, want)
 		}
 	}
 }
 
 func TestAbridgingMakesNoReceiptOfAnError(t *testing.T) {
-	long := `"` + strings.Repeat("x", maxResolvedBytes) + `"`
+	long := `"` + strings.Repeat("x", actionlog.MaxResolvedBytes) + `"`
 	for _, call := range []string{"a:1:h1:o1:billing:1", "a:1:h1:o1:register:1"} {
 		for _, ref := range []string{``, `"ref":null,`, `"ref":7,`} {
-			if got := usableReply(Pharmacy, call, []byte(`{`+ref+`"error":`+long+`}`)); got != nil {
+			if got := actionlog.UsableReply(Pharmacy, call, []byte(`{`+ref+`"error":`+long+`}`)); got != nil {
 				t.Errorf("an error with %q became %s", ref, got)
 			}
 		}

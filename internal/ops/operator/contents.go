@@ -9,6 +9,7 @@ import (
 
 	"larchfield.example/unidose/internal/core/engine/incidents"
 	"larchfield.example/unidose/internal/core/outside"
+	"larchfield.example/unidose/internal/ops/actionlog"
 	"larchfield.example/unidose/once/onceclient"
 )
 
@@ -21,11 +22,11 @@ type contents struct {
 
 type placedLine struct {
 	call uint64
-	extent
+	actionlog.Extent
 }
 
-func (c *contents) add(action *outside.Action, at extent) {
-	if performed(action) {
+func (c *contents) add(action *outside.Action, at actionlog.Extent) {
+	if actionlog.Performed(action) {
 		c.lines = append(c.lines, placedLine{xxhash.Sum64String(action.Call), at})
 	}
 }
@@ -43,7 +44,7 @@ func (c *contents) contradicted(attempts []onceclient.CallAttempt) (calls []uint
 		if !logged {
 			continue
 		}
-		line, err := readAgain(c.log, c.lines[i].extent, func(call string) bool { return call == attempt.Call })
+		line, err := actionlog.ReadAgain(c.log, c.lines[i].Extent, func(call string) bool { return call == attempt.Call })
 		if err != nil {
 			return nil, err
 		}
@@ -52,12 +53,4 @@ func (c *contents) contradicted(attempts []onceclient.CallAttempt) (calls []uint
 		}
 	}
 	return calls, nil
-}
-
-func (s *survey) dispute(calls []uint64) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for _, call := range calls {
-		s.disputed[call] = true
-	}
 }

@@ -9,6 +9,7 @@ import (
 	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/outside"
+	"larchfield.example/unidose/internal/ops/actionlog"
 	"larchfield.example/unidose/once/onceclient"
 	"larchfield.example/unidose/once/strictjson"
 )
@@ -20,14 +21,12 @@ type laneCounts struct {
 	rules   engine.Rules
 	count   app.Count
 	tenants map[string]bool
-	lanes   map[tenantLane]*laneCount
+	lanes   map[actionlog.TenantLane]*laneCount
 }
 
-type tenantLane struct{ tenant, lane string }
-
-func laneOf(doubt onceclient.Doubt) tenantLane {
+func laneOf(doubt onceclient.Doubt) actionlog.TenantLane {
 	tenant, _ := doubt.Task()
-	return tenantLane{tenant, doubt.Lane}
+	return actionlog.TenantLane{Tenant: tenant, Lane: doubt.Lane}
 }
 
 type laneCount struct {
@@ -39,11 +38,11 @@ type laneCount struct {
 // countLanes takes the lanes from the cells' own doubts, since a list may be made by hand.
 func (r Reconciliation) countLanes(doubts []onceclient.Doubt) *laneCounts {
 	count, counted := r.App.Recovery.Counts[r.System]
-	c := &laneCounts{r.App.Rules, count, map[string]bool{}, map[tenantLane]*laneCount{}}
+	c := &laneCounts{r.App.Rules, count, map[string]bool{}, map[actionlog.TenantLane]*laneCount{}}
 	attested := callsOf(r.VoidAbsent)
 	for _, doubt := range doubts {
-		if key := laneOf(doubt); counted && attested[doubt.Call] && key.lane != "" {
-			c.tenants[key.tenant], c.lanes[key] = true, &laneCount{skipped: count.Follow()}
+		if key := laneOf(doubt); counted && attested[doubt.Call] && key.Lane != "" {
+			c.tenants[key.Tenant], c.lanes[key] = true, &laneCount{skipped: count.Follow()}
 		}
 	}
 	return c
@@ -51,10 +50,10 @@ func (r Reconciliation) countLanes(doubts []onceclient.Doubt) *laneCounts {
 
 func (c *laneCounts) follow(action *outside.Action) {
 	tenant, _, _ := callid.Parse(action.Call)
-	if !c.tenants[tenant] || !performed(action) {
+	if !c.tenants[tenant] || !actionlog.Performed(action) {
 		return
 	}
-	lane := c.lanes[tenantLane{tenant, c.count.Lane(action.Request)}]
+	lane := c.lanes[actionlog.TenantLane{Tenant: tenant, Lane: c.count.Lane(action.Request)}]
 	if lane != nil && strictjson.Check(action.Reply) == nil && lane.skipped(action.Request, action.Reply) {
 		lane.afterGap = strings.Clone(action.Call)
 	}

@@ -17,6 +17,7 @@ import (
 	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/outside"
+	"larchfield.example/unidose/internal/ops/actionlog"
 	"larchfield.example/unidose/once/onceclient"
 )
 
@@ -26,25 +27,25 @@ const maxSubmitting = 32
 // submitDisputed shows the cells all that the log says of the disputed calls, and each performed
 // call that none of them has listed. It is the cell that decides whether there has been an incident,
 // as it does for a late reply. The survey can't: it misses the tasks that were moving meanwhile.
-func (r Reconciliation) submitDisputed(ctx context.Context, submitting *submitter, s *survey) error {
-	unlisted := slices.Contains(s.log.met, unmet) && slices.ContainsFunc(r.App.Rules.Calls(), func(spec engine.CallSpec) bool {
+func (r Reconciliation) submitDisputed(ctx context.Context, submitting *submitter, s *actionlog.Survey) error {
+	unlisted := slices.Contains(s.Log.Met, actionlog.Unmet) && slices.ContainsFunc(r.App.Rules.Calls(), func(spec engine.CallSpec) bool {
 		return callid.System(spec.Name) == r.System && !spec.Harmless
 	})
-	if len(s.disputed) == 0 && !unlisted {
+	if len(s.Disputed) == 0 && !unlisted {
 		return nil
 	}
-	disputed, seen := findings{}, map[uint64]bool{}
+	disputed, seen := actionlog.Findings{}, map[uint64]bool{}
 	heirs := &heirs{submitting: submitting, survey: s, homes: map[string]func(string) string{}}
 	var leadUS int64
 	var mayBeUnexplained bool
-	err := r.readAgain(s, func(action *outside.Action, cell *cellSurvey) error {
-		leadUS = max(leadUS, cell.leadOf(action))
+	err := r.readAgain(s, func(action *outside.Action, cell *actionlog.CellSurvey) error {
+		leadUS = max(leadUS, cell.LeadOf(action))
 		switch {
-		case s.disputed[xxhash.Sum64String(action.Call)]:
-			return disputed.add(action, seen)
+		case s.Disputed[xxhash.Sum64String(action.Call)]:
+			return disputed.Add(action, seen)
 		case !r.isUnlisted(s, action):
 		case cell != nil:
-			mayBeUnexplained = mayBeUnexplained || cell.isRecent(action)
+			mayBeUnexplained = mayBeUnexplained || cell.IsRecent(action)
 		case r.isOfRemovedCell(action) && heirs.inherit(ctx, action):
 			submitting.submitAlone(ctx, action)
 		}
@@ -59,8 +60,8 @@ func (r Reconciliation) submitDisputed(ctx context.Context, submitting *submitte
 	if !mayBeUnexplained {
 		return nil
 	}
-	return r.readAgain(s, func(action *outside.Action, cell *cellSurvey) error {
-		if cell != nil && r.isUnlisted(s, action) && cell.isRecentDespite(action, leadUS) {
+	return r.readAgain(s, func(action *outside.Action, cell *actionlog.CellSurvey) error {
+		if cell != nil && r.isUnlisted(s, action) && cell.IsRecentDespite(action, leadUS) {
 			submitting.submitAlone(ctx, action)
 		}
 		return nil
@@ -68,20 +69,20 @@ func (r Reconciliation) submitDisputed(ctx context.Context, submitting *submitte
 }
 
 // readAgain gives each line with the cell that made its call, or with nil if that was not surveyed.
-func (r Reconciliation) readAgain(s *survey, each func(*outside.Action, *cellSurvey) error) error {
+func (r Reconciliation) readAgain(s *actionlog.Survey, each func(*outside.Action, *actionlog.CellSurvey) error) error {
 	if _, err := r.Log.Seek(0, io.SeekStart); err != nil {
 		return fmt.Errorf("the action log must be read twice, so it must be a file: %w", err)
 	}
-	_, err := readActions(r.App, r.System, r.Log, func(action *outside.Action, _ extent) error {
+	_, err := actionlog.Read(r.App, r.System, r.Log, func(action *outside.Action, _ actionlog.Extent) error {
 		origin, _ := callid.Origin(action.Call)
-		return each(action, s.cells[origin])
+		return each(action, s.Cells[origin])
 	})
 	return err
 }
 
-func (r Reconciliation) isUnlisted(s *survey, action *outside.Action) bool {
+func (r Reconciliation) isUnlisted(s *actionlog.Survey, action *outside.Action) bool {
 	hash := xxhash.Sum64String(action.Call)
-	return performed(action) && s.log.lacksMeeting(hash) && !s.disputed[hash] && !isHarmless(r.App, action.Call)
+	return actionlog.Performed(action) && s.Log.LacksMeeting(hash) && !s.Disputed[hash] && !actionlog.IsHarmless(r.App, action.Call)
 }
 
 // isOfRemovedCell is false for a cell that is configured and was not surveyed, which may well have the record.
@@ -93,13 +94,13 @@ func (r Reconciliation) isOfRemovedCell(action *outside.Action) bool {
 // submitNeverPerformed holds a log's silence against the people who resolved a call as performed.
 // That is proof only if the log is whole, and the call was sent before the attested restart. A void
 // line is proof if it is from the controller that had the call.
-func (r Reconciliation) submitNeverPerformed(ctx context.Context, submitting *submitter, log *reading, counts *laneCounts, s *survey) error {
+func (r Reconciliation) submitNeverPerformed(ctx context.Context, submitting *submitter, log *reading, counts *laneCounts, s *actionlog.Survey) error {
 	var voided, never []onceclient.Doubt
-	for _, name := range slices.Sorted(maps.Keys(s.cells)) {
-		for _, attempt := range s.cells[name].onWord {
+	for _, name := range slices.Sorted(maps.Keys(s.Cells)) {
+		for _, attempt := range s.Cells[name].OnWord {
 			switch {
-			case isHarmless(r.App, attempt.Call):
-			case log.voided[xxhash.Sum64String(attempt.Call)] && s.cells[name].isUnbrokenUpTo(attempt):
+			case actionlog.IsHarmless(r.App, attempt.Call):
+			case log.Voided[xxhash.Sum64String(attempt.Call)] && s.Cells[name].IsUnbrokenUpTo(attempt):
 				voided = append(voided, onceclient.Doubt{Call: attempt.Call})
 			case r.VoidAbsent != nil && attempt.SentUS < r.restartedAfterUS(s, name):
 				never = append(never, onceclient.Doubt{Call: attempt.Call})
@@ -144,7 +145,7 @@ func (s *submitter) submit(ctx context.Context, evidence *onceclient.Evidence) {
 	}
 	evidence.Instance = s.Instance
 	for i, reply := range evidence.Replies {
-		evidence.Replies[i] = asEvidence(s.App, call, reply)
+		evidence.Replies[i] = actionlog.AsEvidence(s.App, call, reply)
 	}
 	s.Go(func() error {
 		ctx, cancel := s.patiently(ctx)
@@ -163,8 +164,8 @@ func (s *submitter) submit(ctx context.Context, evidence *onceclient.Evidence) {
 }
 
 func (s *submitter) submitAlone(ctx context.Context, action *outside.Action) {
-	alone := findings{}
-	_ = alone.add(action, map[uint64]bool{}) // It refuses only a line that was not performed.
+	alone := actionlog.Findings{}
+	_ = alone.Add(action, map[uint64]bool{}) // It refuses only a line that was not performed.
 	s.submit(ctx, alone[action.Call])
 }
 

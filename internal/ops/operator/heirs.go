@@ -6,6 +6,7 @@ import (
 
 	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/outside"
+	"larchfield.example/unidose/internal/ops/actionlog"
 )
 
 // heirs are the surveyed cells, which weigh the calls of a cell that has left the configuration.
@@ -14,7 +15,7 @@ import (
 // resent for as long as the patience lasts. So each heir is first asked which tenants are its own.
 type heirs struct {
 	submitting *submitter
-	survey     *survey
+	survey     *actionlog.Survey
 	// homes has the placement of each cell that has been asked, or nil if it did not answer.
 	homes map[string]func(tenant string) (cell string)
 }
@@ -22,8 +23,8 @@ type heirs struct {
 // inherit reports whether one of them has the line's tenant, and a retention that covers the line.
 func (h *heirs) inherit(ctx context.Context, action *outside.Action) bool {
 	tenant, _, _ := callid.Parse(action.Call)
-	for name, cell := range h.survey.cells {
-		if cell.isRecent(action) && h.owns(ctx, name, tenant) {
+	for name, cell := range h.survey.Cells {
+		if cell.IsRecent(action) && h.owns(ctx, name, tenant) {
 			return true
 		}
 	}
@@ -37,7 +38,7 @@ func (h *heirs) owns(ctx context.Context, cell, tenant string) bool {
 		ctx, cancel := h.submitting.patiently(ctx)
 		defer cancel()
 		var err error
-		if homeOf, err = h.submitting.service.Homes(ctx, h.survey.urls[cell]); err != nil {
+		if homeOf, err = h.submitting.service.Homes(ctx, h.survey.URLs[cell]); err != nil {
 			// As with evidence that is not taken, the rest goes on, and the command fails at its end.
 			h.submitting.Go(func() error { return fmt.Errorf("cell %s was not shown the calls of a removed cell: %w", cell, err) })
 		}

@@ -46,7 +46,7 @@ func CompareInstances(ctx context.Context, replicas *onceclient.Client, cell *co
 			err = fmt.Errorf("cell %s: %w", cell.Name, ErrOtherInstances)
 		}
 	}
-	wanted = &wire.Instances{List: ofSameSystems(wanted.List, found)}
+	wanted = &wire.Instances{List: OfSameSystems(wanted.List, found)}
 	unmatched := map[string]*wire.Instance{}
 	for _, instance := range wanted.List {
 		unmatched[instance.Label()] = instance
@@ -70,9 +70,9 @@ func CompareInstances(ctx context.Context, replicas *onceclient.Client, cell *co
 	return list, err
 }
 
-// ofSameSystems leaves out the instances of any system that the cell has none of. Only a later version
+// OfSameSystems leaves out the instances of any system that the cell has none of. Only a later version
 // calls that, and its raise brings them.
-func ofSameSystems(wanted []*wire.Instance, cells *wire.Instances) []*wire.Instance {
+func OfSameSystems(wanted []*wire.Instance, cells *wire.Instances) []*wire.Instance {
 	called := map[string]bool{}
 	for _, in := range cells.GetList() {
 		called[in.System] = true
@@ -92,7 +92,7 @@ func Assign(ctx context.Context, replicas *onceclient.Client, cell *config.Cell,
 	if err != nil {
 		return err
 	}
-	instances = &wire.Instances{List: ofSameSystems(instances.List, found)}
+	instances = &wire.Instances{List: OfSameSystems(instances.List, found)}
 	for began := time.Now(); ; {
 		err := Act(ctx, replicas, cell, &wire.Act{Why: why, Kind: &wire.Act_Assign{Assign: instances}})
 		if err == nil || !strings.Contains(err.Error(), engine.AssignAgain) {

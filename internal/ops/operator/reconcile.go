@@ -20,6 +20,7 @@ import (
 	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/ops/actionlog"
 	"larchfield.example/unidose/internal/setup/config"
 	"larchfield.example/unidose/once/onceclient"
 )
@@ -27,11 +28,10 @@ import (
 // maxResolving bounds the resolutions that are on their way at once.
 const maxResolving = 1024
 
-// The reasons that reconcile gives for its resolutions.
+// The reasons that reconcile gives for its voids.
 const (
-	whyPerformed = "reconcile: the action log shows it performed"
-	whyVoid      = "reconcile: the action log shows it void"
-	whyAbsent    = "reconcile: the action log does not show it performed after a restart"
+	whyVoid   = "reconcile: the action log shows it void"
+	whyAbsent = "reconcile: the action log does not show it performed after a restart"
 )
 
 // Service is the part of *onceclient.Client that settles doubts and raises incidents.
@@ -72,7 +72,7 @@ type Reconciliation struct {
 	// lacks, unless that is proof against the person.
 	Unconfirmed func(call string)
 	// Covered, if set, is told how much of Log was read and matched.
-	Covered func(Coverage)
+	Covered func(actionlog.Coverage)
 	// Cells has the URL of a replica of each cell that the system serves.
 	Cells []string
 	// Configured names the cells of the configuration that Cells was taken from.
@@ -182,7 +182,7 @@ func (r Reconciliation) settle(ctx context.Context, service Service, doubts []on
 	}
 	performed, void, absent := r.judge(doubts, log.wanted)
 	// The survey may read every record, so it holds up the performed calls only if it must.
-	surveyed := sync.OnceValues(func() (*survey, error) { return r.survey(ctx, service, log, began) })
+	surveyed := sync.OnceValues(func() (*actionlog.Survey, error) { return r.survey(ctx, service, log, began) })
 	if len(absent) > 0 {
 		s, err := surveyed()
 		if err == nil {
@@ -200,7 +200,7 @@ func (r Reconciliation) settle(ctx context.Context, service Service, doubts []on
 		return tally, err
 	}
 	if r.Covered != nil {
-		coverage := s.coverage(len(log.torn) > 0)
+		coverage := s.Coverage(len(log.torn) > 0)
 		coverage.Foreign = log.foreign
 		r.Covered(coverage)
 	}
@@ -222,11 +222,11 @@ func (r Reconciliation) settle(ctx context.Context, service Service, doubts []on
 	return tally, errors.Join(untaken, err)
 }
 
-func (r Reconciliation) survey(ctx context.Context, service Service, log *reading, began time.Time) (*survey, error) {
-	s := newSurvey(log.logIndex, callsOf(r.VoidAbsent))
-	s.beganUS, s.onlyLogged = began.UnixMicro(), r.VoidAbsent == nil
-	s.instance, s.maySpeakForAnother = &r.Instance, r.Settle
-	err := s.run(ctx, r.Cells, false, func(ctx context.Context, cell string, after uint64, parked string) (onceclient.CallAttempts, error) {
+func (r Reconciliation) survey(ctx context.Context, service Service, log *reading, began time.Time) (*actionlog.Survey, error) {
+	s := actionlog.NewSurvey(log.Index, callsOf(r.VoidAbsent))
+	s.BeganUS, s.OnlyLogged = began.UnixMicro(), r.VoidAbsent == nil
+	s.Instance, s.MaySpeakForAnother = &r.Instance, r.Settle
+	err := s.Run(ctx, r.Cells, false, func(ctx context.Context, cell string, after uint64, parked string) (onceclient.CallAttempts, error) {
 		ctx, cancel := r.patiently(ctx)
 		defer cancel()
 		page, err := listNarrowly(ctx, service, cell, wire.Label(r.System, r.Instance), after, parked, log.tenants)
@@ -234,11 +234,11 @@ func (r Reconciliation) survey(ctx context.Context, service Service, log *readin
 			return page, err
 		}
 		contradicted, err := log.contents.contradicted(page.Attempts)
-		s.dispute(contradicted)
+		s.Dispute(contradicted)
 		return page, err
 	})
-	if err == nil && s.stray.Call != "" && log.matched() == 0 {
-		err = fmt.Errorf("%s is a call to %s, so this is the wrong log", s.stray.Call, wire.Label(r.System, s.stray.Instance))
+	if err == nil && s.Stray.Call != "" && log.Matched() == 0 {
+		err = fmt.Errorf("%s is a call to %s, so this is the wrong log", s.Stray.Call, wire.Label(r.System, s.Stray.Instance))
 	}
 	return s, err
 }
@@ -259,7 +259,7 @@ func callsOf(doubts []onceclient.Doubt) map[string]bool {
 }
 
 // judge also returns those of the void calls that are void only for being absent.
-func (r Reconciliation) judge(doubts []onceclient.Doubt, logged findings) (performed, void []verdict, absent []onceclient.Doubt) {
+func (r Reconciliation) judge(doubts []onceclient.Doubt, logged actionlog.Findings) (performed, void []verdict, absent []onceclient.Doubt) {
 	// A redelivery after the list was made may have come after the restart too.
 	type sending struct {
 		call         string
@@ -272,8 +272,8 @@ func (r Reconciliation) judge(doubts []onceclient.Doubt, logged findings) (perfo
 	for _, doubt := range doubts {
 		switch evidence := logged[doubt.Call]; {
 		case evidence != nil && len(evidence.Replies) > 0:
-			if reply := usableReply(r.App, doubt.Call, standingReply(doubt, evidence.Replies)); reply != nil {
-				performed = append(performed, verdict{doubt, onceclient.Resolution{Call: doubt.Call, Reply: reply, Logged: true, Why: whyPerformed}})
+			if reply := actionlog.UsableReply(r.App, doubt.Call, standingReply(doubt, evidence.Replies)); reply != nil {
+				performed = append(performed, verdict{doubt, onceclient.Resolution{Call: doubt.Call, Reply: reply, Logged: true, Why: actionlog.WhyPerformed}})
 			}
 		case evidence != nil && !r.Settle:
 			void = append(void, verdict{doubt, onceclient.Resolution{Call: doubt.Call, Void: true, Why: whyVoid, Redeliveries: doubt.Redeliveries}})
@@ -303,7 +303,7 @@ func (r Reconciliation) newestFirst(verdicts []verdict) (queues [][]verdict) {
 	slices.SortFunc(verdicts, func(a, b verdict) int { return compareTurns(r.App.Rules, b.doubt.Call, a.doubt.Call) })
 	type queue struct {
 		cell string
-		tenantLane
+		actionlog.TenantLane
 		// alone is the id of a call that has no lane.
 		alone string
 	}
@@ -315,7 +315,7 @@ func (r Reconciliation) newestFirst(verdicts []verdict) (queues [][]verdict) {
 		case v.doubt.Lane == "":
 			key.alone = v.doubt.Call
 		default:
-			key.tenantLane = laneOf(v.doubt)
+			key.TenantLane = laneOf(v.doubt)
 		}
 		if _, known := places[key]; !known {
 			places[key], queues = len(queues), append(queues, nil)

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"larchfield.example/unidose/internal/core/outside"
+	"larchfield.example/unidose/internal/ops/actionlog"
 )
 
 func TestNoRefIsPutBesideAReplysOwnThatIsInAnotherCase(t *testing.T) {
@@ -14,8 +15,8 @@ func TestNoRefIsPutBesideAReplysOwnThatIsInAnotherCase(t *testing.T) {
 	if err != nil || len(s.settled) != 1 || s.settled[0] != "1"+reply {
 		t.Errorf("settled %q, with error %v", s.settled, err)
 	}
-	long := `{"Ref":"m-7","note":"` + strings.Repeat("x", maxResolvedBytes) + `"}`
-	if got := usableReply(Post, call, []byte(long)); string(got) != reply {
+	long := `{"Ref":"m-7","note":"` + strings.Repeat("x", actionlog.MaxResolvedBytes) + `"}`
+	if got := actionlog.UsableReply(Post, call, []byte(long)); string(got) != reply {
 		t.Errorf("a long reply in the log became %q", got)
 	}
 	if got := outside.WithRef([]byte(reply), "r"); string(got) != reply {

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"larchfield.example/unidose/internal/ops/actionlog"
 	"larchfield.example/unidose/once/onceclient"
 )
 
@@ -129,7 +130,7 @@ func TestOnlyTheCallsThatTheLogMayContradictAreShownToTheCell(t *testing.T) {
 		{Call: callAt(2), Stage: "void"},
 		{Call: callAt(3), Stage: "void"},
 		{Call: callAt(4), Stage: "answered", Why: "counted the bin"},
-		{Call: callAt(5), Stage: "answered", Why: whyPerformed},
+		{Call: callAt(5), Stage: "answered", Why: actionlog.WhyPerformed},
 		{Call: callAt(6), Stage: "answered"},
 		{Call: callAt(7), Stage: "answered"},
 		{Call: callAt(8), Stage: "answered"},

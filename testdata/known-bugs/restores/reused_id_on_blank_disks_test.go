@@ -1,6 +1,6 @@
-// Copy to: internal/ops/operator
+// Copy to: internal/ops/recovery
 
-package operator_test
+package recovery_test
 
 import (
 	"testing"
