@@ -27,14 +27,19 @@ type rest struct {
 
 // preferredBeside returns the replica that should lead if that one can't, or zero if it is all the same.
 func (r *Replica) preferredBeside(unable uint64) uint64 {
+	var absent peerSet
+	absent[unable] = true
+	return r.preferredWithout(absent)
+}
+
+func (r *Replica) preferredWithout(absent peerSet) uint64 {
 	if r.Preferred == nil {
 		return 0
 	}
-	var absent peerSet
 	for id, peer := range r.others() {
-		absent[id] = !r.hears(peer) || !peer.heartbeat.Ready
+		absent[id] = absent[id] || !r.hears(peer) || !peer.heartbeat.Ready
 	}
-	if absent[unable] = true; r.now < r.election.rest.until {
+	if r.now < r.election.rest.until {
 		absent[r.election.rest.id] = true
 	}
 	if id := r.Preferred(absent); !absent[id] {

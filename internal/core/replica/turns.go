@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -9,8 +10,9 @@ import (
 
 // Once a leader is lost, the others take turns to campaign, so that votes seldom split. On slow disks
 // and between distant zones the turns are longer, since it takes longer to hear of a candidate.
+// The preferred replica goes first, or all the cells that a zone's loss left leaderless would choose the same machine.
 type turns struct {
-	// after is the lost leader, whose id the turns follow. It is zero once this replica has had its turn.
+	// after is the lost leader, whose id the turns follow if none is preferred. It is zero once this replica has had its turn.
 	after        uint64
 	from, length time.Duration
 	// trailing has the peers that have stood with less of the log than this replica has.
@@ -23,9 +25,15 @@ func (r *Replica) campaignDue() time.Duration {
 	if t.after == raft.None {
 		return r.election.campaignAt
 	}
+	var lost peerSet
+	for id, peer := range r.others() {
+		lost[id] = id == t.after || peer.heartbeat == nil || r.silent(peer, peer.heardAt)
+	}
+	absent := lost
+	absent[r.ID] = r.avoidance.why != "" || r.behind() // Its peers pass it over too.
 	due := t.from
-	for id := t.after%Size + 1; id != r.ID; id = id%Size + 1 {
-		if peer := &r.peers[id]; peer.heartbeat != nil && !r.silent(peer, peer.heardAt) && !t.trailing[id] {
+	for id := cmp.Or(r.preferredWithout(absent), t.after%Size+1); id != r.ID; id = id%Size + 1 {
+		if !lost[id] && !t.trailing[id] {
 			due += t.length
 		}
 	}

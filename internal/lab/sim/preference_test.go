@@ -36,3 +36,16 @@ func TestALeadThatLeavesASlowReplicaGoesStraightToThePreferredOne(t *testing.T) 
 		s.expectNoChangeOfLeader(10 * time.Second)
 	})
 }
+
+func TestThePreferredReplicaSucceedsALeaderThatIsLostWithItsZone(t *testing.T) {
+	play(t, defaultSetup(), func(s scene) {
+		s.wait(time.Second)
+		lost := s.cell.leader()
+		after := func(turns uint64) *replicaNode { return s.cell.replicas[(lost.id-1+turns)%5] }
+		s.setup.preferred = after(3).id
+		lost.pause()
+		after(1).pause()
+		s.await("another leads", func() bool { return after(2).status().Leader != lost.id && after(2).status().Leader != 0 })
+		s.expect(after(2).status().Leader == after(3).id, "replica %d leads", after(2).status().Leader)
+	})
+}
