@@ -9,8 +9,8 @@ import (
 )
 
 // Each replica keeps working out its cost: how long one step of a task would take if it led.
-// It tells its peers with every heartbeat. A slow disk, a slow processor and a slow network
-// all raise it, so one comparison steers both the lead (handover.go) and the clients
+// It tells its peers with every heartbeat. A slow disk, processor or network, and an engine that
+// trails, all raise it, so one comparison steers both the lead (handover.go) and the clients
 // (avoidance.go) away from them. Slowness that all share raises every cost, and moves nothing.
 
 const (
@@ -32,7 +32,7 @@ func worse(a, b latency.Range) bool { return a.Best > b.Best+b.Best/4+nearMargin
 // peers, to the way to the shims and back.
 func (r *Replica) measureCost() {
 	r.syncs.Add(r.SyncTime())
-	r.stalls.byHeartbeat.Add(0)
+	r.stalls.byHeartbeat.Add(r.measureTrail())
 	least, best, worst := []time.Duration{noQuorum, noQuorum}, []time.Duration{noQuorum, noQuorum}, []time.Duration{noQuorum, noQuorum}
 	for _, peer := range r.heard() {
 		if peer.heartbeat.Trusted && peer.heartbeat.HearsYou {
@@ -50,6 +50,29 @@ func (r *Replica) measureCost() {
 	r.leastCost = max(r.syncs.Least(), least[quorum-2]) + leastShimTrip
 }
 
+// A trail is how far three peers had applied at some moment. It is renewed once this replica has got that far.
+type trail struct {
+	index uint64
+	since time.Duration
+}
+
+// measureTrail returns how long the engine has been behind three others. It is zero up to targetDelay,
+// since a busy cell may queue that much at the leader's engine on purpose.
+func (r *Replica) measureTrail() time.Duration {
+	var applied [Size + 1]uint64
+	for id, peer := range r.heard() {
+		applied[id] = peer.decided.GetIndex()
+	}
+	slices.Sort(applied[:])
+	if byThree := applied[len(applied)-quorum]; r.applier.index >= min(r.trail.index, byThree) {
+		r.trail = trail{byThree, r.now}
+	}
+	if behind := r.now - r.trail.since; behind > targetDelay {
+		return behind
+	}
+	return 0
+}
+
 // syncRange doesn't wait for a sync that is very long to recur.
 func (r *Replica) syncRange() latency.Range {
 	return r.syncs.Range().Max(latency.Range{Worst: r.SyncTime() - r.Election/4})
@@ -60,8 +83,8 @@ type stalls struct {
 	// wokeAt is the end of the last.
 	wokeAt time.Duration
 	peak   latency.Peak
-	// byHeartbeat has a stall once for each heartbeat that it missed, and zero for each that
-	// was sent. Round trips won't do for a replica that hardly runs, since it measures so few.
+	// byHeartbeat has a stall once for each heartbeat that it missed, and the engine's trail for each
+	// that was sent. Round trips won't do for a replica that hardly runs, since it measures so few.
 	byHeartbeat latency.Window
 }
 

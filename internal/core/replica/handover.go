@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -40,9 +39,6 @@ type tenure struct {
 	// committed is the commit index at the last heartbeat. A peer trails while it lacks any of that.
 	committed uint64
 	trails    [Size + 1]streak
-	// peersApplied is how far three peers had applied at peersAppliedAt.
-	peersApplied   uint64
-	peersAppliedAt time.Duration
 	// successor has been offered the lead, and slow disks may account for its delay until offerUntil.
 	successor  uint64
 	offerUntil time.Duration
@@ -155,18 +151,7 @@ func (r *Replica) laggards(matches [Size + 1]uint64) (lags [Size + 1]bool) {
 
 // outrun reports whether three peers applied long ago what this leader's engine has yet to. Its
 // loop may be as quick as theirs, but no tick counts and no report is acknowledged ahead of its engine.
-func (r *Replica) outrun() bool {
-	t := &r.leader.tenure
-	if r.applier.index >= t.peersApplied {
-		var applied [Size + 1]uint64
-		for id, peer := range r.heard() {
-			applied[id] = peer.decided.GetIndex()
-		}
-		slices.Sort(applied[:])
-		t.peersApplied, t.peersAppliedAt = applied[len(applied)-quorum], r.now
-	}
-	return r.now-t.peersAppliedAt > 2*r.timeout()+r.ballotTime()
-}
+func (r *Replica) outrun() bool { return r.now-r.trail.since > 2*r.timeout()+r.ballotTime() }
 
 // yieldsTo compares this leader's cost with a rival's. Where delays vary, chance can raise its best
 // for seconds on end, so it counts as worse only if it is so even at its quickest.

@@ -117,8 +117,10 @@ func (r *Replica) takeApplied(seq uint64) []item {
 		return nil
 	}
 	items := p.sent[i].items
+	tasks := countTasks(items)
 	r.adjustBrake(r.now - p.sent[i].madeAt)
-	r.resizeWindow(p.sent[i].madeAt, countTasks(items))
+	r.resizeWindow(p.sent[i].madeAt, tasks)
+	r.controller.unconfirmed.add(r.applier.index, r.now, tasks)
 	p.sent = slices.Delete(p.sent, i, i+1)
 	p.resendAt = max(p.resendAt, r.now+r.Election/2)
 	return items
@@ -151,7 +153,7 @@ func (r *Replica) abandonProposals() {
 			r.Cancel(item.request)
 		}
 	}
-	p.sent, p.unsent = nil, nil
+	p.sent, p.unsent, r.controller.unconfirmed = nil, nil, unconfirmed{}
 	r.shed(0, Answer{Unavailable: true})
 	for len(r.brake.held) > 0 {
 		r.turnAway(r.brake.pop(), Answer{Unavailable: true})

@@ -11,6 +11,7 @@ const (
 )
 
 // strain is how much longer a leader's entries take, until it has applied them, than its disks and network account for.
+// It is the queue at the third quickest engine, if that is longer.
 type strain struct {
 	level time.Duration
 	// timed is the index of the entry that was made at since, or zero.
@@ -27,7 +28,8 @@ func (s *strain) noteEntry(index uint64, now time.Duration) {
 // measureStrain lets it fall at once and rise slowly, so that one stall does not slow what follows it.
 func (r *Replica) measureStrain() {
 	if s := &r.leader.strain; s.timed != 0 && r.applier.index >= s.timed {
-		queued := min(max(r.now-s.since-r.leastCost, 0), strainShare*maxStretchedBeat)
+		atPeers := r.controller.unconfirmed.waited(r.now) - 2*r.leastCost
+		queued := min(max(r.now-s.since-r.leastCost, atPeers, 0), strainShare*maxStretchedBeat)
 		s.level, s.timed = min(queued, s.level+s.level/4+time.Millisecond), 0
 	}
 }

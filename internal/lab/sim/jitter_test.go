@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"net/http"
 	"testing"
@@ -39,7 +40,7 @@ func (m *market) offerLeader(rate int, duration time.Duration) (servedRate int) 
 	m.served, m.refused, m.slowest = 0, 0, 0
 	for end := m.now + duration; m.now < end; m.wait(2 * ms) {
 		for range rate / 500 {
-			r, due := m.cell.leader(), m.now
+			r, due := cmp.Or(m.cell.leader(), m.cell.replicas[0]), m.now
 			if m.offered++; r.queued.Total() >= r.core.QueueLimit() {
 				m.refused++
 				continue
