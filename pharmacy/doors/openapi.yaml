@@ -574,6 +574,7 @@ paths:
       description: "Role: pharmacist. It goes by slots, as an export does. The page after slot 0 also covers the orders in flight. Read the pages of deferred orders next, and then the slots up to the last of the last of those."
       parameters:
         - {name: system, in: query, required: true, description: "A system. SYSTEM/INSTANCE lists the same attempts, with the ended_epoch of that instance.", schema: {type: string}}
+        - {name: narrow, in: query, description: "Hospitals, with spaces between them, or none. The page may then leave out all others but those that have ever had the instance.", schema: {type: string}}
         - {name: parked, in: query, description: "An earlier page's parked, to read the next deferred orders in place of slots.", schema: {type: string}}
         - $ref: "#/components/parameters/After"
       responses:
@@ -623,7 +624,7 @@ paths:
     get:
       operationId: getStatus
       summary: Read this replica's own view
-      description: Any token.
+      description: Any token. A spare asks for none.
       responses:
         "200":
           description: The view.
@@ -1340,6 +1341,7 @@ components:
                 type: array
                 description: Calls that it saw performed, by hashes of their ids and of their instances' names.
                 items: {type: object, properties: {call: {type: string}, instance: {type: integer}, at_us: {type: integer}}}
+        narrowed: {type: boolean, description: Some hospitals are left out.}
         ended_epoch: {type: integer, description: The latest of the system's epochs that is over.}
         now_us: {type: integer, description: "The leader's clock, which the other times are by, in Unix microseconds."}
     Orders:
@@ -1398,7 +1400,18 @@ components:
         name: {type: string}
         cell: {type: string}
         zone: {type: string}
-        role: {type: string, enum: [leader, follower, recovering]}
+        role: {type: string, enum: [leader, follower, recovering, spare]}
+        machine: {type: string, description: "In a cell with spares, the node that answers. Its name is the replica's that it holds, if any."}
+        holders:
+          type: object
+          description: In such a cell. Of two, the later has the higher restored_ms, or else the higher version.
+          properties:
+            restored_ms: {type: integer, format: int64}
+            version: {type: integer}
+            machines: {type: object, additionalProperties: {type: string}, description: The machine that holds each replica's name.}
+        spares_ready: {type: array, items: {type: string}}
+        irreplaceable: {type: object, additionalProperties: {type: string, enum: [no_spare, full_zones]}, description: Why no spare can take each silent name.}
+        keeps_disk_of: {type: string, description: The name whose disk a spare has yet to erase.}
         serving: {type: boolean}
         halt: {type: string, description: "Why the cell serves nobody. The runbook has an entry for each reason."}
         trusted: {type: boolean}

@@ -7,6 +7,7 @@ import (
 
 	"larchfield.example/unidose/internal/core/app"
 	"larchfield.example/unidose/internal/core/outside"
+	"larchfield.example/unidose/internal/core/wire"
 )
 
 // CellSize is the number of replicas in every cell. It is fixed so that the
@@ -29,11 +30,12 @@ type Deployment struct {
 	// quietest of four runs at 3,000 tasks a second, the median added wait was 324 ms against 11 with
 	// lanes, and 4,888 against 18 when one call in 1,000 took 2 s. Turn it on only if you need the
 	// logs in that order. See journal/ordering.md.
-	Ordering string   `toml:"ordering"` // "lanes" or "total"
-	Tasks    Tasks    `toml:"-"`        // The table is named in the application's words.
-	Timing   Timing   `toml:"timing"`
-	Cells    []Cell   `toml:"cell"`
-	Systems  []System `toml:"system"`
+	Ordering string    `toml:"ordering"` // "lanes" or "total"
+	Tasks    Tasks     `toml:"-"`        // The table is named in the application's words.
+	Timing   Timing    `toml:"timing"`
+	Cells    []Cell    `toml:"cell"`
+	Retired  []Retired `toml:"retired"`
+	Systems  []System  `toml:"system"`
 	// Issuers let clients in with an identity provider's JWTs, so that they need no token of ours.
 	// That gain was not measured. There is none by default, since the provider and its keys are the
 	// site's own. Add one if your clients already sign in with a provider. journal/access.md has the
@@ -76,6 +78,8 @@ type Timing struct {
 	Silence Duration `toml:"silence"`
 	// Call is how long a call may go unanswered before it is in doubt.
 	Call Duration `toml:"call"`
+	// ReplaceAfter is how long a replica may be silent before a spare takes its name.
+	ReplaceAfter Duration `toml:"replace_after"`
 }
 
 // QuietGap is the longest silence of an idle link that is well. Replicas send 16 heartbeats
@@ -87,6 +91,11 @@ type Cell struct {
 	Name string `toml:"name"`
 	// Replicas are in Raft id order: the first is 1.
 	Replicas []Replica `toml:"replica"`
+	// Spares are machines that wait to take the name of a replica that has fallen silent.
+	Spares []Replica `toml:"spare"`
+	// Holders, and the machines as the file has them, are set only by Seated.
+	Holders  *wire.Holders `toml:"-"`
+	machines []Replica
 }
 
 // Replica is one member of a cell.
@@ -102,6 +111,8 @@ type Replica struct {
 	Data  string            `toml:"data"`
 	// Host, if set, names the machine that runs it.
 	Host string `toml:"host"`
+	// heldBy is set only by Seated.
+	heldBy string
 }
 
 // System is one instance of an outside system, and the shims in front of it.
