@@ -32,6 +32,13 @@ groups:
           summary: "Cell {{ $labels.cell }} has forgotten something, and releases nothing until an operator acts"
           runbook: docs/operating/disaster-recovery.md#a-fenced-cell
 
+      - alert: UnidoseCellLacksLogs
+        expr: max by (cell) (unidose_cell_lacks_logs) == 1
+        labels: {severity: page}
+        annotations:
+          summary: "Some hospitals of cell {{ $labels.cell }} get no doses until unfence is given another action log"
+          runbook: docs/operating/disaster-recovery.md#a-missing-log
+
       - alert: UnidoseCellNotServing
         expr: sum by (cell) (unidose_replica_serving) == 0 or (count by (cell) (up{job="unidose-replica"}) unless count by (cell) (unidose_replica_serving))
         for: 15s

@@ -36,7 +36,7 @@ func (c *cell) playAt(rate float64) *play {
 func (c *cell) playTraffic(traffic load.Traffic) *play {
 	c.t.Helper()
 	number := len(c.histories) + 1
-	traffic.Seed, traffic.IDPrefix, traffic.Duration, traffic.FirstHospital = uint64(number), fmt.Sprint("load", number), time.Hour, 1
+	traffic.Seed, traffic.IDPrefix, traffic.Duration, traffic.FirstHospital = uint64(number), fmt.Sprint("load", number), time.Hour, max(1, traffic.FirstHospital)
 	connection, err := load.Connect(c.deployment, 1)
 	must(c.t, err)
 	p := &play{cell: c, done: make(chan struct{})}

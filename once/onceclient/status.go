@@ -23,6 +23,10 @@ type Status struct {
 	DiskAgeMS int64 `json:"disk_age_ms"`
 	// Fence is nil unless the cell has forgotten something.
 	Fence *Fence `json:"fence,omitempty"`
+	// Waiting is nil unless some tenants are not served until the cell is given the action logs of those instances.
+	Waiting *struct {
+		Without []string `json:"without"`
+	} `json:"waiting,omitempty"`
 	// Serving says whether it would take a task now.
 	Serving bool `json:"serving"`
 	// SyncMS is how long a write of its log now takes.

@@ -1415,6 +1415,12 @@ components:
         serving: {type: boolean}
         halt: {type: string, description: "Why the cell serves nobody. The runbook has an entry for each reason."}
         trusted: {type: boolean}
+        waiting:
+          type: object
+          description: Present while some hospitals get 503, because the cell was unfenced without an action log.
+          required: [without]
+          properties:
+            without: {type: array, items: {type: string}, description: The instances whose logs were missing.}
         fence:
           type: object
           description: Present while the cell is fenced, because a witness remembers something that it has forgotten.

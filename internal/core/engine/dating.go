@@ -31,7 +31,9 @@ func (e *Engine) takesOldDates() bool { return e.state.Fence != nil || e.state.R
 func (e *Engine) AwaitsDates() bool { return len(e.awaitingDates) > 0 }
 
 // isUndated is false of a task that has failed meanwhile. That has done nothing, and keeps the date that it had.
-func (t liveTask) isUndated() bool { return t.engine.Undated().Has(t.number) && !t.isDecided() }
+func (t liveTask) isUndated() bool {
+	return t.engine.Undated().Has(t.number) && !t.isDecided() && !t.waits()
+}
 
 // IsUndated reports whether the id has a task in flight that must not be shown yet.
 func (e *Engine) IsUndated(tenant, id string) bool {
@@ -77,7 +79,7 @@ func (e *Engine) dateAnew() {
 	undated := e.Undated()
 	for number := undated.after + 1; number <= undated.through; number++ {
 		task := e.numbered(number)
-		if !task.exists() || task.isDecided() || e.late(task, e.state.NowMs) {
+		if !task.exists() || !task.isUndated() || e.late(task, e.state.NowMs) {
 			continue
 		}
 		task.AdmittedMs, task.SteppedMs = e.state.NowMs, 0

@@ -21,7 +21,7 @@ func (e *Engine) mayDefer(s *system) bool {
 
 // deferrable is false for a call in a lane, which could not keep its place from the disk, and for one that has no instance to be owed to.
 func (c call) deferrable() bool {
-	if c.instance().id == nobodysID {
+	if c.instance().id == nobodysID && !c.task.waits() {
 		return false
 	}
 	return c.task.engine.mayDefer(c.spec.system) && !c.hasLane

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"larchfield.example/unidose/internal/core/engine/waiting"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -37,9 +38,15 @@ type directory struct {
 	// listed has the route of each tenant that any instance lists, and usual that of all others.
 	listed map[string]route
 	usual  route
+	// The tenants that wait for action logs have the route nowhere, which has each system's nobody.
+	waiting *wire.Waiting
+	nowhere route
 }
 
 func (d *directory) routeOf(tenant string) route {
+	if d.waiting != nil && waiting.Has(d.waiting.Tenants, tenant) {
+		return d.nowhere
+	}
 	if own, listed := d.listed[tenant]; listed {
 		return own
 	}
@@ -71,7 +78,7 @@ func listingsOf(s *system, all *wire.Instances) (listings []*wire.Instance) {
 // draftDirectory changes nothing. It keeps the instances that the engine has, and takes the epochs of others
 // from those that are given by label, or else from the table.
 func (e *Engine) draftDirectory(all *wire.Instances, saved map[string]*wire.Epoch) (*directory, error) {
-	d := &directory{byID: map[string]map[uint64]*instance{}, listed: map[string]route{}, usual: make(route, len(e.systems))}
+	d := &directory{byID: map[string]map[uint64]*instance{}, listed: map[string]route{}, usual: make(route, len(e.systems)), waiting: e.state.Waiting}
 	for _, s := range e.systems {
 		byID := map[uint64]*instance{}
 		d.byID[s.name] = byID
@@ -92,6 +99,7 @@ func (e *Engine) draftDirectory(all *wire.Instances, saved map[string]*wire.Epoc
 			}
 			byID[key], d.instances, d.listings = in, append(d.instances, in), append(d.listings, listing)
 		}
+		d.nowhere = append(d.nowhere, byID[nobodysID])
 	}
 	return d, d.listTenants()
 }

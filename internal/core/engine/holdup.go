@@ -5,6 +5,7 @@ import (
 
 	"larchfield.example/unidose/internal/core/engine/lanes"
 	"larchfield.example/unidose/internal/core/engine/parking"
+	"larchfield.example/unidose/internal/core/engine/waiting"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -37,11 +38,14 @@ func (e *Engine) Holdups() (holdups []Holdup) {
 			break
 		}
 		// A resumed task is old, though the backlog that it came from may be draining well.
-		if cause := e.holdupOf(task, causes); task.Resumed == 0 || !cause.Slow {
+		if cause := e.holdupOf(task, causes); !task.waits() && (task.Resumed == 0 || !cause.Slow) {
 			count(cause, 1)
 		}
 	}
 	for _, queue := range e.state.Parking.Queues {
+		if waiting.Waits(e.state, queue.Tenant) {
+			continue
+		}
 		route := e.directory.routeOf(queue.Tenant)
 		if i := slices.IndexFunc(route, func(in *instance) bool { return slices.Contains(queue.Systems, in.System) && e.outOfReach(in) }); i >= 0 && parking.Owed(queue) > 0 {
 			count(Holdup{System: route[i].label}, parking.Owed(queue))

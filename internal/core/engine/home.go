@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"larchfield.example/unidose/internal/core/engine/homes"
+	"larchfield.example/unidose/internal/core/engine/waiting"
 	"larchfield.example/unidose/internal/core/placement"
 	"larchfield.example/unidose/internal/core/wire"
 )
@@ -32,6 +33,7 @@ func (e *Engine) encodeTenancies(list ...*wire.Tenancy) []byte {
 	return wire.Marshal(&wire.Tenancies{
 		Cell: e.cell, List: list, Fenced: e.isFencedOrBlank(), HearingShims: e.isHearingShims(), Horizon: e.toldHorizon(), NowMs: e.state.NowMs, Halted: e.Halt() != "",
 		Disputed: slices.ContainsFunc(e.state.Fence.GetTestimonies(), (*wire.Testimony).GetDisputed),
+		Waiting:  e.state.Waiting, FormerCallers: e.state.FormerCallers,
 	})
 }
 
@@ -52,7 +54,7 @@ func (e *Engine) Moves(tenant string) uint64 { return e.homes.Moves(tenant) }
 // Halted, Elsewhere or Moving.
 func (e *Engine) Serves(tenant string) Refusal {
 	switch {
-	case e.Halt() != "":
+	case e.Halt() != "", waiting.Waits(e.state, tenant) && e.homes.Owns(tenant):
 		return Halted
 	case e.Owner(tenant) == e.cell:
 		return Accepted

@@ -51,5 +51,11 @@ func checkHorizon(told *wire.Horizon, lostAtMS int64) error {
 	return nil
 }
 
-// Mark returns the nonce of the marks that a fenced cell wants in the action logs, or zero.
-func (e *Engine) Mark() uint64 { return e.state.Horizon.GetMark() }
+// Mark returns the nonce of the marks that the cell wants in the action logs, or zero. An instance whose log
+// was missing may have been down all the time that the cell was fenced.
+func (e *Engine) Mark() uint64 {
+	if e.state.Fence == nil {
+		return e.state.Waiting.GetMark()
+	}
+	return e.state.Horizon.GetMark()
+}

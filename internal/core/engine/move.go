@@ -53,6 +53,10 @@ func (e *Engine) takeStep(step *wire.MoveStep) Refusal {
 	if e.Halt() != "" && !e.takesInReplay(step) {
 		return Halted
 	}
+	isNews := step.GetLearn() != nil || step.GetUndo() != nil || step.GetCopy().GetAgain()
+	if !isNews && barsMove(e, TenantOf(step)) {
+		return Halted
+	}
 	switch kind := step.GetKind().(type) {
 	case *wire.MoveStep_Offer:
 		return acceptedIf(e.homes.Offer(kind.Offer))
@@ -161,7 +165,7 @@ func (e *Engine) Standing(tenant string) []byte {
 	standing := &wire.Standing{
 		Cell: e.cell, Version: e.state.Version, Tenant: e.homes.TenancyOrFounding(tenant), LastSlot: e.LastSlot(),
 		InFlight: uint64(e.heldBy(tenant)), InDoubt: e.inDoubtOf(tenant), Incarnation: e.state.Incarnation, NowMs: e.state.NowMs,
-		TurnsAway: e.homes.TurnsAway(tenant),
+		TurnsAway: e.homes.TurnsAway(tenant), Waits: barsMove(e, tenant),
 	}
 	for instance := range e.InstancesOf(tenant) {
 		standing.Instances = append(standing.Instances, instance.Label())

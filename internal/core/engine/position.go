@@ -33,7 +33,7 @@ func (t liveTask) takePosition() {
 // count with their positions instead.
 func (e *Engine) placeTasksOf(tenant string) {
 	for task := range e.allTasks() {
-		if e.homes.IsOrFollows(task.tenantName(), tenant) && e.state.Fence == nil {
+		if e.homes.IsOrFollows(task.tenantName(), tenant) && e.state.Fence == nil && !task.waits() {
 			task.takePosition()
 		}
 	}

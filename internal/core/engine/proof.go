@@ -8,6 +8,7 @@ import (
 
 	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/engine/incidents"
+	"larchfield.example/unidose/internal/core/engine/waiting"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -233,6 +234,9 @@ func (c call) provesPerformed() func(*wire.Incident) bool {
 // takeEvidence weighs what a person found in an action log.
 func (e *Engine) takeEvidence(evidence *wire.Evidence) Receipt {
 	tenant, _, _ := callid.Parse(evidence.Call)
+	if e.Halt() == "" && e.homes.Owns(tenant) && waiting.Waits(e.state, tenant) {
+		return Receipt{} // Its replay will show that line, and the other tenants' must be weighed meanwhile.
+	}
 	if refusal := e.Serves(tenant); refusal != Accepted {
 		return Receipt{Refusal: refusal, Owner: e.Owner(tenant)}
 	}

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"larchfield.example/unidose/internal/core/engine/seats"
+	"larchfield.example/unidose/internal/core/engine/waiting"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -34,20 +35,30 @@ func (t liveTask) placeAt(cell string, position uint64) {
 		position = 0
 	}
 	last := e.homes.Tenancy(t.tenantName()).GetReplayedTo()
-	if last != nil || !e.chart().IsKeptFor(t.tenantName(), t.id(), position) {
-		e.state.LastPosition = max(e.state.LastPosition+1, position)
-		position = e.state.LastPosition
+	if last == nil && t.waits() && position > e.state.WaitingFence.Position && e.chart().Reclaim(position) {
+		t.Position = position // Its tenant has had no task since, so it is still in turn there.
+	} else {
+		if last != nil || !e.chart().IsKeptFor(t.tenantName(), t.id(), position) {
+			e.state.LastPosition = max(e.state.LastPosition+1, position)
+			position = e.state.LastPosition
+		}
+		t.Position = position
+		e.followTo(t.tenantName(), t.keepSeat(logged, last != nil))
 	}
-	t.Position = position
-	e.followTo(t.tenantName(), t.keepSeat(logged, last != nil))
-	t.Moves = e.Moves(t.tenantName())
+	if t.Moves = e.Moves(t.tenantName()); t.waits() {
+		t.Moves -= e.homes.SkippedMoves(t.tenantName()) // It ran before the cell's fence was lifted.
+	}
 }
 
 func (e *Engine) chart() seats.Chart {
 	if e.state.Seating == nil {
 		e.state.Seating = &wire.Seating{}
 	}
-	return seats.Chart{Seating: e.state.Seating, Fenced: e.state.Fence.Position, NowMS: e.state.NowMs}
+	chart := seats.Chart{Seating: e.state.Seating, Fenced: e.state.LastPosition, NowMS: e.state.NowMs}
+	if e.state.Fence != nil {
+		chart.Fenced = e.state.Fence.Position
+	}
+	return chart
 }
 
 // vacate is for a task that is discarded. Its tenant may have come back since, and the task is then replayed.
@@ -77,7 +88,8 @@ func (t liveTask) keepSeat(logged *wire.Seat, hasReturned bool) *wire.Seat {
 // The move has no other effect, like one that was undone.
 func (e *Engine) followTo(name string, seat *wire.Seat) {
 	last := e.homes.Tenancy(name).GetReplayedTo()
-	if seat.Cell != cmp.Or(last.GetCell(), e.cell) || seat.Position < last.GetPosition() || last == nil && e.chart().WasPassedOver(seat.Position) {
+	isOutOfTurn := last == nil && (e.chart().WasPassedOver(seat.Position) || waiting.Waits(e.state, name))
+	if seat.Cell != cmp.Or(last.GetCell(), e.cell) || seat.Position < last.GetPosition() || isOutOfTurn {
 		tenant := e.homes.TenancyOrFounding(name)
 		home := proto.CloneOf(tenant.Home)
 		home.Version++
@@ -89,12 +101,14 @@ func (e *Engine) followTo(name string, seat *wire.Seat) {
 }
 
 // endReplayedStays puts whatever this cell does next after all that it has replayed.
-func (e *Engine) endReplayedStays() {
+func (e *Engine) endReplayedStays(tenants *wire.TenantSet) {
 	for _, tenant := range e.homes.All() {
+		if !waiting.Has(tenants, tenant.Home.Tenant) {
+			continue
+		}
 		if tenant.ReplayedTo != nil && tenant.Home.Cell == e.cell {
 			e.followTo(tenant.Home.Tenant, &wire.Seat{Cell: e.cell, Position: e.state.LastPosition})
 		}
 		tenant.ReplayedTo = nil
 	}
-	e.chart().End(e.state.LastPosition)
 }

@@ -15,7 +15,7 @@ func (e *Engine) changeSettings(settings *wire.Settings) error {
 		settings.RetentionMs < settings.WindowMs+settings.AheadMs+settings.DeadlineMs {
 		return errors.New("a setting is missing or out of range, or records would not be kept for as long as they count")
 	}
-	if settings.Total != e.state.Settings.GetTotal() && (e.InFlight() > 0 || len(e.state.Parking.Queues) > 0) {
+	if settings.Total != e.state.Settings.GetTotal() && (e.InFlight() > 0 || len(e.state.Parking.Queues) > 0 || e.state.Waiting != nil) {
 		// The ordering decides which lanes a task joins.
 		if e.state.Fence == nil {
 			return errors.New("the ordering can change only while nothing is in flight or deferred")
@@ -25,6 +25,9 @@ func (e *Engine) changeSettings(settings *wire.Settings) error {
 	}
 	if e.state.Replay != nil {
 		e.state.Replay = &wire.Replay{} // Its run chose what to pass over by the old retention, and must be repeated.
+	}
+	if e.state.WaitingReplay != nil {
+		e.state.WaitingReplay = &wire.Replay{}
 	}
 	if settings.RetentionMs < e.state.Settings.GetRetentionMs() {
 		e.state.ShortenedAtMs, e.state.FormerRetentionMs = e.state.NowMs, e.ages.RetentionMS()

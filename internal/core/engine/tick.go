@@ -21,7 +21,7 @@ func (e *Engine) tick(nowMS int64, lagging bool) {
 	var tasks []liveTask
 	rota := e.rota(lagging)
 	if e.Halt() == "" {
-		tasks = e.due(nowMS, rota)
+		tasks = slices.DeleteFunc(e.due(nowMS, rota), liveTask.waits)
 	}
 	blocked := blockedLanes{}
 	for _, task := range tasks {

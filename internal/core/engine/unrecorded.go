@@ -9,6 +9,7 @@ import (
 	"larchfield.example/unidose/internal/core/engine/ages"
 	"larchfield.example/unidose/internal/core/engine/incidents"
 	"larchfield.example/unidose/internal/core/engine/planning"
+	"larchfield.example/unidose/internal/core/engine/waiting"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -52,7 +53,7 @@ func (e *Engine) weighUnrecorded(evidence *wire.Evidence) (request []byte) {
 	// A replay has sorted the lines of a task that has not ended from those of earlier ones under its
 	// id. Any other line may be of one of those, and must then stop no call of this one.
 	held, atMS := e.held(tenant, id), e.timeOf(evidence)
-	sorted := held != nil && held.EndedMs == 0 && e.state.Replay != nil
+	sorted := held != nil && held.EndedMs == 0 && waiting.IsReplayed(e.state, tenant)
 	if held != nil && e.precedes(evidence, held) || !sorted && e.mayHaveExpired(tenant, evidence) {
 		return nil
 	}

@@ -58,6 +58,8 @@ type Listing struct {
 	after        uint64
 	tasks        [][]byte
 	fenced       bool
+	// withCopies says that a replay may be reading it.
+	withCopies bool
 	// tenants is sorted, and counts only if Narrowed.
 	tenants []string
 }
@@ -125,13 +127,14 @@ func (l *Listing) begin(e *engine.Engine, label string, after uint64, parked str
 		l.EndedEpoch--
 	}
 	takenMS, _ := e.Horizon()
-	l.TakenUS, l.ExpiredUS, l.FencedAt = takenMS*1000, e.GoneMS()*1000, e.Fence().GetPosition()
-	l.FencedAdmission, l.WindowUS = e.Fence().GetAdmission(), e.Settings().GetWindowMs()*1000
-	l.fenced = e.Fence() != nil
+	fence := engine.ReplayedFence(e)
+	l.TakenUS, l.ExpiredUS, l.FencedAt = takenMS*1000, e.GoneMS()*1000, fence.GetPosition()
+	l.FencedAdmission, l.WindowUS = fence.GetAdmission(), e.Settings().GetWindowMs()*1000
+	l.fenced, l.withCopies = e.Fence() != nil, fence != nil
 	if parked != "" {
 		l.tasks = e.ResumedTasks()
 	} else if after == 0 {
-		l.Witnesses = witnessesOf(e.Fence(), system)
+		l.Witnesses = witnessesOf(fence, system)
 		if l.Narrowed {
 			l.tasks = engine.TasksOf(e, l.tenants)
 		} else {
@@ -168,7 +171,7 @@ func (l *Listing) Fill(definition *app.Definition, view *engine.View, covers fun
 		stored, l.Through = ended.Records, ended.Through
 	} else {
 		export := view.Ended
-		if l.fenced {
+		if l.withCopies {
 			export = view.ExportWithCopies
 		}
 		ended := export(l.after)

@@ -480,7 +480,9 @@ type Tenancy struct {
 	ShelteredAtMs int64    `protobuf:"varint,291,opt,name=sheltered_at_ms,json=shelteredAtMs,proto3" json:"sheltered_at_ms,omitempty"`
 	Feed          *Feed    `protobuf:"bytes,530,opt,name=feed,proto3" json:"feed,omitempty"`
 	// That of the tenant's last task, once a replay has met a move which no cell remembers. See engine/seat.go.
-	ReplayedTo    *Seat `protobuf:"bytes,1620,opt,name=replayed_to,json=replayedTo,proto3" json:"replayed_to,omitempty"`
+	ReplayedTo *Seat `protobuf:"bytes,1620,opt,name=replayed_to,json=replayedTo,proto3" json:"replayed_to,omitempty"`
+	// By how much its count of moves jumped when a fence was last lifted.
+	SkippedMoves  uint64 `protobuf:"varint,630,opt,name=skipped_moves,json=skippedMoves,proto3" json:"skipped_moves,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -669,6 +671,13 @@ func (x *Tenancy) GetReplayedTo() *Seat {
 	return nil
 }
 
+func (x *Tenancy) GetSkippedMoves() uint64 {
+	if x != nil {
+		return x.SkippedMoves
+	}
+	return 0
+}
+
 // A Seat is a position in one cell's serial order.
 type Seat struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -729,7 +738,9 @@ type Seating struct {
 	PushedTo uint64 `protobuf:"varint,1,opt,name=pushed_to,json=pushedTo,proto3" json:"pushed_to,omitempty"`
 	ShownTo  uint64 `protobuf:"varint,2,opt,name=shown_to,json=shownTo,proto3" json:"shown_to,omitempty"`
 	// The oldest first.
-	Vacancies     []*Vacancy `protobuf:"bytes,3,rep,name=vacancies,proto3" json:"vacancies,omitempty"`
+	Vacancies []*Vacancy `protobuf:"bytes,3,rep,name=vacancies,proto3" json:"vacancies,omitempty"`
+	// The positions that were given to tasks for which no log has one. A log that is still to come may have them.
+	Guessed       []uint64 `protobuf:"varint,630,rep,packed,name=guessed,proto3" json:"guessed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -781,6 +792,13 @@ func (x *Seating) GetShownTo() uint64 {
 func (x *Seating) GetVacancies() []*Vacancy {
 	if x != nil {
 		return x.Vacancies
+	}
+	return nil
+}
+
+func (x *Seating) GetGuessed() []uint64 {
+	if x != nil {
+		return x.Guessed
 	}
 	return nil
 }
@@ -868,6 +886,7 @@ type Unmoved struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	SincePosition uint64                 `protobuf:"varint,2,opt,name=since_position,json=sincePosition,proto3" json:"since_position,omitempty"`
+	SkippedMoves  uint64                 `protobuf:"varint,630,opt,name=skipped_moves,json=skippedMoves,proto3" json:"skipped_moves,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -916,6 +935,13 @@ func (x *Unmoved) GetSincePosition() uint64 {
 	return 0
 }
 
+func (x *Unmoved) GetSkippedMoves() uint64 {
+	if x != nil {
+		return x.SkippedMoves
+	}
+	return 0
+}
+
 // Tenancies is what a cell knows of every tenant that has been part of a move.
 type Tenancies struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -929,6 +955,9 @@ type Tenancies struct {
 	Disputed bool `protobuf:"varint,5,opt,name=disputed,proto3" json:"disputed,omitempty"`
 	// Only if it is fenced.
 	Horizon *Horizon `protobuf:"bytes,120,opt,name=horizon,proto3" json:"horizon,omitempty"`
+	// These are as in its state.
+	Waiting       *Waiting   `protobuf:"bytes,630,opt,name=waiting,proto3" json:"waiting,omitempty"`
+	FormerCallers []*Callers `protobuf:"bytes,631,rep,name=former_callers,json=formerCallers,proto3" json:"former_callers,omitempty"`
 	// The cell's time.
 	NowMs         int64 `protobuf:"varint,510,opt,name=now_ms,json=nowMs,proto3" json:"now_ms,omitempty"`
 	Halted        bool  `protobuf:"varint,511,opt,name=halted,proto3" json:"halted,omitempty"`
@@ -1004,6 +1033,20 @@ func (x *Tenancies) GetDisputed() bool {
 func (x *Tenancies) GetHorizon() *Horizon {
 	if x != nil {
 		return x.Horizon
+	}
+	return nil
+}
+
+func (x *Tenancies) GetWaiting() *Waiting {
+	if x != nil {
+		return x.Waiting
+	}
+	return nil
+}
+
+func (x *Tenancies) GetFormerCallers() []*Callers {
+	if x != nil {
+		return x.FormerCallers
 	}
 	return nil
 }
@@ -1683,6 +1726,8 @@ type Standing struct {
 	Incarnation uint64       `protobuf:"fixed64,7,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// The cell is retired, and takes no move of the tenant.
 	TurnsAway bool `protobuf:"varint,510,opt,name=turns_away,json=turnsAway,proto3" json:"turns_away,omitempty"`
+	// The tenant can't move from or to the cell until that has been given an action log.
+	Waits bool `protobuf:"varint,630,opt,name=waits,proto3" json:"waits,omitempty"`
 	// The cell's time.
 	NowMs         int64 `protobuf:"varint,290,opt,name=now_ms,json=nowMs,proto3" json:"now_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1789,6 +1834,13 @@ func (x *Standing) GetTurnsAway() bool {
 	return false
 }
 
+func (x *Standing) GetWaits() bool {
+	if x != nil {
+		return x.Waits
+	}
+	return false
+}
+
 func (x *Standing) GetNowMs() int64 {
 	if x != nil {
 		return x.NowMs
@@ -1862,7 +1914,7 @@ var File_placement_proto protoreflect.FileDescriptor
 
 const file_placement_proto_rawDesc = "" +
 	"\n" +
-	"\x0fplacement.proto\x12\aunidose\x1a\vclock.proto\x1a\fevents.proto\x1a\rhorizon.proto\x1a\x0eincident.proto\x1a\rversion.proto\x1a\n" +
+	"\x0fplacement.proto\x12\aunidose\x1a\vclock.proto\x1a\fevents.proto\x1a\rhorizon.proto\x1a\x0eincident.proto\x1a\rversion.proto\x1a\rwaiting.proto\x1a\n" +
 	"keys.proto\"F\n" +
 	"\tPlacement\x12\x14\n" +
 	"\x05cells\x18\x01 \x03(\tR\x05cells\x12#\n" +
@@ -1901,7 +1953,7 @@ const file_placement_proto_rawDesc = "" +
 	"\x06FROZEN\x10\x02\x12\v\n" +
 	"\aCOPYING\x10\x03\x12\n" +
 	"\n" +
-	"\x06COPIED\x10\x04\"\xdc\x06\n" +
+	"\x06COPIED\x10\x04\"\x82\a\n" +
 	"\aTenancy\x12!\n" +
 	"\x04home\x18\x01 \x01(\v2\r.unidose.HomeR\x04home\x12!\n" +
 	"\x04move\x18\x02 \x01(\v2\r.unidose.MoveR\x04move\x12\x1f\n" +
@@ -1930,30 +1982,35 @@ const file_placement_proto_rawDesc = "" +
 	"\x0fsheltered_at_ms\x18\xa3\x02 \x01(\x03R\rshelteredAtMs\x12\"\n" +
 	"\x04feed\x18\x92\x04 \x01(\v2\r.unidose.FeedR\x04feed\x12/\n" +
 	"\vreplayed_to\x18\xd4\f \x01(\v2\r.unidose.SeatR\n" +
-	"replayedToJ\x06\b\xac\x02\x10\xad\x02J\x06\b\xad\x02\x10\xae\x02\"6\n" +
+	"replayedTo\x12$\n" +
+	"\rskipped_moves\x18\xf6\x04 \x01(\x04R\fskippedMovesJ\x06\b\xac\x02\x10\xad\x02J\x06\b\xad\x02\x10\xae\x02\"6\n" +
 	"\x04Seat\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x1a\n" +
-	"\bposition\x18\x02 \x01(\x04R\bposition\"q\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition\"\x8c\x01\n" +
 	"\aSeating\x12\x1b\n" +
 	"\tpushed_to\x18\x01 \x01(\x04R\bpushedTo\x12\x19\n" +
 	"\bshown_to\x18\x02 \x01(\x04R\ashownTo\x12.\n" +
-	"\tvacancies\x18\x03 \x03(\v2\x10.unidose.VacancyR\tvacancies\"|\n" +
+	"\tvacancies\x18\x03 \x03(\v2\x10.unidose.VacancyR\tvacancies\x12\x19\n" +
+	"\aguessed\x18\xf6\x04 \x03(\x04R\aguessed\"|\n" +
 	"\aVacancy\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x04R\athrough\x12\x19\n" +
 	"\bsince_ms\x18\x03 \x01(\x03R\asinceMs\x12\x16\n" +
 	"\x06tenant\x18\x04 \x01(\tR\x06tenant\x12\x0e\n" +
-	"\x02id\x18\x05 \x01(\tR\x02id\"J\n" +
+	"\x02id\x18\x05 \x01(\tR\x02id\"p\n" +
 	"\aUnmoved\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12%\n" +
-	"\x0esince_position\x18\x02 \x01(\x04R\rsincePosition\"\xfb\x01\n" +
+	"\x0esince_position\x18\x02 \x01(\x04R\rsincePosition\x12$\n" +
+	"\rskipped_moves\x18\xf6\x04 \x01(\x04R\fskippedMoves\"\xe2\x02\n" +
 	"\tTenancies\x12$\n" +
 	"\x04list\x18\x01 \x03(\v2\x10.unidose.TenancyR\x04list\x12\x16\n" +
 	"\x06fenced\x18\x02 \x01(\bR\x06fenced\x12\x12\n" +
 	"\x04cell\x18\x03 \x01(\tR\x04cell\x12#\n" +
 	"\rhearing_shims\x18\x04 \x01(\bR\fhearingShims\x12\x1a\n" +
 	"\bdisputed\x18\x05 \x01(\bR\bdisputed\x12*\n" +
-	"\ahorizon\x18x \x01(\v2\x10.unidose.HorizonR\ahorizon\x12\x16\n" +
+	"\ahorizon\x18x \x01(\v2\x10.unidose.HorizonR\ahorizon\x12+\n" +
+	"\awaiting\x18\xf6\x04 \x01(\v2\x10.unidose.WaitingR\awaiting\x128\n" +
+	"\x0eformer_callers\x18\xf7\x04 \x03(\v2\x10.unidose.CallersR\rformerCallers\x12\x16\n" +
 	"\x06now_ms\x18\xfe\x03 \x01(\x03R\x05nowMs\x12\x17\n" +
 	"\x06halted\x18\xff\x03 \x01(\bR\x06halted\"\x8b\n" +
 	"\n" +
@@ -2020,7 +2077,7 @@ const file_placement_proto_rawDesc = "" +
 	"\x04copy\x18\x05 \x01(\v2\r.unidose.PageH\x00R\x04copy\x12%\n" +
 	"\x05learn\x18\x06 \x01(\v2\r.unidose.HomeH\x00R\x05learn\x12\x0e\n" +
 	"\x02by\x18Z \x01(\tR\x02byB\x06\n" +
-	"\x04kind\"\xfa\x02\n" +
+	"\x04kind\"\x91\x03\n" +
 	"\bStanding\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12(\n" +
 	"\x06tenant\x18\x02 \x01(\v2\x10.unidose.TenancyR\x06tenant\x12\x1b\n" +
@@ -2032,7 +2089,8 @@ const file_placement_proto_rawDesc = "" +
 	"\aversion\x18\x8a\x05 \x01(\v2\x14.unidose.CellVersionR\aversion\x12 \n" +
 	"\vincarnation\x18\a \x01(\x06R\vincarnation\x12\x1e\n" +
 	"\n" +
-	"turns_away\x18\xfe\x03 \x01(\bR\tturnsAway\x12\x16\n" +
+	"turns_away\x18\xfe\x03 \x01(\bR\tturnsAway\x12\x15\n" +
+	"\x05waits\x18\xf6\x04 \x01(\bR\x05waits\x12\x16\n" +
 	"\x06now_ms\x18\xa2\x02 \x01(\x03R\x05nowMsJ\x04\b(\x10)J\x04\b)\x10*\"e\n" +
 	"\x0eFormerlyAgreed\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\x12\x19\n" +
@@ -2075,9 +2133,11 @@ var file_placement_proto_goTypes = []any{
 	(*Shelter)(nil),        // 18: unidose.Shelter
 	(*Feed)(nil),           // 19: unidose.Feed
 	(*Horizon)(nil),        // 20: unidose.Horizon
-	(*CellVersion)(nil),    // 21: unidose.CellVersion
-	(*EventPage)(nil),      // 22: unidose.EventPage
-	(*Incident)(nil),       // 23: unidose.Incident
+	(*Waiting)(nil),        // 21: unidose.Waiting
+	(*Callers)(nil),        // 22: unidose.Callers
+	(*CellVersion)(nil),    // 23: unidose.CellVersion
+	(*EventPage)(nil),      // 24: unidose.EventPage
+	(*Incident)(nil),       // 25: unidose.Incident
 }
 var file_placement_proto_depIdxs = []int32{
 	2,  // 0: unidose.Placement.homes:type_name -> unidose.Home
@@ -2094,29 +2154,31 @@ var file_placement_proto_depIdxs = []int32{
 	8,  // 11: unidose.Seating.vacancies:type_name -> unidose.Vacancy
 	5,  // 12: unidose.Tenancies.list:type_name -> unidose.Tenancy
 	20, // 13: unidose.Tenancies.horizon:type_name -> unidose.Horizon
-	4,  // 14: unidose.Page.move:type_name -> unidose.Move
-	21, // 15: unidose.Page.version:type_name -> unidose.CellVersion
-	13, // 16: unidose.Page.values:type_name -> unidose.StoredValue
-	18, // 17: unidose.Page.shelter:type_name -> unidose.Shelter
-	22, // 18: unidose.Page.events:type_name -> unidose.EventPage
-	12, // 19: unidose.Page.retentions:type_name -> unidose.Retention
-	16, // 20: unidose.Page.named_by:type_name -> unidose.FormerlyAgreed
-	23, // 21: unidose.Page.incidents:type_name -> unidose.Incident
-	2,  // 22: unidose.Page.strays:type_name -> unidose.Home
-	17, // 23: unidose.Page.seal:type_name -> unidose.Seal
-	4,  // 24: unidose.MoveStep.offer:type_name -> unidose.Move
-	4,  // 25: unidose.MoveStep.freeze:type_name -> unidose.Move
-	4,  // 26: unidose.MoveStep.undo:type_name -> unidose.Move
-	4,  // 27: unidose.MoveStep.hand_over:type_name -> unidose.Move
-	11, // 28: unidose.MoveStep.copy:type_name -> unidose.Page
-	2,  // 29: unidose.MoveStep.learn:type_name -> unidose.Home
-	5,  // 30: unidose.Standing.tenant:type_name -> unidose.Tenancy
-	21, // 31: unidose.Standing.version:type_name -> unidose.CellVersion
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	21, // 14: unidose.Tenancies.waiting:type_name -> unidose.Waiting
+	22, // 15: unidose.Tenancies.former_callers:type_name -> unidose.Callers
+	4,  // 16: unidose.Page.move:type_name -> unidose.Move
+	23, // 17: unidose.Page.version:type_name -> unidose.CellVersion
+	13, // 18: unidose.Page.values:type_name -> unidose.StoredValue
+	18, // 19: unidose.Page.shelter:type_name -> unidose.Shelter
+	24, // 20: unidose.Page.events:type_name -> unidose.EventPage
+	12, // 21: unidose.Page.retentions:type_name -> unidose.Retention
+	16, // 22: unidose.Page.named_by:type_name -> unidose.FormerlyAgreed
+	25, // 23: unidose.Page.incidents:type_name -> unidose.Incident
+	2,  // 24: unidose.Page.strays:type_name -> unidose.Home
+	17, // 25: unidose.Page.seal:type_name -> unidose.Seal
+	4,  // 26: unidose.MoveStep.offer:type_name -> unidose.Move
+	4,  // 27: unidose.MoveStep.freeze:type_name -> unidose.Move
+	4,  // 28: unidose.MoveStep.undo:type_name -> unidose.Move
+	4,  // 29: unidose.MoveStep.hand_over:type_name -> unidose.Move
+	11, // 30: unidose.MoveStep.copy:type_name -> unidose.Page
+	2,  // 31: unidose.MoveStep.learn:type_name -> unidose.Home
+	5,  // 32: unidose.Standing.tenant:type_name -> unidose.Tenancy
+	23, // 33: unidose.Standing.version:type_name -> unidose.CellVersion
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_placement_proto_init() }
@@ -2129,6 +2191,7 @@ func file_placement_proto_init() {
 	file_horizon_proto_init()
 	file_incident_proto_init()
 	file_version_proto_init()
+	file_waiting_proto_init()
 	file_keys_proto_init()
 	file_placement_proto_msgTypes[13].OneofWrappers = []any{
 		(*MoveStep_Offer)(nil),

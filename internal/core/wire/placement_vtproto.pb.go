@@ -225,6 +225,9 @@ func (this *Tenancy) EqualVT(that *Tenancy) bool {
 	if !this.Feed.EqualVT(that.Feed) {
 		return false
 	}
+	if this.SkippedMoves != that.SkippedMoves {
+		return false
+	}
 	if this.LostUntilMs != that.LostUntilMs {
 		return false
 	}
@@ -281,6 +284,15 @@ func (this *Seating) EqualVT(that *Seating) bool {
 			}
 		}
 	}
+	if len(this.Guessed) != len(that.Guessed) {
+		return false
+	}
+	for i, vx := range this.Guessed {
+		vy := that.Guessed[i]
+		if vx != vy {
+			return false
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -318,6 +330,9 @@ func (this *Unmoved) EqualVT(that *Unmoved) bool {
 		return false
 	}
 	if this.SincePosition != that.SincePosition {
+		return false
+	}
+	if this.SkippedMoves != that.SkippedMoves {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1106,6 +1121,13 @@ func (m *Tenancy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x80
 	}
+	if m.SkippedMoves != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SkippedMoves))
+		i--
+		dAtA[i] = 0x27
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.Feed != nil {
 		size, err := m.Feed.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1317,6 +1339,28 @@ func (m *Seating) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Guessed) > 0 {
+		var pksize2 int
+		for _, num := range m.Guessed {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num := range m.Guessed {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x27
+		i--
+		dAtA[i] = 0xb2
+	}
 	if len(m.Vacancies) > 0 {
 		for iNdEx := len(m.Vacancies) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Vacancies[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1424,6 +1468,13 @@ func (m *Unmoved) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SkippedMoves != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SkippedMoves))
+		i--
+		dAtA[i] = 0x27
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.SincePosition != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SincePosition))
 		i--
@@ -1461,6 +1512,32 @@ func (m *Tenancies) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.FormerCallers) > 0 {
+		for iNdEx := len(m.FormerCallers) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.FormerCallers[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x27
+			i--
+			dAtA[i] = 0xba
+		}
+	}
+	if m.Waiting != nil {
+		size, err := m.Waiting.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x27
+		i--
+		dAtA[i] = 0xb2
 	}
 	if m.Halted {
 		i--
@@ -2195,6 +2272,18 @@ func (m *Standing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd2
 	}
+	if m.Waits {
+		i--
+		if m.Waits {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x27
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.TurnsAway {
 		i--
 		if m.TurnsAway {
@@ -2523,6 +2612,9 @@ func (m *Tenancy) SizeVT() (n int) {
 		l = m.Feed.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.SkippedMoves != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SkippedMoves))
+	}
 	if m.LostUntilMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LostUntilMs))
 	}
@@ -2572,6 +2664,13 @@ func (m *Seating) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if len(m.Guessed) > 0 {
+		l = 0
+		for _, e := range m.Guessed {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2615,6 +2714,9 @@ func (m *Unmoved) SizeVT() (n int) {
 	if m.SincePosition != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SincePosition))
 	}
+	if m.SkippedMoves != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SkippedMoves))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2653,6 +2755,16 @@ func (m *Tenancies) SizeVT() (n int) {
 	}
 	if m.Halted {
 		n += 3
+	}
+	if m.Waiting != nil {
+		l = m.Waiting.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.FormerCallers) > 0 {
+		for _, e := range m.FormerCallers {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2995,6 +3107,9 @@ func (m *Standing) SizeVT() (n int) {
 		}
 	}
 	if m.TurnsAway {
+		n += 3
+	}
+	if m.Waits {
 		n += 3
 	}
 	if m.Version != nil {
@@ -4364,6 +4479,25 @@ func (m *Tenancy) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 630:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SkippedMoves", wireType)
+			}
+			m.SkippedMoves = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SkippedMoves |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 880:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LostUntilMs", wireType)
@@ -4663,6 +4797,82 @@ func (m *Seating) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 630:
+			if wireType == 0 {
+				var v uint64
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint64(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.Guessed = append(m.Guessed, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.Guessed) == 0 {
+					m.Guessed = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.Guessed = append(m.Guessed, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field Guessed", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4924,6 +5134,25 @@ func (m *Unmoved) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 630:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SkippedMoves", wireType)
+			}
+			m.SkippedMoves = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SkippedMoves |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5176,6 +5405,76 @@ func (m *Tenancies) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Halted = bool(v != 0)
+		case 630:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Waiting", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Waiting == nil {
+				m.Waiting = &Waiting{}
+			}
+			if err := m.Waiting.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 631:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FormerCallers", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FormerCallers = append(m.FormerCallers, &Callers{})
+			if err := m.FormerCallers[len(m.FormerCallers)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7044,6 +7343,26 @@ func (m *Standing) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.TurnsAway = bool(v != 0)
+		case 630:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Waits", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Waits = bool(v != 0)
 		case 650:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Version", wireType)

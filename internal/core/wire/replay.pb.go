@@ -29,7 +29,9 @@ type Replay struct {
 	// Chosen at random by the command. A later run replaces an earlier one.
 	Run uint64 `protobuf:"fixed64,1,opt,name=run,proto3" json:"run,omitempty"`
 	// How many pages the cell has taken.
-	Pages         uint64 `protobuf:"varint,2,opt,name=pages,proto3" json:"pages,omitempty"`
+	Pages uint64 `protobuf:"varint,2,opt,name=pages,proto3" json:"pages,omitempty"`
+	// Unless zero, it is for the tenants that wait under that mark, in a cell that serves the others.
+	WaitingMark   uint64 `protobuf:"fixed64,630,opt,name=waiting_mark,json=waitingMark,proto3" json:"waiting_mark,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -74,6 +76,13 @@ func (x *Replay) GetRun() uint64 {
 func (x *Replay) GetPages() uint64 {
 	if x != nil {
 		return x.Pages
+	}
+	return 0
+}
+
+func (x *Replay) GetWaitingMark() uint64 {
+	if x != nil {
+		return x.WaitingMark
 	}
 	return 0
 }
@@ -292,10 +301,11 @@ var File_replay_proto protoreflect.FileDescriptor
 
 const file_replay_proto_rawDesc = "" +
 	"\n" +
-	"\freplay.proto\x12\aunidose\x1a\x0eincident.proto\x1a\x0fplacement.proto\"0\n" +
+	"\freplay.proto\x12\aunidose\x1a\x0eincident.proto\x1a\x0fplacement.proto\"T\n" +
 	"\x06Replay\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x14\n" +
-	"\x05pages\x18\x02 \x01(\x04R\x05pages\"\xb1\x01\n" +
+	"\x05pages\x18\x02 \x01(\x04R\x05pages\x12\"\n" +
+	"\fwaiting_mark\x18\xf6\x04 \x01(\x06R\vwaitingMark\"\xb1\x01\n" +
 	"\n" +
 	"ReplayStep\x12%\n" +
 	"\x05after\x18\x01 \x01(\v2\x0f.unidose.ReplayR\x05after\x12#\n" +

@@ -31,6 +31,9 @@ func (this *Replay) EqualVT(that *Replay) bool {
 	if this.Pages != that.Pages {
 		return false
 	}
+	if this.WaitingMark != that.WaitingMark {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -180,6 +183,14 @@ func (m *Replay) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.WaitingMark != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.WaitingMark))
+		i--
+		dAtA[i] = 0x27
+		i--
+		dAtA[i] = 0xb1
 	}
 	if m.Pages != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Pages))
@@ -401,6 +412,9 @@ func (m *Replay) SizeVT() (n int) {
 	if m.Pages != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Pages))
 	}
+	if m.WaitingMark != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -545,6 +559,16 @@ func (m *Replay) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 630:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WaitingMark", wireType)
+			}
+			m.WaitingMark = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.WaitingMark = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

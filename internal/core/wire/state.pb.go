@@ -315,8 +315,14 @@ type EngineState struct {
 	RollCall *RollCall `protobuf:"bytes,51,opt,name=roll_call,json=rollCall,proto3" json:"roll_call,omitempty"`
 	Fence    *Fence    `protobuf:"bytes,52,opt,name=fence,proto3" json:"fence,omitempty"`
 	// Set from the first step of a replay until the fence is lifted.
-	Replay  *Replay  `protobuf:"bytes,54,opt,name=replay,proto3" json:"replay,omitempty"`
-	Seating *Seating `protobuf:"bytes,210,opt,name=seating,proto3" json:"seating,omitempty"`
+	Replay *Replay `protobuf:"bytes,54,opt,name=replay,proto3" json:"replay,omitempty"`
+	// Set while some tenants wait for action logs. Their lost time began at that fence, and that run is replaying it.
+	Waiting       *Waiting `protobuf:"bytes,630,opt,name=waiting,proto3" json:"waiting,omitempty"`
+	WaitingFence  *Fence   `protobuf:"bytes,631,opt,name=waiting_fence,json=waitingFence,proto3" json:"waiting_fence,omitempty"`
+	WaitingReplay *Replay  `protobuf:"bytes,632,opt,name=waiting_replay,json=waitingReplay,proto3" json:"waiting_replay,omitempty"`
+	// Only while the cell is fenced: whom each instance has lost by the acts since.
+	FormerCallers []*Callers `protobuf:"bytes,633,rep,name=former_callers,json=formerCallers,proto3" json:"former_callers,omitempty"`
+	Seating       *Seating   `protobuf:"bytes,210,opt,name=seating,proto3" json:"seating,omitempty"`
 	// What a tenant that the cell owns, and that has no Tenancy, has in place of one.
 	Unmoved *Unmoved `protobuf:"bytes,211,opt,name=unmoved,proto3" json:"unmoved,omitempty"`
 	// The id of the act that last lifted a fence, or zero.
@@ -655,6 +661,34 @@ func (x *EngineState) GetFence() *Fence {
 func (x *EngineState) GetReplay() *Replay {
 	if x != nil {
 		return x.Replay
+	}
+	return nil
+}
+
+func (x *EngineState) GetWaiting() *Waiting {
+	if x != nil {
+		return x.Waiting
+	}
+	return nil
+}
+
+func (x *EngineState) GetWaitingFence() *Fence {
+	if x != nil {
+		return x.WaitingFence
+	}
+	return nil
+}
+
+func (x *EngineState) GetWaitingReplay() *Replay {
+	if x != nil {
+		return x.WaitingReplay
+	}
+	return nil
+}
+
+func (x *EngineState) GetFormerCallers() []*Callers {
+	if x != nil {
+		return x.FormerCallers
 	}
 	return nil
 }
@@ -4080,7 +4114,7 @@ var File_state_proto protoreflect.FileDescriptor
 
 const file_state_proto_rawDesc = "" +
 	"\n" +
-	"\vstate.proto\x12\aunidose\x1a\x10succession.proto\x1a\vclock.proto\x1a\fdocket.proto\x1a\fexpiry.proto\x1a\rhorizon.proto\x1a\x0eincident.proto\x1a\tlog.proto\x1a\x0fplacement.proto\x1a\freplay.proto\x1a\vtrail.proto\x1a\rversion.proto\x1a\rwitness.proto\"\x83\x02\n" +
+	"\vstate.proto\x12\aunidose\x1a\x10succession.proto\x1a\vclock.proto\x1a\fdocket.proto\x1a\fexpiry.proto\x1a\rhorizon.proto\x1a\x0eincident.proto\x1a\tlog.proto\x1a\x0fplacement.proto\x1a\freplay.proto\x1a\vtrail.proto\x1a\rversion.proto\x1a\rwaiting.proto\x1a\rwitness.proto\"\x83\x02\n" +
 	"\n" +
 	"Checkpoint\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
@@ -4091,7 +4125,7 @@ const file_state_proto_rawDesc = "" +
 	"\x05build\x18\r \x01(\x06R\x05build\x12\x1b\n" +
 	"\tspan_open\x18\x0e \x01(\bR\bspanOpen\x12!\n" +
 	"\vunconfirmed\x18\xf0\x01 \x01(\bR\vunconfirmed\x12+\n" +
-	"\aholders\x18\xcc\x03 \x01(\v2\x10.unidose.HoldersR\aholdersJ\x04\b\x0f\x10\x10\"\xef\x11\n" +
+	"\aholders\x18\xcc\x03 \x01(\v2\x10.unidose.HoldersR\aholdersJ\x04\b\x0f\x10\x10\"\xc5\x13\n" +
 	"\vEngineState\x12/\n" +
 	"\aversion\x18\x8a\x05 \x01(\v2\x14.unidose.CellVersionR\aversion\x12-\n" +
 	"\bsettings\x18\x01 \x01(\v2\x11.unidose.SettingsR\bsettings\x12\x15\n" +
@@ -4140,6 +4174,10 @@ const file_state_proto_rawDesc = "" +
 	"\troll_call\x183 \x01(\v2\x11.unidose.RollCallR\brollCall\x12$\n" +
 	"\x05fence\x184 \x01(\v2\x0e.unidose.FenceR\x05fence\x12'\n" +
 	"\x06replay\x186 \x01(\v2\x0f.unidose.ReplayR\x06replay\x12+\n" +
+	"\awaiting\x18\xf6\x04 \x01(\v2\x10.unidose.WaitingR\awaiting\x124\n" +
+	"\rwaiting_fence\x18\xf7\x04 \x01(\v2\x0e.unidose.FenceR\fwaitingFence\x127\n" +
+	"\x0ewaiting_replay\x18\xf8\x04 \x01(\v2\x0f.unidose.ReplayR\rwaitingReplay\x128\n" +
+	"\x0eformer_callers\x18\xf9\x04 \x03(\v2\x10.unidose.CallersR\rformerCallers\x12+\n" +
 	"\aseating\x18\xd2\x01 \x01(\v2\x10.unidose.SeatingR\aseating\x12+\n" +
 	"\aunmoved\x18\xd3\x01 \x01(\v2\x10.unidose.UnmovedR\aunmoved\x12 \n" +
 	"\vincarnation\x185 \x01(\x06R\vincarnation\x12&\n" +
@@ -4575,16 +4613,18 @@ var file_state_proto_goTypes = []any{
 	(*RollCall)(nil),       // 44: unidose.RollCall
 	(*Fence)(nil),          // 45: unidose.Fence
 	(*Replay)(nil),         // 46: unidose.Replay
-	(*Seating)(nil),        // 47: unidose.Seating
-	(*Unmoved)(nil),        // 48: unidose.Unmoved
-	(*Incident)(nil),       // 49: unidose.Incident
-	(*HoldCalls)(nil),      // 50: unidose.HoldCalls
-	(*Abilities)(nil),      // 51: unidose.Abilities
-	(*Resolve)(nil),        // 52: unidose.Resolve
-	(*Signature)(nil),      // 53: unidose.Signature
-	(*Seat)(nil),           // 54: unidose.Seat
-	(*DocketName)(nil),     // 55: unidose.DocketName
-	(*Consent)(nil),        // 56: unidose.Consent
+	(*Waiting)(nil),        // 47: unidose.Waiting
+	(*Callers)(nil),        // 48: unidose.Callers
+	(*Seating)(nil),        // 49: unidose.Seating
+	(*Unmoved)(nil),        // 50: unidose.Unmoved
+	(*Incident)(nil),       // 51: unidose.Incident
+	(*HoldCalls)(nil),      // 52: unidose.HoldCalls
+	(*Abilities)(nil),      // 53: unidose.Abilities
+	(*Resolve)(nil),        // 54: unidose.Resolve
+	(*Signature)(nil),      // 55: unidose.Signature
+	(*Seat)(nil),           // 56: unidose.Seat
+	(*DocketName)(nil),     // 57: unidose.DocketName
+	(*Consent)(nil),        // 58: unidose.Consent
 }
 var file_state_proto_depIdxs = []int32{
 	32, // 0: unidose.Checkpoint.holders:type_name -> unidose.Holders
@@ -4606,49 +4646,53 @@ var file_state_proto_depIdxs = []int32{
 	44, // 16: unidose.EngineState.roll_call:type_name -> unidose.RollCall
 	45, // 17: unidose.EngineState.fence:type_name -> unidose.Fence
 	46, // 18: unidose.EngineState.replay:type_name -> unidose.Replay
-	47, // 19: unidose.EngineState.seating:type_name -> unidose.Seating
-	48, // 20: unidose.EngineState.unmoved:type_name -> unidose.Unmoved
-	49, // 21: unidose.EngineState.incidents:type_name -> unidose.Incident
-	7,  // 22: unidose.EngineState.parking:type_name -> unidose.Parking
-	6,  // 23: unidose.EngineState.ends:type_name -> unidose.Ends
-	50, // 24: unidose.EngineState.holds:type_name -> unidose.HoldCalls
-	8,  // 25: unidose.Parking.queues:type_name -> unidose.ParkedQueue
-	51, // 26: unidose.Epoch.abilities:type_name -> unidose.Abilities
-	13, // 27: unidose.Epoch.health:type_name -> unidose.SystemHealth
-	10, // 28: unidose.Epoch.whereabouts:type_name -> unidose.Whereabouts
-	11, // 29: unidose.Whereabouts.earlier:type_name -> unidose.AnsweredCall
-	15, // 30: unidose.SystemHealth.debts:type_name -> unidose.Debt
-	14, // 31: unidose.SystemHealth.refused:type_name -> unidose.RefusedTenant
-	24, // 32: unidose.Task.calls:type_name -> unidose.Call
-	52, // 33: unidose.Task.resolutions:type_name -> unidose.Resolve
-	23, // 34: unidose.Task.settled:type_name -> unidose.Settled
-	30, // 35: unidose.Task.placed_round:type_name -> unidose.Round
-	30, // 36: unidose.Task.unplaced_round:type_name -> unidose.Round
-	20, // 37: unidose.Task.waits:type_name -> unidose.Wait
-	19, // 38: unidose.Task.resends:type_name -> unidose.Sending
-	53, // 39: unidose.Task.cancellation:type_name -> unidose.Signature
-	18, // 40: unidose.Task.overriding:type_name -> unidose.Overriding
-	17, // 41: unidose.Task.name_entry:type_name -> unidose.NameEntry
-	54, // 42: unidose.Task.ran_at:type_name -> unidose.Seat
-	19, // 43: unidose.NameEntry.rivals:type_name -> unidose.Sending
-	55, // 44: unidose.NameEntry.revised:type_name -> unidose.DocketName
-	53, // 45: unidose.Overriding.signature:type_name -> unidose.Signature
-	56, // 46: unidose.Overriding.consents:type_name -> unidose.Consent
-	0,  // 47: unidose.Wait.cause:type_name -> unidose.Wait.Cause
-	22, // 48: unidose.History.entries:type_name -> unidose.HistoryEntry
-	1,  // 49: unidose.Call.stage:type_name -> unidose.Call.Stage
-	25, // 50: unidose.Call.binding:type_name -> unidose.Binding
-	26, // 51: unidose.Binding.follow_up:type_name -> unidose.FollowUp
-	12, // 52: unidose.Binding.recipient:type_name -> unidose.Recipient
-	29, // 53: unidose.LogHead.marker:type_name -> unidose.Marker
-	29, // 54: unidose.LogHead.inherited:type_name -> unidose.Marker
-	27, // 55: unidose.LogFrame.head:type_name -> unidose.LogHead
-	31, // 56: unidose.LogFrame.entries:type_name -> unidose.LogFrame.Entry
-	57, // [57:57] is the sub-list for method output_type
-	57, // [57:57] is the sub-list for method input_type
-	57, // [57:57] is the sub-list for extension type_name
-	57, // [57:57] is the sub-list for extension extendee
-	0,  // [0:57] is the sub-list for field type_name
+	47, // 19: unidose.EngineState.waiting:type_name -> unidose.Waiting
+	45, // 20: unidose.EngineState.waiting_fence:type_name -> unidose.Fence
+	46, // 21: unidose.EngineState.waiting_replay:type_name -> unidose.Replay
+	48, // 22: unidose.EngineState.former_callers:type_name -> unidose.Callers
+	49, // 23: unidose.EngineState.seating:type_name -> unidose.Seating
+	50, // 24: unidose.EngineState.unmoved:type_name -> unidose.Unmoved
+	51, // 25: unidose.EngineState.incidents:type_name -> unidose.Incident
+	7,  // 26: unidose.EngineState.parking:type_name -> unidose.Parking
+	6,  // 27: unidose.EngineState.ends:type_name -> unidose.Ends
+	52, // 28: unidose.EngineState.holds:type_name -> unidose.HoldCalls
+	8,  // 29: unidose.Parking.queues:type_name -> unidose.ParkedQueue
+	53, // 30: unidose.Epoch.abilities:type_name -> unidose.Abilities
+	13, // 31: unidose.Epoch.health:type_name -> unidose.SystemHealth
+	10, // 32: unidose.Epoch.whereabouts:type_name -> unidose.Whereabouts
+	11, // 33: unidose.Whereabouts.earlier:type_name -> unidose.AnsweredCall
+	15, // 34: unidose.SystemHealth.debts:type_name -> unidose.Debt
+	14, // 35: unidose.SystemHealth.refused:type_name -> unidose.RefusedTenant
+	24, // 36: unidose.Task.calls:type_name -> unidose.Call
+	54, // 37: unidose.Task.resolutions:type_name -> unidose.Resolve
+	23, // 38: unidose.Task.settled:type_name -> unidose.Settled
+	30, // 39: unidose.Task.placed_round:type_name -> unidose.Round
+	30, // 40: unidose.Task.unplaced_round:type_name -> unidose.Round
+	20, // 41: unidose.Task.waits:type_name -> unidose.Wait
+	19, // 42: unidose.Task.resends:type_name -> unidose.Sending
+	55, // 43: unidose.Task.cancellation:type_name -> unidose.Signature
+	18, // 44: unidose.Task.overriding:type_name -> unidose.Overriding
+	17, // 45: unidose.Task.name_entry:type_name -> unidose.NameEntry
+	56, // 46: unidose.Task.ran_at:type_name -> unidose.Seat
+	19, // 47: unidose.NameEntry.rivals:type_name -> unidose.Sending
+	57, // 48: unidose.NameEntry.revised:type_name -> unidose.DocketName
+	55, // 49: unidose.Overriding.signature:type_name -> unidose.Signature
+	58, // 50: unidose.Overriding.consents:type_name -> unidose.Consent
+	0,  // 51: unidose.Wait.cause:type_name -> unidose.Wait.Cause
+	22, // 52: unidose.History.entries:type_name -> unidose.HistoryEntry
+	1,  // 53: unidose.Call.stage:type_name -> unidose.Call.Stage
+	25, // 54: unidose.Call.binding:type_name -> unidose.Binding
+	26, // 55: unidose.Binding.follow_up:type_name -> unidose.FollowUp
+	12, // 56: unidose.Binding.recipient:type_name -> unidose.Recipient
+	29, // 57: unidose.LogHead.marker:type_name -> unidose.Marker
+	29, // 58: unidose.LogHead.inherited:type_name -> unidose.Marker
+	27, // 59: unidose.LogFrame.head:type_name -> unidose.LogHead
+	31, // 60: unidose.LogFrame.entries:type_name -> unidose.LogFrame.Entry
+	61, // [61:61] is the sub-list for method output_type
+	61, // [61:61] is the sub-list for method input_type
+	61, // [61:61] is the sub-list for extension type_name
+	61, // [61:61] is the sub-list for extension extendee
+	0,  // [0:61] is the sub-list for field type_name
 }
 
 func init() { file_state_proto_init() }
@@ -4667,6 +4711,7 @@ func file_state_proto_init() {
 	file_replay_proto_init()
 	file_trail_proto_init()
 	file_version_proto_init()
+	file_waiting_proto_init()
 	file_witness_proto_init()
 	file_state_proto_msgTypes[21].OneofWrappers = []any{}
 	type x struct{}

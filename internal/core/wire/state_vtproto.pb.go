@@ -270,6 +270,32 @@ func (this *EngineState) EqualVT(that *EngineState) bool {
 	if this.FoundingNonce != that.FoundingNonce {
 		return false
 	}
+	if !this.Waiting.EqualVT(that.Waiting) {
+		return false
+	}
+	if !this.WaitingFence.EqualVT(that.WaitingFence) {
+		return false
+	}
+	if !this.WaitingReplay.EqualVT(that.WaitingReplay) {
+		return false
+	}
+	if len(this.FormerCallers) != len(that.FormerCallers) {
+		return false
+	}
+	for i, vx := range this.FormerCallers {
+		vy := that.FormerCallers[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Callers{}
+			}
+			if q == nil {
+				q = &Callers{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	if this.BackedUpMs != that.BackedUpMs {
 		return false
 	}
@@ -1864,6 +1890,56 @@ func (m *EngineState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x28
 		i--
 		dAtA[i] = 0x80
+	}
+	if len(m.FormerCallers) > 0 {
+		for iNdEx := len(m.FormerCallers) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.FormerCallers[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x27
+			i--
+			dAtA[i] = 0xca
+		}
+	}
+	if m.WaitingReplay != nil {
+		size, err := m.WaitingReplay.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x27
+		i--
+		dAtA[i] = 0xc2
+	}
+	if m.WaitingFence != nil {
+		size, err := m.WaitingFence.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x27
+		i--
+		dAtA[i] = 0xba
+	}
+	if m.Waiting != nil {
+		size, err := m.Waiting.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x27
+		i--
+		dAtA[i] = 0xb2
 	}
 	if m.FoundingNonce != 0 {
 		i -= 8
@@ -5298,6 +5374,24 @@ func (m *EngineState) SizeVT() (n int) {
 	if m.FoundingNonce != 0 {
 		n += 10
 	}
+	if m.Waiting != nil {
+		l = m.Waiting.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.WaitingFence != nil {
+		l = m.WaitingFence.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.WaitingReplay != nil {
+		l = m.WaitingReplay.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.FormerCallers) > 0 {
+		for _, e := range m.FormerCallers {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	if m.BackedUpMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.BackedUpMs))
 	}
@@ -8019,6 +8113,148 @@ func (m *EngineState) UnmarshalVT(dAtA []byte) error {
 			}
 			m.FoundingNonce = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 630:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Waiting", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Waiting == nil {
+				m.Waiting = &Waiting{}
+			}
+			if err := m.Waiting.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 631:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WaitingFence", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.WaitingFence == nil {
+				m.WaitingFence = &Fence{}
+			}
+			if err := m.WaitingFence.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 632:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WaitingReplay", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.WaitingReplay == nil {
+				m.WaitingReplay = &Replay{}
+			}
+			if err := m.WaitingReplay.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 633:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FormerCallers", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FormerCallers = append(m.FormerCallers, &Callers{})
+			if err := m.FormerCallers[len(m.FormerCallers)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 640:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field BackedUpMs", wireType)

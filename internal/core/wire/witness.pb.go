@@ -478,6 +478,8 @@ type Fence struct {
 	OnWord []string `protobuf:"bytes,220,rep,name=on_word,json=onWord,proto3" json:"on_word,omitempty"`
 	// Only in the act: the deployment has other cells.
 	HasNeighbours bool `protobuf:"varint,210,opt,name=has_neighbours,json=hasNeighbours,proto3" json:"has_neighbours,omitempty"`
+	// Only in the act: the tenants that are not to be served yet.
+	Waiting       *Waiting `protobuf:"bytes,630,opt,name=waiting,proto3" json:"waiting,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -596,6 +598,13 @@ func (x *Fence) GetHasNeighbours() bool {
 	return false
 }
 
+func (x *Fence) GetWaiting() *Waiting {
+	if x != nil {
+		return x.Waiting
+	}
+	return nil
+}
+
 // Memory is a shim's file of what it would testify to each cell.
 type Memory struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -653,7 +662,7 @@ var File_witness_proto protoreflect.FileDescriptor
 
 const file_witness_proto_rawDesc = "" +
 	"\n" +
-	"\rwitness.proto\x12\aunidose\x1a\x0fplacement.proto\x1a\freplay.proto\"\x90\x01\n" +
+	"\rwitness.proto\x12\aunidose\x1a\x0fplacement.proto\x1a\freplay.proto\x1a\rwaiting.proto\"\x90\x01\n" +
 	"\x05Point\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x18\n" +
 	"\astretch\x18\x02 \x01(\x06R\astretch\x12\x14\n" +
@@ -690,7 +699,7 @@ const file_witness_proto_rawDesc = "" +
 	"until_tick\x18\x03 \x01(\x04R\tuntilTick\x12&\n" +
 	"\x0funtil_all_ticks\x18\x04 \x01(\x04R\runtilAllTicks\x12\x1f\n" +
 	"\vawaits_shim\x18\x05 \x01(\bR\n" +
-	"awaitsShim\"\xa0\x03\n" +
+	"awaitsShim\"\xcd\x03\n" +
 	"\x05Fence\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x124\n" +
 	"\vtestimonies\x18\x02 \x03(\v2\x12.unidose.TestimonyR\vtestimonies\x12#\n" +
@@ -704,7 +713,8 @@ const file_witness_proto_rawDesc = "" +
 	"\n" +
 	"lost_at_ms\x18x \x01(\x03R\blostAtMs\x12\x18\n" +
 	"\aon_word\x18\xdc\x01 \x03(\tR\x06onWord\x12&\n" +
-	"\x0ehas_neighbours\x18\xd2\x01 \x01(\bR\rhasNeighboursJ\x06\b\xf2\a\x10\xf3\a\"R\n" +
+	"\x0ehas_neighbours\x18\xd2\x01 \x01(\bR\rhasNeighbours\x12+\n" +
+	"\awaiting\x18\xf6\x04 \x01(\v2\x10.unidose.WaitingR\awaitingJ\x06\b\xf2\a\x10\xf3\a\"R\n" +
 	"\x06Memory\x12\x1e\n" +
 	"\n" +
 	"deployment\x18\x01 \x01(\tR\n" +
@@ -734,6 +744,7 @@ var file_witness_proto_goTypes = []any{
 	(*Memory)(nil),    // 6: unidose.Memory
 	(*Home)(nil),      // 7: unidose.Home
 	(*Replay)(nil),    // 8: unidose.Replay
+	(*Waiting)(nil),   // 9: unidose.Waiting
 }
 var file_witness_proto_depIdxs = []int32{
 	0, // 0: unidose.Testimony.point:type_name -> unidose.Point
@@ -741,12 +752,13 @@ var file_witness_proto_depIdxs = []int32{
 	1, // 2: unidose.Fence.testimonies:type_name -> unidose.Testimony
 	7, // 3: unidose.Fence.homes:type_name -> unidose.Home
 	8, // 4: unidose.Fence.replay:type_name -> unidose.Replay
-	1, // 5: unidose.Memory.cells:type_name -> unidose.Testimony
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	9, // 5: unidose.Fence.waiting:type_name -> unidose.Waiting
+	1, // 6: unidose.Memory.cells:type_name -> unidose.Testimony
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_witness_proto_init() }
@@ -756,6 +768,7 @@ func file_witness_proto_init() {
 	}
 	file_placement_proto_init()
 	file_replay_proto_init()
+	file_waiting_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

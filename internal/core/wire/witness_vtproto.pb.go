@@ -253,6 +253,9 @@ func (this *Fence) EqualVT(that *Fence) bool {
 	if this.Admission != that.Admission {
 		return false
 	}
+	if !this.Waiting.EqualVT(that.Waiting) {
+		return false
+	}
 	if this.Slot != that.Slot {
 		return false
 	}
@@ -613,6 +616,18 @@ func (m *Fence) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x80
 	}
+	if m.Waiting != nil {
+		size, err := m.Waiting.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x27
+		i--
+		dAtA[i] = 0xb2
+	}
 	if m.Admission != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Admission))
 		i--
@@ -961,6 +976,10 @@ func (m *Fence) SizeVT() (n int) {
 	}
 	if m.Admission != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Admission))
+	}
+	if m.Waiting != nil {
+		l = m.Waiting.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Slot != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Slot))
@@ -2130,6 +2149,42 @@ func (m *Fence) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 630:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Waiting", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Waiting == nil {
+				m.Waiting = &Waiting{}
+			}
+			if err := m.Waiting.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 880:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Slot", wireType)

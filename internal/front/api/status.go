@@ -60,28 +60,29 @@ func (a *api) getStatus(w http.ResponseWriter, _ *http.Request, grant access.Gra
 		Zone string `json:"zone"`
 		Role string `json:"role"`
 		health.Spares
-		Serving   bool           `json:"serving"`
-		Halt      string         `json:"halt,omitempty"`
-		Fence     *health.Fence  `json:"fence,omitempty"`
-		Trusted   bool           `json:"trusted"`
-		DiskLoss  string         `json:"disk_loss,omitempty"`
-		DiskAgeMS int64          `json:"disk_age_ms"`
-		Term      uint64         `json:"term"`
-		Applied   uint64         `json:"applied"`
-		InFlight  int            `json:"in_flight"`
-		InDoubt   int            `json:"in_doubt"`
-		Incidents int            `json:"incidents"`
-		SyncMS    int64          `json:"sync_ms"`
-		BackupMS  *int64         `json:"backup_age_ms,omitempty"`
-		GapsMS    int64          `json:"unmeasured_ms,omitempty"`
-		Slow      string         `json:"slow,omitempty"`
-		Holdups   []holdup       `json:"holdups,omitempty"`
-		Failing   *failing       `json:"failing,omitempty"`
-		Demand    *health.Demand `json:"demand,omitempty"`
-		Versions  versions       `json:"versions"`
-		Stalls    []stall.Stall  `json:"stalls,omitempty"`
+		Serving   bool            `json:"serving"`
+		Halt      string          `json:"halt,omitempty"`
+		Fence     *health.Fence   `json:"fence,omitempty"`
+		Waiting   *health.Waiting `json:"waiting,omitempty"`
+		Trusted   bool            `json:"trusted"`
+		DiskLoss  string          `json:"disk_loss,omitempty"`
+		DiskAgeMS int64           `json:"disk_age_ms"`
+		Term      uint64          `json:"term"`
+		Applied   uint64          `json:"applied"`
+		InFlight  int             `json:"in_flight"`
+		InDoubt   int             `json:"in_doubt"`
+		Incidents int             `json:"incidents"`
+		SyncMS    int64           `json:"sync_ms"`
+		BackupMS  *int64          `json:"backup_age_ms,omitempty"`
+		GapsMS    int64           `json:"unmeasured_ms,omitempty"`
+		Slow      string          `json:"slow,omitempty"`
+		Holdups   []holdup        `json:"holdups,omitempty"`
+		Failing   *failing        `json:"failing,omitempty"`
+		Demand    *health.Demand  `json:"demand,omitempty"`
+		Versions  versions        `json:"versions"`
+		Stalls    []stall.Stall   `json:"stalls,omitempty"`
 	}{
-		a.member.Name, a.cell, a.member.Zone, status.Role, spares, status.Serving, status.Halt, health.DescribeFence(status.Status),
+		a.member.Name, a.cell, a.member.Zone, status.Role, spares, status.Serving, status.Halt, health.DescribeFence(status.Status), health.DescribeWaiting(status.Status),
 		status.Trusted, status.DiskLoss, a.node.DiskAge().Milliseconds(), status.Term, status.Applied, status.InFlight, status.InDoubt, status.Incidents,
 		status.Sync.Milliseconds(), status.BackupAgeMS, status.UnmeasuredMS, status.Slow, holdups, failures, demand, showVersions(status), a.node.Stalls().Recent(),
 	})

@@ -80,6 +80,9 @@ func (e *HaltedError) Error() string {
 	if e.Why == engine.CallingRoll {
 		return "the cell has just started, and is halted (" + e.Why + ") until it has heard from its shims; send it again"
 	}
+	if e.Why == "" {
+		return "the cell has been restored, and needs one more action log from its operator before it can answer this; send it again later"
+	}
 	return "the cell is halted (" + e.Why + ") and needs its operator; send it again later"
 }
 

@@ -49,6 +49,8 @@ type cell struct {
 	checkedTick uint64
 	// fencedUntil is when its last fence was seen to have been lifted, or that by its own time if that was ahead.
 	fencedUntil time.Time
+	// lacksLogs says that it has been lifted, and that some tenants wait.
+	lacksLogs bool
 }
 
 func newCell(w *world, index int) *cell {

@@ -23,6 +23,10 @@ const (
 // habitats say, of the bugs that only a rare kind of run can reach, which kind that is. The
 // hunt skips the other seeds, which saves time and gives the simulator no more chances.
 var habitats = map[string]func(setup) bool{
+	"a hospital is served without its log":                                   lacksLogs,
+	"a hospital that waits for a log makes the calls that it owes":           lacksLogs,
+	"an order that waits for a log fails at its deadline":                    lacksLogs,
+	"a second restore forgets who waited":                                    lacksLogs,
 	"a machine that has lost its name counts beside its successor":           hasSpares,
 	"a name is handed over as it is proposed":                                hasSpares,
 	"a disk is erased before its successor has caught up":                    hasSpares,
@@ -70,6 +74,8 @@ var habitats = map[string]func(setup) bool{
 			(s.dwellsOn("shim pauses") || s.dwellsOn("shim is cut off") || s.dwellsOn("partition"))
 	},
 }
+
+func lacksLogs(s setup) bool { return s.without != 0 }
 
 func reassigns(s setup) bool { return s.reassigning }
 

@@ -24,12 +24,7 @@ func (w *world) restoreAmidMoves() {
 		return
 	}
 	c := w.anyCell()
-	w.demandNo(func() string {
-		if c.count(func(r *replicaNode) bool { return r.diskLost || r.disk.head.GetLoss() != "" }) > 0 {
-			return "the cell is not whole"
-		}
-		return ""
-	})
+	c.demandDisksWhole()
 	back := w.parkSome()
 	kept := slices.DeleteFunc(slices.Clone(w.jobs), func(j *job) bool { return j.record == nil || j.record.EndedMs == 0 && !j.record.Parked })
 	w.placeSome()
@@ -80,6 +75,15 @@ func (w *world) restoreAmidMoves() {
 			w.fail("cell %s has no record of %s/%s, which cell %s acknowledged and did not forget", owner.name, j.Tenant, j.ID, j.record.Cell)
 		}
 	}
+}
+
+func (c *cell) demandDisksWhole() {
+	c.w.demandNo(func() string {
+		if c.count(func(r *replicaNode) bool { return r.diskLost || r.disk.head.GetLoss() != "" }) > 0 {
+			return "the cell is not whole"
+		}
+		return ""
+	})
 }
 
 func (w *world) acknowledged(jobs []*job) []*job {

@@ -69,9 +69,28 @@ func (c *cell) demandUnfencedWith(lines map[*system]int) (despite []string) {
 		replay.LostAt = dawn.AddDate(-1, 0, 0) // Whole logs need no horizon, which would be most of the run.
 		replay.Despite = append(replay.Despite, recovery.DespiteLostAt)
 	}
+	var withheld map[string][]io.ReaderAt
+	if lines == nil {
+		withheld = w.withholdLogs(&replay)
+	}
+	c.demandReplayed(&replay, patience, lines != nil)
+	w.reached["action logs replayed"]++
+	c.restored = false // The same loss must not fence it again.
+	if len(withheld) > 0 {
+		c.waitForLogs(&replay, withheld)
+	}
+	return replay.Despite
+}
+
+// demandReplayed runs the command until no replica is fenced, and no tenant waits whose logs are given.
+func (c *cell) demandReplayed(replay *recovery.Replay, patience time.Duration, isReckless bool) {
+	w := c.w
+	isNeeded := func(s replica.Status) bool { return s.Fence != nil || w.waitsNeedlessly(s.Waiting, replay.Without) }
 	pending, running := "the fence is not lifted", false
 	lifted := w.until(patience, func() bool {
-		c.fencedUntil = w.clock().Add(max(0, c.time.lead))
+		if !c.lacksLogs {
+			c.fencedUntil = w.clock().Add(max(0, c.time.lead))
+		}
 		if !running && pending != "" {
 			running = true
 			run := &moverRun{}
@@ -80,11 +99,13 @@ func (c *cell) demandUnfencedWith(lines map[*system]int) (despite []string) {
 			}
 			replay.Cells = run
 			w.runMover(run, "", func(mover.Mover) error { return replay.Run(context.Background()) }, func(err error) {
-				if !w.answerRefusal(&replay, err, lines != nil) && c.furthest().Fence() != nil {
+				e := c.furthest()
+				if !w.answerRefusal(replay, err, isReckless) && isNeeded(replica.Status{Fence: e.Fence(), Waiting: engine.WaitingIn(e)}) {
 					w.fail("the replay was refused: %v", err)
 				}
 				w.after(time.Second, func() { // A last step of one that died has taken effect by then, or never will.
-					if running, pending = false, fmt.Sprint("the fence is not lifted: ", err); c.count(isFenced) == 0 {
+					running, pending = false, fmt.Sprint("the fence is not lifted: ", err)
+					if c.count(func(r *replicaNode) bool { return !r.up || isNeeded(r.status()) }) == 0 {
 						pending = ""
 					}
 				})
@@ -95,9 +116,6 @@ func (c *cell) demandUnfencedWith(lines map[*system]int) (despite []string) {
 	if !lifted {
 		w.fail("no progress: %s", pending)
 	}
-	w.reached["action logs replayed"]++
-	c.restored = false // The same loss must not fence it again.
-	return replay.Despite
 }
 
 // isCalled is false for an instance that is retired, or not yet in the configuration.
@@ -135,8 +153,6 @@ func asksHowFarBack(err error) bool {
 	return errors.Is(err, operator.ErrNotWhole) &&
 		(strings.Contains(err.Error(), "--whole-since") || strings.Contains(err.Error(), "may lack a call that followed"))
 }
-
-func isFenced(r *replicaNode) bool { return !r.up || r.status().Fence != nil }
 
 // rotatedLog returns an instance's action log, as two files.
 func (s *system) rotatedLog(log []outside.Action, in *instance, rotated int) []io.ReaderAt {

@@ -70,6 +70,8 @@ type setup struct {
 	restore bool
 	// shortLogs has that cell replay action logs that lack the lost time.
 	shortLogs bool
+	// without, unless zero, has a restored cell unfenced without some logs at first, and is the seed of that.
+	without uint64
 	// outage keeps a deferrable system away for most of the storm, and before a restore.
 	outage bool
 	// reassigning has an admin deal the tenants to the instances again and again.
@@ -185,6 +187,7 @@ func drawSetup(load *workload.Workload, seed uint64) setup {
 	s.drawOutage(seed)
 	s.drawVendors(seed)
 	s.drawInstances(seed)
+	s.drawWithout(seed)
 	s.drawAddresses(seed)
 	s.drawSpares(seed)
 	s.drawNotices(seed)

@@ -37,3 +37,16 @@ func DescribeFence(status replica.Status) *Fence {
 	}
 	return described
 }
+
+// Waiting says which action logs a restored cell still lacks. It names no tenant, since any token may read it.
+type Waiting struct {
+	Without []string `json:"without"`
+}
+
+// DescribeWaiting returns nil unless some tenants wait for those.
+func DescribeWaiting(status replica.Status) *Waiting {
+	if status.Waiting == nil {
+		return nil
+	}
+	return &Waiting{Without: append([]string{}, status.Waiting.Without...)}
+}

@@ -28,6 +28,8 @@ type Report struct {
 	Halt string `json:"halt"`
 	// Fence is nil unless the cell is fenced.
 	Fence *Fence `json:"fence,omitempty"`
+	// Waiting is nil unless some tenants wait for action logs.
+	Waiting *Waiting `json:"waiting,omitempty"`
 	// DiskLoss, unless empty, says how it lost its disk. It has not caught up since.
 	DiskLoss string `json:"disk_loss"`
 	// Slow, unless empty, says why it asks clients to avoid it.
@@ -112,7 +114,7 @@ func read(core *replica.Replica, latest *config.Deployment, cell *config.Cell, s
 	status, contacts, engine := core.Status().Shown(), core.Contacts(), core.Engine()
 	v := &Report{
 		Name: cell.Replicas[core.ID-1].Name, Cell: cell.Name, Spares: readSpares(core),
-		Role: status.Role, Serving: status.Serving, Halt: status.Halt, Fence: DescribeFence(status), Crawling: status.Crawling, Stuck: status.Stuck,
+		Role: status.Role, Serving: status.Serving, Halt: status.Halt, Fence: DescribeFence(status), Waiting: DescribeWaiting(status), Crawling: status.Crawling, Stuck: status.Stuck,
 		Slow: status.Slow, BestCostUS: core.Cost().Best.Microseconds(), WorstCostUS: core.Cost().Worst.Microseconds(),
 		Trusted: status.Trusted, DiskLoss: status.DiskLoss, Term: status.Term, Applied: status.Applied,
 		Position: engine.LastPosition(), InFlight: engine.InFlight(), InDoubt: engine.InDoubt(),

@@ -259,6 +259,8 @@ func (m Mover) handOver(ctx context.Context, source *wire.Standing, to string) e
 		return ErrOvertaken
 	case move != nil && move.To != to:
 		return fmt.Errorf("a move to cell %s is under way: finish or undo that first", move.To)
+	case source.Waits, destination.Waits:
+		return m.giveUp(ctx, move, fmt.Errorf(m.App.Say("%s can't move while {tenant}s wait for an action log: see `{name} status`"), m.Tenant))
 	case destination.TurnsAway:
 		return m.giveUp(ctx, move, fmt.Errorf("cell %s is being retired", to))
 	case source.InDoubt > 0:

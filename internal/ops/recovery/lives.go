@@ -59,7 +59,7 @@ func (s *search) findLives() error {
 		}
 	}
 	mayBeNeeded := func(line *outlined) bool { return needed[line.task] }
-	for _, in := range s.Instances() {
+	for _, in := range s.scope.instances {
 		err := s.outlines[in.Label()].pick(func() func(*outlined) bool { return mayBeNeeded }, func(line *pickedLine) {
 			if task := taskOf(line.Call); read[task] && actionlog.Performed(&line.Action) && engine.IsCallID(s.App.Rules, line.Call) {
 				if file := (logFile{line.file, in.Name}); len(s.files) == 0 || s.files[len(s.files)-1] != file {

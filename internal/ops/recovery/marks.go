@@ -126,7 +126,7 @@ func (s *search) findCallersAfterHarmless(found surveyedLog) error {
 
 // callsAfter names the calls that may have followed a harmless one, and changed something.
 func (s *search) callsAfter(line *outside.Action) (names []string) {
-	if !s.owned[callid.Tenant(line.Call)] || !s.isCovered(line) {
+	if !s.covers(callid.Tenant(line.Call)) || !s.isCovered(line) {
 		return nil
 	}
 	then, name := s.App.At(callid.Version(line.Call)), callid.Name(line.Call)

@@ -50,6 +50,10 @@ type Replay struct {
 	Heirs map[string]string
 	// Logs has the files of each instance's action log, oldest first, by its label.
 	Logs map[string][]io.ReaderAt
+	// Without has the labels of the instances whose logs are missing. Their tenants wait, and so do those of AlsoWaiting.
+	Without, AlsoWaiting []string
+	// Waiting is as the cell tells it. Run asks again.
+	Waiting *wire.Waiting
 	// Settling has the labels of the instances that the cell's shims ask to settle its mark.
 	Settling map[string]bool
 	// Shims names those that may front each instance, by its label.
@@ -77,29 +81,81 @@ type Replay struct {
 // maxPageBytes keeps the entry of a page to some tens of milliseconds.
 const maxPageBytes = 128 << 10
 
-// Run returns nil once the cell is no longer fenced. It replays nothing if there is any sign that
-// a log is not whole, and waits out the cell's horizon.
+// Run returns nil once the cell is no longer fenced, and serves every tenant whose logs were given. It replays
+// nothing if there is any sign that a log is not whole, and waits out the cell's horizon.
 func (r Replay) Run(ctx context.Context) error {
-	if err := r.checkLogsAreGiven(); err != nil {
+	// A cell that has never had a task may be fenced only by this run, and then no copy can have its mark.
+	before, err := r.Cells.Tenancies(ctx, r.Cell)
+	if err != nil {
 		return err
 	}
-	// A cell that has never had a task may be fenced only by this run, and then no copy can have its mark.
-	before, err := r.horizon(ctx)
-	if err != nil {
+	r.Waiting = before.Waiting
+	if err := r.checkLabels(); err != nil {
+		return err
+	}
+	isFenced := before.Fenced || r.Waiting == nil // If it is neither, it will say so.
+	if isFenced {
+		if err := r.liftFence(ctx, before.Horizon.GetMark()); err != nil || r.Waiting == nil {
+			return err
+		}
+		after, err := r.Cells.Tenancies(ctx, r.Cell)
+		if err != nil {
+			return err
+		}
+		r.Waiting = after.Waiting
+	}
+	ended, err := r.endWait(ctx)
+	if err == nil && !ended && !isFenced {
+		r.Say("nothing was replayed, since all that wait still lack a log")
+	}
+	return err
+}
+
+func (r Replay) liftFence(ctx context.Context, mark uint64) error {
+	if err := r.checkLogsAreGiven(r.Instances()); err != nil {
 		return err
 	}
 	lift, err := r.begin(ctx)
 	if err != nil {
 		return err
 	}
+	known, err := r.Cells.Tenancies(ctx, r.Cell)
+	if err != nil {
+		return err
+	}
+	callers := r.knownCallers(known)
+	covered, err := r.scopeOfFence(callers, known.Waiting.GetTenants())
+	if err != nil {
+		return err
+	}
 	r.Say("holding the logs against cell %s", r.Cell)
-	found, err := r.search(ctx, lift.Unasked, before.GetMark())
+	found, err := r.search(ctx, covered, lift.Unasked, mark)
 	if err != nil {
 		return err
 	}
 	if err := found.checkLostAt(); err != nil {
 		return err
 	}
+	if err := r.show(ctx, found, lift); err != nil {
+		return err
+	}
+	if !r.LostAt.IsZero() {
+		lift.LostAtMs = max(1, r.LostAt.UnixMilli())
+		r.Why += " (it was lost at " + r.LostAt.Format(time.RFC3339) + ")"
+	}
+	if err := r.awaitHorizon(ctx, found.mark, lift.LostAtMs); err != nil {
+		return err
+	}
+	// A replay takes long enough for another cell's disks to have been changed meanwhile.
+	if err := r.agree(ctx, lift); err != nil {
+		return err
+	}
+	lift.Waiting = found.whoWaits(callers)
+	return r.lift(ctx, found, lift)
+}
+
+// show gives the cell the traces of all that was found.
+func (r Replay) show(ctx context.Context, found *search, lift *wire.Fence) (err error) {
 	if lift.OnWord, err = found.takeWord(); err != nil {
 		return err
 	}
@@ -117,17 +173,10 @@ func (r Replay) Run(ctx context.Context) error {
 			return err
 		}
 	}
-	if !r.LostAt.IsZero() {
-		lift.LostAtMs = max(1, r.LostAt.UnixMilli())
-		r.Why += " (it was lost at " + r.LostAt.Format(time.RFC3339) + ")"
-	}
-	if err := r.awaitHorizon(ctx, found.mark, lift.LostAtMs); err != nil {
-		return err
-	}
-	// A replay takes long enough for another cell's disks to have been changed meanwhile.
-	if err := r.agree(ctx, lift); err != nil {
-		return err
-	}
+	return nil
+}
+
+func (r Replay) lift(ctx context.Context, found *search, lift *wire.Fence) error {
 	lift.LoggedPosition, lift.Despite = found.highest, r.Despite
 	if !r.WholeSince.IsZero() {
 		r.Why += " (the logs are whole since " + r.WholeSince.Format(time.RFC3339) + ")"
@@ -151,7 +200,7 @@ func (r Replay) send(ctx context.Context, lift *wire.Fence, page []*wire.Trace) 
 		return nil
 	}
 	at := lift.Replay
-	lift.Replay = &wire.Replay{Run: at.Run, Pages: at.Pages + 1}
+	lift.Replay = &wire.Replay{Run: at.Run, Pages: at.Pages + 1, WaitingMark: at.WaitingMark}
 	return r.Cells.Replay(ctx, r.Cell, &wire.ReplayStep{After: at, Traces: page})
 }
 

@@ -23,7 +23,7 @@ func (r Replay) Instances() []*wire.Instance {
 	for _, in := range r.onlyNeighbours() {
 		all = append(all, &wire.Instance{System: in.System, Name: in.Name})
 	}
-	return all
+	return append(all, r.awaitedInstances(byLabel(all))...)
 }
 
 // onlyNeighbours lists those of the Neighbours that the cell has nothing to do with, each once.
@@ -65,16 +65,10 @@ func byLabel(instances []*wire.Instance) map[string]*wire.Instance {
 	return found
 }
 
-func (r Replay) checkLogsAreGiven() error {
-	needed := byLabel(r.Instances())
-	labels := slices.Sorted(maps.Keys(needed))
-	for _, label := range slices.Sorted(maps.Keys(r.Logs)) {
-		if needed[label] == nil {
-			return fmt.Errorf("there is no system %q, only %s", label, someOf(labels))
-		}
-	}
-	if missing := slices.DeleteFunc(labels, func(label string) bool { return len(r.Logs[label]) > 0 }); len(missing) > 0 {
-		return fmt.Errorf("the action log of %s is missing: give it with --log %s=FILE", someOf(missing), missing[0])
+func (r Replay) checkLogsAreGiven(needed []*wire.Instance) error {
+	isAccountedFor := func(label string) bool { return len(r.Logs[label]) > 0 || slices.Contains(r.Without, label) }
+	if missing := slices.DeleteFunc(slices.Sorted(maps.Keys(byLabel(needed))), isAccountedFor); len(missing) > 0 {
+		return fmt.Errorf("the action log of %s is missing: give it with --log %s=FILE, or see --without", someOf(missing), missing[0])
 	}
 	return nil
 }
@@ -101,7 +95,7 @@ func (r Replay) recallInstances(ctx context.Context) error {
 func (s *search) checkReachable() error {
 	for _, in := range s.onlyNeighbours() {
 		for _, tenant := range in.Tenants {
-			if s.owned[tenant] && s.serving[tenantAt{in.System, tenant}] == "" {
+			if s.covers(tenant) && s.serving[tenantAt{in.System, tenant}] == "" {
 				return fmt.Errorf("%s is in cell %s, which does not call its instance %s: add that cell to the table's cells, hand out the file, and run this again", tenant, s.Cell, in.Label())
 			}
 		}
@@ -124,7 +118,7 @@ func (s *search) noteServed(in *wire.Instance) {
 // logsOf labels the system's logs that might have a call of the tenant: that of its instance, and each that has any other.
 func (s *search) logsOf(system, tenant string) []string {
 	labels := s.loggedIn[system][tenant]
-	if own := cmp.Or(s.serving[tenantAt{system, tenant}], s.serving[tenantAt{system, ""}]); own != "" && !slices.Contains(labels, own) {
+	if own := cmp.Or(s.serving[tenantAt{system, tenant}], s.serving[tenantAt{system, ""}]); own != "" && !s.unread[own] && !slices.Contains(labels, own) {
 		return append(slices.Clip(labels), own)
 	}
 	return labels

@@ -17,6 +17,7 @@ import (
 	"larchfield.example/unidose/internal/core/app"
 	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/engine/waiting"
 	"larchfield.example/unidose/internal/core/outside"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/ops/actionlog"
@@ -36,6 +37,9 @@ const maxSigns = 20
 // A search finds what a fenced cell must be shown.
 type search struct {
 	Replay
+	scope scope
+	// unread has the labels of the instances that the scope leaves out.
+	unread map[string]bool
 	// names are those of all the deployment's cells, retired or not.
 	names []string
 	// toldOthers has what shims have told the other cells, whenever those had forgotten something.
@@ -99,18 +103,23 @@ func taskOf(call string) uint64 {
 	return actionlog.HashOfTask(tenant, id)
 }
 
-func (r Replay) search(ctx context.Context, unasked []string, mark uint64) (*search, error) {
+func (r Replay) search(ctx context.Context, covered scope, unasked []string, mark uint64) (*search, error) {
 	toldOthers, err := r.witnessesOfOthers(ctx, unasked)
 	if err != nil {
 		return nil, err
 	}
 	s := &search{
-		Replay: r, names: slices.Concat(r.Cells.Names(), r.retired()), toldOthers: toldOthers, mark: mark,
+		Replay: r, scope: covered, unread: map[string]bool{}, restsOnHorizon: len(r.Without) > 0, names: slices.Concat(r.Cells.Names(), r.retired()), toldOthers: toldOthers, mark: mark,
 		owned: map[string]bool{}, hasLeft: map[string]bool{}, slowUS: map[string]int64{}, firstUS: map[string]int64{},
 		unfinished: map[uint64]bool{}, onWord: map[uint64]bool{}, wanted: map[uint64]bool{}, old: map[uint64]bool{},
 		spans: map[io.ReaderAt]span{}, told: map[string]bool{}, overridden: map[uint64]bool{}, empty: map[string]*emptyLog{}, forgottenActs: map[uint64]bool{},
 		serving: map[tenantAt]string{}, loggedIn: map[string]map[string][]string{}, outlines: map[string]*outline{}, acted: map[uint64]bool{},
 		fastUS: map[string]int64{}, brought: map[uint64]bool{}, unproven: map[string]uint64{},
+	}
+	read := byLabel(covered.instances)
+	for _, in := range r.Instances() {
+		s.noteServed(in)
+		s.unread[in.Label()] = read[in.Label()] == nil
 	}
 	systems := r.App.Systems()
 	logs := make([]surveyedLog, len(systems))
@@ -291,7 +300,7 @@ func (s *search) indexLog(in *wire.Instance, index *actionlog.Index, found *surv
 // surveyLog changes nothing but found. It takes all of a system's instances together, so that the cell's records are read only once.
 func (s *search) surveyLog(ctx context.Context, system string, found *surveyedLog) error {
 	*found = surveyedLog{
-		instances: slices.DeleteFunc(s.Instances(), func(in *wire.Instance) bool { return in.System != system }),
+		instances: slices.DeleteFunc(slices.Clone(s.scope.instances), func(in *wire.Instance) bool { return in.System != system }),
 		torn:      map[string][][]byte{}, tenants: map[string][]string{}, firstUS: map[string]int64{}, spans: map[io.ReaderAt]span{},
 		openers: map[uint64]outside.Action{}, marked: map[string]bool{}, hasActions: map[string]bool{}, outlines: map[string]*outline{},
 		reached: map[string]uint64{},
@@ -305,16 +314,14 @@ func (s *search) surveyLog(ctx context.Context, system string, found *surveyedLo
 	index.Seal()
 	found.Survey = actionlog.NewSurvey(index, nil)
 	return found.Run(ctx, []string{s.Cell}, s.Serial, func(ctx context.Context, cell string, after uint64, parked string) (onceclient.CallAttempts, error) {
-		return s.Cells.Attempts(ctx, cell, system, after, parked)
+		page, err := s.Cells.Attempts(ctx, cell, system, after, parked)
+		return s.scope.narrow(page, func(instance string) bool { return s.unread[wire.Label(system, instance)] }), err
 	})
 }
 
 func (s *search) searchLog(ctx context.Context, system string, found surveyedLog) error {
 	if err := s.askWhoseTenants(ctx, found.tenants); err != nil {
 		return err
-	}
-	for _, in := range found.instances {
-		s.noteServed(in)
 	}
 	s.highest = max(s.highest, found.highest)
 	s.loggedIn[system] = found.tenants
@@ -368,7 +375,9 @@ func (s *search) checkTorn(label string, torn [][]byte) {
 	for _, line := range torn {
 		// While other cells go on, a copy may end in the middle of one of their lines.
 		call, whole := actionlog.CallOfTorn(line)
-		if tenant, _, _ := callid.Parse(call); !whole || s.owned[tenant] || strings.HasPrefix(call, s.Cell+":") {
+		tenant := callid.Tenant(call)
+		isOwn := s.owned[tenant] || strings.HasPrefix(call, s.Cell+":")
+		if !whole || isOwn && waiting.Has(s.scope.tenants, tenant) {
 			s.suspect(cmp.Or(call, label), "a file of the log of %s ends in the middle of this line", label)
 		}
 	}
@@ -399,7 +408,7 @@ func (s *search) askWhoseTenants(ctx context.Context, tenants map[string][]strin
 func (s *search) telling(log *outline, surveyed surveyedLog, newest uint64) func() func(*outlined) bool {
 	foreign := make([]bool, min(len(log.tenants), manyTenants+1))
 	for i := range min(len(log.tenants), manyTenants) {
-		foreign[i] = !s.owned[log.tenants[i]]
+		foreign[i] = !s.covers(log.tenants[i])
 	}
 	return func() func(*outlined) bool {
 		reachesBack := false
@@ -456,6 +465,9 @@ func (s *search) findWanted(in *wire.Instance, surveyed surveyedLog) error {
 		}
 		if action.Call == newest.Call && newest.AnsweredUS != 0 {
 			s.fastUS[label] = max(0, action.AtUS-newest.AnsweredUS)
+		}
+		if !s.covers(tenant) {
+			return
 		}
 		forgotten := !known && s.isCovered(action)
 		reachesBack = reachesBack || !forgotten && line.marks.has(counted)

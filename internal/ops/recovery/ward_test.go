@@ -63,7 +63,7 @@ func (w *ward) perform(system, reply string) (replies [][2]string) {
 		w.logs[system] = append(w.logs[system], fmt.Sprintf(`{"call":%q,"request":%s,"reply":%s,"at_us":%d}`+"\n", vote.Call, vote.Request, body, w.Now.Add(w.lead).UnixMicro()))
 		replies = append(replies, [2]string{vote.Call, body})
 	}
-	w.Commit(&wire.Command{Kind: &wire.Command_Forwarded{Forwarded: &wire.Forwarded{System: system, Nonce: epoch.Nonce, Through: epoch.Forwarded + uint64(len(replies))}}})
+	w.Commit(&wire.Command{Kind: &wire.Command_Forwarded{Forwarded: &wire.Forwarded{System: epoch.System, Instance: wire.InstanceID(epoch.Instance), Nonce: epoch.Nonce, Through: epoch.Forwarded + uint64(len(replies))}}})
 	return replies
 }
 

@@ -20,8 +20,10 @@ import (
 // checkSightings looks for the calls that the system's shims saw performed.
 func (s *search) checkSightings(system string, found surveyedLog) {
 	labels := map[uint64]string{}
-	for _, in := range found.instances {
-		labels[wire.InstanceID(in.Name)] = in.Label()
+	for _, in := range s.Instances() {
+		if in.System == system {
+			labels[wire.InstanceID(in.Name)] = in.Label()
+		}
 	}
 	for _, witness := range s.cell.Witnesses {
 		for _, seen := range witness.Sightings {
@@ -40,7 +42,7 @@ func (s *search) checkSightings(system string, found surveyedLog) {
 
 // checkSighting is given no label for an instance that the configuration lacks.
 func (s *search) checkSighting(system, label, shim string, seen onceclient.Sighting, found surveyedLog) {
-	if seen.Call == 0 || !s.isCovered(&outside.Action{AtUS: seen.AtUS}) {
+	if seen.Call == 0 || s.unread[label] || !s.isCovered(&outside.Action{AtUS: seen.AtUS}) {
 		return
 	}
 	if _, logged := found.Log.Find(seen.Call); !logged {

@@ -59,6 +59,9 @@ func Diagnose(a *app.Definition, reports []Report, cell string) error {
 
 // delays says what holds tasks up or fails them, as far as this replica has applied the log.
 func (r Report) delays(a *app.Definition) (delays []error) {
+	if w := r.Status.Waiting; w != nil {
+		delays = append(delays, fmt.Errorf(a.Say("some {tenant}s of cell %s get 503 until `{name} unfence` is given the action log of %s"), r.Node.Cell, strings.Join(w.Without, ", ")))
+	}
 	for _, holdup := range r.Status.Holdups {
 		delays = append(delays, fmt.Errorf(a.Say("%d {task}s of cell %s are waiting for %s"), holdup.Waiting, r.Node.Cell, describe(holdup)))
 	}

@@ -20,6 +20,7 @@ import (
 	"larchfield.example/unidose/internal/core/engine/incidents"
 	"larchfield.example/unidose/internal/core/engine/ondisk"
 	"larchfield.example/unidose/internal/core/engine/planning"
+	"larchfield.example/unidose/internal/core/engine/waiting"
 	"larchfield.example/unidose/internal/core/shelf"
 	"larchfield.example/unidose/internal/core/wire"
 )
@@ -65,7 +66,7 @@ func (l *Log) name() uint64 {
 // Tell adds the event of a task that has committed or ended. It returns its date, which is never zero.
 func (l *Log) Tell(task *Task) (atMS int64) {
 	atMS = l.state.NowMs
-	if l.state.Replay != nil { // It happened in the lost time, and this is the nearest date that is known.
+	if waiting.IsReplayed(l.state, task.Tenant) { // It happened in the lost time, and this is the nearest date that is known.
 		atMS = task.AdmittedMS
 	}
 	m := wire.Message(l.value[:0]).Text(1, task.ID).Bytes(2, task.Request)

@@ -72,12 +72,22 @@ func (h *Homes) HoldBackArrivals(unasked []string) {
 // one backup may be restored twice. To the other cells this is a move that was undone, so a hand-over still outranks it.
 func (h *Homes) SkipMoves(nowMS int64, lastPosition uint64) {
 	skip := func(version uint64) uint64 { return max(version+1, uint64(nowMS)) }
-	h.Unmoved = &wire.Unmoved{Version: skip(h.Unmoved.GetVersion()), SincePosition: lastPosition}
+	before := h.Unmoved.GetVersion()
+	h.Unmoved = &wire.Unmoved{Version: skip(before), SincePosition: lastPosition, SkippedMoves: skip(before) - before}
 	for _, tenant := range h.tenants {
 		if tenant.Home.Cell == h.cell {
-			tenant.Home = proto.CloneOf(tenant.Home)
+			tenant.Home, tenant.SkippedMoves = proto.CloneOf(tenant.Home), skip(tenant.Home.Version)-tenant.Home.Version
 			tenant.Home.Version, tenant.SincePosition = skip(tenant.Home.Version), lastPosition
 			tenant.Move, tenant.FrozenTick = nil, 0
 		}
 	}
+}
+
+// SkippedMoves returns by how much the last SkipMoves raised the count of a tenant that has stayed since.
+func (h *Homes) SkippedMoves(name string) uint64 { return h.TenancyOrFounding(name).SkippedMoves }
+
+// MayOwn is also true of a tenant whose records are on their way here.
+func (h *Homes) MayOwn(name string) bool {
+	known := h.Tenancy(name)
+	return h.Owns(name) || known.GetAwaited() != nil || known.GetMove().GetTo() == h.cell
 }

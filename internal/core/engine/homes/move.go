@@ -185,6 +185,7 @@ func (h *Homes) Take(tenant *wire.Tenancy, home *wire.Home) bool {
 		if tenant.SecondSet = tenant.CopiesToSecondSet; home.Version > tenant.Awaited.GetVersion() {
 			tenant.Received = home.Version
 		}
+		tenant.SkippedMoves = 0
 		h.work.Arrived(home)
 	case home.Arrived == 0 || home.From == "" || home.From == h.cell:
 		return false

@@ -103,7 +103,7 @@ func (h *Homes) follower(name string, rest *wire.Tenancy) *wire.Tenancy {
 	}
 	home.Version, home.From, home.Arrived, home.Inherited = rest.Home.Version, rest.Home.From, rest.Home.Arrived, rest.Home.Arrived > 0
 	return &wire.Tenancy{
-		Home: home, SincePosition: rest.SincePosition, SecondSet: rest.SecondSet, Stay: rest.Stay, Received: rest.Received,
+		Home: home, SincePosition: rest.SincePosition, SecondSet: rest.SecondSet, Stay: rest.Stay, Received: rest.Received, SkippedMoves: rest.SkippedMoves,
 		ForgottenMs: rest.ForgottenMs, PassedOverMs: rest.PassedOverMs, LostUntilMs: rest.LostUntilMs, ArrivedAfterLostMs: rest.ArrivedAfterLostMs,
 		Shelter: proto.CloneOf(rest.Shelter), ShelteredAtMs: rest.ShelteredAtMs,
 		Feed: &wire.Feed{Runs: proto.CloneOf(rest.Feed).GetRuns()},
