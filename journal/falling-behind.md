@@ -76,3 +76,61 @@ In the same run the zone's shims came back while their old connections were stil
 
 - That a busy leader looks slow, and so hands over. In the traced runs every hand-over for cost left a machine with 3 or more cores stolen. So the burden is still not told in the heartbeat.
 - That fewer threads would help. `GOMAXPROCS=3` changed nothing that we could see.
+
+## With those changes
+
+This is dc0745a1 with the compiler's profile, on the third cluster, in the order of the runs. Two of its machines were replaced along the way. **Both targets are missed, and no rate had a p99 of 100.** The best second of any run had 117.
+
+| Run | Served | p50, p99 | Cores stolen: the worst of the five | Audit |
+| --- | --- | --- | --: | --- |
+| 45,000 for 60 s, with a power loss | 79% | 553; infinite | 3.0, from two of the three that were left | No verdict |
+| The same again | 59%, and 205 failed | 4,959; infinite | 4.6, from one of the three | Clean |
+| **130,000 for 60 s** | 40,000 a second for 18 s, **and then none** | infinite | 3.9, from two | Not run |
+| The skeleton at 130,000, for 15 s | all | 73; 190 | 3.2 | |
+| 45,000 for 60 s | 99.8% | 142; 3,643 | 1.8, and 4 for 10 s | Not run |
+| 12,000 for 20 s | all | 201; 641 | 5.6 | Not run |
+| 25,000 for 60 s, with a power loss | 99.8%, and none failed | 213; 3,860 | 3 to 4 | Clean |
+
+Up to the first line, our script ended the driver 2 or 3 s early. So that line's history lacks the last orders, and its audit reported calls that no client had sent. The script was mended for the rest.
+
+- **At 130,000 the driver gives way.** The Go client has a goroutine for each refused order. With hundreds of thousands of those it sent 12 s late at the median, by when an order is too old. So this run does not show what the cells would serve.
+- **At 45,000** each second's p99 was 127 to 420, but for 19 s that began when 4 cores were stolen from the formulary's shim's machine. It then recovered by itself.
+- **The power losses** cut off a zone of two machines, dropped its unsynced writes, and started it 16 s later. Nothing acknowledged was lost. At 25,000 the seconds' p99 was 150 to 430 before, 850 to 5,700 while the zone was down, and infinite in four seconds of its return. The two returned replicas whose logs we read served after 7 and 15 s.
+- **In the second line almost nothing was served for 26 s.** The starved machine's engines were far behind when the zone went, and took up to 12 s to catch up. By then the driver had 400,000 orders waiting, and sent nothing for 10 s. We did not show that this explains the last seconds.
+- **Kills** ran only in the second cluster, at 45,000. A leader's was followed by another in 0.1 s, and the p99 went from 270 to 370 and on upwards, as a second machine was starved.
+  A cabinet shim's cost a p99 of 2,053 and some 429s. Its cell's engine was 80% busy before, and had a backlog of 0.3 s from taking over 2,000 instances' calls.
+
+## Where the time goes
+
+This is the run of 45,000 a second. The least that a step could take is five hops and a sync, or about 7 ms here. The skeleton took 14.
+
+| An order's step, ms | p10 | p50 | p90 | p99 | The slowest 1%'s mean |
+| --- | --: | --: | --: | --: | --: |
+| Sent, to the formulary's call | 29 | 42 | 831 | 3,129 | 4,603 |
+| Its reply, to the cabinet's call | 25 | 41 | 311 | 1,027 | 104 |
+| Its reply, to billing's call | 22 | 34 | 93 | 271 | 78 |
+| Its reply, to the answer | 11 | 22 | 100 | 265 | 152 |
+
+The first and last rows include the offset of two machines' clocks. The slowest were refused, and waited in the client to be sent again.
+
+| Cores of 8 | 1 | 2 | 3 | 4 | 5 |
+| --- | --: | --: | --: | --: | --: |
+| Computing | 2.5 | 2.3 | 2.3 | 2.4 | 2.8 |
+| In the kernel, mostly to send, receive and sync | 2.1 | 2.1 | 1.9 | 2.1 | 2.4 |
+| Of those two, the tunnel | 0.5 | 0.6 | 0.5 | 0.6 | 0.7 |
+| Idle, with a disk at work | 0.5 | 0.3 | 0.5 | 0.4 | 0.4 |
+| Idle | 2.4 | 1.3 | 3.0 | 2.2 | 1.6 |
+| Stolen | 0.3 | 1.8 | 0.2 | 0.8 | 0.6 |
+| Our threads that are ready and have no core | 2.1 | 4.3 | 0.9 | 2.8 | 4.2 |
+| Sent, MB/s | 55 | 31 | 55 | 36 | 46 |
+| Written, MB/s; the disk is busy, % | 62; 74 | 54; 80 | 66; 66 | 59; 68 | 54; 77 |
+
+A follower took 56 µs an order and a leader 87, and all nodes 370.
+
+## What stands in the way
+
+- **Each process must do less.** In the traced runs an engine was 57 to 80% busy at 15,000 a second, so three cells end near 60,000.
+- **A shim on a starved machine slows every order that needs it, while its standby idles.** At 12,000 the steps through that machine took 82 to 136 ms at the median, and the others 20. A lead moves away from such a machine, and a shim's work does not.
+- **The Go client should keep a refused order without a goroutine,** as it keeps a calm one.
+- **The two slowest engines may trail without bound,** and a zone's loss then waits for one of them. To pace the cell by all five would make each slow machine everyone's.
+- The controller still does not see a queue at a shim.
