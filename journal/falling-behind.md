@@ -127,6 +127,20 @@ The first and last rows include the offset of two machines' clocks. The slowest 
 
 A follower took 56 µs an order and a leader 87, and all nodes 370.
 
+## On one machine
+
+These are 2eed76ca and 35c1d7a8, which adds the changes above, in turn on 32 quiet cores with `--skew 1`. The two overloads ran side by side, at `--rate 20000 --duration 3s`, which is below a cell's capacity there.
+
+| Row | Figure | Before | After |
+| --- | --- | --- | --- |
+| `overload` | Served, % of that rate; normal after, s | 130, 152, 163; 1, 2, 1 | 155, 157, 156; 1, 1, 1 |
+| `overload-10` | The same | 123, 139, 155; 2, 1, 1 | 161, 157, 141; 1, 1, 1 |
+| `national-shim --cabinets 6100 --rate 55000 --retention 4s --duration 4s` | The longest wait grew by, ms | 252 | **1,131, 1,121** |
+| | Normal after, s | never | 4, never |
+
+No order failed. Three runs of the last row met a time limit of ours, and the figures of `national-leader` were cut from the output. **The shim's row may have got worse, and that is not traced.**
+To take over 2,000 instances stalls every engine, which may now halve the window. Run both builds again first.
+
 ## What stands in the way
 
 - **Each process must do less.** In the traced runs an engine was 57 to 80% busy at 15,000 a second, so three cells end near 60,000.
