@@ -1,5 +1,5 @@
 # Prometheus alert rules. Each runbook annotation is the path of the section that says what to do.
-# They expect the job names of prometheus.yml. Disks are for your node exporter.
+# They expect the job names of prometheus.yml.
 groups:
   - name: unidose
     rules:
@@ -63,6 +63,21 @@ groups:
         annotations:
           summary: "{{ $labels.node }} is running but takes no orders; its /readyz says why"
           runbook: docs/operating/outages.md#a-lost-machine
+
+      - alert: UnidoseDiskLow
+        expr: unidose_replica_disk_low == 1
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The disk of {{ $labels.node }} is running out of room"
+          runbook: docs/operating/outages.md#a-full-disk
+
+      - alert: UnidoseDisksFull
+        expr: max by (cell) (unidose_cell_disks_full and on (cell, node) unidose_replica_serving == 1) == 1
+        labels: {severity: page}
+        annotations:
+          summary: "Cell {{ $labels.cell }} refuses new orders, since fewer than three of its disks have room to spare"
+          runbook: docs/operating/outages.md#a-full-disk
 
       - alert: UnidoseDiskSetAside
         expr: unidose_replica_disk_lost{how="set_aside"} == 1

@@ -180,7 +180,7 @@ func (a *Attempt) metFullLane() bool { return a.cause() == "lane_full" }
 // tasks is full need not be, and it stays so for as long as a system is away.
 func (a *Attempt) metOverload() bool {
 	cause := a.cause()
-	return a.HTTP == http.StatusTooManyRequests && cause != "lane_full" && cause != "deferred_full"
+	return a.HTTP == http.StatusTooManyRequests && cause != "lane_full" && cause != "deferred_full" && cause != "disk_full"
 }
 
 // cause is empty but for a 429 that gives one.

@@ -21,6 +21,9 @@ type Status struct {
 	DiskLoss string `json:"disk_loss,omitempty"`
 	// DiskAgeMS is how long ago its data folder was begun, restored or converted.
 	DiskAgeMS int64 `json:"disk_age_ms"`
+	Room      Room  `json:"room"`
+	// DisksFull says that the cell refuses new tasks, since fewer than three replicas have room to spare.
+	DisksFull bool `json:"disks_full,omitempty"`
 	// Fence is nil unless the cell has forgotten something.
 	Fence *Fence `json:"fence,omitempty"`
 	// Serving says whether it would take a task now.
@@ -40,6 +43,14 @@ type Status struct {
 	// Demand is zero unless the token is an admin's for every tenant.
 	Demand   Demand   `json:"demand,omitzero"`
 	Versions Versions `json:"versions"`
+}
+
+// Room is what is left of a replica's disk.
+type Room struct {
+	// State is "ample", "low" or "full". A full disk has less free than SpareBytes.
+	State      string `json:"state"`
+	FreeBytes  uint64 `json:"free_bytes"`
+	SpareBytes uint64 `json:"spare_bytes"`
 }
 
 // Demand estimates the tasks a second that a replica has been sent lately, with resends and those that it refused.

@@ -1397,6 +1397,16 @@ components:
                   position: {type: integer}
                   at: {type: string, format: date-time}
         disk_age_ms: {type: integer, format: int64, description: "How long ago its data folder was begun, restored or converted."}
+        room:
+          type: object
+          description: What is left of its disk. Below low_bytes it warns, and below spare_bytes it has no room to spare.
+          required: [state, free_bytes, low_bytes, spare_bytes]
+          properties:
+            state: {type: string, enum: [ample, low, full]}
+            free_bytes: {type: integer, format: int64}
+            low_bytes: {type: integer, format: int64}
+            spare_bytes: {type: integer, format: int64}
+        disks_full: {type: boolean, description: "The cell answers new orders with 429, since fewer than three replicas have room to spare."}
         disk_loss:
           type: string
           enum: [set_aside, blank, rolled_back]
@@ -1478,8 +1488,8 @@ components:
           description: >-
             Why a 429 was given. overload: the cell is offered more than it can do. queue_full: the sender's share of one of this replica's queues is full.
             token_full: the token has too many requests waiting. cell_full, deferred_full: the cell, or the hospital's share of it, has too many
-            unfinished or deferred orders. lane_full: too many orders wait for this bin or patient. A 422 has too_early if ordered_at is too far ahead,
+            unfinished or deferred orders. lane_full: too many orders wait for this bin or patient. disk_full: fewer than three replicas have room to spare. A 422 has too_early if ordered_at is too far ahead,
             too_old if it is too long ago, and unserved if the hospital lacks an instance of some system:
             a sending that is still on its way may be admitted once that is no longer so. A 409 has already_closed if another closure came first.
-          enum: [overload, queue_full, token_full, cell_full, deferred_full, lane_full, too_early, too_old, unserved, already_closed]
+          enum: [overload, queue_full, token_full, cell_full, deferred_full, lane_full, disk_full, too_early, too_old, unserved, already_closed]
         order: {$ref: "#/components/schemas/Record"}

@@ -209,7 +209,7 @@ func (r *Replica) heartbeat() {
 			ClockMs: r.clockUS / 1000, Boot: r.Boot, UptimeMs: r.uptimeMS(r.now), AfterStampUs: peer.heartbeat.GetStampUs(),
 			Trusted: r.trust.trusted, Leading: r.leading(), Leaving: r.election.leaving,
 			Term: r.status.GetTerm(), LastTerm: last.term, LastIndex: last.index, Ticks: r.view.ticks,
-			SyncMs: uint32(r.SyncTime().Milliseconds()), SavedIndex: r.log.saved.index, NeedsAfter: needsAfter,
+			SyncMs: uint32(r.SyncTime().Milliseconds()), SavedIndex: r.log.saved.index, NeedsAfter: needsAfter, DiskFull: r.diskFull,
 			Build: r.Build, Versions: r.Rules.Versions(), Stopping: r.stopping(), Joined: r.joined, Chartered: r.chartered(), Acted: r.noteToTell(), AfterTakeover: r.afterTakeover(), Outvoted: r.outvoted(), Point: point,
 			Probe: r.trust.round, AnswersProbe: peer.heartbeat.GetProbe(), RepeatsLife: r.lives.synced[id], HeardLife: r.heardLife(id), BarredTokens: barred,
 			SilentEpochs: silent, Digests: digests, HearsYou: r.hears(peer), Shims: shims, Reach: reach,

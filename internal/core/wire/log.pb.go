@@ -107,6 +107,8 @@ type Entry struct {
 	// With a tick: the cell is slow, so this one moves the time on and counts toward no
 	// timeout. See replica/lag.go.
 	Lagging bool `protobuf:"varint,110,opt,name=lagging,proto3" json:"lagging,omitempty"`
+	// With a tick: too few disks have room to spare, so no task is admitted until the next. See replica/room.go.
+	DisksFull bool `protobuf:"varint,491,opt,name=disks_full,json=disksFull,proto3" json:"disks_full,omitempty"`
 	// The tasks of so many of the latest entries, this one among them, have no final date yet. See replica/dating.go.
 	Undated uint64 `protobuf:"varint,132,opt,name=undated,proto3" json:"undated,omitempty"`
 	// With a tick: the undated tasks may have a date from before a freeze or a stall, and take this one.
@@ -252,6 +254,13 @@ func (x *Entry) GetClocks() []*ClockReading {
 func (x *Entry) GetLagging() bool {
 	if x != nil {
 		return x.Lagging
+	}
+	return false
+}
+
+func (x *Entry) GetDisksFull() bool {
+	if x != nil {
+		return x.DisksFull
 	}
 	return false
 }
@@ -2862,7 +2871,7 @@ var File_log_proto protoreflect.FileDescriptor
 const file_log_proto_rawDesc = "" +
 	"\n" +
 	"\tlog.proto\x12\aunidose\x1a\fdocket.proto\x1a\x0eincident.proto\x1a\x0finstances.proto\x1a\n" +
-	"keys.proto\x1a\vclock.proto\x1a\x0fplacement.proto\x1a\freplay.proto\x1a\ftokens.proto\x1a\vtrail.proto\x1a\rversion.proto\x1a\rwitness.proto\"\x91\a\n" +
+	"keys.proto\x1a\vclock.proto\x1a\x0fplacement.proto\x1a\freplay.proto\x1a\ftokens.proto\x1a\vtrail.proto\x1a\rversion.proto\x1a\rwitness.proto\"\xb1\a\n" +
 	"\x05Entry\x12\x19\n" +
 	"\bstamp_us\x18\x01 \x01(\x03R\astampUs\x12\x18\n" +
 	"\astretch\x182 \x01(\x06R\astretch\x12\x1b\n" +
@@ -2877,7 +2886,9 @@ const file_log_proto_rawDesc = "" +
 	"\ffirst_agreed\x18\x87\x01 \x01(\tR\vfirstAgreed\x12\x17\n" +
 	"\atick_ms\x18\x03 \x01(\x03R\x06tickMs\x12-\n" +
 	"\x06clocks\x18+ \x03(\v2\x15.unidose.ClockReadingR\x06clocks\x12\x18\n" +
-	"\alagging\x18n \x01(\bR\alagging\x12\x19\n" +
+	"\alagging\x18n \x01(\bR\alagging\x12\x1e\n" +
+	"\n" +
+	"disks_full\x18\xeb\x03 \x01(\bR\tdisksFull\x12\x19\n" +
 	"\aundated\x18\x84\x01 \x01(\x04R\aundated\x12\x17\n" +
 	"\x06thawed\x18\x85\x01 \x01(\bR\x06thawed\x12/\n" +
 	"\tproposals\x18\x04 \x03(\v2\x11.unidose.ProposalR\tproposals\x12\x14\n" +

@@ -137,6 +137,9 @@ func (this *Entry) EqualVT(that *Entry) bool {
 	if !this.Instances.EqualVT(that.Instances) {
 		return false
 	}
+	if this.DisksFull != that.DisksFull {
+		return false
+	}
 	if !this.FirstVersion.EqualVT(that.FirstVersion) {
 		return false
 	}
@@ -1651,6 +1654,18 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x28
 		i--
 		dAtA[i] = 0xd2
+	}
+	if m.DisksFull {
+		i--
+		if m.DisksFull {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1e
+		i--
+		dAtA[i] = 0xd8
 	}
 	if m.Instances != nil {
 		size, err := m.Instances.MarshalToSizedBufferVT(dAtA[:i])
@@ -4303,6 +4318,9 @@ func (m *Entry) SizeVT() (n int) {
 		l = m.Instances.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.DisksFull {
+		n += 3
+	}
 	if m.FirstVersion != nil {
 		l = m.FirstVersion.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -6017,6 +6035,26 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 491:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DisksFull", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DisksFull = bool(v != 0)
 		case 650:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FirstVersion", wireType)

@@ -423,7 +423,9 @@ type Heartbeat struct {
 	SavedIndex uint64 `protobuf:"varint,144,opt,name=saved_index,json=savedIndex,proto3" json:"saved_index,omitempty"`
 	// From a leader that keeps entries for a peer's snapshot: by id, the index after which each
 	// replica needs them, or zero. See replica/snapshot.go.
-	NeedsAfter    []uint64 `protobuf:"varint,145,rep,packed,name=needs_after,json=needsAfter,proto3" json:"needs_after,omitempty"`
+	NeedsAfter []uint64 `protobuf:"varint,145,rep,packed,name=needs_after,json=needsAfter,proto3" json:"needs_after,omitempty"`
+	// The sender's disk has no room to spare. See replica/room.go.
+	DiskFull      bool `protobuf:"varint,490,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -736,6 +738,13 @@ func (x *Heartbeat) GetNeedsAfter() []uint64 {
 		return x.NeedsAfter
 	}
 	return nil
+}
+
+func (x *Heartbeat) GetDiskFull() bool {
+	if x != nil {
+		return x.DiskFull
+	}
+	return false
 }
 
 // Majority is how slow the quickest two peers of a replica are, as it finds them.
@@ -1907,7 +1916,7 @@ const file_messages_proto_rawDesc = "" +
 	"\x06Synced\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x19\n" +
-	"\bheard_us\x18\x03 \x01(\x03R\aheardUs\"\xd6\t\n" +
+	"\bheard_us\x18\x03 \x01(\x03R\aheardUs\"\xf4\t\n" +
 	"\tHeartbeat\x12\x19\n" +
 	"\bclock_ms\x18\x01 \x01(\x03R\aclockMs\x12\x12\n" +
 	"\x04boot\x18( \x01(\x06R\x04boot\x12\x1b\n" +
@@ -1953,7 +1962,8 @@ const file_messages_proto_rawDesc = "" +
 	"\vsaved_index\x18\x90\x01 \x01(\x04R\n" +
 	"savedIndex\x12 \n" +
 	"\vneeds_after\x18\x91\x01 \x03(\x04R\n" +
-	"needsAfter\">\n" +
+	"needsAfter\x12\x1c\n" +
+	"\tdisk_full\x18\xea\x03 \x01(\bR\bdiskFull\">\n" +
 	"\bMajority\x12\x19\n" +
 	"\blapse_us\x18\x01 \x01(\rR\alapseUs\x12\x17\n" +
 	"\atrip_us\x18\x02 \x01(\rR\x06tripUs\";\n" +

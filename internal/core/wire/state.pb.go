@@ -247,6 +247,8 @@ type EngineState struct {
 	// Timeouts are counted in ticks. The lagging ones are counted apart.
 	Ticks        uint64 `protobuf:"varint,3,opt,name=ticks,proto3" json:"ticks,omitempty"`
 	LaggingTicks uint64 `protobuf:"varint,110,opt,name=lagging_ticks,json=laggingTicks,proto3" json:"lagging_ticks,omitempty"`
+	// As in the last tick.
+	DisksFull    bool   `protobuf:"varint,505,opt,name=disks_full,json=disksFull,proto3" json:"disks_full,omitempty"`
 	LastPosition uint64 `protobuf:"varint,4,opt,name=last_position,json=lastPosition,proto3" json:"last_position,omitempty"`
 	// It is ahead of last_position by the number of tasks that have no position yet.
 	LastAdmission uint64 `protobuf:"varint,120,opt,name=last_admission,json=lastAdmission,proto3" json:"last_admission,omitempty"`
@@ -408,6 +410,13 @@ func (x *EngineState) GetLaggingTicks() uint64 {
 		return x.LaggingTicks
 	}
 	return 0
+}
+
+func (x *EngineState) GetDisksFull() bool {
+	if x != nil {
+		return x.DisksFull
+	}
+	return false
 }
 
 func (x *EngineState) GetLastPosition() uint64 {
@@ -4096,14 +4105,16 @@ const file_state_proto_rawDesc = "" +
 	"\x06engine\x18\x05 \x01(\fR\x06engine\x12\x14\n" +
 	"\x05build\x18\r \x01(\x06R\x05build\x12\x1b\n" +
 	"\tspan_open\x18\x0e \x01(\bR\bspanOpen\x12!\n" +
-	"\vunconfirmed\x18\xf0\x01 \x01(\bR\vunconfirmedJ\x04\b\x0f\x10\x10\"\xc7\x11\n" +
+	"\vunconfirmed\x18\xf0\x01 \x01(\bR\vunconfirmedJ\x04\b\x0f\x10\x10\"\xe7\x11\n" +
 	"\vEngineState\x12/\n" +
 	"\aversion\x18\x8a\x05 \x01(\v2\x14.unidose.CellVersionR\aversion\x12-\n" +
 	"\bsettings\x18\x01 \x01(\v2\x11.unidose.SettingsR\bsettings\x12\x15\n" +
 	"\x06now_ms\x18\x02 \x01(\x03R\x05nowMs\x126\n" +
 	"\vtimekeeping\x18( \x01(\v2\x14.unidose.TimekeepingR\vtimekeeping\x12\x14\n" +
 	"\x05ticks\x18\x03 \x01(\x04R\x05ticks\x12#\n" +
-	"\rlagging_ticks\x18n \x01(\x04R\flaggingTicks\x12#\n" +
+	"\rlagging_ticks\x18n \x01(\x04R\flaggingTicks\x12\x1e\n" +
+	"\n" +
+	"disks_full\x18\xf9\x03 \x01(\bR\tdisksFull\x12#\n" +
 	"\rlast_position\x18\x04 \x01(\x04R\flastPosition\x12%\n" +
 	"\x0elast_admission\x18x \x01(\x04R\rlastAdmission\x12+\n" +
 	"\acohorts\x18\xfe\x03 \x01(\v2\x10.unidose.CohortsR\acohorts\x12\"\n" +

@@ -241,6 +241,9 @@ func (this *EngineState) EqualVT(that *EngineState) bool {
 	if this.Stranded != that.Stranded {
 		return false
 	}
+	if this.DisksFull != that.DisksFull {
+		return false
+	}
 	if !this.Cohorts.EqualVT(that.Cohorts) {
 		return false
 	}
@@ -1893,6 +1896,18 @@ func (m *EngineState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1f
 		i--
 		dAtA[i] = 0xf2
+	}
+	if m.DisksFull {
+		i--
+		if m.DisksFull {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1f
+		i--
+		dAtA[i] = 0xc8
 	}
 	if m.Stranded != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Stranded))
@@ -5282,6 +5297,9 @@ func (m *EngineState) SizeVT() (n int) {
 	if m.Stranded != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Stranded))
 	}
+	if m.DisksFull {
+		n += 3
+	}
 	if m.Cohorts != nil {
 		l = m.Cohorts.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -7874,6 +7892,26 @@ func (m *EngineState) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 505:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DisksFull", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DisksFull = bool(v != 0)
 		case 510:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Cohorts", wireType)

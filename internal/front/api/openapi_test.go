@@ -31,7 +31,7 @@ func TestOpenAPIListsEveryValueThatAnAnswerMayHave(t *testing.T) {
 		{"kind of stall", member("Status", "stalls").Items.Value.Properties["kind"].Value, stall.Kinds()},
 		{"cause", member("Problem", "cause"), slices.Collect(maps.Values(causes))},
 		{"cause", member("Problem", "cause"), []string{
-			engine.CauseCell, engine.CauseDeferred, engine.CauseLane, engine.CauseOverload, engine.CauseQueue, engine.CauseToken,
+			engine.CauseCell, engine.CauseDisk, engine.CauseDeferred, engine.CauseLane, engine.CauseOverload, engine.CauseQueue, engine.CauseToken,
 		}},
 		{"state", member("Record", "state"), service.Service{App: app.Definition()}.States()},
 	} {

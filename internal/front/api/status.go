@@ -8,6 +8,7 @@ import (
 	"larchfield.example/unidose/internal/node/health"
 	"larchfield.example/unidose/internal/node/stall"
 	"larchfield.example/unidose/internal/setup/access"
+	"larchfield.example/unidose/internal/sys/room"
 )
 
 type holdup struct {
@@ -60,6 +61,8 @@ func (a *api) getStatus(w http.ResponseWriter, _ *http.Request, grant access.Gra
 		Trusted   bool           `json:"trusted"`
 		DiskLoss  string         `json:"disk_loss,omitempty"`
 		DiskAgeMS int64          `json:"disk_age_ms"`
+		Room      room.Reading   `json:"room"`
+		DisksFull bool           `json:"disks_full,omitempty"`
 		Term      uint64         `json:"term"`
 		Applied   uint64         `json:"applied"`
 		InFlight  int            `json:"in_flight"`
@@ -76,7 +79,7 @@ func (a *api) getStatus(w http.ResponseWriter, _ *http.Request, grant access.Gra
 		Stalls    []stall.Stall  `json:"stalls,omitempty"`
 	}{
 		a.member.Name, a.cell, a.member.Zone, status.Role, status.Serving, status.Halt, health.DescribeFence(status.Status),
-		status.Trusted, status.DiskLoss, a.node.DiskAge().Milliseconds(), status.Term, status.Applied, status.InFlight, status.InDoubt, status.Incidents,
+		status.Trusted, status.DiskLoss, a.node.DiskAge().Milliseconds(), a.node.Room(), status.DisksFull, status.Term, status.Applied, status.InFlight, status.InDoubt, status.Incidents,
 		status.Sync.Milliseconds(), status.BackupAgeMS, status.UnmeasuredMS, status.Slow, holdups, failures, demand, showVersions(status), a.node.Stalls().Recent(),
 	})
 }

@@ -48,6 +48,8 @@ type cell struct {
 	checkedTick uint64
 	// fencedUntil is when its last fence was seen to have been lifted, or that by its own time if that was ahead.
 	fencedUntil time.Time
+	// wasFull says that one of its disks has had no room to spare, and neverHadRoom that three have always lacked it.
+	wasFull, neverHadRoom bool
 }
 
 func newCell(w *world, index int) *cell {

@@ -80,6 +80,7 @@ func (r *replicaNode) mend() {
 		r.crash()
 	}
 	r.slowDisk, r.slowEngine, r.slowness, r.lying = 0, 0, slowness{}, false
+	fillDisks([]*replicaNode{r}, false)
 }
 
 func (s *shimNode) mend() {

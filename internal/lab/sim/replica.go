@@ -51,6 +51,8 @@ type replicaNode struct {
 
 	// diskLost lasts from a wipe or a rollback until it is trusted and has synced.
 	diskLost bool
+	// diskFull says that it has no room to spare.
+	diskFull bool
 	// passedAsCurrent says that it started trusted on this disk.
 	passedAsCurrent bool
 	// replaced says that its machine has come back after another had its name. It lasts
@@ -118,6 +120,7 @@ func (r *replicaNode) advance() {
 }
 
 func (r *replicaNode) flush() {
+	r.core.NoteRoom(!r.diskFull)
 	effects := r.core.Flush()
 	if effects.Stop != nil {
 		r.stop(effects.Stop)
@@ -158,6 +161,7 @@ func (r *replicaNode) flush() {
 			r.checkMayAct()
 		}
 		r.checkConfirmed(answer)
+		r.cell.checkRoom(answer)
 		answer.Request.AnswerTo.(func(replica.Answer))(answer)
 	}
 	if effects.Log != nil {

@@ -76,6 +76,8 @@ type setup struct {
 	reassigning bool
 	// readdressing gives a system another address whenever a shim starts.
 	readdressing bool
+	// beginsFull leaves three disks of the first cell with no room to spare, for part of the storm.
+	beginsFull bool
 	// noticing has replicas read records ahead.
 	noticing bool
 	// upgradeFrom, unless nil, is the version that the cells begin at.
@@ -185,6 +187,7 @@ func drawSetup(load *workload.Workload, seed uint64) setup {
 	s.drawSpares(seed)
 	s.drawNotices(seed)
 	s.drawUpgrade(seed)
+	s.drawFullDisks(seed)
 	return s
 }
 

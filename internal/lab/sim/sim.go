@@ -65,6 +65,7 @@ func playWhole(w *world, seed uint64) (result Result) {
 		result = Result{Seed: seed, Err: w.err, Reached: w.reached, Fingerprint: w.fingerprint.Sum64(), Logs: w.logs()}
 	}()
 	w.logf("%+v", w.setup)
+	w.beginFull()
 	w.start()
 	w.playTraffic()
 	w.playRevisions()

@@ -39,6 +39,8 @@ type Report struct {
 	Crawling bool `json:"crawling"`
 	// Stuck says that it is not serving because most of the cell's disks are stuck.
 	Stuck bool `json:"stuck"`
+	// DisksFull says that the cell refuses new tasks, since too few of its disks have room to spare.
+	DisksFull bool `json:"disks_full"`
 	// Version is the cell's, and OldestInUse the oldest of the rules that a task still needs.
 	Version     *wire.CellVersion `json:"-"`
 	OldestInUse uint32            `json:"-"`
@@ -117,7 +119,7 @@ func read(core *replica.Replica, latest *config.Deployment, cell *config.Cell, s
 		Incidents: engine.OpenIncidents(), RefusedReports: core.RefusedReports(), Ends: describeEnds(engine.Ends(), engine.NowMS()),
 		MaxInFlight: engine.Places(), Total: engine.Settings().GetTotal(),
 		Attention: engine.Attention(), Failures: engine.FailuresAfter(engine.NowMS() - lately.Milliseconds()),
-		Version: engine.Version(), OldestInUse: engine.OldestInUse(),
+		Version: engine.Version(), OldestInUse: engine.OldestInUse(), DisksFull: engine.DisksFull(),
 		Deferred: engine.Parked(), MaxDeferred: int(engine.Settings().GetMaxDeferred()), BackupAgeMS: backupAgeMS(engine),
 	}
 	contacts.Peers[core.ID] = status.Role

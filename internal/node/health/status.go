@@ -24,12 +24,14 @@ type Status struct {
 	Versions     replica.Versions
 	// OldestInUse is the oldest version of the rules that a task still needs.
 	OldestInUse uint32
+	// DisksFull is engine.Engine.DisksFull.
+	DisksFull bool
 }
 
 // ReadStatus must be called on the core's loop.
 func ReadStatus(core *replica.Replica) Status {
 	e := core.Engine()
-	return Status{core.Status().Shown(), e.InFlight() + e.Parked(), e.InDoubt(), e.OpenIncidents(), core.SyncTime(), e.Holdups(), e.Failing(), backupAgeMS(e), e.UnmeasuredMS(), core.Versions(), e.OldestInUse()}
+	return Status{core.Status().Shown(), e.InFlight() + e.Parked(), e.InDoubt(), e.OpenIncidents(), core.SyncTime(), e.Holdups(), e.Failing(), backupAgeMS(e), e.UnmeasuredMS(), core.Versions(), e.OldestInUse(), e.DisksFull()}
 }
 
 func backupAgeMS(e *engine.Engine) *int64 {

@@ -63,6 +63,7 @@ func collectReplica(s scrape, v *health.Report) {
 	s.flag("replica_serving", "Whether the replica would take a {task} now.", v.Serving)
 	s.flag("cell_halted", "Whether the cell serves nobody until its operator acts, and why.", v.Halt != "", "reason", v.Halt)
 	s.flag("cell_fenced", "Whether a witness remembers something that the cell has forgotten.", v.Fence != nil)
+	s.flag("cell_disks_full", "Whether the cell answers new {task}s with 429, since fewer than three replicas have room to spare.", v.DisksFull)
 	s.version("cell_version", "The version that the cell goes by, as far as the replica has applied.", v.Version)
 	s.gauge("oldest_rules_in_use", "The oldest version of the rules under which a {task} has yet to end, or else the cell's.", float64(v.OldestInUse))
 	s.flag("replica_trusted", "Whether the replica's disk is known to be current.", v.Trusted)

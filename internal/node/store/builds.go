@@ -90,12 +90,12 @@ func (s *Store) copyExecutable(from, to string) error {
 	if err != nil {
 		return err
 	}
-	free, err := freeBytes(s.Dir)
+	disk, err := measureDisk(s.Dir)
 	if err != nil {
 		return err
 	}
-	if free/roomForCopies < uint64(info.Size()) {
-		return fmt.Errorf("the disk has only %d MiB free", free>>20)
+	if disk.Free/roomForCopies < uint64(info.Size()) {
+		return fmt.Errorf("the disk has only %d MiB free", disk.Free>>20)
 	}
 	copied, err := os.OpenFile(to, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o700)
 	if err != nil {

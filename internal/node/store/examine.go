@@ -6,8 +6,6 @@ import (
 	"io/fs"
 	"os"
 
-	"golang.org/x/sys/unix"
-
 	"larchfield.example/unidose/internal/node/migrate"
 )
 
@@ -47,16 +45,9 @@ func (s *Store) checkRoomToConvert(format int) error {
 			needed += info.Size() * 3 / 2
 		}
 	}
-	free, err := freeBytes(s.Dir)
-	if err == nil && free < uint64(needed) {
-		return fmt.Errorf("to convert %s takes %d MiB, and only %d are free", s.Dir, needed>>20+1, free>>20)
+	disk, err := measureDisk(s.Dir)
+	if err == nil && disk.Free < uint64(needed) {
+		return fmt.Errorf("to convert %s takes %d MiB, and only %d are free", s.Dir, needed>>20+1, disk.Free>>20)
 	}
 	return err
-}
-
-// freeBytes is a variable so that a test need not fill a disk.
-var freeBytes = func(dir string) (uint64, error) {
-	var disk unix.Statfs_t
-	err := unix.Statfs(dir, &disk)
-	return disk.Bavail * uint64(disk.Bsize), err
 }

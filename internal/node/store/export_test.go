@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"larchfield.example/unidose/internal/sys/room"
 )
 
 // ShrinkFilters makes a filter soon outgrown, and its scan take many checkpoints.
@@ -73,7 +75,6 @@ func OpenOn(t *testing.T, fs vfs.FS) {
 
 // FillDisks leaves each disk only so much room.
 func FillDisks(t *testing.T, free uint64) {
-	before := freeBytes
-	t.Cleanup(func() { freeBytes = before })
-	freeBytes = func(string) (uint64, error) { return free, nil }
+	t.Cleanup(func() { measureDisk = room.Of })
+	measureDisk = func(string) (room.Disk, error) { return room.Disk{Size: 1 << 40, Free: free}, nil }
 }

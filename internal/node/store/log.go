@@ -12,6 +12,7 @@ import (
 	"larchfield.example/unidose/internal/core/replica"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/sys/durable"
+	"larchfield.example/unidose/internal/sys/room"
 )
 
 const (
@@ -41,7 +42,7 @@ type log struct {
 
 // WriteLog syncs a write, and then puts its marker in place.
 func (s *Store) WriteLog(write *replica.LogWrite) error {
-	err := s.log.write(write)
+	err := s.log.write(write, &s.reserve)
 	if err == nil {
 		err = s.dropCharterFile()
 	}
@@ -54,7 +55,7 @@ func (s *Store) WriteLog(write *replica.LogWrite) error {
 	return s.marker.write(write.Marker)
 }
 
-func (l *log) write(write *replica.LogWrite) error {
+func (l *log) write(write *replica.LogWrite, reserve *room.Reserve) error {
 	if err := l.makeRoom(write); err != nil {
 		return err
 	}
@@ -63,7 +64,7 @@ func (l *log) write(write *replica.LogWrite) error {
 	if len(frame) <= maxKeptFrameBytes {
 		l.frame = frame
 	}
-	if _, err := l.file.WriteAt(frame, l.offset); err != nil {
+	if err := reserve.Spend(func() error { _, err := l.file.WriteAt(frame, l.offset); return err }); err != nil {
 		return err
 	}
 	l.offset += int64(len(frame))

@@ -32,7 +32,7 @@ func (s *Store) mendLog(saved *replica.Saved) error {
 	if head.LastIndex <= checkpoint.GetIndex() {
 		head.BaseIndex, head.BaseTerm, saved.Entries = checkpoint.Index, checkpoint.Term, nil
 		head.LastIndex, head.LastTerm = checkpoint.Index, checkpoint.Term
-		return s.log.write(&replica.LogWrite{Head: head})
+		return s.log.write(&replica.LogWrite{Head: head}, &s.reserve)
 	}
 	entries, err := s.entriesFrom(max(checkpoint.GetIndex(), head.BaseIndex+1), head, saved.Entries)
 	if err != nil {
@@ -42,7 +42,7 @@ func (s *Store) mendLog(saved *replica.Saved) error {
 		head.BaseIndex, head.BaseTerm, entries = first.GetIndex(), first.GetTerm(), entries[1:]
 	}
 	saved.Entries = entries
-	return s.log.write(&replica.LogWrite{Head: head, Entries: entries})
+	return s.log.write(&replica.LogWrite{Head: head, Entries: entries}, &s.reserve)
 }
 
 // entriesFrom returns the log that has that head and ends in the known entries, from that index on.

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"sync/atomic"
@@ -10,9 +11,9 @@ import (
 )
 
 const (
-	memTableBytes = 32 << 20
+	maxMemTableBytes = 32 << 20
 	// Pebble counts its two tables in memory against the cache.
-	cacheBytes = 2*memTableBytes + 64<<20
+	cacheBytes = 2*maxMemTableBytes + 64<<20
 )
 
 // Most levels don't have the key that is looked up, which their filters make cheap.
@@ -31,7 +32,7 @@ func (s *Store) stateOptions() *pebble.Options {
 	}
 	// Its old logs have deleted rows, and its manifest has the first and last key of each table that ever was.
 	options.Cleaner, options.MaxManifestFileSize = deletingCleaner{}, 1
-	options.MemTableSize = memTableBytes
+	options.MemTableSize = cmp.Or(s.memTableBytes, maxMemTableBytes)
 	options.L0StopWritesThreshold = 24
 	options.CompactionConcurrencyRange = func() (lower, upper int) { return 1, 2 }
 	for i := range options.Levels {

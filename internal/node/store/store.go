@@ -30,13 +30,14 @@ import (
 	"larchfield.example/unidose/internal/core/archive"
 	"larchfield.example/unidose/internal/core/replica"
 	"larchfield.example/unidose/internal/sys/durable"
+	"larchfield.example/unidose/internal/sys/room"
 )
 
 // Options say where a replica's disk is.
 type Options struct {
 	Dir, MarkerDir   string
 	Deployment, Name string
-	// KeepLogBytes says how much room to make for a new log.
+	// KeepLogBytes says how much room to make for a new log. Open lowers it for a small disk.
 	KeepLogBytes int
 	// Fail is told of an error in the background. The process must then end,
 	// without Close: after a failed sync, nobody knows what the disk holds.
@@ -56,6 +57,10 @@ type Store struct {
 	lasting lastingNote
 
 	mended bool
+
+	reserve room.Reserve
+	// memTableBytes is zero for the largest.
+	memTableBytes uint64
 
 	log log
 	// hasCharterFile lasts until the first write of the log.
@@ -102,9 +107,13 @@ func Open(options Options) (*Store, replica.Saved, error) {
 	if err != nil {
 		return nil, replica.Saved{}, err
 	}
-	s := &Store{Options: options, lock: lock, fs: machineFS, cache: pebble.NewCache(cacheBytes)}
+	s := &Store{Options: options, lock: lock, cache: pebble.NewCache(cacheBytes)}
+	s.fs = spendingFS{machineFS, &s.reserve}
 	s.marker = newMarker(options.MarkerDir, options.Deployment+"-"+options.Name)
 	s.acted.path = s.marker.path + actedSuffix
+	if err := s.fitToDisk(); err != nil {
+		return nil, replica.Saved{}, errors.Join(err, s.Close())
+	}
 	saved, err := s.loadMending()
 	if errors.Is(err, replica.ErrDamaged) && blamesBadBlock(err) {
 		err = fmt.Errorf("%w: %v", errLeftDamaged, err)
@@ -181,7 +190,7 @@ func (s *Store) Close() error {
 	s.swap.Lock()
 	defer s.swap.Unlock()
 	defer s.cache.Unref()
-	return errors.Join(s.closeFiles(), s.marker.close(), s.acted.close(), s.lock.Close())
+	return errors.Join(s.closeFiles(), s.reserve.Close(), s.marker.close(), s.acted.close(), s.lock.Close())
 }
 
 func (s *Store) closeFiles() error {

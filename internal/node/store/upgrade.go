@@ -76,7 +76,7 @@ func Upgrade(options Options, cell string, rules engine.Rules, check func(engine
 		if err := next.log.open(next.path(logFolder), next.KeepLogBytes, &replica.Saved{}); err != nil {
 			return err
 		}
-		if err := next.log.write(&replica.LogWrite{Head: head}); err != nil {
+		if err := next.log.write(&replica.LogWrite{Head: head}, &next.reserve); err != nil {
 			return err
 		}
 		slog.Info("converted the disk", "took", time.Since(began).Round(time.Millisecond))

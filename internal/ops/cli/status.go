@@ -27,7 +27,7 @@ func (p *Program) newStatusCommand() *cobra.Command {
 		Short: "Show each replica's role and its {task}s in flight and in doubt",
 		Long: `Status asks every replica for its own view. It exits with 1, and says why,
 whenever {task}s are not getting through: a cell is halted or has no leader, it has
-to wait for slow disks, some {task}s have been waiting for longer than a call may
+to wait for slow disks or has full ones, some {task}s have been waiting for longer than a call may
 take, or most of those that ended in the last seconds have failed.
 If a cell is sent too much, it says which {tenant} to move.
 With --json it also shows each replica's recent stalls.`,
@@ -60,8 +60,10 @@ With --json it also shows each replica's recent stalls.`,
 			p.printVersions(cmd.OutOrStdout(), d, reports)
 		}
 		for _, cell := range d.Cells {
-			if advice := survey.AdviseMove(d, reports, cell.Name); advice != "" && !*asJSON {
-				fmt.Fprintf(cmd.OutOrStdout(), "\n%s\n", advice)
+			for _, advice := range []string{survey.WarnOfRoom(p.App, reports, cell.Name), survey.AdviseMove(d, reports, cell.Name)} {
+				if advice != "" && !*asJSON {
+					fmt.Fprintf(cmd.OutOrStdout(), "\n%s\n", advice)
+				}
 			}
 			trouble := survey.Diagnose(p.App, reports, cell.Name)
 			if isNew, _ := layout.MayFound(d, &cell); isNew && isFenced(reports, cell.Name) {
@@ -152,6 +154,8 @@ func troubleNote(r survey.Report) string {
 	switch {
 	case r.Status.DiskLoss != "":
 		return "  (disk " + r.Status.DiskLoss + ": nobody can vouch for it until it has caught up)"
+	case r.RoomNote() != "":
+		return "  (" + r.RoomNote() + ")"
 	case r.SlowDisk():
 		return fmt.Sprintf("  (slow disk: a sync takes %d ms)", r.Status.SyncMS)
 	case r.Status.Slow != "":

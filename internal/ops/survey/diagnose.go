@@ -22,7 +22,7 @@ func (r Report) SlowDisk() bool { return r.Status.SyncMS >= slowSyncMS }
 // Diagnose says why the cell's tasks are not getting through, or returns nil if they are.
 func Diagnose(a *app.Definition, reports []Report, cell string) error {
 	leader, err := Leader(reports, cell)
-	problems := []error{err}
+	problems := []error{err, refusalForRoom(a, reports, cell)}
 	var delays []error
 	var slow []string
 	var serving, quick int
