@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"larchfield.example/unidose/internal/sys/coalesce"
+	"larchfield.example/unidose/internal/sys/reach"
 )
 
 const (
@@ -70,7 +71,7 @@ func dial(ctx context.Context, address string, options Options) (c *conn, err er
 		// The library's pings only give watch something to hear.
 		HTTP2: &http.HTTP2Config{SendPingTimeout: options.Silence / ticksToSilence * ticksToPing, PingTimeout: time.Hour},
 		DialContext: func(ctx context.Context, network, address string) (_ net.Conn, err error) {
-			c.socket.Conn, err = new(net.Dialer).DialContext(ctx, network, address)
+			c.socket.Conn, err = reach.Dial(ctx, network, address)
 			c.socket.writer = coalesce.NewWriter(c.socket.Conn)
 			return c.socket, err
 		},

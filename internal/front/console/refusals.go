@@ -10,6 +10,7 @@ import (
 
 	"larchfield.example/unidose/internal/front/service"
 	"larchfield.example/unidose/internal/setup/access"
+	"larchfield.example/unidose/internal/sys/reach"
 )
 
 const peerPatience = 3 * time.Second
@@ -55,7 +56,7 @@ func refusalsAt(ctx context.Context, trust *tls.Config, url, authorization strin
 		return nil
 	}
 	request.Header.Set("Authorization", authorization)
-	conn, err := (&http.Transport{TLSClientConfig: trust}).NewClientConn(ctx, "https", request.URL.Host)
+	conn, err := (&http.Transport{DialContext: reach.Dial, TLSClientConfig: trust}).NewClientConn(ctx, "https", request.URL.Host)
 	if err != nil {
 		return nil
 	}

@@ -20,6 +20,7 @@ import (
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/core/wire/batch"
 	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/internal/sys/reach"
 )
 
 const (
@@ -146,7 +147,7 @@ func newDialer(system *config.System) dialer {
 }
 
 func dialTCP(ctx context.Context, address string) (net.Conn, error) {
-	raw, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	raw, err := reach.Dial(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}

@@ -13,6 +13,7 @@ import (
 
 	"larchfield.example/unidose/internal/setup/config"
 	"larchfield.example/unidose/internal/setup/mapping"
+	"larchfield.example/unidose/internal/sys/reach"
 )
 
 const fetchTimeout = 10 * time.Second
@@ -35,7 +36,7 @@ func (p *provider) fetch() (*oauth2.Token, error) {
 		return nil, err
 	}
 	client := &http.Client{
-		Transport: &http.Transport{TLSClientConfig: trust, DisableKeepAlives: true}, Timeout: fetchTimeout,
+		Transport: &http.Transport{DialContext: reach.Dial, TLSClientConfig: trust, DisableKeepAlives: true}, Timeout: fetchTimeout,
 		// A redirect could take the secret elsewhere.
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}

@@ -12,6 +12,7 @@ import (
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/node/gate"
 	"larchfield.example/unidose/internal/setup/keys"
+	"larchfield.example/unidose/internal/sys/reach"
 	"larchfield.example/unidose/internal/sys/sleep"
 )
 
@@ -95,7 +96,7 @@ func Dial(ctx context.Context, identity *keys.Identity, name, address string, pr
 func attempt(ctx context.Context, identity *keys.Identity, name, address string, protocol Protocol) (*Conn, error) {
 	config := identity.Dialing(name)
 	config.NextProtos, config.DynamicRecordSizingDisabled = []string{string(protocol)}, true
-	raw, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	raw, err := reach.Dial(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}

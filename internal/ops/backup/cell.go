@@ -22,6 +22,7 @@ import (
 	"larchfield.example/unidose/internal/setup/config"
 	"larchfield.example/unidose/internal/setup/keys"
 	"larchfield.example/unidose/internal/setup/layout"
+	"larchfield.example/unidose/internal/sys/reach"
 	"larchfield.example/unidose/internal/sys/sleep"
 	"larchfield.example/unidose/once/onceclient"
 )
@@ -130,6 +131,12 @@ func (j Job) choose(ctx context.Context, cell *config.Cell, asked map[string]int
 	return chosen.Node, nil
 }
 
+func dialUntilSilence(ctx context.Context, network, address string) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, silence)
+	defer cancel()
+	return reach.Dial(ctx, network, address)
+}
+
 // ask has a connection of its own, since the answer has no bound in size or in time.
 func (j Job) ask(ctx context.Context, replicaURL string, request dump.Request, read func(io.Reader) error) error {
 	trust, err := keys.Trusting(j.Deployment.Dir)
@@ -137,7 +144,7 @@ func (j Job) ask(ctx context.Context, replicaURL string, request dump.Request, r
 		return err
 	}
 	transport := &http.Transport{
-		TLSClientConfig: trust, ForceAttemptHTTP2: true, DialContext: (&net.Dialer{Timeout: silence}).DialContext, TLSHandshakeTimeout: silence,
+		TLSClientConfig: trust, ForceAttemptHTTP2: true, DialContext: dialUntilSilence, TLSHandshakeTimeout: silence,
 		HTTP2: &http.HTTP2Config{SendPingTimeout: silence, PingTimeout: silence}, DisableKeepAlives: true,
 	}
 	ctx, watch := watchForStall(ctx)

@@ -15,6 +15,7 @@ import (
 
 	"larchfield.example/unidose/internal/setup/config"
 	"larchfield.example/unidose/internal/setup/keys"
+	"larchfield.example/unidose/internal/sys/reach"
 )
 
 // A host's empty folders don't show that its cell is lost, since the other hosts may have theirs. A restored disk
@@ -33,7 +34,7 @@ func survivorOf(ctx context.Context, d *config.Deployment, cell *config.Cell) (s
 	if err != nil {
 		return "", 0, err
 	}
-	client := &http.Client{Transport: &http.Transport{TLSClientConfig: trust, DisableKeepAlives: true}, Timeout: silence}
+	client := &http.Client{Transport: &http.Transport{DialContext: reach.Dial, TLSClientConfig: trust, DisableKeepAlives: true}, Timeout: silence}
 	survivors := make([]string, len(cell.Replicas))
 	var silent atomic.Int32
 	var asking sync.WaitGroup

@@ -21,6 +21,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	"larchfield.example/unidose/internal/setup/config"
+	"larchfield.example/unidose/internal/sys/reach"
 	"larchfield.example/unidose/internal/sys/textfile"
 )
 
@@ -140,7 +141,7 @@ func newKeySource(dir string, issuer config.Issuer) (*keySource, error) {
 	}
 	client := &http.Client{
 		Timeout:   fetchTimeout,
-		Transport: &http.Transport{TLSClientConfig: trust, Proxy: http.ProxyFromEnvironment, DisableKeepAlives: true},
+		Transport: &http.Transport{DialContext: reach.Dial, TLSClientConfig: trust, Proxy: http.ProxyFromEnvironment, DisableKeepAlives: true},
 		// A redirect could lead away from HTTPS.
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}
