@@ -44,10 +44,16 @@ func startCell(t *testing.T, edits ...func(*config.Deployment)) *cell {
 // startShippedCell leaves the timeouts as `init` writes them.
 func startShippedCell(t *testing.T, edits ...func(*config.Deployment)) *cell {
 	t.Helper()
-	binary := takeTurn(t)
+	return startCellWith(t, cluster.Options{}, edits...)
+}
+
+func startCellWith(t *testing.T, options cluster.Options, edits ...func(*config.Deployment)) *cell {
+	t.Helper()
+	options.Binary = takeTurn(t)
 	d := clustertest.Deploy(t, edits...)
 	c := &cell{t: t, deployment: d}
-	c.Cluster = cluster.New(d, cluster.Options{Binary: binary, DirOf: c.folderOf})
+	options.DirOf = c.folderOf
+	c.Cluster = cluster.New(d, options)
 	_, err := layout.WriteBundles(d)
 	must(t, err)
 	c.deliver(c.hosted()...)
