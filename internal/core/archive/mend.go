@@ -82,15 +82,18 @@ func appendSoundFrames(to []byte, file io.ReaderAt, at, end uint32) []byte {
 
 // MendIndex writes that file anew, from sound items.
 func (l Listed) MendIndex(to, items File) error {
-	s := &segment{run{first: l.First, items: items}, extents{Items: l.Files.Items}}
-	if err := s.rebuild(Kind(l.Kind), l.secret); err != nil {
-		return err
-	}
-	if err := new(shelf).seal(s, to); err != nil {
-		return err
-	}
-	if s.extents != l.Files {
+	written, err := l.writeIndex(to, items)
+	if err == nil && written != l.Files {
 		return ErrUnmended
 	}
-	return nil
+	return err
+}
+
+func (l Listed) writeIndex(to, items File) (extents, error) {
+	s := &segment{run{first: l.First, items: items}, extents{Items: l.Files.Items}}
+	err := s.rebuild(Kind(l.Kind), l.secret)
+	if err == nil {
+		err = new(shelf).seal(s, to)
+	}
+	return s.extents, err
 }

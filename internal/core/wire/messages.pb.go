@@ -899,6 +899,51 @@ func (x *SnapshotOffer) GetTerm() uint64 {
 	return 0
 }
 
+// HeldFiles answers a SnapshotOffer with the starts of the archive's files that the receiver has.
+type HeldFiles struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Files         []*HeldFiles_File      `protobuf:"bytes,1,rep,name=files,proto3" json:"files,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HeldFiles) Reset() {
+	*x = HeldFiles{}
+	mi := &file_messages_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HeldFiles) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HeldFiles) ProtoMessage() {}
+
+func (x *HeldFiles) ProtoReflect() protoreflect.Message {
+	mi := &file_messages_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HeldFiles.ProtoReflect.Descriptor instead.
+func (*HeldFiles) Descriptor() ([]byte, []int) {
+	return file_messages_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *HeldFiles) GetFiles() []*HeldFiles_File {
+	if x != nil {
+		return x.Files
+	}
+	return nil
+}
+
 // LoanRequest asks a peer for part of a segment's file, to mend a damaged one with.
 type LoanRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -911,7 +956,7 @@ type LoanRequest struct {
 
 func (x *LoanRequest) Reset() {
 	*x = LoanRequest{}
-	mi := &file_messages_proto_msgTypes[6]
+	mi := &file_messages_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -923,7 +968,7 @@ func (x *LoanRequest) String() string {
 func (*LoanRequest) ProtoMessage() {}
 
 func (x *LoanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[6]
+	mi := &file_messages_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -936,7 +981,7 @@ func (x *LoanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoanRequest.ProtoReflect.Descriptor instead.
 func (*LoanRequest) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{6}
+	return file_messages_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LoanRequest) GetFile() string {
@@ -972,7 +1017,7 @@ type Loan struct {
 
 func (x *Loan) Reset() {
 	*x = Loan{}
-	mi := &file_messages_proto_msgTypes[7]
+	mi := &file_messages_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -984,7 +1029,7 @@ func (x *Loan) String() string {
 func (*Loan) ProtoMessage() {}
 
 func (x *Loan) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[7]
+	mi := &file_messages_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -997,7 +1042,7 @@ func (x *Loan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Loan.ProtoReflect.Descriptor instead.
 func (*Loan) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{7}
+	return file_messages_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Loan) GetContents() []byte {
@@ -1068,7 +1113,7 @@ type ToShim struct {
 
 func (x *ToShim) Reset() {
 	*x = ToShim{}
-	mi := &file_messages_proto_msgTypes[8]
+	mi := &file_messages_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1080,7 +1125,7 @@ func (x *ToShim) String() string {
 func (*ToShim) ProtoMessage() {}
 
 func (x *ToShim) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[8]
+	mi := &file_messages_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1093,7 +1138,7 @@ func (x *ToShim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ToShim.ProtoReflect.Descriptor instead.
 func (*ToShim) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{8}
+	return file_messages_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ToShim) GetLeading() bool {
@@ -1307,7 +1352,7 @@ type Stream struct {
 
 func (x *Stream) Reset() {
 	*x = Stream{}
-	mi := &file_messages_proto_msgTypes[9]
+	mi := &file_messages_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1319,7 +1364,7 @@ func (x *Stream) String() string {
 func (*Stream) ProtoMessage() {}
 
 func (x *Stream) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[9]
+	mi := &file_messages_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1332,7 +1377,7 @@ func (x *Stream) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stream.ProtoReflect.Descriptor instead.
 func (*Stream) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{9}
+	return file_messages_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Stream) GetInstance() uint64 {
@@ -1410,7 +1455,7 @@ type Relay struct {
 
 func (x *Relay) Reset() {
 	*x = Relay{}
-	mi := &file_messages_proto_msgTypes[10]
+	mi := &file_messages_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1422,7 +1467,7 @@ func (x *Relay) String() string {
 func (*Relay) ProtoMessage() {}
 
 func (x *Relay) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[10]
+	mi := &file_messages_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1435,7 +1480,7 @@ func (x *Relay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relay.ProtoReflect.Descriptor instead.
 func (*Relay) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{10}
+	return file_messages_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Relay) GetCell() string {
@@ -1482,7 +1527,7 @@ type FromShim struct {
 
 func (x *FromShim) Reset() {
 	*x = FromShim{}
-	mi := &file_messages_proto_msgTypes[11]
+	mi := &file_messages_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1494,7 +1539,7 @@ func (x *FromShim) String() string {
 func (*FromShim) ProtoMessage() {}
 
 func (x *FromShim) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[11]
+	mi := &file_messages_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1507,7 +1552,7 @@ func (x *FromShim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FromShim.ProtoReflect.Descriptor instead.
 func (*FromShim) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{11}
+	return file_messages_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *FromShim) GetIncarnation() uint64 {
@@ -1608,7 +1653,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_messages_proto_msgTypes[12]
+	mi := &file_messages_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1620,7 +1665,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[12]
+	mi := &file_messages_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1633,7 +1678,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{12}
+	return file_messages_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Hold) GetInstance() uint64 {
@@ -1669,7 +1714,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_messages_proto_msgTypes[13]
+	mi := &file_messages_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1681,7 +1726,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[13]
+	mi := &file_messages_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1694,7 +1739,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{13}
+	return file_messages_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Report) GetId() uint64 {
@@ -1723,7 +1768,7 @@ type Unplaced struct {
 
 func (x *Unplaced) Reset() {
 	*x = Unplaced{}
-	mi := &file_messages_proto_msgTypes[14]
+	mi := &file_messages_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1735,7 +1780,7 @@ func (x *Unplaced) String() string {
 func (*Unplaced) ProtoMessage() {}
 
 func (x *Unplaced) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[14]
+	mi := &file_messages_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1748,7 +1793,7 @@ func (x *Unplaced) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unplaced.ProtoReflect.Descriptor instead.
 func (*Unplaced) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{14}
+	return file_messages_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Unplaced) GetInstance() uint64 {
@@ -1784,7 +1829,7 @@ type Journal struct {
 
 func (x *Journal) Reset() {
 	*x = Journal{}
-	mi := &file_messages_proto_msgTypes[15]
+	mi := &file_messages_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1796,7 +1841,7 @@ func (x *Journal) String() string {
 func (*Journal) ProtoMessage() {}
 
 func (x *Journal) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[15]
+	mi := &file_messages_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1809,7 +1854,7 @@ func (x *Journal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Journal.ProtoReflect.Descriptor instead.
 func (*Journal) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{15}
+	return file_messages_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Journal) GetVersion() uint32 {
@@ -1833,6 +1878,66 @@ func (x *Journal) GetCells() []*Journal_Cell {
 	return nil
 }
 
+type HeldFiles_File struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Bytes         int64                  `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	Checksum      uint32                 `protobuf:"fixed32,3,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HeldFiles_File) Reset() {
+	*x = HeldFiles_File{}
+	mi := &file_messages_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HeldFiles_File) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HeldFiles_File) ProtoMessage() {}
+
+func (x *HeldFiles_File) ProtoReflect() protoreflect.Message {
+	mi := &file_messages_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HeldFiles_File.ProtoReflect.Descriptor instead.
+func (*HeldFiles_File) Descriptor() ([]byte, []int) {
+	return file_messages_proto_rawDescGZIP(), []int{6, 0}
+}
+
+func (x *HeldFiles_File) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *HeldFiles_File) GetBytes() int64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *HeldFiles_File) GetChecksum() uint32 {
+	if x != nil {
+		return x.Checksum
+	}
+	return 0
+}
+
 type Journal_Cell struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1843,7 +1948,7 @@ type Journal_Cell struct {
 
 func (x *Journal_Cell) Reset() {
 	*x = Journal_Cell{}
-	mi := &file_messages_proto_msgTypes[16]
+	mi := &file_messages_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1855,7 +1960,7 @@ func (x *Journal_Cell) String() string {
 func (*Journal_Cell) ProtoMessage() {}
 
 func (x *Journal_Cell) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[16]
+	mi := &file_messages_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1868,7 +1973,7 @@ func (x *Journal_Cell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Journal_Cell.ProtoReflect.Descriptor instead.
 func (*Journal_Cell) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{15, 0}
+	return file_messages_proto_rawDescGZIP(), []int{16, 0}
 }
 
 func (x *Journal_Cell) GetName() string {
@@ -1971,7 +2076,13 @@ const file_messages_proto_rawDesc = "" +
 	"\abest_us\x18\x01 \x01(\rR\x06bestUs\x12\x19\n" +
 	"\bworst_us\x18\x02 \x01(\rR\aworstUs\"#\n" +
 	"\rSnapshotOffer\x12\x12\n" +
-	"\x04term\x18\x01 \x01(\x04R\x04term\"G\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\"\x88\x01\n" +
+	"\tHeldFiles\x12-\n" +
+	"\x05files\x18\x01 \x03(\v2\x17.unidose.HeldFiles.FileR\x05files\x1aL\n" +
+	"\x04File\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\x12\x1a\n" +
+	"\bchecksum\x18\x03 \x01(\aR\bchecksum\"G\n" +
 	"\vLoanRequest\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\tR\x04file\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x03R\x02at\x12\x14\n" +
@@ -2077,64 +2188,67 @@ func file_messages_proto_rawDescGZIP() []byte {
 }
 
 var file_messages_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_messages_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_messages_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_messages_proto_goTypes = []any{
-	(Wish)(0),             // 0: unidose.Wish
-	(*PeerMessage)(nil),   // 1: unidose.PeerMessage
-	(*Synced)(nil),        // 2: unidose.Synced
-	(*Heartbeat)(nil),     // 3: unidose.Heartbeat
-	(*Majority)(nil),      // 4: unidose.Majority
-	(*Range)(nil),         // 5: unidose.Range
-	(*SnapshotOffer)(nil), // 6: unidose.SnapshotOffer
-	(*LoanRequest)(nil),   // 7: unidose.LoanRequest
-	(*Loan)(nil),          // 8: unidose.Loan
-	(*ToShim)(nil),        // 9: unidose.ToShim
-	(*Stream)(nil),        // 10: unidose.Stream
-	(*Relay)(nil),         // 11: unidose.Relay
-	(*FromShim)(nil),      // 12: unidose.FromShim
-	(*Hold)(nil),          // 13: unidose.Hold
-	(*Report)(nil),        // 14: unidose.Report
-	(*Unplaced)(nil),      // 15: unidose.Unplaced
-	(*Journal)(nil),       // 16: unidose.Journal
-	(*Journal_Cell)(nil),  // 17: unidose.Journal.Cell
-	(*Proposal)(nil),      // 18: unidose.Proposal
-	(*Digest)(nil),        // 19: unidose.Digest
-	(*Point)(nil),         // 20: unidose.Point
-	(*Versions)(nil),      // 21: unidose.Versions
-	(*CellVersion)(nil),   // 22: unidose.CellVersion
-	(*Reply)(nil),         // 23: unidose.Reply
-	(*Section)(nil),       // 24: unidose.Section
-	(*Command)(nil),       // 25: unidose.Command
+	(Wish)(0),              // 0: unidose.Wish
+	(*PeerMessage)(nil),    // 1: unidose.PeerMessage
+	(*Synced)(nil),         // 2: unidose.Synced
+	(*Heartbeat)(nil),      // 3: unidose.Heartbeat
+	(*Majority)(nil),       // 4: unidose.Majority
+	(*Range)(nil),          // 5: unidose.Range
+	(*SnapshotOffer)(nil),  // 6: unidose.SnapshotOffer
+	(*HeldFiles)(nil),      // 7: unidose.HeldFiles
+	(*LoanRequest)(nil),    // 8: unidose.LoanRequest
+	(*Loan)(nil),           // 9: unidose.Loan
+	(*ToShim)(nil),         // 10: unidose.ToShim
+	(*Stream)(nil),         // 11: unidose.Stream
+	(*Relay)(nil),          // 12: unidose.Relay
+	(*FromShim)(nil),       // 13: unidose.FromShim
+	(*Hold)(nil),           // 14: unidose.Hold
+	(*Report)(nil),         // 15: unidose.Report
+	(*Unplaced)(nil),       // 16: unidose.Unplaced
+	(*Journal)(nil),        // 17: unidose.Journal
+	(*HeldFiles_File)(nil), // 18: unidose.HeldFiles.File
+	(*Journal_Cell)(nil),   // 19: unidose.Journal.Cell
+	(*Proposal)(nil),       // 20: unidose.Proposal
+	(*Digest)(nil),         // 21: unidose.Digest
+	(*Point)(nil),          // 22: unidose.Point
+	(*Versions)(nil),       // 23: unidose.Versions
+	(*CellVersion)(nil),    // 24: unidose.CellVersion
+	(*Reply)(nil),          // 25: unidose.Reply
+	(*Section)(nil),        // 26: unidose.Section
+	(*Command)(nil),        // 27: unidose.Command
 }
 var file_messages_proto_depIdxs = []int32{
-	18, // 0: unidose.PeerMessage.proposals:type_name -> unidose.Proposal
+	20, // 0: unidose.PeerMessage.proposals:type_name -> unidose.Proposal
 	3,  // 1: unidose.PeerMessage.heartbeat:type_name -> unidose.Heartbeat
-	19, // 2: unidose.PeerMessage.decided:type_name -> unidose.Digest
+	21, // 2: unidose.PeerMessage.decided:type_name -> unidose.Digest
 	2,  // 3: unidose.PeerMessage.synced:type_name -> unidose.Synced
 	0,  // 4: unidose.PeerMessage.wish:type_name -> unidose.Wish
-	19, // 5: unidose.Heartbeat.digests:type_name -> unidose.Digest
+	21, // 5: unidose.Heartbeat.digests:type_name -> unidose.Digest
 	5,  // 6: unidose.Heartbeat.syncs:type_name -> unidose.Range
 	5,  // 7: unidose.Heartbeat.cost:type_name -> unidose.Range
 	4,  // 8: unidose.Heartbeat.majority:type_name -> unidose.Majority
-	20, // 9: unidose.Heartbeat.point:type_name -> unidose.Point
-	21, // 10: unidose.Heartbeat.versions:type_name -> unidose.Versions
-	19, // 11: unidose.Heartbeat.acted:type_name -> unidose.Digest
-	10, // 12: unidose.ToShim.streams:type_name -> unidose.Stream
-	15, // 13: unidose.ToShim.unplaced:type_name -> unidose.Unplaced
-	11, // 14: unidose.ToShim.relays:type_name -> unidose.Relay
-	22, // 15: unidose.ToShim.version:type_name -> unidose.CellVersion
-	23, // 16: unidose.Relay.reply:type_name -> unidose.Reply
-	13, // 17: unidose.FromShim.holds:type_name -> unidose.Hold
-	14, // 18: unidose.FromShim.reports:type_name -> unidose.Report
-	21, // 19: unidose.FromShim.versions:type_name -> unidose.Versions
-	24, // 20: unidose.Report.sections:type_name -> unidose.Section
-	17, // 21: unidose.Journal.cells:type_name -> unidose.Journal.Cell
-	25, // 22: unidose.Journal.Cell.commands:type_name -> unidose.Command
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	22, // 9: unidose.Heartbeat.point:type_name -> unidose.Point
+	23, // 10: unidose.Heartbeat.versions:type_name -> unidose.Versions
+	21, // 11: unidose.Heartbeat.acted:type_name -> unidose.Digest
+	18, // 12: unidose.HeldFiles.files:type_name -> unidose.HeldFiles.File
+	11, // 13: unidose.ToShim.streams:type_name -> unidose.Stream
+	16, // 14: unidose.ToShim.unplaced:type_name -> unidose.Unplaced
+	12, // 15: unidose.ToShim.relays:type_name -> unidose.Relay
+	24, // 16: unidose.ToShim.version:type_name -> unidose.CellVersion
+	25, // 17: unidose.Relay.reply:type_name -> unidose.Reply
+	14, // 18: unidose.FromShim.holds:type_name -> unidose.Hold
+	15, // 19: unidose.FromShim.reports:type_name -> unidose.Report
+	23, // 20: unidose.FromShim.versions:type_name -> unidose.Versions
+	26, // 21: unidose.Report.sections:type_name -> unidose.Section
+	19, // 22: unidose.Journal.cells:type_name -> unidose.Journal.Cell
+	27, // 23: unidose.Journal.Cell.commands:type_name -> unidose.Command
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_messages_proto_init() }
@@ -2151,7 +2265,7 @@ func file_messages_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_messages_proto_rawDesc), len(file_messages_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   17,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -44,10 +44,14 @@ func (n *Node) sendSnapshot(send replica.SnapshotSend) {
 func (n *Node) streamSnapshot(conn *transport.Conn, send replica.SnapshotSend) error {
 	conn.SetPatience(send.Patience)
 	conn.Send(send.Offer)
+	held := &wire.HeldFiles{}
+	if err := conn.Receive(held); err != nil {
+		return err
+	}
 	undecided, choosing := context.WithCancel(n.ctx)
 	defer choosing()
 	go n.postponeWhile(undecided, send)
-	if err := n.store.SendSnapshot(pacedWriter{n.ctx, conn, rate.NewLimiter(snapshotBytesPerSecond, snapshotBurstBytes)}, choosing); err != nil {
+	if err := n.store.SendSnapshot(pacedWriter{n.ctx, conn, rate.NewLimiter(snapshotBytesPerSecond, snapshotBurstBytes)}, held, choosing); err != nil {
 		return err
 	}
 	time.Sleep(send.Pause)
@@ -95,7 +99,7 @@ func (n *Node) receiveSnapshot(from uint64, conn *transport.Conn) {
 	if conn.Receive(offer) != nil {
 		return
 	}
-	snapshot, err := n.store.ReceiveSnapshot(conn)
+	snapshot, err := n.store.ReceiveSnapshot(conn, func(held *wire.HeldFiles) { conn.Send(held) })
 	if err != nil {
 		slog.Warn("could not receive a snapshot", "from", conn.Name, "error", err)
 		return
@@ -109,10 +113,15 @@ func (n *Node) receiveSnapshot(from uint64, conn *transport.Conn) {
 		slog.Info("installing a snapshot", "from", conn.Name, "entry", snapshot.Checkpoint.Index)
 		return n.store.Install(snapshot)
 	}
-	if n.withEngine(func() {
-		n.core.SnapshotReceived(from, offer, snapshot.Checkpoint, install)
-		n.core.WithEngine(n.followEngine)
-	}) {
+	var dealtWith bool
+	if err := snapshot.WhileSound(func() {
+		dealtWith = n.withEngine(func() {
+			n.core.SnapshotReceived(from, offer, snapshot.Checkpoint, install)
+			n.core.WithEngine(n.followEngine)
+		})
+	}); err != nil {
+		slog.Warn("could not use a snapshot", "from", conn.Name, "error", err)
+	} else if dealtWith {
 		conn.Send(offer) // If this is lost, the leader finds out by asking.
 	}
 }

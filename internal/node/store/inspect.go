@@ -42,9 +42,9 @@ func (s *Store) checkTable(path string) error {
 	return nil
 }
 
-// inspectReceived also holds the archive's files against the checksums that their writer took.
-func (s *Store) inspectReceived(snapshot *Snapshot, received map[string]stateFile) error {
-	checkpoint, manifest, err := s.inspect(snapshot.folder, false)
+// inspect also holds the archive's files against the checksums that their writer took.
+func (in *receiver) inspect() error {
+	checkpoint, manifest, err := in.store.inspectThen(in.folder, false, in.adoptManifest)
 	if errors.Is(err, pebble.ErrDBDoesNotExist) {
 		return errors.New("its sender broke off, and says why in its own log")
 	}
@@ -56,17 +56,34 @@ func (s *Store) inspectReceived(snapshot *Snapshot, received map[string]stateFil
 		return err
 	}
 	for _, file := range needed {
-		if received[file.Name] != file {
+		if in.received[file.Name] != file {
 			return fmt.Errorf("%s is missing, or is not as it was written", file.Name)
 		}
 	}
-	snapshot.Checkpoint = checkpoint
-	snapshot.archive, err = s.openArchiveIn(snapshot.folder, manifest)
+	in.Checkpoint = checkpoint
+	in.archive, err = in.store.openArchiveIn(in.folder, manifest)
 	return err
+}
+
+// adoptManifest has the snapshot list the replica's own indexes, if it was sent none.
+func (in *receiver) adoptManifest(state *pebble.DB, senders []byte) ([]byte, error) {
+	if len(in.indexed) == 0 {
+		return senders, nil
+	}
+	manifest, err := in.reindexer.Adopt(senders)
+	if err != nil {
+		return nil, err
+	}
+	return manifest, state.Set(manifestKey, manifest, pebble.Sync)
 }
 
 // inspect opens a snapshot, which checks Pebble's other files and shows that none is missing.
 func (s *Store) inspect(folder string, readOnly bool) (checkpoint *wire.Checkpoint, manifest []byte, err error) {
+	return s.inspectThen(folder, readOnly, nil)
+}
+
+// inspectThen lets amend, unless it is nil, replace the manifest.
+func (s *Store) inspectThen(folder string, readOnly bool, amend func(*pebble.DB, []byte) ([]byte, error)) (checkpoint *wire.Checkpoint, manifest []byte, err error) {
 	options := s.stateOptions()
 	options.ErrorIfNotExists, options.DisableAutomaticCompactions, options.ReadOnly = true, true, readOnly
 	// The caller knows whose fault a bad snapshot is.
@@ -81,6 +98,9 @@ func (s *Store) inspect(folder string, readOnly bool) (checkpoint *wire.Checkpoi
 		}
 		if err == nil {
 			manifest, err = get(state, manifestKey)
+		}
+		if err == nil && amend != nil {
+			manifest, err = amend(state, manifest)
 		}
 		return errors.Join(err, state.Close())
 	})

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"larchfield.example/unidose/internal/core/archive"
+	"larchfield.example/unidose/internal/core/wire"
 )
 
 const (
@@ -22,8 +23,12 @@ const (
 	maxRounds = 8
 )
 
-// continuesRecord is in the header of a file that only adds to what was sent under its name before.
-const continuesRecord = "UNIDOSE.continues"
+const (
+	// continuesRecord is in the header of a file that only adds to what the receiver has under its name.
+	continuesRecord = "UNIDOSE.continues"
+	// ownIndexRecord is in that of an empty index, which the receiver is to make for itself.
+	ownIndexRecord = "UNIDOSE.own_index"
+)
 
 // A stateFile is the start of a file in the state's folder. While the state is not replaced,
 // the same name and size mean the same bytes. Pebble's are listed with no checksum.
@@ -35,11 +40,15 @@ type sender struct {
 	generation uint64
 	stream     *tar.Writer
 	sent       map[string]stateFile
-	buffer     [32 << 10]byte
+	bytes      int64
+	// held is what the receiver said it had, until each is looked at. indexes says that it makes its own.
+	held    map[string]stateFile
+	indexes bool
+	buffer  [128 << 10]byte
 }
 
 // SendSnapshot streams the state's files as they are, so the replica neither waits nor
-// decodes anything.
+// decodes anything. It leaves out what the receiver holds.
 //
 // A snapshot is of use only if the log still reaches back to its checkpoint, and a busy
 // cell's log is much shorter than the time that gigabytes take. So the segments and tables go
@@ -48,8 +57,15 @@ type sender struct {
 //
 // It checks each file that it sends. A failure of its own files stops this replica, so that a
 // peer leads while they are mended.
-func (s *Store) SendSnapshot(w io.Writer, choosing func()) error {
-	return s.stream(w, func(out *sender) error { return out.sendAll(choosing) })
+func (s *Store) SendSnapshot(w io.Writer, held *wire.HeldFiles, choosing func()) error {
+	return s.stream(w, func(out *sender) error {
+		out.held = map[string]stateFile{}
+		for _, file := range held.GetFiles() {
+			out.held[file.Name] = stateFile{Name: file.Name, Bytes: file.Bytes, Checksum: file.Checksum}
+			out.indexes = out.indexes || archive.IsIndex(file.Name)
+		}
+		return out.sendAll(choosing)
+	})
 }
 
 // Scrub checks each segment and table as a snapshot would, and likewise stops the replica
@@ -125,15 +141,15 @@ func (out *sender) sendRound() (bytes int64, err error) {
 		}
 		return err
 	})
+	before := out.bytes
 	for _, file := range files {
 		if err == nil {
-			bytes += out.unsent(file)
 			if err = out.send(out.store.path(stateFolder), file); errors.Is(err, fs.ErrNotExist) {
 				err = nil // It has expired, or been compacted. If it is still needed, freeze finds that out.
 			}
 		}
 	}
-	return bytes, err
+	return out.bytes - before, err
 }
 
 // sendCheckpoint freezes the state, and sends what the rounds have not.
@@ -209,6 +225,12 @@ func (out *sender) send(folder string, file stateFile) error {
 	if out.sent[file.Name] == file {
 		return nil
 	}
+	if out.indexes && archive.IsIndex(file.Name) {
+		return out.askForIndex(file)
+	}
+	if err := out.skipHeld(folder, file); err != nil || out.sent[file.Name] == file {
+		return err
+	}
 	path, header := filepath.Join(folder, file.Name), &tar.Header{Name: file.Name, Size: out.unsent(file)}
 	contents, err := out.store.fs.Open(path)
 	if err != nil {
@@ -227,19 +249,37 @@ func (out *sender) send(folder string, file stateFile) error {
 	if err := out.stream.WriteHeader(header); err != nil {
 		return err
 	}
-	out.sent[file.Name] = file
-	for sent.Bytes < file.Bytes {
-		piece := out.buffer[:min(file.Bytes-sent.Bytes, int64(len(out.buffer)))]
-		if _, err := contents.ReadAt(piece, sent.Bytes); err != nil {
-			return &ownError{fmt.Errorf("reading %s: %w", path, err)}
-		}
-		if _, err := io.MultiWriter(&sent, out.stream).Write(piece); err != nil {
-			return err
-		}
+	out.sent[file.Name], out.bytes = file, out.bytes+header.Size
+	sent.Name = path
+	if err := out.copy(out.stream, contents, &sent, file.Bytes); err != nil {
+		return err
 	}
 	// The receiver takes nothing without the checkpoint, which comes later.
 	if archive.IsFile(file.Name) && sent.Checksum != file.Checksum {
 		return &ownError{fmt.Errorf("the checksum of %s is wrong", path)}
 	}
 	return nil
+}
+
+// copy goes on from what has been read of a file, up to that end.
+func (out *sender) copy(to io.Writer, from io.ReaderAt, read *stateFile, end int64) error {
+	for read.Bytes < end {
+		piece := out.buffer[:min(end-read.Bytes, int64(len(out.buffer)))]
+		if _, err := from.ReadAt(piece, read.Bytes); err != nil {
+			return &ownError{fmt.Errorf("reading %s: %w", read.Name, err)}
+		}
+		if _, err := io.MultiWriter(read, to).Write(piece); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// askForIndex follows the segment's items, unless those expired before they were sent.
+func (out *sender) askForIndex(index stateFile) error {
+	if _, sent := out.sent[archive.ItemsOf(index.Name)]; !sent {
+		return nil
+	}
+	out.sent[index.Name] = index
+	return out.stream.WriteHeader(&tar.Header{Name: index.Name, PAXRecords: map[string]string{ownIndexRecord: "true"}})
 }

@@ -11,11 +11,15 @@ import (
 	"regexp"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
 
 	"larchfield.example/unidose/internal/core/archive"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/sys/durable"
 )
+
+// maxIndexing is how many segments are indexed at once. Each takes a processor, and tens of megabytes.
+const maxIndexing = 2
 
 // Snapshot is one that has arrived and is synced, but is not yet in use.
 type Snapshot struct {
@@ -23,20 +27,31 @@ type Snapshot struct {
 	folder     string
 	// archive is open until it is installed. That can take a second, for which Install would hold up the loop.
 	archive *archive.Writer
+	// sharesWith is nil unless it has added to a file of the replica's own, which was then at that change.
+	sharesWith *tails
+	since      uint64
 }
 
-// ReceiveSnapshot reads what SendSnapshot wrote. The caller must Discard it. A bad snapshot or a
-// broken connection is only an error. A failure of this replica's own disk also stops it.
-func (s *Store) ReceiveSnapshot(r io.Reader) (*Snapshot, error) {
+// A receiver takes one snapshot.
+type receiver struct {
+	store *Store
+	*Snapshot
+	// received is what the folder has under each name. Those that are shared are also the replica's own.
+	received map[string]stateFile
+	shared   map[string]bool
+
+	reindexer *archive.Reindexer
+	indexing  errgroup.Group
+	// indexed has those that it has been asked to make. Each is set once indexing has ended.
+	indexed []*stateFile
+}
+
+// ReceiveSnapshot gives tell what to pass to SendSnapshot, and reads what that wrote. The caller must Discard it.
+// A bad snapshot or a broken connection is only an error. A failure of this replica's own disk also stops it.
+func (s *Store) ReceiveSnapshot(r io.Reader, tell func(*wire.HeldFiles)) (*Snapshot, error) {
 	snapshot := &Snapshot{}
-	var err error
-	received := map[string]stateFile{}
-	if snapshot.folder, err = os.MkdirTemp(s.path(transferFolder), "in"); err == nil {
-		err = s.unpack(tar.NewReader(remoteReader{r}), snapshot.folder, received)
-	}
-	if err == nil {
-		err = s.inspectReceived(snapshot, received)
-	}
+	in := &receiver{store: s, Snapshot: snapshot, received: map[string]stateFile{}, shared: map[string]bool{}}
+	err := in.receive(r, tell)
 	if err == nil {
 		return snapshot, nil
 	}
@@ -61,41 +76,94 @@ func (r remoteReader) Read(p []byte) (int, error) {
 // stateFileName allows no name that a sound disk could refuse, or that leads out of the folder.
 var stateFileName = regexp.MustCompile(`^\w[\w.-]{0,99}$`)
 
-// unpack notes what it received under each name.
-func (s *Store) unpack(stream *tar.Reader, folder string, received map[string]stateFile) error {
+func (in *receiver) receive(r io.Reader, tell func(*wire.HeldFiles)) (err error) {
+	if in.folder, err = os.MkdirTemp(in.store.path(transferFolder), "in"); err != nil {
+		return err
+	}
+	held, err := in.shareFiles()
+	if err != nil {
+		return err
+	}
+	tell(held)
+	in.indexing.SetLimit(maxIndexing)
+	if err := errors.Join(in.unpack(tar.NewReader(remoteReader{r})), in.indexing.Wait()); err != nil {
+		return err
+	}
+	for _, index := range in.indexed {
+		in.received[index.Name] = *index
+	}
+	if err := durable.SyncFolder(in.folder); err != nil {
+		return err
+	}
+	return in.inspect()
+}
+
+func (in *receiver) unpack(stream *tar.Reader) error {
 	for {
 		header, err := stream.Next()
-		if errors.Is(err, io.EOF) {
-			return durable.SyncFolder(folder)
+		switch {
+		case errors.Is(err, io.EOF):
+			return nil
+		case err != nil:
+		case header.Typeflag != tar.TypeReg || !stateFileName.MatchString(header.Name):
+			err = fmt.Errorf("a snapshot holds %q", header.Name)
+		case header.PAXRecords[ownIndexRecord] != "":
+			err = in.makeIndex(header.Name)
+		default:
+			err = in.receiveFile(header, stream)
 		}
 		if err != nil {
 			return err
 		}
-		if header.Typeflag != tar.TypeReg || !stateFileName.MatchString(header.Name) {
-			return fmt.Errorf("a snapshot holds %q", header.Name)
-		}
-		path, file := filepath.Join(folder, header.Name), stateFile{Name: header.Name}
-		if header.PAXRecords[continuesRecord] != "" {
-			file = received[header.Name]
-		}
-		if err = receiveFile(path, &file, stream); err == nil && filepath.Ext(path) == tableSuffix {
-			err = errors.Join(s.checkTable(path), parityFS{s.fs}.protect(path))
-		}
-		if err != nil {
-			return err
-		}
-		received[header.Name] = file
 	}
 }
 
-// receiveFile adds to what was received before, and syncs as it goes, at the archive's pace.
-func receiveFile(path string, received *stateFile, contents io.Reader) error {
+// makeIndex works beside the stream. It keeps the replica's own index of items that it has kept.
+func (in *receiver) makeIndex(name string) error {
+	items, index := in.received[archive.ItemsOf(name)], new(stateFile)
+	if !in.reindexer.Has(items) {
+		if err := in.unshare(name); err != nil {
+			return err
+		}
+	}
+	in.indexed = append(in.indexed, index)
+	in.indexing.Go(func() error {
+		return unpanicked(func() (err error) {
+			*index, err = in.reindexer.Index(archiveFolder{in.store.fs, in.folder}, items)
+			return err
+		})
+	})
+	return nil
+}
+
+func (in *receiver) receiveFile(header *tar.Header, contents io.Reader) error {
+	path, file := filepath.Join(in.folder, header.Name), stateFile{Name: header.Name}
+	if header.PAXRecords[continuesRecord] != "" {
+		file = in.received[header.Name]
+	} else if err := in.unshare(header.Name); err != nil {
+		return err
+	}
+	err := in.appendTo(path, &file, contents)
+	if err == nil && filepath.Ext(path) == tableSuffix {
+		err = errors.Join(in.store.checkTable(path), parityFS{in.store.fs}.protect(path))
+	}
+	in.received[header.Name] = file
+	return err
+}
+
+// appendTo adds to what was received before, and syncs as it goes, at the archive's pace.
+func (in *receiver) appendTo(path string, received *stateFile, contents io.Reader) error {
 	opened, err := vfs.Default.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	file := &archiveFile{file: opened}
-	if err = errors.Join(os.Chmod(path, 0o600), os.Truncate(path, received.Bytes)); err == nil {
+	var file archive.File = &archiveFile{file: opened}
+	if in.shared[received.Name] {
+		file, in.sharesWith = guardedFile{file, in}, &in.store.tails
+	} else {
+		err = errors.Join(os.Chmod(path, 0o600), os.Truncate(path, received.Bytes))
+	}
+	if err == nil {
 		_, err = io.Copy(io.MultiWriter(io.NewOffsetWriter(file, received.Bytes), received), contents)
 	}
 	return errors.Join(err, file.Sync(), file.Close())
@@ -109,7 +177,7 @@ func (s *Snapshot) Discard() {
 	_ = os.RemoveAll(s.folder) // The next start tries again.
 }
 
-// Install puts a snapshot in place of the state.
+// Install puts a snapshot in place of the state. It must be called WhileSound.
 func (s *Store) Install(snapshot *Snapshot) (err error) {
 	s.swap.Lock()
 	defer s.swap.Unlock()

@@ -67,6 +67,8 @@ func (s *Store) Generation() uint64 { return s.generation }
 // WriteCheckpoint syncs a checkpoint that was taken in that generation. It drops
 // one from an earlier generation, which a snapshot has overtaken.
 func (s *Store) WriteCheckpoint(generation uint64, write replica.CheckpointWrite) error {
+	s.tails.Lock()
+	defer s.tails.Unlock()
 	s.swap.RLock()
 	defer s.swap.RUnlock()
 	if generation != s.generation {
@@ -75,6 +77,9 @@ func (s *Store) WriteCheckpoint(generation uint64, write replica.CheckpointWrite
 	s.writing.Lock()
 	defer s.writing.Unlock()
 	writes, batches := table.SplitWrites(write.Writes)
+	if len(batches) > 0 {
+		s.tails.changes++
+	}
 	manifest, err := s.archive.Write(batches)
 	if err != nil {
 		return fmt.Errorf("the disk failed: %w", err)

@@ -66,6 +66,7 @@ type Store struct {
 	// hasCharterFile lasts until the first write of the log.
 	hasCharterFile bool
 
+	tails tails
 	// swap is locked for writing to replace state, and for reading to use it from another
 	// goroutine.
 	swap    sync.RWMutex

@@ -80,7 +80,12 @@ func (d *disk) checkpoint(index uint64, more ...engine.Write) {
 	must(d.t, d.WriteCheckpoint(d.Generation(), replica.CheckpointWrite{Checkpoint: &wire.Checkpoint{Index: index}, Writes: writes}))
 }
 
-func (d *disk) SendSnapshot(w io.Writer) error { return d.Store.SendSnapshot(w, func() {}) }
+func (d *disk) SendSnapshot(w io.Writer) error { return d.Store.SendSnapshot(w, nil, func() {}) }
+
+// ReceiveSnapshot reads one whose sender was told of no holdings.
+func (d *disk) ReceiveSnapshot(r io.Reader) (*store.Snapshot, error) {
+	return d.Store.ReceiveSnapshot(r, func(*wire.HeldFiles) {})
+}
 
 func (d *disk) has(key string) bool {
 	value, err := d.Get(key)
