@@ -51,7 +51,7 @@ type lookup struct {
 // addresses returns at least one, in the order in which to try them.
 func (n *name) addresses(ctx context.Context, lookUp func(string) ([]netip.Addr, error)) ([]netip.Addr, error) {
 	l := n.join(lookUp)
-	impatient := time.After(time.Until(l.began.Add(lookupWait)))
+	late := time.After(time.Until(l.began.Add(lookupWait)))
 	for {
 		select {
 		case <-l.done:
@@ -62,7 +62,7 @@ func (n *name) addresses(ctx context.Context, lookUp func(string) ([]netip.Addr,
 				return nil, l.err
 			}
 			return nil, &net.DNSError{Err: "no such host", Name: n.host, IsNotFound: true}
-		case <-impatient:
+		case <-late:
 			if known := n.known(); len(known) > 0 {
 				return known, nil
 			}
