@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"larchfield.example/unidose/internal/core/pace"
 	"larchfield.example/unidose/internal/core/replica"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/node/transport"
@@ -16,20 +17,18 @@ import (
 )
 
 const (
-	// snapshotBytesPerSecond leaves the leader's disk and network to the tasks.
-	snapshotBytesPerSecond = 64 << 20
-	snapshotBurstBytes     = 256 << 10
+	snapshotBurstBytes = 1 << 20
 	// snapshotGap keeps a peer that can't take one from being sent them back to back. It also
 	// lets a peer that has taken one acknowledge it first. Raft would otherwise go on from the
 	// checkpoint that it first meant to send, find that the log has moved on, and send another.
 	snapshotGap = 500 * time.Millisecond
 )
 
-func (n *Node) sendSnapshot(send replica.SnapshotSend) {
+func (n *Node) sendSnapshot(send replica.SnapshotSend, copying *pace.Copy) {
 	peer, started := n.Deployment().Latest(n.member(send.To)), time.Now()
 	conn, err := transport.Dial(n.ctx, n.identity, peer.Name, peer.Peer, transport.Snapshot)
 	if err == nil {
-		err = n.streamSnapshot(conn, send)
+		err = n.streamSnapshot(conn, send, copying)
 		conn.Close()
 	}
 	if err != nil {
@@ -41,7 +40,7 @@ func (n *Node) sendSnapshot(send replica.SnapshotSend) {
 	n.loop.Post(func() { n.core.SnapshotSent(send, err == nil) })
 }
 
-func (n *Node) streamSnapshot(conn *transport.Conn, send replica.SnapshotSend) error {
+func (n *Node) streamSnapshot(conn *transport.Conn, send replica.SnapshotSend, copying *pace.Copy) error {
 	conn.SetPatience(send.Patience)
 	conn.Send(send.Offer)
 	held := &wire.HeldFiles{}
@@ -50,8 +49,9 @@ func (n *Node) streamSnapshot(conn *transport.Conn, send replica.SnapshotSend) e
 	}
 	undecided, choosing := context.WithCancel(n.ctx)
 	defer choosing()
-	go n.postponeWhile(undecided, send)
-	if err := n.store.SendSnapshot(pacedWriter{n.ctx, conn, rate.NewLimiter(snapshotBytesPerSecond, snapshotBurstBytes)}, held, choosing); err != nil {
+	limiter := rate.NewLimiter(rate.Limit(copying.Rate()), snapshotBurstBytes)
+	go n.steerWhile(undecided, send, copying, limiter)
+	if err := n.store.SendSnapshot(pacedWriter{n.ctx, conn, limiter}, held, choosing); err != nil {
 		return err
 	}
 	time.Sleep(send.Pause)
@@ -64,12 +64,14 @@ func (n *Node) streamSnapshot(conn *transport.Conn, send replica.SnapshotSend) e
 	return conn.Receive(&wire.SnapshotOffer{})
 }
 
-// postponeWhile asks on the loop, so that no checkpoint can come between the question and its effect.
-func (n *Node) postponeWhile(undecided context.Context, send replica.SnapshotSend) {
+// steerWhile sets a snapshot's pace, and postpones it. It asks on the loop, so that no checkpoint can come between the question and its effect.
+func (n *Node) steerWhile(undecided context.Context, send replica.SnapshotSend, copying *pace.Copy, limiter *rate.Limiter) {
 	for sleep.For(undecided, time.Second/2) {
 		n.loop.Post(func() {
 			if undecided.Err() == nil {
 				n.core.SnapshotPostponed(send)
+				copying.Adjust(n.core.Cost().Worst)
+				limiter.SetLimit(rate.Limit(copying.Rate()))
 			}
 		})
 	}

@@ -67,10 +67,10 @@ func (in *receiver) inspect() error {
 
 // adoptManifest has the snapshot list the replica's own indexes, if it was sent none.
 func (in *receiver) adoptManifest(state *pebble.DB, senders []byte) ([]byte, error) {
-	if len(in.indexed) == 0 {
+	if !in.ownIndexes {
 		return senders, nil
 	}
-	manifest, err := in.reindexer.Adopt(senders)
+	manifest, err := in.reindexer.Adopt(senders, in.indexed)
 	if err != nil {
 		return nil, err
 	}

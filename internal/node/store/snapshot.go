@@ -42,8 +42,9 @@ type receiver struct {
 
 	reindexer *archive.Reindexer
 	indexing  errgroup.Group
-	// indexed has those that it has been asked to make. Each is set once indexing has ended.
-	indexed []*stateFile
+	// ownIndexes says that it is sent none. Each of indexed is set once indexing has ended.
+	ownIndexes bool
+	indexed    []*archive.Listed
 }
 
 // ReceiveSnapshot gives tell what to pass to SendSnapshot, and reads what that wrote. The caller must Discard it.
@@ -89,8 +90,8 @@ func (in *receiver) receive(r io.Reader, tell func(*wire.HeldFiles)) (err error)
 	if err := errors.Join(in.unpack(tar.NewReader(remoteReader{r})), in.indexing.Wait()); err != nil {
 		return err
 	}
-	for _, index := range in.indexed {
-		in.received[index.Name] = *index
+	for _, segment := range in.indexed {
+		in.received[segment.Index().Name] = segment.Index()
 	}
 	if err := durable.SyncFolder(in.folder); err != nil {
 		return err
@@ -120,16 +121,17 @@ func (in *receiver) unpack(stream *tar.Reader) error {
 
 // makeIndex works beside the stream. It keeps the replica's own index of items that it has kept.
 func (in *receiver) makeIndex(name string) error {
-	items, index := in.received[archive.ItemsOf(name)], new(stateFile)
-	if !in.reindexer.Has(items) {
-		if err := in.unshare(name); err != nil {
-			return err
-		}
+	items, segment := in.received[archive.ItemsOf(name)], new(archive.Listed)
+	if in.ownIndexes = true; in.reindexer.Has(items) {
+		return nil
 	}
-	in.indexed = append(in.indexed, index)
+	if err := in.unshare(name); err != nil {
+		return err
+	}
+	in.indexed = append(in.indexed, segment)
 	in.indexing.Go(func() error {
 		return unpanicked(func() (err error) {
-			*index, err = in.reindexer.Index(archiveFolder{in.store.fs, in.folder}, items)
+			*segment, err = in.reindexer.Index(archiveFolder{in.store.fs, in.folder}, items)
 			return err
 		})
 	})
