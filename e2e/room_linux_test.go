@@ -35,7 +35,7 @@ func TestACellWhoseDisksFillWarnsAndThenRefusesOnlyNewOrders(t *testing.T) {
 	if err := exec.Command("unshare", "--mount", "true").Run(); err != nil {
 		t.Skip("it mounts file systems: ", err)
 	}
-	c := startCellWith(t, cluster.Options{Command: onSmallDisk}, slackTiming)
+	c := startCellWith(t, cluster.Options{Command: onSmallDisk}, 0, slackTiming)
 	traffic, first := c.play(), doseOf("first", "ann")
 	wantAnswer(t, c.caller.revise("a1", "ann", termsFor("ann", 0, 0)), http.StatusOK)
 	wantAnswer(t, c.caller.place("a1", first), http.StatusOK, "dispensed")

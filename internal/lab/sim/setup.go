@@ -80,6 +80,9 @@ type setup struct {
 	beginsFull bool
 	// noticing has replicas read records ahead.
 	noticing bool
+	// spareZones has the zone of each spare machine of a cell, which takes a name that has been silent for replaceAfter.
+	spareZones   []string
+	replaceAfter time.Duration
 	// upgradeFrom, unless nil, is the version that the cells begin at.
 	upgradeFrom *wire.CellVersion
 }
@@ -165,6 +168,7 @@ func drawSetup(load *workload.Workload, seed uint64) setup {
 	}
 	if s.drawDistances(seed); s.minority {
 		s.drawInstances(seed)
+		s.drawHandovers(seed)
 		return s
 	}
 
@@ -187,6 +191,7 @@ func drawSetup(load *workload.Workload, seed uint64) setup {
 	s.drawSpares(seed)
 	s.drawNotices(seed)
 	s.drawUpgrade(seed)
+	s.drawHandovers(seed)
 	s.drawFullDisks(seed)
 	return s
 }

@@ -26,7 +26,7 @@ const (
 
 func (n *Node) sendSnapshot(send replica.SnapshotSend, copying *pace.Copy) {
 	peer, started := n.Deployment().Latest(n.member(send.To)), time.Now()
-	conn, err := transport.Dial(n.ctx, n.identity, peer.Name, peer.Peer, transport.Snapshot)
+	conn, err := transport.Dial(n.ctx, n.identity, peer.Machine(), peer.Peer, transport.Snapshot)
 	if err == nil {
 		err = n.streamSnapshot(conn, send, copying)
 		conn.Close()
