@@ -51,6 +51,7 @@ func TestACellWhoseDisksFillWarnsAndThenRefusesOnlyNewOrders(t *testing.T) {
 		clutter = append(clutter, c.clutter(name, 128))
 	}
 	c.awaitStatus("cell a refuses new orders, since fewer than three replicas have room to spare")
+	c.says(c.deployment.Dir, false, "the disks of cell a are full", "balance")
 	refused := newOrder("refused", "bob", "d0001", 1)
 	c.description().check("PUT "+orderRoute, http.StatusTooManyRequests, c.caller.put("a2", refused))
 	wantAnswer(t, c.caller.put("a3", refused), http.StatusTooManyRequests, "disk_full")

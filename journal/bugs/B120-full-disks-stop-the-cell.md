@@ -20,4 +20,4 @@
 | 600 MiB, all five filled to the last byte by `cat` | 3,000 a second | | At the next probe | The same. No replica ended, and 2 MiB of the reserve went. | 0.46 s |
 
 **What is left.** Reads and commands still write the trail, so a cell that stays full long enough does run out. A full replica in a cell that serves goes on until it has.
-Either then stops, and its unit starts it again. A move into a full cell is not refused.
+Either then stops, and its unit starts it again. `balance` leaves a full cell out, but a `move` into one is not refused.

@@ -18,10 +18,11 @@ var disksFill = fault{name: "disks fill", strike: func(w *world) {
 	}
 }}
 
-// drawFullDisks adds that fault to one run in eight. In a third of those, three disks are full from the start.
+// drawFullDisks adds that fault to one run in eight. In a third of those, three disks are full from the start,
+// unless a spare could bring room.
 func (s *setup) drawFullDisks(seed uint64) {
 	if random := rand.New(rand.NewPCG(seed, 490)); random.IntN(8) == 0 {
-		s.faults, s.beginsFull = append(s.faults, disksFill), random.IntN(3) == 0
+		s.faults, s.beginsFull = append(s.faults, disksFill), random.IntN(3) == 0 && len(s.spareZones) == 0
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/node/health"
 	"larchfield.example/unidose/internal/ops/mover"
+	"larchfield.example/unidose/internal/ops/survey"
 	"larchfield.example/unidose/internal/setup/config"
 	"larchfield.example/unidose/once/onceclient"
 )
@@ -47,6 +48,8 @@ func readCell(ctx context.Context, cells mover.Remote, cell *config.Cell) (Readi
 		// A spare, or a replica that is silent here, has had no clients either.
 		asking.Go(func() { _ = cells.Client.DoAt(ctx, replica.URL(), http.MethodGet, "/v1/traffic", nil, &traffic[i]) })
 	}
+	var reports []survey.Report
+	asking.Go(func() { reports = survey.AskThrough(ctx, cells.Client, (&config.Deployment{Cells: []config.Cell{*cell}}).Nodes("")) })
 	tenancies, err := cells.Tenancies(ctx, cell.Name)
 	asking.Wait()
 	traffic = slices.DeleteFunc(traffic, func(t health.Traffic) bool { return t.Seconds == 0 })
@@ -55,6 +58,8 @@ func readCell(ctx context.Context, cells mover.Remote, cell *config.Cell) (Readi
 		return Reading{}, err
 	case tenancies.Halted:
 		return Reading{}, fmt.Errorf("cell %s is halted", cell.Name)
+	case survey.DisksAreFull(reports, cell.Name): // It would look idle, and has no room for a tenant's records.
+		return Reading{}, fmt.Errorf("the disks of cell %s are full", cell.Name)
 	case len(traffic) <= config.CellSize/2:
 		return Reading{}, fmt.Errorf("cell %s: only %d replicas have told their load", cell.Name, len(traffic))
 	}

@@ -98,7 +98,7 @@ func TestACellThatWaitsForAPersonNamesTheCommand(t *testing.T) {
 	} {
 		var reports []survey.Report
 		for i, letter := range cell {
-			reports = append(reports, survey.Report{Node: config.Node{Name: fmt.Sprint("a", i+1), Cell: "a"}, Status: statuses[letter]})
+			reports = append(reports, survey.Report{Node: config.Node{Name: fmt.Sprint("a", i+1), Cell: "a", Role: config.RoleReplica}, Status: statuses[letter]})
 			if letter == '-' {
 				reports[i].Err = errors.New("down")
 			}

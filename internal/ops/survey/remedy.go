@@ -1,6 +1,7 @@
 package survey
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 
@@ -42,11 +43,13 @@ func (a adviser) halt(reason string) error {
 // noLeader goes by the rules of trust: a cell needs three trusted replicas, or else all five.
 func (a adviser) noLeader(reports []Report) error {
 	var away, trusted, suspect, lost []string
+	var start string
 	for _, r := range reports {
-		switch name := r.Node.Name; {
+		switch name := cmp.Or(r.Holds, r.Node.Name); {
 		case r.Node.Cell != a.cell:
 		case r.Err != nil:
-			away = append(away, name)
+			away = append(away, r.Node.Name)
+			start = cmp.Or(start, fmt.Sprintf("%s %s %s", r.Node.Role, a.dir, r.Node.Name))
 		case r.Status.Trusted:
 			trusted = append(trusted, name)
 		case r.Status.DiskLoss == "":
@@ -60,15 +63,15 @@ func (a adviser) noLeader(reports []Report) error {
 	case len(trusted) >= majority || len(away) == 0:
 		return a.say("enough replicas of cell {cell} run for it to choose one by itself: if this lasts, mend the network between them")
 	case len(away) > replica.Size-majority:
-		return a.say("cell {cell} needs three replicas, and %[3]s gave no status: mend the network, or start each on its machine, as in `{name} replica {dir} %[4]s`; "+
-			"if three disks are gone for good, see `{name} restore --help`", list(away), away[0])
+		return a.say("cell {cell} needs three replicas, and %[3]s gave no status: mend the network, or start each on its machine, as in `{name} %[4]s`; "+
+			"if three disks are gone for good, see `{name} restore --help`", list(away), start)
 	case len(trusted)+len(suspect) >= majority:
 		return a.say("cell {cell} waits for a person, since the disks of %[3]s may be old after a reboot, and to check them takes all five replicas: "+
 			"start %[4]s, on an empty disk if need be; or, only if those disks have not been emptied, restored or swapped, run `{name} vouch {dir} %[5]s`",
 			list(suspect), list(away), strings.Join(suspect, " "))
 	}
 	return a.say("cell {cell} waits for a person, since nobody can vouch for the lost disks of %[3]s, and to catch them up takes all five replicas: "+
-		"start %[4]s, with its own disk if you have it, as in `{name} replica {dir} %[5]s`", list(lost), list(away), away[0])
+		"start %[4]s, with its own disk if you have it, as in `{name} %[5]s`", list(lost), list(away), start)
 }
 
 func (a adviser) doubt(system string) error {

@@ -20,14 +20,19 @@ func (r Report) RoomNote() string {
 
 // WarnOfRoom returns "" unless one of the cell's disks is running out, and the cell still takes new tasks.
 func WarnOfRoom(a *app.Definition, reports []Report, cell string) string {
-	if low := disksThatAre(reports, cell, room.Low, room.Full); low != "" && refusalForRoom(a, reports, cell) == nil {
+	if low := disksThatAre(reports, cell, room.Low, room.Full); low != "" && !DisksAreFull(reports, cell) {
 		return fmt.Sprintf(a.Say("Warning: disk space is low on %s. Make room, or cell %s will refuse new {task}s once fewer than three replicas have any to spare."), low, cell)
 	}
 	return ""
 }
 
+// DisksAreFull reports whether the cell refuses new tasks for want of room.
+func DisksAreFull(reports []Report, cell string) bool {
+	return slices.ContainsFunc(reports, func(r Report) bool { return r.Node.Cell == cell && r.Status.Serving && r.Status.DisksFull })
+}
+
 func refusalForRoom(a *app.Definition, reports []Report, cell string) error {
-	if !slices.ContainsFunc(reports, func(r Report) bool { return r.Node.Cell == cell && r.Status.Serving && r.Status.DisksFull }) {
+	if !DisksAreFull(reports, cell) {
 		return nil
 	}
 	return fmt.Errorf(a.Say("cell %s refuses new {task}s, since fewer than three replicas have room to spare on their disks (full: %s): make room there, and it goes on by itself"),
