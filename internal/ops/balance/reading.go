@@ -49,7 +49,9 @@ func readCell(ctx context.Context, cells mover.Remote, cell *config.Cell) (Readi
 		asking.Go(func() { _ = cells.Client.DoAt(ctx, replica.URL(), http.MethodGet, "/v1/traffic", nil, &traffic[i]) })
 	}
 	var reports []survey.Report
-	asking.Go(func() { reports = survey.AskThrough(ctx, cells.Client, (&config.Deployment{Cells: []config.Cell{*cell}}).Nodes("")) })
+	asking.Go(func() {
+		reports = survey.AskThrough(ctx, cells.Client, (&config.Deployment{Cells: []config.Cell{*cell}}).Nodes(""))
+	})
 	tenancies, err := cells.Tenancies(ctx, cell.Name)
 	asking.Wait()
 	traffic = slices.DeleteFunc(traffic, func(t health.Traffic) bool { return t.Seconds == 0 })
