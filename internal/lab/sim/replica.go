@@ -54,6 +54,8 @@ type replicaNode struct {
 
 	// diskLost lasts from a wipe or a rollback until it is trusted and has synced.
 	diskLost bool
+	// diskFull says that it has no room to spare.
+	diskFull bool
 	// passedAsCurrent says that it started trusted on this disk.
 	passedAsCurrent bool
 	// replaced says that its machine has come back after another had its name. It lasts
@@ -127,6 +129,7 @@ func (r *replicaNode) advance() {
 }
 
 func (r *replicaNode) flush() {
+	r.core.NoteRoom(!r.diskFull)
 	effects := r.core.Flush()
 	if effects.Stop != nil {
 		r.stop(effects.Stop)
@@ -175,6 +178,7 @@ func (r *replicaNode) flush() {
 			r.checkMayAct()
 		}
 		r.checkConfirmed(answer)
+		r.cell.checkRoom(answer)
 		answer.Request.AnswerTo.(func(replica.Answer))(answer)
 	}
 	if effects.Log != nil {

@@ -43,7 +43,7 @@ func TestACellWhoseOrdersAreNotGettingThroughSaysWhy(t *testing.T) {
 			reports = append(reports, survey.Report{Node: config.Node{Name: fmt.Sprint("a", i+1), Cell: "a"}, Status: onceclient.Status{Role: role, Serving: true}})
 		}
 		c.fault(reports)
-		if got := fmt.Sprint(survey.Diagnose(pharmacy.Definition, reports, "a")); !strings.Contains(got, c.want) {
+		if got := fmt.Sprint(survey.Diagnose(pharmacy.Definition, "run", reports, "a")); !strings.Contains(got, c.want) {
 			t.Errorf("got %q, want %q", got, c.want)
 		}
 	}
@@ -60,15 +60,52 @@ func TestOrdersThatWaitAreReportedThoughTheLeaderHasYetToSeeThem(t *testing.T) {
 	for i, status := range statuses {
 		reports = append(reports, survey.Report{Node: config.Node{Name: fmt.Sprint("a", i+1), Cell: "a"}, Status: status})
 	}
-	if survey.Diagnose(pharmacy.Definition, reports, "a") == nil {
+	if survey.Diagnose(pharmacy.Definition, "run", reports, "a") == nil {
 		t.Error("the cell is called well, while every replica that serves says that orders are held up")
 	}
 }
 
 func TestAHaltedCellBlamesNothingButItsHalt(t *testing.T) {
 	status := onceclient.Status{Role: "leader", Halt: "fenced", Holdups: []onceclient.Holdup{{Waiting: 70}, {System: "cabinet", Waiting: 1, OneCall: true}}}
-	got := survey.Diagnose(pharmacy.Definition, []survey.Report{{Node: config.Node{Name: "a1", Cell: "a"}, Status: status}}, "a")
-	if want := "a1 says that cell a is halted: fenced"; fmt.Sprint(got) != want {
+	got := survey.Diagnose(pharmacy.Definition, "run", []survey.Report{{Node: config.Node{Name: "a1", Cell: "a"}, Status: status}}, "a")
+	if want := "a1 says that cell a is halted: fenced\ncell a has forgotten something: put back its newer disks if you have them, " +
+		"or else give it every system's action log, with `unidose unfence run a --why TEXT --log SYSTEM=FILE...`"; fmt.Sprint(got) != want {
 		t.Errorf("got %q, want %q", got, want)
+	}
+}
+
+func TestACellThatWaitsForAPersonNamesTheCommand(t *testing.T) {
+	statuses := map[rune]onceclient.Status{
+		't': {Role: "follower", Trusted: true}, 's': {Role: "recovering"}, 'b': {Role: "recovering", DiskLoss: "blank"},
+		'B': {Role: "follower", Trusted: true, Halt: "build"}, 'F': {Role: "recovering", Halt: "fenced"},
+		'C': {Role: "leader", Halt: "clock"}, 'R': {Role: "leader", Halt: "roll_call"}, 'D': {Role: "leader", Halt: "diverged"}, 'I': {Role: "leader", Halt: "incidents"},
+		'H': {Role: "leader", Serving: true, Holdups: []onceclient.Holdup{{System: "cabinet/east", Waiting: 4, OneCall: true}}},
+	}
+	for cell, want := range map[string]string{
+		"ttss-": "start a5, on an empty disk if need be; or, only if those disks have not been emptied, restored or swapped, run `unidose vouch 100%d a3 a4`",
+		"tbss-": "`unidose vouch 100%d a3 a4`",
+		"FFF--": "`unidose vouch 100%d a1 a2 a3`",
+		"ttbb-": "lost disks of a3, a4, and to catch them up takes all five replicas: start a5",
+		"t-t--": "a2, a4, a5 gave no status: mend the network, or start each on its machine, as in `unidose replica 100%d a2`",
+		"ttt--": "by itself",
+		"ssbbs": "by itself",
+		"BBBBB": "needs_build",
+		"Ctttt": "`unidose confirm-time 100%d --time",
+		"Rtttt": "`unidose shim 100%d NAME`",
+		"Dtttt": "no three replicas of cell a agree",
+		"Itttt": "`unidose incidents 100%d`",
+		"Htttt": "`unidose reconcile 100%d --system cabinet/east --log FILE --guided`",
+	} {
+		var reports []survey.Report
+		for i, letter := range cell {
+			reports = append(reports, survey.Report{Node: config.Node{Name: fmt.Sprint("a", i+1), Cell: "a", Role: config.RoleReplica}, Status: statuses[letter]})
+			if letter == '-' {
+				reports[i].Err = errors.New("down")
+			}
+		}
+		got := fmt.Sprint(survey.Diagnose(pharmacy.Definition, "100%d", reports, "a"))
+		if !strings.Contains(got, want) || strings.Contains(got, "%!") || strings.Contains(got, "unidose vouch") != strings.Contains(want, "unidose vouch") {
+			t.Errorf("of %s it says %q, and not %q", cell, got, want)
+		}
 	}
 }
