@@ -49,10 +49,16 @@ func startShippedCell(t *testing.T, edits ...func(*config.Deployment)) *cell {
 
 func startCellWithSpares(t *testing.T, spares int, edits ...func(*config.Deployment)) *cell {
 	t.Helper()
-	binary := takeTurn(t)
+	return startCellWith(t, cluster.Options{}, spares, edits...)
+}
+
+func startCellWith(t *testing.T, options cluster.Options, spares int, edits ...func(*config.Deployment)) *cell {
+	t.Helper()
+	options.Binary = takeTurn(t)
 	d := clustertest.DeployWithSpares(t, spares, edits...)
 	c := &cell{t: t, deployment: d}
-	c.Cluster = cluster.New(d, cluster.Options{Binary: binary, DirOf: c.folderOf})
+	options.DirOf = c.folderOf
+	c.Cluster = cluster.New(d, options)
 	_, err := layout.WriteBundles(d)
 	must(t, err)
 	c.deliver(c.hosted()...)

@@ -51,6 +51,8 @@ type cell struct {
 	fencedUntil time.Time
 	// lacksLogs says that it has been lifted, and that some tenants wait.
 	lacksLogs bool
+	// wasFull says that one of its disks has had no room to spare, and neverHadRoom that three have always lacked it.
+	wasFull, neverHadRoom bool
 }
 
 func newCell(w *world, index int) *cell {

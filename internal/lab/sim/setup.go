@@ -78,6 +78,8 @@ type setup struct {
 	reassigning bool
 	// readdressing gives a system another address whenever a shim starts.
 	readdressing bool
+	// beginsFull leaves three disks of the first cell with no room to spare, for part of the storm.
+	beginsFull bool
 	// noticing has replicas read records ahead.
 	noticing bool
 	// spareZones has the zone of each spare machine of a cell, which takes a name that has been silent for replaceAfter.
@@ -193,6 +195,7 @@ func drawSetup(load *workload.Workload, seed uint64) setup {
 	s.drawNotices(seed)
 	s.drawUpgrade(seed)
 	s.drawHandovers(seed)
+	s.drawFullDisks(seed)
 	return s
 }
 
