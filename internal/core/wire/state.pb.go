@@ -322,6 +322,8 @@ type EngineState struct {
 	Waiting       *Waiting `protobuf:"bytes,630,opt,name=waiting,proto3" json:"waiting,omitempty"`
 	WaitingFence  *Fence   `protobuf:"bytes,631,opt,name=waiting_fence,json=waitingFence,proto3" json:"waiting_fence,omitempty"`
 	WaitingReplay *Replay  `protobuf:"bytes,632,opt,name=waiting_replay,json=waitingReplay,proto3" json:"waiting_replay,omitempty"`
+	// What lost_until_ms was before then.
+	WaitingLostUntilMs int64 `protobuf:"varint,634,opt,name=waiting_lost_until_ms,json=waitingLostUntilMs,proto3" json:"waiting_lost_until_ms,omitempty"`
 	// Only while the cell is fenced: whom each instance has lost by the acts since.
 	FormerCallers []*Callers `protobuf:"bytes,633,rep,name=former_callers,json=formerCallers,proto3" json:"former_callers,omitempty"`
 	Seating       *Seating   `protobuf:"bytes,210,opt,name=seating,proto3" json:"seating,omitempty"`
@@ -693,6 +695,13 @@ func (x *EngineState) GetWaitingReplay() *Replay {
 		return x.WaitingReplay
 	}
 	return nil
+}
+
+func (x *EngineState) GetWaitingLostUntilMs() int64 {
+	if x != nil {
+		return x.WaitingLostUntilMs
+	}
+	return 0
 }
 
 func (x *EngineState) GetFormerCallers() []*Callers {
@@ -4134,7 +4143,7 @@ const file_state_proto_rawDesc = "" +
 	"\x05build\x18\r \x01(\x06R\x05build\x12\x1b\n" +
 	"\tspan_open\x18\x0e \x01(\bR\bspanOpen\x12!\n" +
 	"\vunconfirmed\x18\xf0\x01 \x01(\bR\vunconfirmed\x12+\n" +
-	"\aholders\x18\xcc\x03 \x01(\v2\x10.unidose.HoldersR\aholdersJ\x04\b\x0f\x10\x10\"\xe5\x13\n" +
+	"\aholders\x18\xcc\x03 \x01(\v2\x10.unidose.HoldersR\aholdersJ\x04\b\x0f\x10\x10\"\x99\x14\n" +
 	"\vEngineState\x12/\n" +
 	"\aversion\x18\x8a\x05 \x01(\v2\x14.unidose.CellVersionR\aversion\x12-\n" +
 	"\bsettings\x18\x01 \x01(\v2\x11.unidose.SettingsR\bsettings\x12\x15\n" +
@@ -4187,7 +4196,8 @@ const file_state_proto_rawDesc = "" +
 	"\x06replay\x186 \x01(\v2\x0f.unidose.ReplayR\x06replay\x12+\n" +
 	"\awaiting\x18\xf6\x04 \x01(\v2\x10.unidose.WaitingR\awaiting\x124\n" +
 	"\rwaiting_fence\x18\xf7\x04 \x01(\v2\x0e.unidose.FenceR\fwaitingFence\x127\n" +
-	"\x0ewaiting_replay\x18\xf8\x04 \x01(\v2\x0f.unidose.ReplayR\rwaitingReplay\x128\n" +
+	"\x0ewaiting_replay\x18\xf8\x04 \x01(\v2\x0f.unidose.ReplayR\rwaitingReplay\x122\n" +
+	"\x15waiting_lost_until_ms\x18\xfa\x04 \x01(\x03R\x12waitingLostUntilMs\x128\n" +
 	"\x0eformer_callers\x18\xf9\x04 \x03(\v2\x10.unidose.CallersR\rformerCallers\x12+\n" +
 	"\aseating\x18\xd2\x01 \x01(\v2\x10.unidose.SeatingR\aseating\x12+\n" +
 	"\aunmoved\x18\xd3\x01 \x01(\v2\x10.unidose.UnmovedR\aunmoved\x12 \n" +

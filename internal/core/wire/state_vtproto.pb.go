@@ -299,6 +299,9 @@ func (this *EngineState) EqualVT(that *EngineState) bool {
 			}
 		}
 	}
+	if this.WaitingLostUntilMs != that.WaitingLostUntilMs {
+		return false
+	}
 	if this.BackedUpMs != that.BackedUpMs {
 		return false
 	}
@@ -1893,6 +1896,13 @@ func (m *EngineState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x28
 		i--
 		dAtA[i] = 0x80
+	}
+	if m.WaitingLostUntilMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WaitingLostUntilMs))
+		i--
+		dAtA[i] = 0x27
+		i--
+		dAtA[i] = 0xd0
 	}
 	if len(m.FormerCallers) > 0 {
 		for iNdEx := len(m.FormerCallers) - 1; iNdEx >= 0; iNdEx-- {
@@ -5410,6 +5420,9 @@ func (m *EngineState) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.WaitingLostUntilMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.WaitingLostUntilMs))
+	}
 	if m.BackedUpMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.BackedUpMs))
 	}
@@ -8293,6 +8306,25 @@ func (m *EngineState) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 634:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WaitingLostUntilMs", wireType)
+			}
+			m.WaitingLostUntilMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WaitingLostUntilMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 640:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field BackedUpMs", wireType)

@@ -260,7 +260,7 @@ func (m Mover) handOver(ctx context.Context, source *wire.Standing, to string) e
 	case move != nil && move.To != to:
 		return fmt.Errorf("a move to cell %s is under way: finish or undo that first", move.To)
 	case source.Waits, destination.Waits:
-		return m.giveUp(ctx, move, fmt.Errorf(m.App.Say("%s can't move while {tenant}s wait for an action log: see `{name} status`"), m.Tenant))
+		return m.giveUp(ctx, move, m.errWaits())
 	case destination.TurnsAway:
 		return m.giveUp(ctx, move, fmt.Errorf("cell %s is being retired", to))
 	case source.InDoubt > 0:
@@ -304,6 +304,9 @@ func (m Mover) handOver(ctx context.Context, source *wire.Standing, to string) e
 }
 
 func (m Mover) offer(ctx context.Context, source *wire.Standing, to string) (*wire.Move, error) {
+	if source.Waits {
+		return nil, m.errWaits()
+	}
 	move := &wire.Move{Tenant: m.Tenant, Version: source.Tenant.Home.Version + 1, From: source.Cell, To: to, ShortensRetention: m.ShortenRetention}
 	if m.Plan != nil {
 		move.PlanUs, move.AfterPlanUs = m.Plan.US, m.Plan.AfterUS
@@ -313,6 +316,10 @@ func (m Mover) offer(ctx context.Context, source *wire.Standing, to string) (*wi
 		err = ErrOvertaken
 	}
 	return move, err
+}
+
+func (m Mover) errWaits() error {
+	return errors.New(m.App.Say("that must wait until `{name} unfence` has been given a missing action log: see `{name} status`"))
 }
 
 func (m Mover) errInDoubt(source *wire.Standing) error {

@@ -40,10 +40,14 @@ func (r Replay) knownCallers(known *wire.Tenancies) waiting.Callers {
 	for _, in := range r.Neighbours {
 		callers.Add(in.Label(), waiting.Only(in.Tenants...))
 	}
+	r.addAlsoWaiting(callers)
+	return callers
+}
+
+func (r Replay) addAlsoWaiting(callers waiting.Callers) {
 	for _, label := range r.Without {
 		callers.Add(label, waiting.Only(r.AlsoWaiting...))
 	}
-	return callers
 }
 
 // scopeOfFence leaves out the tenants that wait already. Theirs is an earlier lost time.
@@ -75,7 +79,8 @@ func (s *search) whoWaits(callers waiting.Callers) *wire.Waiting {
 func (r Replay) endWait(ctx context.Context) (ended bool, err error) {
 	callers := waiting.Callers{}
 	callers.AddAll(r.Waiting.GetCallers())
-	still := waiting.Either(callers.Of(r.Without), waiting.Only(r.AlsoWaiting...))
+	r.addAlsoWaiting(callers)
+	still := callers.Of(r.Without)
 	covered := scope{tenants: waiting.Both(r.Waiting.GetTenants(), waiting.Not(still)), late: true}
 	if waiting.IsEmpty(covered.tenants) {
 		return false, nil
@@ -86,7 +91,8 @@ func (r Replay) endWait(ctx context.Context) (ended bool, err error) {
 	if err := r.checkLogsAreGiven(covered.instances); err != nil {
 		return false, err
 	}
-	lift := &wire.Fence{Replay: &wire.Replay{Run: r.Random(), WaitingMark: r.Waiting.Mark}, Waiting: &wire.Waiting{Tenants: still, Without: r.Without}}
+	lift := &wire.Fence{Replay: &wire.Replay{Run: r.Random(), WaitingMark: r.Waiting.Mark}}
+	lift.Waiting = &wire.Waiting{Tenants: still, Without: r.Without, Callers: callers.List(still)}
 	if err := r.Cells.Replay(ctx, r.Cell, &wire.ReplayStep{After: lift.Replay}); err != nil {
 		return false, err
 	}

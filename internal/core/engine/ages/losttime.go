@@ -2,6 +2,7 @@ package ages
 
 import (
 	"larchfield.example/unidose/internal/core/engine/ondisk"
+	"larchfield.example/unidose/internal/core/engine/waiting"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -29,11 +30,11 @@ func (a *Ages) MayHaveEnded(tenant string, datedNS int64) bool {
 
 // lostUntilMS covers the fences of the cells that the tenant has come from.
 func (a *Ages) LostUntilMS(tenant string) int64 {
-	tenancy := a.homes.Tenancy(tenant)
-	if a.state.LostUntilMs <= tenancy.GetArrivedAfterLostMs() {
+	tenancy, ownMS := a.homes.Tenancy(tenant), waiting.LostUntilMS(a.state, tenant)
+	if ownMS <= tenancy.GetArrivedAfterLostMs() {
 		return tenancy.GetLostUntilMs()
 	}
-	return max(a.state.LostUntilMs, tenancy.GetLostUntilMs())
+	return max(ownMS, tenancy.GetLostUntilMs())
 }
 
 // takeLostTime lets a tenant that arrives go by its pages alone. What this cell lost before then was not the tenant's.

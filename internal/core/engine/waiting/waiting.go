@@ -46,14 +46,9 @@ func NoteReassigned(s *wire.EngineState, before, after []*wire.Instance) {
 // Begin comes as the cell's fence is lifted, with that mark, and has those wait whom the act names. Whoever waited
 // before goes on waiting, and from the earlier fence: that replay did not cover the earlier lost time.
 func Begin(s *wire.EngineState, named *wire.Waiting, mark uint64, mayOwn func(tenant string) bool) {
-	tenants := Either(tenantsOf(named), s.Waiting.GetTenants())
+	tenants := Either(sorted(named.GetTenants()), s.Waiting.GetTenants())
 	if !tenants.AllBut {
 		tenants.Names = slices.DeleteFunc(tenants.Names, func(tenant string) bool { return !mayOwn(tenant) })
-	}
-	callers := Callers{}
-	callers.AddAll(s.Waiting.GetCallers())
-	for _, given := range named.GetCallers() {
-		callers.Add(given.Label, setOf(given.Tenants.GetNames(), given.Tenants.GetAllBut()))
 	}
 	fence := &wire.Fence{Position: s.Fence.Position, Admission: s.Fence.Admission}
 	if earlier := s.WaitingFence; earlier != nil {
@@ -63,27 +58,39 @@ func Begin(s *wire.EngineState, named *wire.Waiting, mark uint64, mayOwn func(te
 				said.NotingFrom = math.MaxUint64 // What it saw still counts, but it says nothing of the later lost time.
 			}
 		}
+	} else {
+		s.WaitingLostUntilMs = s.LostUntilMs
 	}
 	fence.Testimonies = append(fence.Testimonies, s.Fence.Testimonies...)
 	s.WaitingFence, s.FormerCallers = fence, nil
-	keep(s, &wire.Waiting{Tenants: tenants, Without: named.GetWithout(), Callers: callers.List(tenants), Mark: mark})
+	keep(s, named, tenants, mark)
 }
 
 // End ends the wait of all but those whom the act names.
 func End(s *wire.EngineState, named *wire.Waiting) {
-	tenants, callers := Both(tenantsOf(named), s.Waiting.Tenants), Callers{}
-	callers.AddAll(s.Waiting.Callers)
-	keep(s, &wire.Waiting{Tenants: tenants, Without: named.GetWithout(), Callers: callers.List(tenants), Mark: s.Waiting.Mark})
+	keep(s, named, Both(sorted(named.GetTenants()), s.Waiting.Tenants), s.Waiting.Mark)
 }
 
-// tenantsOf does not trust a sender to have sorted them.
-func tenantsOf(named *wire.Waiting) *wire.TenantSet {
-	return setOf(named.GetTenants().GetNames(), named.GetTenants().GetAllBut())
-}
+// sorted is for a set that came from outside.
+func sorted(set *wire.TenantSet) *wire.TenantSet { return setOf(set.GetNames(), set.GetAllBut()) }
 
 // keep replaces the value, which is never changed.
-func keep(s *wire.EngineState, waiting *wire.Waiting) {
-	if s.Waiting, s.WaitingReplay = waiting, nil; IsEmpty(waiting.Tenants) {
-		s.Waiting, s.WaitingFence = nil, nil
+func keep(s *wire.EngineState, named *wire.Waiting, tenants *wire.TenantSet, mark uint64) {
+	callers := Callers{}
+	callers.AddAll(s.Waiting.GetCallers())
+	for _, given := range named.GetCallers() {
+		callers.Add(given.Label, sorted(given.Tenants))
 	}
+	s.Waiting, s.WaitingReplay = &wire.Waiting{Tenants: tenants, Without: named.GetWithout(), Callers: callers.List(tenants), Mark: mark}, nil
+	if IsEmpty(tenants) {
+		s.Waiting, s.WaitingFence, s.WaitingLostUntilMs = nil, nil, 0
+	}
+}
+
+// LostUntilMS returns the end of the last lost time of this cell that is over for the tenant.
+func LostUntilMS(s *wire.EngineState, tenant string) int64 {
+	if Waits(s, tenant) {
+		return s.WaitingLostUntilMs
+	}
+	return s.LostUntilMs
 }

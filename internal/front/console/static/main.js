@@ -127,6 +127,10 @@ function warning(answered) {
       ` It answers nothing and ${app.idle} until its operator acts. It had ${names.task}s up to position ${number(last.fence.position)}.`,
       last.fence.witnesses.map((w) => ` ${w.name} saw position ${number(w.position)} at ${moment(Date.parse(w.at))}.`));
   }
+  if (answered && last.waiting && !last.halt) {
+    return h('p', null, h('strong', null, `Some ${names.tenant}s of cell ${last.cell} are still fenced.`),
+      ` They are not served until its operator has given it the action log of ${last.waiting.without.join(', ')}.`);
+  }
   if (answered && last.halt) {
     return h('p', null, h('strong', null, `The whole of cell ${last.cell} is halted: ${haltCauses[last.halt] ?? last.halt}.`),
       ` No replica serves ${names.task}s meanwhile. The runbook says what ends a halt for "${last.halt}".`);
