@@ -27,9 +27,9 @@ Each was a door that gave AA while it passed over, or guessed at, something that
 Seen, and left:
 
 - A DC that is dated over 5 minutes ahead is refused, as a status must be, though one with no date is taken. Doses go on, and its sender is told.
-- `check` says only "cancel the order" of a stop that names a parent.
+- `check` says only "cancel the order" of a stop that names a parent. That has since been mended.
 - Some refusals of a prescription's timing still say that "an order is one dose".
-- From the code alone: where a hospital has no `profile`, a DC does not stop a prescription that the JSON door made. It gets AA with `no_order`.
+- From the code alone: where a hospital has no `profile`, a DC does not stop a prescription that the JSON door made. It gets AA with `no_order`. That was [N2720](bugs/N2720-stop-at-a-hospital-with-no-profile.md).
 
 Not tried: `forward`, the console, enhanced mode, units of strength, a cabinet call in doubt, and heavy load. `too_soon` was exercised, but not judged.
 

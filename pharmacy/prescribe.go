@@ -96,6 +96,8 @@ type Change struct {
 	Patients []string
 	// OnlyIfPrescribed says that it changes nothing unless the prescription has terms.
 	OnlyIfPrescribed bool
+	// UnlessOrdered says that a door is to send it only once it has found that no order has the id.
+	UnlessOrdered bool
 }
 
 // MayChange returns the error that Change would give that grant. A pharmacist may set a status, and no terms.

@@ -68,6 +68,7 @@ func TestCheckSaysWhatEachMessageWouldDoWithNoCell(t *testing.T) {
 	check("\v"+prescribed+"\x1c\r\v"+taken+"\x1c\r\n\n"+head+"ORC|DC|rx1", "", nil,
 		`message 1, "rx1" at "h1": would prescribe up to 2 of d1 a dose for patient p1`, "every 6h0m0s or up to 2h0m0s sooner, 4 in all",
 		`message 2, "o1" at "h1": would order 2 of d1 for patient p1 from cabinet c1`, `under prescription rx1, taken by "n17"`, "would stop the prescription")
+	check(head+"ORC|DC|o1||||||rx1", "", nil, "would cancel the order, and stop the prescription with that id if no order has it")
 	check(strings.Replace(taken, "|P|", "|T|", 1), "", nil, "a test, which the door refuses")
 	check(resource+"\n"+resource+"\n{", "1 of 3", []string{"--json"}, `"every_s":14400`, "one JSON object")
 	check("not a message", "1 of 1", nil, "refused")

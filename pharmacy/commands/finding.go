@@ -20,8 +20,10 @@ type finding struct {
 	Terms    *pharmacy.Terms  `json:"terms,omitempty"`
 	Status   *pharmacy.Status `json:"status,omitempty"`
 	Cancels  bool             `json:"cancels,omitempty"`
-	Problems []string         `json:"problems,omitempty"`
-	IsTest   bool             `json:"test,omitempty"`
+	// Otherwise is the status that a prescription gets, if it has the id and no order does.
+	Otherwise string   `json:"otherwise,omitempty"`
+	Problems  []string `json:"problems,omitempty"`
+	IsTest    bool     `json:"test,omitempty"`
 }
 
 func findingOf(file string, message int, p pharmacy.Preview) finding {
@@ -29,7 +31,9 @@ func findingOf(file string, message int, p pharmacy.Preview) finding {
 	if len(p.Problems) > 0 {
 		return f
 	}
-	if f.Order, f.Cancels = p.Order, p.Withdrawal != nil; p.Change != nil && !p.Change.OnlyIfPrescribed {
+	if f.Order, f.Cancels = p.Order, p.Withdrawal != nil; p.Change != nil && p.Change.UnlessOrdered {
+		f.Otherwise = p.Change.Status.Status
+	} else if p.Change != nil {
 		f.Terms, f.Status = p.Change.Terms, p.Change.Status
 	}
 	return f
@@ -69,6 +73,9 @@ func (f finding) deeds() (deeds []string) {
 		deeds = append(deeds, "cancel the order if no prescription has that id")
 	} else if f.Cancels {
 		deeds = append(deeds, "cancel the order")
+	}
+	if f.Otherwise != "" {
+		deeds = append(deeds, statusDeeds[f.Otherwise]+" with that id if no order has it")
 	}
 	return deeds
 }

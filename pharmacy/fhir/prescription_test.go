@@ -178,3 +178,26 @@ func TestAStopWithADosesIntentStillStopsThePrescriptionWithItsID(t *testing.T) {
 		t.Errorf("a dose's cancellation left %+v", p)
 	}
 }
+
+func TestAWithdrawalReachesAPrescriptionWhereThereIsNoProfile(t *testing.T) {
+	c := newWard(t)
+	wantStatus := func(id, want string) {
+		t.Helper()
+		if p, err := c.service.Prescription(t.Context(), c.grant, et.Hospital, id); (err != nil) != (want == "") || err == nil && p.Status != want {
+			t.Errorf("%s is %+v, %v, want %q", id, p, err, want)
+		}
+	}
+	c.wantCreate(revision("active", "31"), http.StatusCreated, "")
+	c.tables.Profile = false
+	c.wantCreate(revision("on-hold", "32", lastUpdated+",", ""), http.StatusUnprocessableEntity, "on-hold")
+	wantStatus("o_1", "active")
+	c.wantCreate(revision("on-hold", "32"), http.StatusOK, `"on-hold"`)
+	wantStatus("o_1", "held")
+	c.wantCreate(revision("stopped", "33"), http.StatusOK, `"stopped"`)
+	wantStatus("o_1", "stopped")
+
+	c.wantCreate(revision("on-hold", "33", "o_1", "o_2"), http.StatusUnprocessableEntity, "on-hold")
+	wantStatus("o_2", "")
+	c.wantCreate(revision("stopped", "33", "o_1", "o_2"), http.StatusOK, "no_order")
+	wantStatus("o_2", "stopped")
+}

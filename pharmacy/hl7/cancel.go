@@ -45,14 +45,10 @@ func withdrawnBy(orc er7.Segment) (where, code string, withdraws bool) {
 	return "ORC-1", code, withdraws
 }
 
-// onlyNames keeps the fields that say which order is meant, whose it is, and whether the message is real.
+// onlyNames keeps the fields that say which order is meant, whose it is, when it was held, and whether the message is real.
 func (s *site) onlyNames(all er7.Message) (kept er7.Message) {
-	fields := map[string][]int{"MSH": {2, 3, 11}}
-	names := []own{ownHospital, ownID, ownPatient}
-	if s.hasProfiles { // A prescription's hold needs its time.
-		fields["MSH"], names = append(fields["MSH"], 7), append(names, ownAsOf)
-	}
-	for _, name := range names {
+	fields := map[string][]int{"MSH": {2, 3, 7, 11}}
+	for _, name := range []own{ownHospital, ownID, ownPatient, ownAsOf} {
 		for _, path := range s.sources[name].paths {
 			fields[path.Segment] = append(fields[path.Segment], path.Field)
 		}
@@ -95,7 +91,7 @@ func (s *site) readCancellation(o *order) *problem {
 		return errBrokenName
 	}
 	p = s.explainField(cmp.Or(once.CheckName("hospital", o.Hospital), once.CheckName("order_id", once.SendersID(o.OrderID))))
-	if p == nil && r.Kind() != intake.PlainDose {
+	if p == nil {
 		return r.readStop()
 	}
 	return p

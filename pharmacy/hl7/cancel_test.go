@@ -172,7 +172,7 @@ func TestARejectionDoesNotDenyTheDoseOfItsOverride(t *testing.T) {
 }
 
 func TestEachCancellationThatFitsIsMadeAndEachOtherHasItsERR(t *testing.T) {
-	for patientBytes, made := range map[int]int{200: 300, 4000: 129} {
+	for patientBytes, made := range map[int]int{200: 300, 4000: 128} {
 		f, text := newFixture(t), edit(head, "other", strings.Repeat("9", patientBytes))+strings.Repeat("ORC|DC|o9\r", 300)
 		if got := f.exchange(t, text); len(f.cancelled) != made || strings.Count(got, "too_long") != 300-made {
 			t.Errorf("with %d bytes, %d were made, and the answer is %.60s", patientBytes, len(f.cancelled), got)

@@ -177,18 +177,18 @@ func (r *reading) refuseLaterResumption(f field) {
 	}
 }
 
-// readStop is for a withdrawal at a hospital that has a profile.
+// readStop adds what a withdrawal does to the prescription that has its id.
 func (r *reading) readStop() *problem {
 	o := r.order
 	if once.SendersID(o.OrderID) != o.OrderID {
 		return nil
 	}
-	if len(r.parentsIn(o.orc())) > 0 {
-		o.change = resend.StatusOfDose(o.withdrawal)
-		return nil
-	}
 	r.readSent()
 	asOf := r.readAsOf()
+	if isOfDose := len(r.parentsIn(o.orc())) > 0; isOfDose || r.Kind() == intake.PlainDose {
+		o.change = resend.StatusUnlessOrdered(o.withdrawal, asOf, isOfDose)
+		return nil
+	}
 	if asOf == "" && o.withdrawal.Holds {
 		return errUndatedHold
 	}

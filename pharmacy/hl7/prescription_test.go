@@ -19,7 +19,7 @@ import (
 )
 
 func (*fakeDesk) Change(context.Context, once.Grant, pharmacy.Change, time.Duration) (*pharmacy.Prescription, error) {
-	panic("only a hospital with a profile has prescriptions")
+	return &pharmacy.Prescription{}, nil
 }
 
 // A ward has a profile, and a real engine that keeps its prescriptions.
@@ -270,6 +270,20 @@ func TestAStopThatNamesAParentStillStopsThePrescriptionWithItsID(t *testing.T) {
 		w.send(status("DC", "31", "ORC-8", parent), "AA", "stopped 2")
 		w.send(taken("d1"), "AE d1:not_prescribed", "stopped 2")
 	}
+}
+
+func TestAWithdrawalReachesAPrescriptionWhereThereIsNoProfile(t *testing.T) {
+	w, plain := newWard(t), &settings.Tables{}
+	w.send(course(), "AA", "active 2")
+	w.tables = plain
+	w.send(status("HD", "31"), "AA", "held 2")
+	w.send(status("DC", "", "ORC-9", "209901010000"), "AA", "stopped 2")
+
+	w = newWard(t) // The stop overtakes its terms.
+	w.tables = plain
+	w.send(status("DC", "31"), "AA :no_order", "stopped")
+	w.tables = profile()
+	w.send(course(), "AA :stopped", "stopped 2")
 }
 
 func TestAHoldThatLosesOnlyByARoughTimeIsRefused(t *testing.T) {

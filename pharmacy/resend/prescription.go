@@ -11,7 +11,7 @@ import (
 	"larchfield.example/unidose/pharmacy/intake"
 )
 
-// At a hospital that has a profile, a message's id may be a prescription's or an order's. This file is what both doors do about that.
+// A message's id may be a prescription's or an order's, at any hospital, since the JSON door needs no profile. This file is what both doors do about that.
 
 // A Prescriber is what that needs of a Service.
 type Prescriber interface {
@@ -103,14 +103,16 @@ func StatusOf(w pharmacy.Withdrawal, asOf string) *pharmacy.Change {
 	return change
 }
 
-// StatusOfDose is StatusOf for a withdrawal that says that it is a dose's, and may be wrong. It returns
-// nil for a hold, which is refused unless an order has its id.
-func StatusOfDose(w pharmacy.Withdrawal) *pharmacy.Change {
-	if w.Holds {
+// StatusUnlessOrdered is StatusOf for a withdrawal that is taken for an order's first: one at a hospital with no profile, or one that
+// says that it is a dose's. A stop of that last kind is not kept for terms that come later. It returns nil for a hold with an empty asOf.
+func StatusUnlessOrdered(w pharmacy.Withdrawal, asOf string, isOfDose bool) *pharmacy.Change {
+	if !w.Holds {
+		asOf = "" // No date is then a reason to refuse it.
+	} else if asOf == "" {
 		return nil
 	}
-	change := StatusOf(w, "")
-	change.OnlyIfPrescribed = true
+	change := StatusOf(w, asOf)
+	change.UnlessOrdered, change.OnlyIfPrescribed = true, isOfDose
 	return change
 }
 
@@ -125,8 +127,8 @@ type Withdrawn struct {
 // Withdraw cancels an order. Given a status, it holds or stops the prescription that has the id instead. If
 // neither has come yet it does both, since either may follow.
 func Withdraw(ctx context.Context, desk Prescriber, grant once.Grant, w pharmacy.Withdrawal, status *pharmacy.Change, wait time.Duration) (Withdrawn, error) {
-	if status != nil && status.OnlyIfPrescribed {
-		return withdrawDose(ctx, desk, grant, w, *status, wait)
+	if status != nil && status.UnlessOrdered {
+		return withdrawOrderFirst(ctx, desk, grant, w, *status, wait)
 	}
 	if status != nil {
 		switch p, err := desk.Change(ctx, grant, *status, wait); {
@@ -139,9 +141,8 @@ func Withdraw(ctx context.Context, desk Prescriber, grant once.Grant, w pharmacy
 		}
 	}
 	cancellation, err := desk.Cancel(ctx, grant, w, wait)
-	hasNoOrder := errors.Is(err, pharmacy.ErrNothingHeld) || errors.Is(err, pharmacy.ErrForgotten)
 	switch {
-	case hasNoOrder && status != nil && !w.OnlyIfKnown:
+	case isRefusedForNoOrder(err) && status != nil && !w.OnlyIfKnown:
 		return Withdrawn{Settled: true, Unknown: true}, nil
 	case err != nil:
 		return Withdrawn{}, err
@@ -149,18 +150,26 @@ func Withdraw(ctx context.Context, desk Prescriber, grant once.Grant, w pharmacy
 	return Withdrawn{Settled: cancellation.Settled, Unknown: cancellation.Unknown}, nil
 }
 
-// withdrawDose cancels an order. If the id has none, it stops this patient's prescription that has it.
-func withdrawDose(ctx context.Context, desk Prescriber, grant once.Grant, w pharmacy.Withdrawal, stop pharmacy.Change, wait time.Duration) (Withdrawn, error) {
-	dose, err := Withdraw(ctx, desk, grant, w, nil, wait)
-	if err != nil || !dose.Unknown {
-		return dose, err
+func isRefusedForNoOrder(err error) bool {
+	return errors.Is(err, pharmacy.ErrNothingHeld) || errors.Is(err, pharmacy.ErrForgotten)
+}
+
+// withdrawOrderFirst cancels an order. If the id has none, it holds or stops this patient's prescription that has it.
+func withdrawOrderFirst(ctx context.Context, desk Prescriber, grant once.Grant, w pharmacy.Withdrawal, status pharmacy.Change, wait time.Duration) (Withdrawn, error) {
+	order, refusal := Withdraw(ctx, desk, grant, w, nil, wait)
+	if !order.Unknown && !isRefusedForNoOrder(refusal) {
+		return order, refusal
 	}
-	p, err := desk.Change(ctx, grant, stop, wait)
-	switch _, isAnothers := errors.AsType[*once.ConflictError](err); {
-	case isAnothers, err == nil && p.Terms == nil:
-		return dose, nil
+	status.OnlyIfPrescribed = status.OnlyIfPrescribed || refusal != nil // What is refused changes nothing.
+	p, err := desk.Change(ctx, grant, status, wait)
+	switch _, conflicts := errors.AsType[*once.ConflictError](err); {
+	case conflicts && (refusal != nil || !w.Holds): // A stop conflicts only if it is another patient's.
+		return order, refusal
 	case err != nil:
 		return Withdrawn{}, err
+	case p.Terms == nil:
+		order.Settled = order.Settled && !p.Unsettled
+		return order, refusal
 	}
-	return Withdrawn{Prescription: p, Settled: dose.Settled && !p.Unsettled}, nil
+	return Withdrawn{Prescription: p, Settled: (order.Settled || refusal != nil) && !p.Unsettled}, nil
 }
