@@ -155,6 +155,26 @@ func TestOnlyTheDailyLimitLooksBackLessFar(t *testing.T) {
 	c.Dispense(prescribed(c, "o3", 4))
 }
 
+func TestAGapShortensNoEarlyWindowAndLengthensItOnlyForEarlierDoses(t *testing.T) {
+	for _, gapComesFirst := range []bool{true, false} {
+		c := et.New(t)
+		prescribe(t, c, func(p *pharmacy.Terms) { p.Quantity, p.EveryS, p.EarlyS = 4, 86400, 3600 })
+		if gapComesFirst {
+			c.Outage(30*time.Minute, make(et.Clocks, 5))
+		}
+		c.Tick(time.Second)
+		if c.Dispense(prescribed(c, "o1", 4)); !gapComesFirst {
+			c.Outage(30*time.Minute, make(et.Clocks, 5))
+		}
+		c.Tick(23*time.Hour - time.Millisecond)
+		if !gapComesFirst {
+			wantRejected(t, c, prescribed(c, "early", 4), "dose_limit")
+		}
+		c.Tick(time.Millisecond)
+		c.Dispense(prescribed(c, "o2", 4))
+	}
+}
+
 func TestAnOverrideOfAnInteractionLastsForThatPrescriptionAndThatDrug(t *testing.T) {
 	const clashing = `{"listed":true,"max_daily":9,"interacts":["aspirin","heparin"],"controlled":false,"price_cents":0}`
 	c := et.New(t)
