@@ -10,3 +10,5 @@ A reader who then stays away for a whole retention, but by no more than that dif
 **Fix.** A cursor has [slots and no date](../events.md#one-slot-for-each-log-the-design-that-is-built), and is held against the slots that have expired.
 
 **Test.** `TestACursorDatedByFasterClocksIsRefusedOnceAnEventAfterItHasExpired`.
+
+**Its mirror** had the same cause. A cursor that slow clocks had dated got a needless 410 once they were mended (seed 3334090938, at 4a0397b1). `TestACursorThatWasGivenBySlowClocksOutlivesTheirMending` holds that a date no longer matters.

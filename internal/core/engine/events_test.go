@@ -205,6 +205,26 @@ func TestACursorDatedByFasterClocksIsRefusedOnceAnEventAfterItHasExpired(t *test
 	}
 }
 
+func TestACursorThatWasGivenBySlowClocksOutlivesTheirMending(t *testing.T) {
+	c, r := et.New(t), &eventReader{}
+	c.Dispense(c.Order("o1", "ann", "saline"))
+	for range et.Retention/time.Hour - 1 {
+		c.Tick(time.Hour)
+	}
+	const slow = -50 * time.Minute
+	c.TickWith(time.Second, et.Clocks{slow, slow, slow, 0, 0})
+	if r.want(t, c, 9, "o1 effect"); c.Now.UnixMilli()-c.NowMS() < -slow.Milliseconds() {
+		t.Fatal("the cell has not followed its slow clocks")
+	}
+	c.Tick(time.Second)
+	for range et.Retention/time.Hour + 2 { // The cursor is now past the retention by either time, but nothing after it is gone.
+		c.Tick(time.Hour)
+	}
+	c.Dispense(c.Order("o2", "bob", "saline"))
+	r.want(t, c, 9, "o2 effect")
+	new(eventReader).want(t, c, 9, "o2 effect")
+}
+
 func TestEventsKeepTheirOrderThroughAMove(t *testing.T) {
 	a, b := twoCells(t)
 	a.Place(a.Order("billed", "ann", "saline"), et.Priced)
