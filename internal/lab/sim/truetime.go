@@ -22,6 +22,9 @@ const (
 	mostLate           = 45 * time.Second
 )
 
+// wrongBeyond is the error of a clock that makes its machine faulty.
+const wrongBeyond = 500 * ms
+
 // timeWatch holds a cell's time against the true one, which only the simulator knows.
 type timeWatch struct {
 	// unsteady are the replicas whose clocks may go wrong, and wrong those that have.
@@ -33,9 +36,12 @@ type timeWatch struct {
 	anyWrongCounter, anyReboot bool
 	// misfounded says that three clocks were wrong before every replica had the time.
 	misfounded bool
-	// hadGap says that a tick may have heard, after reboots, under three machines whose uptime the cell knew. boots are those that it last knew.
-	hadGap bool
-	boots  [replica.Size]uint64
+	// boots are those of the machines whose uptime the cell last knew.
+	boots [replica.Size]uint64
+	// wrongAtGap says that the time was wrong at a tick that reboots had left with under three uptimes to go by.
+	wrongAtGap bool
+	// wrongAt is when the time was last seen to be wrong.
+	wrongAt time.Time
 	// told says that the operator has tried to set the time.
 	told bool
 	// halted says that the cell can't tell the time.
@@ -100,6 +106,7 @@ func (c *cell) checkTime(r *replicaNode) {
 	ticked := c.noteTicks(r.last.Applied)
 	if t.kept == nil {
 		c.takeUnseenGaps(e.Timekeeping())
+		c.noteTimeAtGap(celltime.Clock{Timekeeping: e.Timekeeping()}, e.NowMS())
 	}
 	t.kept = proto.CloneOf(e.Timekeeping())
 	t.applied, t.lead = r.last.Applied, time.UnixMilli(e.NowMS()).Sub(w.clock())
@@ -141,9 +148,12 @@ func (c *cell) noteTicks(through uint64) bool {
 	}
 	clock, nowMS := celltime.Clock{Timekeeping: t.kept}, t.nowMS
 	for i, tick := range slices.Backward(ticks) {
-		lastMS, markedMS := nowMS, clock.UnmeasuredSince(0)
+		lastMS, markedMS, isGap := nowMS, clock.UnmeasuredSince(0), lacksUptimes(clock, tick)
 		if nowMS, _ = clock.Tick(nowMS, tick.Clocks); clock.Halted() {
 			continue
+		}
+		if isGap {
+			c.noteTimeAtGap(clock, nowMS)
 		}
 		if lastMS != 0 {
 			c.noteGap(tick, time.Duration(max(0, nowMS-lastMS))*ms, time.Duration(clock.UnmeasuredSince(0)-markedMS)*ms)
@@ -156,20 +166,37 @@ func (c *cell) noteTicks(through uint64) bool {
 	return true
 }
 
+// lacksUptimes reports whether a tick hears a machine in a new boot, and under three whose uptime the cell knows.
+func lacksUptimes(clock celltime.Clock, tick *wire.Entry) bool {
+	known, rebooted := 0, false
+	for i, m := range clock.Machines {
+		if reading := tick.Clocks[i]; reading.WallMs > 0 && reading.Boot != m.Boot {
+			rebooted = true
+		} else if reading.WallMs > 0 && m.Set {
+			known++
+		}
+	}
+	return rebooted && known < 3
+}
+
+// noteTimeAtGap follows such a tick. The time without its recent steps counts too, since the cell can't tell if one was undone meanwhile.
+func (c *cell) noteTimeAtGap(clock celltime.Clock, nowMS int64) {
+	isWrong := func(ms int64) bool { return time.UnixMilli(ms).Sub(c.w.clock()).Abs() > wrongBeyond }
+	earliestMS, latestMS := clock.Range(nowMS)
+	c.time.wrongAtGap = c.time.wrongAtGap || c.time.anyReboot && c.mostWereWrong() && (isWrong(earliestMS) || isWrong(latestMS))
+}
+
 // noteGap takes a tick that has moved the time on. It is measured if a counter ran through it, and no wrong ones can outvote that.
 // But a step that fewer than three counters deny reads just as if those had stood still, so the cell may have marked it as a gap.
 func (c *cell) noteGap(tick *wire.Entry, gap, marked time.Duration) {
-	t, ranThrough, rebooted, measured := &c.time, 0, 0, gap
+	t, ranThrough, measured := &c.time, 0, gap
 	for _, r := range c.replicas {
 		if is := tick.Clocks[r.id-1]; t.lastTold != nil && is.WallMs > 0 && !r.machine.hadWrongCounter {
 			if was := t.lastTold.Clocks[r.id-1]; is.Boot == was.Boot {
 				ranThrough, measured = ranThrough+1, min(measured, time.Duration(is.UptimeMs-was.UptimeMs)*ms)
-			} else if was.WallMs > 0 {
-				rebooted++
 			}
 		}
 	}
-	t.hadGap = t.hadGap || rebooted > 0 && ranThrough < 3
 	wrong := c.count(func(r *replicaNode) bool { return tick.Clocks[r.id-1].WallMs > 0 && r.machine.hadWrongCounter })
 	switch {
 	case wrong > ranThrough:
@@ -198,7 +225,9 @@ func (c *cell) takeUnseenGaps(k *wire.Timekeeping) {
 
 // checkLead is told how far ahead of the true time a cell that is not halted has got.
 func (c *cell) checkLead(lead time.Duration) {
-	c.time.worstError = max(c.time.worstError, lead.Abs())
+	if c.time.worstError = max(c.time.worstError, lead.Abs()); lead.Abs() > wrongBeyond {
+		c.time.wrongAt = c.w.clock()
+	}
 	if lead > c.byThree(func(m *machine) time.Duration { return m.fastest })+500*ms {
 		c.w.fail("the time of cell %s is %v ahead, which no three of its clocks have been", c.name, lead)
 	}
@@ -225,21 +254,19 @@ func (c *cell) faulty() int {
 }
 
 func (c *cell) noteBoots(k *wire.Timekeeping) {
-	t, unknown := &c.time, 0
 	for i, m := range k.Machines {
-		if t.boots[i] != m.Boot {
-			unknown++
-		}
-		if t.boots[i] = m.Boot; !m.Set {
-			t.boots[i] = 0
+		if c.time.boots[i] = m.Boot; !m.Set {
+			c.time.boots[i] = 0
 		}
 	}
-	t.hadGap = t.hadGap || t.anyReboot && unknown > 2
 }
 
-// misled reports whether the cell may have had nothing but wrong clocks to go by.
-func (c *cell) misled() bool {
-	return c.time.misfounded || c.mostWereWrong() && (c.time.hadGap || c.time.anyWrongCounter)
+// misledSince reports whether the cell may have had nothing but wrong clocks to go by, at some moment from that one on.
+// A gap is an excuse only if the time was wrong then, and only while it is wrong.
+func (c *cell) misledSince(since time.Time) bool {
+	t := &c.time
+	isWrong := t.lead.Abs() > wrongBeyond || !t.wrongAt.Before(since)
+	return t.misfounded || c.mostWereWrong() && t.anyWrongCounter || t.wrongAtGap && isWrong
 }
 
 // checkAges fails if the cell takes a task to be older than it truly is, and so would end its entries early.
@@ -318,7 +345,7 @@ func (w *world) checkRefusedDate(j *job, r *replicaNode, answer *replica.Answer,
 	// A replica whose own clock is wrong goes by its peers', whose readings come too late
 	// for a limit of under a second.
 	unaided := r.cell.time.wrong[r] && refusal == engine.TooNew && w.setup.ahead < time.Second
-	if unaided || r.cell.misled() {
+	if unaided || r.cell.misledSince(sentAt) {
 		return
 	}
 	if refusal == engine.TooNew && datedAt.Before(sentAt.Add(w.setup.ahead)) {
@@ -333,7 +360,7 @@ func (w *world) checkRefusedDate(j *job, r *replicaNode, answer *replica.Answer,
 // Until there is none, a cell that was misled can rightly refuse a new task.
 func (w *world) unheardClock(broken []*replicaNode) string {
 	for _, c := range w.cells {
-		if !c.misled() {
+		if !c.misledSince(time.Time{}) {
 			continue
 		}
 		machines := c.furthest().Timekeeping().Machines
