@@ -35,7 +35,7 @@ Not tried: `forward`, the console, enhanced mode, units of strength, a cabinet c
 
 ## Review of changed tests
 
-One is less strict than it was, and is not mended: N2496.
+One was less strict than before, and one too wide. [N2496](bugs/N2496-prescription-expires-in-a-run.md) and [N2497](bugs/N2497-one-counter-is-taken-for-a-witness.md) say how they were then replaced.
 
 | Change | Verdict |
 | --- | --- |

@@ -51,19 +51,24 @@ func (h *hospital) gatesOf(o *order) (gates []gate) {
 		return noGate
 	}
 	p := h.prescription(o.fields.Prescription)
-	standings := p.standings(period{o.sentUS, min(o.endedUS, h.placedByUS(o))}, nil)
-	if v := p.viewAt(o); v != nil && slices.ContainsFunc(standings, v.shows) {
-		standings = slices.DeleteFunc(standings, func(s standing) bool { return !v.shows(s) })
-	} else if v != nil {
-		h.found.add(Serial, "misplaced_change", "its prescription's changes claim places around it that real time rules out", o)
-	}
-	for _, s := range standings {
-		gates = append(gates, p.gateOf(o, s))
+	during, v := period{o.sentUS, min(o.endedUS, h.placedByUS(o))}, p.viewAt(o)
+	for _, l := range p.livesBy(during.toUS) {
+		standings := l.standings(during, nil)
+		if v != nil && slices.ContainsFunc(standings, v.shows) {
+			standings = slices.DeleteFunc(standings, func(s standing) bool { return !v.shows(s) })
+		} else if v != nil && l.fromUS == 0 {
+			h.found.add(Serial, "misplaced_change", "its prescription's changes claim places around it that real time rules out", o)
+		}
+		for _, s := range standings {
+			if g := l.gateOf(o, s); !slices.Contains(gates, g) {
+				gates = append(gates, g)
+			}
+		}
 	}
 	return gates
 }
 
-// viewAt returns the revision that held at the order's position, if the answers show it and the next.
+// viewAt returns the revision that held at the order's position, if the answers show it and the next. A new life counts them anew.
 func (p *prescription) viewAt(o *order) *view {
 	if !o.ranked() {
 		return nil
@@ -74,7 +79,7 @@ func (p *prescription) viewAt(o *order) *view {
 	var last, next *view
 	for _, v := range p.views {
 		switch {
-		case v.Revision == 0:
+		case v.Revision == 0, v.EndUS >= p.mayEndUS(0):
 		case comesBefore(v) && (last == nil || v.Revision > last.Revision):
 			last = v
 		case !comesBefore(v) && (next == nil || v.Revision < next.Revision):
@@ -87,7 +92,7 @@ func (p *prescription) viewAt(o *order) *view {
 	return last
 }
 
-func (p *prescription) gateOf(o *order, s standing) gate {
+func (p *life) gateOf(o *order, s standing) gate {
 	terms := s.terms
 	if terms == nil || s.status != active || terms.Patient != o.fields.Patient || !sameDrug(terms.Drug, o.fields.Drug) || terms.Quantity < o.fields.Quantity {
 		return gate{unprescribed: yes}
@@ -102,9 +107,10 @@ func (p *prescription) gateOf(o *order, s standing) gate {
 		if dose == o {
 			continue
 		}
-		released[precedes(dose, o)]++
+		counts := min(precedes(dose, o), p.counts(dose))
+		released[counts]++
 		if apart := (period{o.admitted.fromUS - dose.admitted.toUS, o.admitted.toUS - dose.admitted.fromUS}); gapUS > 0 {
-			g.tooSoon = max(g.tooSoon, min(precedes(dose, o), apart.liesIn(period{1 - gapUS, gapUS - 1}), yes-o.waives(tooSoon)))
+			g.tooSoon = max(g.tooSoon, min(counts, apart.liesIn(period{1 - gapUS, gapUS - 1}), yes-o.waives(tooSoon)))
 		}
 	}
 	if terms.MaxDoses > 0 {
@@ -129,12 +135,17 @@ func (h *hospital) accepts(o *order, drug string) (accepted certainty) {
 	if o.fields.Prescription == "" {
 		return no
 	}
-	for _, dose := range h.prescription(o.fields.Prescription).doses {
+	p := h.prescription(o.fields.Prescription)
+	for _, dose := range p.doses {
+		counts := precedes(dose, o)
+		if p.mayEndUS(dose.sentUS) < o.endedUS {
+			counts = min(counts, maybe)
+		}
 		for first := dose.first; first != nil && dose != o; first = first.first {
 			if first.endedUS == never {
-				accepted = max(accepted, min(maybe, precedes(dose, o)))
+				accepted = max(accepted, min(maybe, counts))
 			} else if facts := first.record.Rejection; first.record.Reason == interaction && facts != nil && sameDrug(facts.Drug, drug) {
-				accepted = max(accepted, precedes(dose, o))
+				accepted = max(accepted, counts)
 			}
 		}
 	}

@@ -119,6 +119,9 @@ func (h *hospital) check() {
 			h.prescription(o.fields.Prescription).add(o)
 		}
 	}
+	for _, p := range h.prescriptions {
+		h.findLives(p)
+	}
 	h.arrange()
 	for _, o := range h.orders {
 		h.checkCancellations(o)

@@ -12,7 +12,7 @@ import (
 
 // A change has no record, so real time places it: it took effect after it was first sent, and before it was first
 // answered. This file finds what a prescription can have been between two moments, and holds its answers against that.
-// The run must have no restore, and no message about a prescription that is past its retention.
+// The run must have no restore. lives.go has the moments at which it can have been forgotten.
 
 const (
 	active  = "active"
@@ -21,11 +21,14 @@ const (
 )
 
 type prescription struct {
-	id       string
-	messages []*message
+	id string
+	// sendings are the attempts to change it that were not refused.
+	sendings []*answer
 	views    []*view
 	// orders are those that name it, and doses those of them that released one.
 	orders, doses []*order
+	// lives begin with the one in which nothing is forgotten, and are in the order of their beginnings.
+	lives []*life
 }
 
 // A message is a change, however often it was sent.
@@ -61,7 +64,8 @@ type standing struct {
 
 func (h *hospital) prescription(id string) *prescription {
 	if h.prescriptions[id] == nil {
-		h.prescriptions[id] = &prescription{id: id}
+		p := &prescription{id: id}
+		h.prescriptions[id], p.lives = p, []*life{{prescription: p}}
 	}
 	return h.prescriptions[id]
 }
@@ -73,21 +77,31 @@ func (p *prescription) add(o *order) {
 }
 
 func (h *hospital) filePrescription(a *answer) {
-	p, shows := h.prescription(a.Request.Prescription), a.HTTP == http.StatusOK || a.HTTP == http.StatusAccepted
+	p, shows := h.prescription(a.Request.Prescription), a.showsPrescription()
 	if a.Change != nil && !a.refused() {
-		i := slices.IndexFunc(p.messages, func(m *message) bool { return m.Change == *a.Change })
-		if i < 0 {
-			i, p.messages = len(p.messages), append(p.messages, &message{*a.Change, parseTime(a.Change.AsOf), never, never})
-		}
-		m := p.messages[i]
-		if m.sentUS = min(m.sentUS, a.StartUS); shows {
-			m.doneUS = min(m.doneUS, a.EndUS)
-		}
+		p.sendings = append(p.sendings, a)
+		p.lives[0].take(a, shows)
 	}
 	if v := (&view{answer: a}); shows && decode(a.Body, v) != nil {
 		h.found.add(NoGuess, "malformed_answer", fmt.Sprintf("%s/%s was shown as %s", h.name, p.id, a.Body))
 	} else if shows || a.HTTP == http.StatusNotFound {
 		p.views = append(p.views, v)
+	}
+}
+
+func (a *answer) showsPrescription() bool {
+	return a.HTTP == http.StatusOK || a.HTTP == http.StatusAccepted
+}
+
+// take is told whether the sending has surely reached this life by its end.
+func (p *life) take(a *answer, done bool) {
+	i := slices.IndexFunc(p.messages, func(m *message) bool { return m.Change == *a.Change })
+	if i < 0 {
+		i, p.messages = len(p.messages), append(p.messages, &message{*a.Change, parseTime(a.Change.AsOf), never, never})
+	}
+	m := p.messages[i]
+	if m.sentUS = min(m.sentUS, a.StartUS); done {
+		m.doneUS = min(m.doneUS, a.EndUS)
 	}
 }
 
@@ -101,7 +115,7 @@ func (m *message) beats(other *message) bool {
 
 // mayHold returns the messages of one kind that can have held at some moment of a period, and nil if none need have.
 // The one that is given, if any, is known to have come by then.
-func (p *prescription) mayHold(isStatus bool, during period, given *history.Change) (possible []*message) {
+func (p *life) mayHold(isStatus bool, during period, given *history.Change) (possible []*message) {
 	var come []*message
 	for _, m := range p.messages {
 		if (m.Status != "") != isStatus || m.sentUS > during.toUS {
@@ -119,7 +133,7 @@ func (p *prescription) mayHold(isStatus bool, during period, given *history.Chan
 	})
 }
 
-func (p *prescription) standings(during period, given *history.Change) (all []standing) {
+func (p *life) standings(during period, given *history.Change) (all []standing) {
 	for _, terms := range p.mayHold(false, during, given) {
 		for _, status := range p.mayHold(true, during, given) {
 			s := standing{terms, active}
@@ -145,10 +159,10 @@ func (h *hospital) firstHoldUS(o *order) int64 {
 	if o.fields.Prescription == "" {
 		return never
 	}
-	return h.prescription(o.fields.Prescription).firstSentUS(func(m *message) bool { return m.Status == held || m.Status == stopped })
+	return h.prescription(o.fields.Prescription).lives[0].firstSentUS(func(m *message) bool { return m.Status == held || m.Status == stopped })
 }
 
-func (p *prescription) firstSentUS(such func(*message) bool) int64 {
+func (p *life) firstSentUS(such func(*message) bool) int64 {
 	us := int64(never)
 	for _, m := range p.messages {
 		if such(m) {
@@ -161,14 +175,24 @@ func (p *prescription) firstSentUS(such func(*message) bool) int64 {
 func (h *hospital) checkPrescriptions() {
 	for _, id := range slices.Sorted(maps.Keys(h.prescriptions)) {
 		for _, v := range h.prescriptions[id].views {
-			if promise, rule, what := h.flawIn(h.prescriptions[id], v); rule != "" {
+			if promise, rule, what := h.flawInEvery(h.prescriptions[id].livesBy(v.EndUS), v); rule != "" {
 				h.found.add(promise, rule, fmt.Sprintf("%s/%s got %d at %d, %s", h.name, id, v.HTTP, v.EndUS, what), h.prescriptions[id].doses...)
 			}
 		}
 	}
 }
 
-func (h *hospital) flawIn(p *prescription, v *view) (promise Promise, rule, what string) {
+// flawInEvery returns the flaw in the last life, unless there is one that the view fits.
+func (h *hospital) flawInEvery(lives []*life, v *view) (promise Promise, rule, what string) {
+	for _, p := range lives {
+		if promise, rule, what = h.flawIn(p, v); rule == "" {
+			break
+		}
+	}
+	return promise, rule, what
+}
+
+func (h *hospital) flawIn(p *life, v *view) (promise Promise, rule, what string) {
 	count := func(orders []*order, such func(*order) bool) (n int) {
 		for _, o := range orders {
 			if such(o) {
@@ -178,10 +202,13 @@ func (h *hospital) flawIn(p *prescription, v *view) (promise Promise, rule, what
 		return n
 	}
 	wasSent := func(o *order) bool { return o.sentUS <= v.EndUS }
-	least, most := count(p.doses, func(o *order) bool { return o.endedUS < v.StartUS }), count(p.doses, wasSent)
+	least, most := count(p.doses, func(o *order) bool { return o.endedUS < v.StartUS && p.counts(o) == yes }),
+		count(p.doses, func(o *order) bool { return wasSent(o) && p.counts(o) != no })
 	resumedUS := p.firstSentUS(func(m *message) bool {
 		return v.Status == held && m.Status == active && m.asOf.After(parseTime(v.StatusAsOf))
 	})
+	resumedUS = min(resumedUS, p.mayEndUS(v.StartUS))
+	leftUnderIt := func(o *order) bool { return p.counts(o) == yes && (resumedUS == never || h.placedByUS(o) < resumedUS) }
 	switch {
 	case v.HTTP == http.StatusNotFound:
 		if slices.ContainsFunc(p.messages, func(m *message) bool { return m.doneUS < v.StartUS }) {
@@ -193,7 +220,7 @@ func (h *hospital) flawIn(p *prescription, v *view) (promise Promise, rule, what
 		return Serial, "wrong_count", fmt.Sprintf("with %d doses, where %d to %d had been released", v.Doses, least, most)
 	case v.allowsADose() && (v.Status == active || count(p.orders, wasSent) == 0):
 		return NoGuess, "unsettled_for_nothing", "though it is active or has had no order"
-	case !v.allowsADose() && v.Status != active && v.Doses < count(p.doses, func(o *order) bool { return resumedUS == never || h.placedByUS(o) < resumedUS }):
+	case !v.allowsADose() && v.Status != active && v.Doses < count(p.doses, leftUnderIt):
 		return NoGuess, "released_after_stop", fmt.Sprintf("as %s with %d doses, and another left afterwards", v.Status, v.Doses)
 	}
 	return promise, "", ""

@@ -61,6 +61,22 @@ func (w *ward) stopBehindACall(status int, stopIsUnsettled, readIsUnsettled bool
 	w.first("o2").EndUS = w.nowUS
 }
 
+// forget has the cell answer a read as if it had never heard of the prescription.
+func (w *ward) forget() {
+	w.answer(nil)
+	w.Attempts[len(w.Attempts)-1].HTTP = 404
+}
+
+// beginAnew sends terms to a cell that shows no earlier status, and that many doses.
+func (w *ward) beginAnew(doses int) {
+	terms := *w.Attempts[0].Change
+	terms.Start, terms.End, terms.AsOf = w.stamp(0), w.stamp(time.Hour), w.stamp(0)
+	w.shown["start"], w.shown["end"], w.shown["as_of"], w.shown["status"], w.shown["doses"] = terms.Start, terms.End, terms.AsOf, "active", doses
+	w.answer(&terms)
+}
+
+const retention = 7 * 24 * time.Hour
+
 func TestABrokenPrescriptionIsCaught(t *testing.T) {
 	for name, c := range map[string]struct {
 		rule string
@@ -73,7 +89,21 @@ func TestABrokenPrescriptionIsCaught(t *testing.T) {
 		"while it is held":         {"unsafe_call", func(w *ward) { w.set("held"); w.wait(time.Minute); w.take("o2", 1) }},
 		"a stop that is undone":    {"wrong_prescription", func(w *ward) { w.set("stopped"); w.set("active") }},
 		"a count that is lost":     {"wrong_count", func(w *ward) { w.shown["doses"] = 0; w.answer(nil) }},
-		"one that is lost":         {"prescription_lost", func(w *ward) { w.answer(nil); w.Attempts[len(w.Attempts)-1].HTTP = 404 }},
+		"one that is lost":         {"prescription_lost", (*ward).forget},
+
+		"forgotten a retention after its end": {"", func(w *ward) { w.wait(time.Hour + retention); w.forget() }},
+		"forgotten a minute sooner":           {"prescription_lost", func(w *ward) { w.wait(59*time.Minute + retention); w.forget() }},
+		"forgotten though a stop renewed it":  {"prescription_lost", func(w *ward) { w.wait(2 * time.Hour); w.set("stopped"); w.wait(retention - time.Minute); w.forget() }},
+		"begun anew after its stop": {"", func(w *ward) {
+			w.set("stopped")
+			w.wait(time.Hour + retention)
+			w.beginAnew(0)
+			w.take("o2", 1)
+			w.answer(nil)
+		}},
+		"begun anew too soon":        {"wrong_prescription", func(w *ward) { w.set("stopped"); w.wait(retention); w.beginAnew(0) }},
+		"only its stop is forgotten": {"wrong_count", func(w *ward) { w.set("stopped"); w.wait(time.Hour + retention); w.beginAnew(1) }},
+		"its second life is lost":    {"prescription_lost", func(w *ward) { w.wait(time.Hour + retention); w.beginAnew(0); w.forget() }},
 		"past max_doses": {"unsafe_call", func(w *ward) {
 			for _, id := range []string{"o2", "o3"} {
 				w.wait(time.Minute)

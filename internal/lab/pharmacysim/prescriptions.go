@@ -8,6 +8,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/lab/audit"
 	"larchfield.example/unidose/internal/lab/history"
 	"larchfield.example/unidose/internal/lab/workload"
 	"larchfield.example/unidose/pharmacy"
@@ -63,7 +64,7 @@ func drawChange(at workload.Occasion) (workload.Request, *wire.Revise) {
 	} else {
 		c.Patient, c.Drug, c.Quantity = p.Patient, p.Drug, oneOf(random, 1, 3, 3)
 		c.Start, c.End = stamp(oneOf(random, -time.Hour, -time.Hour, time.Second)), stamp(300*24*time.Hour)
-		if at.Window > time.Hour && random.IntN(5) == 0 { // With a short retention it would be forgotten, which the audit doesn't follow.
+		if at.Window > time.Hour && random.IntN(5) == 0 { // With a short retention it would soon be forgotten, which ends the serial run.
 			c.End = stamp(3 * time.Second)
 		}
 		c.EveryS, c.MaxDoses = oneOf(random, 0, 0, 1, 2, 3), oneOf(random, 0, 0, 2, 5)
@@ -99,8 +100,27 @@ func checkAfterReplay(of workload.Request, reading *wire.DocketReading, run work
 		return told != nil && told.Hospital == of.Tenant && told.ID == of.ID && told.Status == pharmacy.Stopped
 	})
 	shown, err := pharmacytest.ShowPrescription(of.Tenant, of.ID, reading)
+	if mayBeForgotten(of, run) {
+		logged, wasStopped = min(logged, shown.Doses), false
+	}
 	if err == nil && (shown.Doses != logged || shown.Status == pharmacy.Active && (restored || wasStopped && reading.RestoredMs == 0)) {
 		err = fmt.Errorf("%s/%s is %s with %d doses, and the cabinet has released %d", of.Tenant, of.ID, shown.Status, shown.Doses, logged)
 	}
 	return err
+}
+
+// mayBeForgotten reports whether a retention has passed since an end of the prescription, in which no later one was acknowledged.
+func mayBeForgotten(of workload.Request, run workload.Evidence) bool {
+	goneAt := func(a workload.Attempt) (at time.Time, hasTerms bool) {
+		c, _ := a.Request.Own.(change)
+		end, hasTerms := pharmacy.ParseDate(c.End)
+		return end.Add(run.Retention - audit.DefaultClockSlack - run.WrongBy - run.Shorter), hasTerms && a.Op == workload.Revise && c.of == of.Own.(change).of
+	}
+	return slices.ContainsFunc(run.Attempts, func(a workload.Attempt) bool {
+		at, hasTerms := goneAt(a)
+		return hasTerms && at.Before(run.End) && !slices.ContainsFunc(run.Attempts, func(other workload.Attempt) bool {
+			later, hasTerms := goneAt(other)
+			return hasTerms && other.Docket != nil && other.EndUS < at.UnixMicro() && later.After(at)
+		})
+	})
 }

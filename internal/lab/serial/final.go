@@ -19,6 +19,9 @@ func (s *serialRun) checkStored(last *task) {
 	for _, claim := range slices.SortedFunc(maps.Keys(s.claimed), func(a, b engine.Claim) int {
 		return cmp.Or(cmp.Compare(a.State, b.State), cmp.Compare(a.Key, b.Key))
 	}) {
+		if docket.IsTable(claim.State) && s.End.UnixMicro() >= s.keptUntilUS(tenant, claim) {
+			continue
+		}
 		actual, err := s.Stored(tenant, claim)
 		serial, serialErr := s.machine.stored(tenant, claim, s.End)
 		if claim.History {

@@ -16,6 +16,7 @@ import (
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/outside"
 	"larchfield.example/unidose/internal/lab/correction"
+	"larchfield.example/unidose/internal/lab/workload"
 )
 
 // Evidence is one run. It must have every attempt of every client since the outside
@@ -31,8 +32,9 @@ type Evidence struct {
 	Model func(system string) outside.Model
 	// Records are final records from any other source than an attempt, such as an export.
 	Records []*Record
-	// Dockets has every answer that showed one.
-	Dockets []Docket
+	// Dockets has every answer that showed one, and Revisions every change that was sent to one.
+	Dockets   []Docket
+	Revisions []workload.Revision
 	// Settled says that every task has ended, and that its final record is in the evidence.
 	// Otherwise the serial run stops, in each cell, at the first task without one, and for
 	// each tenant at its first move.
@@ -65,7 +67,7 @@ type Attempt struct {
 
 // Report is the verdict.
 type Report struct {
-	// Violations are whole sentences. Each begins with the task that it is about.
+	// Violations are whole sentences. Each begins with the task or docket that it is about.
 	Violations []string
 	// Compared counts the tasks that were held against the serial run, and Unjudged those
 	// that could not be: an earlier one was unknown or wrong, or read at the very edge of
@@ -100,6 +102,7 @@ func Check(evidence Evidence) Report {
 		c.checkCalls(t)
 	}
 	c.checkRealTime()
+	c.checkDocketsAreKept()
 	c.checkAgainstSerialRun()
 	return c.report
 }

@@ -9,12 +9,12 @@ import (
 func Audit(load *workload.Workload, run workload.Evidence) (counts map[string]int, err error) {
 	evidence := Evidence{
 		App: load.App, Actions: run.Actions, Model: func(system string) outside.Model { return load.Model(system, run.Supply) },
-		Settled: run.Stored != nil, Stored: run.Stored, End: run.End, Repeatable: run.Repeatable,
+		Settled: run.Stored != nil, Stored: run.Stored, End: run.End, Repeatable: run.Repeatable, Revisions: run.Revisions,
 		Window: run.Window, Retention: run.Retention, WrongBy: run.WrongBy, Longer: run.Longer, Shorter: run.Shorter, Corrections: run.Corrections,
 	}
 	for _, a := range run.Attempts {
 		if a.Docket != nil {
-			evidence.Dockets = append(evidence.Dockets, Docket{a.Request.Tenant, a.Claim, a.StartUS, a.Docket})
+			evidence.Dockets = append(evidence.Dockets, Docket{a.Request.Tenant, a.Claim, a.StartUS, a.EndUS, a.Docket})
 		}
 		if a.Op == workload.Revise || a.Op == workload.ReadDocket {
 			continue

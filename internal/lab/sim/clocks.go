@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"math"
 	"time"
 
 	"larchfield.example/unidose/internal/core/engine"
@@ -83,7 +82,7 @@ func (r *replicaNode) noteWrongClock() {
 var cellIsOff = fault{name: "cell is off for minutes or days", strike: func(w *world) {
 	if len(w.cells) == 1 {
 		rebooted := oneOf(w.random, 0, 0.4, 1, 1)
-		w.cells[0].stopFor(min(w.spread(time.Minute, 10*day), w.longestStop()))
+		w.cells[0].stopFor(w.spread(time.Minute, 10*day))
 		for _, r := range w.cells[0].replicas {
 			if w.chance(rebooted) {
 				r.resetUptime()
@@ -92,14 +91,6 @@ var cellIsOff = fault{name: "cell is off for minutes or days", strike: func(w *w
 		}
 	}
 }}
-
-// longestStop keeps a run with dockets within one retention, since the audits take none of them to expire.
-func (w *world) longestStop() time.Duration {
-	if w.load.Revise == nil {
-		return math.MaxInt64
-	}
-	return max(w.setup.retention-day-w.skipped, time.Minute)
-}
 
 // stopFor kills every replica, and lets that much true time pass at once.
 func (c *cell) stopFor(duration time.Duration) {

@@ -223,7 +223,7 @@ func (w *world) demandAgreement() {
 // excused tenants. Tenants share no state, so it judges the others as strictly as ever.
 func (w *world) audit(stored func(string, engine.Claim) ([]byte, error), excused map[string]bool) {
 	evidence := workload.Evidence{
-		Attempts: w.attempts, Actions: map[string][]outside.Action{}, Stored: stored, End: w.clock(),
+		Attempts: w.attempts, Revisions: w.revisions(), Actions: map[string][]outside.Action{}, Stored: stored, End: w.clock(),
 		Window: w.setup.window, Retention: w.setup.retention, Total: w.setup.total, Supply: w.setup.supply,
 	}
 	w.allowForWrongTime(&evidence)

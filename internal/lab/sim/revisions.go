@@ -16,6 +16,7 @@ import (
 type reviser struct {
 	job     *job
 	command *wire.Revise
+	sentAt  time.Time
 }
 
 // playRevisions draws nothing for a workload that has no dockets, so those runs are not changed by it.
@@ -35,7 +36,7 @@ func (w *world) playRevisions() {
 
 func (w *world) playRevision() {
 	request, command := w.load.Revise(w.occasion())
-	r := &reviser{&job{Request: request, cell: w.firstHome(request.Tenant)}, command}
+	r := &reviser{&job{Request: request, cell: w.firstHome(request.Tenant)}, command, w.clock()}
 	w.revisers = append(w.revisers, r)
 	w.revise(r)
 	for _, again := range []func(*reviser){w.revise, w.readDocket} {
@@ -107,6 +108,13 @@ func (w *world) mayBeStopped(j *job) bool {
 	})
 }
 
+func (w *world) revisions() (all []workload.Revision) {
+	for _, r := range w.revisers {
+		all = append(all, workload.Revision{Revise: r.command, SentUS: r.sentAt.UnixMicro()})
+	}
+	return all
+}
+
 // dropRevisions comes before a restore. Their senders are told to wait, as those of tasks are.
 func (w *world) dropRevisions() {
 	for _, r := range w.revisers {
@@ -119,7 +127,8 @@ func (w *world) checkDocketsAfterReplay(allRestored bool) {
 	if w.setup.guessing || w.setup.retrying || w.setup.retention < time.Hour {
 		return // The logs then have acts that no record has, or that a replay passes over.
 	}
-	run := workload.Evidence{Attempts: w.attempts, Actions: map[string][]outside.Action{}}
+	run := workload.Evidence{Attempts: w.attempts, Actions: map[string][]outside.Action{}, End: w.clock(), Retention: w.setup.retention}
+	w.allowForWrongTime(&run)
 	for _, s := range w.systems {
 		run.Actions[s.name] = s.log
 	}

@@ -2,10 +2,14 @@ package sim
 
 import (
 	"testing"
+	"time"
 
+	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/lab/pharmacysim"
 	"larchfield.example/unidose/internal/lab/serial"
 	"larchfield.example/unidose/internal/lab/workload"
+	"larchfield.example/unidose/pharmacy"
+	"larchfield.example/unidose/pharmacy/pharmacytest"
 )
 
 // auditedTwice adds the serial check to the pharmacy's own audit.
@@ -34,4 +38,28 @@ func TestFreshSeedsWithPrescriptions(t *testing.T) {
 	load := auditedTwice(pharmacysim.Prescribing)
 	reached := sweepFresh(t, "prescribing", max(seedsPerCore, *seeds/8), func(seed uint64) Result { return Run(load, seed, nil) })
 	t.Logf("they reached:\n%v", reached)
+}
+
+func TestTheSerialCheckLetsAPrescriptionGoARetentionAfterItsEndAndNoSooner(t *testing.T) {
+	app, now, retention := pharmacysim.Prescribing.App, time.Date(2027, 1, 4, 8, 0, 0, 0, time.UTC), 7*day
+	start, end := now.Format(time.RFC3339), now.Add(30*day)
+	revise, err := pharmacytest.Revise(pharmacy.Change{
+		Hospital: "h", ID: "rx", Terms: &pharmacy.Terms{Patient: "ann", Drug: plainDrug, Quantity: 1, Start: start, End: end.Format(time.RFC3339), AsOf: start},
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	shown := func(at time.Time, reading *wire.DocketReading) serial.Docket {
+		return serial.Docket{Tenant: "h", Claim: pharmacytest.PrescriptionClaim("rx"), StartUS: at.UnixMicro(), EndUS: at.UnixMicro(), DocketReading: reading}
+	}
+	terms := app.Rules.Revise(revise.State, revise.Change, &wire.DocketReading{}, now.UnixMilli()).Terms
+	for after, mayBeGone := range map[time.Duration]bool{0: false, retention - time.Minute: false, retention: true} {
+		err := serial.Check(serial.Evidence{
+			App: app, Window: day, Retention: retention, Revisions: []workload.Revision{{Revise: revise, SentUS: now.UnixMicro()}},
+			Dockets: []serial.Docket{shown(now, &wire.DocketReading{Terms: terms, Revision: &wire.Revision{Number: 1}}), shown(end.Add(after), &wire.DocketReading{})},
+		}).Err()
+		if (err == nil) != mayBeGone {
+			t.Errorf("it is gone %v after its end, and the check says %v", after, err)
+		}
+	}
 }

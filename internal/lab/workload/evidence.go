@@ -39,9 +39,17 @@ type Attempt struct {
 	Docket *wire.DocketReading
 }
 
+// A Revision is a change of a docket, with the time at which it was first sent.
+type Revision struct {
+	*wire.Revise
+	SentUS int64
+}
+
 // Evidence is what one run leaves behind.
 type Evidence struct {
 	Attempts []Attempt
+	// Revisions are in the order in which they were first sent.
+	Revisions []Revision
 	// Actions has each system's log.
 	Actions map[string][]outside.Action
 	// Records has the encoded wire.Task of the tasks that ended, even if no client saw it.
