@@ -1,12 +1,14 @@
 package e2e
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -217,6 +219,26 @@ func TestTheHistoryOfALoadWithPrescriptionsPassesTheAudit(t *testing.T) {
 	attempts, err := history.Read[history.Attempt](file)
 	if err != nil || !slices.ContainsFunc(attempts, func(a history.Attempt) bool { return a.Change != nil }) {
 		t.Errorf("the history has no change of a prescription (%v)", err)
+	}
+}
+
+func TestTheAuditJudgesTheEventsThatALoadHasFollowed(t *testing.T) {
+	c := startCell(t)
+	files := []string{filepath.Join(t.TempDir(), "first.jsonl"), filepath.Join(t.TempDir(), "second.jsonl")}
+	for _, file := range files {
+		c.mustRun("load", "--rate", "50", "--duration", "1s", "--hospitals", "2", "--prescribed", "0.6", "--follow", "2", "--history", file)
+	}
+	c.mustRun("audit", "--history", files[0], "--history", files[1])
+
+	text, err := os.ReadFile(files[1])
+	if err == nil { // Its followers now lack the event of every release.
+		err = os.WriteFile(files[1], bytes.ReplaceAll(text, []byte(`"kind":"released"`), []byte(`"kind":"other"`)), 0o600)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	if out, err := c.outputOf("audit", "--history", files[0], "--history", files[1]); err == nil || !strings.Contains(out, "event_skipped") {
+		t.Errorf("the audit says %s (%v)", out, err)
 	}
 }
 

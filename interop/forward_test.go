@@ -50,6 +50,19 @@ func (s *cell) forwarded(t *testing.T, from <-chan pushed, count int, flags ...s
 	return all
 }
 
+func (s *cell) forwardedToFHIR(t *testing.T, count int) map[string][]byte {
+	events := make(chan pushed, 100)
+	server := httptest.NewTLSServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		if text, err := io.ReadAll(r.Body); err == nil {
+			events <- pushed{path.Base(r.URL.Path), text}
+		}
+	}))
+	defer server.Close()
+	authority := filepath.Join(t.TempDir(), "ca.pem")
+	must(t, os.WriteFile(authority, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}), 0o600))
+	return s.forwarded(t, events, count, "--to", server.URL+"/fhir", "--to-ca", authority)
+}
+
 func TestHAPIReadsEveryKindOfEventThatIsForwarded(t *testing.T) {
 	s := startCell(t, slackTiming)
 	place := func(id, drug string, quantity int) {
@@ -103,16 +116,7 @@ func TestHAPIReadsEveryKindOfEventThatIsForwarded(t *testing.T) {
 	})
 
 	t.Run("FHIR", func(t *testing.T) {
-		events := make(chan pushed, 100)
-		server := httptest.NewTLSServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
-			if text, err := io.ReadAll(r.Body); err == nil {
-				events <- pushed{path.Base(r.URL.Path), text}
-			}
-		}))
-		defer server.Close()
-		authority := filepath.Join(t.TempDir(), "ca.pem")
-		must(t, os.WriteFile(authority, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}), 0o600))
-		resources := s.forwarded(t, events, len(page.Events), "--to", server.URL+"/fhir", "--to-ca", authority)
+		resources := s.forwardedToFHIR(t, len(page.Events))
 		findings := validateWithHAPI(t, resources)
 		for _, event := range page.Events {
 			if found := findings[event.ID]; strings.Contains(found, "ERROR ") || strings.Contains(found, "FATAL ") || !strings.HasSuffix(found, "CHECKED\n") {

@@ -124,7 +124,13 @@ func TestAWardsDayRunsThroughHAPIsClients(t *testing.T) {
 	for _, event := range events.Events {
 		told[event.OrderID] += string(event.Kind)
 	}
-	shown := map[string][]byte{}
+	shown := s.forwardedToFHIR(t, len(events.Events))
+	for _, event := range events.Events {
+		status := map[string]string{"released": "completed", "rejected": "declined"}[event.Kind]
+		if text := string(shown[event.ID]); !strings.Contains(text, event.OrderID) || !strings.Contains(text, `"status":"`+status+`"`) {
+			t.Errorf("%+v was forwarded as %s", event, text)
+		}
+	}
 	for door := range doors {
 		for _, deed := range wardsDay {
 			if id := door + "-" + deed.dose; deed.what == "take" {

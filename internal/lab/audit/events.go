@@ -3,14 +3,15 @@ package audit
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"net/http"
 	"slices"
 
 	"larchfield.example/unidose/internal/lab/history"
 )
 
-// A history may have the pages of one follower of each hospital's events. That begins with no cursor, and
-// asks each time after the last page's next.
+// A history may have the pages of followers of a hospital's events, each with its name in by. One begins with no
+// cursor, and asks each time after the last page's next.
 
 type toldEvent struct {
 	history.Request
@@ -31,8 +32,18 @@ type following struct {
 // checkEvents wants each event to be true, and none to be skipped or out of order. It allows repeats.
 func (h *hospital) checkEvents() {
 	slices.SortStableFunc(h.pages, func(a, b *answer) int { return cmp.Compare(a.StartUS, b.StartUS) })
-	var f following
+	pagesOf := map[string][]*answer{}
 	for _, a := range h.pages {
+		pagesOf[a.Request.By] = append(pagesOf[a.Request.By], a)
+	}
+	for _, name := range slices.Sorted(maps.Keys(pagesOf)) {
+		h.checkFollower(pagesOf[name])
+	}
+}
+
+func (h *hospital) checkFollower(pages []*answer) {
+	var f following
+	for _, a := range pages {
 		var page struct {
 			Events []toldEvent `json:"events"`
 			Next   string      `json:"next"`

@@ -19,7 +19,7 @@ import (
 func (r *run) play(ctx context.Context, end <-chan struct{}) error {
 	cmd := exec.CommandContext(ctx, r.Binary, "load", r.Deployment.Dir, "--until-eof", "--duration", "24h",
 		"--seed", fmt.Sprint(r.Seed), "--id-prefix", "o", "--rate", fmt.Sprint(r.Rate),
-		"--patience", chaos.Patience.String(), "--history", r.loadHistory)
+		"--patience", chaos.Patience.String(), "--follow", "3", "--history", r.loadHistory)
 	// An interrupt leaves the history whole, for the audit.
 	cmd.Cancel, cmd.WaitDelay = func() error { return cmd.Process.Signal(os.Interrupt) }, chaos.RecoveryLimit
 	input, err := cmd.StdinPipe()
