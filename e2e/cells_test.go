@@ -37,7 +37,11 @@ func (c *cell) growOn(binary string) *cluster.Cluster {
 	return b
 }
 
-func (c *cell) binary() string { return c.Nodes()[0].Command[0] }
+// binary looks past any wrapper of the first node's command.
+func (c *cell) binary() string {
+	command := c.Nodes()[0].Command
+	return command[max(0, slices.Index(command, "replica")-1)]
+}
 
 func (c *cell) command(name string, args ...string) (string, error) {
 	output, err := exec.Command(c.binary(), append([]string{name, c.deployment.Dir}, args...)...).Output()

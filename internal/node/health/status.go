@@ -26,12 +26,14 @@ type Status struct {
 	OldestInUse uint32
 	// Spares is nil in a cell that has none.
 	Spares *Spares
+	// DisksFull is engine.Engine.DisksFull.
+	DisksFull bool
 }
 
 // ReadStatus must be called on the core's loop.
 func ReadStatus(core *replica.Replica) Status {
 	e := core.Engine()
-	return Status{core.Status().Shown(), e.InFlight() + e.Parked(), e.InDoubt(), e.OpenIncidents(), core.SyncTime(), e.Holdups(), e.Failing(), backupAgeMS(e), e.UnmeasuredMS(), core.Versions(), e.OldestInUse(), readSpares(core)}
+	return Status{core.Status().Shown(), e.InFlight() + e.Parked(), e.InDoubt(), e.OpenIncidents(), core.SyncTime(), e.Holdups(), e.Failing(), backupAgeMS(e), e.UnmeasuredMS(), core.Versions(), e.OldestInUse(), readSpares(core), e.DisksFull()}
 }
 
 func backupAgeMS(e *engine.Engine) *int64 {

@@ -4,6 +4,7 @@ package survey
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -105,6 +106,8 @@ func (r *Report) fillThrough(ctx context.Context, c *onceclient.Client) error {
 	return json.Unmarshal(r.Body, &r.Status)
 }
 
+var errNoLeader = errors.New("no leader")
+
 // Leader returns the node of the one replica that claims to lead the cell. Two
 // claims are an error too: one is stale, and a status does not say which.
 func Leader(reports []Report, cell string) (string, error) {
@@ -116,7 +119,7 @@ func Leader(reports []Report, cell string) (string, error) {
 	}
 	switch len(claims) {
 	case 0:
-		return "", fmt.Errorf("cell %s has no leader", cell)
+		return "", fmt.Errorf("cell %s has %w", cell, errNoLeader)
 	case 1:
 		return claims[0], nil
 	}
