@@ -101,23 +101,25 @@ func TestTwoClocksALittleFastDoNotSetTheTimeWhileTwoOtherReplicasAreDown(t *test
 }
 
 func TestAGapExcusesARefusedDateOnlyIfTheClocksWereWrongThenAndStillAre(t *testing.T) {
-	for _, wrongThen := range []bool{false, true} {
-		play(t, defaultSetup(), func(s scene) {
-			three := s.cell.leaderFirst()[:3]
-			s.cell.stopFor(time.Minute)
-			if three[0].resetUptime(); wrongThen {
+	for name, wrongThen := range map[string]bool{"right then": false, "wrong then": true} {
+		t.Run(name, func(t *testing.T) {
+			play(t, defaultSetup(), func(s scene) {
+				three := s.cell.leaderFirst()[:3]
+				s.cell.stopFor(time.Minute)
+				if three[0].resetUptime(); wrongThen {
+					setClocks(three, 10*time.Minute)
+				}
+				for _, r := range three {
+					r.start()
+				}
+				s.wait(5 * time.Second)
 				setClocks(three, 10*time.Minute)
-			}
-			for _, r := range three {
-				r.start()
-			}
-			s.wait(5 * time.Second)
-			setClocks(three, 10*time.Minute)
-			s.wait(time.Second)
-			s.expect(s.cell.time.lead > 9*time.Minute && s.cell.misledSince(s.clock()) == wrongThen, "the excuse is wrong at a lead of %v", s.cell.time.lead)
-			setClocks(three, 0)
-			s.expectTrueTime()
-			s.expect(!s.cell.misledSince(s.clock()), "the excuse outlasts the wrong clocks")
+				s.wait(time.Second)
+				s.expect(s.cell.time.lead > 9*time.Minute && s.cell.misledSince(s.clock()) == wrongThen, "the excuse is wrong at a lead of %v", s.cell.time.lead)
+				setClocks(three, 0)
+				s.expectTrueTime()
+				s.expect(!s.cell.misledSince(s.clock()), "the excuse outlasts the wrong clocks")
+			})
 		})
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"larchfield.example/unidose/internal/core/outside"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/lab/pharmacysim"
 	"larchfield.example/unidose/internal/lab/serial"
@@ -55,8 +56,9 @@ func TestTheSerialCheckLetsAPrescriptionGoARetentionAfterItsEndAndNoSooner(t *te
 	terms := app.Rules.Revise(revise.State, revise.Change, &wire.DocketReading{}, now.UnixMilli()).Terms
 	for after, mayBeGone := range map[time.Duration]bool{0: false, retention - time.Minute: false, retention: true} {
 		err := serial.Check(serial.Evidence{
-			App: app, Window: day, Retention: retention, Revisions: []workload.Revision{{Revise: revise, SentUS: now.UnixMicro()}},
-			Dockets: []serial.Docket{shown(now, &wire.DocketReading{Terms: terms, Revision: &wire.Revision{Number: 1}}), shown(end.Add(after), &wire.DocketReading{})},
+			App: app, Model: func(string) outside.Model { return nil }, Window: day, Retention: retention,
+			Revisions: []workload.Revision{{Revise: revise, SentUS: now.UnixMicro()}},
+			Dockets:   []serial.Docket{shown(now, &wire.DocketReading{Terms: terms, Revision: &wire.Revision{Number: 1}}), shown(end.Add(after), &wire.DocketReading{})},
 		}).Err()
 		if (err == nil) != mayBeGone {
 			t.Errorf("it is gone %v after its end, and the check says %v", after, err)
