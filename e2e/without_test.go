@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"bytes"
+	"fmt"
 	"net/http"
 	"os"
 	"regexp"
@@ -21,12 +22,23 @@ func TestARestoreThatLacksOneLogServesEveryOtherHospital(t *testing.T) {
 		order.Hospital = hospital
 		return order
 	}
-	// No log has a rejection, so the audit would object to one that was forgotten.
+	// The backup has these as pending, and they are dispensed in the lost time. The audit would object to a rebuilt order's date.
 	c.play().finish()
-	c.says(dir, true, "backup 0000000001", "backup", "--to", place)
 	lost, answers := []history.Request{of("h001", "lost", "d0005", 4), of("h002", "lost", "d0003", 1), of("h001", "free", "d0007", 1)}, []answer{}
+	must(t, c.Pause("standin-formulary"))
+	for _, order := range lost {
+		eventually(t, func() error {
+			if got := c.caller.put("a1", order, "Prefer", "wait=0"); got.status != http.StatusAccepted {
+				return fmt.Errorf("it got %v", got)
+			}
+			return nil
+		})
+	}
+	c.says(dir, true, "backup 0000000001", "backup", "--to", place)
+	must(t, c.Resume("standin-formulary"))
 	for _, order := range lost {
 		answers = append(answers, c.caller.place("a1", order))
+		wantAnswer(t, answers[len(answers)-1], http.StatusOK, "dispensed")
 	}
 
 	c.kill(c.named(false)...)
