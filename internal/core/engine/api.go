@@ -3,6 +3,7 @@ package engine
 import (
 	"larchfield.example/unidose/internal/core/engine/ondisk"
 	"larchfield.example/unidose/internal/core/engine/planning"
+	"larchfield.example/unidose/internal/core/engine/present"
 	"larchfield.example/unidose/internal/core/engine/view"
 )
 
@@ -22,6 +23,7 @@ type (
 
 // So are these.
 const (
+	LagMS          = present.LagMS
 	Failed         = planning.Failed
 	Rejected       = planning.Rejected
 	Unexplained    = planning.Unexplained

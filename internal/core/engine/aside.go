@@ -23,7 +23,7 @@ func (t liveTask) standAside(claim int, tags, aliases []string) {
 	if ahead == 0 || !t.hasCallInLane() {
 		return
 	}
-	until := cmp.Or(t.AsideUntilTick, e.AllTicks()+min(maxAsideTicks, e.briefOutageTicks()/10))
+	until := cmp.Or(t.AsideUntilTick, e.AllTicks()+min(maxAsideTicks, e.now.BriefOutageTicks()/10))
 	if e.AllTicks() >= until {
 		return
 	}

@@ -41,7 +41,7 @@ func (e *Engine) Holdups() (holdups []Holdup) {
 			count(cause, 1)
 		}
 	}
-	for _, queue := range e.state.Parking.Queues {
+	for _, queue := range e.queues.All() {
 		route := e.directory.routeOf(queue.Tenant)
 		if i := slices.IndexFunc(route, func(in *instance) bool { return slices.Contains(queue.Systems, in.System) && e.outOfReach(in) }); i >= 0 && parking.Owed(queue) > 0 {
 			count(Holdup{System: route[i].label}, parking.Owed(queue))

@@ -10,7 +10,7 @@ import "larchfield.example/unidose/internal/core/wire"
 // have twice as long as it had, and as long as it took to come back. But a call that had much time was held up by some other fault.
 func (c call) noteLateProbe(boundMS int64) {
 	t, e := c.task, c.task.engine
-	hadMS, wholeMS := e.deadlineMS(t)-boundMS, e.timeToCallMS()
+	hadMS, wholeMS := e.deadlineMS(t)-boundMS, e.now.TimeToCallMS()
 	if hadMS >= wholeMS/4 {
 		return
 	}
@@ -39,7 +39,7 @@ func (t liveTask) giveUpIfTooLateToProbe(call call) bool {
 // probeNeedsMS lapses once no task has met it for a whole deadline, since it may be more than any has left.
 func (e *Engine) probeNeedsMS(in *instance) int64 {
 	unmetMS := int64(e.state.Ticks-in.breaker.StakeTick()) * tickMS
-	if unmetMS > e.timeToCallMS() {
+	if unmetMS > e.now.TimeToCallMS() {
 		return 0
 	}
 	return in.breaker.ProbeNeedsMS()

@@ -128,7 +128,7 @@ func (w work) Arrived(home *wire.Home) {
 
 func (w work) Discard(tenant string) {
 	w.e.discardTasks(tenant)
-	for _, queue := range slices.Clone(w.e.state.Parking.Queues) {
+	for _, queue := range slices.Clone(w.e.queues.All()) {
 		if w.e.homes.IsOrFollows(queue.Tenant, tenant) {
 			w.e.queues.Leave(queue.Tenant)
 		}

@@ -151,7 +151,7 @@ func (e *Engine) owesTooMuch(tenant string) bool {
 
 // Parked counts the tasks that wait on the disk for this cell to resume them.
 func (e *Engine) Parked() (tasks int) {
-	for _, queue := range e.state.Parking.Queues {
+	for _, queue := range e.queues.All() {
 		tasks += parking.Owed(queue)
 	}
 	return tasks

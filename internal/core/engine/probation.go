@@ -7,9 +7,6 @@ import (
 
 // This file tells each instance's circuit breaker what its calls show. Package breaker says what probation is.
 
-// tickMS is the least time between two ticks.
-const tickMS = 100
-
 // watch looks, at each tick, for the signs that an instance is away.
 func (e *Engine) watch(in *instance) {
 	in.out.Trim()

@@ -15,7 +15,7 @@ func (e *Engine) changeSettings(settings *wire.Settings) error {
 		settings.RetentionMs < settings.WindowMs+settings.AheadMs+settings.DeadlineMs {
 		return errors.New("a setting is missing or out of range, or records would not be kept for as long as they count")
 	}
-	if settings.Total != e.state.Settings.GetTotal() && (e.InFlight() > 0 || len(e.state.Parking.Queues) > 0) {
+	if settings.Total != e.state.Settings.GetTotal() && (e.InFlight() > 0 || len(e.queues.All()) > 0) {
 		// The ordering decides which lanes a task joins.
 		if e.state.Fence == nil {
 			return errors.New("the ordering can change only while nothing is in flight or deferred")
@@ -29,7 +29,7 @@ func (e *Engine) changeSettings(settings *wire.Settings) error {
 	if settings.RetentionMs < e.state.Settings.GetRetentionMs() {
 		e.state.ShortenedAtMs, e.state.FormerRetentionMs = e.state.NowMs, e.ages.RetentionMS()
 	}
-	e.state.WidestWindowMs = max(e.state.WidestWindowMs, e.state.Settings.GetWindowMs())
+	e.ages.NoteWindow(e.state.Settings.GetWindowMs())
 	if settings.WindowMs != e.state.Settings.GetWindowMs() {
 		e.pinWindows()
 	}

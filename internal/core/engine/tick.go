@@ -5,6 +5,7 @@ import (
 
 	"larchfield.example/unidose/internal/core/engine/outbound"
 	"larchfield.example/unidose/internal/core/engine/planning"
+	"larchfield.example/unidose/internal/core/engine/present"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -118,11 +119,8 @@ func (e *Engine) toBlame(in *instance) bool {
 // would explain, and could take the tasks behind it to their deadlines. A task with no position has
 // none behind it, and so waits for all of its own: TCP may take as long again as a cut to deliver what it held.
 func (e *Engine) holdsOthersTooLong(c call) bool {
-	return c.task.Position != 0 && c.time().IsUp(c.Binding.Tick+e.briefOutageTicks())
+	return c.task.Position != 0 && c.time().IsUp(c.Binding.Tick+e.now.BriefOutageTicks())
 }
-
-// briefOutageTicks is half the deadline. An outage that is shorter fails no task.
-func (e *Engine) briefOutageTicks() uint64 { return uint64(e.timeToCallMS() / 2 / tickMS) }
 
 // overdue returns the failure of a task that has waited too long and may fail.
 func (e *Engine) overdue(task liveTask, nowMS int64, blocked blockedLanes) Outcome {
@@ -159,3 +157,5 @@ func (e *Engine) overdue(task liveTask, nowMS int64, blocked blockedLanes) Outco
 	}
 	return Outcome{planning.Failed, "deadline"}
 }
+
+const tickMS = present.TickMS

@@ -14,15 +14,14 @@ import (
 // what was written before it. Things expire in the order that they were written, so it
 // waits until all of that has had its time.
 func (a *Ages) RetentionMS() int64 {
-	s := a.state
-	if a.hasTimeLeft(s.FormerRetentionMs, s.ShortenedAtMs) {
-		return max(s.FormerRetentionMs, s.Settings.GetRetentionMs())
+	if a.hasTimeLeft(*a.formerRetentionMs, *a.shortenedAtMs) {
+		return max(*a.formerRetentionMs, a.now.Settings().GetRetentionMs())
 	}
-	return s.Settings.GetRetentionMs()
+	return a.now.Settings().GetRetentionMs()
 }
 
 func (a *Ages) hasTimeLeft(retentionMS, writtenMS int64) bool {
-	return a.Clock().Before(a.state.NowMs, retentionMS) < writtenMS
+	return a.Clock().Before(a.now.MS(), retentionMS) < writtenMS
 }
 
 // retentionsFor returns what the destination of a move must keep to.
@@ -30,29 +29,28 @@ func (a *Ages) RetentionsFor(move *wire.Move) []*wire.Retention {
 	if move.ShortensRetention {
 		return nil
 	}
-	s := a.state
 	return []*wire.Retention{
-		{LengthMs: s.Settings.GetRetentionMs(), ThroughMs: s.NowMs},
-		{LengthMs: s.FormerRetentionMs, ThroughMs: s.ShortenedAtMs},
+		{LengthMs: a.now.Settings().GetRetentionMs(), ThroughMs: a.now.MS()},
+		{LengthMs: *a.formerRetentionMs, ThroughMs: *a.shortenedAtMs},
 	}
 }
 
 // honour takes another cell's longer retention as one that this cell has had, and shortened.
 func (a *Ages) Honour(promised *wire.Retention) {
-	s, lengthMS := a.state, min(promised.LengthMs, MaxSettingMS)
-	if lengthMS <= s.Settings.GetRetentionMs() || !a.hasTimeLeft(lengthMS, promised.ThroughMs) {
+	lengthMS := min(promised.LengthMs, MaxSettingMS)
+	if lengthMS <= a.now.Settings().GetRetentionMs() || !a.hasTimeLeft(lengthMS, promised.ThroughMs) {
 		return
 	}
-	if !a.hasTimeLeft(s.FormerRetentionMs, s.ShortenedAtMs) {
-		s.FormerRetentionMs, s.ShortenedAtMs = 0, 0
+	if !a.hasTimeLeft(*a.formerRetentionMs, *a.shortenedAtMs) {
+		*a.formerRetentionMs, *a.shortenedAtMs = 0, 0
 	}
-	s.FormerRetentionMs, s.ShortenedAtMs = max(s.FormerRetentionMs, lengthMS), max(s.ShortenedAtMs, promised.ThroughMs)
+	*a.formerRetentionMs, *a.shortenedAtMs = max(*a.formerRetentionMs, lengthMS), max(*a.shortenedAtMs, promised.ThroughMs)
 }
 
 // isExpiring is false while a restored cell's retention may be out of date, until the replay that checks it has begun.
 func (a *Ages) IsExpiring() bool {
-	awaitsReplay := a.state.Fence != nil && a.state.Replay.GetRun() == 0
-	return a.state.RollCall == nil && !awaitsReplay
+	awaitsReplay := a.now.IsFenced() && a.now.Replay().GetRun() == 0
+	return !a.now.InRollCall() && !awaitsReplay
 }
 
 // lapsedMS is the latest that a copy can be kept from and count as gone, though its slot has yet to expire.
@@ -66,26 +64,26 @@ func (a *Ages) LapsedMS() int64 {
 // keepCancellationsPast follows a step. Whatever date the cell gave those that it has forgotten, none came later than now.
 // The part of a step back that has undone an unmeasured gap is not in doubt.
 func (a *Ages) KeepCancellationsPast(undoneMS int64) {
-	_, latestMS := a.Clock().Range(a.state.NowMs)
-	forgottenMS := a.state.ForgottenCancelledMs
-	a.state.ForgottenCancelledMs = min(forgottenMS, latestMS, max(a.state.NowMs, forgottenMS-undoneMS))
+	_, latestMS := a.Clock().Range(a.now.MS())
+	forgottenMS := *a.forgottenCancelledMs
+	*a.forgottenCancelledMs = min(forgottenMS, latestMS, max(a.now.MS(), forgottenMS-undoneMS))
 }
 
 // forgottenMS is the latest date of any request of the tenant whose record may be gone.
 func (a *Ages) ForgottenMS(tenant string) int64 {
-	return max(a.state.ForgottenMs, a.state.ForgottenCancelledMs, a.homes.Tenancy(tenant).GetForgottenMs())
+	return max(*a.forgottenMs, *a.forgottenCancelledMs, a.homes.Tenancy(tenant).GetForgottenMs())
 }
 
 // passedOverMS is the same for the requests that a replay left without a record. It is kept apart because
 // it is only a bound, and says nothing of whether a line with no time may be of an expired task.
 func (a *Ages) PassedOverMS(tenant string) int64 {
-	return max(a.state.PassedOverMs, a.homes.Tenancy(tenant).GetPassedOverMs())
+	return max(*a.passedOverMs, a.homes.Tenancy(tenant).GetPassedOverMs())
 }
 
 // FormerlyAgreed returns the texts by which a record may have been named, the latest last. They must not be changed.
 func (a *Ages) FormerlyAgreed() []*wire.FormerlyAgreed {
-	former := a.state.FormerlyAgreed
-	for len(former) > 0 && former[0].UntilMs+a.state.Settings.GetDeadlineMs() < a.ExpiredMS() {
+	former := *a.formerlyAgreed
+	for len(former) > 0 && former[0].UntilMs+a.now.Settings().GetDeadlineMs() < a.ExpiredMS() {
 		former = former[1:]
 	}
 	return former
@@ -93,18 +91,18 @@ func (a *Ages) FormerlyAgreed() []*wire.FormerlyAgreed {
 
 // changeAgreed is for settings that are about to be the cell's. They never give a cell its first text.
 func (a *Ages) ChangeAgreed(settings *wire.Settings) {
-	agreed := a.state.Settings.GetAgreed()
+	agreed := a.now.Settings().GetAgreed()
 	if agreed == "" || settings.Agreed == "" {
 		settings.Agreed = agreed
 	}
 	if settings.Agreed != agreed {
-		a.state.FormerlyAgreed = append(slices.Clone(a.FormerlyAgreed()), a.replacedNow(agreed))
+		*a.formerlyAgreed = append(slices.Clone(a.FormerlyAgreed()), a.replacedNow(agreed))
 	}
 }
 
 // textsThatNamed returns all by which a tenant's records may have been named here, for the cell that it moves to.
 func (a *Ages) TextsThatNamed() []*wire.FormerlyAgreed {
-	agreed := a.state.Settings.GetAgreed()
+	agreed := a.now.Settings().GetAgreed()
 	if agreed == "" {
 		return nil
 	}
@@ -113,10 +111,10 @@ func (a *Ages) TextsThatNamed() []*wire.FormerlyAgreed {
 
 // adoptFormerlyAgreed takes another cell's text as one that this cell has had, and replaced.
 func (a *Ages) AdoptFormerlyAgreed(given *wire.FormerlyAgreed) {
-	if given.Text == a.state.Settings.GetAgreed() {
+	if given.Text == a.now.Settings().GetAgreed() {
 		return
 	}
-	adopted := &wire.FormerlyAgreed{Text: strings.Clone(given.Text), UntilMs: min(given.UntilMs, a.state.NowMs), LatestDateMs: given.LatestDateMs}
+	adopted := &wire.FormerlyAgreed{Text: strings.Clone(given.Text), UntilMs: min(given.UntilMs, a.now.MS()), LatestDateMs: given.LatestDateMs}
 	var former []*wire.FormerlyAgreed
 	for _, own := range a.FormerlyAgreed() {
 		if own.Text == adopted.Text {
@@ -126,18 +124,18 @@ func (a *Ages) AdoptFormerlyAgreed(given *wire.FormerlyAgreed) {
 			former = append(former, own)
 		}
 	}
-	a.state.FormerlyAgreed = append(former, adopted)
-	slices.SortStableFunc(a.state.FormerlyAgreed, func(a, b *wire.FormerlyAgreed) int { return cmp.Compare(a.UntilMs, b.UntilMs) })
+	*a.formerlyAgreed = append(former, adopted)
+	slices.SortStableFunc(*a.formerlyAgreed, func(a, b *wire.FormerlyAgreed) int { return cmp.Compare(a.UntilMs, b.UntilMs) })
 }
 
 func (a *Ages) replacedNow(agreed string) *wire.FormerlyAgreed {
-	_, latestMS := a.Clock().Range(a.state.NowMs)
-	return &wire.FormerlyAgreed{Text: agreed, UntilMs: a.state.NowMs, LatestDateMs: latestMS + a.state.Settings.GetAheadMs()}
+	_, latestMS := a.Clock().Range(a.now.MS())
+	return &wire.FormerlyAgreed{Text: agreed, UntilMs: a.now.MS(), LatestDateMs: latestMS + a.now.Settings().GetAheadMs()}
 }
 
 // IsFromBeforeAChange reports whether a request of that date may have been read by a text that has been replaced.
 func (a *Ages) IsFromBeforeAChange(datedNS int64) bool {
-	return slices.ContainsFunc(a.state.FormerlyAgreed, func(former *wire.FormerlyAgreed) bool { return datedNS/ondisk.NsPerMS <= former.LatestDateMs })
+	return slices.ContainsFunc(*a.formerlyAgreed, func(former *wire.FormerlyAgreed) bool { return datedNS/ondisk.NsPerMS <= former.LatestDateMs })
 }
 
 // MayBeForgotten reports whether a task of that date may have run, and have no record.

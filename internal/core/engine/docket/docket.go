@@ -12,6 +12,7 @@ import (
 
 	"larchfield.example/unidose/internal/core/engine/ages"
 	"larchfield.example/unidose/internal/core/engine/planning"
+	"larchfield.example/unidose/internal/core/engine/present"
 	"larchfield.example/unidose/internal/core/engine/table"
 	"larchfield.example/unidose/internal/core/wire"
 )
@@ -40,12 +41,16 @@ type Verdict struct {
 // A Store has a cell's dockets. Its methods take their keys in the table.
 type Store struct {
 	table *table.Table
-	state *wire.EngineState
-	ages  *ages.Ages
+	now   *present.Cell
+	// firstMS is its part of the saved state.
+	firstMS *int64
+	ages    *ages.Ages
 }
 
 // New returns the store that has that saved state.
-func New(t *table.Table, state *wire.EngineState, a *ages.Ages) Store { return Store{t, state, a} }
+func New(t *table.Table, state *wire.EngineState, a *ages.Ages) Store {
+	return Store{t, new(present.Of(state)), &state.FirstDocketMs, a}
+}
 
 // decode returns a docket that points into the bytes.
 func (s Store) decode(encoded []byte, into *wire.Docket) {
@@ -67,7 +72,7 @@ func (s Store) change(key []byte, edit func(*wire.Docket)) {
 	s.load(key, d)
 	formerMS := d.KeptFromMs
 	edit(d)
-	d.KeptFromMs = max(d.KeptFromMs, s.state.NowMs)
+	d.KeptFromMs = max(d.KeptFromMs, s.now.MS())
 	s.put(key, d, formerMS)
 }
 
@@ -121,7 +126,7 @@ func (s Store) Revise(key []byte, verdict Verdict, moves uint64, holders []uint6
 			}
 		}
 		d.Terms, d.Former, d.KeptFromMs = verdict.Terms, former, verdict.KeptFromMS
-		d.Revision = &wire.Revision{Number: d.Revision.GetNumber() + 1, Moves: moves, Position: s.state.LastPosition}
+		d.Revision = &wire.Revision{Number: d.Revision.GetNumber() + 1, Moves: moves, Position: s.now.LastPosition()}
 	})
 }
 

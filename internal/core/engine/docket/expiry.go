@@ -16,7 +16,7 @@ const (
 	expiriesPerTick = 32
 )
 
-var present = []byte{1}
+var listed = []byte{1}
 
 func lineOf(keptFromMS int64, key []byte) string {
 	return string(append(binary.BigEndian.AppendUint64([]byte(indexPrefix), uint64(keptFromMS)), key...))
@@ -31,23 +31,23 @@ func (s Store) put(key []byte, d *wire.Docket, formerMS int64) {
 	if formerMS != 0 {
 		s.table.Set(lineOf(formerMS, key), nil)
 	}
-	s.table.Set(lineOf(d.KeptFromMs, key), present)
-	if first := &s.state.FirstDocketMs; *first == 0 || d.KeptFromMs < *first {
+	s.table.Set(lineOf(d.KeptFromMs, key), listed)
+	if first := s.firstMS; *first == 0 || d.KeptFromMs < *first {
 		*first = d.KeptFromMs
 	}
 }
 
 // Expire deletes a few dockets that are past their retention. It reads nothing unless one may be.
 func (s Store) Expire() {
-	firstMS := s.state.FirstDocketMs
+	firstMS := *s.firstMS
 	if firstMS == 0 || firstMS > s.ages.LapsedMS() {
 		return
 	}
-	s.state.FirstDocketMs = 0
+	*s.firstMS = 0
 	for i, line := range s.table.Keys(lineOf(firstMS, nil), indexPrefix+"\xff", expiriesPerTick+1) {
 		keptFromMS, key := int64(binary.BigEndian.Uint64([]byte(line[len(indexPrefix):]))), line[len(indexPrefix)+timeBytes:]
 		if i == expiriesPerTick || keptFromMS > s.ages.LapsedMS() {
-			s.state.FirstDocketMs = keptFromMS
+			*s.firstMS = keptFromMS
 			return
 		}
 		var d wire.Docket

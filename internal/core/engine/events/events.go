@@ -20,6 +20,7 @@ import (
 	"larchfield.example/unidose/internal/core/engine/incidents"
 	"larchfield.example/unidose/internal/core/engine/ondisk"
 	"larchfield.example/unidose/internal/core/engine/planning"
+	"larchfield.example/unidose/internal/core/engine/present"
 	"larchfield.example/unidose/internal/core/shelf"
 	"larchfield.example/unidose/internal/core/wire"
 )
@@ -35,17 +36,20 @@ type Task struct {
 
 // A Log is a cell's events.
 type Log struct {
-	cell  string
-	state *wire.EngineState
-	shelf *shelf.Shelf
-	homes *homes.Homes
+	cell string
+	now  present.Cell
+	// It only reads these.
+	foundingNonce *uint64
+	eras          *wire.Eras
+	shelf         *shelf.Shelf
+	homes         *homes.Homes
 	// value is memory, so that an event allocates none.
 	value []byte
 }
 
 // New keeps nothing of its own to save.
 func New(cell string, state *wire.EngineState, s *shelf.Shelf, h *homes.Homes) Log {
-	return Log{cell: cell, state: state, shelf: s, homes: h}
+	return Log{cell: cell, now: present.Of(state), foundingNonce: &state.FoundingNonce, eras: state.Eras, shelf: s, homes: h}
 }
 
 // own stands for the log's name in what the cell stores. So a new name is that of all its events, and it
@@ -55,17 +59,17 @@ const own = 0
 // name is one under which no slot has ever held another event. A restored cell fills the same slots again, so it
 // takes a new one as its fence is lifted. Until then it has only its leader's nonce to tell it from another restore.
 func (l *Log) name() uint64 {
-	name := xxhash.Sum64String(l.cell) ^ l.state.FoundingNonce ^ l.state.Incarnation
-	if l.state.Fence != nil {
-		name += l.state.Lineage.Stretch + 1
+	name := xxhash.Sum64String(l.cell) ^ *l.foundingNonce ^ l.now.Incarnation()
+	if l.now.IsFenced() {
+		name += l.now.Lineage().Stretch + 1
 	}
 	return max(name, own+1)
 }
 
 // Tell adds the event of a task that has committed or ended. It returns its date, which is never zero.
 func (l *Log) Tell(task *Task) (atMS int64) {
-	atMS = l.state.NowMs
-	if l.state.Replay != nil { // It happened in the lost time, and this is the nearest date that is known.
+	atMS = l.now.MS()
+	if l.now.Replay() != nil { // It happened in the lost time, and this is the nearest date that is known.
 		atMS = task.AdmittedMS
 	}
 	m := wire.Message(l.value[:0]).Text(1, task.ID).Bytes(2, task.Request)
@@ -98,7 +102,7 @@ func (l *Log) tell(tenant string, value []byte, atMS int64) {
 
 // lodge keeps an event for a retention from its own date at least. That is later than now if the time was set back.
 func (l *Log) lodge(tenant string, value []byte, atMS int64) (slot uint64) {
-	return l.shelf.Lodge(tenant, value, max(l.state.NowMs, atMS), ondisk.EraMS(l.state.Settings))
+	return l.shelf.Lodge(tenant, value, max(l.now.MS(), atMS), ondisk.EraMS(l.now.Settings()))
 }
 
 // BeginRuns is for a tenant that gets its Tenancy in the cell where it began. Any slot so far may have an event of it.
@@ -134,7 +138,7 @@ type Standing struct {
 
 // Standing shares nothing with the engine.
 func (l *Log) Standing(tenant string) Standing {
-	s, expired := Standing{Tenant: tenant, Log: l.name()}, l.state.Eras.ExpiredLodger
+	s, expired := Standing{Tenant: tenant, Log: l.name()}, l.eras.ExpiredLodger
 	known := l.homes.Tenancy(tenant)
 	if s.gone = (slots{s.Log: 0}); known == nil {
 		s.gone.raise(s.Log, expired)

@@ -50,7 +50,7 @@ func AreSound(page *wire.Page) bool {
 // Adopt appends the events that this cell has not had, from a page that leaves no gap. It does not store
 // the oldest if they are dated by expiredMS, or a tenant that kept moving would keep them too long.
 func (l *Log) Adopt(tenant *wire.Tenancy, page *wire.EventPage, expiredMS int64) {
-	feed, name, expired := feedOf(tenant), l.name(), l.state.Eras.ExpiredLodger
+	feed, name, expired := feedOf(tenant), l.name(), l.eras.ExpiredLodger
 	isNew := func(at *wire.LogSlot) bool {
 		run := lastRun(feed, at.Log)
 		return at.Log != name && (run == nil || at.Slot > run.Through)

@@ -125,3 +125,6 @@ func (qs *Queues) Places() map[string]Places {
 	}
 	return all
 }
+
+// All returns the queues in the order of their tenants.
+func (qs *Queues) All() []*wire.ParkedQueue { return qs.state.Queues }

@@ -15,6 +15,7 @@ import (
 	"larchfield.example/unidose/internal/core/engine/ondisk"
 	"larchfield.example/unidose/internal/core/engine/parking"
 	"larchfield.example/unidose/internal/core/engine/planning"
+	"larchfield.example/unidose/internal/core/engine/present"
 	"larchfield.example/unidose/internal/core/engine/table"
 	"larchfield.example/unidose/internal/core/engine/view"
 	"larchfield.example/unidose/internal/core/shelf"
@@ -34,12 +35,12 @@ func (cp *Copier) BlankPage(name string, after uint64, sweptAfter []byte, parked
 	if move.GetFrom() != cp.Cell || after > cp.Table.Records.Last() {
 		return nil
 	}
-	if !again && (cp.State.Fence != nil || queue.BeforeFence > queue.Live) {
+	if !again && (cp.Now.IsFenced() || queue.BeforeFence > queue.Live) {
 		return nil // Its queue may still have tasks that a replay has ended, whose records they would hide.
 	}
 	page := &wire.Page{
-		Move: move, Version: cp.State.Version, After: after, SweptAfter: sweptAfter, Last: last, AsOf: cp.State.Lineage.Index, Incarnation: cp.State.Incarnation,
-		ForgottenMs: cp.Ages.ForgottenMS(name), PassedOverMs: cp.Ages.PassedOverMS(name), LostUntilMs: cp.Ages.LostUntilMS(name), NowMs: cp.State.NowMs, Shelter: cp.Ages.ShelterOf(name),
+		Move: move, Version: cp.Now.Version(), After: after, SweptAfter: sweptAfter, Last: last, AsOf: cp.Now.Lineage().Index, Incarnation: cp.Now.Incarnation(),
+		ForgottenMs: cp.Ages.ForgottenMS(name), PassedOverMs: cp.Ages.PassedOverMS(name), LostUntilMs: cp.Ages.LostUntilMS(name), NowMs: cp.Now.MS(), Shelter: cp.Ages.ShelterOf(name),
 		KeptWindowMs: cp.Ages.KeptWindowMS(), OutlivedMs: cp.Ages.OutlivedMS(name), SecondSet: tenant.SecondSet, Retentions: cp.Ages.RetentionsFor(move),
 		Events: cp.Events.BlankPage(name, eventsAfter),
 	}
@@ -62,7 +63,7 @@ func (cp *Copier) BlankPage(name string, after uint64, sweptAfter []byte, parked
 // the view knows such a page. The view keeps those that follow the rest.
 func (cp *Copier) beginRest(page *wire.Page) {
 	page.Residents = append(cp.Host.Busy(), page.Move.Tenant)
-	for _, queue := range cp.State.Parking.Queues {
+	for _, queue := range cp.Queues.All() {
 		page.Residents = append(page.Residents, queue.Tenant)
 	}
 	for _, incident := range cp.Incidents.All() {
@@ -85,7 +86,7 @@ func (cp *Copier) TakeOrphans(retired []string) {
 			continue
 		}
 		tenant.CopiedFrom = ""
-		blank := &wire.Page{Move: homes.MoveInto(home, home.From), Version: cp.State.Version, NowMs: cp.State.NowMs, SweptThrough: []byte(view.SweepEnd), Again: true, Last: true}
+		blank := &wire.Page{Move: homes.MoveInto(home, home.From), Version: cp.Now.Version(), NowMs: cp.Now.MS(), SweptThrough: []byte(view.SweepEnd), Again: true, Last: true}
 		if cp.CopyPage(blank) == TakenPage {
 			cp.Homes.Learn(home)
 		}
@@ -103,9 +104,9 @@ func TooFarAhead(destinationMS, sourceMS int64) bool { return destinationMS-maxL
 // wouldForgetEarly reports whether a task's date is still to come and beyond this cell's retention, as its own cell
 // may let dates lie far ahead. Once it had expired, every new request of its tenant would be too old until that date.
 func (cp *Copier) wouldForgetEarly(tasks []*wire.Task) bool {
-	leadMS := max(cp.Ages.RetentionMS(), cp.State.Settings.GetAheadMs()+celltime.MaxStepMS) // Clocks that lead let that much in here too.
+	leadMS := max(cp.Ages.RetentionMS(), cp.Now.Settings().GetAheadMs()+celltime.MaxStepMS) // Clocks that lead let that much in here too.
 	return slices.ContainsFunc(tasks, func(task *wire.Task) bool {
-		return ondisk.DateMS(cp.State.Settings, task, cp.Host.PlanOf(task)) > max(cp.State.NowMs, task.AdmittedMs+leadMS)
+		return ondisk.DateMS(cp.Now.Settings(), task, cp.Host.PlanOf(task)) > max(cp.Now.MS(), task.AdmittedMs+leadMS)
 	})
 }
 
@@ -128,13 +129,13 @@ func (cp *Copier) CopyPage(page *wire.Page) Verdict {
 	}
 	if move.GetTo() != cp.Cell || move.From == cp.Cell || tenant.Home.Cell == cp.Cell ||
 		move.Version <= tenant.Home.Version || move.Version < tenant.Move.GetVersion() || page.After > copied ||
-		TooFarAhead(cp.State.NowMs, page.NowMs) {
+		TooFarAhead(cp.Now.MS(), page.NowMs) {
 		return OutOfStepPage
 	}
 	if !page.Again && cp.Homes.TurnsAway(move.Tenant) {
 		return OutOfStepPage
 	}
-	if !cp.State.Version.Covers(page.Version) || len(page.Residents) > 0 {
+	if !cp.Now.Version().Covers(page.Version) || len(page.Residents) > 0 {
 		return MalformedPage
 	}
 	swept := sweptBefore(tenant, page, copied)
@@ -158,7 +159,7 @@ func (cp *Copier) CopyPage(page *wire.Page) Verdict {
 	if !cp.Homes.TakeStrays(page.Strays) {
 		return OutOfStepPage
 	}
-	cp.State.WidestWindowMs = max(cp.State.WidestWindowMs, page.KeptWindowMs)
+	cp.Ages.NoteWindow(page.KeptWindowMs)
 	cp.Ages.TakeShelter(tenant, page.Shelter)
 	secondSet := cp.setToCopyTo(tenant, swept)
 	outdated := page.Again && page.Stay < tenant.Stay
@@ -239,7 +240,7 @@ func (cp *Copier) adopt(tenant *wire.Tenancy, page *wire.Page, record *wire.Task
 
 // forgetCopy does for an expired record of another cell what expire does for one that is stored.
 func (cp *Copier) forgetCopy(tenant *wire.Tenancy, record *wire.Task, plan *planning.Plan) {
-	tenant.ForgottenMs = max(tenant.ForgottenMs, ondisk.DateMS(cp.State.Settings, record, plan))
+	tenant.ForgottenMs = max(tenant.ForgottenMs, ondisk.DateMS(cp.Now.Settings(), record, plan))
 }
 
 // isKeptLonger reports whether another cell's record outlasts whatever has its id here. That id may
@@ -256,7 +257,7 @@ func (cp *Copier) isKeptLonger(record *wire.Task) bool {
 // A Copier makes the pages of a move, and takes them in.
 type Copier struct {
 	Cell      string
-	State     *wire.EngineState
+	Now       present.Cell
 	Table     *table.Table
 	Histories *shelf.Shelf
 	Dockets   docket.Store

@@ -55,7 +55,7 @@ func (cp *Copier) adoptValues(page *wire.Page, secondSet bool) (sound bool) {
 	for i, stored := range page.Values {
 		if claim := (planning.Claim{State: stored.State, Key: string(stored.Key), History: stored.History}); claim.History {
 			key := ondisk.HistoryKey(page.Move.Tenant, claim)
-			cp.Histories.Replace(key, entriesSinceMS(page), cp.withOwnEntries(page, key, histories[i]), ondisk.EraMS(cp.State.Settings))
+			cp.Histories.Replace(key, entriesSinceMS(page), cp.withOwnEntries(page, key, histories[i]), ondisk.EraMS(cp.Now.Settings()))
 		} else if docket.IsTable(claim.State) {
 			cp.Dockets.Adopt(ondisk.AppendStateKey(nil, page.Move.Tenant, claim, secondSet), stored.Value)
 		} else {
