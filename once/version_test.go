@@ -194,7 +194,7 @@ func TestARaiseBringsTheInstancesOfItsNewSystemsOnly(t *testing.T) {
 	c.tryRaise(1, 1, east, &wire.Instance{System: "bank", Name: "other", Rest: true})
 	c.wait(1)
 	var labels []string
-	for instance := range c.engine.InstancesOf("t") {
+	for instance := range c.engine.Instances().Of("t") {
 		labels = append(labels, instance.Label())
 	}
 	if !slices.Equal(labels, []string{"bank", "mail", "sanctions/east"}) {

@@ -46,7 +46,7 @@ func (e *Engine) carryOut(act *wire.Act) error {
 	case *wire.Act_Assign:
 		return e.assign(kind.Assign)
 	case *wire.Act_HoldCalls:
-		return e.holdCalls(kind.HoldCalls)
+		return e.pool.holdCalls(kind.HoldCalls)
 	case *wire.Act_Raise:
 		return e.raiseVersion(kind.Raise)
 	case *wire.Act_ConfirmTime:
@@ -86,4 +86,10 @@ func DecodeActs(encoded iter.Seq[[]byte], maxBytes int) (acts []*wire.Act, bytes
 		}
 	}
 	return acts, bytes, nil
+}
+
+// renewsHold is true of an act that needs no record of its own.
+func (e *Engine) renewsHold(act *wire.Act) bool {
+	hold := act.GetHoldCalls()
+	return hold != nil && !hold.Release && e.pool.isHeld(hold.System)
 }

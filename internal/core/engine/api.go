@@ -9,6 +9,7 @@ import (
 
 // These lie in the packages below, and are part of what the engine's users see.
 type (
+	Instance  = Shown
 	Plan      = planning.Plan
 	Claim     = planning.Claim
 	Validity  = planning.Validity

@@ -30,11 +30,11 @@ func (c call) bind(request []byte, requestSum uint64) {
 	c.keepForFollowUp(request)
 	in.NoteCall(e.state.NowMs)
 	in.breaker.Sent(e.state.Ticks)
-	if c.counted.State == outbound.Probing && e.mayDefer(c.spec.system) {
+	if c.counted.State == outbound.Probing && e.pool.mayDefer(c.spec.system) {
 		in.breaker.SentDeferredProbe(e.state.Ticks)
 	}
 	vote := batch.Vote{Call: unsafe.String(&id[0], len(id)), Request: request, StaleMs: c.staleMS()}
-	e.castSummed(in, &vote, idSum, requestSum)
+	e.pool.castSummed(in, &vote, idSum, requestSum)
 	c.wakeBehind()
 }
 

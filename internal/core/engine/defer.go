@@ -11,33 +11,12 @@ import (
 // point of no return whether or not it is in reach, and those that it keeps waiting are
 // parked: see park.go.
 
-// reconnectTicks is how long tasks wait in memory for a system that has just gone out of
-// reach, or been probed. Its shim may only be reconnecting.
-const reconnectTicks = 5
-
-func (e *Engine) mayDefer(s *system) bool {
-	return !e.state.Settings.GetTotal() && slices.Contains(e.state.Settings.GetDeferrable(), s.name)
-}
-
 // deferrable is false for a call in a lane, which could not keep its place from the disk, and for one that has no instance to be owed to.
 func (c call) deferrable() bool {
-	if c.instance().id == nobodysID {
+	if c.instance().isNobody() {
 		return false
 	}
-	return c.task.engine.mayDefer(c.spec.system) && !c.hasLane
-}
-
-// defers reports whether the tasks that wait for the system should be parked now.
-func (e *Engine) defers(in *instance) bool {
-	return !e.hasRoom(in) && (e.takesCalls(in) || e.state.Fence != nil || e.state.Ticks >= in.breaker.TriedTick()+reconnectTicks)
-}
-
-// probeIsDue needs no gap if no call is in doubt, as after a person has reconciled.
-func (e *Engine) probeIsDue(in *instance) bool {
-	if in.breaker.IsResting(e.state.Ticks) && e.mayDefer(in.system) {
-		return false
-	}
-	return in.InDoubt == 0 || in.breaker.GapIsOver(e.state.Ticks)
+	return c.task.engine.pool.mayDefer(c.spec.system) && !c.hasLane
 }
 
 // mayCommitUnsent follows a pass that took the rules to their end. It reports whether they have
@@ -69,8 +48,9 @@ func (t liveTask) parkIfDeferred() {
 	due := false
 	for i := range t.callCount() {
 		if in := t.call(i).instance(); remains(i) {
-			t.listIn(in, &in.parkable)
-			due = due || t.engine.defers(in)
+			t.isListed = true
+			in.awaitParking(t.number)
+			due = due || t.engine.pool.defers(in)
 		}
 	}
 	if !due {

@@ -7,15 +7,6 @@ import (
 	"larchfield.example/unidose/internal/core/wire"
 )
 
-// addressed returns the instance that a shim's command is about, awake. It returns nil if there is none.
-func (e *Engine) addressed(system string, id uint64) *instance {
-	in := e.directory.find(system, id)
-	if in != nil {
-		e.rouse(in)
-	}
-	return in
-}
-
 // callsOut returns the instance's calls that are out, in order of admission.
 func (e *Engine) callsOut(in *instance) []call {
 	calls := make([]call, 0, in.out.Len())
@@ -27,18 +18,18 @@ func (e *Engine) callsOut(in *instance) []call {
 }
 
 func (e *Engine) openEpoch(open *wire.OpenEpoch) {
-	in := e.addressed(open.System, open.Instance)
+	in := e.pool.addressed(open.System, open.Instance)
 	if in == nil || !in.IsNext(open) || !in.listing.MayFront(open.Shim) {
 		return
 	}
 	e.shut(in, true)
 	e.noteRecipients(in, open.Restarted)
 	in.Begin(open)
-	in.shimName = e.names.refOf(open.Shim)
+	in.shimName = e.names.Ref(open.Shim)
 	in.controller().Connect(open)
-	e.offerPlace(in)
-	e.announceEpoch(in)
-	e.putChallenge(in)
+	e.pool.offerPlace(in)
+	e.pool.announceEpoch(in)
+	e.pool.putChallenge(in)
 	// No task need be woken in case the system has become ordered. Those behind a call that is out wait for its end.
 	for _, call := range e.callsOut(in) {
 		e.trySettle(call)
@@ -46,7 +37,7 @@ func (e *Engine) openEpoch(open *wire.OpenEpoch) {
 }
 
 func (e *Engine) closeEpoch(close *wire.CloseEpoch) {
-	in := e.addressed(close.System, close.Instance)
+	in := e.pool.addressed(close.System, close.Instance)
 	if in == nil {
 		return
 	}
@@ -60,7 +51,7 @@ func (e *Engine) closeEpoch(close *wire.CloseEpoch) {
 		// the leader sees an epoch that nobody holds, and adds another.
 		e.shut(in, !close.Draining)
 		if !close.Draining {
-			e.putOnProbation(in)
+			e.pool.putOnProbation(in)
 		}
 	}
 	if close.Nonce == in.Nonce {
@@ -85,8 +76,8 @@ func (e *Engine) shut(in *instance, doubt bool) {
 	if !in.Open {
 		return
 	}
-	e.rouse(in)
-	e.announceEpoch(in)
+	e.pool.rouse(in)
+	e.pool.announceEpoch(in)
 	in.breaker.Lose(e.state.Ticks)
 	in.Close()
 	for _, call := range e.callsOut(in) {
@@ -98,8 +89,8 @@ func (e *Engine) shut(in *instance, doubt bool) {
 }
 
 func (e *Engine) skipTo(in *instance, number, nonce uint64) {
-	e.rouse(in)
-	e.announceEpoch(in)
+	e.pool.rouse(in)
+	e.pool.announceEpoch(in)
 	e.shut(in, true)
 	e.noteRecipients(in, false)
 	in.SkipTo(number, nonce)
@@ -107,7 +98,7 @@ func (e *Engine) skipTo(in *instance, number, nonce uint64) {
 }
 
 func (e *Engine) forwarded(forwarded *wire.Forwarded) {
-	in := e.addressed(forwarded.System, forwarded.Instance)
+	in := e.pool.addressed(forwarded.System, forwarded.Instance)
 	if in == nil || !in.Holds(forwarded.Nonce) || forwarded.Through >= in.NextNumber() {
 		return
 	}
@@ -131,7 +122,7 @@ func (e *Engine) unsent(unsent *wire.Unsent) {
 		case unsent.Late:
 			call.takeBackLate()
 		default:
-			e.offerPlace(call.instance())
+			e.pool.offerPlace(call.instance())
 			call.void()
 		}
 	}

@@ -87,7 +87,7 @@ func (e *Engine) followUp(c call, made followUps) {
 	if f == nil || !c.mayBeAskedAbout() {
 		return
 	}
-	if !e.takesFollowUp(c.instance(), made[c.instance()]) || !c.followUpIsDue() {
+	if !e.pool.takesFollowUp(c.instance(), made[c.instance()]) || !c.followUpIsDue() {
 		return
 	}
 	canLookUp := slices.Contains(c.instance().Abilities.GetLookups(), c.spec.Name)
@@ -106,17 +106,6 @@ func (e *Engine) followUp(c call, made followUps) {
 	made[c.instance()]++
 }
 
-// takesFollowUp leaves most of the window to new calls. A system on probation gets one at a time.
-func (e *Engine) takesFollowUp(in *instance, madeThisTick int) bool {
-	switch {
-	case e.isHeld(in.label), len(in.Votes) >= maxOutBytes:
-		return false
-	case in.breaker.OnProbation():
-		return in.breaker.AskGapIsOver(e.state.Ticks)
-	}
-	return madeThisTick <= e.window(in)/4
-}
-
 // followUpIsDue cuts a long wait short once the system or a shim is back, since the outage was most likely the cause.
 func (c call) followUpIsDue() bool {
 	e, b := c.task.engine, c.rare()
@@ -128,7 +117,7 @@ func (c call) followUpIsDue() bool {
 	}
 	wait := c.backoffMS(b.FollowUp.Count)
 	if b.SettleEpoch != c.instance().Number || b.SettleTick < c.instance().breaker.BackTick() {
-		wait = min(wait, e.callMS(c.instance()))
+		wait = min(wait, e.pool.callMS(c.instance()))
 	}
 	return !e.isAhead(b.SettleMs + wait)
 }
@@ -177,5 +166,5 @@ const QueueShare = 3
 func (c call) mayBeQueued() bool {
 	e := c.task.engine
 	lastVotedMS := min(c.rare().SettleMs, c.task.rare().Cancellation.GetAtMs())
-	return e.isAhead(max(lastVotedMS, c.rare().FollowUp.ForwardedMs) + tickMS + e.callMS(c.instance())/QueueShare)
+	return e.isAhead(max(lastVotedMS, c.rare().FollowUp.ForwardedMs) + tickMS + e.pool.callMS(c.instance())/QueueShare)
 }

@@ -42,8 +42,8 @@ func (e *Engine) Holdups() (holdups []Holdup) {
 		}
 	}
 	for _, queue := range e.queues.All() {
-		route := e.directory.routeOf(queue.Tenant)
-		if i := slices.IndexFunc(route, func(in *instance) bool { return slices.Contains(queue.Systems, in.System) && e.outOfReach(in) }); i >= 0 && parking.Owed(queue) > 0 {
+		route := e.pool.routeOf(queue.Tenant)
+		if i := slices.IndexFunc(route, func(in *instance) bool { return slices.Contains(queue.Systems, in.System) && e.pool.outOfReach(in) }); i >= 0 && parking.Owed(queue) > 0 {
 			count(Holdup{System: route[i].label}, parking.Owed(queue))
 		}
 	}
@@ -59,18 +59,18 @@ func (e *Engine) holdupOf(task liveTask, causes map[lanes.Lane]Holdup) Holdup {
 	if doubt := task.firstDoubt(); doubt.exists() {
 		return doubt.holdup()
 	}
-	if in := e.instances[task.waitsForSystem]; in != nil {
+	if in := e.pool.at(task.waitsForSystem); in != nil {
 		if owed := e.anyOwed(in); owed.exists() {
 			return owed.holdup()
 		}
-		return Holdup{System: in.label, Slow: !e.outOfReach(in)}
+		return Holdup{System: in.label, Slow: !e.pool.outOfReach(in)}
 	}
 	if lane := e.lanes.LaneOf(task.waitsInLane); lane != 0 {
 		return e.holdupIn(lane, causes)
 	}
 	for i := range task.callCount() {
 		if call := task.call(i); call.Stage == wire.Call_BOUND {
-			return Holdup{System: call.instance().label, Slow: !e.outOfReach(call.instance())}
+			return Holdup{System: call.instance().label, Slow: !e.pool.outOfReach(call.instance())}
 		}
 	}
 	return Holdup{}

@@ -43,27 +43,8 @@ func (e *Engine) limitIncidents() {
 	if tooMany {
 		distrusted = e.incidents.Culprits()
 	}
-	if slices.ContainsFunc(distrusted, e.directory.servesAll) {
-		distrusted = nil
-	}
-	if !slices.Equal(distrusted, e.state.Distrusted) {
-		e.state.Distrusted = distrusted
-		e.wakeAll()
-	}
-	e.setHalt(haltIncidents, tooMany && distrusted == nil)
-}
-
-func (d *directory) servesAll(label string) bool {
-	in := d.labelled(label)
-	return in != nil && in.servesAll()
-}
-
-// needsDistrusted reports whether one of the tenant's instances is distrusted.
-func (e *Engine) needsDistrusted(tenant string) bool {
-	return len(e.state.Distrusted) > 0 && slices.ContainsFunc(e.directory.routeOf(tenant), func(in *instance) bool {
-		_, found := slices.BinarySearch(e.state.Distrusted, in.label)
-		return found
-	})
+	confined := e.pool.distrust(distrusted)
+	e.setHalt(haltIncidents, tooMany && !confined)
 }
 
 func (e *Engine) expireIncidents() {

@@ -263,10 +263,10 @@ func TestIdleInstancesAreInNoCheckpointAndMakeNoNews(t *testing.T) {
 	if tick(c, 10); len(awake()) > 0 {
 		t.Fatalf("%q are awake", awake())
 	}
-	for range c.TakeNews {
+	for range c.Instances().TakeNews {
 	}
 	placeAt(c, "h2", "o1")
-	if news := slices.Collect(c.TakeNews); !slices.Equal(awake(), []string{"west"}) || len(news) != 2 || news[1].Label() != "cabinet/west" {
+	if news := slices.Collect(c.Instances().TakeNews); !slices.Equal(awake(), []string{"west"}) || len(news) != 2 || news[1].Label() != "cabinet/west" {
 		t.Fatalf("%q are awake, and there is news of %d", awake(), len(news))
 	}
 }

@@ -28,21 +28,12 @@ func (t liveTask) giveUpIfTooLateToProbe(call call) bool {
 	e := t.engine
 	for i := range t.callCount() {
 		other := t.call(i)
-		if needsMS := e.probeNeedsMS(other.instance()); needsMS > 0 && other.isStakedBy(call) && e.late(t, e.state.NowMs+needsMS) {
+		if needsMS := e.pool.probeNeedsMS(other.instance()); needsMS > 0 && other.isStakedBy(call) && e.late(t, e.state.NowMs+needsMS) {
 			t.engine.pass.hopeless = other.instance()
 			return true
 		}
 	}
 	return false
-}
-
-// probeNeedsMS lapses once no task has met it for a whole deadline, since it may be more than any has left.
-func (e *Engine) probeNeedsMS(in *instance) int64 {
-	unmetMS := int64(e.state.Ticks-in.breaker.StakeTick()) * tickMS
-	if unmetMS > e.now.TimeToCallMS() {
-		return 0
-	}
-	return in.breaker.ProbeNeedsMS()
 }
 
 // hearDropped takes the reply to a probe whose task has meanwhile failed. Only a harmless call is dropped
@@ -51,12 +42,12 @@ func (e *Engine) hearDropped(a attempt, reply *wire.Reply) {
 	if a.spec == nil || a.call().Stage != wire.Call_DROPPED || len(reply.Body) == 0 {
 		return
 	}
-	in := e.directory.find(a.spec.system.name, reply.Instance)
-	if in == nil || !in.system.harmless || e.mayDefer(in.system) {
+	in := e.pool.find(a.spec.system.name, reply.Instance)
+	if in == nil || !in.system.harmless || e.pool.mayDefer(in.system) {
 		return
 	}
 	if in.breaker.OnProbation() && in.Open && in.Shim == reply.Shim {
-		e.rouse(in)
-		e.endProbation(in)
+		e.pool.rouse(in)
+		e.pool.endProbation(in)
 	}
 }

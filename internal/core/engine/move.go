@@ -163,9 +163,12 @@ func (e *Engine) Standing(tenant string) []byte {
 		InFlight: uint64(e.heldBy(tenant)), InDoubt: e.inDoubtOf(tenant), Incarnation: e.state.Incarnation, NowMs: e.state.NowMs,
 		TurnsAway: e.homes.TurnsAway(tenant),
 	}
-	for instance := range e.InstancesOf(tenant) {
-		standing.Instances = append(standing.Instances, instance.Label())
-		if in := instance.in; !in.Open && !e.mayDefer(in.system) {
+	for _, in := range e.pool.routeOf(tenant) {
+		if in.isNobody() {
+			continue
+		}
+		standing.Instances = append(standing.Instances, in.label)
+		if !in.Open && !e.pool.mayDefer(in.system) {
 			standing.ClosedSystems = append(standing.ClosedSystems, in.label)
 		}
 	}

@@ -22,19 +22,12 @@ func (c call) laneGroup() string {
 // deferred spaces its probes itself, and parks the tasks that wait.
 func (c call) leavePlaceToOthers() {
 	e, in := c.task.engine, c.instance()
-	if c.counted.State != outbound.Probing || e.mayDefer(in.system) {
+	if c.counted.State != outbound.Probing || e.pool.mayDefer(in.system) {
 		return
 	}
 	in.breaker.Refuse(c.task.tenantName(), e.state.Ticks)
 	in.breaker.Refuse(c.laneGroup(), e.state.Ticks)
-	e.offerPlace(in)
-}
-
-// offerPlace is for each moment at which the place may have come free.
-func (e *Engine) offerPlace(in *instance) {
-	if in.breaker.OnProbation() && in.Needed+in.Planned > 0 {
-		in.breaker.OfferPlace(e.state.Ticks)
-	}
+	e.pool.offerPlace(in)
 }
 
 // awaitsOthersTurn reports whether the call is held for that.

@@ -13,7 +13,7 @@ const restTicks = 2 * reconnectTicks
 func (c call) noteError() {
 	e, in := c.task.engine, c.instance()
 	if in.breaker.BadReply(); in.breaker.IsBroken() {
-		e.putOnProbation(in)
+		e.pool.putOnProbation(in)
 	}
 	in.breaker.RestUntil(e.state.Ticks + restTicks)
 	if in.breaker.OnProbation() {

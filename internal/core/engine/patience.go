@@ -5,7 +5,7 @@ import "larchfield.example/unidose/internal/core/engine/breaker"
 // time counts ticks and not the clock. While a cell has no majority, replies
 // can't be agreed and ticks can't either, so an outage puts no call in doubt. Nor does a slow
 // cell, whose leader marks its ticks as lagging.
-func (c call) time() breaker.Time { return c.task.engine.timeAt(c.instance()) }
+func (c call) time() breaker.Time { return c.task.engine.pool.timeAt(c.instance()) }
 
 // timeReply follows a good reply to a call that is out.
 func (c call) timeReply() {
@@ -35,7 +35,7 @@ func (c call) isUnanswered() bool {
 // mayAskEarly reports whether a call in doubt should be settled again before its own turn.
 func (c call) mayAskEarly() bool {
 	b := &c.Binding
-	if b.Performed || b.Endless || c.rare().BadReplies > 0 && !c.task.engine.mayDefer(c.spec.system) {
+	if b.Performed || b.Endless || c.rare().BadReplies > 0 && !c.task.engine.pool.mayDefer(c.spec.system) {
 		return false
 	}
 	return c.instance().breaker.MayAskEarly(c.time(), c.rare().SettleTick)

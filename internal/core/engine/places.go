@@ -14,8 +14,8 @@ import (
 func (e *Engine) countStranded(rota rota) {
 	before := e.state.Stranded
 	e.state.Stranded = 0
-	for in := range e.awakeInstances() {
-		if e.strands(in) {
+	for in := range e.pool.awakeInstances() {
+		if e.pool.strands(in) {
 			e.state.Stranded += uint64(in.Unfinished)
 		}
 	}
@@ -23,7 +23,7 @@ func (e *Engine) countStranded(rota rota) {
 		return
 	}
 	e.state.ServedBytes = 0
-	for in := range e.awakeInstances() {
+	for in := range e.pool.awakeInstances() {
 		in.Health.StrandedNeeded, in.Health.StrandedPlanned, in.Health.NeededBehindDoubts = 0, 0, 0
 	}
 	e.countBehindDoubts()
@@ -58,7 +58,7 @@ func (e *Engine) countBehindDoubts() {
 // anyPeerIsStuck reports whether an instance that is not its system's only one has a call in doubt, or one that it has voided.
 // If none has, no task need be looked at.
 func (e *Engine) anyPeerIsStuck() bool {
-	for in := range e.awakeInstances() {
+	for in := range e.pool.awakeInstances() {
 		if in.InDoubt+in.repeated > 0 && in.system.serving > 1 {
 			return true
 		}
@@ -91,16 +91,11 @@ func (c call) isStuck() bool {
 	return c.claim != 0 && c.task.engine.lanes.Unsure(c.lane()) > 0
 }
 
-// strands reports whether the instance holds up tasks of its tenants, while other tenants have another.
-func (e *Engine) strands(in *instance) bool {
-	return in.Unfinished > 0 && in.system.serving > 1 && e.outOfReach(in)
-}
-
 // isStranded reports whether another instance keeps most of the tenant's tasks from calling this one.
 func (e *Engine) isStranded(tenant *tenantLoad, in *instance) bool {
 	return slices.ContainsFunc(tenant.route, func(other *instance) bool {
 		letsTasksBy := other.fewNeedIt() || e.parksFor(other)
-		return other != in && !letsTasksBy && e.strands(other)
+		return other != in && !letsTasksBy && e.pool.strands(other)
 	})
 }
 
@@ -135,5 +130,5 @@ func (e *Engine) hasItsShare(tenant *tenantLoad, in *instance) bool {
 	held, free := in.Unfinished, e.placesFor(tenant)-e.InFlight()
 	needed, planned := e.queueFor(tenant, in)
 	held -= in.Needed - needed + in.Planned - planned // Those count in the share of the instance that strands them.
-	return held >= free || int(e.state.Stranded) >= free && e.outOfReach(in)
+	return held >= free || int(e.state.Stranded) >= free && e.pool.outOfReach(in)
 }

@@ -1,38 +1,6 @@
 package engine
 
-import (
-	"larchfield.example/unidose/internal/core/engine/breaker"
-	"larchfield.example/unidose/internal/core/engine/outbound"
-)
-
 // This file tells each instance's circuit breaker what its calls show. Package breaker says what probation is.
-
-// watch looks, at each tick, for the signs that an instance is away.
-func (e *Engine) watch(in *instance) {
-	in.out.Trim()
-	in.debts.Trim()
-	in.breaker.Tick(e.state.Ticks)
-	silent := in.breaker.IsSilent(e.timeAt(in), in.out.SentTicks)
-	closed := in.Phase() == outbound.Closed && e.state.Ticks >= in.breaker.LostTick()+breaker.QuietTicks
-	if silent || closed || e.isChallengeOverdue(in) {
-		e.putOnProbation(in)
-	}
-	e.putChallenge(in)
-	e.stir(in)
-}
-
-func (e *Engine) putOnProbation(in *instance) {
-	if in.breaker.OnProbation() {
-		return
-	}
-	if in.Open {
-		in.breaker.Lose(e.state.Ticks)
-	}
-	in.breaker.Trip()
-	for _, number := range in.waiters.Keys() {
-		e.wake(e.numbered(number)) // Some now need credit, and no longer room.
-	}
-}
 
 // forget notes that the call is given up before its reply is late.
 func (c call) forget() {
@@ -50,21 +18,8 @@ func (e *Engine) hear(call call) {
 	in, b := call.instance(), &call.Binding
 	fresh := b.OnProbation || in.Holds(b.Nonce) || in.Open && call.rare().SettleEpoch == in.Number
 	if fresh || !in.breaker.OnProbation() {
-		e.endProbation(in)
+		e.pool.endProbation(in)
 	}
-}
-
-// endProbation is for each reply that shows the instance to be at work.
-func (e *Engine) endProbation(in *instance) {
-	if in.breaker.OnProbation() {
-		in.debts.Clear()
-		in.heldBack.ReviewAll()
-	}
-	in.breaker.Recover(e.state.Ticks)
-	if in.breaker.EndOffer() {
-		e.reviewPauses()
-	}
-	e.stir(in)
 }
 
 // hearVoid takes a void as no sign of work: a system may settle calls and yet perform none.
@@ -72,9 +27,9 @@ func (e *Engine) endProbation(in *instance) {
 // those that it drops would otherwise take every turn.
 func (e *Engine) hearVoid(call call) {
 	in, b := call.instance(), &call.Binding
-	if in.system.harmless && !e.mayDefer(in.system) {
+	if in.system.harmless && !e.pool.mayDefer(in.system) {
 		e.hear(call)
-	} else if e.timeAt(in).IsUp(max(call.rare().DoubtTick, b.Tick+call.graceTicks())) {
+	} else if e.pool.timeAt(in).IsUp(max(call.rare().DoubtTick, b.Tick+call.graceTicks())) {
 		in.breaker.EndGap() // Settle has only now come back, which is worth a probe.
 	}
 }
@@ -85,24 +40,4 @@ func (e *Engine) hearBadly(call call) {
 	if !call.instance().breaker.OnProbation() {
 		e.hear(call)
 	}
-}
-
-// isConnected reports whether the instance has an epoch to which calls may be bound.
-func (e *Engine) isConnected(in *instance) bool {
-	return in.Open && !e.isHeld(in.label) && !in.controller().IsChallenged()
-}
-
-func (e *Engine) takesCalls(in *instance) bool {
-	if !e.isConnected(in) {
-		return false
-	}
-	return !in.breaker.OnProbation() || in.Probing == 0 && e.probeIsDue(in)
-}
-
-// outOfReach reports whether the instance has no open epoch, has just failed a probe, or has an open debt.
-// One that is on probation and has been asked nothing is within reach, since it may well
-// be back.
-func (e *Engine) outOfReach(in *instance) bool {
-	justFailed := in.breaker.OnProbation() && in.breaker.IsResting(e.state.Ticks)
-	return justFailed || !e.takesCalls(in) || e.anyOwed(in).exists()
 }

@@ -11,8 +11,6 @@ import (
 // After an unproven void, an epoch waits this many times a call's time to ask again. The recipient may be back.
 const unprovenVoidCalls = 10
 
-func (in *instance) controller() recipient.Controller { return recipient.Known(in.Whereabouts) }
-
 // sent is for a call that has an attempt out.
 func (c call) sent() recipient.Attempt {
 	return recipient.Attempt{Recipient: c.rare().Recipient, IsLatest: c.Epoch == c.instance().Number, SentTick: c.Binding.Tick}
@@ -26,12 +24,12 @@ func (c call) canBeSettled() bool {
 // keepForQuiz comes before an attempt is answered by its system's own reply.
 func (c call) keepForQuiz() {
 	e, in := c.task.engine, c.instance()
-	switch now := e.timeAt(in); {
+	switch now := e.pool.timeAt(in); {
 	case c.Epoch != in.Number:
 		in.controller().NoteHearsay(c.sent(), c.attemptID())
 		if in.Open && in.Settle {
 			in.controller().ChallengeHearsay()
-			e.putChallenge(in)
+			e.pool.putChallenge(in)
 		}
 	case c.rare().Recipient != nil:
 		in.controller().NoteDoubtAnswered(c.sent(), c.scratchID(), now.Tick, now.Call)
@@ -81,7 +79,7 @@ func (e *Engine) takeNewsOfRecipient(in *instance, news *wire.Forwarded) {
 	if news.Answered != "" {
 		in.controller().KnowOnlyBy(news.Answered)
 	}
-	if now := e.timeAt(in); news.JustAnswered != "" {
+	if now := e.pool.timeAt(in); news.JustAnswered != "" {
 		in.controller().NoteAnswered([]byte(news.JustAnswered), now.Tick, now.Call)
 	}
 	e.gradeChallenge(in, news.Challenge)
@@ -89,7 +87,7 @@ func (e *Engine) takeNewsOfRecipient(in *instance, news *wire.Forwarded) {
 
 // takeLastNewsOfRecipient is for the end of the latest epoch.
 func (e *Engine) takeLastNewsOfRecipient(in *instance, news *wire.CloseEpoch) {
-	if now := e.timeAt(in); news.Answered != "" {
+	if now := e.pool.timeAt(in); news.Answered != "" {
 		e.noteRecipients(in, false)
 		in.controller().NoteAnswered([]byte(news.Answered), now.Tick, now.Call)
 	}
@@ -139,7 +137,7 @@ func (c call) renewName(void *wire.Reply) {
 	if e, in := c.task.engine, c.instance(); in.Open && in.controller().DoubtsName(c.sent(), void) {
 		e.noteRecipients(in, true)
 		in.controller().AskNameAgain()
-		e.putChallenge(in)
+		e.pool.putChallenge(in)
 	}
 }
 
@@ -172,4 +170,18 @@ func isUnprovenVoid(late *wire.Reply, settled *wire.Settled) bool {
 func (a attempt) couldBeVoid() bool {
 	said := a.settled()
 	return said != nil && !said.Logged
+}
+
+func (e *Engine) gradeChallenge(in *instance, answer *wire.ChallengeAnswer) {
+	controller := in.controller()
+	if !controller.Awaits(answer) {
+		return
+	}
+	if controller.IsAnother(answer) {
+		e.interruptEarlierAttempts(in)
+	}
+	controller.Grade(answer)
+	e.pool.putChallenge(in)
+	e.pool.offerPlace(in)
+	e.pool.stir(in)
 }

@@ -40,7 +40,7 @@ func (e *Engine) file(record *wire.Task, plan *planning.Plan) []byte {
 func (t liveTask) file() []byte {
 	e := t.engine
 	record := &wire.Task{
-		Cell: e.names.list[t.cell], Tenant: t.tenantName(), Id: t.id(), Position: t.Position,
+		Cell: *e.names.At(t.cell), Tenant: t.tenantName(), Id: t.id(), Position: t.Position,
 		AdmittedMs: t.AdmittedMs, EndedMs: t.EndedMs, Result: t.result(),
 	}
 	if t.hasRare {

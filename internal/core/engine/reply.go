@@ -80,7 +80,7 @@ func (e *Engine) mayHaveQuizzed(reply *wire.Reply, instance string) bool {
 		return false
 	}
 	tenant, _, system := callid.Parse(reply.Call)
-	in := e.directory.find(system, wire.InstanceID(instance))
+	in := e.pool.find(system, wire.InstanceID(instance))
 	return in != nil && in.listing.MayFront(reply.Shim) && e.incidents.RoomForEvidence(tenant) == nil
 }
 

@@ -27,32 +27,6 @@ func (e *Engine) anyOwed(in *instance) call {
 	return noCall
 }
 
-// mayStake reports whether one more of the tenant's tasks that need the instance may pass its point of no return.
-func (e *Engine) mayStake(in *instance, tenant string) bool {
-	if !e.takesStakes(in) {
-		return false
-	}
-	now := e.timeAt(in)
-	return in.debts.DueTick(tenant, now.Call) <= now.Tick
-}
-
-// takesStakes is false if no tenant's task may, whatever its credit.
-func (e *Engine) takesStakes(in *instance) bool {
-	if in.breaker.OnProbation() {
-		return e.state.Fence == nil && e.isConnected(in)
-	}
-	return in.breaker.MayStake()
-}
-
-// firstThatMayStake returns the earliest task that was held back, and for which mayStake now holds.
-func (e *Engine) firstThatMayStake(in *instance) (number uint64, found bool) {
-	if in.heldBack.Len() == 0 || !e.takesStakes(in) {
-		return 0, false
-	}
-	now := e.timeAt(in)
-	return in.heldBack.First(in.debts, now.Tick, now.Call)
-}
-
 // isStakedBy reports whether a task that passes its point of no return with that call
 // must be able to count on this one's system.
 func (c call) isStakedBy(by call) bool {
@@ -89,13 +63,7 @@ func (c call) becomesDebtBy(by call) bool {
 
 // reviewCredit goes with any change that may end the task's debt to the instance.
 func (t liveTask) reviewCredit(in *instance) {
-	if in.isQueuedFor {
-		t.reviewHeldBack(in)
-	}
-}
-
-func (t liveTask) reviewHeldBack(in *instance) {
-	if in.heldBack.Review(t.tenantName()) {
-		t.engine.stir(in)
+	if in.hasQueues() {
+		t.engine.pool.reviewCredit(in, t.tenantName())
 	}
 }

@@ -3,7 +3,6 @@ package engine
 import (
 	"slices"
 
-	"larchfield.example/unidose/internal/core/engine/outbound"
 	"larchfield.example/unidose/internal/core/engine/planning"
 	"larchfield.example/unidose/internal/core/engine/present"
 	"larchfield.example/unidose/internal/core/wire"
@@ -35,8 +34,8 @@ func (e *Engine) tick(nowMS int64, lagging bool) {
 		e.state.LaggingTicks++
 	} else {
 		e.state.Ticks++
-		for in := range e.awakeInstances() {
-			e.watch(in)
+		for in := range e.pool.awakeInstances() {
+			e.pool.watch(in)
 		}
 	}
 	for _, failure := range failures {
@@ -66,13 +65,13 @@ func (e *Engine) tick(nowMS int64, lagging bool) {
 	}
 	e.wakeAside()
 	e.reviewPauses()
-	e.reviewHolds()
+	e.pool.reviewHolds()
 	if e.forgetCrossings(); !rota.onlyDeadlines {
 		e.countStranded(rota)
 		e.countExpectedReplies()
-		e.lullInstances()
+		e.pool.lullInstances()
 	}
-	e.reviewSwitchover()
+	e.pool.reviewSwitchover()
 	e.homes.Thaw(e.state.Ticks)
 	e.reviewParked()
 	e.expireIncidents()
@@ -93,26 +92,18 @@ func (e *Engine) due(nowMS int64, rota rota) (tasks []liveTask) {
 			tasks = append(tasks, task)
 		}
 	}
-	for in := range e.awakeInstances() {
+	for in := range e.pool.awakeInstances() {
 		if rota.onlyDeadlines {
 			break
 		}
 		for attempt := range in.out.Due(e.state.Ticks + 1) {
-			if attempt.DueTick != 0 || rota.hasTurn(in.id) || !e.strands(in) {
+			if attempt.DueTick != 0 || rota.hasTurn(in.id) || !e.pool.strands(in) {
 				tasks = append(tasks, e.taskOf(attempt.Call))
 			}
 		}
 	}
 	slices.SortFunc(tasks, compareNumbers)
 	return slices.Compact(tasks)
-}
-
-// toBlame reports whether a task that is late fails because of the system. An epoch that has
-// only just closed is no reason, since the cell's own outage closes them all. Nor is a silence
-// that is shorter than a call may take: the burst that follows such an outage can cause that.
-func (e *Engine) toBlame(in *instance) bool {
-	suspected := in.Open && in.breaker.IsOnlySuspected(e.timeAt(in))
-	return e.outOfReach(in) && (in.breaker.OnProbation() && !suspected || in.Phase() == outbound.Unopened)
 }
 
 // holdsOthersTooLong reports whether a call has been out for longer than an outage of half the deadline
@@ -132,7 +123,7 @@ func (e *Engine) overdue(task liveTask, nowMS int64, blocked blockedLanes) Outco
 		// Only a harmless call can be in doubt here. Its task fails, since to settle such a call
 		// is not worth a person's time.
 		if call := task.call(i); call.inDoubt() && (late || call.beyondHope() || !call.canBeSettled() && e.holdsOthersTooLong(call)) {
-			return call.instance().unavailable()
+			return unavailable(call.instance())
 		}
 	}
 	// A task is still woken if a halt ended in this very entry. It could then go on and
@@ -141,18 +132,18 @@ func (e *Engine) overdue(task liveTask, nowMS int64, blocked blockedLanes) Outco
 		return pending
 	}
 	task.run() // It can't go on: this only brings up to date what it waits for.
-	switch awaited := e.instances[task.waitsForSystem]; {
+	switch awaited := e.pool.at(task.waitsForSystem); {
 	case task.isDecided() || !task.canFail():
 		return pending // Rules that are not deterministic went on after all.
-	case awaited != nil && e.toBlame(awaited):
-		return awaited.unavailable()
+	case awaited != nil && e.pool.toBlame(awaited):
+		return unavailable(awaited)
 	case blocked.has(e, e.lanes.LaneOf(task.waitsInLane)):
 		return Outcome{planning.Failed, "blocked"}
 	}
 	for i := range task.callCount() {
 		// The oldest task that waits is the next to probe, so its call is often too young to be in doubt.
-		if call := task.call(i); call.Stage == wire.Call_BOUND && e.toBlame(call.instance()) {
-			return call.instance().unavailable()
+		if call := task.call(i); call.Stage == wire.Call_BOUND && e.pool.toBlame(call.instance()) {
+			return unavailable(call.instance())
 		}
 	}
 	return Outcome{planning.Failed, "deadline"}

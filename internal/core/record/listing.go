@@ -105,7 +105,7 @@ func BeginListing(e *engine.Engine, label string, after uint64, parked string) *
 
 // BeginNarrowListing is BeginListing for one instance's log. It may leave out the tenants that have never had that instance, but for those others.
 func BeginNarrowListing(e *engine.Engine, label string, after uint64, parked string, others []string) *Listing {
-	tenants, listed := engine.CallersOf(e, label)
+	tenants, listed := e.Instances().CallersOf(label)
 	tenants = slices.Compact(slices.Sorted(slices.Values(slices.Concat(tenants, others))))
 	l := &Listing{Narrowed: listed && len(tenants) <= maxNarrowed && e.Fence() == nil, tenants: tenants}
 	return l.begin(e, label, after, parked)

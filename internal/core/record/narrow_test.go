@@ -42,7 +42,7 @@ func TestANarrowListingHasTheHospitalsThatHaveEverHadTheInstance(t *testing.T) {
 		{"cabinet/own", nil, map[string]int{"h2": 2, "h3": 2, "h4": 2}},
 		{"cabinet/own", []string{"h5", "h2"}, map[string]int{"h2": 2, "h3": 2, "h4": 2, "h5": 2}},
 	} {
-		tenants, _ := engine.CallersOf(c.Engine, test.label)
+		tenants, _ := c.Engine.Instances().CallersOf(test.label)
 		got, last := map[string]int{}, uint64(0)
 		ended := c.View(c.Disk).EndedOf(append(tenants, test.others[:len(test.others)/2]...), 0)
 		for i, slot := range ended.Slots {

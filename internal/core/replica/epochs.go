@@ -33,8 +33,8 @@ func (r *Replica) watchEpochs() {
 		return
 	}
 	calm := !r.justStalled() && !slices.ContainsFunc(r.shims, func(link *shimLink) bool { return !r.isPunctual(link) })
-	if w.due = false; !calm || !w.settled || w.epochs != r.engine.EpochsMark() {
-		w.silent, w.settled, w.epochs = r.silentEpochs(), calm, r.engine.EpochsMark()
+	if w.due = false; !calm || !w.settled || w.epochs != r.engine.Instances().EpochsMark() {
+		w.silent, w.settled, w.epochs = r.silentEpochs(), calm, r.engine.Instances().EpochsMark()
 	}
 	if r.leading() && w.closedAt != r.applier.index {
 		r.closeSilentEpochs()
@@ -49,7 +49,7 @@ func (r *Replica) silentEpochs() (nonces []uint64) {
 	for _, link := range r.shims {
 		link.atWork = false
 	}
-	for instance := range r.engine.Instances() {
+	for instance := range r.engine.Instances().All() {
 		epoch := instance.Epoch()
 		if !epoch.Open {
 			continue
@@ -102,7 +102,7 @@ func (r *Replica) closeSilentEpochs() {
 		deaf[nonce]++
 	}
 	var closings []*wire.Command
-	for instance := range r.engine.Instances() {
+	for instance := range r.engine.Instances().All() {
 		if epoch := instance.Epoch(); epoch.Open && deaf[epoch.Nonce] > Size-quorum {
 			closing := &wire.CloseEpoch{System: epoch.System, Instance: instance.ID(), Number: epoch.Number, Nonce: epoch.Nonce}
 			closings = append(closings, &wire.Command{Kind: &wire.Command_CloseEpoch{CloseEpoch: closing}})

@@ -108,14 +108,14 @@ type stage struct {
 
 // spreadNews takes the engine's news to the links that it concerns.
 func (r *Replica) spreadNews() {
-	if now := (stage{r.engine.Edition(), r.engine.InRollCall()}); now != r.shimsStage {
+	if now := (stage{r.engine.Instances().Edition(), r.engine.InRollCall()}); now != r.shimsStage {
 		r.shimsStage = now
 		for _, link := range r.shims {
 			link.teller.Asked()
 		}
 	}
 	// With thousands of instances most have left the cache, so each step fetches what the next one reads.
-	news, burst := slices.AppendSeq(r.news[:0], r.engine.TakeNews), &r.burst
+	news, burst := slices.AppendSeq(r.news[:0], r.engine.Instances().TakeNews), &r.burst
 	for _, instance := range news {
 		prefetch.AddWhole(burst, instance.Listing())
 		prefetch.AddWhole(burst, instance.Epoch())
@@ -178,7 +178,7 @@ func (r *Replica) streamsFor(link *shimLink) (told []*wire.Stream) {
 		st.voted, st.told = max(st.voted, last), news
 	}
 	if link.teller.OwesAll() {
-		for instance := range r.engine.Instances() {
+		for instance := range r.engine.Instances().All() {
 			if link.fronts(instance) {
 				tell(instance, link.of(instance.ID()), true)
 			}
@@ -186,7 +186,7 @@ func (r *Replica) streamsFor(link *shimLink) (told []*wire.Stream) {
 	}
 	for _, st := range link.due {
 		st.due = false
-		if instance, known := r.engine.Instance(link.system, st.instance); known && link.fronts(instance) {
+		if instance, known := r.engine.Instances().Find(link.system, st.instance); known && link.fronts(instance) {
 			tell(instance, link.of(st.instance), false)
 		}
 	}

@@ -85,7 +85,8 @@ func (s Service) Settings(ctx context.Context, grant access.Grant) (*wire.Settin
 
 // Instances returns those that the cell calls.
 func (s Service) Instances(ctx context.Context, grant access.Grant) (*wire.Instances, error) {
-	return inspect(ctx, s, grant, (*engine.Engine).Directory, (*wire.Instances).SizeVT)
+	listings := func(e *engine.Engine) *wire.Instances { return e.Instances().Listings() }
+	return inspect(ctx, s, grant, listings, (*wire.Instances).SizeVT)
 }
 
 // Tokens returns every token that the cell has known.

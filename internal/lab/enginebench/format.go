@@ -134,7 +134,7 @@ type streamName struct {
 // appendVotes adds those that are new, given the last that was sent of each stream.
 // It must allocate next to nothing, since it runs in the engine's process.
 func appendVotes(to frame, e *engine.Engine, voted map[streamName]uint64) frame {
-	for in := range e.TakeNews {
+	for in := range e.Instances().TakeNews {
 		name := streamName{in.Listing().System, in.ID()}
 		after := max(voted[name], in.Epoch().Forwarded)
 		fresh, last := in.VotesAfter(after)

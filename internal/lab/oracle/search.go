@@ -44,9 +44,9 @@ func (w *witness) searchTasks(view *engine.View) {
 
 func (w *witness) searchCell() {
 	e := w.engine
-	for instance := range e.Instances() {
+	for instance := range e.Instances().All() {
 		w.note("epoch of "+instance.Label(), message(instance.Epoch()))
-		w.note("calls of "+instance.Label(), textf("%+v, probing %t", instance.CallCounts(), e.Probing(instance)))
+		w.note("calls of "+instance.Label(), textf("%+v, probing %t", instance.CallCounts(), e.Instances().Probing(instance)))
 	}
 	for i, incident := range e.Incidents() {
 		w.note(fmt.Sprint("incident ", i), message(incident))
@@ -59,7 +59,7 @@ func (w *witness) searchCell() {
 	w.note("horizon", textf("%d, %d", takenMS, expiredMS))
 	w.note("tenancies", decoded(&wire.Tenancies{}, e.Tenancies()))
 	w.note("settings", message(e.Settings()))
-	w.note("directory", message(e.Directory()))
+	w.note("directory", message(e.Instances().Listings()))
 	w.note("ends", message(e.Ends()))
 	w.note("point", message(e.Point()))
 }

@@ -111,13 +111,13 @@ func (w *witness) glance() {
 	w.note("halt", textf("%s", e.Halt()))
 	w.note("fence", message(e.Fence()))
 	var news []string
-	for instance := range e.TakeNews {
+	for instance := range e.Instances().TakeNews {
 		news = append(news, instance.Label())
 	}
 	if slices.Sort(news); len(news) > 0 {
 		w.say("news", textf("%s", news))
 	}
-	for instance := range e.Instances() {
+	for instance := range e.Instances().All() {
 		w.takeVotes(instance)
 	}
 }

@@ -65,7 +65,7 @@ func (c *cell) checkProbation(e *engine.Engine) {
 
 func servedBy(e *engine.Engine, in *instance, tasks []task) (served []task) {
 	for _, t := range tasks {
-		for serving := range e.InstancesOf(t.Tenant) {
+		for serving := range e.Instances().Of(t.Tenant) {
 			if serving.Label() == in.label {
 				served = append(served, t)
 			}
@@ -82,7 +82,7 @@ func (c *cell) checkSilence(e *engine.Engine, s *system, in *instance, i int, ta
 		delete(c.silences, in)
 		return
 	}
-	serving, founded := e.Instance(s.name, in.id())
+	serving, founded := e.Instances().Find(s.name, in.id())
 	if !founded {
 		return
 	}

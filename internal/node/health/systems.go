@@ -75,7 +75,7 @@ func describeSystems(e *engine.Engine, heard []string, configured []*config.Syst
 	}
 	var rows []*row
 	sums, troubled := map[string]*row{}, map[string]int{}
-	for instance := range e.Instances() {
+	for instance := range e.Instances().All() {
 		listing := instance.Listing()
 		if listing.Retired() && instance.CallCounts() == (engine.CallCounts{}) {
 			continue
@@ -109,7 +109,7 @@ func describeSystems(e *engine.Engine, heard []string, configured []*config.Syst
 func describeInstance(e *engine.Engine, instance engine.Instance, table *config.System) (s System, shims []string) {
 	epoch, calls := instance.Epoch(), instance.CallCounts()
 	// Under light traffic no probe is out for most of the time.
-	unanswering := e.Probing(instance) || epoch.Health.GetProbation() && calls.InDoubt > 0
+	unanswering := e.Instances().Probing(instance) || epoch.Health.GetProbation() && calls.InDoubt > 0
 	s = System{
 		Epoch: epoch.Number, Open: epoch.Open, Probation: epoch.Open && unanswering, Settle: epoch.Settle,
 		Unsent: calls.Unsent, Awaited: calls.Awaited, InDoubt: calls.InDoubt,

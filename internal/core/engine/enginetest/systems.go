@@ -128,7 +128,7 @@ func (c *Cell) ReplyTo(call, body string) {
 	reply := &wire.Reply{Call: call, Body: []byte(body), Proven: body == Void}
 	hospital, _, system := callid.Parse(call)
 	label := ""
-	for instance := range c.InstancesOf(hospital) {
+	for instance := range c.Instances().Of(hospital) {
 		if instance.Listing().System == system {
 			reply.Instance, label = instance.ID(), instance.Label()
 		}

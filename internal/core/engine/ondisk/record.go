@@ -82,3 +82,9 @@ func AdditionsTo(record *wire.Task) int {
 	}
 	return len(record.Resends) + record.NameEntry.SizeVT()
 }
+
+// IsNoName bounds what an incident keeps of a call's id, and what a list of them prints.
+func IsNoName(part string) bool {
+	const maxNameBytes = 64 + MaxOverrides*len(OverrideSuffix)
+	return part == "" || len(part) > maxNameBytes || strings.ContainsFunc(part, func(r rune) bool { return r <= ' ' || r > '~' })
+}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"larchfield.example/unidose/internal/core/archive"
+	"larchfield.example/unidose/internal/core/invariant"
 )
 
 // Disk is the stored state as of the last checkpoint that was written.
@@ -175,4 +176,18 @@ func (t *Table) Saved() {
 func (t *Table) openLayer(size int) {
 	t.recent = make(map[string][]byte, len(t.recent))
 	t.layers = append(t.layers, layer{writes: make([]Write, 0, size), byKey: make(map[string]int, size)})
+}
+
+// Violate is for a broken invariant. It also sets Err, since the rules might recover from the panic.
+func (t *Table) Violate(claim string) {
+	violation := invariant.Violation(claim)
+	t.Fail(violation)
+	panic(violation)
+}
+
+// Assert violates the claim unless it holds.
+func (t *Table) Assert(holds bool, claim string) {
+	if !holds {
+		t.Violate(claim)
+	}
 }

@@ -20,38 +20,15 @@ func servedBy(get func(key string) []byte, in *instance) *wire.Instance {
 	return &wire.Instance{Tenants: slices.Sorted(maps.Keys(tenants)), Rest: ever.Rest || in.listing.GetRest()}
 }
 
-// CallersOf returns every tenant that this cell has ever given an instance. It reports false if those are not listed, or there is no such instance.
-func CallersOf(e *Engine, label string) (tenants []string, listed bool) {
-	in := e.directory.labelled(label)
-	if in == nil {
-		return nil, false
-	}
-	ever := servedBy(e.table.Get, in)
-	return ever.Tenants, !ever.Rest
-}
-
 // keepFormerTenants comes just before the directory is replaced.
-func keepFormerTenants(e *Engine, next *wire.Instances) {
+func (p *pool) keepFormerTenants(next *wire.Instances) {
 	listings := map[string]*wire.Instance{}
 	for _, listing := range next.GetList() {
 		listings[listing.Label()] = listing
 	}
-	for _, in := range e.directory.instances {
+	for _, in := range p.directory.instances {
 		if was, is := in.listing, listings[in.label]; was.GetRest() != is.GetRest() || !slices.Equal(was.GetTenants(), is.GetTenants()) {
-			e.table.Set(formerKey+in.label, wire.Marshal(servedBy(e.table.Get, in)))
+			p.table.Set(formerKey+in.label, wire.Marshal(servedBy(p.table.Get, in)))
 		}
 	}
-}
-
-// TasksOf is Tasks for some tenants, which are sorted.
-func TasksOf(e *Engine, tenants []string) (tasks [][]byte) {
-	if !slices.ContainsFunc(tenants, func(tenant string) bool { return e.InFlightOf(tenant) > 0 }) {
-		return nil
-	}
-	for task := range e.allTasks() {
-		if _, wanted := slices.BinarySearch(tenants, task.tenantName()); wanted {
-			tasks = append(tasks, task.encoded())
-		}
-	}
-	return tasks
 }

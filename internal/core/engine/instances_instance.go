@@ -4,15 +4,18 @@ import (
 	"cmp"
 	"fmt"
 	"iter"
-	"slices"
+	"unsafe"
 
 	"github.com/tidwall/btree"
 
 	"larchfield.example/unidose/internal/core/engine/breaker"
 	"larchfield.example/unidose/internal/core/engine/credit"
 	"larchfield.example/unidose/internal/core/engine/outbound"
-	"larchfield.example/unidose/internal/core/engine/planning"
+	"larchfield.example/unidose/internal/core/engine/recipient"
+	"larchfield.example/unidose/internal/core/engine/text"
+	"larchfield.example/unidose/internal/core/prefetch"
 	"larchfield.example/unidose/internal/core/wire"
+	"larchfield.example/unidose/internal/core/wire/batch"
 )
 
 // A cell may call thousands of instances, of which most are idle. So an instance is either awake or
@@ -35,7 +38,7 @@ type system struct {
 }
 
 // An instance is one of the outside systems that go by a system's name. Among thousands, it leaves the processor's
-// cache between any two of its calls. So all that a call needs of it lies in one piece, up to its queues: see prefetch.go.
+// cache between any two of its calls. So all that a call needs of it lies in one piece, up to its queues.
 type instance struct {
 	// Each of these says that it is among the engine's instances of that name.
 	awake, stirred, news bool
@@ -43,7 +46,7 @@ type instance struct {
 	isQueuedFor bool
 	// ref and name are what tasks call it, and shimName is that of its latest epoch's shim.
 	ref            instanceRef
-	name, shimName nameRef
+	name, shimName text.Name
 	system         *system
 	id             uint64
 	// callTicks is that of its listing.
@@ -85,71 +88,67 @@ func epochKey(label string) string { return "O#" + label }
 
 // newInstance goes on from the epoch that is given, or else from the one in the table. That outlives
 // an instance which is removed, since its shims may remember.
-func (e *Engine) newInstance(s *system, name string, saved *wire.Epoch) *instance {
+func (p *pool) newInstance(s *system, name string, saved *wire.Epoch) *instance {
 	in := &instance{system: s, label: wire.Label(s.name, name), id: wire.InstanceID(name), awake: saved != nil || name == ""}
 	epoch := &in.saved.epoch
 	epoch.Health, epoch.Whereabouts = &in.saved.health, &in.saved.whereabouts
 	encoded := wire.Marshal(saved)
 	if saved == nil {
-		encoded = e.table.Get(epochKey(in.label))
+		encoded = p.table.Get(epochKey(in.label))
 	}
 	if err := epoch.UnmarshalVT(encoded); err != nil {
-		e.table.Fail(fmt.Errorf("decoding the epoch of %s: %w", in.label, err))
+		p.table.Fail(fmt.Errorf("decoding the epoch of %s: %w", in.label, err))
 	}
 	if epoch.System, epoch.Instance = s.name, name; saved == nil && name != nobody {
-		epoch.Number = max(epoch.Number, e.state.EpochFloor)
+		epoch.Number = max(epoch.Number, *p.epochFloor)
 	}
 	in.Stream, in.breaker = outbound.Resume(epoch), breaker.Over(epoch.Health)
-	in.debts = credit.Over(&epoch.Health.Debts, func(task uint64) bool { return e.owedCall(in, task).exists() })
+	in.debts = credit.Over(&epoch.Health.Debts, func(task uint64) bool { return p.tasks.Owes(in, task) })
 	return in
 }
 
 // servesAll reports whether its system has no other instance for any tenant.
 func (in *instance) servesAll() bool { return in.system.serving == 1 && !in.listing.Retired() }
 
-func (in *instance) unavailable() Outcome {
-	return Outcome{planning.Failed, in.system.name + "_unavailable"}
-}
-
 // timeAt returns the time as the instance's breaker counts it.
-func (e *Engine) timeAt(in *instance) breaker.Time {
-	return breaker.Time{Tick: e.state.Ticks, Call: uint64(cmp.Or(in.callTicks, e.state.Settings.GetCallTicks()))}
+func (p *pool) timeAt(in *instance) breaker.Time {
+	return breaker.Time{Tick: p.now.Ticks(), Call: uint64(cmp.Or(in.callTicks, p.now.Settings().GetCallTicks()))}
 }
 
 // rouse comes before any change to an instance that may be asleep.
-func (e *Engine) rouse(in *instance) {
+func (p *pool) rouse(in *instance) {
 	if !in.awake {
 		in.awake = true
-		e.awake.Set(in.index, in)
+		p.awake.Set(in.index, in)
 	}
-	e.stir(in)
+	p.stir(in)
 }
 
 // awakeInstances goes in the order of the directory. None may be roused or fall asleep meanwhile.
-func (e *Engine) awakeInstances() iter.Seq[*instance] {
+func (p *pool) awakeInstances() iter.Seq[*instance] {
 	return func(yield func(*instance) bool) {
-		e.awake.Scan(func(_ int, in *instance) bool { return yield(in) })
+		p.awake.Scan(func(_ int, in *instance) bool { return yield(in) })
 	}
 }
 
 // lullInstances is for each tick. An unnamed instance stays awake, since a system has only one.
-func (e *Engine) lullInstances() {
+func (p *pool) lullInstances() {
 	var sleepy []*instance
-	for in := range e.awakeInstances() {
-		if in.id != 0 && (in.id+e.AllTicks())%sleepTicks == 0 && in.isIdle() {
+	for in := range p.awakeInstances() {
+		if in.id != 0 && (in.id+p.now.AllTicks())%sleepTicks == 0 && in.isIdle() {
 			sleepy = append(sleepy, in)
 		}
 	}
 	for _, in := range sleepy {
-		e.lull(in)
+		p.lull(in)
 	}
 }
 
-func (e *Engine) fileEpoch(in *instance) { e.table.Set(epochKey(in.label), wire.Marshal(in.Epoch)) }
+func (p *pool) fileEpoch(in *instance) { p.table.Set(epochKey(in.label), wire.Marshal(in.Epoch)) }
 
-func (e *Engine) lull(in *instance) {
-	e.fileEpoch(in)
-	e.awake.Delete(in.index)
+func (p *pool) lull(in *instance) {
+	p.fileEpoch(in)
+	p.awake.Delete(in.index)
 	in.awake = false
 }
 
@@ -163,47 +162,30 @@ func (in *instance) isIdle() bool {
 	return in.Unfinished == 0 && in.VotesKept() == 0 && in.breaker.IsIdle()
 }
 
-// stir goes with any change that may let a task go on which waits for the instance.
-func (e *Engine) stir(in *instance) {
-	if in.isQueuedFor && !in.stirred {
-		e.stirQueues(in)
-	}
+// declare takes in one of the calls that the rules make to it.
+func (s *system) declare(harmless, deferrable bool) {
+	s.harmless = s.harmless && harmless
+	s.marked = s.marked || deferrable
 }
 
-func (e *Engine) stirQueues(in *instance) {
-	if in.isQueuedFor = in.waiters.Len()+in.heldBack.Len()+in.parkable.Len() > 0; in.isQueuedFor {
-		in.stirred, e.stirred = true, append(e.stirred, in)
+// findOut finds nothing at a nil instance.
+func (in *instance) findOut(name batch.CallName) (ref outbound.Ref, out bool) {
+	if in == nil {
+		return 0, false
 	}
+	return in.out.Find(outbound.Name{Nonce: name.Nonce, Number: name.Number, Check: name.Check})
 }
 
-// A taskQueue has the numbers of tasks that wait for an instance.
-type taskQueue interface{ Delete(number uint64) }
+// controller has what is known of the one behind its address.
+func (in *instance) controller() recipient.Controller { return recipient.Known(in.Whereabouts) }
 
-// firstReady returns the earliest task that has waited for a stirred instance and may now go on, and
-// the queue that it is in. If there is none, the queue is nil.
-func (e *Engine) firstReady() (first uint64, from taskQueue) {
-	if len(e.stirred) == 0 {
-		return 0, nil
-	}
-	e.stirred = slices.DeleteFunc(e.stirred, func(in *instance) bool {
-		number, queue := e.firstReadyAt(in)
-		if in.stirred = queue != nil; in.stirred && (from == nil || number < first) {
-			first, from = number, queue
-		}
-		return !in.stirred
-	})
-	return first, from
-}
+// prefetch fetches all that a call needs of it.
+func (in *instance) prefetch() { prefetch.Front(in, unsafe.Offsetof(in.waiters)) }
 
-func (e *Engine) firstReadyAt(in *instance) (first uint64, from taskQueue) {
-	if number, ok := in.waiters.Min(); ok && e.hasRoom(in) {
-		first, from = number, &in.waiters
-	}
-	if number, ok := e.firstThatMayStake(in); ok && (from == nil || number < first) {
-		first, from = number, &in.heldBack
-	}
-	if number, ok := in.parkable.Min(); ok && (from == nil || number < first) && e.defers(in) {
-		first, from = number, &in.parkable
-	}
-	return first, from
+// hasMany is false if its instances are so few that they stay in the cache.
+func (s *system) hasMany() bool { return s.serving > 8 }
+
+// prefetchHealth fetches all that an admission needs of it.
+func (in *instance) prefetchHealth() {
+	prefetch.Front(in, unsafe.Offsetof(in.saved)+unsafe.Offsetof(in.saved.whereabouts))
 }

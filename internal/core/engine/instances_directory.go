@@ -21,11 +21,14 @@ const nobody = "-"
 
 var nobodysID = wire.InstanceID(nobody)
 
+// isNobody reports whether it is such an instance.
+func (in *instance) isNobody() bool { return in.id == nobodysID }
+
 // A route has a tenant's instance of each system.
 type route []*instance
 
 func (r route) isWhole() bool {
-	return !slices.ContainsFunc(r, func(in *instance) bool { return in.id == nobodysID })
+	return !slices.ContainsFunc(r, (*instance).isNobody)
 }
 
 type directory struct {
@@ -70,16 +73,16 @@ func listingsOf(s *system, all *wire.Instances) (listings []*wire.Instance) {
 
 // draftDirectory changes nothing. It keeps the instances that the engine has, and takes the epochs of others
 // from those that are given by label, or else from the table.
-func (e *Engine) draftDirectory(all *wire.Instances, saved map[string]*wire.Epoch) (*directory, error) {
-	d := &directory{byID: map[string]map[uint64]*instance{}, listed: map[string]route{}, usual: make(route, len(e.systems))}
-	for _, s := range e.systems {
+func (p *pool) draftDirectory(all *wire.Instances, saved map[string]*wire.Epoch) (*directory, error) {
+	d := &directory{byID: map[string]map[uint64]*instance{}, listed: map[string]route{}, usual: make(route, len(p.systems))}
+	for _, s := range p.systems {
 		byID := map[uint64]*instance{}
 		d.byID[s.name] = byID
 		for _, listing := range listingsOf(s, all) {
 			key := wire.InstanceID(listing.Name)
-			in := e.directory.find(s.name, key)
+			in := p.directory.find(s.name, key)
 			if in == nil {
-				in = e.newInstance(s, listing.Name, saved[listing.Label()])
+				in = p.newInstance(s, listing.Name, saved[listing.Label()])
 			}
 			if byID[key] != nil || in.Instance != listing.Name {
 				return nil, fmt.Errorf("%s has the name of another instance, or the same hash of it", listing.Label())
@@ -113,11 +116,10 @@ func (d *directory) listTenants() error {
 }
 
 // useDirectory makes a draft the directory.
-func (e *Engine) useDirectory(d *directory) {
-	e.directory = d
-	e.tenants.reroute(d)
-	e.awake.Clear()
-	for _, s := range e.systems {
+func (p *pool) useDirectory(d *directory) {
+	p.directory = d
+	p.awake.Clear()
+	for _, s := range p.systems {
 		s.serving = 0
 	}
 	for i, in := range d.instances {
@@ -125,39 +127,36 @@ func (e *Engine) useDirectory(d *directory) {
 			in.system.serving++
 		}
 		if in.ref == 0 {
-			in.ref, in.name, e.instances = instanceRef(len(e.instances)), e.names.refOf(in.Instance), append(e.instances, in)
-			in.shimName = e.names.refOf(in.Shim)
+			in.ref, in.name, p.byRef = instanceRef(len(p.byRef)), p.names.Ref(in.Instance), append(p.byRef, in)
+			in.shimName = p.names.Ref(in.Shim)
 		}
 		if in.listing, in.index, in.callTicks = d.listings[i], i, d.listings[i].CallTicks; in.awake {
-			e.awake.Set(i, in)
+			p.awake.Set(i, in)
 		}
 	}
-	e.forgetNews()
+	p.forgetNews()
 }
 
-// restoreDirectory is given the epochs of the instances that were awake.
-func (e *Engine) restoreDirectory(epochs []*wire.Epoch) error {
+// restoreDirectory is given the names of the systems that the rules call, and the epochs of the instances that were awake.
+func (p *pool) restoreDirectory(systems []string, epochs []*wire.Epoch) error {
+	p.systems = newSystems(systems)
 	all, saved := &wire.Instances{}, map[string]*wire.Epoch{}
-	if err := all.UnmarshalVT(e.table.Get(directoryKey)); err != nil {
+	if err := all.UnmarshalVT(p.table.Get(directoryKey)); err != nil {
 		return fmt.Errorf("decoding the instances: %w", err)
 	}
 	for _, epoch := range epochs {
-		if saved[wire.Label(epoch.System, epoch.Instance)] = epoch; e.system(epoch.System) == nil {
-			e.retired = append(e.retired, epoch)
+		if saved[wire.Label(epoch.System, epoch.Instance)] = epoch; p.system(epoch.System) == nil {
+			p.retired = append(p.retired, epoch)
 		}
 	}
-	d, err := e.draftDirectory(all, saved)
+	d, err := p.draftDirectory(all, saved)
 	if err == nil {
-		e.useDirectory(d)
+		p.useDirectory(d)
 	}
 	return err
 }
 
-func (e *Engine) system(name string) *system {
-	for _, system := range e.systems {
-		if system.name == name {
-			return system
-		}
-	}
-	return nil
+func (d *directory) servesAll(label string) bool {
+	in := d.labelled(label)
+	return in != nil && in.servesAll()
 }

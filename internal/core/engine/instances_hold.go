@@ -1,0 +1,82 @@
+package engine
+
+import (
+	"errors"
+	"slices"
+	"strings"
+
+	"larchfield.example/unidose/internal/core/wire"
+)
+
+// A restart of a system puts in doubt the calls that are out. So an operator first has the cell hold back its
+// calls. A hold lapses unless it is renewed, so a command that is killed leaves no system cut off.
+//
+// A power cycle closes no connection. So the end of a hold has the shims dial afresh.
+
+// HoldTicks is less than half of the default deadline, so a hold that is not renewed fails no task.
+const HoldTicks = 100
+
+func (p *pool) isHeld(system string) bool {
+	return slices.ContainsFunc(*p.holds, func(hold *wire.HoldCalls) bool { return hold.System == system })
+}
+
+func (p *pool) holdCalls(hold *wire.HoldCalls) error {
+	if p.heldInstance(hold) == nil {
+		return errors.New("the cell calls no such system")
+	}
+	wasHeld := p.isHeld(hold.System)
+	*p.holds = slices.DeleteFunc(*p.holds, func(old *wire.HoldCalls) bool { return old.System == hold.System })
+	if !hold.Release {
+		*p.holds = append(*p.holds, &wire.HoldCalls{System: hold.System, UntilTick: p.now.AllTicks() + HoldTicks})
+	}
+	if hold.Release && wasHeld {
+		p.noteRelease(hold)
+	}
+	if p.isHeld(hold.System) != wasHeld {
+		p.tasks.WakeAll()
+	}
+	return nil
+}
+
+// heldInstance returns nil if the cell has no such instance.
+func (p *pool) heldInstance(hold *wire.HoldCalls) *instance {
+	name, instance, _ := strings.Cut(hold.System, "/")
+	return p.directory.find(name, wire.InstanceID(instance))
+}
+
+// noteRelease leaves a mark that goes to the shims with every later vote.
+func (p *pool) noteRelease(hold *wire.HoldCalls) {
+	if in := p.heldInstance(hold); in != nil {
+		p.rouse(in)
+		in.NoteRelease(p.now.MS())
+	}
+}
+
+// reviewHolds is for each tick. The first hold is the first to lapse.
+func (p *pool) reviewHolds() {
+	for len(*p.holds) > 0 && p.now.AllTicks() >= (*p.holds)[0].UntilTick {
+		p.noteRelease((*p.holds)[0])
+		*p.holds = (*p.holds)[1:]
+		p.tasks.WakeAll()
+	}
+}
+
+// distrust takes the sorted labels of all that are to be distrusted. If one of them is its system's only instance, none is. It reports whether any is.
+func (p *pool) distrust(distrusted []string) bool {
+	if slices.ContainsFunc(distrusted, p.directory.servesAll) {
+		distrusted = nil
+	}
+	if !slices.Equal(distrusted, *p.distrusted) {
+		*p.distrusted = distrusted
+		p.tasks.WakeAll()
+	}
+	return distrusted != nil
+}
+
+// needsDistrusted reports whether one of the tenant's instances is distrusted.
+func (p *pool) needsDistrusted(tenant string) bool {
+	return len(*p.distrusted) > 0 && slices.ContainsFunc(p.directory.routeOf(tenant), func(in *instance) bool {
+		_, found := slices.BinarySearch(*p.distrusted, in.label)
+		return found
+	})
+}
