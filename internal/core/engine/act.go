@@ -46,7 +46,7 @@ func (e *Engine) carryOut(act *wire.Act) error {
 	case *wire.Act_Assign:
 		return e.assign(kind.Assign)
 	case *wire.Act_HoldCalls:
-		return e.pool.holdCalls(kind.HoldCalls)
+		return e.pool.HoldCalls(kind.HoldCalls)
 	case *wire.Act_Raise:
 		return e.raiseVersion(kind.Raise)
 	case *wire.Act_ConfirmTime:
@@ -91,5 +91,5 @@ func DecodeActs(encoded iter.Seq[[]byte], maxBytes int) (acts []*wire.Act, bytes
 // renewsHold is true of an act that needs no record of its own.
 func (e *Engine) renewsHold(act *wire.Act) bool {
 	hold := act.GetHoldCalls()
-	return hold != nil && !hold.Release && e.pool.isHeld(hold.System)
+	return hold != nil && !hold.Release && e.pool.IsHeld(hold.System)
 }

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"larchfield.example/unidose/internal/core/engine/instances"
 	"larchfield.example/unidose/internal/core/engine/ondisk"
 	"larchfield.example/unidose/internal/core/engine/planning"
 	"larchfield.example/unidose/internal/core/engine/present"
@@ -9,22 +10,26 @@ import (
 
 // These lie in the packages below, and are part of what the engine's users see.
 type (
-	Instance  = Shown
-	Plan      = planning.Plan
-	Claim     = planning.Claim
-	Validity  = planning.Validity
-	Entry     = ondisk.Entry
-	View      = view.View
-	Export    = view.Export
-	Reading   = view.Reading
-	List      = view.List
-	ListPlace = view.ListPlace
-	ListQuery = view.ListQuery
+	Instance   = instances.Shown
+	Edition    = instances.Edition
+	EpochsMark = instances.EpochsMark
+	CallCounts = instances.CallCounts
+	Plan       = planning.Plan
+	Claim      = planning.Claim
+	Validity   = planning.Validity
+	Entry      = ondisk.Entry
+	View       = view.View
+	Export     = view.Export
+	Reading    = view.Reading
+	List       = view.List
+	ListPlace  = view.ListPlace
+	ListQuery  = view.ListQuery
 )
 
 // So are these.
 const (
 	LagMS          = present.LagMS
+	HoldTicks      = instances.HoldTicks
 	Failed         = planning.Failed
 	Rejected       = planning.Rejected
 	Unexplained    = planning.Unexplained

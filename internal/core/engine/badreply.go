@@ -35,9 +35,9 @@ func (c call) takeBadReply(bad *wire.BadReply) {
 	case c.rare().BadReplies > 0:
 	case len(bad.Abridged) > 0 && c.reader().understands(bad.Abridged):
 		// Its only fault is its length, or that it is not final, so the system is at work.
-		c.instance().breaker.GoodReply()
+		c.instance().Breaker.GoodReply()
 		e.hear(c)
-	case c.instance().breaker.BadReply():
+	case c.instance().Breaker.BadReply():
 		e.hearBadly(c)
 	}
 	if c.isRepeatable() {

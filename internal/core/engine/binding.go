@@ -21,20 +21,20 @@ func (c call) bind(request []byte, requestSum uint64) {
 	idSum := xxhash.Sum64(id)
 	c.change(func() {
 		c.Stage, c.Epoch, c.BoundAfterUs = wire.Call_BOUND, in.Number, e.stampUS-c.task.StampUs
-		c.madeToName, c.shimName = in.name, in.shimName
+		c.madeToName, c.shimName = in.Name, in.ShimName
 		b := &c.Binding
 		*b = binding{}
-		b.Nonce, b.Number, b.Tick, b.OnProbation = in.Nonce, in.NextNumber(), e.state.Ticks, in.breaker.OnProbation()
+		b.Nonce, b.Number, b.Tick, b.OnProbation = in.Nonce, in.NextNumber(), e.state.Ticks, in.Breaker.OnProbation()
 		b.DueTick, b.BoundMs, b.RequestBytes, b.check = e.state.Ticks+c.patience(), e.state.NowMs, uint32(len(request)), batch.CheckOfSum(idSum)
 	})
 	c.keepForFollowUp(request)
 	in.NoteCall(e.state.NowMs)
-	in.breaker.Sent(e.state.Ticks)
-	if c.counted.State == outbound.Probing && e.pool.mayDefer(c.spec.system) {
-		in.breaker.SentDeferredProbe(e.state.Ticks)
+	in.Breaker.Sent(e.state.Ticks)
+	if c.counted.State == outbound.Probing && e.pool.MayDefer(c.spec.system) {
+		in.Breaker.SentDeferredProbe(e.state.Ticks)
 	}
 	vote := batch.Vote{Call: unsafe.String(&id[0], len(id)), Request: request, StaleMs: c.staleMS()}
-	e.pool.castSummed(in, &vote, idSum, requestSum)
+	e.pool.CastSummed(in, &vote, idSum, requestSum)
 	c.wakeBehind()
 }
 

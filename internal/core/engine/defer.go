@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"larchfield.example/unidose/internal/core/callid"
+	"larchfield.example/unidose/internal/core/engine/instances"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -13,10 +14,10 @@ import (
 
 // deferrable is false for a call in a lane, which could not keep its place from the disk, and for one that has no instance to be owed to.
 func (c call) deferrable() bool {
-	if c.instance().isNobody() {
+	if c.instance().IsNobody() {
 		return false
 	}
-	return c.task.engine.pool.mayDefer(c.spec.system) && !c.hasLane
+	return c.task.engine.pool.MayDefer(c.spec.system) && !c.hasLane
 }
 
 // mayCommitUnsent follows a pass that took the rules to their end. It reports whether they have
@@ -49,8 +50,8 @@ func (t liveTask) parkIfDeferred() {
 	for i := range t.callCount() {
 		if in := t.call(i).instance(); remains(i) {
 			t.isListed = true
-			in.awaitParking(t.number)
-			due = due || t.engine.pool.defers(in)
+			in.AwaitParking(t.number)
+			due = due || t.engine.pool.Defers(in)
 		}
 	}
 	if !due {
@@ -73,7 +74,7 @@ func (e *Engine) IsStranded(admission uint64) bool {
 	}
 	for i := range t.callCount() {
 		if call := t.call(i); call.unfinished() && call.deferrable() {
-			if b := call.instance().breaker; b.OnProbation() && e.state.Ticks >= b.LostTick()+reconnectTicks {
+			if b := call.instance().Breaker; b.OnProbation() && e.state.Ticks >= b.LostTick()+instances.ReconnectTicks {
 				return true
 			}
 		}
@@ -88,7 +89,7 @@ func (e *Engine) IsStranded(admission uint64) bool {
 // takes the proof that has come for it when it is resumed.
 func (c call) passTurn() {
 	t := c.task
-	if t.Resumed == 0 || t.rare().Fault != "" || !c.instance().breaker.OnProbation() || c.Stage != wire.Call_NEEDED {
+	if t.Resumed == 0 || t.rare().Fault != "" || !c.instance().Breaker.OnProbation() || c.Stage != wire.Call_NEEDED {
 		return
 	}
 	for i := range t.callCount() {
@@ -96,7 +97,7 @@ func (c call) passTurn() {
 			return
 		}
 	}
-	c.instance().breaker.EndGap()
+	c.instance().Breaker.EndGap()
 	t.park()
 }
 

@@ -55,7 +55,7 @@ func (e *Engine) ask(call call, vote batch.Vote) {
 	in, binding := call.instance(), call.ownRare()
 	e.vote(call, vote)
 	binding.SettleEpoch, binding.SettleTick, binding.SettleMs = in.Number, e.state.Ticks, e.state.NowMs
-	in.breaker.Asked(e.state.Ticks)
+	in.Breaker.Asked(e.state.Ticks)
 	if !slices.Contains(binding.Settlers, in.Shim) {
 		binding.Settlers = append(binding.Settlers, in.Shim)
 	}
@@ -65,14 +65,14 @@ func (e *Engine) ask(call call, vote batch.Vote) {
 // have gone to another instance, which would only say that it had never heard of it.
 func (c call) mayBeAskedAbout() bool {
 	e, in := c.task.engine, c.instance()
-	return in.Open && c.madeTo() == in.Instance && in.VotesKept() < e.pool.maxOut() && e.Halt() == ""
+	return in.Open && c.madeTo() == in.Instance && in.VotesKept() < e.pool.MaxOut() && e.Halt() == ""
 }
 
 // questionIsOverdue goes by the cell's time as well, since most of a busy cell's ticks lag. But only the
 // second tick that counts shows that the question has left, so a cell that stalls piles up no copies of it.
 func (c call) questionIsOverdue() bool {
 	e, b := c.task.engine, c.rare()
-	return c.time().IsUp(b.SettleTick) || e.state.Ticks >= b.SettleTick+breaker.QuietTicks && e.state.NowMs >= b.SettleMs+e.pool.callMS(c.instance())
+	return c.time().IsUp(b.SettleTick) || e.state.Ticks >= b.SettleTick+breaker.QuietTicks && e.state.NowMs >= b.SettleMs+e.pool.CallMS(c.instance())
 }
 
 // From backedOffVoids on, a call's attempts are made at their slowest pace.

@@ -4,13 +4,14 @@ import (
 	"cmp"
 	"slices"
 
+	"larchfield.example/unidose/internal/core/engine/instances"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
 // callsOut returns the instance's calls that are out, in order of admission.
-func (e *Engine) callsOut(in *instance) []call {
-	calls := make([]call, 0, in.out.Len())
-	for attempt := range in.out.All() {
+func (e *Engine) callsOut(in *instances.Instance) []call {
+	calls := make([]call, 0, in.Out.Len())
+	for attempt := range in.Out.All() {
 		calls = append(calls, e.callAt(attempt.Call))
 	}
 	slices.SortFunc(calls, func(a, b call) int { return cmp.Or(compareNumbers(a.task, b.task), a.spec.index-b.spec.index) })
@@ -18,18 +19,18 @@ func (e *Engine) callsOut(in *instance) []call {
 }
 
 func (e *Engine) openEpoch(open *wire.OpenEpoch) {
-	in := e.pool.addressed(open.System, open.Instance)
-	if in == nil || !in.IsNext(open) || !in.listing.MayFront(open.Shim) {
+	in := e.pool.Addressed(open.System, open.Instance)
+	if in == nil || !in.IsNext(open) || !in.Listing.MayFront(open.Shim) {
 		return
 	}
 	e.shut(in, true)
 	e.noteRecipients(in, open.Restarted)
 	in.Begin(open)
-	in.shimName = e.names.Ref(open.Shim)
-	in.controller().Connect(open)
-	e.pool.offerPlace(in)
-	e.pool.announceEpoch(in)
-	e.pool.putChallenge(in)
+	in.ShimName = e.names.Ref(open.Shim)
+	in.Controller().Connect(open)
+	e.pool.OfferPlace(in)
+	e.pool.AnnounceEpoch(in)
+	e.pool.PutChallenge(in)
 	// No task need be woken in case the system has become ordered. Those behind a call that is out wait for its end.
 	for _, call := range e.callsOut(in) {
 		e.trySettle(call)
@@ -37,7 +38,7 @@ func (e *Engine) openEpoch(open *wire.OpenEpoch) {
 }
 
 func (e *Engine) closeEpoch(close *wire.CloseEpoch) {
-	in := e.pool.addressed(close.System, close.Instance)
+	in := e.pool.Addressed(close.System, close.Instance)
 	if in == nil {
 		return
 	}
@@ -51,7 +52,7 @@ func (e *Engine) closeEpoch(close *wire.CloseEpoch) {
 		// the leader sees an epoch that nobody holds, and adds another.
 		e.shut(in, !close.Draining)
 		if !close.Draining {
-			e.pool.putOnProbation(in)
+			e.pool.PutOnProbation(in)
 		}
 	}
 	if close.Nonce == in.Nonce {
@@ -60,7 +61,7 @@ func (e *Engine) closeEpoch(close *wire.CloseEpoch) {
 }
 
 // voidUnforwarded comes before the epoch is shut, so that no such call is taken for one that its system left unanswered.
-func (e *Engine) voidUnforwarded(in *instance, close *wire.CloseEpoch) {
+func (e *Engine) voidUnforwarded(in *instances.Instance, close *wire.CloseEpoch) {
 	if close.Forwarded == nil {
 		return
 	}
@@ -72,13 +73,13 @@ func (e *Engine) voidUnforwarded(in *instance, close *wire.CloseEpoch) {
 }
 
 // shut closes the instance's epoch, if that is open.
-func (e *Engine) shut(in *instance, doubt bool) {
+func (e *Engine) shut(in *instances.Instance, doubt bool) {
 	if !in.Open {
 		return
 	}
-	e.pool.rouse(in)
-	e.pool.announceEpoch(in)
-	in.breaker.Lose(e.state.Ticks)
+	e.pool.Rouse(in)
+	e.pool.AnnounceEpoch(in)
+	in.Breaker.Lose(e.state.Ticks)
 	in.Close()
 	for _, call := range e.callsOut(in) {
 		if call.counted.IsAwaited() {
@@ -88,17 +89,17 @@ func (e *Engine) shut(in *instance, doubt bool) {
 	}
 }
 
-func (e *Engine) skipTo(in *instance, number, nonce uint64) {
-	e.pool.rouse(in)
-	e.pool.announceEpoch(in)
+func (e *Engine) skipTo(in *instances.Instance, number, nonce uint64) {
+	e.pool.Rouse(in)
+	e.pool.AnnounceEpoch(in)
 	e.shut(in, true)
 	e.noteRecipients(in, false)
 	in.SkipTo(number, nonce)
-	in.controller().Disconnect()
+	in.Controller().Disconnect()
 }
 
 func (e *Engine) forwarded(forwarded *wire.Forwarded) {
-	in := e.pool.addressed(forwarded.System, forwarded.Instance)
+	in := e.pool.Addressed(forwarded.System, forwarded.Instance)
 	if in == nil || !in.Holds(forwarded.Nonce) || forwarded.Through >= in.NextNumber() {
 		return
 	}
@@ -122,7 +123,7 @@ func (e *Engine) unsent(unsent *wire.Unsent) {
 		case unsent.Late:
 			call.takeBackLate()
 		default:
-			e.pool.offerPlace(call.instance())
+			e.pool.OfferPlace(call.instance())
 			call.void()
 		}
 	}

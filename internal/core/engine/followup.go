@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"larchfield.example/unidose/internal/core/engine/instances"
 	"larchfield.example/unidose/internal/core/engine/table"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/core/wire/batch"
@@ -69,7 +70,7 @@ func (c call) mayHaveMisheard(shim string) bool {
 func (c call) lacksReply() bool { return c.inDoubt() || c.Binding.NoReply }
 
 // followUps counts those of one tick.
-type followUps map[*instance]int
+type followUps map[*instances.Instance]int
 
 // followUp is for each tick, and each call that lacks its reply.
 func (e *Engine) followUp(c call, made followUps) {
@@ -87,7 +88,7 @@ func (e *Engine) followUp(c call, made followUps) {
 	if f == nil || !c.mayBeAskedAbout() {
 		return
 	}
-	if !e.pool.takesFollowUp(c.instance(), made[c.instance()]) || !c.followUpIsDue() {
+	if !e.pool.TakesFollowUp(c.instance(), made[c.instance()]) || !c.followUpIsDue() {
 		return
 	}
 	canLookUp := slices.Contains(c.instance().Abilities.GetLookups(), c.spec.Name)
@@ -116,8 +117,8 @@ func (c call) followUpIsDue() bool {
 		return true
 	}
 	wait := c.backoffMS(b.FollowUp.Count)
-	if b.SettleEpoch != c.instance().Number || b.SettleTick < c.instance().breaker.BackTick() {
-		wait = min(wait, e.pool.callMS(c.instance()))
+	if b.SettleEpoch != c.instance().Number || b.SettleTick < c.instance().Breaker.BackTick() {
+		wait = min(wait, e.pool.CallMS(c.instance()))
 	}
 	return !e.isAhead(b.SettleMs + wait)
 }
@@ -166,5 +167,5 @@ const QueueShare = 3
 func (c call) mayBeQueued() bool {
 	e := c.task.engine
 	lastVotedMS := min(c.rare().SettleMs, c.task.rare().Cancellation.GetAtMs())
-	return e.isAhead(max(lastVotedMS, c.rare().FollowUp.ForwardedMs) + tickMS + e.pool.callMS(c.instance())/QueueShare)
+	return e.isAhead(max(lastVotedMS, c.rare().FollowUp.ForwardedMs) + tickMS + e.pool.CallMS(c.instance())/QueueShare)
 }

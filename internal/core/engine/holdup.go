@@ -3,6 +3,7 @@ package engine
 import (
 	"slices"
 
+	"larchfield.example/unidose/internal/core/engine/instances"
 	"larchfield.example/unidose/internal/core/engine/lanes"
 	"larchfield.example/unidose/internal/core/engine/parking"
 	"larchfield.example/unidose/internal/core/wire"
@@ -42,9 +43,11 @@ func (e *Engine) Holdups() (holdups []Holdup) {
 		}
 	}
 	for _, queue := range e.queues.All() {
-		route := e.pool.routeOf(queue.Tenant)
-		if i := slices.IndexFunc(route, func(in *instance) bool { return slices.Contains(queue.Systems, in.System) && e.pool.outOfReach(in) }); i >= 0 && parking.Owed(queue) > 0 {
-			count(Holdup{System: route[i].label}, parking.Owed(queue))
+		route := e.pool.RouteOf(queue.Tenant)
+		if i := slices.IndexFunc(route, func(in *instances.Instance) bool {
+			return slices.Contains(queue.Systems, in.System) && e.pool.OutOfReach(in)
+		}); i >= 0 && parking.Owed(queue) > 0 {
+			count(Holdup{System: route[i].Label}, parking.Owed(queue))
 		}
 	}
 	slices.SortStableFunc(holdups, func(a, b Holdup) int { return b.Tasks - a.Tasks })
@@ -59,18 +62,18 @@ func (e *Engine) holdupOf(task liveTask, causes map[lanes.Lane]Holdup) Holdup {
 	if doubt := task.firstDoubt(); doubt.exists() {
 		return doubt.holdup()
 	}
-	if in := e.pool.at(task.waitsForSystem); in != nil {
+	if in := e.pool.At(task.waitsForSystem); in != nil {
 		if owed := e.anyOwed(in); owed.exists() {
 			return owed.holdup()
 		}
-		return Holdup{System: in.label, Slow: !e.pool.outOfReach(in)}
+		return Holdup{System: in.Label, Slow: !e.pool.OutOfReach(in)}
 	}
 	if lane := e.lanes.LaneOf(task.waitsInLane); lane != 0 {
 		return e.holdupIn(lane, causes)
 	}
 	for i := range task.callCount() {
 		if call := task.call(i); call.Stage == wire.Call_BOUND {
-			return Holdup{System: call.instance().label, Slow: !e.pool.outOfReach(call.instance())}
+			return Holdup{System: call.instance().Label, Slow: !e.pool.OutOfReach(call.instance())}
 		}
 	}
 	return Holdup{}
@@ -94,4 +97,4 @@ func (e *Engine) holdupIn(l lanes.Lane, causes map[lanes.Lane]Holdup) Holdup {
 	return causes[l]
 }
 
-func (c call) holdup() Holdup { return Holdup{System: c.instance().label, Call: c.attemptID()} }
+func (c call) holdup() Holdup { return Holdup{System: c.instance().Label, Call: c.attemptID()} }

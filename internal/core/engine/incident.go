@@ -43,7 +43,7 @@ func (e *Engine) limitIncidents() {
 	if tooMany {
 		distrusted = e.incidents.Culprits()
 	}
-	confined := e.pool.distrust(distrusted)
+	confined := e.pool.Distrust(distrusted)
 	e.setHalt(haltIncidents, tooMany && !confined)
 }
 

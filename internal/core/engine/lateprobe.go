@@ -17,7 +17,7 @@ func (c call) noteLateProbe(boundMS int64) {
 	needsMS := min(max(2*hadMS, e.state.NowMs-boundMS)+2*tickMS, wholeMS/2)
 	for i := range t.callCount() {
 		if other := t.call(i); other.isStakedBy(c) {
-			other.instance().breaker.DemandOfProbes(needsMS)
+			other.instance().Breaker.DemandOfProbes(needsMS)
 		}
 	}
 }
@@ -28,7 +28,7 @@ func (t liveTask) giveUpIfTooLateToProbe(call call) bool {
 	e := t.engine
 	for i := range t.callCount() {
 		other := t.call(i)
-		if needsMS := e.pool.probeNeedsMS(other.instance()); needsMS > 0 && other.isStakedBy(call) && e.late(t, e.state.NowMs+needsMS) {
+		if needsMS := e.pool.ProbeNeedsMS(other.instance()); needsMS > 0 && other.isStakedBy(call) && e.late(t, e.state.NowMs+needsMS) {
 			t.engine.pass.hopeless = other.instance()
 			return true
 		}
@@ -42,12 +42,12 @@ func (e *Engine) hearDropped(a attempt, reply *wire.Reply) {
 	if a.spec == nil || a.call().Stage != wire.Call_DROPPED || len(reply.Body) == 0 {
 		return
 	}
-	in := e.pool.find(a.spec.system.name, reply.Instance)
-	if in == nil || !in.system.harmless || e.pool.mayDefer(in.system) {
+	in := e.pool.Find(a.spec.system.Name, reply.Instance)
+	if in == nil || !in.Of.Harmless || e.pool.MayDefer(in.Of) {
 		return
 	}
-	if in.breaker.OnProbation() && in.Open && in.Shim == reply.Shim {
-		e.pool.rouse(in)
-		e.pool.endProbation(in)
+	if in.Breaker.OnProbation() && in.Open && in.Shim == reply.Shim {
+		e.pool.Rouse(in)
+		e.pool.EndProbation(in)
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
+	"larchfield.example/unidose/internal/core/engine/instances"
 	"larchfield.example/unidose/internal/core/engine/table"
 	"larchfield.example/unidose/internal/core/engine/text"
 	"larchfield.example/unidose/internal/core/wire"
@@ -98,7 +99,7 @@ func randomTask(random *rand.Rand, calls int) *wire.Task {
 func TestATaskKeepsEveryFieldOfItsSavedForm(t *testing.T) {
 	const calls = usualCalls + 2
 	e := &Engine{
-		table: &table.Table{}, pool: newPool(&wire.EngineState{}, nil, nil, nil), tasks: newFlight(calls), tenants: newTenants(), names: text.NewNames(),
+		table: &table.Table{}, pool: instances.New(&wire.EngineState{}, nil, nil, nil), tasks: newFlight(calls), tenants: newTenants(), names: text.NewNames(),
 		calls: make([]declaredCall, calls), callNames: "a b c d e f",
 	}
 	for i := range e.calls {
@@ -118,7 +119,7 @@ func TestATaskKeepsEveryFieldOfItsSavedForm(t *testing.T) {
 }
 
 func TestOnlyIdleTenantsAreDropped(t *testing.T) {
-	e := &Engine{pool: newPool(&wire.EngineState{}, nil, nil, nil), tenants: newTenants()}
+	e := &Engine{pool: instances.New(&wire.EngineState{}, nil, nil, nil), tenants: newTenants()}
 	const busy = 100
 	for n := range 3 * maxIdleTenants {
 		if load := e.loadOf(fmt.Sprint(n)); n%busy == 0 {

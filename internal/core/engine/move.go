@@ -163,13 +163,13 @@ func (e *Engine) Standing(tenant string) []byte {
 		InFlight: uint64(e.heldBy(tenant)), InDoubt: e.inDoubtOf(tenant), Incarnation: e.state.Incarnation, NowMs: e.state.NowMs,
 		TurnsAway: e.homes.TurnsAway(tenant),
 	}
-	for _, in := range e.pool.routeOf(tenant) {
-		if in.isNobody() {
+	for _, in := range e.pool.RouteOf(tenant) {
+		if in.IsNobody() {
 			continue
 		}
-		standing.Instances = append(standing.Instances, in.label)
-		if !in.Open && !e.pool.mayDefer(in.system) {
-			standing.ClosedSystems = append(standing.ClosedSystems, in.label)
+		standing.Instances = append(standing.Instances, in.Label)
+		if !in.Open && !e.pool.MayDefer(in.Of) {
+			standing.ClosedSystems = append(standing.ClosedSystems, in.Label)
 		}
 	}
 	return wire.Marshal(standing)

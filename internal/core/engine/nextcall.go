@@ -22,17 +22,17 @@ func (c call) laneGroup() string {
 // deferred spaces its probes itself, and parks the tasks that wait.
 func (c call) leavePlaceToOthers() {
 	e, in := c.task.engine, c.instance()
-	if c.counted.State != outbound.Probing || e.pool.mayDefer(in.system) {
+	if c.counted.State != outbound.Probing || e.pool.MayDefer(in.Of) {
 		return
 	}
-	in.breaker.Refuse(c.task.tenantName(), e.state.Ticks)
-	in.breaker.Refuse(c.laneGroup(), e.state.Ticks)
-	e.pool.offerPlace(in)
+	in.Breaker.Refuse(c.task.tenantName(), e.state.Ticks)
+	in.Breaker.Refuse(c.laneGroup(), e.state.Ticks)
+	e.pool.OfferPlace(in)
 }
 
 // awaitsOthersTurn reports whether the call is held for that.
 func (c call) awaitsOthersTurn() bool {
-	b, now := c.instance().breaker, c.task.engine.state.Ticks
+	b, now := c.instance().Breaker, c.task.engine.state.Ticks
 	if !b.IsOffering(now) {
 		return false
 	}
@@ -41,5 +41,5 @@ func (c call) awaitsOthersTurn() bool {
 
 // isTenantResting is for a call that its system has turned away.
 func (c call) isTenantResting() bool {
-	return c.instance().breaker.Rests(c.task.tenantName(), c.task.engine.state.Ticks)
+	return c.instance().Breaker.Rests(c.task.tenantName(), c.task.engine.state.Ticks)
 }

@@ -1,23 +1,26 @@
 package engine
 
-import "larchfield.example/unidose/internal/core/wire"
+import (
+	"larchfield.example/unidose/internal/core/engine/instances"
+	"larchfield.example/unidose/internal/core/wire"
+)
 
 // Over HTTP an exchange can end with no reply. That proves nothing of what the system did, unless the
 // operator has listed its status as not_performed. But it does show that to wait is of no use.
 
 // restTicks is how long a system on probation is left alone after such an end. Errors come back at
 // once, so its probes would otherwise follow each other too closely for any task to be parked.
-const restTicks = 2 * reconnectTicks
+const restTicks = 2 * instances.ReconnectTicks
 
 // noteError counts an exchange that gave no reply. It is no sign of life: a proxy answers so for a system that is away.
 func (c call) noteError() {
 	e, in := c.task.engine, c.instance()
-	if in.breaker.BadReply(); in.breaker.IsBroken() {
-		e.pool.putOnProbation(in)
+	if in.Breaker.BadReply(); in.Breaker.IsBroken() {
+		e.pool.PutOnProbation(in)
 	}
-	in.breaker.RestUntil(e.state.Ticks + restTicks)
-	if in.breaker.OnProbation() {
-		in.breaker.Refuse(c.task.tenantName(), e.state.Ticks+restTicks)
+	in.Breaker.RestUntil(e.state.Ticks + restTicks)
+	if in.Breaker.OnProbation() {
+		in.Breaker.Refuse(c.task.tenantName(), e.state.Ticks+restTicks)
 	}
 }
 
@@ -51,7 +54,7 @@ func (c call) takeNoReply(report *wire.Unsent) {
 }
 
 func (c call) isGivenUp() bool {
-	return c.spec.Harmless && !c.instance().breaker.OnProbation() && !c.mayRedeliver()
+	return c.spec.Harmless && !c.instance().Breaker.OnProbation() && !c.mayRedeliver()
 }
 
 // hasNoWayLeft reports whether the exchange is over, and nothing can bring its reply.

@@ -74,10 +74,10 @@ func (e *Engine) resumeParked() {
 
 func (e *Engine) mayResume(queue *wire.ParkedQueue) bool {
 	unready := func(name string) bool {
-		s := e.pool.system(name)
-		return s != nil && !e.pool.takesResumed(e.pool.routeOf(queue.Tenant)[s.index])
+		s := e.pool.System(name)
+		return s != nil && !e.pool.TakesResumed(e.pool.RouteOf(queue.Tenant)[s.Index])
 	}
-	if e.pool.needsDistrusted(queue.Tenant) {
+	if e.pool.NeedsDistrusted(queue.Tenant) {
 		return false
 	}
 	// Half of the cell, and of each tenant's share, is kept for new tasks.

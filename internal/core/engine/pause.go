@@ -18,7 +18,7 @@ func (c call) backoffMS(tries uint32) int64 {
 	if e.late(c.task, e.state.NowMs) {
 		return wait
 	}
-	return min(wait, e.pool.callMS(c.instance()))
+	return min(wait, e.pool.CallMS(c.instance()))
 }
 
 // pause adds a tick, since the cell's time may be that old.

@@ -3,6 +3,7 @@ package engine
 import (
 	"slices"
 
+	"larchfield.example/unidose/internal/core/engine/instances"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -14,8 +15,8 @@ import (
 func (e *Engine) countStranded(rota rota) {
 	before := e.state.Stranded
 	e.state.Stranded = 0
-	for in := range e.pool.awakeInstances() {
-		if e.pool.strands(in) {
+	for in := range e.pool.Awake() {
+		if e.pool.Strands(in) {
 			e.state.Stranded += uint64(in.Unfinished)
 		}
 	}
@@ -23,7 +24,7 @@ func (e *Engine) countStranded(rota rota) {
 		return
 	}
 	e.state.ServedBytes = 0
-	for in := range e.pool.awakeInstances() {
+	for in := range e.pool.Awake() {
 		in.Health.StrandedNeeded, in.Health.StrandedPlanned, in.Health.NeededBehindDoubts = 0, 0, 0
 	}
 	e.countBehindDoubts()
@@ -58,22 +59,22 @@ func (e *Engine) countBehindDoubts() {
 // anyPeerIsStuck reports whether an instance that is not its system's only one has a call in doubt, or one that it has voided.
 // If none has, no task need be looked at.
 func (e *Engine) anyPeerIsStuck() bool {
-	for in := range e.pool.awakeInstances() {
-		if in.InDoubt+in.repeated > 0 && in.system.serving > 1 {
+	for in := range e.pool.Awake() {
+		if in.InDoubt+in.Repeated > 0 && in.Of.Serving > 1 {
 			return true
 		}
 	}
 	return false
 }
 
-func (in *instance) hasPeersAndDoubts() bool { return in.InDoubt > 0 && in.system.serving > 1 }
+func hasPeersAndDoubts(in *instances.Instance) bool { return in.InDoubt > 0 && in.Of.Serving > 1 }
 
 func (c call) waitsOnDoubtElsewhere() bool {
 	if c.Stage != wire.Call_NEEDED {
 		return false
 	}
 	for i := range c.spec.index {
-		if other := c.task.call(i); other.instance().system.serving > 1 && other.isStuck() {
+		if other := c.task.call(i); other.instance().Of.Serving > 1 && other.isStuck() {
 			return true
 		}
 	}
@@ -92,16 +93,16 @@ func (c call) isStuck() bool {
 }
 
 // isStranded reports whether another instance keeps most of the tenant's tasks from calling this one.
-func (e *Engine) isStranded(tenant *tenantLoad, in *instance) bool {
-	return slices.ContainsFunc(tenant.route, func(other *instance) bool {
-		letsTasksBy := other.fewNeedIt() || e.parksFor(other)
-		return other != in && !letsTasksBy && e.pool.strands(other)
+func (e *Engine) isStranded(tenant *tenantLoad, in *instances.Instance) bool {
+	return slices.ContainsFunc(tenant.route, func(other *instances.Instance) bool {
+		letsTasksBy := fewNeedIt(other) || e.parksFor(other)
+		return other != in && !letsTasksBy && e.pool.Strands(other)
 	})
 }
 
 func (e *Engine) countStrandedOf(tenant *tenantLoad) {
 	for _, in := range tenant.route {
-		if needed, planned := tenant.needed[in.system.index], tenant.planned[in.system.index]; needed+planned > 0 && e.isStranded(tenant, in) {
+		if needed, planned := tenant.needed[in.Of.Index], tenant.planned[in.Of.Index]; needed+planned > 0 && e.isStranded(tenant, in) {
 			in.Health.StrandedNeeded += uint32(needed)
 			in.Health.StrandedPlanned += uint32(planned)
 		}
@@ -110,25 +111,25 @@ func (e *Engine) countStrandedOf(tenant *tenantLoad) {
 
 // queueFor counts the instance's calls that a new task of the tenant may have to wait for. Those of
 // stranded tenants are in nobody's way but each other's, since they all come at once when their outage ends.
-func (e *Engine) queueFor(tenant *tenantLoad, in *instance) (needed, planned int) {
+func (e *Engine) queueFor(tenant *tenantLoad, in *instances.Instance) (needed, planned int) {
 	h := in.Health
 	if h.StrandedNeeded+h.StrandedPlanned+h.NeededBehindDoubts == 0 || e.isStranded(tenant, in) {
 		return in.Needed, in.Planned
 	}
 	apart := h.StrandedNeeded
-	if !slices.ContainsFunc(tenant.route, func(other *instance) bool { return other != in && other.hasPeersAndDoubts() }) {
+	if !slices.ContainsFunc(tenant.route, func(other *instances.Instance) bool { return other != in && hasPeersAndDoubts(other) }) {
 		apart += h.NeededBehindDoubts
 	}
 	return max(0, in.Needed-int(apart)), max(0, in.Planned-int(h.StrandedPlanned))
 }
 
 // hasItsShare is false for a system's only instance, which has nobody to leave room for.
-func (e *Engine) hasItsShare(tenant *tenantLoad, in *instance) bool {
-	if in.system.serving == 1 {
+func (e *Engine) hasItsShare(tenant *tenantLoad, in *instances.Instance) bool {
+	if in.Of.Serving == 1 {
 		return false
 	}
 	held, free := in.Unfinished, e.placesFor(tenant)-e.InFlight()
 	needed, planned := e.queueFor(tenant, in)
 	held -= in.Needed - needed + in.Planned - planned // Those count in the share of the instance that strands them.
-	return held >= free || int(e.state.Stranded) >= free && e.pool.outOfReach(in)
+	return held >= free || int(e.state.Stranded) >= free && e.pool.OutOfReach(in)
 }

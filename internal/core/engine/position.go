@@ -60,5 +60,5 @@ func (e *Engine) rejoinLanes() {
 // commutes reports whether the call's reply is the same wherever its task stands in the
 // serial order: it is in no lane, and no task changes its system.
 func (c call) commutes() bool {
-	return c.spec.system.harmless && !c.hasLane
+	return c.spec.system.Harmless && !c.hasLane
 }

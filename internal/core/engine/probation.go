@@ -5,7 +5,7 @@ package engine
 // forget notes that the call is given up before its reply is late.
 func (c call) forget() {
 	if c.state().IsAwaited() {
-		c.instance().breaker.Forget(c.Binding.Tick)
+		c.instance().Breaker.Forget(c.Binding.Tick)
 	}
 }
 
@@ -17,8 +17,8 @@ func (c call) forget() {
 func (e *Engine) hear(call call) {
 	in, b := call.instance(), &call.Binding
 	fresh := b.OnProbation || in.Holds(b.Nonce) || in.Open && call.rare().SettleEpoch == in.Number
-	if fresh || !in.breaker.OnProbation() {
-		e.pool.endProbation(in)
+	if fresh || !in.Breaker.OnProbation() {
+		e.pool.EndProbation(in)
 	}
 }
 
@@ -27,17 +27,17 @@ func (e *Engine) hear(call call) {
 // those that it drops would otherwise take every turn.
 func (e *Engine) hearVoid(call call) {
 	in, b := call.instance(), &call.Binding
-	if in.system.harmless && !e.pool.mayDefer(in.system) {
+	if in.Of.Harmless && !e.pool.MayDefer(in.Of) {
 		e.hear(call)
-	} else if e.pool.timeAt(in).IsUp(max(call.rare().DoubtTick, b.Tick+call.graceTicks())) {
-		in.breaker.EndGap() // Settle has only now come back, which is worth a probe.
+	} else if e.pool.TimeAt(in).IsUp(max(call.rare().DoubtTick, b.Tick+call.graceTicks())) {
+		in.Breaker.EndGap() // Settle has only now come back, which is worth a probe.
 	}
 }
 
 // hearBadly takes a bad reply as a weaker sign, which ends no probation: a gateway may
 // send one for a system that is hung.
 func (e *Engine) hearBadly(call call) {
-	if !call.instance().breaker.OnProbation() {
+	if !call.instance().Breaker.OnProbation() {
 		e.hear(call)
 	}
 }

@@ -214,7 +214,7 @@ func (c call) takeProof() {
 	// There is no reply to go by, so a person must say how the call ended.
 	c.doubtUnsent()
 	c.stopAsking()
-	c.madeToName = c.instance().name
+	c.madeToName = c.instance().Name
 	if partial != nil {
 		// They can't deny what it left to count, so the task's own record will show that.
 		partial.Taken, c.ownRare().Heard = true, partial.Truth

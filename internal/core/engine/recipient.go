@@ -2,6 +2,7 @@ package engine
 
 import (
 	"larchfield.example/unidose/internal/core/callid"
+	"larchfield.example/unidose/internal/core/engine/instances"
 	"larchfield.example/unidose/internal/core/engine/recipient"
 	"larchfield.example/unidose/internal/core/wire"
 )
@@ -24,24 +25,24 @@ func (c call) canBeSettled() bool {
 // keepForQuiz comes before an attempt is answered by its system's own reply.
 func (c call) keepForQuiz() {
 	e, in := c.task.engine, c.instance()
-	switch now := e.pool.timeAt(in); {
+	switch now := e.pool.TimeAt(in); {
 	case c.Epoch != in.Number:
-		in.controller().NoteHearsay(c.sent(), c.attemptID())
+		in.Controller().NoteHearsay(c.sent(), c.attemptID())
 		if in.Open && in.Settle {
-			in.controller().ChallengeHearsay()
-			e.pool.putChallenge(in)
+			in.Controller().ChallengeHearsay()
+			e.pool.PutChallenge(in)
 		}
 	case c.rare().Recipient != nil:
-		in.controller().NoteDoubtAnswered(c.sent(), c.scratchID(), now.Tick, now.Call)
+		in.Controller().NoteDoubtAnswered(c.sent(), c.scratchID(), now.Tick, now.Call)
 	default:
-		in.controller().NoteAnswered(c.scratchID(), now.Tick, now.Call)
+		in.Controller().NoteAnswered(c.scratchID(), now.Tick, now.Call)
 	}
 }
 
 // noteRecipient is for an attempt whose reply is missed, or whose epoch is over.
 func (c call) noteRecipient() {
 	c.sent().CheckHearsay(c.sharesEpochWith)
-	c.ownRare().Recipient = c.instance().controller().Describe(c.sent())
+	c.ownRare().Recipient = c.instance().Controller().Describe(c.sent())
 }
 
 // sharesEpochWith reports whether that attempt went in the epoch of this one. A record keeps only the epoch of a call's last.
@@ -57,7 +58,7 @@ func (c call) sharesEpochWith(id string) bool {
 }
 
 // noteRecipients is for the end of an epoch. If its system has restarted, later replies may be another controller's.
-func (e *Engine) noteRecipients(in *instance, restarted bool) {
+func (e *Engine) noteRecipients(in *instances.Instance, restarted bool) {
 	for _, call := range e.callsOut(in) {
 		if call.noteRecipient(); restarted {
 			call.ownRare().Recipient.Interrupted = true
@@ -66,7 +67,7 @@ func (e *Engine) noteRecipients(in *instance, restarted bool) {
 }
 
 // interruptEarlierAttempts keeps a successor's replies out of their quizzes, since their recipient may yet return.
-func (e *Engine) interruptEarlierAttempts(in *instance) {
+func (e *Engine) interruptEarlierAttempts(in *instances.Instance) {
 	for _, call := range e.callsOut(in) {
 		if r := call.rare().Recipient; r != nil && call.Epoch != in.Number {
 			r.Interrupted = true
@@ -75,21 +76,21 @@ func (e *Engine) interruptEarlierAttempts(in *instance) {
 }
 
 // takeNewsOfRecipient is for the open epoch. A cell that has been quiet knows little of the controller, and its shim sees the other cells' calls too.
-func (e *Engine) takeNewsOfRecipient(in *instance, news *wire.Forwarded) {
+func (e *Engine) takeNewsOfRecipient(in *instances.Instance, news *wire.Forwarded) {
 	if news.Answered != "" {
-		in.controller().KnowOnlyBy(news.Answered)
+		in.Controller().KnowOnlyBy(news.Answered)
 	}
-	if now := e.pool.timeAt(in); news.JustAnswered != "" {
-		in.controller().NoteAnswered([]byte(news.JustAnswered), now.Tick, now.Call)
+	if now := e.pool.TimeAt(in); news.JustAnswered != "" {
+		in.Controller().NoteAnswered([]byte(news.JustAnswered), now.Tick, now.Call)
 	}
 	e.gradeChallenge(in, news.Challenge)
 }
 
 // takeLastNewsOfRecipient is for the end of the latest epoch.
-func (e *Engine) takeLastNewsOfRecipient(in *instance, news *wire.CloseEpoch) {
-	if now := e.pool.timeAt(in); news.Answered != "" {
+func (e *Engine) takeLastNewsOfRecipient(in *instances.Instance, news *wire.CloseEpoch) {
+	if now := e.pool.TimeAt(in); news.Answered != "" {
 		e.noteRecipients(in, false)
-		in.controller().NoteAnswered([]byte(news.Answered), now.Tick, now.Call)
+		in.Controller().NoteAnswered([]byte(news.Answered), now.Tick, now.Call)
 	}
 	if news.Answered != "" || news.Restarted {
 		e.noteRecipients(in, news.Restarted)
@@ -134,10 +135,10 @@ func (c call) takeVoid(void *wire.Reply) {
 
 // renewName keeps later calls from being quizzed for a database that has gone.
 func (c call) renewName(void *wire.Reply) {
-	if e, in := c.task.engine, c.instance(); in.Open && in.controller().DoubtsName(c.sent(), void) {
+	if e, in := c.task.engine, c.instance(); in.Open && in.Controller().DoubtsName(c.sent(), void) {
 		e.noteRecipients(in, true)
-		in.controller().AskNameAgain()
-		e.pool.putChallenge(in)
+		in.Controller().AskNameAgain()
+		e.pool.PutChallenge(in)
 	}
 }
 
@@ -158,7 +159,7 @@ func (c call) restsAfterUnprovenVoid() bool {
 
 // mayGetUnprovenVoid is for an attempt that is about to end on somebody's word.
 func (c call) mayGetUnprovenVoid() bool {
-	return c.instance().controller().MayGetAnothersVoid(c.sent())
+	return c.instance().Controller().MayGetAnothersVoid(c.sent())
 }
 
 // isUnprovenVoid is for an answer that comes after its attempt was settled.
@@ -172,8 +173,8 @@ func (a attempt) couldBeVoid() bool {
 	return said != nil && !said.Logged
 }
 
-func (e *Engine) gradeChallenge(in *instance, answer *wire.ChallengeAnswer) {
-	controller := in.controller()
+func (e *Engine) gradeChallenge(in *instances.Instance, answer *wire.ChallengeAnswer) {
+	controller := in.Controller()
 	if !controller.Awaits(answer) {
 		return
 	}
@@ -181,7 +182,7 @@ func (e *Engine) gradeChallenge(in *instance, answer *wire.ChallengeAnswer) {
 		e.interruptEarlierAttempts(in)
 	}
 	controller.Grade(answer)
-	e.pool.putChallenge(in)
-	e.pool.offerPlace(in)
-	e.pool.stir(in)
+	e.pool.PutChallenge(in)
+	e.pool.OfferPlace(in)
+	e.pool.Stir(in)
 }

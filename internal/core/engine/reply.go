@@ -37,7 +37,7 @@ func (e *Engine) replyTo(call call, reply *wire.Reply) Refusal {
 	case call.contradicts(reply.Body, true):
 		call.takeBadReply(&wire.BadReply{Performed: true, Abridged: reply.Body, Shim: reply.Shim})
 	case e.program.Take(int(call.task.slot), call.spec.index, reply.Body):
-		call.instance().breaker.GoodReply()
+		call.instance().Breaker.GoodReply()
 		e.hear(call)
 		call.timeReply()
 		call.timeTurn()
@@ -80,8 +80,8 @@ func (e *Engine) mayHaveQuizzed(reply *wire.Reply, instance string) bool {
 		return false
 	}
 	tenant, _, system := callid.Parse(reply.Call)
-	in := e.pool.find(system, wire.InstanceID(instance))
-	return in != nil && in.listing.MayFront(reply.Shim) && e.incidents.RoomForEvidence(tenant) == nil
+	in := e.pool.Find(system, wire.InstanceID(instance))
+	return in != nil && in.Listing.MayFront(reply.Shim) && e.incidents.RoomForEvidence(tenant) == nil
 }
 
 // mayAnswerAQuiz is true of any unasked reply, since a quiz that was put twice is answered again once nothing is owed.

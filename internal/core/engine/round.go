@@ -82,7 +82,7 @@ func (e *Engine) isLineTooLong(tenant *tenantLoad) bool {
 	unread := 0
 	for _, in := range tenant.route {
 		if !in.Health.InRound {
-			unread = max(unread, in.system.planned)
+			unread = max(unread, in.Of.Planned)
 		}
 	}
 	likely := func(tasks int) int { return int(int64(tasks) * e.state.FoundRoundsPpm / million) }

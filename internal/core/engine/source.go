@@ -37,8 +37,8 @@ func (e *Engine) applyReported(from *wire.Section, command *wire.Command) {
 // forestallsAnother reports whether a shim that can't open an instance's next epoch would close it. An honest one
 // does, if the instance was taken from it just as it tried.
 func (e *Engine) forestallsAnother(from *wire.Section, close *wire.CloseEpoch) bool {
-	in := e.pool.find(close.GetSystem(), close.GetInstance())
-	return in != nil && close.Number > in.Number && !in.listing.MayFront(from.Shim)
+	in := e.pool.Find(close.GetSystem(), close.GetInstance())
+	return in != nil && close.Number > in.Number && !in.Listing.MayFront(from.Shim)
 }
 
 // mayGive goes as far as the shim's certificate can tell.

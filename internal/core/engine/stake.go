@@ -1,12 +1,15 @@
 package engine
 
-import "larchfield.example/unidose/internal/core/wire"
+import (
+	"larchfield.example/unidose/internal/core/engine/instances"
+	"larchfield.example/unidose/internal/core/wire"
+)
 
 // A task stakes itself on each system that it will need, when it passes its point of no return. This file
 // tells package credit of that, and holds back the tasks that may not yet.
 
 // owedCall returns the call for which a task past its point of no return lacks the instance's reply, or none.
-func (e *Engine) owedCall(in *instance, number uint64) call {
+func (e *Engine) owedCall(in *instances.Instance, number uint64) call {
 	task := e.numbered(number)
 	if !task.exists() || task.canFail() {
 		return noCall
@@ -20,8 +23,8 @@ func (e *Engine) owedCall(in *instance, number uint64) call {
 }
 
 // anyOwed returns the call of one of the instance's debts, or none.
-func (e *Engine) anyOwed(in *instance) call {
-	if number, found := in.debts.AnyOpen(); found {
+func (e *Engine) anyOwed(in *instances.Instance) call {
+	if number, found := in.Debts.AnyOpen(); found {
 		return e.owedCall(in, number)
 	}
 	return noCall
@@ -41,16 +44,16 @@ func (t liveTask) stake(by call) {
 		if !call.isStakedBy(by) {
 			continue
 		}
-		call.instance().breaker.Stake(tick)
-		call.instance().debts.Prune(t.tenantName()) // An earlier attempt's debt is over, and must not pass for this one's.
+		call.instance().Breaker.Stake(tick)
+		call.instance().Debts.Prune(t.tenantName()) // An earlier attempt's debt is over, and must not pass for this one's.
 		if call.becomesDebtBy(by) {
-			call.instance().debts.Lend(t.tenantName(), t.number, tick)
+			call.instance().Debts.Lend(t.tenantName(), t.number, tick)
 		}
 	}
 }
 
 func (c call) becomesDebtBy(by call) bool {
-	if !c.instance().breaker.OnProbation() {
+	if !c.instance().Breaker.OnProbation() {
 		return false
 	}
 	if c != by {
@@ -62,8 +65,8 @@ func (c call) becomesDebtBy(by call) bool {
 }
 
 // reviewCredit goes with any change that may end the task's debt to the instance.
-func (t liveTask) reviewCredit(in *instance) {
-	if in.hasQueues() {
-		t.engine.pool.reviewCredit(in, t.tenantName())
+func (t liveTask) reviewCredit(in *instances.Instance) {
+	if in.HasQueues() {
+		t.engine.pool.ReviewCredit(in, t.tenantName())
 	}
 }

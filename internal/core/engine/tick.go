@@ -34,8 +34,8 @@ func (e *Engine) tick(nowMS int64, lagging bool) {
 		e.state.LaggingTicks++
 	} else {
 		e.state.Ticks++
-		for in := range e.pool.awakeInstances() {
-			e.pool.watch(in)
+		for in := range e.pool.Awake() {
+			e.pool.Watch(in)
 		}
 	}
 	for _, failure := range failures {
@@ -50,7 +50,7 @@ func (e *Engine) tick(nowMS int64, lagging bool) {
 				call.leavePlaceToOthers()
 				call.change(call.becomeInDoubt)
 				if task.Resumed != 0 {
-					call.instance().breaker.RestartDrain()
+					call.instance().Breaker.RestartDrain()
 				}
 			}
 			if call.lacksReply() {
@@ -65,13 +65,13 @@ func (e *Engine) tick(nowMS int64, lagging bool) {
 	}
 	e.wakeAside()
 	e.reviewPauses()
-	e.pool.reviewHolds()
+	e.pool.ReviewHolds()
 	if e.forgetCrossings(); !rota.onlyDeadlines {
 		e.countStranded(rota)
 		e.countExpectedReplies()
-		e.pool.lullInstances()
+		e.pool.Lull()
 	}
-	e.pool.reviewSwitchover()
+	e.pool.ReviewSwitchover()
 	e.homes.Thaw(e.state.Ticks)
 	e.reviewParked()
 	e.expireIncidents()
@@ -92,12 +92,12 @@ func (e *Engine) due(nowMS int64, rota rota) (tasks []liveTask) {
 			tasks = append(tasks, task)
 		}
 	}
-	for in := range e.pool.awakeInstances() {
+	for in := range e.pool.Awake() {
 		if rota.onlyDeadlines {
 			break
 		}
-		for attempt := range in.out.Due(e.state.Ticks + 1) {
-			if attempt.DueTick != 0 || rota.hasTurn(in.id) || !e.pool.strands(in) {
+		for attempt := range in.Out.Due(e.state.Ticks + 1) {
+			if attempt.DueTick != 0 || rota.hasTurn(in.ID) || !e.pool.Strands(in) {
 				tasks = append(tasks, e.taskOf(attempt.Call))
 			}
 		}
@@ -132,17 +132,17 @@ func (e *Engine) overdue(task liveTask, nowMS int64, blocked blockedLanes) Outco
 		return pending
 	}
 	task.run() // It can't go on: this only brings up to date what it waits for.
-	switch awaited := e.pool.at(task.waitsForSystem); {
+	switch awaited := e.pool.At(task.waitsForSystem); {
 	case task.isDecided() || !task.canFail():
 		return pending // Rules that are not deterministic went on after all.
-	case awaited != nil && e.pool.toBlame(awaited):
+	case awaited != nil && e.pool.ToBlame(awaited):
 		return unavailable(awaited)
 	case blocked.has(e, e.lanes.LaneOf(task.waitsInLane)):
 		return Outcome{planning.Failed, "blocked"}
 	}
 	for i := range task.callCount() {
 		// The oldest task that waits is the next to probe, so its call is often too young to be in doubt.
-		if call := task.call(i); call.Stage == wire.Call_BOUND && e.pool.toBlame(call.instance()) {
+		if call := task.call(i); call.Stage == wire.Call_BOUND && e.pool.ToBlame(call.instance()) {
 			return unavailable(call.instance())
 		}
 	}

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"larchfield.example/unidose/internal/core/engine/instances"
 	"larchfield.example/unidose/internal/core/engine/lanes"
 	"larchfield.example/unidose/internal/core/wire"
 )
@@ -35,12 +36,12 @@ func (t liveTask) noteWait(wait *wire.Wait) {
 	t.keepWait(wait)
 }
 
-func (t liveTask) noteWaitFor(call string, in *instance) {
+func (t liveTask) noteWaitFor(call string, in *instances.Instance) {
 	if t.hasWaited(call) {
 		return
 	}
 	wait := &wire.Wait{Call: call, System: in.System, Cause: wire.Wait_SYSTEM_FULL}
-	if !in.Open || in.breaker.OnProbation() {
+	if !in.Open || in.Breaker.OnProbation() {
 		wait.Cause = wire.Wait_SYSTEM_AWAY
 	}
 	t.noteWait(wait)

@@ -96,7 +96,7 @@ func (c call) weighReply(reply []byte) {
 // countExpectedReplies is for each tick.
 func (e *Engine) countExpectedReplies() {
 	e.state.ExpectedReplyBytes = 0
-	for in := range e.pool.awakeInstances() {
+	for in := range e.pool.Awake() {
 		e.state.ExpectedReplyBytes += uint64(in.Unfinished) * uint64(in.Health.ReplyBytes)
 	}
 }
@@ -122,7 +122,7 @@ func (t *tenantLoad) replyBytes() (bytes int64) {
 func (t *tenantLoad) likelyWeight() int64 { return max(t.weight, int64(t.tasks)*t.replyBytes()) }
 
 func (e *Engine) isServed(tenant *tenantLoad) bool {
-	return !slices.ContainsFunc(tenant.route, e.pool.strands)
+	return !slices.ContainsFunc(tenant.route, e.pool.Strands)
 }
 
 func (e *Engine) countServed(tenant *tenantLoad, bytes int64) {

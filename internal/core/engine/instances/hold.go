@@ -1,4 +1,4 @@
-package engine
+package instances
 
 import (
 	"errors"
@@ -16,15 +16,15 @@ import (
 // HoldTicks is less than half of the default deadline, so a hold that is not renewed fails no task.
 const HoldTicks = 100
 
-func (p *pool) isHeld(system string) bool {
+func (p *Pool) IsHeld(system string) bool {
 	return slices.ContainsFunc(*p.holds, func(hold *wire.HoldCalls) bool { return hold.System == system })
 }
 
-func (p *pool) holdCalls(hold *wire.HoldCalls) error {
+func (p *Pool) HoldCalls(hold *wire.HoldCalls) error {
 	if p.heldInstance(hold) == nil {
 		return errors.New("the cell calls no such system")
 	}
-	wasHeld := p.isHeld(hold.System)
+	wasHeld := p.IsHeld(hold.System)
 	*p.holds = slices.DeleteFunc(*p.holds, func(old *wire.HoldCalls) bool { return old.System == hold.System })
 	if !hold.Release {
 		*p.holds = append(*p.holds, &wire.HoldCalls{System: hold.System, UntilTick: p.now.AllTicks() + HoldTicks})
@@ -32,28 +32,28 @@ func (p *pool) holdCalls(hold *wire.HoldCalls) error {
 	if hold.Release && wasHeld {
 		p.noteRelease(hold)
 	}
-	if p.isHeld(hold.System) != wasHeld {
+	if p.IsHeld(hold.System) != wasHeld {
 		p.tasks.WakeAll()
 	}
 	return nil
 }
 
 // heldInstance returns nil if the cell has no such instance.
-func (p *pool) heldInstance(hold *wire.HoldCalls) *instance {
+func (p *Pool) heldInstance(hold *wire.HoldCalls) *Instance {
 	name, instance, _ := strings.Cut(hold.System, "/")
 	return p.directory.find(name, wire.InstanceID(instance))
 }
 
 // noteRelease leaves a mark that goes to the shims with every later vote.
-func (p *pool) noteRelease(hold *wire.HoldCalls) {
+func (p *Pool) noteRelease(hold *wire.HoldCalls) {
 	if in := p.heldInstance(hold); in != nil {
-		p.rouse(in)
+		p.Rouse(in)
 		in.NoteRelease(p.now.MS())
 	}
 }
 
-// reviewHolds is for each tick. The first hold is the first to lapse.
-func (p *pool) reviewHolds() {
+// ReviewHolds is for each tick. The first hold is the first to lapse.
+func (p *Pool) ReviewHolds() {
 	for len(*p.holds) > 0 && p.now.AllTicks() >= (*p.holds)[0].UntilTick {
 		p.noteRelease((*p.holds)[0])
 		*p.holds = (*p.holds)[1:]
@@ -61,8 +61,8 @@ func (p *pool) reviewHolds() {
 	}
 }
 
-// distrust takes the sorted labels of all that are to be distrusted. If one of them is its system's only instance, none is. It reports whether any is.
-func (p *pool) distrust(distrusted []string) bool {
+// Distrust takes the sorted labels of all that are to be distrusted. If one of them is its system's only instance, none is. It reports whether any is.
+func (p *Pool) Distrust(distrusted []string) bool {
 	if slices.ContainsFunc(distrusted, p.directory.servesAll) {
 		distrusted = nil
 	}
@@ -73,10 +73,10 @@ func (p *pool) distrust(distrusted []string) bool {
 	return distrusted != nil
 }
 
-// needsDistrusted reports whether one of the tenant's instances is distrusted.
-func (p *pool) needsDistrusted(tenant string) bool {
-	return len(*p.distrusted) > 0 && slices.ContainsFunc(p.directory.routeOf(tenant), func(in *instance) bool {
-		_, found := slices.BinarySearch(*p.distrusted, in.label)
+// NeedsDistrusted reports whether one of the tenant's instances is distrusted.
+func (p *Pool) NeedsDistrusted(tenant string) bool {
+	return len(*p.distrusted) > 0 && slices.ContainsFunc(p.directory.RouteOf(tenant), func(in *Instance) bool {
+		_, found := slices.BinarySearch(*p.distrusted, in.Label)
 		return found
 	})
 }

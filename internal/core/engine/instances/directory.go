@@ -1,4 +1,4 @@
-package engine
+package instances
 
 import (
 	"cmp"
@@ -21,28 +21,28 @@ const nobody = "-"
 
 var nobodysID = wire.InstanceID(nobody)
 
-// isNobody reports whether it is such an instance.
-func (in *instance) isNobody() bool { return in.id == nobodysID }
+// IsNobody reports whether it is such an instance.
+func (in *Instance) IsNobody() bool { return in.ID == nobodysID }
 
-// A route has a tenant's instance of each system.
-type route []*instance
+// A Route has a tenant's instance of each system.
+type Route []*Instance
 
-func (r route) isWhole() bool {
-	return !slices.ContainsFunc(r, (*instance).isNobody)
+func (r Route) IsWhole() bool {
+	return !slices.ContainsFunc(r, (*Instance).IsNobody)
 }
 
-type directory struct {
+type Directory struct {
 	// instances are in the order of their systems, and then of their names. listings has that of each.
-	instances []*instance
+	instances []*Instance
 	listings  []*wire.Instance
 	// byID has a map for each system.
-	byID map[string]map[uint64]*instance
+	byID map[string]map[uint64]*Instance
 	// listed has the route of each tenant that any instance lists, and usual that of all others.
-	listed map[string]route
-	usual  route
+	listed map[string]Route
+	usual  Route
 }
 
-func (d *directory) routeOf(tenant string) route {
+func (d *Directory) RouteOf(tenant string) Route {
 	if own, listed := d.listed[tenant]; listed {
 		return own
 	}
@@ -50,48 +50,48 @@ func (d *directory) routeOf(tenant string) route {
 }
 
 // find returns nil if there is no such instance.
-func (d *directory) find(system string, id uint64) *instance { return d.byID[system][id] }
+func (d *Directory) find(system string, id uint64) *Instance { return d.byID[system][id] }
 
-func (d *directory) labelled(label string) *instance {
+func (d *Directory) labelled(label string) *Instance {
 	system, name, _ := strings.Cut(label, "/")
 	return d.find(system, wire.InstanceID(name))
 }
 
 // listingsOf returns the system's instances in order, with its nobody.
-func listingsOf(s *system, all *wire.Instances) (listings []*wire.Instance) {
+func listingsOf(s *System, all *wire.Instances) (listings []*wire.Instance) {
 	for _, listing := range all.GetList() {
-		if listing.System == s.name {
+		if listing.System == s.Name {
 			listings = append(listings, listing)
 		}
 	}
 	if len(listings) == 0 {
-		listings = append(listings, &wire.Instance{System: s.name, Rest: true})
+		listings = append(listings, &wire.Instance{System: s.Name, Rest: true})
 	}
 	slices.SortStableFunc(listings, func(a, b *wire.Instance) int { return cmp.Compare(a.Name, b.Name) })
-	return append(listings, &wire.Instance{System: s.name, Name: nobody})
+	return append(listings, &wire.Instance{System: s.Name, Name: nobody})
 }
 
 // draftDirectory changes nothing. It keeps the instances that the engine has, and takes the epochs of others
 // from those that are given by label, or else from the table.
-func (p *pool) draftDirectory(all *wire.Instances, saved map[string]*wire.Epoch) (*directory, error) {
-	d := &directory{byID: map[string]map[uint64]*instance{}, listed: map[string]route{}, usual: make(route, len(p.systems))}
+func (p *Pool) draftDirectory(all *wire.Instances, saved map[string]*wire.Epoch) (*Directory, error) {
+	d := &Directory{byID: map[string]map[uint64]*Instance{}, listed: map[string]Route{}, usual: make(Route, len(p.systems))}
 	for _, s := range p.systems {
-		byID := map[uint64]*instance{}
-		d.byID[s.name] = byID
+		byID := map[uint64]*Instance{}
+		d.byID[s.Name] = byID
 		for _, listing := range listingsOf(s, all) {
 			key := wire.InstanceID(listing.Name)
-			in := p.directory.find(s.name, key)
+			in := p.directory.find(s.Name, key)
 			if in == nil {
 				in = p.newInstance(s, listing.Name, saved[listing.Label()])
 			}
 			if byID[key] != nil || in.Instance != listing.Name {
 				return nil, fmt.Errorf("%s has the name of another instance, or the same hash of it", listing.Label())
 			}
-			if listing.Rest && d.usual[s.index] != nil {
-				return nil, fmt.Errorf("both %s and %s serve all the rest", d.usual[s.index].label, in.label)
+			if listing.Rest && d.usual[s.Index] != nil {
+				return nil, fmt.Errorf("both %s and %s serve all the rest", d.usual[s.Index].Label, in.Label)
 			}
-			if listing.Rest || listing.Name == nobody && d.usual[s.index] == nil {
-				d.usual[s.index] = in
+			if listing.Rest || listing.Name == nobody && d.usual[s.Index] == nil {
+				d.usual[s.Index] = in
 			}
 			byID[key], d.instances, d.listings = in, append(d.instances, in), append(d.listings, listing)
 		}
@@ -99,15 +99,15 @@ func (p *pool) draftDirectory(all *wire.Instances, saved map[string]*wire.Epoch)
 	return d, d.listTenants()
 }
 
-func (d *directory) listTenants() error {
+func (d *Directory) listTenants() error {
 	for i, in := range d.instances {
 		for _, tenant := range d.listings[i].Tenants {
 			if d.listed[tenant] == nil {
 				d.listed[tenant] = slices.Clone(d.usual)
 			}
-			serving := &d.listed[tenant][in.system.index]
-			if *serving != d.usual[in.system.index] {
-				return fmt.Errorf("both %s and %s serve %s", (*serving).label, in.label, tenant)
+			serving := &d.listed[tenant][in.Of.Index]
+			if *serving != d.usual[in.Of.Index] {
+				return fmt.Errorf("both %s and %s serve %s", (*serving).Label, in.Label, tenant)
 			}
 			*serving = in
 		}
@@ -116,36 +116,36 @@ func (d *directory) listTenants() error {
 }
 
 // useDirectory makes a draft the directory.
-func (p *pool) useDirectory(d *directory) {
+func (p *Pool) useDirectory(d *Directory) {
 	p.directory = d
 	p.awake.Clear()
 	for _, s := range p.systems {
-		s.serving = 0
+		s.Serving = 0
 	}
 	for i, in := range d.instances {
 		if !d.listings[i].Retired() {
-			in.system.serving++
+			in.Of.Serving++
 		}
-		if in.ref == 0 {
-			in.ref, in.name, p.byRef = instanceRef(len(p.byRef)), p.names.Ref(in.Instance), append(p.byRef, in)
-			in.shimName = p.names.Ref(in.Shim)
+		if in.Ref == 0 {
+			in.Ref, in.Name, p.byRef = Ref(len(p.byRef)), p.names.Ref(in.Instance), append(p.byRef, in)
+			in.ShimName = p.names.Ref(in.Shim)
 		}
-		if in.listing, in.index, in.callTicks = d.listings[i], i, d.listings[i].CallTicks; in.awake {
+		if in.Listing, in.Index, in.callTicks = d.listings[i], i, d.listings[i].CallTicks; in.awake {
 			p.awake.Set(i, in)
 		}
 	}
 	p.forgetNews()
 }
 
-// restoreDirectory is given the names of the systems that the rules call, and the epochs of the instances that were awake.
-func (p *pool) restoreDirectory(systems []string, epochs []*wire.Epoch) error {
+// Restore is given the names of the systems that the rules call, and the epochs of the instances that were awake.
+func (p *Pool) Restore(systems []string, epochs []*wire.Epoch) error {
 	p.systems = newSystems(systems)
 	all, saved := &wire.Instances{}, map[string]*wire.Epoch{}
 	if err := all.UnmarshalVT(p.table.Get(directoryKey)); err != nil {
 		return fmt.Errorf("decoding the instances: %w", err)
 	}
 	for _, epoch := range epochs {
-		if saved[wire.Label(epoch.System, epoch.Instance)] = epoch; p.system(epoch.System) == nil {
+		if saved[wire.Label(epoch.System, epoch.Instance)] = epoch; p.System(epoch.System) == nil {
 			p.retired = append(p.retired, epoch)
 		}
 	}
@@ -156,7 +156,7 @@ func (p *pool) restoreDirectory(systems []string, epochs []*wire.Epoch) error {
 	return err
 }
 
-func (d *directory) servesAll(label string) bool {
+func (d *Directory) servesAll(label string) bool {
 	in := d.labelled(label)
 	return in != nil && in.servesAll()
 }

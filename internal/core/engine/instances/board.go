@@ -1,4 +1,4 @@
-package engine
+package instances
 
 import (
 	"iter"
@@ -10,22 +10,22 @@ import (
 // entry, so the engine lists those that have changed. That list is not replicated, and decides nothing.
 
 // A Board shows a pool, and changes nothing that is replicated.
-type Board struct{ pool *pool }
+type Board struct{ pool *Pool }
 
-// board returns the pool's.
-func (p *pool) board() Board { return Board{p} }
+// Board returns the pool's.
+func (p *Pool) Board() Board { return Board{p} }
 
 // Shown is one instance of a system as it is now. It is good until the Edition changes.
-type Shown struct{ in *instance }
+type Shown struct{ in *Instance }
 
 // ID is the instance's wire.InstanceID.
-func (i Shown) ID() uint64 { return i.in.id }
+func (i Shown) ID() uint64 { return i.in.ID }
 
 // Label is what people call it.
-func (i Shown) Label() string { return i.in.label }
+func (i Shown) Label() string { return i.in.Label }
 
 // Listing is what the directory says of it. It never changes, and must not be changed.
-func (i Shown) Listing() *wire.Instance { return i.in.listing }
+func (i Shown) Listing() *wire.Instance { return i.in.Listing }
 
 // Epoch returns its latest, which must not be changed or kept.
 func (i Shown) Epoch() *wire.Epoch { return i.in.Epoch }
@@ -41,10 +41,10 @@ func (b Board) All() iter.Seq[Shown] { return shown(b.pool.directory.instances) 
 
 // Of yields those that serve the tenant.
 func (b Board) Of(tenant string) iter.Seq[Shown] {
-	return shown(b.pool.directory.routeOf(tenant))
+	return shown(b.pool.directory.RouteOf(tenant))
 }
 
-func shown(instances []*instance) iter.Seq[Shown] {
+func shown(instances []*Instance) iter.Seq[Shown] {
 	return func(yield func(Shown) bool) {
 		for _, in := range instances {
 			if in.Instance != nobody && !yield(Shown{in}) {
@@ -70,7 +70,7 @@ func (b Board) Listings() *wire.Instances {
 }
 
 // An Edition stands for one directory of one engine.
-type Edition struct{ directory *directory }
+type Edition struct{ directory *Directory }
 
 // Edition changes whenever any listing may have.
 func (b Board) Edition() Edition { return Edition{b.pool.directory} }
@@ -102,7 +102,7 @@ func (i Shown) CallCounts() CallCounts { return CallCounts{i.in.Needed, i.in.Awa
 
 // Probing reports whether the instance was found to be away, and has yet to answer what
 // it was asked since.
-func (b Board) Probing(i Shown) bool { return i.in.breaker.OnProbation() && b.pool.outOfReach(i.in) }
+func (b Board) Probing(i Shown) bool { return i.in.Breaker.OnProbation() && b.pool.OutOfReach(i.in) }
 
 // CallersOf returns every tenant that this cell has ever given an instance. It reports false if those are not listed, or there is no such instance.
 func (b Board) CallersOf(label string) (tenants []string, listed bool) {
