@@ -8,12 +8,12 @@ import (
 
 // layOut is the reverse of encode.go. The task keeps parts of the saved one, and must then enter.
 func (e *Engine) layOut(saved *wire.Task) liveTask {
-	t := e.blankTask(e.loadOf(saved.Tenant), saved.Id)
+	t := e.blankTask(e.tenants.loadOf(saved.Tenant), saved.Id)
 	t.cell, t.Admission, t.Position, t.Moves, t.Resumed = e.names.Ref(saved.Cell), saved.Admission, saved.Position, saved.Moves, saved.Resumed
 	t.AdmittedMs, t.EndedMs, t.StampUs, t.SteppedMs, t.LookbackMs = saved.AdmittedMs, saved.EndedMs, saved.StampUs, saved.SteppedMs, saved.LookbackMs
 	t.HoldsClaims, t.Suspended, t.StaleReads, t.Committed = saved.HoldsClaims, saved.Suspended, saved.StaleReads, saved.Committed
 	t.OpensRound, t.WaitedAcrossTags, t.Version, t.AsideUntilTick = saved.OpensRound, saved.WaitedAcrossTags, saved.Version, saved.AsideUntilTick
-	t.placedRound, t.unplacedRound = roundOf(saved.PlacedRound), roundOf(saved.UnplacedRound)
+	t.rounds.placed, t.rounds.unplaced = roundOf(saved.PlacedRound), roundOf(saved.UnplacedRound)
 	t.EventMs = saved.EventMs
 	t.keep(&t.requestText, saved.Request)
 	t.keep(&t.notesText, saved.Notes)
@@ -42,7 +42,9 @@ func (e *Engine) layOut(saved *wire.Task) liveTask {
 	return t
 }
 
-func roundOf(saved *wire.Round) round { return round{saved.GetChain(), saved.GetNumber()} }
+func roundOf(saved *wire.Round) round {
+	return round{chain: saved.GetChain(), number: saved.GetNumber()}
+}
 
 func (c call) layOut(saved *wire.Call) {
 	names := &c.task.engine.names

@@ -77,3 +77,16 @@ func (e *Engine) HeedsOtherCells() bool { return len(e.homes.All()) > 0 || e.sta
 
 // OtherCells is the witness of a roll call that stands for all the cells which tenants can move to.
 const OtherCells = "the other cells"
+
+// servesLoad is Serves, mostly with no search of the placement.
+func (e *Engine) servesLoad(tenant *tenantLoad) Refusal {
+	if tenant.isNative && e.Halt() == "" && e.homes.Tenancy(tenant.name) == nil {
+		return Accepted
+	}
+	return e.Serves(tenant.name)
+}
+
+// isNative reports whether the founding placement gives the tenant to this cell.
+func (e *Engine) isNative(tenant string) bool {
+	return e.homes.Founding() != nil && e.homes.Founding().Cell(tenant) == e.cell
+}

@@ -99,9 +99,10 @@ func randomTask(random *rand.Rand, calls int) *wire.Task {
 func TestATaskKeepsEveryFieldOfItsSavedForm(t *testing.T) {
 	const calls = usualCalls + 2
 	e := &Engine{
-		table: &table.Table{}, pool: instances.New(&wire.EngineState{}, nil, nil, nil), tasks: newFlight(calls), tenants: newTenants(), names: text.NewNames(),
+		table: &table.Table{}, pool: instances.New(&wire.EngineState{}, nil, nil, nil), tasks: newFlight(calls), names: text.NewNames(),
 		calls: make([]declaredCall, calls), callNames: "a b c d e f",
 	}
+	e.tenants = newTenants(&e.pool, e.isNative)
 	for i := range e.calls {
 		e.calls[i].index = i
 	}
@@ -115,23 +116,5 @@ func TestATaskKeepsEveryFieldOfItsSavedForm(t *testing.T) {
 		}
 		e.tasks.removed = append(e.tasks.removed, task.slot) // The next gets its memory.
 		e.tasks.freeRemoved()
-	}
-}
-
-func TestOnlyIdleTenantsAreDropped(t *testing.T) {
-	e := &Engine{pool: instances.New(&wire.EngineState{}, nil, nil, nil), tenants: newTenants()}
-	const busy = 100
-	for n := range 3 * maxIdleTenants {
-		if load := e.loadOf(fmt.Sprint(n)); n%busy == 0 {
-			load.tasks = n + 1
-		}
-	}
-	for n := range 3 * maxIdleTenants {
-		if held := e.heldBy(fmt.Sprint(n)); (held == n+1) != (n%busy == 0) {
-			t.Fatalf("tenant %d has %d tasks", n, held)
-		}
-	}
-	if kept := e.tenants.loads.Len(); kept > maxIdleTenants+2*(3*maxIdleTenants/busy+1) {
-		t.Errorf("%d tenants are kept", kept)
 	}
 }

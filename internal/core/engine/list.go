@@ -21,7 +21,7 @@ func (e *Engine) BeginList(q view.ListQuery) *view.List {
 		return list
 	}
 	var tasks []liveTask
-	tenant := e.loadOf(q.Tenant)
+	tenant := e.tenants.loadOf(q.Tenant)
 	unseen := tenant.tasks
 	for task := range e.allTasks() {
 		if unseen == 0 {

@@ -19,7 +19,7 @@ func (e *Engine) tick(nowMS int64, lagging bool) {
 	// task could go on past its deadline, and read a store that has been pruned.
 	var failures []failure
 	var tasks []liveTask
-	rota := e.rota(lagging)
+	rota := e.forecast.nextRota(lagging)
 	if e.Halt() == "" {
 		tasks = e.due(nowMS, rota)
 	}
@@ -66,9 +66,7 @@ func (e *Engine) tick(nowMS int64, lagging bool) {
 	e.wakeAside()
 	e.reviewPauses()
 	e.pool.ReviewHolds()
-	if e.forgetCrossings(); !rota.onlyDeadlines {
-		e.countStranded(rota)
-		e.countExpectedReplies()
+	if e.forecast.tick(rota, e.countBehindDoubts); !rota.onlyDeadlines {
 		e.pool.Lull()
 	}
 	e.pool.ReviewSwitchover()

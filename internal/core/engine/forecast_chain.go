@@ -3,8 +3,6 @@ package engine
 import (
 	"cmp"
 	"slices"
-
-	"larchfield.example/unidose/internal/core/engine/lanes"
 )
 
 // In lanes, a task that waits for a stored value stalls those behind it in the lanes of its calls, and they
@@ -21,7 +19,11 @@ type chains map[uint64][]chainRound
 // A round is one of a chain. A task that waits for nothing has the zero value.
 type round struct{ chain, number uint64 }
 
+// exists is false of the zero value.
 func (r round) exists() bool { return r.number != 0 }
+
+// rounds are those of one task, among the tasks that have a position and among those that have none.
+type rounds struct{ placed, unplaced round }
 
 type chainRound struct {
 	number uint64
@@ -32,15 +34,15 @@ func (c chains) find(round round) (index int, found bool) {
 	return slices.BinarySearchFunc(c[round.chain], round.number, func(r chainRound, number uint64) int { return cmp.Compare(r.number, number) })
 }
 
-// count adds the task to its rounds (+1), or takes it out (-1).
-func (c chains) count(t liveTask, sign int) {
-	if t.placedRound.exists() || t.unplacedRound.exists() {
-		c.countRounds(t, sign)
+// count adds a task to its rounds (+1), or takes it out (-1).
+func (c chains) count(r *rounds, sign int) {
+	if r.placed.exists() || r.unplaced.exists() {
+		c.countRounds(r, sign)
 	}
 }
 
-func (c chains) countRounds(t liveTask, sign int) {
-	for _, round := range [...]round{t.placedRound, t.unplacedRound} {
+func (c chains) countRounds(r *rounds, sign int) {
+	for _, round := range [...]round{r.placed, r.unplaced} {
 		if !round.exists() {
 			continue
 		}
@@ -73,9 +75,6 @@ func (c chains) placeOf(round round) place {
 	return place{round.chain, round.number, earlier + 1}
 }
 
-func (t liveTask) placed() place   { return t.engine.chains.placeOf(t.placedRound) }
-func (t liveTask) unplaced() place { return t.engine.chains.placeOf(t.unplacedRound) }
-
 func (p place) next() place { return place{p.chain, p.round + 1, p.depth + 1} }
 
 func (p place) orLater(other place) place {
@@ -86,22 +85,15 @@ func (p place) orLater(other place) place {
 }
 
 // roundAt starts a chain if the place needs one and has none.
-func (e *Engine) roundAt(p place) round {
+func (f *forecaster) roundAt(p place) round {
 	if p.round == 0 {
 		return round{}
 	}
 	if p.chain == 0 {
-		e.state.LastChain++
-		p.chain = e.state.LastChain
+		*f.lastChain++
+		p.chain = *f.lastChain
 	}
 	return round{p.chain, p.round}
-}
-
-func (t liveTask) takeRounds(placed, unplaced place) {
-	e := t.engine
-	e.chains.count(t, -1)
-	t.placedRound, t.unplacedRound = e.roundAt(placed), e.roundAt(unplaced)
-	e.chains.count(t, +1)
 }
 
 // An outlook is what a task finds ahead of it in its lanes.
@@ -116,29 +108,6 @@ type outlook struct {
 	crosses bool
 }
 
-// addPlaced and addReserved are told whether the task waits until the other is done, or goes beside it.
-func (o *outlook) addPlaced(e *Engine, ahead lanes.Claim, waits bool) {
-	switch {
-	case ahead == 0:
-	case waits:
-		o.placed = o.placed.orLater(e.claimant(ahead).placed().next())
-	default:
-		o.placed = o.placed.orLater(e.claimant(ahead).placed())
-	}
-}
-
-func (o *outlook) addReserved(e *Engine, older lanes.Claim, waits bool) {
-	if older == 0 {
-		return
-	}
-	task := e.claimant(older)
-	o.placed, o.reserved = o.placed.orLater(task.placed()), o.reserved.orLater(task.unplaced())
-	if waits {
-		o.crosses = o.crosses || o.opens && o.awaited != task.number
-		o.opens, o.awaited = true, task.number
-	}
-}
-
 // unplaced is a new task's place among those that have no position.
 func (o *outlook) unplaced() place {
 	if o.opens {
@@ -147,38 +116,62 @@ func (o *outlook) unplaced() place {
 	return o.reserved
 }
 
-// placeInChain comes just before a task that has taken its position joins its lanes.
-func (t liveTask) placeInChain() {
-	if t.engine.state.Settings.GetTotal() {
-		return
-	}
-	var wait outlook
-	e := t.engine
-	for _, c := range t.claims() {
-		wait.addPlaced(e, e.lastTagged(e.lanes.LaneOf(c.claim), lanes.Queued, t.text(c.tag)), true)
-	}
-	for i := range t.callCount() {
-		if call := t.call(i); call.claim != 0 {
-			wait.addPlaced(e, e.lanes.Last(call.lane()), call.instance().IsStepped())
-		}
-	}
-	t.takeRounds(wait.placed, place{})
-}
-
-// chainBehind is for a wait that could not be foreseen, because the other task's claim has another tag.
-func (t liveTask) chainBehind(ahead liveTask) {
-	t.takeRounds(t.placed().orLater(ahead.placed().next()), place{})
-}
-
 // chainWork leaves room for rounds that wait for the slowest of several calls.
 var chainWork = allowance{percent: 42, ratio: 1}
 
 // isChainTooLong allows a new task as many rounds as a lane that goes one at a time has calls, and fewer if
 // the systems are slow or have a backlog, or the deadline is short.
-func (e *Engine) isChainTooLong(tenant *tenantLoad, wait outlook) bool {
-	rounds := wait.placed.depth + e.unplacedRounds(tenant, wait)
+func (f *forecaster) isChainTooLong(tenant *tenantLoad, wait outlook) bool {
+	rounds := wait.placed.depth + f.unplacedRounds(tenant, wait)
 	if rounds == 0 {
 		return false
 	}
-	return rounds > maxSteppedLane || e.areTooManyRounds(tenant, chainWork, rounds, 0, e.loneRoundUS(tenant))
+	return rounds > maxRounds || f.areTooManyRounds(tenant, chainWork, rounds, 0, f.loneRoundUS(tenant))
 }
+
+// maxRounds leaves the last of them well within the deadline.
+const maxRounds = 64
+
+// seePlaced takes in a task ahead that has a position. It is told whether the new one waits until that is done, or goes beside it.
+func (f *forecaster) seePlaced(o *outlook, ahead *rounds, waits bool) {
+	at := f.chains.placeOf(ahead.placed)
+	if waits {
+		at = at.next()
+	}
+	o.placed = o.placed.orLater(at)
+}
+
+// seeReserved is seePlaced for the task with that number, which has no position.
+func (f *forecaster) seeReserved(o *outlook, older *rounds, number uint64, waits bool) {
+	o.placed, o.reserved = o.placed.orLater(f.chains.placeOf(older.placed)), o.reserved.orLater(f.chains.placeOf(older.unplaced))
+	if waits {
+		o.crosses = o.crosses || o.opens && o.awaited != number
+		o.opens, o.awaited = true, number
+	}
+}
+
+func (f *forecaster) takeRounds(r *rounds, placed, unplaced place) {
+	f.chains.count(r, -1)
+	r.placed, r.unplaced = f.roundAt(placed), f.roundAt(unplaced)
+	f.chains.count(r, +1)
+}
+
+// joinChains follows the admission of a task with that outlook.
+func (f *forecaster) joinChains(r *rounds, wait outlook) {
+	f.takeRounds(r, wait.placed, wait.unplaced())
+	f.noteCrossing(r, wait)
+}
+
+// rejoinChains is for a task that was saved with those rounds.
+func (f *forecaster) rejoinChains(r *rounds) { f.chains.count(r, +1) }
+
+// takePosition is for a task that has just taken its own, and has that outlook.
+func (f *forecaster) takePosition(r *rounds, wait outlook) { f.takeRounds(r, wait.placed, place{}) }
+
+// chainBehind is for a wait that could not be foreseen, because the other task's claim has another tag.
+func (f *forecaster) chainBehind(r, ahead *rounds) {
+	f.takeRounds(r, f.chains.placeOf(r.placed).orLater(f.chains.placeOf(ahead.placed).next()), place{})
+}
+
+// leaveChains is for a task that lets go of its claims.
+func (f *forecaster) leaveChains(r *rounds) { f.takeRounds(r, place{}, place{}) }

@@ -11,11 +11,13 @@ type rota struct {
 // A rota is one tick longer for each strandedPerTick calls that wait for instances out of reach.
 const strandedPerTick, maxRota = 128, 10
 
-func (e *Engine) rota(lagging bool) rota {
-	length := min(1+e.state.Stranded/strandedPerTick, maxRota)
-	return rota{e.state.Ticks, length, lagging && length > 1}
+// nextRota is that of the tick which is about to be applied.
+func (f *forecaster) nextRota(lagging bool) rota {
+	length := min(1+*f.stranded/strandedPerTick, maxRota)
+	return rota{f.now.Ticks(), length, lagging && length > 1}
 }
 
+// hasTurn reports whether this tick does the work that has that number.
 func (r rota) hasTurn(number uint64) bool {
 	return r.length == 1 || !r.onlyDeadlines && number%r.length == r.tick%r.length
 }

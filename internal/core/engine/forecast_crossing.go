@@ -8,9 +8,9 @@ import "slices"
 const crossingFactor = 4
 
 // unplacedRounds is how many rounds a new task may wait for among those that have no position.
-func (e *Engine) unplacedRounds(tenant *tenantLoad, wait outlook) int {
+func (f *forecaster) unplacedRounds(tenant *tenantLoad, wait outlook) int {
 	at := wait.unplaced()
-	_, crossed := slices.BinarySearch(e.state.CrossedChains, at.chain)
+	_, crossed := slices.BinarySearch(*f.crossedChains, at.chain)
 	if crossed || wait.crosses {
 		return min(crossingFactor*at.depth, tenant.tasks) // Each round takes a task.
 	}
@@ -18,14 +18,13 @@ func (e *Engine) unplacedRounds(tenant *tenantLoad, wait outlook) int {
 }
 
 // noteCrossing follows the admission of a task with that outlook.
-func (t liveTask) noteCrossing(wait outlook) {
-	state := t.engine.state
-	if i, known := slices.BinarySearch(state.CrossedChains, t.unplacedRound.chain); !known && wait.crosses {
-		state.CrossedChains = slices.Insert(state.CrossedChains, i, t.unplacedRound.chain)
+func (f *forecaster) noteCrossing(r *rounds, wait outlook) {
+	if i, known := slices.BinarySearch(*f.crossedChains, r.unplaced.chain); !known && wait.crosses {
+		*f.crossedChains = slices.Insert(*f.crossedChains, i, r.unplaced.chain)
 	}
 }
 
 // forgetCrossings is for each tick.
-func (e *Engine) forgetCrossings() {
-	e.state.CrossedChains = slices.DeleteFunc(e.state.CrossedChains, func(chain uint64) bool { return e.chains[chain] == nil })
+func (f *forecaster) forgetCrossings() {
+	*f.crossedChains = slices.DeleteFunc(*f.crossedChains, func(chain uint64) bool { return f.chains[chain] == nil })
 }
