@@ -3,17 +3,18 @@ package engine
 import (
 	"reflect"
 
+	"larchfield.example/unidose/internal/core/engine/forecast"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
 // layOut is the reverse of encode.go. The task keeps parts of the saved one, and must then enter.
 func (e *Engine) layOut(saved *wire.Task) liveTask {
-	t := e.blankTask(e.tenants.loadOf(saved.Tenant), saved.Id)
+	t := e.blankTask(e.tenants.Of(saved.Tenant), saved.Id)
 	t.cell, t.Admission, t.Position, t.Moves, t.Resumed = e.names.Ref(saved.Cell), saved.Admission, saved.Position, saved.Moves, saved.Resumed
 	t.AdmittedMs, t.EndedMs, t.StampUs, t.SteppedMs, t.LookbackMs = saved.AdmittedMs, saved.EndedMs, saved.StampUs, saved.SteppedMs, saved.LookbackMs
 	t.HoldsClaims, t.Suspended, t.StaleReads, t.Committed = saved.HoldsClaims, saved.Suspended, saved.StaleReads, saved.Committed
 	t.OpensRound, t.WaitedAcrossTags, t.Version, t.AsideUntilTick = saved.OpensRound, saved.WaitedAcrossTags, saved.Version, saved.AsideUntilTick
-	t.rounds.placed, t.rounds.unplaced = roundOf(saved.PlacedRound), roundOf(saved.UnplacedRound)
+	t.rounds.Placed, t.rounds.Unplaced = roundOf(saved.PlacedRound), roundOf(saved.UnplacedRound)
 	t.EventMs = saved.EventMs
 	t.keep(&t.requestText, saved.Request)
 	t.keep(&t.notesText, saved.Notes)
@@ -42,8 +43,8 @@ func (e *Engine) layOut(saved *wire.Task) liveTask {
 	return t
 }
 
-func roundOf(saved *wire.Round) round {
-	return round{chain: saved.GetChain(), number: saved.GetNumber()}
+func roundOf(saved *wire.Round) forecast.Round {
+	return forecast.Round{Chain: saved.GetChain(), Number: saved.GetNumber()}
 }
 
 func (c call) layOut(saved *wire.Call) {

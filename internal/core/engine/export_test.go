@@ -12,5 +12,5 @@ func (e *Engine) TasksWithRareParts() (tasks int) {
 
 // DueTasks counts those that the next tick would look at.
 func (e *Engine) DueTasks(lagging bool) int {
-	return len(e.due(e.state.NowMs, e.forecast.nextRota(lagging)))
+	return len(e.due(e.state.NowMs, e.forecast.NextRota(lagging)))
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"larchfield.example/unidose/internal/core/engine/homes"
+	"larchfield.example/unidose/internal/core/engine/tenants"
 	"larchfield.example/unidose/internal/core/placement"
 	"larchfield.example/unidose/internal/core/wire"
 )
@@ -79,11 +80,11 @@ func (e *Engine) HeedsOtherCells() bool { return len(e.homes.All()) > 0 || e.sta
 const OtherCells = "the other cells"
 
 // servesLoad is Serves, mostly with no search of the placement.
-func (e *Engine) servesLoad(tenant *tenantLoad) Refusal {
-	if tenant.isNative && e.Halt() == "" && e.homes.Tenancy(tenant.name) == nil {
+func (e *Engine) servesLoad(tenant *tenants.Load) Refusal {
+	if tenant.IsNative && e.Halt() == "" && e.homes.Tenancy(tenant.Name) == nil {
 		return Accepted
 	}
-	return e.Serves(tenant.name)
+	return e.Serves(tenant.Name)
 }
 
 // isNative reports whether the founding placement gives the tenant to this cell.

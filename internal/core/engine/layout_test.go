@@ -13,6 +13,7 @@ import (
 
 	"larchfield.example/unidose/internal/core/engine/instances"
 	"larchfield.example/unidose/internal/core/engine/table"
+	"larchfield.example/unidose/internal/core/engine/tenants"
 	"larchfield.example/unidose/internal/core/engine/text"
 	"larchfield.example/unidose/internal/core/wire"
 )
@@ -102,7 +103,7 @@ func TestATaskKeepsEveryFieldOfItsSavedForm(t *testing.T) {
 		table: &table.Table{}, pool: instances.New(&wire.EngineState{}, nil, nil, nil), tasks: newFlight(calls), names: text.NewNames(),
 		calls: make([]declaredCall, calls), callNames: "a b c d e f",
 	}
-	e.tenants = newTenants(&e.pool, e.isNative)
+	e.tenants = tenants.New(&e.pool, e.isNative)
 	for i := range e.calls {
 		e.calls[i].index = i
 	}

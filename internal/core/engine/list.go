@@ -21,13 +21,13 @@ func (e *Engine) BeginList(q view.ListQuery) *view.List {
 		return list
 	}
 	var tasks []liveTask
-	tenant := e.tenants.loadOf(q.Tenant)
-	unseen := tenant.tasks
+	tenant := e.tenants.Of(q.Tenant)
+	unseen := tenant.Tasks
 	for task := range e.allTasks() {
 		if unseen == 0 {
 			break
 		}
-		if task.tenantSlot != tenant.slot {
+		if task.tenantSlot != tenant.Slot {
 			continue
 		}
 		task.joinCarriers(&list.Carriers)

@@ -85,7 +85,7 @@ func (e *Engine) BlankPage(tenant string, after uint64, sweptAfter []byte, parke
 // work is a homes.Work and a transfer.Host.
 type work struct{ e *Engine }
 
-func (w work) InFlight(tenant string) int   { return w.e.tenants.heldBy(tenant) }
+func (w work) InFlight(tenant string) int   { return w.e.tenants.HeldBy(tenant) }
 func (w work) InDoubt(tenant string) uint64 { return w.e.inDoubtOf(tenant) }
 func (w work) Fence(home *wire.Home)        { w.e.fenceForLostMove(home) }
 
@@ -160,7 +160,7 @@ func (e *Engine) inDoubtOf(tenant string) (tasks uint64) {
 func (e *Engine) Standing(tenant string) []byte {
 	standing := &wire.Standing{
 		Cell: e.cell, Version: e.state.Version, Tenant: e.homes.TenancyOrFounding(tenant), LastSlot: e.LastSlot(),
-		InFlight: uint64(e.tenants.heldBy(tenant)), InDoubt: e.inDoubtOf(tenant), Incarnation: e.state.Incarnation, NowMs: e.state.NowMs,
+		InFlight: uint64(e.tenants.HeldBy(tenant)), InDoubt: e.inDoubtOf(tenant), Incarnation: e.state.Incarnation, NowMs: e.state.NowMs,
 		TurnsAway: e.homes.TurnsAway(tenant),
 	}
 	for _, in := range e.pool.RouteOf(tenant) {

@@ -82,7 +82,7 @@ func (e *Engine) mayResume(queue *wire.ParkedQueue) bool {
 	}
 	// Half of the cell, and of each tenant's share, is kept for new tasks.
 	return parking.Owed(queue) > 0 && !slices.ContainsFunc(queue.Systems, unready) && e.homes.Stage(queue.Tenant) != wire.Move_FROZEN &&
-		e.tenants.hasShareLeft(e.tenants.loadOf(queue.Tenant), (e.Places()+1)/2) && e.stuck.Room(queue.Tenant, maxStuck)
+		e.tenants.HasShareLeft(e.tenants.Of(queue.Tenant), (e.Places()+1)/2) && e.stuck.Room(queue.Tenant, maxStuck)
 }
 
 // step takes the first task out of a queue.

@@ -41,7 +41,7 @@ func (e *Engine) replyTo(call call, reply *wire.Reply) Refusal {
 		e.hear(call)
 		call.timeReply()
 		call.timeTurn()
-		e.forecast.weighReply(call.instance(), reply.Body)
+		e.forecast.WeighReply(call.instance(), reply.Body)
 		call.weighHeard(reply)
 		call.keepForQuiz()
 		call.revealRecipient()

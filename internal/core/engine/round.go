@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"larchfield.example/unidose/internal/core/engine/forecast"
 	"larchfield.example/unidose/internal/core/engine/lanes"
 	"larchfield.example/unidose/internal/core/engine/planning"
 )
@@ -23,19 +24,19 @@ func (t liveTask) foreseeRound() {
 // findRound follows a task's first wait for a stored value.
 func (t liveTask) findRound(ahead liveTask) {
 	if e := t.engine; !e.state.Settings.Total {
-		e.forecast.chainBehind(&t.rounds, &ahead.rounds)
+		e.forecast.ChainBehind(&t.rounds, &ahead.rounds)
 	} else if t.openRoundBehind(ahead) {
-		e.forecast.noteFoundRound()
+		e.forecast.NoteFoundRound()
 	}
 }
 
 // openRoundBehind does nothing if the task is already in a later round than the other.
 func (t liveTask) openRoundBehind(ahead liveTask) (opened bool) {
-	if t.OpensRound || t.engine.forecast.hasRoundBetween(ahead.number, t.number) {
+	if t.OpensRound || t.engine.forecast.HasRoundBetween(ahead.number, t.number) {
 		return false
 	}
 	t.OpensRound = true
-	t.engine.forecast.openRound(t.tenantName(), t.number)
+	t.engine.forecast.OpenRound(t.tenantName(), t.number)
 	return true
 }
 
@@ -43,29 +44,29 @@ func (t liveTask) openRoundBehind(ahead liveTask) (opened bool) {
 func (t liveTask) leaveRound() {
 	e := t.engine
 	if t.HoldsClaims && t.result() != planning.Failed {
-		e.forecast.noteServed()
+		e.forecast.NoteServed()
 	}
 	if t.OpensRound {
 		t.OpensRound = false
-		e.forecast.closeRound(t.tenantName(), t.number)
+		e.forecast.CloseRound(t.tenantName(), t.number)
 	}
-	e.forecast.leaveChains(&t.rounds)
+	e.forecast.LeaveChains(&t.rounds)
 }
 
 // A lookout fills an outlook from the claims in a task's lanes.
-type lookout struct{ outlook outlook }
+type lookout struct{ outlook forecast.Outlook }
 
 // addPlaced and addReserved are told whether the task waits until the other is done, or goes beside it.
 func (l *lookout) addPlaced(e *Engine, ahead lanes.Claim, waits bool) {
 	if ahead != 0 {
-		e.forecast.seePlaced(&l.outlook, &e.claimant(ahead).rounds, waits)
+		e.forecast.SeePlaced(&l.outlook, &e.claimant(ahead).rounds, waits)
 	}
 }
 
 func (l *lookout) addReserved(e *Engine, older lanes.Claim, waits bool) {
 	if older != 0 {
 		task := e.claimant(older)
-		e.forecast.seeReserved(&l.outlook, &task.rounds, task.number, waits)
+		e.forecast.SeeReserved(&l.outlook, &task.rounds, task.number, waits)
 	}
 }
 
@@ -84,5 +85,5 @@ func (t liveTask) placeInChain() {
 			wait.addPlaced(e, e.lanes.Last(call.lane()), call.instance().IsStepped())
 		}
 	}
-	e.forecast.takePosition(&t.rounds, wait.outlook)
+	e.forecast.TakePosition(&t.rounds, wait.outlook)
 }

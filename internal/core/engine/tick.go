@@ -3,6 +3,7 @@ package engine
 import (
 	"slices"
 
+	"larchfield.example/unidose/internal/core/engine/forecast"
 	"larchfield.example/unidose/internal/core/engine/planning"
 	"larchfield.example/unidose/internal/core/engine/present"
 	"larchfield.example/unidose/internal/core/wire"
@@ -19,7 +20,7 @@ func (e *Engine) tick(nowMS int64, lagging bool) {
 	// task could go on past its deadline, and read a store that has been pruned.
 	var failures []failure
 	var tasks []liveTask
-	rota := e.forecast.nextRota(lagging)
+	rota := e.forecast.NextRota(lagging)
 	if e.Halt() == "" {
 		tasks = e.due(nowMS, rota)
 	}
@@ -66,7 +67,7 @@ func (e *Engine) tick(nowMS int64, lagging bool) {
 	e.wakeAside()
 	e.reviewPauses()
 	e.pool.ReviewHolds()
-	if e.forecast.tick(rota, e.countBehindDoubts); !rota.onlyDeadlines {
+	if e.forecast.Tick(rota, e.countBehindDoubts); !rota.OnlyDeadlines {
 		e.pool.Lull()
 	}
 	e.pool.ReviewSwitchover()
@@ -80,22 +81,22 @@ func (e *Engine) tick(nowMS int64, lagging bool) {
 // due lists, in order of admission, the tasks that the next tick can affect: those
 // past their deadline, and those with a call that is or is about to be in doubt.
 // Looking at them all would slow a cell most just when it has a backlog to clear.
-func (e *Engine) due(nowMS int64, rota rota) (tasks []liveTask) {
+func (e *Engine) due(nowMS int64, rota forecast.Rota) (tasks []liveTask) {
 	tasks = e.pastTheirEnds(nowMS)
 	for task := range e.allTasks() {
 		if !e.late(task, nowMS) || task.Resumed != 0 {
 			break // Those behind it were admitted no earlier, or can't fail.
 		}
-		if rota.hasTurn(task.Admission) || task.isDecided() || task.canFail() {
+		if rota.HasTurn(task.Admission) || task.isDecided() || task.canFail() {
 			tasks = append(tasks, task)
 		}
 	}
 	for in := range e.pool.Awake() {
-		if rota.onlyDeadlines {
+		if rota.OnlyDeadlines {
 			break
 		}
 		for attempt := range in.Out.Due(e.state.Ticks + 1) {
-			if attempt.DueTick != 0 || rota.hasTurn(in.ID) || !e.pool.Strands(in) {
+			if attempt.DueTick != 0 || rota.HasTurn(in.ID) || !e.pool.Strands(in) {
 				tasks = append(tasks, e.taskOf(attempt.Call))
 			}
 		}

@@ -23,7 +23,7 @@ func (e *Engine) changeOf(what, by, tenant, id string, request []byte) *wire.Eve
 
 // RunningAbout returns the subject's tasks in flight, each an encoded wire.Task.
 func (e *Engine) RunningAbout(tenant, subject string) (records [][]byte) {
-	wanted := e.tenants.loadOf(tenant).slot
+	wanted := e.tenants.Of(tenant).Slot
 	for task := range e.allTasks() {
 		if task.tenantSlot == wanted && task.subject() == subject {
 			records = append(records, task.encoded())

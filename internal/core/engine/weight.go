@@ -33,6 +33,6 @@ func (t liveTask) reweigh() {
 }
 
 func (t liveTask) setWeight(weight int64) {
-	t.engine.tenants.gain(t.tenant(), weight-t.weight)
+	t.engine.tenants.Gain(t.tenant(), weight-t.weight)
 	t.weight = weight
 }

@@ -1,4 +1,4 @@
-package engine
+package forecast
 
 import (
 	"maps"
@@ -7,15 +7,15 @@ import (
 	"larchfield.example/unidose/internal/core/fair"
 )
 
-// A roundsRecount is what the rounds of the tasks in flight add up to.
-type roundsRecount struct {
+// A Recount is what the rounds of the tasks in flight add up to.
+type Recount struct {
 	openers []uint64
 	opened  fair.Share
 	chains  chains
 }
 
-// add takes in one task.
-func (c *roundsRecount) add(tenant string, number uint64, opensRound bool, r *rounds) {
+// Add takes in one task.
+func (c *Recount) Add(tenant string, number uint64, opensRound bool, r *Rounds) {
 	if opensRound {
 		c.openers = append(c.openers, number)
 		c.opened.Take(tenant)
@@ -26,8 +26,8 @@ func (c *roundsRecount) add(tenant string, number uint64, opensRound bool, r *ro
 	c.chains.count(r, +1)
 }
 
-// verify asserts that the forecaster agrees with a recount.
-func (f *forecaster) verify(c *roundsRecount, assert func(holds bool, claim string)) {
+// Verify asserts that the forecaster agrees with a recount.
+func (f *Forecaster) Verify(c *Recount, assert func(holds bool, claim string)) {
 	for _, number := range c.openers {
 		assert(f.line.openers.Contains(number), "a task that opens a round is among the openers")
 	}

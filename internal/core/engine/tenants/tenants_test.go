@@ -1,4 +1,4 @@
-package engine
+package tenants
 
 import (
 	"fmt"
@@ -9,15 +9,15 @@ import (
 )
 
 func TestOnlyIdleTenantsAreDropped(t *testing.T) {
-	table := newTenants(new(instances.New(&wire.EngineState{}, nil, nil, nil)), func(string) bool { return false })
+	table := New(new(instances.New(&wire.EngineState{}, nil, nil, nil)), func(string) bool { return false })
 	const busy = 100
 	for n := range 3 * maxIdleTenants {
-		if load := table.loadOf(fmt.Sprint(n)); n%busy == 0 {
-			load.tasks = n + 1
+		if load := table.Of(fmt.Sprint(n)); n%busy == 0 {
+			load.Tasks = n + 1
 		}
 	}
 	for n := range 3 * maxIdleTenants {
-		if held := table.loadOf(fmt.Sprint(n)).tasks; (held == n+1) != (n%busy == 0) {
+		if held := table.Of(fmt.Sprint(n)).Tasks; (held == n+1) != (n%busy == 0) {
 			t.Fatalf("tenant %d has %d tasks", n, held)
 		}
 	}

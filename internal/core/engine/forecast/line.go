@@ -1,8 +1,9 @@
-package engine
+package forecast
 
 import (
 	"github.com/tidwall/btree"
 
+	"larchfield.example/unidose/internal/core/engine/tenants"
 	"larchfield.example/unidose/internal/core/fair"
 )
 
@@ -17,28 +18,28 @@ import (
 const foundSamples = 256
 
 // isLineTooLong reports whether a new task of the tenant would wait for too many rounds.
-func (f *forecaster) isLineTooLong(tenant *tenantLoad) bool {
+func (f *Forecaster) isLineTooLong(tenant *tenants.Load) bool {
 	// A task that has yet to read is among those whose calls are only planned. But a call that
 	// is made in the round stays planned for as long as its task waits in the line.
 	unread := 0
-	for _, in := range tenant.route {
+	for _, in := range tenant.Route {
 		if !in.Health.InRound {
 			unread = max(unread, in.Of.Planned)
 		}
 	}
 	likely := func(tasks int) int { return int(int64(tasks) * *f.foundRoundsPPM / million) }
-	held := f.line.Held(tenant.name) + likely(min(unread, tenant.tasks))
+	held := f.line.Held(tenant.Name) + likely(min(unread, tenant.Tasks))
 	return f.areTooManyRounds(tenant, likelyWork, f.line.Total()+likely(unread), held, f.roundUS(tenant))
 }
 
 // roundUS is half as long again as a lone task's round, since it may have to wait for the slowest of many calls.
-func (f *forecaster) roundUS(tenant *tenantLoad) int64 { return f.loneRoundUS(tenant) * 3 / 2 }
+func (f *Forecaster) roundUS(tenant *tenants.Load) int64 { return f.loneRoundUS(tenant) * 3 / 2 }
 
 // loneRoundUS is a turn of each system that tasks call while they hold a value, or of the slowest
 // system until one has been seen to be.
-func (f *forecaster) loneRoundUS(tenant *tenantLoad) int64 {
+func (f *Forecaster) loneRoundUS(tenant *tenants.Load) int64 {
 	var sum, slowest int64
-	for _, in := range tenant.route {
+	for _, in := range tenant.Route {
 		if slowest = max(slowest, f.turnUS(in)); in.Health.InRound {
 			sum += f.turnUS(in)
 		}
@@ -55,30 +56,30 @@ type line struct {
 	fair.Share
 }
 
-// openRound is for a task that must wait for one of the round before.
-func (f *forecaster) openRound(tenant string, number uint64) {
+// OpenRound is for a task that must wait for one of the round before.
+func (f *Forecaster) OpenRound(tenant string, number uint64) {
 	f.line.openers.Insert(number)
 	f.line.Take(tenant)
 }
 
-// closeRound is for such a task that lets go of its claims.
-func (f *forecaster) closeRound(tenant string, number uint64) {
+// CloseRound is for such a task that lets go of its claims.
+func (f *Forecaster) CloseRound(tenant string, number uint64) {
 	f.line.openers.Delete(number)
 	f.line.Release(tenant)
 }
 
-// hasRoundBetween reports whether some task between those two opens a round.
-func (f *forecaster) hasRoundBetween(earlier, later uint64) bool {
+// HasRoundBetween reports whether some task between those two opens a round.
+func (f *Forecaster) HasRoundBetween(earlier, later uint64) bool {
 	next := f.line.openers.Iter()
 	return next.Seek(earlier+1) && next.Key() < later
 }
 
-// noteFoundRound is for a round that was not foreseen at admission.
-func (f *forecaster) noteFoundRound() {
+// NoteFoundRound is for a round that was not foreseen at admission.
+func (f *Forecaster) NoteFoundRound() {
 	*f.foundRoundsPPM = min(*f.foundRoundsPPM+million/foundSamples, million)
 }
 
-// noteServed is for each task that lets go of its claims, and has not failed.
-func (f *forecaster) noteServed() {
+// NoteServed is for each task that lets go of its claims, and has not failed.
+func (f *Forecaster) NoteServed() {
 	*f.foundRoundsPPM -= (*f.foundRoundsPPM + foundSamples - 1) / foundSamples
 }

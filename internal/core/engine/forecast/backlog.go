@@ -1,6 +1,9 @@
-package engine
+package forecast
 
-import "larchfield.example/unidose/internal/core/engine/instances"
+import (
+	"larchfield.example/unidose/internal/core/engine/instances"
+	"larchfield.example/unidose/internal/core/engine/tenants"
+)
 
 // A task that is admitted only to wait out its deadline fails for good, where one that is
 // refused is sent again. So a cell admits no more than it can work off in time.
@@ -30,8 +33,8 @@ type allowance struct{ percent, ratio int64 }
 var likelyWork, possibleWork = allowance{40, 6}, allowance{48, 12}
 
 // isBacklogged reports whether a new task of the tenant would wait too long.
-func (f *forecaster) isBacklogged(tenant *tenantLoad) bool {
-	for _, in := range tenant.route {
+func (f *Forecaster) isBacklogged(tenant *tenants.Load) bool {
+	for _, in := range tenant.Route {
 		if f.parksFor(in) {
 			continue
 		}
@@ -43,7 +46,7 @@ func (f *forecaster) isBacklogged(tenant *tenantLoad) bool {
 }
 
 // The settings may name any system, but a task that waits for its reply, or in its lane, is never parked.
-func (f *forecaster) parksFor(in *instances.Instance) bool {
+func (f *Forecaster) parksFor(in *instances.Instance) bool {
 	return in.Of.Marked && f.pool.MayDefer(in.Of)
 }
 
@@ -52,20 +55,20 @@ func (a allowance) turns(length, held, perTurn int) int64 {
 	return (int64(length) + int64(held)/a.ratio) / int64(perTurn)
 }
 
-func (f *forecaster) allowedUS(a allowance) int64 {
+func (f *Forecaster) allowedUS(a allowance) int64 {
 	return f.now.TimeToCallMS() * 1000 / 100 * a.percent
 }
 
-func (f *forecaster) exceeds(a allowance, length, held, perTurn int, turnUS int64) bool {
+func (f *Forecaster) exceeds(a allowance, length, held, perTurn int, turnUS int64) bool {
 	return a.turns(length, held, perTurn)*turnUS > f.allowedUS(a)
 }
 
 // A system that few tasks need must not stop the others, as it would if it were gone for good.
-func (f *forecaster) isDoneWithout(in *instances.Instance) bool {
+func (f *Forecaster) isDoneWithout(in *instances.Instance) bool {
 	return fewNeedIt(in) && f.pool.OutOfReach(in) && f.now.Ticks() > in.Breaker.LostTick()+f.now.BriefOutageTicks()
 }
 
-func (f *forecaster) overfills(tenant *tenantLoad, in *instances.Instance) bool {
+func (f *Forecaster) overfills(tenant *tenants.Load, in *instances.Instance) bool {
 	if f.isDoneWithout(in) {
 		return false
 	}
@@ -79,7 +82,7 @@ func (f *forecaster) overfills(tenant *tenantLoad, in *instances.Instance) bool 
 }
 
 // likelyWaitUS is how long the system's likely work holds up a new task of the tenant, less some calls that are counted elsewhere.
-func (f *forecaster) likelyWaitUS(tenant *tenantLoad, in *instances.Instance, counted int) int64 {
+func (f *Forecaster) likelyWaitUS(tenant *tenants.Load, in *instances.Instance, counted int) int64 {
 	needed, planned := f.callsOf(tenant, in)
 	allNeeded, allPlanned := f.queueFor(tenant, in)
 	length := max(0, allNeeded+likely(in, allPlanned)-counted)
@@ -92,12 +95,12 @@ const jointPercent = 45
 // areTooManyRounds judges the rounds that a new task would wait for, of which its tenant holds so many.
 // They may begin only once the longest backlog has cleared. So the part of jointPercent which that takes
 // is lost to their allowance too. It counts for no more than likelyWork, so a flood leaves others a few rounds.
-func (f *forecaster) areTooManyRounds(tenant *tenantLoad, a allowance, rounds, held int, roundUS int64) bool {
+func (f *Forecaster) areTooManyRounds(tenant *tenants.Load, a allowance, rounds, held int, roundUS int64) bool {
 	if rounds == 0 {
 		return false
 	}
 	var backlogUS int64
-	for _, in := range tenant.route {
+	for _, in := range tenant.Route {
 		if !f.parksFor(in) && !f.isDoneWithout(in) {
 			backlogUS = max(backlogUS, f.likelyWaitUS(tenant, in, likely(in, rounds))) // A round stands for one task's call.
 		}
@@ -109,7 +112,7 @@ func (f *forecaster) areTooManyRounds(tenant *tenantLoad, a allowance, rounds, h
 // overfillsProbation is for a system that tasks have been sparing: they need it, act, and then have
 // nothing to tell it, as when a bin is empty. Such a probe ends no probation, so the tasks go on one
 // at a time even once the system is back.
-func (f *forecaster) overfillsProbation(tenant *tenantLoad, in *instances.Instance) bool {
+func (f *Forecaster) overfillsProbation(tenant *tenants.Load, in *instances.Instance) bool {
 	// In lanes, the many tasks that don't need the system pass that queue, and must not be refused for it.
 	if !in.Breaker.OnProbation() || !in.Breaker.IsSpared() || fewNeedIt(in) && !f.now.IsTotal() {
 		return false
@@ -122,9 +125,9 @@ func (f *forecaster) overfillsProbation(tenant *tenantLoad, in *instances.Instan
 func fewNeedIt(in *instances.Instance) bool { return in.Health.SkippedPpm > maxSkippedPPM }
 
 // callsOf counts the tenant's needed calls to the system, and as many as it may have planned.
-func (f *forecaster) callsOf(tenant *tenantLoad, in *instances.Instance) (needed, planned int) {
-	needed = int(tenant.needed[in.Of.Index])
-	return needed, min(in.Planned, max(0, tenant.tasks-needed))
+func (f *Forecaster) callsOf(tenant *tenants.Load, in *instances.Instance) (needed, planned int) {
+	needed = int(tenant.Needed[in.Of.Index])
+	return needed, min(in.Planned, max(0, tenant.Tasks-needed))
 }
 
 // likely is how many of so many planned calls will be needed, if tasks go on as they have of late.
@@ -133,24 +136,24 @@ func likely(in *instances.Instance, planned int) int {
 }
 
 // turnUS is how long a call keeps its place in the system's window.
-func (f *forecaster) turnUS(in *instances.Instance) int64 {
+func (f *Forecaster) turnUS(in *instances.Instance) int64 {
 	if in.Health.TurnUs != 0 {
 		return in.Health.TurnUs
 	}
 	return f.pool.CallMS(in) * 1000 / firstTurnShare
 }
 
-// noteNeeded is for a planned call that a task turns out to need.
-func noteNeeded(in *instances.Instance) { in.Health.SkippedPpm -= in.Health.SkippedPpm / skipSamples }
+// NoteNeeded is for a planned call that a task turns out to need.
+func NoteNeeded(in *instances.Instance) { in.Health.SkippedPpm -= in.Health.SkippedPpm / skipSamples }
 
-// noteSkipped is for one that a task does without, though it has not failed.
-func noteSkipped(in *instances.Instance) {
+// NoteSkipped is for one that a task does without, though it has not failed.
+func NoteSkipped(in *instances.Instance) {
 	in.Health.SkippedPpm += (million - in.Health.SkippedPpm) / skipSamples
 }
 
-// timeTurn follows a good reply to a call that was bound at that time, and is told whether its task held up a round meanwhile.
+// TimeTurn follows a good reply to a call that was bound at that time, and is told whether its task held up a round meanwhile.
 // The sample is capped, because the cell's time also runs while the cell stalls.
-func (f *forecaster) timeTurn(in *instances.Instance, boundMS int64, inRound bool) {
+func (f *Forecaster) TimeTurn(in *instances.Instance, boundMS int64, inRound bool) {
 	h := in.Health
 	samples := min(max(minTurnSamples, turnWindows*f.pool.SureWindow(in)), maxTurnSamples)
 	h.TurnSamples = min(max(h.TurnSamples, firstTurnSamples)+1, uint32(samples))

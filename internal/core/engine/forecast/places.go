@@ -1,9 +1,10 @@
-package engine
+package forecast
 
 import (
 	"slices"
 
 	"larchfield.example/unidose/internal/core/engine/instances"
+	"larchfield.example/unidose/internal/core/engine/tenants"
 )
 
 // Tasks that wait for an instance keep their places in the cell. Each tenant has only its share of those, but an
@@ -11,7 +12,7 @@ import (
 // by the same rule: none may hold more than is still free. All that are out of reach count as one.
 
 // countStranded is for each tick. While their number is large and steady, it finds only once in a rota whom they hold up.
-func (f *forecaster) countStranded(rota rota, countBehindDoubts func()) {
+func (f *Forecaster) countStranded(rota Rota, countBehindDoubts func()) {
 	before := *f.stranded
 	*f.stranded = 0
 	for in := range f.pool.Awake() {
@@ -19,7 +20,7 @@ func (f *forecaster) countStranded(rota rota, countBehindDoubts func()) {
 			*f.stranded += uint64(in.Unfinished)
 		}
 	}
-	if isSteady := max(before, *f.stranded) <= min(before, *f.stranded)*9/8; isSteady && !rota.hasTurn(0) {
+	if isSteady := max(before, *f.stranded) <= min(before, *f.stranded)*9/8; isSteady && !rota.HasTurn(0) {
 		return
 	}
 	*f.servedBytes = 0
@@ -32,7 +33,7 @@ func (f *forecaster) countStranded(rota rota, countBehindDoubts func()) {
 	if *f.stranded == 0 {
 		return
 	}
-	for tenant := range f.tenants.allLoads() {
+	for tenant := range f.tenants.All() {
 		f.countStrandedOf(tenant)
 		f.countServed(tenant, likelyWeight(tenant))
 	}
@@ -40,7 +41,7 @@ func (f *forecaster) countStranded(rota rota, countBehindDoubts func()) {
 
 // anyPeerIsStuck reports whether an instance that is not its system's only one has a call in doubt, or one that it has voided.
 // If none has, no task need be looked at.
-func (f *forecaster) anyPeerIsStuck() bool {
+func (f *Forecaster) anyPeerIsStuck() bool {
 	for in := range f.pool.Awake() {
 		if in.InDoubt+in.Repeated > 0 && in.Of.Serving > 1 {
 			return true
@@ -52,16 +53,16 @@ func (f *forecaster) anyPeerIsStuck() bool {
 func hasPeersAndDoubts(in *instances.Instance) bool { return in.InDoubt > 0 && in.Of.Serving > 1 }
 
 // isStranded reports whether another instance keeps most of the tenant's tasks from calling this one.
-func (f *forecaster) isStranded(tenant *tenantLoad, in *instances.Instance) bool {
-	return slices.ContainsFunc(tenant.route, func(other *instances.Instance) bool {
+func (f *Forecaster) isStranded(tenant *tenants.Load, in *instances.Instance) bool {
+	return slices.ContainsFunc(tenant.Route, func(other *instances.Instance) bool {
 		letsTasksBy := fewNeedIt(other) || f.parksFor(other)
 		return other != in && !letsTasksBy && f.pool.Strands(other)
 	})
 }
 
-func (f *forecaster) countStrandedOf(tenant *tenantLoad) {
-	for _, in := range tenant.route {
-		if needed, planned := tenant.needed[in.Of.Index], tenant.planned[in.Of.Index]; needed+planned > 0 && f.isStranded(tenant, in) {
+func (f *Forecaster) countStrandedOf(tenant *tenants.Load) {
+	for _, in := range tenant.Route {
+		if needed, planned := tenant.Needed[in.Of.Index], tenant.Planned[in.Of.Index]; needed+planned > 0 && f.isStranded(tenant, in) {
 			in.Health.StrandedNeeded += uint32(needed)
 			in.Health.StrandedPlanned += uint32(planned)
 		}
@@ -70,31 +71,31 @@ func (f *forecaster) countStrandedOf(tenant *tenantLoad) {
 
 // queueFor counts the instance's calls that a new task of the tenant may have to wait for. Those of
 // stranded tenants are in nobody's way but each other's, since they all come at once when their outage ends.
-func (f *forecaster) queueFor(tenant *tenantLoad, in *instances.Instance) (needed, planned int) {
+func (f *Forecaster) queueFor(tenant *tenants.Load, in *instances.Instance) (needed, planned int) {
 	h := in.Health
 	if h.StrandedNeeded+h.StrandedPlanned+h.NeededBehindDoubts == 0 || f.isStranded(tenant, in) {
 		return in.Needed, in.Planned
 	}
 	apart := h.StrandedNeeded
-	if !slices.ContainsFunc(tenant.route, func(other *instances.Instance) bool { return other != in && hasPeersAndDoubts(other) }) {
+	if !slices.ContainsFunc(tenant.Route, func(other *instances.Instance) bool { return other != in && hasPeersAndDoubts(other) }) {
 		apart += h.NeededBehindDoubts
 	}
 	return max(0, in.Needed-int(apart)), max(0, in.Planned-int(h.StrandedPlanned))
 }
 
 // hasItsShare is false for a system's only instance, which has nobody to leave room for.
-func (f *forecaster) hasItsShare(tenant *tenantLoad, in *instances.Instance) bool {
+func (f *Forecaster) hasItsShare(tenant *tenants.Load, in *instances.Instance) bool {
 	if in.Of.Serving == 1 {
 		return false
 	}
-	held, free := in.Unfinished, f.placesFor(tenant)-f.tenants.allTasks()
+	held, free := in.Unfinished, f.placesFor(tenant)-f.tenants.Tasks()
 	needed, planned := f.queueFor(tenant, in)
 	held -= in.Needed - needed + in.Planned - planned // Those count in the share of the instance that strands them.
 	return held >= free || int(*f.stranded) >= free && f.pool.OutOfReach(in)
 }
 
-// countBehindDoubt is for a needed call whose task is stuck at another instance. It is not counted as stranded too.
-func (f *forecaster) countBehindDoubt(tenant *tenantLoad, in *instances.Instance) {
+// CountBehindDoubt is for a needed call whose task is stuck at another instance. It is not counted as stranded too.
+func (f *Forecaster) CountBehindDoubt(tenant *tenants.Load, in *instances.Instance) {
 	if !f.isStranded(tenant, in) {
 		in.Health.NeededBehindDoubts++
 	}

@@ -1,9 +1,10 @@
-package engine
+package forecast
 
 import (
 	"slices"
 
 	"larchfield.example/unidose/internal/core/engine/instances"
+	"larchfield.example/unidose/internal/core/engine/tenants"
 )
 
 // Every replica has the tasks in flight in memory, and copies them several times for each checkpoint. So a cell has
@@ -21,34 +22,34 @@ const (
 	replySamples                 = 64
 )
 
-// places is how many tasks may be in flight, if they are like those that are.
-func (f *forecaster) places() int { return f.placesAt(f.flightBytes()) }
+// Places is how many tasks may be in flight, if they are like those that are.
+func (f *Forecaster) Places() int { return f.placesAt(f.flightBytes()) }
 
 // placesFor is places as it is for one tenant.
-func (f *forecaster) placesFor(tenant *tenantLoad) int {
+func (f *Forecaster) placesFor(tenant *tenants.Load) int {
 	if *f.stranded == 0 || !f.isServed(tenant) {
-		return f.places()
+		return f.Places()
 	}
 	return f.placesAt(min(f.flightBytes(), int64(*f.servedBytes)+f.mostBytes()/2))
 }
 
-func (f *forecaster) flightBytes() int64 { return f.tenants.allWeight() + int64(*f.expectedReplyBytes) }
+func (f *Forecaster) flightBytes() int64 { return f.tenants.Weight() + int64(*f.expectedReplyBytes) }
 
-func (f *forecaster) mostBytes() int64 {
+func (f *Forecaster) mostBytes() int64 {
 	return max(leastFlightBytes, int64(f.now.Settings().GetMaxInFlight())*placeBytes)
 }
 
 // placesAt is told what the tasks in flight count for.
-func (f *forecaster) placesAt(weight int64) int {
+func (f *Forecaster) placesAt(weight int64) int {
 	most := int64(f.now.Settings().GetMaxInFlight())
-	if f.tenants.allTasks() == 0 {
+	if f.tenants.Tasks() == 0 {
 		return int(most)
 	}
-	return int(min(most, f.mostBytes()*int64(f.tenants.allTasks())/weight))
+	return int(min(most, f.mostBytes()*int64(f.tenants.Tasks())/weight))
 }
 
-// weighReply learns from a good reply, which is no longer one that is expected.
-func (f *forecaster) weighReply(in *instances.Instance, reply []byte) {
+// WeighReply learns from a good reply, which is no longer one that is expected.
+func (f *Forecaster) WeighReply(in *instances.Instance, reply []byte) {
 	h := in.Health
 	*f.expectedReplyBytes -= min(*f.expectedReplyBytes, uint64(h.ReplyBytes))
 	switch {
@@ -60,15 +61,15 @@ func (f *forecaster) weighReply(in *instances.Instance, reply []byte) {
 }
 
 // countExpectedReplies is for each tick.
-func (f *forecaster) countExpectedReplies() {
+func (f *Forecaster) countExpectedReplies() {
 	*f.expectedReplyBytes = 0
 	for in := range f.pool.Awake() {
 		*f.expectedReplyBytes += uint64(in.Unfinished) * uint64(in.Health.ReplyBytes)
 	}
 }
 
-// expectReplies counts a new task's, until the next tick.
-func (f *forecaster) expectReplies(tenant *tenantLoad, weight int64) {
+// ExpectReplies counts a new task's, until the next tick.
+func (f *Forecaster) ExpectReplies(tenant *tenants.Load, weight int64) {
 	replies := replyBytes(tenant)
 	*f.expectedReplyBytes += uint64(replies)
 	if *f.stranded > 0 {
@@ -77,21 +78,21 @@ func (f *forecaster) expectReplies(tenant *tenantLoad, weight int64) {
 }
 
 // replyBytes is what all the replies to one of the tenant's tasks are likely to take.
-func replyBytes(t *tenantLoad) (bytes int64) {
-	for _, in := range t.route {
+func replyBytes(t *tenants.Load) (bytes int64) {
+	for _, in := range t.Route {
 		bytes += int64(in.Health.ReplyBytes)
 	}
 	return bytes
 }
 
 // likelyWeight is about what its tasks will weigh once they have their replies.
-func likelyWeight(t *tenantLoad) int64 { return max(t.weight, int64(t.tasks)*replyBytes(t)) }
+func likelyWeight(t *tenants.Load) int64 { return max(t.Weight, int64(t.Tasks)*replyBytes(t)) }
 
-func (f *forecaster) isServed(tenant *tenantLoad) bool {
-	return !slices.ContainsFunc(tenant.route, f.pool.Strands)
+func (f *Forecaster) isServed(tenant *tenants.Load) bool {
+	return !slices.ContainsFunc(tenant.Route, f.pool.Strands)
 }
 
-func (f *forecaster) countServed(tenant *tenantLoad, bytes int64) {
+func (f *Forecaster) countServed(tenant *tenants.Load, bytes int64) {
 	if f.isServed(tenant) {
 		*f.servedBytes += uint64(bytes)
 	}
