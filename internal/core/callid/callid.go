@@ -1,4 +1,4 @@
-// Package callid reads the id of an attempt at a call, which is cell:number:tenant:task:call[:vN]:attempt.
+// Package callid makes and reads the id of an attempt at a call, which is cell:number:tenant:task:call[:vN]:attempt.
 package callid
 
 import (
@@ -55,3 +55,12 @@ func split(call string) (parts [5]string) {
 	}
 	return parts
 }
+
+// Attempt returns the attempt's number, or 0 for an id that has none.
+func Attempt(id string) uint32 {
+	number, _ := strconv.ParseUint(id[strings.LastIndexByte(id, ':')+1:], 10, 32)
+	return uint32(number)
+}
+
+// AttemptsPrefix begins the id of each attempt at that one's call.
+func AttemptsPrefix(id string) string { return id[:strings.LastIndexByte(id, ':')+1] }

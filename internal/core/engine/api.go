@@ -6,6 +6,7 @@ import (
 	"larchfield.example/unidose/internal/core/engine/planning"
 	"larchfield.example/unidose/internal/core/engine/present"
 	"larchfield.example/unidose/internal/core/engine/view"
+	"larchfield.example/unidose/internal/core/wire"
 )
 
 // These lie in the packages below, and are part of what the engine's users see.
@@ -43,3 +44,8 @@ const (
 
 // ListTop is above every place in a list.
 var ListTop = view.ListTop
+
+// AttemptID returns the id of an attempt, counted from 1, at a task's call.
+func AttemptID(task *wire.Task, callName string, attempt uint32) string {
+	return ondisk.AttemptID(task, callName, attempt)
+}

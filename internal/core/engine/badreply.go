@@ -9,9 +9,6 @@ import "larchfield.example/unidose/internal/core/wire"
 // replies. By default it ends at a little over three minutes.
 const maxDoublings = 6
 
-// Unreadable stands in an incident for a reply that was too bad to pass on.
-const Unreadable = `"unreadable"`
-
 func (e *Engine) badReply(bad *wire.BadReply) Refusal {
 	switch call := e.boundCall(bad.Call); {
 	case !call.exists() && bad.Performed:

@@ -162,8 +162,8 @@ func (e *Engine) showsEffect(task *wire.Task, callName string, reply []byte) boo
 		return true
 	case e.calls[index].Harmless:
 		return false
-	case e.readerOf(task.Request, index).isPartial(reply):
-		return callNamed(task, callName).GetStage() != wire.Call_BOUND
+	case e.judge.readerOf(task.Request, index).isPartial(reply):
+		return ondisk.CallNamed(task, callName).GetStage() != wire.Call_BOUND
 	default:
 		return !e.rules.ChangedNothing(index, reply)
 	}

@@ -228,7 +228,7 @@ func (t liveTask) foldVoid(void *wire.Settled) {
 		}
 		sameWitnesses := last.Instance == nil && last.Shim == void.Shim && slices.Equal(last.Settlers, void.Settlers)
 		if len(last.Reply)+len(void.Reply) == 0 && sameWitnesses {
-			void.VoidFrom = cmp.Or(last.VoidFrom, attemptNumber(last.Call))
+			void.VoidFrom = cmp.Or(last.VoidFrom, callid.Attempt(last.Call))
 			t.ownRare().Settled = slices.Delete(t.rare().Settled, i, i+1)
 		}
 		return

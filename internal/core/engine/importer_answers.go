@@ -35,7 +35,7 @@ func (last lastAnswers) add(task *wire.Task) {
 
 // hasOwnReply reports whether the call's latest attempt was answered by its system, and not by a person.
 func hasOwnReply(task *wire.Task, name string, call *wire.Call) bool {
-	if call.Stage != wire.Call_ANSWERED || !LatestIsMade(call) {
+	if call.Stage != wire.Call_ANSWERED || !ondisk.LatestIsMade(call) {
 		return false
 	}
 	return !slices.ContainsFunc(task.Resolutions, func(r *wire.Resolve) bool { return callid.Name(r.Reply.GetCall()) == name })
@@ -44,7 +44,7 @@ func hasOwnReply(task *wire.Task, name string, call *wire.Call) bool {
 func (last lastAnswers) whereabouts(system string) *wire.Whereabouts {
 	w := &wire.Whereabouts{Address: recipient.UnknownAddress}
 	if answer, found := last[system]; found {
-		w.Answered = []byte(AttemptID(answer.task, answer.name, callNamed(answer.task, answer.name).Voids+1))
+		w.Answered = []byte(ondisk.AttemptID(answer.task, answer.name, ondisk.CallNamed(answer.task, answer.name).Voids+1))
 	}
 	return w
 }

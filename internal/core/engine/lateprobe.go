@@ -39,10 +39,10 @@ func (t liveTask) giveUpIfTooLateToProbe(call call) bool {
 // hearDropped takes the reply to a probe whose task has meanwhile failed. Only a harmless call is dropped
 // so, and nothing is at stake if the reply is in truth an old one.
 func (e *Engine) hearDropped(a attempt, reply *wire.Reply) {
-	if a.spec == nil || a.call().Stage != wire.Call_DROPPED || len(reply.Body) == 0 {
+	if a.task == nil || a.call().Stage != wire.Call_DROPPED || len(reply.Body) == 0 {
 		return
 	}
-	in := e.pool.Find(a.spec.system.Name, reply.Instance)
+	in := e.pool.Find(e.calls[a.index].system.Name, reply.Instance)
 	if in == nil || !in.Of.Harmless || e.pool.MayDefer(in.Of) {
 		return
 	}

@@ -2,183 +2,41 @@ package engine
 
 import (
 	"bytes"
-	"slices"
-	"strconv"
 	"strings"
 
 	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/engine/incidents"
+	"larchfield.example/unidose/internal/core/engine/ondisk"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
-// A person who resolves a call can be wrong, and so can a system that calls one void.
-// The truth may then turn up later: in a reply that was stuck in a connection or in a
-// shim's journal, or in the system's action log. This file holds it against what the
-// cell believed. Where they differ, there has been an incident.
-
-// An attempt is one that a task made, whether or not the task has ended.
-type attempt struct {
-	id      string
-	number  uint32
-	task    *wire.Task
-	program Program
-	spec    *declaredCall
-	reader  replyReader
-	// If the task is in flight, task is a copy. Until its call has finished, that may change as the attempt
-	// is weighed, so live is then the call itself.
-	live call
-	// heard is the system's first reply, if a late one is being weighed against somebody's word.
-	heard []byte
-}
-
-// An informant brings proof of what became of an attempt. It is either a shim or a person.
-type informant struct{ shim, person string }
-
-// attemptNumber returns 0 for an id that has none.
-func attemptNumber(id string) uint32 {
-	number, _ := strconv.ParseUint(id[strings.LastIndexByte(id, ':')+1:], 10, 32)
-	return uint32(number)
-}
-
-// attemptsPrefix begins the id of each attempt at that one's call.
-func attemptsPrefix(id string) string { return id[:strings.LastIndexByte(id, ':')+1] }
+// Package proof weighs what turns up against what the cell believed. This file finds the attempt, and has its call take the proof.
 
 // findAttempt also finds the attempts that a tenant made in another cell.
 func (e *Engine) findAttempt(id string) (found attempt, made bool) {
 	tenant, name, _ := callid.Parse(id)
 	index, known := FindCall(e.rules, callid.Name(id))
-	if attemptNumber(id) == 0 || !known {
+	if callid.Attempt(id) == 0 || !known {
 		return attempt{}, false
 	}
-	a := attempt{id: strings.Clone(id), number: attemptNumber(id), spec: &e.calls[index]}
+	a := attempt{id: strings.Clone(id), number: callid.Attempt(id), name: e.calls[index].Name, index: index, harmless: e.calls[index].Harmless}
+	var program Program
 	if task := e.named(taskKey{tenant, name}); task.exists() {
-		a.task, a.program = task.saved(), e.program
+		a.task, program = task.saved(), e.program
 		if call := task.call(index); call.unfinished() {
-			a.live = call
+			a.live = call.saved
 		}
 	} else if record := e.storedRecord(taskKey{tenant, name}); record != nil {
-		a.task, a.program = e.decodeRecord(record)
+		a.task, program = e.decodeRecord(record)
 	}
-	if a.program == nil || a.call() == nil || AttemptID(a.task, a.spec.Name, a.number) != id {
+	if program == nil {
 		return attempt{}, false
 	}
-	a.reader = e.readerOf(a.task.Request, index)
-	call := a.call()
-	return a, a.number <= call.Voids || a.number == call.Voids+1 && LatestIsMade(call)
-}
-
-// LatestIsMade reports whether the call has had an attempt after those that were voided.
-func LatestIsMade(call *wire.Call) bool {
-	return call.Stage == wire.Call_BOUND || call.Stage == wire.Call_ANSWERED && call.Taken == 0
-}
-
-// call returns nil if the build that ran the task had no such call.
-func (a attempt) call() *wire.Call {
-	if a.live.exists() {
-		return a.live.saved()
+	a.program, a.reader = program, e.judge.readerOf(a.task.Request, index)
+	if a.call() == nil || ondisk.AttemptID(a.task, a.name, a.number) != id {
+		return attempt{}, false
 	}
-	return callNamed(a.task, a.spec.Name)
-}
-
-// settled returns nil unless the attempt ended on somebody's word.
-func (a attempt) settled() *wire.Settled { return settledOf(a.task, a.id) }
-
-func settledOf(task *wire.Task, id string) *wire.Settled {
-	number := attemptNumber(id)
-	for _, settled := range task.GetSettled() {
-		folded := settled.VoidFrom != 0 && settled.VoidFrom <= number && number < attemptNumber(settled.Call)
-		if settled.Call == id || folded && callid.Name(settled.Call) == callid.Name(id) {
-			return settled
-		}
-	}
-	return nil
-}
-
-// InstanceOf names the instance that one of the task's attempts went to.
-func InstanceOf(task *wire.Task, id string) string {
-	if settled := settledOf(task, id); settled != nil && settled.Instance != nil {
-		return *settled.Instance
-	}
-	return callNamed(task, callid.Name(id)).GetInstance()
-}
-
-func (a attempt) instance() string { return InstanceOf(a.task, a.id) }
-
-// believed returns the reply that the cell holds for the attempt, which is empty if
-// that is void. It holds none while the attempt is out.
-func (a attempt) believed() (reply []byte, held bool) {
-	if settled := a.settled(); settled != nil {
-		return settled.Reply, true
-	}
-	if a.number <= a.call().Voids {
-		return nil, true
-	}
-	return a.call().Reply, a.call().Stage == wire.Call_ANSWERED
-}
-
-// contradiction returns the kind of incident that the truth proves, or "".
-func (a attempt) contradiction(truth []byte) string {
-	believed, held := a.believed()
-	switch {
-	case !held, len(believed) == 0 && len(truth) == 0:
-	case len(believed) > 0 && len(truth) > 0:
-		if !a.program.Agree(a.spec.index, believed, truth) {
-			return incidents.DifferentReply
-		}
-	case a.spec.Harmless: // Whether such a call was performed matters to nobody.
-	case len(truth) == 0:
-		return incidents.PerformedButVoid
-	default:
-		return incidents.VoidedButPerformed
-	}
-	return ""
-}
-
-func (a attempt) incident(kind string, truth []byte, from informant) *wire.Incident {
-	believed, _ := a.believed()
-	incident := &wire.Incident{
-		Id: a.id + "/" + kind, Kind: kind, Call: a.id, Instance: a.instance(), Request: a.task.Request, AdmittedMs: a.task.AdmittedMs,
-		Believed: bytes.Clone(believed), Truth: bytes.Clone(truth), Shim: strings.Clone(from.shim), Reporter: from.person,
-		Taken: kind == incidents.VoidedButPerformed && a.call().Taken == a.number,
-	}
-	if string(truth) == Unreadable {
-		incident.Id += "/unreadable" // The same proof may yet come in a form that can be read.
-	}
-	for _, r := range a.task.Resolutions {
-		if r.Reply.GetCall() == a.id {
-			incident.Resolved = &wire.Signature{By: r.By, Why: r.Why, AtMs: r.AtMs}
-		}
-	}
-	return incident
-}
-
-// weigh raises an incident if the truth contradicts what was believed of the attempt.
-func (e *Engine) weigh(a attempt, truth []byte, from informant) {
-	kind := a.contradiction(truth)
-	if kind == "" || kind == incidents.PerformedButVoid && e.stoodForAnother(a) {
-		return
-	}
-	e.raise(a.incident(kind, truth, from))
-	if task := e.named(taskKey{a.task.Tenant, a.task.Id}); task.exists() {
-		task.call(a.spec.index).takeProof()
-	}
-}
-
-// stoodForAnother reports whether the attempt was never sent, and what a person said of it is true
-// of an earlier one. takeProof asks for such a word when that one's reply can't be read.
-func (e *Engine) stoodForAnother(a attempt) bool {
-	said := a.settled()
-	return said != nil && said.Shim == "" && slices.ContainsFunc(e.incidents.Under(attemptsPrefix(a.id)), func(incident *wire.Incident) bool {
-		return incident.Kind == incidents.VoidedButPerformed && attemptNumber(incident.Call) < a.number &&
-			a.bearsOut(incident.Truth, said.Reply)
-	})
-}
-
-func (a attempt) bearsOut(truth, said []byte) bool {
-	if a.reader.isPartial(truth) {
-		return a.reader.proves(truth) && !a.reader.amends(said, truth)
-	}
-	return a.program.Agree(a.spec.index, said, truth)
+	return a, a.wasMade()
 }
 
 // takeProof keeps a call from being made again once an earlier attempt is known to
@@ -199,7 +57,7 @@ func (c call) takeProof() {
 			continue
 		}
 		if performed = true; !wire.IsNotFinal(incident.Truth) && task.engine.program.Understands(c.spec.index, incident.Truth) {
-			incident.Taken, c.ownRare().Taken = true, attemptNumber(incident.Call)
+			incident.Taken, c.ownRare().Taken = true, callid.Attempt(incident.Call)
 			e.amend(incident) // The task's own record will show it now.
 			c.answer(incident.Truth)
 			return
@@ -224,7 +82,7 @@ func (c call) takeProof() {
 
 // provesPerformed returns a test of whether an incident shows that some attempt at the call was performed.
 func (c call) provesPerformed() func(*wire.Incident) bool {
-	own := attemptsPrefix(c.attemptID())
+	own := callid.AttemptsPrefix(c.attemptID())
 	return func(incident *wire.Incident) bool {
 		return incident.Kind == incidents.VoidedButPerformed && (strings.HasPrefix(incident.Call, own) || c.repeatsForgotten(incident))
 	}
@@ -250,66 +108,101 @@ func (e *Engine) takeEvidence(evidence *wire.Evidence) Receipt {
 	return Receipt{}
 }
 
-func isSound(evidence *wire.Evidence) bool {
-	return (len(evidence.Replies) > 0 || evidence.Void) && len(evidence.Replies) <= MaxEvidenceReplies &&
-		!slices.ContainsFunc(evidence.Replies, func(reply []byte) bool { return len(reply) == 0 })
-}
-
 // weighEvidence returns the request of the task that it is about, if that is known.
 func (e *Engine) weighEvidence(evidence *wire.Evidence) (request []byte) {
 	a, made := e.findAttempt(evidence.Call)
-	switch {
-	case !made:
+	if !made {
 		return e.weighUnrecorded(evidence)
-	case len(evidence.Replies) == 0:
-		if e.provesVoid(a, evidence) {
-			e.weigh(a, nil, informant{person: evidence.By})
-		}
-	default:
-		e.weighPerformances(a, evidence)
 	}
+	e.judge.weighLog(a, evidence)
 	return a.task.Request
 }
 
-// provesVoid is for a log that has no performance of the attempt. That another instance or controller never performed it is no news.
-func (e *Engine) provesVoid(a attempt, evidence *wire.Evidence) bool {
-	if evidence.Instance != a.instance() {
+func (c call) reader() replyReader {
+	return c.task.engine.judge.readerOf(c.task.request(), c.spec.index)
+}
+
+// retakeProof ends the doubt that takeProof began because it had only that partial reply.
+func (c call) retakeProof(partial []byte) {
+	if c.Binding.Stopped && c.Binding.Nonce == 0 && bytes.Equal(c.rare().Heard, partial) {
+		c.change(func() { c.unbind(wire.Call_NEEDED) })
+		c.takeProof()
+	}
+}
+
+// keepAsProof takes a reply that can't answer its call, because it is partial, abridged or unasked.
+// If it proves nothing, a person may still say that nothing was done.
+func (c call) keepAsProof(reply []byte, shim string) {
+	e, reader := c.task.engine, c.reader()
+	if c.spec.Harmless || !reader.proves(reply) {
+		return
+	}
+	if len(c.rare().Heard) == 0 || reader.yields(c.rare().Heard, reply) && !reader.isPartial(reply) {
+		c.notePerformed(bytes.Clone(reply))
+	} else if a, made := e.findAttempt(c.attemptID()); made {
+		e.judge.weighSecond(a, c.rare().Heard, reply, shim)
+	}
+}
+
+// contradicts reports whether a reply, or with no body a void, goes against the proof that was
+// kept of the attempt which is out. bySystem is false for a person's word, whose ref may be made up.
+func (c call) contradicts(body []byte, bySystem bool) bool {
+	switch heard := c.rare().Heard; {
+	case len(body) == 0 && bySystem && c.redeliveries() > 0:
+		return true // It speaks only of the first sending.
+	case len(heard) == 0:
 		return false
+	case len(body) == 0:
+		return len(ProofOf(c.saved().Binding)) > 0
+	case c.reader().isPartial(heard):
+		return !bySystem && c.reader().amends(body, heard)
+	case bySystem && c.reader().yields(heard, body):
+		return false
+	default:
+		return !c.task.engine.program.Agree(c.spec.index, heard, body)
 	}
-	return a.couldBeVoid()
 }
 
-// MaxEvidenceReplies bounds the performances of one attempt that are told apart.
-const MaxEvidenceReplies = 16
-
-// weighPerformances holds one performance against what was believed: the one that the
-// cell has the reply of, or else the first. Any other is a repeat.
-func (e *Engine) weighPerformances(a attempt, evidence *wire.Evidence) {
-	from := informant{person: evidence.By}
-	e.correctByLog(a, evidence.Replies)
-	believed, _ := a.believed()
-	own := slices.IndexFunc(evidence.Replies, func(reply []byte) bool { return bytes.Equal(reply, believed) })
-	if known := RefOf(e.firstReply(a, &wire.Reply{Unasked: true})); own < 0 {
-		own = max(0, slices.IndexFunc(evidence.Replies, func(reply []byte) bool { return sameRef(known, RefOf(reply)) }))
-	}
-	e.weigh(a, evidence.Replies[own], from)
-	if a.spec.Harmless {
+// weighHeard comes before a reply answers its call.
+func (c call) weighHeard(reply *wire.Reply) {
+	if len(c.rare().Heard) == 0 {
 		return
 	}
-	e.weighLoggedRequest(a, evidence)
-	e.weighLoggedRepeats(a, evidence, own)
+	if a, made := c.task.engine.findAttempt(c.attemptID()); made {
+		c.task.engine.judge.weighHeard(a, c.rare().Heard, reply)
+	}
 }
 
-// weighLoggedRequest takes a performance of another request for one that the record does not show, so both count.
-func (e *Engine) weighLoggedRequest(a attempt, evidence *wire.Evidence) {
-	sent := e.rules.Sent(a.spec.index, a.task)
-	if !incidents.Differ(sent, evidence.Request) {
-		return
+// judged is the cell and its rules, as its judge knows them.
+type judged struct{ e *Engine }
+
+func (j judged) CheckReply(call int, reply []byte) error { return j.e.rules.CheckReply(call, reply) }
+func (j judged) Sent(call int, task *wire.Task) string   { return j.e.rules.Sent(call, task) }
+func (j judged) Raise(incident *wire.Incident)           { j.e.raise(incident) }
+
+func (j judged) Rebuild(call int, logged []byte, atMS int64) []byte {
+	return j.e.rules.Rebuild(call, logged, atMS)
+}
+
+func (j judged) Amends(request []byte, call int, believed, truth []byte) bool {
+	fresh, _ := j.e.rules.Start(request)
+	return len(fresh.Amend(call, believed, truth)) > 0
+}
+
+func (j judged) Correct(incident *wire.Incident) {
+	j.e.table.Digest.Add(incident.Id, incident.Truth)
+	j.e.amend(incident)
+	j.e.incidentsChanged(incidents.TenantOf(incident))
+}
+
+func (j judged) TakeProof(saved *wire.Task, call int) {
+	if task := j.e.named(taskKey{saved.Tenant, saved.Id}); task.exists() {
+		task.call(call).takeProof()
 	}
-	incident := a.incident(incidents.DifferentRequest, evidence.Replies[0], informant{person: evidence.By})
-	incident.SentRequest, incident.LoggedRequest = []byte(sent), bytes.Clone(evidence.Request)
-	if performed := e.rules.Rebuild(a.spec.index, evidence.Request, a.task.AdmittedMs); performed != nil {
-		incident.Request = performed
+}
+
+func (j judged) RetakeProof(saved *wire.Task, call int, partial []byte) {
+	if task := j.e.named(taskKey{saved.Tenant, saved.Id}); task.exists() {
+		task.call(call).retakeProof(partial)
 	}
-	e.raise(incident)
 }

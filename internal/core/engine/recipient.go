@@ -53,7 +53,7 @@ func (c call) sharesEpochWith(id string) bool {
 		return false
 	}
 	its := other.call()
-	isAtInstance := callid.System(other.spec.Name) == c.instance().System && its.Instance == c.instance().Instance
+	isAtInstance := callid.System(other.name) == c.instance().System && its.Instance == c.instance().Instance
 	return isAtInstance && other.number == its.Voids+1 && its.Epoch == c.Epoch
 }
 
@@ -165,12 +165,6 @@ func (c call) mayGetUnprovenVoid() bool {
 // isUnprovenVoid is for an answer that comes after its attempt was settled.
 func isUnprovenVoid(late *wire.Reply, settled *wire.Settled) bool {
 	return len(late.Body) == 0 && (!late.Proven || settled.UnprovenVoid)
-}
-
-// couldBeVoid is false if the attempt has its system's own reply. A log that calls it void is then another controller's.
-func (a attempt) couldBeVoid() bool {
-	said := a.settled()
-	return said != nil && !said.Logged
 }
 
 func (e *Engine) gradeChallenge(in *instances.Instance, answer *wire.ChallengeAnswer) {

@@ -113,26 +113,10 @@ func (e *Engine) lateReply(reply *wire.Reply) Refusal {
 		if isUnprovenVoid(reply, settled) {
 			return Accepted
 		}
-		attempt.heard = e.heardOf(settled)
 	} else if !e.isSecondReply(attempt, reply) {
 		return Accepted
 	}
-	body, from := reply.Body, informant{shim: reply.Shim}
-	if len(body) > 0 && !attempt.reader.proves(body) {
-		body = []byte(Unreadable) // It shows that the system had the attempt, and nothing more.
-	}
-	e.correctIncidents(attempt, body)
-	switch first := e.firstReply(attempt, reply); {
-	case len(first) == 0 || len(body) == 0:
-		if attempt.isNews(body) {
-			e.weigh(attempt, body, from)
-		}
-	case !attempt.samePerformance(first, body):
-		e.weighRepeat(attempt, first, body, from)
-	case !attempt.reader.isPartial(body):
-		e.weigh(attempt, body, from) // It may be the final or corrected form of the first.
-	}
-	e.keepHeard(attempt, body)
+	e.judge.weighLate(attempt, reply)
 	return Accepted
 }
 

@@ -8,6 +8,7 @@ import (
 	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/engine/ages"
 	"larchfield.example/unidose/internal/core/engine/incidents"
+	"larchfield.example/unidose/internal/core/engine/ondisk"
 	"larchfield.example/unidose/internal/core/engine/planning"
 	"larchfield.example/unidose/internal/core/wire"
 )
@@ -61,7 +62,7 @@ func (e *Engine) weighUnrecorded(evidence *wire.Evidence) (request []byte) {
 	}
 	kind, call := planning.Unexplained, (*wire.Call)(nil)
 	if held != nil {
-		kind, call = incidents.VoidedButPerformed, callNamed(held, callid.Name(evidence.Call))
+		kind, call = incidents.VoidedButPerformed, ondisk.CallNamed(held, callid.Name(evidence.Call))
 		if call.GetStage() == wire.Call_ANSWERED {
 			kind = incidents.PerformedTwice
 		}
@@ -143,7 +144,7 @@ func (t liveTask) doubtCallBefore(attempt *wire.Evidence) {
 	}
 	call, forgotten := t.call(index), &wire.Task{Tenant: t.tenantName(), Id: t.id(), Version: callid.Version(attempt.Call)}
 	forgotten.Cell, forgotten.Position = callid.Origin(attempt.Call)
-	before := &wire.Evidence{Call: AttemptID(forgotten, call.spec.Name, 1), Replies: [][]byte{[]byte(Unreadable)}, AtUs: attempt.AtUs}
+	before := &wire.Evidence{Call: ondisk.AttemptID(forgotten, call.spec.Name, 1), Replies: [][]byte{[]byte(Unreadable)}, AtUs: attempt.AtUs}
 	if t.takeLogged(before) && call.inDoubt() {
 		call.stopAsking() // The task would go on to calls whose logs may be still to come.
 		t.takePosition()

@@ -57,7 +57,7 @@ func attemptsAt(task *wire.Task, name string, call *wire.Call) (attempts []Attem
 			attempts = append(attempts, void)
 		}
 	}
-	if !engine.LatestIsMade(call) {
+	if !ondisk.LatestIsMade(call) {
 		return attempts
 	}
 	latest := Attempt{

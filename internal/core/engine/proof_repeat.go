@@ -17,20 +17,6 @@ import (
 // as when a proxy retries, and two with the same ref are of one performance. Where a ref is missing,
 // what they say decides. The first performance stands, and each other is a repeat.
 
-// keepAsProof takes a reply that can't answer its call, because it is partial, abridged or unasked.
-// If it proves nothing, a person may still say that nothing was done.
-func (c call) keepAsProof(reply []byte, shim string) {
-	e, reader := c.task.engine, c.reader()
-	if c.spec.Harmless || !reader.proves(reply) {
-		return
-	}
-	if len(c.rare().Heard) == 0 || c.yields(reply) && !reader.isPartial(reply) {
-		c.notePerformed(bytes.Clone(reply))
-	} else if a, made := e.findAttempt(c.attemptID()); made {
-		e.weighRepeat(a, c.rare().Heard, reply, informant{shim: shim})
-	}
-}
-
 // ProofOf returns the reply which shows that the bound attempt was performed, if one was kept.
 // An attempt that takeProof never sent holds an earlier one's, which shows nothing of itself.
 func ProofOf(b *wire.Binding) []byte {
@@ -40,38 +26,9 @@ func ProofOf(b *wire.Binding) []byte {
 	return b.Heard
 }
 
-// contradicts reports whether a reply, or with no body a void, goes against the proof that was
-// kept of the attempt which is out. bySystem is false for a person's word, whose ref may be made up.
-func (c call) contradicts(body []byte, bySystem bool) bool {
-	switch heard := c.rare().Heard; {
-	case len(body) == 0 && bySystem && c.redeliveries() > 0:
-		return true // It speaks only of the first sending.
-	case len(heard) == 0:
-		return false
-	case len(body) == 0:
-		return len(ProofOf(c.saved().Binding)) > 0
-	case c.reader().isPartial(heard):
-		return !bySystem && c.reader().amends(body, heard)
-	case bySystem && c.yields(body):
-		return false
-	default:
-		return !c.task.engine.program.Agree(c.spec.index, heard, body)
-	}
-}
-
-// yields reports whether the proof that was kept gives way to the system's later word on that performance.
-func (c call) yields(later []byte) bool {
-	heard := c.rare().Heard
-	one, other := RefOf(heard), RefOf(later)
-	if c.reader().isPartial(heard) {
-		return one == "" || other == "" || one == other
-	}
-	return sameRef(one, other) && !c.reader().amends(later, heard)
-}
-
 // firstReply returns what the system is known to have said of an attempt that is over,
 // before the reply that has now come. It returns nil if this one may be its first.
-func (e *Engine) firstReply(a attempt, reply *wire.Reply) []byte {
+func (j *judge) firstReply(a attempt, reply *wire.Reply) []byte {
 	settled := a.settled()
 	if settled == nil {
 		// One question gets one answer, so a rival to that may be from a thief with the shim's key.
@@ -81,7 +38,7 @@ func (e *Engine) firstReply(a attempt, reply *wire.Reply) []byte {
 		return nil
 	}
 	for _, kind := range [...]string{incidents.VoidedButPerformed, incidents.DifferentReply} {
-		if incident := e.incidents.Find(a.id + "/" + kind); incident != nil {
+		if incident := j.incidents.Find(a.id + "/" + kind); incident != nil {
 			return incident.Truth
 		}
 	}
@@ -97,20 +54,21 @@ func (e *Engine) firstReply(a attempt, reply *wire.Reply) []byte {
 // record can't hold that, since it never changes. The key goes when the record expires.
 func heardKey(attempt string) string { return "w" + attempt }
 
-func (e *Engine) heardOf(settled *wire.Settled) []byte {
+func (j *judge) heardOf(settled *wire.Settled) []byte {
 	if len(settled.Heard) > 0 || len(settled.Reply) == 0 {
 		return settled.Heard
 	}
-	return e.table.Get(heardKey(settled.Call))
+	return j.table.Get(heardKey(settled.Call))
 }
 
-func (e *Engine) keepHeard(a attempt, reply []byte) {
+func (j *judge) keepHeard(a attempt, reply []byte) {
 	resolved, readable := len(a.settled().GetReply()) > 0, len(reply) > 0 && string(reply) != Unreadable
-	if resolved && readable && len(a.heard) == 0 && !a.isAmong(e.repeatsOf(a), reply) {
-		e.table.Set(heardKey(a.id), bytes.Clone(reply))
+	if resolved && readable && len(a.heard) == 0 && !a.isAmong(j.repeatsOf(a), reply) {
+		j.table.Set(heardKey(a.id), bytes.Clone(reply))
 	}
 }
 
+// heardKeys returns those that go when the record expires.
 func heardKeys(record *wire.Task) (keys []string) {
 	for _, settled := range record.Settled {
 		if len(settled.Reply) > 0 {
@@ -121,26 +79,14 @@ func heardKeys(record *wire.Task) (keys []string) {
 }
 
 // weighRepeat raises an incident if a reply is of a performance that none before it was.
-func (e *Engine) weighRepeat(a attempt, first, reply []byte, from informant) {
-	if !a.samePerformance(first, reply) && !a.isAmong(e.repeatsOf(a), reply) && !a.spec.Harmless {
-		e.raiseRepeat(a, reply, 0, from)
+func (j *judge) weighRepeat(a attempt, first, reply []byte, from informant) {
+	if !a.samePerformance(first, reply) && !a.isAmong(j.repeatsOf(a), reply) && !a.harmless {
+		j.raiseRepeat(a, reply, 0, from)
 	}
 }
 
-// weighHeard comes before a reply answers its call, and so becomes the one that stands. The
-// proof that was kept of the attempt may be of another performance.
-func (c call) weighHeard(reply *wire.Reply) {
-	if len(c.rare().Heard) == 0 {
-		return
-	}
-	e := c.task.engine
-	if a, made := e.findAttempt(c.attemptID()); made && !a.isAmong(e.repeatsOf(a), reply.Body) {
-		e.weighRepeat(a, reply.Body, c.rare().Heard, informant{shim: reply.Shim})
-	}
-}
-
-func (e *Engine) repeatsOf(a attempt) []*wire.Incident {
-	return e.incidents.Under(a.id + "/" + incidents.PerformedTwice + "/")
+func (j *judge) repeatsOf(a attempt) []*wire.Incident {
+	return j.incidents.Under(a.id + "/" + incidents.PerformedTwice + "/")
 }
 
 func (a attempt) isAmong(repeats []*wire.Incident, reply []byte) bool {
@@ -153,7 +99,7 @@ func (a attempt) samePerformance(earlier, reply []byte) bool {
 		hasOnlyID := one == a.id || other == a.id
 		return one == other || hasOnlyID
 	}
-	return a.reader.isPartial(earlier) || a.reader.isPartial(reply) || a.program.Agree(a.spec.index, earlier, reply)
+	return a.reader.isPartial(earlier) || a.reader.isPartial(reply) || a.program.Agree(a.index, earlier, reply)
 }
 
 func sameRef(one, other string) bool { return one != "" && one == other }
@@ -176,10 +122,10 @@ func RefOf(reply []byte) string {
 
 // weighLoggedRepeats gives each further line of a log an incident, unless it has one. A line is a
 // performance even if another has its ref, so an incident stands for one line only.
-func (e *Engine) weighLoggedRepeats(a attempt, evidence *wire.Evidence, own int) {
+func (j *judge) weighLoggedRepeats(a attempt, evidence *wire.Evidence, own int) {
 	lines := slices.Delete(slices.Clone(evidence.Replies), own, own+1)
 	spare := 0
-	for _, repeat := range e.repeatsOf(a) {
+	for _, repeat := range j.repeatsOf(a) {
 		if i := slices.IndexFunc(lines, func(line []byte) bool { return a.samePerformance(repeat.Truth, line) }); i >= 0 {
 			lines = slices.Delete(lines, i, i+1)
 		} else if mayBeAmong(evidence.Replies, repeat.Truth) {
@@ -187,7 +133,7 @@ func (e *Engine) weighLoggedRepeats(a attempt, evidence *wire.Evidence, own int)
 		}
 	}
 	for _, line := range lines[min(spare, len(lines)):] {
-		e.raiseRepeat(a, line, evidence.LastAtUs, informant{person: evidence.By})
+		j.raiseRepeat(a, line, evidence.LastAtUs, informant{person: evidence.By})
 	}
 }
 
@@ -199,14 +145,27 @@ func mayBeAmong(replies [][]byte, reply []byte) bool {
 
 // raiseRepeat gives the repeat the first free number. Unless atUS is zero, it counts from
 // then: a restored cell may have given the id to a resend, long after the task's admission.
-func (e *Engine) raiseRepeat(a attempt, reply []byte, atUS int64, from informant) {
+func (j *judge) raiseRepeat(a attempt, reply []byte, atUS int64, from informant) {
 	repeat := a.incident(incidents.PerformedTwice, reply, from)
-	repeat.AdmittedMs = max(repeat.AdmittedMs, min(atUS/1000, e.state.NowMs))
+	repeat.AdmittedMs = max(repeat.AdmittedMs, min(atUS/1000, j.now.MS()))
 	for number, prefix := 1, repeat.Id+"/"; number <= MaxEvidenceReplies; number++ {
 		repeat.Id = prefix + strconv.Itoa(number)
-		if e.incidents.Find(repeat.Id) == nil {
-			e.raise(repeat)
+		if j.incidents.Find(repeat.Id) == nil {
+			j.cell.Raise(repeat)
 			return
 		}
+	}
+}
+
+// weighSecond takes a shim's reply to an attempt that is out, and has been heard of before.
+func (j *judge) weighSecond(a attempt, heard, reply []byte, shim string) {
+	j.weighRepeat(a, heard, reply, informant{shim: shim})
+}
+
+// weighHeard comes before a reply answers its call, and so becomes the one that stands. What
+// was heard of the attempt before may be of another performance.
+func (j *judge) weighHeard(a attempt, heard []byte, reply *wire.Reply) {
+	if !a.isAmong(j.repeatsOf(a), reply.Body) {
+		j.weighRepeat(a, reply.Body, heard, informant{shim: reply.Shim})
 	}
 }
