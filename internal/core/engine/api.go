@@ -5,6 +5,7 @@ import (
 	"larchfield.example/unidose/internal/core/engine/ondisk"
 	"larchfield.example/unidose/internal/core/engine/planning"
 	"larchfield.example/unidose/internal/core/engine/present"
+	"larchfield.example/unidose/internal/core/engine/proof"
 	"larchfield.example/unidose/internal/core/engine/view"
 	"larchfield.example/unidose/internal/core/wire"
 )
@@ -29,17 +30,19 @@ type (
 
 // So are these.
 const (
-	LagMS          = present.LagMS
-	HoldTicks      = instances.HoldTicks
-	Failed         = planning.Failed
-	Rejected       = planning.Rejected
-	Unexplained    = planning.Unexplained
-	OverrideSuffix = ondisk.OverrideSuffix
-	MaxOverrides   = ondisk.MaxOverrides
-	Pending        = view.Pending
-	InDoubt        = view.InDoubt
-	FirstParked    = view.FirstParked
-	SweepEnd       = view.SweepEnd
+	LagMS              = present.LagMS
+	HoldTicks          = instances.HoldTicks
+	Unreadable         = proof.Unreadable
+	MaxEvidenceReplies = proof.MaxEvidenceReplies
+	Failed             = planning.Failed
+	Rejected           = planning.Rejected
+	Unexplained        = planning.Unexplained
+	OverrideSuffix     = ondisk.OverrideSuffix
+	MaxOverrides       = ondisk.MaxOverrides
+	Pending            = view.Pending
+	InDoubt            = view.InDoubt
+	FirstParked        = view.FirstParked
+	SweepEnd           = view.SweepEnd
 )
 
 // ListTop is above every place in a list.
@@ -49,3 +52,6 @@ var ListTop = view.ListTop
 func AttemptID(task *wire.Task, callName string, attempt uint32) string {
 	return ondisk.AttemptID(task, callName, attempt)
 }
+
+// RefOf returns the system's own name for what it did, or "" if the reply has none.
+func RefOf(reply []byte) string { return proof.RefOf(reply) }

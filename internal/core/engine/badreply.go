@@ -1,6 +1,9 @@
 package engine
 
-import "larchfield.example/unidose/internal/core/wire"
+import (
+	"larchfield.example/unidose/internal/core/engine/proof"
+	"larchfield.example/unidose/internal/core/wire"
+)
 
 // A bad reply is one that is too long or malformed. Nothing is guessed from it: its
 // call is in doubt until a good reply comes or a person resolves it.
@@ -14,7 +17,7 @@ func (e *Engine) badReply(bad *wire.BadReply) Refusal {
 	case !call.exists() && bad.Performed:
 		late := &wire.Reply{Call: bad.Call, Body: bad.Abridged, Shim: bad.Shim, Instance: bad.Instance}
 		if len(late.Body) == 0 {
-			late.Body = []byte(Unreadable)
+			late.Body = []byte(proof.Unreadable)
 		}
 		return e.lateReply(late)
 	case !call.exists(), !wentTo(call.madeTo(), bad.Instance):
@@ -30,7 +33,7 @@ func (c call) takeBadReply(bad *wire.BadReply) {
 	e := c.task.engine
 	switch {
 	case c.rare().BadReplies > 0:
-	case len(bad.Abridged) > 0 && c.reader().understands(bad.Abridged):
+	case len(bad.Abridged) > 0 && c.reader().Understands(bad.Abridged):
 		// Its only fault is its length, or that it is not final, so the system is at work.
 		c.instance().Breaker.GoodReply()
 		e.hear(c)

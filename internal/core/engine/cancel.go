@@ -162,7 +162,7 @@ func (e *Engine) showsEffect(task *wire.Task, callName string, reply []byte) boo
 		return true
 	case e.calls[index].Harmless:
 		return false
-	case e.judge.readerOf(task.Request, index).isPartial(reply):
+	case e.judge.ReaderOf(task.Request, index).IsPartial(reply):
 		return ondisk.CallNamed(task, callName).GetStage() != wire.Call_BOUND
 	default:
 		return !e.rules.ChangedNothing(index, reply)

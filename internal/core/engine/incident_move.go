@@ -32,7 +32,7 @@ func (e *Engine) amendArrived(tenant string) {
 // comes again.
 func (e *Engine) relayedReply(reply *wire.Reply) Refusal {
 	a, made := e.findAttempt(reply.Call)
-	if !made || e.boundCall(reply.Call).exists() || !e.hasBeenIn(a.task, reply.RelayedBy) || e.incidents.RoomForEvidence(a.task.Tenant) != nil {
+	if !made || e.boundCall(reply.Call).exists() || !e.hasBeenIn(a.Task, reply.RelayedBy) || e.incidents.RoomForEvidence(a.Task.Tenant) != nil {
 		return Accepted
 	}
 	return e.lateReply(reply)

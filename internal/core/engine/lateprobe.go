@@ -1,6 +1,9 @@
 package engine
 
-import "larchfield.example/unidose/internal/core/wire"
+import (
+	"larchfield.example/unidose/internal/core/engine/proof"
+	"larchfield.example/unidose/internal/core/wire"
+)
 
 // The oldest task that waits is the next to probe. Once a probation has outlasted the deadline, and
 // while tasks keep coming, that one has almost no time left. If it has less than a message takes, then
@@ -38,11 +41,11 @@ func (t liveTask) giveUpIfTooLateToProbe(call call) bool {
 
 // hearDropped takes the reply to a probe whose task has meanwhile failed. Only a harmless call is dropped
 // so, and nothing is at stake if the reply is in truth an old one.
-func (e *Engine) hearDropped(a attempt, reply *wire.Reply) {
-	if a.task == nil || a.call().Stage != wire.Call_DROPPED || len(reply.Body) == 0 {
+func (e *Engine) hearDropped(a proof.Attempt, reply *wire.Reply) {
+	if a.Task == nil || a.Call().Stage != wire.Call_DROPPED || len(reply.Body) == 0 {
 		return
 	}
-	in := e.pool.Find(e.calls[a.index].system.Name, reply.Instance)
+	in := e.pool.Find(e.calls[a.Index].system.Name, reply.Instance)
 	if in == nil || !in.Of.Harmless || e.pool.MayDefer(in.Of) {
 		return
 	}

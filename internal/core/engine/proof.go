@@ -7,36 +7,37 @@ import (
 	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/engine/incidents"
 	"larchfield.example/unidose/internal/core/engine/ondisk"
+	"larchfield.example/unidose/internal/core/engine/proof"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
 // Package proof weighs what turns up against what the cell believed. This file finds the attempt, and has its call take the proof.
 
 // findAttempt also finds the attempts that a tenant made in another cell.
-func (e *Engine) findAttempt(id string) (found attempt, made bool) {
+func (e *Engine) findAttempt(id string) (found proof.Attempt, made bool) {
 	tenant, name, _ := callid.Parse(id)
 	index, known := FindCall(e.rules, callid.Name(id))
 	if callid.Attempt(id) == 0 || !known {
-		return attempt{}, false
+		return proof.Attempt{}, false
 	}
-	a := attempt{id: strings.Clone(id), number: callid.Attempt(id), name: e.calls[index].Name, index: index, harmless: e.calls[index].Harmless}
+	a := proof.Attempt{ID: strings.Clone(id), Number: callid.Attempt(id), Name: e.calls[index].Name, Index: index, Harmless: e.calls[index].Harmless}
 	var program Program
 	if task := e.named(taskKey{tenant, name}); task.exists() {
-		a.task, program = task.saved(), e.program
+		a.Task, program = task.saved(), e.program
 		if call := task.call(index); call.unfinished() {
-			a.live = call.saved
+			a.Live = call.saved
 		}
 	} else if record := e.storedRecord(taskKey{tenant, name}); record != nil {
-		a.task, program = e.decodeRecord(record)
+		a.Task, program = e.decodeRecord(record)
 	}
 	if program == nil {
-		return attempt{}, false
+		return proof.Attempt{}, false
 	}
-	a.program, a.reader = program, e.judge.readerOf(a.task.Request, index)
-	if a.call() == nil || ondisk.AttemptID(a.task, a.name, a.number) != id {
-		return attempt{}, false
+	a.Program, a.Reader = program, e.judge.ReaderOf(a.Task.Request, index)
+	if a.Call() == nil || ondisk.AttemptID(a.Task, a.Name, a.Number) != id {
+		return proof.Attempt{}, false
 	}
-	return a, a.wasMade()
+	return a, a.WasMade()
 }
 
 // takeProof keeps a call from being made again once an earlier attempt is known to
@@ -62,7 +63,7 @@ func (c call) takeProof() {
 			c.answer(incident.Truth)
 			return
 		}
-		if c.reader().proves(incident.Truth) {
+		if c.reader().Proves(incident.Truth) {
 			partial = incident
 		}
 	}
@@ -97,7 +98,7 @@ func (e *Engine) takeEvidence(evidence *wire.Evidence) Receipt {
 	if err := e.incidents.RoomForEvidence(tenant); err != nil {
 		return Receipt{Refusal: Declined, Why: err.Error()}
 	}
-	if !isSound(evidence) {
+	if !proof.IsSound(evidence) {
 		return Receipt{Refusal: Malformed}
 	}
 	before := len(e.incidents.All())
@@ -114,12 +115,12 @@ func (e *Engine) weighEvidence(evidence *wire.Evidence) (request []byte) {
 	if !made {
 		return e.weighUnrecorded(evidence)
 	}
-	e.judge.weighLog(a, evidence)
-	return a.task.Request
+	e.judge.WeighLog(a, evidence)
+	return a.Task.Request
 }
 
-func (c call) reader() replyReader {
-	return c.task.engine.judge.readerOf(c.task.request(), c.spec.index)
+func (c call) reader() proof.Reader {
+	return c.task.engine.judge.ReaderOf(c.task.request(), c.spec.index)
 }
 
 // retakeProof ends the doubt that takeProof began because it had only that partial reply.
@@ -134,13 +135,13 @@ func (c call) retakeProof(partial []byte) {
 // If it proves nothing, a person may still say that nothing was done.
 func (c call) keepAsProof(reply []byte, shim string) {
 	e, reader := c.task.engine, c.reader()
-	if c.spec.Harmless || !reader.proves(reply) {
+	if c.spec.Harmless || !reader.Proves(reply) {
 		return
 	}
-	if len(c.rare().Heard) == 0 || reader.yields(c.rare().Heard, reply) && !reader.isPartial(reply) {
+	if len(c.rare().Heard) == 0 || reader.Yields(c.rare().Heard, reply) && !reader.IsPartial(reply) {
 		c.notePerformed(bytes.Clone(reply))
 	} else if a, made := e.findAttempt(c.attemptID()); made {
-		e.judge.weighSecond(a, c.rare().Heard, reply, shim)
+		e.judge.WeighSecond(a, c.rare().Heard, reply, shim)
 	}
 }
 
@@ -153,10 +154,10 @@ func (c call) contradicts(body []byte, bySystem bool) bool {
 	case len(heard) == 0:
 		return false
 	case len(body) == 0:
-		return len(ProofOf(c.saved().Binding)) > 0
-	case c.reader().isPartial(heard):
-		return !bySystem && c.reader().amends(body, heard)
-	case bySystem && c.reader().yields(heard, body):
+		return len(proof.ProofOf(c.saved().Binding)) > 0
+	case c.reader().IsPartial(heard):
+		return !bySystem && c.reader().Amends(body, heard)
+	case bySystem && c.reader().Yields(heard, body):
 		return false
 	default:
 		return !c.task.engine.program.Agree(c.spec.index, heard, body)
@@ -169,7 +170,7 @@ func (c call) weighHeard(reply *wire.Reply) {
 		return
 	}
 	if a, made := c.task.engine.findAttempt(c.attemptID()); made {
-		c.task.engine.judge.weighHeard(a, c.rare().Heard, reply)
+		c.task.engine.judge.WeighHeard(a, c.rare().Heard, reply)
 	}
 }
 

@@ -52,9 +52,9 @@ func (c call) sharesEpochWith(id string) bool {
 	if origin, _ := callid.Origin(id); !made || origin != e.cell {
 		return false
 	}
-	its := other.call()
-	isAtInstance := callid.System(other.name) == c.instance().System && its.Instance == c.instance().Instance
-	return isAtInstance && other.number == its.Voids+1 && its.Epoch == c.Epoch
+	its := other.Call()
+	isAtInstance := callid.System(other.Name) == c.instance().System && its.Instance == c.instance().Instance
+	return isAtInstance && other.Number == its.Voids+1 && its.Epoch == c.Epoch
 }
 
 // noteRecipients is for the end of an epoch. If its system has restarted, later replies may be another controller's.

@@ -6,6 +6,7 @@ import (
 
 	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/engine/ondisk"
+	"larchfield.example/unidose/internal/core/engine/proof"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -103,11 +104,11 @@ func (e *Engine) lateReply(reply *wire.Reply) Refusal {
 		e.hearDropped(attempt, reply)
 		return Accepted
 	}
-	if !wentTo(attempt.instance(), reply.Instance) && reply.RelayedBy == "" { // The cell that relays a reply has checked that.
+	if !wentTo(attempt.Instance(), reply.Instance) && reply.RelayedBy == "" { // The cell that relays a reply has checked that.
 		return Accepted
 	}
-	if settled := attempt.settled(); settled != nil {
-		if !e.canHaveHeard(reply, heardBy{settled.Shim, settled.Settlers}, attempt.instance()) {
+	if settled := attempt.Settled(); settled != nil {
+		if !e.canHaveHeard(reply, heardBy{settled.Shim, settled.Settlers}, attempt.Instance()) {
 			return Unentitled
 		}
 		if isUnprovenVoid(reply, settled) {
@@ -116,14 +117,14 @@ func (e *Engine) lateReply(reply *wire.Reply) Refusal {
 	} else if !e.isSecondReply(attempt, reply) {
 		return Accepted
 	}
-	e.judge.weighLate(attempt, reply)
+	e.judge.WeighLate(attempt, reply)
 	return Accepted
 }
 
 // isSecondReply reports whether a shim that can know gives other bytes than those that
 // answered the attempt.
-func (e *Engine) isSecondReply(a attempt, reply *wire.Reply) bool {
-	call := a.call()
-	differs := a.number > call.Voids && len(reply.Body) > 0 && !bytes.Equal(reply.Body, call.Reply)
-	return differs && e.canHaveHeard(reply, heardBy{call.Shim, call.Settlers}, a.instance())
+func (e *Engine) isSecondReply(a proof.Attempt, reply *wire.Reply) bool {
+	call := a.Call()
+	differs := a.Number > call.Voids && len(reply.Body) > 0 && !bytes.Equal(reply.Body, call.Reply)
+	return differs && e.canHaveHeard(reply, heardBy{call.Shim, call.Settlers}, a.Instance())
 }

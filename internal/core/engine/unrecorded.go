@@ -10,6 +10,7 @@ import (
 	"larchfield.example/unidose/internal/core/engine/incidents"
 	"larchfield.example/unidose/internal/core/engine/ondisk"
 	"larchfield.example/unidose/internal/core/engine/planning"
+	"larchfield.example/unidose/internal/core/engine/proof"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -144,7 +145,7 @@ func (t liveTask) doubtCallBefore(attempt *wire.Evidence) {
 	}
 	call, forgotten := t.call(index), &wire.Task{Tenant: t.tenantName(), Id: t.id(), Version: callid.Version(attempt.Call)}
 	forgotten.Cell, forgotten.Position = callid.Origin(attempt.Call)
-	before := &wire.Evidence{Call: ondisk.AttemptID(forgotten, call.spec.Name, 1), Replies: [][]byte{[]byte(Unreadable)}, AtUs: attempt.AtUs}
+	before := &wire.Evidence{Call: ondisk.AttemptID(forgotten, call.spec.Name, 1), Replies: [][]byte{[]byte(proof.Unreadable)}, AtUs: attempt.AtUs}
 	if t.takeLogged(before) && call.inDoubt() {
 		call.stopAsking() // The task would go on to calls whose logs may be still to come.
 		t.takePosition()

@@ -6,6 +6,7 @@ import (
 	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/engine"
 	"larchfield.example/unidose/internal/core/engine/ondisk"
+	"larchfield.example/unidose/internal/core/engine/proof"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -49,10 +50,10 @@ func (r *Record) Attempts(system string) (attempts []Attempt) {
 func attemptsAt(task *wire.Task, name string, call *wire.Call) (attempts []Attempt) {
 	for number := call.Voids - min(call.Voids, maxListedVoids); number < call.Voids; number++ {
 		id := engine.AttemptID(task, name, number+1)
-		attempts = append(attempts, Attempt{Call: id, Instance: engine.InstanceOf(task, id), Stage: Void})
+		attempts = append(attempts, Attempt{Call: id, Instance: proof.InstanceOf(task, id), Stage: Void})
 	}
 	for _, settled := range task.Settled {
-		void := Attempt{Call: settled.Call, Instance: engine.InstanceOf(task, settled.Call), Stage: Void}
+		void := Attempt{Call: settled.Call, Instance: proof.InstanceOf(task, settled.Call), Stage: Void}
 		if callid.Name(settled.Call) == name && len(settled.Reply) == 0 && !slices.Contains(attempts, void) {
 			attempts = append(attempts, void)
 		}
@@ -62,7 +63,7 @@ func attemptsAt(task *wire.Task, name string, call *wire.Call) (attempts []Attem
 	}
 	latest := Attempt{
 		Call: engine.AttemptID(task, name, call.Voids+1), Instance: call.Instance, Stage: stages[call.Stage],
-		Performed: len(engine.ProofOf(call.Binding)) > 0, Epoch: call.Epoch, SentUS: task.StampUs + call.BoundAfterUs,
+		Performed: len(proof.ProofOf(call.Binding)) > 0, Epoch: call.Epoch, SentUS: task.StampUs + call.BoundAfterUs,
 	}
 	if call.Stage == wire.Call_ANSWERED {
 		latest.AnsweredUS = task.StampUs + call.AnsweredAfterUs

@@ -1,4 +1,8 @@
-package engine
+// Package proof holds what turns up about an attempt against what the cell believed. Where they differ, there has been an incident.
+//
+// A person who resolves a call can be wrong, and so can a system that calls one void. The truth may then
+// turn up later: in a reply that was stuck in a connection or in a shim's journal, or in the system's action log.
+package proof
 
 import (
 	"bytes"
@@ -11,22 +15,17 @@ import (
 	"larchfield.example/unidose/internal/core/wire"
 )
 
-// A person who resolves a call can be wrong, and so can a system that calls one void.
-// The truth may then turn up later: in a reply that was stuck in a connection or in a
-// shim's journal, or in the system's action log. A judge holds it against what the
-// cell believed. Where they differ, there has been an incident.
-
-// A judge turns proof into incidents. It keeps only the first late reply to each resolved attempt, in the table.
-type judge struct {
+// A Judge turns proof into incidents. It keeps only the first late reply to each resolved attempt, in the table.
+type Judge struct {
 	now       present.Cell
 	table     *table.Table
 	incidents *incidents.Ledger
-	rules     judgeRules
-	cell      judgedCell
+	rules     Rules
+	cell      Cell
 }
 
-// judgeRules are the cell's, as far as proof needs them. A call is its index among theirs.
-type judgeRules interface {
+// Rules are the cell's, as far as proof needs them. A call is its index among theirs.
+type Rules interface {
 	CheckReply(call int, reply []byte) error
 	// Amends reports whether the truth leaves the request something to count that the believed reply does not.
 	Amends(request []byte, call int, believed, truth []byte) bool
@@ -34,8 +33,8 @@ type judgeRules interface {
 	Rebuild(call int, logged []byte, atMS int64) (request []byte)
 }
 
-// A judgedCell acts on what a judge finds.
-type judgedCell interface {
+// A Cell acts on what a judge finds.
+type Cell interface {
 	// Raise opens an incident, unless the same proof has come before.
 	Raise(*wire.Incident)
 	// Correct follows a change of an incident's truth.
@@ -45,21 +44,21 @@ type judgedCell interface {
 	RetakeProof(task *wire.Task, call int, partial []byte)
 }
 
-// newJudge returns one that finds earlier incidents in the ledger.
-func newJudge(now present.Cell, t *table.Table, ledger *incidents.Ledger, rules judgeRules, cell judgedCell) judge {
-	return judge{now, t, ledger, rules, cell}
+// New returns one that finds earlier incidents in the ledger.
+func New(now present.Cell, t *table.Table, ledger *incidents.Ledger, rules Rules, cell Cell) Judge {
+	return Judge{now, t, ledger, rules, cell}
 }
 
 // An informant brings proof of what became of an attempt. It is either a shim or a person.
 type informant struct{ shim, person string }
 
-// weighLate takes a reply to an attempt that is over, from a shim that can know of it.
-func (j *judge) weighLate(a attempt, reply *wire.Reply) {
-	if settled := a.settled(); settled != nil {
+// WeighLate takes a reply to an attempt that is over, from a shim that can know of it.
+func (j *Judge) WeighLate(a Attempt, reply *wire.Reply) {
+	if settled := a.Settled(); settled != nil {
 		a.heard = j.heardOf(settled)
 	}
 	body, from := reply.Body, informant{shim: reply.Shim}
-	if len(body) > 0 && !a.reader.proves(body) {
+	if len(body) > 0 && !a.Reader.Proves(body) {
 		body = []byte(Unreadable) // It shows that the system had the attempt, and nothing more.
 	}
 	j.correctIncidents(a, body)
@@ -70,34 +69,34 @@ func (j *judge) weighLate(a attempt, reply *wire.Reply) {
 		}
 	case !a.samePerformance(first, body):
 		j.weighRepeat(a, first, body, from)
-	case !a.reader.isPartial(body):
+	case !a.Reader.IsPartial(body):
 		j.weigh(a, body, from) // It may be the final or corrected form of the first.
 	}
 	j.keepHeard(a, body)
 }
 
 // weigh raises an incident if the truth contradicts what was believed of the attempt.
-func (j *judge) weigh(a attempt, truth []byte, from informant) {
+func (j *Judge) weigh(a Attempt, truth []byte, from informant) {
 	kind := a.contradiction(truth)
 	if kind == "" || kind == incidents.PerformedButVoid && j.stoodForAnother(a) {
 		return
 	}
 	j.cell.Raise(a.incident(kind, truth, from))
-	j.cell.TakeProof(a.task, a.index)
+	j.cell.TakeProof(a.Task, a.Index)
 }
 
 // stoodForAnother reports whether the attempt was never sent, and what a person said of it is true
 // of an earlier one. takeProof asks for such a word when that one's reply can't be read.
-func (j *judge) stoodForAnother(a attempt) bool {
-	said := a.settled()
-	return said != nil && said.Shim == "" && slices.ContainsFunc(j.incidents.Under(callid.AttemptsPrefix(a.id)), func(incident *wire.Incident) bool {
-		return incident.Kind == incidents.VoidedButPerformed && callid.Attempt(incident.Call) < a.number &&
+func (j *Judge) stoodForAnother(a Attempt) bool {
+	said := a.Settled()
+	return said != nil && said.Shim == "" && slices.ContainsFunc(j.incidents.Under(callid.AttemptsPrefix(a.ID)), func(incident *wire.Incident) bool {
+		return incident.Kind == incidents.VoidedButPerformed && callid.Attempt(incident.Call) < a.Number &&
 			a.bearsOut(incident.Truth, said.Reply)
 	})
 }
 
-// weighLog takes all that an action log has of the attempt.
-func (j *judge) weighLog(a attempt, evidence *wire.Evidence) {
+// WeighLog takes all that an action log has of the attempt.
+func (j *Judge) WeighLog(a Attempt, evidence *wire.Evidence) {
 	if len(evidence.Replies) > 0 {
 		j.weighPerformances(a, evidence)
 	} else if j.provesVoid(a, evidence) {
@@ -106,8 +105,8 @@ func (j *judge) weighLog(a attempt, evidence *wire.Evidence) {
 }
 
 // provesVoid is for a log that has no performance of the attempt. That another instance or controller never performed it is no news.
-func (j *judge) provesVoid(a attempt, evidence *wire.Evidence) bool {
-	if evidence.Instance != a.instance() {
+func (j *Judge) provesVoid(a Attempt, evidence *wire.Evidence) bool {
+	if evidence.Instance != a.Instance() {
 		return false
 	}
 	return a.couldBeVoid()
@@ -116,24 +115,24 @@ func (j *judge) provesVoid(a attempt, evidence *wire.Evidence) bool {
 // MaxEvidenceReplies bounds the performances of one attempt that are told apart.
 const MaxEvidenceReplies = 16
 
-// isSound reports whether evidence says something, and not too much.
-func isSound(evidence *wire.Evidence) bool {
+// IsSound reports whether evidence says something, and not too much.
+func IsSound(evidence *wire.Evidence) bool {
 	return (len(evidence.Replies) > 0 || evidence.Void) && len(evidence.Replies) <= MaxEvidenceReplies &&
 		!slices.ContainsFunc(evidence.Replies, func(reply []byte) bool { return len(reply) == 0 })
 }
 
 // weighPerformances holds one performance against what was believed: the one that the
 // cell has the reply of, or else the first. Any other is a repeat.
-func (j *judge) weighPerformances(a attempt, evidence *wire.Evidence) {
+func (j *Judge) weighPerformances(a Attempt, evidence *wire.Evidence) {
 	from := informant{person: evidence.By}
 	j.correctByLog(a, evidence.Replies)
-	believed, _ := a.believed()
+	believed, _ := a.Believed()
 	own := slices.IndexFunc(evidence.Replies, func(reply []byte) bool { return bytes.Equal(reply, believed) })
 	if known := RefOf(j.firstReply(a, &wire.Reply{Unasked: true})); own < 0 {
 		own = max(0, slices.IndexFunc(evidence.Replies, func(reply []byte) bool { return sameRef(known, RefOf(reply)) }))
 	}
 	j.weigh(a, evidence.Replies[own], from)
-	if a.harmless {
+	if a.Harmless {
 		return
 	}
 	j.weighLoggedRequest(a, evidence)
@@ -141,14 +140,14 @@ func (j *judge) weighPerformances(a attempt, evidence *wire.Evidence) {
 }
 
 // weighLoggedRequest takes a performance of another request for one that the record does not show, so both count.
-func (j *judge) weighLoggedRequest(a attempt, evidence *wire.Evidence) {
-	sent := j.rules.Sent(a.index, a.task)
+func (j *Judge) weighLoggedRequest(a Attempt, evidence *wire.Evidence) {
+	sent := j.rules.Sent(a.Index, a.Task)
 	if !incidents.Differ(sent, evidence.Request) {
 		return
 	}
 	incident := a.incident(incidents.DifferentRequest, evidence.Replies[0], informant{person: evidence.By})
 	incident.SentRequest, incident.LoggedRequest = []byte(sent), bytes.Clone(evidence.Request)
-	if performed := j.rules.Rebuild(a.index, evidence.Request, a.task.AdmittedMs); performed != nil {
+	if performed := j.rules.Rebuild(a.Index, evidence.Request, a.Task.AdmittedMs); performed != nil {
 		incident.Request = performed
 	}
 	j.cell.Raise(incident)

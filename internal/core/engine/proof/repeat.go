@@ -1,4 +1,4 @@
-package engine
+package proof
 
 import (
 	"bytes"
@@ -28,17 +28,17 @@ func ProofOf(b *wire.Binding) []byte {
 
 // firstReply returns what the system is known to have said of an attempt that is over,
 // before the reply that has now come. It returns nil if this one may be its first.
-func (j *judge) firstReply(a attempt, reply *wire.Reply) []byte {
-	settled := a.settled()
+func (j *Judge) firstReply(a Attempt, reply *wire.Reply) []byte {
+	settled := a.Settled()
 	if settled == nil {
 		// One question gets one answer, so a rival to that may be from a thief with the shim's key.
-		if reply.Unasked || len(a.call().Settlers) > 0 {
-			return a.call().Reply
+		if reply.Unasked || len(a.Call().Settlers) > 0 {
+			return a.Call().Reply
 		}
 		return nil
 	}
 	for _, kind := range [...]string{incidents.VoidedButPerformed, incidents.DifferentReply} {
-		if incident := j.incidents.Find(a.id + "/" + kind); incident != nil {
+		if incident := j.incidents.Find(a.ID + "/" + kind); incident != nil {
 			return incident.Truth
 		}
 	}
@@ -54,22 +54,22 @@ func (j *judge) firstReply(a attempt, reply *wire.Reply) []byte {
 // record can't hold that, since it never changes. The key goes when the record expires.
 func heardKey(attempt string) string { return "w" + attempt }
 
-func (j *judge) heardOf(settled *wire.Settled) []byte {
+func (j *Judge) heardOf(settled *wire.Settled) []byte {
 	if len(settled.Heard) > 0 || len(settled.Reply) == 0 {
 		return settled.Heard
 	}
 	return j.table.Get(heardKey(settled.Call))
 }
 
-func (j *judge) keepHeard(a attempt, reply []byte) {
-	resolved, readable := len(a.settled().GetReply()) > 0, len(reply) > 0 && string(reply) != Unreadable
+func (j *Judge) keepHeard(a Attempt, reply []byte) {
+	resolved, readable := len(a.Settled().GetReply()) > 0, len(reply) > 0 && string(reply) != Unreadable
 	if resolved && readable && len(a.heard) == 0 && !a.isAmong(j.repeatsOf(a), reply) {
-		j.table.Set(heardKey(a.id), bytes.Clone(reply))
+		j.table.Set(heardKey(a.ID), bytes.Clone(reply))
 	}
 }
 
-// heardKeys returns those that go when the record expires.
-func heardKeys(record *wire.Task) (keys []string) {
+// HeardKeys returns those that go when the record expires.
+func HeardKeys(record *wire.Task) (keys []string) {
 	for _, settled := range record.Settled {
 		if len(settled.Reply) > 0 {
 			keys = append(keys, heardKey(settled.Call))
@@ -79,34 +79,34 @@ func heardKeys(record *wire.Task) (keys []string) {
 }
 
 // weighRepeat raises an incident if a reply is of a performance that none before it was.
-func (j *judge) weighRepeat(a attempt, first, reply []byte, from informant) {
-	if !a.samePerformance(first, reply) && !a.isAmong(j.repeatsOf(a), reply) && !a.harmless {
+func (j *Judge) weighRepeat(a Attempt, first, reply []byte, from informant) {
+	if !a.samePerformance(first, reply) && !a.isAmong(j.repeatsOf(a), reply) && !a.Harmless {
 		j.raiseRepeat(a, reply, 0, from)
 	}
 }
 
-func (j *judge) repeatsOf(a attempt) []*wire.Incident {
-	return j.incidents.Under(a.id + "/" + incidents.PerformedTwice + "/")
+func (j *Judge) repeatsOf(a Attempt) []*wire.Incident {
+	return j.incidents.Under(a.ID + "/" + incidents.PerformedTwice + "/")
 }
 
-func (a attempt) isAmong(repeats []*wire.Incident, reply []byte) bool {
+func (a Attempt) isAmong(repeats []*wire.Incident, reply []byte) bool {
 	return slices.ContainsFunc(repeats, func(repeat *wire.Incident) bool { return a.samePerformance(repeat.Truth, reply) })
 }
 
-func (a attempt) samePerformance(earlier, reply []byte) bool {
+func (a Attempt) samePerformance(earlier, reply []byte) bool {
 	if one, other := a.systemsRef(earlier), a.systemsRef(reply); one != "" && other != "" {
 		// A mapping gives the call's id as its ref where a response has no other.
-		hasOnlyID := one == a.id || other == a.id
+		hasOnlyID := one == a.ID || other == a.ID
 		return one == other || hasOnlyID
 	}
-	return a.reader.isPartial(earlier) || a.reader.isPartial(reply) || a.program.Agree(a.index, earlier, reply)
+	return a.Reader.IsPartial(earlier) || a.Reader.IsPartial(reply) || a.Program.Agree(a.Index, earlier, reply)
 }
 
 func sameRef(one, other string) bool { return one != "" && one == other }
 
 // systemsRef does not take a person's ref for the system's, since they may have written any.
-func (a attempt) systemsRef(reply []byte) string {
-	if said := a.settled(); len(a.heard) == 0 && !said.GetLogged() && bytes.Equal(reply, said.GetReply()) {
+func (a Attempt) systemsRef(reply []byte) string {
+	if said := a.Settled(); len(a.heard) == 0 && !said.GetLogged() && bytes.Equal(reply, said.GetReply()) {
 		return ""
 	}
 	return RefOf(reply)
@@ -122,7 +122,7 @@ func RefOf(reply []byte) string {
 
 // weighLoggedRepeats gives each further line of a log an incident, unless it has one. A line is a
 // performance even if another has its ref, so an incident stands for one line only.
-func (j *judge) weighLoggedRepeats(a attempt, evidence *wire.Evidence, own int) {
+func (j *Judge) weighLoggedRepeats(a Attempt, evidence *wire.Evidence, own int) {
 	lines := slices.Delete(slices.Clone(evidence.Replies), own, own+1)
 	spare := 0
 	for _, repeat := range j.repeatsOf(a) {
@@ -145,7 +145,7 @@ func mayBeAmong(replies [][]byte, reply []byte) bool {
 
 // raiseRepeat gives the repeat the first free number. Unless atUS is zero, it counts from
 // then: a restored cell may have given the id to a resend, long after the task's admission.
-func (j *judge) raiseRepeat(a attempt, reply []byte, atUS int64, from informant) {
+func (j *Judge) raiseRepeat(a Attempt, reply []byte, atUS int64, from informant) {
 	repeat := a.incident(incidents.PerformedTwice, reply, from)
 	repeat.AdmittedMs = max(repeat.AdmittedMs, min(atUS/1000, j.now.MS()))
 	for number, prefix := 1, repeat.Id+"/"; number <= MaxEvidenceReplies; number++ {
@@ -157,14 +157,14 @@ func (j *judge) raiseRepeat(a attempt, reply []byte, atUS int64, from informant)
 	}
 }
 
-// weighSecond takes a shim's reply to an attempt that is out, and has been heard of before.
-func (j *judge) weighSecond(a attempt, heard, reply []byte, shim string) {
+// WeighSecond takes a shim's reply to an attempt that is out, and has been heard of before.
+func (j *Judge) WeighSecond(a Attempt, heard, reply []byte, shim string) {
 	j.weighRepeat(a, heard, reply, informant{shim: shim})
 }
 
-// weighHeard comes before a reply answers its call, and so becomes the one that stands. What
+// WeighHeard comes before a reply answers its call, and so becomes the one that stands. What
 // was heard of the attempt before may be of another performance.
-func (j *judge) weighHeard(a attempt, heard []byte, reply *wire.Reply) {
+func (j *Judge) WeighHeard(a Attempt, heard []byte, reply *wire.Reply) {
 	if !a.isAmong(j.repeatsOf(a), reply.Body) {
 		j.weighRepeat(a, reply.Body, heard, informant{shim: reply.Shim})
 	}
