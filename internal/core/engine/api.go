@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"larchfield.example/unidose/internal/core/engine/ends"
 	"larchfield.example/unidose/internal/core/engine/instances"
 	"larchfield.example/unidose/internal/core/engine/ondisk"
 	"larchfield.example/unidose/internal/core/engine/planning"
@@ -13,6 +14,8 @@ import (
 // These lie in the packages below, and are part of what the engine's users see.
 type (
 	Instance   = instances.Shown
+	Failing    = ends.Failing
+	Failures   = ends.Failures
 	Edition    = instances.Edition
 	EpochsMark = instances.EpochsMark
 	CallCounts = instances.CallCounts
@@ -34,6 +37,7 @@ const (
 	HoldTicks          = instances.HoldTicks
 	Unreadable         = proof.Unreadable
 	MaxEvidenceReplies = proof.MaxEvidenceReplies
+	ReasonCancelled    = planning.ReasonCancelled
 	Failed             = planning.Failed
 	Rejected           = planning.Rejected
 	Unexplained        = planning.Unexplained

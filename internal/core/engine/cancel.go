@@ -20,9 +20,6 @@ import (
 // It stops the children of its id too: see children.go. A cancellation is always a part of a wire.Task,
 // and is saved, moved and expired with that.
 
-// ReasonCancelled is the reason of a task that failed because it was cancelled.
-const ReasonCancelled = "cancelled"
-
 var cancelled = Outcome{planning.Failed, ReasonCancelled}
 
 // EndedByCancellation reports whether that is why the task failed. Rules may reject for any reason.

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"math"
 	"slices"
 
 	"larchfield.example/unidose/internal/core/engine/instances"
@@ -98,3 +99,17 @@ func (e *Engine) holdupIn(l lanes.Lane, causes map[lanes.Lane]Holdup) Holdup {
 }
 
 func (c call) holdup() Holdup { return Holdup{System: c.instance().Label, Call: c.attemptID()} }
+
+// Failing is zero unless most of the tasks that ended lately failed. It is only this replica's view.
+func (e *Engine) Failing() Failing {
+	if oldest := e.firstTask(); oldest.exists() {
+		return e.ends.Failing(oldest.AdmittedMs)
+	}
+	return e.ends.Failing(math.MaxInt64)
+}
+
+// FailuresAfter says when each tenant's latest task failed, if that was after that time.
+func (e *Engine) FailuresAfter(ms int64) Failures { return e.ends.FailuresAfter(ms) }
+
+// Ends counts the tasks that have ended in this cell. It is nil until one has.
+func (e *Engine) Ends() *wire.Ends { return e.ends.Totals() }

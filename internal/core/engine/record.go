@@ -1,8 +1,6 @@
 package engine
 
 import (
-	"strings"
-
 	"larchfield.example/unidose/internal/core/engine/ondisk"
 	"larchfield.example/unidose/internal/core/engine/planning"
 	"larchfield.example/unidose/internal/core/wire"
@@ -13,13 +11,7 @@ func (e *Engine) end(task liveTask) {
 	e.assert(task.isDecided() && !task.HoldsClaims, "a task ends only once it is decided and holds nothing")
 	task.Resumed = 0
 	task.markEnded()
-	outcome := task.outcomeIn(task.outcome)
-	if outcome.Result == planning.Failed {
-		outcome.Reason = strings.Clone(outcome.Reason) // Both counts keep the latest.
-	}
-	e.recentEnds.add(outcome, e.state.NowMs)
-	e.countEnd(outcome)
-	e.noteFailure(task.tenantName(), outcome)
+	e.ends.Add(task.tenantName(), task.result(), task.text(task.outcome.reason))
 	e.ended = append(e.ended, Ended{task.number, task.file()})
 	e.remove(task)
 }

@@ -64,3 +64,6 @@ const (
 // Validity is the period in which a request may be admitted, in Unix nanoseconds.
 // Zero is no bound.
 type Validity struct{ NotBeforeNS, NotAfterNS int64 }
+
+// ReasonCancelled is the reason of a task that failed because it was cancelled.
+const ReasonCancelled = "cancelled"

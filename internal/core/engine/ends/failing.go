@@ -1,4 +1,4 @@
-package engine
+package ends
 
 import "larchfield.example/unidose/internal/core/engine/planning"
 
@@ -13,9 +13,9 @@ type Failing struct {
 	Reason        string
 }
 
-func (f *Failing) add(outcome Outcome) {
-	if f.Ended++; outcome.Result == planning.Failed {
-		f.Failed, f.Reason = f.Failed+1, outcome.Reason
+func (f *Failing) add(end outcome) {
+	if f.Ended++; end.Result == planning.Failed {
+		f.Failed, f.Reason = f.Failed+1, end.Reason
 	}
 }
 
@@ -34,8 +34,8 @@ type recentEnds struct {
 	failures     Failures
 }
 
-func (r *recentEnds) add(outcome Outcome, nowMS int64) {
-	if outcome == cancelled {
+func (r *recentEnds) add(end outcome, nowMS int64) {
+	if end.isCancelled() {
 		return // It shows neither that tasks fail nor that they get through.
 	}
 	second := nowMS / 1000
@@ -43,13 +43,13 @@ func (r *recentEnds) add(outcome Outcome, nowMS int64) {
 	if count.second != second {
 		count.second, count.Failing = second, Failing{}
 	}
-	count.add(outcome)
+	count.add(end)
 	switch {
-	case outcome.Result == planning.Failed:
+	case end.Result == planning.Failed:
 		r.failedMS = nowMS
-		r.sinceSuccess.add(outcome)
-	case outcome.Result == planning.Rejected && r.sinceSuccess.Failed > 0:
-		r.sinceSuccess.add(outcome)
+		r.sinceSuccess.add(end)
+	case end.Result == planning.Rejected && r.sinceSuccess.Failed > 0:
+		r.sinceSuccess.add(end)
 	default:
 		r.sinceSuccess = Failing{}
 	}
@@ -59,8 +59,9 @@ func (r *recentEnds) add(outcome Outcome, nowMS int64) {
 //
 // Those failures are not forgotten while a task that came soon after them still waits, and none has got
 // through. That task may be too young to be a Holdup, and the cell would seem well for a moment.
-func (e *Engine) Failing() (sum Failing) {
-	r, now := &e.recentEnds, e.state.NowMs/1000
+// So it is told when the oldest that waits was admitted, or the end of time.
+func (t *Tally) Failing(oldestMS int64) (sum Failing) {
+	r, now := &t.recent, t.now.MS()/1000
 	for second := now - failingSeconds + 1; second <= now; second++ {
 		count := r.seconds[uint64(second)%failingSeconds]
 		if count.second != second {
@@ -73,7 +74,7 @@ func (e *Engine) Failing() (sum Failing) {
 	if sum.mostFailed() {
 		return sum
 	}
-	if oldest := e.firstTask(); oldest.exists() && oldest.AdmittedMs < r.failedMS+1000*failingSeconds && r.sinceSuccess.mostFailed() {
+	if oldestMS < r.failedMS+1000*failingSeconds && r.sinceSuccess.mostFailed() {
 		return r.sinceSuccess
 	}
 	return Failing{}
