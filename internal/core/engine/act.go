@@ -1,22 +1,19 @@
 package engine
 
 import (
-	"encoding/binary"
 	"errors"
 	"iter"
 
-	"larchfield.example/unidose/internal/core/engine/view"
+	"larchfield.example/unidose/internal/core/engine/acts"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
 // An act is a command that a person gives to the cell. It passes through the log
 // like any other, and works while the cell is halted, since it is how a halt is ended.
 
-func actIDKey(id uint64) string { return string(binary.BigEndian.AppendUint64([]byte("a="), id)) }
-
 // act carries an act out and records it. One that is declined changes nothing, though it may begin a switchover.
 func (e *Engine) act(act *wire.Act) Receipt {
-	if e.table.Get(actIDKey(act.Id)) != nil {
+	if e.acts.Has(act.Id) {
 		return Receipt{} // It is a resend.
 	}
 	isRenewal := e.renewsHold(act) || act.GetBackedUpMs() != 0
@@ -26,15 +23,8 @@ func (e *Engine) act(act *wire.Act) Receipt {
 	if isRenewal {
 		return Receipt{}
 	}
-	e.fileAct(act)
-	e.table.Set(actIDKey(act.Id), []byte(view.ActKey(e.state.Acts)))
+	e.acts.FileOnce(act)
 	return Receipt{}
-}
-
-func (e *Engine) fileAct(act *wire.Act) {
-	act.AtMs = e.state.NowMs
-	e.state.Acts++
-	e.table.Set(view.ActKey(e.state.Acts), wire.Marshal(act))
 }
 
 func (e *Engine) carryOut(act *wire.Act) error {
@@ -66,12 +56,12 @@ func (e *Engine) carryOut(act *wire.Act) error {
 }
 
 // ActCount returns how many acts have taken effect.
-func (e *Engine) ActCount() uint64 { return e.state.Acts }
+func (e *Engine) ActCount() uint64 { return e.acts.Count() }
 
 // ActsAfter yields all acts but the first so many, oldest first, each an encoded wire.Act. They
 // are kept for good and may not fit in memory, so it reads one at a time.
 func (e *Engine) ActsAfter(after uint64) iter.Seq[[]byte] {
-	return view.ActsAfter(e.table.Get, after, e.state.Acts)
+	return acts.After(e.table.Get, after, e.acts.Count())
 }
 
 // DecodeActs decodes what ActsAfter yields, until that has taken up so many bytes. It returns how many it took.

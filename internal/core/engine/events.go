@@ -22,4 +22,4 @@ func (t liveTask) markEnded() {
 func (e *Engine) EventStanding(tenant string) events.Standing { return e.events.Standing(tenant) }
 
 // NewsMark rises with every event and every act, and with some other changes.
-func (e *Engine) NewsMark() uint64 { return e.table.Entries.Last() + e.state.Acts }
+func (e *Engine) NewsMark() uint64 { return e.table.Entries.Last() + e.acts.Count() }

@@ -32,7 +32,7 @@ func (e *Engine) moveStep(step *wire.MoveStep) Refusal {
 	before := e.progressOf(TenantOf(step))
 	refusal := e.takeStep(step)
 	if e.progressOf(TenantOf(step)) != before {
-		e.fileAct(actOf(step))
+		e.acts.File(actOf(step))
 	}
 	return refusal
 }

@@ -7,7 +7,7 @@ import "larchfield.example/unidose/internal/core/engine/view"
 func (e *Engine) View(disk Disk) *view.View {
 	v := e.ViewOfArchive()
 	v.Table = e.table.Freeze(disk)
-	v.Acts, v.Parked, v.ForgottenMoves = e.state.Acts, e.queues.Places(), e.forgottenMoves()
+	v.Acts, v.Parked, v.ForgottenMoves = e.acts.Count(), e.queues.Places(), e.forgottenMoves()
 	v.ExpiredMS, v.Follows = e.ages.ExpiredMS(), e.homes.Followers()
 	v.Unexported = e.state.Unexported
 	v.Trail = e.trail.Freeze(&v.Table)

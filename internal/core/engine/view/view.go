@@ -3,11 +3,11 @@ package view
 
 import (
 	"cmp"
-	"encoding/binary"
 	"iter"
 	"math"
 
 	"larchfield.example/unidose/internal/core/archive"
+	"larchfield.example/unidose/internal/core/engine/acts"
 	"larchfield.example/unidose/internal/core/engine/ondisk"
 	"larchfield.example/unidose/internal/core/engine/parking"
 	"larchfield.example/unidose/internal/core/engine/planning"
@@ -87,16 +87,9 @@ func (v *View) decode(encoded []byte) *wire.Task {
 	return record
 }
 
-func ActKey(number uint64) string { return string(binary.BigEndian.AppendUint64([]byte("a#"), number)) }
-
 // ActsAfter is the engine's, as of the view.
-func (v *View) ActsAfter(after uint64) iter.Seq[[]byte] { return ActsAfter(v.Table.Get, after, v.Acts) }
-
-func ActsAfter(get func(key string) []byte, after, last uint64) iter.Seq[[]byte] {
-	return func(yield func([]byte) bool) {
-		for n := after; n < last && yield(get(ActKey(n+1))); n++ {
-		}
-	}
+func (v *View) ActsAfter(after uint64) iter.Seq[[]byte] {
+	return acts.After(v.Table.Get, after, v.Acts)
 }
 
 // A Reading is a stored value as one client should see it. A history may be long, or not in
