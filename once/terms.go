@@ -1,6 +1,9 @@
 package once
 
-import "larchfield.example/unidose/internal/core/engine"
+import (
+	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/engine/agreed"
+)
 
 // Terms are what a door must know of its cell to word a request as the other replicas' doors would. Library
 // is the cell's version of this library. Agreed is the text of [Sections.Agreed] that the cell goes by, and
@@ -15,7 +18,7 @@ type Agreed = engine.Agreed
 func (s *Server[R]) Terms() *Terms { return s.host.Service.Terms() }
 
 // MarkOf returns the Mark for a door that goes by its own file's text. The cell takes it only if it has always had that text.
-func MarkOf(text string) uint32 { return engine.AgreedMark(text) }
+func MarkOf(text string) uint32 { return agreed.MarkOf(text) }
 
 // ReadBy gives the mark of the text by which a door read the request, or zero. If the cell
 // goes by another, a new request gets [ErrUnavailable].

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"larchfield.example/unidose/internal/core/engine/agreed"
 	"larchfield.example/unidose/internal/core/engine/ends"
 	"larchfield.example/unidose/internal/core/engine/instances"
 	"larchfield.example/unidose/internal/core/engine/ondisk"
@@ -14,6 +15,8 @@ import (
 // These lie in the packages below, and are part of what the engine's users see.
 type (
 	Instance   = instances.Shown
+	Terms      = agreed.Terms
+	Agreed     = agreed.Agreed
 	Failing    = ends.Failing
 	Failures   = ends.Failures
 	Edition    = instances.Edition

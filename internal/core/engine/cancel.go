@@ -31,7 +31,7 @@ func (e *Engine) cancel(cancel *wire.Cancel) Receipt {
 	if refusal := e.Serves(cancel.Tenant); refusal != Accepted {
 		return Receipt{Refusal: refusal, Owner: e.Owner(cancel.Tenant)}
 	}
-	if e.isMisread(cancel.ReadBy) {
+	if e.agreed.IsMisread(cancel.ReadBy) {
 		return Receipt{Refusal: Misread}
 	}
 	task, entry := e.cancellable(cancel.Tenant, cancel.Id), e.nameEntry(cancel.Tenant, SendersID(cancel.Id))

@@ -142,3 +142,6 @@ func (a *Ages) IsFromBeforeAChange(datedNS int64) bool {
 func (a *Ages) MayBeForgotten(tenant string, datedNS int64) bool {
 	return datedNS/ondisk.NsPerMS <= max(a.ExpiredMS(), a.ForgottenMS(tenant), a.PassedOverMS(tenant))
 }
+
+// AllFormerlyAgreed has even those that FormerlyAgreed leaves out, and that the next change will drop.
+func (a *Ages) AllFormerlyAgreed() []*wire.FormerlyAgreed { return *a.formerlyAgreed }

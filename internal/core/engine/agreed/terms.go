@@ -1,4 +1,4 @@
-package engine
+package agreed
 
 import (
 	"slices"
@@ -16,7 +16,7 @@ type Terms struct {
 	Former []Agreed
 }
 
-// Agreed is one text of the doors' settings. See agreed.go.
+// Agreed is one text of the doors' settings.
 type Agreed struct {
 	Text string
 	// Mark is only the present text's.
@@ -26,8 +26,8 @@ type Agreed struct {
 }
 
 // Terms returns the cell's. That is known itself, if it is still true.
-func (e *Engine) Terms(known *Terms) *Terms {
-	library, agreed, former := int(e.state.Version.GetLibrary()), Agreed{Text: e.state.Settings.GetAgreed(), Mark: e.mark()}, e.ages.FormerlyAgreed()
+func (t *Texts) Terms(known *Terms) *Terms {
+	library, agreed, former := int(t.now.Version().GetLibrary()), Agreed{Text: t.now.Settings().GetAgreed(), Mark: t.mark()}, t.ages.FormerlyAgreed()
 	if known != nil && known.Library == library && known.Agreed == agreed && slices.EqualFunc(known.Former, former, isFormer) {
 		return known
 	}
