@@ -8,30 +8,32 @@ import (
 	"larchfield.example/unidose/internal/core/engine/planning"
 	"larchfield.example/unidose/internal/core/engine/present"
 	"larchfield.example/unidose/internal/core/engine/proof"
+	"larchfield.example/unidose/internal/core/engine/records"
 	"larchfield.example/unidose/internal/core/engine/view"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
 // These lie in the packages below, and are part of what the engine's users see.
 type (
-	Instance   = instances.Shown
-	Terms      = agreed.Terms
-	Agreed     = agreed.Agreed
-	Failing    = ends.Failing
-	Failures   = ends.Failures
-	Edition    = instances.Edition
-	EpochsMark = instances.EpochsMark
-	CallCounts = instances.CallCounts
-	Plan       = planning.Plan
-	Claim      = planning.Claim
-	Validity   = planning.Validity
-	Entry      = ondisk.Entry
-	View       = view.View
-	Export     = view.Export
-	Reading    = view.Reading
-	List       = view.List
-	ListPlace  = view.ListPlace
-	ListQuery  = view.ListQuery
+	Instance    = instances.Shown
+	SlotNumbers = records.SlotNumbers
+	Terms       = agreed.Terms
+	Agreed      = agreed.Agreed
+	Failing     = ends.Failing
+	Failures    = ends.Failures
+	Edition     = instances.Edition
+	EpochsMark  = instances.EpochsMark
+	CallCounts  = instances.CallCounts
+	Plan        = planning.Plan
+	Claim       = planning.Claim
+	Validity    = planning.Validity
+	Entry       = ondisk.Entry
+	View        = view.View
+	Export      = view.Export
+	Reading     = view.Reading
+	List        = view.List
+	ListPlace   = view.ListPlace
+	ListQuery   = view.ListQuery
 )
 
 // So are these.

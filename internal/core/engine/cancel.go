@@ -127,7 +127,7 @@ func (e *Engine) underID(tenant, id string) *wire.Task {
 	if overtaking := e.overtakingAt(at); overtaking != nil {
 		return overtaking
 	}
-	if encoded := e.currentRecordAt(tenant, at); encoded != nil {
+	if encoded := e.records.Current(tenant, at); encoded != nil {
 		record, _ := e.decodeRecord(encoded)
 		return record
 	}

@@ -1,23 +1,8 @@
 package engine
 
-import (
-	"larchfield.example/unidose/internal/core/engine/ondisk"
-	"larchfield.example/unidose/internal/core/wire"
-)
-
 // A task is exported by the cell in which it ended, and the copies that a move makes are not. But a
 // restored cell may have forgotten a tenant's leaving, and so its tasks, which its replay passes over.
 // Only copies are then left. The tenant's home says so, and every cell that knows exports those copies.
-
-func unexportedOf(record *wire.Task) *wire.Unexported {
-	switch {
-	case ondisk.HoldsNoTask(ondisk.ClassOf(record)):
-		return &wire.Unexported{WithoutOwn: 1, WithoutAny: 1}
-	case record.Copied:
-		return &wire.Unexported{WithoutOwn: 1}
-	}
-	return nil
-}
 
 func (e *Engine) forgottenMoves() (byTenant map[string]uint64) {
 	for _, tenant := range e.homes.All() {

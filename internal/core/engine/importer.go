@@ -6,6 +6,7 @@ import (
 	"larchfield.example/unidose/internal/core/archive"
 	"larchfield.example/unidose/internal/core/engine/ondisk"
 	"larchfield.example/unidose/internal/core/engine/planning"
+	"larchfield.example/unidose/internal/core/engine/records"
 	"larchfield.example/unidose/internal/core/expiry"
 	"larchfield.example/unidose/internal/core/shelf"
 	"larchfield.example/unidose/internal/core/wire"
@@ -48,7 +49,7 @@ func (im *Importer) Record(slot uint64, encoded []byte) (Imported, error) {
 	if !ondisk.IsTaskless(record) {
 		plan = programOf(im.rules, record).Plan()
 	}
-	return Imported{ondisk.ItemOf(record, plan.Subject, encoded), expiryOf(im.cell, im.state.Settings, slot, record, plan), record}, nil
+	return Imported{ondisk.ItemOf(record, plan.Subject, encoded), records.ExpiryOf(im.cell, im.state.Settings, slot, record, plan), record}, nil
 }
 
 // Filed must be told of each record, in the order of their slots.

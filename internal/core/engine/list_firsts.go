@@ -11,7 +11,7 @@ import (
 
 func (e *Engine) noCarriers() view.Carriers {
 	windowMS := max(e.state.WidestWindowMs, e.state.Settings.GetWindowMs())
-	return view.Carriers{GoneMS: max(e.state.GoneMs, e.ages.LapsedMS()), ReachMS: ondisk.MaxOverrides*windowMS + celltime.MaxStepMS}
+	return view.Carriers{GoneMS: max(e.records.ForgottenEndMS(), e.ages.LapsedMS()), ReachMS: ondisk.MaxOverrides*windowMS + celltime.MaxStepMS}
 }
 
 func (task liveTask) joinCarriers(c *view.Carriers) {

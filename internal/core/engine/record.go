@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"larchfield.example/unidose/internal/core/engine/ondisk"
 	"larchfield.example/unidose/internal/core/engine/planning"
 	"larchfield.example/unidose/internal/core/wire"
 )
@@ -48,10 +47,7 @@ func (t liveTask) filingPlan() planning.Plan {
 }
 
 func (e *Engine) fileEncoded(record *wire.Task, plan *planning.Plan, encoded []byte) []byte {
-	slot := e.table.Records.Append(ondisk.ItemOf(record, plan.Subject, encoded))
-	filed := e.table.Records.Newest()
-	e.awaitExpiry(slot, record, plan)
-	e.queues.FreeParkedID(record.Tenant, record.Id)
+	filed := e.records.File(record, plan, encoded)
 	if record.Overriding != nil {
 		e.keepFirst(record)
 	}

@@ -19,7 +19,7 @@ func (e *Engine) resend(admit *wire.Admit, key taskKey, running liveTask, at ond
 	if running.exists() {
 		task, receipt.Admission = running.sendings(), running.number
 		first = programOf(e.rules, task)
-	} else if receipt.Record = e.currentRecordAt(admit.Tenant, at); receipt.Record != nil {
+	} else if receipt.Record = e.records.Current(admit.Tenant, at); receipt.Record != nil {
 		task, first = e.decodeRecord(receipt.Record)
 		receipt.Incidents = len(e.IncidentsOf(admit.Tenant, admit.Id))
 	} else {

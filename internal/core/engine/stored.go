@@ -13,11 +13,7 @@ func (e *Engine) locate(key taskKey) (running liveTask, at ondisk.Stored) {
 	if running = e.named(key); running.exists() {
 		return running, ondisk.Stored{}
 	}
-	tenant, id := key.tenant, key.id
-	if at = ondisk.Find(e.table, &e.table.Records.Reader, e.queues.Of(tenant) != nil, tenant, id); at.Copied {
-		at = at.UnlessLapsed(e.ages.LapsedMS())
-	}
-	return liveTask{}, at
+	return liveTask{}, e.records.Find(key.tenant, key.id)
 }
 
 // storedRecord returns a task that has ended, is parked or was left behind, as an encoded wire.Task, or nil.
@@ -29,11 +25,7 @@ func (e *Engine) storedRecord(key taskKey) []byte {
 // currentRecord is storedRecord for clients.
 func (e *Engine) currentRecord(tenant string, key taskKey) []byte {
 	_, at := e.locate(key)
-	return e.currentRecordAt(tenant, at)
-}
-
-func (e *Engine) currentRecordAt(tenant string, at ondisk.Stored) []byte {
-	return at.Current(e.queues.Of(tenant).GetLive())
+	return e.records.Current(tenant, at)
 }
 
 // decodeRecord is decodeStored with the record's program. That is nil, and Err is set, if the record is damaged.

@@ -9,7 +9,7 @@ func (e *Engine) View(disk Disk) *view.View {
 	v.Table = e.table.Freeze(disk)
 	v.Acts, v.Parked, v.ForgottenMoves = e.acts.Count(), e.queues.Places(), e.forgottenMoves()
 	v.ExpiredMS, v.Follows = e.ages.ExpiredMS(), e.homes.Followers()
-	v.Unexported = e.state.Unexported
+	v.Unexported = e.records.Unexported()
 	v.Trail = e.trail.Freeze(&v.Table)
 	return v
 }

@@ -145,3 +145,16 @@ func (a *Ages) MayBeForgotten(tenant string, datedNS int64) bool {
 
 // AllFormerlyAgreed has even those that FormerlyAgreed leaves out, and that the next change will drop.
 func (a *Ages) AllFormerlyAgreed() []*wire.FormerlyAgreed { return *a.formerlyAgreed }
+
+// Forget raises the dates up to which a request is too old, so that none of the cohort's can be admitted again.
+func (a *Ages) Forget(cohort *wire.Cohort) {
+	*a.forgottenMs = max(*a.forgottenMs, cohort.DateMs)
+	*a.forgottenCancelledMs = max(*a.forgottenCancelledMs, cohort.CancelledDateMs)
+	for _, date := range cohort.Foreign {
+		forgottenMS := a.forgottenMs
+		if tenant := a.homes.Tenancy(date.Tenant); tenant != nil {
+			forgottenMS = &tenant.ForgottenMs // Another cell's date gets no other tenant refused.
+		}
+		*forgottenMS = max(*forgottenMS, date.DateMs)
+	}
+}

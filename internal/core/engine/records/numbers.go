@@ -1,4 +1,4 @@
-package engine
+package records
 
 import (
 	"math"
@@ -14,16 +14,16 @@ import (
 // SlotNumbers are the leaps, in their order. With none, a slot is its own number.
 type SlotNumbers []*wire.SlotLeap
 
-// skipSlots goes by the time in microseconds. No history fills slots as fast, so
+// SkipSlots goes by the time in microseconds. No history fills slots as fast, so
 // the leap also passes the numbers of an earlier restore from the same backup.
-func (e *Engine) skipSlots(after uint64) {
-	number := max(uint64(e.state.NowMs)*1000, e.SlotNumbers().Number(e.LastSlot()))
-	earlier := slices.DeleteFunc(slices.Clone(e.state.SlotLeaps), func(leap *wire.SlotLeap) bool { return leap.After >= after })
-	e.state.SlotLeaps = append(earlier, &wire.SlotLeap{After: after, Number: number})
+func (s *Store) SkipSlots(after uint64) {
+	number := max(uint64(s.now.MS())*1000, s.SlotNumbers().Number(s.table.Records.Last()))
+	earlier := slices.DeleteFunc(slices.Clone(*s.slotLeaps), func(leap *wire.SlotLeap) bool { return leap.After >= after })
+	*s.slotLeaps = append(earlier, &wire.SlotLeap{After: after, Number: number})
 }
 
 // SlotNumbers returns a value that is never changed.
-func (e *Engine) SlotNumbers() SlotNumbers { return e.state.SlotLeaps }
+func (s *Store) SlotNumbers() SlotNumbers { return *s.slotLeaps }
 
 // Number returns that of a slot.
 func (n SlotNumbers) Number(slot uint64) uint64 {
