@@ -8,6 +8,7 @@ import (
 	"larchfield.example/unidose/internal/core/archive"
 	"larchfield.example/unidose/internal/core/engine"
 	et "larchfield.example/unidose/internal/core/engine/enginetest"
+	"larchfield.example/unidose/internal/core/importer"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/pharmacy/pharmacytest"
 )
@@ -25,14 +26,14 @@ func BenchmarkListOfFourteenMillion(b *testing.B) {
 	const stored, perTick, perCheckpoint = 14_000_000, 13_000, 250_000
 	disk := largeDisk{et.Disk{}, archive.OpenInMemory(archive.Memory{}, archive.SegmentItems)}
 	records := archive.NewLog(disk.Archive(), archive.Records, func(uint64) {})
-	importer, _ := engine.NewImporter("a", pharmacytest.Rules, nil, nil)
+	im, _ := importer.New("a", engine.PlannerOf(pharmacytest.Rules), nil, nil)
 	random := rand.New(rand.NewPCG(1, 2))
 	for n := uint64(1); n <= stored; n++ {
 		task := &wire.Task{Tenant: "h" + strconv.Itoa(max(0, random.IntN(6000)-1000)), Id: strconv.FormatUint(n, 10), Admission: n, Position: n, Result: "dispensed"}
 		if task.AdmittedMs = int64(n/perTick*100 + 1); random.IntN(100_000) == 0 {
 			task.Result = engine.Failed
 		}
-		imported, _ := importer.Record(n, wire.Marshal(task))
+		imported, _ := im.Record(n, wire.Marshal(task))
 		imported.Item.Subject = "p" + strconv.Itoa(random.IntN(20_000))
 		if records.Append(imported.Item); n%perCheckpoint == 0 {
 			disk.files.Commit([]*archive.Batch{records.Save()})

@@ -10,6 +10,7 @@ import (
 	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/engine"
 	et "larchfield.example/unidose/internal/core/engine/enginetest"
+	"larchfield.example/unidose/internal/core/importer"
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/pharmacy/pharmacytest"
 )
@@ -252,19 +253,19 @@ func TestAConvertedSystemIsKnownByTheLastCallThatItAnsweredItself(t *testing.T) 
 	c.Commit(&wire.Command{Kind: &wire.Command_Resolve{Resolve: &wire.Resolve{Reply: counted}}})
 
 	old := &wire.EngineState{Settings: c.Settings(), Epochs: []*wire.Epoch{{System: "cabinet", Number: 2}}}
-	importer, err := engine.NewImporter("a", pharmacytest.Rules, wire.Marshal(old), nil)
+	im, err := importer.New("a", engine.PlannerOf(pharmacytest.Rules), wire.Marshal(old), nil)
 	if err != nil {
 		t.Fatal(err)
 	}
 	for slot, id := range []string{"first", "last", "lost"} {
-		record, err := importer.Record(uint64(slot+1), c.Record(et.Hospital, id))
+		record, err := im.Record(uint64(slot+1), c.Record(et.Hospital, id))
 		if err != nil {
 			t.Fatal(err)
 		}
-		importer.Filed(record)
+		im.Filed(record)
 	}
 	var converted wire.EngineState
-	if err := converted.UnmarshalVT(importer.Saved()); err != nil {
+	if err := converted.UnmarshalVT(im.Saved()); err != nil {
 		t.Fatal(err)
 	}
 	if got, want := string(converted.Epochs[0].Whereabouts.GetAnswered()), c.Call("cabinet", "last", 1); got != want {

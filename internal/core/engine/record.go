@@ -61,6 +61,7 @@ func programOf(rules Rules, task *wire.Task) Program {
 	return program
 }
 
-func plannerOf(rules Rules) func(*wire.Task) *planning.Plan {
+// PlannerOf gives the plan of a stored task to those that know no rules.
+func PlannerOf(rules Rules) func(*wire.Task) *planning.Plan {
 	return func(task *wire.Task) *planning.Plan { return programOf(rules, task).Plan() }
 }

@@ -16,7 +16,7 @@ func (e *Engine) View(disk Disk) *view.View {
 
 // ViewOfArchive is always quick, and can only finish a Lookup or a Reading.
 func (e *Engine) ViewOfArchive() *view.View {
-	v := &view.View{Planner: plannerOf(e.rules), Records: e.table.Records.Freeze(), Entries: e.table.Entries.Freeze(), LapsedMS: e.ages.LapsedMS()}
+	v := &view.View{Planner: PlannerOf(e.rules), Records: e.table.Records.Freeze(), Entries: e.table.Entries.Freeze(), LapsedMS: e.ages.LapsedMS()}
 	v.Histories = e.histories.Freeze(v.Entries, v.Table.Fail)
 	return v
 }

@@ -10,10 +10,11 @@ import (
 
 	"larchfield.example/unidose/internal/core/archive"
 	"larchfield.example/unidose/internal/core/engine"
+	"larchfield.example/unidose/internal/core/importer"
 )
 
 // fillArchive moves the records and the histories into the archive. Only the application's rules know a record's
-// subject and date, so this part alone uses the engine. When a later format changes what engine.Importer
+// subject and date, so this part alone uses the engine. When a later format changes what importer.Importer
 // makes, that must move here as it is.
 func fillArchive(d *disk) error {
 	const lastSlot, expiredSlot, stateTrail, recordMarks = 5, 6, 90, 4
@@ -25,19 +26,19 @@ func fillArchive(d *disk) error {
 		return nil // Convert reports it.
 	}
 	table := &stickyTable{table: d.table}
-	importer, err := engine.NewImporter(d.cell, d.rules, saved, table)
+	im, err := importer.New(d.cell, engine.PlannerOf(d.rules), saved, table)
 	if err != nil {
 		return err
 	}
-	if err := importRecords(importer, d.table); err != nil {
+	if err := importRecords(im, d.table); err != nil {
 		return err
 	}
-	if err := importHistories(importer, d); err != nil {
+	if err := importHistories(im, d); err != nil {
 		return err
 	}
-	err = importer.IndexParked(func(tenant, id, key string) bool { return string(table.Get(ids+tenant+"/"+id)) == key })
+	err = im.IndexParked(func(tenant, id, key string) bool { return string(table.Get(ids+tenant+"/"+id)) == key })
 	d.table.Drop(ids, superseded, parts, tags, marks)
-	d.state = decode(importer.Saved())
+	d.state = decode(im.Saved())
 	return cmp.Or(table.err, err)
 }
 
@@ -58,20 +59,20 @@ func (t *stickyTable) Set(key string, value []byte) { t.err = cmp.Or(t.err, t.ta
 type oldRecord struct {
 	slot    uint64
 	encoded []byte
-	engine.Imported
+	importer.Imported
 }
 
 // To plan a record takes longer than all else, so several goroutines each take a share.
 const planners, recordsEach = 4, 1024
 
-func importRecords(importer *engine.Importer, table Table) error {
+func importRecords(im *importer.Importer, table Table) error {
 	var gathered []oldRecord
 	flush := func() error {
-		if err := plan(importer, gathered); err != nil {
+		if err := plan(im, gathered); err != nil {
 			return err
 		}
 		for _, record := range gathered {
-			importer.Filed(record.Imported)
+			im.Filed(record.Imported)
 			if err := table.Append(archive.Records, record.Item); err != nil {
 				return err
 			}
@@ -90,12 +91,12 @@ func importRecords(importer *engine.Importer, table Table) error {
 	return flush()
 }
 
-func plan(importer *engine.Importer, records []oldRecord) error {
+func plan(im *importer.Importer, records []oldRecord) error {
 	var group errgroup.Group
 	for share := range slices.Chunk(records, recordsEach) {
 		group.Go(func() (err error) {
 			for i := 0; i < len(share) && err == nil; i++ {
-				share[i].Imported, err = importer.Record(share[i].slot, share[i].encoded)
+				share[i].Imported, err = im.Record(share[i].slot, share[i].encoded)
 			}
 			return err
 		})
@@ -103,9 +104,9 @@ func plan(importer *engine.Importer, records []oldRecord) error {
 	return group.Wait()
 }
 
-func importHistories(importer *engine.Importer, d *disk) error {
+func importHistories(im *importer.Importer, d *disk) error {
 	return d.scanHistories(d.table, func(key string, part []byte) error {
-		items, err := importer.Entries(key[len("h"):], part)
+		items, err := im.Entries(key[len("h"):], part)
 		for _, item := range items {
 			err = cmp.Or(err, d.table.Append(archive.Entries, item))
 		}

@@ -1,4 +1,4 @@
-package engine
+package importer
 
 import (
 	"slices"

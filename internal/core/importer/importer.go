@@ -1,4 +1,5 @@
-package engine
+// Package importer files the state of a disk that had no archive as the engine would. Only a migration uses it.
+package importer
 
 import (
 	"fmt"
@@ -16,20 +17,20 @@ import (
 // the rules know a record's subject and date, so a migration can't do that by itself.
 type Importer struct {
 	cell    string
-	rules   Rules
+	planOf  func(*wire.Task) *planning.Plan
 	table   expiry.Table
 	state   *wire.EngineState
 	cohorts *expiry.Queue
 	answers lastAnswers
 }
 
-// NewImporter takes the saved state, and the disk's keys.
-func NewImporter(cell string, rules Rules, saved []byte, table expiry.Table) (*Importer, error) {
+// New takes the saved state, and the disk's keys.
+func New(cell string, planOf func(*wire.Task) *planning.Plan, saved []byte, table expiry.Table) (*Importer, error) {
 	state := &wire.EngineState{Cohorts: &wire.Cohorts{}, Eras: &wire.Eras{}}
 	if err := state.UnmarshalVT(saved); err != nil {
 		return nil, fmt.Errorf("decoding the engine: %w", err)
 	}
-	return &Importer{cell, rules, table, state, expiry.NewQueue(table, state.Cohorts), lastAnswers{}}, nil
+	return &Importer{cell, planOf, table, state, expiry.NewQueue(table, state.Cohorts), lastAnswers{}}, nil
 }
 
 // An Imported record is ready for the archive.
@@ -47,7 +48,7 @@ func (im *Importer) Record(slot uint64, encoded []byte) (Imported, error) {
 	}
 	plan := &planning.Plan{Unknown: true}
 	if !ondisk.IsTaskless(record) {
-		plan = programOf(im.rules, record).Plan()
+		plan = im.planOf(record)
 	}
 	return Imported{ondisk.ItemOf(record, plan.Subject, encoded), records.ExpiryOf(im.cell, im.state.Settings, slot, record, plan), record}, nil
 }
@@ -73,7 +74,7 @@ func (im *Importer) IndexParked(hasItsID func(tenant, id, key string) bool) erro
 			if err != nil {
 				return fmt.Errorf("a parked task: %w", err)
 			}
-			ondisk.IndexParked(im.table.Set, queue, place, task, programOf(im.rules, task).Plan(), hasItsID(task.Tenant, task.Id, key))
+			ondisk.IndexParked(im.table.Set, queue, place, task, im.planOf(task), hasItsID(task.Tenant, task.Id, key))
 		}
 	}
 	return nil
