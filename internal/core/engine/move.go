@@ -117,7 +117,7 @@ func (w work) Listed(native *wire.Tenancy) { events.BeginRuns(native, w.e.table.
 
 func (w work) Left(tenant string) {
 	w.e.incidents.HandOver(tenant)
-	w.e.dateParked(tenant)
+	w.e.queues.Date(tenant, w.e.state.NowMs)
 	w.e.queues.Leave(tenant) // They are the destination's to bill.
 }
 

@@ -20,14 +20,6 @@ func (e *Engine) isPastFailing(task *wire.Task) bool {
 	return task.Committed
 }
 
-// dateParked precedes a hand-over, when the cell knows that its live tasks are still owed.
-// One that has been restored since their tenant left does not.
-func (e *Engine) dateParked(tenant string) {
-	if queue := e.queues.Of(tenant); queue != nil && queue.Head == queue.Live {
-		queue.LeftMs = e.state.NowMs
-	}
-}
-
 // leaveBehind disposes of a parked task that another cell has finished, or will. It is kept as
 // a record that has no end: for the trail, for late proof about the calls that it has made, and in
 // case that other cell loses it.

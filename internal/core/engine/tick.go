@@ -72,7 +72,7 @@ func (e *Engine) tick(nowMS int64, lagging bool) {
 	}
 	e.pool.ReviewSwitchover()
 	e.homes.Thaw(e.state.Ticks)
-	e.reviewParked()
+	e.queues.Review(func(tenant string) uint64 { return e.homes.Tenancy(tenant).GetMove().GetVersion() })
 	e.expireIncidents()
 	e.dockets.Expire()
 	e.trail.Expire(expiriesPerTick, e.trailTime())

@@ -128,3 +128,40 @@ func (qs *Queues) Places() map[string]Places {
 
 // All returns the queues in the order of their tenants.
 func (qs *Queues) All() []*wire.ParkedQueue { return qs.state.Queues }
+
+// OwesTooMuch shares the room for parked tasks as a fair.Share would. The number of queues
+// is bounded too, because every Save lists them.
+func (qs *Queues) OwesTooMuch(tenant string, settings *wire.Settings) bool {
+	p := qs.state
+	if p.Total == 0 {
+		return false
+	}
+	queue := qs.Of(tenant)
+	return uint64(Owed(queue))+p.Total >= uint64(settings.MaxDeferred) || queue == nil && len(p.Queues) >= int(settings.MaxInFlight)
+}
+
+// Date precedes a hand-over, when the cell knows that its live tasks are still owed.
+// One that has been restored since their tenant left does not.
+func (qs *Queues) Date(tenant string, nowMS int64) {
+	if queue := qs.Of(tenant); queue != nil && queue.Head == queue.Live {
+		queue.LeftMs = nowMS
+	}
+}
+
+// Owed counts the tasks that wait for this cell to resume them.
+func (qs *Queues) Owed() (tasks int) {
+	for _, queue := range qs.state.Queues {
+		tasks += Owed(queue)
+	}
+	return tasks
+}
+
+// OldestVersion returns that of the rules of any such task, unless the given one is older.
+func (qs *Queues) OldestVersion(oldest uint32) uint32 {
+	for _, queue := range qs.state.Queues {
+		if queue.Live < queue.Tail {
+			oldest = min(oldest, queue.OldestVersion)
+		}
+	}
+	return oldest
+}
