@@ -9,6 +9,7 @@ import (
 	"larchfield.example/unidose/internal/core/engine/present"
 	"larchfield.example/unidose/internal/core/engine/proof"
 	"larchfield.example/unidose/internal/core/engine/records"
+	"larchfield.example/unidose/internal/core/engine/rollcall"
 	"larchfield.example/unidose/internal/core/engine/view"
 	"larchfield.example/unidose/internal/core/wire"
 )
@@ -43,6 +44,7 @@ const (
 	Unreadable         = proof.Unreadable
 	MaxEvidenceReplies = proof.MaxEvidenceReplies
 	ReasonCancelled    = planning.ReasonCancelled
+	OtherCells         = rollcall.OtherCells
 	Failed             = planning.Failed
 	Rejected           = planning.Rejected
 	Unexplained        = planning.Unexplained

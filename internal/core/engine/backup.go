@@ -16,7 +16,7 @@ func (e *Engine) FenceAsRestored() {
 	e.Begin(&wire.Entry{Stretch: e.state.Lineage.Chain | 1})
 	e.HashEntry([]byte(AfterBackup))
 	e.raiseFence(&wire.Testimony{Witness: AfterBackup, Point: &wire.Point{Cell: e.cell}})
-	e.state.Horizon = nil // Each start from this backup must get a mark of its own.
+	e.horizon.Drop() // Each start from this backup must get a mark of its own.
 	e.state.BackedUpMs = e.state.NowMs
 }
 

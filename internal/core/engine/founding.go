@@ -31,7 +31,8 @@ func (e *Engine) acceptAsNew() error {
 	case e.state.Replay != nil:
 		return errors.New("the cell is not new: a replay has begun, so run unfence again")
 	}
-	e.state.Fence, e.state.Horizon = nil, nil
+	e.state.Fence = nil
+	e.horizon.Drop()
 	e.setHalt(Fenced, false)
 	return nil
 }

@@ -31,7 +31,7 @@ func (e *Engine) TenancyOf(tenant string) []byte {
 
 func (e *Engine) encodeTenancies(list ...*wire.Tenancy) []byte {
 	return wire.Marshal(&wire.Tenancies{
-		Cell: e.cell, List: list, Fenced: e.isFencedOrBlank(), HearingShims: e.isHearingShims(), Horizon: e.toldHorizon(), NowMs: e.state.NowMs, Halted: e.Halt() != "",
+		Cell: e.cell, List: list, Fenced: e.isFencedOrBlank(), HearingShims: e.roll.IsHearingShims(), Horizon: e.horizon.Told(), NowMs: e.state.NowMs, Halted: e.Halt() != "",
 		Disputed: slices.ContainsFunc(e.state.Fence.GetTestimonies(), (*wire.Testimony).GetDisputed),
 	})
 }
@@ -75,9 +75,6 @@ func (e *Engine) Owner(tenant string) string { return e.homes.Owner(tenant) }
 // HeedsOtherCells is false if the cell knows of no move, and has never been unfenced, so that the
 // shims would know if it had forgotten one.
 func (e *Engine) HeedsOtherCells() bool { return len(e.homes.All()) > 0 || e.state.Incarnation > 0 }
-
-// OtherCells is the witness of a roll call that stands for all the cells which tenants can move to.
-const OtherCells = "the other cells"
 
 // servesLoad is Serves, mostly with no search of the placement.
 func (e *Engine) servesLoad(tenant *tenants.Load) Refusal {
