@@ -26,5 +26,7 @@ contents:
     dst: /usr/share/doc/unidose/deploy/
 depends:
   - systemd | systemd-sysusers
+recommends:
+  - rsync
 scripts:
   postinstall: deploy/package/postinstall

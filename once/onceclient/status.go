@@ -17,10 +17,15 @@ type Status struct {
 	Incidents int `json:"incidents"`
 	// Halt, unless empty, says why the cell serves nobody until its operator acts.
 	Halt string `json:"halt,omitempty"`
+	// Trusted says that its disk is known to be current.
+	Trusted bool `json:"trusted"`
 	// DiskLoss is "set_aside", "blank" or "rolled_back" until a replica that has lost its disk has caught up.
 	DiskLoss string `json:"disk_loss,omitempty"`
 	// DiskAgeMS is how long ago its data folder was begun, restored or converted.
 	DiskAgeMS int64 `json:"disk_age_ms"`
+	Room      Room  `json:"room"`
+	// DisksFull says that the cell refuses new tasks, since fewer than three replicas have room to spare.
+	DisksFull bool `json:"disks_full,omitempty"`
 	// Fence is nil unless the cell has forgotten something.
 	Fence *Fence `json:"fence,omitempty"`
 	// Serving says whether it would take a task now.
@@ -40,6 +45,14 @@ type Status struct {
 	// Demand is zero unless the token is an admin's for every tenant.
 	Demand   Demand   `json:"demand,omitzero"`
 	Versions Versions `json:"versions"`
+}
+
+// Room is what is left of a replica's disk.
+type Room struct {
+	// State is "ample", "low" or "full". A full disk has less free than SpareBytes.
+	State      string `json:"state"`
+	FreeBytes  uint64 `json:"free_bytes"`
+	SpareBytes uint64 `json:"spare_bytes"`
 }
 
 // Demand estimates the tasks a second that a replica has been sent lately, with resends and those that it refused.

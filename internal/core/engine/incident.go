@@ -15,7 +15,8 @@ import (
 // incidentSweepTicks is how often old incidents are looked for.
 const incidentSweepTicks = 64
 
-const haltIncidents = "incidents"
+// HaltIncidents is the reason why a cell is halted while it has too many open incidents.
+const HaltIncidents = "incidents"
 
 // raise opens an incident, unless the same proof has come before.
 func (e *Engine) raise(incident *wire.Incident) {
@@ -44,7 +45,7 @@ func (e *Engine) limitIncidents() {
 		distrusted = e.incidents.Culprits()
 	}
 	confined := e.pool.Distrust(distrusted)
-	e.setHalt(haltIncidents, tooMany && !confined)
+	e.setHalt(HaltIncidents, tooMany && !confined)
 }
 
 func (e *Engine) expireIncidents() {

@@ -10,7 +10,7 @@ import (
 )
 
 func TestAFenceStandsUntilNoLostRequestCouldPassForNew(t *testing.T) {
-	state := &wire.EngineState{NowMs: 1_000_000, Timekeeping: &wire.Timekeeping{}, Settings: &wire.Settings{RetentionMs: 1000, AheadMs: 60_000}, Lineage: &wire.Lineage{}}
+	state := &wire.EngineState{NowMs: 1_000_000, Timekeeping: &wire.Timekeeping{State: wire.Timekeeping_BY_WALLS}, Settings: &wire.Settings{RetentionMs: 1000, AheadMs: 60_000}, Lineage: &wire.Lineage{}}
 	a := ages.New(state, new(homes.New("a", nil, nil)))
 	watch := horizon.NewWatch(state, &a)
 	if watch.Keep(); watch.Told() != nil {
