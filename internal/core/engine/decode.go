@@ -3,17 +3,18 @@ package engine
 import (
 	"reflect"
 
+	"larchfield.example/unidose/internal/core/engine/forecast"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
 // layOut is the reverse of encode.go. The task keeps parts of the saved one, and must then enter.
 func (e *Engine) layOut(saved *wire.Task) liveTask {
-	t := e.blankTask(e.loadOf(saved.Tenant), saved.Id)
-	t.cell, t.Admission, t.Position, t.Moves, t.Resumed = e.names.refOf(saved.Cell), saved.Admission, saved.Position, saved.Moves, saved.Resumed
+	t := e.blankTask(e.tenants.Of(saved.Tenant), saved.Id)
+	t.cell, t.Admission, t.Position, t.Moves, t.Resumed = e.names.Ref(saved.Cell), saved.Admission, saved.Position, saved.Moves, saved.Resumed
 	t.AdmittedMs, t.EndedMs, t.StampUs, t.SteppedMs, t.LookbackMs = saved.AdmittedMs, saved.EndedMs, saved.StampUs, saved.SteppedMs, saved.LookbackMs
 	t.HoldsClaims, t.Suspended, t.StaleReads, t.Committed = saved.HoldsClaims, saved.Suspended, saved.StaleReads, saved.Committed
 	t.OpensRound, t.WaitedAcrossTags, t.Version, t.AsideUntilTick = saved.OpensRound, saved.WaitedAcrossTags, saved.Version, saved.AsideUntilTick
-	t.placedRound, t.unplacedRound = roundOf(saved.PlacedRound), roundOf(saved.UnplacedRound)
+	t.rounds.Placed, t.rounds.Unplaced = roundOf(saved.PlacedRound), roundOf(saved.UnplacedRound)
 	t.EventMs = saved.EventMs
 	t.keep(&t.requestText, saved.Request)
 	t.keep(&t.notesText, saved.Notes)
@@ -42,14 +43,16 @@ func (e *Engine) layOut(saved *wire.Task) liveTask {
 	return t
 }
 
-func roundOf(saved *wire.Round) round { return round{saved.GetChain(), saved.GetNumber()} }
+func roundOf(saved *wire.Round) forecast.Round {
+	return forecast.Round{Chain: saved.GetChain(), Number: saved.GetNumber()}
+}
 
 func (c call) layOut(saved *wire.Call) {
 	names := &c.task.engine.names
 	c.Stage, c.Voids, c.Epoch, c.RequestMark = saved.Stage, saved.Voids, saved.Epoch, saved.RequestMark
 	c.BoundAfterUs, c.AnsweredAfterUs = saved.BoundAfterUs, saved.AnsweredAfterUs
 	c.Overtaken, c.LeftLane, c.HandedBack, c.Early = saved.Overtaken, saved.LeftLane, saved.HandedBack, saved.Early
-	c.madeToName, c.shimName = names.refOf(saved.Instance), names.refOf(saved.Shim)
+	c.madeToName, c.shimName = names.Ref(saved.Instance), names.Ref(saved.Shim)
 	c.task.keep(&c.replyText, saved.Reply)
 	rare := rareCall{
 		SettledVoids: saved.SettledVoids, Taken: saved.Taken, PausedUntilMs: saved.PausedUntilMs, Settlers: saved.Settlers,
@@ -62,7 +65,7 @@ func (c call) layOut(saved *wire.Call) {
 			InDoubt: b.InDoubt, OnProbation: b.OnProbation, Alone: b.Alone, NoReply: b.NoReply,
 			Performed: b.Performed, Endless: b.Endless, Stopped: b.Stopped,
 		}
-		c.shimName, rare.Settlers = names.refOf(b.Shim), b.Settlers
+		c.shimName, rare.Settlers = names.Ref(b.Shim), b.Settlers
 		rare.rareBinding = rareBinding{
 			DoubtTick: b.DoubtTick, SettleEpoch: b.SettleEpoch, SettleTick: b.SettleTick, SettleMs: b.SettleMs,
 			BadReplies: b.BadReplies, Batches: b.Batches, Heard: b.Heard, FollowUp: b.FollowUp, Recipient: b.Recipient,

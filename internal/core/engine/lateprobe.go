@@ -1,6 +1,9 @@
 package engine
 
-import "larchfield.example/unidose/internal/core/wire"
+import (
+	"larchfield.example/unidose/internal/core/engine/proof"
+	"larchfield.example/unidose/internal/core/wire"
+)
 
 // The oldest task that waits is the next to probe. Once a probation has outlasted the deadline, and
 // while tasks keep coming, that one has almost no time left. If it has less than a message takes, then
@@ -10,14 +13,14 @@ import "larchfield.example/unidose/internal/core/wire"
 // have twice as long as it had, and as long as it took to come back. But a call that had much time was held up by some other fault.
 func (c call) noteLateProbe(boundMS int64) {
 	t, e := c.task, c.task.engine
-	hadMS, wholeMS := e.deadlineMS(t)-boundMS, e.timeToCallMS()
+	hadMS, wholeMS := e.deadlineMS(t)-boundMS, e.now.TimeToCallMS()
 	if hadMS >= wholeMS/4 {
 		return
 	}
 	needsMS := min(max(2*hadMS, e.state.NowMs-boundMS)+2*tickMS, wholeMS/2)
 	for i := range t.callCount() {
 		if other := t.call(i); other.isStakedBy(c) {
-			other.instance().breaker.DemandOfProbes(needsMS)
+			other.instance().Breaker.DemandOfProbes(needsMS)
 		}
 	}
 }
@@ -28,7 +31,7 @@ func (t liveTask) giveUpIfTooLateToProbe(call call) bool {
 	e := t.engine
 	for i := range t.callCount() {
 		other := t.call(i)
-		if needsMS := e.probeNeedsMS(other.instance()); needsMS > 0 && other.isStakedBy(call) && e.late(t, e.state.NowMs+needsMS) {
+		if needsMS := e.pool.ProbeNeedsMS(other.instance()); needsMS > 0 && other.isStakedBy(call) && e.late(t, e.state.NowMs+needsMS) {
 			t.engine.pass.hopeless = other.instance()
 			return true
 		}
@@ -36,27 +39,18 @@ func (t liveTask) giveUpIfTooLateToProbe(call call) bool {
 	return false
 }
 
-// probeNeedsMS lapses once no task has met it for a whole deadline, since it may be more than any has left.
-func (e *Engine) probeNeedsMS(in *instance) int64 {
-	unmetMS := int64(e.state.Ticks-in.breaker.StakeTick()) * tickMS
-	if unmetMS > e.timeToCallMS() {
-		return 0
-	}
-	return in.breaker.ProbeNeedsMS()
-}
-
 // hearDropped takes the reply to a probe whose task has meanwhile failed. Only a harmless call is dropped
 // so, and nothing is at stake if the reply is in truth an old one.
-func (e *Engine) hearDropped(a attempt, reply *wire.Reply) {
-	if a.spec == nil || a.call().Stage != wire.Call_DROPPED || len(reply.Body) == 0 {
+func (e *Engine) hearDropped(a proof.Attempt, reply *wire.Reply) {
+	if a.Task == nil || a.Call().Stage != wire.Call_DROPPED || len(reply.Body) == 0 {
 		return
 	}
-	in := e.directory.find(a.spec.system.name, reply.Instance)
-	if in == nil || !in.system.harmless || e.mayDefer(in.system) {
+	in := e.pool.Find(e.calls[a.Index].system.Name, reply.Instance)
+	if in == nil || !in.Of.Harmless || e.pool.MayDefer(in.Of) {
 		return
 	}
-	if in.breaker.OnProbation() && in.Open && in.Shim == reply.Shim {
-		e.rouse(in)
-		e.endProbation(in)
+	if in.Breaker.OnProbation() && in.Open && in.Shim == reply.Shim {
+		e.pool.Rouse(in)
+		e.pool.EndProbation(in)
 	}
 }

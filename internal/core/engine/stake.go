@@ -1,12 +1,15 @@
 package engine
 
-import "larchfield.example/unidose/internal/core/wire"
+import (
+	"larchfield.example/unidose/internal/core/engine/instances"
+	"larchfield.example/unidose/internal/core/wire"
+)
 
 // A task stakes itself on each system that it will need, when it passes its point of no return. This file
 // tells package credit of that, and holds back the tasks that may not yet.
 
 // owedCall returns the call for which a task past its point of no return lacks the instance's reply, or none.
-func (e *Engine) owedCall(in *instance, number uint64) call {
+func (e *Engine) owedCall(in *instances.Instance, number uint64) call {
 	task := e.numbered(number)
 	if !task.exists() || task.canFail() {
 		return noCall
@@ -20,37 +23,11 @@ func (e *Engine) owedCall(in *instance, number uint64) call {
 }
 
 // anyOwed returns the call of one of the instance's debts, or none.
-func (e *Engine) anyOwed(in *instance) call {
-	if number, found := in.debts.AnyOpen(); found {
+func (e *Engine) anyOwed(in *instances.Instance) call {
+	if number, found := in.Debts.AnyOpen(); found {
 		return e.owedCall(in, number)
 	}
 	return noCall
-}
-
-// mayStake reports whether one more of the tenant's tasks that need the instance may pass its point of no return.
-func (e *Engine) mayStake(in *instance, tenant string) bool {
-	if !e.takesStakes(in) {
-		return false
-	}
-	now := e.timeAt(in)
-	return in.debts.DueTick(tenant, now.Call) <= now.Tick
-}
-
-// takesStakes is false if no tenant's task may, whatever its credit.
-func (e *Engine) takesStakes(in *instance) bool {
-	if in.breaker.OnProbation() {
-		return e.state.Fence == nil && e.isConnected(in)
-	}
-	return in.breaker.MayStake()
-}
-
-// firstThatMayStake returns the earliest task that was held back, and for which mayStake now holds.
-func (e *Engine) firstThatMayStake(in *instance) (number uint64, found bool) {
-	if in.heldBack.Len() == 0 || !e.takesStakes(in) {
-		return 0, false
-	}
-	now := e.timeAt(in)
-	return in.heldBack.First(in.debts, now.Tick, now.Call)
 }
 
 // isStakedBy reports whether a task that passes its point of no return with that call
@@ -67,16 +44,16 @@ func (t liveTask) stake(by call) {
 		if !call.isStakedBy(by) {
 			continue
 		}
-		call.instance().breaker.Stake(tick)
-		call.instance().debts.Prune(t.tenantName()) // An earlier attempt's debt is over, and must not pass for this one's.
+		call.instance().Breaker.Stake(tick)
+		call.instance().Debts.Prune(t.tenantName()) // An earlier attempt's debt is over, and must not pass for this one's.
 		if call.becomesDebtBy(by) {
-			call.instance().debts.Lend(t.tenantName(), t.number, tick)
+			call.instance().Debts.Lend(t.tenantName(), t.number, tick)
 		}
 	}
 }
 
 func (c call) becomesDebtBy(by call) bool {
-	if !c.instance().breaker.OnProbation() {
+	if !c.instance().Breaker.OnProbation() {
 		return false
 	}
 	if c != by {
@@ -88,14 +65,8 @@ func (c call) becomesDebtBy(by call) bool {
 }
 
 // reviewCredit goes with any change that may end the task's debt to the instance.
-func (t liveTask) reviewCredit(in *instance) {
-	if in.isQueuedFor {
-		t.reviewHeldBack(in)
-	}
-}
-
-func (t liveTask) reviewHeldBack(in *instance) {
-	if in.heldBack.Review(t.tenantName()) {
-		t.engine.stir(in)
+func (t liveTask) reviewCredit(in *instances.Instance) {
+	if in.HasQueues() {
+		t.engine.pool.ReviewCredit(in, t.tenantName())
 	}
 }

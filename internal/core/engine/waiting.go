@@ -25,9 +25,8 @@ func (t liveTask) waits() bool {
 
 // followWaiting takes the calls of the tenants that wait to nobody, and those of the others back to their instances.
 func followWaiting(e *Engine) {
-	if d := *e.directory; d.waiting != e.state.Waiting {
-		d.waiting = e.state.Waiting
-		e.replaceDirectory(&d)
+	if e.pool.FollowWaiting() {
+		reroute(e)
 	}
 }
 
@@ -57,13 +56,13 @@ func endReplayOf(e *Engine, tenants *wire.TenantSet) {
 	}
 	s.LastPosition = max(s.LastPosition+unplaced, s.LastAdmission) - unplaced
 	s.LastAdmission = s.LastPosition + unplaced
-	for _, queue := range s.Parking.Queues {
+	for _, queue := range e.queues.All() {
 		if waiting.Has(tenants, queue.Tenant) {
 			queue.BeforeFence = queue.Tail
 		}
 	}
 	// The replay may have passed over anything older. Its resend must stay too old if the window is widened.
-	s.GoneMs = e.GoneMS()
+	e.records.PassOver()
 	s.PassedOverMs = max(s.PassedOverMs, e.ages.ExpiredMS()+e.ages.SkewMS()+s.Settings.GetAheadMs())
 }
 

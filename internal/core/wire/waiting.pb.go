@@ -139,8 +139,10 @@ type Waiting struct {
 	Without []string `protobuf:"bytes,2,rep,name=without,proto3" json:"without,omitempty"`
 	// Each instance that one of those tenants may have called.
 	Callers []*Callers `protobuf:"bytes,3,rep,name=callers,proto3" json:"callers,omitempty"`
-	// That of the last fence. It is not in the act.
-	Mark          uint64 `protobuf:"fixed64,4,opt,name=mark,proto3" json:"mark,omitempty"`
+	// The rest is not in the act. This is the last fence's mark.
+	Mark uint64 `protobuf:"fixed64,4,opt,name=mark,proto3" json:"mark,omitempty"`
+	// The cell's own, as it was before they began to wait.
+	LostUntilMs   int64 `protobuf:"varint,5,opt,name=lost_until_ms,json=lostUntilMs,proto3" json:"lost_until_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -203,6 +205,13 @@ func (x *Waiting) GetMark() uint64 {
 	return 0
 }
 
+func (x *Waiting) GetLostUntilMs() int64 {
+	if x != nil {
+		return x.LostUntilMs
+	}
+	return 0
+}
+
 var File_waiting_proto protoreflect.FileDescriptor
 
 const file_waiting_proto_rawDesc = "" +
@@ -213,12 +222,13 @@ const file_waiting_proto_rawDesc = "" +
 	"\aall_but\x18\x02 \x01(\bR\x06allBut\"M\n" +
 	"\aCallers\x12\x14\n" +
 	"\x05label\x18\x01 \x01(\tR\x05label\x12,\n" +
-	"\atenants\x18\x02 \x01(\v2\x12.unidose.TenantSetR\atenants\"\x91\x01\n" +
+	"\atenants\x18\x02 \x01(\v2\x12.unidose.TenantSetR\atenants\"\xb5\x01\n" +
 	"\aWaiting\x12,\n" +
 	"\atenants\x18\x01 \x01(\v2\x12.unidose.TenantSetR\atenants\x12\x18\n" +
 	"\awithout\x18\x02 \x03(\tR\awithout\x12*\n" +
 	"\acallers\x18\x03 \x03(\v2\x10.unidose.CallersR\acallers\x12\x12\n" +
-	"\x04mark\x18\x04 \x01(\x06R\x04markB/Z-larchfield.example/unidose/internal/core/wireb\x06proto3"
+	"\x04mark\x18\x04 \x01(\x06R\x04mark\x12\"\n" +
+	"\rlost_until_ms\x18\x05 \x01(\x03R\vlostUntilMsB/Z-larchfield.example/unidose/internal/core/wireb\x06proto3"
 
 var (
 	file_waiting_proto_rawDescOnce sync.Once

@@ -93,6 +93,9 @@ func (this *Waiting) EqualVT(that *Waiting) bool {
 	if this.Mark != that.Mark {
 		return false
 	}
+	if this.LostUntilMs != that.LostUntilMs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -213,6 +216,11 @@ func (m *Waiting) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LostUntilMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LostUntilMs))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.Mark != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Mark))
@@ -314,6 +322,9 @@ func (m *Waiting) SizeVT() (n int) {
 	}
 	if m.Mark != 0 {
 		n += 9
+	}
+	if m.LostUntilMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LostUntilMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -682,6 +693,25 @@ func (m *Waiting) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Mark = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostUntilMs", wireType)
+			}
+			m.LostUntilMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LostUntilMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -17,8 +17,11 @@ import (
 
 // Waits reports whether the tenant waits, or would if the cell owned it.
 func Waits(s *wire.EngineState, tenant string) bool {
-	return s.Waiting != nil && Has(s.Waiting.Tenants, tenant)
+	return Includes(s.Waiting, tenant)
 }
+
+// Includes is Waits for a part of the engine, which has only that.
+func Includes(w *wire.Waiting, tenant string) bool { return w != nil && Has(w.Tenants, tenant) }
 
 // IsReplayed reports whether what happens to the tenant's tasks comes from the action logs.
 func IsReplayed(s *wire.EngineState, tenant string) bool { return s.Replay != nil || Waits(s, tenant) }
@@ -58,8 +61,6 @@ func Begin(s *wire.EngineState, named *wire.Waiting, mark uint64, mayOwn func(te
 				said.NotingFrom = math.MaxUint64 // What it saw still counts, but it says nothing of the later lost time.
 			}
 		}
-	} else {
-		s.WaitingLostUntilMs = s.LostUntilMs
 	}
 	fence.Testimonies = append(fence.Testimonies, s.Fence.Testimonies...)
 	s.WaitingFence, s.FormerCallers = fence, nil
@@ -81,16 +82,12 @@ func keep(s *wire.EngineState, named *wire.Waiting, tenants *wire.TenantSet, mar
 	for _, given := range named.GetCallers() {
 		callers.Add(given.Label, sorted(given.Tenants))
 	}
-	s.Waiting, s.WaitingReplay = &wire.Waiting{Tenants: tenants, Without: named.GetWithout(), Callers: callers.List(tenants), Mark: mark}, nil
+	next := &wire.Waiting{Tenants: tenants, Without: named.GetWithout(), Callers: callers.List(tenants), Mark: mark, LostUntilMs: s.LostUntilMs}
+	if s.Waiting != nil {
+		next.LostUntilMs = s.Waiting.LostUntilMs
+	}
+	s.Waiting, s.WaitingReplay = next, nil
 	if IsEmpty(tenants) {
-		s.Waiting, s.WaitingFence, s.WaitingLostUntilMs = nil, nil, 0
+		s.Waiting, s.WaitingFence = nil, nil
 	}
-}
-
-// LostUntilMS returns the end of the last lost time of this cell that is over for the tenant.
-func LostUntilMS(s *wire.EngineState, tenant string) int64 {
-	if Waits(s, tenant) {
-		return s.WaitingLostUntilMs
-	}
-	return s.LostUntilMs
 }
