@@ -13,3 +13,8 @@ To wait longer for every question would slow the recovery from each lost answer.
 **Test.** `testdata/known-bugs/calls/slower_settle_in_turn_test.go` is expected to fail. So is `slow-settle-over-http.py` beside it, which loses a single call on real processes.
 
 **In format 13** the reproduction's seed happened to pass with 12 lost calls, so it now loses 25. Of three seeds, doubts were left in one with 12 calls, and in all three with 25.
+
+**Waiting longer only at a slow system is not enough.** The next answer was expected within four times as long as the last took, with no cap at `timing.call`. The cases were 1, 12 and 25 lost calls, mute for 1, 5 and 12 s, over both protocols, under one seed.
+At 2 s for each question, doubts were left after three minutes in 4 of 18 cases, where they had been in 7. At 1 s nothing changed. It was not kept, since it changes the shim's timing and leaves the fault.
+
+Those runs also show that a single lost call is enough over `lines`: the cabinet then had 150 s of questions queued. No answer to a question that was given up is ever heard, so nothing that waits on answers can end that. The rate of unheard questions must fall.
