@@ -10,6 +10,7 @@
 - The serial check asks the rules when the retention begins, and fails a docket that loses a revision sooner. It stops a tenant's run at a task that comes later, as it does at a window's edge.
 - The check after a replay takes a lower count only from a prescription that can have been forgotten.
 
+Both seeds passed with the cap gone. The first has played shorter stops since full disks were drawn, and the second still plays 11 days.
 A planted cell that ignores `end` fails the second seed, and 17 of 30 seeds with a short retention.
 
 **What that leaves.** Neither check demands that a prescription be forgotten, since an unmeasured gap ages nothing. The audit judges each answer alone, so it would pass one that is forgotten and then remembered.
