@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"larchfield.example/unidose/internal/core/callid"
+	"larchfield.example/unidose/internal/core/engine/instances"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -11,33 +12,12 @@ import (
 // point of no return whether or not it is in reach, and those that it keeps waiting are
 // parked: see park.go.
 
-// reconnectTicks is how long tasks wait in memory for a system that has just gone out of
-// reach, or been probed. Its shim may only be reconnecting.
-const reconnectTicks = 5
-
-func (e *Engine) mayDefer(s *system) bool {
-	return !e.state.Settings.GetTotal() && slices.Contains(e.state.Settings.GetDeferrable(), s.name)
-}
-
 // deferrable is false for a call in a lane, which could not keep its place from the disk, and for one that has no instance to be owed to.
 func (c call) deferrable() bool {
-	if c.instance().id == nobodysID {
+	if c.instance().IsNobody() {
 		return false
 	}
-	return c.task.engine.mayDefer(c.spec.system) && !c.hasLane
-}
-
-// defers reports whether the tasks that wait for the system should be parked now.
-func (e *Engine) defers(in *instance) bool {
-	return !e.hasRoom(in) && (e.takesCalls(in) || e.state.Fence != nil || e.state.Ticks >= in.breaker.TriedTick()+reconnectTicks)
-}
-
-// probeIsDue needs no gap if no call is in doubt, as after a person has reconciled.
-func (e *Engine) probeIsDue(in *instance) bool {
-	if in.breaker.IsResting(e.state.Ticks) && e.mayDefer(in.system) {
-		return false
-	}
-	return in.InDoubt == 0 || in.breaker.GapIsOver(e.state.Ticks)
+	return c.task.engine.pool.MayDefer(c.spec.system) && !c.hasLane
 }
 
 // mayCommitUnsent follows a pass that took the rules to their end. It reports whether they have
@@ -69,8 +49,9 @@ func (t liveTask) parkIfDeferred() {
 	due := false
 	for i := range t.callCount() {
 		if in := t.call(i).instance(); remains(i) {
-			t.listIn(in, &in.parkable)
-			due = due || t.engine.defers(in)
+			t.isListed = true
+			in.AwaitParking(t.number)
+			due = due || t.engine.pool.Defers(in)
 		}
 	}
 	if !due {
@@ -93,7 +74,7 @@ func (e *Engine) IsStranded(admission uint64) bool {
 	}
 	for i := range t.callCount() {
 		if call := t.call(i); call.unfinished() && call.deferrable() {
-			if b := call.instance().breaker; b.OnProbation() && e.state.Ticks >= b.LostTick()+reconnectTicks {
+			if b := call.instance().Breaker; b.OnProbation() && e.state.Ticks >= b.LostTick()+instances.ReconnectTicks {
 				return true
 			}
 		}
@@ -108,7 +89,7 @@ func (e *Engine) IsStranded(admission uint64) bool {
 // takes the proof that has come for it when it is resumed.
 func (c call) passTurn() {
 	t := c.task
-	if t.Resumed == 0 || t.rare().Fault != "" || !c.instance().breaker.OnProbation() || c.Stage != wire.Call_NEEDED {
+	if t.Resumed == 0 || t.rare().Fault != "" || !c.instance().Breaker.OnProbation() || c.Stage != wire.Call_NEEDED {
 		return
 	}
 	for i := range t.callCount() {
@@ -116,7 +97,7 @@ func (c call) passTurn() {
 			return
 		}
 	}
-	c.instance().breaker.EndGap()
+	c.instance().Breaker.EndGap()
 	t.park()
 }
 

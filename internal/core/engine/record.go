@@ -1,9 +1,6 @@
 package engine
 
 import (
-	"strings"
-
-	"larchfield.example/unidose/internal/core/engine/ondisk"
 	"larchfield.example/unidose/internal/core/engine/planning"
 	"larchfield.example/unidose/internal/core/wire"
 )
@@ -13,13 +10,7 @@ func (e *Engine) end(task liveTask) {
 	e.assert(task.isDecided() && !task.HoldsClaims, "a task ends only once it is decided and holds nothing")
 	task.Resumed = 0
 	task.markEnded()
-	outcome := task.outcomeIn(task.outcome)
-	if outcome.Result == planning.Failed {
-		outcome.Reason = strings.Clone(outcome.Reason) // Both counts keep the latest.
-	}
-	e.recentEnds.add(outcome, e.state.NowMs)
-	e.countEnd(outcome)
-	e.noteFailure(task.tenantName(), outcome)
+	e.ends.Add(task.tenantName(), task.result(), task.text(task.outcome.reason))
 	e.ended = append(e.ended, Ended{task.number, task.file()})
 	e.remove(task)
 }
@@ -40,7 +31,7 @@ func (e *Engine) file(record *wire.Task, plan *planning.Plan) []byte {
 func (t liveTask) file() []byte {
 	e := t.engine
 	record := &wire.Task{
-		Cell: e.names.list[t.cell], Tenant: t.tenantName(), Id: t.id(), Position: t.Position,
+		Cell: *e.names.At(t.cell), Tenant: t.tenantName(), Id: t.id(), Position: t.Position,
 		AdmittedMs: t.AdmittedMs, EndedMs: t.EndedMs, Result: t.result(),
 	}
 	if t.hasRare {
@@ -56,10 +47,7 @@ func (t liveTask) filingPlan() planning.Plan {
 }
 
 func (e *Engine) fileEncoded(record *wire.Task, plan *planning.Plan, encoded []byte) []byte {
-	slot := e.table.Records.Append(ondisk.ItemOf(record, plan.Subject, encoded))
-	filed := e.table.Records.Newest()
-	e.awaitExpiry(slot, record, plan)
-	e.queues.FreeParkedID(record.Tenant, record.Id)
+	filed := e.records.File(record, plan, encoded)
 	if record.Overriding != nil {
 		e.keepFirst(record)
 	}
@@ -73,6 +61,7 @@ func programOf(rules Rules, task *wire.Task) Program {
 	return program
 }
 
-func plannerOf(rules Rules) func(*wire.Task) *planning.Plan {
+// PlannerOf gives the plan of a stored task to those that know no rules.
+func PlannerOf(rules Rules) func(*wire.Task) *planning.Plan {
 	return func(task *wire.Task) *planning.Plan { return programOf(rules, task).Plan() }
 }
