@@ -43,9 +43,6 @@ func (e *Engine) takeOverridden(trace *wire.Trace, acted *wire.Evidence) error {
 		position = e.chart().Spare(strings.Clone(tenant), overridden.Id)
 	}
 	task.placeAt(e.cell, position)
-	if overridden.Position != 0 {
-		e.chart().Guess(task.Position)
-	}
 	e.enter(task, program)
 	task.joinLanes()
 	for _, attempt := range overridden.Attempts {

@@ -111,4 +111,5 @@ func (e *Engine) endReplayedStays(tenants *wire.TenantSet) {
 		}
 		tenant.ReplayedTo = nil
 	}
+	e.chart().End(e.state.LastPosition)
 }

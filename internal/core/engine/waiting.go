@@ -32,11 +32,10 @@ func followWaiting(e *Engine) {
 
 // endWait is liftFence for tenants that have waited. The cell's numbers were skipped as its own fence was lifted.
 func endWait(e *Engine, lifted *wire.Fence) {
-	before, chart := e.state.Waiting.Tenants, e.chart()
+	before := e.state.Waiting.Tenants
 	waiting.End(e.state, lifted.Waiting)
 	followWaiting(e)
 	endReplayOf(e, waiting.Both(before, waiting.Not(e.state.Waiting.GetTenants())))
-	chart.End(0, e.state.Waiting != nil)
 }
 
 // endReplayOf takes a call's absence from the logs for proof that those tenants never made it.

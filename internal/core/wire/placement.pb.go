@@ -738,9 +738,7 @@ type Seating struct {
 	PushedTo uint64 `protobuf:"varint,1,opt,name=pushed_to,json=pushedTo,proto3" json:"pushed_to,omitempty"`
 	ShownTo  uint64 `protobuf:"varint,2,opt,name=shown_to,json=shownTo,proto3" json:"shown_to,omitempty"`
 	// The oldest first.
-	Vacancies []*Vacancy `protobuf:"bytes,3,rep,name=vacancies,proto3" json:"vacancies,omitempty"`
-	// The positions that were given to tasks for which no log has one. A log that is still to come may have them.
-	Guessed       []uint64 `protobuf:"varint,630,rep,packed,name=guessed,proto3" json:"guessed,omitempty"`
+	Vacancies     []*Vacancy `protobuf:"bytes,3,rep,name=vacancies,proto3" json:"vacancies,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -792,13 +790,6 @@ func (x *Seating) GetShownTo() uint64 {
 func (x *Seating) GetVacancies() []*Vacancy {
 	if x != nil {
 		return x.Vacancies
-	}
-	return nil
-}
-
-func (x *Seating) GetGuessed() []uint64 {
-	if x != nil {
-		return x.Guessed
 	}
 	return nil
 }
@@ -1986,12 +1977,11 @@ const file_placement_proto_rawDesc = "" +
 	"\rskipped_moves\x18\xf6\x04 \x01(\x04R\fskippedMovesJ\x06\b\xac\x02\x10\xad\x02J\x06\b\xad\x02\x10\xae\x02\"6\n" +
 	"\x04Seat\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x1a\n" +
-	"\bposition\x18\x02 \x01(\x04R\bposition\"\x8c\x01\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition\"q\n" +
 	"\aSeating\x12\x1b\n" +
 	"\tpushed_to\x18\x01 \x01(\x04R\bpushedTo\x12\x19\n" +
 	"\bshown_to\x18\x02 \x01(\x04R\ashownTo\x12.\n" +
-	"\tvacancies\x18\x03 \x03(\v2\x10.unidose.VacancyR\tvacancies\x12\x19\n" +
-	"\aguessed\x18\xf6\x04 \x03(\x04R\aguessed\"|\n" +
+	"\tvacancies\x18\x03 \x03(\v2\x10.unidose.VacancyR\tvacancies\"|\n" +
 	"\aVacancy\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x04R\athrough\x12\x19\n" +

@@ -74,7 +74,7 @@ func (s *search) livesOfOverridden(lives []lifeAt) (added []lifeAt) {
 		taken = max(taken, life.position)
 		turn := life
 		for _, first := range life.firsts {
-			if own && !first.placed && !s.scope.late { // Unread logs may have those positions, so the cell spares one of its own.
+			if own && !first.placed {
 				if free, found := skipped.takeLast(s.acted); found {
 					first.Position, turn.position = free, free
 				}

@@ -1,7 +1,6 @@
 package recovery_test
 
 import (
-	"cmp"
 	"errors"
 	"strings"
 	"testing"
@@ -234,10 +233,10 @@ func TestALateRunLiftsNoFenceThatIsRaisedMeanwhile(t *testing.T) {
 	}
 }
 
-// The served hospital's rejected order is rebuilt at a position that only the missing log has.
-func TestNoPositionIsShownTwiceThoughALogCameLate(t *testing.T) {
-	w := newEastWard(t)
-	backup, shown := w.Backup(), map[uint64]bool{}
+// loseOverrides forgets, for each hospital, a rejection, the other's dose, and the rejection's override.
+func loseOverrides(t *testing.T) (w *ward, lost *et.Cell) {
+	w = newEastWard(t)
+	backup := w.Backup()
 	for _, hospital := range []string{elsewhere, et.Hospital} {
 		order := w.Order("over", "bob", "saline")
 		order.Hospital, order.Quantity = hospital, 1000
@@ -249,24 +248,31 @@ func TestNoPositionIsShownTwiceThoughALogCameLate(t *testing.T) {
 		w.answer(east, et.Released)
 		w.finish()
 	}
+	lost = w.Cell
 	w.restore(backup)
 	w.unfence(withoutEast)
 	w.unfence(w.withEast)
+	return w, lost
+}
+
+func taskIn(t *testing.T, c *et.Cell, hospital, id string) *wire.Task {
+	task := &wire.Task{}
+	if err := task.UnmarshalVT(c.Record(hospital, id)); err != nil || task.Position == 0 {
+		t.Fatalf("%s/%s is %v (%v)", hospital, id, task, err)
+	}
+	return task
+}
+
+func TestDosesKeepTheirPositionsBesideRebuiltRejectionsThoughALogCameLate(t *testing.T) {
+	w, lost := loseOverrides(t)
 	for _, hospital := range []string{elsewhere, et.Hospital} {
-		tasks := map[string]*wire.Task{}
-		for _, id := range []string{"over", "between", "over~o"} {
-			tasks[id] = &wire.Task{}
-			err := tasks[id].UnmarshalVT(w.Record(hospital, id))
-			_, position := engine.SeatOf(tasks[id])
-			if err != nil || position == 0 || shown[position] {
-				t.Errorf("%s/%s is at position %d (%v)", hospital, id, position, err)
+		for _, id := range []string{"between", "over~o"} {
+			if was, now := taskIn(t, lost, hospital, id), taskIn(t, w.Cell, hospital, id); now.Position != was.Position || now.Moves != was.Moves {
+				t.Errorf("it was %v, and is %v", was, now)
 			}
-			shown[position] = true
 		}
-		first, override := tasks["over"], tasks["over~o"]
-		_, before := engine.SeatOf(first)
-		if _, after := engine.SeatOf(override); cmp.Or(cmp.Compare(first.Moves, override.Moves), cmp.Compare(before, after)) > 0 {
-			t.Errorf("%v comes after its override %v", first, override)
+		if first := taskIn(t, w.Cell, hospital, "over"); first.Result != engine.Rejected || first.Position > taskIn(t, w.Cell, hospital, "over~o").Position {
+			t.Errorf("what was overridden is %v", first)
 		}
 	}
 }

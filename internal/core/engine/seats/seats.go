@@ -38,7 +38,7 @@ func (c Chart) WasPassedOver(position uint64) bool { return c.IsKeptFor("", "", 
 // positions, but for those of a tenant that has returned.
 func (c Chart) IsFree(tenant, id string, position uint64, hasReturned bool) bool {
 	if position <= c.Fenced {
-		return !slices.Contains(c.Guessed, position) && c.WasPassedOver(position) || c.IsKeptFor(tenant, id, position)
+		return c.WasPassedOver(position) || c.IsKeptFor(tenant, id, position)
 	}
 	return position > c.PushedTo && (hasReturned || position > c.ShownTo)
 }
@@ -67,22 +67,18 @@ func (c Chart) Spare(tenant, id string) (position uint64) {
 
 // Reclaim is for a late replay, whose tasks come in order. It shows a position that was passed over, unless it is taken.
 func (c Chart) Reclaim(position uint64) bool {
-	if position <= c.ShownTo || !c.WasPassedOver(position) || slices.Contains(c.Guessed, position) {
+	if position <= c.ShownTo || !c.WasPassedOver(position) {
 		return false
 	}
 	c.Show(position)
 	return true
 }
 
-// Guess follows a task's getting a position that the logs skip.
-func (c Chart) Guess(position uint64) { c.Guessed = append(c.Guessed, position) }
 
 // End is given the last position that the cell skips as its fence is lifted.
-func (c Chart) End(skippedTo uint64, lacksLogs bool) {
+func (c Chart) End(skippedTo uint64) {
 	c.passOver(skippedTo)
-	if c.PushedTo, c.ShownTo = 0, 0; !lacksLogs {
-		c.Guessed = nil
-	}
+	c.PushedTo, c.ShownTo = 0, 0
 }
 
 func (c Chart) passOver(through uint64) {
