@@ -19,12 +19,18 @@ class Deployment:
         self.tls = ssl.create_default_context(cafile=listing["ca"])
         self.nodes = {node["name"]: node for node in listing["nodes"]}
         self.replicas = [node for node in listing["nodes"] if node["role"] == "replica"]
-        self.entrances = self.replicas  # Those that the ward and the canaries send to.
+        self.machines = [node for node in listing["nodes"] if node["role"] in ("replica", "spare")]
+        self.has_spares = len(self.machines) > len(self.replicas)  # The replicas are then those that held the names when last asked.
+        self.entrances = self.machines if self.has_spares else self.replicas  # Those that the ward and the canaries send to.
+        self.retired = {}  # By cell: a copy of the folder from when it had that cell.
         self.cells = sorted({replica["cell"] for replica in self.replicas})
 
     def command(self, verb, *args):
         """Runs `unidose VERB DIR ARGS` and returns what it printed."""
         return _run([self.binary, verb, self.folder, *map(str, args)])
+
+    def export(self, cell: str, *args: str) -> str:
+        return _run([self.binary, "export", self.retired.get(cell, self.folder), "--cell", cell, *args])
 
     def issue_token(self, name):
         argv = [self.binary, "token", "issue", self.folder, name, "--hospital", "*", "--role", "ordering,reading"]
@@ -33,14 +39,14 @@ class Deployment:
     def revoke_token(self, name):
         _run([self.binary, "token", "revoke", self.folder, name])
 
-    def ask(self, replica, path):
+    def ask(self, replica, path, redirects=True):
         """Returns the body of a replica's 200, or None."""
         request = urllib.request.Request(replica["url"] + path, headers={"Authorization": "Bearer " + self.token})
         opener = urllib.request.build_opener(
             urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=self.tls))
         try:
             with opener.open(request, timeout=1) as answer:
-                return answer.read()
+                return answer.read() if redirects or answer.url == request.full_url else None
         except OSError:
             return None
 

@@ -16,6 +16,7 @@ from .disks import DiskFaults
 from .dissent import Dissent
 from .doors import Doors
 from .edges import Edges
+from .healing import Healing
 from .instances import Instances
 from .keeping import Keeping
 from .lanes import LaneFaults
@@ -35,7 +36,7 @@ from .wallclocks import WallClocks
 from .years import Years
 
 
-class Storm(Years, Reserves, Dissent, WallClocks, Instances, Controllers, Surfaces, Keeping, Barrage, LinkFaults, DiskFaults, SlowFaults, SystemFaults,
+class Storm(Years, Healing, Reserves, Dissent, WallClocks, Instances, Controllers, Surfaces, Keeping, Barrage, LinkFaults, DiskFaults, SlowFaults, SystemFaults,
             LaneFaults, ClockFaults, Operations, MoveFaults, People, Restores, Returns, Spares, Vocabularies, Doors, Edges, Senders, Faults):
     def __init__(self, machine, network, relays, folder, seed):
         super().__init__(machine, folder, seed)
