@@ -31,7 +31,7 @@ func (p *Program) newStatusCommand() *cobra.Command {
 whenever {task}s are not getting through: a cell is halted or has no leader, it has
 to wait for slow disks, some {task}s have been waiting for longer than a call may
 take, most of those that ended in the last seconds have failed, or some got 429.
-If a cell is sent too much, it names its busiest {tenant}.
+If a cell waits for a person, it names the command. If one is sent too much, it names its busiest {tenant}.
 With --json it also shows each replica's recent stalls.`,
 		Example: `  {name} status run
   {name} status run --json | jq -r '.[] | select(.role == "leader").name'
@@ -64,10 +64,12 @@ With --json it also shows each replica's recent stalls.`,
 			p.printVersions(cmd.OutOrStdout(), d, reports)
 		}
 		for _, cell := range d.Cells {
-			if advice := survey.AdviseMove(d, reports, cell.Name); advice != "" && !*asJSON {
-				fmt.Fprintf(cmd.OutOrStdout(), "\n%s\n", advice)
+			for _, advice := range []string{survey.WarnOfRoom(p.App, reports, cell.Name), survey.AdviseMove(d, reports, cell.Name)} {
+				if advice != "" && !*asJSON {
+					fmt.Fprintf(cmd.OutOrStdout(), "\n%s\n", advice)
+				}
 			}
-			trouble := survey.Diagnose(p.App, reports, cell.Name)
+			trouble := survey.Diagnose(p.App, args[0], reports, cell.Name)
 			if isNew, _ := layout.MayFound(d, &cell); isNew && isFenced(reports, cell.Name) {
 				trouble = fmt.Errorf(p.App.Say("cell %s is fenced, and has not been founded from this folder: if it has never served, run `{name} found`"), cell.Name)
 			}
@@ -115,7 +117,7 @@ func (p *Program) printStatusTable(w io.Writer, machines []survey.Report) error 
 			p.printFence(w, r.Node.Cell, r.Status.Fence)
 		}
 	}
-	p.printOpenIncidents(w, reports)
+	p.printPersonsWork(w, reports)
 	p.printUnmeasured(w, reports)
 	printBackupAges(w, reports)
 	return nil
@@ -140,16 +142,21 @@ func printBackupAges(w io.Writer, reports []survey.Report) {
 	}
 }
 
-// printOpenIncidents does not go by a replica that may be behind.
-func (p *Program) printOpenIncidents(w io.Writer, reports []survey.Report) {
-	open := map[string]int{}
+// printPersonsWork does not go by a replica that may be behind.
+func (p *Program) printPersonsWork(w io.Writer, reports []survey.Report) {
+	incidents, doubts := map[string]int{}, map[string]int{}
 	for _, r := range reports {
-		if r.Status.Incidents > 0 && (r.Status.Serving || r.Status.Halt != "") {
-			open[r.Node.Cell] = max(open[r.Node.Cell], r.Status.Incidents)
+		if cell := r.Node.Cell; r.Status.Serving || r.Status.Halt != "" {
+			incidents[cell], doubts[cell] = max(incidents[cell], r.Status.Incidents), max(doubts[cell], r.Status.InDoubt)
 		}
 	}
-	for _, cell := range slices.Sorted(maps.Keys(open)) {
-		fmt.Fprintf(w, p.App.Say("\nOpen incidents in cell %s: %d. Each needs a person: see `{name} incidents`.\n"), cell, open[cell])
+	for _, cell := range slices.Sorted(maps.Keys(incidents)) {
+		if incidents[cell] > 0 {
+			fmt.Fprintf(w, p.App.Say("\nOpen incidents in cell %s: %d. Each needs a person: see `{name} incidents`.\n"), cell, incidents[cell])
+		}
+		if doubts[cell] > 0 {
+			fmt.Fprintf(w, p.App.Say("\nCell %s has {task}s in doubt: %d. One that stays so needs a person: see `{name} doubts`.\n"), cell, doubts[cell])
+		}
 	}
 }
 
@@ -157,6 +164,8 @@ func troubleNote(r survey.Report) string {
 	switch {
 	case r.Status.DiskLoss != "":
 		return "  (disk " + r.Status.DiskLoss + ": nobody can vouch for it until it has caught up)"
+	case r.RoomNote() != "":
+		return "  (" + r.RoomNote() + ")"
 	case r.SlowDisk():
 		return fmt.Sprintf("  (slow disk: a sync takes %d ms)", r.Status.SyncMS)
 	case r.Status.Slow != "":
