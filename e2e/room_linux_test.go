@@ -67,3 +67,29 @@ func TestACellWhoseDisksFillWarnsAndThenRefusesOnlyNewOrders(t *testing.T) {
 	traffic.finish()
 	c.audit()
 }
+
+func TestACellWhoseDisksAreFullCanBeRetired(t *testing.T) {
+	if err := exec.Command("unshare", "--mount", "true").Run(); err != nil {
+		t.Skip("it mounts file systems: ", err)
+	}
+	c := startCellWith(t, cluster.Options{Command: onSmallDisk}, 0, slackTiming)
+	c.grow()
+	first := newOrder("first", "ann", "d0001", 1)
+	wantAnswer(t, c.caller.place("a1", first), http.StatusOK, "dispensed")
+	for _, name := range replicas {
+		c.clutter(name, 128)
+	}
+	c.awaitStatus("cell a refuses new orders, since fewer than three replicas have room to spare")
+	eventually(t, func() error {
+		// It is refused until the shims have taken up the new cell.
+		if output, err := c.outputOf("retire", "a", "--patience", "5s"); err != nil {
+			return fmt.Errorf("%s%w", output, err)
+		}
+		return nil
+	})
+	left, err := config.Load(c.deployment.App, c.deployment.Dir)
+	must(t, err)
+	heir := (&cell{t: t, Cluster: c.Cluster, deployment: left}).newCaller(http2)
+	wantAnswer(t, heir.get("b1", first), http.StatusOK, "dispensed")
+	wantAnswer(t, heir.place("b2", newOrder("second", "bob", "d0001", 1)), http.StatusOK, "dispensed")
+}

@@ -21,6 +21,7 @@ class Deployment:
         self.replicas = [node for node in listing["nodes"] if node["role"] == "replica"]
         self.machines = [node for node in listing["nodes"] if node["role"] in ("replica", "spare")]
         self.has_spares = len(self.machines) > len(self.replicas)  # The replicas are then those that held the names when last asked.
+        self.names = {replica["name"]: replica["name"] for replica in self.replicas}  # The one that each of those holds.
         self.entrances = self.machines if self.has_spares else self.replicas  # Those that the ward and the canaries send to.
         self.retired = {}  # By cell: a copy of the folder from when it had that cell.
         self.cells = sorted({replica["cell"] for replica in self.replicas})

@@ -3,6 +3,7 @@
 Each is planted after every run that aims at its promise. Its rule must then find more than it did before.
 """
 
+import itertools
 from collections.abc import Callable, Iterator
 from typing import Any
 
@@ -94,3 +95,30 @@ def dose_held_up_by_another_instance(evidence: Evidence, _: Others) -> None:
 @breaks(78, "fair-failure")
 def order_failed_by_another_instance(evidence: Evidence, _: Others) -> None:
     _western_canary(evidence).record.update(state="failed", reason="cabinet_unavailable")
+
+
+def _idle_spare(others: Others) -> tuple[dict[str, Any], dict[str, Any]]:
+    """Two looks in a row at a machine that had no name and no disk."""
+    looks = sorted(others.roll, key=lambda look: look["machine"])
+    return next((first, then) for first, then in itertools.pairwise(looks)
+                if all(first[key] == then[key] for key in ("machine", "holders"))
+                and all(look["role"] == "spare" and not look["keeps_disk_of"] for look in (first, then)))
+
+
+@breaks(119, "holders")
+def machine_with_two_names(_: Evidence, others: Others) -> None:
+    machines = others.roll[-1]["holders"]["machines"]
+    first, second, *_rest = machines
+    machines[first] = machines[second]
+
+
+@breaks(120, "nameless")
+def disk_at_a_spare(_: Evidence, others: Others) -> None:
+    _idle_spare(others)[1]["disk"] = True
+
+
+@breaks(120, "nameless")
+def answer_from_a_spare(evidence: Evidence, others: Others) -> None:
+    first, then = _idle_spare(others)
+    answered = next(attempt for attempt in evidence.attempts if attempt["http"] == 200)
+    answered.update(replica=first["machine"], start_us=first["end_us"] + 1, end_us=then["start_us"] - 1)

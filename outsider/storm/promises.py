@@ -103,7 +103,7 @@ PROMISES = {
     105: ("feeds", AIMED),
     109: (" ".join("*" + rule for rule in (SAFETY + "placed-by trail archive disks finishes recovery").split()), AIMED),
     118: ("healing *recovery *serves *fair-failure *finishes", AIMED),
-    119: ("holders *no-guess " + " ".join("*" + rule for rule in SAFETY.split()), AIMED),
+    119: ("holders *no-guess *needless-fence " + " ".join("*" + rule for rule in SAFETY.split()), AIMED),
     120: ("nameless erased", AIMED),
     121: ("balance " + " ".join("*" + rule for rule in (SAFETY + "fair-failure").split()), AIMED),
     122: ("retire " + " ".join("*" + rule for rule in (SAFETY + "fair-failure archive").split()), AIMED),

@@ -31,7 +31,7 @@ func (e *Engine) TenancyOf(tenant string) []byte {
 func (e *Engine) encodeTenancies(list ...*wire.Tenancy) []byte {
 	return wire.Marshal(&wire.Tenancies{
 		Cell: e.cell, List: list, Fenced: e.isFencedOrBlank(), HearingShims: e.isHearingShims(), Horizon: e.toldHorizon(), NowMs: e.state.NowMs, Halted: e.Halt() != "",
-		Disputed: slices.ContainsFunc(e.state.Fence.GetTestimonies(), (*wire.Testimony).GetDisputed),
+		DisksFull: e.state.DisksFull, Disputed: slices.ContainsFunc(e.state.Fence.GetTestimonies(), (*wire.Testimony).GetDisputed),
 	})
 }
 

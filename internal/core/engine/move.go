@@ -161,7 +161,7 @@ func (e *Engine) Standing(tenant string) []byte {
 	standing := &wire.Standing{
 		Cell: e.cell, Version: e.state.Version, Tenant: e.homes.TenancyOrFounding(tenant), LastSlot: e.LastSlot(),
 		InFlight: uint64(e.heldBy(tenant)), InDoubt: e.inDoubtOf(tenant), Incarnation: e.state.Incarnation, NowMs: e.state.NowMs,
-		TurnsAway: e.homes.TurnsAway(tenant),
+		TurnsAway: e.homes.TurnsAway(tenant), DisksFull: e.state.DisksFull,
 	}
 	for instance := range e.InstancesOf(tenant) {
 		standing.Instances = append(standing.Instances, instance.Label())

@@ -932,6 +932,7 @@ type Tenancies struct {
 	// The cell's time.
 	NowMs         int64 `protobuf:"varint,510,opt,name=now_ms,json=nowMs,proto3" json:"now_ms,omitempty"`
 	Halted        bool  `protobuf:"varint,511,opt,name=halted,proto3" json:"halted,omitempty"`
+	DisksFull     bool  `protobuf:"varint,610,opt,name=disks_full,json=disksFull,proto3" json:"disks_full,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1018,6 +1019,13 @@ func (x *Tenancies) GetNowMs() int64 {
 func (x *Tenancies) GetHalted() bool {
 	if x != nil {
 		return x.Halted
+	}
+	return false
+}
+
+func (x *Tenancies) GetDisksFull() bool {
+	if x != nil {
+		return x.DisksFull
 	}
 	return false
 }
@@ -1683,6 +1691,7 @@ type Standing struct {
 	Incarnation uint64       `protobuf:"fixed64,7,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// The cell is retired, and takes no move of the tenant.
 	TurnsAway bool `protobuf:"varint,510,opt,name=turns_away,json=turnsAway,proto3" json:"turns_away,omitempty"`
+	DisksFull bool `protobuf:"varint,610,opt,name=disks_full,json=disksFull,proto3" json:"disks_full,omitempty"`
 	// The cell's time.
 	NowMs         int64 `protobuf:"varint,290,opt,name=now_ms,json=nowMs,proto3" json:"now_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1785,6 +1794,13 @@ func (x *Standing) GetIncarnation() uint64 {
 func (x *Standing) GetTurnsAway() bool {
 	if x != nil {
 		return x.TurnsAway
+	}
+	return false
+}
+
+func (x *Standing) GetDisksFull() bool {
+	if x != nil {
+		return x.DisksFull
 	}
 	return false
 }
@@ -1946,7 +1962,7 @@ const file_placement_proto_rawDesc = "" +
 	"\x02id\x18\x05 \x01(\tR\x02id\"J\n" +
 	"\aUnmoved\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12%\n" +
-	"\x0esince_position\x18\x02 \x01(\x04R\rsincePosition\"\xfb\x01\n" +
+	"\x0esince_position\x18\x02 \x01(\x04R\rsincePosition\"\x9b\x02\n" +
 	"\tTenancies\x12$\n" +
 	"\x04list\x18\x01 \x03(\v2\x10.unidose.TenancyR\x04list\x12\x16\n" +
 	"\x06fenced\x18\x02 \x01(\bR\x06fenced\x12\x12\n" +
@@ -1955,7 +1971,9 @@ const file_placement_proto_rawDesc = "" +
 	"\bdisputed\x18\x05 \x01(\bR\bdisputed\x12*\n" +
 	"\ahorizon\x18x \x01(\v2\x10.unidose.HorizonR\ahorizon\x12\x16\n" +
 	"\x06now_ms\x18\xfe\x03 \x01(\x03R\x05nowMs\x12\x17\n" +
-	"\x06halted\x18\xff\x03 \x01(\bR\x06halted\"\x8b\n" +
+	"\x06halted\x18\xff\x03 \x01(\bR\x06halted\x12\x1e\n" +
+	"\n" +
+	"disks_full\x18\xe2\x04 \x01(\bR\tdisksFull\"\x8b\n" +
 	"\n" +
 	"\x04Page\x12!\n" +
 	"\x04move\x18\x01 \x01(\v2\r.unidose.MoveR\x04move\x12/\n" +
@@ -2020,7 +2038,7 @@ const file_placement_proto_rawDesc = "" +
 	"\x04copy\x18\x05 \x01(\v2\r.unidose.PageH\x00R\x04copy\x12%\n" +
 	"\x05learn\x18\x06 \x01(\v2\r.unidose.HomeH\x00R\x05learn\x12\x0e\n" +
 	"\x02by\x18Z \x01(\tR\x02byB\x06\n" +
-	"\x04kind\"\xfa\x02\n" +
+	"\x04kind\"\x9a\x03\n" +
 	"\bStanding\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12(\n" +
 	"\x06tenant\x18\x02 \x01(\v2\x10.unidose.TenancyR\x06tenant\x12\x1b\n" +
@@ -2032,7 +2050,9 @@ const file_placement_proto_rawDesc = "" +
 	"\aversion\x18\x8a\x05 \x01(\v2\x14.unidose.CellVersionR\aversion\x12 \n" +
 	"\vincarnation\x18\a \x01(\x06R\vincarnation\x12\x1e\n" +
 	"\n" +
-	"turns_away\x18\xfe\x03 \x01(\bR\tturnsAway\x12\x16\n" +
+	"turns_away\x18\xfe\x03 \x01(\bR\tturnsAway\x12\x1e\n" +
+	"\n" +
+	"disks_full\x18\xe2\x04 \x01(\bR\tdisksFull\x12\x16\n" +
 	"\x06now_ms\x18\xa2\x02 \x01(\x03R\x05nowMsJ\x04\b(\x10)J\x04\b)\x10*\"e\n" +
 	"\x0eFormerlyAgreed\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\x12\x19\n" +

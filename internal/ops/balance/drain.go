@@ -22,7 +22,7 @@ type Drain struct {
 	takers  []scale
 }
 
-// NewDrain returns nil unless one of those cells serves and is not retiring too.
+// NewDrain returns nil unless one of those cells serves, has room on its disks and is not retiring too.
 func NewDrain(readings []Reading, takers []string) *Drain {
 	d := &Drain{picture: pictureOf(readings)}
 	for _, cell := range d.picture.measured(func(string) bool { return false }) {

@@ -14,7 +14,6 @@ import (
 	"larchfield.example/unidose/internal/core/wire"
 	"larchfield.example/unidose/internal/node/health"
 	"larchfield.example/unidose/internal/ops/mover"
-	"larchfield.example/unidose/internal/ops/survey"
 	"larchfield.example/unidose/internal/setup/config"
 	"larchfield.example/unidose/once/onceclient"
 )
@@ -59,10 +58,6 @@ func readCell(ctx context.Context, cells mover.Remote, cell *config.Cell) (Readi
 		// A spare, or a replica that is silent here, has had no clients either.
 		asking.Go(func() { _ = cells.Client.DoAt(ctx, replica.URL(), http.MethodGet, "/v1/traffic", nil, &traffic[i]) })
 	}
-	var reports []survey.Report
-	asking.Go(func() {
-		reports = survey.AskThrough(ctx, cells.Client, (&config.Deployment{Cells: []config.Cell{*cell}}).Nodes(""))
-	})
 	tenancies, err := cells.Tenancies(ctx, cell.Name)
 	asking.Wait()
 	traffic = slices.DeleteFunc(traffic, func(t health.Traffic) bool { return t.Seconds == 0 })
@@ -71,8 +66,6 @@ func readCell(ctx context.Context, cells mover.Remote, cell *config.Cell) (Readi
 		return Reading{}, err
 	case tenancies.Halted:
 		return Reading{}, fmt.Errorf("cell %s is halted", cell.Name)
-	case survey.DisksAreFull(reports, cell.Name): // It would look idle, and has no room for a tenant's records.
-		return Reading{}, fmt.Errorf("the disks of cell %s are full", cell.Name)
 	case len(traffic) <= config.CellSize/2:
 		return Reading{}, fmt.Errorf("cell %s: only %d replicas have told their load", cell.Name, len(traffic))
 	}
@@ -81,7 +74,7 @@ func readCell(ctx context.Context, cells mover.Remote, cell *config.Cell) (Readi
 
 // A picture is the readings put together.
 type picture struct {
-	// cells leaves out those that are being retired.
+	// cells leaves out those that are being retired, and those whose disks are full, which would look idle.
 	cells map[string]*wire.Tenancies
 	// owned has the tenancy of each tenant that has been in a move, as its owner told it.
 	owned map[string]*wire.Tenancy
@@ -96,7 +89,7 @@ func pictureOf(readings []Reading) *picture {
 	p := &picture{cells: map[string]*wire.Tenancies{}, owned: map[string]*wire.Tenancy{}, seenIn: map[string]string{}, load: map[string]int{}, refusing: map[string]bool{}}
 	for _, r := range readings {
 		cell := r.Tenancies.Cell
-		if !homes.IsRetiring(cell, r.Tenancies.List) {
+		if !homes.IsRetiring(cell, r.Tenancies.List) && !r.Tenancies.DisksFull {
 			p.cells[cell] = r.Tenancies
 		}
 		for _, tenant := range r.Tenancies.List {

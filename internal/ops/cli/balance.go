@@ -77,6 +77,11 @@ func (b *balancing) run(ctx context.Context, cells mover.Remote, apply bool) err
 	b.MoverOf = func(tenant string) mover.Mover { return b.quietMover(cells, tenant, b.out) }
 	for {
 		readings, unread := balance.Read(ctx, cells)
+		for _, reading := range readings {
+			if reading.Tenancies.DisksFull {
+				unread = errors.Join(unread, fmt.Errorf("the disks of cell %s are full", reading.Tenancies.Cell))
+			}
+		}
 		round := b.Plan(readings)
 		if b.show(round, apply); !apply || len(round.Moves) == 0 {
 			return unread

@@ -72,7 +72,7 @@ func (p *Program) emptyCell(ctx context.Context, cells mover.Remote, name string
 	}
 	drain := balance.NewDrain(readings, takers)
 	if drain == nil {
-		return "", fmt.Errorf(p.App.Say("no other cell that stays calls the same outside systems as cell %s: add one with `{name} grow --beside %[1]s`"), name)
+		return "", fmt.Errorf(p.App.Say("no other cell that stays calls the same outside systems as cell %s, and has room on its disks: add one with `{name} grow --beside %[1]s`"), name)
 	}
 	drain.MoverOf = func(tenant string) mover.Mover { return p.quietMover(cells, tenant, out) }
 	drain.Moved = func(tenant, to string) { out.Printf("cell %s serves %s", to, tenant) }

@@ -20,6 +20,8 @@ const (
 	drainGap = 10 * time.Millisecond
 	// pageTries is how many times in a row a page may be refused.
 	pageTries = 5
+	// roomGap is how many records are copied between two looks at the destination's disks. They fit in what a full one has left.
+	roomGap = 8192
 )
 
 // Progress says how far a copy has got. A slot holds any tenant's record.
@@ -42,6 +44,8 @@ type copier struct {
 	// events is how far they have come in the log of those.
 	events     *wire.LogSlot
 	moreEvents bool
+	// hadRoomAt is how many records had been copied at the last such look.
+	hadRoomAt int
 }
 
 func (m Mover) beginCopy(move *wire.Move) *copier {
@@ -102,7 +106,7 @@ func (c *copier) copyBulk(ctx context.Context) error {
 			if _, err := c.copyPage(ctx); err != nil {
 				return err
 			}
-			if err := c.Cells.Pause(ctx, pageGap); err != nil {
+			if err := errors.Join(c.Cells.Pause(ctx, pageGap), c.checkRoom(ctx)); err != nil {
 				return err
 			}
 		}
@@ -123,6 +127,18 @@ func (c *copier) look(ctx context.Context) error {
 	}
 	c.progress.LastSlot = source.LastSlot
 	return nil
+}
+
+// checkRoom undoes the move if the destination's disks have filled.
+func (c *copier) checkRoom(ctx context.Context) error {
+	if c.progress.Records-c.hadRoomAt < roomGap {
+		return nil
+	}
+	destination, err := c.Cells.Standing(ctx, c.move.To, c.Tenant)
+	if c.hadRoomAt = c.progress.Records; err == nil && destination.DisksFull {
+		return c.giveUp(ctx, c.move, ErrNoRoom)
+	}
+	return err
 }
 
 // copyPage fetches a refused page afresh, since a destination can't tell one that was long on

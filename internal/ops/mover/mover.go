@@ -42,6 +42,9 @@ var ErrOvertaken = errors.New("another command's move came first")
 // ErrTimesDiffer is why a tenant may not go to a cell that would age its histories.
 var ErrTimesDiffer = errors.New("the destination's time is ahead of the source's, so what is recent would stop counting early")
 
+// ErrNoRoom is why a tenant may not go to a cell that would refuse its tasks, and that its records could stop.
+var ErrNoRoom = errors.New("the destination's disks are full")
+
 // Cells reaches each cell by name. Every method resends until it has an answer.
 type Cells interface {
 	Names() []string
@@ -261,6 +264,8 @@ func (m Mover) handOver(ctx context.Context, source *wire.Standing, to string) e
 		return fmt.Errorf("a move to cell %s is under way: finish or undo that first", move.To)
 	case destination.TurnsAway:
 		return m.giveUp(ctx, move, fmt.Errorf("cell %s is being retired", to))
+	case destination.DisksFull:
+		return m.giveUp(ctx, move, ErrNoRoom)
 	case source.InDoubt > 0:
 		return m.giveUp(ctx, move, m.errInDoubt(source))
 	case !destination.Version.Covers(source.Version):
@@ -289,6 +294,9 @@ func (m Mover) handOver(ctx context.Context, source *wire.Standing, to string) e
 	}
 	if destination.Tenant.Move == nil {
 		return ErrOutOfStep
+	}
+	if destination.DisksFull {
+		return m.giveUp(ctx, move, ErrNoRoom)
 	}
 	// Now that both cells are in the move, neither reassigns the tenant.
 	if source, err = m.Cells.Standing(ctx, move.From, m.Tenant); err != nil {

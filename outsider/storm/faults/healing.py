@@ -24,7 +24,7 @@ class Healing(Family):
     def handover(self, how: str, stage: str, then: str) -> None:
         """A replica falls silent. At a stage of its name's handover comes another trouble, which is one of the methods _then_*."""
         old, *others = self._random.sample(self._replicas(), 5)
-        spares, name = self._spares_beside(old), self._status(old)["name"]
+        spares, name = self._spares_beside(old), self._deployment.names[old]
         self._line["handover"] = {"name": name, "from": old}
         self._network.delay(both_ways(spares, [old, *others]), SLOW_S)
         with contextlib.ExitStack() as absence:
@@ -71,7 +71,7 @@ class Healing(Family):
     def _then_blackout(self, absence: contextlib.ExitStack, old: str, new: str, others: list[str]) -> None:
         self._then_restart(absence, old, new, others, "reboot")
 
-    def _then_two_more(self, absence: contextlib.ExitStack, old: str, new: str, others: list[str]) -> None:
+    def _then_two_more(self, absence: contextlib.ExitStack, old: str, new: str, others: list[str], damage: str = "keep") -> None:
         """Two more crash as the old machine returns. Unless the successor has caught up, the cell may wait for one of them."""
         is_caught_up = self._status(new).get("trusted")
         self._machine.kill(*others[:2])
@@ -79,7 +79,12 @@ class Healing(Family):
         self._line["excuses"] += ["majority"] * (not is_caught_up)
         with self._outage(others[:2]) if is_caught_up else contextlib.nullcontext():
             time.sleep(HOLD_S)
+        self._damage(damage, others[:2])
         self._machine.start(*others[:2])
+
+    def _then_two_wiped(self, absence: contextlib.ExitStack, old: str, new: str, others: list[str]) -> None:
+        """With the successor's, three disks may then be blank. Nothing may be lost, and nobody needed."""
+        self._then_two_more(absence, old, new, others, "wipe")
 
     def _then_three_more(self, absence: contextlib.ExitStack, old: str, new: str, others: list[str]) -> None:
         """Three machines are left, the old one among them, and they have two names. They may do nothing."""
@@ -97,12 +102,11 @@ class Healing(Family):
         rest = [name for name in followers if name not in zone]
         lost, witness = [*zone, *rest[:-1]][:len(self._spares_beside(leader))], rest[-1]
         self._machine.back_up(*lost)
-        names = {machine: self._status(machine)["name"] for machine in lost}
         with self._outage([leader]):
             for victims in [[name for name in lost if name in zone], *([name] for name in lost if name not in zone)]:
                 self._machine.kill(*victims)
                 for machine in victims:
-                    self._await_stage("done", names[machine], machine, witness)
+                    self._await_stage("done", self._deployment.names[machine], machine, witness)
         self._machine.find_holders()
         self._meanwhile(company, 0)
         for machine in lost:

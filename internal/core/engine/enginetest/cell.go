@@ -213,6 +213,14 @@ func (c *Cell) Lag(ticks int) {
 	}
 }
 
+// FillDisks makes a tick that says that too few replicas have room. The next ordinary one ends that.
+func (c *Cell) FillDisks() {
+	c.t.Helper()
+	entry := c.tickBy(0, make(Clocks, 5))
+	entry.DisksFull = true
+	c.commit(entry)
+}
+
 // Outage lets time pass in which every machine reboots, and then ticks.
 func (c *Cell) Outage(length time.Duration, clocks Clocks) {
 	c.t.Helper()
