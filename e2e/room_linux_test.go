@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
+	"slices"
 	"syscall"
 	"testing"
 
@@ -13,12 +14,20 @@ import (
 	"larchfield.example/unidose/internal/setup/config"
 )
 
-// onSmallDisk gives a replica a file system of 128 MiB, which only it sees.
+// onSmallDisk gives a replica or a spare a file system of 128 MiB, which only it sees.
 func onSmallDisk(node config.Node) []string {
-	if node.Role != config.RoleReplica {
+	if node.Role != config.RoleReplica && node.Role != config.RoleSpare {
 		return node.Command
 	}
 	return append([]string{"unshare", "--mount", "sh", "-c", `mkdir -p "$0" && mount -t tmpfs -o size=128m,mode=700 tmpfs "$0" && exec "$@"`, node.Data}, node.Command...)
+}
+
+func startCellOnSmallDisks(t *testing.T, spares int) *cell {
+	t.Helper()
+	if err := exec.Command("unshare", "--mount", "true").Run(); err != nil {
+		t.Skip("it mounts file systems: ", err)
+	}
+	return startCellWith(t, cluster.Options{Command: onSmallDisk}, spares, slackTiming)
 }
 
 // clutter writes so much to a replica's small disk, or until that takes no more. It returns the file's path.
@@ -32,10 +41,7 @@ func (c *cell) clutter(name string, mebibytes int) string {
 }
 
 func TestACellWhoseDisksFillWarnsAndThenRefusesOnlyNewOrders(t *testing.T) {
-	if err := exec.Command("unshare", "--mount", "true").Run(); err != nil {
-		t.Skip("it mounts file systems: ", err)
-	}
-	c := startCellWith(t, cluster.Options{Command: onSmallDisk}, 0, slackTiming)
+	c := startCellOnSmallDisks(t, 0)
 	traffic, first := c.play(), doseOf("first", "ann")
 	wantAnswer(t, c.caller.revise("a1", "ann", termsFor("ann", 0, 0)), http.StatusOK)
 	wantAnswer(t, c.caller.place("a1", first), http.StatusOK, "dispensed")
@@ -69,10 +75,7 @@ func TestACellWhoseDisksFillWarnsAndThenRefusesOnlyNewOrders(t *testing.T) {
 }
 
 func TestACellWhoseDisksAreFullCanBeRetired(t *testing.T) {
-	if err := exec.Command("unshare", "--mount", "true").Run(); err != nil {
-		t.Skip("it mounts file systems: ", err)
-	}
-	c := startCellWith(t, cluster.Options{Command: onSmallDisk}, 0, slackTiming)
+	c := startCellOnSmallDisks(t, 0)
 	c.grow()
 	first := newOrder("first", "ann", "d0001", 1)
 	wantAnswer(t, c.caller.place("a1", first), http.StatusOK, "dispensed")
@@ -92,4 +95,22 @@ func TestACellWhoseDisksAreFullCanBeRetired(t *testing.T) {
 	heir := (&cell{t: t, Cluster: c.Cluster, deployment: left}).newCaller(http2)
 	wantAnswer(t, heir.get("b1", first), http.StatusOK, "dispensed")
 	wantAnswer(t, heir.place("b2", newOrder("second", "bob", "d0001", 1)), http.StatusOK, "dispensed")
+}
+
+func TestASpareIsNotReadyWhileItsDiskIsFull(t *testing.T) {
+	c := startCellOnSmallDisks(t, 2)
+	awaitReady := func(want ...string) {
+		eventually(t, func() error {
+			if ready := c.running()["a1"].Ready; !slices.Equal(ready, want) {
+				return fmt.Errorf("%v are ready, and not %v", ready, want)
+			}
+			return nil
+		})
+	}
+	awaitReady("a-spare1", "a-spare2")
+	clutter := c.clutter("a-spare1", 120)
+	awaitReady("a-spare2")
+	c.awaitStatus("a-spare1, in zone spare1, is a spare, but takes no name until you make room")
+	must(t, os.Remove(clutter))
+	awaitReady("a-spare1", "a-spare2")
 }

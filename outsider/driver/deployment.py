@@ -40,14 +40,14 @@ class Deployment:
     def revoke_token(self, name):
         _run([self.binary, "token", "revoke", self.folder, name])
 
-    def ask(self, replica, path, redirects=True):
+    def ask(self, replica, path):
         """Returns the body of a replica's 200, or None."""
         request = urllib.request.Request(replica["url"] + path, headers={"Authorization": "Bearer " + self.token})
         opener = urllib.request.build_opener(
             urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=self.tls))
         try:
             with opener.open(request, timeout=1) as answer:
-                return answer.read() if redirects or answer.url == request.full_url else None
+                return answer.read()
         except OSError:
             return None
 

@@ -138,8 +138,8 @@ def summary(verdicts):
         figures = f"{len(held)} runs, {sum(verdict['orders'] for verdict in held):,} orders"
         if broken:
             where = ", ".join(f"{name} ({', '.join(sorted(found))})" for name, found in sorted(broken.items()))
-            yield f"P{number:<3}BROKEN       in {where}; held in {figures}"
+            yield f"P{number:<4}BROKEN       in {where}; held in {figures}"
         elif held:
-            yield f"P{number:<3}held         {figures}"
+            yield f"P{number:<4}held         {figures}"
         else:
-            yield f"P{number:<3}not checked  {'none of these runs put it to the test' if rules else condition}"
+            yield f"P{number:<4}not checked  {'none of these runs put it to the test' if rules else condition}"

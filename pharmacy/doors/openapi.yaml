@@ -1411,6 +1411,7 @@ components:
             machines: {type: object, additionalProperties: {type: string}, description: The machine that holds each replica's name.}
         spares_ready: {type: array, items: {type: string}}
         irreplaceable: {type: object, additionalProperties: {type: string, enum: [no_spare, full_zones]}, description: Why no spare can take each silent name.}
+        disk_full: {type: boolean, description: "A spare has no room to spare, and so takes no name."}
         keeps_disk_of: {type: string, description: The name whose disk a spare has yet to erase.}
         serving: {type: boolean}
         halt: {type: string, description: "Why the cell serves nobody. The runbook has an entry for each reason."}

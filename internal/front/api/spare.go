@@ -32,7 +32,9 @@ func ForSpare(node config.Node, describe func() *health.Spares, holdings func() 
 		case "GET /v1/keys":
 			_ = writeJSON(w, http.StatusOK, json.RawMessage(protojson.Format(holdings())))
 		default:
-			closeAfterStream(w, r) // Or the refusal would wait for a stream's body to end.
+			if r.Method+" "+r.URL.Path == streamRoute {
+				closeAfterStream(w, r)
+			}
 			const status = http.StatusServiceUnavailable
 			body, _ := json.Marshal(problem{Type: "about:blank", Title: http.StatusText(status), Status: status, Detail: "this machine is a spare: ask a replica of its cell"}) // It holds only text and a number.
 			httpdoor.Write(w, status, "application/problem+json", body)

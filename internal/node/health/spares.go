@@ -17,6 +17,8 @@ type Spares struct {
 	Obstacles map[string]string `json:"irreplaceable,omitempty"`
 	// Keeps is the name whose disk a spare has yet to erase.
 	Keeps string `json:"keeps_disk_of,omitempty"`
+	// DiskFull says that a spare has no room to take a name.
+	DiskFull bool `json:"disk_full,omitempty"`
 }
 
 // Holders has each name's machine. Of two, the later has the higher RestoredMS, or else the higher Version.

@@ -3,7 +3,9 @@ package spared
 import (
 	"context"
 	"errors"
+	"io/fs"
 	"log/slog"
+	"path/filepath"
 	"sync/atomic"
 	"time"
 
@@ -15,6 +17,7 @@ import (
 	"larchfield.example/unidose/internal/setup/config"
 	"larchfield.example/unidose/internal/setup/keys"
 	"larchfield.example/unidose/internal/setup/layout"
+	"larchfield.example/unidose/internal/sys/room"
 	"larchfield.example/unidose/internal/sys/sleep"
 )
 
@@ -144,9 +147,29 @@ func (p *Post) Tell(conn *transport.Conn) {
 		defer hangUp()
 		_ = conn.Receive(&wire.Word{})
 	}()
-	for conn.Send(p.Word()); sleep.For(ctx, succession.WordGap); {
-		conn.Send(p.Word())
+	for conn.Send(p.wordToTell()); sleep.For(ctx, succession.WordGap); {
+		conn.Send(p.wordToTell())
 	}
+}
+
+// wordToTell makes no offer from a full disk, which would keep a name from a spare that could catch up.
+func (p *Post) wordToTell() *wire.Word {
+	word := p.Word()
+	if word.Offers && p.isFull() {
+		return &wire.Word{Holders: word.Holders, Only: word.Only}
+	}
+	return word
+}
+
+// isFull goes by the nearest folder that exists, since a spare may never have made its own.
+func (p *Post) isFull() bool {
+	dir := p.Machine.Data
+	disk, err := room.Of(dir)
+	for errors.Is(err, fs.ErrNotExist) && dir != filepath.Dir(dir) {
+		dir = filepath.Dir(dir)
+		disk, err = room.Of(dir)
+	}
+	return disk.Judge(room.Use{}, room.Reading{}).State == room.Full
 }
 
 // PassWords has each word of the cell's other machines passed on from now on.
@@ -165,7 +188,7 @@ func (p *Post) Learn(holders *wire.Holders) {
 func (p *Post) Describe() *health.Spares {
 	cell, _ := p.Began.HeldBy(p.Machine.Name)
 	word := p.Word()
-	spares := &health.Spares{Machine: p.Machine.Name, Holders: health.DescribeHolders(cell.Seated(word.Holders).Seating())}
+	spares := &health.Spares{Machine: p.Machine.Name, Holders: health.DescribeHolders(cell.Seated(word.Holders).Seating()), DiskFull: p.isFull()}
 	if word.Only != 0 {
 		spares.Keeps = cell.Replicas[word.Only-1].Name
 	}

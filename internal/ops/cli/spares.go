@@ -49,6 +49,8 @@ func describeMachine(r survey.Report) string {
 		return "holds no name and is " + unreachable
 	case r.Spares == nil || r.Status.Role != string(config.RoleSpare):
 		return "has yet to hear that it holds no name"
+	case r.Spares.DiskFull:
+		return "is a spare, but takes no name until you make room on its disk"
 	case r.Spares.Keeps != "":
 		return fmt.Sprintf("is a spare, and keeps its disk of %s until a successor has caught up, or you empty its folder", r.Spares.Keeps)
 	}

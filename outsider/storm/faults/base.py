@@ -18,6 +18,7 @@ class Family(Faults):
     _relays: Relays
     _shims: list[str]
     _try: Callable[..., str]
+    _ask: Callable[..., int]
     _log: Callable[[str], Path]
     _status: Callable[[str], dict[str, Any]]
     _meanwhile: Callable[..., None]

@@ -109,6 +109,8 @@ class Healing(Family):
                     self._await_stage("done", self._deployment.names[machine], machine, witness)
         self._machine.find_holders()
         self._meanwhile(company, 0)
+        if nodes[leader]["cell"] in self._deployment.retired:
+            return
         for machine in lost:
             self._damage(self._random.choice(["keep", "reboot", "rollback", "wipe"]), [machine])
         self._machine.start(*lost)
@@ -126,16 +128,15 @@ class Healing(Family):
             self._trial("balance", "hospitals leave the crowded cell", True, comes_true(lambda: self._homes() != before, HANDED_WITHIN_S))
         deployment.command("balance", "--apply")
 
-    def retired(self, *company: str) -> None:
+    def retired(self, cell: str, *company: str) -> None:
         """`retire` is killed amid other faults, and run again. The cell's machines stay up, since they redirect its clients."""
-        deployment, cell = self._deployment, self._random.choice(self._deployment.cells)
+        deployment = self._deployment
         kept = deployment.folder.with_name("before-retiring")
         shutil.copytree(deployment.folder, kept, ignore=shutil.ignore_patterns("data", "backups", "*.log"))
-        # Its last step takes the cell out of a file from which a fault may yet have to start a machine, so it works on a copy.
+        # Its last step takes the cell out of the file, from which a fault may yet have to start a machine. So it works on a copy.
         copy = shutil.copytree(kept, kept.with_name("retiring"))
         with self._running("retire", cell, folder=str(copy)):
             self._meanwhile(company, self._random.uniform(0.5, 3))
-        self._machine.await_ready()
         deployment.command("retire", cell)
         deployment.retired[cell] = kept
         time.sleep(3)
@@ -144,8 +145,7 @@ class Healing(Family):
     def _homes(self) -> dict[str, str]:
         """The ward's hospitals, each with the cell that answers for it."""
         return {hospital: cell for hospital in HOSPITALS for cell in self._deployment.cells
-                if any(self._deployment.ask(replica, f"/v1/hospitals/{hospital}/patients/nobody/doses", redirects=False)
-                       for replica in self._deployment.replicas if replica["cell"] == cell)}
+                if self._ask(cell, "get", {"hospital": hospital, "order_id": "none"}) == 404}
 
     @contextlib.contextmanager
     def _running(self, verb: str, *args: str, folder: str = "") -> Iterator[None]:
