@@ -19,6 +19,7 @@ class Family(Faults):
     _shims: list[str]
     _try: Callable[..., str]
     _ask: Callable[..., int]
+    _found: Callable[[str, str], None]
     _log: Callable[[str], Path]
     _status: Callable[[str], dict[str, Any]]
     _meanwhile: Callable[..., None]

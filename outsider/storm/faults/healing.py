@@ -120,12 +120,12 @@ class Healing(Family):
         deployment, crowded = self._deployment, self._random.choice(self._deployment.cells)
         for hospital in HOSPITALS:
             deployment.command("move", hospital, crowded)
-        before = self._homes()
         with self._running("balance", "--every", "1s"), self._running("balance", "--every", "1.5s"):
             self._meanwhile(company, self._random.uniform(2, 8))
         self._machine.await_ready()
         with self._running("balance", "--every", "1s"):
-            self._trial("balance", "hospitals leave the crowded cell", True, comes_true(lambda: self._homes() != before, HANDED_WITHIN_S))
+            has_left = comes_true(lambda: set(self._homes().values()) - {crowded}, HANDED_WITHIN_S)
+        self._trial("balance", "a hospital leaves the crowded cell", True, has_left)
         deployment.command("balance", "--apply")
 
     def retired(self, cell: str, *company: str) -> None:
@@ -140,7 +140,8 @@ class Healing(Family):
         deployment.command("retire", cell)
         deployment.retired[cell] = kept
         time.sleep(3)
-        self._trial("retire", f"hospitals that are left in {cell}", [], [hospital for hospital, home in self._homes().items() if home == cell])
+        has_left = comes_true(lambda: [home != cell for home in self._homes().values()] == [True] * len(HOSPITALS), HANDED_WITHIN_S)
+        self._trial("retire", f"another cell than {cell} answers for each hospital", True, has_left)
 
     def _homes(self) -> dict[str, str]:
         """The ward's hospitals, each with the cell that answers for it."""
