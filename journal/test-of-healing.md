@@ -22,7 +22,8 @@ P118 to P122 are new in [the saved list](../outsider/promises.md). The `heal-` s
 | Full disks cost only 429s | `full-disks`, and by hand `move`, `balance` and `retire` beside a full cell | N2701, N2702 |
 | `reconcile --logs` takes each log for its own instance | By hand, after three handovers, with one log missing and two swapped | Held |
 
-RUNS
+Ten runs of the eight scenarios held, with 65,000 orders at about 40 a second, on a machine that was starved throughout.
+A build that erases at once was caught by `heal-relapses`. No build with a double vote was put to these scenarios.
 
 **Not tried:** dead name servers, the time of a large catch-up, full disks amid the drawn handovers, and a new Go client that knows only addresses which have lost their names.
 A spare has no log, so it can't send such a client on. The manual says to list the spares from the start.
