@@ -1,6 +1,9 @@
 package engine
 
-import "larchfield.example/unidose/internal/core/wire"
+import (
+	"larchfield.example/unidose/internal/core/engine/proof"
+	"larchfield.example/unidose/internal/core/wire"
+)
 
 // A bad reply is one that is too long or malformed. Nothing is guessed from it: its
 // call is in doubt until a good reply comes or a person resolves it.
@@ -9,15 +12,12 @@ import "larchfield.example/unidose/internal/core/wire"
 // replies. By default it ends at a little over three minutes.
 const maxDoublings = 6
 
-// Unreadable stands in an incident for a reply that was too bad to pass on.
-const Unreadable = `"unreadable"`
-
 func (e *Engine) badReply(bad *wire.BadReply) Refusal {
 	switch call := e.boundCall(bad.Call); {
 	case !call.exists() && bad.Performed:
 		late := &wire.Reply{Call: bad.Call, Body: bad.Abridged, Shim: bad.Shim, Instance: bad.Instance}
 		if len(late.Body) == 0 {
-			late.Body = []byte(Unreadable)
+			late.Body = []byte(proof.Unreadable)
 		}
 		return e.lateReply(late)
 	case !call.exists(), !wentTo(call.madeTo(), bad.Instance):
@@ -33,11 +33,11 @@ func (c call) takeBadReply(bad *wire.BadReply) {
 	e := c.task.engine
 	switch {
 	case c.rare().BadReplies > 0:
-	case len(bad.Abridged) > 0 && c.reader().understands(bad.Abridged):
+	case len(bad.Abridged) > 0 && c.reader().Understands(bad.Abridged):
 		// Its only fault is its length, or that it is not final, so the system is at work.
-		c.instance().breaker.GoodReply()
+		c.instance().Breaker.GoodReply()
 		e.hear(c)
-	case c.instance().breaker.BadReply():
+	case c.instance().Breaker.BadReply():
 		e.hearBadly(c)
 	}
 	if c.isRepeatable() {

@@ -20,9 +20,6 @@ import (
 // It stops the children of its id too: see children.go. A cancellation is always a part of a wire.Task,
 // and is saved, moved and expired with that.
 
-// ReasonCancelled is the reason of a task that failed because it was cancelled.
-const ReasonCancelled = "cancelled"
-
 var cancelled = Outcome{planning.Failed, ReasonCancelled}
 
 // EndedByCancellation reports whether that is why the task failed. Rules may reject for any reason.
@@ -34,7 +31,7 @@ func (e *Engine) cancel(cancel *wire.Cancel) Receipt {
 	if refusal := e.Serves(cancel.Tenant); refusal != Accepted {
 		return Receipt{Refusal: refusal, Owner: e.Owner(cancel.Tenant)}
 	}
-	if e.isMisread(cancel.ReadBy) {
+	if e.agreed.IsMisread(cancel.ReadBy) {
 		return Receipt{Refusal: Misread}
 	}
 	task, entry := e.cancellable(cancel.Tenant, cancel.Id), e.nameEntry(cancel.Tenant, SendersID(cancel.Id))
@@ -130,7 +127,7 @@ func (e *Engine) underID(tenant, id string) *wire.Task {
 	if overtaking := e.overtakingAt(at); overtaking != nil {
 		return overtaking
 	}
-	if encoded := e.currentRecordAt(tenant, at); encoded != nil {
+	if encoded := e.records.Current(tenant, at); encoded != nil {
 		record, _ := e.decodeRecord(encoded)
 		return record
 	}
@@ -162,8 +159,8 @@ func (e *Engine) showsEffect(task *wire.Task, callName string, reply []byte) boo
 		return true
 	case e.calls[index].Harmless:
 		return false
-	case e.readerOf(task.Request, index).isPartial(reply):
-		return callNamed(task, callName).GetStage() != wire.Call_BOUND
+	case e.judge.ReaderOf(task.Request, index).IsPartial(reply):
+		return ondisk.CallNamed(task, callName).GetStage() != wire.Call_BOUND
 	default:
 		return !e.rules.ChangedNothing(index, reply)
 	}
