@@ -102,6 +102,11 @@ PROMISES = {
     101: ("whole-logs *at-most-once *durable *finishes", AIMED),
     105: ("feeds", AIMED),
     109: (" ".join("*" + rule for rule in (SAFETY + "placed-by trail archive disks finishes recovery").split()), AIMED),
+    118: ("healing *recovery *serves *fair-failure *finishes", AIMED),
+    119: ("holders *no-guess *needless-fence " + " ".join("*" + rule for rule in SAFETY.split()), AIMED),
+    120: ("nameless erased", AIMED),
+    121: ("balance " + " ".join("*" + rule for rule in (SAFETY + "fair-failure").split()), AIMED),
+    122: ("retire " + " ".join("*" + rule for rule in (SAFETY + "fair-failure archive").split()), AIMED),
 }
 
 
@@ -133,8 +138,8 @@ def summary(verdicts):
         figures = f"{len(held)} runs, {sum(verdict['orders'] for verdict in held):,} orders"
         if broken:
             where = ", ".join(f"{name} ({', '.join(sorted(found))})" for name, found in sorted(broken.items()))
-            yield f"P{number:<3}BROKEN       in {where}; held in {figures}"
+            yield f"P{number:<4}BROKEN       in {where}; held in {figures}"
         elif held:
-            yield f"P{number:<3}held         {figures}"
+            yield f"P{number:<4}held         {figures}"
         else:
-            yield f"P{number:<3}not checked  {'none of these runs put it to the test' if rules else condition}"
+            yield f"P{number:<4}not checked  {'none of these runs put it to the test' if rules else condition}"

@@ -165,7 +165,7 @@ func (e *Engine) Standing(tenant string) []byte {
 	standing := &wire.Standing{
 		Cell: e.cell, Version: e.state.Version, Tenant: e.homes.TenancyOrFounding(tenant), LastSlot: e.LastSlot(),
 		InFlight: uint64(e.tenants.HeldBy(tenant)), InDoubt: e.inDoubtOf(tenant), Incarnation: e.state.Incarnation, NowMs: e.state.NowMs,
-		TurnsAway: e.homes.TurnsAway(tenant), Waits: barsMove(e, tenant),
+		TurnsAway: e.homes.TurnsAway(tenant), DisksFull: e.state.DisksFull, Waits: barsMove(e, tenant),
 	}
 	for _, in := range e.pool.RouteOf(tenant) {
 		if in.IsNobody() {

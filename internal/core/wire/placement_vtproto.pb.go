@@ -1508,6 +1508,18 @@ func (m *Tenancies) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb2
 	}
+	if m.DisksFull {
+		i--
+		if m.DisksFull {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x26
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.Halted {
 		i--
 		if m.Halted {
@@ -2253,6 +2265,18 @@ func (m *Standing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb0
 	}
+	if m.DisksFull {
+		i--
+		if m.DisksFull {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x26
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.TurnsAway {
 		i--
 		if m.TurnsAway {
@@ -2718,6 +2742,9 @@ func (m *Tenancies) SizeVT() (n int) {
 	if m.Halted {
 		n += 3
 	}
+	if m.DisksFull {
+		n += 3
+	}
 	if m.Waiting != nil {
 		l = m.Waiting.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -3069,6 +3096,9 @@ func (m *Standing) SizeVT() (n int) {
 		}
 	}
 	if m.TurnsAway {
+		n += 3
+	}
+	if m.DisksFull {
 		n += 3
 	}
 	if m.Waits {
@@ -5291,6 +5321,26 @@ func (m *Tenancies) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Halted = bool(v != 0)
+		case 610:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DisksFull", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DisksFull = bool(v != 0)
 		case 630:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Waiting", wireType)
@@ -7229,6 +7279,26 @@ func (m *Standing) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.TurnsAway = bool(v != 0)
+		case 610:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DisksFull", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DisksFull = bool(v != 0)
 		case 630:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Waits", wireType)
