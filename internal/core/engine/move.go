@@ -32,7 +32,7 @@ func (e *Engine) moveStep(step *wire.MoveStep) Refusal {
 	before := e.progressOf(TenantOf(step))
 	refusal := e.takeStep(step)
 	if e.progressOf(TenantOf(step)) != before {
-		e.fileAct(actOf(step))
+		e.acts.File(actOf(step))
 	}
 	return refusal
 }
@@ -85,7 +85,7 @@ func (e *Engine) BlankPage(tenant string, after uint64, sweptAfter []byte, parke
 // work is a homes.Work and a transfer.Host.
 type work struct{ e *Engine }
 
-func (w work) InFlight(tenant string) int   { return w.e.heldBy(tenant) }
+func (w work) InFlight(tenant string) int   { return w.e.tenants.HeldBy(tenant) }
 func (w work) InDoubt(tenant string) uint64 { return w.e.inDoubtOf(tenant) }
 func (w work) Fence(home *wire.Home)        { w.e.fenceForLostMove(home) }
 
@@ -117,7 +117,7 @@ func (w work) Listed(native *wire.Tenancy) { events.BeginRuns(native, w.e.table.
 
 func (w work) Left(tenant string) {
 	w.e.incidents.HandOver(tenant)
-	w.e.dateParked(tenant)
+	w.e.queues.Date(tenant, w.e.state.NowMs)
 	w.e.queues.Leave(tenant) // They are the destination's to bill.
 }
 
@@ -128,7 +128,7 @@ func (w work) Arrived(home *wire.Home) {
 
 func (w work) Discard(tenant string) {
 	w.e.discardTasks(tenant)
-	for _, queue := range slices.Clone(w.e.state.Parking.Queues) {
+	for _, queue := range slices.Clone(w.e.queues.All()) {
 		if w.e.homes.IsOrFollows(queue.Tenant, tenant) {
 			w.e.queues.Leave(queue.Tenant)
 		}
@@ -160,13 +160,16 @@ func (e *Engine) inDoubtOf(tenant string) (tasks uint64) {
 func (e *Engine) Standing(tenant string) []byte {
 	standing := &wire.Standing{
 		Cell: e.cell, Version: e.state.Version, Tenant: e.homes.TenancyOrFounding(tenant), LastSlot: e.LastSlot(),
-		InFlight: uint64(e.heldBy(tenant)), InDoubt: e.inDoubtOf(tenant), Incarnation: e.state.Incarnation, NowMs: e.state.NowMs,
+		InFlight: uint64(e.tenants.HeldBy(tenant)), InDoubt: e.inDoubtOf(tenant), Incarnation: e.state.Incarnation, NowMs: e.state.NowMs,
 		TurnsAway: e.homes.TurnsAway(tenant),
 	}
-	for instance := range e.InstancesOf(tenant) {
-		standing.Instances = append(standing.Instances, instance.Label())
-		if in := instance.in; !in.Open && !e.mayDefer(in.system) {
-			standing.ClosedSystems = append(standing.ClosedSystems, in.label)
+	for _, in := range e.pool.RouteOf(tenant) {
+		if in.IsNobody() {
+			continue
+		}
+		standing.Instances = append(standing.Instances, in.Label)
+		if !in.Open && !e.pool.MayDefer(in.Of) {
+			standing.ClosedSystems = append(standing.ClosedSystems, in.Label)
 		}
 	}
 	return wire.Marshal(standing)

@@ -6,6 +6,7 @@ import (
 
 	"larchfield.example/unidose/internal/core/callid"
 	"larchfield.example/unidose/internal/core/engine/ondisk"
+	"larchfield.example/unidose/internal/core/engine/proof"
 	"larchfield.example/unidose/internal/core/wire"
 )
 
@@ -37,11 +38,11 @@ func (e *Engine) replyTo(call call, reply *wire.Reply) Refusal {
 	case call.contradicts(reply.Body, true):
 		call.takeBadReply(&wire.BadReply{Performed: true, Abridged: reply.Body, Shim: reply.Shim})
 	case e.program.Take(int(call.task.slot), call.spec.index, reply.Body):
-		call.instance().breaker.GoodReply()
+		call.instance().Breaker.GoodReply()
 		e.hear(call)
 		call.timeReply()
 		call.timeTurn()
-		call.weighReply(reply.Body)
+		e.forecast.WeighReply(call.instance(), reply.Body)
 		call.weighHeard(reply)
 		call.keepForQuiz()
 		call.revealRecipient()
@@ -80,8 +81,8 @@ func (e *Engine) mayHaveQuizzed(reply *wire.Reply, instance string) bool {
 		return false
 	}
 	tenant, _, system := callid.Parse(reply.Call)
-	in := e.directory.find(system, wire.InstanceID(instance))
-	return in != nil && in.listing.MayFront(reply.Shim) && e.incidents.RoomForEvidence(tenant) == nil
+	in := e.pool.Find(system, wire.InstanceID(instance))
+	return in != nil && in.Listing.MayFront(reply.Shim) && e.incidents.RoomForEvidence(tenant) == nil
 }
 
 // mayAnswerAQuiz is true of any unasked reply, since a quiz that was put twice is answered again once nothing is owed.
@@ -103,43 +104,27 @@ func (e *Engine) lateReply(reply *wire.Reply) Refusal {
 		e.hearDropped(attempt, reply)
 		return Accepted
 	}
-	if !wentTo(attempt.instance(), reply.Instance) && reply.RelayedBy == "" { // The cell that relays a reply has checked that.
+	if !wentTo(attempt.Instance(), reply.Instance) && reply.RelayedBy == "" { // The cell that relays a reply has checked that.
 		return Accepted
 	}
-	if settled := attempt.settled(); settled != nil {
-		if !e.canHaveHeard(reply, heardBy{settled.Shim, settled.Settlers}, attempt.instance()) {
+	if settled := attempt.Settled(); settled != nil {
+		if !e.canHaveHeard(reply, heardBy{settled.Shim, settled.Settlers}, attempt.Instance()) {
 			return Unentitled
 		}
 		if isUnprovenVoid(reply, settled) {
 			return Accepted
 		}
-		attempt.heard = e.heardOf(settled)
 	} else if !e.isSecondReply(attempt, reply) {
 		return Accepted
 	}
-	body, from := reply.Body, informant{shim: reply.Shim}
-	if len(body) > 0 && !attempt.reader.proves(body) {
-		body = []byte(Unreadable) // It shows that the system had the attempt, and nothing more.
-	}
-	e.correctIncidents(attempt, body)
-	switch first := e.firstReply(attempt, reply); {
-	case len(first) == 0 || len(body) == 0:
-		if attempt.isNews(body) {
-			e.weigh(attempt, body, from)
-		}
-	case !attempt.samePerformance(first, body):
-		e.weighRepeat(attempt, first, body, from)
-	case !attempt.reader.isPartial(body):
-		e.weigh(attempt, body, from) // It may be the final or corrected form of the first.
-	}
-	e.keepHeard(attempt, body)
+	e.judge.WeighLate(attempt, reply)
 	return Accepted
 }
 
 // isSecondReply reports whether a shim that can know gives other bytes than those that
 // answered the attempt.
-func (e *Engine) isSecondReply(a attempt, reply *wire.Reply) bool {
-	call := a.call()
-	differs := a.number > call.Voids && len(reply.Body) > 0 && !bytes.Equal(reply.Body, call.Reply)
-	return differs && e.canHaveHeard(reply, heardBy{call.Shim, call.Settlers}, a.instance())
+func (e *Engine) isSecondReply(a proof.Attempt, reply *wire.Reply) bool {
+	call := a.Call()
+	differs := a.Number > call.Voids && len(reply.Body) > 0 && !bytes.Equal(reply.Body, call.Reply)
+	return differs && e.canHaveHeard(reply, heardBy{call.Shim, call.Settlers}, a.Instance())
 }
