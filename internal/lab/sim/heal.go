@@ -82,6 +82,12 @@ func (r *replicaNode) mend() {
 	if r.leaving {
 		r.crash()
 	}
+	if r.endFaults(); r.host != nil {
+		r.host.mend()
+	}
+}
+
+func (r *replicaNode) endFaults() {
 	r.slowDisk, r.slowEngine, r.slowness, r.lying = 0, 0, slowness{}, false
 	fillDisks([]*replicaNode{r}, false)
 }

@@ -62,7 +62,15 @@ func (h *host) replica() *replicaNode {
 // A spare has nothing to do but to speak and listen.
 func (*host) advance() {}
 func (*host) flush()   {}
-func (*host) mend()    {}
+
+// mend leaves no fault for a name that the machine may get back.
+func (h *host) mend() {
+	for _, r := range h.replicas {
+		if r != nil {
+			r.endFaults()
+		}
+	}
+}
 
 // boot follows the start of any of its processes.
 func (h *host) boot() {
